@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"errors"
 	"io/fs"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,6 +15,8 @@ import (
 	"meshvault/internal/api"
 	"meshvault/internal/lab/links"
 	"meshvault/internal/lab/mesh"
+	"meshvault/internal/sample"
+	"meshvault/test/harness"
 )
 
 // TestTheRaceOnShapedLinks is package collect's TestExpiryRacesACutOffSite with real processes,
@@ -24,20 +25,16 @@ func TestTheRaceOnShapedLinks(t *testing.T) {
 	t.Parallel()
 	const size = 16 << 20
 	ctx := t.Context()
-	w := &world{t: t, ctx: ctx}
 	network, err := links.New(links.Config{Topology: links.Standard(3)})
 	if errors.Is(err, links.ErrNoPrivilege) {
 		t.Skip(err)
 	}
-	w.check(err)
-	defer network.Close()
-	m, err := mesh.Start(ctx, mesh.Config{Program: program, Dir: t.TempDir(), Network: network, Trash: "0s"})
-	w.check(err)
-	defer m.Close()
-	a, b := m.Sites[0], m.Sites[1]
+	harness.Check(t, err)
+	t.Cleanup(network.Close)
+	w := startWith(t, mesh.Config{Network: network, Trash: "0s"})
+	a, b := w.Sites[0], w.Sites[1]
 
-	source, data := t.TempDir(), make([]byte, size)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	source, data := t.TempDir(), sample.Noise(0, size)
 	w.check(os.WriteFile(filepath.Join(source, "file"), data, 0o600))
 	var first, second struct{ ID string }
 	w.check(a.Ask(ctx, &first, "backup", source, "--host", "one", "--wait-for", "all"))
@@ -59,7 +56,7 @@ func TestTheRaceOnShapedLinks(t *testing.T) {
 	w.check(b.Ask(ctx, &second, "backup", source, "--host", "two"))
 	before := carried(network)
 	network.Heal()
-	for _, s := range m.Sites {
+	for _, s := range w.Sites {
 		collectUntil(s, func(c api.Collection) bool {
 			var listed []struct{ ID string }
 			w.check(s.Ask(ctx, &listed, "snapshots"))
@@ -79,7 +76,7 @@ func TestTheRaceOnShapedLinks(t *testing.T) {
 	}
 
 	w.check(b.Ask(ctx, nil, "forget", second.ID))
-	for _, s := range m.Sites {
+	for _, s := range w.Sites {
 		collectUntil(s, func(api.Collection) bool {
 			return !slices.ContainsFunc(s.Nodes, func(n *mesh.Node) bool { return hasFiles(filepath.Join(n.DataDir, "shards")) })
 		})

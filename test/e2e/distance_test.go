@@ -4,7 +4,6 @@ package e2e
 
 import (
 	"cmp"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -30,11 +29,8 @@ func BenchmarkDistantHost(b *testing.B) {
 	if err != nil {
 		b.Skip(err)
 	}
-	defer network.Close()
-	w := &world{t: b, ctx: b.Context(), source: b.TempDir(), random: rand.NewChaCha8([32]byte{})}
-	w.Mesh, err = mesh.Start(w.ctx, mesh.Config{Program: program, Dir: b.TempDir(), Network: network, Nodes: 3})
-	w.check(err)
-	defer w.Close()
+	b.Cleanup(network.Close)
+	w := startWith(b, mesh.Config{Network: network})
 	site, far := w.Sites[0], w.Sites[1].Place
 	kill(w.Sites[1].Nodes...) // or replication would share the link
 

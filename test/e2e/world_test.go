@@ -11,35 +11,17 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"meshvault/internal/api"
 	"meshvault/internal/lab/mesh"
+	"meshvault/test/harness"
 )
 
-// patience bounds a whole test. It is long, for the sake of busy machines.
-const patience = 2 * time.Minute
-
-// program is the meshvault that TestMain builds.
-var program string
-
-func TestMain(m *testing.M) {
-	dir, err := os.MkdirTemp("", "meshvault-e2e-")
-	if err != nil {
-		panic(err)
-	}
-	defer os.RemoveAll(dir)
-	program = filepath.Join(dir, "meshvault")
-	if out, err := exec.Command("go", "build", "-o", program, "meshvault/cmd/meshvault").CombinedOutput(); err != nil {
-		panic(fmt.Sprintf("build: %v\n%s", err, out))
-	}
-	m.Run()
-}
+func TestMain(m *testing.M) { harness.Main(m) }
 
 // world is a running mesh, a host's folder, and all that was backed up from it.
 type world struct {
@@ -56,62 +38,43 @@ func start(t testing.TB, sites, nodes int) *world {
 	if t, ok := t.(*testing.T); ok {
 		t.Parallel()
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	w := startWith(t, mesh.Config{Sites: sites, Nodes: nodes, Trash: "0s"})
+	ctx, cancel := context.WithTimeout(w.ctx, harness.Patience)
 	t.Cleanup(cancel)
-	w := &world{t: t, ctx: ctx, source: t.TempDir(), random: rand.NewChaCha8([32]byte{}), saved: map[string]listing{}}
-	var err error
-	w.Mesh, err = mesh.Start(ctx, mesh.Config{Program: program, Dir: t.TempDir(), Sites: sites, Nodes: nodes, Trash: "0s"})
-	w.check(err)
-	t.Cleanup(func() {
-		if err := w.Crashed(); err != nil {
-			t.Error(err)
-		}
-		w.Close()
-		if !t.Failed() {
-			return
-		}
-		for _, n := range w.Nodes() {
-			log, _ := os.ReadFile(n.LogFile) // It may never have started.
-			t.Logf("the end of %s's log:\n%s", n.Name, log[max(0, len(log)-2000):])
-		}
-	})
+	w.ctx = ctx
 	return w
+}
+
+func startWith(t testing.TB, config mesh.Config) *world {
+	t.Helper()
+	return &world{
+		Mesh: harness.Start(t, config), t: t, ctx: t.Context(),
+		source: t.TempDir(), random: rand.NewChaCha8([32]byte{}), saved: map[string]listing{},
+	}
 }
 
 func (w *world) check(err error) {
 	w.t.Helper()
-	if err != nil {
-		w.t.Fatal(err)
-	}
+	harness.Check(w.t, err)
 }
 
 // run runs a command that must succeed, and returns its last line.
 func (w *world) run(site *mesh.Site, args ...string) []byte {
 	w.t.Helper()
-	result, err := site.Run(w.ctx, nil, args...)
-	w.check(err)
-	w.check(result.Err())
-	return result.LastLine()
+	return harness.Exits(w.t, 0, site, nil, args...).LastLine()
 }
 
 // refused runs a command that must exit with 1, and say the given text.
 func (w *world) refused(site *mesh.Site, text string, args ...string) {
 	w.t.Helper()
-	result, err := site.Run(w.ctx, nil, args...)
-	w.check(err)
-	if result.Exit != 1 || !strings.Contains(string(result.Stderr), text) {
-		w.t.Fatalf("%v: exit %d and %q, want 1 and %q", args, result.Exit, result.Stderr, text)
+	if said := harness.Exits(w.t, 1, site, nil, args...).Stderr; !strings.Contains(string(said), text) {
+		w.t.Fatalf("%v said %q, want %q", args, said, text)
 	}
 }
 
 func (w *world) eventually(what string, done func() bool) {
 	w.t.Helper()
-	for !done() {
-		if w.ctx.Err() != nil {
-			w.t.Fatalf("gave up waiting for %s", what)
-		}
-		time.Sleep(50 * time.Millisecond)
-	}
+	harness.Eventually(w.t, what, done)
 }
 
 // awaitStatus returns the site's first status that matches.
@@ -142,27 +105,16 @@ func (w *world) awaitProblem(site *mesh.Site, text string) api.SiteStatus {
 // heal starts the site's stopped nodes, and waits until it is healthy with all of them.
 func (w *world) heal(site *mesh.Site) api.SiteStatus {
 	w.t.Helper()
-	for _, n := range site.Nodes {
-		w.check(n.Start())
-	}
+	harness.Heal(w.t, site)
 	return w.awaitStatus(site, site.Name+" to heal", func(s *api.SiteStatus) bool { return s.Healthy && len(s.Nodes) == len(site.Nodes) })
 }
 
 func (w *world) leader(site *mesh.Site) *mesh.Node {
 	w.t.Helper()
-	leader, err := site.Leader(w.ctx)
-	w.check(err)
-	return leader
+	return harness.Leader(w.t, site)
 }
 
-func kill(nodes ...*mesh.Node) {
-	for _, n := range nodes {
-		n.Pause() // None outlives another.
-	}
-	for _, n := range nodes {
-		n.Kill()
-	}
-}
+func kill(nodes ...*mesh.Node) { harness.Kill(nodes...) }
 
 // destroy kills nodes and empties their disks.
 func (w *world) destroy(nodes ...*mesh.Node) {

@@ -19,6 +19,7 @@ import (
 
 	"meshvault/internal/lab/mesh"
 	"meshvault/internal/lab/proc"
+	"meshvault/test/harness"
 )
 
 // wanCalls finds, in a node's metrics, the calls that other sites have made. Each is one round trip.
@@ -37,10 +38,10 @@ func (b *bench) read() reading {
 		r.sites = append(r.sites, usageOf(site))
 		for _, node := range site.Nodes {
 			page, err := metricsOf(b.t.Context(), node, b.admin.Credentials.ClientTLS(site.Name, nil))
-			check(b.t, err)
+			harness.Check(b.t, err)
 			for _, match := range wanCalls.FindAllStringSubmatch(page, -1) {
 				count, err := strconv.ParseFloat(match[2], 64)
-				check(b.t, err)
+				harness.Check(b.t, err)
 				r.calls[match[1]] += int(count)
 			}
 		}

@@ -13,15 +13,11 @@ import (
 	"testing"
 	"time"
 
-	"meshvault/internal/cli"
+	"meshvault/test/harness"
 )
 
-// roleVariable makes the test binary stand in for meshvault, or for a crowd of hosts.
-const (
-	roleVariable = "MESHVAULT_SCALE_ROLE"
-	asProgram    = "program"
-	asCrowd      = "crowd"
-)
+// asCrowd makes the test binary stand in for a crowd of hosts.
+const asCrowd = "MESHVAULT_TEST_AS_CROWD"
 
 var (
 	sites    = flag.Int("sites", 2, "sites in the mesh")
@@ -40,22 +36,11 @@ var (
 )
 
 func TestMain(m *testing.M) {
-	switch os.Getenv(roleVariable) {
-	case asProgram:
-		os.Exit(cli.Main())
-	case asCrowd:
-		if err := runCrowd(os.Stdin); err != nil {
-			fmt.Fprintln(os.Stderr, err)
-			os.Exit(1)
-		}
-	default:
-		os.Exit(m.Run())
+	if os.Getenv(asCrowd) == "" {
+		harness.Main(m)
 	}
-}
-
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
+	if err := runCrowd(os.Stdin); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
 	}
 }

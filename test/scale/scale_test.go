@@ -7,7 +7,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -20,6 +19,7 @@ import (
 	"meshvault/internal/lab/links"
 	"meshvault/internal/lab/mesh"
 	"meshvault/internal/lab/proc"
+	"meshvault/test/harness"
 )
 
 const (
@@ -59,26 +59,19 @@ func TestScale(t *testing.T) {
 
 func start(t *testing.T) *bench {
 	b := &bench{t: t}
-	program, err := os.Executable()
-	check(t, err)
 	dir, remove, err := proc.Scratch(*work, false)
-	check(t, err)
-	t.Cleanup(func() { check(t, remove()) })
+	harness.Check(t, err)
+	t.Cleanup(func() { harness.Check(t, remove()) })
 	if *trip > 0 {
 		b.network, err = links.New(links.Config{Seed: 1, Topology: links.Standard(*sites).With(func(_, _ int, s *links.Shape) {
 			s.RoundTrip, s.Mbit = *trip, *mbit
 		})})
-		check(t, err)
+		harness.Check(t, err)
 		t.Cleanup(b.network.Close)
 	}
-	b.Mesh, err = mesh.Start(t.Context(), mesh.Config{
-		Program: program, Dir: dir, LogDir: *logs, Network: b.network,
-		Sites: *sites, Nodes: *nodes, Env: []string{roleVariable + "=" + asProgram},
-	})
-	check(t, err)
-	t.Cleanup(b.Close)
+	b.Mesh = harness.Start(t, mesh.Config{Dir: dir, LogDir: *logs, Network: b.network, Sites: *sites, Nodes: *nodes})
 	b.admin, err = config.LoadProfile(b.Profile)
-	check(t, err)
+	harness.Check(t, err)
 	return b
 }
 
@@ -100,7 +93,7 @@ func (b *bench) play(ctx context.Context, site *mesh.Site, c crowd) error {
 	if err != nil {
 		return err
 	}
-	cmd := site.Command([]string{roleVariable + "=" + asCrowd})
+	cmd := site.Command([]string{asCrowd + "=1"})
 	cmd.Stdin = bytes.NewReader(input)
 	_, err = site.Place.Succeed(ctx, cmd)
 	return err
@@ -126,7 +119,7 @@ func (b *bench) backUp(title string, snapshots, size int) {
 	for _, site := range b.Sites {
 		group.Go(func() error { return b.awaitListed(ctx, site, began) })
 	}
-	check(b.t, group.Wait())
+	harness.Check(b.t, group.Wait())
 	listed, after, names := time.Since(began), b.read(), snapshots*size**hosts
 	b.t.Logf("%s: %d snapshots, %d new chunks; committed in %.1f s, listed everywhere in %.1f s\n%s\n  one node's disk: %s",
 		title, snapshots**hosts, names, slices.Max(committed).Seconds(), listed.Seconds(), after.since(before, names), diskUse(b.Sites[0].Nodes[0]))
@@ -165,7 +158,7 @@ func sampled() []int { return every(0, max(1, *hosts/samples)) }
 
 func (b *bench) verify() {
 	for _, site := range b.Sites {
-		check(b.t, b.play(b.t.Context(), site, crowd{Hosts: sampled(), AtOnce: 4, Last: b.made, Chunks: b.size, Verify: true}))
+		harness.Check(b.t, b.play(b.t.Context(), site, crowd{Hosts: sampled(), AtOnce: 4, Last: b.made, Chunks: b.size, Verify: true}))
 	}
 	b.t.Logf("the latest snapshots of %d hosts read back equal at every site", len(sampled()))
 }
@@ -176,7 +169,7 @@ func (b *bench) list(site *mesh.Site) {
 	for _, host := range sampled() {
 		var listed []json.RawMessage
 		began := time.Now()
-		check(b.t, site.Ask(b.t.Context(), &listed, "snapshots", "--host", hostName(host)))
+		harness.Check(b.t, site.Ask(b.t.Context(), &listed, "snapshots", "--host", hostName(host)))
 		times = append(times, time.Since(began).Round(time.Millisecond))
 		if len(listed) != b.made {
 			b.t.Fatalf("%s lists %d snapshots of %s, want %d", site.Name, len(listed), hostName(host), b.made)
@@ -194,17 +187,12 @@ func (b *bench) restart(site *mesh.Site) {
 		}
 		began := time.Now()
 		for _, node := range victims {
-			check(b.t, node.Start())
+			harness.Check(b.t, node.Start())
 		}
-		check(b.t, site.WaitHealthy(b.t.Context()))
+		harness.Check(b.t, site.WaitHealthy(b.t.Context()))
 		b.t.Logf("healthy %.1f s after restarting %s", time.Since(began).Seconds(), what)
 	}
-	leader := func() *mesh.Node {
-		node, err := site.Leader(b.t.Context())
-		check(b.t, err)
-		return node
-	}
-	again("a stopped leader", (*mesh.Node).Stop, leader())
-	again("a killed leader", (*mesh.Node).Kill, leader())
+	again("a stopped leader", (*mesh.Node).Stop, harness.Leader(b.t, site))
+	again("a killed leader", (*mesh.Node).Kill, harness.Leader(b.t, site))
 	again("a killed site", (*mesh.Node).Kill, site.Nodes...)
 }

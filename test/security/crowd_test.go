@@ -19,6 +19,7 @@ import (
 	"meshvault/internal/format/record"
 	"meshvault/internal/rpc"
 	"meshvault/internal/trust"
+	"meshvault/test/harness"
 )
 
 var (
@@ -123,10 +124,10 @@ func prepareUpload(t *testing.T, host string, seed uint64) (api.UploadRequest, c
 		extent := manifest.Extent{Name: chunk.Sum(part), Size: uint64(len(part)), Cut: manifest.CutOf(part)}
 		chunks = append(chunks, chunk.Chunk{Name: extent.Name, Data: part})
 		name := fmt.Sprintf("%09d", len(chunks))
-		check(t, dir.Add(&manifest.Entry{Name: name, Type: manifest.File, Content: manifest.Content{Size: extent.Size, Extents: []manifest.Extent{extent}}}))
+		harness.Check(t, dir.Add(&manifest.Entry{Name: name, Type: manifest.File, Content: manifest.Content{Size: extent.Size, Extents: []manifest.Extent{extent}}}))
 	}
 	root, err := dir.Finish()
-	check(t, err)
+	harness.Check(t, err)
 	blocks := block.Build(chunks)
 	return api.UploadRequest{Host: host, Key: record.NewKey(), Names: block.Names(blocks), Bulk: rpc.Bulk{Parts: block.Encodings(blocks)}}, root
 }

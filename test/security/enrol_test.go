@@ -15,6 +15,7 @@ import (
 	"meshvault/internal/lab/mesh"
 	"meshvault/internal/rpc"
 	"meshvault/internal/trust"
+	"meshvault/test/harness"
 )
 
 func TestTokens(t *testing.T) {
@@ -45,15 +46,15 @@ func TestTokens(t *testing.T) {
 	// An attempt whose reply was lost left its key behind, and can be repeated.
 	out := token.newPath()
 	pending, err := config.LoadOrMakeKey(out + ".key")
-	check(t, err)
+	harness.Check(t, err)
 	public, err := pending.Public()
-	check(t, err)
+	harness.Check(t, err)
 	_, err = client.Call(t.Context(), token.connect(), api.Issue, &api.IssueRequest{Role: trust.Host, Name: "web-3", PublicKey: public})
-	check(t, err)
+	harness.Check(t, err)
 	token.exits(0, "enrol", "web-3", "--out", out)
 
 	admin.exits(0, "credential", "revoke", "token", "rollout", "--enrolled")
-	eventually(t, "its hosts are refused", func() bool { return first.denied() && second.denied() })
+	harness.Eventually(t, "its hosts are refused", func() bool { return first.denied() && second.denied() })
 	token.exits(exitDenied, "enrol", "web-4", "--out", token.newPath())
 	admin.grant("token", "add", "next").exits(exitDenied, "enrol", "web-1", "--out", token.newPath())
 	if !added.accepted() {
@@ -69,12 +70,12 @@ func TestEnrolmentAndRevocationAcrossAPartition(t *testing.T) {
 	a, b := m.Sites[0], m.Sites[1]
 
 	// The sites never run together, so b hears nothing of what a does.
-	stop(b)
+	harness.Kill(b.Nodes...)
 	token, lost := admin.grant("token", "add", "rollout"), admin.grant("host", "add", "lost")
 	genuine, roaming := token.grant("enrol", "web"), token.grant("enrol", "roaming")
 	admin.exits(0, "credential", "revoke", "host", "lost")
-	stop(a)
-	restart(t, b)
+	harness.Kill(a.Nodes...)
+	harness.Heal(t, b)
 	roaming.at(b).backup("made after failing over")
 	impostor := token.at(b).grant("enrol", "web")
 	lost.at(b).exits(0, "credential", "renew") // in the hope of outliving the revocation
@@ -83,16 +84,16 @@ func TestEnrolmentAndRevocationAcrossAPartition(t *testing.T) {
 		_, err := client.Call(t.Context(), open, api.Snapshots, &api.SnapshotsRequest{})
 		return err
 	}
-	check(t, listing())
+	harness.Check(t, listing())
 
-	restart(t, a)
-	eventually(t, "an open connection is refused", func() bool { return rpc.CodeOf(listing()) == rpc.Denied })
+	harness.Heal(t, a)
+	harness.Eventually(t, "an open connection is refused", func() bool { return rpc.CodeOf(listing()) == rpc.Denied })
 	for _, site := range m.Sites {
-		eventually(t, "neither claimant is believed", func() bool { return genuine.at(site).denied() && impostor.at(site).denied() })
+		harness.Eventually(t, "neither claimant is believed", func() bool { return genuine.at(site).denied() && impostor.at(site).denied() })
 	}
 	admin.exits(0, "credential", "revoke", "--key", string(impostor.load().Credentials.Identity().Key))
 	for _, site := range m.Sites {
-		eventually(t, "the remaining one is", func() bool {
+		harness.Eventually(t, "the remaining one is", func() bool {
 			return genuine.at(site).accepted() && impostor.at(site).denied() && lost.at(site).denied()
 		})
 	}
@@ -101,7 +102,7 @@ func TestEnrolmentAndRevocationAcrossAPartition(t *testing.T) {
 func loadNode(t *testing.T, m *mesh.Mesh, node *mesh.Node) *trust.Credentials {
 	t.Helper()
 	loaded, err := config.LoadNode(filepath.Join(m.Kit, "nodes", node.Name, "node.toml"))
-	check(t, err)
+	harness.Check(t, err)
 	return loaded.Credentials
 }
 
@@ -110,16 +111,16 @@ func forge(admin user, node *trust.Credentials, id trust.Identity) user {
 	t := admin.t
 	t.Helper()
 	key, err := trust.NewKey()
-	check(t, err)
+	harness.Check(t, err)
 	public, err := key.Public()
-	check(t, err)
+	harness.Check(t, err)
 	chain, err := node.Issue(id, public)
-	check(t, err)
+	harness.Check(t, err)
 	profile := admin.load()
 	profile.Credentials, err = node.Adopt(key, chain)
-	check(t, err)
+	harness.Check(t, err)
 	forged := user{t, admin.newPath(), admin.site}
-	check(t, profile.Save(forged.profile))
+	harness.Check(t, profile.Save(forged.profile))
 	return forged
 }
 
@@ -128,10 +129,10 @@ func TestHostCredentialsRenewThemselves(t *testing.T) {
 	m, admin := start(t, 1)
 	node := loadNode(t, m, admin.site.Nodes[0])
 	ageing := forge(admin, node, trust.Identity{Role: trust.Host, Name: "web", Expires: time.Now().Add(time.Hour)})
-	check(t, os.Chmod(ageing.profile, 0o640))
+	harness.Check(t, os.Chmod(ageing.profile, 0o640))
 	ageing.backup("any night")
 	info, err := os.Stat(ageing.profile)
-	check(t, err)
+	harness.Check(t, err)
 	if left := time.Until(ageing.load().Credentials.Identity().Expires); left < 360*24*time.Hour || info.Mode() != 0o640 || !ageing.accepted() {
 		t.Errorf("after a backup it has %s left, and mode %s", left, info.Mode())
 	}
@@ -140,7 +141,7 @@ func TestHostCredentialsRenewThemselves(t *testing.T) {
 	expired.exits(exitDenied, "credential", "renew")
 
 	other, err := expired.load().Credentials.Key().Public()
-	check(t, err)
+	harness.Check(t, err)
 	if _, err := client.Call(t.Context(), ageing.connect(), api.Extend, &api.ExtendRequest{PublicKey: other}); rpc.CodeOf(err) != rpc.Denied {
 		t.Errorf("renewing for another key gave %v", err)
 	}
@@ -150,7 +151,7 @@ func TestStolenNodeCanBeShutOut(t *testing.T) {
 	t.Parallel()
 	m, admin := start(t, 2)
 	stolen := m.Sites[0].Nodes[2]
-	eventually(t, "the node has registered", func() bool { return len(ask[[]any](admin, "credential", "list", "node", stolen.Name)) == 1 })
+	harness.Eventually(t, "the node has registered", func() bool { return len(ask[[]any](admin, "credential", "list", "node", stolen.Name)) == 1 })
 	stolen.Kill()
 	keys := loadNode(t, m, stolen)
 	minted := forge(admin, keys, trust.Identity{Role: trust.Restorer, Name: "thief", Expires: time.Now().Add(time.Hour)})
@@ -162,7 +163,7 @@ func TestStolenNodeCanBeShutOut(t *testing.T) {
 	asNode := rpc.NewClient(keys, rpc.Options{})
 	defer asNode.Close()
 	for _, site := range m.Sites {
-		eventually(t, "the node and all that it signed are refused", func() bool {
+		harness.Eventually(t, "the node and all that it signed are refused", func() bool {
 			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 			defer cancel()
 			_, err := rpc.Ping.Call(ctx, asNode, site.Nodes[0].Address, nil)

@@ -7,6 +7,8 @@ import (
 	"crypto/x509"
 	"net/http"
 	"testing"
+
+	"meshvault/test/harness"
 )
 
 func TestHealthNeedsOnlyTheRootCertificate(t *testing.T) {
@@ -18,7 +20,7 @@ func TestHealthNeedsOnlyTheRootCertificate(t *testing.T) {
 	nodes := m.Nodes()
 	health := func() int {
 		resp, err := monitor.Get("https://" + nodes[0].Address + "/healthz")
-		check(t, err)
+		harness.Check(t, err)
 		defer resp.Body.Close()
 		return resp.StatusCode
 	}

@@ -18,6 +18,7 @@ import (
 	"meshvault/internal/format/manifest"
 	"meshvault/internal/format/record"
 	"meshvault/internal/rpc"
+	"meshvault/test/harness"
 )
 
 const secret = "payroll for March, which only one host has"
@@ -34,7 +35,7 @@ func (r rogue) upload(data []byte) api.Receipt {
 	req := api.UploadRequest{Host: r.name, Key: record.NewKey(), Names: []chunk.Name{chunk.Sum(data)}}
 	req.Parts = block.Encodings(block.Build([]chunk.Chunk{{Name: req.Names[0], Data: data}}))
 	resp, err := client.Call(r.t.Context(), r.site, api.Upload, &req)
-	check(r.t, err)
+	harness.Check(r.t, err)
 	return api.Receipt{Names: req.Names, MAC: resp.MAC}
 }
 
@@ -48,10 +49,10 @@ func (r rogue) claim(content string) *api.CommitRequest {
 	})
 	size := uint64(len(content))
 	extent := manifest.Extent{Name: chunk.Sum([]byte(content)), Size: size, Cut: manifest.CutOf([]byte(content))}
-	check(r.t, dir.Add(&manifest.Entry{Name: "loot", Type: manifest.File, Content: manifest.Content{Size: size, Extents: []manifest.Extent{extent}}}))
+	harness.Check(r.t, dir.Add(&manifest.Entry{Name: "loot", Type: manifest.File, Content: manifest.Content{Size: size, Extents: []manifest.Extent{extent}}}))
 	var err error
 	req.Root, err = dir.Finish()
-	check(r.t, err)
+	harness.Check(r.t, err)
 	return req
 }
 
@@ -121,12 +122,12 @@ func TestHostsAreKeptApart(t *testing.T) {
 			"a root that was saved as a file's content": func(req *api.CommitRequest) {
 				// The tree that claims the secret is one node. Hide it in an honest snapshot.
 				hidden, err := admin.connect().Source(ownInfo.ID).Get(t.Context(), []chunk.Name{req.Root})
-				check(t, err)
+				harness.Check(t, err)
 				node := hidden[0]
 				honest := r.claim(string(node))
 				honest.Receipts = append(honest.Receipts, r.upload(node))
 				resp, err := r.commit(honest)
-				check(t, err)
+				harness.Check(t, err)
 				req.Base, req.Receipts = resp.Snapshot.ID, nil
 			},
 		}
@@ -169,9 +170,9 @@ func TestDataDiskShowsNoContent(t *testing.T) {
 	t.Parallel()
 	m, admin := start(t, 1)
 	admin.backup(secret, "--host", "db")
-	stop(m.Sites[0])
+	harness.Kill(m.Sites[0].Nodes...)
 	for _, node := range m.Nodes() {
-		check(t, filepath.WalkDir(node.DataDir, func(file string, entry fs.DirEntry, err error) error {
+		harness.Check(t, filepath.WalkDir(node.DataDir, func(file string, entry fs.DirEntry, err error) error {
 			if err != nil || !entry.Type().IsRegular() {
 				return err
 			}

@@ -11,6 +11,7 @@ import (
 
 	"meshvault/internal/api"
 	"meshvault/internal/format/chunk"
+	"meshvault/test/harness"
 )
 
 func TestRolesAndTheAuditLog(t *testing.T) {
@@ -53,9 +54,9 @@ func TestRolesAndTheAuditLog(t *testing.T) {
 	local.exits(0, "hold", id)
 
 	// The host and its site are gone, and nothing of theirs is needed.
-	eventually(t, "the other site has the entry", func() bool { return len(ask[[]api.AuditEntry](admin.at(away), "audit", "hold")) == 1 })
-	check(t, os.Remove(host.profile))
-	stop(home)
+	harness.Eventually(t, "the other site has the entry", func() bool { return len(ask[[]api.AuditEntry](admin.at(away), "audit", "hold")) == 1 })
+	harness.Check(t, os.Remove(host.profile))
+	harness.Kill(home.Nodes...)
 	restorer.at(away).restores(id, path, secret)
 
 	log := ask[[]api.AuditEntry](viewer.at(away), "audit")
@@ -77,26 +78,26 @@ func TestSiteKeepsItsOwnTrashPeriod(t *testing.T) {
 	t.Parallel()
 	m, admin := start(t, 2)
 	hasty, careful := m.Sites[0], m.Sites[1]
-	stop(careful)
+	harness.Kill(careful.Nodes...)
 	for _, node := range careful.Nodes {
 		file := filepath.Join(m.Kit, "nodes", node.Name, "node.toml")
 		text, err := os.ReadFile(file)
-		check(t, err)
-		check(t, os.WriteFile(file, []byte(strings.Replace(string(text), "trash = '0s'", "trash = '7d'", 1)), 0o600))
+		harness.Check(t, err)
+		harness.Check(t, os.WriteFile(file, []byte(strings.Replace(string(text), "trash = '0s'", "trash = '7d'", 1)), 0o600))
 	}
-	restart(t, careful)
+	harness.Heal(t, careful)
 
 	id, path := admin.backup(secret, "--host", "db", "--wait-for", "all")
 	vandal := admin.at(hasty).grant("operator", "add", "vandal", "--role", "admin")
 	vandal.exits(0, "forget", id)
 	vandal.exits(exitDenied, "site", "retire", careful.Name)
-	eventually(t, "the expiry has spread", func() bool { return len(ask[[]any](admin.at(careful), "snapshots")) == 0 })
+	harness.Eventually(t, "the expiry has spread", func() bool { return len(ask[[]any](admin.at(careful), "snapshots")) == 0 })
 	for _, u := range []user{vandal, admin.at(careful), vandal} {
 		u.exits(0, "gc")
 	}
 
 	admin.at(careful).exits(0, "undelete", id)
-	eventually(t, "it is back everywhere", func() bool { return len(ask[[]any](vandal, "snapshots")) == 1 })
+	harness.Eventually(t, "it is back everywhere", func() bool { return len(ask[[]any](vandal, "snapshots")) == 1 })
 	for _, site := range m.Sites {
 		admin.at(site).restores(id, path, secret)
 	}

@@ -5,30 +5,14 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
-	"fmt"
-	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
 
 	"meshvault/internal/format/chunk"
+	"meshvault/internal/sample"
 )
-
-func noise(seed byte, size int) []byte {
-	data := make([]byte, size)
-	_, _ = rand.NewChaCha8([32]byte{seed}).Read(data)
-	return data
-}
-
-func text(seed byte, size int) []byte {
-	r := rand.New(rand.NewPCG(uint64(seed), 0))
-	var data []byte
-	for len(data) < size {
-		data = fmt.Appendf(data, "container %d left berth %d\n", r.IntN(100000), r.IntN(40))
-	}
-	return data[:size]
-}
 
 func named(data []byte) chunk.Chunk { return chunk.Chunk{Name: chunk.Sum(data), Data: data} }
 
@@ -47,7 +31,7 @@ func TestKeepAndDecodeReturnTheChosenChunksInOrder(t *testing.T) {
 		var keep []bool
 		var want []chunk.Name
 		for i := range rapid.IntRange(0, 20).Draw(t, "count") {
-			fill := rapid.SampledFrom([]func(byte, int) []byte{noise, text}).Draw(t, "fill")
+			fill := rapid.SampledFrom([]func(byte, int) []byte{sample.Noise[byte], sample.Text[byte]}).Draw(t, "fill")
 			c := named(fill(byte(i), rapid.SampledFrom([]int{0, 1, 300, 20_000, 70_000}).Draw(t, "size")))
 			chunks, keep = append(chunks, c), append(keep, rapid.IntRange(0, 3).Draw(t, "keep") < 3)
 			if keep[i] {
@@ -64,7 +48,7 @@ func TestKeepAndDecodeReturnTheChosenChunksInOrder(t *testing.T) {
 }
 
 func TestKeepReusesWholeBlocks(t *testing.T) {
-	blocks := Build([]chunk.Chunk{named(text(1, 70_000)), named(text(2, chunk.MaxSize))})
+	blocks := Build([]chunk.Chunk{named(sample.Text(1, 70_000)), named(sample.Text(2, chunk.MaxSize))})
 	kept := Keep(blocks, func(i int) bool { return i == 1 })
 	if len(kept) != 1 || &kept[0].Encoded[0] != &blocks[1].Encoded[0] {
 		t.Fatal("a whole block was encoded again")
@@ -83,11 +67,11 @@ func TestOnlyNoiseIsStoredRaw(t *testing.T) {
 		data  []byte
 		codec byte
 	}{
-		"noise":           {noise(1, 70_000), codecRaw},
-		"text":            {text(1, 70_000), codecZstd},
+		"noise":           {sample.Noise(1, 70_000), codecRaw},
+		"text":            {sample.Text(1, 70_000), codecZstd},
 		"counter":         {counter, codecZstd},
-		"noise then zero": {append(noise(1, 60_000), make([]byte, 6000)...), codecZstd},
-		"repeated page":   {bytes.Repeat(noise(1, 4096), 16), codecZstd},
+		"noise then zero": {append(sample.Noise(1, 60_000), make([]byte, 6000)...), codecZstd},
+		"repeated page":   {bytes.Repeat(sample.Noise(1, 4096), 16), codecZstd},
 	} {
 		if got := Build([]chunk.Chunk{named(c.data)})[0].Encoded[0]; got != c.codec {
 			t.Errorf("%s: codec %#x, want %#x", name, got, c.codec)
@@ -117,8 +101,8 @@ func TestBombsAreRefused(t *testing.T) {
 }
 
 func FuzzDecodeAll(f *testing.F) {
-	f.Add(Build([]chunk.Chunk{named(text(1, 500)), named(text(2, 90))})[0].Encoded)
-	f.Add(Build([]chunk.Chunk{named(noise(1, 50))})[0].Encoded)
+	f.Add(Build([]chunk.Chunk{named(sample.Text(1, 500)), named(sample.Text(2, 90))})[0].Encoded)
+	f.Add(Build([]chunk.Chunk{named(sample.Noise(1, 50))})[0].Encoded)
 	f.Fuzz(func(t *testing.T, buf []byte) {
 		blocks, err := DecodeAll(buf)
 		if err == nil && !bytes.Equal(bytes.Join(Encodings(blocks), nil), buf) {
@@ -131,7 +115,7 @@ func FuzzDecodeAll(f *testing.F) {
 }
 
 func BenchmarkBuild(b *testing.B) {
-	for name, data := range map[string][]byte{"noise": noise(1, 64<<10), "text": text(1, 64<<10)} {
+	for name, data := range map[string][]byte{"noise": sample.Noise(1, 64<<10), "text": sample.Text(1, 64<<10)} {
 		chunks := []chunk.Chunk{named(data)}
 		b.Run(name, func(b *testing.B) {
 			b.SetBytes(int64(len(data)))

@@ -3,19 +3,14 @@ package chunk
 import (
 	"bytes"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"meshvault/internal/sample"
 
 	"github.com/fxamacker/cbor/v2"
 	"pgregory.net/rapid"
 )
-
-func noise(seed byte, n int) []byte {
-	data := make([]byte, n)
-	_, _ = rand.NewChaCha8([32]byte{seed}).Read(data)
-	return data
-}
 
 func sizes(chunks [][]byte) []int {
 	out := make([]int, len(chunks))
@@ -27,7 +22,7 @@ func sizes(chunks [][]byte) []int {
 
 // The cut points and the hash are format. If this test fails, every stored file looks new.
 func TestGolden(t *testing.T) {
-	chunks, _ := Split(slices.Concat(noise(1, 500_000), make([]byte, 200_000), noise(2, 200_000)), true)
+	chunks, _ := Split(slices.Concat(sample.Noise(1, 500_000), make([]byte, 200_000), sample.Noise(2, 200_000)), true)
 	const want = "[95598 50841 69148 60177 49925 54908 87241 49152 49152 49152 49152 61747 97142 76665]"
 	if got := fmt.Sprint(sizes(chunks)); got != want {
 		t.Errorf("sizes = %s", got)
@@ -43,13 +38,13 @@ func mixed(t *rapid.T) []byte {
 	for range rapid.IntRange(0, 5).Draw(t, "pieces") {
 		n := rapid.IntRange(0, 400).Draw(t, "KiB")<<10 + rapid.IntRange(0, 9).Draw(t, "odd")
 		period := rapid.SampledFrom([]int{1, 2, 3000, n + 1}).Draw(t, "period")
-		data = append(data, bytes.Repeat(noise(rapid.Byte().Draw(t, "seed"), period), n/period+1)[:n]...)
+		data = append(data, bytes.Repeat(sample.Noise(rapid.Byte().Draw(t, "seed"), period), n/period+1)[:n]...)
 	}
 	return data
 }
 
 func TestMarksFollowTheirDefinition(t *testing.T) {
-	data := noise(3, 1<<20+77)
+	data := sample.Noise(3, 1<<20+77)
 	var want []mark
 	var hash uint64
 	for i, b := range data[:len(data)-1] {
@@ -87,13 +82,13 @@ func TestCutsDoNotDependOnBuffers(t *testing.T) {
 }
 
 func TestAnInsertionChangesFewChunks(t *testing.T) {
-	data := noise(4, 8<<20)
+	data := sample.Noise(4, 8<<20)
 	old := Map{}
 	chunks, _ := Split(data, true)
 	for _, c := range chunks {
 		old.Add(c)
 	}
-	chunks, _ = Split(slices.Insert(data, 3<<20, noise(5, 100)...), true)
+	chunks, _ = Split(slices.Insert(data, 3<<20, sample.Noise(5, 100)...), true)
 	if fresh := slices.DeleteFunc(chunks, func(c []byte) bool { return old[Sum(c)] != nil }); len(fresh) > 2 {
 		t.Errorf("%d new chunks", len(fresh))
 	}
@@ -115,7 +110,7 @@ func TestNameEncodings(t *testing.T) {
 }
 
 func BenchmarkSplit(b *testing.B) {
-	data := noise(6, 4<<20)
+	data := sample.Noise(6, 4<<20)
 	b.SetBytes(int64(len(data)))
 	for b.Loop() {
 		Split(data, true)

@@ -2,25 +2,20 @@ package delta
 
 import (
 	"bytes"
-	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"meshvault/internal/sample"
+
 	"pgregory.net/rapid"
 )
-
-func noise(seed byte, n int) []byte {
-	b := make([]byte, n)
-	_, _ = rand.NewChaCha8([32]byte{seed}).Read(b)
-	return b
-}
 
 func ignore(int, int) {}
 
 func TestAnyEditsRoundTrip(t *testing.T) {
 	var e Encoder
 	rapid.Check(t, func(t *rapid.T) {
-		unit := noise(rapid.Byte().Draw(t, "seed"), rapid.IntRange(0, 5000).Draw(t, "period"))
+		unit := sample.Noise(rapid.Byte().Draw(t, "seed"), rapid.IntRange(0, 5000).Draw(t, "period"))
 		base := bytes.Repeat(unit, rapid.IntRange(1, 5).Draw(t, "repeats"))
 		e.Reset(base)
 		var want []byte
@@ -46,14 +41,14 @@ func TestAnyEditsRoundTrip(t *testing.T) {
 }
 
 func TestSmallEditsMakeSmallPatches(t *testing.T) {
-	base := noise(1, 1<<20)
+	base := sample.Noise(1, 1<<20)
 	overwritten := slices.Clone(base)
 	for i := 500; i < len(base); i += 10_000 {
 		copy(overwritten[i:], "0123456789")
 	}
 	for name, target := range map[string][]byte{
 		"overwritten": overwritten,
-		"inserted":    slices.Insert(slices.Clone(base), 12_345, noise(2, 1000)...),
+		"inserted":    slices.Insert(slices.Clone(base), 12_345, sample.Noise(2, 1000)...),
 		"swapped":     slices.Concat(base[700_001:], base[:700_001]),
 	} {
 		var e Encoder
@@ -75,10 +70,10 @@ func FuzzApply(f *testing.F) {
 }
 
 func BenchmarkScatteredEdits(b *testing.B) {
-	base := noise(1, 4<<20)
+	base := sample.Noise(1, 4<<20)
 	target := slices.Clone(base)
 	for i := 0; i < len(target)-50; i += 9000 {
-		copy(target[i:], noise(byte(i), 50))
+		copy(target[i:], sample.Noise(byte(i), 50))
 	}
 	var e Encoder
 	b.SetBytes(int64(len(target)))

@@ -2,9 +2,7 @@ package segment
 
 import (
 	"errors"
-	"fmt"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -12,21 +10,8 @@ import (
 
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
+	"meshvault/internal/sample"
 )
-
-func noise(seed byte, n int) []byte {
-	b := make([]byte, n)
-	_, _ = rand.NewChaCha8([32]byte{seed}).Read(b)
-	return b
-}
-
-func text(seed byte, n int) []byte {
-	var b []byte
-	for r := rand.New(rand.NewPCG(uint64(seed), 1)); len(b) < n; {
-		b = fmt.Appendf(b, "container %d left berth %d\n", r.IntN(1e6), r.IntN(40))
-	}
-	return b[:n]
-}
 
 // decode gives the decoder only the bases that the body asks for.
 func decode(body []byte, bases [][]byte) (map[chunk.Name]bool, error) {
@@ -53,7 +38,7 @@ func decode(body []byte, bases [][]byte) (map[chunk.Name]bool, error) {
 
 func TestRoundTrip(t *testing.T) {
 	data := rapid.Custom(func(t *rapid.T) []byte {
-		kind := rapid.SampledFrom([]func(byte, int) []byte{noise, text}).Draw(t, "kind")
+		kind := rapid.SampledFrom([]func(byte, int) []byte{sample.Noise[byte], sample.Text[byte]}).Draw(t, "kind")
 		return kind(rapid.ByteMax(3).Draw(t, "seed"), rapid.IntRange(0, 70_000).Draw(t, "size"))
 	})
 	rapid.Check(t, func(t *rapid.T) {
@@ -74,7 +59,7 @@ func TestRoundTrip(t *testing.T) {
 }
 
 func TestEditTravelsAsDeltaAndNeedsItsBase(t *testing.T) {
-	bases := [][]byte{noise(1, 60_000), noise(2, 60_000), noise(3, 60_000)}
+	bases := [][]byte{sample.Noise(1, 60_000), sample.Noise(2, 60_000), sample.Noise(3, 60_000)}
 	edited := slices.Concat(bases[0][30_000:], []byte("edit"), bases[1][:30_000])
 	body, patched := Encode(block.Build([]chunk.Chunk{chunk.New(edited)}), bases, Quick)
 	if !patched || len(body) > 100 {
@@ -89,17 +74,17 @@ func TestEditTravelsAsDeltaAndNeedsItsBase(t *testing.T) {
 }
 
 func TestUnrelatedBaseCostsAlmostNothing(t *testing.T) {
-	blocks := block.Build([]chunk.Chunk{chunk.New(noise(1, 60_000))})
-	body, patched := Encode(blocks, [][]byte{noise(2, 60_000)}, Thorough)
+	blocks := block.Build([]chunk.Chunk{chunk.New(sample.Noise(1, 60_000))})
+	body, patched := Encode(blocks, [][]byte{sample.Noise(2, 60_000)}, Thorough)
 	if patched || len(body) > len(blocks[0].Encoded)+16 {
 		t.Fatalf("%d bytes for a block of %d", len(body), len(blocks[0].Encoded))
 	}
 }
 
 func FuzzDecode(f *testing.F) {
-	bases := [][]byte{text(1, 500), noise(1, 100)}
+	bases := [][]byte{sample.Text(1, 500), sample.Noise(1, 100)}
 	for _, effort := range []Effort{Quick, Thorough} {
-		body, _ := Encode(block.Build([]chunk.Chunk{chunk.New(text(1, 900)), chunk.New(noise(2, 40))}), bases, effort)
+		body, _ := Encode(block.Build([]chunk.Chunk{chunk.New(sample.Text(1, 900)), chunk.New(sample.Noise(2, 40))}), bases, effort)
 		f.Add(body)
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {

@@ -3,7 +3,6 @@ package backup_test
 import (
 	"bytes"
 	"io/fs"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,6 +15,7 @@ import (
 	"meshvault/internal/format/manifest"
 	"meshvault/internal/host/backup"
 	"meshvault/internal/host/cache"
+	"meshvault/internal/sample"
 )
 
 // host is a folder to back up, a cache, and a site.
@@ -66,11 +66,7 @@ func (h *host) write(name string, data ...[]byte) {
 
 func (h *host) rename(from, to string) { h.must(os.Rename(h.path(from), h.path(to))) }
 
-func noise(seed, size int) []byte {
-	data := make([]byte, size)
-	_, _ = rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8), byte(seed >> 16)}).Read(data)
-	return data
-}
+func noise(seed, size int) []byte { return sample.Noise(seed, size) }
 
 // edited returns data with a byte changed at every step.
 func edited(data []byte, step int) []byte {

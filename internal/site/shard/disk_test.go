@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"io"
-	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -12,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"meshvault/internal/format/pack"
+	"meshvault/internal/sample"
 )
 
 func check(t rapid.TB, err error) {
@@ -19,12 +19,6 @@ func check(t rapid.TB, err error) {
 	if err != nil {
 		t.Fatal(err)
 	}
-}
-
-func noise(size int) []byte {
-	data := make([]byte, size)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
-	return data
 }
 
 var name = Name{Pack: pack.ID{0xf1, 2}, Stamp: 77, Nonce: 5}
@@ -51,7 +45,7 @@ func rewrite(t rapid.TB, d *Disk, n Name, change func([]byte) []byte) {
 
 func TestAnyRangesReadBackAfterAPowerCut(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		data := noise(rapid.IntRange(1, 10*PageSize).Draw(t, "size"))
+		data := sample.Noise(0, rapid.IntRange(1, 10*PageSize).Draw(t, "size"))
 		cuts := slices.Sorted(slices.Values(rapid.SliceOfNDistinct(rapid.IntRange(0, len(data)), 2, 10, rapid.ID).Draw(t, "cuts")))
 		var ranges []pack.Range
 		var want [][]byte
@@ -68,7 +62,7 @@ func TestAnyRangesReadBackAfterAPowerCut(t *testing.T) {
 func TestEveryFlippedByteAndEveryCutIsFound(t *testing.T) {
 	const size = 2*PageSize + 100
 	rapid.Check(t, func(t *rapid.T) {
-		d, at := stored(t, noise(size)), int(FileSize(size))-1-rapid.IntRange(0, int(FileSize(size))-1).Draw(t, "from the end")
+		d, at := stored(t, sample.Noise(0, size)), int(FileSize(size))-1-rapid.IntRange(0, int(FileSize(size))-1).Draw(t, "from the end")
 		cut := rapid.Bool().Draw(t, "cut")
 		rewrite(t, d, name, func(file []byte) []byte {
 			if file[at]++; cut {
@@ -87,7 +81,7 @@ func TestEveryFlippedByteAndEveryCutIsFound(t *testing.T) {
 }
 
 func TestAFileUnderAnotherNameIsRotten(t *testing.T) {
-	d, other := stored(t, noise(100)), Name{Pack: name.Pack, Stamp: 77, Nonce: 6}
+	d, other := stored(t, sample.Noise(0, 100)), Name{Pack: name.Pack, Stamp: 77, Nonce: 6}
 	rewrite(t, d, other, slices.Clone)
 	for n, want := range map[Name]bool{name: true, other: false, {}: false} {
 		if good, err := d.Verify(n, 100); good != want || err != nil {
@@ -99,13 +93,13 @@ func TestAFileUnderAnotherNameIsRotten(t *testing.T) {
 func TestTheReserveIsOnlyForThoseWhoAskForIt(t *testing.T) {
 	d, err := Open(vfs.NewMem(), "shards", 100_000)
 	check(t, err)
-	check(t, d.Put(name, Label{}, noise(85_000), false))
-	check(t, d.Put(name, Label{}, noise(85_000), false)) // delivered twice
-	if err := d.Put(Name{}, Label{}, noise(10_000), false); !errors.Is(err, ErrFull) {
+	check(t, d.Put(name, Label{}, sample.Noise(0, 85_000), false))
+	check(t, d.Put(name, Label{}, sample.Noise(0, 85_000), false)) // delivered twice
+	if err := d.Put(Name{}, Label{}, sample.Noise(0, 10_000), false); !errors.Is(err, ErrFull) {
 		t.Fatalf("got %v", err)
 	}
-	check(t, d.Put(Name{}, Label{}, noise(10_000), true))
-	if err := d.Put(Name{Nonce: 1}, Label{}, noise(10_000), true); !errors.Is(err, ErrFull) {
+	check(t, d.Put(Name{}, Label{}, sample.Noise(0, 10_000), true))
+	if err := d.Put(Name{Nonce: 1}, Label{}, sample.Noise(0, 10_000), true); !errors.Is(err, ErrFull) {
 		t.Fatalf("got %v", err)
 	}
 	check(t, errors.Join(d.Remove(Name{}), d.Remove(Name{})))

@@ -2,20 +2,16 @@ package storetest
 
 import (
 	"bytes"
-	"encoding/binary"
-	"math/rand/v2"
 
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
+	"meshvault/internal/sample"
 	"meshvault/internal/site/store"
 )
 
 // Chunks returns count incompressible chunks of one size. They depend only on seed.
 func Chunks(seed uint64, count, size int) []chunk.Chunk {
-	var key [32]byte
-	binary.LittleEndian.PutUint64(key[:], seed)
-	data := make([]byte, count*size)
-	_, _ = rand.NewChaCha8(key).Read(data) // It never fails.
+	data := sample.Noise(seed, count*size)
 	chunks := make([]chunk.Chunk, count)
 	for i := range chunks {
 		chunks[i] = chunk.New(data[i*size : (i+1)*size])
