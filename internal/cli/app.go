@@ -107,7 +107,7 @@ func (a *app) atSite(do func(*client.Site) error) error {
 		if i > 0 {
 			a.messages.Printf("%v; trying %s", err, site.Name)
 		}
-		if err = do(site); !errors.Is(err, client.ErrUnreachable) {
+		if err = do(site); !errors.Is(err, client.ErrUnreachable) && rpc.CodeOf(err) != rpc.Retired {
 			break
 		}
 	}

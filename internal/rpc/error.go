@@ -19,6 +19,7 @@ const (
 	Full        Code = "full"        // there is no room to store it
 	Busy        Code = "busy"        // try again shortly
 	Unavailable Code = "unavailable" // try another node; the call may have taken effect
+	Retired     Code = "retired"     // try another site
 	Internal    Code = "internal"    // anything else
 )
 
@@ -69,6 +70,8 @@ func (c Code) httpStatus() int {
 		return http.StatusNotFound
 	case Conflict:
 		return http.StatusConflict
+	case Retired:
+		return http.StatusGone
 	case Full:
 		return http.StatusInsufficientStorage
 	case Busy:

@@ -31,11 +31,27 @@ func TestARetiredSiteIsForgottenUntilItReturns(t *testing.T) {
 	if s := w.awaitProblem(b, "meshvault site add "+b.Name); s.Healthy {
 		t.Error("a retired site calls itself healthy")
 	}
-	later := w.backup(b)
-	w.eventually("its next snapshot", func() bool { return slices.Contains(w.listed(a), later) })
+	w.refused(b, "is retired, and takes no backups", "backup", w.source, "--host", "web")
+	w.verify(b)
 
 	w.run(a, "site", "add", b.Name, "--kit", w.Kit)
 	w.heal(b)
 	w.backup(a, "--wait-for", "all")
+	w.backup(b)
 	w.awaitAll(a, b)
+}
+
+func TestHostsMoveOnFromARetiredSite(t *testing.T) {
+	w := start(t, 2, 3)
+	first, second := w.Sites[0], w.Sites[1]
+	w.backup(first, "--wait-for", "all")
+	w.run(second, "site", "retire", first.Name, "--force")
+	w.awaitProblem(first, "meshvault site add "+first.Name)
+
+	w.change(1 << 20)
+	result, err := first.Place.Succeed(w.ctx, first.Command(nil, "backup", w.source, "--host", "web"))
+	w.check(err)
+	if said := string(result.Stderr); !strings.Contains(said, "retired") || len(w.listed(second)) != 2 {
+		t.Errorf("%s lists %.8s after a backup that said %q", second.Name, w.listed(second), said)
+	}
 }

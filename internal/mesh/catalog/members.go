@@ -66,6 +66,13 @@ func (c *Catalog) Retired(r kv.Reader) map[string]bool {
 	return retired
 }
 
+// LeftBehind reports whether this site is retired and some other is not. Two
+// halves of a mesh that have retired each other leave nobody behind.
+func (c *Catalog) LeftBehind(r kv.Reader) bool {
+	self, _ := loadMember(r, c.Site)
+	return self.Retired && slices.ContainsFunc(loadMembers(r), func(m member) bool { return !m.Retired })
+}
+
 // NodesTopic holds the node addresses that each site has announced, under its
 // name and separated by spaces. They replace the configured ones.
 const NodesTopic = "nodes"

@@ -36,7 +36,21 @@ type Opened struct {
 
 // Begin chooses a base and pins it, in one step.
 func (g *Gate) Begin(ctx context.Context, o Opening) (*Opened, error) {
+	if err := g.mayTakeBackups(); err != nil {
+		return nil, err
+	}
 	return g.rules.begin().Propose(ctx, g.group, &o)
+}
+
+// mayTakeBackups refuses once the site knows that the mesh goes on without it.
+// Such a site is about to be switched off, and no other waits for it.
+func (g *Gate) mayTakeBackups() (err error) {
+	g.group.View(func(r kv.Reader, _ consensus.Position) {
+		if c := g.rules.Catalog; c.LeftBehind(r) {
+			err = rpc.Errorf(rpc.Retired, "site %s is retired, and takes no backups: use another site, or run `meshvault site add %[1]s` at one", c.Site)
+		}
+	})
+	return err
 }
 
 func (u Rules) begin() consensus.Command[Opening, Opened] {
@@ -78,6 +92,9 @@ type commitment struct {
 // Commit adds a host's snapshot of the proven tree to the catalog, lists it,
 // and ends its pin. Repeated with the same key, it returns the first ID.
 func (g *Gate) Commit(ctx context.Context, s record.Snapshot, proof *Proof) (record.ID, error) {
+	if err := g.mayTakeBackups(); err != nil {
+		return record.ID{}, err
+	}
 	s.Root = proof.Root
 	id, err := g.rules.commit().Propose(ctx, g.group, &commitment{s, *proof})
 	if err != nil {
