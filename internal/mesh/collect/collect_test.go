@@ -65,7 +65,7 @@ func TestTwinPacksThatAreEmptiedAtOnceLeaveOneDurableCopy(t *testing.T) {
 		snap := s.backup(file)
 		k, err := s.leader().hire(t.Context(), marking)
 		meshtest.Must(t, err)
-		u := &run{marker: newMarker(k)}
+		u := &run{marker: newMarker(k, new(stopwatch))}
 		at, err := u.Store.Condemn(t.Context(), []packtable.Number{1, 2, 3})
 		meshtest.Must(t, err)
 		meshtest.Must(t, u.markCohort(t.Context(), &cohort{roots: []root{{tree: snap.Root, listed: true}}}))
@@ -149,7 +149,7 @@ func TestALostManifestNodeStopsTheMark(t *testing.T) {
 
 	k, err := s.leader().hire(t.Context(), marking)
 	meshtest.Must(t, err)
-	u := &run{marker: newMarker(k), horizon: chunks.Group.Applied()}
+	u := &run{marker: newMarker(k, new(stopwatch)), horizon: chunks.Group.Applied()}
 	if err := u.collect(t.Context()); err == nil || s.stored(file) != len(file) {
 		t.Errorf("the collection returned %v, and left %d chunks", err, s.stored(file))
 	}

@@ -112,7 +112,9 @@ func (c *Collector) crowded() bool {
 func (t *term) collect(ctx context.Context, plan *schedule, horizon consensus.Position, asked bool) outcome {
 	began, more := time.Now(), true
 	report := api.Collection{WaitingFor: []string{}}
+	var watch stopwatch
 	err := persist(ctx, func() error {
+		watch.turnTo(stepRelease)
 		held, err := t.Release(ctx)
 		if err != nil {
 			return err
@@ -123,7 +125,7 @@ func (t *term) collect(ctx context.Context, plan *schedule, horizon consensus.Po
 			return err
 		}
 		defer k.dismiss(ctx)
-		u := &run{marker: newMarker(k), horizon: horizon}
+		u := &run{marker: newMarker(k, &watch), horizon: horizon}
 		err = u.collect(ctx)
 		u.describe(&report, held)
 		more = err != nil || u.more || len(u.blocked) > 0
@@ -141,7 +143,7 @@ func (t *term) collect(ctx context.Context, plan *schedule, horizon consensus.Po
 		t.Log.Warn("collection did not finish", "problem", report.Problem)
 	}
 	t.Log.Info("collected", "freed_bytes", report.FreedBytes, "deferred_bytes", report.DeferredBytes,
-		"copied_bytes", report.CopiedBytes, "seconds", report.Seconds)
+		"copied_bytes", report.CopiedBytes, "seconds", report.Seconds, "steps", watch.stop())
 	if _, err := recordRun.Propose(ctx, t.Group, &report); err != nil {
 		t.Log.Warn("the collection's outcome was not recorded", "error", err)
 	}

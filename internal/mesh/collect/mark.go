@@ -21,6 +21,7 @@ const manifestFetches = 32
 // marker marks the roots of one collection.
 type marker struct {
 	*crew
+	*stopwatch
 	// marked has the snapshots that are marked to the last chunk, and asked those
 	// whose manifests have been asked for.
 	marked, asked map[record.ID]bool
@@ -32,9 +33,9 @@ type marker struct {
 	holders map[string]bool
 }
 
-func newMarker(k *crew) *marker {
+func newMarker(k *crew, w *stopwatch) *marker {
 	return &marker{
-		crew: k, marked: map[record.ID]bool{}, asked: map[record.ID]bool{},
+		crew: k, stopwatch: w, marked: map[record.ID]bool{}, asked: map[record.ID]bool{},
 		held: map[string]uint64{}, holders: map[string]bool{},
 	}
 }
@@ -127,6 +128,7 @@ func (m *marker) markRoots(ctx context.Context, roots []root, waitingFor []strin
 }
 
 func (m *marker) fetchManifests(ctx context.Context, roots []root) {
+	defer m.turnTo(m.turnTo(stepFetch))
 	var g errgroup.Group
 	g.SetLimit(manifestFetches)
 	for _, root := range roots {

@@ -210,7 +210,7 @@ func TestASecondCollectionRunsAtEveryStep(t *testing.T) {
 		token, err := rival.sessions.begin(t.Context(), &openOrder{Purpose: marking, Leader: rival.Group.Self().Run})
 		meshtest.Must(t, err)
 		k := &crew{Collector: rival.Collector, team: team{Workers: []worker{{rival.Group.Self(), *token}}}}
-		meshtest.Must(t, (&run{marker: newMarker(k), horizon: 1 << 62}).collect(t.Context()))
+		meshtest.Must(t, (&run{marker: newMarker(k, new(stopwatch)), horizon: 1 << 62}).collect(t.Context()))
 		rival.sessions.mu.Lock()
 		rival.sessions.open[marking] = first
 		rival.sessions.mu.Unlock()

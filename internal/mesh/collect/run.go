@@ -16,6 +16,9 @@ import (
 type step string
 
 const (
+	stepRelease step = "release"
+	stepAwait   step = "await pins"
+	stepFetch   step = "fetch manifests"
 	stepMark    step = "mark"
 	stepWeigh   step = "weigh"
 	stepCondemn step = "condemn"
@@ -37,8 +40,9 @@ type run struct {
 }
 
 func (u *run) collect(ctx context.Context) error {
+	u.enter(ctx, stepAwait)
 	u.awaitPins(ctx, u.Group.Applied()+1)
-	u.reached(ctx, stepMark)
+	u.enter(ctx, stepMark)
 	var last packtable.Number
 	err := u.mark(ctx, func(r kv.Reader, at consensus.Position) {
 		last, u.horizon = packtable.Summarize(r).Last, oldestPin(r, min(at, u.horizon))
@@ -47,19 +51,20 @@ func (u *run) collect(ctx context.Context) error {
 		return err
 	}
 
-	u.reached(ctx, stepWeigh)
+	u.enter(ctx, stepWeigh)
 	chosen, err := u.choose(ctx, last)
 	if err != nil || len(chosen) == 0 {
 		return err
 	}
 
-	u.reached(ctx, stepCondemn)
+	u.enter(ctx, stepCondemn)
 	condemned, err := u.Store.Condemn(ctx, numbersOf(chosen))
 	if err != nil {
 		return err
 	}
 	sentence := condemned
 	if !u.crowded() { // On a full site the pins' holders are themselves waiting for room.
+		u.enter(ctx, stepAwait)
 		sentence = u.awaitPins(ctx, condemned)
 	}
 	chosen = slices.DeleteFunc(chosen, func(w weight) bool {
@@ -73,7 +78,7 @@ func (u *run) collect(ctx context.Context) error {
 		return nil
 	}
 
-	u.reached(ctx, stepRemark)
+	u.enter(ctx, stepRemark)
 	if err := u.mark(ctx, func(kv.Reader, consensus.Position) {}); err != nil || len(u.blocked) > 0 {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"meshvault/internal/api"
 	"meshvault/internal/format/block"
@@ -88,6 +89,43 @@ func TestExpiryRacesACutOffSite(t *testing.T) {
 	for _, s := range sites {
 		s.gcUntil("the space comes back", waitsForNoOne)
 		s.expectOnly()
+	}
+}
+
+// offer has a site announce chunks as a running backup would.
+func (s *site) offer(key record.Key, chunks []chunk.Chunk) {
+	s.Lead().Replicator.Offer(s.tb.Context(), key, block.Build(chunks), nil)
+}
+
+func TestSteadyReplicationDefersOnlyWhatIsStillArriving(t *testing.T) {
+	t.Parallel()
+	_, sites := start(t, options{sites: 2, timing: Timing{Patience: 10 * time.Second, Retry: time.Hour, AfterFree: time.Hour, Period: 2 * time.Hour}})
+	a, b := sites[0], sites[1]
+	old := fresh(10)
+	garbage := everywhere(sites, a.backup(old))
+	// One backup at b always begins before the last has ended, so a never stops receiving.
+	begin := func() *snapshot {
+		data := fresh(2)
+		snap := b.Upload(treeOf(data))
+		snap.Key = record.NewKey()
+		b.offer(snap.Key, data)
+		a.Eventually("the offer arrives", func() bool { return a.stored(data) == len(data) })
+		return snap
+	}
+	running := begin()
+	a.forget(garbage)
+	done := make(chan error, 1)
+	go func() {
+		_, err := api.Collect.Call(t.Context(), a.Admin, a.Leader().Addr, nil)
+		done <- err
+	}()
+	for len(done) == 0 {
+		next := begin()
+		a.AwaitListed(b.Admit(running, record.ID{}), 2)
+		running = next
+	}
+	if err := <-done; err != nil || a.stored(old) != 0 {
+		t.Errorf("%d chunks of garbage remain: %v", a.stored(old), err)
 	}
 }
 

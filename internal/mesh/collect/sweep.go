@@ -50,7 +50,7 @@ func (u *run) sweepSingly(ctx context.Context, packs []weight, sentence consensu
 
 // wave has each batch of packs emptied by another node, and then drops them.
 func (u *run) wave(ctx context.Context, batches [][]packtable.Number, sentence consensus.Position) error {
-	u.reached(ctx, stepCopy)
+	u.enter(ctx, stepCopy)
 	var todo []copyOrder
 	for _, packs := range batches {
 		todo = append(todo, copyOrder{Packs: packs, Duplicates: len(batches) == 1})
@@ -77,7 +77,7 @@ func (u *run) wave(ctx context.Context, batches [][]packtable.Number, sentence c
 		todo = again
 	}
 
-	u.reached(ctx, stepDrop)
+	u.enter(ctx, stepDrop)
 	var garbage, stored uint64
 	for _, n := range emptied {
 		garbage, stored = garbage+weights[n].garbage(), stored+uint64(weights[n].Stored)

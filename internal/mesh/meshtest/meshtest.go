@@ -174,6 +174,8 @@ type Snapshot struct {
 	Host   string
 	Root   chunk.Name
 	Chunks chunk.Map
+	// Key is that of its backup, and a new one for each commit if zero.
+	Key record.Key
 }
 
 // Build returns a snapshot of host "h" that no site has yet.
@@ -212,7 +214,7 @@ func (s *Site) Prove(snap *Snapshot, base record.ID) *gate.Proof {
 
 // Present asks the gate to commit a proven snapshot.
 func (s *Site) Present(snap *Snapshot, proof *gate.Proof) (err error) {
-	snap.ID, err = s.Lead().Gate.Commit(s.tb.Context(), record.Snapshot{Host: snap.Host, Dataset: "d", Key: record.NewKey()}, proof)
+	snap.ID, err = s.Lead().Gate.Commit(s.tb.Context(), record.Snapshot{Host: snap.Host, Dataset: "d", Key: cmp.Or(snap.Key, record.NewKey())}, proof)
 	return err
 }
 

@@ -12,7 +12,6 @@ import (
 	"meshvault/internal/mesh/schedule"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/consensus"
-	"meshvault/internal/site/pin"
 	"meshvault/internal/wait"
 )
 
@@ -28,8 +27,6 @@ const (
 	backupIdle = 10 * time.Second
 	// backupMemory is how long the leader remembers a backup that has not been listed.
 	backupMemory = 12 * time.Hour
-	// pinTurn is how long one pin is renewed, so that collection gets its turn during a long catch-up.
-	pinTurn = 10 * time.Minute
 	// inline is the name of the link by which bodies that came with their offers are queued.
 	inline = ""
 )
@@ -72,6 +69,8 @@ type backup struct {
 	flow  schedule.Flow
 	jobs  map[*job]struct{}
 	heard time.Time
+	// since is where the site's log stood when it was first heard of.
+	since consensus.Position
 	// unpacker is the node that last stored one of its segments, and so has most of what the gate will read.
 	unpacker uint64
 }
@@ -120,7 +119,7 @@ func (d *director) hear(n *passedNews) (*rpc.Empty, error) {
 	for i, o := range n.News.Offers {
 		b := d.backups[o.Backup]
 		if b == nil {
-			b = &backup{jobs: map[*job]struct{}{}}
+			b = &backup{jobs: map[*job]struct{}{}, since: d.Group.Applied()}
 			d.backups[o.Backup] = b
 		}
 		b.heard = time.Now()
@@ -193,48 +192,6 @@ func (d *director) sweep(now time.Time) {
 	for key, b := range d.backups {
 		if len(b.jobs) == 0 && now.Sub(b.heard) > backupMemory {
 			delete(d.backups, key)
-		}
-	}
-}
-
-// receiving reports whether chunks are arriving that no listed snapshot refers to yet.
-func (d *director) receiving() bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.full {
-		return false // The queue is waiting for collection.
-	}
-	if len(d.jobs) > 0 {
-		return true
-	}
-	for _, b := range d.backups {
-		if time.Since(b.heard) < backupIdle {
-			return true
-		}
-	}
-	return false
-}
-
-// keepPinned holds a pin while the site is receiving, so that collection does
-// not drop chunks that have only just crossed the WAN.
-func (d *director) keepPinned() {
-	var held pin.Pin
-	var opened, renewed time.Time
-	for wait.Sleep(d.ctx, 2*tickEvery) {
-		old, receiving := held, d.receiving()
-		if !receiving || time.Since(opened) > pinTurn {
-			held, opened = pin.Pin{}, time.Time{}
-		}
-		if receiving && held.Key.IsZero() {
-			held, opened, renewed = pin.Pin{Key: record.NewKey()}, time.Now(), time.Time{}
-		}
-		if receiving && time.Since(renewed) > pin.Lease/3 {
-			if _, err := pin.Renew.Propose(d.ctx, d.Group, &held); err == nil {
-				renewed = time.Now()
-			}
-		}
-		if old != held && !old.Key.IsZero() {
-			_, _ = pin.End.Propose(d.ctx, d.Group, &[]pin.Pin{old}) // or it lapses
 		}
 	}
 }

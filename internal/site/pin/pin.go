@@ -33,7 +33,7 @@ type Pin struct {
 	Key record.Key
 	// Snapshot is what the holder reads or builds on. It may be zero.
 	Snapshot record.ID
-	// Since is where the pin began. A renewal moves only Renewed.
+	// Since is where the pin began. A renewal moves Renewed, and Since only if it asks to.
 	Since, Renewed consensus.Position
 }
 
@@ -43,17 +43,21 @@ func (p *Pin) snapshotKey() []byte { return slices.Concat([]byte(bySnapshot), p.
 
 // Set opens the pin, or renews it. A zero snapshot leaves the pinned one as it is.
 func Set(tx kv.Tx, at consensus.Position, key record.Key, snapshot record.ID) {
-	p, open := kv.Load[Pin](tx, pinKey(key))
+	renew(tx, at, &Pin{Key: key, Snapshot: snapshot})
+}
+
+func renew(tx kv.Tx, at consensus.Position, asked *Pin) {
+	p, open := kv.Load[Pin](tx, pinKey(asked.Key))
 	if !open {
-		p = Pin{Key: key, Since: at}
+		p = Pin{Key: asked.Key, Since: at}
 	}
-	if !snapshot.IsZero() {
+	if !asked.Snapshot.IsZero() {
 		tx.Delete(p.snapshotKey())
-		p.Snapshot = snapshot
+		p.Snapshot = asked.Snapshot
 		tx.Set(p.snapshotKey(), nil)
 	}
-	p.Renewed = at
-	kv.Store(tx, pinKey(key), p)
+	p.Since, p.Renewed = max(p.Since, min(asked.Since, at)), at
+	kv.Store(tx, pinKey(p.Key), p)
 }
 
 // Clear ends the pin, if it is open.
@@ -85,9 +89,10 @@ func Before(r kv.Reader, at consensus.Position) bool {
 	return slices.ContainsFunc(All(r), func(p Pin) bool { return p.Since < at })
 }
 
-// Renew opens or renews the pin Key on Snapshot.
+// Renew opens or renews the pin Key on Snapshot. A holder whose work from before
+// some position has ended may give that as Since, and so lets collection past.
 var Renew = consensus.Command[Pin, rpc.Empty]{Kind: "pin.renew", Apply: func(tx kv.Tx, at consensus.Position, p *Pin) (*rpc.Empty, error) {
-	Set(tx, at, p.Key, p.Snapshot)
+	renew(tx, at, p)
 	return &rpc.Empty{}, nil
 }}
 

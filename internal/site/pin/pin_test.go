@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meshvault/internal/format/record"
+	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/kv"
 )
 
@@ -39,5 +40,15 @@ func TestOnlyAbandonedOrAncientPinsGoStale(t *testing.T) {
 	renewed.Renewed++
 	if stale := w.stale(start.Add(maxAge+1), []Pin{renewed}); len(stale) != 1 {
 		t.Fatalf("after the greatest age: %+v", stale)
+	}
+}
+
+func TestAHolderMovesItsStartOnlyForwardAndNotPastTheLog(t *testing.T) {
+	state, key := kv.NewMemory(), record.Key{1}
+	Set(state, 10, key, record.ID{})
+	for _, step := range []struct{ at, asked, want consensus.Position }{{20, 15, 15}, {21, 12, 15}, {22, 99, 22}} {
+		if _, err := Renew.Apply(state, step.at, &Pin{Key: key, Since: step.asked}); err != nil || All(state)[0].Since != step.want {
+			t.Fatalf("%+v: %+v, %v", step, All(state), err)
+		}
 	}
 }

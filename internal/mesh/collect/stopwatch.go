@@ -1,0 +1,44 @@
+package collect
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+// stopwatch adds up how long a collection spends on each step, over all its attempts.
+type stopwatch struct {
+	current step
+	since   time.Time
+	spent   map[step]time.Duration
+}
+
+// turnTo ends the current step, and returns it.
+func (w *stopwatch) turnTo(next step) (ended step) {
+	if w.spent == nil {
+		w.spent = map[step]time.Duration{}
+	} else {
+		w.spent[w.current] += time.Since(w.since)
+	}
+	ended, w.current, w.since = w.current, next, time.Now()
+	return ended
+}
+
+// stop describes the steps for the log.
+func (w *stopwatch) stop() string {
+	w.turnTo("")
+	var parts []string
+	for _, s := range slices.Sorted(maps.Keys(w.spent)) {
+		parts = append(parts, fmt.Sprintf("%s %.2fs", s, w.spent[s].Seconds()))
+	}
+	return strings.Join(parts, ", ")
+}
+
+// enter begins a step.
+func (u *run) enter(ctx context.Context, s step) {
+	u.turnTo(s)
+	u.reached(ctx, s)
+}
