@@ -63,6 +63,7 @@ func newRoot() *cobra.Command {
 	root.AddCommand(
 		newNight(o),
 		newDrill(o),
+		newFleet(o),
 	)
 	return root
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"meshvault/internal/lab/demand"
 	"meshvault/internal/lab/links"
 	"meshvault/internal/lab/mesh"
 	"meshvault/internal/lab/proc"
@@ -103,8 +104,8 @@ func (m *meter) readTraffic(report *Report) {
 	}
 	report.WANBytes = totalBytes(traffic)
 	report.WANPerCopy = report.WANBytes / int64(len(report.Hosts)*(len(traffic)-1))
-	report.SentBound = round(slowestCut(m.Links, func(set siteSet) int64 {
-		return sumInto(set, traffic, func(c links.Counters) int64 { return c.Bytes })
+	report.SentBound = round(demand.SlowestCut(m.Links, func(set demand.Sites) int64 {
+		return demand.SumInto(set, traffic, func(c links.Counters) int64 { return c.Bytes })
 	}))
 	m.Links.With(func(from, to int, s *links.Shape) {
 		link := Link{From: mesh.SiteName(from), To: mesh.SiteName(to), Mbit: s.Mbit, Counters: traffic[from][to]}

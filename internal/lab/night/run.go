@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"meshvault/internal/lab/demand"
 	"meshvault/internal/lab/links"
 	"meshvault/internal/lab/mesh"
 	"meshvault/internal/lab/tools"
@@ -107,13 +108,13 @@ func (r *run) generate(ctx context.Context) ([]workload.Change, error) {
 }
 
 // generateAndWeigh also works out what the night's changes need on the WAN.
-func (r *run) generateAndWeigh(ctx context.Context) (demand, error) {
+func (r *run) generateAndWeigh(ctx context.Context) (demand.Demand, error) {
 	changes, err := r.generate(ctx)
 	if err != nil {
-		return demand{}, err
+		return demand.Demand{}, err
 	}
 	r.say("weighing %d changed files with zstd", len(changes))
-	return weigh(ctx, changes)
+	return demand.Weigh(ctx, changes)
 }
 
 // rest writes the generated data out, so that the tool's fsyncs don't have to, and lets the sites fall idle.
@@ -183,7 +184,7 @@ func (r *run) measured(ctx context.Context) (*Report, error) {
 }
 
 // measure runs the night itself and fills in its figures.
-func (r *run) measure(ctx context.Context, report *Report, needed demand, missed backlog) (*race, error) {
+func (r *run) measure(ctx context.Context, report *Report, needed demand.Demand, missed backlog) (*race, error) {
 	ctx, cancel := r.withTimeout(ctx)
 	defer cancel()
 	m := r.startMeter()
@@ -199,8 +200,8 @@ func (r *run) measure(ctx context.Context, report *Report, needed demand, missed
 		return nil, err
 	}
 	report.fillTimes(race)
-	report.NewBytes, report.PatchBytes = needed.plain, needed.onWAN(len(r.Links))
-	report.Bound = round(needed.bound(r.Links))
+	report.NewBytes, report.PatchBytes = needed.Plain, needed.OnWAN(len(r.Links))
+	report.Bound = round(needed.Bound(r.Links))
 	m.readTraffic(report)
 	return race, nil
 }

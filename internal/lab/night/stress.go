@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"meshvault/internal/lab/demand"
 	"meshvault/internal/lab/mesh"
 	"meshvault/internal/lab/tools"
 )
@@ -17,7 +18,7 @@ import (
 // A backlog is what piled up while the last site was cut off.
 type backlog struct {
 	snapshots []tools.Snapshot
-	needed    demand
+	needed    demand.Demand
 	oldest    []expectation // of its first night
 }
 
@@ -38,7 +39,7 @@ func (r *run) buildBacklog(ctx context.Context) (b backlog, err error) {
 			return b, err
 		}
 		b.snapshots = append(b.snapshots, r.history[len(r.history)-1]...)
-		b.needed = b.needed.plus(needed.across(1<<away, len(r.Links)))
+		b.needed = b.needed.Plus(needed.Across(1<<away, len(r.Links)))
 		if night == 0 && r.Verify != "none" {
 			if b.oldest, err = r.expect(ctx, b.snapshots); err != nil {
 				return b, err
@@ -85,13 +86,13 @@ func (r *run) prepareStress(ctx context.Context) (err error) {
 
 // startStress starts whatever runs beside the race, and returns a function that waits for it.
 // Until then the stress owns its figures in the report.
-func (r *run) startStress(ctx context.Context, race *race, needed demand, missed backlog, m *meter, report *Report) (wait func() error) {
+func (r *run) startStress(ctx context.Context, race *race, needed demand.Demand, missed backlog, m *meter, report *Report) (wait func() error) {
 	var group errgroup.Group
 	if r.Backlog > 0 {
 		r.network.Heal()
 		group.Go(func() error {
 			err := r.drain(ctx, missed)
-			report.Drained, report.BacklogBound = seconds(race.since()), round(missed.needed.plus(needed).bound(r.Links))
+			report.Drained, report.BacklogBound = seconds(race.since()), round(missed.needed.Plus(needed).Bound(r.Links))
 			return err
 		})
 	}
@@ -124,13 +125,13 @@ func (r *run) drain(ctx context.Context, missed backlog) error {
 
 // killAtPeak takes the peak to be when a quarter of the night's bytes has crossed
 // the WAN, but strikes no later than when nine in ten backups have ended.
-func (r *run) killAtPeak(race *race, needed demand, m *meter, report *Report) error {
+func (r *run) killAtPeak(race *race, needed demand.Demand, m *meter, report *Report) error {
 	hosts := len(race.results)
 	due := func() bool {
 		if r.KillAt > 0 {
 			return race.since() >= r.KillAt
 		}
-		return int(race.saved.Load()) >= hosts*9/10 || totalBytes(m.traffic()) > needed.onWAN(len(r.Links))/4
+		return int(race.saved.Load()) >= hosts*9/10 || totalBytes(m.traffic()) > needed.OnWAN(len(r.Links))/4
 	}
 	for !due() {
 		select {

@@ -2,73 +2,21 @@ package night
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"os"
-	"path/filepath"
 	"runtime"
 
 	"golang.org/x/sync/errgroup"
 
+	"meshvault/internal/lab/inventory"
 	"meshvault/internal/lab/mesh"
 	"meshvault/internal/lab/tools"
 )
 
-// An inventory describes everything below a folder, by relative path.
-type inventory map[string]item
-
-type item struct {
-	mode     fs.FileMode
-	modified int64 // nanoseconds; of regular files only
-	content  digest
-}
-
 // An expectation is a snapshot with what it must restore to.
 type expectation struct {
 	snapshot tools.Snapshot
-	files    inventory
-}
-
-func takeInventory(ctx context.Context, dir string) (inventory, error) {
-	all := inventory{}
-	err := filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || path == dir {
-			return err
-		}
-		info, err := entry.Info()
-		if err != nil {
-			return err
-		}
-		it := item{mode: info.Mode()}
-		if it.mode.IsRegular() {
-			it.modified = info.ModTime().UnixNano()
-			it.content, _, err = digestOf(path)
-		}
-		all[path[len(dir)+1:]] = it
-		return errors.Join(err, ctx.Err())
-	})
-	return all, err
-}
-
-// compare describes one way in which a restore differs from its source.
-func (want inventory) compare(got inventory) error {
-	for path, w := range want {
-		switch g, ok := got[path]; {
-		case !ok:
-			return fmt.Errorf("%q is missing", path)
-		case g.content != w.content:
-			return fmt.Errorf("%q has other content", path)
-		case g != w:
-			return fmt.Errorf("%q has mode %v and time %d, not %v and %d", path, g.mode, g.modified, w.mode, w.modified)
-		}
-	}
-	for path := range got {
-		if _, ok := want[path]; !ok {
-			return fmt.Errorf("%q was not in the source", path)
-		}
-	}
-	return nil
+	files    inventory.Inventory
 }
 
 // expect reads the hosts, which must not have changed since these snapshots of them.
@@ -79,7 +27,7 @@ func (r *run) expect(ctx context.Context, snapshots []tools.Snapshot) ([]expecta
 	for i, s := range snapshots {
 		group.Go(func() (err error) {
 			all[i].snapshot = s
-			all[i].files, err = takeInventory(ctx, s.Host.Dir)
+			all[i].files, err = inventory.Take(ctx, s.Host.Dir, nil)
 			return err
 		})
 	}
@@ -120,11 +68,11 @@ func (r *run) restoreAndCompare(ctx context.Context, e expectation, site int) er
 	if err != nil {
 		return err
 	}
-	got, err := takeInventory(ctx, dir)
+	got, err := inventory.Take(ctx, dir, nil)
 	if err != nil {
 		return err
 	}
-	if err := e.files.compare(got); err != nil {
+	if err := e.files.Compare(got); err != nil {
 		return err // the restore stays, for --keep
 	}
 	return os.RemoveAll(scratch)

@@ -58,6 +58,10 @@ func (d *database) plan(n night) []job {
 	}}
 }
 
+func (d *database) firstRows() int { return max(100, d.bytes/bytesPerRow) }
+
+func (d *database) newRows() int { return int(float64(d.rows) * d.growth) }
+
 func (d *database) dump(n night) string {
 	return filepath.Join(d.dir, "dumps", n.date().Format("shipments-2006-01-02.sql"))
 }
@@ -78,11 +82,11 @@ func (d *database) transact(ctx context.Context, file string, n night, rng *rand
 		_, _ = w.WriteString("PRAGMA journal_mode=OFF; PRAGMA synchronous=OFF; PRAGMA cache_size=-100000; BEGIN;\n")
 		if n == 0 {
 			_, _ = w.WriteString(schema)
-			d.insert(w, max(100, d.bytes/bytesPerRow), n, rng)
+			d.insert(w, d.firstRows(), n, rng)
 			_, _ = w.WriteString(indexes)
 		} else {
 			d.update(w, n, rng)
-			d.insert(w, int(float64(d.rows)*d.growth), n, rng)
+			d.insert(w, d.newRows(), n, rng)
 		}
 		_, _ = w.WriteString("COMMIT;\n")
 		pipe.CloseWithError(w.Flush())

@@ -22,6 +22,8 @@ func fleets() map[string]fleet {
 	return map[string]fleet{
 		"mixed":          {256 * kb, mixed},
 		"databases":      {64 * kb, databases},
+		"halvard":        {256 * kb, halvard},
+		"bulk":           {64 * kb, bulk},
 		"small-files":    {24 * kb, smallFiles},
 		"incompressible": {64 * kb, incompressible},
 		"small-hosts":    {24 * kb, smallHosts},
@@ -147,7 +149,7 @@ func (l *layout) host(name string, site int, share float64) host {
 	return host{h, share}
 }
 
-func (l *layout) add(h host, p part) { l.parts = append(l.parts, placed{p, h.Site}) }
+func (l *layout) add(h host, p part) { l.parts = append(l.parts, placed{p, h.Host}) }
 
 func (l *layout) tree(h host, files, churn float64) *tree {
 	return &tree{dir: h.path("home"), files: l.size(files), churn: churn, corpus: l.corpus, rng: l.fork()}

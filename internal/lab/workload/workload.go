@@ -32,6 +32,8 @@ type Config struct {
 	Sites  int
 	Dir    string   // an absolute path, where the hosts' folders go
 	Corpus []string // folders to take real files from; the Go toolchain and /usr if empty
+	// Only, if set, says which hosts get their files. The others' are on other machines.
+	Only func(hosts []Host, index int) bool
 }
 
 // Check reports what is wrong with the kind or the scale.
@@ -85,7 +87,7 @@ type job func(ctx context.Context, e *editor) error
 
 type placed struct {
 	part
-	site int
+	host Host
 }
 
 // A night is numbered from 0, the night on which the hosts first appear.
@@ -105,6 +107,7 @@ func New(ctx context.Context, cfg Config) (*Workload, error) {
 		return nil, err
 	}
 	fleet.lay(&layout{w, corpus})
+	w.narrow()
 	if w.Parallel == 0 {
 		w.Parallel = len(w.Hosts)
 	}
@@ -125,8 +128,11 @@ func (w *Workload) Next(ctx context.Context) ([]Change, error) {
 		for _, do := range p.plan(night(w.next)) {
 			e := &editor{
 				rng:   rand.New(rand.NewPCG(w.rng.Uint64(), 0)),
-				site:  p.site,
+				site:  p.host.Site,
 				attic: filepath.Join(attic, fmt.Sprint(len(editors))),
+			}
+			if !w.has(p.host) {
+				continue
 			}
 			editors = append(editors, e)
 			group.Go(func() error {

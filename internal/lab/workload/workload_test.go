@@ -77,7 +77,7 @@ func TestNightsFollowTheSeedAndReportEveryChange(t *testing.T) {
 	for _, kind := range Kinds() {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
-			if err := proc.Require("sqlite3"); err != nil && (kind == "mixed" || kind == "databases") {
+			if err := proc.Require("sqlite3"); err != nil && (kind == "mixed" || kind == "databases" || kind == "halvard") {
 				t.Skip(err)
 			}
 			first := runNights(t, kind, 1)
@@ -111,5 +111,34 @@ func TestProseCompressesNoBetterThanRealText(t *testing.T) {
 	t.Logf("%d bytes compress to %d as prose, and to %d as real text", text.Len(), prose, genuine)
 	if prose < genuine {
 		t.Fail()
+	}
+}
+
+func TestMachinesThatResumeEachNightMakeTheSameFleet(t *testing.T) {
+	if err := proc.Require("sqlite3"); err != nil {
+		t.Skip(err)
+	}
+	want, got := runNights(t, "halvard", 1), map[string][32]byte{}
+	for machine := range 2 {
+		cfg := Config{Kind: "halvard", Seed: 1, Scale: 0.004, Sites: 4, Dir: t.TempDir(), Corpus: testCorpus()}
+		cfg.Only = func(_ []Host, i int) bool { return i%2 == machine }
+		for night := range 3 {
+			w, err := New(t.Context(), cfg)
+			if err == nil {
+				err = w.Resume(night)
+			}
+			if err == nil {
+				_, err = w.Next(t.Context())
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			if night == 2 {
+				maps.Copy(got, contents(t, w))
+			}
+		}
+	}
+	if !maps.Equal(got, want) {
+		t.Errorf("%d files differ from the %d of one process", len(got), len(want))
 	}
 }
