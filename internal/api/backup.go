@@ -47,12 +47,15 @@ type BeginRequest struct {
 	// Prefer is the snapshot that the host's cache describes, or zero. The site
 	// makes it the base if it is a listed snapshot of this dataset.
 	Prefer record.ID
+	// OnePass says that the host can't read its source again, so it would rather
+	// send everything than build on a base that may be damaged.
+	OnePass bool
 }
 
 // BeginResponse tells a host what to build on and where to send.
 type BeginResponse struct {
 	// Base is listed at this site and pinned under the key. It is nil if the
-	// site lists no snapshot of the dataset.
+	// site lists no snapshot of the dataset, or offers none for OnePass.
 	Base *SnapshotInfo
 	// Parents are the dataset's heads at this site.
 	Parents []record.ID

@@ -46,11 +46,22 @@ func (f *front) begin(ctx context.Context, req *api.BeginRequest) (*api.BeginRes
 	if err := checkBackup(ctx, req.Host, req.Dataset, req.Key); err != nil {
 		return nil, err
 	}
-	opened, err := f.Gate.Begin(ctx, gate.Opening(*req))
+	if req.OnePass { // Its uploads must not be dropped as copies of what is damaged.
+		if err := f.Store.Review(ctx); err != nil {
+			return nil, err
+		}
+	}
+	opened, err := f.Gate.Begin(ctx, gate.Opening{Host: req.Host, Dataset: req.Dataset, Key: req.Key, Prefer: req.Prefer})
 	if err != nil {
 		return nil, err
 	}
-	return &api.BeginResponse{Base: f.describeID(opened.Base), Parents: opened.Parents, Nodes: f.liveNodes(), Lease: pin.Lease}, nil
+	base := f.describeID(opened.Base)
+	if req.OnePass && base != nil {
+		if f.readBack(ctx, base.Snapshot); !f.Store.Sound() {
+			base = nil // The commit might ask for some of it again.
+		}
+	}
+	return &api.BeginResponse{Base: base, Parents: opened.Parents, Nodes: f.liveNodes(), Lease: pin.Lease}, nil
 }
 
 func (f *front) renew(ctx context.Context, req *api.RenewRequest) (*api.RenewResponse, error) {
@@ -181,6 +192,8 @@ func (f *front) tryCommit(ctx context.Context, req *api.CommitRequest) (*api.Com
 	if proof == nil {
 		return resp, nil
 	}
+	snapshot.Root = req.Root
+	f.readBack(ctx, snapshot) // Any damage that it meets overtakes the proof.
 	id, err := f.Gate.Commit(ctx, snapshot, proof)
 	if err != nil {
 		return nil, err

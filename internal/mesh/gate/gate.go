@@ -4,7 +4,8 @@
 // Listing has two steps. Check looks for every chunk of the snapshot, outside
 // the subtrees that it shares with a listed base, and yields a Proof. Commit or
 // List then presents the proof to the site's log, which refuses it if anything
-// that it relied on has changed since.
+// that it relied on has changed since. Just before, the nodes review their disks,
+// so damage to the base that nobody has read yet counts as such a change.
 package gate
 
 import (

@@ -74,7 +74,11 @@ func (g *Gate) listWaiting(ctx context.Context) {
 	for i, w := range taken {
 		batch[i] = w.listing
 	}
-	refusals, err := g.rules.list().Propose(ctx, g.group, &batch)
+	var refusals *[]error
+	err := g.store.Review(ctx)
+	if err == nil {
+		refusals, err = g.rules.list().Propose(ctx, g.group, &batch)
+	}
 	for i, w := range taken {
 		if err != nil {
 			w.done <- err

@@ -96,6 +96,9 @@ func (g *Gate) Commit(ctx context.Context, s record.Snapshot, proof *Proof) (rec
 		return record.ID{}, err
 	}
 	s.Root = proof.Root
+	if err := g.store.Review(ctx); err != nil {
+		return record.ID{}, err
+	}
 	id, err := g.rules.commit().Propose(ctx, g.group, &commitment{s, *proof})
 	if err != nil {
 		return record.ID{}, err

@@ -22,6 +22,7 @@ const (
 
 // Run makes the inventory, and then keeps the disk tidy until ctx ends.
 func (k *Keeper) Run(ctx context.Context) {
+	defer k.Disk.Unwatch()
 	for k.Group.WaitReady(ctx) == nil {
 		err := k.tidy(ctx)
 		pause := tidyEvery
@@ -40,7 +41,7 @@ func (k *Keeper) tidy(ctx context.Context) error {
 	if s := k.standing.Load(); s == nil || s.node != self || !s.counted {
 		return k.boot(ctx, self)
 	}
-	return errors.Join(k.checkSuspects(ctx, self), k.sweep(ctx, self), k.reapOrphans(ctx, self))
+	return errors.Join(k.reviewInPassing(ctx, self), k.sweep(ctx, self), k.reapOrphans(ctx, self))
 }
 
 // boot fences off whatever an earlier process acknowledged and the table has not
@@ -56,10 +57,8 @@ func (k *Keeper) boot(ctx context.Context, self uint64) error {
 		s = &standing{node: self, booted: *fence}
 		k.standing.Store(s)
 	}
-	for folder := range shard.Folders {
-		if _, err := k.inventory(ctx, self, folder); err != nil {
-			return err
-		}
+	if err := k.reviews.rounds.Do(ctx, func() error { return k.survey(ctx, self) }); err != nil {
+		return err
 	}
 	k.standing.Store(&standing{node: self, booted: s.booted, counted: true})
 	return nil
@@ -112,22 +111,6 @@ func (k *Keeper) markBad(ctx context.Context, files []shard.Name) error {
 		k.mu.Unlock()
 	}
 	return nil
-}
-
-// checkSuspects looks again at the files that reads found fault with.
-func (k *Keeper) checkSuspects(ctx context.Context, self uint64) error {
-	sizes := map[shard.Name]uint32{}
-	for range len(k.suspects) {
-		n := <-k.suspects
-		k.Group.View(func(r kv.Reader, _ consensus.Position) {
-			if p := packtable.ByID(r, n.Pack); p != nil {
-				if i := p.Find(n); i >= 0 && p.Shards[i].Node == self && !p.Shards[i].Bad {
-					sizes[n] = p.Code().ShardSize()
-				}
-			}
-		})
-	}
-	return k.verify(ctx, sizes, nil)
 }
 
 // sweep deletes the files that the table has stopped naming.

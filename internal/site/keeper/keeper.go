@@ -86,6 +86,9 @@ type Keeper struct {
 	// suspects are files that a read found fault with. One that doesn't fit is
 	// found again by the next read or scrub.
 	suspects chan shard.Name
+	reviews  reviews
+	// recorded is the time of review that Run last wrote down.
+	recorded time.Time
 
 	mu sync.Mutex
 	// fresh is the files that may not have been recorded, oldest first. It holds
@@ -111,6 +114,7 @@ func New(cfg Config) *Keeper {
 	Put.Handle(cfg.Mux, k.put)
 	Read.Handle(cfg.Mux, k.read)
 	k.serveScrub()
+	k.serveReview()
 	return k
 }
 

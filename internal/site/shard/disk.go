@@ -33,6 +33,7 @@ type Disk struct {
 	writing atomic.Int64
 	failure atomic.Pointer[failure]
 	puts    singleflight.Group
+	watch   watch
 }
 
 type failure struct {
@@ -126,6 +127,7 @@ func (d *Disk) put(n Name, label Label, data []byte, reserve bool) error {
 	}
 	d.writing.Add(size)
 	defer d.writing.Add(-size)
+	defer d.watch.mine(n)()
 	if err := d.write(n, data, tail(n, label, data)); err != nil {
 		_ = d.fs.Remove(d.path(n)) // If this fails too, the next inventory removes it.
 		if !errors.Is(err, syscall.EMFILE) {
@@ -158,6 +160,7 @@ func (d *Disk) write(n Name, data, tail []byte) error {
 // Remove deletes a shard, if it is there. It does not sync: a file that a power
 // cut brings back is garbage to the inventory that follows.
 func (d *Disk) Remove(n Name) error {
+	defer d.watch.mine(n)()
 	info, err := d.fs.Stat(d.path(n))
 	if err == nil {
 		if err = d.fs.Remove(d.path(n)); err == nil {

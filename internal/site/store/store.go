@@ -25,6 +25,7 @@ import (
 	"meshvault/internal/site/roster"
 	"meshvault/internal/site/shard"
 	"meshvault/internal/site/stripe"
+	"meshvault/internal/wait"
 )
 
 // Config is what a Store needs. Zero sizes and durations mean the defaults.
@@ -56,10 +57,11 @@ type Store struct {
 	// Parts is for the store's maintenance.
 	Parts
 
-	writer writer
-	nodes  nodeCache
-	places places
-	shapes atomic.Pointer[shapeList]
+	writer  writer
+	nodes   nodeCache
+	places  places
+	shapes  atomic.Pointer[shapeList]
+	reviews wait.Rounds
 	// busy is when a caller last wrote or read, in Unix nanoseconds.
 	busy atomic.Int64
 

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -73,12 +74,7 @@ func (s *Stripes) readRemains(ctx context.Context, p *packtable.Pack) ([]byte, e
 		return whole, nil
 	}
 	// A shard that was wrong before its node summed it passes its own checks.
-	for i, f := range remains {
-		if f.data == nil {
-			continue
-		}
-		without := slices.Clone(remains)
-		without[i] = fetched{}
+	for without := range leavingOut(remains) {
 		if other := restorePages(code, without); cipher.Intact(other) {
 			s.reportWrong(ctx, p, remains, other)
 			return other, nil
@@ -96,7 +92,53 @@ func (s *Stripes) readRemains(ctx context.Context, p *packtable.Pack) ([]byte, e
 	if unsure != nil {
 		return whole, rpc.Errorf(rpc.Unavailable, "too few shards of pack %s can be reached: %w", p.ID, unsure)
 	}
+	if wrongAtBirth(p, cipher, remains, whole) {
+		s.markBad(ctx, p, func(i int) bool { return slices.Contains(order, i) })
+	}
 	return whole, fmt.Errorf("pack %s is %w", p.ID, ErrLost)
+}
+
+// leavingOut yields remains without each shard in turn. If all pass their checks,
+// which leaves both spares to use, it goes on to each pair.
+func leavingOut(remains []fetched) iter.Seq[[]fetched] {
+	return func(yield func([]fetched) bool) {
+		gaps := 1
+		if countGood(remains) == len(remains) {
+			gaps = len(remains)
+		}
+		for gap := range gaps {
+			for i := 0; i+gap < len(remains); i++ {
+				without := slices.Clone(remains)
+				without[i], without[i+gap] = fetched{}, fetched{}
+				if remains[i].data != nil && !yield(without) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func countGood(remains []fetched) (n int) {
+	for _, f := range remains {
+		if f.data != nil && f.good() {
+			n++
+		}
+	}
+	return n
+}
+
+// wrongAtBirth reports whether a pack that doesn't open has enough shards that
+// pass their checks. It was then damaged before they were summed, and no holder
+// will ever report it. Something in it must open, or the fault may be in the key.
+func wrongAtBirth(p *packtable.Pack, cipher *pack.Cipher, remains []fetched, whole []byte) bool {
+	if countGood(remains) < p.Code().Data {
+		return false
+	}
+	for range cipher.Salvage(whole) {
+		return true
+	}
+	_, err := cipher.Open(slices.Clone(whole[p.Trailer:]), p.Trailer)
+	return err == nil
 }
 
 // isMember asks the group, which the roster follows a moment later.
@@ -148,7 +190,7 @@ func (s *Stripes) markBad(ctx context.Context, p *packtable.Pack, bad func(shard
 	if len(files) == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	_, _ = packtable.MarkBad.Propose(ctx, s.group, &files) // The next read would find them again.
 }

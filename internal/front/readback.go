@@ -1,0 +1,36 @@
+package front
+
+import (
+	"context"
+	"errors"
+
+	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/manifest"
+	"meshvault/internal/format/record"
+)
+
+// A snapshot of at most this size is read before it is confirmed.
+const readBackBytes, readBackFiles = 32 << 20, 4096
+
+var errTooLarge = errors.New("the snapshot is too large to read back")
+
+// readBack reads a small snapshot whole, which finds even the damage that came to a
+// disk without a write. The silent rot of larger ones is left to parity and the
+// scrub: a site can't read all that it holds every night.
+func (f *front) readBack(ctx context.Context, s record.Snapshot) {
+	if s.Bytes > readBackBytes || s.Files > readBackFiles {
+		return
+	}
+	var names []chunk.Name
+	var size uint64
+	err := manifest.Diff(ctx, f.Store.Nodes(), chunk.Name{}, s.Root, func(item manifest.Item) error {
+		// The record's figures are the host's word, and don't count folders.
+		if names, size = append(names, item.Name), size+item.Size; len(names) > 4*readBackFiles || size > 2*readBackBytes {
+			return errTooLarge
+		}
+		return nil
+	})
+	if err == nil {
+		_ = f.Store.ReadBack(ctx, names) // Nodes that are out of reach are the gate's to judge.
+	}
+}

@@ -1,0 +1,68 @@
+package store_test
+
+import (
+	"testing"
+
+	"meshvault/internal/site/packtable"
+	"meshvault/internal/site/store"
+	"meshvault/internal/site/store/storetest"
+)
+
+// wholePack returns a site's first pack, once its last shard has landed.
+func wholePack(s *storetest.Site, nodes int) *packtable.Pack {
+	s.Eventually("every shard", func() bool { return len(s.Store(0).Pack(1).Shape().Holders) == nodes })
+	return s.Store(0).Pack(1)
+}
+
+// miswrite changes a shard so that its checksums stay right: by their own polynomial.
+func miswrite(file []byte) {
+	for i, bits := range []byte{0xf1, 0x76, 0xec, 0x05, 0x01} {
+		file[5000+i] ^= bits
+	}
+}
+
+// These disks can't be watched, so this is the review that goes by the files' times.
+func TestAReviewFindsDamageThatNobodyHasRead(t *testing.T) {
+	s := start(t, 6, nil)
+	s.Write(0, storetest.Chunks(1, 20, big))
+	p := wholePack(s, 6)
+	s.Rot(p, 0, 5000)
+	s.Rot(p, 5, 5000)
+	s.Lose(p, 2)
+	must(0, s.Store(0).Review(t.Context()))(t)
+	must(s.Nodes[0].Group.Barrier(t.Context()))(t)
+	if p = s.Store(0).Pack(1); len(p.Shape().Holders) > 4 || s.Store(0).Sound() {
+		t.Fatalf("the table knows too little of the damage: %+v", p.Shards)
+	}
+}
+
+func TestAReviewGoesOnWithoutOneHungDisk(t *testing.T) {
+	s := start(t, 3, nil)
+	s.Disk(2).Hang.Store(true)
+	must(0, s.Store(0).Review(t.Context()))(t)
+}
+
+func TestTwoShardsThatPassTheirChecksButAreWrongAreReadAround(t *testing.T) {
+	s := start(t, 6, nil)
+	chunks := s.Write(0, storetest.Chunks(1, 20, big))
+	p := wholePack(s, 6)
+	s.Edit(p, 0, miswrite)
+	s.Edit(p, 3, miswrite)
+	must(0, s.Store(0).ReadBack(t.Context(), storetest.Names(chunks)))(t)
+	if p = s.Store(0).Pack(1); !p.Shards[0].Bad || !p.Shards[3].Bad || len(p.Shape().Holders) != 4 {
+		t.Fatalf("the wrong shards are 0 and 3: %+v", p.Shards)
+	}
+	s.Expect(0, store.Weak, chunks)
+}
+
+func TestAPackThatWasWrongBeforeItWasSummedIsMarkedByARead(t *testing.T) {
+	s := start(t, 3, nil)
+	chunks := s.Write(0, storetest.Chunks(1, 2, big))
+	p := wholePack(s, 3)
+	for i := range p.Shards {
+		s.Edit(p, i, miswrite)
+	}
+	if found := must(s.Store(0).Get(t.Context(), storetest.Names(chunks)))(t); found[0] != nil || s.Store(0).Sound() {
+		t.Fatalf("the table knows nothing of the damage: %+v", s.Store(0).Pack(1).Shards)
+	}
+}

@@ -1,0 +1,149 @@
+//go:build linux
+
+package e2e
+
+import (
+	"encoding/json"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"meshvault/internal/lab/mesh"
+)
+
+// A harm damages the shard file at a path.
+type harm func(path string) error
+
+// edit returns the harm that changes a file's middle in place, and puts its mtime back.
+func edit(mask ...byte) harm {
+	return func(path string) error {
+		info, err := os.Stat(path)
+		if err != nil {
+			return err
+		}
+		data, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		for i, bits := range mask {
+			data[len(data)/2&^7+i] ^= bits
+		}
+		if err := os.WriteFile(path, data, 0o600); err != nil {
+			return err
+		}
+		return os.Chtimes(path, info.ModTime(), info.ModTime())
+	}
+}
+
+// harm damages every shard of a site, which is beyond any parity.
+func (w *world) harm(site *mesh.Site, h harm) {
+	w.t.Helper()
+	var files []string
+	for _, n := range site.Nodes {
+		w.check(filepath.WalkDir(filepath.Join(n.DataDir, "shards"), func(path string, d fs.DirEntry, err error) error {
+			if err == nil && !d.IsDir() {
+				files = append(files, path)
+			}
+			return err
+		}))
+	}
+	if len(files) == 0 {
+		w.t.Fatal("there are no shards")
+	}
+	for _, n := range site.Nodes {
+		n.Pause() // or they would repair the first files from the last
+		defer n.Resume()
+	}
+	for _, file := range files {
+		if err := h(file); !os.IsNotExist(err) {
+			w.check(err)
+		}
+	}
+}
+
+// enlarge makes the source too large for a commit to read it back.
+func (w *world) enlarge() {
+	w.t.Helper()
+	path := filepath.Join(w.source, "sparse")
+	w.check(os.WriteFile(path, nil, 0o600))
+	w.check(os.Truncate(path, 33<<20))
+}
+
+// saveAsIs backs up without changing anything, and returns the snapshot's ID.
+func (w *world) saveAsIs(site *mesh.Site, args ...string) string {
+	w.t.Helper()
+	var reply struct{ ID string }
+	w.check(json.Unmarshal(w.run(site, append([]string{"backup", "--host", "web"}, args...)...), &reply))
+	return reply.ID
+}
+
+func (w *world) expectSource(site *mesh.Site, id string) {
+	w.t.Helper()
+	target := w.t.TempDir()
+	w.run(site, "restore", id+":"+w.source, "--target", target)
+	if got, want := w.list(target), w.list(w.source); !maps.Equal(got, want) {
+		w.t.Fatalf("restored\n%v\nwant\n%v", got, want)
+	}
+}
+
+func TestDamageThatNobodyHasReadIsNotInherited(t *testing.T) {
+	harms := []harm{
+		edit(0xff),
+		func(path string) error { return os.Truncate(path, 100) },
+		os.Remove,
+		func(path string) error { return os.RemoveAll(filepath.Dir(path)) },
+	}
+	w := start(t, 1, 3)
+	site := w.Sites[0]
+	w.enlarge()
+	for _, h := range harms {
+		w.backup(site)
+		w.harm(site, h)
+		w.expectSource(site, w.saveAsIs(site, w.source))
+	}
+}
+
+func TestDamageDoneWhileASiteWasDownIsNotInherited(t *testing.T) {
+	w := start(t, 1, 6)
+	site := w.Sites[0]
+	w.enlarge()
+	w.backup(site)
+	kill(site.Nodes...)
+	w.harm(site, edit(0xff))
+	for _, n := range site.Nodes {
+		w.check(n.Start())
+	}
+	w.eventually("the site to serve", func() bool { return site.Ask(w.ctx, new(any), "snapshots") == nil })
+	w.expectSource(site, w.saveAsIs(site, w.source))
+}
+
+// The mask is the checksum's own polynomial, so no node can tell that its shard is wrong.
+func TestASmallSnapshotIsReadBack(t *testing.T) {
+	w := start(t, 1, 3)
+	site := w.Sites[0]
+	w.backup(site)
+	w.heal(site) // so that no shard lands later, unharmed
+	w.harm(site, edit(0xf1, 0x76, 0xec, 0x05, 0x01))
+	w.expectSource(site, w.saveAsIs(site, w.source))
+}
+
+func TestAStreamIsSavedOverDamageAtItsFirstTry(t *testing.T) {
+	w := start(t, 1, 3)
+	site := w.Sites[0]
+	w.enlarge()
+	w.change(1 << 20)
+	dump := []string{"--stdin-from-command", "--stdin-filename", "all", "--", "sh", "-c", `cat "$0"/*`, w.source}
+	w.saveAsIs(site, dump...)
+	w.harm(site, edit(0xff))
+	w.run(site, "restore", w.saveAsIs(site, dump...), "--target", w.t.TempDir())
+}
+
+func TestAReceivingSiteDoesNotInheritDamage(t *testing.T) {
+	w := start(t, 2, 3)
+	w.enlarge()
+	w.backup(w.Sites[0], "--wait-for", "2")
+	w.harm(w.Sites[1], edit(0xff))
+	w.expectSource(w.Sites[1], w.saveAsIs(w.Sites[0], w.source, "--wait-for", "2"))
+}
