@@ -141,6 +141,9 @@ func (d *Disk) put(n Name, label Label, data []byte, reserve bool) error {
 
 func (d *Disk) write(n Name, data, tail []byte) error {
 	f, err := d.fs.Create(d.path(n), vfs.WriteCategoryUnspecified)
+	if errors.Is(err, fs.ErrNotExist) && d.remake(FolderOf(n.Pack)) == nil {
+		f, err = d.fs.Create(d.path(n), vfs.WriteCategoryUnspecified)
+	}
 	if err != nil {
 		return err
 	}
@@ -173,12 +176,17 @@ func (d *Disk) Remove(n Name) error {
 	return err
 }
 
+// remake makes a folder that has gone.
+func (d *Disk) remake(folder int) error {
+	return errors.Join(d.fs.MkdirAll(d.folder(folder), 0o700), d.syncDir(d.dir), d.syncDir(d.fs.PathDir(d.dir)))
+}
+
 // List returns the shard files in one folder, with their lengths. It ignores
 // other files, and makes the folder again if it has gone.
 func (d *Disk) List(folder int) (map[Name]int64, error) {
 	files, err := d.fs.List(d.folder(folder))
 	if errors.Is(err, fs.ErrNotExist) {
-		err = errors.Join(d.fs.MkdirAll(d.folder(folder), 0o700), d.syncDir(d.dir), d.syncDir(d.fs.PathDir(d.dir)))
+		err = d.remake(folder)
 	}
 	if err != nil {
 		return nil, err
