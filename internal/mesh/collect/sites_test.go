@@ -113,6 +113,7 @@ func TestSteadyReplicationDefersOnlyWhatIsStillArriving(t *testing.T) {
 		return snap
 	}
 	running := begin()
+	a.Eventually("the transfer is pinned", func() bool { return a.leader().busy.Load() })
 	a.forget(garbage)
 	done := make(chan error, 1)
 	go func() {
