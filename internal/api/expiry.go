@@ -18,6 +18,16 @@ var (
 	Trash    = rpc.Method[SnapshotsRequest, TrashResponse]{Path: "/v1/expiry/trash", Allow: rpc.Operators, MaxBytes: smallMessage}
 )
 
+// EmptyTrash ends one site's trash period for some expired snapshots. That period
+// is the defence against a stolen administrator's profile, so the call takes a
+// credential of the site's own nodes, which only the recovery kit can make.
+var EmptyTrash = rpc.Method[IDs, EmptyTrashResponse]{Path: "/v1/expiry/empty", Allow: rpc.SiteNodes}
+
+// EmptyTrashResponse says which of the snapshots the site has not released, and why.
+type EmptyTrashResponse struct {
+	Kept []Trashed
+}
+
 // MaxIDs bounds the snapshots that one call names.
 const MaxIDs = 10_000
 

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"strings"
 	"time"
 
@@ -19,27 +20,32 @@ func trashCommand(a *app) *cobra.Command {
 		Short: "List the expired snapshots that have not been freed",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			var all []api.Trashed
-			err := a.atSite(func(site *client.Site) error {
-				for all, filter.After = []api.Trashed{}, nil; ; {
-					page, err := client.Call(cmd.Context(), site, api.Trash, &filter)
-					if err != nil {
-						return err
-					}
-					if all, filter.After = append(all, page.Snapshots...), page.Next; len(page.Next) == 0 {
-						return nil
-					}
-				}
-			})
+			all, err := listTrash(cmd.Context(), a, filter)
 			if err != nil {
 				return err
 			}
 			return printTrash(a, all)
 		},
 	}
-	cmd.Flags().StringVar(&filter.Host, "host", "", "list only the snapshots of this `host`")
-	cmd.Flags().StringVar(&filter.Dataset, "dataset", "", "list only the snapshots of this `dataset`")
+	cmd.PersistentFlags().StringVar(&filter.Host, "host", "", "only the snapshots of this `host`")
+	cmd.PersistentFlags().StringVar(&filter.Dataset, "dataset", "", "only the snapshots of this `dataset`")
+	cmd.AddCommand(trashEmptyCommand(a, &filter))
 	return cmd
+}
+
+func listTrash(ctx context.Context, a *app, filter api.SnapshotsRequest) (all []api.Trashed, err error) {
+	err = a.atSite(func(site *client.Site) error {
+		for all, filter.After = []api.Trashed{}, nil; ; {
+			page, err := client.Call(ctx, site, api.Trash, &filter)
+			if err != nil {
+				return err
+			}
+			if all, filter.After = append(all, page.Snapshots...), page.Next; len(page.Next) == 0 {
+				return nil
+			}
+		}
+	})
+	return all, err
 }
 
 func printTrash(a *app, all []api.Trashed) error {

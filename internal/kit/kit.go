@@ -136,6 +136,11 @@ func (k *Kit) NodeConfig(name string) string {
 	return filepath.Join(k.Dir, nodesDir, name, "node.toml")
 }
 
+// Deputy returns credentials that stand for a site itself, as its nodes' do. They are not stored.
+func (k *Kit) Deputy(site string) (*trust.Credentials, error) {
+	return k.keys.Node(site, "recovery-kit")
+}
+
 // WriteAdmin writes a new profile for an administrator of every site.
 func (k *Kit) WriteAdmin(name, path string) error {
 	credentials, err := k.keys.Admin(name)

@@ -25,7 +25,8 @@ func (l *Log) intercept(ctx context.Context, call rpc.Request, handle func() err
 		}
 		return l.RecordRead(ctx, read.Snapshot)
 	}
-	if rpc.Caller(ctx).Role != trust.Admin || call.Allow&(rpc.Hosts|rpc.Restorers|rpc.Viewers) != 0 {
+	administers := rpc.Caller(ctx).Role == trust.Admin && call.Allow&(rpc.Hosts|rpc.Restorers|rpc.Viewers) == 0
+	if !administers && call.Path != api.EmptyTrash.Path {
 		return handle()
 	}
 	detail, err := json.Marshal(call.Body)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meshvault/internal/format/record"
+	"meshvault/internal/rpc"
 	"meshvault/internal/site/kv"
 )
 
@@ -133,6 +134,25 @@ func (c *Catalog) Release(tx kv.Tx, lives []record.Dot, trash time.Duration) {
 	})
 	appendBatches(u, lives, func(batch []record.Dot) record.Body { return record.Body{Release: batch} })
 	u.finish()
+}
+
+// Expiries returns the lives of those of the snapshots that are in the trash, for
+// a Release ahead of time. It refuses them all if one has not expired.
+func (c *Catalog) Expiries(r kv.Reader, ids []record.ID) ([]record.Dot, error) {
+	var lives []record.Dot
+	for _, id := range with(ids) {
+		s := load(r, id)
+		if s == nil {
+			continue
+		}
+		if !s.expired() {
+			return nil, rpc.Errorf(rpc.Conflict, "snapshot %s is not in the trash at %s: forget it first", id.Short(), c.Site)
+		}
+		for _, l := range s.Lives {
+			lives = append(lives, l.Born)
+		}
+	}
+	return lives, nil
 }
 
 func (u *update) applyRelease(r *record.Record) {

@@ -96,15 +96,10 @@ func (e *Expiry) releaseDue(ctx context.Context) (bool, error) {
 // few seconds at most, besides the releasing itself, and works at any node.
 // It returns what is still held back, by site.
 func (e *Expiry) ReleaseNow(ctx context.Context) ([]api.Holdback, error) {
-	var members []string
-	if err := e.read(ctx, func(r kv.Reader) {
-		for _, m := range e.config.Catalog.Members(r) {
-			members = append(members, m.Name)
-		}
-	}); err != nil {
+	reachable, err := e.reachAll(ctx)
+	if err != nil {
 		return nil, err
 	}
-	reachable := append(e.reach(ctx, members), e.config.Catalog.Site)
 
 	for deadline := time.Now().Add(settleTime); ; {
 		changed := e.config.Group.Changed()
@@ -122,6 +117,19 @@ func (e *Expiry) ReleaseNow(ctx context.Context) ([]api.Holdback, error) {
 			return nil, ctx.Err()
 		}
 	}
+}
+
+// reachAll fetches the latest from the members, and returns this site and those that answered.
+func (e *Expiry) reachAll(ctx context.Context) ([]string, error) {
+	var members []string
+	if err := e.read(ctx, func(r kv.Reader) {
+		for _, m := range e.config.Catalog.Members(r) {
+			members = append(members, m.Name)
+		}
+	}); err != nil {
+		return nil, err
+	}
+	return append(e.reach(ctx, members), e.config.Catalog.Site), nil
 }
 
 func (e *Expiry) reach(ctx context.Context, sites []string) []string {

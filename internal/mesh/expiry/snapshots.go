@@ -1,11 +1,13 @@
 package expiry
 
 import (
+	"cmp"
 	"context"
 	"time"
 
 	"meshvault/internal/api"
 	"meshvault/internal/format/record"
+	"meshvault/internal/mesh/catalog"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/kv"
@@ -28,6 +30,7 @@ func (e *Expiry) serveSnapshots() {
 	api.Hold.Handle(mux, e.proposer(e.commands.hold, true))
 	api.Unhold.Handle(mux, e.proposer(e.commands.unhold, false))
 	api.Trash.Handle(mux, e.trash)
+	api.EmptyTrash.Handle(mux, e.emptyTrash)
 }
 
 func (e *Expiry) proposer(command consensus.Command[api.IDs, rpc.Empty], needsSync bool) func(context.Context, *api.IDs) (*rpc.Empty, error) {
@@ -104,13 +107,48 @@ func (e *Expiry) trash(ctx context.Context, req *api.SnapshotsRequest) (*api.Tra
 			if req.Host != "" && req.Host != t.Snapshot.Host || req.Dataset != "" && req.Dataset != t.Snapshot.Dataset {
 				continue
 			}
-			resp.Snapshots = append(resp.Snapshots, api.Trashed{
-				Brief: api.BriefOf(t.ID, &t.Snapshot), Released: t.Released, LeftSeconds: t.Left.Seconds(),
-				Obstacle: string(t.Obstacle), WaitingFor: append([]string{}, t.WaitingFor...),
-			})
+			resp.Snapshots = append(resp.Snapshots, describe(t))
 			if len(resp.Snapshots) == page {
 				resp.Next = t.Position
 				return
+			}
+		}
+	})
+}
+
+func describe(t catalog.Trashed) api.Trashed {
+	return api.Trashed{
+		Brief: api.BriefOf(t.ID, &t.Snapshot), Released: t.Released, LeftSeconds: t.Left.Seconds(),
+		Obstacle: string(t.Obstacle), WaitingFor: append([]string{}, t.WaitingFor...),
+	}
+}
+
+// emptyTrash releases snapshots as if this site's trash period were zero. Every
+// other obstacle stands, and so does every other site's period.
+func (e *Expiry) emptyTrash(ctx context.Context, req *api.IDs) (*api.EmptyTrashResponse, error) {
+	c, refusal := e.config.Catalog, checkCount(len(req.IDs))
+	if refusal != nil {
+		return nil, refusal
+	}
+	// The snapshots may have been forgotten, or undeleted, elsewhere a moment ago.
+	if _, err := e.reachAll(ctx); err != nil {
+		return nil, err
+	}
+	var lives []record.Dot
+	if err := e.read(ctx, func(r kv.Reader) { lives, refusal = c.Expiries(r, req.IDs) }); err != nil || refusal != nil {
+		return nil, cmp.Or(err, refusal)
+	}
+	if _, err := e.commands.release.Propose(ctx, e.config.Group, &releaseRequest{Lives: lives}); err != nil {
+		return nil, err
+	}
+	asked, resp := map[record.ID]bool{}, &api.EmptyTrashResponse{}
+	for _, id := range req.IDs {
+		asked[id] = true
+	}
+	return resp, e.read(ctx, func(r kv.Reader) {
+		for t := range c.Trash(r, 0, nil) {
+			if asked[t.ID] && !t.Released {
+				resp.Kept = append(resp.Kept, describe(t))
 			}
 		}
 	})

@@ -1,0 +1,48 @@
+//go:build linux
+
+package security_test
+
+import (
+	"strings"
+	"testing"
+
+	"meshvault/internal/api"
+	"meshvault/internal/api/client"
+	"meshvault/internal/format/record"
+	"meshvault/internal/lab/mesh"
+	"meshvault/internal/rpc"
+	"meshvault/test/harness"
+)
+
+func TestOnlyTheKitEmptiesTheTrash(t *testing.T) {
+	t.Parallel()
+	m := harness.Start(t, mesh.Config{Sites: 2, Trash: "7d"})
+	admin, far := user{t, m.Profile, m.Sites[0]}, m.Sites[1]
+	gone, _ := admin.backup("to be given up", "--host", "db", "--wait-for", "all")
+	saved, path := admin.backup(secret, "--host", "web", "--wait-for", "all")
+	admin.exits(exitFailed, "trash", "empty", gone, "--kit", m.Kit) // It has not expired.
+	ids := &api.IDs{IDs: []record.ID{admin.resolve(gone).ID}}
+	admin.exits(0, "forget", gone, saved)
+
+	if _, err := client.Call(t.Context(), admin.connect(), api.EmptyTrash, ids); rpc.CodeOf(err) != rpc.Denied {
+		t.Errorf("an administrator's profile got %v", err)
+	}
+	admin.exits(exitFailed, "trash", "empty", "--kit", m.Kit)
+
+	// One site's word frees nothing, and the other can still undelete.
+	admin.exits(0, "trash", "empty", "--all", "--kit", m.Kit)
+	admin.exits(exitFailed, "undelete", saved)
+	admin.at(far).exits(0, "undelete", saved)
+	harness.Eventually(t, "the undelete to spread", func() bool { return len(ask[[]any](admin, "snapshots")) == 1 })
+
+	_, err := far.Place.Succeed(t.Context(), far.Command(nil, "trash", "empty", gone[:8], "--kit", m.Kit))
+	harness.Check(t, err)
+	for _, site := range m.Sites {
+		harness.Eventually(t, "the space to come back", func() bool { return ask[api.Collection](admin.at(site), "gc").FreedBytes > 0 })
+		admin.at(site).exits(exitFailed, "undelete", gone)
+		admin.at(site).restores(saved, path, secret)
+	}
+	if log := string(admin.exits(0, "audit").Stdout); !strings.Contains(log, "expiry/empty") || !strings.Contains(log, "recovery-kit") {
+		t.Errorf("the audit log has no entry for it: %s", log)
+	}
+}
