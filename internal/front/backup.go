@@ -164,7 +164,9 @@ func (f *front) tryCommit(ctx context.Context, req *api.CommitRequest) (*api.Com
 	if err != nil || resp.Snapshot != nil {
 		return resp, err
 	}
-	sent, missing, err := f.receipts(ctx, req)
+	sent := newSentSet(f.Scratch)
+	defer sent.close()
+	missing, err := f.receipts(ctx, req, sent)
 	if err != nil || len(missing) > 0 {
 		return &api.CommitResponse{Missing: missing}, err
 	}
@@ -172,8 +174,8 @@ func (f *front) tryCommit(ctx context.Context, req *api.CommitRequest) (*api.Com
 	proof, err := f.Gate.Check(ctx, gate.Check{
 		Root: req.Root, Base: req.Base, After: f.Group.Applied(), // current has just caught up
 		Admit: func(ctx context.Context, name chunk.Name) (bool, error) {
-			if sent.has(name) {
-				return true, nil
+			if has, err := sent.has(name); has || err != nil {
+				return has, err
 			}
 			return inBase.has(ctx, name)
 		},

@@ -5,7 +5,6 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
-	"hash/maphash"
 	"slices"
 
 	"meshvault/internal/api"
@@ -14,7 +13,7 @@ import (
 )
 
 const (
-	// maxSent bounds the new chunks of one backup, which is 8 TiB. A commit holds eight bytes for each.
+	// maxSent bounds the new chunks of one backup, which is 8 TiB.
 	maxSent = 1 << 27
 	// spillBatch is how many chunks of receipts are read at once.
 	spillBatch = 16
@@ -33,53 +32,59 @@ func (n notary) sign(host string, names []chunk.Name) (mac [32]byte) {
 	return mac
 }
 
-// sentSet is the chunks that a host has receipts for, as sorted fingerprints.
-// The seed is secret, so a host can't find a name that passes for another.
-type sentSet struct {
-	seed   maphash.Seed
-	prints []uint64
+// genuine reports whether the receipts were all issued to the host.
+func (n notary) genuine(host string, receipts []api.Receipt) bool {
+	return !slices.ContainsFunc(receipts, func(r api.Receipt) bool {
+		mac := n.sign(host, r.Names)
+		return !hmac.Equal(mac[:], r.MAC[:])
+	})
 }
 
-func (s *sentSet) has(name chunk.Name) bool {
-	_, found := slices.BinarySearch(s.prints, maphash.Comparable(s.seed, name))
-	return found
-}
-
-// receipts checks a commit's receipts. missing are chunks of spilled receipts that the host must send again.
-func (f *front) receipts(ctx context.Context, req *api.CommitRequest) (sent *sentSet, missing []chunk.Name, err error) {
-	sent = &sentSet{seed: maphash.MakeSeed()}
-	accept := func(receipts []api.Receipt) bool {
-		for _, r := range receipts {
-			if mac := f.notary.sign(req.Host, r.Names); !hmac.Equal(mac[:], r.MAC[:]) {
-				return false
-			}
-			for _, name := range r.Names {
-				sent.prints = append(sent.prints, maphash.Comparable(sent.seed, name))
-			}
-		}
-		return true
+// receipts checks a commit's receipts, and fills and seals sent. missing are
+// chunks of spilled receipts that the host must send again.
+func (f *front) receipts(ctx context.Context, req *api.CommitRequest, sent *sentSet) (missing []chunk.Name, err error) {
+	if !f.notary.genuine(req.Host, req.Receipts) {
+		return nil, rpc.Errorf(rpc.Denied, "a receipt was not issued to host %s by this mesh; remove the host's cache and back up again", req.Host)
 	}
-	if !accept(req.Receipts) {
-		return nil, nil, rpc.Errorf(rpc.Denied, "a receipt was not issued to host %s by this mesh; remove the host's cache and back up again", req.Host)
+	if err := accept(sent, req.Receipts); err != nil {
+		return nil, err
 	}
 	for batch := range slices.Chunk(req.Spilled, spillBatch) {
 		spilled, err := f.Store.Get(ctx, batch)
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		for i, data := range spilled {
 			// Anything but this host's own receipts reads as absent, so naming a chunk here tells nothing of it.
-			if receipts, err := api.DecodeReceipts(data); err != nil || len(receipts) == 0 || !accept(receipts) {
+			if receipts, err := api.DecodeReceipts(data); err != nil || len(receipts) == 0 || !f.notary.genuine(req.Host, receipts) {
 				missing = append(missing, batch[i])
+			} else if err := accept(sent, receipts); err != nil {
+				return nil, err
 			}
 		}
-		if len(sent.prints) > maxSent {
-			return nil, nil, rpc.Errorf(rpc.Invalid, "a backup may add at most %d chunks; split the dataset", maxSent)
-		}
 		if len(missing) >= api.MaxMissing {
-			return nil, missing[:api.MaxMissing], nil
+			return missing[:api.MaxMissing], nil
 		}
 	}
-	slices.Sort(sent.prints)
-	return sent, missing, nil
+	return missing, noRoom(sent.seal())
+}
+
+func accept(sent *sentSet, receipts []api.Receipt) error {
+	for _, r := range receipts {
+		if sent.count+len(r.Names) > maxSent {
+			return rpc.Errorf(rpc.Invalid, "a backup may add at most %d chunks; split the dataset", maxSent)
+		}
+		if err := sent.add(r.Names); err != nil {
+			return noRoom(err)
+		}
+	}
+	return nil
+}
+
+// noRoom has the host take a commit to another node if this one can't write the set's file.
+func noRoom(err error) error {
+	if err != nil {
+		return rpc.Errorf(rpc.Unavailable, "sorting the backup's receipts: %w", err)
+	}
+	return nil
 }

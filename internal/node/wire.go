@@ -107,7 +107,7 @@ func (n *node) wire() error {
 	n.run(guard.Run)
 	trail := audit.New(group, cat, mux, log)
 	front.Serve(front.Config{
-		Group: group, Store: chunks, Catalog: cat, Gate: listing, Replicator: replicator, Mux: mux, Credentials: creds,
+		Group: group, Store: chunks, Catalog: cat, Gate: listing, Replicator: replicator, Mux: mux, Credentials: creds, Scratch: n.dir,
 	})
 	members := &membership.Service{Group: group, Repair: upkeep, Catalog: cat, Gossip: links, Log: log}
 	members.Serve(mux)

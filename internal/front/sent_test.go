@@ -1,0 +1,75 @@
+package front
+
+import (
+	"encoding/binary"
+	"os"
+	"runtime"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"meshvault/internal/format/chunk"
+)
+
+func numbered(n int) (name chunk.Name) {
+	binary.LittleEndian.PutUint64(name[:], uint64(n))
+	return name
+}
+
+func TestASentSetHasWhatWasAddedWhereverItKeepsIt(t *testing.T) {
+	dir := t.TempDir()
+	rapid.Check(t, func(t *rapid.T) {
+		const universe = 2000
+		s, added := newSentSet(dir), map[int]bool{}
+		defer s.close()
+		s.limit = rapid.SampledFrom([]int{1, 300, 2 * universe}).Draw(t, "limit")
+		for _, first := range rapid.SliceOfN(rapid.IntRange(0, universe), 0, 8).Draw(t, "receipts") {
+			var names []chunk.Name
+			for n := range rapid.IntRange(0, 400).Draw(t, "names") {
+				names, added[first+n] = append(names, numbered(first+n)), true
+			}
+			if err := s.add(names); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if err := s.seal(); err != nil {
+			t.Fatal(err)
+		}
+		for n := range universe {
+			if has, err := s.has(numbered(n)); err != nil || has != added[n] {
+				t.Fatalf("name %d: %v, %v", n, has, err)
+			}
+		}
+		if left, _ := os.ReadDir(dir); len(left) > 0 {
+			t.Fatalf("a crash would leave %v", left)
+		}
+	})
+}
+
+// BenchmarkSentSet adds b.N names and looks each up. The largest backup is -benchtime 134217728x.
+func BenchmarkSentSet(b *testing.B) {
+	for name, limit := range map[string]int{"memory": maxSent + 1, "file": sentInMemory} {
+		b.Run(name, func(b *testing.B) {
+			s := newSentSet(b.TempDir())
+			defer s.close()
+			s.limit = limit
+			for n := range b.N {
+				if err := s.add([]chunk.Name{numbered(n)}); err != nil {
+					b.Fatal(err)
+				}
+			}
+			if err := s.seal(); err != nil {
+				b.Fatal(err)
+			}
+			for n := range b.N {
+				if has, err := s.has(numbered(n)); !has {
+					b.Fatal(n, err)
+				}
+			}
+			var stats runtime.MemStats
+			runtime.GC()
+			runtime.ReadMemStats(&stats)
+			b.ReportMetric(float64(stats.HeapAlloc)/1e6, "heap-MB")
+		})
+	}
+}
