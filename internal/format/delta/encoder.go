@@ -18,13 +18,18 @@ const (
 	minJump = 24
 	// settled is the length from which a copy is taken without looking for a better one.
 	settled = 64
+	// placeBits count the strides of the largest base.
+	placeBits = 22
 )
 
 // Encoder builds one Patch from a run of targets. The zero value is ready for
 // Reset, and reusing an Encoder reuses its memory.
 type Encoder struct {
 	base  []byte
-	table []uint32 // hash of window bytes -> base position + 1
+	// table maps the high bits of a hash of window bytes to its low bits and their
+	// base position, counted in strides. The low bits spare most looks at the base,
+	// each of which would miss the processor's cache.
+	table []uint32
 	shift uint
 	patch Patch
 	// cursor is where the decoder's cursor stands after patch.
@@ -52,13 +57,14 @@ func (e *Encoder) Reset(base []byte) {
 	e.table = e.table[:1<<width]
 	clear(e.table)
 	for i := 0; i+window <= len(base); i += stride {
-		e.table[e.slot(base[i:])] = uint32(i + 1)
+		h := hash(base[i:])
+		e.table[h>>e.shift] = uint32(h>>8)<<placeBits | uint32(i/stride)
 	}
 }
 
-func (e *Encoder) slot(b []byte) uint64 {
+func hash(b []byte) uint64 {
 	hi, lo := bits.Mul64(binary.LittleEndian.Uint64(b)^0x9e3779b97f4a7c15, binary.LittleEndian.Uint64(b[8:])^0xc2b2ae3d27d4eb4f)
-	return (hi ^ lo) * 0xff51afd7ed558ccd >> e.shift
+	return (hi ^ lo) * 0xff51afd7ed558ccd
 }
 
 // Patch returns what was added since Reset. It is valid until the next Reset.
@@ -152,8 +158,10 @@ func (e *Encoder) resume(target []byte, i, offset int) match {
 
 // lookup returns the match around i that the table knows, grown in both directions.
 func (e *Encoder) lookup(target []byte, i int) match {
-	from := int(e.table[e.slot(target[i:])]) - 1
-	if from < 0 || binary.LittleEndian.Uint64(target[i:]) != binary.LittleEndian.Uint64(e.base[from:]) {
+	h := hash(target[i:])
+	entry := e.table[h>>e.shift] ^ uint32(h>>8)<<placeBits
+	from := int(entry) * stride
+	if entry>>placeBits != 0 || from+window > len(e.base) || binary.LittleEndian.Uint64(target[i:]) != binary.LittleEndian.Uint64(e.base[from:]) {
 		return match{}
 	}
 	m := match{i, from, commonPrefix(target[i:], e.base[from:])}
