@@ -11,7 +11,7 @@
 // alike, and a jump moves it before the copy. So bytes overwritten in place,
 // the usual edit in a database or a program, cost a jump of zero.
 //
-// The streams carry no version of their own: package segment frames them.
+// The streams carry no version of their own: packages segment and patch frame them.
 package delta
 
 import (
@@ -27,38 +27,38 @@ type Patch struct {
 	Steps, Literals []byte
 }
 
-// Apply returns the size bytes that the patch makes from base.
-func (p Patch) Apply(base []byte, size int) ([]byte, error) {
-	out := make([]byte, 0, size)
+// Apply fills out, which is under 2 GiB, with what the patch makes from bases.
+// It returns all but the shortest of the copies that it made.
+func (p Patch) Apply(out []byte, bases *Bases) (copies []Copy, err error) {
 	steps, literals := p.Steps, p.Literals
-	cursor := int64(0)
+	at, cursor, end := 0, int64(0), int64(bases.start(len(bases.ends)))
 	for len(steps) > 0 {
 		inserted, n := binary.Uvarint(steps)
-		if n <= 0 || inserted > uint64(min(len(literals), size-len(out))) {
+		if n <= 0 || inserted > uint64(min(len(literals), len(out)-at)) {
 			return nil, ErrCorrupt
 		}
-		steps = steps[n:]
-		out, literals = append(out, literals[:inserted]...), literals[inserted:]
-		cursor += int64(inserted)
+		at += copy(out[at:], literals[:inserted])
+		steps, literals, cursor = steps[n:], literals[inserted:], cursor+int64(inserted)
 
 		copied, n := binary.Uvarint(steps)
-		if n <= 0 || copied > uint64(size-len(out)) {
+		if n <= 0 || copied > uint64(len(out)-at) {
 			return nil, ErrCorrupt
 		}
 		if steps = steps[n:]; copied == 0 {
 			continue
 		}
 		jump, n := binary.Varint(steps)
-		if n <= 0 || jump < -cursor || jump > int64(len(base))-int64(copied)-cursor {
+		ok := n > 0 && jump >= -cursor && jump <= end-int64(copied)-cursor
+		if ok {
+			copies, ok = bases.copyTo(out, at, int(cursor+jump), int(copied), copies)
+		}
+		if !ok {
 			return nil, ErrCorrupt
 		}
-		steps = steps[n:]
-		cursor += jump
-		out = append(out, base[cursor:cursor+int64(copied)]...)
-		cursor += int64(copied)
+		steps, at, cursor = steps[n:], at+int(copied), cursor+jump+int64(copied)
 	}
-	if len(out) != size || len(literals) != 0 {
+	if at != len(out) || len(literals) != 0 {
 		return nil, ErrCorrupt
 	}
-	return out, nil
+	return copies, nil
 }

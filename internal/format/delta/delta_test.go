@@ -12,6 +12,14 @@ import (
 
 func ignore(int, int) {}
 
+func basesOf(parts ...[]byte) *Bases {
+	var b Bases
+	for _, part := range parts {
+		b.Add(part)
+	}
+	return &b
+}
+
 func TestAnyEditsRoundTrip(t *testing.T) {
 	var e Encoder
 	rapid.Check(t, func(t *rapid.T) {
@@ -34,8 +42,15 @@ func TestAnyEditsRoundTrip(t *testing.T) {
 			}
 			want = append(want, target...)
 		}
-		if got, err := e.Patch().Apply(base, len(want)); err != nil || !bytes.Equal(got, want) {
+		cut := rapid.IntRange(0, len(base)).Draw(t, "cut")
+		bases, got := basesOf(base[:cut], nil, base[cut:]), make([]byte, len(want))
+		copies, err := e.Patch().Apply(got, bases)
+		if err != nil || !bytes.Equal(got, want) {
 			t.Fatalf("round trip failed: %v", err)
+		}
+		clear(got)
+		if _, err := Make(want, bases, copies).Apply(got, bases); err != nil || !bytes.Equal(got, want) {
+			t.Fatalf("the patch's own copies make other bytes: %v", err)
 		}
 	})
 }
@@ -63,8 +78,11 @@ func TestSmallEditsMakeSmallPatches(t *testing.T) {
 func FuzzApply(f *testing.F) {
 	f.Add([]byte{1, 4, 2}, []byte("x"), []byte("abcdefgh"), uint16(5))
 	f.Fuzz(func(t *testing.T, steps, literals, base []byte, size uint16) {
-		if out, err := (Patch{steps, literals}).Apply(base, int(size)); err == nil && len(out) != int(size) {
-			t.Fatalf("made %d bytes, not %d", len(out), size)
+		bases, out := basesOf(base), make([]byte, size)
+		bases.Skip(8)
+		copies, _ := Patch{steps, literals}.Apply(out, bases)
+		if slices.ContainsFunc(copies, func(c Copy) bool { return c.Base != 0 || !c.Holds(out, base) }) {
+			t.Fatalf("untrue copies: %v", copies)
 		}
 	})
 }

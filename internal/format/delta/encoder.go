@@ -25,16 +25,14 @@ const (
 // Encoder builds one Patch from a run of targets. The zero value is ready for
 // Reset, and reusing an Encoder reuses its memory.
 type Encoder struct {
-	base  []byte
+	base []byte
 	// table maps the high bits of a hash of window bytes to its low bits and their
 	// base position, counted in strides. The low bits spare most looks at the base,
 	// each of which would miss the processor's cache.
 	table []uint32
 	shift uint
-	patch Patch
-	// cursor is where the decoder's cursor stands after patch.
-	cursor int
-	found  []match
+	found []match
+	writer
 }
 
 // match says that target[at:at+n] equals base[from:from+n].
@@ -45,7 +43,7 @@ func (m match) end() int { return m.at + m.n }
 // Mark is a point in a patch that an Encoder can return to.
 type Mark struct{ steps, literals, cursor int }
 
-// Reset starts an empty patch against base, which must be under 4 GiB.
+// Reset starts an empty patch against base, which must be at most 32 MiB.
 func (e *Encoder) Reset(base []byte) {
 	e.base, e.cursor = base, 0
 	e.patch = Patch{e.patch.Steps[:0], e.patch.Literals[:0]}
@@ -88,27 +86,11 @@ func (e *Encoder) Rewind(m Mark) {
 func (e *Encoder) Add(target []byte, used func(from, n int)) {
 	done := 0
 	for _, m := range e.search(target) {
-		e.step(target[done:m.at], m.n)
-		e.patch.Steps = binary.AppendVarint(e.patch.Steps, int64(m.from-e.cursor))
-		e.cursor = m.from + m.n
+		e.copy(target[done:m.at], m.from, m.n)
 		done = m.end()
 		used(m.from, m.n)
 	}
 	e.Insert(target[done:])
-}
-
-// Insert appends target to the patch as a literal.
-func (e *Encoder) Insert(target []byte) {
-	if len(target) > 0 {
-		e.step(target, 0)
-	}
-}
-
-func (e *Encoder) step(literal []byte, copied int) {
-	e.patch.Steps = binary.AppendUvarint(e.patch.Steps, uint64(len(literal)))
-	e.patch.Steps = binary.AppendUvarint(e.patch.Steps, uint64(copied))
-	e.patch.Literals = append(e.patch.Literals, literal...)
-	e.cursor += len(literal)
 }
 
 // search returns disjoint matches in target order. It first tries to carry on

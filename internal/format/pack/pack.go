@@ -207,37 +207,18 @@ func (c *Cipher) Intact(buf []byte) bool {
 	return true
 }
 
-// Salvage yields every block that survives in a pack with holes of any size and
-// content, in batches of bounded memory. It needs no trailer, and changes nothing.
+// Salvage yields the contents of every frame but the trailer that survives in a
+// pack with holes of any size and content. It needs no trailer, and changes nothing.
 // Each byte of a hole costs an AES block, so it is no way to read a pack.
-func (c *Cipher) Salvage(buf []byte) iter.Seq[[]block.Block] {
-	const batchSize = 64 << 20
-	return func(yield func([]block.Block) bool) {
-		var batch []block.Block
-		plain := 0
+func (c *Cipher) Salvage(buf []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
 		var s scratch
 		for offset := 0; offset < len(buf); {
 			contents, length := c.next(&s, nil, buf, offset)
-			if offset += max(length, 1); length == 0 {
-				continue
+			// The last frame is the trailer.
+			if offset += max(length, 1); length > 0 && offset < len(buf) && !yield(contents) {
+				return
 			}
-			b, err := block.Decode(contents)
-			if err != nil || offset == len(buf) {
-				continue // The last frame is the trailer.
-			}
-			batch = append(batch, b)
-			for _, ch := range b.Chunks {
-				plain += len(ch.Data)
-			}
-			if plain >= batchSize {
-				if !yield(batch) {
-					return
-				}
-				batch, plain = nil, 0
-			}
-		}
-		if len(batch) > 0 {
-			yield(batch)
 		}
 	}
 }

@@ -84,7 +84,11 @@ func TestSalvageFindsExactlyTheBlocksOutsideAHole(t *testing.T) {
 				want = append(want, e.Name)
 			}
 		}
-		for _, b := range slices.Concat(slices.Collect(c.Salvage(sealed.Bytes))...) {
+		for encoded := range c.Salvage(sealed.Bytes) {
+			b, err := block.Decode(encoded)
+			if err != nil {
+				t.Fatal(err)
+			}
 			got = append(got, b.Chunks[0].Name, b.Chunks[1].Name)
 		}
 		if c.Intact(sealed.Bytes) || !slices.Equal(got, want) {
@@ -135,7 +139,7 @@ func FuzzParseTrailer(f *testing.F) {
 func FuzzSalvage(f *testing.F) {
 	f.Add(testCipher().Seal(nil, blocksOf(10, 300)).Bytes)
 	f.Fuzz(func(t *testing.T, buf []byte) {
-		if found := slices.Concat(slices.Collect(testCipher().Salvage(buf))...); len(found) > 2 {
+		if found := slices.Collect(testCipher().Salvage(buf)); len(found) > 2 {
 			t.Fatal("salvaged a block that was never sealed")
 		}
 	})

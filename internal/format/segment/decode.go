@@ -10,6 +10,7 @@ import (
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/delta"
+	"meshvault/internal/format/patch"
 )
 
 // Body is a parsed body whose chunks have not been decoded yet.
@@ -83,44 +84,48 @@ func Parse(body []byte, bases int) (*Body, error) {
 // Uses reports whether decoding needs the i-th base.
 func (b *Body) Uses(i int) bool { return b.bases[i]&1 == 1 }
 
+// PatchedSize returns the bytes of room that Decode needs.
+func (b *Body) PatchedSize() int { return b.plain }
+
 // Decode returns the body's chunks, each named by its hash: those that were
-// patched, and those that came as blocks. bases holds the bytes of each base
-// that the body Uses.
-func (b *Body) Decode(bases [][]byte) (patched []chunk.Chunk, blocks []block.Block, err error) {
+// patched, whose bytes it puts in room, and those that came as blocks. bases
+// holds each base that the body Uses.
+func (b *Body) Decode(bases []*patch.Chunk, room []byte) (patched []*patch.Chunk, blocks []block.Block, err error) {
 	if blocks, err = block.DecodeAll(b.blocks); err != nil {
 		return nil, nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	if len(b.sizes) == 0 {
 		return nil, blocks, nil
 	}
-	w := workspaces.Get().(*workspace)
-	defer workspaces.Put(w)
-
-	w.base = slices.Grow(w.base[:0], b.baseBytes)
+	var from delta.Bases
 	for i, entry := range b.bases {
 		switch {
 		case !b.Uses(i):
-			w.base = append(w.base, make([]byte, entry/2)...)
-		case len(bases[i]) != entry/2:
+			from.Skip(entry / 2)
+		case bases[i] == nil || len(bases[i].Data) != entry/2:
 			return nil, nil, ErrNoBase
 		default:
-			w.base = append(w.base, bases[i]...)
+			from.Add(bases[i].Data)
 		}
 	}
-	var patch delta.Patch
-	if patch.Steps, err = w.expand(b.steps); err != nil {
+	w := workspaces.Get().(*workspace)
+	defer workspaces.Put(w)
+	var p delta.Patch
+	if p.Steps, err = w.expand(b.steps); err != nil {
 		return nil, nil, err
 	}
-	if patch.Literals, err = w.expand(b.literals); err != nil {
+	if p.Literals, err = w.expand(b.literals); err != nil {
 		return nil, nil, err
 	}
-	plain, err := patch.Apply(w.base, b.plain)
+	copies, err := p.Apply(room[:b.plain], &from)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
-	patched = make([]chunk.Chunk, len(b.sizes))
+	patched = make([]*patch.Chunk, len(b.sizes))
+	at := 0
 	for i, size := range b.sizes {
-		patched[i], plain = chunk.New(plain[:size:size]), plain[size:]
+		own := slices.Collect(delta.Within(copies, int32(at), int32(size)))
+		patched[i], at = &patch.Chunk{Chunk: chunk.New(room[at:][:size:size]), Bases: bases, Copies: own}, at+size
 	}
 	return patched, blocks, nil
 }

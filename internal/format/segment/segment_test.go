@@ -10,6 +10,7 @@ import (
 
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/patch"
 	"meshvault/internal/sample"
 )
 
@@ -19,18 +20,18 @@ func decode(body []byte, bases [][]byte) (map[chunk.Name]bool, error) {
 	if err != nil {
 		return nil, err
 	}
-	given := make([][]byte, len(bases))
+	given := make([]*patch.Chunk, len(bases))
 	for i := range bases {
 		if parsed.Uses(i) {
-			given[i] = bases[i]
+			given[i] = &patch.Chunk{Chunk: chunk.New(bases[i])}
 		}
 	}
-	chunks, blocks, err := parsed.Decode(given)
-	for _, b := range blocks {
-		chunks = append(chunks, b.Chunks...)
-	}
+	patched, blocks, err := parsed.Decode(given, make([]byte, parsed.PatchedSize()))
 	names := map[chunk.Name]bool{}
-	for _, c := range chunks {
+	for _, name := range block.Names(blocks) {
+		names[name] = true
+	}
+	for _, c := range patched {
 		names[c.Name] = true
 	}
 	return names, err

@@ -89,14 +89,15 @@ func (t *tree) change() error {
 	return err
 }
 
-// update overwrites a row of the database, and at times hides that by putting its mtime back.
+// update overwrites one row or many of the database, and at times hides that by putting its mtime back.
 func (t *tree) update() error {
 	f, err := os.OpenFile(t.path("database"), os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}
 	before, err := f.Stat()
-	if err == nil {
+	// Rows all over it reach the other sites as enough deltas to be stored as patches.
+	for rows := 1 + 39*t.rng.IntN(2); rows > 0 && err == nil; rows-- {
 		_, err = f.WriteAt(noise(t.rng, 200), t.rng.Int64N(databaseSize-200))
 	}
 	if err = errors.Join(err, f.Close()); err != nil || !oneIn(t.rng, 4) {

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"meshvault/internal/site/kv"
 	"meshvault/internal/site/packtable"
 )
 
@@ -29,16 +30,44 @@ type ledger struct {
 	candidates  []weight
 	// overflowed says that some candidates had to be left for the next collection.
 	overflowed bool
+	// claims has, for a pack that live patches lean on, the plain bytes that they copy from it.
+	claims map[packtable.Number]uint64
+}
+
+// claim notes what a pack of patches needs of others. It must come before their add.
+func (l *ledger) claim(w weight) {
+	if l.claims == nil {
+		l.claims = map[packtable.Number]uint64{}
+	}
+	for _, lean := range w.Leans {
+		if !w.Unused {
+			l.claims[lean.Pack] += 1 + uint64(lean.Bytes)*w.live()/uint64(w.Size)
+		}
+	}
+}
+
+// discount takes off a pack's garbage what the patches that lean on it would
+// grow by if it were emptied, since they would then be stored whole.
+func (l *ledger) discount(w weight) weight {
+	if claim := l.claims[w.Pack]; claim > 0 {
+		growth := float64(claim) * float64(w.Size) / float64(w.Plain)
+		w.Dead, w.Unused = uint32(max(0, float64(w.Dead)-growth)), false
+		delete(l.claims, w.Pack)
+	}
+	return w
 }
 
 func (l *ledger) add(w weight) {
 	l.live, l.waste = l.live+w.live(), l.waste+uint64(w.Dead)
-	if w.Dead > 0 || w.Size < smallPack || w.Condemned != 0 {
+	if w.Dead > 0 || w.mergeable() || w.Condemned != 0 {
 		if l.candidates = append(l.candidates, w); len(l.candidates) == 2*mostCandidates {
 			l.trim()
 		}
 	}
 }
+
+// mergeable leaves out packs of patches, which are small by nature, and the packs that they lean on.
+func (w weight) mergeable() bool { return w.Size < smallPack && w.Leans == nil && w.lastLeaner == 0 }
 
 // trim puts the emptiest packs first, and forgets those that are too many.
 func (l *ledger) trim() {
@@ -59,7 +88,7 @@ func (l *ledger) choose() (chosen, pardoned []weight) {
 		switch {
 		case w.Dead > 0 && (w.Dead >= w.Size/2 || 100*waste > wastePercent*l.live || copied+w.live() <= cheapCopy):
 			chosen, waste, copied = append(chosen, w), waste-uint64(w.Dead), copied+w.live()
-		case w.Size < smallPack:
+		case w.mergeable():
 			small = append(small, w)
 		default:
 			spared = append(spared, w)
@@ -71,6 +100,27 @@ func (l *ledger) choose() (chosen, pardoned []weight) {
 		spared = append(spared, small...)
 	}
 	return chosen, slices.DeleteFunc(spared, func(w weight) bool { return w.Condemned == 0 })
+}
+
+// withLeaners adds to chosen the packs that lean on them, which must go first. It
+// puts each pack after those, and otherwise in the order in which they were written.
+func withLeaners(r kv.Reader, chosen []weight) []weight {
+	taken := map[packtable.Number]bool{}
+	for _, w := range chosen {
+		taken[w.Pack] = true
+	}
+	for i := range chosen {
+		for n := range packtable.Leaners(r, chosen[i].Pack) {
+			if chosen[i].lastLeaner = n; !taken[n] {
+				p := packtable.Get(r, n)
+				taken[n], chosen = true, append(chosen, weight{Pack: n, Size: p.Size, Chunks: p.Chunks, Condemned: p.Condemned})
+			}
+		}
+	}
+	slices.SortFunc(chosen, func(a, b weight) int {
+		return cmp.Or(cmp.Compare(max(a.Pack, a.lastLeaner), max(b.Pack, b.lastLeaner)), cmp.Compare(b.Pack, a.Pack))
+	})
+	return chosen
 }
 
 // orders cuts a run of packs into the work of one order each.

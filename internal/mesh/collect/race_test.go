@@ -134,6 +134,8 @@ func TestReadsFollowChunksThatAreMoving(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, options{})
 	kept, reader := s.backup(fresh(8)), s.node(s.Follower().Node)
+	_, err := reader.Group.Barrier(t.Context()) // Get is exact only as of the reader's position.
+	meshtest.Must(t, err)
 	stop, failure := make(chan struct{}), make(chan error, 1)
 	go func() {
 		defer close(failure)

@@ -2,6 +2,7 @@ package collect
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"time"
 
@@ -87,32 +88,59 @@ func (u *run) collect(ctx context.Context) error {
 
 // choose weighs the packs up to last, and returns those that are worth emptying.
 func (u *run) choose(ctx context.Context, last packtable.Number) ([]weight, error) {
-	unweighed := func(yield func(weight) bool) {
+	var l ledger
+	share := u.Store.Summary().Bytes / uint64(lanes*len(u.Workers))
+	for _, patches := range []bool{true, false} {
+		err := spread(ctx, u.crew, doWeigh, orders(u.unweighed(last, patches), share), func(_ []packtable.Number, weights *[]weight) {
+			u.view(func(r kv.Reader) {
+				for _, w := range *weights {
+					u.account(r, &l, w)
+				}
+			})
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	chosen, pardoned := l.choose()
+	u.more = u.more || l.overflowed && len(chosen) == mostCandidates
+	u.view(func(r kv.Reader) { chosen = withLeaners(r, chosen) })
+	if err := u.Store.Pardon(ctx, numbersOf(pardoned), u.Group.Applied()); err != nil {
+		return nil, err
+	}
+	for i, w := range chosen {
+		if p := u.Store.Pack(w.Pack); w.Condemned != 0 && p != nil { // A leaner may have just been pardoned.
+			chosen[i].Condemned = p.Condemned
+		}
+	}
+	return chosen, nil
+}
+
+// unweighed yields the packs up to last that hold patches, or else the others.
+func (u *run) unweighed(last packtable.Number, patches bool) iter.Seq[weight] {
+	return func(yield func(weight) bool) {
 		for page := u.Store.Packs(0, orderPacks); len(page) > 0; page = u.Store.Packs(page[len(page)-1].Number, orderPacks) {
 			for _, p := range page {
-				if p.Number > last || !yield(weight{Pack: p.Number, Size: p.Size, Chunks: p.Chunks}) {
+				if p.Number > last || (p.Leans != nil) == patches && !yield(weight{Pack: p.Number, Size: p.Size, Chunks: p.Chunks}) {
 					return
 				}
 			}
 		}
 	}
-	var l ledger
-	share := u.Store.Summary().Bytes / uint64(lanes*len(u.Workers))
-	err := spread(ctx, u.crew, doWeigh, orders(unweighed, share), func(_ []packtable.Number, weights *[]weight) {
-		for _, w := range *weights {
-			if w.Added <= u.horizon || w.Condemned != 0 {
-				l.add(w)
-			} else if w.Dead > 0 {
-				u.deferred, u.more = u.deferred+w.garbage(), true
-			}
-		}
-	})
-	if err != nil {
-		return nil, err
+}
+
+// account puts a weight in the ledger, unless the pack, or one that leans on it, is past the horizon.
+func (u *run) account(r kv.Reader, l *ledger, w weight) {
+	l.claim(w)
+	w = l.discount(w)
+	if w.lastLeaner = packtable.LastLeaner(r, w.Pack); w.lastLeaner != 0 {
+		w.Added = packtable.Get(r, w.lastLeaner).Added
 	}
-	chosen, pardoned := l.choose()
-	u.more = u.more || l.overflowed && len(chosen) == mostCandidates
-	return chosen, u.Store.Pardon(ctx, numbersOf(pardoned), u.Group.Applied())
+	if w.Added <= u.horizon || w.Condemned != 0 {
+		l.add(w)
+	} else if w.Dead > 0 {
+		u.deferred, u.more = u.deferred+w.garbage(), true
+	}
 }
 
 // oldestPin returns where the oldest open pin began, or limit if that is earlier.

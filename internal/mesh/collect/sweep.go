@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"meshvault/internal/site/consensus"
+	"meshvault/internal/site/kv"
 	"meshvault/internal/site/packtable"
 )
 
@@ -14,10 +15,9 @@ const mostFailures = 8
 
 // sweep empties packs that were condemned at or before sentence. It drops each
 // wave before it copies the next, so it needs little room, and it begins with
-// the packs that need none. The others go in the order in which they were
-// written, which keeps a file's chunks together.
+// the packs that need none. The others go in the order that withLeaners
+// gave them, which keeps a file's chunks together.
 func (u *run) sweep(ctx context.Context, packs []weight, sentence consensus.Position) error {
-	slices.SortFunc(packs, func(a, b weight) int { return cmp.Compare(a.Pack, b.Pack) })
 	for _, unused := range []bool{true, false} {
 		kind := slices.DeleteFunc(slices.Clone(packs), func(w weight) bool { return w.Unused != unused })
 		for wave := range slices.Chunk(slices.Collect(orders(slices.Values(kind), orderBytes)), len(u.Workers)) {
@@ -35,11 +35,17 @@ func (u *run) sweep(ctx context.Context, packs []weight, sentence consensus.Posi
 func (u *run) sweepSingly(ctx context.Context, packs []weight, sentence consensus.Position) (first error) {
 	packs = slices.DeleteFunc(packs, func(w weight) bool { return u.Store.Pack(w.Pack) == nil })
 	slices.SortFunc(packs, func(a, b weight) int {
-		return cmp.Or(cmp.Compare(min(b.Dead, 1), min(a.Dead, 1)), cmp.Compare(a.live(), b.live()))
+		return cmp.Or(cmp.Compare(min(b.Dead, 1), min(a.Dead, 1)), cmp.Compare(a.live(), b.live()), cmp.Compare(b.Pack, a.Pack))
 	})
-	failures := 0
+	failures, condemned := 0, map[packtable.Number]bool{}
 	for _, w := range packs {
-		if err := u.wave(ctx, [][]packtable.Number{{w.Pack}}, sentence); err == nil {
+		condemned[w.Pack] = true
+	}
+	for _, w := range packs {
+		var batch []packtable.Number
+		u.view(func(r kv.Reader) { batch = slices.Collect(packtable.Leaners(r, w.Pack)) })
+		batch = slices.DeleteFunc(batch, func(n packtable.Number) bool { return !condemned[n] })
+		if err := u.wave(ctx, [][]packtable.Number{append(batch, w.Pack)}, sentence); err == nil {
 			failures = 0
 		} else if first, failures = cmp.Or(first, err), failures+1; failures == mostFailures {
 			break
@@ -63,7 +69,9 @@ func (u *run) wave(ctx context.Context, batches [][]packtable.Number, sentence c
 		var again []copyOrder
 		err := spread(ctx, u.crew, doCopy, slices.Values(todo), func(o copyOrder, r *copyResult) {
 			for _, w := range r.Weights {
-				weights[w.Pack] = cmp.Or(weights[w.Pack], w)
+				if _, weighed := weights[w.Pack]; !weighed {
+					weights[w.Pack] = w
+				}
 			}
 			if u.copied += r.Copied; r.Unfinished {
 				again = append(again, copyOrder{Packs: o.Packs, Duplicates: true})

@@ -12,7 +12,7 @@ import (
 	"meshvault/internal/site/index"
 	"meshvault/internal/site/kv"
 	"meshvault/internal/site/packtable"
-	"meshvault/internal/site/roster"
+	"meshvault/internal/site/store"
 	"meshvault/internal/site/stripe"
 )
 
@@ -29,6 +29,12 @@ type weight struct {
 	Added, Condemned           consensus.Position
 	// Unused says that no snapshot refers to any of its chunks.
 	Unused bool
+	// Plain is the size of all its chunks.
+	Plain uint64
+	// Leans is set for a pack of patches.
+	Leans []packtable.Lean
+	// lastLeaner is the newest pack that leans on it. Only the leader knows it.
+	lastLeaner packtable.Number
 }
 
 func (w weight) live() uint64 { return uint64(w.Size - w.Dead) }
@@ -106,8 +112,15 @@ func (t *task) findDuplicates(ctx context.Context, places []int, names []chunk.N
 	}
 	v := t.Store.Roster.View()
 	t.view(func(r kv.Reader) {
+		states := map[packtable.Number]store.State{}
+		state := func(n packtable.Number) store.State {
+			if _, judged := states[n]; !judged {
+				states[n] = store.StateOf(r, v, n)
+			}
+			return states[n]
+		}
 		for j, i := range places {
-			if fates[i] = needed; slices.ContainsFunc(copies[j], func(c index.Location) bool { return outranks(r, v, c.Pack, homes[i]) }) {
+			if fates[i] = needed; slices.ContainsFunc(copies[j], func(c index.Location) bool { return outranks(state, c.Pack, homes[i]) }) {
 				fates[i] = duplicate
 			}
 		}
@@ -116,17 +129,16 @@ func (t *task) findDuplicates(ctx context.Context, places []int, names []chunk.N
 }
 
 // outranks reports whether pack a's copy of a chunk is kept rather than pack
-// b's: it is if only b is condemned or without a spare, and otherwise if it is older.
-func outranks(r kv.Reader, v *roster.View, a, b packtable.Number) bool {
+// b's: it is if only b is Weak, and otherwise if it is older.
+func outranks(state func(packtable.Number) store.State, a, b packtable.Number) bool {
 	if a == b {
 		return false
 	}
-	sound := func(p *packtable.Pack) bool { return p.Condemned == 0 && v.Spares(p) > 0 }
-	switch pa, pb := packtable.Get(r, a), packtable.Get(r, b); {
-	case pa == nil || pb == nil:
+	switch sa, sb := state(a), state(b); {
+	case sa == store.Absent || sb == store.Absent:
 		return false
-	case sound(pa) != sound(pb):
-		return sound(pa)
+	case sa != sb:
+		return sa > sb
 	}
 	return a < b
 }
@@ -145,7 +157,7 @@ func (c *contents) findRepeats() {
 // weigh shares each block's bytes among its chunks by their plain sizes, and
 // the trailer's among the blocks.
 func (c *contents) weigh() weight {
-	var all, gone float64
+	var all, gone, total float64
 	for i := 0; i < len(c.entries); {
 		frame, plain, unneeded := c.entries[i].Frame, 0.0, 0.0
 		for ; i < len(c.entries) && c.entries[i].Frame == frame; i++ {
@@ -154,11 +166,11 @@ func (c *contents) weigh() weight {
 				unneeded += size
 			}
 		}
-		all, gone = all+float64(frame.Length), gone+unneeded/plain*float64(frame.Length)
+		all, gone, total = all+float64(frame.Length), gone+unneeded/plain*float64(frame.Length), total+plain
 	}
 	return weight{
 		Pack: c.Number, Size: c.Size, Dead: uint32(gone / all * float64(c.Size)), Stored: uint32(c.Stored()),
-		Chunks: c.Chunks, Added: c.Added, Condemned: c.Condemned,
+		Chunks: c.Chunks, Added: c.Added, Condemned: c.Condemned, Plain: uint64(total), Leans: c.Leans,
 		Unused: !slices.ContainsFunc(c.fates, func(f fate) bool { return f != dead }),
 	}
 }

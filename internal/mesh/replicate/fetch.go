@@ -7,6 +7,7 @@ import (
 
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/patch"
 	"meshvault/internal/format/segment"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/store"
@@ -101,13 +102,13 @@ func (r *Replicator) decode(ctx context.Context, b *body) ([]block.Block, error)
 		return nil, err
 	}
 	defer r.coders.Release(1)
-	return b.decode(ctx, r.Store)
+	return b.decode(ctx, r.Store.GetBases)
 }
 
 // decode returns a body's chunks in the segment's order, so that a file's
 // chunks stay together in their pack. A body that is damaged, or that lacks
 // one of the segment's names, is Invalid.
-func (b *body) decode(ctx context.Context, stored chunk.Source) ([]block.Block, error) {
+func (b *body) decode(ctx context.Context, read func(context.Context, []chunk.Name) ([]*patch.Chunk, error)) ([]block.Block, error) {
 	parsed, err := segment.Parse(b.data, len(b.segment.Bases))
 	if err != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "%w", err)
@@ -118,21 +119,21 @@ func (b *body) decode(ctx context.Context, stored chunk.Source) ([]block.Block, 
 			used = append(used, name)
 		}
 	}
-	found, err := stored.Get(ctx, used)
+	found, err := read(ctx, used)
 	if err != nil {
 		return nil, err
 	}
-	bases := make([][]byte, len(b.segment.Bases))
+	bases := make([]*patch.Chunk, len(b.segment.Bases))
 	for i := range bases {
 		if parsed.Uses(i) {
 			bases[i], found = found[0], found[1:]
 		}
 	}
-	patched, blocks, err := parsed.Decode(bases)
+	patched, blocks, err := parsed.Decode(bases, make([]byte, parsed.PatchedSize()))
 	if errors.Is(err, segment.ErrCorrupt) || errors.Is(err, segment.ErrNoBase) {
 		return nil, rpc.Errorf(rpc.Invalid, "%w", err)
 	}
-	blocks = append(blocks, block.BuildQuick(patched)...)
+	blocks = append(blocks, store.Condense(patched)...)
 
 	places := make(map[chunk.Name]int, len(b.segment.Names))
 	for i, name := range b.segment.Names {

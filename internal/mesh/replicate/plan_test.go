@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"bytes"
+	"context"
 	"slices"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/patch"
 	"meshvault/internal/format/segment"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/store/storetest"
@@ -17,7 +19,12 @@ import (
 // FuzzPlan demands that a page of a plan is refused as Invalid, or yields blocks that a store can read back.
 func FuzzPlan(f *testing.F) {
 	base := storetest.Chunks(1, 1, 300)[0]
-	stored := chunk.Map{base.Name: base.Data}
+	stored := func(_ context.Context, names []chunk.Name) (found []*patch.Chunk, _ error) {
+		for _, name := range names {
+			found = append(found, map[chunk.Name]*patch.Chunk{base.Name: {Chunk: base}}[name])
+		}
+		return found, nil
+	}
 	node := chunk.New(slices.Concat(base.Data[:100], []byte("edit"), base.Data[100:]))
 	patched, _ := segment.Encode(block.Build([]chunk.Chunk{node}), [][]byte{base.Data}, segment.Quick)
 	plain, _ := segment.Encode(block.Build([]chunk.Chunk{node, base}), nil, segment.Quick)

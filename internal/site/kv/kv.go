@@ -92,6 +92,15 @@ func Decode[T any](value []byte) T {
 	return v
 }
 
+// DecodeFirst is Decode for a value that other values may follow.
+func DecodeFirst[T any](value []byte) (v T, rest []byte) {
+	rest, err := decoding.UnmarshalFirst(value, &v)
+	if err != nil {
+		panic(fmt.Errorf("kv: decode %T: %w", v, err))
+	}
+	return v, rest
+}
+
 // Unmarshal is Decode for bytes that may be malformed.
 func Unmarshal(value []byte, v any) error { return decoding.Unmarshal(value, v) }
 

@@ -16,6 +16,9 @@ var (
 	// Add enters a pack whose shards are on disk, with at least one spare, and
 	// returns its row. It is refused with Conflict if a fence has overtaken it.
 	Add = command("pack.add", (*edit).add)
+	// AddLeaning is Add for a pack of patches. It is also refused with Conflict if
+	// a pack that it leans on is gone or condemned.
+	AddLeaning = command("pack.add.leaning", (*edit).addLeaning)
 	// Relay replaces a pack's shards, unless someone else has done so first.
 	Relay = command("pack.relay", (*edit).relay)
 	// MarkBad records that shard files are gone or rotten.
@@ -28,9 +31,11 @@ var (
 	Condemn = command("pack.condemn", (*edit).condemn)
 	// Pardon undoes a condemnation.
 	Pardon = command("pack.pardon", (*edit).pardon)
-	// Drop removes those of the packs that are still under the same condemnation.
+	// Drop removes those of the packs that are still under the same
+	// condemnation, and on which no other pack leans.
 	Drop = command("pack.drop", (*edit).drop)
 	// Declare removes a pack that is beyond parity, and records the damage.
+	// It is refused with Conflict while another pack leans on it.
 	Declare = command("pack.damaged", (*edit).declare)
 	// Audited forgets the damage declared up to a position.
 	Audited = command("pack.audited", (*edit).audited)
@@ -38,7 +43,7 @@ var (
 
 // Commands returns the commands, for the site's consensus group.
 func Commands() []consensus.AnyCommand {
-	return []consensus.AnyCommand{Add, Relay, MarkBad, Fence, Swept, Condemn, Pardon, Drop, Declare, Audited}
+	return []consensus.AnyCommand{Add, AddLeaning, Relay, MarkBad, Fence, Swept, Condemn, Pardon, Drop, Declare, Audited}
 }
 
 // edit is one command's change to the table.
@@ -81,6 +86,9 @@ func (e *edit) add(req *Pack) (*Pack, error) {
 		return p, nil
 	}
 	if err := e.admit(req, nil); err != nil {
+		return nil, err
+	}
+	if err := e.lean(req, e.Last+1); err != nil {
 		return nil, err
 	}
 	p := *req
@@ -185,7 +193,7 @@ func (e *edit) condemn(numbers *[]Number) (*consensus.Position, error) {
 	for _, n := range *numbers {
 		if p := Get(e.tx, n); p != nil && p.Condemned == 0 {
 			p.Condemned, e.Disturbed = e.at, e.at
-			kv.Store(e.tx, key(kindPack, n), p)
+			e.store(p)
 			e.tx.Set(key(kindCondemned, n), nil)
 		}
 	}
@@ -211,7 +219,7 @@ func (e *edit) sentenced(s *Sentence) (packs []*Pack) {
 func (e *edit) pardon(req *Sentence) (*rpc.Empty, error) {
 	for _, p := range e.sentenced(req) {
 		p.Condemned = 0
-		kv.Store(e.tx, key(kindPack, p.Number), p)
+		e.store(p)
 		e.tx.Delete(key(kindCondemned, p.Number))
 	}
 	return &rpc.Empty{}, nil
@@ -220,14 +228,19 @@ func (e *edit) pardon(req *Sentence) (*rpc.Empty, error) {
 // drop returns the bytes that the packs took on all disks.
 func (e *edit) drop(req *Sentence) (*uint64, error) {
 	var freed uint64
-	for _, p := range e.sentenced(req) {
-		freed += p.Stored()
-		e.remove(p)
+	for _, p := range slices.Backward(e.sentenced(req)) { // A pack leans only on older ones.
+		if LastLeaner(e.tx, p.Number) == 0 {
+			freed += p.Stored()
+			e.remove(p)
+		}
 	}
 	return &freed, nil
 }
 
 func (e *edit) remove(p *Pack) {
+	for _, l := range p.Leans {
+		e.tx.Delete(key(kindLeaner, l.Pack, p.Number))
+	}
 	e.leave(p)
 	e.tx.Delete(append(key(kindID), p.ID[:]...))
 	e.tx.Delete(key(kindCondemned, p.Number))
@@ -250,6 +263,9 @@ func (e *edit) declare(req *Loss) (*rpc.Empty, error) {
 	p, err := e.unchanged(req.Number, req.Layout)
 	if err != nil {
 		return nil, err
+	}
+	if LastLeaner(e.tx, p.Number) != 0 {
+		return nil, rpc.Errorf(rpc.Conflict, "pack %d is still leaned on", p.Number)
 	}
 	e.remove(p)
 	e.Disturbed = e.at

@@ -78,7 +78,7 @@ func (s Shape) String() string { return string(s.key(kindGroup)) }
 
 // enter writes p's row and counts it in its group.
 func (e *edit) enter(p *Pack) {
-	kv.Store(e.tx, key(kindPack, p.Number), p)
+	e.store(p)
 	shape := p.Shape()
 	g, ok := kv.Load[Group](e.tx, shape.key(kindGroup))
 	if !ok {

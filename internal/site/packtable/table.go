@@ -24,7 +24,8 @@ const (
 	prefix = "p1"
 
 	kindSummary   = 's' // → Summary
-	kindPack      = 'p' // number → Pack
+	kindPack      = 'p' // number → Pack, and then its Leans if it has any
+	kindLeaner    = 'l' // number, number of a pack that leans on it
 	kindID        = 'i' // pack ID → number
 	kindGroup     = 'g' // shape → Group
 	kindMember    = 'm' // shape, number
@@ -72,6 +73,8 @@ type Pack struct {
 	Layout uint32
 	// Added and Condemned are log positions. Condemned is zero for most packs.
 	Added, Condemned consensus.Position
+	// Leans is set if and only if the pack holds patches. It ascends, and never changes.
+	Leans []Lean `cbor:"-"`
 }
 
 // Code returns how the pack is cut into shards.
@@ -128,8 +131,10 @@ func Summarize(r kv.Reader) Summary {
 
 // Get returns pack n, or nil if it is not in the table.
 func Get(r kv.Reader, n Number) *Pack {
-	p, _ := kv.Load[*Pack](r, key(kindPack, n))
-	return p
+	if row, ok := r.Get(key(kindPack, n)); ok {
+		return decodeRow(row)
+	}
+	return nil
 }
 
 // ByID returns the pack with the given ID, or nil.
@@ -144,7 +149,7 @@ func ByID(r kv.Reader, id pack.ID) *Pack {
 func After(r kv.Reader, n Number) iter.Seq[*Pack] {
 	return func(yield func(*Pack) bool) {
 		for _, value := range r.Scan(key(kindPack, n+1), kv.PrefixEnd(key(kindPack))) {
-			if !yield(kv.Decode[*Pack](value)) {
+			if !yield(decodeRow(value)) {
 				return
 			}
 		}

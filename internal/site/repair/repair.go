@@ -195,7 +195,7 @@ func (r *Repair) mend(ctx context.Context, s *survey, n packtable.Number) (bool,
 	whole, err := r.store.Stripes.ReadPack(ctx, old)
 	switch {
 	case errors.Is(err, stripe.ErrLost) && p.beyond:
-		err = r.salvage(ctx, old, whole)
+		err = r.store.Salvage(ctx, old, whole)
 	case err == nil && len(p.targets) > 0:
 		err = r.relay(ctx, s, p, old, whole)
 	case err == nil:
@@ -219,25 +219,6 @@ func (r *Repair) relay(ctx context.Context, s *survey, p plan, old *packtable.Pa
 	}
 	_, err := packtable.Relay.Propose(ctx, r.store.Group, &packtable.Relaying{Number: old.Number, Layout: old.Layout, Shards: shipment.Pack.Shards})
 	return err
-}
-
-// salvage stores the chunks that survive in a pack's remains, and only then gives
-// the pack up.
-func (r *Repair) salvage(ctx context.Context, p *packtable.Pack, remains []byte) error {
-	loss := packtable.Loss{Number: p.Number, Layout: p.Layout, Lost: p.Chunks}
-	for blocks := range r.store.Stripes.Cipher(p.ID).Salvage(remains) {
-		if err := r.store.WriteReserved(ctx, blocks); err != nil {
-			return err
-		}
-		for _, b := range blocks {
-			loss.Lost -= uint32(len(b.Chunks))
-		}
-	}
-	if _, err := packtable.Declare.Propose(ctx, r.store.Group, &loss); err != nil {
-		return err
-	}
-	r.store.Log.Error("a pack was damaged beyond parity", "pack", p.ID.String(), "lost_chunks", loss.Lost, "salvaged_chunks", p.Chunks-loss.Lost)
-	return nil
 }
 
 // forgetRemoved has the leader clear the garbage of nodes that will never sweep it.

@@ -8,6 +8,7 @@ import (
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/pack"
+	"meshvault/internal/format/patch"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/kv"
@@ -110,6 +111,7 @@ type rewriter struct {
 }
 
 func (r *rewriter) copyFrom(ctx context.Context, n packtable.Number, keep func(chunk.Name) bool) error {
+	p := r.store.Pack(n)
 	entries, err := r.store.Entries(ctx, n)
 	if err != nil {
 		return err
@@ -132,7 +134,7 @@ func (r *rewriter) copyFrom(ctx context.Context, n packtable.Number, keep func(c
 			part, plain = append(part, name), plain+presence[i].Size
 		}
 		if len(part) > 0 && (plain >= 2*PackSize || i == len(names)-1) {
-			if err := r.copyChunks(ctx, part); err != nil {
+			if err := r.copyChunks(ctx, part, p != nil && p.Leans != nil); err != nil {
 				return err
 			}
 			part, plain = nil, 0
@@ -141,8 +143,33 @@ func (r *rewriter) copyFrom(ctx context.Context, n packtable.Number, keep func(c
 	return nil
 }
 
-func (r *rewriter) copyChunks(ctx context.Context, names []chunk.Name) error {
-	encoded, err := r.store.blocksOf(ctx, names)
+// read returns those of the chunks that it finds. A patch stays one if its bases are Durable.
+func (r *rewriter) read(ctx context.Context, names []chunk.Name, patches bool) ([]block.Block, error) {
+	if !patches {
+		encoded, err := r.store.blocksOf(ctx, names)
+		if err != nil {
+			return nil, err
+		}
+		return decodeEach(encoded)
+	}
+	chunks, err := r.store.read(ctx, names, false, true, nil)
+	if err != nil {
+		return nil, err
+	}
+	support, err := r.store.support(ctx, condense(slices.DeleteFunc(chunks, func(c *patch.Chunk) bool { return c == nil }), 0))
+	return append(support.whole, support.patches...), err
+}
+
+func decodeEach(encoded [][]byte) (blocks []block.Block, err error) {
+	blocks = make([]block.Block, len(encoded))
+	for i := 0; i < len(encoded) && err == nil; i++ {
+		blocks[i], err = block.Decode(encoded[i])
+	}
+	return blocks, err
+}
+
+func (r *rewriter) copyChunks(ctx context.Context, names []chunk.Name, patches bool) error {
+	blocks, err := r.read(ctx, names, patches)
 	if err != nil {
 		return err
 	}
@@ -150,25 +177,30 @@ func (r *rewriter) copyChunks(ctx context.Context, names []chunk.Name) error {
 	for _, name := range names {
 		missing[name] = true
 	}
-	for _, e := range encoded {
-		b, err := block.Decode(e)
-		if err != nil {
+	for _, b := range blocks {
+		if err := r.add(ctx, b); err != nil {
 			return err
 		}
-		if r.size+pack.MaxSealedSize(b) > PackSize || r.plain > 4*PackSize {
-			if err := r.flush(ctx); err != nil {
-				return err
-			}
-		}
-		r.blocks, r.size = append(r.blocks, b), r.size+pack.MaxSealedSize(b)
 		for _, c := range b.Chunks {
-			r.held[c.Name], r.plain = true, r.plain+len(c.Data)
 			delete(missing, c.Name)
 		}
 	}
 	for name := range missing {
 		// Dropping its pack now would hide the loss from the audit of damage.
 		return rpc.Errorf(rpc.Unavailable, "live chunk %s can't be read; its pack must be repaired or salvaged first", name)
+	}
+	return nil
+}
+
+func (r *rewriter) add(ctx context.Context, b block.Block) error {
+	if r.size+pack.MaxSealedSize(b) > PackSize || r.plain > 4*PackSize {
+		if err := r.flush(ctx); err != nil {
+			return err
+		}
+	}
+	r.blocks, r.size, r.plain = append(r.blocks, b), r.size+pack.MaxSealedSize(b), r.plain+b.Size()
+	for _, c := range b.Chunks {
+		r.held[c.Name] = true
 	}
 	return nil
 }
@@ -209,7 +241,10 @@ func (s *Store) WriteReserved(ctx context.Context, blocks []block.Block) error {
 // Drop removes those of the packs that were condemned at or before the given
 // position, and returns the bytes that they took on all disks. It gives the nodes
 // that are up some seconds to delete them. Their live chunks must be rewritten.
+// A pack on which another still leans stays.
 func (s *Store) Drop(ctx context.Context, packs []packtable.Number, condemned consensus.Position) (freed uint64, err error) {
+	packs = slices.Sorted(slices.Values(packs))
+	slices.Reverse(packs) // A pack must outlast the newer ones that lean on it.
 	for part := range slices.Chunk(packs, commandBatch) {
 		bytes, err := packtable.Drop.Propose(ctx, s.Group, &packtable.Sentence{Packs: part, Condemned: condemned})
 		if err != nil {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/patch"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/packtable"
 	"meshvault/internal/site/stripe"
@@ -24,6 +25,8 @@ type attempt struct {
 // fetcher is the state of one fetch. It knows names by their places in names.
 type fetcher struct {
 	*Store
+	// whole passes over patches.
+	whole  bool
 	names  []chunk.Name
 	use    func([]*frame) error
 	failed map[attempt]error
@@ -37,8 +40,8 @@ type fetcher struct {
 // use in steps. The first round trusts whatever the index has, which waits for
 // nothing. Later rounds are exact, and try another copy, or the same one where it
 // has moved, of what could not be read.
-func (s *Store) fetch(ctx context.Context, names []chunk.Name, use func([]*frame) error) (err error) {
-	f := &fetcher{Store: s, names: names, use: use, failed: map[attempt]error{}}
+func (s *Store) fetch(ctx context.Context, names []chunk.Name, whole bool, use func([]*frame) error) (err error) {
+	f := &fetcher{Store: s, whole: whole, names: names, use: use, failed: map[attempt]error{}}
 	pending := make([]int, len(names))
 	for i := range pending {
 		pending[i] = i
@@ -87,7 +90,8 @@ func (f *fetcher) round(ctx context.Context, pending []int, exact bool) ([]int, 
 		reads, frames, wants = step(found, wants)
 		f.Stripes.ReadFrames(ctx, reads)
 		frames, missed := f.sort(reads, frames)
-		if again, err = append(again, missed...), f.use(frames); err != nil {
+		unsupported, err := f.deliver(ctx, frames)
+		if again = slices.Concat(again, missed, unsupported); err != nil {
 			return nil, err
 		}
 	}
@@ -119,14 +123,14 @@ func (f *fetcher) choose(found located, names []int) (wants []want, unplaced []i
 		w := want{name: names[j]}
 		for _, c := range copies {
 			p := found.packs[c.Pack]
-			if p == nil {
+			if p == nil || f.whole && p.Leans != nil {
 				continue
 			}
 			if err := f.failed[attempt{p.Number, p.Layout, c.Frame.Offset}]; err != nil {
 				if !errors.Is(err, stripe.ErrLost) {
 					failure = err
 				}
-			} else if best == nil || v.Spares(p) > v.Spares(best) {
+			} else if best == nil || v.Spares(p) > v.Spares(best) || v.Spares(p) == v.Spares(best) && len(p.Leans) < len(best.Leans) {
 				best, w.Location = p, c
 			}
 		}
@@ -150,7 +154,7 @@ func step(found located, wants []want) (reads []*stripe.Read, frames []*frame, r
 			reads = append(reads, &stripe.Read{Pack: found.packs[first.Pack]})
 		}
 		r := reads[len(reads)-1]
-		r.Frames, frames = append(r.Frames, first.Frame), append(frames, &frame{wants: wants[:n]})
+		r.Frames, frames = append(r.Frames, first.Frame), append(frames, &frame{pack: r.Pack, wants: wants[:n]})
 		wants, size = wants[n:], size+first.Frame.Length
 	}
 	return reads, frames, wants
@@ -165,12 +169,53 @@ func (f *fetcher) sort(reads []*stripe.Read, frames []*frame) (read []*frame, mi
 				read = append(read, frames[i])
 				continue
 			}
-			f.failed[attempt{r.Pack.Number, r.Pack.Layout, r.Frames[i].Offset}] = r.Err
-			for _, w := range frames[i].wants {
-				missed, f.plain = append(missed, w.name), f.plain-uint64(w.Size)
-			}
+			missed = f.fail(frames[i], r.Err, missed)
 		}
 		frames = frames[len(r.Contents):]
 	}
 	return read, missed
+}
+
+// fail records why a frame could not be read, and appends its names to missed.
+func (f *fetcher) fail(fr *frame, err error, missed []int) []int {
+	f.failed[attempt{fr.pack.Number, fr.pack.Layout, fr.wants[0].Frame.Offset}] = err
+	for _, w := range fr.wants {
+		missed, f.plain = append(missed, w.name), f.plain-uint64(w.Size)
+	}
+	return missed
+}
+
+// deliver passes frames to use, the patches among them once they are applied. It
+// returns the names in those that could not be.
+func (f *fetcher) deliver(ctx context.Context, frames []*frame) (missed []int, err error) {
+	var blocks, patches []*frame
+	for _, fr := range frames {
+		if patch.Is(fr.encoded) {
+			patches = append(patches, fr)
+		} else {
+			blocks = append(blocks, fr)
+		}
+	}
+	if err := f.use(blocks); err != nil {
+		return nil, err
+	}
+	for batch := range slices.Chunk(patches, applyBatch) {
+		encoded := make([][]byte, len(batch))
+		for i, fr := range batch {
+			encoded[i] = fr.encoded
+		}
+		chunks, err := f.apply(ctx, encoded)
+		var applied []*frame
+		for i, fr := range batch {
+			if err != nil || chunks[i] == nil {
+				missed = f.fail(fr, cmp.Or(err, errBaseLost), missed)
+			} else {
+				fr.patched, applied = chunks[i], append(applied, fr)
+			}
+		}
+		if err := f.use(applied); err != nil {
+			return nil, err
+		}
+	}
+	return missed, nil
 }

@@ -18,8 +18,8 @@ type State uint8
 const (
 	// Absent: no pack has the chunk.
 	Absent State = iota
-	// Weak: only packs that are condemned or have no spare have it. It can be
-	// read unless more nodes are down than parity covers.
+	// Weak: only packs that are condemned or have no spare have it, or that lean
+	// on such. It can be read unless more nodes are down than parity covers.
 	Weak
 	// Durable: it would survive the loss of any one more node.
 	Durable
@@ -59,14 +59,14 @@ func (s *Store) Have(ctx context.Context, names []chunk.Name, after consensus.Po
 // located is what the index said of some names, and the table of its packs.
 type located struct {
 	copies [][]index.Location
-	// packs has nil for a pack that is not in the table.
+	// packs also has those that they lean on. It has nil for a pack that is not in the table.
 	packs map[packtable.Number]*packtable.Pack
 }
 
 func (l located) judge(v *roster.View) []Presence {
 	states := make(map[packtable.Number]State, len(l.packs))
 	for n, p := range l.packs {
-		states[n] = stateOf(v, p)
+		states[n] = stateOf(v, p, l.packs)
 	}
 	presence := make([]Presence, len(l.copies))
 	for i, copies := range l.copies {
@@ -79,14 +79,40 @@ func (l located) judge(v *roster.View) []Presence {
 	return presence
 }
 
-func stateOf(v *roster.View, p *packtable.Pack) State {
+// stateOf judges a pack by the weakest of itself and those that it leans on, which are in rows.
+func stateOf(v *roster.View, p *packtable.Pack, rows map[packtable.Number]*packtable.Pack) State {
 	switch {
 	case p == nil:
 		return Absent
 	case p.Condemned != 0 || v.Spares(p) < 1:
 		return Weak
 	}
+	for _, l := range p.Leans {
+		if stateOf(v, rows[l.Pack], rows) != Durable {
+			return Weak
+		}
+	}
 	return Durable
+}
+
+// StateOf says how safely pack n holds its chunks.
+func StateOf(r kv.Reader, v *roster.View, n packtable.Number) State {
+	l := located{packs: map[packtable.Number]*packtable.Pack{}}
+	return stateOf(v, l.load(r, n), l.packs)
+}
+
+// load returns the row of pack n, and puts it in packs with those that it leans on.
+func (l located) load(r kv.Reader, n packtable.Number) *packtable.Pack {
+	p, known := l.packs[n]
+	if !known {
+		if p = packtable.Get(r, n); p != nil {
+			for _, lean := range p.Leans {
+				l.load(r, lean.Pack)
+			}
+		}
+		l.packs[n] = p
+	}
+	return p
 }
 
 // locate looks names up and checks the answer against the table. If exact, a
@@ -120,9 +146,7 @@ func (s *Store) locate(ctx context.Context, names []chunk.Name, exact bool) (loc
 func (l located) resolve(r kv.Reader) {
 	for _, copies := range l.copies {
 		for _, c := range copies {
-			if _, known := l.packs[c.Pack]; !known {
-				l.packs[c.Pack] = packtable.Get(r, c.Pack)
-			}
+			l.load(r, c.Pack)
 		}
 	}
 }

@@ -70,9 +70,15 @@ func (ps *places) recall(names []chunk.Name) map[int]place {
 func (s *Store) locateAny(ctx context.Context, names []chunk.Name, exact bool) (located, error) {
 	l := s.remembered(names)
 	var rest []chunk.Name
+	relied := map[packtable.Number]bool{}
 	for i, copies := range l.copies {
 		if copies == nil {
 			rest = append(rest, names[i])
+		} else if n := copies[0].Pack; !relied[n] {
+			relied[n] = true
+			for _, lean := range l.packs[n].Leans {
+				relied[lean.Pack] = true
+			}
 		}
 	}
 	if len(rest) == 0 {
@@ -89,7 +95,7 @@ func (s *Store) locateAny(ctx context.Context, names []chunk.Name, exact bool) (
 		}
 	}
 	for number, p := range found.packs {
-		if l.packs[number] == nil { // A remembered copy keeps the row by which it was judged.
+		if !relied[number] { // A remembered copy keeps the rows by which it was judged.
 			l.packs[number] = p
 		}
 	}
@@ -105,15 +111,13 @@ func (s *Store) remembered(names []chunk.Name) located {
 	}
 	v := s.Roster.View()
 	s.Group.View(func(r kv.Reader, _ consensus.Position) {
+		states := map[packtable.Number]State{}
 		for i, at := range known {
-			p, judged := l.packs[at.Pack]
-			if !judged {
-				if p = packtable.Get(r, at.Pack); stateOf(v, p) != Durable {
-					p = nil
-				}
-				l.packs[at.Pack] = p
+			p := l.load(r, at.Pack)
+			if _, judged := states[at.Pack]; !judged {
+				states[at.Pack] = stateOf(v, p, l.packs)
 			}
-			if p != nil && p.ID == at.id {
+			if states[at.Pack] == Durable && p.ID == at.id {
 				l.copies[i] = []index.Location{at.Location}
 			}
 		}

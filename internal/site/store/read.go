@@ -10,7 +10,9 @@ import (
 
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/patch"
 	"meshvault/internal/site/index"
+	"meshvault/internal/site/packtable"
 )
 
 const (
@@ -31,24 +33,51 @@ func (s *Store) Get(ctx context.Context, names []chunk.Name) ([][]byte, error) {
 // get is Get. It shows beside, if set, every chunk of the blocks that it expands for only some.
 func (s *Store) get(ctx context.Context, names []chunk.Name, beside func([]byte)) ([][]byte, error) {
 	s.noteBusy()
+	chunks, err := s.read(ctx, names, false, false, beside)
+	if err != nil {
+		return nil, err
+	}
+	found := make([][]byte, len(names))
+	for i, c := range chunks {
+		if c != nil {
+			found[i] = c.Data
+		}
+	}
+	return found, nil
+}
+
+// GetBases is Get for chunks from which others are about to be made. One that is
+// stored as a patch comes with its own bases.
+func (s *Store) GetBases(ctx context.Context, names []chunk.Name) ([]*patch.Chunk, error) {
+	s.noteBusy()
+	return s.read(ctx, names, false, true, nil)
+}
+
+func (s *Store) read(ctx context.Context, names []chunk.Name, whole, withBases bool, beside func([]byte)) ([]*patch.Chunk, error) {
 	unique, places := distinct(names)
-	data := make([][]byte, len(unique))
-	err := s.fetch(ctx, unique, func(frames []*frame) error {
+	read := make([]patch.Chunk, len(unique))
+	err := s.fetch(ctx, unique, whole, func(frames []*frame) error {
 		return inParallel(len(frames), func(i int) error {
-			chunks, err := frames[i].chunks(unique, beside)
+			f := frames[i]
+			chunks, err := f.chunks(unique, beside)
 			for j, c := range chunks {
-				data[frames[i].wants[j].name] = c.Data
+				if read[f.wants[j].name].Chunk = c; withBases && f.patched != nil {
+					read[f.wants[j].name] = *f.patched
+				}
 				s.nodes.consider(c) // A node that was a delta's base is about to be compared at the gate.
 			}
+			f.patched = nil // Its bases may take several times the memory of what is returned.
 			return err
 		})
 	})
 	if err != nil {
 		return nil, err
 	}
-	found := make([][]byte, len(names))
+	found := make([]*patch.Chunk, len(names))
 	for i, name := range names {
-		found[i] = data[places[name]]
+		if c := &read[places[name]]; c.Data != nil {
+			found[i] = c
+		}
 	}
 	return found, nil
 }
@@ -74,7 +103,7 @@ func (s *Store) GetBlocks(ctx context.Context, names []chunk.Name) ([][]byte, er
 
 func (s *Store) blocksOf(ctx context.Context, names []chunk.Name) (encoded [][]byte, err error) {
 	names, _ = distinct(names)
-	err = s.fetch(ctx, names, func(frames []*frame) error {
+	err = s.fetch(ctx, names, false, func(frames []*frame) error {
 		var partial []*frame
 		for _, f := range frames {
 			if count, _, err := block.Measure(f.encoded); err == nil && count == len(f.wants) {
@@ -97,14 +126,18 @@ func rebuild(frames []*frame, names []chunk.Name) ([][]byte, error) {
 	rebuilt := make([][][]byte, len(runs))
 	err := inParallel(len(runs), func(i int) error {
 		var loose []chunk.Chunk
+		build := block.Build
 		for _, f := range runs[i] {
 			chunks, err := f.chunks(names, nil)
+			if f.patched != nil {
+				build, f.patched = block.BuildQuick, nil
+			}
 			if err != nil {
 				return err
 			}
 			loose = append(loose, chunks...)
 		}
-		rebuilt[i] = block.Encodings(block.Build(loose))
+		rebuilt[i] = block.Encodings(build(loose))
 		return nil
 	})
 	return slices.Concat(rebuilt...), err
@@ -136,12 +169,18 @@ type want struct {
 
 // frame is a block that has been read, and the wants that it meets.
 type frame struct {
+	pack    *packtable.Pack
 	encoded []byte
 	wants   []want
+	// patched is the chunk that encoded makes, if that is a patch.
+	patched *patch.Chunk
 }
 
 // chunks returns the checked chunk for each want.
 func (f *frame) chunks(names []chunk.Name, beside func([]byte)) ([]chunk.Chunk, error) {
+	if c := f.patched; c != nil && len(f.wants) == 1 && c.Name == names[f.wants[0].name] {
+		return []chunk.Chunk{c.Chunk}, nil
+	}
 	parts, err := block.Expand(f.encoded)
 	if err != nil {
 		return nil, err

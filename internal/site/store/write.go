@@ -8,6 +8,7 @@ import (
 
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/pack"
+	"meshvault/internal/format/patch"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/index"
 	"meshvault/internal/site/packtable"
@@ -19,6 +20,8 @@ import (
 const (
 	// PackSize is the most that a pack holds, trailer included.
 	PackSize = 16 << 20
+	// packPatches bounds the patches in a pack, and so the packs that it leans on.
+	packPatches = 1024
 
 	// A node has at most maxPacks in flight. Beyond eagerPacks, it starts one
 	// only for fullEnough bytes, so that small writes share packs and fsyncs.
@@ -31,20 +34,44 @@ const (
 
 var errStopping = rpc.Errorf(rpc.Unavailable, "the node is stopping")
 
-// writer is the queue of writes that wait for a pack. Their callers wait too,
-// which bounds it.
+// writer holds the writes that wait for a pack. Their callers wait too, which bounds it.
 type writer struct {
-	mu       sync.Mutex
+	mu sync.Mutex
+	// Blocks and patches never share a pack.
+	blocks, patches lane
+	buffers         sync.Pool // of *[]byte
+}
+
+// lane is the queue for one kind of pack.
+type lane struct {
 	queue    []*job
 	inFlight int
-	buffers  sync.Pool // of *[]byte
 }
 
 // job is the part of a write that fits in one pack.
 type job struct {
 	blocks []block.Block
-	size   int
-	done   chan<- error
+	load
+	done chan<- error
+}
+
+// load is what counts against the limits of a pack.
+type load struct{ size, patches int }
+
+func loadOf(b block.Block) load {
+	if patch.Is(b.Encoded) {
+		return load{pack.MaxSealedSize(b), 1}
+	}
+	return load{size: pack.MaxSealedSize(b)}
+}
+
+// add adds more to l, if a pack has room for both.
+func (l *load) add(more load) bool {
+	if l.size+more.size > PackSize || l.patches+more.patches > packPatches {
+		return false
+	}
+	l.size, l.patches = l.size+more.size, l.patches+more.patches
+	return true
 }
 
 // Write stores blocks, without looking for duplicates. It returns once they are
@@ -66,10 +93,14 @@ func (s *Store) Write(ctx context.Context, blocks []block.Block) error {
 		return errStopping
 	}
 	for _, j := range jobs {
-		j.done = done
+		if j.done = done; j.patches > 0 {
+			w.patches.queue = append(w.patches.queue, j)
+		} else {
+			w.blocks.queue = append(w.blocks.queue, j)
+		}
 	}
-	w.queue = append(w.queue, jobs...)
-	s.dispatch()
+	s.dispatch(&w.blocks)
+	s.dispatch(&w.patches)
 	w.mu.Unlock()
 	for range jobs {
 		var err error
@@ -82,7 +113,9 @@ func (s *Store) Write(ctx context.Context, blocks []block.Block) error {
 		}
 		if err != nil {
 			w.mu.Lock()
-			w.queue = slices.DeleteFunc(w.queue, func(j *job) bool { return j.done == done })
+			for _, l := range []*lane{&w.blocks, &w.patches} {
+				l.queue = slices.DeleteFunc(l.queue, func(j *job) bool { return j.done == done })
+			}
 			w.mu.Unlock()
 			return err
 		}
@@ -90,26 +123,29 @@ func (s *Store) Write(ctx context.Context, blocks []block.Block) error {
 	return nil
 }
 
-// split cuts blocks into runs that each fit in a pack.
+// split cuts blocks and patches into runs that each fit in a pack.
 func split(blocks []block.Block) (jobs []*job) {
-	for len(blocks) > 0 {
-		n, size := 1, pack.MaxSealedSize(blocks[0])
-		for ; n < len(blocks) && size+pack.MaxSealedSize(blocks[n]) <= PackSize; n++ {
-			size += pack.MaxSealedSize(blocks[n])
+	var open [2]*job // by the patches in a block's load
+	for _, b := range blocks {
+		l := loadOf(b)
+		j := open[l.patches]
+		if j == nil || !j.add(l) {
+			j = &job{load: l}
+			jobs, open[l.patches] = append(jobs, j), j
 		}
-		jobs, blocks = append(jobs, &job{blocks: blocks[:n], size: size}), blocks[n:]
+		j.blocks = append(j.blocks, b)
 	}
 	return jobs
 }
 
 // dispatch starts as many packs as it may. The caller holds the writer's lock.
-func (s *Store) dispatch() {
-	for w := &s.writer; len(w.queue) > 0 && w.inFlight < maxPacks && s.life.Err() == nil; {
-		n, size := 0, 0
-		for ; n < len(w.queue) && size+w.queue[n].size <= PackSize; n++ {
-			size += w.queue[n].size
+func (s *Store) dispatch(w *lane) {
+	for len(w.queue) > 0 && w.inFlight < maxPacks && s.life.Err() == nil {
+		n, total := 1, w.queue[0].load
+		for n < len(w.queue) && total.add(w.queue[n].load) {
+			n++
 		}
-		if w.inFlight >= eagerPacks && size < fullEnough && n == len(w.queue) {
+		if w.inFlight >= eagerPacks && total.size < fullEnough && n == len(w.queue) {
 			return
 		}
 		jobs := slices.Clone(w.queue[:n])
@@ -124,10 +160,10 @@ func (s *Store) dispatch() {
 			for _, j := range jobs {
 				j.done <- err
 			}
-			w.mu.Lock()
-			defer w.mu.Unlock()
+			s.writer.mu.Lock()
+			defer s.writer.mu.Unlock()
 			w.inFlight--
-			s.dispatch()
+			s.dispatch(w)
 		})
 	}
 }
@@ -161,6 +197,18 @@ func (s *Store) writePack(ctx context.Context, blocks []block.Block, reserve boo
 // tryPack makes one attempt. Each has a pack ID of its own, so that nothing an
 // earlier one left behind can be mistaken for it.
 func (s *Store) tryPack(ctx context.Context, v *roster.View, blocks []block.Block, reserve bool, refused map[uint64]error) error {
+	var leans []packtable.Lean
+	if patch.Is(blocks[0].Encoded) {
+		support, err := s.support(ctx, blocks)
+		for _, j := range split(support.whole) {
+			if err == nil {
+				err = s.writePack(ctx, j.blocks, reserve)
+			}
+		}
+		if blocks, leans = support.patches, support.leans; err != nil || len(blocks) == 0 {
+			return err
+		}
+	}
 	size := uint32(pack.MaxSealedSize(blocks...))
 	code, nodes, err := s.Stripes.Place(v, size, reserve, refused)
 	if err != nil {
@@ -172,7 +220,7 @@ func (s *Store) tryPack(ctx context.Context, v *roster.View, blocks []block.Bloc
 	shipment := &stripe.Shipment{
 		Pack: packtable.Pack{
 			ID: id, Size: uint32(len(sealed.Bytes)), Trailer: sealed.Trailer.Offset, Chunks: uint32(len(sealed.Entries)),
-			Shards: make([]packtable.Shard, code.Width()),
+			Shards: make([]packtable.Shard, code.Width()), Leans: leans,
 		},
 		Bytes: sealed.Bytes, Nodes: nodes, Reserve: reserve, Rider: offer, Refused: refused,
 	}

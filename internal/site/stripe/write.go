@@ -165,7 +165,7 @@ func (s *Stripes) Add(ctx context.Context, m *Shipment, sent, done func()) error
 	for _, held := range m.Pack.Shards {
 		s.slowWriters.Clear(held.Node)
 	}
-	row, err := packtable.Add.Propose(ctx, s.group, &m.Pack)
+	row, err := packtable.Enter(ctx, s.group, &m.Pack)
 	if err == nil {
 		m.Pack.Number = row.Number
 	}

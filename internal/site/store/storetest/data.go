@@ -2,9 +2,13 @@ package storetest
 
 import (
 	"bytes"
+	"slices"
+	"testing"
 
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/delta"
+	"meshvault/internal/format/patch"
 	"meshvault/internal/sample"
 	"meshvault/internal/site/store"
 )
@@ -33,6 +37,34 @@ func (s *Site) Write(i int, chunks []chunk.Chunk) []chunk.Chunk {
 	s.tb.Helper()
 	must(s.tb, s.Store(i).Write(s.tb.Context(), block.Build(chunks)))
 	return chunks
+}
+
+// Edit stores through st a slightly changed version of each of old, as a site
+// does that is sent deltas, and returns them.
+func Edit(tb testing.TB, st *store.Store, old []chunk.Chunk) []chunk.Chunk {
+	tb.Helper()
+	edited, blocks := Deltas(tb, st, old)
+	must(tb, st.Write(tb.Context(), blocks))
+	return edited
+}
+
+// Deltas is Edit up to the write.
+func Deltas(tb testing.TB, st *store.Store, old []chunk.Chunk) (edited []chunk.Chunk, blocks []block.Block) {
+	tb.Helper()
+	_, err := st.Group.Barrier(tb.Context())
+	must(tb, err)
+	bases, err := st.GetBases(tb.Context(), Names(old))
+	must(tb, err)
+	var derived []*patch.Chunk
+	for i, base := range bases {
+		// The edit depends on the old name, and so is elsewhere in each version.
+		at, size := int32(base.Name[0])*64, int32(len(base.Data))
+		c := chunk.New(slices.Concat(base.Data[:at], base.Name[:], base.Data[at+chunk.NameSize:]))
+		at += chunk.NameSize
+		copies := []delta.Copy{{N: at - chunk.NameSize}, {At: at, N: size - at, From: at}}
+		edited, derived = append(edited, c), append(derived, &patch.Chunk{Chunk: c, Bases: bases[i : i+1], Copies: copies})
+	}
+	return edited, store.Condense(derived)
 }
 
 // States counts the chunks in each state, as node i sees them now.

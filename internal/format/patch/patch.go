@@ -1,0 +1,165 @@
+// Package patch stores a chunk as its differences from a few whole chunks, its
+// bases. A site that was sent a delta thereby neither compresses nor writes the
+// unchanged bytes again. A base is never a patch, so no read follows a chain.
+//
+//	+------+---------+---------+---------------------------+---------+-------+
+//	| 0x20 | size    | count   | (name, share) × count     | steps   | block |
+//	|      | uvarint | uvarint | 32 bytes and a uvarint    | uvarint |       |
+//	+------+---------+---------+---------------------------+---------+-------+
+//
+// The first byte is a codec that no block has. A base's share is how many bytes
+// are copied from it. The block holds, as one chunk, that many bytes of steps
+// and then the literals (see package delta). Patches never leave their site.
+package patch
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"meshvault/internal/format/block"
+	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/delta"
+)
+
+const (
+	codec = 0x20
+
+	// MaxBases bounds the chunks that must be read for one.
+	MaxBases = 4
+	// leastShare is the fraction of a chunk for which a base is worth reading.
+	leastShare = 16
+)
+
+// ErrCorrupt is wrapped by every error about bytes that are not a valid patch.
+var ErrCorrupt = errors.New("corrupt patch")
+
+// Chunk is a chunk, and what is known of its likeness to others.
+type Chunk struct {
+	chunk.Chunk
+	// Copies ascend, and say which stretches of it came from Bases. A chunk
+	// that has no Bases was read whole.
+	Bases  []*Chunk
+	Copies []delta.Copy
+}
+
+// Is reports whether the contents of a pack's frame are a patch and not a block.
+func Is(encoded []byte) bool { return len(encoded) > 0 && encoded[0] == codec }
+
+// source is a whole chunk, and what a patch could copy from it.
+type source struct {
+	*Chunk
+	copies []delta.Copy
+	share  int
+}
+
+// trace follows the stretch of c at from back to whole chunks. It lies at at in the chunk being traced.
+func (c *Chunk) trace(at, from, n int32, found func(*Chunk, delta.Copy)) {
+	if c.Bases == nil {
+		found(c, delta.Copy{At: at, N: n, From: from})
+		return
+	}
+	for part := range delta.Within(c.Copies, from, n) {
+		c.Bases[part.Base].trace(at+part.At, part.From, part.N, found)
+	}
+}
+
+// sources returns the whole chunks from which most of c came. It compares the
+// bytes, so a patch is right whatever c's Copies say.
+func (c *Chunk) sources() (sources []*source) {
+	byName := map[chunk.Name]*source{}
+	c.trace(0, 0, int32(len(c.Data)), func(whole *Chunk, part delta.Copy) {
+		if whole == c || !part.Holds(c.Data, whole.Data) {
+			return
+		}
+		s := byName[whole.Name]
+		if s == nil {
+			s = &source{Chunk: whole}
+			byName[whole.Name], sources = s, append(sources, s)
+		}
+		s.copies, s.share = append(s.copies, part), s.share+int(part.N)
+	})
+	sources = slices.DeleteFunc(sources, func(s *source) bool { return s.share < len(c.Data)/leastShare })
+	slices.SortStableFunc(sources, func(a, b *source) int { return cmp.Compare(b.share, a.share) })
+	return sources[:min(len(sources), MaxBases)]
+}
+
+// Encode returns c as a patch, unless that would be over half its size before
+// compression. The result has a block's shape, but only a pack may be given it.
+func (c *Chunk) Encode() (block.Block, bool) {
+	sources := c.sources()
+	head := binary.AppendUvarint([]byte{codec}, uint64(len(c.Data)))
+	head = binary.AppendUvarint(head, uint64(len(sources)))
+	var bases delta.Bases
+	var copies []delta.Copy
+	for i, s := range sources {
+		head = binary.AppendUvarint(append(head, s.Name[:]...), uint64(s.share))
+		bases.Add(s.Data)
+		for _, part := range s.copies {
+			part.Base = int32(i)
+			copies = append(copies, part)
+		}
+	}
+	slices.SortFunc(copies, func(a, b delta.Copy) int { return cmp.Compare(a.At, b.At) })
+	p := delta.Make(c.Data, &bases, copies)
+	if len(sources) == 0 || len(p.Steps)+len(p.Literals) > len(c.Data)/2 {
+		return block.Block{}, false
+	}
+	rest := block.BuildQuick([]chunk.Chunk{{Data: append(p.Steps, p.Literals...)}})[0].Encoded
+	return block.Block{Chunks: []chunk.Chunk{c.Chunk}, Encoded: append(binary.AppendUvarint(head, uint64(len(p.Steps))), rest...)}, true
+}
+
+// Patch is a parsed patch.
+type Patch struct {
+	// Shares has, for each of Bases, the bytes that are copied from it.
+	Bases  []chunk.Name
+	Shares []int
+
+	size, steps int
+	block       []byte
+}
+
+// Parse reads the front of a patch. It expands nothing.
+func Parse(encoded []byte) (*Patch, error) {
+	ok, rest := Is(encoded), encoded[min(1, len(encoded)):]
+	number := func(limit int) int {
+		v, n := binary.Uvarint(rest)
+		if ok = ok && n > 0 && v <= uint64(limit); !ok {
+			return 0
+		}
+		rest = rest[n:]
+		return int(v)
+	}
+	p := &Patch{size: number(chunk.MaxSize)}
+	for range number(MaxBases) {
+		if ok = ok && len(rest) >= chunk.NameSize; ok {
+			p.Bases, rest = append(p.Bases, chunk.Name(rest)), rest[chunk.NameSize:]
+			p.Shares = append(p.Shares, number(p.size))
+		}
+	}
+	if p.steps = number(p.size); !ok || len(p.Bases) == 0 {
+		return nil, fmt.Errorf("%w: it is cut short or past a limit", ErrCorrupt)
+	}
+	p.block = rest
+	return p, nil
+}
+
+// Apply returns the chunk that the patch makes from its Bases, named by its hash.
+func (p *Patch) Apply(bases []*Chunk) (*Chunk, error) {
+	parts, err := block.Expand(p.block)
+	if err != nil || len(parts) != 1 || len(parts[0]) < p.steps {
+		return nil, fmt.Errorf("%w: its block is damaged", ErrCorrupt)
+	}
+	var from delta.Bases
+	for _, base := range bases {
+		from.Add(base.Data)
+	}
+	data := make([]byte, p.size)
+	copies, err := delta.Patch{Steps: parts[0][:p.steps], Literals: parts[0][p.steps:]}.Apply(data, &from)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return &Chunk{Chunk: chunk.New(data), Bases: bases, Copies: copies}, nil
+}

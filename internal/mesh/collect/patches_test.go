@@ -1,0 +1,132 @@
+package collect
+
+import (
+	"slices"
+	"testing"
+
+	"meshvault/internal/api"
+	"meshvault/internal/format/block"
+	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/record"
+	"meshvault/internal/mesh/meshtest"
+	"meshvault/internal/site/store"
+	"meshvault/internal/site/store/storetest"
+)
+
+const patchable = 64 << 10
+
+// original backs up a file whose chunks are large enough to be the bases of patches.
+func (s *site) original(count int) ([]chunk.Chunk, *snapshot) {
+	file := storetest.Chunks(seeds.Add(1), count, patchable)
+	s.write(file) // apart from its manifest
+	return file, s.backup(file)
+}
+
+func (s *site) write(chunks []chunk.Chunk) {
+	s.tb.Helper()
+	meshtest.Must(s.tb, s.leader().Store.Write(s.tb.Context(), block.Build(chunks)))
+}
+
+func (s *site) edit(file []chunk.Chunk) []chunk.Chunk {
+	s.tb.Helper()
+	return storetest.Edit(s.tb, s.leader().Store, file)
+}
+
+func TestAnExpiredBaseStaysWhileThatSavesSpaceAndGoesWithItsLastPatch(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, options{})
+	file, first := s.original(20)
+	var nights []*snapshot
+	for range 3 {
+		file = s.edit(file)
+		nights = append(nights, s.backup(file))
+	}
+	s.forget(first, nights[0])
+	s.gc()
+	s.Restore(nights[1:]...)
+	if got := s.leader().Store.Summary().Bytes; got > 21*patchable {
+		t.Errorf("two versions of 20 chunks take %d bytes", got)
+	}
+	if got := s.gc(); got.FreedBytes+got.CopiedBytes != 0 {
+		t.Errorf("a second collection found work: %+v", got)
+	}
+	s.forget(nights[1:]...)
+	s.gc()
+	s.expectOnly()
+}
+
+func TestAFewPatchesDoNotKeepMuchGarbage(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, options{})
+	doomed, first := s.original(60)
+	lasting, second := s.original(20)
+	// One pack leans on both. Only what leans on the garbage needs to be stored whole.
+	edited := s.edit(slices.Concat(doomed[:5], lasting))
+	third := s.backup(edited)
+	s.forget(first)
+	if got := s.gc(); got.FreedBytes < 3*50*patchable {
+		t.Errorf("got %+v", got)
+	}
+	s.expectOnly(second, third)
+	if got := s.leader().Store.Summary().Bytes; got > 26*patchable {
+		t.Errorf("25 whole chunks and 20 patches take %d bytes", got)
+	}
+}
+
+func TestPatchesThatArriveDuringACollectionKeepTheirBases(t *testing.T) {
+	t.Parallel()
+	for _, at := range []step{stepMark, stepWeigh, stepCondemn, stepRemark, stepCopy, stepDrop} {
+		t.Run(string(at), func(t *testing.T) {
+			t.Parallel()
+			s := startSite(t, options{})
+			file, first := s.original(20)
+			edited, blocks := storetest.Deltas(t, s.leader().Store, file)
+			s.forget(first)
+			var second *snapshot
+			_, err := s.gcAround(at, func() {
+				defer s.pin(record.ID{})()
+				meshtest.Must(t, s.leader().Store.Write(t.Context(), blocks))
+				second = s.backup(edited)
+			})
+			meshtest.Must(t, err)
+			s.Restore(second)
+			s.gc()
+			s.Restore(second)
+			if i := slices.IndexFunc(s.presence(edited...), func(p store.Presence) bool { return p.State != store.Durable }); i >= 0 {
+				t.Errorf("chunk %d is left weak", i)
+			}
+		})
+	}
+}
+
+func TestTheLossOfABaseHidesExactlyTheSnapshotsThatNeedIt(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, options{})
+	lost, first := s.original(10)
+	sound, second := s.original(10)
+	edited := s.edit(slices.Concat(lost, sound))
+	broken, whole := s.backup(edited[:10]), s.backup(edited[10:])
+	s.destroy(lost[0].Name, 3)
+	meshtest.Ask(s.Site, api.Check, api.CheckRequest{ReadData: true})
+	s.Eventually("the loss to be declared", func() bool { return s.stored(slices.Concat(lost, edited[:10])) == 0 })
+	for snap, want := range map[*snapshot]bool{first: false, broken: false, second: true, whole: true} {
+		s.Eventually("the audit", func() bool { e, _ := s.Lookup(snap.ID); return e.Listed == want })
+	}
+	s.Restore(second, whole)
+	s.Restore(s.backup(edited)) // which heals it
+}
+
+func TestAPackOfPatchesThatIsLostLeavesItsBasesFreeToGo(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, options{})
+	file, first := s.original(10)
+	edited := s.edit(file)
+	second := s.backup(edited)
+	s.destroy(edited[0].Name, 3)
+	meshtest.Ask(s.Site, api.Check, api.CheckRequest{ReadData: true})
+	s.Eventually("the loss to be declared", func() bool { return s.stored(edited) == 0 })
+	s.Restore(first)
+	s.forget(first, second)
+	s.gc()
+	s.expectOnly()
+}

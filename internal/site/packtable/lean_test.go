@@ -1,0 +1,55 @@
+package packtable
+
+import (
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"meshvault/internal/format/pack"
+	"meshvault/internal/site/kv"
+)
+
+func TestNoOrderOfCommandsRemovesAPackThatIsLeanedOn(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		s := &site{table: new(kv.Memory).Clone()}
+		number := rapid.Uint64Range(1, 8)
+		numbers := rapid.SliceOfNDistinct(number, 1, 3, rapid.ID)
+		fresh := func() Pack {
+			return Pack{ID: pack.NewID(), Size: 100, Shards: []Shard{{Node: 1, Stamp: s.at}, {Node: 2, Stamp: s.at}, {Node: 3, Stamp: s.at}}}
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"add": func(*rapid.T) { _ = apply(s, Add, fresh()) },
+			"lean": func(t *rapid.T) {
+				req := Leaning{Pack: fresh()}
+				for _, n := range numbers.Draw(t, "bases") {
+					req.Leans = append(req.Leans, Lean{Pack: n})
+				}
+				err := apply(s, AddLeaning, req)
+				if err == nil && slices.ContainsFunc(req.Leans, func(l Lean) bool { return Get(s.table, l.Pack).Condemned != 0 }) {
+					t.Fatal("a new pack leans on a condemned one")
+				}
+			},
+			"condemn": func(t *rapid.T) { _ = apply(s, Condemn, numbers.Draw(t, "packs")) },
+			"pardon":  func(t *rapid.T) { _ = apply(s, Pardon, Sentence{numbers.Draw(t, "packs"), s.at}) },
+			"drop":    func(t *rapid.T) { _ = apply(s, Drop, Sentence{numbers.Draw(t, "packs"), s.at}) },
+			"declare": func(t *rapid.T) { _ = apply(s, Declare, Loss{Number: number.Draw(t, "pack")}) },
+			"": func(t *rapid.T) {
+				leaners := map[Number][]Number{}
+				for p := range After(s.table, 0) {
+					for _, l := range p.Leans {
+						if base := Get(s.table, l.Pack); base == nil || base.Leans != nil {
+							t.Fatalf("pack %d leans on %+v", p.Number, base)
+						}
+						leaners[l.Pack] = append(leaners[l.Pack], p.Number)
+					}
+				}
+				for n := range Summarize(s.table).Last + 1 {
+					if got := slices.Collect(Leaners(s.table, n)); !slices.Equal(got, leaners[n]) {
+						t.Fatalf("pack %d is said to be leaned on by %v, and is by %v", n, got, leaners[n])
+					}
+				}
+			},
+		})
+	})
+}

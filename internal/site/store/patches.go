@@ -1,0 +1,148 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"meshvault/internal/format/block"
+	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/manifest"
+	"meshvault/internal/format/patch"
+	"meshvault/internal/site/packtable"
+	"meshvault/internal/site/stripe"
+)
+
+const (
+	// leastPatched is the smallest chunk that is stored as a patch. Smaller ones
+	// compress well together, and would each cost a reader a seek.
+	leastPatched = 32 << 10
+	// worthAPack is the bytes of chunks whose compression costs what one more pack does.
+	worthAPack = 512 << 10
+	// applyBatch is how many patches' bases are read at once.
+	applyBatch = MaxRead / (patch.MaxBases * chunk.MaxSize)
+)
+
+var errBaseLost = fmt.Errorf("a patch's base is %w", stripe.ErrLost)
+
+// Condense encodes, for Write, chunks that were made from those that GetBases
+// returned: as patches where that pays, and otherwise as blocks.
+func Condense(chunks []*patch.Chunk) []block.Block { return condense(chunks, worthAPack) }
+
+// condense makes no patch unless they would stand for at least that many bytes.
+func condense(chunks []*patch.Chunk, least int) []block.Block {
+	var patches []block.Block
+	var all, rest []chunk.Chunk
+	for _, c := range chunks {
+		b, ok := block.Block{}, len(c.Data) >= leastPatched && !manifest.LooksLikeNode(c.Data)
+		if ok {
+			b, ok = c.Encode()
+		}
+		if all = append(all, c.Chunk); ok {
+			patches, least = append(patches, b), least-len(c.Data)
+		} else {
+			rest = append(rest, c.Chunk)
+		}
+	}
+	if least > 0 {
+		return block.BuildQuick(all)
+	}
+	return append(block.BuildQuick(rest), patches...)
+}
+
+// parsePatches returns the patches, and all their bases in order.
+func parsePatches(encoded [][]byte) (patches []*patch.Patch, bases []chunk.Name, err error) {
+	for _, e := range encoded {
+		p, err := patch.Parse(e)
+		if err != nil {
+			return nil, nil, err
+		}
+		patches, bases = append(patches, p), append(bases, p.Bases...)
+	}
+	return patches, bases, nil
+}
+
+// apply returns the chunk that each patch makes, or nil if a base is lost for certain.
+func (s *Store) apply(ctx context.Context, encoded [][]byte) ([]*patch.Chunk, error) {
+	patches, names, err := parsePatches(encoded)
+	if err != nil {
+		return nil, err
+	}
+	found, err := s.read(ctx, names, true, false, nil)
+	if err != nil {
+		return nil, err
+	}
+	bases, chunks := make([][]*patch.Chunk, len(patches)), make([]*patch.Chunk, len(patches))
+	for i, p := range patches {
+		bases[i], found = found[:len(p.Bases)], found[len(p.Bases):]
+	}
+	return chunks, inParallel(len(patches), func(i int) (err error) {
+		if !slices.Contains(bases[i], nil) {
+			chunks[i], err = patches[i].Apply(bases[i])
+		}
+		return err
+	})
+}
+
+// support is what may be written of some blocks and patches.
+type support struct {
+	// patches are those whose bases are all Durable in leans, and whole holds the rest.
+	patches, whole []block.Block
+	leans          []packtable.Lean
+}
+
+func (s *Store) support(ctx context.Context, blocks []block.Block) (sup support, err error) {
+	var given []block.Block
+	for _, b := range blocks {
+		if patch.Is(b.Encoded) {
+			given = append(given, b)
+		} else {
+			sup.whole = append(sup.whole, b)
+		}
+	}
+	patches, names, err := parsePatches(block.Encodings(given))
+	if err != nil {
+		return support{}, err
+	}
+	homes, err := s.homes(ctx, names)
+	if err != nil {
+		return support{}, err
+	}
+	var loose []chunk.Chunk
+	copied := map[packtable.Number]uint32{}
+	for i, p := range patches {
+		own := homes[:len(p.Bases)]
+		if homes = homes[len(own):]; slices.Contains(own, 0) {
+			loose = append(loose, given[i].Chunks...)
+			continue
+		}
+		sup.patches = append(sup.patches, given[i])
+		for j, home := range own {
+			copied[home] += uint32(p.Shares[j])
+		}
+	}
+	for _, n := range slices.Sorted(maps.Keys(copied)) {
+		sup.leans = append(sup.leans, packtable.Lean{Pack: n, Bytes: copied[n]})
+	}
+	sup.whole = append(sup.whole, block.BuildQuick(loose)...)
+	return sup, nil
+}
+
+// homes returns for each name a pack in which it is whole and Durable, or zero if it finds none.
+func (s *Store) homes(ctx context.Context, names []chunk.Name) ([]packtable.Number, error) {
+	found, err := s.locateAny(ctx, names, false)
+	if err != nil {
+		return nil, err
+	}
+	v, homes := s.Roster.View(), make([]packtable.Number, len(names))
+	for i, copies := range found.copies {
+		for _, c := range copies {
+			// Of several copies, collection keeps the oldest.
+			if p := found.packs[c.Pack]; stateOf(v, p, found.packs) == Durable && p.Leans == nil && (homes[i] == 0 || c.Pack < homes[i]) {
+				homes[i] = c.Pack
+			}
+		}
+	}
+	return homes, nil
+}

@@ -1,0 +1,93 @@
+package store_test
+
+import (
+	"slices"
+	"testing"
+
+	"meshvault/internal/format/block"
+	"meshvault/internal/site/consensus/consensustest"
+	"meshvault/internal/site/packtable"
+	"meshvault/internal/site/shard"
+	"meshvault/internal/site/store"
+	"meshvault/internal/site/store/storetest"
+)
+
+const patchable = 64 << 10
+
+func TestEditedChunksTakeLittleSpaceAndLeanOnlyOnWholeOnes(t *testing.T) {
+	t.Parallel()
+	s := storetest.Start(t, storetest.Options{Options: consensustest.Options{Nodes: 6}})
+	chunks := s.Write(0, storetest.Chunks(1, 80, patchable))
+	for night := range 4 {
+		chunks = storetest.Edit(t, s.Store(night), chunks)
+		if p := s.Store(night).Pack(packtable.Number(night + 2)); p.Size > 80*400 || len(p.Leans) != 1 || p.Leans[0].Pack != 1 {
+			t.Fatalf("night %d is in %+v", night, p)
+		}
+	}
+	s.Kill(0)
+	s.Ready()
+	s.Expect(5, store.Durable, chunks)
+
+	encoded, err := s.Store(4).GetBlocks(t.Context(), storetest.Names(chunks))
+	if err != nil {
+		t.Fatal(err)
+	}
+	blocks, err := block.DecodeAll(slices.Concat(encoded...))
+	if err != nil || !slices.Equal(block.Names(blocks), storetest.Names(chunks)) {
+		t.Errorf("a reader is not given the chunks as blocks: %v", err)
+	}
+}
+
+func TestAPatchIsOnlyAsSafeAsItsBase(t *testing.T) {
+	t.Parallel()
+	s := storetest.Start(t, storetest.Options{})
+	st := s.Store(0)
+	edited := storetest.Edit(t, st, s.Write(0, storetest.Chunks(1, 10, patchable)))
+	expect := func(state store.State) {
+		t.Helper()
+		s.Expect(0, state, edited) // from its memory of places
+		s.Expect(1, state, edited)
+	}
+	at, err := st.Condemn(t.Context(), []packtable.Number{1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if freed, err := st.Drop(t.Context(), []packtable.Number{1}, at); freed != 0 || err != nil {
+		t.Fatalf("dropping the base freed %d bytes: %v", freed, err)
+	}
+	expect(store.Weak)
+	if err := st.Pardon(t.Context(), []packtable.Number{1}, at); err != nil {
+		t.Fatal(err)
+	}
+	expect(store.Durable)
+
+	base := st.Pack(1)
+	s.Lose(base, 0)
+	s.Lose(base, 1)
+	if _, err := packtable.MarkBad.Propose(t.Context(), st.Group, &[]shard.Name{base.Name(0), base.Name(1)}); err != nil {
+		t.Fatal(err)
+	}
+	expect(store.Weak)
+}
+
+func TestAPatchWhoseBaseGoesBeforeItIsWrittenIsStoredWhole(t *testing.T) {
+	t.Parallel()
+	s := storetest.Start(t, storetest.Options{})
+	st := s.Store(0)
+	old := slices.Concat(s.Write(0, storetest.Chunks(1, 10, patchable)), s.Write(0, storetest.Chunks(2, 10, patchable)))
+	edited, blocks := storetest.Deltas(t, st, old)
+	at, err := st.Condemn(t.Context(), []packtable.Number{1})
+	if err == nil {
+		_, err = st.Drop(t.Context(), []packtable.Number{1}, at)
+	}
+	if err == nil {
+		err = st.Write(t.Context(), blocks)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.Expect(1, store.Durable, edited)
+	if got := st.Summary().Bytes; got > 21*patchable {
+		t.Errorf("the site holds %d bytes, so it gave up patches whose bases are sound", got)
+	}
+}
