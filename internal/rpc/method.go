@@ -28,11 +28,14 @@ type Method[Req, Resp any] struct {
 	Reserve int64
 	// Prompt calls never wait their turn. They must be small and return at once.
 	Prompt bool
+	// Serial replies that share a connection are sent one after another, so that
+	// the first is whole early. Other replies are interleaved with them.
+	Serial bool
 }
 
 // Handle serves the method on mux. It panics if the path is taken.
 func (m Method[Req, Resp]) Handle(mux *Mux, handler func(context.Context, *Req) (*Resp, error)) {
-	r := &route{path: m.Path, allow: m.Allow, maxBytes: m.MaxBytes, reserve: m.Reserve, prompt: m.Prompt}
+	r := &route{path: m.Path, allow: m.Allow, maxBytes: m.MaxBytes, reserve: m.Reserve, prompt: m.Prompt, serial: m.Serial}
 	if r.maxBytes == 0 {
 		r.maxBytes = DefaultMaxBytes
 	}

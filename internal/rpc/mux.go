@@ -32,7 +32,7 @@ type route struct {
 	path              string
 	allow             Access
 	maxBytes, reserve int64
-	prompt            bool
+	prompt, serial    bool
 	nodes             *stages
 	serve             func(ctx context.Context, body []byte) (message, error)
 }
@@ -136,6 +136,9 @@ func (m *Mux) vet(id trust.Identity) error {
 	return guard(id)
 }
 
+// turnKey finds, in a call's context, the channel that its connection's Serial replies take turns at.
+type turnKey struct{}
+
 // call is a request whose body has not been read, from the network or not.
 type call struct {
 	caller trust.Identity
@@ -227,6 +230,14 @@ func (m *Mux) admitAndServe(ctx context.Context, r *route, c call, outcome *Outc
 		t.leave(1)
 	}
 	outcome.Sent = reply.size()
+	if turn, shared := ctx.Value(turnKey{}).(chan struct{}); shared && r.serial {
+		select {
+		case turn <- struct{}{}:
+			defer func() { <-turn }()
+		case <-ctx.Done():
+			return Errorf(Unavailable, "send reply: %w", ctx.Err())
+		}
+	}
 	c.write(reply)
 	return nil
 }

@@ -9,6 +9,9 @@ import (
 // wanWindow covers 1 Gbit/s over a round trip of half a second.
 const wanWindow = 64 << 20
 
+// defaultBuffer is the usual limit on a socket's send buffer.
+const defaultBuffer = 4 << 20
+
 // wanHTTP2 configures both ends of a connection between sites.
 func wanHTTP2() *http.HTTP2Config {
 	return &http.HTTP2Config{

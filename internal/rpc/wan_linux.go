@@ -1,6 +1,11 @@
 package rpc
 
-import "golang.org/x/sys/unix"
+import (
+	"fmt"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
 
 // tuneForWAN prepares a socket for a long path. Each option may be refused, and
 // the connection works without it.
@@ -18,15 +23,44 @@ func tuneForWAN(socket uintptr) {
 // Congestion names the congestion control that connections between sites get:
 // "bbr" if the kernel offers it to this process, and otherwise its default.
 func Congestion() string {
+	name, _ := tryTuning()
+	return name
+}
+
+// Reach returns how many bytes are worth asking for at once on one connection
+// between sites. More than that need another connection.
+func Reach() int {
+	switch name, buffer := tryTuning(); {
+	case name != "bbr":
+		return 1 // Each lost packet halves a connection's rate, so the more the better.
+	case buffer >= wanWindow:
+		return 2 * wanWindow
+	}
+	// A buffer holds three quarters of its size in flight, and twice as much should wait behind that.
+	return min(2*bufferLimit("tcp_wmem"), 2*bufferLimit("tcp_rmem"), 2*wanWindow)
+}
+
+// tryTuning returns the congestion control and the send buffer that tuneForWAN gets.
+func tryTuning() (congestion string, buffer int) {
 	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
-		return "unknown"
+		return "unknown", 0
 	}
 	defer func() { _ = unix.Close(fd) }()
 	tuneForWAN(uintptr(fd))
-	name, err := unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
-	if err != nil {
-		return "unknown"
+	buffer, _ = unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF) // zero if it fails
+	if congestion, err = unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION); err != nil {
+		return "unknown", buffer
 	}
-	return name
+	return congestion, buffer
+}
+
+// bufferLimit returns the size to which the kernel lets a socket's buffer grow.
+func bufferLimit(setting string) int {
+	var least, initial, most int
+	text, _ := os.ReadFile("/proc/sys/net/ipv4/" + setting) // Scanning fails too if this does.
+	if _, err := fmt.Sscan(string(text), &least, &initial, &most); err != nil || most <= 0 {
+		return defaultBuffer
+	}
+	return most
 }

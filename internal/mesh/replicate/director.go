@@ -21,7 +21,7 @@ const (
 	queuedNames = 4 << 20
 	// rumourCount bounds each of the two generations of rumours.
 	rumourCount = 1 << 16
-	tickEvery   = 50 * time.Millisecond
+	tickEvery   = 20 * time.Millisecond
 	sweepEvery  = time.Second
 	// backupIdle is how long a backup that offers nothing more counts as running.
 	backupIdle = 10 * time.Second
@@ -134,14 +134,14 @@ func (d *director) hear(n *passedNews) (*rpc.Empty, error) {
 			d.names += len(o.Body) / chunk.NameSize
 			d.queue.Held(j.id, inline)
 		} else {
-			d.held(j, source{n.From, o.Node, o.Ready})
+			d.held(j, source{Site: n.From, Node: o.Node, Ready: o.Ready})
 		}
 	}
 	for _, id := range n.News.Coming {
 		d.queue.Coming(id, n.From)
 	}
 	for _, h := range n.News.Held {
-		from := source{n.From, h.Node, true}
+		from := source{Site: n.From, Node: h.Node, Ready: true}
 		if j := d.jobs[h.ID]; j != nil {
 			d.held(j, from)
 			continue
@@ -165,7 +165,7 @@ func (d *director) tuneLinks(now time.Time) {
 		link.SetTrip(p.trip())
 		link.Cap(linkCap(limits, d.site, p.site, len(peers)))
 		if !p.reachable() {
-			link.Rest(now.Add(2 * tickEvery))
+			link.Rest(now.Add(4 * tickEvery))
 		}
 	}
 }
@@ -196,37 +196,12 @@ func (d *director) sweep(now time.Time) {
 	}
 }
 
-// route returns the node of another site to ask, and the node of this site
-// that keeps connections to it. spread varies the choice where any would do.
-func (d *director) route(from source, spread int) (source, consensus.Member, bool) {
-	p, members := d.peers.get(from.Site), d.Group.Members()
-	if p == nil || len(members) == 0 {
-		return from, consensus.Member{}, false
-	}
-	place := p.placeOf(from.Node)
-	if place < 0 {
-		place = spread
-	}
-	addr, place, theirs := p.choose(place)
-	if addr != from.Node {
-		from = source{Site: from.Site, Node: addr}
-	}
-	// In a site larger than its peer, several nodes share a buddy.
-	if buddies := (len(members) - place + theirs - 1) / theirs; buddies > 1 {
-		place += theirs * (spread / theirs % buddies)
-	}
-	if m := members[place%len(members)]; d.Group.Up(m.ID) {
-		return from, m, true
-	}
-	return from, d.anyNode(spread), true
-}
-
 // anyNode returns one of the site's live nodes.
-func (d *director) anyNode(spread int) consensus.Member {
-	if live := d.Group.Live(); len(live) > 0 {
+func (r *Replicator) anyNode(spread int) consensus.Member {
+	if live := r.Group.Live(); len(live) > 0 {
 		return live[spread%len(live)]
 	}
-	return d.Group.Self()
+	return r.Group.Self()
 }
 
 // spreadOf turns a hash into a small number that every site agrees on.

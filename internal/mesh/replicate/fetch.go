@@ -58,29 +58,6 @@ func (r *Replicator) fetch(ctx context.Context, o *fetchOrder) (*fetchResult, er
 	return result, nil
 }
 
-func (r *Replicator) download(ctx context.Context, o *fetchOrder, s segment.Segment) ([]byte, error) {
-	p := r.peers.get(o.From.Site)
-	if p == nil {
-		return nil, rpc.Errorf(rpc.NotFound, "site %s is not a member", o.From.Site)
-	}
-	ctx, cancel := context.WithTimeout(ctx, o.Patience)
-	defer cancel()
-	return p.data.race(ctx, o.Size, p.trip(), o.Last, func(ctx context.Context, client *rpc.Client) ([]byte, error) {
-		var reply *segmentReply
-		var err error
-		if o.From.Ready {
-			reply, err = getSegment.Call(ctx, client, o.From.Node, &segmentRequest{ID: new(s.ID()), Effort: o.Effort})
-		}
-		if !o.From.Ready || rpc.CodeOf(err) == rpc.NotFound {
-			reply, err = getSegment.Call(ctx, client, o.From.Node, &segmentRequest{Segment: &s, Effort: o.Effort})
-		}
-		if err != nil {
-			return nil, err
-		}
-		return reply.Bytes(), nil
-	})
-}
-
 // unpack decodes a fetched segment and stores its chunks.
 func (r *Replicator) unpack(ctx context.Context, p *parcel) (*rpc.Empty, error) {
 	b := r.bodies.get(p.ID)

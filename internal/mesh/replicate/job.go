@@ -1,7 +1,6 @@
 package replicate
 
 import (
-	"errors"
 	"time"
 
 	"meshvault/internal/format/chunk"
@@ -124,15 +123,16 @@ func (d *director) dispatch() {
 
 // begin claims the job's names that are not on their way already.
 func (d *director) begin(j *job, link string) *attempt {
-	from, worker, ok := d.route(j.sources[link], spreadOf(j.id)+j.failures)
-	if !ok {
+	from, worker := j.sources[link], d.anyNode(spreadOf(j.id)+j.failures)
+	from.Turn = j.failures
+	if d.peers.get(from.Site) == nil {
 		d.finish(j)
 		return nil
 	}
 	path := d.queue.Link(from.Site)
 	a := &attempt{job: j, link: link, worker: worker, ended: make(chan struct{}), order: fetchOrder{
 		want: j.want, From: from, Offered: !j.needed, Plain: j.plain,
-		After: d.Group.Applied(), Patience: path.Patience() << j.failures, Last: path.Ending(),
+		After: d.Group.Applied(), Patience: path.Patience() << j.failures,
 	}}
 	if link == inline && j.failures == 0 {
 		a.order.Body = j.body
@@ -163,7 +163,7 @@ func (d *director) carry(a *attempt) {
 	result, err := consensus.CallMember(d.ctx, d.Group, d.Client, a.worker, doFetch, &a.order)
 	fetchTime := time.Since(start)
 	if err == nil && result.Failure != nil {
-		err = d.remoteFailure(a.order.From, result.Failure)
+		err = result.Failure
 	}
 	fetched := err == nil
 	if fetched {
@@ -200,14 +200,6 @@ func (d *director) carry(a *attempt) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.finish(a.job)
-}
-
-// remoteFailure notes a failed call to another site, and returns it as an error.
-func (d *director) remoteFailure(from source, f *failure) error {
-	if p := d.peers.get(from.Site); p != nil && f.Code == rpc.Unavailable {
-		p.blame(from.Node)
-	}
-	return errors.New(f.Message)
 }
 
 // conclude lifts an attempt's claims, and reports whether the job went back into the queue.

@@ -18,7 +18,7 @@ const maxMessage = 16 << 20
 // Calls between sites.
 var (
 	tellNews   = rpc.Method[news, rpc.Empty]{Path: "/v1/mesh/news", Allow: rpc.MeshNodes, MaxBytes: maxMessage}
-	getSegment = rpc.Method[segmentRequest, segmentReply]{Path: "/v1/mesh/segment", Allow: rpc.MeshNodes, MaxBytes: maxMessage, Reserve: 2 << 20}
+	getSegment = rpc.Method[segmentRequest, segmentReply]{Path: "/v1/mesh/segment", Allow: rpc.MeshNodes, MaxBytes: maxMessage, Reserve: 2 << 20, Serial: true}
 	getPlan    = rpc.Method[planRequest, planReply]{Path: "/v1/mesh/plan", Allow: rpc.MeshNodes, Reserve: planPage}
 )
 
@@ -27,6 +27,12 @@ var (
 	passNews  = rpc.Method[passedNews, rpc.Empty]{Path: "/v1/replicate/news", Allow: rpc.SiteNodes, MaxBytes: maxMessage + 1024}
 	askReport = rpc.Method[rpc.Empty, api.Replication]{Path: "/v1/replicate/report", Allow: rpc.SiteNodes}
 	askHurry  = rpc.Method[record.ID, rpc.Empty]{Path: "/v1/replicate/hurry", Allow: rpc.SiteNodes}
+)
+
+// Calls between a link's gateway and the other nodes of its site.
+var (
+	doImport = rpc.Method[importOrder, segmentReply]{Path: "/v1/replicate/import", Allow: rpc.SiteNodes, MaxBytes: maxMessage + 1024, Reserve: 2 << 20}
+	doExport = rpc.Method[segmentRequest, segmentReply]{Path: "/v1/replicate/export", Allow: rpc.SiteNodes, MaxBytes: maxMessage, Reserve: 2 << 20}
 )
 
 // Calls by which the leader hands work to the site's nodes.
@@ -85,9 +91,22 @@ type segmentRequest struct {
 	Segment *segment.Segment `cbor:"2,keyasint,omitempty"`
 	// Effort is higher when the asking site has far more to fetch than its link will soon carry.
 	Effort segment.Effort `cbor:"3,keyasint,omitempty"`
+	// Node is the address of the node that announced the segment, if one did.
+	Node string `cbor:"4,keyasint,omitempty"`
 }
 
-type segmentReply struct{ rpc.Bulk }
+type segmentReply struct {
+	// Reach is the sender's rpc.Reach.
+	Reach int `cbor:"1,keyasint,omitempty"`
+	rpc.Bulk
+}
+
+// importOrder has a gateway make a request of another site.
+type importOrder struct {
+	From    source
+	Request segmentRequest
+	Size    int // an estimate of the reply
+}
 
 // planRequest asks for the manifest nodes by which Root differs from Base, after the first Skip.
 type planRequest struct {
@@ -114,6 +133,8 @@ type source struct {
 	Site, Node string
 	// Ready says that the node announced the segment, so it probably has the body at hand.
 	Ready bool
+	// Turn counts failed tries. Each is made through other nodes.
+	Turn int
 }
 
 type fetchOrder struct {
@@ -131,8 +152,6 @@ type fetchOrder struct {
 	// After is the position as of which the site's own chunks count.
 	After    consensus.Position
 	Patience time.Duration
-	// Last says that the segment is among the last, so that nothing would hide its being slow.
-	Last bool
 }
 
 type fetchResult struct {
@@ -152,14 +171,11 @@ type parcel struct {
 	Surplus bool
 }
 
-type failure struct {
-	Code    rpc.Code
-	Message string
-}
+type failure struct{ Message string }
 
-func failed(err error) *fetchResult {
-	return &fetchResult{Failure: &failure{rpc.CodeOf(err), err.Error()}}
-}
+func (f *failure) Error() string { return f.Message }
+
+func failed(err error) *fetchResult { return &fetchResult{Failure: &failure{err.Error()}} }
 
 type planOrder struct {
 	Root, Base chunk.Name

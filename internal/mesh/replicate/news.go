@@ -87,11 +87,11 @@ func (p *peer) send(ctx context.Context, n *news) {
 	ctx, cancel := context.WithTimeout(ctx, newsTimeout)
 	defer cancel()
 	for range newsTries {
-		addr := p.buddy()
-		if _, err := tellNews.Call(ctx, p.control, addr, n); rpc.CodeOf(err) != rpc.Unavailable || ctx.Err() != nil {
+		to := p.buddy(0)
+		if _, err := tellNews.Call(ctx, p.control, to.addr, n); rpc.CodeOf(err) != rpc.Unavailable || ctx.Err() != nil {
 			return
 		}
-		p.blame(addr)
+		p.blame(to.addr)
 	}
 }
 

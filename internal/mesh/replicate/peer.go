@@ -16,18 +16,10 @@ import (
 )
 
 const (
-	// linkConnections is how many connections carry one site's fetches from
-	// another, over all its nodes. One is capped near 100 Mbit/s on a long path
-	// by the kernel's default send buffer, and several start faster than one.
-	linkConnections = 18
-	// lossyFactor multiplies that where the kernel lacks BBR, and every lost packet halves a connection's rate.
-	lossyFactor = 4
-
-	probeEvery   = 5 * time.Second
-	probeRetry   = 300 * time.Millisecond
-	probeTimeout = 3 * time.Second
-	// shunTime is how long a node of another site is passed over after a failed call.
-	shunTime = 5 * time.Second
+	// A site is probed every probeEvery, or every probeBusy while segments are
+	// coming from it, and every probeRetry once it is lost.
+	probeEvery, probeBusy, probeRetry = 5 * time.Second, 500 * time.Millisecond, 300 * time.Millisecond
+	probeTimeout                      = 3 * time.Second
 )
 
 // peers are the other sites of the mesh.
@@ -42,6 +34,14 @@ func (ps *peers) get(site string) *peer {
 	return ps.bySite[site]
 }
 
+// named is get for a site that should be a member.
+func (ps *peers) named(site string) (*peer, error) {
+	if p := ps.get(site); p != nil {
+		return p, nil
+	}
+	return nil, rpc.Errorf(rpc.NotFound, "site %s is not a member", site)
+}
+
 func (ps *peers) all() []*peer {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
@@ -54,7 +54,7 @@ type peer struct {
 	stop context.CancelFunc
 	// control carries news, so that it never queues behind segments.
 	control *rpc.Client
-	data    lines
+	data    *lines
 	outbox  outbox
 	doubt   chan struct{} // asks for a probe
 	// retired sites are fetched from, and told nothing.
@@ -62,9 +62,14 @@ type peer struct {
 
 	mu    sync.Mutex
 	nodes []string
-	// place is this node's rank among its own site's members, which picks its buddy.
-	place   int
-	shunned map[string]time.Time
+	// place is this node's rank among its own site's members. Its buddy is the
+	// peer's node at that place, or as many further on as have been passed over.
+	place, passed int
+	// gateway is the place of the node that carries this link's segments, if it is up.
+	gateway int
+	// heard lasts until a probe fails.
+	heard   context.Context //nolint:containedctx // it ends the calls that wait on a silent node
+	silence context.CancelFunc
 	// lost is since when no probe has been answered. It is zero while the site is in reach.
 	lost time.Time
 	// trips are the latest round trips of probes.
@@ -88,14 +93,16 @@ func (r *Replicator) followMembers(ctx context.Context, wg *sync.WaitGroup) {
 	r.peers.mu.Lock()
 	defer r.peers.mu.Unlock()
 	next := map[string]*peer{}
+	names := append(slices.Collect(maps.Keys(sites)), r.site)
+	slices.Sort(names)
 	for site, m := range sites {
 		p := r.peers.bySite[site]
 		if p == nil {
-			p = r.connect(ctx, wg, site, m.Nodes, place, len(members))
+			p = r.connect(ctx, wg, site, m.Nodes, place)
 		}
 		p.retired.Store(m.Retired)
 		p.mu.Lock()
-		p.nodes, p.place = m.Nodes, place
+		p.nodes, p.place, p.gateway = m.Nodes, place, gatewayPlace(names, r.site, site)
 		p.mu.Unlock()
 		next[site] = p
 	}
@@ -107,68 +114,47 @@ func (r *Replicator) followMembers(ctx context.Context, wg *sync.WaitGroup) {
 	r.peers.bySite = next
 }
 
-func (r *Replicator) connect(ctx context.Context, wg *sync.WaitGroup, site string, nodes []string, place, siteSize int) *peer {
+func (r *Replicator) connect(ctx context.Context, wg *sync.WaitGroup, site string, nodes []string, place int) *peer {
 	dial := func() *rpc.Client {
 		return rpc.NewClient(r.Credentials, rpc.Options{Site: site, WAN: true, Local: r.Mux})
 	}
-	count := linkConnections
-	if rpc.Congestion() != "bbr" {
-		count *= lossyFactor
-	}
-	count = max(2, count/max(siteSize, 1))
 	p := &peer{
-		site: site, nodes: nodes, place: place, control: dial(), doubt: make(chan struct{}, 1),
-		outbox: outbox{wake: make(chan struct{}, 1)}, shunned: map[string]time.Time{},
-	}
-	for range count {
-		p.data.all = append(p.data.all, &line{client: dial()})
+		site: site, nodes: nodes, place: place, control: dial(), data: newLines(dial, r.reach), doubt: make(chan struct{}, 1),
+		outbox: outbox{wake: make(chan struct{}, 1)},
 	}
 	ctx, p.stop = context.WithCancel(ctx)
+	p.heard, p.silence = context.WithCancel(ctx)
 	wg.Go(func() { p.tend(ctx) })
 	wg.Go(func() { p.deliver(ctx) })
 	return p
 }
 
-// choose returns the peer's node at the given place, or the next that is not
-// shunned, and the place of the one chosen.
-func (p *peer) choose(place int) (addr string, chosen, of int) {
+// buddy is the node of another site that this one talks to.
+type buddy struct {
+	addr  string
+	heard context.Context //nolint:containedctx // see peer.heard
+}
+
+// buddy returns the present buddy, or the node that is turn places past it.
+func (p *peer) buddy(turn int) buddy {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	now, n := time.Now(), len(p.nodes)
-	chosen = place % n
-	for i := range n {
-		at := (place + i) % n
-		if now.After(p.shunned[p.nodes[at]]) {
-			return p.nodes[at], at, n
-		}
-		if p.shunned[p.nodes[at]].Before(p.shunned[p.nodes[chosen]]) {
-			chosen = at
-		}
-	}
-	return p.nodes[chosen], chosen, n
+	return buddy{p.nodes[(p.place+p.passed+turn)%len(p.nodes)], p.heard}
 }
 
-// placeOf returns the rank of a node among the peer's, or -1.
-func (p *peer) placeOf(addr string) int {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return slices.Index(p.nodes, addr)
-}
-
-func (p *peer) buddy() string {
-	p.mu.Lock()
-	place := p.place
-	p.mu.Unlock()
-	addr, _, _ := p.choose(place)
-	return addr
-}
-
-// blame passes over a node that a call did not reach, and has the site probed.
+// blame takes the next node as buddy if this one is at addr, and has the site probed.
+// It never goes back on its own, since a connection that has found its rate is worth keeping.
 func (p *peer) blame(addr string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.shunned[addr] = time.Now().Add(shunTime)
+	p.pass(addr)
 	wait.Wake(p.doubt)
+}
+
+func (p *peer) pass(addr string) {
+	if p.nodes[(p.place+p.passed)%len(p.nodes)] == addr {
+		p.passed++
+	}
 }
 
 // reachable reports whether the site has answered lately. One dead node does not make it false.
@@ -194,61 +180,55 @@ func (p *peer) trip() time.Duration {
 // tend measures the round trip and keeps the connections to the buddy open, so
 // that a night does not begin with handshakes.
 func (p *peer) tend(ctx context.Context) {
-	defer func() {
-		p.control.Close()
-		for _, l := range p.data.all {
-			l.client.Close()
-		}
-	}()
-	warm := ""
-	for ctx.Err() == nil {
-		addr := p.buddy()
-		if !p.probe(ctx, addr) {
+	defer p.control.Close()
+	defer p.data.close()
+	for warm := ""; ctx.Err() == nil; {
+		addr := p.buddy(0).addr
+		switch {
+		case !p.probe(ctx, addr):
 			warm = ""
 			wait.Sleep(ctx, probeRetry/3)
-			continue
-		}
-		if warm != addr {
-			var wg sync.WaitGroup
-			for _, l := range p.data.all {
-				wg.Go(func() { _, _ = ping(ctx, l.client, addr) }) // a fetch dials again if this fails
-			}
-			wg.Wait()
+		case warm != addr: // It is probed again at once, since that time included a handshake.
+			p.data.open(ctx, addr)
 			warm = addr
-			continue // the first probe's time included a handshake
+		default:
+			for rested := time.Duration(0); rested < probeEvery; rested += probeBusy {
+				if began := time.Now(); !wait.Nap(ctx, probeBusy, p.doubt) || time.Since(began) < probeBusy || p.data.busy() {
+					break
+				}
+			}
 		}
-		wait.Nap(ctx, probeEvery, p.doubt)
 	}
 }
 
 func (p *peer) probe(ctx context.Context, addr string) bool {
-	const remembered = 64
+	const remembered = 512
+	timeout := probeTimeout
 	if trip := p.trip(); trip > 0 && !p.reachable() {
-		// While the site is lost, short probes notice its return soonest.
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, max(probeRetry, 4*trip))
-		defer cancel()
+		timeout = max(probeRetry, 4*trip) // While the site is lost, short probes notice its return soonest.
 	}
-	trip, err := ping(ctx, p.control, addr)
+	trip, err := ping(ctx, p.control, addr, timeout)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if err != nil {
-		p.shunned[addr] = time.Now().Add(shunTime)
+		p.pass(addr)
+		p.silence()
+		p.heard, p.silence = context.WithCancel(ctx)
 		if p.lost.IsZero() {
 			p.lost = time.Now()
 		}
 		return false
 	}
 	if !p.lost.IsZero() && time.Since(p.lost) > probeTimeout {
-		clear(p.shunned) // the path was at fault, not the nodes
+		p.passed = 0 // the path was at fault, not the nodes
 	}
 	p.lost = time.Time{}
 	p.trips = append(p.trips[max(0, len(p.trips)-remembered):], trip)
 	return true
 }
 
-func ping(ctx context.Context, c *rpc.Client, addr string) (time.Duration, error) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+func ping(ctx context.Context, c *rpc.Client, addr string, timeout time.Duration) (time.Duration, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	start := time.Now()
 	_, err := rpc.Ping.Call(ctx, c, addr, &rpc.Empty{})

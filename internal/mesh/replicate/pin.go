@@ -39,7 +39,7 @@ func (d *director) receiving() (since consensus.Position, active bool) {
 func (d *director) keepPinned() {
 	var held pin.Pin
 	var opened, renewed time.Time
-	for wait.Sleep(d.ctx, 2*tickEvery) {
+	for wait.Sleep(d.ctx, 5*tickEvery) {
 		old := held
 		since, receiving := d.receiving()
 		if !receiving || time.Since(opened) > pinTurn {

@@ -82,8 +82,8 @@ type view struct {
 	holders  []*peer
 	base     record.ID
 	baseRoot chunk.Name
-	// spread chooses the nodes that check it and fetch its plan.
-	spread int
+	// spread chooses the nodes that check it and fetch its plan, and turn the holder's node.
+	spread, turn int
 	// reserved lets its plan use the disks' reserve.
 	reserved bool
 }
@@ -101,7 +101,8 @@ func (d *director) look(p *pull, withBase bool) (v view) {
 		if n := len(v.holders); n > 0 {
 			v.holders = slices.Concat(v.holders[p.failures%n:], v.holders[:p.failures%n])
 		}
-		v.spread = spreadOf(p.id) + p.failures/max(len(v.holders), 1)
+		v.turn = p.failures / max(len(v.holders), 1)
+		v.spread = spreadOf(p.id) + v.turn
 		if v.wanted && withBase {
 			base := d.chooseBase(r, &v)
 			v.base, v.baseRoot = base.ID, base.Snapshot.Root
@@ -243,16 +244,13 @@ func (d *director) checker(p *pull, v *view) consensus.Member {
 }
 
 func (d *director) plan(v *view) error {
-	from, worker, ok := d.route(source{Site: v.holders[0].site}, v.spread)
-	if !ok {
-		return errNoHolder
-	}
+	from, worker := source{Site: v.holders[0].site, Turn: v.turn}, d.anyNode(v.spread)
 	result, err := consensus.CallMember(d.ctx, d.Group, d.Client, worker, doPlan, &planOrder{Root: v.Snapshot.Root, Base: v.baseRoot, From: from, Reserved: v.reserved})
 	if err != nil {
 		return err
 	}
 	if result.Failure != nil {
-		return d.remoteFailure(from, result.Failure)
+		return result.Failure
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -12,8 +12,8 @@
 // the snapshot's depth.
 //
 // The site's leader decides what to fetch and from where (director.go, pull.go),
-// from state that a new leader recomputes. Every node moves bytes (fetch.go,
-// serve.go), each over long-lived connections to its buddy at each other site.
+// from state that a new leader recomputes. Every node encodes and unpacks segments
+// (serve.go, fetch.go), and each link's bytes pass through one of them (gateway.go).
 package replicate
 
 import (
@@ -60,6 +60,7 @@ type Replicator struct {
 	site   string
 	peers  peers
 	bodies *bodies
+	reach  int // rpc.Reach
 	// encodings makes sites that want the same segment share one encoding of it.
 	encodings singleflight.Group
 	// coders bounds the segments being encoded or decoded, and so their memory.
@@ -78,13 +79,15 @@ type Replicator struct {
 func New(c Config) *Replicator {
 	cpus := int64(runtime.GOMAXPROCS(0))
 	r := &Replicator{
-		Config: c, site: c.Credentials.Identity().Site, bodies: newBodies(bodyBudget),
+		Config: c, site: c.Credentials.Identity().Site, bodies: newBodies(bodyBudget), reach: rpc.Reach(),
 		coders: semaphore.NewWeighted(min(2*cpus+2, 24)), spare: semaphore.NewWeighted(max(1, min(cpus/2, 8))),
 	}
 	r.limits.Store(new([]api.Limit))
 	r.returned.Store(new(map[string]bool))
 	tellNews.Handle(c.Mux, r.receiveNews)
-	getSegment.Handle(c.Mux, r.serveSegment)
+	getSegment.Handle(c.Mux, r.export)
+	doExport.Handle(c.Mux, r.serveSegment)
+	doImport.Handle(c.Mux, r.importSegment)
 	getPlan.Handle(c.Mux, r.servePlan)
 	passNews.Handle(c.Mux, directed(r, (*director).hear))
 	askReport.Handle(c.Mux, directed(r, (*director).report))

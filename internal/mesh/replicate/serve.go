@@ -26,6 +26,7 @@ const (
 	planBatch = 512
 )
 
+// serveSegment returns a body that this node has at hand, or else encodes it.
 func (r *Replicator) serveSegment(ctx context.Context, req *segmentRequest) (*segmentReply, error) {
 	var b *body
 	switch {
@@ -53,7 +54,7 @@ func (r *Replicator) serveSegment(ctx context.Context, req *segmentRequest) (*se
 			b = better
 		}
 	}
-	return &segmentReply{rpc.Bulk{Parts: [][]byte{b.data}}}, nil
+	return &segmentReply{Bulk: rpc.Bulk{Parts: [][]byte{b.data}}}, nil
 }
 
 // encodeStored encodes a segment from the site's store, and keeps it for other sites.

@@ -85,17 +85,15 @@ func (w *wants) cut() {
 
 // fetchPlan stores the manifest nodes by which a snapshot differs from a base.
 func (r *Replicator) fetchPlan(ctx context.Context, o *planOrder) (*fetchResult, error) {
-	p := r.peers.get(o.From.Site)
-	if p == nil {
-		return nil, rpc.Errorf(rpc.NotFound, "site %s is not a member", o.From.Site)
+	p, err := r.peers.named(o.From.Site)
+	if err != nil {
+		return nil, err
 	}
 	result := &fetchResult{}
 	for req := (planRequest{Root: o.Root, Base: o.Base}); ; {
-		line := p.data.borrow(telling, true)
 		call, cancel := context.WithTimeout(ctx, planTimeout)
-		page, err := getPlan.Call(call, line.client, o.From.Node, &req)
+		page, err := ask(call, p, o.From.Turn, 0, getPlan, &req)
 		cancel()
-		p.data.giveBack(line, telling, 0, 0)
 		if err != nil {
 			return failed(err), nil
 		}

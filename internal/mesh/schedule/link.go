@@ -1,22 +1,29 @@
 package schedule
 
 import (
+	"cmp"
 	"container/heap"
 	"time"
 )
 
 const (
-	// windowGain is how many round trips of work a link keeps in flight: one to
-	// fill it, and the rest for segments that have partly arrived, and to find out whether it could carry more.
-	windowGain = 2.5
+	// windowGain is how many round trips of work a link keeps in flight. One fills
+	// it. A lost packet holds back all that follows it for up to two more.
+	windowGain = 4.5
+	// backlogWindow is the part of the window that the backlog may fill, since fresh work waits behind it.
+	backlogWindow = 0.75
 	// minWindow keeps a few segments moving on the slowest link.
 	minWindow = 3 << 20
-	// coldWindow is the window until the link has carried coldBytes. A new TCP
-	// connection needs seven round trips for its first segment, which says nothing
-	// of the link, so all connections get one at once and warm up together.
-	coldWindow, coldBytes = 20 << 20, 60 << 20
+	// burst is what a link may ask for at once after a pause.
+	burst = 3 << 20
+	// growth is how many bytes may be asked for, beyond the known rate, for each that
+	// arrives. TCP doubles its rate each round trip, and must not wait for requests.
+	growth = 2
+	// coldWindow is the window until the link has carried coldBytes. The first
+	// deliveries show how a new connection starts, and say nothing of the link.
+	coldWindow, coldBytes = 32 << 20, 60 << 20
 	// coldTime limits that on a link that proves slow.
-	coldTime = 2 * time.Second
+	coldTime = 4 * time.Second
 	// sampleTrips is the least time over which the rate is measured. Segments land in bursts.
 	sampleTrips = 4
 	// maxMoving bounds the requests on one link, however small they are.
@@ -39,6 +46,8 @@ type Link[K comparable] struct {
 	moving, count int
 	// owed is the expected bytes of all unfinished jobs that Site holds.
 	owed int64
+	// waiting is the part of owed that has not started.
+	waiting int64
 	// credit is the bytes that the backlog may take ahead of fresh work.
 	credit float64
 
@@ -50,6 +59,9 @@ type Link[K comparable] struct {
 	expected, actual float64
 	restUntil        time.Time
 	limit            allowance
+	// pace spreads out the requests that fill the window, so that each is chosen
+	// as late as possible, when more is known of what other sites have chosen.
+	pace allowance
 }
 
 // reading is how much a link had delivered at a moment.
@@ -63,6 +75,8 @@ type flight struct {
 	reading
 	// full is whether the window was in full use, so that a slow delivery means a slow link.
 	full bool
+	// paced is what the job was charged to the link's pace.
+	paced int
 }
 
 // Stats describes a link.
@@ -87,10 +101,7 @@ func (l *Link[K]) Rest(until time.Time) { l.restUntil = until }
 
 // Patience returns how long a job that starts now should take at the very most. It
 // is generous: a link may have become ten times slower, and giving up wastes what has arrived.
-func (l *Link[K]) Patience() time.Duration { return 20*time.Second + 10*l.delay() }
-
-// Ending reports that little is left beyond what is in flight, so the link is about to have room to spare.
-func (l *Link[K]) Ending() bool { return l.owed < 6*int64(l.window()) }
+func (l *Link[K]) Patience() time.Duration { return 20*time.Second + 10*l.arrival(0) }
 
 func (l *Link[K]) roundTrip() time.Duration {
 	if l.trip == 0 {
@@ -101,70 +112,75 @@ func (l *Link[K]) roundTrip() time.Duration {
 
 func (l *Link[K]) window() int {
 	window := max(minWindow, int(windowGain*l.rate*l.roundTrip().Seconds()))
-	switch {
-	case l.delivered < minWindow:
-		return coldWindow
-	case l.delivered < coldBytes:
+	if l.delivered < coldBytes {
 		return max(window, min(coldWindow, int(l.rate*coldTime.Seconds())))
 	}
 	return window
 }
 
-// load is the bytes in flight. A delta's size is not known until it is made,
-// so expected sizes are scaled by how recent ones turned out.
-func (l *Link[K]) load() int {
+// scaled turns expected bytes into likely ones. A delta's size is not known
+// until it is made, so it goes by how recent ones turned out.
+func (l *Link[K]) scaled(expected int) int {
 	if l.expected == 0 {
-		return l.moving
+		return expected
 	}
-	return int(float64(l.moving) * max(l.actual/l.expected, minYield))
+	return int(float64(expected) * max(l.actual/l.expected, minYield))
 }
 
-// delay estimates when a job that starts now would arrive.
-func (l *Link[K]) delay() time.Duration {
-	rate := l.rate
-	if rate == 0 {
-		rate = minWindow
+// load is the bytes in flight.
+func (l *Link[K]) load() int { return l.scaled(l.moving) }
+
+// speed is the rate that the link is taken to have.
+func (l *Link[K]) speed() float64 {
+	rate := cmp.Or(l.rate, minWindow)
+	if l.limit.rate > 0 {
+		return min(rate, l.limit.rate)
 	}
-	return l.roundTrip() + time.Duration(float64(l.load())/rate*float64(time.Second))
+	return rate
+}
+
+// arrival estimates when that many more expected bytes would have arrived, if all started now.
+func (l *Link[K]) arrival(expected int) time.Duration {
+	seconds := func(bytes int) time.Duration { return time.Duration(float64(bytes) / l.speed() * float64(time.Second)) }
+	return max(l.roundTrip(), seconds(l.load())) + seconds(l.scaled(expected))
 }
 
 func (l *Link[K]) room(now time.Time) bool {
-	return l.load() < l.window() && l.count < maxMoving && !now.Before(l.restUntil) && l.limit.open(now)
+	l.pace.rate = l.speed()
+	paced := l.pace.open(now, burst) || l.count == 0
+	return paced && l.load() < l.window() && l.count < maxMoving && !now.Before(l.restUntil) && l.limit.open(now, l.limit.rate/4)
 }
 
 func (l *Link[K]) offer(j *Job[K]) {
 	heap.Push(&l.queues[j.band], entry[K]{j, j.rank(), j.version})
 }
 
-// take removes and returns the job that should go next, or nil.
-func (l *Link[K]) take() *Job[K] {
-	pop := func(b Band) *Job[K] { return heap.Pop(&l.queues[b]).(entry[K]).job }
-	if l.queues[Urgent].ready() {
-		return pop(Urgent)
-	}
-	fresh, backlog := l.queues[Fresh].ready(), l.queues[Backlog].ready()
-	switch {
-	case fresh && backlog && l.credit > 0:
-		j := pop(Backlog)
-		l.credit -= float64(j.Size) * (1 - backlogShare)
+// next returns the job that should go next, or nil.
+func (l *Link[K]) next() *Job[K] {
+	backlog := l.queues[Backlog].head()
+	if j := l.queues[Urgent].head(); j != nil {
 		return j
-	case fresh:
-		j := pop(Fresh)
-		if backlog {
-			l.credit += float64(j.Size) * backlogShare
-		}
-		return j
-	case backlog:
-		return pop(Backlog)
 	}
-	return nil
+	if j := l.queues[Fresh].head(); j != nil && (backlog == nil || l.credit <= 0) {
+		return j
+	} else if j == nil && float64(l.load()) >= max(minWindow, backlogWindow*float64(l.window())) {
+		return nil
+	}
+	return backlog
 }
 
-func (l *Link[K]) start(now time.Time, size int) flight {
-	l.moving += size
+func (l *Link[K]) start(now time.Time, j *Job[K]) flight {
+	switch {
+	case j.band == Fresh && l.queues[Backlog].head() != nil:
+		l.credit += float64(j.Size) * backlogShare
+	case j.band == Backlog && l.queues[Fresh].head() != nil:
+		l.credit -= float64(j.Size) * (1 - backlogShare)
+	}
+	l.moving += j.Size
 	l.count++
-	l.limit.spend(size)
-	return flight{reading{now, l.delivered}, l.load() >= l.window()}
+	l.limit.spend(j.Size)
+	l.pace.spend(l.scaled(j.Size))
+	return flight{reading{now, l.delivered}, l.load() >= l.window(), l.scaled(j.Size)}
 }
 
 // deliver takes a rate sample: all that arrived while the job was under way, or
@@ -201,12 +217,13 @@ type allowance struct {
 	at           time.Time
 }
 
-func (a *allowance) open(now time.Time) bool {
+// open reports whether there is no debt, having saved up at most depth.
+func (a *allowance) open(now time.Time, depth float64) bool {
 	if a.rate == 0 {
 		a.tokens, a.at = 0, now
 		return true
 	}
-	a.tokens = min(a.rate/4, a.tokens+a.rate*now.Sub(a.at).Seconds())
+	a.tokens = min(depth, a.tokens+a.rate*now.Sub(a.at).Seconds())
 	a.at = now
 	return a.tokens >= 0
 }

@@ -10,6 +10,7 @@
 package schedule
 
 import (
+	"cmp"
 	"container/heap"
 	"math/rand/v2"
 	"slices"
@@ -31,7 +32,7 @@ const (
 	// nominalRate, in bytes a second, turns a snapshot's size into waiting time.
 	nominalRate = 50e6
 	// commonDelay postpones a segment for each further site that has it.
-	commonDelay = 2 * time.Second
+	commonDelay = 4 * time.Second
 	// scatter is the least span over which turns are shuffled. A long flow is
 	// shuffled over its own length: sites that took it in the same order would
 	// choose the same segment before hearing of each other's choice.
@@ -132,6 +133,7 @@ func (s *Scheduler[K]) Held(key K, site string) {
 	l := s.Link(site)
 	l.owed += int64(j.Size)
 	if j.via == nil {
+		l.waiting += int64(j.Size)
 		l.offer(j)
 	}
 }
@@ -148,23 +150,40 @@ func (s *Scheduler[K]) requeue(j *Job[K]) {
 // Next starts one job and returns it with the site to fetch it from. It
 // returns false when no link has both room and work.
 func (s *Scheduler[K]) Next(now time.Time) (key K, site string, ok bool) {
-	if !s.inbound.open(now) {
+	if !s.inbound.open(now, s.inbound.rate/4) {
 		return key, "", false
 	}
 	// The link that would deliver soonest chooses first, so that a last segment does not take the slowest.
-	slices.SortFunc(s.links, func(a, b *Link[K]) int { return int(a.delay() - b.delay()) })
+	slices.SortFunc(s.links, func(a, b *Link[K]) int { return cmp.Compare(a.arrival(0), b.arrival(0)) })
 	for _, l := range s.links {
 		if !l.room(now) {
 			continue
 		}
-		if j := l.take(); j != nil {
+		if j := l.next(); j != nil && !s.soonerElsewhere(now, j, l) {
+			j.via, j.flight = l, l.start(now, j)
 			j.version++
-			j.via, j.flight = l, l.start(now, j.Size)
+			s.wait(j, -1)
 			s.inbound.spend(j.Size)
 			return j.Key, l.Site, true
 		}
 	}
 	return key, "", false
+}
+
+// soonerElsewhere reports whether another link would deliver the job before l
+// even if it took all else that waits for it first. So the links end together.
+func (s *Scheduler[K]) soonerElsewhere(now time.Time, j *Job[K], l *Link[K]) bool {
+	return l.count > 0 && slices.ContainsFunc(j.holders, func(site string) bool {
+		other := s.Link(site)
+		return other != l && !now.Before(other.restUntil) && other.arrival(int(other.waiting)) < l.arrival(j.Size)
+	})
+}
+
+// wait adds a job to its holders' waiting bytes, or with a sign of -1 takes it away.
+func (s *Scheduler[K]) wait(j *Job[K], sign int) {
+	for _, site := range j.holders {
+		s.Link(site).waiting += int64(sign * j.Size)
+	}
 }
 
 // Done ends a started job, of which moved bytes crossed the link.
@@ -193,6 +212,7 @@ func (s *Scheduler[K]) Remove(key K) {
 	if j.via != nil {
 		s.land(j, 0)
 	}
+	s.wait(j, -1)
 	for _, site := range j.holders {
 		s.Link(site).owed -= int64(j.Size)
 	}
@@ -206,7 +226,9 @@ func (s *Scheduler[K]) land(j *Job[K], moved int) {
 	j.via.count--
 	j.via.limit.spend(moved - j.Size)
 	s.inbound.spend(moved - j.Size)
+	j.via.pace.spend(moved - j.flight.paced - growth*moved)
 	j.via = nil
+	s.wait(j, 1)
 }
 
 // entry is a job's place in one link's queue. Its rank may be out of date, but only too early.
@@ -229,8 +251,8 @@ func (q *queue[K]) Pop() any {
 	return e
 }
 
-// ready reports whether a waiting job is at the head, after dropping and re-ranking stale entries.
-func (q *queue[K]) ready() bool {
+// head returns the first waiting job, or nil, after dropping and re-ranking stale entries.
+func (q *queue[K]) head() *Job[K] {
 	for len(*q) > 0 {
 		switch head := &(*q)[0]; {
 		case head.version != head.job.version:
@@ -239,8 +261,8 @@ func (q *queue[K]) ready() bool {
 			head.rank = head.job.rank()
 			heap.Fix(q, 0)
 		default:
-			return true
+			return head.job
 		}
 	}
-	return false
+	return nil
 }

@@ -88,7 +88,13 @@ func (m *mesh) fetch(to, key int, site string) {
 }
 
 func (m *mesh) run() {
-	for len(m.events) > 0 {
+	var tick func()
+	tick = func() { // as the director does, since a paced link may have room without any event
+		if slices.ContainsFunc(m.sites[:], func(s *Scheduler[int]) bool { return len(s.jobs) > 0 }) || len(m.events) > 0 {
+			m.after(20*time.Millisecond, tick)
+		}
+	}
+	for tick(); len(m.events) > 0; {
 		e := m.events[0]
 		m.now, m.events = e.at, m.events[1:]
 		e.do()

@@ -1,0 +1,116 @@
+package replicate
+
+import (
+	"context"
+	"slices"
+
+	"meshvault/internal/format/segment"
+	"meshvault/internal/rpc"
+	"meshvault/internal/site/consensus"
+)
+
+// A link's segments all pass through one node at each end, its gateway, so that
+// they can share one connection. Any node can be that; none keeps state for it.
+//
+//	holder --export--> gateway ==== WAN ====> gateway --import--> unpacker
+
+// gatewayPlace returns the rank of the gateway between two of the sorted sites.
+// It is the same at both ends, and differs for each link of a site.
+func gatewayPlace(sites []string, a, b string) int {
+	return (slices.Index(sites, a) + slices.Index(sites, b)) % len(sites)
+}
+
+// gateway returns the first live node from the link's place on.
+func (r *Replicator) gateway(p *peer, turn int) consensus.Member {
+	p.mu.Lock()
+	place := p.gateway + turn
+	p.mu.Unlock()
+	members := r.Group.Members()
+	for i := range members {
+		if m := members[(place+i)%len(members)]; r.Group.Up(m.ID) {
+			return m
+		}
+	}
+	return r.Group.Self()
+}
+
+// download fetches the body of s, which is the ordered segment or a part of it.
+func (r *Replicator) download(ctx context.Context, o *fetchOrder, s segment.Segment) ([]byte, error) {
+	p, err := r.peers.named(o.From.Site)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, o.Patience)
+	defer cancel()
+	// The first retry is made by the same gateway, which has turned from a node that failed it.
+	gateway := r.gateway(p, o.From.Turn/2)
+	request := func(req segmentRequest) (*segmentReply, error) {
+		req.Effort, req.Node = o.Effort, o.From.Node
+		order := &importOrder{From: o.From, Request: req, Size: o.Size}
+		if gateway.ID == r.Group.Self().ID {
+			return r.importSegment(ctx, order)
+		}
+		return consensus.CallMember(ctx, r.Group, r.Client, gateway, doImport, order)
+	}
+	var reply *segmentReply
+	if o.From.Ready {
+		reply, err = request(segmentRequest{ID: new(s.ID())})
+	}
+	if !o.From.Ready || rpc.CodeOf(err) == rpc.NotFound {
+		reply, err = request(segmentRequest{Segment: &s})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return reply.Bytes(), nil
+}
+
+func (r *Replicator) importSegment(ctx context.Context, o *importOrder) (*segmentReply, error) {
+	p, err := r.peers.named(o.From.Site)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := ask(ctx, p, 0, o.Size, getSegment, &o.Request)
+	if err == nil {
+		p.data.learn(reply.Reach)
+	}
+	return reply, err
+}
+
+// ask makes a call of the peer's site that is expected to return size bytes.
+func ask[Req, Resp any](ctx context.Context, p *peer, turn, size int, m rpc.Method[Req, Resp], req *Req) (*Resp, error) {
+	to := p.buddy(turn)
+	call, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(to.heard, cancel)()
+	client, giveBack := p.data.borrow(size)
+	defer giveBack()
+	reply, err := m.Call(call, client, to.addr, req)
+	if rpc.CodeOf(err) == rpc.Unavailable && ctx.Err() == nil {
+		p.blame(to.addr)
+	}
+	return reply, err
+}
+
+// export answers another site's request with the help of the node that announced
+// the segment. If none did, its ID picks one, so that all sites share one encoding.
+func (r *Replicator) export(ctx context.Context, req *segmentRequest) (reply *segmentReply, err error) {
+	live, holder := r.Group.Live(), r.Group.Self()
+	if i := slices.IndexFunc(live, func(m consensus.Member) bool { return m.Addr == req.Node }); i >= 0 {
+		holder = live[i]
+	} else if req.Segment != nil {
+		holder = r.anyNode(spreadOf(req.Segment.ID()))
+	}
+	here := holder.ID == r.Group.Self().ID
+	if !here {
+		reply, err = consensus.CallMember(ctx, r.Group, r.Client, holder, doExport, req)
+	}
+	if here || err != nil && rpc.CodeOf(err) != rpc.NotFound && ctx.Err() == nil {
+		reply, err = r.serveSegment(ctx, req)
+	}
+	if err != nil {
+		return nil, err
+	}
+	reply.Reach = r.reach
+	return reply, nil
+}
