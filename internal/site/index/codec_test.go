@@ -40,13 +40,13 @@ func add(tb testing.TB, db *pebble.DB, number uint64, entries []pack.Entry) {
 	}
 }
 
-func find(tb testing.TB, db *pebble.DB, entries []pack.Entry) [][]Location {
+func find(tb testing.TB, db *pebble.DB, known *digests, entries []pack.Entry) [][]Location {
 	tb.Helper()
 	var names []byte
 	for _, e := range entries {
 		names = append(names, e.Name[:]...)
 	}
-	answer, err := search(tb.Context(), db, names)
+	answer, err := search(tb.Context(), db, known, names)
 	if err != nil {
 		tb.Fatal(err)
 	}
@@ -80,7 +80,7 @@ func TestEveryCopyIsFoundInMemoryAndInTables(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	for i, copies := range find(t, db, entries) {
+	for i, copies := range find(t, db, new(digests), entries) {
 		want := []Location{{7, entries[i].Place}, {300, entries[i].Place}}[min(i/500, 2):]
 		if !slices.Equal(copies, want) {
 			t.Fatalf("entry %d is at %v, want %v", i, copies, want)
@@ -129,7 +129,7 @@ func BenchmarkDatabase(b *testing.B) {
 				for i := range uint64(20) {
 					entries := entriesOf(first+i*packs/20, each)
 					slices.SortFunc(entries, func(a, b pack.Entry) int { return a.Name.Compare(b.Name) })
-					find(b, db, entries)
+					find(b, db, new(digests), entries)
 				}
 				b.ReportMetric(20*each/time.Since(began).Seconds(), cache+"-"+unit)
 			}

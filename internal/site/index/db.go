@@ -49,7 +49,9 @@ func openDB(fs vfs.FS, dir string, cacheSize int64, log *slog.Logger, corrupt fu
 	options := &pebble.Options{
 		FS: fs, Comparer: &byName, DisableWAL: true, CacheSize: cacheSize + memTables*memTableSize, Logger: pebbleLog{log},
 		FormatMajorVersion: pebble.FormatTableFormatV6, MemTableSize: memTableSize, MemTableStopWritesThreshold: memTables,
-		L0StopWritesThreshold: 48, LBaseMaxBytes: 256 << 20,
+		// Names are random, so each compaction of level 0 rewrites the whole level below.
+		// It waits for 16 flushes, which Pebble counts twice.
+		L0CompactionThreshold: 32, L0StopWritesThreshold: 96, LBaseMaxBytes: 1 << 30,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 2 },
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) { corrupt(info.Details) },
@@ -97,13 +99,20 @@ func insert(batch *pebble.Batch, number packtable.Number, entries []byte, want *
 
 // search returns the answer for names, which lie back to back. It stops when ctx
 // ends, since the loser of a hedged lookup would only slow a busy site further.
-func search(ctx context.Context, db *pebble.DB, names []byte) ([]byte, error) {
+func search(ctx context.Context, db *pebble.DB, known *digests, names []byte) ([]byte, error) {
 	it, err := db.NewIter(nil)
 	if err != nil {
 		return nil, err
 	}
 	answer, key := make([]byte, 0, len(names)/2), make([]byte, 0, prefixSize)
 	for name := range slices.Chunk(names, chunk.NameSize) {
+		if only, sure := known[partition.Of((*chunk.Name)(name))].recall((*chunk.Name)(name)); sure {
+			if only.Pack != 0 {
+				answer = appendPlace(binary.AppendUvarint(answer, only.Pack), only.Place)
+			}
+			answer = append(answer, 0)
+			continue
+		}
 		for ok := it.SeekPrefixGE(appendKey(key, name)); ok; ok = it.Next() {
 			answer = append(append(answer, it.Key()[prefixSize:]...), it.Value()...)
 		}

@@ -24,8 +24,9 @@ const (
 	trailerReaders = 16
 
 	retryAfter = 250 * time.Millisecond
-	// flushEvery bounds how much a crash makes the node read again.
-	flushEvery = time.Minute
+	// These bound how much a crash makes the node read again. Flushing more often
+	// would make each compaction rewrite as much for fewer new entries.
+	flushEvery, flushPacks = 10 * time.Minute, 4096
 )
 
 // follow indexes each pack as the table gains it.
@@ -187,6 +188,7 @@ func (x *Index) reassign(a *assignment) error {
 	for p := range partition.Count {
 		if lo, hi := partitionBounds(p); released.Has(p) {
 			_ = batch.DeleteRange(lo, hi, nil)
+			x.digests[p].forget()
 		}
 	}
 	return x.commit(batch, func(*state) {})
@@ -194,18 +196,34 @@ func (x *Index) reassign(a *assignment) error {
 
 // housekeep does the work that lookups don't wait for.
 func (x *Index) housekeep(ctx context.Context) {
-	flushed := time.Now()
+	flushed, upTo := time.Now(), packtable.Number(0)
 	for wait.Sleep(ctx, retryAfter) {
 		err := x.fill(ctx)
 		if err == nil {
 			err = x.purge(ctx)
 		}
-		if time.Since(flushed) > flushEvery {
-			flushed = time.Now()
+		if s, _, _ := x.current(); time.Since(flushed) > flushEvery || s.Cursor-upTo >= flushPacks {
+			flushed, upTo = time.Now(), s.Cursor
 			_, _ = x.db.AsyncFlush() // Pebble logs a failure, and tries again.
 		}
 		if err != nil && ctx.Err() == nil {
 			x.Log.Debug("can't complete the index yet", "error", err)
+		}
+	}
+}
+
+// keepFilters gives each partition that the node holds a filter of the right size.
+func (x *Index) keepFilters(ctx context.Context) {
+	for more := true; more; more = wait.Sleep(ctx, retryAfter) {
+		s, _, _ := x.current()
+		held, budget := s.Held.Len(), int(filterMemory+x.lentCache())
+		for p := 0; p < partition.Count && ctx.Err() == nil; p++ {
+			if !s.Held.Has(p) {
+				x.digests[p].forget()
+			} else if err := x.digests.renew(x.db, &x.writing, p, held, budget); err != nil {
+				x.Log.Debug("can't build a filter yet", "error", err)
+				break
+			}
 		}
 	}
 }
@@ -262,6 +280,7 @@ func (x *Index) purge(ctx context.Context) error {
 			if err := purgePartition(x.db, p, dead); err != nil {
 				return err
 			}
+			x.digests[p].forget()
 		}
 	}
 	if ctx.Err() != nil {

@@ -52,6 +52,8 @@ type Index struct {
 	// swap is held for reading by lookups, and for writing while db is replaced.
 	swap sync.RWMutex
 	db   *pebble.DB // nil while there is none to use
+	// digests describe db, and are replaced with it.
+	digests *digests
 
 	// writing orders the batches that change state.
 	writing sync.Mutex
@@ -81,12 +83,18 @@ func Open(cfg Config) (*Index, error) {
 }
 
 func (x *Index) open() error {
-	db, s, err := openDB(x.FS, x.Dir, x.CacheSize, x.Log, x.noteCorrupt)
+	db, s, err := openDB(x.FS, x.Dir, x.CacheSize-x.lentCache(), x.Log, x.noteCorrupt)
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	x.db, x.state, x.trusted = db, s, false
+	x.db, x.digests, x.state, x.trusted = db, new(digests), s, false
 	return err
 }
+
+// filterMemory is what the filters may take besides lentCache: 10 bits a name at 270 million.
+const filterMemory = 320 << 20
+
+// lentCache is the part of a large cache that does more good as filters.
+func (x *Index) lentCache() int64 { return max(x.CacheSize-256<<20, 0) * 3 / 4 }
 
 func (x *Index) noteCorrupt(err error) {
 	select {
@@ -151,6 +159,7 @@ func (x *Index) commit(batch *pebble.Batch, change func(*state)) error {
 	defer x.writing.Unlock()
 	s, _, _ := x.current()
 	change(&s)
+	x.digests.note(batch)
 	if err := errors.Join(batch.Set([]byte(stateKey), kv.Encode(s), nil), batch.Commit(pebble.NoSync), batch.Close()); err != nil {
 		return err
 	}
@@ -190,6 +199,7 @@ func (x *Index) maintain(ctx context.Context) error {
 	defer cancel()
 	work.Go(func() { x.follow(ctx) })
 	work.Go(func() { x.housekeep(ctx) })
+	work.Go(func() { x.keepFilters(ctx) })
 	for run := x.Group.Self().Run; ; {
 		select {
 		case <-ctx.Done():

@@ -157,7 +157,7 @@ func (x *Index) answer(ctx context.Context, req *lookupRequest) (*lookupReply, e
 			return nil, rpc.Errorf(rpc.Unavailable, "this node lacks that part of the index")
 		}
 	}
-	found, err := search(ctx, x.db, names)
+	found, err := search(ctx, x.db, x.digests, names)
 	if err != nil {
 		return nil, rpc.Errorf(rpc.Unavailable, "read the index: %w", err)
 	}

@@ -1,0 +1,140 @@
+package index
+
+import (
+	"encoding/binary"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"meshvault/internal/format/chunk"
+	"meshvault/internal/site/index/partition"
+	"meshvault/internal/site/recent"
+)
+
+const (
+	// A filter is built with roomyBits for each name, and again when its names have doubled.
+	roomyBits = 20
+	// leastNames is what the smallest filter is built for.
+	leastNames = 1024
+	// maxNewcomers bounds the newcomers of all partitions, at 70 to 140 MB.
+	maxNewcomers = 890_000
+)
+
+// A digest answers from memory what a night mostly asks of a partition: first for
+// names that are new, and soon after for the same names again. Neither answer
+// costs more in a larger database. It is never stored.
+type digest struct {
+	mu sync.Mutex
+	// filter has every name in the database, or is nil.
+	filter filter
+	// names counts the entries that filter was given, and sizedFor is what it was built for.
+	names, sizedFor int
+	// newcomers has names that filter lacked when they arrived, so the place is their
+	// only one. A second copy replaces it by the zero Location.
+	newcomers recent.Map[chunk.Name, Location]
+	// next, while a filter is being built, gets the names that its scan can't see.
+	next filter
+}
+
+type digests [partition.Count]digest
+
+// note must be given each batch before it is committed.
+func (ds *digests) note(batch *pebble.Batch) {
+	for entries := batch.Reader(); ; {
+		kind, key, value, ok, _ := entries.Next() // Commit reports a malformed batch.
+		if !ok {
+			return
+		}
+		if kind == pebble.InternalKeyKindSet && key[0] == entryTag {
+			name, place := (*chunk.Name)(key[1:]), reader{buf: value}
+			number, _ := binary.Uvarint(key[prefixSize:])
+			ds[partition.Of(name)].add(name, Location{number, place.place()})
+		}
+	}
+}
+
+func (d *digest) add(name *chunk.Name, at Location) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.next != nil {
+		d.next.add(name)
+	}
+	if d.filter == nil {
+		return
+	}
+	if d.names++; d.filter.add(name) {
+		d.newcomers.Put(*name, at, 1)
+	} else if _, known := d.newcomers.Get(*name); known {
+		d.newcomers.Put(*name, Location{}, 1)
+	}
+}
+
+// recall returns a name's only location, or the zero one if it has none. If sure is
+// false, the database must be asked.
+func (d *digest) recall(name *chunk.Name) (only Location, sure bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.filter == nil || d.filter.lacks(name) {
+		return Location{}, d.filter != nil
+	}
+	only, _ = d.newcomers.Get(*name)
+	return only, only.Pack != 0
+}
+
+// forget is for a partition that has lost entries.
+func (d *digest) forget() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.filter, d.next = nil, nil
+	d.newcomers.Clear()
+}
+
+// renew builds partition p's filter from the database, if it has none or that is too
+// full or too large. The partition is one of held that share budget bytes. writing is
+// the lock under which batches are noted and committed. Only one call may run at a time.
+func (ds *digests) renew(db *pebble.DB, writing sync.Locker, p, held, budget int) error {
+	d, most := &ds[p], max(budget/held, blockSize)
+	d.mu.Lock()
+	d.newcomers.Limit = int64(maxNewcomers / held)
+	size, names := len(d.filter)*blockSize, max(d.names, leastNames)
+	fits := size > 0 && size <= most && (d.names <= 2*d.sizedFor || size > most*3/4)
+	d.mu.Unlock()
+	if fits {
+		return nil
+	}
+
+	next := newFilter(min(names*roomyBits/8, most))
+	lo, hi := partitionBounds(p)
+	writing.Lock()
+	it, err := db.NewIter(&pebble.IterOptions{LowerBound: lo, UpperBound: hi})
+	d.mu.Lock()
+	if d.names = 0; err == nil {
+		d.next = next
+	}
+	d.mu.Unlock()
+	writing.Unlock()
+	if err != nil {
+		return err
+	}
+
+	scanned := make([]chunk.Name, 0, 256)
+	for more := it.First(); more; scanned = scanned[:0] {
+		for ; more && len(scanned) < cap(scanned); more = it.Next() {
+			scanned = append(scanned, chunk.Name(it.Key()[1:]))
+		}
+		d.mu.Lock()
+		for i := range scanned {
+			next.add(&scanned[i])
+		}
+		d.names += len(scanned)
+		d.mu.Unlock()
+	}
+	err = it.Close()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if err == nil && d.next != nil {
+		d.filter, d.sizedFor = next, names
+	}
+	d.next = nil
+	return err
+}

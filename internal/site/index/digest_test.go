@@ -1,0 +1,116 @@
+package index
+
+import (
+	"reflect"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"pgregory.net/rapid"
+
+	"meshvault/internal/format/pack"
+	"meshvault/internal/site/index/partition"
+)
+
+// inFirstPartition returns entries that all fall in partition 0.
+func inFirstPartition(seed uint64, count int) []pack.Entry {
+	entries := entriesOf(seed, count)
+	for i := range entries {
+		entries[i].Name[0], entries[i].Name[1] = 0, 0
+	}
+	return entries
+}
+
+// digested is a database that is written as an Index does it.
+type digested struct {
+	*pebble.DB
+	known   digests
+	writing sync.Mutex
+}
+
+func (d *digested) add(tb testing.TB, number uint64, entries []pack.Entry) {
+	o, _ := parseOffer(Offer(pack.ID{}, entries, everything))
+	batch := d.NewBatch()
+	insert(batch, number, o.entries, &everything)
+	d.writing.Lock()
+	defer d.writing.Unlock()
+	if d.known.note(batch); batch.Commit(pebble.NoSync) != nil {
+		tb.Error("can't insert")
+	}
+}
+
+func (d *digested) renew(tb testing.TB, budget int) {
+	if err := d.known.renew(d.DB, &d.writing, 0, partition.Count, budget*partition.Count); err != nil {
+		tb.Error(err)
+	}
+}
+
+func TestADigestNeverChangesAnAnswer(t *testing.T) {
+	entries := inFirstPartition(1, 3000)
+	rapid.Check(t, func(r *rapid.T) {
+		d := &digested{DB: testDB(t)}
+		for number := range uint64(rapid.IntRange(1, 8).Draw(r, "packs")) {
+			switch rapid.IntRange(0, 4).Draw(r, "step") {
+			case 0:
+				if err := purgePartition(d.DB, 0, func(n uint64) bool { return n%2 == number%2 }); err != nil {
+					r.Fatal(err)
+				}
+				d.known[0].forget()
+			case 1, 2:
+				d.renew(t, rapid.SampledFrom([]int{0, 1000, 1 << 20}).Draw(r, "budget"))
+			}
+			first := rapid.IntRange(0, len(entries)).Draw(r, "first")
+			d.add(t, number+1, entries[first:rapid.IntRange(first, len(entries)).Draw(r, "end")])
+			if !reflect.DeepEqual(find(t, d.DB, &d.known, entries), find(t, d.DB, new(digests), entries)) {
+				r.Fatal("the digest and the database disagree")
+			}
+		}
+	})
+}
+
+func TestAFilterMissesNothingThatArrivesWhileItIsBuilt(t *testing.T) {
+	d, entries := &digested{DB: testDB(t)}, inFirstPartition(1, 40_000)
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		for some := range slices.Chunk(entries, 20) {
+			d.add(t, 1, some)
+		}
+	}()
+	for arrived := 0; arrived < len(entries); {
+		d.known[0].forget()
+		d.renew(t, 1<<20)
+		for arrived < len(entries) && len(find(t, d.DB, new(digests), entries[arrived:arrived+1])[0]) > 0 {
+			if only, sure := d.known[0].recall(&entries[arrived].Name); sure && only.Pack == 0 {
+				t.Errorf("entry %d is said to be absent", arrived)
+			}
+			arrived++
+		}
+	}
+	<-done
+}
+
+func TestANightIsAnsweredFromMemoryHoweverLargeThePartition(t *testing.T) {
+	d := &digested{DB: testDB(t)}
+	for night := range uint64(100) {
+		d.renew(t, 1<<20)
+		tonight, unsure := inFirstPartition(night, 400), 0
+		ask := func() {
+			for _, e := range tonight {
+				if _, sure := d.known[0].recall(&e.Name); !sure {
+					unsure++
+				}
+			}
+		}
+		ask()
+		d.add(t, night+1, tonight)
+		if ask(); unsure > 40 {
+			t.Fatalf("night %d: %d of 800 lookups need the database", night, unsure)
+		}
+	}
+	d.renew(t, 4096)
+	if size := len(d.known[0].filter) * blockSize; size != 4096 {
+		t.Errorf("a filter takes %d bytes of a budget of 4096", size)
+	}
+}
