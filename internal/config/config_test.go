@@ -54,6 +54,7 @@ func TestBadMeshSaysWhatIsWrong(t *testing.T) {
 		hamburg + `trash = ""`:              "a number and a unit",
 		hamburg + `trash = "-1h"`:           "a number and a unit",
 		edit("hamburg", "../etc"):           "not a valid name",
+		hamburg + "trash =\u00a0'1d'":       "no-break space",
 		edit(":7401", ""):                   "HOST:PORT",
 		edit(":7401", ":74010"):             "HOST:PORT",
 		edit("192.0.2.1", "0.0.0.0"):        "HOST:PORT",

@@ -52,9 +52,17 @@ func ReadTOML(path string, v any) error {
 	}
 	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := syntax.Position()
-		return fmt.Errorf("%s, line %d: %s", path, line, strings.TrimPrefix(syntax.Error(), "toml: "))
+		return fmt.Errorf("%s, line %d: %s%s", path, line, strings.TrimPrefix(syntax.Error(), "toml: "), pastedSpace(text, line))
 	}
 	return inFile(path, err)
+}
+
+// pastedSpace points out a no-break space, which text copied from a page brings along and no editor shows.
+func pastedSpace(text []byte, line int) string {
+	if lines := bytes.Split(text, []byte("\n")); line >= 1 && line <= len(lines) && bytes.ContainsRune(lines[line-1], '\u00a0') {
+		return "; the line holds a no-break space (U+00A0), so type its spaces again"
+	}
+	return ""
 }
 
 func inFile(path string, err error) error {
