@@ -22,9 +22,9 @@ import (
 type drillOptions struct {
 	*options
 	drill.Config
-	sites, nodes int
-	without      []string
-	running      drill.Running
+	sites, nodes  int
+	with, without []string
+	running       drill.Running
 }
 
 func newDrill(o *options) *cobra.Command {
@@ -33,7 +33,8 @@ func newDrill(o *options) *cobra.Command {
 		Use:   "drill",
 		Short: "Put a mesh under load and faults, and check the record against every promise",
 		Long: "Put a mesh under load and faults, and check the record against every promise.\n\n" +
-			"Operations: " + strings.Join(drill.Operations(), ", ") + "\nFaults: " + strings.Join(faultNames(), ", "),
+			"Operations: " + strings.Join(drill.Operations(), ", ") + "\nFaults: " + strings.Join(faultNames(false), ", ") +
+			"\nOnly when named: " + strings.Join(optIn(), ", "),
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return d.run(cmd.Context()) },
 	}
@@ -45,6 +46,7 @@ func newDrill(o *options) *cobra.Command {
 	f.IntVar(&d.Hosts, "hosts", 4, "number of hosts, each with two datasets and an operator")
 	f.StringSliceVar(&d.Operations, "ops", []string{"all"}, "operations besides backing up and listing, or all, or none")
 	f.StringSliceVar(&d.Faults, "faults", []string{"default"}, "kinds of fault, or default, all or none")
+	f.StringSliceVar(&d.with, "with", nil, "operations and kinds of fault to add, of those that run only when named")
 	f.StringSliceVar(&d.without, "without", nil, "operations and kinds of fault to leave out")
 	f.StringVar(&d.running.Profile, "profile", "", "drill the running mesh of this administrator's profile, with no faults")
 	f.StringSliceVar(&d.running.Sites, "site", nil, "with --profile: the sites to use")
@@ -62,21 +64,29 @@ func newDrill(o *options) *cobra.Command {
 	return cmd
 }
 
-func faultNames() (names []string) {
+func faultNames(optIn bool) (names []string) {
 	for _, f := range drill.Faults() {
-		names = append(names, f.Name)
+		if f.OptIn == optIn {
+			names = append(names, f.Name)
+		}
 	}
 	return names
 }
+
+func optIn() []string { return append(drill.OptInOperations(), faultNames(true)...) }
 
 func (d *drillOptions) validate() error {
 	if d.Duration <= 0 || d.Settle <= 0 || d.Hosts < 1 || d.sites < 1 || d.sites > links.MaxSites || d.nodes < 3 {
 		return fmt.Errorf("a drill needs a positive --duration and --settle, a host, 1 to %d sites, and 3 nodes or more at each", links.MaxSites)
 	}
+	if d.running.Profile != "" && slices.ContainsFunc(d.with, func(name string) bool { return name != "churn" }) {
+		return errors.New("a drill of a running mesh changes none of its settings, so --with can only add churn")
+	}
 	return cmp.Or(
 		among("--ops", d.Operations, append(drill.Operations(), "all", "none")),
-		among("--faults", d.Faults, append(faultNames(), "default", "all", "none")),
-		among("--without", d.without, append(drill.Operations(), faultNames()...)),
+		among("--faults", d.Faults, append(faultNames(false), "default", "all", "none")),
+		among("--with", d.with, optIn()),
+		among("--without", d.without, append(drill.Operations(), faultNames(false)...)),
 	)
 }
 
@@ -96,7 +106,7 @@ func (d *drillOptions) run(ctx context.Context) (err error) {
 	if slices.Contains(d.Operations, "all") {
 		d.Operations = drill.Operations()
 	}
-	d.Operations = slices.DeleteFunc(d.Operations, func(name string) bool { return slices.Contains(d.without, name) })
+	d.Operations = slices.DeleteFunc(append(d.Operations, d.with...), func(name string) bool { return slices.Contains(d.without, name) })
 	d.Seed, d.Progress = d.seed, os.Stderr
 	if d.Evidence = d.logs; d.logs == "" {
 		if err := os.MkdirAll(cmp.Or(d.work, os.TempDir()), 0o750); err != nil {
@@ -143,8 +153,8 @@ func (d *drillOptions) run(ctx context.Context) (err error) {
 // error if it was named, and is otherwise left out with a notice.
 func (d *drillOptions) chooseFaults(lab mesh.Config) (names []string, err error) {
 	for _, f := range drill.Faults() {
-		named := slices.Contains(d.Faults, f.Name)
-		implied := slices.Contains(d.Faults, "all") || slices.Contains(d.Faults, "default") && !f.Extra
+		named := slices.Contains(d.Faults, f.Name) || slices.Contains(d.with, f.Name)
+		implied := slices.Contains(d.Faults, "all") && !f.OptIn || slices.Contains(d.Faults, "default") && !f.Extra && !f.OptIn
 		if !named && !implied || slices.Contains(d.without, f.Name) {
 			continue
 		}

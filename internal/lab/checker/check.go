@@ -69,6 +69,7 @@ func Judge(h History) Verdict {
 		if quiet.End != Forever {
 			j.checkAgreement(quiet)
 			j.checkCollections(quiet)
+			j.checkPolicies(quiet)
 		}
 	}
 	j.checkUsage()

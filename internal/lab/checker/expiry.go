@@ -24,6 +24,9 @@ const anywhere = ""
 func (f *facts) fateAt(s *snapshot, site string, start, end time.Duration) fate {
 	forgets := s.begun(Forget, end)
 	if len(forgets) == 0 {
+		if f.mayBeDisplaced(s, end) {
+			return undecided
+		}
 		return live
 	}
 	// stands reports whether a request of this kind binds the site, and was

@@ -12,7 +12,9 @@ type facts struct {
 	byKind    map[Kind][]*Event // In order of End.
 	byHost    map[string][]*snapshot
 	snapshots map[string]*snapshot
-	byDigest  map[string]*Event // Every backup, confirmed or not.
+	byDigest  map[string]*Event    // Every backup, confirmed or not.
+	backups   map[dataset][]*Event // The same, in order of End.
+	policies  map[string]*Event    // By host, the first to start.
 	wipes     []*Event
 }
 
@@ -42,6 +44,8 @@ func gather(h History) *facts {
 		byHost:    map[string][]*snapshot{},
 		snapshots: map[string]*snapshot{},
 		byDigest:  map[string]*Event{},
+		backups:   map[dataset][]*Event{},
+		policies:  map[string]*Event{},
 	}
 	events := make([]*Event, len(h.Events))
 	for i := range h.Events {
@@ -52,6 +56,9 @@ func gather(h History) *facts {
 		f.byKind[e.Kind] = append(f.byKind[e.Kind], e)
 		if e.Effect == SiteWiped {
 			f.wipes = append(f.wipes, e)
+		}
+		if first := f.policies[e.Host]; e.Kind == Policy && (first == nil || e.Start < first.Start) {
+			f.policies[e.Host] = e
 		}
 		f.learn(e)
 	}
@@ -64,7 +71,7 @@ func gather(h History) *facts {
 // learn notes the snapshots that an event tells of.
 func (f *facts) learn(e *Event) {
 	if e.Kind == Backup {
-		f.byDigest[e.Digest] = e
+		f.byDigest[e.Digest], f.backups[e.dataset()] = e, append(f.backups[e.dataset()], e)
 		if e.OK() {
 			if s := f.add(Snapshot{ID: e.ID, Host: e.Host, Dataset: e.Dataset, Origin: e.Site}); s.backup == nil {
 				s.backup = e
@@ -106,7 +113,7 @@ func (f *facts) witness(e *Event) {
 		return
 	}
 	for _, site := range f.Sites {
-		if site == cmp.Or(e.Site, s.Origin) || e.WaitAll && e.Exit == 0 {
+		if site == cmp.Or(e.Site, s.Origin) || e.WaitAll && e.Exit == 0 && len(f.faults(site, e, Retired)) == 0 {
 			f.seen(s, site, e)
 		}
 	}
@@ -168,7 +175,7 @@ func upTo(e *Event) *Event { return &Event{End: e.End} }
 
 // serving reports whether at most one node of the site was out at any instant of e.
 func (f *facts) serving(site string, e *Event) bool {
-	if len(f.faults(site, e, SiteDown, SiteWiped)) > 0 {
+	if len(f.faults(site, e, SiteDown, SiteWiped, Retired)) > 0 {
 		return false
 	}
 	out := f.faults(site, e, NodeDown, NodeHurt)

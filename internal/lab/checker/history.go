@@ -50,6 +50,7 @@ const (
 	GC       Kind = "gc"
 	Check    Kind = "check"
 	Status   Kind = "status"
+	Policy   Kind = "policy" // Sets or applies a policy for a host with one dataset.
 )
 
 // Events that are not requests.
@@ -77,6 +78,7 @@ const (
 	SiteFull  Effect = "site-full"  // Writes may be refused.
 	LinkCut   Effect = "link-cut"   // It excuses only the wait for other sites.
 	Isolated  Effect = "isolated"   // Every link of the site is cut, both ways.
+	Retired   Effect = "retired"    // SiteDown, and no backup waits for the site, which may be cut off.
 	Skewed    Effect = "skewed"     // Until clocks agree and are past all they have shown. It excuses only the timing of the trash.
 )
 
@@ -103,6 +105,8 @@ type Event struct {
 	ID      string `json:"id,omitempty"`
 	// WaitAll marks a backup that waited for every site.
 	WaitAll bool `json:"wait_all,omitempty"`
+	// Keep is how many of the latest snapshots a policy keeps.
+	Keep int `json:"keep,omitempty"`
 
 	Exit  int    `json:"exit,omitempty"`
 	Error string `json:"error,omitempty"`

@@ -10,7 +10,7 @@ const noticeWithin = 5 * time.Second
 
 // checkRequests demands that every request without an excuse succeeded.
 func (j *judge) checkRequests() {
-	for _, kind := range []Kind{Backup, List, Restore, Latest, Forget, Undelete, GC, Check, Status} {
+	for _, kind := range []Kind{Backup, List, Restore, Latest, Forget, Undelete, GC, Check, Status, Policy} {
 		for _, e := range j.byKind[kind] {
 			if e.End == Forever || e.Abandoned {
 				continue
@@ -47,7 +47,8 @@ func (f *facts) mustSucceed(e *Event) (Promise, bool) {
 		return answer, f.hasLatest(e)
 	case Forget:
 		s := f.snapshots[e.ID]
-		return answer, s != nil && s.heldAt(e.Site, e.Start, e.End) && len(s.begun(Forget, e.End)) == 1 && len(s.begun(Hold, e.End)) == 0
+		return answer, s != nil && s.heldAt(e.Site, e.Start, e.End) && len(s.begun(Forget, e.End)) == 1 && len(s.begun(Hold, e.End)) == 0 &&
+			!f.mayBeDisplaced(s, e.End)
 	case Undelete:
 		return Kept, f.inTrash(e)
 	case GC, Check:
@@ -115,8 +116,8 @@ func (f *facts) hasLatest(e *Event) bool {
 // choose. It need not move on from a site that refuses it or dies under it, and
 // can't if the way to the others is cut.
 func (f *facts) couldFailOver(e *Event) bool {
-	cut := len(f.faults(anywhere, e, LinkCut, Isolated)) > 0
-	for _, fault := range f.faults(anywhere, e, SiteDown, SiteWiped, SiteFull) {
+	cut := len(f.faults(anywhere, e, LinkCut, Isolated, Retired)) > 0
+	for _, fault := range f.faults(anywhere, e, SiteDown, SiteWiped, SiteFull, Retired) {
 		if cut || fault.Effect == SiteFull || !fault.during(e.Start, e.End) {
 			return false
 		}

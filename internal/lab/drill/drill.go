@@ -29,7 +29,7 @@ type Config struct {
 	// Settle is how long a site may take to heal, and the sites to agree.
 	Settle     time.Duration
 	Hosts      int      // each with two datasets
-	Operations []string // from Operations; backups and listings always run
+	Operations []string // from Operations and OptInOperations; backups and listings always run
 	Faults     []string // from Faults
 	// Evidence is the folder for the history and the listings of trees.
 	Evidence string
@@ -156,6 +156,7 @@ const (
 	deckStream
 	sampleStream
 	collectorStreams
+	churnStreams
 )
 
 func (c Config) stream(n int) *rand.Rand { return rand.New(rand.NewPCG(c.Seed, uint64(n))) }

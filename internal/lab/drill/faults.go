@@ -23,6 +23,8 @@ type Fault struct {
 	Mount bool // It mounts a file system: see CanMount.
 	// Extra keeps it out of a drill that doesn't ask for it.
 	Extra bool
+	// OptIn keeps it out of "all" too, so that a seed still means the drill that it always has.
+	OptIn bool
 
 	// alone makes it wait for all other faults to heal, and holds them off.
 	alone bool
@@ -50,6 +52,8 @@ func Faults() []Fault {
 		{Name: "cut-one-way", run: (*lane).cutOneWay, Links: true, Peers: true},
 		{Name: "isolate", run: (*lane).isolate, Links: true, Peers: true},
 		{Name: "split", run: (*lane).split, Links: true, Peers: true},
+		{Name: "throttle", run: (*lane).throttle, Peers: true, OptIn: true, alone: true},
+		{Name: "retire", run: (*lane).retire, Peers: true, OptIn: true, alone: true},
 	}
 }
 

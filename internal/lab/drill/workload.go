@@ -22,12 +22,16 @@ func Operations() []string {
 	}
 }
 
+// OptInOperations lists those that "all" leaves out, so that a seed still means the drill that it always has.
+func OptInOperations() []string { return []string{"policy", "churn"} }
+
 // workload is the hosts and the operators.
 type workload struct {
 	Config
 	*client
-	dir      string
-	datasets []*tree
+	dir string
+	// datasets are those that operators choose from, and private the others.
+	datasets, private []*tree
 
 	// writing is shared by everything that changes a catalog. Whoever needs a quiet time locks it.
 	writing sync.RWMutex
@@ -55,18 +59,32 @@ func (w *workload) say(format string, args ...any) {
 // and each has finished its move.
 func (w *workload) run(ctx context.Context, actors ...actor) error {
 	for i := range 2 * w.Hosts {
-		t, err := w.newTree(i)
+		t, err := w.newTree(i, &w.datasets)
 		if err != nil {
 			return err
 		}
 		actors = append(actors, w.host(t, w.sites[i/2%len(w.sites)]))
 	}
 	if w.does("revive") && w.does("forget") {
-		t, err := w.newTree(2 * w.Hosts)
+		t, err := w.newTree(2*w.Hosts, &w.datasets)
 		if err != nil {
 			return err
 		}
 		actors = append(actors, w.reviver(t, pick(t.rng, w.sites)))
+	}
+	if w.does("policy") {
+		t, err := w.newTree(2*(w.Hosts+1), &w.private)
+		if err != nil {
+			return err
+		}
+		actors = append(actors, w.retained(t))
+	}
+	for i := 0; i < len(w.sites) && w.does("churn"); i++ {
+		t, err := w.newTree(2*(w.Hosts+2+i), &w.private)
+		if err != nil {
+			return err
+		}
+		actors = append(actors, w.churner(t, w.sites[i], churnStreams+i<<26))
 	}
 	for i := range w.Hosts {
 		o := &operator{workload: w, rng: w.stream(operatorStreams + i)}
@@ -89,11 +107,11 @@ func (w *workload) run(ctx context.Context, actors ...actor) error {
 	return context.Cause(ctx)
 }
 
-// newTree creates the ith dataset. Each host has two.
-func (w *workload) newTree(i int) (*tree, error) {
+// newTree creates the ith dataset, and adds it to a list. Each host has two.
+func (w *workload) newTree(i int, list *[]*tree) (*tree, error) {
 	t := &tree{host: fmt.Sprintf("%s-%d", w.prefix, i/2), dataset: []string{"default", "db"}[i%2], rng: w.stream(hostStreams + i), pool: w.pool}
 	t.dir = filepath.Join(w.dir, t.host, t.dataset)
-	w.datasets = append(w.datasets, t)
+	*list = append(*list, t)
 	return t, t.create()
 }
 
@@ -140,7 +158,7 @@ func (w *workload) collector(site string, rng *rand.Rand) actor {
 
 // treeOf returns the tree that a snapshot was made of, or nil if there is none.
 func (w *workload) treeOf(s checker.Snapshot) *tree {
-	for _, t := range w.datasets {
+	for _, t := range slices.Concat(w.datasets, w.private) {
 		if t.host == s.Host && t.dataset == s.Dataset {
 			return t
 		}
