@@ -213,6 +213,7 @@ var everyday = []action{
 	})},
 	{30, onSnapshot("", func(w *world, s *site, e catalog.Entry) { _ = w.revive(s, e.ID, w.IntN(2) == 0) })},
 	{100, onSnapshot("", func(w *world, s *site, e catalog.Entry) {
+		w.unheld[e.ID] = w.unheld[e.ID] || e.Held
 		w.apply(s, func(tx kv.Tx) { _ = s.Unhold(tx, e.ID) })
 	})},
 	{600, func(w *world, s *site) { w.release(s, time.Second) }},

@@ -13,8 +13,9 @@ import (
 // oracle knows what every site was asked and has confirmed, and judges what they do.
 type oracle struct {
 	parents map[record.ID][]record.ID
-	expired map[record.ID]bool
-	needs   []*need
+	// expired and unheld have the snapshots of which any site ever confirmed that.
+	expired, unheld map[record.ID]bool
+	needs           []*need
 	// released holds what each site has ever released, even if it has forgotten.
 	released map[siteAndID]bool
 	// forgot holds the pairs whose first was rolled back to before the second was a member.
@@ -49,7 +50,7 @@ type need struct {
 
 func newOracle() oracle {
 	return oracle{
-		parents: map[record.ID][]record.ID{}, expired: map[record.ID]bool{},
+		parents: map[record.ID][]record.ID{}, expired: map[record.ID]bool{}, unheld: map[record.ID]bool{},
 		released: map[siteAndID]bool{}, forgot: map[[2]string]bool{}, stray: map[string]bool{},
 		retirements: map[string][]record.Dot{},
 	}
@@ -164,6 +165,33 @@ func (w *world) descends(id, ancestor record.ID, seen map[record.ID]bool) bool {
 	}
 	seen[id] = true
 	return slices.ContainsFunc(w.parents[id], func(p record.ID) bool { return p == ancestor || w.descends(p, ancestor, seen) })
+}
+
+// owed returns the snapshots that some site lists, and that nobody has expired
+// or else that it holds and nobody has let go. Unlike a need, this knows of no
+// excuse: it is owed whoever has been retired or rolled back.
+func (w *world) owed() (ids []record.ID) {
+	for _, s := range w.sites {
+		for e := range s.Roots(s.disk) {
+			if held := e.Held && !w.unheld[e.ID]; e.Listed && (held || !w.expired[e.ID]) {
+				if ids = append(ids, e.ID); w.expired[e.ID] {
+					w.reached["held against an expiry"]++
+				}
+			}
+		}
+	}
+	return ids
+}
+
+// judgeKept demands, of a mesh at rest, that every site offers the snapshots.
+func (w *world) judgeKept(ids []record.ID) {
+	for _, s := range w.sites {
+		for _, id := range ids {
+			if e, _ := s.Lookup(s.disk, id); !e.Visible() {
+				w.violate("%s does not offer %s, which a site had whole and wanted kept", s.Site, id.Short())
+			}
+		}
+	}
 }
 
 // judgeAgreement demands, of a mesh at rest, that all sites show the same and true things.

@@ -36,8 +36,10 @@ func simulate(seed uint64, without catalog.Rule) (*world, error) {
 		for range steps {
 			w.step(actions)
 		}
+		owed := w.owed()
 		w.heal()
 		w.judgeAgreement()
+		w.judgeKept(owed)
 	})
 }
 
@@ -123,7 +125,7 @@ func TestSimulation(t *testing.T) {
 		}
 	})
 	t.Logf("%d steps: %v", *runs*steps, reached)
-	for _, what := range []string{"free", "undelete", "hold", "refused revival", "displace", "roll back", "join", "retire", "trim", "pull"} {
+	for _, what := range []string{"free", "undelete", "hold", "refused revival", "displace", "roll back", "join", "retire", "trim", "pull", "held against an expiry"} {
 		if reached[what] == 0 && *runs >= 24 {
 			t.Errorf("no run reached %q", what)
 		}
