@@ -183,3 +183,21 @@ func TestRefusesBadRequests(t *testing.T) {
 		t.Fatalf("a host's forget got %v", err)
 	}
 }
+
+func TestSteadyExpiryDoesNotHoldUpACollection(t *testing.T) {
+	m := start(t, map[string]time.Duration{"c": time.Hour})
+	e, _ := m.expiries.Load(m.a)
+	ask(m, m.a, api.Forget, ids(m.snapshot()), "") // It waits for c, so a gives the others their moment.
+	done := make(chan error, 1)
+	go func() {
+		_, err := e.(*expiry.Expiry).ReleaseNow(t.Context())
+		done <- err
+	}()
+	m.a.Eventually("the releasing to end", func() bool {
+		ask(m, m.a, api.Forget, ids(m.a.Commit("web", time.Now())), "")
+		return len(done) > 0
+	})
+	if err := <-done; err != nil {
+		t.Error(err)
+	}
+}

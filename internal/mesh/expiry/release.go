@@ -101,14 +101,17 @@ func (e *Expiry) ReleaseNow(ctx context.Context) ([]api.Holdback, error) {
 		return nil, err
 	}
 
-	for deadline := time.Now().Add(settleTime); ; {
+	// The moment begins once the backlog is done. What expires later must not prolong it, or steady expiry would never let it end.
+	for deadline, backlog := (time.Time{}), true; ; {
 		changed := e.config.Group.Changed()
 		busy, err := e.releaseDue(ctx)
+		if backlog {
+			deadline, backlog = time.Now().Add(settleTime), busy
+		}
 		switch {
 		case err != nil:
 			return nil, err
 		case busy:
-			deadline = time.Now().Add(settleTime)
 		case time.Now().After(deadline) || !e.expects(reachable):
 			var held []api.Holdback
 			e.view(func(r kv.Reader) { held = e.countHoldbacks(r) })
