@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/pack"
 	"meshvault/internal/site/consensus"
@@ -16,8 +18,8 @@ import (
 	"meshvault/internal/site/stripe"
 )
 
-// lookupBatch is how many names go to the index at once.
-const lookupBatch = 8192
+// lookupBatch is how many names go to the index at once, and trailerReads how many trailers an order reads at once.
+const lookupBatch, trailerReads = 8192, 8
 
 // weight is how much of a pack is worth keeping.
 type weight struct {
@@ -61,20 +63,14 @@ type contents struct {
 // survey returns the contents of those of the packs that are still in the table.
 // It leaves out any whose trailer is lost, which are for repair to salvage.
 func (t *task) survey(ctx context.Context, numbers []packtable.Number) (packs []contents, err error) {
+	if packs, err = t.trailers(ctx, numbers); err != nil {
+		return nil, err
+	}
 	var names []chunk.Name
 	var homes []packtable.Number
-	for _, n := range numbers {
-		p := t.Store.Pack(n)
-		entries, err := t.Store.Entries(ctx, n)
-		if err != nil && !errors.Is(err, stripe.ErrLost) {
-			return nil, err
-		}
-		if p == nil || len(entries) == 0 {
-			continue
-		}
-		packs = append(packs, contents{Pack: p, entries: entries})
-		for _, e := range entries {
-			names, homes = append(names, e.Name), append(homes, n)
+	for _, p := range packs {
+		for _, e := range p.entries {
+			names, homes = append(names, e.Name), append(homes, p.Number)
 		}
 	}
 	marked, err := t.askOwners(ctx, doTest, names)
@@ -98,6 +94,24 @@ func (t *task) survey(ctx context.Context, numbers []packtable.Number) (packs []
 		packs[i].findRepeats()
 	}
 	return packs, nil
+}
+
+// trailers reads the packs' entries, several at a time, since each costs a seek and a round trip.
+func (t *task) trailers(ctx context.Context, numbers []packtable.Number) ([]contents, error) {
+	packs := make([]contents, len(numbers))
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(trailerReads)
+	for i, n := range numbers {
+		g.Go(func() (err error) {
+			packs[i].Pack = t.Store.Pack(n)
+			if packs[i].entries, err = t.Store.Entries(ctx, n); errors.Is(err, stripe.ErrLost) {
+				return nil
+			}
+			return err
+		})
+	}
+	err := g.Wait()
+	return slices.DeleteFunc(packs, func(c contents) bool { return c.Pack == nil || len(c.entries) == 0 }), err
 }
 
 // findDuplicates decides the fates of some live chunks, which are named by their places.

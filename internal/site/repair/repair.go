@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/consensus"
@@ -34,10 +35,13 @@ const (
 	retryAfter = 2 * time.Second
 	// A node surveys the site again after passPacks packs, or after passTime.
 	passPacks, passTime = 256, time.Second
-	// workers is how many packs a node repairs at once while nothing else needs it.
+	// workers is how many full packs a node repairs at once while nothing else needs it.
 	workers = 4
+	// leastWeight is what a small pack counts as. Its repair is mostly waiting for
+	// syncs and the log, which many can share.
+	leastWeight = store.PackSize / 32
 	// A node counts as serving for quietAfter since its last read or write. It then
-	// repairs one pack at a time, and rests restFactor times as long as that took.
+	// repairs one full pack at a time, and rests restFactor times as long as that took.
 	quietAfter, restFactor = time.Second, 4
 )
 
@@ -160,22 +164,31 @@ func (r *Repair) share(c chore, cursor packtable.Number, self, crew uint64) (num
 func (r *Repair) work(ctx context.Context, s *survey, c chore, numbers []packtable.Number, deadline time.Time) (reached packtable.Number, mended int64, err error) {
 	var count atomic.Int64
 	var crew errgroup.Group
-	crew.SetLimit(workers)
+	room := semaphore.NewWeighted(workers * store.PackSize)
+	var begun int64 // since the last rest
+	began := time.Now()
 	for i, n := range numbers {
-		if ctx.Err() != nil || i > 0 && time.Now().After(deadline) {
+		weight := int64(leastWeight)
+		if p := r.store.Pack(n); p != nil {
+			weight = min(max(weight, int64(p.Size)), store.PackSize)
+		}
+		if i > 0 && time.Now().After(deadline) || room.Acquire(ctx, weight) != nil {
 			break
 		}
-		began := time.Now()
 		crew.Go(func() error {
+			defer room.Release(weight)
 			done, err := r.mend(ctx, s, n)
 			if done {
 				count.Add(1)
 			}
 			return err
 		})
-		if reached = n; c.urgency != exposed && r.store.Idle() < quietAfter {
-			_ = crew.Wait() // The last Wait returns the error.
-			wait.Sleep(ctx, min(restFactor*time.Since(began), passTime))
+		if reached, begun = n, begun+weight; begun > store.PackSize/2 {
+			if c.urgency != exposed && r.store.Idle() < quietAfter {
+				_ = crew.Wait() // The last Wait returns the error.
+				wait.Sleep(ctx, min(restFactor*time.Since(began), passTime))
+			}
+			begun, began = 0, time.Now()
 		}
 	}
 	err = crew.Wait()
