@@ -90,28 +90,9 @@ func (a *app) sites() ([]*client.Site, error) {
 		sites[i] = client.New(site.Name, c, knownNodes(profile, site))
 	}
 	a.opened = append(a.opened, sites...)
-	// With nowhere else to go, a site that is restarting, or that thousands of hosts are dialling, is worth the wait.
-	last := &sites[len(sites)-1].Timing
-	last.FirstContact, last.Outage = last.Patience, last.Patience
+	last := sites[len(sites)-1]
+	last.Timing = last.Timing.LastResort()
 	return sites, nil
-}
-
-// atSite runs do at the first site, and again at the next for as long as it
-// fails because its site is unreachable.
-func (a *app) atSite(do func(*client.Site) error) error {
-	sites, err := a.sites()
-	if err != nil {
-		return err
-	}
-	for i, site := range sites {
-		if i > 0 {
-			a.messages.Printf("%v; trying %s", err, site.Name)
-		}
-		if err = do(site); !errors.Is(err, client.ErrUnreachable) && rpc.CodeOf(err) != rpc.Retired {
-			break
-		}
-	}
-	return err
 }
 
 // call makes one call at the first site that answers.

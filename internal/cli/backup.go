@@ -15,6 +15,7 @@ import (
 	"meshvault/internal/api/client"
 	"meshvault/internal/cli/ui"
 	"meshvault/internal/host/backup"
+	"meshvault/internal/rpc"
 )
 
 func backupCommand(a *app) *cobra.Command {
@@ -24,9 +25,9 @@ func backupCommand(a *app) *cobra.Command {
 		Short: "Save files, a device or a command's output as a new snapshot",
 		Long: `Save files, a device or a command's output as a new snapshot.
 
-The backup goes to the first site in the profile that answers, and is saved once that site
-confirms it. The sites then copy it among themselves. Only what has changed is read and
-sent, and a backup that was interrupted resumes when it is run again.`,
+The backup goes to the first site in the profile that answers and has room, and is saved
+once that site confirms it. The sites then copy it among themselves. Only what has changed
+is read and sent, and a backup that was interrupted resumes when it is run again.`,
 		Example: `  meshvault backup /etc /home --exclude '*.tmp'
   meshvault backup --config /etc/meshvault/backup.toml --wait-for 2
   meshvault backup --dataset db --stdin-from-command --stdin-filename db.sql -- pg_dump shop`,
@@ -64,9 +65,11 @@ func (a *app) backup(ctx context.Context, flags *backupFlags, args []string) err
 	}
 	var result *backup.Result
 	var site *client.Site
-	err = a.atSite(func(s *client.Site) (err error) {
-		site = s
-		result, err = job.Run(ctx, s)
+	err = tour{app: a, declined: rpc.Full, persist: time.Duration(flags.retryFor)}.run(ctx, func(sites []*client.Site) (err error) {
+		site = sites[0]
+		if result, err = job.Run(ctx, site); job.Spent() && (errors.Is(err, client.ErrUnreachable) || rpc.CodeOf(err) == rpc.Full || rpc.CodeOf(err) == rpc.Retired) {
+			return finalError{fmt.Errorf("%w; a stream can't be read twice, so run the backup again", err)}
+		}
 		return err
 	})
 	if stop(); err != nil {

@@ -29,7 +29,7 @@ type backupFlags struct {
 	force, dryRun, noCache, verbose, quiet bool
 	limitUpload                            binarySize
 	waitFor                                siteCount
-	waitTimeout                            config.Duration
+	waitTimeout, retryFor                  config.Duration
 }
 
 func (f *backupFlags) register(set *pflag.FlagSet) {
@@ -47,6 +47,7 @@ func (f *backupFlags) register(set *pflag.FlagSet) {
 	set.BoolVarP(&f.quiet, "quiet", "q", false, "show no progress")
 	f.limitUpload.unit = 1 << 10
 	set.Var(&f.limitUpload, "limit-upload", "send at most this `rate` a second: KiB, or with a unit as in 20M")
+	set.Var(&f.retryFor, "retry-for", "keep going round the sites for this long while none can be reached or has room")
 	set.Var(&f.waitFor, "wait-for", "return only once `all|N` sites list the snapshot")
 	f.waitTimeout = config.Duration(time.Hour)
 	set.Var(&f.waitTimeout, "wait-timeout", "stop waiting for other sites after this long, and exit 4; 0s waits without limit")

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -97,32 +96,21 @@ func (c *chooser) choose(ctx context.Context, arg string) (*chosen, error) {
 	if err != nil {
 		return nil, err
 	}
-	sites, err := c.sites()
-	if err != nil {
-		return nil, err
-	}
-	var notFound error
-	for i, site := range sites {
-		var resp *api.ResolveResponse
-		resp, err = site.Resolve(ctx, req)
+	var found *chosen
+	err = tour{app: c.app, declined: rpc.NotFound}.run(ctx, func(sites []*client.Site) error {
+		resp, err := sites[0].Resolve(ctx, req)
 		switch {
-		case err == nil && req.Spec != api.Latest && !strings.HasPrefix(resp.Snapshot.ID.String(), req.Spec):
-			return nil, fmt.Errorf("site %s answered with another snapshot, %s", site.Name, resp.Snapshot.ID.Short())
-		case err == nil:
-			if req.Spec == api.Latest {
-				c.explainLatest(site.Name, resp)
-			}
-			// Sites that were passed over come last, since they may be dead.
-			return c.ready(resp.Snapshot, folder, append(sites[i:], sites[:i]...)), nil
-		case rpc.CodeOf(err) == rpc.NotFound:
-			notFound = cmp.Or(notFound, err)
-		case !errors.Is(err, client.ErrUnreachable):
-			return nil, err
-		case i+1 < len(sites):
-			c.messages.Printf("%v; trying %s", err, sites[i+1].Name)
+		case err != nil:
+			return err
+		case req.Spec == api.Latest:
+			c.explainLatest(sites[0].Name, resp)
+		case !strings.HasPrefix(resp.Snapshot.ID.String(), req.Spec):
+			return fmt.Errorf("site %s answered with another snapshot, %s", sites[0].Name, resp.Snapshot.ID.Short())
 		}
-	}
-	return nil, cmp.Or(notFound, err)
+		found = c.ready(resp.Snapshot, folder, sites)
+		return nil
+	})
+	return found, err
 }
 
 func (a *app) ready(info api.SnapshotInfo, folder string, sites []*client.Site) *chosen {

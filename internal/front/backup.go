@@ -1,6 +1,7 @@
 package front
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -46,8 +47,8 @@ func (f *front) begin(ctx context.Context, req *api.BeginRequest) (*api.BeginRes
 	if err := checkBackup(ctx, req.Host, req.Dataset, req.Key); err != nil {
 		return nil, err
 	}
-	if req.OnePass { // Its uploads must not be dropped as copies of what is damaged.
-		if err := f.Store.Review(ctx); err != nil {
+	if req.OnePass { // It must learn now of a full site, and not have its uploads dropped as copies of what is damaged.
+		if err := cmp.Or(f.Store.Room(), f.Store.Review(ctx)); err != nil {
 			return nil, err
 		}
 	}

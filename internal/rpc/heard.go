@@ -42,6 +42,9 @@ func (h heeded) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// Greeted reports whether anything has ever arrived from addr.
+func (c *Client) Greeted(addr string) bool { return c.contact(addr).heard.Load() != nil }
+
 // Silent reports whether nothing has arrived from addr, on any connection, for
 // the given time and a few round trips. On a long or full path an answer can be
 // slow for reasons that another node would share.

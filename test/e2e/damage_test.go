@@ -3,7 +3,6 @@
 package e2e
 
 import (
-	"encoding/json"
 	"io/fs"
 	"maps"
 	"os"
@@ -71,14 +70,6 @@ func (w *world) enlarge() {
 	w.check(os.Truncate(path, 33<<20))
 }
 
-// saveAsIs backs up without changing anything, and returns the snapshot's ID.
-func (w *world) saveAsIs(site *mesh.Site, args ...string) string {
-	w.t.Helper()
-	var reply struct{ ID string }
-	w.check(json.Unmarshal(w.run(site, append([]string{"backup", "--host", "web"}, args...)...), &reply))
-	return reply.ID
-}
-
 func (w *world) expectSource(site *mesh.Site, id string) {
 	w.t.Helper()
 	target := w.t.TempDir()
@@ -101,7 +92,7 @@ func TestDamageThatNobodyHasReadIsNotInherited(t *testing.T) {
 	for _, h := range harms {
 		w.backup(site)
 		w.harm(site, h)
-		w.expectSource(site, w.saveAsIs(site, w.source))
+		w.expectSource(site, w.save(site))
 	}
 }
 
@@ -116,7 +107,7 @@ func TestDamageDoneWhileASiteWasDownIsNotInherited(t *testing.T) {
 		w.check(n.Start())
 	}
 	w.eventually("the site to serve", func() bool { return site.Ask(w.ctx, new(any), "snapshots") == nil })
-	w.expectSource(site, w.saveAsIs(site, w.source))
+	w.expectSource(site, w.save(site))
 }
 
 // The mask is the checksum's own polynomial, so no node can tell that its shard is wrong.
@@ -126,7 +117,7 @@ func TestASmallSnapshotIsReadBack(t *testing.T) {
 	w.backup(site)
 	w.heal(site) // so that no shard lands later, unharmed
 	w.harm(site, edit(0xf1, 0x76, 0xec, 0x05, 0x01))
-	w.expectSource(site, w.saveAsIs(site, w.source))
+	w.expectSource(site, w.save(site))
 }
 
 func TestAStreamIsSavedOverDamageAtItsFirstTry(t *testing.T) {
@@ -135,9 +126,9 @@ func TestAStreamIsSavedOverDamageAtItsFirstTry(t *testing.T) {
 	w.enlarge()
 	w.change(1 << 20)
 	dump := []string{"--stdin-from-command", "--stdin-filename", "all", "--", "sh", "-c", `cat "$0"/*`, w.source}
-	w.saveAsIs(site, dump...)
+	w.backupExits(0, dump...)
 	w.harm(site, edit(0xff))
-	w.run(site, "restore", w.saveAsIs(site, dump...), "--target", w.t.TempDir())
+	w.run(site, "restore", w.backupExits(0, dump...).ID, "--target", w.t.TempDir())
 }
 
 func TestAReceivingSiteDoesNotInheritDamage(t *testing.T) {
@@ -145,5 +136,5 @@ func TestAReceivingSiteDoesNotInheritDamage(t *testing.T) {
 	w.enlarge()
 	w.backup(w.Sites[0], "--wait-for", "2")
 	w.harm(w.Sites[1], edit(0xff))
-	w.expectSource(w.Sites[1], w.saveAsIs(w.Sites[0], w.source, "--wait-for", "2"))
+	w.expectSource(w.Sites[1], w.save(w.Sites[0], "--wait-for", "2"))
 }

@@ -3,6 +3,7 @@
 package security_test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -34,12 +35,18 @@ func TestCrowd(t *testing.T) {
 	token := admin.grant("token", "add", "crowd").load()
 	connect := func(creds *trust.Credentials) (*client.Site, func()) {
 		c := rpc.NewClient(creds, rpc.Options{Site: admin.site.Name})
-		return client.New(admin.site.Name, c, token.Sites[0].Nodes), c.Close
+		site := client.New(admin.site.Name, c, token.Sites[0].Nodes)
+		site.Timing = site.Timing.LastResort()
+		return site, c.Close
 	}
 	hosts := make([]*trust.Credentials, *crowd)
 
+	newKey := make([]func() (trust.Key, error), *crowd)
+	for i := range newKey {
+		newKey[i] = sync.OnceValues(trust.NewKey)
+	}
 	atOnce(t, "enrolled", func(i int) error {
-		key, err := trust.NewKey()
+		key, err := newKey[i]()
 		if err != nil {
 			return err
 		}
@@ -98,7 +105,10 @@ func atOnce(t *testing.T, what string, work func(host int) error) {
 	began := time.Now()
 	for i := range took {
 		running.Go(func() {
-			errs[i] = work(i)
+			// As the commands do, a host that met only silence tries a second time.
+			if errs[i] = work(i); errors.Is(errs[i], client.ErrSilent) {
+				errs[i] = work(i)
+			}
 			took[i] = time.Since(began).Round(time.Millisecond)
 		})
 	}

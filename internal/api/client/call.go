@@ -87,7 +87,7 @@ func Call[Req, Resp any](ctx context.Context, s *Site, m rpc.Method[Req, Resp], 
 			case ctx.Err() != nil:
 				return nil, context.Cause(ctx)
 			case !e.ended || e.err != nil && rpc.CodeOf(e.err) == rpc.Unavailable:
-				s.suspect(e.node)
+				s.suspect(e.node, e.ended)
 				if trouble.IsZero() {
 					trouble = time.Now()
 				}
@@ -123,6 +123,8 @@ func attempt[Resp any](ctx context.Context, s *Site, n *node, events chan<- even
 	defer timer.Stop()
 	var p *ping
 	var pinged <-chan struct{}
+	var patience time.Time // for the greeting
+	stalled := false
 	for {
 		select {
 		case e := <-result:
@@ -134,6 +136,14 @@ func attempt[Resp any](ctx context.Context, s *Site, n *node, events chan<- even
 			timer.Reset(s.Timing.Check)
 		case <-timer.C:
 			switch {
+			case !s.rpc.Greeted(n.addr): // A ping would only join the same queue.
+				if patience.IsZero() {
+					patience = time.Now().Add(s.stall())
+				} else if !stalled && time.Now().After(patience) {
+					stalled = true
+					report(event[Resp]{node: n})
+				}
+				timer.Reset(s.Timing.Check / 4)
 			case p == nil:
 				p = s.ping(n)
 				pinged = p.done

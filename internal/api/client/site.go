@@ -17,6 +17,10 @@ import (
 // ErrUnreachable is wrapped by the error of a call that no node could serve.
 var ErrUnreachable = errors.New("unreachable")
 
+// ErrSilent is wrapped as well if the site's machines take connections, and then
+// say nothing. They are frozen, or serving a crowd.
+var ErrSilent = errors.New("its nodes take connections but don't answer; they may be overloaded")
+
 // pingTimeout ends a ping on a connection that is dead without having been closed.
 const pingTimeout = 10 * time.Second
 
@@ -43,6 +47,13 @@ func DefaultTiming() Timing {
 		Check: 400 * time.Millisecond, Stall: 700 * time.Millisecond, Shun: 2 * time.Second,
 		FirstContact: 5 * time.Second, Outage: 4 * time.Second, Patience: 30 * time.Second,
 	}
+}
+
+// LastResort returns the timing for a host with nowhere else to go. A site that is
+// restarting, or that thousands of hosts are dialling, is then worth the wait.
+func (t Timing) LastResort() Timing {
+	t.FirstContact, t.Outage = t.Patience, t.Patience
+	return t
 }
 
 // Site is a connection to one site. It is safe for concurrent use.
@@ -74,7 +85,7 @@ type node struct {
 	// failed is when the node last let a call or a ping down, and is zero if
 	// it has served one since.
 	failed time.Time
-	// refused means that the last ping ended without a reply.
+	// refused means that the last ping failed, and not merely by running out of time at a site that is there.
 	refused bool
 	// problem is set if the last ping's reply was that the node can't serve.
 	problem error
@@ -98,6 +109,13 @@ func New(name string, c *rpc.Client, addrs []string) *Site {
 	// Hosts that start together must not all choose the same node.
 	s.turn = int(time.Now().UnixMicro() % int64(len(addrs)))
 	return s
+}
+
+// LastServed returns when a node last served a call or said that it could.
+func (s *Site) LastServed() time.Time {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.lastReady
 }
 
 // Live returns the site's own list of its live nodes, if it has given one.
@@ -136,7 +154,7 @@ func (s *Site) pick(busy map[*node]bool) *node {
 	var best *node
 	for i := range s.nodes {
 		n := s.nodes[(s.turn+i)%len(s.nodes)]
-		if !n.failed.IsZero() && time.Since(n.failed) > s.Timing.Shun {
+		if !n.failed.IsZero() && time.Since(n.failed) > s.Timing.Shun && !s.queuing() {
 			s.pingLocked(n)
 		}
 		if busy[n] {
@@ -167,15 +185,32 @@ func (s *Site) served(n *node) {
 	s.answered, s.lastReady = true, time.Now()
 }
 
+// queuing reports whether the site has accepted a connection but never answered.
+// Every further connection then lengthens the queue that this host may be in.
+func (s *Site) queuing() bool { return !s.answered && s.rpc.Connected() }
+
+// stall returns how long a node that has not greeted a call gets, before another is tried as well.
+func (s *Site) stall() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	limit := s.Timing.Stall
+	for _, n := range s.nodes {
+		if s.queuing() && n.calls > 0 && !n.failed.IsZero() {
+			limit = min(5*limit, s.Timing.Patience)
+		}
+	}
+	return limit
+}
+
 // suspect notes that n let a call down. If the site has never answered it pings
 // every node, so that finding a live one or giving up takes one wait, not one each.
-func (s *Site) suspect(n *node) {
+func (s *Site) suspect(n *node, failed bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	n.failed = time.Now()
-	if !s.answered {
+	if !s.answered && (failed || !s.queuing()) {
 		for _, other := range s.nodes {
-			if !other.refused {
+			if !other.refused && other.calls == 0 {
 				s.pingLocked(other)
 			}
 		}
@@ -191,7 +226,7 @@ func (s *Site) hopeless(trouble time.Duration) (end bool, problem error) {
 	allGone := true
 	for _, n := range s.nodes {
 		allGone, problem = allGone && n.refused, cmp.Or(problem, n.problem)
-		if trouble > s.Timing.Outage/2 {
+		if trouble > s.Timing.Outage/2 && (!s.queuing() || n.calls == 0 && !n.failed.IsZero()) {
 			s.pingLocked(n) // The verdict needs every node's word.
 		}
 	}
@@ -203,6 +238,9 @@ func (s *Site) hopeless(trouble time.Duration) (end bool, problem error) {
 		limit = s.Timing.FirstContact
 	case (allGone || problem != nil) && time.Since(s.lastReady) > s.Timing.Outage:
 		limit = min(limit, s.Timing.Outage)
+	}
+	if problem == nil && !allGone && s.rpc.Connected() && time.Since(s.lastReady) > s.Timing.Outage {
+		problem = ErrSilent
 	}
 	return trouble > limit, problem
 }
@@ -228,7 +266,8 @@ func (s *Site) pingLocked(n *node) *ping {
 
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		n.ping, n.refused, n.failed, n.problem = nil, !replied, time.Now(), nil
+		n.ping, n.failed, n.problem = nil, time.Now(), nil
+		n.refused = !replied && (ctx.Err() == nil || !s.rpc.Connected())
 		if p.ready {
 			n.failed, s.lastReady = time.Time{}, time.Now()
 		} else if replied {

@@ -66,12 +66,12 @@ type doubt struct {
 	reread, rebuild bool
 }
 
-// Run makes the backup at a site. If the error wraps client.ErrUnreachable,
-// it may be run again at another, and resumes there.
+// Spent reports whether a stream has been opened, so that the backup can't be run again.
+func (b *Backup) Spent() bool { return b.consumed.Load() }
+
+// Run makes the backup at a site. If that fails and it is not Spent, it may be
+// run again, there or at another, and resumes.
 func (b *Backup) Run(ctx context.Context, site *client.Site) (*Result, error) {
-	if b.consumed.Load() {
-		return nil, fmt.Errorf("a stream can't be read twice, and its site became %w: run the backup again", client.ErrUnreachable)
-	}
 	last := b.Cache.Load(b.sources.paths)
 	defer last.Close()
 	d := doubt{lost: map[chunk.Name]bool{}, reread: b.Force}

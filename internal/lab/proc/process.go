@@ -43,7 +43,7 @@ func (p Place) Start(cmd *exec.Cmd) (*Process, error) {
 	// In a group of its own it misses the terminal's Ctrl-C, which would look like a crash.
 	cmd.SysProcAttr.Setpgid = true
 	cmd.SysProcAttr.Pdeathsig = syscall.SIGKILL
-	cmd.WaitDelay = time.Second
+	cmd.WaitDelay = 10 * time.Second // On a starved machine, less cuts output short.
 	process := &Process{cmd: cmd, done: make(chan struct{})}
 	started := make(chan struct{})
 	go func() {
