@@ -35,10 +35,10 @@ const (
 // and on which node. It lives for one term and keeps nothing on disk.
 type director struct {
 	*Replicator
-	ctx  context.Context //nolint:containedctx // the term, which bounds work that calls start
-	wg   sync.WaitGroup
-	wake chan struct{}
-	lanes
+	ctx   context.Context //nolint:containedctx // the term, which bounds work that calls start
+	wg    sync.WaitGroup
+	wake  chan struct{}
+	lanes lanes
 
 	mu    sync.Mutex
 	queue *schedule.Scheduler[segment.ID]

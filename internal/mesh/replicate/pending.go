@@ -1,10 +1,8 @@
 package replicate
 
 import (
-	"cmp"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -19,12 +17,6 @@ import (
 )
 
 const (
-	// backlogPulls is how many backlog snapshots are fetched at once: enough to
-	// hide their round trips, and few enough that each finishes soon.
-	backlogPulls = 128
-	// A dataset fetches one snapshot at a time for each pullsPerPlace that it
-	// lacks, up to widestRun. Those of a run have a more distant base.
-	pullsPerPlace, widestRun = 16, 32
 	// freshPulls bounds the snapshots that are fetched side by side, at some 20 KB
 	// each. A site that is further behind than that has a backlog, however it came about.
 	freshPulls = 1 << 14
@@ -39,22 +31,20 @@ const (
 
 // lanes keep the backlog from crowding out fresh snapshots, on the links and at the gate.
 type lanes struct {
-	backlog *semaphore.Weighted
-	checks  map[schedule.Band]*semaphore.Weighted
+	pulls, checks map[schedule.Band]*semaphore.Weighted
 }
 
 func newLanes(nodes int) lanes {
 	perNode := func(n int) *semaphore.Weighted { return semaphore.NewWeighted(int64(n * max(nodes, 1))) }
-	return lanes{semaphore.NewWeighted(backlogPulls), map[schedule.Band]*semaphore.Weighted{
-		schedule.Urgent: perNode(4), schedule.Fresh: perNode(24), schedule.Backlog: perNode(4),
-	}}
+	return lanes{
+		pulls: map[schedule.Band]*semaphore.Weighted{
+			schedule.Newest: semaphore.NewWeighted(newestPulls), schedule.Backlog: semaphore.NewWeighted(backlogPulls),
+		},
+		checks: map[schedule.Band]*semaphore.Weighted{
+			schedule.Urgent: perNode(4), schedule.Fresh: perNode(24), schedule.Newest: perNode(8), schedule.Backlog: perNode(4),
+		},
+	}
 }
-
-type dataset struct{ host, name string }
-
-// backlog is one dataset's old snapshots. They are fetched newest first, and one
-// at a time unless there are many, so that each has its neighbour as a base.
-type backlog struct{ pulls []*pull }
 
 // followCatalog starts a pull for each snapshot that becomes pending.
 func (d *director) followCatalog() {
@@ -84,6 +74,10 @@ func (d *director) admit(pending []catalog.Entry) {
 		catchingUp = catchingUp || c.Up && time.Since(c.Since) <= catchUp
 	}
 	settled := inContact && !catchingUp
+	newest := map[record.ID]bool{}
+	for _, e := range pending {
+		newest[e.ID] = d.isNewest(e.ID, dataset{e.Snapshot.Host, e.Snapshot.Dataset})
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, e := range pending {
@@ -95,13 +89,7 @@ func (d *director) admit(pending []catalog.Entry) {
 			d.launch(p)
 			continue
 		}
-		b := d.datasets[p.dataset]
-		if b == nil {
-			b = &backlog{}
-			d.datasets[p.dataset] = b
-			d.wg.Go(func() { d.drain(p.dataset) })
-		}
-		b.pulls = append(b.pulls, p)
+		d.postpone(p, newest[p.id])
 	}
 }
 
@@ -138,83 +126,6 @@ func (d *director) try(p *pull) bool {
 		delete(d.pulls, p.id)
 	}
 	return true
-}
-
-// drain fetches a dataset's backlog. After each snapshot it queues again behind
-// the other datasets, so every dataset's newest comes before any one's second.
-func (d *director) drain(set dataset) {
-	var failed []*pull
-	begun := false
-	for pause := firstRetry; d.backlog.Acquire(d.ctx, 1) == nil; {
-		p := d.nextOf(set, len(failed) == 0)
-		if p != nil {
-			failed = append(failed, d.tryRun(p, begun)...)
-			begun = true
-		}
-		d.backlog.Release(1)
-		if p != nil {
-			continue
-		}
-		if len(failed) == 0 || !wait.Sleep(d.ctx, pause) {
-			return
-		}
-		pause = min(2*pause, lastRetry)
-		d.mu.Lock()
-		for _, p := range failed {
-			if p.running = false; p.band == schedule.Urgent {
-				d.launch(p)
-			}
-		}
-		d.datasets[set].pulls, failed = append(d.datasets[set].pulls, failed...), nil
-		d.mu.Unlock()
-	}
-}
-
-// tryRun makes one go at p, and returns the snapshots that failed. If widen is
-// set and the dataset is far behind, its next ones go along in places that no
-// other dataset wants, or a long line would cost round trips for each snapshot.
-func (d *director) tryRun(p *pull, widen bool) []*pull {
-	d.mu.Lock()
-	width := min(len(d.datasets[p.dataset].pulls)/pullsPerPlace, widestRun)
-	d.mu.Unlock()
-	run := []*pull{p}
-	for widen && len(run) < width && d.backlog.TryAcquire(1) {
-		next := d.nextOf(p.dataset, false)
-		if next == nil {
-			d.backlog.Release(1)
-			break
-		}
-		run = append(run, next)
-	}
-	defer d.backlog.Release(int64(len(run) - 1))
-	var wg sync.WaitGroup
-	for i, p := range run {
-		wg.Go(func() {
-			if d.try(p) {
-				run[i] = nil
-			}
-		})
-	}
-	wg.Wait()
-	return slices.DeleteFunc(run, func(p *pull) bool { return p == nil })
-}
-
-// nextOf takes the dataset's newest waiting snapshot. If there is none and
-// closing is set, the dataset has no backlog any more.
-func (d *director) nextOf(set dataset, closing bool) *pull {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	b := d.datasets[set]
-	b.pulls = slices.DeleteFunc(b.pulls, func(p *pull) bool { return p.running })
-	if len(b.pulls) == 0 {
-		if closing {
-			delete(d.datasets, set)
-		}
-		return nil
-	}
-	p := slices.MaxFunc(b.pulls, func(a, b *pull) int { return cmp.Compare(a.order, b.order) })
-	p.running = true
-	return p
 }
 
 func (d *director) launch(p *pull) {

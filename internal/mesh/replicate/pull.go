@@ -51,6 +51,8 @@ type pull struct {
 	running bool
 	// planned says that its missing chunks have been counted in the queue.
 	planned bool
+	// wanted is the expected bytes of all that its checks have asked for.
+	wanted int
 	// failures counts the tries that failed. Each next one turns to another holder and other nodes.
 	failures int
 	stranded stranded
@@ -216,7 +218,7 @@ func (d *director) awaitOffers(p *pull, deadline time.Time) bool {
 
 // check has a node put the snapshot before the gate, and lists it if it is whole.
 func (d *director) check(p *pull, v *view) (*settleResult, error) {
-	checks := d.checks[d.bandOf(p)]
+	checks := d.lanes.checks[d.bandOf(p)]
 	if err := checks.Acquire(d.ctx, 1); err != nil {
 		return nil, err
 	}
@@ -280,7 +282,7 @@ func (d *director) enqueue(p *pull, v *view, wants []want, flow *schedule.Flow) 
 			d.held(j, source{Site: holder.site})
 		}
 	}
-	if !p.planned {
+	if p.wanted += size; !p.planned {
 		p.planned = true
 		d.planned.add(size)
 	}

@@ -84,12 +84,12 @@ func (d *director) report(*rpc.Empty) (*api.Replication, error) {
 	defer d.mu.Unlock()
 	unplanned := int64(0)
 	for _, p := range d.pulls {
-		if p.band == schedule.Backlog {
+		if p.band > schedule.Fresh {
 			report.Backlog++
 		} else {
 			report.Fresh++
 		}
-		if p.band == schedule.Backlog && !p.planned {
+		if p.band > schedule.Fresh && !p.planned {
 			unplanned += d.planned.bytes / max(d.planned.count, 1)
 		}
 	}

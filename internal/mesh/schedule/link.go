@@ -48,7 +48,7 @@ type Link[K comparable] struct {
 	owed int64
 	// waiting is the part of owed that has not started.
 	waiting int64
-	// credit is the bytes that the backlog may take ahead of fresh work.
+	// credit is the bytes that a band may take ahead of a more urgent one.
 	credit float64
 
 	trip      time.Duration
@@ -155,26 +155,37 @@ func (l *Link[K]) offer(j *Job[K]) {
 	heap.Push(&l.queues[j.band], entry[K]{j, j.rank(), j.version})
 }
 
+// heads returns the first jobs of the two most urgent bands that have any.
+func (l *Link[K]) heads() (first, second *Job[K]) {
+	for b := 0; b < len(l.queues) && second == nil; b++ {
+		if j := l.queues[b].head(); first == nil {
+			first = j
+		} else {
+			second = j
+		}
+	}
+	return first, second
+}
+
 // next returns the job that should go next, or nil.
 func (l *Link[K]) next() *Job[K] {
-	backlog := l.queues[Backlog].head()
-	if j := l.queues[Urgent].head(); j != nil {
-		return j
-	}
-	if j := l.queues[Fresh].head(); j != nil && (backlog == nil || l.credit <= 0) {
-		return j
-	} else if j == nil && float64(l.load()) >= max(minWindow, backlogWindow*float64(l.window())) {
+	switch first, second := l.heads(); {
+	case first == nil || first.band == Urgent:
+		return first
+	case first.band > Fresh && float64(l.load()) >= max(minWindow, backlogWindow*float64(l.window())):
 		return nil
+	case second != nil && l.credit > 0:
+		return second
+	default:
+		return first
 	}
-	return backlog
 }
 
 func (l *Link[K]) start(now time.Time, j *Job[K]) flight {
-	switch {
-	case j.band == Fresh && l.queues[Backlog].head() != nil:
-		l.credit += float64(j.Size) * backlogShare
-	case j.band == Backlog && l.queues[Fresh].head() != nil:
+	if first, second := l.heads(); j == second {
 		l.credit -= float64(j.Size) * (1 - backlogShare)
+	} else if second != nil && first.band != Urgent {
+		l.credit += float64(j.Size) * backlogShare
 	}
 	l.moving += j.Size
 	l.count++

@@ -23,7 +23,8 @@ type Band uint8
 // The bands.
 const (
 	Urgent  Band = iota // an operator is waiting
-	Fresh               // a dataset's newest snapshot, committed while this site was in contact
+	Fresh               // committed while this site was in contact
+	Newest              // missed, and newer than all that the site has of its dataset
 	Backlog             // everything else
 	bands
 )
@@ -37,7 +38,7 @@ const (
 	// shuffled over its own length: sites that took it in the same order would
 	// choose the same segment before hearing of each other's choice.
 	scatter = 200 * time.Millisecond
-	// backlogShare is the part of a link that fresh work cannot take from the backlog.
+	// backlogShare is the part of a link that one band cannot take from the next that waits.
 	backlogShare = 0.1
 )
 
