@@ -32,6 +32,8 @@ type backlog struct {
 	pulls []*pull
 	// led is closed once the newest has been tried. It is nil if that was not among them.
 	led chan struct{}
+	// last is the snapshot that was started last, which the next probably resembles.
+	last *pull
 }
 
 // isNewest reports whether the catalog knows of no later snapshot of the dataset that is kept.
@@ -60,13 +62,13 @@ func (d *director) postpone(p *pull, newest bool) {
 		b.led = led
 		d.wg.Go(func() {
 			defer close(led)
-			d.lead(p)
+			d.lead(b, p)
 		})
 	}
 }
 
 // lead makes one go at a dataset's newest snapshot, unless it is no longer that when its turn comes.
-func (d *director) lead(p *pull) {
+func (d *director) lead(b *backlog, p *pull) {
 	lane := d.lanes.pulls[schedule.Newest]
 	if lane.Acquire(d.ctx, 1) != nil {
 		return
@@ -76,7 +78,7 @@ func (d *director) lead(p *pull) {
 	d.mu.Lock()
 	start := newest && !p.running
 	if start {
-		p.running, p.band = true, schedule.Newest
+		p.running, p.band, b.last = true, schedule.Newest, p
 	}
 	d.mu.Unlock()
 	if start && !d.try(p) {
@@ -102,11 +104,9 @@ func (d *director) putBack(failed ...*pull) {
 func (d *director) drain(set dataset, b *backlog) {
 	lane := d.lanes.pulls[schedule.Backlog]
 	var failed []*pull
-	cost := math.MaxInt
 	for pause := firstRetry; d.awaitLead(b) && lane.Acquire(d.ctx, 1) == nil; {
-		if run := d.nextRun(set, b, cost, len(failed) == 0); len(run) > 0 {
-			left := d.tryRun(run)
-			failed, cost = append(failed, left...), run[0].wanted
+		if run := d.nextRun(set, b, len(failed) == 0); len(run) > 0 {
+			failed = append(failed, d.tryRun(run)...)
 			lane.Release(int64(len(run)))
 			continue
 		}
@@ -137,7 +137,7 @@ func (d *director) awaitLead(b *backlog) bool {
 //
 // One at a time, each snapshot costs several round trips. Side by side they share
 // a base, so n that would cost so many bytes each may send n*n/2 times that.
-func (d *director) nextRun(set dataset, b *backlog, cost int, closing bool) (run []*pull) {
+func (d *director) nextRun(set dataset, b *backlog, closing bool) (run []*pull) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	b.pulls = slices.DeleteFunc(b.pulls, func(p *pull) bool { return p.running })
@@ -146,15 +146,20 @@ func (d *director) nextRun(set dataset, b *backlog, cost int, closing bool) (run
 	}
 	slices.SortFunc(b.pulls, func(a, b *pull) int { return cmp.Compare(a.order, b.order) })
 	width := 1
-	if cost != math.MaxInt {
-		affordable := math.Sqrt(2 * runBytes / float64(max(len(d.datasets), 1)) / float64(max(cost, 1)))
+	if b.last != nil {
+		affordable := math.Sqrt(2 * runBytes / float64(max(len(d.datasets), 1)) / float64(max(b.last.flow.Moved, 1)))
 		width = min(max(1, len(b.pulls)/pullsPerPlace, int(affordable)), widestRun)
 	}
 	for _, p := range slices.Backward(b.pulls) {
 		if len(run) == width || len(run) > 0 && !d.lanes.pulls[schedule.Backlog].TryAcquire(1) {
 			break
 		}
-		p.running, run = true, append(run, p)
+		if p.running, run = true, append(run, p); b.last != nil {
+			p.flow.Yield = b.last.flow.Yield
+		}
+	}
+	if len(run) > 0 {
+		b.last = run[0]
 	}
 	return run
 }

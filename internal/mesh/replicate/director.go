@@ -119,7 +119,7 @@ func (d *director) hear(n *passedNews) (*rpc.Empty, error) {
 	for i, o := range n.News.Offers {
 		b := d.backups[o.Backup]
 		if b == nil {
-			b = &backup{jobs: map[*job]struct{}{}, since: d.Group.Applied()}
+			b = &backup{flow: schedule.Flow{Yield: schedule.Exact()}, jobs: map[*job]struct{}{}, since: d.Group.Applied()}
 			d.backups[o.Backup] = b
 		}
 		b.heard = time.Now()

@@ -39,20 +39,19 @@ var (
 	errStuck    = errors.New("the chunks that were fetched did not complete the snapshot")
 )
 
-// pull is a snapshot that the site knows of and lacks. The director's mutex guards band, jobs and running.
+// pull is a snapshot that the site knows of and lacks. The director's mutex guards band, flow, jobs and running.
 type pull struct {
 	id      record.ID
 	dataset dataset
 	order   uint64
 	backup  record.Key
 	band    schedule.Band
+	flow    schedule.Flow
 	// jobs are those that it waits for now.
 	jobs    []*job
 	running bool
 	// planned says that its missing chunks have been counted in the queue.
 	planned bool
-	// wanted is the expected bytes of all that its checks have asked for.
-	wanted int
 	// failures counts the tries that failed. Each next one turns to another holder and other nodes.
 	failures int
 	stranded stranded
@@ -146,7 +145,6 @@ func (d *director) chooseBase(r kv.Reader, v *view) (best catalog.Entry) {
 // fetchSnapshot returns nil once the snapshot is listed or no longer wanted.
 func (d *director) fetchSnapshot(p *pull) error {
 	arrived := time.Now()
-	var flow schedule.Flow
 	for rounds := 0; rounds < maxRounds; rounds++ {
 		offered, running := d.offeredJobs(p)
 		if err := d.await(p, offered); err != nil {
@@ -180,7 +178,7 @@ func (d *director) fetchSnapshot(p *pull) error {
 		case result.NeedsPlan:
 			err = d.plan(&v)
 		default:
-			jobs := d.enqueue(p, &v, result.Wants, &flow)
+			jobs := d.enqueue(p, &v, result.Wants)
 			err = d.await(p, jobs)
 			if partial := result.More || len(jobs) < len(result.Wants); err == nil && partial && slices.ContainsFunc(jobs, func(j *job) bool { return j.stored }) {
 				rounds = 0
@@ -262,7 +260,7 @@ func (d *director) plan(v *view) error {
 
 // enqueue adds the wanted segments to the queue. When that is full it takes
 // only as many as it must to make progress, and the next check finds the rest.
-func (d *director) enqueue(p *pull, v *view, wants []want, flow *schedule.Flow) (jobs []*job) {
+func (d *director) enqueue(p *pull, v *view, wants []want) (jobs []*job) {
 	ids := make([]segment.ID, len(wants))
 	for i, w := range wants {
 		ids[i] = w.Segment.ID()
@@ -276,13 +274,13 @@ func (d *director) enqueue(p *pull, v *view, wants []want, flow *schedule.Flow) 
 		if d.names > queuedNames && len(jobs) >= leastWants {
 			continue
 		}
-		j := d.add(ids[i], w, p.band, flow)
+		j := d.add(ids[i], w, p.band, &p.flow)
 		j.needed, jobs = true, append(jobs, j)
 		for _, holder := range v.holders {
 			d.held(j, source{Site: holder.site})
 		}
 	}
-	if p.wanted += size; !p.planned {
+	if !p.planned {
 		p.planned = true
 		d.planned.add(size)
 	}

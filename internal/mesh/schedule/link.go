@@ -28,8 +28,6 @@ const (
 	sampleTrips = 4
 	// maxMoving bounds the requests on one link, however small they are.
 	maxMoving = 256
-	// minYield bounds how far a run of small deltas can open the window.
-	minYield = 1.0 / 16
 	// assumedTrip stands in until a round trip has been measured.
 	assumedTrip = 100 * time.Millisecond
 	// serviceTime is allowed on top of each round trip, for the work at both ends.
@@ -42,8 +40,8 @@ type Link[K comparable] struct {
 	Site string
 
 	queues [bands]queue[K]
-	// moving and count are the expected bytes and the number of the jobs whose via is this link.
-	moving, count int
+	// load and count are the likely bytes and the number of the jobs whose via is this link.
+	load, count int
 	// owed is the expected bytes of all unfinished jobs that Site holds.
 	owed int64
 	// waiting is the part of owed that has not started.
@@ -55,10 +53,8 @@ type Link[K comparable] struct {
 	rate      float64 // bytes a second
 	delivered int64
 	recent    []reading // oldest first
-	// expected and actual are decaying sums of the sizes of finished jobs.
-	expected, actual float64
-	restUntil        time.Time
-	limit            allowance
+	restUntil time.Time
+	limit     allowance
 	// pace spreads out the requests that fill the window, so that each is chosen
 	// as late as possible, when more is known of what other sites have chosen.
 	pace allowance
@@ -75,8 +71,8 @@ type flight struct {
 	reading
 	// full is whether the window was in full use, so that a slow delivery means a slow link.
 	full bool
-	// paced is what the job was charged to the link's pace.
-	paced int
+	// size is the bytes that the job was likely to move.
+	size int
 }
 
 // Stats describes a link.
@@ -118,18 +114,6 @@ func (l *Link[K]) window() int {
 	return window
 }
 
-// scaled turns expected bytes into likely ones. A delta's size is not known
-// until it is made, so it goes by how recent ones turned out.
-func (l *Link[K]) scaled(expected int) int {
-	if l.expected == 0 {
-		return expected
-	}
-	return int(float64(expected) * max(l.actual/l.expected, minYield))
-}
-
-// load is the bytes in flight.
-func (l *Link[K]) load() int { return l.scaled(l.moving) }
-
 // speed is the rate that the link is taken to have.
 func (l *Link[K]) speed() float64 {
 	rate := cmp.Or(l.rate, minWindow)
@@ -139,16 +123,16 @@ func (l *Link[K]) speed() float64 {
 	return rate
 }
 
-// arrival estimates when that many more expected bytes would have arrived, if all started now.
-func (l *Link[K]) arrival(expected int) time.Duration {
+// arrival estimates when that many more bytes would have arrived, if all started now.
+func (l *Link[K]) arrival(more int) time.Duration {
 	seconds := func(bytes int) time.Duration { return time.Duration(float64(bytes) / l.speed() * float64(time.Second)) }
-	return max(l.roundTrip(), seconds(l.load())) + seconds(l.scaled(expected))
+	return max(l.roundTrip(), seconds(l.load)) + seconds(more)
 }
 
 func (l *Link[K]) room(now time.Time) bool {
 	l.pace.rate = l.speed()
 	paced := l.pace.open(now, burst) || l.count == 0
-	return paced && l.load() < l.window() && l.count < maxMoving && !now.Before(l.restUntil) && l.limit.open(now, l.limit.rate/4)
+	return paced && l.load < l.window() && l.count < maxMoving && !now.Before(l.restUntil) && l.limit.open(now, l.limit.rate/4)
 }
 
 func (l *Link[K]) offer(j *Job[K]) {
@@ -172,7 +156,7 @@ func (l *Link[K]) next() *Job[K] {
 	switch first, second := l.heads(); {
 	case first == nil || first.band == Urgent:
 		return first
-	case first.band > Fresh && float64(l.load()) >= max(minWindow, backlogWindow*float64(l.window())):
+	case first.band > Fresh && float64(l.load) >= max(minWindow, backlogWindow*float64(l.window())):
 		return nil
 	case second != nil && l.credit > 0:
 		return second
@@ -181,27 +165,26 @@ func (l *Link[K]) next() *Job[K] {
 	}
 }
 
-func (l *Link[K]) start(now time.Time, j *Job[K]) flight {
+func (l *Link[K]) start(now time.Time, j *Job[K], size int) flight {
 	if first, second := l.heads(); j == second {
-		l.credit -= float64(j.Size) * (1 - backlogShare)
+		l.credit -= float64(size) * (1 - backlogShare)
 	} else if second != nil && first.band != Urgent {
-		l.credit += float64(j.Size) * backlogShare
+		l.credit += float64(size) * backlogShare
 	}
-	l.moving += j.Size
+	l.load += size
 	l.count++
-	l.limit.spend(j.Size)
-	l.pace.spend(l.scaled(j.Size))
-	return flight{reading{now, l.delivered}, l.load() >= l.window(), l.scaled(j.Size)}
+	l.limit.spend(size)
+	l.pace.spend(size)
+	return flight{reading{now, l.delivered}, l.load >= l.window(), size}
 }
 
 // deliver takes a rate sample: all that arrived while the job was under way, or
 // in the last few round trips if that is longer.
-func (l *Link[K]) deliver(now time.Time, f flight, expected, moved int) {
+func (l *Link[K]) deliver(now time.Time, f flight, moved int) {
 	l.delivered += int64(moved)
 	if moved == 0 {
 		return
 	}
-	l.expected, l.actual = l.expected*7/8+float64(expected), l.actual*7/8+float64(moved)
 	l.recent = append(l.recent, reading{now, l.delivered})
 	for len(l.recent) > 1 && now.Sub(l.recent[1].at) >= sampleTrips*l.roundTrip() {
 		l.recent = l.recent[1:]

@@ -40,16 +40,28 @@ const (
 	scatter = 200 * time.Millisecond
 	// backlogShare is the part of a link that one band cannot take from the next that waits.
 	backlogShare = 0.1
+	// scouts is how many of a flow's jobs go by the yield of other flows. Until one
+	// has landed, any more are taken to have the worstYield, or they could clog a link.
+	scouts, worstYield = 2, 4
 )
 
 // Flow orders the segments of one snapshot. The zero value is ready for use.
-type Flow struct{ turn time.Time }
+type Flow struct {
+	// Yield is how its segments have turned out. It may start as that of a similar flow.
+	Yield Yield
+	// Moved is the bytes that its segments have moved.
+	Moved int
+
+	turn    time.Time
+	started int
+}
 
 // Job is a segment to fetch.
 type Job[K comparable] struct {
 	Key  K
 	Size int // expected bytes on the wire
 
+	flow *Flow
 	band Band
 	turn time.Time
 	// holders are the sites that can serve the segment; spread also has those still fetching it.
@@ -72,6 +84,8 @@ type Scheduler[K comparable] struct {
 	luck  *rand.Rand
 	// inbound caps all links together.
 	inbound allowance
+	// yield is that of the jobs that were the first of their flows.
+	yield Yield
 }
 
 // New returns a scheduler without links or jobs. Each site must use its own seed.
@@ -105,7 +119,7 @@ func (s *Scheduler[K]) Add(now time.Time, key K, size int, band Band, flow *Flow
 	}
 	flow.turn = flow.turn.Add(time.Duration(float64(size) / nominalRate * float64(time.Second)))
 	luck := time.Duration(s.luck.Int64N(int64(scatter + flow.turn.Sub(now))))
-	s.jobs[key] = &Job[K]{Key: key, Size: size, band: band, turn: flow.turn.Add(luck)}
+	s.jobs[key] = &Job[K]{Key: key, Size: size, flow: flow, band: band, turn: flow.turn.Add(luck)}
 }
 
 // Promote moves a job to a more urgent band. It never demotes.
@@ -161,14 +175,27 @@ func (s *Scheduler[K]) Next(now time.Time) (key K, site string, ok bool) {
 			continue
 		}
 		if j := l.next(); j != nil && !s.soonerElsewhere(now, j, l) {
-			j.via, j.flight = l, l.start(now, j)
+			j.via, j.flight = l, l.start(now, j, s.likely(j))
+			j.flow.started++
 			j.version++
 			s.wait(j, -1)
-			s.inbound.spend(j.Size)
+			s.inbound.spend(j.flight.size)
 			return j.Key, l.Site, true
 		}
 	}
 	return key, "", false
+}
+
+// likely returns the bytes that a job will probably move. A delta's size is not
+// known until it is made, and may be a hundredth of what was expected or four times it.
+func (s *Scheduler[K]) likely(j *Job[K]) int {
+	switch {
+	case j.flow.Yield.known():
+		return j.flow.Yield.of(j.Size)
+	case j.flow.started < scouts:
+		return s.yield.of(j.Size)
+	}
+	return worstYield * j.Size
 }
 
 // soonerElsewhere reports whether another link would deliver the job before l
@@ -176,7 +203,8 @@ func (s *Scheduler[K]) Next(now time.Time) (key K, site string, ok bool) {
 func (s *Scheduler[K]) soonerElsewhere(now time.Time, j *Job[K], l *Link[K]) bool {
 	return l.count > 0 && slices.ContainsFunc(j.holders, func(site string) bool {
 		other := s.Link(site)
-		return other != l && !now.Before(other.restUntil) && other.arrival(int(other.waiting)) < l.arrival(j.Size)
+		return other != l && !now.Before(other.restUntil) &&
+			other.arrival(j.flow.Yield.of(int(other.waiting))) < l.arrival(j.flow.Yield.of(j.Size))
 	})
 }
 
@@ -190,7 +218,12 @@ func (s *Scheduler[K]) wait(j *Job[K], sign int) {
 // Done ends a started job, of which moved bytes crossed the link.
 func (s *Scheduler[K]) Done(now time.Time, key K, moved int) {
 	if j := s.jobs[key]; j != nil && j.via != nil {
-		j.via.deliver(now, j.flight, j.Size, moved)
+		if !j.flow.Yield.known() {
+			s.yield.add(j.Size, moved)
+		}
+		j.flow.Yield.add(j.Size, moved)
+		j.flow.Moved += moved
+		j.via.deliver(now, j.flight, moved)
 		s.land(j, moved)
 		s.Remove(key)
 	}
@@ -223,11 +256,12 @@ func (s *Scheduler[K]) Remove(key K) {
 
 // land frees a job's room on its link, and settles its expected size against the real one.
 func (s *Scheduler[K]) land(j *Job[K], moved int) {
-	j.via.moving -= j.Size
+	excess := moved - j.flight.size
+	j.via.load -= j.flight.size
 	j.via.count--
-	j.via.limit.spend(moved - j.Size)
-	s.inbound.spend(moved - j.Size)
-	j.via.pace.spend(moved - j.flight.paced - growth*moved)
+	j.via.limit.spend(excess)
+	j.via.pace.spend(excess - growth*moved)
+	s.inbound.spend(excess)
 	j.via = nil
 	s.wait(j, 1)
 }
