@@ -64,6 +64,7 @@ func newNight(o *options) *cobra.Command {
 	f.Float64Var(&c.rateFactor, "rate", 1, "multiply every link's rate by this `factor`")
 	f.StringVar(&c.congestion, "congestion", "", "the sites' default TCP congestion control (default: the machine's)")
 	f.IntVar(&n.Backlog, "backlog", 0, "cut the last site off for this many `nights`, and heal as the measured night starts")
+	f.DurationVar(&n.HealLead, "heal-lead", 0, "with --backlog, heal the cut this long before the night starts")
 	f.DurationVar(&n.CutFor, "cut-for", 30*time.Second, "with --backlog, keep the cut for at least this long")
 	f.StringVar(&n.Kill, "kill", "", "kill a node or the leader at the peak: node, leader")
 	f.DurationVar(&n.KillAt, "kill-at", 0, "kill this long after the start instead")

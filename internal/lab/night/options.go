@@ -29,9 +29,9 @@ type Options struct {
 	Links    links.Topology  // during the measured nights; its size is the number of sites
 
 	// Backlog is how many nights the last site is cut off before each measured
-	// night, whose start heals the cut. The cut lasts at least CutFor.
-	Backlog int
-	CutFor  time.Duration
+	// night. The cut lasts at least CutFor, and heals HealLead before that night starts.
+	Backlog          int
+	CutFor, HealLead time.Duration
 	// Kill is "node" or "leader": who is killed, KillAt after the start, or at the peak if that is zero.
 	Kill   string
 	KillAt time.Duration

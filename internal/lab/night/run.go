@@ -189,6 +189,12 @@ func (r *run) measure(ctx context.Context, report *Report, needed demand.Demand,
 	defer cancel()
 	m := r.startMeter()
 	defer m.stop()
+	if r.Backlog > 0 {
+		r.network.Heal()
+		if err := sleep(ctx, r.HealLead); err != nil {
+			return nil, err
+		}
+	}
 	race := r.newRace()
 	waitForStress := r.startStress(ctx, race, needed, missed, m, report)
 	err := race.run(ctx, func(_, _ int) bool { return true })

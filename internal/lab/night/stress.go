@@ -89,10 +89,9 @@ func (r *run) prepareStress(ctx context.Context) (err error) {
 func (r *run) startStress(ctx context.Context, race *race, needed demand.Demand, missed backlog, m *meter, report *Report) (wait func() error) {
 	var group errgroup.Group
 	if r.Backlog > 0 {
-		r.network.Heal()
 		group.Go(func() error {
 			err := r.drain(ctx, missed)
-			report.Drained, report.BacklogBound = seconds(race.since()), round(missed.needed.Plus(needed).Bound(r.Links))
+			report.Drained, report.BacklogBound = seconds(r.HealLead+race.since()), round(missed.needed.Plus(needed).Bound(r.Links))
 			return err
 		})
 	}

@@ -26,6 +26,7 @@ func fleets() map[string]fleet {
 		"bulk":           {64 * kb, bulk},
 		"small-files":    {24 * kb, smallFiles},
 		"incompressible": {64 * kb, incompressible},
+		"exports":        {64 * kb, exports},
 		"small-hosts":    {24 * kb, smallHosts},
 		"unchanged":      {64 * kb, unchanged},
 	}
@@ -90,6 +91,13 @@ func incompressible(l *layout) {
 	for i, share := range []float64{0.85, 0.08, 0.05, 0.02} {
 		h := l.host(fmt.Sprintf("media-%02d", i), min(2, l.cfg.Sites-1), share)
 		l.add(h, &media{h.path("video"), l.size(20 * mb * share), l.size(1000 * mb * share), l.size(250 * mb * share), l.fork()})
+	}
+}
+
+// exports is hosts whose nights share nothing, so that none needs an earlier one.
+func exports(l *layout) {
+	for _, h := range l.hosts("export", 16, 0.7) {
+		l.add(h, &export{h.path("out/archive.enc"), l.size(400 * mb * h.share)})
 	}
 }
 

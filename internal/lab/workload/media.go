@@ -29,14 +29,26 @@ func (m *media) plan(n night) (jobs []job) {
 		size := min(left, 1+about(m.rng, float64(m.fileSize)))
 		left -= size
 		path := filepath.Join(m.dir, n.date().Format("2006-01-02"), fmt.Sprintf("scan-%04d.bin", len(jobs)))
-		jobs = append(jobs, func(_ context.Context, e *editor) error {
-			return e.write(path, "", func(w *bufio.Writer) error {
-				_, err := io.CopyN(w, newNoise(e.rng), int64(size))
-				return err
-			})
-		})
+		jobs = append(jobs, writeNoise(path, size))
 	}
 	return jobs
+}
+
+// export is an encrypted archive that is made anew each night.
+type export struct {
+	path  string
+	bytes int
+}
+
+func (x *export) plan(night) []job { return []job{writeNoise(x.path, x.bytes)} }
+
+func writeNoise(path string, size int) job {
+	return func(_ context.Context, e *editor) error {
+		return e.write(path, "", func(w *bufio.Writer) error {
+			_, err := io.CopyN(w, newNoise(e.rng), int64(size))
+			return err
+		})
+	}
 }
 
 func newNoise(rng *rand.Rand) io.Reader {
