@@ -25,8 +25,6 @@ const (
 	// firstRetry doubles up to lastRetry while a snapshot can't be had.
 	firstRetry = 200 * time.Millisecond
 	lastRetry  = 3 * time.Second
-	// catchUp is how long after reaching a peer what arrives counts as old.
-	catchUp = 10 * time.Second
 )
 
 // lanes keep the backlog from crowding out fresh snapshots, on the links and at the gate.
@@ -64,16 +62,8 @@ func (d *director) followCatalog() {
 	}
 }
 
-// admit sorts newly pending snapshots into bands. One is fresh if its backup
-// was heard to run, or if it was relayed from a site out of reach by a peer
-// that this site has long been in step with.
+// admit sorts newly pending snapshots into bands. One is fresh if its backup was heard to run.
 func (d *director) admit(pending []catalog.Entry) {
-	direct, inContact, catchingUp := map[string]bool{d.site: true}, false, false
-	for _, c := range d.Gossip.Contacts() {
-		direct[c.Site], inContact = c.Up, inContact || c.Up
-		catchingUp = catchingUp || c.Up && time.Since(c.Since) <= catchUp
-	}
-	settled := inContact && !catchingUp
 	newest := map[record.ID]bool{}
 	for _, e := range pending {
 		newest[e.ID] = d.isNewest(e.ID, dataset{e.Snapshot.Host, e.Snapshot.Dataset})
@@ -84,7 +74,7 @@ func (d *director) admit(pending []catalog.Entry) {
 		s := e.Snapshot
 		p := &pull{id: e.ID, dataset: dataset{s.Host, s.Dataset}, order: s.Order, backup: s.Key, band: schedule.Backlog}
 		d.pulls[p.id] = p
-		if fresh := d.backups[s.Key] != nil || settled && !direct[s.Origin]; fresh && d.roomForFresh() {
+		if d.backups[s.Key] != nil && d.roomForFresh() {
 			p.band = schedule.Fresh
 			d.launch(p)
 			continue
