@@ -72,6 +72,25 @@ faster timer, heartbeats that still arrive are enough to prevent an election. Th
 - **Replacing all three nodes, one at a time, lost the site** to its own clients, whose profiles named only the old
   addresses. Hosts now remember the live nodes in their cache.
 
+## A restart while another node is down
+
+With one of three nodes dead, a restart of a second, or a power cut, stopped the site until an operator ran `node recover`.
+It looked inherent: the restarted disk may be old, and the dead node may have the only other copy of the last commit.
+
+That is so only while the dead node has a vote. Once it has been down for 15 s the other two now take its vote away. Each commit
+needed both of them already, so nothing is lost, and both logs record that no later commit can be on the third alone.
+The cold start's rules did not change. An old disk can't hide that the vote was given back, since that entry too needs both.
+
+| Option | Verdict |
+|---|---|
+| Trust a survivor that has led without a break | It would have to know that no election fitted between its last heartbeat and the restart, which rests on a clock. |
+| A stopping node hands over the end of its log | Sound, but it covers SIGTERM and neither a crash nor a power cut. |
+| Take the vote away | Chosen. |
+
+These were reasoned, not measured. The price is one rarer case: a node that was cut off for over 15 s without restarting,
+and returns after another has died for good, used to form a majority with the third and now waits for `node recover`. Within the
+first 15 s the old limit stands, and there it is inherent.
+
 ## A hundred nodes
 
 A site of 100 processes on the busy machine formed in 9 s, took a backup and a restore, and came back from a full stop

@@ -57,6 +57,23 @@ func TestASiteSurvivesLosingAllItsProcesses(t *testing.T) {
 	}
 }
 
+func TestTwoNodesOutliveAPowerCutWithoutADeadThird(t *testing.T) {
+	w := start(t, 1, 3)
+	site := w.Sites[0]
+	w.backup(site)
+	kill(site.Nodes[0])
+	w.awaitStatus(site, "the dead node to lose its vote", func(s *api.SiteStatus) bool { return s.Leader != "" && !s.Nodes[0].Voter })
+	for _, victims := range [][]*mesh.Node{site.Nodes[2:], site.Nodes[1:]} {
+		w.backup(site)
+		kill(victims...)
+		for _, n := range victims {
+			w.check(n.Start())
+		}
+		w.verify(site)
+	}
+	w.heal(site)
+}
+
 // Each node in turn loses its disk, so in the end every byte has been rebuilt.
 func TestEveryNodeComesBackEmptyOrOld(t *testing.T) {
 	w := start(t, 1, 3)

@@ -16,7 +16,7 @@ import (
 	"meshvault/internal/site/kv"
 )
 
-var seeds = flag.Uint64("seeds", 1, "how many schedules of faults to try on each size of site")
+var seeds = flag.Uint64("seeds", 1, "how many pairs of schedules of faults to try on each size of site")
 
 // Nodes lose power and are cut off at any moment, also while the site is still
 // recovering, and in each round one may come back on an old or empty disk.
@@ -25,12 +25,15 @@ var seeds = flag.Uint64("seeds", 1, "how many schedules of faults to try on each
 func TestRandomFaultsLoseNoConfirmedWrite(t *testing.T) {
 	t.Parallel()
 	for _, nodes := range []int{3, 6} {
-		for seed := range *seeds {
+		for seed := range 2 * *seeds {
 			t.Run(fmt.Sprintf("nodes=%d/seed=%d", nodes, seed), func(t *testing.T) {
 				t.Parallel()
 				l := &ledger{t: t, keys: map[consensus.Position]string{}}
 				o := options(t, nodes)
 				o.LogEntries = 50
+				if seed%2 == 1 { // Votes then change hands within a round.
+					o.VoterAbsence = time.Millisecond
+				}
 				o.Setup = func(n *consensustest.Node) { n.Go(func(ctx context.Context) { l.work(ctx, n) }) }
 				s := consensustest.Start(t, o)
 				rng := rand.New(rand.NewPCG(seed, uint64(nodes)))

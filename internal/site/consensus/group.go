@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -50,6 +51,8 @@ type Config struct {
 	// LogEntries is about how many applied entries are kept for members that lag.
 	// Those further behind are sent the state. Zero means 10,000.
 	LogEntries int
+	// VoterAbsence is how long a voter may be down before it is replaced. Zero means 5 s.
+	VoterAbsence time.Duration
 	// Stalled, if set, says why writes to FS are waiting. The member is not Ready meanwhile.
 	Stalled func() error
 	Log     *slog.Logger

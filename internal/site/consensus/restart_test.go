@@ -137,6 +137,53 @@ func TestARestartedVoterHelpsElectNobody(t *testing.T) {
 	expectEverywhere(t, s, "k", "last")
 }
 
+// withoutOne returns a site in which a has been down long enough to lose its vote.
+func withoutOne(t *testing.T) (s *consensustest.Site, a, b, c int) {
+	t.Helper()
+	t.Parallel()
+	o := options(t, 3)
+	o.VoterAbsence = 100 * time.Millisecond
+	s = consensustest.Start(t, o)
+	a, b, c = roles(s)
+	s.Kill(a)
+	s.Eventually("the vote to lapse", func() bool { return !s.Nodes[b].Group.Members()[a].Voter && !s.Nodes[c].Group.Members()[a].Voter })
+	return s, a, b, c
+}
+
+func TestTwoNodesRestartWithoutAThirdThatHasLongBeenDown(t *testing.T) {
+	s, a, b, c := withoutOne(t)
+	old := s.CopyDisk(b)
+	for i, fault := range []func(){
+		func() { s.Boot(b) },
+		func() { s.Kill(b, c); s.Boot(b); s.Boot(c) },
+		func() { s.SetDisk(b, old); s.Boot(b) },
+		func() { s.Kill(c); s.Wipe(c); s.Boot(c) },
+	} {
+		write(t, s.Nodes[c], "k", fmt.Sprint(i))
+		fault()
+		expectEverywhere(t, s, "k", fmt.Sprint(i))
+	}
+	s.Restart(a)
+	s.Eventually("the vote to return", func() bool { return s.Leader().Group.Members()[a].Voter })
+}
+
+// The old disk says that a has no vote. The other survivor knows better.
+func TestAnOldDiskCannotHideThatAVoterHasReturned(t *testing.T) {
+	s, a, b, c := withoutOne(t)
+	old := s.CopyDisk(b)
+	s.Restart(a)
+	s.Eventually("the vote to return", func() bool { return s.Leader().Group.Members()[a].Voter })
+	s.Kill(c)
+	write(t, s.Nodes[a], "k", "last")
+	s.Kill(a, b)
+	s.SetDisk(b, old)
+	s.Boot(b)
+	s.Boot(c)
+	expectStuck(t, s)
+	s.Restart(a)
+	expectEverywhere(t, s, "k", "last")
+}
+
 func TestRecoverGoesOnWithoutAVoter(t *testing.T) {
 	s, a, b, c := hardCase(t, false)
 	expectBlocked(s, c, "--without "+s.Nodes[a].Name)

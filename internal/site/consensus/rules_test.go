@@ -89,14 +89,14 @@ func TestAVoterPromotedInTheUnappliedLogIsWaitedFor(t *testing.T) {
 }
 
 // From any roster, the leader's steps end with the wanted voters, none of them
-// absent while a learner is fit, and never pass through fewer.
+// absent while a learner is fit, and never make a majority smaller.
 func TestVotersConverge(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		members, _ := site(rapid.IntRange(1, 9).Draw(t, "nodes"))
 		leader, ranks := members.Members[0].Run, map[uint64]fitness{}
 		for i := 1; i < len(members.Members); i++ {
 			members.Members[i].Voter = rapid.Bool().Draw(t, "votes")
-			ranks[members.Members[i].Run] = fitness(rapid.IntRange(0, int(absent)).Draw(t, "rank"))
+			ranks[members.Members[i].Run] = fitness(rapid.IntRange(0, int(gone)).Draw(t, "rank"))
 		}
 		least := min(len(members.voters()), members.wantedVoters())
 		for step := 0; ; step++ {
@@ -105,7 +105,7 @@ func TestVotersConverge(t *testing.T) {
 				break
 			}
 			var err error
-			if members, err = members.apply(c, 0); err != nil || step > 20 || len(members.voters()) < least || c.Member.Run == leader {
+			if members, err = members.apply(c, 0); err != nil || step > 20 || quorum(len(members.voters())) < quorum(least) || c.Member.Run == leader {
 				t.Fatalf("step %d is %+v: %v", step, c, err)
 			}
 		}

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -12,6 +13,8 @@ import (
 const (
 	// voterAbsence is how long a voter may be down before a learner takes its place.
 	voterAbsence = 5 * time.Second
+	// goneFactor is how many times longer it keeps its vote if none can.
+	goneFactor = 3
 	// promotionLag is how many entries a learner may be behind and still be promoted.
 	promotionLag = 1024
 )
@@ -24,6 +27,7 @@ const (
 	lagging          // behind, or down for a moment
 	draining         // and caught up
 	absent           // down for long
+	gone             // down for longer still
 )
 
 // keepVoters has the leader keep the wanted number of voters, on fit nodes.
@@ -60,11 +64,13 @@ func (g *Group) rank(r *replica, members roster) map[uint64]fitness {
 			}
 		})
 	})
-	applied := g.Applied()
+	applied, patience := g.Applied(), cmp.Or(g.cfg.VoterAbsence, voterAbsence)
 	ranks := map[uint64]fitness{}
 	for _, m := range members.Members {
-		switch {
-		case g.peers.absence(m.Addr) > voterAbsence:
+		switch absence := g.peers.absence(m.Addr); {
+		case absence > goneFactor*patience:
+			ranks[m.Run] = gone
+		case absence > patience:
 			ranks[m.Run] = absent
 		case g.peers.lost(m) || match[m.Run] < m.Joined || match[m.Run]+promotionLag < applied:
 			ranks[m.Run] = lagging
@@ -79,6 +85,10 @@ func (g *Group) rank(r *replica, members roster) map[uint64]fitness {
 
 // nextVoterChange returns the next step towards the wanted voters. A voter is
 // replaced by promoting its successor first, so there are never too few.
+//
+// One that is gone and has no successor loses its vote all the same, if that
+// leaves a majority the same size. The others are each needed for every commit
+// either way, and a cold start then knows that it need not wait for this one.
 func nextVoterChange(members roster, ranks map[uint64]fitness, leader uint64) (change, bool) {
 	voters := members.voters()
 	worst := slices.MaxFunc(voters, func(a, b Member) int {
@@ -100,10 +110,11 @@ func nextVoterChange(members roster, ranks map[uint64]fitness, leader uint64) (c
 		return change{Op: opDemote, Member: worst}, true
 	case ok && (len(voters) < wanted || ranks[worst.Run] >= draining):
 		return c, true
-	case len(voters) < wanted || ranks[worst.Run] == absent:
-		return learner(draining)
 	}
-	return change{}, false
+	if c, ok := learner(draining); ok && (len(voters) < wanted || ranks[worst.Run] >= absent) {
+		return c, true
+	}
+	return change{Op: opDemote, Member: worst}, ranks[worst.Run] == gone && len(voters) > 2 && quorum(len(voters)-1) == quorum(len(voters))
 }
 
 // handOver passes the leadership to a fit voter, if there is one.

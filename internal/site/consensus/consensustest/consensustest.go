@@ -30,10 +30,11 @@ type Options struct {
 	// Site is the site's name, "site" by default. Nodes are Site-1, Site-2 and so on.
 	Site string
 	// Mesh lets several sites trust one another.
-	Mesh        *rpctest.Mesh
-	Commands    []consensus.AnyCommand
-	OnColdStart func(tx kv.Tx, at consensus.Position, nonce [16]byte)
-	LogEntries  int
+	Mesh         *rpctest.Mesh
+	Commands     []consensus.AnyCommand
+	OnColdStart  func(tx kv.Tx, at consensus.Position, nonce [16]byte)
+	LogEntries   int
+	VoterAbsence time.Duration
 	// WrapFS, if set, stands between node i's member and its disk.
 	WrapFS func(i int, fs vfs.FS) vfs.FS
 	// Guard, if set, is asked about every caller that Cut does not refuse.
@@ -139,7 +140,7 @@ func (s *Site) Boot(i int) {
 	cfg := consensus.Config{
 		Self: consensus.Peer{Name: n.Name, Addr: n.Addr}, Founders: s.founders,
 		FS: n.FS, Dir: "consensus", Mux: n.Mux, Client: n.Client,
-		Commands: s.options.Commands, OnColdStart: s.options.OnColdStart, LogEntries: s.options.LogEntries,
+		Commands: s.options.Commands, OnColdStart: s.options.OnColdStart, VoterAbsence: s.options.VoterAbsence, LogEntries: s.options.LogEntries,
 	}
 	if s.options.WrapFS != nil {
 		cfg.FS = s.options.WrapFS(i, n.FS)
