@@ -13,7 +13,7 @@ import (
 
 const (
 	// A filter is built with roomyBits for each name, and again when its names have doubled.
-	roomyBits = 20
+	roomyBits = 32
 	// leastNames is what the smallest filter is built for.
 	leastNames = 1024
 	// maxNewcomers bounds the newcomers of all partitions, at 70 to 140 MB.
