@@ -113,11 +113,14 @@ func (t *term) collect(ctx context.Context, plan *schedule, horizon consensus.Po
 	began, more := time.Now(), true
 	report := api.Collection{WaitingFor: []string{}}
 	var watch stopwatch
-	err := persist(ctx, func() error {
-		watch.turnTo(stepRelease)
-		held, err := t.Release(ctx)
-		if err != nil {
-			return err
+	var held []api.Holdback
+	released := false // It can take seconds, so a further attempt does without.
+	err := persist(ctx, func() (err error) {
+		if watch.turnTo(stepRelease); !released {
+			if held, err = t.Release(ctx); err != nil {
+				return err
+			}
+			released = true
 		}
 		t.view(func(r kv.Reader) { plan.begin(t.sight(r), asked) })
 		k, err := t.hire(ctx, marking)
