@@ -56,19 +56,58 @@ func (l *lane) retire(ctx context.Context) error {
 	})
 }
 
-// awaitStanding waits until every site knows whether this lane's is retired.
+// awaitStanding waits until known.
 func (l *lane) awaitStanding(ctx context.Context, retired bool) error {
+	if !l.eventually(ctx, func() bool { return l.known(ctx, retired) }) {
+		return errors.New("not every site has heard of the change")
+	}
+	return nil
+}
+
+// known reports whether every site has this lane's as retired, or else as a member.
+func (l *lane) known(ctx context.Context, retired bool) bool {
 	type member struct {
 		Name    string
 		Retired bool
 	}
-	for _, site := range l.mesh.Sites {
-		if !l.eventually(ctx, func() bool {
-			var known struct{ Sites []member }
-			return site.Ask(ctx, &known, "site", "list") == nil && slices.Contains(known.Sites, member{l.site.Name, retired})
-		}) {
-			return errors.New(site.Name + " has not heard of the change")
+	return !slices.ContainsFunc(l.mesh.Sites, func(site *mesh.Site) bool {
+		var reply struct{ Sites []member }
+		return site.Ask(ctx, &reply, "site", "list") != nil || !slices.Contains(reply.Sites, member{l.site.Name, retired})
+	})
+}
+
+// addSite keeps the last site out of the mesh for the first third of the load.
+const addSite = "add-site"
+
+// newcomer returns the actor that adds this lane's site, amid the others' faults.
+// Until then the site counts as retired: nothing waits for it, and it serves nobody.
+func (l *lane) newcomer() actor {
+	absence := &checker.Event{Kind: checker.Fault, Fault: addSite, Site: l.site.Name, Effect: checker.Retired}
+	l.history.Begin(absence)
+	l.unborn.Store(absence)
+	rng := l.stream(newcomerStream)
+	return actor{rng, l.Duration / 3, l.Duration/3 + time.Millisecond, func(ctx context.Context) error {
+		if l.unborn.Load() == nil {
+			return nil
 		}
-	}
-	return nil
+		l.say("%s %s", addSite, l.site.Name)
+		args := []string{"site", "add", l.site.Name, "--kit", l.mesh.Kit, "--trash", trash.String()}
+		for _, node := range l.site.Nodes {
+			args = append(args, node.Address)
+		}
+		// It is asked for until all know of it, since a sponsor may be wiped before it has told another.
+		var err error
+		if !l.eventually(ctx, func() bool {
+			l.kit.Lock()
+			defer l.kit.Unlock()
+			if err = pick(rng, l.mesh.Sites[:l.site.Index]).Ask(ctx, nil, args...); err == nil {
+				err = l.start(l.site.Nodes...)
+			}
+			return err == nil && l.known(ctx, false)
+		}) {
+			return errors.Join(errors.New("not every site knows of "+l.site.Name), err)
+		}
+		defer l.unborn.Store(nil)
+		return l.endFault(ctx, absence, l.Settle, l.site.Name)
+	}}
 }

@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -44,6 +45,9 @@ const trash = 3 * time.Second
 // carried out: what the product does wrong is in the Result.
 func Run(ctx context.Context, cfg Config, lab mesh.Config) (Result, error) {
 	lab.Trash, lab.LogDir = trash.String(), cfg.Evidence
+	if slices.Contains(cfg.Faults, addSite) {
+		lab.Unborn = 1
+	}
 	m, err := mesh.Start(ctx, lab)
 	if err != nil {
 		return Result{}, err
@@ -157,6 +161,7 @@ const (
 	sampleStream
 	collectorStreams
 	churnStreams
+	newcomerStream
 )
 
 func (c Config) stream(n int) *rand.Rand { return rand.New(rand.NewPCG(c.Seed, uint64(n))) }

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meshvault/internal/lab/checker"
@@ -28,7 +29,8 @@ type Fault struct {
 
 	// alone makes it wait for all other faults to heal, and holds them off.
 	alone bool
-	run   func(*lane, context.Context) error
+	// run is nil for a fault that happens once, and is not in the deck.
+	run func(*lane, context.Context) error
 }
 
 // Faults lists every kind of fault.
@@ -54,6 +56,7 @@ func Faults() []Fault {
 		{Name: "split", run: (*lane).split, Links: true, Peers: true},
 		{Name: "throttle", run: (*lane).throttle, Peers: true, OptIn: true, alone: true},
 		{Name: "retire", run: (*lane).retire, Peers: true, OptIn: true, alone: true},
+		{Name: addSite, Peers: true, OptIn: true},
 	}
 }
 
@@ -70,6 +73,8 @@ type saboteur struct {
 	striking sync.RWMutex
 	// kit is locked by whoever rewrites the kit's list of sites.
 	kit sync.Mutex
+	// unborn is open until the last site has been added, and otherwise nil.
+	unborn atomic.Pointer[checker.Event]
 	// skewed is open from the first wrong clock until finish.
 	skewed    *checker.Event
 	firstSkew sync.Once
@@ -95,13 +100,16 @@ func newSaboteur(w *workload, m *mesh.Mesh, network *links.Network) *saboteur {
 // lanes returns the actors. Sites go through one shuffled deck of faults from
 // different places in it, so that even a short drill meets most kinds.
 func (s *saboteur) lanes() (actors []actor) {
-	deck := slices.DeleteFunc(Faults(), func(f Fault) bool { return !slices.Contains(s.Faults, f.Name) })
+	deck := slices.DeleteFunc(Faults(), func(f Fault) bool { return !slices.Contains(s.Faults, f.Name) || f.run == nil })
 	s.stream(deckStream).Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
 	for i, site := range append(slices.Clone(s.mesh.Sites), nil) {
 		l := &lane{saboteur: s, site: site, rng: s.stream(faultStreams + i), offsets: map[*mesh.Node]time.Duration{}}
 		if site != nil {
 			l.founders, l.named = slices.Clone(site.Nodes), len(site.Nodes)
 			s.all = append(s.all, l)
+			if i == len(s.mesh.Sites)-1 && slices.Contains(s.Faults, addSite) {
+				actors = append(actors, l.newcomer())
+			}
 		}
 		own := slices.DeleteFunc(slices.Clone(deck), func(f Fault) bool { return f.Links != (site == nil) })
 		if len(own) == 0 {
@@ -117,6 +125,9 @@ func (s *saboteur) lanes() (actors []actor) {
 }
 
 func (l *lane) cause(ctx context.Context, f Fault) error {
+	if unborn := l.unborn.Load(); unborn != nil && (f.alone || l.site != nil && l.site.Name == unborn.Site) {
+		return nil
+	}
 	lock := l.striking.RLocker()
 	if f.alone {
 		lock = &l.striking

@@ -25,6 +25,7 @@ type Config struct {
 	Network *links.Network // nil runs everything on loopback, which needs no privileges
 	Sites   int            // the network's, or else 4, if zero
 	Nodes   int            // at each site; 3 if zero
+	Unborn  int            // how many of the last sites are only laid out, for `site add`
 	Trash   string         // as in mesh.toml; the program's default if empty
 	Env     []string       // KEY=value for every node and command
 }
@@ -53,8 +54,10 @@ func Start(ctx context.Context, cfg Config) (*Mesh, error) {
 	if _, err := proc.Here().Succeed(ctx, m.command(nil, "init", file, "--out", m.Kit)); err != nil {
 		return nil, err
 	}
-	for _, node := range m.Nodes() {
-		err = cmp.Or(err, node.Start())
+	for _, site := range m.founders() {
+		for _, node := range site.Nodes {
+			err = cmp.Or(err, node.Start())
+		}
 	}
 	if err == nil {
 		ctx, cancel := context.WithTimeout(ctx, startTimeout)
@@ -122,10 +125,12 @@ func SiteName(index int) string {
 	return fmt.Sprintf("site%d", index)
 }
 
+func (m *Mesh) founders() []*Site { return m.Sites[:len(m.Sites)-m.cfg.Unborn] }
+
 // description returns mesh.toml.
 func (m *Mesh) description() string {
 	var b strings.Builder
-	for _, site := range m.Sites {
+	for _, site := range m.founders() {
 		fmt.Fprintf(&b, "[[site]]\nname = %q\nnodes = [\n", site.Name)
 		for _, node := range site.Nodes {
 			fmt.Fprintf(&b, "  %q,\n", node.Address)
@@ -153,9 +158,9 @@ func (m *Mesh) Nodes() (nodes []*Node) {
 	return nodes
 }
 
-// WaitHealthy waits until every site says that it is healthy.
+// WaitHealthy waits until every founding site says that it is healthy.
 func (m *Mesh) WaitHealthy(ctx context.Context) error {
-	for _, site := range m.Sites {
+	for _, site := range m.founders() {
 		if err := site.WaitHealthy(ctx); err != nil {
 			return err
 		}
