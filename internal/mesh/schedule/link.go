@@ -40,8 +40,9 @@ type Link[K comparable] struct {
 	Site string
 
 	queues [bands]queue[K]
-	// load and count are the likely bytes and the number of the jobs whose via is this link.
-	load, count int
+	// flying are the jobs whose via is this link, oldest first, and load is their likely bytes.
+	flying []*Job[K]
+	load   int
 	// owed is the expected bytes of all unfinished jobs that Site holds.
 	owed int64
 	// waiting is the part of owed that has not started.
@@ -97,7 +98,9 @@ func (l *Link[K]) Rest(until time.Time) { l.restUntil = until }
 
 // Patience returns how long a job that starts now should take at the very most. It
 // is generous: a link may have become ten times slower, and giving up wastes what has arrived.
-func (l *Link[K]) Patience() time.Duration { return 20*time.Second + 10*l.arrival(0) }
+func (l *Link[K]) Patience() time.Duration {
+	return 20*time.Second + 10*(l.roundTrip()+timeFor(l.load, l.speed()))
+}
 
 func (l *Link[K]) roundTrip() time.Duration {
 	if l.trip == 0 {
@@ -123,16 +126,33 @@ func (l *Link[K]) speed() float64 {
 	return rate
 }
 
+// progress is the link's speed, or less if what is in flight has been arriving more slowly.
+func (l *Link[K]) progress(now time.Time) float64 {
+	if len(l.flying) == 0 {
+		return l.speed()
+	}
+	oldest := l.flying[0].flight
+	flowing := now.Sub(oldest.at) - l.roundTrip()
+	if flowing <= 0 {
+		return l.speed()
+	}
+	return min(l.speed(), float64(l.delivered-oldest.delivered+int64(max(oldest.size, 1)))/flowing.Seconds())
+}
+
 // arrival estimates when that many more bytes would have arrived, if all started now.
-func (l *Link[K]) arrival(more int) time.Duration {
-	seconds := func(bytes int) time.Duration { return time.Duration(float64(bytes) / l.speed() * float64(time.Second)) }
-	return max(l.roundTrip(), seconds(l.load)) + seconds(more)
+func (l *Link[K]) arrival(now time.Time, more int) time.Duration {
+	rate := l.progress(now)
+	return max(l.roundTrip(), timeFor(l.load, rate)) + timeFor(more, rate)
+}
+
+func timeFor(bytes int, rate float64) time.Duration {
+	return time.Duration(min(float64(bytes)/rate, 1e9) * float64(time.Second))
 }
 
 func (l *Link[K]) room(now time.Time) bool {
 	l.pace.rate = l.speed()
-	paced := l.pace.open(now, burst) || l.count == 0
-	return paced && l.load < l.window() && l.count < maxMoving && !now.Before(l.restUntil) && l.limit.open(now, l.limit.rate/4)
+	paced := l.pace.open(now, burst) || len(l.flying) == 0
+	return paced && l.load < l.window() && len(l.flying) < maxMoving && !now.Before(l.restUntil) && l.limit.open(now, l.limit.rate/4)
 }
 
 func (l *Link[K]) offer(j *Job[K]) {
@@ -172,7 +192,7 @@ func (l *Link[K]) start(now time.Time, j *Job[K], size int) flight {
 		l.credit += float64(size) * backlogShare
 	}
 	l.load += size
-	l.count++
+	l.flying = append(l.flying, j)
 	l.limit.spend(size)
 	l.pace.spend(size)
 	return flight{reading{now, l.delivered}, l.load >= l.window(), size}

@@ -71,6 +71,8 @@ type Job[K comparable] struct {
 	// via is the link that carries the job now, or nil while it waits.
 	via    *Link[K]
 	flight flight
+	// moved is set once it has been recalled, which happens only once.
+	moved bool
 }
 
 func (j *Job[K]) rank() time.Time {
@@ -84,8 +86,12 @@ type Scheduler[K comparable] struct {
 	luck  *rand.Rand
 	// inbound caps all links together.
 	inbound allowance
+	// waiting is the expected bytes of the jobs that have not started.
+	waiting int
 	// yield is that of the jobs that were the first of their flows.
 	yield Yield
+	// recalled is the job that was recalled and has not come back yet, if any.
+	recalled *Job[K]
 }
 
 // New returns a scheduler without links or jobs. Each site must use its own seed.
@@ -119,6 +125,7 @@ func (s *Scheduler[K]) Add(now time.Time, key K, size int, band Band, flow *Flow
 	}
 	flow.turn = flow.turn.Add(time.Duration(float64(size) / nominalRate * float64(time.Second)))
 	luck := time.Duration(s.luck.Int64N(int64(scatter + flow.turn.Sub(now))))
+	s.waiting += size
 	s.jobs[key] = &Job[K]{Key: key, Size: size, flow: flow, band: band, turn: flow.turn.Add(luck)}
 }
 
@@ -169,12 +176,12 @@ func (s *Scheduler[K]) Next(now time.Time) (key K, site string, ok bool) {
 		return key, "", false
 	}
 	// The link that would deliver soonest chooses first, so that a last segment does not take the slowest.
-	slices.SortFunc(s.links, func(a, b *Link[K]) int { return cmp.Compare(a.arrival(0), b.arrival(0)) })
+	slices.SortFunc(s.links, func(a, b *Link[K]) int { return cmp.Compare(a.arrival(now, 0), b.arrival(now, 0)) })
 	for _, l := range s.links {
 		if !l.room(now) {
 			continue
 		}
-		if j := l.next(); j != nil && !s.soonerElsewhere(now, j, l) {
+		if j := l.next(); j != nil && !s.soonerElsewhere(now, j, l) && !s.pastItsShare(now, j, l) {
 			j.via, j.flight = l, l.start(now, j, s.likely(j))
 			j.flow.started++
 			j.version++
@@ -201,15 +208,32 @@ func (s *Scheduler[K]) likely(j *Job[K]) int {
 // soonerElsewhere reports whether another link would deliver the job before l
 // even if it took all else that waits for it first. So the links end together.
 func (s *Scheduler[K]) soonerElsewhere(now time.Time, j *Job[K], l *Link[K]) bool {
-	return l.count > 0 && slices.ContainsFunc(j.holders, func(site string) bool {
+	return len(l.flying) > 0 && slices.ContainsFunc(j.holders, func(site string) bool {
 		other := s.Link(site)
 		return other != l && !now.Before(other.restUntil) &&
-			other.arrival(j.flow.Yield.of(int(other.waiting))) < l.arrival(j.flow.Yield.of(j.Size))
+			other.arrival(now, j.flow.Yield.of(int(other.waiting))) < l.arrival(now, j.flow.Yield.of(j.Size))
 	})
+}
+
+// pastItsShare reports whether the link has half a window in flight and would
+// outlast all the site's work, if that were shared among all links. The other
+// sites may not hold that work yet, but soon will.
+func (s *Scheduler[K]) pastItsShare(now time.Time, j *Job[K], l *Link[K]) bool {
+	if l.load < l.window()/2 {
+		return false
+	}
+	left, rate := j.flow.Yield.of(s.waiting), 0.0
+	for _, other := range s.links {
+		if other.trip > 0 && !now.Before(other.restUntil) {
+			left, rate = left+other.load, rate+other.speed()
+		}
+	}
+	return rate > 0 && l.arrival(now, 0) > timeFor(left, rate)
 }
 
 // wait adds a job to its holders' waiting bytes, or with a sign of -1 takes it away.
 func (s *Scheduler[K]) wait(j *Job[K], sign int) {
+	s.waiting += sign * j.Size
 	for _, site := range j.holders {
 		s.Link(site).waiting += int64(sign * j.Size)
 	}
@@ -258,7 +282,10 @@ func (s *Scheduler[K]) Remove(key K) {
 func (s *Scheduler[K]) land(j *Job[K], moved int) {
 	excess := moved - j.flight.size
 	j.via.load -= j.flight.size
-	j.via.count--
+	j.via.flying = slices.DeleteFunc(j.via.flying, func(other *Job[K]) bool { return other == j })
+	if s.recalled == j {
+		s.recalled = nil
+	}
 	j.via.limit.spend(excess)
 	j.via.pace.spend(excess - growth*moved)
 	s.inbound.spend(excess)
