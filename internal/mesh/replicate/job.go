@@ -1,8 +1,6 @@
 package replicate
 
 import (
-	"context"
-	"errors"
 	"time"
 
 	"meshvault/internal/format/chunk"
@@ -25,8 +23,6 @@ const (
 	thoroughAfter = 10 * time.Second
 )
 
-var errRecalled = errors.New("another link will be sooner")
-
 // job is a segment that the site wants. The director's mutex guards it.
 type job struct {
 	want
@@ -38,8 +34,6 @@ type job struct {
 	backups []*backup
 	needed  bool
 	moving  bool
-	// recall ends the fetch of the attempt that is moving.
-	recall context.CancelFunc
 	// plain is set once a body could not be unpacked, since its bases may be to blame.
 	plain    bool
 	failures int
@@ -118,16 +112,8 @@ func (d *director) dispatch() {
 			if link != inline {
 				coming = append(coming, id)
 			}
-			ctx, recall := context.WithCancel(d.ctx)
-			a.recall = recall
-			d.wg.Go(func() {
-				defer recall()
-				d.carry(ctx, a)
-			})
+			d.wg.Go(func() { d.carry(a) })
 		}
-	}
-	if id, ok := d.queue.Recall(time.Now()); ok {
-		d.jobs[id].recall()
 	}
 	d.mu.Unlock()
 	if len(coming) > 0 {
@@ -172,17 +158,14 @@ func (d *director) begin(j *job, link string) *attempt {
 
 // carry has a node fetch and unpack the segment. The link is free, and other
 // sites may ask for the segment, as soon as its bytes have arrived.
-func (d *director) carry(ctx context.Context, a *attempt) {
+func (d *director) carry(a *attempt) {
 	start := time.Now()
-	result, err := consensus.CallMember(ctx, d.Group, d.Client, a.worker, doFetch, &a.order)
+	result, err := consensus.CallMember(d.ctx, d.Group, d.Client, a.worker, doFetch, &a.order)
 	fetchTime := time.Since(start)
 	if err == nil && result.Failure != nil {
 		err = result.Failure
 	}
 	fetched := err == nil
-	if !fetched && ctx.Err() != nil {
-		err = errRecalled
-	}
 	if fetched {
 		d.mu.Lock()
 		d.queue.Done(time.Now(), a.id, result.Moved)
@@ -233,11 +216,6 @@ func (d *director) conclude(a *attempt, fetched bool, err error) (again bool) {
 	d.attempts--
 	for _, b := range a.backups {
 		b.unpacker = a.worker.ID
-	}
-	if errors.Is(err, errRecalled) {
-		a.moving = false
-		d.queue.Retry(a.id)
-		return true
 	}
 	if a.failures++; err == nil || a.failures >= maxFailures || rpc.CodeOf(err) == rpc.Full {
 		return false

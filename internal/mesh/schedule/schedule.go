@@ -71,8 +71,6 @@ type Job[K comparable] struct {
 	// via is the link that carries the job now, or nil while it waits.
 	via    *Link[K]
 	flight flight
-	// moved is set once it has been recalled, which happens only once.
-	moved bool
 }
 
 func (j *Job[K]) rank() time.Time {
@@ -90,8 +88,6 @@ type Scheduler[K comparable] struct {
 	waiting int
 	// yield is that of the jobs that were the first of their flows.
 	yield Yield
-	// recalled is the job that was recalled and has not come back yet, if any.
-	recalled *Job[K]
 }
 
 // New returns a scheduler without links or jobs. Each site must use its own seed.
@@ -283,9 +279,6 @@ func (s *Scheduler[K]) land(j *Job[K], moved int) {
 	excess := moved - j.flight.size
 	j.via.load -= j.flight.size
 	j.via.flying = slices.DeleteFunc(j.via.flying, func(other *Job[K]) bool { return other == j })
-	if s.recalled == j {
-		s.recalled = nil
-	}
 	j.via.limit.spend(excess)
 	j.via.pace.spend(excess - growth*moved)
 	s.inbound.spend(excess)
