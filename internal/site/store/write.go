@@ -27,6 +27,9 @@ const (
 	// only for fullEnough bytes, so that small writes share packs and fsyncs.
 	eagerPacks, maxPacks = 2, 6
 	fullEnough           = 4 << 20
+	// packGap is the least time between smaller packs, after the first two. Whatever
+	// its size, a pack costs the site a file on each node and an entry in the log.
+	packGap = 100 * time.Millisecond
 
 	// persistFor is how long a write waits for enough nodes to come up.
 	persistFor = 20 * time.Second
@@ -46,6 +49,10 @@ type writer struct {
 type lane struct {
 	queue    []*job
 	inFlight int
+	// due is when the small packs so far have been paid for, at packGap each.
+	due time.Time
+	// alarm, if set, will dispatch again.
+	alarm *time.Timer
 }
 
 // job is the part of a write that fits in one pack.
@@ -145,7 +152,7 @@ func (s *Store) dispatch(w *lane) {
 		for n < len(w.queue) && total.add(w.queue[n].load) {
 			n++
 		}
-		if w.inFlight >= eagerPacks && total.size < fullEnough && n == len(w.queue) {
+		if total.size < fullEnough && n == len(w.queue) && (w.inFlight >= eagerPacks || !s.paced(w)) {
 			return
 		}
 		jobs := slices.Clone(w.queue[:n])
@@ -166,6 +173,24 @@ func (s *Store) dispatch(w *lane) {
 			s.dispatch(w)
 		})
 	}
+}
+
+// paced reports whether a small pack may start now. If not, it has dispatch called when one may.
+func (s *Store) paced(w *lane) bool {
+	now := time.Now()
+	owed := max(w.due.Sub(now), 0)
+	early := owed - packGap
+	if early <= 0 {
+		w.due = now.Add(owed + packGap)
+	} else if w.alarm == nil {
+		w.alarm = time.AfterFunc(early, func() {
+			s.writer.mu.Lock()
+			defer s.writer.mu.Unlock()
+			w.alarm = nil
+			s.dispatch(w)
+		})
+	}
+	return early <= 0
 }
 
 func (s *Store) stopWriting() {
