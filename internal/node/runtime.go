@@ -16,8 +16,6 @@ const (
 	// ballastSize lets a small heap take in megabytes of passing data between
 	// collections. A higher GOGC would do that too, but would also multiply a large heap.
 	ballastSize = 128 << 20
-	// hugeSize is the heap that a busy node has.
-	hugeSize = 1 << 30
 	// leastProcessors lets a node that shares its machine still overlap its work.
 	leastProcessors = 4
 )
@@ -34,7 +32,6 @@ func TuneRuntime(cfg *config.Node) (release func()) {
 		runtime.GOMAXPROCS(min(all, max(leastProcessors, (all+sharing-1)/sharing)))
 	}
 	ballast := make([]byte, ballastSize) // never touched, so it takes no memory
-	askForHugePages(hugeSize)
 	return func() { runtime.KeepAlive(ballast) }
 }
 
