@@ -85,23 +85,23 @@ func (f *front) upload(ctx context.Context, req *api.UploadRequest) (*api.Upload
 	if _, err := ownHost(ctx, req.Host); err != nil {
 		return nil, err
 	}
-	blocks, err := verifyUpload(req)
-	if err != nil {
-		return nil, err
-	}
-	if blocks, err = f.Store.Lacking(ctx, blocks); err != nil {
-		return nil, err
-	}
 	var offering sync.WaitGroup
 	defer offering.Wait()
-	if !req.Local {
-		like := make(map[chunk.Name][]chunk.Name, len(req.Like))
-		for i, bases := range req.Like {
-			like[req.Names[i]] = bases[:min(len(bases), api.MaxLike)]
+	err := f.Store.Produce(ctx, func() ([]block.Block, error) {
+		blocks, err := verifyUpload(req)
+		if err == nil {
+			blocks, err = f.Store.Lacking(ctx, blocks)
 		}
-		offering.Go(func() { f.Replicator.Offer(ctx, req.Key, blocks, like) })
-	}
-	if err := f.Store.Write(ctx, blocks); err != nil {
+		if err == nil && !req.Local {
+			like := make(map[chunk.Name][]chunk.Name, len(req.Like))
+			for i, bases := range req.Like {
+				like[req.Names[i]] = bases[:min(len(bases), api.MaxLike)]
+			}
+			offering.Go(func() { f.Replicator.Offer(ctx, req.Key, blocks, like) })
+		}
+		return blocks, err
+	})
+	if err != nil {
 		return nil, err
 	}
 	return &api.UploadResponse{MAC: f.notary.sign(req.Host, req.Names)}, nil

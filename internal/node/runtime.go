@@ -13,6 +13,9 @@ const (
 	// memoryLimit is where the garbage collector starts working harder, to keep a
 	// node under 2 GB plus its cache.
 	memoryLimit = 1700 << 20
+	// gcPercent is half the default. The heap is mostly bytes, which cost a collection
+	// nothing, while pages that it grows onto are dear in a virtual machine.
+	gcPercent = 50
 	// ballastSize lets a small heap take in megabytes of passing data between
 	// collections. A higher GOGC would do that too, but would also multiply a large heap.
 	ballastSize = 128 << 20
@@ -23,6 +26,9 @@ const (
 // TuneRuntime sets up the Go runtime of a process that runs one node, except
 // where the environment has already done so. Call release when the node has stopped.
 func TuneRuntime(cfg *config.Node) (release func()) {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(memoryLimit + cfg.CacheSize)
 	}

@@ -125,7 +125,12 @@ func (c *Client) exchangeLocally(ctx context.Context, path string, request messa
 	var reply []byte
 	err := c.options.Local.dispatch(ctx, call{
 		caller: c.creds.Identity(), path: path, size: request.size(),
-		read:  func() ([]byte, error) { return bytes.Join(request, nil), nil },
+		read: func(body []byte) error {
+			for _, part := range request {
+				body = body[copy(body, part):]
+			}
+			return nil
+		},
 		write: func(m message) { reply = bytes.Join(m, nil) },
 	})
 	if err != nil {

@@ -45,7 +45,7 @@ func (m *Mux) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	if kind == mediaType {
 		err = m.dispatch(r.Context(), call{
 			caller: caller, path: r.URL.Path, size: r.ContentLength,
-			read:  func() ([]byte, error) { return stream.readBody(r.ContentLength) },
+			read:  stream.readBody,
 			write: stream.writeReply,
 		})
 	} else {
@@ -83,14 +83,13 @@ func (s *pacedStream) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (s *pacedStream) readBody(size int64) ([]byte, error) {
+func (s *pacedStream) readBody(body []byte) error {
 	s.read = true
-	body, err := readExactly(s, size)
-	if err != nil {
-		return nil, err
+	if _, err := io.ReadFull(s, body); err != nil {
+		return err
 	}
 	// Left in place, the deadline would cancel a handler that takes long.
-	return body, s.control.SetReadDeadline(time.Time{})
+	return s.control.SetReadDeadline(time.Time{})
 }
 
 func (s *pacedStream) Write(p []byte) (int, error) {

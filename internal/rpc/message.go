@@ -21,6 +21,8 @@ const mediaType = "application/vnd.meshvault.1"
 type Bulk struct {
 	// Parts are sent back to back, and arrive as one, which the receiver owns.
 	Parts [][]byte `cbor:"-" json:"-"`
+	// Lent are buffers that go back to package buffer once a reply has been sent.
+	Lent [][]byte `cbor:"-" json:"-"`
 }
 
 // Bytes returns the bulk in one piece. It copies only if there are several.

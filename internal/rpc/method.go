@@ -28,6 +28,9 @@ type Method[Req, Resp any] struct {
 	Reserve int64
 	// Prompt calls never wait their turn. They must be small and return at once.
 	Prompt bool
+	// Borrows says that nothing refers to a request's bulk once the handler has
+	// returned, so its memory can be used again.
+	Borrows bool
 	// Serial replies that share a connection are sent one after another, so that
 	// the first is whole early. Other replies are interleaved with them.
 	Serial bool
@@ -35,11 +38,11 @@ type Method[Req, Resp any] struct {
 
 // Handle serves the method on mux. It panics if the path is taken.
 func (m Method[Req, Resp]) Handle(mux *Mux, handler func(context.Context, *Req) (*Resp, error)) {
-	r := &route{path: m.Path, allow: m.Allow, maxBytes: m.MaxBytes, reserve: m.Reserve, prompt: m.Prompt, serial: m.Serial}
+	r := &route{path: m.Path, allow: m.Allow, maxBytes: m.MaxBytes, reserve: m.Reserve, prompt: m.Prompt, serial: m.Serial, borrows: m.Borrows}
 	if r.maxBytes == 0 {
 		r.maxBytes = DefaultMaxBytes
 	}
-	r.serve = func(ctx context.Context, body []byte) (message, error) {
+	r.serve = func(ctx context.Context, body []byte, lent *[][]byte) (message, error) {
 		req := new(Req)
 		if err := decode(body, req); err != nil {
 			return nil, Errorf(Invalid, "malformed request: %v", err)
@@ -54,6 +57,9 @@ func (m Method[Req, Resp]) Handle(mux *Mux, handler func(context.Context, *Req) 
 		}
 		if resp == nil {
 			resp = new(Resp)
+		}
+		if carrier, ok := any(resp).(bulkCarrier); ok {
+			*lent = append(*lent, carrier.bulk().Lent...)
 		}
 		return encode(resp)
 	}

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"meshvault/internal/buffer"
 	"meshvault/internal/trust"
 )
 
@@ -29,12 +30,12 @@ type Mux struct {
 }
 
 type route struct {
-	path              string
-	allow             Access
-	maxBytes, reserve int64
-	prompt, serial    bool
-	nodes             *stages
-	serve             func(ctx context.Context, body []byte) (message, error)
+	path                    string
+	allow                   Access
+	maxBytes, reserve       int64
+	prompt, serial, borrows bool
+	nodes                   *stages
+	serve                   func(ctx context.Context, body []byte, lent *[][]byte) (message, error)
 }
 
 // Outcome describes a finished call.
@@ -144,7 +145,7 @@ type call struct {
 	caller trust.Identity
 	path   string
 	size   int64
-	read   func() ([]byte, error)
+	read   func(body []byte) error
 	write  func(message)
 }
 
@@ -202,8 +203,15 @@ func (m *Mux) admitAndServe(ctx context.Context, r *route, c call, outcome *Outc
 	if err := t.enter(ctx, stages.receiving, c.size); err != nil {
 		return err
 	}
-	body, err := c.read()
-	if err != nil {
+	var body []byte
+	var lent [][]byte
+	if r.borrows {
+		body = buffer.Get(int(c.size))
+		lent = append(lent, body)
+	} else {
+		body = make([]byte, c.size)
+	}
+	if err := c.read(body); err != nil {
 		return Errorf(Unavailable, "read request: %w", err)
 	}
 	outcome.Received = c.size
@@ -217,7 +225,7 @@ func (m *Mux) admitAndServe(ctx context.Context, r *route, c call, outcome *Outc
 	if err := t.enter(ctx, stages.working, callOverhead+c.size+items*itemBytes+r.reserve); err != nil {
 		return err
 	}
-	reply, err := m.serve(ctx, r, body)
+	reply, err := m.serve(ctx, r, body, &lent)
 	if err != nil {
 		return err
 	}
@@ -239,16 +247,19 @@ func (m *Mux) admitAndServe(ctx context.Context, r *route, c call, outcome *Outc
 		}
 	}
 	c.write(reply)
+	for _, b := range lent {
+		buffer.Put(b)
+	}
 	return nil
 }
 
 // serve keeps a bug in one handler from taking the node down.
-func (m *Mux) serve(ctx context.Context, r *route, body []byte) (reply message, err error) {
+func (m *Mux) serve(ctx context.Context, r *route, body []byte, lent *[][]byte) (reply message, err error) {
 	defer func() {
 		if p := recover(); p != nil {
 			m.log.Error("handler panicked", "method", r.path, "panic", fmt.Sprint(p), "stack", string(debug.Stack()))
 			err = Errorf(Internal, "node %s hit a bug in %s; its log has the details", m.addr, r.path)
 		}
 	}()
-	return r.serve(ctx, body)
+	return r.serve(ctx, body, lent)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"meshvault/internal/buffer"
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/patch"
@@ -64,28 +65,32 @@ func (r *Replicator) unpack(ctx context.Context, p *parcel) (*rpc.Empty, error) 
 	if b == nil {
 		return nil, rpc.Errorf(rpc.NotFound, "the segment was dropped before it was unpacked")
 	}
-	blocks, err := r.decode(ctx, b)
-	if err != nil {
-		return nil, err
+	var room []byte
+	err := r.Store.Produce(ctx, func() ([]block.Block, error) {
+		blocks, err := r.decode(ctx, b, &room)
+		if err == nil && p.Surplus {
+			return r.Store.Lacking(ctx, blocks)
+		}
+		return blocks, err
+	})
+	if err == nil { // A write that failed may still be reading it.
+		buffer.Put(room)
 	}
-	if p.Surplus {
-		return &rpc.Empty{}, r.Store.Put(ctx, blocks)
-	}
-	return &rpc.Empty{}, r.Store.Write(ctx, blocks)
+	return &rpc.Empty{}, err
 }
 
-func (r *Replicator) decode(ctx context.Context, b *body) ([]block.Block, error) {
-	if err := r.coders.Acquire(ctx, 1); err != nil {
+func (r *Replicator) decode(ctx context.Context, b *body, room *[]byte) ([]block.Block, error) {
+	if err := r.decoders.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer r.coders.Release(1)
-	return b.decode(ctx, r.Store.GetBases)
+	defer r.decoders.Release(1)
+	return b.decode(ctx, r.Store.GetBases, room)
 }
 
 // decode returns a body's chunks in the segment's order, so that a file's
 // chunks stay together in their pack. A body that is damaged, or that lacks
-// one of the segment's names, is Invalid.
-func (b *body) decode(ctx context.Context, read func(context.Context, []chunk.Name) ([]*patch.Chunk, error)) ([]block.Block, error) {
+// one of the segment's names, is Invalid. The chunks that were patched lie in *room.
+func (b *body) decode(ctx context.Context, read func(context.Context, []chunk.Name) ([]*patch.Chunk, error), room *[]byte) ([]block.Block, error) {
 	parsed, err := segment.Parse(b.data, len(b.segment.Bases))
 	if err != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "%w", err)
@@ -106,7 +111,8 @@ func (b *body) decode(ctx context.Context, read func(context.Context, []chunk.Na
 			bases[i], found = found[0], found[1:]
 		}
 	}
-	patched, blocks, err := parsed.Decode(bases, make([]byte, parsed.PatchedSize()))
+	*room = buffer.Get(parsed.PatchedSize())
+	patched, blocks, err := parsed.Decode(bases, *room)
 	if errors.Is(err, segment.ErrCorrupt) || errors.Is(err, segment.ErrNoBase) {
 		return nil, rpc.Errorf(rpc.Invalid, "%w", err)
 	}

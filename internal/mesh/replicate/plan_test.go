@@ -48,7 +48,7 @@ func FuzzPlan(f *testing.F) {
 		bodies, err := splitPlan(parts, bulk)
 		for i := 0; i < len(bodies) && err == nil; i++ {
 			var blocks []block.Block
-			blocks, err = bodies[i].decode(t.Context(), stored)
+			blocks, err = bodies[i].decode(t.Context(), stored, new([]byte))
 			for _, b := range blocks {
 				again, err := block.Decode(b.Encoded)
 				if err != nil || !slices.EqualFunc(again.Chunks, b.Chunks, func(x, y chunk.Chunk) bool {

@@ -63,8 +63,9 @@ type Replicator struct {
 	reach  int // rpc.Reach
 	// encodings makes sites that want the same segment share one encoding of it.
 	encodings singleflight.Group
-	// coders bounds the segments being encoded or decoded, and so their memory.
-	coders *semaphore.Weighted
+	// encoders and decoders bound the segments being worked on, and so their memory.
+	// They are apart so that the links never wait behind what has already arrived.
+	encoders, decoders *semaphore.Weighted
 	// spare bounds thorough encodings, which may only use idle processors.
 	spare *semaphore.Weighted
 	// limits are the rate caps in force now.
@@ -78,9 +79,11 @@ type Replicator struct {
 // New serves replication's calls on the node's Mux.
 func New(c Config) *Replicator {
 	cpus := int64(runtime.GOMAXPROCS(0))
+	coders := min(max(cpus/2, 3), 12) // Each expands its bases on several processors.
 	r := &Replicator{
 		Config: c, site: c.Credentials.Identity().Site, bodies: newBodies(bodyBudget), reach: rpc.Reach(),
-		coders: semaphore.NewWeighted(min(2*cpus+2, 24)), spare: semaphore.NewWeighted(max(1, min(cpus/2, 8))),
+		encoders: semaphore.NewWeighted(coders), decoders: semaphore.NewWeighted(coders),
+		spare: semaphore.NewWeighted(max(1, min(cpus/2, 8))),
 	}
 	r.limits.Store(new([]api.Limit))
 	r.returned.Store(new(map[string]bool))

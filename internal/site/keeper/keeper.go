@@ -21,7 +21,7 @@ import (
 // The calls that a keeper serves.
 var (
 	// Put stores a shard durably. It fails with Full if the disk won't take it.
-	Put = rpc.Method[PutRequest, rpc.Empty]{Path: "/store/put", Allow: rpc.SiteNodes, MaxBytes: 64 << 20}
+	Put = rpc.Method[PutRequest, rpc.Empty]{Path: "/store/put", Allow: rpc.SiteNodes, MaxBytes: 64 << 20, Borrows: true}
 	// Read returns parts of any number of shards.
 	Read = rpc.Method[ReadRequest, ReadReply]{Path: "/store/read", Allow: rpc.SiteNodes, MaxBytes: 16 << 20}
 )
@@ -160,6 +160,7 @@ func (k *Keeper) read(ctx context.Context, req *ReadRequest) (*ReadReply, error)
 		}
 		reading, err := k.Disk.Read(want.Name, want.Size, want.Ranges)
 		reply.Answers[i].Reading, reply.Parts = reading, append(reply.Parts, reading.Parts...)
+		reply.Lent = append(reply.Lent, reading.Buffers...)
 		if err != nil {
 			reply.Answers[i].Error = err.Error()
 		}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 
+	"meshvault/internal/buffer"
 	"meshvault/internal/format/pack"
 )
 
@@ -15,6 +16,8 @@ import (
 type Reading struct {
 	// Parts holds the bytes of each range, unless the file is Gone.
 	Parts [][]byte `cbor:"-"`
+	// Buffers hold the Parts, and may go back to package buffer after them.
+	Buffers [][]byte `cbor:"-"`
 	// Gone says that there is no such file.
 	Gone bool
 	// Rotten lists the pages that failed their check. Their bytes are in Parts
@@ -54,7 +57,7 @@ func (d *Disk) Read(n Name, size uint32, ranges []pack.Range) (Reading, error) {
 		if err != nil {
 			return Reading{}, err
 		}
-		reading.Rotten = append(reading.Rotten, rotten...)
+		reading.Rotten, reading.Buffers = append(reading.Rotten, rotten...), append(reading.Buffers, data)
 		for _, r := range ranges[:run] {
 			reading.Parts = append(reading.Parts, data[int(r.Offset)-first*PageSize:][:r.Length])
 		}
@@ -65,7 +68,7 @@ func (d *Disk) Read(n Name, size uint32, ranges []pack.Range) (Reading, error) {
 
 // readPages reads and checks the pages from first up to end.
 func readPages(f io.ReaderAt, n Name, size, first, end int) (data []byte, rotten []uint32, err error) {
-	data = make([]byte, min(end*PageSize, size)-first*PageSize)
+	data = buffer.Get(min(end*PageSize, size) - first*PageSize)
 	sums := make([]byte, (end-first)*sumSize)
 	if err := errors.Join(readAt(f, data, first*PageSize), readAt(f, sums, size+first*sumSize)); err != nil {
 		return nil, nil, err
@@ -80,9 +83,11 @@ func readPages(f io.ReaderAt, n Name, size, first, end int) (data []byte, rotten
 
 // readAt leaves zeros where the file has ended, for the checks to find.
 func readAt(f io.ReaderAt, buf []byte, offset int) error {
-	if _, err := f.ReadAt(buf, int64(offset)); !errors.Is(err, io.EOF) {
+	n, err := f.ReadAt(buf, int64(offset))
+	if !errors.Is(err, io.EOF) {
 		return err
 	}
+	clear(buf[n:])
 	return nil
 }
 
@@ -97,7 +102,8 @@ func (d *Disk) Verify(n Name, size uint32) (bool, error) {
 	}
 	defer f.Close()
 	for first, end := 0, pages(int(size)); first < end; first += step {
-		if _, rotten, err := readPages(f, n, int(size), first, min(first+step, end)); err != nil || len(rotten) > 0 {
+		data, rotten, err := readPages(f, n, int(size), first, min(first+step, end))
+		if buffer.Put(data); err != nil || len(rotten) > 0 {
 			return false, err
 		}
 	}

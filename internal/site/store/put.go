@@ -25,9 +25,5 @@ func (s *Store) Lacking(ctx context.Context, blocks []block.Block) ([]block.Bloc
 
 // Put stores the chunks of blocks that the site lacks.
 func (s *Store) Put(ctx context.Context, blocks []block.Block) error {
-	blocks, err := s.Lacking(ctx, blocks)
-	if err != nil {
-		return err
-	}
-	return s.Write(ctx, blocks)
+	return s.Produce(ctx, func() ([]block.Block, error) { return s.Lacking(ctx, blocks) })
 }

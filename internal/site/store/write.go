@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"meshvault/internal/buffer"
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/pack"
 	"meshvault/internal/format/patch"
@@ -27,9 +28,9 @@ const (
 	// only for fullEnough bytes, so that small writes share packs and fsyncs.
 	eagerPacks, maxPacks = 2, 6
 	fullEnough           = 4 << 20
-	// packGap is the least time between smaller packs, after the first two. Whatever
-	// its size, a pack costs the site a file on each node and an entry in the log.
-	packGap = 100 * time.Millisecond
+	// linger is the longest that a smaller pack waits for writes that are being prepared.
+	// Whatever its size, a pack costs the site a file on each node and an entry in the log.
+	linger = 250 * time.Millisecond
 
 	// persistFor is how long a write waits for enough nodes to come up.
 	persistFor = 20 * time.Second
@@ -42,16 +43,15 @@ type writer struct {
 	mu sync.Mutex
 	// Blocks and patches never share a pack.
 	blocks, patches lane
-	buffers         sync.Pool // of *[]byte
+	// preparing counts the calls of Produce that have yet to queue their blocks.
+	preparing int
 }
 
 // lane is the queue for one kind of pack.
 type lane struct {
 	queue    []*job
 	inFlight int
-	// due is when the small packs so far have been paid for, at packGap each.
-	due time.Time
-	// alarm, if set, will dispatch again.
+	// alarm dispatches again when the first job has lingered.
 	alarm *time.Timer
 }
 
@@ -59,7 +59,8 @@ type lane struct {
 type job struct {
 	blocks []block.Block
 	load
-	done chan<- error
+	queued time.Time
+	done   chan<- error
 }
 
 // load is what counts against the limits of a pack.
@@ -86,31 +87,18 @@ func (l *load) add(more load) bool {
 // applied position sees them. If it fails they may be stored all the same, and
 // the caller must go on leaving their bytes unchanged.
 func (s *Store) Write(ctx context.Context, blocks []block.Block) error {
-	s.noteBusy()
-	for _, b := range blocks {
-		for _, c := range b.Chunks {
-			s.nodes.consider(c) // The gate is about to read it.
-		}
+	return s.Produce(ctx, func() ([]block.Block, error) { return blocks, nil })
+}
+
+// Produce is Write for blocks that take a moment's work to prepare. Meanwhile
+// other small writes wait to share a pack with them.
+func (s *Store) Produce(ctx context.Context, prepare func() ([]block.Block, error)) error {
+	jobs, done, err := s.enqueue(prepare)
+	if err != nil {
+		return err
 	}
-	jobs := split(blocks)
-	done, w := make(chan error, len(jobs)), &s.writer
-	w.mu.Lock()
-	if s.life.Err() != nil {
-		w.mu.Unlock()
-		return errStopping
-	}
-	for _, j := range jobs {
-		if j.done = done; j.patches > 0 {
-			w.patches.queue = append(w.patches.queue, j)
-		} else {
-			w.blocks.queue = append(w.blocks.queue, j)
-		}
-	}
-	s.dispatch(&w.blocks)
-	s.dispatch(&w.patches)
-	w.mu.Unlock()
+	w := &s.writer
 	for range jobs {
-		var err error
 		select {
 		case err = <-done:
 		case <-ctx.Done():
@@ -128,6 +116,44 @@ func (s *Store) Write(ctx context.Context, blocks []block.Block) error {
 		}
 	}
 	return nil
+}
+
+// enqueue returns how many jobs it queued, each of which will report to done.
+func (s *Store) enqueue(prepare func() ([]block.Block, error)) (count int, done chan error, err error) {
+	s.noteBusy()
+	w := &s.writer
+	var jobs []*job
+	w.mu.Lock()
+	w.preparing++
+	w.mu.Unlock()
+	defer func() { // also if prepare panics
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		for _, j := range jobs {
+			if j.done, j.queued = done, time.Now(); j.patches > 0 {
+				w.patches.queue = append(w.patches.queue, j)
+			} else {
+				w.blocks.queue = append(w.blocks.queue, j)
+			}
+		}
+		w.preparing--
+		s.dispatch(&w.blocks)
+		s.dispatch(&w.patches)
+	}()
+	blocks, err := prepare()
+	if err != nil {
+		return 0, nil, err
+	}
+	if s.life.Err() != nil {
+		return 0, nil, errStopping
+	}
+	for _, b := range blocks {
+		for _, c := range b.Chunks {
+			s.nodes.consider(c) // The gate is about to read it.
+		}
+	}
+	jobs = split(blocks)
+	return len(jobs), make(chan error, len(jobs)), nil
 }
 
 // split cuts blocks and patches into runs that each fit in a pack.
@@ -152,7 +178,7 @@ func (s *Store) dispatch(w *lane) {
 		for n < len(w.queue) && total.add(w.queue[n].load) {
 			n++
 		}
-		if total.size < fullEnough && n == len(w.queue) && (w.inFlight >= eagerPacks || !s.paced(w)) {
+		if total.size < fullEnough && n == len(w.queue) && (w.inFlight >= eagerPacks || s.lingers(w)) {
 			return
 		}
 		jobs := slices.Clone(w.queue[:n])
@@ -175,22 +201,21 @@ func (s *Store) dispatch(w *lane) {
 	}
 }
 
-// paced reports whether a small pack may start now. If not, it has dispatch called when one may.
-func (s *Store) paced(w *lane) bool {
-	now := time.Now()
-	owed := max(w.due.Sub(now), 0)
-	early := owed - packGap
-	if early <= 0 {
-		w.due = now.Add(owed + packGap)
-	} else if w.alarm == nil {
-		w.alarm = time.AfterFunc(early, func() {
-			s.writer.mu.Lock()
-			defer s.writer.mu.Unlock()
-			w.alarm = nil
-			s.dispatch(w)
-		})
+// lingers reports whether a small pack should wait for more, and if so sets the alarm.
+func (s *Store) lingers(w *lane) bool {
+	left := linger - time.Since(w.queue[0].queued)
+	if s.writer.preparing == 0 || left <= 0 {
+		return false
 	}
-	return early <= 0
+	if w.alarm != nil {
+		w.alarm.Stop()
+	}
+	w.alarm = time.AfterFunc(left, func() {
+		s.writer.mu.Lock()
+		defer s.writer.mu.Unlock()
+		s.dispatch(w)
+	})
+	return true
 }
 
 func (s *Store) stopWriting() {
@@ -239,8 +264,8 @@ func (s *Store) tryPack(ctx context.Context, v *roster.View, blocks []block.Bloc
 	if err != nil {
 		return err
 	}
-	id, buffer := pack.NewID(), s.writer.buffer(code.Room())
-	sealed := s.Stripes.Cipher(id).Seal(*buffer, blocks)
+	id, room := pack.NewID(), buffer.Get(code.Room())
+	sealed := s.Stripes.Cipher(id).Seal(room, blocks)
 	offer := func(n *roster.Node) []byte { return index.Offer(id, sealed.Entries, n.Report.Held) }
 	shipment := &stripe.Shipment{
 		Pack: packtable.Pack{
@@ -256,17 +281,9 @@ func (s *Store) tryPack(ctx context.Context, v *roster.View, blocks []block.Bloc
 			}
 		}
 	}
-	if err := s.Stripes.Add(ctx, shipment, offerToTheRest, func() { s.writer.buffers.Put(buffer) }); err != nil {
+	if err := s.Stripes.Add(ctx, shipment, offerToTheRest, func() { buffer.Put(room) }); err != nil {
 		return err
 	}
 	s.places.noteWritten(&shipment.Pack, sealed.Entries)
 	return nil
-}
-
-// buffer returns memory for a pack and its parity.
-func (w *writer) buffer(size int) *[]byte {
-	if b, ok := w.buffers.Get().(*[]byte); ok && cap(*b) >= size {
-		return b
-	}
-	return new(make([]byte, 0, size+size/8))
 }
