@@ -27,6 +27,9 @@ import (
 
 const (
 	chunkSize = 8
+	// Each snapshot claims the size that ordinary chunks would give it, or its site
+	// would read it back as a small one.
+	claimedSize = 64 << 10
 	// fileChunks would make files of 16 MiB, were the chunks of ordinary size.
 	fileChunks = 256
 	dataset    = "default"
@@ -115,7 +118,7 @@ func issue(authority *trust.Credentials, host string) (*trust.Credentials, error
 func (c *crowd) backUp(ctx context.Context, site *client.Site, host, snapshot int) error {
 	commit := &api.CommitRequest{
 		Host: hostName(host), Dataset: dataset, Key: record.NewKey(), Paths: [][]byte{[]byte("/")},
-		Files: uint64(c.Chunks+fileChunks-1) / fileChunks, Bytes: uint64(c.Chunks) * chunkSize,
+		Files: uint64(c.Chunks+fileChunks-1) / fileChunks, Bytes: uint64(c.Chunks) * claimedSize,
 	}
 	begun, err := client.Call(ctx, site, api.Begin, &api.BeginRequest{Host: commit.Host, Dataset: dataset, Key: commit.Key})
 	if err != nil {
