@@ -120,5 +120,5 @@ func (t *tour) round(do func([]*client.Site) error, chosen func(visit) bool) (en
 
 // worthAnother reports whether the site may have come back, or was only serving a crowd.
 func (v visit) worthAnother() bool {
-	return errors.Is(v.err, client.ErrUnreachable) && time.Since(v.ended) > staleAfter || errors.Is(v.err, client.ErrSilent)
+	return errors.Is(v.err, client.ErrUnreachable) && time.Since(v.ended) > staleAfter || errors.Is(v.err, client.ErrCrowded)
 }

@@ -48,7 +48,7 @@ func (f *front) begin(ctx context.Context, req *api.BeginRequest) (*api.BeginRes
 		return nil, err
 	}
 	if req.OnePass { // It must learn now of a full site, and not have its uploads dropped as copies of what is damaged.
-		if err := cmp.Or(f.Store.Room(), f.Store.Review(ctx)); err != nil {
+		if err := cmp.Or(f.Store.Room(ctx), f.Store.Review(ctx)); err != nil {
 			return nil, err
 		}
 	}

@@ -105,8 +105,8 @@ func atOnce(t *testing.T, what string, work func(host int) error) {
 	began := time.Now()
 	for i := range took {
 		running.Go(func() {
-			// As the commands do, a host that met only silence tries a second time.
-			if errs[i] = work(i); errors.Is(errs[i], client.ErrSilent) {
+			// As the commands do, a host that found the site crowded tries a second time.
+			if errs[i] = work(i); errors.Is(errs[i], client.ErrCrowded) {
 				errs[i] = work(i)
 			}
 			took[i] = time.Since(began).Round(time.Millisecond)

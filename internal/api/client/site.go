@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -17,9 +18,9 @@ import (
 // ErrUnreachable is wrapped by the error of a call that no node could serve.
 var ErrUnreachable = errors.New("unreachable")
 
-// ErrSilent is wrapped as well if the site's machines take connections, and then
-// say nothing. They are frozen, or serving a crowd.
-var ErrSilent = errors.New("its nodes take connections but don't answer; they may be overloaded")
+// ErrCrowded is wrapped as well if the site doesn't serve although none of its
+// nodes seems dead. They may be frozen, but a crowd looks just the same.
+var ErrCrowded = errors.New("its nodes take connections, so it may be overloaded")
 
 // pingTimeout ends a ping on a connection that is dead without having been closed.
 const pingTimeout = 10 * time.Second
@@ -223,9 +224,9 @@ func (s *Site) suspect(n *node, failed bool) {
 func (s *Site) hopeless(trouble time.Duration) (end bool, problem error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	allGone := true
+	allGone, anyGone := true, false
 	for _, n := range s.nodes {
-		allGone, problem = allGone && n.refused, cmp.Or(problem, n.problem)
+		allGone, anyGone, problem = allGone && n.refused, anyGone || n.refused, cmp.Or(problem, n.problem)
 		if trouble > s.Timing.Outage/2 && (!s.queuing() || n.calls == 0 && !n.failed.IsZero()) {
 			s.pingLocked(n) // The verdict needs every node's word.
 		}
@@ -239,8 +240,8 @@ func (s *Site) hopeless(trouble time.Duration) (end bool, problem error) {
 	case (allGone || problem != nil) && time.Since(s.lastReady) > s.Timing.Outage:
 		limit = min(limit, s.Timing.Outage)
 	}
-	if problem == nil && !allGone && s.rpc.Connected() && time.Since(s.lastReady) > s.Timing.Outage {
-		problem = ErrSilent
+	if !anyGone && s.rpc.Connected() {
+		problem = fmt.Errorf("%w; %w", cmp.Or(problem, errStalled), ErrCrowded)
 	}
 	return trouble > limit, problem
 }

@@ -167,9 +167,7 @@ func (m *menu) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs
 	}
 	root := manifest.Root(c.root)
 	root.ModTime, root.UID, root.GID = manifest.TimeOf(c.time), m.fsys.owner.Uid, m.fsys.owner.Gid
-	t := &tree{
-		fsys: m.fsys, src: m.fsys.cache.Over(m.fsys.lifetime, m.fsys.Source(c.id)),
-		ino: inode(0, where+"/"+c.id.String()),
-	}
-	return t.newInode(ctx, &m.Inode, root, t.ino, out), fs.OK
+	src := m.fsys.cache.Over(m.fsys.lifetime, m.fsys.Source(c.id))
+	top := &node{tree: newTree(m.fsys, src, root, inode(0, where+"/"+c.id.String())), entry: root}
+	return top.newInode(ctx, &m.Inode, top.ino, out), fs.OK
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"iter"
 	"strconv"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fs"
@@ -24,6 +25,16 @@ type tree struct {
 	fsys *filesystem
 	src  chunk.Source
 	ino  uint64
+	// files and folders fetch ahead of a reader that goes through the tree.
+	files, folders browse.Sweep
+}
+
+func newTree(fsys *filesystem, src chunk.Source, root *manifest.Entry, ino uint64) *tree {
+	return &tree{
+		fsys: fsys, src: src, ino: ino,
+		files:   browse.Sweep{Src: src, Root: root, Type: manifest.File},
+		folders: browse.Sweep{Src: src, Root: root, Type: manifest.Dir},
+	}
 }
 
 // inode derives an inode's number from its parent's and its name, so that it
@@ -38,12 +49,30 @@ type node struct {
 	fs.Inode
 	*tree
 	entry *manifest.Entry
+	// up is the folder in which it was first found, and nil at the top.
+	up        *node
+	announced atomic.Bool
 }
 
-func (t *tree) newInode(ctx context.Context, parent *fs.Inode, e *manifest.Entry, ino uint64, out *fuse.EntryOut) *fs.Inode {
+// announce tells a sweep that the node is read for the first time.
+func (n *node) announce(s *browse.Sweep) {
+	if n.up != nil && !n.announced.Swap(true) {
+		s.Opened(n.fsys.lifetime, n.path(), n.up.entry, n.entry)
+	}
+}
+
+// path returns where the node is in its snapshot.
+func (n *node) path() string {
+	if n.up == nil {
+		return "/"
+	}
+	return manifest.Join(n.up.path(), n.entry.Name)
+}
+
+func (n *node) newInode(ctx context.Context, parent *fs.Inode, ino uint64, out *fuse.EntryOut) *fs.Inode {
 	out.SetAttrTimeout(treeTimeout)
-	out.Attr = attr(e)
-	return parent.NewInode(ctx, &node{tree: t, entry: e}, fs.StableAttr{Mode: out.Mode & syscall.S_IFMT, Ino: ino})
+	out.Attr = attr(n.entry)
+	return parent.NewInode(ctx, n, fs.StableAttr{Mode: out.Mode & syscall.S_IFMT, Ino: ino})
 }
 
 func attr(e *manifest.Entry) fuse.Attr {
@@ -65,7 +94,7 @@ func (n *node) inodeOf(e *manifest.Entry) uint64 {
 
 func (n *node) child(ctx context.Context, e *manifest.Entry, out *fuse.EntryOut) *fs.Inode {
 	out.SetEntryTimeout(treeTimeout)
-	return n.newInode(ctx, &n.Inode, e, n.inodeOf(e), out)
+	return (&node{tree: n.tree, entry: e, up: n}).newInode(ctx, &n.Inode, n.inodeOf(e), out)
 }
 
 func (n *node) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.AttrOut) syscall.Errno {
@@ -115,6 +144,7 @@ func (n *node) Open(ctx context.Context, _ uint32) (fs.FileHandle, uint32, sysca
 	if n.entry.Omitted != "" {
 		return nil, 0, n.fsys.errno(ctx, fmt.Errorf("%s was not backed up: %s", n.Path(nil), n.entry.Omitted))
 	}
+	n.announce(&n.files)
 	return &openFile{n, browse.OpenFile(n.fsys.lifetime, n.src, n.entry)}, fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH, fs.OK
 }
 
@@ -150,6 +180,7 @@ type openDir struct {
 func (d *openDir) Readdirent(ctx context.Context) (*fuse.DirEntry, syscall.Errno) {
 	n := d.node
 	if d.next == nil {
+		n.announce(&n.folders)
 		d.next, d.stop = iter.Pull2(manifest.Entries(n.fsys.lifetime, n.src, n.entry.Tree))
 	}
 	more := false

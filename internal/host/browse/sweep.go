@@ -1,0 +1,230 @@
+package browse
+
+import (
+	"context"
+	"math/bits"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/manifest"
+	"meshvault/internal/wait"
+)
+
+const (
+	// An entry counts as entryCost bytes beyond its size, which bounds how many are fetched ahead.
+	entryCost = 8 << 10
+	// A reader is followed once it has opened sweepAfter entries.
+	sweepAfter = 8
+	// maxSwept is the largest file that is fetched ahead. A File reads ahead by itself.
+	maxSwept = 8 << 20
+	// A reader that has opened nothing for sweepIdle is no longer followed.
+	sweepIdle = 5 * time.Second
+)
+
+// Sweep fetches ahead of a reader that opens one entry of a tree after another.
+// If they come in the order of manifest.Walk, as from tar, it walks ahead. In
+// any other order, as from cp, it fetches the rest of a folder at a time.
+//
+// It is never further ahead than the reader has come, and a wrong guess must be
+// earned back. So a reader of a few files fetches only those, and any other a
+// small multiple of what it reads. It is safe for concurrent use.
+type Sweep struct {
+	// Src must cache, since that is where the chunks wait.
+	Src  chunk.Source
+	Root *manifest.Entry
+	// Type is that of the entries to follow: File or Dir.
+	Type manifest.Type
+
+	mu sync.Mutex
+	// earned is what the reader has opened, less what walks fetched for it in vain.
+	// spare is the same, less half of the folders that were fetched.
+	earned, spare int64
+	opened        int
+	// missed is the last path that walk had not fetched. Of those before it, inOrder
+	// led up to it in the order of a walk, and inFolder were in the same folder.
+	missed            string
+	inOrder, inFolder int
+	walk              *walkAhead
+	// fetched is the last folder that was paid for.
+	fetched chunk.Name
+}
+
+// walkAhead is one guess. Sweep.mu guards it.
+type walkAhead struct {
+	stop context.CancelFunc
+	// waiting has the cost of each path that was fetched and not opened yet. lead is their sum.
+	waiting map[string]int64
+	lead    int64
+	// spent is the bytes of the manifest that the walk has read.
+	spent int64
+	room  chan struct{}
+}
+
+func sweepCost(e *manifest.Entry) int64 {
+	if e.Type != manifest.File || e.Size > maxSwept {
+		return entryCost
+	}
+	return entryCost + int64(e.Size)
+}
+
+// Opened tells s that the reader has opened the entry e of a folder, at a path.
+// What is fetched because of that ends with ctx.
+func (s *Sweep) Opened(ctx context.Context, at string, folder, e *manifest.Entry) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.earned, s.spare = min(s.earned+sweepCost(e), 2*maxAhead), min(s.spare+sweepCost(e), maxAhead/2)
+	s.opened++
+	if w := s.walk; w != nil && w.waiting[at] > 0 {
+		w.lead, s.inOrder = w.lead-w.waiting[at], 0
+		// Room is announced in large steps, or the requests would be tiny.
+		if delete(w.waiting, at); w.lead <= s.limit()-min(s.limit()/2, batchBytes) {
+			wait.Wake(w.room)
+		}
+		return
+	}
+	if s.inOrder++; !walksBefore(s.missed, at) {
+		s.inOrder = 0
+	}
+	if s.inFolder++; path.Dir(at) != path.Dir(s.missed) {
+		s.inFolder = 0
+	}
+	switch s.missed = at; {
+	case s.inOrder >= sweepAfter && s.earned > 0 && (s.walk == nil || s.earned >= s.walk.lead+s.walk.spent):
+		s.abandon(s.walk)
+		ctx, stop := context.WithCancel(ctx)
+		s.walk, s.inOrder = &walkAhead{stop: stop, waiting: map[string]int64{}, room: make(chan struct{}, 1)}, 0
+		go s.run(ctx, s.walk, at)
+	case s.opened >= sweepAfter && bits.OnesCount(uint(s.inFolder)) == 1: // again each time that it has doubled
+		go s.fetchFolder(ctx, folder)
+	}
+}
+
+func walksBefore(a, b string) bool {
+	return slices.Compare(strings.Split(a, "/"), strings.Split(b, "/")) < 0
+}
+
+// fetchFolder fetches a folder's small entries, or none if they are more than the reader has earned.
+func (s *Sweep) fetchFolder(ctx context.Context, folder *manifest.Entry) {
+	s.mu.Lock()
+	limit := 2 * s.spare
+	s.mu.Unlock()
+	var names []chunk.Name
+	var cost int64
+	for e, err := range manifest.Entries(ctx, s.Src, folder.Tree) {
+		if err != nil || cost > limit {
+			return
+		}
+		if e.Type != s.Type {
+			continue
+		}
+		if cost += entryCost; !e.Tree.IsZero() {
+			names = append(names, e.Tree)
+		}
+		for _, x := range e.Extents {
+			if !x.Hole() {
+				names, cost = append(names, x.Name), cost+int64(x.Size)
+			}
+		}
+	}
+	s.mu.Lock()
+	if s.fetched != folder.Tree {
+		s.spare, s.fetched = s.spare-cost/2, folder.Tree
+	}
+	s.mu.Unlock()
+	for batch := range slices.Chunk(names, batchEvents/16) {
+		go s.Src.Get(ctx, batch) //nolint:errcheck // the read that needs them will try again
+	}
+}
+
+func (s *Sweep) limit() int64 { return max(min(s.earned, maxAhead), sweepAfter*entryCost) }
+
+// abandon ends w if it is the current walk, and charges for it.
+func (s *Sweep) abandon(w *walkAhead) {
+	if w != nil && w == s.walk {
+		w.stop()
+		s.earned, s.walk = s.earned-w.lead-w.spent, nil
+	}
+}
+
+// run walks on from after a path. Errors are left for the reader to meet.
+func (s *Sweep) run(ctx context.Context, w *walkAhead, from string) {
+	onTheWay := func(at string) bool { return at == "/" || strings.HasPrefix(from+"/", at+"/") }
+	choose := func(at string, e *manifest.Entry) manifest.Choice {
+		switch {
+		case e.Type != manifest.Dir && e.Type != s.Type:
+			return manifest.Skip
+		case !onTheWay(at) && walksBefore(at, from):
+			return manifest.Skip
+		case e.Type == manifest.File && e.Size > maxSwept:
+			return manifest.Show
+		}
+		return manifest.Open
+	}
+	var names []chunk.Name
+	var size uint64
+	flush := func() {
+		if len(names) > 0 {
+			go s.Src.Get(ctx, names) //nolint:errcheck // the read that needs them will try again
+		}
+		names, size = nil, 0
+	}
+	defer flush()
+	_ = manifest.Walk(ctx, charging{s, w}, "/", s.Root, choose, func(ev manifest.Event) error {
+		for _, x := range ev.Extents {
+			if !x.Hole() {
+				names, size = append(names, x.Name), size+x.Size
+			}
+		}
+		if size >= batchBytes/2 || len(names) >= batchEvents/4 {
+			flush()
+		}
+		if ev.Kind != manifest.Enter || ev.Entry.Type != s.Type || onTheWay(ev.Path) {
+			return nil
+		}
+		for !s.admit(w, ev) {
+			flush()
+			select {
+			case <-w.room:
+			case <-ctx.Done():
+				return ctx.Err()
+			case <-time.After(sweepIdle):
+				s.mu.Lock()
+				s.abandon(w) // which frees the walk's memory
+				s.mu.Unlock()
+			}
+		}
+		return nil
+	})
+}
+
+// admit counts an entry as fetched ahead, if the walk is not too far ahead already.
+func (s *Sweep) admit(w *walkAhead, ev manifest.Event) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	cost := sweepCost(ev.Entry)
+	if w.lead > 0 && w.lead+cost > s.limit() {
+		return false
+	}
+	w.waiting[ev.Path], w.lead = cost, w.lead+cost
+	return true
+}
+
+// charging is the source of a walk's nodes, which counts them against it.
+type charging struct {
+	sweep *Sweep
+	walk  *walkAhead
+}
+
+func (c charging) Get(ctx context.Context, names []chunk.Name) ([][]byte, error) {
+	nodes, err := c.sweep.Src.Get(ctx, names)
+	c.sweep.mu.Lock()
+	defer c.sweep.mu.Unlock()
+	for _, node := range nodes {
+		c.walk.spent += int64(len(node))
+	}
+	return nodes, err
+}
