@@ -69,6 +69,7 @@ func TestTwoNodesOutliveAPowerCutWithoutADeadThird(t *testing.T) {
 		for _, n := range victims {
 			w.check(n.Start())
 		}
+		w.awaitStatus(site, "a leader", func(s *api.SiteStatus) bool { return s.Leader != "" })
 		w.verify(site)
 	}
 	w.heal(site)
