@@ -138,6 +138,9 @@ func (d *director) chooseBase(r kv.Reader, v *view) (best catalog.Entry) {
 		if seen++; best.Listed && (e.Snapshot.Order < v.Snapshot.Order || seen > baseSearch) {
 			break
 		}
+		if seen == baseSearch && len(d.Catalog.Heads(r, v.Snapshot.Host, v.Snapshot.Dataset)) == 0 {
+			break // A rebuilt site would otherwise read the whole dataset for each of its snapshots.
+		}
 	}
 	return best
 }
