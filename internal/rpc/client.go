@@ -49,11 +49,12 @@ type Client struct {
 // NewClient returns a client, which connects when it is first used.
 func NewClient(creds *trust.Credentials, options Options) *Client {
 	var accept func(trust.Identity) error
+	dials := maxIdlePerAddr // A host may be far away, where dials in turn would be slow.
 	if options.Local != nil {
-		accept = options.Local.vet
+		accept, dials = options.Local.vet, nodeDials
 	}
 	c := &Client{creds: creds, options: options, tls: creds.ClientTLS(options.Site, accept)}
-	c.pool = pool{dial: c.dial, idle: map[string][]*pooled{}}
+	c.pool = pool{dial: c.dial, dialsAtOnce: dials, idle: map[string][]*pooled{}}
 	if options.WAN {
 		c.tls.NextProtos = []string{"h2"}
 		c.transport = &http.Transport{

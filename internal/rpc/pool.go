@@ -14,6 +14,10 @@ import (
 
 const (
 	maxIdlePerAddr = 64
+	// A node dials each other node on nodeDials connections at a time. Otherwise the calls
+	// that pile up at a busy site each start a handshake, which keeps it busy for good.
+	// A dial that gets no answer keeps its turn only for dialTurn.
+	nodeDials, dialTurn = 1, 2 * time.Second
 	// An idle connection is closed after one or two sweeps, before its server would close it.
 	sweepEvery = idleTimeout / 4
 )
@@ -21,7 +25,9 @@ const (
 // pool makes HTTP/1.1 calls on the caller's own goroutine. Most calls in a site
 // are tiny, and net/http's client hands each to two more goroutines.
 type pool struct {
-	dial func(ctx context.Context, network, addr string) (net.Conn, error)
+	dial        func(ctx context.Context, network, addr string) (net.Conn, error)
+	dialsAtOnce int      // to each address
+	lines       sync.Map // of *line, by address
 
 	mu   sync.Mutex
 	idle map[string][]*pooled // by address, the last used last
@@ -52,30 +58,54 @@ func (p *pool) exchange(ctx context.Context, addr, path string, request message)
 	return reply, err
 }
 
-// connect opens a connection. If ctx ends first it goes to the pool, so that
-// callers with little patience still get through to a node that greets a crowd.
+// line is where the calls to one address wait for a connection.
+type line struct {
+	turns chan struct{} // holds an element for each dial that has its turn
+	freed chan *pooled  // unbuffered
+}
+
+func (p *pool) line(addr string) *line {
+	found, ok := p.lines.Load(addr)
+	if !ok {
+		found, _ = p.lines.LoadOrStore(addr, &line{make(chan struct{}, p.dialsAtOnce), make(chan *pooled)})
+	}
+	return found.(*line)
+}
+
+// connect opens a connection, or takes one that comes free first. The new one then
+// goes to the pool, as it does if ctx ends, so that callers with little patience
+// still get through to a node that greets a crowd.
 func (p *pool) connect(ctx context.Context, addr string) (*pooled, error) {
-	opened, failed := make(chan *pooled), make(chan error, 1)
-	go func() {
-		conn, err := p.dial(context.WithoutCancel(ctx), "tcp", addr)
-		if err != nil {
-			failed <- err
-			return
-		}
-		c := &pooled{Conn: conn, replies: bufio.NewReader(conn)}
+	l, failed := p.line(addr), make(chan error, 1)
+	opened, left := make(chan *pooled), make(chan struct{})
+	defer close(left)
+	for turns := l.turns; ; turns = nil {
 		select {
-		case opened <- c:
+		case c := <-opened:
+			return c, nil
+		case c := <-l.freed:
+			return c, nil
+		case err := <-failed:
+			return nil, err
 		case <-ctx.Done():
-			p.put(addr, c)
+			return nil, ctx.Err()
+		case turns <- struct{}{}:
 		}
-	}()
-	select {
-	case c := <-opened:
-		return c, nil
-	case err := <-failed:
-		return nil, err
-	case <-ctx.Done():
-		return nil, ctx.Err()
+		go func() {
+			endTurn := sync.OnceFunc(func() { <-l.turns })
+			defer time.AfterFunc(dialTurn, endTurn).Stop()
+			conn, err := p.dial(context.WithoutCancel(ctx), "tcp", addr)
+			if endTurn(); err != nil {
+				failed <- err
+				return
+			}
+			c := &pooled{Conn: conn, replies: bufio.NewReader(conn)}
+			select {
+			case opened <- c:
+			case <-left:
+				p.put(addr, c)
+			}
+		}()
 	}
 }
 
@@ -133,6 +163,11 @@ func (p *pool) take(addr string) (c *pooled) {
 }
 
 func (p *pool) put(addr string, c *pooled) {
+	select {
+	case p.line(addr).freed <- c:
+		return
+	default:
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if len(p.idle[addr]) == maxIdlePerAddr {
