@@ -19,6 +19,8 @@ const (
 	entryCost = 8 << 10
 	// A reader is followed once it has opened sweepAfter entries.
 	sweepAfter = 8
+	// Each further walk needs twice as long a run in its order, up to maxBackOff times.
+	maxBackOff = 7
 	// maxSwept is the largest file that is fetched ahead. A File reads ahead by itself.
 	maxSwept = 8 << 20
 	// A reader that has opened nothing for sweepIdle is no longer followed.
@@ -49,6 +51,8 @@ type Sweep struct {
 	missed            string
 	inOrder, inFolder int
 	walk              *walkAhead
+	// guesses counts the walks since the reader last rested.
+	guesses int
 	// fetched is the last folder that was paid for.
 	fetched chunk.Name
 }
@@ -93,8 +97,9 @@ func (s *Sweep) Opened(ctx context.Context, at string, folder, e *manifest.Entry
 		s.inFolder = 0
 	}
 	switch s.missed = at; {
-	case s.inOrder >= sweepAfter && s.earned > 0 && (s.walk == nil || s.earned >= s.walk.lead+s.walk.spent):
+	case s.inOrder >= sweepAfter<<min(s.guesses, maxBackOff) && s.earned > 0 && (s.walk == nil || s.earned >= s.walk.lead+s.walk.spent):
 		s.abandon(s.walk)
+		s.guesses++
 		ctx, stop := context.WithCancel(ctx)
 		s.walk, s.inOrder = &walkAhead{stop: stop, waiting: map[string]int64{}, room: make(chan struct{}, 1)}, 0
 		go s.run(ctx, s.walk, at)
@@ -194,6 +199,7 @@ func (s *Sweep) run(ctx context.Context, w *walkAhead, from string) {
 			case <-time.After(sweepIdle):
 				s.mu.Lock()
 				s.abandon(w) // which frees the walk's memory
+				s.guesses = 0
 				s.mu.Unlock()
 			}
 		}

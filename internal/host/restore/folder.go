@@ -25,6 +25,8 @@ type folder struct {
 	relock func()
 	// items counts those that the planner has put directly inside.
 	items int
+	// turns has an element for each worker that is filling it, once it is crowded.
+	turns chan struct{}
 	// refs counts the walk and the unfinished items directly inside.
 	refs atomic.Int64
 }

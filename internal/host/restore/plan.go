@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"meshvault/internal/format/manifest"
 	"meshvault/internal/host/restore/dirfs"
@@ -17,12 +18,27 @@ const (
 	batchItems = 512
 )
 
+// folderWriters is how many workers make names in one folder at once. The kernel
+// lets in one at a time, and more than a few only spin at its lock.
+const folderWriters = 6
+
 // batch is consecutive work whose chunks come in one request.
 type batch struct {
 	pieces []piece
 	bytes  uint64
 	// folders counts those opened for this batch, which stay open until it is done.
 	folders int
+}
+
+// turns returns what the batch must hold while it writes, if it is many new names in one folder.
+func (b *batch) turns() chan struct{} {
+	// A further name of a hard link waits for the first, which may be waiting for a turn.
+	if len(b.pieces) < batchItems/2 || slices.ContainsFunc(b.pieces, func(p piece) bool {
+		return p.item.link != nil || p.item.exists || !p.item.crowded || p.item.in != b.pieces[0].item.in
+	}) {
+		return nil
+	}
+	return b.pieces[0].item.in.turns
 }
 
 // piece is a stretch of a file's content, or the whole of anything else.
@@ -136,7 +152,9 @@ func (p *planner) enter(ev manifest.Event) {
 	it := &item{Entry: e, path: ev.Path, in: p.stack[last]}
 	it.in.refs.Add(1)
 	it.in.items++
-	it.crowded = it.in.items > batchItems
+	if it.crowded = it.in.items > batchItems; it.crowded && it.in.turns == nil {
+		it.in.turns = make(chan struct{}, folderWriters)
+	}
 	it.pending.Store(1) // the planner's, until the walk leaves the entry
 	p.joinLinks(it)
 	p.current = it

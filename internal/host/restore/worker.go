@@ -23,7 +23,12 @@ type patch struct {
 }
 
 func (w *worker) do(ctx context.Context, b *batch) {
-	for i, patches := range w.gather(ctx, b.pieces) {
+	gathered := w.gather(ctx, b.pieces)
+	if turns := b.turns(); turns != nil {
+		turns <- struct{}{}
+		defer func() { <-turns }()
+	}
+	for i, patches := range gathered {
 		it := b.pieces[i].item
 		var f *os.File
 		if ctx.Err() == nil {

@@ -57,6 +57,10 @@ func (d *Dir) CreateUnnamed() *os.File {
 // Adopt gives a file from CreateUnnamed a name that is free.
 func (d *Dir) Adopt(f *os.File, name string) error {
 	return call("link", func() error {
+		// Before Linux 6.10 only root may take this shorter way.
+		if err := unix.Linkat(int(f.Fd()), "", d.fd, name, unix.AT_EMPTY_PATH); !errors.Is(err, unix.ENOENT) {
+			return err
+		}
 		return unix.Linkat(unix.AT_FDCWD, fmt.Sprint("/proc/self/fd/", f.Fd()), d.fd, name, unix.AT_SYMLINK_FOLLOW)
 	})
 }
