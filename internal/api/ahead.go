@@ -19,4 +19,7 @@ type AheadRequest struct {
 	Path     []byte
 	// Reach may also ask for the first nodes below it.
 	Reach manifest.Reach
+	// Parts, if more than one, cuts the answer into that many, and asks for number
+	// Part, from zero. New connections carry them sooner than one would carry it all.
+	Part, Parts uint8
 }

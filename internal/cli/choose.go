@@ -27,6 +27,8 @@ for the latest by the end of that day. With :PATH after it, that folder stands f
 type chooser struct {
 	*app
 	hostName, dataset, before string
+	// much says that the command may well read a whole tree.
+	much bool
 }
 
 func newChooser(a *app, cmd *cobra.Command) *chooser {
@@ -98,6 +100,9 @@ func (c *chooser) choose(ctx context.Context, arg string) (*chosen, error) {
 	}
 	var found *chosen
 	err = tour{app: c.app, declined: rpc.NotFound}.run(ctx, func(sites []*client.Site) error {
+		if c.much {
+			sites[0].Widen(ctx, fetch.Width+2) // The pin takes one too.
+		}
 		resp, err := sites[0].Resolve(ctx, req)
 		switch {
 		case err != nil:

@@ -52,6 +52,7 @@ func (r *dumpRun) run(ctx context.Context, arg, at string) error {
 		return fmt.Errorf("--archive %s: choose tar or zip", r.archive)
 	}
 	defer boundMemory()()
+	r.much = true
 	s, err := r.choose(ctx, arg)
 	if err != nil {
 		return err

@@ -15,7 +15,6 @@ import (
 	"meshvault/internal/api/client"
 	"meshvault/internal/cli/ui"
 	"meshvault/internal/format/manifest"
-	"meshvault/internal/format/record"
 	"meshvault/internal/host/browse"
 )
 
@@ -51,6 +50,7 @@ begins with "/", "**" stands for any number of folders, and a folder's match cov
 }
 
 func (r *findRun) run(ctx context.Context, patterns []string) error {
+	defer boundMemory()()
 	var finder browse.Finder
 	for _, pattern := range patterns {
 		if err := finder.Filter.Include.Add(pattern, r.ignoreCase); err != nil {
@@ -73,17 +73,20 @@ func (r *findRun) run(ctx context.Context, patterns []string) error {
 		if first := i == 0 || snapshots[i-1].Snapshot.Host != s.Snapshot.Host || snapshots[i-1].Snapshot.Dataset != s.Snapshot.Dataset; first && anywhere {
 			src = s.ahead(ctx, "/", manifest.ReachFolders)
 		}
-		matches, err := finder.Search(ctx, src, s.Snapshot.Root)
-		if err != nil {
+		matches := 0
+		err := finder.Search(ctx, src, s.Snapshot.Root, func(m browse.Match) error {
+			if outside(m) {
+				return nil
+			}
+			matches++
+			return r.print(s, m, hits == 0, matches == 1)
+		})
+		if matches > 0 && r.json && err == nil {
+			_, err = fmt.Fprintf(r.stdout, "],\"hits\":%d}\n", matches)
+		}
+		if hits += min(matches, 1); err != nil {
 			return fmt.Errorf("snapshot %s: %w", s.ID.Short(), err)
 		}
-		if matches = slices.DeleteFunc(matches, outside); len(matches) == 0 {
-			continue
-		}
-		if err := r.print(s, matches, hits == 0); err != nil {
-			return err
-		}
-		hits++
 	}
 	switch {
 	case r.json && hits == 0:
@@ -148,25 +151,19 @@ func (r *findRun) candidates(ctx context.Context) (list []*chosen, err error) {
 	return list, err
 }
 
-// print writes one snapshot's matches. In JSON they are an element of an array.
-func (r *findRun) print(s *chosen, matches []browse.Match, first bool) error {
+// print writes one match, after its snapshot's heading if it is the first there.
+// In JSON each snapshot is an element of an array, which the caller closes.
+func (r *findRun) print(s *chosen, m browse.Match, firstSnapshot, firstMatch bool) (err error) {
+	switch {
+	case r.json && firstMatch:
+		_, err = fmt.Fprintf(r.stdout, `%s{"snapshot":"%s","matches":[`, map[bool]string{true: "[", false: ","}[firstSnapshot], s.ID)
+	case r.json:
+		_, err = io.WriteString(r.stdout, ",")
+	case firstMatch:
+		err = r.printf("in %s (%s, %s, %s):", s.ID.Short(), s.Snapshot.Host, s.Snapshot.Dataset, ui.Time(s.Snapshot.Time))
+	}
 	if r.json {
-		out := struct {
-			Snapshot record.ID   `json:"snapshot"`
-			Hits     int         `json:"hits"`
-			Matches  []entryJSON `json:"matches"`
-		}{Snapshot: s.ID, Hits: len(matches)}
-		for _, m := range matches {
-			out.Matches = append(out.Matches, describeEntry(m.Path, m.Entry))
-		}
-		if _, err := io.WriteString(r.stdout, map[bool]string{true: "[", false: ","}[first]); err != nil {
-			return err
-		}
-		return r.printJSON(out)
+		return cmp.Or(err, r.printJSON(describeEntry(m.Path, m.Entry)))
 	}
-	err := r.printf("in %s (%s, %s, %s):", s.ID.Short(), s.Snapshot.Host, s.Snapshot.Dataset, ui.Time(s.Snapshot.Time))
-	for _, m := range matches {
-		err = cmp.Or(err, r.printEntry(m.Path, m.Entry, r.long))
-	}
-	return err
+	return cmp.Or(err, r.printEntry(m.Path, m.Entry, r.long))
 }

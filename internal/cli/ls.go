@@ -37,6 +37,7 @@ With --json, the first line is the snapshot and each further line an entry.
 
 func (r *lsRun) run(ctx context.Context, arg string, folders []string) error {
 	defer boundMemory()()
+	r.much = r.recursive || len(folders) == 0
 	s, err := r.choose(ctx, arg)
 	if err != nil {
 		return err

@@ -99,6 +99,7 @@ func (r *restoreRun) run(ctx context.Context, arg string) error {
 	}
 	defer boundMemory()()
 	began := time.Now()
+	r.much = true
 	s, err := r.choose(ctx, arg)
 	if err != nil {
 		return err

@@ -5,6 +5,8 @@ package front
 import (
 	"context"
 
+	"golang.org/x/sync/singleflight"
+
 	"meshvault/internal/api"
 	"meshvault/internal/format/record"
 	"meshvault/internal/mesh/catalog"
@@ -34,6 +36,7 @@ type front struct {
 	Config
 	notary  notary
 	reaches reaches
+	aheads  singleflight.Group
 }
 
 // Serve adds the calls of package api for backups and snapshots to the Mux.

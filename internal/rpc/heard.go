@@ -42,6 +42,11 @@ func (h heeded) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// RoundTrip returns the quickest that addr has accepted a connection, or zero if it never has.
+func (c *Client) RoundTrip(addr string) time.Duration {
+	return time.Duration(c.contact(addr).roundTrip.Load())
+}
+
 // Greeted reports whether anything has ever arrived from addr.
 func (c *Client) Greeted(addr string) bool { return c.contact(addr).heard.Load() != nil }
 

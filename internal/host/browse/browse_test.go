@@ -139,11 +139,11 @@ func TestFinderReadsOnlyWhatChangedAndMayMatch(t *testing.T) {
 	search := func(nodes int, want map[string]uint64) {
 		t.Helper()
 		src.Names = nil
-		matches, err := finder.Search(t.Context(), src, tree.Build(src.Source.(chunk.Map)))
 		got := map[string]uint64{}
-		for _, m := range matches {
+		err := finder.Search(t.Context(), src, tree.Build(src.Source.(chunk.Map)), func(m Match) error {
 			got[m.Path] = m.Size
-		}
+			return nil
+		})
 		if err != nil || !reflect.DeepEqual(got, want) || len(src.Names) > nodes {
 			t.Fatalf("got %v from %d nodes, %v", got, len(src.Names), err)
 		}
@@ -155,4 +155,25 @@ func TestFinderReadsOnlyWhatChangedAndMayMatch(t *testing.T) {
 	search(8, map[string]uint64{"/home/1/a.pdf": 2, "/home/2/b.pdf": 1})
 	delete(tree, "/home/2/b.pdf")
 	search(8, map[string]uint64{"/home/1/a.pdf": 2})
+}
+
+func TestFinderStreamsMoreMatchesThanItRemembers(t *testing.T) {
+	store, tree := chunk.Map{}, mt.Tree{}
+	for i := range maxKept + 100 {
+		tree[fmt.Sprintf("/%d/f%d", i/1000, i)] = mt.File()
+	}
+	var finder Finder
+	if err := finder.Filter.Include.Add("f*", false); err != nil {
+		t.Fatal(err)
+	}
+	for _, tree := range []mt.Tree{{"/a.b/f": mt.File(), "/a/f": mt.File()}, tree, {"/f": mt.File()}} {
+		var paths []string
+		err := finder.Search(t.Context(), store, tree.Build(store), func(m Match) error {
+			paths = append(paths, m.Path)
+			return nil
+		})
+		if err != nil || len(paths) != len(tree) || !slices.IsSortedFunc(paths, walkOrder) || len(finder.matches) > maxKept {
+			t.Fatalf("%d of %d matches, of which it keeps %d: %v", len(paths), len(tree), len(finder.matches), err)
+		}
+	}
 }

@@ -2,6 +2,7 @@ package browse
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
@@ -9,6 +10,11 @@ import (
 	"meshvault/internal/format/manifest"
 	"meshvault/internal/host/filter"
 )
+
+// maxKept bounds the matches that a Finder remembers, to about 40 MB.
+const maxKept = 1 << 16
+
+var errTooMany = errors.New("too many matches to remember")
 
 // Match is an entry and its path.
 type Match struct {
@@ -18,6 +24,7 @@ type Match struct {
 
 // Finder searches one snapshot after another. It reads only where each differs
 // from the one before, so a dataset's history costs little more than one night.
+// Once it has met more matches than it can remember, it reads each one whole.
 type Finder struct {
 	Filter filter.Selection
 
@@ -25,32 +32,78 @@ type Finder struct {
 	root    *manifest.Entry
 	src     chunk.Source
 	matches map[string]*manifest.Entry
+	swamped bool
 }
 
-// Search returns what the filter selects in a tree, in order of path.
-func (f *Finder) Search(ctx context.Context, src chunk.Source, tree chunk.Name) ([]Match, error) {
+// Search visits what the filter selects in a tree, in the order of manifest.Walk.
+func (f *Finder) Search(ctx context.Context, src chunk.Source, tree chunk.Name, visit func(Match) error) error {
+	root := manifest.Root(tree)
+	if !f.swamped {
+		err := f.update(ctx, src, root)
+		if f.swamped = errors.Is(err, errTooMany); !f.swamped {
+			for _, path := range slices.SortedFunc(maps.Keys(f.matches), walkOrder) {
+				if err == nil {
+					err = visit(Match{path, f.matches[path]})
+				}
+			}
+			return err
+		}
+	}
+	return f.compare(ctx, src, root, func(path string, match *manifest.Entry) error {
+		if match == nil {
+			return nil
+		}
+		return visit(Match{path, match})
+	})
+}
+
+// update makes f.matches those of root. After a failure there are none.
+func (f *Finder) update(ctx context.Context, src chunk.Source, root *manifest.Entry) error {
 	if f.root == nil {
 		f.matches = map[string]*manifest.Entry{}
 	}
-	root := manifest.Root(tree)
-	mayMatch := func(dir string) bool {
-		_, below := f.Filter.Select(dir)
-		return below
-	}
-	err := manifest.Compare(ctx, f.src, src, manifest.Change{Path: "/", Old: f.root, New: root}, mayMatch, func(c manifest.Change) error {
-		delete(f.matches, c.Path)
-		if selected, _ := f.Filter.Select(c.Path); selected && c.New != nil && c.New != root {
-			f.matches[c.Path] = new(*c.New) // a copy, so as not to keep its whole node alive
+	err := f.compare(ctx, src, root, func(path string, match *manifest.Entry) error {
+		if delete(f.matches, path); match != nil {
+			f.matches[path] = new(*match) // a copy, so as not to keep its whole node alive
+		}
+		if len(f.matches) > maxKept {
+			return errTooMany
 		}
 		return nil
 	})
 	if f.root, f.src = root, src; err != nil {
-		f.root = nil
-		return nil, err
+		f.root, f.matches = nil, nil
 	}
-	found := make([]Match, 0, len(f.matches))
-	for _, path := range slices.Sorted(maps.Keys(f.matches)) {
-		found = append(found, Match{path, f.matches[path]})
+	return err
+}
+
+// compare visits each path at which root differs from f.root, with its new entry if that matches.
+func (f *Finder) compare(ctx context.Context, src chunk.Source, root *manifest.Entry, visit func(string, *manifest.Entry) error) error {
+	mayMatch := func(dir string) bool {
+		_, below := f.Filter.Select(dir)
+		return below
 	}
-	return found, nil
+	return manifest.Compare(ctx, f.src, src, manifest.Change{Path: "/", Old: f.root, New: root}, mayMatch, func(c manifest.Change) error {
+		if selected, _ := f.Filter.Select(c.Path); !selected || c.New == root {
+			return visit(c.Path, nil)
+		}
+		return visit(c.Path, c.New)
+	})
+}
+
+// walkOrder compares paths name by name: a slash comes before any other byte.
+func walkOrder(a, b string) int {
+	i := 0
+	for i < min(len(a), len(b)) && a[i] == b[i] {
+		i++
+	}
+	switch {
+	case i == len(a) || i == len(b):
+		return len(a) - len(b)
+	case a[i] == '/':
+		return -1
+	case b[i] == '/':
+		return 1
+	}
+	return int(a[i]) - int(b[i])
 }

@@ -90,7 +90,7 @@ func (s *Sweep) Opened(ctx context.Context, at string, folder, e *manifest.Entry
 		}
 		return
 	}
-	if s.inOrder++; !walksBefore(s.missed, at) {
+	if s.inOrder++; walkOrder(s.missed, at) >= 0 {
 		s.inOrder = 0
 	}
 	if s.inFolder++; path.Dir(at) != path.Dir(s.missed) {
@@ -106,10 +106,6 @@ func (s *Sweep) Opened(ctx context.Context, at string, folder, e *manifest.Entry
 	case s.opened >= sweepAfter && bits.OnesCount(uint(s.inFolder)) == 1: // again each time that it has doubled
 		go s.fetchFolder(ctx, folder)
 	}
-}
-
-func walksBefore(a, b string) bool {
-	return slices.Compare(strings.Split(a, "/"), strings.Split(b, "/")) < 0
 }
 
 // fetchFolder fetches a folder's small entries, or none if they are more than the reader has earned.
@@ -162,7 +158,7 @@ func (s *Sweep) run(ctx context.Context, w *walkAhead, from string) {
 		switch {
 		case e.Type != manifest.Dir && e.Type != s.Type:
 			return manifest.Skip
-		case !onTheWay(at) && walksBefore(at, from):
+		case !onTheWay(at) && walkOrder(at, from) < 0:
 			return manifest.Skip
 		case e.Type == manifest.File && e.Size > maxSwept:
 			return manifest.Show

@@ -1,0 +1,45 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"meshvault/internal/api"
+	"meshvault/internal/rpc"
+	"meshvault/internal/wait"
+)
+
+// distant is the round trip beyond which the slow start of a connection is worth avoiding.
+const distant = 30 * time.Millisecond
+
+// Distant reports whether the site has turned out to be far away.
+func (s *Site) Distant() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	far := func(n *node) bool { return s.rpc.RoundTrip(n.addr) >= distant }
+	near := func(n *node) bool { return s.rpc.RoundTrip(n.addr) > 0 && !far(n) }
+	return slices.ContainsFunc(s.nodes, far) && !slices.ContainsFunc(s.nodes, near)
+}
+
+// Widen opens about as many connections as there will be calls at once, as soon
+// as the first one shows the site to be distant. It doesn't wait.
+func (s *Site) Widen(ctx context.Context, calls int) {
+	go func() {
+		for deadline := time.Now().Add(s.Timing.FirstContact); !s.rpc.Connected(); {
+			if time.Now().After(deadline) || !wait.Sleep(ctx, distant/4) {
+				return
+			}
+		}
+		if !wait.Sleep(ctx, time.Millisecond) || !s.Distant() {
+			return
+		}
+		for range calls {
+			n := s.pick(nil)
+			go func() {
+				defer s.release(n)
+				_, _ = api.Ping.Call(ctx, s.rpc, n.addr, &rpc.Empty{}) // The real calls will judge the node.
+			}()
+		}
+	}()
+}
