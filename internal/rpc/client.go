@@ -30,6 +30,10 @@ type Options struct {
 	// WAN chooses one long-lived HTTP/2 connection to each address, tuned for a
 	// long path, which only nodes may open. Otherwise calls use a pool of HTTP/1.1 connections.
 	WAN bool
+	// Quiet leaves an idle WAN connection without pings, so its caller must have
+	// another way to notice a paused node. BBR stalls a connection for half a
+	// second once in ten, and only one that was quiet begins with all ten ahead of it.
+	Quiet bool
 	// Local is the calling node's own Mux. Calls to its address skip the network,
 	// and nodes that it would refuse as callers are refused as servers.
 	Local *Mux
@@ -59,6 +63,9 @@ func NewClient(creds *trust.Credentials, options Options) *Client {
 		c.tls.NextProtos = []string{"h2"}
 		c.transport = &http.Transport{
 			DialContext: c.dial, DisableCompression: true, Protocols: new(http.Protocols), HTTP2: wanHTTP2(), MaxConnsPerHost: 1,
+		}
+		if !options.Quiet {
+			c.transport.HTTP2.SendPingTimeout, c.transport.HTTP2.PingTimeout = wanIdle, wanSilence-wanIdle
 		}
 		c.transport.Protocols.SetUnencryptedHTTP2(true)
 	}

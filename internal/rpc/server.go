@@ -53,7 +53,6 @@ func (m *Mux) Serve(ctx context.Context, listener net.Listener) error {
 	nodes, others := m.httpServer(ctx, handler), m.httpServer(ctx, handler)
 	nodes.Protocols.SetUnencryptedHTTP2(true)
 	nodes.HTTP2 = wanHTTP2()
-	nodes.HTTP2.SendPingTimeout *= 4 // The caller's pings keep this from falling due on a sound connection.
 	others.ReadHeaderTimeout, others.IdleTimeout = idleTimeout, idleTimeout
 
 	d := newDoor(m, listener.Addr(), ctx.Done())

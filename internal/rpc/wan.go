@@ -9,6 +9,10 @@ import (
 // wanWindow covers 1 Gbit/s over a round trip of half a second.
 const wanWindow = 64 << 20
 
+// A connection between sites is dropped when its other end has been silent for
+// wanSilence. Unless it is Quiet, it is pinged after wanIdle of that.
+const wanSilence, wanIdle = 10 * time.Second, 4 * time.Second
+
 // defaultBuffer is the usual limit on a socket's send buffer.
 const defaultBuffer = 4 << 20
 
@@ -20,8 +24,6 @@ func wanHTTP2() *http.HTTP2Config {
 		MaxReadFrameSize:              batchBytes,
 		MaxReceiveBufferPerConnection: wanWindow,
 		MaxReceiveBufferPerStream:     wanWindow,
-		SendPingTimeout:               4 * time.Second,
-		PingTimeout:                   6 * time.Second,
 	}
 }
 

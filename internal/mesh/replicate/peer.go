@@ -115,11 +115,12 @@ func (r *Replicator) followMembers(ctx context.Context, wg *sync.WaitGroup) {
 }
 
 func (r *Replicator) connect(ctx context.Context, wg *sync.WaitGroup, site string, nodes []string, place int) *peer {
-	dial := func() *rpc.Client {
-		return rpc.NewClient(r.Credentials, rpc.Options{Site: site, WAN: true, Local: r.Mux})
+	dial := func(quiet bool) *rpc.Client {
+		return rpc.NewClient(r.Credentials, rpc.Options{Site: site, WAN: true, Quiet: quiet, Local: r.Mux})
 	}
+	data := newLines(func() *rpc.Client { return dial(true) }, r.reach)
 	p := &peer{
-		site: site, nodes: nodes, place: place, control: dial(), data: newLines(dial, r.reach), doubt: make(chan struct{}, 1),
+		site: site, nodes: nodes, place: place, control: dial(false), data: data, doubt: make(chan struct{}, 1),
 		outbox: outbox{wake: make(chan struct{}, 1)},
 	}
 	ctx, p.stop = context.WithCancel(ctx)
@@ -188,6 +189,9 @@ func (p *peer) tend(ctx context.Context) {
 		case !p.probe(ctx, addr):
 			warm = ""
 			wait.Sleep(ctx, probeRetry/3)
+			if !p.reachable() {
+				p.data.close() // After a cut, TCP would wait long before it tried them again.
+			}
 		case warm != addr: // It is probed again at once, since that time included a handshake.
 			p.data.open(ctx, addr)
 			warm = addr
