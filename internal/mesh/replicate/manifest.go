@@ -20,7 +20,7 @@ func (r *Replicator) FetchManifest(ctx context.Context, id record.ID) error {
 	for v := d.look(&pull{id: id}, false); len(v.holders) > 0 && err != nil && ctx.Err() == nil; v.holders = v.holders[1:] {
 		d.Group.View(func(r kv.Reader, _ consensus.Position) { v.baseRoot = d.chooseBase(r, &v).Snapshot.Root })
 		v.reserved = true
-		err = d.plan(&v)
+		err = d.plan(&pull{}, &v)
 	}
 	return err
 }

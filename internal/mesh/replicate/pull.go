@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"maps"
 	"slices"
@@ -35,8 +36,9 @@ const (
 )
 
 var (
-	errNoHolder = errors.New("no site in reach has the snapshot")
-	errStuck    = errors.New("the chunks that were fetched did not complete the snapshot")
+	errNoHolder  = errors.New("no site in reach has the snapshot")
+	errLateOffer = errors.New("an offer came after the commit")
+	errStuck     = errors.New("the chunks that were fetched did not complete the snapshot")
 )
 
 // pull is a snapshot that the site knows of and lacks. The director's mutex guards band, flow, jobs and running.
@@ -179,7 +181,9 @@ func (d *director) fetchSnapshot(p *pull) error {
 		case running && d.awaitOffers(p, arrived.Add(v.holders[0].trip()/2+2*newsSpacing)):
 			rounds--
 		case result.NeedsPlan:
-			err = d.plan(&v)
+			if err = d.plan(p, &v); errors.Is(err, errLateOffer) {
+				rounds, err = rounds-1, nil
+			}
 		default:
 			jobs := d.enqueue(p, &v, result.Wants)
 			err = d.await(p, jobs)
@@ -246,11 +250,34 @@ func (d *director) checker(p *pull, v *view) consensus.Member {
 	return d.anyNode(v.spread)
 }
 
-func (d *director) plan(v *view) error {
+// lastOffer returns when the snapshot's backup was last heard from, if ever.
+func (d *director) lastOffer(p *pull) (heard time.Time) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if b := d.backups[p.backup]; b != nil {
+		heard = b.heard
+	}
+	return heard
+}
+
+// plan fetches the snapshot's manifest. It gives up if an offer comes, which probably holds it.
+func (d *director) plan(p *pull, v *view) error {
+	ctx, cancel := context.WithCancelCause(d.ctx)
+	defer cancel(nil)
+	if heard := d.lastOffer(p); time.Since(heard) < backupIdle {
+		d.wg.Go(func() {
+			for wait.Sleep(ctx, 2*newsSpacing) {
+				if d.lastOffer(p).After(heard) {
+					cancel(errLateOffer)
+				}
+			}
+		})
+	}
 	from, worker := source{Site: v.holders[0].site, Turn: v.turn}, d.anyNode(v.spread)
-	result, err := consensus.CallMember(d.ctx, d.Group, d.Client, worker, doPlan, &planOrder{Root: v.Snapshot.Root, Base: v.baseRoot, From: from, Reserved: v.reserved})
-	if err != nil {
-		return err
+	order := &planOrder{Root: v.Snapshot.Root, Base: v.baseRoot, From: from, Reserved: v.reserved}
+	result, err := consensus.CallMember(ctx, d.Group, d.Client, worker, doPlan, order)
+	if err != nil || ctx.Err() != nil {
+		return cmp.Or(context.Cause(ctx), err)
 	}
 	if result.Failure != nil {
 		return result.Failure
