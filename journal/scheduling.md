@@ -39,3 +39,38 @@ A link keeps two and a half round trips of work in flight at the rate that it ha
 finds out whether it could carry more. The rate is kept through idle time, and lowered only by deliveries made
 while the window was full. A delta's size is unknown until it has been made, so expected sizes are scaled by
 how recent ones turned out, or a night of tiny deltas would leave the link nearly empty.
+
+## A deep window in a short night
+
+With [one connection](transport.md) a link holds 4.5 round trips of requests, which is 1.2 s to the farthest site. In a night of four seconds
+the two slow links took their fill at the start, before the fast relay had anything to give, and ended a second after it.
+
+The `exports` workload at 0.4 of its size and rate, on 8 busy cores. The bound is 3.6 s, and 500 MB must cross:
+
+| Rule | Nights 3 to 8, s | WAN, MB |
+|---|---|---|
+| A link takes no more than its share of all that is left, and idle links recall what waits on others (03c124d) | 5.0, 5.1, 4.8, 4.7, 4.6, 4.8 | 504 to 528, and 561 on the first night |
+| The share alone (3a171fc) | 5.5, 4.9, 4.6, 4.7, 4.7, 4.8 | 501 |
+
+Recalling alone had gained 0.6 s in a smaller trial. But a receiver can't tell a segment that waits at the sender from one that has
+crossed and waits behind a lost packet, so it sent some twice. The share rule has the gain without the waste.
+
+## What a returning site really waited for
+
+A backlog of 12 nights drained in 1.9 to 2.5 times its bound. Timelines and logs gave four causes, of which I had guessed only the first.
+
+| Cause | Fix |
+|---|---|
+| A dataset's history came one snapshot at a time, 0.7 s each, for 8 s after the links had emptied | Snapshots go side by side when the last one moved few bytes. n of them against one base cost n²/2 deltas, so the width is the root of a budget |
+| Small old snapshots passed large new ones, since all were one band | Each dataset's newest has its own band, and waits for none of its history |
+| A wanted segment's size is a guess, which proved 0.03 to 4 times the truth. One correction for each link was trained by deltas and then met noise, so one link took 6 s of work | Each snapshot has its own correction. Until that is known, only two of its segments get the benefit of the doubt |
+| Snapshots that a third site told of counted as fresh. After a heal, a third site often speaks first, so the whole backlog competed with tonight | Only a backup that was heard to run is fresh |
+
+What no order can fix: in the mixed fleet, most bytes are media that is added and never removed. Tonight's snapshot of such a host refers to all
+twelve missed nights, so it can't be listed before nearly the whole backlog has arrived. The `exports` workload, whose nights share nothing, shows the
+scheduler's own part.
+
+## Harder compression on slow links
+
+With links a tenth as fast I tried asking for harder compression from a queue of 2 s in place of 10, and zstd's best level in place of its better one.
+The mixed night's bytes into the farthest site fell by 0.0 and 0.4%, because five sixths of them are incompressible. Neither was kept.

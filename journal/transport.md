@@ -49,3 +49,49 @@ two relaying links into the farthest site are full, because a cold connection to
 one after the other. Another 0.5 to 1 s go on last segments that landed on slow connections. Segments keep to the pair of
 nodes that the origin's upload chose, so those of one slow pair cannot move to an idle one. Splitting a last segment over
 all of a link's connections has not been tried.
+
+## One connection in place of eighteen
+
+All the above treated symptoms. The lab's counters showed the cause: with links a tenth as fast, **40 to 70% of the packets
+into the farthest site overflowed the queue**. Eighteen BBR flows, each idle between segments, each believed in the rate that
+it had had alone. One flow would find the rate, keep the queue short, and deliver segments in order, so a last segment would
+have the whole link. That needs one node at each end to carry the link, and so two more hops on the local network.
+
+The first try was worse. These are single runs of the incompressible night on 8 busy cores, with a bound of 10 s. The last
+three rows are at half the size and rate.
+
+| Connections | Window, round trips | First night, s | Later nights, s | |
+|---|---|---|---|---|
+| 1 | 2.5 | 14.4 | 15.6 | Holes everywhere |
+| 4 | 2.5 | 13.7 | 12.8 | |
+| 1 | 5 | 14.0 | 13.4, 13.0 | Solid, but the relays began 1.5 s late |
+| 3 | 4 | 12.7 | 14.9, 12.9 | One crawling tail |
+| 1, with paced requests | 4.5 | 12.8 | 12.4, 12.2 | Kept (0fb7638) |
+
+The wrong guess was that the window could stay. On one connection a lost packet holds back every later segment for a round trip
+or two, so the leader heard nothing, asked for nothing, and the sender ran dry. But a deep window made all three sites ask for
+the same first 30 MB, and there was nothing to relay until those had passed. Spreading the requests over time fixed that.
+
+On a quiet 32-core machine, e4ce824 against 3a171fc, three runs of two nights each, in turn:
+
+| | 18 connections | One |
+|---|---|---|
+| Incompressible, s | 13.3, 12.3, 13.8, 13.9, 13.1, 12.7 | 12.3, 12.9, 12.9, 12.5, 12.2, 12.4 |
+| Mixed, s | 8.9, 6.9, 7.4, 11.2, 6.7, 6.8 | 6.2, 6.8, 6.6, 6.6, 6.5, 5.9 |
+| Nodes' CPU on the incompressible night, s | 159 to 174 | 155 to 169 |
+
+The two hops don't show in the processor time. Other changes lie between those commits, so a few seconds could hide.
+With slow links, overflow fell to 0 to 2% once BBR had learned the rate.
+
+**What it costs.** A link can't be faster than one node. A new connection needs some four round trips more to reach its rate
+than eighteen did. Without root or a raised `tcp_wmem` a link needs several connections after all: one run with nine took 14.4 and
+13.2 s, against 13.3 and 13.6 s for one on the same busy cores. And BBR's pause, below, now stops the whole link.
+
+## BBR's pause
+
+Every ten seconds BBR sends almost nothing for 200 ms and a round trip, to measure the path. On the 250 ms link that is a hole
+of 0.6 s, or 6%. A flow that has been silent for ten seconds skips the pause that is due, so data connections now carry no pings
+while idle, and a night's first ten seconds are whole. Rotating among three connections would avoid every pause. It was not built:
+each would have to find the rate while another drains, and it would cheat other traffic of the measurement that BBR relies on.
+
+Warming new connections with padding was dropped again. It sends 300 MB over the mesh after each restart or cut, to gain a second once.

@@ -222,3 +222,18 @@ func TestFailedJobMovesToAnotherHolderAndPromotionJumpsTheQueue(t *testing.T) {
 		t.Fatalf("retry took segment %d from %q", key, site)
 	}
 }
+
+// A link's window holds over a second of work, which is much of a short night.
+func TestTheLinksOfAShortNightEndTogether(t *testing.T) {
+	const earlier, n = 400, 200
+	m := newMesh(true)
+	m.commit(0, 0, earlier, Fresh)
+	m.run()
+	start := m.now.Sub(epoch)
+	m.commit(0, earlier, n, Fresh)
+	m.run()
+	took, bound := (m.everywhere(t, 0, earlier, n) - start).Seconds(), n*segment*8/800e6
+	if t.Logf("%.2f s, with a bound of %.2f s", took, bound); took > bound+0.75 {
+		t.Error("the slowest link took more than its share")
+	}
+}

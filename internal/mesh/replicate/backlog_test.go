@@ -1,0 +1,156 @@
+package replicate_test
+
+import (
+	"bytes"
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"meshvault/internal/api"
+	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/record"
+	"meshvault/internal/mesh/meshtest"
+	"meshvault/internal/rpc"
+	"meshvault/internal/site/kv"
+	"meshvault/internal/site/store"
+	"meshvault/internal/site/store/storetest"
+	"meshvault/internal/wait"
+)
+
+func TestTheBacklogStaysBacklogWhenTheSiteRestarts(t *testing.T) {
+	m, sites := start(t, 2)
+	a, b := sites[0], sites[1]
+	a.Intercept(meshtest.Refuse(planPath))
+	for i := range uint64(3) {
+		hears(b, a.Save(ofHost("h", noise(i, 1))), 1)
+	}
+	m.Cut(a.Site, b.Site)
+	b.Restart(0, 1, 2)
+	var r *api.Replication
+	b.Eventually("the new leader to look", func() bool { r = report(t, b); return r.Fresh+r.Backlog == 3 })
+	if r.Fresh != 0 {
+		t.Errorf("%d old snapshots count as fresh, so tonight's would wait among them", r.Fresh)
+	}
+}
+
+func TestHurryOvertakesADatasetsNewerSnapshots(t *testing.T) {
+	m, sites := start(t, 2)
+	a, b := sites[0], sites[1]
+	m.Cut(a.Site, b.Site)
+	oldest, middle, newest := a.Save(ofHost("h", noise(1, 2))), a.Save(ofHost("h", noise(2, 2))), a.Save(ofHost("h", noise(3, 2)))
+	// The newest one's segment hangs, and the dataset's backlog with it.
+	hanging := storetest.Chunks(3, 2, chunkSize)[0].Name
+	asked, release := hang(a, hanging)
+	m.Heal()
+	<-asked
+	if resp := meshtest.Ask(b, api.Hurry, api.HurryRequest{Spec: oldest.ID.Short()}); resp.ID != oldest.ID || resp.Listed {
+		t.Fatalf("hurry answered %+v", resp)
+	}
+	arrives(b, oldest)
+	if e, _ := b.Lookup(middle.ID); e.Listed {
+		t.Error("a newer snapshot came first")
+	}
+	close(release)
+	arrives(b, middle, newest)
+	if !meshtest.Ask(b, api.Hurry, api.HurryRequest{Spec: oldest.ID.String()}).Listed {
+		t.Error("hurry does not say that the snapshot is there")
+	}
+}
+
+func TestAFreshSnapshotOvertakesTheBacklog(t *testing.T) {
+	m, sites := start(t, 2)
+	a, b := sites[0], sites[1]
+	// Under a cap, segments go one after another: the backlog needs 16 s.
+	meshtest.Ask(b, api.SetLimit, api.Limit{Site: "a", Peer: "b", BitsPerSecond: 8 << 20})
+	b.Eventually("the cap", func() bool { r := report(t, b); return len(r.Links) > 0 && r.Links[0].Limit > 0 })
+	m.Cut(a.Site, b.Site)
+	old := a.Save(ofHost("old", noise(1, 512)))
+	m.Heal()
+	b.Eventually("the backlog to be queued", func() bool { return report(t, b).QueuedBytes > 0 })
+	time.Sleep(time.Second) // Within one band, all of it would now be ahead.
+
+	fresh, key := a.Upload(ofHost("fresh", noise(2, 32))), record.NewKey()
+	b.Eventually("the backup's offers", func() bool {
+		a.Lead().Replicator.Offer(t.Context(), key, fresh.Blocks(), nil)
+		time.Sleep(100 * time.Millisecond)
+		presence, err := b.Lead().Store.Have(t.Context(), []chunk.Name{fresh.Root}, 0)
+		return err == nil && presence[0].State == store.Durable
+	})
+	arrives(b, a.Admit(fresh, record.ID{}))
+	if r := report(t, b); r.Backlog != 1 || r.QueuedBytes < 4<<20 {
+		t.Errorf("the fresh snapshot waited for the backlog: %+v", r)
+	}
+	meshtest.Ask(b, api.SetLimit, api.Limit{Site: "b", Peer: "a"})
+	arrives(b, old)
+}
+
+func TestALongLineOfOneDatasetIsFetchedSeveralAtATime(t *testing.T) {
+	m, sites := start(t, 2)
+	a, b := sites[0], sites[1]
+	m.Cut(a.Site, b.Site)
+	var line []*meshtest.Snapshot
+	for i := range 80 {
+		line = append(line, a.Save(ofHost("busy", noise(uint64(i), 1))))
+	}
+	var open atomic.Int64
+	var overlapped atomic.Bool
+	a.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
+		if call.Path == planPath && !overlapped.Load() {
+			if open.Add(1) > 1 {
+				overlapped.Store(true)
+			}
+			time.Sleep(100 * time.Millisecond) // a round trip
+			open.Add(-1)
+		}
+		return handle()
+	})
+	m.Heal()
+	arrives(b, line...)
+	if !overlapped.Load() {
+		t.Error("each snapshot waited for the one before")
+	}
+}
+
+func TestABacklogThatAThirdSiteTellsOfIsNotFresh(t *testing.T) {
+	m, sites := start(t, 3)
+	a, b, c := sites[0], sites[1], sites[2]
+	m.Cut(a.Site, c.Site)
+	b.Intercept(meshtest.Refuse(planPath))
+	for i := range uint64(3) {
+		hears(c, a.Save(ofHost("h", noise(i, 1))), 2)
+	}
+	var r *api.Replication
+	c.Eventually("the leader to look", func() bool { r = report(t, c); return r.Fresh+r.Backlog == 3 })
+	if r.Fresh != 0 {
+		t.Errorf("%d snapshots count as fresh, though their backups were not heard", r.Fresh)
+	}
+}
+
+func TestADatasetsNewestDoesNotWaitForAnOlderOneThatHasBegun(t *testing.T) {
+	_, sites := start(t, 2)
+	a, b := sites[0], sites[1]
+	hanging := storetest.Chunks(1, 2, chunkSize)[0].Name
+	asked, release := hang(a, hanging)
+	old := a.Save(ofHost("h", noise(1, 2)))
+	<-asked
+	arrives(b, a.Save(ofHost("h", noise(2, 2))))
+	close(release)
+	arrives(b, old)
+}
+
+// hang makes the site hold back the segment with that chunk, until release is closed.
+func hang(s *meshtest.Site, name chunk.Name) (asked, release chan struct{}) {
+	asked, release = make(chan struct{}, 1), make(chan struct{})
+	s.Intercept(func(ctx context.Context, call rpc.Request, handle func() error) error {
+		if call.Path == segmentPath && bytes.Contains(kv.Encode(call.Body), name[:]) {
+			wait.Wake(asked)
+			select {
+			case <-release:
+			case <-ctx.Done():
+			}
+		}
+		return handle()
+	})
+	return asked, release
+}
