@@ -50,6 +50,7 @@ func newFleet(o *options) *cobra.Command {
 	})
 	create.Flags().StringVar(&c.workload.Kind, "workload", "halvard", "one of "+strings.Join(workload.Kinds(), ", "))
 	create.Flags().Float64Var(&c.workload.Scale, "scale", 1, "size of the workload")
+	create.Flags().Float64Var(&c.workload.Without, "without", 0, "leave this `share` of the halvard workload's first archives out, to fit smaller disks")
 	create.Flags().StringSliceVar(&c.workload.Corpus, "corpus", nil, "take real files from these `folders`, which must be equal on all machines")
 	forget := c.step("forget", "Forget a night's snapshots", func(ctx context.Context) error { return m.Forget(ctx, c.night) })
 	restore := c.step("restore", "Restore this machine's part of a night at its site, and compare it", c.restore)

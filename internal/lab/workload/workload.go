@@ -32,6 +32,8 @@ type Config struct {
 	Sites  int
 	Dir    string   // an absolute path, where the hosts' folders go
 	Corpus []string // folders to take real files from; the Go toolchain and /usr if empty
+	// Without is the share of the halvard workload's archives that is left out, to fit smaller disks.
+	Without float64
 	// Only, if set, says which hosts get their files. The others' are on other machines.
 	Only func(hosts []Host, index int) bool
 }
@@ -43,6 +45,9 @@ func (c Config) Check() error {
 	}
 	if !(c.Scale > 0 && c.Scale <= MaxScale) {
 		return fmt.Errorf("the scale must be above 0 and at most %d, not %g", MaxScale, c.Scale)
+	}
+	if !(c.Without >= 0 && c.Without <= 1) {
+		return fmt.Errorf("the share to leave out must be from 0 to 1, not %g", c.Without)
 	}
 	return nil
 }
