@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -14,6 +15,7 @@ import (
 
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
+	"meshvault/internal/sample"
 	"meshvault/internal/site/consensus/consensustest"
 	"meshvault/internal/site/store/storetest"
 )
@@ -130,4 +132,33 @@ func BenchmarkRead(b *testing.B) {
 	s.Kill(5)
 	s.Ready()
 	run("GetBlocks/node down", each, 24, true)
+}
+
+// BenchmarkRestore reads compressible chunks as a restore does, before and after an edit of each.
+func BenchmarkRestore(b *testing.B) {
+	const files, each = 32, 64
+	s := benchSite(b)
+	var whole, patched []chunk.Name
+	for seed := range files {
+		var file []chunk.Chunk
+		for data := range slices.Chunk(sample.Text(seed, each*big), big) {
+			file = append(file, chunk.New(data))
+		}
+		whole = append(whole, storetest.Names(s.Write(0, file))...)
+		patched = append(patched, storetest.Names(storetest.Edit(b, s.Store(0), file))...)
+	}
+	for kind, names := range map[string][]chunk.Name{"whole": whole, "patches": patched} {
+		for _, callers := range []int{1, 12} {
+			b.Run(fmt.Sprintf("%s/callers=%d", kind, callers), func(b *testing.B) {
+				b.SetBytes(each * big)
+				drive(b, callers, func(i int) error {
+					blocks, err := s.Store(i%6).GetBlocks(b.Context(), names[i%files*each:][:each])
+					if err == nil {
+						_, err = block.DecodeAll(slices.Concat(blocks...))
+					}
+					return err
+				})
+			})
+		}
+	}
 }
