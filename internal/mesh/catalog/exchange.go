@@ -173,6 +173,14 @@ type Sifted struct {
 	Authors map[string]bool
 }
 
+// Short returns how many records this site must still get to hold all of a vector.
+func (c *Catalog) Short(r kv.Reader, of record.Vector) (records uint64) {
+	for log, seq := range of {
+		records += seq - min(seq, loadHead(r, log).Seq)
+	}
+	return records
+}
+
 // Sift lets a receiver keep duplicates and premature records out of its Raft log.
 func (c *Catalog) Sift(r kv.Reader, steps []Step) Sifted {
 	have, sifted := c.Vector(r), Sifted{Authors: map[string]bool{}}
@@ -214,10 +222,8 @@ func (c *Catalog) Receive(tx kv.Tx, batch Batch) error {
 	defer u.finish()
 	defer u.reap()
 	for i, step := range batch.Steps {
-		for log, seq := range step.After {
-			if loadHead(tx, log).Seq < seq {
-				return nil
-			}
+		if c.Short(tx, step.After) > 0 {
+			return nil
 		}
 		if err := u.receive(step.Record, i < batch.Verified); err != nil {
 			return err

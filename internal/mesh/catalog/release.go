@@ -194,7 +194,10 @@ func (u *update) end(s *stored, l *life) {
 // reap continues the pass that looks for lives which an acknowledgement or a
 // retirement, rather than a release, has let go.
 func (u *update) reap() {
-	if u.Reap == nil {
+	// A site that may not free yet, as while it is rebuilt, would pass over the same
+	// lives again and again. The Seen record with which that ends starts a new pass.
+	if u.Reap == nil || !u.mayFree() {
+		u.Reap = nil
 		return
 	}
 	rows := take(u.tx.Scan(u.Reap, kv.PrefixEnd(releasedIndex.key())), u.limits.batch)

@@ -1,14 +1,20 @@
 package gossip_test
 
 import (
+	"context"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"meshvault/internal/format/record"
 	"meshvault/internal/mesh/catalog"
+	"meshvault/internal/mesh/gossip"
 	"meshvault/internal/mesh/gossip/gossiptest"
+	"meshvault/internal/rpc"
 	"meshvault/internal/site/consensus"
+	"meshvault/internal/site/consensus/consensustest"
 	"meshvault/internal/site/kv"
 )
 
@@ -53,4 +59,48 @@ func BenchmarkCatchUp(b *testing.B) {
 		}
 	}
 	b.ReportMetric(float64(longest.Milliseconds()), "ms/longest-commit")
+}
+
+// BenchmarkInterleavedHistory times how long a site of three nodes, 250 ms from
+// the others, takes to receive 18,000 commits that three sites made side by
+// side, and counts how often each is sent to it.
+func BenchmarkInterleavedHistory(b *testing.B) {
+	const commits, way = 6000, 125 * time.Millisecond
+	var sent atomic.Int64
+	m := gossiptest.Start(b, gossiptest.Options{
+		Sites: []string{"a", "b", "c", "late"},
+		Setup: func(s *gossiptest.Site, n *consensustest.Node, _ *gossip.Gossip) {
+			n.Mux.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
+				if request, ok := call.Body.(*gossip.Request); ok && s.Catalog.Site == "late" {
+					sent.Add(int64(len(request.Batch.Steps)))
+					time.Sleep(way)
+					defer time.Sleep(way)
+				}
+				return handle()
+			})
+		},
+	})
+	others, late := m.Sites[:3], m.Sites[3]
+	for b.Loop() {
+		b.StopTimer()
+		m.Cut(late, others...)
+		last := make([]record.ID, len(others))
+		var sites sync.WaitGroup
+		for i, s := range others {
+			sites.Go(func() {
+				for host := range commits {
+					last[i] = s.Commit(fmt.Sprint("host-", host), time.Now())
+				}
+			})
+		}
+		sites.Wait()
+		m.Heal()
+		b.StartTimer()
+		for _, id := range last {
+			for _, known := late.Lookup(id); !known; _, known = late.Lookup(id) {
+				time.Sleep(10 * time.Millisecond)
+			}
+		}
+	}
+	b.ReportMetric(float64(sent.Load())/float64(b.N*commits*len(others)), "sendings/record")
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meshvault/internal/format/record"
@@ -35,6 +36,9 @@ type Config struct {
 
 // Gossip is one node's part in the exchange.
 type Gossip struct {
+	// receiving counts the batches that this node is committing.
+	receiving atomic.Int32
+
 	config   Config
 	commands commands
 

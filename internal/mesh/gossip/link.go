@@ -46,6 +46,9 @@ const (
 	// pullDelay is how long the peer has to push its records before the link fetches them.
 	pullDelay = time.Second
 
+	// farBehind is how many records a peer must lack to be sent those of every site.
+	farBehind = 4096
+
 	maxInFlight      = 32
 	maxBytesInFlight = 512 << 10
 )
@@ -57,6 +60,9 @@ const (
 // site's records, and only names the third sites' records that they depend on.
 // If the peer turns out to lack those, the link relays that site's records
 // until the peer reports them as duplicates.
+//
+// A peer that is far behind is sent every site's records. Their histories
+// interleave, so from one link for each site it could take only a few at a time.
 type Link struct {
 	catalog *catalog.Catalog
 	// at is the peer's cursor, and confirmed what it held then. Zero until it answers.
@@ -68,7 +74,10 @@ type Link struct {
 	examined uint64
 	// backlog means that the last batch was full, so there is nothing to gather.
 	backlog bool
-	relay   map[string]bool
+	// relay has the sites whose records are relayed. relayAll is set from when the
+	// peer is far behind until the backlog ends.
+	relay    map[string]bool
+	relayAll bool
 	// attempt counts the times that expected was taken back. A refusal of an
 	// earlier attempt's request has been dealt with already.
 	attempt int
@@ -139,16 +148,26 @@ func (l *Link) unsent(r kv.Reader) []catalog.Step {
 	if version == l.examined {
 		return nil
 	}
+	have := l.catalog.Vector(r)
+	l.relayAll = l.relayAll && l.backlog || lead(have, l.expected) > farBehind
 	batch, expected := l.catalog.Missing(r, catalog.Peer{
 		Confirmed: l.confirmed, Expected: l.expected,
-		Hears: func(site string) bool { return site != l.catalog.Site && !l.relay[site] },
+		Hears: func(site string) bool { return site != l.catalog.Site && !l.relay[site] && !l.relayAll },
 	})
-	if l.expected, l.backlog = expected, !expected.Covers(l.catalog.Vector(r)); !l.backlog {
+	if l.expected, l.backlog = expected, !expected.Covers(have); !l.backlog {
 		l.examined = version
 	} else if batch.Steps == nil {
 		return l.probe() // A long run was passed over. Ask before passing over more.
 	}
 	return batch.Steps
+}
+
+// lead returns how many records one vector has that another lacks.
+func lead(of, over record.Vector) (records uint64) {
+	for log, seq := range of {
+		records += seq - min(seq, over[log])
+	}
+	return records
 }
 
 // probe returns a step that the peer takes only if it holds all that is expected of it.

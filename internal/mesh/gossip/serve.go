@@ -14,7 +14,8 @@ var exchangeMethod = rpc.Method[Request, Reply]{Path: "/gossip/v1", Allow: rpc.M
 
 // A record that depends on one which has not arrived waits for it: it is
 // usually in an earlier request, or on its way from a third site. It waits for
-// grace at a time while other records keep coming, and maxGrace in all.
+// grace at a time while other records keep coming, and for maxGrace after the
+// last of those that it needs. So a long queue of requests is never sent twice.
 const (
 	grace    = 250 * time.Millisecond
 	maxGrace = time.Second
@@ -36,9 +37,10 @@ func (g *Gossip) serve(ctx context.Context, request *Request) (*Reply, error) {
 // take proposes each part of a batch as soon as the site holds what it depends on.
 func (g *Gossip) take(ctx context.Context, batch catalog.Batch) (*Reply, error) {
 	intake := NewIntake(g.config.Catalog, batch)
-	patience, giveUp := time.NewTimer(grace), time.After(maxGrace)
+	patience, giveUp := time.NewTimer(grace), time.NewTimer(maxGrace)
 	defer patience.Stop()
-	for version := uint64(0); ; {
+	defer giveUp.Stop()
+	for version, short := uint64(0), uint64(0); ; {
 		changed, moved := g.config.Group.Changed(), false
 		var ready *catalog.Batch
 		g.view(func(r kv.Reader) {
@@ -47,8 +49,9 @@ func (g *Gossip) take(ctx context.Context, batch catalog.Batch) (*Reply, error) 
 			}
 		})
 		if ready != nil {
+			g.receiving.Add(1)
 			problem, err := g.commands.receive.Propose(ctx, g.config.Group, &receipt{Batch: *ready, Verified: ready.Verified})
-			if err != nil {
+			if g.receiving.Add(-1); err != nil {
 				return nil, err
 			}
 			if *problem != "" {
@@ -63,11 +66,19 @@ func (g *Gossip) take(ctx context.Context, batch catalog.Batch) (*Reply, error) 
 		if moved {
 			patience.Reset(grace)
 		}
+		if intake.short != short {
+			short = intake.short
+			giveUp.Reset(maxGrace)
+		}
 		select {
 		case <-changed:
 			continue
 		case <-patience.C:
-		case <-giveUp:
+			if g.receiving.Load() > 0 { // Records are coming, however slowly.
+				patience.Reset(grace)
+				continue
+			}
+		case <-giveUp.C:
 		case <-ctx.Done():
 		}
 		return intake.Reply(), nil
@@ -81,6 +92,8 @@ type Intake struct {
 	rest        catalog.Batch
 	misdirected bool
 	fresh       map[string]bool
+	// short is how many records the first of rest was last seen to wait for.
+	short uint64
 }
 
 // NewIntake starts on a batch.
@@ -91,6 +104,9 @@ func NewIntake(c *catalog.Catalog, batch catalog.Batch) *Intake {
 // Next returns the records to receive now, or nil if there are none.
 func (in *Intake) Next(r kv.Reader) *catalog.Batch {
 	if in.misdirected = in.catalog.Cursor(r).Log != in.rest.To; in.misdirected || len(in.rest.Steps) == 0 {
+		return nil
+	}
+	if in.short = in.catalog.Short(r, in.rest.Steps[0].After); in.short > 0 {
 		return nil
 	}
 	sifted := in.catalog.Sift(r, in.rest.Steps)
