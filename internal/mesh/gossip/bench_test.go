@@ -8,8 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"meshvault/internal/api"
 	"meshvault/internal/format/record"
 	"meshvault/internal/mesh/catalog"
+	"meshvault/internal/mesh/expiry"
 	"meshvault/internal/mesh/gossip"
 	"meshvault/internal/mesh/gossip/gossiptest"
 	"meshvault/internal/rpc"
@@ -61,17 +63,19 @@ func BenchmarkCatchUp(b *testing.B) {
 	b.ReportMetric(float64(longest.Milliseconds()), "ms/longest-commit")
 }
 
-// BenchmarkInterleavedHistory times how long a site of three nodes, 250 ms from
-// the others, takes to receive 18,000 commits that three sites made side by
-// side, and counts how often each is sent to it.
-func BenchmarkInterleavedHistory(b *testing.B) {
-	const commits, way = 6000, 125 * time.Millisecond
+// BenchmarkRebuild times how long a destroyed site, 250 ms from the others, takes
+// to get back a history in which all four committed, forgot and released side by
+// side. It counts how often each record is sent, and the records that the rebuild adds.
+func BenchmarkRebuild(b *testing.B) {
+	const commits, way = 4000, 125 * time.Millisecond
 	var sent atomic.Int64
+	var far atomic.Bool
 	m := gossiptest.Start(b, gossiptest.Options{
-		Sites: []string{"a", "b", "c", "late"},
-		Setup: func(s *gossiptest.Site, n *consensustest.Node, _ *gossip.Gossip) {
+		Sites: []string{"a", "b", "c", "late"}, Nodes: 1, Commands: expiry.Commands,
+		Setup: func(s *gossiptest.Site, n *consensustest.Node, g *gossip.Gossip) {
+			n.Go(expiry.New(expiry.Config{Catalog: s.Catalog, Group: n.Group, Gossip: g, Mux: n.Mux}).Run)
 			n.Mux.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
-				if request, ok := call.Body.(*gossip.Request); ok && s.Catalog.Site == "late" {
+				if request, ok := call.Body.(*gossip.Request); ok && s.Catalog.Site == "late" && far.Load() {
 					sent.Add(int64(len(request.Batch.Steps)))
 					time.Sleep(way)
 					defer time.Sleep(way)
@@ -80,27 +84,36 @@ func BenchmarkInterleavedHistory(b *testing.B) {
 			})
 		},
 	})
-	others, late := m.Sites[:3], m.Sites[3]
-	for b.Loop() {
-		b.StopTimer()
-		m.Cut(late, others...)
-		last := make([]record.ID, len(others))
-		var sites sync.WaitGroup
-		for i, s := range others {
-			sites.Go(func() {
-				for host := range commits {
-					last[i] = s.Commit(fmt.Sprint("host-", host), time.Now())
+	var sites sync.WaitGroup
+	for _, s := range m.Sites {
+		admin := m.Client(m.Admin(), rpc.Options{})
+		sites.Go(func() {
+			for host := range commits {
+				ids := &api.IDs{IDs: []record.ID{s.Commit(fmt.Sprint("host-", host), time.Now())}}
+				if _, err := api.Forget.Call(b.Context(), admin, s.Leader().Addr, ids); err != nil {
+					b.Error(err)
 				}
-			})
-		}
-		sites.Wait()
-		m.Heal()
-		b.StartTimer()
-		for _, id := range last {
-			for _, known := late.Lookup(id); !known; _, known = late.Lookup(id) {
-				time.Sleep(10 * time.Millisecond)
 			}
+		})
+	}
+	sites.Wait()
+	first, late := m.Sites[0], m.Sites[3]
+	records := func() (n int64) {
+		first.View(func(r kv.Reader) { n = first.Catalog.Counts(r).Records })
+		return n
+	}
+	m.Spread(late.Commit("last", time.Now()))
+	before := records()
+	far.Store(true)
+	for b.Loop() {
+		late.Wipe(0)
+		late.Restart(0)
+		last := first.Commit("last", time.Now())
+		for _, known := late.Lookup(last); !known; _, known = late.Lookup(last) {
+			time.Sleep(10 * time.Millisecond)
 		}
 	}
-	b.ReportMetric(float64(sent.Load())/float64(b.N*commits*len(others)), "sendings/record")
+	b.ReportMetric(float64(before), "records")
+	b.ReportMetric(float64(records()-before)/float64(b.N), "added/op")
+	b.ReportMetric(float64(sent.Load())/float64(before)/float64(b.N), "sendings/record")
 }
