@@ -24,6 +24,9 @@ import (
 // commitTries is how often a commit is checked afresh when collection overtakes it, before the host is asked to retry.
 const commitTries = 3
 
+// muchToExpand is the growth of an upload from which it waits its turn.
+const muchToExpand = 256 << 10
+
 var errManyMissing = errors.New("enough chunks are missing to report")
 
 // checkBackup refuses a backup that the caller may not make, or whose names are unsafe.
@@ -85,9 +88,14 @@ func (f *front) upload(ctx context.Context, req *api.UploadRequest) (*api.Upload
 	if _, err := ownHost(ctx, req.Host); err != nil {
 		return nil, err
 	}
+	endTurn, err := f.takeTurn(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	defer endTurn()
 	var offering sync.WaitGroup
 	defer offering.Wait()
-	err := f.Store.Produce(ctx, func() ([]block.Block, error) {
+	err = f.Store.Produce(ctx, func() ([]block.Block, error) {
 		blocks, err := verifyUpload(req)
 		if err == nil {
 			blocks, err = f.Store.Lacking(ctx, blocks)
@@ -97,7 +105,10 @@ func (f *front) upload(ctx context.Context, req *api.UploadRequest) (*api.Upload
 			for i, bases := range req.Like {
 				like[req.Names[i]] = bases[:min(len(bases), api.MaxLike)]
 			}
-			offering.Go(func() { f.Replicator.Offer(ctx, req.Key, blocks, like) })
+			offering.Go(func() {
+				f.Replicator.Offer(ctx, req.Key, blocks, like)
+				endTurn()
+			})
 		}
 		return blocks, err
 	})
@@ -105,6 +116,17 @@ func (f *front) upload(ctx context.Context, req *api.UploadRequest) (*api.Upload
 		return nil, err
 	}
 	return &api.UploadResponse{MAC: f.notary.sign(req.Host, req.Names)}, nil
+}
+
+// takeTurn makes an upload whose deltas are much work wait before it is expanded,
+// and not after. It then holds a third of the memory, and what other hosts have
+// brought meanwhile is neither encoded nor stored again.
+func (f *front) takeTurn(ctx context.Context, req *api.UploadRequest) (end func(), err error) {
+	_, plain, _ := block.Measure(req.Bytes()) // verifyUpload reports the error.
+	if req.Local || len(req.Like) == 0 || plain-len(req.Bytes()) < muchToExpand {
+		return func() {}, nil
+	}
+	return f.Replicator.Turn(ctx)
 }
 
 // verifyUpload decodes and hashes an upload's chunks.

@@ -18,20 +18,19 @@ const (
 	minJump = 24
 	// settled is the length from which a copy is taken without looking for a better one.
 	settled = 64
-	// placeBits count the strides of the largest base.
-	placeBits = 22
 )
 
 // Encoder builds one Patch from a run of targets. The zero value is ready for
 // Reset, and reusing an Encoder reuses its memory.
 type Encoder struct {
 	base []byte
-	// table maps the high bits of a hash of window bytes to its low bits and their
-	// base position, counted in strides. The low bits spare most looks at the base,
-	// each of which would miss the processor's cache.
-	table []uint32
-	shift uint
-	found []match
+	// The high bits of a hash of window bytes choose a slot, which has a base position
+	// and a tag of the hash's other bits. Most probes end at the tags, which fit the
+	// processor's cache where the places and the base do not.
+	tags   []byte
+	places []uint32
+	shift  uint
+	found  []match
 	writer
 }
 
@@ -43,22 +42,26 @@ func (m match) end() int { return m.at + m.n }
 // Mark is a point in a patch that an Encoder can return to.
 type Mark struct{ steps, literals, cursor int }
 
-// Reset starts an empty patch against base, which must be at most 32 MiB.
+// Reset starts an empty patch against base, which must be under 4 GiB.
 func (e *Encoder) Reset(base []byte) {
 	e.base, e.cursor = base, 0
 	e.patch = Patch{e.patch.Steps[:0], e.patch.Literals[:0]}
 	width := bits.Len(uint(len(base) / stride))
 	e.shift = uint(64 - width)
-	if cap(e.table) < 1<<width {
-		e.table = make([]uint32, 1<<width)
+	if cap(e.tags) < 1<<width {
+		e.tags, e.places = make([]byte, 1<<width), make([]uint32, 1<<width)
 	}
-	e.table = e.table[:1<<width]
-	clear(e.table)
+	e.tags = e.tags[:1<<width]
+	clear(e.tags)
+	tags, places, shift := e.tags, e.places, e.shift
 	for i := 0; i+window <= len(base); i += stride {
 		h := hash(base[i:])
-		e.table[h>>e.shift] = uint32(h>>8)<<placeBits | uint32(i/stride)
+		tags[h>>shift], places[h>>shift] = tag(h), uint32(i)
 	}
 }
+
+// tag is never zero, which marks an empty slot.
+func tag(hash uint64) byte { return byte(hash>>24) | 1 }
 
 func hash(b []byte) uint64 {
 	hi, lo := bits.Mul64(binary.LittleEndian.Uint64(b)^0x9e3779b97f4a7c15, binary.LittleEndian.Uint64(b[8:])^0xc2b2ae3d27d4eb4f)
@@ -114,9 +117,7 @@ func (e *Encoder) search(target []byte) []match {
 			}
 		}
 		if best.n == 0 {
-			// Hurry through new data. The pace stays odd, so that it meets every phase of stride.
-			misses++
-			i += 1 + misses>>7<<1
+			i, misses = e.skip(target, i, offset, anchor, misses)
 			continue
 		}
 		e.take(best)
@@ -128,11 +129,33 @@ func (e *Encoder) search(target []byte) []match {
 	return e.found
 }
 
+// skip returns the next place after i at which a match is possible. It is the hot
+// loop, and is short so that the processor overlaps many of its probes.
+func (e *Encoder) skip(target []byte, i, offset, anchor, misses int) (int, int) {
+	base, tags, shift := e.base, e.tags, e.shift
+	for {
+		// Hurry through new data. The pace stays odd, so that it meets every phase of stride.
+		misses++
+		if i += 1 + misses>>7<<1; i+window > len(target) {
+			return i, misses
+		}
+		here := target[i : i+window]
+		word, h := binary.LittleEndian.Uint64(here), hash(here)
+		if tags[h>>shift] == tag(h) || resumes(word, base, i+offset) || resumes(word, base, i+anchor) {
+			return i, misses
+		}
+	}
+}
+
+// resumes reports whether the base at from starts like word, for long enough to be worth a step.
+func resumes(word uint64, base []byte, from int) bool {
+	return from >= 0 && from+window <= len(base) && (word^binary.LittleEndian.Uint64(base[from:]))<<(64-8*minResume) == 0
+}
+
 // resume returns the match at i that keeps the given offset, if there is one.
 func (e *Encoder) resume(target []byte, i, offset int) match {
 	from := i + offset
-	if from < 0 || from+window > len(e.base) ||
-		(binary.LittleEndian.Uint64(target[i:])^binary.LittleEndian.Uint64(e.base[from:]))<<(64-8*minResume) != 0 {
+	if !resumes(binary.LittleEndian.Uint64(target[i:]), e.base, from) {
 		return match{}
 	}
 	return match{i, from, commonPrefix(target[i:], e.base[from:])}
@@ -141,9 +164,11 @@ func (e *Encoder) resume(target []byte, i, offset int) match {
 // lookup returns the match around i that the table knows, grown in both directions.
 func (e *Encoder) lookup(target []byte, i int) match {
 	h := hash(target[i:])
-	entry := e.table[h>>e.shift] ^ uint32(h>>8)<<placeBits
-	from := int(entry) * stride
-	if entry>>placeBits != 0 || from+window > len(e.base) || binary.LittleEndian.Uint64(target[i:]) != binary.LittleEndian.Uint64(e.base[from:]) {
+	if e.tags[h>>e.shift] != tag(h) {
+		return match{}
+	}
+	from := int(e.places[h>>e.shift])
+	if binary.LittleEndian.Uint64(target[i:]) != binary.LittleEndian.Uint64(e.base[from:]) {
 		return match{}
 	}
 	m := match{i, from, commonPrefix(target[i:], e.base[from:])}

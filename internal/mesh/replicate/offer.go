@@ -22,6 +22,14 @@ const (
 	sampleEvery = 16
 )
 
+// Turn waits until an Offer that needs deltas would soon be worked on. Calling end twice is harmless.
+func (r *Replicator) Turn(ctx context.Context) (end func(), err error) {
+	if err := r.turns.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	return sync.OnceFunc(func() { r.turns.Release(1) }), nil
+}
+
 // Offer tells the other sites of blocks that a running backup has just brought
 // to this one, and that may not be stored yet. like gives each chunk's delta
 // bases, and is Offer's to change. Offer cannot fail: what it leaves out is fetched after the commit.

@@ -66,6 +66,8 @@ type Replicator struct {
 	// encoders and decoders bound the segments being worked on, and so their memory.
 	// They are apart so that the links never wait behind what has already arrived.
 	encoders, decoders *semaphore.Weighted
+	// turns bounds the uploads that are expanded and wait for an encoder.
+	turns *semaphore.Weighted
 	// spare bounds thorough encodings, which may only use idle processors.
 	spare *semaphore.Weighted
 	// limits are the rate caps in force now.
@@ -83,7 +85,7 @@ func New(c Config) *Replicator {
 	r := &Replicator{
 		Config: c, site: c.Credentials.Identity().Site, bodies: newBodies(bodyBudget), reach: rpc.Reach(),
 		encoders: semaphore.NewWeighted(coders), decoders: semaphore.NewWeighted(coders),
-		spare: semaphore.NewWeighted(max(1, min(cpus/2, 8))),
+		turns: semaphore.NewWeighted(coders + 1), spare: semaphore.NewWeighted(max(1, min(cpus/2, 8))),
 	}
 	r.limits.Store(new([]api.Limit))
 	r.returned.Store(new(map[string]bool))
