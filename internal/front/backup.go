@@ -18,6 +18,7 @@ import (
 	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/kv"
 	"meshvault/internal/site/pin"
+	"meshvault/internal/site/store"
 	"meshvault/internal/trust"
 )
 
@@ -95,8 +96,8 @@ func (f *front) upload(ctx context.Context, req *api.UploadRequest) (*api.Upload
 	defer endTurn()
 	var offering sync.WaitGroup
 	defer offering.Wait()
-	err = f.Store.Produce(ctx, func() ([]block.Block, error) {
-		blocks, err := verifyUpload(req)
+	err = f.Store.Produce(ctx, store.Here, func() ([]block.Block, error) {
+		blocks, err := f.verifyUpload(req)
 		if err == nil {
 			blocks, err = f.Store.Lacking(ctx, blocks)
 		}
@@ -130,7 +131,7 @@ func (f *front) takeTurn(ctx context.Context, req *api.UploadRequest) (end func(
 }
 
 // verifyUpload decodes and hashes an upload's chunks.
-func verifyUpload(req *api.UploadRequest) ([]block.Block, error) {
+func (f *front) verifyUpload(req *api.UploadRequest) ([]block.Block, error) {
 	count, plain, err := block.Measure(req.Bytes())
 	if err != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "the upload is damaged: %w", err)
@@ -142,7 +143,8 @@ func verifyUpload(req *api.UploadRequest) ([]block.Block, error) {
 	if len(req.Like) != 0 && len(req.Like) != len(req.Names) {
 		return nil, rpc.Errorf(rpc.Invalid, "the upload has hints for %d of its %d chunks", len(req.Like), len(req.Names))
 	}
-	blocks, err := block.DecodeAll(req.Bytes())
+	var blocks []block.Block
+	f.Store.Compute(plain-len(req.Bytes()), func() { blocks, err = block.DecodeAll(req.Bytes()) })
 	if err != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "the upload is damaged: %w", err)
 	}

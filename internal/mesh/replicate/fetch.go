@@ -66,7 +66,7 @@ func (r *Replicator) unpack(ctx context.Context, p *parcel) (*rpc.Empty, error) 
 		return nil, rpc.Errorf(rpc.NotFound, "the segment was dropped before it was unpacked")
 	}
 	var room []byte
-	err := r.Store.Produce(ctx, func() ([]block.Block, error) {
+	err := r.Store.Produce(ctx, store.Afar, func() ([]block.Block, error) {
 		blocks, err := r.decode(ctx, b, &room)
 		if err == nil && p.Surplus {
 			return r.Store.Lacking(ctx, blocks)
@@ -84,13 +84,19 @@ func (r *Replicator) decode(ctx context.Context, b *body, room *[]byte) ([]block
 		return nil, err
 	}
 	defer r.decoders.Release(1)
-	return b.decode(ctx, r.Store.GetBases, room)
+	return b.decode(ctx, r.Store, room)
+}
+
+// workshop is what decoding needs of a store.
+type workshop interface {
+	GetBases(context.Context, []chunk.Name) ([]*patch.Chunk, error)
+	Compute(bytes int, work func())
 }
 
 // decode returns a body's chunks in the segment's order, so that a file's
 // chunks stay together in their pack. A body that is damaged, or that lacks
 // one of the segment's names, is Invalid. The chunks that were patched lie in *room.
-func (b *body) decode(ctx context.Context, read func(context.Context, []chunk.Name) ([]*patch.Chunk, error), room *[]byte) ([]block.Block, error) {
+func (b *body) decode(ctx context.Context, st workshop, room *[]byte) ([]block.Block, error) {
 	parsed, err := segment.Parse(b.data, len(b.segment.Bases))
 	if err != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "%w", err)
@@ -101,7 +107,7 @@ func (b *body) decode(ctx context.Context, read func(context.Context, []chunk.Na
 			used = append(used, name)
 		}
 	}
-	found, err := read(ctx, used)
+	found, err := st.GetBases(ctx, used)
 	if err != nil {
 		return nil, err
 	}
@@ -112,11 +118,15 @@ func (b *body) decode(ctx context.Context, read func(context.Context, []chunk.Na
 		}
 	}
 	*room = buffer.Get(parsed.PatchedSize())
-	patched, blocks, err := parsed.Decode(bases, *room)
+	var blocks []block.Block
+	st.Compute(len(*room), func() {
+		var patched []*patch.Chunk
+		patched, blocks, err = parsed.Decode(bases, *room)
+		blocks = append(blocks, store.Condense(patched)...)
+	})
 	if errors.Is(err, segment.ErrCorrupt) || errors.Is(err, segment.ErrNoBase) {
 		return nil, rpc.Errorf(rpc.Invalid, "%w", err)
 	}
-	blocks = append(blocks, store.Condense(patched)...)
 
 	places := make(map[chunk.Name]int, len(b.segment.Names))
 	for i, name := range b.segment.Names {

@@ -135,7 +135,8 @@ func (r *Replicator) announce(ctx context.Context, o offer, blocks []block.Block
 
 // encode makes the body of s, which holds blocks.
 func (r *Replicator) encode(ctx context.Context, s segment.Segment, blocks []block.Block, effort segment.Effort) (b *body, patched bool, err error) {
-	if len(s.Bases) > 0 || effort > segment.Quick { // Otherwise it is only a copy.
+	laborious := len(s.Bases) > 0 || effort > segment.Quick // Otherwise it is only a copy.
+	if laborious {
 		if err := r.encoders.Acquire(ctx, 1); err != nil {
 			return nil, false, err
 		}
@@ -146,6 +147,10 @@ func (r *Replicator) encode(ctx context.Context, s segment.Segment, blocks []blo
 		bases = make([][]byte, len(s.Bases)) // a base that can't be read now only costs bytes
 	}
 	b = &body{segment: s, effort: effort}
-	b.data, patched = segment.Encode(blocks, bases, effort)
+	work := 0
+	for i := 0; i < len(blocks) && laborious; i++ {
+		work += blocks[i].Size()
+	}
+	r.Store.Compute(work, func() { b.data, patched = segment.Encode(blocks, bases, effort) })
 	return b, patched, nil
 }

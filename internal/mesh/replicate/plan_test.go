@@ -19,12 +19,7 @@ import (
 // FuzzPlan demands that a page of a plan is refused as Invalid, or yields blocks that a store can read back.
 func FuzzPlan(f *testing.F) {
 	base := storetest.Chunks(1, 1, 300)[0]
-	stored := func(_ context.Context, names []chunk.Name) (found []*patch.Chunk, _ error) {
-		for _, name := range names {
-			found = append(found, map[chunk.Name]*patch.Chunk{base.Name: {Chunk: base}}[name])
-		}
-		return found, nil
-	}
+	stored := oneBase(base)
 	node := chunk.New(slices.Concat(base.Data[:100], []byte("edit"), base.Data[100:]))
 	patched, _ := segment.Encode(block.Build([]chunk.Chunk{node}), [][]byte{base.Data}, segment.Quick)
 	plain, _ := segment.Encode(block.Build([]chunk.Chunk{node, base}), nil, segment.Quick)
@@ -62,4 +57,19 @@ func FuzzPlan(f *testing.F) {
 			t.Fatal(err)
 		}
 	})
+}
+
+// oneBase is a store that holds one chunk.
+type oneBase chunk.Chunk
+
+func (oneBase) Compute(_ int, work func()) { work() }
+
+func (b oneBase) GetBases(_ context.Context, names []chunk.Name) ([]*patch.Chunk, error) {
+	found := make([]*patch.Chunk, len(names))
+	for i, name := range names {
+		if name == b.Name {
+			found[i] = &patch.Chunk{Chunk: chunk.Chunk(b)}
+		}
+	}
+	return found, nil
 }

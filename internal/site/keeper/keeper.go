@@ -30,10 +30,10 @@ var (
 type PutRequest struct {
 	rpc.Bulk
 	// Node is the member that the shard is meant for, whoever has its address now.
-	Node    uint64
-	Name    shard.Name
-	Label   shard.Label
-	Reserve bool
+	Node  uint64
+	Name  shard.Name
+	Label shard.Label
+	shard.Handling
 	// Rider is passed to Config.Rider, which saves its sender a call.
 	Rider []byte
 }
@@ -133,7 +133,7 @@ func (k *Keeper) put(_ context.Context, req *PutRequest) (*rpc.Empty, error) {
 	if s := k.standing.Load(); s == nil || s.node != req.Node {
 		return nil, rpc.Errorf(rpc.Unavailable, "node %s is starting", k.Group.Self().Name)
 	}
-	if err := k.Disk.Put(req.Name, req.Label, req.Bytes(), req.Reserve); errors.Is(err, shard.ErrFull) {
+	if err := k.Disk.Put(req.Name, req.Label, req.Bytes(), req.Handling); errors.Is(err, shard.ErrFull) {
 		return nil, rpc.Errorf(rpc.Full, "node %s: %w", k.Group.Self().Name, err)
 	} else if err != nil {
 		return nil, err

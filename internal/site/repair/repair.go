@@ -25,6 +25,7 @@ import (
 	"meshvault/internal/site/kv"
 	"meshvault/internal/site/packtable"
 	"meshvault/internal/site/roster"
+	"meshvault/internal/site/shard"
 	"meshvault/internal/site/store"
 	"meshvault/internal/site/stripe"
 	"meshvault/internal/wait"
@@ -225,7 +226,7 @@ func (r *Repair) mend(ctx context.Context, s *survey, n packtable.Number) (bool,
 
 // relay stores new shards, and only then has the table name them in place of the old.
 func (r *Repair) relay(ctx context.Context, s *survey, p plan, old *packtable.Pack, whole []byte) error {
-	shipment := &stripe.Shipment{Pack: *old, Bytes: whole, Reserve: p.urgency == exposed}
+	shipment := &stripe.Shipment{Pack: *old, Bytes: whole, Handling: shard.Handling{Reserve: p.urgency == exposed}}
 	shipment.Pack.Shards, shipment.Nodes = p.layout(s.View, old)
 	if err := r.store.Stripes.Put(ctx, shipment); err != nil {
 		return err

@@ -109,26 +109,34 @@ func (s Space) Takes(size uint32, reserve bool) bool {
 	return s.Failure == "" && (FileSize(size) <= s.Free || reserve && FileSize(size) <= s.Reserve)
 }
 
+// Handling says how a shard is to be stored.
+type Handling struct {
+	// Reserve lets it use the disk's reserve.
+	Reserve bool
+	// Cold keeps it out of the kernel's cache.
+	Cold bool
+}
+
 // Put stores a shard, and returns once it would survive a power cut. It needs no
 // rename: nothing refers to the name until Put has returned, so a torn file is
 // only garbage. A request that arrives twice is stored once.
-func (d *Disk) Put(n Name, label Label, data []byte, reserve bool) error {
-	_, err, _ := d.puts.Do(n.String(), func() (any, error) { return nil, d.put(n, label, data, reserve) })
+func (d *Disk) Put(n Name, label Label, data []byte, how Handling) error {
+	_, err, _ := d.puts.Do(n.String(), func() (any, error) { return nil, d.put(n, label, data, how) })
 	return err
 }
 
-func (d *Disk) put(n Name, label Label, data []byte, reserve bool) error {
+func (d *Disk) put(n Name, label Label, data []byte, how Handling) error {
 	space, size := d.Space(), FileSize(uint32(len(data)))
 	if info, err := d.fs.Stat(d.path(n)); err == nil && info.Size() == size && space.Failure == "" {
 		return nil
 	}
-	if !space.Takes(uint32(len(data)), reserve) {
+	if !space.Takes(uint32(len(data)), how.Reserve) {
 		return fmt.Errorf("%w: %s", ErrFull, cmp.Or(space.Failure, "it is full"))
 	}
 	d.writing.Add(size)
 	defer d.writing.Add(-size)
 	defer d.watch.mine(n)()
-	if err := d.write(n, data, tail(n, label, data)); err != nil {
+	if err := d.write(n, data, tail(n, label, data), how.Cold); err != nil {
 		_ = d.fs.Remove(d.path(n)) // If this fails too, the next inventory removes it.
 		if !errors.Is(err, syscall.EMFILE) {
 			d.failure.Store(&failure{err: err, when: time.Now()})
@@ -139,7 +147,7 @@ func (d *Disk) put(n Name, label Label, data []byte, reserve bool) error {
 	return nil
 }
 
-func (d *Disk) write(n Name, data, tail []byte) error {
+func (d *Disk) write(n Name, data, tail []byte, cold bool) error {
 	f, err := d.fs.Create(d.path(n), vfs.WriteCategoryUnspecified)
 	if errors.Is(err, fs.ErrNotExist) && d.remake(FolderOf(n.Pack)) == nil {
 		f, err = d.fs.Create(d.path(n), vfs.WriteCategoryUnspecified)
@@ -153,6 +161,9 @@ func (d *Disk) write(n Name, data, tail []byte) error {
 	}
 	if err == nil {
 		err = f.Sync()
+	}
+	if cold {
+		uncache(f)
 	}
 	if err = errors.Join(err, f.Close()); err != nil {
 		return err

@@ -28,7 +28,7 @@ func stored(t rapid.TB, data []byte) *Disk {
 	fs := vfs.NewCrashableMem()
 	d, err := Open(fs, "/shards", 0)
 	check(t, err)
-	check(t, d.Put(name, Label{}, data, false))
+	check(t, d.Put(name, Label{}, data, Handling{}))
 	return &Disk{fs: fs.CrashClone(vfs.CrashCloneCfg{}), dir: "/shards"}
 }
 
@@ -93,13 +93,13 @@ func TestAFileUnderAnotherNameIsRotten(t *testing.T) {
 func TestTheReserveIsOnlyForThoseWhoAskForIt(t *testing.T) {
 	d, err := Open(vfs.NewMem(), "shards", 100_000)
 	check(t, err)
-	check(t, d.Put(name, Label{}, sample.Noise(0, 85_000), false))
-	check(t, d.Put(name, Label{}, sample.Noise(0, 85_000), false)) // delivered twice
-	if err := d.Put(Name{}, Label{}, sample.Noise(0, 10_000), false); !errors.Is(err, ErrFull) {
+	check(t, d.Put(name, Label{}, sample.Noise(0, 85_000), Handling{}))
+	check(t, d.Put(name, Label{}, sample.Noise(0, 85_000), Handling{})) // delivered twice
+	if err := d.Put(Name{}, Label{}, sample.Noise(0, 10_000), Handling{}); !errors.Is(err, ErrFull) {
 		t.Fatalf("got %v", err)
 	}
-	check(t, d.Put(Name{}, Label{}, sample.Noise(0, 10_000), true))
-	if err := d.Put(Name{Nonce: 1}, Label{}, sample.Noise(0, 10_000), true); !errors.Is(err, ErrFull) {
+	check(t, d.Put(Name{}, Label{}, sample.Noise(0, 10_000), Handling{Reserve: true}))
+	if err := d.Put(Name{Nonce: 1}, Label{}, sample.Noise(0, 10_000), Handling{Reserve: true}); !errors.Is(err, ErrFull) {
 		t.Fatalf("got %v", err)
 	}
 	check(t, errors.Join(d.Remove(Name{}), d.Remove(Name{})))

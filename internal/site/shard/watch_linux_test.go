@@ -32,7 +32,7 @@ func TestTheWatchReportsOnlyWhatOthersDo(t *testing.T) {
 	}
 	put := func() (Name, string) {
 		n := Name{Pack: pack.NewID()}
-		check(d.Put(n, Label{}, make([]byte, 10_000), false))
+		check(d.Put(n, Label{}, make([]byte, 10_000), Handling{}))
 		return n, filepath.Join(dir, Path(n))
 	}
 

@@ -13,6 +13,7 @@ import (
 	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/kv"
 	"meshvault/internal/site/packtable"
+	"meshvault/internal/site/shard"
 	"meshvault/internal/wait"
 )
 
@@ -223,7 +224,7 @@ func (s *Store) WriteReserved(ctx context.Context, blocks []block.Block) error {
 		if s.life.Err() != nil {
 			done <- errStopping
 		} else {
-			s.work.Go(func() { done <- s.writePack(s.life, j.blocks, true) })
+			s.work.Go(func() { done <- s.writePack(s.life, j.blocks, shard.Handling{Reserve: true}) })
 		}
 		s.writer.mu.Unlock()
 		select {

@@ -77,7 +77,7 @@ func (s *Store) apply(ctx context.Context, encoded [][]byte) ([]*patch.Chunk, er
 	for i, p := range patches {
 		bases[i], found = found[:len(p.Bases)], found[len(p.Bases):]
 	}
-	return chunks, inParallel(len(patches), func(i int) (err error) {
+	return chunks, s.inParallel(len(patches), len(patches)*leastPatched, func(i int) (err error) {
 		if !slices.Contains(bases[i], nil) {
 			chunks[i], err = patches[i].Apply(bases[i])
 		}

@@ -25,5 +25,5 @@ func (s *Store) Lacking(ctx context.Context, blocks []block.Block) ([]block.Bloc
 
 // Put stores the chunks of blocks that the site lacks.
 func (s *Store) Put(ctx context.Context, blocks []block.Block) error {
-	return s.Produce(ctx, func() ([]block.Block, error) { return s.Lacking(ctx, blocks) })
+	return s.Produce(ctx, Here, func() ([]block.Block, error) { return s.Lacking(ctx, blocks) })
 }

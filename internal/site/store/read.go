@@ -3,10 +3,7 @@ package store
 import (
 	"context"
 	"fmt"
-	"runtime"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
 
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
@@ -57,7 +54,7 @@ func (s *Store) read(ctx context.Context, names []chunk.Name, whole, withBases b
 	unique, places := distinct(names)
 	read := make([]patch.Chunk, len(unique))
 	err := s.fetch(ctx, unique, whole, func(frames []*frame) error {
-		return inParallel(len(frames), func(i int) error {
+		return s.inParallel(len(frames), plainSize(frames), func(i int) error {
 			f := frames[i]
 			chunks, err := f.chunks(unique, beside)
 			for j, c := range chunks {
@@ -112,7 +109,7 @@ func (s *Store) blocksOf(ctx context.Context, names []chunk.Name) (encoded [][]b
 				partial = append(partial, f)
 			}
 		}
-		rebuilt, err := rebuild(partial, names)
+		rebuilt, err := s.rebuild(partial, names)
 		encoded = append(encoded, rebuilt...)
 		return err
 	})
@@ -121,10 +118,10 @@ func (s *Store) blocksOf(ctx context.Context, names []chunk.Name) (encoded [][]b
 
 // rebuild encodes the wanted chunks of frames that hold others too. Remnants of
 // several blocks compress better together than each alone.
-func rebuild(frames []*frame, names []chunk.Name) ([][]byte, error) {
+func (s *Store) rebuild(frames []*frame, names []chunk.Name) ([][]byte, error) {
 	runs := slices.Collect(slices.Chunk(frames, 8))
 	rebuilt := make([][][]byte, len(runs))
-	err := inParallel(len(runs), func(i int) error {
+	err := s.inParallel(len(runs), plainSize(frames), func(i int) error {
 		var loose []chunk.Chunk
 		build := block.Build
 		for _, f := range runs[i] {
@@ -141,24 +138,6 @@ func rebuild(frames []*frame, names []chunk.Name) ([][]byte, error) {
 		return nil
 	})
 	return slices.Concat(rebuilt...), err
-}
-
-// inParallel runs work for each number below n, on a few cores.
-func inParallel(n int, work func(i int) error) error {
-	if n == 1 {
-		return work(0)
-	}
-	var g errgroup.Group
-	workers := min(n, runtime.GOMAXPROCS(0), 4)
-	for w := range workers {
-		g.Go(func() (err error) {
-			for i := w; i < n && err == nil; i += workers {
-				err = work(i)
-			}
-			return err
-		})
-	}
-	return g.Wait()
 }
 
 // want is a requested name, by its position in the request, and the copy to read.

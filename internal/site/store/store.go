@@ -57,11 +57,13 @@ type Store struct {
 	// Parts is for the store's maintenance.
 	Parts
 
-	writer  writer
-	nodes   nodeCache
-	places  places
-	shapes  atomic.Pointer[shapeList]
-	reviews wait.Rounds
+	writer writer
+	nodes  nodeCache
+	places places
+	// processors has an element for each long computation that is running.
+	processors chan struct{}
+	shapes     atomic.Pointer[shapeList]
+	reviews    wait.Rounds
 	// busy is when a caller last wrote or read, in Unix nanoseconds.
 	busy atomic.Int64
 
@@ -94,7 +96,7 @@ func Open(cfg Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{Parts: Parts{Group: cfg.Group, Client: cfg.Client, Log: cfg.Log}}
+	s := &Store{Parts: Parts{Group: cfg.Group, Client: cfg.Client, Log: cfg.Log}, processors: newProcessors()}
 	s.nodes.store, s.nodes.held.Limit = s, cfg.CacheSize/4
 	s.places.known.Limit = maxPlaces
 	var opened atomic.Bool // The mux may be serving already.

@@ -229,7 +229,7 @@ func TestAWriteWaitsOnlyAMomentForOneThatIsBeingPrepared(t *testing.T) {
 	preparing, release, outcome := make(chan struct{}), make(chan struct{}), make(chan error)
 	failure := errors.New("it could not be prepared")
 	go func() {
-		outcome <- s.Store(0).Produce(t.Context(), func() ([]block.Block, error) {
+		outcome <- s.Store(0).Produce(t.Context(), store.Here, func() ([]block.Block, error) {
 			close(preparing)
 			<-release
 			return block.Build(storetest.Chunks(1, 1, 100)), failure

@@ -14,6 +14,7 @@ import (
 	"meshvault/internal/site/index"
 	"meshvault/internal/site/packtable"
 	"meshvault/internal/site/roster"
+	"meshvault/internal/site/shard"
 	"meshvault/internal/site/stripe"
 	"meshvault/internal/wait"
 )
@@ -59,8 +60,19 @@ type lane struct {
 type job struct {
 	blocks []block.Block
 	load
+	from   Origin
 	queued time.Time
 	done   chan<- error
+}
+
+// cold returns the job's bytes that are unlikely to be read soon.
+func (j *job) cold() (bytes int) {
+	for _, b := range j.blocks {
+		if j.from == Afar && len(b.Encoded) > b.Size() {
+			bytes += len(b.Encoded)
+		}
+	}
+	return bytes
 }
 
 // load is what counts against the limits of a pack.
@@ -87,13 +99,20 @@ func (l *load) add(more load) bool {
 // applied position sees them. If it fails they may be stored all the same, and
 // the caller must go on leaving their bytes unchanged.
 func (s *Store) Write(ctx context.Context, blocks []block.Block) error {
-	return s.Produce(ctx, func() ([]block.Block, error) { return blocks, nil })
+	return s.Produce(ctx, Here, func() ([]block.Block, error) { return blocks, nil })
 }
+
+// Origin says where blocks were backed up.
+type Origin bool
+
+// The origins. What is incompressible and from Afar is seldom a delta's base and
+// is restored elsewhere, so it is kept out of the kernel's cache.
+const Here, Afar Origin = false, true
 
 // Produce is Write for blocks that take a moment's work to prepare. Meanwhile
 // other small writes wait to share a pack with them.
-func (s *Store) Produce(ctx context.Context, prepare func() ([]block.Block, error)) error {
-	jobs, done, err := s.enqueue(prepare)
+func (s *Store) Produce(ctx context.Context, from Origin, prepare func() ([]block.Block, error)) error {
+	jobs, done, err := s.enqueue(from, prepare)
 	if err != nil {
 		return err
 	}
@@ -119,7 +138,7 @@ func (s *Store) Produce(ctx context.Context, prepare func() ([]block.Block, erro
 }
 
 // enqueue returns how many jobs it queued, each of which will report to done.
-func (s *Store) enqueue(prepare func() ([]block.Block, error)) (count int, done chan error, err error) {
+func (s *Store) enqueue(from Origin, prepare func() ([]block.Block, error)) (count int, done chan error, err error) {
 	s.noteBusy()
 	w := &s.writer
 	var jobs []*job
@@ -130,7 +149,7 @@ func (s *Store) enqueue(prepare func() ([]block.Block, error)) (count int, done 
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		for _, j := range jobs {
-			if j.done, j.queued = done, time.Now(); j.patches > 0 {
+			if j.done, j.queued, j.from = done, time.Now(), from; j.patches > 0 {
 				w.patches.queue = append(w.patches.queue, j)
 			} else {
 				w.blocks.queue = append(w.blocks.queue, j)
@@ -186,10 +205,12 @@ func (s *Store) dispatch(w *lane) {
 		w.inFlight++
 		s.work.Go(func() {
 			var blocks []block.Block
+			cold := 0
 			for _, j := range jobs {
 				blocks = append(blocks, j.blocks...)
+				cold += j.cold()
 			}
-			err := s.writePack(s.life, blocks, false)
+			err := s.writePack(s.life, blocks, shard.Handling{Cold: cold > total.size*3/4})
 			for _, j := range jobs {
 				j.done <- err
 			}
@@ -228,11 +249,11 @@ func (s *Store) stopWriting() {
 
 // writePack stores one pack, trying again with the nodes as they then are until
 // it succeeds, the site proves full, or too long has passed.
-func (s *Store) writePack(ctx context.Context, blocks []block.Block, reserve bool) error {
+func (s *Store) writePack(ctx context.Context, blocks []block.Block, how shard.Handling) error {
 	refused, began := map[uint64]error{}, time.Now()
 	v := s.Roster.Settled(ctx)
 	for tries := 1; ; tries++ {
-		err := s.tryPack(ctx, v, blocks, reserve, refused)
+		err := s.tryPack(ctx, v, blocks, how, refused)
 		// The first try may have gone by old reports.
 		if err == nil || rpc.CodeOf(err) == rpc.Full && tries > 1 {
 			return err
@@ -246,13 +267,13 @@ func (s *Store) writePack(ctx context.Context, blocks []block.Block, reserve boo
 
 // tryPack makes one attempt. Each has a pack ID of its own, so that nothing an
 // earlier one left behind can be mistaken for it.
-func (s *Store) tryPack(ctx context.Context, v *roster.View, blocks []block.Block, reserve bool, refused map[uint64]error) error {
+func (s *Store) tryPack(ctx context.Context, v *roster.View, blocks []block.Block, how shard.Handling, refused map[uint64]error) error {
 	var leans []packtable.Lean
 	if patch.Is(blocks[0].Encoded) {
 		support, err := s.support(ctx, blocks)
 		for _, j := range split(support.whole) {
 			if err == nil {
-				err = s.writePack(ctx, j.blocks, reserve)
+				err = s.writePack(ctx, j.blocks, how)
 			}
 		}
 		if blocks, leans = support.patches, support.leans; err != nil || len(blocks) == 0 {
@@ -260,7 +281,7 @@ func (s *Store) tryPack(ctx context.Context, v *roster.View, blocks []block.Bloc
 		}
 	}
 	size := uint32(pack.MaxSealedSize(blocks...))
-	code, nodes, err := s.Stripes.Place(v, size, reserve, refused)
+	code, nodes, err := s.Stripes.Place(v, size, how.Reserve, refused)
 	if err != nil {
 		return err
 	}
@@ -272,7 +293,7 @@ func (s *Store) tryPack(ctx context.Context, v *roster.View, blocks []block.Bloc
 			ID: id, Size: uint32(len(sealed.Bytes)), Trailer: sealed.Trailer.Offset, Chunks: uint32(len(sealed.Entries)),
 			Shards: make([]packtable.Shard, code.Width()), Leans: leans,
 		},
-		Bytes: sealed.Bytes, Nodes: nodes, Reserve: reserve, Rider: offer, Refused: refused,
+		Bytes: sealed.Bytes, Nodes: nodes, Handling: how, Rider: offer, Refused: refused,
 	}
 	offerToTheRest := func() {
 		for _, n := range v.Nodes {

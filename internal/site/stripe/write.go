@@ -21,8 +21,8 @@ type Shipment struct {
 	// Bytes is the pack. Its spare capacity is used for parity.
 	Bytes []byte
 	// Nodes has the node to send each shard to, or nil for none.
-	Nodes   []*roster.Node
-	Reserve bool
+	Nodes []*roster.Node
+	shard.Handling
 	// Rider, if set, returns bytes that travel with a node's shard.
 	Rider func(*roster.Node) []byte
 	// Refused, if set, collects the nodes whose disks would not take a shard.
@@ -61,7 +61,7 @@ func (s *Stripes) send(ctx context.Context, m *Shipment, spareSlow bool) {
 		}
 		m.pending[n.ID] = !probe
 		req := &keeper.PutRequest{
-			Bulk: rpc.Bulk{Parts: [][]byte{data}}, Node: n.ID, Reserve: m.Reserve,
+			Bulk: rpc.Bulk{Parts: [][]byte{data}}, Node: n.ID, Handling: m.Handling,
 			Name:  shard.Name{Pack: m.Pack.ID, Stamp: stamp, Nonce: rand.Uint32()},
 			Label: shard.Label{Code: code, Trailer: m.Pack.Trailer, Index: i},
 		}
