@@ -155,7 +155,7 @@ func (d *director) nextRun(set dataset, b *backlog, closing bool) (run []*pull) 
 			break
 		}
 		if p.running, run = true, append(run, p); b.last != nil {
-			p.flow.Yield = b.last.flow.Yield
+			p.flow.Yield, p.flow.Depth = b.last.flow.Yield, b.last.flow.Depth+len(run)
 		}
 	}
 	if len(run) > 0 {

@@ -67,7 +67,7 @@ type peer struct {
 	place, passed int
 	// gateway is the place of the node that carries this link's segments, if it is up.
 	gateway int
-	// heard lasts until a probe fails.
+	// heard lasts until a probe goes unanswered for probeTimeout, or is refused.
 	heard   context.Context //nolint:containedctx // it ends the calls that wait on a silent node
 	silence context.CancelFunc
 	// lost is since when no probe has been answered. It is zero while the site is in reach.
@@ -207,24 +207,23 @@ func (p *peer) tend(ctx context.Context) {
 
 func (p *peer) probe(ctx context.Context, addr string) bool {
 	const remembered = 512
-	timeout := probeTimeout
+	timeout, patient := probeTimeout, true
 	if trip := p.trip(); trip > 0 && !p.reachable() {
-		timeout = max(probeRetry, 4*trip) // While the site is lost, short probes notice its return soonest.
+		timeout, patient = max(probeRetry, 4*trip), false // While the site is lost, short probes notice its return soonest.
 	}
 	trip, err := ping(ctx, p.control, addr, timeout)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if err != nil {
 		p.pass(addr)
-		p.silence()
-		p.heard, p.silence = context.WithCancel(ctx)
+		if patient { // A short probe may have begun before a heal, and says nothing of calls begun since.
+			p.silence()
+			p.heard, p.silence = context.WithCancel(ctx)
+		}
 		if p.lost.IsZero() {
 			p.lost = time.Now()
 		}
 		return false
-	}
-	if !p.lost.IsZero() && time.Since(p.lost) > probeTimeout {
-		p.passed = 0 // the path was at fault, not the nodes
 	}
 	p.lost = time.Time{}
 	p.trips = append(p.trips[max(0, len(p.trips)-remembered):], trip)

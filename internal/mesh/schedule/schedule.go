@@ -34,6 +34,8 @@ const (
 	nominalRate = 50e6
 	// commonDelay postpones a segment for each further site that has it.
 	commonDelay = 4 * time.Second
+	// depthDelay postpones a flow for each step of its depth, up to maxDepth.
+	depthDelay, maxDepth = time.Minute, 64
 	// scatter is the least span over which turns are shuffled. A long flow is
 	// shuffled over its own length: sites that took it in the same order would
 	// choose the same segment before hearing of each other's choice.
@@ -49,6 +51,8 @@ const (
 type Flow struct {
 	// Yield is how its segments have turned out. It may start as that of a similar flow.
 	Yield Yield
+	// Depth puts the flow behind those of its band that have less.
+	Depth int
 	// Moved is the bytes that its segments have moved.
 	Moved int
 
@@ -122,7 +126,7 @@ func (s *Scheduler[K]) Add(now time.Time, key K, size int, band Band, flow *Flow
 	flow.turn = flow.turn.Add(time.Duration(float64(size) / nominalRate * float64(time.Second)))
 	luck := time.Duration(s.luck.Int64N(int64(scatter + flow.turn.Sub(now))))
 	s.waiting += size
-	s.jobs[key] = &Job[K]{Key: key, Size: size, flow: flow, band: band, turn: flow.turn.Add(luck)}
+	s.jobs[key] = &Job[K]{Key: key, Size: size, flow: flow, band: band, turn: flow.turn.Add(luck + time.Duration(min(flow.Depth, maxDepth))*depthDelay)}
 }
 
 // Promote moves a job to a more urgent band. It never demotes.
