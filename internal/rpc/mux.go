@@ -137,9 +137,6 @@ func (m *Mux) vet(id trust.Identity) error {
 	return guard(id)
 }
 
-// turnKey finds, in a call's context, the channel that its connection's Serial replies take turns at.
-type turnKey struct{}
-
 // call is a request whose body has not been read, from the network or not.
 type call struct {
 	caller trust.Identity
@@ -225,6 +222,9 @@ func (m *Mux) admitAndServe(ctx context.Context, r *route, c call, outcome *Outc
 	if err := t.enter(ctx, stages.working, callOverhead+c.size+items*itemBytes+r.reserve); err != nil {
 		return err
 	}
+	if r.serial {
+		ctx = context.WithValue(ctx, yieldKey{}, new(bool))
+	}
 	reply, err := m.serve(ctx, r, body, &lent)
 	if err != nil {
 		return err
@@ -238,13 +238,12 @@ func (m *Mux) admitAndServe(ctx context.Context, r *route, c call, outcome *Outc
 		t.leave(1)
 	}
 	outcome.Sent = reply.size()
-	if turn, shared := ctx.Value(turnKey{}).(chan struct{}); shared && r.serial {
-		select {
-		case turn <- struct{}{}:
-			defer func() { <-turn }()
-		case <-ctx.Done():
-			return Errorf(Unavailable, "send reply: %w", ctx.Err())
+	if r.serial {
+		done, err := awaitTurn(ctx, reply.size())
+		if err != nil {
+			return Errorf(Unavailable, "send reply: %w", err)
 		}
+		defer done()
 	}
 	c.write(reply)
 	for _, b := range lent {

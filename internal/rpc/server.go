@@ -75,7 +75,7 @@ func (m *Mux) httpServer(ctx context.Context, handler http.Handler) *http.Server
 		Handler:     handler,
 		BaseContext: func(net.Listener) context.Context { return ctx },
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
-			return WithCaller(context.WithValue(ctx, turnKey{}, make(chan struct{}, 1)), c.(*acceptedConn).peer)
+			return WithCaller(withTurns(ctx), c.(*acceptedConn).peer)
 		},
 		MaxHeaderBytes: 16 << 10,
 		ErrorLog:       slog.NewLogLogger(m.log.Handler(), slog.LevelDebug),

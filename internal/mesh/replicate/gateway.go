@@ -45,7 +45,7 @@ func (r *Replicator) download(ctx context.Context, o *fetchOrder, s segment.Segm
 	// The first retry is made by the same gateway, which has turned from a node that failed it.
 	gateway := r.gateway(p, o.From.Turn/2)
 	request := func(req segmentRequest) (*segmentReply, error) {
-		req.Effort, req.Node = o.Effort, o.From.Node
+		req.Effort, req.Node, req.Old = o.Effort, o.From.Node, o.Old
 		order := &importOrder{From: o.From, Request: req, Size: o.Size}
 		if gateway.ID == r.Group.Self().ID {
 			return r.importSegment(ctx, order)
@@ -110,6 +110,9 @@ func (r *Replicator) export(ctx context.Context, req *segmentRequest) (reply *se
 	}
 	if err != nil {
 		return nil, err
+	}
+	if req.Old {
+		rpc.Yield(ctx)
 	}
 	reply.Reach = r.reach
 	return reply, nil

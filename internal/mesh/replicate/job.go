@@ -131,7 +131,7 @@ func (d *director) begin(j *job, link string) *attempt {
 	}
 	path := d.queue.Link(from.Site)
 	a := &attempt{job: j, link: link, worker: worker, ended: make(chan struct{}), order: fetchOrder{
-		want: j.want, From: from, Offered: !j.needed, Plain: j.plain,
+		want: j.want, From: from, Offered: !j.needed, Plain: j.plain, Old: d.queue.Old(j.id),
 		After: d.Group.Applied(), Patience: path.Patience() << j.failures,
 	}}
 	if link == inline && j.failures == 0 {

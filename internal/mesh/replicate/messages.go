@@ -93,6 +93,8 @@ type segmentRequest struct {
 	Effort segment.Effort `cbor:"3,keyasint,omitempty"`
 	// Node is the address of the node that announced the segment, if one did.
 	Node string `cbor:"4,keyasint,omitempty"`
+	// Old lets fresh segments that are asked for later pass this one.
+	Old bool `cbor:"5,keyasint,omitempty"`
 }
 
 type segmentReply struct {
@@ -149,6 +151,7 @@ type fetchOrder struct {
 	// Plain forbids deltas.
 	Plain  bool
 	Effort segment.Effort
+	Old    bool
 	// After is the position as of which the site's own chunks count.
 	After    consensus.Position
 	Patience time.Duration

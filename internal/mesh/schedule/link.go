@@ -10,8 +10,6 @@ const (
 	// windowGain is how many round trips of work a link keeps in flight. One fills
 	// it. A lost packet holds back all that follows it for up to two more.
 	windowGain = 4.5
-	// backlogWindow is the part of the window that the backlog may fill, since fresh work waits behind it.
-	backlogWindow = 0.75
 	// minWindow keeps a few segments moving on the slowest link.
 	minWindow = 3 << 20
 	// burst is what a link may ask for at once after a pause.
@@ -42,11 +40,11 @@ type Link[K comparable] struct {
 	queues [bands]queue[K]
 	// flying are the jobs whose via is this link, oldest first, and load is their likely bytes.
 	flying []*Job[K]
-	load   int
+	load   tally
 	// owed is the expected bytes of all unfinished jobs that Site holds.
 	owed int64
 	// waiting is the part of owed that has not started.
-	waiting int64
+	waiting tally
 	// credit is the bytes that a band may take ahead of a more urgent one.
 	credit float64
 
@@ -74,6 +72,8 @@ type flight struct {
 	full bool
 	// size is the bytes that the job was likely to move.
 	size int
+	// band is the one that it started in.
+	band Band
 }
 
 // Stats describes a link.
@@ -99,7 +99,7 @@ func (l *Link[K]) Rest(until time.Time) { l.restUntil = until }
 // Patience returns how long a job that starts now should take at the very most. It
 // is generous: a link may have become ten times slower, and giving up wastes what has arrived.
 func (l *Link[K]) Patience() time.Duration {
-	return 20*time.Second + 10*(l.roundTrip()+timeFor(l.load, l.speed()))
+	return 20*time.Second + 10*(l.roundTrip()+timeFor(l.load.before(Backlog), l.speed()))
 }
 
 func (l *Link[K]) roundTrip() time.Duration {
@@ -139,10 +139,10 @@ func (l *Link[K]) progress(now time.Time) float64 {
 	return min(l.speed(), float64(l.delivered-oldest.delivered+int64(max(oldest.size, 1)))/flowing.Seconds())
 }
 
-// arrival estimates when that many more bytes would have arrived, if all started now.
-func (l *Link[K]) arrival(now time.Time, more int) time.Duration {
+// arrival estimates when that many more bytes of a band would have arrived, if all started now.
+func (l *Link[K]) arrival(now time.Time, band Band, more int) time.Duration {
 	rate := l.progress(now)
-	return max(l.roundTrip(), timeFor(l.load, rate)) + timeFor(more, rate)
+	return max(l.roundTrip(), timeFor(l.load.before(band), rate)) + timeFor(more, rate)
 }
 
 func timeFor(bytes int, rate float64) time.Duration {
@@ -152,7 +152,7 @@ func timeFor(bytes int, rate float64) time.Duration {
 func (l *Link[K]) room(now time.Time) bool {
 	l.pace.rate = l.speed()
 	paced := l.pace.open(now, burst) || len(l.flying) == 0
-	return paced && l.load < l.window() && len(l.flying) < maxMoving && !now.Before(l.restUntil) && l.limit.open(now, l.limit.rate/4)
+	return paced && len(l.flying) < maxMoving && !now.Before(l.restUntil) && l.limit.open(now, l.limit.rate/4)
 }
 
 func (l *Link[K]) offer(j *Job[K]) {
@@ -174,28 +174,36 @@ func (l *Link[K]) heads() (first, second *Job[K]) {
 // next returns the job that should go next, or nil.
 func (l *Link[K]) next() *Job[K] {
 	switch first, second := l.heads(); {
-	case first == nil || first.band == Urgent:
-		return first
-	case first.band > Fresh && float64(l.load) >= max(minWindow, backlogWindow*float64(l.window())):
+	case first == nil || !l.fits(first):
 		return nil
-	case second != nil && l.credit > 0:
+	case second != nil && first.band != Urgent && l.credit > 0 && l.fits(second):
 		return second
 	default:
 		return first
 	}
 }
 
+// fits reports whether the window has room for the job. Old and fresh jobs have
+// one each, since the sender lets the fresh pass.
+func (l *Link[K]) fits(j *Job[K]) bool {
+	load := l.load.before(Fresh)
+	if j.band.old() {
+		load = l.load.before(Backlog) - load
+	}
+	return load < l.window()
+}
+
 func (l *Link[K]) start(now time.Time, j *Job[K], size int) flight {
 	if first, second := l.heads(); j == second {
 		l.credit -= float64(size) * (1 - backlogShare)
 	} else if second != nil && first.band != Urgent {
-		l.credit += float64(size) * backlogShare
+		l.credit = min(l.credit+float64(size)*backlogShare, minWindow)
 	}
-	l.load += size
+	l.load[j.band] += size
 	l.flying = append(l.flying, j)
 	l.limit.spend(size)
 	l.pace.spend(size)
-	return flight{reading{now, l.delivered}, l.load >= l.window(), size}
+	return flight{reading{now, l.delivered}, !l.fits(j), size, j.band}
 }
 
 // deliver takes a rate sample: all that arrived while the job was under way, or

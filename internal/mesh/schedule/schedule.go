@@ -47,6 +47,22 @@ const (
 	scouts, worstYield = 2, 4
 )
 
+// old reports whether a sender lets the more urgent bands pass this one.
+func (b Band) old() bool { return b > Fresh }
+
+// tally counts bytes by band.
+type tally [bands]int
+
+// before returns those that a job of the band would have to wait for or share with.
+func (t *tally) before(b Band) (sum int) {
+	for other, n := range t {
+		if b.old() || !Band(other).old() {
+			sum += n
+		}
+	}
+	return sum
+}
+
 // Flow orders the segments of one snapshot. The zero value is ready for use.
 type Flow struct {
 	// Yield is how its segments have turned out. It may start as that of a similar flow.
@@ -89,7 +105,7 @@ type Scheduler[K comparable] struct {
 	// inbound caps all links together.
 	inbound allowance
 	// waiting is the expected bytes of the jobs that have not started.
-	waiting int
+	waiting tally
 	// yield is that of the jobs that were the first of their flows.
 	yield Yield
 }
@@ -125,17 +141,24 @@ func (s *Scheduler[K]) Add(now time.Time, key K, size int, band Band, flow *Flow
 	}
 	flow.turn = flow.turn.Add(time.Duration(float64(size) / nominalRate * float64(time.Second)))
 	luck := time.Duration(s.luck.Int64N(int64(scatter + flow.turn.Sub(now))))
-	s.waiting += size
+	s.waiting[band] += size
 	s.jobs[key] = &Job[K]{Key: key, Size: size, flow: flow, band: band, turn: flow.turn.Add(luck + time.Duration(min(flow.Depth, maxDepth))*depthDelay)}
 }
 
 // Promote moves a job to a more urgent band. It never demotes.
 func (s *Scheduler[K]) Promote(key K, band Band) {
 	if j := s.jobs[key]; j != nil && band < j.band {
+		if j.via == nil {
+			s.wait(j, -1)
+			defer s.wait(j, 1)
+		}
 		j.band = band
 		s.requeue(j)
 	}
 }
+
+// Old reports whether a job's sender should let fresh ones pass it.
+func (s *Scheduler[K]) Old(key K) bool { return s.jobs[key] != nil && s.jobs[key].band.old() }
 
 // Coming records that a site has begun to fetch a segment.
 func (s *Scheduler[K]) Coming(key K, site string) {
@@ -155,7 +178,7 @@ func (s *Scheduler[K]) Held(key K, site string) {
 	l := s.Link(site)
 	l.owed += int64(j.Size)
 	if j.via == nil {
-		l.waiting += int64(j.Size)
+		l.waiting[j.band] += j.Size
 		l.offer(j)
 	}
 }
@@ -176,7 +199,7 @@ func (s *Scheduler[K]) Next(now time.Time) (key K, site string, ok bool) {
 		return key, "", false
 	}
 	// The link that would deliver soonest chooses first, so that a last segment does not take the slowest.
-	slices.SortFunc(s.links, func(a, b *Link[K]) int { return cmp.Compare(a.arrival(now, 0), b.arrival(now, 0)) })
+	slices.SortFunc(s.links, func(a, b *Link[K]) int { return cmp.Compare(a.arrival(now, Backlog, 0), b.arrival(now, Backlog, 0)) })
 	for _, l := range s.links {
 		if !l.room(now) {
 			continue
@@ -211,7 +234,7 @@ func (s *Scheduler[K]) soonerElsewhere(now time.Time, j *Job[K], l *Link[K]) boo
 	return len(l.flying) > 0 && slices.ContainsFunc(j.holders, func(site string) bool {
 		other := s.Link(site)
 		return other != l && !now.Before(other.restUntil) &&
-			other.arrival(now, j.flow.Yield.of(int(other.waiting))) < l.arrival(now, j.flow.Yield.of(j.Size))
+			other.arrival(now, j.band, j.flow.Yield.of(other.waiting.before(j.band))) < l.arrival(now, j.band, j.flow.Yield.of(j.Size))
 	})
 }
 
@@ -219,23 +242,23 @@ func (s *Scheduler[K]) soonerElsewhere(now time.Time, j *Job[K], l *Link[K]) boo
 // outlast all the site's work, if that were shared among all links. The other
 // sites may not hold that work yet, but soon will.
 func (s *Scheduler[K]) pastItsShare(now time.Time, j *Job[K], l *Link[K]) bool {
-	if l.load < l.window()/2 {
+	if l.load.before(j.band) < l.window()/2 {
 		return false
 	}
-	left, rate := j.flow.Yield.of(s.waiting), 0.0
+	left, rate := j.flow.Yield.of(s.waiting.before(j.band)), 0.0
 	for _, other := range s.links {
 		if other.trip > 0 && !now.Before(other.restUntil) {
-			left, rate = left+other.load, rate+other.speed()
+			left, rate = left+other.load.before(j.band), rate+other.speed()
 		}
 	}
-	return rate > 0 && l.arrival(now, 0) > timeFor(left, rate)
+	return rate > 0 && l.arrival(now, j.band, 0) > timeFor(left, rate)
 }
 
 // wait adds a job to its holders' waiting bytes, or with a sign of -1 takes it away.
 func (s *Scheduler[K]) wait(j *Job[K], sign int) {
-	s.waiting += sign * j.Size
+	s.waiting[j.band] += sign * j.Size
 	for _, site := range j.holders {
-		s.Link(site).waiting += int64(sign * j.Size)
+		s.Link(site).waiting[j.band] += sign * j.Size
 	}
 }
 
@@ -281,7 +304,7 @@ func (s *Scheduler[K]) Remove(key K) {
 // land frees a job's room on its link, and settles its expected size against the real one.
 func (s *Scheduler[K]) land(j *Job[K], moved int) {
 	excess := moved - j.flight.size
-	j.via.load -= j.flight.size
+	j.via.load[j.flight.band] -= j.flight.size
 	j.via.flying = slices.DeleteFunc(j.via.flying, func(other *Job[K]) bool { return other == j })
 	j.via.limit.spend(excess)
 	j.via.pace.spend(excess - growth*moved)

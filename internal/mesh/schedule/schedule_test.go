@@ -17,14 +17,33 @@ var (
 
 func trip(a, b int) time.Duration { return time.Duration(tripMS[a][b]) * time.Millisecond }
 
-// mesh simulates four schedulers on first-in, first-out links, in simulated time.
+// mesh simulates four schedulers on links that send one segment at a time, in simulated time.
 type mesh struct {
 	now    time.Time
 	events []event
 	sites  [4]*Scheduler[int]
-	free   [4][4]time.Time
+	lines  [4][4]line
 	landed [4]map[int]time.Duration
 	relay  bool
+}
+
+// line is the sending end of a link. Old segments wait apart, and go when no fresh ones do, or after ten.
+type line struct {
+	fresh, old []func()
+	passed     int
+	busy       bool
+}
+
+func (m *mesh) send(l *line, each time.Duration) {
+	next := &l.fresh
+	if l.passed++; len(l.old) > 0 && (len(l.fresh) == 0 || l.passed > 10) {
+		next, l.passed = &l.old, 0
+	}
+	if l.busy = len(*next) > 0; l.busy {
+		sent := (*next)[0]
+		*next = (*next)[1:]
+		m.after(each, func() { sent(); m.send(l, each) })
+	}
 }
 
 type event struct {
@@ -71,18 +90,24 @@ func (m *mesh) commit(origin, first, n int, band Band) {
 func (m *mesh) fetch(to, key int, site string) {
 	from, _ := strconv.Atoi(site)
 	half := trip(from, to) / 2
-	if m.free[from][to].Before(m.now.Add(half)) {
-		m.free[from][to] = m.now.Add(half)
-	}
-	m.free[from][to] = m.free[from][to].Add(time.Duration(segment * 8 * 1000 / mbit[from][to]))
 	if m.relay {
 		m.tell(to, func(s *Scheduler[int]) { s.Coming(key, strconv.Itoa(to)) })
 	}
-	m.after(m.free[from][to].Sub(m.now)+half, func() {
+	land := func() {
 		m.sites[to].Done(m.now, key, segment)
 		m.landed[to][key] = m.now.Sub(epoch)
 		if m.relay {
 			m.tell(to, func(s *Scheduler[int]) { s.Held(key, strconv.Itoa(to)) })
+		}
+	}
+	l := &m.lines[from][to]
+	queue := &l.fresh
+	if m.sites[to].Old(key) {
+		queue = &l.old
+	}
+	m.after(half, func() {
+		if *queue = append(*queue, func() { m.after(half, land) }); !l.busy {
+			m.send(l, time.Duration(segment*8*1000/mbit[from][to]))
 		}
 	})
 }
