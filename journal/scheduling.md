@@ -66,6 +66,9 @@ A backlog of 12 nights drained in 1.9 to 2.5 times its bound. Timelines and logs
 | A wanted segment's size is a guess, which proved 0.03 to 4 times the truth. One correction for each link was trained by deltas and then met noise, so one link took 6 s of work | Each snapshot has its own correction. Until that is known, only two of its segments get the benefit of the doubt |
 | Snapshots that a third site told of counted as fresh. After a heal, a third site often speaks first, so the whole backlog competed with tonight | Only a backup that was heard to run is fresh |
 
+Fresh snapshots still took 6.1 s against a quiet 3.3 (`exports`, a quarter of the size at 0.4 of the rate, 8 busy cores). They were asked for first, but
+waited behind a second of old requests at the sender, on each hop. Now the sender lets them pass, and the two kinds have a window each: 4.4 and 5.3 s.
+
 What no order can fix: in the mixed fleet, most bytes are media that is added and never removed. Tonight's snapshot of such a host refers to all
 twelve missed nights, so it can't be listed before nearly the whole backlog has arrived. The `exports` workload, whose nights share nothing, shows the
 scheduler's own part.

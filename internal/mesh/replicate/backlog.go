@@ -136,7 +136,7 @@ func (d *director) awaitLead(b *backlog) bool {
 // If there is none and closing is set, the dataset has no backlog any more.
 //
 // One at a time, each snapshot costs several round trips. Side by side they share
-// a base, so n that would cost so many bytes each may send n*n/2 times that.
+// a base, so n that would cost so many bytes each may send n(n-1)/2 times that more.
 func (d *director) nextRun(set dataset, b *backlog, closing bool) (run []*pull) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -147,7 +147,7 @@ func (d *director) nextRun(set dataset, b *backlog, closing bool) (run []*pull) 
 	slices.SortFunc(b.pulls, func(a, b *pull) int { return cmp.Compare(a.order, b.order) })
 	width := 1
 	if b.last != nil {
-		affordable := math.Sqrt(2 * runBytes / float64(max(len(d.datasets), 1)) / float64(max(b.last.flow.Moved, 1)))
+		affordable := 0.5 + math.Sqrt(0.25+2*runBytes/float64(max(len(d.datasets), 1))/float64(max(b.last.flow.Moved, 1)))
 		width = min(max(1, len(b.pulls)/pullsPerPlace, int(affordable)), widestRun)
 	}
 	for _, p := range slices.Backward(b.pulls) {

@@ -54,6 +54,7 @@ type peer struct {
 	stop context.CancelFunc
 	// control carries news, so that it never queues behind segments.
 	control *rpc.Client
+	dial    func(quiet bool) *rpc.Client
 	data    *lines
 	outbox  outbox
 	doubt   chan struct{} // asks for a probe
@@ -118,9 +119,10 @@ func (r *Replicator) connect(ctx context.Context, wg *sync.WaitGroup, site strin
 	dial := func(quiet bool) *rpc.Client {
 		return rpc.NewClient(r.Credentials, rpc.Options{Site: site, WAN: true, Quiet: quiet, Local: r.Mux})
 	}
-	data := newLines(func() *rpc.Client { return dial(true) }, r.reach)
+	quiet := func() *rpc.Client { return dial(true) }
 	p := &peer{
-		site: site, nodes: nodes, place: place, control: dial(false), data: data, doubt: make(chan struct{}, 1),
+		site: site, nodes: nodes, place: place, control: dial(false), dial: dial, data: newLines(quiet, r.reach),
+		doubt:  make(chan struct{}, 1),
 		outbox: outbox{wake: make(chan struct{}, 1)},
 	}
 	ctx, p.stop = context.WithCancel(ctx)
@@ -207,11 +209,14 @@ func (p *peer) tend(ctx context.Context) {
 
 func (p *peer) probe(ctx context.Context, addr string) bool {
 	const remembered = 512
-	timeout, patient := probeTimeout, true
+	client, timeout, patient := p.control, probeTimeout, true
 	if trip := p.trip(); trip > 0 && !p.reachable() {
-		timeout, patient = max(probeRetry, 4*trip), false // While the site is lost, short probes notice its return soonest.
+		// While the site is lost, short probes on new connections notice its return
+		// soonest. The old one may be waiting seconds to repeat its first packet.
+		client, timeout, patient = p.dial(false), max(probeRetry, 5*trip), false
+		defer client.Close()
 	}
-	trip, err := ping(ctx, p.control, addr, timeout)
+	trip, err := ping(ctx, client, addr, timeout)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if err != nil {
