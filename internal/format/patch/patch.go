@@ -29,6 +29,8 @@ const (
 
 	// MaxBases bounds the chunks that must be read for one.
 	MaxBases = 4
+	// MaxBaseSize bounds each of them. It is well above any chunk that a host cuts from a file.
+	MaxBaseSize = 256 << 10
 	// leastShare is the fraction of a chunk for which a base is worth reading.
 	leastShare = 16
 )
@@ -71,7 +73,7 @@ func (c *Chunk) trace(at, from, n int32, found func(*Chunk, delta.Copy)) {
 func (c *Chunk) sources() (sources []*source) {
 	byName := map[chunk.Name]*source{}
 	c.trace(0, 0, int32(len(c.Data)), func(whole *Chunk, part delta.Copy) {
-		if whole == c || !part.Holds(c.Data, whole.Data) {
+		if whole == c || len(whole.Data) > MaxBaseSize || !part.Holds(c.Data, whole.Data) {
 			return
 		}
 		s := byName[whole.Name]

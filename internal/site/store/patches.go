@@ -21,7 +21,7 @@ const (
 	// worthAPack is the bytes of chunks whose compression costs what one more pack does.
 	worthAPack = 512 << 10
 	// applyBatch is how many patches' bases are read at once.
-	applyBatch = MaxRead / (patch.MaxBases * chunk.MaxSize)
+	applyBatch = MaxRead / (patch.MaxBases * patch.MaxBaseSize)
 )
 
 var errBaseLost = fmt.Errorf("a patch's base is %w", stripe.ErrLost)
