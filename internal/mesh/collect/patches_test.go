@@ -9,6 +9,7 @@ import (
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/record"
 	"meshvault/internal/mesh/meshtest"
+	"meshvault/internal/site/shard"
 	"meshvault/internal/site/store"
 	"meshvault/internal/site/store/storetest"
 )
@@ -129,4 +130,28 @@ func TestAPackOfPatchesThatIsLostLeavesItsBasesFreeToGo(t *testing.T) {
 	s.forget(first, second)
 	s.gc()
 	s.expectOnly()
+}
+
+// An index can't get past a pack whose trailer is lost until salvage has removed it.
+func TestALostBaseIsSalvagedWhileTheIndexWaitsForItsTrailer(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, options{})
+	lost, _ := s.original(10)
+	sound, second := s.original(10)
+	edited := s.edit(slices.Concat(lost, sound))
+	whole := s.backup(edited[10:])
+	s.awaitHealth()
+	base := s.packOf(lost[0].Name)
+	s.Kill(0, 1, 2) // which loses what the indexes have not flushed
+	for i := range s.Nodes {
+		disk := s.CopyDisk(i)
+		for j := range base.Shards {
+			_ = disk.Remove("/shards/" + shard.Path(base.Name(j))) // Each has one of them.
+		}
+		s.SetDisk(i, disk)
+	}
+	s.Restart(0, 1, 2)
+	s.Eventually("the loss to be declared", func() bool { return s.leader().Store.Pack(base.Number) == nil })
+	s.awaitHealth()
+	s.Restore(second, whole)
 }

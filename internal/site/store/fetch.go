@@ -204,7 +204,7 @@ func (f *fetcher) deliver(ctx context.Context, frames []*frame) (missed []int, e
 		for i, fr := range batch {
 			encoded[i] = fr.encoded
 		}
-		chunks, err := f.apply(ctx, encoded)
+		chunks, err := f.apply(encoded, func(bases []chunk.Name) ([]*patch.Chunk, error) { return f.read(ctx, bases, true, false, nil) })
 		var applied []*frame
 		for i, fr := range batch {
 			if err != nil || chunks[i] == nil {

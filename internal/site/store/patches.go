@@ -11,6 +11,7 @@ import (
 	"meshvault/internal/format/manifest"
 	"meshvault/internal/format/patch"
 	"meshvault/internal/site/packtable"
+	"meshvault/internal/site/roster"
 	"meshvault/internal/site/stripe"
 )
 
@@ -63,13 +64,13 @@ func parsePatches(encoded [][]byte) (patches []*patch.Patch, bases []chunk.Name,
 	return patches, bases, nil
 }
 
-// apply returns the chunk that each patch makes, or nil if a base is lost for certain.
-func (s *Store) apply(ctx context.Context, encoded [][]byte) ([]*patch.Chunk, error) {
+// apply returns the chunk that each patch makes, or nil if read finds a base lost for certain.
+func (s *Store) apply(encoded [][]byte, read func(bases []chunk.Name) ([]*patch.Chunk, error)) ([]*patch.Chunk, error) {
 	patches, names, err := parsePatches(encoded)
 	if err != nil {
 		return nil, err
 	}
-	found, err := s.read(ctx, names, true, false, nil)
+	found, err := read(names)
 	if err != nil {
 		return nil, err
 	}
@@ -130,12 +131,16 @@ func (s *Store) support(ctx context.Context, blocks []block.Block) (sup support,
 }
 
 // homes returns for each name a pack in which it is whole and Durable, or zero if it finds none.
+// It finds none while the site has a node that must be upgraded before it can meet a patch.
 func (s *Store) homes(ctx context.Context, names []chunk.Name) ([]packtable.Number, error) {
+	v, homes := s.Roster.View(), make([]packtable.Number, len(names))
+	if slices.ContainsFunc(v.Nodes, func(n *roster.Node) bool { return !n.Report.Patches && !n.Gone }) {
+		return homes, nil
+	}
 	found, err := s.locateAny(ctx, names, false)
 	if err != nil {
 		return nil, err
 	}
-	v, homes := s.Roster.View(), make([]packtable.Number, len(names))
 	for i, copies := range found.copies {
 		for _, c := range copies {
 			// Of several copies, collection keeps the oldest.

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"meshvault/internal/format/block"
+	"meshvault/internal/format/pack"
 	"meshvault/internal/site/consensus/consensustest"
 	"meshvault/internal/site/packtable"
 	"meshvault/internal/site/shard"
@@ -89,5 +90,34 @@ func TestAPatchWhoseBaseGoesBeforeItIsWrittenIsStoredWhole(t *testing.T) {
 	s.Expect(1, store.Durable, edited)
 	if got := st.Summary().Bytes; got > 21*patchable {
 		t.Errorf("the site holds %d bytes, so it gave up patches whose bases are sound", got)
+	}
+}
+
+func TestSalvageKeepsThePatchesWhoseBasesSurviveInADamagedPack(t *testing.T) {
+	t.Parallel()
+	for name, trailerToo := range map[string]bool{"a block": false, "a block and the trailer": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := storetest.Start(t, storetest.Options{})
+			st := s.Store(0)
+			edited := storetest.Edit(t, st, s.Write(0, storetest.Chunks(1, 80, patchable)))
+			base := st.Pack(1)
+			entries, err := st.Entries(t.Context(), 1)
+			if err != nil {
+				t.Fatal(err)
+			}
+			for i := range base.Shards {
+				if s.Rot(base, i, 100); trailerToo {
+					s.Rot(base, i, int(base.Size)-20)
+				}
+			}
+			remains, _ := st.Stripes.ReadPack(t.Context(), base) // It is lost.
+			if err := st.Salvage(t.Context(), base, remains); err != nil {
+				t.Fatal(err)
+			}
+			lost := slices.IndexFunc(entries, func(e pack.Entry) bool { return e.Frame != entries[0].Frame })
+			s.Expect(1, store.Absent, edited[:lost])
+			s.Expect(1, store.Durable, edited[lost:])
+		})
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/pack"
 	"meshvault/internal/format/patch"
 	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/kv"
@@ -17,6 +18,8 @@ import (
 // Salvage stores the chunks that survive in the remains of a pack that is beyond
 // parity, and only then gives the pack up. The packs that lean on it are salvaged
 // too, so that a chunk whose base is lost becomes Absent with it.
+//
+// It must not ask the index, which may be waiting for this pack's trailer.
 func (s *Store) Salvage(ctx context.Context, p *packtable.Pack, remains []byte) error {
 	var leaners []packtable.Number
 	s.Group.View(func(r kv.Reader, _ consensus.Position) { leaners = slices.Collect(packtable.Leaners(r, p.Number)) })
@@ -36,7 +39,7 @@ func (s *Store) Salvage(ctx context.Context, p *packtable.Pack, remains []byte) 
 	loss := packtable.Loss{Number: p.Number, Layout: p.Layout, Lost: p.Chunks}
 	w := rewriter{store: s, held: map[chunk.Name]bool{}}
 	for frames := range slices.Chunk(slices.Collect(s.Stripes.Cipher(p.ID).Salvage(remains)), applyBatch) {
-		blocks, err := s.revive(ctx, frames)
+		blocks, err := s.revive(ctx, p, frames)
 		for i := 0; i < len(blocks) && err == nil; i++ {
 			loss.Lost, err = loss.Lost-uint32(len(blocks[i].Chunks)), w.add(ctx, blocks[i])
 		}
@@ -55,12 +58,12 @@ func (s *Store) Salvage(ctx context.Context, p *packtable.Pack, remains []byte) 
 	return nil
 }
 
-// revive returns as blocks all that can be made of some frames of one pack.
-func (s *Store) revive(ctx context.Context, frames [][]byte) ([]block.Block, error) {
+// revive returns as blocks all that can be made of some frames of p.
+func (s *Store) revive(ctx context.Context, p *packtable.Pack, frames [][]byte) ([]block.Block, error) {
 	if !patch.Is(frames[0]) {
 		return decodeEach(frames)
 	}
-	applied, err := s.apply(ctx, frames)
+	applied, err := s.apply(frames, func(bases []chunk.Name) ([]*patch.Chunk, error) { return s.basesIn(ctx, p.Leans, bases) })
 	var chunks []chunk.Chunk
 	for _, c := range applied {
 		if c != nil {
@@ -68,4 +71,59 @@ func (s *Store) revive(ctx context.Context, frames [][]byte) ([]block.Block, err
 		}
 	}
 	return block.BuildQuick(chunks), err
+}
+
+// basesIn reads chunks from the packs that are leaned on. One is nil if it is lost for certain.
+func (s *Store) basesIn(ctx context.Context, leans []packtable.Lean, names []chunk.Name) ([]*patch.Chunk, error) {
+	found, missing := map[chunk.Name]*patch.Chunk{}, map[chunk.Name]bool{}
+	for _, name := range names {
+		missing[name] = true
+	}
+	for i := 0; i < len(leans) && len(missing) > 0; i++ {
+		err := s.following(ctx, leans[i].Pack, func(p *packtable.Pack) error {
+			frames, failure := s.framesWith(ctx, p, missing)
+			for _, encoded := range frames {
+				b, err := block.Decode(encoded)
+				if err != nil {
+					return err
+				}
+				for _, c := range b.Chunks {
+					if missing[c.Name] {
+						found[c.Name] = &patch.Chunk{Chunk: c}
+						delete(missing, c.Name)
+					}
+				}
+			}
+			return failure
+		})
+		if err != nil && !errors.Is(err, stripe.ErrLost) {
+			return nil, err
+		}
+	}
+	bases := make([]*patch.Chunk, len(names))
+	for i, name := range names {
+		bases[i] = found[name]
+	}
+	return bases, nil
+}
+
+// framesWith returns the frames of p that may hold the wanted chunks. With an
+// error it returns those that it could read.
+func (s *Store) framesWith(ctx context.Context, p *packtable.Pack, wanted map[chunk.Name]bool) ([][]byte, error) {
+	entries, err := s.Stripes.Entries(ctx, p)
+	if errors.Is(err, stripe.ErrLost) {
+		remains, err := s.Stripes.ReadPack(ctx, p)
+		return slices.Collect(s.Stripes.Cipher(p.ID).Salvage(remains)), err
+	} else if err != nil {
+		return nil, err
+	}
+	var frames []pack.Range
+	for _, e := range entries {
+		if wanted[e.Name] {
+			frames = append(frames, e.Frame)
+		}
+	}
+	r := &stripe.Read{Pack: p, Frames: slices.Compact(frames)}
+	s.Stripes.ReadFrames(ctx, []*stripe.Read{r})
+	return slices.DeleteFunc(r.Contents, func(encoded []byte) bool { return encoded == nil }), r.Err
 }

@@ -101,7 +101,7 @@ func Open(cfg Config) (*Store, error) {
 	s.places.known.Limit = maxPlaces
 	var opened atomic.Bool // The mux may be serving already.
 	s.Roster = roster.New(cfg.Group, cfg.Client, cfg.Mux, cmp.Or(cfg.Grace, time.Minute), func() (r roster.Report) {
-		if opened.Load() {
+		if r.Patches = true; opened.Load() {
 			s.Keeper.Report(&r)
 			s.Index.Report(&r)
 		}
