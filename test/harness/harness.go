@@ -5,6 +5,7 @@
 package harness
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"testing"
@@ -43,12 +44,12 @@ func Check(t testing.TB, err error) {
 }
 
 // Start runs a mesh until the test ends. A node that crashes fails the test,
-// and a test that fails shows the end of each log. Config.Dir may be empty.
+// and a test that fails shows the end of each log. Config.Program and Dir may be empty.
 func Start(t testing.TB, config mesh.Config) *mesh.Mesh {
 	t.Helper()
-	var err error
-	config.Program, err = os.Executable()
+	self, err := os.Executable()
 	Check(t, err)
+	config.Program = cmp.Or(config.Program, self)
 	if config.Dir == "" {
 		config.Dir = t.TempDir()
 	}
