@@ -15,6 +15,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [restore-pipeline](restore-pipeline.md) | Restoring quickly, with no file that only looks whole |
 | **Inside a site** | |
 | [site-layout](site-layout.md) | Packs, shards and repair |
+| [patches](patches.md) | Storing a delta without a chain, and keeping its bases alive |
 | [index](index.md) | An index that is derived and unsynced, yet can say "absent" |
 | [restarts](restarts.md) | Why every run of a node is a new Raft member |
 | [admission](admission.md) | Letting 3,000 hosts in at once |

@@ -36,8 +36,8 @@ writes 4.9 GB to a disk that takes 1.3 GB/s. That buys a lab figure with an admi
 as deltas now use zstd's fastest level, for 6% more space. Everything else keeps the default, since those bytes also
 cross the WAN.
 
-Storing the delta itself would avoid the compression and nine tenths of the writes. It was not built: collection would
-have to keep bases alive, and a restore would read two chunks for one.
+Storing the delta itself would avoid the compression and nine tenths of the writes. It was refused at first, because collection
+must keep bases alive and a restore reads two chunks for one, and [built later](patches.md).
 
 ## The runtime
 
@@ -53,7 +53,89 @@ Nodes' CPU for the databases night, scaled to 1.6 GB. All but the first row are 
 and 24 nodes then touch tens of gigabytes of fresh pages, which in a virtual machine cost 0.4 to 0.8 s a gigabyte. Fixed
 headroom helps the small heap and leaves the large one alone.
 
+## A second round
+
+That left the databases night at 8.2 s and the mixed one at 6.5 s. Unless a figure says otherwise, it is from one run
+with the whole lab on 14 cores of a busy machine, where two runs differ by about 5% in processor time and by a second in the night's
+length. Profiles are from `perf record -g` over the measured night, kernel included.
+
+Seconds of the nodes' processor time before this round (044eaa8), at scale 0.4:
+
+| | Databases | Mixed | Incompressible |
+|---|---|---|---|
+| Compressing | 13.9 | 5.7 | 0 |
+| Expanding | 5.7 | 3.2 | 0 |
+| Finding deltas | 4.0 | 5.0 | 0.1 |
+| Hashing | 1.4 | 1.0 | 0.7 |
+| Page faults, allocating, collecting | 6.0 | 5.3 | 6.1 |
+| Sockets and AES | 5.1 | 4.3 | 7.5 |
+| Writing shards | 2.1 | 2.6 | 4.3 |
+| Waking and parking threads | 2.9 | 2.3 | 11.2 |
+| All | 51.9 | 40.6 | 49.4 |
+
+**A wrong guess: that the incompressible night hid one large waste.** It spends 30 s for each gigabyte and site, and
+hashing, AES and Reed-Solomon are 7% of that. The rest is spread over small calls, wake-ups and copies, and grows with the night's length: the nodes
+are mostly idle, so each call wakes a thread. Nothing below improved it, and it is bound by its links.
+
+| Change | Measured | |
+|---|---|---|
+| [Patches](patches.md) (e4ce824), with the next row | Databases at 0.4: 50.4 to 33.0 s, and 2,014 to 691 MB written | Kept |
+| Hash bits in the delta table (bde8c33) | 3.28 to 2.83 s to encode a mixed night's segments on one core | Kept |
+| Those bits in a table of their own, probed by a tight loop (cf4a083) | No gain in that benchmark, but 7.6 to 5.6 s in the mixed night, where caches are contested | Kept |
+| Indexing every 16th byte of a base; hurrying sooner through new data | Each 16 to 17% faster on databases, and 2.7% more bytes on the wire | Not committed |
+| Huge pages for the heap (4453039) | Databases at 0.6: 41.4 to **51.7 s**. Faults rose from 2.7 to 13.2 s | Reverted |
+| `GOGC` of 100, 50 and 25 | Databases: 69.9, 65.4 and 78.3 s; largest node 1,170, 855 and 711 MB | 50 |
+| Three coders at once, not ten | The same time, and 745 MB | Kept |
+| A small pack at most every 100 ms (a8231fa) | Databases at 0.4: 30.7 to 29.3 s. Mixed: 39.1 to 38.5 s. It delays the last write of a night too | Replaced |
+| A small pack waits only for writes that are being prepared; pooled buffers; a sample of incompressible chunks before the search (8ec7496) | Databases: 65.0 to 55.5 s. Mixed, with the `GOGC` and coders above: 76.4 to 70.6 s, 15% fewer bytes read and 9% fewer shards | Kept; not measured apart |
+| An upload waits for an encoder before it is expanded (cf4a083) | Mixed: largest node 907 to 823 MB | Kept |
+| Two of a node's four processors for long computations (2245c29) | Mixed: 67.4 to 61.5 s, and the largest incompressible backup ended at 4.0 s, not 4.8 | Kept |
+| The same on threads of low priority | That backup ended at 3.7 s, but the last at 6.1 s, not 5.2 | Not committed |
+| Incompressible data from other sites leaves the page cache (2245c29) | Not measured apart. On 32 cores, copying into the page cache was 11 of 149 s | Kept |
+
+Huge pages were the worst guess. This kind of virtual machine gives large free blocks back to its host, so a huge page is always one that the
+host must find again. It showed that what is dear is memory never used before, not the fault as such, and so the cure was a smaller heap.
+
+Waiting before the expansion was also meant to catch more of the software update that 16 hosts bring at once, a third of the bytes that
+are searched for deltas. It saved 1% of the writes. Only a claim on names across a site's nodes would catch those, and it was not built.
+
+A framing of our own for calls inside a site was not built either. By the profile it would save about 2.5 s of 70.
+
+### Chunk size
+
+Whole nights with `chunk.MinCut` changed, at seed 3. Databases and mixed are at scale 0.5. Every restore was equal.
+
+| Least chunk | Databases: CPU, s; WAN; stored, MB | Mixed | Small files |
+|---|---|---|---|
+| 16 KiB | 33.0; 107.6; 648 | 44.9; 641; 1,516 | 19.6; 83.7; 232 |
+| 48 KiB | 36.0; 104.5; 823 | 39.5; 636; 1,587 | 21.5; 83.8; 232 |
+| 144 KiB | 32.9; 102.7; 826 | 39.4; 636; 1,576 | 17.8; 84.1; 232 |
+
+Processor time shows no trend above the noise, and the wire differs by under 5%. The smallest size stores a fifth less of the databases, for an index
+three times as large. None of that is worth making every stored file look new, so the size stays.
+
+### The result
+
+| On 14 cores, seed 5 | Nodes' CPU, s | Written, MB | Largest node, MB | Night, s |
+|---|---|---|---|---|
+| Databases, 044eaa8 and 3e6d2c0 | 102, 59 | 4,985, 1,663 | 1,201, 736 | 9.1, 6.1 |
+| Mixed | 86, 65 | 4,397, 3,158 | 1,151, 791 | 8.8, 6.6 |
+| Incompressible | 104, 110 | 6,140, 6,128 | 523, 504 | 13.0, 13.2 |
+
+On a quiet machine of 32 cores, where fresh pages are dearer, at seed 2. The first figure is one run of 044eaa8, and the range is three runs of c7ad7a2, which
+lacks the last four rows of changes. Both tables include other work of the same hours, on the links and the index.
+
+| | Nodes' CPU, s | Last commit, s | Night, s |
+|---|---|---|---|
+| Databases | 236; 89–93 | 8.5; 3.7–4.0 | 9.4; 4.4–4.7 |
+| Mixed | 153; 113–121 | 5.7; 4.0–4.3 | 7.1; 5.8–6.5 |
+| Small files | 31; 28–31 | 1.4; 1.3–1.4 | 2.4; 2.4–3.7 |
+
 ## What remains
 
-With about 140 s for the nodes and 25 s for the hosts, 32 cores need over five seconds, and the disk nearly four. The
-links need half a second. More would take a cheaper codec or stored deltas, both refused above.
+- **Mixed is still bound by processors in its first seconds.** Five sixths of its bytes are incompressible, and the links wait for them. On 14 cores an upload
+  of theirs takes 0.7 to 1.8 s, of which the first index lookup alone takes 0.1 to 0.4 s, and a host keeps only 56 MiB in flight.
+- **Its bytes can't fall to half of restic's.** The incompressible night shows that headers and acknowledgements add 4.2%. So the mixed night's
+  1,080 MB of incompressible copies take 1,125 MB. The rest would have to fit in 110 MB, where `zstd --patch-from` needs 138 MB before headers.
+- The small-files night is not bound by processors: its hosts have committed after 1.4 s.
+- In the databases night the largest item is now expanding, five times over: the upload, and the old version at each site.
