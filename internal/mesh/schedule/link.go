@@ -26,6 +26,9 @@ const (
 	sampleTrips = 4
 	// maxMoving bounds the requests on one link, however small they are.
 	maxMoving = 256
+	// crawl is the least rate that patience allows for. A link that has carried only
+	// a few bytes has shown a rate by which a segment would take hours.
+	crawl = 128 << 10
 	// assumedTrip stands in until a round trip has been measured.
 	assumedTrip = 100 * time.Millisecond
 	// serviceTime is allowed on top of each round trip, for the work at both ends.
@@ -45,8 +48,8 @@ type Link[K comparable] struct {
 	owed int64
 	// waiting is the part of owed that has not started.
 	waiting tally
-	// credit is the bytes that a band may take ahead of a more urgent one.
-	credit float64
+	// credit is, for each band, the bytes that less urgent ones may take ahead of it.
+	credit [bands]float64
 
 	trip      time.Duration
 	rate      float64 // bytes a second
@@ -99,7 +102,7 @@ func (l *Link[K]) Rest(until time.Time) { l.restUntil = until }
 // Patience returns how long a job that starts now should take at the very most. It
 // is generous: a link may have become ten times slower, and giving up wastes what has arrived.
 func (l *Link[K]) Patience() time.Duration {
-	return 20*time.Second + 10*(l.roundTrip()+timeFor(l.load.before(Backlog), l.speed()))
+	return 20*time.Second + 10*(l.roundTrip()+timeFor(l.load.before(Backlog), max(l.speed(), crawl)))
 }
 
 func (l *Link[K]) roundTrip() time.Duration {
@@ -159,28 +162,31 @@ func (l *Link[K]) offer(j *Job[K]) {
 	heap.Push(&l.queues[j.band], entry[K]{j, j.rank(), j.version})
 }
 
-// heads returns the first jobs of the two most urgent bands that have any.
-func (l *Link[K]) heads() (first, second *Job[K]) {
-	for b := 0; b < len(l.queues) && second == nil; b++ {
-		if j := l.queues[b].head(); first == nil {
-			first = j
-		} else {
-			second = j
-		}
+// headAfter returns the first job of the next less urgent band that has any.
+func (l *Link[K]) headAfter(b Band) (j *Job[K]) {
+	for b++; b < bands && j == nil; b++ {
+		j = l.queues[b].head()
 	}
-	return first, second
+	return j
 }
 
 // next returns the job that should go next, or nil.
 func (l *Link[K]) next() *Job[K] {
-	switch first, second := l.heads(); {
-	case first == nil || !l.fits(first):
-		return nil
-	case second != nil && first.band != Urgent && l.credit > 0 && l.fits(second):
-		return second
-	default:
-		return first
+	j := l.queues[Urgent].head()
+	if j == nil {
+		j = l.headAfter(Urgent)
 	}
+	if j == nil || !l.fits(j) {
+		return nil
+	}
+	for l.credit[j.band] > 0 {
+		lower := l.headAfter(j.band)
+		if lower == nil || !l.fits(lower) {
+			break
+		}
+		j = lower
+	}
+	return j
 }
 
 // fits reports whether the window has room for the job. Old and fresh jobs have
@@ -194,10 +200,13 @@ func (l *Link[K]) fits(j *Job[K]) bool {
 }
 
 func (l *Link[K]) start(now time.Time, j *Job[K], size int) flight {
-	if first, second := l.heads(); j == second {
-		l.credit -= float64(size) * (1 - backlogShare)
-	} else if second != nil && first.band != Urgent {
-		l.credit = min(l.credit+float64(size)*backlogShare, minWindow)
+	for passed := Fresh; passed < j.band; passed++ {
+		if l.queues[passed].head() != nil {
+			l.credit[passed] -= float64(size) * (1 - backlogShare)
+		}
+	}
+	if j.band != Urgent && l.headAfter(j.band) != nil {
+		l.credit[j.band] = min(l.credit[j.band]+float64(size)*backlogShare, minWindow)
 	}
 	l.load[j.band] += size
 	l.flying = append(l.flying, j)

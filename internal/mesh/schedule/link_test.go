@@ -78,3 +78,81 @@ func TestEachBandPassesTheNextButLeavesItATenth(t *testing.T) {
 		}
 	}
 }
+
+func TestTheBacklogMovesBehindTwoBusyBands(t *testing.T) {
+	const each = 2000
+	s := New[int](1)
+	for band := Fresh; band < bands; band++ {
+		add(s, epoch, int(band)*each, each, band, &Flow{Yield: Exact()})
+	}
+	order, _ := drive(s, epoch, time.Minute, func(int) int { return segment })
+	var got [bands]int
+	for _, key := range order[:1000] {
+		got[key/each]++
+	}
+	if got[Fresh] < 890 || got[Newest] < 85 || got[Backlog] < 8 {
+		t.Errorf("of 1,000 segments the bands had %v", got)
+	}
+}
+
+func TestATinyFirstDeliveryDoesNotMakeALinkWaitForHours(t *testing.T) {
+	s := New[int](1)
+	add(s, epoch, 0, 1, Fresh, &Flow{})
+	drive(s, epoch, time.Second, func(int) int { return 200 })
+	later := epoch.Add(time.Minute)
+	add(s, later, 1, 2, Fresh, &Flow{Yield: Exact()})
+	s.Next(later)
+	s.Next(later)
+	if p := s.Link("a").Patience(); p > 5*time.Minute {
+		t.Errorf("a sender that hangs would be given %v", p)
+	}
+}
+
+func TestACapHoldsOnAverageWhenSizesAreGuessedWrong(t *testing.T) {
+	const limit, span = 5e6, 200 * time.Second
+	for name, size := range map[string]func(key int) int{
+		"small":       func(int) int { return segment / 16 },
+		"large":       func(int) int { return worstYield * segment },
+		"alternating": func(key int) int { return []int{segment / 32, worstYield * segment}[key/10%2] },
+	} {
+		s, moved := New[int](1), 0
+		s.Link("a").Cap(limit)
+		for first := 0; first < 20000; first += 10 {
+			add(s, epoch.Add(time.Duration(first)*time.Second), first, 10, Backlog, &Flow{})
+		}
+		order, most := drive(s, epoch, span, size)
+		for _, key := range order {
+			moved += size(key)
+		}
+		used := float64(moved) / (limit * span.Seconds())
+		if t.Logf("%s: %.2f of the cap, and at most %d in flight", name, used, most); used > 1.03 || used < 0.9 {
+			t.Errorf("%s segments used %.2f of the cap", name, used)
+		}
+	}
+}
+
+// As after a cut, when each dataset's newest snapshot is planned once another has arrived.
+func TestALineOfSmallDeltasFillsTheLink(t *testing.T) {
+	const flows, each, span = 6000, 10, 2 * time.Minute
+	s := New[int](1)
+	for i := range flows {
+		add(s, epoch.Add(time.Duration(i)*time.Second), i*each, each, Newest, &Flow{})
+	}
+	order, _ := drive(s, epoch, span, func(int) int { return segment / 16 })
+	if used := float64(len(order)) * segment / 16 / (25e6 * span.Seconds()); used < 0.75 {
+		t.Errorf("%.2f of the link was used", used)
+	} else {
+		t.Logf("%.2f of the link was used", used)
+	}
+
+	later := epoch.Add(time.Hour)
+	for key := range flows * each {
+		s.Remove(key)
+	}
+	add(s, later, 0, 200, Newest, &Flow{})
+	if _, most := drive(s, later, 10*time.Second, func(int) int { return worstYield * segment }); most > 100e6 {
+		t.Errorf("then noise put %d bytes in flight, which is over four seconds' worth", most)
+	} else {
+		t.Logf("then noise put %d bytes in flight", most)
+	}
+}

@@ -11,7 +11,6 @@ package schedule
 
 import (
 	"cmp"
-	"container/heap"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -45,6 +44,8 @@ const (
 	// scouts is how many of a flow's jobs go by the yield of other flows. Until one
 	// has landed, any more are taken to have the worstYield, or they could clog a link.
 	scouts, worstYield = 2, 4
+	// asideDelay postpones those meanwhile, so that the window goes to flows that can use it.
+	asideDelay = time.Minute
 )
 
 // old reports whether a sender lets the more urgent bands pass this one.
@@ -72,8 +73,9 @@ type Flow struct {
 	// Moved is the bytes that its segments have moved.
 	Moved int
 
-	turn    time.Time
-	started int
+	turn time.Time
+	// started counts the jobs that have started, and flying those that are under way.
+	started, flying int
 }
 
 // Job is a segment to fetch.
@@ -88,6 +90,8 @@ type Job[K comparable] struct {
 	holders, spread []string
 	// version invalidates heap entries: one counts only while it equals this.
 	version int
+	// stood says that it has stood aside. Each job does so once, or a flow that moves nothing would cost its length squared.
+	stood bool
 	// via is the link that carries the job now, or nil while it waits.
 	via    *Link[K]
 	flight flight
@@ -108,11 +112,13 @@ type Scheduler[K comparable] struct {
 	waiting tally
 	// yield is that of the jobs that were the first of their flows.
 	yield Yield
+	// aside are the jobs that have stood aside, by flow, until its yield is known or none of it is under way.
+	aside map[*Flow][]*Job[K]
 }
 
 // New returns a scheduler without links or jobs. Each site must use its own seed.
 func New[K comparable](seed uint64) *Scheduler[K] {
-	return &Scheduler[K]{jobs: map[K]*Job[K]{}, luck: rand.New(rand.NewPCG(seed, 0))}
+	return &Scheduler[K]{jobs: map[K]*Job[K]{}, aside: map[*Flow][]*Job[K]{}, luck: rand.New(rand.NewPCG(seed, 0))}
 }
 
 // Link returns the link from the named site, making it on first use.
@@ -204,9 +210,10 @@ func (s *Scheduler[K]) Next(now time.Time) (key K, site string, ok bool) {
 		if !l.room(now) {
 			continue
 		}
-		if j := l.next(); j != nil && !s.soonerElsewhere(now, j, l) && !s.pastItsShare(now, j, l) {
+		if j := s.choose(l); j != nil && !s.soonerElsewhere(now, j, l) && !s.pastItsShare(now, j, l) {
 			j.via, j.flight = l, l.start(now, j, s.likely(j))
 			j.flow.started++
+			j.flow.flying++
 			j.version++
 			s.wait(j, -1)
 			s.inbound.spend(j.flight.size)
@@ -214,6 +221,28 @@ func (s *Scheduler[K]) Next(now time.Time) (key K, site string, ok bool) {
 		}
 	}
 	return key, "", false
+}
+
+// choose returns the link's next job. One that must be taken for the worst first
+// stands aside, and so goes only if little else waits.
+func (s *Scheduler[K]) choose(l *Link[K]) *Job[K] {
+	for {
+		j := l.next()
+		if j == nil || j.stood || j.flow.Yield.known() || j.flow.started < scouts || j.flow.flying == 0 {
+			return j
+		}
+		j.stood, j.turn, s.aside[j.flow] = true, j.turn.Add(asideDelay), append(s.aside[j.flow], j)
+	}
+}
+
+// recall gives a flow's jobs that stood aside their turns back.
+func (s *Scheduler[K]) recall(flow *Flow) {
+	for _, j := range s.aside[flow] {
+		if j.turn = j.turn.Add(-asideDelay); s.jobs[j.Key] == j {
+			s.requeue(j)
+		}
+	}
+	delete(s.aside, flow)
 }
 
 // likely returns the bytes that a job will probably move. A delta's size is not
@@ -309,42 +338,9 @@ func (s *Scheduler[K]) land(j *Job[K], moved int) {
 	j.via.limit.spend(excess)
 	j.via.pace.spend(excess - growth*moved)
 	s.inbound.spend(excess)
+	if j.flow.flying--; j.flow.flying == 0 || j.flow.Yield.known() {
+		s.recall(j.flow)
+	}
 	j.via = nil
 	s.wait(j, 1)
-}
-
-// entry is a job's place in one link's queue. Its rank may be out of date, but only too early.
-type entry[K comparable] struct {
-	job     *Job[K]
-	rank    time.Time
-	version int
-}
-
-type queue[K comparable] []entry[K]
-
-func (q *queue[K]) Len() int           { return len(*q) }
-func (q *queue[K]) Less(i, j int) bool { return (*q)[i].rank.Before((*q)[j].rank) }
-func (q *queue[K]) Swap(i, j int)      { (*q)[i], (*q)[j] = (*q)[j], (*q)[i] }
-func (q *queue[K]) Push(e any)         { *q = append(*q, e.(entry[K])) }
-func (q *queue[K]) Pop() any {
-	last := len(*q) - 1
-	e := (*q)[last]
-	(*q)[last], *q = entry[K]{}, (*q)[:last]
-	return e
-}
-
-// head returns the first waiting job, or nil, after dropping and re-ranking stale entries.
-func (q *queue[K]) head() *Job[K] {
-	for len(*q) > 0 {
-		switch head := &(*q)[0]; {
-		case head.version != head.job.version:
-			heap.Pop(q)
-		case head.job.rank().After(head.rank):
-			head.rank = head.job.rank()
-			heap.Fix(q, 0)
-		default:
-			return head.job
-		}
-	}
-	return nil
 }

@@ -1,7 +1,8 @@
 package schedule
 
-// minYield bounds how far a run of small deltas can open a link's window.
-const minYield = 1.0 / 32
+// minYield bounds how far a run of small deltas can open a link's window, and
+// maxYield how far a tiny job that was mostly overhead can close it.
+const minYield, maxYield = 1.0 / 32, 2 * worstYield
 
 // Yield is the ratio of the bytes that recent jobs moved to those that were
 // expected. The zero value knows nothing.
@@ -23,5 +24,5 @@ func (y *Yield) of(expected int) int {
 	if !y.known() {
 		return expected
 	}
-	return int(float64(expected) * max(y.moved/y.expected, minYield))
+	return int(float64(expected) * min(max(y.moved/y.expected, minYield), maxYield))
 }
