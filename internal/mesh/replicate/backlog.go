@@ -1,16 +1,14 @@
 package replicate
 
 import (
-	"cmp"
+	"container/heap"
 	"math"
 	"slices"
 	"sync"
 
-	"meshvault/internal/format/record"
 	"meshvault/internal/mesh/schedule"
 	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/kv"
-	"meshvault/internal/wait"
 )
 
 const (
@@ -29,22 +27,35 @@ type dataset struct{ host, name string }
 // backlog is the snapshots of one dataset that the site missed. They are fetched
 // newest first, so that each has its neighbour as a base.
 type backlog struct {
-	pulls []*pull
+	// pulls are those with queued set. Some may have been started meanwhile.
+	pulls newestFirst
 	// led is closed once the newest has been tried. It is nil if that was not among them.
 	led chan struct{}
 	// last is the snapshot that was started last, which the next probably resembles.
 	last *pull
 }
 
+// newestFirst is a heap.
+type newestFirst []*pull
+
+func (h *newestFirst) Len() int           { return len(*h) }
+func (h *newestFirst) Less(i, j int) bool { return (*h)[i].order > (*h)[j].order }
+func (h *newestFirst) Swap(i, j int)      { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
+func (h *newestFirst) Push(p any)         { *h = append(*h, p.(*pull)) }
+func (h *newestFirst) Pop() any {
+	last := len(*h) - 1
+	p := (*h)[last]
+	*h = slices.Delete(*h, last, last+1)
+	return p
+}
+
 // isNewest reports whether the catalog knows of no later snapshot of the dataset that is kept.
-func (d *director) isNewest(id record.ID, set dataset) (newest bool) {
-	d.Group.View(func(r kv.Reader, _ consensus.Position) {
-		for e := range d.Catalog.Dataset(r, set.host, set.name) {
-			if newest = e.ID == id; newest || !e.Expired {
-				break
-			}
+func (d *director) isNewest(r kv.Reader, p *pull) (newest bool) {
+	for e := range d.Catalog.Dataset(r, p.dataset.host, p.dataset.name) {
+		if newest = e.ID == p.id; newest || !e.Expired {
+			break
 		}
-	})
+	}
 	return newest
 }
 
@@ -56,44 +67,60 @@ func (d *director) postpone(p *pull, newest bool) {
 		d.datasets[p.dataset] = b
 		d.wg.Go(func() { d.drain(p.dataset, b) })
 	}
-	b.pulls = append(b.pulls, p)
-	if newest {
-		led := make(chan struct{})
-		b.led = led
-		d.wg.Go(func() {
-			defer close(led)
-			d.lead(b, p)
-		})
-	}
-}
-
-// lead makes one go at a dataset's newest snapshot, unless it is no longer that when its turn comes.
-func (d *director) lead(b *backlog, p *pull) {
-	lane := d.lanes.pulls[schedule.Newest]
-	if lane.Acquire(d.ctx, 1) != nil {
+	if !newest {
+		p.queued = true
+		heap.Push(&b.pulls, p)
 		return
 	}
-	defer lane.Release(1)
-	newest := d.isNewest(p.id, p.dataset)
-	d.mu.Lock()
-	start := newest && !p.running
-	if start {
-		p.running, p.band, b.last = true, schedule.Newest, p
-	}
-	d.mu.Unlock()
-	if start && !d.try(p) {
-		d.putBack(p)
+	led := make(chan struct{})
+	b.led = led
+	d.wg.Go(func() { d.lead(b, p, sync.OnceFunc(func() { close(led) })) })
+}
+
+// lead fetches a dataset's newest snapshot, and returns it to the backlog if it
+// ceases to be that. It calls tried after each go.
+func (d *director) lead(b *backlog, p *pull, tried func()) {
+	defer tried()
+	lane := d.lanes.pulls[schedule.Newest]
+	for retry := d.newRetry(); lane.Acquire(d.ctx, 1) == nil; retry.wait() {
+		var start bool
+		d.Group.View(func(r kv.Reader, _ consensus.Position) { start = d.isNewest(r, p) })
+		d.mu.Lock()
+		if start = start && !p.running; start {
+			p.running, p.band, b.last = true, schedule.Newest, p
+		}
+		d.mu.Unlock()
+		over := start && d.tryOnce(p)
+		lane.Release(1)
+		if !start {
+			d.putBack(p)
+		}
+		if !start || over {
+			return
+		}
+		tried()
 	}
 }
 
-// putBack returns snapshots whose tries failed to the backlog.
-func (d *director) putBack(failed ...*pull) {
+// tryOnce is try for a caller that will not try again at once. It leaves the snapshot free for hurry to start.
+func (d *director) tryOnce(p *pull) (over bool) {
+	if d.try(p) {
+		return true
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for _, p := range failed {
-		if p.running = false; p.band == schedule.Urgent {
-			d.launch(p)
-		} else if b := d.datasets[p.dataset]; b == nil || !slices.Contains(b.pulls, p) {
+	if p.running = false; p.band == schedule.Urgent {
+		d.launch(p)
+	}
+	return false
+}
+
+// putBack returns snapshots to the backlog, but for those that have been started meanwhile.
+func (d *director) putBack(pulls ...*pull) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, p := range pulls {
+		if !p.running && !p.queued {
 			d.postpone(p, false)
 		}
 	}
@@ -101,22 +128,22 @@ func (d *director) putBack(failed ...*pull) {
 
 // drain fetches a dataset's backlog. After each run it queues again behind the
 // other datasets, so every dataset's second newest comes before any one's third.
+// Snapshots that fail wait until the rest have been tried, or a site comes into reach.
 func (d *director) drain(set dataset, b *backlog) {
 	lane := d.lanes.pulls[schedule.Backlog]
 	var failed []*pull
-	for pause := firstRetry; d.awaitLead(b) && lane.Acquire(d.ctx, 1) == nil; {
-		if run := d.nextRun(set, b, len(failed) == 0); len(run) > 0 {
-			failed = append(failed, d.tryRun(run)...)
-			lane.Release(int64(len(run)))
-			continue
-		}
-		lane.Release(1)
-		if len(failed) == 0 || !wait.Sleep(d.ctx, pause) {
+	for retry := d.newRetry(); d.awaitLead(b) && lane.Acquire(d.ctx, 1) == nil; {
+		run := d.nextRun(set, b, len(failed) == 0)
+		failed = append(failed, d.tryRun(run)...)
+		lane.Release(int64(max(len(run), 1)))
+		if len(run) == 0 && len(failed) == 0 {
 			return
 		}
-		pause = min(2*pause, lastRetry)
-		d.putBack(failed...)
-		failed = nil
+		if len(run) == 0 || retry.healed() {
+			retry.wait()
+			d.putBack(failed...)
+			failed = nil
+		}
 	}
 }
 
@@ -140,19 +167,18 @@ func (d *director) awaitLead(b *backlog) bool {
 func (d *director) nextRun(set dataset, b *backlog, closing bool) (run []*pull) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	b.pulls = slices.DeleteFunc(b.pulls, func(p *pull) bool { return p.running })
-	if len(b.pulls) == 0 && closing {
-		delete(d.datasets, set)
-	}
-	slices.SortFunc(b.pulls, func(a, b *pull) int { return cmp.Compare(a.order, b.order) })
 	width := 1
 	if b.last != nil {
 		affordable := 0.5 + math.Sqrt(0.25+2*runBytes/float64(max(len(d.datasets), 1))/float64(max(b.last.flow.Moved, 1)))
 		width = min(max(1, len(b.pulls)/pullsPerPlace, int(affordable)), widestRun)
 	}
-	for _, p := range slices.Backward(b.pulls) {
-		if len(run) == width || len(run) > 0 && !d.lanes.pulls[schedule.Backlog].TryAcquire(1) {
+	for len(b.pulls) > 0 && len(run) < width {
+		if !b.pulls[0].running && len(run) > 0 && !d.lanes.pulls[schedule.Backlog].TryAcquire(1) {
 			break
+		}
+		p := heap.Pop(&b.pulls).(*pull)
+		if p.queued = false; p.running {
+			continue
 		}
 		if p.running, run = true, append(run, p); b.last != nil {
 			p.flow.Yield, p.flow.Depth = b.last.flow.Yield, b.last.flow.Depth+len(run)
@@ -160,6 +186,8 @@ func (d *director) nextRun(set dataset, b *backlog, closing bool) (run []*pull) 
 	}
 	if len(run) > 0 {
 		b.last = run[0]
+	} else if closing {
+		delete(d.datasets, set)
 	}
 	return run
 }
@@ -170,7 +198,7 @@ func (d *director) tryRun(run []*pull) []*pull {
 	var wg sync.WaitGroup
 	for i, p := range run {
 		wg.Go(func() {
-			if !d.try(p) {
+			if !d.tryOnce(p) {
 				failed[i] = p
 			}
 		})

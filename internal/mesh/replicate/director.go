@@ -39,6 +39,8 @@ type director struct {
 	wg    sync.WaitGroup
 	wake  chan struct{}
 	lanes lanes
+	// noting orders the changes to the list of hurried snapshots.
+	noting sync.Mutex
 
 	mu    sync.Mutex
 	queue *schedule.Scheduler[segment.ID]
@@ -62,6 +64,9 @@ type director struct {
 	planned  planAverage
 	// launched counts the pulls that run on goroutines of their own.
 	launched int
+	// inReach are the sites that were at the last tick. heal is closed and replaced when one is added.
+	inReach map[string]bool
+	heal    chan struct{}
 }
 
 // backup is a backup that runs, or ran, at another site while this one was in contact.
@@ -81,7 +86,7 @@ func (r *Replicator) direct(ctx context.Context) {
 		Replicator: r, ctx: ctx, wake: make(chan struct{}, 1), lanes: newLanes(len(r.Group.Members())),
 		queue: schedule.New[segment.ID](rand.Uint64()), jobs: map[segment.ID]*job{}, claims: map[chunk.Name]chan struct{}{},
 		backups: map[record.Key]*backup{}, rumours: [2]map[segment.ID][]source{{}, {}}, meters: map[string]*meter{},
-		pulls: map[record.ID]*pull{}, datasets: map[dataset]*backlog{},
+		pulls: map[record.ID]*pull{}, datasets: map[dataset]*backlog{}, inReach: map[string]bool{}, heal: make(chan struct{}),
 	}
 	d.tuneLinks(time.Now())
 	r.director.Store(d)
@@ -164,9 +169,14 @@ func (d *director) tuneLinks(now time.Time) {
 		link := d.queue.Link(p.site)
 		link.SetTrip(p.trip())
 		link.Cap(linkCap(limits, d.site, p.site, len(peers)))
-		if !p.reachable() {
+		reachable := p.reachable()
+		if !reachable {
 			link.Rest(now.Add(4 * tickEvery))
+		} else if !d.inReach[p.site] {
+			close(d.heal)
+			d.heal = make(chan struct{})
 		}
+		d.inReach[p.site] = reachable
 	}
 }
 

@@ -3,10 +3,12 @@ package replicate
 import (
 	"context"
 	"slices"
+	"time"
 
 	"meshvault/internal/format/segment"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/consensus"
+	"meshvault/internal/wait"
 )
 
 // A link's segments all pass through one node at each end, its gateway, so that
@@ -15,9 +17,15 @@ import (
 //	holder --export--> gateway ==== WAN ====> gateway --import--> unpacker
 
 // gatewayPlace returns the rank of the gateway between two of the sorted sites.
-// It is the same at both ends, and differs for each link of a site.
+// It is the same at both ends, and differs for each link of a site: the ranks
+// are the rounds of a tournament in which every site meets every other.
 func gatewayPlace(sites []string, a, b string) int {
-	return (slices.Index(sites, a) + slices.Index(sites, b)) % len(sites)
+	i, j := slices.Index(sites, a), slices.Index(sites, b)
+	rounds := len(sites) - 1 + len(sites)%2
+	if max(i, j) == rounds {
+		return 2 * min(i, j) % rounds
+	}
+	return (i + j) % rounds
 }
 
 // gateway returns the first live node from the link's place on.
@@ -40,17 +48,23 @@ func (r *Replicator) download(ctx context.Context, o *fetchOrder, s segment.Segm
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, o.Patience)
+	ctx, cancel := context.WithTimeout(ctx, o.Patience+probeTimeout) // The gateway should be the first to give up.
 	defer cancel()
 	// The first retry is made by the same gateway, which has turned from a node that failed it.
-	gateway := r.gateway(p, o.From.Turn/2)
-	request := func(req segmentRequest) (*segmentReply, error) {
+	turn := o.From.Turn / 2
+	request := func(req segmentRequest) (reply *segmentReply, err error) {
 		req.Effort, req.Node, req.Old = o.Effort, o.From.Node, o.Old
-		order := &importOrder{From: o.From, Request: req, Size: o.Size}
-		if gateway.ID == r.Group.Self().ID {
-			return r.importSegment(ctx, order)
+		order := &importOrder{From: o.From, Request: req, Size: o.Size, Patience: o.Patience}
+		for last := turn + len(r.Group.Members()) - 1; ; turn++ {
+			if gateway := r.gateway(p, turn); gateway.ID == r.Group.Self().ID {
+				reply, err = r.importSegment(ctx, order)
+			} else {
+				reply, err = consensus.CallMember(ctx, r.Group, r.Client, gateway, doImport, order)
+			}
+			if rpc.CodeOf(err) != rpc.Busy || turn >= last {
+				return reply, err
+			}
 		}
-		return consensus.CallMember(ctx, r.Group, r.Client, gateway, doImport, order)
 	}
 	var reply *segmentReply
 	if o.From.Ready {
@@ -65,31 +79,49 @@ func (r *Replicator) download(ctx context.Context, o *fetchOrder, s segment.Segm
 	return reply.Bytes(), nil
 }
 
+// importSegment is the gateway's part. It is Busy if the next node should take its place.
 func (r *Replicator) importSegment(ctx context.Context, o *importOrder) (*segmentReply, error) {
 	p, err := r.peers.named(o.From.Site)
 	if err != nil {
 		return nil, err
 	}
-	reply, err := ask(ctx, p, 0, o.Size, getSegment, &o.Request)
+	if !p.reachable() {
+		return nil, rpc.Errorf(rpc.Busy, "node %s can't reach site %s", r.Group.Self().Name, p.site)
+	}
+	reply, err := ask(ctx, p, 0, o.Size, o.Patience, getSegment, &o.Request)
 	if err == nil {
 		p.data.learn(reply.Reach)
 	}
 	return reply, err
 }
 
-// ask makes a call of the peer's site that is expected to return size bytes.
-func ask[Req, Resp any](ctx context.Context, p *peer, turn, size int, m rpc.Method[Req, Resp], req *Req) (*Resp, error) {
+// ask makes a call of the peer's site that is expected to return size bytes. A
+// node that fails or runs out of patience is blamed, unless the fault is the request's.
+func ask[Req, Resp any](ctx context.Context, p *peer, turn, size int, patience time.Duration, m rpc.Method[Req, Resp], req *Req) (*Resp, error) {
 	to := p.buddy(turn)
-	call, cancel := context.WithCancel(ctx)
+	call, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	defer context.AfterFunc(to.heard, cancel)()
+	defer time.AfterFunc(probeTimeout, func() { p.watch(call, to.addr); cancel() }).Stop()
 	client, giveBack := p.data.borrow(size)
 	defer giveBack()
 	reply, err := m.Call(call, client, to.addr, req)
-	if rpc.CodeOf(err) == rpc.Unavailable && ctx.Err() == nil {
+	if code := rpc.CodeOf(err); (code == rpc.Unavailable || code == rpc.Internal) && ctx.Err() == nil {
 		p.blame(to.addr)
 	}
 	return reply, err
+}
+
+// watch returns when ctx ends or the node at addr is silent. Data connections
+// carry no pings, and tend's probes speak only for the buddy of a site in reach.
+func (p *peer) watch(ctx context.Context, addr string) {
+	for ; ctx.Err() == nil; wait.Sleep(ctx, probeTimeout) {
+		if addr != p.buddy(0).addr || !p.reachable() {
+			if _, err := ping(ctx, p.control, addr, probeTimeout); err != nil {
+				return
+			}
+		}
+	}
 }
 
 // export answers another site's request with the help of the node that announced
@@ -109,6 +141,9 @@ func (r *Replicator) export(ctx context.Context, req *segmentRequest) (reply *se
 		reply, err = r.serveSegment(ctx, req)
 	}
 	if err != nil {
+		if _, led := r.Group.Leader(); !led && req.Segment != nil { // Another node may well have what this one can't find.
+			err = rpc.Errorf(rpc.Unavailable, "the node is out of touch with site %s: %w", r.site, err)
+		}
 		return nil, err
 	}
 	if req.Old {

@@ -98,8 +98,7 @@ func linkCap(limits []api.Limit, site, peer string, receivers int) float64 {
 	})
 }
 
-func (r *Replicator) handleOperators() {
-	api.Hurry.Handle(r.Mux, r.hurry)
+func (r *Replicator) handleLimits() {
 	api.SetLimit.Handle(r.Mux, r.setLimit)
 	api.ListLimits.Handle(r.Mux, func(ctx context.Context, _ *rpc.Empty) (*[]api.Limit, error) {
 		_, err := r.Group.Barrier(ctx)
@@ -142,30 +141,4 @@ func (r *Replicator) setLimit(ctx context.Context, l *api.Limit) (*rpc.Empty, er
 		return nil, rpc.Errorf(rpc.Invalid, "a limit needs a site or two different ones, and a rate of at least 64kbit")
 	}
 	return &rpc.Empty{}, r.Gossip.Set(ctx, limitTopic, key, kv.Encode(l))
-}
-
-func (r *Replicator) hurry(ctx context.Context, req *api.HurryRequest) (*api.HurryResponse, error) {
-	if _, err := r.Group.Barrier(ctx); err != nil {
-		return nil, err
-	}
-	var found []catalog.Entry
-	r.Group.View(func(state kv.Reader, _ consensus.Position) {
-		for e := range r.Catalog.ByPrefix(state, req.Spec) {
-			if !e.Expired {
-				if found = append(found, e); len(found) > 1 {
-					return
-				}
-			}
-		}
-	})
-	switch {
-	case len(found) == 0 || req.Spec == "":
-		return nil, rpc.Errorf(rpc.NotFound, "site %s has not heard of a snapshot %.80q", r.site, req.Spec)
-	case len(found) > 1:
-		return nil, rpc.Errorf(rpc.Invalid, "several snapshots start with %q; give more digits", req.Spec)
-	case found[0].Listed:
-		return &api.HurryResponse{ID: found[0].ID, Listed: true}, nil
-	}
-	_, err := consensus.CallLeader(ctx, r.Group, r.Client, askHurry, &found[0].ID)
-	return &api.HurryResponse{ID: found[0].ID}, err
 }

@@ -4,8 +4,6 @@ import (
 	"context"
 
 	"meshvault/internal/format/record"
-	"meshvault/internal/site/consensus"
-	"meshvault/internal/site/kv"
 )
 
 // FetchManifest stores the manifest of a snapshot that the site does not list,
@@ -17,8 +15,8 @@ func (r *Replicator) FetchManifest(ctx context.Context, id record.ID) error {
 	if d == nil {
 		return err
 	}
-	for v := d.look(&pull{id: id}, false); len(v.holders) > 0 && err != nil && ctx.Err() == nil; v.holders = v.holders[1:] {
-		d.Group.View(func(r kv.Reader, _ consensus.Position) { v.baseRoot = d.chooseBase(r, &v).Snapshot.Root })
+	for v := d.look(&pull{id: id}); len(v.holders) > 0 && err != nil && ctx.Err() == nil; v.holders = v.holders[1:] {
+		d.findBase(&v)
 		v.reserved = true
 		err = d.plan(&pull{}, &v)
 	}

@@ -105,9 +105,10 @@ type segmentReply struct {
 
 // importOrder has a gateway make a request of another site.
 type importOrder struct {
-	From    source
-	Request segmentRequest
-	Size    int // an estimate of the reply
+	From     source
+	Request  segmentRequest
+	Size     int // an estimate of the reply
+	Patience time.Duration
 }
 
 // planRequest asks for the manifest nodes by which Root differs from Base, after the first Skip.

@@ -3,17 +3,13 @@ package replicate
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"meshvault/internal/format/record"
-	"meshvault/internal/mesh/catalog"
 	"meshvault/internal/mesh/schedule"
-	"meshvault/internal/rpc"
 	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/kv"
-	"meshvault/internal/wait"
 )
 
 const (
@@ -22,9 +18,6 @@ const (
 	freshPulls = 1 << 14
 	// leastFreshPulls is how many are fetched side by side however full the queue is.
 	leastFreshPulls = 1 << 10
-	// firstRetry doubles up to lastRetry while a snapshot can't be had.
-	firstRetry = 200 * time.Millisecond
-	lastRetry  = 3 * time.Second
 )
 
 // lanes keep the backlog from crowding out fresh snapshots, on the links and at the gate.
@@ -48,11 +41,16 @@ func newLanes(nodes int) lanes {
 func (d *director) followCatalog() {
 	for seq := uint64(0); ; {
 		changed := d.Group.Changed()
-		var pending []catalog.Entry
-		d.Group.View(func(r kv.Reader, _ consensus.Position) { pending = slices.Collect(d.Catalog.Pending(r, seq)) })
+		var pending []arrival
+		d.Group.View(func(r kv.Reader, _ consensus.Position) {
+			for e := range d.Catalog.Pending(r, seq) {
+				s := &e.Snapshot
+				p := &pull{id: e.ID, dataset: dataset{s.Host, s.Dataset}, order: s.Order, backup: s.Key, band: schedule.Backlog}
+				pending, seq = append(pending, arrival{p, d.isNewest(r, p)}), e.Seq
+			}
+		})
 		if len(pending) > 0 {
-			seq = pending[len(pending)-1].Seq
-			d.admit(pending)
+			d.admit(pending, d.hurried())
 		}
 		select {
 		case <-d.ctx.Done():
@@ -62,24 +60,28 @@ func (d *director) followCatalog() {
 	}
 }
 
+// arrival is a snapshot that has just become pending, and whether it is its dataset's newest.
+type arrival struct {
+	*pull
+	newest bool
+}
+
 // admit sorts newly pending snapshots into bands. One is fresh if its backup was heard to run.
-func (d *director) admit(pending []catalog.Entry) {
-	newest := map[record.ID]bool{}
-	for _, e := range pending {
-		newest[e.ID] = d.isNewest(e.ID, dataset{e.Snapshot.Host, e.Snapshot.Dataset})
-	}
+func (d *director) admit(pending []arrival, hurried []record.ID) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for _, e := range pending {
-		s := e.Snapshot
-		p := &pull{id: e.ID, dataset: dataset{s.Host, s.Dataset}, order: s.Order, backup: s.Key, band: schedule.Backlog}
-		d.pulls[p.id] = p
-		if d.backups[s.Key] != nil && d.roomForFresh() {
+	for _, p := range pending {
+		d.pulls[p.id] = p.pull
+		switch {
+		case slices.Contains(hurried, p.id):
+			p.band = schedule.Urgent
+			d.launch(p.pull)
+		case d.backups[p.backup] != nil && d.roomForFresh():
 			p.band = schedule.Fresh
-			d.launch(p)
-			continue
+			d.launch(p.pull)
+		default:
+			d.postpone(p.pull, p.newest)
 		}
-		d.postpone(p, newest[p.id])
 	}
 }
 
@@ -92,8 +94,8 @@ func (d *director) roomForFresh() bool {
 
 // persist fetches one snapshot, however long it takes.
 func (d *director) persist(p *pull) {
-	for pause := firstRetry; !d.try(p) && wait.Sleep(d.ctx, pause); {
-		pause = min(2*pause, lastRetry)
+	for retry := d.newRetry(); !d.try(p) && d.ctx.Err() == nil; {
+		retry.wait()
 	}
 }
 
@@ -103,9 +105,12 @@ func (d *director) try(p *pull) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	p.jobs = nil
+	if errors.Is(err, errNoHolder) {
+		return false
+	}
 	if err != nil {
 		p.failures++
-		if !errors.Is(err, errNoHolder) && d.ctx.Err() == nil && p.problem != err.Error() {
+		if d.ctx.Err() == nil && p.problem != err.Error() {
 			p.problem = err.Error()
 			d.Log.Warn("a snapshot could not be fetched yet", "snapshot", p.id.Short(), "error", err)
 		}
@@ -133,23 +138,4 @@ func (d *director) bandOf(p *pull) schedule.Band {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return p.band
-}
-
-// hurry puts a snapshot before all others.
-func (d *director) hurry(id *record.ID) (*rpc.Empty, error) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	defer wait.Wake(d.wake)
-	p := d.pulls[*id]
-	if p == nil || d.ctx.Err() != nil {
-		return nil, rpc.Errorf(rpc.Busy, "the site's leader is not fetching snapshot %s; try again", id.Short())
-	}
-	p.band = schedule.Urgent
-	for _, j := range p.jobs {
-		d.queue.Promote(j.id, p.band)
-	}
-	if !p.running {
-		d.launch(p)
-	}
-	return &rpc.Empty{}, nil
 }

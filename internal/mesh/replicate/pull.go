@@ -41,7 +41,7 @@ var (
 	errStuck     = errors.New("the chunks that were fetched did not complete the snapshot")
 )
 
-// pull is a snapshot that the site knows of and lacks. The director's mutex guards band, flow, jobs and running.
+// pull is a snapshot that the site knows of and lacks. The director's mutex guards band, flow, jobs, running and queued.
 type pull struct {
 	id      record.ID
 	dataset dataset
@@ -50,11 +50,12 @@ type pull struct {
 	band    schedule.Band
 	flow    schedule.Flow
 	// jobs are those that it waits for now.
-	jobs    []*job
-	running bool
+	jobs []*job
+	// running says that a goroutine has it, or that it is over. queued says that it is in its dataset's backlog.
+	running, queued bool
 	// planned says that its missing chunks have been counted in the queue.
 	planned bool
-	// failures counts the tries that failed. Each next one turns to another holder and other nodes.
+	// failures counts the tries that failed with a holder in reach. Each next one turns to another holder and other nodes.
 	failures int
 	stranded stranded
 	// problem is the last error that was logged.
@@ -91,7 +92,7 @@ type view struct {
 	reserved bool
 }
 
-func (d *director) look(p *pull, withBase bool) (v view) {
+func (d *director) look(p *pull) (v view) {
 	d.Group.View(func(r kv.Reader, _ consensus.Position) {
 		v.Entry, v.wanted = d.Catalog.Lookup(r, p.id)
 		v.wanted = v.wanted && !v.Listed && !v.Expired
@@ -106,12 +107,15 @@ func (d *director) look(p *pull, withBase bool) (v view) {
 		}
 		v.turn = p.failures / max(len(v.holders), 1)
 		v.spread = spreadOf(p.id) + v.turn
-		if v.wanted && withBase {
-			base := d.chooseBase(r, &v)
-			v.base, v.baseRoot = base.ID, base.Snapshot.Root
-		}
 	})
 	return v
+}
+
+func (d *director) findBase(v *view) {
+	d.Group.View(func(r kv.Reader, _ consensus.Position) {
+		base := d.chooseBase(r, v)
+		v.base, v.baseRoot = base.ID, base.Snapshot.Root
+	})
 }
 
 // chooseBase returns the snapshot of the same dataset that is likely to differ
@@ -155,7 +159,7 @@ func (d *director) fetchSnapshot(p *pull) error {
 		if err := d.await(p, offered); err != nil {
 			return err
 		}
-		v := d.look(p, true)
+		v := d.look(p)
 		if !v.wanted {
 			return nil
 		}
@@ -165,6 +169,7 @@ func (d *director) fetchSnapshot(p *pull) error {
 		} else if !p.stranded.due(time.Now(), lastPack) {
 			return errNoHolder
 		}
+		d.findBase(&v)
 		result, err := d.check(p, &v)
 		if err == nil {
 			d.Log.Debug("checked a snapshot", "snapshot", p.id.Short(), "host", p.dataset.host, "offers", len(offered), "waited", waited,
@@ -337,7 +342,7 @@ func (d *director) await(p *pull, jobs []*job) error {
 		case <-jobs[0].done:
 			jobs = jobs[1:]
 		case <-poll.C:
-			v := d.look(p, false)
+			v := d.look(p)
 			d.mu.Lock()
 			for _, holder := range v.holders {
 				if !slices.Contains(known, holder) {

@@ -101,7 +101,8 @@ func New(c Config) *Replicator {
 	doUnpack.Handle(c.Mux, r.unpack)
 	doSettle.Handle(c.Mux, r.settle)
 	doPlan.Handle(c.Mux, r.fetchPlan)
-	r.handleOperators()
+	api.Hurry.Handle(c.Mux, r.hurry)
+	r.handleLimits()
 	return r
 }
 

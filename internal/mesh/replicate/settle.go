@@ -91,9 +91,7 @@ func (r *Replicator) fetchPlan(ctx context.Context, o *planOrder) (*fetchResult,
 	}
 	result := &fetchResult{}
 	for req := (planRequest{Root: o.Root, Base: o.Base}); ; {
-		call, cancel := context.WithTimeout(ctx, planTimeout)
-		page, err := ask(call, p, o.From.Turn, 0, getPlan, &req)
-		cancel()
+		page, err := ask(ctx, p, o.From.Turn, 0, planTimeout, getPlan, &req)
 		if err != nil {
 			return failed(err), nil
 		}

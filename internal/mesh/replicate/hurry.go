@@ -1,0 +1,93 @@
+package replicate
+
+import (
+	"context"
+	"slices"
+
+	"meshvault/internal/api"
+	"meshvault/internal/format/record"
+	"meshvault/internal/mesh/catalog"
+	"meshvault/internal/mesh/schedule"
+	"meshvault/internal/rpc"
+	"meshvault/internal/site/consensus"
+	"meshvault/internal/site/kv"
+	"meshvault/internal/wait"
+)
+
+const (
+	// hurryTopic is the catalog's topic in which each site, under its name, lists what its next leader should fetch first.
+	hurryTopic = "hurry/1"
+	// maxHurried is how many of the latest it lists.
+	maxHurried = 64
+)
+
+func (r *Replicator) hurry(ctx context.Context, req *api.HurryRequest) (*api.HurryResponse, error) {
+	if _, err := r.Group.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	var found []catalog.Entry
+	r.Group.View(func(state kv.Reader, _ consensus.Position) {
+		for e := range r.Catalog.ByPrefix(state, req.Spec) {
+			if !e.Expired {
+				if found = append(found, e); len(found) > 1 {
+					return
+				}
+			}
+		}
+	})
+	switch {
+	case len(found) == 0 || req.Spec == "":
+		return nil, rpc.Errorf(rpc.NotFound, "site %s has not heard of a snapshot %.80q", r.site, req.Spec)
+	case len(found) > 1:
+		return nil, rpc.Errorf(rpc.Invalid, "several snapshots start with %q; give more digits", req.Spec)
+	case found[0].Listed:
+		return &api.HurryResponse{ID: found[0].ID, Listed: true}, nil
+	}
+	_, err := consensus.CallLeader(ctx, r.Group, r.Client, askHurry, &found[0].ID)
+	return &api.HurryResponse{ID: found[0].ID}, err
+}
+
+// hurry puts a snapshot before all others, in this term and the following.
+func (d *director) hurry(id *record.ID) (*rpc.Empty, error) {
+	d.noting.Lock()
+	defer d.noting.Unlock()
+	noted := d.hurried()
+	waiting, ok := d.promote(*id, slices.Clone(noted))
+	switch {
+	case !ok:
+		return nil, rpc.Errorf(rpc.Busy, "the site's leader is not fetching snapshot %s; try again", id.Short())
+	case slices.Contains(noted, *id):
+		return &rpc.Empty{}, nil
+	}
+	waiting = append(waiting[max(0, len(waiting)+1-maxHurried):], *id)
+	return &rpc.Empty{}, d.Gossip.Set(d.ctx, hurryTopic, d.site, kv.Encode(waiting))
+}
+
+// promote makes a pending snapshot urgent, and returns those of others that are still pending.
+func (d *director) promote(id record.ID, others []record.ID) (waiting []record.ID, ok bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	defer wait.Wake(d.wake)
+	p := d.pulls[id]
+	if p == nil || d.ctx.Err() != nil {
+		return nil, false
+	}
+	p.band = schedule.Urgent
+	for _, j := range p.jobs {
+		d.queue.Promote(j.id, p.band)
+	}
+	if !p.running {
+		d.launch(p)
+	}
+	return slices.DeleteFunc(others, func(other record.ID) bool { return d.pulls[other] == nil }), true
+}
+
+// hurried returns the snapshots that were last hurried at this site. Some may have arrived.
+func (r *Replicator) hurried() (ids []record.ID) {
+	r.Group.View(func(state kv.Reader, _ consensus.Position) {
+		if setting, ok := r.Catalog.Setting(state, hurryTopic, r.site); ok && kv.Unmarshal(setting.Value, &ids) != nil {
+			ids = nil
+		}
+	})
+	return ids
+}

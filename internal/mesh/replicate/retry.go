@@ -1,0 +1,49 @@
+package replicate
+
+import (
+	"time"
+
+	"meshvault/internal/wait"
+)
+
+const (
+	// firstRetry doubles up to lastRetry while a snapshot can't be had.
+	firstRetry = 200 * time.Millisecond
+	lastRetry  = 3 * time.Second
+	// retryEach is added to that limit for each pending snapshot, so that a cut-off
+	// site with a million of them does not spend its processors on finding them still out of reach.
+	retryEach = 100 * time.Microsecond
+)
+
+// retry spaces out the tries at snapshots that can't be had.
+type retry struct {
+	d     *director
+	pause time.Duration
+	heal  <-chan struct{}
+}
+
+func (d *director) newRetry() *retry {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return &retry{d, firstRetry, d.heal}
+}
+
+// healed reports whether a site has come into reach since the last wait.
+func (r *retry) healed() bool {
+	select {
+	case <-r.heal:
+		return true
+	default:
+		return false
+	}
+}
+
+// wait pauses for longer each time, unless a site comes into reach or the term ends.
+func (r *retry) wait() {
+	wait.Nap(r.d.ctx, r.pause, r.heal)
+	r.d.mu.Lock()
+	defer r.d.mu.Unlock()
+	if r.pause = min(2*r.pause, lastRetry+time.Duration(len(r.d.pulls))*retryEach); r.healed() {
+		r.pause, r.heal = firstRetry, r.d.heal
+	}
+}
