@@ -97,7 +97,7 @@ Huge pages were the worst guess. This kind of virtual machine gives large free b
 host must find again. It showed that what is dear is memory never used before, not the fault as such, and so the cure was a smaller heap.
 
 Waiting before the expansion was also meant to catch more of the software update that 16 hosts bring at once, a third of the bytes that
-are searched for deltas. It saved 1% of the writes. Only a claim on names across a site's nodes would catch those, and it was not built.
+the four sites search for deltas. It saved 1% of the writes. Only a claim on names across a site's nodes would catch those, and it was not built.
 
 A framing of our own for calls inside a site was not built either. By the profile it would save about 2.5 s of 70.
 
@@ -123,7 +123,7 @@ three times as large. None of that is worth making every stored file look new, s
 | Incompressible | 104, 110 | 6,140, 6,128 | 523, 504 | 13.0, 13.2 |
 
 On a quiet machine of 32 cores, where fresh pages are dearer, at seed 2. The first figure is one run of 044eaa8, and the range is three runs of c7ad7a2, which
-lacks the last four rows of changes. Both tables include other work of the same hours, on the links and the index.
+precedes cf4a083. Both tables include other work of the same hours, on the links and the index.
 
 | | Nodes' CPU, s | Last commit, s | Night, s |
 |---|---|---|---|

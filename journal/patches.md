@@ -3,7 +3,7 @@
 ## The problem
 
 The first design had deltas on the wire only, so that collection and restores never follow a chain. On the databases
-night a site was sent some 70 MB, and then compressed, coded and wrote 1.6 GB. [The profile](night-cpu.md) gave compression 27% of the
+night a site was sent some 70 MB, and then compressed 1.6 GB and coded and wrote the result. [The profile](night-cpu.md) gave compression 27% of the
 nodes' processor time. The four sites wrote 5.0 GB to a disk that took 1.7 GB/s at best, which is three seconds of a night
 that should take four and a half.
 

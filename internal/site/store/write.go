@@ -107,7 +107,10 @@ type Origin bool
 
 // The origins. What is incompressible and from Afar is seldom a delta's base and
 // is restored elsewhere, so it is kept out of the kernel's cache.
-const Here, Afar Origin = false, true
+const (
+	Here Origin = false
+	Afar Origin = true
+)
 
 // Produce is Write for blocks that take a moment's work to prepare. Meanwhile
 // other small writes wait to share a pack with them.
