@@ -16,6 +16,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | **Inside a site** | |
 | [site-layout](site-layout.md) | Packs, shards and repair |
 | [patches](patches.md) | Storing a delta without a chain, and keeping its bases alive |
+| [inherited-damage](inherited-damage.md) | Keeping rot out of the next snapshot without reading the store |
 | [index](index.md) | An index that is derived and unsynced, yet can say "absent" |
 | [restarts](restarts.md) | Why every run of a node is a new Raft member |
 | [admission](admission.md) | Letting 3,000 hosts in at once |

@@ -39,6 +39,24 @@ Both changes went in together, so I can't say which mattered more. The price of 
 30 s to fail over from, not 5. A dead or cut-off site is noticed as quickly as before. The two cores were shared with other work, and
 that case is not solved: a handshake and first call cost 2.3 to 3.0 ms of CPU at both ends together, and a waiting host may make six.
 
+## The hosts made the crowd worse
+
+Reading the client again showed why they gave up. A ping that ran out of time counted as a refusal, so a host left after about 10 s and
+not 30. And each silent node was pinged as well as called, and pinged again, so a host stood in the queue six times or more.
+Now a node that has not greeted a call is never pinged, and each further node waits five times as long as the one before (608e927).
+
+| 3,000 hosts, 4 KiB each; the machine's load was 40 to 150 | Failed before | After |
+|---|---|---|
+| Hosts and nodes on two cores with 8 busy loops; only the changes above | 2,075 | 69 |
+| Only the nodes on those cores, with 8 busy loops; all changes | 2,829 | 0 |
+| The same with 16 busy loops; not run with the last change | 1,233; 2,992 | 545; 48; 1,012 |
+
+I had taken the queue for the whole problem. Starved nodes also lose their leader, and "electing a leader" looked to a host like an
+outage. What tells the two apart is that in a crowd no node refuses a connection, so such a site now gets a second try. Waiting
+without limit would cure the last row too, but a frozen site looks the same, and a person at a terminal should hear of it within a
+minute. Unattended jobs have `--retry-for`. With hosts and nodes on the same starved cores, the test's one process could not even finish its
+own dials in time, which says nothing of real hosts.
+
 ## Batching TLS records
 
 crypto/tls makes a system call for each 16 KiB record. `rpc/conn.go` gathers 256 KiB for each instead, and holds the buffer only while bulk is moving.

@@ -18,7 +18,7 @@ which passed but is too short to reach the state that failed.
 |---|---|---|---|
 | 1 | b0d9904, seed 270105 | **A node panicked when it was streamed the site's state.** That is how every empty, added or long-absent node joins once the log has outgrown 10,000 entries, so no site of any age could have replaced a node. | Fixed in d8c95e1. The same seed was run again, and the case was also forced: see "An aged mesh". |
 | 2 | 34c8634 | A restore failed on a chunk that was rotten in all three copies. A backup within the next second exited 0, sent nothing, and could not be restored. | Fixed in f25191f. The same steps now send the file again. |
-| 3 | 34c8634 | The same with no read in between: the next backup inherits damage that nothing has met. | **Not fixed.** A backup doesn't read the chunks that it reuses. 3b748bf states it as a [limit of the first promise](../docs/promises.md). |
+| 3 | 34c8634 | The same with no read in between: the next backup inherits damage that nothing has met. | Fixed later, in d8ec4a3: see [inherited-damage](inherited-damage.md). At the time, a backup never looked at the chunks that it reused. 3b748bf states it as a [limit of the first promise](../docs/promises.md). |
 | 4 | 34c8634 | `init` accepted 101 nodes, past the stated limit. | Fixed in 36a1f7b |
 | 5 | d8c95e1, seed 270105 | **A rebuilt site lists the old snapshots of one dataset at only 5 to 7 a second**, and two such sites missed the drill's two minutes for agreeing. | Fixed in 4345322, and measured below. No long drill has run since. |
 

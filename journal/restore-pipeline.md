@@ -53,10 +53,23 @@ accepted connections on the host's side: the benchmark had started a second site
 With that gone, the repeats proved real but small: 78.3 MB against 72.7 MB for the tree, and 289 MB against 279 MB for the file,
 now that a node counts as stalled only if no bytes at all arrive from it.
 
-The tree still takes about three times what its bytes need. Going by `ls`, nearly 3 s pass before the manifest is there. The rest is probably
-that 24 new connections each start slowly and carry only four or five batches. Opening them while the manifest is on its way, or one
-shared connection, has not been tried.
+A log of each request then showed where the tree's 8.3 s went: 2.5 s until the manifest had come over one new connection, 2.3 s for
+24 more to open and start slowly, and 3.1 s at the link's rate. The connections are now opened as soon as the first has shown the site to
+be distant, and the manifest comes in 24 parts over all of them (5c60a32). The same three stages took 1.8, 1.4 and 2.7 s: 6.2 s in all, and 6.7 and
+7.1 s in later runs. That is still over twice the bytes' 2.9 s. What is left is round trips: three to connect and resolve, and slow start.
 
-## Not measured
+## Through a mount
 
-A large file beside the peers, ten million files, a million in one folder, a stream of 100 GB, and an aged store.
+Each file was fetched when it was opened, and the site cut it out of a block that holds hundreds. The Go toolchain, 15,000 files, on five
+cores at a load of 80 to 120, in seconds:
+
+| | `tar` | `rsync -a` | `cp -a` |
+|---|---|---|---|
+| Nothing ahead | 32.2 | | |
+| Walk ahead in manifest order | 5.1 | 22.6 | 43.7 |
+| Else the rest of the folder, with an account of its own | 5.3 | 12.3 | 16.3 |
+| Each further walk needs twice the evidence (53ff5da) | | 6.2 | |
+
+I expected one order to serve all readers. But `cp` goes by inode number, which here is a hash, and `rsync` takes a folder's files before its
+folders. That looks like manifest order for eight files, so it started a walk in every folder, and walks were 41% of the mount's processor time.
+Guesses are paid for from what the reader has opened, so that reading a few files still fetches only those.

@@ -119,7 +119,8 @@ func TestUnreachable(t *testing.T) {
 			for _, n := range nodes {
 				fail(site, n)
 			}
-			if _, err := client.Call(t.Context(), site, which, nil); !errors.Is(err, client.ErrUnreachable) {
+			_, err := client.Call(t.Context(), site, which, nil)
+			if !errors.Is(err, client.ErrUnreachable) || errors.Is(err, client.ErrCrowded) != (name != "stopped") {
 				t.Error(err)
 			}
 		})
@@ -141,7 +142,7 @@ func TestASiteThatCannotServeIsLeftEarly(t *testing.T) {
 	nodes[0].Stop()
 	nodes[1].paused.Store(true)
 	nodes[2].unready.Store(true)
-	if _, err := client.Call(t.Context(), site, which, nil); !errors.Is(err, client.ErrUnreachable) || !strings.Contains(err.Error(), "it says why") {
+	if _, err := client.Call(t.Context(), site, which, nil); !errors.Is(err, client.ErrUnreachable) || errors.Is(err, client.ErrCrowded) || !strings.Contains(err.Error(), "it says why") {
 		t.Error(err)
 	}
 }

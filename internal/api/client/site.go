@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -88,6 +89,8 @@ type node struct {
 	failed time.Time
 	// refused means that the last ping failed, and not merely by running out of time at a site that is there.
 	refused bool
+	// dead means that it did not even take the connection, which no crowd explains.
+	dead bool
 	// problem is set if the last ping's reply was that the node can't serve.
 	problem error
 	// ping is the ping in flight, if any. All who want to know share it.
@@ -182,7 +185,7 @@ func (s *Site) release(n *node) {
 func (s *Site) served(n *node) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	n.failed, n.refused, n.problem = time.Time{}, false, nil
+	n.failed, n.refused, n.dead, n.problem = time.Time{}, false, false, nil
 	s.answered, s.lastReady = true, time.Now()
 }
 
@@ -226,7 +229,7 @@ func (s *Site) hopeless(trouble time.Duration) (end bool, problem error) {
 	defer s.mu.Unlock()
 	allGone, anyGone := true, false
 	for _, n := range s.nodes {
-		allGone, anyGone, problem = allGone && n.refused, anyGone || n.refused, cmp.Or(problem, n.problem)
+		allGone, anyGone, problem = allGone && n.refused, anyGone || n.dead, cmp.Or(problem, n.problem)
 		if trouble > s.Timing.Outage/2 && (!s.queuing() || n.calls == 0 && !n.failed.IsZero()) {
 			s.pingLocked(n) // The verdict needs every node's word.
 		}
@@ -269,6 +272,8 @@ func (s *Site) pingLocked(n *node) *ping {
 		defer s.mu.Unlock()
 		n.ping, n.failed, n.problem = nil, time.Now(), nil
 		n.refused = !replied && (ctx.Err() == nil || !s.rpc.Connected())
+		dial, isNet := errors.AsType[*net.OpError](err)
+		n.dead = !replied && (isNet && dial.Op == "dial" && !dial.Timeout() || s.rpc.RoundTrip(n.addr) == 0)
 		if p.ready {
 			n.failed, s.lastReady = time.Time{}, time.Now()
 		} else if replied {

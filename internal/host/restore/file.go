@@ -151,6 +151,8 @@ func (j *job) write(it *item, patches []patch) (f *os.File) {
 	if j.DryRun {
 		return nil
 	}
+	it.writing.Lock()
+	defer it.writing.Unlock()
 	for _, p := range patches {
 		var err error
 		if uint64(len(p.data)) != p.Size {

@@ -40,6 +40,10 @@ type item struct {
 	// resumed means that an earlier restore left the temporary file.
 	resumed bool
 
+	// writing is held while a piece is written. The kernel admits one writer to a
+	// file anyway, and the others would spin there.
+	writing sync.Mutex
+
 	// mu guards the rest.
 	mu  sync.Mutex
 	err error
