@@ -28,7 +28,14 @@ Reading a budget of a large snapshot's shards at each commit was not built. It w
 beyond parity needs three nodes at once, which in practice means a person or a script, and those write. A small snapshot is read whole: for 16 MB in 1,168
 files that took the nodes 65 ms in place of 34.
 
-NIGHT
+Whole nights on loopback and five busy cores, three runs each, cost the nodes this much processor time in seconds. The difference is within the noise.
+
+| | Without | With |
+|---|---|---|
+| `small-hosts` at scale 0.25 | 20.5, 21.7, 18.7 | 21.1, 19.7, 21.0 |
+| `mixed` at scale 0.1 | 18.7, 17.8, 19.7 | 18.8, 19.2, 19.6 |
+
+With every shard file of the 66,000 files and the 2 GB file overwritten in part or cut short, the next backup of the tree took 30 s, and rsync found no difference in its restore.
 
 ## What went wrong
 

@@ -73,3 +73,23 @@ cores at a load of 80 to 120, in seconds:
 I expected one order to serve all readers. But `cp` goes by inode number, which here is a hash, and `rsync` takes a folder's files before its
 folders. That looks like manifest order for eight files, so it started a walk in every folder, and walks were 41% of the mount's processor time.
 Guesses are paid for from what the reader has opened, so that reading a few files still fetches only those.
+
+That tree was too small to show the next fault. On 66,000 files `tar` took 101 and 103 s on a quiet machine. The kernel keeps every inode that it has been told of,
+they and the cache outgrew the command's memory limit of 190 MB, and 70% of the mount's time went to collecting garbage. With no limit, on five busy cores:
+
+| Cache, MiB; `GOGC` | `tar`, s | Peak, MB |
+|---|---|---|
+| 56; 50, which is kept | 25 | 321 |
+| 48; 30 | 44 | 266 |
+
+Neither meets the 256 MB of the other commands. Asking the kernel to forget inodes might, and has not been tried.
+
+## Many writers at one lock
+
+A million files into one folder took 30.8 s on 32 quiet cores, with 322 s in the kernel (56204b8). Alone, a file costs about 40 µs there, so most of that was presumably
+spinning. 150,000 files on five busy cores took 7.1 s from one thread, 4.6 s from four and 4.1 s from 24; linking by descriptor instead of through
+`/proc` made that 6.1, 3.8 and 3.4 s, and a mutex around the link 5.7 s. So six workers at a time now fill a folder, and link by descriptor (53ff5da).
+**Its effect on 32 cores has not been measured**: the run that was to do so timed out. Five cores can't show the spinning.
+
+One large file has the same trouble: a restore of 2 GB spent 17 s in the kernel on 32 cores. Its workers now take turns to write. On five cores that cut the
+kernel's time from 2.4 to 2.5 s to 1.5 to 1.7 s in three runs each, and left the wall time at 2.2 s.

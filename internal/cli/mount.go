@@ -30,7 +30,7 @@ They are under ids/, snapshots/, hosts/, datasets/ and tags/. Only what is read 
 			// No limit: the kernel decides how many files a mount remembers, and a limit
 			// below that would leave it doing nothing but collect garbage.
 			if os.Getenv("GOGC") == "" {
-				defer debug.SetGCPercent(debug.SetGCPercent(30))
+				defer debug.SetGCPercent(debug.SetGCPercent(50))
 			}
 			return a.atSite(func(site *client.Site) error {
 				cfg.Dir, cfg.Source = args[0], site.Source

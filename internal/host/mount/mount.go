@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	cacheSize = 48 << 20
+	cacheSize = 56 << 20
 	// Snapshots never change, so the kernel may remember what is in them.
 	treeTimeout = time.Hour
 	// listTimeout is how long a new snapshot may take to appear.
