@@ -12,7 +12,7 @@ func BenchmarkALongHistory(b *testing.B) {
 		history := &backlog{}
 		d := &director{lanes: newLanes(3), datasets: map[dataset]*backlog{{}: history}}
 		for order := range uint64(100_000) {
-			d.putBack(&pull{order: order})
+			d.putBack(&pull{order: order, band: schedule.Backlog})
 		}
 		for run := []*pull{nil}; len(run) > 0; {
 			run = d.nextRun(dataset{}, history, true)

@@ -48,13 +48,6 @@ func capacity(s schedule.Stats) float64 {
 	return s.Rate
 }
 
-func timeFor(bytes int64, rate float64) time.Duration {
-	if rate == 0 {
-		return 0
-	}
-	return time.Duration(min(float64(bytes)/rate, 1e9) * float64(time.Second))
-}
-
 // inboundRate is what all links together can carry.
 func (d *director) inboundRate() (rate float64) {
 	for site := range d.meters {
@@ -64,7 +57,7 @@ func (d *director) inboundRate() (rate float64) {
 }
 
 // drainTime is how long the queue would take if nothing were added.
-func (d *director) drainTime() time.Duration { return timeFor(d.bytes, d.inboundRate()) }
+func (d *director) drainTime() time.Duration { return schedule.TimeFor(d.bytes, d.inboundRate()) }
 
 // Report describes what the site is fetching.
 func (r *Replicator) Report(ctx context.Context) (*api.Replication, error) {
@@ -93,12 +86,12 @@ func (d *director) report(*rpc.Empty) (*api.Replication, error) {
 			unplanned += d.planned.bytes / max(d.planned.count, 1)
 		}
 	}
-	report.QueuedBytes, report.ETASeconds = d.bytes, timeFor(d.bytes+unplanned, d.inboundRate()).Seconds()
+	report.QueuedBytes, report.ETASeconds = d.bytes, schedule.TimeFor(d.bytes+unplanned, d.inboundRate()).Seconds()
 	for _, p := range peers {
 		s, m := d.queue.Link(p.site).Stats(), d.meter(p.site)
 		report.Links = append(report.Links, api.InboundLink{
 			Site: p.site, Reachable: p.reachable(), RoundTrip: s.Trip, Rate: m.rate(), Capacity: int64(s.Rate), Limit: int64(s.Cap),
-			ReceivedBytes: m.total, BacklogBytes: s.Owed, ETASeconds: timeFor(s.Owed, capacity(s)).Seconds(),
+			ReceivedBytes: m.total, BacklogBytes: s.Owed, ETASeconds: schedule.TimeFor(s.Owed, capacity(s)).Seconds(),
 		})
 	}
 	return report, nil

@@ -102,7 +102,7 @@ func (l *Link[K]) Rest(until time.Time) { l.restUntil = until }
 // Patience returns how long a job that starts now should take at the very most. It
 // is generous: a link may have become ten times slower, and giving up wastes what has arrived.
 func (l *Link[K]) Patience() time.Duration {
-	return 20*time.Second + 10*(l.roundTrip()+timeFor(l.load.before(Backlog), max(l.speed(), crawl)))
+	return 20*time.Second + 10*(l.roundTrip()+TimeFor(l.load.before(Backlog), max(l.speed(), crawl)))
 }
 
 func (l *Link[K]) roundTrip() time.Duration {
@@ -145,10 +145,14 @@ func (l *Link[K]) progress(now time.Time) float64 {
 // arrival estimates when that many more bytes of a band would have arrived, if all started now.
 func (l *Link[K]) arrival(now time.Time, band Band, more int) time.Duration {
 	rate := l.progress(now)
-	return max(l.roundTrip(), timeFor(l.load.before(band), rate)) + timeFor(more, rate)
+	return max(l.roundTrip(), TimeFor(l.load.before(band), rate)) + TimeFor(more, rate)
 }
 
-func timeFor(bytes int, rate float64) time.Duration {
+// TimeFor returns how long that many bytes take at a rate, and zero if that is unknown.
+func TimeFor[N int | int64](bytes N, rate float64) time.Duration {
+	if rate == 0 {
+		return 0
+	}
 	return time.Duration(min(float64(bytes)/rate, 1e9) * float64(time.Second))
 }
 

@@ -25,7 +25,7 @@ func drive(s *Scheduler[int], from time.Time, span time.Duration, size func(key 
 			if free.Before(now) {
 				free = now
 			}
-			free = free.Add(timeFor(size(key), 25e6))
+			free = free.Add(TimeFor(size(key), 25e6))
 			flying, order = append(flying, landing{key, free.Add(trip)}), append(order, key)
 			load += size(key)
 			most = max(most, load)

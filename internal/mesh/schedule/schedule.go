@@ -280,7 +280,7 @@ func (s *Scheduler[K]) pastItsShare(now time.Time, j *Job[K], l *Link[K]) bool {
 			left, rate = left+other.load.before(j.band), rate+other.speed()
 		}
 	}
-	return rate > 0 && l.arrival(now, j.band, 0) > timeFor(left, rate)
+	return rate > 0 && l.arrival(now, j.band, 0) > TimeFor(left, rate)
 }
 
 // wait adds a job to its holders' waiting bytes, or with a sign of -1 takes it away.
