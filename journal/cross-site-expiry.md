@@ -60,5 +60,17 @@ traced were of three kinds.
   is not enough. Now a newcomer also cannot revive what any site had released by the time that all had acknowledged it.
   I had thought of this case some minutes earlier, judged it too rare, and written it down as a limit.
 
-Since that fix, only the seeds that had failed and a few hundred others have been run. Each long run so far has found
-something at about one seed in 2,000, so the next may too.
+After that fix, 4,000 new seeds passed (from 100001, 12 million steps).
+
+## Do the exceptions break a promise?
+
+No. Each is about a *request*, an undelete or a hold, that no surviving member has heard of, for a snapshot that someone has
+expired. None lets a site delete what its own catalog refers to, and a snapshot leaves a catalog only when every one of its lives
+has expired. So that this doesn't rest on argument, the checker gained a rule with no exception, which held in that run. If any site lists
+a snapshot that nobody expired, or that it holds and nobody let go, then after the heal every site lists it.
+
+## Emptying the trash
+
+The trash period is each site's own policy, so ending it early is an ordinary release, and needs no new rule. The question was who may.
+With an administrator's profile, one stolen file could forget everything and free it, and the period exists to prevent just that. An
+option in `node.toml` would have to be set before the emergency. So it takes the recovery kit, which can make a node's credentials and so could always do this.
