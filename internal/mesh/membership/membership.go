@@ -143,12 +143,14 @@ func (s *Service) load(m consensus.Member) *api.NodeLoad {
 func (s *Service) remove(ctx context.Context, req *api.RemoveRequest) (*rpc.Empty, error) {
 	// An unknown name is left to the group, which knows whether this is a repeat.
 	if m, err := s.member(req.Name); err == nil {
+		// The drain may have been seen to end at a node with fresher reports than this one's.
+		health := s.Repair.Health(ctx)
 		switch load := s.load(m); {
 		case load.Empty:
 		case !req.Force:
 			return nil, rpc.Errorf(rpc.Conflict, "%s is not empty (it has shards of %d packs); first run: meshvault node drain %[1]s --wait, "+
 				"or pass --force to have the others rebuild what it holds", m.Name, load.Packs)
-		case s.Repair.Health(ctx).Spares < 1:
+		case health.Spares < 1:
 			return nil, rpc.Errorf(rpc.Conflict, "some data has no spare, and may need %s; bring nodes back, or wait for the repair", m.Name)
 		}
 	}
