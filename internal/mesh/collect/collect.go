@@ -72,6 +72,8 @@ type Collector struct {
 	term atomic.Pointer[term]
 	// busy says that a pin was open at the last tick.
 	busy atomic.Bool
+	// backlog is the constant of that name, except in tests.
+	backlog int
 	// reached is told of each step that a collection is about to take.
 	reached func(context.Context, step)
 }
@@ -85,7 +87,7 @@ var (
 // New serves operators and the site's other nodes on cfg.Mux.
 func New(cfg Config) *Collector {
 	cfg.Timing, cfg.Log = cmp.Or(cfg.Timing, DefaultTiming()), cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
-	c := &Collector{Config: cfg, reached: func(context.Context, step) {}}
+	c := &Collector{Config: cfg, backlog: backlog, reached: func(context.Context, step) {}}
 	atLeader(c, api.Collect, askCollect, (*term).collectNow)
 	atLeader(c, api.Check, askCheck, (*term).check)
 	c.serveSessions()

@@ -171,6 +171,9 @@ func (u *run) describe(report *api.Collection, held []api.Holdback) {
 		if len(u.holders) > 0 {
 			remedy = fmt.Sprintf("restore contact with %v, or retire a site that is gone for good", slices.Sorted(maps.Keys(u.holders)))
 		}
+		if u.behind {
+			remedy = "let the site catch up, or " + remedy
+		}
 		report.Problem = fmt.Sprintf("nothing can be freed until the manifest of snapshot %s is here (%d are missing); %s",
 			u.blocked[0].Short(), len(u.blocked), remedy)
 	}

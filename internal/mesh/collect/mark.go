@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meshvault/internal/format/record"
+	"meshvault/internal/mesh/catalog"
 	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/kv"
 )
@@ -31,6 +32,8 @@ type marker struct {
 	blocked []record.ID
 	// holders are the sites that have their manifests.
 	holders map[string]bool
+	// behind says that they are so many that they were not asked for.
+	behind bool
 }
 
 func newMarker(k *crew, w *stopwatch) *marker {
@@ -93,16 +96,48 @@ func (m *marker) markCohort(ctx context.Context, c *cohort) error {
 	if err != nil || len(partial) == 0 {
 		return err
 	}
+	if m.yieldToBacklog(partial) {
+		return nil
+	}
 	m.fetchManifests(ctx, partial)
 	if partial, err = m.markRoots(ctx, partial, c.waitingFor); err != nil {
 		return err
 	}
+	var arrived []root // since the walk passed them
 	m.view(func(r kv.Reader) {
 		for _, root := range partial {
-			err = cmp.Or(err, m.judge(r, root.id))
+			e, known := m.Catalog.Lookup(r, root.id)
+			if root.listed = e.Listed; root.listed {
+				arrived = append(arrived, root)
+			} else if known && needsManifest(r, e) {
+				m.block(e)
+			}
 		}
 	})
+	_, err = m.markRoots(ctx, arrived, c.waitingFor)
 	return err
+}
+
+// yieldToBacklog blocks the collection, and says so, if the site is far behind
+// and has room. Fetching so many manifests would only repeat the work of catching up.
+func (m *marker) yieldToBacklog(partial []root) bool {
+	if len(partial) < m.backlog || m.crowded() {
+		return false
+	}
+	var coming []catalog.Entry
+	m.view(func(r kv.Reader) {
+		for _, root := range partial {
+			if e, known := m.Catalog.Lookup(r, root.id); known && !e.Listed && needsManifest(r, e) {
+				coming = append(coming, e)
+			}
+		}
+	})
+	if m.behind = len(coming) >= m.backlog; m.behind {
+		for _, e := range coming {
+			m.block(e)
+		}
+	}
+	return m.behind
 }
 
 // markRoots returns the roots that lack part of their manifest. None is listed.
@@ -142,22 +177,21 @@ func (m *marker) fetchManifests(ctx context.Context, roots []root) {
 	}
 }
 
-// judge decides whether the collection can go on without all of a snapshot's
-// manifest. If it does, the chunks that only the missing part names are freed.
-func (m *marker) judge(r kv.Reader, id record.ID) error {
-	switch e, known := m.Catalog.Lookup(r, id); {
-	case e.Listed:
-		return fmt.Errorf("snapshot %s was listed while part of its manifest seemed to be missing", id.Short())
-	case !known || e.Expired:
-		// If it is ever undeleted, it is fetched from a site that lists it.
-	case e.Lost() && !wasDamaged(r, id):
-		// It was never whole here, and its sites are retired or have lost it.
-	default:
-		// Either a site has it and will be back, or what is left here is all there is.
-		m.blocked = append(m.blocked, id)
-		for _, site := range e.Sites {
-			m.holders[site] = true
-		}
+// needsManifest reports whether the collection can't go on without all of an unlisted
+// snapshot's manifest. If it does go on, the chunks that only the missing part names are freed.
+func needsManifest(r kv.Reader, e catalog.Entry) bool {
+	switch {
+	case e.Expired:
+		return false // If it is ever undeleted, it is fetched from a site that lists it.
+	case e.Lost() && !wasDamaged(r, e.ID):
+		return false // It was never whole here, and its sites are retired or have lost it.
 	}
-	return nil
+	return true // Either a site has it and will be back, or what is left here is all there is.
+}
+
+func (m *marker) block(e catalog.Entry) {
+	m.blocked = append(m.blocked, e.ID)
+	for _, site := range e.Sites {
+		m.holders[site] = true
+	}
 }

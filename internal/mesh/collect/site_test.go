@@ -36,9 +36,9 @@ const chunkSize = 16 << 10
 
 // options describe a mesh of whole nodes, on disks that lose unsynced writes. The trash period is zero.
 type options struct {
-	sites, nodes int
-	capacity     int64
-	timing       Timing
+	sites, nodes, backlog int
+	capacity              int64
+	timing                Timing
 }
 
 type site struct {
@@ -94,7 +94,7 @@ func (s *site) wire(n *meshtest.Node, o options) {
 		Group: n.Group, Store: n.Store, Repair: upkeep, Catalog: s.Catalog, Mux: n.Mux, Client: n.Client,
 		Release: trash.ReleaseNow, FetchManifest: n.Replicator.FetchManifest, Timing: o.timing,
 	})
-	c.reached = s.hold
+	c.reached, c.backlog = s.hold, cmp.Or(o.backlog, backlog)
 	s.parts.Store(n.Node, &node{c, n.Gate})
 	n.Run(upkeep.Run, trash.Run, c.Run)
 }

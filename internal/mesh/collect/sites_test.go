@@ -130,6 +130,27 @@ func TestSteadyReplicationDefersOnlyWhatIsStillArriving(t *testing.T) {
 	}
 }
 
+func TestASiteThatIsFarBehindCatchesUpBeforeItCollects(t *testing.T) {
+	t.Parallel()
+	_, sites := start(t, options{sites: 2, backlog: 3})
+	a, b := sites[0], sites[1]
+	a.Intercept(meshtest.Refuse(settlePath))
+	var missed []*snapshot
+	for range 3 {
+		missed = append(missed, b.backup(fresh(2)))
+		a.awaitPending(missed[len(missed)-1])
+	}
+	if got := a.gc(); len(got.Blocked) != 3 || !strings.Contains(got.Problem, "catch up") || a.stored(nodesOf(missed[0])) != 0 {
+		t.Errorf("got %+v", got)
+	}
+	a.Intercept(nil)
+	for _, snap := range missed {
+		everywhere(sites, snap)
+	}
+	a.gcUntil("the collection goes on", waitsForNoOne)
+	a.expectOnly(missed...)
+}
+
 func TestHeldBackBytesAreThoseThatOnlyTheTrashNeeds(t *testing.T) {
 	t.Parallel()
 	m, sites := start(t, options{sites: 2})
