@@ -62,3 +62,7 @@ Before: 3.6 to 6.0 s, with a median of 4.4. After: 3.8 to 7.6 s, with a median o
 
 A leader that alone can't reach the other sites stops its site's replication, and the catalog's exchange, until that ends or another
 node leads. Nothing makes it step down.
+
+In the lab's `--backlog 6` run of the same workload, on the same busy cores, the night after the heal took 16.0 s before, and 11.3 and 13.3 s
+after. The backlog drained in 21.8 s before, and 20.8 and 21.7 s after, against a bound of 15.6. That night is still three times a quiet one.
+The links into the returning site took some four seconds to fill, and the rest has not been traced.
