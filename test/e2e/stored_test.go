@@ -80,19 +80,17 @@ func (w *world) adopt(sample string) (note sampleNote) {
 	}
 	w.destroy(w.Nodes()...)
 	w.check(os.RemoveAll(w.Kit))
-	for _, f := range archive.File {
-		path := filepath.Join(filepath.Dir(w.Kit), f.Name)
-		if f.FileInfo().IsDir() {
-			w.check(os.MkdirAll(path, 0o700))
-			continue
+	w.check(fs.WalkDir(archive, ".", func(name string, d fs.DirEntry, err error) error {
+		path := filepath.Join(filepath.Dir(w.Kit), name)
+		if w.check(err); d.IsDir() {
+			return os.MkdirAll(path, 0o700)
 		}
-		data, err := fs.ReadFile(archive, f.Name)
-		w.check(err)
-		if strings.HasPrefix(f.Name, "kit/") {
+		data, err := fs.ReadFile(archive, name)
+		if w.check(err); strings.HasPrefix(name, "kit/") {
 			data = []byte(strings.NewReplacer(moves...).Replace(string(data)))
 		}
-		w.check(os.WriteFile(path, data, 0o600))
-	}
+		return os.WriteFile(path, data, 0o600)
+	}))
 	return note
 }
 

@@ -32,6 +32,11 @@ type ledger struct {
 	overflowed bool
 	// claims has, for a pack that live patches lean on, the plain bytes that they copy from it.
 	claims map[packtable.Number]uint64
+	// room is how much patches may grow. A pack of them is stored again in one go, so
+	// it needs room for all the chosen packs that it leans on before any is dropped.
+	room uint64
+	// cramped says that some packs had to wait for the room that this collection makes.
+	cramped bool
 }
 
 // claim notes what a pack of patches needs of others. It must come before their add.
@@ -51,7 +56,7 @@ func (l *ledger) claim(w weight) {
 func (l *ledger) discount(w weight) weight {
 	if claim := l.claims[w.Pack]; claim > 0 {
 		growth := float64(claim) * float64(w.Size) / float64(w.Plain)
-		w.Dead, w.Unused = uint32(max(0, float64(w.Dead)-growth)), false
+		w.Dead, w.Unused, w.growth = uint32(max(0, float64(w.Dead)-growth)), false, uint64(growth)
 		delete(l.claims, w.Pack)
 	}
 	return w
@@ -83,11 +88,14 @@ func (l *ledger) trim() {
 func (l *ledger) choose() (chosen, pardoned []weight) {
 	l.trim()
 	var small, spared []weight
-	waste, copied := l.waste, uint64(0)
+	waste, copied, grown := l.waste, uint64(0), uint64(0)
 	for _, w := range l.candidates {
+		worthwhile := w.Dead > 0 && (w.Dead >= w.Size/2 || 100*waste > wastePercent*l.live || copied+w.live() <= cheapCopy)
 		switch {
-		case w.Dead > 0 && (w.Dead >= w.Size/2 || 100*waste > wastePercent*l.live || copied+w.live() <= cheapCopy):
-			chosen, waste, copied = append(chosen, w), waste-uint64(w.Dead), copied+w.live()
+		case worthwhile && min(grown, w.growth) > 0 && grown+w.growth > l.room:
+			spared, l.cramped = append(spared, w), true
+		case worthwhile:
+			chosen, waste, copied, grown = append(chosen, w), waste-uint64(w.Dead), copied+w.live(), grown+w.growth
 		case w.mergeable():
 			small = append(small, w)
 		default:

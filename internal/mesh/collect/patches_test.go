@@ -155,3 +155,27 @@ func TestALostBaseIsSalvagedWhileTheIndexWaitsForItsTrailer(t *testing.T) {
 	s.awaitHealth()
 	s.Restore(second, whole)
 }
+
+// One pack of patches leans on ten, and there is no room to store all its chunks whole.
+func TestAFullSiteFreesBasesAFewAtATime(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, options{capacity: 24 << 20})
+	var used []chunk.Chunk
+	var old []*snapshot
+	for range 10 {
+		file, snap := s.original(30)
+		used, old = append(used, file[:8]...), append(old, snap)
+	}
+	kept := s.backup(s.edit(used))
+	for filler := treeOf(fresh(8)); s.leader().Store.Write(t.Context(), block.Build(chunksOf(filler.Chunks))) == nil; filler = treeOf(fresh(8)) {
+		s.Save(filler)
+	}
+	s.forget(old...)
+	for range 4 {
+		s.gc()
+	}
+	if got := s.leader().Store.Summary().Bytes; got > 10<<20 {
+		t.Errorf("the site still holds %d bytes", got)
+	}
+	s.Restore(kept)
+}

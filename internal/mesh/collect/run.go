@@ -88,7 +88,7 @@ func (u *run) collect(ctx context.Context) error {
 
 // choose weighs the packs up to last, and returns those that are worth emptying.
 func (u *run) choose(ctx context.Context, last packtable.Number) ([]weight, error) {
-	var l ledger
+	l := ledger{room: u.room() / 2} // The growth is only an estimate.
 	share := u.Store.Summary().Bytes / uint64(lanes*len(u.Workers))
 	for _, patches := range []bool{true, false} {
 		err := spread(ctx, u.crew, doWeigh, orders(u.unweighed(last, patches), share), func(_ []packtable.Number, weights *[]weight) {
@@ -103,7 +103,7 @@ func (u *run) choose(ctx context.Context, last packtable.Number) ([]weight, erro
 		}
 	}
 	chosen, pardoned := l.choose()
-	u.more = u.more || l.overflowed && len(chosen) == mostCandidates
+	u.more = u.more || l.cramped || l.overflowed && len(chosen) == mostCandidates
 	u.view(func(r kv.Reader) { chosen = withLeaners(r, chosen) })
 	if err := u.Store.Pardon(ctx, numbersOf(pardoned), u.Group.Applied()); err != nil {
 		return nil, err
@@ -114,6 +114,17 @@ func (u *run) choose(ctx context.Context, last packtable.Number) ([]weight, erro
 		}
 	}
 	return chosen, nil
+}
+
+// room returns how much can be stored for certain, reserve included: what two nodes could each take.
+func (u *run) room() uint64 {
+	var first, second int64
+	for _, n := range u.Store.Roster.View().Nodes {
+		if free := n.Report.Space.Reserve; n.Takes(0, true) {
+			first, second = max(first, free), max(second, min(first, free))
+		}
+	}
+	return uint64(second)
 }
 
 // unweighed yields the packs up to last that hold patches, or else the others.

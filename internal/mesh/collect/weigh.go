@@ -37,6 +37,8 @@ type weight struct {
 	Leans []packtable.Lean
 	// lastLeaner is the newest pack that leans on it. Only the leader knows it.
 	lastLeaner packtable.Number
+	// growth is what emptying it would add to the patches that lean on it. Only the leader knows it.
+	growth uint64
 }
 
 func (w weight) live() uint64 { return uint64(w.Size - w.Dead) }
