@@ -20,6 +20,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [index](index.md) | An index that is derived and unsynced, yet can say "absent" |
 | [restarts](restarts.md) | Why every run of a node is a new Raft member |
 | [admission](admission.md) | Letting 3,000 hosts in at once |
+| [receipts](receipts.md) | Checking a commit's receipts in bounded memory |
 | [collection](collection.md) | Marks that fit, and a walk that can stop anywhere |
 | **Between sites** | |
 | [catalog](catalog.md) | The sites' logs, their order, and how they are shortened |
@@ -40,4 +41,5 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [checker](checker.md) | Judging a history without a model of the system |
 | [drill-findings](drill-findings.md) | What the drill found |
 | [replication-review](replication-review.md) | What a second reading of the gate and of replication found |
+| [long-drill](long-drill.md) | What only a long drill finds |
 | [final-check](final-check.md) | The last check of the promises |

@@ -60,7 +60,8 @@ traced were of three kinds.
   is not enough. Now a newcomer also cannot revive what any site had released by the time that all had acknowledged it.
   I had thought of this case some minutes earlier, judged it too rare, and written it down as a limit.
 
-After that fix, 4,000 new seeds passed (from 100001, 12 million steps).
+After that fix, 4,000 new seeds passed (from 100001, 12 million steps), and 2,800 more (from 200001) after
+[the changes for rebuilt sites](long-drill.md#a-destroyed-site-took-100-s-to-read-the-catalog).
 
 ## Do the exceptions break a promise?
 
