@@ -3,8 +3,6 @@ package cli
 import (
 	"context"
 	"iter"
-	"os"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -27,11 +25,7 @@ They are under ids/, snapshots/, hosts/, datasets/ and tags/. Only what is read 
 			if err != nil {
 				return err
 			}
-			// No limit: the kernel decides how many files a mount remembers, and a limit
-			// below that would leave it doing nothing but collect garbage.
-			if os.Getenv("GOGC") == "" {
-				defer debug.SetGCPercent(debug.SetGCPercent(50))
-			}
+			defer boundMemory()()
 			return a.atSite(func(site *client.Site) error {
 				cfg.Dir, cfg.Source = args[0], site.Source
 				cfg.Snapshots = func(ctx context.Context) iter.Seq2[api.SnapshotInfo, error] {

@@ -20,6 +20,10 @@ import (
 
 const (
 	cacheSize = 56 << 20
+	// keptNodes is how many entries the kernel may remember undisturbed. It comes to hold twice as many.
+	keptNodes = 8192
+	// maxHanded is the largest file that the kernel is given whole when it is opened.
+	maxHanded = 128 << 10
 	// Snapshots never change, so the kernel may remember what is in them.
 	treeTimeout = time.Hour
 	// listTimeout is how long a new snapshot may take to appear.
@@ -30,9 +34,10 @@ const (
 type filesystem struct {
 	Config
 	// lifetime ends with the mount.
-	lifetime context.Context
-	cache    *fetch.Cache
-	owner    fuse.Owner
+	lifetime  context.Context
+	cache     *fetch.Cache
+	owner     fuse.Owner
+	forgetter *forgetter
 
 	mu     sync.Mutex
 	index  index
@@ -41,27 +46,38 @@ type filesystem struct {
 
 // Serve mounts the snapshots, and serves them until ctx ends or they are unmounted.
 func Serve(ctx context.Context, cfg Config) error {
+	return serveWith(ctx, cfg, newForgetter(keptNodes))
+}
+
+func serveWith(ctx context.Context, cfg Config, f *forgetter) error {
 	if info, err := os.Stat(cfg.Dir); err != nil || !info.IsDir() {
 		return fmt.Errorf("the mount point %s must be an existing folder", cfg.Dir)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	fsys := &filesystem{Config: cfg, lifetime: ctx, cache: fetch.NewCache(cacheSize), owner: *fuse.CurrentOwner()}
+	fsys := &filesystem{Config: cfg, lifetime: ctx, cache: fetch.NewCache(cacheSize), owner: *fuse.CurrentOwner(), forgetter: f}
 	if _, err := fsys.snapshots(ctx); err != nil {
 		return err
 	}
 	opts := &fs.Options{NullPermissions: true, MountOptions: fuse.MountOptions{
 		Name: "meshvault", FsName: "meshvault", Options: []string{"ro"}, AllowOther: cfg.AllowOther,
-		DirectMount: os.Geteuid() == 0, MaxWrite: 1 << 20,
+		DirectMount: os.Geteuid() == 0, MaxWrite: 1 << 20, DisableSplice: true,
 	}}
 	if cfg.AllowOther {
 		// The kernel must then hold others to the recorded owners, modes and ACLs.
 		opts.Options, opts.EnableAcl = append(opts.Options, "default_permissions"), true
 	}
-	server, err := fs.Mount(cfg.Dir, &menu{fsys: fsys, path: "/"}, opts)
+	root := &menu{fsys: fsys, path: "/"}
+	server, err := fs.Mount(cfg.Dir, root, opts)
 	if err != nil {
 		return fmt.Errorf("mount %s: %w (it needs FUSE: the fuse3 package on Linux, macFUSE on macOS)", cfg.Dir, err)
 	}
+	f.root = &root.Inode
+	var sweeping sync.WaitGroup
+	sweeping.Go(func() { f.run(ctx) })
+	// A sweep may be waiting in the kernel for a request, so it must end while those are still served.
+	defer sweeping.Wait()
+	defer cancel()
 	cfg.Ready()
 	unmounted := make(chan struct{})
 	go func() {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"os"
 	"os/exec"
 	"strings"
@@ -18,11 +19,11 @@ import (
 	"meshvault/internal/format/record"
 )
 
-func serve(t *testing.T, store chunk.Map, snapshots ...record.Snapshot) string {
+func serve(t *testing.T, f *forgetter, store chunk.Map, snapshots ...record.Snapshot) string {
 	ctx, stop := context.WithCancel(t.Context())
 	ready, ended, dir := make(chan struct{}), make(chan error, 1), t.TempDir()
 	go func() {
-		ended <- Serve(ctx, Config{
+		ended <- serveWith(ctx, Config{
 			Dir: dir, Source: func(record.ID) chunk.Source { return store },
 			Snapshots: func(context.Context) iter.Seq2[api.SnapshotInfo, error] {
 				return func(yield func(api.SnapshotInfo, error) bool) {
@@ -32,7 +33,7 @@ func serve(t *testing.T, store chunk.Map, snapshots ...record.Snapshot) string {
 				}
 			},
 			Ready: func() { close(ready) }, Warn: func(error) {},
-		})
+		}, f)
 	}()
 	t.Cleanup(stop)
 	select {
@@ -71,7 +72,7 @@ func TestOrdinaryToolsOnAMount(t *testing.T) {
 	newer := record.Snapshot{Host: "web", Dataset: "a/b", Order: 2, Time: time.Unix(2e9, 0), Root: tree.Build(store), Tags: []string{"t"}}
 	delete(store, chunk.Sum([]byte("lost")))
 	delete(store, mt.Tree{"/f": mt.File("broken")}.Build(store))
-	dir := serve(t, store, newer, older)
+	dir := serve(t, newForgetter(keptNodes), store, newer, older)
 
 	for script, want := range map[string]string{
 		"tr '\\0' _ < link":                            "one two___",
@@ -92,5 +93,35 @@ func TestOrdinaryToolsOnAMount(t *testing.T) {
 	}
 	if _, err := os.Stat(dir + "/snapshots/latest/none"); !errors.Is(err, os.ErrNotExist) {
 		t.Errorf("a missing name: %v", err)
+	}
+}
+
+func TestAMountForgetsWhatIsNotInUse(t *testing.T) {
+	hard := mt.File("hard").With(func(e *manifest.Entry) { e.Link, e.Links = 1, 2 })
+	tree := mt.Tree{"/home/deep/f": mt.File("f"), "/held": mt.File("held"), "/a": hard, "/z": hard}
+	for i := range 3000 {
+		tree[fmt.Sprint("/flat/", i)], tree[fmt.Sprint("/folders/", i, "/f")] = mt.File("x"), mt.File("y")
+	}
+	store := chunk.Map{}
+	snapshot := record.Snapshot{Host: "web", Root: tree.Build(store)}
+	for _, byName := range []bool{false, true} {
+		t.Run(fmt.Sprint("byName=", byName), func(t *testing.T) {
+			f := newForgetter(100)
+			f.byName = byName
+			dir := serve(t, f, store, snapshot)
+			// The shell's folder and its open file are the oldest, and must go on working.
+			cmd := exec.Command("sh", "-c", `cd $M/home/deep && exec 3<$M/held && tar cf - -C $M . | tar xOf - | wc -c &&
+				cat - f <&3 && test $M/a -ef $M/z && basename "$(env pwd -P)"`)
+			cmd.Env = append(os.Environ(), "M="+dir+"/snapshots/latest")
+			if out, err := cmd.CombinedOutput(); string(out) != "6009\nheldfdeep\n" {
+				t.Errorf("got %q, %v", out, err)
+			}
+			remembered := func() int { return len(older(nil, f.root, math.MaxInt64)) }
+			for deadline := time.Now().Add(10 * time.Second); remembered() > 1000; time.Sleep(10 * time.Millisecond) {
+				if time.Now().After(deadline) {
+					t.Fatalf("the kernel still remembers %d of 9,000 entries", remembered())
+				}
+			}
+		})
 	}
 }

@@ -52,13 +52,17 @@ type node struct {
 	// up is the folder in which it was first found, and nil at the top.
 	up        *node
 	announced atomic.Bool
+	// serial orders the nodes by when they were made.
+	serial int64
 }
 
-// announce tells a sweep that the node is read for the first time.
-func (n *node) announce(s *browse.Sweep) {
-	if n.up != nil && !n.announced.Swap(true) {
+// announce tells a sweep if the node is read for the first time, and reports whether it is.
+func (n *node) announce(s *browse.Sweep) bool {
+	first := n.up != nil && !n.announced.Swap(true)
+	if first {
 		s.Opened(n.fsys.lifetime, n.path(), n.up.entry, n.entry)
 	}
+	return first
 }
 
 // path returns where the node is in its snapshot.
@@ -70,6 +74,7 @@ func (n *node) path() string {
 }
 
 func (n *node) newInode(ctx context.Context, parent *fs.Inode, ino uint64, out *fuse.EntryOut) *fs.Inode {
+	n.serial = n.fsys.forgetter.admit()
 	out.SetAttrTimeout(treeTimeout)
 	out.Attr = attr(n.entry)
 	return parent.NewInode(ctx, n, fs.StableAttr{Mode: out.Mode & syscall.S_IFMT, Ino: ino})
@@ -144,8 +149,15 @@ func (n *node) Open(ctx context.Context, _ uint32) (fs.FileHandle, uint32, sysca
 	if n.entry.Omitted != "" {
 		return nil, 0, n.fsys.errno(ctx, fmt.Errorf("%s was not backed up: %s", n.Path(nil), n.entry.Omitted))
 	}
-	n.announce(&n.files)
-	return &openFile{n, browse.OpenFile(n.fsys.lifetime, n.src, n.entry)}, fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH, fs.OK
+	file := browse.OpenFile(n.fsys.lifetime, n.src, n.entry)
+	if n.announce(&n.files) && n.entry.Size > 0 && n.entry.Size <= maxHanded {
+		// Handing it over now saves a trip through the kernel. After a failure the read asks as usual.
+		data := make([]byte, n.entry.Size)
+		if _, err := file.ReadAt(ctx, data, 0); err == nil {
+			_ = n.WriteCache(0, data)
+		}
+	}
+	return &openFile{n, file}, fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH, fs.OK
 }
 
 type openFile struct {
@@ -194,8 +206,12 @@ func (d *openDir) Readdirent(ctx context.Context) (*fuse.DirEntry, syscall.Errno
 	return &fuse.DirEntry{Name: d.last.Name, Mode: d.last.UnixMode(), Ino: n.inodeOf(d.last), Off: d.offset}, fs.OK
 }
 
-// Lookup serves the attributes that the kernel asks for along with a listing.
+// Lookup serves the attributes that the kernel asks for along with a listing. Far into
+// a large folder it declines, which lists only the name: they would be forgotten before use.
 func (d *openDir) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
+	if d.offset > uint64(d.node.fsys.forgetter.keep) {
+		return nil, syscall.EAGAIN
+	}
 	if d.last == nil || d.last.Name != name {
 		return d.node.Lookup(ctx, name, out)
 	}
