@@ -29,6 +29,8 @@ type chooser struct {
 	hostName, dataset, before string
 	// much says that the command may well read a whole tree.
 	much bool
+	// widened is the site to which connections were last opened for that.
+	widened string
 }
 
 func newChooser(a *app, cmd *cobra.Command) *chooser {
@@ -100,9 +102,7 @@ func (c *chooser) choose(ctx context.Context, arg string) (*chosen, error) {
 	}
 	var found *chosen
 	err = tour{app: c.app, declined: rpc.NotFound}.run(ctx, func(sites []*client.Site) error {
-		if c.much {
-			sites[0].Widen(ctx, fetch.Width+2) // The pin takes one too.
-		}
+		c.widen(ctx, sites[0])
 		resp, err := sites[0].Resolve(ctx, req)
 		switch {
 		case err != nil:
@@ -118,10 +118,18 @@ func (c *chooser) choose(ctx context.Context, arg string) (*chosen, error) {
 	return found, err
 }
 
+// widen opens the connections for reading much from a distant site, once.
+func (c *chooser) widen(ctx context.Context, site *client.Site) {
+	if c.much && c.widened != site.Name {
+		c.widened = site.Name
+		site.Widen(ctx, fetch.Width+2) // The pin takes one too.
+	}
+}
+
 func (a *app) ready(info api.SnapshotInfo, folder string, sites []*client.Site) *chosen {
 	sources := make([]chunk.Source, len(sites))
 	for i, site := range sites {
-		sources[i] = site.Source(info.ID)
+		sources[i] = fetch.Source(site, info.ID)
 	}
 	return &chosen{info, folder, sites[0], fetch.NewSites(sources, a.warn)}
 }

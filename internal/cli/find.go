@@ -14,8 +14,11 @@ import (
 	"meshvault/internal/api"
 	"meshvault/internal/api/client"
 	"meshvault/internal/cli/ui"
+	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/manifest"
+	"meshvault/internal/format/record"
 	"meshvault/internal/host/browse"
+	"meshvault/internal/host/fetch"
 )
 
 type findRun struct {
@@ -61,17 +64,26 @@ func (r *findRun) run(ctx context.Context, patterns []string) error {
 	if err != nil {
 		return err
 	}
+	anywhere := slices.ContainsFunc(patterns, func(pattern string) bool { return !strings.HasPrefix(pattern, "/") })
+	r.much = anywhere
 	snapshots, err := r.candidates(ctx)
 	if err != nil {
 		return err
 	}
 	hits := 0
-	anywhere := slices.ContainsFunc(patterns, func(pattern string) bool { return !strings.HasPrefix(pattern, "/") })
 	for i, s := range snapshots {
 		src := s.src
-		// A dataset's first snapshot is read whole, unless the patterns say where to look.
-		if first := i == 0 || snapshots[i-1].Snapshot.Host != s.Snapshot.Host || snapshots[i-1].Snapshot.Dataset != s.Snapshot.Dataset; first && anywhere {
-			src = s.ahead(ctx, "/", manifest.ReachFolders)
+		// Unless the patterns say where to look, a dataset's first snapshot is read
+		// whole, and so is one that turns out to differ much from the one before.
+		if anywhere {
+			whole := func(ctx context.Context) chunk.Map {
+				return fetch.Ahead(ctx, s.site, s.ID, "/", manifest.ReachFolders)
+			}
+			if i == 0 || unrelated(&snapshots[i-1].Snapshot, &s.Snapshot) {
+				src = fetch.Chain{whole(ctx), src}
+			} else if s.site.Distant() {
+				src = fetch.OnceWide(src, whole)
+			}
 		}
 		matches := 0
 		err := finder.Search(ctx, src, s.Snapshot.Root, func(m browse.Match) error {
@@ -97,6 +109,11 @@ func (r *findRun) run(ctx context.Context, patterns []string) error {
 		r.messages.Printf("no match in %s", ui.Count(len(snapshots), "snapshot"))
 	}
 	return err
+}
+
+// unrelated reports whether two snapshots are of different things, by their records.
+func unrelated(a, b *record.Snapshot) bool {
+	return a.Host != b.Host || a.Dataset != b.Dataset || !slices.Equal(sourcePaths(a), sourcePaths(b))
 }
 
 // period returns the test for files outside --oldest and --newest.
@@ -134,6 +151,7 @@ func (r *findRun) candidates(ctx context.Context) (list []*chosen, err error) {
 	}
 	err = r.atSite(func(site *client.Site) error {
 		list = nil
+		r.widen(ctx, site)
 		for info, err := range site.Snapshots(ctx, req.Host, req.Dataset) {
 			if err != nil {
 				return err

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"meshvault/internal/api"
-	"meshvault/internal/rpc"
 	"meshvault/internal/wait"
 )
 
@@ -38,7 +36,7 @@ func (s *Site) Widen(ctx context.Context, calls int) {
 			n := s.pick(nil)
 			go func() {
 				defer s.release(n)
-				_, _ = api.Ping.Call(ctx, s.rpc, n.addr, &rpc.Empty{}) // The real calls will judge the node.
+				s.rpc.Prepare(ctx, n.addr)
 			}()
 		}
 	}()

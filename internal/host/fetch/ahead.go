@@ -12,8 +12,8 @@ import (
 	"meshvault/internal/format/record"
 )
 
-// Width is how many requests a reader keeps on their way to a site.
-const Width = 24
+// Width is how many requests a reader keeps on their way to a distant site.
+const Width = 24 * shares
 
 // Ahead returns the nodes on the way to a path in a snapshot, and the first
 // ones within reach below it. They only save round trips, so a failure yields none.
@@ -43,4 +43,23 @@ func Ahead(ctx context.Context, site *client.Site, snapshot record.ID, path stri
 	}
 	calls.Wait()
 	return nodes
+}
+
+// wideRound is how many nodes in one request show that a comparison will read many more.
+const wideRound = 16
+
+// OnceWide returns a source of nodes that reads src, until a request is so wide that
+// fetching the top of the whole tree with ahead is cheaper than going on level by level.
+func OnceWide(src chunk.Source, ahead func(context.Context) chunk.Map) chunk.Source {
+	var mu sync.Mutex
+	var nodes chunk.Map
+	return sourceFunc(func(ctx context.Context, names []chunk.Name) ([][]byte, error) {
+		mu.Lock()
+		if nodes == nil && len(names) >= wideRound {
+			nodes = ahead(ctx)
+		}
+		chain := Chain{nodes, src}
+		mu.Unlock()
+		return chain.Get(ctx, names)
+	})
 }
