@@ -77,7 +77,7 @@ func listing(c child) step[*Entry] {
 			steps = append(steps, listing(below))
 		}
 		return steps, nil
-	})
+	}).patiently()
 }
 
 // Span is an extent and the offset in its file at which it starts.

@@ -29,6 +29,19 @@ type task[T any] struct {
 	need []chunk.Name
 	// run gets the needed chunks in order, nil for those the source lacks.
 	run func(data [][]byte) ([]step[T], error)
+	// patient says that the order in which it runs among other tasks changes no result.
+	patient bool
+	// held counts the nodes that it was given in an earlier round.
+	held int
+}
+
+// holding returns a step that runs t later, on the data that it has got now.
+func (t *task[T]) holding(data [][]byte) step[T] {
+	if len(data) == 0 {
+		return step[T]{task: t}
+	}
+	data = slices.Clone(data) // or it would keep the whole round alive
+	return step[T]{task: &task[T]{run: func([][]byte) ([]step[T], error) { return t.run(data) }, patient: true, held: len(data)}}
 }
 
 // loading returns a step that loads one node and continues with then.
@@ -37,6 +50,12 @@ func loading[T any](c child, then func(*node, error) ([]step[T], error)) step[T]
 		need: []chunk.Name{c.Name},
 		run:  func(data [][]byte) ([]step[T], error) { return then(c.load(data[0])) },
 	}}
+}
+
+// patiently lets the task of s wait with its data until its steps are nearly due.
+func (s step[T]) patiently() step[T] {
+	s.task.patient = true
+	return s
 }
 
 // traverse unfolds steps and passes their results to visit in order.
@@ -64,10 +83,15 @@ func traverse[T any](ctx context.Context, src chunk.Source, steps []step[T], vis
 // unfold makes one round: it replaces the tasks nearest the top by their steps.
 func unfold[T any](ctx context.Context, src chunk.Source, stack []step[T]) ([]step[T], error) {
 	var need []chunk.Name
-	bottom := len(stack)
-	for i := len(stack) - 1; i >= max(0, len(stack)-lookAhead) && len(need) < batchNodes; i-- {
+	bottom, held := len(stack), 0
+	// While the next step has its data, asking for more would only make the rounds small.
+	idle := stack[len(stack)-1].task.held > 0
+	for i := len(stack) - 1; i >= max(0, len(stack)-lookAhead) && len(need)+held < batchNodes; i-- {
 		if t := stack[i].task; t != nil {
-			need, bottom = append(need, t.need...), i
+			if idle && t.held == 0 {
+				break
+			}
+			need, held, bottom = append(need, t.need...), held+t.held, i
 		}
 	}
 	data, err := fetch(ctx, src, need)
@@ -80,11 +104,17 @@ func unfold[T any](ctx context.Context, src chunk.Source, stack []step[T]) ([]st
 			unfolded = append(unfolded, s)
 			continue
 		}
-		steps, err := s.task.run(data[:len(s.task.need)])
+		own := data[:len(s.task.need)]
+		if data = data[len(own):]; s.task.patient && len(unfolded) >= lookAhead {
+			// The next round would not see its steps, and they are ten times the size of their node.
+			unfolded = append(unfolded, s.task.holding(own))
+			continue
+		}
+		steps, err := s.task.run(own)
 		if err != nil {
 			return nil, err
 		}
-		unfolded, data = append(unfolded, steps...), data[len(s.task.need):]
+		unfolded = append(unfolded, steps...)
 	}
 	slices.Reverse(unfolded)
 	clear(stack[bottom:])

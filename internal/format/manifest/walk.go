@@ -91,7 +91,7 @@ func (choose Chooser) node(at Event, c child, depth int) step[Event] {
 			steps = choose.entry(steps, Join(at.Path, n.entries[i].Name), &n.entries[i], depth+1)
 		}
 		return steps, nil
-	})
+	}).patiently()
 }
 
 func (ev Event) as(kind EventKind) step[Event] {
