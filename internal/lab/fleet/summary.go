@@ -31,7 +31,7 @@ type Night struct {
 	Bytes      int64     `json:"bytes"`
 	Sent       int64     `json:"sent_bytes"` // from hosts to their sites
 	LastCommit float64   `json:"last_commit_s"`
-	Listed     []float64 `json:"listed_s"` // when each site listed the last snapshot
+	Listed     []float64 `json:"listed_s"` // when each site listed the last snapshot, or -1 if it was not seen to
 	Bound      float64   `json:"bound_s"`  // on the standard mesh
 	// Lacked is the patch bytes that each site needed from the others.
 	Lacked []int64 `json:"lacked_bytes"`
@@ -113,7 +113,12 @@ func summarizeNight(sites []string, saved []Event, needed demand.Demand, listed 
 	for i, site := range sites {
 		n.Lacked[i] = needed.Outside(1 << i)
 		for _, e := range saved {
-			n.Listed[i] = max(n.Listed[i], listed[copyAt{site, e.ID}].Sub(n.Start).Seconds())
+			at, seen := listed[copyAt{site, e.ID}]
+			if !seen {
+				n.Listed[i] = -1
+				break
+			}
+			n.Listed[i] = max(n.Listed[i], at.Sub(n.Start).Seconds())
 		}
 	}
 	return n
