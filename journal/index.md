@@ -56,3 +56,41 @@ the worst is fifteen times faster. A night of 50 million names is then under six
 site. Once the index outgrows the page cache, each lookup will cost a read or two of the disk, which is not measured here.
 
 Inserts hold up with size: the first version took 320,000 a second up to 2.5 million entries, and 285,000 up to 25 million.
+
+## Filters again, in memory: a night's cost in a larger store
+
+Ten times the store cost 1.8 times the CPU a name, and two thirds of a night was lookups (journal/scale.md). But a
+night asks only two things in bulk: about names that are new, and seconds later, at the gate, about the same names.
+
+| Option | Verdict |
+|---|---|
+| Pebble's filters on every level | The cliff above: they live in the block cache, and are read whole |
+| A larger block cache | 33 GB a node would not fit, and the measured gain of a cache that holds everything was 14% to 46% |
+| Let the gate trust packs written under the backup's pin | Saves the second lookup only, and touches the one check that every promise leans on. Not built |
+| **Our own filter for each partition, and a table of newcomers** (d3aff26) | Neither answer touches the database |
+
+The filter is built by scanning, so nothing on disk changed, and a partition without one just asks Pebble. It has a
+fixed budget, and past that it gets less selective, with no cliff. The second answer was the difficult one, since a lookup must
+return *every* copy. The filter supplies the proof: a name that it lacked on arrival has only that copy, and a later
+copy cancels the entry. A property test compares every answer with the database's.
+
+I expected that to be the end of it. Lookups fell from two thirds of the CPU to 2.5%, and the night still grew from
+4.0 to 7 s: compaction was now 37%. Names are random, so each compaction of level 0 rewrote the whole level below,
+and it ran every second flush. Bytes written for each byte inserted, over 37 million entries:
+
+| Level 0 waits for | Base level | Level ratio | First 3 million | Mean | Last 6 million |
+|---|---|---|---|---|---|
+| 2 flushes | 256 MiB | 10 | 3.4 | 10.3 | 13.2 |
+| 16 | 256 MiB | 10 | 1.9 | 4.7 | 6.1 |
+| 16 | 512 MiB | 4 | 1.9 | 4.4 | 6.8 |
+| **16** | **1 GiB** | **10** | 1.9 | 3.7 | 4.4 |
+
+A deep level 0 is affordable only because the filters keep most lookups out of it. The timed flush went from one minute
+to ten (or 4,096 packs) for the same reason: at Halvard's real pace a minute's flush is about a megabyte.
+Filters first had 10 to 20 bits a name. Their 1% of mistakes was most of what lookups still cost, so they now have 16 to 32.
+
+On the shared machine the same small night took from 6.9 to 11.5 s, which hid any ratio, so the figures in docs/scale.md
+come from six separate virtual machines. They show no growth to 3 million names, and 1.56 times from 0.9 to 9 million,
+where it was 2.07. **So the aim is still missed.** In a profile, compaction went from 1.0 to 3.5 s a night between
+2 and 14 million names, and database lookups from 0.2 to 0.8 s. A sorted index pays a logarithm for inserts. One that never
+merges would not, but would need a filter for each run to find old names, which is more memory than a node has.

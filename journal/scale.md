@@ -34,7 +34,8 @@ number, and the base level moves as the database grows.
 
 Ten times the store costs 1.8 times the CPU for each name, where the aim was no growth. At 10 million names, reading
 blocks that had left the cache was 36% of all CPU. Two things might halve the lookups, and neither was tried: letting
-the gate trust packs that were written under the backup's own pin, and keeping recent names in a hash table.
+the gate trust packs that were written under the backup's own pin, and keeping recent names in a hash table. The second
+was built later: see journal/index.md.
 
 ## Falling behind made the far site slower
 
