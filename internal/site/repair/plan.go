@@ -34,8 +34,7 @@ type plan struct {
 	beyond bool
 	// data is the number of data shards afterwards. If it changes, all are new.
 	data int
-	// kept is the holders that stay, and targets the nodes to give a shard. If they
-	// are more than a pack needs, the packs take them in turn.
+	// kept is the holders that stay, and targets the nodes to give a shard.
 	kept    []uint64
 	targets []*roster.Node
 	// limit, if not zero, is how many packs to treat before looking again.
@@ -87,7 +86,7 @@ func (s *survey) plan(shape packtable.Shape, size uint32) (plan, bool) {
 
 	gaps := shape.Data + pack.Spares - len(p.kept)
 	if p.urgency == exposed {
-		if p.targets = s.emptiest(free, gaps); len(free) == 0 && room.Data(shape.MostData) >= 1 {
+		if p.targets = free[:min(gaps, len(free))]; len(free) == 0 && room.Data(shape.MostData) >= 1 {
 			return p.recode(room.Data(shape.MostData), room), true
 		}
 		return p, len(free) > 0 || p.beyond
@@ -101,7 +100,7 @@ func (s *survey) plan(shape packtable.Shape, size uint32) (plan, bool) {
 	case gaps > 0 && shape.Data+pack.Spares > nodes && recodable:
 		return p.recode(ideal, room), true
 	case gaps > 0:
-		p.targets = s.emptiest(free, gaps)
+		p.targets = free[:min(gaps, len(free))]
 		return p, len(free) > 0
 	case spares < pack.Spares:
 		return p, false
@@ -110,18 +109,6 @@ func (s *survey) plan(shape packtable.Shape, size uint32) (plan, bool) {
 		return p.recode(ideal, room), recodable
 	}
 	return s.rebalance(p, shape, size, free)
-}
-
-// emptiest returns the first count of the sorted nodes, and all others that are
-// nearly as empty. Otherwise a whole site would rebuild onto one disk at a time.
-func (s *survey) emptiest(nodes []*roster.Node, count int) []*roster.Node {
-	if count <= 0 || count >= len(nodes) {
-		return nodes[:min(max(count, 0), len(nodes))]
-	}
-	for most := 1.15 * s.fullness(nodes[count-1]); count < len(nodes) && s.fullness(nodes[count]) <= most; {
-		count++
-	}
-	return nodes[:count]
 }
 
 func (p plan) recode(data int, room stripe.Room) plan {
