@@ -58,6 +58,25 @@ A log of each request then showed where the tree's 8.3 s went: 2.5 s until the m
 be distant, and the manifest comes in 24 parts over all of them (5c60a32). The same three stages took 1.8, 1.4 and 2.7 s: 6.2 s in all, and 6.7 and
 7.1 s in later runs. That is still over twice the bytes' 2.9 s. What is left is round trips: three to connect and resolve, and slow start.
 
+A second log of each request found three more things:
+
+- `find` spent 6.6 of its 8.1 s on 20 requests in a row. The two snapshots were of one dataset, so the second was expected to resemble the first and was
+  read a level at a time. Now a snapshot of other paths is fetched ahead, and so is any other once a round asks a distant site for 16 nodes.
+  Fetching ahead always would send up to 4 MiB for each night of a long history.
+- The early connections were opened with a ping, which kept each busy for a round trip just when the manifest was wanted. Now they are only dialled.
+- 24 connections in slow start need about five round trips to fill the link. So each request to a distant site is cut in two.
+
+| Connections | Restore the tree, s | `find`, s |
+|---|---|---|
+| Before | 7.1, 6.3 | 8.1, 8.2 |
+| 24, without the ping | 6.3, 6.6 | 1.9, 1.9 |
+| 48, which is kept (201c1af) | 5.9, 5.8 | 1.7, 1.9 |
+| 72 | 5.9, 6.3 | 1.7, 1.7 |
+
+The restore gained less than I expected, and is still twice the bytes' time: 0.75 s to connect and resolve, up to 1.2 s until the last part of the manifest
+has come, about 0.6 s of slow start, and 0.25 s to end the pin. Not waiting for that last reply might leave the pin until its lease runs out. Starting on files
+before the whole manifest is there has not been tried.
+
 ## Through a mount
 
 Each file was fetched when it was opened, and the site cut it out of a block that holds hundreds. The Go toolchain, 15,000 files, on five
@@ -82,7 +101,34 @@ they and the cache outgrew the command's memory limit of 190 MB, and 70% of the 
 | 56; 50, which is kept | 25 | 321 |
 | 48; 30 | 44 | 266 |
 
-Neither meets the 256 MB of the other commands. Asking the kernel to forget inodes might, and has not been tried.
+Neither meets the 256 MB of the other commands. So the mount now asks the kernel to forget, after every 8,192 new entries, all that came before those, and has the
+other commands' limit again. Linux 6.18 has a message that drops only what is unused. Older kernels can only be told that a name is stale, which would
+break `getcwd` below it, so there folders go from the bottom up and working folders are spared. That way was tested by forcing it on a new kernel, not on an old one.
+
+That was enough for 300,000 files in folders of 100, and I took it as done. Two other shapes showed otherwise. A heap profile of one put 158 MB in the walks that fetch ahead:
+a round decodes 1,024 nodes, or 80,000 entries, although the next round looks at only 11,000. Nodes beyond that now stay encoded until they are due (fe22bed),
+for no more requests in a test of 100,000 files. `tar` on five busy cores, with the last two shapes running four at once; the older kernels' way is in brackets:
+
+| | At first | Forgetting | And decoding late |
+|---|---|---|---|
+| 71,000 real files | 27, 28 s; 314, 331 MB | 21 s; 209 MB | 22, 28 s; 214 MB |
+| 300,000 in folders of 100 | | 34 (33) s; 212 (213) MB | 37 s; 212 MB |
+| 300,000 in one folder | | over 100 s; 241 (242) MB | 88 (86) s; 215 (213) MB |
+| 150,000 folders of one file | | over 100 s; 250 (311) MB | 71 (72) s; 212 (210) MB |
+
+The peak is mostly the collector's allowance. Four snapshots read at once reached 236 MB, and the mount then used nearly two cores.
+
+**It did not get clearly faster.** A small file cost three messages from the kernel: open, read and release. Single runs on the real files:
+
+| | `tar`, s | The mount's processor time, s |
+|---|---|---|
+| Open, read, release | 24, 30 | 18.1, 18.9 |
+| No open or release, which would also make an omitted file read as empty | 29 | 17.0 |
+| Content handed over during the open, which is kept | 21, 22, 28, 28 | 16.8 to 19.9 |
+| The same with a cache of 72 MiB, in case chunks were dropped before they were read | 23, 30 | 18.5, 18.7 |
+
+The differences are within the noise. In one run of 24 s, reads waited about 5 s for chunks and `tar` itself computed for 6 s. The rest is presumably
+the two processes waking each other. In one large folder each file also costs a lookup that decodes its node again.
 
 ## Many writers at one lock
 
