@@ -94,6 +94,7 @@ func (r *Replicator) direct(ctx context.Context) {
 	defer r.director.Store(nil)
 	d.wg.Go(d.followCatalog)
 	d.wg.Go(d.keepPinned)
+	d.wg.Go(d.giveWayIfDeaf)
 
 	tick, sweep := time.NewTicker(tickEvery), time.NewTicker(sweepEvery)
 	defer tick.Stop()

@@ -97,6 +97,7 @@ func New(c Config) *Replicator {
 	passNews.Handle(c.Mux, directed(r, (*director).hear))
 	askReport.Handle(c.Mux, directed(r, (*director).report))
 	askHurry.Handle(c.Mux, directed(r, (*director).hurry))
+	askInReach.Handle(c.Mux, r.sitesReached)
 	doFetch.Handle(c.Mux, r.fetch)
 	doUnpack.Handle(c.Mux, r.unpack)
 	doSettle.Handle(c.Mux, r.settle)

@@ -30,6 +30,7 @@ func Catalog(group *consensus.Group, cat *catalog.Catalog, links *gossip.Gossip,
 			if sites := cat.Unsynced(r); len(sites) > 0 {
 				s.Warn("since its last cold start the site has not heard from %s, so it cannot undelete, hold or free snapshots yet",
 					strings.Join(sites, ", "))
+				delete(retired, s.Site) // It may be reading of a retirement that was undone later.
 			}
 		})
 		if retired[s.Site] {

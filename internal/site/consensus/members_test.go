@@ -90,3 +90,12 @@ func TestRemoveKeepsALiveMajority(t *testing.T) {
 	}
 	check(t, s.Nodes[0].Group.Remove(patiently(t), "site-3"))
 }
+
+func TestANewNodeFindsALeaderThatItKnowsUnderAnOldAddress(t *testing.T) {
+	t.Parallel()
+	site := consensustest.Start(t, consensustest.Options{})
+	site.Misdirect(site.Leader().Index)
+	if added := site.Add(); !site.Nodes[added].Group.Ready() {
+		t.Error("the node did not join")
+	}
+}

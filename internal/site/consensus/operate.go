@@ -122,12 +122,15 @@ func (g *Group) LeaderElsewhere() (addr string, ok bool) {
 
 // Resign passes the leadership on, if this node has it, so that stopping the
 // node costs no election timeout. It returns when that is done or ctx ends.
-func (g *Group) Resign(ctx context.Context) {
+func (g *Group) Resign(ctx context.Context) { g.ResignTo(ctx, g.Members()) }
+
+// ResignTo is Resign, with a choice of heirs. It does nothing if none is a fit voter.
+func (g *Group) ResignTo(ctx context.Context, heirs []Member) {
 	r := g.replica()
 	if spare, _ := g.Margin(); r == nil || r.termLed.Load() == 0 || spare < 1 {
 		return
 	}
 	members := g.roster()
-	r.handOver(members, g.rank(r, members))
+	r.handOver(roster{Members: heirs}, g.rank(r, members))
 	_ = g.await(ctx, &g.role, func() bool { return r.leader() != r.id && r.leader() != 0 }) // An election will do instead.
 }

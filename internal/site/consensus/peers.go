@@ -39,6 +39,8 @@ type hello struct {
 	Stalled string
 	// Down are the addresses that don't answer the leader of a large site, in order.
 	Down []string
+	// Leader is the address of its leader, which a newcomer may know under another.
+	Leader string
 }
 
 // stage is how far a run has come.
@@ -82,8 +84,9 @@ func newPeers(client *rpc.Client, self func() hello) *peers {
 	return &peers{client: client, self: self, watches: map[string]*watch{}, visits: map[string]time.Time{}}
 }
 
-// watch probes the given addresses and recent callers, and no others.
+// watch probes the given addresses and recent callers. Until this node is ready it also probes their leaders.
 func (p *peers) watch(ctx context.Context, addrs map[string]bool) {
+	waiting := !p.self().Stage.Ready
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for addr, when := range p.visits {
@@ -91,6 +94,11 @@ func (p *peers) watch(ctx context.Context, addrs map[string]bool) {
 			delete(p.visits, addr)
 		} else {
 			addrs[addr] = true
+		}
+	}
+	for _, w := range p.watches {
+		if waiting && w.up() && w.last.Leader != "" {
+			addrs[w.last.Leader] = true
 		}
 	}
 	p.gap.Store(int64(max(minProbeGap, time.Duration(len(addrs))*probeSpacing)))

@@ -79,6 +79,9 @@ func (g *Group) hello() hello {
 		h.Lineage = head.roster.Lineage
 		h.Stage = stage{Running: true, Led: r.leader() != 0, Ready: r.ready.Load(), Leads: r.termLed.Load() != 0}
 	}
+	if leader, ok := g.Leader(); ok {
+		h.Leader = leader.Addr
+	}
 	if h.Stage.Leads {
 		h.Down = g.peers.down()
 	}

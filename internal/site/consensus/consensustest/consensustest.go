@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -118,6 +119,12 @@ func (s *Site) grow() int {
 	s.disks = append(s.disks, vfs.NewCrashableMem())
 	s.Nodes = append(s.Nodes, nil)
 	return i
+}
+
+// Misdirect gives the nodes that start from now on a dead address for node i.
+func (s *Site) Misdirect(i int) {
+	s.founders = slices.Clone(s.founders)
+	s.founders[i].Addr = "127.0.0.1:1"
 }
 
 // Add starts a further node, waits until it is up, and returns its index.

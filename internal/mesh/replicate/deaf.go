@@ -1,0 +1,63 @@
+package replicate
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"meshvault/internal/rpc"
+	"meshvault/internal/site/consensus"
+	"meshvault/internal/wait"
+)
+
+// A leader gives way once another node has reached more sites in deafChecks
+// checks in a row. Fewer might only have seen a cut begin or heal.
+const deafEvery, deafChecks = 2 * time.Second, 5
+
+var askInReach = rpc.Method[rpc.Empty, []string]{Path: "/v1/replicate/in-reach", Allow: rpc.SiteNodes}
+
+// sitesReached returns the member sites that this node reaches.
+func (r *Replicator) sitesReached(context.Context, *rpc.Empty) (*[]string, error) {
+	var sites []string
+	for _, p := range r.peers.all() {
+		if p.listens() {
+			sites = append(sites, p.site)
+		}
+	}
+	return &sites, nil
+}
+
+// giveWayIfDeaf passes the lead on when this node alone has lost its route to
+// some site. The leader exchanges the catalog, so the whole site would be cut off.
+func (d *director) giveWayIfDeaf() {
+	for checks := 0; wait.Sleep(d.ctx, deafEvery); {
+		ctx, cancel := context.WithTimeout(d.ctx, deafEvery)
+		heirs := d.betterConnected(ctx)
+		if checks++; len(heirs) == 0 {
+			checks = 0
+		} else if checks >= deafChecks {
+			d.Log.Warn("passing the lead on, since other nodes reach a site that this one can't")
+			d.Group.ResignTo(ctx, heirs)
+			checks = 0
+		}
+		cancel()
+	}
+}
+
+// betterConnected returns the voters that reach all the sites that this node does, and more.
+func (d *director) betterConnected(ctx context.Context) (better []consensus.Member) {
+	if !slices.ContainsFunc(d.peers.all(), func(p *peer) bool { return !p.retired.Load() && !p.reachable() }) {
+		return nil
+	}
+	own, _ := d.sitesReached(ctx, nil) // It can't fail.
+	for _, m := range d.Group.Live() {
+		if !m.Voter {
+			continue
+		}
+		theirs, err := askInReach.Call(ctx, d.Client, m.Addr, nil)
+		if err == nil && len(*theirs) > len(*own) && !slices.ContainsFunc(*own, func(site string) bool { return !slices.Contains(*theirs, site) }) {
+			better = append(better, m)
+		}
+	}
+	return better
+}
