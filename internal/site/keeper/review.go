@@ -128,6 +128,9 @@ func (k *Keeper) survey(ctx context.Context, self uint64) error {
 	r, began := &k.reviews, time.Now()
 	r.surveyed = false
 	unwatched := k.Disk.Watch()
+	if _, err := k.Group.Barrier(ctx); err != nil { // A file that this node doesn't know the table to name would be passed over.
+		return err
+	}
 	for folder := range shard.Folders {
 		sizes, err := k.inventory(ctx, self, folder)
 		if err != nil {
