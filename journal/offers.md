@@ -36,6 +36,12 @@ the whole run. Only the first pair is a clean comparison. Every restore equalled
   real sites would not, so this overstates the cost by an amount that was not measured.
 - They cost the largest node 160 to 350 MB on the mixed night, and save 1 to 7% of its WAN bytes.
 
+## The commit overtakes its offers
+
+On the small-files night the last offers of a large folder arrive up to half a second after its commit. A check then finds the manifest incomplete, and asks for a
+plan on a cold connection, which took 1.4 s on the longest link. Such nights took 3.6 s, and the others 2.2 to 2.6. A plan is now given up when an offer arrives, and
+not begun if one arrived during the check. The first rule alone missed the offers that were heard and stored within one check.
+
 ## The choice
 
 Offers stay. The goal is the time until the last snapshot is everywhere, and with offers that was later in none of the four pairs. The price is

@@ -78,6 +78,7 @@ func (s *stranded) checked(now time.Time, lastPack packtable.Number) {
 func (d *director) fetchSnapshot(p *pull) error {
 	arrived := time.Now()
 	for rounds := 0; rounds < maxRounds; rounds++ {
+		heard := d.lastOffer(p)
 		offered, running := d.offeredJobs(p)
 		if err := d.await(p, offered); err != nil {
 			return err
@@ -106,6 +107,8 @@ func (d *director) fetchSnapshot(p *pull) error {
 		case len(v.holders) == 0:
 			p.stranded.checked(time.Now(), lastPack)
 			return errNoHolder
+		case d.lastOffer(p).After(heard): // The check may have missed what that brought.
+			rounds--
 		case running && d.awaitOffers(p, arrived.Add(v.holders[0].trip()/2+2*newsSpacing)):
 			rounds--
 		case result.NeedsPlan:
