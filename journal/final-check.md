@@ -1,141 +1,122 @@
 # The last check of the promises
 
-The finished product was checked from outside, by a model that read the requirements, the manual and the lab, and none
-of the product's code. It used [the drill](../docs/drill.md), and throwaway scripts that drive the command line for
-what the drill doesn't cover. All of it ran as root on 16 cores of one shared machine, at a load average of 9 to 210,
-with the nodes' disks in memory.
+The finished product was checked from outside, by a model that read the requirements and the manual, and none of the
+code. It used [the drill](../docs/drill.md), a recorder of its own, and scripts for single cases. The last two are not in
+the repository. All of it ran on one shared machine of 32 cores, at a load average of up to 122, with the nodes' disks in memory.
 
-The build checked longest was d8c95e1. It had 54 minutes of load and faults in four drills, some side by side: 23,469 backups,
-6,876 restores and 878 faults. No restore in them returned wrong bytes, and no node crashed. Three passed. **The one that was
-to run for 30 minutes with every fault failed after 24**, because two rebuilt sites caught up too slowly. So the longest
-clean drill is 22 minutes, with no fault that wipes a whole site. Of five findings, four are fixed and one is a stated
-limit. The fix for the failed drill came last, and its build, 5a01526, has had only one drill of five minutes,
-which passed but is too short to reach the state that failed.
-
-## What was found
-
-| | Found on | Finding | Fate |
-|---|---|---|---|
-| 1 | b0d9904, seed 270105 | **A node panicked when it was streamed the site's state.** That is how every empty, added or long-absent node joins once the log has outgrown 10,000 entries, so no site of any age could have replaced a node. | Fixed in d8c95e1. The same seed was run again, and the case was also forced: see "An aged mesh". |
-| 2 | 34c8634 | A restore failed on a chunk that was rotten in all three copies. A backup within the next second exited 0, sent nothing, and could not be restored. | Fixed in f25191f. The same steps now send the file again. |
-| 3 | 34c8634 | The same with no read in between: the next backup inherits damage that nothing has met. | Fixed later, in d8ec4a3: see [inherited-damage](inherited-damage.md). At the time, a backup never looked at the chunks that it reused. 3b748bf states it as a [limit of the first promise](../docs/promises.md). |
-| 4 | 34c8634 | `init` accepted 101 nodes, past the stated limit. | Fixed in 36a1f7b |
-| 5 | d8c95e1, seed 270105 | **A rebuilt site lists the old snapshots of one dataset at only 5 to 7 a second**, and two such sites missed the drill's two minutes for agreeing. | Fixed in 4345322, and measured below. No long drill has run since. |
-
-The first came 464 s into a drill. It was in the wrapper that gives a full disk its ballast: Pebble compares two file
-systems when it ingests a table, and the wrapper's type could not be compared. Every drill of up to three minutes passed
-on that build, presumably because none wrote enough entries. **A short drill tests only young sites.**
-
-The fifth is one cause behind 436 violations of `converges` and `kept`, one for each snapshot. Two sites were destroyed
-at 1,285 s and 1,289 s. The drill then went quiet, and gave up at 1,466 s:
-
-| Snapshots listed at | 1,345 s | 1,369 s | 1,400 s | 1,433 s | 1,465 s |
-|---|---|---|---|---|---|
-| hamburg | 4,001 | 4,001 | 4,001 | 4,001 | 4,001 |
-| santos | 1,711 | 3,253 | 3,490 | 3,707 | 3,934 |
-| singapore | 879 | 1,987 | 3,273 | 3,428 | 3,587 |
-
-All that were missing belong to the longest dataset, of 1,122 snapshots, and two other sites listed them. The rates
-suggest one snapshot of a dataset for each round trip, though that was not confirmed. At those rates the sites needed 10 s
-and 85 s more. The promise allows ten minutes after transfers end, so this record doesn't show it broken, but it doesn't show it
-kept either. The seed was not run again with a longer `--settle`.
-
-The fix fetches a long dataset's snapshots up to 32 at a time. To measure it, an emptied site fetched one dataset of 800
-snapshots of 20 KB through a relay that adds 200 ms to each round trip. One run of each build, side by side:
-
-| Listed after | 4 s | 12 s | 24 s | 40 s | 68 s |
-|---|---|---|---|---|---|
-| d8c95e1 | 9 | 28 | 57 | 95 | 162 |
-| 5a01526 | 225 | 614 | 763 | 800 | |
-
-The last few dozen still come at the old pace.
+**Commit 16432c6 had three runs of 30 minutes, side by side: 47,710 backups, 23,510 restores, 1,215 faults and no
+violation.** No restore returned wrong bytes, and no node crashed. Each was run once. In the 25 minutes before, earlier
+builds showed three defects, all of which cost availability and none data. They are fixed in 16432c6.
 
 ## The drills
 
-Four sites on shaped links, with all operations and the default `--settle` of two minutes, except with seed 270108. "Strict" leaves out
-`roll-back`, `destroy-site` and `rot-site`, so 95% of the space must come back at the end, and not 25%. Every run that
-was started is listed. Backups and restores are those that succeeded.
+Every run that was started is listed, but for the test of the recorder below. Backups and restores are those that succeeded.
+All have four sites. The drill has shaped links, `--faults all` and the default `--settle`. "Extras" is
+`--with policy,churn,throttle,retire,add-site`.
 
-| Commit | Seed | Nodes a site | Load | Faults asked for | Backups | Restores | Faults | Violations |
+| Commit | By | Seed | Nodes a site | Load | Backups | Restores | Faults | Violations |
 |---|---|---|---|---|---|---|---|---|
-| 34c8634 | 9101 | 3 | 150 s | strict | 1,864 | 1,325 | 81 | 0 |
-| b0d9904 | 270105 | 3 | 464 s of 30 min | all | 2,751 | 686 | 86 | **1** (finding 1) |
-| b0d9904 | 6101 | 6 | 3 min | all | 1,013 | 1,029 | 52 | 0 |
-| b0d9904 | 12101 | 12 | 3 min | all but `rot-site` | 1,156 | 1,101 | 94 | 0 |
-| b0d9904 | 3101 | 3 | 3 min | all but `roll-back`, `destroy-site` | 1,182 | 1,174 | 44 | 0 |
-| b0d9904 | 3201 | 3 | 3 min | strict | 1,613 | 1,233 | 73 | 0 |
-| b0d9904 | 6201 | 6 | 3 min | strict | 1,692 | 1,327 | 92 | 0 |
-| b0d9904 | 270106 | 3 | 4 min, stopped | all | 1,396 | 400 | 50 | 0 |
-| 3b748bf | 270107 | 3 | 90 s, stopped | all but `empty-disk`, `add`, `drain`, `rot-site` | 872 | 207 | 44 | 0 |
-| d8c95e1 | 270105 | 3 | 24 min of 30 | all | 5,533 | 1,211 | 175 | **436** (finding 5) |
-| d8c95e1 | 270106 | 3 | 22 min | strict | 13,790 | 3,006 | 457 | 0 |
-| d8c95e1 | 12301 | 12 | 3 min | strict | 1,146 | 1,141 | 89 | 0 |
-| d8c95e1 | 6301 | 6 | 5 min | all but `rot-site` | 3,000 | 1,518 | 157 | 0 |
-| d8c95e1 | 270108 | 3 | 270 s | `destroy-site`, `cut`; see below | 2,330 | 319 | 179 | 0 |
-| 5a01526 | 270105 | 3 | 5 min | all | 2,595 | 1,393 | 89 | 0 |
+| **16432c6** | Drill | 270105 | 3 | 30 min | 10,790 | 2,981 | 414 | 0 |
+| **16432c6** | Drill, extras | 81815 | 6 | 30 min | 30,615 | 11,105 | 449 | 0 |
+| **16432c6** | Recorder | 13 | 6, 3, 6, 3 | 30 min | 6,305 | 9,424 | 352 | 0 |
+| 92dbde1 | Drill, extras | 51739 | 3 | 12 min | 14,809 | 5,796 | 179 | **1** (finding 2) |
+| b74df70 | Drill, extras | 61740 | 6 | 177 s of 8 min | 3,677 | 1,228 | 73 | **Aborted** (finding 3) |
+| 92dbde1 | Recorder | 11 | 6, 3, 6, 3 | 7 min, stopped | 1,509 | 2,287 | 54 | 0 until then |
+| 92dbde1 | Recorder | 12 | 6, 3, 6, 3 | 10 min | 2,216 | 3,446 | 124 | 0 |
 
-Seed 270108, with two hosts, five operations and `--settle 10m`, was meant to watch a long dataset catch up to the end.
-It destroyed sites 157 times and agreed within a second, so it says nothing about finding 5, and is not in the totals above.
+Seed 11 was stopped for a bug in the recorder, which left links cut. Seed 270105 is the one that the earlier check never got through.
 
-The two that were stopped gave way to the build with the fix for finding 1. Their records were checked as far as they
-went. The two that failed ended before their last round of restores.
+### The recorder
 
-Three things passed, but deserve a look. All are from the 22-minute run:
+It shares nothing with the lab. It runs `init` and 18 `serve` processes in a network namespace, each under its own user, so
+that routing rules can cut off a site or one node. Its links have no delay. Ten hosts move between sites. Each has a file of 2 to 5 MiB
+(one of 40 MiB) that gets scattered edits, insertions and its old versions back, at times with the mtime restored.
+Meanwhile it lists, restores, forgets, empties the trash and collects at every site, and compares each restore with a SHA-256
+of the source's names, modes, times and bytes.
 
-- 42 of 152 `gc` calls and 6 of 275 `check` calls had no reply within a minute. The checker excuses them, since a fault
-  at that site overlapped each. Only 21 collections freed anything, though every shard was gone at the end.
-- The slowest `drain` took 105 s, and the slowest backup with a node out 7.3 s.
-- A mesh with any wrong clock is not asked to stop waiting in `gc`, except by the space check at the end.
+| Faults on 16432c6 | Count |
+|---|---|
+| One node is killed, stopped or paused | 103 |
+| One node returns on an empty or old disk | 39 |
+| Half the shard files rot on one or two nodes, running or stopped | 64 |
+| A quarter of the packs is lost on every node of a site | 21 |
+| A site is killed, half the time losing a disk too | 31 |
+| A site restarts without a node that has been down for 25 s | 23 |
+| A site is destroyed or rolled back | 16 |
+| Links are cut, or one node can't call the other sites | 55 |
 
-## Each promise, and how it was checked
+Before a site loses data beyond parity, the recorder waits until another lists all that it does. Requests may fail only at a site with more than one
+node out; restores also at one that is refetching, or when they race a `forget`; `gc` and `check` during any fault at
+their site. That excused 48 backups and 256 restores. Under a wrapper that spoiled some restores, it reported 6 with wrong bytes and 5
+that failed. That run of 12 s did not show that it notices a snapshot missing from a list.
 
-| Promise | By the drill's rule | By script |
+## What was found
+
+| | Found on | Finding | On 16432c6 |
+|---|---|---|---|
+| 1 | 92dbde1, by script | **A site fetched nothing while its leader alone had no route to the other site**, in 3 tries of 45 to 60 s. It called itself healthy, and `--wait-for all` exited 4. | The lead passes on. The snapshot was listed 14 and 17 s after the cut. |
+| 2 | 92dbde1, seed 51739 | **A member refused a backup as retired.** It had been retired, added back and later destroyed, and presumably believed the old record while it replayed the catalog. A script got 38 such refusals in a second. | The script gets none in 1,001 backups. |
+| 3 | b74df70, seed 61740 | **An added node didn't join a rebuilt site** while the leader was a node that it knew under an old address. The site called itself healthy without it. | It joins at once. |
+
+The fixes are in 8a1f332. Seeds 51739 and 61740 were not run again.
+
+These remain, and break no promise:
+
+- **`gc` can take over a minute.** It had no reply in that time in 5 of 294 calls with seed 270105, and 23 times with seed 81815, against 169
+  that succeeded. The checker excused them all. The recorder's slowest took 67 s and succeeded.
+- The slowest backup with a node out took 6.6 s and 13.9 s in the drills. The recorder's slowest took 18.2 s, on eight crowded cores.
+- Nodes log a warning for each snapshot that they can't fetch yet: 17,695 lines with seed 270105.
+- `trash empty` says to "repeat this later" also for a snapshot that is not in the trash, and for another mesh's kit.
+- A backup that sends damaged chunks again can print the same line several times.
+
+With seed 81815, 901 restores exited 1, each because the site didn't list that snapshot. The drill's checker accepted them, and they were not
+traced one by one.
+
+## Each promise, and its evidence
+
+All on 16432c6. The scripts made 133 checks, and 132 passed. The other counted a backup that began before the site's nodes were
+listening, which is the script's mistake.
+
+| Promise | Drill's rule | Recorder and scripts |
 |---|---|---|
-| A confirmed backup survives the loss of a node | `saved`, `whole` | At 3, 6 and 12 nodes: a backup made while one node was down, then a second node's disk erased, with and without killing the rest. `strace` showed each of three nodes syncing shards and log before the reply. |
-| What a site lists, it restores, and the rest is hidden | `whole`, `kept` | Restores with two of 6 and of 12 nodes down. Rot beyond parity: files named, exit 1, snapshot hidden. Findings 2 and 3. |
-| Siblings are kept, and catalogs agree | `siblings`, `converges`, `once`, `latest` | With a site that was added, and a retired one that returned. Finding 5. |
-| One ID, the same bytes | `same` | Owners, ACLs, capabilities, setuid, devices, hard links, names that aren't UTF-8, a path of 9,000 bytes |
-| No needed chunk is deleted, and space comes back | `kept`, `expires` | Expiry at one site while an absent one builds on the snapshot. Two collections at once, killed eight times. A host paused for 50 s in mid-backup while its base was forgotten and collected. |
-| A site carries on when cut off or a node short, and heals | `alone`, `available`, `heals` | `node recover`; `status` with no leader |
-| A backlog doesn't hold up fresh snapshots | None | Beside 300 MiB of backlog at 40 Mbit/s, 5 MiB took 1.0 to 1.3 s, against 1.05 s for the bytes alone. `hurry` worked. |
-| Rate caps | None | Both directions of a link, a whole site, inside and outside a span, `--limit-upload`, bad values |
-| The command line | The fields that it parses | 191 checks: JSON fields, every exit code but 3 and 12 (which the next two rows have), flags before and after arguments, `up` without root and reopened after each of three signals, 17 bad configurations, `mount` |
-| Ordinary bad inputs | Clocks, full disks, rot | 79 checks: edits that keep size and time, files that change while read, dying dumps, unreadable sources, symlinks in the target, `--delete`, a 4 TiB sparse file, files saved on Windows |
-| Access | None | 135 checks: what each role may not do, hosts kept apart, tokens, revocation and expiry, the audit log at another site, `/metrics`, no content on the disks |
-| Retention | None | 43 checks: `--keep-last`, `-daily` and `-within`, refused policies, held, shrunken, partial and sibling snapshots, clocks years ahead, a full site |
-| A lost reply makes one snapshot | `once` | A relay dropped a reply in 37 of 76 backups. Each succeeded, with one snapshot. |
-| A million files in one folder | None | Peaks of 118 and 183 MiB in two backups, and 206 MiB in a restore. One changed file sent 11 KB. |
+| A confirmed backup survives the loss of any one node | `saved` | 4,553 listings, each compared with all that the site had confirmed or listed |
+| What a site lists, it restores, and the rest is hidden | `whole` | 9,424 restores and 60 passes of `check --read-data`. One `check` failed, and reported lost data during a fault at its site. |
+| Siblings are kept, and catalogs agree within ten minutes | `siblings`, `converges`, `once`, `latest` | 494 siblings seen. Once healed, all four sites listed the same 59 snapshots at the first look. |
+| One ID, the same bytes | `same` | 5,805 restores were at a site other than the origin |
+| No needed chunk is deleted, and space comes back | `kept`, `expires` | 6,246 snapshots forgotten, and 367 collections freed 35 GiB under load. With everything forgotten, no shard byte was left. |
+| A site carries on when cut off or a node short, and heals | `alone`, `available`, `heals` | Healthy within 14 s of each fault's end, and 65 s after lost packs |
+| Collection respects the bases of patches | | Seven versions of 16 MiB took 54 MB at a receiver and 191 MB at the origin (on 92dbde1; under half on 16432c6). With the first three forgotten and collected, the rest restored everywhere, also with two of six nodes down. A destroyed origin was rebuilt from them. |
+| Damage to a base is treated as damage to its patches | | A base's pack was deleted at a cut-off site, of 3 and of 6 nodes. A backup there restored, and so did all that stayed listed. The rest came back with the link. |
+| A backup inherits no damage | | 639 new backups were restored at once at a site that was refetching. 14 cases: files deleted, cut or zeroed, nodes stopped, another host, a stream, a write through a memory map. |
+| Gateways fail over | | Each of six nodes in turn killed, paused or without a route: `--wait-for all` took at most 1.6, 4.7 and 12.7 s |
+| `trash empty` needs the kit, and loses only the undelete | | 14 checks, among them an undelete at a cut-off site, which won, and a second `forget`, which got a new trash period. 102 calls under load. |
+| Hosts leave a full or retired site | `available` | 13 checks: a site that fills in mid-backup, streams, restores there, and its return |
+| Two nodes of three restart without the third | | The 23 restarts above, some of six nodes. By script also with one of the two on an old or empty disk. |
+| A rolling upgrade from 044eaa8 | | Nine nodes in turn, under old and new hosts, with no failed backup or restore. `gc` fails on a mixed site and an old node can't return, as the changelog says. |
+| Wrong clocks, full disks, and nodes or sites that join and leave | All, under those faults | |
 
-The four counted sets ran on 34c8634 and again on d8c95e1, where all passed. Those for the command line, retention
-and the backlog passed on 5a01526 too. The second loss, killed collections, lost
-replies, `node recover`, `strace` and the million files ran on b0d9904 or earlier only. Several first failures were the
-scripts' own mistakes, such as forgetting that an added site has seven days of trash, and were corrected in the scripts.
+## The earlier check
 
-### An aged mesh
+It ended on 5a01526. Its longest clean drill was 22 minutes, in which 42 of 152 `gc` calls had no reply within a minute. It found five defects:
 
-After finding 1, three sites on d8c95e1 were given 11,500 snapshots, with one node down throughout, and 11,400 were
-then forgotten and freed. In turn that node returned, another was emptied, a site was rolled back to before it all, the
-origin was destroyed, and a site was added. Each time the site healed, and after the last four all sites listed the same
-set and `check --read-data` passed. No forgotten snapshot came back, and no node crashed. That is past the threshold for
-a catalog checkpoint, but nothing outside shows whether one was written.
+| Finding | Fixed in |
+|---|---|
+| A node panicked when it was streamed the site's state, so no aged site could have replaced a node. No drill of three minutes reached that: a short drill tests only young sites. | d8c95e1 |
+| A backup right after a restore had met rot in all three copies exited 0, and could not be restored | f25191f |
+| The same with no read in between | d8ec4a3: see [inherited-damage](inherited-damage.md) |
+| `init` accepted 101 nodes | 36a1f7b |
+| A rebuilt site listed one dataset's old snapshots at 5 to 7 a second, which failed seed 270105 after 24 minutes | 4345322 |
 
-## Is the drill as strict as it was?
+These promises passed then, and were **not checked again** beyond what the drill does: a backlog doesn't hold up fresh snapshots; rate
+caps; the command line (191 checks); ordinary bad inputs (79); access (135); retention (43); a lost reply makes one
+snapshot; a million files in one folder; syncs before the reply; `node recover`; sites of twelve nodes.
 
-The checker has not changed since 83eae87. The drill has, three times, and nothing had to be restored.
+## Not checked
 
-| Commit | Change | Verdict |
-|---|---|---|
-| 4247d91 | A full node is no longer restarted, and a site may be filled to the last byte | Stricter |
-| a12aad2 | `gc` has its own actor at each site | Stricter: it races with more |
-| a12aad2 | A destroyed site that had lost a founder gets `kit rebuild-site` first | Looser in one case, which had been a violation: such a site no longer has to form by itself. It stands because the runbook requires that step, and [the alternative is unsafe](drill-findings.md#a-destroyed-site-waited-for-a-node-that-had-been-removed). |
-| 9344479 | The `revive` operation | Stricter |
-
-## Not checked here
-
-- Real power cuts, separate machines, real disks under the nodes, and drills of more than a few gigabytes or 24 minutes.
-- A chunk that is damaged on its way to the site, and everything else in [Security](../docs/security.md) that needs a
-  modified client or a stolen node.
-- Credentials across a partition, renewal after 30 days, and a node's daily change of key.
-- The console beyond its refusing a stranger, the alerts, the Debian package, macOS and Windows.
-- The manual's figures for speed.
-- Races inside a collection are tested only weakly: under load, [most collections free nothing](drill-findings.md#the-drill-missed-a-bug-that-was-put-there).
+- Real power cuts, separate machines, real disks under the nodes, and runs of more than 30 minutes or 8 GB.
+- Whether the drill's checker has changed since the earlier check. The recorder doesn't depend on it.
+- The recorder doesn't check parents or `latest`, and holds a site's backups before it destroys it.
+- Silent rot under a snapshot of more than 32 MiB, which is a [stated limit](../docs/damage.md#what-is-not).
+- A chunk that is damaged on its way to the site, and all else in [Security](../docs/security.md) that needs a modified client or a stolen node.
+- Credentials across a partition, their renewal, the console, the alerts, the Debian package, macOS and Windows.
+- The manual's figures for speed and memory.
