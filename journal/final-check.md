@@ -5,7 +5,7 @@ code. It used [the drill](../docs/drill.md), a recorder of its own, and scripts 
 the repository. All of it ran on one shared machine of 32 cores, at a load average of up to 122, with the nodes' disks in memory.
 
 **Commit 16432c6 had three runs of 30 minutes, side by side: 47,710 backups, 23,510 restores, 1,215 faults and no
-violation.** No restore returned wrong bytes, and no node crashed. Each was run once. In the 25 minutes before, earlier
+violation.** No restore returned wrong bytes, and no node crashed. Each was run once. In the hour before, earlier
 builds showed three defects, all of which cost availability and none data. They are fixed in 16432c6.
 
 ## The drills
@@ -21,7 +21,7 @@ All have four sites. The drill has shaped links, `--faults all` and the default 
 | **16432c6** | Recorder | 13 | 6, 3, 6, 3 | 30 min | 6,305 | 9,424 | 352 | 0 |
 | 92dbde1 | Drill, extras | 51739 | 3 | 12 min | 14,809 | 5,796 | 179 | **1** (finding 2) |
 | b74df70 | Drill, extras | 61740 | 6 | 177 s of 8 min | 3,677 | 1,228 | 73 | **Aborted** (finding 3) |
-| 92dbde1 | Recorder | 11 | 6, 3, 6, 3 | 7 min, stopped | 1,509 | 2,287 | 54 | 0 until then |
+| 92dbde1 | Recorder | 11 | 6, 3, 6, 3 | 7 min, stopped | 1,509 | 2,287 | 50 | 0 until then |
 | 92dbde1 | Recorder | 12 | 6, 3, 6, 3 | 10 min | 2,216 | 3,446 | 124 | 0 |
 
 Seed 11 was stopped for a bug in the recorder, which left links cut. Seed 270105 is the one that the earlier check never got through.
