@@ -120,3 +120,10 @@ snapshot; a million files in one folder; syncs before the reply; `node recover`;
 - A chunk that is damaged on its way to the site, and all else in [Security](../docs/security.md) that needs a modified client or a stolen node.
 - Credentials across a partition, their renewal, the console, the alerts, the Debian package, macOS and Windows.
 - The manual's figures for speed and memory.
+
+## A change after this check
+
+A test then failed once: after a heal, the catalog can arrive before any holder counts as in reach. A dataset's newest snapshot failed its first try for
+that reason, and its history started beside it. The history now waits. With 80 copies of the test on four cores, 49 of 240 failed before and 4 after. Those
+four were not traced. One possible cause is that the records came in two batches, so that an older one was rightly taken for the newest.
+The change affects only the order of fetching. It has had the tests and a drill of three minutes, and not this check.

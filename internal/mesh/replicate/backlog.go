@@ -9,6 +9,7 @@ import (
 	"meshvault/internal/mesh/schedule"
 	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/kv"
+	"meshvault/internal/wait"
 )
 
 const (
@@ -31,6 +32,8 @@ type backlog struct {
 	pulls newestFirst
 	// led is closed once the newest has been tried. It is nil if that was not among them.
 	led chan struct{}
+	// newest is that snapshot, for as long as lead looks after it.
+	newest *pull
 	// last is the snapshot that was started last, which the next probably resembles.
 	last *pull
 }
@@ -73,7 +76,7 @@ func (d *director) postpone(p *pull, newest bool) {
 		return
 	}
 	led := make(chan struct{})
-	b.led = led
+	b.led, b.newest = led, p
 	d.wg.Go(func() { d.lead(b, p, sync.OnceFunc(func() { close(led) })) })
 }
 
@@ -81,6 +84,13 @@ func (d *director) postpone(p *pull, newest bool) {
 // ceases to be that. It calls tried after each go.
 func (d *director) lead(b *backlog, p *pull, tried func()) {
 	defer tried()
+	defer func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		if b.newest == p {
+			b.newest = nil
+		}
+	}()
 	lane := d.lanes.pulls[schedule.Newest]
 	for retry := d.newRetry(); lane.Acquire(d.ctx, 1) == nil; retry.wait() {
 		var start bool
@@ -148,14 +158,23 @@ func (d *director) drain(set dataset, b *backlog) {
 }
 
 // awaitLead waits until the newest snapshot has been tried, and reports whether the term goes on.
+// A try that found no holder in reach counts only while there is none: after a heal, the catalog may come first.
 func (d *director) awaitLead(b *backlog) bool {
-	d.mu.Lock()
-	led := b.led
-	d.mu.Unlock()
-	if led != nil {
-		<-led
+	for {
+		d.mu.Lock()
+		led := b.led
+		d.mu.Unlock()
+		if led != nil {
+			<-led
+		}
+		d.mu.Lock()
+		p := b.newest
+		untried := p != nil && (p.unreached || b.led != led)
+		d.mu.Unlock()
+		if !untried || len(d.look(&pull{id: p.id}).holders) == 0 || !wait.Sleep(d.ctx, holderPoll) {
+			return d.ctx.Err() == nil
+		}
 	}
-	return d.ctx.Err() == nil
 }
 
 // nextRun takes the dataset's newest waiting snapshots. The caller holds a place

@@ -104,7 +104,7 @@ func (d *director) try(p *pull) bool {
 	err := d.fetchSnapshot(p)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	p.jobs = nil
+	p.jobs, p.unreached = nil, errors.Is(err, errNoHolder)
 	if errors.Is(err, errNoHolder) {
 		return false
 	}

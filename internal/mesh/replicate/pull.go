@@ -52,7 +52,9 @@ type pull struct {
 	planned bool
 	// failures counts the tries that failed with a holder in reach. Each next one turns to another holder and other nodes.
 	failures int
-	stranded stranded
+	// unreached says that the last try found no holder in reach.
+	unreached bool
+	stranded  stranded
 	// problem is the last error that was logged.
 	problem string
 }
