@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -23,6 +24,7 @@ import (
 func TestAChunkIsDurableOnlyWhileItHasASpare(t *testing.T) {
 	s := start(t, 6, nil)
 	old := s.Write(0, storetest.Chunks(1, 20, big))
+	s.Whole(1)
 	s.Kill(5)
 	during := s.Write(0, storetest.Chunks(2, 20, big)) // before anyone has noticed
 	s.Ready()
@@ -81,7 +83,7 @@ func TestAnOldDisksShardsCountOnlyAfterItsInventory(t *testing.T) {
 		}
 	}})
 	before := s.Write(0, storetest.Chunks(1, 2, big))
-	s.Eventually("three copies", func() bool { return len(s.Store(0).Pack(1).Shape().Holders) == 3 })
+	s.Whole(1)
 	old := s.CopyDisk(2)
 	after := s.Write(0, storetest.Chunks(2, 2, big))
 	s.SetDisk(2, old)
@@ -134,7 +136,7 @@ func TestTheIndexIsRebuiltFromTrailersWhenEveryCopyIsCorrupt(t *testing.T) {
 func TestRotIsReadAroundAndPinnedOnItsShard(t *testing.T) {
 	s := start(t, 6, nil)
 	chunks := s.Write(0, storetest.Chunks(1, 20, big))
-	p := s.Store(0).Pack(1)
+	p := s.Whole(1)
 	s.Rot(p, 1, 5000)
 	s.Lose(p, 3)
 	s.Expect(0, store.Durable, chunks)
@@ -150,7 +152,7 @@ func TestUnreadableShardsAreAnErrorAndLostOnesAreNot(t *testing.T) {
 	s := start(t, 3, nil)
 	names := storetest.Names(s.Write(0, storetest.Chunks(1, 1, big)))
 	s.States(0, storetest.Chunks(2, 100, 8))
-	p := s.Store(0).Pack(1)
+	p := s.Whole(1)
 	s.Lose(p, 0)
 	s.Lose(p, 1)
 	s.Disk(s.Holder(p, 2)).FailReads.Store(true)
@@ -166,8 +168,7 @@ func TestUnreadableShardsAreAnErrorAndLostOnesAreNot(t *testing.T) {
 func TestAHungDiskHoldsUpNeitherWritesNorReads(t *testing.T) {
 	s := start(t, 6, nil)
 	chunks := s.Write(0, storetest.Chunks(1, 20, big))
-	s.Eventually("the first pack to be whole", func() bool { return len(s.Store(0).Pack(1).Shape().Holders) == 6 })
-	hung := s.Holder(s.Store(0).Pack(1), 0)
+	hung := s.Holder(s.Whole(1), 0)
 	s.Disk(hung).Hang.Store(true)
 	for _, via := range []int{hung, (hung + 1) % 6} {
 		for seed := range uint64(3) {
@@ -192,7 +193,9 @@ func TestFailingDisksAreAvoidedUntilTooFewAreLeft(t *testing.T) {
 	chunks := s.Write(0, storetest.Chunks(1, 2, big))
 	s.Disk(1).FailWrites.Store(true)
 	err := s.Store(0).Write(t.Context(), block.Build(storetest.Chunks(2, 2, big)))
-	if rpc.CodeOf(err) != rpc.Full || !strings.Contains(err.Error(), "site-2 has a failing disk") {
+	// The words are its report's if that has arrived, and otherwise its refusal's.
+	blamed := regexp.MustCompile(`site-2( has a failing disk \(|: the disk takes no more data: )injected error`)
+	if rpc.CodeOf(err) != rpc.Full || !blamed.MatchString(err.Error()) {
 		t.Fatalf("got %v", err)
 	}
 	s.Expect(1, store.Durable, chunks)
@@ -228,8 +231,7 @@ func TestASlowWriterCannotRecordShardsThatWereReaped(t *testing.T) {
 func TestAReadThatFailsHasMarkedTheDamageWhenItReturns(t *testing.T) {
 	s := start(t, 3, nil)
 	chunks := s.Write(0, storetest.Chunks(1, 2, big))
-	s.Eventually("three copies", func() bool { return len(s.Store(0).Pack(1).Shape().Holders) == 3 })
-	p, before := s.Store(0).Pack(1), s.Store(0).Summary().Disturbed
+	p, before := s.Whole(1), s.Store(0).Summary().Disturbed
 	s.Rot(p, 0, 5000)
 	s.Rot(p, 1, 5000)
 	s.Lose(p, 2)

@@ -25,6 +25,8 @@ func TestEditedChunksTakeLittleSpaceAndLeanOnlyOnWholeOnes(t *testing.T) {
 			t.Fatalf("night %d is in %+v", night, p)
 		}
 	}
+	s.Whole(1)
+	s.Whole(5)
 	s.Kill(0)
 	s.Ready()
 	s.Expect(5, store.Durable, chunks)
@@ -62,7 +64,7 @@ func TestAPatchIsOnlyAsSafeAsItsBase(t *testing.T) {
 	}
 	expect(store.Durable)
 
-	base := st.Pack(1)
+	base := s.Whole(1)
 	s.Lose(base, 0)
 	s.Lose(base, 1)
 	if _, err := packtable.MarkBad.Propose(t.Context(), st.Group, &[]shard.Name{base.Name(0), base.Name(1)}); err != nil {
@@ -101,7 +103,7 @@ func TestSalvageKeepsThePatchesWhoseBasesSurviveInADamagedPack(t *testing.T) {
 			s := storetest.Start(t, storetest.Options{})
 			st := s.Store(0)
 			edited := storetest.Edit(t, st, s.Write(0, storetest.Chunks(1, 80, patchable)))
-			base := st.Pack(1)
+			base := s.Whole(1)
 			entries, err := st.Entries(t.Context(), 1)
 			if err != nil {
 				t.Fatal(err)

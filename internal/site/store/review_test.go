@@ -3,16 +3,9 @@ package store_test
 import (
 	"testing"
 
-	"meshvault/internal/site/packtable"
 	"meshvault/internal/site/store"
 	"meshvault/internal/site/store/storetest"
 )
-
-// wholePack returns a site's first pack, once its last shard has landed.
-func wholePack(s *storetest.Site, nodes int) *packtable.Pack {
-	s.Eventually("every shard", func() bool { return len(s.Store(0).Pack(1).Shape().Holders) == nodes })
-	return s.Store(0).Pack(1)
-}
 
 // miswrite changes a shard so that its checksums stay right: by their own polynomial.
 func miswrite(file []byte) {
@@ -25,7 +18,7 @@ func miswrite(file []byte) {
 func TestAReviewFindsDamageThatNobodyHasRead(t *testing.T) {
 	s := start(t, 6, nil)
 	s.Write(0, storetest.Chunks(1, 20, big))
-	p := wholePack(s, 6)
+	p := s.Whole(1)
 	s.Rot(p, 0, 5000)
 	s.Rot(p, 5, 5000)
 	s.Lose(p, 2)
@@ -45,7 +38,7 @@ func TestAReviewGoesOnWithoutOneHungDisk(t *testing.T) {
 func TestTwoShardsThatPassTheirChecksButAreWrongAreReadAround(t *testing.T) {
 	s := start(t, 6, nil)
 	chunks := s.Write(0, storetest.Chunks(1, 20, big))
-	p := wholePack(s, 6)
+	p := s.Whole(1)
 	s.Edit(p, 0, miswrite)
 	s.Edit(p, 3, miswrite)
 	must(0, s.Store(0).ReadBack(t.Context(), storetest.Names(chunks)))(t)
@@ -58,7 +51,7 @@ func TestTwoShardsThatPassTheirChecksButAreWrongAreReadAround(t *testing.T) {
 func TestAPackThatWasWrongBeforeItWasSummedIsMarkedByARead(t *testing.T) {
 	s := start(t, 3, nil)
 	chunks := s.Write(0, storetest.Chunks(1, 2, big))
-	p := wholePack(s, 3)
+	p := s.Whole(1)
 	for i := range p.Shards {
 		s.Edit(p, i, miswrite)
 	}

@@ -152,6 +152,9 @@ func TestCollectionKeepsLiveChunksOnceAndFreesTheRest(t *testing.T) {
 	st := s.Store(0)
 	small, large := s.Write(0, storetest.Chunks(1, 100, 500)), s.Write(0, storetest.Chunks(2, 10, big))
 	s.Write(0, large[:5])
+	for n := range uint64(3) {
+		s.Whole(n + 1) // A late shard would outlast its pack, as an orphan.
+	}
 	live, dead := slices.Concat(small[:30], large[3:]), slices.Concat(small[30:], large[:3])
 
 	if freed := must(st.Drop(t.Context(), []uint64{1}, st.Group.Applied()))(t); freed != 0 {
@@ -170,6 +173,7 @@ func TestCollectionKeepsLiveChunksOnceAndFreesTheRest(t *testing.T) {
 	must(collect(t.Context(), st, live))(t)
 	s.Expect(2, store.Durable, live)
 	s.Expect(2, store.Absent, dead)
+	s.Whole(st.Summary().Last)
 	if summary := st.Summary(); summary.Packs != 1 || summary.Chunks != uint64(len(live)) || len(s.Disk(1).Shards(t)) != 1 {
 		t.Fatalf("left %+v, and files %v", summary, s.Disk(1).Shards(t))
 	}

@@ -67,6 +67,20 @@ func (d *Disk) Shards(tb testing.TB) (paths []string) {
 	return paths
 }
 
+// Whole returns a pack once its last shard has landed. A write doesn't wait for a slow one.
+func (s *Site) Whole(n packtable.Number) (p *packtable.Pack) {
+	s.tb.Helper()
+	s.Eventually("every shard of a pack", func() bool {
+		for _, node := range s.Running() {
+			if p = s.Store(node.Index).Pack(n); p == nil || len(p.Shape().Holders) < len(p.Shards) {
+				return false
+			}
+		}
+		return true
+	})
+	return p
+}
+
 // Holder returns the index of the node that holds shard i of p.
 func (s *Site) Holder(p *packtable.Pack, i int) int {
 	s.tb.Helper()
