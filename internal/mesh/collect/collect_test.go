@@ -125,10 +125,10 @@ func TestAPinDefersSpaceWhichThenGoesByItself(t *testing.T) {
 func TestASiteCollectsByItself(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, options{timing: Timing{Retry: time.Hour, AfterFree: time.Millisecond, Period: 100 * time.Millisecond}})
-	kept, garbage := s.backup(fresh(5)), fresh(5)
-	end := s.pin(record.ID{})
-	expired := s.backup(garbage)
+	end, garbage := s.pin(record.ID{}), fresh(5)
+	kept, expired := s.backup(fresh(5)), s.backup(garbage)
 	end()
+	s.gc() // The pin made no snapshot, so until now the site spares what came after it.
 	s.forget(expired)
 	s.Eventually("the space comes back", func() bool { return s.stored(garbage) == 0 })
 	s.Restore(kept)

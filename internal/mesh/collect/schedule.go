@@ -15,8 +15,6 @@ import (
 )
 
 const (
-	// restFactor is how many times as long a site rests as its last collection took.
-	restFactor = 10
 	// mostDoublings bounds how far the wait for a retry grows.
 	mostDoublings = 6
 	// backlog is the number of pending snapshots from which a site catches up first.
@@ -38,11 +36,13 @@ type Timing struct {
 	// Resume is how long the uploads of an interrupted backup are spared, unless
 	// the site is full or an operator collects.
 	Resume time.Duration
+	// Rest is how many times as long a site rests as its last collection took.
+	Rest int
 }
 
 // DefaultTiming returns the timing of a node.
 func DefaultTiming() Timing {
-	return Timing{Patience: 2 * time.Second, Retry: 20 * time.Second, AfterFree: 5 * time.Minute, Period: 6 * time.Hour, Resume: time.Hour}
+	return Timing{Patience: 2 * time.Second, Retry: 20 * time.Second, AfterFree: 5 * time.Minute, Period: 6 * time.Hour, Resume: time.Hour, Rest: 10}
 }
 
 // sight is what the schedule sees of a site.
@@ -150,7 +150,7 @@ func (s *schedule) due(now time.Time, crowded bool) (horizon consensus.Position,
 	if crowded {
 		return horizon, (s.more || changed && now.Sub(s.changed) >= s.Retry) && rested >= max(s.Retry, s.took)
 	}
-	if rested < restFactor*s.took || s.last.pending >= backlog {
+	if rested < time.Duration(s.Rest)*s.took || s.last.pending >= backlog {
 		return 0, false
 	}
 	// What an earlier run left is worth a new one once the pins of that time have ended.
