@@ -135,7 +135,7 @@ func TestASiteThatCannotServeIsLeftEarly(t *testing.T) {
 		}
 		return rpc.Errorf(rpc.Unavailable, "not now")
 	})
-	site.Timing.Outage, site.Timing.Patience = 200*time.Millisecond, time.Hour
+	site.Timing.Patience = time.Hour
 	if _, err := client.Call(t.Context(), site, which, nil); err != nil {
 		t.Fatal(err)
 	}
