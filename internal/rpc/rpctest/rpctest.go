@@ -4,6 +4,8 @@ package rpctest
 
 import (
 	"context"
+	"fmt"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"testing"
@@ -17,6 +19,8 @@ import (
 type Mesh struct {
 	Kit *trust.Kit
 	tb  testing.TB
+	// ip is the mesh's own, so that no other test takes a port while its server is stopped.
+	ip string
 }
 
 // NewMesh founds a mesh.
@@ -24,7 +28,7 @@ func NewMesh(tb testing.TB) *Mesh {
 	tb.Helper()
 	kit, err := trust.NewKit()
 	check(tb, err)
-	return &Mesh{Kit: kit, tb: tb}
+	return &Mesh{Kit: kit, tb: tb, ip: fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(256), 1+rand.N(250))}
 }
 
 func check(tb testing.TB, err error) {
@@ -37,7 +41,7 @@ func check(tb testing.TB, err error) {
 // Node returns a node's credentials.
 func (m *Mesh) Node(site, name string) *trust.Credentials {
 	m.tb.Helper()
-	creds, err := m.Kit.Node(site, name, "127.0.0.1")
+	creds, err := m.Kit.Node(site, name, m.ip)
 	check(m.tb, err)
 	return creds
 }
@@ -96,7 +100,7 @@ type Server struct {
 // Serve starts a server on a port that the kernel chooses.
 func (m *Mesh) Serve(site, name string) *Server {
 	m.tb.Helper()
-	s := &Server{Addr: "127.0.0.1:0", Creds: m.Node(site, name), mesh: m, stop: func() {}}
+	s := &Server{Addr: m.ip + ":0", Creds: m.Node(site, name), mesh: m, stop: func() {}}
 	s.Restart()
 	m.tb.Cleanup(s.Stop)
 	return s

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,6 +54,8 @@ type Config struct {
 	LogEntries int
 	// VoterAbsence is how long a voter may be down before it is replaced. Zero means 5 s.
 	VoterAbsence time.Duration
+	// LateAfter is how long a probe may go unanswered before its node counts as down. Zero means 1 s.
+	LateAfter time.Duration
 	// Stalled, if set, says why writes to FS are waiting. The member is not Ready meanwhile.
 	Stalled func() error
 	Log     *slog.Logger
@@ -105,7 +108,7 @@ func Open(cfg Config) (*Group, error) {
 	g.state = &machine{disk: d, commands: commands, onColdStart: cfg.OnColdStart, log: cfg.Log}
 	g.state.load()
 	g.ctx, g.stop = context.WithCancelCause(context.Background())
-	g.peers = newPeers(cfg.Client, g.hello)
+	g.peers = newPeers(cfg.Client, g.hello, cmp.Or(cfg.LateAfter, time.Second))
 	g.current.Store(g.newRun())
 
 	helloMethod.Handle(cfg.Mux, g.peers.serveHello)

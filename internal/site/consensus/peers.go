@@ -19,8 +19,6 @@ const (
 	// In a site that is too large for minProbeGap, followers that are both well
 	// probe each other calmFactor times less often, and let the leader watch for them.
 	calmFactor = 10
-	// lateAfter is how long a probe may go unanswered before its node counts as down.
-	lateAfter = time.Second
 	// visitorMemory is how long a node that is not a member is probed after it called.
 	visitorMemory = 10 * time.Second
 )
@@ -61,6 +59,8 @@ type peers struct {
 	news   signal // fires when a node appears, vanishes or changes its stage
 	gap    atomic.Int64
 
+	lateAfter time.Duration
+
 	mu      sync.RWMutex
 	watches map[string]*watch    // by address
 	visits  map[string]time.Time // when each address last called
@@ -74,14 +74,14 @@ type watch struct {
 	last     hello
 	answered time.Time // when last arrived, or when the watch began
 	failed   bool      // the latest probe did
-	asked    time.Time // of the probe that is outstanding, if any
+	due      time.Time // when the probe that is outstanding, if any, is late
 }
 
-func (w *watch) late() bool { return !w.asked.IsZero() && time.Since(w.asked) > lateAfter }
+func (w *watch) late() bool { return !w.due.IsZero() && time.Now().After(w.due) }
 func (w *watch) up() bool   { return w.last.Run != 0 && !w.failed && !w.late() }
 
-func newPeers(client *rpc.Client, self func() hello) *peers {
-	return &peers{client: client, self: self, watches: map[string]*watch{}, visits: map[string]time.Time{}}
+func newPeers(client *rpc.Client, self func() hello, lateAfter time.Duration) *peers {
+	return &peers{client: client, self: self, lateAfter: lateAfter, watches: map[string]*watch{}, visits: map[string]time.Time{}}
 }
 
 // watch probes the given addresses and recent callers. Until this node is ready it also probes their leaders.
@@ -123,14 +123,16 @@ func (p *peers) probeGap() time.Duration { return time.Duration(p.gap.Load()) }
 func (p *peers) probe(ctx context.Context, addr string, w *watch) {
 	for ctx.Err() == nil {
 		p.mu.Lock()
-		w.asked = time.Now()
+		w.due = time.Now().Add(p.lateAfter)
 		p.mu.Unlock()
 		self := p.self()
-		h, err := call(ctx, p.client, helloMethod, addr, &self)
+		timed, cancel := context.WithTimeout(ctx, max(callTimeout, p.lateAfter))
+		h, err := helloMethod.Call(timed, p.client, addr, &self)
+		cancel()
 
 		p.mu.Lock()
 		news := w.failed != (err != nil) || err == nil && w.last.differs(h)
-		if w.asked, w.failed = (time.Time{}), err != nil; err == nil {
+		if w.due, w.failed = (time.Time{}), err != nil; err == nil {
 			w.last, w.answered = *h, time.Now()
 			p.heed(w)
 		}

@@ -148,6 +148,7 @@ func (s *Site) Boot(i int) {
 		Self: consensus.Peer{Name: n.Name, Addr: n.Addr}, Founders: s.founders,
 		FS: n.FS, Dir: "consensus", Mux: n.Mux, Client: n.Client,
 		Commands: s.options.Commands, OnColdStart: s.options.OnColdStart, VoterAbsence: s.options.VoterAbsence, LogEntries: s.options.LogEntries,
+		LateAfter: patience, // A node that is killed or cut off fails its probes at once, so a late one is only short of CPU.
 	}
 	if s.options.WrapFS != nil {
 		cfg.FS = s.options.WrapFS(i, n.FS)
