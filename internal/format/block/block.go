@@ -21,6 +21,7 @@ import (
 	"fmt"
 
 	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/fields"
 )
 
 const (
@@ -65,39 +66,28 @@ func parse(buf []byte) (header, error) {
 	if h.codec != codecRaw && h.codec != codecZstd {
 		return header{}, corrupt("unknown codec %#x", h.codec)
 	}
-	at := 1
-	number := func(limit int) (int, bool) {
-		v, n := binary.Uvarint(buf[at:])
-		if n <= 0 || v > uint64(limit) {
-			return 0, false
-		}
-		at += n
-		return int(v), true
-	}
-	var ok bool
-	if h.count, ok = number(MaxChunks); !ok || h.count == 0 {
+	r := fields.Reader{Rest: buf[1:]}
+	if h.count = r.AtMost(MaxChunks); h.count == 0 {
 		return header{}, corrupt("it must hold 1 to %d chunks", MaxChunks)
 	}
-	sizesAt := at
-	for range h.count {
-		size, ok := number(chunk.MaxSize - h.plain)
-		if !ok {
-			return header{}, corrupt("its sizes are cut short or exceed %d bytes", chunk.MaxSize)
-		}
-		h.plain += size
+	h.sizes = r.Rest
+	for i := 0; i < h.count && !r.Bad; i++ {
+		h.plain += r.AtMost(chunk.MaxSize - h.plain)
 	}
-	h.sizes = buf[sizesAt:at]
+	if r.Bad {
+		return header{}, corrupt("its sizes are cut short or exceed %d bytes", chunk.MaxSize)
+	}
+	h.sizes = h.sizes[:len(h.sizes)-len(r.Rest)]
 	stored := h.plain
 	if h.codec == codecZstd {
-		if stored, ok = number(h.plain); !ok {
+		if stored = r.AtMost(h.plain); r.Bad {
 			return header{}, corrupt("its payload is longer than its chunks")
 		}
 	}
-	if stored > len(buf)-at {
+	if h.payload = r.Take(uint64(stored)); r.Bad {
 		return header{}, corrupt("its payload is cut short")
 	}
-	h.length = at + stored
-	h.payload = buf[at:h.length:h.length]
+	h.length = len(buf) - len(r.Rest)
 	return h, nil
 }
 

@@ -1,104 +1,54 @@
 package manifest
 
 import (
-	"encoding/binary"
-	"math"
-
 	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/fields"
 )
 
-// decoder reads the layout drawn in encode.go, and accepts only what the
-// encoder would have written. After the first fault it yields zeros.
-type decoder struct {
-	buf []byte
-	bad bool
-}
-
-func (d *decoder) require(ok bool) {
-	if !ok {
-		d.bad, d.buf = true, nil
-	}
-}
-
-func (d *decoder) take(n uint64) []byte {
-	if d.require(n <= uint64(len(d.buf))); d.bad {
-		return nil
-	}
-	b := d.buf[:n]
-	d.buf = d.buf[n:]
-	return b
-}
-
-func (d *decoder) byte() byte {
-	if b := d.take(1); b != nil {
-		return b[0]
-	}
-	return 0
-}
-
-func (d *decoder) uvarint() uint64 {
-	v, n := binary.Uvarint(d.buf)
-	if d.require(n == 1 || n > 1 && d.buf[n-1] != 0); d.bad {
-		return 0
-	}
-	d.buf = d.buf[n:]
-	return v
-}
+// decoder reads the layout drawn in encode.go, and accepts only what the encoder would have written.
+type decoder struct{ fields.Reader }
 
 func (d *decoder) varint() int64 {
-	v := d.uvarint()
+	v := d.Uvarint()
 	return int64(v>>1) ^ -int64(v&1)
 }
 
-func (d *decoder) uvarint32() uint32 {
-	v := d.uvarint()
-	d.require(v <= math.MaxUint32)
-	return uint32(v)
-}
-
-func (d *decoder) cut() uint32 {
-	if b := d.take(4); b != nil {
-		return binary.LittleEndian.Uint32(b)
-	}
-	return 0
-}
-
-func (d *decoder) string() string { return string(d.take(d.uvarint())) }
+func (d *decoder) string() string { return string(d.Counted()) }
 
 // stringLike saves an allocation when the string is the expected one.
 func (d *decoder) stringLike(expected string) string {
-	if b := d.take(d.uvarint()); string(b) != expected {
+	if b := d.Counted(); string(b) != expected {
 		return string(b)
 	}
 	return expected
 }
 
-func (d *decoder) name() (name chunk.Name) {
-	copy(name[:], d.take(uint64(len(name))))
-	d.require(!name.IsZero())
+func (d *decoder) name() chunk.Name {
+	name := d.Name()
+	d.Require(!name.IsZero())
 	return name
 }
 
 func (d *decoder) extent() Extent {
-	v := d.uvarint()
+	v := d.Uvarint()
 	if v&1 == 1 {
 		return Extent{Size: v >> 1}
 	}
-	return Extent{Size: v >> 1, Name: d.name(), Cut: d.cut()}
+	return Extent{Size: v >> 1, Name: d.name(), Cut: d.Uint32()}
 }
 
 // entry fills e. The previous entry only lends its strings.
 func (d *decoder) entry(e, previous *Entry) {
-	e.Name, e.Type = d.string(), Type(d.byte())
-	flags := d.byte()
-	e.Mode, e.UID, e.GID = d.uvarint32(), d.uvarint32(), d.uvarint32()
+	e.Name, e.Type = d.string(), Type(d.Byte())
+	flags := d.Byte()
+	e.Mode, e.UID, e.GID = d.Uvarint32(), d.Uvarint32(), d.Uvarint32()
 	e.User, e.Group = d.stringLike(previous.User), d.stringLike(previous.Group)
-	e.ModTime = Time{d.varint(), d.uvarint32()}
+	e.ModTime = Time{d.varint(), d.Uvarint32()}
 	if flags&flagLink != 0 {
-		e.Link, e.Links = d.uvarint(), d.uvarint32()
+		e.Link, e.Links = d.Uvarint(), d.Uvarint32()
 	}
 	if flags&flagXattrs != 0 {
-		for n := d.uvarint(); n > 0 && !d.bad; n-- {
+		for n := d.Uvarint(); n > 0 && !d.Bad; n-- {
 			e.Xattrs = append(e.Xattrs, Xattr{d.string(), d.string()})
 		}
 	}
@@ -106,7 +56,7 @@ func (d *decoder) entry(e, previous *Entry) {
 		e.Omitted = d.string()
 	}
 	e.Changed, e.Partial = flags&flagChanged != 0, flags&flagPartial != 0
-	d.require(flags == e.flags())
+	d.Require(flags == e.flags())
 
 	switch e.Type {
 	case File:
@@ -116,25 +66,25 @@ func (d *decoder) entry(e, previous *Entry) {
 	case Symlink:
 		e.Target = d.string()
 	case CharDevice, BlockDevice:
-		e.Major, e.Minor = d.uvarint32(), d.uvarint32()
+		e.Major, e.Minor = d.Uvarint32(), d.Uvarint32()
 	default:
 	}
 }
 
 func (d *decoder) content(c *Content) {
-	switch body := d.byte(); body {
+	switch body := d.Byte(); body {
 	case bodyEmpty:
 	case bodyChunk:
-		c.Size = d.uvarint()
+		c.Size = d.Uvarint()
 		c.Extents = []Extent{{Size: c.Size, Name: d.name()}}
 	case bodyTree:
-		c.Size, c.Tree, c.Head = d.uvarint(), d.name(), d.cut()
+		c.Size, c.Tree, c.Head = d.Uvarint(), d.name(), d.Uint32()
 	default:
 		c.Extents = make([]Extent, body-bodyTree)
 		for i := range c.Extents {
 			c.Extents[i] = d.extent()
 			c.Size += c.Extents[i].Size
 		}
-		d.require(!oneChunk(c.Extents))
+		d.Require(!oneChunk(c.Extents))
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/fields"
 )
 
 // child is what a parent says about a node. Loading the node checks all of
@@ -86,7 +87,7 @@ func decodeNode(data []byte) (*node, error) {
 		return nil, invalidf("format version %d is not known to this program; upgrade it", data[0])
 	}
 	n := &node{child: child{kind: kind(data[1]), level: int8(data[2])}}
-	d := &decoder{buf: data[headerSize:]}
+	d := &decoder{fields.Reader{Rest: data[headerSize:]}}
 	var err error
 	switch {
 	case n.kind == kindExtents:
@@ -96,7 +97,7 @@ func decodeNode(data []byte) (*node, error) {
 	default:
 		n.decodeRanges(d)
 	}
-	if d.bad {
+	if d.Bad {
 		err = invalidf("malformed or out of order")
 	}
 	return n, err
@@ -104,13 +105,13 @@ func decodeNode(data []byte) (*node, error) {
 
 func (n *node) decodeEntries(d *decoder) error {
 	const usualEntrySize = 64
-	n.entries = make([]Entry, 0, min(len(d.buf)/usualEntrySize+1, maxNodeSize/usualEntrySize))
+	n.entries = make([]Entry, 0, min(len(d.Rest)/usualEntrySize+1, maxNodeSize/usualEntrySize))
 	previous := &Entry{}
-	for len(d.buf) > 0 {
+	for d.More() {
 		n.entries = append(n.entries, Entry{})
 		e := &n.entries[len(n.entries)-1]
 		d.entry(e, previous)
-		d.require(previous.Name < e.Name)
+		d.Require(previous.Name < e.Name)
 		if err := e.check(); err != nil {
 			return err
 		}
@@ -120,9 +121,9 @@ func (n *node) decodeEntries(d *decoder) error {
 }
 
 func (n *node) decodeRanges(d *decoder) {
-	for more := true; more; more = len(d.buf) > 0 {
+	for more := true; more; more = d.More() {
 		c := child{first: d.string(), last: d.string(), Extent: Extent{Name: d.name()}, kind: kindDir, level: n.level - 1}
-		d.require(n.last < c.first && c.first <= c.last)
+		d.Require(n.last < c.first && c.first <= c.last)
 		n.children = append(n.children, c)
 		n.first, n.last = n.children[0].first, c.last
 	}
@@ -130,8 +131,8 @@ func (n *node) decodeRanges(d *decoder) {
 
 func (n *node) decodeExtents(d *decoder) {
 	const usualExtentSize = 39
-	extents := make([]Extent, 0, len(d.buf)/usualExtentSize+1)
-	for more := true; more; more = len(d.buf) > 0 {
+	extents := make([]Extent, 0, len(d.Rest)/usualExtentSize+1)
+	for more := true; more; more = d.More() {
 		extents = append(extents, d.extent())
 	}
 	limit := uint64(math.MaxInt64)
@@ -139,12 +140,12 @@ func (n *node) decodeExtents(d *decoder) {
 		n.extents, limit = extents, chunk.MaxSize
 	} else {
 		for _, x := range extents {
-			d.require(!x.Hole())
+			d.Require(!x.Hole())
 			n.children = append(n.children, child{Extent: x, kind: kindExtents, level: n.level - 1})
 		}
 	}
 	size, ok := sumExtents(extents, limit)
-	d.require(ok)
+	d.Require(ok)
 	n.Size, n.Cut = size, extents[len(extents)-1].Cut
 }
 

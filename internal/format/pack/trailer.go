@@ -6,6 +6,7 @@ import (
 
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/fields"
 )
 
 // The trailer describes the pack's blocks in order, from offset 0:
@@ -46,30 +47,16 @@ func appendTrailerBlock(buf []byte, frame Range, entries []Entry) []byte {
 
 // ParseTrailer returns the entries in an opened trailer, in the pack's order.
 func ParseTrailer(buf []byte) ([]Entry, error) {
-	bad := false
-	number := func(limit uint32) uint32 {
-		v, n := binary.Uvarint(buf)
-		if n <= 0 || v > uint64(limit) {
-			bad = true
-			return 0
-		}
-		buf = buf[n:]
-		return uint32(v)
-	}
+	r := fields.Reader{Rest: buf}
 	entries := make([]Entry, 0, len(buf)/(chunk.NameSize+1))
-	var frame Range
-	for len(buf) > 0 && !bad {
-		frame = Range{Offset: frame.End(), Length: number(^frame.End())}
-		for i := range number(block.MaxChunks) {
-			if bad = bad || len(buf) < chunk.NameSize; bad {
-				break
-			}
-			name := chunk.Name(buf)
-			buf = buf[chunk.NameSize:]
-			entries = append(entries, Entry{Name: name, Place: Place{Frame: frame, Ordinal: i, Size: number(chunk.MaxSize)}})
+	for frame := (Range{}); r.More(); {
+		frame = Range{Offset: frame.End(), Length: r.Uvarint32()}
+		r.Require(frame.Length <= ^frame.Offset)
+		for i, count := 0, r.AtMost(block.MaxChunks); i < count && !r.Bad; i++ {
+			entries = append(entries, Entry{Name: r.Name(), Place: Place{Frame: frame, Ordinal: uint32(i), Size: uint32(r.AtMost(chunk.MaxSize))}})
 		}
 	}
-	if bad {
+	if r.Bad {
 		return nil, fmt.Errorf("%w: the trailer is malformed", ErrCorrupt)
 	}
 	return entries, nil

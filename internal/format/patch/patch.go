@@ -22,6 +22,7 @@ import (
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/delta"
+	"meshvault/internal/format/fields"
 )
 
 const (
@@ -125,26 +126,16 @@ type Patch struct {
 
 // Parse reads the front of a patch. It expands nothing.
 func Parse(encoded []byte) (*Patch, error) {
-	ok, rest := Is(encoded), encoded[min(1, len(encoded)):]
-	number := func(limit int) int {
-		v, n := binary.Uvarint(rest)
-		if ok = ok && n > 0 && v <= uint64(limit); !ok {
-			return 0
-		}
-		rest = rest[n:]
-		return int(v)
+	r := fields.Reader{Rest: encoded}
+	r.Require(r.Byte() == codec)
+	p := &Patch{size: r.AtMost(chunk.MaxSize)}
+	for range r.AtMost(MaxBases) {
+		p.Bases, p.Shares = append(p.Bases, r.Name()), append(p.Shares, r.AtMost(p.size))
 	}
-	p := &Patch{size: number(chunk.MaxSize)}
-	for range number(MaxBases) {
-		if ok = ok && len(rest) >= chunk.NameSize; ok {
-			p.Bases, rest = append(p.Bases, chunk.Name(rest)), rest[chunk.NameSize:]
-			p.Shares = append(p.Shares, number(p.size))
-		}
-	}
-	if p.steps = number(p.size); !ok || len(p.Bases) == 0 {
+	if p.steps = r.AtMost(p.size); r.Bad || len(p.Bases) == 0 {
 		return nil, fmt.Errorf("%w: it is cut short or past a limit", ErrCorrupt)
 	}
-	p.block = rest
+	p.block = r.Rest
 	return p, nil
 }
 

@@ -1,7 +1,6 @@
 package segment
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -10,6 +9,7 @@ import (
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/delta"
+	"meshvault/internal/format/fields"
 	"meshvault/internal/format/patch"
 )
 
@@ -29,28 +29,9 @@ type stream struct {
 	stored []byte
 }
 
-// cursor reads a body from the front. After a failure it yields zeros.
-type cursor struct {
-	rest   []byte
-	failed bool
-}
-
-func (c *cursor) number(limit int) int {
-	v, n := binary.Uvarint(c.rest)
-	if c.failed = c.failed || n <= 0 || v > uint64(max(limit, 0)); c.failed {
-		return 0
-	}
-	c.rest = c.rest[n:]
-	return int(v)
-}
-
-func (c *cursor) stream(limit int) stream {
-	s := stream{plain: c.number(limit)}
-	n := c.number(s.plain)
-	if c.failed = c.failed || n > len(c.rest); !c.failed {
-		s.stored, c.rest = c.rest[:n], c.rest[n:]
-	}
-	return s
+func readStream(r *fields.Reader, limit int) stream {
+	plain := r.AtMost(limit)
+	return stream{plain, r.Take(uint64(r.AtMost(plain)))}
 }
 
 // Parse reads the body of a segment that has the given number of bases.
@@ -58,22 +39,22 @@ func Parse(body []byte, bases int) (*Body, error) {
 	if len(body) == 0 || body[0] != version {
 		return nil, fmt.Errorf("%w: its version is not %d", ErrCorrupt, version)
 	}
-	c := cursor{rest: body[1:]}
+	r := &fields.Reader{Rest: body[1:]}
 	b := &Body{bases: make([]int, bases)}
 	for i := range b.bases {
-		b.bases[i] = c.number(2*(MaxBaseBytes-b.baseBytes) + 1)
+		b.bases[i] = r.AtMost(2*(MaxBaseBytes-b.baseBytes) + 1)
 		b.baseBytes += b.bases[i] / 2
 	}
-	b.sizes = make([]int, c.number(MaxNames))
+	b.sizes = make([]int, r.AtMost(MaxNames))
 	for i := range b.sizes {
-		b.sizes[i] = c.number(min(chunk.MaxSize, MaxPlain-b.plain))
+		b.sizes[i] = r.AtMost(min(chunk.MaxSize, MaxPlain-b.plain))
 		b.plain += b.sizes[i]
 	}
-	b.steps, b.literals = c.stream(3*b.plain), c.stream(b.plain)
-	if c.failed {
+	b.steps, b.literals = readStream(r, 3*b.plain), readStream(r, b.plain)
+	if r.Bad {
 		return nil, fmt.Errorf("%w: it is cut short or past a limit", ErrCorrupt)
 	}
-	b.blocks = c.rest
+	b.blocks = r.Rest
 	count, plain, err := block.Measure(b.blocks)
 	if err != nil || count+len(b.sizes) > MaxNames || plain+b.plain > MaxPlain {
 		return nil, fmt.Errorf("%w: its blocks are damaged or past a limit", ErrCorrupt)

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 
-	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/fields"
 	"meshvault/internal/format/manifest"
 )
 
@@ -82,57 +82,25 @@ func appendItem(b []byte, it *Item) []byte {
 	return b
 }
 
-// fields reads a payload. Once it has run out it is bad, and yields zeros.
-type fields struct {
-	rest []byte
-	bad  bool
-}
-
-func (f *fields) more() bool { return len(f.rest) > 0 }
-
-// take returns n bytes, or if there are too few, enough zeros for any fixed field.
-func (f *fields) take(n uint64) []byte {
-	if n > uint64(len(f.rest)) {
-		f.rest, f.bad = nil, true
-		return make([]byte, chunk.NameSize)
-	}
-	taken := f.rest[:n]
-	f.rest = f.rest[n:]
-	return taken
-}
-
-func (f *fields) uvarint() uint64 {
-	v, n := binary.Uvarint(f.rest)
-	if n <= 0 {
-		f.rest, f.bad = nil, true
-		return 0
-	}
-	f.rest = f.rest[n:]
-	return v
-}
-
-func (f *fields) word() uint64     { return le.Uint64(f.take(8)) }
-func (f *fields) name() chunk.Name { return chunk.Name(f.take(chunk.NameSize)) }
-
 // decodePage returns a page's items, or none if it is malformed.
 func decodePage(page []byte) []Item {
-	f := fields{rest: page}
+	f := fields.Reader{Rest: page}
 	items := make([]Item, 0, min(pageItems, len(page)/48+1))
-	for f.more() {
-		it := Item{Name: string(f.take(f.uvarint())), ID: f.word(), Stamp: f.word()}
-		it.Size = f.uvarint()
-		if f.take(1)[0] != 0 {
-			it.Tree, it.Head = f.name(), le.Uint32(f.take(4))
+	for f.More() {
+		it := Item{Name: string(f.Counted()), ID: f.Uint64(), Stamp: f.Uint64()}
+		it.Size = f.Uvarint()
+		if f.Byte() != 0 {
+			it.Tree, it.Head = f.Name(), f.Uint32()
 		}
-		if f.take(1)[0] != 0 {
-			it.Folder = Ref(f.word())
+		if f.Byte() != 0 {
+			it.Folder = Ref(f.Uint64())
 		}
-		for n := f.uvarint(); n > 0 && !f.bad; n-- {
-			it.Extents = append(it.Extents, manifest.Extent{Name: f.name(), Size: f.uvarint(), Cut: le.Uint32(f.take(4))})
+		for n := f.Uvarint(); n > 0 && !f.Bad; n-- {
+			it.Extents = append(it.Extents, manifest.Extent{Name: f.Name(), Size: f.Uvarint(), Cut: f.Uint32()})
 		}
 		items = append(items, it)
 	}
-	if f.bad {
+	if f.Bad {
 		return nil
 	}
 	return items

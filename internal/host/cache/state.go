@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/fields"
 	"meshvault/internal/format/record"
 )
 
@@ -55,17 +56,17 @@ func openState(path string) *State {
 	if info, err := file.Stat(); err == nil {
 		_, _ = file.ReadAt(footer[:], info.Size()-int64(footerSize)) // a failure leaves no magic
 	}
-	summary := fields{rest: s.frame(Ref(le.Uint64(footer[:])))}
-	s.Snapshot, s.Root = record.ID(summary.name()), Ref(summary.word())
-	if string(footer[8:]) != magic || summary.bad {
+	summary := fields.Reader{Rest: s.frame(Ref(le.Uint64(footer[:])))}
+	s.Snapshot, s.Root = record.ID(summary.Name()), Ref(summary.Uint64())
+	if string(footer[8:]) != magic || summary.Bad {
 		s.Close()
 		return nil
 	}
 	s.moves = sync.OnceValue(func() []move {
-		moves := make([]move, 0, min(maxMoves, len(summary.rest)/8*movesPerFrame))
-		for summary.more() {
-			for f := (fields{rest: s.frame(Ref(summary.word()))}); f.more(); {
-				moves = append(moves, move{id: f.word(), page: Ref(f.word())})
+		moves := make([]move, 0, min(maxMoves, len(summary.Rest)/8*movesPerFrame))
+		for summary.More() {
+			for f := (fields.Reader{Rest: s.frame(Ref(summary.Uint64()))}); f.More(); {
+				moves = append(moves, move{id: f.Uint64(), page: Ref(f.Uint64())})
 			}
 		}
 		slices.SortFunc(moves, func(a, b move) int { return cmp.Compare(a.id, b.id) })
@@ -123,17 +124,17 @@ type Folder struct {
 // Folder returns the record at ref, which is empty if it can't be read.
 func (s *State) Folder(ref Ref) *Folder {
 	folder := &Folder{state: s}
-	f := fields{rest: s.frame(ref)}
-	if !f.more() {
+	f := fields.Reader{Rest: s.frame(ref)}
+	if !f.More() {
 		return folder
 	}
-	for n := f.uvarint(); n > 0 && !f.bad; n-- {
-		folder.pages = append(folder.pages, Ref(f.word()))
+	for n := f.Uvarint(); n > 0 && !f.Bad; n-- {
+		folder.pages = append(folder.pages, Ref(f.Uint64()))
 	}
-	folder.nodes = make(map[chunk.Name]Ref, len(f.rest)/(chunk.NameSize+8))
-	for f.more() {
-		name := f.name()
-		folder.nodes[name] = Ref(f.word())
+	folder.nodes = make(map[chunk.Name]Ref, len(f.Rest)/(chunk.NameSize+8))
+	for f.More() {
+		name := f.Name()
+		folder.nodes[name] = Ref(f.Uint64())
 	}
 	return folder
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/fields"
 	"meshvault/internal/format/pack"
 	"meshvault/internal/site/index/partition"
 	"meshvault/internal/site/packtable"
@@ -48,37 +49,8 @@ func appendPlace(buf []byte, p pack.Place) []byte {
 	return buf
 }
 
-// reader takes fields off a buffer. After a malformed one it yields zeros.
-type reader struct {
-	buf []byte
-	err error
-}
-
-func (r *reader) more() bool { return len(r.buf) > 0 }
-
-func (r *reader) number() uint64 {
-	v, n := binary.Uvarint(r.buf)
-	if n <= 0 {
-		r.buf, r.err = nil, errMalformed
-		return 0
-	}
-	r.buf = r.buf[n:]
-	return v
-}
-
-func (r *reader) bytes(n int) []byte {
-	if len(r.buf) < n {
-		r.buf, r.err = nil, errMalformed
-		return make([]byte, n)
-	}
-	taken := r.buf[:n]
-	r.buf = r.buf[n:]
-	return taken
-}
-
-func (r *reader) place() pack.Place {
-	frame := pack.Range{Offset: uint32(r.number()), Length: uint32(r.number())}
-	return pack.Place{Frame: frame, Ordinal: uint32(r.number()), Size: uint32(r.number())}
+func readPlace(r *fields.Reader) pack.Place {
+	return pack.Place{Frame: pack.Range{Offset: r.Uvarint32(), Length: r.Uvarint32()}, Ordinal: r.Uvarint32(), Size: r.Uvarint32()}
 }
 
 // Offer returns what a node that holds the given partitions must index of a
@@ -105,29 +77,33 @@ type offer struct {
 }
 
 func parseOffer(buf []byte) (o offer, err error) {
-	r := reader{buf: buf}
-	o.id, o.covers = pack.ID(r.bytes(len(o.id))), partition.Set(r.bytes(len(o.covers)))
-	for o.entries = r.buf; r.more(); r.place() {
-		r.bytes(chunk.NameSize)
+	r := &fields.Reader{Rest: buf}
+	r.Fill(o.id[:])
+	r.Fill(o.covers[:])
+	for o.entries = r.Rest; r.More(); readPlace(r) {
+		r.Take(chunk.NameSize)
 	}
-	return o, r.err
+	if r.Bad {
+		return offer{}, errMalformed
+	}
+	return o, nil
 }
 
 // parseAnswer decodes the locations of count names. For each name an answer has
 //
 //	(pack number uvarint | place) × copies | 0
 func parseAnswer(buf []byte, count int) ([][]Location, error) {
-	r, found := reader{buf: buf}, make([][]Location, count)
+	r, found := &fields.Reader{Rest: buf}, make([][]Location, count)
 	all := make([]Location, 0, max(len(buf)-count, 0)/8)
 	for i := range found {
 		first := len(all)
-		for n := r.number(); n != 0; n = r.number() {
-			all = append(all, Location{Pack: n, Place: r.place()})
+		for n := r.Uvarint(); n != 0; n = r.Uvarint() {
+			all = append(all, Location{Pack: n, Place: readPlace(r)})
 		}
 		found[i] = all[first:len(all):len(all)]
 	}
-	if r.more() {
+	if r.More() || r.Bad {
 		return nil, errMalformed
 	}
-	return found, r.err
+	return found, nil
 }

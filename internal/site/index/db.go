@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/fields"
 	"meshvault/internal/format/pack"
 	"meshvault/internal/site/index/partition"
 	"meshvault/internal/site/kv"
@@ -88,11 +89,12 @@ func openDB(fs vfs.FS, dir string, cacheSize int64, log *slog.Logger, corrupt fu
 // insert adds the entries of an offer that fall in the wanted partitions.
 func insert(batch *pebble.Batch, number packtable.Number, entries []byte, want *partition.Set) {
 	key := make([]byte, 0, prefixSize+binary.MaxVarintLen64)
-	for r := (reader{buf: entries}); r.more(); {
-		name, place := r.bytes(chunk.NameSize), r.buf
-		if r.place(); want.Has(partition.Of((*chunk.Name)(name))) {
+	for r := (&fields.Reader{Rest: entries}); r.More(); {
+		name := r.Take(chunk.NameSize)
+		place := r.Rest
+		if readPlace(r); want.Has(partition.Of((*chunk.Name)(name))) {
 			// A batch without an index fails only on being committed.
-			_ = batch.Set(binary.AppendUvarint(appendKey(key, name), number), place[:len(place)-len(r.buf)], nil)
+			_ = batch.Set(binary.AppendUvarint(appendKey(key, name), number), place[:len(place)-len(r.Rest)], nil)
 		}
 	}
 }

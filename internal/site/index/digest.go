@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/fields"
 	"meshvault/internal/site/index/partition"
 	"meshvault/internal/site/recent"
 )
@@ -46,9 +47,9 @@ func (ds *digests) note(batch *pebble.Batch) {
 			return
 		}
 		if kind == pebble.InternalKeyKindSet && key[0] == entryTag {
-			name, place := (*chunk.Name)(key[1:]), reader{buf: value}
+			name := (*chunk.Name)(key[1:])
 			number, _ := binary.Uvarint(key[prefixSize:])
-			ds[partition.Of(name)].add(name, Location{number, place.place()})
+			ds[partition.Of(name)].add(name, Location{number, readPlace(&fields.Reader{Rest: value})})
 		}
 	}
 }
