@@ -15,6 +15,9 @@
 // one listed after it was checked by the gate, which counts no condemned pack.
 // Nothing but the condemnation outlives a run, so a new leader starts afresh,
 // and an old one that has not noticed can do no harm.
+//
+// Between collections the leader has small packs merged (merge.go), which is
+// steps 3 and 5 with every chunk taken as live.
 package collect
 
 import (

@@ -99,21 +99,21 @@ func (t *task) survey(ctx context.Context, numbers []packtable.Number) (packs []
 }
 
 // trailers reads the packs' entries, several at a time, since each costs a seek and a round trip.
-func (t *task) trailers(ctx context.Context, numbers []packtable.Number) ([]contents, error) {
+func (c *Collector) trailers(ctx context.Context, numbers []packtable.Number) ([]contents, error) {
 	packs := make([]contents, len(numbers))
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(trailerReads)
 	for i, n := range numbers {
 		g.Go(func() (err error) {
-			packs[i].Pack = t.Store.Pack(n)
-			if packs[i].entries, err = t.Store.Entries(ctx, n); errors.Is(err, stripe.ErrLost) {
+			packs[i].Pack = c.Store.Pack(n)
+			if packs[i].entries, err = c.Store.Entries(ctx, n); errors.Is(err, stripe.ErrLost) {
 				return nil
 			}
 			return err
 		})
 	}
 	err := g.Wait()
-	return slices.DeleteFunc(packs, func(c contents) bool { return c.Pack == nil || len(c.entries) == 0 }), err
+	return slices.DeleteFunc(packs, func(p contents) bool { return p.Pack == nil || len(p.entries) == 0 }), err
 }
 
 // findDuplicates decides the fates of some live chunks, which are named by their places.
@@ -168,6 +168,14 @@ func (c *contents) findRepeats() {
 		}
 		seen[e.Name] = true
 	}
+}
+
+// plain returns the size of all the pack's chunks.
+func (c *contents) plain() (bytes uint64) {
+	for _, e := range c.entries {
+		bytes += uint64(e.Size)
+	}
+	return bytes
 }
 
 // weigh shares each block's bytes among its chunks by their plain sizes, and

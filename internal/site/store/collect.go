@@ -100,6 +100,18 @@ func (s *Store) Rewrite(ctx context.Context, packs []packtable.Number, keep func
 	return r.written, err
 }
 
+// mostPlain bounds what Rewrite puts in one pack, as it is before compression.
+const mostPlain = 4 * PackSize
+
+// Fill returns the share of one of Rewrite's packs that p would take, given the size of its chunks.
+func Fill(p *packtable.Pack, plain uint64) float64 {
+	fill := max(float64(p.Size)/PackSize, float64(plain)/mostPlain)
+	if p.Leans != nil {
+		return max(fill, float64(p.Chunks)/packPatches)
+	}
+	return fill
+}
+
 // rewriter fills one pack at a time.
 type rewriter struct {
 	store  *Store
@@ -131,7 +143,7 @@ func (r *rewriter) copyFrom(ctx context.Context, n packtable.Number, keep func(c
 	var part []chunk.Name
 	var plain uint32
 	for i, name := range names {
-		if presence[i].State == Weak {
+		if presence[i].State != Durable {
 			part, plain = append(part, name), plain+presence[i].Size
 		}
 		if len(part) > 0 && (plain >= 2*PackSize || i == len(names)-1) {
@@ -194,7 +206,7 @@ func (r *rewriter) copyChunks(ctx context.Context, names []chunk.Name, patches b
 }
 
 func (r *rewriter) add(ctx context.Context, b block.Block) error {
-	if r.size+pack.MaxSealedSize(b) > PackSize || r.plain > 4*PackSize {
+	if r.size+pack.MaxSealedSize(b) > PackSize || r.plain > mostPlain {
 		if err := r.flush(ctx); err != nil {
 			return err
 		}
