@@ -173,7 +173,7 @@ func (f *front) tryCommit(ctx context.Context, req *api.CommitRequest) (*api.Com
 	resp := &api.CommitResponse{}
 	var snapshot record.Snapshot
 	var baseRoot chunk.Name
-	err := f.current(ctx, func(r kv.Reader) error {
+	err := f.Group.Read(ctx, func(r kv.Reader) error {
 		e, _ := f.Catalog.ByKey(r, req.Key)
 		if s := e.Snapshot; e.Listed && s.Host == req.Host && s.Dataset == req.Dataset && s.Root == req.Root {
 			resp.Snapshot = new(f.describe(r, e))
@@ -197,7 +197,7 @@ func (f *front) tryCommit(ctx context.Context, req *api.CommitRequest) (*api.Com
 	}
 	inBase := newReach(f.Store.Nodes(), baseRoot)
 	proof, err := f.Gate.Check(ctx, gate.Check{
-		Root: req.Root, Base: req.Base, After: f.Group.Applied(), // current has just caught up
+		Root: req.Root, Base: req.Base, After: f.Group.Applied(), // Read has just caught up
 		Admit: func(ctx context.Context, name chunk.Name) (bool, error) {
 			if has, err := sent.has(name); has || err != nil {
 				return has, err

@@ -87,15 +87,6 @@ func mayKnow(ctx context.Context, e catalog.Entry) bool {
 	return err == nil
 }
 
-// current runs read on a state that holds all that the site has confirmed.
-func (f *front) current(ctx context.Context, read func(r kv.Reader) error) error {
-	_, err := f.Group.Barrier(ctx)
-	if err == nil {
-		f.Group.View(func(r kv.Reader, _ consensus.Position) { err = read(r) })
-	}
-	return err
-}
-
 // listed returns a snapshot that is whole at this site. To a host, another
 // host's snapshot looks like one that does not exist.
 func (f *front) listed(ctx context.Context, id record.ID) (e catalog.Entry, err error) {
@@ -107,7 +98,7 @@ func (f *front) listed(ctx context.Context, id record.ID) (e catalog.Entry, err 
 	}
 	f.Group.View(func(r kv.Reader, _ consensus.Position) { err = look(r) })
 	if err != nil {
-		err = f.current(ctx, look)
+		err = f.Group.Read(ctx, look)
 	}
 	return e, err
 }

@@ -40,7 +40,7 @@ func (f *front) snapshots(ctx context.Context, req *api.SnapshotsRequest) (*api.
 		return nil, err
 	}
 	resp := &api.SnapshotsResponse{}
-	return resp, f.current(ctx, func(r kv.Reader) error {
+	return resp, f.Group.Read(ctx, func(r kv.Reader) error {
 		for e := range f.Catalog.Visible(r, host, req.Dataset, req.After) {
 			if !mayKnow(ctx, e) {
 				continue // the cursor is the caller's to choose
@@ -61,7 +61,7 @@ func (f *front) resolve(ctx context.Context, req *api.ResolveRequest) (*api.Reso
 	}
 	req.Host = host
 	resp := &api.ResolveResponse{}
-	return resp, f.current(ctx, func(r kv.Reader) error {
+	return resp, f.Group.Read(ctx, func(r kv.Reader) error {
 		find := f.byPrefix
 		if req.Spec == api.Latest {
 			find = f.latest

@@ -8,6 +8,7 @@ import (
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/kv"
 	"meshvault/internal/trust"
+	"meshvault/internal/wait"
 )
 
 // nodeRefresh is how long a revoked node may go on being served.
@@ -18,7 +19,7 @@ const nodeRefresh = 500 * time.Millisecond
 func (s *Service) Check(id trust.Identity) error {
 	state := api.CredentialValid
 	if id.Role != trust.Node {
-		s.view(func(r kv.Reader) { state = s.register.State(r, s.register.recordOf(r, id), time.Now()) })
+		s.group.Look(func(r kv.Reader) { state = s.register.State(r, s.register.recordOf(r, id), time.Now()) })
 	} else if (*s.revokedNodes.Load())[id.Issuer] {
 		state = api.CredentialRevoked
 	}
@@ -35,16 +36,9 @@ func (s *Service) Check(id trust.Identity) error {
 // Run follows the revocations of nodes until ctx ends. It also registers this
 // node's authority, so that it can be revoked by name once the node is gone.
 func (s *Service) Run(ctx context.Context) {
-	ticker := time.NewTicker(nodeRefresh)
-	defer ticker.Stop()
-	for registered := false; ; {
+	for registered, more := false, true; more; more = wait.Sleep(ctx, nodeRefresh) {
 		s.copyRevokedNodes()
 		registered = registered || (s.group.Ready() && s.registerSelf(ctx) == nil)
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return
-		}
 	}
 }
 
@@ -52,7 +46,7 @@ func (s *Service) registerSelf(ctx context.Context) error {
 	self := s.creds.Identity()
 	c := api.Credential{Role: trust.Node, Name: self.Name, Key: self.Issuer, Site: self.Site, Issued: time.Now().UTC()}
 	var known bool
-	s.view(func(r kv.Reader) { _, known = s.register.lookup(r, c) })
+	s.group.Look(func(r kv.Reader) { _, known = s.register.lookup(r, c) })
 	if known {
 		return nil
 	}
@@ -64,7 +58,7 @@ func (s *Service) registerSelf(ctx context.Context) error {
 
 func (s *Service) copyRevokedNodes() {
 	revoked := map[trust.Fingerprint]bool{}
-	s.view(func(r kv.Reader) {
+	s.group.Look(func(r kv.Reader) {
 		for setting := range s.register.Catalog.Settings(r, revokedNodeTopic) {
 			revoked[trust.Fingerprint(setting.Key)] = true
 		}

@@ -46,10 +46,6 @@ func New(group *consensus.Group, register Register, creds *trust.Credentials, mu
 	return s
 }
 
-func (s *Service) view(read func(kv.Reader)) {
-	s.group.View(func(r kv.Reader, _ consensus.Position) { read(r) })
-}
-
 func (s *Service) issue(ctx context.Context, req *api.IssueRequest) (*api.IssueResponse, error) {
 	caller := rpc.Caller(ctx)
 	if err := checkIssue(caller, req); err != nil {
@@ -109,7 +105,7 @@ func (s *Service) sign(ctx context.Context, action string, c api.Credential, lif
 		return nil, err
 	}
 	resp := &api.IssueResponse{Chain: chain}
-	s.view(func(r kv.Reader) {
+	s.group.Look(func(r kv.Reader) {
 		for _, site := range s.register.Catalog.Members(r) {
 			resp.Sites = append(resp.Sites, api.SiteNodes{Name: site.Name, Nodes: site.Nodes})
 		}
@@ -126,13 +122,11 @@ func (s *Service) revoke(ctx context.Context, req *api.RevokeRequest) (*api.Revo
 	if (req.Key == "" && (req.Role == "" || req.Name == "")) || (req.Key != "" && !req.Key.Valid()) {
 		return nil, rpc.Errorf(rpc.Invalid, "name a role and a holder, or a key of 32 hexadecimal digits")
 	}
-	if _, err := s.group.Barrier(ctx); err != nil {
-		return nil, err
-	}
 	var targets []api.Credential
-	var err error
-	s.view(func(r kv.Reader) { targets, err = s.register.targets(r, rpc.Caller(ctx), req) })
-	if err != nil {
+	if err := s.group.Read(ctx, func(r kv.Reader) (err error) {
+		targets, err = s.register.targets(r, rpc.Caller(ctx), req)
+		return err
+	}); err != nil {
 		return nil, err
 	}
 	for batch := range slices.Chunk(targets, revocationsAtOnce) {
@@ -151,7 +145,7 @@ func (s *Service) list(ctx context.Context, req *api.CredentialsRequest) (*api.C
 		return nil, err
 	}
 	var resp api.CredentialsResponse
-	s.view(func(r kv.Reader) {
+	s.group.Look(func(r kv.Reader) {
 		for c := range s.register.Credentials(r, req.Role, req.Name, req.After) {
 			c.State = s.register.State(r, c, time.Now())
 			if resp.Credentials = append(resp.Credentials, c); len(resp.Credentials) == pageSize {

@@ -113,7 +113,7 @@ func New(group *consensus.Group, cat *catalog.Catalog, mux *rpc.Mux, log *slog.L
 // Record returns once the event is durable at this site.
 func (l *Log) Record(ctx context.Context, e Event) error {
 	var repeats bool
-	l.group.View(func(r kv.Reader, _ consensus.Position) { repeats = e.repeats(r) })
+	l.group.Look(func(r kv.Reader) { repeats = e.repeats(r) })
 	if repeats {
 		return nil
 	}
@@ -131,7 +131,7 @@ func (l *Log) List(ctx context.Context, req *api.AuditRequest) (*api.AuditRespon
 		topic = hostsTopic
 	}
 	var resp api.AuditResponse
-	l.group.View(func(r kv.Reader, _ consensus.Position) {
+	l.group.Look(func(r kv.Reader) {
 		size := 0
 		for event := range l.catalog.Events(r, topic, req.After) {
 			var entry api.AuditEntry

@@ -11,7 +11,6 @@ import (
 	"meshvault/internal/api"
 	"meshvault/internal/format/record"
 	"meshvault/internal/rpc"
-	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/kv"
 	"meshvault/internal/trust"
 )
@@ -67,7 +66,7 @@ func (l *Log) RecordRead(ctx context.Context, id record.ID) error {
 		return nil
 	}
 	detail := id.String()
-	l.group.View(func(r kv.Reader, _ consensus.Position) {
+	l.group.Look(func(r kv.Reader) {
 		if entry, ok := l.catalog.Lookup(r, id); ok {
 			detail += fmt.Sprintf(" of %s/%s", entry.Snapshot.Host, entry.Snapshot.Dataset)
 		}

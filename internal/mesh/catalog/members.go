@@ -55,6 +55,14 @@ func (c *Catalog) Members(r kv.Reader) []Member {
 	return slices.DeleteFunc(c.Sites(r), func(m Member) bool { return m.Retired && m.Name != c.Site })
 }
 
+// MemberNames returns the names of Members.
+func (c *Catalog) MemberNames(r kv.Reader) (names []string) {
+	for _, m := range c.Members(r) {
+		names = append(names, m.Name)
+	}
+	return names
+}
+
 // Retired returns the set of retired sites, which may include this one.
 func (c *Catalog) Retired(r kv.Reader) map[string]bool {
 	retired := map[string]bool{}

@@ -6,7 +6,6 @@ package expiry
 
 import (
 	"cmp"
-	"context"
 	"log/slog"
 	"sync"
 	"time"
@@ -101,17 +100,4 @@ func newCommands(c *catalog.Catalog) commands {
 		join:   consensus.Change("catalog.join", func(tx kv.Tx, site *record.Site) error { return c.Join(tx, *site) }),
 		retire: consensus.Change("catalog.retire", func(tx kv.Tx, sites *[]string) error { return c.Retire(tx, *sites...) }),
 	}
-}
-
-func (e *Expiry) view(read func(kv.Reader)) {
-	e.config.Group.View(func(r kv.Reader, _ consensus.Position) { read(r) })
-}
-
-// read is view, as of no earlier than the call.
-func (e *Expiry) read(ctx context.Context, read func(kv.Reader)) error {
-	if _, err := e.config.Group.Barrier(ctx); err != nil {
-		return err
-	}
-	e.view(read)
-	return nil
 }

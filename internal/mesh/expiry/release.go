@@ -31,12 +31,13 @@ const (
 func (e *Expiry) Run(ctx context.Context) { e.config.Group.WhileLeader(ctx, e.lead) }
 
 func (e *Expiry) lead(ctx context.Context) {
-	var base time.Duration
-	for e.read(ctx, func(r kv.Reader) { base = e.config.Catalog.Elapsed(r) }) != nil {
+	for _, err := e.config.Group.Barrier(ctx); err != nil; _, err = e.config.Group.Barrier(ctx) {
 		if !wait.Sleep(ctx, breather) {
 			return
 		}
 	}
+	var base time.Duration
+	e.config.Group.Look(func(r kv.Reader) { base = e.config.Catalog.Elapsed(r) })
 	for began := time.Now(); ; {
 		changed, step := e.config.Group.Changed(), time.Now()
 		idle, err := e.step(ctx, base+time.Since(began))
@@ -56,7 +57,7 @@ func (e *Expiry) lead(ctx context.Context) {
 func (e *Expiry) step(ctx context.Context, now time.Duration) (time.Duration, error) {
 	c, trash := e.config.Catalog, e.config.Trash
 	var nextTick time.Duration
-	e.view(func(r kv.Reader) {
+	e.config.Group.Look(func(r kv.Reader) {
 		last := c.Elapsed(r)
 		nextTick = last + maxTick
 		if due, waiting := c.NextTick(r, trash); waiting {
@@ -79,7 +80,7 @@ func (e *Expiry) step(ctx context.Context, now time.Duration) (time.Duration, er
 func (e *Expiry) releaseDue(ctx context.Context) (bool, error) {
 	var due []record.Dot
 	var untidy bool
-	e.view(func(r kv.Reader) { due, untidy = e.config.Catalog.Due(r, e.config.Trash), e.config.Catalog.Untidy(r) })
+	e.config.Group.Look(func(r kv.Reader) { due, untidy = e.config.Catalog.Due(r, e.config.Trash), e.config.Catalog.Untidy(r) })
 	if len(due) > 0 {
 		_, err := e.commands.release.Propose(ctx, e.config.Group, &releaseRequest{Lives: due, Trash: e.config.Trash})
 		return true, err
@@ -114,7 +115,7 @@ func (e *Expiry) ReleaseNow(ctx context.Context) ([]api.Holdback, error) {
 		case busy:
 		case time.Now().After(deadline) || !e.expects(reachable):
 			var held []api.Holdback
-			e.view(func(r kv.Reader) { held = e.countHoldbacks(r) })
+			e.config.Group.Look(func(r kv.Reader) { held = e.countHoldbacks(r) })
 			return held, nil
 		case !wait.Sleep(ctx, breather) || !wait.Nap(ctx, time.Until(deadline), changed):
 			return nil, ctx.Err()
@@ -124,12 +125,8 @@ func (e *Expiry) ReleaseNow(ctx context.Context) ([]api.Holdback, error) {
 
 // reachAll fetches the latest from the members, and returns this site and those that answered.
 func (e *Expiry) reachAll(ctx context.Context) ([]string, error) {
-	var members []string
-	if err := e.read(ctx, func(r kv.Reader) {
-		for _, m := range e.config.Catalog.Members(r) {
-			members = append(members, m.Name)
-		}
-	}); err != nil {
+	members, err := e.members(ctx)
+	if err != nil {
 		return nil, err
 	}
 	return append(e.reach(ctx, members), e.config.Catalog.Site), nil
@@ -144,7 +141,7 @@ func (e *Expiry) reach(ctx context.Context, sites []string) []string {
 // expects reports whether a snapshot that has served its time in this site's
 // trash waits for one of the given sites.
 func (e *Expiry) expects(sites []string) (expected bool) {
-	e.view(func(r kv.Reader) {
+	e.config.Group.Look(func(r kv.Reader) {
 		for t := range e.config.Catalog.Trash(r, e.config.Trash, nil) {
 			if (t.Obstacle == "" || t.Obstacle == catalog.NotSynced) &&
 				slices.ContainsFunc(t.WaitingFor, func(site string) bool { return slices.Contains(sites, site) }) {

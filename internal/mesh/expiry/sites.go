@@ -26,7 +26,7 @@ func (e *Expiry) listSites(ctx context.Context, _ *rpc.Empty) (*api.SitesRespons
 	}
 	c := e.config.Catalog
 	resp := &api.SitesResponse{Site: c.Site}
-	return resp, e.read(ctx, func(r kv.Reader) {
+	return resp, e.config.Group.Read(ctx, func(r kv.Reader) error {
 		resp.Unsynced = append([]string{}, c.Unsynced(r)...)
 		holdbacks := e.Holdbacks(r)
 		for _, m := range c.Sites(r) {
@@ -46,7 +46,17 @@ func (e *Expiry) listSites(ctx context.Context, _ *rpc.Empty) (*api.SitesRespons
 			}
 			resp.Sites = append(resp.Sites, site)
 		}
+		return nil
 	})
+}
+
+// members returns the names of the mesh's members, as of no earlier than the call.
+func (e *Expiry) members(ctx context.Context) (names []string, err error) {
+	err = e.config.Group.Read(ctx, func(r kv.Reader) error {
+		names = e.config.Catalog.MemberNames(r)
+		return nil
+	})
+	return names, err
 }
 
 func (e *Expiry) addSite(ctx context.Context, site *record.Site) (*rpc.Empty, error) {
@@ -55,16 +65,11 @@ func (e *Expiry) addSite(ctx context.Context, site *record.Site) (*rpc.Empty, er
 }
 
 func (e *Expiry) retireSites(ctx context.Context, req *api.RetireRequest) (*rpc.Empty, error) {
-	var members []string
-	if err := e.read(ctx, func(r kv.Reader) {
-		for _, m := range e.config.Catalog.Members(r) {
-			if slices.Contains(req.Sites, m.Name) {
-				members = append(members, m.Name)
-			}
-		}
-	}); err != nil {
+	members, err := e.members(ctx)
+	if err != nil {
 		return nil, err
 	}
+	members = slices.DeleteFunc(members, func(name string) bool { return !slices.Contains(req.Sites, name) })
 	if alive := e.reach(ctx, members); len(alive) > 0 && !req.Force {
 		return nil, rpc.Errorf(rpc.Conflict, "%s still answers, so it is not gone: "+
 			"let the other sites copy its snapshots and stop it, or add --force", strings.Join(alive, ", "))
@@ -75,15 +80,16 @@ func (e *Expiry) retireSites(ctx context.Context, req *api.RetireRequest) (*rpc.
 
 func (e *Expiry) lost(ctx context.Context, req *api.LostRequest) (*api.LostResponse, error) {
 	resp := &api.LostResponse{}
-	return resp, e.read(ctx, func(r kv.Reader) {
+	return resp, e.config.Group.Read(ctx, func(r kv.Reader) error {
 		for entry := range e.config.Catalog.Pending(r, req.After) {
 			if !entry.Lost() {
 				continue
 			}
 			if resp.Snapshots = append(resp.Snapshots, api.BriefOf(entry.ID, &entry.Snapshot)); len(resp.Snapshots) == page {
 				resp.Next = entry.Seq
-				return
+				return nil
 			}
 		}
+		return nil
 	})
 }

@@ -1,7 +1,6 @@
 package expiry
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -56,7 +55,7 @@ func checkCount(n int) error {
 func (e *Expiry) awaitSync(ctx context.Context, except int) {
 	for deadline := time.Now().Add(syncTime); time.Now().Before(deadline); {
 		changed, synced := e.config.Group.Changed(), false
-		e.view(func(r kv.Reader) {
+		e.config.Group.Look(func(r kv.Reader) {
 			synced = e.config.Catalog.Founders(r) == nil && len(e.config.Catalog.Unsynced(r)) <= except
 		})
 		if synced || !wait.Nap(ctx, time.Until(deadline), changed) {
@@ -66,17 +65,16 @@ func (e *Expiry) awaitSync(ctx context.Context, except int) {
 }
 
 func (e *Expiry) identify(ctx context.Context, req *api.IdentifyRequest) (*api.IDs, error) {
-	refusal := checkCount(len(req.Prefixes))
-	found := &api.IDs{IDs: make([]record.ID, len(req.Prefixes))}
-	err := e.read(ctx, func(r kv.Reader) {
-		for i := 0; i < len(req.Prefixes) && refusal == nil; i++ {
-			found.IDs[i], refusal = e.identifyOne(r, req.Prefixes[i])
-		}
-	})
-	if err != nil {
+	if err := checkCount(len(req.Prefixes)); err != nil {
 		return nil, err
 	}
-	return found, refusal
+	found := &api.IDs{IDs: make([]record.ID, len(req.Prefixes))}
+	return found, e.config.Group.Read(ctx, func(r kv.Reader) (err error) {
+		for i := 0; i < len(req.Prefixes) && err == nil; i++ {
+			found.IDs[i], err = e.identifyOne(r, req.Prefixes[i])
+		}
+		return err
+	})
 }
 
 // minPrefix keeps a stray short argument from naming a snapshot.
@@ -102,7 +100,7 @@ func (e *Expiry) identifyOne(r kv.Reader, prefix string) (record.ID, error) {
 
 func (e *Expiry) trash(ctx context.Context, req *api.SnapshotsRequest) (*api.TrashResponse, error) {
 	resp := &api.TrashResponse{}
-	return resp, e.read(ctx, func(r kv.Reader) {
+	return resp, e.config.Group.Read(ctx, func(r kv.Reader) error {
 		for t := range e.config.Catalog.Trash(r, e.config.Trash, req.After) {
 			if req.Host != "" && req.Host != t.Snapshot.Host || req.Dataset != "" && req.Dataset != t.Snapshot.Dataset {
 				continue
@@ -110,9 +108,10 @@ func (e *Expiry) trash(ctx context.Context, req *api.SnapshotsRequest) (*api.Tra
 			resp.Snapshots = append(resp.Snapshots, describe(t))
 			if len(resp.Snapshots) == page {
 				resp.Next = t.Position
-				return
+				return nil
 			}
 		}
+		return nil
 	})
 }
 
@@ -126,17 +125,20 @@ func describe(t catalog.Trashed) api.Trashed {
 // emptyTrash releases snapshots as if this site's trash period were zero. Every
 // other obstacle stands, and so does every other site's period.
 func (e *Expiry) emptyTrash(ctx context.Context, req *api.IDs) (*api.EmptyTrashResponse, error) {
-	c, refusal := e.config.Catalog, checkCount(len(req.IDs))
-	if refusal != nil {
-		return nil, refusal
+	if err := checkCount(len(req.IDs)); err != nil {
+		return nil, err
 	}
+	c := e.config.Catalog
 	// The snapshots may have been forgotten, or undeleted, elsewhere a moment ago.
 	if _, err := e.reachAll(ctx); err != nil {
 		return nil, err
 	}
 	var lives []record.Dot
-	if err := e.read(ctx, func(r kv.Reader) { lives, refusal = c.Expiries(r, req.IDs) }); err != nil || refusal != nil {
-		return nil, cmp.Or(err, refusal)
+	if err := e.config.Group.Read(ctx, func(r kv.Reader) (err error) {
+		lives, err = c.Expiries(r, req.IDs)
+		return err
+	}); err != nil {
+		return nil, err
 	}
 	if _, err := e.commands.release.Propose(ctx, e.config.Group, &releaseRequest{Lives: lives}); err != nil {
 		return nil, err
@@ -145,11 +147,12 @@ func (e *Expiry) emptyTrash(ctx context.Context, req *api.IDs) (*api.EmptyTrashR
 	for _, id := range req.IDs {
 		asked[id] = true
 	}
-	return resp, e.read(ctx, func(r kv.Reader) {
+	return resp, e.config.Group.Read(ctx, func(r kv.Reader) error {
 		for t := range c.Trash(r, 0, nil) {
 			if asked[t.ID] && !t.Released {
 				resp.Kept = append(resp.Kept, describe(t))
 			}
 		}
+		return nil
 	})
 }

@@ -128,7 +128,7 @@ func (s *Service) weigh(_ context.Context, req *api.NodeName) (*api.NodeLoad, er
 
 func (s *Service) load(m consensus.Member) *api.NodeLoad {
 	load := &api.NodeLoad{Name: m.Name, Draining: m.Draining}
-	s.Group.View(func(r kv.Reader, _ consensus.Position) {
+	s.Group.Look(func(r kv.Reader) {
 		for _, g := range packtable.Groups(r) {
 			if slices.Contains(g.Shape.Holders, m.ID) {
 				load.Packs += g.Packs
@@ -182,7 +182,7 @@ func (s *Service) publish(ctx context.Context) error {
 		addrs = append(addrs, m.Addr)
 	}
 	var known catalog.Setting
-	s.Group.View(func(r kv.Reader, _ consensus.Position) {
+	s.Group.Look(func(r kv.Reader) {
 		known, _ = s.Catalog.Setting(r, catalog.NodesTopic, s.Catalog.Site)
 	})
 	if now := strings.Join(addrs, " "); string(known.Value) != now {

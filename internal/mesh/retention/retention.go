@@ -84,7 +84,7 @@ func (t *Retention) lead(ctx context.Context) {
 		}
 		var version uint64
 		var due bool
-		t.config.Group.View(func(r kv.Reader, _ consensus.Position) {
+		t.config.Group.Look(func(r kv.Reader) {
 			members := c.Members(r)
 			// A site that is not synced may have been rolled back to policies long replaced.
 			version, due = c.Version(r), len(members) > 0 && members[0].Name == c.Site && len(c.Unsynced(r)) == 0
@@ -148,7 +148,7 @@ func (t *Retention) plan(ctx context.Context, req *api.PlanRequest) (*api.PlanRe
 	}
 	c, resp := t.config.Catalog, &api.PlanResponse{}
 	var displaced []catalog.Displacement
-	err = t.read(ctx, func(r kv.Reader) error {
+	err = t.config.Group.Read(ctx, func(r kv.Reader) error {
 		p, err := t.planner(r, req, now)
 		if err != nil || len(p.policies) == 0 {
 			return err
@@ -189,13 +189,4 @@ func (t *Retention) meshTime(ctx context.Context) (time.Time, error) {
 	}
 	slices.Sort(ahead)
 	return clock.Now().Add(ahead[(len(ahead)-1)/2]), err
-}
-
-// read runs f on the state as of no earlier than the call.
-func (t *Retention) read(ctx context.Context, f func(kv.Reader) error) error {
-	_, err := t.config.Group.Barrier(ctx)
-	if err == nil {
-		t.config.Group.View(func(r kv.Reader, _ consensus.Position) { err = f(r) })
-	}
-	return err
 }

@@ -46,12 +46,9 @@ func (t *Retention) planner(r kv.Reader, req *api.PlanRequest, now time.Time) (*
 	if err != nil {
 		return nil, err
 	}
-	p := &planner{now: now, elapsed: t.config.Catalog.Elapsed(r)}
+	p := &planner{members: t.config.Catalog.MemberNames(r), now: now, elapsed: t.config.Catalog.Elapsed(r)}
 	if p.zone, err = loadZone(all.Zone); err != nil {
 		return nil, err
-	}
-	for _, m := range t.config.Catalog.Members(r) {
-		p.members = append(p.members, m.Name)
 	}
 	if req.Without != "" {
 		if err := t.exists(r, req.Without); err != nil {
@@ -127,7 +124,7 @@ func (t *Retention) exists(r kv.Reader, name string) error {
 }
 
 func (t *Retention) list(ctx context.Context, _ *rpc.Empty) (all *api.Policies, err error) {
-	err = t.read(ctx, func(r kv.Reader) error {
+	err = t.config.Group.Read(ctx, func(r kv.Reader) error {
 		all, err = t.stored(r)
 		return err
 	})
@@ -135,7 +132,7 @@ func (t *Retention) list(ctx context.Context, _ *rpc.Empty) (all *api.Policies, 
 }
 
 func (t *Retention) set(ctx context.Context, req *api.SetPolicyRequest) (*rpc.Empty, error) {
-	if err := t.read(ctx, func(r kv.Reader) error { return t.vet(r, req) }); err != nil {
+	if err := t.config.Group.Read(ctx, func(r kv.Reader) error { return t.vet(r, req) }); err != nil {
 		return nil, err
 	}
 	value, err := json.Marshal(req.Policy)
@@ -146,7 +143,7 @@ func (t *Retention) set(ctx context.Context, req *api.SetPolicyRequest) (*rpc.Em
 }
 
 func (t *Retention) remove(ctx context.Context, req *api.PolicyName) (*rpc.Empty, error) {
-	if err := t.read(ctx, func(r kv.Reader) error { return t.exists(r, req.Name) }); err != nil {
+	if err := t.config.Group.Read(ctx, func(r kv.Reader) error { return t.exists(r, req.Name) }); err != nil {
 		return nil, err
 	}
 	return &rpc.Empty{}, t.config.Gossip.Set(ctx, policyTopic, req.Name, nil)

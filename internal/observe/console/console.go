@@ -16,7 +16,6 @@ import (
 	"meshvault/internal/observe/report"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/consensus"
-	"meshvault/internal/site/kv"
 	"meshvault/internal/site/store"
 	"meshvault/internal/trust"
 )
@@ -79,10 +78,6 @@ func Serve(config Config) {
 	} {
 		c.Mux.HandlePage(pattern, sameOrigin.Handler(c.handler(page)))
 	}
-}
-
-func (c *console) view(read func(kv.Reader)) {
-	c.Group.View(func(r kv.Reader, _ consensus.Position) { read(r) })
 }
 
 func (c *console) handler(page func(*visit) error) http.HandlerFunc {

@@ -51,7 +51,7 @@ func (c *console) find(ctx context.Context, v *visit) (p place, err error) {
 	if err != nil {
 		return p, rpc.Errorf(rpc.Invalid, "%w", err)
 	}
-	c.view(func(r kv.Reader) { p.Snapshot, _ = c.Catalog.Lookup(r, id) })
+	c.Group.Look(func(r kv.Reader) { p.Snapshot, _ = c.Catalog.Lookup(r, id) })
 	if !p.Snapshot.Visible() {
 		return p, rpc.Errorf(rpc.NotFound, "site %s does not list snapshot %s", c.Catalog.Site, id.Short())
 	}

@@ -80,7 +80,7 @@ func (c *console) dataset(v *visit) error {
 	}
 	var lines lanes
 	known := 0
-	c.view(func(r kv.Reader) {
+	c.Group.Look(func(r kv.Reader) {
 		p.Heads = c.Catalog.Heads(r, p.Host, p.Dataset)
 		for e := range c.Catalog.Dataset(r, p.Host, p.Dataset) {
 			row := lines.place(e.ID, e.Ancestors)

@@ -141,7 +141,7 @@ func (c *console) holder(secret string, ticket bool) (trust.Identity, error) {
 	var p pass
 	var ok bool
 	now := time.Now()
-	c.view(func(r kv.Reader) { p, ok = loadPass(r, digestOf(secret), ticket, now) })
+	c.Group.Look(func(r kv.Reader) { p, ok = loadPass(r, digestOf(secret), ticket, now) })
 	switch {
 	case !ok && ticket:
 		return trust.Identity{}, errSpent()

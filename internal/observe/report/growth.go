@@ -53,7 +53,7 @@ func (s *Service) Run(ctx context.Context) {
 	s.Group.WhileLeader(ctx, func(ctx context.Context) {
 		for ctx.Err() == nil {
 			var samples []sample
-			s.Group.View(func(r kv.Reader, _ consensus.Position) { samples = loadSamples(r) })
+			s.Group.Look(func(r kv.Reader) { samples = loadSamples(r) })
 			if now := clock.Now(); due(samples, now) && s.Group.Ready() {
 				_, _ = sampleCommand.Propose(ctx, s.Group, &sample{now, s.StoredBytes()}) // It is still due in a minute.
 			}
@@ -78,7 +78,7 @@ func dailyGrowth(samples []sample, present sample) (bytes float64, known bool) {
 // Growth is the status Section on how fast the disks fill. It must follow status.Storage.
 func Growth(group *consensus.Group) status.Section {
 	return func(_ context.Context, s *api.SiteStatus) error {
-		group.View(func(r kv.Reader, _ consensus.Position) { forecast(s, loadSamples(r), clock.Now()) })
+		group.Look(func(r kv.Reader) { forecast(s, loadSamples(r), clock.Now()) })
 		return nil
 	}
 }

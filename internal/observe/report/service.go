@@ -51,7 +51,7 @@ func New(config Config) *Service {
 	})
 	api.Expectations.Handle(s.Mux, func(ctx context.Context, _ *rpc.Empty) (all *[]api.Expectation, err error) {
 		if _, err = s.Group.Barrier(ctx); err == nil {
-			s.Group.View(func(r kv.Reader, _ consensus.Position) { all = new([]api.Expectation(loadExpectations(s.Catalog, r))) })
+			s.Group.Look(func(r kv.Reader) { all = new([]api.Expectation(loadExpectations(s.Catalog, r))) })
 		}
 		return all, err
 	})
@@ -67,7 +67,7 @@ func (s *Service) Hosts(maxAge time.Duration) *api.HostSurvey {
 	defer s.mu.Unlock()
 	if s.survey == nil || s.begun.Before(oldest) {
 		s.begun = time.Now()
-		s.Group.View(func(r kv.Reader, _ consensus.Position) { s.survey = Survey(s.Catalog, r, clock.Now().UTC()) })
+		s.Group.Look(func(r kv.Reader) { s.survey = Survey(s.Catalog, r, clock.Now().UTC()) })
 	}
 	return s.survey
 }

@@ -9,7 +9,6 @@ import (
 	"meshvault/internal/api"
 	"meshvault/internal/mesh/catalog"
 	"meshvault/internal/rpc"
-	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/kv"
 )
 
@@ -28,7 +27,7 @@ var askStatus = rpc.Method[rpc.Empty, api.SiteStatus]{Path: "/report/1/status", 
 func (s *Service) sites(ctx context.Context) []api.SiteReport {
 	own := s.Status.Report(ctx)
 	var members []catalog.Member
-	s.Group.View(func(r kv.Reader, _ consensus.Position) { members = s.Catalog.Members(r) })
+	s.Group.Look(func(r kv.Reader) { members = s.Catalog.Members(r) })
 
 	reports := make([]api.SiteReport, len(members))
 	var asking sync.WaitGroup

@@ -22,7 +22,7 @@ const clockTolerance = 5 * time.Minute
 func Catalog(group *consensus.Group, cat *catalog.Catalog, links *gossip.Gossip, trash *expiry.Expiry) Section {
 	return func(ctx context.Context, s *api.SiteStatus) error {
 		var retired map[string]bool
-		group.View(func(r kv.Reader, _ consensus.Position) {
+		group.Look(func(r kv.Reader) {
 			retired = cat.Retired(r)
 			counts := cat.Counts(r)
 			s.Snapshots = api.SnapshotCounts{Listed: counts.Visible, Pending: counts.Pending, Trashed: counts.Trashed}

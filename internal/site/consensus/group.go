@@ -155,6 +155,18 @@ func (g *Group) View(read func(r kv.Reader, at Position)) {
 	read(stateAt{reader{snapshot}, &g.disk.hot, at}, at)
 }
 
+// Look is View for a reader that needs no position.
+func (g *Group) Look(read func(kv.Reader)) { g.View(func(r kv.Reader, _ Position) { read(r) }) }
+
+// Read is Look at a state that holds all that was committed when it was called.
+func (g *Group) Read(ctx context.Context, read func(kv.Reader) error) error {
+	_, err := g.Barrier(ctx)
+	if err == nil {
+		g.Look(func(r kv.Reader) { err = read(r) })
+	}
+	return err
+}
+
 // Applied returns the position of this node's state.
 func (g *Group) Applied() Position { return g.state.head.Load().applied.Index }
 

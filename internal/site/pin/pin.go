@@ -16,6 +16,7 @@ import (
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/kv"
+	"meshvault/internal/wait"
 )
 
 const (
@@ -113,18 +114,11 @@ func Commands() []consensus.AnyCommand { return []consensus.AnyCommand{Renew, En
 func Expire(ctx context.Context, group *consensus.Group) {
 	group.WhileLeader(ctx, func(ctx context.Context) {
 		var watched watch
-		tick := time.NewTicker(Lease / 10)
-		defer tick.Stop()
-		for {
-			select {
-			case <-ctx.Done():
-				return
-			case now := <-tick.C:
-				var pins []Pin
-				group.View(func(r kv.Reader, _ consensus.Position) { pins = All(r) })
-				if stale := watched.stale(now, pins); len(stale) > 0 {
-					_, _ = End.Propose(ctx, group, &stale) // the next tick tries again
-				}
+		for wait.Sleep(ctx, Lease/10) {
+			var pins []Pin
+			group.Look(func(r kv.Reader) { pins = All(r) })
+			if stale := watched.stale(time.Now(), pins); len(stale) > 0 {
+				_, _ = End.Propose(ctx, group, &stale) // the next turn tries again
 			}
 		}
 	})
