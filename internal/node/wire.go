@@ -109,9 +109,8 @@ func (n *node) wire() error {
 	front.Serve(front.Config{
 		Group: group, Store: chunks, Catalog: cat, Gate: listing, Replicator: replicator, Mux: mux, Credentials: creds, Scratch: n.dir,
 	})
-	members := &membership.Service{Group: group, Repair: upkeep, Catalog: cat, Gossip: links, Log: log}
+	members := &membership.Service{Group: group, Repair: upkeep, Catalog: cat}
 	members.Serve(mux)
-	n.run(members.Run)
 	reporter := &status.Reporter{Site: cfg.Site, Group: group, Client: n.client, Sections: []status.Section{
 		status.Storage(upkeep),
 		report.Growth(group),

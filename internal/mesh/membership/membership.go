@@ -1,18 +1,14 @@
 // Package membership lets administrators add, drain, replace and remove a site's
-// nodes, and tells the other sites where its nodes are. The Raft group guards its
-// own majority. This package guards the data.
+// nodes. The Raft group guards its own majority. This package guards the data.
 package membership
 
 import (
 	"context"
-	"log/slog"
 	"slices"
-	"strings"
 	"time"
 
 	"meshvault/internal/api"
 	"meshvault/internal/mesh/catalog"
-	"meshvault/internal/mesh/gossip"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/kv"
@@ -32,8 +28,6 @@ type Service struct {
 	Group   *consensus.Group
 	Repair  *repair.Repair
 	Catalog *catalog.Catalog
-	Gossip  *gossip.Gossip
-	Log     *slog.Logger
 }
 
 // Serve answers the calls of api/nodes.go on mux.
@@ -155,38 +149,4 @@ func (s *Service) remove(ctx context.Context, req *api.RemoveRequest) (*rpc.Empt
 		}
 	}
 	return nil, s.Group.Remove(ctx, req.Name)
-}
-
-// Run keeps the catalog's list of this site's addresses current whenever this
-// node leads, until ctx ends.
-func (s *Service) Run(ctx context.Context) {
-	s.Group.WhileLeader(ctx, func(ctx context.Context) {
-		ticker := time.NewTicker(time.Second)
-		defer ticker.Stop()
-		for {
-			if err := s.publish(ctx); err != nil && ctx.Err() == nil {
-				s.Log.Warn("could not tell the other sites where this site's nodes are", "error", err)
-			}
-			select {
-			case <-ctx.Done():
-				return
-			case <-ticker.C:
-			}
-		}
-	})
-}
-
-func (s *Service) publish(ctx context.Context) error {
-	var addrs []string
-	for _, m := range s.Group.Members() {
-		addrs = append(addrs, m.Addr)
-	}
-	var known catalog.Setting
-	s.Group.Look(func(r kv.Reader) {
-		known, _ = s.Catalog.Setting(r, catalog.NodesTopic, s.Catalog.Site)
-	})
-	if now := strings.Join(addrs, " "); string(known.Value) != now {
-		return s.Gossip.Set(ctx, catalog.NodesTopic, s.Catalog.Site, []byte(now))
-	}
-	return nil
 }
