@@ -13,9 +13,6 @@ import (
 // maxSnapshotSize bounds the description of a snapshot, which is mostly its paths and tags.
 const maxSnapshotSize = record.MaxSize / 2
 
-// NextOrder returns the Order that a commit would get now.
-func (c *Catalog) NextOrder(r kv.Reader) uint64 { return loadState(r).Clock + 1 }
-
 // Commit records a snapshot that the gate has found whole, and lists it here.
 // It fills in Origin and Order. If the backup was committed before under the
 // same Key, here or with the same tree at another site, it returns that snapshot.

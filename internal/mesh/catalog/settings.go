@@ -70,8 +70,19 @@ func (c *Catalog) Setting(r kv.Reader, topic, name string) (Setting, bool) {
 
 // Settings yields the keys of a topic that have a value, in order.
 func (c *Catalog) Settings(r kv.Reader, topic string) iter.Seq[Setting] {
+	return c.SettingsUnder(r, topic, "", "")
+}
+
+// SettingsUnder is Settings for the keys that start with prefix and sort after
+// the given one, which is empty at first.
+func (c *Catalog) SettingsUnder(r kv.Reader, topic, prefix, afterKey string) iter.Seq[Setting] {
 	return func(yield func(Setting) bool) {
-		for _, v := range settingKey(topic, "").all(r) {
+		start := settingKey(topic, prefix)
+		end := kv.PrefixEnd(start)
+		if afterKey != "" && afterKey >= prefix {
+			start = after(settingKey(topic, afterKey))
+		}
+		for _, v := range r.Scan(start, end) {
 			if s := kv.Decode[storedSetting](v); len(s.Value) > 0 && !yield(s.Setting) {
 				return
 			}
