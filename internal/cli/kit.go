@@ -8,6 +8,15 @@ import (
 	"meshvault/internal/trust"
 )
 
+// openKit opens the kit of the profile's mesh.
+func (a *app) openKit(dir string) (*kit.Kit, error) {
+	profile, err := a.profile()
+	if err != nil {
+		return nil, err
+	}
+	return kit.OpenFor(dir, profile)
+}
+
 func kitCommand(a *app) *cobra.Command {
 	var dir, out string
 	admin := &cobra.Command{

@@ -15,7 +15,6 @@ import (
 	"meshvault/internal/api"
 	"meshvault/internal/cli/ui"
 	"meshvault/internal/config"
-	"meshvault/internal/kit"
 	"meshvault/internal/trust"
 	"meshvault/internal/wait"
 )
@@ -85,7 +84,7 @@ disk needs no command: start it on an empty one.`
 
 // writeNode has the site vet a node, writes its folder, and returns its node.toml.
 func writeNode(ctx context.Context, a *app, dir string, req *api.AdmitRequest) (string, error) {
-	k, err := kit.Open(dir)
+	k, err := a.openKit(dir)
 	if err != nil {
 		return "", err
 	}

@@ -13,7 +13,6 @@ import (
 	"meshvault/internal/cli/ui"
 	"meshvault/internal/config"
 	"meshvault/internal/format/record"
-	"meshvault/internal/kit"
 )
 
 func siteCommand(a *app) *cobra.Command {
@@ -83,10 +82,7 @@ The new site copies every snapshot from the others.
 Without addresses, this adds a site that the kit already has, such as a retired one.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if _, err := a.profile(); err != nil {
-				return err
-			}
-			k, err := kit.Open(dir)
+			k, err := a.openKit(dir)
 			if err != nil {
 				return err
 			}

@@ -33,7 +33,7 @@ whose successor it lacks.`,
 			if all == (len(args) > 0) || !all && filter.Host+filter.Dataset != "" {
 				return errors.New("name the snapshots by their IDs, or pass --all, which --host and --dataset can narrow")
 			}
-			k, err := kit.Open(dir)
+			k, err := a.openKit(dir)
 			if err != nil {
 				return err
 			}
@@ -52,7 +52,7 @@ whose successor it lacks.`,
 				}
 			}
 			if err := errors.Join(failures...); err != nil {
-				return fmt.Errorf("not every site has let go, so repeat this later: %w", err)
+				return fmt.Errorf("not every site has let go: %w", err)
 			}
 			return a.result(api.IDs{IDs: ids}, "Gave up %s. Run `meshvault gc` at each site to free the space now.", ui.Count(len(ids), "snapshot"))
 		},
@@ -90,13 +90,15 @@ func emptyTrashAt(ctx context.Context, k *kit.Kit, site api.MeshSite, ids []reco
 	var kept []api.Trashed
 	for batch := range slices.Chunk(ids, api.MaxIDs) {
 		resp, err := client.Call(ctx, client.New(site.Name, connections, site.Nodes), api.EmptyTrash, &api.IDs{IDs: batch})
-		if err != nil {
+		if errors.Is(err, client.ErrUnreachable) {
+			return fmt.Errorf("%w; repeat this later", err)
+		} else if err != nil {
 			return err
 		}
 		kept = append(kept, resp.Kept...)
 	}
 	if len(kept) > 0 {
-		return fmt.Errorf("%s keeps %s (%s: %s)", site.Name, ui.Count(len(kept), "snapshot"), kept[0].ID.Short(), kept[0].Obstacle)
+		return fmt.Errorf("%s keeps %s (%s: %s); repeat this later", site.Name, ui.Count(len(kept), "snapshot"), kept[0].ID.Short(), kept[0].Obstacle)
 	}
 	return nil
 }

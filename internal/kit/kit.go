@@ -128,6 +128,15 @@ func Open(dir string) (*Kit, error) {
 	return &Kit{Dir: dir, Mesh: mesh, keys: keys}, nil
 }
 
+// OpenFor is Open for work on a running mesh. It refuses the kit of another mesh than the profile's.
+func OpenFor(dir string, profile *config.Profile) (*Kit, error) {
+	k, err := Open(dir)
+	if err == nil && !k.keys.SameMesh(profile.Credentials) {
+		return nil, fmt.Errorf("%s is the kit of another mesh than this profile's", dir)
+	}
+	return k, err
+}
+
 // AdminProfile returns the path of the first administrator's profile.
 func (k *Kit) AdminProfile() string { return filepath.Join(k.Dir, adminProfile) }
 

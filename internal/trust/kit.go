@@ -31,6 +31,9 @@ func NewKit() (*Kit, error) {
 	return k, err
 }
 
+// SameMesh reports whether c belongs to the mesh that k founded.
+func (k *Kit) SameMesh(c *Credentials) bool { return k.root.cert.Equal(c.root) }
+
 func (k *Kit) siteSeed(site string) [32]byte { return derive(k.seed, "site key "+site) }
 
 // SitePublicKey returns the key that verifies a site's catalog records. It

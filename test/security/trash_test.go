@@ -20,7 +20,9 @@ func TestOnlyTheKitEmptiesTheTrash(t *testing.T) {
 	admin, far := user{t, m.Profile, m.Sites[0]}, m.Sites[1]
 	gone, _ := admin.backup("to be given up", "--host", "db", "--wait-for", "all")
 	saved, path := admin.backup(secret, "--host", "web", "--wait-for", "all")
-	admin.exits(exitFailed, "trash", "empty", gone, "--kit", m.Kit) // It has not expired.
+	if said := string(admin.exits(exitFailed, "trash", "empty", gone, "--kit", m.Kit).Stderr); !strings.Contains(said, "forget it first") || strings.Contains(said, "later") {
+		t.Errorf("for a snapshot that has not expired it said: %s", said)
+	}
 	ids := &api.IDs{IDs: []record.ID{admin.resolve(gone).ID}}
 	admin.exits(0, "forget", gone, saved)
 
