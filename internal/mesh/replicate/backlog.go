@@ -2,9 +2,11 @@ package replicate
 
 import (
 	"container/heap"
+	"context"
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"meshvault/internal/mesh/schedule"
 	"meshvault/internal/site/consensus"
@@ -21,6 +23,8 @@ const (
 	pullsPerPlace, widestRun = 16, 32
 	// runBytes is what all datasets together may send twice, in each step, for the sake of fewer steps.
 	runBytes = 32 << 20
+	// formingTime is how long after a backlog's first snapshot the catalog may still be bringing its newer ones.
+	formingTime = time.Minute
 )
 
 type dataset struct{ host, name string }
@@ -30,12 +34,35 @@ type dataset struct{ host, name string }
 type backlog struct {
 	// pulls are those with queued set. Some may have been started meanwhile.
 	pulls newestFirst
-	// led is closed once the newest has been tried. It is nil if that was not among them.
-	led chan struct{}
-	// newest is that snapshot, for as long as lead looks after it.
-	newest *pull
+	// lead is the newest, which the others wait for, or nil. stop, unless nil, returns it to them.
+	lead *pull
+	stop context.CancelFunc
+	// wake is signalled when they may have waited enough.
+	wake   chan struct{}
+	opened time.Time
 	// last is the snapshot that was started last, which the next probably resembles.
 	last *pull
+}
+
+// forming reports whether a lead should make way for a newer one. Later it
+// doesn't, or a dataset that is backed up often might never have any finished.
+func (b *backlog) forming() bool { return time.Since(b.opened) < formingTime }
+
+// follow makes the dataset's history wait for p.
+func (b *backlog) follow(p *pull, stop context.CancelFunc) {
+	if b.lead != nil && b.stop != nil && b.forming() {
+		b.stop()
+		b.last = nil // It has not shown what a snapshot costs.
+	}
+	b.lead, b.stop = p, stop
+}
+
+// release tells the history that p has had a try, or is not to be waited for any more.
+func (b *backlog) release(p *pull, forGood bool) {
+	if b.lead == p && forGood {
+		b.lead = nil
+	}
+	wait.Wake(b.wake)
 }
 
 // newestFirst is a heap.
@@ -66,33 +93,30 @@ func (d *director) isNewest(r kv.Reader, p *pull) (newest bool) {
 func (d *director) postpone(p *pull, newest bool) {
 	b := d.datasets[p.dataset]
 	if b == nil {
-		b = &backlog{}
+		b = &backlog{wake: make(chan struct{}, 1), opened: time.Now()}
 		d.datasets[p.dataset] = b
 		d.wg.Go(func() { d.drain(p.dataset, b) })
 	}
 	if !newest {
 		p.queued = true
 		heap.Push(&b.pulls, p)
+		b.release(p, true)
 		return
 	}
-	led := make(chan struct{})
-	b.led, b.newest = led, p
-	d.wg.Go(func() { d.lead(b, p, sync.OnceFunc(func() { close(led) })) })
+	ctx, stop := context.WithCancel(d.ctx)
+	b.follow(p, stop)
+	d.wg.Go(func() {
+		defer stop()
+		if !d.lead(ctx, b, p) && d.ctx.Err() == nil {
+			d.putBack(p)
+		}
+	})
 }
 
-// lead fetches a dataset's newest snapshot, and returns it to the backlog if it
-// ceases to be that. It calls tried after each go.
-func (d *director) lead(b *backlog, p *pull, tried func()) {
-	defer tried()
-	defer func() {
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		if b.newest == p {
-			b.newest = nil
-		}
-	}()
+// lead fetches a dataset's newest snapshot. It gives up if that ceases to be the newest, or is hurried.
+func (d *director) lead(ctx context.Context, b *backlog, p *pull) (over bool) {
 	lane := d.lanes.pulls[schedule.Newest]
-	for retry := d.newRetry(); lane.Acquire(d.ctx, 1) == nil; retry.wait() {
+	for retry := d.newRetry(); lane.Acquire(ctx, 1) == nil; retry.wait(ctx) {
 		var start bool
 		d.Group.View(func(r kv.Reader, _ consensus.Position) { start = d.isNewest(r, p) })
 		d.mu.Lock()
@@ -100,21 +124,17 @@ func (d *director) lead(b *backlog, p *pull, tried func()) {
 			p.running, p.band, b.last = true, schedule.Newest, p
 		}
 		d.mu.Unlock()
-		over := start && d.tryOnce(p)
-		lane.Release(1)
-		if !start {
-			d.putBack(p)
+		over = start && d.tryOnce(ctx, p)
+		if lane.Release(1); !start || over {
+			break
 		}
-		if !start || over {
-			return
-		}
-		tried()
 	}
+	return over
 }
 
 // tryOnce is try for a caller that will not try again at once. It leaves the snapshot free for hurry to start.
-func (d *director) tryOnce(p *pull) (over bool) {
-	if d.try(p) {
+func (d *director) tryOnce(ctx context.Context, p *pull) (over bool) {
+	if d.try(ctx, p) {
 		return true
 	}
 	d.mu.Lock()
@@ -131,6 +151,7 @@ func (d *director) putBack(pulls ...*pull) {
 	defer d.mu.Unlock()
 	for _, p := range pulls {
 		if !p.running && !p.queued {
+			p.band = schedule.Backlog
 			d.postpone(p, false)
 		}
 	}
@@ -142,37 +163,25 @@ func (d *director) putBack(pulls ...*pull) {
 func (d *director) drain(set dataset, b *backlog) {
 	lane := d.lanes.pulls[schedule.Backlog]
 	var failed []*pull
-	for retry := d.newRetry(); d.awaitLead(b) && lane.Acquire(d.ctx, 1) == nil; {
-		run := d.nextRun(set, b, len(failed) == 0)
+	for retry := d.newRetry(); lane.Acquire(d.ctx, 1) == nil; {
+		run, early := d.nextRun(set, b, len(failed) == 0)
+		if early {
+			lane.Release(1)
+			select {
+			case <-b.wake:
+			case <-d.ctx.Done():
+			}
+			continue
+		}
 		failed = append(failed, d.tryRun(run)...)
 		lane.Release(int64(max(len(run), 1)))
 		if len(run) == 0 && len(failed) == 0 {
 			return
 		}
 		if len(run) == 0 || retry.healed() {
-			retry.wait()
+			retry.wait(d.ctx)
 			d.putBack(failed...)
 			failed = nil
-		}
-	}
-}
-
-// awaitLead waits until the newest snapshot has been tried, and reports whether the term goes on.
-// A try that found no holder in reach counts only while there is none: after a heal, the catalog may come first.
-func (d *director) awaitLead(b *backlog) bool {
-	for {
-		d.mu.Lock()
-		led := b.led
-		d.mu.Unlock()
-		if led != nil {
-			<-led
-		}
-		d.mu.Lock()
-		p := b.newest
-		untried := p != nil && (p.unreached || b.led != led)
-		d.mu.Unlock()
-		if !untried || len(d.look(&pull{id: p.id}).holders) == 0 || !wait.Sleep(d.ctx, holderPoll) {
-			return d.ctx.Err() == nil
 		}
 	}
 }
@@ -180,12 +189,17 @@ func (d *director) awaitLead(b *backlog) bool {
 // nextRun takes the dataset's newest waiting snapshots. The caller holds a place
 // in the lane for the first, and the others get places that nobody waits for.
 // If there is none and closing is set, the dataset has no backlog any more.
+// It is early until the lead has had a try since a site last came into reach: the
+// catalog may well come before its holder does.
 //
 // One at a time, each snapshot costs several round trips. Side by side they share
 // a base, so n that would cost so many bytes each may send n(n-1)/2 times that more.
-func (d *director) nextRun(set dataset, b *backlog, closing bool) (run []*pull) {
+func (d *director) nextRun(set dataset, b *backlog, closing bool) (run []*pull, early bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if b.lead != nil && b.lead.tried != d.heal {
+		return nil, true
+	}
 	width := 1
 	if b.last != nil {
 		affordable := 0.5 + math.Sqrt(0.25+2*runBytes/float64(max(len(d.datasets), 1))/float64(max(b.last.flow.Moved, 1)))
@@ -208,7 +222,7 @@ func (d *director) nextRun(set dataset, b *backlog, closing bool) (run []*pull) 
 	} else if closing {
 		delete(d.datasets, set)
 	}
-	return run
+	return run, false
 }
 
 // tryRun makes one go at each snapshot, and returns those that failed.
@@ -217,7 +231,7 @@ func (d *director) tryRun(run []*pull) []*pull {
 	var wg sync.WaitGroup
 	for i, p := range run {
 		wg.Go(func() {
-			if !d.tryOnce(p) {
+			if !d.tryOnce(d.ctx, p) {
 				failed[i] = p
 			}
 		})

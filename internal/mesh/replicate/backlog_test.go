@@ -3,6 +3,7 @@ package replicate_test
 import (
 	"bytes"
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -39,18 +40,14 @@ func TestHurryOvertakesADatasetsNewerSnapshots(t *testing.T) {
 	a, b := sites[0], sites[1]
 	m.Cut(a.Site, b.Site)
 	oldest, middle, newest := a.Save(ofHost("h", noise(1, 2))), a.Save(ofHost("h", noise(2, 2))), a.Save(ofHost("h", noise(3, 2)))
-	// The newest one's segment hangs, and the dataset's backlog with it.
-	hanging := storetest.Chunks(3, 2, chunkSize)[0].Name
-	asked, release := hang(a, hanging)
+	// The newer ones' segments hang, and the dataset's backlog with them.
+	asked, release := hang(a, storetest.Chunks(2, 2, chunkSize)[0].Name, storetest.Chunks(3, 2, chunkSize)[0].Name)
 	m.Heal()
 	<-asked
-	if resp := meshtest.Ask(b, api.Hurry, api.HurryRequest{Spec: oldest.ID.Short()}); resp.ID != oldest.ID || resp.Listed {
+	if resp := meshtest.Ask(b, api.Hurry, api.HurryRequest{Spec: oldest.ID.Short()}); resp.ID != oldest.ID {
 		t.Fatalf("hurry answered %+v", resp)
 	}
 	arrives(b, oldest)
-	if e, _ := b.Lookup(middle.ID); e.Listed {
-		t.Error("a newer snapshot came first")
-	}
 	close(release)
 	arrives(b, middle, newest)
 	if !meshtest.Ask(b, api.Hurry, api.HurryRequest{Spec: oldest.ID.String()}).Listed {
@@ -139,11 +136,12 @@ func TestADatasetsNewestDoesNotWaitForAnOlderOneThatHasBegun(t *testing.T) {
 	arrives(b, old)
 }
 
-// hang makes the site hold back the segment with that chunk, until release is closed.
-func hang(s *meshtest.Site, name chunk.Name) (asked, release chan struct{}) {
+// hang makes the site hold back the segments with those chunks, until release is closed.
+func hang(s *meshtest.Site, names ...chunk.Name) (asked, release chan struct{}) {
 	asked, release = make(chan struct{}, 1), make(chan struct{})
 	s.Intercept(func(ctx context.Context, call rpc.Request, handle func() error) error {
-		if call.Path == segmentPath && bytes.Contains(kv.Encode(call.Body), name[:]) {
+		holds := func(name chunk.Name) bool { return bytes.Contains(kv.Encode(call.Body), name[:]) }
+		if call.Path == segmentPath && slices.ContainsFunc(names, holds) {
 			wait.Wake(asked)
 			select {
 			case <-release:

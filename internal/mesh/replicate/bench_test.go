@@ -15,7 +15,7 @@ func BenchmarkALongHistory(b *testing.B) {
 			d.putBack(&pull{order: order, band: schedule.Backlog})
 		}
 		for run := []*pull{nil}; len(run) > 0; {
-			run = d.nextRun(dataset{}, history, true)
+			run, _ = d.nextRun(dataset{}, history, true)
 			d.lanes.pulls[schedule.Backlog].Release(int64(max(len(run)-1, 0)))
 		}
 	}

@@ -3,6 +3,7 @@ package replicate
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"meshvault/internal/mesh/schedule"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/consensus"
+	"meshvault/internal/site/recent"
 	"meshvault/internal/wait"
 )
 
@@ -19,14 +21,10 @@ const (
 	// queuedNames bounds the names of all waiting segments, and so the leader's
 	// memory. Offers may use half, so that plans always make progress.
 	queuedNames = 4 << 20
-	// rumourCount bounds each of the two generations of rumours.
-	rumourCount = 1 << 16
+	// rumourCount bounds the segments of which there are rumours.
+	rumourCount = 1 << 17
 	tickEvery   = 20 * time.Millisecond
 	sweepEvery  = time.Second
-	// backupIdle is how long a backup that offers nothing more counts as running.
-	backupIdle = 10 * time.Second
-	// backupMemory is how long the leader remembers a backup that has not been listed.
-	backupMemory = 12 * time.Hour
 	// inline is the name of the link by which bodies that came with their offers are queued.
 	inline = ""
 )
@@ -55,8 +53,8 @@ type director struct {
 	// full says that the last segment found no room. Until one does, they are fetched one at a time.
 	full    bool
 	backups map[record.Key]*backup
-	// rumours are the holders of segments that this site has not asked for yet, newest generation first.
-	rumours [2]map[segment.ID][]source
+	// rumours are the holders of segments that this site has not asked for yet.
+	rumours recent.Map[segment.ID, []source]
 	meters  map[string]*meter
 	// pulls are the snapshots that the site knows of and lacks.
 	pulls    map[record.ID]*pull
@@ -64,20 +62,10 @@ type director struct {
 	planned  planAverage
 	// launched counts the pulls that run on goroutines of their own.
 	launched int
+	setbacks setbacks
 	// inReach are the sites that were at the last tick. heal is closed and replaced when one is added.
 	inReach map[string]bool
 	heal    chan struct{}
-}
-
-// backup is a backup that runs, or ran, at another site while this one was in contact.
-type backup struct {
-	flow  schedule.Flow
-	jobs  map[*job]struct{}
-	heard time.Time
-	// since is where the site's log stood when it was first heard of.
-	since consensus.Position
-	// unpacker is the node that last stored one of its segments, and so has most of what the gate will read.
-	unpacker uint64
 }
 
 // direct runs the director for one term.
@@ -85,7 +73,7 @@ func (r *Replicator) direct(ctx context.Context) {
 	d := &director{
 		Replicator: r, ctx: ctx, wake: make(chan struct{}, 1), lanes: newLanes(len(r.Group.Members())),
 		queue: schedule.New[segment.ID](rand.Uint64()), jobs: map[segment.ID]*job{}, claims: map[chunk.Name]chan struct{}{},
-		backups: map[record.Key]*backup{}, rumours: [2]map[segment.ID][]source{{}, {}}, meters: map[string]*meter{},
+		backups: map[record.Key]*backup{}, rumours: recent.Map[segment.ID, []source]{Limit: rumourCount}, meters: map[string]*meter{},
 		pulls: map[record.ID]*pull{}, datasets: map[dataset]*backlog{}, inReach: map[string]bool{}, heal: make(chan struct{}),
 	}
 	d.tuneLinks(time.Now())
@@ -123,12 +111,7 @@ func (d *director) hear(n *passedNews) (*rpc.Empty, error) {
 	defer d.mu.Unlock()
 	defer wait.Wake(d.wake)
 	for i, o := range n.News.Offers {
-		b := d.backups[o.Backup]
-		if b == nil {
-			b = &backup{flow: schedule.Flow{Yield: schedule.Exact()}, jobs: map[*job]struct{}{}, since: d.Group.Applied()}
-			d.backups[o.Backup] = b
-		}
-		b.heard = time.Now()
+		b := d.hearOf(o.Backup)
 		d.meter(n.From).total += int64(len(o.Body))
 		if len(o.Segment.Names) == 0 || d.names > queuedNames/2 {
 			continue
@@ -152,10 +135,8 @@ func (d *director) hear(n *passedNews) (*rpc.Empty, error) {
 			d.held(j, from)
 			continue
 		}
-		if len(d.rumours[0]) >= rumourCount {
-			d.rumours = [2]map[segment.ID][]source{{}, d.rumours[0]}
-		}
-		d.rumours[0][h.ID] = append(d.rumours[0][h.ID], from)
+		holders, _ := d.rumours.Get(h.ID)
+		d.rumours.Put(h.ID, append(slices.DeleteFunc(holders, func(s source) bool { return s.Site == from.Site }), from), 1)
 	}
 	return &rpc.Empty{}, nil
 }
@@ -200,8 +181,9 @@ func (d *director) sweep(now time.Time) {
 			d.finish(j)
 		}
 	}
+	d.setbacks.report(d.Log, now, len(d.pulls))
 	for key, b := range d.backups {
-		if len(b.jobs) == 0 && now.Sub(b.heard) > backupMemory {
+		if len(b.jobs) == 0 && b.wasHeard() && now.Sub(b.heard) > backupMemory {
 			delete(d.backups, key)
 		}
 	}

@@ -51,26 +51,25 @@ func (r *Replicator) hurry(ctx context.Context, req *api.HurryRequest) (*api.Hur
 func (d *director) hurry(id *record.ID) (*rpc.Empty, error) {
 	d.noting.Lock()
 	defer d.noting.Unlock()
-	noted := d.hurried()
-	waiting, ok := d.promote(*id, slices.Clone(noted))
-	switch {
-	case !ok:
-		return nil, rpc.Errorf(rpc.Busy, "the site's leader is not fetching snapshot %s; try again", id.Short())
-	case slices.Contains(noted, *id):
-		return &rpc.Empty{}, nil
+	if noted := d.hurried(); !slices.Contains(noted, *id) {
+		waiting := slices.DeleteFunc(noted, func(other record.ID) bool { return !d.look(&pull{id: other}).wanted })
+		waiting = append(waiting[max(0, len(waiting)+1-maxHurried):], *id)
+		if err := d.Gossip.Set(d.ctx, hurryTopic, d.site, kv.Encode(waiting)); err != nil {
+			return nil, err
+		}
 	}
-	waiting = append(waiting[max(0, len(waiting)+1-maxHurried):], *id)
-	return &rpc.Empty{}, d.Gossip.Set(d.ctx, hurryTopic, d.site, kv.Encode(waiting))
+	d.promote(*id)
+	return &rpc.Empty{}, nil
 }
 
-// promote makes a pending snapshot urgent, and returns those of others that are still pending.
-func (d *director) promote(id record.ID, others []record.ID) (waiting []record.ID, ok bool) {
+// promote makes a snapshot urgent, unless that is left to admit.
+func (d *director) promote(id record.ID) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	defer wait.Wake(d.wake)
 	p := d.pulls[id]
 	if p == nil || d.ctx.Err() != nil {
-		return nil, false
+		return
 	}
 	p.band = schedule.Urgent
 	for _, j := range p.jobs {
@@ -79,7 +78,6 @@ func (d *director) promote(id record.ID, others []record.ID) (waiting []record.I
 	if !p.running {
 		d.launch(p)
 	}
-	return slices.DeleteFunc(others, func(other record.ID) bool { return d.pulls[other] == nil }), true
 }
 
 // hurried returns the snapshots that were last hurried at this site. Some may have arrived.

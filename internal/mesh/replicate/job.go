@@ -54,11 +54,9 @@ func (d *director) add(id segment.ID, w want, band schedule.Band, flow *schedule
 	d.names += len(w.Segment.Names) + len(w.Segment.Bases)
 	d.bytes += int64(w.Size)
 	d.queue.Add(time.Now(), id, w.Size, band, flow)
-	for _, generation := range d.rumours {
-		for _, from := range generation[id] {
-			d.held(j, from)
-		}
-		delete(generation, id)
+	holders, _ := d.rumours.Get(id)
+	for _, from := range holders {
+		d.held(j, from)
 	}
 	return j
 }

@@ -18,7 +18,7 @@ func (r *Replicator) FetchManifest(ctx context.Context, id record.ID) error {
 	for v := d.look(&pull{id: id}); len(v.holders) > 0 && err != nil && ctx.Err() == nil; v.holders = v.holders[1:] {
 		d.findBase(&v)
 		v.reserved = true
-		err = d.plan(&pull{}, &v)
+		err = d.plan(ctx, &v)
 	}
 	return err
 }

@@ -1,12 +1,12 @@
 package replicate
 
 import (
+	"context"
 	"errors"
 	"slices"
 
 	"golang.org/x/sync/semaphore"
 
-	"meshvault/internal/format/record"
 	"meshvault/internal/mesh/schedule"
 	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/kv"
@@ -50,7 +50,7 @@ func (d *director) followCatalog() {
 			}
 		})
 		if len(pending) > 0 {
-			d.admit(pending, d.hurried())
+			d.admit(pending)
 		}
 		select {
 		case <-d.ctx.Done():
@@ -67,17 +67,21 @@ type arrival struct {
 }
 
 // admit sorts newly pending snapshots into bands. One is fresh if its backup was heard to run.
-func (d *director) admit(pending []arrival, hurried []record.ID) {
+func (d *director) admit(pending []arrival) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	hurried := d.hurried() // One that is hurried after this is found in pulls.
 	for _, p := range pending {
 		d.pulls[p.id] = p.pull
 		switch {
 		case slices.Contains(hurried, p.id):
 			p.band = schedule.Urgent
 			d.launch(p.pull)
-		case d.backups[p.backup] != nil && d.roomForFresh():
+		case d.backups[p.backup].wasHeard() && d.roomForFresh():
 			p.band = schedule.Fresh
+			if b := d.datasets[p.dataset]; p.newest && b != nil && b.forming() {
+				b.follow(p.pull, nil)
+			}
 			d.launch(p.pull)
 		default:
 			d.postpone(p.pull, p.newest)
@@ -94,33 +98,37 @@ func (d *director) roomForFresh() bool {
 
 // persist fetches one snapshot, however long it takes.
 func (d *director) persist(p *pull) {
-	for retry := d.newRetry(); !d.try(p) && d.ctx.Err() == nil; {
-		retry.wait()
+	for retry := d.newRetry(); !d.try(d.ctx, p) && d.ctx.Err() == nil; {
+		retry.wait(d.ctx)
 	}
 }
 
 // try makes one go at a snapshot, and reports whether that was the last.
-func (d *director) try(p *pull) bool {
-	err := d.fetchSnapshot(p)
+func (d *director) try(ctx context.Context, p *pull) (over bool) {
+	d.mu.Lock()
+	heal := d.heal
+	d.mu.Unlock()
+	err := d.fetchSnapshot(ctx, p)
+	if over = err == nil; !over {
+		d.Log.Debug("a try at a snapshot failed", "snapshot", p.id.Short(), "error", err)
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	p.jobs, p.unreached = nil, errors.Is(err, errNoHolder)
-	if errors.Is(err, errNoHolder) {
-		return false
+	p.jobs, p.tried = nil, heal
+	if b := d.datasets[p.dataset]; b != nil {
+		b.release(p, over)
 	}
-	if err != nil {
-		p.failures++
-		if d.ctx.Err() == nil && p.problem != err.Error() {
-			p.problem = err.Error()
-			d.Log.Warn("a snapshot could not be fetched yet", "snapshot", p.id.Short(), "error", err)
-		}
-		return false
+	if over || !d.backups[p.backup].wasHeard() {
+		delete(d.backups, p.backup)
 	}
-	delete(d.backups, p.backup)
-	if d.pulls[p.id] == p {
+	switch {
+	case over && d.pulls[p.id] == p:
 		delete(d.pulls, p.id)
+	case !over && !errors.Is(err, errNoHolder) && ctx.Err() == nil:
+		p.failures++
+		d.setbacks.add(p.id, err)
 	}
-	return true
+	return over
 }
 
 func (d *director) launch(p *pull) {

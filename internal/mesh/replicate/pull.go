@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -31,12 +30,11 @@ const (
 )
 
 var (
-	errNoHolder  = errors.New("no site in reach has the snapshot")
-	errLateOffer = errors.New("an offer came after the commit")
-	errStuck     = errors.New("the chunks that were fetched did not complete the snapshot")
+	errNoHolder = errors.New("no site in reach has the snapshot")
+	errStuck    = errors.New("the chunks that were fetched did not complete the snapshot")
 )
 
-// pull is a snapshot that the site knows of and lacks. The director's mutex guards band, flow, jobs, running and queued.
+// pull is a snapshot that the site knows of and lacks. The director's mutex guards band, flow, jobs, running, queued and tried.
 type pull struct {
 	id      record.ID
 	dataset dataset
@@ -52,11 +50,9 @@ type pull struct {
 	planned bool
 	// failures counts the tries that failed with a holder in reach. Each next one turns to another holder and other nodes.
 	failures int
-	// unreached says that the last try found no holder in reach.
-	unreached bool
-	stranded  stranded
-	// problem is the last error that was logged.
-	problem string
+	// tried is the director's heal as it was when the last finished try began.
+	tried    chan struct{}
+	stranded stranded
 }
 
 // stranded spaces out the checks of a snapshot that has no holder in reach. Only
@@ -77,81 +73,69 @@ func (s *stranded) checked(now time.Time, lastPack packtable.Number) {
 }
 
 // fetchSnapshot returns nil once the snapshot is listed or no longer wanted.
-func (d *director) fetchSnapshot(p *pull) error {
+func (d *director) fetchSnapshot(ctx context.Context, p *pull) error {
 	arrived := time.Now()
-	for rounds := 0; rounds < maxRounds; rounds++ {
-		heard := d.lastOffer(p)
-		offered, running := d.offeredJobs(p)
-		if err := d.await(p, offered); err != nil {
+	for idle := 0; idle < maxRounds; idle++ {
+		switch nearer, err := d.round(ctx, p, arrived); {
+		case !errors.Is(err, errStuck):
 			return err
-		}
-		v := d.look(p)
-		if !v.wanted {
-			return nil
-		}
-		waited, lastPack := time.Since(arrived), d.Store.Summary().Last
-		if len(v.holders) > 0 {
-			p.stranded = stranded{}
-		} else if !p.stranded.due(time.Now(), lastPack) {
-			return errNoHolder
-		}
-		d.findBase(&v)
-		result, err := d.check(p, &v)
-		if err == nil {
-			d.Log.Debug("checked a snapshot", "snapshot", p.id.Short(), "host", p.dataset.host, "offers", len(offered), "waited", waited,
-				"took", time.Since(arrived)-waited, "listed", result.Proof != nil, "needs_plan", result.NeedsPlan, "wants", len(result.Wants))
-		}
-		switch {
-		case rpc.CodeOf(err) == rpc.Busy:
-			continue
-		case err != nil || result.Proof != nil:
-			return err
-		case len(v.holders) == 0:
-			p.stranded.checked(time.Now(), lastPack)
-			return errNoHolder
-		case d.lastOffer(p).After(heard): // The check may have missed what that brought.
-			rounds--
-		case running && d.awaitOffers(p, arrived.Add(v.holders[0].trip()/2+2*newsSpacing)):
-			rounds--
-		case result.NeedsPlan:
-			if err = d.plan(p, &v); errors.Is(err, errLateOffer) {
-				rounds, err = rounds-1, nil
-			}
-		default:
-			jobs := d.enqueue(p, &v, result.Wants)
-			err = d.await(p, jobs)
-			if partial := result.More || len(jobs) < len(result.Wants); err == nil && partial && slices.ContainsFunc(jobs, func(j *job) bool { return j.stored }) {
-				rounds = 0
-			}
-		}
-		if err != nil {
-			return err
+		case nearer:
+			idle = 0
 		}
 	}
 	return errStuck
 }
 
-// offeredJobs returns the unfinished jobs that the snapshot's backup offered, and whether it offered any.
-func (d *director) offeredJobs(p *pull) (jobs []*job, heard bool) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if b := d.backups[p.backup]; b != nil {
-		return slices.Collect(maps.Keys(b.jobs)), true
+// round checks the snapshot, and fetches what that finds missing. It returns errStuck
+// if another round must follow, and whether that is only because there is more to come.
+func (d *director) round(ctx context.Context, p *pull, arrived time.Time) (nearer bool, err error) {
+	quiet, late := context.WithCancel(ctx) // It ends at the backup's next offer.
+	defer late()
+	offered, heard := d.offers(p, late)
+	if err := d.await(ctx, p, offered); err != nil {
+		return false, err
 	}
-	return nil, false
-}
-
-// awaitOffers reports whether a late offer came before the deadline. A commit
-// can overtake its last offers, since they travel on other connections.
-func (d *director) awaitOffers(p *pull, deadline time.Time) bool {
-	for {
-		if jobs, _ := d.offeredJobs(p); len(jobs) > 0 {
-			return true
-		}
-		if time.Now().After(deadline) || !wait.Sleep(d.ctx, newsSpacing) {
-			return false
-		}
+	v := d.look(p)
+	if !v.wanted {
+		return false, nil
 	}
+	waited, lastPack := time.Since(arrived), d.Store.Summary().Last
+	if len(v.holders) > 0 {
+		p.stranded = stranded{}
+	} else if !p.stranded.due(time.Now(), lastPack) {
+		return false, errNoHolder
+	}
+	d.findBase(&v)
+	result, err := d.check(p, &v)
+	if rpc.CodeOf(err) == rpc.Busy {
+		return false, errStuck
+	} else if err != nil {
+		return false, err
+	}
+	d.Log.Debug("checked a snapshot", "snapshot", p.id.Short(), "host", p.dataset.host, "band", d.bandOf(p), "offers", len(offered), "waited", waited,
+		"took", time.Since(arrived)-waited, "listed", result.Proof != nil, "needs_plan", result.NeedsPlan, "wants", len(result.Wants))
+	switch {
+	case result.Proof != nil:
+		return false, nil
+	case len(v.holders) == 0:
+		p.stranded.checked(time.Now(), lastPack)
+		return false, errNoHolder
+	case heard:
+		wait.Sleep(quiet, time.Until(arrived.Add(v.holders[0].trip()/2+2*newsSpacing)))
+	}
+	if result.NeedsPlan && quiet.Err() == nil {
+		err = d.plan(quiet, &v)
+	}
+	if quiet.Err() != nil { // A late offer probably holds what is missing.
+		return true, cmp.Or(ctx.Err(), errStuck)
+	}
+	if !result.NeedsPlan {
+		jobs := d.enqueue(p, &v, result.Wants)
+		err = d.await(ctx, p, jobs)
+		partial := result.More || len(jobs) < len(result.Wants)
+		nearer = err == nil && partial && slices.ContainsFunc(jobs, func(j *job) bool { return j.stored })
+	}
+	return nearer, cmp.Or(err, errStuck)
 }
 
 // check has a node put the snapshot before the gate, and lists it if it is whole.
@@ -183,34 +167,13 @@ func (d *director) checker(p *pull, v *view) consensus.Member {
 	return d.anyNode(v.spread)
 }
 
-// lastOffer returns when the snapshot's backup was last heard from, if ever.
-func (d *director) lastOffer(p *pull) (heard time.Time) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if b := d.backups[p.backup]; b != nil {
-		heard = b.heard
-	}
-	return heard
-}
-
-// plan fetches the snapshot's manifest. It gives up if an offer comes, which probably holds it.
-func (d *director) plan(p *pull, v *view) error {
-	ctx, cancel := context.WithCancelCause(d.ctx)
-	defer cancel(nil)
-	if heard := d.lastOffer(p); time.Since(heard) < backupIdle {
-		d.wg.Go(func() {
-			for wait.Sleep(ctx, 2*newsSpacing) {
-				if d.lastOffer(p).After(heard) {
-					cancel(errLateOffer)
-				}
-			}
-		})
-	}
+// plan fetches the snapshot's manifest.
+func (d *director) plan(ctx context.Context, v *view) error {
 	from, worker := source{Site: v.holders[0].site, Turn: v.turn}, d.anyNode(v.spread)
 	order := &planOrder{Root: v.Snapshot.Root, Base: v.baseRoot, From: from, Reserved: v.reserved}
 	result, err := consensus.CallMember(ctx, d.Group, d.Client, worker, doPlan, order)
-	if err != nil || ctx.Err() != nil {
-		return cmp.Or(context.Cause(ctx), err)
+	if err != nil {
+		return err
 	}
 	if result.Failure != nil {
 		return result.Failure
@@ -251,7 +214,8 @@ func (d *director) enqueue(p *pull, v *view, wants []want) (jobs []*job) {
 }
 
 // await waits for jobs to end. Meanwhile every site that comes to list the snapshot becomes a source for them.
-func (d *director) await(p *pull, jobs []*job) error {
+// If ctx ends first, it withdraws those that have not started.
+func (d *director) await(ctx context.Context, p *pull, jobs []*job) error {
 	if len(jobs) == 0 {
 		return nil
 	}
@@ -265,12 +229,16 @@ func (d *director) await(p *pull, jobs []*job) error {
 	defer poll.Stop()
 	for known := []*peer(nil); len(jobs) > 0; {
 		select {
-		case <-d.ctx.Done():
-			return d.ctx.Err()
+		case <-ctx.Done():
+			d.withdraw(jobs)
+			return ctx.Err()
 		case <-jobs[0].done:
 			jobs = jobs[1:]
 		case <-poll.C:
 			v := d.look(p)
+			if !v.wanted {
+				d.withdraw(jobs)
+			}
 			d.mu.Lock()
 			for _, holder := range v.holders {
 				if !slices.Contains(known, holder) {
@@ -280,14 +248,20 @@ func (d *director) await(p *pull, jobs []*job) error {
 					}
 				}
 			}
-			for _, j := range jobs {
-				if !v.wanted && !j.moving {
-					d.finish(j)
-				}
-			}
 			d.mu.Unlock()
 			wait.Wake(d.wake)
 		}
 	}
 	return nil
+}
+
+// withdraw ends those of the jobs that are not moving.
+func (d *director) withdraw(jobs []*job) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, j := range jobs {
+		if !j.moving {
+			d.finish(j)
+		}
+	}
 }

@@ -1,8 +1,10 @@
 package replicate_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"log/slog"
 	"maps"
 	"strings"
 	"sync/atomic"
@@ -231,23 +233,33 @@ func TestADeltaWhoseBaseIsMissingComesPlain(t *testing.T) {
 
 // Thousands may wait like this for days, while the site's own hosts need its processors.
 func TestASnapshotThatNobodyCanSupplyIsCheckedAgainOnlyWhenChunksArrive(t *testing.T) {
-	m, sites := start(t, 2)
+	t.Parallel()
+	var tries triesSinceCheck
+	m, sites := meshtest.Start(t, meshtest.Options{Sites: 2, Setup: func(_ *meshtest.Site, n *meshtest.Node) {
+		n.Replicator.Log = slog.New(slog.NewTextHandler(&tries, &slog.HandlerOptions{Level: slog.LevelDebug}))
+	}})
 	a, b := sites[0], sites[1]
 	a.Intercept(meshtest.Refuse(planPath))
-	snap := a.Save(ofHost("h", noise(1, 1)))
-	hears(b, snap, 1)
-	m.Cut(a.Site, b.Site)
-	b.Restart(0, 1, 2) // A new leader retries quickly.
-	b.Eventually("the holder to be out of reach", func() bool { r := report(t, b); return len(r.Links) > 0 && !r.Links[0].Reachable })
-	var checks atomic.Int64
 	b.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
 		if call.Path == settlePath {
-			checks.Add(1)
+			tries.Store(0)
 		}
 		return handle()
 	})
-	if time.Sleep(7 * time.Second); checks.Load() > 1 {
-		t.Errorf("it was checked %d times, though nothing had changed", checks.Load())
-	}
+	snap := a.Save(ofHost("h", noise(1, 1)))
+	hears(b, snap, 1)
+	m.Cut(a.Site, b.Site)
+	b.Eventually("the holder to be out of reach", func() bool { return tries.Load() > 0 })
+	b.Eventually("tries that make no check", func() bool { return tries.Load() >= 3 })
 	arrives(b, b.Upload(snap))
+}
+
+// triesSinceCheck is a log that counts the tries which found no holder.
+type triesSinceCheck struct{ atomic.Int64 }
+
+func (c *triesSinceCheck) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte("no site in reach has the snapshot")) {
+		c.Add(1)
+	}
+	return len(line), nil
 }

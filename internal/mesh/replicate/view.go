@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"maps"
 	"slices"
 
 	"meshvault/internal/format/chunk"
@@ -27,11 +28,14 @@ type view struct {
 }
 
 func (d *director) look(p *pull) (v view) {
+	d.mu.Lock()
+	inReach := maps.Clone(d.inReach)
+	d.mu.Unlock()
 	d.Group.View(func(r kv.Reader, _ consensus.Position) {
 		v.Entry, v.wanted = d.Catalog.Lookup(r, p.id)
 		v.wanted = v.wanted && !v.Listed && !v.Expired
 		for _, site := range v.Holders {
-			if peer := d.peers.get(site); peer != nil && peer.reachable() {
+			if peer := d.peers.get(site); peer != nil && inReach[site] {
 				v.holders = append(v.holders, peer)
 			}
 		}
