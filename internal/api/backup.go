@@ -28,7 +28,7 @@ const (
 // The calls of a backup, in the order in which a host makes them.
 var (
 	Begin  = rpc.Method[BeginRequest, BeginResponse]{Path: "/v1/backup/begin", Allow: writers, MaxBytes: smallMessage}
-	Upload = rpc.Method[UploadRequest, UploadResponse]{Path: "/v1/backup/upload", Allow: writers, MaxBytes: MaxUploadBytes + 4<<20, Reserve: 8 << 20}
+	Upload = rpc.Method[UploadRequest, UploadResponse]{Path: "/v1/backup/upload", Allow: writers, MaxBytes: MaxUploadBytes + 4<<20, Reserve: 8 << 20, Borrows: true}
 	Commit = rpc.Method[CommitRequest, CommitResponse]{Path: "/v1/backup/commit", Allow: writers, MaxBytes: 32 << 20}
 	Await  = rpc.Method[AwaitRequest, AwaitResponse]{Path: "/v1/backup/await", Allow: listers, MaxBytes: smallMessage}
 )

@@ -4,18 +4,17 @@ package buffer
 
 import (
 	"math/bits"
-	"sync"
 )
 
 const (
 	// Buffers of up to least bytes, or over most, are not worth keeping.
 	least, most = 16 << 10, 64 << 20
-	// Each doubling of size has 1<<stepBits classes, so a buffer wastes under a fifth.
+	// Each doubling of size has 1<<stepBits classes, so a new buffer wastes under a fifth.
 	stepBits = 2
 )
 
-// pools holds only scratch memory, by class.
-var pools [32 << stepBits]sync.Pool
+// shelves holds only scratch memory, by class.
+var shelves [32 << stepBits]Shelf[[]byte]
 
 // classOf returns the smallest class that holds size bytes, and its capacity.
 func classOf(size int) (class, capacity int) {
@@ -24,14 +23,16 @@ func classOf(size int) (class, capacity int) {
 	return shift<<stepBits + steps, steps << shift
 }
 
-// Get returns size bytes, which may hold anything.
+// Get returns size bytes, which may hold anything. It prefers an idle buffer of twice the size to a new one.
 func Get(size int) []byte {
 	if size <= least || size > most {
 		return make([]byte, size)
 	}
 	class, capacity := classOf(size)
-	if b, ok := pools[class].Get().(*[]byte); ok {
-		return (*b)[:size]
+	for larger := range 1<<stepBits + 1 {
+		if b, ok := shelves[class+larger].Take(); ok {
+			return b[:size]
+		}
 	}
 	return make([]byte, size, capacity)
 }
@@ -43,6 +44,6 @@ func Put(b []byte) {
 		return
 	}
 	if class, capacity := classOf(cap(b)); capacity == cap(b) {
-		pools[class].Put(&b)
+		shelves[class].Put(b, capacity)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"meshvault/internal/api"
+	"meshvault/internal/buffer"
 	"meshvault/internal/clock"
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
@@ -24,9 +25,6 @@ import (
 
 // commitTries is how often a commit is checked afresh when collection overtakes it, before the host is asked to retry.
 const commitTries = 3
-
-// muchToExpand is the growth of an upload from which it waits its turn.
-const muchToExpand = 256 << 10
 
 var errManyMissing = errors.New("enough chunks are missing to report")
 
@@ -94,10 +92,12 @@ func (f *front) upload(ctx context.Context, req *api.UploadRequest) (*api.Upload
 		return nil, err
 	}
 	defer endTurn()
+	var loan buffer.Loan
+	defer loan.End() // Even a write that has failed goes on to read only the encoded bytes.
 	var offering sync.WaitGroup
 	defer offering.Wait()
 	err = f.Store.Produce(ctx, store.Here, func() ([]block.Block, error) {
-		blocks, err := f.verifyUpload(req)
+		blocks, err := f.verifyUpload(req, &loan)
 		if err == nil {
 			blocks, err = f.Store.Lacking(ctx, blocks)
 		}
@@ -124,14 +124,14 @@ func (f *front) upload(ctx context.Context, req *api.UploadRequest) (*api.Upload
 // brought meanwhile is neither encoded nor stored again.
 func (f *front) takeTurn(ctx context.Context, req *api.UploadRequest) (end func(), err error) {
 	_, plain, _ := block.Measure(req.Bytes()) // verifyUpload reports the error.
-	if req.Local || len(req.Like) == 0 || plain-len(req.Bytes()) < muchToExpand {
+	if req.Local || len(req.Like) == 0 || plain-len(req.Bytes()) < store.MuchWork {
 		return func() {}, nil
 	}
 	return f.Replicator.Turn(ctx)
 }
 
 // verifyUpload decodes and hashes an upload's chunks.
-func (f *front) verifyUpload(req *api.UploadRequest) ([]block.Block, error) {
+func (f *front) verifyUpload(req *api.UploadRequest, loan *buffer.Loan) ([]block.Block, error) {
 	count, plain, err := block.Measure(req.Bytes())
 	if err != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "the upload is damaged: %w", err)
@@ -144,7 +144,7 @@ func (f *front) verifyUpload(req *api.UploadRequest) ([]block.Block, error) {
 		return nil, rpc.Errorf(rpc.Invalid, "the upload has hints for %d of its %d chunks", len(req.Like), len(req.Names))
 	}
 	var blocks []block.Block
-	f.Store.Compute(plain-len(req.Bytes()), func() { blocks, err = block.DecodeAll(req.Bytes()) })
+	f.Store.Compute(store.Here, plain-len(req.Bytes()), func() { blocks, err = block.DecodeLent(req.Bytes(), loan) })
 	if err != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "the upload is damaged: %w", err)
 	}

@@ -109,17 +109,17 @@ func (c *Client) dial(ctx context.Context, network, addr string) (net.Conn, erro
 }
 
 // exchange sends a request and returns the body of the reply.
-func (c *Client) exchange(ctx context.Context, addr, path string, request message) ([]byte, error) {
+func (c *Client) exchange(ctx context.Context, addr, path string, request message, room room) ([]byte, error) {
 	var reply []byte
 	err := ctx.Err()
 	switch local := c.options.Local; {
 	case err != nil:
 	case local != nil && local.addr == addr:
-		reply, err = c.exchangeLocally(ctx, path, request)
+		reply, err = c.exchangeLocally(ctx, path, request, room)
 	case c.transport == nil:
-		reply, err = c.pool.exchange(ctx, addr, path, request)
+		reply, err = c.pool.exchange(ctx, addr, path, request, room)
 	default:
-		reply, err = c.exchangeAfar(ctx, addr, path, request)
+		reply, err = c.exchangeAfar(ctx, addr, path, request, room)
 	}
 	if _, classed := errors.AsType[*Error](err); err != nil && !classed {
 		return nil, Errorf(Unavailable, "node %s: %w", addr, err)
@@ -129,17 +129,19 @@ func (c *Client) exchange(ctx context.Context, addr, path string, request messag
 
 // exchangeLocally copies the bytes once each way, so that who owns them doesn't
 // depend on which node was called.
-func (c *Client) exchangeLocally(ctx context.Context, path string, request message) ([]byte, error) {
+func (c *Client) exchangeLocally(ctx context.Context, path string, request message, room room) ([]byte, error) {
 	var reply []byte
 	err := c.options.Local.dispatch(ctx, call{
 		caller: c.creds.Identity(), path: path, size: request.size(),
 		read: func(body []byte) error {
-			for _, part := range request {
-				body = body[copy(body, part):]
-			}
+			request.copyTo(body)
 			return nil
 		},
-		write: func(m message) { reply = bytes.Join(m, nil) },
+		write: func(m message) error {
+			reply = room(int(m.size()))
+			m.copyTo(reply)
+			return nil
+		},
 	})
 	if err != nil {
 		return nil, &Error{Code: CodeOf(err), Message: err.Error(), cause: ctx.Err()}
@@ -147,7 +149,7 @@ func (c *Client) exchangeLocally(ctx context.Context, path string, request messa
 	return reply, nil
 }
 
-func (c *Client) exchangeAfar(ctx context.Context, addr, path string, request message) ([]byte, error) {
+func (c *Client) exchangeAfar(ctx context.Context, addr, path string, request message, room room) ([]byte, error) {
 	req := (&http.Request{
 		Method: http.MethodPost,
 		URL:    &url.URL{Scheme: "http", Host: addr, Path: path}, // dial adds TLS
@@ -171,10 +173,10 @@ func (c *Client) exchangeAfar(ctx context.Context, addr, path string, request me
 		return nil, err
 	}
 	defer resp.Body.Close()
-	return readReply(resp, addr)
+	return readReply(resp, addr, room)
 }
 
-func readReply(resp *http.Response, addr string) ([]byte, error) {
+func readReply(resp *http.Response, addr string, room room) ([]byte, error) {
 	if code := resp.Header.Get(codeHeader); code != "" {
 		text, err := io.ReadAll(io.LimitReader(resp.Body, maxErrorBytes))
 		if err != nil {
@@ -185,5 +187,7 @@ func readReply(resp *http.Response, addr string) ([]byte, error) {
 	if resp.StatusCode != http.StatusOK || resp.ContentLength < 0 || resp.ContentLength > maxReplyBytes {
 		return nil, Errorf(Internal, "node %s replied %q with %d bytes", addr, resp.Status, resp.ContentLength)
 	}
-	return readExactly(resp.Body, resp.ContentLength)
+	body := room(int(resp.ContentLength))
+	_, err := io.ReadFull(resp.Body, body)
+	return body, err
 }

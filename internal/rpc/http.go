@@ -106,19 +106,20 @@ func (s *pacedStream) Write(p []byte) (int, error) {
 
 // writeReply joins small parts into batches, and passes large ones through. If
 // it fails, the caller sees a short body.
-func (s *pacedStream) writeReply(m message) {
+func (s *pacedStream) writeReply(m message) error {
 	s.reply.Header().Set("Content-Type", mediaType)
 	s.reply.Header().Set("Content-Length", strconv.FormatInt(m.size(), 10))
 	if len(m) == 1 {
-		_, _ = s.Write(m[0])
-		return
+		_, err := s.Write(m[0])
+		return err
 	}
 	w := batchWriters.Get().(*bufio.Writer)
 	w.Reset(s)
 	for _, part := range m {
 		_, _ = w.Write(part)
 	}
-	_ = w.Flush()
+	err := w.Flush()
 	w.Reset(nil)
 	batchWriters.Put(w)
+	return err
 }

@@ -128,6 +128,12 @@ func (m message) size() int64 {
 	return n
 }
 
+func (m message) copyTo(body []byte) {
+	for _, part := range m {
+		body = body[copy(body, part):]
+	}
+}
+
 // loan lends a message to net/http, which may go on reading a request's body
 // after the call has failed. Once the loan has ended, nothing reads it.
 type loan struct {

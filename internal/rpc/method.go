@@ -8,8 +8,8 @@ package rpc
 
 import (
 	"context"
-	"io"
 
+	"meshvault/internal/buffer"
 	"meshvault/internal/trust"
 )
 
@@ -31,6 +31,9 @@ type Method[Req, Resp any] struct {
 	// Borrows says that nothing refers to a request's bulk once the handler has
 	// returned, so its memory can be used again.
 	Borrows bool
+	// Lends says that a reply's memory comes from package buffer. Its Bulk has it in
+	// Lent, for the caller to put back, or to pass on in a reply of its own.
+	Lends bool
 	// Serial replies that share a connection are sent one after another, so that
 	// the first is whole early. Other replies are interleaved with them.
 	Serial bool
@@ -76,7 +79,7 @@ func (m Method[Req, Resp]) Call(ctx context.Context, c *Client, addr string, req
 	if err != nil {
 		return nil, Errorf(Internal, "encode %s: %v", m.Path, err)
 	}
-	body, err := c.exchange(ctx, addr, m.Path, request)
+	body, err := c.exchange(ctx, addr, m.Path, request, m.room)
 	if err != nil {
 		return nil, err
 	}
@@ -84,7 +87,20 @@ func (m Method[Req, Resp]) Call(ctx context.Context, c *Client, addr string, req
 	if err := decode(body, resp); err != nil {
 		return nil, Errorf(Internal, "malformed reply from %s: %v", addr, err)
 	}
+	if carrier, ok := any(resp).(bulkCarrier); ok && m.Lends {
+		carrier.bulk().Lent = [][]byte{body}
+	}
 	return resp, nil
+}
+
+// room returns the memory for a reply of that size.
+type room func(size int) []byte
+
+func (m Method[Req, Resp]) room(size int) []byte {
+	if m.Lends {
+		return buffer.Get(size)
+	}
+	return make([]byte, size)
 }
 
 // Empty is the request or reply of a method that has nothing to say.
@@ -149,11 +165,4 @@ func Caller(ctx context.Context) trust.Identity {
 // WithCaller returns a context in which Caller returns id.
 func WithCaller(ctx context.Context, id trust.Identity) context.Context {
 	return context.WithValue(ctx, callerKey{}, id)
-}
-
-// readExactly reads a body of known size into one allocation.
-func readExactly(r io.Reader, size int64) ([]byte, error) {
-	body := make([]byte, size)
-	_, err := io.ReadFull(r, body)
-	return body, err
 }

@@ -143,7 +143,7 @@ type call struct {
 	path   string
 	size   int64
 	read   func(body []byte) error
-	write  func(message)
+	write  func(message) error
 }
 
 // dispatch runs a call. It has written the reply unless it returns an error.
@@ -245,9 +245,10 @@ func (m *Mux) admitAndServe(ctx context.Context, r *route, c call, outcome *Outc
 		}
 		defer done()
 	}
-	c.write(reply)
-	for _, b := range lent {
-		buffer.Put(b)
+	if c.write(reply) == nil { // After a failure, HTTP/2 may still be reading them.
+		for _, b := range lent {
+			buffer.Put(b)
+		}
 	}
 	return nil
 }

@@ -41,9 +41,9 @@ type pooled struct {
 	used    time.Time
 }
 
-func (p *pool) exchange(ctx context.Context, addr, path string, request message) ([]byte, error) {
+func (p *pool) exchange(ctx context.Context, addr, path string, request message, room room) ([]byte, error) {
 	if c := p.take(addr); c != nil {
-		reply, answered, err := p.call(ctx, c, addr, path, request)
+		reply, answered, err := p.call(ctx, c, addr, path, request, room)
 		if answered || ctx.Err() != nil {
 			return reply, err
 		}
@@ -54,7 +54,7 @@ func (p *pool) exchange(ctx context.Context, addr, path string, request message)
 	if err != nil {
 		return nil, err
 	}
-	reply, _, err := p.call(ctx, fresh, addr, path, request)
+	reply, _, err := p.call(ctx, fresh, addr, path, request, room)
 	return reply, err
 }
 
@@ -110,13 +110,13 @@ func (p *pool) connect(ctx context.Context, addr string) (*pooled, error) {
 }
 
 // call reports whether a reply began. It gives c back to the pool, or closes it.
-func (p *pool) call(ctx context.Context, c *pooled, addr, path string, request message) (reply []byte, answered bool, err error) {
+func (p *pool) call(ctx context.Context, c *pooled, addr, path string, request message, room room) (reply []byte, answered bool, err error) {
 	keep := context.AfterFunc(ctx, func() { _ = c.Close() })
 	sendErr := send(c, path, request)              // A node that stopped reading may yet have said why.
 	resp, err := http.ReadResponse(c.replies, nil) //nolint:bodyclose // It is read to its end, or the connection is closed.
 	if err == nil {
 		answered = true
-		reply, err = readReply(resp, addr)
+		reply, err = readReply(resp, addr, room)
 	}
 	if keep() && answered && sendErr == nil && !resp.Close && atEnd(resp) {
 		p.put(addr, c)

@@ -20,6 +20,7 @@ import (
 	"errors"
 	"fmt"
 
+	"meshvault/internal/buffer"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/fields"
 )
@@ -114,8 +115,9 @@ func Measure(buf []byte) (chunks, plain int, err error) {
 }
 
 // Expand returns the bytes of one block's chunks without naming them. It is
-// for readers that want a few of the chunks and check those themselves.
-func Expand(encoded []byte) ([][]byte, error) {
+// for readers that want a few of the chunks and check those themselves. The bytes
+// are valid until loan ends.
+func Expand(encoded []byte, loan *buffer.Loan) ([][]byte, error) {
 	h, err := parse(encoded)
 	if err != nil {
 		return nil, err
@@ -125,7 +127,7 @@ func Expand(encoded []byte) ([][]byte, error) {
 	}
 	plain := h.payload
 	if h.codec == codecZstd {
-		if plain, err = decompress(h.payload, h.plain); err != nil {
+		if plain, err = decompress(h.payload, h.plain, loan); err != nil {
 			return nil, err
 		}
 	}
@@ -139,8 +141,10 @@ func Expand(encoded []byte) ([][]byte, error) {
 
 // Decode decompresses one block and hashes its chunks. It is the one entrance
 // for bytes from outside: a name that it returns matches its data.
-func Decode(encoded []byte) (Block, error) {
-	parts, err := Expand(encoded)
+func Decode(encoded []byte) (Block, error) { return decode(encoded, nil) }
+
+func decode(encoded []byte, loan *buffer.Loan) (Block, error) {
+	parts, err := Expand(encoded, loan)
 	if err != nil {
 		return Block{}, err
 	}
@@ -152,7 +156,10 @@ func Decode(encoded []byte) (Block, error) {
 }
 
 // DecodeAll decodes blocks that lie back to back.
-func DecodeAll(buf []byte) ([]Block, error) {
+func DecodeAll(buf []byte) ([]Block, error) { return DecodeLent(buf, nil) }
+
+// DecodeLent is DecodeAll for chunks whose bytes are needed only until loan ends.
+func DecodeLent(buf []byte, loan *buffer.Loan) ([]Block, error) {
 	_, plain, err := Measure(buf)
 	if err != nil {
 		return nil, err
@@ -166,7 +173,7 @@ func DecodeAll(buf []byte) ([]Block, error) {
 		if encoded, buf, err = Next(buf); err != nil {
 			return nil, err
 		}
-		b, err := Decode(encoded)
+		b, err := decode(encoded, loan)
 		if err != nil {
 			return nil, err
 		}

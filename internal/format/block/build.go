@@ -49,7 +49,7 @@ func groupLength(chunks []chunk.Chunk) int {
 
 func encode(group []chunk.Chunk, e *effort) []byte {
 	c := e.compressor()
-	defer e.pool.Put(c)
+	defer e.idle.Put(c, compressorBytes)
 
 	head := binary.AppendUvarint(append(make([]byte, 0, 64), codecRaw), uint64(len(group)))
 	for _, ch := range group {

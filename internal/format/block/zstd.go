@@ -1,25 +1,27 @@
 package block
 
 import (
-	"sync"
-
 	"github.com/klauspost/compress/zstd"
 
+	"meshvault/internal/buffer"
 	"meshvault/internal/format/chunk"
 )
 
-// The pools hold scratch state only. An encoder costs ten times more to make
-// than to use, and a pool hands back the one that is still in the CPU's cache.
+// The shelves hold scratch state only. An encoder costs ten times more to make
+// than to use, and a shelf hands back the one that is still in the CPU's cache.
 var (
 	thorough = effort{level: zstd.SpeedDefault}
 	quick    = effort{level: zstd.SpeedFastest}
-	decoders sync.Pool
+	decoders buffer.Shelf[*zstd.Decoder]
 )
+
+// What a compressor and a decoder take, roughly.
+const compressorBytes, decoderBytes = 3 << 20, 256 << 10
 
 // effort is a compression level and its idle compressors.
 type effort struct {
 	level zstd.EncoderLevel
-	pool  sync.Pool
+	idle  buffer.Shelf[*compressor]
 }
 
 // compressor is a zstd encoder with its buffers.
@@ -29,7 +31,7 @@ type compressor struct {
 }
 
 func (e *effort) compressor() *compressor {
-	if c, ok := e.pool.Get().(*compressor); ok {
+	if c, ok := e.idle.Take(); ok {
 		return c
 	}
 	// Chunks are hashed, so a frame needs no checksum. The options are valid.
@@ -89,16 +91,16 @@ func LooksRandom(data []byte) bool {
 }
 
 // decompress expands frame, which must hold exactly size bytes.
-func decompress(frame []byte, size int) ([]byte, error) {
-	decoder, ok := decoders.Get().(*zstd.Decoder)
+func decompress(frame []byte, size int, loan *buffer.Loan) ([]byte, error) {
+	decoder, ok := decoders.Take()
 	if !ok {
 		// The options are valid.
 		decoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1),
 			zstd.WithDecoderMaxMemory(8*chunk.MaxSize), zstd.WithDecodeAllCapLimit(true))
 	}
-	defer decoders.Put(decoder)
+	defer decoders.Put(decoder, decoderBytes)
 	// With 16 spare bytes the decoder takes its faster, overlapping copies.
-	plain, err := decoder.DecodeAll(frame, make([]byte, 0, size+16))
+	plain, err := decoder.DecodeAll(frame, loan.Get(size + 16)[:0:size+16])
 	if err != nil {
 		return nil, corrupt("zstd: %v", err)
 	}

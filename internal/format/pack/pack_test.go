@@ -62,7 +62,7 @@ func TestTheTrailerLeadsToEveryChunkThroughAnyLossOfTwoShards(t *testing.T) {
 			t.Fatalf("the trailer differs (%v)", err)
 		}
 		for _, e := range entries {
-			if parts, err := block.Expand(read(e.Frame)); err != nil || chunk.Sum(parts[e.Ordinal]) != e.Name || len(parts[e.Ordinal]) != int(e.Size) {
+			if parts, err := block.Expand(read(e.Frame), nil); err != nil || chunk.Sum(parts[e.Ordinal]) != e.Name || len(parts[e.Ordinal]) != int(e.Size) {
 				t.Fatalf("%+v leads elsewhere (%v)", e, err)
 			}
 		}

@@ -19,6 +19,7 @@ import (
 	"fmt"
 	"slices"
 
+	"meshvault/internal/buffer"
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/delta"
@@ -140,8 +141,9 @@ func Parse(encoded []byte) (*Patch, error) {
 }
 
 // Apply returns the chunk that the patch makes from its Bases, named by its hash.
-func (p *Patch) Apply(bases []*Chunk) (*Chunk, error) {
-	parts, err := block.Expand(p.block)
+// Its bytes are valid until loan ends.
+func (p *Patch) Apply(bases []*Chunk, loan *buffer.Loan) (*Chunk, error) {
+	parts, err := block.Expand(p.block, loan)
 	if err != nil || len(parts) != 1 || len(parts[0]) < p.steps {
 		return nil, fmt.Errorf("%w: its block is damaged", ErrCorrupt)
 	}
@@ -149,7 +151,7 @@ func (p *Patch) Apply(bases []*Chunk) (*Chunk, error) {
 	for _, base := range bases {
 		from.Add(base.Data)
 	}
-	data := make([]byte, p.size)
+	data := loan.Get(p.size)[:p.size:p.size]
 	copies, err := delta.Patch{Steps: parts[0][:p.steps], Literals: parts[0][p.steps:]}.Apply(data, &from)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)

@@ -33,7 +33,7 @@ func stored(t rapid.TB, c *Chunk, wholes map[chunk.Name]*Chunk) *Chunk {
 			t.Fatal("a patch builds on a chunk that is not whole")
 		}
 	}
-	read, err := p.Apply(bases)
+	read, err := p.Apply(bases, nil)
 	if err != nil || read.Name != c.Name || !bytes.Equal(read.Data, c.Data) {
 		t.Fatalf("a patch makes another chunk: %v", err)
 	}
@@ -95,7 +95,7 @@ func FuzzApply(f *testing.F) {
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		p, err := Parse(encoded)
 		if err == nil {
-			_, err = p.Apply(slices.Repeat([]*Chunk{base}, len(p.Bases)))
+			_, err = p.Apply(slices.Repeat([]*Chunk{base}, len(p.Bases)), nil)
 		}
 		if err != nil && !errors.Is(err, ErrCorrupt) {
 			t.Fatalf("unclassified error: %v", err)

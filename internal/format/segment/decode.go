@@ -6,6 +6,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"meshvault/internal/buffer"
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/delta"
@@ -22,6 +23,7 @@ type Body struct {
 	plain           int // the sum of sizes
 	steps, literals stream
 	blocks          []byte
+	growth          int // of the blocks when they are expanded
 }
 
 type stream struct {
@@ -59,20 +61,21 @@ func Parse(body []byte, bases int) (*Body, error) {
 	if err != nil || count+len(b.sizes) > MaxNames || plain+b.plain > MaxPlain {
 		return nil, fmt.Errorf("%w: its blocks are damaged or past a limit", ErrCorrupt)
 	}
+	b.growth = plain - len(b.blocks)
 	return b, nil
 }
 
 // Uses reports whether decoding needs the i-th base.
 func (b *Body) Uses(i int) bool { return b.bases[i]&1 == 1 }
 
-// PatchedSize returns the bytes of room that Decode needs.
-func (b *Body) PatchedSize() int { return b.plain }
+// Work returns how many bytes Decode must patch or gain by expanding.
+func (b *Body) Work() int { return b.plain + b.growth }
 
 // Decode returns the body's chunks, each named by its hash: those that were
-// patched, whose bytes it puts in room, and those that came as blocks. bases
-// holds each base that the body Uses.
-func (b *Body) Decode(bases []*patch.Chunk, room []byte) (patched []*patch.Chunk, blocks []block.Block, err error) {
-	if blocks, err = block.DecodeAll(b.blocks); err != nil {
+// patched, and those that came as blocks. Their bytes are valid until loan ends.
+// bases holds each base that the body Uses.
+func (b *Body) Decode(bases []*patch.Chunk, loan *buffer.Loan) (patched []*patch.Chunk, blocks []block.Block, err error) {
+	if blocks, err = block.DecodeLent(b.blocks, loan); err != nil {
 		return nil, nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	if len(b.sizes) == 0 {
@@ -89,16 +92,15 @@ func (b *Body) Decode(bases []*patch.Chunk, room []byte) (patched []*patch.Chunk
 			from.Add(bases[i].Data)
 		}
 	}
-	w := workspaces.Get().(*workspace)
-	defer workspaces.Put(w)
 	var p delta.Patch
-	if p.Steps, err = w.expand(b.steps); err != nil {
+	if p.Steps, err = b.steps.expand(loan); err != nil {
 		return nil, nil, err
 	}
-	if p.Literals, err = w.expand(b.literals); err != nil {
+	if p.Literals, err = b.literals.expand(loan); err != nil {
 		return nil, nil, err
 	}
-	copies, err := p.Apply(room[:b.plain], &from)
+	room := loan.Get(b.plain)
+	copies, err := p.Apply(room, &from)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
@@ -111,16 +113,20 @@ func (b *Body) Decode(bases []*patch.Chunk, room []byte) (patched []*patch.Chunk
 	return patched, blocks, nil
 }
 
-func (w *workspace) expand(s stream) ([]byte, error) {
+var expanders buffer.Shelf[*zstd.Decoder]
+
+func (s stream) expand(loan *buffer.Loan) ([]byte, error) {
 	if len(s.stored) == s.plain {
 		return s.stored, nil
 	}
-	if w.expander == nil {
+	expander, ok := expanders.Take()
+	if !ok {
 		// The options are valid.
-		w.expander, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1),
+		expander, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1),
 			zstd.WithDecoderMaxMemory(4*MaxPlain), zstd.WithDecodeAllCapLimit(true))
 	}
-	plain, err := w.expander.DecodeAll(s.stored, make([]byte, 0, s.plain+16))
+	defer expanders.Put(expander, expanderBytes)
+	plain, err := expander.DecodeAll(s.stored, loan.Get(s.plain + 16)[:0:s.plain+16])
 	if err != nil || len(plain) != s.plain {
 		return nil, fmt.Errorf("%w: a stream does not expand to its stated length", ErrCorrupt)
 	}

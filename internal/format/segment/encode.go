@@ -3,10 +3,10 @@ package segment
 import (
 	"encoding/binary"
 	"slices"
-	"sync"
 
 	"github.com/klauspost/compress/zstd"
 
+	"meshvault/internal/buffer"
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/delta"
 )
@@ -22,28 +22,35 @@ const (
 	Thorough
 )
 
-// workspace is the reusable memory of one Encode or Decode.
+// workspace is the reusable memory of one Encode.
 type workspace struct {
-	base       []byte
-	delta      delta.Encoder
-	compressor [Thorough + 1]*zstd.Encoder
-	expander   *zstd.Decoder
+	// frame is the last stream that was compressed.
+	base, frame []byte
+	delta       delta.Encoder
+	compressor  [Thorough + 1]*zstd.Encoder
 }
 
-var workspaces = sync.Pool{New: func() any { return new(workspace) }}
+// What a workspace and an expander take, roughly.
+const workspaceBytes, expanderBytes = 16 << 20, 256 << 10
+
+var workspaces buffer.Shelf[*workspace]
 
 // Encode returns the body that holds blocks, and whether it copies from any
 // base. bases has one element for each of the segment's Bases, nil where the
 // sender lacks it.
 func Encode(blocks []block.Block, bases [][]byte, effort Effort) (body []byte, patched bool) {
-	w := workspaces.Get().(*workspace)
-	defer workspaces.Put(w)
+	w, ok := workspaces.Take()
+	if !ok {
+		w = new(workspace)
+	}
+	defer workspaces.Put(w, workspaceBytes)
 
 	total := 0
 	for _, base := range bases {
 		total += len(base)
 	}
-	w.base = slices.Grow(w.base[:0], min(total, MaxBaseBytes))
+	w.base = buffer.Get(min(total, MaxBaseBytes))[:0]
+	defer buffer.Put(w.base)
 	ends := make([]int, len(bases))
 	for i, base := range bases {
 		if len(w.base)+len(base) <= MaxBaseBytes {
@@ -131,8 +138,8 @@ func (w *workspace) appendStream(dst, plain []byte, effort Effort) []byte {
 				zstd.WithEncoderCRC(false), zstd.WithWindowSize(4<<20), zstd.WithLowerEncoderMem(true),
 				zstd.WithAllLitEntropyCompression(true))
 		}
-		if frame := w.compressor[effort].EncodeAll(plain, nil); len(frame) < len(plain) {
-			stored = frame
+		if w.frame = w.compressor[effort].EncodeAll(plain, w.frame[:0]); len(w.frame) < len(plain) {
+			stored = w.frame
 		}
 	}
 	dst = binary.AppendUvarint(dst, uint64(len(plain)))

@@ -26,7 +26,7 @@ func decode(body []byte, bases [][]byte) (map[chunk.Name]bool, error) {
 			given[i] = &patch.Chunk{Chunk: chunk.New(bases[i])}
 		}
 	}
-	patched, blocks, err := parsed.Decode(given, make([]byte, parsed.PatchedSize()))
+	patched, blocks, err := parsed.Decode(given, nil)
 	names := map[chunk.Name]bool{}
 	for _, name := range block.Names(blocks) {
 		names[name] = true

@@ -65,38 +65,41 @@ func (r *Replicator) unpack(ctx context.Context, p *parcel) (*rpc.Empty, error) 
 	if b == nil {
 		return nil, rpc.Errorf(rpc.NotFound, "the segment was dropped before it was unpacked")
 	}
-	var room []byte
+	var loan buffer.Loan
 	err := r.Store.Produce(ctx, store.Afar, func() ([]block.Block, error) {
-		blocks, err := r.decode(ctx, b, &room)
+		blocks, err := r.decode(ctx, b, &loan)
 		if err == nil && p.Surplus {
 			return r.Store.Lacking(ctx, blocks)
 		}
 		return blocks, err
 	})
 	if err == nil { // A write that failed may still be reading it.
-		buffer.Put(room)
+		loan.End()
 	}
 	return &rpc.Empty{}, err
 }
 
-func (r *Replicator) decode(ctx context.Context, b *body, room *[]byte) ([]block.Block, error) {
-	if err := r.decoders.Acquire(ctx, 1); err != nil {
-		return nil, err
+func (r *Replicator) decode(ctx context.Context, b *body, loan *buffer.Loan) ([]block.Block, error) {
+	// A body that needs only hashing doesn't wait behind deltas.
+	if parsed, err := segment.Parse(b.data, len(b.segment.Bases)); err == nil && (len(b.segment.Bases) > 0 || parsed.Work() >= store.MuchWork) {
+		if err := r.decoders.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer r.decoders.Release(1)
 	}
-	defer r.decoders.Release(1)
-	return b.decode(ctx, r.Store, room)
+	return b.decode(ctx, r.Store, loan)
 }
 
 // workshop is what decoding needs of a store.
 type workshop interface {
-	GetBases(context.Context, []chunk.Name) ([]*patch.Chunk, error)
-	Compute(bytes int, work func())
+	GetBases(context.Context, store.Origin, []chunk.Name, *buffer.Loan) ([]*patch.Chunk, error)
+	Compute(from store.Origin, bytes int, work func())
 }
 
 // decode returns a body's chunks in the segment's order, so that a file's
 // chunks stay together in their pack. A body that is damaged, or that lacks
-// one of the segment's names, is Invalid. The chunks that were patched lie in *room.
-func (b *body) decode(ctx context.Context, st workshop, room *[]byte) ([]block.Block, error) {
+// one of the segment's names, is Invalid. The chunks are valid until loan ends.
+func (b *body) decode(ctx context.Context, st workshop, loan *buffer.Loan) ([]block.Block, error) {
 	parsed, err := segment.Parse(b.data, len(b.segment.Bases))
 	if err != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "%w", err)
@@ -107,7 +110,9 @@ func (b *body) decode(ctx context.Context, st workshop, room *[]byte) ([]block.B
 			used = append(used, name)
 		}
 	}
-	found, err := st.GetBases(ctx, used)
+	var old buffer.Loan
+	defer old.End()
+	found, err := st.GetBases(ctx, store.Afar, used, &old)
 	if err != nil {
 		return nil, err
 	}
@@ -117,11 +122,10 @@ func (b *body) decode(ctx context.Context, st workshop, room *[]byte) ([]block.B
 			bases[i], found = found[0], found[1:]
 		}
 	}
-	*room = buffer.Get(parsed.PatchedSize())
 	var blocks []block.Block
-	st.Compute(len(*room), func() {
+	st.Compute(store.Afar, parsed.Work(), func() {
 		var patched []*patch.Chunk
-		patched, blocks, err = parsed.Decode(bases, *room)
+		patched, blocks, err = parsed.Decode(bases, loan)
 		blocks = append(blocks, store.Condense(patched)...)
 	})
 	if errors.Is(err, segment.ErrCorrupt) || errors.Is(err, segment.ErrNoBase) {

@@ -18,7 +18,7 @@ const maxMessage = 16 << 20
 // Calls between sites.
 var (
 	tellNews   = rpc.Method[news, rpc.Empty]{Path: "/v1/mesh/news", Allow: rpc.MeshNodes, MaxBytes: maxMessage}
-	getSegment = rpc.Method[segmentRequest, segmentReply]{Path: "/v1/mesh/segment", Allow: rpc.MeshNodes, MaxBytes: maxMessage, Reserve: 2 << 20, Serial: true}
+	getSegment = rpc.Method[segmentRequest, segmentReply]{Path: "/v1/mesh/segment", Allow: rpc.MeshNodes, MaxBytes: maxMessage, Reserve: 2 << 20, Serial: true, Lends: true}
 	getPlan    = rpc.Method[planRequest, planReply]{Path: "/v1/mesh/plan", Allow: rpc.MeshNodes, Reserve: planPage}
 )
 
@@ -32,7 +32,7 @@ var (
 // Calls between a link's gateway and the other nodes of its site.
 var (
 	doImport = rpc.Method[importOrder, segmentReply]{Path: "/v1/replicate/import", Allow: rpc.SiteNodes, MaxBytes: maxMessage + 1024, Reserve: 2 << 20}
-	doExport = rpc.Method[segmentRequest, segmentReply]{Path: "/v1/replicate/export", Allow: rpc.SiteNodes, MaxBytes: maxMessage, Reserve: 2 << 20}
+	doExport = rpc.Method[segmentRequest, segmentReply]{Path: "/v1/replicate/export", Allow: rpc.SiteNodes, MaxBytes: maxMessage, Reserve: 2 << 20, Lends: true}
 )
 
 // Calls by which the leader hands work to the site's nodes.

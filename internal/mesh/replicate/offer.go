@@ -5,10 +5,12 @@ import (
 	"slices"
 	"sync"
 
+	"meshvault/internal/buffer"
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/record"
 	"meshvault/internal/format/segment"
+	"meshvault/internal/site/store"
 )
 
 const (
@@ -142,15 +144,20 @@ func (r *Replicator) encode(ctx context.Context, s segment.Segment, blocks []blo
 		}
 		defer r.encoders.Release(1)
 	}
-	bases, err := r.Store.Get(ctx, s.Bases)
-	if err != nil {
-		bases = make([][]byte, len(s.Bases)) // a base that can't be read now only costs bytes
+	var loan buffer.Loan
+	defer loan.End()
+	bases := make([][]byte, len(s.Bases))
+	found, _ := r.Store.GetBases(ctx, store.Here, s.Bases, &loan) // A base that can't be read now only costs bytes.
+	for i, base := range found {
+		if base != nil {
+			bases[i] = base.Data
+		}
 	}
 	b = &body{segment: s, effort: effort}
 	work := 0
 	for i := 0; i < len(blocks) && laborious; i++ {
 		work += blocks[i].Size()
 	}
-	r.Store.Compute(work, func() { b.data, patched = segment.Encode(blocks, bases, effort) })
+	r.Store.Compute(store.Here, work, func() { b.data, patched = segment.Encode(blocks, bases, effort) })
 	return b, patched, nil
 }

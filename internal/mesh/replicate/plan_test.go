@@ -8,11 +8,13 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"meshvault/internal/buffer"
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/patch"
 	"meshvault/internal/format/segment"
 	"meshvault/internal/rpc"
+	"meshvault/internal/site/store"
 	"meshvault/internal/site/store/storetest"
 )
 
@@ -43,7 +45,7 @@ func FuzzPlan(f *testing.F) {
 		bodies, err := splitPlan(parts, bulk)
 		for i := 0; i < len(bodies) && err == nil; i++ {
 			var blocks []block.Block
-			blocks, err = bodies[i].decode(t.Context(), stored, new([]byte))
+			blocks, err = bodies[i].decode(t.Context(), stored, nil)
 			for _, b := range blocks {
 				again, err := block.Decode(b.Encoded)
 				if err != nil || !slices.EqualFunc(again.Chunks, b.Chunks, func(x, y chunk.Chunk) bool {
@@ -62,9 +64,9 @@ func FuzzPlan(f *testing.F) {
 // oneBase is a store that holds one chunk.
 type oneBase chunk.Chunk
 
-func (oneBase) Compute(_ int, work func()) { work() }
+func (oneBase) Compute(_ store.Origin, _ int, work func()) { work() }
 
-func (b oneBase) GetBases(_ context.Context, names []chunk.Name) ([]*patch.Chunk, error) {
+func (b oneBase) GetBases(_ context.Context, _ store.Origin, names []chunk.Name, _ *buffer.Loan) ([]*patch.Chunk, error) {
 	found := make([]*patch.Chunk, len(names))
 	for i, name := range names {
 		if name == b.Name {

@@ -118,7 +118,7 @@ func (r *Replicator) storePlan(ctx context.Context, page *planReply, reserved bo
 	var nodes []block.Block
 	plain := 0
 	for i, part := range parts {
-		blocks, err := r.decode(ctx, part, new([]byte))
+		blocks, err := r.decode(ctx, part, nil)
 		if err != nil {
 			return err
 		}

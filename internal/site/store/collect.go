@@ -165,7 +165,7 @@ func (r *rewriter) read(ctx context.Context, names []chunk.Name, patches bool) (
 		}
 		return decodeEach(encoded)
 	}
-	chunks, err := r.store.read(ctx, names, false, true, nil)
+	chunks, err := r.store.read(ctx, names, reading{withBases: true})
 	if err != nil {
 		return nil, err
 	}

@@ -25,8 +25,7 @@ type attempt struct {
 // fetcher is the state of one fetch. It knows names by their places in names.
 type fetcher struct {
 	*Store
-	// whole passes over patches.
-	whole  bool
+	reading
 	names  []chunk.Name
 	use    func([]*frame) error
 	failed map[attempt]error
@@ -40,8 +39,8 @@ type fetcher struct {
 // use in steps. The first round trusts whatever the index has, which waits for
 // nothing. Later rounds are exact, and try another copy, or the same one where it
 // has moved, of what could not be read.
-func (s *Store) fetch(ctx context.Context, names []chunk.Name, whole bool, use func([]*frame) error) (err error) {
-	f := &fetcher{Store: s, whole: whole, names: names, use: use, failed: map[attempt]error{}}
+func (s *Store) fetch(ctx context.Context, names []chunk.Name, how reading, use func([]*frame) error) (err error) {
+	f := &fetcher{Store: s, reading: how, names: names, use: use, failed: map[attempt]error{}}
 	pending := make([]int, len(names))
 	for i := range pending {
 		pending[i] = i
@@ -88,7 +87,7 @@ func (f *fetcher) round(ctx context.Context, pending []int, exact bool) ([]int, 
 		var reads []*stripe.Read
 		var frames []*frame
 		reads, frames, wants = step(found, wants)
-		f.Stripes.ReadFrames(ctx, reads)
+		f.Stripes.ReadFrames(ctx, f.loan, reads)
 		frames, missed := f.sort(reads, frames)
 		unsupported, err := f.deliver(ctx, frames)
 		if again = slices.Concat(again, missed, unsupported); err != nil {
@@ -204,7 +203,9 @@ func (f *fetcher) deliver(ctx context.Context, frames []*frame) (missed []int, e
 		for i, fr := range batch {
 			encoded[i] = fr.encoded
 		}
-		chunks, err := f.apply(encoded, func(bases []chunk.Name) ([]*patch.Chunk, error) { return f.read(ctx, bases, true, false, nil) })
+		chunks, err := f.apply(encoded, f.reading, func(bases []chunk.Name) ([]*patch.Chunk, error) {
+			return f.read(ctx, bases, reading{whole: true, from: f.from, loan: f.loan})
+		})
 		var applied []*frame
 		for i, fr := range batch {
 			if err != nil || chunks[i] == nil {

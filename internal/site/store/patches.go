@@ -65,7 +65,7 @@ func parsePatches(encoded [][]byte) (patches []*patch.Patch, bases []chunk.Name,
 }
 
 // apply returns the chunk that each patch makes, or nil if read finds a base lost for certain.
-func (s *Store) apply(encoded [][]byte, read func(bases []chunk.Name) ([]*patch.Chunk, error)) ([]*patch.Chunk, error) {
+func (s *Store) apply(encoded [][]byte, how reading, read func(bases []chunk.Name) ([]*patch.Chunk, error)) ([]*patch.Chunk, error) {
 	patches, names, err := parsePatches(encoded)
 	if err != nil {
 		return nil, err
@@ -78,9 +78,9 @@ func (s *Store) apply(encoded [][]byte, read func(bases []chunk.Name) ([]*patch.
 	for i, p := range patches {
 		bases[i], found = found[:len(p.Bases)], found[len(p.Bases):]
 	}
-	return chunks, s.inParallel(len(patches), len(patches)*leastPatched, func(i int) (err error) {
+	return chunks, s.inParallel(how.from, len(patches), len(patches)*leastPatched, func(i int) (err error) {
 		if !slices.Contains(bases[i], nil) {
-			chunks[i], err = patches[i].Apply(bases[i])
+			chunks[i], err = patches[i].Apply(bases[i], how.loan)
 		}
 		return err
 	})

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"meshvault/internal/buffer"
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/patch"
@@ -30,7 +31,7 @@ func (s *Store) Get(ctx context.Context, names []chunk.Name) ([][]byte, error) {
 // get is Get. It shows beside, if set, every chunk of the blocks that it expands for only some.
 func (s *Store) get(ctx context.Context, names []chunk.Name, beside func([]byte)) ([][]byte, error) {
 	s.noteBusy()
-	chunks, err := s.read(ctx, names, false, false, beside)
+	chunks, err := s.read(ctx, names, reading{beside: beside})
 	if err != nil {
 		return nil, err
 	}
@@ -44,21 +45,31 @@ func (s *Store) get(ctx context.Context, names []chunk.Name, beside func([]byte)
 }
 
 // GetBases is Get for chunks from which others are about to be made. One that is
-// stored as a patch comes with its own bases.
-func (s *Store) GetBases(ctx context.Context, names []chunk.Name) ([]*patch.Chunk, error) {
+// stored as a patch comes with its own bases. Their bytes are valid until loan ends.
+func (s *Store) GetBases(ctx context.Context, from Origin, names []chunk.Name, loan *buffer.Loan) ([]*patch.Chunk, error) {
 	s.noteBusy()
-	return s.read(ctx, names, false, true, nil)
+	return s.read(ctx, names, reading{withBases: true, from: from, loan: loan})
 }
 
-func (s *Store) read(ctx context.Context, names []chunk.Name, whole, withBases bool, beside func([]byte)) ([]*patch.Chunk, error) {
+// reading says how chunks are to be read.
+type reading struct {
+	// whole passes over patches, and withBases keeps what a patch was made from.
+	whole, withBases bool
+	beside           func([]byte)
+	// from is the origin of the backup that the read serves.
+	from Origin
+	loan *buffer.Loan
+}
+
+func (s *Store) read(ctx context.Context, names []chunk.Name, how reading) ([]*patch.Chunk, error) {
 	unique, places := distinct(names)
 	read := make([]patch.Chunk, len(unique))
-	err := s.fetch(ctx, unique, whole, func(frames []*frame) error {
-		return s.inParallel(len(frames), plainSize(frames), func(i int) error {
+	err := s.fetch(ctx, unique, how, func(frames []*frame) error {
+		return s.inParallel(how.from, len(frames), plainSize(frames), func(i int) error {
 			f := frames[i]
-			chunks, err := f.chunks(unique, beside)
+			chunks, err := f.chunks(unique, how)
 			for j, c := range chunks {
-				if read[f.wants[j].name].Chunk = c; withBases && f.patched != nil {
+				if read[f.wants[j].name].Chunk = c; how.withBases && f.patched != nil {
 					read[f.wants[j].name] = *f.patched
 				}
 				s.nodes.consider(c) // A node that was a delta's base is about to be compared at the gate.
@@ -100,7 +111,7 @@ func (s *Store) GetBlocks(ctx context.Context, names []chunk.Name) ([][]byte, er
 
 func (s *Store) blocksOf(ctx context.Context, names []chunk.Name) (encoded [][]byte, err error) {
 	names, _ = distinct(names)
-	err = s.fetch(ctx, names, false, func(frames []*frame) error {
+	err = s.fetch(ctx, names, reading{}, func(frames []*frame) error {
 		var partial []*frame
 		for _, f := range frames {
 			if count, _, err := block.Measure(f.encoded); err == nil && count == len(f.wants) {
@@ -121,11 +132,11 @@ func (s *Store) blocksOf(ctx context.Context, names []chunk.Name) (encoded [][]b
 func (s *Store) rebuild(frames []*frame, names []chunk.Name) ([][]byte, error) {
 	runs := slices.Collect(slices.Chunk(frames, 8))
 	rebuilt := make([][][]byte, len(runs))
-	err := s.inParallel(len(runs), plainSize(frames), func(i int) error {
+	err := s.inParallel(Here, len(runs), plainSize(frames), func(i int) error {
 		var loose []chunk.Chunk
 		build := block.Build
 		for _, f := range runs[i] {
-			chunks, err := f.chunks(names, nil)
+			chunks, err := f.chunks(names, reading{})
 			if f.patched != nil {
 				build, f.patched = block.BuildQuick, nil
 			}
@@ -156,11 +167,11 @@ type frame struct {
 }
 
 // chunks returns the checked chunk for each want.
-func (f *frame) chunks(names []chunk.Name, beside func([]byte)) ([]chunk.Chunk, error) {
+func (f *frame) chunks(names []chunk.Name, how reading) ([]chunk.Chunk, error) {
 	if c := f.patched; c != nil && len(f.wants) == 1 && c.Name == names[f.wants[0].name] {
 		return []chunk.Chunk{c.Chunk}, nil
 	}
-	parts, err := block.Expand(f.encoded)
+	parts, err := block.Expand(f.encoded, how.loan)
 	if err != nil {
 		return nil, err
 	}
@@ -174,9 +185,9 @@ func (f *frame) chunks(names []chunk.Name, beside func([]byte)) ([]chunk.Chunk, 
 			chunks[i].Data = slices.Clone(chunks[i].Data)
 		}
 	}
-	if beside != nil && len(f.wants) < len(parts) {
+	if how.beside != nil && len(f.wants) < len(parts) {
 		for _, part := range parts {
-			beside(part)
+			how.beside(part)
 		}
 	}
 	return chunks, nil

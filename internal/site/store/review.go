@@ -60,5 +60,5 @@ func (s *Store) reviewAt(ctx context.Context, n *roster.Node) error {
 // it. Like any read, it has reported the damage that it met when it returns.
 func (s *Store) ReadBack(ctx context.Context, names []chunk.Name) error {
 	names, _ = distinct(names)
-	return s.fetch(ctx, names, false, func([]*frame) error { return nil })
+	return s.fetch(ctx, names, reading{}, func([]*frame) error { return nil })
 }

@@ -63,7 +63,7 @@ func (s *Store) revive(ctx context.Context, p *packtable.Pack, frames [][]byte) 
 	if !patch.Is(frames[0]) {
 		return decodeEach(frames)
 	}
-	applied, err := s.apply(frames, func(bases []chunk.Name) ([]*patch.Chunk, error) { return s.basesIn(ctx, p.Leans, bases) })
+	applied, err := s.apply(frames, reading{}, func(bases []chunk.Name) ([]*patch.Chunk, error) { return s.basesIn(ctx, p.Leans, bases) })
 	var chunks []chunk.Chunk
 	for _, c := range applied {
 		if c != nil {
@@ -124,6 +124,6 @@ func (s *Store) framesWith(ctx context.Context, p *packtable.Pack, wanted map[ch
 		}
 	}
 	r := &stripe.Read{Pack: p, Frames: slices.Compact(frames)}
-	s.Stripes.ReadFrames(ctx, []*stripe.Read{r})
+	s.Stripes.ReadFrames(ctx, nil, []*stripe.Read{r})
 	return slices.DeleteFunc(r.Contents, func(encoded []byte) bool { return encoded == nil }), r.Err
 }

@@ -57,11 +57,10 @@ type Store struct {
 	// Parts is for the store's maintenance.
 	Parts
 
-	writer writer
-	nodes  nodeCache
-	places places
-	// processors has an element for each long computation that is running.
-	processors chan struct{}
+	writer     writer
+	nodes      nodeCache
+	places     places
+	processors *processors
 	shapes     atomic.Pointer[shapeList]
 	reviews    wait.Rounds
 	// busy is when a caller last wrote or read, in Unix nanoseconds.

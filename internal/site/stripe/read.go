@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"meshvault/internal/buffer"
 	"meshvault/internal/format/pack"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/packtable"
@@ -30,8 +31,8 @@ type Read struct {
 }
 
 // ReadFrames completes reads. While all is well it makes one call to each node
-// concerned, and moves only the frames' own bytes.
-func (s *Stripes) ReadFrames(ctx context.Context, reads []*Read) {
+// concerned, and moves only the frames' own bytes. They are valid until loan ends.
+func (s *Stripes) ReadFrames(ctx context.Context, loan *buffer.Loan, reads []*Read) {
 	v := s.roster.View()
 	type place struct{ read, shard int }
 	pieces, places := map[uint64][]piece{}, map[uint64][]place{}
@@ -55,7 +56,7 @@ func (s *Stripes) ReadFrames(ctx context.Context, reads []*Read) {
 	var nodes sync.WaitGroup
 	for node := range pieces {
 		nodes.Go(func() {
-			for i, data := range s.readPieces(ctx, v, v.Node(node), pieces[node]) {
+			for i, data := range s.readPieces(ctx, loan, v, v.Node(node), pieces[node]) {
 				shards[places[node][i].read][places[node][i].shard] = data
 			}
 		})
@@ -123,7 +124,7 @@ func (s *Stripes) source(v *roster.View, p *packtable.Pack, shard int) (int, uin
 
 // readPieces returns the bytes of each piece, or nil for one that can't be had.
 // It asks n, unless that is nil, and reconstructs what n doesn't give in time.
-func (s *Stripes) readPieces(ctx context.Context, v *roster.View, n *roster.Node, pieces []piece) [][]byte {
+func (s *Stripes) readPieces(ctx context.Context, loan *buffer.Loan, v *roster.View, n *roster.Node, pieces []piece) [][]byte {
 	rebuild := func(ctx context.Context, found [][]byte) ([][]byte, error) {
 		var g errgroup.Group
 		g.SetLimit(rebuilders)
@@ -141,7 +142,7 @@ func (s *Stripes) readPieces(ctx context.Context, v *roster.View, n *roster.Node
 	}
 	found, _ := roster.Hedge(ctx, &s.slowReaders, n.ID, func(ctx context.Context) ([][]byte, error) {
 		found := make([][]byte, len(pieces))
-		for i, f := range s.fetch(ctx, n, pieces...) {
+		for i, f := range s.fetch(ctx, loan, n, pieces...) {
 			if f.good() {
 				found[i] = f.data
 			}
@@ -179,7 +180,7 @@ func (s *Stripes) gather(ctx context.Context, v *roster.View, p *packtable.Pack,
 			i := order[0]
 			order, waiting[i] = order[1:], time.Now()
 			go func() {
-				results <- result{i, s.fetch(ctx, v.Node(p.Shards[i].Node), piece{pack: p, shard: i, ranges: ranges})[0]}
+				results <- result{i, s.fetch(ctx, nil, v.Node(p.Shards[i].Node), piece{pack: p, shard: i, ranges: ranges})[0]}
 			}()
 		}
 	}
@@ -265,7 +266,7 @@ func (s *Stripes) readThoroughly(ctx context.Context, r *Read) {
 // Entries reads a pack's trailer.
 func (s *Stripes) Entries(ctx context.Context, p *packtable.Pack) ([]pack.Entry, error) {
 	r := &Read{Pack: p, Frames: []pack.Range{{Offset: p.Trailer, Length: p.Size - p.Trailer}}}
-	if s.ReadFrames(ctx, []*Read{r}); r.Err != nil {
+	if s.ReadFrames(ctx, nil, []*Read{r}); r.Err != nil {
 		return nil, r.Err
 	}
 	return pack.ParseTrailer(r.Contents[0])

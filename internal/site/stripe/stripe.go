@@ -7,6 +7,7 @@ import (
 	"errors"
 	"sync"
 
+	"meshvault/internal/buffer"
 	"meshvault/internal/format/pack"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/consensus"
@@ -83,8 +84,8 @@ type fetched struct {
 
 func (f fetched) good() bool { return f.data != nil && len(f.rotten) == 0 }
 
-// fetch asks one node for pieces in one call.
-func (s *Stripes) fetch(ctx context.Context, n *roster.Node, pieces ...piece) []fetched {
+// fetch asks one node for pieces in one call. Their bytes are valid until loan ends.
+func (s *Stripes) fetch(ctx context.Context, loan *buffer.Loan, n *roster.Node, pieces ...piece) []fetched {
 	req := &keeper.ReadRequest{Node: n.ID, Wants: make([]keeper.Want, len(pieces))}
 	for i, p := range pieces {
 		req.Wants[i] = keeper.Want{Name: p.pack.Name(p.shard), Size: p.pack.Code().ShardSize(), Ranges: p.ranges}
@@ -94,6 +95,7 @@ func (s *Stripes) fetch(ctx context.Context, n *roster.Node, pieces ...piece) []
 	var bulk []byte
 	if err == nil {
 		bulk = reply.Bytes()
+		loan.Add(reply.Lent...)
 	}
 	for i, p := range pieces {
 		switch length := p.length(); {

@@ -62,7 +62,7 @@ func (s *Stripes) readRemains(ctx context.Context, p *packtable.Pack) ([]byte, e
 	var reads sync.WaitGroup
 	for _, i := range order {
 		reads.Go(func() {
-			remains[i] = s.fetch(ctx, v.Node(p.Shards[i].Node), piece{pack: p, shard: i, ranges: []pack.Range{{Length: code.ShardSize()}}})[0]
+			remains[i] = s.fetch(ctx, nil, v.Node(p.Shards[i].Node), piece{pack: p, shard: i, ranges: []pack.Range{{Length: code.ShardSize()}}})[0]
 		})
 	}
 	if reads.Wait(); ctx.Err() != nil {

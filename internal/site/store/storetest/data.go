@@ -53,7 +53,7 @@ func Deltas(tb testing.TB, st *store.Store, old []chunk.Chunk) (edited []chunk.C
 	tb.Helper()
 	_, err := st.Group.Barrier(tb.Context())
 	must(tb, err)
-	bases, err := st.GetBases(tb.Context(), Names(old))
+	bases, err := st.GetBases(tb.Context(), store.Afar, Names(old), nil)
 	must(tb, err)
 	var derived []*patch.Chunk
 	for i, base := range bases {
