@@ -172,8 +172,14 @@ var typeFormats = [...]uint32{
 	CharDevice: 0o020000, BlockDevice: 0o060000, FIFO: 0o010000, Socket: 0o140000,
 }
 
-// UnixMode returns the type and mode as stat has them. Unknown passes for a file.
-func (e *Entry) UnixMode() uint32 { return typeFormats[e.Type] | e.Mode }
+// UnixMode returns the type as stat has it. Unknown passes for a file.
+func (t Type) UnixMode() uint32 { return typeFormats[t] }
+
+// TypeOfUnix returns the type in a mode as stat has it.
+func TypeOfUnix(mode uint32) Type { return Type(slices.Index(typeFormats[File:], mode&0o170000) + 1) }
+
+// UnixMode returns the type and mode as stat has them.
+func (e *Entry) UnixMode() uint32 { return e.Type.UnixMode() | e.Mode }
 
 // FileMode returns the type and mode as the standard library has them.
 func (e *Entry) FileMode() fs.FileMode {

@@ -22,7 +22,7 @@ func stat(fd int, name string, flags int) (Info, error) {
 	}
 	instant := func(t unix.StatxTimestamp) manifest.Time { return manifest.Time{Sec: t.Sec, Nsec: t.Nsec} }
 	return Info{
-		Type: typeOf(uint32(st.Mode)), Mode: uint32(st.Mode) & 0o7777, UID: st.Uid, GID: st.Gid,
+		Type: manifest.TypeOfUnix(uint32(st.Mode)), Mode: uint32(st.Mode) & 0o7777, UID: st.Uid, GID: st.Gid,
 		Size: int64(st.Size), Allocated: int64(st.Blocks) * 512,
 		ModTime: instant(st.Mtime), ChangeTime: instant(st.Ctime), BirthTime: instant(st.Btime),
 		Device: unix.Mkdev(st.Dev_major, st.Dev_minor), Inode: st.Ino, Links: st.Nlink,

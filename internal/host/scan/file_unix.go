@@ -69,31 +69,11 @@ func portableStat(fd int, name string, flags int) (Info, error) {
 	}
 	instant := func(t unix.Timespec) manifest.Time { return manifest.Time{Sec: int64(t.Sec), Nsec: uint32(t.Nsec)} }
 	return Info{
-		Type: typeOf(uint32(st.Mode)), Mode: uint32(st.Mode) & 0o7777, UID: st.Uid, GID: st.Gid,
+		Type: manifest.TypeOfUnix(uint32(st.Mode)), Mode: uint32(st.Mode) & 0o7777, UID: st.Uid, GID: st.Gid,
 		Size: st.Size, Allocated: st.Blocks * 512, ModTime: instant(st.Mtim), ChangeTime: instant(st.Ctim),
 		Device: uint64(st.Dev), Inode: st.Ino, Links: uint32(st.Nlink),
 		Major: unix.Major(uint64(st.Rdev)), Minor: unix.Minor(uint64(st.Rdev)),
 	}, err
-}
-
-func typeOf(mode uint32) manifest.Type {
-	switch mode & unix.S_IFMT {
-	case unix.S_IFREG:
-		return manifest.File
-	case unix.S_IFDIR:
-		return manifest.Dir
-	case unix.S_IFLNK:
-		return manifest.Symlink
-	case unix.S_IFCHR:
-		return manifest.CharDevice
-	case unix.S_IFBLK:
-		return manifest.BlockDevice
-	case unix.S_IFIFO:
-		return manifest.FIFO
-	case unix.S_IFSOCK:
-		return manifest.Socket
-	}
-	return manifest.Unknown
 }
 
 // Open opens the entry name of the folder f, which Look described as info, and

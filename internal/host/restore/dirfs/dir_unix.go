@@ -82,7 +82,7 @@ func (d *Dir) MakeSpecial(name string, e *manifest.Entry) error {
 	if e.Type == manifest.Symlink {
 		return call("symlink", func() error { return unix.Symlinkat(e.Target, d.fd, name) })
 	}
-	return call("mknod", func() error { return d.mknod(name, formats[e.Type]|0o600, int(unix.Mkdev(e.Major, e.Minor))) })
+	return call("mknod", func() error { return d.mknod(name, e.Type.UnixMode()|0o600, int(unix.Mkdev(e.Major, e.Minor))) })
 }
 
 // Readlink returns the target of a symlink.
@@ -113,12 +113,6 @@ func (d *Dir) Remove(name string) error {
 // RemoveDir removes an empty directory.
 func (d *Dir) RemoveDir(name string) error {
 	return call("rmdir", func() error { return unix.Unlinkat(d.fd, name, unix.AT_REMOVEDIR) })
-}
-
-var formats = [...]uint32{
-	manifest.File: unix.S_IFREG, manifest.Dir: unix.S_IFDIR, manifest.Symlink: unix.S_IFLNK,
-	manifest.CharDevice: unix.S_IFCHR, manifest.BlockDevice: unix.S_IFBLK,
-	manifest.FIFO: unix.S_IFIFO, manifest.Socket: unix.S_IFSOCK,
 }
 
 // Lstat describes name.

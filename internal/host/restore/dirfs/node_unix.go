@@ -5,7 +5,6 @@ package dirfs
 import (
 	"errors"
 	"os"
-	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -52,7 +51,7 @@ func (n Node) Stat() (Info, error) {
 		return Info{}, err
 	}
 	return Info{
-		Type: manifest.Type(max(0, slices.Index(formats[:], uint32(st.Mode)&unix.S_IFMT))),
+		Type: manifest.TypeOfUnix(uint32(st.Mode)),
 		Mode: uint32(st.Mode) & 0o7777, UID: st.Uid, GID: st.Gid, Size: uint64(st.Size), Links: uint64(st.Nlink),
 		ModTime:    manifest.Time{Sec: int64(st.Mtim.Sec), Nsec: uint32(st.Mtim.Nsec)},
 		ChangeTime: manifest.Time{Sec: int64(st.Ctim.Sec), Nsec: uint32(st.Ctim.Nsec)},

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"unsafe"
 
+	"meshvault/internal/format/manifest"
+
 	"golang.org/x/sys/unix"
 )
 
@@ -19,7 +21,7 @@ func (d *Dir) chmod(name string, mode uint32) error {
 	if errors.Is(err, unix.EOPNOTSUPP) || errors.Is(err, unix.EPERM) {
 		// Before Linux 6.6, and under system call filters of that age, the
 		// check for a symlink has to be a step of its own.
-		if info, statErr := d.Lstat(name); statErr == nil && formats[info.Type] != unix.S_IFLNK {
+		if info, statErr := d.Lstat(name); statErr == nil && info.Type != manifest.Symlink {
 			return unix.Fchmodat(d.fd, name, mode, 0)
 		}
 	}
