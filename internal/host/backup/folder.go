@@ -179,6 +179,7 @@ func (f *folder) add(builder *manifest.DirBuilder, e *saved) {
 	}
 	if err != nil {
 		f.report(Omitted, f.path, e.Name, err.Error())
+		f.partial.Store(true) // The tree has no trace of it, and a restore must not delete it.
 		return
 	}
 	if e.Type == manifest.File || e.Type == manifest.Dir {
