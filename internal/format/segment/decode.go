@@ -126,7 +126,7 @@ func (s stream) expand(loan *buffer.Loan) ([]byte, error) {
 			zstd.WithDecoderMaxMemory(4*MaxPlain), zstd.WithDecodeAllCapLimit(true))
 	}
 	defer expanders.Put(expander, expanderBytes)
-	plain, err := expander.DecodeAll(s.stored, loan.Get(s.plain + 16)[:0:s.plain+16])
+	plain, err := expander.DecodeAll(s.stored, block.Room(s.plain, loan))
 	if err != nil || len(plain) != s.plain {
 		return nil, fmt.Errorf("%w: a stream does not expand to its stated length", ErrCorrupt)
 	}
