@@ -19,6 +19,12 @@ const (
 	lookAhead = 1 << 15
 )
 
+// Narrow returns src for one of many traversals at once. Each then holds an
+// eighth of the usual memory, and takes more round trips.
+func Narrow(src chunk.Source) chunk.Source { return narrow{src} }
+
+type narrow struct{ chunk.Source }
+
 // step is either a result or, if it has a task, work that turns into more steps.
 type step[T any] struct {
 	result T
@@ -82,6 +88,10 @@ func traverse[T any](ctx context.Context, src chunk.Source, steps []step[T], vis
 
 // unfold makes one round: it replaces the tasks nearest the top by their steps.
 func unfold[T any](ctx context.Context, src chunk.Source, stack []step[T]) ([]step[T], error) {
+	batchNodes, lookAhead := batchNodes, lookAhead
+	if _, ok := src.(narrow); ok {
+		batchNodes, lookAhead = batchNodes/8, lookAhead/8
+	}
 	var need []chunk.Name
 	bottom, held := len(stack), 0
 	// While the next step has its data, asking for more would only make the rounds small.

@@ -8,17 +8,16 @@ import (
 	"meshvault/internal/format/manifest"
 )
 
-// maxAhead is how far a File reads ahead of a sequential reader.
-const maxAhead = streamBatches * batchBytes
-
 // File reads parts of one file. A read fetches only the chunks that it touches,
 // until reads follow one another: then the File fetches ahead by as much as has
-// been read in a row. It is safe for concurrent use.
+// been read in a row, within its share of a Window.
+// It is safe for concurrent use.
 type File struct {
 	src   chunk.Source
 	entry *manifest.Entry
 	// ahead ends the reading ahead.
-	ahead context.Context
+	ahead  context.Context
+	window *Window
 
 	mu sync.Mutex
 	// The current run of reads covers the bytes from start up to end, and
@@ -28,8 +27,8 @@ type File struct {
 
 // OpenFile returns a reader of the file e, which reads ahead until ctx ends.
 // src must cache, since that is where the chunks wait.
-func OpenFile(ctx context.Context, src chunk.Source, e *manifest.Entry) *File {
-	return &File{src: src, entry: e, ahead: ctx}
+func OpenFile(ctx context.Context, src chunk.Source, e *manifest.Entry, window *Window) *File {
+	return &File{src: src, entry: e, ahead: ctx, window: window}
 }
 
 // ReadAt fills p from offset on, and returns how much of that the file has.
@@ -80,7 +79,13 @@ func (f *File) readAhead(offset, end uint64) {
 	}
 	f.end = max(f.end, end)
 	f.asked = max(f.asked, f.end)
-	goal := f.end + min(f.end-f.start, maxAhead)
+	if f.end == f.entry.Size {
+		f.window.leave(f)
+	}
+	if f.end == f.entry.Size || f.end-f.start < batchBytes/2 {
+		return
+	}
+	goal := f.end + min(f.end-f.start, uint64(f.window.share(f)))
 	for ; f.asked+batchBytes/2 <= goal && f.asked < f.entry.Size; f.asked += batchBytes / 2 {
 		go f.chunks(f.ahead, f.asked, f.asked+batchBytes/2) //nolint:errcheck // the read that needs them will try again
 	}

@@ -1,6 +1,7 @@
 package browse
 
 import (
+	"cmp"
 	"context"
 	"math/bits"
 	"path"
@@ -23,8 +24,8 @@ const (
 	maxBackOff = 7
 	// maxSwept is the largest file that is fetched ahead. A File reads ahead by itself.
 	maxSwept = 8 << 20
-	// A reader that has opened nothing for sweepIdle is no longer followed.
-	sweepIdle = 5 * time.Second
+	// maxForeseen is the cost of the files that Opened foresees at once, each of at most smallFile bytes.
+	maxForeseen, smallFile = 2 << 20, 256 << 10
 )
 
 // Sweep fetches ahead of a reader that opens one entry of a tree after another.
@@ -40,12 +41,16 @@ type Sweep struct {
 	Root *manifest.Entry
 	// Type is that of the entries to follow: File or Dir.
 	Type manifest.Type
+	// Window is shared with all others that fetch into the same cache.
+	Window *Window
 
 	mu sync.Mutex
 	// earned is what the reader has opened, less what walks fetched for it in vain.
 	// spare is the same, less half of the folders that were fetched.
 	earned, spare int64
 	opened        int
+	// share is its part of the Window, as of the last entry opened.
+	share int64
 	// missed is the last path that walk had not fetched. Of those before it, inOrder
 	// led up to it in the order of a walk, and inFolder were in the same folder.
 	missed            string
@@ -59,13 +64,26 @@ type Sweep struct {
 
 // walkAhead is one guess. Sweep.mu guards it.
 type walkAhead struct {
-	stop context.CancelFunc
-	// waiting has the cost of each path that was fetched and not opened yet. lead is their sum.
-	waiting map[string]int64
+	cancel context.CancelFunc
+	// waiting has each path that was fetched and not opened yet. lead is the sum of their costs.
+	waiting map[string]*stop
 	lead    int64
+	// last is the walk's latest stop, and taken the reader's.
+	last, taken *stop
+	// streak counts the stops that the reader has opened without leaving one out.
+	streak int
 	// spent is the bytes of the manifest that the walk has read.
 	spent int64
 	room  chan struct{}
+}
+
+// stop is an entry that a walk has fetched.
+type stop struct {
+	path string
+	cost int64
+	// small is set for a file that may be foreseen.
+	small bool
+	next  *stop
 }
 
 func sweepCost(e *manifest.Entry) int64 {
@@ -77,19 +95,19 @@ func sweepCost(e *manifest.Entry) int64 {
 
 // Opened tells s that the reader has opened the entry e of a folder, at a path.
 // What is fetched because of that ends with ctx.
-func (s *Sweep) Opened(ctx context.Context, at string, folder, e *manifest.Entry) {
+//
+// If the reader has been leaving nothing out, Opened foresees which small files
+// of that folder it will read next, and returns their names. Those count as opened.
+func (s *Sweep) Opened(ctx context.Context, at string, folder, e *manifest.Entry) (foreseen []string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.earned, s.spare = min(s.earned+sweepCost(e), 2*maxAhead), min(s.spare+sweepCost(e), maxAhead/2)
-	s.opened++
-	if w := s.walk; w != nil && w.waiting[at] > 0 {
-		w.lead, s.inOrder = w.lead-w.waiting[at], 0
-		// Room is announced in large steps, or the requests would be tiny.
-		if delete(w.waiting, at); w.lead <= s.limit()-min(s.limit()/2, batchBytes) {
-			wait.Wake(w.room)
-		}
-		return
+	if s.opened++; s.opened >= sweepAfter && s.Type == manifest.File {
+		s.share = s.Window.share(s)
 	}
+	if w := s.walk; w != nil && w.waiting[at] != nil {
+		return s.follow(w, w.waiting[at])
+	}
+	s.earn(sweepCost(e))
 	if s.inOrder++; walkOrder(s.missed, at) >= 0 {
 		s.inOrder = 0
 	}
@@ -97,25 +115,58 @@ func (s *Sweep) Opened(ctx context.Context, at string, folder, e *manifest.Entry
 		s.inFolder = 0
 	}
 	switch s.missed = at; {
-	case s.inOrder >= sweepAfter<<min(s.guesses, maxBackOff) && s.earned > 0 && (s.walk == nil || s.earned >= s.walk.lead+s.walk.spent):
+	case s.inOrder >= sweepAfter<<min(s.guesses, maxBackOff) && s.earned > 0 && (s.walk == nil || s.earned >= s.walk.lead+s.walk.spent) && s.Window.beginWalk():
 		s.abandon(s.walk)
 		s.guesses++
-		ctx, stop := context.WithCancel(ctx)
-		s.walk, s.inOrder = &walkAhead{stop: stop, waiting: map[string]int64{}, room: make(chan struct{}, 1)}, 0
+		ctx, cancel := context.WithCancel(ctx)
+		s.walk, s.inOrder = &walkAhead{cancel: cancel, waiting: map[string]*stop{}, room: make(chan struct{}, 1)}, 0
 		go s.run(ctx, s.walk, at)
 	case s.opened >= sweepAfter && bits.OnesCount(uint(s.inFolder)) == 1: // again each time that it has doubled
 		go s.fetchFolder(ctx, folder)
 	}
+	return nil
+}
+
+func (s *Sweep) earn(cost int64) {
+	s.earned, s.spare = min(s.earned+cost, 2*maxAhead), min(s.spare+cost, maxAhead/2)
+}
+
+// follow takes the stop that the reader has opened, and at most as many after it as its streak.
+func (s *Sweep) follow(w *walkAhead, at *stop) (foreseen []string) {
+	if w.taken == nil || w.taken.next != at {
+		w.streak = 0
+	}
+	folder, streak, cost := path.Dir(at.path), w.streak, int64(0)
+	for {
+		if delete(w.waiting, at.path); w.taken != nil {
+			w.taken.next = nil // or one stop that was left out would keep all later ones alive
+		}
+		w.lead, w.taken = w.lead-at.cost, at
+		w.streak++
+		s.earn(at.cost)
+		if at = at.next; at == nil || !at.small || len(foreseen) == streak || w.waiting[at.path] == nil || path.Dir(at.path) != folder {
+			break
+		}
+		if cost += at.cost; cost > maxForeseen {
+			break
+		}
+		foreseen = append(foreseen, path.Base(at.path))
+	}
+	// Room is announced in large steps, or the requests would be tiny.
+	if s.inOrder = 0; w.lead <= s.limit()-min(s.limit()/2, batchBytes) {
+		wait.Wake(w.room)
+	}
+	return foreseen
 }
 
 // fetchFolder fetches a folder's small entries, or none if they are more than the reader has earned.
 func (s *Sweep) fetchFolder(ctx context.Context, folder *manifest.Entry) {
 	s.mu.Lock()
-	limit := 2 * s.spare
+	limit := min(2*s.spare, s.window())
 	s.mu.Unlock()
 	var names []chunk.Name
 	var cost int64
-	for e, err := range manifest.Entries(ctx, s.Src, folder.Tree) {
+	for e, err := range manifest.Entries(ctx, manifest.Narrow(s.Src), folder.Tree) {
 		if err != nil || cost > limit {
 			return
 		}
@@ -141,22 +192,26 @@ func (s *Sweep) fetchFolder(ctx context.Context, folder *manifest.Entry) {
 	}
 }
 
-func (s *Sweep) limit() int64 { return max(min(s.earned, maxAhead), sweepAfter*entryCost) }
+func (s *Sweep) limit() int64 { return max(min(s.earned, s.window()), sweepAfter*entryCost) }
+
+// window is how far ahead s may fetch. Folders' nodes are small, and take no share.
+func (s *Sweep) window() int64 { return cmp.Or(s.share, maxAhead/8) }
 
 // abandon ends w if it is the current walk, and charges for it.
 func (s *Sweep) abandon(w *walkAhead) {
 	if w != nil && w == s.walk {
-		w.stop()
+		w.cancel()
 		s.earned, s.walk = s.earned-w.lead-w.spent, nil
 	}
 }
 
 // run walks on from after a path. Errors are left for the reader to meet.
 func (s *Sweep) run(ctx context.Context, w *walkAhead, from string) {
+	defer s.Window.endWalk()
 	onTheWay := func(at string) bool { return at == "/" || strings.HasPrefix(from+"/", at+"/") }
 	choose := func(at string, e *manifest.Entry) manifest.Choice {
 		switch {
-		case e.Type != manifest.Dir && e.Type != s.Type:
+		case e.Type != manifest.Dir && (e.Type != s.Type || e.Size == 0): // Nobody reads an empty file.
 			return manifest.Skip
 		case !onTheWay(at) && walkOrder(at, from) < 0:
 			return manifest.Skip
@@ -174,7 +229,7 @@ func (s *Sweep) run(ctx context.Context, w *walkAhead, from string) {
 		names, size = nil, 0
 	}
 	defer flush()
-	_ = manifest.Walk(ctx, charging{s, w}, "/", s.Root, choose, func(ev manifest.Event) error {
+	_ = manifest.Walk(ctx, manifest.Narrow(charging{s, w}), "/", s.Root, choose, func(ev manifest.Event) error {
 		for _, x := range ev.Extents {
 			if !x.Hole() {
 				names, size = append(names, x.Name), size+x.Size
@@ -192,7 +247,7 @@ func (s *Sweep) run(ctx context.Context, w *walkAhead, from string) {
 			case <-w.room:
 			case <-ctx.Done():
 				return ctx.Err()
-			case <-time.After(sweepIdle):
+			case <-time.After(readerIdle):
 				s.mu.Lock()
 				s.abandon(w) // which frees the walk's memory
 				s.guesses = 0
@@ -211,7 +266,11 @@ func (s *Sweep) admit(w *walkAhead, ev manifest.Event) bool {
 	if w.lead > 0 && w.lead+cost > s.limit() {
 		return false
 	}
-	w.waiting[ev.Path], w.lead = cost, w.lead+cost
+	at := &stop{path: ev.Path, cost: cost, small: s.Type == manifest.File && ev.Entry.Size <= smallFile}
+	if w.last != nil {
+		w.last.next = at
+	}
+	w.waiting[ev.Path], w.last, w.lead = at, at, w.lead+cost
 	return true
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"meshvault/internal/format/manifest"
+	"meshvault/internal/host/browse"
 	"meshvault/internal/host/fetch"
 )
 
@@ -22,8 +23,9 @@ const (
 	cacheSize = 56 << 20
 	// keptNodes is how many entries the kernel may remember undisturbed. It comes to hold twice as many.
 	keptNodes = 8192
-	// maxHanded is the largest file that the kernel is given whole when it is opened.
-	maxHanded = 128 << 10
+	// maxHanding bounds the reads that are handing over other files. Each may wait for
+	// another read of those, so together they must not fill the kernel's twelve places.
+	maxHanding = 8
 	// Snapshots never change, so the kernel may remember what is in them.
 	treeTimeout = time.Hour
 	// listTimeout is how long a new snapshot may take to appear.
@@ -36,6 +38,8 @@ type filesystem struct {
 	// lifetime ends with the mount.
 	lifetime  context.Context
 	cache     *fetch.Cache
+	window    browse.Window
+	handing   chan struct{}
 	owner     fuse.Owner
 	forgetter *forgetter
 
@@ -55,7 +59,10 @@ func serveWith(ctx context.Context, cfg Config, f *forgetter) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	fsys := &filesystem{Config: cfg, lifetime: ctx, cache: fetch.NewCache(cacheSize), owner: *fuse.CurrentOwner(), forgetter: f}
+	fsys := &filesystem{
+		Config: cfg, lifetime: ctx, cache: fetch.NewCache(cacheSize), handing: make(chan struct{}, maxHanding),
+		owner: *fuse.CurrentOwner(), forgetter: f,
+	}
 	if _, err := fsys.snapshots(ctx); err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -124,4 +125,30 @@ func TestAMountForgetsWhatIsNotInUse(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Files are put into the kernel's cache while other readers are asking for them.
+func TestReadersOfTheSameFilesAllGetThem(t *testing.T) {
+	const readers = 16
+	tree := mt.Tree{}
+	var want strings.Builder
+	for i := range 600 {
+		content := strings.Repeat(fmt.Sprint(i, " "), i%7*i)
+		if tree[fmt.Sprintf("/%d/%03d", i/100, i)] = mt.File(); content != "" {
+			tree[fmt.Sprintf("/%d/%03d", i/100, i)] = mt.File(content)
+		}
+		want.WriteString(content)
+	}
+	store := chunk.Map{}
+	dir := serve(t, newForgetter(keptNodes), store, record.Snapshot{Host: "web", Root: tree.Build(store)})
+	var group sync.WaitGroup
+	for range readers {
+		group.Go(func() {
+			cmd := exec.Command("sh", "-c", `cd "$0"/snapshots/latest && cat */*`, dir)
+			if out, err := cmd.CombinedOutput(); err != nil || string(out) != want.String() {
+				t.Errorf("got %d bytes that are not the files' %d: %v", len(out), want.Len(), err)
+			}
+		})
+	}
+	group.Wait()
 }

@@ -32,8 +32,8 @@ type tree struct {
 func newTree(fsys *filesystem, src chunk.Source, root *manifest.Entry, ino uint64) *tree {
 	return &tree{
 		fsys: fsys, src: src, ino: ino,
-		files:   browse.Sweep{Src: src, Root: root, Type: manifest.File},
-		folders: browse.Sweep{Src: src, Root: root, Type: manifest.Dir},
+		files:   browse.Sweep{Src: src, Root: root, Type: manifest.File, Window: &fsys.window},
+		folders: browse.Sweep{Src: src, Root: root, Type: manifest.Dir, Window: &fsys.window},
 	}
 }
 
@@ -52,17 +52,18 @@ type node struct {
 	// up is the folder in which it was first found, and nil at the top.
 	up        *node
 	announced atomic.Bool
+	// file is set by the first read of a file.
+	file atomic.Pointer[browse.File]
 	// serial orders the nodes by when they were made.
 	serial int64
 }
 
-// announce tells a sweep if the node is read for the first time, and reports whether it is.
-func (n *node) announce(s *browse.Sweep) bool {
-	first := n.up != nil && !n.announced.Swap(true)
-	if first {
-		s.Opened(n.fsys.lifetime, n.path(), n.up.entry, n.entry)
+// announce tells a sweep if the node is read for the first time, and returns what that foresees.
+func (n *node) announce(s *browse.Sweep) (foreseen []string) {
+	if n.up == nil || n.announced.Swap(true) {
+		return nil
 	}
-	return first
+	return s.Opened(n.fsys.lifetime, n.path(), n.up.entry, n.entry)
 }
 
 // path returns where the node is in its snapshot.
@@ -82,6 +83,9 @@ func (n *node) newInode(ctx context.Context, parent *fs.Inode, ino uint64, out *
 
 func attr(e *manifest.Entry) fuse.Attr {
 	size, sec := e.Size+uint64(len(e.Target)), uint64(e.ModTime.Sec)
+	if e.Type == manifest.File && e.Omitted != "" {
+		size = 1 // The kernel asks for no bytes of an empty file, and reading this one must fail.
+	}
 	return fuse.Attr{
 		Mode: e.UnixMode(), Owner: fuse.Owner{Uid: e.UID, Gid: e.GID}, Nlink: max(1, e.Links),
 		Size: size, Blocks: (size + 511) / 512, Blksize: 128 << 10, Rdev: uint32(unix.Mkdev(e.Major, e.Minor)),
@@ -144,35 +148,6 @@ func reply(dest []byte, value string) (uint32, syscall.Errno) {
 	return uint32(len(value)), fs.OK
 }
 
-// Open refuses a file that the backup could not read, which is not an empty one.
-func (n *node) Open(ctx context.Context, _ uint32) (fs.FileHandle, uint32, syscall.Errno) {
-	if n.entry.Omitted != "" {
-		return nil, 0, n.fsys.errno(ctx, fmt.Errorf("%s was not backed up: %s", n.Path(nil), n.entry.Omitted))
-	}
-	file := browse.OpenFile(n.fsys.lifetime, n.src, n.entry)
-	if n.announce(&n.files) && n.entry.Size > 0 && n.entry.Size <= maxHanded {
-		// Handing it over now saves a trip through the kernel. After a failure the read asks as usual.
-		data := make([]byte, n.entry.Size)
-		if _, err := file.ReadAt(ctx, data, 0); err == nil {
-			_ = n.WriteCache(0, data)
-		}
-	}
-	return &openFile{n, file}, fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH, fs.OK
-}
-
-type openFile struct {
-	node *node
-	file *browse.File
-}
-
-func (f *openFile) Read(ctx context.Context, dest []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
-	size, err := f.file.ReadAt(ctx, dest, uint64(offset))
-	if err != nil {
-		return nil, f.node.fsys.errno(ctx, fmt.Errorf("%s: %w", f.node.Path(nil), err))
-	}
-	return fuse.ReadResultData(dest[:size]), fs.OK
-}
-
 func (n *node) OpendirHandle(context.Context, uint32) (fs.FileHandle, uint32, syscall.Errno) {
 	return &openDir{node: n}, 0, fs.OK
 }
@@ -193,7 +168,7 @@ func (d *openDir) Readdirent(ctx context.Context) (*fuse.DirEntry, syscall.Errno
 	n := d.node
 	if d.next == nil {
 		n.announce(&n.folders)
-		d.next, d.stop = iter.Pull2(manifest.Entries(n.fsys.lifetime, n.src, n.entry.Tree))
+		d.next, d.stop = iter.Pull2(manifest.Entries(n.fsys.lifetime, manifest.Narrow(n.src), n.entry.Tree))
 	}
 	more := false
 	if d.err == nil {
@@ -240,6 +215,7 @@ func (d *openDir) Releasedir(context.Context, uint32) {
 var _ = []any{
 	fs.NodeGetattrer(&menu{}), fs.NodeReaddirer(&menu{}), fs.NodeLookuper(&menu{}),
 	fs.NodeGetattrer(&node{}), fs.NodeLookuper(&node{}), fs.NodeReadlinker(&node{}), fs.NodeOpener(&node{}),
-	fs.NodeGetxattrer(&node{}), fs.NodeListxattrer(&node{}), fs.NodeOpendirHandler(&node{}), fs.FileReader(&openFile{}),
+	fs.NodeGetxattrer(&node{}), fs.NodeListxattrer(&node{}), fs.NodeOpendirHandler(&node{}),
+	fs.NodeReader(&node{}), fs.NodeFlusher(&node{}),
 	fs.FileReaddirenter(&openDir{}), fs.FileLookuper(&openDir{}), fs.FileSeekdirer(&openDir{}), fs.FileReleasedirer(&openDir{}),
 }
