@@ -17,6 +17,8 @@ import (
 	"syscall"
 	"time"
 
+	"meshvault/internal/wait"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -55,13 +57,8 @@ func Lay(fs vfs.FS, dir string, log *slog.Logger) *Ballast {
 
 // Run replaces the pieces that were used once there is room, until ctx ends.
 func (b *Ballast) Run(ctx context.Context) {
-	for tick := time.Tick(refillEvery); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-tick:
-			b.refill()
-		}
+	for wait.Sleep(ctx, refillEvery) {
+		b.refill()
 	}
 }
 

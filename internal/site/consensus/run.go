@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"context"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -11,6 +10,7 @@ import (
 
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/kv"
+	"meshvault/internal/wait"
 )
 
 const (
@@ -228,7 +228,7 @@ func (g *Group) seekEpoch(r *run) {
 		reply, err := g.askToJoin(leader)
 		if err != nil {
 			g.blocked.Store(new("could not join " + leader.Name + ": " + err.Error()))
-			g.pause(minProbeGap)
+			wait.Sleep(g.ctx, minProbeGap)
 		} else if reply.Epoch != 0 {
 			_, _ = g.admit(r.id, reply.Epoch, func() {}) // A pledge may have come first.
 		}
@@ -241,15 +241,9 @@ func (g *Group) seekEpoch(r *run) {
 	if g.blocked.Store(&why); why == "" {
 		if err := g.found(r, plan); err != nil {
 			g.cfg.Log.Info("could not start the site yet", "error", err)
-			g.pause(minProbeGap)
+			wait.Sleep(g.ctx, minProbeGap)
 		}
 	}
-}
-
-func (g *Group) pause(d time.Duration) {
-	ctx, cancel := context.WithTimeout(g.ctx, d)
-	defer cancel()
-	<-ctx.Done()
 }
 
 // Stalled says why a member's writes are waiting, or returns "" if they aren't.
