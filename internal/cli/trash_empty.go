@@ -33,6 +33,11 @@ whose successor it lacks.`,
 			if all == (len(args) > 0) || !all && filter.Host+filter.Dataset != "" {
 				return errors.New("name the snapshots by their IDs, or pass --all, which --host and --dataset can narrow")
 			}
+			for _, name := range []string{"host", "dataset"} {
+				if flag := cmd.Flag(name); flag.Changed && flag.Value.String() == "" {
+					return fmt.Errorf("--%s is empty, which would give up the whole trash; is a variable not set?", name)
+				}
+			}
 			k, err := a.openKit(dir)
 			if err != nil {
 				return err

@@ -30,6 +30,7 @@ func TestOnlyTheKitEmptiesTheTrash(t *testing.T) {
 		t.Errorf("an administrator's profile got %v", err)
 	}
 	admin.exits(exitFailed, "trash", "empty", "--kit", m.Kit)
+	admin.exits(exitFailed, "trash", "empty", "--all", "--host", "", "--kit", m.Kit)
 
 	// One site's word frees nothing, and the other can still undelete.
 	admin.exits(0, "trash", "empty", "--all", "--kit", m.Kit)
