@@ -82,7 +82,7 @@ func (a *app) backup(ctx context.Context, flags *backupFlags, args []string) err
 		outcome = a.awaitSites(ctx, site, info, flags)
 		summary.Sites = info.Sites
 	}
-	if err := a.printBackup(summary, result.Snapshot); err != nil {
+	if err := a.printBackup(summary, result.Snapshot, flags.quiet); err != nil {
 		return err
 	}
 	if summary.Omitted > 0 {
@@ -169,12 +169,15 @@ func summarize(r *backup.Result, took time.Duration) *backupSummary {
 	return s
 }
 
-func (a *app) printBackup(s *backupSummary, info *api.SnapshotInfo) error {
+func (a *app) printBackup(s *backupSummary, info *api.SnapshotInfo, quiet bool) error {
 	if info != nil && info.Snapshot.Shrunken {
 		a.messages.Printf("warning: this snapshot is far smaller than the one before; is every source mounted?")
 	}
 	if a.json {
 		return a.printJSON(s)
+	}
+	if quiet {
+		return nil
 	}
 	err := a.printf("%s, %s: %d new, %d modified, %d unchanged", ui.Count(s.Files, "file"), ui.Bytes(s.Bytes), s.FilesNew, s.FilesModified, s.FilesUnchanged)
 	if info == nil {

@@ -44,7 +44,7 @@ func (f *backupFlags) register(set *pflag.FlagSet) {
 	set.BoolVar(&f.noCache, "no-cache", false, "neither use nor update the cache")
 	set.BoolVarP(&f.dryRun, "dry-run", "n", false, "save nothing, and report what would be added")
 	set.BoolVarP(&f.verbose, "verbose", "v", false, "name each file that is new, modified or excluded")
-	set.BoolVarP(&f.quiet, "quiet", "q", false, "show no progress")
+	set.BoolVarP(&f.quiet, "quiet", "q", false, "show only warnings and errors, and with --json the result")
 	f.limitUpload.unit = 1 << 10
 	set.Var(&f.limitUpload, "limit-upload", "send at most this `rate` a second: KiB, or with a unit as in 20M")
 	set.Var(&f.retryFor, "retry-for", "keep going round the sites for this long while none can be reached or has room")

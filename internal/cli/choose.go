@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,10 +24,9 @@ import (
 const snapshotHelp = `SNAPSHOT is an ID or a unique prefix of one, "latest", or a date such as 2027-01-31
 for the latest by the end of that day. With :PATH after it, that folder stands for "/".`
 
-// chooser holds the flags that narrow down which snapshot an argument means.
+// chooser finds the snapshot that an argument means.
 type chooser struct {
-	*app
-	hostName, dataset, before string
+	*narrowing
 	// much says that the command may well read a whole tree.
 	much bool
 	// widened is the site to which connections were last opened for that.
@@ -34,11 +34,7 @@ type chooser struct {
 }
 
 func newChooser(a *app, cmd *cobra.Command) *chooser {
-	c := &chooser{app: a}
-	cmd.Flags().StringVarP(&c.hostName, "host", "H", "", "choose among the snapshots of the host with this `name`")
-	cmd.Flags().StringVar(&c.dataset, "dataset", "", "choose among the snapshots of the dataset with this `name`")
-	cmd.Flags().StringVar(&c.before, "before", "", `choose among the snapshots made by this local `+"`time`"+`, as in "2027-01-31 18:00"`)
-	return c
+	return &chooser{narrowing: newNarrowing(a, cmd)}
 }
 
 // chosen is a snapshot that is ready to be read.
@@ -74,24 +70,49 @@ func parseTime(text string, end bool) (time.Time, error) {
 // request turns an argument into a question for a site, and the folder after its colon.
 func (c *chooser) request(arg string) (req api.ResolveRequest, folder string, err error) {
 	spec, folder, _ := strings.Cut(arg, ":")
-	req = api.ResolveRequest{Spec: strings.ToLower(spec), Dataset: c.dataset}
-	before := c.before
-	if strings.Contains(spec, "-") {
-		if _, err := time.Parse(time.DateOnly, spec); err != nil {
-			return req, "", fmt.Errorf(`%q is no ID or date; for a time of day, use latest with --before`, arg)
-		}
-		req.Spec, before = api.Latest, spec
+	if req, err = c.latestRequest(); err != nil {
+		return req, "", err
 	}
-	if req.Spec == "" {
-		return req, "", errors.New(`name a snapshot: its ID, "latest" or a date`)
-	}
-	if before != "" {
-		if req.Before, err = parseTime(before, true); err != nil {
-			return req, "", err
+	switch {
+	case spec == "":
+		err = errors.New(`name a snapshot: its ID, "latest" or a date`)
+	case !strings.Contains(spec, "-"):
+		req.Spec = strings.ToLower(spec)
+	default:
+		if req.Before, err = parseTime(spec, true); err != nil || len(spec) != len(time.DateOnly) {
+			err = fmt.Errorf(`%q is no ID or date; for a time of day, use latest with --before`, arg)
 		}
 	}
-	req.Host, err = c.host(c.hostName)
 	return req, path.Join("/", folder), err
+}
+
+// resolve asks a site for the snapshot that req means, among those with the tags and paths.
+func (c *chooser) resolve(ctx context.Context, site *client.Site, req api.ResolveRequest) (*api.ResolveResponse, error) {
+	if req.Spec == api.Latest && len(c.tags)+len(c.paths) > 0 {
+		var best *api.SnapshotInfo
+		for info, err := range c.list(ctx, site, req) {
+			if err != nil {
+				return nil, err
+			}
+			if best == nil || cmp.Or(cmp.Compare(info.Snapshot.Order, best.Snapshot.Order), info.ID.Compare(best.ID)) > 0 {
+				best = &info
+			}
+		}
+		if best == nil {
+			return nil, rpc.Errorf(rpc.NotFound, "site %s lists no snapshot with those tags and paths; `meshvault snapshots` shows what it has", site.Name)
+		}
+		req.Spec = best.ID.String()
+	}
+	resp, err := site.Resolve(ctx, req)
+	switch {
+	case err != nil:
+		return nil, err
+	case req.Spec != api.Latest && !strings.HasPrefix(resp.Snapshot.ID.String(), req.Spec):
+		return nil, fmt.Errorf("site %s answered with another snapshot, %s", site.Name, resp.Snapshot.ID.Short())
+	case !c.labelled(&resp.Snapshot.Snapshot):
+		return nil, fmt.Errorf("snapshot %s doesn't have those tags and paths", resp.Snapshot.ID.Short())
+	}
+	return resp, nil
 }
 
 // choose finds the snapshot that arg means, at the first site that has one.
@@ -103,14 +124,12 @@ func (c *chooser) choose(ctx context.Context, arg string) (*chosen, error) {
 	var found *chosen
 	err = tour{app: c.app, declined: rpc.NotFound}.run(ctx, func(sites []*client.Site) error {
 		c.widen(ctx, sites[0])
-		resp, err := sites[0].Resolve(ctx, req)
-		switch {
-		case err != nil:
+		resp, err := c.resolve(ctx, sites[0], req)
+		if err != nil {
 			return err
-		case req.Spec == api.Latest:
+		}
+		if req.Spec == api.Latest {
 			c.explainLatest(sites[0].Name, resp)
-		case !strings.HasPrefix(resp.Snapshot.ID.String(), req.Spec):
-			return fmt.Errorf("site %s answered with another snapshot, %s", sites[0].Name, resp.Snapshot.ID.Short())
 		}
 		found = c.ready(resp.Snapshot, folder, sites)
 		return nil

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -51,6 +53,7 @@ func diffCommand(a *app) *cobra.Command {
 		Short: "Show which files differ between two snapshots",
 		Long: `Show which files differ between two snapshots: + added, - removed, M other content,
 T another type, ? unreadable in one of the backups, and with --metadata U other metadata.
+Beside an ID, "latest" or a date chooses from that snapshot's dataset.
 
 ` + snapshotHelp,
 		Args: cobra.ExactArgs(2),
@@ -63,13 +66,28 @@ T another type, ? unreadable in one of the backups, and with --metadata U other 
 	return cmd
 }
 
+// byID reports whether an argument names its snapshot by an ID.
+func byID(arg string) bool {
+	spec, _, _ := strings.Cut(arg, ":")
+	return strings.Trim(strings.ToLower(spec), "0123456789abcdef") == ""
+}
+
 func (r *diffRun) run(ctx context.Context, args []string) error {
 	var sides [2]*chosen
 	var tops [2]*manifest.Entry
-	for i, arg := range args {
+	order := []int{0, 1}
+	if !byID(args[0]) {
+		slices.Reverse(order)
+	}
+	for _, i := range order {
 		var err error
+		arg := args[i]
 		if sides[i], err = r.choose(ctx, arg); err != nil {
 			return err
+		}
+		// Beside a snapshot, "latest" is of the same dataset unless the flags say otherwise.
+		if s := &sides[i].Snapshot; r.hostName+r.dataset == "" && byID(arg) && !byID(args[1-i]) {
+			r.hostName, r.dataset = s.Host, s.Dataset
 		}
 		if tops[i], err = sides[i].lookup(ctx, "", manifest.ReachEntry); err != nil {
 			return err

@@ -102,7 +102,7 @@ func (r *dumpRun) output(write func(io.Writer) error) error {
 		return fmt.Errorf("write %s: %w", r.target, err)
 	}
 	defer os.Remove(f.Name())
-	if err := cmp.Or(buffered(f), f.Close()); err != nil {
+	if err := cmp.Or(buffered(f), f.Sync(), f.Close()); err != nil {
 		return err
 	}
 	return os.Rename(f.Name(), r.target)

@@ -11,7 +11,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshvault/internal/api"
 	"meshvault/internal/api/client"
 	"meshvault/internal/cli/ui"
 	"meshvault/internal/format/chunk"
@@ -145,20 +144,18 @@ func (r *findRun) candidates(ctx context.Context) (list []*chosen, err error) {
 	if len(list) > 0 {
 		return list, nil
 	}
-	req, _, err := r.request(api.Latest)
+	req, err := r.latestRequest()
 	if err != nil {
 		return nil, err
 	}
 	err = r.atSite(func(site *client.Site) error {
 		list = nil
 		r.widen(ctx, site)
-		for info, err := range site.Snapshots(ctx, req.Host, req.Dataset) {
+		for info, err := range r.list(ctx, site, req) {
 			if err != nil {
 				return err
 			}
-			if req.Before.IsZero() || !info.Snapshot.Time.After(req.Before) {
-				list = append(list, r.ready(info, "/", []*client.Site{site}))
-			}
+			list = append(list, r.ready(info, "/", []*client.Site{site}))
 		}
 		return nil
 	})

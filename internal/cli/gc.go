@@ -12,8 +12,9 @@ import (
 
 func gcCommand(a *app) *cobra.Command {
 	return &cobra.Command{
-		Use:   "gc",
-		Short: "Reclaim a site's unused space now",
+		Use:        "gc",
+		SuggestFor: []string{"prune"},
+		Short:      "Reclaim a site's unused space now",
 		Long: `Gc runs a collection at one site and waits for it. Choose the site with --site.
 
 It frees the data of expired snapshots that every site has released, removes

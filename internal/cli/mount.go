@@ -12,7 +12,7 @@ import (
 )
 
 func mountCommand(a *app) *cobra.Command {
-	var host, dataset string
+	var among *narrowing
 	cfg := mount.Config{Warn: a.warn}
 	cmd := &cobra.Command{
 		Use:   "mount FOLDER",
@@ -21,7 +21,7 @@ func mountCommand(a *app) *cobra.Command {
 They are under ids/, snapshots/, hosts/, datasets/ and tags/. Only what is read is fetched.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			host, err := a.host(host)
+			req, err := among.latestRequest()
 			if err != nil {
 				return err
 			}
@@ -29,7 +29,7 @@ They are under ids/, snapshots/, hosts/, datasets/ and tags/. Only what is read 
 			return a.atSite(func(site *client.Site) error {
 				cfg.Dir, cfg.Source = args[0], site.Source
 				cfg.Snapshots = func(ctx context.Context) iter.Seq2[api.SnapshotInfo, error] {
-					return site.Snapshots(ctx, host, dataset)
+					return among.list(ctx, site, req)
 				}
 				cfg.Ready = func() {
 					_ = a.result(map[string]string{"mounted": cfg.Dir, "site": site.Name}, // The mount works without this line.
@@ -39,8 +39,7 @@ They are under ids/, snapshots/, hosts/, datasets/ and tags/. Only what is read 
 			})
 		},
 	}
-	cmd.Flags().StringVarP(&host, "host", "H", "", "only the snapshots of the host with this `name`")
-	cmd.Flags().StringVar(&dataset, "dataset", "", "only those of the dataset with this `name`")
+	among = newNarrowing(a, cmd)
 	cmd.Flags().BoolVar(&cfg.AllowOther, "allow-other", false, "let other users read what the recorded permissions allow")
 	return cmd
 }

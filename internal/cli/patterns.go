@@ -24,7 +24,7 @@ func (p *patternFlags) register(flags *pflag.FlagSet, name, does string) {
 
 func (p *patternFlags) addTo(a *app, list *filter.Patterns) error {
 	for i, ignoreCase := range []bool{false, true} {
-		if err := a.readLists(p.files[i], func(r io.Reader) error { return list.AddList(r, ignoreCase) }); err != nil {
+		if err := a.readLists(p.files[i], func(r io.Reader) error { return list.AddList(r, ignoreCase, a.warn) }); err != nil {
 			return err
 		}
 		for _, pattern := range p.patterns[i] {

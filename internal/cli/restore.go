@@ -19,9 +19,9 @@ import (
 // restoreRun is one use of the restore command.
 type restoreRun struct {
 	*chooser
-	opts             restore.Options
-	include, exclude patternFlags
-	verify, verbose  bool
+	opts                   restore.Options
+	include, exclude       patternFlags
+	verify, verbose, quiet bool
 
 	casualties []casualtyJSON
 
@@ -55,6 +55,7 @@ an interrupted restore again resumes it.
 	flags.BoolVarP(&r.opts.DryRun, "dry-run", "n", false, "list what would change, and change nothing")
 	flags.BoolVar(&r.opts.OwnersByName, "ownership-by-name", false, "restore owners by name where this machine knows the name, instead of by number")
 	flags.BoolVarP(&r.verbose, "verbose", "v", false, "list every path")
+	flags.BoolVarP(&r.quiet, "quiet", "q", false, "show no progress, and no summary unless with --json")
 	flags.Bool("sparse", true, "holes always stay holes")
 	_ = flags.MarkHidden("sparse") // The flag exists.
 	require(cmd, "target")
@@ -136,11 +137,14 @@ func (r *restoreRun) pass(s *chosen, doing string, do func(*restore.Tally) error
 	if s.folder == "/" && !r.include.given() && !r.exclude.given() {
 		total = " of " + ui.Bytes(s.Snapshot.Bytes)
 	}
-	defer r.messages.Progress(func() string {
+	progress := func() string {
 		sum := tally.Summary()
 		return fmt.Sprintf("%s: %s%s, %s, %s/s", doing, ui.Bytes(sum.Bytes), total,
 			ui.Count(sum.Files+sum.Unchanged+sum.Kept, "file"), ui.Bytes(uint64(float64(sum.Bytes)/time.Since(began).Seconds())))
-	})()
+	}
+	if !r.quiet {
+		defer r.messages.Progress(progress)()
+	}
 	err := do(&tally)
 	return tally.Summary(), err
 }
@@ -191,8 +195,10 @@ func (r *restoreRun) conclude(out restoreJSON) error {
 	if out.Inexact > 0 {
 		r.messages.Printf("warning: %s not restored exactly (--verbose lists all); owners, devices and some attributes need root", ui.Count(out.Inexact, "path"))
 	}
-	if err := r.result(out, "%s", line); err != nil {
-		return err
+	if !r.quiet || r.json {
+		if err := r.result(out, "%s", line); err != nil {
+			return err
+		}
 	}
 	switch {
 	case out.Failed > 0:

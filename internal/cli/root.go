@@ -112,9 +112,7 @@ the wait for other sites ran out; 10 no site reachable; 12 not allowed; 130 inte
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
-		return fmt.Errorf("%w; see %s --help", err, cmd.CommandPath())
-	})
+	root.SetFlagErrorFunc(explainFlagError)
 	flags := root.PersistentFlags()
 	flags.StringVar(&a.profilePath, "profile", "", "the `file` with your credentials and sites (default $MESHVAULT_PROFILE)")
 	flags.StringVar(&a.siteName, "site", "", "talk only to the site with this `name`, instead of the first that answers")

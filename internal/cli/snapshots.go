@@ -2,6 +2,8 @@ package cli
 
 import (
 	"cmp"
+	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -16,43 +18,43 @@ import (
 )
 
 func snapshotsCommand(a *app) *cobra.Command {
-	var host, dataset string
-	var tags []string
+	var among *narrowing
+	var latest uint
 	cmd := &cobra.Command{
-		Use:   "snapshots",
+		Use:   "snapshots [ID...]",
 		Short: "List the snapshots that a site can restore",
 		Long: `List the snapshots that a site can restore, by dataset and oldest first.
 
 The notes are: sibling (one of several newest snapshots, made at sites that were apart), partial
 (something could not be read), shrunken (far smaller than the one before) and held.`,
-		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			host, err := a.host(host)
+		Args: cobra.ArbitraryArgs,
+		RunE: func(cmd *cobra.Command, ids []string) error {
+			req, err := among.latestRequest()
 			if err != nil {
 				return err
 			}
 			var list []*snapshotJSON
 			err = a.atSite(func(site *client.Site) error {
 				list = []*snapshotJSON{}
-				for info, err := range site.Snapshots(cmd.Context(), host, dataset) {
+				for info, err := range among.list(cmd.Context(), site, req) {
 					if err != nil {
 						return err
 					}
-					if !slices.ContainsFunc(tags, func(tag string) bool { return !slices.Contains(info.Snapshot.Tags, tag) }) {
-						list = append(list, describeSnapshot(&info))
-					}
+					list = append(list, describeSnapshot(&info))
 				}
 				return nil
 			})
 			if err != nil {
 				return err
 			}
-			return a.printSnapshots(list)
+			if list, err = named(list, ids); err != nil {
+				return err
+			}
+			return a.printSnapshots(newest(list, latest))
 		},
 	}
-	cmd.Flags().StringVarP(&host, "host", "H", "", "only those of the host with this `name`")
-	cmd.Flags().StringVar(&dataset, "dataset", "", "only those of the dataset with this `name`")
-	cmd.Flags().StringSliceVar(&tags, "tag", nil, "only those with all of these `tags`")
+	among = newNarrowing(a, cmd)
+	cmd.Flags().UintVar(&latest, "latest", 0, "only the newest `n` of each dataset")
 	return cmd
 }
 
@@ -97,10 +99,50 @@ func describeSnapshot(info *api.SnapshotInfo) *snapshotJSON {
 	return out
 }
 
+// named returns the snapshots that the prefixes or "latest" name, or all if there are none.
+func named(list []*snapshotJSON, specs []string) ([]*snapshotJSON, error) {
+	if len(specs) == 0 {
+		return list, nil
+	}
+	found := map[*snapshotJSON]bool{}
+	for _, spec := range specs {
+		spec = strings.ToLower(spec)
+		matches := slices.DeleteFunc(slices.Clone(list), func(s *snapshotJSON) bool {
+			return spec != api.Latest && !strings.HasPrefix(s.ID.String(), spec)
+		})
+		if len(matches) == 0 {
+			return nil, fmt.Errorf("the site lists no snapshot %.80q", spec)
+		}
+		if spec == api.Latest {
+			matches = []*snapshotJSON{slices.MaxFunc(matches, byOrder)}
+		}
+		for _, s := range matches {
+			found[s] = true
+		}
+	}
+	return slices.Collect(maps.Keys(found)), nil
+}
+
+func byOrder(a, b *snapshotJSON) int {
+	return cmp.Or(cmp.Compare(a.Order, b.Order), a.ID.Compare(b.ID))
+}
+
+// newest sorts list by dataset and order, and keeps the last n of each dataset. Zero keeps all.
+func newest(list []*snapshotJSON, n uint) []*snapshotJSON {
+	byDataset := func(a, b *snapshotJSON) int {
+		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Dataset, b.Dataset))
+	}
+	slices.SortFunc(list, func(a, b *snapshotJSON) int { return cmp.Or(byDataset(a, b), byOrder(a, b)) })
+	kept := []*snapshotJSON{}
+	for i, s := range list {
+		if n == 0 || n >= uint(len(list)-i) || byDataset(s, list[i+int(n)]) != 0 {
+			kept = append(kept, s)
+		}
+	}
+	return kept
+}
+
 func (a *app) printSnapshots(list []*snapshotJSON) error {
-	slices.SortFunc(list, func(a, b *snapshotJSON) int {
-		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Dataset, b.Dataset), cmp.Compare(a.Order, b.Order), a.ID.Compare(b.ID))
-	})
 	if a.json {
 		return a.printJSON(list)
 	}

@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"slices"
@@ -124,5 +125,66 @@ func TestLatestWarnsOfASibling(t *testing.T) {
 	w.awaitAll(w.Sites...)
 	if _, said := w.say(0, "ls", "latest"); !strings.Contains(said, "latest at ") || !strings.Contains(said, "it has a sibling") {
 		t.Errorf("it said %q", said)
+	}
+}
+
+func TestTagsAndPathsChooseSnapshots(t *testing.T) {
+	w := start(t, 1, 3)
+	w.smallTree()
+	file := filepath.Join(w.source, "a.txt")
+	ab := w.backupExits(0, w.source, "--tag", "a,b").ID
+	a := w.backupExits(0, file, "--tag", "a").ID
+	c := w.backupExits(0, w.source, "--tag", "c").ID
+	other := w.backupExits(0, w.source, "--dataset", "other").ID
+	for _, o := range []struct{ args, want []string }{
+		{[]string{"--tag", "a"}, []string{ab, a}},
+		{[]string{"--tag", "a,b"}, []string{ab}},
+		{[]string{"--tag", "b", "--tag", "c"}, []string{ab, c}},
+		{[]string{"--tag", ""}, []string{other}},
+		{[]string{"--path", file}, []string{a}},
+		{[]string{"--path", w.source + "/", "--dataset", "default"}, []string{ab, c}},
+		{[]string{"--latest", "2"}, []string{a, c, other}},
+		{[]string{"latest", ab[:8]}, []string{ab, other}},
+	} {
+		out, _ := w.say(0, append([]string{"snapshots", "--json"}, o.args...)...)
+		var listed []struct{ ID string }
+		w.check(json.Unmarshal([]byte(out), &listed))
+		if !slices.EqualFunc(listed, o.want, func(s struct{ ID string }, id string) bool { return s.ID == id }) {
+			t.Errorf("snapshots %q listed %v, want %v", o.args, listed, o.want)
+		}
+	}
+	for _, o := range []struct {
+		args []string
+		want string
+	}{
+		{[]string{"ls", "latest", "--tag", "a"}, a},
+		{[]string{"restore", "latest", "--tag", "a", "--path", w.source, "--target", t.TempDir()}, ab},
+		{[]string{"dump", "latest", file, "--path", file}, a},
+		{[]string{"diff", ab, "latest"}, c},
+		{[]string{"diff", "latest", ab}, c},
+	} {
+		if _, said := w.say(0, o.args...); !strings.Contains(said, " is "+o.want[:8]) {
+			t.Errorf("%q did not choose %s: %s", o.args, o.want[:8], said)
+		}
+	}
+	if out, _ := w.say(0, "find", "a.txt", "--tag", "c"); strings.Count(out, file) != 1 || !strings.Contains(out, c[:8]) {
+		t.Errorf("find gave %s", out)
+	}
+	w.say(1, "snapshots", "nothing")
+	w.say(1, "ls", "latest", "--tag", "none")
+	w.say(1, "ls", c, "--tag", "a")
+}
+
+func TestQuietCommandsSayOnlyWhatIsWrong(t *testing.T) {
+	w := start(t, 1, 3)
+	list := w.smallTree()
+	if out, said := w.say(0, "backup", "-q", w.source); out+said != "" {
+		t.Errorf("backup said %q", out+said)
+	}
+	if out, said := w.say(0, "backup", "-q", w.source, "--exclude-file", list("*.o\nB\xfcro\n")); out != "" || !strings.Contains(said, "line 2 is not UTF-8") {
+		t.Errorf("with a list saved as ANSI, backup said %q", out+said)
+	}
+	if out, _ := w.say(0, "restore", "-q", "latest", "--target", t.TempDir()); out != "" {
+		t.Errorf("restore said %q", out)
 	}
 }

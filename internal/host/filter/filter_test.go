@@ -54,7 +54,7 @@ func TestIgnoreCaseAndBadPattern(t *testing.T) {
 	if err := p.Add("Temp/*.JPG", true); err != nil || !p.Match("/TEMP/a.jpg") {
 		t.Errorf("no match in another case (%v)", err)
 	}
-	if err := p.AddList(strings.NewReader("ok\n[a-\n"), false); err == nil || !strings.Contains(err.Error(), "line 2") {
+	if err := p.AddList(strings.NewReader("ok\n[a-\n"), false, func(error) {}); err == nil || !strings.Contains(err.Error(), "line 2") {
 		t.Errorf("a malformed pattern gave %v", err)
 	}
 }
@@ -69,7 +69,7 @@ func TestListSavedOnWindows(t *testing.T) {
 	}
 	for _, list := range []string{clean, crlf, "\ufeff" + crlf, utf16} {
 		var p Patterns
-		if err := p.AddList(strings.NewReader(list), false); err != nil {
+		if err := p.AddList(strings.NewReader(list), false, func(error) {}); err != nil {
 			t.Fatal(err)
 		}
 		for path, want := range map[string]bool{"/a.tmp": true, "/größe": true, "/scratch/a": true, "/cost$": true, "/# note": false, "/etc": false} {
@@ -78,7 +78,7 @@ func TestListSavedOnWindows(t *testing.T) {
 			}
 		}
 	}
-	if err := new(Patterns).AddList(strings.NewReader(utf16[2:]), false); err == nil {
+	if err := new(Patterns).AddList(strings.NewReader(utf16[2:]), false, func(error) {}); err == nil {
 		t.Error("UTF-16 without a mark was read as patterns that match nothing")
 	}
 }
@@ -110,7 +110,7 @@ func FuzzList(f *testing.F) {
 	f.Add("a/**/[b-c]\n!x\n", "/a/q/b")
 	f.Fuzz(func(t *testing.T, list, path string) {
 		var p Patterns
-		if p.AddList(strings.NewReader(list), false) == nil && p.Match(path) && p.Empty() {
+		if p.AddList(strings.NewReader(list), false, func(error) {}) == nil && p.Match(path) && p.Empty() {
 			t.Error("no patterns, yet a match")
 		}
 	})

@@ -7,7 +7,9 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -51,10 +53,15 @@ func readTrimmed(r io.Reader) ([]line, error) {
 
 // AddList appends the patterns in r, one a line. Blank lines and # comments are
 // skipped, $NAME is replaced from the environment, and $$ is a dollar sign.
-func (p *Patterns) AddList(r io.Reader, ignoreCase bool) error {
+// warn hears of the first that is not UTF-8, which may be meant for names that are.
+func (p *Patterns) AddList(r io.Reader, ignoreCase bool, warn func(error)) error {
 	lines, err := readTrimmed(r)
 	if err != nil {
 		return err
+	}
+	if i := slices.IndexFunc(lines, func(l line) bool { return !utf8.ValidString(l.text) }); i >= 0 {
+		warn(fmt.Errorf("the pattern %q on line %d is not UTF-8, and matches only names with those very bytes; if the list was saved as ANSI, save it as UTF-8",
+			lines[i].text, lines[i].number))
 	}
 	for _, l := range lines {
 		if err := p.Add(os.Expand(l.text, lookupEnv), ignoreCase); err != nil {
