@@ -44,4 +44,5 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [replication-review](replication-review.md) | What a second reading of the gate and of replication found |
 | [long-drill](long-drill.md) | What only a long drill finds |
 | [storage-review](storage-review.md) | What a second reading of patches, buffers and upgrades found |
+| [design-review](design-review.md) | What reading the whole product found, and what the tools did not |
 | [final-check](final-check.md) | The last check of the promises |

@@ -1,0 +1,55 @@
+# A review of the whole design
+
+The 358 files that changed between 044eaa8 and dc52415 had been reviewed piece by piece, and never together. The review
+asked whether anything is written twice, whether the folders show the way of the data, and whether anything can lose data
+or give a wrong answer. It read the product but for `trust`, `host/filter` and the building half of `format/manifest`.
+It did not read `lab`, nor most tests.
+
+## The tools found little
+
+| Tool | Result |
+|---|---|
+| A search for copied code | 146 pairs. 91 are import blocks, and nearly all others are alike only in shape: commands' boilerplate, JSON structs, switches, tests' set-up. One led to a change |
+| `deadcode` | Only `kv.Memory`, which the simulations use. Counting the uses of each exported name found one dead method |
+| Decoders against fuzz tests | Every hand-written decoder had one |
+| File sizes | No file of the product was over 350 lines |
+
+What was really written twice had other names and another shape each time, and was found by reading.
+
+## Bugs
+
+| Commit | What was wrong |
+|---|---|
+| 6300fef | `site add` took any kit. With another mesh's it recorded the wrong key for the new site, which could then never join. Its name was spent, and **no expiry could finish** until it was retired, since every member must agree. `node add` and `trash empty` took such a kit too, and failed obscurely. All three now compare the kit with the profile first |
+| 4cdbc23 | `trash empty --all --host "$HOST"` with an empty variable gave up the whole trash |
+| 1ee2444 | A file that the tree builder refused was reported, but its folder counted as complete, so `restore --delete` would have deleted it. This has no test |
+
+One suspicion was wrong: that `restore --delete` into `/` removes what was excluded there, since a snapshot's root has no
+entry to carry the mark of an incomplete folder. The root always counts as incomplete. The manual now says so.
+
+## Written more than once
+
+| Commit | Copies | Now |
+|---|---|---|
+| 39ce921 | Seven readers of varints and lengths: blocks, packs, patches, segments, manifests, the host's cache and the index | `format/fields`, with a fuzz test of its own. Those files lost 153 lines |
+| e5025a2 | A wrapper in each package for a read of the state machine, with or without a barrier | `Group.Look` and `Group.Read` |
+| 6d8a33e | Two loops that announced a site's addresses | One |
+| bcce4a5 | Three tables of Unix file types | One |
+| 7e51c48 | Two readers of a dataset's settings | One |
+
+The readers differed in one thing: some took a varint with padding. The common one takes only the shortest form, which is
+all that any version has written. Comparing manifests took 344 to 467 ms before and 370 to 493 ms after, on a busy machine.
+
+## Left as it is
+
+- **Collection's memo** resembles `recent.Map`. That map's links would add about 40% to its 100 MB.
+- **Three look-ups by an ID's prefix** differ in what each may reveal, and to whom.
+- **Two readers of extended attributes,** for backup and for restore, differ in which errors they pass over.
+- **`repair.Health` and `api.StorageStatus`** have like fields. One is a wire format, and must not follow the other's changes.
+- **The lab's copies** of small helpers. It imports nothing of the product, so that it can't share a mistake with it.
+- **The folders.** They follow the data: `host`, `front`, `site`, `mesh`, with `format` beneath. No move was worth its churn.
+
+## The manual
+
+Every link, flag, command, test name and commit in the manual and this journal was checked by script against the tree and
+the binary, and the pages for users and operators were read beside the code. Nothing was stale.
