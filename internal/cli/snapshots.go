@@ -108,7 +108,7 @@ func named(list []*snapshotJSON, specs []string) ([]*snapshotJSON, error) {
 	for _, spec := range specs {
 		spec = strings.ToLower(spec)
 		matches := slices.DeleteFunc(slices.Clone(list), func(s *snapshotJSON) bool {
-			return spec != api.Latest && !strings.HasPrefix(s.ID.String(), spec)
+			return spec == "" || spec != api.Latest && !strings.HasPrefix(s.ID.String(), spec)
 		})
 		if len(matches) == 0 {
 			return nil, fmt.Errorf("the site lists no snapshot %.80q", spec)

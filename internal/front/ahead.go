@@ -3,12 +3,16 @@ package front
 import (
 	"context"
 	"fmt"
+	"sync"
+
+	"golang.org/x/sync/singleflight"
 
 	"meshvault/internal/api"
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/manifest"
 	"meshvault/internal/rpc"
+	"meshvault/internal/site/recent"
 )
 
 // ahead follows a path on the reader's behalf. All that it comes to is in the
@@ -22,15 +26,46 @@ func (f *front) ahead(ctx context.Context, req *api.AheadRequest) (*api.ReadResp
 	if int(req.Part) >= parts {
 		return nil, rpc.Errorf(rpc.Invalid, "there is no part %d of %d", req.Part, parts)
 	}
-	// The requests for the parts come together, and share one walk.
-	found, err, _ := f.aheads.Do(fmt.Sprintf("%s %d %s", e.Snapshot.Root, req.Reach, req.Path), func() (any, error) {
+	nodes, err := f.aheads.get(fmt.Sprintf("%s %d %s", e.Snapshot.Root, req.Reach, req.Path), parts > 1, func() ([]chunk.Chunk, error) {
 		return manifest.ReadAhead(ctx, f.Store.Nodes(), e.Snapshot.Root, string(req.Path), req.Reach, api.AheadBytes)
 	})
 	if err != nil {
 		return nil, err
 	}
-	nodes, _ := found.([]chunk.Chunk)
 	return &api.ReadResponse{Bulk: rpc.Bulk{Parts: block.Encodings(block.Build(part(nodes, int(req.Part), parts)))}}, nil
+}
+
+// keptWalks bounds the bytes of the walks that a node remembers.
+const keptWalks = 8 * api.AheadBytes
+
+// walks lets the requests for the parts of one walk share it. They are sent together,
+// but admitted only a few at a time, so it must outlast the first of them.
+type walks struct {
+	running singleflight.Group
+
+	mu   sync.Mutex
+	kept recent.Map[string, []chunk.Chunk]
+}
+
+func (w *walks) get(key string, keep bool, walk func() ([]chunk.Chunk, error)) ([]chunk.Chunk, error) {
+	found, err, _ := w.running.Do(key, func() (any, error) {
+		w.mu.Lock()
+		nodes, ok := w.kept.Get(key)
+		w.mu.Unlock()
+		if ok {
+			return nodes, nil
+		}
+		nodes, err := walk()
+		if err == nil && keep {
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			w.kept.Limit = keptWalks
+			w.kept.Put(key, nodes, api.AheadBytes)
+		}
+		return nodes, err
+	})
+	nodes, _ := found.([]chunk.Chunk)
+	return nodes, err
 }
 
 // part returns run number i of n runs of about the same size.

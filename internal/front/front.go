@@ -5,8 +5,6 @@ package front
 import (
 	"context"
 
-	"golang.org/x/sync/singleflight"
-
 	"meshvault/internal/api"
 	"meshvault/internal/format/record"
 	"meshvault/internal/mesh/catalog"
@@ -36,7 +34,7 @@ type front struct {
 	Config
 	notary  notary
 	reaches reaches
-	aheads  singleflight.Group
+	aheads  walks
 }
 
 // Serve adds the calls of package api for backups and snapshots to the Mux.

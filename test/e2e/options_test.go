@@ -171,6 +171,7 @@ func TestTagsAndPathsChooseSnapshots(t *testing.T) {
 		t.Errorf("find gave %s", out)
 	}
 	w.say(1, "snapshots", "nothing")
+	w.say(1, "snapshots", "")
 	w.say(1, "ls", "latest", "--tag", "none")
 	w.say(1, "ls", c, "--tag", "a")
 }

@@ -15,14 +15,14 @@ import (
 	"meshvault/internal/trust"
 )
 
-// intercept records reads of a snapshot's content, and every call that only an
+// intercept records reads of a snapshot's content or names, and every call that only an
 // administrator may make, so that a new one is covered without asking.
 func (l *Log) intercept(ctx context.Context, call rpc.Request, handle func() error) error {
-	if read, ok := call.Body.(*api.ReadRequest); ok {
+	if id, reads := snapshotRead(call.Body); reads {
 		if err := handle(); err != nil {
 			return err
 		}
-		return l.RecordRead(ctx, read.Snapshot)
+		return l.RecordRead(ctx, id)
 	}
 	administers := rpc.Caller(ctx).Role == trust.Admin && call.Allow&(rpc.Hosts|rpc.Restorers|rpc.Viewers) == 0
 	if !administers && call.Path != api.EmptyTrash.Path {
@@ -56,6 +56,17 @@ func (l *Log) intercept(ctx context.Context, call rpc.Request, handle func() err
 		}
 	}
 	return err
+}
+
+// snapshotRead returns the snapshot of which a request asks for chunks.
+func snapshotRead(request any) (id record.ID, reads bool) {
+	switch req := request.(type) {
+	case *api.ReadRequest:
+		return req.Snapshot, true
+	case *api.AheadRequest:
+		return req.Snapshot, true
+	}
+	return id, false
 }
 
 // RecordRead notes that the caller in ctx is about to be given part of a

@@ -1,0 +1,29 @@
+//go:build linux
+
+package security_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"meshvault/internal/api"
+)
+
+func TestReadingOnlyNamesIsAudited(t *testing.T) {
+	t.Parallel()
+	_, admin := start(t, 1)
+	id, _ := admin.backup(secret, "--host", "db")
+	for name, command := range map[string][]string{
+		"lister":  {"ls", id},
+		"finder":  {"find", "*"},
+		"planner": {"restore", id, "--dry-run", "--target", t.TempDir()},
+	} {
+		admin.grant("operator", "add", name, "--role", "restorer").exits(0, command...)
+		if log := ask[[]api.AuditEntry](admin, "audit"); !slices.ContainsFunc(log, func(e api.AuditEntry) bool {
+			return e.Who == "restorer "+name && e.Action == "snapshots/read" && strings.Contains(e.Detail, id)
+		}) {
+			t.Errorf("%s left no entry in %+v", command[0], log)
+		}
+	}
+}
