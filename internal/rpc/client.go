@@ -11,7 +11,6 @@ import (
 	"net/url"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"meshvault/internal/trust"
@@ -48,6 +47,7 @@ type Client struct {
 	transport *http.Transport // nil unless options.WAN
 	connected atomic.Bool
 	contacts  sync.Map // of *contact, by address
+	spares    sync.Map // of net.Conn, by address
 }
 
 // NewClient returns a client, which connects when it is first used.
@@ -84,22 +84,14 @@ func (c *Client) Close() {
 // client. If so and it doesn't answer, it may only be greeting a crowd.
 func (c *Client) Connected() bool { return c.connected.Load() }
 
-func (c *Client) dial(ctx context.Context, network, addr string) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: dialTimeout, KeepAliveConfig: keepAlive()}
-	if c.options.WAN {
-		dialer.Control = func(_, _ string, raw syscall.RawConn) error { return raw.Control(tuneForWAN) }
-	}
-	began := time.Now()
-	tcp, err := dialer.DialContext(ctx, network, addr)
+func (c *Client) dial(ctx context.Context, _, addr string) (net.Conn, error) {
+	tcp, err := c.openTCP(ctx, addr)
 	if err != nil {
 		return nil, err
 	}
-	c.connected.Store(true)
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	contact := c.contact(addr)
-	contact.accepted(time.Since(began))
-	s := &socket{Conn: heeded{tcp, contact}}
+	s := &socket{Conn: heeded{tcp, c.contact(addr)}}
 	secure := tls.Client(s, c.tls)
 	if err := secure.HandshakeContext(ctx); err != nil {
 		_ = tcp.Close()

@@ -88,7 +88,7 @@ func (g *Gossip) introduce(ctx context.Context) error {
 	c := g.config.Catalog
 	var founders []record.Site
 	var announced catalog.Setting
-	g.view(func(r kv.Reader) {
+	g.config.Group.Look(func(r kv.Reader) {
 		founders = c.Founders(r)
 		announced, _ = c.Setting(r, catalog.NodesTopic, c.Site)
 	})
@@ -123,12 +123,8 @@ func (g *Gossip) CatchUp(ctx context.Context, sites []string) []string {
 	return slices.DeleteFunc(answered, func(site string) bool { return site == "" })
 }
 
-func (g *Gossip) view(read func(kv.Reader)) {
-	g.config.Group.View(func(r kv.Reader, _ consensus.Position) { read(r) })
-}
-
 func (g *Gossip) sites() (sites []catalog.Member) {
-	g.view(func(r kv.Reader) { sites = g.config.Catalog.Sites(r) })
+	g.config.Group.Look(func(r kv.Reader) { sites = g.config.Catalog.Sites(r) })
 	return sites
 }
 

@@ -17,7 +17,7 @@ import (
 const (
 	// redial is how often another node of an unreachable site is tried. Earlier
 	// attempts carry on meanwhile, so a silent node costs no more than this.
-	redial        = 400 * time.Millisecond
+	redial        = 250 * time.Millisecond
 	redialRetired = 5 * time.Second
 	dialTimeout   = 5 * time.Second
 
@@ -84,7 +84,7 @@ func (p *peer) pull(ctx context.Context) bool {
 	}
 	defer way.close()
 	var have catalog.Progress
-	p.view(func(r kv.Reader) { have = p.config.Catalog.Progress(r, catalog.Cursor{}) })
+	p.config.Group.Look(func(r kv.Reader) { have = p.config.Catalog.Progress(r, catalog.Cursor{}) })
 	p.exchange(ctx, way, &Exchange{Request: Request{Pull: &have}}, replyTimeout)
 	return true
 }
@@ -163,7 +163,7 @@ func (p *peer) converse(ctx context.Context, way route) error {
 		changed := p.config.Group.Changed()
 		var x *Exchange
 		var wait time.Duration
-		p.view(func(r kv.Reader) { x, wait = p.link.Next(r, time.Now()) })
+		p.config.Group.Look(func(r kv.Reader) { x, wait = p.link.Next(r, time.Now()) })
 		if x != nil {
 			outstanding++
 			timeout := replyTimeout + 4*p.rtt + time.Duration(x.Bytes)*time.Second/slowestRate
@@ -182,7 +182,7 @@ func (p *peer) converse(ctx context.Context, way route) error {
 				return done.err
 			}
 			p.heard(done)
-			p.view(func(r kv.Reader) { p.link.Done(r, time.Now(), done.exchange, done.reply) })
+			p.config.Group.Look(func(r kv.Reader) { p.link.Done(r, time.Now(), done.exchange, done.reply) })
 		}
 	}
 }

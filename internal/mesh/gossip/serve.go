@@ -30,7 +30,7 @@ func (g *Gossip) serve(ctx context.Context, request *Request) (*Reply, error) {
 		return nil, err
 	}
 	reply.Now = clock.Now().Unix()
-	g.view(func(r kv.Reader) { Answer(g.config.Catalog, r, request, reply) })
+	g.config.Group.Look(func(r kv.Reader) { Answer(g.config.Catalog, r, request, reply) })
 	return reply, nil
 }
 
@@ -43,7 +43,7 @@ func (g *Gossip) take(ctx context.Context, batch catalog.Batch) (*Reply, error) 
 	for version, short := uint64(0), uint64(0); ; {
 		changed, moved := g.config.Group.Changed(), false
 		var ready *catalog.Batch
-		g.view(func(r kv.Reader) {
+		g.config.Group.Look(func(r kv.Reader) {
 			if now := g.config.Catalog.Version(r); now != version {
 				version, moved, ready = now, true, intake.Next(r)
 			}

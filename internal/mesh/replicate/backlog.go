@@ -25,6 +25,8 @@ const (
 	runBytes = 32 << 20
 	// formingTime is how long after a backlog's first snapshot the catalog may still be bringing its newer ones.
 	formingTime = time.Minute
+	// formingPause is how long each of those then waits to see whether another follows.
+	formingPause = 500 * time.Millisecond
 )
 
 type dataset struct{ host, name string }
@@ -34,8 +36,9 @@ type dataset struct{ host, name string }
 type backlog struct {
 	// pulls are those with queued set. Some may have been started meanwhile.
 	pulls newestFirst
-	// lead is the newest, which the others wait for, or nil. stop, unless nil, returns it to them.
+	// lead is the newest, which the others wait for, or nil.
 	lead *pull
+	// stop, unless nil, returns the lead that was started last to them.
 	stop context.CancelFunc
 	// wake is signalled when they may have waited enough.
 	wake   chan struct{}
@@ -48,13 +51,13 @@ type backlog struct {
 // doesn't, or a dataset that is backed up often might never have any finished.
 func (b *backlog) forming() bool { return time.Since(b.opened) < formingTime }
 
-// follow makes the dataset's history wait for p.
-func (b *backlog) follow(p *pull, stop context.CancelFunc) {
-	if b.lead != nil && b.stop != nil && b.forming() {
+// makeWay stops an earlier lead for one that starts now, which stop would stop.
+func (b *backlog) makeWay(stop context.CancelFunc) {
+	if b.stop != nil && b.forming() {
 		b.stop()
 		b.last = nil // It has not shown what a snapshot costs.
 	}
-	b.lead, b.stop = p, stop
+	b.stop = stop
 }
 
 // release tells the history that p has had a try, or is not to be waited for any more.
@@ -103,24 +106,30 @@ func (d *director) postpone(p *pull, newest bool) {
 		b.release(p, true)
 		return
 	}
-	ctx, stop := context.WithCancel(d.ctx)
-	b.follow(p, stop)
+	var pause time.Duration
+	if b.lead != nil && b.forming() {
+		pause = formingPause
+	}
+	b.lead = p
 	d.wg.Go(func() {
-		defer stop()
-		if !d.lead(ctx, b, p) && d.ctx.Err() == nil {
+		if wait.Sleep(d.ctx, pause) && !d.lead(b, p) && d.ctx.Err() == nil {
 			d.putBack(p)
 		}
 	})
 }
 
 // lead fetches a dataset's newest snapshot. It gives up if that ceases to be the newest, or is hurried.
-func (d *director) lead(ctx context.Context, b *backlog, p *pull) (over bool) {
+func (d *director) lead(b *backlog, p *pull) (over bool) {
+	ctx, stop := context.WithCancel(d.ctx)
+	defer stop()
+	begin := sync.OnceFunc(func() { b.makeWay(stop) })
 	lane := d.lanes.pulls[schedule.Newest]
 	for retry := d.newRetry(); lane.Acquire(ctx, 1) == nil; retry.wait(ctx) {
 		var start bool
 		d.Group.View(func(r kv.Reader, _ consensus.Position) { start = d.isNewest(r, p) })
 		d.mu.Lock()
-		if start = start && !p.running; start {
+		if start = start && !p.running && b.lead == p; start {
+			begin()
 			p.running, p.band, b.last = true, schedule.Newest, p
 		}
 		d.mu.Unlock()

@@ -172,19 +172,26 @@ func (d *director) sweep(now time.Time) {
 		reachable[p.site] = p.reachable()
 		d.meter(p.site).tick()
 	}
-	for _, j := range d.jobs {
-		served := j.moving
-		for site := range j.sources {
-			served = served || reachable[site]
-		}
-		if !served {
-			d.finish(j)
-		}
+	if slices.ContainsFunc(peers, func(p *peer) bool { return !reachable[p.site] }) {
+		d.keepServed(reachable)
 	}
 	d.setbacks.report(d.Log, now, len(d.pulls))
 	for key, b := range d.backups {
 		if len(b.jobs) == 0 && b.wasHeard() && now.Sub(b.heard) > backupMemory {
 			delete(d.backups, key)
+		}
+	}
+}
+
+// keepServed ends the waiting jobs that none of those links can serve.
+func (d *director) keepServed(links map[string]bool) {
+	for _, j := range d.jobs {
+		served := j.moving
+		for site := range j.sources {
+			served = served || links[site]
+		}
+		if !served {
+			d.finish(j)
 		}
 	}
 }

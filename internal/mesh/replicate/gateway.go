@@ -26,10 +26,11 @@ func gatewayPlace(sites []string, a, b string) int {
 	return (i + j) % rounds
 }
 
-// gateway returns the first live node from the link's place on.
+// gateway returns the first live node from the link's place on. Places count
+// from the second node, since the first usually has the leader's work.
 func (r *Replicator) gateway(p *peer, turn int) consensus.Member {
 	p.mu.Lock()
-	place := p.gateway + turn
+	place := 1 + p.gateway + turn
 	p.mu.Unlock()
 	members := r.Group.Members()
 	for i := range members {

@@ -48,6 +48,9 @@ func (ls *lines) open(ctx context.Context, addr string) {
 	}
 }
 
+// first is the connection that is used before all others.
+func (ls *lines) first() *rpc.Client { return ls.all[0].client }
+
 func (ls *lines) close() {
 	for _, l := range ls.all {
 		l.client.Close()

@@ -19,44 +19,61 @@ const (
 	newsSpacing = 10 * time.Millisecond
 	newsTimeout = 10 * time.Second
 	newsTries   = 3
+	// newsKept is how long news waits for a site that is out of reach. It covers the
+	// time that a heal takes to be noticed, so that backups which run then are heard.
+	newsKept = 2 * time.Second
 )
 
 // outbox holds the news that one node has for one other site.
 type outbox struct {
 	mu      sync.Mutex
-	waiting news
+	waiting []letter // oldest first
 	weight  int
 	wake    chan struct{}
 }
 
-// tell sends news to every member in reach. It never waits.
+type letter struct {
+	*news
+	weight int
+	posted time.Time
+}
+
+// tell sends news to every member. It never waits.
 func (r *Replicator) tell(n news) {
-	weight := n.weight()
+	l := letter{&n, n.weight(), time.Now()}
 	for _, p := range r.peers.all() {
-		if p.listens() {
-			p.outbox.add(n, weight)
+		if !p.retired.Load() {
+			p.outbox.add(l)
 		}
 	}
 }
 
-func (o *outbox) add(n news, weight int) {
+func (o *outbox) add(l letter) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.weight += weight; o.weight > outboxBudget {
-		o.weight -= weight
-		return
+	if o.weight+l.weight <= outboxBudget {
+		o.waiting, o.weight = append(o.waiting, l), o.weight+l.weight
 	}
-	o.waiting.Offers = append(o.waiting.Offers, n.Offers...)
-	o.waiting.Coming = append(o.waiting.Coming, n.Coming...)
-	o.waiting.Held = append(o.waiting.Held, n.Held...)
 	wait.Wake(o.wake)
+}
+
+// forget drops what was posted before that time.
+func (o *outbox) forget(before time.Time) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for len(o.waiting) > 0 && o.waiting[0].posted.Before(before) {
+		o.weight -= o.waiting[0].weight
+		o.waiting[0], o.waiting = letter{}, o.waiting[1:]
+	}
 }
 
 func (o *outbox) take() (n news, some bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	n, some = o.waiting, o.weight > 0
-	o.waiting, o.weight = news{}, 0
+	for _, l := range o.waiting {
+		n.Offers, n.Coming, n.Held = append(n.Offers, l.Offers...), append(n.Coming, l.Coming...), append(n.Held, l.Held...)
+	}
+	some, o.waiting, o.weight = o.weight > 0, nil, 0
 	return n, some
 }
 
@@ -71,13 +88,19 @@ func (p *peer) deliver(ctx context.Context) {
 			return
 		case <-p.outbox.wake:
 		}
+		if !p.reachable() {
+			p.outbox.forget(time.Now().Add(-newsKept))
+			continue
+		}
 		calls <- struct{}{}
 		n, some := p.outbox.take()
+		if !some {
+			<-calls
+			continue
+		}
 		wg.Go(func() {
 			defer func() { <-calls }()
-			if some {
-				p.send(ctx, &n)
-			}
+			p.send(ctx, &n)
 		})
 		wait.Sleep(ctx, newsSpacing)
 	}

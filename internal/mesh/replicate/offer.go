@@ -2,7 +2,6 @@ package replicate
 
 import (
 	"context"
-	"slices"
 	"sync"
 
 	"meshvault/internal/buffer"
@@ -36,7 +35,7 @@ func (r *Replicator) Turn(ctx context.Context) (end func(), err error) {
 // to this one, and that may not be stored yet. like gives each chunk's delta
 // bases, and is Offer's to change. Offer cannot fail: what it leaves out is fetched after the commit.
 func (r *Replicator) Offer(ctx context.Context, backup record.Key, blocks []block.Block, like map[chunk.Name][]chunk.Name) {
-	if !slices.ContainsFunc(r.peers.all(), (*peer).listens) {
+	if len(r.peers.all()) == 0 {
 		return
 	}
 	if len(blocks) == 0 {

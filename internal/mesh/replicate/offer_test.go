@@ -28,7 +28,7 @@ func TestIncompressibleChunksKeepTheirHintsIfASampleResemblesItsBase(t *testing.
 		a.Replicator.Offer(t.Context(), record.NewKey(), block.Build(chunks), like)
 		return len(like)
 	}
-	// Offer does nothing until the other site listens.
+	// Offer does nothing until the node knows of the other site.
 	sites[0].Eventually("a rewritten file to lose its hints", func() bool { return hintsAfter() == 0 })
 	if appended, editedLate := hintsAfter(0), hintsAfter(30, 31, 32, 33); appended != len(old) || editedLate != len(old) {
 		t.Errorf("%d and %d of %d hints are left", appended, editedLate, len(old))

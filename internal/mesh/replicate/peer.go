@@ -15,13 +15,6 @@ import (
 	"meshvault/internal/wait"
 )
 
-const (
-	// A site is probed every probeEvery, or every probeBusy while segments are
-	// coming from it, and every probeRetry once it is lost.
-	probeEvery, probeBusy, probeRetry = 5 * time.Second, 500 * time.Millisecond, 300 * time.Millisecond
-	probeTimeout                      = 3 * time.Second
-)
-
 // peers are the other sites of the mesh.
 type peers struct {
 	mu     sync.Mutex
@@ -54,7 +47,6 @@ type peer struct {
 	stop context.CancelFunc
 	// control carries news, so that it never queues behind segments.
 	control *rpc.Client
-	dial    func(quiet bool) *rpc.Client
 	data    *lines
 	outbox  outbox
 	doubt   chan struct{} // asks for a probe
@@ -121,7 +113,7 @@ func (r *Replicator) connect(ctx context.Context, wg *sync.WaitGroup, site strin
 	}
 	quiet := func() *rpc.Client { return dial(true) }
 	p := &peer{
-		site: site, nodes: nodes, place: place, control: dial(false), dial: dial, data: newLines(quiet, r.reach),
+		site: site, nodes: nodes, place: place, control: dial(false), data: newLines(quiet, r.reach),
 		doubt:  make(chan struct{}, 1),
 		outbox: outbox{wake: make(chan struct{}, 1)},
 	}
@@ -160,6 +152,22 @@ func (p *peer) pass(addr string) {
 	}
 }
 
+// firstBuddy returns the node that is the buddy unless some have been passed over.
+func (p *peer) firstBuddy() string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.nodes[p.place%len(p.nodes)]
+}
+
+// turnTo takes the node at addr as buddy.
+func (p *peer) turnTo(addr string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for i := 0; i < len(p.nodes) && p.nodes[(p.place+p.passed)%len(p.nodes)] != addr; i++ {
+		p.passed++
+	}
+}
+
 // reachable reports whether the site has answered lately. One dead node does not make it false.
 func (p *peer) reachable() bool {
 	p.mu.Lock()
@@ -167,7 +175,7 @@ func (p *peer) reachable() bool {
 	return p.lost.IsZero() || time.Since(p.lost) < probeTimeout/2
 }
 
-// listens reports whether the site is to be told news.
+// listens reports whether news would reach the site now.
 func (p *peer) listens() bool { return !p.retired.Load() && p.reachable() }
 
 // trip returns the least of the recent round trips, which leaves out queueing, or zero.
@@ -178,67 +186,4 @@ func (p *peer) trip() time.Duration {
 		return 0
 	}
 	return slices.Min(p.trips)
-}
-
-// tend measures the round trip and keeps the connections to the buddy open, so
-// that a night does not begin with handshakes.
-func (p *peer) tend(ctx context.Context) {
-	defer p.control.Close()
-	defer p.data.close()
-	for warm := ""; ctx.Err() == nil; {
-		addr := p.buddy(0).addr
-		switch {
-		case !p.probe(ctx, addr):
-			warm = ""
-			wait.Sleep(ctx, probeRetry/3)
-			if !p.reachable() {
-				p.data.close() // After a cut, TCP would wait long before it tried them again.
-			}
-		case warm != addr: // It is probed again at once, since that time included a handshake.
-			p.data.open(ctx, addr)
-			warm = addr
-		default:
-			for rested := time.Duration(0); rested < probeEvery; rested += probeBusy {
-				if began := time.Now(); !wait.Nap(ctx, probeBusy, p.doubt) || time.Since(began) < probeBusy || p.data.busy() {
-					break
-				}
-			}
-		}
-	}
-}
-
-func (p *peer) probe(ctx context.Context, addr string) bool {
-	const remembered = 512
-	client, timeout, patient := p.control, probeTimeout, true
-	if trip := p.trip(); trip > 0 && !p.reachable() {
-		// While the site is lost, short probes on new connections notice its return
-		// soonest. The old one may be waiting seconds to repeat its first packet.
-		client, timeout, patient = p.dial(false), max(probeRetry, 5*trip), false
-		defer client.Close()
-	}
-	trip, err := ping(ctx, client, addr, timeout)
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if err != nil {
-		p.pass(addr)
-		if patient { // A short probe may have begun before a heal, and says nothing of calls begun since.
-			p.silence()
-			p.heard, p.silence = context.WithCancel(ctx)
-		}
-		if p.lost.IsZero() {
-			p.lost = time.Now()
-		}
-		return false
-	}
-	p.lost = time.Time{}
-	p.trips = append(p.trips[max(0, len(p.trips)-remembered):], trip)
-	return true
-}
-
-func ping(ctx context.Context, c *rpc.Client, addr string, timeout time.Duration) (time.Duration, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	start := time.Now()
-	_, err := rpc.Ping.Call(ctx, c, addr, &rpc.Empty{})
-	return time.Since(start), err
 }

@@ -187,16 +187,15 @@ func (d *director) plan(ctx context.Context, v *view) error {
 // enqueue adds the wanted segments to the queue. When that is full it takes
 // only as many as it must to make progress, and the next check finds the rest.
 func (d *director) enqueue(p *pull, v *view, wants []want) (jobs []*job) {
-	ids := make([]segment.ID, len(wants))
+	ids, size := make([]segment.ID, len(wants)), 0
 	for i, w := range wants {
-		ids[i] = w.Segment.ID()
+		ids[i], size = w.Segment.ID(), size+w.Size
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	defer wait.Wake(d.wake)
-	size := 0
+	p.flow.Size = size
 	for i, w := range wants {
-		size += w.Size
 		if d.names > queuedNames && len(jobs) >= leastWants {
 			continue
 		}

@@ -17,6 +17,8 @@ import (
 const (
 	// storeWait is how long a request waits for chunks that were announced before they were stored.
 	storeWait = 2 * time.Second
+	// busyWaits is how many times that a plan waits for a busy site.
+	busyWaits = 5
 	// encodeTimeout ends an encoding, which outlives the request that began it.
 	encodeTimeout = 30 * time.Second
 	// planPage is the encoded size at which a plan is continued in another
@@ -114,10 +116,7 @@ var errPageFull = errors.New("the page is full")
 
 // servePlan sends the manifest nodes by which two trees differ, as deltas against those they replace.
 func (r *Replicator) servePlan(ctx context.Context, req *planRequest) (*planReply, error) {
-	// A site without a quorum must say so long before the plan's own timeout.
-	current, cancel := context.WithTimeout(ctx, storeWait)
-	defer cancel()
-	if _, err := r.Group.Barrier(current); err != nil {
+	if err := r.confirmState(ctx); err != nil {
 		return nil, rpc.Errorf(rpc.Unavailable, "site %s can't confirm its state: %w", r.site, err)
 	}
 	p, seen := planner{Replicator: r}, 0
@@ -143,6 +142,21 @@ func (r *Replicator) servePlan(ctx context.Context, req *planRequest) (*planRepl
 		err = p.flush(ctx)
 	}
 	return &p.reply, err
+}
+
+// confirmState waits until this node has all that its site has committed. Without a
+// leader it gives up long before the plan's own timeout. With one the site is only
+// busy, and a refusal would move the asker to a node and a connection that are no better.
+func (r *Replicator) confirmState(ctx context.Context) (err error) {
+	for range busyWaits {
+		current, cancel := context.WithTimeout(ctx, storeWait)
+		_, err = r.Group.Barrier(current)
+		cancel()
+		if _, led := r.Group.Leader(); err == nil || !led {
+			break
+		}
+	}
+	return err
 }
 
 func (p *planner) flush(ctx context.Context) error {

@@ -10,6 +10,9 @@ const (
 	// windowGain is how many round trips of work a link keeps in flight. One fills
 	// it. A lost packet holds back all that follows it for up to two more.
 	windowGain = 4.5
+	// leastSpan is the work that even a short link keeps in flight. Busy nodes take
+	// far longer over a segment than its round trip, and that must not pass for a slow link.
+	leastSpan = 800 * time.Millisecond
 	// minWindow keeps a few segments moving on the slowest link.
 	minWindow = 3 << 20
 	// burst is what a link may ask for at once after a pause.
@@ -83,12 +86,11 @@ type flight struct {
 type Stats struct {
 	Trip      time.Duration
 	Rate, Cap float64 // bytes a second
-	Delivered int64
-	Owed      int64 // bytes that the peer could send and this site lacks
+	Owed      int64   // bytes that the peer could send and this site lacks
 }
 
 // Stats returns the link's present figures.
-func (l *Link[K]) Stats() Stats { return Stats{l.trip, l.rate, l.limit.rate, l.delivered, l.owed} }
+func (l *Link[K]) Stats() Stats { return Stats{l.trip, l.rate, l.limit.rate, l.owed} }
 
 // SetTrip records the round trip of the unloaded path.
 func (l *Link[K]) SetTrip(d time.Duration) { l.trip = d }
@@ -113,7 +115,7 @@ func (l *Link[K]) roundTrip() time.Duration {
 }
 
 func (l *Link[K]) window() int {
-	window := max(minWindow, int(windowGain*l.rate*l.roundTrip().Seconds()))
+	window := max(minWindow, int(l.rate*max(windowGain*l.roundTrip().Seconds(), leastSpan.Seconds())))
 	if l.delivered < coldBytes {
 		return max(window, min(coldWindow, int(l.rate*coldTime.Seconds())))
 	}

@@ -8,12 +8,17 @@ import (
 // drive keeps one link of 25 MB/s busy for that long. Each job moves what size says.
 // It returns the most that was ever really in flight.
 func drive(s *Scheduler[int], from time.Time, span time.Duration, size func(key int) int) (order []int, most int) {
+	const trip = 200 * time.Millisecond
+	s.Link("a").SetTrip(trip)
+	return driveAt(s, from, span, 25e6, trip, size)
+}
+
+// driveAt is drive for a link of that rate, on which a job takes latency beyond its bytes' time.
+func driveAt(s *Scheduler[int], from time.Time, span time.Duration, rate float64, latency time.Duration, size func(key int) int) (order []int, most int) {
 	type landing struct {
 		key int
 		at  time.Time
 	}
-	const trip = 200 * time.Millisecond
-	s.Link("a").SetTrip(trip)
 	var flying []landing
 	free, load := from, 0
 	for now := from; now.Before(from.Add(span)); now = now.Add(5 * time.Millisecond) {
@@ -25,8 +30,8 @@ func drive(s *Scheduler[int], from time.Time, span time.Duration, size func(key 
 			if free.Before(now) {
 				free = now
 			}
-			free = free.Add(TimeFor(size(key), 25e6))
-			flying, order = append(flying, landing{key, free.Add(trip)}), append(order, key)
+			free = free.Add(TimeFor(size(key), rate))
+			flying, order = append(flying, landing{key, free.Add(latency)}), append(order, key)
 			load += size(key)
 			most = max(most, load)
 		}
@@ -154,5 +159,29 @@ func TestALineOfSmallDeltasFillsTheLink(t *testing.T) {
 		t.Errorf("then noise put %d bytes in flight, which is over four seconds' worth", most)
 	} else {
 		t.Logf("then noise put %d bytes in flight", most)
+	}
+}
+
+func TestAShortLinkBetweenBusyNodesIsFilled(t *testing.T) {
+	const rate, service, span = 100e6, 300 * time.Millisecond, 30 * time.Second
+	s := New[int](1)
+	add(s, epoch, 0, 4000, Fresh, &Flow{Yield: Exact()})
+	s.Link("a").SetTrip(2 * time.Millisecond)
+	order, _ := driveAt(s, epoch, span, rate, service, func(int) int { return segment })
+	if used := float64(len(order)) * segment / (rate * span.Seconds()); used < 0.85 {
+		t.Errorf("%.2f of the link was used", used)
+	}
+}
+
+func TestASmallSnapshotPassesLargeOnesThatAreOverdue(t *testing.T) {
+	const large, each = 4, 100
+	s := New[int](1)
+	for i := range large {
+		add(s, epoch, i*each, each, Fresh, &Flow{Yield: Exact(), Size: each * segment})
+	}
+	whole, later := func(int) int { return segment }, epoch.Add(5*time.Second)
+	add(s, later, large*each, 2, Fresh, &Flow{Size: 2 * segment})
+	if order, _ := drive(s, later, time.Second, whole); order[0] < large*each || order[1] < large*each {
+		t.Errorf("segments went in the order %v", order)
 	}
 }

@@ -35,6 +35,9 @@ const (
 	commonDelay = 4 * time.Second
 	// depthDelay postpones a flow for each step of its depth, up to maxDepth.
 	depthDelay, maxDepth = time.Minute, 64
+	// A flow of known size is postponed for as long as that takes at sizeRate, up to maxSizeDelay. After a
+	// cut, a few such flows hold most of the backlog. They would be overdue at once, and all else wait behind them.
+	sizeRate, maxSizeDelay = nominalRate / 10, 10 * time.Minute
 	// scatter is the least span over which turns are shuffled. A long flow is
 	// shuffled over its own length: sites that took it in the same order would
 	// choose the same segment before hearing of each other's choice.
@@ -70,12 +73,18 @@ type Flow struct {
 	Yield Yield
 	// Depth puts the flow behind those of its band that have less.
 	Depth int
+	// Size is the expected bytes of all its segments, if that is known ahead. It puts the flow behind smaller ones.
+	Size int
 	// Moved is the bytes that its segments have moved.
 	Moved int
 
 	turn time.Time
 	// started counts the jobs that have started, and flying those that are under way.
 	started, flying int
+}
+
+func (f *Flow) delay() time.Duration {
+	return time.Duration(min(f.Depth, maxDepth))*depthDelay + min(TimeFor(f.Size, sizeRate), maxSizeDelay)
 }
 
 // Job is a segment to fetch.
@@ -148,7 +157,7 @@ func (s *Scheduler[K]) Add(now time.Time, key K, size int, band Band, flow *Flow
 	flow.turn = flow.turn.Add(time.Duration(float64(size) / nominalRate * float64(time.Second)))
 	luck := time.Duration(s.luck.Int64N(int64(scatter + flow.turn.Sub(now))))
 	s.waiting[band] += size
-	s.jobs[key] = &Job[K]{Key: key, Size: size, flow: flow, band: band, turn: flow.turn.Add(luck + time.Duration(min(flow.Depth, maxDepth))*depthDelay)}
+	s.jobs[key] = &Job[K]{Key: key, Size: size, flow: flow, band: band, turn: flow.turn.Add(luck + flow.delay())}
 }
 
 // Promote moves a job to a more urgent band. It never demotes.
