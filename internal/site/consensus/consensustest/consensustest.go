@@ -38,6 +38,8 @@ type Options struct {
 	VoterAbsence time.Duration
 	// WrapFS, if set, stands between node i's member and its disk.
 	WrapFS func(i int, fs vfs.FS) vfs.FS
+	// Dir, if set, is a real folder that holds the members' state instead.
+	Dir string
 	// Guard, if set, is asked about every caller that Cut does not refuse.
 	Guard func(trust.Identity) error
 	// Setup is called each time that a node starts, before it is ready.
@@ -105,7 +107,7 @@ func New(tb testing.TB, options Options) *Site {
 	}
 	s := &Site{tb: tb, options: options, Mesh: options.Mesh}
 	for range cmp.Or(options.Nodes, 3) {
-		i := s.grow()
+		i := s.Grow()
 		s.founders = append(s.founders, consensus.Peer{Name: s.name(i), Addr: s.servers[i].Addr})
 	}
 	return s
@@ -113,7 +115,8 @@ func New(tb testing.TB, options Options) *Site {
 
 func (s *Site) name(i int) string { return fmt.Sprintf("%s-%d", s.options.Site, i+1) }
 
-func (s *Site) grow() int {
+// Grow adds a node that has yet to Boot, and returns its index.
+func (s *Site) Grow() int {
 	i := len(s.Nodes)
 	s.servers = append(s.servers, s.Mesh.Serve(s.options.Site, s.name(i)))
 	s.disks = append(s.disks, vfs.NewCrashableMem())
@@ -130,7 +133,7 @@ func (s *Site) Misdirect(i int) {
 // Add starts a further node, waits until it is up, and returns its index.
 func (s *Site) Add() int {
 	s.tb.Helper()
-	i := s.grow()
+	i := s.Grow()
 	s.Restart(i)
 	return i
 }
@@ -150,6 +153,9 @@ func (s *Site) Boot(i int) {
 		Commands: s.options.Commands, OnColdStart: s.options.OnColdStart, VoterAbsence: s.options.VoterAbsence, LogEntries: s.options.LogEntries,
 		LateAfter: patience, // A node that is killed or cut off fails its probes at once, so a late one is only short of CPU.
 	}
+	if s.options.Dir != "" {
+		cfg.FS, cfg.Dir = vfs.Default, vfs.Default.PathJoin(s.options.Dir, n.Name)
+	}
 	if s.options.WrapFS != nil {
 		cfg.FS = s.options.WrapFS(i, n.FS)
 	}
@@ -162,11 +168,17 @@ func (s *Site) Boot(i int) {
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	s.Nodes[i] = n
-	s.tb.Cleanup(func() {
-		s.Kill(i)
+	release := sync.OnceFunc(func() {
 		if err := n.Group.Close(); err != nil {
 			s.tb.Errorf("close %s: %v", n.Name, err)
 		}
+	})
+	if s.options.Dir != "" {
+		n.Cleanup(release) // The next start needs the folder's lock.
+	}
+	s.tb.Cleanup(func() {
+		s.Kill(i)
+		release()
 	})
 	if s.options.Setup != nil {
 		s.options.Setup(n)

@@ -1,0 +1,139 @@
+//go:build unix
+
+package keeper_test
+
+import (
+	"encoding/binary"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meshvault/internal/rpc"
+	"meshvault/internal/site/consensus"
+	"meshvault/internal/site/consensus/consensustest"
+	"meshvault/internal/site/keeper"
+	"meshvault/internal/site/kv"
+	"meshvault/internal/site/packtable"
+	"meshvault/internal/site/roster"
+	"meshvault/internal/site/shard"
+)
+
+// The node holds a shard of one pack in heldEvery. The other holders are made up.
+const heldEvery, seedBatch = 20, 2000
+
+type seeding struct{ First, Node uint64 }
+
+// madeUp returns pack n of a site of twelve nodes.
+func madeUp(n, node uint64) *packtable.Pack {
+	r := rand.New(rand.NewPCG(n, 0))
+	p := &packtable.Pack{Size: 16 << 20, Trailer: 16<<20 - 12_000, Chunks: 256, Shards: make([]packtable.Shard, 10)}
+	binary.BigEndian.PutUint64(p.ID[:], r.Uint64())
+	binary.BigEndian.PutUint64(p.ID[8:], r.Uint64())
+	for i := range p.Shards {
+		p.Shards[i] = packtable.Shard{Node: 1<<62 + (n+uint64(i))%12, Stamp: 1<<20 + n, Nonce: r.Uint32()}
+	}
+	if n%heldEvery == 0 {
+		p.Shards[0].Node = node
+	}
+	return p
+}
+
+var seed = consensus.Command[seeding, rpc.Empty]{Kind: "seed", Apply: func(tx kv.Tx, at consensus.Position, s *seeding) (*rpc.Empty, error) {
+	for n := s.First; n < s.First+seedBatch; n++ {
+		if _, err := packtable.Add.Apply(tx, at, madeUp(n, s.Node)); err != nil {
+			return nil, err
+		}
+	}
+	return &rpc.Empty{}, nil
+}}
+
+// BenchmarkLargeTable gives one node a table of b.N packs on the real disk, and
+// times what it does with all of it. Its shard files are links to a few empty ones.
+func BenchmarkLargeTable(b *testing.B) {
+	check := func(err error) {
+		if err != nil {
+			b.Fatal(err)
+		}
+	}
+	step := func(what string, work func()) {
+		var before, after syscall.Rusage
+		var memory runtime.MemStats
+		began := time.Now()
+		check(syscall.Getrusage(syscall.RUSAGE_SELF, &before))
+		work()
+		check(syscall.Getrusage(syscall.RUSAGE_SELF, &after))
+		runtime.ReadMemStats(&memory)
+		cpu := time.Duration(after.Utime.Nano() + after.Stime.Nano() - before.Utime.Nano() - before.Stime.Nano())
+		b.Logf("%s: %.1f s, %.1f s of CPU; at most %d MB so far", what, time.Since(began).Seconds(), cpu.Seconds(), memory.Sys/1e6)
+	}
+	await := func(done func() bool) {
+		for !done() {
+			time.Sleep(10 * time.Millisecond)
+		}
+	}
+	dir := b.TempDir()
+	s := consensustest.Start(b, consensustest.Options{Nodes: 1, Dir: dir, LogEntries: 100, Commands: append(packtable.Commands(), seed)})
+	self := s.Nodes[0].Group.Self().ID
+	disk, err := shard.Open(vfs.Default, filepath.Join(dir, "shards"), 0)
+	check(err)
+	step("seed", func() {
+		var model string
+		for first := uint64(0); first < uint64(b.N); first += seedBatch {
+			_, err := seed.Propose(b.Context(), s.Nodes[0].Group, &seeding{first, self})
+			check(err)
+			for n := first; n < first+seedBatch; n += heldEvery {
+				p := madeUp(n, self)
+				if path := filepath.Join(dir, "shards", shard.Path(p.Name(0))); n%(10*seedBatch) > 0 {
+					check(os.Link(model, path))
+				} else {
+					model = path
+					check(os.WriteFile(path, nil, 0o600))
+					check(os.Truncate(path, shard.FileSize(p.Code().ShardSize())))
+				}
+			}
+		}
+	})
+	time.Sleep(3 * time.Second) // so that no file is in doubt
+	disk.SetReviewed(time.Now())
+	step("restart", func() { s.Restart(0) })
+	step("survey", func() {
+		n := s.Nodes[0]
+		k := keeper.New(keeper.Config{Group: n.Group, Mux: n.Mux, Disk: disk, OrphanAge: time.Hour, Log: slog.Default()})
+		n.Go(k.Run)
+		await(func() bool {
+			var r roster.Report
+			k.Report(&r)
+			return r.Counted
+		})
+	})
+	use := func(node int) {
+		s.Nodes[node].Group.View(func(r kv.Reader, _ consensus.Position) {
+			step("read all rows", func() {
+				for range packtable.After(r, 0) {
+					continue
+				}
+			})
+			step("find 10,000 packs by ID", func() {
+				for range 10_000 {
+					if packtable.ByID(r, madeUp(rand.Uint64N(uint64(b.N)), self).ID) == nil {
+						b.Fatal("a pack is missing")
+					}
+				}
+			})
+		})
+	}
+	use(0)
+	step("send the state to a new node", func() {
+		i, at := s.Grow(), s.Nodes[0].Group.Applied()
+		s.Boot(i)
+		await(func() bool { return s.Nodes[i].Group.Applied() >= at })
+	})
+	use(1)
+}
