@@ -1,0 +1,56 @@
+//go:build unix
+
+package index
+
+import (
+	"log/slog"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meshvault/internal/format/pack"
+)
+
+func processTime(b *testing.B) time.Duration {
+	var use syscall.Rusage
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &use); err != nil {
+		b.Fatal(err)
+	}
+	return time.Duration(use.Utime.Nano() + use.Stime.Nano())
+}
+
+// BenchmarkGrowth inserts b.N entries. At each size it logs what they have cost since
+// the last, compaction included, and what it then costs to find an old name.
+func BenchmarkGrowth(b *testing.B) {
+	const each = 4096
+	db, _, err := openDB(vfs.Default, b.TempDir(), 192<<20, slog.Default(), func(err error) { b.Error(err) })
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer db.Close()
+	var packs, written uint64
+	for size := 1_000_000; size <= b.N; size *= 3 {
+		first, began := packs, processTime(b)
+		for ; packs*each < uint64(size); packs++ {
+			add(b, db, packs+1, entriesOf(packs, each))
+		}
+		for db.Metrics().Compact.NumInProgress > 0 {
+			time.Sleep(10 * time.Millisecond)
+		}
+		inserted, count, before := processTime(b), (packs-first)*each, written
+		written = 0
+		for _, level := range db.Metrics().Levels {
+			written += level.TableBytesFlushed + level.TableBytesCompacted
+		}
+		for i := range uint64(20) {
+			entries := entriesOf(i*packs/20, each)
+			slices.SortFunc(entries, func(a, b pack.Entry) int { return a.Name.Compare(b.Name) })
+			find(b, db, new(digests), entries)
+		}
+		b.Logf("%9d entries: %v and %d bytes written for each; %v for a lookup in %d runs; %d MB", size, (inserted-began)/time.Duration(count),
+			(written-before)/count, (processTime(b)-inserted)/(20*each), db.Metrics().ReadAmp(), db.Metrics().Total().TablesSize/1e6)
+	}
+}
