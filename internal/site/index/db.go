@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"slices"
 	"time"
 
@@ -72,14 +71,6 @@ func openDB(fs vfs.FS, dir string, cacheSize int64, log *slog.Logger, corrupt fu
 		FilterPolicy: bloom.FilterPolicy(10),
 	}
 	options.Levels[1].FilterPolicy = pebble.NoFilterPolicy
-	switch os.Getenv("INDEX_SHAPE") {
-	case "deep":
-		options.L0CompactionThreshold, options.L0StopWritesThreshold, options.LBaseMaxBytes = 128, 256, 4<<30
-	case "wide":
-		options.MemTableSize, options.CacheSize, options.LBaseMaxBytes = 128<<20, cacheSize+memTables*128<<20, 4<<30
-	case "never":
-		options.DisableAutomaticCompactions, options.L0StopWritesThreshold = true, 1<<20
-	}
 	db, err := pebble.Open(dir, options)
 	if err != nil {
 		return nil, state{}, err
