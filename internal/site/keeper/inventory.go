@@ -71,10 +71,8 @@ func (k *Keeper) inventory(ctx context.Context, self uint64, folder int) (map[sh
 	named := map[shard.Name]uint32{}
 	k.Group.View(func(r kv.Reader, _ consensus.Position) {
 		for p := range packtable.InFolder(r, folder) {
-			for i, s := range p.Shards {
-				if s.Node == self && !s.Bad {
-					named[p.Name(i)] = p.Code().ShardSize()
-				}
+			if n, ok := heldBy(p, self); ok {
+				named[n] = p.Code().ShardSize()
 			}
 		}
 	})
@@ -95,6 +93,16 @@ func (k *Keeper) inventory(ctx context.Context, self uint64, folder int) (map[sh
 		}
 	}
 	return named, k.markBad(ctx, bad)
+}
+
+// heldBy returns the good shard that a node has of a pack. It has at most one.
+func heldBy(p *packtable.Pack, node uint64) (shard.Name, bool) {
+	for i, s := range p.Shards {
+		if s.Node == node && !s.Bad {
+			return p.Name(i), true
+		}
+	}
+	return shard.Name{}, false
 }
 
 func (k *Keeper) markBad(ctx context.Context, files []shard.Name) error {

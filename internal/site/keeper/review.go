@@ -131,12 +131,13 @@ func (k *Keeper) survey(ctx context.Context, self uint64) error {
 	if _, err := k.Group.Barrier(ctx); err != nil { // A file that this node doesn't know the table to name would be passed over.
 		return err
 	}
+	named := k.takeCensus(ctx, self)
 	for folder := range shard.Folders {
-		sizes, err := k.inventory(ctx, self, folder)
+		files, err := k.compare(ctx, self, folder, named)
 		if err != nil {
 			return err
 		}
-		for n := range sizes {
+		for _, n := range files {
 			if k.Disk.ChangedSince(n, r.seen) {
 				r.doubt(n)
 			}
