@@ -46,7 +46,7 @@ func find(tb testing.TB, db *pebble.DB, known *digests, entries []pack.Entry) []
 	for _, e := range entries {
 		names = append(names, e.Name[:]...)
 	}
-	answer, err := search(tb.Context(), db, known, names)
+	answer, _, err := search(tb.Context(), db, known, names)
 	if err != nil {
 		tb.Fatal(err)
 	}
@@ -119,6 +119,7 @@ func BenchmarkDatabase(b *testing.B) {
 	use(192<<20, func(db *pebble.DB) {
 		for number := range packs {
 			add(b, db, number+1, entriesOf(number, each))
+			new(compactor).step(b.Context(), db)
 		}
 		b.StopTimer()
 	})

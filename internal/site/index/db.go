@@ -50,10 +50,8 @@ func openDB(fs vfs.FS, dir string, cacheSize int64, log *slog.Logger, corrupt fu
 	options := &pebble.Options{
 		FS: fs, Comparer: &byName, DisableWAL: true, CacheSize: cacheSize + memTables*memTableSize, Logger: pebbleLog{log},
 		FormatMajorVersion: pebble.FormatTableFormatV6, MemTableSize: memTableSize, MemTableStopWritesThreshold: memTables,
-		// Names are random, so each compaction of level 0 rewrites the whole level below.
-		// It waits for 16 flushes, which Pebble counts twice.
-		L0CompactionThreshold: 32, L0StopWritesThreshold: 96, LBaseMaxBytes: 1 << 30,
-		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 2 },
+		// Pebble counts each run twice towards its threshold. Few splits keep all of level 0's files open.
+		L0CompactionThreshold: 2 * leastRuns, L0StopWritesThreshold: 2 * mostRuns, LBaseMaxBytes: baseBytes, FlushSplitBytes: baseBytes / 8,
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) { corrupt(info.Details) },
 			BackgroundError: func(err error) {
@@ -62,6 +60,7 @@ func openDB(fs vfs.FS, dir string, cacheSize int64, log *slog.Logger, corrupt fu
 			},
 		},
 	}
+	options.Experimental.CompactionScheduler = onRequest{}
 	options.TargetFileSizes[0] = 16 << 20
 	// Each level inherits from the one before. Hashes don't compress. Only level 0,
 	// whose size is bounded and whose tables overlap, has Bloom filters: once
@@ -99,12 +98,12 @@ func insert(batch *pebble.Batch, number packtable.Number, entries []byte, want *
 	}
 }
 
-// search returns the answer for names, which lie back to back. It stops when ctx
-// ends, since the loser of a hedged lookup would only slow a busy site further.
-func search(ctx context.Context, db *pebble.DB, known *digests, names []byte) ([]byte, error) {
+// search returns the answer for names, which lie back to back, and for how many it read db.
+// It stops when ctx ends, since the loser of a hedged lookup would only slow a busy site further.
+func search(ctx context.Context, db *pebble.DB, known *digests, names []byte) (answer []byte, read int64, err error) {
 	it, err := db.NewIter(nil)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	answer, key := make([]byte, 0, len(names)/2), make([]byte, 0, prefixSize)
 	for name := range slices.Chunk(names, chunk.NameSize) {
@@ -115,6 +114,7 @@ func search(ctx context.Context, db *pebble.DB, known *digests, names []byte) ([
 			answer = append(answer, 0)
 			continue
 		}
+		read++
 		for ok := it.SeekPrefixGE(appendKey(key, name)); ok; ok = it.Next() {
 			answer = append(append(answer, it.Key()[prefixSize:]...), it.Value()...)
 		}
@@ -123,7 +123,7 @@ func search(ctx context.Context, db *pebble.DB, known *digests, names []byte) ([
 		}
 		answer = append(answer, 0)
 	}
-	return answer, errors.Join(it.Close(), ctx.Err())
+	return answer, read, errors.Join(it.Close(), ctx.Err())
 }
 
 // purgePartition deletes the entries of dead packs from one partition.

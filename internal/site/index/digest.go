@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	// A filter is built with roomyBits for each name, and again when its names have doubled.
+	// A filter is built with roomyBits for each name, and again when its names have about doubled.
+	// That point differs by partition, or one night would pay for building them all.
 	roomyBits = 32
 	// leastNames is what the smallest filter is built for.
 	leastNames = 1024
@@ -98,7 +99,7 @@ func (ds *digests) renew(db *pebble.DB, writing sync.Locker, p, held, budget int
 	d.mu.Lock()
 	d.newcomers.Limit = int64(maxNewcomers / held)
 	size, names := len(d.filter)*blockSize, max(d.names, leastNames)
-	fits := size > 0 && size <= most && (d.names <= 2*d.sizedFor || size > most*3/4)
+	fits := size > 0 && size <= most && (d.names <= d.sizedFor*3/2+d.sizedFor*p/partition.Count || size > most*3/4)
 	d.mu.Unlock()
 	if fits {
 		return nil

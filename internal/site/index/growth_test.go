@@ -31,14 +31,15 @@ func BenchmarkGrowth(b *testing.B) {
 		b.Fatal(err)
 	}
 	defer db.Close()
+	c := compactor{most: mostRuns}
 	var packs, written uint64
 	for size := 1_000_000; size <= b.N; size *= 3 {
 		first, began := packs, processTime(b)
 		for ; packs*each < uint64(size); packs++ {
 			add(b, db, packs+1, entriesOf(packs, each))
-		}
-		for db.Metrics().Compact.NumInProgress > 0 {
-			time.Sleep(10 * time.Millisecond)
+			if packs%64 == 0 {
+				c.step(b.Context(), db)
+			}
 		}
 		inserted, count, before := processTime(b), (packs-first)*each, written
 		written = 0

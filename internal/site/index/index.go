@@ -55,6 +55,8 @@ type Index struct {
 	// digests describe db, and are replaced with it.
 	digests *digests
 
+	compactor compactor
+
 	// writing orders the batches that change state.
 	writing sync.Mutex
 	mu      sync.Mutex
@@ -69,6 +71,7 @@ type Index struct {
 // serves them on cfg.Mux.
 func Open(cfg Config) (*Index, error) {
 	x := &Index{Config: cfg, corrupt: make(chan error, 1), advanced: make(chan struct{})}
+	x.compactor.most = runsFor(x.CacheSize - x.lentCache())
 	if err := x.open(); err != nil {
 		if err := x.reset(err); err != nil {
 			return nil, fmt.Errorf("open the index: %w", err)
@@ -193,6 +196,12 @@ func (x *Index) maintain(ctx context.Context) error {
 	if err := x.checkAnchor(ctx); err != nil {
 		return err
 	}
+	// The compactor outlasts the writers, which may be waiting for it.
+	writing, written := context.WithCancel(context.WithoutCancel(ctx))
+	var compacting sync.WaitGroup
+	defer compacting.Wait()
+	defer written()
+	compacting.Go(func() { x.compactor.run(writing, x.db) })
 	ctx, cancel := context.WithCancel(ctx)
 	var work sync.WaitGroup
 	defer work.Wait()

@@ -157,8 +157,8 @@ func (x *Index) answer(ctx context.Context, req *lookupRequest) (*lookupReply, e
 			return nil, rpc.Errorf(rpc.Unavailable, "this node lacks that part of the index")
 		}
 	}
-	found, err := search(ctx, x.db, x.digests, names)
-	if err != nil {
+	found, read, err := search(ctx, x.db, x.digests, names)
+	if x.compactor.lookups.Add(read); err != nil {
 		return nil, rpc.Errorf(rpc.Unavailable, "read the index: %w", err)
 	}
 	return &lookupReply{rpc.Bulk{Parts: [][]byte{found}}}, nil

@@ -1,0 +1,40 @@
+package index
+
+import (
+	"testing"
+
+	"meshvault/internal/format/pack"
+)
+
+func TestRunsAreMergedOnlyForLookupsOrWhenTheyAreTooMany(t *testing.T) {
+	db, c := testDB(t), compactor{most: 2 * leastRuns}
+	var all []pack.Entry
+	runsAfter := func(flushes int) int {
+		for range flushes {
+			entries := entriesOf(uint64(len(all)), 100)
+			add(t, db, 1, entries)
+			if all = append(all, entries...); db.Flush() != nil {
+				t.Fatal("can't flush")
+			}
+		}
+		c.step(t.Context(), db)
+		return int(db.Metrics().Levels[0].Sublevels)
+	}
+	if got := runsAfter(c.most - 1); got != c.most-1 {
+		t.Errorf("%d of %d runs are left, though nothing was looked up", got, c.most-1)
+	}
+	if got := runsAfter(1); got >= leastRuns {
+		t.Errorf("%d runs are left at the limit", got)
+	}
+	if c.lookups.Add(1); runsAfter(leastRuns) < leastRuns {
+		t.Error("one lookup caused a merge")
+	}
+	if c.lookups.Add(int64(len(all))); runsAfter(0) >= leastRuns || c.lookups.Load() != 0 {
+		t.Error("looking everything up caused no merge, or still counts")
+	}
+	for i, copies := range find(t, db, new(digests), all) {
+		if len(copies) != 1 {
+			t.Fatalf("entry %d is at %v", i, copies)
+		}
+	}
+}
