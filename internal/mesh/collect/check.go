@@ -43,7 +43,7 @@ func (c *Collector) inspect(ctx context.Context, p purpose, in *inspection) (err
 	in.snapshots = 0
 	for seen := map[record.ID]bool{}; ; {
 		var roots []root
-		c.view(func(r kv.Reader) {
+		c.Group.Look(func(r kv.Reader) {
 			for e, root := range rootsOf(c.Catalog.Dataset(r, "", "")) {
 				if root.listed && !seen[root.id] {
 					if roots, seen[root.id] = append(roots, root), true; e.Visible() {
@@ -94,7 +94,7 @@ func (t *term) check(ctx context.Context, req *api.CheckRequest) (*api.CheckResp
 		return nil, err
 	}
 	resp.Snapshots, resp.ReadBytes = in.snapshots, in.read
-	t.view(func(r kv.Reader) { resp.Damage = t.describeLosses(r, in.found) })
+	t.Group.Look(func(r kv.Reader) { resp.Damage = t.describeLosses(r, in.found) })
 	return resp, nil
 }
 
@@ -125,7 +125,7 @@ func (t *term) audit(ctx context.Context) error {
 
 func (t *term) tidy(ctx context.Context) error {
 	var ids []record.ID
-	t.view(func(r kv.Reader) {
+	t.Group.Look(func(r kv.Reader) {
 		for _, l := range losses(r) {
 			if healed(t.Catalog, r, l.ID) {
 				ids = append(ids, l.ID)

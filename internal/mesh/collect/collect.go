@@ -124,13 +124,9 @@ func (c *Collector) Run(ctx context.Context) {
 	defer leading.Wait()
 	leading.Go(func() { c.Group.WhileLeader(ctx, c.lead) })
 	for wait.Sleep(ctx, tick) {
-		c.view(func(r kv.Reader) { c.busy.Store(pin.Before(r, math.MaxUint64)) })
+		c.Group.Look(func(r kv.Reader) { c.busy.Store(pin.Before(r, math.MaxUint64)) })
 		c.sessions.dropOrphans(c.Group.Live())
 	}
-}
-
-func (c *Collector) view(read func(kv.Reader)) {
-	c.Group.View(func(r kv.Reader, _ consensus.Position) { read(r) })
 }
 
 // pace makes way for hosts and transfers, after work that began at the given time.

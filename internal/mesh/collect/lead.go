@@ -38,7 +38,7 @@ func (c *Collector) lead(ctx context.Context) {
 	c.term.Store(t)
 	defer c.term.Store(nil)
 	plan := &schedule{Timing: c.Timing, since: time.Now()}
-	c.view(func(r kv.Reader) { plan.resume(time.Now(), lastRun(r), unfinished(r)) })
+	c.Group.Look(func(r kv.Reader) { plan.resume(time.Now(), lastRun(r), unfinished(r)) })
 	small := &merger{Collector: c, active: time.Now()}
 
 	var loops sync.WaitGroup
@@ -46,7 +46,7 @@ func (c *Collector) lead(ctx context.Context) {
 	loops.Go(func() { t.watchDamage(ctx) })
 	loops.Go(func() {
 		for wait.Sleep(ctx, tick) {
-			c.view(func(r kv.Reader) { plan.observe(time.Now(), c.sight(r)) })
+			c.Group.Look(func(r kv.Reader) { plan.observe(time.Now(), c.sight(r)) })
 		}
 	})
 	for look := time.Tick(tick); ; {
@@ -143,7 +143,7 @@ func (t *term) collect(ctx context.Context, plan *schedule, horizon consensus.Po
 			}
 			released = true
 		}
-		t.view(func(r kv.Reader) { plan.begin(t.sight(r), asked) })
+		t.Group.Look(func(r kv.Reader) { plan.begin(t.sight(r), asked) })
 		k, err := t.hire(ctx, marking)
 		if err != nil {
 			return err

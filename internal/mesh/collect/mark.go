@@ -104,7 +104,7 @@ func (m *marker) markCohort(ctx context.Context, c *cohort) error {
 		return err
 	}
 	var arrived []root // since the walk passed them
-	m.view(func(r kv.Reader) {
+	m.Group.Look(func(r kv.Reader) {
 		for _, root := range partial {
 			e, known := m.Catalog.Lookup(r, root.id)
 			if root.listed = e.Listed; root.listed {
@@ -125,7 +125,7 @@ func (m *marker) yieldToBacklog(partial []root) bool {
 		return false
 	}
 	var coming []catalog.Entry
-	m.view(func(r kv.Reader) {
+	m.Group.Look(func(r kv.Reader) {
 		for _, root := range partial {
 			if e, known := m.Catalog.Lookup(r, root.id); known && !e.Listed && needsManifest(r, e) {
 				coming = append(coming, e)

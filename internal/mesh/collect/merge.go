@@ -59,7 +59,7 @@ func (m *merger) due(now time.Time) (batch int) {
 	if !rested && (m.failed || !quiet) || m.crowded() || !m.Store.Sound() {
 		return 0
 	}
-	m.view(func(r kv.Reader) {
+	m.Group.Look(func(r kv.Reader) {
 		next := packtable.Page(packtable.After(r, m.done+uint64(least)-1), 1)
 		if len(next) == 0 || next[0].Added > oldestPin(r, math.MaxUint64) {
 			batch = 0
@@ -94,7 +94,7 @@ func (m *merger) gather(ctx context.Context, batch int) (groups [][]packtable.Nu
 	for more := true; more && len(blocks)+len(patches) < batch; {
 		var numbers []packtable.Number
 		began := time.Now()
-		m.view(func(r kv.Reader) {
+		m.Group.Look(func(r kv.Reader) {
 			horizon, page := oldestPin(r, math.MaxUint64), packtable.Page(packtable.After(r, upTo), orderPacks)
 			page = slices.DeleteFunc(page, func(p *packtable.Pack) bool { return p.Added > horizon })
 			more = len(page) == orderPacks
@@ -157,7 +157,7 @@ func (m *merger) join(ctx, stop context.Context, groups [][]packtable.Number, gi
 	}
 	// Nothing comes to lean on a condemned pack, but something may have just done so.
 	var leanedOn []packtable.Number
-	m.view(func(r kv.Reader) {
+	m.Group.Look(func(r kv.Reader) {
 		leanedOn = slices.DeleteFunc(slices.Clone(all), func(n packtable.Number) bool { return packtable.LastLeaner(r, n) == 0 })
 	})
 	if err := m.Store.Pardon(ctx, leanedOn, sentence); err != nil {

@@ -113,6 +113,6 @@ func (c *Collector) describeLosses(r kv.Reader, found map[record.ID]casualties) 
 
 // Status returns the site's last collection, or nil, and its damaged snapshots. It works at any node.
 func (c *Collector) Status() (last *api.Collection, damage api.Damage) {
-	c.view(func(r kv.Reader) { last, damage = lastRun(r), c.describeLosses(r, nil) })
+	c.Group.Look(func(r kv.Reader) { last, damage = lastRun(r), c.describeLosses(r, nil) })
 	return last, damage
 }

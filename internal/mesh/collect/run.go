@@ -92,7 +92,7 @@ func (u *run) choose(ctx context.Context, last packtable.Number) ([]weight, erro
 	share := u.Store.Summary().Bytes / uint64(lanes*len(u.Workers))
 	for _, patches := range []bool{true, false} {
 		err := spread(ctx, u.crew, doWeigh, orders(u.unweighed(last, patches), share), func(_ []packtable.Number, weights *[]weight) {
-			u.view(func(r kv.Reader) {
+			u.Group.Look(func(r kv.Reader) {
 				for _, w := range *weights {
 					u.account(r, &l, w)
 				}
@@ -104,7 +104,7 @@ func (u *run) choose(ctx context.Context, last packtable.Number) ([]weight, erro
 	}
 	chosen, pardoned := l.choose()
 	u.more = u.more || l.cramped || l.overflowed && len(chosen) == mostCandidates
-	u.view(func(r kv.Reader) { chosen = withLeaners(r, chosen) })
+	u.Group.Look(func(r kv.Reader) { chosen = withLeaners(r, chosen) })
 	if err := u.Store.Pardon(ctx, numbersOf(pardoned), u.Group.Applied()); err != nil {
 		return nil, err
 	}
@@ -166,7 +166,7 @@ func oldestPin(r kv.Reader, limit consensus.Position) consensus.Position {
 // returns oldestPin.
 func (c *Collector) awaitPins(ctx context.Context, before consensus.Position) (oldest consensus.Position) {
 	for deadline := time.Now().Add(c.Timing.Patience); ; {
-		c.view(func(r kv.Reader) { oldest = oldestPin(r, before) })
+		c.Group.Look(func(r kv.Reader) { oldest = oldestPin(r, before) })
 		if oldest == before || time.Now().After(deadline) || !wait.Sleep(ctx, tick/10) {
 			return oldest
 		}

@@ -43,7 +43,7 @@ func (u *run) sweepSingly(ctx context.Context, packs []weight, sentence consensu
 	}
 	for _, w := range packs {
 		var batch []packtable.Number
-		u.view(func(r kv.Reader) { batch = slices.Collect(packtable.Leaners(r, w.Pack)) })
+		u.Group.Look(func(r kv.Reader) { batch = slices.Collect(packtable.Leaners(r, w.Pack)) })
 		batch = slices.DeleteFunc(batch, func(n packtable.Number) bool { return !condemned[n] })
 		if err := u.wave(ctx, [][]packtable.Number{append(batch, w.Pack)}, sentence); err == nil {
 			failures = 0

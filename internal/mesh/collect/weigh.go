@@ -127,7 +127,7 @@ func (t *task) findDuplicates(ctx context.Context, places []int, names []chunk.N
 		return err
 	}
 	v := t.Store.Roster.View()
-	t.view(func(r kv.Reader) {
+	t.Group.Look(func(r kv.Reader) {
 		states := map[packtable.Number]store.State{}
 		state := func(n packtable.Number) store.State {
 			if _, judged := states[n]; !judged {
