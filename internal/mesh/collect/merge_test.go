@@ -3,6 +3,7 @@ package collect
 import (
 	"bytes"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -217,4 +218,23 @@ func TestGroupsAreNearlyFullAndInOrder(t *testing.T) {
 			}
 		}
 	})
+}
+
+// BenchmarkMerge merges b.N packs of 0.5 to 4 MiB on six nodes, as a quiet site would.
+func BenchmarkMerge(b *testing.B) {
+	s := startSite(b, options{nodes: 6, timing: Timing{Retry: time.Hour, AfterFree: time.Hour, Period: 2 * time.Hour, Quiet: time.Hour}})
+	for range b.N {
+		s.write(storetest.Chunks(seeds.Add(1), 8+rand.IntN(57), 64<<10))
+	}
+	chunks, m := s.leader().Store, &merger{Collector: s.leader().Collector}
+	before := chunks.Summary()
+	b.ResetTimer()
+	for m.done < before.Last && !m.failed {
+		m.merge(b.Context(), b.Context(), quietBatch)
+	}
+	after := chunks.Summary()
+	b.ReportMetric(float64(before.Bytes)/1e6/b.Elapsed().Seconds(), "MB/s")
+	b.ReportMetric(float64(before.Bytes/before.Packs)/1e6, "MB/pack-before")
+	b.ReportMetric(float64(after.Bytes/after.Packs)/1e6, "MB/pack-after")
+	b.ReportMetric(float64(after.DroppedChunks)/float64(before.Chunks), "copies/chunk")
 }
