@@ -7,7 +7,6 @@ import (
 	"errors"
 	"net"
 	"sync"
-	"syscall"
 	"time"
 
 	"meshvault/internal/trust"
@@ -122,10 +121,8 @@ func (d *door) greet(ctx context.Context, tcp net.Conn) {
 	next := d.others
 	if c.peer.Role == trust.Node {
 		next = d.nodes
-		if raw, ok := tcp.(syscall.Conn); ok && secure.ConnectionState().NegotiatedProtocol == "h2" {
-			if control, err := raw.SyscallConn(); err == nil {
-				_ = control.Control(tuneForWAN) // It fails only on a closed connection.
-			}
+		if secure.ConnectionState().NegotiatedProtocol == "h2" {
+			control(tcp, tuneForWAN)
 		}
 	}
 	select {

@@ -75,7 +75,8 @@ func (m *Mux) httpServer(ctx context.Context, handler http.Handler) *http.Server
 		Handler:     handler,
 		BaseContext: func(net.Listener) context.Context { return ctx },
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
-			return WithCaller(withTurns(ctx), c.(*acceptedConn).peer)
+			accepted, pace := c.(*acceptedConn), new(governor)
+			return WithCaller(withTurns(ctx, func() { control(accepted.socket.Conn, pace.apply) }), accepted.peer)
 		},
 		MaxHeaderBytes: 16 << 10,
 		ErrorLog:       slog.NewLogLogger(m.log.Handler(), slog.LevelDebug),

@@ -2,24 +2,39 @@ package rpc
 
 import (
 	"context"
-
-	"golang.org/x/sync/semaphore"
+	"slices"
+	"sync"
 )
 
-// yieldBytes is how much of the replies that yield may stand among the others.
-// So they are passed, and still get about a tenth of a busy connection.
-const yieldBytes = 2 << 20
+// passRatio is how many bytes of other replies may pass each byte of one that
+// yields. So those still get a tenth of a busy connection.
+const passRatio = 9
 
-// turns orders the Serial replies of one connection. Both queues are first in, first out.
-type turns struct{ sending, yielding *semaphore.Weighted }
+// turns orders the Serial replies of one connection.
+type turns struct {
+	// sent is called after each reply, by one at a time.
+	sent func()
+
+	mu   sync.Mutex
+	busy bool
+	// Both queues are first in, first out.
+	passing, yielding []*turn
+	// passed is the bytes that have gone ahead of the first that yields.
+	passed int64
+}
+
+type turn struct {
+	size int64
+	come chan struct{}
+}
 
 type (
 	turnsKey struct{}
 	yieldKey struct{}
 )
 
-func withTurns(ctx context.Context) context.Context {
-	return context.WithValue(ctx, turnsKey{}, turns{semaphore.NewWeighted(1), semaphore.NewWeighted(yieldBytes)})
+func withTurns(ctx context.Context, sent func()) context.Context {
+	return context.WithValue(ctx, turnsKey{}, &turns{sent: sent})
 }
 
 // Yield lets later replies pass that of the Serial call which a handler is serving.
@@ -31,20 +46,48 @@ func Yield(ctx context.Context) {
 
 // awaitTurn waits until a reply of that size may be sent.
 func awaitTurn(ctx context.Context, size int64) (done func(), err error) {
-	t, shared := ctx.Value(turnsKey{}).(turns)
+	ts, shared := ctx.Value(turnsKey{}).(*turns)
 	if !shared {
 		return func() {}, nil
 	}
-	held := int64(0)
+	t, queue := &turn{size, make(chan struct{})}, &ts.passing
 	if *ctx.Value(yieldKey{}).(*bool) {
-		held = min(size, yieldBytes)
-		if err := t.yielding.Acquire(ctx, held); err != nil {
-			return nil, err
+		queue = &ts.yielding
+	}
+	ts.change(func() { *queue = append(*queue, t) })
+	select {
+	case <-t.come:
+		return func() {
+			ts.sent()
+			ts.change(func() { ts.busy = false })
+		}, nil
+	case <-ctx.Done():
+	}
+	ts.change(func() {
+		if i := slices.Index(*queue, t); i >= 0 {
+			*queue = slices.Delete(*queue, i, i+1)
+		} else {
+			ts.busy = false // Its turn had come.
+		}
+	})
+	return nil, ctx.Err()
+}
+
+// change runs f, and then starts the next reply if none is being sent.
+func (ts *turns) change(f func()) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	if f(); ts.busy || len(ts.passing)+len(ts.yielding) == 0 {
+		return
+	}
+	queue := &ts.passing
+	if len(ts.yielding) > 0 {
+		if len(ts.passing) == 0 || ts.passed >= passRatio*ts.yielding[0].size {
+			queue, ts.passed = &ts.yielding, 0
+		} else {
+			ts.passed += ts.passing[0].size
 		}
 	}
-	if err := t.sending.Acquire(ctx, 1); err != nil {
-		t.yielding.Release(held)
-		return nil, err
-	}
-	return func() { t.sending.Release(1); t.yielding.Release(held) }, nil
+	close((*queue)[0].come)
+	ts.busy, *queue = true, slices.Delete(*queue, 0, 1)
 }

@@ -7,31 +7,43 @@ import (
 	"testing/synctest"
 )
 
-func TestRepliesGoInOrderExceptThoseThatYield(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		conn, start := withTurns(t.Context()), make(chan struct{})
-		var order []byte
-		var wg sync.WaitGroup
-		for _, name := range []byte("abcdABC") {
-			wg.Go(func() {
-				ctx := context.WithValue(conn, yieldKey{}, new(bool))
-				if name >= 'a' {
-					Yield(ctx)
-				}
-				done, err := awaitTurn(ctx, yieldBytes/2)
-				if err != nil {
-					t.Error(err)
-					return
-				}
+// sendAll returns the order in which replies of one size go, when all wait behind the first.
+// Those in lower case yield, and a '-' is given up while it waits.
+func sendAll(t *testing.T, names string) string {
+	t.Helper()
+	conn, start := withTurns(t.Context(), func() {}), make(chan struct{})
+	var order []byte
+	var wg sync.WaitGroup
+	for _, name := range []byte(names) {
+		ctx, cancel := context.WithCancel(context.WithValue(conn, yieldKey{}, new(name >= 'a')))
+		defer cancel()
+		wg.Go(func() {
+			if done, err := awaitTurn(ctx, 1<<20); err == nil {
 				<-start
 				order = append(order, name)
 				done()
-			})
+			}
+		})
+		if synctest.Wait(); name == '-' {
+			cancel()
 			synctest.Wait()
 		}
-		close(start)
-		if wg.Wait(); string(order[:5]) != "abABC" || len(order) != 7 {
-			t.Errorf("the replies went in the order %s", order)
+	}
+	close(start)
+	wg.Wait()
+	return string(order)
+}
+
+func TestRepliesGoInOrderButThoseThatYieldGetOnlyATenth(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for names, want := range map[string]string{
+			"abcdABC":                  "aABCbcd",
+			"AabcBCDEFGHIJKLMNOPQRSTU": "ABCDEFGHIJaKLMNOPQRSbTUc",
+			"Aa-B":                     "ABa",
+		} {
+			if order := sendAll(t, names); order != want {
+				t.Errorf("%s went in the order %s", names, order)
+			}
 		}
 	})
 }

@@ -3,6 +3,7 @@ package rpc
 import (
 	"net"
 	"net/http"
+	"syscall"
 	"time"
 )
 
@@ -24,6 +25,15 @@ func wanHTTP2() *http.HTTP2Config {
 		MaxReadFrameSize:              batchBytes,
 		MaxReceiveBufferPerConnection: wanWindow,
 		MaxReceiveBufferPerStream:     wanWindow,
+	}
+}
+
+// control calls f with the socket of a connection, unless that is closed.
+func control(c net.Conn, f func(socket uintptr)) {
+	if tcp, ok := c.(syscall.Conn); ok {
+		if raw, err := tcp.SyscallConn(); err == nil {
+			_ = raw.Control(f)
+		}
 	}
 }
 

@@ -1,8 +1,11 @@
 package rpc
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -64,4 +67,25 @@ func bufferLimit(setting string) int {
 		return defaultBuffer
 	}
 	return most
+}
+
+// apply reviews a socket, and sets its limit.
+func (g *governor) apply(socket uintptr) {
+	const gainOfOne = 256
+	fd := int(socket)
+	tcp, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return
+	}
+	bbr, err := unix.GetsockoptTCPCCBBRInfo(fd, unix.IPPROTO_TCP, unix.TCP_CC_INFO) // All zeros under Reno or CUBIC.
+	if err != nil {
+		return
+	}
+	now := sending{sent: tcp.Bytes_sent, resent: tcp.Bytes_retrans, rate: uint64(bbr.Bw_hi)<<32 | uint64(bbr.Bw_lo)}
+	now.trip = time.Duration(bbr.Min_rtt) * time.Microsecond
+	now.starting = bbr.Pacing_gain > 2*gainOfOne
+	now.cruising = !now.starting && bbr.Cwnd_gain > gainOfOne
+	if limit, changed := g.review(now); changed {
+		_ = unix.SetsockoptUint64(fd, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, cmp.Or(limit, math.MaxUint64)) // It works without.
+	}
 }

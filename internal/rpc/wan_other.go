@@ -9,3 +9,5 @@ func Congestion() string { return "unknown" }
 
 // Reach returns how many bytes are worth asking for at once on one connection between sites.
 func Reach() int { return 2 * defaultBuffer }
+
+func (*governor) apply(uintptr) {}
