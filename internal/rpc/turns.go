@@ -44,6 +44,17 @@ func Yield(ctx context.Context) {
 	}
 }
 
+// Idle reports whether the connection of the Serial call which a handler is serving has no reply to send.
+func Idle(ctx context.Context) bool {
+	ts, shared := ctx.Value(turnsKey{}).(*turns)
+	if !shared {
+		return false
+	}
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	return !ts.busy
+}
+
 // awaitTurn waits until a reply of that size may be sent.
 func awaitTurn(ctx context.Context, size int64) (done func(), err error) {
 	ts, shared := ctx.Value(turnsKey{}).(*turns)

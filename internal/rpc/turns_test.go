@@ -29,8 +29,11 @@ func sendAll(t *testing.T, names string) string {
 			synctest.Wait()
 		}
 	}
+	busy := !Idle(conn)
 	close(start)
-	wg.Wait()
+	if wg.Wait(); !busy || !Idle(conn) {
+		t.Error("the connection should be idle when, and only when, all have gone")
+	}
 	return string(order)
 }
 

@@ -50,10 +50,11 @@ func (r *Replicator) fetch(ctx context.Context, o *fetchOrder) (*fetchResult, er
 
 	result, b := &fetchResult{Parcel: &parcel{s.ID(), needed < len(s.Names)}}, &body{segment: s, data: o.Body, effort: o.Effort}
 	if b.data == nil {
-		if b.data, err = r.download(ctx, o, s); err != nil {
+		reply, err := r.download(ctx, o, s)
+		if err != nil {
 			return failed(err), nil
 		}
-		result.Moved = len(b.data)
+		b.data, result.Moved, result.Idle = reply.Bytes(), len(reply.Bytes()), reply.Idle
 	}
 	r.bodies.put(result.Parcel.ID, b)
 	return result, nil

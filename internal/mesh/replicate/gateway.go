@@ -42,7 +42,7 @@ func (r *Replicator) gateway(p *peer, turn int) consensus.Member {
 }
 
 // download fetches the body of s, which is the ordered segment or a part of it.
-func (r *Replicator) download(ctx context.Context, o *fetchOrder, s segment.Segment) ([]byte, error) {
+func (r *Replicator) download(ctx context.Context, o *fetchOrder, s segment.Segment) (*segmentReply, error) {
 	p, err := r.peers.named(o.From.Site)
 	if err != nil {
 		return nil, err
@@ -72,10 +72,7 @@ func (r *Replicator) download(ctx context.Context, o *fetchOrder, s segment.Segm
 	if !o.From.Ready || rpc.CodeOf(err) == rpc.NotFound {
 		reply, err = request(segmentRequest{Segment: &s})
 	}
-	if err != nil {
-		return nil, err
-	}
-	return reply.Bytes(), nil
+	return reply, err
 }
 
 // importSegment is the gateway's part. It is Busy if the next node should take its place.
@@ -90,6 +87,7 @@ func (r *Replicator) importSegment(ctx context.Context, o *importOrder) (*segmen
 	reply, err := ask(ctx, p, 0, o.Size, o.Patience, getSegment, &o.Request)
 	if err == nil {
 		p.data.learn(reply.Reach)
+		reply.Idle = reply.Idle && !p.data.several() // One of several connections says little of the link.
 	}
 	return reply, err
 }
@@ -119,6 +117,6 @@ func (r *Replicator) export(ctx context.Context, req *segmentRequest) (reply *se
 	if req.Old {
 		rpc.Yield(ctx)
 	}
-	reply.Reach = r.reach
+	reply.Reach, reply.Idle = r.reach, rpc.Idle(ctx)
 	return reply, nil
 }

@@ -166,6 +166,9 @@ func (d *director) carry(a *attempt) {
 	fetched := err == nil
 	if fetched {
 		d.mu.Lock()
+		if result.Idle {
+			d.queue.Starved(a.id)
+		}
 		d.queue.Done(time.Now(), a.id, result.Moved)
 		d.meter(a.order.From.Site).total += int64(result.Moved)
 		d.mu.Unlock()

@@ -58,10 +58,15 @@ func (ls *lines) close() {
 }
 
 // busy reports whether any transfer is under way.
-func (ls *lines) busy() bool {
+func (ls *lines) busy() bool { return ls.busyFrom(0) }
+
+// several reports whether any is under way on another connection than the first.
+func (ls *lines) several() bool { return ls.busyFrom(1) }
+
+func (ls *lines) busyFrom(first int) bool {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
-	for _, l := range ls.all {
+	for _, l := range ls.all[first:] {
 		if l.waiting > 0 {
 			return true
 		}

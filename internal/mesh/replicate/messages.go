@@ -100,6 +100,8 @@ type segmentRequest struct {
 type segmentReply struct {
 	// Reach is the sender's rpc.Reach.
 	Reach int `cbor:"1,keyasint,omitempty"`
+	// Idle says that the link had nothing to send when the segment was ready.
+	Idle bool `cbor:"2,keyasint,omitempty"`
 	rpc.Bulk
 }
 
@@ -161,6 +163,8 @@ type fetchOrder struct {
 type fetchResult struct {
 	// Moved is the bytes that crossed the link.
 	Moved int
+	// Idle is that of the segmentReply.
+	Idle bool
 	// Parcel is nil if nothing was needed.
 	Parcel *parcel
 	// Failure is what went wrong at the other site or on the way, if anything did.

@@ -34,6 +34,7 @@ func (r *Replicator) Turn(ctx context.Context) (end func(), err error) {
 // Offer tells the other sites of blocks that a running backup has just brought
 // to this one, and that may not be stored yet. like gives each chunk's delta
 // bases, and is Offer's to change. Offer cannot fail: what it leaves out is fetched after the commit.
+// It works the same while no site is in reach, since one may be about to return.
 func (r *Replicator) Offer(ctx context.Context, backup record.Key, blocks []block.Block, like map[chunk.Name][]chunk.Name) {
 	if len(r.peers.all()) == 0 {
 		return

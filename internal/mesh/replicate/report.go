@@ -53,6 +53,9 @@ func (d *director) inboundRate() (rate float64) {
 	for site := range d.meters {
 		rate += capacity(d.queue.Link(site).Stats())
 	}
+	if limit := siteCap(*d.limits.Load(), d.site); limit > 0 {
+		return min(rate, limit)
+	}
 	return rate
 }
 

@@ -13,6 +13,9 @@ const (
 	// leastSpan is the work that even a short link keeps in flight. Busy nodes take
 	// far longer over a segment than its round trip, and that must not pass for a slow link.
 	leastSpan = 800 * time.Millisecond
+	// If they take longer still, the link runs dry though its window is full. Each job that finds it
+	// so stretches the window by stretchStep, and every job takes back starvedShare of that.
+	stretchStep, starvedShare, maxStretch = 0.05, 0.05, 1.5
 	// minWindow keeps a few segments moving on the slowest link.
 	minWindow = 3 << 20
 	// burst is what a link may ask for at once after a pause.
@@ -56,6 +59,7 @@ type Link[K comparable] struct {
 
 	trip      time.Duration
 	rate      float64 // bytes a second
+	stretch   float64 // the part of the window that is added to it
 	delivered int64
 	recent    []reading // oldest first
 	restUntil time.Time
@@ -202,7 +206,7 @@ func (l *Link[K]) fits(j *Job[K]) bool {
 	if j.band.old() {
 		load = l.load.before(Backlog) - load
 	}
-	return load < l.window()
+	return float64(load) < float64(l.window())*(1+l.stretch)
 }
 
 func (l *Link[K]) start(now time.Time, j *Job[K], size int) flight {
@@ -228,6 +232,7 @@ func (l *Link[K]) deliver(now time.Time, f flight, moved int) {
 	if moved == 0 {
 		return
 	}
+	l.stretch = max(l.stretch-starvedShare*stretchStep, 0)
 	l.recent = append(l.recent, reading{now, l.delivered})
 	for len(l.recent) > 1 && now.Sub(l.recent[1].at) >= sampleTrips*l.roundTrip() {
 		l.recent = l.recent[1:]

@@ -16,22 +16,27 @@ func drive(s *Scheduler[int], from time.Time, span time.Duration, size func(key 
 // driveAt is drive for a link of that rate, on which a job takes latency beyond its bytes' time.
 func driveAt(s *Scheduler[int], from time.Time, span time.Duration, rate float64, latency time.Duration, size func(key int) int) (order []int, most int) {
 	type landing struct {
-		key int
-		at  time.Time
+		key  int
+		at   time.Time
+		idle bool
 	}
 	var flying []landing
 	free, load := from, 0
 	for now := from; now.Before(from.Add(span)); now = now.Add(5 * time.Millisecond) {
 		for ; len(flying) > 0 && !flying[0].at.After(now); flying = flying[1:] {
+			if flying[0].idle {
+				s.Starved(flying[0].key)
+			}
 			s.Done(now, flying[0].key, size(flying[0].key))
 			load -= size(flying[0].key)
 		}
 		for key, _, ok := s.Next(now); ok; key, _, ok = s.Next(now) {
-			if free.Before(now) {
+			idle := free.Before(now)
+			if idle {
 				free = now
 			}
 			free = free.Add(TimeFor(size(key), rate))
-			flying, order = append(flying, landing{key, free.Add(latency)}), append(order, key)
+			flying, order = append(flying, landing{key, free.Add(latency), idle}), append(order, key)
 			load += size(key)
 			most = max(most, load)
 		}
@@ -162,14 +167,20 @@ func TestALineOfSmallDeltasFillsTheLink(t *testing.T) {
 	}
 }
 
-func TestAShortLinkBetweenBusyNodesIsFilled(t *testing.T) {
-	const rate, service, span = 100e6, 300 * time.Millisecond, 30 * time.Second
-	s := New[int](1)
-	add(s, epoch, 0, 4000, Fresh, &Flow{Yield: Exact()})
-	s.Link("a").SetTrip(2 * time.Millisecond)
-	order, _ := driveAt(s, epoch, span, rate, service, func(int) int { return segment })
-	if used := float64(len(order)) * segment / (rate * span.Seconds()); used < 0.85 {
-		t.Errorf("%.2f of the link was used", used)
+func TestALinkBetweenBusyNodesIsFilled(t *testing.T) {
+	const rate, span = 50e6, 2 * time.Minute
+	for trip, latency := range map[time.Duration]time.Duration{
+		2 * time.Millisecond: 300 * time.Millisecond, 160 * time.Millisecond: 1100 * time.Millisecond,
+	} {
+		s := New[int](1)
+		add(s, epoch, 0, 6000, Fresh, &Flow{Yield: Exact()})
+		s.Link("a").SetTrip(trip)
+		order, _ := driveAt(s, epoch, span, rate, latency, func(int) int { return segment })
+		if used := float64(len(order)) * segment / (rate * span.Seconds()); used < 0.85 {
+			t.Errorf("with a round trip of %v and fetches of %v, %.2f of the link was used", trip, latency, used)
+		} else {
+			t.Logf("%.2f of the link was used", used)
+		}
 	}
 }
 

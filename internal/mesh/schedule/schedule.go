@@ -300,6 +300,13 @@ func (s *Scheduler[K]) wait(j *Job[K], sign int) {
 	}
 }
 
+// Starved records that a started job's sender had nothing else to send when it was ready.
+func (s *Scheduler[K]) Starved(key K) {
+	if j := s.jobs[key]; j != nil && j.via != nil && j.flight.full {
+		j.via.stretch = min(j.via.stretch+stretchStep, maxStretch)
+	}
+}
+
 // Done ends a started job, of which moved bytes crossed the link.
 func (s *Scheduler[K]) Done(now time.Time, key K, moved int) {
 	if j := s.jobs[key]; j != nil && j.via != nil {
