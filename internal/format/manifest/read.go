@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"sync/atomic"
 
 	"meshvault/internal/format/chunk"
 )
@@ -30,8 +31,27 @@ func Lookup(ctx context.Context, src chunk.Source, root chunk.Name, path string)
 
 // Find returns the entry of dir that has the given name, or ErrNotFound.
 func Find(ctx context.Context, src chunk.Source, dir *Entry, name string) (*Entry, error) {
+	return new(Finger).Find(ctx, src, dir, name)
+}
+
+// A Finger keeps the leaf in which it last found a name, which is likely to hold
+// the next one too. The zero value is ready, and is safe for concurrent use.
+type Finger struct{ last atomic.Pointer[leafOf] }
+
+type leafOf struct {
+	dir  chunk.Name
+	leaf *node
+}
+
+// Find is the function of that name.
+func (f *Finger) Find(ctx context.Context, src chunk.Source, dir *Entry, name string) (*Entry, error) {
 	if dir.Type != Dir {
 		return nil, ErrNotFound
+	}
+	if last := f.last.Load(); last != nil && last.dir == dir.Tree {
+		if e := last.leaf.find(name); e != nil {
+			return e, nil
+		}
 	}
 	for c := dir.top(); ; {
 		data, err := fetch(ctx, src, []chunk.Name{c.Name})
@@ -42,11 +62,9 @@ func Find(ctx context.Context, src chunk.Source, dir *Entry, name string) (*Entr
 		if err != nil {
 			return nil, err
 		}
-		if i, ok := slices.BinarySearchFunc(n.entries, name, func(e Entry, name string) int {
-			return strings.Compare(e.Name, name)
-		}); ok {
-			e := n.entries[i] // a copy, so as not to keep the whole node alive
-			return &e, nil
+		if e := n.find(name); e != nil {
+			f.last.Store(&leafOf{dir.Tree, n})
+			return e, nil
 		}
 		i := sort.Search(len(n.children), func(i int) bool { return n.children[i].last >= name })
 		if i == len(n.children) || n.children[i].first > name {
@@ -54,6 +72,15 @@ func Find(ctx context.Context, src chunk.Source, dir *Entry, name string) (*Entr
 		}
 		c = n.children[i]
 	}
+}
+
+// find returns a copy of an entry of n, so as not to keep the whole node alive, or nil.
+func (n *node) find(name string) *Entry {
+	i, ok := slices.BinarySearchFunc(n.entries, name, func(e Entry, name string) int { return strings.Compare(e.Name, name) })
+	if !ok {
+		return nil
+	}
+	return new(n.entries[i])
 }
 
 // Entries yields the entries of the directory whose top node is dir, in order

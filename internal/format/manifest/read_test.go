@@ -125,3 +125,27 @@ func TestReadAheadHasWhatTheReaderWillAskForAndNoMore(t *testing.T) {
 		t.Errorf("with little room: %d nodes, %v", len(nodes), err)
 	}
 }
+
+func TestAFingerReadsLittleForNeighboursAndKeepsFoldersApart(t *testing.T) {
+	tree := mt.Tree{"/e/00000": mt.File(7)}
+	for i := range 5000 {
+		tree[fmt.Sprintf("/d/%05d", i)] = mt.File(i + 1)
+	}
+	store := chunk.Map{}
+	root := tree.Build(store)
+	d, _ := manifest.Lookup(background, store, root, "/d")
+	e, _ := manifest.Lookup(background, store, root, "/e")
+	var finger manifest.Finger
+	src := &mt.Counter{Source: store}
+	for i := 4999; i >= 0; i-- {
+		if found, err := finger.Find(background, src, d, fmt.Sprintf("%05d", i)); err != nil || found.Size != uint64(i+1) {
+			t.Fatalf("%d: %+v, %v", i, found, err)
+		}
+	}
+	if src.Calls > 500 {
+		t.Errorf("it read %d nodes", src.Calls)
+	}
+	if found, err := finger.Find(background, src, e, "00000"); err != nil || found.Size != 7 {
+		t.Errorf("in another folder: %+v, %v", found, err)
+	}
+}

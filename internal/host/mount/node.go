@@ -27,6 +27,7 @@ type tree struct {
 	ino  uint64
 	// files and folders fetch ahead of a reader that goes through the tree.
 	files, folders browse.Sweep
+	finger         manifest.Finger
 }
 
 func newTree(fsys *filesystem, src chunk.Source, root *manifest.Entry, ino uint64) *tree {
@@ -113,7 +114,7 @@ func (n *node) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.AttrOut) sy
 }
 
 func (n *node) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
-	e, err := manifest.Find(ctx, n.src, n.entry, name)
+	e, err := n.finger.Find(ctx, n.src, n.entry, name)
 	if err != nil {
 		return nil, n.fsys.errno(ctx, err)
 	}
