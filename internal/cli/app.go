@@ -27,6 +27,7 @@ type app struct {
 
 	stdin          io.Reader
 	stdout, stderr io.Writer
+	stdinTaken     bool
 	// messages is standard error, for warnings and progress.
 	messages *ui.Messages
 

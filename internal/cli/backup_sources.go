@@ -62,6 +62,9 @@ func (f *sourceFlags) sources(a *app, args []string) ([]backup.Source, error) {
 		if err != nil {
 			return nil, err
 		}
+		if len(paths) == 1 && absolute == "/dev/stdin" || filepath.Dir(absolute) == "/dev/fd" && !namesFolder(given) && i < len(args) {
+			return nil, fmt.Errorf("%s would be saved as a link, without the data behind it; use --stdin-from-command or --stdin", given)
+		}
 		// A list may come from find, and name every device in /dev without meaning its bytes.
 		sources[i] = backup.Source{Path: absolute, Follow: namesFolder(given), ReadDevice: i < len(args)}
 	}
@@ -104,7 +107,11 @@ func (f *sourceFlags) stream(a *app, args []string) ([]backup.Source, error) {
 	case len(f.globbed)+len(f.verbatim)+len(f.raw)+len(f.mappings) > 0, !f.fromCommand && len(args) > 0:
 		return nil, errors.New("a stream and files can't be in one backup: give each a dataset of its own")
 	case !f.fromCommand:
-		source.Stream = func(ctx context.Context) (io.ReadCloser, error) { return backup.Interruptible(ctx, a.stdin), nil }
+		stdin, err := a.takeStdin()
+		if err != nil {
+			return nil, err
+		}
+		source.Stream = func(ctx context.Context) (io.ReadCloser, error) { return backup.Interruptible(ctx, stdin), nil }
 	case len(args) == 0:
 		return nil, errors.New("--stdin-from-command needs a command: put it last, after --")
 	default:
@@ -116,18 +123,31 @@ func (f *sourceFlags) stream(a *app, args []string) ([]backup.Source, error) {
 // readLists passes each named file to read. "-" is standard input.
 func (a *app) readLists(names []string, read func(io.Reader) error) error {
 	for _, name := range names {
-		list := io.NopCloser(a.stdin)
-		if name != "-" {
-			var err error
-			if list, err = os.Open(name); err != nil {
-				return err
-			}
+		list, err := a.openList(name)
+		if err != nil {
+			return err
 		}
 		if err := errors.Join(read(list), list.Close()); err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}
 	}
 	return nil
+}
+
+func (a *app) openList(name string) (io.ReadCloser, error) {
+	if name == "-" || name == "/dev/stdin" {
+		return a.takeStdin()
+	}
+	return os.Open(name)
+}
+
+// takeStdin gives standard input to one reader. A second would find it empty.
+func (a *app) takeStdin() (io.ReadCloser, error) {
+	if a.stdinTaken {
+		return nil, errors.New("two options read standard input; put one of the lists in a file")
+	}
+	a.stdinTaken = true
+	return io.NopCloser(a.stdin), nil
 }
 
 // excludeFlags say what to leave out, as restic's do.

@@ -60,6 +60,7 @@ func TestBackupOutcomes(t *testing.T) {
 		{}, {""}, {missing}, {w.source, "--exclude", "["}, {w.source, "--exclude", "*"}, {w.source, "--wait-for", "0"},
 		{w.source, "--map-path", "/nowhere=/x"}, {w.source, "--tag", strings.Repeat("x", 5000)}, {w.source, "--dataset", "a/b"},
 		{"--stdin-from-command", "--", "sh", "-c", "echo half; exit 1"}, {"--stdin-from-command", "--", missing},
+		{"--stdin"}, {"/dev/stdin"}, {w.source, "/dev/fd/1"}, {w.source, "--files-from", "-", "--exclude-file", "-"},
 	} {
 		w.backupExits(1, args...)
 	}

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os/exec"
@@ -40,10 +41,14 @@ func (o *output) Close() error {
 
 // Interruptible returns r as the stream of a Source. A Read returns when ctx
 // ends, even if r, like a terminal or an idle pipe, would go on blocking.
+// It fails if r is empty, which is what a writer leaves that could not start.
 func Interruptible(ctx context.Context, r io.Reader) io.ReadCloser {
 	out, in := io.Pipe()
 	go func() {
-		_, err := io.CopyBuffer(in, struct{ io.Reader }{r}, make([]byte, 1<<20))
+		n, err := io.CopyBuffer(in, struct{ io.Reader }{r}, make([]byte, 1<<20))
+		if n == 0 && err == nil {
+			err = errors.New("the input is empty; did the command that writes it fail?")
+		}
 		_ = in.CloseWithError(err)
 	}()
 	context.AfterFunc(ctx, func() { _ = in.CloseWithError(context.Cause(ctx)) })
