@@ -60,7 +60,7 @@ func (k *Keeper) boot(ctx context.Context, self uint64) error {
 	if err := k.reviews.rounds.Do(ctx, func() error { return k.survey(ctx, self) }); err != nil {
 		return err
 	}
-	k.standing.Store(&standing{node: self, booted: s.booted, counted: true})
+	k.standing.Store(&standing{node: self, booted: s.booted, counted: true, countedAt: k.Group.Applied()})
 	return nil
 }
 

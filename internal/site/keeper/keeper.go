@@ -98,9 +98,10 @@ type Keeper struct {
 }
 
 type standing struct {
-	node    uint64
-	booted  consensus.Position
-	counted bool
+	node      uint64
+	booted    consensus.Position
+	counted   bool
+	countedAt consensus.Position
 }
 
 type freshFile struct {
@@ -121,7 +122,7 @@ func New(cfg Config) *Keeper {
 // Report fills in the keeper's part of the node's report.
 func (k *Keeper) Report(r *roster.Report) {
 	if s := k.standing.Load(); s != nil && s.node == k.Group.Self().ID {
-		r.Booted, r.Counted = s.booted, s.counted
+		r.Booted, r.Counted, r.CountedAt = s.booted, s.counted, s.countedAt
 	}
 	r.Space, r.Scrub = k.Disk.Space(), k.scrubbed()
 }

@@ -100,6 +100,8 @@ func (r *Roster) poll(ctx context.Context, m consensus.Member) {
 		return
 	}
 	if p.asked, p.answers = asked, err == nil && report.Node == m.ID; p.answers {
+		// Until then this node's table may name shards that the disk has lost.
+		report.Counted = report.Counted && r.group.Applied() >= report.CountedAt
 		p.Report = *report
 	}
 	r.publish()

@@ -19,7 +19,9 @@ type Report struct {
 	Booted consensus.Position
 	// Counted says that the node has checked its disk against the pack table.
 	Counted bool
-	Space   shard.Space
+	// CountedAt is the position from which the table has what that check found.
+	CountedAt consensus.Position
+	Space     shard.Space
 	// Held is the index partitions that the node maintains, and Whole those of
 	// them that lack no pack up to Indexed.
 	Held, Whole partition.Set
