@@ -17,8 +17,8 @@ const leastShard = 32 << 10
 func MostData(size uint32) int { return min(max(int(size/leastShard), 1), pack.MaxData) }
 
 // Shape is all that decides how exposed a pack is and what repair it needs.
-// Packs are placed on runs of neighbouring nodes, so a site has few shapes
-// however many packs it has, and health is judged shape by shape.
+// Packs are placed by one pattern, and repaired shape by shape, so a site has few
+// shapes however many packs it has. Health is judged by them.
 type Shape struct {
 	_ struct{} `cbor:",toarray"`
 	// Data is the number of data shards, and MostData what the size is worth.

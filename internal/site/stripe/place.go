@@ -44,8 +44,8 @@ func RoomFor(v *roster.View, size uint32, reserve bool) Room {
 func (r Room) Data(most int) int { return min(DataShards(r.Soon), most, len(r.Now)-1) }
 
 // Place chooses a code and a node for each shard, or nil where there are too
-// few. The nodes are neighbours, which keeps the site's shapes few. It passes
-// over the nodes in refused.
+// few. It passes over the nodes in refused. The ring that it scatters over is all
+// members, so that one that is away changes only the shapes that it was in.
 func (s *Stripes) Place(v *roster.View, size uint32, reserve bool, refused map[uint64]error) (pack.Code, []*roster.Node, error) {
 	room := RoomFor(v, size, reserve)
 	before := len(room.Now)
@@ -58,12 +58,14 @@ func (s *Stripes) Place(v *roster.View, size uint32, reserve bool, refused map[u
 	if code.Data < 1 {
 		return code, nil, noRoom(v, room, refused)
 	}
-	first := rand.IntN(len(room.Now))
+	first := rand.IntN(len(v.Nodes))
 	var quick, slow []*roster.Node
-	for _, n := range slices.Concat(room.Now[first:], room.Now[:first]) {
-		if s.slowWriters.Has(n.ID) {
+	for _, distance := range scatter(len(v.Nodes)) {
+		switch n := v.Nodes[(first+distance)%len(v.Nodes)]; {
+		case !slices.Contains(room.Now, n):
+		case s.slowWriters.Has(n.ID):
 			slow = append(slow, n)
-		} else {
+		default:
 			quick = append(quick, n)
 		}
 	}
