@@ -20,6 +20,10 @@ const (
 	scrubSeek                        = 64 << 10
 )
 
+// A scrub on demand asks a node up to scrubTries times for each folder, and skips
+// one that has been down for scrubPatience.
+const scrubTries, scrubPatience = 8, 10 * time.Second
+
 func (r *Repair) scrubForever(ctx context.Context) {
 	r.store.Keeper.ScrubForever(ctx, r.ScrubPeriod, func(size uint32) {
 		rate := time.Duration(quietScrubRate)
@@ -48,19 +52,18 @@ func (r *Repair) Scrub(ctx context.Context) (Scrubbed, error) {
 	var total Scrubbed
 	var nodes errgroup.Group
 	for _, n := range r.store.Roster.Refresh(ctx).Nodes {
-		if !n.Up {
-			total.Skipped = append(total.Skipped, n.Name)
-			continue
-		}
 		nodes.Go(func() error {
-			ctx, cancel := n.BindFor(ctx, 30*24*time.Hour)
-			defer cancel()
 			for folder := range shard.Folders {
-				done, err := keeper.Scrub.Call(ctx, r.store.Client, n.Addr, &keeper.ScrubRequest{Folder: folder})
+				done, err := r.scrubFolder(ctx, n.ID, folder)
 				if err != nil {
 					return err
 				}
 				mu.Lock()
+				if done == nil {
+					total.Skipped = append(total.Skipped, n.Name)
+					mu.Unlock()
+					break
+				}
 				total.Shards, total.Bytes, total.Bad = total.Shards+done.Shards, total.Bytes+done.Bytes, total.Bad+done.Bad
 				mu.Unlock()
 			}
@@ -70,11 +73,36 @@ func (r *Repair) Scrub(ctx context.Context) (Scrubbed, error) {
 	if err := nodes.Wait(); err != nil {
 		return total, err
 	}
+	slices.Sort(total.Skipped)
 	if _, err := r.store.Group.Barrier(ctx); err != nil {
 		return total, err
 	}
 	r.awaitRepairs(ctx, total.Bad > 0)
 	return total, ctx.Err()
+}
+
+// scrubFolder has a node scrub one folder, and returns nil if the node is down. A
+// scrub takes days, so it outlasts a node that restarts or is briefly out of sight.
+func (r *Repair) scrubFolder(ctx context.Context, id uint64, folder int) (*keeper.Scrubbed, error) {
+	var failure error
+	for tries := 0; tries < scrubTries; {
+		switch n := r.store.Roster.View().Node(id); {
+		case n == nil || !n.Up && time.Since(n.Since) > scrubPatience:
+			return nil, nil
+		case n.Up:
+			bound, cancel := n.BindFor(ctx, 30*24*time.Hour)
+			done, err := keeper.Scrub.Call(bound, r.store.Client, n.Addr, &keeper.ScrubRequest{Folder: folder})
+			if cancel(); err == nil {
+				return done, nil
+			}
+			r.store.Roster.Doubt(id)
+			failure, tries = err, tries+1
+		}
+		if !wait.Sleep(ctx, lookEvery) {
+			return nil, ctx.Err()
+		}
+	}
+	return nil, failure
 }
 
 // awaitRepairs returns once no pack is beyond parity, and if all is set once none

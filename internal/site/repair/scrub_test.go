@@ -1,0 +1,46 @@
+package repair_test
+
+import (
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"meshvault/internal/site/consensus/consensustest"
+	"meshvault/internal/site/repair"
+	"meshvault/internal/site/store"
+)
+
+func TestAScrubOutlastsANodesRestart(t *testing.T) {
+	var armed, caught atomic.Bool
+	// Once armed, node 2 stands still at the next folder that it lists, until it is killed.
+	s := start(t, options{nodes: 3, scrubPeriod: 1000 * time.Hour, configure: func(n *consensustest.Node, cfg *store.Config) {
+		cfg.FS = errorfs.Wrap(cfg.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if n.Index == 2 && op.Kind == errorfs.OpList && strings.Contains(op.Path, "shards/") && armed.CompareAndSwap(true, false) {
+				for caught.Store(true); n.Running(); {
+					time.Sleep(time.Millisecond)
+				}
+			}
+			return nil
+		}))
+	}})
+	s.fill(1, 4)
+	s.awaitHealth()
+	armed.Store(true)
+	var done repair.Scrubbed
+	failure := make(chan error)
+	go func() {
+		var err error
+		done, err = s.repair(0).Scrub(t.Context())
+		failure <- err
+	}()
+	s.Eventually("the scrub to begin", caught.Load)
+	s.Restart(2)
+	// A node that took too long to come back is skipped, and named.
+	if err := <-failure; err != nil || done.Bad > 0 || done.Shards != 4*3 && !slices.Equal(done.Skipped, []string{s.Nodes[2].Name}) {
+		t.Errorf("the scrub found %+v (%v)", done, err)
+	}
+}
