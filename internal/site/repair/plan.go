@@ -2,6 +2,7 @@ package repair
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -14,6 +15,9 @@ import (
 // blip is how long a node may be out of sight before even a pack with no spare
 // is repaired. A site's nodes don't all start in the same second.
 const blip = 3 * time.Second
+
+// aboutAsEmpty is how much fuller than the emptiest a node may be, and still be rebuilt on.
+const aboutAsEmpty = 1.1
 
 // urgency orders the work, most pressing first.
 type urgency int
@@ -86,7 +90,7 @@ func (s *survey) plan(shape packtable.Shape, size uint32) (plan, bool) {
 
 	gaps := shape.Data + pack.Spares - len(p.kept)
 	if p.urgency == exposed {
-		if p.targets = free[:min(gaps, len(free))]; len(free) == 0 && room.Data(shape.MostData) >= 1 {
+		if p.targets = s.choose(shape, free, gaps); len(free) == 0 && room.Data(shape.MostData) >= 1 {
 			return p.recode(room.Data(shape.MostData), room), true
 		}
 		return p, len(free) > 0 || p.beyond
@@ -100,7 +104,7 @@ func (s *survey) plan(shape packtable.Shape, size uint32) (plan, bool) {
 	case gaps > 0 && shape.Data+pack.Spares > nodes && recodable:
 		return p.recode(ideal, room), true
 	case gaps > 0:
-		p.targets = free[:min(gaps, len(free))]
+		p.targets = s.choose(shape, free, gaps)
 		return p, len(free) > 0
 	case spares < pack.Spares:
 		return p, false
@@ -110,6 +114,26 @@ func (s *survey) plan(shape packtable.Shape, size uint32) (plan, bool) {
 	}
 	return s.rebalance(p, shape, size, free)
 }
+
+// choose returns up to count of the nodes, which have the emptiest first. Among those
+// that are about as empty, each shape has favourites of its own. So a rebuild
+// writes to many disks at once, and yet doesn't multiply the shapes.
+func (s *survey) choose(shape packtable.Shape, nodes []*roster.Node, count int) []*roster.Node {
+	if count <= 0 || count >= len(nodes) {
+		return nodes[:min(max(count, 0), len(nodes))]
+	}
+	var seed uint64
+	for _, id := range shape.Holders {
+		seed = mix(seed ^ id)
+	}
+	most := aboutAsEmpty * s.fullness(nodes[count-1])
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n *roster.Node) bool { return s.fullness(n) > most })
+	slices.SortFunc(nodes, func(a, b *roster.Node) int { return cmp.Compare(mix(seed^a.ID), mix(seed^b.ID)) })
+	return nodes[:count]
+}
+
+// mix scrambles a number, in the same way on every node.
+func mix(n uint64) uint64 { return rand.NewPCG(n, n).Uint64() }
 
 func (p plan) recode(data int, room stripe.Room) plan {
 	if data == p.data {

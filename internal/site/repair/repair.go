@@ -14,12 +14,9 @@ import (
 	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
-
+	"meshvault/internal/buffer"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/kv"
@@ -36,14 +33,6 @@ const (
 	retryAfter = 2 * time.Second
 	// A node surveys the site again after passPacks packs, or after passTime.
 	passPacks, passTime = 256, time.Second
-	// workers is how many full packs a node repairs at once while nothing else needs it.
-	workers = 4
-	// leastWeight is what a small pack counts as. Its repair is mostly waiting for
-	// syncs and the log, which many can share.
-	leastWeight = store.PackSize / 32
-	// A node counts as serving for quietAfter since its last read or write. It then
-	// repairs one full pack at a time, and rests restFactor times as long as that took.
-	quietAfter, restFactor = time.Second, 4
 )
 
 // Repair is one node's share of the site's upkeep.
@@ -52,8 +41,9 @@ type Repair struct {
 	// ScrubPeriod is the least time that a scrub of the node takes. Set it before Run.
 	ScrubPeriod time.Duration
 
-	// progress is where the work on each shape stands. Only Run's loop uses it.
-	progress map[string]progress
+	// Only Run's loop uses the rest. progress is where the work on each shape stands.
+	progress map[string]*progress
+	flight   flight
 	// Packs added after settled may still get a late shard from their writer.
 	settled, settling consensus.Position
 	sampled           time.Time
@@ -65,12 +55,15 @@ type progress struct {
 }
 
 // New returns the upkeep of s.
-func New(s *store.Store) *Repair { return &Repair{store: s, ScrubPeriod: 5 * time.Minute} }
+func New(s *store.Store) *Repair {
+	return &Repair{store: s, ScrubPeriod: 5 * time.Minute, flight: newFlight()}
+}
 
 // Run repairs and scrubs until ctx ends.
 func (r *Repair) Run(ctx context.Context) {
 	var scrub sync.WaitGroup
 	defer scrub.Wait()
+	defer r.flight.drain()
 	scrub.Go(func() { r.scrubForever(ctx) })
 	for r.store.Group.WaitReady(ctx) == nil && (r.pass(ctx) && ctx.Err() == nil || wait.Sleep(ctx, lookEvery)) {
 		if time.Since(r.sampled) > time.Second {
@@ -91,16 +84,17 @@ type chore struct {
 	shape packtable.Shape
 	packs uint64
 	plan
+	*progress
 }
 
 // chores returns the work that can be done now, most pressing first.
-func (s *survey) chores() (chores []chore) {
+func (s *survey) chores() (chores []*chore) {
 	for _, g := range s.groups {
 		if p, ok := s.plan(g.Shape, uint32(g.Bytes/g.Packs)); ok {
-			chores = append(chores, chore{shape: g.Shape, packs: g.Packs, plan: p})
+			chores = append(chores, &chore{shape: g.Shape, packs: g.Packs, plan: p})
 		}
 	}
-	slices.SortStableFunc(chores, func(a, b chore) int { return cmp.Compare(a.urgency, b.urgency) })
+	slices.SortStableFunc(chores, func(a, b *chore) int { return cmp.Compare(a.urgency, b.urgency) })
 	return chores
 }
 
@@ -113,110 +107,48 @@ func (r *Repair) pass(ctx context.Context) (more bool) {
 		return false
 	}
 	chores, before := s.chores(), r.progress
-	r.progress = map[string]progress{}
+	r.progress = map[string]*progress{}
 	for _, c := range chores {
-		r.progress[c.shape.String()] = before[c.shape.String()]
+		c.progress = cmp.Or(before[c.shape.String()], new(progress))
+		r.progress[c.shape.String()] = c.progress
 	}
-	deadline := time.Now().Add(passTime)
-	for i, c := range chores {
-		// Loads are stale after any move, and a lesser urgency waits for a new look.
-		if more && (c.urgency > chores[i-1].urgency || c.urgency == lopsided || time.Now().After(deadline)) {
-			break
+	chores = slices.DeleteFunc(chores, func(c *chore) bool { return time.Now().Before(c.retryAt) })
+	// Loads are stale after any move, and a lesser urgency waits for a new look.
+	for len(chores) > 0 && !more {
+		n := 1
+		for n < len(chores) && chores[n].urgency == chores[0].urgency && chores[0].urgency != lopsided {
+			n++
 		}
-		at := r.progress[c.shape.String()]
-		if time.Now().Before(at.retryAt) {
-			continue
-		}
-		numbers := r.share(c, at.cursor, uint64(self), uint64(len(crew)))
-		reached, mended, err := r.work(ctx, s, c, numbers, deadline)
-		if at.cursor, more = reached, more || mended > 0; err != nil && ctx.Err() == nil {
-			r.store.Log.Warn("can't repair a pack yet", "error", err)
-			if mended == 0 {
-				at.retryAt = time.Now().Add(retryAfter)
-			}
-		}
-		r.progress[c.shape.String()] = at
+		more = r.work(ctx, s, r.share(chores[:n], uint64(self), uint64(len(crew))))
+		chores = chores[n:]
+	}
+	if !more {
+		r.flight.drain()
+		r.flight.window = leastWindow
 	}
 	return more
 }
 
-// share returns this node's next packs of a chore. It goes on after cursor, so
-// that packs that fail don't keep it from the others, and starts over at the end.
-func (r *Repair) share(c chore, cursor packtable.Number, self, crew uint64) (numbers []packtable.Number) {
-	r.store.Group.View(func(table kv.Reader, _ consensus.Position) {
-		for n := range packtable.WithShape(table, c.shape, cursor) {
-			// Mixed, since the packs of one shape may be every sixth.
-			if n*0x9e3779b97f4a7c15>>32%crew != self {
-				continue
-			}
-			if numbers = append(numbers, n); len(numbers) >= min(cmp.Or(c.limit, passPacks), passPacks) {
-				return
-			}
-		}
-	})
-	if len(numbers) == 0 && cursor > 0 {
-		return r.share(c, 0, self, crew)
-	}
-	return numbers
-}
-
-// work repairs packs until the deadline, and at least one. It returns the last
-// one that it tried and how many it mended.
-func (r *Repair) work(ctx context.Context, s *survey, c chore, numbers []packtable.Number, deadline time.Time) (reached packtable.Number, mended int64, err error) {
-	var count atomic.Int64
-	var crew errgroup.Group
-	room := semaphore.NewWeighted(workers * store.PackSize)
-	var begun int64 // since the last rest
-	began := time.Now()
-	for i, n := range numbers {
-		weight := int64(leastWeight)
-		if p := r.store.Pack(n); p != nil {
-			weight = min(max(weight, int64(p.Size)), store.PackSize)
-		}
-		if i > 0 && time.Now().After(deadline) || room.Acquire(ctx, weight) != nil {
-			break
-		}
-		crew.Go(func() error {
-			defer room.Release(weight)
-			done, err := r.mend(ctx, s, n)
-			if done {
-				count.Add(1)
-			}
-			return err
-		})
-		if reached, begun = n, begun+weight; begun > store.PackSize/2 {
-			if c.urgency != exposed && r.store.Idle() < quietAfter {
-				_ = crew.Wait() // The last Wait returns the error.
-				wait.Sleep(ctx, min(restFactor*time.Since(began), passTime))
-			}
-			begun, began = 0, time.Now()
-		}
-	}
-	err = crew.Wait()
-	return reached, count.Load(), err
-}
-
 // mend gives one pack the layout that it should have, and reports whether it changed it.
-func (r *Repair) mend(ctx context.Context, s *survey, n packtable.Number) (bool, error) {
-	old := r.store.Pack(n)
-	if old == nil {
-		return false, nil
-	}
+func (r *Repair) mend(ctx context.Context, s *survey, old *packtable.Pack) (bool, error) {
 	p, ok := s.plan(old.Shape(), old.Size)
 	if !ok || p.urgency != exposed && old.Added > r.settled || p.urgency >= narrow && old.Condemned != 0 {
 		return false, nil
 	}
-	whole, err := r.store.Stripes.ReadPack(ctx, old)
+	var loan buffer.Loan
+	whole, err := r.store.Stripes.ReadPack(ctx, &loan, old)
 	switch {
 	case errors.Is(err, stripe.ErrLost) && p.beyond:
 		err = r.store.Salvage(ctx, old, whole)
 	case err == nil && len(p.targets) > 0:
-		err = r.relay(ctx, s, p, old, whole)
+		if err = r.relay(ctx, s, p, old, whole); err == nil {
+			loan.End() // A call that failed may still be reading the bytes.
+		}
 	case err == nil:
 		return false, nil
 	}
 	if err != nil {
-		if now := r.store.Pack(n); now == nil || now.Layout != old.Layout || rpc.CodeOf(err) == rpc.Conflict {
+		if now := r.store.Pack(old.Number); now == nil || now.Layout != old.Layout || rpc.CodeOf(err) == rpc.Conflict {
 			return false, nil // Someone else was quicker.
 		}
 		return false, err

@@ -113,7 +113,7 @@ func TestSalvageKeepsThePatchesWhoseBasesSurviveInADamagedPack(t *testing.T) {
 					s.Rot(base, i, int(base.Size)-20)
 				}
 			}
-			remains, _ := st.Stripes.ReadPack(t.Context(), base) // It is lost.
+			remains, _ := st.Stripes.ReadPack(t.Context(), nil, base) // It is lost.
 			if err := st.Salvage(t.Context(), base, remains); err != nil {
 				t.Fatal(err)
 			}

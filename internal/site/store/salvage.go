@@ -25,7 +25,7 @@ func (s *Store) Salvage(ctx context.Context, p *packtable.Pack, remains []byte) 
 	s.Group.View(func(r kv.Reader, _ consensus.Position) { leaners = slices.Collect(packtable.Leaners(r, p.Number)) })
 	for _, n := range leaners {
 		err := s.following(ctx, n, func(leaner *packtable.Pack) error {
-			whole, err := s.Stripes.ReadPack(ctx, leaner)
+			whole, err := s.Stripes.ReadPack(ctx, nil, leaner)
 			if err != nil && !errors.Is(err, stripe.ErrLost) {
 				return err
 			}
@@ -112,7 +112,7 @@ func (s *Store) basesIn(ctx context.Context, leans []packtable.Lean, names []chu
 func (s *Store) framesWith(ctx context.Context, p *packtable.Pack, wanted map[chunk.Name]bool) ([][]byte, error) {
 	entries, err := s.Stripes.Entries(ctx, p)
 	if errors.Is(err, stripe.ErrLost) {
-		remains, err := s.Stripes.ReadPack(ctx, p)
+		remains, err := s.Stripes.ReadPack(ctx, nil, p)
 		return slices.Collect(s.Stripes.Cipher(p.ID).Salvage(remains)), err
 	} else if err != nil {
 		return nil, err

@@ -155,7 +155,7 @@ func (s *Stripes) readPieces(ctx context.Context, loan *buffer.Loan, v *roster.V
 // reconstruct computes a piece from the same ranges of the other shards.
 func (s *Stripes) reconstruct(ctx context.Context, v *roster.View, p piece) ([]byte, error) {
 	others := slices.DeleteFunc(s.ranked(v, p.pack), func(i int) bool { return i == p.shard })
-	shards, err := s.gather(ctx, v, p.pack, p.ranges, others)
+	shards, err := s.gather(ctx, nil, v, p.pack, p.ranges, others, roster.Patience)
 	if err == nil {
 		err = p.pack.Code().Rebuild(shards, p.shard)
 	}
@@ -167,7 +167,7 @@ func (s *Stripes) reconstruct(ctx context.Context, v *roster.View, p piece) ([]b
 
 // gather reads ranges of as many shards as the pack has data shards. It tries
 // them in order, and asks one more whenever one fails or is slow.
-func (s *Stripes) gather(ctx context.Context, v *roster.View, p *packtable.Pack, ranges []pack.Range, order []int) ([][]byte, error) {
+func (s *Stripes) gather(ctx context.Context, loan *buffer.Loan, v *roster.View, p *packtable.Pack, ranges []pack.Range, order []int, patience time.Duration) ([][]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type result struct {
@@ -180,7 +180,7 @@ func (s *Stripes) gather(ctx context.Context, v *roster.View, p *packtable.Pack,
 			i := order[0]
 			order, waiting[i] = order[1:], time.Now()
 			go func() {
-				results <- result{i, s.fetch(ctx, nil, v.Node(p.Shards[i].Node), piece{pack: p, shard: i, ranges: ranges})[0]}
+				results <- result{i, s.fetch(ctx, loan, v.Node(p.Shards[i].Node), piece{pack: p, shard: i, ranges: ranges})[0]}
 			}()
 		}
 	}
@@ -188,7 +188,7 @@ func (s *Stripes) gather(ctx context.Context, v *roster.View, p *packtable.Pack,
 	for range need {
 		ask()
 	}
-	impatience := time.NewTicker(roster.Patience)
+	impatience := time.NewTicker(patience)
 	defer impatience.Stop()
 	var failure error
 	for need > 0 {
@@ -211,7 +211,7 @@ func (s *Stripes) gather(ctx context.Context, v *roster.View, p *packtable.Pack,
 		}
 	}
 	for i, asked := range waiting {
-		if time.Since(asked) > roster.Patience {
+		if time.Since(asked) > patience {
 			s.slowReaders.Mark(p.Shards[i].Node)
 		}
 	}

@@ -10,19 +10,27 @@ import (
 	"sync"
 	"time"
 
+	"meshvault/internal/buffer"
 	"meshvault/internal/format/pack"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/packtable"
+	"meshvault/internal/site/roster"
 	"meshvault/internal/site/shard"
 )
 
+// packPatience is roster.Patience for whole packs. No one waits for those, and
+// they come many at a time, so asking another node sooner would only add to the queue.
+const packPatience = 8 * roster.Patience
+
 // ReadPack returns a whole pack, every frame of it authenticated. With ErrLost
-// it returns what is left, with holes, for pack.Cipher.Salvage.
-func (s *Stripes) ReadPack(ctx context.Context, p *packtable.Pack) ([]byte, error) {
+// it returns what is left, with holes, for pack.Cipher.Salvage. The bytes are valid until loan ends.
+func (s *Stripes) ReadPack(ctx context.Context, loan *buffer.Loan, p *packtable.Pack) ([]byte, error) {
 	v, code := s.roster.View(), p.Code()
-	shards, err := s.gather(ctx, v, p, []pack.Range{{Length: code.ShardSize()}}, s.ranked(v, p))
+	var parts buffer.Loan
+	defer parts.End()
+	shards, err := s.gather(ctx, &parts, v, p, []pack.Range{{Length: code.ShardSize()}}, s.ranked(v, p), packPatience)
 	if err == nil {
-		if whole, ok := join(code, shards); ok && s.Cipher(p.ID).Intact(whole) {
+		if whole, ok := join(loan, code, shards); ok && s.Cipher(p.ID).Intact(whole) {
 			return whole, nil
 		}
 	}
@@ -30,7 +38,7 @@ func (s *Stripes) ReadPack(ctx context.Context, p *packtable.Pack) ([]byte, erro
 }
 
 // join returns the data shards back to back, rebuilding those that are nil.
-func join(code pack.Code, shards [][]byte) ([]byte, bool) {
+func join(loan *buffer.Loan, code pack.Code, shards [][]byte) ([]byte, bool) {
 	data := make([]int, code.Data)
 	for i := range data {
 		data[i] = i
@@ -38,7 +46,7 @@ func join(code pack.Code, shards [][]byte) ([]byte, bool) {
 	if code.Rebuild(shards, data...) != nil {
 		return nil, false
 	}
-	whole := make([]byte, 0, code.Room())
+	whole := loan.Get(code.Room())[:0]
 	for _, part := range shards[:code.Data] {
 		whole = append(whole, part...)
 	}

@@ -1,0 +1,169 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"meshvault/internal/site/consensus"
+	"meshvault/internal/site/kv"
+	"meshvault/internal/site/packtable"
+	"meshvault/internal/site/roster"
+	"meshvault/internal/site/store"
+	"meshvault/internal/wait"
+)
+
+const (
+	// The bytes of packs that a node has under repair stay within these bounds. They
+	// grow while a pack takes less than queued, and shrink when it takes more: the
+	// links are then full, and more would only crowd out the nodes' heartbeats.
+	leastWindow, mostWindow = store.PackSize / 2, 4 * store.PackSize
+	queued                  = roster.Patience
+	// leastWeight is what a small pack counts as. Its repair is mostly waiting for
+	// syncs and the log, which many can share.
+	leastWeight = store.PackSize / 32
+	// A node counts as serving for quietAfter since its last read or write. It then
+	// repairs one full pack at a time, and rests restFactor times as long as that took.
+	quietAfter, restFactor = time.Second, 4
+)
+
+// task is one pack of a chore, and what became of it.
+type task struct {
+	*chore
+	number packtable.Number
+	// turn orders the tasks of a pass, from 0 to 1.
+	turn   float64
+	weight int64
+
+	mended bool
+	err    error
+	took   time.Duration
+}
+
+// share returns this node's next packs of some chores. It mixes the chores in
+// proportion to their sizes, since each keeps only its own holders busy.
+func (r *Repair) share(chores []*chore, self, crew uint64) (tasks []*task) {
+	var total uint64
+	for _, c := range chores {
+		total += c.packs
+	}
+	r.store.Group.View(func(table kv.Reader, _ consensus.Position) {
+		for _, c := range chores {
+			numbers := c.next(table, self, crew, min(cmp.Or(c.limit, passPacks), int(passPacks*c.packs/total)+1))
+			phase := rand.Float64()
+			for i, n := range numbers {
+				tasks = append(tasks, &task{chore: c, number: n, turn: (float64(i) + phase) / float64(len(numbers))})
+			}
+		}
+	})
+	slices.SortFunc(tasks, func(a, b *task) int { return cmp.Compare(a.turn, b.turn) })
+	return tasks
+}
+
+// next returns up to limit of this node's packs. It goes on after the cursor, so
+// that packs that fail don't keep it from the others, and starts over at the end.
+func (c *chore) next(table kv.Reader, self, crew uint64, limit int) (numbers []packtable.Number) {
+	for n := range packtable.WithShape(table, c.shape, c.cursor) {
+		// Mixed, since the packs of one shape may be every sixth. All releases must agree on this.
+		if n*0x9e3779b97f4a7c15>>32%crew != self {
+			continue
+		}
+		if numbers = append(numbers, n); len(numbers) >= limit {
+			break
+		}
+	}
+	if len(numbers) == 0 && c.cursor > 0 {
+		c.cursor = 0
+		return c.next(table, self, crew, limit)
+	}
+	return numbers
+}
+
+// work starts tasks for passTime, and at least one. If that is not all of them it
+// leaves the last running, so that the links stay busy during the next survey.
+// It reports whether to survey again at once.
+func (r *Repair) work(ctx context.Context, s *survey, tasks []*task) (more bool) {
+	f, deadline := &r.flight, time.Now().Add(passTime)
+	begun, began := int64(0), time.Now() // since the last rest
+	for i, t := range tasks {
+		for f.weight >= f.window {
+			f.awaitOne()
+		}
+		if more = i > 0 && time.Now().After(deadline); more || ctx.Err() != nil {
+			break
+		}
+		p := r.store.Pack(t.number)
+		if t.cursor = t.number; p == nil || f.packs[t.number] {
+			continue
+		}
+		t.weight = max(int64(p.Size), leastWeight)
+		f.start(t, func() (bool, error) { return r.mend(ctx, s, p) })
+		if begun += t.weight; begun > store.PackSize/2 {
+			if t.urgency != exposed && r.store.Idle() < quietAfter {
+				f.drain()
+				wait.Sleep(ctx, min(restFactor*time.Since(began), passTime))
+			}
+			begun, began = 0, time.Now()
+		}
+	}
+	// Moves for balance must not outlast the loads that they go by.
+	if !more || tasks[0].urgency == lopsided {
+		f.drain()
+	}
+	if f.failure != nil && ctx.Err() == nil {
+		r.store.Log.Warn("can't repair a pack yet", "error", f.failure)
+	}
+	more, f.mended, f.failure = more || f.mended, false, nil
+	return more
+}
+
+// flight is the tasks that are running.
+type flight struct {
+	packs map[packtable.Number]bool
+	// weight is their sum. Another starts while it is under window.
+	weight, window int64
+	ended          chan *task
+	// What has ended since work last looked.
+	mended  bool
+	failure error
+}
+
+func newFlight() flight {
+	return flight{packs: map[packtable.Number]bool{}, window: leastWindow, ended: make(chan *task)}
+}
+
+func (f *flight) start(t *task, mend func() (bool, error)) {
+	f.packs[t.number], f.weight = true, f.weight+t.weight
+	go func() {
+		began := time.Now()
+		t.mended, t.err = mend()
+		t.took = time.Since(began)
+		f.ended <- t
+	}()
+}
+
+func (f *flight) drain() {
+	for f.weight > 0 {
+		f.awaitOne()
+	}
+}
+
+func (f *flight) awaitOne() {
+	t := <-f.ended
+	delete(f.packs, t.number)
+	f.weight -= t.weight
+	switch {
+	case t.took > queued:
+		f.window = max(f.window-t.weight/2, leastWindow)
+	case t.mended:
+		f.window = min(f.window+t.weight, mostWindow)
+	}
+	// A shape is put off only while its last word is a failure.
+	if t.mended {
+		f.mended, t.retryAt = true, time.Time{}
+	} else if t.err != nil {
+		f.failure, t.retryAt = t.err, time.Now().Add(retryAfter)
+	}
+}
