@@ -28,7 +28,7 @@ func (l *Loan) Add(buffers ...[]byte) {
 	}
 }
 
-// End puts back the buffers so far, to which nothing may refer any more.
+// End puts back the buffers so far, to which nothing may refer any more. l must not be nil.
 func (l *Loan) End() {
 	l.mu.Lock()
 	defer l.mu.Unlock()

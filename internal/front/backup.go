@@ -189,13 +189,14 @@ func (f *front) tryCommit(ctx context.Context, req *api.CommitRequest) (*api.Com
 	if err != nil || resp.Snapshot != nil {
 		return resp, err
 	}
-	sent := newSentSet(f.Scratch)
+	sent := newPrintSet(f.Scratch)
 	defer sent.close()
 	missing, err := f.receipts(ctx, req, sent)
 	if err != nil || len(missing) > 0 {
 		return &api.CommitResponse{Missing: missing}, err
 	}
-	inBase := newReach(f.Store.Nodes(), baseRoot)
+	inBase := newReach(f.Store.Nodes(), baseRoot, f.Scratch)
+	defer inBase.close()
 	proof, err := f.Gate.Check(ctx, gate.Check{
 		Root: req.Root, Base: req.Base, After: f.Group.Applied(), // Read has just caught up
 		Admit: func(ctx context.Context, name chunk.Name) (bool, error) {

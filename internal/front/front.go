@@ -26,7 +26,7 @@ type Config struct {
 	Replicator  *replicate.Replicator
 	Mux         *rpc.Mux
 	Credentials *trust.Credentials
-	// Scratch is a folder on the node's disk, for files that last as long as a call.
+	// Scratch is a folder on the node's disk, for files that have no name.
 	Scratch string
 }
 

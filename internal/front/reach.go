@@ -3,6 +3,7 @@ package front
 import (
 	"context"
 	"hash/maphash"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,6 +20,8 @@ const (
 	// reachBudget bounds the names that a node remembers for hosts' reads, beyond the tree in use.
 	reachBudget = 8 << 20
 	reachLife   = time.Minute
+	// reachInMemory is how many names of file data a reach holds, in some 20 MB, before it moves them to a file.
+	reachInMemory = 1 << 19
 )
 
 // reach answers whether a tree holds a name. It reads only as much of the tree
@@ -26,6 +29,9 @@ const (
 // who follows the tree down pays only for what it visits.
 type reach struct {
 	nodes chunk.Source
+	// dir is where its files go.
+	dir   string
+	limit int
 	// seed is secret, so a host can't find a name that passes for another.
 	seed maphash.Seed
 	size atomic.Int64
@@ -34,6 +40,9 @@ type reach struct {
 
 	mu    sync.Mutex
 	marks map[uint64]mark
+	// data counts the marks of file data, and filed has the earlier ones, the oldest first.
+	data  int
+	filed []*printSet
 	// asked and waiting hold every node that is marked closed, and perhaps others.
 	asked, waiting []chunk.Name
 }
@@ -49,8 +58,8 @@ const (
 )
 
 // newReach returns the reach of the tree at root, which is empty if root is zero.
-func newReach(nodes chunk.Source, root chunk.Name) *reach {
-	r := &reach{nodes: nodes, seed: maphash.MakeSeed(), marks: map[uint64]mark{}}
+func newReach(nodes chunk.Source, root chunk.Name, dir string) *reach {
+	r := &reach{nodes: nodes, dir: dir, limit: reachInMemory, seed: maphash.MakeSeed(), marks: map[uint64]mark{}}
 	if !root.IsZero() {
 		r.add(manifest.Ref{Name: root, Node: true})
 	}
@@ -64,14 +73,22 @@ func (r *reach) add(ref manifest.Ref) {
 	case ref.Node && r.marks[key] < closed:
 		r.marks[key], r.waiting = closed, append(r.waiting, ref.Name)
 	case r.marks[key] == unknown:
-		r.marks[key] = data
+		r.marks[key], r.data = data, r.data+1
 	}
 }
 
 func (r *reach) has(ctx context.Context, name chunk.Name) (bool, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.marks[r.key(name)] == unknown {
+		for _, set := range slices.Backward(r.filed) {
+			if has, err := set.has(name); has || err != nil {
+				return has, err
+			}
+		}
+	}
 	for r.marks[r.key(name)] == unknown {
+		r.file()
 		from := &r.asked
 		if len(r.asked) == 0 {
 			from = &r.waiting
@@ -89,6 +106,34 @@ func (r *reach) has(ctx context.Context, name chunk.Name) (bool, error) {
 		r.asked = append(r.asked, name)
 	}
 	return true, nil
+}
+
+// file moves the marks of file data to a file, if they are too many.
+func (r *reach) file() {
+	if r.data < r.limit {
+		return
+	}
+	set := &printSet{seed: r.seed, dir: r.dir}
+	for key, m := range r.marks {
+		if m == data {
+			set.prints = append(set.prints, key)
+		}
+	}
+	if set.spill() != nil || set.seal() != nil {
+		set.close()
+		r.limit *= 2 // A full disk must not stop a restore.
+		return
+	}
+	maps.DeleteFunc(r.marks, func(_ uint64, m mark) bool { return m == data })
+	set.prints, set.buffer = nil, nil
+	r.filed, r.data = append(r.filed, set), 0
+}
+
+// close frees the files at once. Those of a reach that is only dropped go with it.
+func (r *reach) close() {
+	for _, set := range r.filed {
+		set.close()
+	}
 }
 
 func (r *reach) open(ctx context.Context, names []chunk.Name) error {
@@ -111,7 +156,7 @@ func (r *reach) open(ctx context.Context, names []chunk.Name) error {
 			r.add(ref)
 		}
 	}
-	r.size.Store(int64(len(r.marks)))
+	r.size.Store(int64(len(r.marks) + min(len(r.filed), 1)*r.limit))
 	return nil
 }
 
@@ -127,7 +172,7 @@ type keptReach struct {
 	used time.Time
 }
 
-func (rs *reaches) of(nodes chunk.Source, root chunk.Name) *reach {
+func (rs *reaches) of(nodes chunk.Source, root chunk.Name, dir string) *reach {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	now := time.Now()
@@ -136,7 +181,7 @@ func (rs *reaches) of(nodes chunk.Source, root chunk.Name) *reach {
 	}
 	k := rs.byRoot[root]
 	if k == nil || k.holed.Load() {
-		k = &keptReach{reach: newReach(nodes, root)}
+		k = &keptReach{reach: newReach(nodes, root, dir)}
 		rs.byRoot[root] = k
 	}
 	k.used = now

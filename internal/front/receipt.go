@@ -42,7 +42,7 @@ func (n notary) genuine(host string, receipts []api.Receipt) bool {
 
 // receipts checks a commit's receipts, and fills and seals sent. missing are
 // chunks of spilled receipts that the host must send again.
-func (f *front) receipts(ctx context.Context, req *api.CommitRequest, sent *sentSet) (missing []chunk.Name, err error) {
+func (f *front) receipts(ctx context.Context, req *api.CommitRequest, sent *printSet) (missing []chunk.Name, err error) {
 	if !f.notary.genuine(req.Host, req.Receipts) {
 		return nil, rpc.Errorf(rpc.Denied, "a receipt was not issued to host %s by this mesh; remove the host's cache and back up again", req.Host)
 	}
@@ -69,7 +69,7 @@ func (f *front) receipts(ctx context.Context, req *api.CommitRequest, sent *sent
 	return missing, noRoom(sent.seal())
 }
 
-func accept(sent *sentSet, receipts []api.Receipt) error {
+func accept(sent *printSet, receipts []api.Receipt) error {
 	for _, r := range receipts {
 		if sent.count+len(r.Names) > maxSent {
 			return rpc.Errorf(rpc.Invalid, "a backup may add at most %d chunks; split the dataset", maxSent)

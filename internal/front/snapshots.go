@@ -142,7 +142,7 @@ func (f *front) read(ctx context.Context, req *api.ReadRequest) (*api.ReadRespon
 	}
 	names := req.Names
 	if rpc.Caller(ctx).Role != trust.Admin {
-		tree := f.reaches.of(f.Store.Nodes(), e.Snapshot.Root)
+		tree := f.reaches.of(f.Store.Nodes(), e.Snapshot.Root, f.Scratch)
 		names = make([]chunk.Name, 0, len(req.Names))
 		for _, name := range req.Names {
 			own, err := tree.has(ctx, name)

@@ -11,16 +11,16 @@ import (
 )
 
 const (
-	// sentInMemory is how many fingerprints a commit holds, which is 8 MiB for a backup that adds 64 GiB.
-	sentInMemory = 1 << 20
+	// printsInMemory is how many fingerprints a commit holds, which is 8 MiB for a backup that adds 64 GiB.
+	printsInMemory = 1 << 20
 	// pagePrints is how many are read from the file to look for one.
 	pagePrints = 256
-	// sentSlices is into how many ranges the fingerprints are cut, to sort one at a time.
-	sentSlices = 256
+	// printSlices is into how many ranges the fingerprints are cut, to sort one at a time.
+	printSlices = 256
 )
 
-// sentSet is the chunks that a host has receipts for, as sorted fingerprints.
-// The seed is secret, so a host can't find a name that passes for another.
+// printSet is a set of chunks, such as those that a host has receipts for, as sorted
+// fingerprints. The seed is secret, so a host can't find a name that passes for another.
 //
 // A set that outgrows its limit moves to a file with no name, which holds eight
 // bytes for each fingerprint, twice:
@@ -28,7 +28,7 @@ const (
 //	| sorted run | sorted run | ... | all of them, sorted, in pages |
 //
 // Call add, then seal, then has, and at last close. Only has is safe for concurrent use.
-type sentSet struct {
+type printSet struct {
 	seed  maphash.Seed
 	dir   string
 	limit int
@@ -41,7 +41,7 @@ type sentSet struct {
 	// written is how many fingerprints the file holds.
 	written int
 	// runs has, for each run, where each of its slices begins and where the last ends.
-	runs [][sentSlices + 1]int
+	runs [][printSlices + 1]int
 	// pages is where the pages begin, and fences has the first fingerprint of each.
 	pages  int
 	fences []uint64
@@ -50,12 +50,12 @@ type sentSet struct {
 	buffer []byte
 }
 
-// newSentSet returns a set that keeps its file in dir.
-func newSentSet(dir string) *sentSet {
-	return &sentSet{seed: maphash.MakeSeed(), dir: dir, limit: sentInMemory}
+// newPrintSet returns a set that keeps its file in dir.
+func newPrintSet(dir string) *printSet {
+	return &printSet{seed: maphash.MakeSeed(), dir: dir, limit: printsInMemory}
 }
 
-func (s *sentSet) add(names []chunk.Name) error {
+func (s *printSet) add(names []chunk.Name) error {
 	for _, name := range names {
 		s.prints = append(s.prints, maphash.Comparable(s.seed, name))
 	}
@@ -66,18 +66,18 @@ func (s *sentSet) add(names []chunk.Name) error {
 }
 
 // spill moves the fingerprints in memory to a new run.
-func (s *sentSet) spill() (err error) {
+func (s *printSet) spill() (err error) {
 	if s.file == nil {
-		if s.file, err = os.CreateTemp(s.dir, "receipts-"); err != nil {
+		if s.file, err = os.CreateTemp(s.dir, "prints-"); err != nil {
 			return err
 		}
 		_ = os.Remove(s.file.Name()) // Now no crash leaves it behind. Nodes run on systems that allow it.
 	}
 	slices.Sort(s.prints)
 	s.prints = slices.Compact(s.prints)
-	run := [sentSlices + 1]int{sentSlices: s.written + len(s.prints)}
-	for i := range sentSlices {
-		before, _ := slices.BinarySearch(s.prints, uint64(i)*(1<<64/sentSlices))
+	run := [printSlices + 1]int{printSlices: s.written + len(s.prints)}
+	for i := range printSlices {
+		before, _ := slices.BinarySearch(s.prints, uint64(i)*(1<<64/printSlices))
 		run[i] = s.written + before
 	}
 	s.runs = append(s.runs, run)
@@ -85,7 +85,7 @@ func (s *sentSet) spill() (err error) {
 }
 
 // flush appends prints to the file, and empties it.
-func (s *sentSet) flush() error {
+func (s *printSet) flush() error {
 	for part := range slices.Chunk(s.prints, 64*pagePrints) {
 		s.buffer = s.buffer[:0]
 		for _, p := range part {
@@ -100,7 +100,7 @@ func (s *sentSet) flush() error {
 }
 
 // load appends a stretch of the file to prints.
-func (s *sentSet) load(from, to int) error {
+func (s *printSet) load(from, to int) error {
 	s.buffer = slices.Grow(s.buffer[:0], 8*(to-from))[:8*(to-from)]
 	_, err := s.file.ReadAt(s.buffer, 8*int64(from))
 	for p := range slices.Chunk(s.buffer, 8) {
@@ -111,7 +111,7 @@ func (s *sentSet) load(from, to int) error {
 
 // seal makes the set ready for has. Hashes are spread evenly and no run repeats
 // one, so a slice of all the runs is smaller than one run, whatever the names.
-func (s *sentSet) seal() error {
+func (s *printSet) seal() error {
 	if s.file == nil {
 		slices.Sort(s.prints)
 		return nil
@@ -120,7 +120,7 @@ func (s *sentSet) seal() error {
 		return err
 	}
 	s.pages = s.written
-	for i := range sentSlices {
+	for i := range printSlices {
 		for _, run := range s.runs {
 			if err := s.load(run[i], run[i+1]); err != nil {
 				return err
@@ -137,7 +137,7 @@ func (s *sentSet) seal() error {
 	return nil
 }
 
-func (s *sentSet) has(name chunk.Name) (bool, error) {
+func (s *printSet) has(name chunk.Name) (bool, error) {
 	wanted := maphash.Comparable(s.seed, name)
 	if s.file != nil {
 		s.mu.Lock()
@@ -155,7 +155,7 @@ func (s *sentSet) has(name chunk.Name) (bool, error) {
 	return found, nil
 }
 
-func (s *sentSet) close() {
+func (s *printSet) close() {
 	if s.file != nil {
 		_ = s.file.Close() // It holds nothing of value.
 	}

@@ -20,7 +20,7 @@ func TestASentSetHasWhatWasAddedWhereverItKeepsIt(t *testing.T) {
 	dir := t.TempDir()
 	rapid.Check(t, func(t *rapid.T) {
 		const universe = 2000
-		s, added := newSentSet(dir), map[int]bool{}
+		s, added := newPrintSet(dir), map[int]bool{}
 		defer s.close()
 		s.limit = rapid.SampledFrom([]int{1, 300, 2 * universe}).Draw(t, "limit")
 		for _, first := range rapid.SliceOfN(rapid.IntRange(0, universe), 0, 8).Draw(t, "receipts") {
@@ -48,9 +48,9 @@ func TestASentSetHasWhatWasAddedWhereverItKeepsIt(t *testing.T) {
 
 // BenchmarkSentSet adds b.N names and looks each up. The largest backup is -benchtime 134217728x.
 func BenchmarkSentSet(b *testing.B) {
-	for name, limit := range map[string]int{"memory": maxSent + 1, "file": sentInMemory} {
+	for name, limit := range map[string]int{"memory": maxSent + 1, "file": printsInMemory} {
 		b.Run(name, func(b *testing.B) {
-			s := newSentSet(b.TempDir())
+			s := newPrintSet(b.TempDir())
 			defer s.close()
 			s.limit = limit
 			for n := range b.N {
