@@ -75,6 +75,7 @@ func (b *Backup) Run(ctx context.Context, site *client.Site) (*Result, error) {
 	last := b.Cache.Load(b.sources.paths)
 	defer last.Close()
 	d := doubt{lost: map[chunk.Name]bool{}, reread: b.Force}
+	told := ""
 	for refusals, passes := 0, 1; ; passes++ {
 		result, refusal, err := b.attempt(ctx, site, last, d)
 		if refusal == nil {
@@ -89,7 +90,10 @@ func (b *Backup) Run(ctx context.Context, site *client.Site) (*Result, error) {
 		if passes == maxPasses || b.consumed.Load() {
 			return nil, fmt.Errorf("nothing was saved, because %s: run the backup again", why)
 		}
-		b.Notify(Event{Kind: Notice, Text: why + "; sending what it needs"})
+		if why != told {
+			b.Notify(Event{Kind: Notice, Text: why + "; sending what it needs"})
+			told = why
+		}
 
 		for _, name := range refusal.Missing {
 			d.lost[name] = true
