@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -148,18 +149,27 @@ func (h *host) interrupt() []chunk.Name {
 	ctx, cancel := context.WithCancel(h.Context())
 	defer cancel()
 	var stored []chunk.Name
+	var size uint64
 	uploads := 0
+	options := h.options
+	options.Progress = new(atomic.Pointer[backup.Counts])
+	cancelOnceConfirmed := func(size uint64) {
+		for options.Progress.Load().Sent.Load() < size && ctx.Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+		cancel()
+	}
 	h.site.before = func(req any) error {
 		if req, ok := req.(*api.UploadRequest); ok {
 			if uploads++; uploads > 2 {
-				time.AfterFunc(200*time.Millisecond, cancel)
+				go cancelOnceConfirmed(size)
 				return rpc.Errorf(rpc.Busy, "wait")
 			}
-			stored = append(stored, req.Names...)
+			stored, size = append(stored, req.Names...), size+uint64(len(req.Bytes()))
 		}
 		return nil
 	}
-	job, err := backup.Prepare(h.options)
+	job, err := backup.Prepare(options)
 	h.must(err)
 	if _, err := job.Run(ctx, h.site.client); !errors.Is(err, context.Canceled) || len(h.site.snapshots) > 0 {
 		h.Fatalf("the interrupted backup gave %v", err)

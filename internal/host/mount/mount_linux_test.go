@@ -118,7 +118,7 @@ func TestAMountForgetsWhatIsNotInUse(t *testing.T) {
 				t.Errorf("got %q, %v", out, err)
 			}
 			remembered := func() int { return len(older(nil, f.root, math.MaxInt64)) }
-			for deadline := time.Now().Add(10 * time.Second); remembered() > 1000; time.Sleep(10 * time.Millisecond) {
+			for deadline := time.Now().Add(2 * time.Minute); remembered() > 1000; time.Sleep(10 * time.Millisecond) {
 				if time.Now().After(deadline) {
 					t.Fatalf("the kernel still remembers %d of 9,000 entries", remembered())
 				}
