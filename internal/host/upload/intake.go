@@ -65,10 +65,12 @@ type hinted struct {
 
 // encode compresses pieces. It hurries if most have a hint: those cross the WAN
 // as deltas, so how well they are compressed here affects only the disks.
-func encode(pieces []Piece) []hinted {
+func (u *Uploader) encode(pieces []Piece) []hinted {
 	if len(pieces) == 0 {
 		return nil
 	}
+	u.compressing <- struct{}{}
+	defer func() { <-u.compressing }()
 	chunks, like := make([]chunk.Chunk, len(pieces)), make([][]chunk.Name, len(pieces))
 	build, lead := block.Build, 0 // of bytes with a hint over bytes without
 	for i, p := range pieces {

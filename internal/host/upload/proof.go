@@ -38,7 +38,7 @@ func (u *Uploader) keep(r api.Receipt) {
 	}
 	b := u.newBatch()
 	b.Local = true
-	for _, block := range encode(pieces) {
+	for _, block := range u.encode(pieces) {
 		b.add(block)
 	}
 	if r, ok := u.send(b); ok {

@@ -37,10 +37,6 @@ const (
 	// maxInFlight encoded bytes wait for a reply, of which an upload counts for at least minWeight.
 	maxInFlight = 56 << 20
 	minWeight   = 2 << 20
-	// An upload that the site must expand counts for more while there have been few
-	// replies: firstUploads fit, and one more for each reply. A crowd of hosts would
-	// otherwise compress seconds ahead of its site, whose nodes must hold all of that.
-	firstUploads = 3
 )
 
 // Piece is a chunk to send.
@@ -92,7 +88,6 @@ type Uploader struct {
 	limiter     *rate.Limiter
 	pacing      sync.Mutex
 	sending     sync.WaitGroup
-	replies     atomic.Int64
 	proof       proof
 
 	mu   sync.Mutex
@@ -163,13 +158,7 @@ func (u *Uploader) add(in *intake, pieces []Piece) {
 	if size < groupSize {
 		fresh = in.gather(fresh)
 	}
-	if len(fresh) == 0 {
-		return
-	}
-	// A compressor waits with its blocks, so none works far ahead of the uploads.
-	u.compressing <- struct{}{}
-	defer func() { <-u.compressing }()
-	u.queue(encode(fresh))
+	u.queue(u.encode(fresh))
 }
 
 // queue appends blocks to the open batch, and sends it whenever it is full.
@@ -208,16 +197,6 @@ func (b *batch) encodedSize() (size int) {
 	return size
 }
 
-// weight returns how much of maxInFlight the batch takes after that many replies.
-func (b *batch) weight(replies int64) int64 {
-	size := b.encodedSize()
-	weight := int64(max(size, minWeight))
-	if b.plain-size > b.plain/4 {
-		return max(weight, maxInFlight/(firstUploads+replies))
-	}
-	return weight
-}
-
 func (u *Uploader) startBatch() {
 	b := u.newBatch()
 	b.timer = time.AfterFunc(linger, func() {
@@ -236,14 +215,13 @@ func (u *Uploader) dispatch() {
 	b := u.open
 	u.open = nil
 	b.timer.Stop()
-	weight := b.weight(u.replies.Load())
+	weight := int64(max(b.encodedSize(), minWeight))
 	if u.inFlight.Acquire(u.ctx, weight) != nil {
 		return
 	}
 	u.sending.Go(func() {
 		defer u.inFlight.Release(weight)
 		if r, ok := u.send(b); ok {
-			u.replies.Add(1)
 			u.OnReceipt(r)
 			u.keep(r)
 		}
@@ -280,7 +258,7 @@ func (u *Uploader) send(b *batch) (api.Receipt, bool) {
 // Finish waits until the site has confirmed every chunk, and puts the proof of
 // that in a commit. It must follow the last Add, also after a failure.
 func (u *Uploader) Finish(commit *api.CommitRequest) error {
-	u.queue(append(encode(u.data.drain()), encode(u.nodes.drain())...))
+	u.queue(append(u.encode(u.data.drain()), u.encode(u.nodes.drain())...))
 	u.mu.Lock()
 	if u.open != nil {
 		u.dispatch()
