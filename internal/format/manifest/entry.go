@@ -269,3 +269,14 @@ func sumExtents(extents []Extent, limit uint64) (total uint64, ok bool) {
 	}
 	return total, true
 }
+
+// Fingerprint stands for an entry's data and metadata.
+type Fingerprint [16]byte
+
+// Fingerprint is equal for two entries that have the SameData and the SameMetadata, and else all but certainly not.
+func (e *Entry) Fingerprint() Fingerprint {
+	bare := *e
+	bare.Name, bare.Link, bare.Links, bare.Omitted, bare.Changed, bare.Partial, bare.Head = "", 0, 0, "", false, false, 0
+	sum := chunk.Sum(appendEntry(nil, &bare))
+	return Fingerprint(sum[:])
+}

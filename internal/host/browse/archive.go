@@ -9,6 +9,7 @@ import (
 
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/manifest"
+	"meshvault/internal/host/links"
 )
 
 // Archive writes a folder as one stream. An error leaves it without its end marker.
@@ -46,7 +47,8 @@ var tarTypes = map[manifest.Type]byte{
 // WriteTar writes a POSIX tar archive, with hard links, extended attributes and exact times.
 func (a Archive) WriteTar(ctx context.Context, w io.Writer) error {
 	out := tar.NewWriter(w)
-	var links manifest.Links[string]
+	var linked links.Table
+	defer linked.Close()
 	err := a.write(ctx, func(name string, e *manifest.Entry) (io.Writer, error) {
 		typ, ok := tarTypes[e.Type]
 		if !ok {
@@ -62,9 +64,14 @@ func (a Archive) WriteTar(ctx context.Context, w io.Writer) error {
 			// GNU tar's escapes, since a record's key ends at "=".
 			h.PAXRecords["SCHILY.xattr."+strings.NewReplacer("%", "%25", "=", "%3D").Replace(x.Name)] = x.Value
 		}
-		if first, ok := links.Earlier(e, func() string { return name }); ok {
-			h.Typeflag, h.Linkname, h.Size = tar.TypeLink, first, 0
+		switch first, earlier, err := linked.Join(name, e); {
+		case err != nil:
+			return nil, err
+		case earlier:
+			h.Typeflag, h.Linkname, h.Size = tar.TypeLink, first.Path, 0
 			return nil, out.WriteHeader(h)
+		case first != nil:
+			first.Finish("")
 		}
 		return out, out.WriteHeader(h)
 	})

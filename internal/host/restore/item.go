@@ -12,6 +12,7 @@ import (
 
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/manifest"
+	"meshvault/internal/host/links"
 	"meshvault/internal/host/restore/dirfs"
 )
 
@@ -26,7 +27,7 @@ type item struct {
 	// crowded means that other workers are likely to be in the same folder.
 	crowded bool
 	// leads is set on the first name of a hard-linked file, and link on the others.
-	leads, link *linkGroup
+	leads, link *links.First
 
 	// examined guards the next fields, which then stay as they are.
 	examined sync.Once

@@ -3,53 +3,50 @@ package restore
 import (
 	"context"
 	"fmt"
+	"path"
 	"strings"
 
 	"meshvault/internal/format/manifest"
 	"meshvault/internal/host/restore/dirfs"
 )
 
-// linkGroup is the first name of a hard-linked file. Later names wait for it,
+// joinLinks finds the first name of the item's file. Later names wait for it,
 // which can't deadlock: its pieces all come before theirs.
-type linkGroup struct {
-	name, path string
-	// done is closed once action says what became of the first name.
-	done   chan struct{}
-	action Action
-}
-
 func (p *planner) joinLinks(it *item) {
-	it.link, _ = p.links.Earlier(it.Entry, func() *linkGroup {
-		it.leads = &linkGroup{name: it.Name, path: it.path, done: make(chan struct{})}
-		return it.leads
-	})
+	switch first, earlier, err := p.links.Join(it.path, it.Entry); {
+	case err != nil:
+		p.abort(err)
+	case earlier:
+		it.link = first
+	default:
+		it.leads = first
+	}
 }
 
-// placeLink makes the item another name of its group's file, or else a file of its own.
+// placeLink makes the item another name of its first name's file, or else a file of its own.
 func (w *worker) placeLink(ctx context.Context, it *item) (Action, error) {
-	<-it.link.done
-	first := it.link.action
+	first := Action(it.link.Outcome())
 	if first == Restored || first == Updated || first == Unchanged {
 		action, err := w.link(it)
 		if err == nil && (!w.verifying || action == Unchanged) {
 			w.tally.bytes.Add(it.Size)
 			return action, nil
 		}
-		w.report(it.path, it.Type, Inexact, fmt.Errorf("it is a copy of %s, not a hard link: %w", w.local(it.link.path), err))
+		w.report(it.path, it.Type, Inexact, fmt.Errorf("it is a copy of %s, not a hard link: %w", w.local(it.link.Path), err))
 	}
 	return w.placeAlone(ctx, it)
 }
 
 func (j *job) link(it *item) (Action, error) {
-	if j.DryRun && it.link.action != Unchanged {
+	if j.DryRun && Action(it.link.Outcome()) != Unchanged {
 		return created(it.exists), nil
 	}
-	from, err := j.openParent(it.link.path)
+	from, err := j.openParent(it.link.Path)
 	if err != nil {
 		return Failed, err
 	}
 	defer from.Close()
-	name := it.link.name
+	name := path.Base(it.link.Path)
 	if it.exists {
 		if first, err := from.Lstat(name); err == nil && first.ID == it.old.ID && first.ID != (dirfs.FileID{}) {
 			return Unchanged, nil

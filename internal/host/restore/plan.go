@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"meshvault/internal/format/manifest"
+	"meshvault/internal/host/links"
 	"meshvault/internal/host/restore/dirfs"
 )
 
@@ -60,7 +61,7 @@ type planner struct {
 	stack []*folder
 	// current is the entry that the walk is in, if it is no folder.
 	current    *item
-	links      manifest.Links[*linkGroup]
+	links      links.Table
 	maxFolders int
 }
 
@@ -70,6 +71,7 @@ func (j *job) plan(ctx context.Context, top *folder, out chan<- *batch) error {
 		// Running and queued batches may use half of the descriptors between them.
 		maxFolders: max(1, dirfs.MaxOpen()/(4*workers)),
 	}
+	defer p.links.Close()
 	err := manifest.Walk(ctx, j.src, j.Path, j.Entry, j.choose, func(ev manifest.Event) error {
 		p.visit(ev)
 		return ctx.Err()

@@ -83,8 +83,7 @@ func (w *worker) finish(ctx context.Context, it *item, f *os.File) {
 		w.report(it.path, it.Type, Unsteady, nil)
 	}
 	if it.leads != nil {
-		it.leads.action = action
-		close(it.leads.done)
+		it.leads.Finish(string(action))
 	}
 	w.release(it.in)
 }
