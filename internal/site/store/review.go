@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"meshvault/internal/buffer"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/keeper"
@@ -60,5 +61,7 @@ func (s *Store) reviewAt(ctx context.Context, n *roster.Node) error {
 // it. Like any read, it has reported the damage that it met when it returns.
 func (s *Store) ReadBack(ctx context.Context, names []chunk.Name) error {
 	names, _ = distinct(names)
-	return s.fetch(ctx, names, reading{}, func([]*frame) error { return nil })
+	var loan buffer.Loan
+	defer loan.End()
+	return s.fetch(ctx, names, reading{loan: &loan}, func([]*frame) error { return nil })
 }
