@@ -3,7 +3,9 @@
 package index
 
 import (
+	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"syscall"
 	"testing"
@@ -24,20 +26,31 @@ func processTime(b *testing.B) time.Duration {
 
 // BenchmarkGrowth inserts b.N entries. At each size it logs what they have cost since
 // the last, compaction included, and what it then costs to find an old name.
+// Tiny chunks fill the memtables. Real ones come so slowly that flushPacks ends a run.
 func BenchmarkGrowth(b *testing.B) {
+	for chunks, flushAfter := range map[string]uint64{"tiny": math.MaxUint64, "real": 10} {
+		for _, most := range []int{leastRuns, mostRuns} {
+			b.Run(fmt.Sprintf("%s/runs=%d", chunks, most), func(b *testing.B) { grow(b, flushAfter, &compactor{most: most}) })
+		}
+	}
+}
+
+func grow(b *testing.B, flushAfter uint64, c *compactor) {
 	const each = 4096
 	db, _, err := openDB(vfs.Default, b.TempDir(), 192<<20, slog.Default(), func(err error) { b.Error(err) })
 	if err != nil {
 		b.Fatal(err)
 	}
 	defer db.Close()
-	c := compactor{most: mostRuns}
 	var packs, written uint64
 	for size := 1_000_000; size <= b.N; size *= 3 {
 		first, began := packs, processTime(b)
 		for ; packs*each < uint64(size); packs++ {
 			add(b, db, packs+1, entriesOf(packs, each))
-			if packs%64 == 0 {
+			if (packs+1)%flushAfter == 0 && db.Flush() != nil {
+				b.Fatal("can't flush")
+			}
+			if packs%10 == 9 {
 				c.step(b.Context(), db)
 			}
 		}
