@@ -22,7 +22,8 @@ const (
 	// that it lacks, and at most widestRun.
 	pullsPerPlace, widestRun = 16, 32
 	// runBytes is what all datasets together may send twice, in each step, for the sake of fewer steps.
-	runBytes = 32 << 20
+	// They may send more if the links would otherwise be idle for some of the stepTime that a step takes.
+	runBytes, stepTime = 32 << 20, time.Second
 	// formingTime is how long after a backlog's first snapshot the catalog may still be bringing its newer ones.
 	formingTime = time.Minute
 	// formingPause is how long each of those then waits to see whether another follows.
@@ -38,8 +39,8 @@ type backlog struct {
 	pulls newestFirst
 	// lead is the newest, which the others wait for, or nil.
 	lead *pull
-	// stop, unless nil, returns the lead that was started last to them.
-	stop context.CancelFunc
+	// former are earlier leads that are to make way for it.
+	former []*pull
 	// wake is signalled when they may have waited enough.
 	wake   chan struct{}
 	opened time.Time
@@ -51,18 +52,34 @@ type backlog struct {
 // doesn't, or a dataset that is backed up often might never have any finished.
 func (b *backlog) forming() bool { return time.Since(b.opened) < formingTime }
 
-// makeWay stops an earlier lead for one that starts now, which stop would stop.
-func (b *backlog) makeWay(stop context.CancelFunc) {
-	if b.stop != nil && b.forming() {
-		b.stop()
-		b.last = nil // It has not shown what a snapshot costs.
+// follow makes the dataset's history wait for p, and reports whether an earlier lead is to make way for it.
+func (b *backlog) follow(p *pull) (succeeds bool) {
+	if succeeds = b.lead != nil && b.forming(); succeeds {
+		b.former = append(b.former, b.lead)
 	}
-	b.stop = stop
+	b.lead = p
+	return succeeds
+}
+
+// makeWay returns earlier leads to the history if p is the present one. It is called
+// once p has work for the links, which they keep busy until then.
+func (b *backlog) makeWay(p *pull) {
+	if b.lead != p {
+		return
+	}
+	for _, former := range b.former {
+		if former.stop != nil {
+			former.stop()
+			b.last = nil // What that has moved says nothing of the next.
+		}
+	}
+	b.former = nil
 }
 
 // release tells the history that p has had a try, or is not to be waited for any more.
 func (b *backlog) release(p *pull, forGood bool) {
 	if b.lead == p && forGood {
+		b.makeWay(p)
 		b.lead = nil
 	}
 	wait.Wake(b.wake)
@@ -107,29 +124,27 @@ func (d *director) postpone(p *pull, newest bool) {
 		return
 	}
 	var pause time.Duration
-	if b.lead != nil && b.forming() {
+	if b.follow(p) {
 		pause = formingPause
 	}
-	b.lead = p
+	ctx, stop := context.WithCancel(d.ctx)
+	p.stop = stop
 	d.wg.Go(func() {
-		if wait.Sleep(d.ctx, pause) && !d.lead(b, p) && d.ctx.Err() == nil {
+		defer stop()
+		if wait.Sleep(ctx, pause); !d.lead(ctx, b, p) && d.ctx.Err() == nil {
 			d.putBack(p)
 		}
 	})
 }
 
 // lead fetches a dataset's newest snapshot. It gives up if that ceases to be the newest, or is hurried.
-func (d *director) lead(b *backlog, p *pull) (over bool) {
-	ctx, stop := context.WithCancel(d.ctx)
-	defer stop()
-	begin := sync.OnceFunc(func() { b.makeWay(stop) })
+func (d *director) lead(ctx context.Context, b *backlog, p *pull) (over bool) {
 	lane := d.lanes.pulls[schedule.Newest]
 	for retry := d.newRetry(); lane.Acquire(ctx, 1) == nil; retry.wait(ctx) {
 		var start bool
 		d.Group.View(func(r kv.Reader, _ consensus.Position) { start = d.isNewest(r, p) })
 		d.mu.Lock()
-		if start = start && !p.running && b.lead == p; start {
-			begin()
+		if start = start && !p.running; start {
 			p.running, p.band, b.last = true, schedule.Newest, p
 		}
 		d.mu.Unlock()
@@ -211,7 +226,8 @@ func (d *director) nextRun(set dataset, b *backlog, closing bool) (run []*pull, 
 	}
 	width := 1
 	if b.last != nil {
-		affordable := 0.5 + math.Sqrt(0.25+2*runBytes/float64(max(len(d.datasets), 1))/float64(max(b.last.flow.Moved, 1)))
+		spare := max(runBytes, d.inboundRate()*(stepTime-d.drainTime()).Seconds())
+		affordable := 0.5 + math.Sqrt(0.25+2*spare/float64(max(len(d.datasets), 1))/float64(max(b.last.flow.Moved, 1)))
 		width = min(max(1, len(b.pulls)/pullsPerPlace, int(affordable)), widestRun)
 	}
 	for len(b.pulls) > 0 && len(run) < width {

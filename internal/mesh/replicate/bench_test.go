@@ -3,6 +3,7 @@ package replicate
 import (
 	"testing"
 
+	"meshvault/internal/api"
 	"meshvault/internal/mesh/schedule"
 )
 
@@ -10,7 +11,8 @@ import (
 func BenchmarkALongHistory(b *testing.B) {
 	for b.Loop() {
 		history := &backlog{}
-		d := &director{lanes: newLanes(3), datasets: map[dataset]*backlog{{}: history}}
+		d := &director{Replicator: &Replicator{}, lanes: newLanes(3), datasets: map[dataset]*backlog{{}: history}}
+		d.limits.Store(new([]api.Limit))
 		for order := range uint64(100_000) {
 			d.putBack(&pull{order: order, band: schedule.Backlog})
 		}

@@ -33,7 +33,7 @@ func TestAHistoryWaitsUntilItsNewestHasBeenTriedSinceTheLastHeal(t *testing.T) {
 	} {
 		d, b := history()
 		newest := &pull{order: 1}
-		b.lead = newest
+		b.follow(newest)
 		c.then(d, b, newest)
 		if run, early := d.nextRun(dataset{}, b, true); early != c.waits || (len(run) == 0) != c.waits {
 			t.Errorf("%s: %d snapshots of the history started", name, len(run))
@@ -46,8 +46,12 @@ func TestANewestMakesWayForANewerOneOnlyWhileTheBacklogForms(t *testing.T) {
 		_, b := history()
 		b.opened = b.opened.Add(-age)
 		stopped := false
-		b.makeWay(func() { stopped = true })
-		if b.makeWay(nil); stopped != want {
+		newer := &pull{order: 2}
+		b.follow(&pull{order: 1, stop: func() { stopped = true }})
+		if b.follow(newer); stopped {
+			t.Error("it was stopped before the newer one had work for the links")
+		}
+		if b.makeWay(newer); stopped != want {
 			t.Errorf("in a backlog of age %v it was stopped: %v", age, stopped)
 		}
 	}

@@ -80,8 +80,7 @@ func (d *director) admit(pending []arrival) {
 		case d.backups[p.backup].wasHeard() && d.roomForFresh():
 			p.band = schedule.Fresh
 			if b := d.datasets[p.dataset]; p.newest && b != nil && b.forming() {
-				b.lead = p.pull
-				b.makeWay(nil)
+				b.follow(p.pull)
 			}
 			d.launch(p.pull)
 		default:
