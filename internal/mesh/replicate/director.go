@@ -46,8 +46,8 @@ type director struct {
 	jobs  map[segment.ID]*job
 	names int
 	bytes int64
-	// claims has each name that is being fetched or unpacked, with the attempt that does so.
-	claims map[chunk.Name]*attempt
+	// claims has each name that is being fetched or unpacked, with the channel that is closed when that attempt ends.
+	claims map[chunk.Name]chan struct{}
 	// attempts counts those attempts.
 	attempts int
 	// full says that the last segment found no room. Until one does, they are fetched one at a time.
@@ -72,7 +72,7 @@ type director struct {
 func (r *Replicator) direct(ctx context.Context) {
 	d := &director{
 		Replicator: r, ctx: ctx, wake: make(chan struct{}, 1), lanes: newLanes(len(r.Group.Members())),
-		queue: schedule.New[segment.ID](rand.Uint64()), jobs: map[segment.ID]*job{}, claims: map[chunk.Name]*attempt{},
+		queue: schedule.New[segment.ID](rand.Uint64()), jobs: map[segment.ID]*job{}, claims: map[chunk.Name]chan struct{}{},
 		backups: map[record.Key]*backup{}, rumours: recent.Map[segment.ID, []source]{Limit: rumourCount}, meters: map[string]*meter{},
 		pulls: map[record.ID]*pull{}, datasets: map[dataset]*backlog{}, inReach: map[string]bool{}, heal: make(chan struct{}),
 	}

@@ -21,9 +21,6 @@ const (
 	restAfterFailure = 50 * time.Millisecond
 	// thoroughAfter is the queue, in time on the link, from which harder compression pays.
 	thoroughAfter = 10 * time.Second
-	// impatientBytes is the most that a fresh snapshot may lack and still not wait for its
-	// chunks that are on their way in old segments. Those get only a tenth of their link.
-	impatientBytes = 16 << 20
 )
 
 // job is a segment that the site wants. The director's mutex guards it.
@@ -36,9 +33,7 @@ type job struct {
 	// backups offered the segment. needed says that a snapshot's check asked for it.
 	backups []*backup
 	needed  bool
-	// impatient says that the snapshot lacks at most impatientBytes.
-	impatient bool
-	moving    bool
+	moving  bool
 	// plain is set once a body could not be unpacked, since its bases may be to blame.
 	plain    bool
 	failures int
@@ -145,13 +140,13 @@ func (d *director) begin(j *job, link string) *attempt {
 	}
 	for i, name := range j.Segment.Names {
 		other, claimed := d.claims[name]
-		if !claimed || j.impatient && other.order.Old && !a.order.Old {
-			d.claims[name] = a
-		} else if other != a {
+		if !claimed {
+			d.claims[name] = a.ended
+		} else if other != a.ended {
 			if a.others == nil {
 				a.others, a.order.Claimed = map[chan struct{}]struct{}{}, make([]bool, len(j.Segment.Names))
 			}
-			a.others[other.ended], a.order.Claimed[i] = struct{}{}, true
+			a.others[other], a.order.Claimed[i] = struct{}{}, true
 		}
 	}
 	j.moving = true
@@ -214,7 +209,7 @@ func (d *director) conclude(a *attempt, fetched bool, err error) (again bool) {
 	defer d.mu.Unlock()
 	defer wait.Wake(d.wake)
 	for _, name := range a.Segment.Names {
-		if d.claims[name] == a {
+		if d.claims[name] == a.ended {
 			delete(d.claims, name)
 		}
 	}

@@ -205,7 +205,7 @@ func (d *director) enqueue(p *pull, v *view, wants []want) (jobs []*job) {
 			continue
 		}
 		j := d.add(ids[i], w, p.band, &p.flow)
-		j.needed, j.impatient, jobs = true, size <= impatientBytes, append(jobs, j)
+		j.needed, jobs = true, append(jobs, j)
 		for _, holder := range v.holders {
 			d.held(j, source{Site: holder.site})
 		}
