@@ -39,8 +39,8 @@ type backlog struct {
 	pulls newestFirst
 	// lead is the newest, which the others wait for, or nil.
 	lead *pull
-	// former are earlier leads that are to make way for it.
-	former []*pull
+	// stop, unless nil, returns the lead that was started last to them.
+	stop context.CancelFunc
 	// wake is signalled when they may have waited enough.
 	wake   chan struct{}
 	opened time.Time
@@ -52,34 +52,18 @@ type backlog struct {
 // doesn't, or a dataset that is backed up often might never have any finished.
 func (b *backlog) forming() bool { return time.Since(b.opened) < formingTime }
 
-// follow makes the dataset's history wait for p, and reports whether an earlier lead is to make way for it.
-func (b *backlog) follow(p *pull) (succeeds bool) {
-	if succeeds = b.lead != nil && b.forming(); succeeds {
-		b.former = append(b.former, b.lead)
+// makeWay stops an earlier lead for one that starts now, which stop would stop.
+func (b *backlog) makeWay(stop context.CancelFunc) {
+	if b.stop != nil && b.forming() {
+		b.stop()
+		b.last = nil // It has not shown what a snapshot costs.
 	}
-	b.lead = p
-	return succeeds
-}
-
-// makeWay returns earlier leads to the history if p is the present one. It is called
-// once p has work for the links, which they keep busy until then.
-func (b *backlog) makeWay(p *pull) {
-	if b.lead != p {
-		return
-	}
-	for _, former := range b.former {
-		if former.stop != nil {
-			former.stop()
-			b.last = nil // What that has moved says nothing of the next.
-		}
-	}
-	b.former = nil
+	b.stop = stop
 }
 
 // release tells the history that p has had a try, or is not to be waited for any more.
 func (b *backlog) release(p *pull, forGood bool) {
 	if b.lead == p && forGood {
-		b.makeWay(p)
 		b.lead = nil
 	}
 	wait.Wake(b.wake)
@@ -124,27 +108,29 @@ func (d *director) postpone(p *pull, newest bool) {
 		return
 	}
 	var pause time.Duration
-	if b.follow(p) {
+	if b.lead != nil && b.forming() {
 		pause = formingPause
 	}
-	ctx, stop := context.WithCancel(d.ctx)
-	p.stop = stop
+	b.lead = p
 	d.wg.Go(func() {
-		defer stop()
-		if wait.Sleep(ctx, pause); !d.lead(ctx, b, p) && d.ctx.Err() == nil {
+		if wait.Sleep(d.ctx, pause) && !d.lead(b, p) && d.ctx.Err() == nil {
 			d.putBack(p)
 		}
 	})
 }
 
 // lead fetches a dataset's newest snapshot. It gives up if that ceases to be the newest, or is hurried.
-func (d *director) lead(ctx context.Context, b *backlog, p *pull) (over bool) {
+func (d *director) lead(b *backlog, p *pull) (over bool) {
+	ctx, stop := context.WithCancel(d.ctx)
+	defer stop()
+	begin := sync.OnceFunc(func() { b.makeWay(stop) })
 	lane := d.lanes.pulls[schedule.Newest]
 	for retry := d.newRetry(); lane.Acquire(ctx, 1) == nil; retry.wait(ctx) {
 		var start bool
 		d.Group.View(func(r kv.Reader, _ consensus.Position) { start = d.isNewest(r, p) })
 		d.mu.Lock()
-		if start = start && !p.running; start {
+		if start = start && !p.running && b.lead == p; start {
+			begin()
 			p.running, p.band, b.last = true, schedule.Newest, p
 		}
 		d.mu.Unlock()

@@ -33,7 +33,7 @@ func TestAHistoryWaitsUntilItsNewestHasBeenTriedSinceTheLastHeal(t *testing.T) {
 	} {
 		d, b := history()
 		newest := &pull{order: 1}
-		b.follow(newest)
+		b.lead = newest
 		c.then(d, b, newest)
 		if run, early := d.nextRun(dataset{}, b, true); early != c.waits || (len(run) == 0) != c.waits {
 			t.Errorf("%s: %d snapshots of the history started", name, len(run))
@@ -46,12 +46,8 @@ func TestANewestMakesWayForANewerOneOnlyWhileTheBacklogForms(t *testing.T) {
 		_, b := history()
 		b.opened = b.opened.Add(-age)
 		stopped := false
-		newer := &pull{order: 2}
-		b.follow(&pull{order: 1, stop: func() { stopped = true }})
-		if b.follow(newer); stopped {
-			t.Error("it was stopped before the newer one had work for the links")
-		}
-		if b.makeWay(newer); stopped != want {
+		b.makeWay(func() { stopped = true })
+		if b.makeWay(nil); stopped != want {
 			t.Errorf("in a backlog of age %v it was stopped: %v", age, stopped)
 		}
 	}

@@ -80,7 +80,8 @@ func (d *director) admit(pending []arrival) {
 		case d.backups[p.backup].wasHeard() && d.roomForFresh():
 			p.band = schedule.Fresh
 			if b := d.datasets[p.dataset]; p.newest && b != nil && b.forming() {
-				b.follow(p.pull)
+				b.lead = p.pull
+				b.makeWay(nil)
 			}
 			d.launch(p.pull)
 		default:

@@ -34,7 +34,7 @@ var (
 	errStuck    = errors.New("the chunks that were fetched did not complete the snapshot")
 )
 
-// pull is a snapshot that the site knows of and lacks. The director's mutex guards band, flow, jobs, running, queued, stop and tried.
+// pull is a snapshot that the site knows of and lacks. The director's mutex guards band, flow, jobs, running, queued and tried.
 type pull struct {
 	id      record.ID
 	dataset dataset
@@ -50,8 +50,6 @@ type pull struct {
 	planned bool
 	// failures counts the tries that failed with a holder in reach. Each next one turns to another holder and other nodes.
 	failures int
-	// stop, unless nil, ends its turn as its dataset's lead.
-	stop context.CancelFunc
 	// tried is the director's heal as it was when the last finished try began.
 	tried    chan struct{}
 	stranded stranded
@@ -197,9 +195,6 @@ func (d *director) enqueue(p *pull, v *view, wants []want) (jobs []*job) {
 	defer d.mu.Unlock()
 	defer wait.Wake(d.wake)
 	p.flow.Size = size
-	if b := d.datasets[p.dataset]; b != nil {
-		b.makeWay(p)
-	}
 	for i, w := range wants {
 		if d.names > queuedNames && len(jobs) >= leastWants {
 			continue
