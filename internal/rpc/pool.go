@@ -3,9 +3,11 @@ package rpc
 import (
 	"bufio"
 	"context"
+	"errors"
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"slices"
 	"strconv"
 	"sync"
@@ -20,6 +22,9 @@ const (
 	nodeDials, dialTurn = 1, 2 * time.Second
 	// An idle connection is closed after one or two sweeps, before its server would close it.
 	sweepEvery = idleTimeout / 4
+	// The reply to a cancelled call is awaited for lingerTime, and thrown away if it has at most lingerBytes.
+	// Most lost a race against another node, and closing their connections makes handshakes when a site is busiest.
+	lingerTime, lingerBytes = time.Second, 4 << 20
 )
 
 // pool makes HTTP/1.1 calls on the caller's own goroutine. Most calls in a site
@@ -39,6 +44,8 @@ type pooled struct {
 	net.Conn
 	replies *bufio.Reader
 	used    time.Time
+	// interrupted receives once a call's end has set the deadline.
+	interrupted chan struct{}
 }
 
 func (p *pool) exchange(ctx context.Context, addr, path string, request message, room room) ([]byte, error) {
@@ -99,7 +106,7 @@ func (p *pool) connect(ctx context.Context, addr string) (*pooled, error) {
 				failed <- err
 				return
 			}
-			c := &pooled{Conn: conn, replies: bufio.NewReader(conn)}
+			c := &pooled{Conn: conn, replies: bufio.NewReader(conn), interrupted: make(chan struct{}, 1)}
 			select {
 			case opened <- c:
 			case <-left:
@@ -111,27 +118,58 @@ func (p *pool) connect(ctx context.Context, addr string) (*pooled, error) {
 
 // call reports whether a reply began. It gives c back to the pool, or closes it.
 func (p *pool) call(ctx context.Context, c *pooled, addr, path string, request message, room room) (reply []byte, answered bool, err error) {
-	keep := context.AfterFunc(ctx, func() { _ = c.Close() })
-	sendErr := send(c, path, request)              // A node that stopped reading may yet have said why.
-	resp, err := http.ReadResponse(c.replies, nil) //nolint:bodyclose // It is read to its end, or the connection is closed.
+	undisturbed := context.AfterFunc(ctx, func() {
+		_ = c.SetDeadline(time.Unix(1, 0)) // It fails only on a closed connection.
+		c.interrupted <- struct{}{}
+	})
+	sendErr := send(c, path, request) // A node that stopped reading may yet have said why.
+	var resp *http.Response
+	_, err = c.replies.Peek(1)
+	silent := errors.Is(err, os.ErrDeadlineExceeded)
 	if err == nil {
-		answered = true
+		resp, err = http.ReadResponse(c.replies, nil) //nolint:bodyclose // It is read to its end, or the connection is closed.
+	}
+	if answered = err == nil; answered {
 		reply, err = readReply(resp, addr, room)
 	}
-	if keep() && answered && sendErr == nil && !resp.Close && atEnd(resp) {
+	sound := answered && sendErr == nil && atEnd(resp)
+	if !undisturbed() {
+		<-c.interrupted
+		_ = c.SetDeadline(time.Time{})
+	}
+	switch {
+	case sound:
 		p.put(addr, c)
 		return reply, true, err
+	case silent && sendErr == nil && errors.Is(ctx.Err(), context.Canceled):
+		go p.linger(addr, c)
+	default:
+		_ = c.Close()
 	}
-	_ = c.Close()
 	if err != nil && ctx.Err() != nil {
 		err = ctx.Err()
 	}
 	return reply, answered, err
 }
 
+// linger gives c back to the pool once the reply that nobody wants has passed, or else closes it.
+func (p *pool) linger(addr string, c *pooled) {
+	_ = c.SetDeadline(time.Now().Add(lingerTime))  // Reading reports a closed connection.
+	resp, err := http.ReadResponse(c.replies, nil) //nolint:bodyclose // as in call
+	if err == nil {
+		_, err = io.Copy(io.Discard, io.LimitReader(resp.Body, lingerBytes))
+	}
+	if err == nil && atEnd(resp) && c.SetDeadline(time.Time{}) == nil {
+		p.put(addr, c)
+	} else {
+		_ = c.Close()
+	}
+}
+
+// atEnd reports whether the connection is ready for another call.
 func atEnd(resp *http.Response) bool {
 	n, err := resp.Body.Read(make([]byte, 1))
-	return n == 0 && err == io.EOF
+	return n == 0 && err == io.EOF && !resp.Close
 }
 
 func send(c net.Conn, path string, request message) error {

@@ -1,8 +1,11 @@
 package rpc
 
 import (
+	"bufio"
 	"context"
+	"fmt"
 	"net"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -42,4 +45,43 @@ func TestCallsThatPileUpShareConnectionsAndASilentDialHoldsNobody(t *testing.T) 
 		}
 		time.Sleep(idleTimeout) // The dials end, and the pool is swept.
 	})
+}
+
+func TestACancelledCallKeepsItsConnectionIfTheReplyComesSoon(t *testing.T) {
+	for delay, want := range map[time.Duration]int32{lingerTime / 2: 1, 2 * lingerTime: 2} {
+		synctest.Test(t, func(t *testing.T) {
+			var dials atomic.Int32
+			p := &pool{dialsAtOnce: nodeDials, idle: map[string][]*pooled{}}
+			p.dial = func(context.Context, string, string) (net.Conn, error) {
+				dials.Add(1)
+				near, far := net.Pipe()
+				go echoPaths(far, delay)
+				return near, nil
+			}
+			room := func(size int) []byte { return make([]byte, size) }
+			ctx, cancel := context.WithCancel(t.Context())
+			time.AfterFunc(time.Millisecond, cancel)
+			began := time.Now()
+			if _, err := p.exchange(ctx, "a", "/first", nil, room); err == nil || time.Since(began) > time.Millisecond {
+				t.Errorf("the cancelled call returned %v after %v", err, time.Since(began))
+			}
+			time.Sleep(2 * delay)
+			if reply, err := p.exchange(t.Context(), "a", "/second", nil, room); string(reply) != "/second" || dials.Load() != want {
+				t.Errorf("with replies after %v, the next call got %q, %v after %d dials", delay, reply, err, dials.Load())
+			}
+			time.Sleep(idleTimeout) // The pool is swept.
+		})
+	}
+}
+
+// echoPaths answers each request with its path, after a delay.
+func echoPaths(c net.Conn, delay time.Duration) {
+	for requests := bufio.NewReader(c); ; {
+		req, err := http.ReadRequest(requests)
+		if err != nil {
+			return
+		}
+		time.Sleep(delay)
+		_, _ = fmt.Fprintf(c, "HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s", len(req.URL.Path), req.URL.Path)
+	}
 }
