@@ -168,16 +168,19 @@ func TestALineOfSmallDeltasFillsTheLink(t *testing.T) {
 }
 
 func TestALinkBetweenBusyNodesIsFilled(t *testing.T) {
-	const rate, span = 50e6, 2 * time.Minute
-	for trip, latency := range map[time.Duration]time.Duration{
-		2 * time.Millisecond: 300 * time.Millisecond, 160 * time.Millisecond: 1100 * time.Millisecond,
+	for _, c := range []struct {
+		rate                float64
+		trip, latency, span time.Duration
+	}{
+		{100e6, 2 * time.Millisecond, 300 * time.Millisecond, 30 * time.Second},
+		{50e6, 160 * time.Millisecond, 1100 * time.Millisecond, 2 * time.Minute},
 	} {
 		s := New[int](1)
 		add(s, epoch, 0, 6000, Fresh, &Flow{Yield: Exact()})
-		s.Link("a").SetTrip(trip)
-		order, _ := driveAt(s, epoch, span, rate, latency, func(int) int { return segment })
-		if used := float64(len(order)) * segment / (rate * span.Seconds()); used < 0.85 {
-			t.Errorf("with a round trip of %v and fetches of %v, %.2f of the link was used", trip, latency, used)
+		s.Link("a").SetTrip(c.trip)
+		order, _ := driveAt(s, epoch, c.span, c.rate, c.latency, func(int) int { return segment })
+		if used := float64(len(order)) * segment / (c.rate * c.span.Seconds()); used < 0.85 {
+			t.Errorf("with a round trip of %v and fetches of %v, %.2f of the link was used", c.trip, c.latency, used)
 		} else {
 			t.Logf("%.2f of the link was used", used)
 		}
