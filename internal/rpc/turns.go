@@ -15,8 +15,9 @@ type turns struct {
 	// sent is called after each reply, by one at a time.
 	sent func()
 
-	mu   sync.Mutex
-	busy bool
+	mu sync.Mutex
+	// sending is the queue whose reply is being sent, or nil.
+	sending *[]*turn
 	// Both queues are first in, first out.
 	passing, yielding []*turn
 	// passed is the bytes that have gone ahead of the first that yields.
@@ -44,7 +45,8 @@ func Yield(ctx context.Context) {
 	}
 }
 
-// Idle reports whether the connection of the Serial call which a handler is serving has no reply to send.
+// Idle reports whether the reply of the Serial call which a handler is serving would
+// find nothing of its own urgency, or greater, on the connection. Yield comes first.
 func Idle(ctx context.Context) bool {
 	ts, shared := ctx.Value(turnsKey{}).(*turns)
 	if !shared {
@@ -52,7 +54,12 @@ func Idle(ctx context.Context) bool {
 	}
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	return !ts.busy
+	return ts.sending == nil || ts.sending == &ts.yielding && len(ts.passing) == 0 && !yields(ctx)
+}
+
+func yields(ctx context.Context) bool {
+	yields, _ := ctx.Value(yieldKey{}).(*bool)
+	return yields != nil && *yields
 }
 
 // awaitTurn waits until a reply of that size may be sent.
@@ -62,7 +69,7 @@ func awaitTurn(ctx context.Context, size int64) (done func(), err error) {
 		return func() {}, nil
 	}
 	t, queue := &turn{size, make(chan struct{})}, &ts.passing
-	if *ctx.Value(yieldKey{}).(*bool) {
+	if yields(ctx) {
 		queue = &ts.yielding
 	}
 	ts.change(func() { *queue = append(*queue, t) })
@@ -70,7 +77,7 @@ func awaitTurn(ctx context.Context, size int64) (done func(), err error) {
 	case <-t.come:
 		return func() {
 			ts.sent()
-			ts.change(func() { ts.busy = false })
+			ts.change(func() { ts.sending = nil })
 		}, nil
 	case <-ctx.Done():
 	}
@@ -78,7 +85,7 @@ func awaitTurn(ctx context.Context, size int64) (done func(), err error) {
 		if i := slices.Index(*queue, t); i >= 0 {
 			*queue = slices.Delete(*queue, i, i+1)
 		} else {
-			ts.busy = false // Its turn had come.
+			ts.sending = nil // Its turn had come.
 		}
 	})
 	return nil, ctx.Err()
@@ -88,7 +95,7 @@ func awaitTurn(ctx context.Context, size int64) (done func(), err error) {
 func (ts *turns) change(f func()) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	if f(); ts.busy || len(ts.passing)+len(ts.yielding) == 0 {
+	if f(); ts.sending != nil || len(ts.passing)+len(ts.yielding) == 0 {
 		return
 	}
 	queue := &ts.passing
@@ -100,5 +107,5 @@ func (ts *turns) change(f func()) {
 		}
 	}
 	close((*queue)[0].come)
-	ts.busy, *queue = true, slices.Delete(*queue, 0, 1)
+	ts.sending, *queue = queue, slices.Delete(*queue, 0, 1)
 }

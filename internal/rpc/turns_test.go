@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -29,10 +30,15 @@ func sendAll(t *testing.T, names string) string {
 			synctest.Wait()
 		}
 	}
-	busy := !Idle(conn)
+	if idle := Idle(conn); idle != (names == strings.ToLower(names)) {
+		t.Errorf("behind %s, a reply that doesn't yield found the connection idle: %v", names, idle)
+	}
+	if Idle(context.WithValue(conn, yieldKey{}, new(true))) {
+		t.Errorf("behind %s, a reply that yields found the connection idle", names)
+	}
 	close(start)
-	if wg.Wait(); !busy || !Idle(conn) {
-		t.Error("the connection should be idle when, and only when, all have gone")
+	if wg.Wait(); !Idle(conn) {
+		t.Error("the connection is not idle after all have gone")
 	}
 	return string(order)
 }
@@ -42,6 +48,7 @@ func TestRepliesGoInOrderButThoseThatYieldGetOnlyATenth(t *testing.T) {
 		for names, want := range map[string]string{
 			"abcdABC":                  "aABCbcd",
 			"AabcBCDEFGHIJKLMNOPQRSTU": "ABCDEFGHIJaKLMNOPQRSbTUc",
+			"abc":                      "abc",
 			"Aa-B":                     "ABa",
 		} {
 			if order := sendAll(t, names); order != want {

@@ -100,7 +100,7 @@ type segmentRequest struct {
 type segmentReply struct {
 	// Reach is the sender's rpc.Reach.
 	Reach int `cbor:"1,keyasint,omitempty"`
-	// Idle says that the link had nothing to send when the segment was ready.
+	// Idle says that the link had nothing as urgent to send when the segment was ready.
 	Idle bool `cbor:"2,keyasint,omitempty"`
 	rpc.Bulk
 }

@@ -300,7 +300,7 @@ func (s *Scheduler[K]) wait(j *Job[K], sign int) {
 	}
 }
 
-// Starved records that a started job's sender had nothing else to send when it was ready.
+// Starved records that a started job's sender had nothing as urgent to send when it was ready.
 func (s *Scheduler[K]) Starved(key K) {
 	if j := s.jobs[key]; j != nil && j.via != nil && j.flight.full {
 		j.via.stretch = min(j.via.stretch+stretchStep, maxStretch)

@@ -1,0 +1,26 @@
+package rpc_test
+
+import (
+	"testing"
+
+	"meshvault/internal/rpc"
+	"meshvault/internal/rpc/rpctest"
+)
+
+func TestAKnockTellsWhetherANodeListensAndLeavesTheClientFitForCalls(t *testing.T) {
+	mesh := rpctest.NewMesh(t)
+	server := mesh.Serve("a", "a-1")
+	client := mesh.Client(mesh.Node("b", "b-1"), rpc.Options{Site: "a", WAN: true})
+	if server.Stop(); client.Knock(t.Context(), server.Addr) || client.Connected() {
+		t.Error("a stopped node accepted a knock")
+	}
+	server.Restart()
+	for range 2 {
+		if !client.Knock(t.Context(), server.Addr) {
+			t.Fatal("a running node accepted no knock")
+		}
+	}
+	if _, err := rpc.Ping.Call(t.Context(), client, server.Addr, nil); err != nil {
+		t.Error(err)
+	}
+}
