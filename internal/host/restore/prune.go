@@ -18,7 +18,7 @@ type survey struct {
 	relock func()
 	// strays are the names in it that the walk has not come to. It is nil
 	// where the snapshot doesn't say all that was in the folder.
-	strays map[string]bool
+	strays *strays
 }
 
 // prune deletes what the snapshot doesn't have. It is a pass of its own, before
@@ -45,7 +45,7 @@ func (j *job) prune(ctx context.Context) error {
 			stack = append(stack, j.survey(dir, nil, ev))
 			return err
 		case ev.Kind == manifest.Enter && ev.Entry.Type == manifest.Dir:
-			delete(stack[last].strays, ev.Entry.Name)
+			stack[last].strays.spare(ev.Entry.Name)
 			var s survey
 			if parent := stack[last].dir; parent != nil && j.choose(ev.Path, ev.Entry) == manifest.Open {
 				if info, err := parent.Lstat(ev.Entry.Name); err == nil && info.Type == manifest.Dir {
@@ -59,7 +59,9 @@ func (j *job) prune(ctx context.Context) error {
 		case ev.Kind == manifest.Fault:
 			stack[last].strays = nil
 		case ev.Kind == manifest.Leave && ev.Entry.Type == manifest.Dir:
-			for name := range stack[last].strays {
+			names, err := stack[last].strays.names(stack[last].dir)
+			j.failedToLook(ev.Path, err)
+			for _, name := range names {
 				j.remove(ctx, stack[last].dir, ev.Path, name)
 			}
 			stack[last].close()
@@ -77,29 +79,29 @@ func (j *job) survey(dir *dirfs.Dir, relock func(), ev manifest.Event) survey {
 	if dir == nil || !backedUp || ev.Entry.Partial || ev.Entry.Omitted != "" {
 		return s
 	}
-	names, err := dir.Names()
-	if err != nil {
-		j.report(ev.Path, manifest.Dir, Failed, fmt.Errorf("look for files to delete: %w", err))
-		return s
-	}
-	s.strays = make(map[string]bool, len(names))
-	for _, name := range names {
-		s.strays[name] = true
-	}
+	var err error
+	s.strays, err = listStrays(dir)
+	j.failedToLook(ev.Path, err)
 	return s
+}
+
+func (j *job) failedToLook(path string, err error) {
+	if err != nil {
+		j.report(path, manifest.Dir, Failed, fmt.Errorf("look for files to delete: %w", err))
+	}
 }
 
 // account spares the names of an entry that is no folder, unless a folder is in its way.
 func (j *job) account(s survey, ev manifest.Event) {
-	if len(s.strays) == 0 {
+	if s.strays.none() {
 		return
 	}
 	e := ev.Entry
-	delete(s.strays, tempName(e))
-	if s.strays[e.Name] {
+	s.strays.spare(tempName(e))
+	if _, stray := s.strays.find(e.Name); stray {
 		info, err := s.dir.Lstat(e.Name)
 		if err != nil || info.Type != manifest.Dir || e.Omitted != "" || j.keeps(e, info) {
-			delete(s.strays, e.Name)
+			s.strays.spare(e.Name)
 		}
 	}
 }
@@ -147,7 +149,8 @@ func (j *job) removeInside(ctx context.Context, parent *dirfs.Dir, path, name st
 		return false, err
 	}
 	defer survey{dir: dir, relock: relock}.close()
-	names, err := dir.Names()
+	var names []string
+	err = dir.EachName(func(name string) { names = append(names, name) })
 	emptied = true
 	for _, name := range names {
 		emptied = j.remove(ctx, dir, path, name) && emptied

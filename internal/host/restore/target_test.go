@@ -4,6 +4,7 @@ package restore
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -111,4 +112,20 @@ func TestPathsLongerThanTheSystemTakes(t *testing.T) {
 	if sum := f.run(); sum.Unchanged != 43 {
 		t.Errorf("a second run did %+v", sum)
 	}
+}
+
+func TestDeleteInAFolderOfManyNames(t *testing.T) {
+	f, all, some := newFixture(t), mt.Tree{}, mt.Tree{}
+	for i := range 2500 {
+		name := fmt.Sprint("/d/", i)
+		if all[name] = mt.File(); i%3 == 0 {
+			some[name] = mt.File()
+		}
+	}
+	f.restore(all)
+	f.opts.Delete, f.opts.Sources = true, []string{"/"}
+	if sum := f.restore(some); sum.Deleted != uint64(len(all)-len(some)) || sum.Files != 0 {
+		t.Errorf("%+v", sum)
+	}
+	f.holds(some)
 }

@@ -32,20 +32,32 @@ type FileID struct{ Device, Inode uint64 }
 // Path returns the path of name, for messages.
 func (d *Dir) Path(name string) string { return filepath.Join(d.path, name) }
 
-// Names lists d, in no order.
-func (d *Dir) Names() ([]string, error) { return d.names(0) }
+// EachName lists d, in no order.
+func (d *Dir) EachName(visit func(name string)) error {
+	f, err := d.OpenFile(".", os.O_RDONLY)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	for err == nil {
+		var names []string
+		names, err = f.Readdirnames(1024)
+		for _, name := range names {
+			visit(name)
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
 
 // Empty reports whether d is known to have nothing in it.
 func (d *Dir) Empty() bool {
-	_, err := d.names(1)
-	return errors.Is(err, io.EOF)
-}
-
-func (d *Dir) names(limit int) ([]string, error) {
 	f, err := d.OpenFile(".", os.O_RDONLY)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		defer f.Close()
+		_, err = f.Readdirnames(1)
 	}
-	defer f.Close()
-	return f.Readdirnames(limit)
+	return errors.Is(err, io.EOF)
 }
