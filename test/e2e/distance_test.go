@@ -17,7 +17,7 @@ import (
 
 // BenchmarkDistantHost reads snapshots of the Go toolchain and of 256 MiB of
 // noise across the standard mesh's worst link: 200 Mbit/s, 250 ms, 0.01% loss.
-// It needs root. CONGESTION chooses the machines' default for TCP.
+// diff compares each restore with its source. It needs root. CONGESTION chooses the machines' default for TCP.
 func BenchmarkDistantHost(b *testing.B) {
 	const mbit = 200
 	network, err := links.New(links.Config{
@@ -35,11 +35,12 @@ func BenchmarkDistantHost(b *testing.B) {
 	kill(w.Sites[1].Nodes...) // or replication would share the link
 
 	w.change(256 << 20)
-	noise := w.save(site)
+	noise, sources := w.save(site)+":"+w.source, map[string]string{"noise": w.source}
 	goroot, err := exec.Command("go", "env", "GOROOT").Output()
 	w.check(err)
 	w.source = strings.TrimSpace(string(goroot))
 	tree := w.save(site) + ":" + w.source
+	sources["tree"] = w.source
 
 	target := filepath.Join(b.TempDir(), "target")
 	for _, c := range [][]string{
@@ -53,7 +54,9 @@ func BenchmarkDistantHost(b *testing.B) {
 			before := network.Counters()[0][1]
 			for b.Loop() {
 				_, err := far.Succeed(w.ctx, site.Command(nil, c[1:]...))
-				b.StopTimer()
+				if b.StopTimer(); err == nil && c[1] == "restore" {
+					err = exec.Command("diff", "-r", sources[c[0]], target).Run()
+				}
 				if err = cmp.Or(err, os.RemoveAll(target)); err != nil {
 					b.Fatal(err)
 				}
