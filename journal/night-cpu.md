@@ -131,11 +131,53 @@ precedes cf4a083. Both tables include other work of the same hours, on the links
 | Mixed | 153; 113–121 | 5.7; 4.0–4.3 | 7.1; 5.8–6.5 |
 | Small files | 31; 28–31 | 1.4; 1.3–1.4 | 2.4; 2.4–3.7 |
 
+## A third round
+
+The profile was flat, so I asked the heap instead. A mixed night at scale 0.5 brings 590 MB, and its nodes allocated **13.2 GB**, pools and all. A
+`sync.Pool` keeps one item where only its own processor finds it, and drops the rest within two collections. A node has six processors, sizes that
+vary, and several collections a second, so half of the requests for a buffer missed, and a segment's workspace with its compressor was built again and again.
+
+| Change | Measured | |
+|---|---|---|
+| Shelves that outlast collections, and lent buffers for bases, uploads, shard reads and relayed segments (5f7c6fe) | 4.2 GB allocated | Kept |
+| A site's own backups get seven of eight contested turns at a processor, and a segment that needs only hashing doesn't queue behind deltas (5f7c6fe) | Not measured apart | Kept |
+| 128 spare bytes for zstd's decoder, not 16 (16b7753) | Its inner loop took 29 ms for 48 MB, not 46 | Kept |
+| A host starts with three compressible uploads, and adds one for each reply (25ede37) | 6.1, 6.5 and 6.4 s against 5.5, 5.9 and 5.9, though on a machine that was busier for the first three. The links filled no sooner | Reverted |
+| Two processors for long computations, not three | 5.8 and 5.2 s against 5.9 and 5.2 | Not committed |
+| Uploads of 8 MiB | Databases at 0.6: the same processor time, and 6% fewer bytes. Mixed: 5.6 and 5.8 s against 5.9 and 5.2 | Not committed |
+| Compression and deltas on threads of `nice` 10, on hosts and nodes | **5.2, 5.4 and 5.1 s against 5.5, 5.9 and 5.9.** In another pair, 6.5 and 5.0 against 5.9 and 5.2 | Not committed |
+
+Times are of the mixed night at seed 3, on 32 cores with nothing else running, but whose host had other guests. Three times in a row are three
+successive nights. The lab's usual night is the first.
+
+The second round had tried the decoder's faster copies and found no gain. It had never reached them: the library wants 32 spare bytes, and
+the profile named `decodeSync_safe` all along.
+
+**Low priority was the one change that filled the links from the first second, and I left it out.** It works by taking processors from other
+*processes*: the lab's hosts and nodes, which at a real site are other machines. There it would shorten no night. And a starved thread holds up its
+whole process at each collection, so a node that shares its machine with anything busy would begin to miss heartbeats.
+
+### The search for deltas
+
+All segments of one mixed night at scale 0.6, encoded again on one core. "Other" is programs, source files, and noise that had a hint.
+
+| Shortest match; every nth byte of a base indexed | Databases, MB | Logs | Other | Processor, s |
+|---|---|---|---|---|
+| 16; 8 | 6.64 | 12.06 | 47.7 | 3.4 |
+| **24; 8** | 6.84 | 11.33 | 47.6 | 3.6 |
+| The same, with zstd's next level for the literals | 6.85 | 11.18 | 47.5 | 4.4 |
+| 40; 16 | 7.37 | 11.19 | 47.8 | 3.1 |
+| 64; 32 | 7.58 | 11.42 | 48.4 | 3.0 |
+| 128; 32 | 7.84 | 14.55 | 49.6 | 2.4 |
+
+Nothing is better on both counts by enough to matter, so nothing changed.
+
 ## What remains
 
-- **Mixed is still bound by processors in its first seconds.** Five sixths of its bytes are incompressible, and the links wait for them. On 14 cores an upload
-  of theirs takes 0.7 to 1.8 s, of which the first index lookup alone takes 0.1 to 0.4 s, and a host keeps only 56 MiB in flight.
-- **Its bytes can't fall to half of restic's.** The incompressible night shows that headers and acknowledgements add 4.2%. So the mixed night's
-  1,080 MB of incompressible copies take 1,125 MB. The rest would have to fit in 110 MB, where `zstd --patch-from` needs 138 MB before headers.
+- **Mixed is bound by processors for its first two seconds, and by its links after that.** While 48 hosts compress, the three links into
+  the farthest site carry 50 to 70% of their rate. They then need the rest of their 3.9 s, and about every other night BBR pauses one for 0.4 s.
+- **Its bytes can't fall to half of restic's by better deltas.** At seed 3 the segments came to 1,231 MB, of which 1,127 were incompressible: the media, and
+  rotated logs that the host had gzipped. Headers, acknowledgements and names add 4.4%. The other 104 MB would have to fit in 79.
 - The small-files night is not bound by processors: its hosts have committed after 1.4 s.
-- In the databases night the largest item is now expanding, five times over: the upload, and the old version at each site.
+- In the databases night the largest items are the hosts' compression, at a sixth of all processor time, and expanding five times over: the upload, and the old version at each site.
+  Storing patches at the first site too would spare the compression, and make most restores three times as slow.

@@ -12,7 +12,7 @@ that should take four and a half.
 | Option | Evidence | |
 |---|---|---|
 | A faster codec | S2 compresses 3.2 times as fast and stores a third more | More writes, for good |
-| Tuning zstd: blocks of 128 KiB, the decoder's unchecked copies | 155 MB of chunks took 0.93–0.97 s to compress before and 0.90–0.95 s after. Expanding took 0.24–0.25 s either way | No gain; not committed |
+| Tuning zstd: blocks of 128 KiB, the decoder's unchecked copies | 155 MB of chunks took 0.93–0.97 s to compress before and 0.90–0.95 s after. Expanding took 0.24–0.25 s either way | No gain; not committed. The copies [were never reached](night-cpu.md#a-third-round) |
 | Keeping the unchanged compressed parts of a base | Not built. With an edit in one row of fifty, parts small enough to survive would compress badly, and all would still be written | |
 | Storing the wire's delta, in chains | Not built. A delta has several bases, so what a read needs fans out with each night | |
 | **Patches on whole chunks only** (e4ce824) | Below | Chosen |
