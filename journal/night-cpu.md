@@ -141,6 +141,7 @@ vary, and several collections a second, so half of the requests for a buffer mis
 |---|---|---|
 | Shelves that outlast collections, and lent buffers for bases, uploads, shard reads and relayed segments (5f7c6fe) | 4.2 GB allocated | Kept |
 | A site's own backups get seven of eight contested turns at a processor, and a segment that needs only hashing doesn't queue behind deltas (5f7c6fe) | Not measured apart | Kept |
+| A host's small write doesn't wait to share a pack with work from other sites | Not measured apart | Kept |
 | 128 spare bytes for zstd's decoder, not 16 (16b7753) | Its inner loop took 29 ms for 48 MB, not 46 | Kept |
 | A host starts with three compressible uploads, and adds one for each reply (25ede37) | 6.1, 6.5 and 6.4 s against 5.5, 5.9 and 5.9, though on a machine that was busier for the first three. The links filled no sooner | Reverted |
 | Two processors for long computations, not three | 5.8 and 5.2 s against 5.9 and 5.2 | Not committed |

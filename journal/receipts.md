@@ -11,11 +11,13 @@ for each, which is 1 GB at the limit of 134 million chunks, and nothing bounded 
 | A temporary Pebble | [30 µs a lookup](collection.md#where-the-marks-live) would be over an hour at the limit |
 | Sorted runs in a file, merged into pages | Chosen, past a million names |
 
-Only the old way and the chosen one were measured (`BenchmarkSentSet` in `internal/front`, 20 million names, on five busy cores, the file in the page cache):
+Only the old way and the chosen one were measured (`BenchmarkPrintSet` in `internal/front`, 20 million names, on five busy cores, the file in the page cache):
 
 | | To add and look up a name | Heap at the end |
 |---|---|---|
 | In memory | 1.0 µs | 194 MB |
 | In a file | 2.1 µs | 11 MB |
 
-Still in proportion: the search of the base for a chunk that has moved remembers every name that it passes.
+The search of the base for a chunk that has moved remembers every name that it passes, and so does the check of a host's reads. It now moves
+each half million names of file data to such a file. Each file adds a read of 2 KiB to the search for a name that is not in memory, which was not timed. Walking the
+whole tree into one file would be simpler, but would halt a large restore for minutes. Still in proportion: the names of manifest nodes.

@@ -16,7 +16,7 @@ func numbered(n int) (name chunk.Name) {
 	return name
 }
 
-func TestASentSetHasWhatWasAddedWhereverItKeepsIt(t *testing.T) {
+func TestAPrintSetHasWhatWasAddedWhereverItKeepsIt(t *testing.T) {
 	dir := t.TempDir()
 	rapid.Check(t, func(t *rapid.T) {
 		const universe = 2000
@@ -46,8 +46,8 @@ func TestASentSetHasWhatWasAddedWhereverItKeepsIt(t *testing.T) {
 	})
 }
 
-// BenchmarkSentSet adds b.N names and looks each up. The largest backup is -benchtime 134217728x.
-func BenchmarkSentSet(b *testing.B) {
+// BenchmarkPrintSet adds b.N names and looks each up. The largest backup is -benchtime 134217728x.
+func BenchmarkPrintSet(b *testing.B) {
 	for name, limit := range map[string]int{"memory": maxSent + 1, "file": printsInMemory} {
 		b.Run(name, func(b *testing.B) {
 			s := newPrintSet(b.TempDir())

@@ -35,3 +35,17 @@ func TestWorkFromHereGoesFirstButStarvesNothing(t *testing.T) {
 		t.Errorf("%d processors are still busy", p.busy)
 	}
 }
+
+func TestAHostsWriteDoesNotLingerForWorkFromAfar(t *testing.T) {
+	var w writer
+	afar, mixed := []*job{{from: Afar}}, []*job{{from: Afar}, {from: Here}}
+	if w.expects(afar) {
+		t.Error("a write waits for nothing")
+	}
+	if w.preparing.afar++; !w.expects(afar) || w.expects(mixed) {
+		t.Error("only what came from afar should wait for more of it")
+	}
+	if w.preparing.here++; !w.expects(mixed) {
+		t.Error("hosts' writes don't share a pack")
+	}
+}

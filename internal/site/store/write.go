@@ -45,7 +45,7 @@ type writer struct {
 	// Blocks and patches never share a pack.
 	blocks, patches lane
 	// preparing counts the calls of Produce that have yet to queue their blocks.
-	preparing int
+	preparing struct{ here, afar int }
 }
 
 // lane is the queue for one kind of pack.
@@ -145,8 +145,12 @@ func (s *Store) enqueue(from Origin, prepare func() ([]block.Block, error)) (cou
 	s.noteBusy()
 	w := &s.writer
 	var jobs []*job
+	preparing := &w.preparing.here
+	if from == Afar {
+		preparing = &w.preparing.afar
+	}
 	w.mu.Lock()
-	w.preparing++
+	*preparing++
 	w.mu.Unlock()
 	defer func() { // also if prepare panics
 		w.mu.Lock()
@@ -158,7 +162,7 @@ func (s *Store) enqueue(from Origin, prepare func() ([]block.Block, error)) (cou
 				w.blocks.queue = append(w.blocks.queue, j)
 			}
 		}
-		w.preparing--
+		*preparing--
 		s.dispatch(&w.blocks)
 		s.dispatch(&w.patches)
 	}()
@@ -225,10 +229,16 @@ func (s *Store) dispatch(w *lane) {
 	}
 }
 
+// expects reports whether writes are being prepared for which those in queue should wait.
+// A host doesn't wait for work from Afar, of which there may be a backlog.
+func (w *writer) expects(queue []*job) bool {
+	return w.preparing.here > 0 || w.preparing.afar > 0 && !slices.ContainsFunc(queue, func(j *job) bool { return j.from == Here })
+}
+
 // lingers reports whether a small pack should wait for more, and if so sets the alarm.
 func (s *Store) lingers(w *lane) bool {
 	left := linger - time.Since(w.queue[0].queued)
-	if s.writer.preparing == 0 || left <= 0 {
+	if !s.writer.expects(w.queue) || left <= 0 {
 		return false
 	}
 	if w.alarm != nil {
