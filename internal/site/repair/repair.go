@@ -2,15 +2,16 @@
 // rebuilds lost shards, empties draining nodes, widens and rebalances packs as
 // the site grows, scrubs, and salvages what is beyond parity.
 //
-// Every node runs the same loop and takes its share of the packs by number. No
-// one coordinates: two nodes that repair the same pack waste some work, since
-// the pack table accepts only the first.
+// Every node runs the same loop and takes its share of the packs by number, and
+// then some of the slower nodes'. No one coordinates: two nodes that repair the
+// same pack waste some work, since the pack table accepts only the first.
 package repair
 
 import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"math"
 	"slices"
 	"sync"
@@ -83,6 +84,8 @@ func (r *Repair) survey(v *roster.View) *survey {
 type chore struct {
 	shape packtable.Shape
 	packs uint64
+	// size is that of an average pack.
+	size uint32
 	plan
 	*progress
 }
@@ -90,8 +93,9 @@ type chore struct {
 // chores returns the work that can be done now, most pressing first.
 func (s *survey) chores() (chores []*chore) {
 	for _, g := range s.groups {
-		if p, ok := s.plan(g.Shape, uint32(g.Bytes/g.Packs)); ok {
-			chores = append(chores, &chore{shape: g.Shape, packs: g.Packs, plan: p})
+		size := uint32(g.Bytes / g.Packs)
+		if p, ok := s.plan(g.Shape, size); ok {
+			chores = append(chores, &chore{shape: g.Shape, packs: g.Packs, size: size, plan: p})
 		}
 	}
 	slices.SortStableFunc(chores, func(a, b *chore) int { return cmp.Compare(a.urgency, b.urgency) })
@@ -119,7 +123,13 @@ func (r *Repair) pass(ctx context.Context) (more bool) {
 		for n < len(chores) && chores[n].urgency == chores[0].urgency && chores[0].urgency != lopsided {
 			n++
 		}
-		more = r.work(ctx, s, r.share(chores[:n], uint64(self), uint64(len(crew))))
+		var tasks []*task
+		r.store.Group.Look(func(table kv.Reader) {
+			tasks = deal{chores: chores[:n], crew: uint64(len(crew)), self: uint64(self), list: func(c *chore, after packtable.Number) iter.Seq[packtable.Number] {
+				return packtable.WithShape(table, c.shape, after)
+			}}.tasks()
+		})
+		more = r.work(ctx, s, tasks)
 		chores = chores[n:]
 	}
 	if !more {

@@ -1,14 +1,9 @@
 package repair
 
 import (
-	"cmp"
 	"context"
-	"math/rand/v2"
-	"slices"
 	"time"
 
-	"meshvault/internal/site/consensus"
-	"meshvault/internal/site/kv"
 	"meshvault/internal/site/packtable"
 	"meshvault/internal/site/roster"
 	"meshvault/internal/site/store"
@@ -33,52 +28,13 @@ const (
 type task struct {
 	*chore
 	number packtable.Number
-	// turn orders the tasks of a pass, from 0 to 1.
+	// turn orders the tasks of a pass.
 	turn   float64
 	weight int64
 
 	mended bool
 	err    error
 	took   time.Duration
-}
-
-// share returns this node's next packs of some chores. It mixes the chores in
-// proportion to their sizes, since each keeps only its own holders busy.
-func (r *Repair) share(chores []*chore, self, crew uint64) (tasks []*task) {
-	var total uint64
-	for _, c := range chores {
-		total += c.packs
-	}
-	r.store.Group.View(func(table kv.Reader, _ consensus.Position) {
-		for _, c := range chores {
-			numbers := c.next(table, self, crew, min(cmp.Or(c.limit, passPacks), int(passPacks*c.packs/total)+1))
-			phase := rand.Float64()
-			for i, n := range numbers {
-				tasks = append(tasks, &task{chore: c, number: n, turn: (float64(i) + phase) / float64(len(numbers))})
-			}
-		}
-	})
-	slices.SortFunc(tasks, func(a, b *task) int { return cmp.Compare(a.turn, b.turn) })
-	return tasks
-}
-
-// next returns up to limit of this node's packs. It goes on after the cursor, so
-// that packs that fail don't keep it from the others, and starts over at the end.
-func (c *chore) next(table kv.Reader, self, crew uint64, limit int) (numbers []packtable.Number) {
-	for n := range packtable.WithShape(table, c.shape, c.cursor) {
-		// Mixed, since the packs of one shape may be every sixth. All releases must agree on this.
-		if n*0x9e3779b97f4a7c15>>32%crew != self {
-			continue
-		}
-		if numbers = append(numbers, n); len(numbers) >= limit {
-			break
-		}
-	}
-	if len(numbers) == 0 && c.cursor > 0 {
-		c.cursor = 0
-		return c.next(table, self, crew, limit)
-	}
-	return numbers
 }
 
 // work starts tasks for passTime, and at least one. If that is not all of them it
