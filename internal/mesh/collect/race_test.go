@@ -167,11 +167,19 @@ func TestRepairMovesAPackAtEveryStep(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, options{})
 	atEveryStep(t, s, func(sc scene, _ step) []*snapshot {
+		s.awaitHealth()
+		old, leader := s.packOf(sc.garbage[0].Name), s.leader()
 		s.destroy(sc.garbage[0].Name, 1)
-		scrubbed, err := s.leader().Repair.Scrub(t.Context())
-		if meshtest.Must(t, err); scrubbed.Bad != 1 {
-			t.Errorf("the scrub found %+v", scrubbed)
+		// A read may find the loss before the scrub does, so it is the table that must know.
+		scrubbed, err := leader.Repair.Scrub(t.Context())
+		meshtest.Must(t, err)
+		if p := leader.Store.Pack(old.Number); p.Shards[0] == old.Shards[0] {
+			t.Errorf("the scrub found %+v, and left %+v", scrubbed, p)
 		}
+		s.Eventually("one new shard", func() bool {
+			p := leader.Store.Pack(old.Number)
+			return p.Find(old.Name(0)) < 0 && len(p.Shape().Holders) == len(old.Shards) && slices.Equal(p.Shards[1:], old.Shards[1:])
+		})
 		return nil
 	})
 }

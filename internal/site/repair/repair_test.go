@@ -10,6 +10,7 @@ import (
 	"meshvault/internal/site/consensus/consensustest"
 	"meshvault/internal/site/packtable"
 	"meshvault/internal/site/repair"
+	"meshvault/internal/site/shard"
 	"meshvault/internal/site/store"
 	"meshvault/internal/site/store/storetest"
 )
@@ -83,6 +84,22 @@ func (s *site) everyPack(match func(*packtable.Pack) bool) bool {
 	return !slices.ContainsFunc(s.Store(0).Packs(0, 1<<20), func(p *packtable.Pack) bool { return !match(p) })
 }
 
+// files returns the paths of the shard files that the table names.
+func (s *site) files() (paths []string) {
+	for _, p := range s.Store(0).Packs(0, 1<<20) {
+		for i := range p.Shards {
+			paths = append(paths, "/shards/"+shard.Path(p.Name(i)))
+		}
+	}
+	return paths
+}
+
+// holdsAny reports whether node i has any of the files. Counting its files would
+// not do: when two nodes repair the same pack, the loser's stay for half a minute.
+func (s *site) holdsAny(i int, paths []string) bool {
+	return slices.ContainsFunc(s.Disk(i).Shards(s.tb), func(path string) bool { return slices.Contains(paths, path) })
+}
+
 func whole(width int) func(*packtable.Pack) bool {
 	return func(p *packtable.Pack) bool { return len(p.Shards) == width && len(p.Shape().Holders) == width }
 }
@@ -149,13 +166,16 @@ func TestTheSiteRegainsTwoSparesWithoutANodeThatStaysAway(t *testing.T) {
 func TestAPackWithNoSpareIsRepairedWithoutWaitingForTheGrace(t *testing.T) {
 	s := start(t, options{nodes: 6, grace: time.Hour})
 	chunks := s.fill(1, 6)
+	s.Eventually("4+2", func() bool { return s.everyPack(whole(6)) })
+	old := s.files()
 	s.Kill(4, 5)
 	s.await("a spare", func(h repair.Health) bool { return h.ExposedPacks == 0 && h.DegradedPacks == 6 })
 	s.Expect(1, store.Durable, chunks)
+	old = append(old, s.files()...)
 	s.Restart(4, 5)
 	s.awaitHealth()
 	s.Eventually("the packs to be widened again, and old shards deleted", func() bool {
-		return s.everyPack(whole(6)) && len(s.Disk(4).Shards(t)) == 6 && len(s.Disk(0).Shards(t)) == 6
+		return s.everyPack(whole(6)) && !s.holdsAny(4, old) && !s.holdsAny(0, old)
 	})
 	s.Expect(4, store.Durable, chunks)
 }
@@ -163,16 +183,18 @@ func TestAPackWithNoSpareIsRepairedWithoutWaitingForTheGrace(t *testing.T) {
 func TestPacksWidenAsTheSiteGrowsAndLeaveADrainingNode(t *testing.T) {
 	s := start(t, options{nodes: 3})
 	chunks := s.fill(1, 8)
+	old := s.files()
 	for range 3 {
 		s.Add()
 		s.Expect(0, store.Durable, chunks)
 	}
 	s.Eventually("4+2", func() bool { return s.everyPack(whole(6)) })
+	old = append(old, s.files()...)
 	leaving := s.Nodes[1]
 	if err := s.Nodes[0].Group.Drain(t.Context(), leaving.Name, true); err != nil {
 		t.Fatal(err)
 	}
-	s.Eventually("the drain", func() bool { return s.repair(0).Drained(leaving.Group.Self().ID) && len(s.Disk(1).Shards(t)) == 0 })
+	s.Eventually("the drain", func() bool { return s.repair(0).Drained(leaving.Group.Self().ID) && !s.holdsAny(1, old) })
 	s.Kill(1, 2)
 	s.Eventually("the nodes to be missed", func() bool { return !s.repair(0).RecentHealth().Nodes[2].Up })
 	s.Expect(5, store.Durable, chunks)
