@@ -59,7 +59,7 @@ func (r *Repair) work(ctx context.Context, s *survey, tasks []*task) (more bool)
 		if begun += t.weight; begun > store.PackSize/2 {
 			if t.urgency != exposed && r.store.Idle() < quietAfter {
 				f.drain()
-				wait.Sleep(ctx, min(restFactor*time.Since(began), passTime))
+				wait.Sleep(ctx, min(restFactor*time.Since(began), blip)) // A lost node makes nothing urgent sooner.
 			}
 			begun, began = 0, time.Now()
 		}
