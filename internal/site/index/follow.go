@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"golang.org/x/sync/errgroup"
 
 	"meshvault/internal/format/pack"
 	"meshvault/internal/site/consensus"
@@ -20,8 +19,6 @@ import (
 const (
 	// A step indexes at most this many packs, or about this many chunks.
 	stepPacks, stepChunks = 256, 1 << 17
-	// trailerReaders is how many trailers a step reads at once.
-	trailerReaders = 16
 
 	retryAfter = 250 * time.Millisecond
 	// These bound how much a crash makes the node read again. Flushing more often
@@ -103,24 +100,21 @@ func (x *Index) nextPacks(after, limit packtable.Number) (packs []*packtable.Pac
 // batchOf gathers the packs' entries in the wanted partitions.
 func (x *Index) batchOf(ctx context.Context, packs []*packtable.Pack, want partition.Set, offered bool) (*pebble.Batch, error) {
 	found := make([]offer, len(packs))
-	var reads errgroup.Group
-	reads.SetLimit(trailerReaders)
+	var unread []*packtable.Pack
+	var places []int
 	for i, p := range packs {
 		if offered {
 			found[i], _ = x.offers.take(p.ID)
 		}
-		if want.Minus(found[i].covers).Empty() {
-			continue
+		if !want.Minus(found[i].covers).Empty() {
+			unread, places = append(unread, p), append(places, i)
 		}
-		reads.Go(func() error {
-			entries, err := x.Entries(ctx, p)
-			if err == nil {
-				found[i], err = parseOffer(Offer(p.ID, entries, want))
-			}
-			return err
-		})
 	}
-	if err := reads.Wait(); err != nil {
+	err := x.Trailers(ctx, unread, func(i int, entries []pack.Entry) (err error) {
+		found[places[i]], err = parseOffer(Offer(unread[i].ID, entries, want))
+		return err
+	})
+	if err != nil {
 		for _, o := range found {
 			if offered && !o.covers.Empty() {
 				x.offers.put(o) // The next try need not read these again.

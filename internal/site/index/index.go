@@ -33,8 +33,8 @@ type Config struct {
 	Client *rpc.Client
 	Mux    *rpc.Mux
 	Roster *roster.Roster
-	// Entries reads a pack's trailer.
-	Entries   func(context.Context, *packtable.Pack) ([]pack.Entry, error)
+	// Trailers reads the trailers of packs.
+	Trailers  func(ctx context.Context, packs []*packtable.Pack, found func(i int, entries []pack.Entry) error) error
 	FS        vfs.FS
 	Dir       string
 	CacheSize int64

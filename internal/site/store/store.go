@@ -108,7 +108,7 @@ func Open(cfg Config) (*Store, error) {
 	})
 	s.Stripes = stripe.New(cfg.Group, cfg.Client, s.Roster, cfg.Secret)
 	s.Index, err = index.Open(index.Config{
-		Group: cfg.Group, Client: cfg.Client, Mux: cfg.Mux, Roster: s.Roster, Entries: s.Stripes.Entries,
+		Group: cfg.Group, Client: cfg.Client, Mux: cfg.Mux, Roster: s.Roster, Trailers: s.Stripes.Trailers,
 		FS: cmp.Or(cfg.IndexFS, cfg.FS), Dir: cfg.FS.PathJoin(cfg.Dir, "index"), CacheSize: cfg.CacheSize - s.nodes.held.Limit, Log: cfg.Log,
 	})
 	if err != nil {

@@ -262,12 +262,3 @@ func (s *Stripes) readThoroughly(ctx context.Context, r *Read) {
 		}
 	}
 }
-
-// Entries reads a pack's trailer.
-func (s *Stripes) Entries(ctx context.Context, p *packtable.Pack) ([]pack.Entry, error) {
-	r := &Read{Pack: p, Frames: []pack.Range{{Offset: p.Trailer, Length: p.Size - p.Trailer}}}
-	if s.ReadFrames(ctx, nil, []*Read{r}); r.Err != nil {
-		return nil, r.Err
-	}
-	return pack.ParseTrailer(r.Contents[0])
-}
