@@ -39,8 +39,8 @@ the whole run. Only the first pair is a clean comparison. Every restore equalled
 ## The commit overtakes its offers
 
 On the small-files night the last offers of a large folder arrive up to half a second after its commit. A check then finds the manifest incomplete, and asks for a
-plan on a cold connection, which took 1.4 s on the longest link. Such nights took 3.6 s, and the others 2.2 to 2.6. A plan is now given up when an offer arrives, and
-not begun if one arrived during the check. The first rule alone missed the offers that were heard and stored within one check.
+plan on a cold connection, which took 1.4 s on the longest link. Such nights took 3.6 s, and the others 2.2 to 2.6. Each round of a fetch now has a context that the
+backup's next offer ends. It begins before the check, since an offer can be heard and stored within one, and it cuts short the wait for offers and the plan.
 
 ## The choice
 

@@ -77,3 +77,61 @@ scheduler's own part.
 
 With links a tenth as fast I tried asking for harder compression from a queue of 2 s in place of 10, and zstd's best level in place of its better one.
 The mixed night's bytes into the farthest site fell by 0.0 and 0.4%, because five sixths of them are incompressible. Neither was kept.
+
+## A heal with no lead
+
+The `exports` night met its target only if the cut healed 8 s before it. The runs below heal as it starts. They are single runs on six shared cores, so
+the links have a quarter of their rates and the data a quarter of its size:
+
+    meshvault-lab night --seed 3 --workload exports --scale 0.25 --rate 0.25 --backlog 4 --cut-for 22s
+
+A quiet night took 5.2 and 5.6 s. The backlog's bound is 17.8 s.
+
+| Build | Fresh, s | Drained, s | |
+|---|---|---|---|
+| dc52415 | 16.5 | 27.2 | The machine was busiest in this run: its last commit came at 6.4 s, and the others' at 1.5 to 2.3 |
+| A heal is noticed in three round trips, offers wait for it, and a lead makes way | 9.1 | 22.1 | |
+| A cut-off site encodes its offers too (ba29713) | 7.8 | 22.4 | |
+| Old replies earn their tenth (fb88c3a, run at a3610e0) | 6.8 | 21.9 | 1.3 and 1.23 times |
+
+| What the logs showed | Change |
+|---|---|
+| Noticing a heal, opening the control connection and opening the data connection took three round trips each, in turn | Bare connection attempts every 0.2 s, for both at once. The first that is accepted is used |
+| Offers made meanwhile were dropped, so a short backup counted as missed | They wait for two seconds |
+| The catalog arrives oldest first, so nearly every night of a dataset was taken for its newest, and fetched against the same old base | An earlier lead returns to the backlog. Each waits 0.5 s for a successor first: without that, 340 checks and plans were begun for nothing |
+| Offers that were not encoded named bases that their bodies would never use, and were passed over by sites that lacked those | A cut-off site works as if it were in contact, at the same cost in processor time |
+| Old segments of 4 MB had over a fifth of the links: the sender limited how many stood in line, and not their share | Two queues, and an old reply goes once nine times its size has passed it |
+
+Keeping idle connections through a cut would spare their slow start, which is most of what is left. It was not built: it would work for the lab's
+half minute, and no firewall remembers a connection for twelve nights.
+
+### The mixed fleet
+
+Tonight's media snapshots hold 13 nights of media. At `--scale 0.25` that is 10.6 s of the farthest site's links, or 4.2 times a quiet night, whatever the order.
+The other hosts' snapshots need all their changes since the cut too, and can't be asked for before their commit, the catalog and a plan have come.
+
+These ran at `--scale 0.0625 --rate 0.25 --backlog 12`, where the processors are the limit for the first seconds. The bound is 12.1 s, and a quiet night took 3.5 and 3.8 s.
+
+| Build | Median | Last but for media | Last | Drained | WAN, MB |
+|---|---|---|---|---|---|
+| dc52415 | 18.8 | 21.2 | 21.2 | 22.2 | 500 |
+| The changes above, and large plans behind small ones (a3610e0) | 9.5 | 12.3 | 19.2 | 22.5 | 484 |
+| An earlier lead goes on until its successor has work, to leave no gap (e5116d3) | 10.0 | 14.8 | 18.2 | 21.7 | 484 |
+| That, and small snapshots fetch again what old segments have claimed (0d18b2b) | 11.9 | 20.5 | 20.5 | 22.5 | 507 |
+
+The last two were reverted, but for wider last steps. An old segment that is under way keeps its tenth even when a fresh snapshot comes to need it, so the longer a former
+lead runs, the more its successor waits. The drain did not improve, and misses its target: 2.5 s go before the links are full, 13 s on the bytes, and 3 to 4 s on the history of the
+largest datasets, whose steps follow one another after the links have emptied.
+
+## A window that starved its link
+
+On machines of two cores a link ran at half its rate. A fetch took 1.0 s there, mostly at busy nodes, and the window held 0.81 s of work. Each sample
+then showed 0.8 of the rate, which shrank the window again. At a round trip of 2 ms the same left 20 MB/s of 300.
+
+| Option | |
+|---|---|
+| Size the window by the time that fetches take | That time includes the window's own queue, so it would grow without end |
+| A floor of 0.8 s (ba29713) | Cures short links only. Kept |
+| The sender says when a segment found nothing ahead of it, and that stretches the window (a3610e0) | In simulation 0.95 of a link with fetches of 1.1 s. Kept |
+
+With a backlog the link never looked idle, since old segments filled every gap, and they had about 28% of it. Now only fresh ones count as being ahead of a fresh one (e372111).

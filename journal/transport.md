@@ -95,3 +95,37 @@ while idle, and a night's first ten seconds are whole. Rotating among three conn
 each would have to find the rate while another drains, and it would cheat other traffic of the measurement that BBR relies on.
 
 Warming new connections with padding was dropped again. It sends 300 MB over the mesh after each restart or cut, to gain a second once.
+
+## A start-up that never ends
+
+On separate machines, connections were still in BBR's start-up after 5 GB, and sent 10 to 13% of their bytes again. BBR leaves it after three round trips without
+growth, but counts none in which the sender ran dry. A busy node can't feed bursts at 2.9 times the link's rate, so it runs dry in every one.
+
+The sender now applies that rule itself: if the rate has stopped growing and over 4% is lost, it caps the socket at 1.05 times the rate. Data then backs up, BBR
+leaves the start-up, and the cap is lifted. It needs no privilege. Losses alone don't set it off, or a lossy path would be held at the rate of its first megabytes.
+
+| | Before | After (fb88c3a) |
+|---|---|---|
+| Packets that overflowed on three nights: `incompressible`, `--scale 0.4 --nodes 3`, six cores | 4.9, 9.5, 4.0% | 0.8, 0.4, 0.0% |
+| Those nights, s. Processors were the limit, and others' load varied | 6.9, 5.9, 8.8 | 9.3, 6.8, 7.6 |
+| Bytes sent again on separate machines | 10 to 13% | 1.5 to 3.6% |
+
+So it saves packets. That it saves time has not been shown.
+
+## Without root
+
+Nodes without `CAP_NET_ADMIN`, and with the default buffers, on one link of 600 Mbit/s and 80 ms: `--workload incompressible --scale 0.6 --rate 0.6 --sites 2 --nodes 3`.
+The bound is 8 s. Longer links at their full rates were not measured.
+
+| Three nights | Seconds | Packets that overflowed |
+|---|---|---|
+| Root, one connection | 9.1, 9.6, 9.2 | 0.9, 0.0, 0.0% |
+| Unprivileged, several | 9.7, 9.0, 9.0 | 13.6, 10.0, 7.8% |
+
+## A cancelled call's connection
+
+Inside a site a call is cancelled by closing its connection, and the next call pays for a handshake. Calls that lose a race against another node are cancelled
+most when the site is busiest. Their replies are now awaited for a second and thrown away, so the handler also learns of a cancellation a second later.
+
+With 32 nodes and 200 hosts on two cores, cancellations closed about 800 connections in place of 2,200, but dials only fell from 12,400 to 11,400, and neither night finished. Most closings
+there are calls that time out, which this leaves alone. With 40 nodes on six cores, cancellations had caused only 3% of the dials.

@@ -25,6 +25,8 @@ const (
 	rumourCount = 1 << 17
 	tickEvery   = 20 * time.Millisecond
 	sweepEvery  = time.Second
+	// largeSite is the number of live nodes from which the leader only directs.
+	largeSite = 8
 	// inline is the name of the link by which bodies that came with their offers are queued.
 	inline = ""
 )
@@ -198,10 +200,19 @@ func (d *director) keepServed(links map[string]bool) {
 
 // anyNode returns one of the site's live nodes.
 func (r *Replicator) anyNode(spread int) consensus.Member {
-	if live := r.Group.Live(); len(live) > 0 {
+	leader, _ := r.Group.Leader()
+	if live := workers(r.Group.Live(), leader); len(live) > 0 {
 		return live[spread%len(live)]
 	}
 	return r.Group.Self()
+}
+
+// workers leaves out the leader if the site can spare it. One that is too busy to be heard loses the lead, and all its queue.
+func workers(live []consensus.Member, leader consensus.Member) []consensus.Member {
+	if len(live) < largeSite {
+		return live
+	}
+	return slices.DeleteFunc(live, func(m consensus.Member) bool { return m.ID == leader.ID })
 }
 
 // spreadOf turns a hash into a small number that every site agrees on.

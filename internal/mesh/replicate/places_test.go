@@ -1,6 +1,10 @@
 package replicate
 
-import "testing"
+import (
+	"testing"
+
+	"meshvault/internal/site/consensus"
+)
 
 func TestASiteWithANodeForEachLinkGivesThemDifferentGateways(t *testing.T) {
 	for n := 2; n <= 8; n++ {
@@ -17,6 +21,18 @@ func TestASiteWithANodeForEachLinkGivesThemDifferentGateways(t *testing.T) {
 				}
 				taken[place%nodes] = true
 			}
+		}
+	}
+}
+
+func TestOnlyALargeSiteSparesItsLeader(t *testing.T) {
+	for nodes, first := range map[int]uint64{1: 1, largeSite - 1: 1, largeSite: 2} {
+		var live []consensus.Member
+		for id := range uint64(nodes) {
+			live = append(live, consensus.Member{ID: id + 1})
+		}
+		if got := workers(live, live[0]); got[0].ID != first || len(got) != nodes+1-int(first) {
+			t.Errorf("of %d nodes, %v work", nodes, got)
 		}
 	}
 }
