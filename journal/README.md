@@ -26,6 +26,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [catalog](catalog.md) | The sites' logs, their order, and how they are shortened |
 | [negotiation](negotiation.md) | How a site finds out what it lacks |
 | [offers](offers.md) | Sending chunks before the backup has committed |
+| [bases](bases.md) | What each way of finding a delta's base earns |
 | [scheduling](scheduling.md) | Which segment goes over which link |
 | [transport](transport.md) | Filling a long link quickly, and finishing it cleanly |
 | [cross-site-expiry](cross-site-expiry.md) | Freeing a snapshot with no timer |

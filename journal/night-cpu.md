@@ -179,6 +179,8 @@ Nothing is better on both counts by enough to matter, so nothing changed.
   the farthest site carry 50 to 70% of their rate. They then need the rest of their 3.9 s, and about every other night BBR pauses one for 0.4 s.
 - **Its bytes can't fall to half of restic's by better deltas.** At seed 3 the segments came to 1,231 MB, of which 1,127 were incompressible: the media, and
   rotated logs that the host had gzipped. Headers, acknowledgements and names add 4.4%. The other 104 MB would have to fit in 79.
+- On [separate machines](separate-machines.md) of two cores, a site that was saturated by uploads sent less during them after this round than before. The links' gateways had also moved
+  to other machines, and the two causes were not told apart.
 - The small-files night is not bound by processors: its hosts have committed after 1.4 s.
 - In the databases night the largest items are the hosts' compression, at a sixth of all processor time, and expanding five times over: the upload, and the old version at each site.
   Storing patches at the first site too would spare the compression, and make most restores three times as slow.

@@ -1,0 +1,26 @@
+# Finding a delta's base
+
+A delta is only as good as the old bytes that it is given. The host names them: it chooses an old file for each file that it reads, and
+then the chunks of that file which each new chunk overlaps. The question was how much each way of choosing the file earns.
+
+## Whole nights
+
+5f73308 with `Likeness.Match` cut short after each rule, at seed 3 and scale 0.5, one run each. Every restore equalled its source. The machine was
+busy, so only bytes are given. Chunks that a site already has are never sent, whatever the rule, and manifest nodes were deltas throughout.
+
+| The old file is | Mixed: WAN; stored, MB | Databases | Small files |
+|---|---|---|---|
+| None: no deltas | 1,076; 2,143 | 1,225; 2,364 | 59.6; 136 |
+| The one with the same path | 837; 1,911 | 606; 1,523 | 53.4; 138 |
+| Or one with the same content, first chunk boundary or inode | 652; 1,581 | 124; 850 | 53.1; 138 |
+| **Or the nearest name in the same series** | **650; 1,607** | **105; 822** | **52.8; 138** |
+| The true old version, by `zstd --patch-from`, without headers | 610 | 89 | 59.6 |
+
+I expected names to matter most, since a dump has a new date each night. But most dumps also keep their first chunk boundary, so that cheaper
+rule finds them, as it does rotated logs. Names still take 15% off the databases, for the dumps whose first boundary moved.
+
+## Not built
+
+An index of sketches would find a base anywhere in the site, under any name and on any host. It would cost every chunk more index entries and every new
+chunk more lookups. Headers take 4% of the WAN figures, so on these nights the rules are within 2% and 13% of a tool that is told the true old version.
+What the lab lacks is a file that resembles only another host's, or one whose name and start both change. Those get no base today.
