@@ -153,7 +153,7 @@ func (s *Sweep) follow(w *walkAhead, at *stop) (foreseen []string) {
 		foreseen = append(foreseen, path.Base(at.path))
 	}
 	// Room is announced in large steps, or the requests would be tiny.
-	if s.inOrder = 0; w.lead <= s.limit()-min(s.limit()/2, batchBytes) {
+	if s.inOrder = 0; w.lead <= s.limit()-min(s.limit()/2, 4*batchBytes) {
 		wait.Wake(w.room)
 	}
 	return foreseen
@@ -235,7 +235,7 @@ func (s *Sweep) run(ctx context.Context, w *walkAhead, from string) {
 				names, size = append(names, x.Name), size+x.Size
 			}
 		}
-		if size >= batchBytes/2 || len(names) >= batchEvents/4 {
+		if size >= batchBytes || len(names) >= batchEvents/2 {
 			flush()
 		}
 		if ev.Kind != manifest.Enter || ev.Entry.Type != s.Type || onTheWay(ev.Path) {

@@ -7,32 +7,45 @@ import (
 	"sync"
 
 	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/manifest"
 )
 
-// Cache keeps the chunks that were used last, and fetches a chunk only once
-// when several readers want it together. It is safe for concurrent use.
+// Cache keeps chunks, and fetches one only once when several readers want it
+// together. It is safe for concurrent use.
+//
+// Three kinds have a share each, so that what has been read never pushes out what
+// was fetched ahead and still waits, and neither pushes out the manifest.
 type Cache struct {
 	mu      sync.Mutex
 	entries map[chunk.Name]*entry
-	// used holds the fetched entries, the most recently used first.
-	used list.List
-	// room is the limit less the cost of those entries.
+	// File data is waiting until it is asked for a second time, and then read.
+	waiting, read, nodes queue
+}
+
+// queue holds fetched entries, the last to leave first.
+type queue struct {
+	list.List
+	// room is its limit less the cost of those entries.
 	room int
 }
 
 type entry struct {
 	name chunk.Name
 	// data and err are set before done is closed.
-	done  chan struct{}
-	data  []byte
-	err   error
+	done chan struct{}
+	data []byte
+	err  error
+	// queue is nil until then.
+	queue *queue
 	place *list.Element
 }
 
 func (e *entry) cost() int { return len(e.data) + 256 }
 
 // NewCache returns a cache of about limit bytes.
-func NewCache(limit int) *Cache { return &Cache{entries: map[chunk.Name]*entry{}, room: limit} }
+func NewCache(limit int) *Cache {
+	return &Cache{entries: map[chunk.Name]*entry{}, waiting: queue{room: limit * 5 / 8}, read: queue{room: limit / 4}, nodes: queue{room: limit / 8}}
+}
 
 // Over returns a source that reads src through the cache. A fetch outlives the
 // reader that began it, since others may wait for it, but not lifetime.
@@ -72,8 +85,10 @@ func (c *Cache) claim(names []chunk.Name) (entries, fresh []*entry) {
 		if e == nil {
 			e = &entry{name: name, done: make(chan struct{})}
 			c.entries[name], fresh = e, append(fresh, e)
-		} else if e.place != nil {
-			c.used.MoveToFront(e.place)
+		} else if e.queue == &c.nodes {
+			c.put(e, &c.nodes)
+		} else if e.queue != nil {
+			c.put(e, &c.read)
 		}
 		entries = append(entries, e)
 	}
@@ -99,11 +114,28 @@ func (c *Cache) fill(ctx context.Context, src chunk.Source, fresh []*entry) {
 			delete(c.entries, e.name)
 			continue
 		}
-		e.place = c.used.PushFront(e)
-		for c.room -= e.cost(); c.room < 0; {
-			oldest := c.used.Remove(c.used.Back()).(*entry)
-			delete(c.entries, oldest.name)
-			c.room += oldest.cost()
+		if manifest.LooksLikeNode(e.data) {
+			c.put(e, &c.nodes)
+		} else {
+			c.put(e, &c.waiting)
 		}
 	}
+}
+
+// put makes e the last to leave q.
+func (c *Cache) put(e *entry, q *queue) {
+	if e.queue != nil {
+		e.leave()
+	}
+	e.queue, e.place = q, q.PushFront(e)
+	for q.room -= e.cost(); q.room < 0; {
+		oldest := q.Back().Value.(*entry)
+		oldest.leave()
+		delete(c.entries, oldest.name)
+	}
+}
+
+func (e *entry) leave() {
+	e.queue.Remove(e.place)
+	e.queue.room += e.cost()
 }

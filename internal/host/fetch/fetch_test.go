@@ -61,7 +61,7 @@ func TestSites(t *testing.T) {
 func TestCacheFetchesOnceAndStaysWithinItsLimit(t *testing.T) {
 	store, names := chunks(20)
 	counter := &manifesttest.Counter{Source: store}
-	cache := NewCache(10 * 1000)
+	cache := NewCache(40 * 1000) // Ten fit in the share of those that have been read.
 	get := func(src chunk.Source, names []chunk.Name) error {
 		_, err := cache.Over(t.Context(), src).Get(t.Context(), names)
 		return err
@@ -80,8 +80,25 @@ func TestCacheFetchesOnceAndStaysWithinItsLimit(t *testing.T) {
 	if wg.Wait(); len(counter.Names) != 10 {
 		t.Errorf("fetched %d chunks", len(counter.Names))
 	}
-	err := errors.Join(get(counter, names[:1]), get(counter, names[10:19]), get(counter, names[:2]))
+	err := errors.Join(get(counter, names[:10]), get(counter, names[:1]), get(counter, names[10:19]), get(counter, names[10:19]), get(counter, names[:2]))
 	if err != nil || len(counter.Names) != 20 || counter.Names[19] != names[1] {
 		t.Errorf("fetched %d chunks, %v", len(counter.Names), err)
+	}
+}
+
+func TestWhatIsReadPushesOutNeitherWhatWaitsNorTheManifest(t *testing.T) {
+	store, names := chunks(200)
+	kept := append(slices.Clone(names[:20]), manifesttest.Tree{"/f": manifesttest.File()}.Build(store))
+	counter := &manifesttest.Counter{Source: store}
+	src := NewCache(40*1000).Over(t.Context(), counter)
+	_, err := src.Get(t.Context(), kept)
+	for name := range slices.Chunk(names[20:], 1) {
+		for range 2 { // ahead, and then for the reader
+			_, failure := src.Get(t.Context(), name)
+			err = errors.Join(err, failure)
+		}
+	}
+	if _, failure := src.Get(t.Context(), kept); errors.Join(err, failure) != nil || len(counter.Names) != len(names)+1 {
+		t.Errorf("fetched %d chunks, %v", len(counter.Names), errors.Join(err, failure))
 	}
 }
