@@ -82,12 +82,13 @@ func (c *Cache) claim(names []chunk.Name) (entries, fresh []*entry) {
 	defer c.mu.Unlock()
 	for _, name := range names {
 		e := c.entries[name]
-		if e == nil {
+		switch {
+		case e == nil:
 			e = &entry{name: name, done: make(chan struct{})}
 			c.entries[name], fresh = e, append(fresh, e)
-		} else if e.queue == &c.nodes {
+		case e.queue == &c.nodes:
 			c.put(e, &c.nodes)
-		} else if e.queue != nil {
+		case e.queue != nil:
 			c.put(e, &c.read)
 		}
 		entries = append(entries, e)
