@@ -22,6 +22,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [admission](admission.md) | Letting 3,000 hosts in at once |
 | [receipts](receipts.md) | Checking a commit's receipts in bounded memory |
 | [collection](collection.md) | Marks that fit, and a walk that can stop anywhere |
+| [small-packs](small-packs.md) | Merging packs after the night, and a table of 12 million |
 | **Between sites** | |
 | [catalog](catalog.md) | The sites' logs, their order, and how they are shortened |
 | [negotiation](negotiation.md) | How a site finds out what it lacks |

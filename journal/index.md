@@ -89,8 +89,46 @@ A deep level 0 is affordable only because the filters keep most lookups out of i
 to ten (or 4,096 packs) for the same reason: at Halvard's real pace a minute's flush is about a megabyte.
 Filters first had 10 to 20 bits a name. Their 1% of mistakes was most of what lookups still cost, so they now have 16 to 32.
 
-On the shared machine the same small night took from 6.9 to 11.5 s, which hid any ratio, so the figures in docs/scale.md
-come from six separate virtual machines. They show no growth to 3 million names, and 1.56 times from 0.9 to 9 million,
+On the shared machine the same small night took from 6.9 to 11.5 s, which hid any ratio, so the next figures
+came from six separate virtual machines. They show no growth to 3 million names, and 1.56 times from 0.9 to 9 million,
 where it was 2.07. **So the aim is still missed.** In a profile, compaction went from 1.0 to 3.5 s a night between
 2 and 14 million names, and database lookups from 0.2 to 0.8 s. A sorted index pays a logarithm for inserts. One that never
 merges would not, but would need a filter for each run to find old names, which is more memory than a node has.
+
+## Merging runs only when it pays
+
+A profile of 104 nights of tiny chunks confirmed the blame, and added a second cause. Between 1 and 25 million names compaction went from
+nothing to 21% of the nodes' CPU, building filters again to 3% to 5%, and lookups stayed under 3%. Both come in bursts, so a mean of two to five nights says little.
+
+One index by itself (`BenchmarkGrowth`; the first four rows are 9efe943), for the entries from 9 to 27 million. Three crowded cores, so trust the bytes more than the times:
+
+| Option | Bytes written an entry | CPU an entry | Finding an old name | Runs | Disk | Also |
+|---|---|---|---|---|---|---|
+| Merge at 16 runs | 195 | 5.3 µs | 29 µs | 18 | 1.35 GB | |
+| Merge at 64, onto a base of 4 GiB | 81 | 3.4 µs | 39 µs | 46 | 1.42 GB | |
+| Memtables of 128 MiB | 69 | 4.8 µs | 42 µs | 14 | 1.42 GB | 288 MiB more memory |
+| Never merge | 54 | 3.7 µs | 60 µs | 70 | 1.48 GB | The only flat one. Halvard would have 2,000 runs a node. |
+| **At 64, or when lookups have paid for it** (667de2c) | 107 | 3.7 µs | 33 µs | 23 | 1.40 GB | |
+
+What inserts save, lookups pay, and one collection looks up 2.7 billion names where a night inserts 50 million. So no fixed threshold is right, and the
+index now counts the lookups that reach the database and merges once they have lost what a merge costs.
+
+**On whole nodes with tiny chunks that gained nothing.** Old and new ran at once on the same cores:
+
+| Node CPU for a night, at | 1 million | 3 million | 10 million | 25 million | Largest node |
+|---|---|---|---|---|---|
+| Before | 6.8 s | 8.5 s | 9.8 s | 11.3 s | 1.30 GB |
+| After | 6.4 s | 7.3 s | 10.3 s | 11.2 s | 1.42 GB |
+
+At 25 million compaction fell from 21% to 14%, but filters rose from 3% to 6%, since their scans cross more runs. The gate's CPU, which should be
+constant, rose by a fifth in both runs, so some of the growth may be the machine's. I had expected about 1.1 times.
+
+It stays because tiny chunks hide the worse case. They fill each memtable. Real ones reach the limit of 4,096 packs after some 40,000 entries a node, so runs are a
+ninth the size, and each merge still rewrites the level below. With a flush that often, and no lookups:
+
+| Bytes written and CPU an entry, up to | 1 million | 3 million | 9 million | 27 million |
+|---|---|---|---|---|
+| Merge at 16 runs | 85, 2.5 µs | 199, 4.6 µs | 486, 6.8 µs | 1,095, 17.3 µs |
+| At 64 | 53, 2.2 µs | 119, 3.8 µs | 161, 3.5 µs | 339, 6.7 µs |
+
+**The aim is still missed.** Not tried: flushing less often, which lengthens the recovery from a crash, and filters that grow fourfold, which take twice the memory.
