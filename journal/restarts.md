@@ -98,6 +98,19 @@ in 11 s. Idle, a node held 64 MB and used 0.12 of a core. Every node probes and 
 the total grows with the square of the size. That is nothing on separate machines, and I left it. Having the leader
 probe and pass on its verdicts would remove it, but a node would then no longer know whom *it* can reach.
 
+## A leader that is only busy
+
+On two-core machines a leader sat at 95% to 99% for 12 s of a night without faults. Its followers stood nine times, the ninth
+won, 540 segments were cancelled, and the night took 43.9 s instead of 39. Every other night there had one to four attempts.
+
+| Option | |
+|---|---|
+| A longer timeout | Slows every real failover |
+| Give the leader no uploads | Costs a twelfth of a site's ingest, or a sixth. In sites of eight or more it does get no replication work. |
+| **Slow the election clock fourfold while the leader answers probes** | A dead or paused leader fails its probes, so those failovers are as quick as before. One that answers but has stopped sending is replaced after 3 to 6 s. |
+
+Only the third was built. It helps only while probes are answered within a second.
+
 ## Not explained
 
 With six nodes and a killed leader, the worst of ten faults cost a host 3.0 s, against a median of 0.5 s. The load

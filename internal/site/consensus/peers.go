@@ -240,6 +240,19 @@ func (p *peers) lost(m Member) bool {
 	return w != nil && (w.failed || w.late() || w.last.Run != 0 && w.last.Run != m.Run)
 }
 
+// ticks returns how far a follower's election clock moves at a beat. A leader that
+// answers but is late with its heartbeats is only busy, and its successor would
+// have to begin its work again. If it can't reach a majority, it steps down itself.
+func (p *peers) ticks(leader Member, beat int) int {
+	if p.lost(leader) {
+		return hurry
+	}
+	if h, up := p.at(leader.Addr); up && h.Stage.Leads && beat%hurry != 0 {
+		return 0
+	}
+	return 1
+}
+
 // absence returns how long an address has not answered.
 func (p *peers) absence(addr string) time.Duration {
 	p.mu.RLock()

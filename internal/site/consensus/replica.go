@@ -17,7 +17,8 @@ const (
 	heartbeatTicks = 2
 	electionTicks  = 16 // a follower stands after 0.8 to 1.6 s of silence
 	// hurry is how much faster time passes for a follower whose leader fails its
-	// probes. Heartbeats that still arrive are enough to hold off an election.
+	// probes. Heartbeats that still arrive are enough to hold off an election. Time
+	// passes as much slower while the leader answers them, and says that it leads.
 	hurry = 4
 	// leaderSilence is when a learner, which never stands, gives up on its leader.
 	leaderSilence = 2 * electionTicks * tick
@@ -204,15 +205,15 @@ func (r *replica) updateRole() {
 func (r *replica) keepTime() {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
-	for {
+	for beat := 0; ; beat++ {
 		select {
 		case <-r.ctx.Done():
 			return
 		case <-ticker.C:
 		}
 		ticks, behind := 1, false
-		if m, ok := r.g.roster().byRun(r.lead.Load()); ok && m.Run != r.id && r.g.peers.lost(m) {
-			ticks = hurry
+		if m, ok := r.g.roster().byRun(r.lead.Load()); ok && m.Run != r.id {
+			ticks = r.g.peers.ticks(m, beat)
 		}
 		r.do(func() {
 			for range ticks {
