@@ -15,6 +15,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [restore-pipeline](restore-pipeline.md) | Restoring quickly, with no file that only looks whole |
 | **Inside a site** | |
 | [site-layout](site-layout.md) | Packs, shards and repair |
+| [rebuild](rebuild.md) | Rebuilding a lost node from all the others, and what linear can mean |
 | [patches](patches.md) | Storing a delta without a chain, and keeping its bases alive |
 | [inherited-damage](inherited-damage.md) | Keeping rot out of the next snapshot without reading the store |
 | [index](index.md) | An index that is derived and unsynced, yet can say "absent" |

@@ -45,7 +45,7 @@ I reverted it. The machines were mostly idle both times.
 
 My explanation, which I have not tested, is the sources. Packs lie on ten neighbours, to keep the number of shapes small. Nine tenths of a
 node's packs are then also on its nearest neighbour, which must be read for about as many bytes as were lost. Both limits would have to go, and the
-second means scattered placement: more shapes for every survey, and more sets of three nodes whose loss loses data.
+second means scattered placement: more shapes for every survey, and more sets of three nodes whose loss loses data. [That was half of it](rebuild.md).
 
 ## Other things seen
 
