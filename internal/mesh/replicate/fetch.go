@@ -17,6 +17,13 @@ import (
 // nearlyAll reports whether part is so much of whole that the difference is not worth a segment of its own.
 func nearlyAll(part, whole int) bool { return part*8 >= whole*7 }
 
+// gainsLittle reports whether an offered segment would cost little more without its bases,
+// as when only its manifest nodes are deltas. That is sooner had than a plan.
+func (w want) gainsLittle() bool {
+	const usualChunk = 64 << 10
+	return len(w.Segment.Names)*usualChunk <= 2*(w.Size+usualChunk)
+}
+
 // fetch brings what the site lacks of one segment into this node's memory.
 func (r *Replicator) fetch(ctx context.Context, o *fetchOrder) (*fetchResult, error) {
 	whole := o.Segment
@@ -40,7 +47,7 @@ func (r *Replicator) fetch(ctx context.Context, o *fetchOrder) (*fetchResult, er
 	switch {
 	case len(s.Names) == 0:
 		return &fetchResult{}, nil
-	case o.Offered && !nearlyAll(len(s.Bases), len(whole.Bases)):
+	case o.Offered && !nearlyAll(len(s.Bases), len(whole.Bases)) && !o.gainsLittle():
 		return &fetchResult{}, nil // this site is behind, and a plan will find bases that it has
 	case allBases && (o.Body != nil || nearlyAll(len(s.Names), len(whole.Names))):
 		s = whole

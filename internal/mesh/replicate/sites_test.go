@@ -263,3 +263,19 @@ func (c *triesSinceCheck) Write(line []byte) (int, error) {
 	}
 	return len(line), nil
 }
+
+func TestAnOfferThatIsMostlyWholeChunksIsTakenWithoutItsBases(t *testing.T) {
+	_, sites := start(t, 2)
+	a, b := sites[0], sites[1]
+	old := noise(1, 1)
+	a.Upload(ofHost("h", old))
+	chunks := append(storetest.Chunks(2, 8, 64<<10), chunk.New([]byte(edited(old).Parts[0].(string))))
+	meshtest.Must(t, a.Lead().Store.Write(t.Context(), block.Build(chunks)))
+	b.Eventually("the offered chunks", func() bool {
+		like := map[chunk.Name][]chunk.Name{chunks[8].Name: {chunk.Sum([]byte(old.Parts[0].(string)))}}
+		a.Lead().Replicator.Offer(t.Context(), record.NewKey(), block.Build(chunks), like)
+		time.Sleep(100 * time.Millisecond)
+		found, err := b.Lead().Store.Get(t.Context(), storetest.Names(chunks))
+		return err == nil && found[0] != nil && found[8] != nil
+	})
+}
