@@ -2,8 +2,7 @@
 
 The 358 files that changed between 044eaa8 and dc52415 had been reviewed piece by piece, and never together. The review
 asked whether anything is written twice, whether the folders show the way of the data, and whether anything can lose data
-or give a wrong answer. It read the product but for `trust`, `host/filter` and the building half of `format/manifest`.
-It did not read `lab`, nor most tests.
+or give a wrong answer. It read nearly all of the product. It did not read `lab`, nor most tests.
 
 ## The tools found little
 
@@ -53,3 +52,18 @@ all that any version has written. Comparing manifests took 344 to 467 ms before 
 
 Every link, flag, command, test name and commit in the manual and this journal was checked by script against the tree and
 the binary, and the pages for users and operators were read beside the code. Nothing was stale.
+
+## The changes since
+
+The commits to the product that followed dc52415 were read as they landed. None had a bug that the reading could find. These took the most care:
+
+| Change | What could have gone wrong, and why it doesn't |
+|---|---|
+| Lent buffers (5f7c6fe, 97cba58) | A buffer that is used again too soon would store wrong bytes under a right name. A failed upload's write reads only encoded bytes, which are not given back. A failed unpacking or repair gives nothing back. The loser of a hedged read can only leak its buffer |
+| The census (3fe86dc) | It assumes that a node holds one good shard of a pack. The pack table refuses any other layout |
+| A cancelled call's connection (d317f11) | A late reply could answer the next call. The connection is used again only once that reply has been read to its end |
+| Hashes in place of names for `--delete` (130b8d1) | A collision spares a file, and never deletes one |
+| A slower election clock (bc9a4cf) | No read rests on a lease, and a leader whose disk hangs stops saying that it leads |
+
+Three tests are looser than they were. A buffer may be 2.5 times the size asked for, not 1.25, as 5f7c6fe intends. Two tests of
+repair look for the files that the table once named, where they counted all files (70b5a49), so they would miss an orphan that stays.

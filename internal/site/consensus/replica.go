@@ -20,7 +20,7 @@ const (
 	// probes. Heartbeats that still arrive are enough to hold off an election. Time
 	// passes as much slower while the leader answers them, and says that it leads.
 	hurry = 4
-	// leaderSilence is when a learner, which never stands, gives up on its leader.
+	// leaderSilence is when a node that has not stood for election counts as having no leader.
 	leaderSilence = 2 * electionTicks * tick
 
 	// maxLag is how long after the others a node may sync an entry and stay ready.
