@@ -77,6 +77,13 @@ The restore gained less than I expected, and is still twice the bytes' time: 0.7
 has come, about 0.6 s of slow start, and 0.25 s to end the pin. Not waiting for that last reply might leave the pin until its lease runs out. Starting on files
 before the whole manifest is there has not been tried.
 
+**The manifest's 1.2 s were not the network's.** Its 48 parts arrived 25 ms apart, and a log on the nodes showed why: a node admits two such requests at a
+time, so sixteen parts never shared one walk and cost eight in a row. The walk is now kept. On four cores at a load of about 180, the last part came after 1.7 s instead of
+2.5 and 3.1 s, and the restore took 7.0 and 6.8 s instead of 7.8 and 8.5 s. With fewer others on those cores it took 5.9 to 6.3 s, so **it is still twice the bytes' time**.
+
+The same log showed the first 48 reads ending together, and the link idle for a round trip after them. Letting the first 24 batches grow by steps should have spread
+them out. It gave 6.0 and 7.0 s against 6.0 and 6.3 s for the tree, and 14.9 and 17.7 s against 15.3 and 15.3 s for noise, and was not committed.
+
 ## Through a mount
 
 Each file was fetched when it was opened, and the site cut it out of a block that holds hundreds. The Go toolchain, 15,000 files, on five
@@ -130,12 +137,55 @@ The peak is mostly the collector's allowance. Four snapshots read at once reache
 The differences are within the noise. In one run of 24 s, reads waited about 5 s for chunks and `tar` itself computed for 6 s. The rest is presumably
 the two processes waking each other. In one large folder each file also costs a lookup that decodes its node again.
 
+**Counting the kernel's messages did help.** The row without open and release had only swapped one trip for another, since each file still cost a read. Now there is no
+open, and a read hands the kernel the files that follow, as many as the reader has taken without leaving one out. A reader of every tenth file gets none. An omitted file shows a size of
+one byte, so that reading it fails. That halved the trips but gained only a quarter, and the nodes still used 19 to 25 s of processor time where `dump` costs them 5 s.
+A count of requests by caller found 5,500 for chunks that had been fetched already: in one list of recent use, what had been read pushed out what was waiting.
+`tar` of 66,540 files, 882 MiB, from three nodes, on four cores at a load of 160 to 350:
+
+| | `tar`, s | Times that `tar` waited | The mount's processor time, s | Requests that a reader waited for |
+|---|---|---|---|---|
+| Before (dc52415) | 31.5, 29.7 | 108,000 | 26 | |
+| No open, and files handed over (212a14f) | 22.5, 23.2, 18.8 | 57,000 | 15 to 17 | 5,500 |
+| File data leaves in the order it came, and nodes have a share | 12.2 | 57,000 | 11 | 3,100 |
+| Three shares, and larger requests (0cc783d) | 11.8, 13.2, 12.2 | 57,000 | 12 to 13 | 400 |
+
+Of the trips that are left, 17,000 open and list folders and 20,000 belong to one folder of 17,900 files, whose entries the kernel is not allowed to remember.
+Keeping the last leaf for such lookups took 300,000 files in one folder from 92 to 42 s of processor time.
+
+All readers now share one allowance for fetching ahead, at most 16 walks run, and each holds an eighth as much of the manifest. Sixteen snapshots of 195 MiB
+read at once had not finished after 90 s; they now take 16 s and 209 MB.
+
+## Memory that grew with the snapshot
+
+A restore kept the whole entry of each file whose other names were yet to come. A dry run of 800,000 files beside their copy by `cp -al` took 45 s and 564 MB.
+A smaller record would only have moved the limit, so beyond 50,000 the table goes to a temporary file: 18 s and 210 MB (5948cfe). `--delete` kept each name of the
+folder that it was in. With a hash in its place, two million names take 33 s and 214 MB instead of 50 s and 238 MB.
+
+## Chunks that are stored as patches
+
+A file of 357 MiB with an edit every 20 KB was read from the site that has it whole and from one that has [patches](patches.md). Both have three nodes, on four busy cores:
+
+| | Time, s | The nodes' processor time, s | Sent, MiB |
+|---|---|---|---|
+| Whole | 0.5 to 0.7 | 0.6 to 0.9 | 127 |
+| Patches | 1.5 to 1.9 | 3.2 to 4.0 | About the same |
+| With pooled buffers | 1.4 to 1.7 | 3.2 to 3.7 | About the same |
+| Sent uncompressed | 1.0, 1.0 | 1.8, 2.0 | 357 |
+
+Neither change was committed. The first is within the noise. The second wins on loopback, but its bytes alone need 3 s at 1 Gbit/s. Sending the patch with its bases
+would cost the node nothing, but a base may be another host's data. **So the gap stays**, wherever the nodes' processors are the limit and not the link.
+
 ## Many writers at one lock
 
 A million files into one folder took 30.8 s on 32 quiet cores, with 322 s in the kernel (56204b8). Alone, a file costs about 40 µs there, so most of that was presumably
 spinning. 150,000 files on five busy cores took 7.1 s from one thread, 4.6 s from four and 4.1 s from 24; linking by descriptor instead of through
 `/proc` made that 6.1, 3.8 and 3.4 s, and a mutex around the link 5.7 s. So six workers at a time now fill a folder, and link by descriptor (53ff5da).
-**Its effect on 32 cores has not been measured**: the run that was to do so timed out. Five cores can't show the spinning.
+On 32 cores that gave 25.4 s, with 117 s in the kernel.
+
+What is left is mostly ext4's own. In a profile, a quarter of the restore's time is spent holding the folder's lock, to look the name up and to add it. A C program
+with one thread needed 24 s of processor time for a million `linkat` calls alone, on the busy machine, and no two can overlap. Linking in bursts from one worker might
+save the spinning, but not that, and was not built.
 
 One large file has the same trouble: a restore of 2 GB spent 17 s in the kernel on 32 cores. Its workers now take turns to write. On five cores that cut the
 kernel's time from 2.4 to 2.5 s to 1.5 to 1.7 s in three runs each, and left the wall time at 2.2 s.
