@@ -126,4 +126,6 @@ snapshot; a million files in one folder; syncs before the reply; `node recover`;
 A test then failed once: after a heal, the catalog can arrive before any holder counts as in reach. A dataset's newest snapshot failed its first try for
 that reason, and its history started beside it. The history now waits. With 80 copies of the test on four cores, 49 of 240 failed before and 4 after. Those
 four were not traced. One possible cause is that the records came in two batches, so that an older one was rightly taken for the newest.
+They were traced later: that was one cause, a first try that failed for good reason was another, and a heal between the history's look at the holders and its start was the third.
+b470a22 closes that gap, and tests the order without a network.
 The change affects only the order of fetching. It has had the tests and a drill of three minutes, and not this check.

@@ -85,14 +85,18 @@ the links have a quarter of their rates and the data a quarter of its size:
 
     meshvault-lab night --seed 3 --workload exports --scale 0.25 --rate 0.25 --backlog 4 --cut-for 22s
 
-A quiet night took 5.2 and 5.6 s. The backlog's bound is 17.8 s.
+A quiet night took 5.2 and 5.6 s at dc52415, and 4.6 and 4.9 s at 34f5e89 once the links had found their rates. The backlog's bound is 17.8 s.
 
 | Build | Fresh, s | Drained, s | |
 |---|---|---|---|
 | dc52415 | 16.5 | 27.2 | The machine was busiest in this run: its last commit came at 6.4 s, and the others' at 1.5 to 2.3 |
 | A heal is noticed in three round trips, offers wait for it, and a lead makes way | 9.1 | 22.1 | |
 | A cut-off site encodes its offers too (ba29713) | 7.8 | 22.4 | |
-| Old replies earn their tenth (fb88c3a, run at a3610e0) | 6.8 | 21.9 | 1.3 and 1.23 times |
+| Old replies earn their tenth (fb88c3a, run at a3610e0) | 6.8 | 21.9 | |
+| 34f5e89, seed 11 | 7.9 | 22.2 | With 12 nights: 8.2 and 54.4, of a bound of 46.4 |
+| Offers of mostly whole chunks are taken (c415fe4), seed 11 | 6.9 | 22.7 | With 12 nights: 6.9 and 53.1 |
+
+That is 1.4 to 1.5 times a quiet night, at the edge of the target, and a drain of 1.14 times the bound for 12 nights. At full rates a new connection needs two round trips more.
 
 | What the logs showed | Change |
 |---|---|
@@ -101,6 +105,7 @@ A quiet night took 5.2 and 5.6 s. The backlog's bound is 17.8 s.
 | The catalog arrives oldest first, so nearly every night of a dataset was taken for its newest, and fetched against the same old base | An earlier lead returns to the backlog. Each waits 0.5 s for a successor first: without that, 340 checks and plans were begun for nothing |
 | Offers that were not encoded named bases that their bodies would never use, and were passed over by sites that lacked those | A cut-off site works as if it were in contact, at the same cost in processor time |
 | Old segments of 4 MB had over a fifth of the links: the sender limited how many stood in line, and not their share | Two queues, and an old reply goes once nine times its size has passed it |
+| A backup's last segment holds its manifest nodes, as deltas against nodes that the site lacked. So it was passed over, and a plan and a want followed all the rest | It is fetched without bases if that at most doubles it |
 
 Keeping idle connections through a cut would spare their slow start, which is most of what is left. It was not built: it would work for the lab's
 half minute, and no firewall remembers a connection for twelve nights.
@@ -134,4 +139,5 @@ then showed 0.8 of the rate, which shrank the window again. At a round trip of 2
 | A floor of 0.8 s (ba29713) | Cures short links only. Kept |
 | The sender says when a segment found nothing ahead of it, and that stretches the window (a3610e0) | In simulation 0.95 of a link with fetches of 1.1 s. Kept |
 
-With a backlog the link never looked idle, since old segments filled every gap, and they had about 28% of it. Now only fresh ones count as being ahead of a fresh one (e372111).
+With a backlog the link never looked idle, since old segments filled every gap, and they had about 28% of it. Now only fresh ones count as being ahead of a fresh one (e372111). In a second heal there, old segments had 3 to 6% while offers lasted.
+Quiet nights on those machines got no shorter: 39.3 s before, 39.1 s with the floor, and 43.9 s with all of this in a night that lost a leader to overload. Since then the leader of a large site takes no segments.

@@ -109,8 +109,9 @@ leaves the start-up, and the cap is lifted. It needs no privilege. Losses alone 
 | Packets that overflowed on three nights: `incompressible`, `--scale 0.4 --nodes 3`, six cores | 4.9, 9.5, 4.0% | 0.8, 0.4, 0.0% |
 | Those nights, s. Processors were the limit, and others' load varied | 6.9, 5.9, 8.8 | 9.3, 6.8, 7.6 |
 | Bytes sent again on separate machines | 10 to 13% | 1.5 to 3.6% |
+| Two nights with 1% loss, `--scale 0.25 --rate 0.25`, at dc52415 and 34f5e89, s | 14.4, 12.9 | 13.6, 12.4 |
 
-So it saves packets. That it saves time has not been shown.
+So it saves packets. That it saves time has not been shown, beyond the noise of single runs.
 
 ## Without root
 
