@@ -180,6 +180,29 @@ func TestAPackWithNoSpareIsRepairedWithoutWaitingForTheGrace(t *testing.T) {
 	s.Expect(4, store.Durable, chunks)
 }
 
+func TestRepairLeavesNoFileThatTheTableDoesNotName(t *testing.T) {
+	s := start(t, options{nodes: 6, grace: time.Hour, configure: func(_ *consensustest.Node, cfg *store.Config) { cfg.OrphanAge = 3 * time.Second }})
+	chunks := s.fill(1, 6)
+	exact := func(width int) func() bool {
+		return func() bool {
+			var held []string
+			for i := range s.Nodes {
+				held = append(held, s.Disk(i).Shards(t)...)
+			}
+			return s.everyPack(whole(width)) && slices.Equal(slices.Sorted(slices.Values(held)), slices.Sorted(slices.Values(s.files())))
+		}
+	}
+	s.Kill(4, 5)
+	s.await("a spare", func(h repair.Health) bool { return h.ExposedPacks == 0 && h.DegradedPacks == 6 })
+	s.Restart(4, 5)
+	s.Eventually("the files of 4+2, and no others", exact(6))
+	if err := s.Nodes[0].Group.Drain(t.Context(), s.Nodes[1].Name, true); err != nil {
+		t.Fatal(err)
+	}
+	s.Eventually("the files of 3+2, and no others", exact(5))
+	s.Expect(4, store.Durable, chunks)
+}
+
 func TestPacksWidenAsTheSiteGrowsAndLeaveADrainingNode(t *testing.T) {
 	s := start(t, options{nodes: 3})
 	chunks := s.fill(1, 8)
