@@ -130,6 +130,10 @@ func TestTheIndexIsRebuiltFromTrailersWhenEveryCopyIsCorrupt(t *testing.T) {
 		s.SetDisk(i, disk)
 	}
 	s.Restart(0, 1, 2)
+	if states := s.States(1, chunks); states[store.Absent] > 0 { // They are weak until the inventories are made.
+		t.Fatalf("got %v", states)
+	}
+	s.Ready()
 	s.Expect(1, store.Durable, chunks)
 }
 
