@@ -65,5 +65,5 @@ The commits to the product that followed dc52415 were read as they landed. None 
 | Hashes in place of names for `--delete` (130b8d1) | A collision spares a file, and never deletes one |
 | A slower election clock (bc9a4cf) | No read rests on a lease, and a leader whose disk hangs stops saying that it leads |
 
-Three tests are looser than they were. A buffer may be 2.5 times the size asked for, not 1.25, as 5f7c6fe intends. Two tests of
-repair look for the files that the table once named, where they counted all files (70b5a49), so they would miss an orphan that stays.
+Each test that changed was compared with its old form. One is looser, on purpose: a buffer may be 2.5 times the size asked for, not 1.25
+(5f7c6fe). Others had been eased, and were made up for: a short link's rate (aaa9c58), and the files that repair leaves behind (834e59b).
