@@ -141,3 +141,4 @@ then showed 0.8 of the rate, which shrank the window again. At a round trip of 2
 
 With a backlog the link never looked idle, since old segments filled every gap, and they had about 28% of it. Now only fresh ones count as being ahead of a fresh one (e372111). In a second heal there, old segments had 3 to 6% while offers lasted.
 Quiet nights on those machines got no shorter: 39.3 s before, 39.1 s with the floor, and 43.9 s with all of this in a night that lost a leader to overload. Since then the leader of a large site takes no segments.
+A later night took 42.9 s, while one site was merging packs. In it one link still sat at 3 to 6 MB/s for 25 s, behind a gateway whose two cores were 90% busy.
