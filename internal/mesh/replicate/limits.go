@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-	_ "time/tzdata" // a node must know a zone that its machine doesn't
 
 	"meshvault/internal/api"
 	"meshvault/internal/clock"
@@ -48,9 +47,9 @@ func inForce(l api.Limit, now time.Time) (bool, error) {
 	if l.During == "" {
 		return true, nil
 	}
-	zone, err := time.LoadLocation(l.Zone)
-	if err != nil || l.Zone == "" || l.Zone == "Local" {
-		return false, fmt.Errorf("%q is not a time zone such as Europe/Berlin or UTC", l.Zone)
+	zone, err := clock.Zone(l.Zone)
+	if err != nil {
+		return false, err
 	}
 	first, last, _ := strings.Cut(l.During, "-")
 	from, errFrom := time.Parse("15:04", first)

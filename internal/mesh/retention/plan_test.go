@@ -139,7 +139,7 @@ func TestWhatIsKept(t *testing.T) {
 }
 
 func TestDaysBeginInThePolicysZone(t *testing.T) {
-	zone, err := loadZone("America/Sao_Paulo") // 02:00 UTC on Monday is still Sunday there.
+	zone, err := time.LoadLocation("America/Sao_Paulo") // 02:00 UTC on Monday is still Sunday there.
 	if err != nil {
 		t.Fatal(err)
 	}

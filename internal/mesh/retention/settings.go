@@ -7,9 +7,9 @@ import (
 	"slices"
 	"strings"
 	"time"
-	_ "time/tzdata" // Nodes must agree on a zone, whatever their systems have.
 
 	"meshvault/internal/api"
+	"meshvault/internal/clock"
 	"meshvault/internal/mesh/catalog"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/kv"
@@ -47,7 +47,7 @@ func (t *Retention) planner(r kv.Reader, req *api.PlanRequest, now time.Time) (*
 		return nil, err
 	}
 	p := &planner{members: t.config.Catalog.MemberNames(r), now: now, elapsed: t.config.Catalog.Elapsed(r)}
-	if p.zone, err = loadZone(all.Zone); err != nil {
+	if p.zone, err = clock.Zone(all.Zone); err != nil {
 		return nil, err
 	}
 	if req.Without != "" {
@@ -73,14 +73,6 @@ func (t *Retention) planner(r kv.Reader, req *api.PlanRequest, now time.Time) (*
 		p.policies = append(p.policies, compiled)
 	}
 	return p, nil
-}
-
-func loadZone(name string) (*time.Location, error) {
-	zone, err := time.LoadLocation(name)
-	if err != nil || name == "" || strings.EqualFold(name, "local") || name == "localtime" {
-		return nil, rpc.Errorf(rpc.Invalid, "%.60q is not a time zone: use a name such as Europe/Berlin or UTC", name)
-	}
-	return zone, nil
 }
 
 // vet refuses a policy that is malformed, or has a pattern or tag that matches
@@ -150,8 +142,8 @@ func (t *Retention) remove(ctx context.Context, req *api.PolicyName) (*rpc.Empty
 }
 
 func (t *Retention) setZone(ctx context.Context, req *api.PolicyName) (*rpc.Empty, error) {
-	if _, err := loadZone(req.Name); err != nil {
-		return nil, err
+	if _, err := clock.Zone(req.Name); err != nil {
+		return nil, rpc.Errorf(rpc.Invalid, "%w", err)
 	}
 	return &rpc.Empty{}, t.config.Gossip.Set(ctx, zoneTopic, "", []byte(req.Name))
 }
