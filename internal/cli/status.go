@@ -169,7 +169,11 @@ func statusPeers(text *bytes.Buffer, s *api.SiteStatus) {
 		}
 	}
 	if r := s.Replication; r != nil && r.Fresh+r.Backlog > 0 {
-		statusLine(text, "Fetching %d fresh and %d older snapshots, for about %s more.", r.Fresh, r.Backlog, seconds(r.ETASeconds))
+		eta := ""
+		if r.ETASeconds > 0 {
+			eta = ", for about " + seconds(r.ETASeconds) + " more"
+		}
+		statusLine(text, "Fetching %d fresh and %d older snapshots%s.", r.Fresh, r.Backlog, eta)
 	}
 }
 

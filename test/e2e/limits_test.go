@@ -30,6 +30,7 @@ func TestLimitsFollowTheTimeOfDayAtEverySite(t *testing.T) {
 	w.refused(a, "no site", "limit", "set", a.Name+":atlantis", "1Mbit")
 	w.refused(a, "not a span", "limit", "set", link, "1Mbit", "--during", "8-18")
 	w.refused(a, "not a time zone", "limit", "set", link, "1Mbit", "--during", "08:00-18:00", "--zone", "Mars")
+	w.refused(a, "not a time zone", "limit", "set", link, "1Mbit", "--during", "08:00-18:00", "--zone", "localtime")
 	w.refused(a, "no such limit", "limit", "remove", link)
 
 	w.run(a, "limit", "set", link, "1Mbit", "--during", span(time.Hour, -time.Hour), "--zone", "Asia/Tokyo")
@@ -45,5 +46,22 @@ func TestLimitsFollowTheTimeOfDayAtEverySite(t *testing.T) {
 	inForce(20e6)
 	w.run(b, "limit", "remove", link)
 	inForce(0)
+	w.awaitAll(b)
+}
+
+func TestETAsAllowForTheSitesCap(t *testing.T) {
+	w := start(t, 2, 3)
+	a, b := w.Sites[0], w.Sites[1]
+	w.run(b, "limit", "set", b.Name, "64kbit")
+	const rate = 8000
+	w.awaitStatus(b, "ETAs of what the cap lets through", func(s *api.SiteStatus) bool {
+		w.backup(a) // Those that come before the cap is in force leave no backlog.
+		r := s.Replication
+		if r == nil || len(r.Links) == 0 || r.Links[0].BacklogBytes < rate {
+			return false
+		}
+		return r.Links[0].ETASeconds >= float64(r.Links[0].BacklogBytes/rate) && r.ETASeconds >= float64(r.QueuedBytes/rate)
+	})
+	w.run(b, "limit", "remove", b.Name)
 	w.awaitAll(b)
 }

@@ -3,6 +3,7 @@ package replicate
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -40,24 +41,26 @@ type planAverage struct{ count, bytes int64 }
 
 func (a *planAverage) add(bytes int) { a.count, a.bytes = a.count+1, a.bytes+int64(bytes) }
 
-// capacity is what a link can carry now, in bytes a second.
-func capacity(s schedule.Stats) float64 {
-	if s.Cap > 0 {
-		return min(s.Rate, s.Cap)
-	}
-	return s.Rate
-}
-
-// inboundRate is what all links together can carry.
-func (d *director) inboundRate() (rate float64) {
-	for site := range d.meters {
-		rate += capacity(d.queue.Link(site).Stats())
-	}
-	if limit := siteCap(*d.limits.Load(), d.site); limit > 0 {
+// capped returns a rate under a limit, of which zero is none.
+func capped(rate, limit float64) float64 {
+	if limit > 0 {
 		return min(rate, limit)
 	}
 	return rate
 }
+
+// capacity is what the links from those sites can carry together now, in bytes a second.
+func (d *director) capacity(sites ...string) (rate float64) {
+	for _, site := range sites {
+		if s := d.queue.Link(site).Stats(); d.inReach[site] {
+			rate += capped(s.Rate, s.Cap)
+		}
+	}
+	return capped(rate, siteCap(*d.limits.Load(), d.site))
+}
+
+// inboundRate is the capacity of all links.
+func (d *director) inboundRate() float64 { return d.capacity(slices.Collect(maps.Keys(d.inReach))...) }
 
 // drainTime is how long the queue would take if nothing were added.
 func (d *director) drainTime() time.Duration { return schedule.TimeFor(d.bytes, d.inboundRate()) }
@@ -94,7 +97,7 @@ func (d *director) report(*rpc.Empty) (*api.Replication, error) {
 		s, m := d.queue.Link(p.site).Stats(), d.meter(p.site)
 		report.Links = append(report.Links, api.InboundLink{
 			Site: p.site, Reachable: p.reachable(), RoundTrip: s.Trip, Rate: m.rate(), Capacity: int64(s.Rate), Limit: int64(s.Cap),
-			ReceivedBytes: m.total, BacklogBytes: s.Owed, ETASeconds: schedule.TimeFor(s.Owed, capacity(s)).Seconds(),
+			ReceivedBytes: m.total, BacklogBytes: s.Owed, ETASeconds: schedule.TimeFor(s.Owed, d.capacity(p.site)).Seconds(),
 		})
 	}
 	return report, nil
