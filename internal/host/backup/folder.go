@@ -38,7 +38,7 @@ type folder struct {
 
 	past   *past
 	record *cache.FolderDraft
-	// partial is set once an entry has been left out on purpose.
+	// partial is set once an entry has been left out, without a trace in the tree.
 	partial atomic.Bool
 }
 
