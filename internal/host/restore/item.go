@@ -94,7 +94,8 @@ func (j *job) examine(it *item) bool {
 		it.kept = it.exists && j.keeps(it.Entry, it.old)
 		// Giving metadata to a file with other names would change those too.
 		same := it.exists && it.old.Type == it.Type && it.old.Links <= uint64(max(1, it.Links)) &&
-			(it.Type != manifest.File || it.old.Size == it.Size)
+			(it.Type != manifest.File || it.old.Size == it.Size) &&
+			(it.old.Links <= 1 || it.link != nil || j.claims.take(it.old.ID))
 		it.trusted = same && j.Overwrite == IfChanged && !j.verifying && it.old.ModTime == it.ModTime
 		it.differs = !same
 		if j.verifying && it.kept && it.old.ModTime == it.ModTime {

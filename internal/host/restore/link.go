@@ -3,12 +3,37 @@ package restore
 import (
 	"context"
 	"fmt"
+	"hash/maphash"
+	"math"
 	"path"
 	"strings"
+	"sync"
 
 	"meshvault/internal/format/manifest"
+	"meshvault/internal/host/links"
 	"meshvault/internal/host/restore/dirfs"
 )
+
+// claims has the target's files of several names that an item has taken for its own.
+// Another item may be a different file of the snapshot, and must not take the same.
+type claims struct {
+	mu    sync.Mutex
+	table links.Table
+}
+
+var claimSeed = maphash.MakeSeed()
+
+// take reports whether the file was free. If in doubt it wasn't, and is written anew.
+func (c *claims) take(id dirfs.FileID) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	first, taken, err := c.table.Join("", &manifest.Entry{Link: maphash.Comparable(claimSeed, id) | 1, Links: math.MaxUint32})
+	if err != nil || taken {
+		return false
+	}
+	first.Finish("")
+	return true
+}
 
 // joinLinks finds the first name of the item's file. Later names wait for it,
 // which can't deadlock: its pieces all come before theirs.

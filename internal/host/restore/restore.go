@@ -84,6 +84,7 @@ type job struct {
 	verifying bool
 
 	owners *owners
+	claims claims
 	// target is nil in a dry run if Target doesn't exist.
 	target *dirfs.Dir
 	// base is the snapshot path that Target stands for, with no trailing slash.
@@ -94,6 +95,7 @@ type job struct {
 func (j *job) run(ctx context.Context) error {
 	ctx, j.abort = context.WithCancelCause(ctx)
 	defer j.abort(nil)
+	defer j.claims.table.Close()
 	j.owners = newOwners(j.OwnersByName)
 	if j.base = strings.TrimSuffix(j.Path, "/"); j.Entry.Type != manifest.Dir {
 		j.base = strings.TrimSuffix(j.base, "/"+j.Entry.Name)

@@ -86,6 +86,15 @@ func TestOnlyAnEmptyTargetTakesTheFoldersMode(t *testing.T) {
 	}
 }
 
+func TestNamesOfOneFileInTheTargetPartIfTheSnapshotHasTwo(t *testing.T) {
+	f, file := newFixture(t), mt.File("same")
+	f.restore(mt.Tree{"/a": linked(1, 2, file), "/b": linked(1, 2, file)})
+	f.restore(mt.Tree{"/a": linked(1, 2, file), "/b": linked(2, 2, file), "/c": linked(1, 2, file), "/d": linked(2, 2, file)})
+	if sameFile(f, "/a", "/b") || !sameFile(f, "/a", "/c") || !sameFile(f, "/b", "/d") {
+		t.Error("a and c should be one file, and b and d another")
+	}
+}
+
 func TestOneNameOfAHardLinkHasItsContent(t *testing.T) {
 	file := linked(7, 3, mt.File(big("a")...))
 	tree := mt.Tree{"/a/1": file, "/b/2": file, "/b/3": file}
