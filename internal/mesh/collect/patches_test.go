@@ -128,6 +128,11 @@ func TestAPackOfPatchesThatIsLostLeavesItsBasesFreeToGo(t *testing.T) {
 	s.Eventually("the loss to be declared", func() bool { return s.stored(edited) == 0 })
 	s.Restore(first)
 	s.forget(first, second)
+	if got := s.gc(); s.stored(file) != 0 {
+		t.Errorf("the bases outlasted a collection: %+v", got)
+	}
+	// The site may have been checking the damaged snapshot, which stores its condemned manifest again.
+	s.awaitQuiet()
 	s.gc()
 	s.expectOnly()
 }
