@@ -20,7 +20,8 @@ type turns struct {
 	sending *[]*turn
 	// Both queues are first in, first out.
 	passing, yielding []*turn
-	// passed is the bytes that have gone ahead of the first that yields.
+	// passed is the bytes that have gone ahead of those that yield, and that these have not yet made up for.
+	// So one large reply lets many small ones follow it.
 	passed int64
 }
 
@@ -101,7 +102,7 @@ func (ts *turns) change(f func()) {
 	queue := &ts.passing
 	if len(ts.yielding) > 0 {
 		if len(ts.passing) == 0 || ts.passed >= passRatio*ts.yielding[0].size {
-			queue, ts.passed = &ts.yielding, 0
+			queue, ts.passed = &ts.yielding, max(0, ts.passed-passRatio*ts.yielding[0].size)
 		} else {
 			ts.passed += ts.passing[0].size
 		}

@@ -8,8 +8,9 @@ import (
 	"testing/synctest"
 )
 
-// sendAll returns the order in which replies of one size go, when all wait behind the first.
-// Those in lower case yield, and a '-' is given up while it waits.
+// sendAll returns the order in which replies go, when all wait behind the first.
+// Those in lower case yield. All have one size, but for those from 'w' on, which have a 27th of it.
+// A '-' is given up while it waits.
 func sendAll(t *testing.T, names string) string {
 	t.Helper()
 	conn, start := withTurns(t.Context(), func() {}), make(chan struct{})
@@ -18,8 +19,12 @@ func sendAll(t *testing.T, names string) string {
 	for _, name := range []byte(names) {
 		ctx, cancel := context.WithCancel(context.WithValue(conn, yieldKey{}, new(name >= 'a')))
 		defer cancel()
+		size := int64(27)
+		if name >= 'w' {
+			size = 1
+		}
 		wg.Go(func() {
-			if done, err := awaitTurn(ctx, 1<<20); err == nil {
+			if done, err := awaitTurn(ctx, size); err == nil {
 				<-start
 				order = append(order, name)
 				done()
@@ -48,6 +53,7 @@ func TestRepliesGoInOrderButThoseThatYieldGetOnlyATenth(t *testing.T) {
 		for names, want := range map[string]string{
 			"abcdABC":                  "aABCbcd",
 			"AabcBCDEFGHIJKLMNOPQRSTU": "ABCDEFGHIJaKLMNOPQRSbTUc",
+			"AwxyzBCD":                 "ABwxyCzD",
 			"abc":                      "abc",
 			"Aa-B":                     "ABa",
 		} {
