@@ -9,28 +9,33 @@ import (
 	"meshvault/internal/site/consensus"
 )
 
-// A link's segments all pass through one node at each end, its gateway, so that
-// they can share one connection. Any node can be that; none keeps state for it.
+// The segments that go one way over a link all pass through one node at each end, its
+// gateway, so that they can share one connection. Any node can be that; none keeps state for it.
 //
 //	holder --export--> gateway ==== WAN ====> gateway --import--> unpacker
 
-// gatewayPlace returns the rank of the gateway between two of the sorted sites.
-// It is the same at both ends, and differs for each link of a site: the ranks
-// are the rounds of a tournament in which every site meets every other.
-func gatewayPlace(sites []string, a, b string) int {
-	i, j := slices.Index(sites, a), slices.Index(sites, b)
+// gatewayPlace returns the rank of the nodes that carry segments from one of the
+// sorted sites to another, of which the smaller has that many nodes. It is the same
+// at both ends, and differs for each link of a site: the ranks are the rounds of a
+// tournament in which every site meets every other. Where there are nodes to spare,
+// the way back is a return match. Rank 0 usually has the leader's work, and is left out.
+func gatewayPlace(sites []string, from, to string, nodes int) int {
+	i, j := slices.Index(sites, from), slices.Index(sites, to)
 	rounds := len(sites) - 1 + len(sites)%2
+	place := 1 + (i+j)%rounds
 	if max(i, j) == rounds {
-		return 2 * min(i, j) % rounds
+		place = 1 + 2*min(i, j)%rounds
 	}
-	return (i + j) % rounds
+	if i > j && place+rounds < nodes {
+		place += rounds
+	}
+	return place
 }
 
-// gateway returns the first live node from the link's place on. Places count
-// from the second node, since the first usually has the leader's work.
+// gateway returns the first live node from the place of the link from p on.
 func (r *Replicator) gateway(p *peer, turn int) consensus.Member {
 	p.mu.Lock()
-	place := 1 + p.gateway + turn
+	place := p.gateway + turn
 	p.mu.Unlock()
 	members := r.Group.Members()
 	for i := range members {

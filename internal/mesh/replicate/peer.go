@@ -58,7 +58,7 @@ type peer struct {
 	// place is this node's rank among its own site's members. Its buddy is the
 	// peer's node at that place, or as many further on as have been passed over.
 	place, passed int
-	// gateway is the place of the node that carries this link's segments, if it is up.
+	// gateway is the place of the node that carries the peer's segments here, if it is up.
 	gateway int
 	// heard lasts until a probe goes unanswered for probeTimeout, or is refused.
 	heard   context.Context //nolint:containedctx // it ends the calls that wait on a silent node
@@ -95,7 +95,7 @@ func (r *Replicator) followMembers(ctx context.Context, wg *sync.WaitGroup) {
 		}
 		p.retired.Store(m.Retired)
 		p.mu.Lock()
-		p.nodes, p.place, p.gateway = m.Nodes, place, gatewayPlace(names, r.site, site)
+		p.nodes, p.place, p.gateway = m.Nodes, place, gatewayPlace(names, site, r.site, min(len(members), len(m.Nodes)))
 		p.mu.Unlock()
 		next[site] = p
 	}

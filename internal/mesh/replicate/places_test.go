@@ -6,20 +6,22 @@ import (
 	"meshvault/internal/site/consensus"
 )
 
-func TestASiteWithANodeForEachLinkGivesThemDifferentGateways(t *testing.T) {
+func TestASiteWithNodesToSpareGivesEachLinkAndThenEachDirectionItsOwnGateway(t *testing.T) {
 	for n := 2; n <= 8; n++ {
-		sites, nodes := []string{"a", "b", "c", "d", "e", "f", "g", "h"}[:n], n-1+n%2
-		for _, site := range sites {
-			taken := map[int]bool{}
-			for _, other := range sites {
-				if other == site {
-					continue
+		sites, links := []string{"a", "b", "c", "d", "e", "f", "g", "h"}[:n], n-1+n%2
+		for nodes := links; nodes <= 2*links+2; nodes++ {
+			for _, site := range sites {
+				serves := map[int]string{}
+				for _, other := range sites {
+					if other == site {
+						continue
+					}
+					in, out := gatewayPlace(sites, other, site, nodes)%nodes, gatewayPlace(sites, site, other, nodes)%nodes
+					if serves[in]+serves[out] != "" || nodes > links && in*out == 0 || nodes > 2*links && in == out {
+						t.Errorf("among %d sites of %d nodes, %s has nodes %d and %d for %s, beside %v", n, nodes, site, in, out, other, serves)
+					}
+					serves[in], serves[out] = other, other
 				}
-				place := gatewayPlace(sites, site, other)
-				if taken[place%nodes] || place != gatewayPlace(sites, other, site) {
-					t.Errorf("among %d sites of %d nodes, the link from %s to %s has place %d", n, nodes, site, other, place)
-				}
-				taken[place%nodes] = true
 			}
 		}
 	}
