@@ -89,7 +89,7 @@ func (p *peer) accepts(ctx context.Context, addr string, patience time.Duration)
 }
 
 func (p *peer) probe(ctx context.Context, addr string) bool {
-	const remembered = 512
+	const remembered = 64 // five idle minutes, after which a route that has become longer is believed
 	wasInReach := p.reachable()
 	trip, err := ping(ctx, p.control, addr, probeTimeout)
 	p.mu.Lock()
