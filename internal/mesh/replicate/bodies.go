@@ -27,6 +27,13 @@ func (b *body) weight() int {
 	return len(b.data) + (len(b.segment.Names)+len(b.segment.Bases))*chunk.NameSize
 }
 
+// couldShrink reports whether more effort might make the body smaller. For one that is
+// nearly all incompressible, reading its chunks back from the store would be for nothing.
+func (b *body) couldShrink() bool {
+	parsed, err := segment.Parse(b.data, len(b.segment.Bases))
+	return b.effort == segment.Quick && err == nil && parsed.Work() > len(b.data)/8
+}
+
 // bodies keeps the segments that this node lately encoded or received, so that
 // each is encoded once and relayed as it is. Losing one costs only time.
 type bodies struct {

@@ -186,7 +186,7 @@ func (d *director) carry(a *attempt) {
 	if err != nil {
 		d.Log.Debug("a segment failed", "from", a.order.From.Site, "node", a.worker.Name, "error", err)
 	} else {
-		d.Log.Debug("carried a segment", "from", a.order.From.Site, "node", a.worker.Name, "offered", a.order.Offered,
+		d.Log.Debug("carried a segment", "from", a.order.From.Site, "node", a.worker.Name, "offered", a.order.Offered, "old", a.order.Old,
 			"expected", a.Size, "moved", result.Moved, "fetch", fetchTime, "unpack", time.Since(start)-fetchTime)
 	}
 	if rpc.CodeOf(err) == rpc.Full {

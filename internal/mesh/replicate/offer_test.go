@@ -34,3 +34,18 @@ func TestIncompressibleChunksKeepTheirHintsIfASampleResemblesItsBase(t *testing.
 		t.Errorf("%d and %d of %d hints are left", appended, editedLate, len(old))
 	}
 }
+
+// Otherwise a node that serves a backlog would drop, and stop making, the bodies of tonight's offers.
+func TestABodyThatWasEncodedOnRequestDoesNotWaitToBeRead(t *testing.T) {
+	m, sites := start(t, 2)
+	a, b := sites[0], sites[1]
+	m.Cut(a.Site, b.Site)
+	missed := a.Save(ofHost("h", noise(1, 64)))
+	m.Heal()
+	arrives(b, missed)
+	for i, n := range a.Nodes {
+		if unread := a.Parts(n).Replicator.Unread(); unread > 0 {
+			t.Errorf("node %d keeps %d bytes for a site that has them", i, unread)
+		}
+	}
+}

@@ -42,7 +42,7 @@ func (r *Replicator) serveSegment(ctx context.Context, req *segmentRequest) (*se
 		b = r.bodies.get(req.Segment.ID())
 	}
 	effort := segment.Quick
-	if req.Effort > effort && (b == nil || b.effort == effort) && r.spare.TryAcquire(1) {
+	if req.Effort > effort && (b == nil || b.couldShrink()) && r.spare.TryAcquire(1) {
 		defer r.spare.Release(1)
 		effort = segment.Thorough
 	}
@@ -72,6 +72,7 @@ func (r *Replicator) encodeStored(ctx context.Context, s segment.Segment, effort
 		b, _, err := r.encode(ctx, s, blocks, effort)
 		if err == nil {
 			r.bodies.put(id, b)
+			r.bodies.get(id) // It has been asked for, so it must not crowd out offers that haven't.
 		}
 		return b, err
 	})

@@ -1,0 +1,32 @@
+package replicate
+
+import (
+	"bytes"
+	"testing"
+
+	"meshvault/internal/format/block"
+	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/segment"
+	"meshvault/internal/site/store/storetest"
+)
+
+func TestOnlyABodyWithMuchThatCompressesIsWorthEncodingAgain(t *testing.T) {
+	noise := storetest.Chunks(1, 16, 64<<10)
+	text := func(size int) chunk.Chunk { return chunk.New(bytes.Repeat([]byte("some text "), size/10)) }
+	for name, c := range map[string]struct {
+		chunks []chunk.Chunk
+		effort segment.Effort
+		want   bool
+	}{
+		"noise":                    {noise, segment.Quick, false},
+		"noise and its manifest":   {append(noise[:16:16], text(4<<10)), segment.Quick, false},
+		"half text":                {append(noise[:1:1], text(64<<10)), segment.Quick, true},
+		"text":                     {[]chunk.Chunk{text(64 << 10)}, segment.Quick, true},
+		"text that has had effort": {[]chunk.Chunk{text(64 << 10)}, segment.Thorough, false},
+	} {
+		b := &body{effort: c.effort}
+		if b.data, _ = segment.Encode(block.Build(c.chunks), nil, c.effort); b.couldShrink() != c.want {
+			t.Errorf("%s could shrink: %v", name, !c.want)
+		}
+	}
+}
