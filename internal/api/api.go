@@ -22,7 +22,7 @@ const smallMessage = 64 << 10
 
 // Ping asks a node whether it is alive, and answers at once without waiting
 // for anything. It is how a client tells a slow call from a paused node.
-var Ping = rpc.Method[rpc.Empty, PingResponse]{Path: "/v1/ping", Allow: listers | rpc.Tokens, MaxBytes: smallMessage, Prompt: true}
+var Ping = rpc.Method[rpc.Empty, PingResponse]{Path: "/v1/ping", Allow: listers | rpc.Tokens | rpc.SiteNodes, MaxBytes: smallMessage, Prompt: true}
 
 // PingResponse says whether the node can serve.
 type PingResponse struct {

@@ -9,6 +9,7 @@ import (
 	"meshvault/internal/api"
 	"meshvault/internal/api/client"
 	"meshvault/internal/format/record"
+	"meshvault/internal/kit"
 	"meshvault/internal/lab/mesh"
 	"meshvault/internal/rpc"
 	"meshvault/test/harness"
@@ -32,13 +33,23 @@ func TestOnlyTheKitEmptiesTheTrash(t *testing.T) {
 	admin.exits(exitFailed, "trash", "empty", "--kit", m.Kit)
 	admin.exits(exitFailed, "trash", "empty", "--all", "--host", "", "--kit", m.Kit)
 
+	// The command pings nodes that are slow to answer, and a denial would be logged like an intruder's.
+	k, err := kit.Open(m.Kit)
+	harness.Check(t, err)
+	deputy, err := k.Deputy(far.Name)
+	harness.Check(t, err)
+	asDeputy := rpc.NewClient(deputy, rpc.Options{Site: far.Name})
+	defer asDeputy.Close()
+	_, err = api.Ping.Call(t.Context(), asDeputy, far.Nodes[0].Address, nil)
+	harness.Check(t, err)
+
 	// One site's word frees nothing, and the other can still undelete.
 	admin.exits(0, "trash", "empty", "--all", "--kit", m.Kit)
 	admin.exits(exitFailed, "undelete", saved)
 	admin.at(far).exits(0, "undelete", saved)
 	harness.Eventually(t, "the undelete to spread", func() bool { return len(ask[[]any](admin, "snapshots")) == 1 })
 
-	_, err := far.Place.Succeed(t.Context(), far.Command(nil, "trash", "empty", gone[:8], "--kit", m.Kit))
+	_, err = far.Place.Succeed(t.Context(), far.Command(nil, "trash", "empty", gone[:8], "--kit", m.Kit))
 	harness.Check(t, err)
 	for _, site := range m.Sites {
 		harness.Eventually(t, "the space to come back", func() bool { return ask[api.Collection](admin.at(site), "gc").FreedBytes > 0 })
