@@ -12,8 +12,8 @@ const passRatio = 9
 
 // turns orders the Serial replies of one connection.
 type turns struct {
-	// sent is called after each reply, by one at a time.
-	sent func()
+	// prepare is called before each reply, by one at a time.
+	prepare func()
 
 	mu sync.Mutex
 	// sending is the queue whose reply is being sent, or nil.
@@ -35,8 +35,8 @@ type (
 	yieldKey struct{}
 )
 
-func withTurns(ctx context.Context, sent func()) context.Context {
-	return context.WithValue(ctx, turnsKey{}, &turns{sent: sent})
+func withTurns(ctx context.Context, prepare func()) context.Context {
+	return context.WithValue(ctx, turnsKey{}, &turns{prepare: prepare})
 }
 
 // Yield lets later replies pass that of the Serial call which a handler is serving.
@@ -76,10 +76,8 @@ func awaitTurn(ctx context.Context, size int64) (done func(), err error) {
 	ts.change(func() { *queue = append(*queue, t) })
 	select {
 	case <-t.come:
-		return func() {
-			ts.sent()
-			ts.change(func() { ts.sending = nil })
-		}, nil
+		ts.prepare()
+		return func() { ts.change(func() { ts.sending = nil }) }, nil
 	case <-ctx.Done():
 	}
 	ts.change(func() {

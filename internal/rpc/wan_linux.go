@@ -82,10 +82,21 @@ func (g *governor) apply(socket uintptr) {
 		return
 	}
 	now := sending{sent: tcp.Bytes_sent, resent: tcp.Bytes_retrans, rate: uint64(bbr.Bw_hi)<<32 | uint64(bbr.Bw_lo)}
-	now.trip = time.Duration(bbr.Min_rtt) * time.Microsecond
+	now.trip, now.lately = time.Duration(bbr.Min_rtt)*time.Microsecond, time.Duration(tcp.Rtt)*time.Microsecond
 	now.starting = bbr.Pacing_gain > 2*gainOfOne
 	now.cruising = !now.starting && bbr.Cwnd_gain > gainOfOne
 	if limit, changed := g.review(now); changed {
 		_ = unix.SetsockoptUint64(fd, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, cmp.Or(limit, math.MaxUint64)) // It works without.
+	}
+	if g.forgot(now) {
+		restartBBR(fd)
+	}
+}
+
+// restartBBR returns a socket to BBR's start-up, which only a change of congestion control does.
+// Every process may choose Reno, and this socket has been allowed BBR.
+func restartBBR(fd int) {
+	for _, name := range []string{"reno", "bbr"} {
+		_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
 	}
 }
