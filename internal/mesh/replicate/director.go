@@ -175,7 +175,7 @@ func (d *director) sweep(now time.Time) {
 		d.meter(p.site).tick()
 	}
 	if slices.ContainsFunc(peers, func(p *peer) bool { return !reachable[p.site] }) {
-		d.keepServed(reachable)
+		d.keepServed(reachable, now)
 	}
 	d.setbacks.report(d.Log, now, len(d.pulls))
 	for key, b := range d.backups {
@@ -185,10 +185,11 @@ func (d *director) sweep(now time.Time) {
 	}
 }
 
-// keepServed ends the waiting jobs that none of those links can serve.
-func (d *director) keepServed(links map[string]bool) {
+// keepServed ends the waiting jobs that none of those links can serve. New ones
+// stay, since a returning site's offers may come before this node has noticed the heal.
+func (d *director) keepServed(links map[string]bool, now time.Time) {
 	for _, j := range d.jobs {
-		served := j.moving
+		served := j.moving || now.Sub(j.added) < newsKept
 		for site := range j.sources {
 			served = served || links[site]
 		}

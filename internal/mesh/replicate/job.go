@@ -26,7 +26,8 @@ const (
 // job is a segment that the site wants. The director's mutex guards it.
 type job struct {
 	want
-	id segment.ID
+	id    segment.ID
+	added time.Time
 	// body came with the offer, and is tried before any link.
 	body    []byte
 	sources map[string]source
@@ -49,11 +50,11 @@ func (d *director) add(id segment.ID, w want, band schedule.Band, flow *schedule
 		d.queue.Promote(id, band)
 		return j
 	}
-	j := &job{want: w, id: id, sources: map[string]source{}, done: make(chan struct{})}
+	j := &job{want: w, id: id, added: time.Now(), sources: map[string]source{}, done: make(chan struct{})}
 	d.jobs[id] = j
 	d.names += len(w.Segment.Names) + len(w.Segment.Bases)
 	d.bytes += int64(w.Size)
-	d.queue.Add(time.Now(), id, w.Size, band, flow)
+	d.queue.Add(j.added, id, w.Size, band, flow)
 	holders, _ := d.rumours.Get(id)
 	for _, from := range holders {
 		d.held(j, from)
