@@ -20,6 +20,7 @@ var (
 	tellNews   = rpc.Method[news, rpc.Empty]{Path: "/v1/mesh/news", Allow: rpc.MeshNodes, MaxBytes: maxMessage}
 	getSegment = rpc.Method[segmentRequest, segmentReply]{Path: "/v1/mesh/segment", Allow: rpc.MeshNodes, MaxBytes: maxMessage, Reserve: 2 << 20, Serial: true, Lends: true}
 	getPlan    = rpc.Method[planRequest, planReply]{Path: "/v1/mesh/plan", Allow: rpc.MeshNodes, Reserve: planPage}
+	getRunUp   = rpc.Method[rpc.Empty, rpc.Bulk]{Path: "/v1/mesh/run-up", Allow: rpc.MeshNodes, Reserve: runUpBytes}
 )
 
 // Calls to the leader of this site.

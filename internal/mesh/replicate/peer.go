@@ -95,7 +95,7 @@ func (r *Replicator) followMembers(ctx context.Context, wg *sync.WaitGroup) {
 		}
 		p.retired.Store(m.Retired)
 		p.mu.Lock()
-		p.nodes, p.place, p.gateway = m.Nodes, place, gatewayPlace(names, site, r.site, min(len(members), len(m.Nodes)))
+		p.nodes, p.place, p.gateway = m.Nodes, place, gatewayPlace(names, site, r.site, min(len(members), len(m.Nodes)))%max(len(members), 1)
 		p.mu.Unlock()
 		next[site] = p
 	}

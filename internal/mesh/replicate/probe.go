@@ -15,6 +15,8 @@ const (
 	probeTimeout          = 3 * time.Second
 	// knockEvery spaces out the tries at a site that is lost. One in knocksPerTurn goes to another node.
 	knockEvery, knocksPerTurn = 200 * time.Millisecond, 5
+	// runUpBytes is what a new connection carries in its first four round trips.
+	runUpBytes = 200 << 10
 )
 
 // tend measures the round trip and keeps the connections to the buddy open, so
@@ -27,6 +29,7 @@ func (p *peer) tend(ctx context.Context) {
 		if !p.reachable() {
 			p.hangUp() // After a cut, TCP would wait long before it tried them again.
 			p.knock(ctx)
+			opening.Go(func() { p.runUp(ctx) })
 		}
 		addr := p.buddy(0).addr
 		if addr != warm {
@@ -86,6 +89,23 @@ func (p *peer) accepts(ctx context.Context, addr string, patience time.Duration)
 	defer data.Wait()
 	data.Go(func() { p.data.first().Knock(ctx, addr) })
 	return p.control.Knock(ctx, addr)
+}
+
+// runUp has a gateway's new connection begin to find its rate, which it does only as
+// bytes pass. The first segments can't be asked for until offers have come, two round trips later.
+func (p *peer) runUp(ctx context.Context) {
+	p.mu.Lock()
+	gateway := p.place == p.gateway
+	p.mu.Unlock()
+	if gateway {
+		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+		defer cancel()
+		_, _ = getRunUp.Call(ctx, p.data.first(), p.buddy(0).addr, nil) // Segments come without it too.
+	}
+}
+
+func serveRunUp(context.Context, *rpc.Empty) (*rpc.Bulk, error) {
+	return &rpc.Bulk{Parts: [][]byte{make([]byte, runUpBytes)}}, nil
 }
 
 func (p *peer) probe(ctx context.Context, addr string) bool {

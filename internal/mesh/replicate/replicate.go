@@ -94,6 +94,7 @@ func New(c Config) *Replicator {
 	doExport.Handle(c.Mux, r.serveSegment)
 	doImport.Handle(c.Mux, r.importSegment)
 	getPlan.Handle(c.Mux, r.servePlan)
+	getRunUp.Handle(c.Mux, serveRunUp)
 	passNews.Handle(c.Mux, directed(r, (*director).hear))
 	askReport.Handle(c.Mux, directed(r, (*director).report))
 	askHurry.Handle(c.Mux, directed(r, (*director).hurry))
