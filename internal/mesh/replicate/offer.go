@@ -117,7 +117,7 @@ func expectedSize(size int, like []chunk.Name) int {
 // announce encodes a segment while its chunks are still in memory, and offers it.
 func (r *Replicator) announce(ctx context.Context, o offer, blocks []block.Block) {
 	if !r.bodies.crowded() {
-		if b, patched, err := r.encode(ctx, o.Segment, blocks, segment.Quick); err == nil {
+		if b, patched, err := r.encode(ctx, o.Segment, blocks, segment.Quick, false); err == nil {
 			if !patched && len(o.Segment.Bases) > 0 {
 				// Receivers would look for bases that the body never uses.
 				b.segment.Bases = nil
@@ -135,19 +135,23 @@ func (r *Replicator) announce(ctx context.Context, o offer, blocks []block.Block
 	r.tell(news{Offers: []offer{o}})
 }
 
-// encode makes the body of s, which holds blocks.
-func (r *Replicator) encode(ctx context.Context, s segment.Segment, blocks []block.Block, effort segment.Effort) (b *body, patched bool, err error) {
+// encode makes the body of s, which holds blocks. An old one is worked on after the site's own backups.
+func (r *Replicator) encode(ctx context.Context, s segment.Segment, blocks []block.Block, effort segment.Effort, old bool) (b *body, patched bool, err error) {
+	encoders, rank := r.encoders, store.Here
+	if old {
+		encoders, rank = r.oldEncoders, store.Afar
+	}
 	laborious := len(s.Bases) > 0 || effort > segment.Quick // Otherwise it is only a copy.
 	if laborious {
-		if err := r.encoders.Acquire(ctx, 1); err != nil {
+		if err := encoders.Acquire(ctx, 1); err != nil {
 			return nil, false, err
 		}
-		defer r.encoders.Release(1)
+		defer encoders.Release(1)
 	}
 	var loan buffer.Loan
 	defer loan.End()
 	bases := make([][]byte, len(s.Bases))
-	found, _ := r.Store.GetBases(ctx, store.Here, s.Bases, &loan) // A base that can't be read now only costs bytes.
+	found, _ := r.Store.GetBases(ctx, rank, s.Bases, &loan) // A base that can't be read now only costs bytes.
 	for i, base := range found {
 		if base != nil {
 			bases[i] = base.Data
@@ -158,6 +162,6 @@ func (r *Replicator) encode(ctx context.Context, s segment.Segment, blocks []blo
 	for i := 0; i < len(blocks) && laborious; i++ {
 		work += blocks[i].Size()
 	}
-	r.Store.Compute(store.Here, work, func() { b.data, patched = segment.Encode(blocks, bases, effort) })
+	r.Store.Compute(rank, work, func() { b.data, patched = segment.Encode(blocks, bases, effort) })
 	return b, patched, nil
 }

@@ -49,3 +49,23 @@ func TestABodyThatWasEncodedOnRequestDoesNotWaitToBeRead(t *testing.T) {
 		}
 	}
 }
+
+// An upload returns only when its offers have been encoded.
+func TestAnOfferDoesNotQueueBehindTheBacklogsDeltas(t *testing.T) {
+	t.Parallel()
+	m, sites := meshtest.Start(t, meshtest.Options{Sites: 2, Nodes: 1})
+	a, b := sites[0], sites[1]
+	file := noise(1, 8)
+	arrives(b, a.Save(ofHost("h", file)))
+	m.Cut(a.Site, b.Site)
+	missed := a.Save(ofHost("h", edited(file)))
+	awaited, free := a.Lead().Replicator.OccupyOldEncoders()
+	m.Heal()
+	a.Eventually("the backlog to queue for its own encoders", awaited)
+
+	old := storetest.Chunks(1, 1, chunkSize)[0]
+	tonight := chunk.New(slices.Concat(old.Data, []byte("more")))
+	a.Lead().Replicator.Offer(t.Context(), record.NewKey(), block.Build([]chunk.Chunk{tonight}), map[chunk.Name][]chunk.Name{tonight.Name: {old.Name}})
+	free()
+	arrives(b, missed)
+}

@@ -66,6 +66,8 @@ type Replicator struct {
 	// encoders and decoders bound the segments being worked on, and so their memory.
 	// They are apart so that the links never wait behind what has already arrived.
 	encoders, decoders *semaphore.Weighted
+	// oldEncoders take the place of encoders for a backlog, behind which uploads and fresh segments must not queue.
+	oldEncoders *semaphore.Weighted
 	// turns bounds the uploads that are expanded and wait for an encoder.
 	turns *semaphore.Weighted
 	// spare bounds thorough encodings, which may only use idle processors.
@@ -84,7 +86,7 @@ func New(c Config) *Replicator {
 	coders := min(max(cpus/2, 3), 12) // Each expands its bases on several processors.
 	r := &Replicator{
 		Config: c, site: c.Credentials.Identity().Site, bodies: newBodies(bodyBudget), reach: rpc.Reach(),
-		encoders: semaphore.NewWeighted(coders), decoders: semaphore.NewWeighted(coders),
+		encoders: semaphore.NewWeighted(coders), decoders: semaphore.NewWeighted(coders), oldEncoders: semaphore.NewWeighted((coders + 1) / 2),
 		turns: semaphore.NewWeighted(coders + 1), spare: semaphore.NewWeighted(max(1, min(cpus/2, 8))),
 	}
 	r.limits.Store(new([]api.Limit))

@@ -48,11 +48,11 @@ func (r *Replicator) serveSegment(ctx context.Context, req *segmentRequest) (*se
 	}
 	if b == nil {
 		var err error
-		if b, err = r.encodeStored(ctx, *req.Segment, effort); err != nil {
+		if b, err = r.encodeStored(ctx, *req.Segment, effort, req.Old); err != nil {
 			return nil, err
 		}
 	} else if effort > b.effort {
-		if better, err := r.encodeStored(ctx, b.segment, effort); err == nil {
+		if better, err := r.encodeStored(ctx, b.segment, effort, req.Old); err == nil {
 			b = better
 		}
 	}
@@ -60,7 +60,7 @@ func (r *Replicator) serveSegment(ctx context.Context, req *segmentRequest) (*se
 }
 
 // encodeStored encodes a segment from the site's store, and keeps it for other sites.
-func (r *Replicator) encodeStored(ctx context.Context, s segment.Segment, effort segment.Effort) (*body, error) {
+func (r *Replicator) encodeStored(ctx context.Context, s segment.Segment, effort segment.Effort, old bool) (*body, error) {
 	id := s.ID()
 	b, err, _ := r.encodings.Do(string(id[:]), func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), encodeTimeout)
@@ -69,7 +69,7 @@ func (r *Replicator) encodeStored(ctx context.Context, s segment.Segment, effort
 		if err != nil {
 			return nil, err
 		}
-		b, _, err := r.encode(ctx, s, blocks, effort)
+		b, _, err := r.encode(ctx, s, blocks, effort, old)
 		if err == nil {
 			r.bodies.put(id, b)
 			r.bodies.get(id) // It has been asked for, so it must not crowd out offers that haven't.
@@ -180,7 +180,7 @@ func (p *planner) flush(ctx context.Context) error {
 		if cut.Size < segment.MaxPlain-chunk.MaxSize && i < len(p.batch)-1 {
 			continue
 		}
-		b, _, err := p.encode(ctx, cut.Take(), block.Build(chunks), segment.Quick)
+		b, _, err := p.encode(ctx, cut.Take(), block.Build(chunks), segment.Quick, false)
 		if err != nil {
 			return err
 		}
