@@ -7,11 +7,14 @@ func (r *Replicator) Unread() int {
 	return r.bodies.unread
 }
 
-// OccupyOldEncoders takes all of them until free is called. awaited reports whether work is queueing there.
-func (r *Replicator) OccupyOldEncoders() (awaited func() bool, free func()) {
+// OccupyOldEncoders takes all of them until free is called.
+func (r *Replicator) OccupyOldEncoders() (free func()) {
 	var taken int64
 	for r.oldEncoders.TryAcquire(1) {
 		taken++
 	}
-	return func() bool { return !r.oldEncoders.TryAcquire(0) }, func() { r.oldEncoders.Release(taken) }
+	return func() { r.oldEncoders.Release(taken) }
 }
+
+// OldEncodersAwaited reports whether work is queueing for them.
+func (r *Replicator) OldEncodersAwaited() bool { return !r.oldEncoders.TryAcquire(0) }

@@ -8,6 +8,8 @@ import (
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/record"
 	"meshvault/internal/mesh/meshtest"
+	"meshvault/internal/mesh/replicate"
+	"meshvault/internal/site/consensus/consensustest"
 	"meshvault/internal/site/store/storetest"
 )
 
@@ -52,20 +54,25 @@ func TestABodyThatWasEncodedOnRequestDoesNotWaitToBeRead(t *testing.T) {
 
 // An upload returns only when its offers have been encoded.
 func TestAnOfferDoesNotQueueBehindTheBacklogsDeltas(t *testing.T) {
-	t.Parallel()
-	m, sites := meshtest.Start(t, meshtest.Options{Sites: 2, Nodes: 1})
+	m, sites := start(t, 2)
 	a, b := sites[0], sites[1]
 	file := noise(1, 8)
 	arrives(b, a.Save(ofHost("h", file)))
 	m.Cut(a.Site, b.Site)
 	missed := a.Save(ofHost("h", edited(file)))
-	awaited, free := a.Lead().Replicator.OccupyOldEncoders()
+	defer arrives(b, missed)
+	for _, n := range a.Nodes {
+		defer a.Parts(n).Replicator.OccupyOldEncoders()()
+	}
 	m.Heal()
-	a.Eventually("the backlog to queue for its own encoders", awaited)
-
+	var busy *replicate.Replicator
+	a.Eventually("the backlog to queue for its own encoders", func() bool {
+		return slices.ContainsFunc(a.Nodes, func(n *consensustest.Node) bool {
+			busy = a.Parts(n).Replicator
+			return busy.OldEncodersAwaited()
+		})
+	})
 	old := storetest.Chunks(1, 1, chunkSize)[0]
 	tonight := chunk.New(slices.Concat(old.Data, []byte("more")))
-	a.Lead().Replicator.Offer(t.Context(), record.NewKey(), block.Build([]chunk.Chunk{tonight}), map[chunk.Name][]chunk.Name{tonight.Name: {old.Name}})
-	free()
-	arrives(b, missed)
+	busy.Offer(t.Context(), record.NewKey(), block.Build([]chunk.Chunk{tonight}), map[chunk.Name][]chunk.Name{tonight.Name: {old.Name}})
 }
