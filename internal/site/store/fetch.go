@@ -41,9 +41,14 @@ type fetcher struct {
 // has moved, of what could not be read.
 func (s *Store) fetch(ctx context.Context, names []chunk.Name, how reading, use func([]*frame) error) (err error) {
 	f := &fetcher{Store: s, reading: how, names: names, use: use, failed: map[attempt]error{}}
-	pending := make([]int, len(names))
-	for i := range pending {
-		pending[i] = i
+	var pending []int
+	if how.scouted && len(names) >= leastScouted {
+		pending, err = f.scout(ctx)
+	} else {
+		pending = make([]int, len(names))
+		for i := range pending {
+			pending[i] = i
+		}
 	}
 	for exact := false; len(pending) > 0 && err == nil; exact = true {
 		pending, err = f.round(ctx, pending, exact)
@@ -76,8 +81,8 @@ func (f *fetcher) round(ctx context.Context, pending []int, exact bool) ([]int, 
 	for _, w := range wants {
 		f.plain += uint64(w.Size)
 	}
-	if f.plain > MaxRead {
-		return nil, rpc.Errorf(rpc.Invalid, "the chunks asked for total %d bytes; ask for at most %d at a time", f.plain, MaxRead)
+	if err := f.withinLimit(); err != nil {
+		return nil, err
 	}
 	slices.SortFunc(wants, func(a, b want) int {
 		return cmp.Or(cmp.Compare(a.Pack, b.Pack), cmp.Compare(a.Frame.Offset, b.Frame.Offset), cmp.Compare(a.Ordinal, b.Ordinal))
@@ -99,6 +104,13 @@ func (f *fetcher) round(ctx context.Context, pending []int, exact bool) ([]int, 
 		_, err = f.Group.Barrier(ctx)
 	}
 	return again, err
+}
+
+func (f *fetcher) withinLimit() error {
+	if f.plain > MaxRead {
+		return rpc.Errorf(rpc.Invalid, "the chunks asked for total %d bytes; ask for at most %d at a time", f.plain, MaxRead)
+	}
+	return nil
 }
 
 // persist forgets the failures that may have been passing, for a few seconds.

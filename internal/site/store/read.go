@@ -55,7 +55,9 @@ func (s *Store) GetBases(ctx context.Context, from Origin, names []chunk.Name, l
 type reading struct {
 	// whole passes over patches, and withBases keeps what a patch was made from.
 	whole, withBases bool
-	beside           func([]byte)
+	// scouted lets chunks be found in each other's blocks, without the index.
+	scouted bool
+	beside  func([]byte)
 	// from is the origin of the backup that the read serves.
 	from Origin
 	loan *buffer.Loan
@@ -111,7 +113,7 @@ func (s *Store) GetBlocks(ctx context.Context, names []chunk.Name) ([][]byte, er
 
 func (s *Store) blocksOf(ctx context.Context, names []chunk.Name) (encoded [][]byte, err error) {
 	names, _ = distinct(names)
-	err = s.fetch(ctx, names, reading{}, func(frames []*frame) error {
+	err = s.fetch(ctx, names, reading{scouted: true}, func(frames []*frame) error {
 		var partial []*frame
 		for _, f := range frames {
 			if count, _, err := block.Measure(f.encoded); err == nil && count == len(f.wants) {

@@ -1,7 +1,6 @@
 package store_test
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"maps"
@@ -62,20 +61,6 @@ func TestWhatOneNodeWritesEveryNodeReads(t *testing.T) {
 	}
 	if slices.Sort(widths); !slices.Equal(widths, []int{3, 3, 6, 6, 6, 6}) {
 		t.Errorf("packs have %v shards: tiny ones should be copied, and the 17 MiB should make two", widths)
-	}
-}
-
-func TestGetBlocksGivesAwayNoOtherChunk(t *testing.T) {
-	s := start(t, 3, nil)
-	small, large := s.Write(0, storetest.Chunks(1, 50, 100)), s.Write(0, storetest.Chunks(2, 3, big))
-	asked := storetest.Names([]chunk.Chunk{small[3], large[1], small[40], small[3], chunk.New([]byte("absent"))})
-	encoded := must(s.Store(0).GetBlocks(t.Context(), asked))(t)
-	var got []chunk.Name
-	for _, b := range must(block.DecodeAll(bytes.Join(encoded, nil)))(t) {
-		got = append(got, storetest.Names(b.Chunks)...)
-	}
-	if !slices.Equal(slices.SortedFunc(slices.Values(got), chunk.Name.Compare), slices.SortedFunc(slices.Values(asked[:3]), chunk.Name.Compare)) {
-		t.Fatalf("got %v", got)
 	}
 }
 

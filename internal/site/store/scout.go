@@ -1,0 +1,83 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"meshvault/internal/buffer"
+	"meshvault/internal/format/block"
+	"meshvault/internal/format/chunk"
+)
+
+const (
+	// One in scoutEvery names is looked up first, if a fetch has leastScouted.
+	scoutEvery   = 32
+	leastScouted = 8 * scoutEvery
+)
+
+// scout reads a sample of the names, and with each takes whatever else is wanted from its
+// block. Small chunks are mostly asked for in the order in which they were stored, and
+// finding an old name in a large index costs far more than hashing a small chunk.
+// It returns the names that are left.
+func (f *fetcher) scout(ctx context.Context) ([]int, error) {
+	var scouts []int
+	waiting := make(map[chunk.Name]int, len(f.names))
+	for i, name := range f.names {
+		if i%scoutEvery == 0 {
+			scouts = append(scouts, i)
+		} else {
+			waiting[name] = i
+		}
+	}
+	use := f.use
+	defer func() { f.use = use }()
+	f.use = func(frames []*frame) error {
+		if err := f.adopt(frames, waiting); err != nil {
+			return err
+		}
+		return use(frames)
+	}
+	again, err := f.round(ctx, scouts, false)
+	return slices.Concat(again, slices.Sorted(maps.Values(waiting))), err
+}
+
+// adopt moves the waiting names that frames hold to the wants of those frames.
+func (f *fetcher) adopt(frames []*frame, waiting map[chunk.Name]int) error {
+	var shared []*frame
+	work := 0
+	for _, fr := range frames {
+		if count, plain, err := block.Measure(fr.encoded); err == nil && count > len(fr.wants) {
+			shared, work = append(shared, fr), work+plain
+		}
+	}
+	found := make([][]want, len(shared))
+	err := f.inParallel(f.from, len(shared), work, func(i int) error {
+		var loan buffer.Loan
+		defer loan.End()
+		parts, err := block.Expand(shared[i].encoded, &loan)
+		for ordinal, data := range parts {
+			if name, wanted := waiting[chunk.Sum(data)]; wanted {
+				w := want{name, shared[i].wants[0].Location}
+				w.Ordinal, w.Size = uint32(ordinal), uint32(len(data))
+				found[i] = append(found[i], w)
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for i, fr := range shared {
+		fr.wants = slices.Clip(fr.wants)
+		for _, w := range found[i] {
+			if _, wanted := waiting[f.names[w.name]]; wanted { // An earlier block may have had it too.
+				delete(waiting, f.names[w.name])
+				fr.wants, f.plain = append(fr.wants, w), f.plain+uint64(w.Size)
+			}
+		}
+		slices.SortFunc(fr.wants, func(a, b want) int { return cmp.Compare(a.Ordinal, b.Ordinal) })
+	}
+	return f.withinLimit()
+}
