@@ -18,7 +18,10 @@ func tuneForWAN(socket uintptr) {
 	// Only the forcing options pass the kernel's limits. The plain ones would
 	// turn off autotuning and leave less than it gives.
 	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, wanWindow/2)
-	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, wanWindow/2)
+	if unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, wanWindow/2) == nil {
+		// Without autotuning, an accepted connection would keep the window of its first buffer.
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, wanWindow)
+	}
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(wanSilence.Milliseconds()))
 	// Unsent data waits in HTTP/2, where a small message can pass it.
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 2*batchBytes)
