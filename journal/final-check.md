@@ -5,7 +5,7 @@ code. It used [the drill](../docs/drill.md), a recorder of its own, and scripts 
 the repository. All of it ran on one shared machine of 32 cores, with the nodes' disks in memory.
 
 **Commit 41a8de6 had two runs of 15 and 18 minutes, side by side: 13,465 backups, 8,716 restores, 374 faults and no
-violation.** No restore returned wrong bytes, and no node crashed. Later commits have not had this check yet.
+violation.** No restore returned wrong bytes, and no node crashed. A later drill failed on a `gc` that took 104 s.
 
 ## The runs
 
@@ -15,6 +15,8 @@ succeeded. All have four sites. The drill has shaped links, `--faults all` and t
 
 | Commit | By | Seed | Nodes a site | Load | Backups | Restores | Faults | Violations |
 |---|---|---|---|---|---|---|---|---|
+| b69c7b6 | Drill, extras | 60102 | 6 | 10 min | 5,546 | 2,376 | 137 | **1** (a slow `gc`) |
+| 41a8de6 upgraded to b69c7b6 | Recorder | 22 | 6, 3, 5, 3 | 15 min | 3,100 | 4,536 | 174 | 0 |
 | 41a8de6 | Drill, extras | 60101 | 3 | 15 min | 10,128 | 3,851 | 178 | 0 |
 | 41a8de6 | Recorder | 21 | 6, 3, 5, 3 | 18 min | 3,337 | 4,865 | 196 | 0 |
 | 41a8de6 | Recorder | 1 | 6, 3, 5, 3 | 45 s | 187 | 446 | 12 | 0, after a false alarm |
@@ -53,6 +55,7 @@ The checker was tested for 50 s under a client that lied. It reported all 21 res
 
 Nothing that breaks a promise.
 
+- **With seed 60102 a `gc` took 104 s**, where the drill's rule `alone` allows 60. It spent 71 s copying 94 MB, on six cores that ran over 40 nodes.
 - During `trash empty`, nodes logged the recovery kit's pings as `denied`, 872 times in one run. b69c7b6 allows them.
 - The slowest `gc` took 58 s, and the slowest backup 6.7 s, on six crowded cores.
 
