@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -59,8 +58,8 @@ func Call[Req, Resp any](ctx context.Context, s *Site, m rpc.Method[Req, Resp], 
 				continue
 			}
 			if !trouble.IsZero() {
-				if end, problem := s.hopeless(time.Since(trouble)); end {
-					return nil, fmt.Errorf("site %s is %w: %w", s.Name, ErrUnreachable, cmp.Or(problem, lastErr))
+				if end, problem := s.hopeless(time.Since(trouble), lastErr); end {
+					return nil, fmt.Errorf("site %s is %w: %w", s.Name, ErrUnreachable, problem)
 				}
 			}
 			if n := s.pick(running); n != nil {

@@ -222,9 +222,9 @@ func (s *Site) suspect(n *node, failed bool) {
 }
 
 // hopeless reports whether a call that has been in trouble for so long should
-// end, and what a node says is wrong, if any does. Silence alone gets the full
-// Patience, since a site that is only crowded is silent too.
-func (s *Site) hopeless(trouble time.Duration) (end bool, problem error) {
+// end, and why: what a node says is wrong, or else the call's last failure. Silence
+// alone gets the full Patience, since a site that is only crowded is silent too.
+func (s *Site) hopeless(trouble time.Duration, last error) (end bool, problem error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	allGone, anyGone := true, false
@@ -237,14 +237,14 @@ func (s *Site) hopeless(trouble time.Duration) (end bool, problem error) {
 	limit := s.Timing.Patience
 	switch {
 	case !s.answered && allGone:
-		return true, nil
+		return true, last
 	case !s.answered && !s.rpc.Connected():
 		limit = s.Timing.FirstContact
 	case (allGone || problem != nil) && time.Since(s.lastReady) > s.Timing.Outage:
 		limit = min(limit, s.Timing.Outage)
 	}
-	if !anyGone && s.rpc.Connected() {
-		problem = fmt.Errorf("%w; %w", cmp.Or(problem, errStalled), ErrCrowded)
+	if problem = cmp.Or(problem, last); !anyGone && s.rpc.Connected() {
+		problem = fmt.Errorf("%w; %w", problem, ErrCrowded)
 	}
 	return trouble > limit, problem
 }
