@@ -31,7 +31,7 @@ const (
 )
 
 // ErrBaseGone says that the site does not list the base that a check was to build on.
-var ErrBaseGone = errors.New("the base snapshot is not listed here")
+var ErrBaseGone = rpc.Errorf(rpc.Conflict, "the base snapshot is not listed here")
 
 // Gate checks and lists snapshots on one node.
 type Gate struct {
