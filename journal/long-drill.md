@@ -43,7 +43,7 @@ excuse came a minute after their site was destroyed. Those collections spent 12 
 and 21 to 39 s marking. An attempt also failed whenever a snapshot was listed just after the walk had missed its manifest. Now `gc` reports that the site
 must catch up first, if 1,000 manifests are on their way, and walks such a snapshot again. The first change has a test; the second has none of its own.
 
-The 42 of 152 [seen earlier](final-check.md#the-drills) were with other faults and 16 cores, so they don't compare.
+The 42 of 152 [seen earlier](final-check.md#earlier-checks) were with other faults and 16 cores, so they don't compare.
 
 My first test of the pin passed without the fix, because it collected before the transfer had been pinned.
 

@@ -20,6 +20,9 @@ const (
 	// A step indexes at most this many packs, or about this many chunks.
 	stepPacks, stepChunks = 256, 1 << 17
 
+	// paceFor is the longest that a write waits for the index.
+	paceFor = 10 * time.Second
+
 	retryAfter = 250 * time.Millisecond
 	// These bound how much a crash makes the node read again. Flushing more often
 	// would make each compaction rewrite as much for fewer new entries.
@@ -42,6 +45,7 @@ func (x *Index) follow(ctx context.Context) {
 		moved, err := x.advance(ctx)
 		if err != nil {
 			x.Log.Debug("can't index a pack yet", "error", err)
+			x.owed.Store(0) // Holding back writes won't help.
 			changed = nil
 		} else if moved {
 			continue
@@ -60,9 +64,12 @@ func (x *Index) advance(ctx context.Context) (bool, error) {
 	if !trusted {
 		return false, nil
 	}
-	packs, upTo := x.nextPacks(s.Cursor, ^packtable.Number(0))
+	packs, upTo, last := x.nextPacks(s.Cursor, ^packtable.Number(0))
 	if upTo == s.Cursor {
 		return false, nil
+	}
+	if last > upTo {
+		x.owed.Store(last)
 	}
 	batch, err := x.batchOf(ctx, packs, s.Held, true)
 	if err != nil {
@@ -75,10 +82,15 @@ func (x *Index) advance(ctx context.Context) (bool, error) {
 	})
 }
 
-// nextPacks returns one step of the packs in (after, limit], and where it ends.
-func (x *Index) nextPacks(after, limit packtable.Number) (packs []*packtable.Pack, upTo packtable.Number) {
+// Pace holds a writer back while this node's index is more than a step behind. Writers
+// would otherwise take the processors from it, until lookups gave up waiting for it.
+func (x *Index) Pace(ctx context.Context) error { return x.await(ctx, x.owed.Load(), paceFor) }
+
+// nextPacks returns one step of the packs in (after, limit], where it ends, and where they do.
+func (x *Index) nextPacks(after, limit packtable.Number) (packs []*packtable.Pack, upTo, last packtable.Number) {
 	x.Group.View(func(r kv.Reader, _ consensus.Position) {
-		upTo = max(min(packtable.Summarize(r).Last, limit), after)
+		last = max(min(packtable.Summarize(r).Last, limit), after)
+		upTo = last
 		chunks := uint32(0)
 		for n := after + 1; n <= upTo; n++ {
 			p := packtable.Get(r, n)
@@ -94,7 +106,7 @@ func (x *Index) nextPacks(after, limit packtable.Number) (packs []*packtable.Pac
 			}
 		}
 	})
-	return packs, upTo
+	return packs, upTo, last
 }
 
 // batchOf gathers the packs' entries in the wanted partitions.
@@ -230,7 +242,7 @@ func (x *Index) fill(ctx context.Context) error {
 		if !trusted || was.Filling.Empty() || ctx.Err() != nil {
 			return nil
 		}
-		packs, upTo := x.nextPacks(was.Filled, was.FillTo)
+		packs, upTo, _ := x.nextPacks(was.Filled, was.FillTo)
 		batch, err := x.batchOf(ctx, packs, was.Filling, false)
 		if err != nil {
 			return err

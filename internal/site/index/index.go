@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -56,6 +57,8 @@ type Index struct {
 	digests *digests
 
 	compactor compactor
+	// owed is the table's last pack as of the latest step that could not take all that waited.
+	owed atomic.Uint64
 
 	// writing orders the batches that change state.
 	writing sync.Mutex

@@ -139,7 +139,7 @@ func (x *Index) answer(ctx context.Context, req *lookupRequest) (*lookupReply, e
 	if len(names)%chunk.NameSize != 0 {
 		return nil, rpc.Errorf(rpc.Invalid, "a lookup must hold whole names")
 	}
-	if err := x.await(ctx, req.UpTo); err != nil {
+	if err := x.await(ctx, req.UpTo, catchUpFor); err != nil {
 		return nil, err
 	}
 	x.swap.RLock()
@@ -165,7 +165,7 @@ func (x *Index) answer(ctx context.Context, req *lookupRequest) (*lookupReply, e
 }
 
 // await waits for the node to index pack upTo, unless it is far behind.
-func (x *Index) await(ctx context.Context, upTo packtable.Number) error {
+func (x *Index) await(ctx context.Context, upTo packtable.Number, patience time.Duration) error {
 	var impatience <-chan time.Time
 	for {
 		s, trusted, advanced := x.current()
@@ -173,7 +173,7 @@ func (x *Index) await(ctx context.Context, upTo packtable.Number) error {
 			return nil
 		}
 		if impatience == nil {
-			impatience = time.After(catchUpFor)
+			impatience = time.After(patience)
 		}
 		select {
 		case <-advanced:

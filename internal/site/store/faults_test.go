@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"context"
 	"regexp"
 	"slices"
 	"strings"
@@ -114,6 +115,28 @@ func TestAnIndexThatIsBehindNeverSaysAbsent(t *testing.T) {
 	s.Disk(0).Hang.Store(false)
 	s.Disk(1).Hang.Store(false)
 	s.Expect(2, store.Durable, missed)
+}
+
+func TestWritesWaitForAnIndexThatIsStepsBehind(t *testing.T) {
+	s := start(t, 3, nil)
+	s.Kill(2)
+	s.Write(0, storetest.Chunks(1, 1<<17, 8)) // This is all that the index takes in one step.
+	last := s.Write(0, storetest.Chunks(2, 1, 8))
+	s.Disk(0).Hang.Store(true) // Node 2 can't read the trailers.
+	s.Disk(1).Hang.Store(true)
+	s.Restart(2)
+	impatient, cancel := context.WithCancel(t.Context())
+	cancel()
+	heldBack := func() bool {
+		prepared := false
+		_ = s.Store(2).Produce(impatient, store.Here, func() ([]block.Block, error) { prepared = true; return nil, nil })
+		return !prepared
+	}
+	s.Eventually("a write to be held back", heldBack)
+	s.Disk(0).Hang.Store(false)
+	s.Disk(1).Hang.Store(false)
+	s.Eventually("writes to go on", func() bool { return !heldBack() })
+	s.Expect(2, store.Durable, last)
 }
 
 func TestTheIndexIsRebuiltFromTrailersWhenEveryCopyIsCorrupt(t *testing.T) {

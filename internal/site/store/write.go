@@ -115,6 +115,9 @@ const (
 // Produce is Write for blocks that take a moment's work to prepare. Meanwhile
 // other small writes wait to share a pack with them.
 func (s *Store) Produce(ctx context.Context, from Origin, prepare func() ([]block.Block, error)) error {
+	if err := s.Index.Pace(ctx); err != nil {
+		return err
+	}
 	jobs, done, err := s.enqueue(from, prepare)
 	if err != nil {
 		return err
