@@ -118,6 +118,13 @@ func (a *Aligner) Align(next Extent) (like []chunk.Name, held bool) {
 	return like, held
 }
 
+// Adrift reports that the latest suggestions went by offset alone: the files have
+// shared no boundary between chunks for long, or none yet though the old one has some.
+func (a *Aligner) Adrift() bool {
+	const long = 1 << 20
+	return a.guessed > long || a.guessed == a.offset && len(a.old) > 1
+}
+
 func (a *Aligner) place(next Extent) (places []int, held bool) {
 	size := int64(next.Size)
 	from, to := a.expected, a.expected+size

@@ -119,7 +119,7 @@ func (c *content) add(pieces []upload.Piece, chunks []chunk.Chunk, last bool) []
 	for _, ch := range chunks {
 		c.size += uint64(len(ch.Data))
 		if like, held := c.append(extentOf(ch)); !held || c.folder.lost[ch.Name] {
-			pieces = append(pieces, upload.Piece{Chunk: ch, Like: like})
+			pieces = append(pieces, upload.Piece{Chunk: ch, Like: like, Guessed: c.aligner.Adrift()})
 		}
 	}
 	return pieces

@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"os"
@@ -116,6 +117,32 @@ func TestHints(t *testing.T) {
 				t.Errorf("read %d bytes, so unchanged files too", result.Read.Load())
 			}
 		})
+	}
+}
+
+func TestNoiseHasHintsOnlyWhereItSharesBoundariesWithItsOldVersion(t *testing.T) {
+	text := func(seed int) []byte { return []byte(hex.EncodeToString(noise(seed, 1<<20))) }
+	h := newHost(t)
+	header, short := noise(1, 1<<20), noise(2, 60<<10)
+	h.write("afresh", noise(3, 2<<20))
+	h.write("same header", header, noise(4, 4<<20))
+	h.write("appended", short)
+	h.write("text", text(5))
+	h.backup()
+	h.write("afresh", noise(6, 2<<20))
+	h.write("same header", header, noise(7, 4<<20))
+	h.write("appended", short, noise(8, 200<<10))
+	h.write("text", text(9))
+	h.backup()
+
+	for name, want := range map[string]struct{ first, late bool }{
+		"afresh": {false, false}, "same header": {true, false}, "appended": {true, false}, "text": {true, true},
+	} {
+		sent := h.sent(name)
+		first, late := h.site.likes[sent[0]], h.site.likes[sent[len(sent)*3/4]]
+		if len(first) > 0 != want.first || len(late) > 0 != want.late {
+			t.Errorf("%s: its first new chunk came with %d bases, and a late one with %d", name, len(first), len(late))
+		}
 	}
 }
 

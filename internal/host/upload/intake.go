@@ -71,10 +71,10 @@ func (u *Uploader) encode(pieces []Piece) []hinted {
 	}
 	u.compressing <- struct{}{}
 	defer func() { <-u.compressing }()
-	chunks, like := make([]chunk.Chunk, len(pieces)), make([][]chunk.Name, len(pieces))
+	chunks := make([]chunk.Chunk, len(pieces))
 	build, lead := block.Build, 0 // of bytes with a hint over bytes without
 	for i, p := range pieces {
-		if chunks[i], like[i] = p.Chunk, p.Like; len(p.Like) > 0 {
+		if chunks[i] = p.Chunk; len(p.Like) > 0 {
 			lead += len(p.Data)
 		} else {
 			lead -= len(p.Data)
@@ -85,7 +85,20 @@ func (u *Uploader) encode(pieces []Piece) []hinted {
 	}
 	var blocks []hinted
 	for _, b := range build(chunks) {
-		blocks, like = append(blocks, hinted{b, like[:len(b.Chunks)]}), like[len(b.Chunks):]
+		blocks, pieces = append(blocks, hint(b, pieces)), pieces[len(b.Chunks):]
 	}
 	return blocks
+}
+
+// hint gives a block the hints of the first pieces. A guess is worth a search if the data
+// compresses, as a new log has the phrases of the last. But a file that is encrypted
+// or compressed afresh each night has nothing of its old version but the name.
+func hint(b block.Block, pieces []Piece) hinted {
+	like, compresses := make([][]chunk.Name, len(b.Chunks)), len(b.Encoded) < b.Size()
+	for i, p := range pieces[:len(like)] {
+		if compresses || !p.Guessed {
+			like[i] = p.Like
+		}
+	}
+	return hinted{b, like}
 }

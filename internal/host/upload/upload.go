@@ -44,6 +44,8 @@ type Piece struct {
 	chunk.Chunk
 	// Like names chunks of the base that it resembles.
 	Like []chunk.Name
+	// Guessed says that only their place in the file speaks for them.
+	Guessed bool
 }
 
 // Counters tell how far uploads have got.

@@ -19,8 +19,6 @@ const (
 	segmentSize = 1 << 20
 	// inlineSize is the largest body that travels with its offer.
 	inlineSize = 24 << 10
-	// One in sampleEvery incompressible chunks shows whether deltas are worth looking for.
-	sampleEvery = 16
 )
 
 // Turn waits until an Offer that needs deltas would soon be worked on. Calling end twice is harmless.
@@ -33,7 +31,7 @@ func (r *Replicator) Turn(ctx context.Context) (end func(), err error) {
 
 // Offer tells the other sites of blocks that a running backup has just brought
 // to this one, and that may not be stored yet. like gives each chunk's delta
-// bases, and is Offer's to change. Offer cannot fail: what it leaves out is fetched after the commit.
+// bases. Offer cannot fail: what it leaves out is fetched after the commit.
 // It works the same while no site is in reach, since one may be about to return.
 func (r *Replicator) Offer(ctx context.Context, backup record.Key, blocks []block.Block, like map[chunk.Name][]chunk.Name) {
 	if len(r.peers.all()) == 0 {
@@ -42,7 +40,6 @@ func (r *Replicator) Offer(ctx context.Context, backup record.Key, blocks []bloc
 	if len(blocks) == 0 {
 		r.tell(news{Offers: []offer{{Backup: backup}}})
 	}
-	r.dropFalseHints(ctx, blocks, like)
 	expected := func(b block.Block) int {
 		if len(b.Encoded) >= b.Size() {
 			return len(b.Encoded) // what doesn't compress seldom resembles its base
@@ -68,40 +65,6 @@ func (r *Replicator) Offer(ctx context.Context, backup record.Key, blocks []bloc
 			o, part := offer{Backup: backup, Segment: cut.Take(), Size: size, Node: r.Group.Self().Addr}, blocks[first:i+1]
 			wg.Go(func() { r.announce(ctx, o, part) })
 			first, size = i+1, 0
-		}
-	}
-}
-
-// dropFalseHints tries a sample of the incompressible chunks against their bases, and
-// if none resembles them, spares the rest the search. A file that is encrypted or
-// compressed afresh each night has nothing of its old version but the name.
-func (r *Replicator) dropFalseHints(ctx context.Context, blocks []block.Block, like map[chunk.Name][]chunk.Name) {
-	var doubted []chunk.Name
-	var sample []block.Block
-	var cut segment.Builder
-	run := 0 // The first of each run is tried, which is where an append meets the old bytes.
-	for _, b := range blocks {
-		c := b.Chunks[0]
-		if len(b.Chunks) > 1 || len(c.Data) < chunk.MinCut || len(b.Encoded) < len(c.Data) || len(like[c.Name]) == 0 {
-			run = 0
-			continue
-		}
-		if run%sampleEvery == 0 {
-			sample = append(sample, b)
-			cut.Add(c.Name, len(c.Data), like[c.Name])
-		}
-		doubted, run = append(doubted, c.Name), run+1
-	}
-	if len(doubted) <= 4*len(sample) {
-		return
-	}
-	bases, err := r.Store.Get(ctx, cut.Take().Bases)
-	if err != nil {
-		return
-	}
-	if _, patched := segment.Encode(sample, bases, segment.Quick); !patched {
-		for _, name := range doubted {
-			delete(like, name)
 		}
 	}
 }

@@ -7,35 +7,10 @@ import (
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/record"
-	"meshvault/internal/mesh/meshtest"
 	"meshvault/internal/mesh/replicate"
 	"meshvault/internal/site/consensus/consensustest"
 	"meshvault/internal/site/store/storetest"
 )
-
-func TestIncompressibleChunksKeepTheirHintsIfASampleResemblesItsBase(t *testing.T) {
-	_, sites := start(t, 2)
-	a := sites[0].Lead()
-	old := storetest.Chunks(1, 40, 64<<10)
-	meshtest.Must(t, a.Store.Write(t.Context(), block.Build(old)))
-	// hintsAfter offers a file of which only some chunks resemble their bases.
-	hintsAfter := func(edited ...int) int {
-		chunks, like := storetest.Chunks(2, len(old), 64<<10), map[chunk.Name][]chunk.Name{}
-		for i := range chunks {
-			if slices.Contains(edited, i) {
-				chunks[i] = chunk.New(slices.Concat(old[i].Data, []byte("more")))
-			}
-			like[chunks[i].Name] = []chunk.Name{old[i].Name}
-		}
-		a.Replicator.Offer(t.Context(), record.NewKey(), block.Build(chunks), like)
-		return len(like)
-	}
-	// Offer does nothing until the node knows of the other site.
-	sites[0].Eventually("a rewritten file to lose its hints", func() bool { return hintsAfter() == 0 })
-	if appended, editedLate := hintsAfter(0), hintsAfter(30, 31, 32, 33); appended != len(old) || editedLate != len(old) {
-		t.Errorf("%d and %d of %d hints are left", appended, editedLate, len(old))
-	}
-}
 
 // Otherwise a node that serves a backlog would drop, and stop making, the bodies of tonight's offers.
 func TestABodyThatWasEncodedOnRequestDoesNotWaitToBeRead(t *testing.T) {
