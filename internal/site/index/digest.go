@@ -2,6 +2,7 @@ package index
 
 import (
 	"encoding/binary"
+	"errors"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -91,34 +92,57 @@ func (d *digest) forget() {
 	d.newcomers.Clear()
 }
 
-// renew builds partition p's filter from the database, if it has none or that is too
-// full or too large. The partition is one of held that share budget bytes. writing is
-// the lock under which batches are noted and committed. Only one call may run at a time.
-func (ds *digests) renew(db *pebble.DB, writing sync.Locker, p, held, budget int) error {
-	d, most := &ds[p], max(budget/held, blockSize)
+// successor returns an empty filter for partition p if it has none, or that is too full or
+// too large, and the names that it is for. The partition is one of held that share budget bytes.
+func (d *digest) successor(p, held, budget int) (next filter, names int) {
 	d.mu.Lock()
+	defer d.mu.Unlock()
 	d.newcomers.Limit = int64(maxNewcomers / held)
-	size, names := len(d.filter)*blockSize, max(d.names, leastNames)
-	fits := size > 0 && size <= most && (d.names <= d.sizedFor*3/2+d.sizedFor*p/partition.Count || size > most*3/4)
-	d.mu.Unlock()
-	if fits {
+	size, names, most := len(d.filter)*blockSize, max(d.names, leastNames), max(budget/held, blockSize)
+	if size > 0 && size <= most && (d.names <= d.sizedFor*3/2+d.sizedFor*p/partition.Count || size > most*3/4) {
+		return nil, 0
+	}
+	return newFilter(min(names*roomyBits/8, most)), names
+}
+
+// renew builds the filters that are due among some partitions from the database. writing is the
+// lock under which batches are noted and committed. A busy node has that nearly all the
+// time, so it is taken once for them all. Only one call may run at a time.
+func (ds *digests) renew(db *pebble.DB, writing sync.Locker, held, budget int, partitions ...int) error {
+	type renewal struct {
+		p, names int
+		next     filter
+	}
+	var due []renewal
+	for _, p := range partitions {
+		if next, names := ds[p].successor(p, held, budget); next != nil {
+			due = append(due, renewal{p, names, next})
+		}
+	}
+	if len(due) == 0 {
 		return nil
 	}
-
-	next := newFilter(min(names*roomyBits/8, most))
-	lo, hi := partitionBounds(p)
 	writing.Lock()
-	it, err := db.NewIter(&pebble.IterOptions{LowerBound: lo, UpperBound: hi})
-	d.mu.Lock()
-	if d.names = 0; err == nil {
-		d.next = next
+	it, err := db.NewIter(nil)
+	for i := 0; i < len(due) && err == nil; i++ {
+		d := &ds[due[i].p]
+		d.mu.Lock()
+		d.names, d.next = 0, due[i].next
+		d.mu.Unlock()
 	}
-	d.mu.Unlock()
 	writing.Unlock()
 	if err != nil {
 		return err
 	}
+	for _, r := range due {
+		it.SetBounds(partitionBounds(r.p))
+		err = errors.Join(err, ds[r.p].rebuild(it, r.next, r.names))
+	}
+	return errors.Join(err, it.Close())
+}
 
+// rebuild gives next all the names of an iterator, and then makes it the filter, built for that many.
+func (d *digest) rebuild(it *pebble.Iterator, next filter, names int) error {
 	scanned := make([]chunk.Name, 0, 256)
 	for more := it.First(); more; scanned = scanned[:0] {
 		for ; more && len(scanned) < cap(scanned); more = it.Next() {
@@ -131,12 +155,11 @@ func (ds *digests) renew(db *pebble.DB, writing sync.Locker, p, held, budget int
 		d.names += len(scanned)
 		d.mu.Unlock()
 	}
-	err = it.Close()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if err == nil && d.next != nil {
+	if it.Error() == nil && d.next != nil {
 		d.filter, d.sizedFor = next, names
 	}
 	d.next = nil
-	return err
+	return it.Error()
 }

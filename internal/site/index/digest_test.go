@@ -41,7 +41,7 @@ func (d *digested) add(tb testing.TB, number uint64, entries []pack.Entry) {
 }
 
 func (d *digested) renew(tb testing.TB, budget int) {
-	if err := d.known.renew(d.DB, &d.writing, 0, partition.Count, budget*partition.Count); err != nil {
+	if err := d.known.renew(d.DB, &d.writing, partition.Count, budget*partition.Count, 0); err != nil {
 		tb.Error(err)
 	}
 }
@@ -67,6 +67,36 @@ func TestADigestNeverChangesAnAnswer(t *testing.T) {
 			}
 		}
 	})
+}
+
+// countedLock counts how often it is taken.
+type countedLock struct {
+	sync.Mutex
+	taken int
+}
+
+func (l *countedLock) Lock() { l.Mutex.Lock(); l.taken++ }
+
+func TestManyFiltersAreBuiltForOneTurnAtTheLock(t *testing.T) {
+	d, entries := &digested{DB: testDB(t)}, entriesOf(1, 20_000)
+	d.add(t, 1, entries)
+	all := make([]int, partition.Count)
+	for p := range all {
+		all[p] = p
+	}
+	var writing countedLock
+	if err := d.known.renew(d.DB, &writing, len(all), 64<<20, all...); err != nil || writing.taken != 1 {
+		t.Fatalf("the lock was taken %d times: %v", writing.taken, err)
+	}
+	counted := 0
+	for p := range d.known {
+		if counted += d.known[p].names; d.known[p].filter == nil {
+			t.Fatalf("partition %d has no filter", p)
+		}
+	}
+	if counted != len(entries) || !reflect.DeepEqual(find(t, d.DB, &d.known, entries), find(t, d.DB, new(digests), entries)) {
+		t.Fatalf("filters of %d names disagree with the database of %d", counted, len(entries))
+	}
 }
 
 func TestAFilterMissesNothingThatArrivesWhileItIsBuilt(t *testing.T) {

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -20,6 +21,8 @@ const (
 	// A step indexes at most this many packs, or about this many chunks.
 	stepPacks, stepChunks = 256, 1 << 17
 
+	// renewAtOnce is how many partitions may have a second filter in the making.
+	renewAtOnce = 32
 	// paceFor is the longest that a write waits for the index.
 	paceFor = 10 * time.Second
 
@@ -222,11 +225,16 @@ func (x *Index) housekeep(ctx context.Context) {
 func (x *Index) keepFilters(ctx context.Context) {
 	for more := true; more; more = wait.Sleep(ctx, retryAfter) {
 		s, _, _ := x.current()
-		held, budget := s.Held.Len(), int(filterMemory+x.lentCache())
-		for p := 0; p < partition.Count && ctx.Err() == nil; p++ {
-			if !s.Held.Has(p) {
+		var held []int
+		for p := range partition.Count {
+			if s.Held.Has(p) {
+				held = append(held, p)
+			} else {
 				x.digests[p].forget()
-			} else if err := x.digests.renew(x.db, &x.writing, p, held, budget); err != nil {
+			}
+		}
+		for some := range slices.Chunk(held, renewAtOnce) {
+			if err := cmp.Or(ctx.Err(), x.digests.renew(x.db, &x.writing, len(held), int(filterMemory+x.lentCache()), some...)); err != nil {
 				x.Log.Debug("can't build a filter yet", "error", err)
 				break
 			}
