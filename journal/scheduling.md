@@ -142,3 +142,51 @@ then showed 0.8 of the rate, which shrank the window again. At a round trip of 2
 With a backlog the link never looked idle, since old segments filled every gap, and they had about 28% of it. Now only fresh ones count as being ahead of a fresh one (e372111). In a second heal there, old segments had 3 to 6% while offers lasted.
 Quiet nights on those machines got no shorter: 39.3 s before, 39.1 s with the floor, and 43.9 s with all of this in a night that lost a leader to overload. Since then the leader of a large site takes no segments.
 A later night took 42.9 s, while one site was merging packs. In it one link still sat at 3 to 6 MB/s for 25 s, behind a gateway whose two cores were 90% busy.
+
+## Where a returning site's time goes
+
+On four sites of twelve two-core machines, with `halvard` and a backlog of 40 GB, fresh snapshots had taken 88, 94 and about 135 s. I suspected the gateways' processors, and that gateways
+encode when holders answer late. They don't: only an error makes them. A further heal, at 41a8de6 and with the leader's log, took 88.8 s against a quiet 32.5.
+
+In it the links into the site carried 85 to 90 MB/s of their 100 from the tenth second on, and no gateway was over 61% busy. About 7.6 GB came in that time. Tonight's snapshots hold two
+nights of archives, which is 5.8 GB, and all that the databases and logs changed during the cut. Most of the rest is the backlog's tenth. So no order can give this workload 1.5 times a quiet night, and
+a share of a thirtieth would gain some 6%. The run of 135 s did not recur and is not explained; [a forgotten rate](transport.md#a-rate-that-bbr-forgets) would fit.
+
+Logs of heals on one machine, and the code, showed these:
+
+| Fault | Change | Effect |
+|---|---|---|
+| An upload returns once its offers are encoded, and those queued behind the backlog's deltas | The backlog has its own encoders, and the processors' lower rank (778a789) | The second table below |
+| A returning site's offers could come before the leader had noticed the heal, and were swept away as having no source | New jobs outlast the sweep for two seconds (d4f4edd) | Before, 4 of 33 receiving sites fetched a fresh snapshot by plan. The worst took 8.5 s in place of 4.5 |
+| After each old reply the sender forgot what had passed it, so small ones went one for each fresh segment | The remainder is kept (4bb35de) | A drain of 18.1 s against 18.3, which is noise. Kept, since it is the tenth that was meant |
+| Bodies encoded on request counted as unread, so a backlog could stop a node from encoding offers | They count as read (6c1a81a) | Not measured: it takes 190 MB a minute on one node |
+| With over ten seconds queued, incompressible bodies were read back from the store to be compressed harder | They are sent as they are (6c1a81a) | Not measured alone |
+
+Single runs on six shared cores, with `--nodes 3 --env GOMAXPROCS=2` and no lead unless one is named. Every restore equalled its source.
+
+| Night | Fresh, s | Quiet, s | Drained, s | Its bound, s |
+|---|---|---|---|---|
+| `exports --scale 0.5 --rate 0.5 --earlier 2 --backlog 2`, at 41a8de6, three at a time | 6.8, 6.9, 7.0, 7.6, 8.7, 10.0 | 4.7, 5.2 | 14.5 to 16.4 | 10.7 |
+| The same at e25f144 | 6.4, 6.5, 7.0, 7.0, 7.0, 7.6 | | 14.2 to 15.1 | 10.7 |
+| With `--backlog 12`, at 4bb85dd | 7.1 | 4.8, 5.3, 5.4 | 53.5 | 46.4 |
+| `halvard --scale 5 --rate 0.25 --backlog 6` with a small first night, at 41a8de6 and 4bb85dd | 18.0, 17.6 | | 48.3, 47.1 | 40.3 |
+| `mixed --scale 0.125 --rate 0.5 --backlog 12`, at 41a8de6 and 6c1a81a | 15.8, 16.1 | 2.6 | 18.3, 18.1 | 12.0 |
+| `mixed --scale 0.125 --rate 0.125 --backlog 12`, at 4bb85dd | 53.2, and 25.2 but for media | 5.4 to 8.4, on six nodes | 57.1 | 48.9 |
+
+The mixed drain costs 6 to 8 s beyond its bound at either size. That misses 1.3 times the bound when data is shrunk more than the links, and meets it at their true ratio.
+
+`databases --scale 0.2 --backlog 8 --heal-lead 2s` is limited by the processors, which all four sites share here:
+
+| Seeds 2 and 9 | Last commit, s | Fresh, s |
+|---|---|---|
+| Quiet | 4.5, 4.5 | 5.3, 5.6 |
+| With the backlog, at e25f144 | 8.1, 8.7 | 11.8, 15.3 |
+| At 778a789 | 4.5, 6.8 | 9.3, 12.8 |
+
+Left as they are:
+
+- In the slow mixed heal, fetches of old segments lasted up to 21 s, and the last small snapshots were listed just after them. They probably waited for chunks that those had claimed.
+  Cancelling a stopped lead's requests would end that without sending much twice. It would not shorten the night, which ends with the media.
+- A want trusts the manifest's hints, so incompressible files with an old namesake travel in segments of 4 MB and are searched for deltas in vain. Encoding from the store was a tenth of the nodes' CPU.
+- A lead makes way only in its backlog's first minute, which does not begin again at a heal. In the heal on separate machines, twenty leads ran on beside tonight's snapshots, within the tenth.
+- A cut-off site encodes offers that nobody takes. That costs what a night in contact does, and is why backups that run at a heal are taken at once.

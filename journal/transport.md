@@ -130,3 +130,56 @@ most when the site is busiest. Their replies are now awaited for a second and th
 
 With 32 nodes and 200 hosts on two cores, cancellations closed about 800 connections in place of 2,200, but dials only fell from 12,400 to 11,400, and neither night finished. Most closings
 there are calls that time out, which this leaves alone. With 40 nodes on six cores, cancellations had caused only 3% of the dials.
+
+## A rate that BBR forgets
+
+In one night the link from hamburg to newark, warm and with work waiting, rose from 1% to 11% of its rate in 8 s. That is BBR's steady probing, a quarter in eight round trips.
+Two of 84 timelines of warm links looked like that. On separate machines `ss` showed an estimate fall from 71 to 28 MB/s.
+
+BBR ignores samples taken while the sender has little to send, but their round trips still age its filter. The first sample that does count then replaces all it knew.
+My first try to provoke that, with a dense trickle and 0.01% loss, never did in 56 tries. A sparse trickle with 0.3% loss did in 22 of 32, so the sample is probably that of a packet sent again.
+
+| Option | |
+|---|---|
+| Open a new connection | Two round trips and a whole slow start, and the requests under way must move |
+| Keep trickles off the connection | A night's last segments are a trickle |
+| **Switch the socket to Reno and back** (d2fd9fe) | BBR starts up again from the window that it has. It needs no privilege |
+
+The sender does that before a reply, if the rate is under 0.6 of the best and round trips show no queue. With a queue, others are using the link and the lower rate is right.
+
+One TCP connection on a shaped link of 200 Mbit/s and 140 ms sent 72 MiB after each 4 s of trickle:
+
+| | Rate remembered | Rate forgotten |
+|---|---|---|
+| Before, s | 3.2 to 3.6 | 5.9 to 9.0, in 10 tries |
+| After, s | 3.2 to 3.6 | 3.5 to 4.3, in 12 tries |
+
+Whole nights, before and after, ran side by side on six crowded cores:
+
+| | 41a8de6, s | 778a789, s |
+|---|---|---|
+| `mixed --scale 0.125 --rate 0.125 --nodes 3 --loss 1` | 5.8, 9.0, **22.4**, 6.4, 5.6 | 9.3, 8.5, 7.1, 5.8, 5.6 |
+| The same at `--rate 0.5` | 5.0, 7.7, 5.6, 4.9, 5.6, 5.8 | 2.9, 5.8, 5.7, 4.8, 5.2, 5.8 |
+| Without root, `incompressible --scale 0.25 --rate 0.6 --sites 2 --nodes 3`, ten nights | 3.9 to 5.9, median 4.2 | 3.9 to 4.4, median 4.0 |
+| The same at `--scale 0.4`, four nights | 6.0 to 6.6 | 6.3 to 6.5, and 8.0 |
+
+So it removes rare long nights, and leaves the usual one as it was. Without root about a fifth more packets overflowed.
+It may explain the link that [sat at 3 to 6 MB/s](scheduling.md#a-window-that-starved-its-link) on separate machines, but no `ss` output of that was read.
+
+## A run-up after a cut
+
+After a heal the 250 ms link is full at 3.2 s, and in a quiet night at 0.5 s. That difference is nearly all of what a returning site loses on a night of five seconds.
+
+| Option | |
+|---|---|
+| Eight connections for the first segments | Not built. It would gain three round trips at most, and could end the lasting connection's start-up at an eighth of the rate |
+| Call a site in reach once it accepts a connection | Not built. It would gain one round trip, but a paused node accepts connections too |
+| **The gateway asks for 200 KiB of padding as soon as it has connected** (e25f144) | The links filled 0.2 to 0.45 s sooner. Fresh snapshots took 7.3 s on average in seven heals, against 7.6 in six, which is within their noise |
+
+A node of an earlier version refuses the call, and nothing else changes.
+
+## A gateway for each direction
+
+On two-core machines a returning site's gateways moved 56 to 104 MB/s each way and its other nodes about 30, since its own backlog leaves while the others' comes in. The directions
+had separate connections already, so they now take different nodes where there are enough (733b867). This rests on those counters: one machine can't show a gain.
+Taking the gateways off encoding and storing too was not built, as it would leave five of twelve nodes for that work.
