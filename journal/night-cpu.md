@@ -173,12 +173,42 @@ All segments of one mixed night at scale 0.6, encoded again on one core. "Other"
 
 Nothing is better on both counts by enough to matter, so nothing changed.
 
+## A fourth round: the ends of the night
+
+Processor time was flat again, so I drew the three links into the farthest site in tenths of a second. These are mixed nights at `--scale 0.5 --rate 0.5` on 16 cores
+of a busy machine, which keeps a full night's proportions. Two runs of one build differ by up to 0.6 s. Of a night of 5.0 s:
+
+| | Seconds |
+|---|---|
+| The links are full | 3.85 |
+| The first offer, its request and the reply each cross the WAN | 0.5 |
+| Gaps in the first two seconds, while hosts and nodes compete for processors | 0.1 to 0.4 |
+| [BBR's pause](transport.md#bbrs-pause), on one or two links. The lab's earlier night ends less than ten seconds before | 0.1 to 0.2 each |
+| The links end apart, and a packet lost among the last costs a round trip | 0.1 to 0.5 |
+
+| Change | Measured | |
+|---|---|---|
+| The host drops the hints of incompressible chunks that share no boundary with the old file (27b4ae5) | Seven pairs with `--idle 9s`, seeds 3 to 6: a mean of 4.92 s against 5.07, and sooner in five. Four had a first form of the rule. The same bytes | Kept |
+| A link stops at its share from a third of its window, and not half; long links end a round trip sooner; a warm link's rate rises by an eighth of a sample | In a simulation with losses and pauses, 0.02 to 0.1 s sooner. In 14 nights each, a mean of 4.98 s against 4.95 | Not committed |
+| That, with a window of 3.5 round trips and not 4.5 | Eight nights: 5.02 s against 5.00 | Not committed |
+
+Before that change a node read and searched a sample of such chunks' bases, since a new media file is matched with the nearest name. That put a lookup and
+a round of shard reads before the offers that should fill the links first. The gain is within the noise of seven pairs, but the rule is less code and reads nothing.
+It loses the deltas of an incompressible file's first chunks, if their boundaries have all moved.
+
+**A wrong guess: that the scheduler's estimates made the links end apart.** They are wrong, once reading 63 MB/s on a link of 25, because the rate is a maximum and a lost
+packet is followed by a burst. But with better ones the nights were no shorter. The timelines suggest that a pause or a loss after their last requests is what parts them.
+
+**Another: that logs travel badly as deltas against yesterday's log.** They shrink 6.7 times. zstd alone on the whole file gives 6.5 at its default level, and 8.0 at level 7, at a
+quarter of the speed. That would save 6 of the 26 MB that the night is over its target.
+
 ## What remains
 
-- **Mixed is bound by processors for its first two seconds, and by its links after that.** While 48 hosts compress, the three links into
-  the farthest site carry 50 to 70% of their rate. They then need the rest of their 3.9 s, and about every other night BBR pauses one for 0.4 s.
-- **Its bytes can't fall to half of restic's by better deltas.** At seed 3 the segments came to 1,231 MB, of which 1,127 were incompressible: the media, and
-  rotated logs that the host had gzipped. Headers, acknowledgements and names add 4.4%. The other 104 MB would have to fit in 79.
+- **Mixed is bound by its links,** and loses about a second at its two ends. Sending first segments unasked would save up to a round trip, and was not built.
+- **Its bytes can't fall to half of restic's by better deltas.** At seed 3 the segments came to 1,228 MB, and `zstd --patch-from` needs 1,222. Of those, 1,127 are incompressible: the media, and
+  rotated logs that the host had gzipped. Headers, acknowledgements and names add 4.8%.
+- A software update reaches every site at once, so a site often wants only part of an offered segment. The sender then encodes that part again, and no third site can relay it. That was
+  218 of 1,912 fetches, and 3% of the nodes' processor time.
 - On [separate machines](separate-machines.md) of two cores, a site that was saturated by uploads sent less during them after this round than before. The links' gateways had also moved
   to other machines, and the two causes were not told apart.
 - The small-files night is not bound by processors: its hosts have committed after 1.4 s.
