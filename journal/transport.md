@@ -134,7 +134,7 @@ there are calls that time out, which this leaves alone. With 40 nodes on six cor
 ## A rate that BBR forgets
 
 In one night the link from hamburg to newark, warm and with work waiting, rose from 1% to 11% of its rate in 8 s. That is BBR's steady probing, a quarter in eight round trips.
-Two of 84 timelines of warm links looked like that. On separate machines `ss` showed an estimate fall from 71 to 28 MB/s.
+Two of about 90 timelines of warm links looked like that. On separate machines `ss` showed an estimate fall from 71 to 28 MB/s.
 
 BBR ignores samples taken while the sender has little to send, but their round trips still age its filter. The first sample that does count then replaces all it knew.
 My first try to provoke that, with a dense trickle and 0.01% loss, never did in 56 tries. A sparse trickle with 0.3% loss did in 22 of 32, so the sample is probably that of a packet sent again.
@@ -163,7 +163,7 @@ Whole nights, before and after, ran side by side on six crowded cores:
 | Without root, `incompressible --scale 0.25 --rate 0.6 --sites 2 --nodes 3`, ten nights | 3.9 to 5.9, median 4.2 | 3.9 to 4.4, median 4.0 |
 | The same at `--scale 0.4`, four nights | 6.0 to 6.6 | 6.3 to 6.5, and 8.0 |
 
-So it removes rare long nights, and leaves the usual one as it was. Without root about a fifth more packets overflowed.
+In the night of 22.4 s one link fell from 57% of its rate to 5%, and had 17% after 20 s. So the change removes rare long nights, and leaves the usual one as it was. Without root about a fifth more packets overflowed.
 It may explain the link that [sat at 3 to 6 MB/s](scheduling.md#a-window-that-starved-its-link) on separate machines, but no `ss` output of that was read.
 
 ## A run-up after a cut
