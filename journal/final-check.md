@@ -15,6 +15,9 @@ succeeded. All have four sites. The drill has shaped links, `--faults all` and t
 
 | Commit | By | Seed | Nodes a site | Load | Backups | Restores | Faults | Violations |
 |---|---|---|---|---|---|---|---|---|
+| dac4c77 | Drill | 60103 | 3 | 9 min | 1,689 | 1,191 | 131 | 0 |
+| dac4c77 | Recorder | 24 | 6, 3, 5, 3 | 10 min | 1,468 | 2,078 | 99 | 0 |
+| e25f144 | Recorder | 23 | 6, 3, 5, 3 | 15 min | 3,018 | 4,848 | 178 | 0 |
 | b69c7b6 | Drill, extras | 60102 | 6 | 10 min | 5,546 | 2,376 | 137 | **1** (a slow `gc`) |
 | 41a8de6 upgraded to b69c7b6 | Recorder | 22 | 6, 3, 5, 3 | 15 min | 3,100 | 4,536 | 174 | 0 |
 | 41a8de6 | Drill, extras | 60101 | 3 | 15 min | 10,128 | 3,851 | 178 | 0 |
