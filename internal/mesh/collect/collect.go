@@ -41,13 +41,8 @@ import (
 	"meshvault/internal/wait"
 )
 
-const (
-	// tick is how often a node looks at its site's state.
-	tick = 250 * time.Millisecond
-	// yield is how many times as long a node rests as it has worked, while the
-	// site has a backup, restore or transfer to serve.
-	yield = 3
-)
+// tick is how often a node looks at its site's state.
+const tick = 250 * time.Millisecond
 
 // Config is what a node gives its collector.
 type Config struct {
@@ -126,15 +121,6 @@ func (c *Collector) Run(ctx context.Context) {
 	for wait.Sleep(ctx, tick) {
 		c.Group.Look(func(r kv.Reader) { c.busy.Store(pin.Before(r, math.MaxUint64)) })
 		c.sessions.dropOrphans(c.Group.Live())
-	}
-}
-
-// pace makes way for hosts and transfers, after work that began at the given time.
-func (c *Collector) pace(ctx context.Context, began time.Time) {
-	for until := time.Now().Add(yield * time.Since(began)); c.busy.Load() && time.Now().Before(until); {
-		if !wait.Sleep(ctx, min(time.Until(until), tick)) {
-			return
-		}
 	}
 }
 

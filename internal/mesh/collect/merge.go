@@ -105,7 +105,7 @@ func (m *merger) gather(ctx context.Context, batch int) (groups [][]packtable.Nu
 			}
 		})
 		packs, err := m.trailers(ctx, numbers)
-		if m.pace(ctx, began); err != nil || ctx.Err() != nil {
+		if m.rest(ctx, yield*time.Since(began)); err != nil || ctx.Err() != nil {
 			return nil, 0, errors.Join(err, ctx.Err())
 		}
 		for _, c := range packs {

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/consensus"
@@ -29,6 +30,7 @@ type session struct {
 	token   uint64
 	leader  uint64
 	purpose purpose
+	opened  time.Time
 	memo    memo
 	// filter has this node's share of the marks. It is nil unless the purpose is marking.
 	filter *filter
@@ -91,7 +93,7 @@ func (ss *sessions) begin(_ context.Context, o *openOrder) (*uint64, error) {
 	if o.Purpose >= purposes {
 		return nil, rpc.Errorf(rpc.Invalid, "unknown purpose %d", o.Purpose)
 	}
-	s := &session{token: rand.Uint64(), leader: o.Leader, purpose: o.Purpose, memo: memo{limit: memoNames}}
+	s := &session{token: rand.Uint64(), leader: o.Leader, purpose: o.Purpose, opened: time.Now(), memo: memo{limit: memoNames}}
 	if o.Purpose == marking {
 		s.filter = newFilter(o.Names, filterBits)
 	}
