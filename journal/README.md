@@ -41,6 +41,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [night-cpu](night-cpu.md) | Why the night is bound by CPU on one machine |
 | [fixed-costs](fixed-costs.md) | What a small snapshot costs |
 | [scale](scale.md) | Halvard's counts of hosts, chunks and snapshots |
+| [falling-behind](falling-behind.md) | Four faults that only 50 million names on four cores showed |
 | [separate-machines](separate-machines.md) | Halvard's nights, and growth, on separate machines |
 | [checker](checker.md) | Judging a history without a model of the system |
 | [drill-findings](drill-findings.md) | What the drill found |
