@@ -1,6 +1,6 @@
 # Separate machines
 
-The results are in docs/scale.md. Machines were scarce: three requests for a first handful were refused, and later ones were met
+The current results are in docs/scale.md, and come from [the run at full size](#at-full-size). The first run was smaller. Machines were scarce: three requests for a first handful were refused, and later ones were met
 in part. I ended with 41 of 2 cores, of which 30 were there when the long run had to start.
 
 ## What to shrink
@@ -59,3 +59,63 @@ second means scattered placement: more shapes for every survey, and more sets of
 - Two growth runs were lost to my own scripts: one restarted a node before the killed one had let go of its port, and one took an empty `status` for a healthy one.
 - With eight machines of hosts and an earlier build, six nodes took in 267 and 303 MB/s and restored 476 and 415, and twelve took in 490 and restored 721.
   That is 81% to 92% of linear for backups, and 76% to 87% for restores.
+
+## At full size
+
+Twelve machines a site hold the whole thousandth. Two things had to give.
+
+| Problem | Choice | Cost |
+|---|---|---|
+| The old data needs 17 minutes of the capped links | Lift the caps and the loss for it, and keep the delays | No figure for a first night. It still took 10 minutes: a link carried 40 to 80 MB/s, with its gateway 70% busy. |
+| Only 8 GiB of a disk can lose unsynced writes | Nine nights without most of the old data came first, for the true power cuts. Then all was forgotten, and the nodes moved to the larger disk. | On the full store a cut is only a silent kill. |
+
+`gc` then took every site from 30 GB to no pack at all, in 2 to 7 s.
+
+### Fresh snapshots at the returning site: the wrong suspect
+
+An earlier run at this size lost its logs and its scripts, and its last comparison was never reported. As remembered, one run each: 2.2 TB logical, no failed
+backup, quiet nights of 39 to 44 s, 54 s with faults and 66 s with a failover. Fresh snapshots at singapore took 88 s (a3610e0), 94 s (11e781d)
+and about 135 s (ec8b40d), with one gateway saturated.
+
+So I suspected the gateways, and profiled all 48 nodes through two heals at 41a8de6.
+
+| Away for | Fresh snapshots at singapore | Its busiest gateway | Its leader |
+|---|---|---|---|
+| 3 nights | 68 s | 46% busy | 39% |
+| 14 nights | 89 s | 61% | 71% |
+
+The links were nearly full throughout. The cause is the bytes: a host keeps each night's files for two nights, so tonight's snapshot needs last night's
+too, and its databases need 14 nights of changes. Two nights alone take 57 s, or 1.75 times a quiet night, so the aim of 1.5 can't be met on this workload. I left the workload as it is, since real hosts
+keep their files longer still.
+
+### Does a night cost more in a larger store?
+
+CPU seconds of a site's nodes in the first 34 s of a quiet night.
+
+| | 5 to 8 GB stored | 114 to 160 GB |
+|---|---|---|
+| 41a8de6, the same two nights, at hamburg | 101, 102 | 113, 102 |
+| The other three sites | 111 to 124 | 177 to 227 |
+| 41a8de6, 45 minutes later, all merged | | 207 to 248 |
+| feeb05d, within four minutes of each other | 150 to 192 | 199 to 268 |
+
+The second row is merging: those sites had over 65,536 small packs, and so merged through the night. The third looked like a regression, with the last commit at
+13 s for 5. But the profile had the same shape, the index was a few percent of it, and stolen time had quadrupled. A new, small mesh on the same
+machines then also took 10 to 13 s to commit, so the machines had slowed. That control was not clean, since the large mesh ran idle beside it.
+What is left, 1.4 times, mixes the store's size with databases that had grown for 25 nights and a longer list for `watch`.
+
+### Growth, twice
+
+| MB/s at b989ad1; at 8d88203 | 3 nodes | 6 | 12 | 24 |
+|---|---|---|---|---|
+| Backup | 133; 125 | 203; 321 | 745; 746 | 1,248; 1,263 |
+| Restore | 370; 398 | 546; 482 | 1,040; 1,034 | 1,887; 1,925 |
+| Rebuild | 165; 134 | 186; 157 | 153; 169 | 240; 261 |
+
+In the run of 203, 91 backups ended within 46 s and the last at 79 s. No node logged anything, and I did not find the cause. A third run of six nodes, of which I kept half the
+hosts' records, gave at most 394 and 606. Its rebuild was lost to the same slip as before: my script started a node before the killed one had let go of its port.
+
+### Also seen
+
+- A link's round trip was only ever lowered, so after I added the delays `status` still had 1 ms. A longer one is now believed after five minutes (8dbbf84).
+- Packs still arrive small from other sites, at 1.3 MB. Merging them copies nearly every byte once more, at 250 to 300 MB/s a site.
