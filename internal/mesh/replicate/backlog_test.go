@@ -75,7 +75,9 @@ func TestAFreshSnapshotOvertakesTheBacklog(t *testing.T) {
 		return err == nil && presence[0].State == store.Durable
 	})
 	arrives(b, a.Admit(fresh, record.ID{}))
-	if r := report(t, b); r.Backlog != 1 || r.QueuedBytes < 4<<20 {
+	var r *api.Replication
+	b.Eventually("the leader to strike off what it has listed", func() bool { r = report(t, b); return r.Fresh+r.Backlog < 2 })
+	if r.Backlog != 1 || r.QueuedBytes < 4<<20 {
 		t.Errorf("the fresh snapshot waited for the backlog: %+v", r)
 	}
 	meshtest.Ask(b, api.SetLimit, api.Limit{Site: "b", Peer: "a"})
