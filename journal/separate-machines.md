@@ -88,6 +88,9 @@ The links were nearly full throughout. The cause is the bytes: a host keeps each
 too, and its databases need 14 nights of changes. Two nights alone take 57 s, or 1.75 times a quiet night, so the aim of 1.5 can't be met on this workload. I left the workload as it is, since real hosts
 keep their files longer still.
 
+At feeb05d, which gives a link's two directions different gateways, it was 105 s. The machines were slower by then and the databases larger, so the
+two runs say nothing for or against that change.
+
 ### Does a night cost more in a larger store?
 
 CPU seconds of a site's nodes in the first 34 s of a quiet night.
@@ -119,3 +122,4 @@ hosts' records, gave at most 394 and 606. Its rebuild was lost to the same slip 
 
 - A link's round trip was only ever lowered, so after I added the delays `status` still had 1 ms. A longer one is now believed after five minutes (8dbbf84).
 - Packs still arrive small from other sites, at 1.3 MB. Merging them copies nearly every byte once more, at 250 to 300 MB/s a site.
+- While singapore was away, 14 nights came within 2 to 4 minutes, and the other three sites needed 7 and 9 minutes to share them. Their links would allow about 5.
