@@ -151,6 +151,7 @@ encode when holders answer late. They don't: only an error makes them. A further
 In it the links into the site carried 85 to 90 MB/s of their 100 from the tenth second on, and no gateway was over 61% busy. About 7.6 GB came in that time. Tonight's snapshots hold two
 nights of archives, which is 5.8 GB, and all that the databases and logs changed during the cut. Most of the rest is the backlog's tenth. So no order can give this workload 1.5 times a quiet night, and
 a share of a thirtieth would gain some 6%. The run of 135 s did not recur and is not explained; [a forgotten rate](transport.md#a-rate-that-bbr-forgets) would fit.
+With the changes below (feeb05d) a further heal there took 105 s, or 3.0 times its quiet night, so **they showed no gain at that size**. The machines had become about 1.5 times slower between the two.
 
 Logs of heals on one machine, and the code, showed these:
 

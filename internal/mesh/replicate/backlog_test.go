@@ -58,16 +58,29 @@ func TestHurryOvertakesADatasetsNewerSnapshots(t *testing.T) {
 func TestAFreshSnapshotOvertakesTheBacklog(t *testing.T) {
 	m, sites := start(t, 2)
 	a, b := sites[0], sites[1]
-	// Under a cap, segments go one after another: the backlog needs 16 s.
+	// Under a cap, segments start one after another. The backlog has 24.
 	meshtest.Ask(b, api.SetLimit, api.Limit{Site: "a", Peer: "b", BitsPerSecond: 8 << 20})
 	b.Eventually("the cap", func() bool { r := report(t, b); return len(r.Links) > 0 && r.Links[0].Limit > 0 })
 	m.Cut(a.Site, b.Site)
-	old := a.Save(ofHost("old", noise(1, 512)))
-	m.Heal()
-	b.Eventually("the backlog to be queued", func() bool { return report(t, b).QueuedBytes > 0 })
-	time.Sleep(time.Second) // Within one band, all of it would now be ahead.
-
+	old := a.Save(ofHost("old", noise(1, 768)))
 	fresh, key := a.Upload(ofHost("fresh", noise(2, 32))), record.NewKey()
+	var oldAsked, ahead atomic.Int64
+	missed := storetest.Chunks(1, 768, chunkSize)
+	a.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
+		if call.Path != segmentPath {
+			return handle()
+		}
+		body := kv.Encode(call.Body)
+		if slices.ContainsFunc(missed, func(c chunk.Chunk) bool { return bytes.Contains(body, c.Name[:]) }) {
+			oldAsked.Add(1)
+		} else {
+			ahead.CompareAndSwap(0, oldAsked.Load())
+		}
+		return handle()
+	})
+	m.Heal()
+	b.Eventually("the backlog to be under way", func() bool { return oldAsked.Load() >= 9 }) // Within one band, all of it would have aged to the front by now.
+
 	b.Eventually("the backup's offers", func() bool {
 		a.Lead().Replicator.Offer(t.Context(), key, fresh.Blocks(), nil)
 		time.Sleep(100 * time.Millisecond)
@@ -75,10 +88,8 @@ func TestAFreshSnapshotOvertakesTheBacklog(t *testing.T) {
 		return err == nil && presence[0].State == store.Durable
 	})
 	arrives(b, a.Admit(fresh, record.ID{}))
-	var r *api.Replication
-	b.Eventually("the leader to strike off what it has listed", func() bool { r = report(t, b); return r.Fresh+r.Backlog < 2 })
-	if r.Backlog != 1 || r.QueuedBytes < 4<<20 {
-		t.Errorf("the fresh snapshot waited for the backlog: %+v", r)
+	if n := ahead.Load(); n == 0 || n > 20 {
+		t.Errorf("the fresh snapshot was asked for after %d segments of the backlog", n)
 	}
 	meshtest.Ask(b, api.SetLimit, api.Limit{Site: "b", Peer: "a"})
 	arrives(b, old)
