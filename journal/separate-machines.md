@@ -105,7 +105,7 @@ CPU seconds of a site's nodes in the first 34 s of a quiet night.
 The second row is merging: those sites had over 65,536 small packs, and so merged through the night. The third looked like a regression, with the last commit at
 13 s for 5. But the profile had the same shape, the index was a few percent of it, and stolen time had quadrupled. A new, small mesh on the same
 machines then also took 10 to 13 s to commit, so the machines had slowed. That control was not clean, since the large mesh ran idle beside it.
-What is left, 1.4 times, mixes the store's size with databases that had grown for 25 nights and a longer list for `watch`.
+What is left, 1.4 times, mixes the store's size with databases that had grown for 25 nights and a longer list for `watch`. Its highest figures are newark's, which was collecting.
 
 ### Growth, twice
 
@@ -123,3 +123,7 @@ hosts' records, gave at most 394 and 606. Its rebuild was lost to the same slip 
 - A link's round trip was only ever lowered, so after I added the delays `status` still had 1 ms. A longer one is now believed after five minutes (8dbbf84).
 - Packs still arrive small from other sites, at 1.3 MB. Merging them copies nearly every byte once more, at 250 to 300 MB/s a site.
 - While singapore was away, 14 nights came within 2 to 4 minutes, and the other three sites needed 7 and 9 minutes to share them. Their links would allow about 5.
+- One node of hamburg reached 2.29 GB in the second of those spells. I took no heap profile, so the cause is not known.
+- The last `gc` at newark had not answered after nine minutes, when I stopped the nodes. The site had begun a collection of its own just before, which took 395 s beside
+  the restores. `gc` waits for one that begins after it asks, and that one was in its 144th second.
+- The worst night of faults took 49.6 s at feeb05d, against 35.9 s at 41a8de6. It also lost a node for good, and cut newark later, on slower machines. One run each can't tell these from the build.
