@@ -4,8 +4,10 @@ The product was checked from outside on 2027-01-06, by a model that read the req
 code. It used [the drill](../docs/drill.md), a recorder of its own, and scripts for single cases. The last two are not in
 the repository. All of it ran on one shared machine of 32 cores, with the nodes' disks in memory.
 
-**Commit 41a8de6 had two runs of 15 and 18 minutes, side by side: 13,465 backups, 8,716 restores, 374 faults and no
-violation.** No restore returned wrong bytes, and no node crashed. A later drill failed on a `gc` that took 104 s.
+**Commit feeb05d had three runs of 30 minutes, side by side: 35,994 backups, 18,952 restores and 1,094 faults. Two runs had no violation,
+and one failed.** In that one, [something expired was never freed](#an-expiry-that-never-ends), which the drill reports once for each site.
+That is not fixed. No run broke any of the five [promises](../docs/promises.md): no restore returned wrong bytes, no needed chunk was
+deleted, and no node crashed. Each was run once.
 
 ## The runs
 
@@ -15,6 +17,9 @@ succeeded. All have four sites. The drill has shaped links, `--faults all` and t
 
 | Commit | By | Seed | Nodes a site | Load | Backups | Restores | Faults | Violations |
 |---|---|---|---|---|---|---|---|---|
+| **feeb05d** | Drill | 270105 | 3 | 30 min | 8,970 | 2,675 | 378 | 0 |
+| **feeb05d** | Drill, extras | 60102 | 6 | 30 min | 21,161 | 7,493 | 383 | **4** (one stuck expiry) |
+| **feeb05d** | Recorder | 25 | 6, 3, 5, 3 | 30 min | 5,863 | 8,784 | 333 | 0 |
 | dac4c77 | Drill | 60103 | 3 | 9 min | 1,689 | 1,191 | 131 | 0 |
 | dac4c77 | Recorder | 24 | 6, 3, 5, 3 | 10 min | 1,468 | 2,078 | 99 | 0 |
 | e25f144 | Recorder | 23 | 6, 3, 5, 3 | 15 min | 3,018 | 4,848 | 178 | 0 |
@@ -37,15 +42,15 @@ At every site it lists, forgets, undeletes, holds, empties the trash, collects a
 older or interrupted restore with and without `--delete`, with `--overwrite if-changed`, and through `dump` and `ls`. A restore is
 compared with the source in names, bytes, modes, owners, times, attributes, links and holes. A separate program judges the record.
 
-| Faults with seed 21 | Count |
+| Faults on feeb05d | Count |
 |---|---|
-| One node is killed, stopped or paused | 72 |
-| One node returns on an empty or old disk | 26 |
-| Half the shard files rot on one or two nodes, running or stopped | 39 |
+| One node is killed, stopped or paused | 120 |
+| One node returns on an empty or old disk | 43 |
+| Half the shard files rot on one or two nodes, running or stopped | 65 |
 | A quarter of the packs is lost on every node of a site | 9 |
-| A site is killed, half the time losing a disk too | 12 |
-| A site is destroyed or rolled back | 11 |
-| A link is cut, a site is cut off one way or both, or the mesh is halved | 27 |
+| A site is killed, half the time losing a disk too | 21 |
+| A site is destroyed or rolled back | 28 |
+| A link is cut, a site is cut off one way or both, or the mesh is halved | 47 |
 
 A site is destroyed or rolled back without warning. Before it loses packs beyond parity, the recorder waits until others list all that
 it does. Only one site loses data at a time. Requests may fail only at a site that is wholly down; restores also at one that has just lost data,
@@ -56,25 +61,50 @@ The checker was tested for 50 s under a client that lied. It reported all 21 res
 
 ## What was found
 
-Nothing that breaks a promise.
+### An expiry that never ends
 
-- **With seed 60102 a `gc` took 104 s**, where the drill's rule `alone` allows 60. It spent 71 s copying 94 MB, on six cores that ran over 40 nodes.
-- During `trash empty`, nodes logged the recovery kit's pings as `denied`, 872 times in one run. b69c7b6 allows them.
-- The slowest `gc` took 58 s, and the slowest backup 6.7 s, on six crowded cores.
+With seed 60102 on feeb05d, `gc` at every site still waited for all four sites once all was healed, against the drill's rule `expires`.
+So did all 424 calls in the next five minutes, also after every listed snapshot was forgotten. At least one snapshot was thus in the trash, and
+no site released it. All else was freed: three sites ended with no shard byte, and santos with 1.2 MB.
+
+The cause is not known, since the drill doesn't record what `trash` gives as the obstacle. A guess, not tested: a policy expired the snapshot,
+and after sites were destroyed none could list [its replacement or a descendant](../docs/expiry.md#from-expired-to-free) again. The
+two runs without a policy passed, and so did two shorter ones with it. The cost is space, and a `gc` that always names sites to wait for.
+
+### The rest
+
+| Found on | Finding | On feeb05d |
+|---|---|---|
+| b69c7b6, seed 60102 | **A `gc` took 104 s**, where the rule `alone` allows 60. It spent 71 s copying 94 MB, on six cores that ran over 40 nodes. | A collection stops resting after a while, and the rule held. `gc` still had no reply in a minute 5 and 17 times in the two drills, which their checker excused. The slowest collection took 120 s. |
+| e25f144, by script | **Three of twelve nodes down stop a restore for about 52 s**, though its packs have a spare, until their part of the index is rebuilt. `status` had said that no node could be stopped. | The same. The promises now state it. |
+| e25f144, by script | **After a cut of about 15 s, a fresh snapshot can wait behind the cut's backups**, whose offers arrive late and count as fresh: up to 13 s for 4 MiB under a cap of 30 Mbit/s. | The same, and documented. After a cut of over a minute it took 1.6 to 2.1 s in nine tries. |
+| 41a8de6 | Nodes logged the recovery kit's pings as `denied`, and a base that had gone as a failed call | Changed in b69c7b6 and 82288be |
+
+The slowest backup with a node out took 4.5 and 7.3 s in the drills on feeb05d. The recorder's slowest took 3.0 s.
 
 ## Each promise, and its evidence
 
-On 41a8de6, the scripts made 1,354 checks. One failed, by the script's mistake: it looked for each dataset's newest snapshot when only two
-had arrived. It now compares the order of arrival.
+All on feeb05d, unless another commit is named. The scripts ran beside the three runs, and made 1,335 checks, counting every command's exit code. Two failed: the
+second and third rows above. On 41a8de6 one had failed by the script's mistake, in looking for the order of a backlog before it had arrived.
 
 | Promise | Drill's rule | Recorder and scripts |
 |---|---|---|
-| A confirmed backup survives the loss of any one node | `saved` | 5,557 listings, each compared with all that the site had confirmed or listed |
-| What a site lists, it restores | `whole` | 4,865 restores and 103 passes of `check` |
-| Siblings are kept, and catalogs agree | `siblings`, `converges`, `once`, `latest` | 309 siblings. Once healed, all four sites listed the same 113 snapshots at the first look. |
-| One ID, the same bytes | `same` | 3,093 restores were at a site other than the origin |
-| No needed chunk is deleted, and space comes back | `kept`, `expires` | 3,311 snapshots forgotten, 51 undeleted or held, and 161 collections. With everything forgotten, no shard byte was left. |
-| Caps, `hurry`, a backlog, a lost reply, twelve nodes, `node recover`, the runbook, access, retention, the command line | | By script |
+| A confirmed backup survives the loss of any one node | `saved` | 10,115 listings, each compared with all that the site had confirmed or listed. Three snapshots were lost with the only site that had them, a stated limit. |
+| What a site lists, it restores | `whole` | 8,784 restores and 182 passes of `check`. 36 restores failed at a site that was down or had just lost data, and 9 after a `forget`. |
+| Siblings are kept, and catalogs agree within ten minutes | `siblings`, `converges`, `once`, `latest` | 581 siblings and 825 restores of `latest`. Once healed, all four sites listed the same 168 snapshots at the first look. |
+| One ID, the same bytes | `same` | 5,486 restores were at a site other than the origin |
+| No needed chunk is deleted, and space comes back | `kept`; `expires` **failed** | 5,864 snapshots forgotten, 95 undeleted or held, and 302 collections freed 9 GB. With everything forgotten, no shard byte was left. |
+| A site carries on when cut off or a node short, and heals | `alone`, `available`, `heals` | Healthy within 44 s of each fault's end. 216 backups failed, each at a site that was wholly down. |
+| Rate caps | | 40.8 Mbit/s under a site's cap of 40, and 10.2 to 10.6 with headers under three links' caps of 10 |
+| `hurry`, and each dataset's newest first | | The oldest of 28 came 1.8 s after `hurry` |
+| A lost reply makes one snapshot | | 50 backups had their connections cut, three of them after the commit: all succeeded, with 50 snapshots |
+| Twelve nodes | | 1.25 bytes a byte; backups and restores with two down, which then returned empty |
+| The runbook | | `node recover`, replace, add, drain and remove; a site rebuilt at new addresses; one retired while it built on a freed snapshot, and added back; a full site |
+| Retention | | Dry runs, refusals, holds, undeletes, tags, a site away, siblings, shrunken snapshots, `trash empty` |
+| Access | | Each role's refusals, tokens, revocation across a cut, audit entries for each kind of read, `/metrics` |
+| Restoring and looking | | 800 restores of random trees over each other, whole and in part; without root; `ls`, `find`, `diff`, `dump` and `mount` |
+| A host's memory | | At most 206 MiB for a file of 1 GB, on 41a8de6 |
+| A rolling upgrade | | From 41a8de6 to b69c7b6 under all the recorder's faults, each restart being an upgrade |
 
 ## Earlier checks
 
