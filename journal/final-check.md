@@ -69,7 +69,7 @@ no site released it. All else was freed: three sites ended with no shard byte, a
 
 The cause is not known, since the drill doesn't record what `trash` gives as the obstacle. A guess, not tested: a policy expired the snapshot,
 and after sites were destroyed none could list [its replacement or a descendant](../docs/expiry.md#from-expired-to-free) again. The
-two runs without a policy passed, and so did two shorter ones with it. The cost is space, and a `gc` that always names sites to wait for.
+rule held in every run without a policy, and in two shorter ones with it. The cost is space, and a `gc` that always names sites to wait for.
 
 ### The rest
 
@@ -101,7 +101,7 @@ second and third rows above. On 41a8de6 one had failed by the script's mistake, 
 | Twelve nodes | | 1.25 bytes a byte; backups and restores with two down, which then returned empty |
 | The runbook | | `node recover`, replace, add, drain and remove; a site rebuilt at new addresses; one retired while it built on a freed snapshot, and added back; a full site |
 | Retention | | Dry runs, refusals, holds, undeletes, tags, a site away, siblings, shrunken snapshots, `trash empty` |
-| Access | | Each role's refusals, tokens, revocation across a cut, audit entries for each kind of read, `/metrics` |
+| Access | | Each role's refusals, tokens, revocation across a cut, audit entries for `ls`, `find`, `diff` and a dry run, `/metrics` |
 | Restoring and looking | | 800 restores of random trees over each other, whole and in part; without root; `ls`, `find`, `diff`, `dump` and `mount` |
 | A host's memory | | At most 206 MiB for a file of 1 GB, on 41a8de6 |
 | A rolling upgrade | | From 41a8de6 to b69c7b6 under all the recorder's faults, each restart being an upgrade |
