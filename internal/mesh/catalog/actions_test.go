@@ -123,6 +123,10 @@ func (w *world) release(s *site, passed time.Duration) {
 }
 
 func (w *world) tidy(s *site) {
+	if heirs := s.Heirs(s.disk, s.trash); len(heirs) > 0 {
+		w.apply(s, func(tx kv.Tx) { s.Restate(tx, heirs) })
+		w.reached["restate"]++
+	}
 	if s.Untidy(s.disk) {
 		before := s.Counts(s.disk).Records
 		if w.apply(s, s.Tidy); s.Counts(s.disk).Records < before {

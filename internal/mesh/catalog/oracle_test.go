@@ -8,11 +8,14 @@ import (
 
 	"meshvault/internal/format/record"
 	"meshvault/internal/mesh/catalog"
+	"meshvault/internal/site/kv"
 )
 
 // oracle knows what every site was asked and has confirmed, and judges what they do.
 type oracle struct {
-	parents map[record.ID][]record.ID
+	// reclaiming says that the successors have been forgotten too.
+	reclaiming bool
+	parents    map[record.ID][]record.ID
 	// expired and unheld have the snapshots of which any site ever confirmed that.
 	expired, unheld map[record.ID]bool
 	needs           []*need
@@ -151,6 +154,9 @@ func (w *world) judgeFree(s *site, id record.ID) {
 // judgeRelease demands that a site which lets go of its copy of a snapshot that
 // a policy expired can still restore a descendant.
 func (w *world) judgeRelease(s *site, id record.ID) {
+	if w.reclaiming {
+		return
+	}
 	for e := range s.Visible(s.disk, policyHost, "", nil) {
 		if w.descends(e.ID, id, map[record.ID]bool{}) {
 			return
@@ -220,6 +226,25 @@ func (w *world) judgeAgreement() {
 	for _, id := range slices.SortedFunc(maps.Keys(w.parents), record.ID.Compare) {
 		if e, known := w.sites[0].Lookup(w.sites[0].disk, id); known && e.Expired && !w.expired[id] {
 			w.violate("%s is in the trash, and no one expired it", id.Short())
+		}
+	}
+}
+
+// judgeReclaim forgets every snapshot that has not expired, and demands that the trash then empties.
+func (w *world) judgeReclaim() {
+	first := w.sites[0]
+	for _, e := range slices.Collect(first.Roots(first.disk)) {
+		if !e.Expired {
+			w.apply(first, func(tx kv.Tx) { _ = first.Unhold(tx, e.ID) }) // If that fails, the snapshot stays and is noticed.
+			w.unheld[e.ID] = true
+			w.forget(first, e.ID)
+		}
+	}
+	w.reclaiming = true
+	w.heal()
+	for _, s := range w.sites {
+		for e := range s.Roots(s.disk) {
+			w.violate("%s never frees %s, though everything is forgotten", s.Site, e.ID.Short())
 		}
 	}
 }

@@ -44,6 +44,17 @@ func trashBoundary(r kv.Reader, trash time.Duration) key {
 	return trashIndex.key().number(now - min(now, nanos(trash)) + 1)
 }
 
+// served yields the lives whose trash period has passed, and that this site has not released.
+func served(r kv.Reader, trash time.Duration) iter.Seq2[*stored, *life] {
+	return func(yield func(*stored, *life) bool) {
+		for k, id := range r.Scan(trashIndex.key().number(min(nanos(trash), 1)), trashBoundary(r, trash)) {
+			if s := load(r, record.ID(id)); !yield(s, s.life(lastDot(k))) {
+				return
+			}
+		}
+	}
+}
+
 // Due returns a batch of the lives that this site can release now.
 func (c *Catalog) Due(r kv.Reader, trash time.Duration) []record.Dot {
 	now := loadState(r)
@@ -51,10 +62,9 @@ func (c *Catalog) Due(r kv.Reader, trash time.Duration) []record.Dot {
 		return nil
 	}
 	var due []record.Dot
-	for k, id := range r.Scan(trashIndex.key().number(min(nanos(trash), 1)), trashBoundary(r, trash)) {
-		s := load(r, record.ID(id))
-		if c.obstacle(r, &now, s, s.life(lastDot(k)), trash) == "" {
-			if due = append(due, lastDot(k)); len(due) == c.limits.batch {
+	for s, l := range served(r, trash) {
+		if c.obstacle(r, &now, s, l, trash) == "" {
+			if due = append(due, l.Born); len(due) == c.limits.batch {
 				break
 			}
 		}

@@ -40,6 +40,7 @@ func simulate(seed uint64, without catalog.Rule) (*world, error) {
 		w.heal()
 		w.judgeAgreement()
 		w.judgeKept(owed)
+		w.judgeReclaim()
 	})
 }
 
@@ -90,7 +91,7 @@ func (w *world) heal() {
 		}
 		w.fetch(s, 1)
 		w.release(s, time.Second)
-		for s.Untidy(s.disk) {
+		for s.Untidy(s.disk) || len(s.Heirs(s.disk, s.trash)) > 0 {
 			w.tidy(s)
 		}
 	}, w.sites...)

@@ -57,6 +57,7 @@ type commands struct {
 
 	tick    consensus.Command[time.Duration, rpc.Empty]
 	release consensus.Command[releaseRequest, rpc.Empty]
+	restate consensus.Command[[]record.Expiry, rpc.Empty]
 	tidy    consensus.Command[rpc.Empty, rpc.Empty]
 	join    consensus.Command[record.Site, rpc.Empty]
 	retire  consensus.Command[[]string, rpc.Empty]
@@ -72,7 +73,7 @@ type releaseRequest struct {
 func Commands(c *catalog.Catalog) []consensus.AnyCommand {
 	all := newCommands(c)
 	return []consensus.AnyCommand{
-		all.forget, all.undelete, all.hold, all.unhold, all.tick, all.release, all.tidy, all.join, all.retire,
+		all.forget, all.undelete, all.hold, all.unhold, all.tick, all.release, all.restate, all.tidy, all.join, all.retire,
 	}
 }
 
@@ -91,6 +92,10 @@ func newCommands(c *catalog.Catalog) commands {
 		}),
 		release: consensus.Change("catalog.release", func(tx kv.Tx, req *releaseRequest) error {
 			c.Release(tx, req.Lives, req.Trash)
+			return nil
+		}),
+		restate: consensus.Change("catalog.restate", func(tx kv.Tx, expiries *[]record.Expiry) error {
+			c.Restate(tx, *expiries)
 			return nil
 		}),
 		tidy: consensus.Change("catalog.tidy", func(tx kv.Tx, _ *rpc.Empty) error {

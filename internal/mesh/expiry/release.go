@@ -79,10 +79,20 @@ func (e *Expiry) step(ctx context.Context, now time.Duration) (time.Duration, er
 // whether there was anything to do.
 func (e *Expiry) releaseDue(ctx context.Context) (bool, error) {
 	var due []record.Dot
+	var heirs []record.Expiry
 	var untidy bool
-	e.config.Group.Look(func(r kv.Reader) { due, untidy = e.config.Catalog.Due(r, e.config.Trash), e.config.Catalog.Untidy(r) })
+	c := e.config.Catalog
+	e.config.Group.Look(func(r kv.Reader) {
+		if due = c.Due(r, e.config.Trash); len(due) == 0 {
+			heirs, untidy = c.Heirs(r, e.config.Trash), c.Untidy(r)
+		}
+	})
 	if len(due) > 0 {
 		_, err := e.commands.release.Propose(ctx, e.config.Group, &releaseRequest{Lives: due, Trash: e.config.Trash})
+		return true, err
+	}
+	if len(heirs) > 0 {
+		_, err := e.commands.restate.Propose(ctx, e.config.Group, &heirs)
 		return true, err
 	}
 	if untidy {
