@@ -75,3 +75,22 @@ a snapshot that nobody expired, or that it holds and nobody let go, then after t
 The trash period is each site's own policy, so ending it early is an ordinary release, and needs no new rule. The question was who may.
 With an administrator's profile, one stolen file could forget everything and free it, and the period exists to prevent just that. An
 option in `node.toml` would have to be set before the emergency. So it takes the recovery kit, which can make a node's credentials and so could always do this.
+
+## A successor that was freed unseen
+
+A drill of 21,000 backups with a policy, retirements and rebuilt sites ended with something in the trash that no site would release. Its nodes' disks were gone, so
+the cause was looked for in the simulation. That had excused every policy's expiry from having to end, since one may rightly wait for a lost successor.
+It now ends by forgetting everything, and demands an empty trash. Three of 100 seeds failed, in two ways:
+
+- A checkpoint drops a freed successor's records, but keeps the expiry that names it. A site that is rebuilt later waits for a snapshot that it never hears of.
+  Checkpoints begin at 10,000 freed snapshots, which is why no shorter drill could show this.
+- A retired site's expiry arrives after the others have freed the successor.
+
+| Option | Of the three seeds | |
+|---|---|---|
+| Put the present successors in the checkpoint | Not built | Changes a signed format, and misses the second way |
+| Each site that sees a successor freed writes the expiry again, with the heirs | Mends two | Needs a table. Nobody sees it in the second way. It was built and not committed |
+| Count an unknown successor as listed | Not built | Drops the rule that protects the last good snapshot. Old and new nodes would also apply one entry of the log differently |
+| **A site that finds only freed successors names the snapshot's nearest descendants** | Mends all, and 130 seeds pass | Needs no state. Records arrive in causal order, so unknown means freed |
+
+With no descendant left the expiry becomes a plain `forget`: only an operator can have let the last one go. That the drill's failure was one of these two is likely, and not proven.

@@ -148,6 +148,38 @@ func TestEveryRuleIsNeeded(t *testing.T) {
 	}
 }
 
+func TestAnExpiryIsFreedThoughItsSuccessorWasFreedFirst(t *testing.T) {
+	for name, descendant := range map[string]bool{"with a descendant": true, "with none": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(0, policyHost)
+			err := s.try(func() {
+				next := s.backUp(s.a, policyHost)
+				if descendant {
+					s.backUp(s.a, policyHost)
+				}
+				s.settle(func(at *site) { s.fetch(at, 1) }, s.sites...)
+				s.displace(s.c, s.id, next) // The others hear of this only when they have freed next.
+				_ = s.retire(s.a, s.c)      // The checks below show whether it worked.
+				s.forget(s.a, next)
+				s.reclaiming = !descendant
+				s.letGo(s.a, s.b)
+				if _, known := s.a.Lookup(s.a.disk, next); known {
+					s.violate("the successor was not freed")
+				}
+				s.heal()
+				for _, at := range s.sites {
+					if _, known := at.Lookup(at.disk, s.id); known {
+						s.violate("%s never frees the snapshot", at.Site)
+					}
+				}
+			})
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
 func TestANewSiteIsBoundEvenIfItsSponsorIsRetiredUnheard(t *testing.T) {
 	s := newStory(0, manualHost)
 	d := s.join(s.c, "d")

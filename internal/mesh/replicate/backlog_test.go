@@ -66,15 +66,20 @@ func TestAFreshSnapshotOvertakesTheBacklog(t *testing.T) {
 	fresh, key := a.Upload(ofHost("fresh", noise(2, 32))), record.NewKey()
 	var oldAsked, ahead atomic.Int64
 	missed := storetest.Chunks(1, 768, chunkSize)
-	a.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
+	judged := make(chan struct{})
+	a.Intercept(func(ctx context.Context, call rpc.Request, handle func() error) error {
 		if call.Path != segmentPath {
 			return handle()
 		}
 		body := kv.Encode(call.Body)
-		if slices.ContainsFunc(missed, func(c chunk.Chunk) bool { return bytes.Contains(body, c.Name[:]) }) {
-			oldAsked.Add(1)
-		} else {
+		if !slices.ContainsFunc(missed, func(c chunk.Chunk) bool { return bytes.Contains(body, c.Name[:]) }) {
 			ahead.CompareAndSwap(0, oldAsked.Load())
+		} else if oldAsked.Add(1) > 21 { // The backlog's end is held back, so the fresh snapshot must be listed without it.
+			select {
+			case <-judged:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
 		}
 		return handle()
 	})
@@ -91,6 +96,12 @@ func TestAFreshSnapshotOvertakesTheBacklog(t *testing.T) {
 	if n := ahead.Load(); n == 0 || n > 20 {
 		t.Errorf("the fresh snapshot was asked for after %d segments of the backlog", n)
 	}
+	var r *api.Replication
+	b.Eventually("the leader to strike off what it has listed", func() bool { r = report(t, b); return r.Fresh+r.Backlog < 2 })
+	if r.Backlog != 1 || r.QueuedBytes == 0 {
+		t.Errorf("the backlog is not shown as still to come: %+v", r)
+	}
+	close(judged)
 	meshtest.Ask(b, api.SetLimit, api.Limit{Site: "b", Peer: "a"})
 	arrives(b, old)
 }
