@@ -38,7 +38,7 @@ What follows from these:
 
 ## The baseline
 
-The first commit that did the whole job is `d2aaafd`, commit d2aaafd. It already had offers, deltas and relaying,
+The first commit that did the whole job is d2aaafd. It already had offers, deltas and relaying,
 because they are the shape of replication and not additions to it. Its first nights, one run each on a quiet 32-core
 machine (seed 1, stores in memory):
 
