@@ -94,3 +94,7 @@ It now ends by forgetting everything, and demands an empty trash. Three of 100 s
 | **A site that finds only freed successors names the snapshot's nearest descendants** | Mends all, and 130 seeds pass | Needs no state. Records arrive in causal order, so unknown means freed |
 
 With no descendant left the expiry becomes a plain `forget`: only an operator can have let the last one go. That the drill's failure was one of these two is likely, and not proven.
+
+A second reader found two ways in which that released a snapshot too early: a forgotten child counted as an heir, and a checkpoint that is written in steps can leave
+a snapshot without the link to its descendants. So the heirs are now the nearest descendants *that are kept*, and with none the expiry waits while the dataset keeps
+anything later. That can keep a snapshot in the trash until someone forgets it, which is the safe side. The second way has no test.

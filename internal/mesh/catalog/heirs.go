@@ -12,8 +12,8 @@ import (
 //
 // A freed successor passes its place on, but only at sites that have the expiry by then.
 // A site that catches up after a checkpoint, or hears late from a retired one, would wait for
-// ever. The snapshot's nearest descendants take that place. If it has none, an operator has
-// forgotten the last of them, since no policy does that.
+// ever. The snapshot's nearest descendants that are kept take that place. If its dataset keeps
+// nothing later, an operator has forgotten the last of them, since no policy does that.
 func (c *Catalog) Heirs(r kv.Reader, trash time.Duration) (expiries []record.Expiry) {
 	if !loadState(r).Synced {
 		return nil
@@ -23,17 +23,45 @@ func (c *Catalog) Heirs(r kv.Reader, trash time.Duration) (expiries []record.Exp
 		if slices.ContainsFunc(l.Successors, exists) {
 			continue
 		}
-		for _, heir := range s.Down {
-			expiries = append(expiries, record.Expiry{Life: l.Born, Successor: heir})
+		heirs := keptBelow(r, s)
+		if len(heirs) == 0 && !c.keepsLater(r, s) { // A checkpoint may have cut the link to a descendant.
+			heirs = []record.ID{{}}
 		}
-		if len(s.Down) == 0 {
-			expiries = append(expiries, record.Expiry{Life: l.Born})
+		for _, heir := range heirs {
+			expiries = append(expiries, record.Expiry{Life: l.Born, Successor: heir})
 		}
 		if len(expiries) >= c.limits.batch {
 			break
 		}
 	}
 	return expiries
+}
+
+// keptBelow returns the nearest descendants that have not expired.
+func keptBelow(r kv.Reader, s *stored) (kept []record.ID) {
+	seen := map[record.ID]bool{}
+	for todo := slices.Clone(s.Down); len(todo) > 0; todo = todo[1:] {
+		if seen[todo[0]] {
+			continue
+		}
+		seen[todo[0]] = true
+		if child := load(r, todo[0]); child.expired() {
+			todo = append(todo, child.Down...)
+		} else {
+			kept = append(kept, child.id)
+		}
+	}
+	return kept
+}
+
+// keepsLater reports whether a later snapshot of the same dataset has not expired.
+func (c *Catalog) keepsLater(r kv.Reader, s *stored) bool {
+	for e := range c.Dataset(r, s.snapshot.Host, s.snapshot.Dataset) { // newest first
+		if !e.Expired {
+			return e.Snapshot.Order > s.snapshot.Order
+		}
+	}
+	return false
 }
 
 // Restate writes those of the expiries, as Heirs returned them, whose lives still exist.

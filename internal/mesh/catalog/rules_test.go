@@ -180,6 +180,24 @@ func TestAnExpiryIsFreedThoughItsSuccessorWasFreedFirst(t *testing.T) {
 	}
 }
 
+func TestAForgottenChildIsNoHeir(t *testing.T) {
+	s := newStory(0, policyHost)
+	child, freed, last := s.backUp(s.a, policyHost), s.backUp(s.a, policyHost), s.backUp(s.a, policyHost)
+	s.settle(func(at *site) { s.fetch(at, 1) }, s.sites...)
+	s.displace(s.c, s.id, freed)
+	if err := s.retire(s.a, s.c); err != nil {
+		t.Fatal(err)
+	}
+	s.forget(s.a, freed)
+	s.letGo(s.a, s.b)
+	s.forget(s.a, child)
+	s.join(s.a, s.c.Site)
+	s.talk(s.sites...)
+	if heirs := s.a.Heirs(s.a.disk, 0); len(heirs) != 1 || heirs[0].Successor != last {
+		t.Errorf("the heirs are %v, not %s alone", heirs, last.Short())
+	}
+}
+
 func TestANewSiteIsBoundEvenIfItsSponsorIsRetiredUnheard(t *testing.T) {
 	s := newStory(0, manualHost)
 	d := s.join(s.c, "d")

@@ -73,7 +73,7 @@ func TestAFreshSnapshotOvertakesTheBacklog(t *testing.T) {
 		}
 		body := kv.Encode(call.Body)
 		if !slices.ContainsFunc(missed, func(c chunk.Chunk) bool { return bytes.Contains(body, c.Name[:]) }) {
-			ahead.CompareAndSwap(0, oldAsked.Load())
+			ahead.Store(oldAsked.Load())
 		} else if oldAsked.Add(1) > 21 { // The backlog's end is held back, so the fresh snapshot must be listed without it.
 			select {
 			case <-judged:
@@ -98,7 +98,7 @@ func TestAFreshSnapshotOvertakesTheBacklog(t *testing.T) {
 	}
 	var r *api.Replication
 	b.Eventually("the leader to strike off what it has listed", func() bool { r = report(t, b); return r.Fresh+r.Backlog < 2 })
-	if r.Backlog != 1 || r.QueuedBytes == 0 {
+	if r.Backlog != 1 || r.QueuedBytes < 2<<20 {
 		t.Errorf("the backlog is not shown as still to come: %+v", r)
 	}
 	close(judged)
