@@ -6,8 +6,12 @@ the repository. All of it ran on one shared machine of 32 cores, with the nodes'
 
 **Commit feeb05d had three runs of 30 minutes, side by side: 35,994 backups, 18,952 restores and 1,094 faults. Two runs had no violation,
 and one failed.** In that one, [something expired was never freed](#an-expiry-that-never-ends), which the drill reports once for each site.
-That is not fixed. No run broke any of the five [promises](../docs/promises.md): no restore returned wrong bytes, no needed chunk was
+No run of that commit broke any of the five [promises](../docs/promises.md): no restore returned wrong bytes, no needed chunk was
 deleted, and no node crashed. Each was run once.
+
+**The check was repeated on 4aa5b89, which mends that expiry. Again two runs had no violation and one failed**, in a new way that is
+[not explained and not fixed](#a-site-that-became-retired-again). The product's author started these three, unchanged, each on a virtual machine of eight cores.
+1628f33 then made the repair of expiries stricter, and has not had this check.
 
 ## The runs
 
@@ -17,6 +21,9 @@ succeeded. All have four sites. The drill has shaped links, `--faults all` and t
 
 | Commit | By | Seed | Nodes a site | Load | Backups | Restores | Faults | Violations |
 |---|---|---|---|---|---|---|---|---|
+| **4aa5b89** | Drill | 270105 | 3 | 30 min | 9,562 | 2,784 | 380 | 0 |
+| **4aa5b89** | Drill, extras | 60102 | 6 | Aborted at 27 min | 15,138 | 4,471 | 368 | **337** (a site retired again) |
+| **4aa5b89** | Recorder | 26 | 6, 3, 5, 3 | 30 min | 6,253 | 9,360 | 341 | 0 |
 | **feeb05d** | Drill | 270105 | 3 | 30 min | 8,970 | 2,675 | 378 | 0 |
 | **feeb05d** | Drill, extras | 60102 | 6 | 30 min | 21,161 | 7,493 | 383 | **4** (one stuck expiry) |
 | **feeb05d** | Recorder | 25 | 6, 3, 5, 3 | 30 min | 5,863 | 8,784 | 333 | 0 |
@@ -61,13 +68,27 @@ The checker was tested for 50 s under a client that lied. It reported all 21 res
 
 ## What was found
 
+### A site that became retired again
+
+With seed 60102 on 4aa5b89, singapore was retired at 876 s and added back by 895 s. From 1,465 s it refused every backup as retired, though nobody had retired it
+again. The drill aborted at 1,598 s, as singapore could not retire another site. It shows 7 of its 337 violations, and the rest were not read. Five are those refusals.
+Two are `saved`: singapore didn't list a snapshot that another site had confirmed under a second before, as would happen if `--wait-for all` no longer counted it.
+
+Before that, **all four sites were destroyed within a minute**: singapore at 1,314 s, santos at 1,330 s, hamburg at 1,371 s and newark at 1,373 s. The drill went on each time the
+last was healthy, and singapore and santos were so within four seconds of their restart, with 3,000 snapshots to fetch.
+
+A guess, not tested: the first two had replayed the catalog only as far as the retirement when the last two lost their disks, so the record that added singapore back was lost everywhere.
+Then later snapshots were lost too, which the checker excuses after a site is destroyed. If that is right, a rebuilt site calls itself healthy too early, or the drill must wait for more than
+health. The next step is to rebuild one site behind a slow link, and watch `status` while it replays. The run's history was not kept.
+
 ### An expiry that never ends
 
 With seed 60102 on feeb05d, `gc` at every site still waited for all four sites once all was healed, against the drill's rule `expires`.
 So did all 424 calls in the next five minutes, also after every listed snapshot was forgotten. At least one snapshot was thus in the trash, and
 no site released it. All else was freed: three sites ended with no shard byte, and santos with 1.2 MB.
 
-The cause is not known, since the drill doesn't record what `trash` gives as the obstacle. A guess, not tested: a policy expired the snapshot,
+The simulation then showed [two such faults](cross-site-expiry.md#a-successor-that-was-freed-unseen), which are fixed. The repeated drill aborted before it could confirm that.
+The drill doesn't record what `trash` gives as the obstacle. The first guess was: a policy expired the snapshot,
 and after sites were destroyed none could list [its replacement or a descendant](../docs/expiry.md#from-expired-to-free) again. The
 rule held in every run without a policy, and in two shorter ones with it. The cost is space, and a `gc` that always names sites to wait for.
 
