@@ -11,7 +11,7 @@ deleted, and no node crashed. Each was run once.
 
 **The check was repeated on 4aa5b89, which mends that expiry. Again two runs had no violation and one failed**, in a new way that is
 [not explained and not fixed](#a-site-that-became-retired-again). The product's author started these three, unchanged, each on a virtual machine of eight cores.
-1628f33 then made the repair of expiries stricter, and has not had this check.
+1628f33 then made the repair of expiries stricter, and has had only a drill of seven minutes.
 
 ## The runs
 
@@ -21,6 +21,7 @@ succeeded. All have four sites. The drill has shaped links, `--faults all` and t
 
 | Commit | By | Seed | Nodes a site | Load | Backups | Restores | Faults | Violations |
 |---|---|---|---|---|---|---|---|---|
+| 1628f33 | Drill, extras | 60102 | 6 | 7 min | 5,493 | 2,550 | 118 | 0 |
 | **4aa5b89** | Drill | 270105 | 3 | 30 min | 9,562 | 2,784 | 380 | 0 |
 | **4aa5b89** | Drill, extras | 60102 | 6 | Aborted at 27 min | 15,138 | 4,471 | 368 | **337** (a site retired again) |
 | **4aa5b89** | Recorder | 26 | 6, 3, 5, 3 | 30 min | 6,253 | 9,360 | 341 | 0 |
