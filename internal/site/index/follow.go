@@ -1,7 +1,6 @@
 package index
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -234,7 +233,10 @@ func (x *Index) keepFilters(ctx context.Context) {
 			}
 		}
 		for some := range slices.Chunk(held, renewAtOnce) {
-			if err := cmp.Or(ctx.Err(), x.digests.renew(x.db, &x.writing, len(held), int(filterMemory+x.lentCache()), some...)); err != nil {
+			if ctx.Err() != nil {
+				return
+			}
+			if err := x.digests.renew(x.db, &x.writing, len(held), int(filterMemory+x.lentCache()), some...); err != nil {
 				x.Log.Debug("can't build a filter yet", "error", err)
 				break
 			}
