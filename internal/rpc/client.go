@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -173,6 +174,9 @@ func readReply(resp *http.Response, addr string, room room) ([]byte, error) {
 		text, err := io.ReadAll(io.LimitReader(resp.Body, maxErrorBytes))
 		if err != nil {
 			return nil, err
+		}
+		if theirs := cmp.Or(resp.Header.Get(versionHeader), "1"); theirs != protocolVersion {
+			return nil, versionError(addr, theirs, "this program", protocolVersion)
 		}
 		return nil, &Error{Code: Code(code), Message: string(text)}
 	}

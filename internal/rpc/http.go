@@ -28,7 +28,7 @@ var batchWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, b
 func (m *Mux) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	caller := Caller(r.Context())
 	kind := r.Header.Get("Content-Type")
-	if r.Method != http.MethodPost || !strings.HasPrefix(kind, "application/vnd.meshvault.") {
+	if r.Method != http.MethodPost || !strings.HasPrefix(kind, mediaPrefix) {
 		if m.vet(caller) != nil {
 			caller = trust.Identity{}
 		}
@@ -49,7 +49,7 @@ func (m *Mux) serveHTTP(w http.ResponseWriter, r *http.Request) {
 			write: stream.writeReply,
 		})
 	} else {
-		err = Errorf(Invalid, "node %s speaks %s, not %.60q; run the same version of meshvault on both", m.addr, mediaType, kind)
+		err = m.refuseVersion(caller, strings.TrimPrefix(kind, mediaPrefix))
 	}
 	if err == nil {
 		return
@@ -57,6 +57,7 @@ func (m *Mux) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.ProtoMajor == 1 && caller.Role != "" && !stream.read && r.ContentLength <= maxDiscardBytes {
 		_, _ = io.CopyN(io.Discard, &stream, r.ContentLength) // The refusal is sent either way.
 	}
+	w.Header().Set(versionHeader, protocolVersion)
 	w.Header().Set(codeHeader, string(CodeOf(err)))
 	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
 	w.WriteHeader(CodeOf(err).httpStatus())

@@ -86,12 +86,12 @@ func TestServerRefusesStrangersAndNonsense(t *testing.T) {
 	flood := "\xa1\x61x\x9a\x00\x10\x00\x01" + strings.Repeat("\x00", 1<<20+1)
 	host := mesh.Host("web")
 	for name, c := range map[string]struct{ got, want int }{
-		"a host":           {post(host, 1, empty), http.StatusOK},
-		"no credential":    {post(nil, 1, empty), http.StatusForbidden},
-		"another mesh":     {post(rpctest.NewMesh(t).Host("web"), 1, empty), 0},
-		"another version":  {post(host, 2, empty), http.StatusBadRequest},
-		"not CBOR":         {post(host, 1, "\xff"), http.StatusBadRequest},
-		"a million values": {post(host, 1, flood), http.StatusBadRequest},
+		"a host":           {post(host, 2, empty), http.StatusOK},
+		"no credential":    {post(nil, 2, empty), http.StatusForbidden},
+		"another mesh":     {post(rpctest.NewMesh(t).Host("web"), 2, empty), 0},
+		"another version":  {post(host, 1, empty), http.StatusServiceUnavailable},
+		"not CBOR":         {post(host, 2, "\xff"), http.StatusBadRequest},
+		"a million values": {post(host, 2, flood), http.StatusBadRequest},
 	} {
 		if c.got != c.want {
 			t.Errorf("%s: got status %d, want %d", name, c.got, c.want)
@@ -144,7 +144,7 @@ func TestSlowSendersDoNotStopOthers(t *testing.T) {
 			t.Fatal(err)
 		}
 		t.Cleanup(func() { _ = c.Close() })
-		fmt.Fprint(c, "POST /upload HTTP/1.1\r\nHost: a\r\nContent-Type: application/vnd.meshvault.1\r\nContent-Length: 1000000\r\nExpect: 100-continue\r\n\r\n")
+		fmt.Fprint(c, "POST /upload HTTP/1.1\r\nHost: a\r\nContent-Type: application/vnd.meshvault.2\r\nContent-Length: 1000000\r\nExpect: 100-continue\r\n\r\n")
 		// The node asks for the body once it has admitted the call.
 		if _, err := io.ReadFull(c, make([]byte, len("HTTP/1.1 100"))); err != nil {
 			t.Fatal(err)

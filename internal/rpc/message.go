@@ -15,7 +15,7 @@ import (
 //	+---------------+---------------------------+
 //	| one CBOR item | bulk: the rest, raw bytes |
 //	+---------------+---------------------------+
-const mediaType = "application/vnd.meshvault.1"
+const mediaType = mediaPrefix + protocolVersion
 
 // Bulk carries raw bytes beside a request or reply that embeds it.
 type Bulk struct {

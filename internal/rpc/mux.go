@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"meshvault/internal/buffer"
 	"meshvault/internal/trust"
 )
@@ -21,6 +23,8 @@ type Mux struct {
 	log     *slog.Logger
 	clients *stages
 	pages   *http.ServeMux
+	// versionWarnings spaces out the log's lines about callers of another version.
+	versionWarnings rate.Sometimes
 
 	mu        sync.RWMutex
 	routes    map[string]*route
@@ -58,6 +62,7 @@ func NewMux(creds *trust.Credentials, addr string, log *slog.Logger) *Mux {
 		creds: creds, site: creds.Identity().Site, addr: addr, log: log,
 		clients: newStages(1),
 		pages:   http.NewServeMux(), routes: map[string]*route{},
+		versionWarnings: rate.Sometimes{Interval: time.Minute},
 	}
 	Ping.Handle(m, func(context.Context, *Empty) (*Empty, error) { return &Empty{}, nil })
 	return m
@@ -175,7 +180,7 @@ func (m *Mux) run(ctx context.Context, r *route, c call, outcome *Outcome) error
 	}
 	switch {
 	case r == nil:
-		return Errorf(Unavailable, "node %s doesn't serve %.100q: it is starting, or runs another version", m.addr, c.path)
+		return Errorf(Unavailable, "node %s doesn't serve %.100q yet: it is starting", m.addr, c.path)
 	case r.allow&accessOf(c.caller, m.site) == 0:
 		return Errorf(Denied, "%s may not call %s at site %s", outcome.Caller, r.path, m.site)
 	case c.size < 0:

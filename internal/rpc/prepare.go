@@ -10,6 +10,6 @@ import (
 // A failure is left for that call to meet. It is not for a WAN client.
 func (c *Client) Prepare(ctx context.Context, addr string) {
 	if conn, err := c.pool.dial(ctx, "tcp", addr); err == nil {
-		c.pool.put(addr, &pooled{Conn: conn, replies: bufio.NewReader(conn)})
+		c.pool.put(addr, &pooled{Conn: conn, replies: bufio.NewReader(conn), interrupted: make(chan struct{}, 1)})
 	}
 }

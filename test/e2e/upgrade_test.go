@@ -4,10 +4,11 @@ package e2e
 
 import (
 	"cmp"
-	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"meshvault/internal/lab/mesh"
@@ -90,27 +91,60 @@ func TestAStoppedMeshIsUpgraded(t *testing.T) {
 	}
 }
 
-func TestAMeshIsUpgradedOneNodeAtATimeAmidBackups(t *testing.T) {
-	w, install := startPrevious(t, 2, 3, "0s")
-	first := w.night(w.Sites[0])
-	w.awaitAll(w.Sites...)
-	install("")
-	for _, n := range w.Nodes() {
+// upgrade restarts nodes as the program that is installed.
+func (w *world) upgrade(nodes ...*mesh.Node) {
+	w.t.Helper()
+	for _, n := range nodes {
 		n.Stop()
-		w.heal(n.Site)
-		for _, site := range []*mesh.Site{w.Sites[0], w.Sites[1], w.Sites[1]} {
-			w.night(site)
-			for _, other := range w.Sites {
-				w.eventually(fmt.Sprintf("%s to catch up after %s", other.Name, n.Name), func() bool {
-					w.check(w.Crashed())
-					return len(w.listed(other)) == len(w.saved)
-				})
-			}
-		}
-		harness.Run(t, n.Site, nil, "gc") // It may fail while the site is mixed, but must do no harm.
+		w.check(n.Start())
 	}
-	install(os.Getenv(previous)) // Hosts are upgraded last.
-	w.night(w.Sites[0])
+}
+
+// refusesVersion demands that a backup fails as one to an unreachable site does, and says why.
+func (w *world) refusesVersion(site *mesh.Site) {
+	w.t.Helper()
+	said := harness.Exits(w.t, 10, site, nil, "backup", w.source, "--host", "web").Stderr
+	if !strings.Contains(string(said), "upgrade the older") {
+		w.t.Fatalf("the backup said %q", said)
+	}
+}
+
+func (w *world) awaitVersionWarning(nodes ...*mesh.Node) {
+	w.t.Helper()
+	w.eventually("a log to name the other version", func() bool {
+		return slices.ContainsFunc(nodes, func(n *mesh.Node) bool {
+			log, err := os.ReadFile(n.LogFile)
+			return err == nil && strings.Contains(string(log), "upgrade the older")
+		})
+	})
+}
+
+func TestAMeshIsUpgradedOneSiteAtATimeAmidBackups(t *testing.T) {
+	w, install := startPrevious(t, 2, 3, "0s")
+	early, late := w.Sites[0], w.Sites[1]
+	first := w.night(early)
+	w.awaitAll(w.Sites...)
+
+	install("")
+	w.upgrade(early.Nodes[0])
+	w.awaitVersionWarning(early.Nodes[0])
+	install(os.Getenv(previous))
+	w.night(early) // The two old nodes carry on as if the third were down.
+	w.awaitAll(w.Sites...)
+
+	install("")
+	w.upgrade(early.Nodes[1:]...)
+	w.heal(early)
+	w.night(early)
+	w.refusesVersion(late)
+	w.awaitVersionWarning(early.Nodes[1:]...)
+	install(os.Getenv(previous))
+	w.refusesVersion(early)
+	w.night(late)
+
+	install("")
+	w.upgrade(late.Nodes...)
+	w.heal(late)
 	w.awaitAll(w.Sites...)
 	w.age(first)
 }
