@@ -6,13 +6,14 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"meshvault/internal/glob"
 )
 
 // line is a line of a list, without its ending.
@@ -97,9 +98,9 @@ func GlobbedPaths(r io.Reader) ([]string, error) {
 			paths = append(paths, l.text)
 			continue
 		}
-		found, err := filepath.Glob(l.text)
+		found, err := glob.Files(l.text)
 		if err != nil {
-			return nil, fmt.Errorf("line %d: %q: %w", l.number, l.text, err)
+			return nil, fmt.Errorf("line %d: %w", l.number, err)
 		}
 		if len(found) == 0 {
 			found = []string{l.text}

@@ -3,15 +3,15 @@
 package filter
 
 import (
-	"fmt"
-	"path"
 	"path/filepath"
 	"strings"
+
+	"meshvault/internal/glob"
 )
 
 // Patterns is an ordered list of patterns in restic's syntax.
 //
-// A pattern is a run of path components, each matched as by path.Match, where
+// A pattern is a run of path components, each matched as in the shell, where
 // "**" stands for any number of components. It may start anywhere in a path
 // unless it begins with "/". Matching a folder matches everything below it. A
 // pattern that begins with "!" cancels a match by an earlier one.
@@ -28,16 +28,17 @@ type stepKind uint8
 
 const (
 	literal   stepKind = iota // one component, equal to text
-	glob                      // one component that matches text
+	wildcard                  // one component that matches pattern
 	anyDepth                  // any number of components
 	matched                   // the end of a pattern
 	cancelled                 // the end of a pattern that began with "!"
 )
 
 type step struct {
-	kind stepKind
-	text string
-	fold bool
+	kind    stepKind
+	text    string
+	pattern glob.Pattern
+	fold    bool
 }
 
 // Add appends a pattern. With ignoreCase, it matches letters of either case.
@@ -49,6 +50,17 @@ func (p *Patterns) Add(pattern string, ignoreCase bool) error {
 	if ignoreCase {
 		text = strings.ToLower(text)
 	}
+	choices, err := glob.Expand(text)
+	for _, choice := range choices {
+		if err == nil && choice != "" {
+			err = p.add(choice, negated, ignoreCase)
+		}
+	}
+	return err
+}
+
+// add appends a pattern whose braces have been expanded.
+func (p *Patterns) add(text string, negated, ignoreCase bool) (err error) {
 	var steps []step
 	if !filepath.IsAbs(text) && !strings.HasPrefix(filepath.ToSlash(text), "/") {
 		steps = append(steps, step{kind: anyDepth})
@@ -57,10 +69,10 @@ func (p *Patterns) Add(pattern string, ignoreCase bool) error {
 		s := step{text: part, fold: ignoreCase}
 		if part == "**" {
 			s.kind = anyDepth
-		} else if strings.ContainsAny(part, `*?[\`) {
-			s.kind = glob
-			if _, err := path.Match(part, ""); err != nil {
-				return fmt.Errorf("pattern %q is malformed: close every [ and put \\ before a literal [ or \\", pattern)
+		} else if glob.HasMeta(part) {
+			s.kind = wildcard
+			if s.pattern, err = glob.Compile(part); err != nil {
+				return err
 			}
 		}
 		steps = append(steps, s)
@@ -142,8 +154,8 @@ func (c Cursor) Child(name string) Cursor {
 			if s.text == subject {
 				next.reach(i + 1)
 			}
-		case glob:
-			if ok, _ := path.Match(s.text, subject); ok { // Add checked the syntax
+		case wildcard:
+			if s.fold && s.pattern.MatchLower(subject) || !s.fold && s.pattern.Match(subject) {
 				next.reach(i + 1)
 			}
 		case anyDepth, matched, cancelled:

@@ -3,12 +3,12 @@ package access
 import (
 	"context"
 	"fmt"
-	"path"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"meshvault/internal/api"
+	"meshvault/internal/glob"
 	"meshvault/internal/mesh/audit"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/consensus"
@@ -60,14 +60,14 @@ func (s *Service) issue(ctx context.Context, req *api.IssueRequest) (*api.IssueR
 
 func checkIssue(caller trust.Identity, req *api.IssueRequest) error {
 	if caller.Role == trust.Token {
-		if inScope, _ := path.Match(caller.Scope, req.Name); !inScope || req.Role != trust.Host {
+		if !glob.Match(caller.Scope, req.Name) || req.Role != trust.Host {
 			return rpc.Errorf(rpc.Denied, "%s enrols only hosts whose names match %q", caller, caller.Scope)
 		}
 	}
 	limit := maxOperatorLifetime
 	if req.Role == trust.Token {
 		limit = maxTokenLifetime
-		if _, err := path.Match(req.Scope, ""); err != nil || req.Scope == "" || len(req.Scope) > maxScope {
+		if len(req.Scope) > maxScope || glob.Check(req.Scope) != nil {
 			return rpc.Errorf(rpc.Invalid, "%.300q is not a pattern of host names, such as \"web-*\"", req.Scope)
 		}
 	} else if req.Scope != "" {

@@ -2,13 +2,13 @@ package retention
 
 import (
 	"fmt"
-	"path"
 	"regexp"
 	"slices"
 	"strconv"
 	"time"
 
 	"meshvault/internal/api"
+	"meshvault/internal/glob"
 	"meshvault/internal/mesh/catalog"
 	"meshvault/internal/rpc"
 )
@@ -33,8 +33,8 @@ func compile(p api.Policy) (*policy, error) {
 		return invalid("policy %s covers no host: name some with --host, or all with --host '*'", p.Name)
 	}
 	for _, pattern := range slices.Concat(p.Hosts, p.ExceptHosts, p.Datasets) {
-		if _, err := path.Match(pattern, ""); err != nil || pattern == "" {
-			return invalid("%.80q is not a pattern", pattern)
+		if err := glob.Check(pattern); err != nil {
+			return invalid("policy %s: %w", p.Name, err)
 		}
 	}
 	for _, tags := range p.Tags {
@@ -67,12 +67,7 @@ func compile(p api.Policy) (*policy, error) {
 }
 
 func matchesAny(patterns []string, name string) bool {
-	return slices.ContainsFunc(patterns, func(pattern string) bool { return matches(pattern, name) })
-}
-
-func matches(pattern, name string) bool {
-	ok, _ := path.Match(pattern, name) // compile has checked the pattern
-	return ok
+	return slices.ContainsFunc(patterns, func(pattern string) bool { return glob.Match(pattern, name) })
 }
 
 func (p *policy) covers(name catalog.DatasetName) bool {

@@ -10,6 +10,7 @@ import (
 
 	"meshvault/internal/api"
 	"meshvault/internal/clock"
+	"meshvault/internal/glob"
 	"meshvault/internal/mesh/catalog"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/kv"
@@ -86,10 +87,10 @@ func (t *Retention) vet(r kv.Reader, req *api.SetPolicyRequest) error {
 	hosts, datasets, tags := slices.Concat(p.Hosts, p.ExceptHosts), slices.Clone(p.Datasets), slices.Clone(p.Tags)
 	hosts = slices.DeleteFunc(hosts, func(pattern string) bool { return pattern == "*" })
 	for name := range c.Datasets(r, catalog.DatasetName{}) {
-		if hosts = slices.DeleteFunc(hosts, func(pattern string) bool { return matches(pattern, name.Host) }); !p.covers(name) {
+		if hosts = slices.DeleteFunc(hosts, func(pattern string) bool { return glob.Match(pattern, name.Host) }); !p.covers(name) {
 			continue
 		}
-		datasets = slices.DeleteFunc(datasets, func(pattern string) bool { return matches(pattern, name.Dataset) })
+		datasets = slices.DeleteFunc(datasets, func(pattern string) bool { return glob.Match(pattern, name.Dataset) })
 		for e := range c.Dataset(r, name.Host, name.Dataset) {
 			if tags = slices.DeleteFunc(tags, func(list []string) bool { return hasAll(e.Snapshot.Tags, list) }); len(tags) == 0 {
 				break

@@ -2,11 +2,11 @@ package report
 
 import (
 	"cmp"
-	"path"
 	"slices"
 	"strings"
 
 	"meshvault/internal/api"
+	"meshvault/internal/glob"
 	"meshvault/internal/mesh/catalog"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/consensus"
@@ -37,29 +37,26 @@ func loadExpectations(cat *catalog.Catalog, r kv.Reader) expectations {
 	return all
 }
 
-// weight is a pattern's length without its stars, and puts db-1 before db-1*.
+// weight is the length of the shortest name that a pattern matches. It puts db-1 before db-1* and db-[!2].
 func weight(pattern string) int {
-	return (maxPattern+1)*(len(pattern)-strings.Count(pattern, "*")) - strings.Count(pattern, "*")
+	p, _ := glob.Compile(pattern) // Patterns are checked when they are set.
+	length, open := p.Specificity()
+	return (maxPattern+1)*length - min(open, maxPattern)
 }
 
 func (all expectations) of(host, dataset string) api.Expectation {
 	for _, e := range all {
-		if matches(e.Hosts, host) && matches(e.Datasets, dataset) {
+		if glob.Match(e.Hosts, host) && glob.Match(e.Datasets, dataset) {
 			return e
 		}
 	}
 	return api.Expectation{Within: api.DefaultLateAfter}
 }
 
-func matches(pattern, name string) bool {
-	ok, _ := path.Match(pattern, name) // Patterns are checked when they are set.
-	return ok || pattern == "*"
-}
-
 func expectCommand(cat *catalog.Catalog) consensus.Command[api.Expectation, rpc.Empty] {
 	return consensus.Change("report.expect", func(tx kv.Tx, e *api.Expectation) error {
 		for _, pattern := range []string{e.Hosts, e.Datasets} {
-			if _, err := path.Match(pattern, ""); err != nil || pattern == "" || len(pattern) > maxPattern || strings.Contains(pattern, "/") {
+			if len(pattern) > maxPattern || glob.Check(pattern) != nil || strings.Contains(pattern, "/") {
 				return rpc.Errorf(rpc.Invalid, "%.300q is not a name, or a pattern such as 'web-*'", pattern)
 			}
 		}
