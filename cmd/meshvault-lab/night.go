@@ -70,6 +70,10 @@ func newNight(o *options) *cobra.Command {
 	f.DurationVar(&n.KillAt, "kill-at", 0, "kill this long after the start instead")
 	f.StringVar(&n.During, "during", "", "run one of gc, scrub and rebuild during the night")
 	f.IntVar(&n.FaultSite, "fault-site", 0, "`index` of the site whose node is killed or rebuilt")
+	f.StringVar(&n.Disks.Spindles, "spindles", "", "give each node a cold spinning disk, for its shards or for all that it keeps: shards, all")
+	f.Int64Var(&n.Disks.SizeMiB, "spindle-size", 4096, "each spindle's size in `MiB`")
+	f.DurationVar(&n.Disks.Settle, "settle", 0, "count what spindles and nodes do for this long after the night, too")
+	f.IntVar(&n.Disks.Restores, "time-restores", 0, "time cold restores of this many of the largest `hosts`, at their own site and at the next")
 	return cmd
 }
 

@@ -28,6 +28,9 @@ type Config struct {
 	Unborn  int            // how many of the last sites are only laid out, for `site add`
 	Trash   string         // as in mesh.toml; the program's default if empty
 	Env     []string       // KEY=value for every node and command
+
+	Spindles    string // what each node keeps on a spindle of its own: "", "shards" or "all"
+	SpindleSize int64
 }
 
 // Mesh is a running mesh.
@@ -54,6 +57,7 @@ func Start(ctx context.Context, cfg Config) (*Mesh, error) {
 	if _, err := proc.Here().Succeed(ctx, m.command(nil, "init", file, "--out", m.Kit)); err != nil {
 		return nil, err
 	}
+	err = m.mountSpindles(ctx)
 	for _, site := range m.founders() {
 		for _, node := range site.Nodes {
 			err = cmp.Or(err, node.Start())
@@ -176,9 +180,12 @@ func (m *Mesh) Crashed() (err error) {
 	return err
 }
 
-// Close kills every node. Their files stay.
+// Close kills every node. Their files stay, but for those on spindles.
 func (m *Mesh) Close() {
 	for _, node := range m.Nodes() {
 		node.Kill()
+		if node.Spindle != nil {
+			_ = node.Spindle.Close() // what stays mounted makes the work folder's removal fail, which is reported
+		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"meshvault/internal/lab/proc"
+	"meshvault/internal/lab/spindle"
 )
 
 // Node is one storage node. Its methods are safe for concurrent use.
@@ -17,6 +18,9 @@ type Node struct {
 	Address string
 	DataDir string // may be removed, copied or damaged while the node is down
 	LogFile string // both outputs of every run
+
+	Spindle *spindle.Spindle // nil unless the configuration asks for spindles
+	Disks   []string         // for --disk
 
 	mu      sync.Mutex
 	process *proc.Process // nil when the node was told to end; an ended process is a crash
@@ -37,6 +41,9 @@ func (n *Node) Start(env ...string) error {
 	}
 	defer log.Close()
 	cmd := n.Site.Command(env, "serve", "--config", filepath.Join(n.Site.mesh.Kit, "nodes", n.Name, "node.toml"), "--data", n.DataDir)
+	for _, disk := range n.Disks {
+		cmd.Args = append(cmd.Args, "--disk", disk)
+	}
 	cmd.Stdout, cmd.Stderr = log, log
 	n.process, err = n.Site.Place.Start(cmd)
 	return err

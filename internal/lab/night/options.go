@@ -39,6 +39,8 @@ type Options struct {
 	During    string
 	FaultSite int // where a node is killed or rebuilt
 
+	Disks Disks
+
 	Progress io.Writer
 }
 
@@ -59,6 +61,7 @@ func (o Options) Check(shaped bool) error {
 	}
 	return errors.Join(
 		o.Workload.Check(),
+		oneOf("spindles", o.Disks.Spindles, "", "shards", "all"),
 		oneOf("tool", o.Tool, tools.Names()...),
 		oneOf("verify", o.Verify, "all", "one", "none"),
 		oneOf("kill", o.Kill, "", "node", "leader"),
@@ -75,6 +78,7 @@ func oneOf(flag, value string, allowed ...string) error {
 
 // meshConfig adds what the options need of the sites.
 func (o Options) meshConfig(cfg mesh.Config) mesh.Config {
+	cfg.Spindles, cfg.SpindleSize = o.Disks.Spindles, o.Disks.SizeMiB<<20
 	if o.During == "gc" {
 		cfg.Trash = "0s"
 	}

@@ -51,6 +51,8 @@ type Report struct {
 	RunningAtKill int     `json:"backups_running_at_kill,omitempty"`
 	Background    float64 `json:"background_s,omitempty"`
 
+	DiskReport
+
 	// FasterThan is the last_s of other tools on the same night, divided by this one's.
 	FasterThan map[string]float64 `json:"faster_than,omitempty"`
 
@@ -131,6 +133,7 @@ func (r *Report) String() string {
 	line("zstd needs", "%.1f MB, bound %.2f s, for %.0f MB of changed files", mb(r.PatchBytes), r.Bound, mb(r.NewBytes))
 	line("CPU", "nodes %.1f s, hosts %.1f s, shaper %.1f s, watching %.1f s", r.NodeCPU, r.HostCPU, r.ShaperCPU, r.WatchCPU)
 	line("disks", "%.0f MB written, %.0f MB more stored", mb(r.DiskWritten), mb(r.Stored))
+	r.DiskReport.print(line)
 	if r.PeakNodeMemory > 0 {
 		line("memory", "%.0f MB at the largest node", mb(r.PeakNodeMemory))
 	}

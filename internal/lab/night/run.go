@@ -163,8 +163,15 @@ func (r *run) measured(ctx context.Context) (*Report, error) {
 	}
 	r.say("measuring night %d", r.number-1)
 	report := &Report{Tool: r.Tool, Workload: r.Workload.Kind, Seed: r.Workload.Seed, Scale: r.Workload.Scale, Night: r.number - 1}
+	disks, err := r.startDisks()
+	if err != nil {
+		return nil, err
+	}
 	race, err := r.measure(ctx, report, needed, missed)
 	if err != nil {
+		return nil, err
+	}
+	if err := r.measureDisks(ctx, disks, race, &report.DiskReport); err != nil {
 		return nil, err
 	}
 	r.history = append(r.history, race.snapshots())

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"time"
 
@@ -81,7 +80,7 @@ func (r *run) prepareStress(ctx context.Context) (err error) {
 		return nil
 	}
 	r.rebuilt.Kill()
-	return os.RemoveAll(r.rebuilt.DataDir)
+	return r.rebuilt.Wipe()
 }
 
 // startStress starts whatever runs beside the race, and returns a function that waits for it.

@@ -10,10 +10,9 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// janitor waits until its standard input closes, which the lab's death also
-// brings about, and removes a folder. Dying children may still be writing, and
+// janitor removes a folder. Dying children may still be writing, and
 // restored folders may be read-only, hence the second try.
-const janitor = `read _; rm -rf -- "$1" 2>/dev/null || { sleep 1; chmod -R u+rwx -- "$1"; rm -rf -- "$1"; }`
+const janitor = `rm -rf -- "$1" 2>/dev/null || { sleep 1; chmod -R u+rwx -- "$1"; rm -rf -- "$1"; }`
 
 // Scratch makes a new folder inside parent (the temporary folder if empty), and
 // returns its absolute path and a function that removes it. Unless keep is set,
@@ -31,19 +30,28 @@ func Scratch(parent string, keep bool) (dir string, remove func() error, err err
 	if dir, err = os.MkdirTemp(parent, "meshvault-lab-"); err != nil || keep {
 		return dir, func() error { return nil }, err
 	}
-	cmd := exec.Command("sh", "-c", janitor, "janitor", dir)
+	removeNow, err := AtExit(janitor, dir)
+	if err != nil {
+		return "", nil, errors.Join(err, os.Remove(dir))
+	}
+	return dir, func() error {
+		clearOut(dir)
+		return removeNow()
+	}, nil
+}
+
+// AtExit runs a shell script, with arg as $1, when the returned function is called or else when the lab dies.
+func AtExit(script, arg string) (runNow func() error, err error) {
+	cmd := exec.Command("sh", "-c", "read _; "+script, "janitor", arg)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	lifeline, err := cmd.StdinPipe()
 	if err == nil {
 		err = cmd.Start()
 	}
 	if err != nil {
-		return "", nil, errors.Join(err, os.Remove(dir))
+		return nil, err
 	}
-	return dir, func() error {
-		clearOut(dir)
-		return errors.Join(lifeline.Close(), cmd.Wait())
-	}, nil
+	return func() error { return errors.Join(lifeline.Close(), cmd.Wait()) }, nil
 }
 
 // clearOut does most of the janitor's work in parallel, and leaves the failures to it.

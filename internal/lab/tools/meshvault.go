@@ -78,7 +78,7 @@ func (m *Meshvault) Usage() (servers proc.Usage, watching time.Duration) {
 }
 
 // StoreDir implements Tool.
-func (m *Meshvault) StoreDir() string { return filepath.Dir(m.Sites[0].Nodes[0].DataDir) }
+func (m *Meshvault) StoreDir() string { return filepath.Join(m.dir, "data") }
 
 // Close implements Tool.
 func (m *Meshvault) Close() {

@@ -1,0 +1,52 @@
+package spindle
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func TestPiecesOfOneRequestCostOneSeek(t *testing.T) {
+	var a arm
+	for offset := int64(0); offset < 6*piece; offset += piece {
+		a.transfer(false, offset, piece) // one full request, and half of the next
+	}
+	a.transfer(true, 6*piece, 4096)
+	a.transfer(true, 6*piece+4096, 4096)
+	a.flush()
+	if want := (Work{Reads: 2, Writes: 2, Flushes: 1, Read: 6 * piece, Written: 8192}); a.work() != want {
+		t.Errorf("counted %+v, want %+v", a.work(), want)
+	}
+}
+
+func TestAChilledFileIsReadFromTheDisk(t *testing.T) {
+	for _, device := range []string{"/dev/fuse", "/dev/loop-control"} {
+		if _, err := os.Stat(device); err != nil || os.Geteuid() != 0 {
+			t.Skip("needs root and", device)
+		}
+	}
+	s, err := New(t.Context(), filepath.Join(t.TempDir(), "disk"), 256<<20)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	name, data := filepath.Join(s.Dir, "file"), bytes.Repeat([]byte("spindle!"), 1<<20)
+	if err := os.WriteFile(name, data, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if err := s.Chill(); err != nil {
+		t.Fatal(err)
+	}
+	before := s.Work()
+	s.Pace(true)
+	got, err := os.ReadFile(name)
+	if err != nil || !bytes.Equal(got, data) {
+		t.Fatalf("read %d other bytes: %v", len(got), err)
+	}
+	if work := s.Work().Plus(-1, before); before.Written < int64(len(data)) || work.Read < int64(len(data)) {
+		t.Errorf("%d bytes cost %+v to write and %+v to read", len(data), before, work)
+	} else {
+		t.Logf("%+v %+v", before, work)
+	}
+}
