@@ -23,6 +23,7 @@ package collect
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"math"
 	"sync"
@@ -99,13 +100,13 @@ func atLeader[Req, Resp any](c *Collector, outer, inner rpc.Method[Req, Resp], d
 	})
 	inner.Handle(c.Mux, func(ctx context.Context, req *Req) (*Resp, error) {
 		if t := c.term.Load(); t != nil {
-			ctx, cancel := context.WithCancel(ctx)
+			led, cancel := context.WithCancel(t.ctx) // It carries the leader's mandate.
 			defer cancel()
-			defer context.AfterFunc(t.ctx, cancel)()
-			switch resp, err := do(t, ctx, req); {
+			defer context.AfterFunc(ctx, cancel)()
+			switch resp, err := do(t, led, req); {
 			case err == nil:
 				return resp, nil
-			case ctx.Err() == nil && t.ctx.Err() == nil: // It has had its retries, so no caller should repeat it.
+			case led.Err() == nil && !errors.Is(err, consensus.ErrStale): // It has had its retries, so no caller should repeat it.
 				return nil, rpc.Errorf(rpc.Internal, "%v", err)
 			}
 		}

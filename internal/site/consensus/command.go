@@ -47,7 +47,8 @@ func (c Command[Req, Resp]) run(tx kv.Tx, at Position, body []byte) (any, error)
 
 // Propose commits the request, from any node, and returns its result once this
 // node has applied it. It waits out elections. If ctx ends first, the error is
-// Unavailable, and the request may still be applied.
+// Unavailable, and the request may still be applied. Under WhileLeader or Decide
+// it applies only while their mandate lasts, and otherwise fails with ErrStale.
 func (c Command[Req, Resp]) Propose(ctx context.Context, g *Group, req *Req) (*Resp, error) {
 	if g.state.commands[c.Kind] == nil {
 		return nil, rpc.Errorf(rpc.Internal, "command %q is not registered", c.Kind)
@@ -63,10 +64,12 @@ func (c Command[Req, Resp]) Propose(ctx context.Context, g *Group, req *Req) (*R
 
 // envelope is the payload of a log entry.
 //
-//	+---------+-----+-----+-------------+------+--------------+
-//	| version | run | seq | kind length | kind | CBOR request |
-//	|    1    |  8  |  8  |      1      |      |              |
-//	+---------+-----+-----+-------------+------+--------------+
+//	+---------+-----+-----+------+-------+-------------+------+--------------+
+//	| version | run | seq | term | since | kind length | kind | CBOR request |
+//	|    1    |  8  |  8  |  8   |   8   |      1      |      |              |
+//	+---------+-----+-----+------+-------+-------------+------+--------------+
+//
+// Term and since are the mandate, which version 1 lacks.
 //
 // A change of the roster has the empty kind, and travels as the context of a Raft
 // configuration change, so that Raft allows only one at a time.
@@ -75,13 +78,16 @@ type envelope struct {
 	seq  uint64 // applied only if above every seq of that run applied before
 	kind string
 	body []byte
+	mandate
 }
 
 const (
-	envelopeVersion = 1
-	envelopeHeader  = 18
-	maxKindBytes    = 255
-	rosterKind      = ""
+	envelopeVersion = 2
+	envelopeHeader  = 34
+	// firstHeader is the length of the header in version 1.
+	firstHeader  = 18
+	maxKindBytes = 255
+	rosterKind   = ""
 )
 
 func (e envelope) entry() *pb.Entry {
@@ -89,6 +95,8 @@ func (e envelope) entry() *pb.Entry {
 	data = append(data, envelopeVersion)
 	data = binary.BigEndian.AppendUint64(data, e.run)
 	data = binary.BigEndian.AppendUint64(data, e.seq)
+	data = binary.BigEndian.AppendUint64(data, e.term)
+	data = binary.BigEndian.AppendUint64(data, e.since)
 	data = append(data, byte(len(e.kind)))
 	data = append(append(data, e.kind...), e.body...)
 	if e.kind != rosterKind {
@@ -108,17 +116,26 @@ func openEnvelope(entry *pb.Entry) (envelope, error) {
 		}
 		data = wrapped.GetContext()
 	}
-	if len(data) < envelopeHeader || len(data) < envelopeHeader+int(data[envelopeHeader-1]) {
-		return envelope{}, errors.New("the entry is cut short")
-	}
-	if data[0] != envelopeVersion {
+	header := envelopeHeader
+	switch {
+	case len(data) == 0 || data[0] == envelopeVersion:
+	case data[0] == 1:
+		header = firstHeader
+	default:
 		return envelope{}, fmt.Errorf("the entry has version %d; upgrade this node", data[0])
 	}
-	end := envelopeHeader + int(data[envelopeHeader-1])
-	return envelope{
+	if len(data) < header || len(data) < header+int(data[header-1]) {
+		return envelope{}, errors.New("the entry is cut short")
+	}
+	end := header + int(data[header-1])
+	e := envelope{
 		run: binary.BigEndian.Uint64(data[1:]), seq: binary.BigEndian.Uint64(data[9:]),
-		kind: string(data[envelopeHeader:end]), body: data[end:],
-	}, nil
+		kind: string(data[header:end]), body: data[end:],
+	}
+	if header == envelopeHeader {
+		e.mandate = mandate{term: binary.BigEndian.Uint64(data[17:]), since: binary.BigEndian.Uint64(data[25:])}
+	}
+	return e, nil
 }
 
 // marshal encodes one of Raft's messages, which cannot fail.

@@ -94,7 +94,7 @@ func Open(cfg Config) (*Group, error) {
 		cfg.Stalled = func() error { return nil }
 	}
 	commands := map[string]AnyCommand{}
-	for _, c := range cfg.Commands {
+	for _, c := range slices.Concat(cfg.Commands, []AnyCommand{noteAbsence}) {
 		if kind := c.kind(); commands[kind] != nil || kind == "" || len(kind) > maxKindBytes {
 			return nil, fmt.Errorf("command kind %q is taken, empty or too long", kind)
 		}
@@ -252,28 +252,30 @@ func (g *Group) Leader() (Member, bool) {
 
 // WhileLeader calls lead each time that this node starts to lead, once it has
 // applied all earlier terms, with a context that ends when it stops. It returns
-// when ctx ends or the member stops. A deposed leader learns so late, so safety
-// must rest on commands, never on being the only one in lead.
+// when ctx ends or the member stops. A deposed leader learns so late, and lead may
+// run at two nodes at once. But no command that is proposed under that context
+// applies once another leader's term has begun: see ErrStale.
 func (g *Group) WhileLeader(ctx context.Context, lead func(context.Context)) {
-	var term uint64
+	var led holder
 	for {
-		if g.await(ctx, &g.role, func() bool { term = g.termLed(); return term != 0 }) != nil {
+		if g.await(ctx, &g.role, func() bool { led = g.leadership(); return led.term != 0 }) != nil {
 			return
 		}
-		termCtx, cancel := context.WithCancel(ctx)
+		termCtx, cancel := context.WithCancel(led.grant(ctx))
 		var leading sync.WaitGroup
 		leading.Go(func() { lead(termCtx) })
-		_ = g.await(ctx, &g.role, func() bool { return g.termLed() != term }) // The next await reports it.
+		_ = g.await(ctx, &g.role, func() bool { return g.leadership() != led }) // The next await reports it.
 		cancel()
 		leading.Wait()
 	}
 }
 
-func (g *Group) termLed() uint64 {
+// leadership returns this run's mandate as the leader. Its term is zero unless it leads.
+func (g *Group) leadership() holder {
 	if r := g.replica(); r != nil {
-		return r.termLed.Load()
+		return holder{mandate{term: r.termLed.Load()}, r.id}
 	}
-	return 0
+	return holder{}
 }
 
 func (g *Group) roster() roster    { return g.state.head.Load().roster }

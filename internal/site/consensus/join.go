@@ -38,7 +38,8 @@ func (g *Group) serveJoin(ctx context.Context, h *hello) (*joinReply, error) {
 		return nil, rpc.Errorf(rpc.Denied, "node %q holds the certificate of %q", h.Name, caller)
 	}
 	r := g.replica()
-	if r == nil || r.termLed.Load() == 0 {
+	led := g.leadership()
+	if r == nil || led.term == 0 || led.run != r.id {
 		return nil, rpc.Errorf(rpc.Unavailable, "node %s is no longer the leader", g.cfg.Self.Name)
 	}
 	// A deposed leader must pass no verdict.
@@ -66,7 +67,7 @@ func (g *Group) serveJoin(ctx context.Context, h *hello) (*joinReply, error) {
 	} else if there.Run != h.Run {
 		return nil, rpc.Errorf(rpc.Conflict, "%s is the address of another run of node %s", h.Addr, there.Name)
 	}
-	if err := g.change(ctx, change{Op: opJoin, Member: h.member()}); err != nil {
+	if err := g.change(led.grant(ctx), change{Op: opJoin, Member: h.member()}); err != nil {
 		return nil, err
 	}
 	g.cfg.Log.Info("a node joined", "node", h.Name, "new_disk", old.ID != h.Disk)

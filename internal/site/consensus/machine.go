@@ -19,6 +19,8 @@ const (
 	rosterKey  = "mr"
 	seqPrefix  = "ms" // + run: the last seq applied, for each run in the roster
 	termPrefix = "mt" // + index: the term that starts there, for the whole history
+	// nodesChangedKey has the last position at which the roster changed, or a member was found absent.
+	nodesChangedKey = "mn"
 )
 
 // machine applies committed entries to the state.
@@ -96,7 +98,9 @@ func (m *machine) applyEntry(before *head, entry *pb.Entry) outcome {
 	t := m.disk.begin(before.applied.Index)
 	if e, fresh := freshEnvelope(t, before.roster, entry); fresh {
 		o.run, o.seq = e.run, e.seq
-		if e.kind == rosterKind {
+		if !e.holds(t, entry.GetTerm()) {
+			o.err = ErrStale
+		} else if e.kind == rosterKind {
 			after.roster, o.err = m.changeRoster(t, before.roster, kv.Decode[change](e.body), o.index)
 			o.steps = before.roster.confChanges(after.roster)
 		} else if o.result, o.err = m.runCommand(t, e, o.index); o.err != nil {
@@ -139,6 +143,7 @@ func (m *machine) changeRoster(t tx, before roster, c change, at Position) (rost
 		return before, err
 	}
 	kv.Store(t, []byte(rosterKey), after)
+	kv.Store(t, []byte(nodesChangedKey), at)
 	for _, member := range before.Members {
 		if _, stays := after.byRun(member.Run); !stays {
 			t.Delete(numberKey(seqPrefix, member.Run))

@@ -64,24 +64,27 @@ func (g *Group) Recover(ctx context.Context, names []string) error {
 // Drain marks a member as leaving, or no longer so. It then votes only if no
 // other node can, and the store moves its data away.
 func (g *Group) Drain(ctx context.Context, name string, draining bool) error {
-	return g.change(ctx, change{Op: opDrain, Member: Member{Name: name, Draining: draining}})
+	return g.Decide(ctx, func(ctx context.Context) error {
+		return g.change(ctx, change{Op: opDrain, Member: Member{Name: name, Draining: draining}})
+	})
 }
 
 // Remove takes a member out of the site, and bars its name until Allow. It
 // refuses if the voters that remain could not elect a leader.
 func (g *Group) Remove(ctx context.Context, name string) error {
-	if _, err := g.Barrier(ctx); err != nil {
-		return err
-	}
-	if voters := g.roster().without(name).voters(); g.countUp(voters) < quorum(len(voters)) {
-		return rpc.Errorf(rpc.Conflict, "without %s, too few of the site's voters would be up; bring the others back first", name)
-	}
-	return g.change(ctx, change{Op: opRemove, Member: Member{Name: name}})
+	return g.Decide(ctx, func(ctx context.Context) error {
+		if voters := g.roster().without(name).voters(); g.countUp(voters) < quorum(len(voters)) {
+			return rpc.Errorf(rpc.Conflict, "without %s, too few of the site's voters would be up; bring the others back first", name)
+		}
+		return g.change(ctx, change{Op: opRemove, Member: Member{Name: name}})
+	})
 }
 
 // Allow lets a name that was removed join again.
 func (g *Group) Allow(ctx context.Context, name string) error {
-	return g.change(ctx, change{Op: opAllow, Member: Member{Name: name}})
+	return g.Decide(ctx, func(ctx context.Context) error {
+		return g.change(ctx, change{Op: opAllow, Member: Member{Name: name}})
+	})
 }
 
 func (g *Group) countUp(members []Member) int {

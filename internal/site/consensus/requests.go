@@ -35,6 +35,10 @@ type proposal struct {
 }
 
 func (r *replica) propose(ctx context.Context, kind string, body []byte) (any, error) {
+	right, err := mandateOf(ctx, r.id)
+	if err != nil {
+		return nil, err
+	}
 	select {
 	case r.slots <- struct{}{}:
 		defer func() { <-r.slots }()
@@ -44,8 +48,9 @@ func (r *replica) propose(ctx context.Context, kind string, body []byte) (any, e
 	p := &proposal{done: make(chan outcome, 1)}
 	r.do(func() {
 		r.seq++
-		p.seq, p.entry = r.seq, envelope{r.id, r.seq, kind, body}.entry()
-		if r.pending = append(r.pending, p); len(r.pending) == 1 {
+		p.seq, p.entry = r.seq, envelope{r.id, r.seq, kind, body, right}.entry()
+		r.pending = append(r.pending, p)
+		if len(r.pending) == 1 {
 			r.since, r.repeats = time.Now(), 0
 		}
 		r.submit(p)

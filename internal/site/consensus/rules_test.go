@@ -165,7 +165,7 @@ func TestLogMatchesAModel(t *testing.T) {
 
 func FuzzOpenEnvelope(f *testing.F) {
 	for _, kind := range []string{rosterKind, "test.put"} {
-		entry := envelope{run: 1, seq: 2, kind: kind, body: []byte("body")}.entry()
+		entry := envelope{run: 1, seq: 2, kind: kind, body: []byte("body"), mandate: mandate{3, 4}}.entry()
 		f.Add(entry.GetData(), entry.GetType() == pb.EntryConfChange)
 	}
 	f.Fuzz(func(t *testing.T, data []byte, wrapped bool) {
@@ -178,8 +178,15 @@ func FuzzOpenEnvelope(f *testing.F) {
 			return
 		}
 		again, err := openEnvelope(e.entry())
-		if err != nil || fmt.Sprint(again.run, again.seq, again.kind) != fmt.Sprint(e.run, e.seq, e.kind) || !bytes.Equal(again.body, e.body) {
+		if err != nil || fmt.Sprint(again.run, again.seq, again.kind, again.mandate) != fmt.Sprint(e.run, e.seq, e.kind, e.mandate) || !bytes.Equal(again.body, e.body) {
 			t.Errorf("%+v came back as %+v: %v", e, again, err)
 		}
 	})
+}
+
+func TestAnEntryOfVersionOneHasNoMandate(t *testing.T) {
+	e, err := openEnvelope(&pb.Entry{Data: []byte("\x01\x00\x00\x00\x00\x00\x00\x00\x07\x00\x00\x00\x00\x00\x00\x00\x09\x03putbody")})
+	if err != nil || e.run != 7 || e.seq != 9 || e.kind != "put" || string(e.body) != "body" || e.mandate != (mandate{}) {
+		t.Errorf("got %+v, %v", e, err)
+	}
 }

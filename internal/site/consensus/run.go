@@ -44,7 +44,9 @@ func (g *Group) newRun() *run {
 		if entry.GetType() == pb.EntryConfChange {
 			e, err := openEnvelope(entry)
 			must(err)
-			members, _ = members.apply(kv.Decode[change](e.body), entry.GetIndex()) // A refusal changes nothing.
+			if e.coversTerm(entry.GetTerm()) {
+				members, _ = members.apply(kv.Decode[change](e.body), entry.GetIndex()) // A refusal changes nothing.
+			}
 			r.rosters = append(r.rosters, members)
 		}
 	}

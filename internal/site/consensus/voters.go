@@ -35,7 +35,9 @@ func (g *Group) keepVoters(r *replica) {
 	g.WhileLeader(r.ctx, func(ctx context.Context) {
 		ticker := time.NewTicker(tick)
 		defer ticker.Stop()
+		var absent map[uint64]bool
 		for ctx.Err() == nil {
+			absent = g.noteAbsences(ctx, absent)
 			members := g.roster()
 			ranks := g.rank(r, members)
 			switch c, ok := nextVoterChange(members, ranks, r.id); {
