@@ -50,6 +50,8 @@ type BeginRequest struct {
 	// OnePass says that the host can't read its source again, so it would rather
 	// send everything than build on a base that may be damaged.
 	OnePass bool
+	// Time is that of the commit, so that a refusal comes before the work.
+	Time time.Time
 }
 
 // BeginResponse tells a host what to build on and where to send.
@@ -144,6 +146,8 @@ type CommitRequest struct {
 	Root    chunk.Name
 	Paths   [][]byte
 	Tags    []string
+	// Time, unless zero, is the true date of imported history. Only an administrator may give one.
+	Time time.Time
 
 	Files, Bytes, Omitted, Changed uint64
 

@@ -22,6 +22,7 @@ import (
 // backupFlags are the options of backup. A config file may set any of them.
 type backupFlags struct {
 	config, host, dataset string
+	date                  instant
 	tags                  []string
 	sourceFlags
 	excludeFlags
@@ -38,6 +39,7 @@ func (f *backupFlags) register(set *pflag.FlagSet) {
 	set.StringVarP(&f.host, "host", "H", "", "back up as the host with this `name` (default: the profile's host, or this machine's name)")
 	set.StringVar(&f.dataset, "dataset", "default", "the `name` of the series that the snapshot belongs to")
 	set.StringSliceVar(&f.tags, "tag", nil, "add these `tags`, separated by commas")
+	set.Var(&f.date, "time", "for operators: import the snapshot as history of this local `time`"+`, as in "2021-12-31 23:00:00"`)
 	f.sourceFlags.register(set)
 	f.excludeFlags.register(set)
 	set.BoolVarP(&f.force, "force", "f", false, "read every file, also those that look unchanged")
@@ -55,7 +57,7 @@ func (f *backupFlags) register(set *pflag.FlagSet) {
 
 // options turns the flags into those of a backup, reading the lists that they name.
 func (f *backupFlags) options(a *app, args []string) (o backup.Options, err error) {
-	o = backup.Options{Dataset: f.dataset, Force: f.force, DryRun: f.dryRun, Limit: int(f.limitUpload.bytes)}
+	o = backup.Options{Dataset: f.dataset, Time: f.date.time, Force: f.force, DryRun: f.dryRun, Limit: int(f.limitUpload.bytes)}
 	for _, tag := range f.tags {
 		if tag = strings.TrimSpace(tag); tag != "" && !slices.Contains(o.Tags, tag) {
 			o.Tags = append(o.Tags, tag)
@@ -169,6 +171,19 @@ func setFromConfig(flag *pflag.Flag, values []string) error {
 	}
 	return flag.Value.Set(values[0])
 }
+
+// instant is the value of --time.
+type instant struct{ time time.Time }
+
+func (i *instant) Set(text string) (err error) {
+	if i.time, err = parseTime(text, false); err == nil && i.time.Unix() <= 0 {
+		err = errors.New("it is no later than 1970, so probably not the true date")
+	}
+	return err
+}
+
+func (*instant) String() string { return "" }
+func (*instant) Type() string   { return "time" }
 
 // siteCount is the value of --wait-for.
 type siteCount struct {

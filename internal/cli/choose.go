@@ -94,7 +94,7 @@ func (c *chooser) resolve(ctx context.Context, site *client.Site, req api.Resolv
 			if err != nil {
 				return nil, err
 			}
-			if best == nil || cmp.Or(cmp.Compare(info.Snapshot.Order, best.Snapshot.Order), info.ID.Compare(best.ID)) > 0 {
+			if best == nil || cmp.Or(info.Snapshot.Compare(&best.Snapshot), info.ID.Compare(best.ID)) > 0 {
 				best = &info
 			}
 		}

@@ -161,7 +161,7 @@ func (r *findRun) candidates(ctx context.Context) (list []*chosen, err error) {
 	})
 	slices.SortFunc(list, func(x, y *chosen) int {
 		a, b := &x.Snapshot, &y.Snapshot
-		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Dataset, b.Dataset), cmp.Compare(a.Order, b.Order))
+		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Dataset, b.Dataset), a.Compare(b))
 	})
 	return list, err
 }

@@ -60,15 +60,16 @@ The notes are: sibling (one of several newest snapshots, made at sites that were
 
 // snapshotJSON is how commands show a snapshot. Its lists are never null.
 type snapshotJSON struct {
-	ID      record.ID   `json:"id"`
-	Host    string      `json:"host"`
-	Dataset string      `json:"dataset"`
-	Origin  string      `json:"origin"`
-	Time    time.Time   `json:"time"`
-	Order   uint64      `json:"order"`
-	Parents []record.ID `json:"parents"`
-	Sites   []string    `json:"sites"`
-	Paths   []string    `json:"paths"`
+	ID       record.ID   `json:"id"`
+	Host     string      `json:"host"`
+	Dataset  string      `json:"dataset"`
+	Origin   string      `json:"origin"`
+	Time     time.Time   `json:"time"`
+	Order    uint64      `json:"order"`
+	Imported bool        `json:"imported"`
+	Parents  []record.ID `json:"parents"`
+	Sites    []string    `json:"sites"`
+	Paths    []string    `json:"paths"`
 	// PathsBase64 has the exact bytes, if JSON can't hold some path as text.
 	PathsBase64 [][]byte `json:"paths_base64,omitempty"`
 	Tags        []string `json:"tags"`
@@ -85,7 +86,7 @@ type snapshotJSON struct {
 func describeSnapshot(info *api.SnapshotInfo) *snapshotJSON {
 	s := &info.Snapshot
 	out := &snapshotJSON{
-		ID: info.ID, Host: s.Host, Dataset: s.Dataset, Origin: s.Origin, Time: s.Time, Order: s.Order,
+		ID: info.ID, Host: s.Host, Dataset: s.Dataset, Origin: s.Origin, Time: s.Time, Order: s.Order, Imported: s.Imported,
 		Parents: append([]record.ID{}, s.Parents...), Sites: append([]string{}, info.Sites...),
 		Paths: []string{}, Tags: append([]string{}, s.Tags...),
 		Files: s.Files, Bytes: s.Bytes, Omitted: s.Omitted, Changed: s.Changed,
@@ -124,7 +125,10 @@ func named(list []*snapshotJSON, specs []string) ([]*snapshotJSON, error) {
 }
 
 func byOrder(a, b *snapshotJSON) int {
-	return cmp.Or(cmp.Compare(a.Order, b.Order), a.ID.Compare(b.ID))
+	age := func(s *snapshotJSON) *record.Snapshot {
+		return &record.Snapshot{Order: s.Order, Time: s.Time, Imported: s.Imported}
+	}
+	return cmp.Or(age(a).Compare(age(b)), a.ID.Compare(b.ID))
 }
 
 // newest sorts list by dataset and order, and keeps the last n of each dataset. Zero keeps all.

@@ -46,7 +46,7 @@ func checkBackup(ctx context.Context, host, dataset string, key record.Key) erro
 }
 
 func (f *front) begin(ctx context.Context, req *api.BeginRequest) (*api.BeginResponse, error) {
-	if err := checkBackup(ctx, req.Host, req.Dataset, req.Key); err != nil {
+	if err := cmp.Or(checkBackup(ctx, req.Host, req.Dataset, req.Key), checkDate(ctx, req.Time)); err != nil {
 		return nil, err
 	}
 	if req.OnePass { // It must learn now of a full site, and not have its uploads dropped as copies of what is damaged.
@@ -155,7 +155,7 @@ func (f *front) verifyUpload(req *api.UploadRequest, loan *buffer.Loan) ([]block
 }
 
 func (f *front) commit(ctx context.Context, req *api.CommitRequest) (*api.CommitResponse, error) {
-	if err := checkBackup(ctx, req.Host, req.Dataset, req.Key); err != nil {
+	if err := cmp.Or(checkBackup(ctx, req.Host, req.Dataset, req.Key), checkDate(ctx, req.Time)); err != nil {
 		return nil, err
 	}
 	for tries := 1; ; tries++ {
@@ -234,6 +234,10 @@ func (f *front) draft(r kv.Reader, req *api.CommitRequest) record.Snapshot {
 	s := record.Snapshot{
 		Host: req.Host, Dataset: req.Dataset, Time: clock.Now(), Key: req.Key, Paths: req.Paths, Tags: req.Tags,
 		Files: req.Files, Bytes: req.Bytes, Omitted: req.Omitted, Changed: req.Changed,
+	}
+	if !req.Time.IsZero() { // Imported history follows nothing, so there is nothing to compare it with.
+		s.Time, s.Imported = req.Time, true
+		return s
 	}
 	// A parent must be of the same dataset, or a host could pass its snapshot off as another's successor.
 	for _, id := range slices.Compact(slices.SortedFunc(slices.Values(req.Parents), record.ID.Compare)) {

@@ -1,6 +1,7 @@
 package front
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -81,7 +82,7 @@ func (f *front) resolve(ctx context.Context, req *api.ResolveRequest) (*api.Reso
 			if e.Snapshot.Order < s.Order {
 				break
 			}
-			if !e.Listed && !e.Expired {
+			if !e.Listed && !e.Expired && e.Snapshot.Compare(&s) >= 0 {
 				resp.NewerPending = append(resp.NewerPending, e.ID)
 			}
 		}
@@ -91,12 +92,12 @@ func (f *front) resolve(ctx context.Context, req *api.ResolveRequest) (*api.Reso
 
 // latest chooses by Order, which follows cause and effect, and never by the clock.
 func (f *front) latest(r kv.Reader, req *api.ResolveRequest) (best catalog.Entry, err error) {
-	candidates := slices.Values(f.Catalog.Heads(r, req.Host, req.Dataset))
+	candidates := slices.Values(append(f.Catalog.Heads(r, req.Host, req.Dataset), f.Catalog.NewestImports(r, req.Host, req.Dataset)...))
 	if !req.Before.IsZero() {
 		candidates = f.Catalog.Visible(r, req.Host, req.Dataset, nil)
 	}
 	for e := range candidates {
-		newer := e.Snapshot.Order > best.Snapshot.Order || e.Snapshot.Order == best.Snapshot.Order && e.ID.Compare(best.ID) > 0
+		newer := !best.Listed || cmp.Or(e.Snapshot.Compare(&best.Snapshot), e.ID.Compare(best.ID)) > 0
 		if newer && (req.Before.IsZero() || !e.Snapshot.Time.After(req.Before)) {
 			best = e
 		}

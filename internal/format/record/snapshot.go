@@ -5,6 +5,7 @@ package record
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
 	"encoding/hex"
 	"fmt"
@@ -89,6 +90,10 @@ type Snapshot struct {
 	// Order is a Lamport counter: one more than the highest that the origin
 	// knew. It exceeds the Order of every ancestor, and decides "latest".
 	Order uint64 `json:"order"`
+	// Imported marks history that an operator brought in under its true Time. It
+	// stands outside the dataset's lineage: it has no parents and is never a head.
+	// It is encoded as an Order of zero.
+	Imported bool `json:"imported"`
 	// Parents are the dataset's heads that the origin listed when the backup began.
 	Parents []ID `json:"parents"`
 	// Root is the top node of the manifest tree, the directory "/".
@@ -105,6 +110,15 @@ type Snapshot struct {
 	Changed uint64 `json:"changed"`
 	// Shrunken marks a snapshot that is suddenly far smaller than its base.
 	Shrunken bool `json:"shrunken"`
+}
+
+// Compare returns a positive number if s is later than other, which decides "latest".
+// It goes by cause and effect, and by the date only beside imported history.
+func (s *Snapshot) Compare(other *Snapshot) int {
+	if s.Imported || other.Imported {
+		return s.Time.Compare(other.Time)
+	}
+	return cmp.Compare(s.Order, other.Order)
 }
 
 // snapshotBytes is the canonical form of a Snapshot: a CBOR array.
@@ -149,7 +163,7 @@ func DecodeSnapshot(data []byte) (Snapshot, error) {
 	return Snapshot{
 		Host: b.Host, Dataset: b.Dataset, Origin: b.Origin,
 		Time:  time.Unix(b.Seconds, int64(b.Nanos)).UTC(),
-		Order: b.Order, Parents: b.Parents, Root: b.Root, Key: b.Key, Paths: b.Paths, Tags: b.Tags,
+		Order: b.Order, Imported: b.Order == 0, Parents: b.Parents, Root: b.Root, Key: b.Key, Paths: b.Paths, Tags: b.Tags,
 		Files: b.Files, Bytes: b.Bytes, Omitted: b.Omitted, Changed: b.Changed, Shrunken: b.Shrunken,
 	}, nil
 }

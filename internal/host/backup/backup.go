@@ -107,9 +107,9 @@ func (b *Backup) Run(ctx context.Context, site *client.Site) (*Result, error) {
 
 // attempt begins, makes one pass, and commits. It returns one of its three results.
 func (b *Backup) attempt(ctx context.Context, site *client.Site, last *cache.State, d doubt) (*Result, *api.CommitResponse, error) {
-	commit := &api.CommitRequest{Host: b.Host, Dataset: b.Dataset, Key: record.NewKey(), Tags: b.Tags, Paths: b.sources.summary()}
+	commit := &api.CommitRequest{Host: b.Host, Dataset: b.Dataset, Key: record.NewKey(), Tags: b.Tags, Time: b.Time, Paths: b.sources.summary()}
 	begun, err := client.Call(ctx, site, api.Begin, &api.BeginRequest{
-		Host: b.Host, Dataset: b.Dataset, Key: commit.Key, Prefer: last.Snapshot, OnePass: b.sources.streams,
+		Host: b.Host, Dataset: b.Dataset, Key: commit.Key, Prefer: last.Snapshot, OnePass: b.sources.streams, Time: b.Time,
 	})
 	if err != nil {
 		return nil, nil, err

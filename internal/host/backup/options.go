@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"sync/atomic"
+	"time"
 
 	"meshvault/internal/api"
 	"meshvault/internal/host/cache"
@@ -17,6 +18,8 @@ type Options struct {
 	Sources       []Source
 	Tags          []string
 	Exclude       Exclusions
+	// Time, unless zero, imports the snapshot as history of that date.
+	Time time.Time
 	// Force reads every file, whatever the cache says.
 	Force bool
 	// DryRun reads and counts, but stores nothing.

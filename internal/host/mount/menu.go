@@ -28,6 +28,14 @@ type snapshot struct {
 	order uint64
 }
 
+// compare is record.Snapshot.Compare, with ties broken by ID.
+func (s *snapshot) compare(other *snapshot) int {
+	age := func(s *snapshot) *record.Snapshot {
+		return &record.Snapshot{Order: s.order, Time: s.time, Imported: s.order == 0}
+	}
+	return cmp.Or(age(s).Compare(age(other)), s.id.Compare(other.id))
+}
+
 // index maps the path of each folder above the snapshots to its entries.
 type index map[string]map[string]choice
 
@@ -66,7 +74,7 @@ func (x index) add(dir, name string, s *snapshot) string {
 // addDated adds s under its time. Which is latest never depends on that time.
 func (x index) addDated(dir string, s *snapshot) {
 	name := x.add(dir, s.time.Local().Format(time.RFC3339), s)
-	if latest := x[dir]["latest"]; latest.snapshot == nil || cmp.Or(cmp.Compare(s.order, latest.order), s.id.Compare(latest.id)) > 0 {
+	if latest := x[dir]["latest"]; latest.snapshot == nil || s.compare(latest.snapshot) > 0 {
 		x[dir]["latest"] = choice{s, name}
 	}
 }

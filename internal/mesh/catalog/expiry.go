@@ -55,7 +55,7 @@ func (c *Catalog) Displace(tx kv.Tx, displacements []Displacement) int {
 	for _, d := range displacements {
 		s, successor := load(tx, d.ID), load(tx, d.Successor)
 		if s == nil || s.held() || s.expired() ||
-			successor == nil || !successor.visible() || successor.snapshot.Order <= s.snapshot.Order {
+			successor == nil || !successor.visible() || !successor.follows(s) {
 			continue
 		}
 		n++

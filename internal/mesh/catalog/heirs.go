@@ -24,6 +24,9 @@ func (c *Catalog) Heirs(r kv.Reader, trash time.Duration) (expiries []record.Exp
 			continue
 		}
 		heirs := keptBelow(r, s)
+		if s.snapshot.Imported {
+			heirs = keptAfterImport(r, s)
+		}
 		if len(heirs) == 0 && !c.keepsLater(r, s) { // A checkpoint may have cut the link to a descendant.
 			heirs = []record.ID{{}}
 		}

@@ -32,6 +32,9 @@ func (c *Catalog) Commit(tx kv.Tx, snapshot record.Snapshot) (record.ID, error) 
 		return record.ID{}, rpc.Errorf(rpc.Unavailable, "site %s has not formed yet", c.Site)
 	}
 	snapshot.Origin, snapshot.Order = c.Site, u.Clock+1
+	if snapshot.Imported {
+		snapshot.Order, snapshot.Parents = 0, nil
+	}
 	encoded := snapshot.Encode()
 	if _, err := checkSnapshot(encoded); err != nil {
 		return record.ID{}, err

@@ -61,7 +61,7 @@ func (c *Catalog) viewer(r kv.Reader) *viewer {
 func (v *viewer) entry(s *stored) Entry {
 	e := Entry{
 		ID: s.id, Snapshot: s.snapshot, Listed: s.Listed, Expired: s.expired(), Released: s.releasedBy(v.site),
-		Held: s.held(), Head: s.visible() && !s.Covered, Seq: s.PendingSeq, Ancestors: s.Up,
+		Held: s.held(), Head: s.head(), Seq: s.PendingSeq, Ancestors: s.Up,
 		Arrived: duration(s.Arrived), Undeleted: duration(s.Undeleted),
 	}
 	for _, c := range s.Claims {

@@ -95,6 +95,8 @@ func (s *stored) releasedBy(site string) bool {
 
 func (s *stored) visible() bool { return s.Listed && !s.expired() }
 
+func (s *stored) head() bool { return s.visible() && !s.Covered && !s.snapshot.Imported }
+
 // carried reports whether the snapshot or a descendant is visible.
 func (s *stored) carried() bool { return s.visible() || s.Covered }
 
@@ -213,7 +215,11 @@ func (r row) equal(other row) bool {
 
 // place returns the snapshot's key in datasetIndex or headIndex.
 func place(t table, snapshot *record.Snapshot, id record.ID) key {
-	return t.key().name(snapshot.Host).name(snapshot.Dataset).number(snapshot.Order).id(id)
+	k := t.key().name(snapshot.Host).name(snapshot.Dataset).number(snapshot.Order)
+	if snapshot.Imported {
+		k = k.date(snapshot.Time)
+	}
+	return k.id(id)
 }
 
 // indexes returns every index row that the snapshot should have at a site.
@@ -229,7 +235,7 @@ func (s *stored) indexes(site string) []row {
 		{place(datasetIndex, &s.snapshot, s.id), visible},
 		{key: append(keyIndex.key(), s.snapshot.Key[:]...).id(s.id)},
 	}
-	if s.visible() && !s.Covered {
+	if s.head() {
 		rows = append(rows, row{key: place(headIndex, &s.snapshot, s.id)})
 	}
 	if s.PendingSeq != 0 {

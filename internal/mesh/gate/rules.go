@@ -63,6 +63,11 @@ func (u Rules) begin() consensus.Command[Opening, Opened] {
 				opened.Base, newest = head.ID, head.Snapshot.Order
 			}
 		}
+		if opened.Base.IsZero() {
+			for _, imported := range u.Catalog.NewestImports(tx, o.Host, o.Dataset) {
+				opened.Base = imported.ID
+			}
+		}
 		if e, _ := u.Catalog.Lookup(tx, o.Prefer); e.Listed && !e.Expired && e.Snapshot.Host == o.Host && e.Snapshot.Dataset == o.Dataset {
 			opened.Base = o.Prefer
 		}

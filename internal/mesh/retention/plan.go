@@ -122,6 +122,7 @@ func (p *planner) examine(entries []catalog.Entry) []*candidate {
 			c.witness = c
 		}
 	}
+	linkImports(all)
 	return all
 }
 
@@ -151,7 +152,7 @@ func (p *planner) keep(policy *policy, series []*candidate, flawed bool) {
 			start := length.before(series[0].date)
 			for c, rule := range standIns(period, series) {
 				// If the newest date is years ahead and no other clock says so, the site's own count of time protects the rest.
-				if c.date.After(start) || p.elapsed-c.Arrived < series[0].date.Sub(start) {
+				if c.date.After(start) || !c.Snapshot.Imported && p.elapsed-c.Arrived < series[0].date.Sub(start) {
 					because(c, strings.TrimPrefix(rule+" within "+policy.Within[period], "last "))
 				}
 			}
