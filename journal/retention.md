@@ -26,3 +26,21 @@ never expires anything. So good snapshots are counted among themselves, and flaw
 
 Policies run unattended, so the next pass would put an undeleted snapshot straight back in the trash, before anyone had
 restored it. An undelete therefore gives a week's reprieve.
+
+## Two jobs in one dataset, and ransomware
+
+Two jobs that named no dataset expired each other's newest snapshots, so a policy now judges each set of paths alone.
+Treating `dump-2027-01-05.sql` and the next night's as one source would keep dated names expiring, but `db1.sql` and
+`db2.sql` look the same, and a wrong guess deletes data. Dated names therefore pile up, and the dry run says why.
+
+| Measure of a rewrite | What breaks it |
+|---|---|
+| The share of the new snapshot that was uploaded | A resumed backup uploads little. A host that grows tenfold has lost nothing |
+| The share of old chunks that is gone | A database with scattered updates changes every chunk |
+| Files with new names | Renames; and encryption in place keeps the names |
+| Whether the new data compresses | Photos never did |
+| **Old content that is neither anywhere in the new tree nor edited** | Chosen. A chunk is edited if it still ends in the same 64 bytes. It reads only manifests, and only when the commit's check saw a quarter of the data as new |
+
+What is usual travels in each record as a bit for each backup, since a policy may have thinned the history. Once flagged,
+a series does not become usual by repeating itself, or noise that is written thrice would clear the flag. A rewrite that
+happened between two snapshots of version 1 is not found afterwards.

@@ -27,7 +27,7 @@ const (
 
 // The calls of a backup, in the order in which a host makes them.
 var (
-	Begin  = rpc.Method[BeginRequest, BeginResponse]{Path: "/v1/backup/begin", Allow: writers, MaxBytes: smallMessage}
+	Begin  = rpc.Method[BeginRequest, BeginResponse]{Path: "/v1/backup/begin", Allow: writers, MaxBytes: smallMessage + 1<<20}
 	Upload = rpc.Method[UploadRequest, UploadResponse]{Path: "/v1/backup/upload", Allow: writers, MaxBytes: MaxUploadBytes + 4<<20, Reserve: 8 << 20, Borrows: true}
 	Commit = rpc.Method[CommitRequest, CommitResponse]{Path: "/v1/backup/commit", Allow: writers, MaxBytes: 32 << 20}
 	Await  = rpc.Method[AwaitRequest, AwaitResponse]{Path: "/v1/backup/await", Allow: listers, MaxBytes: smallMessage}
@@ -47,6 +47,8 @@ type BeginRequest struct {
 	// Prefer is the snapshot that the host's cache describes, or zero. The site
 	// makes it the base if it is a listed snapshot of this dataset.
 	Prefer record.ID
+	// Paths are the sources, as in the commit. Without Prefer, the base is the newest snapshot of the same.
+	Paths [][]byte
 	// OnePass says that the host can't read its source again, so it would rather
 	// send everything than build on a base that may be damaged.
 	OnePass bool

@@ -32,6 +32,8 @@ const (
 	// NeverSeen is of a host that has a valid credential, but no snapshot.
 	NeverSeen Finding = "never_seen"
 	Shrunken  Finding = "shrunken"
+	// Rewritten means that it has suddenly lost nearly all of the last good one's content.
+	Rewritten Finding = "rewritten"
 	Partial   Finding = "partial"
 	// OneSite means that, in a mesh of several sites, it or a sibling is whole at only one.
 	OneSite Finding = "one_site"
@@ -41,7 +43,7 @@ const (
 
 // Findings returns them all, the gravest first.
 func Findings() []Finding {
-	return []Finding{Nowhere, Late, NeverSeen, Shrunken, Partial, OneSite, Siblings}
+	return []Finding{Nowhere, Late, NeverSeen, Shrunken, Rewritten, Partial, OneSite, Siblings}
 }
 
 // ReportRequest asks for the morning check.

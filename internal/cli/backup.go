@@ -173,6 +173,9 @@ func (a *app) printBackup(s *backupSummary, info *api.SnapshotInfo, quiet bool) 
 	if info != nil && info.Snapshot.Shrunken {
 		a.messages.Printf("warning: this snapshot is far smaller than the one before; is every source mounted?")
 	}
+	if info != nil && info.Snapshot.Rewritten {
+		a.messages.Printf("warning: nearly all of the last good snapshot's content has been rewritten, as by ransomware; policies keep that snapshot")
+	}
 	if a.json {
 		return a.printJSON(s)
 	}

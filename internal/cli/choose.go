@@ -168,6 +168,9 @@ func (a *app) explainLatest(site string, resp *api.ResolveResponse) {
 	if s.Shrunken {
 		a.messages.Printf("warning: it is far smaller than the snapshot before it")
 	}
+	if s.Rewritten {
+		a.messages.Printf("warning: nearly all of its content was suddenly rewritten, as by ransomware; an earlier snapshot may be the one that you want")
+	}
 }
 
 // lookup returns the entry at a path below s.folder. reach says what the caller

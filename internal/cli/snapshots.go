@@ -26,7 +26,8 @@ func snapshotsCommand(a *app) *cobra.Command {
 		Long: `List the snapshots that a site can restore, by dataset and oldest first.
 
 The notes are: sibling (one of several newest snapshots, made at sites that were apart), partial
-(something could not be read), shrunken (far smaller than the one before) and held.`,
+(something could not be read), shrunken (far smaller than the one before), rewritten (nearly all
+of its content suddenly replaced) and held.`,
 		Args: cobra.ArbitraryArgs,
 		RunE: func(cmd *cobra.Command, ids []string) error {
 			req, err := among.latestRequest()
@@ -78,6 +79,7 @@ type snapshotJSON struct {
 	Omitted     uint64   `json:"omitted"`
 	Changed     uint64   `json:"changed"`
 	Shrunken    bool     `json:"shrunken"`
+	Rewritten   bool     `json:"rewritten"`
 	Head        bool     `json:"head"`
 	Sibling     bool     `json:"sibling"`
 	Held        bool     `json:"held"`
@@ -90,7 +92,7 @@ func describeSnapshot(info *api.SnapshotInfo) *snapshotJSON {
 		Parents: append([]record.ID{}, s.Parents...), Sites: append([]string{}, info.Sites...),
 		Paths: []string{}, Tags: append([]string{}, s.Tags...),
 		Files: s.Files, Bytes: s.Bytes, Omitted: s.Omitted, Changed: s.Changed,
-		Shrunken: s.Shrunken, Head: info.Head, Sibling: info.Sibling, Held: info.Held,
+		Shrunken: s.Shrunken, Rewritten: s.Rewritten, Head: info.Head, Sibling: info.Sibling, Held: info.Held,
 	}
 	for _, path := range s.Paths {
 		if out.Paths = append(out.Paths, string(path)); !utf8.Valid(path) {
@@ -156,9 +158,9 @@ func (a *app) printSnapshots(list []*snapshotJSON) error {
 	table := ui.NewTable(a.stdout, "ID", "TIME", "HOST", "DATASET", "SIZE", "SITES", "TAGS", "NOTES", "PATHS")
 	for _, s := range list {
 		var notes []string
-		for i, applies := range []bool{s.Sibling, s.Omitted > 0, s.Shrunken, s.Held} {
+		for i, applies := range []bool{s.Sibling, s.Omitted > 0, s.Shrunken, s.Rewritten, s.Held} {
 			if applies {
-				notes = append(notes, []string{"sibling", "partial", "shrunken", "held"}[i])
+				notes = append(notes, []string{"sibling", "partial", "shrunken", "rewritten", "held"}[i])
 			}
 		}
 		table.Row(s.ID.Short(), ui.Time(s.Time), s.Host, s.Dataset, ui.Bytes(s.Bytes),

@@ -54,7 +54,11 @@ func (f *front) begin(ctx context.Context, req *api.BeginRequest) (*api.BeginRes
 			return nil, err
 		}
 	}
-	opened, err := f.Gate.Begin(ctx, gate.Opening{Host: req.Host, Dataset: req.Dataset, Key: req.Key, Prefer: req.Prefer})
+	var prefer record.ID
+	f.Group.Look(func(r kv.Reader) {
+		prefer = f.sameJob(r, &record.Snapshot{Host: req.Host, Dataset: req.Dataset, Paths: req.Paths}, req.Prefer)
+	})
+	opened, err := f.Gate.Begin(ctx, gate.Opening{Host: req.Host, Dataset: req.Dataset, Key: req.Key, Prefer: cmp.Or(prefer, req.Prefer)})
 	if err != nil {
 		return nil, err
 	}
@@ -173,6 +177,7 @@ func (f *front) tryCommit(ctx context.Context, req *api.CommitRequest) (*api.Com
 	resp := &api.CommitResponse{}
 	var snapshot record.Snapshot
 	var baseRoot chunk.Name
+	var before past
 	err := f.Group.Read(ctx, func(r kv.Reader) error {
 		e, _ := f.Catalog.ByKey(r, req.Key)
 		if s := e.Snapshot; e.Listed && s.Host == req.Host && s.Dataset == req.Dataset && s.Root == req.Root {
@@ -184,6 +189,7 @@ func (f *front) tryCommit(ctx context.Context, req *api.CommitRequest) (*api.Com
 			return gate.ErrBaseGone
 		}
 		snapshot, baseRoot = f.draft(r, req), base.Snapshot.Root
+		before = f.past(r, &snapshot)
 		return nil
 	})
 	if err != nil || resp.Snapshot != nil {
@@ -197,6 +203,7 @@ func (f *front) tryCommit(ctx context.Context, req *api.CommitRequest) (*api.Com
 	}
 	inBase := newReach(f.Store.Nodes(), baseRoot, f.Scratch)
 	defer inBase.close()
+	fresh := novelty{base: req.Base}
 	proof, err := f.Gate.Check(ctx, gate.Check{
 		Root: req.Root, Base: req.Base, After: f.Group.Applied(), // Read has just caught up
 		Admit: func(ctx context.Context, name chunk.Name) (bool, error) {
@@ -206,6 +213,7 @@ func (f *front) tryCommit(ctx context.Context, req *api.CommitRequest) (*api.Com
 			return inBase.has(ctx, name)
 		},
 		Found: func(item manifest.Item, held bool) error {
+			fresh.add(item)
 			if !held {
 				if resp.Missing = append(resp.Missing, item.Name); len(resp.Missing) == api.MaxMissing {
 					return errManyMissing
@@ -221,6 +229,9 @@ func (f *front) tryCommit(ctx context.Context, req *api.CommitRequest) (*api.Com
 		return resp, nil
 	}
 	snapshot.Root = req.Root
+	if err := f.assess(ctx, &snapshot, before, fresh); err != nil {
+		return nil, err
+	}
 	f.readBack(ctx, snapshot) // Any damage that it meets overtakes the proof.
 	id, err := f.Gate.Commit(ctx, snapshot, proof)
 	if err != nil {
@@ -243,13 +254,6 @@ func (f *front) draft(r kv.Reader, req *api.CommitRequest) record.Snapshot {
 	for _, id := range slices.Compact(slices.SortedFunc(slices.Values(req.Parents), record.ID.Compare)) {
 		if e, _ := f.Catalog.Lookup(r, id); e.Snapshot.Host == s.Host && e.Snapshot.Dataset == s.Dataset {
 			s.Parents = append(s.Parents, id)
-		}
-	}
-	// The comparison is with the last good snapshot, or the second night of an empty folder would look normal.
-	for e := range f.Catalog.Dataset(r, s.Host, s.Dataset) {
-		if !e.Expired && !e.Snapshot.Shrunken {
-			s.Shrunken = s.Files < (e.Snapshot.Files+1)/2 || s.Bytes < (e.Snapshot.Bytes+1)/2
-			break
 		}
 	}
 	return s

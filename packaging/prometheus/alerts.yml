@@ -88,7 +88,7 @@ groups:
           summary: "No site holds the whole of some hosts' newest backups. Run meshvault report."
       # A site that is cut off sees the others' hosts as late, so all sites must agree.
       - alert: MeshvaultHostsNeedALook
-        expr: min by (finding) (meshvault_hosts_with_finding{finding=~"late|shrunken|partial"}) > 0
+        expr: min by (finding) (meshvault_hosts_with_finding{finding=~"late|shrunken|rewritten|partial"}) > 0
         for: 1h
         labels: {severity: warning}
         annotations:

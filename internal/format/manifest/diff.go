@@ -20,6 +20,8 @@ type Item struct {
 	Like []chunk.Name
 	// Absent marks a node that the source lacks. What is below it is not visited.
 	Absent bool
+	// Edited marks a chunk that ends as one of the base's file does, and First one that begins a file of few chunks.
+	Edited, First bool
 }
 
 // Diff visits each node and chunk of the tree target that the tree base, which
@@ -82,7 +84,7 @@ func (d *differ) entry(steps []step[Item], old, e *Entry, depth int16) []step[It
 		if old != nil {
 			was = old.Extents
 		}
-		return diffExtents(steps, was, e.Extents)
+		return diffExtents(steps, was, e.Extents, true)
 	}
 	if e.Type == File {
 		depth = 0
@@ -112,7 +114,7 @@ func (d *differ) comparing(was, now []part, depth int16) step[Item] {
 		var steps []step[Item]
 		now, data, err := loadParts(now, data, func(p part, err error) error {
 			_, absent := errors.AsType[*MissingError](err)
-			steps = append(steps, step[Item]{result: Item{Ref{Name: p.Name, Node: true}, p.like, absent}})
+			steps = append(steps, step[Item]{result: Item{Ref: Ref{Name: p.Name, Node: true}, Like: p.like, Absent: absent}})
 			if absent {
 				return nil
 			}
@@ -128,7 +130,7 @@ func (d *differ) comparing(was, now []part, depth int16) step[Item] {
 			was, now = descend(was, now)
 			return d.windows(steps, was, now, depth), nil
 		case now[0].kind == kindExtents:
-			return diffExtents(steps, extentsOf(was), extentsOf(now)), nil
+			return diffExtents(steps, extentsOf(was), extentsOf(now), false), nil
 		}
 		return d.entries(steps, entriesOf(was), entriesOf(now), depth)
 	}}}
@@ -200,14 +202,15 @@ func onlyVanishedDir(was, now []*Entry) (gone *Entry) {
 	return gone
 }
 
-func diffExtents(steps []step[Item], was, now []Extent) []step[Item] {
+func diffExtents(steps []step[Item], was, now []Extent, whole bool) []step[Item] {
 	aligner := &Aligner{}
 	if len(was) > 0 {
 		aligner = NewAligner(was)
 	}
-	for _, x := range now {
+	for i, x := range now {
 		if like, held := aligner.Align(x); !held && !x.Hole() {
-			steps = append(steps, step[Item]{result: Item{Ref: Ref{Name: x.Name, Size: x.Size}, Like: like}})
+			item := Item{Ref: Ref{Name: x.Name, Size: x.Size}, Like: like, Edited: aligner.guessed == 0, First: whole && i == 0}
+			steps = append(steps, step[Item]{result: item})
 		}
 	}
 	return steps

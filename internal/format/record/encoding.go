@@ -7,7 +7,7 @@ import (
 	"lukechampine.com/blake3"
 )
 
-// Version is the format version of snapshots and records.
+// Version is the format version of records, and the first of snapshots.
 const Version = 1
 
 // ErrCorrupt is wrapped by every error about bytes that are not what they claim to be.

@@ -108,8 +108,12 @@ type Snapshot struct {
 	Omitted uint64 `json:"omitted"`
 	// Changed counts the files that changed while they were read.
 	Changed uint64 `json:"changed"`
-	// Shrunken marks a snapshot that is suddenly far smaller than its base.
+	// Shrunken marks a snapshot that is suddenly far smaller than the last good one of its sources.
 	Shrunken bool `json:"shrunken"`
+	// Rewritten marks one that has suddenly lost nearly all of that one's content.
+	Rewritten bool `json:"rewritten"`
+	// Turnover is zero in snapshots of version 1, which are never Rewritten.
+	Turnover Turnover `json:"turnover"`
 }
 
 // Compare returns a positive number if s is later than other, which decides "latest".
@@ -138,14 +142,30 @@ type snapshotBytes struct {
 	Shrunken                       bool
 }
 
+// snapshotBytes2 is version 2, which adds two fields.
+type snapshotBytes2 struct {
+	_ struct{} `cbor:",toarray"`
+	snapshotBytes
+	Rewritten bool
+	Turnover  Turnover
+}
+
+// headOf2 is how version 2 begins: an array of 19 items, of which the first is 2.
+var headOf2 = []byte{0x80 + 19, 2}
+
 // Encode returns the snapshot's canonical bytes.
 func (s *Snapshot) Encode() []byte {
-	return encode(&snapshotBytes{
+	b := snapshotBytes{
 		Version: Version, Host: s.Host, Dataset: s.Dataset, Origin: s.Origin,
 		Seconds: s.Time.Unix(), Nanos: uint32(s.Time.Nanosecond()),
 		Order: s.Order, Parents: s.Parents, Root: s.Root, Key: s.Key, Paths: s.Paths, Tags: s.Tags,
 		Files: s.Files, Bytes: s.Bytes, Omitted: s.Omitted, Changed: s.Changed, Shrunken: s.Shrunken,
-	})
+	}
+	if s.Turnover == 0 {
+		return encode(&b)
+	}
+	b.Version = 2
+	return encode(&snapshotBytes2{snapshotBytes: b, Rewritten: s.Rewritten, Turnover: s.Turnover})
 }
 
 // ID returns the hash of the snapshot's canonical bytes.
@@ -153,17 +173,22 @@ func (s *Snapshot) ID() ID { return hash(snapshotDomain, s.Encode()) }
 
 // DecodeSnapshot reads what Encode wrote.
 func DecodeSnapshot(data []byte) (Snapshot, error) {
-	var b snapshotBytes
-	if err := decoding.Unmarshal(data, &b); err != nil {
+	var b snapshotBytes2
+	into, version := any(&b.snapshotBytes), uint8(Version)
+	if bytes.HasPrefix(data, headOf2) {
+		into, version = &b, 2
+	}
+	if err := decoding.Unmarshal(data, into); err != nil {
 		return Snapshot{}, fmt.Errorf("%w: snapshot: %w", ErrCorrupt, err)
 	}
-	if b.Version != Version {
-		return Snapshot{}, fmt.Errorf("snapshot has format version %d, and this program reads %d", b.Version, Version)
+	if b.Version != version {
+		return Snapshot{}, fmt.Errorf("snapshot has format version %d, and this program reads 1 and 2", b.Version)
 	}
 	return Snapshot{
 		Host: b.Host, Dataset: b.Dataset, Origin: b.Origin,
 		Time:  time.Unix(b.Seconds, int64(b.Nanos)).UTC(),
 		Order: b.Order, Imported: b.Order == 0, Parents: b.Parents, Root: b.Root, Key: b.Key, Paths: b.Paths, Tags: b.Tags,
 		Files: b.Files, Bytes: b.Bytes, Omitted: b.Omitted, Changed: b.Changed, Shrunken: b.Shrunken,
+		Rewritten: b.Rewritten, Turnover: b.Turnover,
 	}, nil
 }

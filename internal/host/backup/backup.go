@@ -109,7 +109,7 @@ func (b *Backup) Run(ctx context.Context, site *client.Site) (*Result, error) {
 func (b *Backup) attempt(ctx context.Context, site *client.Site, last *cache.State, d doubt) (*Result, *api.CommitResponse, error) {
 	commit := &api.CommitRequest{Host: b.Host, Dataset: b.Dataset, Key: record.NewKey(), Tags: b.Tags, Time: b.Time, Paths: b.sources.summary()}
 	begun, err := client.Call(ctx, site, api.Begin, &api.BeginRequest{
-		Host: b.Host, Dataset: b.Dataset, Key: commit.Key, Prefer: last.Snapshot, OnePass: b.sources.streams, Time: b.Time,
+		Host: b.Host, Dataset: b.Dataset, Key: commit.Key, Prefer: last.Snapshot, Paths: commit.Paths, OnePass: b.sources.streams, Time: b.Time,
 	})
 	if err != nil {
 		return nil, nil, err

@@ -40,7 +40,7 @@ type candidate struct {
 	future bool
 	// witness is the one with the latest credible date among it and its ancestors.
 	witness *candidate
-	// flawed means partial or shrunken. Such a snapshot displaces only its like.
+	// flawed means partial, shrunken or rewritten. Such a snapshot displaces only its like.
 	flawed bool
 	// counts means that every site lists it, and that it has not expired.
 	counts bool
@@ -59,7 +59,15 @@ type verdict struct {
 
 // plan judges a dataset's snapshots, given newest first as the catalog has
 // them, by the policies that cover it.
-func (p *planner) plan(policies []*policy, entries []catalog.Entry) []verdict {
+func (p *planner) plan(policies []*policy, entries []catalog.Entry) (verdicts []verdict) {
+	for _, series := range bySources(entries) {
+		verdicts = append(verdicts, p.planSeries(policies, series)...)
+	}
+	return verdicts
+}
+
+// planSeries judges the snapshots of one set of sources.
+func (p *planner) planSeries(policies []*policy, entries []catalog.Entry) []verdict {
 	all := p.examine(entries)
 	byDate := slices.DeleteFunc(slices.Clone(all), func(c *candidate) bool { return !c.counts })
 	slices.SortStableFunc(byDate, func(a, b *candidate) int { return b.date.Compare(a.date) })
@@ -102,7 +110,7 @@ func (p *planner) examine(entries []catalog.Entry) []*candidate {
 	for i, e := range slices.Backward(entries) {
 		c := &candidate{
 			Entry: e, date: e.Snapshot.Time.In(p.zone), future: e.Snapshot.Time.After(p.now.Add(skew)),
-			flawed: e.Snapshot.Omitted > 0 || e.Snapshot.Shrunken, counts: !e.Expired && len(p.missing(&e)) == 0,
+			counts: !e.Expired && len(p.missing(&e)) == 0,
 		}
 		all[i], byID[e.ID] = c, c
 		for _, id := range e.Ancestors {
@@ -123,6 +131,7 @@ func (p *planner) examine(entries []catalog.Entry) []*candidate {
 		}
 	}
 	linkImports(all)
+	markFlaws(all)
 	return all
 }
 
@@ -208,9 +217,9 @@ func (p *planner) judge(c *candidate) verdict {
 		c.reasons = append(c.reasons, "not yet at "+strings.Join(p.missing(&c.Entry), ", "))
 	case len(c.reasons) > 0:
 	case c.heir == nil:
-		c.reasons = []string{"no later snapshot builds on it"}
+		c.reasons = []string{"no later snapshot builds on it with the same paths"}
 	case heir == nil:
-		c.reasons = []string{"every later snapshot is partial or shrunken"}
+		c.reasons = []string{"every later snapshot is partial, shrunken or rewritten"}
 	}
 
 	v := verdict{Verdict: api.Verdict{Brief: api.BriefOf(c.ID, &c.Snapshot), Keep: len(c.reasons) > 0, Reasons: c.reasons}}
@@ -227,6 +236,9 @@ func (c *candidate) remarks() (remarks []string) {
 	}
 	if c.Snapshot.Shrunken {
 		remarks = append(remarks, "shrunken")
+	}
+	if c.Snapshot.Rewritten {
+		remarks = append(remarks, "rewritten")
 	}
 	if c.future {
 		remarks = append(remarks, "dated in the future")

@@ -119,6 +119,30 @@ func TestWhatIsKept(t *testing.T) {
 			nights: 8, policy: daily3, want: []int{3, 4, 5, 6, 7},
 			change: func(h history) { h[5].Snapshot.Omitted, h[6].Snapshot.Omitted = 1, 1 },
 		},
+		"two jobs in one dataset": {
+			nights: 10, policy: api.Policy{Keep: counts{api.Last: 2}}, want: []int{2, 4, 8, 9},
+			change: func(h history) {
+				for _, i := range []int{0, 2, 4} {
+					h[i].Snapshot.Paths = [][]byte{[]byte("/etc")}
+				}
+			},
+		},
+		"version 1 missed a shrinking": {
+			nights: 8, policy: api.Policy{Keep: counts{api.Last: 1}}, want: []int{2, 7},
+			change: func(h history) { h[1].Snapshot.Files, h[2].Snapshot.Files = 100, 100 },
+		},
+		"rewritten": {
+			nights: 5, policy: api.Policy{Keep: counts{api.Last: 1}}, want: []int{2, 4},
+			change: func(h history) { h[3].Snapshot.Rewritten, h[4].Snapshot.Rewritten = true, true },
+		},
+		"a second backup that replaced the first": {
+			nights: 2, policy: api.Policy{Keep: counts{api.Last: 1}}, want: []int{0, 1},
+			change: func(h history) { h[1].Snapshot.Turnover = 0b11 },
+		},
+		"and a third that shows it to be usual": {
+			nights: 3, policy: api.Policy{Keep: counts{api.Last: 2}}, want: []int{1, 2},
+			change: func(h history) { h[1].Snapshot.Turnover, h[2].Snapshot.Turnover = 0b11, 0b111 },
+		},
 		"one night years ahead":     {nights: 10, policy: daily3, change: redate(years, 8), want: []int{6, 7, 8, 9}},
 		"the last one years ahead":  {nights: 10, policy: api.Policy{Within: spans{api.Last: "3d"}}, change: redate(years, 9), want: []int{6, 7, 8, 9}},
 		"and every clock with it":   {nights: 10, policy: api.Policy{Within: spans{api.Last: "3d1h"}}, change: redate(years, 9), ahead: years, want: []int{7, 8, 9}},

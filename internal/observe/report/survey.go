@@ -54,12 +54,13 @@ func Survey(cat *catalog.Catalog, r kv.Reader, now time.Time) *api.HostSurvey {
 func (s *surveyor) judge(e catalog.Entry, heads []catalog.Entry) api.DatasetReport {
 	alone := func(e catalog.Entry) bool { return len(e.Sites) == 1 && s.sites > 1 }
 	holds := map[api.Finding]bool{
-		api.Nowhere:  e.Lost(),
-		api.Late:     s.late(&e),
-		api.Shrunken: e.Snapshot.Shrunken,
-		api.Partial:  e.Snapshot.Omitted > 0,
-		api.OneSite:  alone(e) || slices.ContainsFunc(heads, alone),
-		api.Siblings: len(heads) > 1,
+		api.Nowhere:   e.Lost(),
+		api.Late:      s.late(&e),
+		api.Shrunken:  e.Snapshot.Shrunken,
+		api.Rewritten: e.Snapshot.Rewritten,
+		api.Partial:   e.Snapshot.Omitted > 0,
+		api.OneSite:   alone(e) || slices.ContainsFunc(heads, alone),
+		api.Siblings:  len(heads) > 1,
 	}
 	return api.DatasetReport{
 		Host: e.Snapshot.Host, Dataset: e.Snapshot.Dataset, Snapshot: e.ID, Time: e.Snapshot.Time, Sites: e.Sites,
