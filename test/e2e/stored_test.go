@@ -10,12 +10,14 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
+	"meshvault/internal/lab/mesh"
 	"meshvault/test/harness"
 )
 
-// A sample is a stopped site as some release left it: its kit, its nodes' data and
+// A sample is a stopped mesh as some release left it: its kit, its nodes' data and
 // a sampleNote. Its keys protect nothing else. Never make one again: add another.
 const sampleNodes, noteFile = 4, "note.json"
 
@@ -27,27 +29,43 @@ type sampleNote struct {
 	Saved     map[string]listing
 	// Held is on hold, and Trashed is in the trash, which is kept for a century.
 	Held, Trashed string
+	// Policy names a retention policy, if the sample has one.
+	Policy string
 }
 
+// TestMakeSample leaves one site stopped and the other killed. Each holds coded and
+// copied packs, and the second holds patches.
 func TestMakeSample(t *testing.T) {
 	if *newSample == "" {
 		t.Skip("no -sample was asked for")
 	}
-	w, _ := startPrevious(t, 1, sampleNodes, "876000h")
-	site := w.Sites[0]
+	w, _ := startPrevious(t, 2, sampleNodes, "876000h")
+	first, second := w.Sites[0], w.Sites[1]
+	table := make([]byte, 3<<20) // mostly zeros, so that the sample is small
+	for at := 0; at < len(table); at += 256 {
+		_, _ = w.random.Read(table[at : at+8]) // It never fails.
+	}
 	var ids []string
-	for _, size := range []int{70 << 10, 100, 200} { // for a pack that is coded, and one that is copied
+	for night, size := range []int{70 << 10, 100, 200, 300} {
+		site := []*mesh.Site{first, first, first, second}[night]
 		w.run(site, "gc")
 		w.change(size)
-		w.check(os.WriteFile(filepath.Join(w.source, "text"), []byte(strings.Repeat("freight ", size)), 0o600))
+		for at := night; at < len(table) && site == first; at += 16 << 10 {
+			table[at]++
+		}
+		w.check(os.WriteFile(filepath.Join(w.source, "table"), table, 0o600))
 		id := w.save(site)
 		ids, w.saved[id] = append(ids, id), w.list(w.source)
+		w.awaitAll(w.Sites...)
 	}
-	note := sampleNote{Source: w.source, Saved: w.saved, Held: ids[0], Trashed: ids[1]}
-	w.run(site, "hold", note.Held)
-	w.run(site, "forget", note.Trashed)
+	note := sampleNote{Source: w.source, Saved: w.saved, Held: ids[0], Trashed: ids[1], Policy: "fleet"}
+	w.run(second, "policy", "set", note.Policy, "--host", "*", "--keep-last", "100")
+	w.run(first, "hold", note.Held)
+	w.run(first, "forget", note.Trashed)
+	w.eventually("the expiry to arrive", func() bool { return len(w.listed(second)) < len(ids) })
+	kill(second.Nodes...)
 	dir := filepath.Dir(w.Kit)
-	for _, n := range site.Nodes {
+	for _, n := range w.Nodes() {
 		n.Stop()
 		note.Addresses = append(note.Addresses, n.Address)
 		w.check(os.RemoveAll(filepath.Join(n.DataDir, "ballast")))
@@ -66,19 +84,25 @@ func TestMakeSample(t *testing.T) {
 	w.check(f.Close())
 }
 
-// adopt gives the stopped nodes a sample's kit and data, at their own addresses.
-func (w *world) adopt(sample string) (note sampleNote) {
+// startSample lays out a mesh like a sample's, and gives its stopped nodes the sample's
+// kit, data and addresses. The catalog holds those, so runs of one sample take turns.
+func startSample(t *testing.T, sample string) (w *world, note sampleNote) {
 	archive, err := zip.OpenReader(sample)
-	w.check(err)
+	harness.Check(t, err)
 	defer archive.Close()
 	text, err := fs.ReadFile(archive, noteFile)
-	w.check(err)
-	w.check(json.Unmarshal(text, &note))
-	var moves []string
-	for i, n := range w.Nodes() {
-		moves = append(moves, note.Addresses[i], n.Address)
-	}
+	harness.Check(t, err)
+	harness.Check(t, json.Unmarshal(text, &note))
+	t.Parallel()
+	turn, err := os.Create(filepath.Join(os.TempDir(), "meshvault-"+filepath.Base(sample)+".lock"))
+	harness.Check(t, err)
+	t.Cleanup(func() { _ = turn.Close() })
+	harness.Check(t, syscall.Flock(int(turn.Fd()), syscall.LOCK_EX))
+	w = startWith(t, mesh.Config{Sites: len(note.Addresses) / sampleNodes, Nodes: sampleNodes})
 	w.destroy(w.Nodes()...)
+	for i, n := range w.Nodes() {
+		n.Address = note.Addresses[i]
+	}
 	w.check(os.RemoveAll(w.Kit))
 	w.check(fs.WalkDir(archive, ".", func(name string, d fs.DirEntry, err error) error {
 		path := filepath.Join(filepath.Dir(w.Kit), name)
@@ -86,12 +110,10 @@ func (w *world) adopt(sample string) (note sampleNote) {
 			return os.MkdirAll(path, 0o700)
 		}
 		data, err := fs.ReadFile(archive, name)
-		if w.check(err); strings.HasPrefix(name, "kit/") {
-			data = []byte(strings.NewReplacer(moves...).Replace(string(data)))
-		}
+		w.check(err)
 		return os.WriteFile(path, data, 0o600)
 	}))
-	return note
+	return w, note
 }
 
 func TestWhatEarlierReleasesStoredStillOpens(t *testing.T) {
@@ -101,20 +123,30 @@ func TestWhatEarlierReleasesStoredStillOpens(t *testing.T) {
 	}
 	for _, sample := range samples {
 		t.Run(filepath.Base(sample), func(t *testing.T) {
-			w := start(t, 1, sampleNodes)
-			site, note := w.Sites[0], w.adopt(sample)
-			w.heal(site)
-			w.run(site, "undelete", note.Trashed)
-			harness.Exits(t, 1, site, nil, "forget", note.Held)
-			w.run(site, "check", "--read-data")
+			w, note := startSample(t, sample)
+			for _, site := range w.Sites {
+				w.heal(site)
+			}
+			w.eventually("the sites to meet, and allow an undelete", func() bool {
+				return w.Sites[0].Ask(w.ctx, nil, "undelete", note.Trashed) == nil
+			})
 			own := w.source
 			w.source, w.saved = note.Source, note.Saved
-			w.verify(site)
+			w.awaitAll(w.Sites...)
+			for _, site := range w.Sites {
+				harness.Exits(t, 1, site, nil, "forget", note.Held)
+				w.run(site, "check", "--read-data")
+				if policies := w.run(site, "policy", "list"); !strings.Contains(string(policies), note.Policy) {
+					t.Errorf("%s has lost the policy %s: %s", site.Name, note.Policy, policies)
+				}
+			}
 
 			w.source = own
-			w.backup(site)
-			w.run(site, "gc")
-			w.run(site, "check", "--read-data")
+			for _, site := range w.Sites {
+				w.backup(site, "--wait-for", "all")
+				w.run(site, "gc")
+				w.run(site, "check", "--read-data")
+			}
 		})
 	}
 }
