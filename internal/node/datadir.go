@@ -1,6 +1,7 @@
 package node
 
 import (
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -8,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -46,10 +46,10 @@ type owner struct {
 
 // claimDir creates and locks a data folder, and refuses one that is not this node's.
 func claimDir(dir string, cfg *config.Node) (unlock io.Closer, err error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := vfs.Default.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	config.SyncDir(filepath.Dir(dir))
+	syncDir(filepath.Dir(dir))
 	lock, err := vfs.Default.Lock(filepath.Join(dir, lockFile))
 	if _, isPath := errors.AsType[*fs.PathError](err); isPath {
 		return nil, err
@@ -65,17 +65,17 @@ func claimDir(dir string, cfg *config.Node) (unlock io.Closer, err error) {
 
 func checkOwner(dir string, self owner) error {
 	path := filepath.Join(dir, ownerFile)
-	text, err := os.ReadFile(path)
+	text, err := readFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		for _, name := range contents() {
-			if _, err := os.Lstat(filepath.Join(dir, name)); err == nil {
+			if _, err := vfs.Default.Stat(filepath.Join(dir, name)); err == nil {
 				return fmt.Errorf("it holds %s but no %s, so it is not a whole data folder; give the node an empty one", name, ownerFile)
 			}
 		}
 		if text, err = json.Marshal(self); err != nil {
 			return err
 		}
-		return config.WriteFile(path, append(text, '\n'))
+		return writeFile(path, append(text, '\n'))
 	}
 	if err != nil {
 		return err
@@ -97,16 +97,47 @@ func checkOwner(dir string, self owner) error {
 // setAside makes the disk look empty without deleting anything, and returns
 // where its contents went.
 func setAside(dir string) (string, error) {
-	aside, err := os.MkdirTemp(dir, "set-aside-")
-	if err != nil {
+	aside := filepath.Join(dir, "set-aside-"+rand.Text()[:8])
+	if err := vfs.Default.MkdirAll(aside, 0o700); err != nil {
 		return "", err
 	}
 	for _, name := range contents() {
-		if err := os.Rename(filepath.Join(dir, name), filepath.Join(aside, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := vfs.Default.Rename(filepath.Join(dir, name), filepath.Join(aside, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return "", err
 		}
-		config.SyncDir(aside)
-		config.SyncDir(dir)
+		syncDir(aside)
+		syncDir(dir)
 	}
 	return aside, nil
+}
+
+func readFile(path string) ([]byte, error) {
+	f, err := vfs.Default.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	return io.ReadAll(f)
+}
+
+// writeFile creates a file in one durable step.
+func writeFile(path string, data []byte) error {
+	f, err := vfs.Default.Create(path+".new", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(data)
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	defer syncDir(filepath.Dir(path))
+	return vfs.Default.Rename(path+".new", path)
+}
+
+// syncDir makes a folder's entries durable, on systems that can.
+func syncDir(path string) {
+	if dir, err := vfs.Default.OpenDir(path); err == nil {
+		_ = dir.Sync() // Windows refuses.
+		_ = dir.Close()
+	}
 }

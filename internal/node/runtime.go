@@ -26,8 +26,10 @@ const (
 // TuneRuntime sets up the Go runtime of a process that runs one node, except
 // where the environment has already done so. Call release when the node has stopped.
 func TuneRuntime(cfg *config.Node) (release func()) {
+	var ballast []byte
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
+		ballast = make([]byte, ballastSize) // never touched, so it takes no memory
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(memoryLimit + cfg.CacheSize)
@@ -37,7 +39,6 @@ func TuneRuntime(cfg *config.Node) (release func()) {
 	if all, sharing := runtime.GOMAXPROCS(0), neighbours(cfg); sharing > 1 && os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(all, max(leastProcessors, (all+sharing-1)/sharing)))
 	}
-	ballast := make([]byte, ballastSize) // never touched, so it takes no memory
 	return func() { runtime.KeepAlive(ballast) }
 }
 
