@@ -15,8 +15,6 @@ import (
 const (
 	// roundNames bounds what one check of a snapshot asks for: 16 GB of chunks. The rest waits for the next.
 	roundNames = 1 << 18
-	// deltaDiscount is how much smaller a chunk is expected to travel when it has a base.
-	deltaDiscount = 4
 	// planTimeout allows a full page of a plan over a slow link.
 	planTimeout = 2 * time.Minute
 )
@@ -25,62 +23,23 @@ var errRoundFull = errors.New("enough for one round")
 
 // settle proves that the site holds all of a snapshot, or else says what it lacks.
 func (r *Replicator) settle(ctx context.Context, o *settleOrder) (*settleResult, error) {
-	var w wants
-	proof, err := r.Gate.Check(ctx, gate.Check{Root: o.Root, Base: o.Base, After: o.After, Found: w.add})
-	switch {
-	case err != nil && !errors.Is(err, errRoundFull):
-		return nil, err
-	case proof == nil:
-		w.cut()
-		w.result.More = err != nil
-		return &w.result, nil
-	}
-	return &settleResult{Proof: proof}, nil
-}
-
-// wants cuts a diff into segments. The cuts depend on the snapshot and its base,
-// not on what this site holds, so sites that lack the same stretch ask for the
-// same segment, which is then encoded once and relayed.
-type wants struct {
-	result       settleResult
-	all, missing segment.Builder
-	names        int
-}
-
-func (w *wants) add(item manifest.Item, held bool) error {
-	if item.Absent {
-		w.result.NeedsPlan = true
-	}
-	if item.Absent || item.Node && held {
-		return nil
-	}
-	size := int(item.Size)
-	if item.Node {
-		size = 16 << 10 // a node that could be read, but is not safely stored
-	}
-	size = expectedSize(size, item.Like)
-	w.all.Add(item.Name, size, item.Like)
-	if !held {
-		w.missing.Add(item.Name, size, item.Like)
-	}
-	if w.all.Size >= segmentSize || w.all.Len() == segment.MaxNames/2 {
-		if w.cut(); w.names >= roundNames {
+	var cut diffCutter
+	result, names := &settleResult{}, 0
+	proof, err := r.Gate.Check(ctx, gate.Check{Root: o.Root, Base: o.Base, After: o.After, Found: func(item manifest.Item, held bool) error {
+		result.NeedsPlan = result.NeedsPlan || item.Absent
+		for _, w := range cut.add(item, held) {
+			result.Wants, names = append(result.Wants, w), names+len(w.Segment.Names)
+		}
+		if names >= roundNames {
 			return errRoundFull
 		}
+		return nil
+	}})
+	if err != nil && !errors.Is(err, errRoundFull) {
+		return nil, err
 	}
-	return nil
-}
-
-func (w *wants) cut() {
-	chosen := &w.missing
-	if nearlyAll(w.missing.Len(), w.all.Len()) {
-		chosen = &w.all
-	}
-	if size := chosen.Size; size > 0 {
-		w.names += chosen.Len()
-		w.result.Wants = append(w.result.Wants, want{chosen.Take(), size})
-	}
-	w.all, w.missing = segment.Builder{}, segment.Builder{}
+	result.Proof, result.Wants, result.More = proof, append(result.Wants, cut.end()...), err != nil
+	return result, nil
 }
 
 // fetchPlan stores the manifest nodes by which a snapshot differs from a base.

@@ -3,7 +3,6 @@ package replicate
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"meshvault/internal/format/block"
@@ -11,7 +10,6 @@ import (
 	"meshvault/internal/format/manifest"
 	"meshvault/internal/format/segment"
 	"meshvault/internal/rpc"
-	"meshvault/internal/wait"
 )
 
 const (
@@ -19,91 +17,12 @@ const (
 	storeWait = 2 * time.Second
 	// busyWaits is how many times that a plan waits for a busy site.
 	busyWaits = 5
-	// encodeTimeout ends an encoding, which outlives the request that began it.
-	encodeTimeout = 30 * time.Second
 	// planPage is the encoded size at which a plan is continued in another
 	// reply. It describes some 30 GB of changed data.
 	planPage = 16 << 20
 	// planBatch is how many manifest nodes are read for a plan at once.
 	planBatch = 512
 )
-
-// serveSegment returns a body that this node has at hand, or else encodes it.
-func (r *Replicator) serveSegment(ctx context.Context, req *segmentRequest) (*segmentReply, error) {
-	var b *body
-	switch {
-	case req.ID != nil:
-		if b = r.bodies.get(*req.ID); b == nil {
-			return nil, rpc.Errorf(rpc.NotFound, "that segment is no longer at hand")
-		}
-	case req.Segment == nil || req.Segment.Validate() != nil:
-		return nil, rpc.Errorf(rpc.Invalid, "the request names no valid segment")
-	default:
-		b = r.bodies.get(req.Segment.ID())
-	}
-	effort := segment.Quick
-	if req.Effort > effort && (b == nil || b.couldShrink()) && r.spare.TryAcquire(1) {
-		defer r.spare.Release(1)
-		effort = segment.Thorough
-	}
-	if b == nil {
-		var err error
-		if b, err = r.encodeStored(ctx, *req.Segment, effort, req.Old); err != nil {
-			return nil, err
-		}
-	} else if effort > b.effort {
-		if better, err := r.encodeStored(ctx, b.segment, effort, req.Old); err == nil {
-			b = better
-		}
-	}
-	return &segmentReply{Bulk: rpc.Bulk{Parts: [][]byte{b.data}}}, nil
-}
-
-// encodeStored encodes a segment from the site's store, and keeps it for other sites.
-func (r *Replicator) encodeStored(ctx context.Context, s segment.Segment, effort segment.Effort, old bool) (*body, error) {
-	id := s.ID()
-	b, err, _ := r.encodings.Do(string(id[:]), func() (any, error) {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), encodeTimeout)
-		defer cancel()
-		blocks, err := r.storedBlocks(ctx, s.Names)
-		if err != nil {
-			return nil, err
-		}
-		b, _, err := r.encode(ctx, s, blocks, effort, old)
-		if err == nil {
-			r.bodies.put(id, b)
-			r.bodies.get(id) // It has been asked for, so it must not crowd out offers that haven't.
-		}
-		return b, err
-	})
-	if err != nil {
-		return nil, err
-	}
-	return b.(*body), nil
-}
-
-// storedBlocks returns all of the named chunks, or an error.
-func (r *Replicator) storedBlocks(ctx context.Context, names []chunk.Name) ([]block.Block, error) {
-	distinct := len(slices.Compact(slices.SortedFunc(slices.Values(names), chunk.Name.Compare)))
-	for start := time.Now(); ; {
-		encoded, err := r.Store.GetBlocks(ctx, names)
-		if err != nil {
-			return nil, err
-		}
-		joined := slices.Concat(encoded...)
-		count, plain, err := block.Measure(joined)
-		switch {
-		case err != nil:
-			return nil, err
-		case plain > segment.MaxPlain:
-			return nil, rpc.Errorf(rpc.Invalid, "a segment of %d bytes is past the limit of %d", plain, segment.MaxPlain)
-		case count >= distinct:
-			return block.DecodeAll(joined)
-		case time.Since(start) > storeWait || !wait.Sleep(ctx, 100*time.Millisecond):
-			return nil, rpc.Errorf(rpc.NotFound, "site %s lacks %d of the segment's %d chunks", r.site, distinct-count, distinct)
-		}
-	}
-}
 
 // planner gathers one page of a plan.
 type planner struct {

@@ -1,0 +1,101 @@
+package replicate
+
+import (
+	"meshvault/internal/format/block"
+	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/manifest"
+	"meshvault/internal/format/segment"
+)
+
+const (
+	// segmentSize is the bytes on the wire at which a segment is cut. It is small beside a link's
+	// window, so that a relay can start early, and large beside the cost of scheduling it.
+	segmentSize = 1 << 20
+	// deltaDiscount is how much smaller a chunk is expected to travel when it has a base.
+	deltaDiscount = 4
+)
+
+// expectedSize guesses what a chunk of that size takes on the wire.
+func expectedSize(size int, like []chunk.Name) int {
+	if len(like) > 0 {
+		size /= deltaDiscount
+	}
+	return max(size, 1)
+}
+
+// nearlyAll reports whether part is so much of whole that the difference is not worth a segment of its own.
+func nearlyAll(part, whole int) bool { return part*8 >= whole*7 }
+
+// uploadPart is one segment of an upload, with its blocks.
+type uploadPart struct {
+	want
+	blocks []block.Block
+}
+
+// cutUpload cuts an upload's new blocks into segments. like gives each chunk's delta bases.
+func cutUpload(blocks []block.Block, like map[chunk.Name][]chunk.Name) (parts []uploadPart) {
+	expected := func(b block.Block) int {
+		if len(b.Encoded) >= b.Size() {
+			return len(b.Encoded) // what doesn't compress seldom resembles its base
+		}
+		return expectedSize(len(b.Encoded), like[b.Chunks[0].Name])
+	}
+	// Equal parts leave no small remainder.
+	total := 0
+	for _, b := range blocks {
+		total += expected(b)
+	}
+	share := total / max(1, (total+segmentSize/2)/segmentSize)
+
+	var cut segment.Builder
+	first, size := 0, 0
+	for i, b := range blocks {
+		for _, c := range b.Chunks {
+			cut.Add(c.Name, len(c.Data), like[c.Name])
+		}
+		size += expected(b)
+		if size >= share || i == len(blocks)-1 {
+			parts = append(parts, uploadPart{want{cut.Take(), size}, blocks[first : i+1]})
+			first, size = i+1, 0
+		}
+	}
+	return parts
+}
+
+// diffCutter cuts a diff into segments. The cuts depend on the snapshot and its base,
+// not on what this site holds, so sites that lack the same stretch ask for the
+// same segment, which is then encoded once and relayed.
+type diffCutter struct{ all, missing segment.Builder }
+
+// add takes the diff's next item, and returns the segments that this completes.
+func (c *diffCutter) add(item manifest.Item, held bool) []want {
+	if item.Absent || item.Node && held {
+		return nil
+	}
+	size := int(item.Size)
+	if item.Node {
+		size = 16 << 10 // a node that could be read, but is not safely stored
+	}
+	size = expectedSize(size, item.Like)
+	c.all.Add(item.Name, size, item.Like)
+	if !held {
+		c.missing.Add(item.Name, size, item.Like)
+	}
+	if c.all.Size < segmentSize && c.all.Len() < segment.MaxNames/2 {
+		return nil
+	}
+	return c.end()
+}
+
+// end returns the segment that is being gathered, unless the site lacks none of it.
+func (c *diffCutter) end() []want {
+	chosen := c.missing
+	if nearlyAll(c.missing.Len(), c.all.Len()) {
+		chosen = c.all
+	}
+	*c = diffCutter{}
+	if size := chosen.Size; size > 0 {
+		return []want{{chosen.Take(), size}}
+	}
+	return nil
+}
