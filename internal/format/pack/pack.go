@@ -33,6 +33,7 @@ import (
 	"lukechampine.com/blake3"
 
 	"meshvault/internal/format/block"
+	"meshvault/internal/format/manifest"
 )
 
 const (
@@ -140,40 +141,86 @@ func (c *Cipher) Open(frame []byte, offset uint32) ([]byte, error) {
 	return c.open(new(scratch), frame[headerSize:headerSize], frame, int(offset))
 }
 
+// Block is what a pack needs of a block or a patch, which is not its chunks' plain bytes.
+type Block struct {
+	Encoded []byte
+	// Entries has each chunk's name and size.
+	Entries []Entry
+	// Manifest says that it begins with a manifest node.
+	Manifest bool
+}
+
+// Describe returns b as a pack needs it.
+func Describe(b block.Block) Block {
+	entries := make([]Entry, len(b.Chunks))
+	for i, c := range b.Chunks {
+		entries[i] = Entry{Name: c.Name, Place: Place{Ordinal: uint32(i), Size: uint32(len(c.Data))}}
+	}
+	return Block{Encoded: b.Encoded, Entries: entries, Manifest: len(b.Chunks) > 0 && manifest.LooksLikeNode(b.Chunks[0].Data)}
+}
+
+// DescribeAll is Describe for each block.
+func DescribeAll(blocks []block.Block) []Block {
+	described := make([]Block, len(blocks))
+	for i, b := range blocks {
+		described[i] = Describe(b)
+	}
+	return described
+}
+
 // Sealed is a finished pack.
 type Sealed struct {
 	Bytes   []byte
 	Trailer Range
-	Entries []Entry
+	// Metadata is the offset from which there are only manifest nodes and the trailer.
+	Metadata uint32
+	Entries  []Entry
+}
+
+// maxSealed is the most that a block adds to a pack.
+func maxSealed(encoded []byte, chunks int) int {
+	return overhead + len(encoded) + maxTrailerBlock + chunks*maxTrailerChunk
 }
 
 // MaxSealedSize returns a size that the pack of blocks will not exceed.
 func MaxSealedSize(blocks ...block.Block) int {
 	size := overhead
 	for _, b := range blocks {
-		size += overhead + len(b.Encoded) + maxTrailerBlock + len(b.Chunks)*maxTrailerChunk
+		size += maxSealed(b.Encoded, len(b.Chunks))
+	}
+	return size
+}
+
+// SealedSize is MaxSealedSize for blocks that have been described.
+func SealedSize(blocks []Block) int {
+	size := overhead
+	for _, b := range blocks {
+		size += maxSealed(b.Encoded, len(b.Entries))
 	}
 	return size
 }
 
 // Seal builds a pack in buf's memory, if that is large enough. A Cipher must
 // seal only once, and the pack must be smaller than 4 GiB.
-func (c *Cipher) Seal(buf []byte, blocks []block.Block) Sealed {
+func (c *Cipher) Seal(buf []byte, blocks []Block) Sealed {
 	var s scratch
 	count := 0
 	for _, b := range blocks {
-		count += len(b.Chunks)
+		count += len(b.Entries)
 	}
 	p := Sealed{Bytes: buf[:0], Entries: make([]Entry, 0, count)}
 	trailer := make([]byte, 0, len(blocks)*maxTrailerBlock+count*maxTrailerChunk)
 	for _, b := range blocks {
 		var frame Range
 		p.Bytes, frame = c.appendFrame(&s, p.Bytes, kindBlock, b.Encoded)
-		first := len(p.Entries)
-		for i, ch := range b.Chunks {
-			p.Entries = append(p.Entries, Entry{Name: ch.Name, Place: Place{Frame: frame, Ordinal: uint32(i), Size: uint32(len(ch.Data))}})
+		for _, e := range b.Entries {
+			e.Frame = frame
+			p.Entries = append(p.Entries, e)
 		}
-		trailer = appendTrailerBlock(trailer, frame, p.Entries[first:])
+		trailer = appendTrailerBlock(trailer, frame, b.Entries)
+		if !b.Manifest {
+			p.Metadata = frame.End()
+		}
 	}
 	p.Bytes, p.Trailer = c.appendFrame(&s, p.Bytes, kindTrailer, trailer)
 	return p

@@ -35,7 +35,7 @@ var sizes = rapid.SliceOfN(rapid.IntRange(0, 3000), 1, 12)
 func TestTheTrailerLeadsToEveryChunkThroughAnyLossOfTwoShards(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		c, blocks := testCipher(), blocksOf(sizes.Draw(t, "sizes")...)
-		sealed := c.Seal(bytes.Repeat([]byte{0xaa}, 1<<16), blocks)
+		sealed := c.Seal(bytes.Repeat([]byte{0xaa}, 1<<16), DescribeAll(blocks))
 		if len(sealed.Bytes) > MaxSealedSize(blocks...) || !c.Intact(sealed.Bytes) {
 			t.Fatal("the pack is too long, or not intact")
 		}
@@ -72,7 +72,7 @@ func TestTheTrailerLeadsToEveryChunkThroughAnyLossOfTwoShards(t *testing.T) {
 func TestSalvageFindsExactlyTheBlocksOutsideAHole(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		c := testCipher()
-		sealed := c.Seal(nil, blocksOf(sizes.Draw(t, "sizes")...))
+		sealed := c.Seal(nil, DescribeAll(blocksOf(sizes.Draw(t, "sizes")...)))
 		from := rapid.IntRange(0, len(sealed.Bytes)-1).Draw(t, "from")
 		to := rapid.IntRange(from+1, len(sealed.Bytes)).Draw(t, "to")
 		for i := from; i < to; i++ {
@@ -99,7 +99,7 @@ func TestSalvageFindsExactlyTheBlocksOutsideAHole(t *testing.T) {
 
 func TestAFrameOpensOnlyInItsOwnPlace(t *testing.T) {
 	blocks := blocksOf(100, 100)
-	sealed := testCipher().Seal(nil, blocks)
+	sealed := testCipher().Seal(nil, DescribeAll(blocks))
 	frame := sealed.Entries[0].Frame
 	if bytes.Contains(sealed.Bytes, blocks[0].Chunks[0].Data) || bytes.Contains(sealed.Bytes, sealed.Entries[0].Name[:]) {
 		t.Fatal("the pack shows its contents")
@@ -115,7 +115,7 @@ func TestAFrameOpensOnlyInItsOwnPlace(t *testing.T) {
 }
 
 func TestTheFormatIsStable(t *testing.T) {
-	sealed := testCipher().Seal(nil, blocksOf(100, 3001))
+	sealed := testCipher().Seal(nil, DescribeAll(blocksOf(100, 3001)))
 	shards := Code{Size: uint32(len(sealed.Bytes)), Data: 4}.Encode(sealed.Bytes)
 	if got := fmt.Sprintf("%.16s", chunk.Sum(bytes.Join(shards, nil))); got != "dd3bc28235cc352b" {
 		t.Fatalf("stored packs could no longer be read: %s", got)
@@ -123,7 +123,7 @@ func TestTheFormatIsStable(t *testing.T) {
 }
 
 func FuzzParseTrailer(f *testing.F) {
-	sealed := testCipher().Seal(nil, blocksOf(10, 300))
+	sealed := testCipher().Seal(nil, DescribeAll(blocksOf(10, 300)))
 	trailer, _ := open(testCipher(), sealed.Bytes, sealed.Trailer)
 	f.Add(trailer)
 	f.Fuzz(func(t *testing.T, buf []byte) {
@@ -137,7 +137,7 @@ func FuzzParseTrailer(f *testing.F) {
 }
 
 func FuzzSalvage(f *testing.F) {
-	f.Add(testCipher().Seal(nil, blocksOf(10, 300)).Bytes)
+	f.Add(testCipher().Seal(nil, DescribeAll(blocksOf(10, 300))).Bytes)
 	f.Fuzz(func(t *testing.T, buf []byte) {
 		if found := slices.Collect(testCipher().Salvage(buf)); len(found) > 2 {
 			t.Fatal("salvaged a block that was never sealed")

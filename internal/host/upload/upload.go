@@ -20,13 +20,12 @@ import (
 )
 
 const (
-	// A batch leaves once it has batchSize plain bytes. The first has firstBatch,
-	// and they double from there, so that the links to other sites start early.
-	firstBatch = 1 << 20
-	batchSize  = 4 << 20
-	// A backup that has added longBackup bytes no longer gains from small
-	// batches, and saves the site work with larger ones.
-	longBackup = 256 << 20
+	// A batch leaves once it has batchSize plain bytes, so that it fills a pack and lies
+	// in long runs on the site's disks. The first has firstBatch, and they grow
+	// by batchGrowth, so that the links to other sites start early.
+	firstBatch  = 1 << 20
+	batchGrowth = 4
+	batchSize   = api.MaxUploadBytes - chunk.MaxSize
 	// batchChunks keeps the names and hints of tiny chunks within bounds.
 	batchChunks = api.MaxNames / 2
 	// linger is the longest that a batch waits to fill up.
@@ -121,11 +120,8 @@ func New(ctx context.Context, fail context.CancelCauseFunc, config Config) *Uplo
 
 // fullSize is what batches grow to.
 func (u *Uploader) fullSize() int {
-	switch {
-	case u.Limit > 0: // small batches keep the bursts short
+	if u.Limit > 0 { // small batches keep the bursts short
 		return min(batchSize, max(u.Limit/4, chunk.MinCut))
-	case u.Counters.Added.Load() > longBackup:
-		return 2 * batchSize
 	}
 	return batchSize
 }
@@ -176,7 +172,7 @@ func (u *Uploader) queue(blocks []hinted) {
 		}
 		if u.open.add(block); u.open.plain >= u.size || len(u.open.Names) >= batchChunks {
 			u.dispatch()
-			u.size = min(2*u.size, u.fullSize())
+			u.size = min(batchGrowth*u.size, u.fullSize())
 		}
 	}
 }

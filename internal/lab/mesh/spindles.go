@@ -2,10 +2,12 @@ package mesh
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"os"
 	"path/filepath"
+	"time"
 
 	"meshvault/internal/lab/proc"
 	"meshvault/internal/lab/spindle"
@@ -30,26 +32,41 @@ func (m *Mesh) mountSpindles(ctx context.Context) error {
 			node.DataDir = folder
 		case bytes.Contains(help.Stdout, []byte("--disk")):
 			node.Disks = []string{folder}
-		default: // the first release, with which others are compared, has a fixed folder for its shards
-			err = errors.Join(os.Mkdir(folder, 0o700), os.Mkdir(node.DataDir, 0o700), os.Symlink(folder, filepath.Join(node.DataDir, "shards")))
-		}
-		if err != nil {
-			return err
+		default:
+			if err := node.linkShards(ctx, folder); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
+// linkShards serves comparisons with the first release, whose shards have a fixed folder.
+// That may be a link, but only once the node has claimed its data folder.
+func (n *Node) linkShards(ctx context.Context, folder string) error {
+	shards := filepath.Join(n.DataDir, "shards")
+	if err := n.Start(); err != nil {
+		return err
+	}
+	for _, err := os.Stat(shards); err != nil; _, err = os.Stat(shards) {
+		if err := cmp.Or(ctx.Err(), n.Crashed()); err != nil {
+			return err
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+	n.Stop()
+	return errors.Join(os.RemoveAll(shards), os.Mkdir(folder, 0o700), os.Symlink(folder, shards))
+}
+
 // Wipe empties all of the node's folders. The node must be down.
-func (n *Node) Wipe() error {
-	link := filepath.Join(n.DataDir, "shards")
-	linked, _ := os.Readlink(link)
+func (n *Node) Wipe(ctx context.Context) error {
+	linked, _ := os.Readlink(filepath.Join(n.DataDir, "shards"))
 	err := os.RemoveAll(n.DataDir)
 	for _, disk := range n.Disks {
 		err = errors.Join(err, os.RemoveAll(disk))
 	}
 	if linked != "" {
-		err = errors.Join(err, os.RemoveAll(linked), os.Mkdir(linked, 0o700), os.Mkdir(n.DataDir, 0o700), os.Symlink(linked, link))
+		err = errors.Join(err, os.RemoveAll(linked), n.linkShards(ctx, linked))
 	}
 	return err
 }

@@ -80,7 +80,7 @@ func (r *run) prepareStress(ctx context.Context) (err error) {
 		return nil
 	}
 	r.rebuilt.Kill()
-	return r.rebuilt.Wipe()
+	return r.rebuilt.Wipe(ctx)
 }
 
 // startStress starts whatever runs beside the race, and returns a function that waits for it.

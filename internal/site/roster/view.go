@@ -27,9 +27,6 @@ type Report struct {
 	Held, Whole partition.Set
 	Indexed     packtable.Number
 	Scrub       Scrub
-	// Patches says that the node can read patches, and apply the command that adds
-	// a pack of them. The first release's nodes stop at that command.
-	Patches bool
 }
 
 // Scrub counts a node's checks of its own shards since it started.

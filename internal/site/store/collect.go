@@ -13,7 +13,6 @@ import (
 	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/kv"
 	"meshvault/internal/site/packtable"
-	"meshvault/internal/site/shard"
 	"meshvault/internal/wait"
 )
 
@@ -224,30 +223,6 @@ func (r *rewriter) flush(ctx context.Context) error {
 	}
 	r.blocks, r.size, r.plain, r.written = nil, 0, 0, r.written+uint64(r.size)
 	clear(r.held)
-	return nil
-}
-
-// WriteReserved is Write for what a full site must still be able to store, in
-// order to be collected or repaired. It may use the disks' reserve.
-func (s *Store) WriteReserved(ctx context.Context, blocks []block.Block) error {
-	for _, j := range split(blocks) {
-		done := make(chan error, 1)
-		s.writer.mu.Lock()
-		if s.life.Err() != nil {
-			done <- errStopping
-		} else {
-			s.work.Go(func() { done <- s.writePack(s.life, j.blocks, shard.Handling{Reserve: true}) })
-		}
-		s.writer.mu.Unlock()
-		select {
-		case err := <-done:
-			if err != nil {
-				return err
-			}
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
 	return nil
 }
 

@@ -7,6 +7,15 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
+// Origin says where blocks were backed up.
+type Origin bool
+
+// The origins: this site's own hosts, and other sites.
+const (
+	Here Origin = false
+	Afar Origin = true
+)
+
 // MuchWork is the plain bytes from which compressing or expanding them waits its turn.
 const MuchWork = 256 << 10
 

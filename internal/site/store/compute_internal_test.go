@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"strings"
 	"testing"
 )
@@ -36,16 +37,21 @@ func TestWorkFromHereGoesFirstButStarvesNothing(t *testing.T) {
 	}
 }
 
-func TestAHostsWriteDoesNotLingerForWorkFromAfar(t *testing.T) {
-	var w writer
-	afar, mixed := []*job{{from: Afar}}, []*job{{from: Afar}, {from: Here}}
-	if w.expects(afar) {
-		t.Error("a write waits for nothing")
+func TestAHostsWritePassesABacklogAndSmallWritesShareAPack(t *testing.T) {
+	w := &writer{inFlight: eagerPacks}
+	add := func(from Origin, size int) *part {
+		p := &part{load: load{size: size}}
+		w.enqueue(&batch{parts: []*part{p}, load: p.load, from: from})
+		return p
 	}
-	if w.preparing.afar++; !w.expects(afar) || w.expects(mixed) {
-		t.Error("only what came from afar should wait for more of it")
+	small := add(Afar, 1000)
+	if parts, _ := w.nextPack(); parts != nil {
+		t.Fatal("a small pack started while others were in flight")
 	}
-	if w.preparing.here++; !w.expects(mixed) {
-		t.Error("hosts' writes don't share a pack")
+	old, host := add(Afar, PackSize), add(Here, 1000)
+	for _, want := range [][]*part{{host, small}, {old}, nil} {
+		if got, _ := w.nextPack(); !slices.Equal(got, want) {
+			t.Fatalf("got a pack of %v, want %v", got, want)
+		}
 	}
 }

@@ -9,9 +9,11 @@ import (
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/manifest"
+	"meshvault/internal/format/pack"
 	"meshvault/internal/format/patch"
+	"meshvault/internal/rpc"
 	"meshvault/internal/site/packtable"
-	"meshvault/internal/site/roster"
+	"meshvault/internal/site/shard"
 	"meshvault/internal/site/stripe"
 )
 
@@ -88,9 +90,8 @@ func (s *Store) apply(encoded [][]byte, how reading, read func(bases []chunk.Nam
 
 // support is what may be written of some blocks and patches.
 type support struct {
-	// patches are those whose bases are all Durable in leans, and whole holds the rest.
+	// patches are those whose bases are all Durable, and whole holds the rest.
 	patches, whole []block.Block
-	leans          []packtable.Lean
 }
 
 func (s *Store) support(ctx context.Context, blocks []block.Block) (sup support, err error) {
@@ -102,41 +103,100 @@ func (s *Store) support(ctx context.Context, blocks []block.Block) (sup support,
 			sup.whole = append(sup.whole, b)
 		}
 	}
-	patches, names, err := parsePatches(block.Encodings(given))
-	if err != nil {
-		return support{}, err
-	}
-	homes, err := s.homes(ctx, names)
+	supported, _, err := s.leans(ctx, block.Encodings(given))
 	if err != nil {
 		return support{}, err
 	}
 	var loose []chunk.Chunk
-	copied := map[packtable.Number]uint32{}
-	for i, p := range patches {
-		own := homes[:len(p.Bases)]
-		if homes = homes[len(own):]; slices.Contains(own, 0) {
-			loose = append(loose, given[i].Chunks...)
-			continue
+	for i, b := range given {
+		if supported[i] {
+			sup.patches = append(sup.patches, b)
+		} else {
+			loose = append(loose, b.Chunks...)
 		}
-		sup.patches = append(sup.patches, given[i])
-		for j, home := range own {
-			copied[home] += uint32(p.Shares[j])
-		}
-	}
-	for _, n := range slices.Sorted(maps.Keys(copied)) {
-		sup.leans = append(sup.leans, packtable.Lean{Pack: n, Bytes: copied[n]})
 	}
 	sup.whole = append(sup.whole, block.BuildQuick(loose)...)
 	return sup, nil
 }
 
+// leans says which patches have all their bases Durable, and in which packs.
+func (s *Store) leans(ctx context.Context, encoded [][]byte) (supported []bool, leans []packtable.Lean, err error) {
+	patches, names, err := parsePatches(encoded)
+	if err != nil {
+		return nil, nil, err
+	}
+	homes, err := s.homes(ctx, names)
+	if err != nil {
+		return nil, nil, err
+	}
+	supported = make([]bool, len(patches))
+	copied := map[packtable.Number]uint32{}
+	for i, p := range patches {
+		own := homes[:len(p.Bases)]
+		homes = homes[len(own):]
+		if supported[i] = !slices.Contains(own, 0); supported[i] {
+			for j, home := range own {
+				copied[home] += uint32(p.Shares[j])
+			}
+		}
+	}
+	for _, n := range slices.Sorted(maps.Keys(copied)) {
+		leans = append(leans, packtable.Lean{Pack: n, Bytes: copied[n]})
+	}
+	return supported, leans, nil
+}
+
+// keepSupported returns the patches that a pack can take now. The bases of the
+// others have been condemned or weakened since they were staged, so it stores those whole.
+func (s *Store) keepSupported(ctx context.Context, patches []pack.Block, how shard.Handling) (kept []pack.Block, leans []packtable.Lean, err error) {
+	var all, loose [][]byte
+	for _, b := range patches {
+		all = append(all, b.Encoded)
+	}
+	supported, leans, err := s.leans(ctx, all)
+	if err != nil {
+		return nil, nil, err
+	}
+	for i, b := range patches {
+		if supported[i] {
+			kept = append(kept, b)
+		} else {
+			loose = append(loose, b.Encoded)
+		}
+	}
+	for some := range slices.Chunk(loose, applyBatch) {
+		if err := s.writeApplied(ctx, some, how); err != nil {
+			return nil, nil, err
+		}
+	}
+	return kept, leans, nil
+}
+
+func (s *Store) writeApplied(ctx context.Context, patches [][]byte, how shard.Handling) error {
+	made, err := s.apply(patches, reading{from: Afar}, func(bases []chunk.Name) ([]*patch.Chunk, error) {
+		return s.read(ctx, bases, reading{whole: true, from: Afar})
+	})
+	if err != nil {
+		return err
+	}
+	var chunks []chunk.Chunk
+	for _, c := range made {
+		if c == nil {
+			return rpc.Errorf(rpc.NotFound, "the base of a patch went before the patch was stored")
+		}
+		chunks = append(chunks, c.Chunk)
+	}
+	for _, run := range split(block.BuildQuick(chunks)) {
+		if err := s.writePack(ctx, pack.DescribeAll(run), how); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // homes returns for each name a pack in which it is whole and Durable, or zero if it finds none.
-// It finds none while the site has a node that must be upgraded before it can meet a patch.
 func (s *Store) homes(ctx context.Context, names []chunk.Name) ([]packtable.Number, error) {
 	v, homes := s.Roster.View(), make([]packtable.Number, len(names))
-	if slices.ContainsFunc(v.Nodes, func(n *roster.Node) bool { return !n.Report.Patches && !n.Gone }) {
-		return homes, nil
-	}
 	found, err := s.locateAny(ctx, names, false)
 	if err != nil {
 		return nil, err

@@ -124,19 +124,3 @@ func TestSalvageKeepsThePatchesWhoseBasesSurviveInADamagedPack(t *testing.T) {
 	}
 }
 
-func TestNoPatchIsStoredUntilEveryNodeHasSaidThatItKnowsThem(t *testing.T) {
-	t.Parallel()
-	s := storetest.Start(t, storetest.Options{Options: consensustest.Options{Nodes: 5}})
-	chunks := s.Write(0, storetest.Chunks(1, 10, patchable))
-	s.Kill(4)
-	s.Restart(0) // and so has never heard from node 4
-	for _, patched := range []bool{false, true} {
-		s.Ready()
-		st := s.Store(0)
-		storetest.Edit(t, st, chunks)
-		if p := st.Pack(st.Summary().Last); (p.Leans != nil) != patched {
-			t.Fatalf("the edit is in %+v", p)
-		}
-		s.Restart(4)
-	}
-}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/rpc"
@@ -97,10 +98,11 @@ func Open(cfg Config) (*Store, error) {
 	}
 	s := &Store{Parts: Parts{Group: cfg.Group, Client: cfg.Client, Log: cfg.Log}, processors: newProcessors()}
 	s.nodes.store, s.nodes.held.Limit = s, cfg.CacheSize/4
+	s.writer.memory, s.writer.open = semaphore.NewWeighted(maxStaged), map[openKey]*batch{}
 	s.places.known.Limit = maxPlaces
 	var opened atomic.Bool // The mux may be serving already.
 	s.Roster = roster.New(cfg.Group, cfg.Client, cfg.Mux, cmp.Or(cfg.Grace, time.Minute), func() (r roster.Report) {
-		if r.Patches = true; opened.Load() {
+		if opened.Load() {
 			s.Keeper.Report(&r)
 			s.Index.Report(&r)
 		}

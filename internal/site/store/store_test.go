@@ -2,7 +2,6 @@ package store_test
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -210,25 +209,4 @@ func TestAFullSiteRefusesClearlyAndCanStillBeReadAndCollected(t *testing.T) {
 	s.Expect(1, store.Durable, slices.Concat(slices.Collect(maps.Values(written))...))
 	must(collect(t.Context(), s.Store(1), written[0]))(t)
 	s.Expect(2, store.Durable, slices.Concat(written[0], s.Write(0, storetest.Chunks(99, 16, big))))
-}
-
-func TestAWriteWaitsOnlyAMomentForOneThatIsBeingPrepared(t *testing.T) {
-	t.Parallel()
-	s := storetest.Start(t, storetest.Options{})
-	preparing, release, outcome := make(chan struct{}), make(chan struct{}), make(chan error)
-	failure := errors.New("it could not be prepared")
-	go func() {
-		outcome <- s.Store(0).Produce(t.Context(), store.Here, func() ([]block.Block, error) {
-			close(preparing)
-			<-release
-			return block.Build(storetest.Chunks(1, 1, 100)), failure
-		})
-	}()
-	<-preparing
-	s.Expect(1, store.Durable, s.Write(0, storetest.Chunks(2, 1, 100)))
-	close(release)
-	if err := <-outcome; !errors.Is(err, failure) {
-		t.Errorf("got %v", err)
-	}
-	s.Expect(0, store.Absent, storetest.Chunks(1, 1, 100))
 }

@@ -1,0 +1,280 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"meshvault/internal/buffer"
+	"meshvault/internal/format/block"
+	"meshvault/internal/format/pack"
+	"meshvault/internal/format/patch"
+	"meshvault/internal/rpc"
+)
+
+const (
+	// PackSize is the most that a pack holds, trailer included.
+	PackSize = 16 << 20
+	// packPatches bounds the patches in a pack, and so the packs that it leans on.
+	packPatches = 1024
+
+	// maxStaged bounds the bytes that a node holds for packs, and maxOpen those of them that
+	// wait for their pack to fill. The rest are on their way, so room always comes.
+	maxStaged, maxOpen = 256 << 20, 128 << 20
+	// openFor is the longest that a pack waits to fill.
+	openFor = 30 * time.Second
+)
+
+var errStopping = rpc.Errorf(rpc.Unavailable, "the node is stopping")
+
+// RunID names blocks that will be read together, such as a stretch of one backup.
+type RunID [16]byte
+
+// Run says where blocks belong: with others of the same ID, in the order of their positions.
+type Run struct {
+	ID       RunID
+	Position uint64
+}
+
+// Staged is blocks on their way into packs.
+type Staged struct {
+	store *Store
+	parts []*part
+}
+
+// part is as much of one call's blocks as fits in a pack. It owns their bytes.
+type part struct {
+	blocks []pack.Block
+	bytes  []byte
+	load
+	position uint64
+	// err is set before done is closed.
+	done chan struct{}
+	err  error
+}
+
+// load is what counts against the limits of a pack.
+type load struct{ size, patches int }
+
+func loadOf(b block.Block) load {
+	if patch.Is(b.Encoded) {
+		return load{pack.MaxSealedSize(b), 1}
+	}
+	return load{size: pack.MaxSealedSize(b)}
+}
+
+// add adds more to l, if a pack has room for both.
+func (l *load) add(more load) bool {
+	if l.size+more.size > PackSize || l.patches+more.patches > packPatches {
+		return false
+	}
+	l.size += more.size
+	l.patches += more.patches
+	return true
+}
+
+// batch is parts that stay together, in one pack.
+type batch struct {
+	parts []*part
+	load
+	from Origin
+	// reserve lets the pack use the disks' reserve.
+	reserve bool
+	expiry  *time.Timer
+}
+
+// openKey has a run's blocks and its patches apart, since they never share a pack.
+type openKey struct {
+	run     RunID
+	patches bool
+}
+
+// writer holds the blocks that wait for a pack.
+type writer struct {
+	memory *semaphore.Weighted
+
+	mu sync.Mutex
+	// open is the batches that may grow yet, and openSize their bytes.
+	open     map[openKey]*batch
+	openSize int
+	// ready is the batches that wait for their turn, and inFlight counts the packs that have theirs.
+	ready    []*batch
+	inFlight int
+}
+
+// Stage adds blocks from another site to their run's open pack, without looking for duplicates.
+// It copies them, and waits only for memory. Nobody can find them until the pack is written: when
+// it is full, at Flush, or after openFor. So runs are long on the disks, and packs few.
+func (s *Store) Stage(ctx context.Context, run Run, blocks []block.Block) (*Staged, error) {
+	return s.stage(ctx, blocks, func(p *part) {
+		p.position = run.Position
+		s.addToRun(openKey{run.ID, p.patches > 0}, p)
+	})
+}
+
+// Flush sends a run's open packs on their way.
+func (s *Store) Flush(run RunID) {
+	s.writer.mu.Lock()
+	defer s.writer.mu.Unlock()
+	s.closeRun(openKey{run, false})
+	s.closeRun(openKey{run, true})
+	s.dispatch()
+}
+
+// Wait returns once the blocks are fsynced with a spare and in the pack table, so a Have as
+// of this node's applied position sees them. If it fails they may be stored all the same.
+func (st *Staged) Wait(ctx context.Context) error {
+	for _, p := range st.parts {
+		select {
+		case <-p.done:
+			if p.err != nil {
+				return p.err
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-st.store.life.Done():
+			return errStopping
+		}
+	}
+	return nil
+}
+
+// Write stores blocks at once, without looking for duplicates, and waits as Staged.Wait does.
+// Small writes that arrive together share a pack.
+func (s *Store) Write(ctx context.Context, blocks []block.Block) error {
+	return s.write(ctx, blocks, batch{from: Here})
+}
+
+// WriteReserved is Write for what a full site must still be able to store, in
+// order to be collected or repaired. It may use the disks' reserve.
+func (s *Store) WriteReserved(ctx context.Context, blocks []block.Block) error {
+	return s.write(ctx, blocks, batch{from: Afar, reserve: true})
+}
+
+func (s *Store) write(ctx context.Context, blocks []block.Block, how batch) error {
+	staged, err := s.stage(ctx, blocks, func(p *part) {
+		b := how
+		b.parts, b.load = []*part{p}, p.load
+		s.writer.enqueue(&b)
+	})
+	if err != nil {
+		return err
+	}
+	return staged.Wait(ctx)
+}
+
+// stage copies blocks into parts, and calls place for each under the writer's lock.
+func (s *Store) stage(ctx context.Context, blocks []block.Block, place func(*part)) (*Staged, error) {
+	s.noteBusy()
+	if slices.ContainsFunc(blocks, func(b block.Block) bool { return patch.Is(b.Encoded) }) {
+		support, err := s.support(ctx, blocks) // now, while a patch's chunk is at hand
+		if err != nil {
+			return nil, err
+		}
+		blocks = append(support.whole, support.patches...)
+	}
+	staged := &Staged{store: s}
+	for _, run := range split(blocks) {
+		size := pack.MaxSealedSize(run...)
+		if err := s.writer.memory.Acquire(ctx, int64(size)); err != nil {
+			return nil, err
+		}
+		p := s.newPart(run, size)
+		staged.parts = append(staged.parts, p)
+		s.writer.mu.Lock()
+		place(p)
+		s.dispatch()
+		s.writer.mu.Unlock()
+	}
+	return staged, nil
+}
+
+func (s *Store) newPart(blocks []block.Block, size int) *part {
+	p := &part{bytes: buffer.Get(size)[:0], load: load{size: size}, done: make(chan struct{})}
+	for _, b := range blocks {
+		described, start := pack.Describe(b), len(p.bytes)
+		p.bytes = append(p.bytes, b.Encoded...)
+		described.Encoded = p.bytes[start:]
+		p.blocks = append(p.blocks, described)
+		p.patches += loadOf(b).patches
+		for _, c := range b.Chunks {
+			s.nodes.consider(c) // The gate is about to read it.
+		}
+	}
+	return p
+}
+
+// finish tells a part's caller what became of it.
+func (w *writer) finish(p *part, err error) {
+	buffer.Put(p.bytes)
+	p.blocks, p.bytes, p.err = nil, nil, err
+	w.memory.Release(int64(p.size))
+	close(p.done)
+}
+
+// split cuts blocks and patches into runs that each fit in a pack.
+func split(blocks []block.Block) (runs [][]block.Block) {
+	var open [2]struct { // by the patches in a block's load
+		index int
+		load
+	}
+	for _, b := range blocks {
+		more := loadOf(b)
+		run := &open[more.patches]
+		if run.size == 0 || !run.add(more) {
+			run.index, run.load = len(runs), more
+			runs = append(runs, nil)
+		}
+		runs[run.index] = append(runs[run.index], b)
+	}
+	return runs
+}
+
+// addToRun and closeRun need the writer's lock.
+func (s *Store) addToRun(key openKey, p *part) {
+	w := &s.writer
+	b := w.open[key]
+	if b == nil || !b.add(p.load) {
+		s.closeRun(key)
+		b = &batch{load: p.load, from: Afar}
+		b.expiry = time.AfterFunc(openFor, func() { s.Flush(key.run) })
+		w.open[key] = b
+	}
+	b.parts = append(b.parts, p)
+	w.openSize += p.size
+	for w.openSize > maxOpen {
+		s.closeRun(w.largest())
+	}
+}
+
+func (s *Store) closeRun(key openKey) {
+	w := &s.writer
+	if b := w.open[key]; b != nil {
+		b.expiry.Stop()
+		delete(w.open, key)
+		w.openSize -= b.size
+		w.enqueue(b)
+	}
+}
+
+func (w *writer) largest() (key openKey) {
+	most := 0
+	for k, b := range w.open {
+		if b.size > most {
+			key, most = k, b.size
+		}
+	}
+	return key
+}
+
+// enqueue lets a host's batch pass those from Afar, of which there may be a backlog.
+func (w *writer) enqueue(b *batch) {
+	at := slices.IndexFunc(w.ready, func(other *batch) bool { return other.from == Afar })
+	if at < 0 || b.from == Afar {
+		at = len(w.ready)
+	}
+	w.ready = slices.Insert(w.ready, at, b)
+}

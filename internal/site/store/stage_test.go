@@ -1,0 +1,65 @@
+package store_test
+
+import (
+	"slices"
+	"testing"
+
+	"meshvault/internal/format/block"
+	"meshvault/internal/format/chunk"
+	"meshvault/internal/site/store"
+	"meshvault/internal/site/store/storetest"
+)
+
+func stage(t *testing.T, s *store.Store, run store.Run, chunks []chunk.Chunk) *store.Staged {
+	t.Helper()
+	blocks := block.Build(chunks)
+	staged := must(s.Stage(t.Context(), run, blocks))(t)
+	for _, b := range blocks {
+		clear(b.Encoded) // They are the caller's again.
+	}
+	return staged
+}
+
+func TestRunsThatArriveMixedAndOutOfOrderEachGetAPackInOrder(t *testing.T) {
+	t.Parallel()
+	s := storetest.Start(t, storetest.Options{})
+	runs := [][]chunk.Chunk{storetest.Chunks(1, 12, 40_000), storetest.Chunks(2, 12, 40_000)}
+	staged := make([][]*store.Staged, len(runs))
+	for _, position := range []int{8, 0, 4} {
+		for i, chunks := range runs {
+			run := store.Run{ID: store.RunID{byte(i)}, Position: uint64(position)}
+			staged[i] = append(staged[i], stage(t, s.Store(0), run, chunks[position:position+4]))
+		}
+	}
+	for i, chunks := range runs {
+		s.Expect(0, store.Absent, chunks)
+		s.Store(0).Flush(store.RunID{byte(i)})
+		for _, part := range staged[i] {
+			if err := part.Wait(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+		}
+		s.Expect(1, store.Durable, chunks)
+		var stored []chunk.Name
+		for _, e := range must(s.Store(0).Entries(t.Context(), uint64(i+1)))(t) {
+			stored = append(stored, e.Name)
+		}
+		if !slices.Equal(stored, block.Names(block.Build(chunks))) {
+			t.Errorf("pack %d doesn't hold run %d alone and in order", i+1, i)
+		}
+	}
+}
+
+func TestAFullPackLeavesWithoutAFlush(t *testing.T) {
+	t.Parallel()
+	s := storetest.Start(t, storetest.Options{})
+	first := storetest.Chunks(1, 18, 500_000)
+	staged := stage(t, s.Store(0), store.Run{}, first)
+	second := storetest.Chunks(2, 18, 500_000)
+	stage(t, s.Store(0), store.Run{Position: 1}, second)
+	if err := staged.Wait(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	s.Expect(1, store.Durable, first)
+	s.Expect(1, store.Absent, second)
+}
