@@ -5,12 +5,9 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 
 	"meshvault/internal/api"
-	"meshvault/internal/buffer"
 	"meshvault/internal/clock"
-	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/manifest"
 	"meshvault/internal/format/record"
@@ -19,7 +16,6 @@ import (
 	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/kv"
 	"meshvault/internal/site/pin"
-	"meshvault/internal/site/store"
 	"meshvault/internal/trust"
 )
 
@@ -83,79 +79,6 @@ func (f *front) renew(ctx context.Context, req *api.RenewRequest) (*api.RenewRes
 
 func (f *front) end(ctx context.Context, req *api.EndRequest) (*rpc.Empty, error) {
 	return pin.End.Propose(ctx, f.Group, &[]pin.Pin{{Key: req.Key}})
-}
-
-// upload stores what is new to the site, and offers it to the others meanwhile.
-// Its reply is the same whether or not the site had the chunks.
-func (f *front) upload(ctx context.Context, req *api.UploadRequest) (*api.UploadResponse, error) {
-	if _, err := ownHost(ctx, req.Host); err != nil {
-		return nil, err
-	}
-	endTurn, err := f.takeTurn(ctx, req)
-	if err != nil {
-		return nil, err
-	}
-	defer endTurn()
-	var loan buffer.Loan
-	defer loan.End() // Even a write that has failed goes on to read only the encoded bytes.
-	var offering sync.WaitGroup
-	defer offering.Wait()
-	err = f.Store.Produce(ctx, store.Here, func() ([]block.Block, error) {
-		blocks, err := f.verifyUpload(req, &loan)
-		if err == nil {
-			blocks, err = f.Store.Lacking(ctx, blocks)
-		}
-		if err == nil && !req.Local {
-			like := make(map[chunk.Name][]chunk.Name, len(req.Like))
-			for i, bases := range req.Like {
-				like[req.Names[i]] = bases[:min(len(bases), api.MaxLike)]
-			}
-			offering.Go(func() {
-				f.Replicator.Offer(ctx, req.Key, blocks, like)
-				endTurn()
-			})
-		}
-		return blocks, err
-	})
-	if err != nil {
-		return nil, err
-	}
-	return &api.UploadResponse{MAC: f.notary.sign(req.Host, req.Names)}, nil
-}
-
-// takeTurn makes an upload whose deltas are much work wait before it is expanded,
-// and not after. It then holds a third of the memory, and what other hosts have
-// brought meanwhile is neither encoded nor stored again.
-func (f *front) takeTurn(ctx context.Context, req *api.UploadRequest) (end func(), err error) {
-	_, plain, _ := block.Measure(req.Bytes()) // verifyUpload reports the error.
-	if req.Local || len(req.Like) == 0 || plain-len(req.Bytes()) < store.MuchWork {
-		return func() {}, nil
-	}
-	return f.Replicator.Turn(ctx)
-}
-
-// verifyUpload decodes and hashes an upload's chunks.
-func (f *front) verifyUpload(req *api.UploadRequest, loan *buffer.Loan) ([]block.Block, error) {
-	count, plain, err := block.Measure(req.Bytes())
-	if err != nil {
-		return nil, rpc.Errorf(rpc.Invalid, "the upload is damaged: %w", err)
-	}
-	if count > api.MaxNames || plain > api.MaxUploadBytes {
-		return nil, rpc.Errorf(rpc.Invalid, "an upload of %d chunks and %d bytes is past the limits of %d and %d",
-			count, plain, api.MaxNames, api.MaxUploadBytes)
-	}
-	if len(req.Like) != 0 && len(req.Like) != len(req.Names) {
-		return nil, rpc.Errorf(rpc.Invalid, "the upload has hints for %d of its %d chunks", len(req.Like), len(req.Names))
-	}
-	var blocks []block.Block
-	f.Store.Compute(store.Here, plain-len(req.Bytes()), func() { blocks, err = block.DecodeLent(req.Bytes(), loan) })
-	if err != nil {
-		return nil, rpc.Errorf(rpc.Invalid, "the upload is damaged: %w", err)
-	}
-	if !slices.Equal(block.Names(blocks), req.Names) {
-		return nil, rpc.Errorf(rpc.Invalid, "the upload is damaged: its chunks don't match their names")
-	}
-	return blocks, nil
 }
 
 func (f *front) commit(ctx context.Context, req *api.CommitRequest) (*api.CommitResponse, error) {

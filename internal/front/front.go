@@ -5,6 +5,8 @@ package front
 import (
 	"context"
 
+	"golang.org/x/sync/semaphore"
+
 	"meshvault/internal/api"
 	"meshvault/internal/format/record"
 	"meshvault/internal/mesh/catalog"
@@ -35,11 +37,14 @@ type front struct {
 	notary  notary
 	reaches reaches
 	aheads  walks
+
+	expanded    *semaphore.Weighted
+	uploadTimes uploadTimes
 }
 
 // Serve adds the calls of package api for backups and snapshots to the Mux.
 func Serve(c Config) {
-	f := &front{Config: c, notary: c.Credentials.Secret("receipt")}
+	f := &front{Config: c, notary: c.Credentials.Secret("receipt"), expanded: semaphore.NewWeighted(maxExpanded)}
 	api.Ping.Handle(c.Mux, func(context.Context, *rpc.Empty) (*api.PingResponse, error) {
 		problem := f.Group.Blocked()
 		return &api.PingResponse{Ready: problem == "", Problem: problem}, nil

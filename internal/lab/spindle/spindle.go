@@ -9,7 +9,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"log"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -66,7 +68,7 @@ func (s *Spindle) mount(ctx context.Context) (err error) {
 		return err
 	}
 	defer os.Remove(served)
-	options := fuse.MountOptions{DirectMountStrict: true, MaxWrite: piece, DisableXAttrs: true, DisableSplice: true}
+	options := fuse.MountOptions{DirectMountStrict: true, MaxWrite: piece, DisableXAttrs: true, DisableSplice: true, Logger: log.New(io.Discard, "", 0)}
 	root := &fusefs.Inode{}
 	addImage := func(ctx context.Context) {
 		root.AddChild("image", root.NewPersistentInode(ctx, s.image, fusefs.StableAttr{}), false)

@@ -109,18 +109,23 @@ type writer struct {
 // It copies them, and waits only for memory. Nobody can find them until the pack is written: when
 // it is full, at Flush, or after openFor. So runs are long on the disks, and packs few.
 func (s *Store) Stage(ctx context.Context, run Run, blocks []block.Block) (*Staged, error) {
+	if err := s.Index.Pace(ctx); err != nil {
+		return nil, err
+	}
 	return s.stage(ctx, blocks, func(p *part) {
 		p.position = run.Position
 		s.addToRun(openKey{run.ID, p.patches > 0}, p)
 	})
 }
 
-// Flush sends a run's open packs on their way.
-func (s *Store) Flush(run RunID) {
+// Flush sends the open packs of runs on their way. Small ones are joined.
+func (s *Store) Flush(runs ...RunID) {
 	s.writer.mu.Lock()
 	defer s.writer.mu.Unlock()
-	s.closeRun(openKey{run, false})
-	s.closeRun(openKey{run, true})
+	for _, run := range runs {
+		s.closeRun(openKey{run, false})
+		s.closeRun(openKey{run, true})
+	}
 	s.dispatch()
 }
 
@@ -142,8 +147,12 @@ func (st *Staged) Wait(ctx context.Context) error {
 	return nil
 }
 
-// Write stores blocks at once, without looking for duplicates, and waits as Staged.Wait does.
-// Small writes that arrive together share a pack.
+// Submit is Stage for a host's blocks, which leave at once. Small ones that arrive together share a pack.
+func (s *Store) Submit(ctx context.Context, blocks []block.Block) (*Staged, error) {
+	return s.submit(ctx, blocks, batch{from: Here})
+}
+
+// Write submits blocks and waits for them.
 func (s *Store) Write(ctx context.Context, blocks []block.Block) error {
 	return s.write(ctx, blocks, batch{from: Here})
 }
@@ -155,15 +164,19 @@ func (s *Store) WriteReserved(ctx context.Context, blocks []block.Block) error {
 }
 
 func (s *Store) write(ctx context.Context, blocks []block.Block, how batch) error {
-	staged, err := s.stage(ctx, blocks, func(p *part) {
-		b := how
-		b.parts, b.load = []*part{p}, p.load
-		s.writer.enqueue(&b)
-	})
+	staged, err := s.submit(ctx, blocks, how)
 	if err != nil {
 		return err
 	}
 	return staged.Wait(ctx)
+}
+
+func (s *Store) submit(ctx context.Context, blocks []block.Block, how batch) (*Staged, error) {
+	return s.stage(ctx, blocks, func(p *part) {
+		b := how
+		b.parts, b.load = []*part{p}, p.load
+		s.writer.enqueue(&b)
+	})
 }
 
 // stage copies blocks into parts, and calls place for each under the writer's lock.

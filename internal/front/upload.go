@@ -1,0 +1,103 @@
+package front
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"meshvault/internal/api"
+	"meshvault/internal/buffer"
+	"meshvault/internal/format/block"
+	"meshvault/internal/format/chunk"
+	"meshvault/internal/rpc"
+	"meshvault/internal/site/store"
+)
+
+// maxExpanded bounds the bytes by which the uploads that a node works on have grown.
+// The others wait while they are still compressed.
+const maxExpanded = 4 * api.MaxUploadBytes
+
+// upload stores what is new to the site, and offers it to the others meanwhile. Its reply is
+// the same whether or not the site had the chunks, and comes about as late.
+func (f *front) upload(ctx context.Context, req *api.UploadRequest) (*api.UploadResponse, error) {
+	if _, err := ownHost(ctx, req.Host); err != nil {
+		return nil, err
+	}
+	growth, err := measureUpload(req)
+	if err != nil {
+		return nil, err
+	}
+	if err := f.Store.Index.Pace(ctx); err != nil {
+		return nil, err
+	}
+	if err := f.expanded.Acquire(ctx, int64(growth)); err != nil {
+		return nil, err
+	}
+	var loan buffer.Loan
+	endExpansion := sync.OnceFunc(func() {
+		loan.End()
+		f.expanded.Release(int64(growth))
+	})
+	defer endExpansion()
+	blocks, err := f.verifyUpload(req, growth, &loan)
+	if err != nil {
+		return nil, err
+	}
+	began := time.Now()
+	if blocks, err = f.Store.Lacking(ctx, blocks); err != nil {
+		return nil, err
+	}
+	staged, err := f.Store.Submit(ctx, blocks)
+	if err != nil {
+		return nil, err
+	}
+	if !req.Local {
+		f.Replicator.Offer(ctx, req.Key, blocks, hintsOf(req))
+	}
+	stored := 0
+	for _, b := range blocks {
+		stored += len(b.Encoded)
+	}
+	endExpansion()
+	if err := staged.Wait(ctx); err != nil {
+		return nil, err
+	}
+	f.uploadTimes.disguise(ctx, began, len(req.Bytes()), stored)
+	return &api.UploadResponse{MAC: f.notary.sign(req.Host, req.Names)}, nil
+}
+
+func hintsOf(req *api.UploadRequest) map[chunk.Name][]chunk.Name {
+	like := make(map[chunk.Name][]chunk.Name, len(req.Like))
+	for i, bases := range req.Like {
+		like[req.Names[i]] = bases[:min(len(bases), api.MaxLike)]
+	}
+	return like
+}
+
+// measureUpload checks an upload's limits, and returns the bytes by which expanding it would make it grow.
+func measureUpload(req *api.UploadRequest) (growth int, err error) {
+	count, plain, err := block.Measure(req.Bytes())
+	switch {
+	case err != nil:
+		return 0, rpc.Errorf(rpc.Invalid, "the upload is damaged: %w", err)
+	case count > api.MaxNames || plain > api.MaxUploadBytes:
+		return 0, rpc.Errorf(rpc.Invalid, "an upload of %d chunks and %d bytes is past the limits of %d and %d",
+			count, plain, api.MaxNames, api.MaxUploadBytes)
+	case len(req.Like) != 0 && len(req.Like) != len(req.Names):
+		return 0, rpc.Errorf(rpc.Invalid, "the upload has hints for %d of its %d chunks", len(req.Like), len(req.Names))
+	}
+	return max(plain-len(req.Bytes()), 0), nil
+}
+
+// verifyUpload decodes and hashes an upload's chunks.
+func (f *front) verifyUpload(req *api.UploadRequest, growth int, loan *buffer.Loan) (blocks []block.Block, err error) {
+	f.Store.Compute(store.Here, growth, func() { blocks, err = block.DecodeLent(req.Bytes(), loan) })
+	if err != nil {
+		return nil, rpc.Errorf(rpc.Invalid, "the upload is damaged: %w", err)
+	}
+	if !slices.Equal(block.Names(blocks), req.Names) {
+		return nil, rpc.Errorf(rpc.Invalid, "the upload is damaged: its chunks don't match their names")
+	}
+	return blocks, nil
+}
