@@ -13,6 +13,7 @@ import (
 	"meshvault/internal/format/manifest"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/recent"
+	"meshvault/internal/site/store"
 )
 
 // ahead follows a path on the reader's behalf. All that it comes to is in the
@@ -22,6 +23,7 @@ func (f *front) ahead(ctx context.Context, req *api.AheadRequest) (*api.ReadResp
 	if err != nil {
 		return nil, err
 	}
+	ctx = store.Expecting(ctx, e.Snapshot.Root)
 	parts := max(int(req.Parts), 1)
 	if int(req.Part) >= parts {
 		return nil, rpc.Errorf(rpc.Invalid, "there is no part %d of %d", req.Part, parts)

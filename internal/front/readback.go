@@ -7,6 +7,7 @@ import (
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/manifest"
 	"meshvault/internal/format/record"
+	"meshvault/internal/site/store"
 )
 
 // A snapshot of at most this size is read before it is confirmed.
@@ -21,6 +22,7 @@ func (f *front) readBack(ctx context.Context, s record.Snapshot) {
 	if s.Bytes > readBackBytes || s.Files > readBackFiles {
 		return
 	}
+	ctx = store.Expecting(ctx, s.Root)
 	var names []chunk.Name
 	var size uint64
 	err := manifest.Diff(ctx, f.Store.Nodes(), chunk.Name{}, s.Root, func(item manifest.Item) error {

@@ -12,6 +12,7 @@ import (
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/kv"
+	"meshvault/internal/site/store"
 	"meshvault/internal/trust"
 )
 
@@ -141,6 +142,7 @@ func (f *front) read(ctx context.Context, req *api.ReadRequest) (*api.ReadRespon
 	if err != nil {
 		return nil, err
 	}
+	ctx = store.Expecting(ctx, e.Snapshot.Root)
 	names := req.Names
 	if rpc.Caller(ctx).Role != trust.Admin {
 		tree := f.reaches.of(f.Store.Nodes(), e.Snapshot.Root, f.Scratch)

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"meshvault/internal/api"
+	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/record"
+	"meshvault/internal/mesh/catalog"
 	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/kv"
 	"meshvault/internal/site/packtable"
@@ -20,19 +22,21 @@ const (
 	tidyEvery = 30 * time.Second
 )
 
-// inspection is a look at every listed snapshot.
+// inspection is a look at listed snapshots.
 type inspection struct {
-	// at is a position from before the first lookup.
-	at        consensus.Position
 	snapshots int
 	read      uint64
 	found     map[record.ID]casualties
+	// only, if set, chooses the snapshots to look at.
+	only func(*catalog.Entry) bool
+	// beforeHiding, if set, is called when chunks prove to be in no pack at all.
+	beforeHiding func() error
 }
 
 // inspect unlists each snapshot that is not whole. Meanwhile a backup may have
 // built on one of them, so it then looks at what has been listed since.
-func (c *Collector) inspect(ctx context.Context, p purpose, in *inspection) (err error) {
-	if in.at, err = c.Group.Barrier(ctx); err != nil {
+func (c *Collector) inspect(ctx context.Context, p purpose, in *inspection) error {
+	if _, err := c.Group.Barrier(ctx); err != nil {
 		return err
 	}
 	k, err := c.hire(ctx, p)
@@ -45,7 +49,7 @@ func (c *Collector) inspect(ctx context.Context, p purpose, in *inspection) (err
 		var roots []root
 		c.Group.Look(func(r kv.Reader) {
 			for e, root := range rootsOf(c.Catalog.Dataset(r, "", "")) {
-				if root.listed && !seen[root.id] {
+				if root.listed && !seen[root.id] && (in.only == nil || in.only(e)) {
 					if roots, seen[root.id] = append(roots, root), true; e.Visible() {
 						in.snapshots++
 					}
@@ -55,6 +59,11 @@ func (c *Collector) inspect(ctx context.Context, p purpose, in *inspection) (err
 		result, err := k.walk(ctx, roots)
 		if in.read += result.Read; err != nil || len(result.Broken) == 0 {
 			return err
+		}
+		if result.Absent && in.beforeHiding != nil {
+			if err := in.beforeHiding(); err != nil {
+				return err
+			}
 		}
 		var lost []loss
 		for _, root := range roots {
@@ -98,7 +107,7 @@ func (t *term) check(ctx context.Context, req *api.CheckRequest) (*api.CheckResp
 	return resp, nil
 }
 
-// watchDamage audits the snapshots whenever the store has declared a pack damaged.
+// watchDamage audits the snapshots whenever a pack has been declared damaged, or a read has missed a chunk.
 func (t *term) watchDamage(ctx context.Context) {
 	for tidied, pause := time.Now(), tick; wait.Sleep(ctx, pause); {
 		var summary packtable.Summary
@@ -115,12 +124,35 @@ func (t *term) watchDamage(ctx context.Context) {
 	}
 }
 
+// audit hides the snapshots that the recorded damage and misses have broken.
 func (t *term) audit(ctx context.Context) error {
-	in := inspection{found: map[record.ID]casualties{}}
-	if err := t.inspect(ctx, auditing, &in); err != nil {
+	if _, err := t.Group.Barrier(ctx); err != nil {
 		return err
 	}
-	return t.Store.Audited(ctx, in.at)
+	var upTo consensus.Position
+	var missed map[chunk.Name]bool
+	var damaged bool
+	t.Group.View(func(r kv.Reader, at consensus.Position) {
+		upTo, missed = at, packtable.Misses(r)
+		damaged = packtable.Summarize(r).Unaudited > uint64(len(missed))
+	})
+	if len(missed) > 0 {
+		in := inspection{found: map[record.ID]casualties{}, only: func(e *catalog.Entry) bool { return missed[e.Snapshot.Root] }}
+		if !damaged {
+			// A loss that no damaged pack explains may have hit any snapshot. Until the
+			// next audit has looked at them all, this record keeps the gate from trusting them.
+			in.beforeHiding = func() error { return t.Store.ReportMiss(ctx, chunk.Name{}) }
+		}
+		if err := t.inspect(ctx, checking, &in); err != nil {
+			return err
+		}
+	}
+	if damaged || missed[chunk.Name{}] {
+		if err := t.inspect(ctx, auditing, &inspection{found: map[record.ID]casualties{}}); err != nil {
+			return err
+		}
+	}
+	return t.Store.Audited(ctx, upTo)
 }
 
 func (t *term) tidy(ctx context.Context) error {

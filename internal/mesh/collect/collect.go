@@ -13,11 +13,8 @@
 // Steps 1 and 2 only decide what is worth doing. Safety comes from the order of
 // the rest: a snapshot listed before the condemnation is marked by step 4, and
 // one listed after it was checked by the gate, which counts no condemned pack.
-// Nothing but the condemnation outlives a run, so a new leader starts afresh,
-// and an old one that has not noticed can do no harm.
-//
-// Between collections the leader has small packs merged (merge.go), which is
-// steps 3 and 5 with every chunk taken as live.
+// A pack is dropped only on a proof of its own that its live chunks are durable
+// elsewhere, and the log refuses the commands of a leader that has been deposed.
 package collect
 
 import (

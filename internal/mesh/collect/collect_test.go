@@ -144,7 +144,7 @@ func TestALostManifestNodeStopsTheMark(t *testing.T) {
 	chunks, manifest := s.leader().Store, []packtable.Number{s.packOf(snap.Root).Number}
 	at, err := chunks.Condemn(t.Context(), manifest)
 	meshtest.Must(t, err)
-	_, err = chunks.Drop(t.Context(), manifest, at)
+	_, err = chunks.Drop(t.Context(), []store.Emptied{{Pack: manifest[0]}}, at)
 	meshtest.Must(t, err)
 
 	k, err := s.leader().hire(t.Context(), marking)

@@ -39,7 +39,6 @@ func (c *Collector) lead(ctx context.Context) {
 	defer c.term.Store(nil)
 	plan := &schedule{Timing: c.Timing, since: time.Now()}
 	c.Group.Look(func(r kv.Reader) { plan.resume(time.Now(), lastRun(r), unfinished(r)) })
-	small := &merger{Collector: c, active: time.Now()}
 
 	var loops sync.WaitGroup
 	defer loops.Wait()
@@ -59,28 +58,8 @@ func (c *Collector) lead(ctx context.Context) {
 			if horizon, due := plan.due(now, c.crowded()); due {
 				o := t.collect(ctx, plan, horizon, false)
 				t.answer(ctx, plan, t.waiting(), o.report.FreedBytes)
-			} else if batch := small.due(now); batch > 0 {
-				t.answer(ctx, plan, t.untilAsked(ctx, func(stop context.Context) { small.merge(ctx, stop, batch) }), 0)
 			}
 		}
-	}
-}
-
-// untilAsked runs work, and ends it if an operator asks for a collection. It returns those who wait.
-func (t *term) untilAsked(ctx context.Context, work func(context.Context)) []chan<- outcome {
-	ctx, cancel := context.WithCancel(ctx)
-	var working sync.WaitGroup
-	defer working.Wait()
-	defer cancel()
-	working.Go(func() {
-		defer cancel()
-		work(ctx)
-	})
-	select {
-	case <-ctx.Done():
-		return nil
-	case first := <-t.requests:
-		return append(t.waiting(), first)
 	}
 }
 

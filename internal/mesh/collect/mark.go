@@ -3,6 +3,7 @@ package collect
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -154,7 +155,8 @@ func (m *marker) markRoots(ctx context.Context, roots []root, waitingFor []strin
 		case !result.lacks(root):
 			m.marked[root.id] = true
 		case root.listed:
-			return nil, fmt.Errorf("part of the manifest of snapshot %s can't be read, so nothing was freed; run meshvault check", root.id.Short())
+			err := fmt.Errorf("part of the manifest of snapshot %s can't be read, so nothing was freed", root.id.Short())
+			return nil, errors.Join(err, m.Store.ReportMiss(ctx, root.tree))
 		default:
 			partial = append(partial, root)
 		}

@@ -22,9 +22,10 @@ const (
 )
 
 // missing returns those of the chunks of data that the site can't supply, and counts what it reads.
-func (t *task) missing(ctx context.Context, refs []manifest.Ref, read *uint64) (nameSet, error) {
+func (t *task) missing(ctx context.Context, refs []manifest.Ref, result *walkResult) (nameSet, error) {
 	refs = slices.DeleteFunc(slices.Clone(refs), func(r manifest.Ref) bool {
-		return r.Node || t.purpose == reading && t.memo.isWhole(memoKey{name: r.Name})
+		// A node has been read already, and has no size if that failed.
+		return r.Node && r.Size > 0 || t.purpose == reading && t.memo.isWhole(memoKey{name: r.Name})
 	})
 	missing, doubtful := nameSet{}, []manifest.Ref(nil)
 	for batch := range slices.Chunk(refs, lookupBatch) {
@@ -33,6 +34,7 @@ func (t *task) missing(ctx context.Context, refs []manifest.Ref, read *uint64) (
 			return nil, err
 		}
 		for i, p := range presence {
+			result.Absent = result.Absent || p.State == store.Absent
 			_, listed := missing[batch[i].Name]
 			if missing[batch[i].Name] = p.State == store.Absent; !listed && p.State != store.Absent &&
 				(t.purpose == reading || t.purpose == checking && p.State == store.Weak) {
@@ -50,7 +52,8 @@ func (t *task) missing(ctx context.Context, refs []manifest.Ref, read *uint64) (
 			return nil, err
 		}
 		for i, data := range found {
-			if *read += uint64(len(data)); data == nil {
+			result.Read += uint64(len(data))
+			if data == nil {
 				missing[doubtful[i].Name] = true
 			} else if t.purpose == reading {
 				t.memo.put(memoKey{name: doubtful[i].Name}, whole)

@@ -19,9 +19,6 @@ const (
 
 // restAfter returns how long to rest after some work, in a session of that age.
 func (p purpose) restAfter(work, age time.Duration, store packtable.Summary) time.Duration {
-	if p == merging { // Nobody waits for it.
-		return yield * work
-	}
 	leisure := leastLeisure + time.Duration(store.Bytes/1e6)*leisurePerMB + time.Duration(store.Chunks)*leisurePerChunk
 	return min(yield*work, max(leisure-age, 0))
 }

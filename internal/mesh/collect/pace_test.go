@@ -18,7 +18,6 @@ func TestRestsEndWhenACollectionHasTakenLongForItsStore(t *testing.T) {
 		"near the end":         {marking, small, 11 * time.Second, time.Second},
 		"a small store, late":  {marking, small, time.Minute, 0},
 		"a large store, later": {marking, large, 72 * time.Hour, 3 * time.Second},
-		"a merge":              {merging, small, time.Minute, 3 * time.Second},
 	} {
 		if got := c.purpose.restAfter(time.Second, c.age, c.store); got != c.want {
 			t.Errorf("%s: it rests for %v, not %v", name, got, c.want)

@@ -11,7 +11,9 @@ import (
 	"meshvault/internal/site/consensus/consensustest"
 )
 
-func steps() []step { return []step{stepMark, stepWeigh, stepCondemn, stepRemark, stepCopy, stepDrop} }
+func steps() []step {
+	return []step{stepMark, stepWeigh, stepCondemn, stepRemark, stepCopy, stepProve, stepDrop}
+}
 
 // scene is a pack that is half live, so a collection must take every step.
 type scene struct {

@@ -57,6 +57,7 @@ func (k *crew) walk(ctx context.Context, roots []root) (*walkResult, error) {
 	total := &walkResult{Broken: map[chunk.Name]casualties{}}
 	return total, spread(ctx, k, doWalk, orders, func(_ walkOrder, r *walkResult) {
 		total.Fresh, total.Read = total.Fresh+r.Fresh, total.Read+r.Read
+		total.Absent = total.Absent || r.Absent
 		for tree, files := range r.Broken {
 			if len(total.Broken) >= mostNamed {
 				files = casualties{More: true}

@@ -25,6 +25,7 @@ const (
 	stepCondemn step = "condemn"
 	stepRemark  step = "mark again"
 	stepCopy    step = "copy"
+	stepProve   step = "prove"
 	stepDrop    step = "drop"
 )
 

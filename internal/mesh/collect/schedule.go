@@ -38,13 +38,11 @@ type Timing struct {
 	Resume time.Duration
 	// Rest is how many times as long a site rests as its last collection took.
 	Rest int
-	// Quiet is how long a site has had no pin when it begins to merge small packs.
-	Quiet time.Duration
 }
 
 // DefaultTiming returns the timing of a node.
 func DefaultTiming() Timing {
-	return Timing{Patience: 2 * time.Second, Retry: 20 * time.Second, AfterFree: 5 * time.Minute, Period: 6 * time.Hour, Resume: time.Hour, Rest: 10, Quiet: time.Minute}
+	return Timing{Patience: 2 * time.Second, Retry: 20 * time.Second, AfterFree: 5 * time.Minute, Period: 6 * time.Hour, Resume: time.Hour, Rest: 10}
 }
 
 // sight is what the schedule sees of a site.

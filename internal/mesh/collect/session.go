@@ -19,7 +19,6 @@ const (
 	auditing                // ask whether they are stored
 	checking                // and read those that may be out of reach
 	reading                 // read them all
-	merging                 // it has no walks
 	purposes
 )
 
@@ -66,7 +65,7 @@ func (c *Collector) serveSessions() {
 	serveOrders(c, doTest, (*task).testMarks)
 	serveOrders(c, doWeigh, (*task).weigh)
 	serveOrders(c, doCopy, (*task).copyLive)
-	serveOrders(c, doMerge, (*task).copyAll)
+	serveOrders(c, doProve, (*task).proveEmptied)
 }
 
 // task is one order under way.

@@ -8,6 +8,7 @@ import (
 	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/kv"
 	"meshvault/internal/site/packtable"
+	"meshvault/internal/site/store"
 )
 
 // mostFailures is how many packs in a row may fail before a sweep gives up.
@@ -85,12 +86,21 @@ func (u *run) wave(ctx context.Context, batches [][]packtable.Number, sentence c
 		todo = again
 	}
 
+	u.enter(ctx, stepProve)
+	var proofs []store.Emptied
+	err := spread(ctx, u.crew, doProve, slices.Chunk(emptied, len(emptied)/len(u.Workers)+1), func(_ []packtable.Number, p *[]store.Emptied) {
+		proofs = append(proofs, *p...)
+	})
+	if err != nil {
+		return err
+	}
+
 	u.enter(ctx, stepDrop)
 	var garbage, stored uint64
 	for _, n := range emptied {
 		garbage, stored = garbage+weights[n].garbage(), stored+uint64(weights[n].Stored)
 	}
-	dropped, err := u.Store.Drop(ctx, emptied, sentence)
+	dropped, err := u.Store.Drop(ctx, proofs, sentence)
 	if stored > 0 {
 		u.freed += uint64(float64(dropped) / float64(stored) * float64(garbage))
 	}

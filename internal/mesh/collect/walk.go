@@ -122,6 +122,8 @@ type walkResult struct {
 	Broken map[chunk.Name]casualties
 	// Fresh is the bytes that the walk was the first to mark, and Read those that it read.
 	Fresh, Read uint64
+	// Absent says that something was missing that no pack even claims to hold.
+	Absent bool
 }
 
 var doWalk = orderMethod[walkOrder, walkResult]("walk")
@@ -132,13 +134,13 @@ func (t *task) walk(ctx context.Context, o walkOrder) (*walkResult, error) {
 	w := &walker{source: t.Store, memo: &t.memo, pass: o.Pass, rest: t.pace}
 	w.visit = func(ctx context.Context, refs []manifest.Ref) (nameSet, error) {
 		if t.purpose != marking {
-			return t.missing(ctx, refs, &result.Read)
+			return t.missing(ctx, refs, result)
 		}
 		fresh, err := t.mark(ctx, refs)
 		result.Fresh += fresh
 		return nil, err
 	}
-	if t.purpose == auditing { // Until it ends, the site may list what it can't restore.
+	if t.purpose == auditing || t.Store.Summary().Unaudited > 0 { // Until it ends, the site may list what it can't restore.
 		w.rest = func(context.Context, time.Time) {}
 	}
 	broken, err := w.broken(ctx, o.Roots)

@@ -106,7 +106,7 @@ func (c *Collector) trailers(ctx context.Context, numbers []packtable.Number) ([
 	for i, n := range numbers {
 		g.Go(func() (err error) {
 			packs[i].Pack = c.Store.Pack(n)
-			if packs[i].entries, err = c.Store.Entries(ctx, n); errors.Is(err, stripe.ErrLost) {
+			if packs[i].entries, err = c.Store.Entries(ctx, n); errors.Is(err, stripe.ErrLost) || errors.Is(err, store.ErrGone) {
 				return nil
 			}
 			return err
@@ -240,18 +240,34 @@ func (t *task) copyLive(ctx context.Context, o copyOrder) (*copyResult, error) {
 	keep := nameSet{}
 	for _, p := range packs {
 		result.Weights = append(result.Weights, p.weigh())
-		before := len(keep)
+		source := false
 		for i, f := range p.fates {
 			if f == needed || f == duplicate && o.Duplicates {
-				keep[p.entries[i].Name] = true
+				keep[p.entries[i].Name], source = true, true
 			} else if f == duplicate {
 				result.Unfinished = true
 			}
 		}
-		if len(keep) > before {
+		if source {
 			sources = append(sources, p.Number)
 		}
 	}
 	result.Copied, err = t.Store.Rewrite(ctx, sources, func(name chunk.Name) bool { return keep[name] })
 	return &result, err
+}
+
+var doProve = orderMethod[[]packtable.Number, []store.Emptied]("prove")
+
+// proveEmptied shows that condemned packs may be dropped, or fails.
+func (t *task) proveEmptied(ctx context.Context, packs []packtable.Number) (*[]store.Emptied, error) {
+	proofs := make([]store.Emptied, len(packs))
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(trailerReads)
+	for i, n := range packs {
+		g.Go(func() (err error) {
+			proofs[i], err = t.Store.ProveEmptied(ctx, n, func(names []chunk.Name) ([]bool, error) { return t.askOwners(ctx, doTest, names) })
+			return err
+		})
+	}
+	return &proofs, g.Wait()
 }

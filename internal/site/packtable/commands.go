@@ -37,13 +37,15 @@ var (
 	// Declare removes a pack that is beyond parity, and records the damage.
 	// It is refused with Conflict while another pack leans on it.
 	Declare = command("pack.damaged", (*edit).declare)
-	// Audited forgets the damage declared up to a position.
+	// Miss records that a read has missed a chunk of the tree with that root.
+	Miss = command("pack.miss", (*edit).miss)
+	// Audited forgets the damage and the misses recorded up to a position.
 	Audited = command("pack.audited", (*edit).audited)
 )
 
 // Commands returns the commands, for the site's consensus group.
 func Commands() []consensus.AnyCommand {
-	return []consensus.AnyCommand{Add, AddLeaning, Relay, MarkBad, Fence, Swept, Condemn, Pardon, Drop, Declare, Audited}
+	return []consensus.AnyCommand{Add, AddLeaning, Relay, MarkBad, Fence, Swept, Condemn, Pardon, Drop, Declare, Miss, Audited}
 }
 
 // edit is one command's change to the table.
@@ -225,10 +227,25 @@ func (e *edit) pardon(req *Sentence) (*rpc.Empty, error) {
 	return &rpc.Empty{}, nil
 }
 
+// ErrDisturbed refuses a drop whose proof is older than a condemnation or a loss.
+var ErrDisturbed = rpc.Errorf(rpc.Conflict, "packs have been condemned or damaged since the drop was proven safe")
+
+// Dropping is a Sentence with its proof.
+type Dropping struct {
+	Packs     []Number
+	Condemned consensus.Position
+	// Proven is a position at which the packs' live chunks were durable elsewhere.
+	// It is zero in entries of the first release.
+	Proven consensus.Position
+}
+
 // drop returns the bytes that the packs took on all disks.
-func (e *edit) drop(req *Sentence) (*uint64, error) {
+func (e *edit) drop(req *Dropping) (*uint64, error) {
+	if req.Proven != 0 && e.Disturbed > req.Proven {
+		return nil, ErrDisturbed
+	}
 	var freed uint64
-	for _, p := range slices.Backward(e.sentenced(req)) { // A pack leans only on older ones.
+	for _, p := range slices.Backward(e.sentenced(&Sentence{req.Packs, req.Condemned})) { // A pack leans only on older ones.
 		if LastLeaner(e.tx, p.Number) == 0 {
 			freed += p.Stored()
 			e.remove(p)
@@ -272,16 +289,6 @@ func (e *edit) declare(req *Loss) (*rpc.Empty, error) {
 	if req.Lost > 0 {
 		e.Unaudited++
 		kv.Store(e.tx, key(kindDamage, p.Number), Damage{Pack: p.ID, At: e.at, Lost: req.Lost})
-	}
-	return &rpc.Empty{}, nil
-}
-
-func (e *edit) audited(upTo *consensus.Position) (*rpc.Empty, error) {
-	for k, value := range kv.Prefix(e.tx, key(kindDamage)) {
-		if kv.Decode[Damage](value).At <= *upTo {
-			e.tx.Delete(k)
-			e.Unaudited--
-		}
 	}
 	return &rpc.Empty{}, nil
 }

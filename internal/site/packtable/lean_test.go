@@ -32,7 +32,7 @@ func TestNoOrderOfCommandsRemovesAPackThatIsLeanedOn(t *testing.T) {
 			},
 			"condemn": func(t *rapid.T) { _ = apply(s, Condemn, numbers.Draw(t, "packs")) },
 			"pardon":  func(t *rapid.T) { _ = apply(s, Pardon, Sentence{numbers.Draw(t, "packs"), s.at}) },
-			"drop":    func(t *rapid.T) { _ = apply(s, Drop, Sentence{numbers.Draw(t, "packs"), s.at}) },
+			"drop":    func(t *rapid.T) { _ = apply(s, Drop, Dropping{Packs: numbers.Draw(t, "packs"), Condemned: s.at}) },
 			"declare": func(t *rapid.T) { _ = apply(s, Declare, Loss{Number: number.Draw(t, "pack")}) },
 			"": func(t *rapid.T) {
 				leaners := map[Number][]Number{}

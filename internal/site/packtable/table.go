@@ -31,6 +31,7 @@ const (
 	kindMember    = 'm' // shape, number
 	kindCondemned = 'c' // number
 	kindDamage    = 'd' // number → Damage
+	kindMiss      = 'r' // root of a tree → Damage, with only its position
 	kindFence     = 'f' // node → position
 	kindGarbage   = 'x' // node, position, pack ID, nonce → shard.Name
 )
@@ -114,10 +115,10 @@ type Summary struct {
 	Packs, Bytes, Chunks uint64
 	// DroppedChunks only grows. It tells the index how much of it is dead.
 	DroppedChunks uint64
-	// Unaudited counts the Damage records.
+	// Unaudited counts the records of damage and of misses.
 	Unaudited uint64
 	// Disturbed is the last position at which a pack was condemned, declared
-	// damaged, or found to have a bad shard.
+	// damaged, or found to have a bad shard, or at which a read missed a chunk.
 	Disturbed consensus.Position
 	// Regrouped is the last position at which a Group appeared or emptied.
 	Regrouped consensus.Position
@@ -188,26 +189,6 @@ func Page(packs iter.Seq[*Pack], limit int) (page []*Pack) {
 		}
 	}
 	return page
-}
-
-// Damage records a pack that lost more than parity could restore. It is kept
-// until the listed snapshots have been audited for the loss.
-type Damage struct {
-	Pack pack.ID
-	At   consensus.Position
-	// Lost counts the chunks that could not be salvaged.
-	Lost uint32
-}
-
-// Damaged yields the damage that has not been audited.
-func Damaged(r kv.Reader) iter.Seq[Damage] {
-	return func(yield func(Damage) bool) {
-		for _, value := range kv.Prefix(r, key(kindDamage)) {
-			if !yield(kv.Decode[Damage](value)) {
-				return
-			}
-		}
-	}
 }
 
 // FenceOf returns a node's fence.

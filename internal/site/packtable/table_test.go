@@ -101,7 +101,7 @@ func TestNoOrderOrRepetitionOfCommandsNamesADeletedFile(t *testing.T) {
 			"collect": func(t *rapid.T) {
 				numbers := []Number{somePack(t).Number}
 				_ = apply(s, Condemn, numbers)
-				send(s, Drop, Sentence{Packs: numbers, Condemned: s.at})
+				send(s, Drop, Dropping{Packs: numbers, Condemned: s.at})
 			},
 			"damage": func(t *rapid.T) {
 				p := somePack(t)
@@ -149,7 +149,7 @@ func TestALateDropSparesAPackThatWasCondemnedAgain(t *testing.T) {
 	first := Sentence{Packs: []Number{1}, Condemned: 2}
 	for _, err := range []error{
 		apply(s, Add, Pack{Shards: []Shard{{Node: 1}, {Node: 2}, {}}}),
-		apply(s, Condemn, first.Packs), apply(s, Pardon, first), apply(s, Condemn, first.Packs), apply(s, Drop, first),
+		apply(s, Condemn, first.Packs), apply(s, Pardon, first), apply(s, Condemn, first.Packs), apply(s, Drop, Dropping{Packs: first.Packs, Condemned: first.Condemned}),
 	} {
 		if err != nil {
 			t.Fatal(err)

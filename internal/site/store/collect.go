@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"slices"
-	"time"
 
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
@@ -13,11 +12,13 @@ import (
 	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/kv"
 	"meshvault/internal/site/packtable"
-	"meshvault/internal/wait"
 )
 
 // commandBatch bounds the packs that one command names.
 const commandBatch = 1024
+
+// ErrGone says that a pack has left the table.
+var ErrGone = rpc.Errorf(rpc.Conflict, "the pack has left the table")
 
 // Packs returns up to limit packs that are numbered above after, in order.
 func (s *Store) Packs(after packtable.Number, limit int) (packs []*packtable.Pack) {
@@ -51,12 +52,15 @@ func (s *Store) following(ctx context.Context, n packtable.Number, read func(*pa
 }
 
 // Entries returns the names, sizes and frames of the chunks in pack n, in its
-// order, or none if it has left the table. It reads only the trailer.
+// order, or ErrGone. It reads only the trailer.
 func (s *Store) Entries(ctx context.Context, n packtable.Number) (entries []pack.Entry, err error) {
 	err = s.following(ctx, n, func(p *packtable.Pack) (err error) {
 		entries, err = s.Stripes.Entries(ctx, p)
 		return err
 	})
+	if err == nil && len(entries) == 0 {
+		return nil, ErrGone
+	}
 	return entries, err
 }
 
@@ -87,7 +91,7 @@ func (s *Store) Pardon(ctx context.Context, packs []packtable.Number, condemned 
 // Rewrite makes Durable every chunk of the condemned packs that keep accepts.
 // It copies those that are not Durable elsewhere, once each and in order, into
 // full packs, and returns the bytes of those before coding. It may use the disks'
-// reserve, and its memory does not grow with packs.
+// reserve, and its memory does not grow with packs. A pack that has left the table is an error.
 func (s *Store) Rewrite(ctx context.Context, packs []packtable.Number, keep func(chunk.Name) bool) (written uint64, err error) {
 	r := rewriter{store: s, held: map[chunk.Name]bool{}}
 	for _, n := range packs {
@@ -102,15 +106,6 @@ func (s *Store) Rewrite(ctx context.Context, packs []packtable.Number, keep func
 // mostPlain bounds what Rewrite puts in one pack, as it is before compression.
 const mostPlain = 4 * PackSize
 
-// Fill returns the share of one of Rewrite's packs that p would take, given the size of its chunks.
-func Fill(p *packtable.Pack, plain uint64) float64 {
-	fill := max(float64(p.Size)/PackSize, float64(plain)/mostPlain)
-	if p.Leans != nil {
-		return max(fill, float64(p.Chunks)/packPatches)
-	}
-	return fill
-}
-
 // rewriter fills one pack at a time.
 type rewriter struct {
 	store  *Store
@@ -124,46 +119,103 @@ type rewriter struct {
 
 func (r *rewriter) copyFrom(ctx context.Context, n packtable.Number, keep func(chunk.Name) bool) error {
 	p := r.store.Pack(n)
+	if p == nil {
+		return ErrGone
+	}
 	entries, err := r.store.Entries(ctx, n)
 	if err != nil {
 		return err
 	}
-	var names []chunk.Name
+	var kept []pack.Entry
+	seen := map[chunk.Name]bool{}
 	for _, e := range entries {
-		if !r.held[e.Name] && keep(e.Name) {
-			names = append(names, e.Name)
+		if !r.held[e.Name] && !seen[e.Name] && keep(e.Name) {
+			kept, seen[e.Name] = append(kept, e), true
 		}
 	}
-	presence, err := r.store.Have(ctx, names, r.store.Group.Applied())
+	presence, err := r.store.Have(ctx, namesIn(kept), r.store.Group.Applied())
 	if err != nil {
 		return err
 	}
-	// A pack may expand ten thousand times, so it is read in parts.
-	var part []chunk.Name
-	var plain uint32
-	for i, name := range names {
+	var wanted []pack.Entry
+	for i, e := range kept {
 		if presence[i].State != Durable {
-			part, plain = append(part, name), plain+presence[i].Size
+			wanted = append(wanted, e)
 		}
-		if len(part) > 0 && (plain >= 2*PackSize || i == len(names)-1) {
-			if err := r.copyChunks(ctx, part, p != nil && p.Leans != nil); err != nil {
-				return err
-			}
-			part, plain = nil, 0
+	}
+	unwanted := map[pack.Range]int{} // how many chunks of each frame stay behind
+	for _, e := range entries {
+		unwanted[e.Frame]++
+	}
+	for _, e := range wanted {
+		unwanted[e.Frame]--
+	}
+	// A pack may expand ten thousand times, so it is read in parts.
+	for len(wanted) > 0 {
+		n, plain := 0, uint32(0)
+		for ; n < len(wanted) && (plain < 2*PackSize || wanted[n].Frame == wanted[n-1].Frame); n++ {
+			plain += wanted[n].Size
 		}
+		var blocks []block.Block
+		if p.Leans != nil {
+			blocks, err = r.readPatches(ctx, namesIn(wanted[:n]))
+		} else {
+			blocks, err = r.readBlocks(ctx, wanted[:n], unwanted)
+		}
+		if err == nil {
+			err = r.addInOrder(ctx, blocks, namesIn(wanted[:n]))
+		}
+		if err != nil {
+			return err
+		}
+		wanted = wanted[n:]
 	}
 	return nil
 }
 
-// read returns those of the chunks that it finds. A patch stays one if its bases are Durable.
-func (r *rewriter) read(ctx context.Context, names []chunk.Name, patches bool) ([]block.Block, error) {
-	if !patches {
-		encoded, err := r.store.blocksOf(ctx, names)
-		if err != nil {
-			return nil, err
-		}
-		return decodeEach(encoded)
+func namesIn(entries []pack.Entry) []chunk.Name {
+	names := make([]chunk.Name, len(entries))
+	for i, e := range entries {
+		names[i] = e.Name
 	}
+	return names
+}
+
+// readBlocks returns those of the chunks that it finds. A block that is wanted whole
+// stays as it is, and the remnants of neighbouring blocks are compressed together.
+func (r *rewriter) readBlocks(ctx context.Context, wanted []pack.Entry, unwanted map[pack.Range]int) ([]block.Block, error) {
+	var intact, remnants []chunk.Name
+	var runs []int // for each remnant, how many intact chunks come before it
+	for _, e := range wanted {
+		if unwanted[e.Frame] == 0 {
+			intact = append(intact, e.Name)
+		} else {
+			remnants, runs = append(remnants, e.Name), append(runs, len(intact))
+		}
+	}
+	encoded, err := r.store.blocksOf(ctx, intact)
+	if err != nil {
+		return nil, err
+	}
+	blocks, err := decodeEach(encoded)
+	if err != nil {
+		return nil, err
+	}
+	found, err := r.store.read(ctx, remnants, reading{})
+	var run []chunk.Chunk
+	for i, c := range found {
+		if c != nil {
+			run = append(run, c.Chunk)
+		}
+		if i == len(found)-1 || runs[i+1] != runs[i] {
+			blocks, run = append(blocks, block.Build(run)...), nil
+		}
+	}
+	return blocks, err
+}
+
+// readPatches returns those of the chunks that it finds. A patch stays one if its bases are Durable.
+func (r *rewriter) readPatches(ctx context.Context, names []chunk.Name) ([]block.Block, error) {
 	chunks, err := r.store.read(ctx, names, reading{withBases: true})
 	if err != nil {
 		return nil, err
@@ -180,15 +232,13 @@ func decodeEach(encoded [][]byte) (blocks []block.Block, err error) {
 	return blocks, err
 }
 
-func (r *rewriter) copyChunks(ctx context.Context, names []chunk.Name, patches bool) error {
-	blocks, err := r.read(ctx, names, patches)
-	if err != nil {
-		return err
+// addInOrder adds blocks, which must hold all of names, in the order of those. That keeps a file's chunks together.
+func (r *rewriter) addInOrder(ctx context.Context, blocks []block.Block, names []chunk.Name) error {
+	missing := map[chunk.Name]int{} // with their places among names
+	for i, name := range names {
+		missing[name] = i
 	}
-	missing := map[chunk.Name]bool{}
-	for _, name := range names {
-		missing[name] = true
-	}
+	slices.SortStableFunc(blocks, func(a, b block.Block) int { return missing[a.Chunks[0].Name] - missing[b.Chunks[0].Name] })
 	for _, b := range blocks {
 		if err := r.add(ctx, b); err != nil {
 			return err
@@ -224,41 +274,6 @@ func (r *rewriter) flush(ctx context.Context) error {
 	r.blocks, r.size, r.plain, r.written = nil, 0, 0, r.written+uint64(r.size)
 	clear(r.held)
 	return nil
-}
-
-// Drop removes those of the packs that were condemned at or before the given
-// position, and returns the bytes that they took on all disks. It gives the nodes
-// that are up some seconds to delete them. Their live chunks must be rewritten.
-// A pack on which another still leans stays.
-func (s *Store) Drop(ctx context.Context, packs []packtable.Number, condemned consensus.Position) (freed uint64, err error) {
-	packs = slices.Sorted(slices.Values(packs))
-	slices.Reverse(packs) // A pack must outlast the newer ones that lean on it.
-	for part := range slices.Chunk(packs, commandBatch) {
-		bytes, err := packtable.Drop.Propose(ctx, s.Group, &packtable.Sentence{Packs: part, Condemned: condemned})
-		if err != nil {
-			return freed, err
-		}
-		freed += *bytes
-	}
-	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
-	defer cancel()
-	for at := s.Group.Applied(); len(packs) > 0 && s.sweeping(at) && wait.Sleep(ctx, 10*time.Millisecond); {
-		continue
-	}
-	return freed, nil
-}
-
-// sweeping reports whether a node that is up has yet to delete what was dropped up to at.
-func (s *Store) sweeping(at consensus.Position) (busy bool) {
-	s.Group.View(func(r kv.Reader, _ consensus.Position) {
-		for _, n := range s.Roster.View().Nodes {
-			for oldest := range packtable.Garbage(r, n.ID) {
-				busy = busy || n.Up && oldest <= at
-				break
-			}
-		}
-	})
-	return busy
 }
 
 // Damage returns the packs that have lost chunks since the last audit. Those

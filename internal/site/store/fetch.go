@@ -73,6 +73,9 @@ func (f *fetcher) round(ctx context.Context, pending []int, exact bool) ([]int, 
 	wants, again, unsure := f.choose(found, pending)
 	if exact {
 		if unsure == nil {
+			if len(again) > 0 {
+				f.noteMiss(ctx)
+			}
 			again = nil
 		} else if !f.persist(ctx) {
 			return nil, unsure

@@ -32,6 +32,8 @@ type Presence struct {
 	State State
 	// Size is the chunk's plain size, unless it is Absent.
 	Size uint32
+	// Pack holds the copy that State describes.
+	Pack packtable.Number
 }
 
 // Have reports how safely the site holds each chunk. The answer is exact as of
@@ -45,15 +47,19 @@ func (s *Store) Have(ctx context.Context, names []chunk.Name, after consensus.Po
 	if err != nil {
 		return nil, err
 	}
+	return found.judge(s.steadyView(ctx, found)), nil
+}
+
+// steadyView returns the nodes by which to judge packs. Weak has the caller
+// store a chunk again, so it is worth being sure of.
+func (s *Store) steadyView(ctx context.Context, found located) *roster.View {
 	v := s.Roster.View()
 	for _, p := range found.packs {
-		// Weak has the caller store the chunk again, so it is worth being sure of.
 		if p != nil && v.Spares(p) < 1 {
-			v = s.Roster.Steady(ctx)
-			break
+			return s.Roster.Steady(ctx)
 		}
 	}
-	return found.judge(v), nil
+	return v
 }
 
 // located is what the index said of some names, and the table of its packs.
@@ -72,7 +78,7 @@ func (l located) judge(v *roster.View) []Presence {
 	for i, copies := range l.copies {
 		for _, c := range copies {
 			if state := states[c.Pack]; state > presence[i].State {
-				presence[i] = Presence{State: state, Size: c.Size}
+				presence[i] = Presence{State: state, Size: c.Size, Pack: c.Pack}
 			}
 		}
 	}

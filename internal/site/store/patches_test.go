@@ -55,7 +55,7 @@ func TestAPatchIsOnlyAsSafeAsItsBase(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if freed, err := st.Drop(t.Context(), []packtable.Number{1}, at); freed != 0 || err != nil {
+	if freed, err := st.Drop(t.Context(), []store.Emptied{{Pack: 1}}, at); freed != 0 || err != nil {
 		t.Fatalf("dropping the base freed %d bytes: %v", freed, err)
 	}
 	expect(store.Weak)
@@ -81,7 +81,7 @@ func TestAPatchWhoseBaseGoesBeforeItIsWrittenIsStoredWhole(t *testing.T) {
 	edited, blocks := storetest.Deltas(t, st, old)
 	at, err := st.Condemn(t.Context(), []packtable.Number{1})
 	if err == nil {
-		_, err = st.Drop(t.Context(), []packtable.Number{1}, at)
+		_, err = st.Drop(t.Context(), []store.Emptied{{Pack: 1}}, at)
 	}
 	if err == nil {
 		err = st.Write(t.Context(), blocks)
@@ -123,4 +123,3 @@ func TestSalvageKeepsThePatchesWhoseBasesSurviveInADamagedPack(t *testing.T) {
 		})
 	}
 }
-

@@ -128,7 +128,13 @@ func collect(ctx context.Context, st *store.Store, live []chunk.Chunk) (freed ui
 	if _, err := st.Rewrite(ctx, numbers, func(n chunk.Name) bool { return slices.Contains(names, n) }); err != nil {
 		return 0, err
 	}
-	return st.Drop(ctx, numbers, at)
+	proofs := make([]store.Emptied, len(numbers))
+	for i, n := range numbers {
+		if proofs[i], err = st.ProveEmptied(ctx, n, among(live)); err != nil {
+			return 0, err
+		}
+	}
+	return st.Drop(ctx, proofs, at)
 }
 
 func TestCollectionKeepsLiveChunksOnceAndFreesTheRest(t *testing.T) {
@@ -141,7 +147,7 @@ func TestCollectionKeepsLiveChunksOnceAndFreesTheRest(t *testing.T) {
 	}
 	live, dead := slices.Concat(small[:30], large[3:]), slices.Concat(small[30:], large[:3])
 
-	if freed := must(st.Drop(t.Context(), []uint64{1}, st.Group.Applied()))(t); freed != 0 {
+	if freed := must(st.Drop(t.Context(), []store.Emptied{{Pack: 1}}, st.Group.Applied()))(t); freed != 0 {
 		t.Fatal("a pack was dropped without being condemned")
 	}
 	at := must(st.Condemn(t.Context(), []uint64{1}))(t)

@@ -1,0 +1,100 @@
+package collect
+
+import (
+	"testing"
+
+	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/record"
+	"meshvault/internal/mesh/meshtest"
+	"meshvault/internal/site/packtable"
+	"meshvault/internal/site/store"
+	"meshvault/internal/site/store/storetest"
+)
+
+// dropUnnoticed takes away the pack that holds a chunk as a bug would, leaving no record of damage.
+func (s *site) dropUnnoticed(name chunk.Name) {
+	s.tb.Helper()
+	chunks, n := s.leader().Store, s.packOf(name).Number
+	at, err := chunks.Condemn(s.tb.Context(), []packtable.Number{n})
+	meshtest.Must(s.tb, err)
+	_, err = chunks.Drop(s.tb.Context(), []store.Emptied{{Pack: n}}, at)
+	meshtest.Must(s.tb, err)
+}
+
+func (s *site) readFor(snap *snapshot, chunks []chunk.Chunk) {
+	s.tb.Helper()
+	_, err := s.leader().Store.GetBlocks(store.Expecting(s.tb.Context(), snap.Root), storetest.Names(chunks))
+	meshtest.Must(s.tb, err)
+}
+
+func (s *site) listed(snap *snapshot) bool {
+	e, _ := s.Lookup(snap.ID)
+	return e.Listed
+}
+
+func (s *site) awaitAudit() {
+	s.tb.Helper()
+	s.Eventually("the audit", func() bool { return s.leader().Store.Summary().Unaudited == 0 })
+}
+
+func TestOneReadThatMissesHidesEverySnapshotThatLacksTheChunk(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, options{})
+	file := fresh(4)
+	s.write(file)
+	read, unread, whole := s.backup(file), s.backup(file, fresh(1)), s.backup(fresh(2))
+	next := s.Upload(treeOf(file, fresh(1)))
+	s.dropUnnoticed(file[0].Name)
+	early := s.Prove(next, read.ID)
+
+	s.readFor(read, file)
+	if err := s.Present(next, early); err == nil {
+		t.Error("a backup inherited the loss")
+	}
+	s.awaitAudit()
+	if s.listed(read) || s.listed(unread) || !s.listed(whole) {
+		t.Errorf("listed are %t, %t and %t", s.listed(read), s.listed(unread), s.listed(whole))
+	}
+	s.Restore(s.Admit(s.Upload(next), record.ID{}))
+}
+
+func TestAReadThatMissesHasTheChunkFetchedAgain(t *testing.T) {
+	t.Parallel()
+	_, sites := start(t, options{sites: 2})
+	s, file := sites[0], fresh(4)
+	s.write(file)
+	snap := everywhere(sites, s.backup(file))
+	s.dropUnnoticed(file[0].Name)
+	s.readFor(snap, file)
+	s.Eventually("the chunks to be back", func() bool { return s.stored(file) == len(file) && s.listed(snap) })
+	s.Restore(snap)
+}
+
+func TestAReadOfANameThatIsInNoSnapshotHidesNothing(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, options{})
+	snap := s.backup(fresh(2))
+	s.readFor(snap, fresh(1))
+	s.awaitAudit()
+	if !s.listed(snap) {
+		t.Error("the snapshot was hidden")
+	}
+}
+
+func TestNothingIsDroppedWhoseCopyHasVanished(t *testing.T) {
+	t.Parallel()
+	for _, at := range []step{stepProve, stepDrop} {
+		s := startSite(t, options{})
+		sc := s.scene()
+		_, err := s.gcAround(at, func() {
+			chunks := s.leader().Store
+			last := chunks.Summary().Last
+			at, err := chunks.Condemn(t.Context(), []packtable.Number{last})
+			meshtest.Must(t, err)
+			_, err = chunks.Drop(t.Context(), []store.Emptied{{Pack: last}}, at)
+			meshtest.Must(t, err)
+		})
+		meshtest.Must(t, err)
+		s.Restore(sc.kept)
+	}
+}

@@ -1,0 +1,69 @@
+package packtable
+
+import (
+	"iter"
+
+	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/pack"
+	"meshvault/internal/rpc"
+	"meshvault/internal/site/consensus"
+	"meshvault/internal/site/kv"
+)
+
+// Damage records a pack that lost more than parity could restore. It is kept
+// until the listed snapshots have been audited for the loss.
+type Damage struct {
+	Pack pack.ID
+	At   consensus.Position
+	// Lost counts the chunks that could not be salvaged.
+	Lost uint32
+}
+
+// Damaged yields the damage that has not been audited.
+func Damaged(r kv.Reader) iter.Seq[Damage] {
+	return func(yield func(Damage) bool) {
+		for _, value := range kv.Prefix(r, key(kindDamage)) {
+			if !yield(kv.Decode[Damage](value)) {
+				return
+			}
+		}
+	}
+}
+
+func missKey(root chunk.Name) []byte { return append(key(kindMiss), root[:]...) }
+
+// HasMiss reports whether a miss in that tree awaits its audit.
+func HasMiss(r kv.Reader, root chunk.Name) bool {
+	_, ok := r.Get(missKey(root))
+	return ok
+}
+
+// Misses returns the roots of the trees in which reads have missed a chunk, and that await their audit.
+func Misses(r kv.Reader) map[chunk.Name]bool {
+	roots := map[chunk.Name]bool{}
+	for k := range kv.Prefix(r, key(kindMiss)) {
+		roots[chunk.Name(k[len(k)-chunk.NameSize:])] = true
+	}
+	return roots
+}
+
+func (e *edit) miss(root *chunk.Name) (*rpc.Empty, error) {
+	if !HasMiss(e.tx, *root) {
+		e.Unaudited++
+	}
+	e.Disturbed = e.at
+	kv.Store(e.tx, missKey(*root), Damage{At: e.at})
+	return &rpc.Empty{}, nil
+}
+
+func (e *edit) audited(upTo *consensus.Position) (*rpc.Empty, error) {
+	for _, kind := range []byte{kindDamage, kindMiss} {
+		for k, value := range kv.Prefix(e.tx, key(kind)) {
+			if kv.Decode[Damage](value).At <= *upTo {
+				e.tx.Delete(k)
+				e.Unaudited--
+			}
+		}
+	}
+	return &rpc.Empty{}, nil
+}

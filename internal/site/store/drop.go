@@ -1,0 +1,137 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"meshvault/internal/format/chunk"
+	"meshvault/internal/rpc"
+	"meshvault/internal/site/consensus"
+	"meshvault/internal/site/kv"
+	"meshvault/internal/site/packtable"
+	"meshvault/internal/wait"
+)
+
+// ErrNeeded says that a pack holds a live chunk that is not Durable in any other.
+var ErrNeeded = rpc.Errorf(rpc.Conflict, "a live chunk is not yet safe in another pack")
+
+// Emptied is the proof that a pack may be dropped: each of its live chunks is in
+// one of Heirs. It holds for as long as those are Durable.
+type Emptied struct {
+	_     struct{} `cbor:",toarray"`
+	Pack  packtable.Number
+	Heirs []packtable.Number
+}
+
+// ProveEmptied returns the proof for a condemned pack, or else ErrNeeded. It takes
+// nothing from whoever copied the chunks: it reads the pack's own trailer, asks live
+// about each name in it, and finds the live ones through the index and the table.
+func (s *Store) ProveEmptied(ctx context.Context, n packtable.Number, live func([]chunk.Name) ([]bool, error)) (Emptied, error) {
+	entries, err := s.Entries(ctx, n)
+	if err != nil {
+		return Emptied{}, err
+	}
+	names := namesIn(entries)
+	isLive, err := live(names)
+	if err != nil {
+		return Emptied{}, err
+	}
+	var needed []chunk.Name
+	for i, name := range names {
+		if isLive[i] {
+			needed = append(needed, name)
+		}
+	}
+	found, err := s.locate(ctx, needed, true)
+	if err != nil {
+		return Emptied{}, err
+	}
+	heirs := map[packtable.Number]bool{}
+	for _, p := range found.judge(s.steadyView(ctx, found)) {
+		if p.State != Durable || p.Pack == n {
+			return Emptied{}, ErrNeeded
+		}
+		heirs[p.Pack] = true
+	}
+	return Emptied{Pack: n, Heirs: slices.Sorted(maps.Keys(heirs))}, nil
+}
+
+// AllDurable reports whether each of the packs is Durable in a state.
+func (s *Store) AllDurable(r kv.Reader, packs []packtable.Number) bool {
+	v, l := s.Roster.View(), located{packs: map[packtable.Number]*packtable.Pack{}}
+	return !slices.ContainsFunc(packs, func(n packtable.Number) bool { return stateOf(v, l.load(r, n), l.packs) != Durable })
+}
+
+// Drop removes those of the packs that were condemned at or before the given
+// position, and returns the bytes that they took on all disks. It fails with
+// ErrNeeded if a proof no longer holds. A pack on which another still leans stays.
+func (s *Store) Drop(ctx context.Context, proofs []Emptied, condemned consensus.Position) (freed uint64, err error) {
+	proofs = slices.Clone(proofs)
+	// A pack must outlast the newer ones that lean on it.
+	slices.SortFunc(proofs, func(a, b Emptied) int { return cmp.Compare(b.Pack, a.Pack) })
+	for part := range slices.Chunk(proofs, commandBatch) {
+		bytes, err := s.dropBatch(ctx, part, condemned)
+		if err != nil {
+			return freed, err
+		}
+		freed += bytes
+	}
+	if len(proofs) > 0 {
+		s.awaitDeletion(ctx)
+	}
+	return freed, nil
+}
+
+func (s *Store) dropBatch(ctx context.Context, proofs []Emptied, condemned consensus.Position) (uint64, error) {
+	req := &packtable.Dropping{Condemned: condemned}
+	var heirs []packtable.Number
+	for _, p := range proofs {
+		req.Packs = append(req.Packs, p.Pack)
+		heirs = append(heirs, p.Heirs...)
+	}
+	heirs = slices.Compact(slices.Sorted(slices.Values(heirs)))
+	for {
+		// Another node may have made the proofs, from packs that this one has yet to hear of.
+		if _, err := s.Group.Barrier(ctx); err != nil {
+			return 0, err
+		}
+		var safe bool
+		s.Group.View(func(r kv.Reader, at consensus.Position) { safe, req.Proven = s.AllDurable(r, heirs), at })
+		if !safe {
+			return 0, ErrNeeded
+		}
+		bytes, err := packtable.Drop.Propose(ctx, s.Group, req)
+		if err == nil {
+			return *bytes, nil
+		}
+		if !errors.Is(err, packtable.ErrDisturbed) {
+			return 0, err
+		}
+	}
+}
+
+// awaitDeletion gives the nodes that are up some seconds to delete what has been dropped.
+func (s *Store) awaitDeletion(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	for at := s.Group.Applied(); s.sweeping(at) && wait.Sleep(ctx, 10*time.Millisecond); {
+		continue
+	}
+}
+
+// sweeping reports whether a node that is up has yet to delete what was dropped up to at.
+func (s *Store) sweeping(at consensus.Position) (busy bool) {
+	s.Group.View(func(r kv.Reader, _ consensus.Position) {
+		for _, n := range s.Roster.View().Nodes {
+			for oldest := range packtable.Garbage(r, n.ID) {
+				busy = busy || n.Up && oldest <= at
+				break
+			}
+		}
+	})
+	return busy
+}

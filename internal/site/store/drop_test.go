@@ -1,0 +1,83 @@
+package store_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"meshvault/internal/format/chunk"
+	"meshvault/internal/site/packtable"
+	"meshvault/internal/site/store"
+	"meshvault/internal/site/store/storetest"
+)
+
+// among returns a test for being one of the chunks.
+func among(live []chunk.Chunk) func([]chunk.Name) ([]bool, error) {
+	return func(names []chunk.Name) ([]bool, error) {
+		isLive := make([]bool, len(names))
+		for i, name := range names {
+			isLive[i] = slices.ContainsFunc(live, func(c chunk.Chunk) bool { return c.Name == name })
+		}
+		return isLive, nil
+	}
+}
+
+func TestAPackIsDroppedOnlyOnAProofThatStillHolds(t *testing.T) {
+	s := start(t, 3, nil)
+	st, ctx := s.Store(0), t.Context()
+	live := s.Write(0, storetest.Chunks(1, 10, big))[:5]
+	old := []packtable.Number{1}
+	at := must(st.Condemn(ctx, old))(t)
+
+	must(st.Rewrite(ctx, old, func(name chunk.Name) bool { return slices.Contains(storetest.Names(live[:4]), name) }))(t)
+	if _, err := st.ProveEmptied(ctx, 1, among(live)); !errors.Is(err, store.ErrNeeded) {
+		t.Fatalf("with a chunk that was not copied: %v", err)
+	}
+	s.Write(0, live[4:])
+	proof := must(st.ProveEmptied(ctx, 1, among(live)))(t)
+
+	later := must(st.Condemn(ctx, proof.Heirs[:1]))(t)
+	if _, err := st.Drop(ctx, []store.Emptied{proof}, at); !errors.Is(err, store.ErrNeeded) {
+		t.Fatalf("once an heir was condemned: %v", err)
+	}
+	if _, err := packtable.Drop.Propose(ctx, st.Group, &packtable.Dropping{Packs: old, Condemned: at, Proven: at}); !errors.Is(err, packtable.ErrDisturbed) {
+		t.Fatalf("a command that was on its way meanwhile: %v", err)
+	}
+
+	if err := st.Pardon(ctx, proof.Heirs, later); err != nil {
+		t.Fatal(err)
+	}
+	if must(st.Drop(ctx, []store.Emptied{proof}, at))(t) == 0 {
+		t.Error("a sound proof freed nothing")
+	}
+	s.Expect(1, store.Durable, live)
+	if _, err := st.Rewrite(ctx, old, func(chunk.Name) bool { return true }); !errors.Is(err, store.ErrGone) {
+		t.Errorf("copying from a pack that is gone: %v", err)
+	}
+}
+
+func TestCopiesKeepTheirOrder(t *testing.T) {
+	s := start(t, 3, nil)
+	st := s.Store(0)
+	var all, live []chunk.Chunk
+	for i := range uint64(40) { // Runs of small chunks, some of them dead, lie between large ones.
+		small, large := storetest.Chunks(2*i+1, 20, 500), storetest.Chunks(2*i+2, 2, big)
+		all, live = slices.Concat(all, small, large), slices.Concat(live, small[:10], large)
+	}
+	s.Write(0, all)
+	order := func() (names []chunk.Name) {
+		for _, p := range st.Packs(0, 100) {
+			for _, e := range must(st.Entries(t.Context(), p.Number))(t) {
+				if e.Size == big {
+					names = append(names, e.Name)
+				}
+			}
+		}
+		return names
+	}
+	before := order()
+	must(collect(t.Context(), st, live))(t)
+	if after := order(); len(after) != 80 || !slices.Equal(before, after) {
+		t.Errorf("the %d large chunks are in another order", len(after))
+	}
+}

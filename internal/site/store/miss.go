@@ -1,0 +1,37 @@
+package store
+
+import (
+	"context"
+
+	"meshvault/internal/format/chunk"
+	"meshvault/internal/site/kv"
+	"meshvault/internal/site/packtable"
+)
+
+type expectedKey struct{}
+
+// Expecting returns the context for reads of a listed snapshot, whose tree has that
+// root. A read under it that misses a chunk records the miss in the site's log before
+// it returns. The gate then trusts no base until the snapshot has been audited.
+func Expecting(ctx context.Context, root chunk.Name) context.Context {
+	return context.WithValue(ctx, expectedKey{}, root)
+}
+
+// noteMiss is for a read that has found a chunk to be absent or lost.
+func (s *Store) noteMiss(ctx context.Context) {
+	if root, _ := ctx.Value(expectedKey{}).(chunk.Name); !root.IsZero() {
+		_ = s.ReportMiss(ctx, root) // The next read would miss it again.
+	}
+}
+
+// ReportMiss records that a tree lacks a chunk. The zero root stands for any tree.
+func (s *Store) ReportMiss(ctx context.Context, root chunk.Name) error {
+	var known bool
+	s.Group.Look(func(r kv.Reader) { known = packtable.HasMiss(r, root) })
+	if known {
+		return nil
+	}
+	s.Log.Error("a read has missed a chunk of a listed snapshot; the site will audit it", "root", root.String())
+	_, err := packtable.Miss.Propose(ctx, s.Group, &root)
+	return err
+}
