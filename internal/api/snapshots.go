@@ -69,6 +69,8 @@ type ResolveResponse struct {
 type ReadRequest struct {
 	Snapshot record.ID
 	Names    []chunk.Name
+	// Near says that the reader is on the site's LAN, so nothing need be compressed just for it.
+	Near bool
 }
 
 // ReadResponse has as its bulk part encoded blocks with those of the chunks that

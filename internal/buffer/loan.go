@@ -28,12 +28,18 @@ func (l *Loan) Add(buffers ...[]byte) {
 	}
 }
 
-// End puts back the buffers so far, to which nothing may refer any more. l must not be nil.
-func (l *Loan) End() {
+// Pass returns the buffers so far, which the caller is then to put back. l must not be nil.
+func (l *Loan) Pass() [][]byte {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, b := range l.held {
+	held := l.held
+	l.held = nil
+	return held
+}
+
+// End puts back the buffers so far, to which nothing may refer any more. l must not be nil.
+func (l *Loan) End() {
+	for _, b := range l.Pass() {
 		Put(b)
 	}
-	l.held = nil
 }

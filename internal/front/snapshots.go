@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"meshvault/internal/api"
+	"meshvault/internal/buffer"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/record"
 	"meshvault/internal/mesh/catalog"
@@ -157,6 +158,7 @@ func (f *front) read(ctx context.Context, req *api.ReadRequest) (*api.ReadRespon
 			}
 		}
 	}
-	blocks, err := f.Store.GetBlocks(ctx, names)
-	return &api.ReadResponse{Bulk: rpc.Bulk{Parts: blocks}}, err
+	var loan buffer.Loan
+	blocks, err := f.Store.LendBlocks(ctx, names, req.Near, &loan)
+	return &api.ReadResponse{Bulk: rpc.Bulk{Parts: blocks, Lent: loan.Pass()}}, err
 }

@@ -16,8 +16,21 @@ func (s *Site) Distant() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	far := func(n *node) bool { return s.rpc.RoundTrip(n.addr) >= distant }
-	near := func(n *node) bool { return s.rpc.RoundTrip(n.addr) > 0 && !far(n) }
-	return slices.ContainsFunc(s.nodes, far) && !slices.ContainsFunc(s.nodes, near)
+	nearer := func(n *node) bool { return s.rpc.RoundTrip(n.addr) > 0 && !far(n) }
+	return slices.ContainsFunc(s.nodes, far) && !slices.ContainsFunc(s.nodes, nearer)
+}
+
+// near is the round trip within which a site is taken to be on the host's LAN.
+const near = 3 * time.Millisecond
+
+// Near reports whether the site has turned out to be on the host's LAN.
+func (s *Site) Near() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.ContainsFunc(s.nodes, func(n *node) bool {
+		roundTrip := s.rpc.RoundTrip(n.addr)
+		return roundTrip > 0 && roundTrip < near
+	})
 }
 
 // Widen opens about as many connections as there will be calls at once, as soon

@@ -79,7 +79,7 @@ func (src source) Get(ctx context.Context, names []chunk.Name) ([][]byte, error)
 		return repeated
 	})
 	for batch := range slices.Chunk(distinct, api.MaxNames) {
-		resp, err := Call(ctx, src.site, api.Read, &api.ReadRequest{Snapshot: src.snapshot, Names: batch})
+		resp, err := Call(ctx, src.site, api.Read, &api.ReadRequest{Snapshot: src.snapshot, Names: batch, Near: src.site.Near()})
 		if err != nil {
 			return nil, err
 		}

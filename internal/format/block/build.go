@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 
+	"meshvault/internal/buffer"
 	"meshvault/internal/format/chunk"
 )
 
@@ -21,6 +22,30 @@ func Build(chunks []chunk.Chunk) []Block { return build(chunks, &thorough) }
 // BuildQuick is Build in about half the time, for a twentieth more bytes. It
 // suits blocks that will not cross the WAN as they are.
 func BuildQuick(chunks []chunk.Chunk) []Block { return build(chunks, &quick) }
+
+// BuildRaw is Build without compression, for blocks that only cross a LAN.
+func BuildRaw(chunks []chunk.Chunk, loan *buffer.Loan) []Block {
+	var blocks []Block
+	for len(chunks) > 0 {
+		n := groupLength(chunks)
+		b := Block{Chunks: chunks[:n:n]}
+		head := rawHeader(b.Chunks)
+		b.Encoded = append(loan.Get(len(head) + b.Size())[:0], head...)
+		for _, c := range b.Chunks {
+			b.Encoded = append(b.Encoded, c.Data...)
+		}
+		blocks, chunks = append(blocks, b), chunks[n:]
+	}
+	return blocks
+}
+
+func rawHeader(group []chunk.Chunk) []byte {
+	head := binary.AppendUvarint(append(make([]byte, 0, 64), codecRaw), uint64(len(group)))
+	for _, c := range group {
+		head = binary.AppendUvarint(head, uint64(len(c.Data)))
+	}
+	return head
+}
 
 func build(chunks []chunk.Chunk, e *effort) []Block {
 	var blocks []Block
@@ -51,10 +76,7 @@ func encode(group []chunk.Chunk, e *effort) []byte {
 	c := e.compressor()
 	defer e.idle.Put(c, compressorBytes)
 
-	head := binary.AppendUvarint(append(make([]byte, 0, 64), codecRaw), uint64(len(group)))
-	for _, ch := range group {
-		head = binary.AppendUvarint(head, uint64(len(ch.Data)))
-	}
+	head := rawHeader(group)
 	payload := c.join(group)
 	if packed, ok := c.compress(payload); ok {
 		head[0] = codecZstd

@@ -31,13 +31,12 @@ func TestEditedChunksTakeLittleSpaceAndLeanOnlyOnWholeOnes(t *testing.T) {
 	s.Ready()
 	s.Expect(5, store.Durable, chunks)
 
-	encoded, err := s.Store(4).GetBlocks(t.Context(), storetest.Names(chunks))
-	if err != nil {
-		t.Fatal(err)
-	}
-	blocks, err := block.DecodeAll(slices.Concat(encoded...))
-	if err != nil || !slices.Equal(block.Names(blocks), storetest.Names(chunks)) {
-		t.Errorf("a reader is not given the chunks as blocks: %v", err)
+	for _, raw := range []bool{false, true} {
+		encoded := must(s.Store(4).LendBlocks(t.Context(), storetest.Names(chunks), raw, nil))(t)
+		blocks, err := block.DecodeAll(slices.Concat(encoded...))
+		if err != nil || !slices.Equal(block.Names(blocks), storetest.Names(chunks)) {
+			t.Errorf("a reader is not given the chunks as blocks (raw: %v): %v", raw, err)
+		}
 	}
 }
 

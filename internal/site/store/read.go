@@ -57,7 +57,9 @@ type reading struct {
 	whole, withBases bool
 	// scouted lets chunks be found in each other's blocks, without the index.
 	scouted bool
-	beside  func([]byte)
+	// raw leaves uncompressed what must be encoded anew.
+	raw    bool
+	beside func([]byte)
 	// from is the origin of the backup that the read serves.
 	from Origin
 	loan *buffer.Loan
@@ -107,13 +109,23 @@ func distinct(names []chunk.Name) ([]chunk.Name, map[chunk.Name]int) {
 // find, each once, and no other chunk. A block that is wanted whole is returned
 // as it was stored, and is not even decompressed.
 func (s *Store) GetBlocks(ctx context.Context, names []chunk.Name) ([][]byte, error) {
-	s.noteBusy()
-	return s.blocksOf(ctx, names)
+	return s.LendBlocks(ctx, names, false, nil)
 }
 
-func (s *Store) blocksOf(ctx context.Context, names []chunk.Name) (encoded [][]byte, err error) {
+// LendBlocks is GetBlocks for blocks that are valid until loan ends. If raw, the chunks that
+// must be encoded anew are not compressed, which would take longer than a LAN does.
+func (s *Store) LendBlocks(ctx context.Context, names []chunk.Name, raw bool, loan *buffer.Loan) ([][]byte, error) {
+	s.noteBusy()
+	return s.blocks(ctx, names, reading{scouted: true, raw: raw, loan: loan})
+}
+
+func (s *Store) blocksOf(ctx context.Context, names []chunk.Name) ([][]byte, error) {
+	return s.blocks(ctx, names, reading{scouted: true})
+}
+
+func (s *Store) blocks(ctx context.Context, names []chunk.Name, how reading) (encoded [][]byte, err error) {
 	names, _ = distinct(names)
-	err = s.fetch(ctx, names, reading{scouted: true}, func(frames []*frame) error {
+	err = s.fetch(ctx, names, how, func(frames []*frame) error {
 		var partial []*frame
 		for _, f := range frames {
 			if count, _, err := block.Measure(f.encoded); err == nil && count == len(f.wants) {
@@ -122,7 +134,7 @@ func (s *Store) blocksOf(ctx context.Context, names []chunk.Name) (encoded [][]b
 				partial = append(partial, f)
 			}
 		}
-		rebuilt, err := s.rebuild(partial, names)
+		rebuilt, err := s.rebuild(partial, names, how)
 		encoded = append(encoded, rebuilt...)
 		return err
 	})
@@ -131,14 +143,14 @@ func (s *Store) blocksOf(ctx context.Context, names []chunk.Name) (encoded [][]b
 
 // rebuild encodes the wanted chunks of frames that hold others too. Remnants of
 // several blocks compress better together than each alone.
-func (s *Store) rebuild(frames []*frame, names []chunk.Name) ([][]byte, error) {
+func (s *Store) rebuild(frames []*frame, names []chunk.Name, how reading) ([][]byte, error) {
 	runs := slices.Collect(slices.Chunk(frames, 8))
 	rebuilt := make([][][]byte, len(runs))
 	err := s.inParallel(Here, len(runs), plainSize(frames), func(i int) error {
 		var loose []chunk.Chunk
 		build := block.Build
 		for _, f := range runs[i] {
-			chunks, err := f.chunks(names, reading{})
+			chunks, err := f.chunks(names, how)
 			if f.patched != nil {
 				build, f.patched = block.BuildQuick, nil
 			}
@@ -147,7 +159,11 @@ func (s *Store) rebuild(frames []*frame, names []chunk.Name) ([][]byte, error) {
 			}
 			loose = append(loose, chunks...)
 		}
-		rebuilt[i] = block.Encodings(build(loose))
+		if how.raw {
+			rebuilt[i] = block.Encodings(block.BuildRaw(loose, how.loan))
+		} else {
+			rebuilt[i] = block.Encodings(build(loose))
+		}
 		return nil
 	})
 	return slices.Concat(rebuilt...), err
