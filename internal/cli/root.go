@@ -51,6 +51,7 @@ func commands(a *app) map[string][]*cobra.Command {
 			siteCommand(a),
 			hurryCommand(a),
 			limitCommand(a),
+			seedCommand(a),
 		},
 		groupAccess: {
 			hostCommand(a),

@@ -59,6 +59,7 @@ func Serve(c Config) {
 	handle(f, api.Resolve, f.resolve)
 	handle(f, api.Read, f.read)
 	handle(f, api.Ahead, f.ahead)
+	handle(f, api.SeedKey, f.seedKey)
 }
 
 // handle serves a method only once the node has caught up with its site.

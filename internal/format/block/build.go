@@ -30,7 +30,8 @@ func BuildRaw(chunks []chunk.Chunk, loan *buffer.Loan) []Block {
 		n := groupLength(chunks)
 		b := Block{Chunks: chunks[:n:n]}
 		head := rawHeader(b.Chunks)
-		b.Encoded = append(loan.Get(len(head) + b.Size())[:0], head...)
+		b.Encoded = loan.Get(len(head) + b.Size())[:0]
+		b.Encoded = append(b.Encoded, head...)
 		for _, c := range b.Chunks {
 			b.Encoded = append(b.Encoded, c.Data...)
 		}

@@ -187,7 +187,7 @@ func (s *Store) stage(ctx context.Context, blocks []block.Block, place func(*par
 		if err != nil {
 			return nil, err
 		}
-		blocks = append(support.whole, support.patches...)
+		blocks = slices.Concat(support.whole, support.patches)
 	}
 	staged := &Staged{store: s}
 	for _, run := range split(blocks) {

@@ -1,0 +1,103 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"meshvault/internal/api/client"
+	"meshvault/internal/cli/ui"
+	"meshvault/internal/host/seed"
+	"meshvault/internal/rpc"
+)
+
+func seedCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "seed",
+		Short: "Carry what a site lacks to it on disks",
+		Example: `  meshvault seed export --site hamburg --for singapore --to /mnt/a /mnt/b
+  meshvault seed import --site singapore /mnt/a /mnt/b`,
+	}
+	cmd.AddCommand(seedExportCommand(a), seedImportCommand(a))
+	return cmd
+}
+
+// seedSummary is the result of both commands.
+type seedSummary struct {
+	Site      string       `json:"site"`
+	Snapshots uint64       `json:"snapshots,omitempty"`
+	Chunks    uint64       `json:"chunks"`
+	Bytes     uint64       `json:"bytes"`
+	Faults    []seed.Fault `json:"faults,omitempty"`
+}
+
+// seeding runs work at the first site that answers, and shows its progress.
+func (a *app) seeding(ctx context.Context, doing string, work func(*client.Site, *seed.Tally) error) (summary seedSummary, err error) {
+	var tally seed.Tally
+	defer a.messages.Progress(func() string { return doing + ", " + ui.Bytes(tally.Bytes.Load()) })()
+	err = tour{app: a, declined: rpc.Conflict}.run(ctx, func(sites []*client.Site) error {
+		summary.Site = sites[0].Name
+		return work(sites[0], &tally)
+	})
+	summary.Snapshots, summary.Chunks, summary.Bytes = tally.Snapshots.Load(), tally.Chunks.Load(), tally.Bytes.Load()
+	return summary, err
+}
+
+func seedExportCommand(a *app) *cobra.Command {
+	var export seed.Export
+	cmd := &cobra.Command{
+		Use:   "export --for SITE --to DIR...",
+		Short: "Write what a site lacks onto disks",
+		Long: `Export writes the data of every snapshot that a site doesn't list, encrypted, onto one or
+more disks at once. Run again with the same folders, it writes only what they don't hold yet.`,
+		RunE: func(cmd *cobra.Command, more []string) error {
+			export.Dirs, export.Scratch = append(export.Dirs, more...), os.TempDir()
+			summary, err := a.seeding(cmd.Context(), "exporting", func(site *client.Site, tally *seed.Tally) error {
+				export.From, export.Tally = site, tally
+				return export.Run(cmd.Context())
+			})
+			if err != nil {
+				return err
+			}
+			return a.result(summary, "the disks hold what %s lacks of %s at %s; this run wrote %s",
+				export.For, ui.Count(summary.Snapshots, "snapshot"), summary.Site, ui.Bytes(summary.Bytes))
+		},
+	}
+	cmd.Flags().StringVar(&export.For, "for", "", "the `site` that the disks will go to")
+	cmd.Flags().StringArrayVar(&export.Dirs, "to", nil, "a `folder` on a disk; more may follow it")
+	_ = cmd.MarkFlagRequired("for") // The flags exist.
+	_ = cmd.MarkFlagRequired("to")
+	return cmd
+}
+
+func seedImportCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "import DIR...",
+		Short: "Take disks in at a site",
+		Long: `Import gives a site the data on disks that "seed export" wrote. Choose the site with --site.
+Disks may come in any order, and twice. The site lists each snapshot once it has all of it.
+
+The exit code is 1 if a disk is damaged or from another mesh. All that can be read is taken even so.`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, dirs []string) error {
+			var faults []seed.Fault
+			summary, err := a.seeding(cmd.Context(), "importing", func(site *client.Site, tally *seed.Tally) (err error) {
+				faults, err = seed.Import(cmd.Context(), site, dirs, tally)
+				return err
+			})
+			if err != nil {
+				return err
+			}
+			summary.Faults = faults
+			for _, fault := range faults {
+				a.messages.Printf("%s: %s", fault.Dir, fault.Problem)
+			}
+			if err := a.result(summary, "site %s took in %s, %s", summary.Site, ui.Count(summary.Chunks, "chunk"), ui.Bytes(summary.Bytes)); err != nil || len(faults) == 0 {
+				return err
+			}
+			return fmt.Errorf("%s could not be taken in whole", ui.Count(len(faults), "disk"))
+		},
+	}
+}

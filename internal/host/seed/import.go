@@ -1,0 +1,181 @@
+package seed
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"golang.org/x/sync/errgroup"
+
+	"meshvault/internal/api"
+	"meshvault/internal/api/client"
+	"meshvault/internal/buffer"
+	"meshvault/internal/format/block"
+	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/pack"
+	"meshvault/internal/format/record"
+	"meshvault/internal/rpc"
+)
+
+// uploads are under way at once, and disksAtOnce disks are read.
+const uploads, disksAtOnce = 6, 4
+
+var errForeign = errors.New("it was written by another mesh, or its label is damaged")
+
+// Fault is what is wrong with one disk.
+type Fault struct {
+	Dir     string `json:"dir"`
+	Problem string `json:"problem"`
+}
+
+// Import gives a site all that can be read of some disks. It goes on past a disk that is
+// damaged or foreign, and returns a Fault for it. An error means that the site took no more.
+func Import(ctx context.Context, site *client.Site, dirs []string, tally *Tally) ([]Fault, error) {
+	// Collection leaves alone what is stored under a pin.
+	unpin, err := site.Pin(ctx, record.ID{})
+	if err != nil {
+		return nil, err
+	}
+	defer unpin()
+	in := &intake{site: site, tally: tally, key: record.NewKey()}
+	var running context.Context
+	in.sending, running = errgroup.WithContext(ctx)
+	in.sending.SetLimit(uploads)
+	problems := make([]error, len(dirs))
+	var disks errgroup.Group
+	disks.SetLimit(disksAtOnce)
+	for i, dir := range dirs {
+		disks.Go(func() error {
+			l, key, err := in.open(running, dir)
+			if _, fromSite := errors.AsType[*rpc.Error](err); fromSite || errors.Is(err, client.ErrUnreachable) {
+				return err
+			}
+			if problems[i] = err; err == nil {
+				problems[i] = in.readDisk(running, dir, l, key)
+			}
+			return nil
+		})
+	}
+	refused := disks.Wait()
+	if err := cmp.Or(in.sending.Wait(), refused, context.Cause(ctx)); err != nil {
+		return nil, err
+	}
+	var faults []Fault
+	for i, problem := range problems {
+		if problem != nil {
+			faults = append(faults, Fault{dirs[i], problem.Error()})
+		}
+	}
+	return faults, nil
+}
+
+// intake is one import.
+type intake struct {
+	site    *client.Site
+	tally   *Tally
+	key     record.Key
+	sending *errgroup.Group
+}
+
+func (in *intake) open(ctx context.Context, dir string) (l label, key [32]byte, err error) {
+	if l, err = readLabel(dir); errors.Is(err, fs.ErrNotExist) {
+		return l, key, fmt.Errorf("it has no %s; is the disk mounted, and is this the folder that `seed export` wrote?", labelFile)
+	} else if err != nil {
+		return l, key, err
+	}
+	resp, err := client.Call(ctx, in.site, api.SeedKey, &api.SeedKeyRequest{Seed: l.Seed})
+	if err != nil {
+		return l, key, err
+	}
+	if keyCheck(resp.Key) != l.KeyCheck {
+		return l, key, errForeign
+	}
+	return l, resp.Key, nil
+}
+
+// readDisk returns what is wrong with the disk.
+func (in *intake) readDisk(ctx context.Context, dir string, l label, key [32]byte) error {
+	var next upload
+	defer func() { in.send(ctx, &next) }()
+	var first error
+	lost, total := 0, 0
+	for volume, count := range l.Volumes {
+		whole, err := readVolume(ctx, packsPath(dir, volume), key, func(b block.Block) {
+			if next.plain+b.Size() > api.MaxUploadBytes-chunk.MaxSize || len(next.Names)+len(b.Chunks) > api.MaxNames {
+				in.send(ctx, &next)
+			}
+			next.add(b)
+		})
+		if whole < count && first == nil {
+			first = cmp.Or(err, errors.New(packsPath(dir, volume)))
+		}
+		lost += max(count-whole, 0)
+		total += count
+	}
+	if lost > 0 {
+		return fmt.Errorf("%d of its %d packs are damaged or missing, and what they lack will come over the WAN; the first: %w", lost, total, first)
+	}
+	return nil
+}
+
+// readVolume calls found for each block that is as it was sealed, and counts the packs that are whole.
+func readVolume(ctx context.Context, path string, key [32]byte, found func(block.Block)) (whole int, err error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return 0, err
+	}
+	defer f.Close()
+	for p, err := range pieces(f) {
+		cipher := pack.NewCipher(key, p.id)
+		if cipher.Intact(p.bytes) && len(p.bytes) > 0 {
+			whole++
+		}
+		for encoded := range cipher.Salvage(p.bytes) {
+			var loan buffer.Loan
+			if b, err := block.DecodeLent(encoded, &loan); err == nil && len(b) == 1 {
+				found(b[0])
+			}
+			loan.End()
+		}
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return whole, err
+		}
+	}
+	return whole, nil
+}
+
+// upload is a request that is being filled.
+type upload struct {
+	api.UploadRequest
+	plain, encoded int
+}
+
+func (u *upload) add(b block.Block) {
+	for _, c := range b.Chunks {
+		u.Names = append(u.Names, c.Name)
+	}
+	u.Parts = append(u.Parts, b.Encoded)
+	u.plain += b.Size()
+	u.encoded += len(b.Encoded)
+}
+
+// send empties next. The site hashes each chunk, as it does a host's, and offers none to other sites.
+func (in *intake) send(ctx context.Context, next *upload) {
+	u := *next
+	*next = upload{}
+	if len(u.Names) == 0 {
+		return
+	}
+	u.Key, u.Local = in.key, true
+	in.sending.Go(func() error {
+		if _, err := client.Call(ctx, in.site, api.Upload, &u.UploadRequest); err != nil {
+			return err
+		}
+		in.tally.Chunks.Add(uint64(len(u.Names)))
+		in.tally.Bytes.Add(uint64(u.encoded))
+		return nil
+	})
+}

@@ -1,0 +1,76 @@
+package seed
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/pack"
+)
+
+// nameSet is the chunks that are on the disks or on their way there. They may be billions.
+type nameSet struct {
+	dir string
+	db  *pebble.DB
+}
+
+type silentLogger struct{ pebble.Logger }
+
+func (silentLogger) Infof(string, ...any) {}
+
+func newNameSet(scratch string) (*nameSet, error) {
+	dir, err := os.MkdirTemp(scratch, "meshvault-seed-")
+	if err != nil {
+		return nil, err
+	}
+	options := &pebble.Options{DisableWAL: true, MemTableSize: 16 << 20, CacheSize: 32 << 20, Logger: silentLogger{pebble.DefaultLogger}}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	db, err := pebble.Open(dir, options)
+	if err != nil {
+		return nil, errors.Join(err, os.RemoveAll(dir))
+	}
+	return &nameSet{dir, db}, nil
+}
+
+// add reports whether name is new.
+func (s *nameSet) add(name chunk.Name) (bool, error) {
+	key := name[:16]
+	_, value, err := s.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return true, s.db.Set(key, nil, pebble.NoSync)
+	} else if err != nil {
+		return false, err
+	}
+	return false, value.Close()
+}
+
+func (s *nameSet) close() error { return errors.Join(s.db.Close(), os.RemoveAll(s.dir)) }
+
+// addVolume adds what an earlier export has put in a volume. What it can't read is exported again.
+func (s *nameSet) addVolume(dir string, volume int, key [32]byte) error {
+	if _, err := os.Stat(packsPath(dir, volume)); err != nil {
+		return fmt.Errorf("the disk has lost a volume; empty it, and export again: %w", err)
+	}
+	f, err := os.Open(trailersPath(dir, volume))
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	for p, err := range pieces(f) {
+		if err != nil {
+			return err
+		}
+		trailer, _ := pack.NewCipher(key, p.id).Open(p.bytes, p.offset)
+		entries, _ := pack.ParseTrailer(trailer)
+		for _, e := range entries {
+			if _, err := s.add(e.Name); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,106 @@
+package e2e
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"meshvault/internal/lab/links"
+	"meshvault/internal/lab/mesh"
+	"meshvault/test/harness"
+)
+
+type seedReply struct{ Snapshots, Bytes int64 }
+
+func (w *world) export(dirs ...string) (reply seedReply) {
+	w.t.Helper()
+	w.check(json.Unmarshal(w.run(w.Sites[0], append([]string{"seed", "export", "--for", w.Sites[1].Name, "--to"}, dirs...)...), &reply))
+	return reply
+}
+
+// cutOff returns two sites that can't reach each other, of which the second has missed some nights.
+func cutOff(t *testing.T, nights, size int) (*world, *links.Network) {
+	t.Helper()
+	t.Parallel()
+	network, err := links.New(links.Config{Topology: links.Standard(2)})
+	if errors.Is(err, links.ErrNoPrivilege) {
+		t.Skip(err)
+	}
+	harness.Check(t, err)
+	t.Cleanup(network.Close)
+	w := startWith(t, mesh.Config{Network: network})
+	w.change(size)
+	w.backup(w.Sites[0], "--wait-for", "all")
+	network.Partition(1)
+	for range nights {
+		w.change(size)
+		w.backup(w.Sites[0])
+	}
+	return w, network
+}
+
+func TestShippedDisksLeaveTheLinkAlmostNothing(t *testing.T) {
+	const size = 12 << 20
+	w, network := cutOff(t, 2, size)
+	a, b, c := t.TempDir(), t.TempDir(), t.TempDir()
+	first := w.export(a, b)
+	if first.Snapshots != 2 || first.Bytes < 2*size || first.Bytes > 3*size {
+		t.Fatalf("exported %+v, of two nights of %d bytes and one that the site has", first, size)
+	}
+
+	// A volume that a stopped export left unfinished is written over.
+	w.check(os.WriteFile(filepath.Join(c, "000000.packs"), []byte("half a volume"), 0o600))
+	w.write("secret.txt", "a sentence that no disk may show")
+	w.backup(w.Sites[0])
+	second := w.export(c, b, a)
+	if second.Snapshots != 3 || second.Bytes > size/4 {
+		t.Fatalf("the second export wrote %+v, and one small night was new", second)
+	}
+	for _, dir := range []string{a, b, c} {
+		files, _ := filepath.Glob(filepath.Join(dir, "*"))
+		for _, file := range files {
+			if data, _ := os.ReadFile(file); bytes.Contains(data, []byte("secret")) || bytes.Contains(data, []byte("sentence")) {
+				t.Errorf("%s is not encrypted", file)
+			}
+		}
+	}
+
+	w.run(w.Sites[1], "seed", "import", c, a)
+	w.run(w.Sites[1], "seed", "import", b, a)
+	before := carried(network)
+	network.Heal()
+	w.awaitAll(w.Sites[1])
+	if crossed, shipped := carried(network)-before, first.Bytes+second.Bytes; crossed > shipped/50 {
+		t.Errorf("%d bytes crossed the link after %d were shipped", crossed, shipped)
+	}
+}
+
+func TestADamagedOrForeignDiskIsNamedAndTheRestTaken(t *testing.T) {
+	const size = 12 << 20
+	w, network := cutOff(t, 1, size)
+	disk, foreign, empty := t.TempDir(), t.TempDir(), t.TempDir()
+	w.export(disk)
+	other := startWith(t, mesh.Config{Sites: 2})
+	other.export(foreign)
+	w.refused(w.Sites[0], "another mesh", "seed", "export", "--for", w.Sites[1].Name, "--to", foreign)
+	w.refused(w.Sites[0], "no site", "seed", "export", "--for", "atlantis", "--to", empty)
+
+	volume := filepath.Join(disk, "000000.packs")
+	data, err := os.ReadFile(volume)
+	w.check(err)
+	clear(data[len(data)/2:][:4096])
+	w.check(os.WriteFile(volume, data, 0o600))
+	w.refused(w.Sites[1], foreign+": it was written by another mesh", "seed", "import", foreign)
+	w.refused(w.Sites[1], empty+": it has no", "seed", "import", empty)
+	w.refused(w.Sites[1], disk+": 1 of its", "seed", "import", foreign, disk)
+
+	before := carried(network)
+	network.Heal()
+	w.awaitAll(w.Sites[1])
+	if crossed := carried(network) - before; crossed > size/4 {
+		t.Errorf("%d bytes crossed the link for one bad page", crossed)
+	}
+}
