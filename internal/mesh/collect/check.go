@@ -12,7 +12,6 @@ import (
 	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/kv"
 	"meshvault/internal/site/packtable"
-	"meshvault/internal/wait"
 )
 
 const (
@@ -109,7 +108,7 @@ func (t *term) check(ctx context.Context, req *api.CheckRequest) (*api.CheckResp
 
 // watchDamage audits the snapshots whenever a pack has been declared damaged, or a read has missed a chunk.
 func (t *term) watchDamage(ctx context.Context) {
-	for tidied, pause := time.Now(), tick; wait.Sleep(ctx, pause); {
+	for tidied, pause := time.Now(), tick; t.Group.Rest(ctx, pause); {
 		var summary packtable.Summary
 		var err error
 		if summary, pause = t.Store.Summary(), tick; summary.Unaudited > 0 {

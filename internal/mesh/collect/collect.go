@@ -116,7 +116,7 @@ func (c *Collector) Run(ctx context.Context) {
 	var leading sync.WaitGroup
 	defer leading.Wait()
 	leading.Go(func() { c.Group.WhileLeader(ctx, c.lead) })
-	for wait.Sleep(ctx, tick) {
+	for c.Group.Rest(ctx, tick) {
 		c.Group.Look(func(r kv.Reader) { c.busy.Store(pin.Before(r, math.MaxUint64)) })
 		c.sessions.dropOrphans(c.Group.Live())
 	}

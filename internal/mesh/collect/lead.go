@@ -43,19 +43,21 @@ func (c *Collector) lead(ctx context.Context) {
 	var loops sync.WaitGroup
 	defer loops.Wait()
 	loops.Go(func() { t.watchDamage(ctx) })
+	look := make(chan struct{}, 1)
 	loops.Go(func() {
-		for wait.Sleep(ctx, tick) {
+		for c.Group.Rest(ctx, tick) {
 			c.Group.Look(func(r kv.Reader) { plan.observe(time.Now(), c.sight(r)) })
+			wait.Wake(look)
 		}
 	})
-	for look := time.Tick(tick); ; {
+	for {
 		select {
 		case <-ctx.Done():
 			return
 		case first := <-t.requests:
 			t.answer(ctx, plan, append(t.waiting(), first), 0)
-		case now := <-look:
-			if horizon, due := plan.due(now, c.crowded()); due {
+		case <-look:
+			if horizon, due := plan.due(time.Now(), c.crowded()); due {
 				o := t.collect(ctx, plan, horizon, false)
 				t.answer(ctx, plan, t.waiting(), o.report.FreedBytes)
 			}

@@ -8,12 +8,12 @@ import (
 	"iter"
 	"log/slog"
 	"math/rand/v2"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"meshvault/internal/site/backoff"
 	"meshvault/internal/site/kv"
 )
 
@@ -43,13 +43,11 @@ type disk struct {
 }
 
 func openDisk(fs vfs.FS, dir string, log *slog.Logger) (*disk, error) {
+	paced := backoff.Wrap(fs, func(err error) { log.Error("can't compact the site's state yet", "error", err) })
 	options := &pebble.Options{
-		FS: fs, Logger: libraryLog{log}, FormatMajorVersion: pebble.FormatValueSeparation,
+		FS: paced, Logger: libraryLog{log}, FormatMajorVersion: pebble.FormatValueSeparation,
 		CacheSize: 64 << 20, MemTableSize: 8 << 20, MemTableStopWritesThreshold: 4,
-		EventListener: &pebble.EventListener{BackgroundError: func(err error) {
-			log.Error("can't compact the site's state yet", "error", err)
-			time.Sleep(time.Second) // Pebble retries at once, and a full disk stays full.
-		}},
+		EventListener: &pebble.EventListener{BackgroundError: paced.Failed},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.EnsureDefaults()

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -90,7 +91,7 @@ func (g *Group) found(self *run, p plan) error {
 		g.entries.append([]*pb.Entry{entry})
 		g.state.apply(g.unapplied())
 	})
-	if err != nil {
+	if err := cmp.Or(err, g.Err()); err != nil {
 		return err
 	}
 	g.cfg.Log.Info("starting the site", "new", len(self.rosters) == 0, "forced", p.forced, "position", g.Applied(), "nodes", len(p.pledgers))

@@ -28,6 +28,9 @@ var (
 	// ErrRemoved means that an operator removed this node from the site.
 	ErrRemoved = errors.New("this node was removed from its site")
 
+	// ErrCannotApply means that applying an entry of the log panicked. Nothing of it was written.
+	ErrCannotApply = errors.New("this node could not apply an entry of its site's log")
+
 	errStopped = errors.New("the node is stopping")
 )
 
@@ -56,6 +59,8 @@ type Config struct {
 	VoterAbsence time.Duration
 	// LateAfter is how long a probe may go unanswered before its node counts as down. Zero means 1 s.
 	LateAfter time.Duration
+	// CompareEvery is the least time between two comparisons of the members' states. Zero means a minute.
+	CompareEvery time.Duration
 	// Stalled, if set, says why writes to FS are waiting. The member is not Ready meanwhile.
 	Stalled func() error
 	Log     *slog.Logger
@@ -63,11 +68,13 @@ type Config struct {
 
 // Group is this node's part in the site's Raft group. It is safe for concurrent use.
 type Group struct {
-	cfg     Config
-	disk    *disk
-	entries *raftLog
-	state   *machine
-	peers   *peers
+	cfg      Config
+	disk     *disk
+	entries  *raftLog
+	state    *machine
+	peers    *peers
+	sums     checksums
+	activity activity
 
 	ctx     context.Context // ends when the member stops, with the reason as its cause
 	stop    context.CancelCauseFunc
@@ -94,7 +101,7 @@ func Open(cfg Config) (*Group, error) {
 		cfg.Stalled = func() error { return nil }
 	}
 	commands := map[string]AnyCommand{}
-	for _, c := range slices.Concat(cfg.Commands, []AnyCommand{noteAbsence}) {
+	for _, c := range slices.Concat(cfg.Commands, []AnyCommand{noteAbsence, requestChecksum}) {
 		if kind := c.kind(); commands[kind] != nil || kind == "" || len(kind) > maxKindBytes {
 			return nil, fmt.Errorf("command kind %q is taken, empty or too long", kind)
 		}
@@ -105,10 +112,11 @@ func Open(cfg Config) (*Group, error) {
 		return nil, fmt.Errorf("open the site's state in %s: %w", cfg.Dir, err)
 	}
 	g := &Group{cfg: cfg, disk: d, entries: openLog(d), changing: make(chan struct{}, 1)}
-	g.state = &machine{disk: d, commands: commands, onColdStart: cfg.OnColdStart, log: cfg.Log}
-	g.state.load()
+	g.activity.began = time.Now()
 	g.ctx, g.stop = context.WithCancelCause(context.Background())
-	g.peers = newPeers(cfg.Client, g.hello, cmp.Or(cfg.LateAfter, time.Second))
+	g.state = &machine{disk: d, commands: commands, onColdStart: cfg.OnColdStart, onChecksum: g.startChecksum, halt: g.stop, activity: &g.activity}
+	g.state.load()
+	g.peers = newPeers(cfg.Client, g.hello, &g.activity, cmp.Or(cfg.LateAfter, time.Second))
 	g.current.Store(g.newRun())
 
 	helloMethod.Handle(cfg.Mux, g.peers.serveHello)
@@ -223,7 +231,7 @@ func (g *Group) Self() Member {
 func (g *Group) Members() []Member { return slices.Clone(g.roster().Members) }
 
 // Up reports whether the member with that ID is Ready and answers this node. A
-// killed or paused member is down within about a second, or three in a large site.
+// killed or paused member is down within about a second, or two on an idle site and three in a large one.
 func (g *Group) Up(id uint64) bool {
 	m, ok := g.roster().find(func(m Member) bool { return m.ID == id })
 	return ok && g.up(m)

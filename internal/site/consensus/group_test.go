@@ -25,11 +25,8 @@ var put = consensus.Command[pair, consensus.Position]{
 	Kind: "test.put",
 	Apply: func(tx kv.Tx, at consensus.Position, p *pair) (*consensus.Position, error) {
 		tx.Set([]byte("t"+p.Key), []byte(p.Value))
-		switch p.Value {
-		case "refuse":
+		if p.Value == "refuse" {
 			return nil, rpc.Errorf(rpc.Conflict, "refused")
-		case "panic":
-			panic("a bug")
 		}
 		return &at, nil
 	},
@@ -139,12 +136,10 @@ func TestEverySizeOfSiteCommitsFromEveryNode(t *testing.T) {
 
 func TestAFailedCommandLeavesNoWrites(t *testing.T) {
 	s := start(t, 3)
-	for value, code := range map[string]rpc.Code{"refuse": rpc.Conflict, "panic": rpc.Internal} {
-		if _, err := put.Propose(patiently(t), s.Nodes[1].Group, &pair{"k", value}); rpc.CodeOf(err) != code {
-			t.Errorf("%s: got %v, want %s", value, err, code)
-		}
-		expectEverywhere(t, s, "k", "")
+	if _, err := put.Propose(patiently(t), s.Nodes[1].Group, &pair{"k", "refuse"}); rpc.CodeOf(err) != rpc.Conflict {
+		t.Errorf("a refusal: %v", err)
 	}
+	expectEverywhere(t, s, "k", "")
 	huge := &pair{Value: string(make([]byte, consensus.MaxCommandBytes))}
 	if _, err := put.Propose(patiently(t), s.Nodes[1].Group, huge); rpc.CodeOf(err) != rpc.Invalid {
 		t.Errorf("a command over the limit: %v", err)

@@ -52,7 +52,7 @@ func (g *Group) serveJoin(ctx context.Context, h *hello) (*joinReply, error) {
 	case slices.Contains(members.Removed, h.Name):
 		return &joinReply{Removed: true}, nil
 	case old.Run == h.Run:
-		return &joinReply{Epoch: r.epoch}, nil
+		return g.welcome(r, h), nil
 	case h.Stage.Running:
 		return &joinReply{}, nil
 	case !g.inHistory(h.Applied):
@@ -71,7 +71,18 @@ func (g *Group) serveJoin(ctx context.Context, h *hello) (*joinReply, error) {
 		return nil, err
 	}
 	g.cfg.Log.Info("a node joined", "node", h.Name, "new_disk", old.ID != h.Disk)
-	return &joinReply{Epoch: r.epoch}, nil
+	return g.welcome(r, h), nil
+}
+
+// welcome admits a run that is in the roster. If its state is wrong, the log is first
+// cut past its joining, so that Raft has nothing to send it but the whole state.
+func (g *Group) welcome(r *replica, h *hello) *joinReply {
+	if h.Outvoted && !h.Stage.Running {
+		g.state.mu.Lock()
+		defer g.state.mu.Unlock()
+		g.entries.truncate(min(g.Applied(), g.entries.lastID().Index))
+	}
+	return &joinReply{Epoch: r.epoch}
 }
 
 func (h *hello) member() Member { return Member{ID: h.Disk, Run: h.Run, Name: h.Name, Addr: h.Addr} }

@@ -2,14 +2,12 @@ package consensus
 
 import (
 	"fmt"
-	"log/slog"
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"meshvault/internal/rpc"
 	"meshvault/internal/site/kv"
 )
 
@@ -28,11 +26,17 @@ type machine struct {
 	disk        *disk
 	commands    map[string]AnyCommand
 	onColdStart func(tx kv.Tx, at Position, nonce [16]byte)
-	log         *slog.Logger
+	// onChecksum is called once an entry that asks for one has been applied.
+	onChecksum func(at Position)
+	// halt stops the member.
+	halt     func(error)
+	activity *activity
 
 	mu      sync.Mutex // held to apply, truncate or replace
 	head    atomic.Pointer[head]
 	changed signal
+	// broken says that an entry could not be applied, and so no later one may be.
+	broken bool
 }
 
 // head is the part of the state that is kept in memory.
@@ -83,20 +87,34 @@ func (m *machine) apply(entries []*pb.Entry) []outcome {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	defer m.changed.fire()
+	m.activity.stir()
 	outcomes := make([]outcome, 0, len(entries))
 	for _, e := range entries {
-		if before := m.head.Load(); e.GetIndex() > before.applied.Index {
-			outcomes = append(outcomes, m.applyEntry(before, e))
+		if before := m.head.Load(); e.GetIndex() > before.applied.Index && !m.broken {
+			outcomes = m.applyOrHalt(outcomes, before, e)
 		}
 	}
 	return outcomes
+}
+
+// applyOrHalt stops the member if the entry makes it panic. The panic may be this
+// node's alone, and to go on without the entry would be to differ from the others unseen.
+func (m *machine) applyOrHalt(outcomes []outcome, before *head, entry *pb.Entry) (grown []outcome) {
+	defer func() {
+		if p := recover(); p != nil {
+			m.broken, grown = true, outcomes
+			m.halt(fmt.Errorf("%w, at position %d: %v\n%s", ErrCannotApply, entry.GetIndex(), p, debug.Stack()))
+		}
+	}()
+	return append(outcomes, m.applyEntry(before, entry))
 }
 
 func (m *machine) applyEntry(before *head, entry *pb.Entry) outcome {
 	after := &head{idOf(entry), before.roster}
 	o := outcome{index: entry.GetIndex()}
 	t := m.disk.begin(before.applied.Index)
-	if e, fresh := freshEnvelope(t, before.roster, entry); fresh {
+	e, fresh := freshEnvelope(t, before.roster, entry)
+	if fresh {
 		o.run, o.seq = e.run, e.seq
 		if !e.holds(t, entry.GetTerm()) {
 			o.err = ErrStale
@@ -117,6 +135,9 @@ func (m *machine) applyEntry(before *head, entry *pb.Entry) outcome {
 	kv.Store(t, []byte(appliedKey), after.applied)
 	t.commit(o.index)
 	m.head.Store(after)
+	if e.kind == requestChecksum.Kind {
+		m.onChecksum(o.index)
+	}
 	return o
 }
 
@@ -155,23 +176,11 @@ func (m *machine) changeRoster(t tx, before roster, c change, at Position) (rost
 	return after, nil
 }
 
-// runCommand turns a bug in a command into a refusal. Every member hits the same
-// bug at the same entry, so a crash would stop the whole site, at every restart.
-func (m *machine) runCommand(t tx, e envelope, at Position) (result any, err error) {
+func (m *machine) runCommand(t tx, e envelope, at Position) (any, error) {
 	command := m.commands[e.kind]
 	if command == nil {
 		panic(fmt.Sprintf("log entry %d holds the unknown command %q; upgrade this node", at, e.kind))
 	}
-	defer func() {
-		switch p := recover().(type) {
-		case nil:
-		case diskError:
-			panic(p)
-		default:
-			m.log.Error("command panicked", "kind", e.kind, "position", at, "panic", fmt.Sprint(p), "stack", string(debug.Stack()))
-			result, err = nil, rpc.Errorf(rpc.Internal, "the site hit a bug in %s; its nodes' logs have the details", e.kind)
-		}
-	}()
 	return command.run(t, at, e.body)
 }
 

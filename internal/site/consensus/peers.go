@@ -16,7 +16,7 @@ const (
 	// site, so that it sends at most one probe every probeSpacing.
 	minProbeGap  = 200 * time.Millisecond
 	probeSpacing = 10 * time.Millisecond
-	// In a site that is too large for minProbeGap, followers that are both well
+	// In a site that is idle, or too large for minProbeGap, followers that are both well
 	// probe each other calmFactor times less often, and let the leader watch for them.
 	calmFactor = 10
 	// visitorMemory is how long a node that is not a member is probed after it called.
@@ -35,10 +35,13 @@ type hello struct {
 	Excused []string
 	// Stalled says why its writes are waiting, if they are.
 	Stalled string
-	// Down are the addresses that don't answer the leader of a large site, in order.
+	// Down are the addresses that don't answer the leader, in order.
 	Down []string
 	// Leader is the address of its leader, which a newcomer may know under another.
 	Leader string
+	// Checksum is its latest, and Outvoted says that its state must be replaced.
+	Checksum checksum
+	Outvoted bool
 }
 
 // stage is how far a run has come.
@@ -60,6 +63,7 @@ type peers struct {
 	gap    atomic.Int64
 
 	lateAfter time.Duration
+	activity  *activity
 
 	mu      sync.RWMutex
 	watches map[string]*watch    // by address
@@ -75,13 +79,14 @@ type watch struct {
 	answered time.Time // when last arrived, or when the watch began
 	failed   bool      // the latest probe did
 	due      time.Time // when the probe that is outstanding, if any, is late
+	noticed  bool      // that it is late
 }
 
 func (w *watch) late() bool { return !w.due.IsZero() && time.Now().After(w.due) }
 func (w *watch) up() bool   { return w.last.Run != 0 && !w.failed && !w.late() }
 
-func newPeers(client *rpc.Client, self func() hello, lateAfter time.Duration) *peers {
-	return &peers{client: client, self: self, lateAfter: lateAfter, watches: map[string]*watch{}, visits: map[string]time.Time{}}
+func newPeers(client *rpc.Client, self func() hello, a *activity, lateAfter time.Duration) *peers {
+	return &peers{client: client, self: self, activity: a, lateAfter: lateAfter, watches: map[string]*watch{}, visits: map[string]time.Time{}}
 }
 
 // watch probes the given addresses and recent callers. Until this node is ready it also probes their leaders.
@@ -131,21 +136,50 @@ func (p *peers) probe(ctx context.Context, addr string, w *watch) {
 		cancel()
 
 		p.mu.Lock()
-		news := w.failed != (err != nil) || err == nil && w.last.differs(h)
-		if w.due, w.failed = (time.Time{}), err != nil; err == nil {
+		news := w.failed != (err != nil) || err == nil && (w.noticed || w.last.differs(h))
+		w.due, w.failed, w.noticed = time.Time{}, err != nil, w.noticed && err != nil
+		if err == nil {
 			w.last, w.answered = *h, time.Now()
 			p.heed(w)
 		}
-		pause := p.probeGap()
-		if p.large() && self.Stage.follows() && p.vouchedFor(addr, w) {
-			pause *= calmFactor
-		}
+		vouched := self.Stage.follows() && p.vouchedFor(addr, w)
 		p.mu.Unlock()
 		if news {
+			p.activity.stir()
 			p.news.fire()
 		}
-		wait.Nap(ctx, pause, w.again)
+		pause, woke := p.pause(vouched)
+		select {
+		case <-ctx.Done():
+		case <-w.again:
+		case <-woke:
+		case <-time.After(pause):
+		}
 	}
+}
+
+// pause returns the time until the next probe of a node, and what ends it early.
+func (p *peers) pause(vouched bool) (time.Duration, <-chan struct{}) {
+	switch gap := p.probeGap(); {
+	case !vouched:
+		return p.activity.pause(gap, idleBeat)
+	case p.large():
+		return gap * calmFactor, nil
+	default:
+		return p.activity.pause(gap, gap*calmFactor)
+	}
+}
+
+// newlyLate reports whether a node that was up has become late since the last call.
+func (p *peers) newlyLate() (found bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, w := range p.watches {
+		if w.late() && !w.failed && !w.noticed {
+			w.noticed, found = true, true
+		}
+	}
+	return found
 }
 
 func (p *peers) large() bool { return p.probeGap() > minProbeGap }
@@ -170,11 +204,8 @@ func (p *peers) vouchedFor(addr string, w *watch) bool {
 	return w.up() && w.last.Stage.follows() && l != nil && l.up() && l.last.Stage.Leads && !slices.Contains(l.last.Down, addr)
 }
 
-// down returns the addresses that don't answer, if the site is large.
+// down returns the addresses that don't answer.
 func (p *peers) down() (addrs []string) {
-	if !p.large() {
-		return nil
-	}
 	p.mu.RLock()
 	defer p.mu.RUnlock()
 	for addr, w := range p.watches {

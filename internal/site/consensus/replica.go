@@ -203,17 +203,19 @@ func (r *replica) updateRole() {
 }
 
 func (r *replica) keepTime() {
-	ticker := time.NewTicker(tick)
-	defer ticker.Stop()
 	for beat := 0; ; beat++ {
-		select {
-		case <-r.ctx.Done():
+		pause, woke := r.g.activity.pause(tick, idleBeat)
+		if !wait.Nap(r.ctx, pause, woke) {
 			return
-		case <-ticker.C:
 		}
 		ticks, behind := 1, false
 		if m, ok := r.g.roster().byRun(r.lead.Load()); ok && m.Run != r.id {
 			ticks = r.g.peers.ticks(m, beat)
+		} else if woke != nil {
+			ticks = heartbeatTicks
+		}
+		if r.g.peers.newlyLate() || ticks == hurry {
+			r.g.activity.stir()
 		}
 		r.do(func() {
 			for range ticks {

@@ -45,6 +45,7 @@ func (r *replica) propose(ctx context.Context, kind string, body []byte) (any, e
 	case <-ctx.Done():
 		return nil, gaveUp(ctx.Err())
 	}
+	r.g.activity.stir()
 	p := &proposal{done: make(chan outcome, 1)}
 	r.do(func() {
 		r.seq++

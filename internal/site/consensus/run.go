@@ -73,6 +73,7 @@ func (g *Group) hello() hello {
 	h := hello{
 		Peer: g.cfg.Self, Disk: g.disk.id, Run: run.id, Lineage: run.latest().Lineage,
 		Last: g.entries.lastID(), Applied: head.applied, Excused: g.excused.Load().current(),
+		Checksum: g.sums.current(), Outvoted: g.sums.outvoted.Load(),
 	}
 	if err := g.cfg.Stalled(); err != nil {
 		h.Stalled = err.Error()
@@ -94,9 +95,8 @@ func (g *Group) hello() hello {
 func (g *Group) live() {
 	defer g.peers.workers.Wait()
 	defer g.endRun()
-	ticker := time.NewTicker(tick)
-	defer ticker.Stop()
 	var announced hello
+	var differed Position
 	var complained time.Time
 	patience := enrolPatience
 	for g.ctx.Err() == nil {
@@ -105,6 +105,7 @@ func (g *Group) live() {
 		g.peers.watch(g.ctx, g.addresses(run))
 		if h := g.hello(); announced.differs(&h) {
 			announced = h
+			g.activity.stir()
 			g.peers.announce()
 		}
 
@@ -113,6 +114,9 @@ func (g *Group) live() {
 		switch {
 		case r == nil:
 			g.seekEpoch(run)
+		case r.leader() != 0 && g.compareChecksums(&differed):
+			g.sums.outvoted.Store(true)
+			g.endRun()
 		case r.leader() != 0:
 			patience, complained = enrolPatience, time.Now().Add(complainAfter-complainEvery)
 		case enrolled && g.stranded(r):
@@ -126,11 +130,16 @@ func (g *Group) live() {
 			g.cfg.Log.Warn("this node cannot serve", "reason", why)
 		}
 
+		if r == nil || r.leader() == 0 {
+			g.activity.stir()
+		}
+		pause, woke := g.activity.pause(tick, idleRest)
 		select {
 		case <-g.ctx.Done():
 		case <-role:
 		case <-news:
-		case <-ticker.C:
+		case <-woke:
+		case <-time.After(pause):
 		}
 	}
 }
@@ -201,7 +210,10 @@ func (g *Group) admit(id uint64, e epoch, prepare func()) (*replica, error) {
 	case r == nil:
 		prepare()
 		r = startReplica(g, id, e)
-		r.do(func() { r.workers.Go(func() { g.keepVoters(r) }) })
+		r.do(func() {
+			r.workers.Go(func() { g.keepVoters(r) })
+			r.workers.Go(func() { g.WhileLeader(r.ctx, g.requestChecksums) })
+		})
 		run.replica.Store(r)
 		g.role.fire()
 	}

@@ -194,6 +194,8 @@ func (r *replica) install(snapshot *pb.Snapshot) {
 	must(g.disk.db.Ingest(context.WithoutCancel(r.ctx), []string{string(snapshot.GetData())}))
 	g.entries.reset(appliedOf(reader{g.disk.db}))
 	g.state.load()
+	g.sums.outvoted.Store(false)
+	g.sums.latest.Store(nil)
 	g.state.mu.Unlock()
 	g.cfg.Log.Info("received the site's state", "position", snapshot.GetMetadata().GetIndex())
 

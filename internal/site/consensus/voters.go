@@ -8,6 +8,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
+
+	"meshvault/internal/wait"
 )
 
 const (
@@ -33,8 +35,6 @@ const (
 // keepVoters has the leader keep the wanted number of voters, on fit nodes.
 func (g *Group) keepVoters(r *replica) {
 	g.WhileLeader(r.ctx, func(ctx context.Context) {
-		ticker := time.NewTicker(tick)
-		defer ticker.Stop()
 		var absent map[uint64]bool
 		for ctx.Err() == nil {
 			absent = g.noteAbsences(ctx, absent)
@@ -48,10 +48,8 @@ func (g *Group) keepVoters(r *replica) {
 				g.cfg.Log.Info("the voters changed", "node", c.Member.Name, "votes", c.Op == opPromote)
 				continue
 			}
-			select {
-			case <-ctx.Done():
-			case <-ticker.C:
-			}
+			pause, woke := g.activity.pause(tick, idleBeat)
+			wait.Nap(ctx, pause, woke)
 		}
 	})
 }

@@ -3,10 +3,9 @@ package index
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-
-	"meshvault/internal/wait"
 )
 
 const (
@@ -39,8 +38,8 @@ func (c *compactor) due(runs int, size int64) bool {
 }
 
 // run compacts db until ctx ends. Writes stall without it.
-func (c *compactor) run(ctx context.Context, db *pebble.DB) {
-	for wait.Sleep(ctx, retryAfter) {
+func (c *compactor) run(ctx context.Context, db *pebble.DB, rest func(context.Context, time.Duration) bool) {
+	for rest(ctx, retryAfter) {
 		c.step(ctx, db)
 	}
 }

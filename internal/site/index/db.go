@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -17,6 +16,7 @@ import (
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/fields"
 	"meshvault/internal/format/pack"
+	"meshvault/internal/site/backoff"
 	"meshvault/internal/site/index/partition"
 	"meshvault/internal/site/kv"
 	"meshvault/internal/site/packtable"
@@ -47,17 +47,15 @@ func openDB(fs vfs.FS, dir string, cacheSize int64, log *slog.Logger, corrupt fu
 	byName := *pebble.DefaultComparer
 	byName.Name = "meshvault.index.1"
 	byName.Split = func(key []byte) int { return min(len(key), prefixSize) }
+	paced := backoff.Wrap(fs, func(err error) { log.Error("can't write the index; lookups go on from memory", "error", err) })
 	options := &pebble.Options{
-		FS: fs, Comparer: &byName, DisableWAL: true, CacheSize: cacheSize + memTables*memTableSize, Logger: pebbleLog{log},
+		FS: paced, Comparer: &byName, DisableWAL: true, CacheSize: cacheSize + memTables*memTableSize, Logger: pebbleLog{log},
 		FormatMajorVersion: pebble.FormatTableFormatV6, MemTableSize: memTableSize, MemTableStopWritesThreshold: memTables,
 		// Pebble counts each run twice towards its threshold. Few splits keep all of level 0's files open.
 		L0CompactionThreshold: 2 * leastRuns, L0StopWritesThreshold: 2 * mostRuns, LBaseMaxBytes: baseBytes, FlushSplitBytes: baseBytes / 8,
 		EventListener: &pebble.EventListener{
-			DataCorruption: func(info pebble.DataCorruptionInfo) { corrupt(info.Details) },
-			BackgroundError: func(err error) {
-				log.Error("can't write the index; lookups go on from memory", "error", err)
-				time.Sleep(time.Second) // Pebble retries at once, and a full disk stays full.
-			},
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { corrupt(info.Details) },
+			BackgroundError: paced.Failed,
 		},
 	}
 	options.Experimental.CompactionScheduler = onRequest{}

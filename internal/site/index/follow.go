@@ -55,6 +55,9 @@ func (x *Index) follow(ctx context.Context) {
 		pause := retryAfter
 		if shares.sets == nil {
 			pause /= 10 // The roster is about to have its first picture.
+		} else if err == nil && x.Group.Idle() {
+			x.Group.Rest(ctx, pause)
+			continue
 		}
 		wait.Nap(ctx, pause, changed)
 	}
@@ -205,7 +208,7 @@ func (x *Index) reassign(a *assignment) error {
 // housekeep does the work that lookups don't wait for.
 func (x *Index) housekeep(ctx context.Context) {
 	flushed, upTo := time.Now(), packtable.Number(0)
-	for wait.Sleep(ctx, retryAfter) {
+	for x.Group.Rest(ctx, retryAfter) {
 		err := x.fill(ctx)
 		if err == nil {
 			err = x.purge(ctx)
@@ -222,7 +225,7 @@ func (x *Index) housekeep(ctx context.Context) {
 
 // keepFilters gives each partition that the node holds a filter of the right size.
 func (x *Index) keepFilters(ctx context.Context) {
-	for more := true; more; more = wait.Sleep(ctx, retryAfter) {
+	for more := true; more; more = x.Group.Rest(ctx, retryAfter) {
 		s, _, _ := x.current()
 		var held []int
 		for p := range partition.Count {

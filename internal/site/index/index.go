@@ -204,7 +204,7 @@ func (x *Index) maintain(ctx context.Context) error {
 	var compacting sync.WaitGroup
 	defer compacting.Wait()
 	defer written()
-	compacting.Go(func() { x.compactor.run(writing, x.db) })
+	compacting.Go(func() { x.compactor.run(writing, x.db, x.Group.Rest) })
 	ctx, cancel := context.WithCancel(ctx)
 	var work sync.WaitGroup
 	defer work.Wait()
@@ -213,12 +213,13 @@ func (x *Index) maintain(ctx context.Context) error {
 	work.Go(func() { x.housekeep(ctx) })
 	work.Go(func() { x.keepFilters(ctx) })
 	for run := x.Group.Self().Run; ; {
-		select {
-		case <-ctx.Done():
+		if !x.Group.Rest(ctx, retryAfter) {
 			return ctx.Err()
+		}
+		select {
 		case err := <-x.corrupt:
 			return err
-		case <-time.After(time.Second):
+		default:
 		}
 		// Only a node that has joined anew can find itself in another history.
 		if now := x.Group.Self().Run; now != run {

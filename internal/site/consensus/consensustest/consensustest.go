@@ -36,6 +36,7 @@ type Options struct {
 	OnColdStart  func(tx kv.Tx, at consensus.Position, nonce [16]byte)
 	LogEntries   int
 	VoterAbsence time.Duration
+	CompareEvery time.Duration
 	// WrapFS, if set, stands between node i's member and its disk.
 	WrapFS func(i int, fs vfs.FS) vfs.FS
 	// Dir, if set, is a real folder that holds the members' state instead.
@@ -151,7 +152,8 @@ func (s *Site) Boot(i int) {
 		Self: consensus.Peer{Name: n.Name, Addr: n.Addr}, Founders: s.founders,
 		FS: n.FS, Dir: "consensus", Mux: n.Mux, Client: n.Client,
 		Commands: s.options.Commands, OnColdStart: s.options.OnColdStart, VoterAbsence: s.options.VoterAbsence, LogEntries: s.options.LogEntries,
-		LateAfter: patience, // A node that is killed or cut off fails its probes at once, so a late one is only short of CPU.
+		CompareEvery: s.options.CompareEvery,
+		LateAfter:    patience, // A node that is killed or cut off fails its probes at once, so a late one is only short of CPU.
 	}
 	if s.options.Dir != "" {
 		cfg.FS, cfg.Dir = vfs.Default, vfs.Default.PathJoin(s.options.Dir, n.Name)
