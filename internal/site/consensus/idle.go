@@ -54,3 +54,6 @@ func (g *Group) Rest(ctx context.Context, d time.Duration) bool {
 
 // Idle reports whether the site's state and its nodes have been as they are for some seconds.
 func (g *Group) Idle() bool { return g.activity.idle() }
+
+// Wake ends the node's idleness, for something that the log and the probes don't show.
+func (g *Group) Wake() { g.activity.stir() }

@@ -26,7 +26,6 @@ import (
 	"meshvault/internal/site/shard"
 	"meshvault/internal/site/store"
 	"meshvault/internal/site/stripe"
-	"meshvault/internal/wait"
 )
 
 const (
@@ -66,7 +65,7 @@ func (r *Repair) Run(ctx context.Context) {
 	defer scrub.Wait()
 	defer r.flight.drain()
 	scrub.Go(func() { r.scrubForever(ctx) })
-	for r.store.Group.WaitReady(ctx) == nil && (r.pass(ctx) && ctx.Err() == nil || wait.Sleep(ctx, lookEvery)) {
+	for r.store.Group.WaitReady(ctx) == nil && (r.pass(ctx) && ctx.Err() == nil || r.store.Group.Rest(ctx, lookEvery)) {
 		if time.Since(r.sampled) > time.Second {
 			r.settled, r.settling, r.sampled = r.settling, r.store.Group.Applied(), time.Now()
 			r.forgetRemoved(ctx)

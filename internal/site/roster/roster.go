@@ -68,7 +68,7 @@ func (r *Roster) View() *View { return r.view.Load() }
 func (r *Roster) Run(ctx context.Context) {
 	var polls sync.WaitGroup
 	defer polls.Wait()
-	for ok := true; ok; ok = wait.Sleep(ctx, tick) {
+	for ok := true; ok; ok = r.group.Rest(ctx, tick) {
 		r.mu.Lock()
 		r.publish()
 		for _, p := range r.peers {
@@ -156,6 +156,7 @@ func (p *peer) setUp(up bool) {
 
 // Doubt has a node polled at once, after a call to it has failed.
 func (r *Roster) Doubt(id uint64) {
+	r.group.Wake()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if p := r.peers[id]; p != nil {
