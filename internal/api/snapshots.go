@@ -1,8 +1,6 @@
 package api
 
 import (
-	"time"
-
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/record"
 	"meshvault/internal/rpc"
@@ -42,26 +40,17 @@ type SnapshotsResponse struct {
 	Next      []byte
 }
 
-// Latest is the Spec of a dataset's newest snapshot.
-const Latest = "latest"
-
-// ResolveRequest finds the one snapshot that a user means.
+// ResolveRequest finds a snapshot that the site lists by its ID.
 type ResolveRequest struct {
-	// Spec is an ID, a unique prefix of one, or Latest.
+	// Spec is an ID, or a unique prefix of one.
 	Spec string
 	// Host and Dataset narrow the choice unless they are empty.
 	Host, Dataset string
-	// Before, unless zero, limits Latest to snapshots made no later.
-	Before time.Time
 }
 
-// ResolveResponse is the snapshot, and what a user of Latest should know.
+// ResolveResponse is the snapshot.
 type ResolveResponse struct {
 	Snapshot SnapshotInfo
-	// Siblings are the dataset's other heads.
-	Siblings []record.ID
-	// NewerPending are newer snapshots that this site knows of but can't restore yet.
-	NewerPending []record.ID
 }
 
 // ReadRequest asks for up to MaxNames chunks of a snapshot. Callers keep the

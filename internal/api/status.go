@@ -22,7 +22,9 @@ type StatusRequest struct {
 type SiteStatus struct {
 	// Healthy means that there are no Problems: all the site's nodes are up and
 	// caught up, and all its data has full redundancy.
-	Healthy    bool   `json:"healthy"`
+	Healthy bool `json:"healthy"`
+	// Rebuilding means that the site started empty or was rolled back, and has yet to get everything again.
+	Rebuilding bool   `json:"rebuilding"`
 	Site       string `json:"site"`
 	AnsweredBy string `json:"answered_by"`
 	Leader     string `json:"leader"`
@@ -114,9 +116,10 @@ type StorageStatus struct {
 
 // SnapshotCounts are the totals of the site's catalog.
 type SnapshotCounts struct {
-	// Listed snapshots can be restored here. Pending ones are on their way.
+	// Listed snapshots can be restored here. Pending ones are on their way. No member has the whole of Lost ones.
 	Listed  int64 `json:"listed"`
 	Pending int64 `json:"pending"`
+	Lost    int64 `json:"lost"`
 	Trashed int64 `json:"trashed"`
 }
 

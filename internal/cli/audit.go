@@ -24,7 +24,7 @@ such as a person, a host or the start of a snapshot's ID.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			var entries []api.AuditEntry
-			err := a.atSite(func(site *client.Site) (err error) {
+			err := a.listAt(cmd.Context(), func(site *client.Site) (err error) {
 				entries, err = searchAudit(cmd.Context(), site, api.AuditRequest{Hosts: hosts}, strings.Join(args, ""), limit)
 				return err
 			})

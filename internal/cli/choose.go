@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,7 +12,6 @@ import (
 
 	"meshvault/internal/api"
 	"meshvault/internal/api/client"
-	"meshvault/internal/cli/ui"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/manifest"
 	"meshvault/internal/format/record"
@@ -67,69 +65,43 @@ func parseTime(text string, end bool) (time.Time, error) {
 	return time.Time{}, fmt.Errorf(`%q is no time; write 2027-01-31, "2027-01-31 18:00" or 2027-01-31T18:00:00Z`, text)
 }
 
-// request turns an argument into a question for a site, and the folder after its colon.
-func (c *chooser) request(arg string) (req api.ResolveRequest, folder string, err error) {
+// choose finds the snapshot that arg means, and a site that has it.
+func (c *chooser) choose(ctx context.Context, arg string) (*chosen, error) {
 	spec, folder, _ := strings.Cut(arg, ":")
-	if req, err = c.latestRequest(); err != nil {
-		return req, "", err
-	}
-	switch {
-	case spec == "":
-		err = errors.New(`name a snapshot: its ID, "latest" or a date`)
-	case !strings.Contains(spec, "-"):
-		req.Spec = strings.ToLower(spec)
-	default:
-		if req.Before, err = parseTime(spec, true); err != nil || len(spec) != len(time.DateOnly) {
-			err = fmt.Errorf(`%q is no ID or date; for a time of day, use latest with --before`, arg)
-		}
-	}
-	return req, path.Join("/", folder), err
-}
-
-// resolve asks a site for the snapshot that req means, among those with the tags and paths.
-func (c *chooser) resolve(ctx context.Context, site *client.Site, req api.ResolveRequest) (*api.ResolveResponse, error) {
-	if req.Spec == api.Latest && len(c.tags)+len(c.paths) > 0 {
-		var best *api.SnapshotInfo
-		for info, err := range c.list(ctx, site, req) {
-			if err != nil {
-				return nil, err
-			}
-			if best == nil || cmp.Or(info.Snapshot.Compare(&best.Snapshot), info.ID.Compare(best.ID)) > 0 {
-				best = &info
-			}
-		}
-		if best == nil {
-			return nil, rpc.Errorf(rpc.NotFound, "site %s lists no snapshot with those tags and paths; `meshvault snapshots` shows what it has", site.Name)
-		}
-		req.Spec = best.ID.String()
-	}
-	resp, err := site.Resolve(ctx, req)
+	spec, folder = strings.ToLower(spec), path.Join("/", folder)
+	req, err := c.latestRequest()
 	switch {
 	case err != nil:
 		return nil, err
-	case req.Spec != api.Latest && !strings.HasPrefix(resp.Snapshot.ID.String(), req.Spec):
-		return nil, fmt.Errorf("site %s answered with another snapshot, %s", site.Name, resp.Snapshot.ID.Short())
-	case !c.labelled(&resp.Snapshot.Snapshot):
-		return nil, fmt.Errorf("snapshot %s doesn't have those tags and paths", resp.Snapshot.ID.Short())
+	case spec == "":
+		return nil, errors.New(`name a snapshot: its ID, "latest" or a date`)
+	case strings.Contains(spec, "-"):
+		if req.Before, err = parseTime(spec, true); err != nil || len(spec) != len(time.DateOnly) {
+			return nil, fmt.Errorf(`%q is no ID or date; for a time of day, use latest with --before`, arg)
+		}
+	case spec != api.Latest:
+		return c.chooseByID(ctx, spec, folder, req)
 	}
-	return resp, nil
-}
-
-// choose finds the snapshot that arg means, at the first site that has one.
-func (c *chooser) choose(ctx context.Context, arg string) (*chosen, error) {
-	req, folder, err := c.request(arg)
+	info, sites, err := c.findLatest(ctx, req)
 	if err != nil {
 		return nil, err
 	}
-	var found *chosen
+	c.widen(ctx, sites[0])
+	return c.ready(*info, folder, sites), nil
+}
+
+// chooseByID finds a snapshot at the first site that lists it.
+func (c *chooser) chooseByID(ctx context.Context, prefix, folder string, among api.LatestRequest) (found *chosen, err error) {
 	err = tour{app: c.app, declined: rpc.NotFound}.run(ctx, func(sites []*client.Site) error {
 		c.widen(ctx, sites[0])
-		resp, err := c.resolve(ctx, sites[0], req)
-		if err != nil {
+		resp, err := sites[0].Resolve(ctx, api.ResolveRequest{Spec: prefix, Host: among.Host, Dataset: among.Dataset})
+		switch {
+		case err != nil:
 			return err
-		}
-		if req.Spec == api.Latest {
-			c.explainLatest(sites[0].Name, resp)
+		case !strings.HasPrefix(resp.Snapshot.ID.String(), prefix):
+			return fmt.Errorf("site %s answered with another snapshot, %s", sites[0].Name, resp.Snapshot.ID.Short())
+		case !among.Labels(&resp.Snapshot.Snapshot):
+			return fmt.Errorf("snapshot %s doesn't have those tags and paths", resp.Snapshot.ID.Short())
 		}
 		found = c.ready(resp.Snapshot, folder, sites)
 		return nil
@@ -154,24 +126,6 @@ func (a *app) ready(info api.SnapshotInfo, folder string, sites []*client.Site) 
 }
 
 func (a *app) warn(err error) { a.messages.Printf("warning: %v", err) }
-
-func (a *app) explainLatest(site string, resp *api.ResolveResponse) {
-	s := &resp.Snapshot.Snapshot
-	a.messages.Printf("latest at %s is %s: host %s, dataset %s, made at %s on %s",
-		site, resp.Snapshot.ID.Short(), s.Host, s.Dataset, s.Origin, ui.Time(s.Time))
-	for _, id := range resp.Siblings {
-		a.messages.Printf("warning: it has a sibling, %s, made while sites were apart; diff shows how they differ", id.Short())
-	}
-	for _, id := range resp.NewerPending {
-		a.messages.Printf("warning: %s is newer, but has not fully reached %s; name it by its ID to get it from another site", id.Short(), site)
-	}
-	if s.Shrunken {
-		a.messages.Printf("warning: it is far smaller than the snapshot before it")
-	}
-	if s.Rewritten {
-		a.messages.Printf("warning: nearly all of its content was suddenly rewritten, as by ransomware; an earlier snapshot may be the one that you want")
-	}
-}
 
 // lookup returns the entry at a path below s.folder. reach says what the caller
 // will read next.

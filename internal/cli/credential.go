@@ -76,7 +76,7 @@ func credentialListCommand(a *app) *cobra.Command {
 			}
 			var all []api.Credential
 			for req := (api.CredentialsRequest{Role: role, Name: name}); ; {
-				page, err := call(cmd.Context(), a, api.Credentials, &req)
+				page, err := ask(cmd.Context(), a, api.Credentials, &req)
 				if err != nil {
 					return err
 				}

@@ -27,7 +27,7 @@ const (
 // Sites that could not be reached get a second try once the others have failed.
 type tour struct {
 	*app
-	// declined is the class of refusal that another site may not share. Retired always is one.
+	// declined is the class of refusal that another site may not share. Retired and Rebuilding always are.
 	declined rpc.Code
 	// persist is how long to go on with further rounds.
 	persist time.Duration
@@ -108,7 +108,7 @@ func (t *tour) round(do func([]*client.Site) error, chosen func(visit) bool) (en
 			if site.LastServed().Sub(began) > fruitfulAfter {
 				t.since = time.Now()
 			}
-		case err != nil && (code == rpc.Retired || code == t.declined):
+		case err != nil && (code == rpc.Retired || code == rpc.Rebuilding || code == t.declined):
 			t.refusal = cmp.Or(t.refusal, err)
 		default:
 			return true, err

@@ -148,7 +148,7 @@ func (r *findRun) candidates(ctx context.Context) (list []*chosen, err error) {
 	if err != nil {
 		return nil, err
 	}
-	err = r.atSite(func(site *client.Site) error {
+	err = r.listAt(ctx, func(site *client.Site) error {
 		list = nil
 		r.widen(ctx, site)
 		for info, err := range r.list(ctx, site, req) {

@@ -41,17 +41,12 @@ func addPickFlags(cmd *cobra.Command) *picker {
 	return p
 }
 
-// change finds the snapshots and then applies a method to their IDs. What it
-// finds outlasts a change of site, so that "latest" cannot come to mean a second one.
+// change finds the snapshots and then applies a method to their IDs, at the first site that knows of them.
 func (p *picker) change(ctx context.Context, a *app, specs []string, method rpc.Method[api.IDs, rpc.Empty], done string) error {
 	var found *api.IDs
-	err := a.atSite(func(site *client.Site) (err error) {
-		if found == nil {
-			if found, err = p.identify(ctx, site, specs); err != nil {
-				return err
-			}
-		}
-		_, err = client.Call(ctx, site, method, found)
+	err := p.withIDs(ctx, a, specs, func(site *client.Site, ids *api.IDs) (err error) {
+		found = ids
+		_, err = client.Call(ctx, site, method, ids)
 		return err
 	})
 	if err != nil {
@@ -63,17 +58,27 @@ func (p *picker) change(ctx context.Context, a *app, specs []string, method rpc.
 	return a.result(found, done+".", ui.Count(len(found.IDs), "snapshot"))
 }
 
-func (p *picker) identify(ctx context.Context, site *client.Site, specs []string) (*api.IDs, error) {
-	prefixes := slices.Compact(slices.Sorted(slices.Values(specs)))
+// withIDs calls do at the first site that knows of the snapshots. It decides
+// once what "latest" means, so that a change of site cannot make that a second one.
+func (p *picker) withIDs(ctx context.Context, a *app, specs []string, do func(*client.Site, *api.IDs) error) error {
+	prefixes, sites := slices.Compact(slices.Sorted(slices.Values(specs))), tour{app: a}
 	if i := slices.Index(prefixes, api.Latest); i >= 0 {
 		if p.host == "" {
-			return nil, errors.New(`"latest" needs --host here, and means a listed snapshot: see "meshvault snapshots" and "meshvault trash" for IDs`)
+			return errors.New(`"latest" needs --host here, and means a listed snapshot: see "meshvault snapshots" and "meshvault trash" for IDs`)
 		}
-		latest, err := site.Resolve(ctx, api.ResolveRequest{Spec: api.Latest, Host: p.host, Dataset: p.dataset})
+		latest, _, err := a.findLatest(ctx, api.LatestRequest{Host: p.host, Dataset: p.dataset})
 		if err != nil {
-			return nil, err
+			return err
 		}
-		prefixes[i] = latest.Snapshot.ID.String()
+		prefixes[i], sites.declined = latest.ID.String(), rpc.NotFound
 	}
-	return client.Call(ctx, site, api.Identify, &api.IdentifyRequest{Prefixes: prefixes})
+	var found *api.IDs
+	return sites.run(ctx, func(sites []*client.Site) (err error) {
+		if found == nil {
+			if found, err = client.Call(ctx, sites[0], api.Identify, &api.IdentifyRequest{Prefixes: prefixes}); err != nil {
+				return err
+			}
+		}
+		return do(sites[0], found)
+	})
 }

@@ -57,7 +57,7 @@ func listLimitsCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use: "list", Short: "List the limits", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			limits, err := call(cmd.Context(), a, api.ListLimits, &rpc.Empty{})
+			limits, err := ask(cmd.Context(), a, api.ListLimits, &rpc.Empty{})
 			if err != nil {
 				return err
 			}

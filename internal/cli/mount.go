@@ -26,7 +26,7 @@ They are under ids/, snapshots/, hosts/, datasets/ and tags/. Only what is read 
 				return err
 			}
 			defer boundMemory()()
-			return a.atSite(func(site *client.Site) error {
+			return a.listAt(cmd.Context(), func(site *client.Site) error {
 				cfg.Dir, cfg.Source = args[0], site.Source
 				cfg.Snapshots = func(ctx context.Context) iter.Seq2[api.SnapshotInfo, error] {
 					return among.list(ctx, site, req)

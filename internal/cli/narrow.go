@@ -5,22 +5,18 @@ import (
 	"iter"
 	"path"
 	"path/filepath"
-	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"meshvault/internal/api"
 	"meshvault/internal/api/client"
-	"meshvault/internal/format/record"
 )
 
 // narrowing holds the flags that say which snapshots a command considers.
 type narrowing struct {
 	*app
 	hostName, dataset, before string
-	// A site knows nothing of these two, so the host looks through its list.
-	tags, paths []string
+	tags, paths               []string
 }
 
 func newNarrowing(a *app, cmd *cobra.Command) *narrowing {
@@ -34,9 +30,15 @@ func newNarrowing(a *app, cmd *cobra.Command) *narrowing {
 	return n
 }
 
-// latestRequest asks a site for the latest of the snapshots, tags and paths aside.
-func (n *narrowing) latestRequest() (req api.ResolveRequest, err error) {
-	req = api.ResolveRequest{Spec: api.Latest, Dataset: n.dataset}
+// latestRequest returns the flags as a request.
+func (n *narrowing) latestRequest() (req api.LatestRequest, err error) {
+	req = api.LatestRequest{Dataset: n.dataset, Tags: n.tags}
+	for _, given := range n.paths {
+		if !path.IsAbs(given) {
+			given, _ = filepath.Abs(given) // Without a working folder it matches nothing.
+		}
+		req.Paths = append(req.Paths, path.Clean(given))
+	}
 	if n.before != "" {
 		if req.Before, err = parseTime(n.before, true); err != nil {
 			return req, err
@@ -46,29 +48,13 @@ func (n *narrowing) latestRequest() (req api.ResolveRequest, err error) {
 	return req, err
 }
 
-// list yields the snapshots at a site among which req and the tags and paths choose.
-func (n *narrowing) list(ctx context.Context, site *client.Site, req api.ResolveRequest) iter.Seq2[api.SnapshotInfo, error] {
+// list yields the snapshots at a site that match req.
+func (n *narrowing) list(ctx context.Context, site *client.Site, req api.LatestRequest) iter.Seq2[api.SnapshotInfo, error] {
 	return func(yield func(api.SnapshotInfo, error) bool) {
 		for info, err := range site.Snapshots(ctx, req.Host, req.Dataset) {
-			wanted := n.labelled(&info.Snapshot) && (req.Before.IsZero() || !info.Snapshot.Time.After(req.Before))
-			if (wanted || err != nil) && !yield(info, err) {
+			if (err != nil || req.Matches(&info.Snapshot)) && !yield(info, err) {
 				return
 			}
 		}
 	}
-}
-
-// labelled reports whether s has the tags and paths, by restic's rules: an empty list of tags means none.
-func (n *narrowing) labelled(s *record.Snapshot) bool {
-	hasAll := func(list string) bool {
-		return list == "" && len(s.Tags) == 0 ||
-			!slices.ContainsFunc(strings.Split(list, ","), func(tag string) bool { return !slices.Contains(s.Tags, strings.TrimSpace(tag)) })
-	}
-	lacks := func(given string) bool {
-		if !path.IsAbs(given) {
-			given, _ = filepath.Abs(given) // Without a working folder it matches nothing.
-		}
-		return !slices.Contains(sourcePaths(s), path.Clean(given))
-	}
-	return (len(n.tags) == 0 || slices.ContainsFunc(n.tags, hasAll)) && !slices.ContainsFunc(n.paths, lacks)
 }

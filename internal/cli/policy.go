@@ -90,7 +90,7 @@ func policyListCommand(a *app) *cobra.Command {
 		Short: "List the policies",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			all, err := call(cmd.Context(), a, api.ListPolicies, nil)
+			all, err := ask(cmd.Context(), a, api.ListPolicies, nil)
 			if err != nil {
 				return err
 			}

@@ -29,7 +29,7 @@ A backup is late after 26 hours, unless "meshvault expect" says otherwise. The e
 code is 0 whenever a site answers: scripts should read "counts" from --json.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			r, err := call(cmd.Context(), a, api.Report, &req)
+			r, err := ask(cmd.Context(), a, api.Report, &req)
 			if err != nil {
 				return err
 			}
@@ -153,7 +153,7 @@ The pattern with the most letters wins. Without one, backups are late after 26 h
 					return err
 				}
 			}
-			all, err := call(cmd.Context(), a, api.Expectations, &rpc.Empty{})
+			all, err := ask(cmd.Context(), a, api.Expectations, &rpc.Empty{})
 			if err != nil {
 				return err
 			}

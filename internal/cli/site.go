@@ -27,7 +27,7 @@ func siteListCommand(a *app) *cobra.Command {
 		Short: "List the sites, and what each keeps from being freed",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			mesh, err := call(cmd.Context(), a, api.ListSites, nil)
+			mesh, err := ask(cmd.Context(), a, api.ListSites, nil)
 			if err != nil {
 				return err
 			}
@@ -162,7 +162,7 @@ site was retired, rebuilt or damaged before another had copied them.
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			var lost []api.Brief
-			if err := a.atSite(func(site *client.Site) (err error) {
+			if err := a.listAt(cmd.Context(), func(site *client.Site) (err error) {
 				lost, err = lostSnapshots(cmd, site)
 				return err
 			}); err != nil {

@@ -35,7 +35,7 @@ of its content suddenly replaced) and held.`,
 				return err
 			}
 			var list []*snapshotJSON
-			err = a.atSite(func(site *client.Site) error {
+			err = a.listAt(cmd.Context(), func(site *client.Site) error {
 				list = []*snapshotJSON{}
 				for info, err := range among.list(cmd.Context(), site, req) {
 					if err != nil {

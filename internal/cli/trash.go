@@ -34,7 +34,7 @@ func trashCommand(a *app) *cobra.Command {
 }
 
 func listTrash(ctx context.Context, a *app, filter api.SnapshotsRequest) (all []api.Trashed, err error) {
-	err = a.atSite(func(site *client.Site) error {
+	err = a.listAt(ctx, func(site *client.Site) error {
 		for all, filter.After = []api.Trashed{}, nil; ; {
 			page, err := client.Call(ctx, site, api.Trash, &filter)
 			if err != nil {

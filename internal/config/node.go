@@ -41,6 +41,8 @@ type Node struct {
 	Capacity int64
 
 	Credentials *trust.Credentials
+	// Dir is the folder from which LoadNode read it.
+	Dir string
 }
 
 // Member is a node of the same site.
@@ -127,7 +129,8 @@ func LoadNode(path string) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	credentialsPath := filepath.Join(filepath.Dir(path), credentialsFile)
+	n.Dir = filepath.Dir(path)
+	credentialsPath := filepath.Join(n.Dir, credentialsFile)
 	text, err := ReadText(credentialsPath)
 	if err != nil {
 		return nil, err

@@ -190,18 +190,23 @@ func (f *front) await(ctx context.Context, req *api.AwaitRequest) (*api.AwaitRes
 	ctx, cancel := context.WithTimeout(ctx, api.AwaitPoll)
 	defer cancel()
 	resp := &api.AwaitResponse{}
-	for version, members := uint64(0), 0; ; {
+	for version, members, replaying := uint64(0), 0, true; ; {
 		changed := f.Group.Changed()
 		f.Group.View(func(r kv.Reader, _ consensus.Position) {
-			if v := f.Catalog.Version(r); v != version {
+			if v := f.Catalog.Version(r); v != version || replaying {
 				e, _ := f.Catalog.Lookup(r, req.ID)
 				version, resp.Sites, members = v, e.Sites, len(f.Catalog.Members(r))
+				replaying = f.Catalog.Replaying(r) // The mesh may have members that the site has forgotten.
 			}
 		})
-		if req.Sites < 0 || req.Sites > members {
+		if req.Sites < 0 || req.Sites > members && !replaying {
 			return nil, rpc.Errorf(rpc.Invalid, "can't wait for %d sites: the mesh has %d", req.Sites, members)
 		}
-		if resp.Done = len(resp.Sites) >= members || req.Sites > 0 && len(resp.Sites) >= req.Sites; resp.Done {
+		resp.Done = len(resp.Sites) >= req.Sites
+		if req.Sites == 0 {
+			resp.Done = len(resp.Sites) >= members && !replaying
+		}
+		if resp.Done {
 			return resp, nil
 		}
 		select {

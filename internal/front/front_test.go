@@ -126,8 +126,8 @@ func TestAClockYearsAheadDecidesNeitherLatestNorShrunken(t *testing.T) {
 		shrunken bool
 	}{{100, false}, {20, true}, {20, true}, {90, false}} {
 		made := h.backup(string(rune('a'+i)), step.files)
-		latest := call(h, api.Resolve, &api.ResolveRequest{Spec: api.Latest, Dataset: "d"})
-		if latest.Snapshot.ID != made.ID || len(latest.Siblings) > 0 || made.Snapshot.Shrunken != step.shrunken {
+		latest := call(h, api.FindLatest, &api.LatestRequest{Dataset: "d"})
+		if latest.Listed.ID != made.ID || len(latest.Siblings) > 0 || made.Snapshot.Shrunken != step.shrunken {
 			t.Errorf("backup %d of %d files: shrunken %v, and latest is %+v", i, step.files, made.Snapshot.Shrunken, latest)
 		}
 	}

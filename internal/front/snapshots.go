@@ -1,9 +1,7 @@
 package front
 
 import (
-	"cmp"
 	"context"
-	"slices"
 
 	"meshvault/internal/api"
 	"meshvault/internal/buffer"
@@ -65,49 +63,13 @@ func (f *front) resolve(ctx context.Context, req *api.ResolveRequest) (*api.Reso
 	req.Host = host
 	resp := &api.ResolveResponse{}
 	return resp, f.Group.Read(ctx, func(r kv.Reader) error {
-		find := f.byPrefix
-		if req.Spec == api.Latest {
-			find = f.latest
-		}
-		chosen, err := find(r, req)
-		if err != nil {
-			return err
+		chosen, err := f.byPrefix(r, req)
+		if rebuild := f.Catalog.Rebuild(r); rebuild.Stage != catalog.Whole && rpc.CodeOf(err) == rpc.NotFound {
+			return rpc.Errorf(rpc.NotFound, "%w; %s", err, rebuild)
 		}
 		resp.Snapshot = f.describe(r, chosen)
-		s := chosen.Snapshot
-		for _, head := range f.Catalog.Heads(r, s.Host, s.Dataset) {
-			if chosen.Head && head.ID != chosen.ID {
-				resp.Siblings = append(resp.Siblings, head.ID)
-			}
-		}
-		for e := range f.Catalog.Dataset(r, s.Host, s.Dataset) {
-			if e.Snapshot.Order < s.Order {
-				break
-			}
-			if !e.Listed && !e.Expired && e.Snapshot.Compare(&s) >= 0 {
-				resp.NewerPending = append(resp.NewerPending, e.ID)
-			}
-		}
-		return nil
+		return err
 	})
-}
-
-// latest chooses by Order, which follows cause and effect, and never by the clock.
-func (f *front) latest(r kv.Reader, req *api.ResolveRequest) (best catalog.Entry, err error) {
-	candidates := slices.Values(append(f.Catalog.Heads(r, req.Host, req.Dataset), f.Catalog.NewestImports(r, req.Host, req.Dataset)...))
-	if !req.Before.IsZero() {
-		candidates = f.Catalog.Visible(r, req.Host, req.Dataset, nil)
-	}
-	for e := range candidates {
-		newer := !best.Listed || cmp.Or(e.Snapshot.Compare(&best.Snapshot), e.ID.Compare(best.ID)) > 0
-		if newer && (req.Before.IsZero() || !e.Snapshot.Time.After(req.Before)) {
-			best = e
-		}
-	}
-	if !best.Listed {
-		return best, rpc.Errorf(rpc.NotFound, "site %s lists no such snapshot; `meshvault snapshots` shows what it has", f.Catalog.Site)
-	}
-	return best, nil
 }
 
 func (f *front) byPrefix(r kv.Reader, req *api.ResolveRequest) (found catalog.Entry, err error) {

@@ -40,8 +40,9 @@ func (n *node) wire() error {
 	cfg, creds, log, mux := n.cfg, n.cfg.Credentials, n.log, n.mux
 
 	// The site's state, and the rules that may change it.
-	cat := catalog.New(cfg.Site, creds.SiteKey(), foundingSites(cfg))
-	cat.Pinned = pin.Holds
+	founders, added := configuredSites(cfg)
+	cat := catalog.New(cfg.Site, creds.SiteKey(), founders)
+	cat.Pinned, cat.Added = pin.Holds, added
 	rules, register := gate.Rules{Catalog: cat}, access.Register{Catalog: cat}
 	group, err := consensus.Open(consensus.Config{
 		Self: consensus.Peer{Name: cfg.Name, Addr: cfg.Addr}, Founders: foundingNodes(cfg),
@@ -86,7 +87,10 @@ func (n *node) wire() error {
 	listing := gate.New(group, chunks, rules)
 
 	// The other sites.
-	links := gossip.New(gossip.Config{Catalog: cat, Group: group, Mux: mux, Client: n.client, Creds: creds, Log: log})
+	links := gossip.New(gossip.Config{
+		Catalog: cat, Group: group, Mux: mux, Client: n.client, Creds: creds, Log: log,
+		FirstStart: func() bool { return config.ClearFirstStart(cfg.Dir) },
+	})
 	n.run(links.Run)
 	replicator := replicate.New(replicate.Config{
 		Group: group, Store: chunks, Catalog: cat, Gate: listing, Gossip: links,
@@ -120,7 +124,7 @@ func (n *node) wire() error {
 	}}
 	reporter.Serve(mux)
 	morning := report.New(report.Config{
-		Catalog: cat, Group: group, Status: reporter, Mux: mux, Credentials: creds,
+		Catalog: cat, Group: group, Gossip: links, Status: reporter, Mux: mux, Credentials: creds,
 		StoredBytes: func() uint64 { return chunks.Summary().Bytes },
 	})
 	n.run(morning.Run)
@@ -140,21 +144,22 @@ func foundingNodes(cfg *config.Node) []consensus.Peer {
 	return peers
 }
 
-// foundingSites leaves out sites that were added later: the catalog must hear of
-// those from their sponsor.
-func foundingSites(cfg *config.Node) []record.Site {
-	var sites []record.Site
+// configuredSites returns the founders of the mesh, and the other sites that were
+// added later. The catalog must hear of those from their sponsor, but a rebuild waits for them.
+func configuredSites(cfg *config.Node) (founders, added []record.Site) {
 	if !cfg.Added {
 		self := record.Site{Name: cfg.Site, Key: cfg.Credentials.SiteKey().Public().(ed25519.PublicKey)}
 		for _, m := range cfg.Nodes {
 			self.Nodes = append(self.Nodes, m.Addr)
 		}
-		sites = append(sites, self)
+		founders = append(founders, self)
 	}
 	for _, p := range cfg.Peers {
-		if !p.Added {
-			sites = append(sites, record.Site{Name: p.Name, Nodes: p.Nodes, Key: p.Key})
+		if site := (record.Site{Name: p.Name, Nodes: p.Nodes, Key: p.Key}); p.Added {
+			added = append(added, site)
+		} else {
+			founders = append(founders, site)
 		}
 	}
-	return sites
+	return founders, added
 }

@@ -20,6 +20,7 @@ const (
 	Busy        Code = "busy"        // try again shortly
 	Unavailable Code = "unavailable" // try another node; the call may have taken effect
 	Retired     Code = "retired"     // try another site
+	Rebuilding  Code = "rebuilding"  // try another site, or later
 	Internal    Code = "internal"    // anything else
 )
 
@@ -68,7 +69,7 @@ func (c Code) httpStatus() int {
 		return http.StatusForbidden
 	case NotFound:
 		return http.StatusNotFound
-	case Conflict:
+	case Conflict, Rebuilding:
 		return http.StatusConflict
 	case Retired:
 		return http.StatusGone

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"meshvault/internal/lab/mesh"
 )
 
 // sqlite runs statements on a database file, and returns what they print.
@@ -127,20 +129,26 @@ func TestADestroyedSiteIsRebuiltFromTheKit(t *testing.T) {
 	}
 }
 
-func TestASiteJoinsARunningMesh(t *testing.T) {
-	w := start(t, 2, 3)
-	w.backup(w.Sites[0], "--wait-for", "all")
-
+// addSite adds a site of three nodes, and waits until it is healthy.
+func (w *world) addSite(name string) *mesh.Site {
+	w.t.Helper()
 	added := new(*w.Sites[0])
-	added.Name, added.Nodes = "lagos", nil
+	added.Name, added.Nodes = name, nil
 	args := []string{"site", "add", added.Name, "--kit", w.Kit}
 	for i := range 3 {
-		added.Nodes = append(added.Nodes, w.newNode(added, fmt.Sprintf("lagos-%d", i+1)))
+		added.Nodes = append(added.Nodes, w.newNode(added, fmt.Sprintf("%s-%d", name, i+1)))
 		args = append(args, added.Nodes[i].Address)
 	}
 	w.run(w.Sites[0], args...)
 	w.Sites = append(w.Sites, added)
 	w.heal(added)
+	return added
+}
+
+func TestASiteJoinsARunningMesh(t *testing.T) {
+	w := start(t, 2, 3)
+	w.backup(w.Sites[0], "--wait-for", "all")
+	added := w.addSite("lagos")
 	w.backup(added, "--wait-for", "3")
 	w.backup(w.Sites[1], "--wait-for", "3")
 	w.awaitAll(w.Sites...)

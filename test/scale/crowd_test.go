@@ -187,13 +187,13 @@ func fileName(firstChunk int) string { return fmt.Sprintf("file-%09d", firstChun
 
 // verify compares every byte of the host's latest snapshot with what was backed up.
 func (c *crowd) verify(ctx context.Context, site *client.Site, host int) error {
-	found, err := site.Resolve(ctx, api.ResolveRequest{Spec: api.Latest, Host: hostName(host), Dataset: dataset})
+	found, err := site.Latest(ctx, &api.LatestRequest{Host: hostName(host), Dataset: dataset})
 	if err != nil {
 		return err
 	}
-	source := site.Source(found.Snapshot.ID)
+	source := site.Source(found.Listed.ID)
 	var names []chunk.Name
-	err = manifest.Walk(ctx, source, "/", manifest.Root(found.Snapshot.Snapshot.Root), manifest.OpenAll, func(e manifest.Event) error {
+	err = manifest.Walk(ctx, source, "/", manifest.Root(found.Listed.Snapshot.Root), manifest.OpenAll, func(e manifest.Event) error {
 		for _, extent := range e.Extents {
 			names = append(names, extent.Name)
 		}

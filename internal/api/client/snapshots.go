@@ -42,10 +42,26 @@ func (s *Site) Resolve(ctx context.Context, req api.ResolveRequest) (*api.Resolv
 	if err != nil {
 		return nil, err
 	}
-	if info := &resp.Snapshot; info.Snapshot.ID() != info.ID {
-		return nil, fmt.Errorf("site %s sent a record that doesn't match snapshot %s", s.Name, info.ID.Short())
+	return resp, s.verify(&resp.Snapshot)
+}
+
+// Latest asks the site for the newest snapshot, and checks its record as Resolve does.
+func (s *Site) Latest(ctx context.Context, req *api.LatestRequest) (*api.LatestResponse, error) {
+	resp, err := Call(ctx, s, api.FindLatest, req)
+	if err == nil && resp.Listed != nil {
+		err = s.verify(resp.Listed)
+	}
+	if err != nil {
+		return nil, err
 	}
 	return resp, nil
+}
+
+func (s *Site) verify(info *api.SnapshotInfo) error {
+	if info.Snapshot.ID() != info.ID {
+		return fmt.Errorf("site %s sent a record that doesn't match snapshot %s", s.Name, info.ID.Short())
+	}
+	return nil
 }
 
 // Await returns once the given number of sites (0 for all) list a snapshot, or

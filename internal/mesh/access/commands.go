@@ -55,6 +55,9 @@ func (reg Register) enter() consensus.Command[entering, rpc.Empty] {
 // claimName keeps a token from taking over a host. The name is taken if it has
 // ever had a credential, even a revoked one, or if it has a snapshot.
 func (reg Register) claimName(r kv.Reader, c *api.Credential) error {
+	if c.Token != "" && reg.Catalog.Replaying(r) {
+		return reg.Catalog.Rebuild(r).Refusal()
+	}
 	c.First = isEmpty(reg.Credentials(r, c.Role, c.Name, ""))
 	if c.Token != "" && (!c.First || !isEmpty(reg.Catalog.Dataset(r, c.Name, ""))) {
 		return rpc.Errorf(rpc.Denied, "there is a host called %[1]s already, and a token enrols only new ones; an administrator can run: meshvault host add %[1]s", c.Name)

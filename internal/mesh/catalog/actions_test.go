@@ -250,6 +250,7 @@ var faults = []action{
 	{15, func(w *world, s *site) { w.rollBack(s, max(0, len(s.copies)-1-w.IntN(2))) }},
 	{3, func(w *world, s *site) { w.rollBack(s, w.IntN(len(s.copies))*w.IntN(2)) }},
 	{20, onSnapshot("", func(w *world, s *site, e catalog.Entry) {
+		w.damaged[e.ID] = true
 		w.apply(s, func(tx kv.Tx) { s.Unlist(tx, e.ID) })
 	})},
 	{8, onOther(func(w *world, s, other *site) { _ = w.retire(s, other) })},

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"meshvault/internal/format/record"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/kv"
@@ -20,6 +22,26 @@ type ack struct {
 
 // has reports whether the log's site held a record when it last said so.
 func (a *ack) has(d record.Dot) bool { return a.At.Log == d.Log || a.Seen.Vector.Has(d) }
+
+// unsyncedAcks returns the acknowledgements of the logs that are not synced. Of
+// the others, which are nearly always all, it doesn't decode the vectors.
+func unsyncedAcks(r kv.Reader) (acks []ack) {
+	type outline struct {
+		_        struct{} `cbor:",toarray"`
+		Site, At cbor.RawMessage
+		Seen     struct {
+			_      struct{} `cbor:",toarray"`
+			Vector cbor.RawMessage
+			Synced bool
+		}
+	}
+	for _, v := range ackTable.key().all(r) {
+		if !kv.Decode[outline](v).Seen.Synced {
+			acks = append(acks, kv.Decode[ack](v))
+		}
+	}
+	return acks
+}
 
 func (u *update) applySeen(r *record.Record) {
 	for _, log := range sortedLogs(r.Body.Seen.Vector) {
@@ -48,10 +70,16 @@ type agreement struct {
 	*Catalog
 	sites []member // by name
 	acks  []ack
+	// present, while the site is Replaying, are the sites as its summaries have them.
+	present []member
+	lone    bool
 }
 
 func (c *Catalog) loadAgreement(r kv.Reader) *agreement {
 	a := &agreement{Catalog: c, sites: loadMembers(r)}
+	if b := loadRebuild(r); b.replaying() {
+		a.present, a.lone = heardMembers(r), b.Lone
+	}
 	for _, v := range ackTable.key().all(r) {
 		a.acks = append(a.acks, kv.Decode[ack](v))
 	}
@@ -66,9 +94,11 @@ func (u *update) agreement() *agreement {
 }
 
 // members returns the sites that no one has retired.
-func (a *agreement) members() []string {
+func (a *agreement) members() []string { return unretired(a.sites) }
+
+func unretired(sites []member) []string {
 	var names []string
-	for _, m := range a.sites {
+	for _, m := range sites {
 		if !m.Retired {
 			names = append(names, m.Site.Name)
 		}
@@ -77,8 +107,10 @@ func (a *agreement) members() []string {
 }
 
 // lacking returns the members that have not acknowledged a record.
-func (a *agreement) lacking(d record.Dot) []string {
-	return slices.DeleteFunc(a.members(), func(site string) bool {
+func (a *agreement) lacking(d record.Dot) []string { return a.lackingAmong(a.members(), d) }
+
+func (a *agreement) lackingAmong(sites []string, d record.Dot) []string {
+	return slices.DeleteFunc(sites, func(site string) bool {
 		heard := false
 		for _, ack := range a.acks {
 			if ack.Site == site {
@@ -92,9 +124,12 @@ func (a *agreement) lacking(d record.Dot) []string {
 }
 
 // unaware returns the members that have not acknowledged a site's log, other
-// than that site and those about to be retired.
+// than that site and those about to be retired. Half a history may lack a member,
+// or call it retired, so those that the summaries name count too.
 func (a *agreement) unaware(site string, log record.Log, retiring []string) []string {
-	return slices.DeleteFunc(a.lacking(record.Dot{Log: log, Seq: 1}), func(other string) bool {
+	members := slices.Concat(a.members(), unretired(a.present))
+	slices.Sort(members)
+	return slices.DeleteFunc(a.lackingAmong(slices.Compact(members), record.Dot{Log: log, Seq: 1}), func(other string) bool {
 		return other == site || slices.Contains(retiring, other)
 	})
 }
@@ -103,7 +138,7 @@ func (a *agreement) unaware(site string, log record.Log, retiring []string) []st
 // order, so with a member's acknowledgement comes all that the member held of
 // the site's older logs.
 func (a *agreement) admits(site string, log record.Log, retiring []string) bool {
-	return len(a.sites) > 0 && len(a.unaware(site, log, retiring)) == 0
+	return len(a.sites) > 0 && !a.lone && len(a.unaware(site, log, retiring)) == 0
 }
 
 // waitingFor returns the sites that keep a life from being freed, perhaps more than once.
@@ -147,7 +182,7 @@ func (u *update) mayPromise(retiring []string) error {
 	if u.Synced || !u.obeys(ruleSyncFirst) || a.admits(u.Site, u.Log, retiring) {
 		return nil
 	}
-	if len(a.sites) == 0 {
+	if len(a.sites) == 0 || a.lone {
 		return rpc.Errorf(rpc.Unavailable, "site %s is still starting", u.Site)
 	}
 	return rpc.Errorf(rpc.Conflict, "site %s has not heard from %s since it last started, so it may be out of date: "+

@@ -29,6 +29,10 @@ type Catalog struct {
 	// pins nothing.
 	Pinned func(r kv.Reader, id record.ID) bool
 
+	// Added are the sites that this node's configuration names, other than the founders.
+	// Set it before first use. Like configured, no method that writes may read it.
+	Added []record.Site
+
 	key ed25519.PrivateKey
 	// configured are the founders that this node's configuration names. Nodes of one
 	// site may differ in it, so no method that writes may read it.
@@ -149,9 +153,11 @@ func (c *Catalog) begin(tx kv.Tx) *update {
 // finish appends the records that the change has made necessary, and stores the counters.
 func (u *update) finish() {
 	u.restateListings()
+	u.noteReplay()
 	if !u.Synced && u.agreement().admits(u.Site, u.Log, nil) {
 		u.Synced, u.acknowledge = true, true
 	}
+	u.noteSync()
 	if u.acknowledge {
 		u.appendSeen()
 	}

@@ -39,13 +39,15 @@ func sortedLogs(v record.Vector) []record.Log { return slices.Sorted(maps.Keys(v
 // Untidy reports whether Tidy has work to do.
 func (c *Catalog) Untidy(r kv.Reader) bool {
 	s := loadState(r)
-	return s.Reap != nil || s.History.Writing != nil || c.mayTrim(r, &s) || c.wantsCheckpoint(r, &s)
+	return s.Reap != nil || s.History.Writing != nil || c.mayTrim(r, &s) || c.wantsCheckpoint(r, &s) || c.fetched(r)
 }
 
 // Tidy does one bounded step of the catalog's background work: freeing
-// snapshots, writing a checkpoint, or dropping the records that it replaces.
+// snapshots, writing a checkpoint, dropping the records that it replaces, or
+// ending a rebuild.
 func (c *Catalog) Tidy(tx kv.Tx) {
 	u := c.begin(tx)
+	u.endRebuild()
 	switch {
 	case u.Reap != nil:
 		u.reap()
@@ -215,7 +217,11 @@ func (u *update) matters(r *record.Record) bool {
 		last, _ := kv.Load[ack](u.tx, ackTable.key().log(r.At.Log))
 		return last.At == r.At
 	case b.Setting != nil:
-		current, _ := kv.Load[storedSetting](u.tx, settingKey(b.Setting.Topic, b.Setting.Key))
+		k := settingKey(b.Setting.Topic, b.Setting.Key)
+		current, aside := kv.Load[storedSetting](u.tx, recordedTable.rekey(k))
+		if !aside {
+			current, _ = kv.Load[storedSetting](u.tx, k)
+		}
 		return current.Stamp.At == r.At
 	case b.Event != nil:
 		_, kept := u.tx.Get(eventKey(r))

@@ -201,7 +201,7 @@ func (c *Catalog) Sift(r kv.Reader, steps []Step) Sifted {
 		if sifted.Authors[rec.Site] = sifted.Authors[rec.Site] || fresh; fresh {
 			have[rec.At.Log] = rec.At.Seq
 			if sifted.Verified == len(sifted.Ready) {
-				if author, known := loadMember(r, rec.Site); known && step.Record.SignedBy(author.Site.Key) {
+				if author, known := loadAuthor(r, rec.Site); known && step.Record.SignedBy(author.Site.Key) {
 					sifted.Verified++
 				}
 			}
@@ -244,7 +244,7 @@ func (u *update) receive(signed record.Signed, verified bool) error {
 	if r.At.Seq <= head.Seq {
 		return nil
 	}
-	author, known := loadMember(u.tx, r.Site)
+	author, known := loadAuthor(u.tx, r.Site)
 	switch {
 	case !known:
 		return fmt.Errorf("site %q is not in the mesh: add it with `meshvault site add`", r.Site)

@@ -40,6 +40,14 @@ func Freeing(key []byte) (record.ID, bool) {
 	return lastID(key), true
 }
 
+// Claim returns the record in which a site last said whether it lists a snapshot.
+func Claim(r kv.Reader, site string, id record.ID) record.Dot {
+	if s := load(r, id); s != nil {
+		return s.claim(site).Stamp.At
+	}
+	return record.Dot{}
+}
+
 // Owner returns the snapshot that a life belongs to.
 func Owner(r kv.Reader, life record.Dot) record.ID { return loadLife(r, life).id }
 

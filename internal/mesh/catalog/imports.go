@@ -2,7 +2,7 @@ package catalog
 
 import (
 	"bytes"
-	"slices"
+	"iter"
 	"time"
 
 	"meshvault/internal/format/record"
@@ -33,28 +33,18 @@ func keptAfterImport(r kv.Reader, s *stored) []record.ID {
 	return nil
 }
 
-// NewestImports returns the visible imported snapshot with the latest date, of each dataset
-// that has one. With Heads, they are the candidates for "latest". An empty host or dataset matches all.
-func (c *Catalog) NewestImports(r kv.Reader, host, dataset string) (newest []Entry) {
-	names := slices.Values([]DatasetName{{host, dataset}})
-	if host == "" || dataset == "" {
-		names = c.Datasets(r, DatasetName{Host: host})
-	}
-	view := c.viewer(r)
-	for name := range names {
-		if host != "" && name.Host != host {
-			break
-		}
-		if dataset != "" && name.Dataset != dataset {
-			continue
-		}
-		imports := datasetIndex.key().name(name.Host).name(name.Dataset).number(0)
-		for k, visible := range r.ScanBack(imports, kv.PrefixEnd(imports)) {
-			if visible[0] == 1 {
-				newest = append(newest, view.entry(load(r, lastID(k))))
-				break
-			}
+// Imports yields a dataset's imported snapshots in any state, newest first.
+func (c *Catalog) Imports(r kv.Reader, name DatasetName) iter.Seq[Entry] {
+	imports := datasetIndex.key().name(name.Host).name(name.Dataset).number(0)
+	return c.entries(r, r.ScanBack(imports, kv.PrefixEnd(imports)), selection{}.pick)
+}
+
+// NewestImport returns a dataset's newest visible imported snapshot.
+func (c *Catalog) NewestImport(r kv.Reader, name DatasetName) (Entry, bool) {
+	for e := range c.Imports(r, name) {
+		if e.Visible() {
+			return e, true
 		}
 	}
-	return newest
+	return Entry{}, false
 }

@@ -31,6 +31,9 @@ func (c *Catalog) Commit(tx kv.Tx, snapshot record.Snapshot) (record.ID, error) 
 	if u.Log == 0 {
 		return record.ID{}, rpc.Errorf(rpc.Unavailable, "site %s has not formed yet", c.Site)
 	}
+	if b := loadRebuild(tx); b != nil {
+		u.Clock = max(u.Clock, b.LeastOrder)
+	}
 	snapshot.Origin, snapshot.Order = c.Site, u.Clock+1
 	if snapshot.Imported {
 		snapshot.Order, snapshot.Parents = 0, nil

@@ -66,7 +66,7 @@ func (c *Catalog) MemberNames(r kv.Reader) (names []string) {
 // Retired returns the set of retired sites, which may include this one.
 func (c *Catalog) Retired(r kv.Reader) map[string]bool {
 	retired := map[string]bool{}
-	for _, m := range loadMembers(r) {
+	for _, m := range c.presentMembers(r) {
 		if m.Retired {
 			retired[m.Site.Name] = true
 		}
@@ -88,8 +88,8 @@ const NodesTopic = "nodes"
 
 // Sites returns every site that is or was in the mesh, by name.
 func (c *Catalog) Sites(r kv.Reader) []Member {
-	stored := loadMembers(r)
-	for _, site := range c.configured {
+	stored := c.presentMembers(r)
+	for _, site := range slices.Concat(c.configured, c.Added) {
 		if i := slices.IndexFunc(stored, func(m member) bool { return m.Site.Name == site.Name }); i >= 0 {
 			stored[i].Site.Nodes = site.Nodes
 		} else if !introduced(r) {
@@ -225,9 +225,13 @@ func (u *update) mayRevive(s *stored) bool {
 // Retire says that sites are gone for good. They stop holding back expiry once
 // every remaining site has acknowledged it.
 func (c *Catalog) Retire(tx kv.Tx, names ...string) error {
-	var retiring []string
+	var retiring, unrecorded []string
 	for _, name := range names {
-		switch m, known := loadMember(tx, name); {
+		m, known := loadMember(tx, name)
+		_, heard := loadAuthor(tx, name)
+		switch {
+		case !known && heard && name != c.Site && c.Replaying(tx): // The rebuild waits for it, and no record names it yet.
+			unrecorded = append(unrecorded, name)
 		case !known:
 			return rpc.Errorf(rpc.NotFound, "the mesh has no site %q: see `meshvault site list`", name)
 		case name == c.Site:
@@ -236,14 +240,20 @@ func (c *Catalog) Retire(tx kv.Tx, names ...string) error {
 			retiring = append(retiring, name)
 		}
 	}
-	if len(retiring) == 0 {
+	if len(retiring)+len(unrecorded) == 0 {
 		return nil
 	}
 	u := c.begin(tx)
-	if err := u.mayPromise(retiring); err != nil {
+	if err := u.mayPromise(slices.Concat(retiring, unrecorded)); err != nil {
 		return err
 	}
-	u.append(record.Body{Retire: retiring})
+	for _, name := range unrecorded {
+		tx.Delete(heardSiteTable.key().name(name))
+		u.reconsider()
+	}
+	if len(retiring) > 0 {
+		u.append(record.Body{Retire: retiring})
+	}
 	u.finish()
 	return nil
 }

@@ -18,7 +18,9 @@ type oracle struct {
 	parents    map[record.ID][]record.ID
 	// expired and unheld have the snapshots of which any site ever confirmed that.
 	expired, unheld map[record.ID]bool
-	needs           []*need
+	// damaged has the snapshots that any site has ever unlisted.
+	damaged map[record.ID]bool
+	needs   []*need
 	// released holds what each site has ever released, even if it has forgotten.
 	released map[siteAndID]bool
 	// forgot holds the pairs whose first was rolled back to before the second was a member.
@@ -55,7 +57,7 @@ func newOracle() oracle {
 	return oracle{
 		parents: map[record.ID][]record.ID{}, expired: map[record.ID]bool{}, unheld: map[record.ID]bool{},
 		released: map[siteAndID]bool{}, forgot: map[[2]string]bool{}, stray: map[string]bool{},
-		retirements: map[string][]record.Dot{},
+		retirements: map[string][]record.Dot{}, damaged: map[record.ID]bool{},
 	}
 }
 
@@ -151,6 +153,24 @@ func (w *world) judgeFree(s *site, id record.ID) {
 	}
 }
 
+// judgeRebuilt demands that a site which has just ceased to rebuild lists every
+// snapshot that a member has listed ever since before the rebuild began.
+func (w *world) judgeRebuilt(s *site) {
+	w.reached["rebuilt"]++
+	for _, other := range w.sites {
+		if !s.counts(other.Site) {
+			continue
+		}
+		for id, stamp := range s.owed[other] {
+			here, known := s.Lookup(s.disk, id)
+			there, _ := other.Lookup(other.disk, id)
+			if unchanged := catalog.Claim(other.disk, other.Site, id) == stamp; unchanged && there.Listed && !w.expired[id] && !here.Listed && !w.damaged[id] {
+				w.violate("%s calls itself rebuilt without %s (known: %v), which %s has", s.Site, id.Short(), known, other.Site)
+			}
+		}
+	}
+}
+
 // judgeRelease demands that a site which lets go of its copy of a snapshot that
 // a policy expired can still restore a descendant.
 func (w *world) judgeRelease(s *site, id record.ID) {
@@ -206,6 +226,9 @@ func (w *world) judgeAgreement() {
 	for _, s := range w.sites {
 		if err := s.Audit(s.disk); err != nil {
 			w.violate("at %s: %v", s.Site, err)
+		}
+		if rebuild := s.Rebuild(s.disk); rebuild.Stage != catalog.Whole {
+			w.violate("at rest, %s", rebuild)
 		}
 		if shown := w.shown(s); shown != first {
 			w.violate("%s shows\n%sbut %s shows\n%s", w.sites[0].Site, first, s.Site, shown)

@@ -47,36 +47,57 @@ func (e *Entry) Lost() bool { return !e.Expired && len(e.Sites) == 0 }
 // Cursor returns the position from which Visible continues after this entry.
 func (e *Entry) Cursor() []byte { return place(datasetIndex, &e.Snapshot, e.ID)[2:] }
 
-// viewer makes entries, reading the membership once.
+// viewer makes entries, reading the membership and the acknowledgements once.
 type viewer struct {
-	site    string
-	r       kv.Reader
+	*Catalog
+	r kv.Reader
+	// retired is nil until it and unsynced have been read.
 	retired map[string]bool
+	// unsynced are the acknowledgements of the logs that may have been opened on old or empty disks.
+	unsynced []ack
 }
 
-func (c *Catalog) viewer(r kv.Reader) *viewer {
-	return &viewer{site: c.Site, r: r, retired: map[string]bool{}}
+func (c *Catalog) viewer(r kv.Reader) *viewer { return &viewer{Catalog: c, r: r} }
+
+// doubts reports whether a site has opened a log that had not seen its claim. It
+// has then lost the record, and so the chunks. A log corrects each old claim
+// before it acknowledges it.
+func (v *viewer) doubts(c claim) bool {
+	return slices.ContainsFunc(v.unsynced, func(a ack) bool { return a.Site == c.Site && !a.has(c.Stamp.At) })
+}
+
+// holders returns the Sites and the Holders of a snapshot.
+func (v *viewer) holders(s *stored) (sites, holders []string) {
+	var doubted []string
+	for _, c := range s.Claims {
+		if c.Listed && c.Site != v.Site && v.retired == nil {
+			v.retired, v.unsynced = v.Retired(v.r), unsyncedAcks(v.r)
+		}
+		switch {
+		case !c.Listed:
+		case c.Site == v.Site:
+			sites, holders = append(sites, c.Site), append(holders, c.Site)
+		case v.doubts(c):
+			doubted = append(doubted, c.Site)
+		case v.retired[c.Site]:
+			holders = append(holders, c.Site)
+		default:
+			sites, holders = append(sites, c.Site), append(holders, c.Site)
+		}
+	}
+	if len(holders) == 0 {
+		holders = doubted // Of two logs that are both unsynced, the older one casts doubt too.
+	}
+	return sites, holders
 }
 
 func (v *viewer) entry(s *stored) Entry {
 	e := Entry{
-		ID: s.id, Snapshot: s.snapshot, Listed: s.Listed, Expired: s.expired(), Released: s.releasedBy(v.site),
+		ID: s.id, Snapshot: s.snapshot, Listed: s.Listed, Expired: s.expired(), Released: s.releasedBy(v.Site),
 		Held: s.held(), Head: s.head(), Seq: s.PendingSeq, Ancestors: s.Up,
 		Arrived: duration(s.Arrived), Undeleted: duration(s.Undeleted),
 	}
-	for _, c := range s.Claims {
-		if !c.Listed {
-			continue
-		}
-		retired, known := v.retired[c.Site]
-		if !known {
-			m, _ := loadMember(v.r, c.Site)
-			retired, v.retired[c.Site] = m.Retired, m.Retired
-		}
-		if e.Holders = append(e.Holders, c.Site); !retired || c.Site == v.site {
-			e.Sites = append(e.Sites, c.Site)
-		}
-	}
+	e.Sites, e.Holders = v.holders(s)
 	return e
 }
 
@@ -244,8 +265,12 @@ func (c *Catalog) Visible(r kv.Reader, host, dataset string, cursor []byte) iter
 }
 
 // Pending yields the snapshots that are unexpired but not listed here, and
-// became so after the one with Seq afterSeq, in that order.
+// became so after the one with Seq afterSeq, in that order. Half way through
+// a replay it yields none, since any of them may have been forgotten since.
 func (c *Catalog) Pending(r kv.Reader, afterSeq uint64) iter.Seq[Entry] {
+	if c.halfway(r) {
+		return func(func(Entry) bool) {}
+	}
 	return c.entries(r, pendingIndex.key().allAfter(r, pendingIndex.key().number(afterSeq)), idInValue)
 }
 

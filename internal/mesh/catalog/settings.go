@@ -56,9 +56,15 @@ func (c *Catalog) Set(tx kv.Tx, topic, name string, value []byte) error {
 
 func (u *update) applySetting(r *record.Record) {
 	s := r.Body.Setting
-	old, _ := kv.Load[storedSetting](u.tx, settingKey(s.Topic, s.Key))
-	if checkValue(s.Topic, s.Key, s.Value) == nil && stampOf(r).beats(old.Stamp) {
-		kv.Store(u.tx, settingKey(s.Topic, s.Key), &storedSetting{Setting{s.Key, s.Value, r.Site}, stampOf(r)})
+	if checkValue(s.Topic, s.Key, s.Value) != nil {
+		return
+	}
+	assigned, k := &storedSetting{Setting{s.Key, s.Value, r.Site}, stampOf(r)}, settingKey(s.Topic, s.Key)
+	if old, _ := kv.Load[storedSetting](u.tx, k); assigned.Stamp.beats(old.Stamp) {
+		kv.Store(u.tx, k, assigned)
+	}
+	if old, aside := kv.Load[storedSetting](u.tx, recordedTable.rekey(k)); aside && assigned.Stamp.beats(old.Stamp) {
+		kv.Store(u.tx, recordedTable.rekey(k), assigned)
 	}
 }
 

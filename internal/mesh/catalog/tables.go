@@ -14,12 +14,14 @@ import (
 type table byte
 
 const (
-	stateRow table = '0' //                           -> state
+	stateRow   table = '0' //                           -> state
+	rebuildRow table = '1' //                         -> rebuild, while there is one
 
-	logTable    table = 'v' // log                    -> logHead
-	recordTable table = 'j' // dot                    -> arrival count, signed record
-	ackTable    table = 'a' // log                    -> ack, for logs that are not closed
-	siteTable   table = 'm' // site                   -> member
+	logTable       table = 'v' // log                    -> logHead
+	recordTable    table = 'j' // dot                    -> arrival count, signed record
+	ackTable       table = 'a' // log                    -> ack, for logs that are not closed
+	siteTable      table = 'm' // site                   -> member
+	heardSiteTable table = 'x' // site                -> member, from a summary or the configuration
 
 	snapshotTable table = 's' // ID                   -> stored
 	datasetIndex  table = 'd' // host dataset order ID -> 1 if visible, else 0
@@ -32,15 +34,19 @@ const (
 	displaceIndex table = 'u' // successor, ID
 	goneTable     table = 't' // dot, from then until a checkpoint says so
 
-	settingTable table = 'o' // topic key             -> Setting
-	eventTable   table = 'e' // topic clock log       -> Event
-	topicTable   table = 'n' // topic                 -> topic
+	settingTable  table = 'o' // topic key             -> Setting
+	recordedTable table = 'q' // topic key             -> Setting, by the records, where a summary has overridden it
+	eventTable    table = 'e' // topic clock log       -> Event
+	topicTable    table = 'n' // topic                 -> topic
 )
 
 // key builds a key of the table, part by part.
 type key []byte
 
 func (t table) key() key { return append(make(key, 0, 96), 'c', byte(t)) }
+
+// rekey returns the key of this table that has the same parts as another table's.
+func (t table) rekey(k []byte) key { return append(t.key(), k[2:]...) }
 
 func (k key) number(n uint64) key    { return binary.BigEndian.AppendUint64(k, n) }
 func (k key) log(log record.Log) key { return k.number(uint64(log)) }

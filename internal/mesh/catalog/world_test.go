@@ -43,6 +43,10 @@ type site struct {
 	// copies are earlier states of disk, oldest first, starting with an empty one.
 	copies []*kv.Memory
 	links  map[*site]*gossip.Link
+	// briefed holds each peer's log when summaries were last exchanged.
+	briefed map[*site]record.Log
+	// owed holds what each site listed, and by which record, when this one last started empty.
+	owed map[*site]map[record.ID]record.Dot
 	// backup is the one backup in progress, which pins its base.
 	backup *backup
 }
@@ -108,14 +112,23 @@ func (w *world) coldStart(s *site) {
 	binary.BigEndian.PutUint64(nonce[:], w.Uint64())
 	s.backup = nil
 	w.newLeader(s)
+	if s.Founders(s.disk) != nil {
+		s.owed = map[*site]map[record.ID]record.Dot{}
+		for _, other := range w.sites {
+			s.owed[other] = map[record.ID]record.Dot{}
+			for e := range other.Visible(other.disk, "", "", nil) {
+				s.owed[other][e.ID] = catalog.Claim(other.disk, other.Site, e.ID)
+			}
+		}
+	}
 	w.apply(s, func(tx kv.Tx) {
 		s.OpenLog(tx, nonce)
-		s.Introduce(tx, s.Founders(tx))
+		s.Start(tx, catalog.Beginning{Founders: s.Founders(tx)})
 	})
 }
 
 func (w *world) newLeader(s *site) {
-	s.links = map[*site]*gossip.Link{}
+	s.links, s.briefed = map[*site]*gossip.Link{}, map[*site]record.Log{}
 	for _, m := range w.messages {
 		if m.from == s {
 			m.link = nil
@@ -130,6 +143,10 @@ func (w *world) newLeader(s *site) {
 func (w *world) rollBack(s *site, to int) {
 	w.note(s, "roll back", to)
 	knew := s.Sites(s.disk)
+	s.owed = nil
+	for _, other := range w.sites {
+		delete(other.owed, s)
+	}
 	s.disk, s.copies = s.copies[to].Clone(), s.copies[:to+1]
 	for _, m := range knew {
 		if !m.Retired && !s.counts(m.Name) {
@@ -157,6 +174,10 @@ func (t *watched) Delete(key []byte) {
 func (w *world) apply(s *site, change func(kv.Tx)) {
 	tx := &watched{Tx: s.disk}
 	change(tx)
+	if s.owed != nil && s.Rebuild(s.disk).Stage == catalog.Whole {
+		w.judgeRebuilt(s)
+		s.owed = nil
+	}
 	for _, id := range tx.freed {
 		w.note(s, "free", id.Short())
 		w.judgeFree(s, id)
@@ -171,6 +192,11 @@ func (w *world) send(from, to *site) bool {
 	if from.links[to] == nil {
 		from.links[to] = gossip.NewLink(from.Catalog)
 	}
+	if log := to.Cursor(to.disk).Log; from.briefed[to] != log || w.IntN(8) == 0 {
+		from.briefed[to] = log
+		w.brief(to, from)
+		w.brief(from, to)
+	}
 	x, _ := from.links[to].Next(from.disk, w.now)
 	if x != nil {
 		for _, step := range x.Request.Batch.Steps {
@@ -179,6 +205,17 @@ func (w *world) send(from, to *site) bool {
 		w.messages = append(w.messages, &message{from: from, to: to, link: from.links[to], exchange: x})
 	}
 	return x != nil
+}
+
+// brief has one site answer another's inquiry, as they do before they exchange records.
+func (w *world) brief(from, to *site) {
+	for q := new(to.Inquiry(to.disk)); q != nil; {
+		summary := from.Summarize(from.disk, *q)
+		if summary != nil {
+			w.apply(to, func(tx kv.Tx) { to.Learn(tx, summary) })
+		}
+		q = q.Continue(summary)
+	}
 }
 
 // deliver moves a message one stage on. A request that is blocked waits if patient.
@@ -211,6 +248,9 @@ func (w *world) deliver(m *message, patient bool) {
 func (w *world) receive(s *site, intake *gossip.Intake) (problem string) {
 	if batch := intake.Next(s.disk); batch != nil {
 		w.apply(s, func(tx kv.Tx) {
+			if intake.Forgotten != nil {
+				s.Learn(tx, intake.Forgotten)
+			}
 			if err := s.Receive(tx, *batch); err != nil {
 				problem = err.Error()
 			}

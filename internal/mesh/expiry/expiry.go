@@ -7,7 +7,6 @@ package expiry
 import (
 	"cmp"
 	"log/slog"
-	"sync"
 	"time"
 
 	"meshvault/internal/api"
@@ -33,14 +32,10 @@ type Config struct {
 
 // Expiry is one node's part.
 type Expiry struct {
-	config   Config
-	commands commands
-	// counted is the last result of Holdbacks.
-	counted struct {
-		sync.Mutex
-		held  []api.Holdback
-		until time.Time
-	}
+	config    Config
+	commands  commands
+	holdbacks recount[[]api.Holdback]
+	lostCount recount[int64]
 }
 
 // New serves operators on config.Mux. Run does the leader's work.

@@ -1,9 +1,7 @@
 package expiry
 
 import (
-	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -115,7 +113,11 @@ func (e *Expiry) ReleaseNow(ctx context.Context) ([]api.Holdback, error) {
 	// The moment begins once the backlog is done. What expires later must not prolong it, or steady expiry would never let it end.
 	for deadline, backlog := (time.Time{}), true; ; {
 		changed := e.config.Group.Changed()
-		busy, err := e.releaseDue(ctx)
+		var busy bool
+		err := e.config.Group.Decide(ctx, func(ctx context.Context) (err error) {
+			busy, err = e.releaseDue(ctx)
+			return err
+		})
 		if backlog {
 			deadline, backlog = time.Now().Add(settleTime), busy
 		}
@@ -161,27 +163,4 @@ func (e *Expiry) expects(sites []string) (expected bool) {
 		}
 	})
 	return expected
-}
-
-// Holdbacks returns which sites keep how much from being freed, by site. This
-// site is among them while its own period runs. Counting reads the whole trash,
-// so the count of a large one is reused for a while.
-func (e *Expiry) Holdbacks(r kv.Reader) []api.Holdback {
-	e.counted.Lock()
-	defer e.counted.Unlock()
-	if began := time.Now(); began.After(e.counted.until) || e.config.Catalog.Counts(r).Trashed < page {
-		e.counted.held = e.countHoldbacks(r)
-		e.counted.until = time.Now().Add(30 * time.Since(began))
-	}
-	return slices.Clone(e.counted.held)
-}
-
-func (e *Expiry) countHoldbacks(r kv.Reader) []api.Holdback {
-	held := map[string]api.Holdback{}
-	for t := range e.config.Catalog.Trash(r, e.config.Trash, nil) {
-		for _, site := range t.WaitingFor {
-			held[site] = api.Holdback{Site: site, Snapshots: held[site].Snapshots + 1, Bytes: held[site].Bytes + t.Snapshot.Bytes}
-		}
-	}
-	return slices.SortedFunc(maps.Values(held), func(a, b api.Holdback) int { return cmp.Compare(a.Site, b.Site) })
 }

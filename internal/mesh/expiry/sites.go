@@ -60,25 +60,39 @@ func (e *Expiry) members(ctx context.Context) (names []string, err error) {
 }
 
 func (e *Expiry) addSite(ctx context.Context, site *record.Site) (*rpc.Empty, error) {
+	if err := e.config.Gossip.AwaitCatalog(ctx); err != nil {
+		return nil, err
+	}
 	e.awaitSync(ctx, 0)
-	return e.commands.join.Propose(ctx, e.config.Group, site)
+	return nil, e.config.Group.Decide(ctx, func(ctx context.Context) error {
+		_, err := e.commands.join.Propose(ctx, e.config.Group, site)
+		return err
+	})
 }
 
 func (e *Expiry) retireSites(ctx context.Context, req *api.RetireRequest) (*rpc.Empty, error) {
+	return nil, e.config.Group.Decide(ctx, func(ctx context.Context) error { return e.retire(ctx, req) })
+}
+
+func (e *Expiry) retire(ctx context.Context, req *api.RetireRequest) error {
 	members, err := e.members(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	members = slices.DeleteFunc(members, func(name string) bool { return !slices.Contains(req.Sites, name) })
 	if alive := e.reach(ctx, members); len(alive) > 0 && !req.Force {
-		return nil, rpc.Errorf(rpc.Conflict, "%s still answers, so it is not gone: "+
+		return rpc.Errorf(rpc.Conflict, "%s still answers, so it is not gone: "+
 			"let the other sites copy its snapshots and stop it, or add --force", strings.Join(alive, ", "))
 	}
 	e.awaitSync(ctx, len(members))
-	return e.commands.retire.Propose(ctx, e.config.Group, &req.Sites)
+	_, err = e.commands.retire.Propose(ctx, e.config.Group, &req.Sites)
+	return err
 }
 
 func (e *Expiry) lost(ctx context.Context, req *api.LostRequest) (*api.LostResponse, error) {
+	if err := e.config.Gossip.AwaitCatalog(ctx); err != nil {
+		return nil, err
+	}
 	resp := &api.LostResponse{}
 	return resp, e.config.Group.Read(ctx, func(r kv.Reader) error {
 		for entry := range e.config.Catalog.Pending(r, req.After) {

@@ -37,6 +37,9 @@ func (e *Expiry) proposer(command consensus.Command[api.IDs, rpc.Empty], needsSy
 		if err := checkCount(len(req.IDs)); err != nil {
 			return nil, err
 		}
+		if err := e.config.Gossip.AwaitCatalog(ctx); err != nil {
+			return nil, err
+		}
 		if needsSync {
 			e.awaitSync(ctx, 0)
 		}
@@ -66,6 +69,9 @@ func (e *Expiry) awaitSync(ctx context.Context, except int) {
 
 func (e *Expiry) identify(ctx context.Context, req *api.IdentifyRequest) (*api.IDs, error) {
 	if err := checkCount(len(req.Prefixes)); err != nil {
+		return nil, err
+	}
+	if err := e.config.Gossip.AwaitCatalog(ctx); err != nil {
 		return nil, err
 	}
 	found := &api.IDs{IDs: make([]record.ID, len(req.Prefixes))}
@@ -99,6 +105,9 @@ func (e *Expiry) identifyOne(r kv.Reader, prefix string) (record.ID, error) {
 }
 
 func (e *Expiry) trash(ctx context.Context, req *api.SnapshotsRequest) (*api.TrashResponse, error) {
+	if err := e.config.Gossip.AwaitCatalog(ctx); err != nil {
+		return nil, err
+	}
 	resp := &api.TrashResponse{}
 	return resp, e.config.Group.Read(ctx, func(r kv.Reader) error {
 		for t := range e.config.Catalog.Trash(r, e.config.Trash, req.After) {
@@ -133,14 +142,14 @@ func (e *Expiry) emptyTrash(ctx context.Context, req *api.IDs) (*api.EmptyTrashR
 	if _, err := e.reachAll(ctx); err != nil {
 		return nil, err
 	}
-	var lives []record.Dot
-	if err := e.config.Group.Read(ctx, func(r kv.Reader) (err error) {
-		lives, err = c.Expiries(r, req.IDs)
+	if err := e.config.Group.Decide(ctx, func(ctx context.Context) (err error) {
+		var lives []record.Dot
+		e.config.Group.Look(func(r kv.Reader) { lives, err = c.Expiries(r, req.IDs) })
+		if err == nil {
+			_, err = e.commands.release.Propose(ctx, e.config.Group, &releaseRequest{Lives: lives})
+		}
 		return err
 	}); err != nil {
-		return nil, err
-	}
-	if _, err := e.commands.release.Propose(ctx, e.config.Group, &releaseRequest{Lives: lives}); err != nil {
 		return nil, err
 	}
 	asked, resp := map[record.ID]bool{}, &api.EmptyTrashResponse{}

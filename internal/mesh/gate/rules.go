@@ -64,7 +64,7 @@ func (u Rules) begin() consensus.Command[Opening, Opened] {
 			}
 		}
 		if opened.Base.IsZero() {
-			for _, imported := range u.Catalog.NewestImports(tx, o.Host, o.Dataset) {
+			if imported, ok := u.Catalog.NewestImport(tx, catalog.DatasetName{Host: o.Host, Dataset: o.Dataset}); ok {
 				opened.Base = imported.ID
 			}
 		}

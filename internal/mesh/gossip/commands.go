@@ -20,15 +20,19 @@ type receipt struct {
 type commands struct {
 	// receive returns why a record was refused, as a result and not an error,
 	// so that the records before it stay.
-	receive   consensus.Command[receipt, string]
+	receive consensus.Command[receipt, string]
+	start   consensus.Command[catalog.Beginning, rpc.Empty]
+	learn   consensus.Command[catalog.Summary, rpc.Empty]
+	alone   consensus.Command[rpc.Empty, rpc.Empty]
+	set     consensus.Command[record.Setting, rpc.Empty]
+	// introduce is no longer proposed, but older sites have it in their logs.
 	introduce consensus.Command[[]record.Site, rpc.Empty]
-	set       consensus.Command[record.Setting, rpc.Empty]
 }
 
 // Commands returns what the site's Raft group must know to apply.
 func Commands(c *catalog.Catalog) []consensus.AnyCommand {
 	all := newCommands(c)
-	return []consensus.AnyCommand{all.receive, all.introduce, all.set}
+	return []consensus.AnyCommand{all.receive, all.start, all.learn, all.alone, all.set, all.introduce}
 }
 
 func newCommands(c *catalog.Catalog) commands {
@@ -43,6 +47,18 @@ func newCommands(c *catalog.Catalog) commands {
 				return new(""), nil
 			},
 		},
+		start: consensus.Change("catalog.start", func(tx kv.Tx, b *catalog.Beginning) error {
+			c.Start(tx, *b)
+			return nil
+		}),
+		learn: consensus.Change("catalog.learn", func(tx kv.Tx, s *catalog.Summary) error {
+			c.Learn(tx, s)
+			return nil
+		}),
+		alone: consensus.Change("catalog.alone", func(tx kv.Tx, _ *rpc.Empty) error {
+			c.GoOnAlone(tx)
+			return nil
+		}),
 		introduce: consensus.Change("catalog.introduce", func(tx kv.Tx, sites *[]record.Site) error {
 			c.Introduce(tx, *sites)
 			return nil

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meshvault/internal/clock"
 	"meshvault/internal/format/record"
 	"meshvault/internal/mesh/catalog"
 	"meshvault/internal/rpc"
@@ -32,6 +33,9 @@ type Config struct {
 	Client *rpc.Client
 	Creds  *trust.Credentials
 	Log    *slog.Logger
+	// FirstStart reports whether this node is known never to have been part of a
+	// running site. It is called once, when the site has formed. Nil means no.
+	FirstStart func() bool
 }
 
 // Gossip is one node's part in the exchange.
@@ -39,8 +43,9 @@ type Gossip struct {
 	// receiving counts the batches that this node is committing.
 	receiving atomic.Int32
 
-	config   Config
-	commands commands
+	config     Config
+	commands   commands
+	firstStart func() bool
 
 	mu       sync.Mutex
 	contacts map[string]Contact // nil unless this node leads
@@ -50,13 +55,31 @@ type Gossip struct {
 func New(config Config) *Gossip {
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	g := &Gossip{config: config, commands: newCommands(config.Catalog)}
+	g.firstStart = sync.OnceValue(func() bool { return config.FirstStart != nil && config.FirstStart() })
+	greetMethod.Handle(config.Mux, g.serveGreeting)
 	exchangeMethod.Handle(config.Mux, g.serve)
 	contactsMethod.Handle(config.Mux, g.serveContacts)
 	return g
 }
 
 // Run keeps a link to every other site whenever this node leads, until ctx ends.
-func (g *Gossip) Run(ctx context.Context) { g.config.Group.WhileLeader(ctx, g.lead) }
+func (g *Gossip) Run(ctx context.Context) {
+	var formed sync.WaitGroup
+	defer formed.Wait()
+	formed.Go(func() {
+		if g.config.Group.WaitReady(ctx) == nil {
+			g.firstStart()
+		}
+	})
+	g.config.Group.WhileLeader(ctx, g.lead)
+}
+
+const (
+	// alonePatience is how long a new site waits for the others to start.
+	alonePatience = 4 * time.Second
+	// lookEvery is the least time between two looks for new members and addresses.
+	lookEvery = 250 * time.Millisecond
+)
 
 func (g *Gossip) lead(ctx context.Context) {
 	g.setContacts(map[string]Contact{})
@@ -65,8 +88,9 @@ func (g *Gossip) lead(ctx context.Context) {
 	defer peers.Wait()
 
 	linked := map[string]bool{g.config.Catalog.Site: true}
-	for {
-		if err := g.introduce(ctx); err != nil && ctx.Err() == nil {
+	for began := time.Now(); ; {
+		changed := g.config.Group.Changed()
+		if err := cmp.Or(g.start(ctx, time.Since(began) > alonePatience), g.announce(ctx)); err != nil && ctx.Err() == nil {
 			g.config.Log.Warn("cannot record the site's addresses yet", "error", err)
 		}
 		for _, site := range g.sites() {
@@ -76,27 +100,34 @@ func (g *Gossip) lead(ctx context.Context) {
 				peers.Go(func() { newPeer(g, site.Name).run(ctx) })
 			}
 		}
-		if !wait.Sleep(ctx, 250*time.Millisecond) {
+		if !wait.Sleep(ctx, lookEvery) || !wait.Nap(ctx, time.Second, changed) {
 			return
 		}
 	}
 }
 
-// introduce records the founders of the mesh in a catalog that has none, and
-// tells the other sites where this one's nodes are whenever that changes.
-func (g *Gossip) introduce(ctx context.Context) error {
+// start records the founders of the mesh in a catalog that has none. Once the
+// others have had their time, it lets a new site go on without them.
+func (g *Gossip) start(ctx context.Context, waited bool) (err error) {
 	c := g.config.Catalog
 	var founders []record.Site
-	var announced catalog.Setting
-	g.config.Group.Look(func(r kv.Reader) {
-		founders = c.Founders(r)
-		announced, _ = c.Setting(r, catalog.NodesTopic, c.Site)
-	})
-	if founders != nil {
-		if _, err := g.commands.introduce.Propose(ctx, g.config.Group, &founders); err != nil {
-			return err
-		}
+	var alone bool
+	g.config.Group.Look(func(r kv.Reader) { founders, alone = c.Founders(r), c.MayGoOnAlone(r) })
+	switch {
+	case founders != nil:
+		beginning := &catalog.Beginning{Founders: founders, Added: c.Added, New: g.firstStart(), Now: clock.Now()}
+		_, err = g.commands.start.Propose(ctx, g.config.Group, beginning)
+	case alone && waited:
+		_, err = g.commands.alone.Propose(ctx, g.config.Group, &rpc.Empty{})
 	}
+	return err
+}
+
+// announce tells the other sites where this one's nodes are, whenever that changes.
+func (g *Gossip) announce(ctx context.Context) error {
+	c := g.config.Catalog
+	var announced catalog.Setting
+	g.config.Group.Look(func(r kv.Reader) { announced, _ = c.Setting(r, catalog.NodesTopic, c.Site) })
 	var addrs []string
 	for _, node := range g.config.Group.Members() {
 		addrs = append(addrs, node.Addr)

@@ -30,6 +30,8 @@ type Reply struct {
 	// Problem is why a record was refused.
 	Problem string
 	Pulled  *catalog.Batch
+	// Replaying means that the receiver needs a summary.
+	Replaying bool
 	// Now is the receiver's wall clock, in Unix seconds.
 	Now int64
 }
@@ -234,9 +236,18 @@ func (l *Link) Done(r kv.Reader, now time.Time, x *Exchange, reply *Reply) {
 	if x.Request.Pull != nil {
 		l.lagging = nil
 	}
-	if l.stillLagging(r, now); x.Request.Pull != nil && reply.Pulled != nil && reply.Problem == "" {
+	l.stillLagging(r, now)
+	switch {
+	case x.Request.Pull != nil && reply.Pulled != nil && reply.Problem == "":
 		l.laggingSince = time.Time{} // There may be more, and no one else is sending it.
+	case restarted && l.catalog.Short(r, record.Vector{l.at.Log: 1}) > 0:
+		l.laggingSince = time.Time{} // Its first record says what it has lost, and it may not know of this site.
 	}
+}
+
+// Idle reports whether, as of the last reply, neither site lacks records of the other.
+func (l *Link) Idle() bool {
+	return l.at.Log != 0 && l.examined != 0 && l.lagging == nil && l.confirmed.Covers(l.expected)
 }
 
 // Failed notes that an exchange got no reply. Its records may or may not have arrived.
@@ -259,7 +270,7 @@ func (l *Link) takeBack() {
 // Answer fills in the parts of a reply that say what the receiver holds, once
 // it has taken what it can of the request.
 func Answer(c *catalog.Catalog, r kv.Reader, request *Request, reply *Reply) {
-	reply.Progress = c.Progress(r, request.Since)
+	reply.Progress, reply.Replaying = c.Progress(r, request.Since), c.Replaying(r)
 	if pull := request.Pull; pull != nil {
 		if batch, _ := c.Missing(r, catalog.Peer{Log: pull.At.Log, Confirmed: pull.Have, Expected: pull.Have}); batch.Steps != nil {
 			reply.Pulled = &batch

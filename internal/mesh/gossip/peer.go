@@ -3,6 +3,7 @@ package gossip
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -22,9 +23,13 @@ const (
 	dialTimeout   = 5 * time.Second
 
 	// A request is given replyTimeout, four round trips, and time for the bytes
-	// ahead of it at slowestRate bytes a second.
+	// ahead of it at slowRate bytes a second. A link may be slower still, so that
+	// time doubles whenever it runs out, up to maxDoublings times.
 	replyTimeout = 2500 * time.Millisecond
-	slowestRate  = 50_000
+	slowRate     = 50_000
+	maxDoublings = 5
+	// maxPageBytes is about what a page of a summary takes, there and back.
+	maxPageBytes = 40 << 10
 )
 
 // peer runs the link to one site.
@@ -33,8 +38,9 @@ type peer struct {
 	name string
 	link *Link
 	// next is the index of the node to try next.
-	next int
-	rtt  time.Duration
+	next      int
+	rtt       time.Duration
+	doublings int
 }
 
 // route is a connection to one node.
@@ -65,50 +71,64 @@ func newPeer(g *Gossip, name string) *peer {
 
 func (p *peer) run(ctx context.Context) {
 	for {
-		way, ok := p.connect(ctx)
+		opened, ok := p.connect(ctx)
 		if !ok {
 			return
 		}
 		began := time.Now()
-		p.missed(ctx, p.converse(ctx, way))
-		way.close()
+		briefed, err := p.brief(ctx, opened, p.timeout(maxPageBytes))
+		if err == nil {
+			err = p.converse(ctx, opened.route, briefed)
+		}
+		if errors.Is(err, context.DeadlineExceeded) {
+			p.doublings = min(p.doublings+1, maxDoublings)
+		}
+		p.missed(ctx, err)
+		opened.route.close()
 		wait.Sleep(ctx, redial/4-time.Since(began)) // Don't spin on a node that greets and then fails.
 	}
 }
 
+// timeout returns the time for a request that has so many bytes to wait for.
+func (p *peer) timeout(bytes int) time.Duration {
+	return replyTimeout + 4*p.rtt + (time.Duration(bytes)*time.Second/slowRate)<<p.doublings
+}
+
 // pull fetches one batch of what this site lacks, and reports whether the peer answered.
 func (p *peer) pull(ctx context.Context) bool {
-	way, ok := p.connect(ctx)
+	opened, ok := p.connect(ctx)
 	if !ok {
 		return false
 	}
-	defer way.close()
-	var have catalog.Progress
-	p.config.Group.Look(func(r kv.Reader) { have = p.config.Catalog.Progress(r, catalog.Cursor{}) })
-	p.exchange(ctx, way, &Exchange{Request: Request{Pull: &have}}, replyTimeout)
+	defer opened.route.close()
+	if _, err := p.brief(ctx, opened, p.timeout(maxPageBytes)); err == nil {
+		var have catalog.Progress
+		p.config.Group.Look(func(r kv.Reader) { have = p.config.Catalog.Progress(r, catalog.Cursor{}) })
+		p.exchange(ctx, opened.route, &Exchange{Request: Request{Pull: &have}}, 3*replyTimeout)
+	}
 	return true
 }
 
-// connect returns a connection to the first of the site's nodes that answers.
+// connect returns the greeting of the first of the site's nodes that answers.
 // Each attempt has a fresh connection, so that a healed link is in use within
 // redial, however far TCP has backed off on the old one.
-func (p *peer) connect(ctx context.Context) (route, bool) {
+func (p *peer) connect(ctx context.Context) (greeting, bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	var attempts sync.WaitGroup
 	defer attempts.Wait()
 	defer cancel()
 
-	results, pace := make(chan result), time.NewTimer(0)
+	results, pace := make(chan greeting), time.NewTimer(0)
 	defer pace.Stop()
 	for tried, quick := 0, 0; ; {
 		select {
 		case <-ctx.Done():
-			return route{}, false
-		case greeted := <-results:
-			if greeted.err == nil {
-				return greeted.route, true
+			return greeting{}, false
+		case opened := <-results:
+			if opened.err == nil {
+				return opened, true
 			}
-			if p.missed(ctx, greeted.err); tried < quick {
+			if p.missed(ctx, opened.err); tried < quick {
 				pace.Reset(0) // One dead node says nothing of the next.
 			}
 		case <-pace.C:
@@ -122,16 +142,16 @@ func (p *peer) connect(ctx context.Context) (route, bool) {
 			tried, quick, p.next = tried+1, len(site.Nodes), p.next+1
 			options := rpc.Options{Site: p.name, WAN: true, Local: p.config.Mux}
 			way := route{rpc.NewClient(p.config.Creds, options), site.Nodes[p.next%len(site.Nodes)]}
-			attempts.Go(func() { greet(ctx, way, results) })
+			attempts.Go(func() { p.dial(ctx, way, results) })
 		}
 	}
 }
 
-func greet(ctx context.Context, way route, results chan<- result) {
-	greeted := call(ctx, way, &Exchange{}, dialTimeout)
+func (p *peer) dial(ctx context.Context, way route, results chan<- greeting) {
+	opened := p.greet(ctx, way, dialTimeout)
 	select {
-	case results <- greeted:
-		if greeted.err == nil {
+	case results <- opened:
+		if opened.err == nil {
 			return
 		}
 	case <-ctx.Done():
@@ -144,18 +164,31 @@ func call(ctx context.Context, way route, x *Exchange, timeout time.Duration) re
 	defer cancel()
 	began := time.Now()
 	reply, err := exchangeMethod.Call(ctx, way.client, way.addr, &x.Request)
+	if err != nil && ctx.Err() != nil {
+		err = fmt.Errorf("node %s did not answer: %w", way.addr, ctx.Err())
+	}
 	return result{exchange: x, route: way, reply: reply, took: time.Since(began), err: err}
 }
 
-// converse sends whatever the link has to say, until a request fails.
-func (p *peer) converse(ctx context.Context, way route) error {
+// errNewLog ends a conversation, so that the next one begins with summaries.
+var errNewLog = errors.New("the site has restarted")
+
+// converse sends whatever the link has to say, until a request fails. While a
+// site is rebuilding or refuses records, it also keeps the summaries fresh, so
+// that a new revocation need not wait behind the history.
+func (p *peer) converse(ctx context.Context, way route, briefed briefing) error {
 	ctx, cancel := context.WithCancel(ctx)
 	results, outstanding := make(chan result, maxInFlight), 0
+	var refreshing sync.WaitGroup
+	defer refreshing.Wait()
 	defer func() {
 		for cancel(); outstanding > 0; outstanding-- {
 			p.link.Failed((<-results).exchange)
 		}
 	}()
+	stale := make(chan struct{}, 1)
+	patience := p.timeout(maxBytesInFlight + maxPageBytes)
+	refreshing.Go(func() { p.refresh(ctx, way, briefed.rebuilding, stale, patience) })
 
 	wake := time.NewTimer(0)
 	defer wake.Stop()
@@ -166,7 +199,10 @@ func (p *peer) converse(ctx context.Context, way route) error {
 		p.config.Group.Look(func(r kv.Reader) { x, wait = p.link.Next(r, time.Now()) })
 		if x != nil {
 			outstanding++
-			timeout := replyTimeout + 4*p.rtt + time.Duration(x.Bytes)*time.Second/slowestRate
+			timeout := p.timeout(x.Bytes)
+			if x.Request.Pull != nil {
+				timeout = 3 * p.timeout(x.Bytes+maxPageBytes)
+			}
 			go func() { results <- p.exchange(ctx, way, x, timeout) }()
 			continue
 		}
@@ -177,9 +213,16 @@ func (p *peer) converse(ctx context.Context, way route) error {
 		case <-changed:
 		case <-wake.C:
 		case done := <-results:
-			if outstanding--; done.err != nil {
+			outstanding--
+			if done.err == nil && done.reply.Progress.At.Log != briefed.log {
+				done.err = errNewLog
+			}
+			if done.err != nil {
 				p.link.Failed(done.exchange)
 				return done.err
+			}
+			if (done.reply.Problem != "" || done.reply.Replaying) && len(stale) == 0 {
+				stale <- struct{}{}
 			}
 			p.heard(done)
 			p.config.Group.Look(func(r kv.Reader) { p.link.Done(r, time.Now(), done.exchange, done.reply) })
@@ -187,11 +230,32 @@ func (p *peer) converse(ctx context.Context, way route) error {
 	}
 }
 
+// refresh exchanges summaries once a heartbeat for as long as either site needs
+// them, and again after each signal on stale.
+func (p *peer) refresh(ctx context.Context, way route, needed bool, stale <-chan struct{}, timeout time.Duration) {
+	for {
+		if !needed {
+			select {
+			case <-stale:
+			case <-ctx.Done():
+				return
+			}
+		} else if !wait.Sleep(ctx, heartbeat) {
+			return
+		}
+		needed = true
+		if opened := p.greet(ctx, way, timeout); opened.err == nil {
+			briefed, err := p.brief(ctx, opened, timeout)
+			needed = briefed.rebuilding || err != nil
+		}
+		if !needed && !wait.Sleep(ctx, heartbeat) {
+			return
+		}
+	}
+}
+
 // exchange sends one request, and receives any records that come back.
 func (p *peer) exchange(ctx context.Context, way route, x *Exchange, timeout time.Duration) result {
-	if x.Request.Pull != nil {
-		timeout *= 3
-	}
 	done := call(ctx, way, x, timeout)
 	if done.err == nil && done.reply.Pulled != nil {
 		taken, err := p.take(ctx, *done.reply.Pulled)
@@ -205,6 +269,9 @@ func (p *peer) exchange(ctx context.Context, way route, x *Exchange, timeout tim
 func (p *peer) heard(done result) {
 	if len(done.exchange.Request.Batch.Steps) == 0 && done.exchange.Request.Pull == nil || p.rtt == 0 {
 		p.rtt = done.took
+	}
+	if p.link.Idle() {
+		p.doublings = 0
 	}
 	p.updateContact(p.name, func(c *Contact, now time.Time) {
 		if !c.Up {

@@ -22,8 +22,8 @@ const (
 )
 
 func (g *Gossip) serve(ctx context.Context, request *Request) (*Reply, error) {
-	if !g.config.Group.Ready() {
-		return nil, rpc.Errorf(rpc.Unavailable, "the node is catching up with site %s", g.config.Catalog.Site)
+	if err := g.mayAnswer(); err != nil {
+		return nil, err
 	}
 	reply, err := g.take(ctx, request.Batch)
 	if err != nil {
@@ -49,6 +49,9 @@ func (g *Gossip) take(ctx context.Context, batch catalog.Batch) (*Reply, error) 
 			}
 		})
 		if ready != nil {
+			if err := g.learn(ctx, intake.Forgotten); err != nil {
+				return nil, err
+			}
 			g.receiving.Add(1)
 			problem, err := g.commands.receive.Propose(ctx, g.config.Group, &receipt{Batch: *ready, Verified: ready.Verified})
 			if g.receiving.Add(-1); err != nil {
@@ -87,6 +90,9 @@ func (g *Gossip) take(ctx context.Context, batch catalog.Batch) (*Reply, error) 
 
 // Intake is a batch on its way into the receiver's catalog. It does no I/O.
 type Intake struct {
+	// Forgotten, unless nil, must be learnt before the batch that Next returned is received.
+	Forgotten *catalog.Summary
+
 	catalog *catalog.Catalog
 	// rest is what has not been handed out. misdirected means that it is meant for another log.
 	rest        catalog.Batch
@@ -110,6 +116,7 @@ func (in *Intake) Next(r kv.Reader) *catalog.Batch {
 		return nil
 	}
 	sifted := in.catalog.Sift(r, in.rest.Steps)
+	in.Forgotten = in.catalog.Forgotten(r, sifted)
 	for site, fresh := range sifted.Authors {
 		in.fresh[site] = in.fresh[site] || fresh
 	}

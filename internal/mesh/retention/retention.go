@@ -11,6 +11,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"strings"
 	"time"
 
 	"meshvault/internal/api"
@@ -43,11 +44,11 @@ func New(config Config) *Retention {
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	t := &Retention{config: config}
 	api.ListPolicies.Handle(config.Mux, t.list)
-	api.SetPolicy.Handle(config.Mux, t.set)
-	api.RemovePolicy.Handle(config.Mux, t.remove)
-	api.SetPolicyZone.Handle(config.Mux, t.setZone)
-	api.PlanPolicies.Handle(config.Mux, t.preview)
-	api.ApplyPolicies.Handle(config.Mux, t.apply)
+	api.SetPolicy.Handle(config.Mux, gossip.WithCatalog(config.Gossip, t.set))
+	api.RemovePolicy.Handle(config.Mux, gossip.WithCatalog(config.Gossip, t.remove))
+	api.SetPolicyZone.Handle(config.Mux, gossip.WithCatalog(config.Gossip, t.setZone))
+	api.PlanPolicies.Handle(config.Mux, gossip.WithCatalog(config.Gossip, t.preview))
+	api.ApplyPolicies.Handle(config.Mux, gossip.WithCatalog(config.Gossip, t.apply))
 	return t
 }
 
@@ -86,8 +87,7 @@ func (t *Retention) lead(ctx context.Context) {
 		var due bool
 		t.config.Group.Look(func(r kv.Reader) {
 			members := c.Members(r)
-			// A site that is not synced may have been rolled back to policies long replaced.
-			version, due = c.Version(r), len(members) > 0 && members[0].Name == c.Site && len(c.Unsynced(r)) == 0
+			version, due = c.Version(r), len(members) > 0 && members[0].Name == c.Site && t.mayApply(r) == nil
 		})
 		if !due || version == done {
 			continue
@@ -131,13 +131,35 @@ func (t *Retention) apply(ctx context.Context, req *api.PlanRequest) (*api.PlanR
 	if req.With != nil || req.Without != "" {
 		return nil, rpc.Errorf(rpc.Invalid, "only the policies that have been set can be applied")
 	}
-	resp, displaced, err := t.plan(ctx, req)
-	for batch := range slices.Chunk(displaced, page) {
-		if _, err := displaceCommand(t.config.Catalog).Propose(ctx, t.config.Group, &batch); err != nil {
-			return nil, err
+	var resp *api.PlanResponse
+	err := t.config.Group.Decide(ctx, func(ctx context.Context) (err error) {
+		if err := t.config.Group.Read(ctx, t.mayApply); err != nil {
+			return err
 		}
-	}
+		var displaced []catalog.Displacement
+		resp, displaced, err = t.plan(ctx, req)
+		for batch := range slices.Chunk(displaced, page) {
+			if _, err := displaceCommand(t.config.Catalog).Propose(ctx, t.config.Group, &batch); err != nil {
+				return err
+			}
+		}
+		return err
+	})
 	return resp, err
+}
+
+// mayApply refuses at a site whose policies may long have been replaced: one
+// that is rebuilding, or may yet learn that it was rolled back.
+func (t *Retention) mayApply(r kv.Reader) error {
+	c := t.config.Catalog
+	if rebuild := c.Rebuild(r); rebuild.Stage != catalog.Whole {
+		return rebuild.Refusal()
+	}
+	if sites := c.Unsynced(r); len(sites) > 0 {
+		return rpc.Errorf(rpc.Rebuilding, "site %s has not heard from %s since it last started, so its policies may be out of date; "+
+			"wait for that, or use another site", c.Site, strings.Join(sites, ", "))
+	}
+	return nil
 }
 
 // plan judges the next page of datasets.

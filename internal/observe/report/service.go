@@ -8,6 +8,7 @@ import (
 	"meshvault/internal/api"
 	"meshvault/internal/clock"
 	"meshvault/internal/mesh/catalog"
+	"meshvault/internal/mesh/gossip"
 	"meshvault/internal/observe/status"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/consensus"
@@ -20,6 +21,7 @@ type Config struct {
 	Catalog *catalog.Catalog
 	// Group must know Commands.
 	Group       *consensus.Group
+	Gossip      *gossip.Gossip
 	Status      *status.Reporter
 	Mux         *rpc.Mux
 	Credentials *trust.Credentials
@@ -45,7 +47,7 @@ func Commands(cat *catalog.Catalog) []consensus.AnyCommand {
 // New serves the report on config.Mux.
 func New(config Config) *Service {
 	s := &Service{Config: config}
-	api.Report.Handle(s.Mux, s.report)
+	api.Report.Handle(s.Mux, gossip.WithCatalog(s.Gossip, s.report))
 	api.Expect.Handle(s.Mux, func(ctx context.Context, e *api.Expectation) (*rpc.Empty, error) {
 		return expectCommand(s.Catalog).Propose(ctx, s.Group, e)
 	})
@@ -73,9 +75,6 @@ func (s *Service) Hosts(maxAge time.Duration) *api.HostSurvey {
 }
 
 func (s *Service) report(ctx context.Context, req *api.ReportRequest) (*api.ReportResponse, error) {
-	if _, err := s.Group.Barrier(ctx); err != nil {
-		return nil, err
-	}
 	resp := s.Report(ctx, 0)
 	if !req.All {
 		resp.Datasets = Troubled(&resp.HostSurvey)

@@ -24,9 +24,16 @@ func Catalog(group *consensus.Group, cat *catalog.Catalog, links *gossip.Gossip,
 		var retired map[string]bool
 		group.Look(func(r kv.Reader) {
 			retired = cat.Retired(r)
-			counts := cat.Counts(r)
-			s.Snapshots = api.SnapshotCounts{Listed: counts.Visible, Pending: counts.Pending, Trashed: counts.Trashed}
+			counts, lost := cat.Counts(r), trash.Lost(r)
+			s.Snapshots = api.SnapshotCounts{Listed: counts.Visible, Pending: counts.Pending - lost, Lost: lost, Trashed: counts.Trashed}
+			if lost > 0 {
+				s.Warn("snapshots that no site has the whole of: %d; see `meshvault site lost`", lost)
+			}
 			s.Holdbacks = trash.Holdbacks(r)
+			if rebuild := cat.Rebuild(r); rebuild.Stage != catalog.Whole {
+				s.Rebuilding = true
+				s.Problem("%s", rebuild)
+			}
 			if sites := cat.Unsynced(r); len(sites) > 0 {
 				s.Warn("since its last cold start the site has not heard from %s, so it cannot undelete, hold or free snapshots yet",
 					strings.Join(sites, ", "))
@@ -62,7 +69,7 @@ func Catalog(group *consensus.Group, cat *catalog.Catalog, links *gossip.Gossip,
 	}
 }
 
-// Replication is the Section on what the site is fetching.
+// Replication is the Section on what the site is fetching. It must follow Catalog.
 func Replication(replicator *replicate.Replicator) Section {
 	return func(ctx context.Context, s *api.SiteStatus) error {
 		report, err := replicator.Report(ctx)
@@ -70,9 +77,21 @@ func Replication(replicator *replicate.Replicator) Section {
 			s.Warn("the state of replication is unknown: %v", err)
 			return nil
 		}
-		if s.Replication = report; report.Warning != "" && len(report.Links) > 0 {
+		if s.Snapshots.Pending == 0 && s.Snapshots.Lost > 0 {
+			expectNothing(report)
+		}
+		s.Replication = report
+		if report.Warning != "" && len(report.Links) > 0 {
 			s.Warn("%s", report.Warning)
 		}
 		return nil
+	}
+}
+
+// expectNothing takes the backlog out of a report, when all of it is for snapshots that nobody has.
+func expectNothing(r *api.Replication) {
+	r.Fresh, r.Backlog, r.QueuedBytes, r.ETASeconds = 0, 0, 0, 0
+	for i := range r.Links {
+		r.Links[i].BacklogBytes, r.Links[i].ETASeconds = 0, 0
 	}
 }

@@ -98,7 +98,10 @@ func (m *Mesh) boot(tb testing.TB, c *catalog.Catalog, options Options, founded 
 			return nil
 		},
 		Setup: func(n *consensustest.Node) {
-			g := gossip.New(gossip.Config{Catalog: c, Group: n.Group, Mux: n.Mux, Client: n.Client, Creds: n.Creds})
+			g := gossip.New(gossip.Config{
+				Catalog: c, Group: n.Group, Mux: n.Mux, Client: n.Client, Creds: n.Creds,
+				FirstStart: func() bool { return len(options.Sites) == 1 },
+			})
 			s.gossips.Store(n, g)
 			n.Go(func(ctx context.Context) {
 				<-founded

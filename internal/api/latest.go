@@ -1,0 +1,79 @@
+package api
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"meshvault/internal/format/record"
+	"meshvault/internal/rpc"
+)
+
+// Latest is how a user names the newest snapshot.
+const Latest = "latest"
+
+var (
+	// FindLatest asks one site for the newest snapshot. Another site may know of a newer one.
+	FindLatest = rpc.Method[LatestRequest, LatestResponse]{Path: "/v1/snapshots/latest", Allow: listers, MaxBytes: smallMessage}
+	// Completeness asks whether a site's lists can be taken as complete.
+	Completeness = rpc.Method[rpc.Empty, Caveat]{Path: "/v1/completeness", Allow: listers, MaxBytes: smallMessage}
+)
+
+// Caveat is what to bear in mind about a site's answers.
+type Caveat struct {
+	// Rebuilding says why they are incomplete. It is empty if they are not.
+	Rebuilding string
+}
+
+// LatestRequest says among which snapshots to choose. A field that is empty matches all.
+type LatestRequest struct {
+	Host, Dataset string
+	// Before leaves out those made later.
+	Before time.Time
+	// Tags are alternatives, each a list separated by commas. An empty list means no tags.
+	Tags []string
+	// Paths must all be sources of the snapshot.
+	Paths []string
+	// Except are snapshots that another site has in its trash.
+	Except []record.ID
+}
+
+// Matches reports whether a snapshot has the time, the tags and the paths.
+func (r *LatestRequest) Matches(s *record.Snapshot) bool {
+	return (r.Before.IsZero() || !s.Time.After(r.Before)) && r.Labels(s)
+}
+
+// Labels reports whether a snapshot has the tags and the paths, by restic's rules.
+func (r *LatestRequest) Labels(s *record.Snapshot) bool {
+	hasAll := func(list string) bool {
+		return list == "" && len(s.Tags) == 0 ||
+			!slices.ContainsFunc(strings.Split(list, ","), func(tag string) bool { return !slices.Contains(s.Tags, strings.TrimSpace(tag)) })
+	}
+	lacks := func(path string) bool {
+		return !slices.ContainsFunc(s.Paths, func(source []byte) bool { return string(source) == path })
+	}
+	return (len(r.Tags) == 0 || slices.ContainsFunc(r.Tags, hasAll)) && !slices.ContainsFunc(r.Paths, lacks)
+}
+
+// LatestResponse is what one site knows of the newest snapshot.
+type LatestResponse struct {
+	// Listed is the newest that the site can restore, or nil.
+	Listed *SnapshotInfo
+	// Siblings are the other heads of its dataset.
+	Siblings []record.ID
+	// Revived means that it has been undeleted or is held, which outweighs an expiry elsewhere.
+	Revived bool
+	// Pending is the newest that the site knows of, if it can't restore that.
+	Pending *SnapshotInfo
+	// Trashed are some that are newer than Listed, and in the site's trash.
+	Trashed []record.ID
+	Caveat
+	// Stale means that the site knows its catalog to be out of date.
+	Stale bool
+}
+
+// Compare returns a positive number if s is the later snapshot. Every site gives the same answer.
+func (s *SnapshotInfo) Compare(other *SnapshotInfo) int {
+	return cmp.Or(s.Snapshot.Compare(&other.Snapshot), s.ID.Compare(other.ID))
+}

@@ -1,0 +1,46 @@
+package cli
+
+import (
+	"context"
+
+	"meshvault/internal/api"
+	"meshvault/internal/api/client"
+	"meshvault/internal/rpc"
+)
+
+// listAt runs do, which reads the catalog, at the first site that is not
+// rebuilding. If there is none, it uses one that is, and says so.
+func (a *app) listAt(ctx context.Context, do func(*client.Site) error) error {
+	var rebuilding *client.Site
+	err := a.atSite(func(site *client.Site) error {
+		caveat, err := client.Call(ctx, site, api.Completeness, nil)
+		if err != nil {
+			return err
+		}
+		if caveat.Rebuilding == "" {
+			return do(site)
+		}
+		if rebuilding == nil {
+			rebuilding = site
+		}
+		return rpc.Errorf(rpc.Rebuilding, "%s", caveat.Rebuilding)
+	})
+	if rebuilding == nil || rpc.CodeOf(err) != rpc.Rebuilding {
+		return err
+	}
+	a.warnIncomplete(err.Error())
+	return do(rebuilding)
+}
+
+func (a *app) warnIncomplete(why string) {
+	a.messages.Printf("warning: the answer may be incomplete, since %s", why)
+}
+
+// ask is call for a method that reads the catalog.
+func ask[Req, Resp any](ctx context.Context, a *app, method rpc.Method[Req, Resp], req *Req) (resp *Resp, err error) {
+	err = a.listAt(ctx, func(site *client.Site) (err error) {
+		resp, err = client.Call(ctx, site, method, req)
+		return err
+	})
+	return resp, err
+}

@@ -1,0 +1,109 @@
+package front
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"meshvault/internal/api"
+	"meshvault/internal/mesh/catalog"
+	"meshvault/internal/rpc"
+	"meshvault/internal/site/kv"
+)
+
+// maxTrashed bounds the expired snapshots that an answer about "latest" names.
+const maxTrashed = 256
+
+func (f *front) completeness(ctx context.Context, _ *rpc.Empty) (*api.Caveat, error) {
+	caveat := &api.Caveat{}
+	return caveat, f.Group.Read(ctx, func(r kv.Reader) error {
+		caveat.Rebuilding = f.Catalog.Rebuild(r).String()
+		return nil
+	})
+}
+
+func (f *front) findLatest(ctx context.Context, req *api.LatestRequest) (*api.LatestResponse, error) {
+	host, err := ownHost(ctx, req.Host)
+	if err != nil {
+		return nil, err
+	}
+	req.Host = host
+	resp := &api.LatestResponse{}
+	return resp, f.Group.Read(ctx, func(r kv.Reader) error {
+		rebuild, found := f.Catalog.Rebuild(r), latest{req: req}
+		resp.Rebuilding = rebuild.String()
+		resp.Stale = rebuild.Stage == catalog.Replaying && (rebuild.RolledBack || rebuild.Records > 0)
+		found.search(f.Catalog, r)
+		if e := found.listed; e != nil {
+			resp.Listed, resp.Revived = new(f.describe(r, *e)), e.Held || e.Undeleted > 0
+			for _, head := range f.Catalog.Heads(r, e.Snapshot.Host, e.Snapshot.Dataset) {
+				if e.Head && head.ID != e.ID {
+					resp.Siblings = append(resp.Siblings, head.ID)
+				}
+			}
+		}
+		if e := found.pending; e != nil && later(e, found.listed) && !resp.Stale {
+			resp.Pending = new(f.describe(r, *e))
+		}
+		for _, e := range found.trashed {
+			if later(e, found.listed) && !resp.Stale {
+				resp.Trashed = append(resp.Trashed, e.ID)
+			}
+		}
+		return nil
+	})
+}
+
+// latest holds the newest snapshots that match a request, by their state.
+type latest struct {
+	req             *api.LatestRequest
+	listed, pending *catalog.Entry
+	trashed         []*catalog.Entry
+}
+
+// later goes by cause and effect, and never by the clock. Anything is later than nil.
+func later(e, other *catalog.Entry) bool {
+	return other == nil || cmp.Or(e.Snapshot.Compare(&other.Snapshot), e.ID.Compare(other.ID)) > 0
+}
+
+func (l *latest) search(c *catalog.Catalog, r kv.Reader) {
+	for name := range c.Datasets(r, catalog.DatasetName{Host: l.req.Host}) {
+		if l.req.Host != "" && name.Host != l.req.Host {
+			break
+		}
+		if l.req.Dataset != "" && name.Dataset != l.req.Dataset {
+			continue
+		}
+		for e := range c.Dataset(r, name.Host, name.Dataset) { // newest first, and then the imported history
+			if l.consider(&e) {
+				break
+			}
+		}
+		for e := range c.Imports(r, name) {
+			if l.consider(&e) {
+				break
+			}
+		}
+	}
+}
+
+// consider reports whether the snapshot matches and is visible, so that none older can win.
+func (l *latest) consider(e *catalog.Entry) bool {
+	switch {
+	case !l.req.Matches(&e.Snapshot) || slices.Contains(l.req.Except, e.ID):
+	case e.Expired:
+		if later(e, l.listed) && len(l.trashed) < maxTrashed {
+			l.trashed = append(l.trashed, e)
+		}
+	case !e.Listed:
+		if later(e, l.pending) {
+			l.pending = e
+		}
+	default:
+		if later(e, l.listed) {
+			l.listed = e
+		}
+		return true
+	}
+	return false
+}

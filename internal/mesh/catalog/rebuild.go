@@ -1,0 +1,244 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"meshvault/internal/format/record"
+	"meshvault/internal/rpc"
+	"meshvault/internal/site/kv"
+)
+
+// Stage is how far a rebuild has come. A site is rebuilding from when it starts
+// empty, or learns that it was rolled back, until it has every member's catalog
+// and every snapshot that they then held.
+type Stage int
+
+// The stages, in order.
+const (
+	// Whole means that the site is not rebuilding.
+	Whole Stage = iota
+	// Replaying means that it does not yet have the whole catalog of any other site.
+	Replaying
+	// Syncing means that it has one, and waits for those of the other members.
+	Syncing
+	// Fetching means that it has them all, and lacks some of their snapshots.
+	Fetching
+)
+
+// rebuild is the row that exists while the site is rebuilding. Only Start and
+// Learn create it.
+type rebuild struct {
+	Stage      Stage
+	RolledBack bool
+	// New means that, for all anyone knows, the site has never run before. It
+	// then waits only for the members that have.
+	New bool
+	// Lone means that the site is not new, and knows of no other. One that was
+	// added later may be about to call, so the site is not synced until GoOnAlone.
+	Lone bool
+	// Goals holds what each site had when it first sent its summary. It is
+	// dropped when Replaying ends.
+	Goals map[string]goal
+	// Summarized covers the settings that summaries have brought ahead of their records.
+	Summarized record.Vector
+	// LeastOrder is below the Order of every commit made before the first summary.
+	LeastOrder uint64
+	// Through is the PendingSeq of the last snapshot that Fetching waits for.
+	Through uint64
+}
+
+type goal struct {
+	Have record.Vector
+	// Whole means that the site was not itself Replaying.
+	Whole bool
+}
+
+func loadRebuild(r kv.Reader) *rebuild {
+	if b, ok := kv.Load[rebuild](r, rebuildRow.key()); ok {
+		return &b
+	}
+	return nil
+}
+
+func (b *rebuild) replaying() bool { return b != nil && b.Stage == Replaying }
+
+// Beginning is what a site that starts empty knows of its mesh.
+type Beginning struct {
+	// Founders founded the mesh, and Added joined it later.
+	Founders, Added []record.Site
+	// New means that the site's nodes have never run before.
+	New bool
+	Now time.Time
+}
+
+// Start records the founders in a catalog that has no members, and begins a
+// rebuild: an empty site cannot tell whether the mesh has a history. In a new
+// mesh that ends as soon as the sites have heard from each other.
+func (c *Catalog) Start(tx kv.Tx, b Beginning) {
+	if introduced(tx) {
+		return
+	}
+	// A backup made before any contact must count as newer than those that the site has forgotten.
+	leastOrder := uint64(max(0, b.Now.UnixMicro()))
+	lone := !b.New && !slices.ContainsFunc(slices.Concat(b.Founders, b.Added), func(s record.Site) bool { return s.Name != c.Site })
+	kv.Store(tx, rebuildRow.key(), &rebuild{Stage: Replaying, New: b.New, Lone: lone, LeastOrder: leastOrder})
+	for _, site := range strangers(tx, b.Added) {
+		kv.Store(tx, heardSiteTable.key().name(site.Name), &member{Site: site})
+	}
+	c.Introduce(tx, b.Founders)
+}
+
+// Rebuild describes a rebuild. It is zero if there is none.
+type Rebuild struct {
+	Site       string
+	Stage      Stage
+	RolledBack bool
+	// Records is how many records a site in contact is known to have, and this one lacks.
+	Records uint64
+	// Unheard are the members whose catalogs the site still waits for.
+	Unheard []string
+	// Snapshots is how many it has heard of and lacks.
+	Snapshots int64
+}
+
+// Rebuild returns the state of the site's rebuild.
+func (c *Catalog) Rebuild(r kv.Reader) Rebuild {
+	b := loadRebuild(r)
+	if b == nil {
+		if introduced(r) {
+			return Rebuild{}
+		}
+		b = &rebuild{Stage: Replaying}
+	}
+	state := Rebuild{Site: c.Site, Stage: b.Stage, RolledBack: b.RolledBack, Unheard: c.Unsynced(r)}
+	for _, g := range b.Goals {
+		state.Records = max(state.Records, c.Short(r, g.Have))
+	}
+	if b.Stage != Replaying {
+		state.Snapshots = c.Counts(r).Pending
+	}
+	return state
+}
+
+// String says why the site's answers are incomplete. It is empty if they are not.
+func (b Rebuild) String() string {
+	cause, lacks := "started empty", "has yet to hear from the other sites"
+	if b.RolledBack {
+		cause = "was rolled back"
+	}
+	switch {
+	case b.Stage == Whole:
+		return ""
+	case b.Stage == Fetching:
+		lacks = fmt.Sprintf("is fetching snapshots from the other sites (%d to go)", b.Snapshots)
+	case b.Records > 0:
+		lacks = fmt.Sprintf("is reading the other sites' catalogs (%d records to go)", b.Records)
+	case len(b.Unheard) > 0:
+		lacks = "has yet to get the catalog of " + strings.Join(b.Unheard, ", ")
+	}
+	return fmt.Sprintf("site %s is rebuilding: it %s, and %s", b.Site, cause, lacks)
+}
+
+// Refusal returns the error for a request that the site can't answer at this stage.
+func (b Rebuild) Refusal() error {
+	return rpc.Errorf(rpc.Rebuilding, "%s; wait for that, or use another site", b)
+}
+
+// Replaying reports whether the catalog may be only part of a history that no site ever acted on.
+func (c *Catalog) Replaying(r kv.Reader) bool { return loadRebuild(r).replaying() || !introduced(r) }
+
+// halfway reports whether the site is Replaying, and knows of records that it lacks.
+func (c *Catalog) halfway(r kv.Reader) bool {
+	if b := loadRebuild(r); b.replaying() {
+		for _, g := range b.Goals {
+			if c.Short(r, g.Have) > 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// MayGoOnAlone reports whether GoOnAlone would have an effect.
+func (c *Catalog) MayGoOnAlone(r kv.Reader) bool {
+	b := loadRebuild(r)
+	return b.replaying() && (b.New || b.Lone) && !c.halfway(r)
+}
+
+// GoOnAlone lets a site that is new, or knows of no other, stop waiting for a first contact.
+// The leader calls it once the others have had a moment to answer.
+func (c *Catalog) GoOnAlone(tx kv.Tx) {
+	if c.MayGoOnAlone(tx) {
+		u := c.begin(tx)
+		u.endReplay(loadRebuild(tx))
+		u.finish()
+	}
+}
+
+func (u *update) endReplay(b *rebuild) {
+	b.Stage, b.Lone, b.Goals, b.LeastOrder = Syncing, false, nil, 0
+	kv.Store(u.tx, rebuildRow.key(), b)
+	u.reconsider()
+}
+
+// noteReplay ends Replaying once the site has the whole catalog of another.
+func (u *update) noteReplay() {
+	if b := loadRebuild(u.tx); b.replaying() {
+		for _, g := range b.Goals {
+			if g.Whole && u.Short(u.tx, g.Have) == 0 {
+				u.endReplay(b)
+				return
+			}
+		}
+	}
+}
+
+// noteSync begins Fetching once the site has every member's catalog.
+func (u *update) noteSync() {
+	b := loadRebuild(u.tx)
+	if b == nil || b.Stage == Fetching || !u.Synced && !u.lacksOnlyUnborn(b) {
+		return
+	}
+	u.settleSettings()
+	*b = rebuild{Stage: Fetching, RolledBack: b.RolledBack, Through: u.PendingSeq}
+	kv.Store(u.tx, rebuildRow.key(), b)
+	u.reconsider()
+	u.endRebuild()
+}
+
+// lacksOnlyUnborn reports whether a new site has heard from every member that has ever started.
+func (u *update) lacksOnlyUnborn(b *rebuild) bool {
+	if !b.New || b.Stage == Replaying {
+		return false
+	}
+	agreed := u.agreement()
+	unheard := agreed.unaware(u.Site, u.Log, nil)
+	return !slices.ContainsFunc(agreed.acks, func(a ack) bool { return slices.Contains(unheard, a.Site) })
+}
+
+// fetched reports whether the site is Fetching, and lacks only snapshots that
+// came later or that no member has.
+func (c *Catalog) fetched(r kv.Reader) bool {
+	b := loadRebuild(r)
+	if b == nil || b.Stage != Fetching {
+		return false
+	}
+	for e := range c.Pending(r, 0) {
+		if e.Seq > b.Through {
+			break
+		}
+		if !e.Lost() {
+			return false
+		}
+	}
+	return true
+}
+
+func (u *update) endRebuild() {
+	if u.fetched(u.tx) {
+		u.tx.Delete(rebuildRow.key())
+	}
+}

@@ -1,0 +1,59 @@
+package expiry
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"meshvault/internal/api"
+	"meshvault/internal/site/kv"
+)
+
+// recount is the result of a pass over many snapshots. That of a large pass is
+// reused, so that counting takes a small share of the time however often it is asked for.
+type recount[T any] struct {
+	mu    sync.Mutex
+	value T
+	until time.Time
+}
+
+func (c *recount[T]) get(snapshots int64, count func() T) T {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if began := time.Now(); began.After(c.until) || snapshots < page {
+		c.value = count()
+		c.until = time.Now().Add(30 * time.Since(began))
+	}
+	return c.value
+}
+
+// Holdbacks returns which sites keep how much from being freed, by site. This
+// site is among them while its own period runs.
+func (e *Expiry) Holdbacks(r kv.Reader) []api.Holdback {
+	return slices.Clone(e.holdbacks.get(e.config.Catalog.Counts(r).Trashed, func() []api.Holdback { return e.countHoldbacks(r) }))
+}
+
+func (e *Expiry) countHoldbacks(r kv.Reader) []api.Holdback {
+	held := map[string]api.Holdback{}
+	for t := range e.config.Catalog.Trash(r, e.config.Trash, nil) {
+		for _, site := range t.WaitingFor {
+			held[site] = api.Holdback{Site: site, Snapshots: held[site].Snapshots + 1, Bytes: held[site].Bytes + t.Snapshot.Bytes}
+		}
+	}
+	return slices.SortedFunc(maps.Values(held), func(a, b api.Holdback) int { return cmp.Compare(a.Site, b.Site) })
+}
+
+// Lost counts the pending snapshots that no member has the whole of.
+func (e *Expiry) Lost(r kv.Reader) int64 {
+	pending := e.config.Catalog.Counts(r).Pending
+	return min(pending, e.lostCount.get(pending, func() (lost int64) {
+		for entry := range e.config.Catalog.Pending(r, 0) {
+			if entry.Lost() {
+				lost++
+			}
+		}
+		return lost
+	}))
+}

@@ -1,0 +1,150 @@
+package gossip
+
+import (
+	"context"
+	"time"
+
+	"meshvault/internal/format/record"
+	"meshvault/internal/mesh/catalog"
+	"meshvault/internal/rpc"
+	"meshvault/internal/site/kv"
+	"meshvault/internal/wait"
+)
+
+// Greeting is what two sites send each other before any record. Each says what
+// it has, and answers the other with the pages of a summary, if that needs one.
+type Greeting struct {
+	// Inquiry is always set in a reply.
+	Inquiry *catalog.Inquiry
+	Summary *catalog.Summary
+}
+
+var greetMethod = rpc.Method[Greeting, Greeting]{Path: "/gossip/greet", Allow: rpc.MeshNodes}
+
+func (g *Gossip) serveGreeting(ctx context.Context, request *Greeting) (*Greeting, error) {
+	if err := g.mayAnswer(); err != nil {
+		return nil, err
+	}
+	if err := g.learn(ctx, request.Summary); err != nil {
+		return nil, err
+	}
+	reply := &Greeting{}
+	g.config.Group.Look(func(r kv.Reader) {
+		reply.Inquiry = new(g.config.Catalog.Inquiry(r))
+		if request.Inquiry != nil {
+			reply.Summary = g.config.Catalog.Summarize(r, *request.Inquiry)
+		}
+	})
+	return reply, nil
+}
+
+// mayAnswer refuses until the node has caught up with its site, and that has started.
+func (g *Gossip) mayAnswer() error {
+	started := false
+	g.config.Group.Look(func(r kv.Reader) { started = g.config.Catalog.Founders(r) == nil })
+	if !started || !g.config.Group.Ready() {
+		return rpc.Errorf(rpc.Unavailable, "the node is catching up with site %s", g.config.Catalog.Site)
+	}
+	return nil
+}
+
+func (g *Gossip) learn(ctx context.Context, summary *catalog.Summary) error {
+	if summary == nil {
+		return nil
+	}
+	_, err := g.commands.learn.Propose(ctx, g.config.Group, summary)
+	return err
+}
+
+// greeting is a request that opens an exchange of summaries, and its reply.
+type greeting struct {
+	route        route
+	sent, answer *Greeting
+	err          error
+}
+
+// greet changes nothing at either site, so it may race to several nodes.
+func (p *peer) greet(ctx context.Context, way route, timeout time.Duration) greeting {
+	opened := greeting{route: way, sent: &Greeting{}}
+	p.config.Group.Look(func(r kv.Reader) { opened.sent.Inquiry = new(p.config.Catalog.Inquiry(r)) })
+	opened.answer, opened.err = opened.send(ctx, opened.sent, timeout)
+	return opened
+}
+
+func (g greeting) send(ctx context.Context, request *Greeting, timeout time.Duration) (*Greeting, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	reply, err := greetMethod.Call(ctx, g.route.client, g.route.addr, request)
+	if err == nil && reply.Inquiry == nil {
+		err = rpc.Errorf(rpc.Internal, "node %s did not say what it holds", g.route.addr)
+	}
+	return reply, err
+}
+
+// briefing is the state of the summaries between this site and a peer.
+type briefing struct {
+	// log is the peer's log when they were last exchanged. Under another it needs them again.
+	log record.Log
+	// rebuilding means that one of the sites still needed them then.
+	rebuilding bool
+}
+
+// brief exchanges summaries in both directions, page by page.
+func (p *peer) brief(ctx context.Context, opened greeting, timeout time.Duration) (briefing, error) {
+	ours, theirs, reply := opened.sent.Inquiry, opened.answer.Inquiry, opened.answer
+	done := briefing{log: theirs.Log, rebuilding: ours.Rebuilding || theirs.Rebuilding}
+	for err := error(nil); ; {
+		if err := p.learn(ctx, reply.Summary); err != nil {
+			return done, err
+		}
+		request := &Greeting{}
+		if ours != nil {
+			ours = ours.Continue(reply.Summary)
+			request.Inquiry = ours
+		}
+		if theirs != nil {
+			p.config.Group.Look(func(r kv.Reader) { request.Summary = p.config.Catalog.Summarize(r, *theirs) })
+			theirs = theirs.Continue(request.Summary)
+		}
+		done.rebuilding = done.rebuilding || reply.Summary != nil || request.Summary != nil
+		if *request == (Greeting{}) {
+			return done, nil
+		}
+		if reply, err = opened.send(ctx, request, timeout); err != nil {
+			return done, err
+		}
+	}
+}
+
+// catalogPatience is how long a request waits for a site that has just started
+// to get another's catalog. It outlasts alonePatience.
+const catalogPatience = 6 * time.Second
+
+// AwaitCatalog refuses if the site is still replaying after a moment. A request
+// that reads or changes the mesh's history calls it first.
+func (g *Gossip) AwaitCatalog(ctx context.Context) error {
+	if _, err := g.config.Group.Barrier(ctx); err != nil {
+		return err
+	}
+	for deadline := time.Now().Add(catalogPatience); ; {
+		changed := g.config.Group.Changed()
+		var rebuild catalog.Rebuild
+		g.config.Group.Look(func(r kv.Reader) { rebuild = g.config.Catalog.Rebuild(r) })
+		if rebuild.Stage != catalog.Replaying {
+			return nil
+		}
+		if rebuild.Records > farBehind || time.Now().After(deadline) || !wait.Nap(ctx, time.Until(deadline), changed) {
+			return rebuild.Refusal()
+		}
+	}
+}
+
+// WithCatalog returns a handler that calls AwaitCatalog first.
+func WithCatalog[Req, Resp any](g *Gossip, handler func(context.Context, *Req) (*Resp, error)) func(context.Context, *Req) (*Resp, error) {
+	return func(ctx context.Context, req *Req) (*Resp, error) {
+		if err := g.AwaitCatalog(ctx); err != nil {
+			return nil, err
+		}
+		return handler(ctx, req)
+	}
+}

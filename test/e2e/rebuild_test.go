@@ -1,0 +1,216 @@
+//go:build linux
+
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"meshvault/internal/api"
+	"meshvault/internal/lab/links"
+	"meshvault/internal/lab/mesh"
+	"meshvault/internal/lab/proc"
+	"meshvault/test/harness"
+)
+
+func (w *world) launch(sites ...*mesh.Site) {
+	w.t.Helper()
+	for _, site := range sites {
+		for _, n := range site.Nodes {
+			w.check(n.Start())
+		}
+	}
+}
+
+// anywhere runs a command without --site, from a host at the given one.
+func (w *world) anywhere(from *mesh.Site, args ...string) proc.Result {
+	w.t.Helper()
+	result, err := from.Place.Run(w.ctx, from.Command(nil, args...))
+	w.check(err)
+	return result
+}
+
+// restoresLatest demands that "latest", without --site, is the given snapshot.
+func (w *world) restoresLatest(from *mesh.Site, id string) {
+	w.t.Helper()
+	target := w.t.TempDir()
+	result := w.anywhere(from, "restore", "latest:"+w.source, "--host", "web", "--target", target)
+	if result.Exit != 0 || !maps.Equal(w.list(target), w.saved[id]) {
+		w.t.Fatalf("latest is not %.8s: exit %d, %s", id, result.Exit, result.Stderr)
+	}
+}
+
+// holders returns, by snapshot, the sites that one site counts as copies.
+func (w *world) holders(site *mesh.Site) map[string][]string {
+	w.t.Helper()
+	var snapshots []struct {
+		ID    string
+		Sites []string
+	}
+	w.check(site.Ask(w.ctx, &snapshots, "snapshots"))
+	holders := map[string][]string{}
+	for _, s := range snapshots {
+		holders[s.ID] = s.Sites
+	}
+	return holders
+}
+
+func TestAnEmptySiteThatIsCutOffSaysSoAndTakesBackups(t *testing.T) {
+	w := start(t, 2, 3)
+	a, b := w.Sites[0], w.Sites[1]
+	for range 3 {
+		w.backup(a, "--wait-for", "all")
+	}
+	kill(b.Nodes...)
+	w.destroy(a.Nodes...)
+	w.launch(a)
+	w.awaitProblem(a, "is rebuilding")
+
+	for _, command := range []string{"snapshots", "site lost", "policy list", "trash", "credential list", "ls latest"} {
+		if said := harness.Run(t, a, nil, strings.Fields(command)...).Stderr; !strings.Contains(string(said), "is rebuilding") {
+			t.Errorf("%s said %q", command, said)
+		}
+	}
+	w.refused(a, "is rebuilding", "policy", "apply")
+	newest := w.backup(a)
+	if s := w.awaitProblem(a, "is rebuilding"); s.Healthy || !s.Rebuilding {
+		t.Errorf("the status is %+v", s)
+	}
+
+	w.launch(b)
+	w.heal(a)
+	w.verify(a) // at once, since it is healthy
+	w.restoresLatest(a, newest)
+}
+
+func TestANewSiteIsHealthyBeforeTheOthersStart(t *testing.T) {
+	w := start(t, 1, 3)
+	dir := t.TempDir()
+	addrs, err := w.Sites[0].Place.FreeAddresses(6)
+	w.check(err)
+	description := fmt.Sprintf("[[site]]\nname = 'a'\nnodes = [%q, %q, %q]\n[[site]]\nname = 'b'\nnodes = [%q, %q, %q]\n",
+		addrs[0], addrs[1], addrs[2], addrs[3], addrs[4], addrs[5])
+	w.check(os.WriteFile(filepath.Join(dir, "mesh.toml"), []byte(description), 0o600))
+	w.Kit = filepath.Join(dir, "kit")
+	w.Profile = filepath.Join(w.Kit, "admin.profile")
+	w.check(w.anywhere(w.Sites[0], "init", filepath.Join(dir, "mesh.toml"), "--out", w.Kit).Err())
+
+	first := new(*w.Sites[0])
+	first.Name, first.Nodes = "a", nil
+	for i := range 3 {
+		first.Nodes = append(first.Nodes, w.newNode(first, fmt.Sprintf("a-%d", i+1)))
+	}
+	w.heal(first)
+	w.backup(first)
+	w.run(first, "policy", "set", "all", "--host", "*", "--keep-last", "3")
+	w.verify(first)
+}
+
+func TestTheFirstSiteIsRebuiltAfterASecondWasAdded(t *testing.T) {
+	t.Parallel()
+	for _, folders := range []string{"as they were", "from the kit"} {
+		t.Run(folders, func(t *testing.T) {
+			w := start(t, 1, 3)
+			first := w.Sites[0]
+			w.backup(first)
+			second := w.addSite("lagos")
+			w.verify(second)
+
+			w.destroy(first.Nodes...)
+			if folders == "from the kit" {
+				w.run(second, "kit", "rebuild-site", first.Name, "--kit", w.Kit)
+			}
+			w.heal(first)
+			w.verify(first)
+			w.backup(first, "--wait-for", "all")
+			w.verify(second)
+		})
+	}
+}
+
+func TestLatestComesFromWhicheverSiteHasIt(t *testing.T) {
+	w := start(t, 2, 3)
+	a, b := w.Sites[0], w.Sites[1]
+	w.check(a.Ask(w.ctx, nil, "limit", "set", a.Name, "20Mbit"))
+	older := w.backup(a, "--wait-for", "all")
+	w.change(64 << 20)
+	newest := w.backup(b)
+	w.restoresLatest(a, newest)
+
+	w.awaitStatus(a, "word of the newest", func(s *api.SiteStatus) bool { return s.Snapshots.Pending == 1 })
+	kill(b.Nodes...)
+	result := w.anywhere(a, "ls", "latest", "--host", "web")
+	if said := string(result.Stderr); result.Exit != 1 || !strings.Contains(said, newest[:8]) || !strings.Contains(said, "can be had is "+older[:8]) {
+		t.Errorf("with the newest out of reach: exit %d, %s", result.Exit, said)
+	}
+
+	w.destroy(b.Nodes...)
+	w.heal(b)
+	s := w.awaitStatus(a, "word of the loss", func(s *api.SiteStatus) bool { return s.Snapshots.Lost == 1 })
+	if r := s.Replication; s.Snapshots.Pending != 0 || r.ETASeconds > 0 {
+		t.Errorf("the site still expects what nobody has: %+v, %+v", s.Snapshots, r)
+	}
+	w.run(a, "forget", newest)
+	w.restoresLatest(a, older)
+}
+
+// Behind a slow link a site spends a long time in the middle of its history, where
+// a host was not yet revoked, a policy not yet replaced, and the site itself retired.
+func TestHalfAHistoryHasNoEffect(t *testing.T) {
+	t.Parallel()
+	network, err := links.New(links.Config{Topology: links.Standard(2).With(func(_, _ int, s *links.Shape) { s.RoundTrip = 20 * time.Millisecond })})
+	if err != nil {
+		t.Skip(err)
+	}
+	t.Cleanup(network.Close)
+	w := startWith(t, mesh.Config{Network: network, Trash: "1h"})
+	a, b := w.Sites[0], w.Sites[1]
+	w.run(b, "policy", "set", "web", "--host", "web", "--keep-last", "1000", "--force")
+	profile := filepath.Join(t.TempDir(), "profile")
+	w.run(b, "host", "add", "stolen", "--out", profile)
+	forgotten := w.backup(b, "--wait-for", "all")
+	w.run(b, "site", "retire", a.Name, "--force")
+	for range 80 {
+		w.run(b, "backup", w.source, "--host", "web", "--tag", strings.Repeat("x", 4000))
+	}
+	for _, id := range w.listed(b) {
+		w.saved[id] = w.saved[forgotten]
+	}
+	newest := w.backup(b)
+	w.run(b, "site", "add", a.Name, "--kit", w.Kit)
+	w.run(b, "policy", "set", "web", "--host", "web", "--keep-last", "2000")
+	w.run(b, "forget", forgotten)
+	delete(w.saved, forgotten)
+	w.run(b, "credential", "revoke", "host", "stolen")
+	w.eventually("the copies", func() bool { return slices.Equal(w.listed(a), w.listed(b)) })
+
+	w.destroy(a.Nodes...)
+	w.check(network.Change(func(_, _ int, s *links.Shape) { s.Mbit = 0.1 }))
+	w.launch(a)
+	w.awaitProblem(a, "records to go")
+	harness.Exits(t, 12, a, []string{"MESHVAULT_PROFILE=" + profile}, "backup", w.source)
+	w.eventually("the other site to stop counting the copies", func() bool { return slices.Equal(w.holders(b)[newest], []string{b.Name}) })
+	var policies api.Policies
+	w.check(json.Unmarshal(w.run(a, "policy", "list"), &policies))
+	if len(policies.Policies) != 1 || policies.Policies[0].Keep[api.Last] != 2000 {
+		t.Errorf("the policies are %+v", policies)
+	}
+	w.refused(a, "is rebuilding", "ls", "latest", "--host", "web")
+	w.restoresLatest(b, newest)
+	if s := w.awaitProblem(a, "records to go"); len(s.Problems) != 1 || len(w.listed(a)) > 0 {
+		t.Errorf("half way, the site lists %.8s and has the problems %q", w.listed(a), s.Problems)
+	}
+	w.refused(a, "is rebuilding", "policy", "apply")
+
+	w.check(network.Change(func(_, _ int, s *links.Shape) { s.Mbit = 20 }))
+	w.heal(a)
+	w.destroy(b.Nodes...) // Healthy means that the next site may be rebuilt.
+	w.verify(a)
+}
