@@ -21,7 +21,7 @@ const (
 const smallMessage = 64 << 10
 
 // Ping asks a node whether it is alive, and answers at once without waiting
-// for anything. It is how a client tells a slow call from a paused node.
+// for anything. It is how a client learns that a node which failed is back.
 var Ping = rpc.Method[rpc.Empty, PingResponse]{Path: "/v1/ping", Allow: listers | rpc.Tokens | rpc.SiteNodes, MaxBytes: smallMessage, Prompt: true}
 
 // PingResponse says whether the node can serve.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -30,6 +31,9 @@ type app struct {
 	stdinTaken     bool
 	// messages is standard error, for warnings and progress.
 	messages *ui.Messages
+
+	// purpose names this run of the command in the audit log.
+	purpose rpc.Purpose
 
 	loaded  *config.Profile
 	clients []*rpc.Client
@@ -86,9 +90,10 @@ func (a *app) sites() ([]*client.Site, error) {
 	}
 	sites := make([]*client.Site, len(chosen))
 	for i, site := range chosen {
-		c := rpc.NewClient(profile.Credentials, rpc.Options{Site: site.Name})
+		c := rpc.NewClient(profile.Credentials, rpc.Options{Site: site.Name, Purpose: a.purpose})
 		a.clients = append(a.clients, c)
 		sites[i] = client.New(site.Name, c, knownNodes(profile, site))
+		sites[i].Fallbacks = slices.Clip(sites[i+1:])
 	}
 	a.opened = append(a.opened, sites...)
 	last := sites[len(sites)-1]

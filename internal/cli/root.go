@@ -3,6 +3,7 @@ package cli
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"io"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"meshvault/internal/cli/ui"
+	"meshvault/internal/rpc"
 )
 
 // The headings in help.
@@ -112,6 +114,9 @@ the wait for other sites ran out; 10 no site reachable; 12 not allowed; 130 inte
 		Version:       currentBuild().Version,
 		SilenceErrors: true,
 		SilenceUsage:  true,
+		PersistentPreRun: func(cmd *cobra.Command, _ []string) {
+			a.purpose = rpc.Purpose{Command: cmd.Name(), Run: rand.Text()}
+		},
 	}
 	root.SetFlagErrorFunc(explainFlagError)
 	flags := root.PersistentFlags()

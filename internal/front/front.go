@@ -49,6 +49,7 @@ func Serve(c Config) {
 		problem := f.Group.Blocked()
 		return &api.PingResponse{Ready: problem == "", Problem: problem}, nil
 	})
+	c.Mux.Readiness(func() bool { return f.Group.Blocked() == "" })
 	handle(f, api.Begin, f.begin)
 	handle(f, api.Upload, f.upload)
 	handle(f, api.Commit, f.commit)

@@ -8,32 +8,34 @@ import (
 	"meshvault/internal/rpc/fair"
 )
 
-// A call holds memory in three stages, and waits its turn for each. They have
-// budgets of their own, so that callers on slow links, who spend long in the
-// first and the last, don't keep the node idle.
-const (
-	receivingBudget = 192 << 20 // the request's bytes
-	workingBudget   = 384 << 20 // the decoded request, and Method.Reserve
-	sendingBudget   = 128 << 20 // the reply's bytes
+// A call holds memory in three stages, and waits its turn for each. They are
+// entered in order, so they can't deadlock.
+type stages struct {
+	receiving *fair.Queue // the request's bytes
+	working   *fair.Queue // the decoded request, and Method.Reserve
+	sending   *fair.Queue // the reply's bytes
+}
 
-	callOverhead = 16 << 10 // so a budget bounds the number of calls too
-	maxWaiting   = 1 << 15
+// budgets holds the bytes of each stage.
+type budgets struct{ receiving, working, sending int64 }
 
-	// Hosts and operators share one set of budgets. Nodes have a larger set for
-	// each method, because serving one call often means making another, and a
-	// shared one could deadlock.
-	nodeBudgetFactor = 4
+var (
+	clientBudgets = budgets{144 << 20, 288 << 20, 96 << 20}
+	// Callers across a WAN or on slow lines spend seconds where others spend milliseconds.
+	// A few dozen would hold all of a shared budget, and keep the node idle.
+	slowClientBudgets = budgets{48 << 20, 96 << 20, 32 << 20}
+	// Nodes have a set for each method, because serving one call often means making another,
+	// and a shared one could deadlock. What they use is bounded by the callers' own windows.
+	nodeBudgets = budgets{768 << 20, 1536 << 20, 512 << 20}
 )
 
-// stages are entered in order, so they can't deadlock.
-type stages struct{ receiving, working, sending *fair.Queue }
+const (
+	callOverhead = 16 << 10 // so a budget bounds the number of calls too
+	maxWaiting   = 1 << 15
+)
 
-func newStages(factor int64) *stages {
-	return &stages{
-		receiving: fair.New(factor*receivingBudget, maxWaiting),
-		working:   fair.New(factor*workingBudget, maxWaiting),
-		sending:   fair.New(factor*sendingBudget, maxWaiting),
-	}
+func newStages(b budgets) *stages {
+	return &stages{fair.New(b.receiving, maxWaiting), fair.New(b.working, maxWaiting), fair.New(b.sending, maxWaiting)}
 }
 
 // ticket is what one call holds of the budgets.
@@ -72,8 +74,11 @@ func (t *ticket) leave(keep int) {
 // Load returns how many calls of hosts and operators are being worked on, and
 // how many wait for their turn.
 func (m *Mux) Load() (running, waiting int) {
-	_, receiving := m.clients.receiving.Load()
-	running, working := m.clients.working.Load()
-	_, sending := m.clients.sending.Load()
-	return running, receiving + working + sending
+	for _, s := range []*stages{m.clients, m.slowClients} {
+		_, receiving := s.receiving.Load()
+		working, received := s.working.Load()
+		_, sending := s.sending.Load()
+		running, waiting = running+working, waiting+receiving+received+sending
+	}
+	return running, waiting
 }

@@ -1,15 +1,10 @@
 package rpc
 
 import (
-	"bytes"
-	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
-	"io"
 	"net"
 	"net/http"
-	"net/url"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,9 +13,12 @@ import (
 )
 
 const (
-	dialTimeout   = 10 * time.Second
 	maxReplyBytes = 1 << 30
 	maxErrorBytes = 16 << 10
+
+	// Unless it is Quiet, a connection between sites is pinged after pingAfter
+	// of silence, and dropped if no answer comes within pingPatience.
+	pingAfter, pingPatience = 4 * time.Second, 6 * time.Second
 )
 
 // Options configure a Client.
@@ -28,7 +26,7 @@ type Options struct {
 	// Site is the site that every server must belong to. Empty accepts any.
 	Site string
 	// WAN chooses one long-lived HTTP/2 connection to each address, tuned for a
-	// long path, which only nodes may open. Otherwise calls use a pool of HTTP/1.1 connections.
+	// long path, which only nodes may open. Otherwise each call takes a connection from a pool.
 	WAN bool
 	// Quiet leaves an idle WAN connection without pings, so its caller must have
 	// another way to notice a paused node. BBR stalls a connection for half a
@@ -37,13 +35,15 @@ type Options struct {
 	// Local is the calling node's own Mux. Calls to its address skip the network,
 	// and nodes that it would refuse as callers are refused as servers.
 	Local *Mux
+	// Purpose is told to every node. It is not for a WAN client.
+	Purpose Purpose
 }
 
 // Client makes calls with one identity. It is safe for concurrent use.
 type Client struct {
 	creds     *trust.Credentials
 	options   Options
-	tls       *tls.Config
+	made      time.Time
 	pool      pool
 	transport *http.Transport // nil unless options.WAN
 	connected atomic.Bool
@@ -53,20 +53,24 @@ type Client struct {
 
 // NewClient returns a client, which connects when it is first used.
 func NewClient(creds *trust.Credentials, options Options) *Client {
-	var accept func(trust.Identity) error
-	dials := maxIdlePerAddr // A host may be far away, where dials in turn would be slow.
-	if options.Local != nil {
-		accept, dials = options.Local.vet, nodeDials
+	c := &Client{creds: creds, options: options, made: time.Now()}
+	c.pool = pool{dial: c.dial, dialsAtOnce: nodeDials, idle: map[string][]*pooled{}}
+	if options.Local == nil { // A host may be far away, where dials in turn would be slow.
+		c.pool.dialsAtOnce = maxIdlePerAddr
 	}
-	c := &Client{creds: creds, options: options, tls: creds.ClientTLS(options.Site, accept)}
-	c.pool = pool{dial: c.dial, dialsAtOnce: dials, idle: map[string][]*pooled{}}
 	if options.WAN {
-		c.tls.NextProtos = []string{"h2"}
 		c.transport = &http.Transport{
-			DialContext: c.dial, DisableCompression: true, Protocols: new(http.Protocols), HTTP2: wanHTTP2(), MaxConnsPerHost: 1,
+			DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
+				conn, err := c.dial(ctx, addr)
+				if err != nil {
+					return nil, err
+				}
+				return conn, nil
+			},
+			DisableCompression: true, Protocols: new(http.Protocols), HTTP2: wanHTTP2(), MaxConnsPerHost: 1,
 		}
 		if !options.Quiet {
-			c.transport.HTTP2.SendPingTimeout, c.transport.HTTP2.PingTimeout = wanIdle, wanSilence-wanIdle
+			c.transport.HTTP2.SendPingTimeout, c.transport.HTTP2.PingTimeout = pingAfter, pingPatience
 		}
 		c.transport.Protocols.SetUnencryptedHTTP2(true)
 	}
@@ -81,26 +85,6 @@ func (c *Client) Close() {
 	}
 }
 
-// Connected reports whether any machine has accepted a connection from this
-// client. If so and it doesn't answer, it may only be greeting a crowd.
-func (c *Client) Connected() bool { return c.connected.Load() }
-
-func (c *Client) dial(ctx context.Context, _, addr string) (net.Conn, error) {
-	tcp, err := c.openTCP(ctx, addr)
-	if err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
-	s := &socket{Conn: heeded{tcp, c.contact(addr)}}
-	secure := tls.Client(s, c.tls)
-	if err := secure.HandshakeContext(ctx); err != nil {
-		_ = tcp.Close()
-		return nil, err
-	}
-	return &conn{Conn: secure, socket: s}, nil
-}
-
 // exchange sends a request and returns the body of the reply.
 func (c *Client) exchange(ctx context.Context, addr, path string, request message, room room) ([]byte, error) {
 	var reply []byte
@@ -112,78 +96,55 @@ func (c *Client) exchange(ctx context.Context, addr, path string, request messag
 	case c.transport == nil:
 		reply, err = c.pool.exchange(ctx, addr, path, request, room)
 	default:
-		reply, err = c.exchangeAfar(ctx, addr, path, request, room)
+		reply, err = c.exchangeHTTP(ctx, addr, path, request, room)
 	}
-	if _, classed := errors.AsType[*Error](err); err != nil && !classed {
+	if err == nil {
+		return reply, nil
+	}
+	failure, classed := errors.AsType[*Error](err)
+	if !classed {
 		return nil, Errorf(Unavailable, "node %s: %w", addr, err)
 	}
-	return reply, err
+	if failure.Code == expired || failure.Code == shutOut {
+		return nil, &Error{Code: c.judgeRefusal(failure.Code), Message: failure.Message}
+	}
+	return nil, err
 }
 
-// exchangeLocally copies the bytes once each way, so that who owns them doesn't
-// depend on which node was called.
+// judgeRefusal returns the class of a node's refusal of this client's credential.
+func (c *Client) judgeRefusal(code Code) Code {
+	switch {
+	case c.options.Local != nil: // Hosts that this node is serving are not at fault, and should try another.
+		return Unavailable
+	case code == expired && !c.creds.Identity().Expired(time.Now()): // Another node's clock may be right.
+		return Unavailable
+	}
+	return Denied
+}
+
+// localStream is a call of a node to itself. It copies the bytes once each way,
+// so that who owns them doesn't depend on which node was called.
+type localStream struct {
+	request message
+	room    room
+	reply   []byte
+}
+
+func (s *localStream) readBody(body []byte) error {
+	s.request.copyTo(body)
+	return nil
+}
+
+func (s *localStream) writeReply(m message) error {
+	s.reply = s.room(int(m.size()))
+	m.copyTo(s.reply)
+	return nil
+}
+
 func (c *Client) exchangeLocally(ctx context.Context, path string, request message, room room) ([]byte, error) {
-	var reply []byte
-	err := c.options.Local.dispatch(ctx, call{
-		caller: c.creds.Identity(), path: path, size: request.size(),
-		read: func(body []byte) error {
-			request.copyTo(body)
-			return nil
-		},
-		write: func(m message) error {
-			reply = room(int(m.size()))
-			m.copyTo(reply)
-			return nil
-		},
-	})
-	if err != nil {
-		return nil, &Error{Code: CodeOf(err), Message: err.Error(), cause: ctx.Err()}
+	s := &localStream{request: request, room: room}
+	if err := c.options.Local.dispatch(ctx, call{caller: c.creds.Identity(), path: path, size: request.size(), stream: s}); err != nil {
+		return nil, &Error{Code: wireCode(err), Message: err.Error(), cause: ctx.Err()}
 	}
-	return reply, nil
-}
-
-func (c *Client) exchangeAfar(ctx context.Context, addr, path string, request message, room room) ([]byte, error) {
-	req := (&http.Request{
-		Method: http.MethodPost,
-		URL:    &url.URL{Scheme: "http", Host: addr, Path: path}, // dial adds TLS
-		// The empty key is not sent. It lets net/http retry on a fresh connection.
-		Header:        http.Header{"Content-Type": {mediaType}, "User-Agent": nil, "Idempotency-Key": nil},
-		ContentLength: request.size(),
-	}).WithContext(ctx)
-	if req.ContentLength <= recordBytes {
-		// net/http sends a bytes.Reader in the same packet as the header.
-		small := bytes.Join(request, nil)
-		req.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(small)), nil }
-	} else {
-		lent := &loan{message: request}
-		defer lent.end()
-		req.GetBody = lent.open
-	}
-	req.Body, _ = req.GetBody()
-
-	resp, err := c.transport.RoundTrip(req)
-	if err != nil {
-		return nil, err
-	}
-	defer resp.Body.Close()
-	return readReply(resp, addr, room)
-}
-
-func readReply(resp *http.Response, addr string, room room) ([]byte, error) {
-	if code := resp.Header.Get(codeHeader); code != "" {
-		text, err := io.ReadAll(io.LimitReader(resp.Body, maxErrorBytes))
-		if err != nil {
-			return nil, err
-		}
-		if theirs := cmp.Or(resp.Header.Get(versionHeader), "1"); theirs != protocolVersion {
-			return nil, versionError(addr, theirs, "this program", protocolVersion)
-		}
-		return nil, &Error{Code: Code(code), Message: string(text)}
-	}
-	if resp.StatusCode != http.StatusOK || resp.ContentLength < 0 || resp.ContentLength > maxReplyBytes {
-		return nil, Errorf(Internal, "node %s replied %q with %d bytes", addr, resp.Status, resp.ContentLength)
-	}
-	body := room(int(resp.ContentLength))
-	_, err := io.ReadFull(resp.Body, body)
-	return body, err
+	return s.reply, nil
 }

@@ -1,8 +1,11 @@
 package rpc
 
 import (
+	"errors"
 	"net"
+	"os"
 	"sync"
+	"time"
 )
 
 // crypto/tls makes one system call for each 16 KiB record. The types here sit
@@ -11,10 +14,15 @@ import (
 const (
 	batchBytes  = 256 << 10
 	recordBytes = 16 << 10
-	bufferBytes = batchBytes + batchBytes/64 // with room for the records' headers and tags
+	bufferBytes = batchBytes + batchBytes/16 // with room for the records' headers and tags
+	// Parts of up to smallPart bytes are copied together, and share a record.
+	smallPart = 2 << 10
 )
 
-var buffers = sync.Pool{New: func() any { return new([bufferBytes]byte) }}
+var (
+	buffers = sync.Pool{New: func() any { return new([bufferBytes]byte) }}
+	records = sync.Pool{New: func() any { return new([recordBytes]byte) }}
+)
 
 func takeBuffer() *[bufferBytes]byte {
 	return buffers.Get().(*[bufferBytes]byte)
@@ -23,6 +31,10 @@ func takeBuffer() *[bufferBytes]byte {
 // socket is the connection below TLS.
 type socket struct {
 	net.Conn
+	// onRead and onWrite, if set, are called when bytes have arrived and before any leave.
+	onRead, onWrite func()
+	// patience, if set, is how long a write may make no progress.
+	patience time.Duration
 
 	// TLS serialises reads.
 	streaming bool               // the last read filled the space that it was given
@@ -36,12 +48,12 @@ type socket struct {
 func (s *socket) Read(p []byte) (int, error) {
 	if s.in == nil {
 		if !s.streaming || len(p) < recordBytes/2 {
-			n, err := s.Conn.Read(p)
+			n, err := s.receive(p)
 			s.streaming = n == len(p)
 			return n, err
 		}
 		in := takeBuffer()
-		n, err := s.Conn.Read(in[:])
+		n, err := s.receive(in[:])
 		if n == 0 {
 			buffers.Put(in)
 			return 0, err
@@ -49,21 +61,47 @@ func (s *socket) Read(p []byte) (int, error) {
 		s.in, s.unread, s.streaming = in, in[:n], n == len(in)
 	}
 	n := copy(p, s.unread)
-	if s.unread = s.unread[n:]; len(s.unread) == 0 {
+	s.unread = s.unread[n:]
+	if len(s.unread) == 0 {
 		buffers.Put(s.in)
 		s.in, s.unread = nil, nil
 	}
 	return n, nil
 }
 
+func (s *socket) receive(p []byte) (int, error) {
+	n, err := s.Conn.Read(p)
+	if n > 0 && s.onRead != nil {
+		s.onRead()
+	}
+	return n, err
+}
+
 func (s *socket) Write(p []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.out == nil {
-		return s.Conn.Write(p)
+		return s.send(p)
 	}
 	s.out = append(s.out, p...)
 	return len(p), nil
+}
+
+func (s *socket) send(p []byte) (sent int, err error) {
+	if s.onWrite != nil {
+		s.onWrite()
+	}
+	if s.patience == 0 {
+		return s.Conn.Write(p)
+	}
+	for {
+		_ = s.SetWriteDeadline(time.Now().Add(s.patience)) // Writing reports a closed connection.
+		n, err := s.Conn.Write(p[sent:])
+		sent += n
+		if n == 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
+			return sent, err
+		}
+	}
 }
 
 // gather holds back writes in buf until flush.
@@ -76,7 +114,7 @@ func (s *socket) gather(buf []byte) {
 func (s *socket) flush() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	_, err := s.Conn.Write(s.out)
+	_, err := s.send(s.out)
 	s.out = nil
 	return err
 }
@@ -85,32 +123,78 @@ func (s *socket) flush() error {
 type conn struct {
 	net.Conn
 	socket *socket
+	// allowed, if set, is asked before each write whether the other end may still be told anything.
+	allowed func() error
 
 	writing sync.Mutex
 }
 
 func (c *conn) Write(p []byte) (int, error) {
+	if err := c.writeParts(message{p}); err != nil {
+		return 0, err
+	}
+	return len(p), nil
+}
+
+// writeFrame sends a frame and its body, and closes the connection if that fails.
+func (c *conn) writeFrame(kind frameKind, label string, body message) error {
+	f := frame{kind, label, body.size()}
+	if !f.fits() {
+		_ = c.Close()
+		return Errorf(Internal, "a message of %d bytes is too large to send", f.size)
+	}
+	record := records.Get().(*[recordBytes]byte)
+	defer records.Put(record)
+	// A large body's frame is in a small record, which the other end can read from the first packet.
+	joined := f.append(record[:0])
+	for len(body) > 0 && len(joined)+len(body[0]) <= recordBytes && (f.size <= recordBytes || len(body[0]) <= smallPart) {
+		joined, body = append(joined, body[0]...), body[1:]
+	}
+	return c.writeParts(append(message{joined}, body...))
+}
+
+// writeParts closes the connection if it fails, since TLS believes that a whole batch was sent.
+func (c *conn) writeParts(parts message) (err error) {
 	c.writing.Lock()
 	defer c.writing.Unlock()
-	if len(p) <= recordBytes {
-		return c.Conn.Write(p)
+	if c.allowed != nil {
+		err = c.allowed()
 	}
+	switch {
+	case err != nil:
+	case len(parts) == 1 && len(parts[0]) <= recordBytes:
+		_, err = c.Conn.Write(parts[0])
+	default:
+		err = c.writeBatches(parts)
+	}
+	if err != nil {
+		_ = c.Close()
+	}
+	return err
+}
+
+func (c *conn) writeBatches(parts message) error {
 	buf := takeBuffer()
 	defer buffers.Put(buf)
-	written := 0
-	for written < len(p) {
-		c.socket.gather(buf[:])
-		n, err := c.Conn.Write(p[written:min(len(p), written+batchBytes)])
-		if flushErr := c.socket.flush(); err == nil {
-			err = flushErr
+	c.socket.gather(buf[:])
+	room := batchBytes + smallPart // HTTP/2 puts a header before a whole batch.
+	for _, part := range parts {
+		for len(part) > 0 {
+			if room == 0 {
+				if err := c.socket.flush(); err != nil {
+					return err
+				}
+				c.socket.gather(buf[:])
+				room = batchBytes
+			}
+			n, err := c.Conn.Write(part[:min(len(part), room)])
+			if err != nil {
+				return errors.Join(err, c.socket.flush())
+			}
+			part, room = part[n:], room-n
 		}
-		if err != nil {
-			_ = c.Close() // TLS believes that the batch was sent.
-			return written, err
-		}
-		written += n
 	}
-	return written, nil
+	return c.socket.flush()
 }
 
 // Close skips TLS's closing alert, which can block on a dead peer. Every

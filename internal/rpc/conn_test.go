@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"bytes"
 	"crypto/tls"
 	"io"
 	"net"
@@ -64,6 +65,16 @@ func FuzzDecode(f *testing.F) {
 		}
 		if counted := countItems(body); counted < int64(len(req.Names)+len(req.Tags)) || counted > int64(len(body)) {
 			t.Errorf("counted %d items in %+v", counted, req)
+		}
+	})
+}
+
+func FuzzFrame(f *testing.F) {
+	f.Add(frame{requestFrame, "/ping", 1}.append(nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		got, err := new(frameReader).read(bytes.NewReader(data))
+		if err == nil && (!got.fits() || !bytes.HasPrefix(data, got.append(nil))) {
+			t.Errorf("read %+v", got)
 		}
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 )
 
 // Code is the class of an Error. It tells the caller what to do next.
@@ -57,29 +56,23 @@ func CodeOf(err error) Code {
 	return Internal
 }
 
-// An error travels as the body, in plain text, with its code in this header.
-const codeHeader = "Meshvault-Error"
+// These are Denied, but travel under codes of their own, since the client knows better what follows from them.
+const (
+	expired Code = "expired"  // by the node's clock
+	shutOut Code = "shut-out" // by the Mux's guard
+)
 
-// httpStatus is for people with curl. Clients read codeHeader.
-func (c Code) httpStatus() int {
-	switch c {
-	case Invalid:
-		return http.StatusBadRequest
-	case Denied:
-		return http.StatusForbidden
-	case NotFound:
-		return http.StatusNotFound
-	case Conflict, Rebuilding:
-		return http.StatusConflict
-	case Retired:
-		return http.StatusGone
-	case Full:
-		return http.StatusInsufficientStorage
-	case Busy:
-		return http.StatusTooManyRequests
-	case Unavailable:
-		return http.StatusServiceUnavailable
-	default:
-		return http.StatusInternalServerError
+// credentialError is a refusal of the caller's credential.
+type credentialError struct {
+	error
+	code Code
+}
+
+func (e credentialError) Unwrap() error { return e.error }
+
+func wireCode(err error) Code {
+	if refusal, ok := errors.AsType[credentialError](err); ok {
+		return refusal.code
 	}
+	return CodeOf(err)
 }

@@ -3,11 +3,13 @@ package rpc_test
 import (
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -64,39 +66,135 @@ func TestClientRefusesTheWrongServer(t *testing.T) {
 	}
 }
 
+// dialFrames opens a connection on which the test speaks for itself. It shows creds unless they are nil.
+func dialFrames(t *testing.T, mesh *rpctest.Mesh, server *rpctest.Server, creds *trust.Credentials) net.Conn {
+	t.Helper()
+	config := mesh.Admin().ClientTLS("a", nil)
+	config.GetClientCertificate, config.NextProtos = nil, []string{"meshvault/2"}
+	if creds != nil {
+		config.GetClientCertificate = creds.ClientTLS("", nil).GetClientCertificate
+	}
+	c, err := tls.Dial("tcp", server.Addr, config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = c.Close() })
+	return c
+}
+
+func requestFrame(path string, size int) []byte {
+	return append(binary.BigEndian.AppendUint32([]byte{'Q', byte(len(path))}, uint32(size)), path...)
+}
+
+// awaitFrame returns the kind and label of the next frame that is one of kinds, or "closed".
+func awaitFrame(c net.Conn, kinds string) string {
+	for header := make([]byte, 6); ; {
+		if _, err := io.ReadFull(c, header); err != nil {
+			return "closed"
+		}
+		label := make([]byte, header[1])
+		if _, err := io.ReadFull(c, label); err == nil && strings.Contains(kinds, string(header[0])) {
+			return string(header[0]) + string(label)
+		}
+	}
+}
+
 func TestServerRefusesStrangersAndNonsense(t *testing.T) {
 	mesh := rpctest.NewMesh(t)
 	server := mesh.Serve("a", "a-1")
 	serveEcho(server)
-	post := func(creds *trust.Credentials, version int, body string) int {
-		config := mesh.Admin().ClientTLS("a", nil)
-		config.GetClientCertificate = nil
-		if creds != nil {
-			config.GetClientCertificate = creds.ClientTLS("", nil).GetClientCertificate
-		}
-		client := http.Client{Transport: &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}}
-		resp, err := client.Post("https://"+server.Addr+echo.Path, fmt.Sprint("application/vnd.meshvault.", version), strings.NewReader(body))
-		if err != nil {
-			return 0
-		}
-		defer resp.Body.Close()
-		return resp.StatusCode
+	send := func(creds *trust.Credentials, data []byte) string {
+		c := dialFrames(t, mesh, server, creds)
+		_, _ = c.Write(data) // The answer shows a failure too.
+		return awaitFrame(c, "RF")
 	}
-	const empty = "\xa0"
-	flood := "\xa1\x61x\x9a\x00\x10\x00\x01" + strings.Repeat("\x00", 1<<20+1)
+	request := func(body string) []byte { return append(requestFrame(echo.Path, len(body)), body...) }
+	empty, flood := request("\xa0"), request("\xa1\x61x\x9a\x00\x10\x00\x01"+strings.Repeat("\x00", 1<<20+1))
 	host := mesh.Host("web")
-	for name, c := range map[string]struct{ got, want int }{
-		"a host":           {post(host, 2, empty), http.StatusOK},
-		"no credential":    {post(nil, 2, empty), http.StatusForbidden},
-		"another mesh":     {post(rpctest.NewMesh(t).Host("web"), 2, empty), 0},
-		"another version":  {post(host, 1, empty), http.StatusServiceUnavailable},
-		"not CBOR":         {post(host, 2, "\xff"), http.StatusBadRequest},
-		"a million values": {post(host, 2, flood), http.StatusBadRequest},
+	for name, c := range map[string]struct{ got, want string }{
+		"a host":           {send(host, empty), "R"},
+		"no credential":    {send(nil, empty), "Fdenied"},
+		"another mesh":     {send(rpctest.NewMesh(t).Host("web"), empty), "closed"},
+		"not a request":    {send(host, make([]byte, 6)), "closed"},
+		"four gigabytes":   {send(host, requestFrame(echo.Path, 1<<32-1)), "Finvalid"},
+		"not CBOR":         {send(host, request("\xff")), "Finvalid"},
+		"a million values": {send(host, flood), "Finvalid"},
 	} {
 		if c.got != c.want {
-			t.Errorf("%s: got status %d, want %d", name, c.got, c.want)
+			t.Errorf("%s: got %q, want %q", name, c.got, c.want)
 		}
 	}
+}
+
+func TestVersionOneIsRefusedAndRefuses(t *testing.T) {
+	mesh := rpctest.NewMesh(t)
+	server := mesh.Serve("a", "a-1")
+	old := http.Client{Transport: &http.Transport{TLSClientConfig: mesh.Host("web").ClientTLS("a", nil), DisableKeepAlives: true}}
+	resp, err := old.Post("https://"+server.Addr+rpc.Ping.Path, "application/vnd.meshvault.1", strings.NewReader("\xa0"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer resp.Body.Close()
+	if said, _ := io.ReadAll(resp.Body); resp.Header.Get("Meshvault-Error") != string(rpc.Unavailable) || !strings.Contains(string(said), "upgrade") {
+		t.Errorf("an old host got %v: %s", resp.Header, said)
+	}
+
+	oldNode := httptest.NewUnstartedServer(http.NotFoundHandler())
+	oldNode.TLS = server.Creds.ServerTLS()
+	certificate, err := oldNode.TLS.GetCertificate(nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	oldNode.TLS.Certificates = []tls.Certificate{*certificate}
+	oldNode.StartTLS()
+	defer oldNode.Close()
+	_, err = rpc.Ping.Call(t.Context(), mesh.Client(mesh.Host("web"), rpc.Options{}), oldNode.Listener.Addr().String(), nil)
+	if rpc.CodeOf(err) != rpc.Unavailable || !errors.Is(err, rpc.ErrVersion) {
+		t.Errorf("a call to an old node got %v", err)
+	}
+}
+
+func TestAnOpenConnectionCarriesNothingToANodeThatIsRevoked(t *testing.T) {
+	for _, wan := range []bool{false, true} {
+		mesh := rpctest.NewMesh(t)
+		honest, stolen := mesh.Serve("a", "a-1"), mesh.Serve("a", "a-2")
+		var revoked atomic.Bool
+		honest.Mux.Guard(func(id trust.Identity) error {
+			if revoked.Load() && id.Name == "a-2" {
+				return rpc.Errorf(rpc.Denied, "revoked")
+			}
+			return nil
+		})
+		var told atomic.Int32
+		stolen.Mux.Observe(func(rpc.Outcome) { told.Add(1) })
+		client := mesh.Client(honest.Creds, rpc.Options{WAN: wan, Local: honest.Mux})
+		if _, err := rpc.Ping.Call(t.Context(), client, stolen.Addr, nil); err != nil {
+			t.Fatal(err)
+		}
+		revoked.Store(true)
+		_, toStolen := rpc.Ping.Call(t.Context(), client, stolen.Addr, nil)
+		_, fromStolen := rpc.Ping.Call(t.Context(), stolen.Client, honest.Addr, nil)
+		if rpc.CodeOf(toStolen) != rpc.Unavailable || rpc.CodeOf(fromStolen) != rpc.Unavailable || told.Load() > 1 {
+			t.Errorf("calls got %v and %v, and %d arrived", toStolen, fromStolen, told.Load())
+		}
+	}
+}
+
+func TestAHandlerLearnsThatItsCallerHasGone(t *testing.T) {
+	mesh := rpctest.NewMesh(t)
+	server := mesh.Serve("a", "a-1")
+	ended := make(chan struct{})
+	echo.Handle(server.Mux, func(ctx context.Context, _ *note) (*note, error) {
+		<-ctx.Done()
+		close(ended)
+		return nil, ctx.Err()
+	})
+	c := dialFrames(t, mesh, server, mesh.Host("web"))
+	if _, err := c.Write(append(requestFrame(echo.Path, 1), 0xa0)); err != nil || awaitFrame(c, "+") != "+" {
+		t.Fatal("no heartbeat came:", err)
+	}
+	_ = c.Close()
+	<-ended
 }
 
 func TestCallsQueueWithinTheBudget(t *testing.T) {
@@ -108,7 +206,7 @@ func TestCallsQueueWithinTheBudget(t *testing.T) {
 	proceed := make(chan struct{})
 	method.Handle(server.Mux, func(context.Context, *rpc.Empty) (*rpc.Empty, error) {
 		defer running.Add(-1)
-		if n := running.Add(1); n*reserve > 384<<20 {
+		if n := running.Add(1); n*reserve > 288<<20 {
 			t.Errorf("%d calls ran at once", n)
 		}
 		<-proceed
@@ -139,15 +237,9 @@ func TestSlowSendersDoNotStopOthers(t *testing.T) {
 	upload := rpc.Method[note, note]{Path: "/upload", Allow: rpc.Hosts, Reserve: 64 << 20}
 	upload.Handle(server.Mux, func(_ context.Context, req *note) (*note, error) { return req, nil })
 	for i := range 20 {
-		c, err := tls.Dial("tcp", server.Addr, mesh.Host(fmt.Sprint("slow-", i)).ClientTLS("a", nil))
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(func() { _ = c.Close() })
-		fmt.Fprint(c, "POST /upload HTTP/1.1\r\nHost: a\r\nContent-Type: application/vnd.meshvault.2\r\nContent-Length: 1000000\r\nExpect: 100-continue\r\n\r\n")
-		// The node asks for the body once it has admitted the call.
-		if _, err := io.ReadFull(c, make([]byte, len("HTTP/1.1 100"))); err != nil {
-			t.Fatal(err)
+		c := dialFrames(t, mesh, server, mesh.Host(fmt.Sprint("slow-", i)))
+		if _, err := c.Write(requestFrame(upload.Path, 1_000_000)); err != nil || awaitFrame(c, "[") != "[" {
+			t.Fatal("the call was not admitted:", err)
 		}
 	}
 	if _, err := upload.Call(t.Context(), mesh.Client(mesh.Host("fast"), rpc.Options{}), server.Addr, nil); err != nil {

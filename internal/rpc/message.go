@@ -2,20 +2,10 @@ package rpc
 
 import (
 	"bytes"
-	"io"
 	"math"
-	"sync"
 
 	"github.com/fxamacker/cbor/v2"
 )
-
-// A request or reply is an HTTP body of known length, whose media type carries
-// the protocol's version:
-//
-//	+---------------+---------------------------+
-//	| one CBOR item | bulk: the rest, raw bytes |
-//	+---------------+---------------------------+
-const mediaType = mediaPrefix + protocolVersion
 
 // Bulk carries raw bytes beside a request or reply that embeds it.
 type Bulk struct {
@@ -55,7 +45,11 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// message is an encoded body, in the pieces that it was given in.
+// message is an encoded body, in the pieces that it was given in:
+//
+//	+---------------+---------------------------+
+//	| one CBOR item | bulk: the rest, raw bytes |
+//	+---------------+---------------------------+
 type message [][]byte
 
 func encode(v any) (message, error) {
@@ -133,49 +127,3 @@ func (m message) copyTo(body []byte) {
 		body = body[copy(body, part):]
 	}
 }
-
-// loan lends a message to net/http, which may go on reading a request's body
-// after the call has failed. Once the loan has ended, nothing reads it.
-type loan struct {
-	mu      sync.Mutex
-	message message // nil once the loan has ended
-}
-
-func (l *loan) end() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.message = nil
-}
-
-func (l *loan) open() (io.ReadCloser, error) { return &loanReader{loan: l}, nil }
-
-type loanReader struct {
-	loan         *loan
-	part, offset int
-	done         bool
-}
-
-func (r *loanReader) Read(p []byte) (int, error) {
-	if r.done {
-		return 0, io.EOF
-	}
-	r.loan.mu.Lock()
-	defer r.loan.mu.Unlock()
-	m := r.loan.message
-	if m == nil {
-		return 0, io.ErrClosedPipe
-	}
-	n := 0
-	for r.part < len(m) {
-		copied := copy(p[n:], m[r.part][r.offset:])
-		n += copied
-		if r.offset += copied; r.offset < len(m[r.part]) {
-			return n, nil
-		}
-		r.part, r.offset = r.part+1, 0
-	}
-	r.done = true
-	return n, io.EOF
-}
-
-func (*loanReader) Close() error { return nil }

@@ -51,7 +51,7 @@ func (m Method[Req, Resp]) Handle(mux *Mux, handler func(context.Context, *Req) 
 			return nil, Errorf(Invalid, "malformed request: %v", err)
 		}
 		var resp *Resp
-		err := mux.intercepted(ctx, Request{m.Path, m.Allow, req}, func() (err error) {
+		err := mux.intercepted(ctx, Request{m.Path, m.Allow, req, func() any { return resp }}, func() (err error) {
 			resp, err = handler(ctx, req)
 			return err
 		})

@@ -17,18 +17,21 @@ import (
 
 // Mux routes a node's calls, and decides who may make them and when.
 type Mux struct {
-	creds   *trust.Credentials
-	site    string
-	addr    string
-	log     *slog.Logger
-	clients *stages
-	pages   *http.ServeMux
+	creds *trust.Credentials
+	self  trust.Identity
+	site  string
+	addr  string
+	log   *slog.Logger
+	// Hosts and operators share these. Those on slow connections have their own.
+	clients, slowClients *stages
+	pages                *http.ServeMux
 	// versionWarnings spaces out the log's lines about callers of another version.
 	versionWarnings rate.Sometimes
 
 	mu        sync.RWMutex
 	routes    map[string]*route
 	guard     func(trust.Identity) error
+	readiness func() bool
 	intercept Interceptor
 	observers []func(Outcome)
 }
@@ -59,9 +62,9 @@ func NewMux(creds *trust.Credentials, addr string, log *slog.Logger) *Mux {
 		log = slog.New(slog.DiscardHandler)
 	}
 	m := &Mux{
-		creds: creds, site: creds.Identity().Site, addr: addr, log: log,
-		clients: newStages(1),
-		pages:   http.NewServeMux(), routes: map[string]*route{},
+		creds: creds, self: creds.Identity(), site: creds.Identity().Site, addr: addr, log: log,
+		clients: newStages(clientBudgets), slowClients: newStages(slowClientBudgets),
+		pages: http.NewServeMux(), routes: map[string]*route{},
 		versionWarnings: rate.Sometimes{Interval: time.Minute},
 	}
 	Ping.Handle(m, func(context.Context, *Empty) (*Empty, error) { return &Empty{}, nil })
@@ -74,7 +77,7 @@ func (m *Mux) add(r *route) {
 	if m.routes[r.path] != nil {
 		panic("rpc: two methods at " + r.path)
 	}
-	r.nodes = newStages(nodeBudgetFactor)
+	r.nodes = newStages(nodeBudgets)
 	m.routes[r.path] = r
 }
 
@@ -90,11 +93,27 @@ func (m *Mux) Guard(check func(trust.Identity) error) {
 	m.guard = check
 }
 
+// Readiness sets what the heartbeats to hosts and operators say: whether the node can serve.
+func (m *Mux) Readiness(ready func() bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.readiness = ready
+}
+
+func (m *Mux) ready() bool {
+	m.mu.RLock()
+	ready := m.readiness
+	m.mu.RUnlock()
+	return ready == nil || ready()
+}
+
 // Request is a decoded call, as an Interceptor sees it.
 type Request struct {
 	Path  string
 	Allow Access
 	Body  any
+	// Reply returns the handler's reply once there is one.
+	Reply func() any
 }
 
 // Interceptor runs around a handler. If it returns an error, no reply is sent.
@@ -130,8 +149,8 @@ func (m *Mux) vet(id trust.Identity) error {
 		return Errorf(Denied, "this call needs a credential")
 	}
 	if now := time.Now(); id.Expired(now) {
-		return Errorf(Denied, "the credential of %s expired on %s, and the node's clock shows %s; ask an administrator for a new one",
-			id, id.Expires.UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339))
+		return credentialError{Errorf(Denied, "the credential of %s expired on %s, and the node's clock shows %s; ask an administrator for a new one",
+			id, id.Expires.UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339)), expired}
 	}
 	m.mu.RLock()
 	guard := m.guard
@@ -139,7 +158,22 @@ func (m *Mux) vet(id trust.Identity) error {
 	if guard == nil {
 		return nil
 	}
-	return guard(id)
+	if guard(m.self) != nil {
+		return Errorf(Unavailable, "%s is revoked", m.self)
+	}
+	err := guard(id)
+	if CodeOf(err) == Denied {
+		return credentialError{err, shutOut}
+	}
+	return err
+}
+
+// vetServer refuses a node that this one is about to tell something.
+func (m *Mux) vetServer(id trust.Identity) error {
+	if err := m.vet(id); err != nil {
+		return Errorf(Unavailable, "%v", err)
+	}
+	return nil
 }
 
 // call is a request whose body has not been read, from the network or not.
@@ -147,8 +181,15 @@ type call struct {
 	caller trust.Identity
 	path   string
 	size   int64
-	read   func(body []byte) error
-	write  func(message) error
+	// slow says that its bytes are likely to take long.
+	slow   bool
+	stream stream
+}
+
+// stream is the way by which a call came.
+type stream interface {
+	readBody(body []byte) error
+	writeReply(message) error
 }
 
 // dispatch runs a call. It has written the reply unless it returns an error.
@@ -195,6 +236,8 @@ func (m *Mux) admitAndServe(ctx context.Context, r *route, c call, outcome *Outc
 	stages := m.clients
 	if c.caller.Role == trust.Node {
 		stages = r.nodes
+	} else if c.slow {
+		stages = m.slowClients
 	}
 	t := &ticket{caller: c.caller.String(), prompt: r.prompt}
 	defer func() {
@@ -213,7 +256,7 @@ func (m *Mux) admitAndServe(ctx context.Context, r *route, c call, outcome *Outc
 	} else {
 		body = make([]byte, c.size)
 	}
-	if err := c.read(body); err != nil {
+	if err := c.stream.readBody(body); err != nil {
 		return Errorf(Unavailable, "read request: %w", err)
 	}
 	outcome.Received = c.size
@@ -250,7 +293,7 @@ func (m *Mux) admitAndServe(ctx context.Context, r *route, c call, outcome *Outc
 		}
 		defer done()
 	}
-	if c.write(reply) == nil { // After a failure, HTTP/2 may still be reading them.
+	if c.stream.writeReply(reply) == nil { // After a failure, HTTP/2 may still be reading them.
 		for _, b := range lent {
 			buffer.Put(b)
 		}

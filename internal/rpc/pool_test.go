@@ -1,11 +1,8 @@
 package rpc
 
 import (
-	"bufio"
 	"context"
-	"fmt"
 	"net"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -17,14 +14,14 @@ func TestCallsThatPileUpShareConnectionsAndASilentDialHoldsNobody(t *testing.T) 
 	synctest.Test(t, func(t *testing.T) {
 		var dials atomic.Int32
 		p := &pool{dialsAtOnce: nodeDials, idle: map[string][]*pooled{}}
-		p.dial = func(context.Context, string, string) (net.Conn, error) {
+		p.dial = func(context.Context, string) (*conn, error) {
 			if dials.Add(1) == 1 {
 				time.Sleep(dialTimeout)
 				return nil, context.DeadlineExceeded
 			}
 			time.Sleep(time.Second)
-			conn, _ := net.Pipe()
-			return conn, nil
+			near, _ := net.Pipe()
+			return plain(near), nil
 		}
 		began := time.Now()
 		var calls sync.WaitGroup
@@ -48,25 +45,24 @@ func TestCallsThatPileUpShareConnectionsAndASilentDialHoldsNobody(t *testing.T) 
 }
 
 func TestACancelledCallKeepsItsConnectionIfTheReplyComesSoon(t *testing.T) {
-	for delay, want := range map[time.Duration]int32{lingerTime / 2: 1, 2 * lingerTime: 2} {
+	for delay, want := range map[time.Duration]int32{drainTime / 2: 1, 2 * drainTime: 2} {
 		synctest.Test(t, func(t *testing.T) {
 			var dials atomic.Int32
 			p := &pool{dialsAtOnce: nodeDials, idle: map[string][]*pooled{}}
-			p.dial = func(context.Context, string, string) (net.Conn, error) {
+			p.dial = func(context.Context, string) (*conn, error) {
 				dials.Add(1)
 				near, far := net.Pipe()
-				go echoPaths(far, delay)
-				return near, nil
+				go echoPaths(plain(far), delay)
+				return plain(near), nil
 			}
-			room := func(size int) []byte { return make([]byte, size) }
 			ctx, cancel := context.WithCancel(t.Context())
 			time.AfterFunc(time.Millisecond, cancel)
 			began := time.Now()
-			if _, err := p.exchange(ctx, "a", "/first", nil, room); err == nil || time.Since(began) > time.Millisecond {
+			if _, err := p.exchange(ctx, "a", "/first", nil, newRoom); err == nil || time.Since(began) > time.Millisecond {
 				t.Errorf("the cancelled call returned %v after %v", err, time.Since(began))
 			}
 			time.Sleep(2 * delay)
-			if reply, err := p.exchange(t.Context(), "a", "/second", nil, room); string(reply) != "/second" || dials.Load() != want {
+			if reply, err := p.exchange(t.Context(), "a", "/second", nil, newRoom); string(reply) != "/second" || dials.Load() != want {
 				t.Errorf("with replies after %v, the next call got %q, %v after %d dials", delay, reply, err, dials.Load())
 			}
 			time.Sleep(idleTimeout) // The pool is swept.
@@ -74,14 +70,20 @@ func TestACancelledCallKeepsItsConnectionIfTheReplyComesSoon(t *testing.T) {
 	}
 }
 
+// plain returns a connection without TLS.
+func plain(c net.Conn) *conn {
+	s := &socket{Conn: c}
+	return &conn{Conn: s, socket: s}
+}
+
 // echoPaths answers each request with its path, after a delay.
-func echoPaths(c net.Conn, delay time.Duration) {
-	for requests := bufio.NewReader(c); ; {
-		req, err := http.ReadRequest(requests)
+func echoPaths(c *conn, delay time.Duration) {
+	for frames := new(frameReader); ; {
+		request, err := frames.read(c)
 		if err != nil {
 			return
 		}
 		time.Sleep(delay)
-		_, _ = fmt.Fprintf(c, "HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s", len(req.URL.Path), req.URL.Path)
+		_ = c.writeFrame(replyFrame, "", message{[]byte(request.label)})
 	}
 }

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"meshvault/internal/trust"
 )
 
 // idleTimeout closes a connection that carries no request, unless it is a node's.
@@ -38,7 +40,7 @@ func Listen(ctx context.Context, addr string) (net.Listener, error) {
 // and every connection, and returns nil once every handler has returned.
 func (m *Mux) Serve(ctx context.Context, listener net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
-	var handlers sync.RWMutex // held for reading by each handler
+	var handlers sync.RWMutex // held for reading by each HTTP handler
 	handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		handlers.RLock()
 		defer handlers.RUnlock()
@@ -50,27 +52,48 @@ func (m *Mux) Serve(ctx context.Context, listener net.Listener) error {
 
 	// Only nodes get HTTP/2, whose windows let a peer fill this node's memory
 	// before any of its calls is admitted, and only they may stay idle.
-	nodes, others := m.httpServer(ctx, handler), m.httpServer(ctx, handler)
-	nodes.Protocols.SetUnencryptedHTTP2(true)
-	nodes.HTTP2 = wanHTTP2()
-	others.ReadHeaderTimeout, others.IdleTimeout = idleTimeout, idleTimeout
+	sites, pages := m.httpServer(ctx, listener.Addr(), handler), m.httpServer(ctx, listener.Addr(), handler)
+	sites.Protocols.SetUnencryptedHTTP2(true)
+	sites.HTTP2 = wanHTTP2()
+	pages.Protocols.SetHTTP1(true)
+	pages.ReadHeaderTimeout, pages.IdleTimeout = idleTimeout, idleTimeout
 
-	d := newDoor(m, listener.Addr(), ctx.Done())
 	var serving sync.WaitGroup
-	serving.Go(func() { _ = nodes.Serve(d.nodes) }) // A lobby fails only by closing.
-	serving.Go(func() { _ = others.Serve(d.others) })
+	serving.Go(sites.run)
+	serving.Go(pages.run)
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
-	err := d.accept(ctx, listener)
+	err := newAcceptor(m, func(c *acceptedConn) {
+		control(c.socket.Conn, dropWhenSilent)
+		switch {
+		case c.protocol == frameProtocol:
+			c.socket.patience = stallTimeout
+			m.serveFrames(ctx, c)
+		case c.protocol == "h2" && c.peer.Role == trust.Node:
+			c.socket.patience = stallTimeout
+			control(c.socket.Conn, tuneForWAN)
+			sites.queue.add(c)
+		default:
+			pages.queue.add(c)
+		}
+	}).run(ctx, listener, &serving)
 
 	cancel()
 	serving.Wait()
-	_, _, _ = listener.Close(), nodes.Close(), others.Close()
+	_, _, _ = listener.Close(), sites.Close(), pages.Close()
 	handlers.Lock()
 	defer handlers.Unlock()
 	return err
 }
 
-func (m *Mux) httpServer(ctx context.Context, handler http.Handler) *http.Server {
+// httpServer serves the connections that are added to its queue.
+type httpServer struct {
+	*http.Server
+	queue connQueue
+}
+
+func (s httpServer) run() { _ = s.Serve(s.queue) } // The queue fails only by closing.
+
+func (m *Mux) httpServer(ctx context.Context, addr net.Addr, handler http.Handler) httpServer {
 	server := &http.Server{ //nolint:gosec // Serve sets the timeouts.
 		Handler:     handler,
 		BaseContext: func(net.Listener) context.Context { return ctx },
@@ -82,6 +105,33 @@ func (m *Mux) httpServer(ctx context.Context, handler http.Handler) *http.Server
 		ErrorLog:       slog.NewLogLogger(m.log.Handler(), slog.LevelDebug),
 		Protocols:      new(http.Protocols),
 	}
-	server.Protocols.SetHTTP1(true)
-	return server
+	return httpServer{server, connQueue{addr, make(chan net.Conn), ctx.Done()}}
+}
+
+// connQueue is a net.Listener for connections that have been accepted already.
+type connQueue struct {
+	addr   net.Addr
+	ready  chan net.Conn
+	closed <-chan struct{}
+}
+
+func (q connQueue) Addr() net.Addr { return q.addr }
+
+func (q connQueue) Close() error { return nil }
+
+func (q connQueue) Accept() (net.Conn, error) {
+	select {
+	case c := <-q.ready:
+		return c, nil
+	case <-q.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (q connQueue) add(c net.Conn) {
+	select {
+	case q.ready <- c:
+	case <-q.closed:
+		_ = c.Close()
+	}
 }

@@ -10,24 +10,18 @@ import (
 // different versions refuse each other's calls before decoding any of them.
 const protocolVersion = "2"
 
-const (
-	mediaPrefix = "application/vnd.meshvault."
-	// versionHeader comes with every error. Version 1 did not send it.
-	versionHeader = "Meshvault-Protocol"
-)
-
 // ErrVersion is wrapped by the error of a call to a node of another protocol version.
 var ErrVersion = errors.New("upgrade the older of the two")
 
 // versionError is Unavailable, so that both sides treat the other as a node that
 // is down: they wait for it or go elsewhere, and conclude nothing about its data.
 func versionError(addr, nodes, caller, callers string) error {
-	return Errorf(Unavailable, "node %s speaks version %.10s of the meshvault protocol and %s speaks version %.10s; %w",
+	return Errorf(Unavailable, "node %s speaks %.20s of the meshvault protocol and %s speaks version %.10s; %w",
 		addr, nodes, caller, callers, ErrVersion)
 }
 
 func (m *Mux) refuseVersion(caller trust.Identity, theirs string) error {
-	err := versionError(m.addr, protocolVersion, caller.String(), theirs)
+	err := versionError(m.addr, "version "+protocolVersion, caller.String(), theirs)
 	m.versionWarnings.Do(func() { m.log.Warn("refused a call from another version", "error", err) })
 	return err
 }

@@ -17,142 +17,151 @@ const (
 	busyPause = 2 * time.Second
 )
 
-var errStalled = errors.New("no node that is ready answers")
-
-// event is news from one attempt at a call: its end, or its node's health.
-type event[Resp any] struct {
-	node    *node
-	ended   bool
-	resp    *Resp
-	err     error
-	healthy bool
-}
+var (
+	errStalled  = errors.New("no node that is ready answers")
+	errBypassed = errors.New("no node accepts a connection")
+)
 
 // Call makes the call m at some node of s, and repeats it at others until one
 // gives an answer. The method must be safe to repeat, even concurrently.
 //
-// A call may take any time while its node answers pings. When the node stops
-// answering, the call is also made at another, and the first answer wins: the
-// first attempt is not abandoned, since an overloaded node looks just the same.
+// A call may take any time while its node sends heartbeats. When those stop, or say
+// that the node can't serve, the call is also made at another, and the first answer
+// wins: the first attempt is not abandoned, since an overloaded node looks just the same.
 // A Busy site is waited for without limit.
 func Call[Req, Resp any](ctx context.Context, s *Site, m rpc.Method[Req, Resp], req *Req) (*Resp, error) {
+	return Send(ctx, s, m, req, func(time.Duration) {})
+}
+
+// Send is Call for a large request. It calls lineFree whenever an attempt has stopped using the
+// line: with the time that the bytes took if they have all arrived, and else with zero.
+func Send[Req, Resp any](ctx context.Context, s *Site, m rpc.Method[Req, Resp], req *Req, lineFree func(took time.Duration)) (*Resp, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var (
-		events  = make(chan event[Resp])
-		running = map[*node]bool{}
-		healthy = map[*node]bool{} // running, and ready when last pinged
-		trouble time.Time          // when the call first failed or stalled
-		failure time.Time          // when an attempt last ended in failure
-		lastErr = errStalled
-		pause   = firstPause
-		next    = time.NewTimer(0)
-	)
+	c := &call{site: s, lineFree: lineFree, events: make(chan event), running: map[*node]*attempt{}, lastErr: errStalled, pause: firstPause}
+	c.invoke = func(ctx context.Context, addr string) (any, error) { return m.Call(ctx, s.rpc, addr, req) }
+	resp, err := c.run(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return resp.(*Resp), nil
+}
+
+// call is the state of one Call, which only run's goroutine changes.
+type call struct {
+	site     *Site
+	invoke   func(ctx context.Context, addr string) (any, error)
+	lineFree func(time.Duration)
+	events   chan event
+
+	running map[*node]*attempt
+	trouble time.Time // when the call first failed or stalled
+	failure time.Time // when an attempt last ended in failure
+	lastErr error
+	pause   time.Duration
+}
+
+func (c *call) run(ctx context.Context) (any, error) {
+	bypassed := c.site.raceFallbacks(ctx)
+	next := time.NewTimer(0)
 	defer next.Stop()
 	for {
 		select {
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
+		case <-bypassed:
+			return nil, c.site.unreachable(errBypassed)
 		case <-next.C:
-			if len(healthy) > 0 {
+			if c.hopeful() {
 				continue
 			}
-			if !trouble.IsZero() {
-				if end, problem := s.hopeless(time.Since(trouble), lastErr); end {
-					return nil, fmt.Errorf("site %s is %w: %w", s.Name, ErrUnreachable, problem)
+			if !c.trouble.IsZero() {
+				if end, problem := c.site.hopeless(time.Since(c.trouble), c.lastErr); end {
+					return nil, c.site.unreachable(problem)
 				}
 			}
-			if n := s.pick(running); n != nil {
-				running[n], healthy[n] = true, true
-				go attempt(ctx, s, n, events, func() (*Resp, error) { return m.Call(ctx, s.rpc, n.addr, req) })
-			} else {
+			if !c.start(ctx) {
 				next.Reset(longestPause)
 			}
-		case e := <-events:
-			if e.healthy {
-				// A stall that has passed is forgotten. Failures that keep coming are not.
-				if healthy[e.node] = true; time.Since(failure) > s.Timing.Patience {
-					trouble = time.Time{}
-				}
-				continue
-			}
-			delete(healthy, e.node)
-			limit := longestPause
-			if e.ended {
-				delete(running, e.node)
-				lastErr, failure = e.err, time.Now()
-			}
+		case e := <-c.events:
+			code := rpc.CodeOf(e.err)
 			switch {
 			case ctx.Err() != nil:
 				return nil, context.Cause(ctx)
-			case !e.ended || e.err != nil && rpc.CodeOf(e.err) == rpc.Unavailable:
-				s.suspect(e.node, e.ended)
-				if trouble.IsZero() {
-					trouble = time.Now()
-				}
-			case e.err != nil && rpc.CodeOf(e.err) == rpc.Busy:
-				s.served(e.node)
-				trouble, limit = time.Time{}, busyPause
-			default:
-				s.served(e.node)
+			case c.running[e.attempt.node] != e.attempt: // It was withdrawn.
+			case e.ended && code != rpc.Unavailable && code != rpc.Busy:
+				c.site.served(e.attempt.node)
 				return e.resp, e.err
+			case e.healthy:
+				c.recovered(e.attempt)
+			default:
+				next.Reset(c.setback(e))
 			}
-			next.Reset(pause/2 + rand.N(pause))
-			pause = min(2*pause, limit)
 		}
 	}
 }
 
-// attempt makes one call at n, and reports the node's health until it ends.
-func attempt[Resp any](ctx context.Context, s *Site, n *node, events chan<- event[Resp], call func() (*Resp, error)) {
-	report := func(e event[Resp]) {
-		select {
-		case events <- e:
-		case <-ctx.Done():
-		}
-	}
-	result := make(chan event[Resp], 1)
-	go func() {
-		resp, err := call()
-		s.release(n)
-		result <- event[Resp]{node: n, ended: true, resp: resp, err: err}
-	}()
+func (s *Site) unreachable(why error) error {
+	return fmt.Errorf("site %s is %w: %w", s.Name, ErrUnreachable, why)
+}
 
-	timer := time.NewTimer(s.Timing.Check)
-	defer timer.Stop()
-	var p *ping
-	var pinged <-chan struct{}
-	var patience time.Time // for the greeting
-	stalled := false
-	for {
-		select {
-		case e := <-result:
-			report(e)
-			return
-		case <-pinged:
-			report(event[Resp]{node: n, healthy: p.ready})
-			p, pinged = nil, nil
-			timer.Reset(s.Timing.Check)
-		case <-timer.C:
-			switch {
-			case !s.rpc.Greeted(n.addr): // A ping would only join the same queue.
-				if patience.IsZero() {
-					patience = time.Now().Add(s.stall())
-				} else if !stalled && time.Now().After(patience) {
-					stalled = true
-					report(event[Resp]{node: n})
-				}
-				timer.Reset(s.Timing.Check / 4)
-			case p == nil:
-				p = s.ping(n)
-				pinged = p.done
-				timer.Reset(s.Timing.Stall)
-			case s.rpc.Silent(n.addr, s.Timing.Stall):
-				report(event[Resp]{node: n})
-			default:
-				// The ping is stuck behind data, and a second call would only add to it.
-				timer.Reset(s.Timing.Check)
-			}
+// hopeful reports whether an attempt is running at a node that seems well.
+func (c *call) hopeful() bool {
+	for _, a := range c.running {
+		if !a.stalled {
+			return true
 		}
 	}
+	return false
+}
+
+// start makes an attempt at one more node, if any is left.
+func (c *call) start(ctx context.Context) bool {
+	n := c.site.pick(func(n *node) bool { return c.running[n] != nil })
+	if n == nil {
+		return false
+	}
+	ctx, withdraw := context.WithCancel(ctx)
+	a := &attempt{call: c, node: n, began: time.Now(), withdraw: withdraw}
+	c.running[n] = a
+	go a.run(ctx)
+	return true
+}
+
+// recovered takes a stall that has passed. Later attempts whose request is still on its
+// way are withdrawn, since on a full line they are what would cause the next.
+func (c *call) recovered(a *attempt) {
+	a.stalled = false
+	for n, other := range c.running {
+		if other.began.After(a.began) && !other.delivered.Load() {
+			other.withdraw()
+			delete(c.running, n)
+		}
+	}
+	if time.Since(c.failure) > c.site.Timing.Patience { // Failures that keep coming are not forgotten.
+		c.trouble = time.Time{}
+	}
+}
+
+// setback takes a stall or a failure, and returns how long to wait before the next attempt.
+func (c *call) setback(e event) time.Duration {
+	n, limit := e.attempt.node, longestPause
+	e.attempt.stalled = true
+	c.lineFree(0)
+	if e.ended {
+		delete(c.running, n)
+		c.lastErr, c.failure = e.err, time.Now()
+	}
+	if rpc.CodeOf(e.err) == rpc.Busy {
+		c.site.served(n)
+		c.trouble, limit = time.Time{}, busyPause
+	} else {
+		c.site.suspect(n, e.ended)
+		if c.trouble.IsZero() {
+			c.trouble = time.Now()
+		}
+	}
+	pause := c.pause/2 + rand.N(c.pause)
+	c.pause = min(2*c.pause, limit)
+	return pause
 }

@@ -43,6 +43,10 @@ func start(t *testing.T, behaviour func() error) (*client.Site, []*node) {
 			hold(ctx)
 			return &api.PingResponse{Ready: !n.unready.Load(), Problem: "it says why"}, nil
 		})
+		n.Mux.Readiness(func() bool {
+			hold(t.Context())
+			return !n.unready.Load()
+		})
 		which.Handle(n.Mux, func(ctx context.Context, _ *rpc.Empty) (*int, error) {
 			n.calls.Add(1)
 			hold(ctx)
@@ -51,7 +55,7 @@ func start(t *testing.T, behaviour func() error) (*client.Site, []*node) {
 		nodes, addrs = append(nodes, n), append(addrs, n.Addr)
 	}
 	site := client.New("s", mesh.Client(mesh.Host("h"), rpc.Options{Site: "s"}), addrs)
-	site.Timing.Check, site.Timing.Stall = 20*time.Millisecond, 100*time.Millisecond
+	site.Timing.Check, site.Timing.Stall = 20*time.Millisecond, 2*rpc.Heartbeat
 	site.Timing.FirstContact = site.Timing.Patience
 	return site, nodes
 }

@@ -49,7 +49,7 @@ func (s *Site) Widen(ctx context.Context, calls int) {
 			n := s.pick(nil)
 			go func() {
 				defer s.release(n)
-				s.rpc.Prepare(ctx, n.addr)
+				s.rpc.Preconnect(ctx, n.addr)
 			}()
 		}
 	}()

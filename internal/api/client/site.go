@@ -23,14 +23,18 @@ var ErrUnreachable = errors.New("unreachable")
 // nodes seems dead. They may be frozen, but a crowd looks just the same.
 var ErrCrowded = errors.New("its nodes take connections, so it may be overloaded")
 
-// pingTimeout ends a ping on a connection that is dead without having been closed.
-const pingTimeout = 10 * time.Second
+const (
+	// pingTimeout ends a ping on a connection that is dead without having been closed.
+	pingTimeout = 10 * time.Second
+	// A silence that passed makes the client more patient for lagMemory, by at most twice maxLag.
+	lagMemory, maxLag = time.Minute, 5 * time.Second
+)
 
 // Timing holds the client's timeouts. They affect only how long a fault costs.
 type Timing struct {
-	// Check is how often the node behind an unanswered call is pinged.
+	// Check is how often the node behind an unanswered call is checked for signs of life.
 	Check time.Duration
-	// Stall is how long that ping may take before another node is tried as well.
+	// Stall is how long it may give none, on a quick line, before another node is tried as well.
 	Stall time.Duration
 	// Shun is how long a node that failed is avoided before it is pinged again.
 	Shun time.Duration
@@ -46,7 +50,7 @@ type Timing struct {
 // DefaultTiming makes a paused node cost about a second.
 func DefaultTiming() Timing {
 	return Timing{
-		Check: 400 * time.Millisecond, Stall: 700 * time.Millisecond, Shun: 2 * time.Second,
+		Check: 100 * time.Millisecond, Stall: time.Second, Shun: 2 * time.Second,
 		FirstContact: 5 * time.Second, Outage: 4 * time.Second, Patience: 30 * time.Second,
 	}
 }
@@ -64,6 +68,9 @@ type Site struct {
 	Name string
 	// Timing may be changed before the first call.
 	Timing Timing
+	// Fallbacks may be set before the first call. They are the sites that the caller would try
+	// next. If one of them accepts connections while this one does not, calls fail early.
+	Fallbacks []*Site
 
 	rpc *rpc.Client
 
@@ -77,6 +84,9 @@ type Site struct {
 	answered bool
 	// lastReady is when a node last served a call or said that it could.
 	lastReady time.Time
+	// lag is the longest that a node has lately been silent and then gone on, and lagSeen is when.
+	lag     time.Duration
+	lagSeen time.Time
 }
 
 // node is what the client believes about one node. Site.mu guards it.
@@ -93,14 +103,8 @@ type node struct {
 	dead bool
 	// problem is set if the last ping's reply was that the node can't serve.
 	problem error
-	// ping is the ping in flight, if any. All who want to know share it.
-	ping *ping
-}
-
-type ping struct {
-	done chan struct{}
-	// ready is valid once done is closed.
-	ready bool
+	// pinging says that a ping is in flight.
+	pinging bool
 }
 
 // New returns a connection to the site with the given nodes, which must not be
@@ -150,18 +154,18 @@ func (s *Site) SetLive(addrs []string) {
 	}
 }
 
-// pick returns the best node that is not in busy, or nil, and counts a call on
+// pick returns the best node that is not busy, or nil, and counts a call on
 // it. The least loaded healthy node is best, then the one that failed longest ago.
-func (s *Site) pick(busy map[*node]bool) *node {
+func (s *Site) pick(busy func(*node) bool) *node {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var best *node
 	for i := range s.nodes {
 		n := s.nodes[(s.turn+i)%len(s.nodes)]
 		if !n.failed.IsZero() && time.Since(n.failed) > s.Timing.Shun && !s.queuing() {
-			s.pingLocked(n)
+			s.ping(n)
 		}
-		if busy[n] {
+		if busy != nil && busy(n) {
 			continue
 		}
 		if best == nil || n.failed.Before(best.failed) || n.failed.Equal(best.failed) && n.calls < best.calls {
@@ -193,17 +197,31 @@ func (s *Site) served(n *node) {
 // Every further connection then lengthens the queue that this host may be in.
 func (s *Site) queuing() bool { return !s.answered && s.rpc.Connected() }
 
-// stall returns how long a node that has not greeted a call gets, before another is tried as well.
-func (s *Site) stall() time.Duration {
+// stall returns how long n may be silent before another node is tried as well. On a long
+// or full line all nodes seem slow, and a second attempt would only add to the queue.
+func (s *Site) stall(n *node) time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	limit := s.Timing.Stall
-	for _, n := range s.nodes {
-		if s.queuing() && n.calls > 0 && !n.failed.IsZero() {
+	for _, other := range s.nodes {
+		if s.queuing() && other.calls > 0 && !other.failed.IsZero() {
 			limit = min(5*limit, s.Timing.Patience)
 		}
 	}
-	return limit
+	if time.Since(s.lagSeen) < lagMemory {
+		limit += 2 * s.lag
+	}
+	return limit + 4*s.rpc.RoundTrip(n.addr)
+}
+
+// noteSilence notes that a node went on with a call after that long without a sign of life.
+func (s *Site) noteSilence(silence time.Duration) {
+	lag := min(silence-rpc.Heartbeat, maxLag)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if lag > s.lag || lag > 0 && time.Since(s.lagSeen) >= lagMemory {
+		s.lag, s.lagSeen = lag, time.Now()
+	}
 }
 
 // suspect notes that n let a call down. If the site has never answered it pings
@@ -215,7 +233,7 @@ func (s *Site) suspect(n *node, failed bool) {
 	if !s.answered && (failed || !s.queuing()) {
 		for _, other := range s.nodes {
 			if !other.refused && other.calls == 0 {
-				s.pingLocked(other)
+				s.ping(other)
 			}
 		}
 	}
@@ -231,7 +249,7 @@ func (s *Site) hopeless(trouble time.Duration, last error) (end bool, problem er
 	for _, n := range s.nodes {
 		allGone, anyGone, problem = allGone && n.refused, anyGone || n.dead, cmp.Or(problem, n.problem)
 		if trouble > s.Timing.Outage/2 && (!s.queuing() || n.calls == 0 && !n.failed.IsZero()) {
-			s.pingLocked(n) // The verdict needs every node's word.
+			s.ping(n) // The verdict needs every node's word.
 		}
 	}
 	limit := s.Timing.Patience
@@ -249,38 +267,30 @@ func (s *Site) hopeless(trouble time.Duration, last error) (end bool, problem er
 	return trouble > limit, problem
 }
 
-func (s *Site) ping(n *node) *ping {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.pingLocked(n)
-}
-
-func (s *Site) pingLocked(n *node) *ping {
-	if n.ping != nil {
-		return n.ping
+// ping finds out in the background how n is. The caller holds s.mu.
+func (s *Site) ping(n *node) {
+	if n.pinging {
+		return
 	}
-	p := &ping{done: make(chan struct{})}
-	n.ping = p
+	n.pinging = true
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), pingTimeout)
 		defer cancel()
 		resp, err := api.Ping.Call(ctx, s.rpc, n.addr, &rpc.Empty{})
 		replied := err == nil || rpc.CodeOf(err) != rpc.Unavailable && ctx.Err() == nil
-		p.ready = replied && (err != nil || resp.Ready)
+		dial, isNet := errors.AsType[*net.OpError](err)
+		closed := isNet && dial.Op == "dial" && !dial.Timeout()
 
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		n.ping, n.failed, n.problem = nil, time.Now(), nil
+		n.pinging, n.failed, n.problem = false, time.Now(), nil
 		n.refused = !replied && (ctx.Err() == nil || !s.rpc.Connected())
-		dial, isNet := errors.AsType[*net.OpError](err)
-		n.dead = !replied && (isNet && dial.Op == "dial" && !dial.Timeout() || s.rpc.RoundTrip(n.addr) == 0)
-		if p.ready {
+		n.dead = !replied && (closed || s.rpc.RoundTrip(n.addr) == 0 || errors.Is(err, rpc.ErrVersion))
+		if replied && (err != nil || resp.Ready) {
 			n.failed, s.lastReady = time.Time{}, time.Now()
 		} else if replied {
 			n.problem = rpc.Errorf(rpc.Unavailable, "node %s cannot serve: %s", n.addr, resp.Problem)
 		}
 		s.answered = s.answered || replied
-		close(p.done)
 	}()
-	return p
 }

@@ -28,7 +28,8 @@ func (u *Uploader) keep(r api.Receipt) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.receipts = append(p.receipts, r)
-	if p.names += len(r.Names); p.names < inlineNames || u.DryRun {
+	p.names += len(r.Names)
+	if p.names < inlineNames || u.DryRun {
 		return
 	}
 	pieces, err := pack(p.receipts)
@@ -41,7 +42,12 @@ func (u *Uploader) keep(r api.Receipt) {
 	for _, block := range u.encode(pieces) {
 		b.add(block)
 	}
-	if r, ok := u.send(b); ok {
+	lineFree, err := u.reserveLine(b)
+	if err != nil {
+		u.fail(err)
+		return
+	}
+	if r, ok := u.send(b, lineFree); ok {
 		p.spilled, p.ofSpilled = append(p.spilled, r.Names...), append(p.ofSpilled, r)
 	}
 	p.receipts, p.names = nil, 0

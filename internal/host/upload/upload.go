@@ -17,6 +17,7 @@ import (
 	"meshvault/internal/api/client"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/record"
+	"meshvault/internal/rpc"
 )
 
 const (
@@ -28,8 +29,8 @@ const (
 	batchSize   = api.MaxUploadBytes - chunk.MaxSize
 	// batchChunks keeps the names and hints of tiny chunks within bounds.
 	batchChunks = api.MaxNames / 2
-	// linger is the longest that a batch waits to fill up.
-	linger = time.Second
+	// maxFillTime is the longest that a batch waits to fill up.
+	maxFillTime = time.Second
 
 	// maxCompressors work at once. Each has about 3 MB of state.
 	maxCompressors = 14
@@ -86,6 +87,7 @@ type Uploader struct {
 	// compressing has an element for each compressor at work.
 	compressing chan struct{}
 	inFlight    *semaphore.Weighted
+	uplink      *uplink
 	limiter     *rate.Limiter
 	pacing      sync.Mutex
 	sending     sync.WaitGroup
@@ -100,8 +102,8 @@ type Uploader struct {
 // batch is an upload that is being filled.
 type batch struct {
 	api.UploadRequest
-	plain int
-	timer *time.Timer
+	plain, encoded int
+	timer          *time.Timer
 }
 
 // New returns an Uploader that works until ctx ends, and calls fail, which must
@@ -109,7 +111,7 @@ type batch struct {
 func New(ctx context.Context, fail context.CancelCauseFunc, config Config) *Uploader {
 	u := &Uploader{
 		Config: config, ctx: ctx, fail: fail, compressing: make(chan struct{}, maxCompressors),
-		inFlight: semaphore.NewWeighted(maxInFlight), limiter: rate.NewLimiter(rate.Inf, batchSize),
+		inFlight: semaphore.NewWeighted(maxInFlight), uplink: newUplink(), limiter: rate.NewLimiter(rate.Inf, batchSize),
 	}
 	if config.Limit > 0 {
 		u.limiter = rate.NewLimiter(rate.Limit(config.Limit), u.fullSize())
@@ -170,7 +172,8 @@ func (u *Uploader) queue(blocks []hinted) {
 		if u.open == nil {
 			u.startBatch()
 		}
-		if u.open.add(block); u.open.plain >= u.size || len(u.open.Names) >= batchChunks {
+		u.open.add(block)
+		if u.open.plain >= u.size || u.open.encoded >= u.uplink.batchLimit() || len(u.open.Names) >= batchChunks {
 			u.dispatch()
 			u.size = min(batchGrowth*u.size, u.fullSize())
 		}
@@ -186,18 +189,12 @@ func (b *batch) add(block hinted) {
 		b.Names, b.plain = append(b.Names, c.Name), b.plain+len(c.Data)
 	}
 	b.Like, b.Parts = append(b.Like, block.like...), append(b.Parts, block.Encoded)
-}
-
-func (b *batch) encodedSize() (size int) {
-	for _, part := range b.Parts {
-		size += len(part)
-	}
-	return size
+	b.encoded += len(block.Encoded)
 }
 
 func (u *Uploader) startBatch() {
 	b := u.newBatch()
-	b.timer = time.AfterFunc(linger, func() {
+	b.timer = time.AfterFunc(maxFillTime, func() {
 		u.mu.Lock()
 		defer u.mu.Unlock()
 		if u.open == b {
@@ -213,43 +210,50 @@ func (u *Uploader) dispatch() {
 	b := u.open
 	u.open = nil
 	b.timer.Stop()
-	weight := int64(max(b.encodedSize(), minWeight))
+	weight := int64(max(b.encoded, minWeight))
 	if u.inFlight.Acquire(u.ctx, weight) != nil {
+		return
+	}
+	lineFree, err := u.reserveLine(b)
+	if err != nil {
+		u.fail(err)
 		return
 	}
 	u.sending.Go(func() {
 		defer u.inFlight.Release(weight)
-		if r, ok := u.send(b); ok {
+		if r, ok := u.send(b, lineFree); ok {
 			u.OnReceipt(r)
 			u.keep(r)
 		}
 	})
 }
 
-// pace waits until the limit allows size more bytes. Uploads take turns, so they leave evenly.
-func (u *Uploader) pace(size int) (err error) {
+// reserveLine waits until the limit and the line allow the batch to leave.
+func (u *Uploader) reserveLine(b *batch) (lineFree func(time.Duration), err error) {
 	u.pacing.Lock()
 	defer u.pacing.Unlock()
-	for burst := u.limiter.Burst(); size > 0 && err == nil; size -= burst {
-		err = u.limiter.WaitN(u.ctx, min(size, burst))
+	for size, burst := b.encoded, u.limiter.Burst(); size > 0; size -= burst {
+		if err := u.limiter.WaitN(u.ctx, min(size, burst)); err != nil {
+			return nil, err
+		}
 	}
-	return err
+	if b.encoded < rpc.LargeRequest {
+		return func(time.Duration) {}, nil
+	}
+	return u.uplink.acquire(u.ctx, b.encoded)
 }
 
-func (u *Uploader) send(b *batch) (api.Receipt, bool) {
+func (u *Uploader) send(b *batch, lineFree func(time.Duration)) (api.Receipt, bool) {
+	defer lineFree(0)
 	if !slices.ContainsFunc(b.Like, func(like []chunk.Name) bool { return len(like) > 0 }) {
 		b.Like = nil
 	}
-	err := u.pace(b.encodedSize())
-	var resp *api.UploadResponse
-	if err == nil {
-		resp, err = client.Call(u.ctx, u.Site, api.Upload, &b.UploadRequest)
-	}
+	resp, err := client.Send(u.ctx, u.Site, api.Upload, &b.UploadRequest, lineFree)
 	if err != nil {
 		u.fail(err)
 		return api.Receipt{}, false
 	}
-	u.Counters.Sent.Add(uint64(b.encodedSize()))
+	u.Counters.Sent.Add(uint64(b.encoded))
 	return api.Receipt{Names: b.Names, MAC: resp.MAC}, true
 }
 

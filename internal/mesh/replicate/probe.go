@@ -87,8 +87,8 @@ func (p *peer) accepts(ctx context.Context, addr string, patience time.Duration)
 	defer cancel()
 	var data sync.WaitGroup
 	defer data.Wait()
-	data.Go(func() { p.data.first().Knock(ctx, addr) })
-	return p.control.Knock(ctx, addr)
+	data.Go(func() { p.data.first().Accepts(ctx, addr) })
+	return p.control.Accepts(ctx, addr)
 }
 
 // runUp has a gateway's new connection begin to find its rate, which it does only as

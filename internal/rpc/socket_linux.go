@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"net"
 	"os"
 	"time"
 
@@ -22,9 +23,33 @@ func tuneForWAN(socket uintptr) {
 		// Without autotuning, an accepted connection would keep the window of its first buffer.
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, wanWindow)
 	}
-	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(wanSilence.Milliseconds()))
+	dropWhenSilent(socket)
 	// Unsent data waits in HTTP/2, where a small message can pass it.
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 2*batchBytes)
+}
+
+// dropWhenSilent applies silenceLimit to data that is not acknowledged, or not taken.
+func dropWhenSilent(socket uintptr) {
+	_ = unix.SetsockoptInt(int(socket), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(silenceLimit.Milliseconds()))
+}
+
+// leastRoundTrip returns the shortest that a connection has seen, or zero if that is unknown.
+func leastRoundTrip(c net.Conn) (trip time.Duration) {
+	control(c, func(socket uintptr) {
+		if info, err := unix.GetsockoptTCPInfo(int(socket), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			trip = time.Duration(info.Min_rtt) * time.Microsecond
+		}
+	})
+	return trip
+}
+
+// descriptorLimit returns how many files and sockets the process may have open.
+func descriptorLimit() int {
+	var limit unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
+		return math.MaxInt32
+	}
+	return int(min(limit.Cur, math.MaxInt32))
 }
 
 // Congestion names the congestion control that connections between sites get:

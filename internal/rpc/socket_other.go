@@ -2,7 +2,17 @@
 
 package rpc
 
-func tuneForWAN(uintptr) {}
+import (
+	"math"
+	"net"
+	"time"
+)
+
+func tuneForWAN(uintptr)                    {}
+func dropWhenSilent(uintptr)                {}
+func leastRoundTrip(net.Conn) time.Duration { return 0 }
+func descriptorLimit() int                  { return math.MaxInt32 }
+func direct(c net.Conn) net.Conn            { return c }
 
 // Congestion names the congestion control that connections between sites get.
 func Congestion() string { return "unknown" }

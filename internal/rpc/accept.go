@@ -1,0 +1,161 @@
+package rpc
+
+import (
+	"container/list"
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"meshvault/internal/trust"
+	"meshvault/internal/wait"
+)
+
+const (
+	handshakeTimeout = 30 * time.Second
+	// A crowd's handshakes are computed in order of arrival, so that its first hosts get to work
+	// while the last are waiting. One that waits for its peer takes no part in this.
+	handshakesAtOnce = 64
+
+	// These bound the connections before their handshake has ended, those without a
+	// credential, and those of one credential. One more closes the oldest.
+	maxUnknown   = 1 << 15
+	maxAnonymous = 1 << 10
+	maxPerCaller = 1 << 13
+	// unknown stands in for the key of a peer whose handshake has not ended.
+	unknown trust.Fingerprint = "?"
+)
+
+// acceptor passes on connections once their handshake has ended and their peer is known.
+type acceptor struct {
+	mux   *Mux
+	serve func(*acceptedConn)
+	turns chan struct{} // holds an element for each handshake that is being computed
+	// maxUnknown leaves the node half of its file descriptors.
+	maxUnknown int
+
+	mu    sync.Mutex
+	conns map[trust.Fingerprint]*list.List // of net.Conn, oldest first; "" holds the anonymous
+}
+
+// acceptedConn is the server's end of a connection.
+type acceptedConn struct {
+	conn
+	peer     trust.Identity
+	protocol string
+	leave    func()
+}
+
+func (c *acceptedConn) Close() error {
+	c.leave()
+	return c.conn.Close()
+}
+
+func newAcceptor(m *Mux, serve func(*acceptedConn)) *acceptor {
+	return &acceptor{
+		mux: m, serve: serve, turns: make(chan struct{}, handshakesAtOnce),
+		maxUnknown: min(maxUnknown, descriptorLimit()/2), conns: map[trust.Fingerprint]*list.List{},
+	}
+}
+
+// run returns when the listener is closed, which is an error unless ctx has ended.
+// It serves each connection in a goroutine of the group.
+func (a *acceptor) run(ctx context.Context, listener net.Listener, group *sync.WaitGroup) error {
+	for {
+		tcp, err := listener.Accept()
+		switch {
+		case err == nil:
+			leave := a.enter(unknown, tcp, a.maxUnknown)
+			group.Go(func() { a.admit(ctx, tcp, leave) })
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default: // out of descriptors, usually
+			a.mux.log.Warn("can't accept a connection", "error", err)
+			wait.Sleep(ctx, 100*time.Millisecond)
+		}
+	}
+}
+
+func (a *acceptor) admit(ctx context.Context, tcp net.Conn, leave func()) {
+	c, err := a.handshake(ctx, tcp)
+	leave()
+	if err != nil {
+		a.mux.log.Debug("refused a connection", "from", tcp.RemoteAddr().String(), "error", err)
+		_ = tcp.Close()
+		return
+	}
+	limit := maxPerCaller
+	if c.peer.Role == "" {
+		limit = maxAnonymous
+	}
+	c.leave = a.enter(c.peer.Key, tcp, limit)
+	a.serve(c)
+}
+
+func (a *acceptor) handshake(ctx context.Context, tcp net.Conn) (*acceptedConn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+
+	// The turn lasts from when the peer's hello is whole until the answer is ready.
+	hasTurn := false
+	endTurn := func() {
+		if hasTurn {
+			<-a.turns
+			hasTurn = false
+		}
+	}
+	defer endTurn()
+	config := a.mux.creds.ServerTLS()
+	config.NextProtos = []string{frameProtocol, "http/1.1", "h2"} // so only those that insist get HTTP/2
+	config.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		select {
+		case a.turns <- struct{}{}:
+			hasTurn = true
+			return config, nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	s := &socket{Conn: direct(tcp), onWrite: endTurn}
+	secure := tls.Server(s, config)
+	err := secure.HandshakeContext(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s.onWrite = nil
+
+	state := secure.ConnectionState()
+	c := &acceptedConn{conn: conn{Conn: secure, socket: s}, protocol: state.NegotiatedProtocol}
+	if len(state.PeerCertificates) > 0 {
+		c.peer, err = a.mux.creds.Verify(state.PeerCertificates)
+	}
+	return c, err
+}
+
+// enter counts a connection against its holder, and closes the holder's oldest
+// if there are more than limit. Calling leave twice is harmless.
+func (a *acceptor) enter(holder trust.Fingerprint, c net.Conn, limit int) (leave func()) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	conns := a.conns[holder]
+	if conns == nil {
+		conns = list.New()
+		a.conns[holder] = conns
+	}
+	place := conns.PushBack(c)
+	if conns.Len() > limit {
+		_ = conns.Remove(conns.Front()).(net.Conn).Close()
+	}
+	return func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		conns.Remove(place)
+		if conns.Len() == 0 && a.conns[holder] == conns {
+			delete(a.conns, holder)
+		}
+	}
+}

@@ -1,0 +1,68 @@
+package rpc
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+)
+
+// contact is what a client's connections to one address have seen of it.
+type contact struct {
+	// heard is when bytes last arrived, in nanoseconds since the client was made.
+	heard atomic.Int64
+	// roundTrip is the quickest that a connection has been accepted.
+	roundTrip atomic.Int64
+}
+
+func (c *Client) contact(addr string) *contact {
+	found, ok := c.contacts.Load(addr)
+	if !ok {
+		found, _ = c.contacts.LoadOrStore(addr, &contact{})
+	}
+	return found.(*contact)
+}
+
+func (c *contact) accepted(took time.Duration) {
+	if best := c.roundTrip.Load(); best == 0 || int64(took) < best {
+		c.roundTrip.Store(max(1, int64(took)))
+	}
+}
+
+// Connected reports whether any machine has accepted a connection from this
+// client. If so and it doesn't answer, it may only be greeting a crowd.
+func (c *Client) Connected() bool { return c.connected.Load() }
+
+// RoundTrip returns the quickest that addr has accepted a connection, or zero if it never has.
+func (c *Client) RoundTrip(addr string) time.Duration {
+	return time.Duration(c.contact(addr).roundTrip.Load())
+}
+
+// Heard returns when bytes last arrived from addr on any connection, or zero if
+// none ever have. During a call a node that runs is heard at every Heartbeat.
+func (c *Client) Heard(addr string) time.Time {
+	if since := c.contact(addr).heard.Load(); since > 0 {
+		return c.made.Add(time.Duration(since))
+	}
+	return time.Time{}
+}
+
+// Trace follows one call that is not between sites. Its functions must not block.
+type Trace struct {
+	// Received is called when the node has the whole of a large request, with how long its
+	// bytes took. That leaves out the time for which the node kept the call waiting.
+	Received func(took time.Duration)
+	// Heartbeat is called for each, with whether the node said that it can serve.
+	Heartbeat func(ready bool)
+}
+
+type traceKey struct{}
+
+// WithTrace returns a context whose call reports to t.
+func WithTrace(ctx context.Context, t *Trace) context.Context {
+	return context.WithValue(ctx, traceKey{}, t)
+}
+
+func traceOf(ctx context.Context) *Trace {
+	t, _ := ctx.Value(traceKey{}).(*Trace)
+	return t
+}

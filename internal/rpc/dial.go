@@ -1,0 +1,112 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"syscall"
+	"time"
+
+	"meshvault/internal/trust"
+)
+
+const (
+	dialTimeout = 10 * time.Second
+	// spareLife is how long a connection that Accepts has opened waits for a call.
+	spareLife = time.Second
+)
+
+// Accepts reports whether addr accepts a connection, which the next call there
+// then uses. It makes no handshake, so it may be repeated often.
+func (c *Client) Accepts(ctx context.Context, addr string) bool {
+	tcp, err := c.dialTCP(ctx, addr)
+	if err != nil {
+		return false
+	}
+	if _, taken := c.spares.LoadOrStore(addr, tcp); taken {
+		_ = tcp.Close()
+		return true
+	}
+	time.AfterFunc(spareLife, func() {
+		if c.spares.CompareAndDelete(addr, tcp) {
+			_ = tcp.Close()
+		}
+	})
+	return true
+}
+
+// Preconnect opens one more connection to addr, for a call that is soon to come.
+// A failure is left for that call to meet. It is not for a WAN client.
+func (c *Client) Preconnect(ctx context.Context, addr string) {
+	if conn, err := c.dial(ctx, addr); err == nil {
+		c.pool.put(addr, newPooled(conn))
+	}
+}
+
+// dial returns a connection that is ready for calls.
+func (c *Client) dial(ctx context.Context, addr string) (*conn, error) {
+	tcp, err := c.openTCP(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	secure, err := c.handshake(ctx, addr, tcp)
+	if err != nil {
+		_ = tcp.Close()
+	}
+	return secure, err
+}
+
+func (c *Client) handshake(ctx context.Context, addr string, tcp net.Conn) (*conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	contact := c.contact(addr)
+	s := &socket{Conn: direct(tcp), onRead: func() { contact.heard.Store(int64(time.Since(c.made)) + 1) }}
+	secure := &conn{socket: s}
+
+	// A node that is revoked later must not be told more over a connection that is open.
+	config := c.creds.ClientTLS(c.options.Site, func(server trust.Identity) error {
+		if local := c.options.Local; local != nil {
+			secure.allowed = func() error { return local.vetServer(server) }
+			return secure.allowed()
+		}
+		return nil
+	})
+	config.NextProtos = []string{frameProtocol, "http/1.1"} // Another version takes the second.
+	if c.options.WAN {
+		config.NextProtos = []string{"h2"}
+	}
+	client := tls.Client(s, config)
+	secure.Conn = client
+	if err := client.HandshakeContext(ctx); err != nil {
+		return nil, err
+	}
+	switch {
+	case client.ConnectionState().NegotiatedProtocol != config.NextProtos[0]:
+		return nil, versionError(addr, "another version", "this program", protocolVersion)
+	case c.options.Purpose != Purpose{}:
+		return secure, secure.writeFrame(purposeFrame, c.options.Purpose.label(), nil)
+	}
+	return secure, nil
+}
+
+// openTCP returns the connection that Accepts has left, or else a new one.
+func (c *Client) openTCP(ctx context.Context, addr string) (net.Conn, error) {
+	if spare, ok := c.spares.LoadAndDelete(addr); ok {
+		return spare.(net.Conn), nil
+	}
+	return c.dialTCP(ctx, addr)
+}
+
+func (c *Client) dialTCP(ctx context.Context, addr string) (net.Conn, error) {
+	dialer := net.Dialer{Timeout: dialTimeout, KeepAliveConfig: keepAlive()}
+	if c.options.WAN {
+		dialer.Control = func(_, _ string, raw syscall.RawConn) error { return raw.Control(tuneForWAN) }
+	}
+	began := time.Now()
+	tcp, err := dialer.DialContext(ctx, "tcp", addr)
+	if err == nil {
+		c.contact(addr).accepted(time.Since(began))
+		c.connected.Store(true)
+	}
+	return tcp, err
+}

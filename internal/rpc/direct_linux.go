@@ -1,0 +1,76 @@
+package rpc
+
+import (
+	"io"
+	"net"
+	"os"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// directConn reads and writes a socket without telling the Go scheduler, which is safe
+// since these calls never block. Being told wakes the scheduler's monitor thread, which then
+// polls every few microseconds: on a node that mostly waits, that cost more than the calls did.
+// See journal/small-calls.md.
+type directConn struct {
+	*net.TCPConn
+	raw syscall.RawConn
+}
+
+// direct returns c itself unless it is a TCP socket.
+func direct(c net.Conn) net.Conn {
+	if tcp, ok := c.(*net.TCPConn); ok {
+		if raw, err := tcp.SyscallConn(); err == nil {
+			return directConn{tcp, raw}
+		}
+	}
+	return c
+}
+
+// transfer makes one read or write of p, which must not be empty.
+func transfer(call, fd uintptr, p []byte) (int, syscall.Errno) {
+	for {
+		n, _, errno := unix.RawSyscall(call, fd, uintptr(unsafe.Pointer(&p[0])), uintptr(len(p))) //nolint:gosec // as package syscall does
+		if errno == 0 {
+			return int(n), 0
+		} else if errno != unix.EINTR {
+			return 0, errno
+		}
+	}
+}
+
+func (c directConn) Read(p []byte) (n int, err error) {
+	if len(p) == 0 {
+		return 0, nil
+	}
+	var errno syscall.Errno
+	err = c.raw.Read(func(fd uintptr) bool {
+		n, errno = transfer(unix.SYS_READ, fd, p)
+		return errno != unix.EAGAIN
+	})
+	switch {
+	case err == nil && errno != 0:
+		err = os.NewSyscallError("read", errno)
+	case err == nil && n == 0:
+		err = io.EOF
+	}
+	return n, err
+}
+
+func (c directConn) Write(p []byte) (written int, err error) {
+	var errno syscall.Errno
+	err = c.raw.Write(func(fd uintptr) bool {
+		for errno = 0; written < len(p) && errno == 0; {
+			var n int
+			n, errno = transfer(unix.SYS_WRITE, fd, p[written:])
+			written += n
+		}
+		return errno != unix.EAGAIN
+	})
+	if err == nil && errno != 0 {
+		err = os.NewSyscallError("write", errno)
+	}
+	return written, err
+}

@@ -1,0 +1,167 @@
+package rpc
+
+import (
+	"context"
+	"io"
+	"sync"
+	"time"
+
+	"meshvault/internal/trust"
+)
+
+const (
+	// Heartbeat is how often a node tells a host or an operator that it is still at their call.
+	// Nodes probe each other anyway, and get one only to show whether they have hung up.
+	Heartbeat     = 250 * time.Millisecond
+	nodeHeartbeat = time.Second
+
+	// LargeRequest is the least size for which Trace.Received is called.
+	LargeRequest = 64 << 10
+
+	// stallTimeout is how long an admitted call may move no bytes. It keeps a
+	// paused caller from holding memory that others are waiting for.
+	stallTimeout = time.Minute
+	// maxDiscardBytes is how much of a refused request is read and thrown away,
+	// so that its sender sees the refusal and not a broken connection.
+	maxDiscardBytes = 64 << 20
+
+	// A connection counts as slow at first if its round trip is at least farRoundTrip. Later it does
+	// once a body has taken slowTransfer, and until a large one has taken under quickTransfer.
+	farRoundTrip                = 10 * time.Millisecond
+	slowTransfer, quickTransfer = time.Second, 200 * time.Millisecond
+)
+
+// session serves the calls that come in frames on one connection, in turn and on one goroutine.
+type session struct {
+	mux    *Mux
+	conn   *acceptedConn
+	frames frameReader
+	slow   bool
+	// unread is what is left of the present request's body, and broken says that no other can follow.
+	unread int64
+	broken bool
+
+	// hangUp ends the context of the calls.
+	hangUp   context.CancelFunc
+	interval time.Duration
+	mu       sync.Mutex // keeps a heartbeat from following the answer
+	pulse    *time.Timer
+	working  bool
+}
+
+func (m *Mux) serveFrames(ctx context.Context, c *acceptedConn) {
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	context.AfterFunc(ctx, func() { _ = c.Close() })
+	s := &session{mux: m, conn: c, hangUp: hangUp, interval: nodeHeartbeat}
+	if c.peer.Role != trust.Node {
+		s.interval, s.slow = Heartbeat, leastRoundTrip(c.socket.Conn) >= farRoundTrip
+	}
+	s.pulse = time.AfterFunc(s.interval, s.beat)
+	defer s.pulse.Stop()
+
+	for calls := ctx; !s.broken; {
+		var deadline time.Time
+		if c.peer.Role != trust.Node {
+			deadline = time.Now().Add(idleTimeout)
+		}
+		_ = c.SetReadDeadline(deadline) // Reading reports a closed connection.
+		switch f, err := s.frames.read(c); {
+		case err == nil && f.kind == requestFrame:
+			s.serve(calls, f)
+		case err == nil && f.kind == purposeFrame && f.size == 0:
+			calls = WithPurpose(ctx, parsePurpose(f.label))
+		default:
+			return
+		}
+	}
+}
+
+func (s *session) serve(ctx context.Context, request frame) {
+	s.unread = request.size
+	s.setWorking(true)
+	ctx, cancel := context.WithCancel(ctx)
+	err := s.mux.dispatch(ctx, call{caller: s.conn.peer, path: request.label, size: request.size, slow: s.slow, stream: s})
+	cancel()
+	if err == nil {
+		return
+	}
+	if !s.broken && s.conn.peer.Role != "" && s.unread <= maxDiscardBytes {
+		_, _ = io.CopyN(io.Discard, s, s.unread) // The refusal is sent either way.
+	}
+	s.setWorking(false)
+	text := err.Error()
+	sendErr := s.conn.writeFrame(failureFrame, string(wireCode(err)), message{[]byte(text[:min(len(text), maxErrorBytes)])})
+	s.broken = s.broken || sendErr != nil || s.unread > 0
+}
+
+// Read reads the request's body, and gives up on a caller that stalls.
+func (s *session) Read(p []byte) (int, error) {
+	if s.unread > smallPart { // Less is within the deadline of the bytes before it.
+		_ = s.conn.SetReadDeadline(time.Now().Add(stallTimeout)) // Reading reports a closed connection.
+	}
+	n, err := s.conn.Read(p)
+	s.unread -= int64(n)
+	s.broken = err != nil
+	return n, err
+}
+
+func (s *session) readBody(body []byte) error {
+	defer s.timeTransfer(time.Now(), int64(len(body)))
+	if len(body) < LargeRequest || s.conn.peer.Role == trust.Node {
+		_, err := io.ReadFull(s, body)
+		return err
+	}
+	_ = s.conn.writeFrame(admittedFrame, "", nil) // Reading fails too if this does.
+	if _, err := io.ReadFull(s, body); err != nil {
+		return err
+	}
+	return s.conn.writeFrame(receivedFrame, "", nil)
+}
+
+func (s *session) writeReply(m message) error {
+	defer s.timeTransfer(time.Now(), m.size())
+	s.setWorking(false)
+	err := s.conn.writeFrame(replyFrame, "", m)
+	s.broken = err != nil
+	return err
+}
+
+func (s *session) timeTransfer(began time.Time, size int64) {
+	switch took := time.Since(began); {
+	case took >= slowTransfer:
+		s.slow = true
+	case took < quickTransfer && size >= defaultBuffer: // A smaller one may only have filled the socket's buffer.
+		s.slow = false
+	}
+}
+
+func (s *session) setWorking(working bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.working = working
+	if working {
+		s.pulse.Reset(s.interval)
+	} else {
+		s.pulse.Stop()
+	}
+}
+
+// beat sends a heartbeat. Nothing reads the connection during a call, so this
+// is also how the node learns that the caller has gone.
+func (s *session) beat() {
+	kind := readyFrame
+	if s.conn.peer.Role != trust.Node && !s.mux.ready() {
+		kind = unreadyFrame
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.working {
+		return
+	}
+	if s.conn.writeFrame(kind, "", nil) != nil {
+		s.hangUp()
+		return
+	}
+	s.pulse.Reset(s.interval)
+}
