@@ -36,6 +36,8 @@ type IssueRequest struct {
 	// Lifetime is ignored for a host.
 	Lifetime  time.Duration
 	PublicKey []byte `cbor:"PublicKey" json:"-"`
+	// Now is the caller's time. A node whose clock is far behind it issues nothing.
+	Now time.Time `cbor:"Now" json:"-"`
 }
 
 // ExtendRequest repeats the key of the connection, which the site checks.
@@ -70,10 +72,18 @@ type Credential struct {
 	Scope   string            `json:"scope,omitempty"`
 	// Token is the key of the token that enrolled this host, if one did.
 	Token trust.Fingerprint `json:"token,omitempty"`
+	// IssuedBy is who asked for it, unless the recovery kit made it. It is looked up when the record is read.
+	IssuedBy *Issuer `json:"issued_by,omitempty"`
 	// First means that the issuing site knew of no other credential by this name.
 	First bool `json:"-" cbor:"First"`
 	// State is worked out when the record is read.
 	State CredentialState `json:"state"`
+}
+
+// Issuer is the administrator or token that had a credential issued.
+type Issuer struct {
+	Who string            `json:"who"`
+	Key trust.Fingerprint `json:"key"`
 }
 
 // CredentialState says whether a credential is accepted, or why not.
@@ -90,18 +100,23 @@ const (
 )
 
 // RevokeRequest ends, for good, the credential with Key, or else every one that
-// the site knows by Role and Name. Revoking a node also ends all that it signed.
+// the site knows by Role and Name. Revoking a node also ends all that it signed,
+// and revoking an administrator the operators and tokens that they issued, directly or not.
 type RevokeRequest struct {
 	Role trust.Role        `json:",omitempty"`
 	Name string            `json:",omitempty"`
 	Key  trust.Fingerprint `json:",omitempty"`
-	// Enrolled also revokes the hosts that a token has enrolled.
+	// Enrolled also revokes the hosts that an administrator or token has enrolled, directly or not.
 	Enrolled bool `json:",omitempty"`
+	// Only keeps all that the holder has issued.
+	Only bool `json:",omitempty"`
 }
 
 // RevokeResponse lists what is now revoked.
 type RevokeResponse struct {
 	Revoked []Credential
+	// Kept counts the valid credentials that they have issued and that stay so.
+	Kept int
 }
 
 // CredentialsRequest asks for a page of credentials, by role and name.
@@ -129,6 +144,8 @@ type AuditEntry struct {
 	Key    trust.Fingerprint `json:"key"`
 	Action string            `json:"action"`
 	Detail string            `json:"detail"`
+	// Command is what the caller says that a read was for, such as restore or find.
+	Command string `json:"command,omitempty"`
 	// Error is set on an entry that says that an attempt failed.
 	Error string `json:"error,omitempty"`
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -67,7 +68,7 @@ func expiry(t time.Time) string {
 func credentialListCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:   "list [ROLE [NAME]]",
-		Short: "List the credentials that sites have issued",
+		Short: "List the credentials of the mesh, and who issued each",
 		Args:  cobra.MaximumNArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			role, name, err := roleAndName(args)
@@ -105,11 +106,21 @@ func printCredentials(a *app, list []api.Credential) error {
 	if a.json {
 		return a.printJSON(append([]api.Credential{}, list...))
 	}
-	table := ui.NewTable(a.stdout, "ROLE", "NAME", "KEY", "SITE", "EXPIRES", "STATE")
+	table := ui.NewTable(a.stdout, "ROLE", "NAME", "KEY", "SITE", "EXPIRES", "STATE", "ISSUED BY")
 	for _, c := range list {
-		table.Row(c.Role, c.Name, c.Key, c.Site, expiry(c.Expires), c.State)
+		table.Row(c.Role, c.Name, c.Key, cmp.Or(c.Site, "all"), expiry(c.Expires), c.State, issuer(c))
 	}
 	return table.Flush()
+}
+
+func issuer(c api.Credential) string {
+	switch {
+	case c.IssuedBy != nil:
+		return c.IssuedBy.Who
+	case c.Role == trust.Node || c.Role == trust.Admin && c.Site == "":
+		return "recovery kit"
+	}
+	return "unknown"
 }
 
 func credentialRevokeCommand(a *app) *cobra.Command {
@@ -120,6 +131,9 @@ func credentialRevokeCommand(a *app) *cobra.Command {
 		Long: `End every credential that the site knows by this role and name, or the one with
 this key. Each other site refuses it once it hears of this, so during a partition,
 run the command on both sides. A host's snapshots are kept.
+
+Revoking an administrator also ends the operators and tokens that they issued, and
+all that those issued in turn. Hosts go on backing up unless you add --enrolled.
 
 Revoking a node also ends every credential that it signed. Do it only for a node
 that was stolen; one that is merely gone needs only "meshvault node remove".`,
@@ -135,11 +149,15 @@ that was stolen; one that is merely gone needs only "meshvault node remove".`,
 			if len(resp.Revoked) > 0 && resp.Revoked[0].Role == "" {
 				a.messages.Printf("No site is known to have issued that key. It is revoked all the same; check that you typed it right.")
 			}
+			if resp.Kept > 0 {
+				a.messages.Printf("Still valid: %s that it issued. To revoke all that it issued, run this with --enrolled.", ui.Count(resp.Kept, "credential"))
+			}
 			return printCredentials(a, resp.Revoked)
 		},
 	}
 	cmd.Flags().StringVar((*string)(&req.Key), "key", "", "the credential's `key`, as \"credential list\" or \"audit\" shows it")
-	cmd.Flags().BoolVar(&req.Enrolled, "enrolled", false, "with a token, also revoke the hosts that it enrolled")
+	cmd.Flags().BoolVar(&req.Enrolled, "enrolled", false, "also revoke the hosts that the token or administrator enrolled")
+	cmd.Flags().BoolVar(&req.Only, "only", false, "keep all that the administrator issued")
 	return cmd
 }
 

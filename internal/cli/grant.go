@@ -137,6 +137,7 @@ func grant(ctx context.Context, a *app, req *api.IssueRequest, out string) (*con
 	if req.PublicKey, err = key.Public(); err != nil {
 		return nil, err
 	}
+	req.Now = time.Now()
 	resp, err := call(ctx, a, api.Issue, req)
 	if err != nil {
 		if own.Credentials.Identity().Role != trust.Token || exitCode(ctx, err) == exitDenied {

@@ -1,10 +1,18 @@
 package cli
 
 import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
 	"github.com/spf13/cobra"
 
+	"meshvault/internal/api"
+	"meshvault/internal/api/client"
 	"meshvault/internal/config"
 	"meshvault/internal/kit"
+	"meshvault/internal/rpc"
 	"meshvault/internal/trust"
 )
 
@@ -17,13 +25,37 @@ func (a *app) openKit(dir string) (*kit.Kit, error) {
 	return kit.OpenFor(dir, profile)
 }
 
+// announceTimeout keeps a command that is meant to work offline from waiting long.
+const announceTimeout = 3 * time.Second
+
+// announce shows a new mesh administrator to the sites, which enter it in the
+// register at its first call. It reports whether any has.
+func announce(ctx context.Context, profile *config.Profile) bool {
+	ctx, cancel := context.WithTimeout(ctx, announceTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	var heard atomic.Bool
+	for _, site := range profile.Sites {
+		calls.Go(func() {
+			c := rpc.NewClient(profile.Credentials, rpc.Options{Site: site.Name})
+			defer c.Close()
+			req := &api.CredentialsRequest{Role: trust.Admin, Name: profile.Credentials.Identity().Name}
+			if _, err := client.Call(ctx, client.New(site.Name, c, site.Nodes), api.Credentials, req); err == nil {
+				heard.Store(true)
+			}
+		})
+	}
+	calls.Wait()
+	return heard.Load()
+}
+
 func kitCommand(a *app) *cobra.Command {
 	var dir, out string
 	admin := &cobra.Command{
 		Use:   "admin NAME --kit KIT --out FILE",
 		Short: "Write a profile for an administrator of every site",
 		Args:  cobra.ExactArgs(1),
-		RunE: func(_ *cobra.Command, args []string) error {
+		RunE: func(cmd *cobra.Command, args []string) error {
 			k, err := kit.Open(dir)
 			if err != nil {
 				return err
@@ -37,6 +69,9 @@ func kitCommand(a *app) *cobra.Command {
 			profile, err := config.LoadProfile(out)
 			if err != nil {
 				return err
+			}
+			if !announce(cmd.Context(), profile) {
+				a.messages.Printf("No site answered, so the profile is listed only from its first use. Until then it can be revoked by its key.")
 			}
 			return reportGrant(a, profile, out, "Wrote")
 		},

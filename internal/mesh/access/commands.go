@@ -2,7 +2,6 @@ package access
 
 import (
 	"fmt"
-	"slices"
 
 	"meshvault/internal/api"
 	"meshvault/internal/mesh/audit"
@@ -21,6 +20,8 @@ type entering struct {
 	Credential api.Credential
 	// Event is nil when a node enters its own authority.
 	Event *audit.Event
+	// By is nil unless a caller asked for a new credential.
+	By *api.Issuer
 }
 
 // enter records a credential, or a later expiry of one.
@@ -33,6 +34,11 @@ func (reg Register) enter() consensus.Command[entering, rpc.Empty] {
 		// The node that let the token in may not have heard of its revocation yet.
 		if c.Token != "" && reg.revoked(tx, api.Credential{Role: trust.Token, Key: c.Token}) {
 			return rpc.Errorf(rpc.Denied, "the token is revoked")
+		}
+		if req.By != nil {
+			if err := reg.recordIssuer(tx, c.Key, *req.By); err != nil {
+				return err
+			}
 		}
 		if known, ok := reg.lookup(tx, c); ok {
 			if !c.Expires.After(known.Expires) {
@@ -50,6 +56,17 @@ func (reg Register) enter() consensus.Command[entering, rpc.Empty] {
 		}
 		return reg.store(tx, c)
 	})
+}
+
+// recordIssuer refuses an issuer whose revocation overtook its call. A key keeps its first issuer.
+func (reg Register) recordIssuer(tx kv.Tx, key trust.Fingerprint, by api.Issuer) error {
+	if reg.revoked(tx, api.Credential{Key: by.Key}) {
+		return rpc.Errorf(rpc.Denied, "the credential of %s is revoked", by.Who)
+	}
+	if _, known := reg.issuerOf(tx, key); known {
+		return nil
+	}
+	return reg.Catalog.Set(tx, issuersTopic, string(key), kv.Encode(by))
 }
 
 // claimName keeps a token from taking over a host. The name is taken if it has
@@ -72,71 +89,9 @@ func isEmpty[T any](seq func(func(T) bool)) bool {
 	return true
 }
 
-type revoking struct {
-	Targets []api.Credential
-	Event   audit.Event
-}
-
-func (reg Register) revoke() consensus.Command[revoking, rpc.Empty] {
-	return consensus.Change("access.revoke", func(tx kv.Tx, req *revoking) error {
-		for _, c := range req.Targets {
-			topic := revocationTopic(c.Role)
-			if _, done := reg.Catalog.Setting(tx, topic, string(c.Key)); done {
-				continue
-			}
-			event := req.Event
-			event.Entry.Detail = describe(c)
-			if err := event.Write(tx, reg.Catalog); err != nil {
-				return err
-			}
-			if err := reg.Catalog.Set(tx, topic, string(c.Key), []byte{1}); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
 func describe(c api.Credential) string {
 	if c.Role == "" {
 		return "key " + string(c.Key)
 	}
 	return fmt.Sprintf("%s %s, key %s", c.Role, c.Name, c.Key)
-}
-
-// targets returns the credentials that a request means, if caller may revoke them.
-func (reg Register) targets(r kv.Reader, caller trust.Identity, req *api.RevokeRequest) ([]api.Credential, error) {
-	var found []api.Credential
-	for c := range reg.Credentials(r, req.Role, req.Name, "") {
-		if req.Key == "" || c.Key == req.Key {
-			found = append(found, c)
-		}
-	}
-	switch {
-	case len(found) > 0:
-	case req.Key != "" && caller.Site == "":
-		// It is a mesh administrator's, or one from a site that is cut off.
-		found = []api.Credential{{Key: req.Key}}
-	case req.Key != "":
-		return nil, rpc.Errorf(rpc.Denied, "site %s did not issue the key %s; ask an administrator of the whole mesh", caller.Site, req.Key)
-	default:
-		return nil, rpc.Errorf(rpc.NotFound, "site %s knows no credential of %s %s; see meshvault credential list", reg.Catalog.Site, req.Role, req.Name)
-	}
-	if req.Enrolled {
-		tokens := found
-		for c := range reg.Credentials(r, trust.Host, "", "") {
-			if slices.ContainsFunc(tokens, func(token api.Credential) bool { return token.Key == c.Token }) {
-				found = append(found, c)
-			}
-		}
-	}
-	for _, c := range found {
-		switch {
-		case c.Key == caller.Key || c.Key == caller.Issuer:
-			return nil, rpc.Errorf(rpc.Conflict, "that would revoke your own credential; use another administrator's")
-		case caller.Site != "" && (c.Site != caller.Site || c.Role == trust.Node):
-			return nil, rpc.Errorf(rpc.Denied, "%s may not revoke %s %s of site %s; ask an administrator of the whole mesh", caller, c.Role, c.Name, c.Site)
-		}
-	}
-	return found, nil
 }

@@ -2,6 +2,7 @@ package access
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"meshvault/internal/api"
@@ -19,7 +20,13 @@ const nodeRefresh = 500 * time.Millisecond
 func (s *Service) Check(id trust.Identity) error {
 	state := api.CredentialValid
 	if id.Role != trust.Node {
-		s.group.Look(func(r kv.Reader) { state = s.register.State(r, s.register.recordOf(r, id), time.Now()) })
+		s.group.Look(func(r kv.Reader) {
+			c, registered := s.register.recordOf(r, id)
+			state = s.register.State(r, c, time.Now())
+			if id.Site == "" && !registered && state == api.CredentialValid {
+				s.sight(c)
+			}
+		})
 	} else if (*s.revokedNodes.Load())[id.Issuer] {
 		state = api.CredentialRevoked
 	}
@@ -33,27 +40,14 @@ func (s *Service) Check(id trust.Identity) error {
 	}
 }
 
-// Run follows the revocations of nodes until ctx ends. It also registers this
-// node's authority, so that it can be revoked by name once the node is gone.
+// Run follows the revocations of nodes, and registers what the kit has made, until ctx ends.
 func (s *Service) Run(ctx context.Context) {
-	for registered, more := false, true; more; more = wait.Sleep(ctx, nodeRefresh) {
+	var registering sync.WaitGroup
+	defer registering.Wait()
+	registering.Go(func() { s.keepRegistering(ctx) })
+	for wait.Sleep(ctx, nodeRefresh) {
 		s.copyRevokedNodes()
-		registered = registered || (s.group.Ready() && s.registerSelf(ctx) == nil)
 	}
-}
-
-func (s *Service) registerSelf(ctx context.Context) error {
-	self := s.creds.Identity()
-	c := api.Credential{Role: trust.Node, Name: self.Name, Key: self.Issuer, Site: self.Site, Issued: time.Now().UTC()}
-	var known bool
-	s.group.Look(func(r kv.Reader) { _, known = s.register.lookup(r, c) })
-	if known {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, 10*nodeRefresh)
-	defer cancel()
-	_, err := s.register.enter().Propose(ctx, s.group, &entering{Credential: c})
-	return err
 }
 
 func (s *Service) copyRevokedNodes() {

@@ -67,11 +67,11 @@ func revocationTopic(role trust.Role) string {
 	return revokedTopic
 }
 
-// revoked reports whether c was revoked, or the node that signed it.
+// revoked reports whether c was revoked by itself, with the node that signed it, or with its issuer.
 func (reg Register) revoked(r kv.Reader, c api.Credential) bool {
 	_, itself := reg.Catalog.Setting(r, revocationTopic(c.Role), string(c.Key))
 	_, signer := reg.Catalog.Setting(r, revokedNodeTopic, string(c.Issuer))
-	return itself || signer
+	return itself || signer || reg.revokedWithIssuer(r, c)
 }
 
 // contested reports whether a token took a name that another site, not knowing
@@ -102,13 +102,14 @@ func (reg Register) State(r kv.Reader, c api.Credential, now time.Time) api.Cred
 	return api.CredentialValid
 }
 
-// recordOf returns the record of a verified identity. The certificate is what
-// counts: the register may not have arrived yet, and knows no mesh administrator.
-func (reg Register) recordOf(r kv.Reader, id trust.Identity) api.Credential {
+// recordOf returns the record of a verified identity, and whether the register has
+// it. The certificate is what counts, since the register may not have arrived yet.
+func (reg Register) recordOf(r kv.Reader, id trust.Identity) (api.Credential, bool) {
 	c := api.Credential{Role: id.Role, Name: id.Name, Key: id.Key, Site: id.Site, Issued: id.Issued}
-	if known, ok := reg.lookup(r, c); ok {
+	known, registered := reg.lookup(r, c)
+	if registered {
 		c = known
 	}
 	c.Issuer, c.Expires = id.Issuer, id.Expires
-	return c
+	return c, registered
 }

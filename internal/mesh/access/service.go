@@ -3,7 +3,7 @@ package access
 import (
 	"context"
 	"fmt"
-	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,7 +21,10 @@ const (
 	maxOperatorLifetime = 3650 * 24 * time.Hour
 	maxScope            = 253
 	pageSize            = 2000
-	revocationsAtOnce   = 500
+	// clockTolerance is how far a node's clock may trail its caller's, whatever the lifetime.
+	clockTolerance = time.Minute
+
+	issueAction = "access/issue"
 )
 
 // Service is one node's part in granting and refusing access.
@@ -32,11 +35,14 @@ type Service struct {
 	// revokedNodes copies that topic, so that calls between nodes, which carry the
 	// replicated state, never wait for it.
 	revokedNodes atomic.Pointer[map[trust.Fingerprint]bool]
+	// sighted holds, by key, the api.Credentials that the register may lack. wake says that there are some.
+	sighted sync.Map
+	wake    chan struct{}
 }
 
 // New serves the register on mux, and makes mux refuse revoked credentials.
 func New(group *consensus.Group, register Register, creds *trust.Credentials, mux *rpc.Mux) *Service {
-	s := &Service{register: register, group: group, creds: creds}
+	s := &Service{register: register, group: group, creds: creds, wake: make(chan struct{}, 1)}
 	s.copyRevokedNodes()
 	mux.Guard(s.Check)
 	api.Issue.Handle(mux, s.issue)
@@ -51,12 +57,24 @@ func (s *Service) issue(ctx context.Context, req *api.IssueRequest) (*api.IssueR
 	if err := checkIssue(caller, req); err != nil {
 		return nil, err
 	}
-	c := api.Credential{Role: req.Role, Name: req.Name, Scope: req.Scope}
+	now := time.Now().UTC().Truncate(time.Second)
+	c := api.Credential{Role: req.Role, Name: req.Name, Scope: req.Scope, Issued: now, Expires: now.Add(req.Lifetime)}
+	if c.Role == trust.Host {
+		c.Expires = hostExpiry(now)
+	}
+	if req.Now.Sub(now) > c.Expires.Sub(now)/2+clockTolerance {
+		// The credential would be half spent, or expired. Another node may know the time.
+		return nil, rpc.Errorf(rpc.Unavailable, "the clock of %s shows %s, and this machine's %s; set the one that is wrong",
+			s.creds.Identity(), now.Format(time.RFC3339), req.Now.UTC().Format(time.RFC3339))
+	}
 	if caller.Role == trust.Token {
 		c.Token = caller.Key
 	}
-	return s.sign(ctx, "access/issue", c, req.Lifetime, req.PublicKey)
+	return s.sign(ctx, issueAction, &entering{Credential: c, By: &api.Issuer{Who: caller.String(), Key: caller.Key}}, req.PublicKey)
 }
+
+// hostExpiry is to the day, so that a host that asks again and again adds no records.
+func hostExpiry(now time.Time) time.Time { return now.Add(api.HostLifetime).Truncate(24 * time.Hour) }
 
 func checkIssue(caller trust.Identity, req *api.IssueRequest) error {
 	if caller.Role == trust.Token {
@@ -84,24 +102,24 @@ func (s *Service) extend(ctx context.Context, req *api.ExtendRequest) (*api.Issu
 	if trust.FingerprintOf(req.PublicKey) != caller.Key {
 		return nil, rpc.Errorf(rpc.Denied, "a credential is renewed only for its own key")
 	}
-	return s.sign(ctx, "access/extend", api.Credential{Role: caller.Role, Name: caller.Name}, 0, req.PublicKey)
+	now := time.Now().UTC().Truncate(time.Second)
+	c := api.Credential{Role: caller.Role, Name: caller.Name, Issued: now, Expires: hostExpiry(now)}
+	if c.Expires.Before(caller.Expires) { // This node's clock is behind.
+		c.Issued, c.Expires = caller.Issued, caller.Expires
+	}
+	return s.sign(ctx, "access/extend", &entering{Credential: c}, req.PublicKey)
 }
 
 // sign issues a credential, which leaves the node only once it is registered.
-func (s *Service) sign(ctx context.Context, action string, c api.Credential, lifetime time.Duration, publicKey []byte) (*api.IssueResponse, error) {
-	self, now := s.creds.Identity(), time.Now().UTC().Truncate(time.Second)
+func (s *Service) sign(ctx context.Context, action string, change *entering, publicKey []byte) (*api.IssueResponse, error) {
+	self, c := s.creds.Identity(), &change.Credential
 	c.Key, c.Site, c.Issuer = trust.FingerprintOf(publicKey), self.Site, self.Issuer
-	c.Issued, c.Expires = now, now.Add(lifetime)
-	if c.Role == trust.Host {
-		// To the day, so that a host that asks again and again adds no records.
-		c.Expires = now.Add(api.HostLifetime).Truncate(24 * time.Hour)
-	}
 	chain, err := s.creds.Issue(trust.Identity{Role: c.Role, Name: c.Name, Scope: c.Scope, Issued: c.Issued, Expires: c.Expires}, publicKey)
 	if err != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "%w", err)
 	}
-	event := audit.NewEvent(ctx, action, fmt.Sprintf("%s, until %s", describe(c), c.Expires.Format(time.RFC3339)))
-	if _, err := s.register.enter().Propose(ctx, s.group, &entering{c, &event}); err != nil {
+	change.Event = new(audit.NewEvent(ctx, action, fmt.Sprintf("%s, until %s", describe(*c), c.Expires.Format(time.RFC3339))))
+	if _, err := s.register.enter().Propose(ctx, s.group, change); err != nil {
 		return nil, err
 	}
 	resp := &api.IssueResponse{Chain: chain}
@@ -110,7 +128,7 @@ func (s *Service) sign(ctx context.Context, action string, c api.Credential, lif
 			resp.Sites = append(resp.Sites, api.SiteNodes{Name: site.Name, Nodes: site.Nodes})
 		}
 		for other := range s.register.Credentials(r, c.Role, c.Name, "") {
-			if other.Key != c.Key && s.register.State(r, other, now) == api.CredentialValid {
+			if other.Key != c.Key && s.register.State(r, other, time.Now()) == api.CredentialValid {
 				resp.Others++
 			}
 		}
@@ -118,37 +136,20 @@ func (s *Service) sign(ctx context.Context, action string, c api.Credential, lif
 	return resp, nil
 }
 
-func (s *Service) revoke(ctx context.Context, req *api.RevokeRequest) (*api.RevokeResponse, error) {
-	if (req.Key == "" && (req.Role == "" || req.Name == "")) || (req.Key != "" && !req.Key.Valid()) {
-		return nil, rpc.Errorf(rpc.Invalid, "name a role and a holder, or a key of 32 hexadecimal digits")
-	}
-	var targets []api.Credential
-	if err := s.group.Read(ctx, func(r kv.Reader) (err error) {
-		targets, err = s.register.targets(r, rpc.Caller(ctx), req)
-		return err
-	}); err != nil {
+func (s *Service) list(ctx context.Context, req *api.CredentialsRequest) (*api.CredentialsResponse, error) {
+	if err := s.registerSighted(ctx); err != nil {
 		return nil, err
 	}
-	for batch := range slices.Chunk(targets, revocationsAtOnce) {
-		if _, err := s.register.revoke().Propose(ctx, s.group, &revoking{batch, audit.NewEvent(ctx, "access/revoke", "")}); err != nil {
-			return nil, err
-		}
-	}
-	for i := range targets {
-		targets[i].State = api.CredentialRevoked
-	}
-	return &api.RevokeResponse{Revoked: targets}, nil
-}
-
-func (s *Service) list(ctx context.Context, req *api.CredentialsRequest) (*api.CredentialsResponse, error) {
 	if _, err := s.group.Barrier(ctx); err != nil {
 		return nil, err
 	}
 	var resp api.CredentialsResponse
 	s.group.Look(func(r kv.Reader) {
+		is := &issuers{Register: s.register, state: r}
 		for c := range s.register.Credentials(r, req.Role, req.Name, req.After) {
-			c.State = s.register.State(r, c, time.Now())
-			if resp.Credentials = append(resp.Credentials, c); len(resp.Credentials) == pageSize {
+			c.State, c.IssuedBy = s.register.State(r, c, time.Now()), is.of(c)
+			resp.Credentials = append(resp.Credentials, c)
+			if len(resp.Credentials) == pageSize {
 				resp.Next = keyOf(c)
 				return
 			}

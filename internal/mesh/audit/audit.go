@@ -5,7 +5,9 @@ package audit
 import (
 	"context"
 	"crypto/sha256"
+	"iter"
 	"log/slog"
+	"slices"
 	"strings"
 	"time"
 
@@ -24,8 +26,7 @@ const (
 	operatorsTopic = "audit/1/operators"
 	hostsTopic     = "audit/1/hosts"
 
-	// repeatWindow is how long an entry stands for its repeats: the retries of a
-	// call, and a restore's reads at every node.
+	// repeatWindow is how long an entry stands for the retries of its call.
 	repeatWindow = time.Minute
 	// maxDetail keeps an entry within a catalog record. Longer ones are split.
 	maxDetail = 32 << 10
@@ -39,6 +40,8 @@ const (
 type Event struct {
 	Entry api.AuditEntry
 	Topic string
+	// Run is set for a read. It tells one run of a command from the next.
+	Run string
 }
 
 // NewEvent describes what the caller in ctx is doing now.
@@ -65,8 +68,11 @@ func (e Event) digest() [32]byte {
 	return sha256.Sum256(kv.Encode([]string{e.Entry.Action, e.Entry.Detail, e.Entry.Error}))
 }
 
-// repeats reports whether the caller's last entry at this site says the same.
+// repeats reports whether an entry at this site stands for the event already.
 func (e Event) repeats(r kv.Reader) bool {
+	if e.Run != "" {
+		return slices.ContainsFunc(e.recentReads(r), func(read loggedRead) bool { return read.Digest == e.readDigest() })
+	}
 	last, _ := kv.Load[lastEntry](r, e.lastKey())
 	return last.Digest == e.digest() && e.Entry.Time.Sub(time.Unix(last.Time, 0)).Abs() < repeatWindow
 }
@@ -76,7 +82,11 @@ func (e Event) Write(tx kv.Tx, cat *catalog.Catalog) error {
 	if e.repeats(tx) {
 		return nil
 	}
-	kv.Store(tx, e.lastKey(), lastEntry{e.digest(), e.Entry.Time.Unix()})
+	if e.Run != "" {
+		e.rememberRead(tx)
+	} else {
+		kv.Store(tx, e.lastKey(), lastEntry{e.digest(), e.Entry.Time.Unix()})
+	}
 	entry := e.Entry
 	for rest := entry.Detail; ; {
 		n := min(len(rest), maxDetail)
@@ -97,7 +107,7 @@ type Log struct {
 	group   *consensus.Group
 	catalog *catalog.Catalog
 	log     *slog.Logger
-	reads   recentReads
+	reads   seenReads
 	denials rate.Sometimes
 }
 
@@ -134,17 +144,32 @@ func (l *Log) List(ctx context.Context, req *api.AuditRequest) (*api.AuditRespon
 	l.group.Look(func(r kv.Reader) {
 		size := 0
 		for event := range l.catalog.Events(r, topic, req.After) {
-			var entry api.AuditEntry
-			if err := kv.Unmarshal(event.Data, &entry); err != nil {
-				entry = api.AuditEntry{Action: "unreadable", Error: err.Error()}
-			}
-			entry.Site = event.Site
-			resp.Entries = append(resp.Entries, entry)
-			if size += len(event.Data); size > pageBytes || len(resp.Entries) == pageEntries {
+			resp.Entries = append(resp.Entries, entryOf(event))
+			size += len(event.Data)
+			if size > pageBytes || len(resp.Entries) == pageEntries {
 				resp.Next = event.Cursor
 				return
 			}
 		}
 	})
 	return &resp, nil
+}
+
+func entryOf(event catalog.Event) (entry api.AuditEntry) {
+	if err := kv.Unmarshal(event.Data, &entry); err != nil {
+		entry = api.AuditEntry{Action: "unreadable", Error: err.Error()}
+	}
+	entry.Site = event.Site
+	return entry
+}
+
+// OfOperators yields the log of what operators did, newest first.
+func OfOperators(r kv.Reader, cat *catalog.Catalog) iter.Seq[api.AuditEntry] {
+	return func(yield func(api.AuditEntry) bool) {
+		for event := range cat.Events(r, operatorsTopic, nil) {
+			if !yield(entryOf(event)) {
+				return
+			}
+		}
+	}
 }

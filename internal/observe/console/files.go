@@ -55,7 +55,7 @@ func (c *console) find(ctx context.Context, v *visit) (p place, err error) {
 	if !p.Snapshot.Visible() {
 		return p, rpc.Errorf(rpc.NotFound, "site %s does not list snapshot %s", c.Catalog.Site, id.Short())
 	}
-	if err := c.Audit.RecordRead(ctx, id); err != nil {
+	if err := c.Audit.RecordRead(rpc.WithPurpose(ctx, rpc.Purpose{Command: "console"}), id); err != nil {
 		return p, err
 	}
 	p.Path = path.Clean("/" + v.FormValue("path"))

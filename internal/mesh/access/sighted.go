@@ -1,0 +1,55 @@
+package access
+
+import (
+	"context"
+	"time"
+
+	"meshvault/internal/api"
+	"meshvault/internal/rpc"
+	"meshvault/internal/site/kv"
+	"meshvault/internal/trust"
+	"meshvault/internal/wait"
+)
+
+// The recovery kit makes nodes and mesh administrators offline, so no site enters them
+// in the register as it signs. A node enters them when it first sees them instead.
+
+const registerTimeout = 5 * time.Second
+
+// sight notes a credential for registerSighted.
+func (s *Service) sight(c api.Credential) {
+	s.sighted.Store(c.Key, c)
+	wait.Wake(s.wake)
+}
+
+// registerSighted enters the noted credentials that the register lacks.
+func (s *Service) registerSighted(ctx context.Context) (err error) {
+	s.sighted.Range(func(key, value any) bool {
+		c := value.(api.Credential)
+		var known bool
+		s.group.Look(func(r kv.Reader) { _, known = s.register.lookup(r, c) })
+		if !known {
+			_, err = s.register.enter().Propose(ctx, s.group, &entering{Credential: c})
+		}
+		if err == nil || rpc.CodeOf(err) == rpc.Denied { // It has been revoked by its key.
+			s.sighted.Delete(key)
+			err = nil
+		}
+		return err == nil
+	})
+	return err
+}
+
+// keepRegistering runs until ctx ends.
+func (s *Service) keepRegistering(ctx context.Context) {
+	self := s.creds.Identity()
+	s.sight(api.Credential{Role: trust.Node, Name: self.Name, Key: self.Issuer, Site: self.Site, Issued: time.Now().UTC()})
+	for rest := time.Hour; wait.Nap(ctx, rest, s.wake); {
+		attempt, cancel := context.WithTimeout(ctx, registerTimeout)
+		rest = nodeRefresh
+		if s.group.Ready() && s.registerSighted(attempt) == nil {
+			rest = time.Hour
+		}
+		cancel()
+	}
+}
