@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meshvault/internal/format/record"
+	"meshvault/internal/glob"
 	"meshvault/internal/rpc"
 )
 
@@ -29,6 +30,12 @@ type Caveat struct {
 // LatestRequest says among which snapshots to choose. A field that is empty matches all.
 type LatestRequest struct {
 	Host, Dataset string
+	// HostPattern and DatasetPattern are shell patterns.
+	HostPattern, DatasetPattern string
+	// Holding prefers the snapshots that have a source above or below this path, if there are any.
+	Holding string
+	// ExceptDatasets are hosts and datasets to pass over.
+	ExceptDatasets [][2]string
 	// Before leaves out those made later.
 	Before time.Time
 	// Tags are alternatives, each a list separated by commas. An empty list means no tags.
@@ -44,8 +51,29 @@ func (r *LatestRequest) Matches(s *record.Snapshot) bool {
 	return (r.Before.IsZero() || !s.Time.After(r.Before)) && r.Labels(s)
 }
 
-// Labels reports whether a snapshot has the tags and the paths, by restic's rules.
+// Covers reports whether a dataset is among those that are meant.
+func (r *LatestRequest) Covers(host, dataset string) bool {
+	fits := func(name, exact, pattern string) bool {
+		return (exact == "" || exact == name) && (pattern == "" || glob.Match(pattern, name))
+	}
+	return fits(host, r.Host, r.HostPattern) && fits(dataset, r.Dataset, r.DatasetPattern) &&
+		!slices.Contains(r.ExceptDatasets, [2]string{host, dataset})
+}
+
+// Overlaps reports whether a path is a source of s, or lies above or below one.
+func Overlaps(s *record.Snapshot, path string) bool {
+	path = strings.TrimSuffix(path, "/") + "/"
+	return slices.ContainsFunc(s.Paths, func(raw []byte) bool {
+		source := strings.TrimSuffix(string(raw), "/") + "/"
+		return strings.HasPrefix(source, path) || strings.HasPrefix(path, source)
+	})
+}
+
+// Labels reports whether a snapshot is of such a dataset, and has the tags and the paths, by restic's rules.
 func (r *LatestRequest) Labels(s *record.Snapshot) bool {
+	if !r.Covers(s.Host, s.Dataset) || r.Holding != "" && !Overlaps(s, r.Holding) {
+		return false
+	}
 	hasAll := func(list string) bool {
 		return list == "" && len(s.Tags) == 0 ||
 			!slices.ContainsFunc(strings.Split(list, ","), func(tag string) bool { return !slices.Contains(s.Tags, strings.TrimSpace(tag)) })

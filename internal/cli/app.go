@@ -25,6 +25,7 @@ type app struct {
 	profilePath string
 	siteName    string
 	json        bool
+	line        commandLine
 
 	stdin          io.Reader
 	stdout, stderr io.Writer

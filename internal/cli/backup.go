@@ -33,28 +33,41 @@ is read and sent, and a backup that was interrupted resumes when it is run again
   meshvault backup --dataset db --stdin-from-command --stdin-filename db.sql -- pg_dump shop`,
 		Args: cobra.ArbitraryArgs,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			args, err := flags.loadConfig(cmd.Flags(), args)
+			if flags.config == "" && len(flags.jobs) > 0 {
+				return errors.New("--job chooses among the jobs of a --config file")
+			}
+			if flags.config == "" {
+				return a.runJob(cmd.Context(), &backupJob{backupFlags: flags, args: args})
+			}
+			jobs, err := a.loadJobs(&flags, cmd.InheritedFlags(), args)
 			if err != nil {
 				return err
 			}
-			return a.backup(cmd.Context(), &flags, args)
+			return a.runJobs(cmd.Context(), jobs)
 		},
 	}
 	flags.register(cmd.Flags())
 	return cmd
 }
 
-func (a *app) backup(ctx context.Context, flags *backupFlags, args []string) error {
+// savedBackup is a backup that a site has confirmed, or a dry run.
+type savedBackup struct {
+	*backup.Result
+	site *client.Site
+	took time.Duration
+}
+
+func (a *app) backup(ctx context.Context, flags *backupFlags, args []string) (*savedBackup, error) {
 	started := time.Now()
 	options, err := flags.options(a, args)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	options.Notify = func(e backup.Event) { a.backupEvent(e, flags) }
 	options.Progress = new(atomic.Pointer[backup.Counts])
 	job, err := backup.Prepare(options)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer boundMemory()()
 	defer backup.RationCores(options.Progress)()
@@ -73,16 +86,24 @@ func (a *app) backup(ctx context.Context, flags *backupFlags, args []string) err
 		return err
 	})
 	if stop(); err != nil {
-		return err
+		return nil, err
 	}
+	return &savedBackup{result, site, time.Since(started)}, nil
+}
 
-	summary := summarize(result, time.Since(started))
+// concludeBackup waits for other sites if it is asked to, and tells the outcome.
+func (a *app) concludeBackup(ctx context.Context, result *savedBackup, flags *backupFlags) error {
+	const manyFiles = 100
+	if n := result.Renumbered.Load(); n >= manyFiles && n > result.Files.Load()/2 && !flags.force && !flags.ignoreInode {
+		a.messages.Printf("%s had new inode numbers, and were read in vain; if this file system renumbers them, pass --ignore-inode", ui.Count(n, "file"))
+	}
+	summary := summarize(result.Result, result.took)
 	var outcome error
 	if info := result.Snapshot; info != nil && flags.waitFor.set {
-		outcome = a.awaitSites(ctx, site, info, flags)
+		outcome = a.awaitSites(ctx, result.site, info, flags)
 		summary.Sites = info.Sites
 	}
-	if err := a.printBackup(summary, result.Snapshot, flags.quiet); err != nil {
+	if err := unlessReaderLeft(a.printBackup(summary, result.Snapshot, flags.quiet)); err != nil {
 		return err
 	}
 	if summary.Omitted > 0 {
@@ -170,7 +191,9 @@ func summarize(r *backup.Result, took time.Duration) *backupSummary {
 }
 
 func (a *app) printBackup(s *backupSummary, info *api.SnapshotInfo, quiet bool) error {
-	if info != nil && info.Snapshot.Shrunken {
+	if s.Files <= 1 && s.Bytes == 0 {
+		a.messages.Printf("warning: this snapshot holds no data; is every source mounted?")
+	} else if info != nil && info.Snapshot.Shrunken {
 		a.messages.Printf("warning: this snapshot is far smaller than the one before; is every source mounted?")
 	}
 	if info != nil && info.Snapshot.Rewritten {

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -27,6 +25,9 @@ type backupFlags struct {
 	sourceFlags
 	excludeFlags
 
+	jobs []string
+
+	ignoreInode, ignoreChangeTime          bool
 	force, dryRun, noCache, verbose, quiet bool
 	limitUpload                            binarySize
 	waitFor                                siteCount
@@ -36,6 +37,7 @@ type backupFlags struct {
 func (f *backupFlags) register(set *pflag.FlagSet) {
 	set.SortFlags = false
 	set.StringVar(&f.config, "config", "", "read paths and options from this TOML `file`")
+	set.StringSliceVar(&f.jobs, "job", nil, "run only the config file's jobs with these `names`")
 	set.StringVarP(&f.host, "host", "H", "", "back up as the host with this `name` (default: the profile's host, or this machine's name)")
 	set.StringVar(&f.dataset, "dataset", "default", "the `name` of the series that the snapshot belongs to")
 	set.StringSliceVar(&f.tags, "tag", nil, "add these `tags`, separated by commas")
@@ -43,6 +45,8 @@ func (f *backupFlags) register(set *pflag.FlagSet) {
 	f.sourceFlags.register(set)
 	f.excludeFlags.register(set)
 	set.BoolVarP(&f.force, "force", "f", false, "read every file, also those that look unchanged")
+	set.BoolVar(&f.ignoreChangeTime, "ignore-ctime", false, "take a file for unchanged if its inode, size and modification time are")
+	set.BoolVar(&f.ignoreInode, "ignore-inode", false, "take a file for unchanged if its size and modification time are, as a FUSE mount may need")
 	set.BoolVar(&f.noCache, "no-cache", false, "neither use nor update the cache")
 	set.BoolVarP(&f.dryRun, "dry-run", "n", false, "save nothing, and report what would be added")
 	set.BoolVarP(&f.verbose, "verbose", "v", false, "name each file that is new, modified or excluded")
@@ -58,7 +62,8 @@ func (f *backupFlags) register(set *pflag.FlagSet) {
 // options turns the flags into those of a backup, reading the lists that they name.
 func (f *backupFlags) options(a *app, args []string) (o backup.Options, err error) {
 	o = backup.Options{Dataset: f.dataset, Time: f.date.time, Force: f.force, DryRun: f.dryRun, Limit: int(f.limitUpload.bytes)}
-	for _, tag := range f.tags {
+	o.IgnoreInode, o.IgnoreChangeTime, o.Verbose = f.ignoreInode, f.ignoreChangeTime, f.verbose
+	for tag := range strings.SplitSeq(strings.Join(f.tags, ","), ",") {
 		if tag = strings.TrimSpace(tag); tag != "" && !slices.Contains(o.Tags, tag) {
 			o.Tags = append(o.Tags, tag)
 		}
@@ -66,7 +71,7 @@ func (f *backupFlags) options(a *app, args []string) (o backup.Options, err erro
 	if o.Sources, err = f.sources(a, args); err != nil {
 		return o, err
 	}
-	if o.Exclude, err = f.exclusions(a); err != nil {
+	if o.Exclude, err = f.exclusions(a, o.Sources); err != nil {
 		return o, err
 	}
 	if o.Host, err = a.host(f.host); err != nil {
@@ -88,88 +93,6 @@ func (f *backupFlags) options(a *app, args []string) (o backup.Options, err erro
 		a.messages.Printf("there is no cache, so every file will be read; set XDG_CACHE_HOME to a writable folder: %v", err)
 	}
 	return o, nil
-}
-
-// loadConfig applies the config file, whose keys are the flags' names, and
-// returns the arguments: args, or if there are none, its paths or command.
-// A list in the file adds to the command line, and any other value gives way to it.
-func (f *backupFlags) loadConfig(set *pflag.FlagSet, args []string) ([]string, error) {
-	if f.config == "" {
-		return args, nil
-	}
-	var file map[string]any
-	if err := config.ReadTOML(f.config, &file); err != nil {
-		return nil, err
-	}
-	if file["paths"] != nil && file["command"] != nil {
-		return nil, fmt.Errorf("%s: give paths or a command, not both", f.config)
-	}
-	var fromFile []string
-	for _, key := range slices.Sorted(maps.Keys(file)) {
-		values, err := configValues(file[key])
-		if slices.Contains([]string{"paths", "profile", "exclude-file", "iexclude-file", "files-from", "files-from-verbatim", "files-from-raw"}, key) {
-			for i, path := range values {
-				values[i] = besideFile(f.config, path)
-			}
-		}
-		switch {
-		case err != nil:
-		case key == "paths" || key == "command":
-			fromFile = values
-			f.fromCommand = f.fromCommand || key == "command" && len(args) == 0
-		default:
-			err = setFromConfig(set.Lookup(key), values)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("%s: key %.100q: %w", f.config, key, err)
-		}
-	}
-	if len(args) == 0 {
-		args = fromFile
-	}
-	return args, nil
-}
-
-// besideFile resolves a path that is written in a file, so that it doesn't
-// depend on the folder that a timer starts in.
-func besideFile(file, path string) string {
-	if filepath.IsAbs(path) || path == "-" || path == "" {
-		return path
-	}
-	return filepath.Dir(file) + string(filepath.Separator) + path // Join would drop a final slash
-}
-
-func configValues(value any) (values []string, err error) {
-	list, isList := value.([]any)
-	if !isList {
-		list = []any{value}
-	}
-	for _, v := range list {
-		switch v.(type) {
-		case string, bool, int64:
-			values = append(values, fmt.Sprint(v))
-		default:
-			return nil, errors.New("write text in quotes, a whole number, true or false, or a list of those")
-		}
-	}
-	return values, nil
-}
-
-func setFromConfig(flag *pflag.Flag, values []string) error {
-	if flag == nil || flag.Name == "config" || flag.Name == "help" {
-		return errors.New("it is unknown: the keys are paths, command, and the options in backup --help without their dashes")
-	}
-	if list, ok := flag.Value.(pflag.SliceValue); ok {
-		// The command line comes last, where a "!" pattern can cancel one from the file.
-		return list.Replace(append(values, list.GetSlice()...))
-	}
-	if len(values) != 1 {
-		return errors.New("it takes one value, not a list")
-	}
-	if flag.Changed {
-		return nil
-	}
-	return flag.Value.Set(values[0])
 }
 
 // instant is the value of --time.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/pflag"
@@ -15,7 +17,12 @@ import (
 	"meshvault/internal/host/backup"
 	"meshvault/internal/host/cache"
 	"meshvault/internal/host/filter"
+	"meshvault/internal/host/localpath"
 )
+
+const defaultStreamName = "stdin"
+
+var errEmptyPath = errors.New("one of the paths is empty; is a variable not set?")
 
 // sourceFlags say what to back up, beside the arguments.
 type sourceFlags struct {
@@ -32,12 +39,15 @@ func (f *sourceFlags) register(set *pflag.FlagSet) {
 	set.StringArrayVar(&f.mappings, "map-path", nil, "given `FROM=TO`, store sources under FROM as if they were under TO, as for an LVM or ZFS snapshot")
 	set.BoolVar(&f.fromCommand, "stdin-from-command", false, "run the arguments as a command and save its output, or nothing if it fails")
 	set.BoolVar(&f.fromStdin, "stdin", false, "save standard input, which can't tell if its writer fails")
-	set.StringVar(&f.streamName, "stdin-filename", "stdin", "the `name` of that output or input in the snapshot")
+	set.StringVar(&f.streamName, "stdin-filename", defaultStreamName, "the `name` of that output or input in the snapshot")
 }
 
 func (f *sourceFlags) sources(a *app, args []string) ([]backup.Source, error) {
 	if f.fromStdin || f.fromCommand {
 		return f.stream(a, args)
+	}
+	if f.streamName != defaultStreamName {
+		return nil, errors.New("--stdin-filename names the output of a command: add --stdin-from-command, or --stdin")
 	}
 	paths := args
 	for _, kind := range []struct {
@@ -56,9 +66,9 @@ func (f *sourceFlags) sources(a *app, args []string) ([]backup.Source, error) {
 	sources := make([]backup.Source, len(paths))
 	for i, given := range paths {
 		if given == "" {
-			return nil, errors.New("one of the paths is empty; is a variable not set?")
+			return nil, errEmptyPath
 		}
-		absolute, err := filepath.Abs(given)
+		absolute, err := localpath.Abs(given)
 		if err != nil {
 			return nil, err
 		}
@@ -84,7 +94,7 @@ func (f *sourceFlags) mapPaths(sources []backup.Source) error {
 		if from == "" || !filepath.IsAbs(to) {
 			return fmt.Errorf("--map-path %q: write FROM=TO, where TO is an absolute path", mapping)
 		}
-		from, err := filepath.Abs(from)
+		from, err := localpath.Abs(from)
 		if err != nil {
 			return err
 		}
@@ -166,8 +176,11 @@ func (f *excludeFlags) register(set *pflag.FlagSet) {
 	set.BoolVarP(&f.oneFileSystem, "one-file-system", "x", false, "don't cross into file systems that are mounted below a source")
 }
 
-func (f *excludeFlags) exclusions(a *app) (backup.Exclusions, error) {
+func (f *excludeFlags) exclusions(a *app, sources []backup.Source) (backup.Exclusions, error) {
 	e := backup.Exclusions{LargerThan: f.largerThan.bytes, OtherFileSystems: f.oneFileSystem}
+	if f.patterns.given() {
+		e.Patterns.Aliases, e.Patterns.Relative = otherNames(sources), func(pattern string) (string, error) { return fromHere(pattern, sources) }
+	}
 	if err := f.patterns.addTo(a, &e.Patterns); err != nil {
 		return e, err
 	}
@@ -182,4 +195,34 @@ func (f *excludeFlags) exclusions(a *app) (backup.Exclusions, error) {
 		e.Markers = append(e.Markers, backup.Marker{Name: cache.TagFile, Header: cache.TagSignature})
 	}
 	return e, nil
+}
+
+// otherNames lets a pattern name a source by where it really lies, as well as by its path in the snapshot.
+func otherNames(sources []backup.Source) (aliases []filter.Alias) {
+	const mostSources = 1000 // A longer list is one of files, which have nothing below them to exclude.
+	for _, s := range sources[:min(len(sources), mostSources)] {
+		if s.As != "" && s.Path != "" {
+			aliases = append(aliases, filter.Alias{From: s.Path, To: s.As})
+		}
+		if resolved, err := filepath.EvalSymlinks(s.Path); err == nil && s.Path != "" && resolved != s.Path {
+			aliases = append(aliases, filter.Alias{From: resolved, To: cmp.Or(s.As, s.Path)})
+		}
+	}
+	return aliases
+}
+
+// fromHere makes a pattern such as ./cache absolute, as long as it then has to do with some source.
+func fromHere(pattern string, sources []backup.Source) (string, error) {
+	absolute, err := localpath.Abs(pattern)
+	if err != nil {
+		return "", err
+	}
+	var candidate filter.Patterns
+	if err := candidate.Add(absolute, false); err != nil {
+		return "", err
+	}
+	if !slices.ContainsFunc(sources, func(s backup.Source) bool { return candidate.MayMatchBelow(s.Path) }) {
+		return "", fmt.Errorf("it means %s, which is in no source; write the whole path, or leave out ./ to match at any depth", absolute)
+	}
+	return absolute, nil
 }

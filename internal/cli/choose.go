@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/manifest"
 	"meshvault/internal/format/record"
+	"meshvault/internal/glob"
 	"meshvault/internal/host/fetch"
 	"meshvault/internal/rpc"
 )
@@ -67,6 +69,34 @@ func parseTime(text string, end bool) (time.Time, error) {
 
 // choose finds the snapshot that arg means, and a site that has it.
 func (c *chooser) choose(ctx context.Context, arg string) (*chosen, error) {
+	return c.chooseHolding(ctx, arg, "", nil)
+}
+
+// chooseEntry returns the entry at a path below what arg means. Where "latest" could be of several
+// datasets, it is that of the newest which has the path. It is never an older snapshot of the same sources.
+func (c *chooser) chooseEntry(ctx context.Context, arg, below string, reach manifest.Reach) (*chosen, *manifest.Entry, error) {
+	const maxDatasets = 16
+	var tried [][2]string
+	var first error
+	for len(tried) < maxDatasets {
+		s, err := c.chooseHolding(ctx, arg, below, tried)
+		if err != nil {
+			return nil, nil, cmp.Or(first, err)
+		}
+		e, err := s.lookup(ctx, below, reach)
+		if _, lacking := errors.AsType[noSuchPathError](err); !lacking || byID(arg) || c.dataset != "" && !glob.HasMeta(c.dataset) {
+			return s, e, err
+		}
+		first, tried = cmp.Or(first, err), append(tried, [2]string{s.Snapshot.Host, s.Snapshot.Dataset})
+	}
+	return nil, nil, first
+}
+
+type noSuchPathError struct{ error }
+
+// chooseHolding is choose for a command that will read a path below the snapshot's folder.
+// If some datasets have been tried, it chooses among the same host's others.
+func (c *chooser) chooseHolding(ctx context.Context, arg, below string, tried [][2]string) (*chosen, error) {
 	spec, folder, _ := strings.Cut(arg, ":")
 	spec, folder = strings.ToLower(spec), path.Join("/", folder)
 	req, err := c.latestRequest()
@@ -81,6 +111,12 @@ func (c *chooser) choose(ctx context.Context, arg string) (*chosen, error) {
 		}
 	case spec != api.Latest:
 		return c.chooseByID(ctx, spec, folder, req)
+	}
+	if full := path.Join(folder, below); full != "/" {
+		req.Holding = full
+	}
+	if len(tried) > 0 {
+		req.Host, req.ExceptDatasets = tried[0][0], tried
 	}
 	info, sites, err := c.findLatest(ctx, req)
 	if err != nil {
@@ -136,7 +172,7 @@ func (s *chosen) lookup(ctx context.Context, below string, reach manifest.Reach)
 	}
 	e, err := manifest.Lookup(ctx, s.src, s.Snapshot.Root, full)
 	if errors.Is(err, manifest.ErrNotFound) {
-		return nil, fmt.Errorf("snapshot %s has no %s; it holds %s", s.ID.Short(), full, strings.Join(sourcePaths(&s.Snapshot), ", "))
+		return nil, noSuchPathError{fmt.Errorf("snapshot %s has no %s; it holds %s", s.ID.Short(), full, strings.Join(sourcePaths(&s.Snapshot), ", "))}
 	}
 	return e, err
 }

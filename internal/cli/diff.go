@@ -93,9 +93,9 @@ func (r *diffRun) run(ctx context.Context, args []string) error {
 			return err
 		}
 	}
-	top := manifest.Change{Path: "/", Old: tops[0], New: tops[1]}
+	top := manifest.Change{Path: manifest.NewPath("/"), Old: tops[0], New: tops[1]}
 	if top.New.Type != manifest.Dir {
-		top.Path += top.New.Name
+		top.Path = top.Path.Child(top.New.Name)
 	}
 	if err := manifest.Compare(ctx, sides[0].src, sides[1].src, top, nil, r.show); err != nil {
 		return err
@@ -129,12 +129,13 @@ func (r *diffRun) show(c manifest.Change) error {
 	default:
 		return nil
 	}
-	if e.Type == manifest.Dir && c.Path != "/" {
-		c.Path += "/"
+	path := c.Path.String()
+	if e.Type == manifest.Dir && path != "/" {
+		path += "/"
 	}
 	return r.result(struct {
 		MessageType string `json:"message_type"`
 		pathJSON
 		Modifier string `json:"modifier"`
-	}{"change", newPathJSON(c.Path), modifier}, "%-4s %s", modifier, c.Path)
+	}{"change", newPathJSON(path), modifier}, "%-4s %s", modifier, path)
 }

@@ -9,13 +9,14 @@ import (
 	"io"
 	"os"
 	"path"
-	"path/filepath"
+	"syscall"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
 	"meshvault/internal/format/manifest"
 	"meshvault/internal/host/browse"
+	"meshvault/internal/host/localpath"
 )
 
 type dumpRun struct {
@@ -53,11 +54,7 @@ func (r *dumpRun) run(ctx context.Context, arg, at string) error {
 	}
 	defer boundMemory()()
 	r.much = true
-	s, err := r.choose(ctx, arg)
-	if err != nil {
-		return err
-	}
-	e, err := s.lookup(ctx, at, manifest.ReachExtents)
+	s, e, err := r.chooseEntry(ctx, arg, at, manifest.ReachExtents)
 	if err != nil {
 		return err
 	}
@@ -66,7 +63,7 @@ func (r *dumpRun) run(ctx context.Context, arg, at string) error {
 		if e.Changed {
 			r.messages.Printf("warning: it changed while it was backed up")
 		}
-		return r.output(func(w io.Writer) error { return browse.WriteFile(ctx, w, s.src, path.Join(s.folder, at), e) })
+		return r.output(e.Size, func(w io.Writer) error { return browse.WriteFile(ctx, w, s.src, path.Join(s.folder, at), e) })
 	}
 	if f, ok := r.stdout.(*os.File); ok && r.target == "" && term.IsTerminal(int(f.Fd())) {
 		return errors.New("that is a folder, and an archive is not for a terminal; redirect it, or use --target")
@@ -74,12 +71,12 @@ func (r *dumpRun) run(ctx context.Context, arg, at string) error {
 	archive := browse.Archive{Source: s.src, Path: at, Entry: e, LeftOut: func(path, why string) {
 		r.messages.Printf("warning: %s: %s", path, why)
 	}}
-	return r.output(func(w io.Writer) error { return writeArchive(archive, ctx, w) })
+	return r.output(0, func(w io.Writer) error { return writeArchive(archive, ctx, w) })
 }
 
-// output gives write its destination. A plain file is replaced only once the new
+// output gives write its destination, for at least size bytes. A plain file is replaced only once the new
 // one is whole. A device, a pipe or what a symlink leads to is written in place.
-func (r *dumpRun) output(write func(io.Writer) error) error {
+func (r *dumpRun) output(size uint64, write func(io.Writer) error) error {
 	buffered := func(w io.Writer) error {
 		buffer := bufio.NewWriterSize(w, 64<<10)
 		if err := write(buffer); err != nil {
@@ -91,13 +88,16 @@ func (r *dumpRun) output(write func(io.Writer) error) error {
 		return buffered(r.stdout)
 	}
 	if info, err := os.Lstat(r.target); err == nil && !info.Mode().IsRegular() {
+		if behind, err := os.Stat(r.target); err == nil && behind.Mode().Type() == os.ModeDevice {
+			return writeDevice(r.target, size, buffered)
+		}
 		f, err := os.OpenFile(r.target, os.O_WRONLY|os.O_TRUNC, 0)
 		if err != nil {
 			return err
 		}
 		return cmp.Or(buffered(f), f.Close())
 	}
-	f, err := os.CreateTemp(filepath.Dir(r.target), ".meshvault-*.part")
+	f, err := os.CreateTemp(localpath.Beside(r.target, "."), ".meshvault-*.part")
 	if err != nil {
 		return fmt.Errorf("write %s: %w", r.target, err)
 	}
@@ -106,4 +106,22 @@ func (r *dumpRun) output(write func(io.Writer) error) error {
 		return err
 	}
 	return os.Rename(f.Name(), r.target)
+}
+
+// writeDevice writes onto a block device that is large enough and not in use, and waits until the bytes are on it.
+func writeDevice(path string, size uint64, write func(io.Writer) error) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_EXCL, 0) // which Linux refuses for one that is mounted
+	if errors.Is(err, syscall.EBUSY) {
+		return fmt.Errorf("%s is mounted or otherwise in use, so nothing was written", path)
+	} else if err != nil {
+		return err
+	}
+	defer f.Close()
+	if room, err := f.Seek(0, io.SeekEnd); err == nil && room > 0 && uint64(room) < size {
+		return fmt.Errorf("%s holds %d bytes and the file has %d, so nothing was written", path, room, size)
+	}
+	if _, err := f.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
+	return cmp.Or(write(f), f.Sync())
 }

@@ -81,6 +81,8 @@ func (a *app) printEntry(at string, e *manifest.Entry, long bool) error {
 		note = "  (not backed up: " + e.Omitted + ")"
 	case e.Changed:
 		note = "  (changed during the backup)"
+	case e.Via != "":
+		note = "  (reached through a symlink to " + e.Via + ")"
 	case e.Type == manifest.Symlink:
 		note = " -> " + e.Target
 	}

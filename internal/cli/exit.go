@@ -3,6 +3,9 @@ package cli
 import (
 	"context"
 	"errors"
+	"io/fs"
+	"os"
+	"syscall"
 
 	"meshvault/internal/api/client"
 	"meshvault/internal/rpc"
@@ -17,6 +20,7 @@ const (
 	exitUnreachable = 10
 	exitDenied      = 12
 	exitInterrupted = 130
+	exitReaderLeft  = 141 // as the shell reports of a program that wrote to a closed pipe
 )
 
 var errInterrupted = errors.New("interrupted")
@@ -40,10 +44,26 @@ func exitCode(ctx context.Context, err error) int {
 		return exitInterrupted
 	case isChosen:
 		return chosen.code
+	case readerLeft(err):
+		return exitReaderLeft
 	case errors.Is(err, client.ErrUnreachable):
 		return exitUnreachable
 	case rpc.CodeOf(err) == rpc.Denied:
 		return exitDenied
 	}
 	return exitFailed
+}
+
+// readerLeft reports whether err comes from writing to a standard output that nobody reads any more.
+func readerLeft(err error) bool {
+	write, ok := errors.AsType[*fs.PathError](err)
+	return ok && write.Path == os.Stdout.Name() && errors.Is(write.Err, syscall.EPIPE)
+}
+
+// unlessReaderLeft drops the failure to print the summary of work that is done.
+func unlessReaderLeft(err error) error {
+	if readerLeft(err) {
+		return nil
+	}
+	return err
 }

@@ -38,12 +38,12 @@ With --json, the first line is the snapshot and each further line an entry.
 func (r *lsRun) run(ctx context.Context, arg string, folders []string) error {
 	defer boundMemory()()
 	r.much = r.recursive || len(folders) == 0
-	s, err := r.choose(ctx, arg)
-	if err != nil {
-		return err
-	}
 	if len(folders) == 0 {
 		folders, r.recursive = []string{"/"}, true
+	}
+	s, err := r.chooseHolding(ctx, arg, folders[0], nil)
+	if err != nil {
+		return err
 	}
 	if r.json {
 		if err := r.printJSON(struct {
@@ -73,7 +73,7 @@ func (r *lsRun) list(ctx context.Context, s *chosen, at string) error {
 	if at == "/" && top.Type != manifest.Dir {
 		at += top.Name
 	}
-	choose := func(_ string, e *manifest.Entry) manifest.Choice {
+	choose := func(_ *manifest.Path, e *manifest.Entry) manifest.Choice {
 		if e.Type == manifest.Dir && (r.recursive || e == top) {
 			return manifest.Open
 		}
@@ -84,11 +84,11 @@ func (r *lsRun) list(ctx context.Context, s *chosen, at string) error {
 		case ev.Kind == manifest.Fault:
 			r.faults++
 			r.messages.Printf("failed: %s: %v", ev.Path, ev.Err)
-		case ev.Kind != manifest.Enter || ev.Path == "/":
+		case ev.Kind != manifest.Enter || ev.Path.Depth() == 0:
 		case r.json:
-			return r.printJSON(describeEntry(ev.Path, ev.Entry))
+			return r.printJSON(describeEntry(ev.Path.String(), ev.Entry))
 		default:
-			return r.printEntry(ev.Path, ev.Entry, r.long)
+			return r.printEntry(ev.Path.String(), ev.Entry, r.long)
 		}
 		return nil
 	})

@@ -1,15 +1,17 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"path"
-	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"meshvault/internal/api"
 	"meshvault/internal/api/client"
+	"meshvault/internal/glob"
+	"meshvault/internal/host/localpath"
 )
 
 // narrowing holds the flags that say which snapshots a command considers.
@@ -22,8 +24,8 @@ type narrowing struct {
 func newNarrowing(a *app, cmd *cobra.Command) *narrowing {
 	n := &narrowing{app: a}
 	flags := cmd.Flags()
-	flags.StringVarP(&n.hostName, "host", "H", "", "only snapshots of the host with this `name`")
-	flags.StringVar(&n.dataset, "dataset", "", "only snapshots of the dataset with this `name`")
+	flags.StringVarP(&n.hostName, "host", "H", "", "only snapshots of the hosts that match this `pattern`")
+	flags.StringVar(&n.dataset, "dataset", "", "only snapshots of the datasets that match this `pattern`")
 	flags.StringArrayVar(&n.tags, "tag", nil, "only snapshots with all of these `tags`, separated by commas; repeat it for alternatives")
 	flags.StringArrayVar(&n.paths, "path", nil, "only snapshots for which this `path` was a source; may be repeated")
 	flags.StringVar(&n.before, "before", "", "only snapshots made by this local `time`"+`, as in "2027-01-31 18:00"`)
@@ -32,10 +34,19 @@ func newNarrowing(a *app, cmd *cobra.Command) *narrowing {
 
 // latestRequest returns the flags as a request.
 func (n *narrowing) latestRequest() (req api.LatestRequest, err error) {
-	req = api.LatestRequest{Dataset: n.dataset, Tags: n.tags}
+	req = api.LatestRequest{Host: n.hostName, Dataset: n.dataset, Tags: n.tags}
+	if glob.HasMeta(req.Host) {
+		req.Host, req.HostPattern = "", req.Host
+	}
+	if glob.HasMeta(req.Dataset) {
+		req.Dataset, req.DatasetPattern = "", req.Dataset
+	}
+	if err := cmp.Or(glob.Check(cmp.Or(n.hostName, "*")), glob.Check(cmp.Or(n.dataset, "*"))); err != nil {
+		return req, err
+	}
 	for _, given := range n.paths {
 		if !path.IsAbs(given) {
-			given, _ = filepath.Abs(given) // Without a working folder it matches nothing.
+			given, _ = localpath.Abs(given) // Without a working folder it matches nothing.
 		}
 		req.Paths = append(req.Paths, path.Clean(given))
 	}
@@ -44,7 +55,7 @@ func (n *narrowing) latestRequest() (req api.LatestRequest, err error) {
 			return req, err
 		}
 	}
-	req.Host, err = n.host(n.hostName)
+	req.Host, err = n.host(req.Host)
 	return req, err
 }
 

@@ -5,7 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,6 +16,8 @@ import (
 	"meshvault/internal/cli/ui"
 	"meshvault/internal/format/manifest"
 	"meshvault/internal/format/record"
+	"meshvault/internal/host/filter"
+	"meshvault/internal/host/localpath"
 	"meshvault/internal/host/restore"
 )
 
@@ -25,7 +30,8 @@ type restoreRun struct {
 
 	casualties []casualtyJSON
 
-	inexact int
+	// forbidden counts the paths that are inexact for lack of privileges.
+	forbidden int
 }
 
 func restoreCommand(a *app) *cobra.Command {
@@ -62,13 +68,22 @@ an interrupted restore again resumes it.
 	return cmd
 }
 
-func (r *restoreRun) checkFlags() error {
+func (r *restoreRun) checkFlags(arg string) error {
 	switch {
 	case r.opts.Target == "":
 		return errors.New("--target is empty; name a folder")
 	case !slices.Contains([]restore.Overwrite{restore.Always, restore.IfChanged, restore.IfNewer, restore.Never}, r.opts.Overwrite):
 		return fmt.Errorf("--overwrite %s: choose always, if-changed, if-newer or never", r.opts.Overwrite)
 	}
+	// A pattern is relative to what is restored, but may also spell out its place in the snapshot or in the target.
+	_, folder, _ := strings.Cut(arg, ":")
+	target, _ := localpath.Abs(r.opts.Target) // If that fails, so will the restore.
+	for _, from := range []string{path.Join("/", folder), target} {
+		if len(from) > 1 {
+			r.opts.Filter.Include.Aliases = append(r.opts.Filter.Include.Aliases, filter.Alias{From: from})
+		}
+	}
+	r.opts.Filter.Exclude.Aliases = r.opts.Filter.Include.Aliases
 	if err := cmp.Or(r.include.addTo(r.app, &r.opts.Filter.Include), r.exclude.addTo(r.app, &r.opts.Filter.Exclude)); err != nil {
 		return err
 	}
@@ -95,23 +110,21 @@ type casualtyJSON struct {
 }
 
 func (r *restoreRun) run(ctx context.Context, arg string) error {
-	if err := r.checkFlags(); err != nil {
+	if err := r.checkFlags(arg); err != nil {
 		return err
 	}
 	defer boundMemory()()
 	began := time.Now()
 	r.much = true
-	s, err := r.choose(ctx, arg)
-	if err != nil {
-		return err
-	}
 	reach := manifest.ReachExtents
 	if r.include.given() {
 		reach = manifest.ReachEntry
 	}
-	if r.opts.Entry, err = s.lookup(ctx, "", reach); err != nil {
+	s, e, err := r.chooseEntry(ctx, arg, "", reach)
+	if err != nil {
 		return err
 	}
+	r.opts.Entry = e
 	defer s.pin(ctx, r.opts.Entry)()
 	r.opts.Path, r.opts.Sources, r.opts.Report = s.folder, sourcePaths(&s.Snapshot), r.report
 	sum, err := r.pass(s, "restoring", func(t *restore.Tally) error { return restore.Run(ctx, s.src, r.opts, t) })
@@ -153,18 +166,25 @@ func (r *restoreRun) report(o restore.Outcome) {
 	const shownWarnings, listedCasualties = 5, 1000
 	switch o.Action {
 	case restore.Failed:
-		r.messages.Printf("failed: %s: %v", o.Path, o.Err)
+		r.messages.Printf("failed: %s: %v", o.Path(), o.Err)
 		if len(r.casualties) < listedCasualties {
-			r.casualties = append(r.casualties, casualtyJSON{newPathJSON(o.Path), o.Err.Error()})
+			r.casualties = append(r.casualties, casualtyJSON{newPathJSON(o.Path()), o.Err.Error()})
 		}
 	case restore.Omitted:
-		r.messages.Printf("warning: %s: the backup could not read it: %v", o.Path, o.Err)
+		r.messages.Printf("warning: %s: the backup could not read it: %v", o.Path(), o.Err)
 	case restore.Unsteady:
-		r.messages.Printf("warning: %s: it changed while it was backed up", o.Path)
+		r.messages.Printf("warning: %s: it changed while it was backed up", o.Path())
 	case restore.Inexact:
-		if r.inexact++; r.verbose || r.inexact <= shownWarnings {
-			r.messages.Printf("warning: %s: not restored exactly: %v", o.Path, o.Err)
+		// Without root every file may lack its owner, which is not worth a line each.
+		if errors.Is(o.Err, fs.ErrPermission) && !r.verbose {
+			r.forbidden++
+			if r.forbidden > shownWarnings {
+				return
+			}
 		}
+		r.messages.Printf("warning: %s: not restored exactly: %v", o.Path(), o.Err)
+	case restore.Noted:
+		r.messages.Printf("warning: %s: %v", o.Path(), o.Err)
 	default:
 		if !r.verbose && (!r.opts.DryRun || o.Action == restore.Unchanged || o.Action == restore.Kept) {
 			return
@@ -173,7 +193,7 @@ func (r *restoreRun) report(o restore.Outcome) {
 		_ = r.result(struct {
 			Action restore.Action `json:"action"`
 			pathJSON
-		}{o.Action, newPathJSON(o.Path)}, "%-9s %s", o.Action, o.Path)
+		}{o.Action, newPathJSON(o.Path())}, "%-9s %s", o.Action, o.Path())
 	}
 }
 
@@ -192,19 +212,25 @@ func (r *restoreRun) conclude(out restoreJSON) error {
 	if out.Verified {
 		line += "; verified"
 	}
-	if out.Inexact > 0 {
+	if r.forbidden > 0 {
 		r.messages.Printf("warning: %s not restored exactly (--verbose lists all); owners, devices and some attributes need root", ui.Count(out.Inexact, "path"))
+	} else if out.Inexact > 0 {
+		r.messages.Printf("warning: %s not restored exactly, since the target can't hold all of the metadata", ui.Count(out.Inexact, "path"))
 	}
 	if !r.quiet || r.json {
-		if err := r.result(out, "%s", line); err != nil {
+		if err := unlessReaderLeft(r.result(out, "%s", line)); err != nil {
 			return err
 		}
 	}
-	switch {
-	case out.Failed > 0:
-		return fmt.Errorf("%s could not be restored", ui.Count(out.Failed, "path"))
-	case r.include.given() && out.Summary == restore.Summary{}:
+	var failures []error
+	if out.Failed > 0 {
+		failures = append(failures, fmt.Errorf("%s could not be restored", ui.Count(out.Failed, "path")))
+	}
+	for _, pattern := range r.opts.Filter.Include.Unused() {
+		failures = append(failures, fmt.Errorf("nothing in the snapshot matches %.300q", pattern))
+	}
+	if len(failures) == 0 && r.include.given() && out.Summary == (restore.Summary{}) {
 		return errors.New("nothing in the snapshot matches the patterns")
 	}
-	return nil
+	return errors.Join(failures...)
 }

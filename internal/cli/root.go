@@ -76,7 +76,14 @@ func commands(a *app) map[string][]*cobra.Command {
 // Main runs the program with the process's arguments, streams and signals, and
 // returns its exit code.
 func Main() int {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	ending := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	if !signal.Ignored(syscall.SIGHUP) { // as nohup has it
+		ending = append(ending, syscall.SIGHUP)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), ending...)
+	// A reader that leaves, as head does, must not kill a backup or a node. Ignoring
+	// the signal would make the commands that a backup runs ignore it too.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	defer stop()
 	context.AfterFunc(ctx, stop) // A second signal kills.
 	return Run(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr)
@@ -91,12 +98,15 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	root.SetIn(stdin)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
-	err := root.ExecuteContext(ctx)
+	var err error
+	if a.line, err = readCommandLine(root, args); err == nil {
+		err = root.ExecuteContext(ctx)
+	}
 	code := exitCode(ctx, err)
 	switch {
 	case code == exitInterrupted:
 		a.messages.Error(errInterrupted)
-	case err != nil:
+	case err != nil && code != exitReaderLeft:
 		a.messages.Error(err)
 	}
 	a.renewIfDue(ctx, err)

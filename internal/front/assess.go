@@ -33,8 +33,6 @@ type past struct {
 	good *catalog.Entry
 	// first is the newest that had none before it to be compared with.
 	first *catalog.Entry
-	// other is the dataset's newest that is not suspect, whatever its sources.
-	other *catalog.Entry
 }
 
 func (f *front) past(r kv.Reader, s *record.Snapshot) (p past) {
@@ -43,9 +41,6 @@ func (f *front) past(r kv.Reader, s *record.Snapshot) (p past) {
 		was := &e.Snapshot
 		if e.Expired {
 			continue
-		}
-		if p.other == nil && !was.Suspect() {
-			p.other = &e
 		}
 		if was.Sources() != sources {
 			if strangers++; strangers == lookBack {
@@ -93,8 +88,8 @@ func (f *front) assess(ctx context.Context, s *record.Snapshot, p past, n novelt
 	s.Turnover = record.FirstBackup
 	if p.good != nil {
 		s.Shrunken = s.FarSmaller(&p.good.Snapshot)
-	} else if p.other != nil {
-		s.Shrunken = s.Files == 0 && p.other.Snapshot.Files > 0
+	} else { // With nothing to compare it with, only an empty folder or an empty dump is surely wrong.
+		s.Shrunken = s.Files <= 1 && s.Bytes == 0
 	}
 	if len(p.recent) == 0 {
 		return nil

@@ -34,6 +34,10 @@ func (f *front) findLatest(ctx context.Context, req *api.LatestRequest) (*api.La
 		resp.Rebuilding = rebuild.String()
 		resp.Stale = rebuild.Stage == catalog.Replaying && (rebuild.RolledBack || rebuild.Records > 0)
 		found.search(f.Catalog, r)
+		if found.listed == nil && found.pending == nil && req.Holding != "" {
+			req.Holding = ""
+			found.search(f.Catalog, r)
+		}
 		if e := found.listed; e != nil {
 			resp.Listed, resp.Revived = new(f.describe(r, *e)), e.Held || e.Undeleted > 0
 			for _, head := range f.Catalog.Heads(r, e.Snapshot.Host, e.Snapshot.Dataset) {
@@ -71,7 +75,7 @@ func (l *latest) search(c *catalog.Catalog, r kv.Reader) {
 		if l.req.Host != "" && name.Host != l.req.Host {
 			break
 		}
-		if l.req.Dataset != "" && name.Dataset != l.req.Dataset {
+		if !l.req.Covers(name.Host, name.Dataset) {
 			continue
 		}
 		for e := range c.Dataset(r, name.Host, name.Dataset) { // newest first, and then the imported history

@@ -25,7 +25,7 @@ func ReadAhead(ctx context.Context, src chunk.Source, root chunk.Name, path stri
 	e, err := Lookup(ctx, r, root, path)
 	if err == nil && reach > ReachEntry {
 		// Repeated subtrees are counted each time, which bounds the work too.
-		err = Walk(ctx, r, path, e, func(_ string, e *Entry) Choice {
+		err = Walk(ctx, r, path, e, func(_ *Path, e *Entry) Choice {
 			if e.Type == Dir || reach >= ReachExtents {
 				return Open
 			}

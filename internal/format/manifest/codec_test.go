@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -13,7 +14,7 @@ import (
 
 func named(s string) chunk.Name { return chunk.Sum([]byte(s)) }
 
-// samples has every type and every optional field.
+// samples has every type, and every optional field that the first release wrote.
 var samples = []Entry{
 	{Name: "a\xff\n", Type: File, Mode: 0o4755, UID: 1 << 31, GID: 7, User: "u", Group: "g", ModTime: Time{-1 << 40, 999999999}},
 	{Name: "b", Type: File, Link: 9, Links: 2, Changed: true, Content: Content{Size: 3, Extents: []Extent{{Name: named("b"), Size: 3}}}},
@@ -48,8 +49,9 @@ func (n *node) encode() []byte {
 }
 
 func TestEntriesRoundTrip(t *testing.T) {
-	n, err := decodeNode(rawDir(samples...))
-	if err != nil || !reflect.DeepEqual(n.entries, samples) {
+	all := append(slices.Clone(samples), Entry{Name: "l", Type: Dir, Flags: 0x800010, Via: "../disk", Content: Content{Tree: named("l")}})
+	n, err := decodeNode(rawDir(all...))
+	if err != nil || !reflect.DeepEqual(n.entries, all) {
 		t.Fatalf("got %+v, %v", n, err)
 	}
 }

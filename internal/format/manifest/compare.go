@@ -11,7 +11,7 @@ import (
 
 // Change is a path at which two trees differ. The side that lacks it is nil.
 type Change struct {
-	Path     string
+	Path     *Path
 	Old, New *Entry
 }
 
@@ -22,7 +22,7 @@ type Change struct {
 // Where Diff finds chunks, Compare finds paths; it reads no lists of extents.
 //
 // It asks oldSrc only for nodes of the old tree, and newSrc only for the new one's.
-func Compare(ctx context.Context, oldSrc, newSrc chunk.Source, top Change, into func(dir string) bool, visit func(Change) error) error {
+func Compare(ctx context.Context, oldSrc, newSrc chunk.Source, top Change, into func(dir *Path) bool, visit func(Change) error) error {
 	c := &comparison{sources: [2]chunk.Source{oldSrc, newSrc}, side: map[chunk.Name]int{}, into: into}
 	return traverse(ctx, c, stretch{comparison: c}.entries(nil, top), visit)
 }
@@ -31,7 +31,7 @@ type comparison struct {
 	sources [2]chunk.Source
 	// side says which of the sources has a node.
 	side map[chunk.Name]int
-	into func(dir string) bool
+	into func(dir *Path) bool
 }
 
 // Get asks both sources at once.
@@ -85,7 +85,7 @@ func dirParts(e *Entry) []part {
 // excluded, or empty for no limit.
 type stretch struct {
 	*comparison
-	path     string
+	path     *Path
 	depth    int
 	from, to string
 }
@@ -100,7 +100,7 @@ func (s stretch) comparing(was, now []part) step[Change] {
 			s.side[p.Name] = side
 		}
 	}
-	return step[Change]{task: &task[Change]{need: unloaded(was, now), run: func(data [][]byte) (steps []step[Change], _ error) {
+	return step[Change]{task: &task[Change]{need: unloaded(was, now), large: countLarge(was, now), run: func(data [][]byte) (steps []step[Change], _ error) {
 		if s.depth > MaxDepth+1 {
 			return nil, errTooDeep()
 		}
@@ -122,7 +122,7 @@ func (s stretch) comparing(was, now []part) step[Change] {
 			if e == nil {
 				named = old
 			}
-			steps = s.entries(steps, Change{Join(s.path, named.Name), old, e})
+			steps = s.entries(steps, Change{s.path.Child(named.Name), old, e})
 		}
 		return steps, nil
 	}}}
@@ -137,8 +137,8 @@ func (s stretch) split(was, now []part) (steps []step[Change]) {
 		}
 	}
 	slices.Sort(starts)
-	piece := s
-	for i := diffWindow; ; i += diffWindow {
+	piece, window := s, windowFor(was, now)
+	for i := window; ; i += window {
 		if piece.to = s.to; i < len(starts) {
 			piece.to = starts[i]
 		}

@@ -55,6 +55,12 @@ func (d *decoder) entry(e, previous *Entry) {
 	if flags&flagOmitted != 0 {
 		e.Omitted = d.string()
 	}
+	if flags&flagChattr != 0 {
+		e.Flags = d.Uvarint32()
+	}
+	if flags&flagVia != 0 {
+		e.Via = d.string()
+	}
 	e.Changed, e.Partial = flags&flagChanged != 0, flags&flagPartial != 0
 	d.Require(flags == e.flags())
 

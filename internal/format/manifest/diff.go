@@ -110,7 +110,7 @@ func (d *differ) enter(c child, depth int16) bool {
 // comparing returns the step that loads and compares two runs of nodes of one
 // directory or file. Each run is in order and of one level.
 func (d *differ) comparing(was, now []part, depth int16) step[Item] {
-	return step[Item]{task: &task[Item]{need: unloaded(now, was), run: func(data [][]byte) ([]step[Item], error) {
+	return step[Item]{task: &task[Item]{need: unloaded(now, was), large: countLarge(now, was), run: func(data [][]byte) ([]step[Item], error) {
 		var steps []step[Item]
 		now, data, err := loadParts(now, data, func(p part, err error) error {
 			_, absent := errors.AsType[*MissingError](err)
@@ -143,7 +143,8 @@ func (d *differ) windows(steps []step[Item], was, now []part, depth int16) []ste
 		old[i] = p.child
 	}
 	r := newRow(old)
-	for window := range slices.Chunk(now, diffWindow) {
+	length := windowFor(was, now)
+	for window := range slices.Chunk(now, length) {
 		var fresh []part
 		lo, hi := len(was), 0
 		for _, p := range window {
@@ -157,8 +158,8 @@ func (d *differ) windows(steps []step[Item], was, now []part, depth int16) []ste
 			}
 		}
 		near := was
-		if len(now) > diffWindow || len(was) > 2*diffWindow {
-			near = was[min(lo, hi):min(hi, lo+2*diffWindow)]
+		if len(now) > length || len(was) > 2*length {
+			near = was[min(lo, hi):min(hi, lo+2*length)]
 		}
 		if len(fresh) > 0 {
 			steps = append(steps, d.comparing(near, fresh, depth))

@@ -162,10 +162,10 @@ func checkCompare(t rapid.TB, was, now mt.Tree) {
 		}
 	}
 	oldStore, store := chunk.Map{}, chunk.Map{}
-	top := manifest.Change{Path: "/", Old: manifest.Root(was.Build(oldStore)), New: manifest.Root(now.Build(store))}
+	top := manifest.Change{Path: manifest.NewPath("/"), Old: manifest.Root(was.Build(oldStore)), New: manifest.Root(now.Build(store))}
 	err := manifest.Compare(background, oldStore, store, top, nil, func(c manifest.Change) error {
 		if c.Old != nil && c.Old.Type == manifest.File || c.New != nil && c.New.Type == manifest.File {
-			got = append(got, c.Path)
+			got = append(got, c.Path.String())
 		}
 		return nil
 	})

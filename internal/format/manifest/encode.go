@@ -17,7 +17,7 @@ import (
 //	extent:  size<<1|hole:uv [name:32 cut:4]
 //	entry:   name:str type:1 flags:1 mode:uv uid:uv gid:uv user:str group:str
 //	         sec:sv nsec:uv [link:uv links:uv] [n:uv (name:str value:str)*n]
-//	         [omitted:str] body
+//	         [omitted:str] [chattr:uv] [via:str] body
 //	body:    file       0 | 1 size:uv name:32 | 2 size:uv node:32 head:4 | 2+n extent*n
 //	         directory  node:32
 //	         symlink    target:str
@@ -45,6 +45,8 @@ const (
 	flagOmitted
 	flagChanged
 	flagPartial
+	flagChattr
+	flagVia
 )
 
 // The first byte of a file's body. Above bodyTree it counts inline extents.
@@ -81,7 +83,7 @@ func appendChild(b []byte, k kind, c child) []byte {
 }
 
 func (e *Entry) flags() (flags byte) {
-	for bit, set := range [...]bool{e.Link != 0, len(e.Xattrs) > 0, e.Omitted != "", e.Changed, e.Partial} {
+	for bit, set := range [...]bool{e.Link != 0, len(e.Xattrs) > 0, e.Omitted != "", e.Changed, e.Partial, e.Flags != 0, e.Via != ""} {
 		if set {
 			flags |= 1 << bit
 		}
@@ -105,6 +107,12 @@ func appendEntry(b []byte, e *Entry) []byte {
 	}
 	if e.Omitted != "" {
 		b = appendString(b, e.Omitted)
+	}
+	if e.Flags != 0 {
+		b = appendUvarints(b, e.Flags)
+	}
+	if e.Via != "" {
+		b = appendString(b, e.Via)
 	}
 	switch e.Type {
 	case File:

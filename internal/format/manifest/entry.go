@@ -132,11 +132,15 @@ type Entry struct {
 	ModTime     Time
 	// Xattrs are sorted by name, and distinct.
 	Xattrs []Xattr
+	// Flags are those of a File or a Dir that chattr sets, as Linux numbers them.
+	Flags uint32
 
 	// Content is set for a File or a Dir. A Dir always has a Tree.
 	Content
 	// Target is what a Symlink points to.
 	Target string
+	// Via is set on a Dir whose name was really a symlink, with this text, that a source's path led through.
+	Via string
 	// Major and Minor number a CharDevice or a BlockDevice.
 	Major, Minor uint32
 
@@ -195,7 +199,20 @@ func (e *Entry) FileMode() fs.FileMode {
 // SameMetadata reports whether e and o have the same mode, owner, time and attributes.
 func (e *Entry) SameMetadata(o *Entry) bool {
 	return e.Mode == o.Mode && e.UID == o.UID && e.GID == o.GID && e.User == o.User && e.Group == o.Group &&
-		e.ModTime == o.ModTime && slices.Equal(e.Xattrs, o.Xattrs)
+		e.ModTime == o.ModTime && e.Flags == o.Flags && slices.Equal(e.Xattrs, o.Xattrs)
+}
+
+// XattrSize returns the bytes that e's attributes take, which is what can make an entry large.
+func (e *Entry) XattrSize() (size int) {
+	for _, x := range e.Xattrs {
+		size += len(x.Name) + len(x.Value)
+	}
+	return size
+}
+
+// IsEmptyDir reports whether e is a directory with no entries.
+func (e *Entry) IsEmptyDir() bool {
+	return e.Type == Dir && e.Tree == chunk.Sum([]byte{version, byte(kindDir), 0})
 }
 
 // SameData reports whether e and o have the same type and content, target or device number.
@@ -229,6 +246,8 @@ func (e *Entry) fault() string {
 		return "is an impossible hard link"
 	case e.Type == Symlink && e.Target == "" && e.Omitted == "", strings.Contains(e.Target, "\x00"):
 		return "has an impossible symlink target"
+	case e.Via != "" && e.Type != Dir, strings.Contains(e.Via, "\x00"):
+		return "is reached through an impossible symlink"
 	}
 	for i, x := range e.Xattrs {
 		if x.Name == "" || strings.Contains(x.Name, "\x00") || i > 0 && e.Xattrs[i-1].Name >= x.Name {

@@ -21,6 +21,9 @@ type child struct {
 	level       int8
 }
 
+// mayBeLarge reports whether c is a leaf of one entry, as attributes that fill a node make it.
+func (c child) mayBeLarge() bool { return c.kind == kindDir && c.level == 0 && c.first == c.last }
+
 // topLevel is the level of a child that comes from an entry, which doesn't
 // say how tall the tree is.
 const topLevel = -1

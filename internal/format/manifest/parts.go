@@ -23,6 +23,26 @@ func unloaded(runs ...[]part) (names []chunk.Name) {
 	return names
 }
 
+// countLarge counts the parts that have yet to be loaded, and may be far larger than most.
+func countLarge(runs ...[]part) (n int) {
+	for _, run := range runs {
+		for _, p := range run {
+			if p.node == nil && p.mayBeLarge() {
+				n++
+			}
+		}
+	}
+	return n
+}
+
+// windowFor returns how many nodes of two runs to compare at once: fewer if many are large.
+func windowFor(was, now []part) int {
+	if few := roundBytes / largeNode; countLarge(was, now) > few {
+		return few
+	}
+	return diffWindow
+}
+
 // loadParts loads the unloaded parts of run from the front of data, and returns
 // the rest of data. It tells outcome about each, and leaves out those that failed.
 func loadParts(run []part, data [][]byte, outcome func(part, error) error) ([]part, [][]byte, error) {

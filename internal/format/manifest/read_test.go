@@ -73,9 +73,9 @@ func TestWalkCarriesOnPastAMissingNode(t *testing.T) {
 	choices := map[string]manifest.Choice{"/": manifest.Open, "/a": manifest.Open, "/b": manifest.Open, "/b/f": manifest.Open, "/c": manifest.Show}
 	var got []string
 	err := manifest.Walk(background, store, "/", manifest.Root(root),
-		func(path string, _ *manifest.Entry) manifest.Choice { return choices[path] },
+		func(path *manifest.Path, _ *manifest.Entry) manifest.Choice { return choices[path.String()] },
 		func(ev manifest.Event) error {
-			got = append(got, []string{"+", fmt.Sprint(len(ev.Extents)), "!", "-"}[ev.Kind]+ev.Path)
+			got = append(got, []string{"+", fmt.Sprint(len(ev.Extents)), "!", "-"}[ev.Kind]+ev.Path.String())
 			return nil
 		})
 	if want := []string{"+/", "+/a", "!/a", "-/a", "+/b", "+/b/f", "2/b/f", "-/b/f", "-/b", "+/c", "-/c", "-/"}; err != nil || !slices.Equal(got, want) {

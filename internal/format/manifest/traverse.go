@@ -17,6 +17,11 @@ const (
 	batchNodes = 1024
 	// lookAhead is how far past the next result a round looks for work.
 	lookAhead = 1 << 15
+	// roundBytes bounds the nodes of a round and of the steps before them. Only
+	// entries with long attributes reach it.
+	roundBytes = 16 << 20
+	// largeNode is what a node that may be large counts for until it has been read.
+	largeNode = 256 << 10
 )
 
 // Narrow returns src for one of many traversals at once. Each then holds an
@@ -29,6 +34,8 @@ type narrow struct{ chunk.Source }
 type step[T any] struct {
 	result T
 	task   *task[T]
+	// size is the bytes of the nodes that it is the last step of.
+	size int
 }
 
 type task[T any] struct {
@@ -39,6 +46,8 @@ type task[T any] struct {
 	patient bool
 	// held counts the nodes that it was given in an earlier round.
 	held int
+	// large counts the needed nodes that may be far larger than most.
+	large int
 }
 
 // holding returns a step that runs t later, on the data that it has got now.
@@ -53,8 +62,9 @@ func (t *task[T]) holding(data [][]byte) step[T] {
 // loading returns a step that loads one node and continues with then.
 func loading[T any](c child, then func(*node, error) ([]step[T], error)) step[T] {
 	return step[T]{task: &task[T]{
-		need: []chunk.Name{c.Name},
-		run:  func(data [][]byte) ([]step[T], error) { return then(c.load(data[0])) },
+		need:  []chunk.Name{c.Name},
+		run:   func(data [][]byte) ([]step[T], error) { return then(c.load(data[0])) },
+		large: countLarge([]part{{child: c}}),
 	}}
 }
 
@@ -68,11 +78,12 @@ func (s step[T]) patiently() step[T] {
 func traverse[T any](ctx context.Context, src chunk.Source, steps []step[T], visit func(T) error) error {
 	stack := slices.Clone(steps)
 	slices.Reverse(stack) // the next step is on top
+	usual := 0
 	for len(stack) > 0 {
 		top := len(stack) - 1
 		if stack[top].task != nil {
 			var err error
-			if stack, err = unfold(ctx, src, stack); err != nil {
+			if stack, err = unfold(ctx, src, stack, &usual); err != nil {
 				return err
 			}
 			continue
@@ -86,27 +97,51 @@ func traverse[T any](ctx context.Context, src chunk.Source, steps []step[T], vis
 	return nil
 }
 
-// unfold makes one round: it replaces the tasks nearest the top by their steps.
-func unfold[T any](ctx context.Context, src chunk.Source, stack []step[T]) ([]step[T], error) {
-	batchNodes, lookAhead := batchNodes, lookAhead
-	if _, ok := src.(narrow); ok {
-		batchNodes, lookAhead = batchNodes/8, lookAhead/8
-	}
-	var need []chunk.Name
-	bottom, held := len(stack), 0
+// nextRound returns the nodes to ask for, on behalf of the tasks in stack[bottom:].
+// A node is expected to have the usual size.
+func nextRound[T any](src chunk.Source, stack []step[T], usual int) (need []chunk.Name, bottom int) {
+	share := shareOf(src)
+	held, size, top := 0, 0, len(stack)-1
 	// While the next step has its data, asking for more would only make the rounds small.
-	idle := stack[len(stack)-1].task.held > 0
-	for i := len(stack) - 1; i >= max(0, len(stack)-lookAhead) && len(need)+held < batchNodes; i-- {
+	idle := stack[top].task.held > 0
+	for i := top; i >= max(0, len(stack)-lookAhead/share) && len(need)+held < batchNodes/share && size < roundBytes/share; i-- {
+		size += stack[i].size
 		if t := stack[i].task; t != nil {
 			if idle && t.held == 0 {
 				break
 			}
 			need, held, bottom = append(need, t.need...), held+t.held, i
+			size += max(len(t.need)*usual, t.large*largeNode)
 		}
 	}
+	return need, bottom
+}
+
+// shareOf returns what the limits of a traversal of src are divided by.
+func shareOf(src chunk.Source) int {
+	if _, ok := src.(narrow); ok {
+		return 8
+	}
+	return 1
+}
+
+func totalSize(nodes [][]byte) (size int) {
+	for _, node := range nodes {
+		size += len(node)
+	}
+	return size
+}
+
+// unfold makes one round: it replaces the tasks nearest the top by their steps.
+// It sets usual to the mean size of the nodes that it read.
+func unfold[T any](ctx context.Context, src chunk.Source, stack []step[T], usual *int) ([]step[T], error) {
+	need, bottom := nextRound(src, stack, *usual)
 	data, err := fetch(ctx, src, need)
 	if err != nil {
 		return nil, err
+	}
+	if len(data) > 0 {
+		*usual = totalSize(data) / len(data)
 	}
 	var unfolded []step[T]
 	for _, s := range slices.Backward(stack[bottom:]) {
@@ -115,14 +150,16 @@ func unfold[T any](ctx context.Context, src chunk.Source, stack []step[T]) ([]st
 			continue
 		}
 		own := data[:len(s.task.need)]
-		if data = data[len(own):]; s.task.patient && len(unfolded) >= lookAhead {
+		data = data[len(own):]
+		var steps []step[T]
+		if s.task.patient && len(unfolded) >= lookAhead/shareOf(src) {
 			// The next round would not see its steps, and they are ten times the size of their node.
-			unfolded = append(unfolded, s.task.holding(own))
-			continue
-		}
-		steps, err := s.task.run(own)
-		if err != nil {
+			steps = []step[T]{s.task.holding(own)}
+		} else if steps, err = s.task.run(own); err != nil {
 			return nil, err
+		}
+		if len(steps) > 0 {
+			steps[len(steps)-1].size += s.size + totalSize(own)
 		}
 		unfolded = append(unfolded, steps...)
 	}

@@ -22,7 +22,7 @@ const (
 type Event struct {
 	Kind EventKind
 	// Path is the entry's absolute path in the snapshot.
-	Path  string
+	Path  *Path
 	Entry *Entry
 	// Extents, for Data, are consecutive and start at Offset in the file.
 	Extents []Extent
@@ -44,19 +44,19 @@ const (
 )
 
 // Chooser steers a walk. It is called well ahead of the visits, and not in their order.
-type Chooser func(path string, e *Entry) Choice
+type Chooser func(path *Path, e *Entry) Choice
 
 // OpenAll is the Chooser that leaves nothing out.
-func OpenAll(string, *Entry) Choice { return Open }
+func OpenAll(*Path, *Entry) Choice { return Open }
 
 // Walk visits the entry e, which is at path, and what choose opens below it,
 // depth first and in order of name. It carries on past missing and invalid
 // nodes, and stops at an error from the source or from visit.
 func Walk(ctx context.Context, src chunk.Source, path string, e *Entry, choose Chooser, visit func(Event) error) error {
-	return traverse(ctx, src, choose.entry(nil, path, e, 0), visit)
+	return traverse(ctx, src, choose.entry(nil, NewPath(path), e, 0), visit)
 }
 
-func (choose Chooser) entry(steps []step[Event], path string, e *Entry, depth int) []step[Event] {
+func (choose Chooser) entry(steps []step[Event], path *Path, e *Entry, depth int) []step[Event] {
 	choice := choose(path, e)
 	if choice == Skip {
 		return steps
@@ -88,7 +88,7 @@ func (choose Chooser) node(at Event, c child, depth int) step[Event] {
 			at.Offset += below.Size
 		}
 		for i := range n.entries {
-			steps = choose.entry(steps, Join(at.Path, n.entries[i].Name), &n.entries[i], depth+1)
+			steps = choose.entry(steps, at.Path.Child(n.entries[i].Name), &n.entries[i], depth+1)
 		}
 		return steps, nil
 	}).patiently()
@@ -107,12 +107,4 @@ func (ev Event) data(extents []Extent) step[Event] {
 func (ev Event) fault(err error) step[Event] {
 	ev.Err = err
 	return ev.as(Fault)
-}
-
-// Join returns the path of the entry called name in the directory at dir.
-func Join(dir, name string) string {
-	if dir == "/" {
-		return dir + name
-	}
-	return dir + "/" + name
 }

@@ -30,15 +30,15 @@ func TestAWalkOfAWideTreeDecodesLittleAhead(t *testing.T) {
 		}
 		src := &rounds{Map: chunk.Map{}}
 		chosen, visited, lead, last := 0, 0, 0, ""
-		err := manifest.Walk(t.Context(), src, "/", manifest.Root(tree.Build(src.Map)), func(string, *manifest.Entry) manifest.Choice {
+		err := manifest.Walk(t.Context(), src, "/", manifest.Root(tree.Build(src.Map)), func(*manifest.Path, *manifest.Entry) manifest.Choice {
 			chosen++
 			return manifest.Open
 		}, func(ev manifest.Event) error {
 			if ev.Kind == manifest.Enter {
-				if ev.Path <= last {
-					return fmt.Errorf("%s came after %s", ev.Path, last)
+				if ev.Path.String() <= last {
+					return fmt.Errorf("%s came after %s", ev.Path.String(), last)
 				}
-				visited, lead, last = visited+1, max(lead, chosen-visited), ev.Path
+				visited, lead, last = visited+1, max(lead, chosen-visited), ev.Path.String()
 			}
 			return ev.Err
 		})

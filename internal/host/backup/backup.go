@@ -43,17 +43,17 @@ type Backup struct {
 	consumed atomic.Bool
 }
 
-// Prepare checks the options. It touches neither the files nor a site.
+// Prepare checks the options. It reads no file, and touches no site.
 func Prepare(options Options) (*Backup, error) {
-	sources, err := arrange(options.Sources)
+	if options.Notify == nil {
+		options.Notify = func(Event) {}
+	}
+	sources, err := arrange(bypassSavedLinks(options.Sources, options.Notify))
 	if err != nil {
 		return nil, err
 	}
 	if all := strings.Join(options.Tags, ","); len(all) > maxTagBytes || !utf8.ValidString(all) {
 		return nil, fmt.Errorf("tags must be UTF-8 text, of at most %d bytes in all", maxTagBytes)
-	}
-	if options.Notify == nil {
-		options.Notify = func(Event) {}
 	}
 	return &Backup{Options: options, sources: sources}, nil
 }

@@ -51,14 +51,22 @@ func (t *task) finishContent(c *content, at *target) (err error) {
 	if at.out.Content, err = c.builder.Finish(); err != nil {
 		return err
 	}
+	t.reportRead(at)
+	return nil
+}
+
+// reportRead reports how the content that a file now has compares with the base.
+func (t *task) reportRead(at *target) {
 	kind := Modified
 	if was := t.stretch.was[at.index]; was == nil {
 		kind = New
 	} else if was.SameData(&at.out.Entry) {
 		kind = Unchanged
+		if item := t.stretch.item[at.index]; item != nil && item.ID != at.out.id && was.ModTime == at.out.ModTime {
+			t.counts.Renumbered.Add(1)
+		}
 	}
 	t.report(kind, t.path, at.out.Name, "")
-	return nil
 }
 
 func name(parts [][]byte) []chunk.Chunk {

@@ -29,6 +29,8 @@ type target struct {
 	info   scan.Info
 	place  *place
 	cursor filter.Cursor
+	// via is the text of the symlink that name is, if that is followed.
+	via string
 }
 
 func (at *target) source() *Source {
@@ -46,13 +48,26 @@ func (t *task) run(start, end int) {
 		*at = target{index: i, out: &t.stretch.entries[i], dir: t.dir, name: name, place: t.place.child(name), cursor: t.cursor.Child(name)}
 		if at.place != nil {
 			t.savePlace(at)
-		} else if at.cursor.Matched() {
-			t.exclude(at)
-		} else if err := at.look(); err != nil {
-			t.finish(at, err)
 		} else {
-			t.saveEntry(at)
+			t.saveListed(at)
 		}
+	}
+}
+
+// saveListed saves an entry that lies inside a source, unless a pattern excludes it.
+func (t *task) saveListed(at *target) {
+	excluded := at.cursor.Matched()
+	if excluded && !at.cursor.CancelledBelow() {
+		t.exclude(at)
+		return
+	}
+	switch err := at.look(); {
+	case err != nil:
+		t.finish(at, err)
+	case excluded && at.info.Type != manifest.Dir:
+		t.exclude(at)
+	default:
+		t.saveEntry(at)
 	}
 }
 
@@ -73,7 +88,7 @@ func (f *folder) child(at *target, dir *scan.File) *folder {
 		device = at.info.Device
 	}
 	return &folder{
-		pass: f.pass, dir: dir, path: manifest.Join(f.path, at.out.Name), depth: f.depth + 1,
+		pass: f.pass, dir: dir, path: f.path.Child(at.out.Name),
 		place: at.place, cursor: at.cursor, device: device,
 	}
 }
@@ -85,12 +100,14 @@ func (t *task) saveEntry(at *target) {
 	switch {
 	case at.info.Type == manifest.File && t.Exclude.LargerThan > 0 && at.info.Size > t.Exclude.LargerThan:
 		t.exclude(at)
+	case at.info.Type != manifest.Dir && at.info.MountRoot && t.Exclude.OtherFileSystems && source == nil:
+		t.exclude(at)
 	case at.info.Type == manifest.File && t.reuse(at):
 		t.finish(at, nil)
 	case at.info.Type == manifest.File && at.info.Size <= smallFile:
-		t.finish(at, t.readFile(at))
+		t.finish(at, t.readOnce(at))
 	case at.info.Type == manifest.File || isDevice:
-		t.forkFor(at, (*task).readFile)
+		t.forkFor(at, (*task).readOnce)
 	case at.info.Type == manifest.Dir:
 		t.forkFor(at, (*task).saveFolder)
 	default:
@@ -109,6 +126,9 @@ func (t *task) forkFor(at *target, save func(*task, *target) error) {
 
 func (t *task) describe(at *target) {
 	*at.out = saved{Entry: t.owners.Describe(t.stretch.names[at.index], &at.info), id: at.info.ID()}
+	if at.info.Type == manifest.Dir {
+		at.out.Via = at.via
+	}
 }
 
 // setXattrs keeps the entry even if its attributes could not be read, and reports whether they could.
@@ -139,13 +159,13 @@ func (t *task) saveSpecial(at *target) (err error) {
 }
 
 func (t *task) saveFolder(at *target) error {
-	if t.depth == manifest.MaxDepth {
+	if t.path.Depth() == manifest.MaxDepth {
 		at.info.Type = manifest.Unknown
 		return fmt.Errorf("it is more than %d folders deep", manifest.MaxDepth)
 	}
 	var dir *scan.File
 	var err error
-	if !t.Exclude.OtherFileSystems || at.info.Device == t.device || at.source() != nil {
+	if !t.Exclude.OtherFileSystems || at.info.Device == t.device && !at.info.MountRoot || at.source() != nil {
 		if dir, err = at.dir.Open(at.name, at.follow, &at.info); gone(err) {
 			return err
 		}
@@ -155,6 +175,8 @@ func (t *task) saveFolder(at *target) error {
 		defer dir.Close()
 		attrs, err := dir.Xattrs()
 		t.setXattrs(at, attrs, err)
+		at.out.Flags = dir.Flags()
+		t.spill.store(at.out)
 	}
 	cut := t.child(at, dir).save(at.out, t.oldFolder(t.stretch, at.index, at.out.id))
 	if cut != nil && !gone(cut) {
@@ -171,6 +193,7 @@ func (t *task) finish(at *target, err error) {
 	name, named := t.stretch.names[at.index], at.source() != nil
 	switch {
 	case err == nil:
+		t.spill.store(at.out)
 		if at.out.Type == manifest.File {
 			t.counts.Files.Add(1)
 			t.counts.Bytes.Add(at.out.Size)
@@ -186,7 +209,7 @@ func (t *task) finish(at *target, err error) {
 	case at.out.Type != manifest.Dir: // a folder keeps what it has
 		t.describe(at)
 		if at.info.Type == manifest.Dir {
-			at.out.Type = manifest.Unknown
+			at.out.Type, at.out.Via = manifest.Unknown, ""
 		}
 	}
 	at.out.Omitted = err.Error()

@@ -8,8 +8,6 @@ import (
 	"os"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"meshvault/internal/clock"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/manifest"
@@ -41,30 +39,6 @@ func (t *task) flush() {
 	}
 }
 
-// stamp digests all that must be unchanged for a file to keep its old entry.
-// The attributes are in it because they come from the base, unread, and the
-// base may be older than the cache.
-func stamp(info *scan.Info, attrs []manifest.Xattr) uint64 {
-	if len(attrs) == 0 {
-		return info.Version()
-	}
-	return max(1, info.Version()^xxhash.Sum64(fmt.Appendf(nil, "%q", attrs)))
-}
-
-// reuse gives a file the content that the base has under its name, if the
-// cache vouches that the file had just that content and has not changed since.
-func (t *task) reuse(at *target) bool {
-	was, item := t.stretch.was[at.index], t.stretch.item[at.index]
-	if t.reread || was == nil || item == nil || was.Type != manifest.File ||
-		item.Stamp != stamp(&at.info, was.Xattrs) || !was.Equal(item.Content) {
-		return false
-	}
-	t.describe(at)
-	at.out.Content, at.out.Xattrs, at.out.stamp = was.Content, was.Xattrs, item.Stamp
-	t.report(Unchanged, "", "", "")
-	return true
-}
-
 // readFile saves a regular file, or the bytes of a block device.
 func (t *task) readFile(at *target) error {
 	// The old file is not chosen yet, but is most likely of the same size.
@@ -85,10 +59,10 @@ func (t *task) readFile(at *target) error {
 	complete := t.setXattrs(at, attrs, err)
 
 	c := t.newContent(at)
-	isDevice := at.info.Type == manifest.BlockDevice
-	if isDevice {
-		at.out.Type, at.out.Major, at.out.Minor = manifest.File, 0, 0
+	if at.info.Type == manifest.BlockDevice {
+		return t.readDevice(c, file, at)
 	}
+	at.out.Flags = file.Flags()
 	if err := t.readContent(c, file, &at.info); err != nil {
 		return err
 	}
@@ -96,7 +70,7 @@ func (t *task) readFile(at *target) error {
 	if err != nil {
 		return err
 	}
-	if err := t.finishContent(c, at); err != nil || isDevice {
+	if err := t.finishContent(c, at); err != nil {
 		return err
 	}
 	// A file that was deleted or replaced meanwhile was still read whole.
@@ -106,17 +80,31 @@ func (t *task) readFile(at *target) error {
 		t.report(Changed, t.path, at.out.Name, "")
 	}
 	// The size that files in /proc and /sys report is not theirs, and neither are their times.
-	if same && complete && at.info.Settled(opened) && at.out.Size == uint64(at.info.Size) {
-		at.out.stamp = stamp(&at.info, attrs)
+	if same && complete && at.out.Size == uint64(at.info.Size) {
+		at.out.stamp = t.stampAfterReading(at, opened)
 	}
 	return nil
+}
+
+// readDevice saves the bytes of a block device as a file.
+func (t *task) readDevice(c *content, file *scan.File, at *target) error {
+	at.out.Type, at.out.Major, at.out.Minor = manifest.File, 0, 0
+	device, err := file.ReadDevice()
+	if err != nil {
+		return err
+	}
+	defer device.Close()
+	if err := t.readLong(c, device); err != nil {
+		return err
+	}
+	return t.finishContent(c, at)
 }
 
 // readContent reads as many bytes as the file had when it was opened, so that
 // one that grows without end doesn't hold the backup up. It skips holes.
 func (t *task) readContent(c *content, file *scan.File, info *scan.Info) error {
 	switch size := info.Size; {
-	case size == 0: // a device, a file in /proc, or just empty
+	case size == 0: // a file in /proc, or just empty
 		if _, err := file.ReadAt(make([]byte, 1), 0); errors.Is(err, io.EOF) {
 			return nil
 		}

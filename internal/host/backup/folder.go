@@ -2,8 +2,10 @@ package backup
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"meshvault/internal/format/manifest"
@@ -16,6 +18,8 @@ import (
 const (
 	// stretchLength is how many of a folder's entries are handled at once.
 	stretchLength = 1024
+	// stretchXattrs ends a stretch early, once its old entries have so many bytes of attributes.
+	stretchXattrs = 1 << 20
 	// taskLength is how many of them one worker takes in a row. Neighbours
 	// tend to be alike, and compress well together.
 	taskLength = 64
@@ -27,9 +31,8 @@ type folder struct {
 	// dir is nil unless the folder's own entries are saved. Without it, the
 	// folder holds only the children of place.
 	dir *scan.File
-	// path is in the snapshot, and depth counts its names.
-	path  string
-	depth int
+	// path is in the snapshot.
+	path *manifest.Path
 	// place is nil unless the folder is a source or leads to one.
 	place  *place
 	cursor filter.Cursor
@@ -47,6 +50,8 @@ type saved struct {
 	manifest.Entry
 	id, stamp uint64
 	record    cache.Ref
+	// spilled is set while the values of its attributes are on disk.
+	spilled *spilled
 }
 
 // saveRoot saves f, which is "/".
@@ -60,7 +65,7 @@ func (f *folder) saveRoot(old origin) (root saved) {
 			f.dir, err = scan.Top().Open(f.place.path, true, &info)
 		}
 		if err != nil {
-			f.report(Omitted, f.place.path, "", err.Error())
+			f.report(Omitted, f.path, strings.TrimPrefix(f.place.path, "/"), err.Error())
 		} else {
 			defer f.dir.Close()
 			f.device = info.Device
@@ -68,7 +73,7 @@ func (f *folder) saveRoot(old origin) (root saved) {
 		}
 	}
 	if err := f.save(&root, old); err != nil {
-		f.report(Omitted, "/", "", err.Error())
+		f.report(Omitted, f.path, "", err.Error())
 	}
 	return root
 }
@@ -129,13 +134,18 @@ func (f *folder) hasMarker(m Marker) bool {
 // before is being saved, and the one before that added to the tree.
 func (f *folder) saveEntries(list *scan.Listing, builder *manifest.DirBuilder) {
 	older, old := finished(), finished()
-	for list.More() && f.ctx.Err() == nil {
-		names := list.Next(stretchLength)
+	var names []string
+	for more := list.More(); more && f.ctx.Err() == nil; {
+		if len(names) == 0 {
+			names = list.Next(stretchLength)
+		}
 		s := f.past.stretch(names, !list.More())
+		names = names[len(s.names):]
+		more = len(names) > 0 || list.More()
 		<-older
-		for start := 0; start < len(names); start += taskLength {
-			t, end := &task{folder: f, stretch: s}, min(start+taskLength, len(names))
-			if end == len(names) && !list.More() {
+		for start := 0; start < len(s.names); start += taskLength {
+			t, end := &task{folder: f, stretch: s}, min(start+taskLength, len(s.names))
+			if end == len(s.names) && !more {
 				t.run(start, end)
 			} else {
 				f.fork(&s.work, func() { t.run(start, end) })
@@ -150,7 +160,8 @@ func (f *folder) saveEntries(list *scan.Listing, builder *manifest.DirBuilder) {
 				f.add(builder, &s.entries[i])
 			}
 		}
-		if older, old = old, done; list.More() {
+		older, old = old, done
+		if more {
 			go add()
 		} else {
 			add()
@@ -171,6 +182,10 @@ func (f *folder) add(builder *manifest.DirBuilder, e *saved) {
 	if e.Name == "" || f.ctx.Err() != nil {
 		return
 	}
+	if err := f.spill.load(e); err != nil {
+		f.fail(fmt.Errorf("read back a temporary file: %w", err))
+	}
+	defer func() { e.Xattrs = nil }()
 	err := builder.Add(&e.Entry)
 	if errors.Is(err, manifest.ErrTooLarge) {
 		f.report(Omitted, f.path, e.Name, "its extended attributes take more than 1008 KiB, and were left out")

@@ -11,7 +11,7 @@ func TestAFolderIsPartialIfItsTreeRefusesAnEntry(t *testing.T) {
 	var events []Event
 	b := &Backup{}
 	b.Notify = func(e Event) { events = append(events, e) }
-	f := &folder{pass: &pass{Backup: b, counts: new(Counts), ctx: t.Context()}, path: "/d"}
+	f := &folder{pass: &pass{Backup: b, counts: new(Counts), ctx: t.Context()}, path: manifest.NewPath("/d")}
 	builder := manifest.NewDirBuilder(nil, func(manifest.Node) error { return nil })
 	link := &saved{Entry: manifest.Entry{Name: "a", Type: manifest.Symlink, Target: "b"}}
 	if f.add(builder, link); f.partial.Load() || len(events) > 0 {

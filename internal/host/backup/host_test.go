@@ -34,7 +34,7 @@ type host struct {
 func newHost(t *testing.T) *host {
 	t.Parallel()
 	h := &host{T: t, dir: t.TempDir(), site: newSite(t, "hamburg")}
-	h.options = backup.Options{Host: "h", Dataset: "d", Sources: []backup.Source{{Path: h.dir}}, Notify: func(e backup.Event) {
+	h.options = backup.Options{Host: "h", Dataset: "d", Verbose: true, Sources: []backup.Source{{Path: h.dir}}, Notify: func(e backup.Event) {
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		h.events = append(h.events, e)

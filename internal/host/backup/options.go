@@ -22,6 +22,11 @@ type Options struct {
 	Time time.Time
 	// Force reads every file, whatever the cache says.
 	Force bool
+	// IgnoreChangeTime takes a file for unchanged if its inode, size and time of
+	// modification are. IgnoreInode goes by the last two alone.
+	IgnoreChangeTime, IgnoreInode bool
+	// Verbose adds the routine events to those that Notify hears.
+	Verbose bool
 	// DryRun reads and counts, but stores nothing.
 	DryRun bool
 	// Limit is the most bytes to upload in a second. Zero is no limit.
@@ -103,6 +108,8 @@ type Counts struct {
 	Read atomic.Uint64
 	// Omitted, Changed and Vanished count the events of those kinds.
 	Omitted, Changed, Vanished atomic.Uint64
+	// Renumbered counts the files that were read for nothing, and had a new inode.
+	Renumbered atomic.Uint64
 	upload.Counters
 }
 

@@ -46,6 +46,8 @@ type pass struct {
 	aligning *semaphore.Weighted
 	lister   scan.Lister
 	owners   scan.Owners
+	linked   linkTable
+	spill    xattrSpill
 	// readSource is set once some source has turned out to be readable.
 	readSource atomic.Bool
 }
@@ -57,12 +59,13 @@ func (p *pass) init(ctx context.Context) {
 	p.bundles = pool.New(cap(p.workers)+1, bundleSize)
 	p.windows = pool.New(maxWindows, chunk.Lookahead+windowSize)
 	p.aligning = semaphore.NewWeighted(maxAligning)
-	p.lister.TempDir = p.Cache.Dir()
+	p.lister.TempDir, p.spill.dir = p.Cache.Dir(), p.Cache.Dir()
 }
 
 func (p *pass) close() {
 	p.fail(nil)
 	p.draft.Discard()
+	p.spill.close()
 }
 
 // run walks the sources and waits for the uploads. It fills in commit, and
@@ -72,7 +75,7 @@ func (p *pass) run(base chunk.Name, commit *api.CommitRequest) (cache.Ref, error
 	if !base.IsZero() {
 		old.entry = manifest.Root(base)
 	}
-	top := &folder{pass: p, path: "/", place: p.sources.root, cursor: p.Exclude.Patterns.Root()}
+	top := &folder{pass: p, path: manifest.NewPath("/"), place: p.sources.root, cursor: p.Exclude.Patterns.Root()}
 	root := top.saveRoot(old)
 	if !p.readSource.Load() {
 		p.fail(errNothingRead)
@@ -98,7 +101,7 @@ func (p *pass) fork(wg *sync.WaitGroup, work func()) {
 }
 
 // report counts an event and passes it on.
-func (p *pass) report(kind EventKind, dir, name, text string) {
+func (p *pass) report(kind EventKind, dir *manifest.Path, name, text string) {
 	switch kind {
 	case New:
 		p.counts.New.Add(1)
@@ -115,7 +118,7 @@ func (p *pass) report(kind EventKind, dir, name, text string) {
 		p.counts.Vanished.Add(1)
 	case Excluded, Notice:
 	}
-	if p.ctx.Err() == nil {
-		p.Notify(Event{Kind: kind, Path: manifest.Join(dir, name), Text: text})
+	if p.ctx.Err() == nil && (p.Verbose || kind > Unchanged) {
+		p.Notify(Event{Kind: kind, Path: manifest.Join(dir.String(), name), Text: text})
 	}
 }

@@ -37,7 +37,7 @@ func (p *pass) openPast(old origin) *past {
 			}
 		}
 		h.nodes.top = chunk.Chunk{Name: old.entry.Tree, Data: old.top}
-		h.next, h.stop = iter.Pull2(manifest.Entries(p.ctx, h.nodes, old.entry.Tree))
+		h.next, h.stop = iter.Pull2(manifest.Entries(p.ctx, manifest.Narrow(h.nodes), old.entry.Tree))
 	}
 	return h
 }
@@ -77,27 +77,36 @@ type stretch struct {
 }
 
 // stretch joins names with the old entries up to the last of them, or with all
-// that are left if these are the folder's final names.
+// that are left if these are the folder's final names. It may take only the first names.
 func (h *past) stretch(names []string, final bool) *stretch {
 	s := &stretch{names: names, was: make([]*manifest.Entry, len(names)), item: make([]*cache.Item, len(names))}
 	s.entries = make([]saved, len(names))
 	old := make([]*manifest.Entry, 0, len(names))
-	gone := 0
+	gone, xattrs := 0, 0
 	// skip passes over the old entries before a name. A bounded number are kept as bases.
 	skip := func(before func(*manifest.Entry) bool) {
 		for e := h.peek(); e != nil && before(e); e = h.peek() {
-			if h.ahead = nil; gone == stretchLength {
+			h.ahead = nil
+			if gone == stretchLength {
 				continue
 			}
-			if old, gone = append(old, e), gone+1; e.Type == manifest.Dir {
+			e = &manifest.Entry{Name: e.Name, Type: e.Type, Content: e.Content} // so as not to keep its attributes
+			old = append(old, e)
+			gone++
+			if e.Type == manifest.Dir {
 				s.goneDirs = append(s.goneDirs, origin{entry: e, record: folderOf(h.nodes.record.Seek(e.Name))})
 			}
 		}
 	}
 	for i, name := range names {
+		if xattrs > stretchXattrs {
+			s.names, s.was, s.item, s.entries, final = names[:i], s.was[:i], s.item[:i], s.entries[:i], false
+			break
+		}
 		skip(func(e *manifest.Entry) bool { return e.Name < name })
 		if e := h.peek(); e != nil && e.Name == name {
 			s.was[i], old, h.ahead = e, append(old, e), nil
+			xattrs += e.XattrSize()
 		}
 		s.item[i] = h.nodes.record.Seek(name)
 	}
@@ -125,7 +134,7 @@ func (s *stretch) match(e *manifest.Entry) *manifest.Entry {
 // moved returns what the cache knows of the file or folder with this ID, if it
 // was somewhere else than under item's name and the base has its content.
 func (p *pass) moved(item *cache.Item, id uint64) *cache.Item {
-	if !p.lastIsBase || item != nil && item.ID == id {
+	if !p.lastIsBase || p.IgnoreInode || item != nil && item.ID == id {
 		return nil
 	}
 	return p.last.Find(id)
@@ -141,6 +150,15 @@ func (p *pass) oldFolder(s *stretch, i int, id uint64) origin {
 	if was := s.was[i]; was != nil && was.Type == manifest.Dir {
 		return origin{entry: was, record: folderOf(s.item[i]), top: s.tops[was.Tree]}
 	}
+	old := s.likeFolder(i)
+	if p.IgnoreInode {
+		old.record = 0 // Nothing would tell its files from these, so none may pass for unchanged.
+	}
+	return old
+}
+
+// likeFolder returns the old folder with a name like names[i], or else the only one that has gone.
+func (s *stretch) likeFolder(i int) origin {
 	like := s.match(&manifest.Entry{Name: s.names[i], Type: manifest.Dir})
 	if like == nil {
 		if len(s.goneDirs) == 1 {

@@ -22,12 +22,13 @@ func (t *task) savePlace(at *target) {
 	case source.Stream != nil:
 		t.saveStream(at)
 		return
-	case at.cursor.Matched():
+	case at.cursor.Matched() && !at.cursor.CancelledBelow():
 		t.report(Notice, t.path, t.stretch.names[at.index], "this source matches an exclude pattern, and is left out")
 		t.partial.Store(true)
 	default:
 		err := at.lookAtSource(leads)
 		if err == nil {
+			t.noteLink(at)
 			t.saveWhole(at)
 			return
 		}
@@ -42,7 +43,7 @@ func (t *task) savePlace(at *target) {
 func (t *task) saveWhole(at *target) {
 	if at.info.Type != manifest.Dir {
 		for _, below := range at.place.childNames() {
-			t.report(Omitted, manifest.Join(t.path, t.stretch.names[at.index]), below, "the path goes through something that is not a folder")
+			t.report(Omitted, t.path.Child(t.stretch.names[at.index]), below, "the path goes through something that is not a folder")
 		}
 	}
 	t.saveEntry(at)
@@ -63,15 +64,23 @@ func (at *target) lookAtSource(leads bool) error {
 	return nil
 }
 
+// noteLink remembers what a place really is, if it is a symlink that is followed,
+// so that a restore can keep the link. One that is stored under another path is of no use there.
+func (t *task) noteLink(at *target) {
+	if at.follow && at.name == t.path.Child(t.stretch.names[at.index]).String() {
+		at.via, _ = at.dir.Readlink(at.name) // It is usually no symlink.
+	}
+}
+
 // saveWay saves a folder that only leads to sources.
 func (t *task) saveWay(at *target) {
-	name := t.stretch.names[at.index]
 	at.follow = true
 	if at.name == "" || at.look() != nil || at.info.Type != manifest.Dir {
 		at.info = scan.Info{Type: manifest.Dir, Mode: 0o755}
 	}
 	omitted := at.out.Omitted
-	*at.out = saved{Entry: t.owners.Describe(name, &at.info), id: at.info.ID()}
+	t.noteLink(at)
+	t.describe(at)
 	at.out.Omitted = omitted
 	if at.info.Inode != 0 {
 		at.out.Xattrs, _ = at.dir.XattrsOf(at.name + "/") // they are no part of any source

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -31,6 +32,51 @@ type place struct {
 	// path is where the place is on this host, or empty if it is nowhere.
 	path     string
 	children map[string]*place
+}
+
+// bypassSavedLinks gives its real path to each source that lies behind a symlink which is itself
+// being saved. With / and /lib/modules, /lib must stay a link, and can't also be a folder.
+func bypassSavedLinks(sources []Source, notify func(Event)) []Source {
+	if len(sources) < 2 {
+		return sources
+	}
+	follows := map[string]bool{}
+	for _, s := range sources {
+		if s.As == "" {
+			follows[s.Path] = follows[s.Path] || s.Follow
+		}
+	}
+	type state struct{ saved, behindLink bool }
+	known := map[string]state{}
+	var stateOf func(dir string) state
+	stateOf = func(dir string) state {
+		st, ok := known[dir]
+		if ok {
+			return st
+		}
+		if above := filepath.Dir(dir); above != dir {
+			st = stateOf(above)
+		}
+		followed, named := follows[dir]
+		st.saved = st.saved || named
+		if st.saved && !st.behindLink && !followed {
+			info, err := os.Lstat(dir)
+			st.behindLink = err == nil && info.Mode()&os.ModeSymlink != 0
+		}
+		known[dir] = st
+		return st
+	}
+	sources = slices.Clone(sources)
+	for i, s := range sources {
+		if s.As != "" || !stateOf(filepath.Dir(s.Path)).behindLink {
+			continue
+		}
+		if dir, err := filepath.EvalSymlinks(filepath.Dir(s.Path)); err == nil {
+			sources[i].Path = filepath.Join(dir, filepath.Base(s.Path))
+			notify(Event{Kind: Notice, Path: s.Path, Text: "a symlink on the way is saved as one, so this source is saved as " + sources[i].Path})
+		}
+	}
+	return sources
 }
 
 func arrange(sources []Source) (*sourceTree, error) {

@@ -5,10 +5,12 @@ import (
 	"archive/zip"
 	"context"
 	"io"
+	"io/fs"
 	"strings"
 
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/manifest"
+	"meshvault/internal/host/acl"
 	"meshvault/internal/host/links"
 )
 
@@ -22,9 +24,12 @@ type Archive struct {
 	LeftOut func(path, why string)
 }
 
-// write calls add for each entry that was backed up, with its name in the archive.
-func (a Archive) write(ctx context.Context, add func(name string, e *manifest.Entry) (io.Writer, error)) error {
-	return stream(ctx, a.Source, a.Path, a.Entry, func(path string, e *manifest.Entry) (io.Writer, error) {
+// write calls add for each entry that was backed up, with its name in the archive. wanted is as for stream.
+func (a Archive) write(ctx context.Context, wanted func(manifest.Event) (bool, error),
+	add func(at *manifest.Path, name string, e *manifest.Entry) (io.Writer, error),
+) error {
+	return stream(ctx, a.Source, a.Path, a.Entry, wanted, func(at *manifest.Path, e *manifest.Entry) (io.Writer, error) {
+		path := at.String()
 		if e.Omitted != "" {
 			a.LeftOut(path, "the backup could not read it: "+e.Omitted)
 		}
@@ -35,7 +40,10 @@ func (a Archive) write(ctx context.Context, add func(name string, e *manifest.En
 		case e.Type == manifest.Dir:
 			name += "/"
 		}
-		return add(name, e)
+		if e.Flags != 0 {
+			a.LeftOut(path, "an archive can't hold its chattr flags")
+		}
+		return add(at, name, e)
 	})
 }
 
@@ -44,12 +52,19 @@ var tarTypes = map[manifest.Type]byte{
 	manifest.CharDevice: tar.TypeChar, manifest.BlockDevice: tar.TypeBlock, manifest.FIFO: tar.TypeFifo,
 }
 
-// WriteTar writes a POSIX tar archive, with hard links, extended attributes and exact times.
+// WriteTar writes a POSIX tar archive, with hard links, ACLs, extended attributes and
+// exact times. An entry's mode grants no more than its ACL, for a tar that ignores that.
 func (a Archive) WriteTar(ctx context.Context, w io.Writer) error {
 	out := tar.NewWriter(w)
-	var linked links.Table
+	// The walk runs ahead of the writing, so each keeps its own table.
+	var planned, linked links.Table
+	defer planned.Close()
 	defer linked.Close()
-	err := a.write(ctx, func(name string, e *manifest.Entry) (io.Writer, error) {
+	isFirstName := func(ev manifest.Event) (bool, error) {
+		first, err := earlierName(&planned, ev.Path, ev.Entry)
+		return first == nil, err
+	}
+	err := a.write(ctx, isFirstName, func(at *manifest.Path, name string, e *manifest.Entry) (io.Writer, error) {
 		typ, ok := tarTypes[e.Type]
 		if !ok {
 			a.LeftOut("/"+name, "tar has no "+e.Type.String())
@@ -57,21 +72,16 @@ func (a Archive) WriteTar(ctx context.Context, w io.Writer) error {
 		}
 		h := &tar.Header{
 			Format: tar.FormatPAX, Typeflag: typ, Name: name, Linkname: e.Target, Size: int64(e.Size),
-			Mode: int64(e.Mode), Uid: int(e.UID), Gid: int(e.GID), Uname: e.User, Gname: e.Group,
-			ModTime: e.ModTime.Time(), Devmajor: int64(e.Major), Devminor: int64(e.Minor), PAXRecords: map[string]string{},
+			Mode: int64(acl.ModeWithout(e)), Uid: int(e.UID), Gid: int(e.GID), Uname: e.User, Gname: e.Group,
+			ModTime: e.ModTime.Time(), Devmajor: int64(e.Major), Devminor: int64(e.Minor), PAXRecords: paxRecords(e),
 		}
-		for _, x := range e.Xattrs {
-			// GNU tar's escapes, since a record's key ends at "=".
-			h.PAXRecords["SCHILY.xattr."+strings.NewReplacer("%", "%25", "=", "%3D").Replace(x.Name)] = x.Value
-		}
-		switch first, earlier, err := linked.Join(name, e); {
-		case err != nil:
+		first, err := earlierName(&linked, at, e)
+		if err != nil {
 			return nil, err
-		case earlier:
-			h.Typeflag, h.Linkname, h.Size = tar.TypeLink, first.Path, 0
+		}
+		if first != nil {
+			h.Typeflag, h.Linkname, h.Size = tar.TypeLink, first.String()[1:], 0
 			return nil, out.WriteHeader(h)
-		case first != nil:
-			first.Finish("")
 		}
 		return out, out.WriteHeader(h)
 	})
@@ -81,16 +91,49 @@ func (a Archive) WriteTar(ctx context.Context, w io.Writer) error {
 	return out.Close()
 }
 
+// earlierName returns the first name of e's file, unless that is e's own.
+func earlierName(table *links.Table, at *manifest.Path, e *manifest.Entry) (*manifest.Path, error) {
+	if e.Omitted != "" {
+		return nil, nil
+	}
+	first, earlier, err := table.Join(at, e)
+	if earlier {
+		return first.Path, err
+	}
+	if first != nil {
+		first.Finish("")
+	}
+	return nil, err
+}
+
+// paxRecords puts e's attributes where GNU tar looks for them, with --xattrs, --acls and --selinux.
+func paxRecords(e *manifest.Entry) map[string]string {
+	records := map[string]string{}
+	for _, x := range acl.WithoutAliases(e.Xattrs) {
+		// GNU tar's escapes, since a record's key ends at "=".
+		records["SCHILY.xattr."+strings.NewReplacer("%", "%25", "=", "%3D").Replace(x.Name)] = x.Value
+		switch x.Name {
+		case acl.Access:
+			records["SCHILY.acl.access"] = acl.Text(x.Value)
+		case acl.Default:
+			records["SCHILY.acl.default"] = acl.Text(x.Value)
+		case "security.selinux":
+			records["RHT.security.selinux"] = strings.TrimSuffix(x.Value, "\x00")
+		}
+	}
+	return records
+}
+
 // WriteZip writes a zip archive of the files, folders and symlinks.
 func (a Archive) WriteZip(ctx context.Context, w io.Writer) error {
 	out := zip.NewWriter(w)
-	err := a.write(ctx, func(name string, e *manifest.Entry) (io.Writer, error) {
+	err := a.write(ctx, nil, func(_ *manifest.Path, name string, e *manifest.Entry) (io.Writer, error) {
 		if e.Type != manifest.File && e.Type != manifest.Dir && e.Type != manifest.Symlink {
 			a.LeftOut("/"+name, "zip has no "+e.Type.String())
 			return nil, nil
 		}
 		h := &zip.FileHeader{Name: name, Method: zip.Deflate, Modified: e.ModTime.Time()}
-		h.SetMode(e.FileMode())
+		h.SetMode(e.FileMode()&^fs.ModePerm | fs.FileMode(acl.ModeWithout(e)).Perm())
 		content, err := out.CreateHeader(h)
 		if err == nil && e.Type == manifest.Symlink {
 			_, err = io.WriteString(content, e.Target)

@@ -11,8 +11,12 @@ import (
 	"meshvault/internal/host/filter"
 )
 
-// maxKept bounds the matches that a Finder remembers, to about 40 MB.
-const maxKept = 1 << 16
+// maxKept bounds the matches that a Finder remembers, to about 40 MB, and
+// maxKeptText their paths and attributes.
+const (
+	maxKept     = 1 << 16
+	maxKeptText = 32 << 20
+)
 
 var errTooMany = errors.New("too many matches to remember")
 
@@ -32,6 +36,8 @@ type Finder struct {
 	root    *manifest.Entry
 	src     chunk.Source
 	matches map[string]*manifest.Entry
+	// text counts the bytes of their paths and attributes.
+	text    int
 	swamped bool
 }
 
@@ -49,24 +55,33 @@ func (f *Finder) Search(ctx context.Context, src chunk.Source, tree chunk.Name, 
 			return err
 		}
 	}
-	return f.compare(ctx, src, root, func(path string, match *manifest.Entry) error {
+	return f.compare(ctx, src, root, func(path *manifest.Path, match *manifest.Entry) error {
 		if match == nil {
 			return nil
 		}
-		return visit(Match{path, match})
+		return visit(Match{path.String(), match})
 	})
 }
 
 // update makes f.matches those of root. After a failure there are none.
 func (f *Finder) update(ctx context.Context, src chunk.Source, root *manifest.Entry) error {
 	if f.root == nil {
-		f.matches = map[string]*manifest.Entry{}
+		f.matches, f.text = map[string]*manifest.Entry{}, 0
 	}
-	err := f.compare(ctx, src, root, func(path string, match *manifest.Entry) error {
-		if delete(f.matches, path); match != nil {
+	err := f.compare(ctx, src, root, func(at *manifest.Path, match *manifest.Entry) error {
+		if match == nil && len(f.matches) == 0 {
+			return nil
+		}
+		path := at.String()
+		if old := f.matches[path]; old != nil {
+			f.text -= len(path) + old.XattrSize()
+			delete(f.matches, path)
+		}
+		if match != nil {
+			f.text += len(path) + match.XattrSize()
 			f.matches[path] = new(*match) // a copy, so as not to keep its whole node alive
 		}
-		if len(f.matches) > maxKept {
+		if len(f.matches) > maxKept || f.text > maxKeptText {
 			return errTooMany
 		}
 		return nil
@@ -78,13 +93,14 @@ func (f *Finder) update(ctx context.Context, src chunk.Source, root *manifest.En
 }
 
 // compare visits each path at which root differs from f.root, with its new entry if that matches.
-func (f *Finder) compare(ctx context.Context, src chunk.Source, root *manifest.Entry, visit func(string, *manifest.Entry) error) error {
-	mayMatch := func(dir string) bool {
-		_, below := f.Filter.Select(dir)
+func (f *Finder) compare(ctx context.Context, src chunk.Source, root *manifest.Entry, visit func(*manifest.Path, *manifest.Entry) error) error {
+	selector := f.Filter.Below(0)
+	mayMatch := func(dir *manifest.Path) bool {
+		_, below := selector.Select(dir)
 		return below
 	}
-	return manifest.Compare(ctx, f.src, src, manifest.Change{Path: "/", Old: f.root, New: root}, mayMatch, func(c manifest.Change) error {
-		if selected, _ := f.Filter.Select(c.Path); !selected || c.New == root {
+	return manifest.Compare(ctx, f.src, src, manifest.Change{Path: manifest.NewPath("/"), Old: f.root, New: root}, mayMatch, func(c manifest.Change) error {
+		if selected, _ := selector.Select(c.Path); !selected || c.New == root {
 			return visit(c.Path, nil)
 		}
 		return visit(c.Path, c.New)

@@ -3,6 +3,7 @@
 package browse
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -31,13 +32,16 @@ type batch struct {
 }
 
 // stream walks e and all below it. For each entry it calls enter, and writes a
-// file's content to the writer that enter returns, unless that is nil.
-func stream(ctx context.Context, src chunk.Source, path string, e *manifest.Entry, enter func(string, *manifest.Entry) (io.Writer, error)) error {
+// file's content to the writer that enter returns, unless that is nil. If wanted
+// is not nil, it is asked about each entry first, and only what it accepts is fetched.
+func stream(ctx context.Context, src chunk.Source, path string, e *manifest.Entry,
+	wanted func(manifest.Event) (bool, error), enter func(*manifest.Path, *manifest.Entry) (io.Writer, error),
+) error {
 	group, ctx := errgroup.WithContext(ctx)
 	batches := make(chan *batch, streamBatches)
 	group.Go(func() error {
 		defer close(batches)
-		return plan(ctx, src, path, e, func(b *batch) error {
+		return plan(ctx, src, path, e, wanted, func(b *batch) error {
 			select {
 			case batches <- b:
 			case <-ctx.Done():
@@ -80,7 +84,7 @@ func stream(ctx context.Context, src chunk.Source, path string, e *manifest.Entr
 	return group.Wait()
 }
 
-func plan(ctx context.Context, src chunk.Source, path string, e *manifest.Entry, send func(*batch) error) error {
+func plan(ctx context.Context, src chunk.Source, path string, e *manifest.Entry, wanted func(manifest.Event) (bool, error), send func(*batch) error) error {
 	b := &batch{fetched: make(chan struct{})}
 	add := func(ev manifest.Event) error {
 		b.events = append(b.events, ev)
@@ -91,9 +95,19 @@ func plan(ctx context.Context, src chunk.Source, path string, e *manifest.Entry,
 		b = &batch{fetched: make(chan struct{})}
 		return send(full)
 	}
-	err := manifest.Walk(ctx, src, path, e, manifest.OpenAll, func(ev manifest.Event) error {
-		if ev.Kind == manifest.Enter || ev.Kind == manifest.Fault {
+	fetching := true
+	err := manifest.Walk(ctx, src, path, e, manifest.OpenAll, func(ev manifest.Event) (err error) {
+		switch {
+		case ev.Kind == manifest.Enter:
+			if wanted != nil {
+				fetching, err = wanted(ev)
+			}
+			b.bytes += uint64(ev.Entry.XattrSize())
+			return cmp.Or(err, add(ev))
+		case ev.Kind == manifest.Fault:
 			return add(ev)
+		case !fetching:
+			return nil
 		}
 		extents := ev.Extents
 		for i, x := range extents {
@@ -147,5 +161,5 @@ func WriteFile(ctx context.Context, w io.Writer, src chunk.Source, path string, 
 	case e.Type != manifest.File:
 		return fmt.Errorf("%s is a %s, which has no content", path, e.Type)
 	}
-	return stream(ctx, src, path, e, func(string, *manifest.Entry) (io.Writer, error) { return w, nil })
+	return stream(ctx, src, path, e, nil, func(*manifest.Path, *manifest.Entry) (io.Writer, error) { return w, nil })
 }

@@ -209,8 +209,8 @@ func (s *Sweep) abandon(w *walkAhead) {
 func (s *Sweep) run(ctx context.Context, w *walkAhead, from string) {
 	defer s.Window.endWalk()
 	onTheWay := func(at string) bool { return at == "/" || strings.HasPrefix(from+"/", at+"/") }
-	choose := func(at string, e *manifest.Entry) manifest.Choice {
-		switch {
+	choose := func(path *manifest.Path, e *manifest.Entry) manifest.Choice {
+		switch at := path.String(); {
 		case e.Type != manifest.Dir && (e.Type != s.Type || e.Size == 0): // Nobody reads an empty file.
 			return manifest.Skip
 		case !onTheWay(at) && walkOrder(at, from) < 0:
@@ -238,7 +238,7 @@ func (s *Sweep) run(ctx context.Context, w *walkAhead, from string) {
 		if size >= batchBytes || len(names) >= batchEvents/2 {
 			flush()
 		}
-		if ev.Kind != manifest.Enter || ev.Entry.Type != s.Type || onTheWay(ev.Path) {
+		if ev.Kind != manifest.Enter || ev.Entry.Type != s.Type || onTheWay(ev.Path.String()) {
 			return nil
 		}
 		for !s.admit(w, ev) {
@@ -262,15 +262,16 @@ func (s *Sweep) run(ctx context.Context, w *walkAhead, from string) {
 func (s *Sweep) admit(w *walkAhead, ev manifest.Event) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	cost := sweepCost(ev.Entry)
+	path := ev.Path.String()
+	cost := sweepCost(ev.Entry) + int64(max(0, len(path)-entryCost))
 	if w.lead > 0 && w.lead+cost > s.limit() {
 		return false
 	}
-	at := &stop{path: ev.Path, cost: cost, small: s.Type == manifest.File && ev.Entry.Size <= smallFile}
+	at := &stop{path: path, cost: cost, small: s.Type == manifest.File && ev.Entry.Size <= smallFile}
 	if w.last != nil {
 		w.last.next = at
 	}
-	w.waiting[ev.Path], w.last, w.lead = at, at, w.lead+cost
+	w.waiting[path], w.last, w.lead = at, at, w.lead+cost
 	return true
 }
 

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"golang.org/x/text/encoding/unicode"
+
+	"meshvault/internal/format/manifest"
 )
 
 func TestPatterns(t *testing.T) {
@@ -36,6 +38,13 @@ func TestPatterns(t *testing.T) {
 		{"*.GO", "/a.go", false},
 		{"caf\xe9", "/caf\xe9", true},
 		{"", "/a", false},
+		{"/p/plan[v2].txt", "/p/plan[v2].txt", true},
+		{"/p/plan[v2].txt", "/p/planv.txt", true},
+		{"{a,b}.txt", "/{a,b}.txt", true},
+		{`a\x2db`, `/a\x2db`, true},
+		{"~$*", "/a/~$report.docx", true},
+		{"./a", "/a", true},
+		{"./a", "/b/a", false},
 	} {
 		var p Patterns
 		for _, pattern := range strings.Fields(c.patterns) {
@@ -46,6 +55,42 @@ func TestPatterns(t *testing.T) {
 		if got := p.Match(c.path); got != c.want {
 			t.Errorf("%q on %q = %v, want %v", c.patterns, c.path, got, c.want)
 		}
+	}
+}
+
+func TestALineMeansWhatItSeemsToOrIsRefused(t *testing.T) {
+	t.Setenv("HOME", "/home/ann")
+	for _, line := range []string{"~/secret", "$HOME/secret", "${HOME}/secret", "/mnt/snap/secret"} {
+		p := Patterns{Aliases: []Alias{{"/mnt/snap", "/home/ann"}}}
+		if err := p.AddList(strings.NewReader(line), false, nil); err != nil || !p.Match("/home/ann/secret") || p.Match("/secret") {
+			t.Errorf("%s does not match the secret alone (%v)", line, err)
+		}
+	}
+	for _, line := range []string{
+		"$UNSET_NAME/*", "/a/${UNSET_NAME}x", "~", "~no-such-user/x", "../x", `"my files"`, "'*.o'", "- *.o", "sh:**/x",
+		"*.o # objects", `C:\Users`, `Documents\Tax`, "%APPDATA%/x", `.*\.log$`, "!keep", "\u200b*.o",
+	} {
+		if err := new(Patterns).AddList(strings.NewReader(line), false, nil); err == nil {
+			t.Errorf("%s passed in silence", line)
+		}
+	}
+}
+
+func TestSelectorTellsWhichPatternsWereNotUsed(t *testing.T) {
+	var s Selection
+	for _, pattern := range []string{"/a", "/b/typo", "*.txt"} {
+		if err := s.Include.Add(pattern, false); err != nil {
+			t.Fatal(err)
+		}
+	}
+	selector := s.Below(1)
+	for path, want := range map[string]bool{"/top/a/x": true, "/top/b": false, "/top/b/c.txt": true, "/a": false} {
+		if selected, _ := selector.Select(manifest.NewPath(path)); selected != want {
+			t.Errorf("%s selected = %v", path, selected)
+		}
+	}
+	if unused := s.Include.Unused(); !slices.Equal(unused, []string{"/b/typo"}) {
+		t.Errorf("unused: %q", unused)
 	}
 }
 
@@ -61,7 +106,7 @@ func TestIgnoreCaseAndBadPattern(t *testing.T) {
 
 func TestListSavedOnWindows(t *testing.T) {
 	t.Setenv("SCRATCH", "/scratch")
-	const clean = "*.tmp\n# note\n\n  größe  \n$SCRATCH/a\n$UNSET_NAME/*\ncost$$\n"
+	const clean = "*.tmp\n# note\n\n  größe  \n$SCRATCH/a\n$RECYCLE.BIN\ncost$$\n"
 	crlf := strings.ReplaceAll(clean, "\n", "\r\n")
 	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(crlf)
 	if err != nil {
@@ -72,7 +117,7 @@ func TestListSavedOnWindows(t *testing.T) {
 		if err := p.AddList(strings.NewReader(list), false, func(error) {}); err != nil {
 			t.Fatal(err)
 		}
-		for path, want := range map[string]bool{"/a.tmp": true, "/größe": true, "/scratch/a": true, "/cost$": true, "/# note": false, "/etc": false} {
+		for path, want := range map[string]bool{"/a.tmp": true, "/größe": true, "/scratch/a": true, "/cost$": true, "/$RECYCLE.BIN/x": true, "/# note": false, "/etc": false} {
 			if p.Match(path) != want {
 				t.Errorf("list %q: %s matched = %v", list, path, !want)
 			}

@@ -3,9 +3,11 @@ package filter
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -14,6 +16,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"meshvault/internal/glob"
+	"meshvault/internal/host/localpath"
 )
 
 // line is a line of a list, without its ending.
@@ -65,23 +68,23 @@ func (p *Patterns) AddList(r io.Reader, ignoreCase bool, warn func(error)) error
 			lines[i].text, lines[i].number))
 	}
 	for _, l := range lines {
-		if err := p.Add(os.Expand(l.text, lookupEnv), ignoreCase); err != nil {
+		if err := p.Add(expandDollars(l.text), ignoreCase); err != nil {
 			return fmt.Errorf("line %d: %w", l.number, err)
 		}
 	}
 	return nil
 }
 
-// lookupEnv leaves a variable that isn't set as it is. Replacing it by nothing
-// would turn "$SCRATCH/*" into "/*", which excludes everything.
-func lookupEnv(name string) string {
-	if name == "$" {
-		return "$"
-	}
-	if value := os.Getenv(name); value != "" {
-		return value
-	}
-	return "$" + name
+var dollars = regexp.MustCompile(`\\\$|\$\$|\$[A-Za-z_]\w*`)
+
+// expandDollars replaces the variables that are set, wherever they stand in a line.
+func expandDollars(text string) string {
+	return dollars.ReplaceAllStringFunc(text, func(written string) string {
+		if written == "$$" || written == `\$` {
+			return "[$]"
+		}
+		return cmp.Or(os.Getenv(written[1:]), written)
+	})
 }
 
 // GlobbedPaths reads a list of paths, one a line, skipping blank lines and #
@@ -94,20 +97,31 @@ func GlobbedPaths(r io.Reader) ([]string, error) {
 	}
 	var paths []string
 	for _, l := range lines {
-		if _, err := os.Lstat(l.text); err == nil {
-			paths = append(paths, l.text)
-			continue
-		}
-		found, err := glob.Files(l.text)
+		found, err := Glob("", l.text)
 		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", l.number, err)
-		}
-		if len(found) == 0 {
-			found = []string{l.text}
 		}
 		paths = append(paths, found...)
 	}
 	return paths, nil
+}
+
+// Glob returns the paths that text stands for in a shell, or else text itself. If it
+// is written in a file, a relative one is taken from that file's folder.
+func Glob(file, text string) ([]string, error) {
+	if _, err := os.Lstat(localpath.Beside(file, text)); err == nil {
+		return []string{localpath.Beside(file, text)}, nil
+	}
+	text, err := ExpandPath(text)
+	if err != nil {
+		return nil, err
+	}
+	text = localpath.Beside(file, text)
+	found, err := glob.Files(text)
+	if len(found) == 0 {
+		found = []string{text}
+	}
+	return found, err
 }
 
 // VerbatimPaths reads a list of paths, one a line, exactly as they are written.

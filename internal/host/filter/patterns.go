@@ -3,7 +3,10 @@
 package filter
 
 import (
+	"errors"
+	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"meshvault/internal/glob"
@@ -14,59 +17,113 @@ import (
 // A pattern is a run of path components, each matched as in the shell, where
 // "**" stands for any number of components. It may start anywhere in a path
 // unless it begins with "/". Matching a folder matches everything below it. A
-// pattern that begins with "!" cancels a match by an earlier one.
+// pattern that begins with "!" cancels a match by an earlier one. A pattern
+// also matches the name that is spelt just like it, so a list may hold literal names.
 //
 // The zero value matches nothing.
 type Patterns struct {
+	// Relative returns the absolute path that a pattern such as ./x or ../x means.
+	// Without it, "." is the root.
+	Relative func(pattern string) (string, error)
+	// Aliases make a pattern that begins with one path match below another too.
+	// They apply to the patterns that are added afterwards.
+	Aliases []Alias
+
 	// steps holds every pattern's components, each pattern followed by its end.
 	steps []step
 	// starts indexes the first step of each pattern.
 	starts []int
+	given  []*given
+}
+
+// Alias says that what lies at the absolute path From is matched at To.
+type Alias struct{ From, To string }
+
+// given is a pattern as it was written.
+type given struct {
+	text          string
+	negated, fold bool
+	// used is set once a Selector has met a path that it includes.
+	used bool
 }
 
 type stepKind uint8
 
 const (
-	literal   stepKind = iota // one component, equal to text
-	wildcard                  // one component that matches pattern
-	anyDepth                  // any number of components
-	matched                   // the end of a pattern
-	cancelled                 // the end of a pattern that began with "!"
+	literal  stepKind = iota // one component, equal to text
+	wildcard                 // one component that matches pattern, or equals text
+	anyDepth                 // any number of components
+	end                      // the end of a pattern
 )
 
 type step struct {
+	*given
 	kind    stepKind
-	text    string
+	name    string
 	pattern glob.Pattern
-	fold    bool
+	// begun means that the pattern has matched a name on the way to this step.
+	begun bool
 }
 
 // Add appends a pattern. With ignoreCase, it matches letters of either case.
+// It refuses one that can't mean what it seems to.
 func (p *Patterns) Add(pattern string, ignoreCase bool) error {
 	text, negated := strings.CutPrefix(pattern, "!")
 	if text == "" {
 		return nil
 	}
-	if ignoreCase {
-		text = strings.ToLower(text)
+	text, err := p.interpret(text)
+	if err == nil && negated && p.Empty() {
+		err = errors.New(`a leading ! cancels an earlier pattern, and there is none; write \! for a name that begins with one`)
+	}
+	if err != nil {
+		return fmt.Errorf("pattern %.300q: %w", pattern, err)
 	}
 	choices, err := glob.Expand(text)
+	if err != nil {
+		return err
+	}
+	g := &given{text: pattern, negated: negated, fold: ignoreCase}
+	p.given = append(p.given, g)
+	if !slices.Contains(choices, text) {
+		choices = append(choices, text) // for a name with braces in it
+	}
 	for _, choice := range choices {
-		if err == nil && choice != "" {
-			err = p.add(choice, negated, ignoreCase)
+		for _, spelling := range p.spellings(choice) {
+			if err := p.add(g, spelling); err != nil {
+				return err
+			}
 		}
 	}
-	return err
+	return nil
+}
+
+// spellings returns a pattern, and what the aliases make of it.
+func (p *Patterns) spellings(text string) []string {
+	if text == "" {
+		return nil
+	}
+	all := []string{text}
+	for _, alias := range p.Aliases {
+		if below, ok := strings.CutPrefix(filepath.Clean(text)+"/", strings.TrimSuffix(alias.From, "/")+"/"); ok && below != "" {
+			all = append(all, alias.To+"/"+below)
+		}
+	}
+	return all
 }
 
 // add appends a pattern whose braces have been expanded.
-func (p *Patterns) add(text string, negated, ignoreCase bool) (err error) {
+func (p *Patterns) add(g *given, text string) (err error) {
+	if g.fold {
+		text = strings.ToLower(text)
+	}
 	var steps []step
 	if !filepath.IsAbs(text) && !strings.HasPrefix(filepath.ToSlash(text), "/") {
-		steps = append(steps, step{kind: anyDepth})
+		steps = append(steps, step{given: g, kind: anyDepth})
 	}
+	begun := false
 	for _, part := range Components(text) {
-		s := step{text: part, fold: ignoreCase}
+		s := step{given: g, name: part, begun: begun}
 		if part == "**" {
 			s.kind = anyDepth
 		} else if glob.HasMeta(part) {
@@ -75,19 +132,25 @@ func (p *Patterns) add(text string, negated, ignoreCase bool) (err error) {
 				return err
 			}
 		}
-		steps = append(steps, s)
-	}
-	end := step{kind: matched}
-	if negated {
-		end.kind = cancelled
+		steps, begun = append(steps, s), begun || s.kind != anyDepth
 	}
 	p.starts = append(p.starts, len(p.steps))
-	p.steps = append(append(p.steps, steps...), end)
+	p.steps = append(append(p.steps, steps...), step{given: g, kind: end})
 	return nil
 }
 
 // Empty reports whether there are no patterns.
 func (p *Patterns) Empty() bool { return len(p.starts) == 0 }
+
+// Unused returns the patterns that have included nothing that a Selector was asked about.
+func (p *Patterns) Unused() (texts []string) {
+	for _, g := range p.given {
+		if !g.used && !g.negated {
+			texts = append(texts, g.text)
+		}
+	}
+	return texts
+}
 
 // Components splits a local path into the names that a snapshot stores it
 // under. A Windows drive becomes a folder: C:\Users is C, Users.
@@ -99,82 +162,16 @@ func Components(name string) []string {
 	return strings.FieldsFunc(filepath.ToSlash(name), func(r rune) bool { return r == '/' })
 }
 
-// Cursor is how far each pattern has got along one path. A walk keeps one for
-// each open folder, so a file costs one step however deep it lies.
-type Cursor struct {
-	steps []step
-	// at lists the steps that may come next, ascending and so in pattern order.
-	at []int
-}
-
-// Root returns the cursor of "/".
-func (p *Patterns) Root() Cursor {
-	c := Cursor{steps: p.steps}
-	for _, start := range p.starts {
-		c.reach(start)
-	}
-	return c
-}
-
 // Match reports whether the patterns match an absolute path.
-func (p *Patterns) Match(name string) bool {
+func (p *Patterns) Match(name string) bool { return p.cursor(name).Matched() }
+
+// MayMatchBelow reports whether they could match an absolute path, or anything below it.
+func (p *Patterns) MayMatchBelow(name string) bool { return p.cursor(name).MayMatchBelow() }
+
+func (p *Patterns) cursor(name string) Cursor {
 	c := p.Root()
 	for _, part := range Components(name) {
 		c = c.Child(part)
 	}
-	return c.Matched()
+	return c
 }
-
-// reach adds step i, and the steps after any "**" there, which may match nothing.
-func (c *Cursor) reach(i int) {
-	for ; ; i++ {
-		if len(c.at) == 0 || c.at[len(c.at)-1] < i {
-			c.at = append(c.at, i)
-		}
-		if c.steps[i].kind != anyDepth {
-			return
-		}
-	}
-}
-
-// Child returns the cursor of the entry name in c's folder.
-func (c Cursor) Child(name string) Cursor {
-	if len(c.at) == 0 {
-		return c
-	}
-	next := Cursor{steps: c.steps, at: make([]int, 0, len(c.at)+1)}
-	lower := strings.ToLower(name)
-	for _, i := range c.at {
-		s, subject := c.steps[i], name
-		if s.fold {
-			subject = lower
-		}
-		switch s.kind {
-		case literal:
-			if s.text == subject {
-				next.reach(i + 1)
-			}
-		case wildcard:
-			if s.fold && s.pattern.MatchLower(subject) || !s.fold && s.pattern.Match(subject) {
-				next.reach(i + 1)
-			}
-		case anyDepth, matched, cancelled:
-			next.reach(i)
-		}
-	}
-	return next
-}
-
-// Matched reports whether the last pattern that matches here is a positive one.
-func (c Cursor) Matched() bool {
-	result := false
-	for _, i := range c.at {
-		if kind := c.steps[i].kind; kind >= matched {
-			result = kind == matched
-		}
-	}
-	return result
-}
-
-// MayMatchBelow reports whether any path below this one could match.
-func (c Cursor) MayMatchBelow() bool { return len(c.at) > 0 }

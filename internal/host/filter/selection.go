@@ -1,6 +1,10 @@
 package filter
 
-import "strings"
+import (
+	"slices"
+
+	"meshvault/internal/format/manifest"
+)
 
 // Selection chooses paths of a snapshot. The zero value chooses all.
 type Selection struct {
@@ -10,25 +14,50 @@ type Selection struct {
 	Exclude Patterns
 }
 
-// Select reports whether a slash-separated absolute path is chosen, and
-// whether anything below it could be.
-func (s *Selection) Select(path string) (selected, below bool) {
-	if !s.Exclude.Empty() && s.Exclude.cursor(path).Matched() {
-		return false, false
-	}
-	if s.Include.Empty() {
-		return true, true
-	}
-	c := s.Include.cursor(path)
-	return c.Matched(), c.Matched() || c.MayMatchBelow()
+// Selector applies a Selection to the paths of a walk. It remembers the folders above
+// the last one, so a path costs one step however deep it lies. It is not safe for concurrent use.
+type Selector struct {
+	*Selection
+	skip int
+	// way has the root of the patterns, and the folders from there down.
+	way []position
 }
 
-func (p *Patterns) cursor(path string) Cursor {
-	c := p.Root()
-	for name := range strings.SplitSeq(path, "/") {
-		if name != "" {
-			c = c.Child(name)
-		}
+type position struct {
+	path             *manifest.Path
+	include, exclude Cursor
+}
+
+// Below returns a Selector that matches paths without their first skip names.
+func (s *Selection) Below(skip int) *Selector {
+	return &Selector{Selection: s, skip: skip, way: []position{{include: s.Include.Root(), exclude: s.Exclude.Root()}}}
+}
+
+// Select reports whether a path is chosen, and whether anything below it could be.
+func (s *Selector) Select(path *manifest.Path) (selected, below bool) {
+	if s.Include.Empty() && s.Exclude.Empty() {
+		return true, true
 	}
-	return c
+	at := s.moveTo(path)
+	at.include.markUsed()
+	selected = s.Include.Empty() || at.include.Matched()
+	below = selected || at.include.MayMatchBelow()
+	if at.exclude.Matched() {
+		return false, below && at.exclude.CancelledBelow()
+	}
+	return selected, below
+}
+
+func (s *Selector) moveTo(path *manifest.Path) position {
+	var missing []*manifest.Path
+	level := max(0, path.Depth()-s.skip)
+	for ; level > 0 && (level >= len(s.way) || s.way[level].path != path); level-- {
+		missing, path = append(missing, path), path.Dir()
+	}
+	s.way = s.way[:level+1]
+	for _, p := range slices.Backward(missing) {
+		above := s.way[len(s.way)-1]
+		s.way = append(s.way, position{p, above.include.Child(p.Name()), above.exclude.Child(p.Name())})
+	}
+	return s.way[len(s.way)-1]
 }

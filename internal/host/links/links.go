@@ -14,7 +14,7 @@ const inMemory = 50_000
 
 // First is the first name of a file.
 type First struct {
-	Path string
+	Path *manifest.Path
 	// done is closed once outcome is set.
 	done    chan struct{}
 	outcome string
@@ -56,7 +56,7 @@ type Table struct {
 
 // Join returns the first name of e's file, and whether that is an earlier one than e.
 // If it is e itself, the caller must Finish it. It is nil if e shares its file with no other.
-func (t *Table) Join(path string, e *manifest.Entry) (first *First, earlier bool, err error) {
+func (t *Table) Join(path *manifest.Path, e *manifest.Entry) (first *First, earlier bool, err error) {
 	if e.Link == 0 {
 		return nil, false, nil
 	}

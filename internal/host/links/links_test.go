@@ -23,7 +23,7 @@ func TestNamesThatAreFarApartFindEachOther(t *testing.T) {
 		var table Table
 		var unfinished *First
 		for i := 1; i <= files; i++ {
-			switch first, earlier, err := table.Join(fmt.Sprint("/a/\xff", i), name(i)); {
+			switch first, earlier, err := table.Join(manifest.NewPath(fmt.Sprint("/a/\xff", i)), name(i)); {
 			case err != nil || earlier:
 				t.Fatalf("the first name of %d: %+v, %v", i, first, err)
 			case i == slow:
@@ -39,13 +39,13 @@ func TestNamesThatAreFarApartFindEachOther(t *testing.T) {
 		for i := 1; i <= files; i++ {
 			edited := name(i)
 			edited.Mode = 0o600
-			if first, _, err := table.Join("/b", edited); first != nil || err != nil {
+			if first, _, err := table.Join(manifest.NewPath("/b"), edited); first != nil || err != nil {
 				t.Fatalf("%d changed between two names, and got %+v, %v", i, first, err)
 			}
 			again := name(i)
 			again.Name, again.Changed, again.Links = "other", true, 4
-			first, earlier, err := table.Join("/c", again)
-			if err != nil || !earlier || first.Path != fmt.Sprint("/a/\xff", i) || first.Outcome() != fmt.Sprint("outcome ", i) {
+			first, earlier, err := table.Join(manifest.NewPath("/c"), again)
+			if err != nil || !earlier || first.Path.String() != fmt.Sprint("/a/\xff", i) || first.Outcome() != fmt.Sprint("outcome ", i) {
 				t.Fatalf("a later name of %d: %+v, %v", i, first, err)
 			}
 		}

@@ -5,6 +5,8 @@ import (
 	"hash/maphash"
 	"os"
 	"strings"
+
+	"meshvault/internal/format/manifest"
 )
 
 // buckets take 8 MiB. A search reads one record for each million in the file.
@@ -40,7 +42,7 @@ func (s *spill) put(link uint64, f *First) (err error) {
 		_ = os.Remove(s.file.Name()) // Windows refuses until it is closed.
 		s.seed, s.last = maphash.MakeSeed(), make([]int64, buckets)
 	}
-	last, text := s.bucket(link), f.outcome+"\x00"+f.Path
+	last, text := s.bucket(link), f.outcome+"\x00"+f.Path.String()
 	record, _ := binary.Append(nil, binary.LittleEndian, header{*last, link, f.print, uint32(len(text))}) // Its size is fixed.
 	n, err := s.file.WriteAt(append(record, text...), s.size)
 	if err == nil {
@@ -68,7 +70,7 @@ func (s *spill) find(link uint64) (*First, error) {
 		text := make([]byte, h.Length)
 		_, err := s.file.ReadAt(text, at-1+headerSize)
 		outcome, path, _ := strings.Cut(string(text), "\x00")
-		f := &First{Path: path, done: make(chan struct{}), print: h.Print}
+		f := &First{Path: manifest.NewPath(path), done: make(chan struct{}), print: h.Print}
 		f.Finish(outcome)
 		return f, err
 	}

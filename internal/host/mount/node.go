@@ -7,7 +7,9 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"syscall"
 
@@ -69,10 +71,12 @@ func (n *node) announce(s *browse.Sweep) (foreseen []string) {
 
 // path returns where the node is in its snapshot.
 func (n *node) path() string {
-	if n.up == nil {
-		return "/"
+	var names []string
+	for ; n.up != nil; n = n.up {
+		names = append(names, n.entry.Name)
 	}
-	return manifest.Join(n.up.path(), n.entry.Name)
+	slices.Reverse(names)
+	return "/" + strings.Join(names, "/")
 }
 
 func (n *node) newInode(ctx context.Context, parent *fs.Inode, ino uint64, out *fuse.EntryOut) *fs.Inode {

@@ -10,6 +10,7 @@ import (
 
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/manifest"
+	"meshvault/internal/host/chattr"
 	"meshvault/internal/host/restore/dirfs"
 )
 
@@ -101,7 +102,7 @@ func (it *item) openTemp() (*os.File, error) {
 	}
 	// With one write at most, nobody opens the file again.
 	oneWrite := it.Size == 0 || len(it.Extents) == 1 && !it.Extents[0].Hole()
-	if oneWrite && it.crowded && !it.exists {
+	if oneWrite && it.crowded && !it.exists && it.Flags == 0 {
 		// Making a name and renaming it would lock the folder twice, and for longer.
 		if f := dir.CreateUnnamed(); f != nil {
 			it.unnamed = true
@@ -112,7 +113,11 @@ func (it *item) openTemp() (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if it.begun = true; oneWrite {
+	it.begun = true
+	if early := it.Flags &^ chattr.Locks; early != 0 {
+		_ = setFlags(dir.Opened(f), early) // Some take only on an empty file. They are checked at the end.
+	}
+	if oneWrite {
 		return f, nil
 	}
 	info, err := dir.Opened(f).Stat()

@@ -13,12 +13,14 @@ import (
 // folder is a directory of the target that is being filled. It gets its
 // metadata last, since filling it moves its time and its mode may forbid that.
 type folder struct {
-	path string
+	path *manifest.Path
 	// entry is nil if the folder is to keep the metadata that it has.
 	entry *manifest.Entry
 	// dir is nil if it is broken or not opened, and in a dry run if it is missing.
 	dir            *dirfs.Dir
 	opened, broken bool
+	// behindLink means that its name is a symlink, which stays. The job then closes dir.
+	behindLink bool
 	// fresh means that it was empty, so that nothing in it need be looked for.
 	fresh  bool
 	action Action
@@ -35,11 +37,20 @@ type folder struct {
 func (j *job) openFolder(parent, f *folder) bool {
 	name := f.entry.Name
 	old, exists, err := parent.lookup(name)
+	if exists && old.Type == manifest.Symlink {
+		f.dir, f.behindLink, err = j.follow(parent.dir, f.path, f.entry, old)
+	}
 	switch {
 	case err != nil:
+	case f.behindLink:
+		j.enterBehindLink(f)
 	case exists && old.Type == manifest.Dir:
 		f.action = Unchanged
+		j.liftLocks(parent.dir.Named(name), f.entry)
 		f.dir, f.relock, err = j.enterDir(parent.dir, name)
+		if err == nil && f.entry.IsEmptyDir() && f.dir.IsMount(parent.dir) {
+			f.entry = nil // The snapshot describes the bare mount point, and not what now covers it.
+		}
 	case exists && j.keeps(f.entry, old):
 		err = fmt.Errorf("a %s is in the way, and --overwrite %s keeps it", old.Type, j.Overwrite)
 	default:
@@ -125,8 +136,9 @@ func (j *job) release(f *folder) {
 	}
 	if f.entry != nil && !j.DryRun {
 		err = j.setMetadata(f.dir.Self(), f.entry)
+		err = firstFailure(err, setFlags(f.dir.Self(), f.entry.Flags))
 	}
-	if f.dir != nil {
+	if f.dir != nil && !f.behindLink {
 		f.dir.Close()
 	}
 	j.conclude(f.path, manifest.Dir, f.action, err)

@@ -20,7 +20,7 @@ import (
 // workers may each have a piece of it, and the last one finishes it.
 type item struct {
 	*manifest.Entry
-	path string
+	path *manifest.Path
 	in   *folder
 	// pending counts unfinished pieces, and the planner while it may add more.
 	pending atomic.Int64
@@ -40,6 +40,8 @@ type item struct {
 	trusted bool
 	// resumed means that an earlier restore left the temporary file.
 	resumed bool
+	// lifted are the locks that were taken off old.
+	lifted uint32
 
 	// writing is held while a piece is written. The kernel admits one writer to a
 	// file anyway, and the others would spin there.
@@ -92,6 +94,16 @@ func (j *job) examine(it *item) bool {
 			return
 		}
 		it.kept = it.exists && j.keeps(it.Entry, it.old)
+		if it.exists && !it.kept && it.Type == manifest.File && j.isDevice(it) {
+			it.fail(errors.New("a device is in the way, and is left as it is; `meshvault dump SNAPSHOT PATH --target DEVICE` writes onto it"))
+			it.kept = true
+			return
+		}
+		if it.exists && !it.kept && it.old.Type == manifest.File {
+			if it.lifted = j.liftLocks(it.in.dir.Named(it.Name), it.Entry); it.lifted != 0 {
+				it.old, _ = it.in.dir.Lstat(it.Name) // Its change time has moved. If it is gone, it is written anew.
+			}
+		}
 		// Giving metadata to a file with other names would change those too.
 		same := it.exists && it.old.Type == it.Type && it.old.Links <= uint64(max(1, it.Links)) &&
 			(it.Type != manifest.File || it.old.Size == it.Size) &&

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"hash/maphash"
 	"math"
-	"path"
-	"strings"
 	"sync"
 
 	"meshvault/internal/format/manifest"
@@ -27,7 +25,7 @@ var claimSeed = maphash.MakeSeed()
 func (c *claims) take(id dirfs.FileID) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	first, taken, err := c.table.Join("", &manifest.Entry{Link: maphash.Comparable(claimSeed, id) | 1, Links: math.MaxUint32})
+	first, taken, err := c.table.Join(manifest.NewPath("/"), &manifest.Entry{Link: maphash.Comparable(claimSeed, id) | 1, Links: math.MaxUint32})
 	if err != nil || taken {
 		return false
 	}
@@ -71,7 +69,7 @@ func (j *job) link(it *item) (Action, error) {
 		return Failed, err
 	}
 	defer from.Close()
-	name := path.Base(it.link.Path)
+	name := it.link.Path.Name()
 	if it.exists {
 		if first, err := from.Lstat(name); err == nil && first.ID == it.old.ID && first.ID != (dirfs.FileID{}) {
 			return Unchanged, nil
@@ -84,21 +82,6 @@ func (j *job) link(it *item) (Action, error) {
 		return Failed, err
 	}
 	return created(it.exists), j.install(it)
-}
-
-// openParent opens the folder that holds a restored path, one name at a time.
-func (j *job) openParent(path string) (*dirfs.Dir, error) {
-	names := strings.Split(j.relative(path), "/")
-	dir, err := j.target.OpenDir(".")
-	for _, name := range names[1 : len(names)-1] {
-		if err != nil {
-			break
-		}
-		parent := dir
-		dir, err = parent.OpenDir(name)
-		parent.Close()
-	}
-	return dir, err
 }
 
 // placeAlone restores a later name from its own content, one batch after another.

@@ -2,14 +2,13 @@ package restore
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
-	"os"
-	"os/user"
 	"slices"
-	"strconv"
-	"sync"
+	"strings"
 
 	"meshvault/internal/format/manifest"
+	"meshvault/internal/host/acl"
 	"meshvault/internal/host/restore/dirfs"
 )
 
@@ -43,12 +42,13 @@ func (j *job) setMetadata(n dirfs.Node, e *manifest.Entry) error {
 	}
 	had, err := n.Xattrs()
 	errs = append(errs, err)
-	if !sameXattrs(had, e.Xattrs) {
+	if want := acl.WithoutAliases(e.Xattrs); !sameXattrs(had, want) {
 		disturbed = true
-		if e.Type != manifest.Symlink && info.Mode&0o200 == 0 {
-			_ = n.Chmod(info.Mode | 0o200) // if this fails, so will what follows
+		failure := setXattrs(n, e.Type, had, want)
+		errs = append(errs, failure)
+		if failure != nil {
+			mode &= safeMode(n, e)
 		}
-		errs = append(errs, setXattrs(n, had, e.Xattrs)...)
 	}
 	if e.Type != manifest.Symlink && (disturbed || info.Mode != mode) {
 		errs = append(errs, n.Chmod(mode))
@@ -59,12 +59,25 @@ func (j *job) setMetadata(n dirfs.Node, e *manifest.Entry) error {
 	return j.verdict(errs...)
 }
 
+// safeMode returns the most that n's mode may allow, so that nobody gains from
+// an ACL that could not be set, or from one that could not be removed.
+func safeMode(n dirfs.Node, e *manifest.Entry) uint32 {
+	has, _ := n.Xattrs()
+	switch rules := acl.Rules(has); rules {
+	case acl.Rules(e.Xattrs):
+		return e.Mode
+	case "":
+		return acl.ModeWithout(e)
+	}
+	return e.Mode &^ 0o77
+}
+
 // verdict returns the first error that is a failure, or else the first that is to be expected.
 func (j *job) verdict(errs ...error) (verdict error) {
 	for _, err := range errs {
-		switch {
+		switch _, inexact := errors.AsType[inexactError](err); {
 		case err == nil:
-		case !errors.Is(err, errors.ErrUnsupported) && (j.owners.root || !errors.Is(err, fs.ErrPermission)):
+		case !inexact && !errors.Is(err, errors.ErrUnsupported) && (j.owners.root || !errors.Is(err, fs.ErrPermission)):
 			return err
 		case verdict == nil:
 			verdict = inexactError{err}
@@ -91,72 +104,39 @@ func unwanted(x manifest.Xattr, want []manifest.Xattr) bool {
 	return !assignedBySystem(x.Name) && !slices.ContainsFunc(want, func(w manifest.Xattr) bool { return w.Name == x.Name })
 }
 
-// setXattrs also removes what was not backed up, such as an inherited ACL.
-func setXattrs(n dirfs.Node, had, want []manifest.Xattr) (errs []error) {
-	for _, x := range had {
-		if unwanted(x, want) {
-			errs = append(errs, n.RemoveXattr(x.Name))
+// setXattrs also removes what was not backed up, such as an inherited ACL. Whatever
+// fails leaves the file inexact: to ext4, an attribute that is too long is "no space".
+func setXattrs(n dirfs.Node, typ manifest.Type, had, want []manifest.Xattr) error {
+	var failures []error
+	note := func(err error) {
+		if err != nil {
+			failures = append(failures, err)
 		}
 	}
-	// Backwards, user.* comes before the ACL that may make the file read-only.
-	for _, x := range slices.Backward(want) {
-		if !slices.Contains(had, x) {
-			errs = append(errs, n.SetXattr(x))
+	// Those that govern access come first, while there is room for them.
+	for _, ofUsers := range []bool{false, true} {
+		if info, err := n.Stat(); err == nil && typ != manifest.Symlink && info.Mode&0o200 == 0 {
+			_ = n.Chmod(info.Mode | 0o200) // If this fails, so will what follows.
+			had, _ = n.Xattrs()
+		}
+		for _, x := range had {
+			if !ofUsers && unwanted(x, want) {
+				note(n.RemoveXattr(x.Name))
+			}
+		}
+		for _, x := range want {
+			governs := strings.HasPrefix(x.Name, "system.") || strings.HasPrefix(x.Name, "security.")
+			if governs != ofUsers && !slices.Contains(had, x) {
+				note(n.SetXattr(x))
+			}
 		}
 	}
-	return errs
-}
-
-// owners maps recorded owners to local ones.
-type owners struct {
-	self uint32
-	root bool
-	// users and groups are nil unless owners are restored by name.
-	users, groups *names
-}
-
-func newOwners(byName bool) *owners {
-	o := &owners{self: uint32(max(0, os.Geteuid())), root: os.Geteuid() == 0}
-	if byName {
-		o.users = &names{lookup: func(name string) (string, error) {
-			u, err := user.Lookup(name)
-			if err != nil {
-				return "", err
-			}
-			return u.Uid, nil
-		}}
-		o.groups = &names{lookup: func(name string) (string, error) {
-			g, err := user.LookupGroup(name)
-			if err != nil {
-				return "", err
-			}
-			return g.Gid, nil
-		}}
+	if len(failures) == 0 {
+		return nil
 	}
-	return o
-}
-
-func (o *owners) of(e *manifest.Entry) (uid, gid uint32) {
-	return o.users.number(e.User, e.UID), o.groups.number(e.Group, e.GID)
-}
-
-type names struct {
-	lookup func(name string) (string, error)
-	known  sync.Map // from a name to its number as text, empty if it has none
-}
-
-// number returns the local number of name, or else the recorded one.
-func (n *names) number(name string, recorded uint32) uint32 {
-	if n == nil || name == "" {
-		return recorded
+	all := failures[0]
+	for _, err := range failures[1:] {
+		all = fmt.Errorf("%w; %w", all, err)
 	}
-	text, ok := n.known.Load(name)
-	if !ok {
-		text, _ = n.lookup(name)
-		n.known.Store(name, text)
-	}
-	if number, err := strconv.ParseUint(text.(string), 10, 32); err == nil {
-		return uint32(number)
-	}
-	return recorded
+	return inexactError{all}
 }

@@ -27,15 +27,22 @@ const (
 	Inexact Action = "inexact"
 	// Unsteady means that the file changed while it was backed up.
 	Unsteady Action = "unsteady"
+	// Noted is anything else that the user should hear of.
+	Noted Action = "noted"
 )
 
 // Outcome is news of one path in the target.
 type Outcome struct {
-	Path   string
 	Action Action
-	// Err is the reason, for Omitted, Failed and Inexact.
+	// Err is the reason, for Omitted, Failed, Inexact and Noted.
 	Err error
+
+	job  *job
+	path *manifest.Path
 }
+
+// Path returns where on this machine it happened.
+func (o Outcome) Path() string { return o.job.local(o.path) }
 
 // Summary counts outcomes.
 type Summary struct {
@@ -90,12 +97,12 @@ func (s *Summary) count(action Action, typ manifest.Type) {
 		s.Inexact++
 	case Failed:
 		s.Failed++
-	case Unsteady:
+	case Unsteady, Noted:
 	}
 }
 
 // report records what became of the entry of type typ at a snapshot path.
-func (j *job) report(path string, typ manifest.Type, action Action, err error) {
+func (j *job) report(path *manifest.Path, typ manifest.Type, action Action, err error) {
 	if action == "" {
 		return // the target itself
 	}
@@ -105,7 +112,7 @@ func (j *job) report(path string, typ manifest.Type, action Action, err error) {
 			action, err = Failed, errors.New("verify: it is missing")
 		case Updated:
 			action, err = Failed, errors.New("verify: it differs from the snapshot")
-		case Omitted, Inexact, Unsteady:
+		case Omitted, Inexact, Unsteady, Noted:
 			return // the restore has said so
 		default:
 		}
@@ -113,7 +120,7 @@ func (j *job) report(path string, typ manifest.Type, action Action, err error) {
 	j.tally.mu.Lock()
 	j.tally.sum.count(action, typ)
 	if j.Report != nil {
-		j.Report(Outcome{j.local(path), action, err})
+		j.Report(Outcome{action, err, j, path})
 	}
 	j.tally.mu.Unlock()
 }
@@ -125,7 +132,7 @@ type inexactError struct{ error }
 func (e inexactError) Unwrap() error { return e.error }
 
 // conclude reports action, or the error that prevented or qualifies it.
-func (j *job) conclude(path string, typ manifest.Type, action Action, err error) {
+func (j *job) conclude(path *manifest.Path, typ manifest.Type, action Action, err error) {
 	_, inexact := err.(inexactError) //nolint:errorlint // only the outermost verdict counts
 	switch {
 	case err == nil:

@@ -113,7 +113,7 @@ func (p *planner) visitFolder(ev manifest.Event) {
 	case ev.Kind == manifest.Fault:
 		p.report(ev.Path, manifest.Dir, Failed, fmt.Errorf("some of its entries can't be read: %w", ev.Err))
 	case ev.Kind == manifest.Enter:
-		selected, _ := p.Filter.Select(p.relative(ev.Path))
+		selected, _ := p.selector.Select(ev.Path)
 		if selected && ev.Entry.Omitted != "" {
 			p.report(ev.Path, manifest.Dir, Omitted, errors.New(ev.Entry.Omitted))
 		}
@@ -136,6 +136,7 @@ func (p *planner) reach(i int) bool {
 	f := p.stack[i]
 	if !f.opened {
 		f.opened = true
+		p.open.bytes += uint64(f.entry.XattrSize())
 		f.broken = !p.reach(i-1) || !p.openFolder(p.stack[i-1], f)
 		p.open.folders++
 	}
@@ -164,6 +165,7 @@ func (p *planner) enter(ev manifest.Event) {
 		p.send()
 	}
 	p.addPiece(0)
+	p.open.bytes += uint64(e.XattrSize())
 }
 
 func (p *planner) send() {

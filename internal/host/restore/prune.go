@@ -5,17 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"meshvault/internal/format/manifest"
 	"meshvault/internal/host/restore/dirfs"
 )
 
-// survey is an existing directory that the walk is in.
-type survey struct {
+// prunedFolder is an existing directory that the walk is in.
+type prunedFolder struct {
 	// dir is nil if the target has no such directory.
 	dir    *dirfs.Dir
 	relock func()
+	lifted uint32
+	// backedUp says that it lies at or below a source, with nothing mounted in between.
+	backedUp bool
 	// strays are the names in it that the walk has not come to. It is nil
 	// where the snapshot doesn't say all that was in the folder.
 	strays *strays
@@ -25,13 +27,13 @@ type survey struct {
 // anything is written: that makes room first, and on a file system that
 // ignores case it can't delete a restored file under its old spelling.
 func (j *job) prune(ctx context.Context) error {
-	var stack []survey
+	var stack []prunedFolder
 	defer func() {
 		for _, s := range slices.Backward(stack) {
 			s.close()
 		}
 	}()
-	choose := func(path string, e *manifest.Entry) manifest.Choice {
+	choose := func(path *manifest.Path, e *manifest.Entry) manifest.Choice {
 		if e.Type == manifest.Dir && j.choose(path, e) == manifest.Open {
 			return manifest.Open
 		}
@@ -42,18 +44,15 @@ func (j *job) prune(ctx context.Context) error {
 		switch {
 		case ev.Kind == manifest.Enter && last < 0:
 			dir, err := j.target.OpenDir(".")
-			stack = append(stack, j.survey(dir, nil, ev))
+			top := prunedFolder{dir: dir, backedUp: j.sources.covers(ev.Path)}
+			if top.backedUp && j.coversEmptyTop() {
+				j.stopAtMount(&top, ev.Path)
+			}
+			stack = append(stack, j.findStrays(top, ev))
 			return err
 		case ev.Kind == manifest.Enter && ev.Entry.Type == manifest.Dir:
 			stack[last].strays.spare(ev.Entry.Name)
-			var s survey
-			if parent := stack[last].dir; parent != nil && j.choose(ev.Path, ev.Entry) == manifest.Open {
-				if info, err := parent.Lstat(ev.Entry.Name); err == nil && info.Type == manifest.Dir {
-					dir, relock, _ := j.enterDir(parent, ev.Entry.Name) // the restore reports a failure
-					s = j.survey(dir, relock, ev)
-				}
-			}
-			stack = append(stack, s)
+			stack = append(stack, j.findStrays(j.enterPruned(stack[last], ev), ev))
 		case ev.Kind == manifest.Enter:
 			j.account(stack[last], ev)
 		case ev.Kind == manifest.Fault:
@@ -62,7 +61,7 @@ func (j *job) prune(ctx context.Context) error {
 			names, err := stack[last].strays.names(stack[last].dir)
 			j.failedToLook(ev.Path, err)
 			for _, name := range names {
-				j.remove(ctx, stack[last].dir, ev.Path, name)
+				j.remove(ctx, stack[last].dir, ev.Path.Child(name))
 			}
 			stack[last].close()
 			stack = stack[:last]
@@ -71,28 +70,63 @@ func (j *job) prune(ctx context.Context) error {
 	})
 }
 
-func (j *job) survey(dir *dirfs.Dir, relock func(), ev manifest.Event) survey {
-	s := survey{dir: dir, relock: relock}
-	backedUp := slices.ContainsFunc(j.Sources, func(source string) bool {
-		return strings.HasPrefix(ev.Path+"/", strings.TrimSuffix(source, "/")+"/")
-	})
-	if dir == nil || !backedUp || ev.Entry.Partial || ev.Entry.Omitted != "" {
+// enterPruned opens the target's folder for a directory of the snapshot. The restore reports any failure.
+func (j *job) enterPruned(parent prunedFolder, ev manifest.Event) (s prunedFolder) {
+	if parent.dir == nil || j.choose(ev.Path, ev.Entry) != manifest.Open {
 		return s
 	}
-	var err error
-	s.strays, err = listStrays(dir)
-	j.failedToLook(ev.Path, err)
+	isSource := j.sources.has(ev.Path)
+	s.backedUp = parent.backedUp || isSource
+	switch info, _ := parent.dir.Lstat(ev.Entry.Name); info.Type {
+	case manifest.Dir:
+		s.lifted = j.liftLocks(parent.dir.Named(ev.Entry.Name), ev.Entry)
+		s.dir, s.relock, _ = j.enterDir(parent.dir, ev.Entry.Name)
+	case manifest.Symlink:
+		s.dir, _, _ = j.follow(parent.dir, ev.Path, ev.Entry, info)
+	default:
+	}
+	// A disk that was named as a source is meant, unless the snapshot has only its bare mount point.
+	if s.dir != nil && s.backedUp && (!isSource || ev.Entry.IsEmptyDir()) && s.dir.IsMount(parent.dir) {
+		j.stopAtMount(&s, ev.Path)
+	}
 	return s
 }
 
-func (j *job) failedToLook(path string, err error) {
+// coversEmptyTop reports whether something is mounted at the target, for which the snapshot has an empty folder.
+func (j *job) coversEmptyTop() bool {
+	if !j.Entry.IsEmptyDir() {
+		return false
+	}
+	parent, err := j.target.OpenDir("..")
+	if err != nil {
+		return false
+	}
+	defer parent.Close()
+	return j.target.IsMount(parent)
+}
+
+func (j *job) stopAtMount(s *prunedFolder, path *manifest.Path) {
+	s.backedUp = false
+	j.report(path, manifest.Dir, Noted, errors.New("a file system is mounted here, so --delete leaves it alone"))
+}
+
+func (j *job) findStrays(s prunedFolder, ev manifest.Event) prunedFolder {
+	if s.dir != nil && s.backedUp && !ev.Entry.Partial && ev.Entry.Omitted == "" {
+		var err error
+		s.strays, err = listStrays(s.dir)
+		j.failedToLook(ev.Path, err)
+	}
+	return s
+}
+
+func (j *job) failedToLook(path *manifest.Path, err error) {
 	if err != nil {
 		j.report(path, manifest.Dir, Failed, fmt.Errorf("look for files to delete: %w", err))
 	}
 }
 
 // account spares the names of an entry that is no folder, unless a folder is in its way.
-func (j *job) account(s survey, ev manifest.Event) {
+func (j *job) account(s prunedFolder, ev manifest.Event) {
 	if s.strays.none() {
 		return
 	}
@@ -106,24 +140,25 @@ func (j *job) account(s survey, ev manifest.Event) {
 	}
 }
 
-func (s survey) close() {
+func (s prunedFolder) close() {
 	if s.relock != nil {
 		s.relock()
 	}
 	if s.dir != nil {
+		_ = setFlags(s.dir.Self(), s.lifted) // The restore proper reports a failure.
 		s.dir.Close()
 	}
 }
 
-// remove deletes what the filter selects at and below a name in the folder at
-// path, and reports whether the name is gone. It enters no other file system.
-func (j *job) remove(ctx context.Context, dir *dirfs.Dir, path, name string) (gone bool) {
-	path = manifest.Join(path, name)
-	selected, below := j.Filter.Select(j.relative(path))
+// remove deletes what the filter selects at and below a path, which lies in
+// dir, and reports whether the name is gone. It enters nothing that is mounted.
+func (j *job) remove(ctx context.Context, dir *dirfs.Dir, path *manifest.Path) (gone bool) {
+	name := path.Name()
+	selected, below := j.selector.Select(path)
 	info, err := dir.Lstat(name)
 	if err == nil && info.Type == manifest.Dir && (selected || below) {
 		var emptied bool
-		emptied, err = j.removeInside(ctx, dir, path, name, info)
+		emptied, err = j.removeInside(ctx, dir, path)
 		selected = selected && emptied
 	}
 	switch {
@@ -140,20 +175,20 @@ func (j *job) remove(ctx context.Context, dir *dirfs.Dir, path, name string) (go
 	return err == nil
 }
 
-func (j *job) removeInside(ctx context.Context, parent *dirfs.Dir, path, name string, info dirfs.Info) (emptied bool, err error) {
-	if above, err := parent.Self().Stat(); err != nil || above.ID.Device != info.ID.Device {
-		return false, errors.New("not deleted: another file system is mounted here")
-	}
-	dir, relock, err := j.enterDir(parent, name)
+func (j *job) removeInside(ctx context.Context, parent *dirfs.Dir, path *manifest.Path) (emptied bool, err error) {
+	dir, relock, err := j.enterDir(parent, path.Name())
 	if err != nil {
 		return false, err
 	}
-	defer survey{dir: dir, relock: relock}.close()
+	defer prunedFolder{dir: dir, relock: relock}.close()
+	if dir.IsMount(parent) {
+		return false, errors.New("not deleted: a file system is mounted here")
+	}
 	var names []string
 	err = dir.EachName(func(name string) { names = append(names, name) })
 	emptied = true
 	for _, name := range names {
-		emptied = j.remove(ctx, dir, path, name) && emptied
+		emptied = j.remove(ctx, dir, path.Child(name)) && emptied
 	}
 	return emptied, err
 }

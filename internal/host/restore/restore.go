@@ -6,7 +6,7 @@
 // A file is written under a temporary name and takes its own only when it is
 // whole, so an interrupted restore leaves no wrong file and the next one
 // resumes. Nothing in the target is trusted that has not been hashed, and no
-// symlink in it is followed.
+// symlink in it is followed, but for one that lies on the way to a source.
 package restore
 
 import (
@@ -87,19 +87,29 @@ type job struct {
 	claims claims
 	// target is nil in a dry run if Target doesn't exist.
 	target *dirfs.Dir
-	// base is the snapshot path that Target stands for, with no trailing slash.
-	base  string
-	abort context.CancelCauseFunc
+	// base is the snapshot path that Target stands for. inPlace says that it is that very folder.
+	base    *manifest.Path
+	inPlace bool
+	// selector belongs to the goroutine that walks.
+	selector *filter.Selector
+	sources  sourceSet
+	// followed has the open folder behind each symlink that was kept, by its *manifest.Path.
+	followed sync.Map
+	locks    lockQueue
+	abort    context.CancelCauseFunc
 }
 
 func (j *job) run(ctx context.Context) error {
 	ctx, j.abort = context.WithCancelCause(ctx)
 	defer j.abort(nil)
 	defer j.claims.table.Close()
-	j.owners = newOwners(j.OwnersByName)
-	if j.base = strings.TrimSuffix(j.Path, "/"); j.Entry.Type != manifest.Dir {
-		j.base = strings.TrimSuffix(j.base, "/"+j.Entry.Name)
+	defer j.closeFollowed()
+	j.owners = newOwners(j.OwnersByName, func(err error) { j.report(j.base, manifest.Dir, Noted, err) })
+	j.base = manifest.NewPath(j.Path)
+	if j.Entry.Type != manifest.Dir {
+		j.base = j.base.Dir()
 	}
+	j.selector, j.sources = j.Filter.Below(j.base.Depth()), newSourceSet(j.Sources)
 	top, err := j.openTarget()
 	if err != nil {
 		return err
@@ -126,6 +136,7 @@ func (j *job) run(ctx context.Context) error {
 	}
 	close(batches)
 	wg.Wait()
+	j.lockLinkedFiles()
 	return context.Cause(ctx)
 }
 
@@ -151,9 +162,13 @@ func (j *job) openTarget() (*folder, error) {
 		return nil, fmt.Errorf("target: %w", err)
 	}
 	j.target, top.fresh = top.dir, top.dir.Empty()
-	if j.Entry.Type == manifest.Dir && j.Path != "/" && (top.fresh || j.Delete) {
+	if original, err := os.Stat(j.base.String()); err == nil && info != nil {
+		j.inPlace = os.SameFile(original, info)
+	}
+	if j.Entry.Type == manifest.Dir && j.Path != "/" && (top.fresh || j.Delete && !j.coversEmptyTop()) {
 		top.entry = j.Entry
 		if !j.DryRun {
+			j.liftLocks(top.dir.Self(), j.Entry)
 			// Already now, so that a private folder's files are never exposed.
 			// Whatever fails here is reported when the folder is finished.
 			_ = j.setMetadata(top.dir.Self(), j.Entry)
@@ -165,14 +180,18 @@ func (j *job) openTarget() (*folder, error) {
 	return top, nil
 }
 
-// relative turns a snapshot path into one below Target, with a leading slash.
-func (j *job) relative(path string) string { return path[len(j.base):] }
-
-func (j *job) local(path string) string { return filepath.Join(j.Target, j.relative(path)) }
+// local returns where a snapshot path lies on this machine.
+func (j *job) local(path *manifest.Path) string {
+	below := filepath.FromSlash(path.Below(j.base.Depth()))
+	if len(below) == 1 {
+		return j.Target
+	}
+	return strings.TrimRight(j.Target, string(filepath.Separator)) + below
+}
 
 // choose steers both walks: it opens what is selected or may lead to something that is.
-func (j *job) choose(path string, e *manifest.Entry) manifest.Choice {
-	selected, below := j.Filter.Select(j.relative(path))
+func (j *job) choose(path *manifest.Path, e *manifest.Entry) manifest.Choice {
+	selected, below := j.selector.Select(path)
 	if selected || below && e.Type == manifest.Dir {
 		return manifest.Open
 	}

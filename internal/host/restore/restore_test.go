@@ -83,9 +83,9 @@ func (f *fixture) pass(ctx context.Context, do func(context.Context, chunk.Sourc
 	var tally Tally
 	f.outcomes = map[Action][]string{}
 	f.opts.Report = func(o Outcome) {
-		f.outcomes[o.Action] = append(f.outcomes[o.Action], strings.TrimPrefix(o.Path, f.opts.Target))
+		f.outcomes[o.Action] = append(f.outcomes[o.Action], strings.TrimPrefix(o.Path(), f.opts.Target))
 		if o.Err != nil {
-			f.t.Logf("%s %s: %v", o.Action, o.Path, o.Err)
+			f.t.Logf("%s %s: %v", o.Action, o.Path(), o.Err)
 		}
 	}
 	err := do(ctx, f.src, f.opts, &tally)

@@ -8,3 +8,10 @@ const errNoAttribute = unix.ENOATTR
 func stat(fd int, name string, flags int) (Info, error) { return portableStat(fd, name, flags) }
 
 func open(dir int, name string, flags int) (int, error) { return unix.Openat(dir, name, flags, 0) }
+
+func (f *File) anchored(name string) string { return f.path(name) }
+
+func (f *File) bypassCache() error {
+	_, err := unix.FcntlInt(uintptr(f.fd), unix.F_NOCACHE, 1)
+	return err
+}

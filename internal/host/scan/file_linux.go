@@ -2,6 +2,8 @@ package scan
 
 import (
 	"errors"
+	"fmt"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -27,6 +29,7 @@ func stat(fd int, name string, flags int) (Info, error) {
 		ModTime: instant(st.Mtime), ChangeTime: instant(st.Ctime), BirthTime: instant(st.Btime),
 		Device: unix.Mkdev(st.Dev_major, st.Dev_minor), Inode: st.Ino, Links: st.Nlink,
 		Major: st.Rdev_major, Minor: st.Rdev_minor,
+		Flags: uint32(st.Attributes) & StatFlags, MountRoot: st.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0,
 	}, err
 }
 
@@ -40,4 +43,20 @@ func open(dir int, name string, flags int) (int, error) {
 		return unix.Openat(dir, name, flags&^unix.O_NONBLOCK, 0)
 	}
 	return fd, err
+}
+
+// anchored returns a path of name for calls that take no folder. It goes through the open folder if it can.
+func (f *File) anchored(name string) string {
+	if f.parent == nil || !hasProc() {
+		return f.path(name)
+	}
+	return fmt.Sprintf("/proc/self/fd/%d/%s", f.fd, name)
+}
+
+// hasProc is false in some rescue systems and containers.
+var hasProc = sync.OnceValue(func() bool { return unix.Access("/proc/self/fd", unix.X_OK) == nil })
+
+func (f *File) bypassCache() error {
+	_, err := unix.FcntlInt(uintptr(f.fd), unix.F_SETFL, unix.O_DIRECT)
+	return err
 }

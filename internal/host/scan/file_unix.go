@@ -5,7 +5,6 @@ package scan
 import (
 	"errors"
 	"io"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -13,6 +12,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"meshvault/internal/format/manifest"
+	"meshvault/internal/host/acl"
+	"meshvault/internal/host/chattr"
 )
 
 // File is an open file or folder. It holds a bare descriptor, because an
@@ -27,10 +28,12 @@ type File struct {
 func Top() *File { return &File{fd: unix.AT_FDCWD} }
 
 func (f *File) path(name string) string {
-	if f.parent == nil {
-		return name
+	names := []string{name}
+	for ; f.parent != nil; f = f.parent {
+		names = append(names, f.name)
 	}
-	return filepath.Join(f.parent.path(f.name), name)
+	slices.Reverse(names)
+	return strings.Join(names, "/")
 }
 
 // retry repeats a call that a signal interrupted, as happens on NFS and FUSE.
@@ -166,6 +169,9 @@ func (f *File) Readlink(name string) (string, error) {
 	}
 }
 
+// Flags returns those that chattr has set on f.
+func (f *File) Flags() uint32 { return chattr.Get(f.fd) }
+
 // Xattrs returns f's extended attributes, sorted by name.
 func (f *File) Xattrs() ([]manifest.Xattr, error) {
 	return readXattrs(
@@ -175,7 +181,7 @@ func (f *File) Xattrs() ([]manifest.Xattr, error) {
 
 // XattrsOf returns those of an entry of the folder f that must not be opened.
 func (f *File) XattrsOf(name string) ([]manifest.Xattr, error) {
-	path := f.path(name)
+	path := f.anchored(name)
 	attrs, err := readXattrs(
 		func(buf []byte) (int, error) { return unix.Llistxattr(path, buf) },
 		func(attr string, buf []byte) (int, error) { return unix.Lgetxattr(path, attr, buf) })
@@ -202,7 +208,7 @@ func readXattrs(list func([]byte) (int, error), get func(string, []byte) (int, e
 		}
 		attrs = append(attrs, manifest.Xattr{Name: name, Value: value})
 	}
-	return attrs, nil
+	return acl.WithoutAliases(attrs), nil
 }
 
 // readSized asks a call for its size, and then for its bytes.

@@ -1,6 +1,8 @@
 package scan
 
 import (
+	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -124,3 +126,9 @@ func (f *File) Xattrs() ([]manifest.Xattr, error) { return nil, nil }
 
 // XattrsOf returns nothing, as Xattrs does.
 func (f *File) XattrsOf(string) ([]manifest.Xattr, error) { return nil, nil }
+
+// Flags returns zero: Windows has none of chattr's.
+func (f *File) Flags() uint32 { return 0 }
+
+// ReadDevice fails: no path is a block device here.
+func (f *File) ReadDevice() (io.ReadCloser, error) { return nil, errors.ErrUnsupported }

@@ -9,14 +9,13 @@ package scan
 import (
 	"encoding/binary"
 	"errors"
-	"os/user"
-	"strconv"
-	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"meshvault/internal/format/manifest"
+	"meshvault/internal/host/accounts"
+	"meshvault/internal/host/chattr"
 )
 
 // ErrReplaced says that a name changed its type between two calls.
@@ -36,7 +35,14 @@ type Info struct {
 	Device, Inode                  uint64
 	Links                          uint32
 	Major, Minor                   uint32
+	// Flags are those of StatFlags that the file has.
+	Flags uint32
+	// MountRoot says that something is mounted here. Linux tells since 5.8.
+	MountRoot bool
 }
+
+// StatFlags are the flags of chattr that are known without opening a file.
+const StatFlags = chattr.Locks | chattr.NoDump
 
 func hash(words ...uint64) uint64 {
 	buf := make([]byte, 0, 64)
@@ -71,15 +77,13 @@ func (i *Info) Settled(now time.Time) bool {
 
 // Owners looks up the names of users and groups, each once.
 // The zero value is ready, and safe for concurrent use.
-type Owners struct {
-	users, groups sync.Map
-}
+type Owners struct{ accounts accounts.Directory }
 
 // Describe returns the entry for a file, without its attributes and content.
 func (o *Owners) Describe(name string, i *Info) manifest.Entry {
 	e := manifest.Entry{
 		Name: name, Type: i.Type, Mode: i.Mode, UID: i.UID, GID: i.GID, ModTime: i.ModTime,
-		User: remember(&o.users, i.UID, userName), Group: remember(&o.groups, i.GID, groupName),
+		User: o.accounts.UserName(i.UID), Group: o.accounts.GroupName(i.GID),
 	}
 	if i.Type == manifest.CharDevice || i.Type == manifest.BlockDevice {
 		e.Major, e.Minor = i.Major, i.Minor
@@ -88,29 +92,6 @@ func (o *Owners) Describe(name string, i *Info) manifest.Entry {
 		e.Link, e.Links = hash(i.Device, i.ID()), i.Links
 	}
 	return e
-}
-
-func remember(known *sync.Map, id uint32, lookup func(id string) string) string {
-	name, ok := known.Load(id)
-	if !ok {
-		name, _ = known.LoadOrStore(id, lookup(strconv.FormatUint(uint64(id), 10)))
-	}
-	text, _ := name.(string)
-	return text
-}
-
-func userName(id string) string {
-	if u, err := user.LookupId(id); err == nil {
-		return u.Username
-	}
-	return ""
-}
-
-func groupName(id string) string {
-	if g, err := user.LookupGroupId(id); err == nil {
-		return g.Name
-	}
-	return ""
 }
 
 // confirm updates info from the file that was just opened, or closes it if it

@@ -90,18 +90,18 @@ func (c *casualties) add(path string) error {
 // casualties names what is missing from a broken tree. It opens no subtree that is known to be whole.
 func (w *walker) casualties(ctx context.Context, tree chunk.Name) (c casualties, err error) {
 	var refs []manifest.Ref
-	var paths []string
+	var paths []*manifest.Path
 	flush := func() error {
 		missing, err := w.visit(ctx, refs)
 		for i := 0; i < len(refs) && err == nil; i++ {
 			if missing[refs[i].Name] {
-				err = c.add(paths[i])
+				err = c.add(paths[i].String())
 			}
 		}
 		refs, paths = refs[:0], paths[:0]
 		return err
 	}
-	choose := func(_ string, e *manifest.Entry) manifest.Choice {
+	choose := func(_ *manifest.Path, e *manifest.Entry) manifest.Choice {
 		if !e.Tree.IsZero() && w.memo.isWhole(memoKey{e.Tree, true}) {
 			return manifest.Skip
 		}
@@ -109,7 +109,7 @@ func (w *walker) casualties(ctx context.Context, tree chunk.Name) (c casualties,
 	}
 	err = manifest.Walk(ctx, w.source, "/", manifest.Root(tree), choose, func(ev manifest.Event) error {
 		if ev.Kind == manifest.Fault {
-			return c.add(ev.Path)
+			return c.add(ev.Path.String())
 		}
 		for _, x := range ev.Extents {
 			if !x.Hole() {

@@ -15,7 +15,7 @@ import (
 // Dir is an open directory. It is safe for concurrent use.
 type Dir struct {
 	fd   int
-	path string
+	path *location
 }
 
 // Open opens the directory at path. Only here are symlinks followed.
@@ -24,7 +24,7 @@ func Open(path string) (*Dir, error) {
 	if err != nil {
 		return nil, &os.PathError{Op: "open", Path: path, Err: err}
 	}
-	return &Dir{fd, path}, nil
+	return &Dir{fd, &location{name: path}}, nil
 }
 
 func openat(dir int, name string, flags int, mode uint32) (fd int, err error) {
@@ -57,7 +57,7 @@ func (d *Dir) OpenDir(name string) (*Dir, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("open", err)
 	}
-	return &Dir{fd, d.Path(name)}, nil
+	return &Dir{fd, &location{d.path, name}}, nil
 }
 
 // OpenFile opens name with the flags of [os.OpenFile]. Only its owner can use a new file.
@@ -117,6 +117,13 @@ func (d *Dir) RemoveDir(name string) error {
 
 // Lstat describes name.
 func (d *Dir) Lstat(name string) (Info, error) { return d.Named(name).Stat() }
+
+// IsMount reports whether something is mounted at d, which was opened from parent.
+func (d *Dir) IsMount(parent *Dir) bool {
+	above, _ := parent.Self().Stat()
+	own, _ := d.Self().Stat()
+	return above.ID.Device != own.ID.Device || d.isMountRoot()
+}
 
 // NextData returns the first offset from offset on that is not in a hole.
 func NextData(f *os.File, offset int64) int64 {

@@ -18,7 +18,7 @@ const HasOwners = false
 
 // Dir is a directory. On Windows it is only a path, each part of which was
 // seen not to be a link. It is safe for concurrent use.
-type Dir struct{ path string }
+type Dir struct{ path *location }
 
 // Open opens the directory at path. Only here are symlinks followed.
 func Open(path string) (*Dir, error) {
@@ -27,7 +27,7 @@ func Open(path string) (*Dir, error) {
 		return nil, err
 	}
 	_, err = os.Stat(path)
-	return &Dir{path}, err
+	return &Dir{&location{name: path}}, err
 }
 
 // at calls f with the path of name, unless Windows would take name for
@@ -51,7 +51,7 @@ func (d *Dir) OpenDir(name string) (*Dir, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Dir{d.Path(name)}, nil
+	return &Dir{&location{d.path, name}}, nil
 }
 
 // OpenFile opens name with the flags of [os.OpenFile].
@@ -109,6 +109,9 @@ func (d *Dir) Lstat(name string) (info Info, err error) {
 	return info, err
 }
 
+// IsMount returns false: a mounted volume counts as a link here, and is never entered.
+func (d *Dir) IsMount(*Dir) bool { return false }
+
 // NextData returns the first offset from offset on that is not known to be in a hole.
 func NextData(_ *os.File, offset int64) int64 { return offset }
 
@@ -124,7 +127,7 @@ func IsFull(err error) bool {
 type Node struct{ path string }
 
 // Self returns the directory itself.
-func (d *Dir) Self() Node { return Node{d.path} }
+func (d *Dir) Self() Node { return Node{d.Path(".")} }
 
 // Named returns whatever is called name. A symlink stands for itself.
 func (d *Dir) Named(name string) Node { return Node{d.Path(name)} }
@@ -173,3 +176,9 @@ func (n Node) SetXattr(x manifest.Xattr) error {
 
 // RemoveXattr does nothing.
 func (n Node) RemoveXattr(string) error { return nil }
+
+// Flags returns zero: Windows has none of chattr's.
+func (n Node) Flags() uint32 { return 0 }
+
+// ChangeFlags fails, as there are none.
+func (n Node) ChangeFlags(_, _ uint32) error { return errors.ErrUnsupported }

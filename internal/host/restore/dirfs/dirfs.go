@@ -8,6 +8,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"meshvault/internal/format/manifest"
 )
@@ -30,7 +32,20 @@ type Info struct {
 type FileID struct{ Device, Inode uint64 }
 
 // Path returns the path of name, for messages.
-func (d *Dir) Path(name string) string { return filepath.Join(d.path, name) }
+func (d *Dir) Path(name string) string {
+	names := []string{name}
+	for at := d.path; at != nil; at = at.above {
+		names = append(names, at.name)
+	}
+	slices.Reverse(names)
+	return strings.Join(names, string(filepath.Separator))
+}
+
+// location is a path that shares its folder's, so that deep ones take little memory.
+type location struct {
+	above *location
+	name  string
+}
 
 // EachName lists d, in no order.
 func (d *Dir) EachName(visit func(name string)) error {

@@ -10,6 +10,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"meshvault/internal/format/manifest"
+	"meshvault/internal/host/acl"
+	"meshvault/internal/host/chattr"
 )
 
 // HasOwners says that files have Unix owners and modes here.
@@ -102,7 +104,7 @@ func (n Node) Xattrs() (xattrs []manifest.Xattr, err error) {
 			xattrs = append(xattrs, manifest.Xattr{Name: name, Value: value})
 		}
 	}
-	return xattrs, err
+	return acl.WithoutAliases(xattrs), err
 }
 
 // read makes a call that first reports the size of its result, then fills a buffer.
@@ -136,4 +138,30 @@ func (n Node) RemoveXattr(name string) error {
 	return n.call("remove attribute "+name,
 		func() error { return unix.Fremovexattr(n.fd, name) },
 		func() error { return unix.Lremovexattr(n.dir.anchored(n.name), name) })
+}
+
+// Flags returns those that chattr has set on a file or folder.
+func (n Node) Flags() (flags uint32) {
+	_ = n.opened(func(fd int) error { // What can't be opened has none to go by.
+		flags = chattr.Get(fd)
+		return nil
+	})
+	return flags
+}
+
+// ChangeFlags sets some of chattr's flags on a file or folder, and clears others.
+func (n Node) ChangeFlags(set, unset uint32) error {
+	return n.opened(func(fd int) error { return chattr.Change(fd, set, unset) })
+}
+
+func (n Node) opened(use func(fd int) error) error {
+	if n.dir == nil {
+		return use(n.fd)
+	}
+	fd, err := openat(n.dir.fd, n.name, unix.O_NOFOLLOW|unix.O_NONBLOCK|unix.O_NOCTTY, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(fd) //nolint:errcheck // nothing was written
+	return use(fd)
 }

@@ -29,3 +29,6 @@ func futimens(fd int, times *[2]unix.Timespec) error {
 	}
 	return unix.UtimesNanoAt(unix.AT_FDCWD, unix.ByteSliceToString(path), times[:], unix.AT_SYMLINK_NOFOLLOW)
 }
+
+// isMountRoot has nothing to add here, where every mount has a device of its own.
+func (d *Dir) isMountRoot() bool { return false }

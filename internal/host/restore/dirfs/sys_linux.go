@@ -69,3 +69,9 @@ func (d *Dir) Adopt(f *os.File, name string) error {
 
 // hasProc is false in some rescue systems and containers.
 var hasProc = sync.OnceValue(func() bool { return unix.Access("/proc/self/fd", unix.X_OK) == nil })
+
+// isMountRoot also knows of a folder that is bound to another of the same file system.
+func (d *Dir) isMountRoot() bool {
+	var st unix.Statx_t
+	return unix.Statx(d.fd, "", unix.AT_EMPTY_PATH, 0, &st) == nil && st.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0
+}

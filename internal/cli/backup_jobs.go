@@ -1,0 +1,135 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"syscall"
+	"time"
+
+	"meshvault/internal/host/filter"
+)
+
+// backupJob is one snapshot to make, with the commands around it.
+type backupJob struct {
+	backupFlags
+	// name is empty unless the config file gives one.
+	name string
+	// args are paths or a command, as on the command line. paths are as the config file has them.
+	args, paths   []string
+	before, after hook
+}
+
+// hook is a command and its arguments.
+type hook []string
+
+// newHook makes a command of a list of words, or else of a script for the shell.
+// A strict script ends at its first failure.
+func newHook(values []string, isList, strict bool) hook {
+	switch {
+	case isList:
+		return values
+	case runtime.GOOS == "windows":
+		return hook{"cmd", "/C", values[0]}
+	case strict:
+		return hook{"/bin/sh", "-ec", values[0]}
+	}
+	return hook{"/bin/sh", "-c", values[0]}
+}
+
+// runJobs runs each job, whatever became of the others. The exit code is that of the gravest outcome.
+func (a *app) runJobs(ctx context.Context, jobs []*backupJob) error {
+	if len(jobs) == 1 {
+		return a.runJob(ctx, jobs[0])
+	}
+	gravity := map[int]int{exitDone: -3, exitWaitRanOut: -2, exitPartial: -1} // and zero for a failure
+	worst := exitDone
+	var failures []error
+	for _, job := range jobs {
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		if !job.quiet {
+			a.messages.Printf("job %s", job.name)
+		}
+		err := a.runJob(ctx, job)
+		if err != nil {
+			failures = append(failures, fmt.Errorf("job %s: %w", job.name, err))
+		}
+		if code := exitCode(ctx, err); gravity[code] > gravity[worst] {
+			worst = code
+		}
+	}
+	if len(failures) == 0 {
+		return nil
+	}
+	return withExit(worst, errors.Join(failures...))
+}
+
+// runJob saves nothing if the first command fails, and always runs the last: also
+// after an interruption, and before any wait for other sites.
+func (a *app) runJob(ctx context.Context, job *backupJob) error {
+	if job.dryRun && len(job.before)+len(job.after) > 0 {
+		a.messages.Printf("a dry run leaves out the commands before and after")
+		job.before, job.after = nil, nil
+	}
+	var saved *savedBackup
+	err := a.runHook(ctx, job, job.before, "")
+	if err != nil {
+		err = fmt.Errorf("nothing was saved, because the command before failed: %w", err)
+	} else {
+		saved, err = a.saveJob(ctx, job)
+	}
+	id := ""
+	if saved != nil && saved.Snapshot != nil {
+		id = saved.Snapshot.ID.String()
+	}
+	afterwards := a.runHook(context.WithoutCancel(ctx), job, job.after, id)
+	if saved != nil {
+		err = a.concludeBackup(ctx, saved, &job.backupFlags)
+	}
+	if afterwards == nil {
+		return err
+	}
+	afterwards = fmt.Errorf("the command after failed: %w", afterwards)
+	if ctx.Err() != nil {
+		a.warn(afterwards) // An interrupted command says nothing else.
+	}
+	if saved == nil {
+		return errors.Join(err, afterwards)
+	}
+	return withExit(exitFailed, errors.Join(err, fmt.Errorf("snapshot %.8s is saved, but %w", id, afterwards)))
+}
+
+// saveJob expands the paths only now, since the command before may have made them.
+func (a *app) saveJob(ctx context.Context, job *backupJob) (*savedBackup, error) {
+	args := job.args
+	for _, path := range job.paths {
+		if path == "" {
+			return nil, errEmptyPath
+		}
+		found, err := filter.Glob(job.config, path)
+		if err != nil {
+			return nil, fmt.Errorf("%s: path %.300q: %w", job.config, path, err)
+		}
+		args = append(args, found...)
+	}
+	return a.backup(ctx, &job.backupFlags, args)
+}
+
+// runHook runs a command in the config file's folder. What it writes goes to standard error.
+func (a *app) runHook(ctx context.Context, job *backupJob, command hook, snapshot string) error {
+	if len(command) == 0 {
+		return nil
+	}
+	cmd := exec.CommandContext(ctx, command[0], command[1:]...)
+	cmd.Dir, _ = filepath.Split(job.config)
+	cmd.Env = append(os.Environ(), "MESHVAULT_JOB="+job.name, "MESHVAULT_SNAPSHOT="+snapshot)
+	cmd.Stdout, cmd.Stderr = a.stderr, a.stderr
+	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(syscall.SIGTERM) }, 10*time.Second
+	return cmd.Run()
+}

@@ -1,0 +1,74 @@
+package manifest_test
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"strings"
+	"testing"
+
+	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/manifest"
+	mt "meshvault/internal/format/manifest/manifesttest"
+)
+
+// readers read a whole tree, each in its way, and call visit for each result.
+func readers(src chunk.Source, root chunk.Name, visit func()) map[string]func() error {
+	return map[string]func() error{
+		"Walk": func() error {
+			return manifest.Walk(background, src, "/", manifest.Root(root), manifest.OpenAll, func(manifest.Event) error { visit(); return nil })
+		},
+		"Compare": func() error {
+			top := manifest.Change{Path: manifest.NewPath("/"), New: manifest.Root(root)}
+			return manifest.Compare(background, src, src, top, nil, func(manifest.Change) error { visit(); return nil })
+		},
+		"Diff": func() error {
+			return manifest.Diff(background, src, chunk.Name{}, root, func(manifest.Item) error { visit(); return nil })
+		},
+	}
+}
+
+func TestADeepTreeTakesMemoryByItsNames(t *testing.T) {
+	store := chunk.Map{}
+	root := mt.Tree{strings.Repeat("/"+strings.Repeat("n", 255), 1000): mt.File("x")}.Build(store)
+	for name, read := range readers(store, root, func() {}) {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		err := read()
+		runtime.ReadMemStats(&after)
+		if allocated := after.TotalAlloc - before.TotalAlloc; err != nil || allocated > 16<<20 { // The paths make 128 MB.
+			t.Errorf("%s allocated %d bytes (%v)", name, allocated, err)
+		}
+	}
+}
+
+// largestGet notes the most bytes that one call returned.
+type largestGet struct {
+	chunk.Source
+	size int
+}
+
+func (l *largestGet) Get(ctx context.Context, names []chunk.Name) ([][]byte, error) {
+	nodes, err := l.Source.Get(ctx, names)
+	size := 0
+	for _, node := range nodes {
+		size += len(node)
+	}
+	l.size = max(l.size, size)
+	return nodes, err
+}
+
+func TestLongAttributesMakeRoundsShorter(t *testing.T) {
+	tree, store := mt.Tree{}, chunk.Map{}
+	attrs := []manifest.Xattr{{Name: "user.long", Value: strings.Repeat("x", 64<<10)}}
+	for i := range 1000 {
+		tree[fmt.Sprint("/", i)] = mt.File().With(func(e *manifest.Entry) { e.Xattrs = attrs })
+	}
+	src, results := &largestGet{Source: store}, 0
+	for name, read := range readers(src, tree.Build(store), func() { results++ }) {
+		src.size, results = 0, 0
+		if err := read(); err != nil || results < 1000 || src.size > 16<<20 {
+			t.Errorf("%s read %d bytes at once, for %d results (%v)", name, src.size, results, err)
+		}
+	}
+}

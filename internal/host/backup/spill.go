@@ -1,0 +1,74 @@
+package backup
+
+import (
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"meshvault/internal/format/manifest"
+)
+
+// maxHeldXattrs is the most bytes of attributes that an entry keeps in memory while it waits for its neighbours.
+const maxHeldXattrs = 1 << 10
+
+// xattrSpill holds long attributes in a temporary file. If it can't, memory does.
+type xattrSpill struct {
+	dir    string
+	create sync.Once
+	file   *os.File
+	size   atomic.Int64
+}
+
+// spilled says where the values of an entry's attributes are, back to back.
+type spilled struct {
+	offset  int64
+	lengths []int
+}
+
+func (s *xattrSpill) store(e *saved) {
+	if e.spilled != nil || e.XattrSize() <= maxHeldXattrs {
+		return
+	}
+	s.create.Do(func() {
+		if file, err := os.CreateTemp(s.dir, "xattrs-*.tmp"); err == nil {
+			s.file = file
+			_ = os.Remove(file.Name()) // where the system allows it, nothing outlives a crash
+		}
+	})
+	if s.file == nil {
+		return
+	}
+	at, names := &spilled{}, make([]manifest.Xattr, len(e.Xattrs))
+	values := make([]byte, 0, e.XattrSize())
+	for i, x := range e.Xattrs {
+		names[i].Name = x.Name
+		values, at.lengths = append(values, x.Value...), append(at.lengths, len(x.Value))
+	}
+	at.offset = s.size.Add(int64(len(values))) - int64(len(values))
+	if _, err := s.file.WriteAt(values, at.offset); err == nil {
+		e.Xattrs, e.spilled = names, at
+	}
+}
+
+func (s *xattrSpill) load(e *saved) error {
+	if e.spilled == nil {
+		return nil
+	}
+	offset := e.spilled.offset
+	for i, length := range e.spilled.lengths {
+		value := make([]byte, length)
+		if _, err := s.file.ReadAt(value, offset); err != nil {
+			return err
+		}
+		e.Xattrs[i].Value = string(value)
+		offset += int64(length)
+	}
+	return nil
+}
+
+func (s *xattrSpill) close() {
+	if s.file != nil {
+		_ = s.file.Close()
+		_ = os.Remove(s.file.Name())
+	}
+}

@@ -1,0 +1,77 @@
+package restore
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"sync"
+
+	"meshvault/internal/format/manifest"
+	"meshvault/internal/host/chattr"
+	"meshvault/internal/host/restore/dirfs"
+)
+
+// setFlags adds chattr's flags to n. It must come last, since a locked file takes no other change.
+func setFlags(n dirfs.Node, flags uint32) error {
+	if flags == 0 {
+		return nil
+	}
+	// One at a time, as a file system refuses all if it lacks one, and the locks last.
+	var failure error
+	missing := flags &^ n.Flags()
+	for _, group := range []uint32{missing &^ chattr.Locks, missing & chattr.AppendOnly, missing & chattr.Immutable} {
+		for ; group != 0; group &= group - 1 {
+			failure = cmp.Or(failure, n.ChangeFlags(group&-group, 0))
+		}
+	}
+	if missing = flags &^ n.Flags(); missing != 0 {
+		return inexactError{fmt.Errorf("chattr +%s: %w", chattr.Letters(missing), cmp.Or(failure, errors.ErrUnsupported))}
+	}
+	return nil
+}
+
+// liftLocks unlocks what the restore will lock again, because its entry e is locked,
+// and returns the locks that it had. Any other lock is respected.
+func (j *job) liftLocks(n dirfs.Node, e *manifest.Entry) (lifted uint32) {
+	if e == nil || e.Flags&chattr.Locks == 0 || j.DryRun {
+		return 0
+	}
+	lifted = n.Flags() & e.Flags & chattr.Locks
+	_ = n.ChangeFlags(0, lifted) // If it stays locked, what has to change it fails.
+	return lifted
+}
+
+// lockQueue holds the files that are locked at the end, because a locked file takes no further name.
+type lockQueue struct {
+	mu    sync.Mutex
+	files []lockedFile
+}
+
+type lockedFile struct {
+	path  *manifest.Path
+	flags uint32
+}
+
+// flagFile sets the flags of a file that has taken its place.
+func (j *job) flagFile(it *item) error {
+	if it.Flags&chattr.Locks == 0 || it.Link == 0 {
+		return setFlags(it.in.dir.Named(it.Name), it.Flags)
+	}
+	j.locks.mu.Lock()
+	defer j.locks.mu.Unlock()
+	j.locks.files = append(j.locks.files, lockedFile{it.path, it.Flags})
+	return nil
+}
+
+func (j *job) lockLinkedFiles() {
+	for _, file := range j.locks.files {
+		dir, err := j.openParent(file.path)
+		if err == nil {
+			err = setFlags(dir.Named(file.path.Name()), file.flags)
+			dir.Close()
+		}
+		if err != nil {
+			j.report(file.path, manifest.File, Inexact, err)
+		}
+	}
+}
