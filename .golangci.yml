@@ -63,7 +63,7 @@ linters:
             - { pkg: meshvault/internal/host, desc: storage does not depend on its clients }
             - { pkg: meshvault/internal/front, desc: storage does not depend on its front }
         wiring:
-          files: ["**/internal/**", "!**/internal/cli/**", "!**/internal/node/**", "!$test"]
+          files: ["**/internal/**", "!**/internal/cli/**", "!**/internal/node/**", "!**/internal/sim/**", "!$test"]
           list-mode: lax
           allow: [meshvault/internal/cli/ui] # the console words things as the command line does
           deny:

@@ -23,6 +23,7 @@ type drillOptions struct {
 	*options
 	drill.Config
 	sites, nodes  int
+	disks, racks  int
 	with, without []string
 	running       drill.Running
 }
@@ -43,6 +44,8 @@ func newDrill(o *options) *cobra.Command {
 	f.DurationVar(&d.Settle, "settle", 2*time.Minute, "how long a site may take to heal, and the sites to agree")
 	f.IntVar(&d.sites, "sites", 4, "number of sites")
 	f.IntVar(&d.nodes, "nodes", 3, "number of nodes at each site")
+	f.IntVar(&d.disks, "disks", 0, "number of --disk folders of each node")
+	f.IntVar(&d.racks, "racks", 0, "number of racks at each site, of at most two nodes each")
 	f.IntVar(&d.Hosts, "hosts", 4, "number of hosts, each with two datasets and an operator")
 	f.StringSliceVar(&d.Operations, "ops", []string{"all"}, "operations besides backing up and listing, or all, or none")
 	f.StringSliceVar(&d.Faults, "faults", []string{"default"}, "kinds of fault, or default, all or none")
@@ -52,7 +55,7 @@ func newDrill(o *options) *cobra.Command {
 	f.StringSliceVar(&d.running.Sites, "site", nil, "with --profile: the sites to use")
 	f.BoolVar(&d.running.Outages, "outages", false, "with --profile: faults from outside may take out more than one node of a site")
 	cmd.MarkFlagsRequiredTogether("profile", "site")
-	for _, own := range []string{"faults", "sites", "nodes"} {
+	for _, own := range []string{"faults", "sites", "nodes", "disks", "racks"} {
 		cmd.MarkFlagsMutuallyExclusive("profile", own)
 	}
 	cmd.AddCommand(&cobra.Command{
@@ -66,7 +69,7 @@ func newDrill(o *options) *cobra.Command {
 
 func faultNames(optIn bool) (names []string) {
 	for _, f := range drill.Faults() {
-		if f.OptIn == optIn {
+		if f.OptIn == optIn && !f.Simulated {
 			names = append(names, f.Name)
 		}
 	}
@@ -78,6 +81,9 @@ func optIn() []string { return append(drill.OptInOperations(), faultNames(true).
 func (d *drillOptions) validate() error {
 	if d.Duration <= 0 || d.Settle <= 0 || d.Hosts < 1 || d.sites < 1 || d.sites > links.MaxSites || d.nodes < 3 {
 		return fmt.Errorf("a drill needs a positive --duration and --settle, a host, 1 to %d sites, and 3 nodes or more at each", links.MaxSites)
+	}
+	if d.disks < 0 || d.racks != 0 && (d.racks < 3 || d.nodes > 2*d.racks) {
+		return errors.New("a drill needs --disks of 0 or more, and with --racks at least three, of at most two nodes each")
 	}
 	if d.running.Profile != "" && slices.ContainsFunc(d.with, func(name string) bool { return name != "churn" }) {
 		return errors.New("a drill of a running mesh changes none of its settings, so --with can only add churn")
@@ -124,7 +130,7 @@ func (d *drillOptions) run(ctx context.Context) (err error) {
 			d.running.Program, d.running.Env, d.running.Dir = d.program, d.env, lab.Dir
 			result, err = drill.RunAgainst(ctx, d.Config, d.running)
 		} else if d.Faults, err = d.chooseFaults(lab); err == nil {
-			lab.Nodes = d.nodes
+			lab.Nodes, lab.Disks, lab.Racks = d.nodes, d.disks, d.racks
 			result, err = drill.Run(ctx, d.Config, lab)
 		}
 		return err
@@ -155,13 +161,17 @@ func (d *drillOptions) chooseFaults(lab mesh.Config) (names []string, err error)
 	for _, f := range drill.Faults() {
 		named := slices.Contains(d.Faults, f.Name) || slices.Contains(d.with, f.Name)
 		implied := slices.Contains(d.Faults, "all") && !f.OptIn || slices.Contains(d.Faults, "default") && !f.Extra && !f.OptIn
-		if !named && !implied || slices.Contains(d.without, f.Name) {
+		if !named && !implied || f.Simulated || slices.Contains(d.without, f.Name) {
 			continue
 		}
 		var lacks string
 		switch {
 		case f.Peers && d.sites < 2:
 			lacks = "a second site"
+		case f.Disks && d.disks < 2:
+			lacks = "--disks 2 or more"
+		case f.Racks && d.racks == 0:
+			lacks = "--racks"
 		case f.Links && lab.Network == nil:
 			lacks = "shaped links, and so root"
 		case f.Mount && !drill.CanMount(lab.Dir):

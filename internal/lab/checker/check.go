@@ -38,6 +38,8 @@ type Violation struct {
 	Seq    int           `json:"seq"`
 	At     time.Duration `json:"at"`
 	Detail string        `json:"detail"`
+	// Rule is the same for all violations of one kind.
+	Rule string `json:"-"`
 }
 
 func (v Violation) String() string {
@@ -61,6 +63,7 @@ func Judge(h History) Verdict {
 	j.checkIdentities()
 	j.checkContents()
 	j.checkListings()
+	j.checkAudits()
 	j.checkLineage()
 	j.checkLatest()
 	j.checkRequests()
@@ -107,6 +110,6 @@ func (j *judge) expect(p Promise, ok bool, e *Event, format string, args ...any)
 	detail := fmt.Sprintf(format, args...)
 	if !j.said[detail] {
 		j.said[detail] = true
-		j.verdict.Violations = append(j.verdict.Violations, Violation{Promise: p, Seq: e.Seq, At: e.Start, Detail: detail})
+		j.verdict.Violations = append(j.verdict.Violations, Violation{Promise: p, Seq: e.Seq, At: e.Start, Detail: detail, Rule: format})
 	}
 }

@@ -16,6 +16,7 @@ type facts struct {
 	backups   map[dataset][]*Event // The same, in order of End.
 	policies  map[string]*Event    // By host, the first to start.
 	wipes     []*Event
+	forgotten map[string]time.Duration // By ID, when the first forget began.
 }
 
 // snapshot is all that is known of one ID.
@@ -46,6 +47,7 @@ func gather(h History) *facts {
 		byDigest:  map[string]*Event{},
 		backups:   map[dataset][]*Event{},
 		policies:  map[string]*Event{},
+		forgotten: map[string]time.Duration{},
 	}
 	events := make([]*Event, len(h.Events))
 	for i := range h.Events {
@@ -59,6 +61,9 @@ func gather(h History) *facts {
 		}
 		if first := f.policies[e.Host]; e.Kind == Policy && (first == nil || e.Start < first.Start) {
 			f.policies[e.Host] = e
+		}
+		if at, ok := f.forgotten[e.ID]; e.Kind == Forget && (!ok || e.Start < at) {
+			f.forgotten[e.ID] = e.Start
 		}
 		f.learn(e)
 	}
@@ -98,6 +103,9 @@ func (f *facts) add(d Snapshot) *snapshot {
 
 // witness notes where an event shows a snapshot to be, and what it asks of one.
 func (f *facts) witness(e *Event) {
+	if e.Effect == SiteWiped && e.Rebuilt {
+		f.rebuilt(e)
+	}
 	if e.Kind == List {
 		for _, id := range e.Listed {
 			f.seen(f.snapshots[id], e.Site, e)
@@ -115,6 +123,21 @@ func (f *facts) witness(e *Event) {
 	for _, site := range f.Sites {
 		if site == cmp.Or(e.Site, s.Origin) || e.WaitAll && e.Exit == 0 && len(f.faults(site, e, Retired)) == 0 {
 			f.seen(s, site, e)
+		}
+	}
+}
+
+// rebuilt notes that a site which started empty has called itself healthy. It then has
+// again all that the other sites held meanwhile, and an operator may rebuild one of those.
+func (f *facts) rebuilt(wipe *Event) {
+	if wipe.Error != "" || wipe.End == Forever || len(f.faults(anywhere, wipe, Retired)) > 0 {
+		return
+	}
+	end := &Event{Start: wipe.End + 1, End: wipe.End + 1}
+	for _, s := range f.byHost[""] {
+		held := slices.ContainsFunc(f.Sites, func(site string) bool { return s.heldAt(site, wipe.Start, wipe.End) })
+		if at, ok := f.forgotten[s.ID]; held && (!ok || at > wipe.End) {
+			f.seen(s, wipe.Site, end)
 		}
 	}
 }

@@ -21,6 +21,7 @@ type Recorder struct {
 	mu      sync.Mutex
 	out     *json.Encoder
 	history History // Events[i].Seq == i+1
+	last    time.Duration
 	err     error
 }
 
@@ -33,13 +34,23 @@ func NewRecorder(w io.Writer, h Header) *Recorder {
 }
 
 // Now reads the history's clock.
-func (r *Recorder) Now() time.Duration { return time.Since(r.began) }
+// No two readings are the same, even on virtual time, so they keep the order of events.
+func (r *Recorder) Now() time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.now()
+}
+
+func (r *Recorder) now() time.Duration {
+	r.last = max(r.last+1, time.Since(r.began))
+	return r.last
+}
 
 // Begin records that e starts now, and sets its Seq and Start.
 func (r *Recorder) Begin(e *Event) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	e.Seq, e.Start = len(r.history.Events)+1, r.Now()
+	e.Seq, e.Start = len(r.history.Events)+1, r.now()
 	r.history.Events = append(r.history.Events, unfinished(*e))
 	r.err = errors.Join(r.err, r.write(e))
 }
@@ -48,7 +59,7 @@ func (r *Recorder) Begin(e *Event) {
 func (r *Recorder) End(e *Event) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	e.End = r.Now()
+	e.End = r.now()
 	r.history.Events[e.Seq-1] = *e
 	r.err = errors.Join(r.err, r.write(e))
 }

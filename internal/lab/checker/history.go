@@ -62,6 +62,11 @@ const (
 	Quiet Kind = "quiet"
 	// Crash is a node's exit that nobody asked for.
 	Crash Kind = "crash"
+	// Audit starts a copy of a site's disks, as a power cut at its Start would leave them and
+	// without those of Target. Listed is what the copy lists once it has read all its data.
+	Audit Kind = "audit"
+	// Advice is a command that status told the operator to run. Target holds its arguments.
+	Advice Kind = "advice"
 	// Usage is the size of a site's shards after every snapshot was expired and collected.
 	Usage Kind = "usage"
 )
@@ -137,6 +142,8 @@ type Event struct {
 	// Since is the age of the disks that a wiped site comes back on: they hold
 	// all that ended before it.
 	Since time.Duration `json:"since,omitempty"`
+	// Rebuilt marks a wiped site that came back with nothing, so that it must know what it lacks.
+	Rebuilt bool `json:"rebuilt,omitempty"`
 }
 
 // Snapshot is what a listing says of a snapshot, less what may change.

@@ -21,6 +21,23 @@ func (j *judge) checkListings() {
 	}
 }
 
+// checkAudits demands that a site's disks hold all that it owes, whole, after a power cut and the loss of one node.
+func (j *judge) checkAudits() {
+	for _, e := range j.byKind[Audit] {
+		// A site that has lost its disks may refuse to answer without the others.
+		if e.End == Forever || e.Abandoned || !e.OK() && len(j.faults(e.Site, upTo(e), SiteWiped)) > 0 {
+			continue
+		}
+		j.expect(Saved, e.OK(), e, "the disks of %s, without those of %q, don't serve after a power cut: %q", e.Site, e.Target, e.Error)
+		listed := set(e.Listed)
+		for _, s := range j.byHost[""] {
+			if promise, owed := j.owes(e.Site, s, e); owed && e.OK() {
+				j.expect(promise, listed[s.ID], e, "the disks of %s, without those of %q, lack %s after a power cut", e.Site, e.Target, s.ID)
+			}
+		}
+	}
+}
+
 // checkAgreement demands that the sites' last listings in a quiet time are the
 // same, with every snapshot that must have survived and none that was forgotten.
 func (j *judge) checkAgreement(quiet *Event) {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -97,6 +98,9 @@ func (c *client) full(short string) string {
 // backup completes a request with a host's data, and runs it.
 func (c *client) backup(ctx context.Context, t *tree, r request) checker.Event {
 	r.Kind, r.Host, r.Dataset = checker.Backup, t.host, t.dataset
+	if err := backdate(t.dir); err != nil {
+		c.abort(err)
+	}
 	r.Digest, _ = c.digest(t.dir)
 	r.args = []string{"backup", t.dir, "--host", t.host, "--dataset", t.dataset}
 	if r.WaitAll {
@@ -222,13 +226,40 @@ func decode(out proc.Result, reply any) error {
 	return json.Unmarshal(out.LastLine(), reply)
 }
 
+// adviceAfter is how long an operator lets a site try to heal by itself.
+const adviceAfter = 15 * time.Second
+
+// advice finds a command in a problem that status reports.
+var advice = regexp.MustCompile("run:? `?meshvault ([a-z][^`;,\"]*)")
+
+// advised returns the arguments of the commands that the problems in a status ask for.
+func advised(reply string) (commands [][]string) {
+	var status struct{ Problems []string }
+	_ = json.Unmarshal([]byte(reply), &status) // A failure gives no advice.
+	for _, problem := range status.Problems {
+		for _, match := range advice.FindAllStringSubmatch(problem, -1) {
+			commands = append(commands, strings.Fields(match[1]))
+		}
+	}
+	return commands
+}
+
+// heed does what a status says. It never gives a node up, since all of a drill's come back.
+func (c *client) heed(ctx context.Context, site, reply string) {
+	for _, args := range advised(reply) {
+		if args[0] != "node" && args[0] != "site" {
+			c.do(ctx, request{Event: checker.Event{Kind: checker.Advice, Site: site, Target: strings.Join(args, " ")}, args: args})
+		}
+	}
+}
+
 // endFault ends a fault's event once the sites have healed from it. If they
 // don't, that is a violation, and the drill is over.
 func (c *client) endFault(ctx context.Context, fault *checker.Event, within time.Duration, sites ...string) error {
 	limited, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
 	for _, site := range sites {
-		last := "no reply"
+		last, heeded := "no reply", time.Now()
 		// Twice, since the first reply may come from before the site noticed the fault.
 		for healthy := 0; healthy < 2; {
 			if !sleep(limited, 400*time.Millisecond) {
@@ -246,6 +277,10 @@ func (c *client) endFault(ctx context.Context, fault *checker.Event, within time
 			}
 			if !e.Abandoned {
 				last = reply
+			}
+			if time.Since(heeded) > adviceAfter {
+				c.heed(limited, site, reply)
+				heeded = time.Now()
 			}
 		}
 	}

@@ -1,31 +1,38 @@
 package drill
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
-	"os"
-	"os/exec"
+	"math/rand/v2"
 	"slices"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"meshvault/internal/lab/checker"
 	"meshvault/internal/lab/mesh"
-	"meshvault/internal/lab/proc"
 )
 
-func erase(node *mesh.Node) error { return os.RemoveAll(node.DataDir) }
+// eachFolder returns a function that applies f to every folder of some nodes.
+func eachFolder(f func(dir string) error) func(...*mesh.Node) error {
+	return func(nodes ...*mesh.Node) (err error) {
+		for _, node := range nodes {
+			for _, dir := range node.Folders() {
+				err = errors.Join(err, f(dir))
+			}
+		}
+		return err
+	}
+}
 
 func (l *lane) emptyDisk(ctx context.Context) error {
 	node := l.victim(ctx)
-	return l.take(ctx, l.restart(on(node, checker.NodeDown), l.outage(), erase, node))
+	return l.take(ctx, l.restart(on(node, checker.NodeDown), l.outage(), eachFolder(l.disks.RemoveAll), node))
 }
 
 func (l *lane) destroySite(ctx context.Context) error {
-	s := l.restart(wholeSite(checker.SiteWiped), l.outage(), erase, l.site.Nodes...)
+	s := l.restart(wholeSite(checker.SiteWiped), l.outage(), eachFolder(l.disks.RemoveAll), l.site.Nodes...)
+	s.Rebuilt = true
 	if start := s.undo; !slices.Contains(l.site.Nodes, l.founders[0]) {
 		s.undo = func() error { return errors.Join(l.refound(ctx), start()) }
 	}
@@ -62,44 +69,108 @@ func (l *lane) revert(ctx context.Context, copying, reverting checker.Event, nod
 	reverting.Since = l.history.Now()
 	s := freeze(copying, 500*time.Millisecond, nodes...) // Writes under way end in that time.
 	resume := s.undo
-	s.prepares, s.undo = true, func() (err error) {
-		for _, node := range nodes {
-			err = errors.Join(err, copyDir(ctx, node.DataDir, aside(node)))
-		}
+	s.prepares, s.undo = true, func() error {
+		err := eachFolder(func(dir string) error { return l.disks.Copy(dir, aside(dir)) })(nodes...)
 		return errors.Join(err, resume())
 	}
 	if err := l.take(ctx, s); err != nil {
 		return err
 	}
 	sleep(ctx, between(l.rng, time.Second, 5*time.Second))
-	return l.take(ctx, l.restart(reverting, l.outage(), putBack, nodes...))
+	return l.take(ctx, l.restart(reverting, l.outage(), eachFolder(l.putBack), nodes...))
 }
 
-// aside is where a copy of a node's disk is kept.
-func aside(node *mesh.Node) string { return node.DataDir + ".aside" }
+// aside is where a copy of a folder is kept.
+func aside(dir string) string { return dir + ".aside" }
 
-func putBack(node *mesh.Node) error {
-	return errors.Join(erase(node), os.Rename(aside(node), node.DataDir))
+func (l *lane) putBack(dir string) error {
+	return errors.Join(l.disks.RemoveAll(dir), l.disks.Rename(aside(dir), dir))
 }
 
-func copyDir(ctx context.Context, from, to string) error {
-	_, err := proc.Here().Succeed(ctx, exec.Command("cp", "-a", "--", from+"/.", to))
+// loseDisk has a node come back with one of its disks empty.
+func (l *lane) loseDisk(ctx context.Context) error {
+	node := l.victim(ctx)
+	erase := func(...*mesh.Node) error { return l.disks.RemoveAll(pick(l.rng, node.Disks)) }
+	return l.take(ctx, l.restart(on(node, checker.NodeDown), l.outage(), erase, node))
+}
+
+// loseRack empties every disk of one rack, which has at most two nodes. A healthy site survives that.
+func (l *lane) loseRack(ctx context.Context) error {
+	l.writing.Lock() // What is written while a node is slow has only one spare at first.
+	defer l.writing.Unlock()
+	if err := l.take(ctx, step{prepares: true, strike: func() error { return nil }}); err != nil {
+		return err
+	}
+	return l.take(ctx, l.restart(wholeSite(checker.SiteDown), l.outage(), eachFolder(l.disks.RemoveAll), l.rack()...))
+}
+
+// absentDisks starts a site with the shards of most nodes out of sight, as when volumes
+// are not mounted. Nodes may refuse to start. Once the folders are back, nothing may be lost.
+func (l *lane) absentDisks(ctx context.Context) error {
+	var folders []string
+	for _, i := range l.rng.Perm(len(l.site.Nodes))[l.rng.IntN(len(l.site.Nodes)/2+1):] {
+		folders = append(folders, l.site.Nodes[i].ShardFolders()...)
+	}
+	s := l.restart(wholeSite(checker.SiteDown), l.outage()+3*time.Second, nil, l.site.Nodes...)
+	stop := s.strike
+	s.strike = func() error {
+		err := stop()
+		for _, dir := range folders {
+			err = errors.Join(err, l.disks.Rename(dir, aside(dir)))
+		}
+		return errors.Join(err, l.start(l.site.Nodes...))
+	}
+	s.undo = func() (err error) {
+		each(l.site.Nodes, (*mesh.Node).Kill)
+		for _, dir := range folders {
+			err = errors.Join(err, l.putBack(dir))
+		}
+		return errors.Join(err, l.start(l.site.Nodes...))
+	}
+	return l.take(ctx, s)
+}
+
+func (l *lane) rot(ctx context.Context) error { return l.spoilNode(ctx, l.decay) }
+
+func (l *lane) rotSite(ctx context.Context) error { return l.spoilSite(ctx, l.decay) }
+
+// harm damages a file, or spares it.
+type harm func(rng *rand.Rand, f File) error
+
+// decay removes the file, cuts it short, spares it or flips bits.
+func (l *lane) decay(rng *rand.Rand, f File) error {
+	switch throw, at := rng.IntN(10), rng.Int64N(f.Size); throw {
+	case 0:
+		return l.disks.RemoveAll(f.Path)
+	case 1:
+		return l.disks.Truncate(f.Path, at)
+	case 2, 3, 4:
+		return nil
+	}
+	return scatter(rng, f, l.disks.Flip)
+}
+
+// scatter damages a file in one place, and in one more for each 256 KiB.
+func scatter(rng *rand.Rand, f File, damage func(path string, at int64) error) (err error) {
+	for range 1 + f.Size>>18 {
+		err = cmp.Or(err, damage(f.Path, rng.Int64N(f.Size)))
+	}
 	return err
 }
 
-func (l *lane) rot(ctx context.Context) error {
+func (l *lane) spoilNode(ctx context.Context, damage harm) error {
 	node := pick(l.rng, l.site.Nodes)
-	return l.take(ctx, l.spoil(ctx, on(node, checker.NodeHurt), node))
+	return l.take(ctx, l.spoil(ctx, on(node, checker.NodeHurt), damage, node))
 }
 
-// rotSite spoils more than parity can mend, once other sites have everything.
-func (l *lane) rotSite(ctx context.Context) error {
+// spoilSite spoils more than parity can mend, once other sites have everything.
+func (l *lane) spoilSite(ctx context.Context, damage harm) error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
 	if err := l.quietly(ctx, func() {}); err != nil {
 		return err
 	}
-	if err := l.take(ctx, l.spoil(ctx, wholeSite(checker.SiteWiped), l.site.Nodes...)); err != nil {
+	if err := l.take(ctx, l.spoil(ctx, wholeSite(checker.SiteWiped), damage, l.site.Nodes...)); err != nil {
 		return err
 	}
 	return l.quietly(ctx, func() {})
@@ -107,130 +178,29 @@ func (l *lane) rotSite(ctx context.Context) error {
 
 // spoil returns the step that damages most shard files of running nodes. It
 // ends with a check, since no site can be asked to heal what it hasn't read.
-func (l *lane) spoil(ctx context.Context, e checker.Event, nodes ...*mesh.Node) step {
+func (l *lane) spoil(ctx context.Context, e checker.Event, damage harm, nodes ...*mesh.Node) step {
 	rng := l.stream(int(l.rng.Uint32())) // The number of files is not the seed's to decide.
 	return step{
 		Event: e,
 		hold:  l.outage(),
-		strike: func() (err error) {
-			for _, node := range nodes {
-				for _, f := range shardFiles(node) {
-					if harm := f.damage(rng.IntN(10), rng.Int64N(f.size)); !errors.Is(harm, fs.ErrNotExist) {
-						err = errors.Join(err, harm)
-					}
+		strike: func() error {
+			for _, f := range l.shardFiles(nodes...) {
+				if err := damage(rng, f); err != nil && !errors.Is(err, fs.ErrNotExist) {
+					return err
 				}
 			}
-			return err
+			return nil
 		},
 		undo: func() error { l.check(ctx, l.site.Name, true); return nil },
 	}
 }
 
-// damage removes the file, cuts it short, spares it or flips a bit, by a throw of 0 to 9.
-func (f shardFile) damage(throw int, at int64) error {
-	switch throw {
-	case 0:
-		return os.Remove(f.path)
-	case 1:
-		return os.Truncate(f.path, at)
-	case 2, 3, 4:
-		return nil
-	}
-	if err := os.Chmod(f.path, 0o600); err != nil {
-		return err
-	}
-	file, err := os.OpenFile(f.path, os.O_RDWR, 0)
-	if err != nil {
-		return err
-	}
-	var b [1]byte
-	if _, err = file.ReadAt(b[:], at); err == nil {
-		_, err = file.WriteAt([]byte{b[0] ^ 0x10}, at)
-	}
-	return errors.Join(err, file.Close())
-}
-
-// roomy is the size of a small disk before it fills. Only what is used takes memory.
-const roomy = 64 << 30
-
-func mountDisk(dir string, size uint64, flags uintptr) error {
-	if err := unix.Mount("meshvault-drill", dir, "tmpfs", flags, fmt.Sprintf("size=%d,mode=0700", size)); err != nil {
-		return fmt.Errorf("mount a tmpfs at %s: %w", dir, err)
-	}
-	return nil
-}
-
-// CanMount reports whether this process may mount the small disks that it fills, trying it inside dir.
-func CanMount(dir string) bool {
-	probe, err := os.MkdirTemp(dir, "mount")
-	if err != nil {
-		return false
-	}
-	defer os.Remove(probe)
-	return mountDisk(probe, roomy, 0) == nil && unix.Unmount(probe, 0) == nil
-}
-
-// fill leaves one node next to no space.
-func (l *lane) fill(ctx context.Context) error {
-	node := l.victim(ctx)
-	return l.squeeze(ctx, on(node, checker.NodeDown), on(node, checker.NodeHurt), 64<<10, node)
-}
-
-// fillSite leaves every node little or nothing. The site should refuse backups and go on serving.
-func (l *lane) fillSite(ctx context.Context) error {
-	return l.squeeze(ctx, wholeSite(checker.SiteDown), wholeSite(checker.SiteFull), pick(l.rng, []uint64{0, 24 << 20}), l.site.Nodes...)
-}
-
-// squeeze moves nodes to file systems of their own, shrinks those for a while
-// until only free bytes are left, and moves the nodes back.
-func (l *lane) squeeze(ctx context.Context, moving, full checker.Event, free uint64, nodes ...*mesh.Node) error {
-	forAll := func(f func(*mesh.Node) error) (err error) {
-		for _, node := range nodes {
-			err = errors.Join(err, f(node))
-		}
-		return err
-	}
-	unmount := func(node *mesh.Node) error { return unix.Unmount(node.DataDir, unix.MNT_DETACH) }
-	defer func() { _ = forAll(unmount) }() // for an early end; otherwise there is nothing to unmount
-
-	in := l.restart(moving, 0, func(node *mesh.Node) error {
-		if err := errors.Join(os.Rename(node.DataDir, aside(node)), os.Mkdir(node.DataDir, 0o700), mountDisk(node.DataDir, roomy, 0)); err != nil {
-			return err
-		}
-		return errors.Join(copyDir(ctx, aside(node), node.DataDir), os.RemoveAll(aside(node)))
-	}, nodes...)
-	out := l.restart(moving, 0, func(node *mesh.Node) error {
-		return errors.Join(copyDir(ctx, node.DataDir, aside(node)), unmount(node), putBack(node))
-	}, nodes...)
-	in.prepares, out.prepares = true, true
-
-	filling := step{
-		Event:  full,
-		hold:   l.outage() + 3*time.Second,
-		strike: func() error { return forAll(func(node *mesh.Node) error { return shrink(node.DataDir, free) }) },
-		undo: func() error {
-			return forAll(func(node *mesh.Node) error { return mountDisk(node.DataDir, roomy, unix.MS_REMOUNT) })
-		},
-	}
-	for _, s := range []step{in, filling, out} {
-		if err := l.take(ctx, s); err != nil {
-			return err
+// shardFiles lists the files in which nodes keep their shares of the data. A running node may remove any meanwhile.
+func (s *saboteur) shardFiles(nodes ...*mesh.Node) (files []File) {
+	for _, node := range nodes {
+		for _, dir := range node.ShardFolders() {
+			files = append(files, slices.DeleteFunc(s.disks.Files(dir), func(f File) bool { return f.Size == 0 })...)
 		}
 	}
-	return nil
-}
-
-// shrink leaves a tmpfs with so many free bytes. The kernel refuses a size
-// below what is in use, which a node may have just outgrown.
-func shrink(dir string, free uint64) (err error) {
-	for range 10 {
-		var disk unix.Statfs_t
-		if err = unix.Statfs(dir, &disk); err != nil {
-			return err
-		}
-		if err = mountDisk(dir, (disk.Blocks-disk.Bfree)*uint64(disk.Bsize)+free, unix.MS_REMOUNT); err == nil {
-			break
-		}
-	}
-	return err
+	return files
 }

@@ -35,6 +35,10 @@ type Config struct {
 	// Evidence is the folder for the history and the listings of trees.
 	Evidence string
 	Progress io.Writer
+	// Simulator is nil for a drill of real processes.
+	Simulator Simulator
+	// Slowness stretches the pauses between the moves of hosts and operators. Zero is as 1.
+	Slowness int
 }
 
 // trash is the trash period of a drill's own mesh: long enough to undelete in,
@@ -144,6 +148,9 @@ func record(ctx context.Context, cfg Config, c *client, dir string, trash *time.
 		err = context.Cause(ctx)
 	}
 	result := Judge(c.history.History())
+	if result.Violations > 0 {
+		defer os.WriteFile(filepath.Join(cfg.Evidence, "violations.txt"), result.all, 0o600) //nolint:errcheck // The history has them too.
+	}
 	if errors.Is(err, errBroken) && result.Violations > 0 {
 		err = nil
 	}
@@ -162,6 +169,7 @@ const (
 	collectorStreams
 	churnStreams
 	newcomerStream
+	disturbanceStreams
 )
 
 func (c Config) stream(n int) *rand.Rand { return rand.New(rand.NewPCG(c.Seed, uint64(n))) }

@@ -84,7 +84,7 @@ func TestTheDigestMissesNoWrongRestore(t *testing.T) {
 	for name, spoil := range map[string]func(database string, was fs.FileInfo) error{
 		"nothing": func(string, fs.FileInfo) error { return nil },
 		"one bit": func(path string, was fs.FileInfo) error {
-			return errors.Join(shardFile{path: path}.damage(9, 1000), os.Chtimes(path, time.Time{}, was.ModTime()))
+			return errors.Join(realDisks{}.Flip(path, 1000), os.Chtimes(path, time.Time{}, was.ModTime()))
 		},
 		"the mode": func(path string, _ fs.FileInfo) error { return os.Chmod(path, 0o644) },
 		"the mtime": func(path string, was fs.FileInfo) error {
@@ -95,7 +95,7 @@ func TestTheDigestMissesNoWrongRestore(t *testing.T) {
 	} {
 		dir := t.TempDir()
 		database := filepath.Join(dir, "database")
-		if err := copyDir(t.Context(), tr.dir, dir); err != nil {
+		if err := (realDisks{}).Copy(tr.dir, dir); err != nil {
 			t.Fatal(err)
 		}
 		was, err := os.Stat(database)

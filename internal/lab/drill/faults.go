@@ -22,6 +22,10 @@ type Fault struct {
 	Links bool // It strikes the links, which must be shaped ones.
 	Peers bool // It makes sense only with a second site.
 	Mount bool // It mounts a file system: see CanMount.
+	Disks bool // It needs nodes with several disks.
+	Racks bool // It needs a site whose nodes are in racks.
+	// Simulated means that only a Simulator can cause it.
+	Simulated bool
 	// Extra keeps it out of a drill that doesn't ask for it.
 	Extra bool
 	// OptIn keeps it out of "all" too, so that a seed still means the drill that it always has.
@@ -56,6 +60,15 @@ func Faults() []Fault {
 		{Name: "split", run: (*lane).split, Links: true, Peers: true},
 		{Name: "throttle", run: (*lane).throttle, Peers: true, OptIn: true, alone: true},
 		{Name: "retire", run: (*lane).retire, Peers: true, OptIn: true, alone: true},
+		{Name: "absent-disks", run: (*lane).absentDisks, OptIn: true},
+		{Name: "lose-disk", run: (*lane).loseDisk, Disks: true},
+		{Name: "kill-rack", run: (*lane).killRack, Racks: true},
+		{Name: "lose-rack", run: (*lane).loseRack, Racks: true},
+		{Name: "power-cut", run: (*lane).powerCut, Simulated: true},
+		{Name: "power-cut-site", run: (*lane).powerCutSite, Simulated: true},
+		{Name: "bad-sectors", run: (*lane).badSectors, Simulated: true},
+		{Name: "bad-sectors-site", run: (*lane).badSectorsSite, Simulated: true, Peers: true, alone: true},
+		{Name: "broken-disk", run: (*lane).brokenDisk, Simulated: true},
 		{Name: addSite, Peers: true, OptIn: true},
 	}
 }
@@ -66,7 +79,8 @@ func Faults() []Fault {
 type saboteur struct {
 	*workload
 	mesh    *mesh.Mesh
-	network *links.Network
+	network Links // nil on loopback
+	disks   Disks
 	all     []*lane
 
 	// striking is shared by faults under way, and locked by one that must be alone.
@@ -75,6 +89,8 @@ type saboteur struct {
 	kit sync.Mutex
 	// unborn is open until the last site has been added, and otherwise nil.
 	unborn atomic.Pointer[checker.Event]
+	// background holds the audits under way, and the disturbances that have yet to heal.
+	background sync.WaitGroup
 	// skewed is open from the first wrong clock until finish.
 	skewed    *checker.Event
 	firstSkew sync.Once
@@ -94,7 +110,13 @@ type lane struct {
 }
 
 func newSaboteur(w *workload, m *mesh.Mesh, network *links.Network) *saboteur {
-	return &saboteur{workload: w, mesh: m, network: network}
+	s := &saboteur{workload: w, mesh: m, disks: realDisks{}}
+	if w.Simulator != nil {
+		s.network, s.disks = w.Simulator, w.Simulator
+	} else if network != nil {
+		s.network = network
+	}
+	return s
 }
 
 // lanes returns the actors. Sites go through one shuffled deck of faults from
@@ -107,6 +129,7 @@ func (s *saboteur) lanes() (actors []actor) {
 		if site != nil {
 			l.founders, l.named = slices.Clone(site.Nodes), len(site.Nodes)
 			s.all = append(s.all, l)
+			actors = append(actors, l.disturber()...)
 			if i == len(s.mesh.Sites)-1 && slices.Contains(s.Faults, addSite) {
 				actors = append(actors, l.newcomer())
 			}
@@ -143,6 +166,7 @@ func (l *lane) cause(ctx context.Context, f Fault) error {
 		}
 	}
 	l.current = f.Name
+	l.audit(ctx)
 	return f.run(l, ctx)
 }
 
@@ -150,7 +174,9 @@ func (l *lane) cause(ctx context.Context, f Fault) error {
 type step struct {
 	checker.Event
 	// prepares marks a part that only sets up or clears away, and isn't counted.
-	prepares     bool
+	prepares bool
+	// audited marks one during which the site must be able to lose a node's disks as well.
+	audited      bool
 	strike, undo func() error  // undo may be nil
 	hold         time.Duration // between the two
 }
@@ -174,6 +200,9 @@ func (l *lane) take(ctx context.Context, s step) error {
 	e.Struck = l.history.Now()
 	if !sleep(ctx, s.hold) {
 		return context.Cause(ctx)
+	}
+	if s.audited {
+		l.audit(ctx)
 	}
 	e.Undone = l.history.Now()
 	if s.undo != nil {
@@ -217,6 +246,7 @@ func (s *saboteur) checkAlive(nodes ...*mesh.Node) (err error) {
 // finish ends the one fault that outlasts its step. It sets all clocks to the
 // same time, later than any that they have shown, so that every trash period ends.
 func (s *saboteur) finish(ctx context.Context) error {
+	s.background.Wait()
 	if err := s.checkAlive(s.mesh.Nodes()...); err != nil || s.skewed == nil {
 		return err
 	}

@@ -1,11 +1,10 @@
 package drill
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -14,8 +13,12 @@ import (
 )
 
 // victim chooses a node: the leader half of the time, if the site names one.
+// A simulation mostly waits for one that is about to act.
 func (l *lane) victim(ctx context.Context) *mesh.Node {
 	node := pick(l.rng, l.site.Nodes)
+	if l.Simulator != nil && !oneIn(l.rng, 4) {
+		return cmp.Or(l.aim(ctx), node)
+	}
 	if oneIn(l.rng, 2) {
 		ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 		defer cancel()
@@ -39,19 +42,17 @@ func (l *lane) start(nodes ...*mesh.Node) (err error) {
 	return err
 }
 
-// restart returns the step that kills nodes, does something to the disk of
-// each unless meanwhile is nil, and starts them again.
-func (l *lane) restart(e checker.Event, hold time.Duration, meanwhile func(*mesh.Node) error, nodes ...*mesh.Node) step {
+// restart returns the step that kills nodes, does something to their
+// disks unless meanwhile is nil, and starts them again.
+func (l *lane) restart(e checker.Event, hold time.Duration, meanwhile func(...*mesh.Node) error, nodes ...*mesh.Node) step {
 	return step{
 		Event: e,
 		hold:  hold,
 		strike: func() error {
 			err := l.checkAlive(nodes...)
 			each(nodes, (*mesh.Node).Kill)
-			for _, node := range nodes {
-				if err == nil && meanwhile != nil {
-					err = meanwhile(node)
-				}
+			if err == nil && meanwhile != nil {
+				err = meanwhile(nodes...)
 			}
 			return err
 		},
@@ -71,7 +72,9 @@ func freeze(e checker.Event, hold time.Duration, nodes ...*mesh.Node) step {
 
 func (l *lane) kill(ctx context.Context) error {
 	node := l.victim(ctx)
-	return l.take(ctx, l.restart(on(node, checker.NodeDown), l.outage(), nil, node))
+	s := l.restart(on(node, checker.NodeDown), l.outage(), nil, node)
+	s.audited = true
+	return l.take(ctx, s)
 }
 
 func (l *lane) pause(ctx context.Context) error {
@@ -80,7 +83,19 @@ func (l *lane) pause(ctx context.Context) error {
 }
 
 func (l *lane) killSite(ctx context.Context) error {
+	l.aim(ctx)
 	return l.take(ctx, l.restart(wholeSite(checker.SiteDown), l.outage(), nil, l.site.Nodes...))
+}
+
+// rack returns the nodes of one rack.
+func (l *lane) rack() []*mesh.Node {
+	rack := pick(l.rng, l.founders).Rack
+	return slices.DeleteFunc(slices.Clone(l.site.Nodes), func(n *mesh.Node) bool { return n.Rack != rack })
+}
+
+func (l *lane) killRack(ctx context.Context) error {
+	l.aim(ctx)
+	return l.take(ctx, l.restart(wholeSite(checker.SiteDown), l.outage(), nil, l.rack()...))
 }
 
 const mostSkew = 3 * 365 * 24 * time.Hour
@@ -124,15 +139,10 @@ func (l *lane) add(ctx context.Context) error {
 		return err
 	}
 	l.named++
-	name, like := fmt.Sprintf("%s-%d", l.site.Name, l.named), l.site.Nodes[0]
-	node := &mesh.Node{
-		Site: l.site, Name: name, Address: addresses[0],
-		DataDir: filepath.Join(filepath.Dir(like.DataDir), name),
-		LogFile: filepath.Join(filepath.Dir(like.LogFile), name+".log"),
-	}
+	node := l.site.NewNode(l.named, addresses[0])
 	l.site.Nodes = append(l.site.Nodes, node)
 	return l.take(ctx, step{Event: on(node, checker.NodeHurt), strike: func() error {
-		if err := l.site.Ask(ctx, nil, "node", "add", name, node.Address, "--kit", l.mesh.Kit); err != nil {
+		if err := l.insist(ctx, l.site, "node", "add", node.Name, node.Address, "--kit", l.mesh.Kit); err != nil {
 			return err
 		}
 		return l.start(node)
@@ -151,7 +161,7 @@ func (l *lane) drain(ctx context.Context) error {
 		return slices.Contains(l.founders[1:], n)
 	}))
 	return l.take(ctx, step{Event: on(node, checker.NodeHurt), strike: func() (err error) {
-		if err := l.site.Ask(ctx, nil, "node", "drain", node.Name); err != nil {
+		if err := l.insist(ctx, l.site, "node", "drain", node.Name); err != nil {
 			return err
 		}
 		// A node can be removed only once it is empty.

@@ -19,11 +19,13 @@ type Result struct {
 	Tested     map[checker.Promise]int `json:"tested"`
 	// SlowestDegraded is the longest backup, in seconds, while one node of its site was out.
 	SlowestDegraded float64 `json:"slowest_degraded_backup_s"`
-	// First holds the first few violations of each promise.
+	// First holds the first few violations of each kind.
 	First []checker.Violation `json:"first_violations,omitempty"`
+
+	all []byte // every violation, one a line
 }
 
-const shownPerPromise = 5
+const shownPerKind = 3
 
 // Judge checks a history and sums it up.
 func Judge(h checker.History) Result {
@@ -43,9 +45,11 @@ func Judge(h checker.History) Result {
 			r.Restores++
 		}
 	}
-	shown := map[checker.Promise]int{}
+	shown := map[string]int{}
 	for _, v := range verdict.Violations {
-		if shown[v.Promise]++; shown[v.Promise] <= shownPerPromise {
+		r.all = fmt.Appendln(r.all, v)
+		kind := string(v.Promise) + v.Rule
+		if shown[kind]++; shown[kind] <= shownPerKind {
 			r.First = append(r.First, v)
 		}
 	}

@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // tree is one dataset's folder on a host. Only its own goroutine changes it,
@@ -157,6 +159,25 @@ func (t *tree) chmod() error {
 
 func (t *tree) link() error {
 	return errors.Join(os.RemoveAll(t.path("current")), os.Symlink(pick(t.rng, t.files), t.path("current")))
+}
+
+// backdate gives the present time to whatever in a folder, or above it, is newer.
+// The kernel stamps files by the real clock, which is far ahead of a simulation's.
+func backdate(dir string) error {
+	now := time.Now()
+	stamp := func(path string, _ fs.DirEntry, err error) error {
+		info, statErr := os.Lstat(path)
+		if err = errors.Join(err, statErr); err != nil || info.ModTime().Sub(now) < time.Hour {
+			return err
+		}
+		at := unix.NsecToTimeval(now.UnixNano())
+		return unix.Lutimes(path, []unix.Timeval{at, at})
+	}
+	err := filepath.WalkDir(dir, stamp)
+	for ; dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+		_ = stamp(filepath.Dir(dir), nil, nil) // It may be somebody else's.
+	}
+	return err
 }
 
 // describe lists what a folder holds, a line for each entry with its mode,

@@ -2,8 +2,6 @@ package drill
 
 import (
 	"context"
-	"io/fs"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -13,7 +11,12 @@ import (
 )
 
 // mostRestores bounds the restores at each site at the end. `check` covers the rest.
-const mostRestores = 200
+func (c Config) mostRestores() int {
+	if c.Simulator != nil {
+		return 20 // It has one core, and many seeds.
+	}
+	return 200
+}
 
 // quietly records a time without faults or writes, for which the caller
 // vouches. It waits for the sites to agree before body and after it.
@@ -69,7 +72,7 @@ func (w *workload) verify(ctx context.Context, shortTrash bool) error {
 			}
 			listed := w.list(ctx, site, "")
 			w.stream(sampleStream+slices.Index(w.sites, site)).Shuffle(len(listed), func(i, j int) { listed[i], listed[j] = listed[j], listed[i] })
-			inParallel(listed[:min(len(listed), mostRestores)], func(s checker.Snapshot) { w.restoreSnapshot(ctx, site, s) })
+			inParallel(listed[:min(len(listed), w.mostRestores())], func(s checker.Snapshot) { w.restoreSnapshot(ctx, site, s) })
 		})
 	})
 }
@@ -101,7 +104,7 @@ func (s *saboteur) reclaim(ctx context.Context) error {
 	}
 	limits := map[*mesh.Site]int64{}
 	for _, site := range s.mesh.Sites {
-		limits[site] = shardBytes(site) / 20
+		limits[site] = s.shardBytes(site) / 20
 		if wiped {
 			// Commits whose data was lost with a site can't be listed or
 			// forgotten, and keep the older chunks that they refer to.
@@ -121,7 +124,7 @@ func (s *saboteur) reclaim(ctx context.Context) error {
 			s.history.Begin(&usage)
 			s.eventually(ctx, func() bool {
 				waiting := s.gc(ctx, site.Name).WaitingFor
-				usage.Bytes = shardBytes(site)
+				usage.Bytes = s.shardBytes(site)
 				return len(waiting) == 0 && usage.Bytes <= usage.Limit
 			})
 			if ctx.Err() == nil {
@@ -131,30 +134,9 @@ func (s *saboteur) reclaim(ctx context.Context) error {
 	})
 }
 
-// shardFile is a file in which a node keeps its share of the data.
-type shardFile struct {
-	path string
-	size int64
-}
-
-// shardFiles lists a node's shards. A running node may remove any of them meanwhile.
-func shardFiles(node *mesh.Node) (files []shardFile) {
-	_ = filepath.WalkDir(filepath.Join(node.DataDir, "shards"), func(path string, d fs.DirEntry, err error) error {
-		if err == nil && d.Type().IsRegular() {
-			if info, err := d.Info(); err == nil && info.Size() > 0 {
-				files = append(files, shardFile{path, info.Size()})
-			}
-		}
-		return nil
-	})
-	return files
-}
-
-func shardBytes(site *mesh.Site) (total int64) {
-	for _, node := range site.Nodes {
-		for _, f := range shardFiles(node) {
-			total += f.size
-		}
+func (s *saboteur) shardBytes(site *mesh.Site) (total int64) {
+	for _, f := range s.shardFiles(site.Nodes...) {
+		total += f.Size
 	}
 	return total
 }

@@ -55,9 +55,10 @@ func (w *workload) say(format string, args ...any) {
 	fmt.Fprintf(w.Progress, "%6.1fs %s\n", w.history.Now().Seconds(), fmt.Sprintf(format, args...))
 }
 
-// run runs the hosts, the operators and any other actors until the time is up
+// run runs the hosts, the operators and the actors that cause faults until the time is up
 // and each has finished its move.
-func (w *workload) run(ctx context.Context, actors ...actor) error {
+func (w *workload) run(ctx context.Context, faults ...actor) error {
+	var actors []actor
 	for i := range 2 * w.Hosts {
 		t, err := w.newTree(i, &w.datasets)
 		if err != nil {
@@ -95,9 +96,12 @@ func (w *workload) run(ctx context.Context, actors ...actor) error {
 			actors = append(actors, w.collector(site, w.stream(collectorStreams+i)))
 		}
 	}
+	for i, slowness := 0, time.Duration(max(w.Slowness, 1)); i < len(actors); i++ {
+		actors[i].minGap, actors[i].maxGap = slowness*actors[i].minGap, slowness*actors[i].maxGap
+	}
 	load, cancel := context.WithTimeout(ctx, w.Duration)
 	defer cancel()
-	each(actors, func(a actor) {
+	each(append(actors, faults...), func(a actor) {
 		for sleep(load, between(a.rng, a.minGap, a.maxGap)) {
 			if err := a.move(ctx); err != nil {
 				w.abort(err)

@@ -28,6 +28,9 @@ type Config struct {
 	Unborn  int            // how many of the last sites are only laid out, for `site add`
 	Trash   string         // as in mesh.toml; the program's default if empty
 	Env     []string       // KEY=value for every node and command
+	Places  []proc.Place   // of the sites, in place of Network and Sites
+	Disks   int            // how many folders each node gets with --disk
+	Racks   int            // over how many racks each site's nodes are dealt; none are named if zero
 
 	Spindles    string // what each node keeps on a spindle of its own: "", "shards" or "all"
 	SpindleSize int64
@@ -54,7 +57,7 @@ func Start(ctx context.Context, cfg Config) (*Mesh, error) {
 	if err := os.WriteFile(file, []byte(m.description()), 0o600); err != nil {
 		return nil, err
 	}
-	if _, err := proc.Here().Succeed(ctx, m.command(nil, "init", file, "--out", m.Kit)); err != nil {
+	if _, err := m.Sites[0].Place.Succeed(ctx, m.command(nil, "init", file, "--out", m.Kit)); err != nil {
 		return nil, err
 	}
 	err = m.mountSpindles(ctx)
@@ -90,19 +93,21 @@ func lay(cfg Config) (_ *Mesh, err error) {
 	}
 	kit := filepath.Join(cfg.Dir, "kit")
 	m := &Mesh{Kit: kit, Profile: filepath.Join(kit, "admin.profile"), cfg: cfg}
-	for index, place := range proc.Places(cfg.Network, cfg.Sites) {
+	if cfg.Places == nil {
+		cfg.Places = proc.Places(cfg.Network, cfg.Sites)
+	}
+	for index, place := range cfg.Places {
 		site := &Site{Index: index, Name: SiteName(index), Place: place, mesh: m}
 		addresses, err := place.FreeAddresses(cfg.Nodes)
 		if err != nil {
 			return nil, err
 		}
 		for i, address := range addresses {
-			name := fmt.Sprintf("%s-%d", site.Name, i+1)
-			site.Nodes = append(site.Nodes, &Node{
-				Site: site, Name: name, Address: address,
-				DataDir: filepath.Join(cfg.Dir, "data", name),
-				LogFile: filepath.Join(cfg.LogDir, name+".log"),
-			})
+			node := site.NewNode(i+1, address)
+			if cfg.Racks > 0 {
+				node.Rack = fmt.Sprint("rack-", i%cfg.Racks+1)
+			}
+			site.Nodes = append(site.Nodes, node)
 		}
 		m.Sites = append(m.Sites, site)
 	}
@@ -140,6 +145,13 @@ func (m *Mesh) description() string {
 			fmt.Fprintf(&b, "  %q,\n", node.Address)
 		}
 		b.WriteString("]\n")
+		if m.cfg.Racks > 0 {
+			b.WriteString("racks = [")
+			for _, node := range site.Nodes {
+				fmt.Fprintf(&b, "%q, ", node.Rack)
+			}
+			b.WriteString("]\n")
+		}
 		if m.cfg.Trash != "" {
 			fmt.Fprintf(&b, "trash = %q\n", m.cfg.Trash)
 		}

@@ -16,6 +16,7 @@ type Node struct {
 	Site    *Site
 	Name    string
 	Address string
+	Rack    string // empty unless the configuration asks for racks
 	DataDir string // may be removed, copied or damaged while the node is down
 	LogFile string // both outputs of every run
 
@@ -47,6 +48,17 @@ func (n *Node) Start(env ...string) error {
 	cmd.Stdout, cmd.Stderr = log, log
 	n.process, err = n.Site.Place.Start(cmd)
 	return err
+}
+
+// Folders returns all the folders that the node keeps anything in.
+func (n *Node) Folders() []string { return append([]string{n.DataDir}, n.Disks...) }
+
+// ShardFolders returns the folders that hold the node's shards.
+func (n *Node) ShardFolders() []string {
+	if len(n.Disks) > 0 {
+		return n.Disks
+	}
+	return []string{filepath.Join(n.DataDir, "shards")}
 }
 
 // Kill ends the node with SIGKILL, and waits for it.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
+	"path/filepath"
 	"time"
 
 	"meshvault/internal/lab/proc"
@@ -18,6 +19,33 @@ type Site struct {
 	Nodes []*Node
 	Place proc.Place
 	mesh  *Mesh
+}
+
+// NewNode lays out the site's nth node, counting from 1. It doesn't add it to Nodes.
+func (s *Site) NewNode(n int, address string) *Node {
+	cfg, name := s.mesh.cfg, fmt.Sprintf("%s-%d", s.Name, n)
+	node := &Node{
+		Site: s, Name: name, Address: address,
+		DataDir: filepath.Join(cfg.Dir, "data", name), LogFile: filepath.Join(cfg.LogDir, name+".log"),
+	}
+	for disk := range cfg.Disks {
+		node.Disks = append(node.Disks, fmt.Sprintf("%s.disk%d", node.DataDir, disk+1))
+	}
+	return node
+}
+
+// Twin returns the same site at another place, with its nodes stopped and their folders in dir.
+func (s *Site) Twin(place proc.Place, dir string) *Site {
+	twin := &Site{Index: s.Index, Name: s.Name, Place: place, mesh: s.mesh}
+	moved := func(folder string) string { return filepath.Join(dir, filepath.Base(folder)) }
+	for _, n := range s.Nodes {
+		node := &Node{Site: twin, Name: n.Name, Address: n.Address, Rack: n.Rack, DataDir: moved(n.DataDir), LogFile: n.LogFile + ".twin"}
+		for _, disk := range n.Disks {
+			node.Disks = append(node.Disks, moved(disk))
+		}
+		twin.Nodes = append(twin.Nodes, node)
+	}
+	return twin
 }
 
 // Command returns `meshvault args...` for Place.Run or Place.Start. It adds no

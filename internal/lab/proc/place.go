@@ -13,11 +13,13 @@ import (
 	"meshvault/internal/lab/links"
 )
 
-// Place is where processes run: a site of a shaped network, or this machine's loopback.
+// Place is where processes run: a site of a shaped or simulated network, or this machine's loopback.
 type Place struct {
 	network *links.Network
 	site    int
 	ip      string
+	// simulator is nil for real processes.
+	simulator Simulator
 }
 
 // Here is the place for processes that need no network.
@@ -28,7 +30,7 @@ func Places(network *links.Network, sites int) []Place {
 	places := make([]Place, sites)
 	for site := range places {
 		if network != nil {
-			places[site] = Place{network, site, network.Address(site)}
+			places[site] = Place{network: network, site: site, ip: network.Address(site)}
 			continue
 		}
 		// With an address of its own, nobody takes a node's port while the node is down.
@@ -49,6 +51,12 @@ func (p Place) Do(f func() error) error {
 
 // FreeAddresses returns n distinct addresses to listen on, with ports that the kernel chose.
 func (p Place) FreeAddresses(n int) (addresses []string, err error) {
+	if p.simulator != nil {
+		for range n {
+			addresses = append(addresses, p.simulator.NewAddress())
+		}
+		return addresses, nil
+	}
 	err = p.Do(func() error {
 		for range n {
 			l, err := net.Listen("tcp", net.JoinHostPort(p.ip, "0"))

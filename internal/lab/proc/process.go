@@ -27,13 +27,17 @@ func (u Usage) Add(v Usage) Usage {
 
 // Process is a started child. The kernel kills it if the lab dies.
 type Process struct {
-	cmd  *exec.Cmd
-	done chan struct{}
-	err  error // set before done is closed
+	cmd       *exec.Cmd
+	simulated Simulated // in place of cmd
+	done      chan struct{}
+	err       error // set before done is closed
 }
 
 // Start starts cmd at the place.
 func (p Place) Start(cmd *exec.Cmd) (*Process, error) {
+	if p.simulator != nil {
+		return p.startSimulated(cmd)
+	}
 	if cmd.Err != nil {
 		return nil, notInstalled(cmd.Err)
 	}
@@ -99,11 +103,27 @@ func (p *Process) Wait() error {
 }
 
 // Signal signals the process, unless it has ended.
-func (p *Process) Signal(s syscall.Signal) { _ = p.cmd.Process.Signal(s) }
+func (p *Process) Signal(s syscall.Signal) {
+	if p.simulated != nil {
+		p.simulated.Signal(s)
+		return
+	}
+	_ = p.cmd.Process.Signal(s)
+}
+
+// exit returns the exit code of a process that has ended.
+func (p *Process) exit() int {
+	if p.simulated != nil {
+		return p.simulated.Wait()
+	}
+	return p.cmd.ProcessState.ExitCode()
+}
 
 // Kill kills the process and its children, and waits for it.
 func (p *Process) Kill() {
-	if p.Running() {
+	if p.simulated != nil {
+		p.Signal(syscall.SIGKILL)
+	} else if p.Running() {
 		_ = syscall.Kill(-p.cmd.Process.Pid, syscall.SIGKILL)
 	}
 	<-p.done
@@ -112,6 +132,9 @@ func (p *Process) Kill() {
 // Usage returns what the process has consumed so far. The peak memory is only
 // known while it runs: afterwards the kernel mixes in the parent's.
 func (p *Process) Usage() Usage {
+	if p.simulated != nil {
+		return Usage{}
+	}
 	if !p.Running() {
 		r := p.cmd.ProcessState.SysUsage().(*syscall.Rusage)
 		return Usage{CPU: time.Duration(r.Utime.Nano() + r.Stime.Nano()), Written: r.Oublock * 512}
@@ -197,7 +220,7 @@ func (p Place) Run(ctx context.Context, cmd *exec.Cmd) (Result, error) {
 		process.Kill()
 		err = context.Cause(ctx)
 	}
-	r.End, r.Exit, r.Usage = time.Now(), cmd.ProcessState.ExitCode(), process.Usage()
+	r.End, r.Exit, r.Usage = time.Now(), process.exit(), process.Usage()
 	r.Stdout, r.Stderr = stdout.Bytes(), stderr.Bytes()
 	return r, err
 }

@@ -1,0 +1,67 @@
+// Command meshvault-sim runs whole meshes in a seeded simulation. See docs/simulation.md.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"meshvault/internal/sim/overlay"
+	"meshvault/internal/sim/process"
+)
+
+func main() {
+	root := seedsCommand()
+	root.SilenceErrors, root.SilenceUsage = true, true
+	root.AddCommand(buildCommand(), playCommand())
+	if err := root.Execute(); err != nil {
+		fmt.Fprintln(os.Stderr, "meshvault-sim:", err)
+		os.Exit(1)
+	}
+}
+
+// interruptible runs a command until SIGINT or SIGTERM.
+func interruptible(run func(ctx context.Context, args []string) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM)
+		defer stop()
+		return errors.Join(run(ctx, args), context.Cause(ctx))
+	}
+}
+
+// withProgram calls use with the simulation's build. That is this program if `build`
+// wrote it, and is otherwise made from the source.
+func withProgram(ctx context.Context, edits []overlay.Edit, use func(program string) error) error {
+	if process.Available && edits == nil {
+		self, err := os.Executable()
+		if err != nil {
+			return err
+		}
+		return use(self)
+	}
+	dir, err := os.MkdirTemp("", "meshvault-sim-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	program := filepath.Join(dir, "meshvault-sim")
+	if err := overlay.Build(ctx, program, edits); err != nil {
+		return err
+	}
+	return use(program)
+}
+
+func buildCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "build FILE",
+		Short: "Write a program that runs the simulation without Go or the source",
+		Args:  cobra.ExactArgs(1),
+		RunE:  interruptible(func(ctx context.Context, args []string) error { return overlay.Build(ctx, args[0], nil) }),
+	}
+}

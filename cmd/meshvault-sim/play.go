@@ -1,0 +1,76 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime/pprof"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"meshvault/internal/sim"
+	"meshvault/internal/sim/batch"
+	"meshvault/internal/sim/point"
+	"meshvault/internal/sim/process"
+)
+
+// playCommand is one run, in a process and a folder that batch has made for it.
+func playCommand() *cobra.Command {
+	var seed uint64
+	var drill string
+	var profile bool
+	cmd := &cobra.Command{Use: "play", Hidden: true, Args: cobra.NoArgs}
+	cmd.RunE = func(*cobra.Command, []string) error {
+		var options sim.Options
+		if err := json.Unmarshal([]byte(drill), &options); err != nil || !process.Available {
+			return errors.Join(errors.New("play is for this program's own use"), err)
+		}
+		syscall.Umask(0o022)
+		if err := syscall.Chroot("."); err != nil {
+			return fmt.Errorf("change the root folder: %w", err)
+		}
+		if err := startProfile(profile); err != nil {
+			return err
+		}
+		os.Args = os.Args[:1] // Package testing reads them.
+		process.Simulate(seed, func() {
+			began := time.Now()
+			plan, result, err := sim.Drill(seed, options, os.Stderr)
+			report := batch.Report{Plan: plan, Result: result, Virtual: time.Since(began), Points: point.All()}
+			if err != nil {
+				report.Error = err.Error()
+			}
+			finish(json.NewEncoder(os.Stdout).Encode(report))
+		})
+		return nil
+	}
+	cmd.Flags().Uint64Var(&seed, "seed", 1, "")
+	cmd.Flags().StringVar(&drill, "drill", "{}", "")
+	cmd.Flags().BoolVar(&profile, "profile", false, "")
+	return cmd
+}
+
+func startProfile(wanted bool) error {
+	if !wanted {
+		return nil
+	}
+	file, err := os.Create(filepath.Join(sim.Evidence, "cpu.prof"))
+	if err != nil {
+		return err
+	}
+	return pprof.StartCPUProfile(file)
+}
+
+// finish ends a run, whose killed processes never would.
+func finish(err error) {
+	pprof.StopCPUProfile()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		syscall.Exit(1)
+	}
+	syscall.Exit(0)
+}

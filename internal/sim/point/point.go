@@ -1,0 +1,48 @@
+// Package point counts the places that a simulation's nodes pass, and lets faults
+// strike there. Package overlay puts the calls into the nodes' code at build time.
+// A simulation has its operating system process to itself, so the state is global.
+package point
+
+import "fmt"
+
+// Point is a place in the code.
+type Point struct {
+	File     string // below internal/
+	Line     int
+	Function string
+	// Effect names the call that comes next. It is empty at the start of a branch.
+	Effect string
+	Passes int
+}
+
+var (
+	all []*Point
+	// BeforeEffect is called before every effect, on the goroutine that is about to cause it.
+	BeforeEffect func(*Point)
+)
+
+// Register makes a file's points known, and returns them.
+func Register(points []Point) []Point {
+	for i := range points {
+		all = append(all, &points[i])
+	}
+	return points
+}
+
+// All returns every point of the program.
+func All() []*Point { return all }
+
+// Pass notes that a goroutine is at the point.
+func (p *Point) Pass() {
+	p.Passes++
+	if p.Effect != "" && BeforeEffect != nil {
+		BeforeEffect(p)
+	}
+}
+
+func (p *Point) String() string {
+	if p.Effect == "" {
+		return fmt.Sprintf("%s:%d (%s)", p.File, p.Line, p.Function)
+	}
+	return fmt.Sprintf("%s:%d (%s, before %s)", p.File, p.Line, p.Function, p.Effect)
+}

@@ -1,0 +1,24 @@
+//go:build !simulation
+
+package process
+
+// Available says that this program has the runtime that processes need.
+const Available = false
+
+const unavailable = "simulated processes need the program that package overlay builds"
+
+// group has the shape of the patched runtime's SimProcess, so that ordinary tools can check this package.
+type group struct {
+	Owner  any
+	Getenv func(key string) (string, bool)
+	Exit   func(code int, panicked any)
+}
+
+func (*group) Enter()    { panic(unavailable) }
+func (*group) Stop()     { panic(unavailable) }
+func (*group) Continue() { panic(unavailable) }
+func (*group) Kill()     { panic(unavailable) }
+
+func currentGroup() *group { return nil }
+
+func start(uint64) { panic(unavailable) }
