@@ -14,7 +14,6 @@ import (
 	"meshvault/internal/mesh/meshtest"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/kv"
-	"meshvault/internal/site/store"
 	"meshvault/internal/site/store/storetest"
 	"meshvault/internal/wait"
 )
@@ -63,7 +62,8 @@ func TestAFreshSnapshotOvertakesTheBacklog(t *testing.T) {
 	b.Eventually("the cap", func() bool { r := report(t, b); return len(r.Links) > 0 && r.Links[0].Limit > 0 })
 	m.Cut(a.Site, b.Site)
 	old := a.Save(ofHost("old", noise(1, 768)))
-	fresh, key := a.Upload(ofHost("fresh", noise(2, 32))), record.NewKey()
+	fresh := a.Upload(ofHost("fresh", noise(2, 32)))
+	fresh.Key = record.NewKey()
 	var oldAsked, ahead atomic.Int64
 	missed := storetest.Chunks(1, 768, chunkSize)
 	judged := make(chan struct{})
@@ -84,14 +84,9 @@ func TestAFreshSnapshotOvertakesTheBacklog(t *testing.T) {
 		return handle()
 	})
 	m.Heal()
-	b.Eventually("the backlog to be under way", func() bool { return oldAsked.Load() >= 9 }) // Within one band, all of it would have aged to the front by now.
+	b.Eventually("the backlog to be under way", func() bool { return oldAsked.Load() >= 9 })
 
-	b.Eventually("the backup's offers", func() bool {
-		a.Lead().Replicator.Offer(t.Context(), key, fresh.Blocks(), nil)
-		time.Sleep(100 * time.Millisecond)
-		presence, err := b.Lead().Store.Have(t.Context(), []chunk.Name{fresh.Root}, 0)
-		return err == nil && presence[0].State == store.Durable
-	})
+	a.Lead().Replicator.Offer(t.Context(), fresh.Key, fresh.Blocks(), nil)
 	arrives(b, a.Admit(fresh, record.ID{}))
 	if n := ahead.Load(); n == 0 || n > 20 {
 		t.Errorf("the fresh snapshot was asked for after %d segments of the backlog", n)

@@ -7,196 +7,173 @@ import (
 	"sync"
 	"time"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/record"
 	"meshvault/internal/format/segment"
 	"meshvault/internal/mesh/schedule"
-	"meshvault/internal/rpc"
 	"meshvault/internal/site/consensus"
-	"meshvault/internal/site/recent"
+	"meshvault/internal/site/kv"
 	"meshvault/internal/wait"
 )
 
 const (
-	// queuedNames bounds the names of all waiting segments, and so the leader's
-	// memory. Offers may use half, so that plans always make progress.
-	queuedNames = 4 << 20
-	// rumourCount bounds the segments of which there are rumours.
-	rumourCount = 1 << 17
-	tickEvery   = 20 * time.Millisecond
-	sweepEvery  = time.Second
+	// A paced link can have room without any event, so a director with work looks each busyTick.
+	busyTick, idleTick = 20 * time.Millisecond, time.Second
 	// largeSite is the number of live nodes from which the leader only directs.
 	largeSite = 8
-	// inline is the name of the link by which bodies that came with their offers are queued.
-	inline = ""
 )
 
-// director is the leader's part: it decides what the site fetches, from where,
-// and on which node. It lives for one term and keeps nothing on disk.
+// director is the leader's part. It tells the scheduler what happens, and has the site's
+// nodes do what that decides. It lives for one term and keeps nothing on disk.
 type director struct {
 	*Replicator
-	ctx   context.Context //nolint:containedctx // the term, which bounds work that calls start
-	wg    sync.WaitGroup
-	wake  chan struct{}
-	lanes lanes
+	ctx context.Context //nolint:containedctx // the term, which bounds work that calls start
+	wg  sync.WaitGroup
+	// wake has the scheduler asked for work, and healed has the parked snapshots looked at.
+	// begun has the pin taken.
+	wake, healed, begun chan struct{}
+	checkers            checkers
 	// noting orders the changes to the list of hurried snapshots.
 	noting sync.Mutex
 
 	mu    sync.Mutex
-	queue *schedule.Scheduler[segment.ID]
-	// jobs are the segments that wait or are being fetched or unpacked; names and bytes are their totals.
-	jobs  map[segment.ID]*job
-	names int
-	bytes int64
-	// claims has each name that is being fetched or unpacked, with the channel that is closed when that attempt ends.
-	claims map[chunk.Name]chan struct{}
-	// attempts counts those attempts.
-	attempts int
+	queue *schedule.Scheduler
+	// checks has what interrupts each check that is under way.
+	checks map[*schedule.Transfer]context.CancelFunc
+	// fetches has what ends each fetch that is under way.
+	fetches map[*schedule.Segment]context.CancelFunc
+	// unpacking counts the segments between a link and an open pack.
+	unpacking int
+	claims    claims
 	// full says that the last segment found no room. Until one does, they are fetched one at a time.
-	full    bool
-	backups map[record.Key]*backup
-	// rumours are the holders of segments that this site has not asked for yet.
-	rumours recent.Map[segment.ID, []source]
-	meters  map[string]*meter
-	// pulls are the snapshots that the site knows of and lacks.
-	pulls    map[record.ID]*pull
-	datasets map[dataset]*backlog
-	planned  planAverage
-	// launched counts the pulls that run on goroutines of their own.
-	launched int
-	setbacks setbacks
-	// inReach are the sites that were at the last tick. heal is closed and replaced when one is added.
-	inReach map[string]bool
-	heal    chan struct{}
+	full     bool
+	meters   map[string]*meter
+	failures failures
 }
 
 // direct runs the director for one term.
 func (r *Replicator) direct(ctx context.Context) {
 	d := &director{
-		Replicator: r, ctx: ctx, wake: make(chan struct{}, 1), lanes: newLanes(len(r.Group.Members())),
-		queue: schedule.New[segment.ID](rand.Uint64()), jobs: map[segment.ID]*job{}, claims: map[chunk.Name]chan struct{}{},
-		backups: map[record.Key]*backup{}, rumours: recent.Map[segment.ID, []source]{Limit: rumourCount}, meters: map[string]*meter{},
-		pulls: map[record.ID]*pull{}, datasets: map[dataset]*backlog{}, inReach: map[string]bool{}, heal: make(chan struct{}),
+		Replicator: r, ctx: ctx, wake: make(chan struct{}, 1), healed: make(chan struct{}, 1), begun: make(chan struct{}, 1),
+		checkers: newCheckers(len(r.Group.Members())),
+		queue:    schedule.New(rand.Uint64()), claims: newClaims(), meters: map[string]*meter{},
+		checks: map[*schedule.Transfer]context.CancelFunc{}, fetches: map[*schedule.Segment]context.CancelFunc{},
 	}
-	d.tuneLinks(time.Now())
+	d.tune()
 	r.director.Store(d)
 	defer d.wg.Wait()
 	defer r.director.Store(nil)
-	d.wg.Go(d.followCatalog)
-	d.wg.Go(d.keepPinned)
 	d.wg.Go(d.giveWayIfDeaf)
+	d.flushInherited()
+	d.wg.Go(d.followPending)
+	d.wg.Go(d.followHolders)
+	d.wg.Go(d.keepPinned)
 
-	tick, sweep := time.NewTicker(tickEvery), time.NewTicker(sweepEvery)
-	defer tick.Stop()
-	defer sweep.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-d.wake:
-		case now := <-tick.C:
-			d.tuneLinks(now)
-		case now := <-sweep.C:
-			d.sweep(now)
+	var tuned time.Time
+	for pause := time.Duration(0); wait.Nap(ctx, pause, d.wake); {
+		if time.Since(tuned) >= busyTick {
+			d.tune()
+			tuned = time.Now()
 		}
-		d.dispatch()
+		pause = busyTick
+		if idle := d.dispatch(); idle {
+			pause = idleTick
+		}
 	}
 }
 
-// hear takes news from another site.
-func (d *director) hear(n *passedNews) (*rpc.Empty, error) {
-	ids := make([]segment.ID, len(n.News.Offers))
-	for i, o := range n.News.Offers {
-		ids[i] = o.Segment.ID()
-	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	defer wait.Wake(d.wake)
-	for i, o := range n.News.Offers {
-		b := d.hearOf(o.Backup)
-		d.meter(n.From).total += int64(len(o.Body))
-		if len(o.Segment.Names) == 0 || d.names > queuedNames/2 {
-			continue
-		}
-		j := d.add(ids[i], want{o.Segment, o.Size}, schedule.Fresh, &b.flow)
-		b.jobs[j], j.backups = struct{}{}, append(j.backups, b)
-		if o.Body != nil && j.body == nil {
-			j.body, j.sources[inline] = o.Body, source{Site: n.From, Node: o.Node}
-			d.names += len(o.Body) / chunk.NameSize
-			d.queue.Held(j.id, inline)
-		} else {
-			d.held(j, source{Site: n.From, Node: o.Node, Ready: o.Ready})
-		}
-	}
-	for _, id := range n.News.Coming {
-		d.queue.Coming(id, n.From)
-	}
-	for _, h := range n.News.Held {
-		from := source{Site: n.From, Node: h.Node, Ready: true}
-		if j := d.jobs[h.ID]; j != nil {
-			d.held(j, from)
-			continue
-		}
-		holders, _ := d.rumours.Get(h.ID)
-		d.rumours.Put(h.ID, append(slices.DeleteFunc(holders, func(s source) bool { return s.Site == from.Site }), from), 1)
-	}
-	return &rpc.Empty{}, nil
-}
-
-// tuneLinks gives the links their present round trips and caps, and rests those out of reach.
-func (d *director) tuneLinks(now time.Time) {
+// tune gives the links their present round trips and caps, and lets the scheduler's time pass.
+func (d *director) tune() {
 	peers, limits := d.peers.all(), *d.limits.Load()
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	now := time.Now()
 	d.queue.Cap(siteCap(limits, d.site))
-	for _, p := range peers {
-		link := d.queue.Link(p.site)
-		link.SetTrip(p.trip())
-		link.Cap(linkCap(limits, d.site, p.site, len(peers)))
-		reachable := p.reachable()
-		if !reachable {
-			link.Rest(now.Add(4 * tickEvery))
-		} else if !d.inReach[p.site] {
-			close(d.heal)
-			d.heal = make(chan struct{})
+	for site := range d.meters {
+		if !slices.ContainsFunc(peers, func(p *peer) bool { return p.site == site }) {
+			d.queue.Link(site).Tune(false, 0, 0)
 		}
-		d.inReach[p.site] = reachable
 	}
+	for _, p := range peers {
+		link, reachable := d.queue.Link(p.site), p.reachable()
+		if reachable && !link.InReach() {
+			wait.Wake(d.healed)
+		}
+		link.Tune(reachable, p.trip(), linkCap(limits, d.site, p.site, len(peers)))
+		d.meter(p.site).tick(now)
+	}
+	d.queue.Tick(now)
+	for _, late := range d.queue.Recall(now) {
+		d.fetches[late]()
+	}
+	d.failures.report(d.Log, now)
 }
 
-// sweep forgets what no site in reach can serve.
-func (d *director) sweep(now time.Time) {
-	peers := d.peers.all()
+// dispatch starts all the work for which there is room, and reports whether none is left.
+func (d *director) dispatch() (idle bool) {
+	limit := unpackingPerNode * len(d.Group.Live())
+	var coming []segment.ID
+	d.mu.Lock()
+	for t := d.queue.NextCheck(); t != nil; t = d.queue.NextCheck() {
+		d.startCheck(t)
+	}
+	for d.unpacking < limit && (!d.full || d.unpacking+len(d.fetches) == 0) {
+		f, ok := d.queue.NextFetch(time.Now())
+		if !ok {
+			break
+		}
+		d.startFetch(f)
+		if !f.Inline {
+			coming = append(coming, f.ID)
+		}
+	}
+	d.startFlushes()
+	idle = d.queue.Idle() && d.claims.idle()
+	d.mu.Unlock()
+	if !idle {
+		wait.Wake(d.begun)
+	}
+	if len(coming) > 0 {
+		d.announce(announcements{Coming: coming})
+	}
+	return idle
+}
+
+// hear takes news from another site.
+func (d *director) hear(n *passedNews) (*newsReply, error) {
+	offers := slices.Clone(n.News.Offers)
+	d.Group.Look(func(r kv.Reader) {
+		offers = slices.DeleteFunc(offers, func(o offer) bool {
+			e, _ := d.Catalog.ByKey(r, o.Backup)
+			return e.Listed
+		})
+	})
+	wants := make([]schedule.Want, len(offers))
+	for i, o := range offers {
+		wants[i] = schedule.Want{
+			ID: o.Segment.ID(), Segment: o.Segment, Size: o.Size, Exact: o.Ready || o.Body != nil, Run: o.Run, Part: o.Part, Body: o.Body,
+		}
+	}
+	now, applied := time.Now(), d.Group.Applied()
+
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	reachable := map[string]bool{inline: true}
-	for _, p := range peers {
-		reachable[p.site] = p.reachable()
-		d.meter(p.site).tick()
-	}
-	if slices.ContainsFunc(peers, func(p *peer) bool { return !reachable[p.site] }) {
-		d.keepServed(reachable, now)
-	}
-	d.setbacks.report(d.Log, now, len(d.pulls))
-	for key, b := range d.backups {
-		if len(b.jobs) == 0 && b.wasHeard() && now.Sub(b.heard) > backupMemory {
-			delete(d.backups, key)
+	defer wait.Wake(d.wake)
+	for i, o := range offers {
+		d.meter(n.From).total += int64(len(o.Body))
+		from := schedule.Source{Site: n.From, Node: n.News.Node, Ready: o.Ready}
+		if t := d.queue.Offer(now, o.Backup, uint64(applied), wants[i], from); t != nil {
+			d.checks[t]()
 		}
 	}
-}
-
-// keepServed ends the waiting jobs that none of those links can serve. New ones
-// stay, since a returning site's offers may come before this node has noticed the heal.
-func (d *director) keepServed(links map[string]bool, now time.Time) {
-	for _, j := range d.jobs {
-		served := j.moving || now.Sub(j.added) < newsKept
-		for site := range j.sources {
-			served = served || links[site]
-		}
-		if !served {
-			d.finish(j)
-		}
+	for _, backup := range n.News.Running {
+		d.queue.StillRunning(now, backup)
 	}
+	for _, id := range n.News.Coming {
+		d.queue.Announced(id, schedule.Source{Site: n.From, Coming: true})
+	}
+	for _, h := range n.News.Held {
+		d.queue.Announced(h.ID, schedule.Source{Site: n.From, Node: h.Node, Ready: true})
+	}
+	return &newsReply{Epoch: d.queue.Link(n.From).Epoch(), Full: !d.queue.TakesOffers()}, nil
 }
 
 // anyNode returns one of the site's live nodes.
@@ -208,7 +185,7 @@ func (r *Replicator) anyNode(spread int) consensus.Member {
 	return r.Group.Self()
 }
 
-// workers leaves out the leader if the site can spare it. One that is too busy to be heard loses the lead, and all its queue.
+// workers leaves out the leader if the site can spare it. One that is too busy to be heard loses the lead.
 func workers(live []consensus.Member, leader consensus.Member) []consensus.Member {
 	if len(live) < largeSite {
 		return live

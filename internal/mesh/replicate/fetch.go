@@ -1,11 +1,14 @@
 package replicate
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"slices"
+	"sync"
+	"time"
 
 	"meshvault/internal/buffer"
-	"meshvault/internal/format/block"
 	"meshvault/internal/format/segment"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/store"
@@ -49,34 +52,81 @@ func (r *Replicator) fetch(ctx context.Context, o *fetchOrder) (*fetchResult, er
 		o.Body, o.From.Ready = nil, false
 	}
 
-	result, b := &fetchResult{Parcel: &parcel{s.ID(), needed < len(s.Names)}}, &body{segment: s, data: o.Body, effort: o.Effort}
+	result, b := &fetchResult{Parcel: &parcel{ID: s.ID(), Surplus: needed < len(s.Names)}}, &body{segment: s, data: o.Body, effort: o.Effort}
 	if b.data == nil {
+		began := time.Now()
 		reply, err := r.download(ctx, o, s)
 		if err != nil {
 			return failed(err), nil
 		}
-		b.data, result.Moved, result.Idle = reply.Bytes(), len(reply.Bytes()), reply.Idle
+		b.data, result.Moved, result.OnLink = reply.Bytes(), len(reply.Bytes()), time.Since(began)-reply.Work
 	}
 	r.bodies.put(result.Parcel.ID, b)
 	return result, nil
 }
 
-// unpack decodes a fetched segment and stores its chunks.
+// unpack decodes a fetched segment and adds its chunks to an open pack.
 func (r *Replicator) unpack(ctx context.Context, p *parcel) (*rpc.Empty, error) {
 	b := r.bodies.get(p.ID)
 	if b == nil {
 		return nil, rpc.Errorf(rpc.NotFound, "the segment was dropped before it was unpacked")
 	}
 	var loan buffer.Loan
-	err := r.Store.Produce(ctx, store.Afar, func() ([]block.Block, error) {
-		blocks, err := r.decode(ctx, b, &loan)
-		if err == nil && p.Surplus {
-			return r.Store.Lacking(ctx, blocks)
-		}
-		return blocks, err
-	})
-	if err == nil { // A write that failed may still be reading it.
-		loan.End()
+	defer loan.End()
+	blocks, err := r.decode(ctx, b, &loan)
+	if err == nil && p.Surplus {
+		blocks, err = r.Store.Lacking(ctx, blocks)
 	}
-	return &rpc.Empty{}, err
+	if err != nil {
+		return nil, err
+	}
+	staged, err := r.Store.Stage(ctx, p.Run, blocks)
+	if err != nil {
+		return nil, err
+	}
+	r.open.add(p.Run.ID, staged)
+	if p.Flush {
+		return r.flush(ctx, &flushOrder{Runs: []store.RunID{p.Run.ID}})
+	}
+	return &rpc.Empty{}, nil
+}
+
+// flush returns once what this node has unpacked of those runs is durable.
+func (r *Replicator) flush(ctx context.Context, o *flushOrder) (*rpc.Empty, error) {
+	runs, staged := r.open.take(o)
+	r.Store.Flush(runs...)
+	var failure error
+	for _, s := range staged {
+		failure = cmp.Or(failure, s.Wait(ctx))
+	}
+	return &rpc.Empty{}, failure
+}
+
+// openRuns is what a node has unpacked and not been told to flush.
+type openRuns struct {
+	mu    sync.Mutex
+	byRun map[store.RunID][]*store.Staged
+}
+
+func (o *openRuns) add(run store.RunID, staged *store.Staged) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.byRun == nil {
+		o.byRun = map[store.RunID][]*store.Staged{}
+	}
+	o.byRun[run] = append(o.byRun[run], staged)
+}
+
+func (o *openRuns) take(order *flushOrder) (runs []store.RunID, staged []*store.Staged) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	runs = order.Runs
+	if order.All {
+		runs = slices.Collect(maps.Keys(o.byRun))
+	}
+	for _, run := range runs {
+		staged = append(staged, o.byRun[run]...)
+		delete(o.byRun, run)
+	}
+	return runs, staged
 }

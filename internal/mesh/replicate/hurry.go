@@ -7,7 +7,6 @@ import (
 	"meshvault/internal/api"
 	"meshvault/internal/format/record"
 	"meshvault/internal/mesh/catalog"
-	"meshvault/internal/mesh/schedule"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/kv"
@@ -52,32 +51,17 @@ func (d *director) hurry(id *record.ID) (*rpc.Empty, error) {
 	d.noting.Lock()
 	defer d.noting.Unlock()
 	if noted := d.hurried(); !slices.Contains(noted, *id) {
-		waiting := slices.DeleteFunc(noted, func(other record.ID) bool { return !d.look(&pull{id: other}).wanted })
+		waiting := slices.DeleteFunc(noted, func(other record.ID) bool { return !wanted(new(d.look(other, 0).Entry)) })
 		waiting = append(waiting[max(0, len(waiting)+1-maxHurried):], *id)
 		if err := d.Gossip.Set(d.ctx, hurryTopic, d.site, kv.Encode(waiting)); err != nil {
 			return nil, err
 		}
 	}
-	d.promote(*id)
-	return &rpc.Empty{}, nil
-}
-
-// promote makes a snapshot urgent, unless that is left to admit.
-func (d *director) promote(id record.ID) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	defer wait.Wake(d.wake)
-	p := d.pulls[id]
-	if p == nil || d.ctx.Err() != nil {
-		return
-	}
-	p.band = schedule.Urgent
-	for _, j := range p.jobs {
-		d.queue.Promote(j.id, p.band)
-	}
-	if !p.running {
-		d.launch(p)
-	}
+	d.queue.Hurry(*id) // If it is not pending yet, followPending does that.
+	wait.Wake(d.wake)
+	return &rpc.Empty{}, nil
 }
 
 // hurried returns the snapshots that were last hurried at this site. Some may have arrived.

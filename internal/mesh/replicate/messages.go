@@ -10,6 +10,7 @@ import (
 	"meshvault/internal/mesh/gate"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/consensus"
+	"meshvault/internal/site/store"
 )
 
 // maxMessage bounds a request that lists chunks: a batch of news, or one segment's names and bases.
@@ -17,7 +18,7 @@ const maxMessage = 16 << 20
 
 // Calls between sites.
 var (
-	tellNews   = rpc.Method[news, rpc.Empty]{Path: "/v1/mesh/news", Allow: rpc.MeshNodes, MaxBytes: maxMessage}
+	tellNews   = rpc.Method[news, newsReply]{Path: "/v1/mesh/news", Allow: rpc.MeshNodes, MaxBytes: maxMessage}
 	getSegment = rpc.Method[segmentRequest, segmentReply]{Path: "/v1/mesh/segment", Allow: rpc.MeshNodes, MaxBytes: maxMessage, Reserve: 2 << 20, Serial: true, Lends: true}
 	getPlan    = rpc.Method[planRequest, planReply]{Path: "/v1/mesh/plan", Allow: rpc.MeshNodes, Reserve: planPage}
 	getRunUp   = rpc.Method[rpc.Empty, rpc.Bulk]{Path: "/v1/mesh/run-up", Allow: rpc.MeshNodes, Reserve: runUpBytes}
@@ -25,7 +26,7 @@ var (
 
 // Calls to the leader of this site.
 var (
-	passNews  = rpc.Method[passedNews, rpc.Empty]{Path: "/v1/replicate/news", Allow: rpc.SiteNodes, MaxBytes: maxMessage + 1024}
+	passNews  = rpc.Method[passedNews, newsReply]{Path: "/v1/replicate/news", Allow: rpc.SiteNodes, MaxBytes: maxMessage + 1024}
 	askReport = rpc.Method[rpc.Empty, api.Replication]{Path: "/v1/replicate/report", Allow: rpc.SiteNodes}
 	askHurry  = rpc.Method[record.ID, rpc.Empty]{Path: "/v1/replicate/hurry", Allow: rpc.SiteNodes}
 )
@@ -40,44 +41,57 @@ var (
 var (
 	doFetch  = rpc.Method[fetchOrder, fetchResult]{Path: "/v1/replicate/fetch", Allow: rpc.SiteNodes, MaxBytes: maxMessage}
 	doUnpack = rpc.Method[parcel, rpc.Empty]{Path: "/v1/replicate/unpack", Allow: rpc.SiteNodes, Reserve: 8 << 20}
+	doFlush  = rpc.Method[flushOrder, rpc.Empty]{Path: "/v1/replicate/flush", Allow: rpc.SiteNodes}
 	doSettle = rpc.Method[settleOrder, settleResult]{Path: "/v1/replicate/settle", Allow: rpc.SiteNodes, Reserve: 8 << 20}
 	doPlan   = rpc.Method[planOrder, fetchResult]{Path: "/v1/replicate/plan", Allow: rpc.SiteNodes, Reserve: planPage}
 )
 
 // news is what one site tells another about segments.
 type news struct {
-	// Offers come from the site at which a backup runs.
-	Offers []offer `cbor:"1,keyasint,omitempty"`
-	// Coming are segments that the sender has begun to fetch, and Held those that it can pass on.
-	Coming []segment.ID `cbor:"2,keyasint,omitempty"`
-	Held   []holding    `cbor:"3,keyasint,omitempty"`
+	// Offers come from the Node that has taken their uploads. Running are the backups of its earlier offers that still run.
+	Node    string       `cbor:"1,keyasint,omitempty"`
+	Offers  []offer      `cbor:"2,keyasint,omitempty"`
+	Running []record.Key `cbor:"3,keyasint,omitempty"`
+	announcements
 }
 
-// offer announces a segment of a running backup. One without names only says that the backup runs.
+// announcements come from a leader. Coming are segments that its site has begun to fetch, and Held those that it can pass on.
+type announcements struct {
+	Coming []segment.ID `cbor:"4,keyasint,omitempty"`
+	Held   []holding    `cbor:"5,keyasint,omitempty"`
+}
+
+type newsReply struct {
+	_ struct{} `cbor:",toarray"`
+	// Epoch changes when the site has forgotten offers, as at a change of leader.
+	Epoch uint64
+	// Full asks for no more offers for now.
+	Full bool
+}
+
+// offer announces a segment of a running backup.
 type offer struct {
 	Backup  record.Key      `cbor:"1,keyasint"`
 	Segment segment.Segment `cbor:"2,keyasint"`
-	// Size is that of the body, and an estimate unless Ready.
-	Size int `cbor:"3,keyasint,omitempty"`
-	// Node is the address to fetch from. Ready says that it has the body at hand.
-	Node  string `cbor:"4,keyasint,omitempty"`
-	Ready bool   `cbor:"5,keyasint,omitempty"`
+	// Size is that of the body, and an estimate unless the node has that Ready.
+	Size  int  `cbor:"3,keyasint,omitempty"`
+	Ready bool `cbor:"4,keyasint,omitempty"`
+	// Run names the upload, and is larger for later ones. Part is the segment's place in it.
+	Run  uint64 `cbor:"5,keyasint,omitempty"`
+	Part int    `cbor:"6,keyasint,omitempty"`
 	// Body comes along when it is too small to be worth a round trip.
-	Body []byte `cbor:"6,keyasint,omitempty"`
+	Body []byte `cbor:"7,keyasint,omitempty"`
+}
+
+// weight is roughly the offer's size, in memory and on the wire.
+func (o *offer) weight() int {
+	return 128 + (len(o.Segment.Names)+len(o.Segment.Bases))*(chunk.NameSize+2) + len(o.Body)
 }
 
 type holding struct {
-	ID   segment.ID `cbor:"1,keyasint"`
-	Node string     `cbor:"2,keyasint"`
-}
-
-// weight is roughly the encoded size of the news.
-func (n *news) weight() int {
-	size := (len(n.Coming) + 2*len(n.Held)) * chunk.NameSize
-	for _, o := range n.Offers {
-		size += 64 + (len(o.Segment.Names)+len(o.Segment.Bases))*(chunk.NameSize+2) + len(o.Body)
-	}
-	return size
+	_    struct{} `cbor:",toarray"`
+	ID   segment.ID
+	Node string
 }
 
 type passedNews struct {
@@ -94,15 +108,17 @@ type segmentRequest struct {
 	Effort segment.Effort `cbor:"3,keyasint,omitempty"`
 	// Node is the address of the node that announced the segment, if one did.
 	Node string `cbor:"4,keyasint,omitempty"`
-	// Old lets fresh segments that are asked for later pass this one.
+	// Old marks a backlog, which should make way for other traffic.
 	Old bool `cbor:"5,keyasint,omitempty"`
+	// Root, unless nil, is that of a snapshot which the site is thought to list, and which has the chunks.
+	Root *chunk.Name `cbor:"6,keyasint,omitempty"`
 }
 
 type segmentReply struct {
 	// Reach is the sender's rpc.Reach.
 	Reach int `cbor:"1,keyasint,omitempty"`
-	// Idle says that the link had nothing as urgent to send when the segment was ready.
-	Idle bool `cbor:"2,keyasint,omitempty"`
+	// Work is how long the sender took to have the body ready.
+	Work time.Duration `cbor:"2,keyasint,omitempty"`
 	rpc.Bulk
 }
 
@@ -156,6 +172,8 @@ type fetchOrder struct {
 	Plain  bool
 	Effort segment.Effort
 	Old    bool
+	// Root is that of the segmentRequest.
+	Root *chunk.Name
 	// After is the position as of which the site's own chunks count.
 	After    consensus.Position
 	Patience time.Duration
@@ -164,8 +182,8 @@ type fetchOrder struct {
 type fetchResult struct {
 	// Moved is the bytes that crossed the link.
 	Moved int
-	// Idle is that of the segmentReply.
-	Idle bool
+	// OnLink is the time that they and their request spent on it.
+	OnLink time.Duration
 	// Parcel is nil if nothing was needed.
 	Parcel *parcel
 	// Failure is what went wrong at the other site or on the way, if anything did.
@@ -178,6 +196,9 @@ type parcel struct {
 	ID segment.ID
 	// Surplus says that the site has some of its chunks already.
 	Surplus bool
+	Run     store.Run
+	// Flush has it written at once, to find out whether a full site has room again.
+	Flush bool
 }
 
 type failure struct{ Message string }
@@ -193,9 +214,17 @@ type planOrder struct {
 	Reserved bool
 }
 
+// diff is the comparison of a tree with a listed snapshot, from after its first Skip items.
+type diff struct {
+	Root chunk.Name
+	Base record.ID
+	// Beside, unless zero, is the root of another listed snapshot, which gives further delta bases.
+	Beside chunk.Name
+	Skip   int
+}
+
 type settleOrder struct {
-	Base  record.ID
-	Root  chunk.Name
+	diff
 	After consensus.Position
 }
 
@@ -204,11 +233,17 @@ type settleResult struct {
 	Proof     *gate.Proof
 	NeedsPlan bool
 	Wants     []want
-	// More says that Wants is only the first part of what is missing.
-	More bool
+	// Next is the Skip of the following page of wants, or zero after the last.
+	Next int
 }
 
 type want struct {
 	Segment segment.Segment
 	Size    int // an estimate of the body
+}
+
+// flushOrder names runs whose open packs are to be written.
+type flushOrder struct {
+	Runs []store.RunID
+	All  bool
 }

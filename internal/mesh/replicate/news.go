@@ -11,120 +11,133 @@ import (
 )
 
 const (
-	// outboxBudget bounds the news waiting for one site. More is dropped, and a plan fills the gap.
-	outboxBudget = maxMessage / 2
 	// newsCalls is how many batches may be under way, so that none waits for a round trip.
 	newsCalls = 32
-	// newsSpacing gathers news into batches.
-	newsSpacing = 10 * time.Millisecond
-	newsTimeout = 10 * time.Second
-	newsTries   = 3
-	// newsKept is how long news waits for a site that is out of reach. It covers the
-	// time that a heal takes to be noticed, so that backups which run then are heard.
-	newsKept = 2 * time.Second
+	// newsSpacing gathers news into batches, which hold up to newsBatch bytes of offers.
+	newsSpacing, newsBatch = 10 * time.Millisecond, 1 << 20
+	newsTimeout            = 20 * time.Second
+	// heartbeat is how often a node with running backups says so. The reply tells it of a change of leader.
+	heartbeat = time.Second
+	// maxAnnounced bounds the announcements that wait for one site. They are hints, and more are dropped.
+	maxAnnounced = 1 << 15
 )
 
-// outbox holds the news that one node has for one other site.
+// outbox is what one node has yet to tell one other site.
 type outbox struct {
-	mu      sync.Mutex
-	waiting []letter // oldest first
-	weight  int
-	wake    chan struct{}
+	wake chan struct{}
+
+	mu sync.Mutex
+	announcements
+	// next is the number of the first offer that it has not been sent.
+	next uint64
+	// last is the site's latest reply, and lastBatch the number of the batch that drew it.
+	last               newsReply
+	batches, lastBatch int
 }
 
-type letter struct {
-	*news
-	weight int
-	posted time.Time
-}
-
-// tell sends news to every member. It never waits.
-func (r *Replicator) tell(n news) {
-	l := letter{&n, n.weight(), time.Now()}
+// announce tells every member that is in reach of segments that this site fetches. It never waits.
+func (r *Replicator) announce(a announcements) {
 	for _, p := range r.peers.all() {
-		if !p.retired.Load() {
-			p.outbox.add(l)
+		if o := &p.outbox; p.listens() {
+			o.mu.Lock()
+			if len(o.Coming)+len(o.Held) < maxAnnounced {
+				o.Coming, o.Held = append(o.Coming, a.Coming...), append(o.Held, a.Held...)
+			}
+			o.mu.Unlock()
+			wait.Wake(o.wake)
 		}
 	}
 }
 
-func (o *outbox) add(l letter) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if o.weight+l.weight <= outboxBudget {
-		o.waiting, o.weight = append(o.waiting, l), o.weight+l.weight
-	}
-	wait.Wake(o.wake)
+// batch is news, with its number and that of its first offer.
+type batch struct {
+	news
+	number int
+	first  uint64
 }
 
-// forget drops what was posted before that time.
-func (o *outbox) forget(before time.Time) {
+func (o *outbox) take(log *offerLog) (b batch) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for len(o.waiting) > 0 && o.waiting[0].posted.Before(before) {
-		o.weight -= o.waiting[0].weight
-		o.waiting[0], o.waiting = letter{}, o.waiting[1:]
+	o.batches++
+	b.number, b.first = o.batches, o.next
+	b.announcements, o.announcements = o.announcements, announcements{}
+	if !o.last.Full {
+		b.Offers, o.next = log.read(o.next, newsBatch)
+	}
+	return b
+}
+
+// settle takes the reply to a batch, or nil if there was none. Offers that may be lost are sent again.
+func (o *outbox) settle(b *batch, reply *newsReply) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	defer wait.Wake(o.wake)
+	switch {
+	case reply == nil && len(b.Offers) > 0:
+		o.next = min(o.next, b.first)
+	case reply != nil && b.number > o.lastBatch:
+		if o.lastBatch > 0 && reply.Epoch != o.last.Epoch {
+			o.next = 0
+		}
+		o.last, o.lastBatch = *reply, b.number
 	}
 }
 
-func (o *outbox) take() (n news, some bool) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	for _, l := range o.waiting {
-		n.Offers, n.Coming, n.Held = append(n.Offers, l.Offers...), append(n.Coming, l.Coming...), append(n.Held, l.Held...)
-	}
-	some, o.waiting, o.weight = o.weight > 0, nil, 0
-	return n, some
-}
-
-// deliver sends the outbox to the buddy, which passes it to its leader.
-func (p *peer) deliver(ctx context.Context) {
+// deliver sends a peer its news, through a node there that passes it to its leader.
+func (r *Replicator) deliver(ctx context.Context, p *peer) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	calls := make(chan struct{}, newsCalls)
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-p.outbox.wake:
-		}
-		if !p.reachable() {
-			p.outbox.forget(time.Now().Add(-newsKept))
+	for beat := time.Now(); wait.Nap(ctx, heartbeat, p.outbox.wake); {
+		if !p.listens() {
 			continue
+		}
+		b := p.outbox.take(&r.offers)
+		if time.Since(beat) >= heartbeat {
+			b.Running, beat = r.offers.backups(), time.Now()
+		}
+		if len(b.Offers)+len(b.Running)+len(b.Coming)+len(b.Held) == 0 {
+			continue
+		}
+		if len(b.Offers) > 0 {
+			b.Node = r.Group.Self().Addr
+			wait.Wake(p.outbox.wake) // There may be more.
 		}
 		calls <- struct{}{}
-		n, some := p.outbox.take()
-		if !some {
-			<-calls
-			continue
-		}
 		wg.Go(func() {
 			defer func() { <-calls }()
-			p.send(ctx, &n)
+			p.outbox.settle(&b, p.tell(ctx, &b.news))
 		})
 		wait.Sleep(ctx, newsSpacing)
 	}
 }
 
-func (p *peer) send(ctx context.Context, n *news) {
-	ctx, cancel := context.WithTimeout(ctx, newsTimeout)
+// tell returns nil if the news may not have arrived.
+func (p *peer) tell(ctx context.Context, n *news) *newsReply {
+	call, cancel := context.WithTimeout(ctx, newsTimeout)
 	defer cancel()
-	for range newsTries {
-		to := p.buddy(0)
-		if _, err := tellNews.Call(ctx, p.control, to.addr, n); rpc.CodeOf(err) != rpc.Unavailable || ctx.Err() != nil {
-			return
-		}
+	to := p.buddy(0)
+	defer context.AfterFunc(to.heard, cancel)()
+	reply, err := tellNews.Call(call, p.control, to.addr, n)
+	switch {
+	case err == nil:
+	case rpc.CodeOf(err) == rpc.Unavailable:
 		p.blame(to.addr)
+		wait.Sleep(ctx, 10*newsSpacing)
+	default:
+		wait.Sleep(ctx, heartbeat)
 	}
+	return reply
 }
 
-func (r *Replicator) receiveNews(ctx context.Context, n *news) (*rpc.Empty, error) {
+func (r *Replicator) receiveNews(ctx context.Context, n *news) (*newsReply, error) {
 	for _, o := range n.Offers {
 		if err := o.Segment.Validate(); err != nil || o.Size < 0 || o.Size > 2*maxMessage {
 			return nil, rpc.Errorf(rpc.Invalid, "an offer is past the limits of a segment")
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, newsTimeout/2)
+	ctx, cancel := context.WithTimeout(ctx, newsTimeout/4)
 	defer cancel()
 	return consensus.CallLeader(ctx, r.Group, r.Client, passNews, &passedNews{From: rpc.Caller(ctx).Site, News: *n})
 }

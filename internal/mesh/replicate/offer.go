@@ -3,22 +3,18 @@ package replicate
 import (
 	"context"
 	"sync"
+	"time"
 
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/record"
+	"meshvault/internal/site/kv"
+	"meshvault/internal/site/pin"
+	"meshvault/internal/wait"
 )
 
 // inlineSize is the largest body that travels with its offer.
 const inlineSize = 24 << 10
-
-// Turn waits until an Offer that needs deltas would soon be worked on. Calling end twice is harmless.
-func (r *Replicator) Turn(ctx context.Context) (end func(), err error) {
-	if err := r.turns.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	return sync.OnceFunc(func() { r.turns.Release(1) }), nil
-}
 
 // Offer tells the other sites of blocks that a running backup has just brought
 // to this one, and that may not be stored yet. like gives each chunk's delta
@@ -28,19 +24,18 @@ func (r *Replicator) Offer(ctx context.Context, backup record.Key, blocks []bloc
 	if len(r.peers.all()) == 0 {
 		return
 	}
-	if len(blocks) == 0 {
-		r.tell(news{Offers: []offer{{Backup: backup}}})
-	}
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	for _, part := range cutUpload(blocks, like) {
-		o := offer{Backup: backup, Segment: part.Segment, Size: part.Size, Node: r.Group.Self().Addr}
-		wg.Go(func() { r.announce(ctx, o, part.blocks) })
+	run := uint64(time.Now().UnixMicro())
+	for i, part := range cutUpload(blocks, like) {
+		o := offer{Backup: backup, Segment: part.Segment, Size: part.Size, Run: run, Part: i}
+		wg.Go(func() { r.offer(ctx, o, part.blocks) })
 	}
 }
 
-// announce encodes a segment while its chunks are still in memory, and offers it.
-func (r *Replicator) announce(ctx context.Context, o offer, blocks []block.Block) {
+// offer encodes a segment while its chunks are still in memory, unless
+// the links are so far behind that it would not be there when they ask.
+func (r *Replicator) offer(ctx context.Context, o offer, blocks []block.Block) {
 	if !r.bodies.crowded() {
 		if b, err := r.encodeUpload(ctx, o.Segment, blocks); err == nil {
 			o.Segment, o.Size = b.segment, len(b.data)
@@ -52,5 +47,22 @@ func (r *Replicator) announce(ctx context.Context, o offer, blocks []block.Block
 			}
 		}
 	}
-	r.tell(news{Offers: []offer{o}})
+	r.offers.add(o)
+	for _, p := range r.peers.all() {
+		wait.Wake(p.outbox.wake)
+	}
+}
+
+// retireOffers drops the offers of backups that have ended. One runs for as long as it has its pin.
+func (r *Replicator) retireOffers() {
+	if len(r.offers.backups()) == 0 {
+		return
+	}
+	running := map[record.Key]bool{}
+	r.Group.Look(func(state kv.Reader) {
+		for _, p := range pin.All(state) {
+			running[p.Key] = true
+		}
+	})
+	r.offers.retire(time.Now(), running)
 }

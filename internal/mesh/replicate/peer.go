@@ -120,7 +120,7 @@ func (r *Replicator) connect(ctx context.Context, wg *sync.WaitGroup, site strin
 	ctx, p.stop = context.WithCancel(ctx)
 	p.heard, p.silence = context.WithCancel(ctx)
 	wg.Go(func() { p.tend(ctx) })
-	wg.Go(func() { p.deliver(ctx) })
+	wg.Go(func() { r.deliver(ctx, p) })
 	return p
 }
 

@@ -9,52 +9,43 @@ import (
 	"meshvault/internal/wait"
 )
 
-const (
-	// pinStep is how often the pin moves on, past the backups that have arrived.
-	pinStep = 500 * time.Millisecond
-	// pinTurn is the longest that one backup at another site keeps collection waiting here.
-	pinTurn = 10 * time.Minute
-)
+// pinStep is how often the pin moves on, past the backups that have arrived.
+const pinStep = 500 * time.Millisecond
 
 // receiving reports whether chunks are arriving, and since where in the log
 // some have that no snapshot in the catalog may refer to. Only offers bring
 // those: collection itself keeps the chunks of a snapshot that it knows of.
 func (d *director) receiving() (since consensus.Position, active bool) {
-	since = d.Group.Applied()
+	applied := d.Group.Applied()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.full {
-		return since, false // The queue is waiting for collection.
-	}
-	for _, b := range d.backups {
-		if len(b.jobs) > 0 || time.Since(b.heard) < backupIdle {
-			since, active = min(since, b.since), true
-		}
-	}
-	return since, active || len(d.jobs) > 0
+	first, active := d.queue.Receiving(time.Now(), uint64(applied))
+	return consensus.Position(first), active && !d.full // A full site's queue is waiting for collection.
 }
 
-// keepPinned holds a pin while the site is receiving, so that collection makes
-// way, and does not drop chunks that have only just crossed the WAN.
+// keepPinned holds a pin while the site is receiving, so that collection makes way,
+// and does not drop what a backup at another site has sent ahead, however long that runs.
 func (d *director) keepPinned() {
 	var held pin.Pin
-	var opened, renewed time.Time
-	for wait.Sleep(d.ctx, 5*tickEvery) {
-		old := held
+	var renewed time.Time
+	for pause := time.Duration(0); wait.Nap(d.ctx, pause, d.begun); {
 		since, receiving := d.receiving()
-		if !receiving || time.Since(opened) > pinTurn {
-			held, opened = pin.Pin{}, time.Time{}
-		}
-		if receiving && held.Key.IsZero() {
-			held, opened, renewed = pin.Pin{Key: record.NewKey()}, time.Now(), time.Time{}
-		}
-		if age := time.Since(renewed); receiving && (age > pin.Lease/3 || age > pinStep && since > held.Since) {
+		switch age := time.Since(renewed); {
+		case !receiving && held.Key.IsZero():
+			pause = time.Hour
+			continue
+		case !receiving:
+			_, _ = pin.End.Propose(d.ctx, d.Group, &[]pin.Pin{{Key: held.Key}}) // or it lapses
+			held = pin.Pin{}
+		case held.Key.IsZero():
+			held.Key, renewed = record.NewKey(), time.Time{}
+			fallthrough
+		case age > pin.Lease/3 || since > held.Since:
 			if _, err := pin.Renew.Propose(d.ctx, d.Group, &pin.Pin{Key: held.Key, Since: since}); err == nil {
 				held.Since, renewed = since, time.Now()
 			}
 		}
-		if old.Key != held.Key && !old.Key.IsZero() {
-			_, _ = pin.End.Propose(d.ctx, d.Group, &[]pin.Pin{old}) // or it lapses
-		}
+		pause = 0
+		wait.Sleep(d.ctx, pinStep)
 	}
 }

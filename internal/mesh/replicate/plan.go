@@ -2,7 +2,6 @@ package replicate
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"meshvault/internal/format/block"
@@ -20,6 +19,8 @@ const (
 	// planPage is the encoded size at which a plan is continued in another
 	// reply. It describes some 30 GB of changed data.
 	planPage = 16 << 20
+	// planTimeout allows a full page over a slow link.
+	planTimeout = 5 * time.Minute
 	// planBatch is how many manifest nodes are read for a plan at once.
 	planBatch = 512
 )
@@ -27,41 +28,55 @@ const (
 // planner gathers one page of a plan.
 type planner struct {
 	*Replicator
-	reply planReply
+	reply *planReply
 	size  int
 	batch []manifest.Item
 }
 
-var errPageFull = errors.New("the page is full")
-
-// servePlan sends the manifest nodes by which two trees differ, as deltas against those they replace.
+// servePlan sends a page of the manifest nodes by which two trees differ, as deltas against those they replace.
 func (r *Replicator) servePlan(ctx context.Context, req *planRequest) (*planReply, error) {
 	if err := r.confirmState(ctx); err != nil {
 		return nil, rpc.Errorf(rpc.Unavailable, "site %s can't confirm its state: %w", r.site, err)
 	}
-	p, seen := planner{Replicator: r}, 0
+	key := planRequest{Root: req.Root, Base: req.Base}
+	reply, next, err := r.plans.page(ctx, key, req.Skip, func(ctx context.Context, emit func(*planReply, int) error) (*planReply, error) {
+		return r.makePlan(ctx, req, emit)
+	})
+	if err != nil {
+		return nil, err
+	}
+	reply.Next = next
+	return reply, nil
+}
+
+func (r *Replicator) makePlan(ctx context.Context, req *planRequest, emit func(*planReply, int) error) (*planReply, error) {
+	p, seen := planner{Replicator: r, reply: &planReply{}}, 0
 	err := manifest.Diff(ctx, r.Store.Nodes(), req.Base, req.Root, func(item manifest.Item) error {
 		switch {
 		case !item.Node:
 			return nil
 		case item.Absent:
+			_ = r.Store.ReportMiss(ctx, req.Root) // The next request would miss it again.
 			return rpc.Errorf(rpc.NotFound, "site %s lacks part of the manifest", r.site)
 		case p.size >= planPage:
-			p.reply.Next = seen
-			return errPageFull
+			if err := emit(p.reply, seen); err != nil {
+				return err
+			}
+			p.reply, p.size = &planReply{}, 0
 		}
 		if seen++; seen <= req.Skip {
 			return nil
 		}
-		if p.batch = append(p.batch, item); len(p.batch) < planBatch {
+		p.batch = append(p.batch, item)
+		if len(p.batch) < planBatch {
 			return nil
 		}
 		return p.flush(ctx)
 	})
-	if err == nil || errors.Is(err, errPageFull) {
+	if err == nil {
 		err = p.flush(ctx)
 	}
-	return &p.reply, err
+	return p.reply, err
 }
 
 // confirmState waits until this node has all that its site has committed. Without a
@@ -109,4 +124,71 @@ func (p *planner) flush(ctx context.Context) error {
 	}
 	p.batch = p.batch[:0]
 	return nil
+}
+
+// fetchPlan stores the manifest nodes by which a snapshot differs from a base.
+func (r *Replicator) fetchPlan(ctx context.Context, o *planOrder) (*fetchResult, error) {
+	p, err := r.peers.named(o.From.Site)
+	if err != nil {
+		return nil, err
+	}
+	result := &fetchResult{}
+	for req := (planRequest{Root: o.Root, Base: o.Base}); ; {
+		page, err := ask(ctx, p, o.From.Turn, 0, planTimeout, getPlan, &req)
+		if err != nil {
+			return failed(err), nil
+		}
+		result.Moved += len(page.Bytes())
+		if err := r.storePlan(ctx, page, o.Reserved); err != nil {
+			return nil, err
+		}
+		if page.Next <= req.Skip {
+			return result, nil
+		}
+		req.Skip = page.Next
+	}
+}
+
+func (r *Replicator) storePlan(ctx context.Context, page *planReply, reserved bool) error {
+	write := r.Store.Write
+	if reserved {
+		write = r.Store.WriteReserved
+	}
+	parts, err := splitPlan(page.Parts, page.Bytes())
+	if err != nil {
+		return err
+	}
+	var nodes []block.Block
+	plain := 0
+	for i, part := range parts {
+		blocks, err := r.decode(ctx, part, nil)
+		if err != nil {
+			return err
+		}
+		nodes = append(nodes, blocks...)
+		for _, b := range blocks {
+			plain += b.Size()
+		}
+		if plain >= segment.MaxPlain || i == len(parts)-1 {
+			if nodes, err = r.Store.Lacking(ctx, nodes); err != nil {
+				return err
+			}
+			if err := write(ctx, nodes); err != nil {
+				return err
+			}
+			nodes, plain = nil, 0
+		}
+	}
+	return nil
+}
+
+// splitPlan returns the bodies that lie back to back in a page of a plan.
+func splitPlan(parts []planPart, rest []byte) (bodies []*body, err error) {
+	for _, part := range parts {
+		if part.Size < 0 || part.Size > len(rest) || len(part.Bases) > segment.MaxBases {
+			return nil, rpc.Errorf(rpc.Invalid, "a plan's parts don't fit its bytes")
+		}
+		bodies, rest = append(bodies, &body{segment: segment.Segment{Bases: part.Bases}, data: rest[:part.Size]}), rest[part.Size:]
+	}
+	return bodies, nil
 }

@@ -125,9 +125,6 @@ func (p *peer) probe(ctx context.Context, addr string) bool {
 		}
 		return false
 	}
-	if !wasInReach {
-		p.outbox.forget(time.Now().Add(-newsKept))
-	}
 	p.lost = time.Time{}
 	p.trips = append(p.trips[max(0, len(p.trips)-remembered):], trip)
 	wait.Wake(p.outbox.wake)

@@ -1,19 +1,18 @@
 // Package replicate brings every snapshot of the mesh to this site.
 //
-// Data takes one of two paths, which meet in one queue of segments.
+// While a backup runs, the node that takes each upload cuts its new chunks into segments and
+// offers them to the other sites. Whatever a known snapshot still lacks is found by the gate's
+// check: the site fetches the manifest nodes that differ from a base, which are the plan, and
+// then wants the missing chunks. That is two round trips, whatever the snapshot's depth.
 //
-// While a backup runs, the node that takes each upload cuts its new chunks into
-// segments and offers them to the other sites (offer.go). By the time the commit
-// arrives there, they usually hold all of it. Offers are hints: any may be lost.
+// The package has three parts, and leaves every choice of order and link to package schedule:
 //
-// Whatever a known snapshot still lacks is found by the gate's check. The site
-// fetches the manifest nodes that differ from a base, which are the plan, and
-// then wants the missing chunks (settle.go). That is two round trips, whatever
-// the snapshot's depth.
+//   - The sender, on every node: offer.go, offerlog.go, news.go, cut.go, encode.go and plan.go.
+//   - The receiver, on every node: settle.go finds what is missing, and fetch.go and decode.go store it.
+//   - The director, on the leader, which does what the scheduler decides through the receivers:
+//     director.go, follow.go, check.go, carry.go and claims.go. A new leader recomputes its state.
 //
-// The site's leader decides what to fetch and from where (director.go, pull.go),
-// from state that a new leader recomputes. Every node encodes and unpacks segments
-// (serve.go, fetch.go), and each link's bytes pass through one of them (gateway.go).
+// Each link's bytes pass through one node at each end (forward.go).
 package replicate
 
 import (
@@ -68,10 +67,14 @@ type Replicator struct {
 	encoders, decoders *semaphore.Weighted
 	// oldEncoders take the place of encoders for a backlog, behind which uploads and fresh segments must not queue.
 	oldEncoders *semaphore.Weighted
-	// turns bounds the uploads that are expanded and wait for an encoder.
-	turns *semaphore.Weighted
 	// spare bounds thorough encodings, which may only use idle processors.
 	spare *semaphore.Weighted
+	// offers are those of the backups that run at this node.
+	offers offerLog
+	// plans and diffs are those that this node is making a page at a time, for other sites and for its own.
+	plans walks[planRequest, *planReply]
+	diffs walks[diff, *settleResult]
+	open  openRuns
 	// limits are the rate caps in force now.
 	limits atomic.Pointer[[]api.Limit]
 	// returned are the retired sites that are in contact with this one's leader.
@@ -87,7 +90,7 @@ func New(c Config) *Replicator {
 	r := &Replicator{
 		Config: c, site: c.Credentials.Identity().Site, bodies: newBodies(bodyBudget), reach: rpc.Reach(),
 		encoders: semaphore.NewWeighted(coders), decoders: semaphore.NewWeighted(coders), oldEncoders: semaphore.NewWeighted((coders + 1) / 2),
-		turns: semaphore.NewWeighted(coders + 1), spare: semaphore.NewWeighted(max(1, min(cpus/2, 8))),
+		spare: semaphore.NewWeighted(max(1, min(cpus/2, 8))),
 	}
 	r.limits.Store(new([]api.Limit))
 	r.returned.Store(new(map[string]bool))
@@ -103,6 +106,7 @@ func New(c Config) *Replicator {
 	askInReach.Handle(c.Mux, r.sitesReached)
 	doFetch.Handle(c.Mux, r.fetch)
 	doUnpack.Handle(c.Mux, r.unpack)
+	doFlush.Handle(c.Mux, r.flush)
 	doSettle.Handle(c.Mux, r.settle)
 	doPlan.Handle(c.Mux, r.fetchPlan)
 	api.Hurry.Handle(c.Mux, r.hurry)
@@ -114,6 +118,8 @@ func New(c Config) *Replicator {
 func (r *Replicator) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
+	defer r.plans.close()
+	defer r.diffs.close()
 	wg.Go(func() { r.Group.WhileLeader(ctx, r.direct) })
 	if r.Group.WaitReady(ctx) != nil {
 		return
@@ -123,6 +129,9 @@ func (r *Replicator) Run(ctx context.Context) {
 		r.followMembers(ctx, &wg)
 		r.followLimits()
 		r.bodies.expire(time.Now())
+		r.plans.expire(time.Now().Add(-walkLife))
+		r.diffs.expire(time.Now().Add(-walkLife))
+		r.retireOffers()
 		if !wait.Sleep(ctx, followEvery) {
 			return
 		}

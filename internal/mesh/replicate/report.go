@@ -3,7 +3,6 @@ package replicate
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -13,57 +12,38 @@ import (
 	"meshvault/internal/site/consensus"
 )
 
-// meter counts the bytes from one site. tick must be called every sweepEvery.
+// meter counts the bytes from one site.
 type meter struct {
 	total int64
-	// past holds total as of the latest ticks, oldest first.
-	past [4]int64
+	// past holds total as of the last few seconds, oldest first.
+	past [4]struct {
+		total int64
+		at    time.Time
+	}
 }
 
-func (m *meter) tick() {
-	copy(m.past[:], m.past[1:])
-	m.past[len(m.past)-1] = m.total
+func (m *meter) tick(now time.Time) {
+	if last := len(m.past) - 1; now.Sub(m.past[last].at) >= time.Second {
+		copy(m.past[:], m.past[1:])
+		m.past[last].total, m.past[last].at = m.total, now
+	}
 }
 
 func (m *meter) rate() int64 {
-	return int64(float64(m.past[len(m.past)-1]-m.past[0]) / (float64(len(m.past)-1) * sweepEvery.Seconds()))
+	first, last := m.past[0], m.past[len(m.past)-1]
+	return int64(float64(last.total-first.total) / max(last.at.Sub(first.at).Seconds(), 1))
 }
 
 func (d *director) meter(site string) *meter {
 	if d.meters[site] == nil {
-		d.meters[site] = &meter{}
+		m := &meter{}
+		for i := range m.past {
+			m.past[i].at = time.Now()
+		}
+		d.meters[site] = m
 	}
 	return d.meters[site]
 }
-
-// planAverage is the mean size of what plans have found missing.
-type planAverage struct{ count, bytes int64 }
-
-func (a *planAverage) add(bytes int) { a.count, a.bytes = a.count+1, a.bytes+int64(bytes) }
-
-// capped returns a rate under a limit, of which zero is none.
-func capped(rate, limit float64) float64 {
-	if limit > 0 {
-		return min(rate, limit)
-	}
-	return rate
-}
-
-// capacity is what the links from those sites can carry together now, in bytes a second.
-func (d *director) capacity(sites ...string) (rate float64) {
-	for _, site := range sites {
-		if s := d.queue.Link(site).Stats(); d.inReach[site] {
-			rate += capped(s.Rate, s.Cap)
-		}
-	}
-	return capped(rate, siteCap(*d.limits.Load(), d.site))
-}
-
-// inboundRate is the capacity of all links.
-func (d *director) inboundRate() float64 { return d.capacity(slices.Collect(maps.Keys(d.inReach))...) }
-
-// drainTime is how long the queue would take if nothing were added.
-func (d *director) drainTime() time.Duration { return schedule.TimeFor(d.bytes, d.inboundRate()) }
 
 // Report describes what the site is fetching.
 func (r *Replicator) Report(ctx context.Context) (*api.Replication, error) {
@@ -81,24 +61,19 @@ func (d *director) report(*rpc.Empty) (*api.Replication, error) {
 
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	unplanned := int64(0)
-	for _, p := range d.pulls {
-		if p.band > schedule.Fresh {
-			report.Backlog++
-		} else {
-			report.Fresh++
-		}
-		if p.band > schedule.Fresh && !p.planned {
-			unplanned += d.planned.bytes / max(d.planned.count, 1)
-		}
-	}
-	report.QueuedBytes, report.ETASeconds = d.bytes, schedule.TimeFor(d.bytes+unplanned, d.inboundRate()).Seconds()
+	status := d.queue.Status()
+	report.Fresh, report.Backlog, report.QueuedBytes = status.Fresh, status.Backlog, status.Queued
+	report.ETASeconds = schedule.TimeFor(status.Queued+status.Unknown, d.queue.Capacity()).Seconds()
 	for _, p := range peers {
 		s, m := d.queue.Link(p.site).Stats(), d.meter(p.site)
-		report.Links = append(report.Links, api.InboundLink{
+		link := api.InboundLink{
 			Site: p.site, Reachable: p.reachable(), RoundTrip: s.Trip, Rate: m.rate(), Capacity: int64(s.Rate), Limit: int64(s.Cap),
-			ReceivedBytes: m.total, BacklogBytes: s.Owed, ETASeconds: schedule.TimeFor(s.Owed, d.capacity(p.site)).Seconds(),
-		})
+			ReceivedBytes: m.total, BacklogBytes: s.Owed,
+		}
+		if link.Reachable {
+			link.ETASeconds = schedule.TimeFor(s.Owed, s.Speed).Seconds()
+		}
+		report.Links = append(report.Links, link)
 	}
 	return report, nil
 }

@@ -234,31 +234,35 @@ func TestADeltaWhoseBaseIsMissingComesPlain(t *testing.T) {
 // Thousands may wait like this for days, while the site's own hosts need its processors.
 func TestASnapshotThatNobodyCanSupplyIsCheckedAgainOnlyWhenChunksArrive(t *testing.T) {
 	t.Parallel()
-	var tries triesSinceCheck
+	var parked logCount
+	parked.text = "no site in reach has the snapshot"
 	m, sites := meshtest.Start(t, meshtest.Options{Sites: 2, Setup: func(_ *meshtest.Site, n *meshtest.Node) {
-		n.Replicator.Log = slog.New(slog.NewTextHandler(&tries, &slog.HandlerOptions{Level: slog.LevelDebug}))
+		n.Replicator.Log = slog.New(slog.NewTextHandler(&parked, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	}})
 	a, b := sites[0], sites[1]
 	a.Intercept(meshtest.Refuse(planPath))
-	b.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
-		if call.Path == settlePath {
-			tries.Store(0)
-		}
-		return handle()
-	})
 	snap := a.Save(ofHost("h", noise(1, 1)))
 	hears(b, snap, 1)
 	m.Cut(a.Site, b.Site)
-	b.Eventually("the holder to be out of reach", func() bool { return tries.Load() > 0 })
-	b.Eventually("tries that make no check", func() bool { return tries.Load() >= 3 })
+	b.Eventually("the holder to be out of reach", func() bool { return parked.Load() > 0 })
+	for range 20 { // These change the catalog, and bring no chunks.
+		meshtest.Must(t, b.Lead().Gossip.Set(t.Context(), "test", "key", []byte{1}))
+		time.Sleep(100 * time.Millisecond)
+	}
+	if n := parked.Load(); n > 3 {
+		t.Errorf("it was checked %d times while nothing could have completed it", n)
+	}
 	arrives(b, b.Upload(snap))
 }
 
-// triesSinceCheck is a log that counts the tries which found no holder.
-type triesSinceCheck struct{ atomic.Int64 }
+// logCount is a log that counts the lines with a text.
+type logCount struct {
+	atomic.Int64
+	text string
+}
 
-func (c *triesSinceCheck) Write(line []byte) (int, error) {
-	if bytes.Contains(line, []byte("no site in reach has the snapshot")) {
+func (c *logCount) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte(c.text)) {
 		c.Add(1)
 	}
 	return len(line), nil

@@ -1,90 +1,99 @@
 package replicate
 
 import (
-	"maps"
+	"cmp"
+	"iter"
 	"slices"
+	"time"
 
-	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/record"
 	"meshvault/internal/mesh/catalog"
-	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/kv"
 )
 
-// baseSearch bounds the snapshots of a dataset that are considered as a base.
-const baseSearch = 256
+const (
+	// baseSearch bounds the neighbours on each side that are considered as a base.
+	baseSearch = 32
+	// usualPlan is the size by which the holders of a plan are compared.
+	usualPlan = 256 << 10
+)
 
-// view is a snapshot's state in the catalog, and the best base for fetching it.
+// view is a snapshot's state in the catalog, and how best to fetch it.
 type view struct {
 	catalog.Entry
-	wanted   bool
-	holders  []*peer
-	base     record.ID
-	baseRoot chunk.Name
+	// holders are those in reach, the one to ask first.
+	holders []*peer
 	// spread chooses the nodes that check it and fetch its plan, and turn the holder's node.
 	spread, turn int
-	// reserved lets its plan use the disks' reserve.
-	reserved bool
+	// base is the listed snapshot that is likely to differ least, and beside the nearest on its other side. Either may be zero.
+	base, beside catalog.Entry
 }
 
-func (d *director) look(p *pull) (v view) {
+// look returns the view of a snapshot. After each failure it turns to another holder, and then to other nodes.
+func (d *director) look(id record.ID, failures int) (v view) {
+	d.Group.Look(func(r kv.Reader) { v.Entry, _ = d.Catalog.Lookup(r, id) })
+	for _, site := range v.Holders {
+		if p := d.peers.get(site); p != nil && p.reachable() {
+			v.holders = append(v.holders, p)
+		}
+	}
 	d.mu.Lock()
-	inReach := maps.Clone(d.inReach)
-	d.mu.Unlock()
-	d.Group.View(func(r kv.Reader, _ consensus.Position) {
-		v.Entry, v.wanted = d.Catalog.Lookup(r, p.id)
-		v.wanted = v.wanted && !v.Listed && !v.Expired
-		for _, site := range v.Holders {
-			if peer := d.peers.get(site); peer != nil && inReach[site] {
-				v.holders = append(v.holders, peer)
-			}
-		}
-		slices.SortFunc(v.holders, func(a, b *peer) int { return int(a.trip() - b.trip()) })
-		if n := len(v.holders); n > 0 {
-			v.holders = slices.Concat(v.holders[p.failures%n:], v.holders[:p.failures%n])
-		}
-		v.turn = p.failures / max(len(v.holders), 1)
-		v.spread = spreadOf(p.id) + v.turn
+	now := time.Now()
+	slices.SortFunc(v.holders, func(a, b *peer) int {
+		return cmp.Compare(d.queue.Link(a.site).Soonest(now, usualPlan), d.queue.Link(b.site).Soonest(now, usualPlan))
 	})
+	d.mu.Unlock()
+	if n := len(v.holders); n > 0 {
+		v.holders = slices.Concat(v.holders[failures%n:], v.holders[:failures%n])
+	}
+	v.turn = failures / max(len(v.holders), 1)
+	v.spread = spreadOf(id) + v.turn
 	return v
 }
 
-func (d *director) findBase(v *view) {
-	d.Group.View(func(r kv.Reader, _ consensus.Position) {
-		base := d.chooseBase(r, v)
-		v.base, v.baseRoot = base.ID, base.Snapshot.Root
+// chooseBases finds the snapshot's nearest listed neighbours. A parent makes the best base, since other
+// sites take the same and so cut the same segments. Failing that, a newer one holds all that was only added.
+func (d *director) chooseBases(v *view) {
+	d.Group.Look(func(r kv.Reader) {
+		older, newer := d.Catalog.Neighbours(r, &v.Entry)
+		v.base, v.beside = v.nearest(newer), catalog.Entry{}
+		for _, id := range v.Snapshot.Parents {
+			if e, _ := d.Catalog.Lookup(r, id); v.suits(&e) && e.Snapshot.Order > v.beside.Snapshot.Order {
+				v.beside = e
+			}
+		}
+		parent := v.beside.Listed
+		if !parent {
+			v.beside = v.nearest(older)
+		}
+		if parent || !v.base.Listed {
+			v.base, v.beside = v.beside, v.base
+		}
 	})
 }
 
-// chooseBase returns the snapshot of the same dataset that is likely to differ
-// least: a parent, or else the one nearest in order, that this site and the
-// first holder both list. It returns the zero Entry if there is none.
-func (d *director) chooseBase(r kv.Reader, v *view) (best catalog.Entry) {
-	usable := func(e catalog.Entry) bool {
-		return e.Listed && !e.Released && (len(v.holders) == 0 || slices.Contains(e.Holders, v.holders[0].site))
-	}
-	for _, id := range v.Snapshot.Parents {
-		if e, _ := d.Catalog.Lookup(r, id); usable(e) && e.Snapshot.Order > best.Snapshot.Order {
-			best = e
-		}
-	}
-	if best.Listed {
-		return best
-	}
-	distance := func(e catalog.Entry) uint64 {
-		return max(e.Snapshot.Order, v.Snapshot.Order) - min(e.Snapshot.Order, v.Snapshot.Order)
-	}
+// suits reports whether this site and the first holder both list e, and it is of the same files.
+func (v *view) suits(e *catalog.Entry) bool {
+	return v.shares(e) && e.Snapshot.Sources() == v.Snapshot.Sources()
+}
+
+func (v *view) shares(e *catalog.Entry) bool {
+	return e.Listed && !e.Released && (len(v.holders) == 0 || slices.Contains(e.Holders, v.holders[0].site))
+}
+
+// nearest returns the first that suits, or else the first that is shared, as when each backup names a new folder.
+func (v *view) nearest(entries iter.Seq[catalog.Entry]) (shared catalog.Entry) {
 	seen := 0
-	for e := range d.Catalog.Dataset(r, v.Snapshot.Host, v.Snapshot.Dataset) {
-		if usable(e) && (!best.Listed || distance(e) < distance(best)) {
-			best = e
+	for e := range entries {
+		if v.suits(&e) {
+			return e
 		}
-		if seen++; best.Listed && (e.Snapshot.Order < v.Snapshot.Order || seen > baseSearch) {
+		if !shared.Listed && v.shares(&e) {
+			shared = e
+		}
+		if seen++; seen == baseSearch {
 			break
 		}
-		if seen == baseSearch && len(d.Catalog.Heads(r, v.Snapshot.Host, v.Snapshot.Dataset)) == 0 {
-			break // A rebuilt site would otherwise read the whole dataset for each of its snapshots.
-		}
 	}
-	return best
+	return shared
 }

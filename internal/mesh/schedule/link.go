@@ -2,71 +2,68 @@ package schedule
 
 import (
 	"cmp"
-	"container/heap"
+	"slices"
 	"time"
 )
 
 const (
-	// windowGain is how many round trips of work a link keeps in flight. One fills
+	// windowTrips is how many round trips of work a link keeps in flight. One fills
 	// it. A lost packet holds back all that follows it for up to two more.
-	windowGain = 4.5
-	// leastSpan is the work that even a short link keeps in flight. Busy nodes take
-	// far longer over a segment than its round trip, and that must not pass for a slow link.
-	leastSpan = 800 * time.Millisecond
-	// If they take longer still, the link runs dry though its window is full. Each job that finds it
-	// so stretches the window by stretchStep, and every job takes back starvedShare of that.
-	stretchStep, starvedShare, maxStretch = 0.05, 0.05, 1.5
-	// minWindow keeps a few segments moving on the slowest link.
-	minWindow = 3 << 20
+	windowTrips = 4.5
+	// leastSpan is the work that even a short link keeps in flight, and mostOverhead the most
+	// that is added for the time that busy nodes and cold disks take over a segment.
+	leastSpan, mostOverhead = 600 * time.Millisecond, 2 * time.Second
+	// minWindow keeps two segments moving on the slowest link.
+	minWindow = 3 << 19
+	// firstRate is assumed until a link has shown its own. A new connection needs
+	// several round trips to reach it, and should find requests waiting.
+	firstRate = 12e6
 	// burst is what a link may ask for at once after a pause.
 	burst = 3 << 20
 	// growth is how many bytes may be asked for, beyond the known rate, for each that
 	// arrives. TCP doubles its rate each round trip, and must not wait for requests.
 	growth = 2
-	// coldWindow is the window until the link has carried coldBytes. The first
-	// deliveries show how a new connection starts, and say nothing of the link.
-	coldWindow, coldBytes = 32 << 20, 60 << 20
-	// coldTime limits that on a link that proves slow.
-	coldTime = 4 * time.Second
 	// sampleTrips is the least time over which the rate is measured. Segments land in bursts.
 	sampleTrips = 4
 	// maxMoving bounds the requests on one link, however small they are.
 	maxMoving = 256
-	// crawl is the least rate that patience allows for. A link that has carried only
-	// a few bytes has shown a rate by which a segment would take hours.
+	// crawl is the least rate that patience allows for.
 	crawl = 128 << 10
 	// assumedTrip stands in until a round trip has been measured.
 	assumedTrip = 100 * time.Millisecond
-	// serviceTime is allowed on top of each round trip, for the work at both ends.
+	// serviceTime is allowed on top of each round trip.
 	serviceTime = 20 * time.Millisecond
+	// restAfterFailure keeps a link that refuses at once from being asked in a tight loop.
+	restAfterFailure = 50 * time.Millisecond
 )
 
-// Link is the path from one other site to this one. It learns its rate from
-// the jobs that it carries, and remembers it through idle time.
-type Link[K comparable] struct {
+// Link is the path from one other site to this one. It is first in, first out. It learns
+// its rate from the segments that it carries, and remembers it through idle time.
+type Link struct {
 	Site string
 
-	queues [bands]queue[K]
-	// flying are the jobs whose via is this link, oldest first, and load is their likely bytes.
-	flying []*Job[K]
-	load   tally
-	// owed is the expected bytes of all unfinished jobs that Site holds.
-	owed int64
-	// waiting is the part of owed that has not started.
-	waiting tally
-	// credit is, for each band, the bytes that less urgent ones may take ahead of it.
-	credit [bands]float64
+	linkQueue
+	// flying are the segments that it carries, oldest first, and load is their likely bytes.
+	flying []*Segment
+	load   int64
+	// credit is the bytes that history may take ahead of other work.
+	credit float64
+	epoch  uint64
 
-	trip      time.Duration
-	rate      float64 // bytes a second
-	stretch   float64 // the part of the window that is added to it
+	inReach bool
+	trip    time.Duration
+	rate    float64 // bytes a second
+	// best is the highest sample.
+	best      float64
+	overhead  time.Duration
 	delivered int64
 	recent    []reading // oldest first
-	restUntil time.Time
-	limit     allowance
-	// pace spreads out the requests that fill the window, so that each is chosen
+	// started is when it last began a segment.
+	started, restUntil time.Time
+	limit              allowance
+	// requests spreads out those that fill the window, so that each is chosen
 	// as late as possible, when more is known of what other sites have chosen.
-	pace allowance
+	requests allowance
 }
 
 // reading is how much a link had delivered at a moment.
@@ -75,164 +72,137 @@ type reading struct {
 	delivered int64
 }
 
-// flight is what a link knew when a job started, from which its end yields a sample of the rate.
+// flight is what a link knew when a segment started, from which its end yields a sample of the rate.
 type flight struct {
+	link *Link
 	reading
-	// full is whether the window was in full use, so that a slow delivery means a slow link.
-	full bool
-	// size is the bytes that the job was likely to move.
+	// size is the bytes that the segment was likely to move.
 	size int
-	// band is the one that it started in.
-	band Band
+	// late is how long it must take to show that the link has slowed.
+	late time.Duration
+	// full says that the window was in full use, so that a slow delivery means a slow link.
+	full            bool
+	probe, recalled bool
 }
+
+// Link returns the link from the named site, making it on first use.
+func (s *Scheduler) Link(site string) *Link {
+	for _, l := range s.links {
+		if l.Site == site {
+			return l
+		}
+	}
+	l := &Link{Site: site, linkQueue: newLinkQueue(s.luck.Uint64()), epoch: s.luck.Uint64() >> 32}
+	s.links = append(s.links, l)
+	return l
+}
+
+// Tune tells a link whether its site is in reach, the round trip of the unloaded path,
+// and its cap in bytes a second, of which zero is none.
+func (l *Link) Tune(inReach bool, trip time.Duration, limit float64) {
+	l.inReach, l.trip, l.limit.rate = inReach, trip, limit
+}
+
+// InReach returns what Tune was last told.
+func (l *Link) InReach() bool { return l.inReach }
+
+// Epoch changes when offers of the link's site have been forgotten, so that it should repeat them.
+func (l *Link) Epoch() uint64 { return l.epoch }
 
 // Stats describes a link.
 type Stats struct {
-	Trip      time.Duration
-	Rate, Cap float64 // bytes a second
-	Owed      int64   // bytes that the peer could send and this site lacks
+	Trip time.Duration
+	// Rate is what the link has shown, or zero, and Speed what it is taken to carry under its Cap, all in bytes a second.
+	Rate, Speed, Cap float64
+	// Owed is the bytes that the site could send and this one lacks.
+	Owed int64
 }
 
 // Stats returns the link's present figures.
-func (l *Link[K]) Stats() Stats { return Stats{l.trip, l.rate, l.limit.rate, l.owed} }
-
-// SetTrip records the round trip of the unloaded path.
-func (l *Link[K]) SetTrip(d time.Duration) { l.trip = d }
-
-// Cap limits the link, in bytes a second. Zero lifts the limit.
-func (l *Link[K]) Cap(rate float64) { l.limit.rate = rate }
-
-// Rest starts no job on the link before the given time.
-func (l *Link[K]) Rest(until time.Time) { l.restUntil = until }
-
-// Patience returns how long a job that starts now should take at the very most. It
-// is generous: a link may have become ten times slower, and giving up wastes what has arrived.
-func (l *Link[K]) Patience() time.Duration {
-	return 20*time.Second + 10*(l.roundTrip()+TimeFor(l.load.before(Backlog), max(l.speed(), crawl)))
+func (l *Link) Stats() Stats {
+	return Stats{l.trip, cmp.Or(l.rate, l.best), l.speed(), l.limit.rate, l.waiting.upTo(history) + l.load}
 }
 
-func (l *Link[K]) roundTrip() time.Duration {
-	if l.trip == 0 {
-		return assumedTrip + serviceTime
-	}
-	return l.trip + serviceTime
+// Soonest returns how long that many bytes would take if they were asked for now, and passed all else.
+func (l *Link) Soonest(now time.Time, bytes int64) time.Duration {
+	return l.roundTrip() + TimeFor(bytes, l.pace(now))
 }
 
-func (l *Link[K]) window() int {
-	window := max(minWindow, int(l.rate*max(windowGain*l.roundTrip().Seconds(), leastSpan.Seconds())))
-	if l.delivered < coldBytes {
-		return max(window, min(coldWindow, int(l.rate*coldTime.Seconds())))
-	}
-	return window
+// patience is generous: a link may have become ten times slower, and giving up wastes what has arrived.
+func (l *Link) patience() time.Duration {
+	return 20*time.Second + 10*(l.roundTrip()+TimeFor(l.load, max(l.speed(), crawl)))
 }
 
-// speed is the rate that the link is taken to have.
-func (l *Link[K]) speed() float64 {
-	rate := cmp.Or(l.rate, minWindow)
-	if l.limit.rate > 0 {
-		return min(rate, l.limit.rate)
+func (l *Link) roundTrip() time.Duration { return cmp.Or(l.trip, assumedTrip) + serviceTime }
+
+// span is the work that the link keeps in flight.
+func (l *Link) span() time.Duration {
+	return max(time.Duration(windowTrips*float64(l.roundTrip())), leastSpan) + min(l.overhead, mostOverhead)
+}
+
+func (l *Link) window() int64 { return max(minWindow, int64(l.speed()*l.span().Seconds())) }
+
+// capped returns a rate under a limit, of which zero is none.
+func capped(rate, limit float64) float64 {
+	if limit > 0 {
+		return min(rate, limit)
 	}
 	return rate
 }
 
-// progress is the link's speed, or less if what is in flight has been arriving more slowly.
-func (l *Link[K]) progress(now time.Time) float64 {
+// speed is the rate that the link is taken to have.
+func (l *Link) speed() float64 { return capped(cmp.Or(l.rate, firstRate), l.limit.rate) }
+
+// pace is the link's speed, or less while its oldest segment is late and nothing else arrives.
+func (l *Link) pace(now time.Time) float64 {
 	if len(l.flying) == 0 {
 		return l.speed()
 	}
 	oldest := l.flying[0].flight
-	flowing := now.Sub(oldest.at) - l.roundTrip()
-	if flowing <= 0 {
-		return l.speed()
+	if age := now.Sub(oldest.at); age > oldest.late+l.overhead {
+		return min(l.speed(), float64(l.delivered-oldest.delivered+int64(max(oldest.size, 1)))/age.Seconds())
 	}
-	return min(l.speed(), float64(l.delivered-oldest.delivered+int64(max(oldest.size, 1)))/flowing.Seconds())
+	return l.speed()
 }
 
-// arrival estimates when that many more bytes of a band would have arrived, if all started now.
-func (l *Link[K]) arrival(now time.Time, band Band, more int) time.Duration {
-	rate := l.progress(now)
-	return max(l.roundTrip(), TimeFor(l.load.before(band), rate)) + TimeFor(more, rate)
+// arrival estimates when that many more bytes would have arrived, if all started now.
+func (l *Link) arrival(now time.Time, more int64) time.Duration {
+	rate := l.pace(now)
+	return max(l.roundTrip(), TimeFor(l.load, rate)) + TimeFor(more, rate)
 }
 
-// TimeFor returns how long that many bytes take at a rate, and zero if that is unknown.
-func TimeFor[N int | int64](bytes N, rate float64) time.Duration {
-	if rate == 0 {
-		return 0
-	}
-	return time.Duration(min(float64(bytes)/rate, 1e9) * float64(time.Second))
+func (l *Link) usable(now time.Time) bool { return l.inReach && !now.Before(l.restUntil) }
+
+func (l *Link) room(now time.Time) bool {
+	l.requests.rate = l.speed()
+	paced := l.requests.open(now, burst) || len(l.flying) == 0
+	return paced && l.usable(now) && l.load < l.window() && len(l.flying) < maxMoving && l.limit.open(now, l.limit.rate/4)
 }
 
-func (l *Link[K]) room(now time.Time) bool {
-	l.pace.rate = l.speed()
-	paced := l.pace.open(now, burst) || len(l.flying) == 0
-	return paced && len(l.flying) < maxMoving && !now.Before(l.restUntil) && l.limit.open(now, l.limit.rate/4)
-}
-
-func (l *Link[K]) offer(j *Job[K]) {
-	heap.Push(&l.queues[j.band], entry[K]{j, j.rank(), j.version})
-}
-
-// headAfter returns the first job of the next less urgent band that has any.
-func (l *Link[K]) headAfter(b Band) (j *Job[K]) {
-	for b++; b < bands && j == nil; b++ {
-		j = l.queues[b].head()
-	}
-	return j
-}
-
-// next returns the job that should go next, or nil.
-func (l *Link[K]) next() *Job[K] {
-	j := l.queues[Urgent].head()
-	if j == nil {
-		j = l.headAfter(Urgent)
-	}
-	if j == nil || !l.fits(j) {
-		return nil
-	}
-	for l.credit[j.band] > 0 {
-		lower := l.headAfter(j.band)
-		if lower == nil || !l.fits(lower) {
-			break
-		}
-		j = lower
-	}
-	return j
-}
-
-// fits reports whether the window has room for the job. Old and fresh jobs have
-// one each, since the sender lets the fresh pass.
-func (l *Link[K]) fits(j *Job[K]) bool {
-	load := l.load.before(Fresh)
-	if j.band.old() {
-		load = l.load.before(Backlog) - load
-	}
-	return float64(load) < float64(l.window())*(1+l.stretch)
-}
-
-func (l *Link[K]) start(now time.Time, j *Job[K], size int) flight {
-	for passed := Fresh; passed < j.band; passed++ {
-		if l.queues[passed].head() != nil {
-			l.credit[passed] -= float64(size) * (1 - backlogShare)
-		}
-	}
-	if j.band != Urgent && l.headAfter(j.band) != nil {
-		l.credit[j.band] = min(l.credit[j.band]+float64(size)*backlogShare, minWindow)
-	}
-	l.load[j.band] += size
-	l.flying = append(l.flying, j)
+func (l *Link) start(now time.Time, seg *Segment, size int) flight {
+	late := 2*l.arrival(now, int64(size)) + sampleTrips*l.roundTrip() + muchLater
+	l.load, l.flying, l.started = l.load+int64(size), append(l.flying, seg), now
 	l.limit.spend(size)
-	l.pace.spend(size)
-	return flight{reading{now, l.delivered}, !l.fits(j), size, j.band}
+	l.requests.spend(size)
+	return flight{link: l, reading: reading{now, l.delivered}, size: size, late: late, full: l.load >= l.window()}
 }
 
-// deliver takes a rate sample: all that arrived while the job was under way, or
-// in the last few round trips if that is longer.
-func (l *Link[K]) deliver(now time.Time, f flight, moved int) {
-	l.delivered += int64(moved)
+// land frees a segment's room, and settles its expected size against the real one.
+func (l *Link) land(seg *Segment, moved int) {
+	l.load -= int64(seg.flight.size)
+	l.flying = slices.DeleteFunc(l.flying, func(other *Segment) bool { return other == seg })
+	l.limit.spend(moved - seg.flight.size)
+	l.requests.spend(moved - seg.flight.size - growth*moved)
+}
+
+// deliver takes a sample of the rate: all that arrived while the segment was under way,
+// or in the last few round trips if that is longer.
+func (l *Link) deliver(now time.Time, f flight, moved int, overhead time.Duration) {
 	if moved == 0 {
 		return
 	}
-	l.stretch = max(l.stretch-starvedShare*stretchStep, 0)
+	l.delivered += int64(moved)
+	l.overhead += (overhead - l.overhead) / 8
 	l.recent = append(l.recent, reading{now, l.delivered})
 	for len(l.recent) > 1 && now.Sub(l.recent[1].at) >= sampleTrips*l.roundTrip() {
 		l.recent = l.recent[1:]
@@ -242,32 +212,13 @@ func (l *Link[K]) deliver(now time.Time, f flight, moved int) {
 		from = l.recent[0]
 	}
 	sample := float64(l.delivered-from.delivered) / max(now.Sub(from.at), l.roundTrip()).Seconds()
-	switch {
-	case sample > l.rate:
+	l.best = max(l.best, sample)
+	switch rate := cmp.Or(l.rate, firstRate); {
+	case sample > rate:
 		l.rate = sample
-	case sample < l.rate/3 && now.Sub(f.at) > 3*sampleTrips*l.roundTrip():
-		l.rate = max(sample, l.rate/2) // too late for chance: the link has slowed
+	case now.Sub(f.at)-overhead > f.late && l.delivered-f.delivered >= crawl:
+		l.rate = sample
 	case f.full:
-		l.rate += (sample - l.rate) / 16
+		l.rate = rate + (sample-rate)/8
 	}
 }
-
-// allowance is a token bucket that may go into debt, so that a job larger than
-// a second's worth still starts.
-type allowance struct {
-	rate, tokens float64
-	at           time.Time
-}
-
-// open reports whether there is no debt, having saved up at most depth.
-func (a *allowance) open(now time.Time, depth float64) bool {
-	if a.rate == 0 {
-		a.tokens, a.at = 0, now
-		return true
-	}
-	a.tokens = min(depth, a.tokens+a.rate*now.Sub(a.at).Seconds())
-	a.at = now
-	return a.tokens >= 0
-}
-
-func (a *allowance) spend(n int) { a.tokens -= float64(n) }

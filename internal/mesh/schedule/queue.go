@@ -1,42 +1,102 @@
 package schedule
 
 import (
-	"container/heap"
+	"cmp"
+	"slices"
 	"time"
 )
 
-// entry is a job's place in one link's queue. Its rank may be out of date, but only too early.
-type entry[K comparable] struct {
-	job     *Job[K]
-	rank    time.Time
+// linkQueue holds the segments that a link's site can serve.
+type linkQueue struct {
+	queues [classes]heap[entry]
+	// left are those that it has left to other links, oldest first.
+	left []leftEntry
+	// waiting is their expected bytes, and live their number. Entries beyond that are stale.
+	waiting tally
+	live    int
+	// seed gives each link its own order of a transfer's runs. Sites that took them in the
+	// same order would choose the same segment before hearing of each other's choice.
+	seed uint64
+}
+
+// entry is a segment's place in one link's queue.
+type entry struct {
+	seg     *Segment
 	version int
+	// rank and sequence are those of its transfer when it was queued.
+	rank          int64
+	sequence, run uint64
 }
 
-type queue[K comparable] []entry[K]
-
-func (q *queue[K]) Len() int           { return len(*q) }
-func (q *queue[K]) Less(i, j int) bool { return (*q)[i].rank.Before((*q)[j].rank) }
-func (q *queue[K]) Swap(i, j int)      { (*q)[i], (*q)[j] = (*q)[j], (*q)[i] }
-func (q *queue[K]) Push(e any)         { *q = append(*q, e.(entry[K])) }
-func (q *queue[K]) Pop() any {
-	last := len(*q) - 1
-	e := (*q)[last]
-	(*q)[last], *q = entry[K]{}, (*q)[:last]
-	return e
+type leftEntry struct {
+	entry
+	at time.Time
 }
 
-// head returns the first waiting job, or nil, after dropping and re-ranking stale entries.
-func (q *queue[K]) head() *Job[K] {
-	for len(*q) > 0 {
-		switch head := &(*q)[0]; {
-		case head.version != head.job.version:
-			heap.Pop(q)
-		case head.job.rank().After(head.rank):
-			head.rank = head.job.rank()
-			heap.Fix(q, 0)
-		default:
-			return head.job
-		}
+func (e entry) stale() bool { return e.version != e.seg.version }
+
+func (e entry) before(other entry) bool {
+	return cmp.Or(
+		cmp.Compare(e.rank, other.rank), cmp.Compare(e.sequence, other.sequence),
+		cmp.Compare(e.seg.page, other.seg.page), cmp.Compare(e.run, other.run), cmp.Compare(e.seg.Part, other.seg.Part),
+	) < 0
+}
+
+func newLinkQueue(seed uint64) linkQueue {
+	q := linkQueue{seed: seed}
+	for c := range q.queues {
+		q.queues[c].less = entry.before
 	}
-	return nil
+	return q
+}
+
+// shuffle is the finalizer of SplitMix64.
+func shuffle(x uint64) uint64 {
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}
+
+func (q *linkQueue) push(seg *Segment) {
+	t := seg.Transfer
+	q.queues[seg.class].push(entry{seg, seg.version, t.rank(), t.sequence, shuffle(seg.Run + q.seed)})
+	q.waiting[seg.class] += int64(seg.Size)
+	q.live++
+}
+
+// forget is told of a segment whose entry has become stale.
+func (q *linkQueue) forget(seg *Segment) {
+	q.waiting[seg.class] -= int64(seg.Size)
+	q.live--
+}
+
+func (q *linkQueue) head(c class) (entry, bool) { return q.queues[c].first(entry.stale) }
+
+func (q *linkQueue) firstLeft() (entry, bool) {
+	if len(q.left) == 0 {
+		return entry{}, false
+	}
+	return q.left[0].entry, true
+}
+
+// takeBack returns the segments that no other link has taken in time to their places.
+func (q *linkQueue) takeBack(now time.Time) {
+	q.left = slices.DeleteFunc(q.left, func(e leftEntry) bool {
+		if !e.stale() && now.Sub(e.at) >= leftFor {
+			q.queues[e.seg.class].push(e.entry)
+			return true
+		}
+		return e.stale()
+	})
+}
+
+// compact drops the stale entries once they are the most.
+func (q *linkQueue) compact() {
+	total := 0
+	for c := range q.queues {
+		total += q.queues[c].Len()
+	}
+	for c := 0; c < len(q.queues) && total > 2*q.live; c++ {
+		q.queues[c].rebuild(entry.stale)
+	}
 }

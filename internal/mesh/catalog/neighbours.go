@@ -1,0 +1,16 @@
+package catalog
+
+import (
+	"iter"
+
+	"meshvault/internal/format/record"
+	"meshvault/internal/site/kv"
+)
+
+// Neighbours yields the visible snapshots of e's dataset that come before it and after it, each nearest first.
+func (c *Catalog) Neighbours(r kv.Reader, e *Entry) (older, newer iter.Seq[Entry]) {
+	s := selection{e.Snapshot.Host, e.Snapshot.Dataset}
+	before := r.ScanBack(s.prefix(datasetIndex), place(datasetIndex, &e.Snapshot, e.ID))
+	older = c.entries(r, before, func(k, visible []byte) (record.ID, bool) { return lastID(k), visible[0] == 1 })
+	return older, c.Visible(r, s.host, s.dataset, e.Cursor())
+}

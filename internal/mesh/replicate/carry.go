@@ -1,0 +1,125 @@
+package replicate
+
+import (
+	"context"
+	"time"
+
+	"meshvault/internal/format/segment"
+	"meshvault/internal/mesh/schedule"
+	"meshvault/internal/rpc"
+	"meshvault/internal/site/consensus"
+	"meshvault/internal/site/store"
+	"meshvault/internal/wait"
+)
+
+const (
+	// unpackingPerNode bounds the segments that have arrived and wait for processors
+	// or disks, which is how slow ones hold back the links.
+	unpackingPerNode = 48
+	// thoroughAfter is the queue, in time on the links, from which harder compression pays.
+	thoroughAfter = 10 * time.Second
+	// fullPause is how long a full site waits before it fetches again.
+	fullPause = 5 * time.Second
+)
+
+// startFetch needs the director's mutex.
+func (d *director) startFetch(f schedule.Fetch) {
+	t := f.Transfer
+	a := &attempt{run: store.RunID(t.Backup), node: d.unpacker(f), ended: make(chan struct{})}
+	order := &fetchOrder{
+		want: want{f.Segment.Segment, f.Size}, From: source{Site: f.From.Site, Node: f.From.Node, Ready: f.From.Ready, Turn: f.Failures},
+		Offered: f.Offered, Plain: f.Plain, Old: f.Backlog, After: d.Group.Committed(), Patience: f.Patience,
+	}
+	order.Claimed = d.claims.claim(a, t, order.Segment.Names)
+	if f.Inline {
+		order.Body = f.Body
+	} else if f.From.Node == "" && !f.Offered {
+		order.Root = new(t.Root)
+	}
+	if d.queue.Drain() > thoroughAfter {
+		order.Effort = segment.Thorough
+	}
+	ctx, recall := context.WithCancel(d.ctx)
+	d.fetches[f.Segment] = recall
+	d.wg.Go(func() {
+		defer wait.Wake(d.wake)
+		defer recall()
+		d.carry(ctx, f, a, order)
+	})
+}
+
+// unpacker returns the node that should store a segment. Whole chunks are many bytes and little work, so
+// they stay at the node that takes them off the link. Deltas are the opposite, and are spread, a run to a node.
+func (d *director) unpacker(f schedule.Fetch) consensus.Member {
+	if p := d.peers.get(f.From.Site); p != nil && len(f.Segment.Segment.Bases) == 0 && !f.Inline && f.Failures == 0 {
+		return d.gateway(p, 0)
+	}
+	return d.anyNode(int(f.Transfer.Backup[0]) + int(f.Run%(1<<30)) + f.Failures)
+}
+
+// carry has a node fetch the segment and add it to an open pack. The link is free,
+// and other sites may ask for the segment, as soon as its bytes have arrived.
+func (d *director) carry(ctx context.Context, f schedule.Fetch, a *attempt, order *fetchOrder) {
+	began := time.Now()
+	result, err := consensus.CallMember(ctx, d.Group, d.Client, a.node, doFetch, order)
+	if err == nil && result.Failure != nil {
+		err = result.Failure
+	}
+	fetched, took := err == nil, time.Since(began)
+	d.mu.Lock()
+	delete(d.fetches, f.Segment)
+	d.unpacking++
+	wasFull := d.full
+	if fetched {
+		d.queue.Fetched(time.Now(), f.Segment, result.Moved, max(took-result.OnLink, 0))
+		d.meter(f.From.Site).total += int64(result.Moved)
+	}
+	d.mu.Unlock()
+
+	brought := fetched && result.Parcel != nil
+	if brought {
+		wait.Wake(d.wake)
+		if result.Parcel.ID == f.ID && !f.Inline {
+			d.announce(announcements{Held: []holding{{ID: f.ID, Node: a.node.Addr}}})
+		}
+		result.Parcel.Run = store.Run{ID: a.run, Position: f.Run<<8 + uint64(f.Part)}
+		result.Parcel.Flush = wasFull
+		_, err = consensus.CallMember(d.ctx, d.Group, d.Client, a.node, doUnpack, result.Parcel)
+	}
+	if err != nil {
+		d.Log.Debug("a segment failed", "from", f.From.Site, "node", a.node.Name, "recalled", ctx.Err() != nil, "error", err)
+	} else {
+		d.Log.Debug("carried a segment", "from", f.From.Site, "node", a.node.Name, "offered", f.Offered, "inline", f.Inline,
+			"expected", f.Size, "moved", result.Moved, "fetch", took, "on_link", result.OnLink, "unpack", time.Since(began)-took)
+	}
+	full := rpc.CodeOf(err) == rpc.Full
+	if full || brought && wasFull && err == nil {
+		d.setFull(full)
+	}
+	if full {
+		wait.Sleep(d.ctx, fullPause)
+	}
+
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.unpacking--
+	if brought && err == nil {
+		d.claims.staged(a)
+		if f.Offered {
+			f.Transfer.Node = a.node.ID
+		}
+	} else {
+		d.claims.end(a)
+	}
+	if err == nil || full {
+		d.queue.Stored(f.Segment)
+	} else {
+		d.queue.Retry(time.Now(), f.Segment)
+	}
+}
+
+func (d *director) setFull(full bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.full = full
+}

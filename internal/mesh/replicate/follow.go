@@ -1,0 +1,154 @@
+package replicate
+
+import (
+	"slices"
+	"time"
+
+	"meshvault/internal/mesh/catalog"
+	"meshvault/internal/mesh/schedule"
+	"meshvault/internal/site/consensus"
+	"meshvault/internal/site/kv"
+	"meshvault/internal/site/packtable"
+	"meshvault/internal/wait"
+)
+
+const (
+	// After a look at the holders of snapshots, the director rests for leastRest, and restFactor times as long as it took.
+	leastRest, restFactor = 20 * time.Millisecond, 20
+	// longestPark bounds the time between the checks of a snapshot that no site can supply, while chunks arrive.
+	longestPark = 10 * time.Minute
+)
+
+// followPending tells the scheduler of each snapshot that becomes pending.
+func (d *director) followPending() {
+	for seq := uint64(0); ; {
+		changed := d.Group.Changed()
+		var pending []schedule.Snapshot
+		d.Group.View(func(r kv.Reader, _ consensus.Position) {
+			newest := map[schedule.Dataset]catalog.Entry{}
+			for e := range d.Catalog.Pending(r, seq) {
+				s, dataset := &e.Snapshot, schedule.Dataset{Host: e.Snapshot.Host, Name: e.Snapshot.Dataset}
+				if _, known := newest[dataset]; !known {
+					newest[dataset] = d.newest(r, dataset)
+				}
+				seq = e.Seq
+				pending = append(pending, schedule.Snapshot{
+					ID: e.ID, Backup: s.Key, Root: s.Root, Dataset: dataset, Parents: s.Parents, Order: s.Order, Time: s.Time,
+					Newest: newest[dataset].ID == e.ID, Bytes: int64(min(s.Bytes, 1<<60)),
+				})
+			}
+		})
+		if len(pending) > 0 {
+			d.mu.Lock()
+			d.queue.Pending(time.Now(), pending...)
+			for _, id := range d.hurried() {
+				d.queue.Hurry(id)
+			}
+			d.mu.Unlock()
+			wait.Wake(d.wake)
+		}
+		select {
+		case <-d.ctx.Done():
+			return
+		case <-changed:
+		}
+	}
+}
+
+// newest returns the dataset's latest snapshot that is kept.
+func (d *director) newest(r kv.Reader, dataset schedule.Dataset) catalog.Entry {
+	for e := range d.Catalog.Dataset(r, dataset.Host, dataset.Name) {
+		if !e.Expired {
+			return e
+		}
+	}
+	return catalog.Entry{}
+}
+
+// wanted reports whether the site should still fetch a snapshot that it has looked up.
+func wanted(e *catalog.Entry) bool { return !e.ID.IsZero() && !e.Listed && !e.Expired }
+
+// followHolders tells the scheduler which sites list the snapshots that it is fetching or has
+// parked, whenever the catalog changes or a site comes into reach.
+func (d *director) followHolders() {
+	var version uint64
+	var strays strayChunks
+	for healed := false; ; {
+		changed, began, last := d.Group.Changed(), time.Now(), version
+		d.Group.Look(func(r kv.Reader) { version = d.Catalog.Version(r) })
+		d.mu.Lock()
+		transfers := slices.Collect(d.queue.Parked())
+		recheck := strays.due(began, len(transfers) > 0, d.Store.Summary().Last)
+		transfers = slices.AppendSeq(transfers, d.queue.Fetching())
+		d.mu.Unlock()
+		if version != last || healed || recheck {
+			d.refresh(transfers, recheck)
+		}
+		wait.Sleep(d.ctx, leastRest+restFactor*time.Since(began))
+		select {
+		case <-d.ctx.Done():
+			return
+		case <-changed:
+			healed = false
+		case <-strays.alarm:
+			healed = false
+		case <-d.healed:
+			healed = true
+		}
+	}
+}
+
+// refresh looks transfers up. It wakes those that are parked if a holder is in reach, or if recheck is set.
+func (d *director) refresh(transfers []*schedule.Transfer, recheck bool) {
+	holders, unwanted := make([][]string, len(transfers)), make([]bool, len(transfers))
+	d.Group.Look(func(r kv.Reader) {
+		for i, t := range transfers {
+			e, _ := d.Catalog.Lookup(r, t.ID)
+			holders[i], unwanted[i] = e.Holders, !wanted(&e)
+		}
+	})
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	defer wait.Wake(d.wake)
+	var woken []*schedule.Transfer
+	for i, t := range transfers {
+		if unwanted[i] {
+			d.queue.Drop(time.Now(), t)
+			continue
+		}
+		d.queue.Holders(t, holders[i])
+		if recheck || slices.ContainsFunc(holders[i], func(site string) bool { return d.queue.Link(site).InReach() }) {
+			woken = append(woken, t)
+		}
+	}
+	d.queue.Wake(time.Now(), woken...)
+}
+
+// strayChunks spaces out the checks of parked snapshots. Only chunks that come some other
+// way, as from a host, can complete those, and thousands may wait for days.
+type strayChunks struct {
+	// since is since when some have been parked, and next when they may be checked again.
+	since, next time.Time
+	// lastPack is the site's newest pack before their last check.
+	lastPack packtable.Number
+	// alarm, unless nil, says when a check that had to wait is due.
+	alarm <-chan time.Time
+}
+
+func (s *strayChunks) due(now time.Time, parked bool, lastPack packtable.Number) bool {
+	s.alarm = nil
+	switch {
+	case !parked && now.Sub(s.next) > longestPark:
+		s.since = time.Time{}
+	case !parked || lastPack == s.lastPack:
+	case now.Before(s.next):
+		s.alarm = time.After(s.next.Sub(now))
+	default:
+		if s.since.IsZero() {
+			s.since = now
+		}
+		s.next, s.lastPack = now.Add(min(now.Sub(s.since)/2, longestPark)), lastPack
+		return true
+	}
+	return false
+}

@@ -1,0 +1,96 @@
+package replicate
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/segment"
+	"meshvault/internal/rpc"
+	"meshvault/internal/site/consensus"
+)
+
+// fewNames is how many times its names a body must weigh for them to be sent along in any case.
+const fewNames = 1024
+
+// download fetches the body of s, which is the ordered segment or a part of it.
+func (r *Replicator) download(ctx context.Context, o *fetchOrder, s segment.Segment) (*segmentReply, error) {
+	p, err := r.peers.named(o.From.Site)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, o.Patience+probeTimeout) // The gateway should be the first to give up.
+	defer cancel()
+	// The first retry is made by the same gateway, which has turned from a node that failed it.
+	turn := o.From.Turn / 2
+	request := func(req segmentRequest) (reply *segmentReply, err error) {
+		req.Effort, req.Node, req.Old, req.Root = o.Effort, o.From.Node, o.Old, o.Root
+		order := &importOrder{From: o.From, Request: req, Size: o.Size, Patience: o.Patience}
+		for last := turn + len(r.Group.Members()) - 1; ; turn++ {
+			if gateway := r.gateway(p, turn); gateway.ID == r.Group.Self().ID {
+				reply, err = r.importSegment(ctx, order)
+			} else {
+				reply, err = consensus.CallMember(ctx, r.Group, r.Client, gateway, doImport, order)
+			}
+			if rpc.CodeOf(err) != rpc.Busy || turn >= last {
+				return reply, err
+			}
+		}
+	}
+	var reply *segmentReply
+	// If the body has left the holder's memory, its ID alone costs a round trip.
+	byID := o.From.Ready && (len(s.Names)+len(s.Bases))*chunk.NameSize > o.Size/fewNames
+	if byID {
+		reply, err = request(segmentRequest{ID: new(s.ID())})
+	}
+	if !byID || rpc.CodeOf(err) == rpc.NotFound {
+		reply, err = request(segmentRequest{Segment: &s})
+	}
+	return reply, err
+}
+
+// importSegment is the gateway's part. It is Busy if the next node should take its place.
+func (r *Replicator) importSegment(ctx context.Context, o *importOrder) (*segmentReply, error) {
+	p, err := r.peers.named(o.From.Site)
+	if err != nil {
+		return nil, err
+	}
+	if !p.reachable() {
+		return nil, rpc.Errorf(rpc.Busy, "node %s can't reach site %s", r.Group.Self().Name, p.site)
+	}
+	reply, err := ask(ctx, p, 0, o.Size, o.Patience, getSegment, &o.Request)
+	if err == nil {
+		p.data.learn(reply.Reach)
+	}
+	return reply, err
+}
+
+// export answers another site's request with the help of the node that announced
+// the segment. If none did, its ID picks one, so that all sites share one encoding.
+func (r *Replicator) export(ctx context.Context, req *segmentRequest) (reply *segmentReply, err error) {
+	live, holder, began := r.Group.Live(), r.Group.Self(), time.Now()
+	if i := slices.IndexFunc(live, func(m consensus.Member) bool { return m.Addr == req.Node }); i >= 0 {
+		holder = live[i]
+	} else if req.Segment != nil {
+		holder = r.anyNode(spreadOf(req.Segment.ID()))
+	}
+	here := holder.ID == r.Group.Self().ID
+	if !here {
+		reply, err = consensus.CallMember(ctx, r.Group, r.Client, holder, doExport, req)
+	}
+	if here || err != nil && rpc.CodeOf(err) != rpc.NotFound && ctx.Err() == nil {
+		reply, err = r.serveSegment(ctx, req)
+	}
+	if rpc.CodeOf(err) == rpc.NotFound && req.Root != nil {
+		_ = r.Store.ReportMiss(ctx, *req.Root) // The next request would miss it again.
+	}
+	if err != nil {
+		if _, led := r.Group.Leader(); !led && req.Segment != nil { // Another node may well have what this one can't find.
+			err = rpc.Errorf(rpc.Unavailable, "the node is out of touch with site %s: %w", r.site, err)
+		}
+		return nil, err
+	}
+	reply.Reach, reply.Work = r.reach, time.Since(began)
+	return reply, nil
+}

@@ -1,0 +1,178 @@
+package schedule
+
+import (
+	"time"
+
+	"meshvault/internal/format/record"
+)
+
+const (
+	// PageNames is about the most names that one check should ask for: 8 GB of chunks.
+	PageNames = 1 << 17
+	// maxPasses bounds the checks in a row that start over and find chunks missing.
+	maxPasses = 5
+	// transferNames is what a transfer with segments weighs besides their names.
+	transferNames = 256
+	// smallNeed is what is as soon fetched as given up for a newer snapshot.
+	smallNeed = 1 << 20
+)
+
+// Checks wait in separate queues, so that thousands of long plans hold up no snapshot that is nearly there.
+const (
+	urgentCheck = iota
+	laterCheck  // of a lead whose need is known
+	firstCheck
+	historyCheck
+	checkKinds
+)
+
+type checkQueue struct {
+	heap[*Transfer]
+	room int
+}
+
+func newCheckQueues() (queues [checkKinds]checkQueue) {
+	for i := range queues {
+		queues[i] = checkQueue{heap[*Transfer]{less: func(a, b *Transfer) bool { return a.Bytes < b.Bytes }}, 256}
+	}
+	return queues
+}
+
+// Resume says how a check continues where the last one stopped. The zero value starts over.
+type Resume struct {
+	// Skip is the items of the diff that have been dealt with.
+	Skip int
+	// Base and Beside are the snapshots that it is taken against.
+	Base, Beside record.ID
+}
+
+// Outcome is how a check ended.
+type Outcome uint8
+
+// The outcomes.
+const (
+	Over     Outcome = iota // the snapshot is listed, or no longer wanted
+	Lacking                 // it needs the Wants
+	Again                   // the check was overtaken or interrupted
+	Failed                  // this site or a holder has failed
+	NoHolder                // it is not whole, and no site in reach has it
+)
+
+// Result is what a check found.
+type Result struct {
+	Outcome Outcome
+	Wants   []Want
+	// Holders are the sites that list the snapshot.
+	Holders []string
+	// Resume is set if Wants are only the next page of what is missing.
+	Resume Resume
+}
+
+// advance queues a transfer's next check, if that is due: when its segments have
+// arrived, or when it is in the midst of a long diff and they run low.
+func (s *Scheduler) advance(t *Transfer) {
+	if t.checking || !t.due() {
+		return
+	}
+	kind := firstCheck
+	switch {
+	case t.class == urgent:
+		kind = urgentCheck
+	case t.class == history:
+		kind = historyCheck
+	case t.sized:
+		kind = laterCheck
+	}
+	if t.check != &s.checks[kind] {
+		t.check = &s.checks[kind]
+		t.check.push(t)
+	}
+}
+
+func (t *Transfer) due() bool {
+	return t.stage == active && !t.asleep && (len(t.segments) == 0 || t.Resume.Skip > 0 && t.names < PageNames)
+}
+
+// Patient reports whether the transfer's checks should make way for those of others.
+func (t *Transfer) Patient() bool { return t.class == history || !t.sized && t.class != urgent }
+
+// NextCheck returns a snapshot that should be put before the gate, or nil. Checked must follow.
+func (s *Scheduler) NextCheck() *Transfer {
+	s.fillGaps()
+	s.rouse(&s.memory.newest)
+	s.rouse(&s.memory.history)
+	for i := range s.checks {
+		for q := &s.checks[i]; q.room > 0 && q.Len() > 0; {
+			t := q.pop()
+			if t.check != q || t.checking {
+				continue
+			}
+			if !t.due() {
+				t.check = nil
+				continue
+			}
+			q.room--
+			t.checking, t.outdated = true, false
+			return t
+		}
+	}
+	return nil
+}
+
+// Checked takes the result of a check. It returns Failed if the transfer has been set aside for that.
+func (s *Scheduler) Checked(now time.Time, t *Transfer, r Result) Outcome {
+	t.check.room++
+	t.check, t.checking = nil, false
+	s.release(t)
+	if t.Resume.Skip == 0 && !t.outdated && r.Outcome != Over {
+		t.passes++
+	}
+	switch {
+	case r.Outcome == Over:
+		s.finish(now, t)
+	case t.stage != active:
+	case r.Outcome == NoHolder:
+		s.fail(now, t, parked)
+	case r.Outcome == Failed || t.passes > maxPasses:
+		s.fail(now, t, resting)
+		return Failed
+	case r.Outcome == Lacking && !t.outdated && !t.asleep:
+		s.want(now, t, r)
+	}
+	s.advance(t)
+	return r.Outcome
+}
+
+// want queues the segments that a check has asked for.
+func (s *Scheduler) want(now time.Time, t *Transfer, r Result) {
+	var page int64
+	for _, w := range r.Wants {
+		page += int64(w.Size)
+	}
+	if !t.planned {
+		need := page
+		if r.Resume.Skip > 0 {
+			need = max(need, t.Bytes)
+		}
+		d := t.of
+		if t.class < running && t.class > urgent && d.newest != nil && d.newest != t && !d.switched && need > smallNeed && d.hardlyBegun(need) {
+			d.switched = true
+			s.makeWay(t)
+			s.steer(now, d)
+			return
+		}
+		s.size(t, need)
+		s.sized, s.sizedBytes = s.sized+1, s.sizedBytes+need
+	}
+	t.planned, t.found, t.Resume = true, t.found+page, r.Resume
+	t.page++
+	s.Holders(t, r.Holders)
+	b := &s.memory.newest
+	if t.class == history {
+		b = &s.memory.history
+	}
+	for _, w := range r.Wants {
+		s.add(t, w, b)
+	}
+	s.fit(b, t)
+}

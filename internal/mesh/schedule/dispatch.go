@@ -1,0 +1,221 @@
+package schedule
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// historyShare is the part of a link that history gets while other work waits.
+	historyShare = 0.05
+	// A link leaves a segment to another that has less than shortQueue of work, for at most leftFor.
+	shortQueue, leftFor = 2 * time.Second, 3 * time.Second
+	// muchLater is how far past twice another link's time a link must be to count as very slow.
+	muchLater = time.Second
+	// A link that is too slow to be given anything gets one segment each probeEvery, and
+	// probeTime for it, to find out whether it still is.
+	probeEvery, probeTime = 10 * time.Second, 3 * time.Second
+	// backlogAfter is the queue, in time on the links, from which all of it counts as a backlog.
+	backlogAfter = 10 * time.Second
+)
+
+// Fetch is one try at a segment.
+type Fetch struct {
+	*Segment
+	From Source
+	// Inline says that its Body is to be used, so that no link is.
+	Inline bool
+	// Backlog says that it may make way for other traffic: its backup was missed, or it is part of a long queue.
+	Backlog bool
+	// Patience is how long it should take at the very most.
+	Patience time.Duration
+}
+
+// Cap limits what all links together carry, in bytes a second. Zero lifts the limit.
+func (s *Scheduler) Cap(rate float64) { s.inbound.rate = rate }
+
+// Capacity returns what the links in reach can carry together, in bytes a second.
+func (s *Scheduler) Capacity() (rate float64) {
+	for _, l := range s.links {
+		if l.inReach {
+			rate += l.speed()
+		}
+	}
+	return capped(rate, s.inbound.rate)
+}
+
+// Drain returns how long the queue would take if nothing were added.
+func (s *Scheduler) Drain() time.Duration { return s.drain(history) }
+
+func (s *Scheduler) drain(c class) time.Duration {
+	bytes := s.waiting.upTo(c)
+	for _, l := range s.links {
+		bytes += l.load
+	}
+	return TimeFor(bytes, s.Capacity())
+}
+
+// NextFetch starts one segment. It returns false when no link has both room and work.
+// Fetched or Retry must follow.
+func (s *Scheduler) NextFetch(now time.Time) (Fetch, bool) {
+	for len(s.inline) > 0 {
+		seg := s.inline[0]
+		s.inline[0], s.inline = nil, s.inline[1:]
+		if seg.state == waiting {
+			s.unqueue(seg)
+			seg.state, seg.flight = moving, flight{}
+			from := Source{Site: seg.Transfer.origin}
+			return Fetch{Segment: seg, From: from, Inline: true, Patience: s.Link(from.Site).patience()}, true
+		}
+	}
+	s.turnRound()
+	if !s.inbound.open(now, s.inbound.rate/4) {
+		return Fetch{}, false
+	}
+	// The link that would deliver soonest chooses first, so that a last segment does not take the slowest.
+	slices.SortStableFunc(s.links, func(a, b *Link) int { return cmp.Compare(a.arrival(now, 0), b.arrival(now, 0)) })
+	for _, l := range s.links {
+		if !l.room(now) {
+			continue
+		}
+		if seg := s.choose(now, l); seg != nil && !s.pastItsShare(now, seg, l) {
+			return s.start(now, seg, l), true
+		}
+	}
+	return Fetch{}, false
+}
+
+func (s *Scheduler) start(now time.Time, seg *Segment, l *Link) Fetch {
+	t, size, from := seg.Transfer, s.likely(seg), seg.source(l)
+	switch {
+	case seg.class == history:
+		l.credit = max(0, l.credit-float64(size))
+	case seg.class != urgent && l.waiting[history] > 0:
+		l.credit += float64(size) * historyShare / (1 - historyShare)
+	}
+	if seg.class == thisRound || seg.class == nextRound {
+		t.of.spent += int64(seg.Size)
+	}
+	backlog := seg.class != urgent && (!t.Offered() || s.Drain() > backlogAfter)
+	s.unqueue(seg)
+	probe := len(l.flying) == 0 && now.Sub(l.started) >= probeEvery
+	seg.state, seg.flight = moving, l.start(now, seg, size)
+	seg.flight.probe = probe
+	s.inbound.spend(size)
+	return Fetch{Segment: seg, From: from.Source, Backlog: backlog, Patience: l.patience() << seg.Failures}
+}
+
+// likely returns the bytes that a segment will probably move. A delta's size is not
+// known until it is made, and may be a hundredth of what was expected or four times it.
+func (s *Scheduler) likely(seg *Segment) int {
+	switch y := &seg.Transfer.yield; {
+	case seg.Exact:
+		return seg.Size
+	case y.known():
+		return y.of(seg.Size)
+	}
+	return max(s.yield.of(seg.Size), seg.Size/4)
+}
+
+// choose returns the segment that a link should carry next, or nil.
+func (s *Scheduler) choose(now time.Time, l *Link) *Segment {
+	l.takeBack(now)
+	if seg := s.first(now, l, urgent, urgent); seg != nil {
+		return seg
+	}
+	if old, ok := l.head(history); ok && l.credit >= float64(s.likely(old.seg)) && !s.soonerElsewhere(now, old.seg, l) {
+		return old.seg
+	}
+	if seg := s.first(now, l, thisRound, running); seg != nil {
+		return seg
+	}
+	// What was left to others goes before history, if the link has nothing else.
+	if e, ok := l.firstLeft(); ok && e.seg.class < history && !s.soonerElsewhere(now, e.seg, l) {
+		return e.seg
+	}
+	if seg := s.first(now, l, history, history); seg != nil {
+		return seg
+	}
+	if e, ok := l.firstLeft(); ok && !s.soonerElsewhere(now, e.seg, l) {
+		return e.seg
+	}
+	return nil
+}
+
+// first returns the link's first segment of those classes that it does not leave to another link.
+func (s *Scheduler) first(now time.Time, l *Link, from, to class) *Segment {
+	const maxLeft = 256 // A very slow link must not go through all that waits, again and again.
+	for c := from; c <= to; c++ {
+		for e, ok := l.head(c); ok; e, ok = l.head(c) {
+			own := e.seg.source(l)
+			if !s.soonerElsewhere(now, e.seg, l) && (own.left || !s.anotherHasRoom(now, e.seg, l)) {
+				return e.seg
+			}
+			if len(l.left) >= maxLeft {
+				return nil
+			}
+			own.left = true
+			l.left = append(l.left, leftEntry{l.queues[c].pop(), now})
+		}
+	}
+	return nil
+}
+
+// anotherHasRoom reports whether a link with little to do has the segment, or soon will. Leaving
+// it to that one is what makes sites fetch different segments from a slow origin, and trade them.
+func (s *Scheduler) anotherHasRoom(now time.Time, seg *Segment, l *Link) bool {
+	own := min(l.arrival(now, l.waiting.upTo(running)), shortQueue)
+	return slices.ContainsFunc(seg.sources, func(from source) bool {
+		other := from.link
+		return other != l && !from.left && other.usable(now) && other.arrival(now, other.waiting.upTo(running)+int64(seg.Size)) < own
+	})
+}
+
+// soonerElsewhere reports whether another link would deliver the segment before l even if it took
+// all else that waits for it first, so that the links end together, or if l is very slow beside it.
+func (s *Scheduler) soonerElsewhere(now time.Time, seg *Segment, l *Link) bool {
+	if len(l.flying) == 0 && now.Sub(l.started) >= probeEvery {
+		return false
+	}
+	size := int64(s.likely(seg))
+	own := l.arrival(now, size)
+	return slices.ContainsFunc(seg.sources, func(from source) bool {
+		other := from.link
+		return other != l && !from.Coming && other.usable(now) && other.arrival(now, other.waiting.upTo(seg.class)*size/int64(seg.Size)) < own
+	}) || farSooner(now, seg, l, own, size)
+}
+
+// farSooner reports whether another link that has the segment would beat that time by far.
+func farSooner(now time.Time, seg *Segment, l *Link, own time.Duration, size int64) bool {
+	return slices.ContainsFunc(seg.sources, func(from source) bool {
+		other := from.link
+		return other != l && !from.Coming && other.usable(now) && own > 2*max(other.arrival(now, size), other.span())+muchLater
+	})
+}
+
+// pastItsShare reports whether the link has half a window in flight and would
+// outlast all the site's work, if that were shared among all links. The other
+// sites may not hold that work yet, but soon will.
+func (s *Scheduler) pastItsShare(now time.Time, seg *Segment, l *Link) bool {
+	return seg.Exact && l.load >= l.window()/2 && l.arrival(now, 0) > s.Drain()
+}
+
+// Recall returns the segments that another link would now bring far sooner, as when theirs has
+// slowed. The caller should end their fetches. Those that were asked for last have cost nothing yet.
+func (s *Scheduler) Recall(now time.Time) (late []*Segment) {
+	for _, l := range s.links {
+		rate, ahead := l.pace(now), int64(0)
+		for _, seg := range l.flying {
+			f := &seg.flight
+			if f.recalled {
+				continue
+			}
+			ahead += int64(f.size)
+			if (!f.probe || now.Sub(f.at) > probeTime) && farSooner(now, seg, l, TimeFor(ahead, rate), int64(f.size)) {
+				f.recalled, late = true, append(late, seg)
+			}
+		}
+	}
+	return late
+}

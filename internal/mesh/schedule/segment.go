@@ -1,0 +1,288 @@
+package schedule
+
+import (
+	"slices"
+	"time"
+
+	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/segment"
+)
+
+// maxFailures ends a segment. If a snapshot still needs its chunks, the next check asks again.
+const maxFailures = 5
+
+// Want is a segment to fetch.
+type Want struct {
+	ID      segment.ID
+	Segment segment.Segment
+	// Size is the bytes that it will take on the wire. It is a guess unless Exact.
+	Size  int
+	Exact bool
+	// Run is shared by the segments that lie together in a file, or came in one upload.
+	// They are fetched in the order of Part, and over one link where they can be.
+	Run  uint64
+	Part int
+	// Body, if it came with the offer, saves the fetch.
+	Body []byte
+}
+
+// Source is a site that has a segment, or soon will.
+type Source struct {
+	Site string
+	// Node is the one that announced it, if any did. Ready says that it had the body at hand.
+	Node  string
+	Ready bool
+	// Coming says that the site has only begun to fetch it.
+	Coming bool
+}
+
+type state uint8
+
+const (
+	waiting state = iota
+	moving
+	landed // it is being stored
+	ended
+)
+
+// Segment is a Want of one transfer. A caller may read the exported fields from NextFetch until it reports the end.
+type Segment struct {
+	Want
+	Transfer *Transfer
+	// Offered says that no check has asked for it.
+	Offered bool
+	// Failures counts the earlier tries. Plain says that one brought a body
+	// that could not be unpacked, for which its bases may be to blame.
+	Failures int
+	Plain    bool
+
+	state   state
+	page    int
+	budget  *budget
+	sources []source
+	// class is the one in whose tallies it counts while it waits.
+	class class
+	// version invalidates the links' entries: one counts only while it equals this.
+	version int
+	flight  flight
+}
+
+type source struct {
+	Source
+	link *Link
+	// left says that the link has left the segment to another once.
+	left bool
+}
+
+func (w *Want) weight() int {
+	const overhead = 16
+	return overhead + len(w.Segment.Names) + len(w.Segment.Bases) + len(w.Body)/chunk.NameSize
+}
+
+func (seg *Segment) source(l *Link) *source {
+	if i := slices.IndexFunc(seg.sources, func(from source) bool { return from.link == l }); i >= 0 {
+		return &seg.sources[i]
+	}
+	return nil
+}
+
+func (seg *Segment) servable() bool {
+	return slices.ContainsFunc(seg.sources, func(from source) bool { return !from.Coming && from.link.inReach })
+}
+
+func (t *Transfer) waitingBytes() (bytes int64) {
+	for seg := range t.segments {
+		if seg.state == waiting {
+			bytes += int64(seg.Size)
+		}
+	}
+	return bytes
+}
+
+// add returns a transfer's segment, and queues it if it is new.
+func (s *Scheduler) add(t *Transfer, w Want, b *budget) *Segment {
+	for _, seg := range s.segments[w.ID] {
+		if seg.Transfer == t {
+			return seg
+		}
+	}
+	w.Size = max(w.Size, 1)
+	seg := &Segment{Want: w, Transfer: t, Offered: b == &s.memory.offered, page: t.page, budget: b}
+	for _, site := range t.holders {
+		seg.sources = append(seg.sources, source{Source: Source{Site: site}, link: s.Link(site)})
+	}
+	if len(t.segments) == 0 {
+		t.segments, s.busy[t] = set[*Segment]{}, struct{}{}
+	}
+	t.segments[seg], s.segments[w.ID] = struct{}{}, append(s.segments[w.ID], seg)
+	seg.charge(1)
+	s.queue(seg)
+	if w.Body != nil {
+		s.inline = append(s.inline, seg)
+	}
+	rumours, _ := s.rumours.Get(w.ID)
+	for _, from := range rumours {
+		s.hold(seg, from)
+	}
+	return seg
+}
+
+// charge adds the segment to its budget, or with a sign of -1 takes it away.
+func (seg *Segment) charge(sign int) {
+	t, weight := seg.Transfer, seg.weight()
+	if !seg.Offered {
+		if t.names == 0 || t.names == weight+transferNames && sign < 0 {
+			weight += transferNames
+		}
+		t.names, t.budget = t.names+sign*weight, seg.budget
+	}
+	seg.budget.used += sign * weight
+}
+
+// queue has a segment wait at every link that can serve it.
+func (s *Scheduler) queue(seg *Segment) {
+	seg.state, seg.class = waiting, seg.Transfer.class
+	s.waiting[seg.class] += int64(seg.Size)
+	for _, from := range seg.sources {
+		if !from.Coming {
+			from.link.push(seg)
+		}
+	}
+}
+
+// unqueue undoes queue.
+func (s *Scheduler) unqueue(seg *Segment) {
+	seg.version++
+	s.waiting[seg.class] -= int64(seg.Size)
+	for _, from := range seg.sources {
+		if !from.Coming {
+			from.link.forget(seg)
+		}
+	}
+}
+
+// reclass gives a transfer a new place in the order.
+func (s *Scheduler) reclass(t *Transfer, c class, need int64) {
+	t.class, t.need = c, need
+	for seg := range t.segments {
+		if seg.state == waiting {
+			s.unqueue(seg)
+			s.queue(seg)
+		}
+	}
+}
+
+// Announced notes that a site has a segment, or has begun to fetch it.
+func (s *Scheduler) Announced(id segment.ID, from Source) {
+	for _, seg := range s.segments[id] {
+		s.hold(seg, from)
+	}
+	known, _ := s.rumours.Get(id)
+	switch i := slices.IndexFunc(known, func(other Source) bool { return other.Site == from.Site }); {
+	case i < 0:
+		s.rumours.Put(id, append(known, from), 1)
+	case !from.Coming:
+		known[i] = from
+	}
+}
+
+// hold notes a source, unless a better one is known at that site.
+func (s *Scheduler) hold(seg *Segment, from Source) {
+	l := s.Link(from.Site)
+	known := seg.source(l)
+	if known == nil {
+		seg.sources = append(seg.sources, source{Source: Source{Site: from.Site, Coming: true}, link: l})
+		known = &seg.sources[len(seg.sources)-1]
+	}
+	if known.Coming && !from.Coming && seg.state == waiting {
+		l.push(seg)
+	}
+	if !from.Coming && (known.Coming || from.Node != "") {
+		known.Source = from
+	}
+}
+
+// withdraw forgets that a site has a segment.
+func (s *Scheduler) withdraw(seg *Segment, site string) {
+	if seg.state == waiting {
+		s.unqueue(seg)
+		defer s.queue(seg)
+	}
+	seg.sources = slices.DeleteFunc(seg.sources, func(from source) bool { return from.Site == site })
+}
+
+func (s *Scheduler) dropWaiting(t *Transfer) {
+	for seg := range t.segments {
+		if seg.state == waiting {
+			s.remove(seg)
+		}
+	}
+}
+
+// remove ends a segment that is not moving.
+func (s *Scheduler) remove(seg *Segment) {
+	if seg.state == waiting {
+		s.unqueue(seg)
+	}
+	t := seg.Transfer
+	seg.charge(-1)
+	seg.state, seg.Segment, seg.Body = ended, segment.Segment{}, nil // The links' entries may outlast it.
+	if s.segments[seg.ID] = slices.DeleteFunc(s.segments[seg.ID], func(other *Segment) bool { return other == seg }); len(s.segments[seg.ID]) == 0 {
+		delete(s.segments, seg.ID)
+	}
+	delete(t.segments, seg)
+	if len(t.segments) == 0 {
+		delete(s.busy, t)
+	}
+	s.advance(t)
+}
+
+// Fetched frees a segment's room on its link. Of the time that it took, overhead
+// was spent on work at the two ends. Stored or Retry must follow.
+func (s *Scheduler) Fetched(now time.Time, seg *Segment, moved int, overhead time.Duration) {
+	if l := seg.flight.link; l != nil {
+		if t := seg.Transfer; !seg.Exact {
+			if !t.yield.known() {
+				s.yield.add(seg.Size, moved)
+			}
+			t.yield.add(seg.Size, moved)
+		}
+		l.deliver(now, seg.flight, moved, overhead)
+	}
+	s.land(seg, moved)
+}
+
+func (s *Scheduler) land(seg *Segment, moved int) {
+	if l := seg.flight.link; l != nil {
+		l.land(seg, moved)
+		s.inbound.spend(moved - seg.flight.size)
+	}
+	seg.state = landed
+}
+
+// Stored ends a segment, whether or not its chunks have arrived.
+func (s *Scheduler) Stored(seg *Segment) { s.remove(seg) }
+
+// Retry puts a segment back in the queue after it could not be fetched or unpacked, or was recalled.
+func (s *Scheduler) Retry(now time.Time, seg *Segment) {
+	if seg.state == landed {
+		seg.Plain = true
+	} else {
+		s.land(seg, 0)
+	}
+	if l := seg.flight.link; !seg.flight.recalled {
+		seg.Failures++
+		if l != nil {
+			l.restUntil = now.Add(restAfterFailure)
+		}
+	}
+	t := seg.Transfer
+	if seg.Failures >= maxFailures || t.asleep || t.stage != active && t.stage != offered {
+		s.remove(seg)
+		return
+	}
+	seg.charge(-1)
+	seg.Body = nil
+	seg.charge(1)
+	s.queue(seg)
+}

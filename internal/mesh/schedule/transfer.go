@@ -1,0 +1,311 @@
+package schedule
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"slices"
+	"time"
+
+	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/record"
+)
+
+const (
+	// A backup that has not been heard of for quietAfter no longer counts as running. What
+	// it has offered is kept until forgetAfter, in case its site is only briefly out of reach.
+	quietAfter, forgetAfter = 10 * time.Second, time.Minute
+	// firstRetry doubles up to lastRetry while a snapshot fails. retryEach is added for each
+	// pending snapshot, so that a million which fail for one cause don't take all the processors.
+	firstRetry, lastRetry, retryEach = 200 * time.Millisecond, 3 * time.Second, 100 * time.Microsecond
+)
+
+// Snapshot is one that the site knows of and lacks.
+type Snapshot struct {
+	ID      record.ID
+	Backup  record.Key
+	Root    chunk.Name
+	Dataset Dataset
+	Parents []record.ID
+	// Order and then Time place it in its dataset.
+	Order uint64
+	Time  time.Time
+	// Newest says that the catalog knows of no later one of its dataset.
+	Newest bool
+	// Bytes is the size of its files.
+	Bytes int64
+}
+
+// stage says who is responsible for moving a transfer on.
+type stage uint8
+
+const (
+	offered stage = iota // its backup has not committed
+	queued               // it waits for others of its dataset
+	active               // it is being checked or fetched
+	resting              // it has failed, and waits for a timer
+	parked               // no site in reach has it
+	gone
+)
+
+// Transfer is the fetching of one snapshot, from its backup's first offer until it is listed.
+// A caller may read the exported fields whenever it may call the Scheduler.
+type Transfer struct {
+	// Snapshot has only its Backup until the commit is known.
+	Snapshot
+	// Arrived is when that was.
+	Arrived time.Time
+	// Since is what the caller gave with the first offer.
+	Since uint64
+	// Failures counts the tries that failed with a holder in reach.
+	Failures int
+	// Node is the caller's note of the node that should check it.
+	Node uint64
+	// Resume is where its next check continues.
+	Resume Resume
+
+	of       *dataset
+	stage    stage
+	class    class
+	sequence uint64
+	// origin is the site that offered it, if one did, and heard when that last spoke of it.
+	origin string
+	heard  time.Time
+	// holders are the sites that list it.
+	holders []string
+	// sides are the stretches of history that wait for it.
+	sides [][]*Transfer
+
+	// sized says that need is known: the bytes that it lacked when it took its place.
+	// found is those that checks have asked for since.
+	sized       bool
+	need, found int64
+	// hasTurn says that it took its dataset's turn in a round.
+	hasTurn bool
+	// planned says that a check has asked for segments, so that offers add nothing.
+	planned bool
+	// page counts the checks that have asked for segments.
+	page int
+	// passes counts the checks in a row that have started over and found chunks missing.
+	passes int
+	// check is the queue in which it waits for a check, or has one if checking. outdated
+	// says that offers have come since that began.
+	check              *checkQueue
+	checking, outdated bool
+	// asleep says that its segments were dropped for lack of memory.
+	asleep bool
+	// reserve is the names that it had then. From its waking until its check they count against reserved.
+	reserve  int
+	reserved *budget
+
+	segments set[*Segment]
+	// names is the weight of those that checks have asked for.
+	names int
+	// budget is the one that those names count against.
+	budget *budget
+	yield  yield
+}
+
+func (s *Scheduler) newTransfer(backup record.Key) *Transfer {
+	s.sequence++
+	t := &Transfer{Snapshot: Snapshot{Backup: backup}, class: running, sequence: s.sequence}
+	s.byBackup[backup] = t
+	return t
+}
+
+// Offered reports whether the transfer's backup was heard to run.
+func (t *Transfer) Offered() bool { return t.origin != "" }
+
+// rank orders the transfers of a class.
+func (t *Transfer) rank() int64 {
+	if t.class == thisRound || t.class == nextRound {
+		return t.need
+	}
+	return 0
+}
+
+func (t *Transfer) before(other *Transfer) bool {
+	return cmp.Or(cmp.Compare(t.class, other.class), cmp.Compare(t.rank(), other.rank()), cmp.Compare(t.sequence, other.sequence)) < 0
+}
+
+func byAge(a, b *Transfer) int { return cmp.Or(cmp.Compare(a.Order, b.Order), a.Time.Compare(b.Time)) }
+
+// TakesOffers reports whether there is memory for more. The others should keep theirs until there is.
+func (s *Scheduler) TakesOffers() bool { return s.memory.offered.used < s.memory.offered.limit }
+
+// Offer queues a segment of a running backup. It returns the transfer if that makes its present check pointless.
+func (s *Scheduler) Offer(now time.Time, backup record.Key, since uint64, w Want, from Source) (outdated *Transfer) {
+	t := s.byBackup[backup]
+	if t == nil {
+		t = s.newTransfer(backup)
+		t.Since, s.uncommitted[t] = since, struct{}{}
+	}
+	t.origin, t.heard = from.Site, now
+	if t.planned || t.stage != offered && t.of.newest != t && t.stage != active {
+		return nil
+	}
+	s.hold(s.add(t, w, &s.memory.offered), from)
+	if t.outdated = t.checking; t.outdated {
+		return t
+	}
+	return nil
+}
+
+// StillRunning notes that a backup's site has said so.
+func (s *Scheduler) StillRunning(now time.Time, backup record.Key) {
+	if t := s.byBackup[backup]; t != nil {
+		t.heard = now
+	}
+}
+
+// Receiving reports whether chunks are arriving. If some have that no snapshot in the
+// catalog may refer to, since is the least that was given with their offers, and else limit.
+func (s *Scheduler) Receiving(now time.Time, limit uint64) (since uint64, receiving bool) {
+	since, receiving = limit, len(s.busy) > 0
+	for t := range s.uncommitted {
+		if now.Sub(t.heard) < quietAfter {
+			since, receiving = min(since, t.Since), true
+		}
+	}
+	return since, receiving
+}
+
+// Pending adds snapshots. Those that the catalog brought together should be added together.
+func (s *Scheduler) Pending(now time.Time, snapshots ...Snapshot) {
+	var added []*Transfer
+	for _, snapshot := range snapshots {
+		if old := s.byID[snapshot.ID]; old != nil { // It has been listed and lost again, or undeleted.
+			s.finish(now, old)
+		}
+		t := s.byBackup[snapshot.Backup]
+		if t == nil || t.stage != offered {
+			t = s.newTransfer(snapshot.Backup)
+		}
+		t.Snapshot, t.Arrived, s.byID[snapshot.ID] = snapshot, now, t
+		delete(s.uncommitted, t)
+		s.join(t)
+		added = append(added, t)
+	}
+	s.enqueue(now, added...)
+}
+
+// Hurry puts a pending snapshot before all others.
+func (s *Scheduler) Hurry(id record.ID) {
+	if t := s.byID[id]; t != nil && t.class != urgent {
+		s.leave(t)
+		s.reclass(t, urgent, t.need)
+		s.activate(t)
+	}
+}
+
+// Drop forgets a snapshot that is no longer wanted.
+func (s *Scheduler) Drop(now time.Time, t *Transfer) { s.finish(now, t) }
+
+// Holders notes the sites that list a snapshot.
+func (s *Scheduler) Holders(t *Transfer, sites []string) {
+	for _, site := range sites {
+		if !slices.Contains(t.holders, site) {
+			for seg := range t.segments {
+				s.hold(seg, Source{Site: site})
+			}
+		}
+	}
+	for _, site := range t.holders {
+		if !slices.Contains(sites, site) {
+			for seg := range t.segments {
+				s.withdraw(seg, site)
+			}
+		}
+	}
+	t.holders = sites
+}
+
+// Fetching yields the snapshots that have segments to fetch, and so would gain by further holders.
+func (s *Scheduler) Fetching() iter.Seq[*Transfer] {
+	return func(yield func(*Transfer) bool) {
+		for t := range s.busy {
+			if t.stage != offered && t.stage != gone && !yield(t) {
+				return
+			}
+		}
+	}
+}
+
+// Parked yields the snapshots that no site in reach had. They wait for Wake.
+func (s *Scheduler) Parked() iter.Seq[*Transfer] { return maps.Keys(s.parked) }
+
+// Wake has parked snapshots tried again.
+func (s *Scheduler) Wake(now time.Time, transfers ...*Transfer) {
+	s.enqueue(now, slices.DeleteFunc(slices.Clone(transfers), func(t *Transfer) bool { return t.stage != parked })...)
+}
+
+func (s *Scheduler) activate(t *Transfer) {
+	delete(s.parked, t)
+	t.stage = active
+	s.advance(t)
+}
+
+// stop ends the work on a transfer, but for the segments that are under way.
+func (s *Scheduler) stop(t *Transfer, next stage) {
+	s.leave(t)
+	t.stage, t.sized, t.planned, t.passes, t.Resume = next, false, false, 0, Resume{}
+	s.dropWaiting(t)
+}
+
+// fail sets a transfer aside, for a while or until it is woken.
+func (s *Scheduler) fail(now time.Time, t *Transfer, next stage) {
+	s.stop(t, next)
+	s.steer(now, t.of)
+	if next == parked {
+		s.parked[t] = struct{}{}
+		return
+	}
+	pause := min(firstRetry<<min(t.Failures, 20), lastRetry+time.Duration(len(s.byID))*retryEach)
+	t.Failures++
+	s.at(now.Add(pause), func(now time.Time) {
+		if t.stage == resting {
+			s.enqueue(now, t)
+		}
+	})
+}
+
+// finish forgets a transfer.
+func (s *Scheduler) finish(now time.Time, t *Transfer) {
+	if t.stage == gone {
+		return
+	}
+	if t.of != nil {
+		s.part(t)
+		defer s.steer(now, t.of)
+	}
+	s.stop(t, gone)
+	delete(s.parked, t)
+	delete(s.uncommitted, t)
+	delete(s.byID, t.ID)
+	if s.byBackup[t.Backup] == t {
+		delete(s.byBackup, t.Backup)
+	}
+}
+
+// sweep drops what no site in reach can serve. A snapshot's next check then finds that it has no holder.
+func (s *Scheduler) sweep(now time.Time) {
+	for t := range s.busy {
+		for seg := range t.segments {
+			if t.stage != offered && seg.state == waiting && seg.Body == nil && !seg.servable() {
+				s.remove(seg)
+			}
+		}
+	}
+	for t := range s.uncommitted {
+		if now.Sub(t.heard) < forgetAfter {
+			continue
+		}
+		if len(t.segments) > 0 {
+			s.Link(t.origin).epoch++
+		}
+		s.finish(now, t)
+	}
+	for _, l := range s.links {
+		l.compact()
+	}
+}
