@@ -25,6 +25,7 @@ type nightCommand struct {
 	sites, nodes int
 	lossPercent  float64
 	rateFactor   float64
+	delayFactor  float64
 	congestion   string
 	hostWork     string
 }
@@ -62,6 +63,10 @@ func newNight(o *options) *cobra.Command {
 	f.StringVar(&n.Verify, "verify", "all", "restore each host at all sites, at one other site, or at none")
 	f.Float64Var(&c.lossPercent, "loss", 0.01, "`percent` of packets lost")
 	f.Float64Var(&c.rateFactor, "rate", 1, "multiply every link's rate by this `factor`")
+	f.Float64Var(&c.delayFactor, "delay", 1, "multiply every link's round trip by this `factor`")
+	f.Float64Var(&n.EarlierRate, "earlier-rate", 1, "the same `factor` as --rate, for the earlier nights")
+	f.Float64Var(&n.EarlierDelay, "earlier-delay", 1, "the same `factor` as --delay, for the earlier nights")
+	f.IntVar(&n.Competitors, "cubic", 0, "share each link into the last site with this many CUBIC `flows`")
 	f.StringVar(&c.congestion, "congestion", "", "the sites' default TCP congestion control (default: the machine's)")
 	f.IntVar(&n.Backlog, "backlog", 0, "cut the last site off for this many `nights`, and heal as the measured night starts")
 	f.DurationVar(&n.HealLead, "heal-lead", 0, "with --backlog, heal the cut this long before the night starts")
@@ -84,6 +89,7 @@ func (c *nightCommand) run(ctx context.Context) error {
 	c.night.Workload.Seed = c.seed
 	c.night.Links = links.Standard(c.sites).With(func(_, _ int, s *links.Shape) {
 		s.Mbit, s.Loss = s.Mbit*c.rateFactor, c.lossPercent/100
+		s.RoundTrip = time.Duration(float64(s.RoundTrip) * c.delayFactor)
 	})
 	for _, c.night.Tool = range c.tools {
 		if err := cmp.Or(c.night.Check(!c.loopback), c.preflight()); err != nil {

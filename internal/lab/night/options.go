@@ -27,6 +27,7 @@ type Options struct {
 	Timeout  time.Duration   // for one night, and again for its restores
 	Verify   string          // "all": every host at every site; "one": at one other site; "none"
 	Links    links.Topology  // during the measured nights; its size is the number of sites
+	Conditions
 
 	// Backlog is how many nights the last site is cut off before each measured
 	// night. The cut lasts at least CutFor, and heals HealLead before that night starts.
@@ -61,6 +62,7 @@ func (o Options) Check(shaped bool) error {
 	}
 	return errors.Join(
 		o.Workload.Check(),
+		o.Conditions.check(shaped),
 		oneOf("spindles", o.Disks.Spindles, "", "shards", "all"),
 		oneOf("tool", o.Tool, tools.Names()...),
 		oneOf("verify", o.Verify, "all", "one", "none"),

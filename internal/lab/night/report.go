@@ -50,6 +50,8 @@ type Report struct {
 	KilledAt      float64 `json:"killed_at_s,omitempty"`
 	RunningAtKill int     `json:"backups_running_at_kill,omitempty"`
 	Background    float64 `json:"background_s,omitempty"`
+	// CompetitorShare is the part of their links' rate that the CUBIC flows got.
+	CompetitorShare float64 `json:"cubic_share,omitempty"`
 
 	DiskReport
 
@@ -145,6 +147,9 @@ func (r *Report) String() string {
 	}
 	if r.Background > 0 {
 		line("background", "ended after %.2f s", r.Background)
+	}
+	if r.CompetitorShare > 0 {
+		line("CUBIC flows", "had %.0f%% of their links", 100*r.CompetitorShare)
 	}
 	if r.Restores > 0 {
 		line("restores", "%d, all equal to their sources", r.Restores)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -84,6 +85,7 @@ func Run(ctx context.Context, o Options, cfg mesh.Config, report func(*Report) e
 // connection over to the next night, so it may as well be quick about it.
 func (r *run) earlierLinks() links.Topology {
 	return links.Standard(len(r.Links)).With(func(_, _ int, s *links.Shape) {
+		r.shapeEarlier(s)
 		if r.product == nil {
 			s.Mbit, s.Loss, s.RoundTrip = 10_000, 0, 10*time.Millisecond
 		}
@@ -202,6 +204,15 @@ func (r *run) measure(ctx context.Context, report *Report, needed demand.Demand,
 			return nil, err
 		}
 	}
+	stopCompetitors := func() {}
+	if r.Competitors > 0 {
+		stop, err := r.compete(ctx)
+		if err != nil {
+			return nil, err
+		}
+		stopCompetitors = sync.OnceFunc(func() { report.CompetitorShare = stop() })
+		defer stopCompetitors()
+	}
 	race := r.newRace()
 	waitForStress := r.startStress(ctx, race, needed, missed, m, report)
 	err := race.run(ctx, func(_, _ int) bool { return true })
@@ -212,6 +223,7 @@ func (r *run) measure(ctx context.Context, report *Report, needed demand.Demand,
 	if err := cmp.Or(err, waitForStress()); err != nil {
 		return nil, err
 	}
+	stopCompetitors()
 	report.fillTimes(race)
 	report.NewBytes, report.PatchBytes = needed.Plain, needed.OnWAN(len(r.Links))
 	report.Bound = round(needed.Bound(r.Links))
