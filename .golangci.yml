@@ -64,8 +64,6 @@ linters:
             - { pkg: meshvault/internal/front, desc: storage does not depend on its front }
         wiring:
           files: ["**/internal/**", "!**/internal/cli/**", "!**/internal/node/**", "!**/internal/sim/**", "!$test"]
-          list-mode: lax
-          allow: [meshvault/internal/cli/ui] # the console words things as the command line does
           deny:
             - { pkg: meshvault/internal/node, desc: only the command line starts a node }
             - { pkg: meshvault/internal/cli, desc: nothing builds on the command line }

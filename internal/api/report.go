@@ -24,26 +24,37 @@ const DefaultLateAfter = 26 * time.Hour
 // Finding is a reason to look at a dataset.
 type Finding string
 
-// The findings. All but Siblings are about a dataset's newest snapshot that has not expired.
+// The findings. Most are about a dataset's current snapshots: its heads, and the newest of each job that shares it.
 const (
-	// Nowhere means that no site holds the whole of it.
-	Nowhere Finding = "lost"
-	Late    Finding = "late"
+	// Nowhere means that no site holds the whole of one, and OutOfReach that only sites out of contact do.
+	Nowhere    Finding = "lost"
+	OutOfReach Finding = "out_of_reach"
+	// Unrestorable means that the dataset's last test restore failed.
+	Unrestorable Finding = "test_failed"
+	// Rewritten means that one has suddenly lost nearly all of the last good one's content.
+	Rewritten Finding = "rewritten"
+	Shrunken  Finding = "shrunken"
+	Late      Finding = "late"
 	// NeverSeen is of a host that has a valid credential, but no snapshot.
 	NeverSeen Finding = "never_seen"
-	Shrunken  Finding = "shrunken"
-	// Rewritten means that it has suddenly lost nearly all of the last good one's content.
-	Rewritten Finding = "rewritten"
-	Partial   Finding = "partial"
-	// OneSite means that, in a mesh of several sites, it or a sibling is whole at only one.
+	// InTrash means that all of the dataset's snapshots have expired.
+	InTrash Finding = "in_trash"
+	Partial Finding = "partial"
+	// OneSite means that, in a mesh of several sites, one is whole at only one that is in contact.
 	OneSite Finding = "one_site"
+	// MissingCopies means that a site lacks one, and is out of contact, full, or hours late with it.
+	MissingCopies Finding = "missing_copies"
+	// Grown means that the host has added far more in the last night than it usually does.
+	Grown Finding = "grown"
 	// Siblings means that the dataset has several heads.
 	Siblings Finding = "siblings"
 )
 
 // Findings returns them all, the gravest first.
 func Findings() []Finding {
-	return []Finding{Nowhere, Late, NeverSeen, Shrunken, Rewritten, Partial, OneSite, Siblings}
+	return []Finding{
+		Nowhere, OutOfReach, Unrestorable, Rewritten, Shrunken, Late, NeverSeen, InTrash, Partial, OneSite, MissingCopies, Grown, Siblings,
+	}
 }
 
 // ReportRequest asks for the morning check.
@@ -55,13 +66,17 @@ type ReportRequest struct {
 // ReportResponse is the morning check, as one site sees it.
 type ReportResponse struct {
 	Site string `json:"site"`
-	HostSurvey
+	HostReport
 	Sites []SiteReport `json:"sites"`
+	// TroubledSites counts those whose State is not healthy.
+	TroubledSites int `json:"sites_with_findings"`
 }
 
-// HostSurvey is the state of every host's backups at one time.
-type HostSurvey struct {
+// HostReport is the state of every host's backups at one time.
+type HostReport struct {
 	Time time.Time `json:"time"`
+	// Incomplete says why the site can't judge the hosts yet, if it can't.
+	Incomplete string `json:"incomplete,omitempty"`
 	// Hosts counts those that have a snapshot or are expected to, and Troubled those with a finding.
 	Hosts    int `json:"hosts"`
 	Troubled int `json:"hosts_with_findings"`
@@ -71,8 +86,9 @@ type HostSurvey struct {
 	Datasets []DatasetReport `json:"datasets"`
 }
 
-// DatasetReport describes a dataset by its newest snapshot. Of a host that was
-// never seen, it has only the name and the finding.
+// DatasetReport describes a dataset by the current snapshot with the gravest finding,
+// or else the newest. Of a host that was never seen,
+// it has only the name and the finding.
 type DatasetReport struct {
 	Host    string `json:"host"`
 	Dataset string `json:"dataset,omitempty"`
@@ -80,16 +96,31 @@ type DatasetReport struct {
 	Findings []Finding `json:"findings"`
 	Snapshot record.ID `json:"snapshot,omitzero"`
 	Time     time.Time `json:"time,omitzero"`
-	// Sites are those known to list the snapshot.
+	// Sites list the snapshot and are in contact. Away listed it when they last were.
 	Sites   []string `json:"sites,omitempty"`
+	Away    []string `json:"sites_out_of_contact,omitempty"`
+	Trashed bool     `json:"trashed,omitempty"`
 	Files   uint64   `json:"files"`
 	Bytes   uint64   `json:"bytes"`
 	Omitted uint64   `json:"omitted"`
 }
 
+// SiteState sums a site up.
+type SiteState string
+
+// The states of a site. All but the first need a look.
+const (
+	SiteHealthy    SiteState = "healthy"
+	SiteFull       SiteState = "full"
+	SiteRebuilding SiteState = "rebuilding"
+	SiteUnhealthy  SiteState = "not healthy"
+	SiteSilent     SiteState = "no answer"
+)
+
 // SiteReport is a site's own status, or why it could not be had.
 type SiteReport struct {
 	Name   string      `json:"name"`
+	State  SiteState   `json:"state"`
 	Status *SiteStatus `json:"status,omitempty"`
 	Error  string      `json:"error,omitempty"`
 }
@@ -123,6 +154,8 @@ func (f Finding) Words() string {
 // Outlook says in words when the site will be full.
 func (s StorageStatus) Outlook() string {
 	switch {
+	case s.Full:
+		return "full"
 	case s.DailyGrowth == nil:
 		return "no forecast yet"
 	case s.DaysUntilFull == nil:

@@ -81,6 +81,8 @@ type NodeStatus struct {
 	State    NodeState `json:"state"`
 	Voter    bool      `json:"voter"`
 	Draining bool      `json:"draining"`
+	// Version is empty if the node did not answer.
+	Version string `json:"version,omitempty"`
 	// ID names the node's disk, in hex.
 	ID string `json:"id"`
 	// Applied is how far the node had come in the site's log when it last answered.
@@ -105,6 +107,8 @@ type StorageStatus struct {
 	Bytes     uint64 `json:"bytes"`
 	UsedBytes int64  `json:"used_bytes"`
 	FreeBytes int64  `json:"free_bytes"`
+	// Full means that the site has no room for a backup.
+	Full bool `json:"full"`
 	// RepairingPacks lack a spare or more. MovingPacks are safe, and wait to be drained or widened.
 	RepairingPacks uint64 `json:"repairing_packs"`
 	MovingPacks    uint64 `json:"moving_packs"`

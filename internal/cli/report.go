@@ -22,11 +22,11 @@ func reportCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "report",
 		Short: "The morning check: hosts that need a look, and every site and link",
-		Long: `Show the hosts whose newest backup is late, partial, shrunken, rewritten or held at one site only,
+		Long: `Show the hosts whose newest backup is late, partial, shrunken, rewritten or short of copies,
 those never seen, and the state of every site and link.
 
 A backup is late after 26 hours, unless "meshvault expect" says otherwise. The exit
-code is 0 whenever a site answers: scripts should read "counts" from --json.`,
+code is 0 whenever a site answers: scripts should read "counts" and "sites_with_findings" from --json.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			r, err := ask(cmd.Context(), a, api.Report, &req)
@@ -56,6 +56,11 @@ func reportVerdict(text *bytes.Buffer, r *api.ReportResponse) {
 			counts = append(counts, fmt.Sprintf("%d %s", n, f.Words()))
 		}
 	}
+	for _, site := range r.Sites {
+		if site.State != api.SiteHealthy {
+			counts = append(counts, fmt.Sprintf("site %s: %s", site.Name, site.State))
+		}
+	}
 	statusLine(text, "%s, as %s sees them: %s.", ui.Count(r.Hosts, "host"), r.Site, cmp.Or(strings.Join(counts, ", "), "nothing to look at"))
 }
 
@@ -70,9 +75,9 @@ func reportSites(text *bytes.Buffer, sites []api.SiteReport) {
 			notes = append(notes, site.Name+": "+site.Error)
 			continue
 		}
-		state, nodes := "healthy", fmt.Sprintf("%d of %d", len(liveNodes(s)), len(s.Nodes))
-		if !s.Healthy {
-			state = "NOT healthy"
+		state, nodes := string(site.State), fmt.Sprintf("%d of %d", len(liveNodes(s)), len(s.Nodes))
+		if site.State != api.SiteHealthy {
+			state = strings.ToUpper(state)
 		}
 		if st := s.Storage; s.Leader != "" {
 			table.Row(site.Name, state, nodes, s.Snapshots.Pending, ui.Bytes(st.UsedBytes), ui.Bytes(st.FreeBytes), st.Outlook())
@@ -103,7 +108,11 @@ func reportLinks(text *bytes.Buffer, links []report.Link) {
 		if link.ETA > 0 {
 			eta = ui.Elapsed(link.ETA)
 		}
-		table.Row(link.From, link.To, trip, ui.Bytes(link.Rate)+"/s", ui.Bytes(link.Backlog), eta)
+		rate := ui.Bytes(link.Rate) + "/s"
+		if link.Limit > 0 {
+			rate += " (cap " + ui.Bytes(link.Limit) + "/s)"
+		}
+		table.Row(link.From, link.To, trip, rate, ui.Bytes(link.Backlog), eta)
 	}
 	_ = table.Flush()
 }
@@ -123,10 +132,18 @@ func reportDatasets(text *bytes.Buffer, rows []api.DatasetReport) {
 		if row.Snapshot.IsZero() {
 			table.Row(row.Host, "-", findings, "-", "-", "-", "-")
 		} else {
-			table.Row(row.Host, row.Dataset, findings, row.Snapshot.Short(), ui.Time(row.Time), ui.Bytes(row.Bytes), strings.Join(row.Sites, ","))
+			table.Row(row.Host, row.Dataset, findings, row.Snapshot.Short(), ui.Time(row.Time), ui.Bytes(row.Bytes), heldAt(&row))
 		}
 	}
 	_ = table.Flush()
+}
+
+func heldAt(row *api.DatasetReport) string {
+	held := cmp.Or(strings.Join(row.Sites, ","), "-")
+	if len(row.Away) > 0 {
+		held += " (out of contact: " + strings.Join(row.Away, ",") + ")"
+	}
+	return held
 }
 
 func expectCommand(a *app) *cobra.Command {

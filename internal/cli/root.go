@@ -14,6 +14,7 @@ import (
 
 	"meshvault/internal/cli/ui"
 	"meshvault/internal/rpc"
+	"meshvault/internal/version"
 )
 
 // The headings in help.
@@ -121,7 +122,7 @@ func rootCommand(a *app) *cobra.Command {
 
 Exit codes: 0 done; 1 failed; 3 saved, but some files could not be read; 4 saved, but
 the wait for other sites ran out; 10 no site reachable; 12 not allowed; 130 interrupted.`,
-		Version:       currentBuild().Version,
+		Version:       version.Current().Version,
 		SilenceErrors: true,
 		SilenceUsage:  true,
 		PersistentPreRun: func(cmd *cobra.Command, _ []string) {

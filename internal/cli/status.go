@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"strings"
@@ -99,7 +100,7 @@ func statusNodes(text *bytes.Buffer, s *api.SiteStatus) {
 	if len(s.Nodes) == 0 {
 		return
 	}
-	table := ui.NewTable(text, "NODE", "ADDRESS", "STATE", "ROLE", "USED", "FREE")
+	table := ui.NewTable(text, "NODE", "ADDRESS", "STATE", "ROLE", "USED", "FREE", "VERSION")
 	for _, n := range s.Nodes {
 		state, role := string(n.State), "learner"
 		if n.Drained {
@@ -113,9 +114,9 @@ func statusNodes(text *bytes.Buffer, s *api.SiteStatus) {
 			role = "voter"
 		}
 		if n.State == api.NodeUp {
-			table.Row(n.Name, n.Addr, state, role, ui.Bytes(n.UsedBytes), ui.Bytes(n.FreeBytes))
+			table.Row(n.Name, n.Addr, state, role, ui.Bytes(n.UsedBytes), ui.Bytes(n.FreeBytes), cmp.Or(n.Version, "-"))
 		} else {
-			table.Row(n.Name, n.Addr, state, role, "-", "-")
+			table.Row(n.Name, n.Addr, state, role, "-", "-", cmp.Or(n.Version, "-"))
 		}
 	}
 	_ = table.Flush()

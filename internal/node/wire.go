@@ -32,6 +32,7 @@ import (
 	"meshvault/internal/site/pin"
 	"meshvault/internal/site/repair"
 	"meshvault/internal/site/store"
+	"meshvault/internal/version"
 )
 
 // wire builds the node's parts, from the bottom up. None waits for the site to
@@ -115,8 +116,9 @@ func (n *node) wire() error {
 	})
 	members := &membership.Service{Group: group, Repair: upkeep, Catalog: cat}
 	members.Serve(mux)
-	reporter := &status.Reporter{Site: cfg.Site, Group: group, Client: n.client, Sections: []status.Section{
+	reporter := &status.Reporter{Site: cfg.Site, Version: version.Current().Version, Group: group, Client: n.client, Sections: []status.Section{
 		status.Storage(upkeep),
+		status.Room(chunks.Room),
 		report.Growth(group),
 		status.Catalog(group, cat, links, trash),
 		status.Replication(replicator),
@@ -128,9 +130,9 @@ func (n *node) wire() error {
 		StoredBytes: func() uint64 { return chunks.Summary().Bytes },
 	})
 	n.run(morning.Run)
-	console.Serve(console.Config{
-		Catalog: cat, Group: group, Store: chunks, Report: morning, Audit: trail, Check: guard.Check, Mux: mux, Log: log,
-	})
+	n.run(console.Serve(console.Config{
+		Catalog: cat, Group: group, Store: chunks, Report: morning, Audit: trail, Check: guard.Check, Mux: mux, Client: n.client, Log: log,
+	}))
 	metrics.Serve(metrics.Config{Site: cfg.Site, Mux: mux, Status: reporter.Report, Hosts: morning.Hosts})
 	mux.HandlePage("GET /healthz", http.HandlerFunc(n.serveHealth))
 	return nil

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -58,11 +59,18 @@ func (b *tab) visit(action chromedp.Action[chromedp.Void], texts ...string) {
 	b.t.Helper()
 	_, err := chromedp.RunResponse(b.browser, action)
 	b.check(err)
-	if dir := os.Getenv("MESHVAULT_SCREENSHOTS"); dir != "" {
-		picture, err := chromedp.Run(b.browser, chromedp.FullScreenshot(100))
-		b.check(err)
-		b.step++
-		b.check(os.WriteFile(filepath.Join(dir, fmt.Sprintf("%02d.png", b.step)), picture, 0o600))
+	b.step++
+	for _, width := range []int64{390, 1280} {
+		b.check(chromedp.Do(b.browser, chromedp.EmulateViewport(width, 800)))
+		if dir := os.Getenv("MESHVAULT_SCREENSHOTS"); dir != "" {
+			picture, err := chromedp.Run(b.browser, chromedp.FullScreenshot(100))
+			b.check(err)
+			b.check(os.WriteFile(filepath.Join(dir, fmt.Sprintf("%02d-%d.png", b.step, width)), picture, 0o600))
+		}
+		const beyond = `[...document.querySelectorAll("td, header > *, h1")].filter(e => e.getBoundingClientRect().right > innerWidth).map(e => e.innerText).join()`
+		if hidden, err := chromedp.Run(b.browser, chromedp.Evaluate[string](beyond)); err != nil || hidden != "" {
+			b.t.Errorf("step %d has %q off a screen of %d px (%v)", b.step, hidden, width, err)
+		}
 	}
 	text, err := chromedp.Run(b.browser, chromedp.Evaluate[string]("document.body.innerText"))
 	b.check(err)
@@ -102,6 +110,8 @@ func TestConsoleInABrowser(t *testing.T) {
 	b.visit(chromedp.Navigate(at(here.Nodes[0], "/")), "meshvault console")
 	b.visit(chromedp.Navigate(w.link(w.Profile)), "It works once")
 	b.visit(chromedp.Click("#login"), "2 of 2 hosts need a look", "never seen", there.Name+" → "+here.Name, here.Nodes[2].Name, "no forecast yet")
+	b.visit(chromedp.Navigate("data:text/html," + url.PathEscape(`<main style="display:grid"><a href="`+at(here.Nodes[0], "/")+`">an alert</a></main>`)))
+	b.visit(clickLink("an alert"), "hosts need a look")
 	b.visit(clickLink("Never seen"), "1 dataset", "Enrolled, but has no snapshot")
 	b.visit(chromedp.SendKeys("input[name=q]", markup+"\r"), markup, "No host matches")
 	b.visit(chromedp.SendKeys("input[name=q]", "WEB\r"), "siblings")

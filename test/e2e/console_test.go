@@ -45,11 +45,22 @@ func (w *world) visitor(profile string, certified bool) *visitor {
 	return &visitor{w, http.Client{Jar: jar, Transport: &http.Transport{TLSClientConfig: config}}}
 }
 
-// ask demands the given status, and returns the body. header is nothing, or a name and a value.
+// ask demands the given status, and returns the body.
 func (v *visitor) ask(status int, method, address string, header ...string) string {
 	v.t.Helper()
-	req, err := http.NewRequestWithContext(v.ctx, method, address, nil)
+	got, body := v.send(method, address, nil, header...)
+	if got != status {
+		v.t.Fatalf("%s %s: %d, want %d:\n%.2000s", method, address, got, status, body)
+	}
+	return body
+}
+
+// send returns a reply's status and body. header is nothing, or a name and a value.
+func (v *visitor) send(method, address string, form url.Values, header ...string) (int, string) {
+	v.t.Helper()
+	req, err := http.NewRequestWithContext(v.ctx, method, address, strings.NewReader(form.Encode()))
 	v.check(err)
+	req.Header.Set("Content-Type", "application/x-www-form-urlencoded")
 	if len(header) == 2 {
 		req.Header.Set(header[0], header[1])
 	}
@@ -58,13 +69,10 @@ func (v *visitor) ask(status int, method, address string, header ...string) stri
 	defer resp.Body.Close()
 	body, err := io.ReadAll(resp.Body)
 	v.check(err)
-	if resp.StatusCode != status {
-		v.t.Fatalf("%s %s: %s, want %d:\n%.2000s", method, address, resp.Status, status, body)
-	}
 	if strings.HasPrefix(resp.Header.Get("Content-Type"), "text/html") && !strings.HasPrefix(resp.Header.Get("Content-Security-Policy"), "default-src 'none'") {
 		v.t.Errorf("%s has no content policy", address)
 	}
-	return string(body)
+	return resp.StatusCode, string(body)
 }
 
 func (w *world) grant(args ...string) (profile string) {
@@ -165,6 +173,35 @@ func TestConsoleAccess(t *testing.T) {
 	kill(nodes[1:]...)
 	w.contains(admin.ask(http.StatusOK, http.MethodGet, at(nodes[0], "/")), "out of touch with a majority", "not healthy")
 	admin.ask(http.StatusServiceUnavailable, http.MethodGet, at(nodes[0], download))
+
+	// Signing out works there too, and holds everywhere once the site is back.
+	cookie = admin.client.Jar.Cookies(&url.URL{Scheme: "https", Host: nodes[0].Address})[0].String()
+	w.contains(admin.ask(http.StatusOK, http.MethodPost, at(nodes[0], "/logout")), "Signed out")
+	stranger.ask(http.StatusUnauthorized, http.MethodGet, at(nodes[0], "/"), "Cookie", cookie)
+	w.heal(w.Sites[0])
+	w.eventually("the session to end everywhere", func() bool {
+		status, _ := stranger.send(http.MethodGet, at(nodes[1], "/"), nil, "Cookie", cookie)
+		return status == http.StatusUnauthorized
+	})
+}
+
+func TestTheSignInFormMayBeSentTwice(t *testing.T) {
+	w := start(t, 1, 3)
+	link, browser := w.link(w.Profile), w.visitor(w.Profile, false)
+	formOf := func() url.Values {
+		page := browser.ask(http.StatusOK, http.MethodGet, link)
+		return url.Values{"form": {regexp.MustCompile(`name="form" value="(\w+)"`).FindStringSubmatch(page)[1]}}
+	}
+	own, others := formOf(), formOf()
+	for i, click := range []struct {
+		form   url.Values
+		status int
+	}{{own, http.StatusOK}, {own, http.StatusOK}, {others, http.StatusUnauthorized}} {
+		// A browser drops the reply to the first click, and so has no cookie.
+		if status, body := w.visitor(w.Profile, false).send(http.MethodPost, link, click.form); status != click.status {
+			t.Errorf("click %d: status %d, want %d: %s", i, status, click.status, body)
+		}
+	}
 }
 
 func TestReportAndMetrics(t *testing.T) {
@@ -197,6 +234,9 @@ func TestReportAndMetrics(t *testing.T) {
 	w.visitor(host, false).ask(http.StatusForbidden, http.MethodGet, at(here.Nodes[0], "/metrics"))
 	metrics := w.visitor(w.grant("operator", "add", "prometheus", "--role", "viewer"), true).ask(http.StatusOK, http.MethodGet, at(here.Nodes[0], "/metrics"))
 	w.contains(metrics, `meshvault_hosts_with_finding{finding="never_seen",site="`+here.Name+`"} 1`, `meshvault_calls_total{code="ok"`)
+	for _, n := range here.Nodes {
+		w.contains(metrics, `meshvault_node_info{node="`+n.Name+`",site="`+here.Name+`",version="`)
+	}
 	rules, err := os.ReadFile("../../packaging/prometheus/alerts.yml")
 	w.check(err)
 	for _, name := range regexp.MustCompile(`meshvault_\w+`).FindAllString(string(rules), -1) {
@@ -209,10 +249,14 @@ func TestReportAndMetrics(t *testing.T) {
 	}
 
 	kill(there.Nodes...)
+	shows("new[never_seen]web[one_site]") // The dead site's copy doesn't count.
 	w.backup(here)
 	w.say(0, "expect", "web", "--within", "1ms")
 	w.say(0, "expect", "n*", "--never")
 	shows("web[late one_site]")
 	text, _ := w.say(0, "report")
-	w.contains(text, "1 late, 1 one site only", "unknown", there.Name+": ")
+	w.contains(text, "1 late, 1 one site only", "site "+there.Name+": no answer", "unknown")
+	if !regexp.MustCompile(here.Name + ` +` + there.Name + ` +DOWN`).MatchString(text) {
+		t.Errorf("the link into the dead site is missing:\n%s", text)
+	}
 }

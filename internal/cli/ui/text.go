@@ -5,53 +5,31 @@ package ui
 import (
 	"fmt"
 	"io"
-	"strconv"
 	"strings"
 	"text/tabwriter"
 	"time"
-	"unicode"
-	"unicode/utf8"
 
-	"github.com/dustin/go-humanize"
+	"meshvault/internal/text"
 )
 
-// Safe escapes whatever a terminal would act on or hide: control characters,
-// line breaks, direction overrides, and bytes that are not UTF-8.
-func Safe(text string) string {
-	var out strings.Builder
-	for len(text) > 0 {
-		r, size := utf8.DecodeRuneInString(text)
-		if (r == utf8.RuneError && size == 1) || unicode.In(r, unicode.Cc, unicode.Zl, unicode.Zp, unicode.Bidi_Control) {
-			quoted := strconv.QuoteToASCII(text[:size])
-			out.WriteString(quoted[1 : len(quoted)-1])
-		} else {
-			out.WriteString(text[:size])
-		}
-		text = text[size:]
-	}
-	return out.String()
-}
+// Safe is text.Safe.
+func Safe(s string) string { return text.Safe(s) }
 
 // SafeLines is Safe for a message that may have several lines. It indents all
 // but the first, so that none can pose as a message of its own.
-func SafeLines(text string) string {
-	lines := strings.Split(text, "\n")
+func SafeLines(message string) string {
+	lines := strings.Split(message, "\n")
 	for i, line := range lines {
 		lines[i] = Safe(strings.ReplaceAll(line, "\t", "  "))
 	}
 	return strings.Join(lines, "\n  ")
 }
 
-// Bytes formats a size, as in "1.5 GiB".
-func Bytes[N ~int | ~int64 | ~uint64](n N) string { return humanize.IBytes(uint64(max(n, 0))) }
+// Bytes is text.Bytes.
+func Bytes[N ~int | ~int64 | ~uint64](n N) string { return text.Bytes(n) }
 
-// Count formats a number with its noun, as in "1 file" and "1,200 files".
-func Count[N ~int | ~int64 | ~uint64](n N, noun string) string {
-	if n != 1 {
-		noun += "s"
-	}
-	return humanize.Comma(int64(n)) + " " + noun
-}
+// Count is text.Count.
+func Count[N ~int | ~int64 | ~uint64](n N, noun string) string { return text.Count(n, noun) }
 
 // Time formats an instant in the local time zone.
 func Time(t time.Time) string { return t.Local().Format(time.DateTime) }

@@ -174,13 +174,20 @@ func (t *watched) Delete(key []byte) {
 func (w *world) apply(s *site, change func(kv.Tx)) {
 	tx := &watched{Tx: s.disk}
 	change(tx)
-	if s.owed != nil && s.Rebuild(s.disk).Stage == catalog.Whole {
-		w.judgeRebuilt(s)
-		s.owed = nil
-	}
 	for _, id := range tx.freed {
 		w.note(s, "free", id.Short())
 		w.judgeFree(s, id)
+	}
+	if s.owed == nil {
+		return
+	}
+	stage := s.Rebuild(s.disk).Stage
+	if stage == catalog.Fetching { // It answers for those that are members now.
+		maps.DeleteFunc(s.owed, func(other *site, _ map[record.ID]record.Dot) bool { return !s.counts(other.Site) })
+	}
+	if stage == catalog.Whole {
+		w.judgeRebuilt(s)
+		s.owed = nil
 	}
 }
 

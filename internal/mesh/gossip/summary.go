@@ -93,7 +93,7 @@ type briefing struct {
 func (p *peer) brief(ctx context.Context, opened greeting, timeout time.Duration) (briefing, error) {
 	ours, theirs, reply := opened.sent.Inquiry, opened.answer.Inquiry, opened.answer
 	done := briefing{log: theirs.Log, rebuilding: ours.Rebuilding || theirs.Rebuilding}
-	for err := error(nil); ; {
+	for {
 		if err := p.learn(ctx, reply.Summary); err != nil {
 			return done, err
 		}
@@ -110,6 +110,7 @@ func (p *peer) brief(ctx context.Context, opened greeting, timeout time.Duration
 		if *request == (Greeting{}) {
 			return done, nil
 		}
+		var err error
 		if reply, err = opened.send(ctx, request, timeout); err != nil {
 			return done, err
 		}

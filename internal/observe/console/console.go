@@ -4,7 +4,6 @@ package console
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -40,13 +39,16 @@ type Config struct {
 	// Check refuses a credential that was revoked.
 	Check func(trust.Identity) error
 	Mux   *rpc.Mux
-	Log   *slog.Logger
+	// Client reaches the site's other nodes.
+	Client *rpc.Client
+	Log    *slog.Logger
 }
 
 type console struct {
 	Config
 	pages     templates
 	downloads chan struct{} // holds an element for each that is running
+	ended     endedSessions
 }
 
 // visit is one request for a page.
@@ -59,10 +61,12 @@ type visit struct {
 	stale bool
 }
 
-// Serve adds the console to config.Mux.
-func Serve(config Config) {
+// Serve adds the console to config.Mux, and returns its background work.
+func Serve(config Config) (run func(context.Context)) {
 	c := &console{Config: config, pages: parseTemplates(), downloads: make(chan struct{}, maxDownloads)}
+	c.ended.added = make(chan struct{}, 1)
 	api.ConsoleLink.Handle(c.Mux, c.link)
+	endMethod.Handle(c.Mux, c.serveEnd)
 
 	sameOrigin := http.NewCrossOriginProtection()
 	for pattern, page := range map[string]func(*visit) error{
@@ -78,6 +82,7 @@ func Serve(config Config) {
 	} {
 		c.Mux.HandlePage(pattern, sameOrigin.Handler(c.handler(page)))
 	}
+	return c.recordEnds
 }
 
 func (c *console) handler(page func(*visit) error) http.HandlerFunc {
@@ -97,12 +102,13 @@ func (c *console) handler(page func(*visit) error) http.HandlerFunc {
 }
 
 // cookie is named for its site, because a browser sends cookies to every port of a
-// host, and sites may share one. The prefix keeps other hosts from setting it.
+// host, and sites may share one. The prefix keeps other hosts from setting it. It
+// is sent when a link elsewhere, such as an alert's, is followed, since no GET changes anything.
 func (c *console) cookie(value string, lifetime time.Duration) *http.Cookie {
 	site := digestOf(c.Catalog.Site)
 	return &http.Cookie{
 		Name: fmt.Sprintf("__Host-meshvault-%x", site[:4]), Value: value, Path: "/", MaxAge: int(lifetime.Seconds()),
-		Secure: true, HttpOnly: true, SameSite: http.SameSiteStrictMode,
+		Secure: true, HttpOnly: true, SameSite: http.SameSiteLaxMode,
 	}
 }
 
@@ -144,50 +150,4 @@ func (c *console) signedIn(page func(*visit) error) func(*visit) error {
 		v.Request, v.user, v.stale = v.WithContext(rpc.WithCaller(v.Context(), user)), user, stale
 		return page(v)
 	}
-}
-
-// offerLogin only shows a button, so that a program that previews links doesn't spend the ticket.
-func (c *console) offerLogin(v *visit) error {
-	holder, err := c.ticketHolder(v)
-	if err != nil {
-		return err
-	}
-	return c.render(v, http.StatusOK, "login", "Sign in", struct{ Holder, Ticket string }{holder.String(), v.FormValue("ticket")})
-}
-
-func (c *console) ticketHolder(v *visit) (trust.Identity, error) {
-	if err := c.catchUp(v.Context()); err != nil {
-		return trust.Identity{}, err
-	}
-	return c.holder(v.FormValue("ticket"), true)
-}
-
-func (c *console) login(v *visit) error {
-	holder, err := c.ticketHolder(v)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(rpc.WithCaller(v.Context(), holder), patience)
-	defer cancel()
-	if err := c.Audit.Record(ctx, audit.NewEvent(ctx, "console/login", "from "+v.RemoteAddr)); err != nil {
-		return err
-	}
-	session := rand.Text()
-	if _, err := redeemCommand.Propose(ctx, c.Group, &redeeming{digestOf(v.FormValue("ticket")), digestOf(session), time.Now()}); err != nil {
-		return err
-	}
-	http.SetCookie(v.w, c.cookie(session, sessionLifetime))
-	http.Redirect(v.w, v.Request, "/", http.StatusSeeOther)
-	return nil
-}
-
-func (c *console) logout(v *visit) error {
-	http.SetCookie(v.w, c.cookie("", -time.Second))
-	ctx, cancel := context.WithTimeout(v.Context(), patience)
-	defer cancel()
-	if _, err := endCommand.Propose(ctx, c.Group, new(digestOf(c.session(v)))); err != nil {
-		return err
-	}
-	v.user = trust.Identity{}
-	return c.render(v, http.StatusOK, "notice", "Signed out", "your session has ended")
 }

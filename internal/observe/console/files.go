@@ -10,7 +10,6 @@ import (
 	"strconv"
 	"strings"
 
-	"meshvault/internal/cli/ui"
 	"meshvault/internal/format/manifest"
 	"meshvault/internal/format/record"
 	"meshvault/internal/host/browse"
@@ -18,6 +17,7 @@ import (
 	"meshvault/internal/mesh/catalog"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/kv"
+	"meshvault/internal/text"
 	"meshvault/internal/trust"
 )
 
@@ -70,6 +70,9 @@ type folderPage struct {
 	After string
 }
 
+// Unread says why the backup could not list the folder, if it could not.
+func (p folderPage) Unread() string { return p.entry.Omitted }
+
 type item struct {
 	*manifest.Entry
 	Path string
@@ -110,7 +113,7 @@ func (c *console) browse(v *visit) (err error) {
 }
 
 func (c *console) download(v *visit) error {
-	// The cookie is strict, but another port of the same host counts as the same site.
+	// The cookie comes with any link that is followed.
 	if from := v.Header.Get("Sec-Fetch-Site"); from == "same-site" || from == "cross-site" {
 		return rpc.Errorf(rpc.Denied, "a download must start from the console")
 	}
@@ -141,7 +144,7 @@ func (c *console) download(v *visit) error {
 	h := v.w.Header()
 	h.Set("Content-Type", "application/octet-stream")
 	h.Set("Content-Security-Policy", contentPolicy+"; sandbox allow-downloads")
-	h.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": ui.Safe(p.entry.Name)}))
+	h.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": text.Safe(p.entry.Name)}))
 	h.Set("Content-Length", strconv.FormatUint(p.entry.Size, 10))
 	if v.Method == http.MethodHead {
 		return nil

@@ -32,12 +32,12 @@ import (
 
 var nights = flag.Int("nights", 84, "the snapshots of each host in BenchmarkFleet")
 
-// commitSome commits a night of a thousand hosts, given the first.
+// commitSome commits a night of a thousand hosts, given the number of commits before.
 func commitSome(cat *catalog.Catalog) consensus.Command[int, rpc.Empty] {
 	return consensus.Change("test.night", func(tx kv.Tx, first *int) error {
-		for i := *first; i < *first+1000; i++ {
+		for i := *first % 12_000; i < *first%12_000+1000; i++ {
 			s := record.Snapshot{
-				Host: fmt.Sprintf("host-%05d", i), Dataset: "default", Time: time.Now(), Key: record.NewKey(),
+				Host: fmt.Sprintf("host-%05d", i), Dataset: "default", Time: time.Now().AddDate(0, 0, *first/12_000-*nights+1), Key: record.NewKey(),
 				Paths: [][]byte{[]byte("/etc"), []byte("/srv")}, Files: 100_000, Bytes: 1 << 37, Shrunken: i%50 == 0,
 			}
 			for _, head := range cat.Heads(tx, s.Host, s.Dataset) {
@@ -60,9 +60,9 @@ func BenchmarkFleet(b *testing.B) {
 		Commands: func(cat *catalog.Catalog) []consensus.AnyCommand {
 			return slices.Concat(Commands(), access.Register{Catalog: cat}.Commands(), []consensus.AnyCommand{audit.Command(cat), commitSome(cat)})
 		},
-		Setup: func(s *gossiptest.Site, n *consensustest.Node, _ *gossip.Gossip) {
+		Setup: func(s *gossiptest.Site, n *consensustest.Node, g *gossip.Gossip) {
 			reporter, log := &status.Reporter{Site: "hamburg", Group: n.Group}, slog.New(slog.DiscardHandler)
-			morning = report.New(report.Config{Catalog: s.Catalog, Group: n.Group, Status: reporter, Mux: n.Mux})
+			morning = report.New(report.Config{Catalog: s.Catalog, Group: n.Group, Gossip: g, Status: reporter, Mux: n.Mux})
 			Serve(Config{
 				Catalog: s.Catalog, Group: n.Group, Report: morning, Audit: audit.New(n.Group, s.Catalog, n.Mux, log),
 				Check: access.New(n.Group, access.Register{Catalog: s.Catalog}, n.Creds, n.Mux).Check, Mux: n.Mux, Log: log,
@@ -76,7 +76,7 @@ func BenchmarkFleet(b *testing.B) {
 		}
 	}
 	for i := range *nights * 12 {
-		_, err := commitSome(site.Catalog).Propose(b.Context(), node.Group, new(i%12*1000))
+		_, err := commitSome(site.Catalog).Propose(b.Context(), node.Group, new(i*1000))
 		check(err)
 	}
 
@@ -125,7 +125,7 @@ func BenchmarkFleet(b *testing.B) {
 			}
 		})
 	})
-	run("survey", func() { morning.Hosts(0) })
+	run("judge the hosts", func() { morning.Hosts(b.Context(), 0) })
 	run("report --all", func() {
 		_, err := api.Report.Call(b.Context(), admin, node.Addr, &api.ReportRequest{All: true})
 		check(err)

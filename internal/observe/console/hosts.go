@@ -16,8 +16,8 @@ import (
 
 const (
 	pageRows = 100
-	// surveyAge is how old a survey may be, so that paging and searching don't each cost one.
-	surveyAge = 10 * time.Second
+	// maxAge is how old the findings may be, so that paging and searching don't each cost a pass.
+	maxAge = 10 * time.Second
 )
 
 // pager is a page's place in a list. Pages count from 1, and 0 is none.
@@ -39,7 +39,7 @@ func (p *pager) shows(i int) bool {
 
 type hostsPage struct {
 	pager
-	Survey  *api.HostSurvey
+	Hosts   *api.HostReport
 	Query   string
 	Finding api.Finding
 	Matches int
@@ -48,11 +48,11 @@ type hostsPage struct {
 
 func (c *console) hosts(v *visit) error {
 	p := hostsPage{
-		pager: pagerOf(v), Survey: c.Report.Hosts(surveyAge),
+		pager: pagerOf(v), Hosts: c.Report.Hosts(v.Context(), maxAge),
 		Query: strings.TrimSpace(v.FormValue("q")), Finding: api.Finding(v.FormValue("finding")),
 	}
 	query := strings.ToLower(p.Query)
-	for _, row := range p.Survey.Datasets {
+	for _, row := range p.Hosts.Datasets {
 		if p.Finding != "" && !slices.Contains(row.Findings, p.Finding) || !strings.Contains(strings.ToLower(row.Host+"/"+row.Dataset), query) {
 			continue
 		}
@@ -68,8 +68,10 @@ type datasetPage struct {
 	pager
 	catalog.DatasetName
 	// Heads are siblings if there are several.
-	Heads   []catalog.Entry
-	Rows    []historyRow
+	Heads []catalog.Entry
+	Rows  []historyRow
+	// Away are the sites that are out of contact.
+	Away    []string
 	Largest uint64
 }
 
@@ -78,6 +80,7 @@ func (c *console) dataset(v *visit) error {
 	if p.Host == "" || p.Dataset == "" || strings.ContainsRune(p.Host+p.Dataset, 0) {
 		return rpc.Errorf(rpc.Invalid, "name a host and a dataset")
 	}
+	p.Away = c.Report.Away(v.Context())
 	var lines lanes
 	known := 0
 	c.Group.Look(func(r kv.Reader) {
@@ -97,6 +100,9 @@ func (c *console) dataset(v *visit) error {
 	}
 	return c.render(v, http.StatusOK, "dataset", p.Host+" / "+p.Dataset, p)
 }
+
+// InContact reports whether a site's copies count.
+func (p datasetPage) InContact(site string) bool { return !slices.Contains(p.Away, site) }
 
 type historyRow struct {
 	*catalog.Entry

@@ -10,7 +10,7 @@ import (
 )
 
 // overviewRows is how many troubled datasets the first page names.
-const overviewRows = 8
+const overviewRows = 10
 
 type overviewPage struct {
 	*api.ReportResponse
@@ -18,21 +18,14 @@ type overviewPage struct {
 	More  int
 	Links []report.Link
 	Map   siteMap
-	// Ailing counts the sites that are not known to be healthy.
-	Ailing int
 }
 
 func (c *console) overview(v *visit) error {
-	p := overviewPage{ReportResponse: c.Report.Report(v.Context(), surveyAge)}
-	troubled := report.Troubled(&p.HostSurvey)
-	p.Worst, p.More = troubled[:min(len(troubled), overviewRows)], max(0, len(troubled)-overviewRows)
+	p := overviewPage{ReportResponse: c.Report.Report(v.Context(), maxAge)}
+	p.Worst = report.Gravest(&p.HostReport, overviewRows)
+	p.More = len(report.Troubled(&p.HostReport)) - len(p.Worst)
 	p.Links = report.Links(p.Sites)
 	p.Map = drawMap(p.Sites, p.Links)
-	for _, site := range p.Map.Sites {
-		if site.State != "ok" {
-			p.Ailing++
-		}
-	}
 	return c.render(v, http.StatusOK, "overview", "Overview", p)
 }
 
@@ -47,8 +40,8 @@ type point struct{ X, Y int }
 type mapSite struct {
 	point
 	api.SiteReport
-	// State is ok, bad or unknown.
-	State string
+	// Tone is ok or bad.
+	Tone string
 }
 
 // mapLine joins two sites, and stands for both directions.
@@ -68,14 +61,12 @@ func drawMap(sites []api.SiteReport, links []report.Link) (m siteMap) {
 		if len(sites) == 4 {
 			stretch = 1.35
 		}
-		s := mapSite{point{280 + int(math.Round(200*stretch*cos)), 170 + int(math.Round(130*stretch*sin))}, site, "unknown"}
+		s := mapSite{point{280 + int(math.Round(200*stretch*cos)), 170 + int(math.Round(130*stretch*sin))}, site, "bad"}
 		if len(sites) == 1 {
 			s.point = point{280, 170}
 		}
-		if site.Status != nil && site.Status.Healthy {
-			s.State = "ok"
-		} else if site.Status != nil {
-			s.State = "bad"
+		if site.State == api.SiteHealthy {
+			s.Tone = "ok"
 		}
 		for _, other := range m.Sites {
 			m.Lines = append(m.Lines, drawLine(other, s, links))

@@ -14,10 +14,11 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"meshvault/internal/api"
-	"meshvault/internal/cli/ui"
 	"meshvault/internal/clock"
 	"meshvault/internal/format/manifest"
 	"meshvault/internal/rpc"
+	"meshvault/internal/site/kv"
+	"meshvault/internal/text"
 	"meshvault/internal/trust"
 )
 
@@ -31,13 +32,13 @@ func parseTemplates() templates {
 	layout := template.Must(template.New("layout.html").Funcs(template.FuncMap{
 		// html/template keeps users' text from becoming markup. This also keeps it
 		// from hiding or reordering what is around it.
-		"text":     ui.Safe,
+		"text":     text.Safe,
 		"join":     strings.Join,
-		"bytes":    ui.Bytes[int64],
-		"size":     ui.Bytes[uint64],
+		"bytes":    text.Bytes[int64],
+		"size":     text.Bytes[uint64],
 		"number":   func(n int) string { return humanize.Comma(int64(n)) },
 		"total":    humanize.Comma,
-		"count":    ui.Count[uint64],
+		"count":    text.Count[uint64],
 		"sum":      func(a, b int64) int64 { return a + b },
 		"utc":      func(t time.Time) string { return t.UTC().Format("2006-01-02 15:04") },
 		"ago":      func(t time.Time) string { return humanize.RelTime(t, clock.Now(), "ago", "from now") },
@@ -56,15 +57,21 @@ type frame struct {
 	Page, Title, Site, Node string
 	User                    trust.Identity
 	Stale, MayRead          bool
-	Data                    any
+	// Rebuilding says why the site's pages are incomplete, if they are.
+	Rebuilding string
+	Data       any
 }
 
 // render sends a page, or nothing if it can't be drawn.
 func (c *console) render(v *visit, code int, page, title string, data any) error {
 	var html bytes.Buffer
+	var rebuilding string
+	if v.user.Role != "" {
+		c.Group.Look(func(r kv.Reader) { rebuilding = c.Catalog.Rebuild(r).String() })
+	}
 	if err := c.pages[page].Execute(&html, frame{
 		Page: page, Title: title, Site: c.Catalog.Site, Node: c.Group.Self().Name,
-		User: v.user, Stale: v.stale, MayRead: mayRead(v.user), Data: data,
+		User: v.user, Stale: v.stale, MayRead: mayRead(v.user), Rebuilding: rebuilding, Data: data,
 	}); err != nil {
 		return err
 	}

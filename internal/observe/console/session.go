@@ -145,7 +145,7 @@ func (c *console) holder(secret string, ticket bool) (trust.Identity, error) {
 	switch {
 	case !ok && ticket:
 		return trust.Identity{}, errSpent()
-	case !ok:
+	case !ok || c.ended.has(digestOf(secret)):
 		return trust.Identity{}, rpc.Errorf(rpc.Denied, "your session has ended")
 	case p.Holder.Expired(now):
 		return trust.Identity{}, rpc.Errorf(rpc.Denied, "the credential of %s has expired", p.Holder)

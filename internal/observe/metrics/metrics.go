@@ -22,8 +22,8 @@ const (
 	// scrapePatience is within Prometheus's default timeout of 10 s.
 	scrapePatience = 8 * time.Second
 	maxScrapes     = 4
-	// surveyAge is how old the hosts' figures may be.
-	surveyAge = time.Minute
+	// maxAge is how old the hosts' figures may be.
+	maxAge = time.Minute
 )
 
 // Config is where a node's figures come from.
@@ -31,7 +31,7 @@ type Config struct {
 	Site   string
 	Mux    *rpc.Mux
 	Status func(context.Context) *api.SiteStatus
-	Hosts  func(maxAge time.Duration) *api.HostSurvey
+	Hosts  func(ctx context.Context, maxAge time.Duration) *api.HostReport
 }
 
 // Serve adds /metrics to config.Mux, for any operator's credential.

@@ -26,9 +26,13 @@ func (c siteCollector) Collect(out chan<- prometheus.Metric) {
 	g.set("calls_waiting", "Calls of hosts and operators that wait for their turn at this node.", float64(waiting))
 	g.flag("site_has_leader", "Whether this node is in touch with a leader.", s.Leader != "")
 	g.flag("site_healthy", "Whether all nodes are up and all data has its full redundancy.", s.Healthy)
+	g.flag("site_rebuilding", "Whether the site started empty or was rolled back, and has yet to get everything again.", s.Rebuilding)
 	g.flag("site_safe_to_stop_node", "Whether one more node may be stopped.", s.SafeToStop)
 	for _, n := range s.Nodes {
 		g.with("node", n.Name).flag("node_up", "Whether the node answers, and is not catching up.", n.State == api.NodeUp || n.State == api.NodeWaiting)
+		if n.Version != "" {
+			gauges{out, prometheus.Labels{"node": n.Name, "version": n.Version}}.set("node_info", "The node's version, as a label.", 1)
+		}
 	}
 	if s.Leader == "" {
 		return // The rest is unknown, which is not zero.
@@ -36,7 +40,10 @@ func (c siteCollector) Collect(out chan<- prometheus.Metric) {
 	g.storage(s)
 	g.replication(s)
 
-	hosts := c.Hosts(surveyAge)
+	hosts := c.Hosts(ctx, maxAge)
+	if hosts.Incomplete != "" {
+		return
+	}
 	g.set("hosts", "Hosts that have a snapshot, or are expected to.", float64(hosts.Hosts))
 	for finding, n := range hosts.Counts {
 		g.with("finding", string(finding)).set("hosts_with_finding", "Hosts with each finding of the morning check.", float64(n))
@@ -45,6 +52,7 @@ func (c siteCollector) Collect(out chan<- prometheus.Metric) {
 
 func (g gauges) storage(s *api.SiteStatus) {
 	st := s.Storage
+	g.flag("storage_full", "Whether the site refuses backups for lack of room.", st.Full)
 	g.set("storage_spares", "Nodes that can stop with everything still readable.", float64(st.Spares))
 	g.set("storage_data_bytes", "Compressed data, before coding.", float64(st.Bytes))
 	g.set("storage_used_bytes", "Space used on the site's disks.", float64(st.UsedBytes))
@@ -60,7 +68,9 @@ func (g gauges) storage(s *api.SiteStatus) {
 			node.send(prometheus.CounterValue, "node_bad_shards_total", "Shards that the node found gone or rotten.", float64(n.BadShards))
 		}
 	}
-	for state, n := range map[string]int64{"listed": s.Snapshots.Listed, "pending": s.Snapshots.Pending, "trashed": s.Snapshots.Trashed} {
+	for state, n := range map[string]int64{
+		"listed": s.Snapshots.Listed, "pending": s.Snapshots.Pending, "lost": s.Snapshots.Lost, "trashed": s.Snapshots.Trashed,
+	} {
 		g.with("state", state).set("snapshots", "Snapshots that the site knows of.", float64(n))
 	}
 	g.set("damaged_snapshots", "Snapshots that have lost data at this site.", float64(s.DamagedSnapshots))

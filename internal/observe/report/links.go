@@ -18,11 +18,17 @@ type Link struct {
 	Rate, Limit, Backlog int64
 }
 
-// Links returns the links into each site that reported.
+// Links returns the links into each site. Those into a site that can't report count as down.
 func Links(sites []api.SiteReport) (links []Link) {
 	for _, site := range sites {
-		if site.Status != nil {
+		if site.Status != nil && site.Status.Leader != "" {
 			links = append(links, LinksInto(site.Status)...)
+			continue
+		}
+		for _, other := range sites {
+			if other.Name != site.Name {
+				links = append(links, Link{From: other.Name, To: site.Name})
+			}
 		}
 	}
 	return links

@@ -15,21 +15,23 @@ import (
 
 var morning = time.Date(2027, 1, 5, 8, 0, 0, 0, time.UTC)
 
-// site is the catalog of site a, in a mesh of the given sites.
+// site is the catalog of the first of the given sites.
 type site struct {
 	*catalog.Catalog
-	t  *testing.T
-	tx kv.Tx
+	t     *testing.T
+	tx    kv.Tx
+	sites Conditions
 }
 
 func newSite(t *testing.T, names ...string) *site {
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	var founders []record.Site
 	for _, name := range names {
-		founders = append(founders, record.Site{Name: name, Key: []byte(key[32:])})
+		founders = append(founders, record.Site{Name: name, Nodes: []string{name + ":1"}, Key: []byte(key[32:])})
 	}
-	s := &site{catalog.New("a", key, founders), t, kv.NewMemory()}
-	s.OpenLog(s.tx, [16]byte{1})
+	s := &site{catalog.New(names[0], key, founders), t, kv.NewMemory(), Conditions{}}
+	s.OpenLog(s.tx, [16]byte{names[0][0]})
+	s.Introduce(s.tx, founders)
 	return s
 }
 
@@ -50,16 +52,16 @@ func (s *site) expect(e api.Expectation) error {
 	return err
 }
 
-func (s *site) shows(want string) *api.HostSurvey {
+func (s *site) shows(want string) *api.HostReport {
 	s.t.Helper()
-	survey, got := Survey(s.Catalog, s.tx, morning), ""
-	for _, row := range survey.Datasets {
+	hosts, got := JudgeHosts(s.Catalog, s.tx, morning, s.sites), ""
+	for _, row := range hosts.Datasets {
 		got += fmt.Sprintf("%s%v ", row.Host, row.Findings)
 	}
 	if got != want+" " {
-		s.t.Fatalf("the survey shows\n%s\nwant\n%s", got, want)
+		s.t.Fatalf("the report shows\n%s\nwant\n%s", got, want)
 	}
-	return survey
+	return hosts
 }
 
 func TestFindings(t *testing.T) {
@@ -78,9 +80,9 @@ func TestFindings(t *testing.T) {
 		t.Fatal(err)
 	}
 
-	survey := s.shows("damaged[lost] forgot-newest[late] late[late] late[late partial] shrunken[shrunken] forked[siblings] recovered[]")
-	if survey.Hosts != 6 || survey.Troubled != 5 || survey.Counts[api.Late] != 2 || len(Troubled(survey)) != 6 {
-		t.Errorf("hosts are miscounted: %+v", survey)
+	hosts := s.shows("damaged[lost] shrunken[shrunken] forgot-newest[late] late[late] late[late partial] forgot-all[in_trash] forked[siblings] recovered[]")
+	if hosts.Hosts != 7 || hosts.Troubled != 6 || hosts.Counts[api.Late] != 2 || len(Troubled(hosts)) != 7 {
+		t.Errorf("hosts are miscounted: %+v", hosts)
 	}
 }
 
@@ -88,6 +90,75 @@ func TestOneSiteIsAFindingOnlyAmongSeveral(t *testing.T) {
 	s := newSite(t, "a", "b")
 	s.commit("web", 0, record.Snapshot{})
 	s.shows("web[one_site]")
+}
+
+// hear gives the site all of another's records.
+func (s *site) hear(from *site) {
+	have := s.Vector(s.tx)
+	batch, _ := from.Missing(from.tx, catalog.Peer{Log: s.Cursor(s.tx).Log, Confirmed: have, Expected: have})
+	if err := s.Receive(s.tx, batch); err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+func TestOnlyCopiesInReachCount(t *testing.T) {
+	a, b, c := newSite(t, "a", "b", "c"), newSite(t, "b", "a", "c"), newSite(t, "c", "a", "b")
+	c.commit("c", 0, record.Snapshot{})
+	holders := map[string][]*site{"ab": {b}, "abc": {b, c}, "ac": {c}}
+	for host, others := range holders {
+		id := a.commit(host, 0, record.Snapshot{})
+		for _, other := range others {
+			other.hear(a)
+			other.List(other.tx, id)
+		}
+	}
+	a.hear(b)
+	a.hear(c)
+	a.shows("c[one_site] ab[] abc[] ac[]")
+	a.sites = Conditions{Away: []string{"c"}}
+	a.shows("c[out_of_reach] ac[one_site] ab[missing_copies] abc[]")
+	a.sites = Conditions{Full: []string{"b"}}
+	a.shows("c[one_site] ac[missing_copies] ab[] abc[]")
+	a.sites = Conditions{}
+	a.Tick(a.tx, 13*time.Hour)
+	a.shows("c[one_site] ab[missing_copies] ac[missing_copies] abc[]")
+}
+
+func TestEveryHeadAndEveryJobIsJudged(t *testing.T) {
+	s := newSite(t, "a")
+	etc, srv := [][]byte{[]byte("/etc")}, [][]byte{[]byte("/srv")}
+	chain := func(host string, ages []time.Duration, snapshots ...record.Snapshot) {
+		var parents []record.ID
+		for i, snapshot := range snapshots {
+			snapshot.Parents = parents
+			parents = []record.ID{s.commit(host, ages[i]*time.Hour, snapshot)}
+		}
+	}
+	empty := s.commit("apart", 0, record.Snapshot{Shrunken: true})
+	s.commit("apart", 30*time.Hour, record.Snapshot{}) // older by the clock, and later in order
+	chain("hidden", []time.Duration{2, 1}, record.Snapshot{Paths: srv, Rewritten: true, Turnover: record.FirstBackup}, record.Snapshot{Paths: etc})
+	chain("stopped", []time.Duration{49, 30, 1}, record.Snapshot{Paths: etc}, record.Snapshot{Paths: srv}, record.Snapshot{Paths: etc})
+	chain("moved", []time.Duration{30, 1}, record.Snapshot{Paths: srv}, record.Snapshot{Paths: etc})
+	hosts := s.shows("hidden[rewritten] apart[shrunken siblings] stopped[late] moved[]")
+	if hosts.Datasets[1].Snapshot != empty {
+		t.Errorf("the row shows %+v, not the shrunken sibling", hosts.Datasets[1])
+	}
+}
+
+func TestManyHostsWithOneFindingHideNoOther(t *testing.T) {
+	s := newSite(t, "a")
+	for i := range 10 {
+		s.commit(fmt.Sprint("shrunken-", i), 0, record.Snapshot{Shrunken: true})
+	}
+	s.commit("partial", 0, record.Snapshot{Omitted: 1})
+	s.commit("late", 2*day, record.Snapshot{})
+	got := ""
+	for _, row := range Gravest(JudgeHosts(s.Catalog, s.tx, morning, Conditions{}), 4) {
+		got += row.Host + " "
+	}
+	if got != "shrunken-0 shrunken-1 late partial " {
+		t.Errorf("the gravest are %s", got)
+	}
 }
 
 func TestADateInTheFutureExcusesNoHost(t *testing.T) {

@@ -2,6 +2,7 @@ package report
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -33,10 +34,12 @@ type Config struct {
 type Service struct {
 	Config
 
-	// mu is held while a survey is made, so that many readers cost one.
-	mu     sync.Mutex
-	survey *api.HostSurvey
-	begun  time.Time // when survey's state was read
+	// mu is held while the hosts are judged, so that many readers cost one pass.
+	mu    sync.Mutex
+	hosts *api.HostReport
+	// judged is when hosts' state was read, and sites is what was known of the sites then.
+	judged time.Time
+	sites  Conditions
 }
 
 // Commands returns what the Raft group must know to apply.
@@ -61,33 +64,83 @@ func New(config Config) *Service {
 	return s
 }
 
-// Hosts returns a survey of this node's state as it was at most maxAge before
-// the call. Callers share it, and must not change it.
-func (s *Service) Hosts(maxAge time.Duration) *api.HostSurvey {
+// Hosts judges the hosts by this node's state as it was at most maxAge before the
+// call. It asks no other site. Callers share the result, and must not change it.
+func (s *Service) Hosts(ctx context.Context, maxAge time.Duration) *api.HostReport {
+	return s.judge(Conditions{Away: s.Away(ctx), Full: s.lastConditions().Full}, maxAge)
+}
+
+// Away returns the sites that are out of contact or, without a leader to ask, those that last were.
+func (s *Service) Away(ctx context.Context) (away []string) {
+	ctx, cancel := context.WithTimeout(ctx, nextNodeAfter)
+	defer cancel()
+	contacts, err := s.Gossip.LeaderContacts(ctx)
+	if err != nil {
+		return s.lastConditions().Away
+	}
+	for _, contact := range contacts {
+		if !contact.Up {
+			away = append(away, contact.Site)
+		}
+	}
+	return away
+}
+
+func (s *Service) lastConditions() Conditions {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.sites
+}
+
+func (s *Service) judge(sites Conditions, maxAge time.Duration) *api.HostReport {
 	oldest := time.Now().Add(-maxAge)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.survey == nil || s.begun.Before(oldest) {
-		s.begun = time.Now()
-		s.Group.Look(func(r kv.Reader) { s.survey = Survey(s.Catalog, r, clock.Now().UTC()) })
+	if s.hosts == nil || s.judged.Before(oldest) || !slices.Equal(sites.Away, s.sites.Away) || !slices.Equal(sites.Full, s.sites.Full) {
+		s.judged, s.sites = time.Now(), sites
+		s.Group.Look(func(r kv.Reader) { s.hosts = JudgeHosts(s.Catalog, r, clock.Now().UTC(), sites) })
 	}
-	return s.survey
+	return s.hosts
 }
 
 func (s *Service) report(ctx context.Context, req *api.ReportRequest) (*api.ReportResponse, error) {
 	resp := s.Report(ctx, 0)
 	if !req.All {
-		resp.Datasets = Troubled(&resp.HostSurvey)
+		resp.Datasets = Troubled(&resp.HostReport)
 	}
 	return resp, nil
 }
 
-// Report surveys the hosts, as Hosts does, while it asks the sites how they are.
+// Report asks the sites how they are, and then judges the hosts, as Hosts does.
 func (s *Service) Report(ctx context.Context, maxAge time.Duration) *api.ReportResponse {
-	resp := &api.ReportResponse{Site: s.Catalog.Site}
-	var asking sync.WaitGroup
-	asking.Go(func() { resp.Sites = s.sites(ctx) })
-	resp.HostSurvey = *s.Hosts(maxAge)
-	asking.Wait()
+	resp := &api.ReportResponse{Site: s.Catalog.Site, Sites: s.askSites(ctx)}
+	var sites Conditions
+	for i := range resp.Sites {
+		site := &resp.Sites[i]
+		if site.State = stateOf(site.Status); site.State != api.SiteHealthy {
+			resp.TroubledSites++
+		}
+		switch {
+		case site.Status == nil || site.Status.Leader == "":
+			sites.Away = append(sites.Away, site.Name)
+		case site.Status.Storage.Full:
+			sites.Full = append(sites.Full, site.Name)
+		}
+	}
+	resp.HostReport = *s.judge(sites, maxAge)
 	return resp
+}
+
+func stateOf(s *api.SiteStatus) api.SiteState {
+	switch {
+	case s == nil:
+		return api.SiteSilent
+	case s.Rebuilding:
+		return api.SiteRebuilding
+	case !s.Healthy:
+		return api.SiteUnhealthy
+	case s.Storage.Full:
+		return api.SiteFull
+	}
+	return api.SiteHealthy
 }

@@ -22,9 +22,9 @@ const (
 
 var askStatus = rpc.Method[rpc.Empty, api.SiteStatus]{Path: "/report/1/status", Allow: rpc.MeshNodes, MaxBytes: 64}
 
-// sites returns every member's own status, by name. It doesn't wait for a site
+// askSites returns every member's own status, by name. It doesn't wait for a site
 // that is known to be out of contact.
-func (s *Service) sites(ctx context.Context) []api.SiteReport {
+func (s *Service) askSites(ctx context.Context) []api.SiteReport {
 	own := s.Status.Report(ctx)
 	var members []catalog.Member
 	s.Group.Look(func(r kv.Reader) { members = s.Catalog.Members(r) })

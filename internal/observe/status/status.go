@@ -26,7 +26,9 @@ type Section func(context.Context, *api.SiteStatus) error
 
 // Reporter answers for one node.
 type Reporter struct {
-	Site     string
+	Site string
+	// Version is that of this node's program.
+	Version  string
 	Group    *consensus.Group
 	Client   *rpc.Client
 	Sections []Section
@@ -34,6 +36,7 @@ type Reporter struct {
 
 // Serve answers api.Status on mux.
 func (r *Reporter) Serve(mux *rpc.Mux) {
+	askVersion.Handle(mux, func(context.Context, *rpc.Empty) (*string, error) { return &r.Version, nil })
 	api.Status.Handle(mux, func(ctx context.Context, req *api.StatusRequest) (*api.SiteStatus, error) {
 		if leader, ok := r.Group.LeaderElsewhere(); ok && !req.Local && r.Group.Blocked() != "" {
 			ctx, cancel := context.WithTimeout(ctx, 2*patience)
@@ -60,6 +63,7 @@ func (r *Reporter) Report(ctx context.Context) *api.SiteStatus {
 		sections = nil
 	}
 	r.describeNodes(s)
+	r.describeVersions(ctx, s)
 	for _, section := range sections {
 		if err := run(ctx, s, section); err != nil {
 			s.Problem("part of the status is missing: %v", err)

@@ -1,0 +1,52 @@
+package catalog
+
+import (
+	"iter"
+
+	"meshvault/internal/format/record"
+	"meshvault/internal/site/kv"
+)
+
+// History is one dataset's snapshots, of which none has been loaded yet.
+type History struct {
+	// Snapshots yields them in any state, newest first.
+	Snapshots iter.Seq[Entry]
+	Heads     []record.ID
+	// Lookup loads one of the Heads.
+	Lookup func(record.ID) Entry
+}
+
+// Histories yields every dataset, in order of name. It costs less than a query for each.
+func (c *Catalog) Histories(r kv.Reader) iter.Seq2[DatasetName, History] {
+	return func(yield func(DatasetName, History) bool) {
+		heads := map[DatasetName][]record.ID{}
+		for k := range (selection{}).backwards(r, headIndex) {
+			name := datasetOf(k)
+			heads[name] = append(heads[name], lastID(k))
+		}
+		view := c.viewer(r)
+		lookup := func(id record.ID) Entry { return view.entry(load(r, id)) }
+		for name := range c.Datasets(r, DatasetName{}) {
+			snapshots := func(yield func(Entry) bool) {
+				for k := range (selection{name.Host, name.Dataset}).backwards(r, datasetIndex) {
+					if !yield(lookup(lastID(k))) {
+						return
+					}
+				}
+			}
+			if !yield(name, History{Snapshots: snapshots, Heads: heads[name], Lookup: lookup}) {
+				return
+			}
+		}
+	}
+}
+
+// newestOf returns nil for a dataset that is wholly in the trash.
+func newestOf(r kv.Reader, name DatasetName) *stored {
+	for k := range (selection{name.Host, name.Dataset}).backwards(r, datasetIndex) {
+		if s := load(r, lastID(k)); !s.expired() {
+			return s
+		}
+	}
+	return nil
+}

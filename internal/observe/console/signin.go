@@ -1,0 +1,172 @@
+package console
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"meshvault/internal/mesh/audit"
+	"meshvault/internal/rpc"
+	"meshvault/internal/site/kv"
+	"meshvault/internal/trust"
+	"meshvault/internal/wait"
+)
+
+const (
+	// resendWindow is how long the sign-in form may be sent again, as by a double click.
+	resendWindow = time.Minute
+	// formLength is that of rand.Text.
+	formLength = 26
+)
+
+// offerLogin only shows a button, so that a program that previews links doesn't spend the ticket.
+func (c *console) offerLogin(v *visit) error {
+	if err := c.catchUp(v.Context()); err != nil {
+		return err
+	}
+	holder, err := c.holder(v.FormValue("ticket"), true)
+	if err != nil {
+		return err
+	}
+	form := struct{ Holder, Ticket, Form string }{holder.String(), v.FormValue("ticket"), rand.Text()}
+	return c.render(v, http.StatusOK, "login", "Sign in", form)
+}
+
+// login derives the session from the ticket and a secret in the form. So a browser
+// that sends the form twice, and drops the first reply, gets the same session.
+func (c *console) login(v *visit) error {
+	if err := c.catchUp(v.Context()); err != nil {
+		return err
+	}
+	ticket, form := v.FormValue("ticket"), v.PostFormValue("form")
+	if len(form) != formLength {
+		form = rand.Text()
+	}
+	session := fmt.Sprintf("%x", digestOf(ticket+" "+form))
+	holder, err := c.holder(ticket, true)
+	if err == nil {
+		err = c.redeem(v, holder, ticket, session)
+	} else if c.justOpened(session) {
+		_, err = c.holder(session, false)
+	}
+	if err != nil {
+		return err
+	}
+	http.SetCookie(v.w, c.cookie(session, sessionLifetime))
+	http.Redirect(v.w, v.Request, "/", http.StatusSeeOther)
+	return nil
+}
+
+func (c *console) redeem(v *visit, holder trust.Identity, ticket, session string) error {
+	ctx, cancel := context.WithTimeout(rpc.WithCaller(v.Context(), holder), patience)
+	defer cancel()
+	if err := c.Audit.Record(ctx, audit.NewEvent(ctx, "console/login", "from "+v.RemoteAddr)); err != nil {
+		return err
+	}
+	_, err := redeemCommand.Propose(ctx, c.Group, &redeeming{digestOf(ticket), digestOf(session), time.Now()})
+	return err
+}
+
+func (c *console) justOpened(session string) (recent bool) {
+	c.Group.Look(func(r kv.Reader) {
+		p, ok := loadPass(r, digestOf(session), false, time.Now())
+		recent = ok && time.Since(p.Issued) < resendWindow
+	})
+	return recent
+}
+
+// logout ends the session in the site's state. Without a majority it ends it at
+// every node in reach, and those record that as soon as they can.
+func (c *console) logout(v *visit) error {
+	session := digestOf(c.session(v))
+	if v.stale || c.recordEnd(v.Context(), session) != nil {
+		c.ended.add(session)
+		c.tellOthers(v.Context(), session)
+	}
+	http.SetCookie(v.w, c.cookie("", -time.Second))
+	v.user, v.stale = trust.Identity{}, false
+	return c.render(v, http.StatusOK, "notice", "Signed out", "your session has ended")
+}
+
+func (c *console) recordEnd(ctx context.Context, session digest) error {
+	ctx, cancel := context.WithTimeout(ctx, quorumPatience)
+	defer cancel()
+	_, err := endCommand.Propose(ctx, c.Group, &session)
+	return err
+}
+
+var endMethod = rpc.Method[digest, rpc.Empty]{Path: "/console/end", Allow: rpc.SiteNodes, MaxBytes: 64}
+
+func (c *console) serveEnd(_ context.Context, session *digest) (*rpc.Empty, error) {
+	c.ended.add(*session)
+	return &rpc.Empty{}, nil
+}
+
+func (c *console) tellOthers(ctx context.Context, session digest) {
+	ctx, cancel := context.WithTimeout(ctx, quorumPatience/2)
+	defer cancel()
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for _, node := range c.Group.Members() {
+		calls.Go(func() { _, _ = endMethod.Call(ctx, c.Client, node.Addr, &session) }) // The log will tell the rest.
+	}
+}
+
+// recordEnds puts the ended sessions into the site's state, until ctx ends.
+func (c *console) recordEnds(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.ended.added:
+		}
+		for _, session := range c.ended.all() {
+			for c.recordEnd(ctx, session) != nil {
+				if !wait.Sleep(ctx, quorumPatience/10) {
+					return
+				}
+			}
+			c.ended.remove(session)
+		}
+	}
+}
+
+// endedSessions have been signed out of, but are still in the site's state.
+type endedSessions struct {
+	mu       sync.Mutex
+	sessions map[digest]bool
+	added    chan struct{}
+}
+
+func (e *endedSessions) add(session digest) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.sessions == nil {
+		e.sessions = map[digest]bool{}
+	}
+	e.sessions[session] = true
+	wait.Wake(e.added)
+}
+
+func (e *endedSessions) remove(session digest) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	delete(e.sessions, session)
+}
+
+func (e *endedSessions) has(session digest) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.sessions[session]
+}
+
+func (e *endedSessions) all() []digest {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return slices.Collect(maps.Keys(e.sessions))
+}

@@ -1,0 +1,209 @@
+// Package report is the morning check: which hosts need a look, and how every
+// site is. The command line, the console and the metrics all show what it finds.
+package report
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"meshvault/internal/api"
+	"meshvault/internal/mesh/access"
+	"meshvault/internal/mesh/catalog"
+	"meshvault/internal/site/kv"
+	"meshvault/internal/trust"
+)
+
+// copyPatience is how long a site in contact may lack a snapshot without a finding.
+const copyPatience = 12 * time.Hour
+
+// Conditions are what the catalog does not know of the other sites.
+type Conditions struct {
+	// Away are out of contact, so their copies don't count. Full ones can take no more.
+	Away, Full []string
+}
+
+// judge judges the datasets of one state of the catalog.
+type judge struct {
+	Conditions
+	cat      *catalog.Catalog
+	r        kv.Reader
+	now      time.Time
+	elapsed  time.Duration
+	members  []string
+	expected expectations
+	// enrolled holds the hosts that have had a credential: true if one is valid
+	// or has merely run out, and false if all were revoked.
+	enrolled map[string]bool
+}
+
+// JudgeHosts judges every host. It reads only the newest snapshots of each
+// dataset, so its cost does not grow with the history.
+func JudgeHosts(cat *catalog.Catalog, r kv.Reader, now time.Time, sites Conditions) *api.HostReport {
+	if rebuild := cat.Rebuild(r); rebuild.Stage == catalog.Replaying { // Half a history would accuse hosts of what is long past.
+		hosts := summarize([]api.DatasetReport{}, now)
+		hosts.Incomplete = rebuild.String()
+		return hosts
+	}
+	j := judge{
+		Conditions: sites, cat: cat, r: r, now: now, elapsed: cat.Elapsed(r), members: cat.MemberNames(r),
+		expected: loadExpectations(cat, r), enrolled: map[string]bool{},
+	}
+	register := access.Register{Catalog: cat}
+	for c := range register.Credentials(r, trust.Host, "", "") {
+		j.enrolled[c.Name] = j.enrolled[c.Name] || register.State(r, c, now) != api.CredentialRevoked
+	}
+
+	rows, seen := []api.DatasetReport{}, map[string]bool{}
+	for name, history := range cat.Histories(r) {
+		rows, seen[name.Host] = append(rows, j.dataset(name, history)), true
+	}
+	for host, active := range j.enrolled {
+		if active && !seen[host] && !j.expected.of(host, "").Never {
+			rows = append(rows, api.DatasetReport{Host: host, Findings: []api.Finding{api.NeverSeen}})
+		}
+	}
+	return summarize(rows, now)
+}
+
+func (j *judge) dataset(name catalog.DatasetName, history catalog.History) api.DatasetReport {
+	expected := j.expected.of(name.Host, name.Dataset)
+	if active, known := j.enrolled[name.Host]; known && !active {
+		expected.Never = true
+	}
+	now := currentOf(history, 2*cmp.Or(expected.Within, api.DefaultLateAfter))
+	if len(now.snapshots) == 0 {
+		row := j.describe(&now.trashed)
+		if !expected.Never {
+			row.Findings = []api.Finding{api.InTrash}
+		}
+		return row
+	}
+
+	var shown api.DatasetReport
+	var all []api.Finding
+	for i, e := range now.snapshots {
+		row := j.describe(e)
+		row.Findings = j.findings(e, &row)
+		if !expected.Never && slices.Contains(now.due, e) && j.age(e) > expected.Within {
+			row.Findings = gravestFirst(append(row.Findings, api.Late))
+		}
+		if i == 0 || rank(&row) < rank(&shown) {
+			shown = row
+		}
+		all = append(all, row.Findings...)
+	}
+	if now.heads > 1 {
+		all = append(all, api.Siblings)
+	}
+	shown.Findings = gravestFirst(all)
+	return shown
+}
+
+func (j *judge) describe(e *catalog.Entry) api.DatasetReport {
+	s := &e.Snapshot
+	row := api.DatasetReport{
+		Host: s.Host, Dataset: s.Dataset, Snapshot: e.ID, Time: s.Time, Findings: []api.Finding{},
+		Files: s.Files, Bytes: s.Bytes, Omitted: s.Omitted, Trashed: e.Expired,
+	}
+	for _, site := range e.Sites {
+		if slices.Contains(j.Away, site) {
+			row.Away = append(row.Away, site)
+		} else {
+			row.Sites = append(row.Sites, site)
+		}
+	}
+	return row
+}
+
+func (j *judge) findings(e *catalog.Entry, row *api.DatasetReport) []api.Finding {
+	stuck := func(site string) bool {
+		return !slices.Contains(e.Sites, site) &&
+			(slices.Contains(j.Away, site) || slices.Contains(j.Full, site) || j.elapsed-e.Arrived > copyPatience)
+	}
+	holds := map[api.Finding]bool{
+		api.Nowhere:       e.Lost(),
+		api.OutOfReach:    !e.Lost() && len(row.Sites) == 0,
+		api.Rewritten:     e.Snapshot.Rewritten,
+		api.Shrunken:      e.Snapshot.Shrunken,
+		api.Partial:       e.Snapshot.Omitted > 0,
+		api.OneSite:       len(row.Sites) == 1 && len(j.members) > 1,
+		api.MissingCopies: len(row.Sites) > 1 && slices.ContainsFunc(j.members, stuck),
+	}
+	return slices.DeleteFunc(api.Findings(), func(f api.Finding) bool { return !holds[f] })
+}
+
+func (j *judge) age(e *catalog.Entry) time.Duration {
+	if age := j.now.Sub(e.Snapshot.Time); age >= 0 {
+		return age
+	}
+	return j.elapsed - e.Arrived // A wrong clock dated it, and must not excuse the host until that date.
+}
+
+// gravestFirst sorts findings, and drops repeats.
+func gravestFirst(found []api.Finding) []api.Finding {
+	return slices.DeleteFunc(api.Findings(), func(f api.Finding) bool { return !slices.Contains(found, f) })
+}
+
+// rank is lower the graver a row's first finding is.
+func rank(row *api.DatasetReport) int {
+	findings := api.Findings()
+	if len(row.Findings) == 0 {
+		return len(findings)
+	}
+	return slices.Index(findings, row.Findings[0])
+}
+
+func summarize(rows []api.DatasetReport, now time.Time) *api.HostReport {
+	hosts := &api.HostReport{Time: now, Counts: map[api.Finding]int{}, Datasets: rows}
+	for _, f := range api.Findings() {
+		hosts.Counts[f] = 0
+	}
+	byHost := map[string][]api.Finding{}
+	for _, row := range rows {
+		byHost[row.Host] = append(byHost[row.Host], row.Findings...)
+	}
+	for _, found := range byHost {
+		hosts.Hosts++
+		hosts.Troubled += min(len(found), 1)
+		for _, f := range gravestFirst(found) {
+			hosts.Counts[f]++
+		}
+	}
+	slices.SortFunc(rows, func(a, b api.DatasetReport) int {
+		return cmp.Or(cmp.Compare(rank(&a), rank(&b)), strings.Compare(a.Host, b.Host), strings.Compare(a.Dataset, b.Dataset))
+	})
+	return hosts
+}
+
+// Troubled returns the datasets that have a finding.
+func Troubled(hosts *api.HostReport) []api.DatasetReport {
+	rows := hosts.Datasets
+	if fine := slices.IndexFunc(rows, func(row api.DatasetReport) bool { return len(row.Findings) == 0 }); fine >= 0 {
+		return rows[:fine]
+	}
+	return rows
+}
+
+// Gravest returns up to n of the troubled datasets, gravest first. Each finding
+// gets a turn, so that many hosts with one don't hide the few with another.
+func Gravest(hosts *api.HostReport, n int) []api.DatasetReport {
+	type candidate struct{ index, turn int }
+	troubled, turns := Troubled(hosts), map[api.Finding]int{}
+	var candidates []candidate
+	for i, row := range troubled {
+		if f := row.Findings[0]; turns[f] < n {
+			candidates = append(candidates, candidate{i, turns[f]})
+			turns[f]++
+		}
+	}
+	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.turn, b.turn) })
+	candidates = candidates[:min(n, len(candidates))]
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.index, b.index) })
+	var rows []api.DatasetReport
+	for _, c := range candidates {
+		rows = append(rows, troubled[c.index])
+	}
+	return rows
+}

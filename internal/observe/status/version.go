@@ -1,0 +1,47 @@
+package status
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"meshvault/internal/api"
+	"meshvault/internal/rpc"
+)
+
+// versionPatience is short, since a node that has just been paused still counts as up.
+const versionPatience = 500 * time.Millisecond
+
+var askVersion = rpc.Method[rpc.Empty, string]{Path: "/status/version", Allow: rpc.SiteNodes, MaxBytes: 64, Prompt: true}
+
+// describeVersions asks each node that runs for its version.
+func (r *Reporter) describeVersions(ctx context.Context, s *api.SiteStatus) {
+	ctx, cancel := context.WithTimeout(ctx, versionPatience)
+	defer cancel()
+	var asking sync.WaitGroup
+	for i := range s.Nodes {
+		switch n := &s.Nodes[i]; {
+		case n.Name == s.AnsweredBy:
+			n.Version = r.Version
+		case n.State != api.NodeDown:
+			asking.Go(func() {
+				if version, err := askVersion.Call(ctx, r.Client, n.Addr, nil); err == nil {
+					n.Version = *version
+				}
+			})
+		}
+	}
+	asking.Wait()
+
+	var versions []string
+	for _, n := range s.Nodes {
+		if n.Version != "" && !slices.Contains(versions, n.Version) {
+			versions = append(versions, n.Version)
+		}
+	}
+	if len(versions) > 1 {
+		s.Warn("the nodes run different versions: %s", strings.Join(versions, ", "))
+	}
+}

@@ -1,0 +1,39 @@
+// Package text words names, sizes and counts for people, on a terminal or a page.
+package text
+
+import (
+	"strconv"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/dustin/go-humanize"
+)
+
+// Safe escapes whatever a terminal would act on or hide: control characters,
+// line breaks, direction overrides, and bytes that are not UTF-8.
+func Safe(text string) string {
+	var out strings.Builder
+	for len(text) > 0 {
+		r, size := utf8.DecodeRuneInString(text)
+		if (r == utf8.RuneError && size == 1) || unicode.In(r, unicode.Cc, unicode.Zl, unicode.Zp, unicode.Bidi_Control) {
+			quoted := strconv.QuoteToASCII(text[:size])
+			out.WriteString(quoted[1 : len(quoted)-1])
+		} else {
+			out.WriteString(text[:size])
+		}
+		text = text[size:]
+	}
+	return out.String()
+}
+
+// Bytes formats a size, as in "1.5 GiB".
+func Bytes[N ~int | ~int64 | ~uint64](n N) string { return humanize.IBytes(uint64(max(n, 0))) }
+
+// Count formats a number with its noun, as in "1 file" and "1,200 files".
+func Count[N ~int | ~int64 | ~uint64](n N, noun string) string {
+	if n != 1 {
+		noun += "s"
+	}
+	return humanize.Comma(int64(n)) + " " + noun
+}
