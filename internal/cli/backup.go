@@ -80,7 +80,11 @@ func (a *app) backup(ctx context.Context, flags *backupFlags, args []string) (*s
 	var site *client.Site
 	err = tour{app: a, declined: rpc.Full, persist: time.Duration(flags.retryFor)}.run(ctx, func(sites []*client.Site) (err error) {
 		site = sites[0]
-		if result, err = job.Run(ctx, site); job.Spent() && (errors.Is(err, client.ErrUnreachable) || rpc.CodeOf(err) == rpc.Full || rpc.CodeOf(err) == rpc.Retired) {
+		result, err = job.Run(ctx, site)
+		if rpc.CodeOf(err) == rpc.Full {
+			err = fmt.Errorf("%s: %w", site.Name, err)
+		}
+		if job.Spent() && (errors.Is(err, client.ErrUnreachable) || rpc.CodeOf(err) == rpc.Full || rpc.CodeOf(err) == rpc.Retired) {
 			return finalError{fmt.Errorf("%w; a stream can't be read twice, so run the backup again", err)}
 		}
 		return err

@@ -28,14 +28,14 @@ from another. The exit code is 1 if one is found, or is still waiting for that r
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			stop := a.messages.Progress(elapsedSince("checking"))
-			found, err := call(cmd.Context(), a, api.Check, &req)
+			found, site, err := callAt(cmd.Context(), a, api.Check, &req)
 			if stop(); err != nil {
 				return err
 			}
-			if err := printCheck(a, found); err != nil || found.DamagedSnapshots == 0 {
+			if err := printCheck(a, site, found); err != nil || found.DamagedSnapshots == 0 {
 				return err
 			}
-			return fmt.Errorf("the site has lost data of %s", ui.Count(found.DamagedSnapshots, "snapshot"))
+			return fmt.Errorf("site %s has lost data of %s", site, ui.Count(found.DamagedSnapshots, "snapshot"))
 		},
 	}
 	cmd.Flags().BoolVar(&req.ReadData, "read-data", false, "also read and verify all the data")
@@ -48,15 +48,18 @@ func elapsedSince(doing string) func() string {
 	return func() string { return doing + ", " + ui.Elapsed(time.Since(began)) }
 }
 
-func printCheck(a *app, found *api.CheckResponse) error {
+func printCheck(a *app, site string, found *api.CheckResponse) error {
 	if len(found.SkippedNodes) > 0 {
 		a.messages.Printf("the shards on %s were not verified: the nodes are down", strings.Join(found.SkippedNodes, ", "))
 	}
 	if a.json {
-		return a.printJSON(found)
+		return a.printJSON(struct {
+			Site string `json:"site"`
+			*api.CheckResponse
+		}{site, found})
 	}
 	var text bytes.Buffer
-	statusLine(&text, "Checked %s, and read %s.", ui.Count(found.Snapshots, "snapshot"), ui.Bytes(found.ReadBytes))
+	statusLine(&text, "Checked %s at %s, and read %s.", ui.Count(found.Snapshots, "snapshot"), site, ui.Bytes(found.ReadBytes))
 	if found.BadShards > 0 {
 		statusLine(&text, "Found %s gone or rotten. The site rebuilds them by itself.", ui.Count(found.BadShards, "shard"))
 	}

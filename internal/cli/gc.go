@@ -24,18 +24,21 @@ for other sites. If you interrupt the command, the collection goes on.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			stop := a.messages.Progress(elapsedSince("collecting"))
-			c, err := call(cmd.Context(), a, api.Collect, &rpc.Empty{})
+			c, site, err := callAt(cmd.Context(), a, api.Collect, &rpc.Empty{})
 			if stop(); err != nil {
 				return err
 			}
 			if c.Problem != "" {
-				a.messages.Printf("%s", c.Problem)
+				a.messages.Printf("site %s: %s", site, c.Problem)
 			}
 			if a.json {
-				return a.printJSON(c)
+				return a.printJSON(struct {
+					Site string `json:"site"`
+					*api.Collection
+				}{site, c})
 			}
 			var text bytes.Buffer
-			statusLine(&text, "Freed %s and copied %s, in %s.", ui.Bytes(c.FreedBytes), ui.Bytes(c.CopiedBytes), seconds(c.Seconds))
+			statusLine(&text, "Freed %s at %s and copied %s, in %s.", ui.Bytes(c.FreedBytes), site, ui.Bytes(c.CopiedBytes), seconds(c.Seconds))
 			describeUnfreed(&text, c)
 			_, err = text.WriteTo(a.stdout)
 			return err

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -52,9 +53,37 @@ func ReadTOML(path string, v any) error {
 	}
 	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := syntax.Position()
-		return fmt.Errorf("%s, line %d: %s%s", path, line, strings.TrimPrefix(syntax.Error(), "toml: "), pastedSpace(text, line))
+		return fmt.Errorf("%s, line %d: %s%s", path, line, explain(syntax), pastedSpace(text, line))
 	}
 	return inFile(path, err)
+}
+
+// mismatch finds the decoder's complaints about a value of the wrong type, which end in a type of Go's.
+var mismatch = regexp.MustCompile(`^cannot (?:decode TOML (.+?) into|store an? (.+?) in a) .*?(\S+)$`)
+
+// explain says what is wrong in the words of the file.
+func explain(err *toml.DecodeError) string {
+	text := strings.TrimPrefix(err.Error(), "toml: ")
+	found := mismatch.FindStringSubmatch(text)
+	if found == nil {
+		return text
+	}
+	wanted := "text in quotes"
+	switch goType := found[3]; {
+	case goType == "[]string":
+		wanted = `a list of texts in quotes, as in ["a", "b"]`
+	case strings.HasPrefix(goType, "[]"), goType == "slice":
+		wanted = "sections, each under a heading in double brackets"
+	case goType == "bool":
+		wanted = "true or false, without quotes"
+	case strings.HasPrefix(strings.TrimPrefix(goType, "u"), "int"):
+		wanted = "a whole number, without quotes"
+	}
+	key := "the key"
+	if names := err.Key(); len(names) > 0 {
+		key = fmt.Sprintf("%.100q", strings.Join(names, "."))
+	}
+	return fmt.Sprintf("%s has a value of the type %s, where it takes %s", key, found[1]+found[2], wanted)
 }
 
 // pastedSpace points out a no-break space, which text copied from a page brings along and no editor shows.

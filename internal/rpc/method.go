@@ -8,6 +8,7 @@ package rpc
 
 import (
 	"context"
+	"strings"
 
 	"meshvault/internal/buffer"
 	"meshvault/internal/trust"
@@ -128,6 +129,17 @@ const (
 
 	Operators = Admins | Restorers | Viewers
 )
+
+// String names the callers, for one who is not among them.
+func (a Access) String() string {
+	var kinds []string
+	for i, kind := range []string{"the site's nodes", "nodes", "the mesh's administrators", "administrators", "restorers", "viewers", "hosts", "enrolment tokens"} {
+		if a&(1<<i) != 0 {
+			kinds = append(kinds, kind)
+		}
+	}
+	return strings.Join(kinds, ", ")
+}
 
 // accessOf returns the kinds that a caller belongs to at a site.
 func accessOf(id trust.Identity, site string) Access {

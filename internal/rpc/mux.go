@@ -223,7 +223,7 @@ func (m *Mux) run(ctx context.Context, r *route, c call, outcome *Outcome) error
 	case r == nil:
 		return Errorf(Unavailable, "node %s doesn't serve %.100q yet: it is starting", m.addr, c.path)
 	case r.allow&accessOf(c.caller, m.site) == 0:
-		return Errorf(Denied, "%s may not call %s at site %s", outcome.Caller, r.path, m.site)
+		return Errorf(Denied, "%s may not do this at site %s: it is for %s", outcome.Caller, m.site, r.allow)
 	case c.size < 0:
 		return Errorf(Invalid, "a request must state its length")
 	case c.size > r.maxBytes:
