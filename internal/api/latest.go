@@ -34,6 +34,8 @@ type LatestRequest struct {
 	HostPattern, DatasetPattern string
 	// Holding prefers the snapshots that have a source above or below this path, if there are any.
 	Holding string
+	// Sharing keeps to the snapshots that have a source at, above or below one of these paths.
+	Sharing [][]byte
 	// ExceptDatasets are hosts and datasets to pass over.
 	ExceptDatasets [][2]string
 	// Before leaves out those made later.
@@ -72,6 +74,9 @@ func Overlaps(s *record.Snapshot, path string) bool {
 // Labels reports whether a snapshot is of such a dataset, and has the tags and the paths, by restic's rules.
 func (r *LatestRequest) Labels(s *record.Snapshot) bool {
 	if !r.Covers(s.Host, s.Dataset) || r.Holding != "" && !Overlaps(s, r.Holding) {
+		return false
+	}
+	if len(r.Sharing) > 0 && !SharesSources(&record.Snapshot{Paths: r.Sharing}, s) {
 		return false
 	}
 	hasAll := func(list string) bool {

@@ -36,22 +36,28 @@ func (a *app) findLatest(ctx context.Context, req api.LatestRequest) (*api.Snaps
 	if err != nil {
 		return nil, nil, err
 	}
+	opinions := pollUntilAgreed(ctx, sites, req)
+	if ctx.Err() != nil {
+		return nil, nil, context.Cause(ctx)
+	}
+	best, err := opinions.decide(a.siteName != "")
+	if err != nil {
+		return nil, nil, err
+	}
+	a.explainLatest(best, opinions)
+	i := slices.Index(sites, best.site)
+	return best.Listed, slices.Concat(sites[i:], sites[:i]), nil
+}
+
+// pollUntilAgreed asks again for as long as one site offers what another has in its trash.
+func pollUntilAgreed(ctx context.Context, sites []*client.Site, req api.LatestRequest) opinions {
 	for {
-		opinions := poll(ctx, sites, &req)
-		if ctx.Err() != nil {
-			return nil, nil, context.Cause(ctx)
+		all := poll(ctx, sites, &req)
+		forgotten := all.forgotten()
+		if len(forgotten) == 0 || ctx.Err() != nil {
+			return all
 		}
-		if forgotten := opinions.forgotten(); len(forgotten) > 0 {
-			req.Except = append(req.Except, forgotten...)
-			continue
-		}
-		best, err := opinions.decide(a.siteName != "")
-		if err != nil {
-			return nil, nil, err
-		}
-		a.explainLatest(best, opinions)
-		i := slices.Index(sites, best.site)
-		return best.Listed, slices.Concat(sites[i:], sites[:i]), nil
+		req.Except = append(slices.Clip(req.Except), forgotten...)
 	}
 }
 

@@ -124,23 +124,33 @@ func (r *restoreRun) run(ctx context.Context, arg string) error {
 	if err != nil {
 		return err
 	}
+	out, err := r.restore(ctx, s, e)
+	if err != nil {
+		return err
+	}
+	out.Seconds = time.Since(began).Seconds()
+	return r.conclude(out)
+}
+
+// restore writes the entry e of a snapshot into the target.
+func (r *restoreRun) restore(ctx context.Context, s *chosen, e *manifest.Entry) (out restoreJSON, err error) {
 	r.opts.Entry = e
 	defer s.pin(ctx, r.opts.Entry)()
 	r.opts.Path, r.opts.Sources, r.opts.Report = s.folder, sourcePaths(&s.Snapshot), r.report
 	sum, err := r.pass(s, "restoring", func(t *restore.Tally) error { return restore.Run(ctx, s.src, r.opts, t) })
 	if err != nil {
-		return err
+		return out, err
 	}
 	verified := r.verify && !r.opts.DryRun && sum.Failed == 0
 	if verified {
 		r.verbose = false
 		check, err := r.pass(s, "verifying", func(t *restore.Tally) error { return restore.Verify(ctx, s.src, r.opts, t) })
 		if err != nil {
-			return err
+			return out, err
 		}
 		sum.Failed, verified = check.Failed, check.Failed == 0
 	}
-	return r.conclude(restoreJSON{s.ID, s.site.Name, r.opts.DryRun, sum, verified, time.Since(began).Seconds(), r.casualties})
+	return restoreJSON{ID: s.ID, Site: s.site.Name, DryRun: r.opts.DryRun, Summary: sum, Verified: verified, Casualties: r.casualties}, nil
 }
 
 // pass runs do with a line of progress.

@@ -32,6 +32,7 @@ func commands(a *app) map[string][]*cobra.Command {
 			backupCommand(a),
 			snapshotsCommand(a),
 			restoreCommand(a),
+			restoreHostsCommand(a),
 			lsCommand(a),
 			findCommand(a),
 			diffCommand(a),

@@ -58,6 +58,7 @@ func Serve(c Config) {
 	handle(f, api.End, f.end)
 	handle(f, api.Snapshots, f.snapshots)
 	handle(f, api.Resolve, f.resolve)
+	handle(f, api.ListJobs, f.listJobs)
 	handle(f, api.FindLatest, f.findLatest)
 	handle(f, api.Completeness, f.completeness)
 	handle(f, api.Read, f.read)

@@ -1,0 +1,198 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"meshvault/internal/api"
+	"meshvault/internal/api/client"
+	"meshvault/internal/glob"
+	"meshvault/internal/host/fetch"
+	"meshvault/internal/rpc"
+)
+
+// fleet is the backup jobs of many hosts, and the sites that can restore them.
+type fleet struct {
+	among api.LatestRequest
+	// jobs has the newest snapshot that any site knows of each, by host and dataset.
+	jobs []api.SnapshotInfo
+	// unmatched are the hosts and patterns that have none.
+	unmatched []string
+	// missedNewer is set once a job's newest snapshot has turned out to be out of reach.
+	missedNewer atomic.Bool
+
+	mu sync.Mutex
+	// sites leaves out those that were unreachable, or each host would wait for them again.
+	sites       []*client.Site
+	unreachable []string
+	widened     map[*client.Site]bool
+	warn        func(error)
+}
+
+// findFleet asks all sites for the jobs of the hosts that match, since each may know of some that the others don't.
+func (a *app) findFleet(ctx context.Context, among api.LatestRequest, hosts []string) (*fleet, error) {
+	for _, pattern := range hosts {
+		if err := glob.Check(pattern); err != nil {
+			return nil, err
+		}
+	}
+	sites, err := a.sites()
+	if err != nil {
+		return nil, err
+	}
+	f := &fleet{among: among, sites: sites, unreachable: []string{}, widened: map[*client.Site]bool{}, warn: a.warn}
+	if len(hosts) == 1 {
+		among.HostPattern = hosts[0]
+	}
+	lists, errs := make([][]api.SnapshotInfo, len(sites)), make([]error, len(sites))
+	var asking sync.WaitGroup
+	for i, site := range sites {
+		asking.Go(func() { lists[i], errs[i] = listJobs(ctx, site, among) })
+	}
+	asking.Wait()
+	for i, err := range errs {
+		if rpc.CodeOf(err) == rpc.Denied || !slices.Contains(errs, nil) {
+			return nil, err
+		}
+		if err != nil {
+			f.drop(sites[i], err)
+		}
+	}
+	f.merge(slices.Concat(lists...), hosts)
+	return f, nil
+}
+
+func listJobs(ctx context.Context, site *client.Site, among api.LatestRequest) (jobs []api.SnapshotInfo, err error) {
+	for req := (&api.JobsRequest{Among: among}); ; {
+		page, err := client.Call(ctx, site, api.ListJobs, req)
+		if err != nil {
+			return jobs, err
+		}
+		jobs, req.After = append(jobs, page.Jobs...), page.Next
+		if page.Next == [2]string{} {
+			return jobs, nil
+		}
+	}
+}
+
+// merge keeps the jobs of the hosts that match, each once.
+func (f *fleet) merge(known []api.SnapshotInfo, hosts []string) {
+	used := map[string]bool{}
+	patterns := slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return !glob.HasMeta(host) })
+	for _, host := range hosts {
+		used[host] = false
+	}
+	byDataset := map[[2]string][]api.SnapshotInfo{}
+	for _, job := range known {
+		host := job.Snapshot.Host
+		_, wanted := used[host]
+		if wanted {
+			used[host] = true
+		}
+		for _, pattern := range patterns {
+			if glob.Match(pattern, host) {
+				wanted, used[pattern] = true, true
+			}
+		}
+		if name := [2]string{host, job.Snapshot.Dataset}; wanted {
+			byDataset[name] = append(byDataset[name], job)
+		}
+	}
+	for _, name := range slices.SortedFunc(maps.Keys(byDataset), func(a, b [2]string) int { return slices.Compare(a[:], b[:]) }) {
+		slices.SortFunc(byDataset[name], func(a, b api.SnapshotInfo) int { return b.Compare(&a) })
+		f.jobs = append(f.jobs, api.DistinctJobs(byDataset[name])...)
+	}
+	f.unmatched = slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return used[host] })
+}
+
+// datasets yields where each dataset's jobs begin and end.
+func (f *fleet) datasets() iter.Seq2[int, int] {
+	return func(yield func(int, int) bool) {
+		first := 0
+		for end := 1; end <= len(f.jobs); end++ {
+			if s := &f.jobs[first].Snapshot; end < len(f.jobs) && f.jobs[end].Snapshot.Host == s.Host && f.jobs[end].Snapshot.Dataset == s.Dataset {
+				continue
+			}
+			if !yield(first, end) {
+				return
+			}
+			first = end
+		}
+	}
+}
+
+// locate returns the newest snapshot of a job that can be had, with the sites in the
+// order in which to ask them, and any newer one that can't be had.
+func (f *fleet) locate(ctx context.Context, job *api.SnapshotInfo) (found *api.SnapshotInfo, sites []*client.Site, missed *api.SnapshotInfo, err error) {
+	req := f.among
+	req.Host, req.Dataset, req.Sharing = job.Snapshot.Host, job.Snapshot.Dataset, job.Snapshot.Paths
+	f.mu.Lock()
+	sites = slices.Clone(f.sites)
+	f.mu.Unlock()
+	all := pollUntilAgreed(ctx, sites, req)
+	for _, o := range all {
+		if len(all.answered()) > 0 && errors.Is(o.err, client.ErrUnreachable) {
+			f.drop(o.site, o.err)
+		}
+	}
+	best, missed := all.newest()
+	if best == nil || !slices.ContainsFunc(all.answered(), func(o *opinion) bool { return !o.Stale }) {
+		_, err := all.decide(false)
+		return nil, nil, nil, err
+	}
+	if missed == nil && job.Compare(best.Listed) > 0 && len(f.silent()) > 0 {
+		missed = job // The site that knew of it has gone since.
+	}
+	if missed == nil && best.Rebuilding != "" {
+		f.warn(fmt.Errorf("%s may have a newer snapshot, since %s", req.Host, best.Rebuilding))
+	}
+	// Those that have it come first, and among them the near ones, in the profile's order.
+	cost := func(o *opinion) (cost int) {
+		has := o.LatestResponse != nil && o.Listed != nil && o.Listed.ID == best.Listed.ID
+		for i, drawback := range []bool{!o.site.Near(), o.site.Distant(), !has} {
+			if drawback {
+				cost += 1 << i
+			}
+		}
+		return cost
+	}
+	slices.SortStableFunc(all, func(a, b *opinion) int { return cmp.Compare(cost(a), cost(b)) })
+	for i, o := range all {
+		sites[i] = o.site
+	}
+	return best.Listed, sites, missed, nil
+}
+
+// drop stops asking a site, unless it is the last.
+func (f *fleet) drop(site *client.Site, why error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if at := slices.Index(f.sites, site); at >= 0 && len(f.sites) > 1 {
+		f.sites, f.unreachable = slices.Delete(slices.Clone(f.sites), at, at+1), append(f.unreachable, site.Name)
+		f.warn(fmt.Errorf("%w; it may have newer snapshots than the others know of", why))
+	}
+}
+
+func (f *fleet) silent() []string {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.unreachable
+}
+
+// widen opens the connections for reading much from a distant site, once.
+func (f *fleet) widen(ctx context.Context, site *client.Site) {
+	f.mu.Lock()
+	done := f.widened[site]
+	f.widened[site] = true
+	f.mu.Unlock()
+	if !done {
+		site.Widen(ctx, fetch.Width+2)
+	}
+}
