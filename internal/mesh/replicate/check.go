@@ -74,7 +74,7 @@ func (d *director) startCheck(t *schedule.Transfer) {
 		switch d.queue.Checked(time.Now(), t, result) {
 		case schedule.Failed:
 			d.failures.add(c.ID, err)
-		case schedule.NoHolder: // One may have come since it looked.
+		case schedule.NoHolder, schedule.Lacking: // A holder may have come since it looked.
 			wait.Wake(d.healed)
 		}
 	})

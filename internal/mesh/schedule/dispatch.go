@@ -175,22 +175,37 @@ func (s *Scheduler) anotherHasRoom(now time.Time, seg *Segment, l *Link) bool {
 // soonerElsewhere reports whether another link would deliver the segment before l even if it took
 // all else that waits for it first, so that the links end together, or if l is very slow beside it.
 func (s *Scheduler) soonerElsewhere(now time.Time, seg *Segment, l *Link) bool {
-	if len(l.flying) == 0 && now.Sub(l.started) >= probeEvery {
+	recalled := seg.source(l).recalled
+	if len(l.flying) == 0 && now.Sub(l.started) >= probeEvery && !recalled {
 		return false
 	}
 	size := int64(s.likely(seg))
 	own := l.arrival(now, size)
 	return slices.ContainsFunc(seg.sources, func(from source) bool {
 		other := from.link
-		return other != l && !from.Coming && other.usable(now) && other.arrival(now, other.waiting.upTo(seg.class)*size/int64(seg.Size)) < own
-	}) || farSooner(now, seg, l, own, size)
+		if other == l || from.Coming || from.recalled || !other.usable(now) {
+			return false
+		}
+		return recalled || other.arrival(now, int64(float64(other.waiting.upTo(seg.class))*float64(size)/float64(seg.Size))) < own
+	}) || farSooner(now, seg, l, l.load+size, size)
 }
 
-// farSooner reports whether another link that has the segment would beat that time by far.
-func farSooner(now time.Time, seg *Segment, l *Link, own time.Duration, size int64) bool {
+// farSooner reports whether another link that has the segment would beat l by far, going by what is
+// arriving on it now: links often slow together, and one that only seems fast is no help. The segment
+// ends that many bytes into l's line. Only an idle link is a reason to doubt l before it is late.
+func farSooner(now time.Time, seg *Segment, l *Link, ahead, size int64) bool {
 	return slices.ContainsFunc(seg.sources, func(from source) bool {
 		other := from.link
-		return other != l && !from.Coming && other.usable(now) && own > 2*max(other.arrival(now, size), other.span())+muchLater
+		if other == l || from.Coming || from.recalled || !other.usable(now) {
+			return false
+		}
+		rate, theirs := l.pace(now), other.roundTrip()+TimeFor(other.load+size, other.progress(now))
+		if other.waiting.upTo(seg.Transfer.class) > 0 {
+			theirs = max(theirs, other.span())
+		} else if other.load == 0 {
+			rate = l.progress(now)
+		}
+		return TimeFor(ahead, rate) > 2*theirs+muchLater
 	})
 }
 
@@ -201,20 +216,20 @@ func (s *Scheduler) pastItsShare(now time.Time, seg *Segment, l *Link) bool {
 	return seg.Exact && l.load >= l.window()/2 && l.arrival(now, 0) > s.Drain()
 }
 
-// Recall returns the segments that another link would now bring far sooner, as when theirs has
-// slowed. The caller should end their fetches. Those that were asked for last have cost nothing yet.
+// Recall returns segments that another link would now bring far sooner, as when theirs has slowed.
+// The caller should end their fetches. It takes one of each link at a time, the one that was
+// asked for last, which has cost nothing yet.
 func (s *Scheduler) Recall(now time.Time) (late []*Segment) {
 	for _, l := range s.links {
-		rate, ahead := l.pace(now), int64(0)
-		for _, seg := range l.flying {
+		ahead := l.load
+		for _, seg := range slices.Backward(l.flying) {
 			f := &seg.flight
-			if f.recalled {
-				continue
-			}
-			ahead += int64(f.size)
-			if (!f.probe || now.Sub(f.at) > probeTime) && farSooner(now, seg, l, TimeFor(ahead, rate), int64(f.size)) {
+			if !f.recalled && (!f.probe || now.Sub(f.at) > probeTime) && farSooner(now, seg, l, ahead, int64(f.size)) {
 				f.recalled, late = true, append(late, seg)
+				l.recall(now, seg)
+				break
 			}
+			ahead -= int64(f.size)
 		}
 	}
 	return late

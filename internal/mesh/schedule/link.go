@@ -153,14 +153,20 @@ func capped(rate, limit float64) float64 {
 // speed is the rate that the link is taken to have.
 func (l *Link) speed() float64 { return capped(cmp.Or(l.rate, firstRate), l.limit.rate) }
 
-// pace is the link's speed, or less while its oldest segment is late and nothing else arrives.
-func (l *Link) pace(now time.Time) float64 {
+// progress is the link's speed, or less if what is in flight has been arriving more slowly.
+func (l *Link) progress(now time.Time) float64 {
 	if len(l.flying) == 0 {
 		return l.speed()
 	}
 	oldest := l.flying[0].flight
-	if age := now.Sub(oldest.at); age > oldest.late+l.overhead {
-		return min(l.speed(), float64(l.delivered-oldest.delivered+int64(max(oldest.size, 1)))/age.Seconds())
+	flowing := max(now.Sub(oldest.at)-l.roundTrip(), time.Millisecond)
+	return min(l.speed(), float64(l.delivered-oldest.delivered+int64(max(oldest.size, 1)))/flowing.Seconds())
+}
+
+// pace is the link's speed, or its progress once its oldest segment is too late for chance.
+func (l *Link) pace(now time.Time) float64 {
+	if len(l.flying) > 0 && now.Sub(l.flying[0].flight.at) > l.flying[0].flight.late+l.overhead {
+		return l.progress(now)
 	}
 	return l.speed()
 }
@@ -185,6 +191,16 @@ func (l *Link) start(now time.Time, seg *Segment, size int) flight {
 	l.limit.spend(size)
 	l.requests.spend(size)
 	return flight{link: l, reading: reading{now, l.delivered}, size: size, late: late, full: l.load >= l.window()}
+}
+
+// recall notes that the link is too slow for a segment. It may never deliver one to show its rate by.
+func (l *Link) recall(now time.Time, seg *Segment) {
+	if from := seg.source(l); from != nil {
+		from.recalled = true
+	}
+	if pace := l.pace(now); pace < l.speed() {
+		l.rate = pace
+	}
 }
 
 // land frees a segment's room, and settles its expected size against the real one.

@@ -70,8 +70,8 @@ type Segment struct {
 type source struct {
 	Source
 	link *Link
-	// left says that the link has left the segment to another once.
-	left bool
+	// left says that the link has left the segment to another once, and recalled that it was too slow with it.
+	left, recalled bool
 }
 
 func (w *Want) weight() int {

@@ -68,6 +68,8 @@ type Transfer struct {
 	stage    stage
 	class    class
 	sequence uint64
+	// luck is below one.
+	luck float64
 	// origin is the site that offered it, if one did, and heard when that last spoke of it.
 	origin string
 	heard  time.Time
@@ -108,7 +110,7 @@ type Transfer struct {
 
 func (s *Scheduler) newTransfer(backup record.Key) *Transfer {
 	s.sequence++
-	t := &Transfer{Snapshot: Snapshot{Backup: backup}, class: running, sequence: s.sequence}
+	t := &Transfer{Snapshot: Snapshot{Backup: backup}, class: running, sequence: s.sequence, luck: s.luck.Float64()}
 	s.byBackup[backup] = t
 	return t
 }
@@ -116,10 +118,14 @@ func (s *Scheduler) newTransfer(backup record.Key) *Transfer {
 // Offered reports whether the transfer's backup was heard to run.
 func (t *Transfer) Offered() bool { return t.origin != "" }
 
-// rank orders the transfers of a class.
+// rank orders the transfers of a class. Each site blurs it differently, or all would ask
+// a slow origin for the same small snapshot at once, and have nothing to trade.
 func (t *Transfer) rank() int64 {
-	if t.class == thisRound || t.class == nextRound {
-		return t.need
+	switch t.class {
+	case thisRound, nextRound:
+		return t.need + int64(float64(t.need)*t.luck/5)
+	case running:
+		return int64(t.luck * (1 << 30))
 	}
 	return 0
 }

@@ -1,0 +1,414 @@
+package schedule
+
+import (
+	"encoding/binary"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/record"
+	"meshvault/internal/format/segment"
+)
+
+const (
+	mib  = 1 << 20
+	tick = 20 * time.Millisecond
+)
+
+var (
+	epoch        = time.Unix(1e9, 0)
+	standardMbit = [4][4]float64{{0, 1000, 500, 200}, {1000, 0, 500, 200}, {500, 500, 0, 400}, {200, 200, 400, 0}}
+	tripMS       = [4][4]int{{0, 80, 140, 250}, {80, 0, 100, 220}, {140, 100, 0, 160}, {250, 220, 160, 0}}
+)
+
+func trip(a, b int) time.Duration { return time.Duration(tripMS[a][b]) * time.Millisecond }
+
+// mesh runs the schedulers of up to four sites in simulated time. Links send one segment at a time,
+// and a cancelled request costs nothing unless its reply has begun.
+type mesh struct {
+	t      *testing.T
+	now    time.Time
+	events heap[event]
+	count  uint64
+	sites  []*site
+	// mbit is each link's rate, and zero while it is cut. sent counts its bytes.
+	mbit  [4][4]float64
+	lines [4][4]line
+	sent  [4][4]int
+	// service is how long a sender takes over each segment, side by side.
+	service   time.Duration
+	snapshots []*snapshot
+	// parts are all segments by ID.
+	parts map[segment.ID]part
+}
+
+type site struct {
+	*Scheduler
+	index  int
+	held   set[segment.ID]
+	flying map[*Segment]*request
+	known  map[record.ID]*snapshot
+	// checks counts them, and mostNames is the most that the queue has held.
+	checks, mostNames int
+	cap               float64
+}
+
+type line struct {
+	queue []*request
+	busy  bool
+}
+
+type request struct {
+	size      int
+	cancelled bool
+	arrive    func()
+}
+
+type event struct {
+	at     time.Time
+	number uint64
+	do     func()
+}
+
+// part is a segment, and the bytes that it really takes.
+type part struct {
+	Want
+	moved int
+}
+
+type snapshot struct {
+	Snapshot
+	origin int
+	parts  []part
+	// listed is when each site did, since the epoch, or zero.
+	listed [4]time.Duration
+}
+
+func newMesh(t *testing.T, sites int) *mesh {
+	m := &mesh{t: t, now: epoch, mbit: standardMbit, parts: map[segment.ID]part{}}
+	m.events.less = func(a, b event) bool { return a.at.Before(b.at) || a.at.Equal(b.at) && a.number < b.number }
+	for i := range sites {
+		m.sites = append(m.sites, &site{
+			Scheduler: New(uint64(i)), index: i, held: set[segment.ID]{}, flying: map[*Segment]*request{}, known: map[record.ID]*snapshot{},
+		})
+	}
+	m.every(tick, m.tune)
+	return m
+}
+
+func (m *mesh) since() time.Duration { return m.now.Sub(epoch) }
+
+func (m *mesh) after(d time.Duration, do func()) {
+	m.count++
+	m.events.push(event{m.now.Add(d), m.count, do})
+}
+
+func (m *mesh) every(d time.Duration, do func()) {
+	do()
+	m.after(d, func() { m.every(d, do) })
+}
+
+func (m *mesh) setRate(a, b int, mbit float64) { m.mbit[a][b], m.mbit[b][a] = mbit, mbit }
+
+// scaleRates multiplies the rates of all links.
+func (m *mesh) scaleRates(factor float64) {
+	for a := range m.mbit {
+		for b := range m.mbit[a] {
+			m.mbit[a][b] *= factor
+		}
+	}
+}
+
+func (m *mesh) tune() {
+	for _, s := range m.sites {
+		for peer := range m.sites {
+			if peer != s.index {
+				s.Link(strconv.Itoa(peer)).Tune(m.mbit[peer][s.index] > 0, trip(peer, s.index), s.cap)
+			}
+		}
+		s.Tick(m.now)
+		for _, seg := range s.Recall(m.now) {
+			s.flying[seg].cancelled = true
+			delete(s.flying, seg)
+			s.Retry(m.now, seg)
+		}
+	}
+}
+
+// tell reaches the sites that have a link with that one.
+func (m *mesh) tell(from int, do func(*site)) {
+	for _, s := range m.sites {
+		if s.index != from && m.mbit[from][s.index] > 0 {
+			m.after(trip(from, s.index)/2, func() { do(s) })
+		}
+	}
+}
+
+// data returns new segments that take that many bytes in all, in runs of sixteen.
+func (m *mesh) data(bytes int) (parts []part) {
+	for i := 0; bytes > 0; i, bytes = i+1, bytes-mib {
+		m.count++
+		p := part{Want{Size: min(bytes, mib), Exact: true, Run: m.count - uint64(i%16), Part: i % 16}, min(bytes, mib)}
+		binary.BigEndian.PutUint64(p.ID[:], m.count)
+		parts = append(parts, p)
+	}
+	return parts
+}
+
+// guessed makes the sizes of segments a guess, of which that share is true.
+func guessed(parts []part, share float64) []part {
+	for i := range parts {
+		parts[i].Exact, parts[i].moved = false, int(float64(parts[i].Size)*share)
+	}
+	return parts
+}
+
+// named gives each segment that many names.
+func named(parts []part, names int) []part {
+	all := make([]chunk.Name, names)
+	for i := range parts {
+		parts[i].Segment.Names = all
+	}
+	return parts
+}
+
+// save makes a snapshot at a site, which no other hears of yet.
+func (m *mesh) save(origin int, host string, parts []part) *snapshot {
+	m.count++
+	snap := &snapshot{Snapshot: Snapshot{Dataset: Dataset{Host: host}, Order: m.count, Time: m.now}, origin: origin, parts: parts}
+	binary.BigEndian.PutUint64(snap.ID[:], m.count)
+	binary.BigEndian.PutUint64(snap.Backup[:], m.count)
+	for _, earlier := range m.snapshots {
+		if earlier.Dataset == snap.Dataset {
+			snap.Parents = []record.ID{earlier.ID}
+		}
+	}
+	for _, p := range parts {
+		m.sites[origin].held[p.ID], m.parts[p.ID] = struct{}{}, p
+		snap.Bytes += int64(p.moved)
+	}
+	snap.listed[origin], m.snapshots = m.since()+1, append(m.snapshots, snap)
+	return snap
+}
+
+// backUp makes a snapshot, offers its segments, and tells the other sites of it.
+func (m *mesh) backUp(origin int, host string, parts []part) *snapshot {
+	snap := m.save(origin, host, parts)
+	m.tell(origin, func(s *site) {
+		for _, p := range parts {
+			if s.TakesOffers() {
+				s.Offer(m.now, snap.Backup, 0, p.Want, Source{Site: strconv.Itoa(origin)})
+			}
+		}
+	})
+	m.publish(snap)
+	return snap
+}
+
+// publish brings snapshots, oldest first, into all catalogs.
+func (m *mesh) publish(snapshots ...*snapshot) {
+	for _, s := range m.sites {
+		m.after(trip(snapshots[0].origin, s.index)/2+tick, func() {
+			var pending []Snapshot
+			newest := map[Dataset]record.ID{}
+			for _, snap := range snapshots {
+				newest[snap.Dataset] = snap.ID
+			}
+			for _, snap := range snapshots {
+				if s.known[snap.ID] = snap; snap.origin != s.index {
+					pending = append(pending, snap.Snapshot)
+					pending[len(pending)-1].Newest = newest[snap.Dataset] == snap.ID
+				}
+			}
+			s.Pending(m.now, pending...)
+		})
+	}
+}
+
+func (m *mesh) holders(snap *snapshot, to int) (sites []string, inReach bool) {
+	for i, at := range snap.listed {
+		if at > 0 {
+			sites, inReach = append(sites, strconv.Itoa(i)), inReach || m.mbit[i][to] > 0
+		}
+	}
+	return sites, inReach
+}
+
+// check is what a director and the gate do.
+func (m *mesh) check(s *site, t *Transfer) {
+	snap, result, took := s.known[t.ID], Result{Outcome: Over}, tick
+	s.checks++
+	names := 0
+	for i := t.Resume.Skip; i < len(snap.parts) && result.Resume.Skip == 0; i++ {
+		if _, held := s.held[snap.parts[i].ID]; !held {
+			result.Outcome, result.Wants = Lacking, append(result.Wants, snap.parts[i].Want)
+			if names += len(snap.parts[i].Segment.Names); names >= PageNames {
+				result.Resume.Skip = i + 1
+			}
+		}
+	}
+	if t.Resume.Skip > 0 {
+		result.Outcome = Lacking
+	}
+	var inReach bool
+	if result.Holders, inReach = m.holders(snap, s.index); result.Outcome == Lacking && !inReach {
+		result.Outcome = NoHolder
+	}
+	if !t.Offered() && !t.planned {
+		took += trip(snap.origin, s.index) // the plan
+	}
+	m.after(took, func() {
+		s.Checked(m.now, t, result)
+		if result.Outcome != Over {
+			m.refresh(s, snap)
+			return
+		}
+		snap.listed[s.index] = m.since()
+		m.tell(s.index, func(other *site) { m.refresh(other, snap) })
+	})
+}
+
+func (m *mesh) refresh(s *site, snap *snapshot) {
+	if t := s.byID[snap.ID]; t != nil {
+		holders, inReach := m.holders(snap, s.index)
+		if s.Holders(t, holders); inReach {
+			s.Wake(m.now, t)
+		}
+	}
+}
+
+func (m *mesh) fetch(s *site, f Fetch) {
+	from, _ := strconv.Atoi(f.From.Site)
+	self, half, id := strconv.Itoa(s.index), trip(from, s.index)/2, f.ID
+	r := &request{size: m.parts[id].moved}
+	if _, held := s.held[id]; held {
+		s.Fetched(m.now, f.Segment, 0, 0)
+		s.Stored(f.Segment)
+		return
+	}
+	r.arrive = func() {
+		delete(s.flying, f.Segment)
+		s.held[id] = struct{}{}
+		s.Fetched(m.now, f.Segment, r.size, m.service)
+		s.Stored(f.Segment)
+		m.tell(s.index, func(other *site) { other.Announced(id, Source{Site: self, Node: self}) })
+	}
+	s.flying[f.Segment] = r
+	m.tell(s.index, func(other *site) { other.Announced(id, Source{Site: self, Coming: true}) })
+	m.after(half+m.service, func() {
+		l := &m.lines[from][s.index]
+		if l.queue = append(l.queue, r); !l.busy {
+			m.send(from, s.index)
+		}
+	})
+}
+
+func (m *mesh) send(from, to int) {
+	l := &m.lines[from][to]
+	l.queue = slices.DeleteFunc(l.queue, func(r *request) bool { return r.cancelled })
+	if l.busy = len(l.queue) > 0; !l.busy {
+		return
+	}
+	r := l.queue[0]
+	l.queue = l.queue[1:]
+	m.sent[from][to] += r.size
+	m.after(time.Duration(float64(r.size)*8000/m.mbit[from][to]), func() {
+		m.after(trip(from, to)/2, func() {
+			if !r.cancelled {
+				r.arrive()
+			}
+		})
+		m.send(from, to)
+	})
+}
+
+// runUntil returns the time since the epoch.
+func (m *mesh) runUntil(done func() bool) time.Duration {
+	m.t.Helper()
+	for !done() {
+		e := m.events.pop()
+		if m.now = e.at; m.since() > time.Hour {
+			for _, s := range m.sites {
+				for _, t := range s.byID {
+					m.t.Logf("site %d lacks %+v", s.index, *t)
+					for seg := range t.segments { m.t.Logf("  %+v", *seg); break }
+				}
+			}
+			m.t.Fatal("it never ends")
+		}
+		e.do()
+		for _, s := range m.sites {
+			for t := s.NextCheck(); t != nil; t = s.NextCheck() {
+				m.check(s, t)
+			}
+			for f, ok := s.NextFetch(m.now); ok; f, ok = s.NextFetch(m.now) {
+				m.fetch(s, f)
+			}
+			s.mostNames = max(s.mostNames, s.memory.offered.used+s.memory.newest.used+s.memory.history.used)
+		}
+	}
+	return m.since()
+}
+
+func (m *mesh) runFor(d time.Duration) {
+	end := m.since() + d
+	m.runUntil(func() bool { return m.since() >= end })
+}
+
+// finish runs until all sites list the snapshots, or else all that there are, and returns how long that took.
+func (m *mesh) finish(snapshots ...*snapshot) time.Duration {
+	m.t.Helper()
+	began, next := m.since(), 0
+	return m.runUntil(func() bool {
+		all := snapshots
+		if all == nil {
+			all = m.snapshots
+		}
+		for next < len(all) && !slices.Contains(all[next].listed[:len(m.sites)], 0) {
+			next++
+		}
+		return next == len(all)
+	}) - began
+}
+
+// warm lets the links learn their rates, and then rests them.
+func (m *mesh) warm() {
+	for origin := range m.sites {
+		m.backUp(origin, "warm"+strconv.Itoa(origin), m.data(int(m.mbit[0][1])*mib/4))
+	}
+	m.finish()
+	m.runFor(time.Minute)
+	m.snapshots, m.sent = nil, [4][4]int{}
+}
+
+// bound is the time that the links need for the snapshots, by the set of sites that is worst off.
+func (m *mesh) bound(snapshots ...*snapshot) (bound time.Duration) {
+	for set := 1; set < 1<<len(m.sites)-1; set++ {
+		bytes, mbit := int64(0), 0.0
+		for _, snap := range snapshots {
+			if set>>snap.origin&1 == 0 {
+				bytes += snap.Bytes
+			}
+		}
+		for from := range m.sites {
+			for to := range m.sites {
+				if set>>from&1 == 0 && set>>to&1 == 1 {
+					mbit += m.mbit[from][to]
+				}
+			}
+		}
+		bound = max(bound, TimeFor(bytes, mbit*1e6/8))
+	}
+	return bound
+}
+
+// within fails the test if a time is more than that many times its yardstick.
+func within(t *testing.T, what string, took, yardstick time.Duration, most float64) {
+	t.Helper()
+	ratio := took.Seconds() / yardstick.Seconds()
+	if t.Logf("%s: %.2f s, %.3f times %.2f s", what, took.Seconds(), ratio, yardstick.Seconds()); ratio > most {
+		t.Errorf("%s should take at most %.2f times that", what, most)
+	}
+}
