@@ -86,6 +86,7 @@ func (n *node) wire() error {
 	n.run(upkeep.Run)
 	n.run(func(ctx context.Context) { pin.Expire(ctx, group) })
 	listing := gate.New(group, chunks, rules)
+	listing.Repair = upkeep.AddSpare
 
 	// The other sites.
 	links := gossip.New(gossip.Config{

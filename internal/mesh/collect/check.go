@@ -27,7 +27,7 @@ type inspection struct {
 	read      uint64
 	found     map[record.ID]casualties
 	// only, if set, chooses the snapshots to look at.
-	only func(*catalog.Entry) bool
+	only func(kv.Reader, *catalog.Entry) bool
 	// beforeHiding, if set, is called when chunks prove to be in no pack at all.
 	beforeHiding func() error
 }
@@ -48,7 +48,7 @@ func (c *Collector) inspect(ctx context.Context, p purpose, in *inspection) erro
 		var roots []root
 		c.Group.Look(func(r kv.Reader) {
 			for e, root := range rootsOf(c.Catalog.Dataset(r, "", "")) {
-				if root.listed && !seen[root.id] && (in.only == nil || in.only(e)) {
+				if root.listed && !seen[root.id] && (in.only == nil || in.only(r, e)) {
 					if roots, seen[root.id] = append(roots, root), true; e.Visible() {
 						in.snapshots++
 					}
@@ -130,13 +130,15 @@ func (t *term) audit(ctx context.Context) error {
 	}
 	var upTo consensus.Position
 	var missed map[chunk.Name]bool
-	var damaged bool
+	var damaged, anyHost bool
 	t.Group.View(func(r kv.Reader, at consensus.Position) {
 		upTo, missed = at, packtable.Misses(r)
-		damaged = packtable.Summarize(r).Unaudited > uint64(len(missed))
+		for d := range packtable.Damaged(r) {
+			damaged, anyHost = true, anyHost || !d.Tracked
+		}
 	})
 	if len(missed) > 0 {
-		in := inspection{found: map[record.ID]casualties{}, only: func(e *catalog.Entry) bool { return missed[e.Snapshot.Root] }}
+		in := inspection{found: map[record.ID]casualties{}, only: func(_ kv.Reader, e *catalog.Entry) bool { return missed[e.Snapshot.Root] }}
 		if !damaged {
 			// A loss that no damaged pack explains may have hit any snapshot. Until the
 			// next audit has looked at them all, this record keeps the gate from trusting them.
@@ -147,7 +149,13 @@ func (t *term) audit(ctx context.Context) error {
 		}
 	}
 	if damaged || missed[chunk.Name{}] {
-		if err := t.inspect(ctx, auditing, &inspection{found: map[record.ID]casualties{}}); err != nil {
+		in := inspection{found: map[record.ID]casualties{}}
+		if !anyHost && !missed[chunk.Name{}] {
+			in.only = func(r kv.Reader, e *catalog.Entry) bool {
+				return packtable.UsesAny(r, packtable.HostOf(e.Snapshot.Host))
+			}
+		}
+		if err := t.inspect(ctx, auditing, &in); err != nil {
 			return err
 		}
 	}

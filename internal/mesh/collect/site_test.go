@@ -89,6 +89,7 @@ func startSite(tb testing.TB, o options) *site {
 
 func (s *site) wire(n *meshtest.Node, o options) {
 	upkeep := repair.New(n.Store)
+	n.Gate.Repair = upkeep.AddSpare
 	trash := expiry.New(expiry.Config{Catalog: s.Catalog, Group: n.Group, Gossip: n.Gossip, Mux: n.Mux, Log: n.Store.Log})
 	c := New(Config{
 		Group: n.Group, Store: n.Store, Repair: upkeep, Catalog: s.Catalog, Mux: n.Mux, Client: n.Client,

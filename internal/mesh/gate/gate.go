@@ -11,8 +11,9 @@ package gate
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 
-	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/manifest"
 	"meshvault/internal/format/record"
@@ -20,21 +21,21 @@ import (
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/kv"
+	"meshvault/internal/site/packtable"
 	"meshvault/internal/site/store"
 )
 
-const (
-	// lookupBatch is how many names go to the index at once.
-	lookupBatch = 8192
-	// rescueBatch is how many chunks are copied out of weak packs at once.
-	rescueBatch = 64
-)
+// lookupBatch is how many names go to the index at once.
+const lookupBatch = 8192
 
 // ErrBaseGone says that the site does not list the base that a check was to build on.
 var ErrBaseGone = rpc.Errorf(rpc.Conflict, "the base snapshot is not listed here")
 
 // Gate checks and lists snapshots on one node.
 type Gate struct {
+	// Repair, if set, gives a pack a spare now. Set it before the first Check.
+	Repair func(context.Context, packtable.Number) error
+
 	group    *consensus.Group
 	store    *store.Store
 	rules    Rules
@@ -61,16 +62,8 @@ type Check struct {
 	Found func(item manifest.Item, held bool) error
 }
 
-// Proof says that a tree was whole, and what that finding relied on.
-type Proof struct {
-	Root chunk.Name
-	Base record.ID
-	// At is the position of the site's log before the first lookup.
-	At consensus.Position
-}
-
 // Check returns a Proof, or nil if a chunk is missing. A chunk that it finds
-// only in a condemned pack, or in one without a spare, it stores again.
+// only in a condemned pack, or in one without a spare, it makes durable.
 func (g *Gate) Check(ctx context.Context, c Check) (*Proof, error) {
 	if c.Root.IsZero() {
 		return nil, rpc.Errorf(rpc.Invalid, "the snapshot names no tree")
@@ -80,19 +73,20 @@ func (g *Gate) Check(ctx context.Context, c Check) (*Proof, error) {
 	}
 	proof := &Proof{Root: c.Root, Base: c.Base}
 	var base catalog.Entry
+	var shortcut chunk.Name
 	g.group.View(func(r kv.Reader, at consensus.Position) {
 		proof.At = at
 		base, _ = g.rules.Catalog.Lookup(r, c.Base)
+		// Otherwise the base itself may need a pack that is lost, or one failure from it.
+		if base.Listed && g.store.SoundFor(r, base.Snapshot.Host) {
+			shortcut, proof.Trusted = base.Snapshot.Root, base.Snapshot.Host
+		}
 	})
 	if !c.Base.IsZero() && !base.Listed {
 		return nil, ErrBaseGone
 	}
-	shortcut := base.Snapshot.Root
-	if !g.store.Sound() {
-		shortcut = chunk.Name{} // the base itself may lean on a pack that is one failure from lost
-	}
 
-	s := &survey{Check: c, store: g.store, at: proof.At}
+	s := &checker{Check: c, Gate: g, at: proof.At, packs: map[packtable.Number]bool{}}
 	err := manifest.Diff(ctx, s, shortcut, c.Root, func(item manifest.Item) error {
 		if s.batch = append(s.batch, item); len(s.batch) < lookupBatch {
 			return nil
@@ -108,6 +102,7 @@ func (g *Gate) Check(ctx context.Context, c Check) (*Proof, error) {
 	if err != nil || s.incomplete {
 		return nil, err
 	}
+	proof.Packs = slices.Sorted(maps.Keys(s.packs))
 	return proof, nil
 }
 
@@ -119,21 +114,23 @@ func (g *Gate) catchUp(ctx context.Context, after consensus.Position) error {
 	return err
 }
 
-// survey is one Check under way.
-type survey struct {
+// checker is one Check under way.
+type checker struct {
 	Check
-	store      *store.Store
+	*Gate
+	// packs hold the chunks that have been found.
+	packs      map[packtable.Number]bool
 	at         consensus.Position
 	batch      []manifest.Item
 	incomplete bool
 }
 
 // admitted returns those of n names that Admit accepts, and the place of each among the n.
-func (s *survey) admitted(ctx context.Context, n int, name func(i int) chunk.Name) (names []chunk.Name, places []int, err error) {
+func (c *checker) admitted(ctx context.Context, n int, name func(i int) chunk.Name) (names []chunk.Name, places []int, err error) {
 	for i := range n {
 		ok := true
-		if s.Admit != nil {
-			if ok, err = s.Admit(ctx, name(i)); err != nil {
+		if c.Admit != nil {
+			if ok, err = c.Admit(ctx, name(i)); err != nil {
 				return nil, nil, err
 			}
 		}
@@ -145,12 +142,12 @@ func (s *survey) admitted(ctx context.Context, n int, name func(i int) chunk.Nam
 }
 
 // Get gives the diff the manifest nodes that it may see.
-func (s *survey) Get(ctx context.Context, wanted []chunk.Name) ([][]byte, error) {
-	names, places, err := s.admitted(ctx, len(wanted), func(i int) chunk.Name { return wanted[i] })
+func (c *checker) Get(ctx context.Context, wanted []chunk.Name) ([][]byte, error) {
+	names, places, err := c.admitted(ctx, len(wanted), func(i int) chunk.Name { return wanted[i] })
 	if err != nil {
 		return nil, err
 	}
-	found, err := s.store.Nodes().Get(ctx, names)
+	found, err := c.store.Nodes().Get(ctx, names)
 	if err != nil {
 		return nil, err
 	}
@@ -162,67 +159,37 @@ func (s *survey) Get(ctx context.Context, wanted []chunk.Name) ([][]byte, error)
 }
 
 // flush looks the batch up. Nodes are looked up too: one that could be read may have come from a cache.
-func (s *survey) flush(ctx context.Context) error {
-	batch := s.batch
-	s.batch = s.batch[:0]
-	names, places, err := s.admitted(ctx, len(batch), func(i int) chunk.Name { return batch[i].Name })
+func (c *checker) flush(ctx context.Context) error {
+	batch := c.batch
+	c.batch = c.batch[:0]
+	names, places, err := c.admitted(ctx, len(batch), func(i int) chunk.Name { return batch[i].Name })
 	if err != nil {
 		return err
 	}
-	presence, err := s.store.Have(ctx, names, s.at)
+	presence, err := c.store.Have(ctx, names, c.at)
 	if err != nil {
 		return err
 	}
-	held := make([]bool, len(batch))
-	weak := map[chunk.Name][]int{}
 	for i, p := range presence {
 		switch item := batch[places[i]]; {
 		case p.State == store.Absent || item.Absent:
+			presence[i] = store.Presence{}
 		case !item.Node && uint64(p.Size) != item.Size:
 			return rpc.Errorf(rpc.Invalid, "the manifest gives chunk %s %d bytes, and it has %d", item.Name, item.Size, p.Size)
-		case p.State == store.Weak:
-			weak[item.Name] = append(weak[item.Name], places[i])
-		default:
-			held[places[i]] = true
 		}
 	}
-	if err := s.rescue(ctx, names, weak, held); err != nil {
+	if err := c.strengthen(ctx, names, presence); err != nil {
 		return err
 	}
-	for i, item := range batch {
-		s.incomplete = s.incomplete || !held[i]
-		if err := s.Found(item, held[i]); err != nil {
-			return err
+	held := make([]bool, len(batch))
+	for i, p := range presence {
+		if p.State == store.Durable {
+			held[places[i]], c.packs[p.Pack] = true, true
 		}
 	}
-	return nil
-}
-
-// rescue stores the weak among names again, in order, and marks their places as held.
-func (s *survey) rescue(ctx context.Context, names []chunk.Name, weak map[chunk.Name][]int, held []bool) error {
-	for len(weak) > 0 {
-		var next []chunk.Name
-		var places [][]int
-		for ; len(names) > 0 && len(next) < rescueBatch; names = names[1:] {
-			if at, ok := weak[names[0]]; ok {
-				next, places = append(next, names[0]), append(places, at)
-				delete(weak, names[0])
-			}
-		}
-		found, err := s.store.Get(ctx, next)
-		if err != nil {
-			return err
-		}
-		var chunks []chunk.Chunk
-		for i, data := range found {
-			if data != nil {
-				chunks = append(chunks, chunk.Chunk{Name: next[i], Data: data})
-				for _, place := range places[i] {
-					held[place] = true
-				}
-			}
-		}
-		if err := s.store.Write(ctx, block.Build(chunks)); err != nil {
+	for i, item := range batch {
+		c.incomplete = c.incomplete || !held[i]
+		if err := c.Found(item, held[i]); err != nil {
 			return err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"meshvault/internal/format/record"
+	"meshvault/internal/mesh/catalog"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/kv"
@@ -16,7 +17,7 @@ const maxListings = 256
 
 type listing struct {
 	ID    record.ID
-	Proof Proof
+	Proof claim
 }
 
 // listings gathers the listings that come while an earlier entry is being
@@ -37,7 +38,24 @@ type waiter struct {
 
 // List lists a snapshot that the catalog already knows, and whose tree is the proven one.
 func (g *Gate) List(ctx context.Context, id record.ID, proof *Proof) error {
-	w, q := &waiter{listing{id, *proof}, make(chan error, 1)}, &g.listings
+	if err := g.group.Wait(ctx, proof.At); err != nil {
+		return err
+	}
+	var e catalog.Entry
+	g.group.Look(func(r kv.Reader) { e, _ = g.rules.Catalog.Lookup(r, id) })
+	if e.ID != id {
+		return errUnknown(id)
+	}
+	return g.present(ctx, e.Snapshot.Host, proof, func(c claim) error { return g.enqueue(ctx, id, c) })
+}
+
+func errUnknown(id record.ID) error {
+	return rpc.Errorf(rpc.NotFound, "the catalog has no snapshot %s of that tree", id.Short())
+}
+
+// enqueue returns the log's answer to one listing.
+func (g *Gate) enqueue(ctx context.Context, id record.ID, c claim) error {
+	w, q := &waiter{listing{id, c}, make(chan error, 1)}, &g.listings
 	q.mu.Lock()
 	q.waiting = append(q.waiting, w)
 	q.mu.Unlock()
@@ -96,10 +114,11 @@ func (u Rules) list() consensus.Command[[]listing, []error] {
 		for i, l := range *batch {
 			switch root, _ := u.Catalog.Tree(tx, l.ID); {
 			case root.IsZero() || root != l.Proof.Root:
-				refusals[i] = rpc.Errorf(rpc.NotFound, "the catalog has no snapshot %s of that tree", l.ID.Short())
+				refusals[i] = errUnknown(l.ID)
 			case !u.stands(tx, l.Proof):
-				refusals[i] = errOvertaken()
+				refusals[i] = errOvertaken
 			default:
+				u.recordUse(tx, l.Proof)
 				whole = append(whole, l.ID)
 			}
 		}

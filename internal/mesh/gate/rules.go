@@ -9,7 +9,6 @@ import (
 	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/kv"
 	"meshvault/internal/site/pin"
-	"meshvault/internal/site/store"
 )
 
 // Rules are the gate's changes to the replicated state.
@@ -76,22 +75,9 @@ func (u Rules) begin() consensus.Command[Opening, Opened] {
 	}}
 }
 
-// errOvertaken refuses a proof. A new Check may well succeed.
-func errOvertaken() error {
-	return rpc.Errorf(rpc.Busy, "collection or a failure overtook the check of the snapshot; try again")
-}
-
-// stands reports whether all that a proof relied on still holds.
-func (u Rules) stands(r kv.Reader, p Proof) bool {
-	if _, listed := u.Catalog.Tree(r, p.Base); !p.Base.IsZero() && !listed {
-		return false
-	}
-	return store.Disturbed(r) <= p.At
-}
-
 type commitment struct {
 	Snapshot record.Snapshot
-	Proof    Proof
+	Proof    claim
 }
 
 // Commit adds a host's snapshot of the proven tree to the catalog, lists it,
@@ -104,7 +90,11 @@ func (g *Gate) Commit(ctx context.Context, s record.Snapshot, proof *Proof) (rec
 	if err := g.store.Review(ctx); err != nil {
 		return record.ID{}, err
 	}
-	id, err := g.rules.commit().Propose(ctx, g.group, &commitment{s, *proof})
+	var id *record.ID
+	err := g.present(ctx, s.Host, proof, func(c claim) (err error) {
+		id, err = g.rules.commit().Propose(ctx, g.group, &commitment{s, c})
+		return err
+	})
 	if err != nil {
 		return record.ID{}, err
 	}
@@ -114,8 +104,9 @@ func (g *Gate) Commit(ctx context.Context, s record.Snapshot, proof *Proof) (rec
 func (u Rules) commit() consensus.Command[commitment, record.ID] {
 	return consensus.Command[commitment, record.ID]{Kind: "gate.commit", Apply: func(tx kv.Tx, _ consensus.Position, c *commitment) (*record.ID, error) {
 		if !u.stands(tx, c.Proof) {
-			return nil, errOvertaken()
+			return nil, errOvertaken
 		}
+		u.recordUse(tx, c.Proof)
 		pin.Clear(tx, c.Snapshot.Key)
 		id, err := u.Catalog.Commit(tx, c.Snapshot)
 		return &id, err

@@ -45,7 +45,7 @@ var (
 
 // Commands returns the commands, for the site's consensus group.
 func Commands() []consensus.AnyCommand {
-	return []consensus.AnyCommand{Add, AddLeaning, Relay, MarkBad, Fence, Swept, Condemn, Pardon, Drop, Declare, Miss, Audited}
+	return []consensus.AnyCommand{Add, AddLeaning, Relay, MarkBad, Fence, Swept, Condemn, Pardon, Drop, Declare, Miss, Audited, AddUse}
 }
 
 // edit is one command's change to the table.
@@ -237,6 +237,8 @@ type Dropping struct {
 	// Proven is a position at which the packs' live chunks were durable elsewhere.
 	// It is zero in entries of the first release.
 	Proven consensus.Position
+	// Heirs has, for each pack, those that hold its live chunks.
+	Heirs map[Number][]Number
 }
 
 // drop returns the bytes that the packs took on all disks.
@@ -249,6 +251,7 @@ func (e *edit) drop(req *Dropping) (*uint64, error) {
 		if LastLeaner(e.tx, p.Number) == 0 {
 			freed += p.Stored()
 			e.remove(p)
+			e.bequeath(p.Number, req.Heirs[p.Number])
 		}
 	}
 	return &freed, nil
@@ -286,9 +289,10 @@ func (e *edit) declare(req *Loss) (*rpc.Empty, error) {
 	}
 	e.remove(p)
 	e.Disturbed = e.at
+	tracked := e.disinherit(p.Number)
 	if req.Lost > 0 {
 		e.Unaudited++
-		kv.Store(e.tx, key(kindDamage, p.Number), Damage{Pack: p.ID, At: e.at, Lost: req.Lost})
+		kv.Store(e.tx, key(kindDamage, p.Number), Damage{Pack: p.ID, At: e.at, Lost: req.Lost, Tracked: tracked})
 	}
 	return &rpc.Empty{}, nil
 }

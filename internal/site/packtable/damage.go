@@ -17,6 +17,8 @@ type Damage struct {
 	At   consensus.Position
 	// Lost counts the chunks that could not be salvaged.
 	Lost uint32
+	// Tracked says that only hosts for which UsesAny holds can have lost them.
+	Tracked bool `cbor:",omitempty"`
 }
 
 // Damaged yields the damage that has not been audited.
@@ -33,10 +35,7 @@ func Damaged(r kv.Reader) iter.Seq[Damage] {
 func missKey(root chunk.Name) []byte { return append(key(kindMiss), root[:]...) }
 
 // HasMiss reports whether a miss in that tree awaits its audit.
-func HasMiss(r kv.Reader, root chunk.Name) bool {
-	_, ok := r.Get(missKey(root))
-	return ok
-}
+func HasMiss(r kv.Reader, root chunk.Name) bool { return has(r, missKey(root)) }
 
 // Misses returns the roots of the trees in which reads have missed a chunk, and that await their audit.
 func Misses(r kv.Reader) map[chunk.Name]bool {

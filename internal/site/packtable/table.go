@@ -32,6 +32,8 @@ const (
 	kindCondemned = 'c' // number
 	kindDamage    = 'd' // number → Damage
 	kindMiss      = 'r' // root of a tree → Damage, with only its position
+	kindUser      = 'u' // number, Host
+	kindUntracked = 'w' // → the last Number whose users are not known
 	kindFence     = 'f' // node → position
 	kindGarbage   = 'x' // node, position, pack ID, nonce → shard.Name
 )

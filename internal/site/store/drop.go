@@ -87,10 +87,11 @@ func (s *Store) Drop(ctx context.Context, proofs []Emptied, condemned consensus.
 }
 
 func (s *Store) dropBatch(ctx context.Context, proofs []Emptied, condemned consensus.Position) (uint64, error) {
-	req := &packtable.Dropping{Condemned: condemned}
+	req := &packtable.Dropping{Condemned: condemned, Heirs: map[packtable.Number][]packtable.Number{}}
 	var heirs []packtable.Number
 	for _, p := range proofs {
 		req.Packs = append(req.Packs, p.Pack)
+		req.Heirs[p.Pack] = p.Heirs
 		heirs = append(heirs, p.Heirs...)
 	}
 	heirs = slices.Compact(slices.Sorted(slices.Values(heirs)))

@@ -165,29 +165,3 @@ func Disturbed(r kv.Reader) consensus.Position { return packtable.Summarize(r).D
 // Crowded reports whether a node that is up may have to refuse the next pack.
 // Its free space seldom reaches zero, since a shard must fit whole.
 func Crowded(n *roster.Node) bool { return n.Up && !n.Takes(PackSize, false) }
-
-// shapeList is the shapes that the table had when it last regrouped.
-type shapeList struct {
-	regrouped consensus.Position
-	groups    []packtable.Group
-}
-
-// Sound reports whether every pack has a spare on the nodes that are up, and no
-// damage awaits its audit. Its cost does not grow with the store.
-func (s *Store) Sound() bool {
-	var summary packtable.Summary
-	shapes := s.shapes.Load()
-	s.Group.View(func(r kv.Reader, _ consensus.Position) {
-		if summary = packtable.Summarize(r); shapes == nil || shapes.regrouped != summary.Regrouped {
-			shapes = &shapeList{regrouped: summary.Regrouped, groups: packtable.Groups(r)}
-			s.shapes.Store(shapes)
-		}
-	})
-	v := s.Roster.View()
-	for _, g := range shapes.groups {
-		if v.ShapeSpares(g.Shape) < 1 {
-			return false
-		}
-	}
-	return summary.Unaudited == 0
-}

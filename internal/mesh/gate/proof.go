@@ -1,0 +1,98 @@
+package gate
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/record"
+	"meshvault/internal/rpc"
+	"meshvault/internal/site/consensus"
+	"meshvault/internal/site/kv"
+	"meshvault/internal/site/packtable"
+	"meshvault/internal/site/store"
+)
+
+const (
+	// entryPacks bounds the packs that one listing names in an entry of the log.
+	entryPacks = 1024
+	// mostRenewals bounds how often one proof is presented.
+	mostRenewals = 64
+)
+
+// errOvertaken refuses a proof. A new Check may well succeed.
+var errOvertaken = rpc.Errorf(rpc.Busy, "collection or a failure overtook the check of the snapshot; try again")
+
+// Proof says that a tree was whole, and what that finding relied on.
+type Proof struct {
+	Root chunk.Name
+	Base record.ID
+	// At is a position of the site's log at which all of it held.
+	At consensus.Position
+	// Packs hold the chunks that were looked up.
+	Packs []packtable.Number
+	// Trusted is the base's host, if the subtrees that the tree shares with the base were not entered.
+	Trusted string
+}
+
+// claim is the part of a Proof that goes into the log.
+type claim struct {
+	Root chunk.Name
+	Base record.ID
+	At   consensus.Position
+	// Use is nil in entries of the first release.
+	Use *packtable.Use
+}
+
+// present gives submit the claim that a snapshot of host is whole.
+//
+// The log refuses a claim that is older than any condemnation or damage, because
+// it cannot tell what those have touched. This node can. While all that the proof
+// relied on is still sound, it renews the claim with no new lookup.
+func (g *Gate) present(ctx context.Context, host string, p *Proof, submit func(claim) error) error {
+	use := &packtable.Use{Host: packtable.HostOf(host), Packs: p.Packs, Anywhere: p.Trusted != "" && p.Trusted != host}
+	if len(p.Packs) > entryPacks {
+		for part := range slices.Chunk(p.Packs, entryPacks) {
+			if _, err := packtable.AddUse.Propose(ctx, g.group, &packtable.Use{Host: use.Host, Packs: part}); err != nil {
+				return err
+			}
+		}
+		use.Packs = nil
+	}
+	c := claim{Root: p.Root, Base: p.Base, At: p.At, Use: use}
+	for range mostRenewals {
+		if err := submit(c); !errors.Is(err, errOvertaken) {
+			return err
+		}
+		var holds bool
+		g.group.View(func(r kv.Reader, at consensus.Position) {
+			c.At = at
+			holds = g.rules.stands(r, c) && (p.Trusted == "" || g.store.SoundFor(r, p.Trusted)) && g.store.AllDurable(r, p.Packs)
+		})
+		if !holds {
+			break
+		}
+	}
+	return errOvertaken
+}
+
+// stands reports whether all that a claim relies on still holds.
+func (u Rules) stands(r kv.Reader, c claim) bool {
+	if _, listed := u.Catalog.Tree(r, c.Base); !c.Base.IsZero() && !listed {
+		return false
+	}
+	return store.Disturbed(r) <= c.At
+}
+
+// recordUse must precede the listing of a claim's snapshot.
+func (u Rules) recordUse(tx kv.Tx, c claim) {
+	if c.Use == nil {
+		return
+	}
+	if !packtable.Tracking(tx) {
+		counts := u.Catalog.Counts(tx)
+		packtable.StartTracking(tx, counts.Visible+counts.Trashed > 0)
+	}
+	packtable.RecordUse(tx, c.Use)
+}

@@ -1,0 +1,134 @@
+package packtable
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"meshvault/internal/format/chunk"
+	"meshvault/internal/rpc"
+	"meshvault/internal/site/kv"
+)
+
+// The table knows which hosts may use each pack, so that trouble with one pack
+// costs work only for those. It errs only by naming too many:
+//
+//	Each chunk of a listed snapshot has a copy in a pack that its host Uses.
+//
+// The gate adds the packs in which it found a snapshot's new chunks, and a pack
+// that is dropped hands its users on to those that now hold its live chunks. Where
+// that is not known, or would cost too much, a pack counts as used by every host,
+// or a host as using every pack.
+
+// mostInherited bounds the rows that the drop of one pack writes.
+const mostInherited = 4096
+
+// Host stands for a host's name. Two that collide only share their trouble.
+type Host = uint64
+
+// everyHost and everyPack are the wildcards in the rows of kindUser.
+const everyHost, everyPack = 0, 0
+
+// HostOf returns what stands for a host's name.
+func HostOf(name string) Host {
+	sum := chunk.Sum([]byte(name))
+	return binary.BigEndian.Uint64(sum[:]) | 1
+}
+
+// Use says that a host's snapshot refers to chunks in Packs.
+type Use struct {
+	_     struct{} `cbor:",toarray"`
+	Host  Host
+	Packs []Number
+	// Anywhere says that it also refers to chunks that nobody looked up, and that may be another host's.
+	Anywhere bool
+}
+
+// AddUse records a Use ahead of its snapshot's listing.
+var AddUse = command("pack.use", func(e *edit, u *Use) (*rpc.Empty, error) {
+	present := *u
+	present.Packs = slices.DeleteFunc(slices.Clone(u.Packs), func(n Number) bool { return Get(e.tx, n) == nil })
+	RecordUse(e.tx, &present)
+	return &rpc.Empty{}, nil
+})
+
+// Tracking reports whether StartTracking has been called.
+func Tracking(r kv.Reader) bool { return has(r, key(kindUntracked)) }
+
+// StartTracking must precede the first listing that records its Use. If the site
+// lists snapshots already, all present packs count as used by every host.
+func StartTracking(tx kv.Tx, listsAny bool) {
+	var untracked Number
+	if listsAny {
+		untracked = Summarize(tx).Last
+	}
+	kv.Store(tx, key(kindUntracked), untracked)
+}
+
+// RecordUse notes a Use, all of whose packs are in the table.
+func RecordUse(tx kv.Tx, u *Use) {
+	if u.Anywhere {
+		tx.Set(key(kindUser, everyPack, u.Host), nil)
+	}
+	for _, n := range u.Packs {
+		tx.Set(key(kindUser, n, u.Host), nil)
+	}
+}
+
+func has(r kv.Reader, k []byte) bool {
+	_, ok := r.Get(k)
+	return ok
+}
+
+// UsesAny reports whether a host counts as using every pack. That includes the
+// users of each pack that has been declared damaged with Damage.Tracked set.
+func UsesAny(r kv.Reader, host Host) bool { return has(r, key(kindUser, everyPack, host)) }
+
+// Uses reports whether a host's snapshots may refer to a chunk in pack n.
+func Uses(r kv.Reader, host Host, n Number) bool {
+	return usedByAll(r, n) || has(r, key(kindUser, n, host)) || UsesAny(r, host)
+}
+
+func usedByAll(r kv.Reader, n Number) bool {
+	untracked, tracking := kv.Load[Number](r, key(kindUntracked))
+	return !tracking || n <= untracked || has(r, key(kindUser, n, everyHost))
+}
+
+// takeUsers deletes the rows of a pack's users, and returns them or everyHost.
+func (e *edit) takeUsers(n Number) (users []Host) {
+	all := usedByAll(e.tx, n)
+	for k := range kv.Prefix(e.tx, key(kindUser, n)) {
+		users = append(users, lastNumber(k))
+		e.tx.Delete(k)
+	}
+	if all {
+		return []Host{everyHost}
+	}
+	return users
+}
+
+// bequeath hands the users of a pack that is being dropped on to its heirs.
+func (e *edit) bequeath(n Number, heirs []Number) {
+	users := e.takeUsers(n)
+	if len(users)*len(heirs) > mostInherited {
+		users = []Host{everyHost}
+	}
+	for _, host := range users {
+		RecordUse(e.tx, &Use{Host: host, Packs: heirs})
+	}
+}
+
+// disinherit is for a pack that is lost. Nobody knows where else its users' chunks
+// are. It reports whether it could name those users.
+func (e *edit) disinherit(n Number) (tracked bool) {
+	users := e.takeUsers(n)
+	if slices.Contains(users, everyHost) {
+		if Tracking(e.tx) {
+			StartTracking(e.tx, true)
+		}
+		return false
+	}
+	for _, host := range users {
+		RecordUse(e.tx, &Use{Host: host, Anywhere: true})
+	}
+	return true
+}
