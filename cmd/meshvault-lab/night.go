@@ -37,6 +37,7 @@ func newNight(o *options) *cobra.Command {
 		Short: "Measure a night of backups, and check that every site restores it",
 		Example: `  meshvault-lab night --workload mixed --seed 1
   meshvault-lab night --workload databases --tool restic,borg,rsync,meshvault
+  meshvault-lab night --workload mixed --scale 2 --rate 0.0125 --spread 5m --timeout 20m
   meshvault-lab night --workload mixed --backlog 12 --scale 0.5`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -66,6 +67,8 @@ func newNight(o *options) *cobra.Command {
 	f.Float64Var(&c.delayFactor, "delay", 1, "multiply every link's round trip by this `factor`")
 	f.Float64Var(&n.EarlierRate, "earlier-rate", 1, "the same `factor` as --rate, for the earlier nights")
 	f.Float64Var(&n.EarlierDelay, "earlier-delay", 1, "the same `factor` as --delay, for the earlier nights")
+	f.StringVar(&n.SlowLink, "slow-link", "", "multiply the rate between two sites by a factor, as in `0-3=0.025`; 0 cuts the link")
+	f.DurationVar(&n.Spread, "spread", 0, "start the hosts one after another over this long, in a random order")
 	f.IntVar(&n.Competitors, "cubic", 0, "share each link into the last site with this many CUBIC `flows`")
 	f.StringVar(&c.congestion, "congestion", "", "the sites' default TCP congestion control (default: the machine's)")
 	f.IntVar(&n.Backlog, "backlog", 0, "cut the last site off for this many `nights`, and heal as the measured night starts")

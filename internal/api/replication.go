@@ -10,7 +10,9 @@ import (
 // The calls with which operators steer replication.
 var (
 	// Hurry moves a snapshot to the front of what the site fetches.
-	Hurry      = rpc.Method[HurryRequest, HurryResponse]{Path: "/v1/replication/hurry", Allow: rpc.Admins | rpc.Restorers, MaxBytes: smallMessage}
+	Hurry = rpc.Method[HurryRequest, HurryResponse]{Path: "/v1/replication/hurry", Allow: rpc.Admins | rpc.Restorers, MaxBytes: smallMessage}
+	// Recheck has the site look again at what it lacks, after chunks have come some other way than over its links.
+	Recheck    = rpc.Method[rpc.Empty, rpc.Empty]{Path: "/v1/replication/recheck", Allow: rpc.Admins, MaxBytes: smallMessage}
 	SetLimit   = rpc.Method[Limit, rpc.Empty]{Path: "/v1/replication/limit", Allow: rpc.Admins, MaxBytes: smallMessage}
 	ListLimits = rpc.Method[rpc.Empty, []Limit]{Path: "/v1/replication/limits", Allow: rpc.Operators, MaxBytes: smallMessage}
 )

@@ -63,6 +63,9 @@ func Import(ctx context.Context, site *client.Site, dirs []string, tally *Tally)
 	if err := cmp.Or(in.sending.Wait(), refused, context.Cause(ctx)); err != nil {
 		return nil, err
 	}
+	if _, err := client.Call(ctx, site, api.Recheck, &rpc.Empty{}); err != nil {
+		return nil, err
+	}
 	var faults []Fault
 	for i, problem := range problems {
 		if problem != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -16,16 +17,48 @@ type Conditions struct {
 	EarlierRate, EarlierDelay float64
 	// Competitors is how many CUBIC flows share each link into the last site.
 	Competitors int
+	// SlowLink is empty, or two sites and the factor by which the rate between them falls for the
+	// measured nights, as in 0-3=0.025. Zero cuts the link.
+	SlowLink string
+	// Spread is the time over which the hosts of a measured night start.
+	Spread time.Duration
 }
 
 func (c Conditions) check(shaped bool) error {
 	switch {
-	case c.EarlierRate < 0 || c.EarlierDelay < 0 || c.Competitors < 0:
-		return errors.New("--earlier-rate, --earlier-delay and --cubic can't be negative")
-	case c.Competitors > 0 && !shaped:
-		return errors.New("--cubic needs shaped links, so it can't work with --loopback")
+	case c.EarlierRate < 0 || c.EarlierDelay < 0 || c.Competitors < 0 || c.Spread < 0:
+		return errors.New("--earlier-rate, --earlier-delay, --spread and --cubic can't be negative")
+	case (c.Competitors > 0 || c.SlowLink != "") && !shaped:
+		return errors.New("--cubic and --slow-link need shaped links, so they can't work with --loopback")
 	}
 	return nil
+}
+
+func (c Conditions) slowLink(sites int) (a, b int, factor float64, err error) {
+	if c.SlowLink == "" {
+		return 0, 0, 1, nil
+	}
+	if _, err := fmt.Sscanf(c.SlowLink+"\n", "%d-%d=%g\n", &a, &b, &factor); err != nil || a == b || min(a, b) < 0 || max(a, b) >= sites || !(factor >= 0) {
+		return 0, 0, 0, fmt.Errorf("--slow-link can't be %q: give two sites below %d and a factor, as in 0-1=0.025", c.SlowLink, sites)
+	}
+	return a, b, factor, nil
+}
+
+// shapeMeasured gives the links the shapes of the measured nights.
+func (r *run) shapeMeasured() error {
+	a, b, factor, err := r.slowLink(len(r.Links))
+	if err != nil {
+		return err
+	}
+	r.Links = r.Links.With(func(from, to int, s *links.Shape) {
+		if from == a && to == b || from == b && to == a {
+			s.Mbit *= max(factor, 1e-4) // A link that is cut adds nothing to the bounds.
+		}
+	})
+	if factor == 0 && r.network != nil {
+		r.network.Cut(a, b)
+	}
+	return r.reshape(r.Links)
 }
 
 func (c Conditions) shapeEarlier(s *links.Shape) {

@@ -60,7 +60,9 @@ func (o Options) Check(shaped bool) error {
 	case o.During == "gc" && o.Earlier < 2:
 		return errors.New("--during gc collects the oldest night, so it needs --earlier 2 or more")
 	}
+	_, _, _, slowLink := o.slowLink(len(o.Links))
 	return errors.Join(
+		slowLink,
 		o.Workload.Check(),
 		o.Conditions.check(shaped),
 		oneOf("spindles", o.Disks.Spindles, "", "shards", "all"),

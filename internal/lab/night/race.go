@@ -3,6 +3,7 @@ package night
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -26,6 +27,7 @@ type race struct {
 
 type result struct {
 	snapshot tools.Snapshot
+	delay    time.Duration   // of its start
 	listed   []time.Duration // by site, since the start; at the host's own site this is the commit
 }
 
@@ -38,6 +40,13 @@ func (r *run) newRace() *race {
 	return &race{tool: r.tool, fleet: r.fleet, start: time.Now(), results: results, ended: make(chan struct{})}
 }
 
+// spread has the hosts start at even steps over a span of time, in an order that the seed decides.
+func (r *race) spread(over time.Duration, seed uint64) {
+	for step, host := range rand.New(rand.NewPCG(seed, 0)).Perm(len(r.results)) {
+		r.results[host].delay = over * time.Duration(step) / time.Duration(len(r.results))
+	}
+}
+
 func (r *race) since() time.Duration { return time.Since(r.start) }
 
 // run backs up every host, and waits for the copies that reaches says can be made.
@@ -46,9 +55,17 @@ func (r *race) run(ctx context.Context, reaches func(origin, site int) bool) err
 	group, groupCtx := errgroup.WithContext(ctx)
 	slots := make(chan struct{}, r.fleet.Parallel)
 	for i, host := range r.fleet.Hosts {
-		slots <- struct{}{}
+		res := &r.results[i]
+		if res.delay == 0 {
+			slots <- struct{}{}
+		}
 		group.Go(func() (err error) {
-			res := &r.results[i]
+			if res.delay > 0 {
+				if err := sleep(groupCtx, res.delay); err != nil {
+					return err
+				}
+				slots <- struct{}{}
+			}
 			res.snapshot, err = r.tool.Backup(groupCtx, host)
 			<-slots
 			if err != nil {

@@ -66,7 +66,7 @@ func Run(ctx context.Context, o Options, cfg mesh.Config, report func(*Report) e
 			return err
 		}
 	}
-	if err := r.reshape(o.Links); err != nil {
+	if err := r.shapeMeasured(); err != nil {
 		return err
 	}
 	for range o.Nights {
@@ -214,6 +214,7 @@ func (r *run) measure(ctx context.Context, report *Report, needed demand.Demand,
 		defer stopCompetitors()
 	}
 	race := r.newRace()
+	race.spread(r.Spread, r.Workload.Seed)
 	waitForStress := r.startStress(ctx, race, needed, missed, m, report)
 	err := race.run(ctx, func(_, _ int) bool { return true })
 	m.readUsage(report)

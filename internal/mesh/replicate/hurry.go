@@ -3,6 +3,7 @@ package replicate
 import (
 	"context"
 	"slices"
+	"time"
 
 	"meshvault/internal/api"
 	"meshvault/internal/format/record"
@@ -72,4 +73,16 @@ func (r *Replicator) hurried() (ids []record.ID) {
 		}
 	})
 	return ids
+}
+
+func (r *Replicator) recheck(ctx context.Context, _ *rpc.Empty) (*rpc.Empty, error) {
+	return consensus.CallLeader(ctx, r.Group, r.Client, askRecheck, &rpc.Empty{})
+}
+
+func (d *director) recheck(*rpc.Empty) (*rpc.Empty, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.queue.Recheck(time.Now())
+	wait.Wake(d.wake)
+	return &rpc.Empty{}, nil
 }

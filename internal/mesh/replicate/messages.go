@@ -26,9 +26,10 @@ var (
 
 // Calls to the leader of this site.
 var (
-	passNews  = rpc.Method[passedNews, newsReply]{Path: "/v1/replicate/news", Allow: rpc.SiteNodes, MaxBytes: maxMessage + 1024}
-	askReport = rpc.Method[rpc.Empty, api.Replication]{Path: "/v1/replicate/report", Allow: rpc.SiteNodes}
-	askHurry  = rpc.Method[record.ID, rpc.Empty]{Path: "/v1/replicate/hurry", Allow: rpc.SiteNodes}
+	passNews   = rpc.Method[passedNews, newsReply]{Path: "/v1/replicate/news", Allow: rpc.SiteNodes, MaxBytes: maxMessage + 1024}
+	askReport  = rpc.Method[rpc.Empty, api.Replication]{Path: "/v1/replicate/report", Allow: rpc.SiteNodes}
+	askRecheck = rpc.Method[rpc.Empty, rpc.Empty]{Path: "/v1/replicate/recheck", Allow: rpc.SiteNodes}
+	askHurry   = rpc.Method[record.ID, rpc.Empty]{Path: "/v1/replicate/hurry", Allow: rpc.SiteNodes}
 )
 
 // Calls between a link's gateway and the other nodes of its site.

@@ -27,6 +27,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"meshvault/internal/api"
+	"meshvault/internal/format/record"
 	"meshvault/internal/mesh/catalog"
 	"meshvault/internal/mesh/gate"
 	"meshvault/internal/mesh/gossip"
@@ -34,7 +35,6 @@ import (
 	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/store"
 	"meshvault/internal/trust"
-	"meshvault/internal/wait"
 )
 
 // followEvery is how soon a node notices a change of members or of rate caps.
@@ -51,6 +51,8 @@ type Config struct {
 	Client      *rpc.Client // for calls inside the site
 	Credentials *trust.Credentials
 	Log         *slog.Logger
+	// Offered, if set, is told the size on the wire of each segment of a backup that runs at this node.
+	Offered func(backup record.Key, bytes int)
 }
 
 // Replicator is one node's part in replication.
@@ -103,6 +105,7 @@ func New(c Config) *Replicator {
 	passNews.Handle(c.Mux, directed(r, (*director).hear))
 	askReport.Handle(c.Mux, directed(r, (*director).report))
 	askHurry.Handle(c.Mux, directed(r, (*director).hurry))
+	askRecheck.Handle(c.Mux, directed(r, (*director).recheck))
 	askInReach.Handle(c.Mux, r.sitesReached)
 	doFetch.Handle(c.Mux, r.fetch)
 	doUnpack.Handle(c.Mux, r.unpack)
@@ -110,6 +113,7 @@ func New(c Config) *Replicator {
 	doSettle.Handle(c.Mux, r.settle)
 	doPlan.Handle(c.Mux, r.fetchPlan)
 	api.Hurry.Handle(c.Mux, r.hurry)
+	api.Recheck.Handle(c.Mux, r.recheck)
 	r.handleLimits()
 	return r
 }
@@ -132,7 +136,7 @@ func (r *Replicator) Run(ctx context.Context) {
 		r.plans.expire(time.Now().Add(-walkLife))
 		r.diffs.expire(time.Now().Add(-walkLife))
 		r.retireOffers()
-		if !wait.Sleep(ctx, followEvery) {
+		if !r.Group.Rest(ctx, followEvery) {
 			return
 		}
 	}

@@ -42,7 +42,7 @@ func (s *Scheduler) Capacity() (rate float64) {
 			rate += l.speed()
 		}
 	}
-	return capped(rate, s.inbound.rate)
+	return min(rate, cmp.Or(s.inbound.rate, rate))
 }
 
 // Drain returns how long the queue would take if nothing were added.

@@ -142,16 +142,11 @@ func (l *Link) span() time.Duration {
 
 func (l *Link) window() int64 { return max(minWindow, int64(l.speed()*l.span().Seconds())) }
 
-// capped returns a rate under a limit, of which zero is none.
-func capped(rate, limit float64) float64 {
-	if limit > 0 {
-		return min(rate, limit)
-	}
-	return rate
-}
+// Tighter returns the lower of two rates, of which zero is no limit.
+func Tighter(a, b float64) float64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
 // speed is the rate that the link is taken to have.
-func (l *Link) speed() float64 { return capped(cmp.Or(l.rate, firstRate), l.limit.rate) }
+func (l *Link) speed() float64 { return Tighter(cmp.Or(l.rate, firstRate), l.limit.rate) }
 
 // progress is the link's speed, or less if what is in flight has been arriving more slowly.
 func (l *Link) progress(now time.Time) float64 {

@@ -333,7 +333,10 @@ func (m *mesh) runUntil(done func() bool) time.Duration {
 			for _, s := range m.sites {
 				for _, t := range s.byID {
 					m.t.Logf("site %d lacks %+v", s.index, *t)
-					for seg := range t.segments { m.t.Logf("  %+v", *seg); break }
+					for seg := range t.segments {
+						m.t.Logf("  %+v", *seg)
+						break
+					}
 				}
 			}
 			m.t.Fatal("it never ends")

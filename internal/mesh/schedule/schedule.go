@@ -134,13 +134,16 @@ type Status struct {
 	Queued, Unknown int64
 }
 
-// Status takes time in proportion to the pending snapshots.
+// Status leaves out the snapshots that no site has. It takes time in proportion to the pending snapshots.
 func (s *Scheduler) Status() (st Status) {
 	st.Queued = s.waiting.upTo(history)
 	for _, l := range s.links {
 		st.Queued += l.load
 	}
 	for _, t := range s.byID {
+		if t.lost && t.stage == parked {
+			continue
+		}
 		if t.class == urgent || t.of.newest == t && t.Offered() {
 			st.Fresh++
 		} else {

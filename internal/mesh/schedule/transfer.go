@@ -73,8 +73,9 @@ type Transfer struct {
 	// origin is the site that offered it, if one did, and heard when that last spoke of it.
 	origin string
 	heard  time.Time
-	// holders are the sites that list it.
+	// holders are the sites that list it. lost says that there are known to be none.
 	holders []string
+	lost    bool
 	// sides are the stretches of history that wait for it.
 	sides [][]*Transfer
 
@@ -223,7 +224,7 @@ func (s *Scheduler) Holders(t *Transfer, sites []string) {
 			}
 		}
 	}
-	t.holders = sites
+	t.holders, t.lost = sites, len(sites) == 0
 }
 
 // Fetching yields the snapshots that have segments to fetch, and so would gain by further holders.
@@ -243,6 +244,18 @@ func (s *Scheduler) Parked() iter.Seq[*Transfer] { return maps.Keys(s.parked) }
 // Wake has parked snapshots tried again.
 func (s *Scheduler) Wake(now time.Time, transfers ...*Transfer) {
 	s.enqueue(now, slices.DeleteFunc(slices.Clone(transfers), func(t *Transfer) bool { return t.stage != parked })...)
+}
+
+// Recheck has all that waits for a link, or for a holder, checked again.
+func (s *Scheduler) Recheck(now time.Time) {
+	s.Wake(now, slices.Collect(s.Parked())...)
+	for _, t := range s.byID {
+		if t.stage == active {
+			t.asleep, t.outdated, t.planned, t.passes, t.Resume = false, t.checking, false, 0, Resume{}
+			s.dropWaiting(t)
+			s.advance(t)
+		}
+	}
 }
 
 func (s *Scheduler) activate(t *Transfer) {
