@@ -39,6 +39,8 @@ type Node struct {
 	CacheSize int64
 	// Capacity limits the bytes that this node stores. Zero means the whole disk.
 	Capacity int64
+	// Disks are the absolute paths of the folders for shards. They come from the command line.
+	Disks []string
 
 	Credentials *trust.Credentials
 	// Dir is the folder from which LoadNode read it.

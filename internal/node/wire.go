@@ -75,6 +75,7 @@ func (n *node) wire() error {
 	chunks, err := store.Open(store.Config{
 		Group: group, Client: n.client, Mux: mux, FS: vfs.Default, Dir: n.dir, Log: log,
 		Secret: creds.Secret("pack"), Capacity: cfg.Capacity, CacheSize: cfg.CacheSize,
+		Disks: cfg.Disks, Owner: ownerOf(cfg).label(), MapFS: n.spare.FS(ballast.Compactions),
 		IndexFS: n.spare.FS(ballast.Flushes, ballast.Compactions),
 	})
 	if err != nil {

@@ -136,6 +136,14 @@ func (t *term) collect(ctx context.Context, plan *schedule, horizon consensus.Po
 		more = err != nil || u.more || len(u.blocked) > 0
 		return err
 	})
+	if err == nil {
+		err = t.Store.AbandonRemains(ctx, func(r kv.Reader) bool {
+			return !slices.ContainsFunc(losses(r), func(l loss) bool { return !healed(t.Catalog, r, l.ID) })
+		})
+	}
+	if asked { // An operator who asks expects the space now.
+		t.Store.Purge(ctx)
+	}
 	if ctx.Err() != nil {
 		return outcome{err: ctx.Err()}
 	}

@@ -4,12 +4,14 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"meshvault/internal/api"
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/record"
 	"meshvault/internal/mesh/meshtest"
-	"meshvault/internal/site/shard"
+	"meshvault/internal/site/packtable"
 	"meshvault/internal/site/store"
 	"meshvault/internal/site/store/storetest"
 )
@@ -147,12 +149,15 @@ func TestALostBaseIsSalvagedWhileTheIndexWaitsForItsTrailer(t *testing.T) {
 	whole := s.backup(edited[10:])
 	s.awaitHealth()
 	base := s.packOf(lost[0].Name)
+	var editors []func(vfs.FS, func([]byte))
+	for _, n := range s.Nodes {
+		held := slices.IndexFunc(base.Shards, func(s packtable.Shard) bool { return s.Node == n.Group.Self().ID })
+		editors = append(editors, storetest.Editor(t, s.node(n).Store.Keeper.Shards, base, held))
+	}
 	s.Kill(0, 1, 2) // which loses what the indexes have not flushed
 	for i := range s.Nodes {
 		disk := s.CopyDisk(i)
-		for j := range base.Shards {
-			_ = disk.Remove("/shards/" + shard.Path(base.Name(j))) // Each has one of them.
-		}
+		editors[i](disk, storetest.Erase)
 		s.SetDisk(i, disk)
 	}
 	s.Restart(0, 1, 2)

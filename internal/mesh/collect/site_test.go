@@ -27,7 +27,6 @@ import (
 	"meshvault/internal/site/packtable"
 	"meshvault/internal/site/pin"
 	"meshvault/internal/site/repair"
-	"meshvault/internal/site/shard"
 	"meshvault/internal/site/store"
 	"meshvault/internal/site/store/storetest"
 )
@@ -252,14 +251,14 @@ func (s *site) packOf(name chunk.Name) *packtable.Pack {
 	return nil
 }
 
-// destroy deletes shards of the pack that holds a chunk, behind their nodes' backs.
+// destroy erases shards of the pack that holds a chunk, behind their nodes' backs.
 func (s *site) destroy(name chunk.Name, shards int) {
 	s.tb.Helper()
 	s.awaitHealth()
 	p := s.packOf(name)
 	for i := range shards {
 		holder := slices.IndexFunc(s.Nodes, func(n *consensustest.Node) bool { return n.Group.Self().ID == p.Shards[i].Node })
-		meshtest.Must(s.tb, s.Nodes[holder].FS.Remove("/shards/"+shard.Path(p.Name(i))))
+		storetest.Editor(s.tb, s.node(s.Nodes[holder]).Store.Keeper.Shards, p, i)(s.Nodes[holder].FS, storetest.Erase)
 	}
 }
 

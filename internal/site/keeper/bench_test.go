@@ -6,14 +6,13 @@ import (
 	"encoding/binary"
 	"log/slog"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"runtime"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/consensus"
@@ -40,7 +39,7 @@ func madeUp(n, node uint64) *packtable.Pack {
 		p.Shards[i] = packtable.Shard{Node: 1<<62 + (n+uint64(i))%12, Stamp: 1<<20 + n, Nonce: r.Uint32()}
 	}
 	if n%heldEvery == 0 {
-		p.Shards[0].Node = node
+		p.Shards[0].Node, p.Size, p.Trailer = node, 8000, 7000
 	}
 	return p
 }
@@ -55,7 +54,7 @@ var seed = consensus.Command[seeding, rpc.Empty]{Kind: "seed", Apply: func(tx kv
 }}
 
 // BenchmarkLargeTable gives one node a table of b.N packs on the real disk, and
-// times what it does with all of it. Its shard files are links to a few empty ones.
+// times what it does with all of it. Its own shards are tiny.
 func BenchmarkLargeTable(b *testing.B) {
 	check := func(err error) {
 		if err != nil {
@@ -81,31 +80,33 @@ func BenchmarkLargeTable(b *testing.B) {
 	dir := b.TempDir()
 	s := consensustest.Start(b, consensustest.Options{Nodes: 1, Dir: dir, LogEntries: 100, Commands: append(packtable.Commands(), seed)})
 	self := s.Nodes[0].Group.Self().ID
-	disk, err := shard.Open(vfs.Default, filepath.Join(dir, "shards"), 0)
-	check(err)
+	open := func() *shard.Store {
+		shards, err := shard.Open(shard.Config{FS: vfs.Default, Dir: dir})
+		check(err)
+		return shards
+	}
 	step("seed", func() {
-		var model string
+		shards := open()
+		check(shards.Load(b.Context(), s.Nodes[0].Group.Lineage()))
 		for first := uint64(0); first < uint64(b.N); first += seedBatch {
 			_, err := seed.Propose(b.Context(), s.Nodes[0].Group, &seeding{first, self})
 			check(err)
+			var puts errgroup.Group
 			for n := first; n < first+seedBatch; n += heldEvery {
 				p := madeUp(n, self)
-				if path := filepath.Join(dir, "shards", shard.Path(p.Name(0))); n%(10*seedBatch) > 0 {
-					check(os.Link(model, path))
-				} else {
-					model = path
-					check(os.WriteFile(path, nil, 0o600))
-					check(os.Truncate(path, shard.FileSize(p.Code().ShardSize())))
-				}
+				puts.Go(func() error {
+					return shards.Put(p.Name(0), shard.Label{}, make([]byte, p.Code().ShardSize()), shard.Handling{})
+				})
 			}
+			check(puts.Wait())
 		}
+		check(shards.Close())
 	})
-	time.Sleep(3 * time.Second) // so that no file is in doubt
-	disk.SetReviewed(time.Now())
 	step("restart", func() { s.Restart(0) })
-	step("survey", func() {
-		n := s.Nodes[0]
-		k := keeper.New(keeper.Config{Group: n.Group, Mux: n.Mux, Disk: disk, OrphanAge: time.Hour, Log: slog.Default()})
+	step("inventory", func() {
+		n, shards := s.Nodes[0], open()
+		n.Cleanup(func() { check(shards.Close()) })
+		k := keeper.New(keeper.Config{Group: n.Group, Mux: n.Mux, Shards: shards, OrphanAge: time.Hour, Log: slog.Default()})
 		n.Go(k.Run)
 		await(func() bool {
 			var r roster.Report

@@ -3,8 +3,10 @@ package keeper
 import (
 	"context"
 	"errors"
+	"hash/maphash"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"meshvault/internal/site/consensus"
@@ -15,22 +17,24 @@ import (
 )
 
 const (
-	tidyEvery = 250 * time.Millisecond
-	// batch bounds the files that one command names.
+	tidyEvery = time.Second
+	// batch bounds the shards that one command names.
 	batch = 1024
 )
 
-// Run makes the inventory, and then keeps the disk tidy until ctx ends.
+// Run makes the inventory, and then keeps the disks tidy until ctx ends.
 func (k *Keeper) Run(ctx context.Context) {
-	defer k.Disk.Unwatch()
+	var loops sync.WaitGroup
+	defer loops.Wait()
+	loops.Go(func() { k.Shards.Run(ctx) })
+	loops.Go(func() { k.readmitForever(ctx) })
 	for k.Group.WaitReady(ctx) == nil {
-		err := k.tidy(ctx)
-		pause := tidyEvery
-		if err != nil && ctx.Err() == nil {
+		wake := k.wake
+		if err := k.tidy(ctx); err != nil && ctx.Err() == nil {
 			k.Log.Warn("can't reconcile the shards with the pack table yet", "error", err)
-			pause = time.Second
+			wake = nil
 		}
-		if !wait.Sleep(ctx, pause) {
+		if !wait.Nap(ctx, min(tidyEvery, k.OrphanAge), wake) {
 			return
 		}
 	}
@@ -45,9 +49,12 @@ func (k *Keeper) tidy(ctx context.Context) error {
 }
 
 // boot fences off whatever an earlier process acknowledged and the table has not
-// recorded, since this disk may be older than that. The table is then final for
-// all old files, and one comparison settles which of them count.
+// recorded, since the disks may be older than that. The table is then final for
+// all old shards, and one comparison settles which of them count.
 func (k *Keeper) boot(ctx context.Context, self uint64) error {
+	if err := k.Shards.Load(ctx, k.Group.Lineage()); err != nil {
+		return err
+	}
 	s := k.standing.Load()
 	if s == nil || s.node != self {
 		fence, err := packtable.Fence.Propose(ctx, k.Group, &packtable.Mark{Node: self, At: math.MaxUint64})
@@ -57,42 +64,182 @@ func (k *Keeper) boot(ctx context.Context, self uint64) error {
 		s = &standing{node: self, booted: *fence}
 		k.standing.Store(s)
 	}
-	if err := k.reviews.rounds.Do(ctx, func() error { return k.survey(ctx, self) }); err != nil {
+	var err error
+	_ = k.reviews.rounds.Do(ctx, func() error {
+		k.reviews.inventoryDue = true
+		err = k.gatherDoubts(ctx, self, true)
+		return errPartial
+	})
+	if err = errors.Join(err, ctx.Err()); err != nil {
 		return err
 	}
 	k.standing.Store(&standing{node: self, booted: s.booted, counted: true, countedAt: k.Group.Applied()})
+	wait.Wake(k.wake)
 	return nil
 }
 
-// inventory compares a folder with the table. It returns the sizes of the shards
-// that are in both.
-func (k *Keeper) inventory(ctx context.Context, self uint64, folder int) (map[shard.Name]uint32, error) {
-	// The table is read first: a file is on disk before it is named.
+// digests holds 8 bytes for each good shard that the table names on this node. It takes one
+// pass over the table, where a comparison of each bucket would seek each row by itself.
+type digests struct {
+	seed    maphash.Seed
+	buckets [shard.Buckets][]uint64
+}
+
+func (d *digests) of(n shard.Name, size uint32) uint64 {
+	return maphash.Comparable(d.seed, shard.Held{Name: n, Size: size})
+}
+
+// inventory compares all the shards with the table.
+func (k *Keeper) inventory(ctx context.Context, self uint64) error {
+	if _, err := k.Group.Barrier(ctx); err != nil { // A shard that this node doesn't know the table to name would be passed over.
+		return err
+	}
+	// The table is read first: a shard is on disk before it is named.
+	named := &digests{seed: maphash.MakeSeed()}
+	k.Group.Look(func(r kv.Reader) {
+		for p := range packtable.After(r, 0) {
+			if ctx.Err() != nil {
+				return
+			}
+			if n, ok := heldBy(p, self); ok {
+				bucket := &named.buckets[shard.BucketOf(p.ID)]
+				*bucket = append(*bucket, named.of(n, p.Code().ShardSize()))
+			}
+		}
+	})
+	var missing, strays []shard.Name
+	for bucket, wanted := range named.buckets {
+		held, err := k.Shards.List(bucket)
+		if err = errors.Join(err, ctx.Err()); err != nil {
+			return err
+		}
+		slices.Sort(wanted)
+		found := 0
+		for n, size := range held {
+			if _, ok := slices.BinarySearch(wanted, named.of(n, size)); ok {
+				found++
+			} else {
+				strays = append(strays, n)
+			}
+		}
+		if found < len(wanted) {
+			gone, err := k.missing(self, bucket)
+			if missing = append(missing, gone...); err != nil {
+				return err
+			}
+		}
+		if len(missing)+len(strays) >= batch || bucket == shard.Buckets-1 {
+			if err := errors.Join(k.markBad(ctx, missing), k.placeStrays(ctx, self, strays)); err != nil {
+				return err
+			}
+			missing, strays = nil, nil
+		}
+	}
+	return nil
+}
+
+// missing returns the shards of a bucket that the table has as good on this node, and the node lacks.
+func (k *Keeper) missing(self uint64, bucket int) (missing []shard.Name, err error) {
 	named := map[shard.Name]uint32{}
-	k.Group.View(func(r kv.Reader, _ consensus.Position) {
-		for p := range packtable.InFolder(r, folder) {
+	k.Group.Look(func(r kv.Reader) {
+		for p := range packtable.InBucket(r, bucket) {
 			if n, ok := heldBy(p, self); ok {
 				named[n] = p.Code().ShardSize()
 			}
 		}
 	})
-	files, err := k.Disk.List(folder)
+	held, err := k.Shards.List(bucket)
+	for n, size := range named {
+		if err == nil && held[n] != size {
+			missing = append(missing, n)
+		}
+	}
+	return missing, err
+}
+
+// placeStrays deals with shards that the node has, and the table doesn't count on. They may
+// be orphans, or have come back with a disk, or have outlived the node's earlier identity.
+func (k *Keeper) placeStrays(ctx context.Context, self uint64, strays []shard.Name) error {
+	var inherited, returned []shard.Name
+	k.Group.Look(func(r kv.Reader) {
+		for _, n := range strays {
+			p, i, _ := packtable.Naming(r, n)
+			if p == nil || p.Shards[i].Node != self {
+				k.watch(n)
+			}
+			if p != nil && p.Shards[i].Node != self {
+				inherited = append(inherited, n)
+			}
+			if p != nil && p.Shards[i].Bad {
+				returned = append(returned, n)
+			}
+		}
+	})
+	if err := k.claim(ctx, packtable.Claiming{Node: self, Shards: inherited}); err != nil {
+		return err
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.returned = append(k.returned, returned...)
+	return nil
+}
+
+func (k *Keeper) claim(ctx context.Context, c packtable.Claiming) error {
+	for part := range slices.Chunk(c.Shards, batch) {
+		k.Log.Info("found shards that the site had written off", "count", len(part), "first", part[0].String())
+		c.Shards = part
+		if _, err := packtable.Claim.Propose(ctx, k.Group, &c); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readmitForever reads the shards that have returned, and tells the table of the good ones.
+func (k *Keeper) readmitForever(ctx context.Context) {
+	for wait.Sleep(ctx, tidyEvery) {
+		for more := true; more; {
+			k.mu.Lock()
+			names := k.returned[:min(len(k.returned), reviewBatch)]
+			k.mu.Unlock()
+			if more = len(names) > 0; more {
+				_, err := k.verify(ctx, names, func(s packtable.Shard, _ bool) bool { return s.Bad }, true)
+				if more = err == nil; more {
+					k.mu.Lock()
+					k.returned = k.returned[len(names):]
+					k.mu.Unlock()
+				}
+			}
+		}
+	}
+}
+
+// verify reads those of the shards that the table names on this node and that choose
+// accepts, and tells the table where it was wrong. It returns what it has read.
+func (k *Keeper) verify(ctx context.Context, names []shard.Name, choose func(s packtable.Shard, lost bool) bool, background bool) ([]shard.Held, error) {
+	self := k.Group.Self().ID
+	var held []shard.Held
+	var wasBad []bool
+	k.Group.Look(func(r kv.Reader) {
+		for _, n := range names {
+			if p, i, lost := packtable.Naming(r, n); p != nil && p.Shards[i].Node == self && choose(p.Shards[i], lost) {
+				held, wasBad = append(held, shard.Held{Name: n, Size: p.Code().ShardSize()}), append(wasBad, p.Shards[i].Bad)
+			}
+		}
+	})
+	good, err := k.Shards.Verify(ctx, held, background)
 	if err != nil {
 		return nil, err
 	}
-	for n := range files {
-		if _, ok := named[n]; !ok {
-			k.watch(n)
+	var bad, back []shard.Name
+	for i, h := range held {
+		if good[i] && wasBad[i] {
+			back = append(back, h.Name)
+		} else if !good[i] && !wasBad[i] {
+			bad = append(bad, h.Name)
 		}
 	}
-	var bad []shard.Name
-	for n, size := range named {
-		if files[n] != shard.FileSize(size) {
-			bad = append(bad, n)
-			delete(named, n)
-		}
-	}
-	return named, k.markBad(ctx, bad)
+	return held, errors.Join(k.markBad(ctx, bad), k.claim(ctx, packtable.Claiming{Node: self, Shards: back, Verified: true}))
 }
 
 // heldBy returns the good shard that a node has of a pack. It has at most one.
@@ -105,11 +252,14 @@ func heldBy(p *packtable.Pack, node uint64) (shard.Name, bool) {
 	return shard.Name{}, false
 }
 
-func (k *Keeper) markBad(ctx context.Context, files []shard.Name) error {
+func (k *Keeper) markBad(ctx context.Context, names []shard.Name) error {
 	k.Group.View(func(r kv.Reader, _ consensus.Position) {
-		files = slices.DeleteFunc(files, func(n shard.Name) bool { return !packtable.Names(r, n) })
+		names = slices.DeleteFunc(names, func(n shard.Name) bool {
+			p, _, lost := packtable.Naming(r, n)
+			return p == nil || lost
+		})
 	})
-	for part := range slices.Chunk(files, batch) {
+	for part := range slices.Chunk(names, batch) {
 		k.Log.Warn("shards are gone or rotten, and will be rebuilt", "count", len(part), "first", part[0].String())
 		if _, err := packtable.MarkBad.Propose(ctx, k.Group, &part); err != nil {
 			return err
@@ -119,74 +269,4 @@ func (k *Keeper) markBad(ctx context.Context, files []shard.Name) error {
 		k.mu.Unlock()
 	}
 	return nil
-}
-
-// sweep deletes the files that the table has stopped naming.
-func (k *Keeper) sweep(ctx context.Context, self uint64) error {
-	for ctx.Err() == nil {
-		var files []shard.Name
-		var upTo consensus.Position
-		k.Group.View(func(r kv.Reader, _ consensus.Position) {
-			for at, n := range packtable.Garbage(r, self) {
-				if len(files) >= batch && at != upTo {
-					break
-				}
-				files, upTo = append(files, n), at
-			}
-		})
-		if len(files) == 0 {
-			break
-		}
-		if err := k.remove(files); err != nil {
-			return err
-		}
-		if _, err := packtable.Swept.Propose(ctx, k.Group, &packtable.Mark{Node: self, At: upTo}); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (k *Keeper) remove(files []shard.Name) error {
-	for _, n := range files {
-		if err := k.Disk.Remove(n); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// reapOrphans deletes files whose writers never recorded them. It first raises
-// the fence past them, so that a writer that was only slow is refused.
-func (k *Keeper) reapOrphans(ctx context.Context, self uint64) error {
-	var orphans []shard.Name
-	k.mu.Lock()
-	for len(k.fresh) > 0 && time.Since(k.fresh[0].written) >= k.OrphanAge {
-		orphans, k.fresh = append(orphans, k.fresh[0].name), k.fresh[1:]
-	}
-	k.mu.Unlock()
-	if len(orphans) == 0 {
-		return nil
-	}
-	var newest consensus.Position
-	k.Group.View(func(r kv.Reader, at consensus.Position) {
-		// A stamp from the future was left by a log that has since been rolled back.
-		orphans = slices.DeleteFunc(orphans, func(n shard.Name) bool { return n.Stamp > at || packtable.Names(r, n) })
-	})
-	if len(orphans) == 0 {
-		return nil
-	}
-	for _, n := range orphans {
-		newest = max(newest, n.Stamp)
-	}
-	if _, err := packtable.Fence.Propose(ctx, k.Group, &packtable.Mark{Node: self, At: newest + 1}); err != nil {
-		for _, n := range orphans {
-			k.watch(n)
-		}
-		return err
-	}
-	k.Group.View(func(r kv.Reader, _ consensus.Position) {
-		orphans = slices.DeleteFunc(orphans, func(n shard.Name) bool { return packtable.Names(r, n) })
-	})
-	return k.remove(orphans)
 }

@@ -1,6 +1,6 @@
 // Package keeper looks after the shards on one node. It serves them to the
 // site, and keeps the disk and the pack table in agreement: the table learns of
-// files that are gone or rotten, and files that it doesn't name are deleted.
+// shards that are gone, rotten or back, and shards that it doesn't name are dropped.
 package keeper
 
 import (
@@ -11,11 +11,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meshvault/internal/format/pack"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/roster"
 	"meshvault/internal/site/shard"
+	"meshvault/internal/wait"
 )
 
 // The calls that a keeper serves.
@@ -42,15 +42,22 @@ type PutRequest struct {
 type ReadRequest struct {
 	Node  uint64
 	Wants []Want
+	// Background says that nobody is waiting.
+	Background bool
 }
 
 // Want names ascending ranges of a shard of a known size.
-type Want struct {
-	_      struct{} `cbor:",toarray"`
-	Name   shard.Name
-	Size   uint32
-	Ranges []pack.Range
+type Want = shard.Want
+
+type backgroundKey struct{}
+
+// InBackground returns a context whose reads give way to all others on a busy disk.
+func InBackground(ctx context.Context) context.Context {
+	return context.WithValue(ctx, backgroundKey{}, true)
 }
+
+// IsBackground reports whether ctx comes from InBackground.
+func IsBackground(ctx context.Context) bool { return ctx.Value(backgroundKey{}) != nil }
 
 // ReadReply has an answer for each want. Its bulk is the ranges of every shard
 // that is neither gone nor unreadable, back to back.
@@ -67,10 +74,10 @@ type Answer struct {
 
 // Config is what a Keeper needs.
 type Config struct {
-	Group *consensus.Group
-	Mux   *rpc.Mux
-	Disk  *shard.Disk
-	Rider func([]byte)
+	Group  *consensus.Group
+	Mux    *rpc.Mux
+	Shards *shard.Store
+	Rider  func([]byte)
 	// OrphanAge is how long a new file is left for its writer to record. It can
 	// cost a slow writer a retry, and never data.
 	OrphanAge time.Duration
@@ -87,14 +94,16 @@ type Keeper struct {
 	// found again by the next read or scrub.
 	suspects chan shard.Name
 	reviews  reviews
-	// recorded is the time of review that Run last wrote down.
-	recorded time.Time
+	// wake has Run look at once.
+	wake chan struct{}
 
 	mu sync.Mutex
 	// fresh is the files that may not have been recorded, oldest first. It holds
 	// OrphanAge's worth of writes.
 	fresh []freshFile
-	scrub roster.Scrub
+	// returned is shards that the table has as bad, and that an inventory has found. They have yet to be read.
+	returned []shard.Name
+	scrub    roster.Scrub
 }
 
 type standing struct {
@@ -111,11 +120,12 @@ type freshFile struct {
 
 // New serves the node's shards on cfg.Mux.
 func New(cfg Config) *Keeper {
-	k := &Keeper{Config: cfg, suspects: make(chan shard.Name, 1024)}
+	k := &Keeper{Config: cfg, suspects: make(chan shard.Name, 1024), wake: make(chan struct{}, 1)}
 	Put.Handle(cfg.Mux, k.put)
 	Read.Handle(cfg.Mux, k.read)
 	k.serveScrub()
 	k.serveReview()
+	k.serveSweep()
 	return k
 }
 
@@ -124,7 +134,7 @@ func (k *Keeper) Report(r *roster.Report) {
 	if s := k.standing.Load(); s != nil && s.node == k.Group.Self().ID {
 		r.Booted, r.Counted, r.CountedAt = s.booted, s.counted, s.countedAt
 	}
-	r.Space, r.Scrub = k.Disk.Space(), k.scrubbed()
+	r.Space, r.Disks, r.Scrub = k.Shards.Space(), k.Shards.Disks(), k.scrubbed()
 }
 
 func (k *Keeper) put(_ context.Context, req *PutRequest) (*rpc.Empty, error) {
@@ -134,7 +144,7 @@ func (k *Keeper) put(_ context.Context, req *PutRequest) (*rpc.Empty, error) {
 	if s := k.standing.Load(); s == nil || s.node != req.Node {
 		return nil, rpc.Errorf(rpc.Unavailable, "node %s is starting", k.Group.Self().Name)
 	}
-	if err := k.Disk.Put(req.Name, req.Label, req.Bytes(), req.Handling); errors.Is(err, shard.ErrFull) {
+	if err := k.Shards.Put(req.Name, req.Label, req.Bytes(), req.Handling); errors.Is(err, shard.ErrFull) {
 		return nil, rpc.Errorf(rpc.Full, "node %s: %w", k.Group.Self().Name, err)
 	} else if err != nil {
 		return nil, err
@@ -155,19 +165,20 @@ func (k *Keeper) read(ctx context.Context, req *ReadRequest) (*ReadReply, error)
 		return nil, rpc.Errorf(rpc.Unavailable, "node %s is not the member that was asked for", self.Name)
 	}
 	reply := &ReadReply{Answers: make([]Answer, len(req.Wants))}
-	for i, want := range req.Wants {
-		if err := ctx.Err(); err != nil {
-			return nil, err
-		}
-		reading, err := k.Disk.Read(want.Name, want.Size, want.Ranges)
+	readings := k.Shards.Read(ctx, req.Wants, req.Background)
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	for i, reading := range readings {
 		reply.Answers[i].Reading, reply.Parts = reading, append(reply.Parts, reading.Parts...)
 		reply.Lent = append(reply.Lent, reading.Buffers...)
-		if err != nil {
-			reply.Answers[i].Error = err.Error()
+		if reading.Err != nil {
+			reply.Answers[i].Error = reading.Err.Error()
 		}
-		if err != nil || !reading.Good() {
+		if !reading.Good() {
 			select {
-			case k.suspects <- want.Name:
+			case k.suspects <- req.Wants[i].Name:
+				wait.Wake(k.wake)
 			default:
 			}
 		}

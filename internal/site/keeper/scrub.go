@@ -4,36 +4,48 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"syscall"
 	"time"
 
 	"meshvault/internal/rpc"
+	"meshvault/internal/site/packtable"
 	"meshvault/internal/site/roster"
 	"meshvault/internal/site/shard"
 	"meshvault/internal/wait"
 )
 
-// Scrub checks every byte of one folder now, and returns once the table knows
+// Scrub checks every byte of one part of the shards now, and returns once the table knows
 // what was bad.
 var Scrub = rpc.Method[ScrubRequest, Scrubbed]{Path: "/store/scrub", Allow: rpc.SiteNodes}
 
-// ScrubRequest names a folder, below shard.Folders.
-type ScrubRequest struct{ Folder int }
+// ScrubRequest names a part, below shard.Buckets.
+type ScrubRequest struct{ Part int }
+
+// scrubStep is about how many bytes a scrub reads in one go.
+const scrubStep = 16 << 20
 
 // Scrubbed counts the shards that a scrub read, and those found bad meanwhile.
 type Scrubbed struct{ Shards, Bytes, Bad uint64 }
 
 func (k *Keeper) serveScrub() {
 	Scrub.Handle(k.Mux, func(ctx context.Context, req *ScrubRequest) (*Scrubbed, error) {
-		if req.Folder < 0 || req.Folder >= shard.Folders {
-			return nil, rpc.Errorf(rpc.Invalid, "there is no shard folder %d", req.Folder)
+		if req.Part < 0 || req.Part >= shard.Buckets {
+			return nil, rpc.Errorf(rpc.Invalid, "the shards have no part %d", req.Part)
 		}
 		if _, err := k.Group.Barrier(ctx); err != nil {
 			return nil, err
 		}
-		done, before := new(Scrubbed), k.scrubbed().Bad
-		err := k.scrubFolder(ctx, req.Folder, func(size uint32) {
-			done.Shards, done.Bytes = done.Shards+1, done.Bytes+uint64(size)
+		s, before := k.standing.Load(), k.scrubbed().Bad
+		if s == nil {
+			return nil, rpc.Errorf(rpc.Unavailable, "node %s is starting", k.Group.Self().Name)
+		}
+		if req.Part == 0 {
+			if err := k.reviews.rounds.Do(ctx, func() error { return k.review(ctx, s.node, true) }); err != nil {
+				return nil, err
+			}
+		}
+		done := new(Scrubbed)
+		err := k.scrubPart(ctx, req.Part, func(shards, bytes uint64) {
+			done.Shards, done.Bytes = done.Shards+shards, done.Bytes+bytes
 		})
 		done.Bad = k.scrubbed().Bad - before
 		return done, err
@@ -47,18 +59,18 @@ func (k *Keeper) scrubbed() roster.Scrub {
 }
 
 // ScrubForever checks all of the node's shards over and over, until ctx ends. A
-// pass takes at least period. It calls pace after each shard, to be slowed further.
-func (k *Keeper) ScrubForever(ctx context.Context, period time.Duration, pace func(size uint32)) {
-	// Starting anywhere reaches every folder of a node that restarts often.
-	first := rand.IntN(shard.Folders)
-	for done := 0; wait.Sleep(ctx, period/shard.Folders); {
+// pass takes at least period. It calls pace after each step, to be slowed further.
+func (k *Keeper) ScrubForever(ctx context.Context, period time.Duration, pace func(shards, bytes uint64)) {
+	// Starting anywhere reaches every part of a node that restarts often.
+	first := rand.IntN(shard.Buckets)
+	for done := 0; wait.Sleep(ctx, period/shard.Buckets); {
 		if s := k.standing.Load(); s == nil || !s.counted {
 			continue
 		}
-		if err := k.scrubFolder(ctx, (first+done)%shard.Folders, pace); err != nil && ctx.Err() == nil {
-			k.Log.Warn("can't scrub a folder", "error", err)
+		if err := k.scrubPart(ctx, (first+done)%shard.Buckets, pace); err != nil && ctx.Err() == nil {
+			k.Log.Warn("can't scrub the shards", "error", err)
 		}
-		if done++; done%shard.Folders == 0 {
+		if done++; done%shard.Buckets == 0 {
 			k.mu.Lock()
 			k.scrub.Finished = time.Now()
 			k.mu.Unlock()
@@ -66,32 +78,38 @@ func (k *Keeper) ScrubForever(ctx context.Context, period time.Duration, pace fu
 	}
 }
 
-func (k *Keeper) scrubFolder(ctx context.Context, folder int, each func(size uint32)) error {
-	sizes, err := k.inventory(ctx, k.Group.Self().ID, folder)
-	if err != nil {
+// scrubPart reads volumes from end to end, and tells the table of each bad shard at once.
+// It also reads the remains of lost packs, whose faults may have passed.
+func (k *Keeper) scrubPart(ctx context.Context, part int, each func(shards, bytes uint64)) error {
+	missing, err := k.missing(k.Group.Self().ID, part)
+	if err = errors.Join(err, k.markBad(ctx, missing)); err != nil {
 		return err
 	}
-	return k.verify(ctx, sizes, each)
-}
-
-// verify reads whole files, and tells the table of each bad one at once.
-func (k *Keeper) verify(ctx context.Context, sizes map[shard.Name]uint32, each func(size uint32)) error {
-	for n, size := range sizes {
-		good, err := k.Disk.Verify(n, size)
-		if ctx.Err() != nil || errors.Is(err, syscall.EMFILE) {
-			return errors.Join(ctx.Err(), err)
-		}
-		if !good {
-			if err := k.markBad(ctx, []shard.Name{n}); err != nil {
-				return err
+	for _, list := range k.Shards.Volumes(part) {
+		held, err := list()
+		for len(held) > 0 && err == nil {
+			var names []shard.Name
+			for size := 0; len(held) > 0 && size < scrubStep && len(names) < batch; held = held[1:] {
+				names, size = append(names, held[0].Name), size+int(held[0].Size)
 			}
+			err = k.scrubSome(ctx, names, each)
 		}
-		k.mu.Lock()
-		k.scrub.Bytes += uint64(size)
-		k.mu.Unlock()
-		if each != nil {
-			each(size)
+		if err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+func (k *Keeper) scrubSome(ctx context.Context, names []shard.Name, each func(shards, bytes uint64)) error {
+	read, err := k.verify(ctx, names, func(s packtable.Shard, lost bool) bool { return s.Bad == lost }, true)
+	var bytes uint64
+	for _, h := range read {
+		bytes += uint64(h.Size)
+	}
+	k.mu.Lock()
+	k.scrub.Bytes += bytes
+	k.mu.Unlock()
+	each(uint64(len(read)), bytes)
+	return err
 }

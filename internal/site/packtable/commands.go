@@ -37,6 +37,13 @@ var (
 	// Declare removes a pack that is beyond parity, and records the damage.
 	// It is refused with Conflict while another pack leans on it.
 	Declare = command("pack.damaged", (*edit).declare)
+	// Abandon forgets the remains of packs, and has their shards deleted.
+	Abandon = command("pack.abandon", (*edit).abandon)
+	// Claim gives a member the shards that it has found, if they were another's that has
+	// left the site. It also undoes MarkBad for those that it has verified.
+	Claim = command("pack.claim", (*edit).claim)
+	// AcceptLoss lets repair give up packs whose disks are away, or takes that leave back.
+	AcceptLoss = command("pack.accept", (*edit).acceptLoss)
 	// Miss records that a read has missed a chunk of the tree with that root.
 	Miss = command("pack.miss", (*edit).miss)
 	// Audited forgets the damage and the misses recorded up to a position.
@@ -45,7 +52,7 @@ var (
 
 // Commands returns the commands, for the site's consensus group.
 func Commands() []consensus.AnyCommand {
-	return []consensus.AnyCommand{Add, AddLeaning, Relay, MarkBad, Fence, Swept, Condemn, Pardon, Drop, Declare, Miss, Audited, AddUse}
+	return []consensus.AnyCommand{Add, AddLeaning, Relay, MarkBad, Fence, Swept, Condemn, Pardon, Drop, Declare, Abandon, Claim, AcceptLoss, Miss, Audited, AddUse}
 }
 
 // edit is one command's change to the table.
@@ -86,6 +93,9 @@ func (e *edit) admit(p, old *Pack) error {
 func (e *edit) add(req *Pack) (*Pack, error) {
 	if p := ByID(e.tx, req.ID); p != nil {
 		return p, nil
+	}
+	if RemainsOf(e.tx, req.ID) != nil {
+		return nil, rpc.Errorf(rpc.Conflict, "pack %s has been given up", req.ID)
 	}
 	if err := e.admit(req, nil); err != nil {
 		return nil, err
@@ -252,6 +262,7 @@ func (e *edit) drop(req *Dropping) (*uint64, error) {
 			freed += p.Stored()
 			e.remove(p)
 			e.bequeath(p.Number, req.Heirs[p.Number])
+			e.discardAll(p)
 		}
 	}
 	return &freed, nil
@@ -266,6 +277,9 @@ func (e *edit) remove(p *Pack) {
 	e.tx.Delete(key(kindCondemned, p.Number))
 	e.Packs, e.Bytes, e.Chunks = e.Packs-1, e.Bytes-uint64(p.Size), e.Chunks-uint64(p.Chunks)
 	e.DroppedChunks += uint64(p.Chunks)
+}
+
+func (e *edit) discardAll(p *Pack) {
 	for i := range p.Shards {
 		e.discard(p, i)
 	}
@@ -277,6 +291,8 @@ type Loss struct {
 	Number Number
 	Layout uint32
 	Lost   uint32
+	// Keep has the pack's remains kept. Only the first release's entries lack it when chunks are lost.
+	Keep bool
 }
 
 func (e *edit) declare(req *Loss) (*rpc.Empty, error) {
@@ -288,6 +304,11 @@ func (e *edit) declare(req *Loss) (*rpc.Empty, error) {
 		return nil, rpc.Errorf(rpc.Conflict, "pack %d is still leaned on", p.Number)
 	}
 	e.remove(p)
+	if req.Keep {
+		kv.Store(e.tx, remainsKey(p.ID), p)
+	} else {
+		e.discardAll(p)
+	}
 	e.Disturbed = e.at
 	tracked := e.disinherit(p.Number)
 	if req.Lost > 0 {

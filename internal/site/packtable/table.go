@@ -34,6 +34,8 @@ const (
 	kindMiss      = 'r' // root of a tree → Damage, with only its position
 	kindUser      = 'u' // number, Host
 	kindUntracked = 'w' // → the last Number whose users are not known
+	kindRemains   = 'k' // pack ID → Pack
+	kindAccepted  = 'a'
 	kindFence     = 'f' // node → position
 	kindGarbage   = 'x' // node, position, pack ID, nonce → shard.Name
 )
@@ -170,11 +172,11 @@ func Condemned(r kv.Reader, n Number) iter.Seq[*Pack] {
 	}
 }
 
-// InFolder yields the packs whose shards belong in one folder of a shard.Disk.
-func InFolder(r kv.Reader, folder int) iter.Seq[*Pack] {
-	const span = 256 / shard.Folders
+// InBucket yields the packs whose shards belong in one bucket of a shard.Store.
+func InBucket(r kv.Reader, bucket int) iter.Seq[*Pack] {
+	const span = 256 / shard.Buckets
 	return func(yield func(*Pack) bool) {
-		lo, hi := append(key(kindID), byte(folder*span)), kv.PrefixEnd(append(key(kindID), byte(folder*span+span-1)))
+		lo, hi := append(key(kindID), byte(bucket*span)), kv.PrefixEnd(append(key(kindID), byte(bucket*span+span-1)))
 		for _, value := range r.Scan(lo, hi) {
 			if !yield(Get(r, kv.Decode[Number](value))) {
 				return
@@ -201,8 +203,8 @@ func FenceOf(r kv.Reader, node uint64) consensus.Position {
 
 // Names reports whether the table names the file n.
 func Names(r kv.Reader, n shard.Name) bool {
-	p := ByID(r, n.Pack)
-	return p != nil && p.Find(n) >= 0
+	p, _, _ := Naming(r, n)
+	return p != nil
 }
 
 // Garbage yields the files that a node has yet to delete, oldest first, with

@@ -10,6 +10,7 @@ import (
 	"meshvault/internal/site/index/partition"
 	"meshvault/internal/site/packtable"
 	"meshvault/internal/site/roster"
+	"meshvault/internal/site/shard"
 	"meshvault/internal/site/store"
 )
 
@@ -22,6 +23,9 @@ type Health struct {
 	// Spares is how many more nodes can stop with everything still readable. New
 	// backups need one spare to remain. It is negative if something can't be read.
 	Spares int `json:"spares"`
+
+	// Halted says that repair waits for missing disks, or for an operator to give them up.
+	Halted bool `json:"halted"`
 
 	Packs  uint64 `json:"packs"`
 	Chunks uint64 `json:"chunks"`
@@ -54,9 +58,10 @@ type NodeHealth struct {
 	Draining bool `json:"draining"`
 	Drained  bool `json:"drained"`
 
-	UsedBytes int64  `json:"used_bytes"`
-	FreeBytes int64  `json:"free_bytes"`
-	Failure   string `json:"failure,omitempty"`
+	UsedBytes int64              `json:"used_bytes"`
+	FreeBytes int64              `json:"free_bytes"`
+	Failure   string             `json:"failure,omitempty"`
+	Disks     []shard.DiskStatus `json:"disks"`
 	// Full says that a node which should take data is Crowded.
 	Full bool `json:"full"`
 	// IndexLag is how many packs the node has yet to index.
@@ -71,12 +76,12 @@ type NodeHealth struct {
 // Health asks the nodes how they are, which takes at most a second.
 func (r *Repair) Health(ctx context.Context) Health {
 	summary := r.store.Summary()
-	return r.survey(r.store.Roster.Refresh(ctx)).health(summary)
+	return r.assess(r.store.Roster.Refresh(ctx)).health(summary)
 }
 
 // RecentHealth is Health as of the nodes' last reports. It asks no one.
 func (r *Repair) RecentHealth() Health {
-	return r.survey(r.store.Roster.View()).health(r.store.Summary())
+	return r.assess(r.store.Roster.View()).health(r.store.Summary())
 }
 
 // Drained reports whether a draining node can be removed without loss of redundancy.
@@ -84,7 +89,7 @@ func (r *Repair) Drained(id uint64) bool {
 	return slices.ContainsFunc(r.RecentHealth().Nodes, func(n NodeHealth) bool { return n.ID == id && n.Drained })
 }
 
-func (s *survey) health(summary packtable.Summary) Health {
+func (s *assessment) health(summary packtable.Summary) Health {
 	h := Health{
 		Spares: min(len(s.Where(func(n *roster.Node) bool { return n.Counts(0) }))-1, pack.Spares),
 		Packs:  summary.Packs, Chunks: summary.Chunks, Bytes: summary.Bytes, DamagedPacks: summary.Unaudited,
@@ -105,8 +110,11 @@ func (s *survey) health(summary packtable.Summary) Health {
 			h.MovingPacks += c.packs
 		}
 	}
+	if h.Halted = s.halt != ""; h.Halted {
+		h.Problems = append(h.Problems, s.halt+"; repair gives up nothing until that is back, or until you run: meshvault disk accept-loss")
+	}
 	h.countPacks(h.DamagedPacks, "damaged beyond parity; the snapshots that need them are being looked for")
-	h.countPacks(h.UnreadablePacks, "unreadable until nodes return")
+	h.countPacks(h.UnreadablePacks, "unreadable until nodes or disks return")
 	h.countPacks(h.ExposedPacks, "without a spare; stop no other node")
 	h.countPacks(h.DegradedPacks, "down to one spare")
 	for _, n := range s.Nodes {
@@ -131,7 +139,7 @@ func (h *Health) addNode(n *roster.Node, empty bool, last packtable.Number) {
 	h.Nodes = append(h.Nodes, NodeHealth{
 		ID: n.ID, Name: n.Name, Up: n.Up, Counted: n.Counts(0),
 		Draining: n.Draining, Drained: n.Draining && empty && (!n.Up || report.Held.Empty()),
-		UsedBytes: report.Space.Used, FreeBytes: report.Space.Free, Failure: report.Space.Failure,
+		UsedBytes: report.Space.Used, FreeBytes: report.Space.Free, Failure: report.Space.Failure, Disks: report.Disks,
 		Full:          !n.Draining && report.Booted != 0 && report.Space.Failure == "" && store.Crowded(n),
 		IndexLag:      last - min(report.Indexed, last),
 		ScrubbedBytes: report.Scrub.Bytes, BadShards: report.Scrub.Bad, LastScrub: report.Scrub.Finished,
@@ -145,12 +153,12 @@ func (h *Health) addNode(n *roster.Node, empty bool, last packtable.Number) {
 	case !report.Counted:
 		h.Problems = append(h.Problems, n.Name+" is checking its disk")
 	case report.Space.Failure != "":
-		h.Problems = append(h.Problems, n.Name+" has a failing disk: "+report.Space.Failure)
+		h.Problems = append(h.Problems, n.Name+" has no working disk: "+report.Space.Failure)
 	}
 }
 
 // indexCopies returns how many nodes have the worst-kept partition whole.
-func (s *survey) indexCopies() int {
+func (s *assessment) indexCopies() int {
 	least := partition.Replicas
 	for p := range partition.Count {
 		copies := 0

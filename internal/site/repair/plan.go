@@ -45,16 +45,21 @@ type plan struct {
 	limit int
 }
 
-// survey is the site as one pass sees it.
-type survey struct {
+// assessment is the site as one pass sees it.
+type assessment struct {
 	*roster.View
 	groups []packtable.Group
 	// load is the bytes of good shards on each node.
 	load map[uint64]uint64
+	// blip is the constant of that name, unless someone is waiting.
+	blip time.Duration
+	// halt says why no pack may be given up, unless it is empty. accepted says that an operator has lifted that.
+	halt     string
+	accepted bool
 }
 
-func newSurvey(v *roster.View, groups []packtable.Group) *survey {
-	s := &survey{View: v, groups: groups, load: map[uint64]uint64{}}
+func newAssessment(v *roster.View, groups []packtable.Group) *assessment {
+	s := &assessment{View: v, groups: groups, load: map[uint64]uint64{}, blip: blip}
 	for _, g := range groups {
 		for _, id := range g.Shape.Holders {
 			s.load[id] += g.Bytes / uint64(g.Shape.Data)
@@ -64,26 +69,33 @@ func newSurvey(v *roster.View, groups []packtable.Group) *survey {
 }
 
 // fullness is the share of its room that a node has used.
-func (s *survey) fullness(n *roster.Node) float64 {
+func (s *assessment) fullness(n *roster.Node) float64 {
 	return float64(s.load[n.ID]) / float64(max(n.Report.Space.Used+n.Report.Space.Free, 1))
 }
 
-func present(n *roster.Node) bool { return n != nil && (n.Up || time.Since(n.Since) < blip) }
+func (s *assessment) present(n *roster.Node) bool {
+	return n != nil && (n.Up || time.Since(n.Since) < s.blip)
+}
 
-func (s *survey) holders(shape packtable.Shape, match func(*roster.Node) bool) []uint64 {
+// beyond reports whether the members have too few good shards of a shape.
+func (s *assessment) beyond(shape packtable.Shape) bool {
+	return len(s.holders(shape, func(n *roster.Node) bool { return n != nil })) < shape.Data
+}
+
+func (s *assessment) holders(shape packtable.Shape, match func(*roster.Node) bool) []uint64 {
 	return slices.DeleteFunc(slices.Clone(shape.Holders), func(id uint64) bool { return !match(s.Node(id)) })
 }
 
 // plan decides what packs of a shape and size need, if it can be done now.
-func (s *survey) plan(shape packtable.Shape, size uint32) (plan, bool) {
-	p := plan{data: shape.Data, beyond: len(s.holders(shape, func(n *roster.Node) bool { return n != nil })) < shape.Data}
-	spares := len(s.holders(shape, present)) - shape.Data
-	if spares < 0 && !p.beyond {
-		return p, false // Only the return of a node can help.
+func (s *assessment) plan(shape packtable.Shape, size uint32) (plan, bool) {
+	p := plan{data: shape.Data, beyond: s.beyond(shape)}
+	spares := len(s.holders(shape, s.present)) - shape.Data
+	if spares < 0 && (!p.beyond || s.halt != "") {
+		return p, false // Only the return of a node or a disk can help.
 	}
 	p.urgency = urgency(min(max(spares, 0), pack.Spares))
 	// A node that is merely restarting keeps its shard, unless the pack can't wait.
-	p.kept = s.holders(shape, func(n *roster.Node) bool { return n.Stays() && (present(n) || p.urgency != exposed) })
+	p.kept = s.holders(shape, func(n *roster.Node) bool { return n.Stays() && (s.present(n) || p.urgency != exposed) })
 	room := stripe.RoomFor(s.View, size, p.urgency == exposed)
 	slices.SortStableFunc(room.Now, func(a, b *roster.Node) int { return cmp.Compare(s.fullness(a), s.fullness(b)) })
 	free := slices.DeleteFunc(slices.Clone(room.Now), func(n *roster.Node) bool { return slices.Contains(p.kept, n.ID) })
@@ -118,7 +130,7 @@ func (s *survey) plan(shape packtable.Shape, size uint32) (plan, bool) {
 // choose returns up to count of the nodes, which have the emptiest first. Among those
 // that are about as empty, each shape has favourites of its own. So a rebuild
 // writes to many disks at once, and yet doesn't multiply the shapes.
-func (s *survey) choose(shape packtable.Shape, nodes []*roster.Node, count int) []*roster.Node {
+func (s *assessment) choose(shape packtable.Shape, nodes []*roster.Node, count int) []*roster.Node {
 	if count <= 0 || count >= len(nodes) {
 		return nodes[:min(max(count, 0), len(nodes))]
 	}
@@ -152,7 +164,7 @@ func worthWidening(data, ideal int) bool {
 // rebalance moves one shard from the fullest holder to the emptiest free node,
 // if they differ by a fifth. Every node is doing the same, so it limits the move
 // to what cannot overshoot.
-func (s *survey) rebalance(p plan, shape packtable.Shape, size uint32, free []*roster.Node) (plan, bool) {
+func (s *assessment) rebalance(p plan, shape packtable.Shape, size uint32, free []*roster.Node) (plan, bool) {
 	if len(free) == 0 || shape.Data < stripe.DataShards(len(s.Nodes)) && shape.MostData < pack.MaxData {
 		return p, false // Small packs weigh nothing, and collection merges them.
 	}
@@ -166,7 +178,7 @@ func (s *survey) rebalance(p plan, shape packtable.Shape, size uint32, free []*r
 
 // layout returns the shards that a pack keeps under the plan, and the node to
 // send each new one to. Real gaps are filled before shards that must move.
-func (p plan) layout(v *roster.View, old *packtable.Pack) ([]packtable.Shard, []*roster.Node) {
+func (p plan) layout(site *assessment, old *packtable.Pack) ([]packtable.Shard, []*roster.Node) {
 	shards, nodes := make([]packtable.Shard, p.data+pack.Spares), make([]*roster.Node, p.data+pack.Spares)
 	if p.data == old.Code().Data {
 		copy(shards, old.Shards)
@@ -174,7 +186,7 @@ func (p plan) layout(v *roster.View, old *packtable.Pack) ([]packtable.Shard, []
 	var gaps, movable []int
 	for i, s := range shards {
 		switch {
-		case s.Bad || !present(v.Node(s.Node)) && !slices.Contains(p.kept, s.Node):
+		case s.Bad || !site.present(site.Node(s.Node)) && !slices.Contains(p.kept, s.Node):
 			gaps = append(gaps, i)
 		case !slices.Contains(p.kept, s.Node):
 			movable = append(movable, i)

@@ -34,8 +34,8 @@ func (p *paper) count(holders []uint64, packs int) {
 	}
 }
 
-func (p *paper) survey() *survey {
-	return newSurvey(roster.NewView(0, p.nodes), slices.Collect(maps.Values(p.groups)))
+func (p *paper) assess() *assessment {
+	return newAssessment(roster.NewView(0, p.nodes), slices.Collect(maps.Values(p.groups)))
 }
 
 // evenSite has equally many packs on each set of holders that writers choose.
@@ -65,7 +65,7 @@ func evenSite(t *testing.T, nodes int) *paper {
 func (p *paper) rebuild() (first map[uint64]bool) {
 	for {
 		targets := map[uint64]bool{}
-		for _, c := range p.survey().chores() {
+		for _, c := range p.assess().chores() {
 			if c.urgency == degraded {
 				p.count(c.shape.Holders, -1)
 				p.count(append(c.kept, c.targets[0].ID), 1)
@@ -88,7 +88,7 @@ func TestARebuildWritesToManyNodesAndKeepsDisksEvenAndShapesFew(t *testing.T) {
 			p.nodes = p.nodes[1:]
 			before := len(p.groups)
 			targets := p.rebuild()
-			loads := slices.Collect(maps.Values(p.survey().load))
+			loads := slices.Collect(maps.Values(p.assess().load))
 			spread := float64(slices.Max(loads)) / float64(slices.Min(loads))
 			t.Logf("%d of %d nodes lost: %d targets at first, %d shapes, the fullest has %.2f times the emptiest", lost, nodes, len(targets), len(p.groups), spread)
 			if len(targets) < 5 || len(p.groups) > 2*before || spread > 1.2 {

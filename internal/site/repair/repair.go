@@ -20,6 +20,7 @@ import (
 	"meshvault/internal/buffer"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/consensus"
+	"meshvault/internal/site/keeper"
 	"meshvault/internal/site/kv"
 	"meshvault/internal/site/packtable"
 	"meshvault/internal/site/roster"
@@ -31,7 +32,7 @@ import (
 const (
 	lookEvery  = 250 * time.Millisecond
 	retryAfter = 2 * time.Second
-	// A node surveys the site again after passPacks packs, or after passTime.
+	// A node assesses the site again after passPacks packs, or after passTime.
 	passPacks, passTime = 256, time.Second
 )
 
@@ -47,6 +48,8 @@ type Repair struct {
 	// Packs added after settled may still get a late shard from their writer.
 	settled, settling consensus.Position
 	sampled           time.Time
+	// whole is since when an empty disk of this node has been needed by no pack.
+	whole time.Time
 }
 
 type progress struct {
@@ -56,7 +59,7 @@ type progress struct {
 
 // New returns the upkeep of s.
 func New(s *store.Store) *Repair {
-	return &Repair{store: s, ScrubPeriod: 5 * time.Minute, flight: newFlight()}
+	return &Repair{store: s, ScrubPeriod: 24 * time.Hour, flight: newFlight()}
 }
 
 // Run repairs and scrubs until ctx ends.
@@ -65,18 +68,25 @@ func (r *Repair) Run(ctx context.Context) {
 	defer scrub.Wait()
 	defer r.flight.drain()
 	scrub.Go(func() { r.scrubForever(ctx) })
+	scrub.Go(func() { r.recoverForever(ctx) })
 	for r.store.Group.WaitReady(ctx) == nil && (r.pass(ctx) && ctx.Err() == nil || r.store.Group.Rest(ctx, lookEvery)) {
 		if time.Since(r.sampled) > time.Second {
 			r.settled, r.settling, r.sampled = r.settling, r.store.Group.Applied(), time.Now()
 			r.forgetRemoved(ctx)
+			r.endLoss(ctx)
 		}
 	}
 }
 
-func (r *Repair) survey(v *roster.View) *survey {
+func (r *Repair) assess(v *roster.View) *assessment {
 	var groups []packtable.Group
-	r.store.Group.View(func(table kv.Reader, _ consensus.Position) { groups = packtable.Groups(table) })
-	return newSurvey(v, groups)
+	var accepted bool
+	r.store.Group.Look(func(table kv.Reader) { groups, accepted = packtable.Groups(table), packtable.LossAccepted(table) })
+	s := newAssessment(v, groups)
+	if s.accepted = accepted; !accepted {
+		s.halt = s.massLoss()
+	}
+	return s
 }
 
 // chore is a group that needs work.
@@ -90,7 +100,7 @@ type chore struct {
 }
 
 // chores returns the work that can be done now, most pressing first.
-func (s *survey) chores() (chores []*chore) {
+func (s *assessment) chores() (chores []*chore) {
 	for _, g := range s.groups {
 		size := uint32(g.Bytes / g.Packs)
 		if p, ok := s.plan(g.Shape, size); ok {
@@ -103,7 +113,7 @@ func (s *survey) chores() (chores []*chore) {
 
 // pass does some of the most pressing work, and reports whether there is more.
 func (r *Repair) pass(ctx context.Context) (more bool) {
-	s := r.survey(r.store.Roster.View())
+	s := r.assess(r.store.Roster.View())
 	crew := s.Where(func(n *roster.Node) bool { return n.Counts(0) })
 	self := slices.Index(crew, s.Node(s.Self))
 	if self < 0 {
@@ -138,17 +148,37 @@ func (r *Repair) pass(ctx context.Context) (more bool) {
 	return more
 }
 
-// mend gives one pack the layout that it should have, and reports whether it changed it.
-func (r *Repair) mend(ctx context.Context, s *survey, old *packtable.Pack) (bool, error) {
+// AddSpare repairs pack n ahead of its turn, if it has no spare and can be read.
+// It is safe for concurrent use.
+func (r *Repair) AddSpare(ctx context.Context, n packtable.Number) error {
+	v, old := r.store.Roster.View(), r.store.Pack(n)
+	if old == nil || v.Spares(old) != 0 {
+		return nil
+	}
+	s := r.assess(v)
+	s.blip = 0 // A commit is waiting, so no node that is down is expected back in a moment.
+	_, err := r.consider(ctx, s, old, 0)
+	return err
+}
+
+// consider gives one pack the layout that it should have, and reports whether it changed it.
+func (r *Repair) consider(ctx context.Context, s *assessment, old *packtable.Pack, settled consensus.Position) (bool, error) {
 	p, ok := s.plan(old.Shape(), old.Size)
-	if !ok || p.urgency != exposed && old.Added > r.settled || p.urgency >= narrow && old.Condemned != 0 {
+	if !ok || p.urgency != exposed && old.Added > settled || p.urgency >= narrow && old.Condemned != 0 {
 		return false, nil
 	}
+	if p.urgency != exposed {
+		ctx = keeper.InBackground(ctx)
+	}
+	return r.mend(ctx, old, p, s)
+}
+
+func (r *Repair) mend(ctx context.Context, old *packtable.Pack, p plan, s *assessment) (bool, error) {
 	var loan buffer.Loan
 	whole, err := r.store.Stripes.ReadPack(ctx, &loan, old)
 	switch {
 	case errors.Is(err, stripe.ErrLost) && p.beyond:
-		err = r.store.Salvage(ctx, old, whole)
+		err = r.giveUp(ctx, old)
 	case err == nil && len(p.targets) > 0:
 		if err = r.relay(ctx, s, p, old, whole); err == nil {
 			loan.End() // A call that failed may still be reading the bytes.
@@ -166,9 +196,9 @@ func (r *Repair) mend(ctx context.Context, s *survey, old *packtable.Pack) (bool
 }
 
 // relay stores new shards, and only then has the table name them in place of the old.
-func (r *Repair) relay(ctx context.Context, s *survey, p plan, old *packtable.Pack, whole []byte) error {
-	shipment := &stripe.Shipment{Pack: *old, Bytes: whole, Handling: shard.Handling{Reserve: p.urgency == exposed}}
-	shipment.Pack.Shards, shipment.Nodes = p.layout(s.View, old)
+func (r *Repair) relay(ctx context.Context, s *assessment, p plan, old *packtable.Pack, whole []byte) error {
+	shipment := &stripe.Shipment{Pack: *old, Bytes: whole, Handling: shard.Handling{Reserve: p.urgency == exposed, Background: true}}
+	shipment.Pack.Shards, shipment.Nodes = p.layout(s, old)
 	if err := r.store.Stripes.Put(ctx, shipment); err != nil {
 		return err
 	}
@@ -177,6 +207,7 @@ func (r *Repair) relay(ctx context.Context, s *survey, p plan, old *packtable.Pa
 }
 
 // forgetRemoved has the leader clear the garbage of nodes that will never sweep it.
+// One that returns after all finds those shards to be orphans.
 func (r *Repair) forgetRemoved(ctx context.Context) {
 	g := r.store.Group
 	if leader, ok := g.Leader(); !ok || leader.ID != g.Self().ID {

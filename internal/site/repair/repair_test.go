@@ -10,7 +10,6 @@ import (
 	"meshvault/internal/site/consensus/consensustest"
 	"meshvault/internal/site/packtable"
 	"meshvault/internal/site/repair"
-	"meshvault/internal/site/shard"
 	"meshvault/internal/site/store"
 	"meshvault/internal/site/store/storetest"
 )
@@ -84,11 +83,11 @@ func (s *site) everyPack(match func(*packtable.Pack) bool) bool {
 	return !slices.ContainsFunc(s.Store(0).Packs(0, 1<<20), func(p *packtable.Pack) bool { return !match(p) })
 }
 
-// files returns the paths of the shard files that the table names.
+// files returns the shards that the table names.
 func (s *site) files() (paths []string) {
 	for _, p := range s.Store(0).Packs(0, 1<<20) {
 		for i := range p.Shards {
-			paths = append(paths, "/shards/"+shard.Path(p.Name(i)))
+			paths = append(paths, p.Name(i).String())
 		}
 	}
 	return paths

@@ -13,24 +13,18 @@ import (
 	"meshvault/internal/wait"
 )
 
-// The continuous scrub reads this many bytes a second on each node, which covers
-// 30 TB in three weeks. Each file counts as at least scrubSeek.
-const (
-	quietScrubRate, servingScrubRate = 16 << 20, 4 << 20
-	scrubSeek                        = 64 << 10
-)
+// The continuous scrub reads scrubRate bytes a second for each disk, which covers
+// 20 TB in two weeks. A busy disk slows it further.
+const scrubRate = 16 << 20
 
-// A scrub on demand asks a node up to scrubTries times for each folder, and skips
+// A scrub on demand asks a node up to scrubTries times for each part, and skips
 // one that has been down for scrubPatience.
 const scrubTries, scrubPatience = 8, 10 * time.Second
 
 func (r *Repair) scrubForever(ctx context.Context) {
-	r.store.Keeper.ScrubForever(ctx, r.ScrubPeriod, func(size uint32) {
-		rate := time.Duration(quietScrubRate)
-		if r.store.Idle() < quietAfter {
-			rate = servingScrubRate
-		}
-		wait.Sleep(ctx, time.Duration(max(size, scrubSeek))*time.Second/rate)
+	r.store.Keeper.ScrubForever(ctx, r.ScrubPeriod, func(_, bytes uint64) {
+		disks := slices.DeleteFunc(r.store.Keeper.Shards.Disks(), func(d shard.DiskStatus) bool { return d.Flash || d.State.Away() })
+		wait.Sleep(ctx, time.Duration(bytes)*time.Second/time.Duration(scrubRate*max(len(disks), 1)))
 	})
 }
 
@@ -53,8 +47,8 @@ func (r *Repair) Scrub(ctx context.Context) (Scrubbed, error) {
 	var nodes errgroup.Group
 	for _, n := range r.store.Roster.Refresh(ctx).Nodes {
 		nodes.Go(func() error {
-			for folder := range shard.Folders {
-				done, err := r.scrubFolder(ctx, n.ID, folder)
+			for part := range shard.Buckets {
+				done, err := r.scrubPart(ctx, n.ID, part)
 				if err != nil {
 					return err
 				}
@@ -81,9 +75,9 @@ func (r *Repair) Scrub(ctx context.Context) (Scrubbed, error) {
 	return total, ctx.Err()
 }
 
-// scrubFolder has a node scrub one folder, and returns nil if the node is down. A
+// scrubPart has a node scrub one part, and returns nil if the node is down. A
 // scrub takes days, so it outlasts a node that restarts or is briefly out of sight.
-func (r *Repair) scrubFolder(ctx context.Context, id uint64, folder int) (*keeper.Scrubbed, error) {
+func (r *Repair) scrubPart(ctx context.Context, id uint64, part int) (*keeper.Scrubbed, error) {
 	var failure error
 	for tries := 0; tries < scrubTries; {
 		switch n := r.store.Roster.View().Node(id); {
@@ -91,7 +85,7 @@ func (r *Repair) scrubFolder(ctx context.Context, id uint64, folder int) (*keepe
 			return nil, nil
 		case n.Up:
 			bound, cancel := n.BindFor(ctx, 30*24*time.Hour)
-			done, err := keeper.Scrub.Call(bound, r.store.Client, n.Addr, &keeper.ScrubRequest{Folder: folder})
+			done, err := keeper.Scrub.Call(bound, r.store.Client, n.Addr, &keeper.ScrubRequest{Part: part})
 			if cancel(); err == nil {
 				return done, nil
 			}
@@ -112,7 +106,7 @@ func (r *Repair) awaitRepairs(ctx context.Context, all bool) {
 	least, since := ^uint64(0), time.Now()
 	for {
 		var left uint64
-		s := r.survey(r.store.Roster.View())
+		s := r.assess(r.store.Roster.View())
 		for _, c := range slices.DeleteFunc(s.chores(), func(c *chore) bool { return !c.beyond && (!all || c.urgency > degraded) }) {
 			left += c.packs
 		}

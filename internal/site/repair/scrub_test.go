@@ -16,10 +16,10 @@ import (
 
 func TestAScrubOutlastsANodesRestart(t *testing.T) {
 	var armed, caught atomic.Bool
-	// Once armed, node 2 stands still at the next folder that it lists, until it is killed.
+	// Once armed, node 2 stands still at the next shard that it reads, until it is killed.
 	s := start(t, options{nodes: 3, scrubPeriod: 1000 * time.Hour, configure: func(n *consensustest.Node, cfg *store.Config) {
 		cfg.FS = errorfs.Wrap(cfg.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if n.Index == 2 && op.Kind == errorfs.OpList && strings.Contains(op.Path, "shards/") && armed.CompareAndSwap(true, false) {
+			if n.Index == 2 && op.Kind == errorfs.OpFileReadAt && strings.Contains(op.Path, "shards/") && armed.CompareAndSwap(true, false) {
 				for caught.Store(true); n.Running(); {
 					time.Sleep(time.Millisecond)
 				}

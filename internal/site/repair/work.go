@@ -38,9 +38,9 @@ type task struct {
 }
 
 // work starts tasks for passTime, and at least one. If that is not all of them it
-// leaves the last running, so that the links stay busy during the next survey.
-// It reports whether to survey again at once.
-func (r *Repair) work(ctx context.Context, s *survey, tasks []*task) (more bool) {
+// leaves the last running, so that the links stay busy during the next assessment.
+// It reports whether to assess the site again at once.
+func (r *Repair) work(ctx context.Context, s *assessment, tasks []*task) (more bool) {
 	f, deadline := &r.flight, time.Now().Add(passTime)
 	begun, began := int64(0), time.Now() // since the last rest
 	for i, t := range tasks {
@@ -55,7 +55,8 @@ func (r *Repair) work(ctx context.Context, s *survey, tasks []*task) (more bool)
 			continue
 		}
 		t.weight = max(int64(p.Size), leastWeight)
-		f.start(t, func() (bool, error) { return r.mend(ctx, s, p) })
+		settled := r.settled
+		f.start(t, func() (bool, error) { return r.consider(ctx, s, p, settled) })
 		if begun += t.weight; begun > store.PackSize/2 {
 			if t.urgency != exposed && r.store.Idle() < quietAfter {
 				f.drain()

@@ -22,6 +22,7 @@ type Report struct {
 	// CountedAt is the position from which the table has what that check found.
 	CountedAt consensus.Position
 	Space     shard.Space
+	Disks     []shard.DiskStatus
 	// Held is the index partitions that the node maintains, and Whole those of
 	// them that lack no pack up to Indexed.
 	Held, Whole partition.Set

@@ -1,39 +1,74 @@
 package shard
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
+	"strings"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/singleflight"
+
+	"meshvault/internal/site/smallfile"
 )
 
-// ErrFull is wrapped by the error of a Put that the disk has no room for, or
-// that it failed.
-var ErrFull = errors.New("the disk takes no more data")
+// A disk's folder holds LABEL/LINEAGE/ID.vol. The label names the node and its mesh.
+// It is a folder, so that no damage to a file can make the disk anonymous.
+const labelPrefix = "meshvault-"
 
 // failingFor is how long a disk is left alone after it has failed a write.
 const failingFor = 5 * time.Second
 
-// Disk is the folder that holds a node's shards.
-type Disk struct {
-	fs    vfs.FS
-	dir   string
-	limit int64
+// State says whether a disk is in use.
+type State string
 
-	// used is each folder's bytes. List recounts it without stopping writers, so
-	// it may be off by the writes that were in flight then.
-	used [Folders]atomic.Int64
-	// writing is the bytes admitted that the file system may not have counted yet.
-	writing atomic.Int64
-	failure atomic.Pointer[failure]
-	puts    singleflight.Group
-	watch   watch
+// The states of a disk.
+const (
+	// Working and Draining disks are read. Only the first takes new shards.
+	Working  State = "ok"
+	Draining State = "draining"
+	// A Failing disk is read, but has just failed a write.
+	Failing State = "failing"
+	// An Empty folder stands where a disk was. It is put to use by Adopt.
+	Empty   State = "empty"
+	Missing State = "missing"
+	Foreign State = "foreign"
+	Failed  State = "failed"
+)
+
+// Away reports whether the shards of a disk in this state are out of reach.
+func (s State) Away() bool { return s != Working && s != Draining && s != Failing }
+
+// disk is one folder of volumes.
+type disk struct {
+	s    *Store
+	path string
+	// dir holds the volumes. Load sets it.
+	dir   string
+	flash bool
+
+	condition atomic.Pointer[condition]
+	draining  atomic.Bool
+	failure   atomic.Pointer[failure]
+	// badReads counts the reads in a row of which no page succeeded.
+	badReads atomic.Int32
+	// live is the bytes of shards, and writing those that are on their way.
+	live, writing atomic.Int64
+	legacy        legacyFiles
+
+	queue     queue
+	appenders [contents]appender
+}
+
+// condition is what a look at a disk's folder has shown.
+type condition struct {
+	state   State
+	problem string
+	device  vfs.DeviceID
+	// root and folder tell path and dir from other folders that have taken their names.
+	root, folder [2]uint64
 }
 
 type failure struct {
@@ -41,179 +76,166 @@ type failure struct {
 	when time.Time
 }
 
-// Open prepares dir. If limit is not zero, the shards take at most that many bytes.
-func Open(files vfs.FS, dir string, limit int64) (*Disk, error) {
-	d := &Disk{fs: files, dir: dir, limit: limit}
-	for folder := range Folders {
-		if err := files.MkdirAll(d.folder(folder), 0o700); err != nil {
-			return nil, fmt.Errorf("make the shard folders: %w", err)
-		}
+func (s *Store) newDisk(path string) *disk {
+	d := &disk{s: s, path: path}
+	d.condition.Store(&condition{state: Missing})
+	d.queue.read, d.queue.wake = d.read, make(chan struct{}, 1)
+	d.queue.spindle = path != s.defaultDisk()
+	for c := range contents {
+		d.appenders[c] = appender{s: s, disk: d, content: c, turn: make(chan struct{}, 1)}
 	}
-	if err := errors.Join(d.syncDir(dir), d.syncDir(files.PathDir(dir))); err != nil {
-		return nil, fmt.Errorf("sync the shard folders: %w", err)
-	}
-	return d, nil
+	return d
 }
 
-func (d *Disk) folder(folder int) string { return d.fs.PathJoin(d.dir, folderName(folder)) }
+func (d *disk) label() string { return d.s.fs.PathJoin(d.path, labelPrefix+d.s.cfg.Owner) }
 
-func (d *Disk) path(n Name) string { return d.fs.PathJoin(d.dir, Path(n)) }
+func (d *disk) volumePath(id uint64) string { return d.s.fs.PathJoin(d.dir, volumeFile(id)) }
 
-func (d *Disk) syncDir(path string) error {
-	dir, err := d.fs.OpenDir(path)
+func (d *disk) present() bool { return d.condition.Load().state == Working }
+
+func (d *disk) hasJustFailed() bool {
+	f := d.failure.Load()
+	return f != nil && time.Since(f.when) < failingFor
+}
+
+// state returns the disk's state, and what is wrong with it.
+func (d *disk) state() (State, string) {
+	switch c := d.condition.Load(); {
+	case c.state != Working:
+		return c.state, c.problem
+	case d.hasJustFailed():
+		return Failing, d.failure.Load().err.Error()
+	case d.draining.Load():
+		return Draining, ""
+	}
+	return Working, ""
+}
+
+// prepare makes the folder for volumes if it has gone, but never the label:
+// without that, this may be the empty mount point of a disk.
+func (d *disk) prepare() error {
+	if !d.flash {
+		if _, err := d.s.fs.Stat(d.label()); err != nil {
+			return err
+		}
+	}
+	return smallfile.MakeDir(d.s.fs, d.dir)
+}
+
+// examine finds out what is in the disk's folder. mount is where its file system was last mounted.
+func (d *disk) examine(mount string) (c condition) {
+	files := d.s.fs
+	if info, err := files.Stat(d.path); err == nil {
+		defer func() { c.root = inode(info) }()
+	}
+	if info, err := files.Stat(d.label()); err == nil {
+		return condition{state: Working, device: info.DeviceID()}
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return condition{state: Failed, problem: err.Error()}
+	}
+	names, err := files.List(d.path)
+	switch other := slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, labelPrefix) }); {
+	case errors.Is(err, fs.ErrNotExist):
+		return condition{state: Missing, problem: "the folder does not exist; mount the disk, or make the folder on a new one"}
+	case err != nil:
+		return condition{state: Failed, problem: err.Error()}
+	case other >= 0:
+		return condition{state: Foreign, problem: "it belongs to another node, as its folder " + names[other] + " says"}
+	case mount != "" && len(mountPoint(files, d.path)) < len(mount):
+		return condition{state: Missing, problem: "nothing is mounted at " + mount + "; mount the disk, or a new one"}
+	}
+	return condition{state: Empty, problem: "the folder is empty; it is used as a new disk as soon as no data depends on the old one"}
+}
+
+// mountPoint returns the highest folder above path that is on the same device.
+func mountPoint(files vfs.FS, path string) string {
+	info, err := files.Stat(path)
 	if err != nil {
-		return err
+		return ""
 	}
-	return errors.Join(dir.Sync(), dir.Close())
-}
-
-// Space is how much a disk holds and how much more it will take.
-type Space struct {
-	// Used is the bytes in shard files.
-	Used int64
-	// Free is what is left for new data.
-	Free int64
-	// Reserve is what is left for collection and repair. It includes Free.
-	Reserve int64
-	// Failure is the error of a write that failed a moment ago. Such a disk takes nothing.
-	Failure string
-}
-
-// Space measures the disk. New data stops short of a reserve, without which a
-// full site could not be collected. The reserve in turn leaves half of
-// itself to the node's log and index, without which it could not be read.
-func (d *Disk) Space() Space {
-	const unlimited, leastReserve, mostReserve = 1 << 60, 64 << 20, 4 << 30
-	s := Space{Free: unlimited, Reserve: unlimited}
-	for i := range d.used {
-		s.Used += d.used[i].Load()
-	}
-	if usage, err := d.fs.GetDiskUsage(d.dir); err == nil {
-		total, left := int64(usage.TotalBytes), int64(usage.AvailBytes)-d.writing.Load()
-		reserve := min(max(total/100, min(leastReserve, total/4)), mostReserve)
-		s.Free, s.Reserve = left-reserve, left-reserve/2
-	}
-	if d.limit > 0 {
-		left := d.limit - s.Used - d.writing.Load()
-		s.Free, s.Reserve = min(s.Free, left-min(d.limit/10, mostReserve)), min(s.Reserve, left)
-	}
-	s.Free, s.Reserve = max(s.Free, 0), max(s.Reserve, 0)
-	if f := d.failure.Load(); f != nil && time.Since(f.when) < failingFor {
-		s.Failure = f.err.Error()
-	}
-	return s
-}
-
-// Takes reports whether a shard of the given size fits.
-func (s Space) Takes(size uint32, reserve bool) bool {
-	return s.Failure == "" && (FileSize(size) <= s.Free || reserve && FileSize(size) <= s.Reserve)
-}
-
-// Handling says how a shard is to be stored.
-type Handling struct {
-	// Reserve lets it use the disk's reserve.
-	Reserve bool
-	// Cold keeps it out of the kernel's cache.
-	Cold bool
-}
-
-// Put stores a shard, and returns once it would survive a power cut. It needs no
-// rename: nothing refers to the name until Put has returned, so a torn file is
-// only garbage. A request that arrives twice is stored once.
-func (d *Disk) Put(n Name, label Label, data []byte, how Handling) error {
-	_, err, _ := d.puts.Do(n.String(), func() (any, error) { return nil, d.put(n, label, data, how) })
-	return err
-}
-
-func (d *Disk) put(n Name, label Label, data []byte, how Handling) error {
-	space, size := d.Space(), FileSize(uint32(len(data)))
-	if info, err := d.fs.Stat(d.path(n)); err == nil && info.Size() == size && space.Failure == "" {
-		return nil
-	}
-	if !space.Takes(uint32(len(data)), how.Reserve) {
-		return fmt.Errorf("%w: %s", ErrFull, cmp.Or(space.Failure, "it is full"))
-	}
-	d.writing.Add(size)
-	defer d.writing.Add(-size)
-	defer d.watch.mine(n)()
-	if err := d.write(n, data, tail(n, label, data), how.Cold); err != nil {
-		_ = d.fs.Remove(d.path(n)) // If this fails too, the next inventory removes it.
-		if !errors.Is(err, syscall.EMFILE) {
-			d.failure.Store(&failure{err: err, when: time.Now()})
-		}
-		return fmt.Errorf("%w: %w", ErrFull, err)
-	}
-	d.used[FolderOf(n.Pack)].Add(size)
-	return nil
-}
-
-func (d *Disk) write(n Name, data, tail []byte, cold bool) error {
-	f, err := d.fs.Create(d.path(n), vfs.WriteCategoryUnspecified)
-	if errors.Is(err, fs.ErrNotExist) && d.remake(FolderOf(n.Pack)) == nil {
-		f, err = d.fs.Create(d.path(n), vfs.WriteCategoryUnspecified)
-	}
-	if err != nil {
-		return err
-	}
-	// Unlike Write, WriteAt may not modify its argument, which other nodes are still being sent.
-	if _, err = f.WriteAt(data, 0); err == nil {
-		_, err = f.WriteAt(tail, int64(len(data)))
-	}
-	if err == nil {
-		err = f.Sync()
-	}
-	if cold {
-		uncache(f)
-	}
-	if err = errors.Join(err, f.Close()); err != nil {
-		return err
-	}
-	return d.syncDir(d.folder(FolderOf(n.Pack)))
-}
-
-// Remove deletes a shard, if it is there. It does not sync: a file that a power
-// cut brings back is garbage to the inventory that follows.
-func (d *Disk) Remove(n Name) error {
-	defer d.watch.mine(n)()
-	info, err := d.fs.Stat(d.path(n))
-	if err == nil {
-		if err = d.fs.Remove(d.path(n)); err == nil {
-			d.used[FolderOf(n.Pack)].Add(-info.Size())
+	for parent := files.PathDir(path); parent != path; path, parent = parent, files.PathDir(parent) {
+		if above, err := files.Stat(parent); err != nil || above.DeviceID() != info.DeviceID() {
+			break
 		}
 	}
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	return err
+	return path
 }
 
-// remake makes a folder that has gone.
-func (d *Disk) remake(folder int) error {
-	return errors.Join(d.fs.MkdirAll(d.folder(folder), 0o700), d.syncDir(d.dir), d.syncDir(d.fs.PathDir(d.dir)))
-}
-
-// List returns the shard files in one folder, with their lengths. It ignores
-// other files, and makes the folder again if it has gone.
-func (d *Disk) List(folder int) (map[Name]int64, error) {
-	files, err := d.fs.List(d.folder(folder))
-	if errors.Is(err, fs.ErrNotExist) {
-		err = d.remake(folder)
-	}
+// read does one read now.
+func (d *disk) read(r *request) (bad []int64, err error) {
+	f, err := d.s.fs.Open(d.volumePath(r.at.Volume))
 	if err != nil {
 		return nil, err
 	}
-	sizes := make(map[Name]int64, len(files))
-	var used int64
-	for _, file := range files {
-		n, ok := parseName(file)
-		if !ok || FolderOf(n.Pack) != folder {
-			continue
-		}
-		if info, err := d.fs.Stat(d.path(n)); err == nil {
-			sizes[n] = info.Size()
-			used += info.Size()
+	defer f.Close()
+	if bad, err = readAt(f, r.buf, r.at.Offset, r.direct); len(bad)*PageSize == len(r.buf) {
+		d.badReads.Add(1)
+	} else if err == nil {
+		d.badReads.Store(0)
+	}
+	return bad, err
+}
+
+// unreadable reports whether every read fails, and not just those of some sectors.
+func (d *disk) unreadable() bool {
+	const suspicious, leastTries, mostTries = 1, 8, 16
+	if d.badReads.Load() < suspicious {
+		return false
+	}
+	var samples []place
+	for _, v := range d.s.volumesWhere(func(v *volume) bool { return v.disk == d || v.disk == nil && !v.Flash }) {
+		if info, err := d.s.fs.Stat(d.volumePath(v.id)); err == nil && len(samples) < mostTries {
+			count := info.Size() / PageSize
+			for at := int64(0); at < count; at += max(count/leastTries, 1) {
+				samples = append(samples, place{Volume: v.id, Offset: at * PageSize})
+			}
 		}
 	}
-	d.used[folder].Store(used)
-	return sizes, nil
+	buf, _ := alignedBuffer(PageSize)
+	for _, at := range samples {
+		if bad, err := d.read(&request{at: at, buf: buf, direct: true}); err == nil && len(bad) == 0 {
+			return false
+		}
+	}
+	if len(samples) < leastTries {
+		d.badReads.Store(0)
+	}
+	return len(samples) >= leastTries
+}
+
+// DiskStatus describes one of a node's disks.
+type DiskStatus struct {
+	Path  string
+	State State
+	// Problem says what is wrong, and what to do. A disk that works may have one too.
+	Problem    string
+	Used, Free int64
+	// Flash marks the tier under the data folder. Used is its cache and what waits for a disk.
+	Flash bool
+}
+
+// Disks describes each disk.
+func (s *Store) Disks() (status []DiskStatus) {
+	rooms := s.rooms()
+	for _, d := range s.diskList() {
+		state, problem := d.state()
+		if others := s.otherLineages(d); problem == "" && others != "" {
+			problem = fmt.Sprintf("%s holds shards from an earlier life of the site, which are kept but not used", others)
+		}
+		status = append(status, DiskStatus{Path: d.path, State: state, Problem: problem, Used: d.used(), Free: rooms[d].free})
+	}
+	if s.flashLimit.Load() > 0 {
+		state, problem := s.flash.state()
+		used := s.flashUsed.Load()
+		status = append(status, DiskStatus{Path: s.flash.path, State: state, Problem: problem, Used: used, Free: max(s.flashLimit.Load()-used, 0), Flash: true})
+	}
+	return status
+}
+
+func (d *disk) used() int64 { return d.live.Load() + d.legacy.used() }
+
+func (s *Store) otherLineages(d *disk) string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.earlier[d]
 }

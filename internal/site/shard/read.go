@@ -1,113 +1,255 @@
 package shard
 
 import (
-	"encoding/binary"
+	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
+	"slices"
 
-	"meshvault/internal/buffer"
+	"golang.org/x/sync/errgroup"
+
 	"meshvault/internal/format/pack"
 )
 
-// Reading is the outcome of reading a shard. What it says is certain; a read
-// that cannot tell returns an error instead.
-type Reading struct {
-	// Parts holds the bytes of each range, unless the file is Gone.
-	Parts [][]byte `cbor:"-"`
-	// Buffers hold the Parts, and may go back to package buffer after them.
-	Buffers [][]byte `cbor:"-"`
-	// Gone says that there is no such file.
-	Gone bool
-	// Rotten lists the pages that failed their check. Their bytes are in Parts
-	// all the same, or zeros where the file is cut short.
-	Rotten []uint32
+const (
+	// readers is how many shards of one call are read at once, for the queues to sort.
+	readers = 32
+	// Reads from directFrom bytes pass the kernel's cache by. Shards below it are kept on flash.
+	directFrom = 1 << 20
+)
+
+// Want names ascending ranges of a shard of a known size.
+type Want struct {
+	_      struct{} `cbor:",toarray"`
+	Name   Name
+	Size   uint32
+	Ranges []pack.Range
 }
 
-// Good reports whether every byte is as it was stored.
-func (r Reading) Good() bool { return !r.Gone && len(r.Rotten) == 0 }
+func (w Want) whole() bool { return len(w.Ranges) == 1 && w.Ranges[0].Length == w.Size }
 
-// Read returns ranges, in ascending order, of a shard of the given size. Ranges
-// that lie close together cost one read.
-func (d *Disk) Read(n Name, size uint32, ranges []pack.Range) (Reading, error) {
+func (w Want) check() error {
 	var previous uint32
-	for _, r := range ranges {
-		if r.Offset < previous || r.Length == 0 || r.Offset > size || r.Length > size-r.Offset {
-			return Reading{}, fmt.Errorf("shard %s: ranges must ascend and lie within its %d bytes", n, size)
+	for _, r := range w.Ranges {
+		if r.Offset < previous || r.Length == 0 || r.Offset > w.Size || r.Length > w.Size-r.Offset {
+			return fmt.Errorf("shard %s: ranges must ascend and lie within its %d bytes", w.Name, w.Size)
 		}
 		previous = r.End()
 	}
-	f, err := d.fs.Open(d.path(n))
-	if errors.Is(err, fs.ErrNotExist) {
-		return Reading{Gone: true}, nil
-	} else if err != nil {
-		return Reading{}, err
-	}
-	defer f.Close()
-
-	reading := Reading{Parts: make([][]byte, 0, len(ranges))}
-	for len(ranges) > 0 {
-		run := 1
-		for run < len(ranges) && ranges[run].Offset-ranges[run-1].End() < 2*PageSize {
-			run++
-		}
-		first := int(ranges[0].Offset) / PageSize
-		data, rotten, err := readPages(f, n, int(size), first, pages(int(ranges[run-1].End())))
-		if err != nil {
-			return Reading{}, err
-		}
-		reading.Rotten, reading.Buffers = append(reading.Rotten, rotten...), append(reading.Buffers, data)
-		for _, r := range ranges[:run] {
-			reading.Parts = append(reading.Parts, data[int(r.Offset)-first*PageSize:][:r.Length])
-		}
-		ranges = ranges[run:]
-	}
-	return reading, nil
-}
-
-// readPages reads and checks the pages from first up to end.
-func readPages(f io.ReaderAt, n Name, size, first, end int) (data []byte, rotten []uint32, err error) {
-	data = buffer.Get(min(end*PageSize, size) - first*PageSize)
-	sums := make([]byte, (end-first)*sumSize)
-	if err := errors.Join(readAt(f, data, first*PageSize), readAt(f, sums, size+first*sumSize)); err != nil {
-		return nil, nil, err
-	}
-	for i := range end - first {
-		if n.pageSum(first+i, data[i*PageSize:min(len(data), (i+1)*PageSize)]) != binary.LittleEndian.Uint32(sums[i*sumSize:]) {
-			rotten = append(rotten, uint32(first+i))
-		}
-	}
-	return data, rotten, nil
-}
-
-// readAt leaves zeros where the file has ended, for the checks to find.
-func readAt(f io.ReaderAt, buf []byte, offset int) error {
-	n, err := f.ReadAt(buf, int64(offset))
-	if !errors.Is(err, io.EOF) {
-		return err
-	}
-	clear(buf[n:])
 	return nil
 }
 
-// Verify reads a shard's whole file, and reports whether it is as it was stored.
-func (d *Disk) Verify(n Name, size uint32) (bool, error) {
-	const step = 64 // pages at a time
-	f, err := d.fs.Open(d.path(n))
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
-	} else if err != nil {
-		return false, err
-	}
-	defer f.Close()
-	for first, end := 0, pages(int(size)); first < end; first += step {
-		data, rotten, err := readPages(f, n, int(size), first, min(first+step, end))
-		if buffer.Put(data); err != nil || len(rotten) > 0 {
-			return false, err
+// Reading is the outcome of reading a shard.
+//
+// Only a read of a whole shard checks its pages' sums, which would cost any other
+// a second seek. The reader authenticates what it gets, and reads the whole shard
+// to learn where the fault is.
+type Reading struct {
+	// Parts are the bytes of the ranges, back to back, unless the shard is Gone.
+	Parts [][]byte `cbor:"-"`
+	// Buffers hold the Parts, and may go back to package buffer after them.
+	Buffers [][]byte `cbor:"-"`
+	// Gone says that there is no such shard.
+	Gone bool
+	// Rotten lists pages that failed their check, or that the disk can't read. Their
+	// bytes are in Parts all the same, or else zeros.
+	Rotten []uint32
+	// Err says why nothing is certain.
+	Err error `cbor:"-"`
+}
+
+// Good reports whether no fault was found.
+func (r Reading) Good() bool { return r.Err == nil && !r.Gone && len(r.Rotten) == 0 }
+
+// priority says who waits for a read, and what for.
+type priority struct {
+	background bool
+	// checking says that it must come from the shard's Home, and past the kernel's cache.
+	checking bool
+}
+
+// Read reads parts of shards. A background read gives way to others, and is not cached.
+func (s *Store) Read(ctx context.Context, wants []Want, background bool) []Reading {
+	readings := make([]Reading, len(wants))
+	s.readEach(ctx, wants, priority{background: background}, readers, func(i int, r Reading) { readings[i] = r })
+	return readings
+}
+
+// readEach reads some shards at a time, in the order in which they lie.
+func (s *Store) readEach(ctx context.Context, wants []Want, p priority, limit int, done func(int, Reading)) {
+	entries, order := make([]*entry, len(wants)), make([]int, 0, len(wants))
+	for i, w := range wants {
+		err := errors.Join(w.check(), s.awaitLoad(ctx))
+		if err == nil {
+			entries[i], err = s.locations.find(w.Name)
+		}
+		if err != nil {
+			done(i, Reading{Err: err})
+		} else {
+			order = append(order, i)
 		}
 	}
-	footer := make([]byte, footerSize)
-	err = readAt(f, footer, int(FileSize(size))-footerSize)
-	return err == nil && validFooter(footer), err
+	home := func(i int) place {
+		if entries[i] == nil {
+			return place{}
+		}
+		return entries[i].Home
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return comparePlaces(home(a), home(b)) })
+	var reads errgroup.Group
+	reads.SetLimit(limit)
+	for n, i := range order {
+		read := func() error { done(i, s.follow(ctx, wants[i], entries[i], p)); return nil }
+		if n == len(order)-1 {
+			_ = read()
+		} else {
+			reads.Go(read)
+		}
+	}
+	_ = reads.Wait()
+}
+
+// follow reads a shard, and again if it has moved meanwhile, since its old place may be a hole by now.
+func (s *Store) follow(ctx context.Context, w Want, found *entry, p priority) Reading {
+	for {
+		var reading Reading
+		switch {
+		case found == nil:
+			reading = s.readLegacy(ctx, w, p)
+		case found.Size != w.Size:
+			return Reading{Gone: true}
+		case w.whole():
+			reading = s.readWhole(ctx, w, found, p)
+		default:
+			reading = s.readParts(ctx, w, found, p)
+		}
+		now, err := s.locations.find(w.Name)
+		if err != nil {
+			return Reading{Err: err}
+		}
+		if now == nil && found == nil || now != nil && found != nil && now.Home == found.Home {
+			return reading
+		}
+		found = now
+	}
+}
+
+// extent is bytes of a volume, in whole pages.
+type extent struct {
+	// data starts at the offset from. It lies in whole, which goes back to package buffer.
+	data, whole []byte
+	from        int64
+	bad         []int64
+	// sought says that a spindle had to move for it.
+	sought bool
+}
+
+func (x extent) cut(from, size int64) []byte { return x.data[from-x.from:][:size:size] }
+
+// span is offsets in a volume.
+type span struct{ from, to int64 }
+
+func (s span) pages() span { return span{s.from / PageSize * PageSize, roundUp(s.to)} }
+
+func (s span) size() int64 { return s.to - s.from }
+
+// fetchCheaply reads pages if they are on flash or in memory, and reports whether they were.
+func (s *Store) fetchCheaply(d *disk, volume uint64, need span) (x extent, ok bool, err error) {
+	f, err := s.fs.Open(d.volumePath(volume))
+	if err != nil {
+		return x, true, err
+	}
+	defer f.Close()
+	if need = need.pages(); !d.flash && !inCache(f, need.from, need.size()) {
+		return x, false, nil
+	}
+	x.data, x.whole = alignedBuffer(need.size())
+	x.from = need.from
+	x.bad, err = readAt(f, x.data, x.from, false)
+	return x, true, err
+}
+
+// fetchInTurn reads pages through the disk's queue.
+func (s *Store) fetchInTurn(ctx context.Context, d *disk, volume uint64, need span, background, direct bool) (x extent, err error) {
+	need, x.sought = need.pages(), d.queue.slow()
+	x.data, x.whole = bufferFor(s.native && direct && x.sought, need.size())
+	r := &request{at: place{Volume: volume, Offset: need.from}, buf: x.data, direct: direct, background: background}
+	if err := d.queue.do(ctx, r); err != nil {
+		return extent{}, err
+	}
+	x.from, x.bad = need.from, r.bad
+	return x, nil
+}
+
+// fetch reads pages, and no others.
+func (s *Store) fetch(ctx context.Context, volume uint64, need span, p priority) (extent, error) {
+	d := s.diskOf(place{Volume: volume})
+	if d == nil {
+		return extent{}, fs.ErrNotExist
+	}
+	if !p.checking {
+		if x, ok, err := s.fetchCheaply(d, volume, need); ok {
+			return x, err
+		}
+	}
+	return s.fetchInTurn(ctx, d, volume, need, p.background, p.checking || p.background || need.size() >= directFrom)
+}
+
+func failed(err error) Reading {
+	if errors.Is(err, fs.ErrNotExist) {
+		return Reading{Gone: true}
+	}
+	return Reading{Err: err}
+}
+
+// readWhole reads and checks a shard, from its copy on flash if that is good.
+func (s *Store) readWhole(ctx context.Context, w Want, found *entry, p priority) Reading {
+	live := s.liveCopies(found)
+	if live.Copy != nil && !p.checking {
+		if reading, _ := s.readRecord(ctx, w, *live.Copy, p); reading.Good() {
+			return reading
+		}
+		s.forgetCopies(w.Name, true)
+	}
+	reading, x := s.readRecord(ctx, w, found.Home, p)
+	if reading.Good() && len(live.Excerpts) > 0 && !s.excerptsMatch(ctx, live, reading.Parts[0]) {
+		s.forgetCopies(w.Name, false) // That may be why the reader wants it all.
+	}
+	if x.sought && reading.Good() && !p.background && !p.checking && w.Size < directFrom {
+		s.offer(&record{header: found.header(w.Name), spare: true}, wasRead, x.data)
+	}
+	return reading
+}
+
+func (s *Store) readRecord(ctx context.Context, w Want, at place, p priority) (Reading, extent) {
+	all := span{at.Offset, at.Offset + FileSize(w.Size)}
+	x, err := s.fetch(ctx, at.Volume, all, p)
+	if err != nil {
+		return failed(err), x
+	}
+	start := at.Offset + dataOffset(w.Size)
+	data := x.cut(start, int64(w.Size))
+	reading := Reading{Parts: [][]byte{data}, Buffers: [][]byte{x.whole}}
+	if len(x.bad) > 0 && x.bad[0] < start {
+		// Without their sums, the pages that could be read are probably right. The first stands for the fault.
+		reading.Rotten = slices.Compact(append([]uint32{0}, badPages(x.bad, start, pack.Range{Length: w.Size})...))
+		return reading, x
+	}
+	reading.Rotten = w.Name.rottenPages(x.data[headerSize:], data)
+	if h, ok := decodeHeader(x.data, at); len(reading.Rotten) == 0 && (!ok || h.name != w.Name) {
+		reading.Rotten = []uint32{0} // Without its header, the record would be lost with the map.
+	}
+	return reading, x
+}
+
+// badPages returns the pages in a range of a shard that lie on bad pages of its
+// volume, where the shard's first byte is or would be at start.
+func badPages(bad []int64, start int64, r pack.Range) (rotten []uint32) {
+	for _, at := range bad {
+		if from, to := max(at-start, int64(r.Offset)), min(at+PageSize-start, int64(r.End())); from < to {
+			rotten = append(rotten, uint32(from/PageSize), uint32((to-1)/PageSize))
+		}
+	}
+	return slices.Compact(rotten)
 }

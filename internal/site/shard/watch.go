@@ -1,57 +1,76 @@
 package shard
 
-import (
-	"fmt"
-	"io"
-	"maps"
-	"slices"
-	"sync"
-	"time"
+import "sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-)
+// maxTouched bounds the files that a watch remembers. With more it has missed some.
+const maxTouched = 1 << 16
 
-const (
-	// maxTouched bounds the names that a watch remembers. With more it has missed some.
-	maxTouched = 1 << 16
-	// timeGrain is how far a file's times may lag the clock on any common file system.
-	timeGrain = time.Second
-
-	// The file beside the shards' folder that says when they were last reviewed.
-	reviewedSuffix = ".reviewed"
-	reviewedFormat = "meshvault reviewed 1 %020d\n" // Unix seconds
-)
-
-// watch learns from the kernel which shard files someone other than this process
-// has written, cut short, replaced or deleted. Its cost follows those changes,
-// and not the number of files.
+// watch learns from the kernel which files have been written, cut short, replaced
+// or deleted. Its cost follows those changes, and not the number of files.
 type watch struct {
 	mu sync.Mutex
 	// events is nil if the kernel won't tell.
 	events *events
-	// own counts this process's changes in progress, which are no news.
-	own     map[Name]int
-	touched map[Name]struct{}
+	// own counts this process's closes and deletions in progress, which are no news.
+	own map[string]int
+	// touched says of each file whether it was certainly someone else who touched it.
+	touched map[string]bool
 	// missed says that touched may be incomplete.
 	missed bool
 }
 
-// mine disowns what happens to a file until done is called.
-func (w *watch) mine(n Name) (done func()) {
+func (w *watch) start() (err error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.own == nil {
-		w.own = map[Name]int{}
+	w.own, w.touched = map[string]int{}, map[string]bool{}
+	w.events, err = openEvents()
+	return err
+}
+
+// add watches a folder too. If it can't, it stops watching altogether.
+func (w *watch) add(folder string) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.events == nil {
+		return nil
 	}
-	w.own[n]++
-	return func() {
+	err := w.events.add(folder)
+	if err != nil {
+		w.events.close()
+		w.events = nil
+	}
+	return err
+}
+
+func (w *watch) active() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.events != nil
+}
+
+func (w *watch) stop() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.events != nil {
+		w.events.close()
+		w.events = nil
+	}
+}
+
+// ignoring runs f, which closes or deletes a file, and disowns the events of that.
+func (w *watch) ignoring(file string, f func() error) error {
+	count := func(by int) {
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		w.drain()
-		if w.own[n]--; w.own[n] == 0 {
-			delete(w.own, n)
+		if w.drain(); w.own != nil {
+			if w.own[file] += by; w.own[file] == 0 {
+				delete(w.own, file)
+			}
 		}
 	}
+	count(1)
+	defer count(-1)
+	return f()
 }
 
 // drain takes in all that the kernel has queued. An event is queued before the
@@ -60,86 +79,22 @@ func (w *watch) drain() {
 	if w.events == nil {
 		return
 	}
-	var last string // one write makes several events in a row
-	complete := w.events.read(func(file []byte) {
-		if string(file) == last {
-			return
-		}
-		last = string(file)
-		if n, ok := parseName(last); ok && w.own[n] == 0 {
-			if len(w.touched) < maxTouched {
-				w.touched[n] = struct{}{}
-			} else {
-				w.missed = true
-			}
+	complete := w.events.read(func(file string, certain bool) {
+		if len(w.touched) < maxTouched {
+			w.touched[file] = w.touched[file] || certain && w.own[file] == 0
+		} else {
+			w.missed = true
 		}
 	})
 	w.missed = w.missed || !complete
 }
 
-// Watch starts watching the shard files, or starts afresh. Until it has
-// succeeded, Touched never has the complete answer.
-func (d *Disk) Watch() (err error) {
-	folders := []string{d.dir}
-	for folder := range Folders {
-		folders = append(folders, d.folder(folder))
-	}
-	d.Unwatch()
-	d.watch.mu.Lock()
-	defer d.watch.mu.Unlock()
-	d.watch.touched, d.watch.missed = map[Name]struct{}{}, false
-	d.watch.events, err = openEvents(folders)
-	return err
-}
-
-// Unwatch releases what Watch has taken.
-func (d *Disk) Unwatch() {
-	d.watch.mu.Lock()
-	defer d.watch.mu.Unlock()
-	if d.watch.events != nil {
-		d.watch.events.close()
-		d.watch.events = nil
-	}
-}
-
-// Touched returns the files that others have changed since it or Watch was last
-// called. If there may be more, it says so until the next Watch.
-func (d *Disk) Touched() (names []Name, complete bool) {
-	w := &d.watch
+// take returns the files that were touched since the last call, and whether those are all.
+func (w *watch) take() (touched map[string]bool, complete bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.drain()
-	names = slices.Collect(maps.Keys(w.touched))
-	clear(w.touched)
-	return names, w.events != nil && !w.missed
-}
-
-// ChangedSince reports whether a file may have been changed at or after t. It
-// goes by the inode's time of change, which no program can put back.
-func (d *Disk) ChangedSince(n Name, t time.Time) bool {
-	info, err := d.fs.Stat(d.path(n))
-	return err != nil || !changeTime(info).Before(t.Add(-timeGrain))
-}
-
-// Reviewed returns what was last given to SetReviewed, or an earlier time.
-func (d *Disk) Reviewed() time.Time {
-	f, err := d.fs.Open(d.dir + reviewedSuffix)
-	if err != nil {
-		return time.Time{}
-	}
-	defer f.Close()
-	var seconds int64
-	if _, err := fmt.Fscanf(io.LimitReader(f, 64), reviewedFormat, &seconds); err != nil || seconds > time.Now().Unix() {
-		return time.Time{}
-	}
-	return time.Unix(seconds, 0)
-}
-
-// SetReviewed records that every change to a shard file before t has been looked
-// into. It neither syncs nor complains: an older record only costs some reading.
-func (d *Disk) SetReviewed(t time.Time) {
-	if f, err := d.fs.OpenReadWrite(d.dir+reviewedSuffix, vfs.WriteCategoryUnspecified); err == nil {
-		_, _ = f.WriteAt(fmt.Appendf(nil, reviewedFormat, t.Unix()), 0)
-		_ = f.Close()
-	}
+	touched, complete = w.touched, w.events != nil && !w.missed
+	w.touched, w.missed = map[string]bool{}, false
+	return touched, complete
 }

@@ -5,16 +5,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io/fs"
-	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 const (
 	// A write through a memory map shows only as the close that ends it.
-	fileEvents = unix.IN_MODIFY | unix.IN_CLOSE_WRITE | unix.IN_DELETE | unix.IN_MOVE
+	certainEvents = unix.IN_CLOSE_WRITE | unix.IN_DELETE | unix.IN_MOVE
 	// After one of these, the watches may no longer be on the right folders.
 	folderEvents = unix.IN_MOVE_SELF | unix.IN_DELETE_SELF | unix.IN_UNMOUNT | unix.IN_IGNORED | unix.IN_Q_OVERFLOW
 )
@@ -27,26 +24,27 @@ type events struct {
 	buf [16 << 10]byte
 }
 
-func openEvents(folders []string) (*events, error) {
+func openEvents() (*events, error) {
 	fd, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
 	if err != nil {
 		return nil, fmt.Errorf("inotify: %w", err)
 	}
-	e := &events{fd: fd}
-	for _, folder := range folders {
-		if _, err := unix.InotifyAddWatch(fd, folder, fileEvents|unix.IN_MOVE_SELF|unix.IN_DELETE_SELF); err != nil {
-			e.close()
-			return nil, fmt.Errorf("inotify on %s: %w", folder, err)
-		}
+	return &events{fd: fd}, nil
+}
+
+func (e *events) add(folder string) error {
+	if _, err := unix.InotifyAddWatch(e.fd, folder, certainEvents|unix.IN_MODIFY|unix.IN_MOVE_SELF|unix.IN_DELETE_SELF); err != nil {
+		return fmt.Errorf("inotify on %s: %w", folder, err)
 	}
-	return e, nil
+	return nil
 }
 
 // close doesn't wait, since the kernel takes some milliseconds over it.
 func (e *events) close() { go unix.Close(e.fd) }
 
 // read empties the queue, and reports whether it has named every file that changed.
-func (e *events) read(changed func(file []byte)) (complete bool) {
+// An event is certain unless it is of the kind that this process's own writes cause.
+func (e *events) read(changed func(file string, certain bool)) (complete bool) {
 	for complete = true; ; {
 		n, err := unix.Read(e.fd, e.buf[:])
 		if err != nil {
@@ -58,16 +56,9 @@ func (e *events) read(changed func(file []byte)) (complete bool) {
 			if mask&folderEvents != 0 {
 				complete = false
 			} else {
-				changed(bytes.TrimRight(rest[unix.SizeofInotifyEvent:end], "\x00"))
+				changed(string(bytes.TrimRight(rest[unix.SizeofInotifyEvent:end], "\x00")), mask&certainEvents != 0)
 			}
 			rest = rest[end:]
 		}
 	}
-}
-
-func changeTime(info fs.FileInfo) time.Time {
-	if st, ok := info.Sys().(*syscall.Stat_t); ok {
-		return time.Unix(st.Ctim.Unix())
-	}
-	return info.ModTime()
 }

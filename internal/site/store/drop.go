@@ -6,14 +6,12 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"time"
 
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/kv"
 	"meshvault/internal/site/packtable"
-	"meshvault/internal/wait"
 )
 
 // ErrNeeded says that a pack holds a live chunk that is not Durable in any other.
@@ -81,7 +79,7 @@ func (s *Store) Drop(ctx context.Context, proofs []Emptied, condemned consensus.
 		freed += bytes
 	}
 	if len(proofs) > 0 {
-		s.awaitDeletion(ctx)
+		s.sweep(ctx, false)
 	}
 	return freed, nil
 }
@@ -113,26 +111,4 @@ func (s *Store) dropBatch(ctx context.Context, proofs []Emptied, condemned conse
 			return 0, err
 		}
 	}
-}
-
-// awaitDeletion gives the nodes that are up some seconds to delete what has been dropped.
-func (s *Store) awaitDeletion(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
-	defer cancel()
-	for at := s.Group.Applied(); s.sweeping(at) && wait.Sleep(ctx, 10*time.Millisecond); {
-		continue
-	}
-}
-
-// sweeping reports whether a node that is up has yet to delete what was dropped up to at.
-func (s *Store) sweeping(at consensus.Position) (busy bool) {
-	s.Group.View(func(r kv.Reader, _ consensus.Position) {
-		for _, n := range s.Roster.View().Nodes {
-			for oldest := range packtable.Garbage(r, n.ID) {
-				busy = busy || n.Up && oldest <= at
-				break
-			}
-		}
-	})
-	return busy
 }

@@ -187,6 +187,7 @@ func TestUnreadableShardsAreAnErrorAndLostOnesAreNot(t *testing.T) {
 		t.Fatalf("got %v", err)
 	}
 	s.Lose(p, 2)
+	s.Disk(s.Holder(p, 2)).FailReads.Store(false)
 	if found := must(s.Store(0).Get(t.Context(), names))(t); found[0] != nil {
 		t.Fatal("read a chunk that is gone")
 	}
@@ -246,7 +247,7 @@ func TestASlowWriterCannotRecordShardsThatWereReaped(t *testing.T) {
 			p := packtable.Get(r, 1)
 			exact = true
 			for i, held := range p.Shards {
-				exact = exact && (held.Node == 0 || slices.Equal(s.Disk(s.Holder(p, i)).Shards(t), []string{"/shards/" + shard.Path(p.Name(i))}))
+				exact = exact && (held.Node == 0 || slices.Equal(s.Disk(s.Holder(p, i)).Shards(t), []string{p.Name(i).String()}))
 			}
 		})
 		return exact

@@ -39,7 +39,7 @@ func (s *Store) Salvage(ctx context.Context, p *packtable.Pack, remains []byte) 
 	loss := packtable.Loss{Number: p.Number, Layout: p.Layout, Lost: p.Chunks}
 	w := rewriter{store: s, held: map[chunk.Name]bool{}}
 	for frames := range slices.Chunk(slices.Collect(s.Stripes.Cipher(p.ID).Salvage(remains)), applyBatch) {
-		blocks, err := s.revive(ctx, p, frames)
+		blocks, err := s.revive(frames, func(bases []chunk.Name) ([]*patch.Chunk, error) { return s.basesIn(ctx, p.Leans, bases) })
 		for i := 0; i < len(blocks) && err == nil; i++ {
 			loss.Lost, err = loss.Lost-uint32(len(blocks[i].Chunks)), w.add(ctx, blocks[i])
 		}
@@ -50,6 +50,7 @@ func (s *Store) Salvage(ctx context.Context, p *packtable.Pack, remains []byte) 
 	if err := w.flush(ctx); err != nil {
 		return err
 	}
+	loss.Keep = loss.Lost > 0
 	if _, err := packtable.Declare.Propose(ctx, s.Group, &loss); err != nil {
 		return err
 	}
@@ -58,12 +59,12 @@ func (s *Store) Salvage(ctx context.Context, p *packtable.Pack, remains []byte) 
 	return nil
 }
 
-// revive returns as blocks all that can be made of some frames of p.
-func (s *Store) revive(ctx context.Context, p *packtable.Pack, frames [][]byte) ([]block.Block, error) {
+// revive returns as blocks all that can be made of some frames of a pack.
+func (s *Store) revive(frames [][]byte, bases func([]chunk.Name) ([]*patch.Chunk, error)) ([]block.Block, error) {
 	if !patch.Is(frames[0]) {
 		return decodeEach(frames)
 	}
-	applied, err := s.apply(frames, reading{}, func(bases []chunk.Name) ([]*patch.Chunk, error) { return s.basesIn(ctx, p.Leans, bases) })
+	applied, err := s.apply(frames, reading{}, bases)
 	var chunks []chunk.Chunk
 	for _, c := range applied {
 		if c != nil {

@@ -8,6 +8,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -35,11 +36,15 @@ type Config struct {
 	// Client calls the site's nodes, and Mux serves them.
 	Client *rpc.Client
 	Mux    *rpc.Mux
-	// Dir is the node's data folder on FS. The store keeps shards/ and index/ there.
+	// Dir is the node's data folder on FS. The store keeps index/ and shard.Contents there.
 	FS  vfs.FS
 	Dir string
-	// IndexFS, if set, is the view of FS that the index uses.
-	IndexFS vfs.FS
+	// Disks are the folders for shards, if those are not to be under Dir.
+	Disks []string
+	// Owner names the node and its mesh on those disks.
+	Owner string
+	// IndexFS and MapFS, if set, are the views of FS that the index and the map of the shards use.
+	IndexFS, MapFS vfs.FS
 	// Secret encrypts the packs. It is the same on every node.
 	Secret [32]byte
 	// Capacity, if not zero, limits the bytes of shards on this node.
@@ -92,7 +97,10 @@ func Commands() []consensus.AnyCommand { return packtable.Commands() }
 func Open(cfg Config) (*Store, error) {
 	cfg.FS, cfg.Log = cmp.Or(cfg.FS, vfs.Default), cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	cfg.CacheSize = cmp.Or(cfg.CacheSize, 256<<20)
-	disk, err := shard.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, "shards"), cfg.Capacity)
+	_, unused := cfg.FS.Stat(cfg.FS.PathJoin(cfg.Dir, "index"))
+	shards, err := shard.Open(shard.Config{
+		FS: cfg.FS, MapFS: cfg.MapFS, Dir: cfg.Dir, Disks: cfg.Disks, Owner: cfg.Owner, Used: unused == nil, Capacity: cfg.Capacity, Log: cfg.Log,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -117,7 +125,7 @@ func Open(cfg Config) (*Store, error) {
 		return nil, err
 	}
 	s.Keeper = keeper.New(keeper.Config{
-		Group: cfg.Group, Mux: cfg.Mux, Disk: disk, Rider: s.Index.Accept,
+		Group: cfg.Group, Mux: cfg.Mux, Shards: shards, Rider: s.Index.Accept,
 		OrphanAge: cmp.Or(cfg.OrphanAge, 30*time.Second), Log: cfg.Log,
 	})
 	s.life, s.end = context.WithCancel(context.Background())
@@ -139,7 +147,7 @@ func (s *Store) Run(ctx context.Context) {
 // Close releases the node's files. Run must have returned.
 func (s *Store) Close() error {
 	s.stopWriting()
-	return s.Index.Close()
+	return errors.Join(s.Index.Close(), s.Keeper.Shards.Close())
 }
 
 // Nodes returns Get behind a bounded cache, for manifest nodes. That a node is

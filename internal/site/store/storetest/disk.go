@@ -2,7 +2,7 @@ package storetest
 
 import (
 	"context"
-	"io"
+	"errors"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -27,7 +27,8 @@ type Disk struct {
 	// Reads counts the reads of shard files.
 	Reads atomic.Int64
 
-	inner vfs.FS
+	inner  vfs.FS
+	shards *shard.Store
 }
 
 func newDisk(n *consensustest.Node, inner vfs.FS) *Disk {
@@ -44,7 +45,7 @@ func newDisk(n *consensustest.Node, inner vfs.FS) *Disk {
 			if d.Reads.Add(1); d.FailReads.Load() {
 				return errorfs.ErrInjected
 			}
-		case op.Kind == errorfs.OpFileSync && d.FailWrites.Load():
+		case (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) && d.FailWrites.Load():
 			return errorfs.ErrInjected
 		}
 		return nil
@@ -52,19 +53,19 @@ func newDisk(n *consensustest.Node, inner vfs.FS) *Disk {
 	return d
 }
 
-// Shards returns the paths of the shard files on the disk.
-func (d *Disk) Shards(tb testing.TB) (paths []string) {
+// Shards returns the names of the shards on the disk, but for those that are dropped.
+func (d *Disk) Shards(tb testing.TB) (names []string) {
 	tb.Helper()
-	folders, err := d.inner.List("/shards")
-	must(tb, err)
-	for _, folder := range folders {
-		files, err := d.inner.List("/shards/" + folder)
-		must(tb, err)
-		for _, file := range files {
-			paths = append(paths, "/shards/"+folder+"/"+file)
+	for bucket := range shard.Buckets {
+		held, err := d.shards.List(bucket)
+		if !errors.Is(err, shard.ErrStarting) {
+			must(tb, err)
+		}
+		for n := range held {
+			names = append(names, n.String())
 		}
 	}
-	return paths
+	return names
 }
 
 // Whole returns a pack once its last shard has landed. A write doesn't wait for a slow one.
@@ -93,32 +94,44 @@ func (s *Site) Holder(p *packtable.Pack, i int) int {
 	return -1
 }
 
-func shardPath(p *packtable.Pack, i int) string { return "/shards/" + shard.Path(p.Name(i)) }
-
 // Rot flips a byte of shard i of p.
 func (s *Site) Rot(p *packtable.Pack, i, offset int) {
 	s.tb.Helper()
 	s.Edit(p, i, func(file []byte) { file[offset] ^= 0xff })
 }
 
-// Edit changes the file of shard i of p in place.
-func (s *Site) Edit(p *packtable.Pack, i int, change func(file []byte)) {
+// Edit changes shard i of p in place.
+func (s *Site) Edit(p *packtable.Pack, i int, change func(data []byte)) {
 	s.tb.Helper()
-	f, err := s.Disk(s.Holder(p, i)).inner.OpenReadWrite(shardPath(p, i), vfs.WriteCategoryUnspecified)
-	must(s.tb, err)
-	file, err := io.ReadAll(f)
-	must(s.tb, err)
-	change(file)
-	_, err = f.WriteAt(file, 0)
-	must(s.tb, err)
-	must(s.tb, f.Sync())
-	must(s.tb, f.Close())
+	d := s.Disk(s.Holder(p, i))
+	Editor(s.tb, d.shards, p, i)(d.inner, change)
 }
 
-// Lose deletes shard i of p behind its node's back.
+// Editor returns what changes shard i of p behind its node's back, on the node's file system or a copy.
+func Editor(tb testing.TB, holder *shard.Store, p *packtable.Pack, i int) func(vfs.FS, func(data []byte)) {
+	tb.Helper()
+	path, offset, err := holder.Locate(p.Name(i))
+	must(tb, err)
+	return func(fs vfs.FS, change func(data []byte)) {
+		tb.Helper()
+		f, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		must(tb, err)
+		data := make([]byte, p.Code().ShardSize())
+		_, err = f.ReadAt(data, offset)
+		must(tb, err)
+		change(data)
+		_, err = f.WriteAt(data, offset)
+		must(tb, errors.Join(err, f.Sync(), f.Close()))
+	}
+}
+
+// Erase overwrites a shard with zeros.
+func Erase(data []byte) { clear(data) }
+
+// Lose erases shard i of p behind its node's back.
 func (s *Site) Lose(p *packtable.Pack, i int) {
 	s.tb.Helper()
-	must(s.tb, s.Disk(s.Holder(p, i)).inner.Remove(shardPath(p, i)))
+	s.Edit(p, i, Erase)
 }
 
 func must(tb testing.TB, err error) {

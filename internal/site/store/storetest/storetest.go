@@ -76,6 +76,7 @@ func (s *Site) open(n *consensustest.Node, options Options) *store.Store {
 	if err != nil {
 		s.tb.Fatal(err)
 	}
+	disk.shards = st.Keeper.Shards
 	n.Go(st.Run)
 	n.Cleanup(func() {
 		if err := st.Close(); err != nil {

@@ -1,0 +1,107 @@
+package keeper
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"meshvault/internal/rpc"
+	"meshvault/internal/site/consensus"
+	"meshvault/internal/site/kv"
+	"meshvault/internal/site/packtable"
+	"meshvault/internal/site/shard"
+)
+
+// Sweep returns once the node has dropped the shards that the table has stopped
+// naming, and has freed the space of those that may not rest.
+var Sweep = rpc.Method[SweepRequest, rpc.Empty]{Path: "/store/sweep", Allow: rpc.SiteNodes}
+
+// SweepRequest says how far the table must have come, and whether all rest ends now.
+type SweepRequest struct {
+	At  consensus.Position
+	All bool
+}
+
+func (k *Keeper) serveSweep() {
+	Sweep.Handle(k.Mux, func(ctx context.Context, req *SweepRequest) (*rpc.Empty, error) {
+		s := k.standing.Load()
+		if s == nil {
+			return nil, rpc.Errorf(rpc.Unavailable, "node %s is starting", k.Group.Self().Name)
+		}
+		if err := k.Group.Wait(ctx, req.At); err != nil {
+			return nil, err
+		}
+		if err := k.sweep(ctx, s.node); err != nil {
+			return nil, err
+		}
+		return nil, k.Shards.Reclaim(ctx, req.All)
+	})
+}
+
+// sweep drops the shards that the table has stopped naming. That is final, so
+// it doesn't matter how old this node's view of the table is.
+func (k *Keeper) sweep(ctx context.Context, self uint64) error {
+	for ctx.Err() == nil {
+		var names []shard.Name
+		var upTo consensus.Position
+		k.Group.Look(func(r kv.Reader) {
+			for at, n := range packtable.Garbage(r, self) {
+				if len(names) >= batch && at != upTo {
+					break
+				}
+				names, upTo = append(names, n), at
+			}
+		})
+		if len(names) == 0 {
+			break
+		}
+		if err := k.Shards.Drop(names); err != nil {
+			return err
+		}
+		if _, err := packtable.Swept.Propose(ctx, k.Group, &packtable.Mark{Node: self, At: upTo}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// reapOrphans drops shards whose writers never recorded them. It first raises
+// the fence past them, so that a writer that was only slow is refused.
+func (k *Keeper) reapOrphans(ctx context.Context, self uint64) error {
+	var orphans []shard.Name
+	k.mu.Lock()
+	for len(k.fresh) > 0 && time.Since(k.fresh[0].written) >= k.OrphanAge {
+		orphans, k.fresh = append(orphans, k.fresh[0].name), k.fresh[1:]
+	}
+	k.mu.Unlock()
+	if len(orphans) == 0 {
+		return nil
+	}
+	var newest consensus.Position
+	k.Group.View(func(r kv.Reader, at consensus.Position) {
+		orphans = slices.DeleteFunc(orphans, func(n shard.Name) bool {
+			p, i, _ := packtable.Naming(r, n)
+			if p != nil && p.Shards[i].Node != self {
+				k.watch(n) // The table won't tell this node when it stops naming it.
+			}
+			// A stamp from the future was left by a log that has since been rolled back.
+			return p != nil || n.Stamp > at
+		})
+	})
+	if len(orphans) == 0 {
+		return nil
+	}
+	for _, n := range orphans {
+		newest = max(newest, n.Stamp)
+	}
+	if _, err := packtable.Fence.Propose(ctx, k.Group, &packtable.Mark{Node: self, At: newest + 1}); err != nil {
+		for _, n := range orphans {
+			k.watch(n)
+		}
+		return err
+	}
+	k.Group.Look(func(r kv.Reader) {
+		orphans = slices.DeleteFunc(orphans, func(n shard.Name) bool { return packtable.Names(r, n) })
+	})
+	return k.Shards.Drop(orphans)
+}

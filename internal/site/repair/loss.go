@@ -1,0 +1,170 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"meshvault/internal/format/pack"
+	"meshvault/internal/rpc"
+	"meshvault/internal/site/keeper"
+	"meshvault/internal/site/kv"
+	"meshvault/internal/site/packtable"
+	"meshvault/internal/site/roster"
+	"meshvault/internal/site/shard"
+	"meshvault/internal/site/stripe"
+	"meshvault/internal/wait"
+)
+
+const (
+	// massBytes is more than rot takes beyond parity at once. Such a loss has a common cause.
+	massBytes = 64 << 30
+	// The remains of lost packs are looked at every recoverEvery. Those that have enough
+	// shards, and yet could not be recovered, are read again after recoverAgain.
+	recoverEvery, recoverAgain = 2 * time.Second, time.Minute
+)
+
+// massLoss says why the packs that are beyond parity may only be away, or returns "".
+// Giving them up would hide their snapshots, and fetch them all over the WAN.
+func (s *assessment) massLoss() string {
+	var packs, bytes uint64
+	var causes []string
+	for _, g := range s.groups {
+		if !s.beyond(g.Shape) {
+			continue
+		}
+		packs, bytes = packs+g.Packs, bytes+g.Bytes
+		if len(causes) == 0 && slices.ContainsFunc(g.Shape.Holders, func(id uint64) bool { return s.Node(id) == nil }) {
+			causes = append(causes, "nodes have come back without their data")
+		}
+	}
+	if packs == 0 {
+		return ""
+	}
+	for _, n := range s.Nodes {
+		if n.Up && !n.Report.Counted {
+			causes = append(causes, n.Name+" has yet to check its disks")
+		}
+		for _, d := range n.Report.Disks {
+			if d.State.Away() && !d.Flash {
+				causes = append(causes, fmt.Sprintf("disk %s of %s is %s", d.Path, n.Name, d.State))
+			}
+		}
+	}
+	if len(causes) == 0 && bytes >= massBytes {
+		causes = append(causes, "far more is damaged than rot explains")
+	}
+	if len(causes) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d packs lack more shards than parity makes up for, and %s", packs, strings.Join(causes, ", and "))
+}
+
+// giveUp salvages a pack that is beyond parity. It finds that out afresh, from
+// the nodes' present reports, since the table hears of a missing disk first.
+func (r *Repair) giveUp(ctx context.Context, old *packtable.Pack) error {
+	return r.store.Group.Decide(ctx, func(ctx context.Context) error {
+		s, p := r.assess(r.store.Roster.Refresh(ctx)), r.store.Pack(old.Number)
+		if p == nil || s.halt != "" || !s.beyond(p.Shape()) {
+			return rpc.Errorf(rpc.Conflict, "pack %s may not be given up", old.ID)
+		}
+		remains, err := r.store.Stripes.ReadPack(ctx, nil, p)
+		if errors.Is(err, stripe.ErrLost) {
+			return r.store.Salvage(ctx, p, remains)
+		}
+		return err
+	})
+}
+
+// AcceptLoss lets repair give up the packs that are beyond parity now, and returns how many those are.
+func (r *Repair) AcceptLoss(ctx context.Context) (packs uint64, err error) {
+	err = r.store.Group.Decide(ctx, func(ctx context.Context) error {
+		if packs = r.assess(r.store.Roster.Refresh(ctx)).packsBeyond(); packs == 0 {
+			return nil
+		}
+		_, err := packtable.AcceptLoss.Propose(ctx, r.store.Group, new(true))
+		return err
+	})
+	return packs, err
+}
+
+func (s *assessment) packsBeyond() (packs uint64) {
+	for _, g := range s.groups {
+		if s.beyond(g.Shape) {
+			packs += g.Packs
+		}
+	}
+	return packs
+}
+
+func (r *Repair) leads() bool {
+	leader, ok := r.store.Group.Leader()
+	return ok && leader.ID == r.store.Group.Self().ID
+}
+
+// endLoss does what is due once no pack waits for a disk: an operator's leave to give
+// packs up lapses, and this node takes an empty folder for a new disk.
+func (r *Repair) endLoss(ctx context.Context) {
+	v := r.store.Roster.View()
+	self := v.Node(v.Self)
+	empty := self != nil && slices.ContainsFunc(self.Report.Disks, func(d shard.DiskStatus) bool { return d.State == shard.Empty })
+	var accepted bool
+	r.store.Group.Look(func(table kv.Reader) { accepted = packtable.LossAccepted(table) })
+	if !empty && !accepted {
+		r.whole = time.Time{}
+		return
+	}
+	s := r.assess(v)
+	if accepted && r.leads() && s.packsBeyond() == 0 {
+		_, _ = packtable.AcceptLoss.Propose(ctx, r.store.Group, new(false)) // or next time
+	}
+	unreadable := slices.ContainsFunc(s.groups, func(g packtable.Group) bool { return s.ShapeSpares(g.Shape) < 0 })
+	switch {
+	case !self.Counts(0) || unreadable && !accepted:
+		r.whole = time.Time{}
+	case r.whole.IsZero():
+		r.whole = time.Now()
+	case time.Since(r.whole) >= blip || accepted: // Other nodes may be about to miss their disks too.
+		if err := r.store.Keeper.Shards.Adopt(); err != nil {
+			r.store.Log.Warn("can't use a new disk", "error", err)
+		}
+	}
+}
+
+// recoverForever has the leader take back each lost pack of which enough has returned.
+func (r *Repair) recoverForever(ctx context.Context) {
+	type attempt struct {
+		id     pack.ID
+		layout uint32
+	}
+	failed := map[attempt]time.Time{}
+	for wait.Sleep(ctx, recoverEvery) {
+		if !r.leads() {
+			continue
+		}
+		v, before := r.store.Roster.View(), failed
+		var due []*packtable.Pack
+		failed = map[attempt]time.Time{}
+		r.store.Group.Look(func(table kv.Reader) {
+			for p := range packtable.Remains(table) {
+				if a := (attempt{p.ID, p.Layout}); time.Since(before[a]) < recoverAgain {
+					failed[a] = before[a]
+				} else if mayBeWhole(v, p) && len(due) < passPacks {
+					due = append(due, p)
+				}
+			}
+		})
+		// A patch's bases are in an older pack.
+		slices.SortFunc(due, func(a, b *packtable.Pack) int { return int(int64(a.Number - b.Number)) })
+		for _, p := range due {
+			if err := r.store.Recover(keeper.InBackground(ctx), p); err != nil {
+				failed[attempt{p.ID, p.Layout}] = time.Now()
+			}
+		}
+	}
+}
+
+func mayBeWhole(v *roster.View, p *packtable.Pack) bool { return v.Spares(p) >= 0 }

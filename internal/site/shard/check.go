@@ -1,0 +1,205 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"slices"
+	"syscall"
+
+	"meshvault/internal/buffer"
+	"meshvault/internal/format/pack"
+	"meshvault/internal/site/kv"
+)
+
+const (
+	// maxSuspects bounds the names that Touched returns. No review could read more.
+	maxSuspects = 1 << 18
+	// checkers read at once, so that the queue can join small shards.
+	checkers = 8
+)
+
+// Held is a shard that the node has, and its size.
+type Held struct {
+	Name Name
+	Size uint32
+}
+
+// List returns the sizes of the shards in one bucket, but for those that are dropped or away.
+func (s *Store) List(bucket int) (map[Name]uint32, error) {
+	if !s.isLoaded() {
+		return nil, ErrStarting
+	}
+	// A shard that is being converted is in the map before its file goes.
+	sizes, err := s.listLegacy(bucket)
+	if err != nil {
+		return nil, err
+	}
+	const width = 256 / Buckets
+	var malformed error
+	homes := map[Name]place{}
+	err = s.locations.scan([]byte{keyName, byte(bucket * width)}, kv.PrefixEnd([]byte{keyName, byte(bucket*width + width - 1)}), func(k, value []byte) bool {
+		var found entry
+		if malformed = kv.Unmarshal(value, &found); found.Dropped == 0 {
+			sizes[nameAt(k[1:])], homes[nameAt(k[1:])] = found.Size, found.Home
+		}
+		return malformed == nil
+	})
+	err = errors.Join(err, malformed)
+	for n, home := range homes {
+		if err == nil && s.diskOf(home) == nil {
+			var found *entry // It may have moved since the scan began.
+			if found, err = s.locations.find(n); found == nil || s.diskOf(found.Home) == nil {
+				delete(sizes, n)
+			}
+		}
+	}
+	return sizes, err
+}
+
+// Locate returns the file in which the node keeps a shard, and the offset of its first byte there.
+func (s *Store) Locate(n Name) (path string, offset int64, err error) {
+	if !s.isLoaded() {
+		return "", 0, ErrStarting
+	}
+	found, err := s.locations.find(n)
+	if found == nil {
+		return "", 0, cmp.Or(err, fs.ErrNotExist)
+	}
+	d := s.diskOf(found.Home)
+	if d == nil {
+		return "", 0, fs.ErrNotExist
+	}
+	return d.volumePath(found.Home.Volume), found.Home.Offset + dataOffset(found.Size), nil
+}
+
+// Verify reads whole shards from the disk itself, and reports whether each is as it was stored.
+func (s *Store) Verify(ctx context.Context, shards []Held, background bool) (good []bool, err error) {
+	wants, failures := make([]Want, len(shards)), make([]error, len(shards))
+	for i, h := range shards {
+		wants[i] = Want{Name: h.Name, Size: h.Size, Ranges: []pack.Range{{Length: h.Size}}}
+	}
+	good = make([]bool, len(shards))
+	s.readEach(ctx, wants, priority{background: background, checking: true}, checkers, func(i int, r Reading) {
+		if good[i] = r.Good(); errors.Is(r.Err, syscall.EMFILE) || errors.Is(r.Err, errClosed) {
+			failures[i] = r.Err // It says nothing of the shard.
+		}
+		for _, b := range r.Buffers {
+			buffer.Put(b)
+		}
+	})
+	return good, errors.Join(ctx.Err(), errors.Join(failures...))
+}
+
+// Volumes returns, for each volume in one of Buckets parts, a function that lists its shards in
+// the order in which they lie. A shard that moves between two parts is checked by the move.
+func (s *Store) Volumes(part int) (lists []func() ([]Held, error)) {
+	for _, v := range s.volumesWhere(func(v *volume) bool { return v.disk != nil && v.Live > 0 && v.id%Buckets == uint64(part) }) {
+		lists = append(lists, func() (held []Held, err error) {
+			residents, err := s.locations.residents(v.id)
+			for _, r := range residents {
+				held = append(held, Held{r.name, r.size})
+			}
+			return held, err
+		})
+	}
+	return append(lists, func() (held []Held, err error) {
+		sizes, err := s.listLegacy(part)
+		for n, size := range sizes {
+			held = append(held, Held{n, size})
+		}
+		return held, err
+	})
+}
+
+func (s *Store) suspect(n Name) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.suspects) < maxSuspects {
+		s.suspects = append(s.suspects, n)
+	}
+}
+
+// Touched returns the shards that may have been damaged since it was last called,
+// because someone else has changed their files. It also says whether shards have
+// gone or come with their volumes or disks, which only List can then show.
+//
+// Where the kernel doesn't report changes, it looks for them only if thorough is set.
+func (s *Store) Touched(thorough bool) (names []Name, regrouped bool, err error) {
+	s.looking.Lock()
+	defer s.looking.Unlock()
+	files, complete := s.watch.take()
+	relist := !complete && (thorough || s.watch.active())
+	for file, certain := range files {
+		relist = s.noteEvent(file, certain) || relist
+	}
+	for _, d := range append(slices.Clone(s.diskList()), s.flash) {
+		err = errors.Join(err, s.look(d, relist))
+	}
+	if err = errors.Join(err, s.forgetSpentDisks()); err != nil {
+		s.log.Warn("can't note which disks the node has", "error", err)
+	}
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	names = s.suspects
+	volumes := slices.DeleteFunc(slices.Collect(maps.Keys(s.doubts)), func(v *volume) bool { return v.doubt != doubted })
+	for i := 0; i < len(volumes) && len(names) < maxSuspects; i++ {
+		residents, err := s.locations.residents(volumes[i].id)
+		if err != nil {
+			return nil, false, err
+		}
+		for _, r := range residents {
+			names = append(names, r.name)
+		}
+	}
+	for _, v := range volumes {
+		v.doubt = reported
+	}
+	regrouped, s.suspects, s.regrouped = s.regrouped, nil, false
+	return names, regrouped, nil
+}
+
+// noteEvent looks into one of the kernel's events, and reports whether files may have come or gone.
+func (s *Store) noteEvent(file string, certain bool) (relist bool) {
+	if n, ok := parseName(file); ok && certain {
+		s.suspect(n)
+	}
+	id, ok := parseVolumeFile(file)
+	if !ok {
+		return false
+	}
+	s.mu.Lock()
+	v := s.volumes[id]
+	s.mu.Unlock()
+	switch d := s.diskOf(place{Volume: id}); {
+	case d == nil:
+	case certain:
+		s.distrust(v)
+	case v.changing.TryLock():
+		s.verifyStamp(v, d)
+		v.changing.Unlock()
+	default: // The writer has just compared the stamp itself.
+	}
+	return certain
+}
+
+// Reviewed says that all which Touched has named has been looked into, so that a restart need not.
+func (s *Store) Reviewed() error {
+	s.mu.Lock()
+	none := len(s.doubts) == 0
+	s.mu.Unlock()
+	if none {
+		return nil
+	}
+	return s.edit(func(e *edit) {
+		for v := range s.doubts {
+			if v.doubt == reported {
+				v.doubt, e.changed[v] = trusted, true
+				delete(s.doubts, v)
+			}
+		}
+	})
+}

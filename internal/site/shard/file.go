@@ -1,0 +1,112 @@
+package shard
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"syscall"
+	"unsafe"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meshvault/internal/buffer"
+)
+
+// maxFailedReads bounds the search for bad sectors, each of which can take a disk seconds.
+const maxFailedReads = 64
+
+// alignedBuffer returns size bytes that suit direct I/O, and the buffer to put back after them.
+func alignedBuffer(size int64) (data, whole []byte) {
+	if whole = buffer.Get(int(size)); !isAligned(whole) {
+		buffer.Put(whole)
+		whole = buffer.Get(int(size) + PageSize)
+	}
+	skip := -address(whole) % PageSize
+	return whole[skip:][:size], whole
+}
+
+// bufferFor is alignedBuffer, and takes more care if direct is set. A request holds a few hundred
+// stretches of memory at most, so the kernel splits one of some MiB unless it lies on huge pages.
+func bufferFor(direct bool, size int64) (data, whole []byte) {
+	const hugePage, scattered = 2 << 20, 256 << 10
+	if size <= 2*scattered || !direct {
+		return alignedBuffer(size)
+	}
+	huge := (size - scattered + hugePage - 1) / hugePage * hugePage
+	whole = buffer.Get(int(max(size, huge)) + hugePage)
+	data = whole[-address(whole)%hugePage:]
+	useHugePages(data[:huge])
+	return data[:size], whole
+}
+
+func address(b []byte) uintptr { return uintptr(unsafe.Pointer(unsafe.SliceData(b))) } //nolint:gosec // It is only looked at.
+
+func isAligned(b []byte) bool { return address(b)%PageSize == 0 && len(b)%PageSize == 0 }
+
+// writeAt writes whole pages in one call. With direct, it tries to keep them out of the kernel's cache.
+func writeAt(f vfs.File, parts [][]byte, offset int64, direct bool) error {
+	direct = direct && setDirect(f, true)
+	if !direct || !slices.ContainsFunc(parts, func(b []byte) bool { return !isAligned(b) }) {
+		if done, err := writeParts(f, parts, offset); done && (!direct || !errors.Is(err, syscall.EINVAL)) {
+			return err
+		}
+	}
+	joined, whole := bufferFor(direct, lengthOf(parts))
+	defer buffer.Put(whole)
+	rest := joined
+	for _, part := range parts {
+		rest = rest[copy(rest, part):]
+	}
+	_, err := f.WriteAt(joined, offset)
+	if direct && errors.Is(err, syscall.EINVAL) && setDirect(f, false) {
+		_, err = f.WriteAt(joined, offset)
+	}
+	return err
+}
+
+// readAt fills buf, which is aligned, and returns the offsets of the pages that
+// the disk can't read or the file lacks. Those are zeros in buf.
+func readAt(f vfs.File, buf []byte, offset int64, direct bool) (bad []int64, err error) {
+	if direct = direct && setDirect(f, true); !direct {
+		readNoMore(f)
+	}
+	failures := 0
+	var read func(buf []byte, offset int64) error
+	read = func(buf []byte, offset int64) error {
+		n, err := 0, io.EOF
+		if failures < maxFailedReads {
+			n, err = f.ReadAt(buf, offset)
+		}
+		switch {
+		case err == nil:
+			return nil
+		case direct && errors.Is(err, syscall.EINVAL) && setDirect(f, false):
+			direct = false
+			return read(buf, offset)
+		case isBadSector(err) && len(buf) > PageSize:
+			failures++
+			direct = direct || setDirect(f, true) // The cache fails many pages together.
+			half := len(buf) / PageSize / 2 * PageSize
+			if err := read(buf[:half], offset); err != nil {
+				return err
+			}
+			return read(buf[half:], offset+int64(half))
+		case isBadSector(err):
+			failures, n = failures+1, 0
+		case !errors.Is(err, io.EOF):
+			return err
+		}
+		clear(buf[n:])
+		for at := n / PageSize * PageSize; at < len(buf); at += PageSize {
+			bad = append(bad, offset+int64(at))
+		}
+		return nil
+	}
+	err = read(buf, offset)
+	return bad, err
+}
+
+// isBadSector reports whether a read failed on the medium, or on a file system's checksum.
+func isBadSector(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, syscall.EILSEQ)
+}

@@ -1,0 +1,92 @@
+package shard
+
+import (
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"meshvault/internal/format/pack"
+)
+
+// startTiered starts a node whose flash may hold 8 MB.
+func startTiered(t *testing.T) *node {
+	t.Parallel()
+	fs := vfs.NewMem()
+	check(t, fs.MkdirAll("/data", 0o700))
+	return startWith(t, Config{FS: fs, Dir: "/data", Disks: []string{"/disks/a"}, Capacity: 160e6})
+}
+
+// flood stores enough to push all else out of flash, and checks its bound meanwhile.
+func (n *node) flood() {
+	for range 12 {
+		n.put(1 << 20)
+		if size := n.sizeOf("/data"); size > 8e6 {
+			n.t.Fatalf("the data folder holds %d bytes", size)
+		}
+		check(n.t, n.settle())
+	}
+	n.did(errorfs.OpFileReadAt)
+}
+
+func TestManyShardsReachTheDiskInOneWriteAndStayOnFlash(t *testing.T) {
+	n := startTiered(t)
+	var last Name
+	for range 30 {
+		last = n.put(50_000)
+	}
+	expect(t, "writes before the move", n.did(errorfs.OpFileWriteAt), 0)
+	check(t, n.settle())
+	expect(t, "writes", n.did(errorfs.OpFileWriteAt), 1)
+	n.expectRanges(last, pack.Range{Offset: 100, Length: 1000})
+	expect(t, "reads", n.did(errorfs.OpFileReadAt), 0)
+}
+
+func TestTrailersOutlastTheRestOfTheCache(t *testing.T) {
+	n := startTiered(t)
+	name := n.put(200_000)
+	n.flood()
+	n.expectRanges(name, pack.Range{Offset: 180_000, Length: 20_000})
+	expect(t, "reads for the trailer", n.did(errorfs.OpFileReadAt), 0)
+	n.expectRanges(name, pack.Range{Offset: 170_000, Length: 20_000})
+	expect(t, "reads for the rest", n.did(errorfs.OpFileReadAt), 1)
+}
+
+func TestScatteredReadsOfAShardCostOneSeekAndThenNone(t *testing.T) {
+	n := startTiered(t)
+	name := n.put(900_000)
+	n.flood()
+	var reads sync.WaitGroup
+	for i := range uint32(8) {
+		reads.Go(func() { n.expectRanges(name, pack.Range{Offset: i * 100_000, Length: 5000}) })
+	}
+	reads.Wait()
+	expect(t, "reads", n.did(errorfs.OpFileReadAt), 1)
+	n.forgetWindows()
+	n.restartOn(n.config.FS)
+	n.expectRanges(name, pack.Range{Offset: 50_000, Length: 5000})
+	expect(t, "reads on the next night", n.did(errorfs.OpFileReadAt), 0)
+}
+
+func TestARottenCopyOnFlashIsPassedOver(t *testing.T) {
+	n := startTiered(t)
+	name := n.put(200_000)
+	path, offset := n.locate(name)
+	check(t, n.settle())
+	n.rewrite(path, func(file []byte) []byte { file[offset]++; return file })
+	n.expectAll()
+	n.expectRanges(name, pack.Range{Length: 10})
+}
+
+func TestAShardThatRottedOnFlashIsReportedAndNotMoved(t *testing.T) {
+	n := startTiered(t)
+	name := n.put(200_000)
+	path, offset := n.locate(name)
+	n.rewrite(path, func(file []byte) []byte { file[offset]++; return file })
+	check(t, n.settle())
+	names, _, err := n.Touched(false)
+	if err != nil || len(names) != 1 || names[0] != name || n.did(errorfs.OpFileWriteAt) > 0 {
+		t.Fatalf("reported %v (%v)", names, err)
+	}
+}

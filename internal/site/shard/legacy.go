@@ -1,0 +1,304 @@
+package shard
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"meshvault/internal/buffer"
+	"meshvault/internal/format/pack"
+	"meshvault/internal/site/smallfile"
+)
+
+// The first release kept each shard in a file of its own, DISK/BUCKET/NAME:
+//
+//	+-----------+-----------------+------------------+
+//	| the shard | CRC-32C × pages | footer, 36 bytes |
+//	+-----------+-----------------+------------------+
+//
+//	footer: pack ID 16 | pack size u32 | trailer offset u32 | data shards u8 |
+//	        index u8 | "MVSHD" | version u8 | CRC-32C of all that u32
+//
+// Such files are read where they are, until the mover has copied them into volumes.
+// It deletes each once its record is synced, so a power cut leaves one or both.
+const (
+	footerSize = 36
+	// reviewedFile says up to when that release had looked into changes to its files.
+	reviewedFile, reviewedFormat = "shards.reviewed", "meshvault reviewed 1 %020d\n"
+)
+
+// legacyFiles is what is known of such files on one disk.
+type legacyFiles struct {
+	exist atomic.Bool
+	// bytes is each bucket's, as of its last listing.
+	bytes [Buckets]atomic.Int64
+	// Only the mover uses the rest: the bucket that it is at, and the files left there.
+	bucket int
+	left   []load
+}
+
+func (l *legacyFiles) used() (total int64) {
+	for i := 0; i < Buckets && l.exist.Load(); i++ {
+		total += l.bytes[i].Load()
+	}
+	return total
+}
+
+// parseName is the inverse of Name.String.
+func parseName(file string) (n Name, ok bool) {
+	digits := hex.EncodedLen(len(n.Pack))
+	if len(file) < digits {
+		return n, false
+	}
+	if _, err := hex.Decode(n.Pack[:], []byte(file[:digits])); err != nil {
+		return n, false
+	}
+	_, err := fmt.Sscanf(file[digits:], "-%x-%x", &n.Stamp, &n.Nonce)
+	return n, err == nil && n.String() == file
+}
+
+func legacyLength(size uint32) int64 { return int64(size) + pages(int64(size))*sumSize + footerSize }
+
+// legacySize returns the size of the shard in a file of the given length.
+func legacySize(length int64) uint32 {
+	body := max(length-footerSize, 0)
+	return uint32(min(max(body-(body+PageSize+sumSize-1)/(PageSize+sumSize)*sumSize, 0), maxShard))
+}
+
+func (s *Store) legacyFolder(path string, bucket int) string {
+	return s.fs.PathJoin(path, fmt.Sprintf("%02x", bucket))
+}
+
+func (s *Store) legacyPath(d *disk, n Name) string {
+	return s.fs.PathJoin(s.legacyFolder(d.path, BucketOf(n.Pack)), n.String())
+}
+
+func (s *Store) hasLegacy(path string) bool {
+	names, _ := s.fs.List(path) // A folder that can't be listed has none that can be read.
+	return slices.ContainsFunc(names, func(name string) bool { return len(name) == 2 && name >= "00" && name <= "3f" })
+}
+
+// findLegacy notices that a disk has such files, and watches them.
+func (s *Store) findLegacy(d *disk, there bool) {
+	exist := there && !d.flash && s.hasLegacy(d.path)
+	if d.legacy.exist.Swap(exist) == exist {
+		return
+	} else if exist {
+		s.log.Info("found shard files of the first release, which move into volumes in the background", "disk", d.path)
+	}
+	var seconds int64
+	text, _ := smallfile.Read(s.fs, s.fs.PathJoin(s.cfg.Dir, reviewedFile))
+	if _, err := fmt.Sscanf(string(text), reviewedFormat, &seconds); err != nil || seconds > time.Now().Unix() {
+		seconds = 0
+	}
+	for bucket := 0; bucket < Buckets && exist; bucket++ {
+		if _, err := s.fs.Stat(s.legacyFolder(d.path, bucket)); err == nil {
+			s.warnIfUnwatched(s.watch.add(s.legacyFolder(d.path, bucket)))
+		}
+		_ = s.eachLegacyFile(d, bucket, func(n Name, info fs.FileInfo) { // List reports the error.
+			if changeTime(info).Unix() >= seconds-1 {
+				s.suspect(n)
+			}
+		})
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.regrouped = true
+}
+
+func (s *Store) eachLegacyFile(d *disk, bucket int, each func(Name, fs.FileInfo)) error {
+	files, err := s.fs.List(s.legacyFolder(d.path, bucket))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	var bytes int64
+	for _, file := range files {
+		if n, ok := parseName(file); ok && BucketOf(n.Pack) == bucket {
+			if info, err := s.fs.Stat(s.legacyPath(d, n)); err == nil {
+				bytes += info.Size()
+				each(n, info)
+			}
+		}
+	}
+	d.legacy.bytes[bucket].Store(bytes)
+	return nil
+}
+
+func (s *Store) legacyDisks() []*disk {
+	return slices.DeleteFunc(slices.Clone(s.diskList()), func(d *disk) bool { return !d.legacy.exist.Load() })
+}
+
+func (s *Store) hasLegacyFile(n Name) bool {
+	return slices.ContainsFunc(s.legacyDisks(), func(d *disk) bool {
+		_, err := s.fs.Stat(s.legacyPath(d, n))
+		return err == nil
+	})
+}
+
+func (s *Store) listLegacy(bucket int) (sizes map[Name]uint32, err error) {
+	sizes = map[Name]uint32{}
+	for _, d := range s.legacyDisks() {
+		err = errors.Join(err, s.eachLegacyFile(d, bucket, func(n Name, info fs.FileInfo) { sizes[n] = legacySize(info.Size()) }))
+	}
+	return sizes, err
+}
+
+// readLegacyFile reads part of a shard's file, in its turn.
+func (s *Store) readLegacyFile(ctx context.Context, d *disk, n Name, want span, p priority) (x extent, err error) {
+	var read extent
+	read.data, read.whole = alignedBuffer(want.pages().size())
+	read.from = want.pages().from
+	err = d.queue.do(ctx, &request{background: p.background, work: func() error {
+		f, err := s.fs.Open(s.legacyPath(d, n))
+		if err != nil {
+			return err
+		}
+		defer f.Close()
+		read.bad, err = readAt(f, read.data, read.from, false)
+		if info, statErr := f.Stat(); statErr == nil && info.Size() >= want.to && info.Size() < want.pages().to && len(read.bad) > 0 {
+			// A file ends within its last page, which is bad only if it can't be read up to there.
+			last := want.pages().to - PageSize
+			if _, tailErr := f.ReadAt(read.cut(last, info.Size()-last), last); tailErr == nil {
+				read.bad = read.bad[:len(read.bad)-1]
+			}
+		}
+		return err
+	}})
+	if err != nil {
+		return x, err
+	}
+	return read, nil
+}
+
+func (s *Store) readLegacy(ctx context.Context, w Want, p priority) Reading {
+	for _, d := range s.legacyDisks() {
+		if len(w.Ranges) == 0 {
+			return Reading{}
+		}
+		want := span{int64(w.Ranges[0].Offset), int64(w.Ranges[len(w.Ranges)-1].End())}
+		if w.whole() {
+			want.to = legacyLength(w.Size)
+		}
+		x, err := s.readLegacyFile(ctx, d, w.Name, want, p)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return Reading{Err: err}
+		}
+		var reading Reading
+		if w.whole() {
+			reading = Reading{Parts: [][]byte{x.data[:w.Size]}, Buffers: [][]byte{x.whole}, Rotten: w.Name.rottenPages(x.data[w.Size:], x.data[:w.Size])}
+			if _, ok := decodeFooter(x.data[want.to-footerSize : want.to]); !ok && len(reading.Rotten) == 0 {
+				reading.Rotten = []uint32{0}
+			}
+			return reading
+		}
+		reading.take(x, piece{ranges: w.Ranges})
+		return reading
+	}
+	return Reading{Gone: true}
+}
+
+func decodeFooter(footer []byte) (Label, bool) {
+	number := func(offset int) uint32 { return binary.LittleEndian.Uint32(footer[offset:]) }
+	label := Label{Code: pack.Code{Size: number(16), Data: int(footer[24])}, Trailer: number(20), Index: int(footer[25])}
+	return label, number(footerSize-sumSize) == crc32.Checksum(footer[:footerSize-sumSize], castagnoli)
+}
+
+// eachLegacy offers the mover files until it has enough, and reports whether there were any.
+// It removes each folder that it finds empty, and after the last one the disk has none.
+func (s *Store) eachLegacy(d *disk, take func(load) bool) (found bool) {
+	l := &d.legacy
+	for tried := 0; l.exist.Load() && tried < Buckets; tried++ {
+		if len(l.left) == 0 {
+			l.bucket = (l.bucket + 1) % Buckets
+			_ = s.eachLegacyFile(d, l.bucket, func(n Name, info fs.FileInfo) { // It is tried again in the next round.
+				l.left = append(l.left, load{resident{name: n, size: legacySize(info.Size())}, d})
+			})
+			slices.SortFunc(l.left, func(a, b load) int { return int(int64(a.name.Stamp - b.name.Stamp)) })
+		}
+		if len(l.left) == 0 && s.fs.Remove(s.legacyFolder(d.path, l.bucket)) == nil && !s.hasLegacy(d.path) {
+			l.exist.Store(false)
+			_ = s.fs.Remove(s.fs.PathJoin(s.cfg.Dir, reviewedFile)) // It does no harm if it stays.
+			s.log.Info("all shard files of the first release are in volumes now", "disk", d.path)
+		}
+		for ; len(l.left) > 0; l.left = l.left[1:] {
+			if found = true; !take(l.left[0]) {
+				return true
+			}
+		}
+	}
+	return found
+}
+
+// liftLegacy fills buf with the record for a file's shard, with the sums that the file has.
+func (s *Store) liftLegacy(ctx context.Context, l load, buf []byte) (h header, intact bool, err error) {
+	length := legacyLength(l.size)
+	x, err := s.readLegacyFile(ctx, l.legacy, l.name, span{0, length}, priority{background: true})
+	if errors.Is(err, fs.ErrNotExist) {
+		return h, false, nil
+	} else if err != nil {
+		return h, false, err
+	}
+	defer buffer.Put(x.whole)
+	clear(buf)
+	copy(buf[headerSize:], x.data[l.size:length-footerSize])
+	copy(buf[dataOffset(l.size):], x.data[:l.size])
+	label, ok := decodeFooter(x.data[length-footerSize : length])
+	return header{name: l.name, label: label, metadata: label.Trailer, size: l.size}, ok && len(x.bad) == 0, nil
+}
+
+// removeMovedLegacy deletes the files of a run that are in volumes now. One that
+// was dropped on the way has no file any more, and is dropped again.
+func (s *Store) removeMovedLegacy(run []load) error {
+	var dropped []Name
+	for _, l := range run {
+		if l.legacy == nil {
+			continue
+		}
+		if found, err := s.locations.find(l.name); err != nil {
+			return err
+		} else if found == nil {
+			continue
+		} else if s.diskOf(found.Home) == nil {
+			// Its record is away, so the file is the better copy, and is moved again.
+			if err := s.edit(func(e *edit) { e.remove(l.name, found) }); err != nil {
+				return err
+			}
+			continue
+		}
+		if err := s.removeLegacyFile(l.legacy, l.name); errors.Is(err, fs.ErrNotExist) {
+			dropped = append(dropped, l.name)
+		} else if err != nil {
+			return err
+		}
+	}
+	return s.Drop(dropped)
+}
+
+func (s *Store) removeLegacy(names []Name) error {
+	for _, d := range s.legacyDisks() {
+		for _, n := range names {
+			if err := s.removeLegacyFile(d, n); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Store) removeLegacyFile(d *disk, n Name) error {
+	info, err := s.fs.Stat(s.legacyPath(d, n))
+	if err != nil {
+		return err
+	}
+	d.legacy.bytes[BucketOf(n.Pack)].Add(-info.Size())
+	return s.watch.ignoring(n.String(), func() error { return s.fs.Remove(s.legacyPath(d, n)) })
+}

@@ -1,0 +1,87 @@
+package shard
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meshvault/internal/format/pack"
+	"meshvault/internal/site/smallfile"
+)
+
+// legacyFile returns a shard's file as the first release wrote it.
+func legacyFile(name Name, data []byte) []byte {
+	sums, label := make([]byte, pages(int64(len(data)))*sumSize), labelOf(data)
+	name.sumPages(sums, data)
+	footer := binary.LittleEndian.AppendUint32(append([]byte(nil), name.Pack[:]...), label.Code.Size)
+	footer = append(binary.LittleEndian.AppendUint32(footer, label.Trailer), "\x01\x00MVSHD\x01"...)
+	footer = binary.LittleEndian.AppendUint32(footer, crc32.Checksum(footer, castagnoli))
+	return append(append(append([]byte(nil), data...), sums...), footer...)
+}
+
+// upgraded starts a node on the first release's files.
+func upgraded(t *testing.T, disks ...string) (n *node, names []Name) {
+	fs := vfs.NewCrashableMem()
+	n = &node{t: t, held: map[Name][]byte{}}
+	paths := &Store{fs: fs}
+	for bucket := range Buckets {
+		check(t, smallfile.MakeDir(fs, paths.legacyFolder("/data/shards", bucket)))
+	}
+	for _, size := range []int{1, PageSize - footerSize - sumSize, PageSize, PageSize + 1, 100_000} {
+		name, data := n.newShard(size)
+		check(t, smallfile.Write(fs, paths.legacyPath(&disk{path: "/data/shards"}, name), legacyFile(name, data)))
+		n.held[name], names = data, append(names, name)
+	}
+	started := startWith(t, Config{FS: fs, Dir: "/data", Disks: disks, Used: true})
+	started.held, started.count = n.held, n.count
+	return started, names
+}
+
+func TestTheFirstReleasesFilesSurviveAPowerCutAtAnyPointOfTheirMove(t *testing.T) {
+	t.Parallel()
+	for _, disks := range [][]string{nil, {"/disks/a"}} {
+		for operation := range 90 {
+			n, names := upgraded(t, disks...)
+			n.expectAll()
+			n.expectRanges(names[4], pack.Range{Offset: 10, Length: 5}, pack.Range{Offset: 99_000, Length: 1000})
+			n.settleThroughPowerCut(operation, uint64(operation))
+			n.expectAll()
+			check(t, n.settle())
+			n.expectAll()
+			expect(t, "files are left", n.hasLegacy("/data/shards"), false)
+			check(t, n.Close())
+		}
+	}
+}
+
+func TestARottenFileOfTheFirstReleaseStaysUntilItIsDropped(t *testing.T) {
+	n, names := upgraded(t)
+	rotten := names[4]
+	n.rewrite(n.legacyPath(n.diskList()[0], rotten), func(file []byte) []byte { file[5000]++; return file })
+	check(t, n.settle())
+	if r := n.read(rotten); len(r.Rotten) != 1 || r.Rotten[0] != 1 {
+		t.Fatalf("rotten: %v (%v)", r.Rotten, r.Err)
+	}
+	n.drop(rotten)
+	check(t, errors.Join(n.settle(), n.settle()))
+	expect(t, "files are left", n.hasLegacy("/data/shards"), false)
+}
+
+func TestAnUpgradeNoticesThatTheShardsAreNotMounted(t *testing.T) {
+	fs := vfs.NewMem()
+	check(t, fs.MkdirAll("/data/shards", 0o700))
+	n := startWith(t, Config{FS: fs, Dir: "/data", Used: true})
+	expect(t, "state", n.stateOf("/data/shards"), Empty)
+}
+
+func FuzzParseName(f *testing.F) {
+	f.Add(Name{Pack: pack.ID{0xf1, 2}, Stamp: 77, Nonce: 5}.String())
+	f.Fuzz(func(t *testing.T, file string) {
+		if n, ok := parseName(file); ok != (n.String() == file) {
+			t.Fatalf("%q parsed as %v", file, n)
+		}
+	})
+}

@@ -1,0 +1,225 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"meshvault/internal/buffer"
+	"meshvault/internal/wait"
+)
+
+const (
+	// Less than a full run leaves flash once writes have paused for lull, or it has waited for lingering.
+	lull, lingering = 2 * time.Second, time.Minute
+	// A volume is emptied once it is this sparse, which frees its file, and keeps its
+	// neighbours in reach of one seek. Where dead records take space, it is done sooner.
+	sparse, sparseWithoutHoles = 4, 2
+	// movers bounds the runs in flight, each on a disk of its own if there are that many.
+	movers = 4
+)
+
+// mover empties flash, draining disks, sparse volumes and the first release's
+// files into the volumes that are being written.
+type mover struct {
+	s *Store
+	// emptied is when flash last had nothing to move.
+	emptied time.Time
+	// damaged has the shards that must stay where they are, as evidence, until repair replaces them.
+	damaged sync.Map
+}
+
+// load is a shard to move, from a volume or else from a file of the first release.
+type load struct {
+	resident
+	legacy *disk
+}
+
+func (s *Store) moveForever(ctx context.Context) {
+	m := &mover{s: s, emptied: time.Now()}
+	for {
+		runs, urgent, err := m.plan()
+		var moves errgroup.Group
+		for _, run := range runs {
+			moves.Go(func() error { return m.move(ctx, run, urgent) })
+		}
+		switch err = errors.Join(err, moves.Wait()); {
+		case ctx.Err() != nil:
+			return
+		case err != nil:
+			s.log.Warn("can't move shards to a disk yet", "error", err)
+			wait.Sleep(ctx, failingFor)
+		case len(runs) > 0:
+			s.wakeTidier()
+		default:
+			wait.Nap(ctx, time.Second, s.wake)
+		}
+	}
+}
+
+// plan returns the next runs, and whether they must go ahead of reads.
+func (m *mover) plan() (runs [][]load, urgent bool, err error) {
+	s := m.s
+	width := min(len(s.rooms()), movers)
+	volumes, urgent, whole := m.sources()
+	var run []load
+	var size int64
+	add := func(l load) {
+		if _, skip := m.damaged.Load(l.name); skip || len(runs) == width {
+			return
+		}
+		if size > 0 && size+FileSize(l.size) > runSize {
+			runs, run, size = append(runs, run), nil, 0
+		}
+		run, size = append(run, l), size+FileSize(l.size)
+	}
+	for i := 0; i < len(volumes) && len(runs) < width; i++ {
+		residents, err := s.locations.residents(volumes[i].id)
+		if err != nil {
+			return nil, false, err
+		}
+		for _, r := range residents {
+			add(load{resident: r})
+		}
+	}
+	for _, d := range s.diskList() {
+		if len(runs) < width && d.present() {
+			whole = s.eachLegacy(d, func(l load) bool { add(l); return len(runs) < width }) || whole
+		}
+	}
+	if len(run) > 0 && len(runs) < width && whole {
+		runs = append(runs, run)
+	}
+	return runs, urgent, nil
+}
+
+// sources returns the volumes to empty, in order. Unless whole is set, only full runs are due.
+func (m *mover) sources() (volumes []*volume, urgent, whole bool) {
+	s := m.s
+	limit := s.flashLimit.Load()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var pinned, waiting int64
+	var others []*volume
+	for _, v := range s.volumes {
+		switch {
+		case v.disk == nil || v.Live == 0 || v.scanning:
+		case v.Flash:
+			volumes, pinned, waiting = append(volumes, v), pinned+v.Length, waiting+v.Live
+		case v.disk.draining.Load() || !v.appending && s.isSparse(v):
+			v.sealed, others = true, append(others, v)
+		}
+	}
+	urgent = len(volumes) > 0 && pinned > limit/2
+	if waiting == 0 {
+		m.emptied = time.Now()
+	}
+	whole = urgent || time.Since(time.Unix(0, s.lastPut.Load())) > lull || time.Since(m.emptied) > lingering
+	if !whole && waiting < runSize {
+		volumes = nil
+	}
+	if whole {
+		m.emptied = time.Now()
+	}
+	// Shards that were written together stay together.
+	order := func(a, b *volume) int { return cmp.Compare(a.Created, b.Created) }
+	slices.SortFunc(volumes, order)
+	slices.SortFunc(others, order)
+	return append(volumes, others...), urgent, whole
+}
+
+// isSparse reports whether a volume on a disk is worth emptying. The caller holds s.mu.
+func (s *Store) isSparse(v *volume) bool {
+	if s.noHoles[v.disk] {
+		return v.Live*sparseWithoutHoles <= v.Length
+	}
+	return v.Live*sparse <= v.Length && v.Length >= inMemoryVolume
+}
+
+// move writes a run of shards to a disk with one write and one sync.
+func (m *mover) move(ctx context.Context, run []load, urgent bool) error {
+	s := m.s
+	var size int64
+	for _, l := range run {
+		size += FileSize(l.size)
+	}
+	buf, whole := bufferFor(s.native, size)
+	records := make([]*record, len(run))
+	var reads errgroup.Group
+	reads.SetLimit(readers)
+	for i, l := range run {
+		into := buf[:FileSize(l.size)]
+		buf = buf[len(into):]
+		reads.Go(func() (err error) { records[i], err = m.lift(ctx, l, into, !urgent); return err })
+	}
+	if err := reads.Wait(); err != nil {
+		return err
+	}
+	if records = slices.DeleteFunc(records, func(r *record) bool { return r == nil }); len(records) == 0 {
+		return nil
+	}
+	d := choose(s.rooms(), size)
+	if d == nil {
+		return ErrFull
+	}
+	err := d.queue.do(ctx, &request{background: !urgent, work: func() error { return d.appenders[shards].append(records...) }})
+	if err != nil {
+		return err
+	}
+	for _, r := range records {
+		s.cacheMetadata(r.header, r.parts[0][dataOffset(r.size):])
+	}
+	buffer.Put(whole)
+	return s.removeMovedLegacy(run)
+}
+
+// lift reads a shard's record into buf and checks it. It returns nil for one that is not to be moved.
+func (m *mover) lift(ctx context.Context, l load, buf []byte, background bool) (*record, error) {
+	s := m.s
+	r := &record{parts: [][]byte{buf}, cold: true}
+	var intact bool
+	var err error
+	if l.legacy != nil {
+		r.header, intact, err = s.liftLegacy(ctx, l, buf)
+	} else {
+		found, err := s.locations.find(l.name)
+		if found == nil || found.Home != l.at {
+			return nil, err
+		}
+		if found.Dropped != 0 {
+			return nil, s.removeDropped([]Name{l.name})
+		}
+		r.header, r.replaces = found.header(l.name), &l.at
+		if intact, err = s.liftRecord(ctx, l.at, buf, background); err != nil {
+			return nil, err
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	if !intact || len(l.name.rottenPages(buf[headerSize:], buf[dataOffset(l.size):][:l.size])) > 0 {
+		m.damaged.Store(l.name, true)
+		s.suspect(l.name)
+		return nil, nil
+	}
+	return r, nil
+}
+
+func (s *Store) liftRecord(ctx context.Context, at place, buf []byte, background bool) (intact bool, err error) {
+	d := s.diskOf(at)
+	if d == nil {
+		return false, errors.New("a volume has gone")
+	}
+	r := &request{at: at, buf: buf, direct: !d.flash, background: background}
+	if d.flash {
+		r.bad, err = d.read(r)
+	} else {
+		err = d.queue.do(ctx, r)
+	}
+	return err == nil && len(r.bad) == 0, err
+}

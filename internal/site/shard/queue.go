@@ -1,0 +1,215 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"meshvault/internal/buffer"
+	"meshvault/internal/wait"
+)
+
+const (
+	// A spindle moves about 200 MB/s and seeks in 8 ms, so a gap of up to slowGap is
+	// cheaper to read than to skip. Two requests at once keep it busy, and leave
+	// the others here, where they can be sorted and joined.
+	slowGap, slowDepth = 1 << 20, 2
+	fastGap, fastDepth = 32 << 10, 16
+	spindleRate        = 200e6
+	// slowSeek is the delay of a read, beyond moving its bytes, that marks a disk as a spindle.
+	slowSeek = 3 * time.Millisecond
+	// maxRead bounds what is joined into one read.
+	maxRead = 8 << 20
+
+	// A disk counts as busy for busyFor after it has served anyone who waits. Upkeep
+	// then gets one part in upkeepShare of its time, and waits for starved at most.
+	busyFor, upkeepShare, starved = 500 * time.Millisecond, 8, 2 * time.Second
+)
+
+// queue orders the reads of one disk: those that someone waits for first, in one
+// sweep across the volumes, with neighbours joined.
+type queue struct {
+	// read does one read.
+	read func(r *request) (bad []int64, err error)
+	// spindle says that the disk is known to be slow to seek. Otherwise seek tells.
+	spindle bool
+	seek    atomic.Int64 // a moving average, in nanoseconds
+	// served is when the disk last worked for someone who waited, in Unix nanoseconds.
+	served atomic.Int64
+	wake   chan struct{}
+
+	mu      sync.Mutex
+	waiting []*request
+	workers int
+	// head is where the last read ended.
+	head place
+	// upkeepAt is when a busy disk may next do upkeep, and inUpkeep counts what it is doing.
+	upkeepAt time.Time
+	inUpkeep int
+}
+
+// request is a read of whole pages, or else some other work for the disk.
+type request struct {
+	at         place
+	buf        []byte
+	direct     bool
+	background bool
+	work       func() error
+
+	ctx   context.Context
+	since time.Time
+	done  chan struct{}
+	// bad is the offsets of the pages that could not be read.
+	bad []int64
+	err error
+}
+
+func (r *request) end() int64 { return r.at.Offset + int64(len(r.buf)) }
+
+func comparePlaces(a, b place) int {
+	return cmp.Or(cmp.Compare(a.Volume, b.Volume), cmp.Compare(a.Offset, b.Offset))
+}
+
+func (q *queue) slow() bool { return q.spindle || time.Duration(q.seek.Load()) > slowSeek }
+
+// gap returns how many unwanted bytes are worth reading to save an operation.
+func (q *queue) gap() int64 {
+	if q.slow() {
+		return slowGap
+	}
+	return fastGap
+}
+
+func (q *queue) noteServed() { q.served.Store(time.Now().UnixNano()) }
+
+func (q *queue) busy() bool { return time.Since(time.Unix(0, q.served.Load())) < busyFor }
+
+// do waits for r's turn and its end. If ctx ends first, r.buf may still be written to.
+func (q *queue) do(ctx context.Context, r *request) error {
+	r.ctx, r.since, r.done = ctx, time.Now(), make(chan struct{})
+	depth := fastDepth
+	if q.slow() {
+		depth = slowDepth
+	}
+	q.mu.Lock()
+	if q.waiting = append(q.waiting, r); q.workers < depth {
+		q.workers++
+		go q.serve() //nolint:gosec // It serves all requests, and ends with the last.
+	}
+	q.mu.Unlock()
+	wait.Wake(q.wake)
+	select {
+	case <-r.done:
+		return r.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (q *queue) serve() {
+	for {
+		batch, pause := q.next()
+		switch {
+		case len(batch) > 0:
+			q.perform(batch)
+		case pause > 0:
+			wait.Nap(context.Background(), pause, q.wake)
+		default:
+			return
+		}
+	}
+}
+
+// next takes the requests for one operation, or says how long to wait. With
+// neither, the worker has ended.
+func (q *queue) next() (batch []*request, pause time.Duration) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.waiting = slices.DeleteFunc(q.waiting, func(r *request) bool { return r.ctx.Err() != nil })
+	if len(q.waiting) == 0 {
+		q.workers--
+		return nil, 0
+	}
+	upkeepDue := !q.busy() || q.inUpkeep == 0 && !time.Now().Before(q.upkeepAt)
+	background := upkeepDue && slices.ContainsFunc(q.waiting, func(r *request) bool { return r.background && time.Since(r.since) > starved })
+	if !slices.ContainsFunc(q.waiting, func(r *request) bool { return !r.background }) {
+		if background = true; !upkeepDue {
+			return nil, min(max(time.Until(q.upkeepAt), time.Millisecond), busyFor/10)
+		}
+	}
+	slices.SortStableFunc(q.waiting, func(a, b *request) int { return comparePlaces(a.at, b.at) })
+	eligible := func(r *request) bool { return r.background == background }
+	// Other work has no place in the sweep, and goes first.
+	first := slices.IndexFunc(q.waiting, func(r *request) bool {
+		return eligible(r) && (r.work != nil || comparePlaces(r.at, q.head) >= 0)
+	})
+	if first < 0 {
+		first = slices.IndexFunc(q.waiting, eligible)
+	}
+	lead, last := q.waiting[first], first+1
+	if lead.work == nil {
+		end := lead.end()
+		for ; last < len(q.waiting); last++ {
+			r := q.waiting[last]
+			if r.at.Volume != lead.at.Volume || r.at.Offset > end+q.gap() || r.end() > max(end, lead.at.Offset+maxRead) {
+				break
+			}
+			end = max(end, r.end())
+		}
+		q.head = place{Volume: lead.at.Volume, Offset: end}
+	}
+	if background {
+		q.inUpkeep++
+	}
+	batch = slices.Clone(q.waiting[first:last])
+	q.waiting = slices.Delete(q.waiting, first, last)
+	return batch, 0
+}
+
+func (q *queue) perform(batch []*request) {
+	lead, began := batch[0], time.Now()
+	if !lead.background {
+		q.noteServed()
+	}
+	if lead.work != nil {
+		lead.err = lead.work()
+	} else {
+		delay := -time.Duration(float64(q.readTogether(batch)) / spindleRate * float64(time.Second))
+		delay = min(max(delay+time.Since(began), 0), 4*slowSeek)
+		q.seek.Add((int64(delay) - q.seek.Load()) / 8)
+	}
+	if lead.background {
+		q.mu.Lock()
+		q.inUpkeep, q.upkeepAt = q.inUpkeep-1, time.Now().Add((upkeepShare-1)*min(time.Since(began), starved/upkeepShare))
+		q.mu.Unlock()
+	}
+	for _, r := range batch {
+		close(r.done)
+	}
+}
+
+// readTogether serves requests with one read, and returns its size.
+func (q *queue) readTogether(batch []*request) int {
+	lead := batch[0]
+	if len(batch) == 1 {
+		lead.bad, lead.err = q.read(lead)
+		return len(lead.buf)
+	}
+	all, end := &request{at: lead.at}, int64(0)
+	for _, r := range batch {
+		all.direct, end = all.direct || r.direct, max(end, r.end())
+	}
+	var whole []byte
+	all.buf, whole = bufferFor(all.direct, end-lead.at.Offset)
+	defer buffer.Put(whole)
+	bad, err := q.read(all)
+	for _, r := range batch {
+		copy(r.buf, all.buf[r.at.Offset-all.at.Offset:])
+		r.bad = slices.DeleteFunc(slices.Clone(bad), func(at int64) bool { return at < r.at.Offset || at >= r.end() })
+		r.err = err
+	}
+	return len(all.buf)
+}

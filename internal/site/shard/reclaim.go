@@ -1,0 +1,291 @@
+package shard
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meshvault/internal/wait"
+)
+
+const (
+	// A dropped shard rests for restFor, in case dropping it was a mistake. The oldest
+	// go sooner if they take over a twentieth of the data, or a quarter of the free space.
+	restFor                    = 24 * time.Hour
+	restOfUsed, restOfFree     = 20, 4
+	removeBatch                = 1024
+	tidyEvery, measureEvery    = time.Second, 5 * time.Second
+	saveWhenIdle, saveWhenBusy = 3 * time.Second, 30 * time.Second
+)
+
+// Drop says that the site no longer needs some shards. They leave the lists at once,
+// and the disks after a rest. A power cut may bring them back.
+func (s *Store) Drop(names []Name) error {
+	now := max(time.Now().UnixNano(), 1)
+	defer s.wakeTidier()
+	for part := range slices.Chunk(names, removeBatch) {
+		err := s.edit(func(e *edit) {
+			for _, n := range part {
+				switch found := e.find(n); {
+				case found == nil || found.Dropped != 0:
+				case !s.has(found.Home):
+					e.remove(n, found)
+				default:
+					found.Dropped = now
+					e.store(n, found)
+					e.set(droppedKey(n, found), binary.LittleEndian.AppendUint32(nil, found.Size))
+					s.resting.Add(FileSize(found.Size))
+				}
+			}
+		})
+		if err = errors.Join(err, s.removeLegacy(part)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Resting returns the shards that were dropped and are still there, the oldest first.
+func (s *Store) Resting(ctx context.Context) (map[Name]Label, error) {
+	if err := s.awaitLoad(ctx); err != nil {
+		return nil, err
+	}
+	names, err := s.oldestDropped(math.MaxInt, func(int64, int64) bool { return true })
+	labels := make(map[Name]Label, len(names))
+	for i := 0; i < len(names) && err == nil; i++ {
+		var found *entry
+		if found, err = s.locations.find(names[i]); found != nil {
+			labels[names[i]] = found.Label
+		}
+	}
+	return labels, err
+}
+
+// oldestDropped returns dropped shards while due, given each one's time and bytes, says so.
+func (s *Store) oldestDropped(limit int, due func(when, size int64) bool) (names []Name, err error) {
+	err = s.locations.scan(key(keyDropped), key(keyDropped+1), func(k, size []byte) bool {
+		if !due(int64(binary.BigEndian.Uint64(k[1:])), FileSize(binary.LittleEndian.Uint32(size))) {
+			return false
+		}
+		names = append(names, nameAt(k[len(k)-nameSize:]))
+		return len(names) < limit
+	})
+	return names, err
+}
+
+func (s *Store) removeDropped(names []Name) error {
+	return s.edit(func(e *edit) {
+		for _, n := range names {
+			if found := e.find(n); found != nil && found.Dropped != 0 {
+				e.remove(n, found)
+			}
+		}
+	})
+}
+
+// Reclaim returns once the space is free of those dropped shards whose rest is over. With all, that is every one.
+func (s *Store) Reclaim(ctx context.Context, all bool) error {
+	if err := s.awaitLoad(ctx); err != nil {
+		return err
+	}
+	if all {
+		return s.reclaim(ctx, 0, false)
+	}
+	return s.reclaim(ctx, s.mayRest(), false)
+}
+
+// mayRest returns how many bytes may rest.
+func (s *Store) mayRest() int64 {
+	space := s.Space()
+	return min((space.Used-s.resting.Load())/restOfUsed, space.Free/restOfFree)
+}
+
+func (s *Store) wakeTidier() { wait.Wake(s.wakeTidy) }
+
+func (s *Store) tidyForever(ctx context.Context) {
+	measured, saved := time.Now(), time.Now()
+	for wait.Nap(ctx, tidyEvery, s.wakeTidy) {
+		idle := time.Since(time.Unix(0, s.lastPut.Load()))
+		if since := time.Since(measured); since > measureEvery && idle < since || since > 6*measureEvery {
+			s.sizeFlash()
+			measured = time.Now()
+		}
+		s.expireWindows()
+		err := s.reclaim(ctx, s.mayRest(), true)
+		if !s.locations.unsaved.Load() {
+			saved = time.Now()
+		} else if since := time.Since(saved); min(idle, since) > saveWhenIdle || since > saveWhenBusy {
+			err, saved = errors.Join(err, s.locations.save(ctx)), time.Now()
+		}
+		if err != nil && ctx.Err() == nil {
+			s.log.Warn("can't free the space of dropped shards yet", "error", err)
+			wait.Sleep(ctx, failingFor)
+		}
+	}
+}
+
+// reclaim leaves at most keep bytes resting, and frees the space of all dead records.
+func (s *Store) reclaim(ctx context.Context, keep int64, background bool) error {
+	select {
+	case s.reclaiming <- struct{}{}:
+		defer func() { <-s.reclaiming }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	for s.resting.Load() > 0 && ctx.Err() == nil {
+		left, expired := s.resting.Load(), time.Now().Add(-restFor).UnixNano()
+		names, err := s.oldestDropped(removeBatch, func(when, size int64) bool {
+			left -= size
+			return left+size > keep || when < expired
+		})
+		if err == nil && len(names) > 0 {
+			err = s.removeDropped(names)
+		}
+		if err != nil {
+			return err
+		} else if len(names) < removeBatch {
+			break
+		}
+	}
+	jobs, moved, err := s.planFreeing()
+	if err == nil && moved {
+		if err = s.locations.save(ctx); err != nil {
+			s.mu.Lock()
+			s.moved = true
+			s.mu.Unlock()
+		}
+	}
+	for _, job := range jobs {
+		if err == nil && job.disk != nil && !job.disk.flash {
+			err = job.disk.queue.do(ctx, &request{background: background, work: func() error { s.free(job); return nil }})
+		} else if err == nil {
+			s.free(job)
+		}
+	}
+	return err
+}
+
+// freeing is the holes to punch in a volume, or else its deletion.
+type freeing struct {
+	v      *volume
+	disk   *disk
+	delete bool
+	// frees is the volume's when the holes were worked out.
+	frees int
+	holes []span
+}
+
+// spent reports whether a volume holds no shard's Home, and never will.
+func (v *volume) spent() bool { return v.Live == 0 && !v.appending && !v.scanning }
+
+// planFreeing returns what can be freed once the map is saved, and whether it must be.
+func (s *Store) planFreeing() (jobs []freeing, moved bool, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	evicted := map[*volume]bool{}
+	for _, v := range s.evictions() {
+		evicted[v] = true
+	}
+	for _, v := range s.volumes {
+		job := freeing{v: v, disk: v.disk, frees: v.frees}
+		switch {
+		case v.disk != nil && time.Now().Before(v.retryAt):
+			continue
+		case v.spent() && (v.Cached <= 0 || v.Spoiled || v.disk == nil || evicted[v]) || v.deleting:
+			job.delete, v.sealed = true, true
+		case v.disk == nil || v.Flash || v.FreedTo == 0 || v.scanning || s.noHoles[v.disk]:
+			continue
+		default:
+			if job.holes, err = s.holes(v); err != nil {
+				return nil, false, err
+			}
+		}
+		jobs = append(jobs, job)
+	}
+	if moved = s.moved && len(jobs) > 0; moved {
+		s.moved = false
+	}
+	return jobs, moved, nil
+}
+
+// holes returns the gaps between a volume's live records that are not known to be holes yet.
+func (s *Store) holes(v *volume) (holes []span, err error) {
+	residents, err := s.locations.residents(v.id)
+	var from int64
+	for _, r := range append(residents, resident{at: place{Offset: v.Length}}) {
+		if gap := (span{max(from, v.FreedFrom), min(r.at.Offset, v.FreedTo)}); gap.size() > 0 {
+			holes = append(holes, gap)
+		}
+		from = r.at.Offset + FileSize(r.size)
+	}
+	return holes, err
+}
+
+// free does a job. One that fails is put off, and the others go on.
+func (s *Store) free(job freeing) {
+	var err error
+	if job.delete {
+		err = s.deleteVolume(job.v, job.disk)
+	} else {
+		err = s.punchHoles(job)
+	}
+	if err != nil && !errors.Is(err, errTampered) && !errors.Is(err, errClosed) {
+		s.log.Warn("can't free the space of dropped shards yet", "error", err)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		job.v.retryAt = time.Now().Add(time.Minute)
+	}
+}
+
+func (s *Store) deleteVolume(v *volume, d *disk) error {
+	v.changing.Lock()
+	defer v.changing.Unlock()
+	s.mu.Lock()
+	v.deleting = v.disk == d && v.spent() // It may have come back meanwhile.
+	deleting := v.deleting
+	s.mu.Unlock()
+	if !deleting {
+		return nil
+	}
+	if d != nil {
+		err := s.watch.ignoring(volumeFile(v.id), func() error { return s.fs.Remove(d.volumePath(v.id)) })
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return s.edit(func(e *edit) {
+		if e.delete(key(keyVolume, v.id)); v.Flash {
+			s.flashUsed.Add(-v.Length)
+		}
+		delete(s.volumes, v.id)
+		delete(s.doubts, v)
+	})
+}
+
+func (s *Store) punchHoles(job freeing) (err error) {
+	if len(job.holes) > 0 {
+		err = s.change(job.v, job.disk, false, func(f vfs.File) (err error) {
+			for i := 0; i < len(job.holes) && err == nil; i++ {
+				err = punch(f, job.holes[i].from, job.holes[i].size())
+			}
+			return err
+		})
+	}
+	if err != nil && !errors.Is(err, errors.ErrUnsupported) {
+		return err
+	}
+	return s.edit(func(e *edit) {
+		v := job.v
+		if e.changed[v] = true; err != nil {
+			s.noHoles[job.disk] = true
+		} else if v.frees == job.frees {
+			v.FreedFrom, v.FreedTo = 0, 0
+		}
+	})
+}

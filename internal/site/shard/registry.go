@@ -1,0 +1,225 @@
+package shard
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+
+	"meshvault/internal/site/smallfile"
+)
+
+// What the store keeps under the data folder.
+const (
+	registryFile = "disks.json"
+	defaultDir   = "shards"
+	flashDir     = "flash"
+	mapDir       = "shardmap"
+)
+
+// Contents lists the store's files and folders under the data folder.
+func Contents() []string { return []string{defaultDir, flashDir, mapDir, registryFile} }
+
+// registered is what a node remembers of a disk, so that it can tell one that is
+// missing from one that is new.
+type registered struct {
+	// Mount is where the disk's file system was mounted.
+	Mount string `json:"mount"`
+	// Added says that the disk came by AddDisk, and so need not be on the command line.
+	Added    bool `json:"added,omitempty"`
+	Draining bool `json:"draining,omitempty"`
+}
+
+func (s *Store) defaultDisk() string { return s.fs.PathJoin(s.cfg.Dir, defaultDir) }
+
+// openDisks finds the disks that the node was given and those that it had.
+func (s *Store) openDisks() error {
+	text, err := smallfile.Read(s.fs, s.fs.PathJoin(s.cfg.Dir, registryFile))
+	if err == nil {
+		err = json.Unmarshal(text, &s.registry)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		s.log.Warn("can't read which disks this node had, and goes by those that it is given", "error", err)
+	}
+	if err != nil || s.registry == nil {
+		s.registry = map[string]registered{}
+		if s.cfg.Used && !s.hasLegacy(s.defaultDisk()) {
+			s.registry[s.defaultDisk()] = registered{} // The first release had no other, and it may be unmounted.
+		}
+	}
+	if _, err := s.fs.Stat(s.defaultDisk()); err == nil || len(s.cfg.Disks) == 0 && len(s.registry) == 0 {
+		s.given = append(s.given, s.defaultDisk())
+	}
+	s.given = append(s.given, s.cfg.Disks...)
+	s.disks.Store(new([]*disk))
+	for _, path := range slices.Concat(s.given, slices.Sorted(maps.Keys(s.registry))) {
+		if s.diskAt(path) == nil {
+			if err := s.addDisk(path); err != nil {
+				return err
+			}
+		}
+	}
+	if len(s.cfg.Disks) > 0 && !slices.Contains(s.cfg.Disks, s.defaultDisk()) {
+		s.given = s.cfg.Disks
+		if d := s.diskAt(s.defaultDisk()); d != nil {
+			d.draining.Store(true)
+		}
+	}
+	return s.saveRegistry()
+}
+
+func (s *Store) diskList() []*disk { return *s.disks.Load() }
+
+func (s *Store) diskAt(path string) *disk {
+	disks := s.diskList()
+	if i := slices.IndexFunc(disks, func(d *disk) bool { return d.path == path }); i >= 0 {
+		return disks[i]
+	}
+	return nil
+}
+
+// addDisk puts a folder to use. It makes and labels one that the node has never
+// had, and changes nothing in any other. The caller holds s.looking.
+func (s *Store) addDisk(path string) error {
+	d := s.newDisk(path)
+	was, known := s.registry[path]
+	c := d.examine(was.Mount)
+	if c.state == Foreign || c.state == Failed && !known {
+		return fmt.Errorf("disk %s: %s", path, c.problem)
+	}
+	if !known && c.state != Working {
+		if err := smallfile.MakeDir(s.fs, d.label()); err != nil {
+			return fmt.Errorf("disk %s: %w", path, err)
+		}
+		c = d.examine("")
+	}
+	if info, err := s.fs.Stat(d.label()); err == nil {
+		for _, other := range s.diskList() {
+			if twin, err := s.fs.Stat(other.label()); err == nil && inode(info) != [2]uint64{} && inode(info) == inode(twin) {
+				if known && !slices.Contains(s.given, path) {
+					delete(s.registry, path) // It is an earlier name of that disk.
+					return nil
+				}
+				return fmt.Errorf("disks %s and %s are the same folder", other.path, path)
+			}
+		}
+		was.Mount = mountPoint(s.fs, path)
+	} else {
+		s.log.Error("a disk is out of use", "disk", path, "state", c.state, "reason", c.problem)
+	}
+	d.condition.Store(&c)
+	d.draining.Store(was.Draining)
+	s.registry[path] = was
+	s.disks.Store(new(append(slices.Clone(s.diskList()), d)))
+	return nil
+}
+
+func (s *Store) saveRegistry() error {
+	text, err := json.MarshalIndent(s.registry, "", "  ")
+	if err != nil || string(text) == s.savedRegistry {
+		return err
+	}
+	path := s.fs.PathJoin(s.cfg.Dir, registryFile)
+	if found, _ := smallfile.Read(s.fs, path); string(found) != string(text) {
+		if err := smallfile.Write(s.cfg.MapFS, path, text); err != nil {
+			return err
+		}
+	}
+	s.savedRegistry = string(text)
+	return nil
+}
+
+// AddDisk puts a folder to use while the node runs, and for good. It also calls
+// off the removal of a disk, and takes an empty folder in place of a missing one.
+func (s *Store) AddDisk(path string) error {
+	s.looking.Lock()
+	defer s.looking.Unlock()
+	if !s.isLoaded() {
+		return ErrStarting
+	}
+	d := s.diskAt(path)
+	if d == nil {
+		if err := s.addDisk(path); err != nil {
+			return err
+		}
+		d = s.diskAt(path)
+		s.place(d)
+	} else if c := d.examine(""); c.state == Foreign {
+		return fmt.Errorf("disk %s: %s", path, c.problem)
+	} else if err := smallfile.MakeDir(s.fs, d.label()); err != nil {
+		return fmt.Errorf("disk %s: %w", path, err)
+	}
+	d.draining.Store(false)
+	s.registry[path] = registered{Mount: mountPoint(s.fs, path), Added: !slices.Contains(s.given, path)}
+	return errors.Join(s.saveRegistry(), s.look(d, true))
+}
+
+// RemoveDisk has a disk's shards moved to the node's other disks, after which
+// the node forgets it. One that is away is forgotten once its shards are rebuilt.
+func (s *Store) RemoveDisk(path string) error {
+	s.looking.Lock()
+	defer s.looking.Unlock()
+	d := s.diskAt(path)
+	if d == nil {
+		return fmt.Errorf("the node has no disk %s", path)
+	}
+	var free int64
+	for other, room := range s.rooms() {
+		if other != d {
+			free += room.free
+		}
+	}
+	if free == 0 || free < d.used() {
+		return fmt.Errorf("the node's other disks have no room for the shards of %s; add a disk first, or drain the node", path)
+	}
+	d.draining.Store(true)
+	s.registry[path] = registered{Mount: s.registry[path].Mount, Draining: true}
+	return s.saveRegistry()
+}
+
+// Adopt takes each Empty folder for a new disk.
+func (s *Store) Adopt() (err error) {
+	s.looking.Lock()
+	defer s.looking.Unlock()
+	for _, d := range s.diskList() {
+		if d.condition.Load().state == Empty && !d.draining.Load() && d.examine(s.registry[d.path].Mount).state == Empty {
+			s.log.Warn("taking an empty folder for a new disk", "disk", d.path)
+			err = errors.Join(err, smallfile.MakeDir(s.fs, d.label()), s.look(d, true))
+		}
+	}
+	return err
+}
+
+// forgetSpentDisks forgets the disks that hold nothing and are not wanted any more.
+// One that is still on the command line stays, as draining, so that the next
+// start doesn't take it for new. The caller holds s.looking.
+func (s *Store) forgetSpentDisks() error {
+	spent := func(d *disk) bool {
+		switch {
+		case slices.Contains(s.given, d.path), len(s.diskList()) == 1:
+			return false
+		case d.present():
+			return d.draining.Load() && !d.legacy.exist.Load() && len(s.volumesWhere(func(v *volume) bool { return v.disk == d })) == 0
+		}
+		return len(s.volumesWhere(func(v *volume) bool { return v.disk == nil && v.Live > 0 && !v.Flash })) == 0 &&
+			(d.draining.Load() || !s.registry[d.path].Added)
+	}
+	for _, d := range s.diskList() {
+		if !spent(d) {
+			continue
+		}
+		if d.present() {
+			// Only empty folders go, so anything else stays.
+			_, _ = s.fs.Remove(d.dir), s.fs.Remove(d.label())
+			if d.path == s.defaultDisk() {
+				_ = s.fs.Remove(d.path)
+			}
+		}
+		s.log.Info("a disk holds nothing that the node needs, and is forgotten", "disk", d.path)
+		delete(s.registry, d.path)
+		s.disks.Store(new(slices.DeleteFunc(slices.Clone(s.diskList()), func(other *disk) bool { return other == d })))
+	}
+	return s.saveRegistry()
+}

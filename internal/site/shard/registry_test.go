@@ -1,0 +1,119 @@
+package shard
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// filled starts a node with shards on each of two disks.
+func filled(t *testing.T) (*node, vfs.FS) {
+	fs := vfs.NewMem()
+	n := start(t, fs, "/disks/a", "/disks/b")
+	for range 6 {
+		n.put(10_000)
+		check(t, n.settle())
+	}
+	n.touched()
+	return n, fs
+}
+
+func TestAMissingDiskIsNeitherMadeAgainNorForgotten(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		n, fs := filled(t)
+		check(t, fs.Rename("/disks/a", "/away"))
+		if restart {
+			n.restartOn(fs)
+		}
+		_, regrouped := n.touched()
+		expect(t, "regrouped", regrouped, true)
+		expect(t, "state", n.stateOf("/disks/a"), Missing)
+		expect(t, "listed", len(n.listed()), 3)
+		n.put(10_000)
+		check(t, n.settle())
+		if _, err := fs.Stat("/disks/a"); err == nil {
+			t.Fatal("the folder was made again")
+		}
+		check(t, fs.Rename("/away", "/disks/a"))
+		names, regrouped := n.touched()
+		expect(t, "regrouped on its return", regrouped && len(names) == 0, true)
+		n.expectAll()
+	}
+}
+
+func TestAnEmptyFolderIsUsedOnlyOnceItIsAdopted(t *testing.T) {
+	n, fs := filled(t)
+	check(t, fs.RemoveAll("/disks/a"))
+	check(t, fs.MkdirAll("/disks/a", 0o700))
+	n.restartOn(fs)
+	n.put(10_000)
+	check(t, n.settle())
+	expect(t, "state", n.stateOf("/disks/a"), Empty)
+	expect(t, "entries", len(must(fs.List("/disks/a"))(t)), 0)
+	check(t, n.Adopt())
+	expect(t, "state", n.stateOf("/disks/a"), Working)
+}
+
+func TestAnotherNodesDiskIsRefused(t *testing.T) {
+	_, fs := filled(t)
+	check(t, fs.MkdirAll("/other", 0o700))
+	if _, err := Open(Config{FS: fs, Dir: "/other", Disks: []string{"/disks/b"}, Owner: "you"}); err == nil || !strings.Contains(err.Error(), "another node") {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestDisksMayChangePlaces(t *testing.T) {
+	n, fs := filled(t)
+	check(t, fs.Rename("/disks/a", "/disks/c"))
+	n.config.Disks = []string{"/disks/c", "/disks/b"}
+	n.restartOn(fs)
+	n.touched()
+	n.expectAll()
+	expect(t, "the old path", n.stateOf("/disks/a"), "")
+}
+
+func TestADiskIsAddedAndAnotherRemovedWhileTheNodeRuns(t *testing.T) {
+	n, fs := filled(t)
+	check(t, n.AddDisk("/disks/c"))
+	check(t, n.RemoveDisk("/disks/a"))
+	check(t, n.settle())
+	check(t, fs.RemoveAll("/disks/a"))
+	n.config.Disks = []string{"/disks/b"}
+	n.restartOn(fs)
+	n.touched()
+	n.expectAll()
+	expect(t, "the added disk", n.stateOf("/disks/c"), Working)
+	expect(t, "the removed disk", n.stateOf("/disks/a"), "")
+}
+
+func TestShardsLeaveTheDataFolderOnceThereAreDisks(t *testing.T) {
+	fs := vfs.NewMem()
+	n := start(t, fs)
+	n.put(10_000)
+	n.config.Disks = []string{"/disks/a"}
+	n.restartOn(fs)
+	check(t, n.settle())
+	n.touched()
+	if _, err := fs.Stat("/data/shards"); err == nil {
+		t.Fatal("the old folder is still there")
+	}
+	n.config.Disks = nil // An operator forgets the flag.
+	n.restartOn(fs)
+	n.expectAll()
+}
+
+func TestASiteThatFormsAfreshLeavesTheOldVolumesAlone(t *testing.T) {
+	n, fs := filled(t)
+	check(t, n.Close())
+	check(t, fs.MkdirAll("/empty", 0o700))
+	afresh := must(Open(Config{FS: fs, Dir: "/empty", Disks: n.config.Disks, Owner: "me"}))(t)
+	check(t, afresh.Load(t.Context(), lineage+1))
+	check(t, afresh.Reclaim(t.Context(), true))
+	if d := afresh.Disks()[0]; d.Used != 0 || !strings.Contains(d.Problem, "earlier life") {
+		t.Fatalf("got %+v", d)
+	}
+	check(t, afresh.Close())
+	n.open()
+	n.expectAll()
+}

@@ -1,0 +1,98 @@
+package shard
+
+import (
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const unlimited, leastReserve, mostReserve = 1 << 56, 64 << 20, 4 << 30
+
+// Space is how much a node holds and how much more it will take.
+type Space struct {
+	// Used is the bytes of shards.
+	Used int64
+	// Free is what is left for new data.
+	Free int64
+	// Reserve is what is left for collection and repair. It includes Free.
+	Reserve int64
+	// Failure says why no disk takes anything, if that is not for lack of room.
+	Failure string
+}
+
+// Takes reports whether a shard of the given size fits.
+func (s Space) Takes(size uint32, reserve bool) bool {
+	return s.Failure == "" && (FileSize(size) <= s.Free || reserve && FileSize(size) <= s.Reserve)
+}
+
+// room is one disk's share of a Space.
+type room struct{ total, free, reserve int64 }
+
+// rooms measures the disks that take new shards. New data stops short of a reserve,
+// without which a full site could not be collected. The reserve in turn leaves
+// half of itself to the node's log and index, without which it could not be read.
+func (s *Store) rooms() map[*disk]room {
+	devices := map[vfs.DeviceID][]*disk{}
+	for _, d := range s.diskList() {
+		if state, _ := d.state(); state == Working {
+			device := d.condition.Load().device
+			devices[device] = append(devices[device], d)
+		}
+	}
+	rooms := map[*disk]room{}
+	for device, disks := range devices {
+		sharing := int64(len(disks))
+		if device == (vfs.DeviceID{}) {
+			sharing = 1 // The file system doesn't say.
+		}
+		for _, d := range disks {
+			r := room{unlimited, unlimited, unlimited}
+			if usage, err := s.fs.GetDiskUsage(d.path); err == nil {
+				total, left := int64(usage.TotalBytes), int64(usage.AvailBytes)-sharing*d.writing.Load()
+				reserve := min(max(total/100, min(leastReserve, total/4)), mostReserve)
+				r = room{total / sharing, max(left-reserve, 0) / sharing, max(left-reserve/2, 0) / sharing}
+			}
+			rooms[d] = r
+		}
+	}
+	return rooms
+}
+
+// Space measures the node's disks together.
+func (s *Store) Space() Space { return s.space(s.rooms()) }
+
+func (s *Store) space(rooms map[*disk]room) Space {
+	// What waits on flash has been promised a place on a disk.
+	space, writing := Space{Used: s.flash.live.Load()}, s.flash.writing.Load()
+	space.Free, space.Reserve = -space.Used-writing, -space.Used-writing
+	for _, d := range s.diskList() {
+		space.Used, writing = space.Used+d.used(), writing+d.writing.Load()
+		space.Free, space.Reserve = space.Free+rooms[d].free, space.Reserve+rooms[d].reserve
+		if state, problem := d.state(); len(rooms) == 0 && state.Away() {
+			space.Failure = d.path + ": " + problem
+		} else if len(rooms) == 0 && problem != "" {
+			space.Failure = problem
+		}
+	}
+	if limit := s.cfg.Capacity; limit > 0 {
+		left := limit - space.Used - writing
+		space.Free, space.Reserve = min(space.Free, left-min(limit/10, mostReserve)), min(space.Reserve, left)
+	}
+	space.Free, space.Reserve = max(space.Free, 0), max(space.Reserve, 0)
+	if s.isLoaded() && s.locations.corrupt.Load() {
+		space.Failure = "the map of its shards is corrupt; restart the node, which rebuilds it"
+	}
+	return space
+}
+
+// choose returns the disk for some bytes, or nil. Disks fill in step, and one with
+// writes waiting counts as fuller, so that a burst spreads over them all.
+func choose(rooms map[*disk]room, size int64) (best *disk) {
+	var least float64
+	for d, r := range rooms {
+		used, waiting := float64(d.used()), float64(d.writing.Load())/runSize
+		load := (used + float64(size)) / (used + float64(r.free) + 1) * (1 + waiting)
+		if r.reserve >= size && (best == nil || load < least) {
+			best, least = d, load
+		}
+	}
+	return best
+}

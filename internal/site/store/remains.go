@@ -1,0 +1,105 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/pack"
+	"meshvault/internal/format/patch"
+	"meshvault/internal/rpc"
+	"meshvault/internal/site/keeper"
+	"meshvault/internal/site/kv"
+	"meshvault/internal/site/packtable"
+	"meshvault/internal/site/roster"
+)
+
+// sweepPatience is how long the nodes get to free the space of dropped packs. They go on by themselves.
+const sweepPatience = 30 * time.Second
+
+// Recover stores again the chunks of a pack that was given up, and then abandons its
+// remains. It fails unless it can have them all.
+func (s *Store) Recover(ctx context.Context, p *packtable.Pack) error {
+	if err := s.restore(ctx, p); err != nil {
+		return err
+	}
+	s.Log.Info("a pack that was given up has returned", "pack", p.ID.String())
+	_, err := packtable.Abandon.Propose(ctx, s.Group, &[]pack.ID{p.ID})
+	return err
+}
+
+// restore makes Durable every chunk of a pack that is not in the table.
+func (s *Store) restore(ctx context.Context, p *packtable.Pack) error {
+	whole, err := s.Stripes.ReadPack(ctx, nil, p)
+	if err != nil {
+		return err
+	}
+	w, complete := rewriter{store: s, held: map[chunk.Name]bool{}}, true
+	for frames := range slices.Chunk(slices.Collect(s.Stripes.Cipher(p.ID).Salvage(whole)), applyBatch) {
+		blocks, err := s.revive(frames, func(names []chunk.Name) ([]*patch.Chunk, error) {
+			bases, err := s.read(ctx, names, reading{})
+			complete = complete && !slices.Contains(bases, nil)
+			return bases, err
+		})
+		for i := 0; i < len(blocks) && err == nil; i++ {
+			var presence []Presence
+			presence, err = s.Have(ctx, chunkNames(blocks[i].Chunks), s.Group.Applied())
+			if slices.ContainsFunc(presence, func(p Presence) bool { return p.State != Durable }) {
+				err = w.add(ctx, blocks[i])
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if err := w.flush(ctx); err != nil || complete {
+		return err
+	}
+	return rpc.Errorf(rpc.Unavailable, "pack %s holds patches whose bases are missing", p.ID)
+}
+
+func chunkNames(chunks []chunk.Chunk) (names []chunk.Name) {
+	for _, c := range chunks {
+		names = append(names, c.Name)
+	}
+	return names
+}
+
+// AbandonRemains has the shards of the packs that were given up deleted, if needless
+// says of the same state that no snapshot lacks their chunks.
+func (s *Store) AbandonRemains(ctx context.Context, needless func(kv.Reader) bool) error {
+	var ids []pack.ID
+	s.Group.Look(func(r kv.Reader) {
+		for p := range packtable.Remains(r) {
+			ids = append(ids, p.ID)
+		}
+		if len(ids) > 0 && (packtable.Summarize(r).Unaudited > 0 || !needless(r)) {
+			ids = nil
+		}
+	})
+	for part := range slices.Chunk(ids, commandBatch) {
+		if _, err := packtable.Abandon.Propose(ctx, s.Group, &part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Purge has the nodes that are up free the space of all dropped shards now, without their rest.
+func (s *Store) Purge(ctx context.Context) { s.sweep(ctx, true) }
+
+// sweep gives the nodes that are up some time to catch up with what has been dropped.
+func (s *Store) sweep(ctx context.Context, all bool) {
+	var calls sync.WaitGroup
+	req := &keeper.SweepRequest{At: s.Group.Applied(), All: all}
+	for _, n := range s.Roster.View().Where(func(n *roster.Node) bool { return n.Up }) {
+		calls.Go(func() {
+			ctx, cancel := n.BindFor(ctx, sweepPatience)
+			defer cancel()
+			_, _ = keeper.Sweep.Call(ctx, s.Client, n.Addr, req) // One that fails gets there later.
+		})
+	}
+	calls.Wait()
+}
