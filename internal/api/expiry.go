@@ -18,6 +18,17 @@ var (
 	Trash    = rpc.Method[SnapshotsRequest, TrashResponse]{Path: "/v1/expiry/trash", Allow: rpc.Operators, MaxBytes: smallMessage}
 )
 
+// PreviewForget says what Forget would do, and is refused if that would be.
+var PreviewForget = rpc.Method[IDs, ForgetPreview]{Path: "/v1/expiry/preview", Allow: rpc.Operators}
+
+// ForgetPreview is what Forget would do.
+type ForgetPreview struct {
+	// Snapshots would go to the trash. Those that are there already are left out.
+	Snapshots []Brief `json:"snapshots"`
+	// Emptied are the datasets, as host/dataset, that would have no snapshot left.
+	Emptied []string `json:"emptied_datasets"`
+}
+
 // EmptyTrash ends one site's trash period for some expired snapshots. That period
 // is the defence against a stolen administrator's profile, so the call takes a
 // credential of the site's own nodes, which only the recovery kit can make.

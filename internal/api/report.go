@@ -82,6 +82,8 @@ type HostReport struct {
 	Troubled int `json:"hosts_with_findings"`
 	// Counts holds the number of hosts with each finding.
 	Counts map[Finding]int `json:"counts"`
+	// Largest are the few hosts that added the most in their last night, and after them some that have grown.
+	Largest []HostUsage `json:"largest"`
 	// Datasets are in order of their gravest finding, and then of name.
 	Datasets []DatasetReport `json:"datasets"`
 }
@@ -97,12 +99,13 @@ type DatasetReport struct {
 	Snapshot record.ID `json:"snapshot,omitzero"`
 	Time     time.Time `json:"time,omitzero"`
 	// Sites list the snapshot and are in contact. Away listed it when they last were.
-	Sites   []string `json:"sites,omitempty"`
-	Away    []string `json:"sites_out_of_contact,omitempty"`
-	Trashed bool     `json:"trashed,omitempty"`
-	Files   uint64   `json:"files"`
-	Bytes   uint64   `json:"bytes"`
-	Omitted uint64   `json:"omitted"`
+	Sites       []string   `json:"sites,omitempty"`
+	Away        []string   `json:"sites_out_of_contact,omitempty"`
+	Trashed     bool       `json:"trashed,omitempty"`
+	Files       uint64     `json:"files"`
+	Bytes       uint64     `json:"bytes"`
+	Omitted     uint64     `json:"omitted"`
+	TestRestore TestRecord `json:"test_restore"`
 }
 
 // SiteState sums a site up.

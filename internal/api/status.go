@@ -107,8 +107,9 @@ type StorageStatus struct {
 	Bytes     uint64 `json:"bytes"`
 	UsedBytes int64  `json:"used_bytes"`
 	FreeBytes int64  `json:"free_bytes"`
-	// Full means that the site has no room for a backup.
-	Full bool `json:"full"`
+	// Full means that the site has no room for a backup, and RefusesCopies that it has none for those of other sites.
+	Full          bool `json:"full"`
+	RefusesCopies bool `json:"refuses_copies"`
 	// RepairingPacks lack a spare or more. MovingPacks are safe, and wait to be drained or widened.
 	RepairingPacks uint64 `json:"repairing_packs"`
 	MovingPacks    uint64 `json:"moving_packs"`

@@ -25,10 +25,44 @@ snapshots by age, see "meshvault policy".`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	pick := addPickFlags(cmd)
+	dryRun := cmd.Flags().BoolP("dry-run", "n", false, "only show what would be put in the trash")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if *dryRun {
+			return previewForget(cmd.Context(), a, pick, args)
+		}
 		return pick.change(cmd.Context(), a, args, api.Forget, "Put %s in the trash")
 	}
 	return cmd
+}
+
+func previewForget(ctx context.Context, a *app, pick *picker, specs []string) error {
+	var preview *api.ForgetPreview
+	if err := pick.withIDs(ctx, a, specs, func(site *client.Site, ids *api.IDs) (err error) {
+		preview, err = client.Call(ctx, site, api.PreviewForget, ids)
+		return err
+	}); err != nil {
+		return err
+	}
+	for _, dataset := range preview.Emptied {
+		a.messages.Printf("warning: %s would have no snapshot left", dataset)
+	}
+	if !a.json && len(preview.Snapshots) > 0 {
+		if err := printBriefs(a, preview.Snapshots); err != nil {
+			return err
+		}
+	}
+	return a.result(struct {
+		DryRun bool `json:"dry_run"`
+		*api.ForgetPreview
+	}{true, preview}, "Would put %s in the trash.", ui.Count(len(preview.Snapshots), "snapshot"))
+}
+
+func printBriefs(a *app, snapshots []api.Brief) error {
+	table := ui.NewTable(a.stdout, "ID", "Time", "Host", "Dataset", "Size", "Origin")
+	for _, s := range snapshots {
+		table.Row(s.ID.Short(), ui.Time(s.Time), s.Host, s.Dataset, ui.Bytes(s.Bytes), s.Origin)
+	}
+	return table.Flush()
 }
 
 // picker finds the snapshots that an operator names.

@@ -40,6 +40,7 @@ code is 0 whenever a site answers: scripts should read "counts" and "sites_with_
 			reportVerdict(&text, r)
 			reportSites(&text, r.Sites)
 			reportLinks(&text, report.Links(r.Sites))
+			reportLargest(&text, r.Largest)
 			reportDatasets(&text, r.Datasets)
 			_, err = text.WriteTo(a.stdout)
 			return err
@@ -122,7 +123,7 @@ func reportDatasets(text *bytes.Buffer, rows []api.DatasetReport) {
 		return
 	}
 	text.WriteString("\n")
-	table := ui.NewTable(text, "HOST", "DATASET", "FINDINGS", "SNAPSHOT", "TIME", "SIZE", "HELD AT")
+	table := ui.NewTable(text, "HOST", "DATASET", "FINDINGS", "SNAPSHOT", "TIME", "SIZE", "HELD AT", "TEST RESTORE")
 	for _, row := range rows {
 		var words []string
 		for _, f := range row.Findings {
@@ -130,12 +131,35 @@ func reportDatasets(text *bytes.Buffer, rows []api.DatasetReport) {
 		}
 		findings := cmp.Or(strings.Join(words, ", "), "-")
 		if row.Snapshot.IsZero() {
-			table.Row(row.Host, "-", findings, "-", "-", "-", "-")
+			table.Row(row.Host, "-", findings, "-", "-", "-", "-", "-")
 		} else {
-			table.Row(row.Host, row.Dataset, findings, row.Snapshot.Short(), ui.Time(row.Time), ui.Bytes(row.Bytes), heldAt(&row))
+			table.Row(row.Host, row.Dataset, findings, row.Snapshot.Short(), ui.Time(row.Time), ui.Bytes(row.Bytes), heldAt(&row), tested(row.TestRestore))
 		}
 	}
 	_ = table.Flush()
+}
+
+func reportLargest(text *bytes.Buffer, hosts []api.HostUsage) {
+	if len(hosts) == 0 {
+		return
+	}
+	text.WriteString("\n")
+	table := ui.NewTable(text, "ADDED MOST", "LAST NIGHT", "USUAL", "NOTES")
+	for _, u := range hosts {
+		table.Row(u.Host, ui.Bytes(u.AddedBytes), ui.Bytes(u.UsualBytes), usageNotes(&u))
+	}
+	_ = table.Flush()
+}
+
+func tested(record api.TestRecord) string {
+	var words []string
+	if t := record.Failed; t != nil {
+		words = append(words, fmt.Sprintf("FAILED %s at %s (%s)", ui.Time(t.Time), t.Site, t.Problem))
+	}
+	if t := record.Passed; t != nil {
+		words = append(words, fmt.Sprintf("passed %s at %s", ui.Time(t.Time), t.Site))
+	}
+	return cmp.Or(strings.Join(words, ", "), "not yet")
 }
 
 func heldAt(row *api.DatasetReport) string {

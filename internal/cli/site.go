@@ -171,11 +171,7 @@ site was retired, rebuilt or damaged before another had copied them.
 			if a.json || len(lost) == 0 {
 				return a.result(lost, "No snapshot is lost.")
 			}
-			table := ui.NewTable(a.stdout, "ID", "Time", "Host", "Dataset", "Size", "Origin")
-			for _, s := range lost {
-				table.Row(s.ID.Short(), ui.Time(s.Time), s.Host, s.Dataset, ui.Bytes(s.Bytes), s.Origin)
-			}
-			return table.Flush()
+			return printBriefs(a, lost)
 		},
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"meshvault/internal/format/manifest"
 	"meshvault/internal/format/record"
 	"meshvault/internal/mesh/gate"
+	"meshvault/internal/mesh/usage"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/kv"
@@ -152,11 +153,15 @@ func (f *front) tryCommit(ctx context.Context, req *api.CommitRequest) (*api.Com
 		return resp, nil
 	}
 	snapshot.Root = req.Root
+	added, err := f.Meter.Settle(ctx, usage.Ending{Backup: usage.Backup{Host: req.Host, Key: req.Key}, Changed: fresh.bytes})
+	if err != nil {
+		return nil, err
+	}
 	if err := f.assess(ctx, &snapshot, before, fresh); err != nil {
 		return nil, err
 	}
 	f.readBack(ctx, snapshot) // Any damage that it meets overtakes the proof.
-	id, err := f.Gate.Commit(ctx, snapshot, proof)
+	id, err := f.Gate.Commit(ctx, snapshot, proof, added)
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,7 @@ import (
 	"meshvault/internal/mesh/catalog"
 	"meshvault/internal/mesh/gate"
 	"meshvault/internal/mesh/replicate"
+	"meshvault/internal/mesh/usage"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/kv"
@@ -26,10 +27,17 @@ type Config struct {
 	Catalog     *catalog.Catalog
 	Gate        *gate.Gate
 	Replicator  *replicate.Replicator
+	Meter       Meter
 	Mux         *rpc.Mux
 	Credentials *trust.Credentials
 	// Scratch is a folder on the node's disk, for files that have no name.
 	Scratch string
+}
+
+// Meter counts what backups add, and may refuse them. See usage.Service.
+type Meter interface {
+	Charge(context.Context, usage.Upload) error
+	Settle(context.Context, usage.Ending) (added uint64, err error)
 }
 
 type front struct {

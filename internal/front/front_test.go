@@ -15,6 +15,7 @@ import (
 	"meshvault/internal/format/record"
 	"meshvault/internal/front"
 	"meshvault/internal/mesh/meshtest"
+	"meshvault/internal/mesh/usage"
 	"meshvault/internal/rpc"
 )
 
@@ -27,6 +28,7 @@ type host struct {
 func start(t *testing.T) (*meshtest.Site, host) {
 	m, sites := meshtest.Start(t, meshtest.Options{Setup: func(s *meshtest.Site, n *meshtest.Node) {
 		front.Serve(front.Config{
+			Meter: unmetered{},
 			Group: n.Group, Store: n.Store, Catalog: s.Catalog, Gate: n.Gate, Replicator: n.Replicator, Mux: n.Mux, Credentials: n.Creds,
 		})
 	}})
@@ -132,3 +134,9 @@ func TestAClockYearsAheadDecidesNeitherLatestNorShrunken(t *testing.T) {
 		}
 	}
 }
+
+// unmetered lets every backup through.
+type unmetered struct{}
+
+func (unmetered) Charge(context.Context, usage.Upload) error           { return nil }
+func (unmetered) Settle(context.Context, usage.Ending) (uint64, error) { return 0, nil }

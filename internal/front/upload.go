@@ -10,6 +10,7 @@ import (
 	"meshvault/internal/buffer"
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
+	"meshvault/internal/mesh/usage"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/store"
 )
@@ -48,16 +49,20 @@ func (f *front) upload(ctx context.Context, req *api.UploadRequest) (*api.Upload
 	if blocks, err = f.Store.Lacking(ctx, blocks); err != nil {
 		return nil, err
 	}
+	stored, sent := 0, len(req.Bytes())
+	for _, b := range blocks {
+		stored += len(b.Encoded)
+	}
+	size := usage.Upload{Backup: usage.Backup{Host: req.Host, Key: req.Key}, Sent: uint64(sent), Plain: uint64(sent + growth), Added: uint64(stored)}
+	if err := f.Meter.Charge(ctx, size); err != nil {
+		return nil, err
+	}
 	staged, err := f.Store.Submit(ctx, blocks)
 	if err != nil {
 		return nil, err
 	}
 	if !req.Local {
 		f.Replicator.Offer(ctx, req.Key, blocks, hintsOf(req))
-	}
-	stored := 0
-	for _, b := range blocks {
-		stored += len(b.Encoded)
 	}
 	endExpansion()
 	if err := staged.Wait(ctx); err != nil {

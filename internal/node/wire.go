@@ -22,10 +22,12 @@ import (
 	"meshvault/internal/mesh/membership"
 	"meshvault/internal/mesh/replicate"
 	"meshvault/internal/mesh/retention"
+	"meshvault/internal/mesh/usage"
 	"meshvault/internal/observe/console"
 	"meshvault/internal/observe/metrics"
 	"meshvault/internal/observe/report"
 	"meshvault/internal/observe/status"
+	"meshvault/internal/observe/testrestore"
 	"meshvault/internal/site/ballast"
 	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/kv"
@@ -59,6 +61,7 @@ func (n *node) wire() error {
 			collect.Commands(cat),
 			retention.Commands(cat),
 			register.Commands(),
+			usage.Commands(cat),
 			report.Commands(cat),
 			console.Commands(),
 			[]consensus.AnyCommand{audit.Command(cat)},
@@ -102,9 +105,10 @@ func (n *node) wire() error {
 	n.run(replicator.Run)
 	trash := expiry.New(expiry.Config{Catalog: cat, Group: group, Gossip: links, Mux: mux, Trash: cfg.Trash, Log: log})
 	n.run(trash.Run)
+	trail := audit.New(group, cat, mux, log)
 	collector := collect.New(collect.Config{
 		Group: group, Store: chunks, Repair: upkeep, Catalog: cat, Mux: mux, Client: n.client, Log: log,
-		Release: trash.ReleaseNow, FetchManifest: replicator.FetchManifest,
+		Release: trash.ReleaseNow, FetchManifest: replicator.FetchManifest, Checked: trail.RecordCheck,
 	})
 	n.run(collector.Run)
 	n.run(retention.New(retention.Config{Catalog: cat, Group: group, Gossip: links, Mux: mux, Log: log}).Run)
@@ -112,23 +116,26 @@ func (n *node) wire() error {
 	// Hosts and operators.
 	guard := access.New(group, register, creds, mux)
 	n.run(guard.Run)
-	trail := audit.New(group, cat, mux, log)
+	meter := usage.New(usage.Config{Catalog: cat, Group: group, Gossip: links, Space: chunks.Space, Mux: mux, Client: n.client})
+	n.run(meter.Run)
+	n.run(testrestore.New(testrestore.Config{Catalog: cat, Group: group, Gossip: links, Chunks: chunks, Idle: chunks.Idle, Mux: mux, Log: log}).Run)
 	front.Serve(front.Config{
-		Group: group, Store: chunks, Catalog: cat, Gate: listing, Replicator: replicator, Mux: mux, Credentials: creds, Scratch: n.dir,
+		Group: group, Store: chunks, Catalog: cat, Gate: listing, Replicator: replicator, Meter: meter,
+		Mux: mux, Credentials: creds, Scratch: n.dir,
 	})
 	members := &membership.Service{Group: group, Repair: upkeep, Catalog: cat}
 	members.Serve(mux)
 	reporter := &status.Reporter{Site: cfg.Site, Version: version.Current().Version, Group: group, Client: n.client, Sections: []status.Section{
 		status.Storage(upkeep),
-		status.Room(chunks.Room),
 		report.Growth(group),
 		status.Catalog(group, cat, links, trash),
+		status.Room(chunks),
 		status.Replication(replicator),
 		status.Collection(collector),
 	}}
 	reporter.Serve(mux)
 	morning := report.New(report.Config{
-		Catalog: cat, Group: group, Gossip: links, Status: reporter, Mux: mux, Credentials: creds,
+		Catalog: cat, Group: group, Gossip: links, Unsaved: meter.Unsaved, Status: reporter, Mux: mux, Credentials: creds,
 		StoredBytes: func() uint64 { return chunks.Summary().Bytes },
 	})
 	n.run(morning.Run)

@@ -31,6 +31,9 @@ type Body struct {
 	Survivors *Survivors `cbor:"14,keyasint,omitempty"`
 	// Checkpoint ends a series of Survivors that spans this much of the logs.
 	Checkpoint Vector `cbor:"15,keyasint,omitempty"`
+
+	// Added may accompany Commit. It is the bytes by which the backup made its site grow.
+	Added uint64 `cbor:"16,keyasint,omitempty"`
 }
 
 // Expiry ends one life of a snapshot.

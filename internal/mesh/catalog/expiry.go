@@ -22,6 +22,11 @@ func loadAll(r kv.Reader, ids []record.ID) ([]*stored, error) {
 	return all, nil
 }
 
+// ErrHeld returns the refusal to forget a snapshot that is held.
+func ErrHeld(id record.ID) error {
+	return rpc.Errorf(rpc.Conflict, "snapshot %s is held: run `meshvault hold --remove %[1]s` first", id.Short())
+}
+
 // Forget puts snapshots in the trash, at every site. It refuses them all if one
 // is held, and passes over any that has been freed.
 func (c *Catalog) Forget(tx kv.Tx, ids ...record.ID) error {
@@ -32,7 +37,7 @@ func (c *Catalog) Forget(tx kv.Tx, ids ...record.ID) error {
 			continue
 		}
 		if s.held() {
-			return rpc.Errorf(rpc.Conflict, "snapshot %s is held: run `meshvault hold --remove %[1]s` first", s.id.Short())
+			return ErrHeld(id)
 		}
 		for _, l := range s.Lives {
 			if !slices.Contains(l.Successors, record.ID{}) {

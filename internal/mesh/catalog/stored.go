@@ -204,6 +204,7 @@ func (u *update) write(s *stored) {
 
 	if len(s.Lives) == 0 {
 		u.tx.Delete(snapshotTable.key().id(s.id))
+		u.tx.Delete(costKey(s))
 	} else {
 		kv.Store(u.tx, snapshotTable.key().id(s.id), s)
 	}

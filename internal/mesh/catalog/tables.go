@@ -32,6 +32,7 @@ const (
 	trashIndex    table = 'w' // time of expiry, dot  -> ID, until this site releases the life
 	releasedIndex table = 'r' // dot                  -> ID, from then until it is gone
 	displaceIndex table = 'u' // successor, ID
+	costTable     table = 'b' // host date ID           -> Cost
 	goneTable     table = 't' // dot, from then until a checkpoint says so
 
 	settingTable  table = 'o' // topic key             -> Setting

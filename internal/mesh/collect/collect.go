@@ -55,6 +55,8 @@ type Config struct {
 	Release func(context.Context) ([]api.Holdback, error)
 	// FetchManifest stores the manifest of an unlisted snapshot. The leader calls it.
 	FetchManifest func(context.Context, record.ID) error
+	// Checked, if set, records the outcome of an operator's check.
+	Checked func(context.Context, *api.CheckResponse) error
 	// Timing is DefaultTiming if zero.
 	Timing Timing
 	Log    *slog.Logger
@@ -93,7 +95,11 @@ func New(cfg Config) *Collector {
 // atLeader serves an operator's call at any node, by passing it to the leader.
 func atLeader[Req, Resp any](c *Collector, outer, inner rpc.Method[Req, Resp], do func(*term, context.Context, *Req) (*Resp, error)) {
 	outer.Handle(c.Mux, func(ctx context.Context, req *Req) (*Resp, error) {
-		return consensus.CallLeader(ctx, c.Group, c.Client, inner, req)
+		resp, err := consensus.CallLeader(ctx, c.Group, c.Client, inner, req)
+		if found, isCheck := any(resp).(*api.CheckResponse); isCheck && err == nil && c.Checked != nil {
+			err = c.Checked(ctx, found)
+		}
+		return resp, err
 	})
 	inner.Handle(c.Mux, func(ctx context.Context, req *Req) (*Resp, error) {
 		if t := c.term.Load(); t != nil {

@@ -25,6 +25,7 @@ func (e *Expiry) serveSnapshots() {
 	mux := e.config.Mux
 	api.Identify.Handle(mux, e.identify)
 	api.Forget.Handle(mux, e.proposer(e.commands.forget, false))
+	api.PreviewForget.Handle(mux, e.previewForget)
 	api.Undelete.Handle(mux, e.proposer(e.commands.undelete, true))
 	api.Hold.Handle(mux, e.proposer(e.commands.hold, true))
 	api.Unhold.Handle(mux, e.proposer(e.commands.unhold, false))

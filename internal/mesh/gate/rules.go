@@ -78,11 +78,13 @@ func (u Rules) begin() consensus.Command[Opening, Opened] {
 type commitment struct {
 	Snapshot record.Snapshot
 	Proof    claim
+	Added    uint64 `cbor:",omitempty"`
 }
 
 // Commit adds a host's snapshot of the proven tree to the catalog, lists it,
-// and ends its pin. Repeated with the same key, it returns the first ID.
-func (g *Gate) Commit(ctx context.Context, s record.Snapshot, proof *Proof) (record.ID, error) {
+// and ends its pin. Repeated with the same key, it returns the first ID. added is
+// the bytes by which the backup has made the site grow.
+func (g *Gate) Commit(ctx context.Context, s record.Snapshot, proof *Proof, added uint64) (record.ID, error) {
 	if err := g.mayTakeBackups(); err != nil {
 		return record.ID{}, err
 	}
@@ -92,7 +94,7 @@ func (g *Gate) Commit(ctx context.Context, s record.Snapshot, proof *Proof) (rec
 	}
 	var id *record.ID
 	err := g.present(ctx, s.Host, proof, func(c claim) (err error) {
-		id, err = g.rules.commit().Propose(ctx, g.group, &commitment{s, c})
+		id, err = g.rules.commit().Propose(ctx, g.group, &commitment{s, c, added})
 		return err
 	})
 	if err != nil {
@@ -108,7 +110,7 @@ func (u Rules) commit() consensus.Command[commitment, record.ID] {
 		}
 		u.recordUse(tx, c.Proof)
 		pin.Clear(tx, c.Snapshot.Key)
-		id, err := u.Catalog.Commit(tx, c.Snapshot)
+		id, err := u.Catalog.CommitAdding(tx, c.Snapshot, c.Added)
 		return &id, err
 	}}
 }

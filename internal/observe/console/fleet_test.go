@@ -21,6 +21,7 @@ import (
 	"meshvault/internal/mesh/catalog"
 	"meshvault/internal/mesh/gossip"
 	"meshvault/internal/mesh/gossip/gossiptest"
+	"meshvault/internal/mesh/usage"
 	"meshvault/internal/observe/report"
 	"meshvault/internal/observe/status"
 	"meshvault/internal/rpc"
@@ -43,7 +44,7 @@ func commitSome(cat *catalog.Catalog) consensus.Command[int, rpc.Empty] {
 			for _, head := range cat.Heads(tx, s.Host, s.Dataset) {
 				s.Parents = append(s.Parents, head.ID)
 			}
-			if _, err := cat.Commit(tx, s); err != nil {
+			if _, err := cat.CommitAdding(tx, s, 1<<28); err != nil {
 				return err
 			}
 		}
@@ -62,7 +63,9 @@ func BenchmarkFleet(b *testing.B) {
 		},
 		Setup: func(s *gossiptest.Site, n *consensustest.Node, g *gossip.Gossip) {
 			reporter, log := &status.Reporter{Site: "hamburg", Group: n.Group}, slog.New(slog.DiscardHandler)
-			morning = report.New(report.Config{Catalog: s.Catalog, Group: n.Group, Gossip: g, Status: reporter, Mux: n.Mux})
+			meter := usage.New(usage.Config{Catalog: s.Catalog, Group: n.Group, Gossip: g, Mux: n.Mux, Client: n.Client})
+			n.Go(meter.Run)
+			morning = report.New(report.Config{Unsaved: meter.Unsaved, Catalog: s.Catalog, Group: n.Group, Gossip: g, Status: reporter, Mux: n.Mux})
 			Serve(Config{
 				Catalog: s.Catalog, Group: n.Group, Report: morning, Audit: audit.New(n.Group, s.Catalog, n.Mux, log),
 				Check: access.New(n.Group, access.Register{Catalog: s.Catalog}, n.Creds, n.Mux).Check, Mux: n.Mux, Log: log,
@@ -126,6 +129,10 @@ func BenchmarkFleet(b *testing.B) {
 		})
 	})
 	run("judge the hosts", func() { morning.Hosts(b.Context(), 0) })
+	run("usage", func() {
+		_, err := api.Usage.Call(b.Context(), admin, node.Addr, nil)
+		check(err)
+	})
 	run("report --all", func() {
 		_, err := api.Report.Call(b.Context(), admin, node.Addr, &api.ReportRequest{All: true})
 		check(err)

@@ -52,7 +52,7 @@ func (c siteCollector) Collect(out chan<- prometheus.Metric) {
 
 func (g gauges) storage(s *api.SiteStatus) {
 	st := s.Storage
-	g.flag("storage_full", "Whether the site refuses backups for lack of room.", st.Full)
+	g.flag("storage_full", "Whether the site refuses backups or copies for lack of room.", st.Full || st.RefusesCopies)
 	g.set("storage_spares", "Nodes that can stop with everything still readable.", float64(st.Spares))
 	g.set("storage_data_bytes", "Compressed data, before coding.", float64(st.Bytes))
 	g.set("storage_used_bytes", "Space used on the site's disks.", float64(st.UsedBytes))

@@ -11,17 +11,24 @@ import (
 	"meshvault/internal/api"
 	"meshvault/internal/mesh/access"
 	"meshvault/internal/mesh/catalog"
+	"meshvault/internal/mesh/usage"
+	"meshvault/internal/observe/testrestore"
 	"meshvault/internal/site/kv"
 	"meshvault/internal/trust"
 )
 
-// copyPatience is how long a site in contact may lack a snapshot without a finding.
-const copyPatience = 12 * time.Hour
+const (
+	// copyPatience is how long a site in contact may lack a snapshot without a finding.
+	copyPatience = 12 * time.Hour
+	largestHosts = 5
+)
 
-// Conditions are what the catalog does not know of the other sites.
+// Conditions are what the catalog does not know of the sites.
 type Conditions struct {
 	// Away are out of contact, so their copies don't count. Full ones can take no more.
 	Away, Full []string
+	// Unsaved is what each host's unfinished backups have added to this site.
+	Unsaved map[string]uint64
 }
 
 // judge judges the datasets of one state of the catalog.
@@ -55,16 +62,35 @@ func JudgeHosts(cat *catalog.Catalog, r kv.Reader, now time.Time, sites Conditio
 		j.enrolled[c.Name] = j.enrolled[c.Name] || register.State(r, c, now) != api.CredentialRevoked
 	}
 
+	usages, grown := usage.Measure(cat, r, now, sites.Unsaved), map[string]bool{}
+	largest := []api.HostUsage{}
+	for i, u := range usages {
+		grown[u.Host] = u.Grown
+		if u.AddedBytes > 0 && (i < largestHosts || u.Grown && len(largest) < 2*largestHosts) {
+			largest = append(largest, u)
+		}
+	}
+
 	rows, seen := []api.DatasetReport{}, map[string]bool{}
 	for name, history := range cat.Histories(r) {
-		rows, seen[name.Host] = append(rows, j.dataset(name, history)), true
+		row := j.dataset(name, history)
+		row.TestRestore = testrestore.Record(cat, r, name)
+		if row.TestRestore.Failed != nil && !row.Trashed {
+			row.Findings = gravestFirst(append(row.Findings, api.Unrestorable))
+		}
+		if grown[name.Host] {
+			row.Findings = gravestFirst(append(row.Findings, api.Grown))
+		}
+		rows, seen[name.Host] = append(rows, row), true
 	}
 	for host, active := range j.enrolled {
 		if active && !seen[host] && !j.expected.of(host, "").Never {
 			rows = append(rows, api.DatasetReport{Host: host, Findings: []api.Finding{api.NeverSeen}})
 		}
 	}
-	return summarize(rows, now)
+	hosts := summarize(rows, now)
+	hosts.Largest = largest
+	return hosts
 }
 
 func (j *judge) dataset(name catalog.DatasetName, history catalog.History) api.DatasetReport {

@@ -26,6 +26,8 @@ type Config struct {
 	Status      *status.Reporter
 	Mux         *rpc.Mux
 	Credentials *trust.Credentials
+	// Unsaved returns what each host's unfinished backups have added to the site.
+	Unsaved func(context.Context) (map[string]uint64, error)
 	// StoredBytes returns the site's compressed data, before coding.
 	StoredBytes func() uint64
 }
@@ -67,7 +69,7 @@ func New(config Config) *Service {
 // Hosts judges the hosts by this node's state as it was at most maxAge before the
 // call. It asks no other site. Callers share the result, and must not change it.
 func (s *Service) Hosts(ctx context.Context, maxAge time.Duration) *api.HostReport {
-	return s.judge(Conditions{Away: s.Away(ctx), Full: s.lastConditions().Full}, maxAge)
+	return s.judge(ctx, Conditions{Away: s.Away(ctx), Full: s.lastConditions().Full}, maxAge)
 }
 
 // Away returns the sites that are out of contact or, without a leader to ask, those that last were.
@@ -92,7 +94,10 @@ func (s *Service) lastConditions() Conditions {
 	return s.sites
 }
 
-func (s *Service) judge(sites Conditions, maxAge time.Duration) *api.HostReport {
+func (s *Service) judge(ctx context.Context, sites Conditions, maxAge time.Duration) *api.HostReport {
+	ctx, cancel := context.WithTimeout(ctx, nextNodeAfter)
+	defer cancel()
+	sites.Unsaved, _ = s.Unsaved(ctx) // Without a leader no backup is running.
 	oldest := time.Now().Add(-maxAge)
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -123,11 +128,11 @@ func (s *Service) Report(ctx context.Context, maxAge time.Duration) *api.ReportR
 		switch {
 		case site.Status == nil || site.Status.Leader == "":
 			sites.Away = append(sites.Away, site.Name)
-		case site.Status.Storage.Full:
+		case site.Status.Storage.RefusesCopies:
 			sites.Full = append(sites.Full, site.Name)
 		}
 	}
-	resp.HostReport = *s.judge(sites, maxAge)
+	resp.HostReport = *s.judge(ctx, sites, maxAge)
 	return resp
 }
 
@@ -139,7 +144,7 @@ func stateOf(s *api.SiteStatus) api.SiteState {
 		return api.SiteRebuilding
 	case !s.Healthy:
 		return api.SiteUnhealthy
-	case s.Storage.Full:
+	case s.Storage.Full || s.Storage.RefusesCopies:
 		return api.SiteFull
 	}
 	return api.SiteHealthy

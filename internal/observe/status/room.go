@@ -5,15 +5,20 @@ import (
 
 	"meshvault/internal/api"
 	"meshvault/internal/rpc"
+	"meshvault/internal/site/store"
 )
 
-// Room is the Section on whether the site takes backups. It must follow Storage.
-// room returns the error that a write would meet.
-func Room(room func(context.Context) error) Section {
+// Room is the Section on whether the site takes backups and copies. It must follow Storage and Catalog.
+func Room(chunks *store.Store) Section {
 	return func(ctx context.Context, s *api.SiteStatus) error {
-		if rpc.CodeOf(room(ctx)) == rpc.Full {
-			s.Storage.Full = true
+		st := &s.Storage
+		st.Full = rpc.CodeOf(chunks.Room(ctx)) == rpc.Full
+		st.RefusesCopies = len(s.Peers) > 0 && (st.Full || chunks.RoomForCopies(ctx) != nil)
+		switch {
+		case st.Full:
 			s.Warn("the site is full, and refuses backups; `meshvault usage` shows who filled it")
+		case st.RefusesCopies:
+			s.Warn("the site keeps its last room for its own hosts, and takes no copies from other sites; `meshvault usage` shows who filled it")
 		}
 		return nil
 	}

@@ -9,7 +9,6 @@ import (
 
 // Room returns the error that a write of a whole pack would meet now, if any.
 func (s *Store) Room(ctx context.Context) error {
-	const ample = 1 << 30
 	v := s.Roster.View()
 	if slices.ContainsFunc(v.Nodes, func(n *roster.Node) bool { return n.Up && n.Report.Space.Free < ample }) {
 		v = s.Roster.Refresh(ctx) // It may have run out since its last report.

@@ -112,10 +112,23 @@ func (s *Store) Stage(ctx context.Context, run Run, blocks []block.Block) (*Stag
 	if err := s.Index.Pace(ctx); err != nil {
 		return nil, err
 	}
-	return s.stage(ctx, blocks, func(p *part) {
+	landed, err := s.admitCopies(ctx, blocks)
+	if err != nil {
+		return nil, err
+	}
+	staged, err := s.stage(ctx, blocks, func(p *part) {
 		p.position = run.Position
 		s.addToRun(openKey{run.ID, p.patches > 0}, p)
 	})
+	if err != nil {
+		landed()
+		return nil, err
+	}
+	go func() {
+		defer landed()
+		_ = staged.Wait(s.life) // The caller hears of a failure.
+	}()
+	return staged, nil
 }
 
 // Flush sends the open packs of runs on their way. Small ones are joined.

@@ -71,6 +71,8 @@ type Store struct {
 	reviews    wait.Rounds
 	// busy is when a caller last wrote or read, in Unix nanoseconds.
 	busy atomic.Int64
+	// copying is the bytes from other sites that are staged here.
+	copying atomic.Int64
 
 	// life bounds the writes, which outlive their callers because they are shared.
 	life context.Context

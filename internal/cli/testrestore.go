@@ -1,0 +1,74 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"meshvault/internal/api"
+	"meshvault/internal/cli/ui"
+	"meshvault/internal/config"
+)
+
+func testRestoreCommand(a *app) *cobra.Command {
+	var req api.TestRestoreRequest
+	var every config.Duration
+	cmd := &cobra.Command{
+		Use:   "test-restore --host NAME | --every TIME",
+		Short: "Prove that a host's newest snapshots can be restored, or say how often sites do",
+		Long: `Have a site read a host's newest snapshots as a restore does, and check every hash.
+The sites do that for every dataset by themselves, every 30 days unless --every says otherwise.
+"meshvault report --all" shows when each last passed, and where.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if req.Host == "" && cmd.Flags().Changed("every") {
+				return scheduleTestRestores(cmd, a, every)
+			}
+			results, err := call(cmd.Context(), a, api.TestRestoreNow, &req)
+			if err == nil {
+				err = printTestRestores(a, *results)
+			}
+			if err == nil && slices.ContainsFunc(*results, func(t api.TestRestore) bool { return t.Problem != "" }) {
+				return fmt.Errorf("a snapshot of %s can't be restored at %s", req.Host, (*results)[0].Site)
+			}
+			return err
+		},
+	}
+	cmd.Flags().StringVarP(&req.Host, "host", "H", "", "test the host with this `name` now")
+	cmd.Flags().StringVar(&req.Dataset, "dataset", "", "only its dataset with this `name`")
+	cmd.Flags().Var(&every, "every", "how often each dataset is tested, such as 7d; 0s is never")
+	cmd.Flags().Lookup("every").DefValue = ""
+	cmd.MarkFlagsOneRequired("host", "every")
+	cmd.MarkFlagsMutuallyExclusive("host", "every")
+	cmd.MarkFlagsMutuallyExclusive("dataset", "every")
+	return cmd
+}
+
+func scheduleTestRestores(cmd *cobra.Command, a *app, every config.Duration) error {
+	schedule := api.TestSchedule{Every: time.Duration(every)}
+	if _, err := call(cmd.Context(), a, api.ScheduleTestRestores, &schedule); err != nil {
+		return err
+	}
+	if every == 0 {
+		return a.result(schedule, "Sites make no test restores.")
+	}
+	return a.result(schedule, "Sites test each dataset every %s.", every)
+}
+
+func printTestRestores(a *app, results []api.TestRestore) error {
+	if a.json {
+		return a.printJSON(results)
+	}
+	table := ui.NewTable(a.stdout, "HOST", "DATASET", "SNAPSHOT", "SITE", "READ", "RESULT")
+	for _, t := range results {
+		read := ui.Bytes(t.ReadBytes)
+		if t.Sampled {
+			read += " (a sample)"
+		}
+		table.Row(t.Host, t.Dataset, t.Snapshot.Short(), t.Site, read, cmp.Or(t.Problem, "passed"))
+	}
+	return table.Flush()
+}

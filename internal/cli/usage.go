@@ -1,0 +1,52 @@
+package cli
+
+import (
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"meshvault/internal/api"
+	"meshvault/internal/cli/ui"
+)
+
+func usageCommand(a *app) *cobra.Command {
+	var req api.UsageRequest
+	cmd := &cobra.Command{
+		Use:   "usage",
+		Short: "Show what each host adds a night, the largest first",
+		Long: `Show what each host added in its last night and usually adds, after deduplication and
+compression. WAN is the most that this takes on the links to the other sites, and
+WOULD FREE about the most that forgetting all of the host's snapshots would free.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			all, err := ask(cmd.Context(), a, api.Usage, &req)
+			if err != nil {
+				return err
+			}
+			if a.json || len(*all) == 0 {
+				return a.result(append([]api.HostUsage{}, *all...), "No host matches.")
+			}
+			table := ui.NewTable(a.stdout, "HOST", "LAST NIGHT", "USUAL", "WAN", "WOULD FREE", "NOTES")
+			for _, u := range *all {
+				table.Row(u.Host, ui.Bytes(u.AddedBytes), ui.Bytes(u.UsualBytes), ui.Bytes(u.WANBytes), ui.Bytes(u.WouldFreeBytes), usageNotes(&u))
+			}
+			return table.Flush()
+		},
+	}
+	cmd.Flags().StringVarP(&req.Hosts, "host", "H", "", "only the hosts that match this `pattern`")
+	return cmd
+}
+
+func usageNotes(u *api.HostUsage) string {
+	var notes []string
+	if u.Grown {
+		notes = append(notes, "suddenly grown")
+	}
+	if u.UnsavedBytes > 0 {
+		notes = append(notes, ui.Bytes(u.UnsavedBytes)+" in unfinished backups")
+	}
+	if u.Quota != "" {
+		notes = append(notes, "quota "+u.Quota+" of "+ui.Bytes(u.QuotaBytes))
+	}
+	return strings.Join(notes, ", ")
+}

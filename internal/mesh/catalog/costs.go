@@ -1,0 +1,50 @@
+package catalog
+
+import (
+	"encoding/binary"
+	"iter"
+	"time"
+
+	"meshvault/internal/format/record"
+	"meshvault/internal/site/kv"
+)
+
+// Cost is what a backup added to the site that took it. It is not part of the
+// snapshot, which its host can read: it would tell what other hosts have stored.
+type Cost struct {
+	_     struct{}  `cbor:",toarray"`
+	Time  time.Time `cbor:"-"`
+	Bytes uint64
+	// First means that the snapshot had no parent.
+	First bool
+}
+
+// costKey sorts a host's snapshots by their dates.
+func costKey(s *stored) key {
+	return costTable.key().name(s.snapshot.Host).number(uint64(max(0, s.snapshot.Time.UnixMicro()))).id(s.id)
+}
+
+// Costs yields the costs of a host's snapshots that have not been freed, newest
+// first. It passes over those that added nothing, or whose site did not count.
+func (c *Catalog) Costs(r kv.Reader, host string) iter.Seq[Cost] {
+	return func(yield func(Cost) bool) {
+		rows := costTable.key().name(host)
+		for k, v := range r.ScanBack(rows, kv.PrefixEnd(rows)) {
+			cost := kv.Decode[Cost](v)
+			cost.Time = time.UnixMicro(int64(binary.BigEndian.Uint64(k[len(rows):])))
+			if !yield(cost) {
+				return
+			}
+		}
+	}
+}
+
+// Oldest returns the first snapshot of a dataset that has not been freed, and what it added.
+func (c *Catalog) Oldest(r kv.Reader, name DatasetName) (snapshot record.Snapshot, cost Cost) {
+	for k := range (selection{name.Host, name.Dataset}).prefix(datasetIndex).all(r) {
+		s := load(r, lastID(k))
+		cost, _ = kv.Load[Cost](r, costKey(s))
+		return s.snapshot, cost
+	}
+	return snapshot, cost
+}

@@ -1,0 +1,44 @@
+package expiry
+
+import (
+	"context"
+	"slices"
+
+	"meshvault/internal/api"
+	"meshvault/internal/format/record"
+	"meshvault/internal/mesh/catalog"
+	"meshvault/internal/site/kv"
+)
+
+func (e *Expiry) previewForget(ctx context.Context, req *api.IDs) (*api.ForgetPreview, error) {
+	if err := checkCount(len(req.IDs)); err != nil {
+		return nil, err
+	}
+	c, preview := e.config.Catalog, &api.ForgetPreview{Snapshots: []api.Brief{}, Emptied: []string{}}
+	return preview, e.config.Group.Read(ctx, func(r kv.Reader) error {
+		going, datasets := map[record.ID]bool{}, map[catalog.DatasetName]bool{}
+		for _, id := range req.IDs {
+			entry, known := c.Lookup(r, id)
+			if entry.Held {
+				return catalog.ErrHeld(id)
+			}
+			if s := &entry.Snapshot; known && !entry.Expired && !going[id] {
+				going[id], datasets[catalog.DatasetName{Host: s.Host, Dataset: s.Dataset}] = true, true
+				preview.Snapshots = append(preview.Snapshots, api.BriefOf(id, s))
+			}
+		}
+		for name := range datasets {
+			kept := false
+			for entry := range c.Dataset(r, name.Host, name.Dataset) {
+				if kept = !entry.Expired && !going[entry.ID]; kept {
+					break
+				}
+			}
+			if !kept {
+				preview.Emptied = append(preview.Emptied, name.Host+"/"+name.Dataset)
+			}
+		}
+		slices.Sort(preview.Emptied)
+		return nil
+	})
+}

@@ -1,0 +1,110 @@
+// Package usage counts what each host adds, and keeps one host from taking the
+// room of all: by quotas, and by refusing those far beyond their share at a site
+// that is running out.
+//
+// What a saved backup added is in the catalog, so every site has it. What running
+// and abandoned backups have added is in the memory of their site's leader.
+package usage
+
+import (
+	"context"
+	"sync/atomic"
+
+	"meshvault/internal/api"
+	"meshvault/internal/format/record"
+	"meshvault/internal/mesh/catalog"
+	"meshvault/internal/mesh/gossip"
+	"meshvault/internal/rpc"
+	"meshvault/internal/site/consensus"
+	"meshvault/internal/site/store"
+)
+
+// Config is what a node's part is built from.
+type Config struct {
+	Catalog *catalog.Catalog
+	// Group must know Commands.
+	Group  *consensus.Group
+	Gossip *gossip.Gossip
+	Space  func(context.Context) store.Space
+	Mux    *rpc.Mux
+	// Client reaches the nodes of this site.
+	Client *rpc.Client
+}
+
+// Service is one node's part.
+type Service struct {
+	Config
+	// ledger is nil unless this node leads.
+	ledger atomic.Pointer[ledger]
+}
+
+// Backup names a running backup.
+type Backup struct {
+	Host string
+	Key  record.Key
+}
+
+// Upload is the size of one upload of a backup.
+type Upload struct {
+	Backup
+	// Sent is its size as it came, Plain its size expanded, and Added the part of Sent that the site lacked.
+	Sent, Plain, Added uint64
+}
+
+// Ending is a backup that is about to be committed.
+type Ending struct {
+	Backup
+	// Changed is the plain size of the chunks in which it differs from its base.
+	Changed uint64
+}
+
+var (
+	chargeMethod  = rpc.Method[Upload, rpc.Empty]{Path: "/usage/charge", Allow: rpc.SiteNodes}
+	settleMethod  = rpc.Method[Ending, uint64]{Path: "/usage/settle", Allow: rpc.SiteNodes}
+	unsavedMethod = rpc.Method[rpc.Empty, map[string]uint64]{Path: "/usage/unsaved", Allow: rpc.SiteNodes}
+)
+
+// New serves operators and the site's nodes on config.Mux. Run keeps the ledger.
+func New(config Config) *Service {
+	s := &Service{Config: config}
+	atLeader(s, chargeMethod, (*ledger).charge)
+	atLeader(s, settleMethod, (*ledger).settle)
+	atLeader(s, unsavedMethod, (*ledger).unsaved)
+	api.Usage.Handle(s.Mux, gossip.WithCatalog(s.Gossip, s.usage))
+	s.serveQuotas()
+	return s
+}
+
+func atLeader[Req, Resp any](s *Service, m rpc.Method[Req, Resp], do func(*ledger, context.Context, *Req) (*Resp, error)) {
+	m.Handle(s.Mux, func(ctx context.Context, req *Req) (*Resp, error) {
+		if l := s.ledger.Load(); l != nil {
+			return do(l, ctx, req)
+		}
+		return nil, rpc.Errorf(rpc.Unavailable, "this node does not lead its site")
+	})
+}
+
+// Run keeps the ledger whenever this node leads, until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	s.Group.WhileLeader(ctx, func(ctx context.Context) {
+		l := newLedger(s.Config)
+		s.ledger.Store(l)
+		defer s.ledger.Store(nil)
+		l.run(ctx)
+	})
+}
+
+// Charge counts an upload before it is stored, or says why the host may not make it.
+func (s *Service) Charge(ctx context.Context, upload Upload) error {
+	_, err := consensus.CallLeader(ctx, s.Group, s.Client, chargeMethod, &upload)
+	return err
+}
+
+// Settle returns what a backup has added, or says why the host may not commit it.
+func (s *Service) Settle(ctx context.Context, ending Ending) (added uint64, err error) {
+	total, err := consensus.CallLeader(ctx, s.Group, s.Client, settleMethod, &ending)
+	if err != nil {
+		return 0, err
+	}
+	return *total, nil
+}

@@ -1,0 +1,133 @@
+package testrestore
+
+import (
+	"cmp"
+	"context"
+	"hash/fnv"
+	"slices"
+	"time"
+
+	"meshvault/internal/api"
+	"meshvault/internal/clock"
+	"meshvault/internal/mesh/catalog"
+	"meshvault/internal/rpc"
+	"meshvault/internal/site/kv"
+	"meshvault/internal/wait"
+)
+
+const (
+	scheduleTopic = "test-restore/1/schedule" // "" -> api.TestSchedule
+	defaultEvery  = 30 * 24 * time.Hour
+	leastEvery    = time.Second
+
+	// lookEvery is the longest pause between looks for what is due, and quietFor
+	// how long the site must have had no other work. A short schedule shortens both.
+	lookEvery, quietFor = 10 * time.Minute, 5 * time.Minute
+	// maxPostponed is how long tests wait for quiet.
+	maxPostponed = 24 * time.Hour
+	// restRatio keeps tests to a tenth of the time.
+	restRatio = 9
+	// retryAfter is how long a dataset waits for its first test, or the one after a failure, at each site in turn.
+	retryAfter = time.Hour
+)
+
+func (t *Tester) setSchedule(ctx context.Context, schedule *api.TestSchedule) (*rpc.Empty, error) {
+	if schedule.Every != 0 && schedule.Every < leastEvery {
+		return nil, rpc.Errorf(rpc.Invalid, "tests can't be less than %v apart", leastEvery)
+	}
+	return nil, t.Gossip.Set(ctx, scheduleTopic, "", kv.Encode(schedule))
+}
+
+// every returns how often each dataset is to be tested, or zero.
+func (t *Tester) every() time.Duration {
+	schedule := api.TestSchedule{Every: defaultEvery}
+	t.Group.Look(func(r kv.Reader) {
+		if setting, ok := t.Catalog.Setting(r, scheduleTopic, ""); ok && kv.Unmarshal(setting.Value, &schedule) != nil {
+			schedule.Every = defaultEvery
+		}
+	})
+	return schedule.Every
+}
+
+// Run makes the tests that are due whenever this node leads, until ctx ends.
+func (t *Tester) Run(ctx context.Context) { t.Group.WhileLeader(ctx, t.lead) }
+
+func (t *Tester) lead(ctx context.Context) {
+	for last := time.Now(); wait.Sleep(ctx, 5*leastEvery); {
+		every, waited := t.every(), time.Since(last)
+		if every == 0 || waited < min(lookEvery, every/10) || t.Idle() < min(quietFor, every/100) && waited < min(maxPostponed, every) {
+			continue
+		}
+		t.testDue(ctx, every)
+		last = time.Now()
+	}
+}
+
+// testDue tests what is due, until the site has other work.
+func (t *Tester) testDue(ctx context.Context, every time.Duration) {
+	var due []catalog.DatasetName
+	t.Group.Look(func(r kv.Reader) { due = t.due(r, clock.Now(), every) })
+	busy := t.Idle() < min(quietFor, every/100) // If it never is quiet, tests must go on regardless.
+	for _, name := range due {
+		var e catalog.Entry
+		var wanted bool
+		t.Group.Look(func(r kv.Reader) {
+			e, wanted = t.newest(r, name)
+			wanted = wanted && t.overdue(r, name, &e, clock.Now(), every) > 0 // Another site may have taken it on.
+		})
+		if !wanted {
+			continue
+		}
+		began := time.Now()
+		if _, err := t.test(ctx, &e, scheduledBytes); err != nil && ctx.Err() == nil {
+			t.Log.Warn("a test restore could not be made", "snapshot", e.ID.Short(), "error", err)
+		}
+		rest := restRatio * time.Since(began)
+		if !wait.Sleep(ctx, rest) || t.every() != every || !busy && t.Idle() < rest/2 {
+			return
+		}
+	}
+}
+
+// due returns the datasets that this site should test now, the most overdue first.
+func (t *Tester) due(r kv.Reader, now time.Time, every time.Duration) (names []catalog.DatasetName) {
+	if t.Catalog.Rebuild(r).Stage != catalog.Whole {
+		return nil
+	}
+	overdue := map[catalog.DatasetName]time.Duration{}
+	for name := range t.Catalog.Datasets(r, catalog.DatasetName{}) {
+		if e, ok := t.newest(r, name); ok {
+			if overdue[name] = t.overdue(r, name, &e, now, every); overdue[name] > 0 {
+				names = append(names, name)
+			}
+		}
+	}
+	slices.SortStableFunc(names, func(a, b catalog.DatasetName) int { return cmp.Compare(overdue[b], overdue[a]) })
+	return names
+}
+
+// overdue returns how long ago it became this site's turn to test a dataset. The
+// sites that list it queue up in an order that changes with each test, so they
+// share the work without talking, and one that is away delays a test only a little.
+func (t *Tester) overdue(r kv.Reader, name catalog.DatasetName, newest *catalog.Entry, now time.Time, every time.Duration) time.Duration {
+	record := Record(t.Catalog, r, name)
+	last, step := cmp.Or(record.Failed, record.Passed), min(retryAfter, every/10)
+
+	var turn int
+	since, period := newest.Snapshot.Time, step
+	if last == nil {
+		hash := fnv.New32()
+		_, _ = hash.Write([]byte(recordKey(name))) // It never fails.
+		turn = int(hash.Sum32() >> 1)
+		oldest, _ := t.Catalog.Oldest(r, name)
+		since = oldest.Time
+	} else {
+		since, turn = last.Time, slices.Index(newest.Sites, last.Site)+1
+	}
+	if record.Failed == nil && last != nil {
+		period, step = every-every/10, every/100
+	}
+	sites := max(len(newest.Sites), 1)
+	place := (slices.Index(newest.Sites, t.Catalog.Site) - turn%sites + sites) % sites
+	return now.Sub(since).Abs() - period - time.Duration(place)*step // A wrong clock must not put it off for years.
+}

@@ -1,0 +1,204 @@
+// Package testrestore proves that backups can be restored. The sites take turns
+// to read each dataset's newest snapshot, and record the outcome in the catalog.
+package testrestore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"meshvault/internal/api"
+	"meshvault/internal/clock"
+	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/manifest"
+	"meshvault/internal/mesh/catalog"
+	"meshvault/internal/mesh/gossip"
+	"meshvault/internal/rpc"
+	"meshvault/internal/site/consensus"
+	"meshvault/internal/site/kv"
+	"meshvault/internal/site/store"
+)
+
+const (
+	recordTopic = "test-restore/1/record" // host/dataset -> api.TestRecord
+	// scheduledBytes is about the most content that a scheduled test reads.
+	scheduledBytes = 1 << 30
+	// batchBytes is how much is read at once. A batch lies together, so a sample takes or leaves it whole.
+	batchBytes, batchChunks = 8 << 20, 4096
+)
+
+// Config is what a node's tester is built from.
+type Config struct {
+	Catalog *catalog.Catalog
+	Group   *consensus.Group
+	Gossip  *gossip.Gossip
+	// Chunks is the site's store, and Idle how long it has had no other work.
+	Chunks chunk.Source
+	Idle   func() time.Duration
+	Mux    *rpc.Mux
+	Log    *slog.Logger
+}
+
+// Tester is one node's part.
+type Tester struct{ Config }
+
+// New serves operators on config.Mux. Run makes the scheduled tests.
+func New(config Config) *Tester {
+	t := &Tester{config}
+	api.TestRestoreNow.Handle(t.Mux, gossip.WithCatalog(t.Gossip, t.testNow))
+	api.ScheduleTestRestores.Handle(t.Mux, gossip.WithCatalog(t.Gossip, t.setSchedule))
+	return t
+}
+
+func recordKey(name catalog.DatasetName) string { return name.Host + "/" + name.Dataset }
+
+// Record returns what is known of a dataset's test restores.
+func Record(c *catalog.Catalog, r kv.Reader, name catalog.DatasetName) (record api.TestRecord) {
+	if setting, ok := c.Setting(r, recordTopic, recordKey(name)); ok && kv.Unmarshal(setting.Value, &record) != nil {
+		return api.TestRecord{}
+	}
+	return record
+}
+
+// newest returns the dataset's newest snapshot that this site can restore.
+func (t *Tester) newest(r kv.Reader, name catalog.DatasetName) (catalog.Entry, bool) {
+	for e := range t.Catalog.Dataset(r, name.Host, name.Dataset) {
+		if e.Visible() {
+			return e, true
+		}
+	}
+	return catalog.Entry{}, false
+}
+
+func (t *Tester) testNow(ctx context.Context, req *api.TestRestoreRequest) (*[]api.TestRestore, error) {
+	var chosen []catalog.Entry
+	t.Group.Look(func(r kv.Reader) {
+		for name := range t.Catalog.Datasets(r, catalog.DatasetName{Host: req.Host}) {
+			if name.Host != req.Host {
+				break
+			}
+			if e, ok := t.newest(r, name); ok && (req.Dataset == "" || req.Dataset == name.Dataset) {
+				chosen = append(chosen, e)
+			}
+		}
+	})
+	if len(chosen) == 0 {
+		return nil, rpc.Errorf(rpc.NotFound, "site %s lists no such snapshot; `meshvault snapshots` shows what it has", t.Catalog.Site)
+	}
+	var results []api.TestRestore
+	for _, e := range chosen {
+		result, err := t.test(ctx, &e, e.Snapshot.Bytes)
+		if err != nil {
+			return nil, err
+		}
+		results = append(results, result)
+	}
+	return &results, nil
+}
+
+// test reads a snapshot's tree and about budget bytes of its content, and records
+// the outcome. An error is no verdict: nodes were away, or the snapshot has expired.
+func (t *Tester) test(ctx context.Context, e *catalog.Entry, budget uint64) (api.TestRestore, error) {
+	s := &e.Snapshot
+	read := reading{chunks: t.Chunks, share: float64(budget) / float64(max(s.Bytes, 1))}
+	err := read.tree(store.Expecting(ctx, s.Root), s.Root) // A miss has the site hide the snapshot and fetch it again.
+	result := api.TestRestore{
+		Host: s.Host, Dataset: s.Dataset, Snapshot: e.ID, Site: t.Catalog.Site, Time: clock.Now().UTC().Truncate(time.Second),
+		ReadBytes: read.bytes, Sampled: read.skipped,
+	}
+	if damage, found := errors.AsType[damageError](err); found {
+		result.Problem = fmt.Sprintf("%.500s", damage)
+	} else if err != nil {
+		return result, err
+	}
+
+	name := catalog.DatasetName{Host: s.Host, Dataset: s.Dataset}
+	var record api.TestRecord
+	var gone bool
+	t.Group.Look(func(r kv.Reader) {
+		now, known := t.Catalog.Lookup(r, e.ID)
+		record, gone = Record(t.Catalog, r, name), !known || now.Expired
+	})
+	switch {
+	case result.Problem == "":
+		record = api.TestRecord{Passed: &result}
+	case gone:
+		return result, rpc.Errorf(rpc.Conflict, "snapshot %s expired while it was being tested", e.ID.Short())
+	default:
+		record.Failed = &result
+		t.Log.Error("a test restore failed", "snapshot", e.ID.Short(), "host", s.Host, "problem", result.Problem)
+	}
+	return result, t.Gossip.Set(ctx, recordTopic, recordKey(name), kv.Encode(record))
+}
+
+// damageError says what a restore would have missed.
+type damageError string
+
+func (e damageError) Error() string { return string(e) }
+
+// reading reads a share of a tree's content, in batches.
+type reading struct {
+	chunks chunk.Source
+	share  float64
+
+	extents []manifest.Extent
+	paths   []*manifest.Path
+	pending uint64
+
+	bytes   uint64
+	skipped bool
+}
+
+func (r *reading) tree(ctx context.Context, root chunk.Name) error {
+	err := manifest.Walk(ctx, r.chunks, "/", manifest.Root(root), manifest.OpenAll, func(e manifest.Event) error {
+		if e.Kind == manifest.Fault {
+			return damageError(fmt.Sprintf("%q can't be listed: %v", e.Path, e.Err))
+		}
+		for _, extent := range e.Extents {
+			if extent.Hole() {
+				continue
+			}
+			r.extents, r.paths, r.pending = append(r.extents, extent), append(r.paths, e.Path), r.pending+extent.Size
+			if r.pending >= batchBytes || len(r.extents) == batchChunks {
+				if err := r.flush(ctx); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return r.flush(ctx)
+}
+
+func (r *reading) flush(ctx context.Context) error {
+	extents, paths := r.extents, r.paths
+	r.extents, r.paths, r.pending = nil, nil, 0
+	if len(extents) == 0 {
+		return nil
+	}
+	if r.bytes > 0 && rand.Float64() >= r.share {
+		r.skipped = true
+		return nil
+	}
+	names := make([]chunk.Name, len(extents))
+	for i, extent := range extents {
+		names[i] = extent.Name
+	}
+	found, err := r.chunks.Get(ctx, names)
+	if err != nil {
+		return err
+	}
+	for i, data := range found {
+		if uint64(len(data)) != extents[i].Size || chunk.Sum(data) != names[i] {
+			return damageError(fmt.Sprintf("part of %q is lost", paths[i]))
+		}
+		r.bytes += extents[i].Size
+	}
+	return nil
+}

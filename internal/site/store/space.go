@@ -1,0 +1,71 @@
+package store
+
+import (
+	"context"
+
+	"meshvault/internal/format/block"
+	"meshvault/internal/format/pack"
+	"meshvault/internal/rpc"
+	"meshvault/internal/site/roster"
+	"meshvault/internal/site/stripe"
+)
+
+// ample is free space that can't run out between two of the nodes' reports.
+const ample = 1 << 30
+
+// Space is a site's room, in bytes of data before coding.
+type Space struct {
+	// Stored is in packs, Free can be added, and Size is what the disks would hold in all.
+	Stored, Free, Size uint64
+}
+
+// Kept is the last of the room, which copies from other sites may not take.
+// It is for the site's own hosts, and holds many packs unless the site is tiny.
+func (s Space) Kept() uint64 { return min(s.Size/4, max(s.Size/20, 16*PackSize)) }
+
+// Low is the room below which the site is running out.
+func (s Space) Low() uint64 { return max(s.Size/5, s.Kept()) }
+
+// Space returns the site's room. Nodes that are away count as they last reported.
+func (s *Store) Space(ctx context.Context) Space {
+	v := s.Roster.View()
+	if space := s.spaceIn(v); space.Free >= ample {
+		return space
+	}
+	return s.spaceIn(s.Roster.Refresh(ctx))
+}
+
+func (s *Store) spaceIn(v *roster.View) Space {
+	var used, free uint64
+	nodes := v.Where(func(n *roster.Node) bool { return !n.Draining })
+	for _, n := range nodes {
+		used, free = used+uint64(max(n.Report.Space.Used, 0)), free+uint64(max(n.Report.Space.Free, 0))
+	}
+	data := uint64(stripe.DataShards(len(nodes)))
+	return Space{Stored: s.Summary().Bytes, Free: free / (data + pack.Spares) * data, Size: (used + free) / (data + pack.Spares) * data}
+}
+
+// RoomForCopies refuses if the site keeps the rest of its room for its own hosts.
+func (s *Store) RoomForCopies(ctx context.Context) error { return s.Space(ctx).takesCopies(PackSize) }
+
+func (s Space) takesCopies(bytes uint64) error {
+	if s.Size > 0 && s.Free < s.Kept()+bytes {
+		return rpc.Errorf(rpc.Full, "the site keeps the last of its room for its own hosts, and takes no copies from other sites")
+	}
+	return nil
+}
+
+// admitCopies counts blocks from another site against the room, until landed is called.
+func (s *Store) admitCopies(ctx context.Context, blocks []block.Block) (landed func(), err error) {
+	var size int64
+	for _, b := range blocks {
+		size += int64(len(b.Encoded))
+	}
+	// The other nodes have about as much on its way as this one.
+	coming := s.copying.Load()*int64(len(s.Roster.View().Nodes)) + size
+	if err := s.Space(ctx).takesCopies(uint64(coming)); err != nil && size > 0 {
+		return nil, err
+	}
+	s.copying.Add(size)
+	return func() { s.copying.Add(-size) }, nil
+}
