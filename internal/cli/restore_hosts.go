@@ -98,9 +98,9 @@ func (r *fleetRestore) run(ctx context.Context, hosts []string) error {
 	if r.fleet, err = r.findFleet(ctx, among, hosts); err != nil {
 		return err
 	}
-	outcomes := make([]hostOutcome, len(r.fleet.jobs))
+	outcomes := make([]hostOutcome, len(r.fleet.jobs)+len(r.fleet.unmatched))
 	var done atomic.Int64
-	stop := r.messages.Progress(func() string { return fmt.Sprintf("restoring: %d of %d done", done.Load(), len(outcomes)) })
+	stop := r.messages.Progress(func() string { return fmt.Sprintf("restoring: %d of %d done", done.Load(), len(r.fleet.jobs)) })
 	var group errgroup.Group
 	group.SetLimit(r.parallel)
 	// The jobs of one dataset share the folders above their sources, and so take turns.
@@ -117,8 +117,8 @@ func (r *fleetRestore) run(ctx context.Context, hosts []string) error {
 	if stop(); err != nil {
 		return err
 	}
-	for _, pattern := range r.fleet.unmatched {
-		outcomes = append(outcomes, hostOutcome{Host: pattern, State: stateFailed, Reason: "no site in reach knows of such a snapshot"})
+	for i, pattern := range r.fleet.unmatched {
+		outcomes[len(r.fleet.jobs)+i] = hostOutcome{Host: pattern, State: stateFailed, Reason: "no site in reach knows of such a snapshot"}
 	}
 	return r.summarize(outcomes)
 }

@@ -162,6 +162,6 @@ func (n Node) opened(use func(fd int) error) error {
 	if err != nil {
 		return err
 	}
-	defer unix.Close(fd) //nolint:errcheck // nothing was written
+	defer unix.Close(fd)
 	return use(fd)
 }
