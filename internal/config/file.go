@@ -46,6 +46,7 @@ func ReadTOML(path string, v any) error {
 	if err != nil {
 		return err
 	}
+	text = bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")) // The decoder would keep it in a text of several lines.
 	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(v)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := unknown.Errors[0].Position()

@@ -13,6 +13,9 @@ import (
 // Safe escapes whatever a terminal would act on or hide: control characters,
 // line breaks, direction overrides, and bytes that are not UTF-8.
 func Safe(text string) string {
+	if !strings.ContainsFunc(text, func(r rune) bool { return r < ' ' || r > '~' }) {
+		return text
+	}
 	var out strings.Builder
 	for len(text) > 0 {
 		r, size := utf8.DecodeRuneInString(text)

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -18,8 +17,8 @@ const looseStamp = 1
 // and the base may be older than the cache.
 func stamp(info *scan.Info, e *manifest.Entry) uint64 {
 	sum := info.Version() ^ uint64(e.Flags)<<16
-	if len(e.Xattrs) > 0 {
-		sum ^= xxhash.Sum64(fmt.Appendf(nil, "%q", e.Xattrs))
+	for _, x := range e.Xattrs {
+		sum ^= xxhash.Sum64String(x.Name + "\x00" + x.Value)
 	}
 	return max(looseStamp+1, sum)
 }

@@ -64,11 +64,14 @@ func (j *job) link(it *item) (Action, error) {
 	if j.DryRun && Action(it.link.Outcome()) != Unchanged {
 		return created(it.exists), nil
 	}
-	from, err := j.openParent(it.link.Path)
-	if err != nil {
-		return Failed, err
+	from := it.in.dir
+	if it.link.Path.Dir() != it.path.Dir() {
+		var err error
+		if from, err = j.openParent(it.link.Path); err != nil {
+			return Failed, err
+		}
+		defer from.Close()
 	}
-	defer from.Close()
 	name := it.link.Path.Name()
 	if it.exists {
 		if first, err := from.Lstat(name); err == nil && first.ID == it.old.ID && first.ID != (dirfs.FileID{}) {

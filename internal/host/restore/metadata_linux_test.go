@@ -183,3 +183,13 @@ func TestFullDiskStopsTheRestoreAndSaysSo(t *testing.T) {
 	f.run()
 	f.holds(tree)
 }
+
+func TestAttributesThatFillABatchCostNoContent(t *testing.T) {
+	f, tree := newFixture(t), mt.Tree{}
+	long := []manifest.Xattr{{Name: "user.long", Value: strings.Repeat("x", 60_000)}} // It may well be inexact.
+	for i := range 1200 {
+		tree[fmt.Sprint("/", i)] = mt.File(fmt.Sprint("content ", i)).With(func(e *manifest.Entry) { e.Xattrs = long })
+	}
+	f.restore(tree)
+	f.holds(tree)
+}

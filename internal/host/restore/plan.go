@@ -103,6 +103,8 @@ func (p *planner) visit(ev manifest.Event) {
 	case ev.Kind == manifest.Leave:
 		p.current.pending.Add(-1) // never the last: a piece is still in p.open
 		p.current = nil
+		// Only now, because a file of one chunk must stay one piece.
+		p.open.bytes += uint64(ev.Entry.XattrSize())
 	}
 }
 
@@ -165,7 +167,6 @@ func (p *planner) enter(ev manifest.Event) {
 		p.send()
 	}
 	p.addPiece(0)
-	p.open.bytes += uint64(e.XattrSize())
 }
 
 func (p *planner) send() {

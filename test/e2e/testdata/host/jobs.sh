@@ -31,7 +31,9 @@ absent etc/went-on
 same "$(count --dataset broken) $(count --tag nightly) $(count --tag db)" "0 2 1"
 same "$(meshvault ls "latest:$here/etc/frozen" --host "$HOST" --dataset files)" /file
 same "$(dump latest /stdin --dataset dump)" rows
-backup --config etc/backup.toml --job dump
+sed 's/$/\r/; s/^false/true/' etc/backup.toml >etc/windows.toml
+backup --config etc/windows.toml --job broken
+[ -e etc/went-on ]
 exits 1 "no job called" backup --config etc/backup.toml --job dupm
 
 # A mistake in any job stops all of them before one has begun.
