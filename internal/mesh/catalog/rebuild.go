@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -54,6 +55,8 @@ type goal struct {
 	Have record.Vector
 	// Whole means that the site was not itself Replaying.
 	Whole bool
+	// Eventful means that it had had snapshots, and Halfway that it was half way through a replay of its own.
+	Eventful, Halfway bool
 }
 
 func loadRebuild(r kv.Reader) *rebuild {
@@ -150,16 +153,20 @@ func (b Rebuild) Refusal() error {
 // Replaying reports whether the catalog may be only part of a history that no site ever acted on.
 func (c *Catalog) Replaying(r kv.Reader) bool { return loadRebuild(r).replaying() || !introduced(r) }
 
-// halfway reports whether the site is Replaying, and knows of records that it lacks.
+// halfway reports whether the site is Replaying, and knows that the snapshots of
+// which it has heard are only part of the story.
 func (c *Catalog) halfway(r kv.Reader) bool {
-	if b := loadRebuild(r); b.replaying() {
-		for _, g := range b.Goals {
-			if c.Short(r, g.Have) > 0 {
-				return true
-			}
-		}
-	}
-	return false
+	return c.lacksHistory(r) || anyGoal(r, func(g goal) bool { return g.Halfway })
+}
+
+// lacksHistory is halfway by the site's own evidence. Only that is passed on, or two sites would keep each other halfway.
+func (c *Catalog) lacksHistory(r kv.Reader) bool {
+	return anyGoal(r, func(g goal) bool { return g.Whole && g.Eventful && c.Short(r, g.Have) > 0 })
+}
+
+func anyGoal(r kv.Reader, test func(goal) bool) bool {
+	b := loadRebuild(r)
+	return b.replaying() && slices.ContainsFunc(slices.Collect(maps.Values(b.Goals)), test)
 }
 
 // MayGoOnAlone reports whether GoOnAlone would have an effect.

@@ -30,9 +30,9 @@ type Inquiry struct {
 	// Rebuilding asks for the settings that neither Have nor Summarized covers.
 	Rebuilding bool
 	Summarized record.Vector
-	// After and Goal are the Next and the Have of the page before, if any.
+	// After and Goal are the Next and the Goal of the page before, if any.
 	After []byte
-	Goal  record.Vector
+	Goal  *goal
 }
 
 // Summary is one page of the answer to an Inquiry.
@@ -43,9 +43,8 @@ type Summary struct {
 	// Yours is how much the sender holds of the receiver's other logs, where that is more than it has.
 	Yours   record.Vector
 	Members []member
-	// Have is what the sender held at the first page. Whole means that it was not Replaying.
-	Have     record.Vector
-	Whole    bool
+	// Goal describes the sender as of the first page. It is nil if the summary has only members.
+	Goal     *goal
 	Clock    uint64
 	Settings []summarized
 	// Next is empty on the last page.
@@ -75,7 +74,7 @@ func (q Inquiry) Continue(s *Summary) *Inquiry {
 	if s == nil || len(s.Next) == 0 {
 		return nil
 	}
-	q.After, q.Goal = s.Next, s.Have
+	q.After, q.Goal = s.Next, s.Goal
 	return &q
 }
 
@@ -93,9 +92,11 @@ func (c *Catalog) Summarize(r kv.Reader, q Inquiry) *Summary {
 		}
 		return nil
 	}
-	s.Have, s.Whole, s.Clock = q.Goal, !c.Replaying(r), loadState(r).Clock
-	if q.Goal == nil {
-		s.Have = c.Vector(r)
+	now := loadState(r)
+	s.Goal, s.Clock = q.Goal, now.Clock
+	if s.Goal == nil {
+		eventful := now.History.Lives+now.History.Gone > 0 || len(now.History.Pages) > 0
+		s.Goal = &goal{Have: c.Vector(r), Whole: !c.Replaying(r), Eventful: eventful, Halfway: c.lacksHistory(r)}
 	}
 	s.addSettings(r, q)
 	return s
@@ -152,7 +153,7 @@ func (c *Catalog) Learn(tx kv.Tx, s *Summary) {
 		return
 	}
 	b.Lone = b.Lone && len(heardMembers(tx)) == 1
-	if s.Have != nil && b.Stage != Fetching {
+	if s.Goal != nil && b.Stage != Fetching {
 		u.learnPresent(b, s)
 	}
 	kv.Store(tx, rebuildRow.key(), b)
@@ -167,17 +168,17 @@ func (u *update) learnPresent(b *rebuild, s *Summary) {
 		if b.Summarized == nil {
 			b.Summarized = record.Vector{}
 		}
-		b.Summarized.Merge(s.Have)
+		b.Summarized.Merge(s.Goal.Have)
 	}
-	if s.Whole {
+	if s.Goal.Whole {
 		b.LeastOrder = 0
 	}
 	// A goal stays where it was first set, unless its site no longer has that much.
-	if old := b.Goals[s.Site]; b.replaying() && (!old.Whole || !s.Have.Covers(old.Have)) {
+	if old := b.Goals[s.Site]; b.replaying() && (!old.Whole || !s.Goal.Have.Covers(old.Have)) {
 		if b.Goals == nil {
 			b.Goals = map[string]goal{}
 		}
-		b.Goals[s.Site] = goal{Have: s.Have, Whole: s.Whole}
+		b.Goals[s.Site] = *s.Goal
 	}
 }
 

@@ -127,18 +127,18 @@ func TestOnlyCopiesInReachCount(t *testing.T) {
 func TestEveryHeadAndEveryJobIsJudged(t *testing.T) {
 	s := newSite(t, "a")
 	etc, srv := [][]byte{[]byte("/etc")}, [][]byte{[]byte("/srv")}
-	chain := func(host string, ages []time.Duration, snapshots ...record.Snapshot) {
+	chain := func(host string, ages []int, snapshots ...record.Snapshot) {
 		var parents []record.ID
 		for i, snapshot := range snapshots {
 			snapshot.Parents = parents
-			parents = []record.ID{s.commit(host, ages[i]*time.Hour, snapshot)}
+			parents = []record.ID{s.commit(host, time.Duration(ages[i])*time.Hour, snapshot)}
 		}
 	}
 	empty := s.commit("apart", 0, record.Snapshot{Shrunken: true})
 	s.commit("apart", 30*time.Hour, record.Snapshot{}) // older by the clock, and later in order
-	chain("hidden", []time.Duration{2, 1}, record.Snapshot{Paths: srv, Rewritten: true, Turnover: record.FirstBackup}, record.Snapshot{Paths: etc})
-	chain("stopped", []time.Duration{49, 30, 1}, record.Snapshot{Paths: etc}, record.Snapshot{Paths: srv}, record.Snapshot{Paths: etc})
-	chain("moved", []time.Duration{30, 1}, record.Snapshot{Paths: srv}, record.Snapshot{Paths: etc})
+	chain("hidden", []int{2, 1}, record.Snapshot{Paths: srv, Rewritten: true, Turnover: record.FirstBackup}, record.Snapshot{Paths: etc})
+	chain("stopped", []int{49, 30, 1}, record.Snapshot{Paths: etc}, record.Snapshot{Paths: srv}, record.Snapshot{Paths: etc})
+	chain("moved", []int{30, 1}, record.Snapshot{Paths: srv}, record.Snapshot{Paths: etc})
 	hosts := s.shows("hidden[rewritten] apart[shrunken siblings] stopped[late] moved[]")
 	if hosts.Datasets[1].Snapshot != empty {
 		t.Errorf("the row shows %+v, not the shrunken sibling", hosts.Datasets[1])

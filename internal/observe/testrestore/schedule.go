@@ -114,7 +114,8 @@ func (t *Tester) overdue(r kv.Reader, name catalog.DatasetName, newest *catalog.
 	last, step := cmp.Or(record.Failed, record.Passed), min(retryAfter, every/10)
 
 	var turn int
-	since, period := newest.Snapshot.Time, step
+	var since time.Time
+	period := step
 	if last == nil {
 		hash := fnv.New32()
 		_, _ = hash.Write([]byte(recordKey(name))) // It never fails.
