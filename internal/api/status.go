@@ -83,13 +83,15 @@ type NodeStatus struct {
 	Draining bool      `json:"draining"`
 	// Version is empty if the node did not answer.
 	Version string `json:"version,omitempty"`
+	Rack    string `json:"rack,omitempty"`
 	// ID names the node's disk, in hex.
 	ID string `json:"id"`
 	// Applied is how far the node had come in the site's log when it last answered.
 	Applied uint64 `json:"applied"`
 
-	UsedBytes int64 `json:"used_bytes"`
-	FreeBytes int64 `json:"free_bytes"`
+	UsedBytes int64        `json:"used_bytes"`
+	FreeBytes int64        `json:"free_bytes"`
+	Disks     []DiskStatus `json:"disks,omitempty"`
 	// Drained means that a draining node can be removed.
 	Drained bool `json:"drained,omitempty"`
 	// Since the node started: the bad shards that it found, and its last full scrub.
@@ -100,9 +102,13 @@ type NodeStatus struct {
 // StorageStatus describes the site's packs.
 type StorageStatus struct {
 	// Spares is how many more nodes can stop with everything still readable.
-	Spares int    `json:"spares"`
-	Packs  uint64 `json:"packs"`
-	Chunks uint64 `json:"chunks"`
+	Spares int `json:"spares"`
+	// Survives says in plain words what the site can lose.
+	Survives string `json:"survives"`
+	// RepairHalted means that more is away than parity makes up for, and that an operator must act.
+	RepairHalted bool   `json:"repair_halted"`
+	Packs        uint64 `json:"packs"`
+	Chunks       uint64 `json:"chunks"`
 	// Bytes is the compressed data. UsedBytes and FreeBytes are on the disks, parity included.
 	Bytes     uint64 `json:"bytes"`
 	UsedBytes int64  `json:"used_bytes"`

@@ -83,8 +83,9 @@ func kitCommand(a *app) *cobra.Command {
 		Use:   "rebuild-site SITE [ADDRESS...] --kit KIT",
 		Short: "Write new node folders for a site that was destroyed",
 		Long: `Write new folders under KIT/nodes for a site that was destroyed, for its old addresses
-or for the new ones given. Start them all on empty disks: the site keeps its name,
-and fetches everything from the others.
+or for the new ones given. Start each node on its own old data folder and disks if
+those survive, and otherwise on empty ones. The site keeps its name and all that the
+disks hold, and fetches the rest from the other sites.
 
 Where KIT/nodes has a node's node.toml already, its cache and capacity are kept, and so
 is listen if the address stays. All the nodes get the longest trash period of any of
@@ -104,7 +105,7 @@ those files and KIT/recovery/mesh.toml.`,
 				configs[node.Name] = k.NodeConfig(node.Name)
 				a.messages.Printf("%s: %s", node.Addr, configs[node.Name])
 			}
-			return a.result(map[string]any{"nodes": configs}, "Copy each folder to its node, and start them all on empty disks.")
+			return a.result(map[string]any{"nodes": configs}, "Copy each folder to its node, and start them all: on their old data if it survives, and otherwise on empty disks.")
 		},
 	}
 

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,7 +47,7 @@ func (a *app) chooseSiteOf(node string) error {
 }
 
 func nodeAddCommand(a *app, replace bool) *cobra.Command {
-	var dir string
+	var dir, rack string
 	cmd := &cobra.Command{
 		Use:   "add NAME ADDRESS --kit KIT",
 		Short: "Write the folder of a new node, which joins when it starts",
@@ -62,7 +63,10 @@ func nodeAddCommand(a *app, replace bool) *cobra.Command {
 					return err
 				}
 			}
-			path, err := writeNode(cmd.Context(), a, dir, req)
+			if err := config.CheckRack(rack); err != nil && cmd.Flags().Changed("rack") {
+				return err
+			}
+			path, err := writeNode(cmd.Context(), a, dir, rack, req)
 			if err != nil {
 				return err
 			}
@@ -78,12 +82,13 @@ It joins when it starts, once the old machine has stopped. A node that only lost
 disk needs no command: start it on an empty one.`
 	}
 	cmd.Flags().StringVar(&dir, "kit", "", "the `folder` that init wrote; only its recovery/ is needed")
+	cmd.Flags().StringVar(&rack, "rack", "", "the `name` of what may fail together with the node, as in mesh.toml")
 	require(cmd, "kit")
 	return cmd
 }
 
 // writeNode has the site vet a node, writes its folder, and returns its node.toml.
-func writeNode(ctx context.Context, a *app, dir string, req *api.AdmitRequest) (string, error) {
+func writeNode(ctx context.Context, a *app, dir, rack string, req *api.AdmitRequest) (string, error) {
 	k, err := a.openKit(dir)
 	if err != nil {
 		return "", err
@@ -100,6 +105,7 @@ func writeNode(ctx context.Context, a *app, dir string, req *api.AdmitRequest) (
 	if err != nil {
 		return "", err
 	}
+	cfg.Rack = cmp.Or(rack, cfg.Rack)
 	// The kit knows only the founders, which may all have gone. The node is not
 	// on its own list, so that it never forms a site of its own.
 	if len(admitted.Others) > 0 {

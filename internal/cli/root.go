@@ -50,6 +50,7 @@ func commands(a *app) map[string][]*cobra.Command {
 			testRestoreCommand(a),
 			gcCommand(a),
 			nodeCommand(a),
+			diskCommand(a),
 			forgetCommand(a),
 			undeleteCommand(a),
 			holdCommand(a),

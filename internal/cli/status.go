@@ -60,6 +60,7 @@ func printStatus(w io.Writer, s *api.SiteStatus) error {
 	for _, section := range []func(*bytes.Buffer, *api.SiteStatus){
 		statusVerdict,
 		statusNodes,
+		statusDisks,
 		statusContents,
 		statusCollection,
 		statusPeers,
@@ -90,6 +91,9 @@ func statusVerdict(text *bytes.Buffer, s *api.SiteStatus) {
 		statusLine(text, "It is safe to stop one node.")
 	} else {
 		statusLine(text, "It is NOT safe to stop a node: %s.", strings.Join(s.StopRisks, "; "))
+	}
+	if s.Storage.Survives != "" {
+		statusLine(text, "%s", s.Storage.Survives)
 	}
 	for _, warning := range s.Warnings {
 		statusLine(text, "Warning: %s.", warning)

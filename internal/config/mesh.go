@@ -5,9 +5,12 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
 	"meshvault/internal/trust"
 )
@@ -31,6 +34,8 @@ type MeshSite struct {
 	Name string `toml:"name"`
 	// Nodes are addresses. The first is called NAME-1, and so on.
 	Nodes []string `toml:"nodes"`
+	// Racks, if there are any, has one for each node. Nodes in one rack may fail together.
+	Racks []string `toml:"racks,omitempty"`
 	Trash *string  `toml:"trash,omitempty"`
 	// Added marks, in the recovery kit, a site that joined a running mesh.
 	Added bool `toml:"added,omitempty"`
@@ -43,6 +48,34 @@ func (s MeshSite) Members() []Member {
 		members[i] = Member{Name: fmt.Sprintf("%s-%d", s.Name, i+1), Addr: addr}
 	}
 	return members
+}
+
+// Rack returns the rack of one of the nodes that the site lists, or "".
+func (s MeshSite) Rack(node string) string {
+	if i := slices.IndexFunc(s.Members(), func(m Member) bool { return m.Name == node }); i >= 0 && i < len(s.Racks) {
+		return s.Racks[i]
+	}
+	return ""
+}
+
+// CheckRack refuses a rack's name that is empty, long, or not plain text.
+func CheckRack(name string) error {
+	if name == "" || len(name) > 60 || !utf8.ValidString(name) || strings.TrimSpace(name) != name || strings.ContainsFunc(name, unicode.IsControl) {
+		return fmt.Errorf("%.80q is not a rack's name: use 1 to 60 bytes of text, with no space at either end", name)
+	}
+	return nil
+}
+
+func (s MeshSite) checkRacks() error {
+	if len(s.Racks) > 0 && len(s.Racks) != len(s.Nodes) {
+		return fmt.Errorf("site %s has %d nodes and %d racks: name one rack for each node, in the same order", s.Name, len(s.Nodes), len(s.Racks))
+	}
+	for _, rack := range s.Racks {
+		if err := CheckRack(rack); err != nil {
+			return fmt.Errorf("site %s: %w", s.Name, err)
+		}
+	}
+	return nil
 }
 
 // TrashPeriod returns the site's trash period, or the default.
@@ -86,6 +119,9 @@ func (m *Mesh) Check() error {
 			return fmt.Errorf("site %s has %d nodes, and needs 3 to survive the loss of one; nodes may share a machine and differ by port", site.Name, len(site.Nodes))
 		}
 		if _, err := site.TrashPeriod(); err != nil {
+			return err
+		}
+		if err := site.checkRacks(); err != nil {
 			return err
 		}
 		for _, node := range site.Members() {

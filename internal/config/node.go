@@ -28,6 +28,8 @@ type Node struct {
 	Addr string
 	// Listen is the address for rpc.Listen. It is Addr unless the file sets it.
 	Listen string
+	// Rack names what may fail together with this node, if anything is known to.
+	Rack string
 	// Nodes are the site's founding nodes. A node that is not among them joins.
 	Nodes []Member
 	// Added means that this site joined a running mesh.
@@ -73,6 +75,7 @@ type nodeFile struct {
 	Name     string     `toml:"name"`
 	Addr     string     `comment:"Where other machines reach this node. Add listen = \"IP:PORT\" to bind another." toml:"address"`
 	Listen   string     `toml:"listen,omitempty"`
+	Rack     string     `toml:"rack,omitempty"`
 	Trash    string     `comment:"How long an expired snapshot can be undeleted. Keep it equal on the site's nodes." toml:"trash"`
 	Cache    string     `comment:"Memory for caches. Add capacity = \"8TB\" to use less than the whole disk." toml:"cache"`
 	Capacity string     `toml:"capacity,omitempty"`
@@ -97,7 +100,7 @@ func (n *Node) Save(dir string) error {
 		return err
 	}
 	file := nodeFile{
-		Format: format, Site: n.Site, Name: n.Name, Addr: n.Addr, Added: n.Added, Nodes: n.Nodes,
+		Format: format, Site: n.Site, Name: n.Name, Addr: n.Addr, Rack: n.Rack, Added: n.Added, Nodes: n.Nodes,
 		Trash: Duration(n.Trash).String(), Cache: Size(cmp.Or(n.CacheSize, DefaultCache)).String(),
 	}
 	if n.Listen != n.Addr {
@@ -155,8 +158,13 @@ func (f *nodeFile) parse() (*Node, error) {
 	); err != nil {
 		return nil, err
 	}
+	if f.Rack != "" {
+		if err := CheckRack(f.Rack); err != nil {
+			return nil, err
+		}
+	}
 	n := &Node{
-		Site: f.Site, Name: f.Name, Addr: f.Addr, Listen: cmp.Or(f.Listen, f.Addr), Nodes: f.Nodes, Added: f.Added,
+		Site: f.Site, Name: f.Name, Addr: f.Addr, Listen: cmp.Or(f.Listen, f.Addr), Rack: f.Rack, Nodes: f.Nodes, Added: f.Added,
 		Trash: time.Duration(trash), CacheSize: int64(cache), Capacity: int64(capacity),
 	}
 	sites := []Site{{Name: f.Site}}

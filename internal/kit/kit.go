@@ -9,6 +9,7 @@
 package kit
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -247,6 +248,9 @@ func (k *Kit) RebuildSite(name string, addrs []string) (config.MeshSite, error) 
 	if len(addrs) > 0 {
 		sites[i].Nodes = addrs
 	}
+	if len(sites[i].Racks) != len(sites[i].Nodes) {
+		sites[i].Racks = nil
+	}
 	return sites[i], k.update(sites, sites[i])
 }
 
@@ -308,7 +312,7 @@ func (k *Kit) writeSite(site config.MeshSite) error {
 func (k *Kit) writeNode(site config.MeshSite, member config.Member, kept config.Node) error {
 	node := config.Node{
 		Site: site.Name, Name: member.Name, Addr: member.Addr, Nodes: site.Members(), Added: site.Added,
-		CacheSize: kept.CacheSize, Capacity: kept.Capacity,
+		Rack: cmp.Or(site.Rack(member.Name), kept.Rack), CacheSize: kept.CacheSize, Capacity: kept.Capacity,
 	}
 	if kept.Addr == member.Addr {
 		node.Listen = kept.Listen

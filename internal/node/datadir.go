@@ -15,7 +15,7 @@ import (
 
 	"meshvault/internal/config"
 	"meshvault/internal/site/shard"
-	"meshvault/internal/site/smallfile"
+	"meshvault/internal/site/vfsutil"
 )
 
 // A data folder holds:
@@ -65,7 +65,10 @@ func (o owner) label() string {
 
 // claimDir creates and locks a data folder, and refuses one that is not this node's.
 func claimDir(dir string, cfg *config.Node) (unlock io.Closer, err error) {
-	if err := smallfile.MakeDir(vfs.Default, dir); err != nil {
+	if err := checkMounted(dir, cfg); err != nil {
+		return nil, err
+	}
+	if err := vfsutil.MakeDir(vfs.Default, dir); err != nil {
 		return nil, err
 	}
 	lock, err := vfs.Default.Lock(filepath.Join(dir, lockFile))
@@ -82,7 +85,7 @@ func claimDir(dir string, cfg *config.Node) (unlock io.Closer, err error) {
 
 func checkOwner(dir string, self owner) error {
 	path := filepath.Join(dir, ownerFile)
-	text, err := smallfile.Read(vfs.Default, path)
+	text, err := vfsutil.ReadFile(vfs.Default, path)
 	if errors.Is(err, fs.ErrNotExist) {
 		// Volumes say whose they are, and so may be on a disk that is mounted at shards/.
 		for _, name := range []string{filepath.Join("shards", "00"), indexDir, consensusDir} {
@@ -116,7 +119,7 @@ func writeOwner(path string, self owner) error {
 	if err != nil {
 		return err
 	}
-	return smallfile.Write(vfs.Default, path, append(text, '\n'))
+	return vfsutil.WriteFile(vfs.Default, path, append(text, '\n'))
 }
 
 // setAside makes the disk look empty without deleting anything, and returns
@@ -130,7 +133,7 @@ func setAside(dir string) (string, error) {
 		if err := vfs.Default.Rename(filepath.Join(dir, name), filepath.Join(aside, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return "", err
 		}
-		if err := errors.Join(smallfile.SyncDir(vfs.Default, aside), smallfile.SyncDir(vfs.Default, dir)); err != nil {
+		if err := errors.Join(vfsutil.SyncDir(vfs.Default, aside), vfsutil.SyncDir(vfs.Default, dir)); err != nil {
 			return "", err
 		}
 	}

@@ -48,9 +48,9 @@ func (n *node) wire() error {
 	cat.Pinned, cat.Added = pin.Holds, added
 	rules, register := gate.Rules{Catalog: cat}, access.Register{Catalog: cat}
 	group, err := consensus.Open(consensus.Config{
-		Self: consensus.Peer{Name: cfg.Name, Addr: cfg.Addr}, Founders: foundingNodes(cfg),
+		Self: consensus.Peer{Name: cfg.Name, Addr: cfg.Addr}, Rack: cfg.Rack, Founders: foundingNodes(cfg),
 		FS: n.spare.FS(ballast.Compactions), Dir: filepath.Join(n.dir, consensusDir), Stalled: n.spare.Err,
-		Mux: mux, Client: n.client, Log: log,
+		Mux: mux, Client: n.client, Log: log, WhyNotForm: func() string { return whyNotForm(cfg) },
 		OnColdStart: func(tx kv.Tx, _ consensus.Position, nonce [16]byte) { cat.OpenLog(tx, nonce) },
 		Commands: slices.Concat(
 			store.Commands(),
@@ -73,6 +73,7 @@ func (n *node) wire() error {
 	n.group = group
 	n.onClose(group.Close)
 	n.run(n.spare.Run)
+	n.run(func(ctx context.Context) { n.noteRuns(ctx, cat) })
 
 	// The site's chunks.
 	chunks, err := store.Open(store.Config{

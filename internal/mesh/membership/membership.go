@@ -36,6 +36,8 @@ func (s *Service) Serve(mux *rpc.Mux) {
 	api.DrainNode.Handle(mux, current(s, s.drain))
 	api.WeighNode.Handle(mux, current(s, s.weigh))
 	api.RemoveNode.Handle(mux, current(s, s.remove))
+	api.ChangeDisk.Handle(mux, current(s, s.changeDisk))
+	api.AcceptLoss.Handle(mux, current(s, s.acceptLoss))
 	api.RecoverSite.Handle(mux, func(ctx context.Context, req *api.RecoverRequest) (*rpc.Empty, error) {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()

@@ -3,6 +3,7 @@ package status
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"meshvault/internal/api"
 	"meshvault/internal/site/repair"
@@ -13,10 +14,14 @@ func Storage(upkeep *repair.Repair) Section {
 	return func(ctx context.Context, s *api.SiteStatus) error {
 		h := upkeep.Health(ctx)
 		s.Storage = api.StorageStatus{
+			Survives: h.Survives, RepairHalted: h.Halted,
 			Spares: h.Spares, Packs: h.Packs, Chunks: h.Chunks, Bytes: h.Bytes, UsedBytes: h.UsedBytes, FreeBytes: h.FreeBytes,
 			RepairingPacks: h.DegradedPacks + h.ExposedPacks + h.UnreadablePacks, MovingPacks: h.MovingPacks,
 		}
 		for _, problem := range h.Problems {
+			if strings.HasSuffix(problem, repair.AcceptLossCommand) {
+				problem += " --site " + s.Site
+			}
 			if !slices.Contains(s.Problems, problem) {
 				s.Problem("%s", problem)
 			}
@@ -30,6 +35,7 @@ func Storage(upkeep *repair.Repair) Section {
 				n := &s.Nodes[i]
 				n.UsedBytes, n.FreeBytes, n.Drained = disk.UsedBytes, disk.FreeBytes, disk.Drained
 				n.BadShards, n.LastScrub = disk.BadShards, disk.LastScrub
+				n.Rack, n.Disks = disk.Rack, disksOf(disk, s)
 			}
 			if disk.Full {
 				s.Warn("%s is full; run gc, or add a node", disk.Name)
@@ -37,4 +43,18 @@ func Storage(upkeep *repair.Repair) Section {
 		}
 		return nil
 	}
+}
+
+// disksOf describes a node's disks, and warns of those that need a look.
+func disksOf(n repair.NodeHealth, s *api.SiteStatus) (disks []api.DiskStatus) {
+	if !n.Up {
+		return nil
+	}
+	for _, d := range n.Disks {
+		disks = append(disks, api.DiskStatus{Path: d.Path, State: string(d.State), Problem: d.Problem, UsedBytes: d.Used, FreeBytes: d.Free, Flash: d.Flash})
+		if d.Problem != "" {
+			s.Warn("disk %s of %s is %s: %s", d.Path, n.Name, d.State, d.Problem)
+		}
+	}
+	return disks
 }

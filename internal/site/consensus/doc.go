@@ -1,5 +1,5 @@
 // Package consensus keeps a site's metadata in one Raft group. Every node is a
-// member and holds the whole state on disk. Three or five of them vote.
+// member and holds the whole state on disk. Three, five or seven of them vote.
 //
 // # Runs
 //

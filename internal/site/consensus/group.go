@@ -40,13 +40,17 @@ type Peer struct{ Name, Addr string }
 // Config describes one member.
 type Config struct {
 	Self Peer
+	// Rack is this member's, if it has one.
+	Rack string
 	// Founders are the nodes that form the site if all of them are empty. They
 	// are also where an empty node looks for a site to join.
 	Founders []Peer
-	FS       vfs.FS
-	Dir      string
-	Mux      *rpc.Mux
-	Client   *rpc.Client
+	// WhyNotForm, if set, may give a reason why the founders must not form the site.
+	WhyNotForm func() string
+	FS         vfs.FS
+	Dir        string
+	Mux        *rpc.Mux
+	Client     *rpc.Client
 	// Commands must be the same on every member.
 	Commands []AnyCommand
 	// OnColdStart is applied as an entry, before the site answers anything, when

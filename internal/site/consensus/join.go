@@ -85,7 +85,9 @@ func (g *Group) welcome(r *replica, h *hello) *joinReply {
 	return &joinReply{Epoch: r.epoch}
 }
 
-func (h *hello) member() Member { return Member{ID: h.Disk, Run: h.Run, Name: h.Name, Addr: h.Addr} }
+func (h *hello) member() Member {
+	return Member{ID: h.Disk, Run: h.Run, Name: h.Name, Addr: h.Addr, Rack: h.Rack}
+}
 
 // change commits a change of the roster. Raft drops one that is proposed while
 // another is under way, so this node's take turns.

@@ -26,6 +26,7 @@ const (
 // hello is what a node says about itself, in a probe and in its answer.
 type hello struct {
 	Peer
+	Rack      string
 	Disk, Run uint64
 	Stage     stage
 	Lineage   uint64

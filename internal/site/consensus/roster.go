@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"meshvault/internal/rpc"
+	"meshvault/internal/site/domain"
 	"meshvault/internal/site/kv"
 )
 
@@ -27,6 +28,22 @@ type Member struct {
 	Addr     string
 	Voter    bool
 	Draining bool
+	// Rack names what may fail together with it, if anything is known to.
+	Rack string `cbor:",omitempty"`
+}
+
+// Place returns the member's failure domains.
+func (m Member) Place() domain.Place { return domain.Of(m.Rack, m.Addr) }
+
+// LayoutOf returns how the members that are to stay lie.
+func LayoutOf(members []Member) domain.Layout {
+	var places []domain.Place
+	for _, m := range members {
+		if !m.Draining {
+			places = append(places, m.Place())
+		}
+	}
+	return domain.LayoutOf(places)
 }
 
 // MembersOf returns the members as of r, ordered by name, for use inside Apply.
@@ -62,8 +79,12 @@ func (r roster) voters() []Member {
 }
 
 // wantedVoters is how many members should vote. Both nodes of a site of two do,
-// so that no commit rests on one disk.
+// so that no commit rests on one disk. From nine nodes many packs outlast three of
+// them, and so must the majority.
 func (r roster) wantedVoters() int {
+	if len(r.Members) >= 9 {
+		return 7
+	}
 	if len(r.Members) >= 5 {
 		return 5
 	}

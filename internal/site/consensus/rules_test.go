@@ -95,6 +95,7 @@ func TestVotersConverge(t *testing.T) {
 		members, _ := site(rapid.IntRange(1, 9).Draw(t, "nodes"))
 		leader, ranks := members.Members[0].Run, map[uint64]fitness{}
 		for i := 1; i < len(members.Members); i++ {
+			members.Members[i].Rack = rapid.SampledFrom([]string{"a", "b", "c"}).Draw(t, "rack")
 			members.Members[i].Voter = rapid.Bool().Draw(t, "votes")
 			ranks[members.Members[i].Run] = fitness(rapid.IntRange(0, int(gone)).Draw(t, "rank"))
 		}
@@ -115,6 +116,25 @@ func TestVotersConverge(t *testing.T) {
 			t.Fatalf("ended with %+v and %v", members.Members, ranks)
 		}
 	})
+}
+
+func TestNoRackKeepsAMajorityOfTheVotes(t *testing.T) {
+	for _, nodes := range []int{6, 9, 12} {
+		members, _ := site(nodes)
+		for i := range members.Members {
+			members.Members[i].Rack = []string{"a", "b", "c"}[i*3/nodes]
+		}
+		leader := members.Members[0].Run
+		for c, ok := nextVoterChange(members, nil, leader); ok; c, ok = nextVoterChange(members, nil, leader) {
+			members, _ = members.apply(c, 0)
+		}
+		votes := map[string]int{}
+		for _, m := range members.voters() {
+			if votes[m.Rack]++; votes[m.Rack] >= quorum(members.wantedVoters()) {
+				t.Errorf("of %d nodes, the voters are %+v", nodes, members.voters())
+			}
+		}
+	}
 }
 
 // The log matches a slice through appends, overwrites, truncations and power cuts.

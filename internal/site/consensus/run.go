@@ -71,7 +71,7 @@ func (g *Group) hello() hello {
 	run := g.current.Load()
 	head := g.state.head.Load()
 	h := hello{
-		Peer: g.cfg.Self, Disk: g.disk.id, Run: run.id, Lineage: run.latest().Lineage,
+		Peer: g.cfg.Self, Rack: g.cfg.Rack, Disk: g.disk.id, Run: run.id, Lineage: run.latest().Lineage,
 		Last: g.entries.lastID(), Applied: head.applied, Excused: g.excused.Load().current(),
 		Checksum: g.sums.current(), Outvoted: g.sums.outvoted.Load(),
 	}
@@ -252,6 +252,9 @@ func (g *Group) seekEpoch(r *run) {
 		self: g.cfg.Self.Name, founders: g.cfg.Founders, rosters: r.rosters, heard: heard,
 		waited: time.Since(r.started), probeGap: g.peers.probeGap(),
 	})
+	if why == "" && len(r.rosters) == 0 && g.cfg.WhyNotForm != nil {
+		why = g.cfg.WhyNotForm()
+	}
 	if g.blocked.Store(&why); why == "" {
 		if err := g.found(r, plan); err != nil {
 			g.cfg.Log.Info("could not start the site yet", "error", err)

@@ -84,31 +84,40 @@ func (g *Group) rank(r *replica, members roster) map[uint64]fitness {
 }
 
 // nextVoterChange returns the next step towards the wanted voters. A voter is
-// replaced by promoting its successor first, so there are never too few.
+// replaced by promoting its successor first, so there are never too few. Votes are
+// spread evenly over racks or machines.
 //
 // One that is gone and has no successor loses its vote all the same, if that
 // leaves a majority the same size. The others are each needed for every commit
 // either way, and a cold start then knows that it need not wait for this one.
 func nextVoterChange(members roster, ranks map[uint64]fitness, leader uint64) (change, bool) {
 	voters := members.voters()
-	worst := slices.MaxFunc(voters, func(a, b Member) int {
-		if order := int(ranks[a.Run] - ranks[b.Run]); order != 0 || a.Run != leader && b.Run != leader {
-			return order
-		}
-		if a.Run == leader {
-			return -1
+	layout, votes := LayoutOf(members.Members), map[string]int{}
+	for _, m := range voters {
+		votes[layout.Domain(m.Place())]++
+	}
+	crowd := func(m Member) int { return votes[layout.Domain(m.Place())] }
+	follows := func(m Member) int {
+		if m.Run == leader {
+			return 0
 		}
 		return 1
+	}
+	worst := slices.MaxFunc(voters, func(a, b Member) int {
+		return cmp.Or(int(ranks[a.Run]-ranks[b.Run]), crowd(a)-crowd(b), follows(a)-follows(b))
 	})
 	learner := func(f fitness) (change, bool) {
-		m, ok := members.find(func(m Member) bool { return !m.Voter && ranks[m.Run] == f })
-		return change{Op: opPromote, Member: m}, ok
+		learners := slices.DeleteFunc(slices.Clone(members.Members), func(m Member) bool { return m.Voter || ranks[m.Run] != f })
+		if len(learners) == 0 {
+			return change{}, false
+		}
+		return change{Op: opPromote, Member: slices.MinFunc(learners, func(a, b Member) int { return crowd(a) - crowd(b) })}, true
 	}
 	wanted := members.wantedVoters()
 	switch c, ok := learner(fit); {
 	case len(voters) > wanted:
 		return change{Op: opDemote, Member: worst}, true
-	case ok && (len(voters) < wanted || ranks[worst.Run] >= draining):
+	case ok && (len(voters) < wanted || ranks[worst.Run] >= draining || ranks[worst.Run] == fit && crowd(c.Member)+1 < crowd(worst)):
 		return c, true
 	}
 	if c, ok := learner(draining); ok && (len(voters) < wanted || ranks[worst.Run] >= absent) {

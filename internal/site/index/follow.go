@@ -148,7 +148,7 @@ func (x *Index) batchOf(ctx context.Context, packs []*packtable.Pack, want parti
 
 // assignment remembers the partitions of each node for one list of nodes.
 type assignment struct {
-	names []string
+	nodes []partition.Node
 	sets  []partition.Set
 }
 
@@ -160,12 +160,12 @@ func (x *Index) reassign(a *assignment) error {
 	if v.Node(v.Self) == nil || len(nodes) == 0 {
 		return nil
 	}
-	names := make([]string, len(nodes))
+	holders := make([]partition.Node, len(nodes))
 	for i, n := range nodes {
-		names[i] = n.Name
+		holders[i] = partition.Node{Name: n.Name, Place: n.Place()}
 	}
-	if !slices.Equal(names, a.names) {
-		a.names, a.sets = names, partition.Assign(names)
+	if !slices.Equal(holders, a.nodes) {
+		a.nodes, a.sets = holders, partition.Assign(holders)
 	}
 	var own, awaited partition.Set
 	for i, n := range nodes {

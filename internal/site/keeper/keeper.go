@@ -123,6 +123,7 @@ func New(cfg Config) *Keeper {
 	k := &Keeper{Config: cfg, suspects: make(chan shard.Name, 1024), wake: make(chan struct{}, 1)}
 	Put.Handle(cfg.Mux, k.put)
 	Read.Handle(cfg.Mux, k.read)
+	ChangeDisk.Handle(cfg.Mux, k.changeDisk)
 	k.serveScrub()
 	k.serveReview()
 	k.serveSweep()

@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"meshvault/internal/format/pack"
+	"meshvault/internal/rpc"
 	"meshvault/internal/site/index/partition"
+	"meshvault/internal/site/keeper"
 	"meshvault/internal/site/packtable"
 	"meshvault/internal/site/roster"
 	"meshvault/internal/site/shard"
@@ -24,6 +26,8 @@ type Health struct {
 	// backups need one spare to remain. It is negative if something can't be read.
 	Spares int `json:"spares"`
 
+	// Survives says in plain words what the site can lose.
+	Survives string `json:"survives"`
 	// Halted says that repair waits for missing disks, or for an operator to give them up.
 	Halted bool `json:"halted"`
 
@@ -51,6 +55,7 @@ type Health struct {
 type NodeHealth struct {
 	ID   uint64 `json:"-"`
 	Name string `json:"name"`
+	Rack string `json:"rack,omitempty"`
 	Up   bool   `json:"up"`
 	// Counted says that the node has checked its disk since it started.
 	Counted bool `json:"counted"`
@@ -84,6 +89,16 @@ func (r *Repair) RecentHealth() Health {
 	return r.assess(r.store.Roster.View()).health(r.store.Summary())
 }
 
+// ChangeDisk has a node add a disk, or remove one.
+func (r *Repair) ChangeDisk(ctx context.Context, node uint64, path string, remove bool) error {
+	n := r.store.Roster.Refresh(ctx).Node(node)
+	if n == nil || !n.Up {
+		return rpc.Errorf(rpc.Conflict, "the node is down; start it with or without that --disk")
+	}
+	_, err := keeper.ChangeDisk.Call(ctx, r.store.Client, n.Addr, &keeper.DiskChange{Path: path, Remove: remove})
+	return err
+}
+
 // Drained reports whether a draining node can be removed without loss of redundancy.
 func (r *Repair) Drained(id uint64) bool {
 	return slices.ContainsFunc(r.RecentHealth().Nodes, func(n NodeHealth) bool { return n.ID == id && n.Drained })
@@ -106,12 +121,12 @@ func (s *assessment) health(summary packtable.Summary) Health {
 		}
 	}
 	for _, c := range s.chores() {
-		if c.urgency == leaving || c.urgency == narrow {
+		if c.urgency >= leaving && c.urgency < lopsided {
 			h.MovingPacks += c.packs
 		}
 	}
 	if h.Halted = s.halt != ""; h.Halted {
-		h.Problems = append(h.Problems, s.halt+"; repair gives up nothing until that is back, or until you run: meshvault disk accept-loss")
+		h.Problems = append(h.Problems, s.halt+"; bring that back, or if it is gone for good, run: "+AcceptLossCommand)
 	}
 	h.countPacks(h.DamagedPacks, "damaged beyond parity; the snapshots that need them are being looked for")
 	h.countPacks(h.UnreadablePacks, "unreadable until nodes or disks return")
@@ -121,9 +136,10 @@ func (s *assessment) health(summary packtable.Summary) Health {
 		h.addNode(n, s.load[n.ID] == 0, summary.Last)
 	}
 	copies := s.indexCopies()
-	if h.Spares = min(h.Spares, copies-1); copies < partition.Replicas && len(h.Problems) == 0 {
+	if h.Spares = min(h.Spares, copies-1); copies <= pack.Spares && len(h.Problems) == 0 {
 		h.Problems = append(h.Problems, "part of the index is being rebuilt")
 	}
+	h.Survives = s.survives(h.Spares)
 	h.Healthy = len(h.Problems) == 0
 	return h
 }
@@ -137,7 +153,7 @@ func (h *Health) countPacks(packs uint64, state string) {
 func (h *Health) addNode(n *roster.Node, empty bool, last packtable.Number) {
 	report := n.Report
 	h.Nodes = append(h.Nodes, NodeHealth{
-		ID: n.ID, Name: n.Name, Up: n.Up, Counted: n.Counts(0),
+		ID: n.ID, Name: n.Name, Rack: n.Rack, Up: n.Up, Counted: n.Counts(0),
 		Draining: n.Draining, Drained: n.Draining && empty && (!n.Up || report.Held.Empty()),
 		UsedBytes: report.Space.Used, FreeBytes: report.Space.Free, Failure: report.Space.Failure, Disks: report.Disks,
 		Full:          !n.Draining && report.Booted != 0 && report.Space.Failure == "" && store.Crowded(n),
@@ -159,7 +175,7 @@ func (h *Health) addNode(n *roster.Node, empty bool, last packtable.Number) {
 
 // indexCopies returns how many nodes have the worst-kept partition whole.
 func (s *assessment) indexCopies() int {
-	least := partition.Replicas
+	least := pack.Spares + 1
 	for p := range partition.Count {
 		copies := 0
 		for _, n := range s.Nodes {

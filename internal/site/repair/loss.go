@@ -27,6 +27,9 @@ const (
 	recoverEvery, recoverAgain = 2 * time.Second, time.Minute
 )
 
+// AcceptLossCommand is how an operator calls AcceptLoss.
+const AcceptLossCommand = "meshvault disk accept-loss"
+
 // massLoss says why the packs that are beyond parity may only be away, or returns "".
 // Giving them up would hide their snapshots, and fetch them all over the WAN.
 func (s *assessment) massLoss() string {

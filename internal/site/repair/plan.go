@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meshvault/internal/format/pack"
+	"meshvault/internal/site/domain"
 	"meshvault/internal/site/packtable"
 	"meshvault/internal/site/roster"
 	"meshvault/internal/site/stripe"
@@ -19,6 +20,9 @@ const blip = 3 * time.Second
 // aboutAsEmpty is how much fuller than the emptiest a node may be, and still be rebuilt on.
 const aboutAsEmpty = 1.1
 
+// roomyBelow is the fullness under which a node can afford a narrower code.
+const roomyBelow = 0.75
+
 // urgency orders the work, most pressing first.
 type urgency int
 
@@ -26,6 +30,7 @@ const (
 	exposed  urgency = iota // no spare, or beyond parity
 	degraded                // one spare
 	leaving                 // full redundancy, but on a node that is being drained
+	bunched                 // a rack or a machine has more shards than can be spared
 	narrow                  // a wider code would save space
 	lopsided                // a node holds much more than another
 )
@@ -102,7 +107,7 @@ func (s *assessment) plan(shape packtable.Shape, size uint32) (plan, bool) {
 
 	gaps := shape.Data + pack.Spares - len(p.kept)
 	if p.urgency == exposed {
-		if p.targets = s.choose(shape, free, gaps); len(free) == 0 && room.Data(shape.MostData) >= 1 {
+		if p.targets = s.choose(shape, p.kept, free, gaps); len(free) == 0 && room.Data(shape.MostData) >= 1 {
 			return p.recode(room.Data(shape.MostData), room), true
 		}
 		return p, len(free) > 0 || p.beyond
@@ -110,38 +115,47 @@ func (s *assessment) plan(shape packtable.Shape, size uint32) (plan, bool) {
 
 	// nodes is how many could hold a shard in the long run.
 	nodes := room.Soon + len(s.holders(shape, func(n *roster.Node) bool { return n.Stays() && n.Up && !slices.Contains(room.Now, n) }))
-	ideal := min(stripe.DataShards(nodes), shape.MostData)
+	ideal := min(stripe.DataShards(nodes), room.Widest, shape.MostData)
 	recodable := len(room.Now) >= ideal+pack.Spares
 	switch {
 	case gaps > 0 && shape.Data+pack.Spares > nodes && recodable:
 		return p.recode(ideal, room), true
 	case gaps > 0:
-		p.targets = s.choose(shape, free, gaps)
+		p.targets = s.choose(shape, p.kept, free, gaps)
 		return p, len(free) > 0
 	case spares < pack.Spares:
 		return p, false
 	case worthWidening(shape.Data, ideal):
 		p.urgency = narrow
 		return p.recode(ideal, room), recodable
+	case shape.Data > room.Widest:
+		// The narrower code takes more space, which a site that is filling up needs more.
+		p.urgency = bunched
+		return p.recode(ideal, room), recodable && s.fullness(room.Now[len(room.Now)-1]) < roomyBelow
+	}
+	if moved, ok := s.unbunch(p, free); ok {
+		return moved, true
 	}
 	return s.rebalance(p, shape, size, free)
 }
 
-// choose returns up to count of the nodes, which have the emptiest first. Among those
-// that are about as empty, each shape has favourites of its own. So a rebuild
-// writes to many disks at once, and yet doesn't multiply the shapes.
-func (s *assessment) choose(shape packtable.Shape, nodes []*roster.Node, count int) []*roster.Node {
-	if count <= 0 || count >= len(nodes) {
-		return nodes[:min(max(count, 0), len(nodes))]
-	}
+// choose returns up to count of the nodes, which have the emptiest first, to join the holders
+// in kept. Among those that crowd no rack and are about as empty, each shape has favourites
+// of its own. So a rebuild writes to many disks at once, and yet doesn't multiply the shapes.
+func (s *assessment) choose(shape packtable.Shape, kept []uint64, nodes []*roster.Node, count int) (chosen []*roster.Node) {
 	var seed uint64
 	for _, id := range shape.Holders {
 		seed = mix(seed ^ id)
 	}
-	most := aboutAsEmpty * s.fullness(nodes[count-1])
-	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n *roster.Node) bool { return s.fullness(n) > most })
-	slices.SortFunc(nodes, func(a, b *roster.Node) int { return cmp.Compare(mix(seed^a.ID), mix(seed^b.ID)) })
-	return nodes[:count]
+	for kept, nodes = slices.Clone(kept), slices.Clone(nodes); len(chosen) < count && len(nodes) > 0; {
+		best := s.leastCrowding(kept, nodes)
+		most := aboutAsEmpty * s.fullness(best[0])
+		best = slices.DeleteFunc(best, func(n *roster.Node) bool { return s.fullness(n) > most })
+		next := slices.MinFunc(best, func(a, b *roster.Node) int { return cmp.Compare(mix(seed^a.ID), mix(seed^b.ID)) })
+		chosen, kept = append(chosen, next), append(kept, next.ID)
+		nodes = slices.DeleteFunc(nodes, func(n *roster.Node) bool { return n == next })
+	}
+	return chosen
 }
 
 // mix scrambles a number, in the same way on every node.
@@ -151,7 +165,7 @@ func (p plan) recode(data int, room stripe.Room) plan {
 	if data == p.data {
 		return p // Only a pack that is beyond parity gets here, and it needs no targets.
 	}
-	p.data, p.kept, p.targets = data, nil, room.Now[:min(data+pack.Spares, len(room.Now))]
+	p.data, p.kept, p.targets = data, nil, domain.Spread(room.Now, data+pack.Spares, (*roster.Node).Place)
 	return p
 }
 
@@ -165,13 +179,18 @@ func worthWidening(data, ideal int) bool {
 // if they differ by a fifth. Every node is doing the same, so it limits the move
 // to what cannot overshoot.
 func (s *assessment) rebalance(p plan, shape packtable.Shape, size uint32, free []*roster.Node) (plan, bool) {
-	if len(free) == 0 || shape.Data < stripe.DataShards(len(s.Nodes)) && shape.MostData < pack.MaxData {
+	if len(free) == 0 || shape.Data < min(stripe.DataShards(len(s.Nodes)), s.Layout.MostData()) && shape.MostData < pack.MaxData {
 		return p, false // Small packs weigh nothing, and collection merges them.
 	}
 	from := slices.MaxFunc(p.kept, func(a, b uint64) int { return cmp.Compare(s.fullness(s.Node(a)), s.fullness(s.Node(b))) })
-	gap := 1 - s.fullness(free[0])/s.fullness(s.Node(from))
-	p.urgency, p.targets = lopsided, free[:1]
+	excess := s.excess(p.kept)
 	p.kept = slices.DeleteFunc(p.kept, func(id uint64) bool { return id == from })
+	to := s.leastCrowding(p.kept, free)[0]
+	if s.excess(p.kept, to.ID) > excess {
+		return p, false
+	}
+	gap := 1 - s.fullness(to)/s.fullness(s.Node(from))
+	p.urgency, p.targets = lopsided, []*roster.Node{to}
 	p.limit = int(gap * float64(s.load[from]) / float64(size/uint32(shape.Data)+1) / float64(len(s.Nodes)))
 	return p, gap > 0.2 && p.limit > 0
 }

@@ -164,7 +164,7 @@ func (r *Repair) AddSpare(ctx context.Context, n packtable.Number) error {
 // consider gives one pack the layout that it should have, and reports whether it changed it.
 func (r *Repair) consider(ctx context.Context, s *assessment, old *packtable.Pack, settled consensus.Position) (bool, error) {
 	p, ok := s.plan(old.Shape(), old.Size)
-	if !ok || p.urgency != exposed && old.Added > settled || p.urgency >= narrow && old.Condemned != 0 {
+	if !ok || p.urgency != exposed && old.Added > settled || p.urgency >= bunched && old.Condemned != 0 {
 		return false, nil
 	}
 	if p.urgency != exposed {

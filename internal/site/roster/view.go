@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meshvault/internal/site/consensus"
+	"meshvault/internal/site/domain"
 	"meshvault/internal/site/index/partition"
 	"meshvault/internal/site/packtable"
 	"meshvault/internal/site/shard"
@@ -90,15 +91,19 @@ type View struct {
 	Nodes []*Node
 	// Self is this node's ID.
 	Self uint64
-	byID map[uint64]*Node
+	// Layout says which nodes may fail together.
+	Layout domain.Layout
+	byID   map[uint64]*Node
 }
 
 // NewView returns the picture that node self has of nodes.
 func NewView(self uint64, nodes []*Node) *View {
 	v := &View{Nodes: nodes, Self: self, byID: make(map[uint64]*Node, len(nodes))}
-	for _, n := range nodes {
-		v.byID[n.ID] = n
+	members := make([]consensus.Member, len(nodes))
+	for i, n := range nodes {
+		v.byID[n.ID], members[i] = n, n.Member
 	}
+	v.Layout = consensus.LayoutOf(members)
 	return v
 }
 

@@ -11,7 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"meshvault/internal/site/smallfile"
+	"meshvault/internal/site/vfsutil"
 )
 
 // A disk's folder holds LABEL/LINEAGE/ID.vol. The label names the node and its mesh.
@@ -119,7 +119,7 @@ func (d *disk) prepare() error {
 			return err
 		}
 	}
-	return smallfile.MakeDir(d.s.fs, d.dir)
+	return vfsutil.MakeDir(d.s.fs, d.dir)
 }
 
 // examine finds out what is in the disk's folder. mount is where its file system was last mounted.
@@ -141,24 +141,38 @@ func (d *disk) examine(mount string) (c condition) {
 		return condition{state: Failed, problem: err.Error()}
 	case other >= 0:
 		return condition{state: Foreign, problem: "it belongs to another node, as its folder " + names[other] + " says"}
-	case mount != "" && len(mountPoint(files, d.path)) < len(mount):
+	case mount != "" && len(vfsutil.MountPoint(files, d.path)) < len(mount):
 		return condition{state: Missing, problem: "nothing is mounted at " + mount + "; mount the disk, or a new one"}
 	}
 	return condition{state: Empty, problem: "the folder is empty; it is used as a new disk as soon as no data depends on the old one"}
 }
 
-// mountPoint returns the highest folder above path that is on the same device.
-func mountPoint(files vfs.FS, path string) string {
-	info, err := files.Stat(path)
-	if err != nil {
-		return ""
-	}
-	for parent := files.PathDir(path); parent != path; path, parent = parent, files.PathDir(parent) {
-		if above, err := files.Stat(parent); err != nil || above.DeviceID() != info.DeviceID() {
-			break
+// FindVolumes returns a folder on one of the disks that holds volumes, or "".
+func FindVolumes(files vfs.FS, disks []string) string {
+	for _, path := range disks {
+		labels, _ := files.List(path) // A disk that can't be listed shows none.
+		for _, label := range labels {
+			if found := otherLineage(files, files.PathJoin(path, label), ""); strings.HasPrefix(label, labelPrefix) && found != "" {
+				return found
+			}
 		}
 	}
-	return path
+	return ""
+}
+
+// otherLineage returns a folder in parent that is not empty, and is not own, or "".
+func otherLineage(files vfs.FS, parent, own string) string {
+	lineages, _ := files.List(parent)
+	for _, name := range lineages {
+		dir := files.PathJoin(parent, name)
+		if dir == own {
+			continue
+		}
+		if volumes, _ := files.List(dir); len(volumes) > 0 {
+			return dir
+		}
+	}
+	return ""
 }
 
 // read does one read now.

@@ -14,7 +14,7 @@ import (
 
 	"meshvault/internal/buffer"
 	"meshvault/internal/format/pack"
-	"meshvault/internal/site/smallfile"
+	"meshvault/internal/site/vfsutil"
 )
 
 // The first release kept each shard in a file of its own, DISK/BUCKET/NAME:
@@ -94,7 +94,7 @@ func (s *Store) findLegacy(d *disk, there bool) {
 		s.log.Info("found shard files of the first release, which move into volumes in the background", "disk", d.path)
 	}
 	var seconds int64
-	text, _ := smallfile.Read(s.fs, s.fs.PathJoin(s.cfg.Dir, reviewedFile))
+	text, _ := vfsutil.ReadFile(s.fs, s.fs.PathJoin(s.cfg.Dir, reviewedFile))
 	if _, err := fmt.Sscanf(string(text), reviewedFormat, &seconds); err != nil || seconds > time.Now().Unix() {
 		seconds = 0
 	}

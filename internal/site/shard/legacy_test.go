@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meshvault/internal/format/pack"
-	"meshvault/internal/site/smallfile"
+	"meshvault/internal/site/vfsutil"
 )
 
 // legacyFile returns a shard's file as the first release wrote it.
@@ -28,11 +28,11 @@ func upgraded(t *testing.T, disks ...string) (n *node, names []Name) {
 	n = &node{t: t, held: map[Name][]byte{}}
 	paths := &Store{fs: fs}
 	for bucket := range Buckets {
-		check(t, smallfile.MakeDir(fs, paths.legacyFolder("/data/shards", bucket)))
+		check(t, vfsutil.MakeDir(fs, paths.legacyFolder("/data/shards", bucket)))
 	}
 	for _, size := range []int{1, PageSize - footerSize - sumSize, PageSize, PageSize + 1, 100_000} {
 		name, data := n.newShard(size)
-		check(t, smallfile.Write(fs, paths.legacyPath(&disk{path: "/data/shards"}, name), legacyFile(name, data)))
+		check(t, vfsutil.WriteFile(fs, paths.legacyPath(&disk{path: "/data/shards"}, name), legacyFile(name, data)))
 		n.held[name], names = data, append(names, name)
 	}
 	started := startWith(t, Config{FS: fs, Dir: "/data", Disks: disks, Used: true})

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"meshvault/internal/site/kv"
-	"meshvault/internal/site/smallfile"
+	"meshvault/internal/site/vfsutil"
 )
 
 // Load opens the map and brings it up to date with the volumes. It reads only the
@@ -104,11 +104,11 @@ func (s *Store) probe(d *disk) bool {
 	}
 	if now.state == Empty && was.state == Working && now.root == was.root && now.root != [2]uint64{} {
 		// The folder is the same, so nothing was unmounted: someone has deleted its contents.
-		_ = smallfile.MakeDir(s.fs, d.label()) // The next look shows whether that worked.
+		_ = vfsutil.MakeDir(s.fs, d.label()) // The next look shows whether that worked.
 		now = d.examine("")
 	}
 	if now.state == Working && (!d.flash || s.flashLimit.Load() > 0) {
-		_ = smallfile.MakeDir(s.fs, d.dir) // A disk that can't do this fails its first write, and can still be read.
+		_ = vfsutil.MakeDir(s.fs, d.dir) // A disk that can't do this fails its first write, and can still be read.
 	}
 	if info, err := s.fs.Stat(d.dir); err == nil {
 		now.folder = inode(info)
@@ -136,7 +136,7 @@ func (s *Store) look(d *disk, thorough bool) error {
 	}
 	if was.state != Working && there && !d.flash {
 		known := s.registry[d.path]
-		known.Mount = mountPoint(s.fs, d.path)
+		known.Mount = vfsutil.MountPoint(s.fs, d.path)
 		s.registry[d.path] = known
 	}
 	return s.relist(d, there)(context.Background())
@@ -189,16 +189,7 @@ func (s *Store) relist(d *disk, there bool) func(context.Context) error {
 }
 
 func (s *Store) noteEarlier(d *disk) {
-	var found string
-	parent := s.fs.PathDir(d.dir)
-	lineages, _ := s.fs.List(parent) // It is only for the operator's information.
-	for _, name := range lineages {
-		if dir := s.fs.PathJoin(parent, name); dir != d.dir {
-			if files, _ := s.fs.List(dir); len(files) > 0 {
-				found = dir
-			}
-		}
-	}
+	found := otherLineage(s.fs, s.fs.PathDir(d.dir), d.dir)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.earlier[d] = found

@@ -16,7 +16,7 @@ import (
 
 	"meshvault/internal/format/pack"
 	"meshvault/internal/sample"
-	"meshvault/internal/site/smallfile"
+	"meshvault/internal/site/vfsutil"
 )
 
 const lineage = 7
@@ -48,7 +48,7 @@ type node struct {
 
 // start opens a store on fs, with its data under /data.
 func start(t rapid.TB, fs vfs.FS, disks ...string) *node {
-	check(t, smallfile.MakeDir(fs, "/data"))
+	check(t, vfsutil.MakeDir(fs, "/data"))
 	return startWith(t, Config{FS: fs, Dir: "/data", Disks: disks, Owner: "me"})
 }
 

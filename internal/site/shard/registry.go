@@ -8,7 +8,7 @@ import (
 	"maps"
 	"slices"
 
-	"meshvault/internal/site/smallfile"
+	"meshvault/internal/site/vfsutil"
 )
 
 // What the store keeps under the data folder.
@@ -36,7 +36,7 @@ func (s *Store) defaultDisk() string { return s.fs.PathJoin(s.cfg.Dir, defaultDi
 
 // openDisks finds the disks that the node was given and those that it had.
 func (s *Store) openDisks() error {
-	text, err := smallfile.Read(s.fs, s.fs.PathJoin(s.cfg.Dir, registryFile))
+	text, err := vfsutil.ReadFile(s.fs, s.fs.PathJoin(s.cfg.Dir, registryFile))
 	if err == nil {
 		err = json.Unmarshal(text, &s.registry)
 	}
@@ -90,7 +90,7 @@ func (s *Store) addDisk(path string) error {
 		return fmt.Errorf("disk %s: %s", path, c.problem)
 	}
 	if !known && c.state != Working {
-		if err := smallfile.MakeDir(s.fs, d.label()); err != nil {
+		if err := vfsutil.MakeDir(s.fs, d.label()); err != nil {
 			return fmt.Errorf("disk %s: %w", path, err)
 		}
 		c = d.examine("")
@@ -105,7 +105,7 @@ func (s *Store) addDisk(path string) error {
 				return fmt.Errorf("disks %s and %s are the same folder", other.path, path)
 			}
 		}
-		was.Mount = mountPoint(s.fs, path)
+		was.Mount = vfsutil.MountPoint(s.fs, path)
 	} else {
 		s.log.Error("a disk is out of use", "disk", path, "state", c.state, "reason", c.problem)
 	}
@@ -122,8 +122,8 @@ func (s *Store) saveRegistry() error {
 		return err
 	}
 	path := s.fs.PathJoin(s.cfg.Dir, registryFile)
-	if found, _ := smallfile.Read(s.fs, path); string(found) != string(text) {
-		if err := smallfile.Write(s.cfg.MapFS, path, text); err != nil {
+	if found, _ := vfsutil.ReadFile(s.fs, path); string(found) != string(text) {
+		if err := vfsutil.WriteFile(s.cfg.MapFS, path, text); err != nil {
 			return err
 		}
 	}
@@ -148,11 +148,11 @@ func (s *Store) AddDisk(path string) error {
 		s.place(d)
 	} else if c := d.examine(""); c.state == Foreign {
 		return fmt.Errorf("disk %s: %s", path, c.problem)
-	} else if err := smallfile.MakeDir(s.fs, d.label()); err != nil {
+	} else if err := vfsutil.MakeDir(s.fs, d.label()); err != nil {
 		return fmt.Errorf("disk %s: %w", path, err)
 	}
 	d.draining.Store(false)
-	s.registry[path] = registered{Mount: mountPoint(s.fs, path), Added: !slices.Contains(s.given, path)}
+	s.registry[path] = registered{Mount: vfsutil.MountPoint(s.fs, path), Added: !slices.Contains(s.given, path)}
 	return errors.Join(s.saveRegistry(), s.look(d, true))
 }
 
@@ -186,7 +186,7 @@ func (s *Store) Adopt() (err error) {
 	for _, d := range s.diskList() {
 		if d.condition.Load().state == Empty && !d.draining.Load() && d.examine(s.registry[d.path].Mount).state == Empty {
 			s.log.Warn("taking an empty folder for a new disk", "disk", d.path)
-			err = errors.Join(err, smallfile.MakeDir(s.fs, d.label()), s.look(d, true))
+			err = errors.Join(err, vfsutil.MakeDir(s.fs, d.label()), s.look(d, true))
 		}
 	}
 	return err

@@ -11,7 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"meshvault/internal/site/smallfile"
+	"meshvault/internal/site/vfsutil"
 )
 
 const volumeSuffix = ".vol"
@@ -169,7 +169,7 @@ func (s *Store) change(v *volume, d *disk, sync bool, f func(vfs.File) error) er
 		err = file.SyncData()
 	}
 	if err == nil && isNew {
-		err = smallfile.SyncDir(s.fs, d.dir)
+		err = vfsutil.SyncDir(s.fs, d.dir)
 	}
 	return errors.Join(err, s.watch.ignoring(volumeFile(v.id), file.Close))
 }

@@ -7,6 +7,7 @@ import (
 
 	"meshvault/internal/format/pack"
 	"meshvault/internal/rpc"
+	"meshvault/internal/site/domain"
 	"meshvault/internal/site/packtable"
 	"meshvault/internal/site/roster"
 )
@@ -28,12 +29,14 @@ type Room struct {
 	Now []*roster.Node
 	// Soon counts those, and the nodes that are away but expected back.
 	Soon int
+	// Widest is the most data shards with which a pack outlasts a rack or a machine.
+	Widest int
 }
 
-// RoomFor surveys the site for a pack of the given size.
+// RoomFor returns the room for a pack of the given size.
 func RoomFor(v *roster.View, size uint32, reserve bool) Room {
-	need := size / uint32(min(DataShards(len(v.Nodes)), packtable.MostData(size)))
-	room := Room{Now: v.Where(func(n *roster.Node) bool { return n.Takes(need, reserve) })}
+	need := size / uint32(min(DataShards(len(v.Nodes)), v.Layout.MostData(), packtable.MostData(size)))
+	room := Room{Widest: v.Layout.MostData(), Now: v.Where(func(n *roster.Node) bool { return n.Takes(need, reserve) })}
 	room.Soon = len(room.Now) + len(v.Where(func(n *roster.Node) bool { return n.Stays() && (!n.Up || n.Report.Booted == 0) }))
 	return room
 }
@@ -41,7 +44,7 @@ func RoomFor(v *roster.View, size uint32, reserve bool) Room {
 // Data returns the number of data shards for a pack that is worth at most
 // most. With nodes away, the pack keeps the site's width as long as it gets one
 // spare, since filling its gap later is cheaper than coding it anew.
-func (r Room) Data(most int) int { return min(DataShards(r.Soon), most, len(r.Now)-1) }
+func (r Room) Data(most int) int { return min(DataShards(r.Soon), r.Widest, most, len(r.Now)-1) }
 
 // Place chooses a code and a node for each shard, or nil where there are too
 // few. It passes over the nodes in refused. The ring that it scatters over is all
@@ -70,7 +73,7 @@ func (s *Stripes) Place(v *roster.View, size uint32, reserve bool, refused map[u
 		}
 	}
 	nodes := make([]*roster.Node, code.Width())
-	copy(nodes, append(quick, slow...))
+	copy(nodes, domain.Spread(append(quick, slow...), len(nodes), (*roster.Node).Place))
 	return code, nodes, nil
 }
 

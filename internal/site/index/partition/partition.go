@@ -8,16 +8,24 @@ import (
 	"slices"
 
 	"meshvault/internal/format/chunk"
+	"meshvault/internal/site/domain"
 )
 
 const (
 	// Count is the number of partitions: about 30 to a node at a site of 100.
 	Count = 1 << width
-	// Replicas is how many nodes hold each, so that lookups outlast what packs do.
-	Replicas = 3
 
 	width = 10
 )
+
+// Replicas returns how many of a site's nodes hold each partition, so that lookups outlast
+// what packs do. Every pack outlasts two nodes, and from nine nodes many outlast three.
+func Replicas(nodes int) int {
+	if nodes >= 9 {
+		return 4
+	}
+	return 3
+}
 
 // Of returns the partition of a name: its first bits.
 func Of(name *chunk.Name) int { return int(binary.BigEndian.Uint16(name[:]) >> (16 - width)) }
@@ -62,18 +70,24 @@ func (s Set) Minus(other Set) Set {
 	return s
 }
 
-// Assign gives each partition to Replicas of the named nodes by rendezvous
-// hashing, so that a change of one node moves only that node's share.
-func Assign(nodes []string) []Set {
+// Node is a node that can hold partitions.
+type Node struct {
+	Name  string
+	Place domain.Place
+}
+
+// Assign gives each partition to some of the nodes by rendezvous hashing, so that a
+// change of one node moves only that node's share. They are in different racks if they can be.
+func Assign(nodes []Node) []Set {
 	seeds, order := make([]uint64, len(nodes)), make([]int, len(nodes))
-	for i, name := range nodes {
-		sum := chunk.Sum([]byte(name))
+	for i, n := range nodes {
+		sum := chunk.Sum([]byte(n.Name))
 		seeds[i], order[i] = binary.BigEndian.Uint64(sum[:]), i
 	}
 	sets := make([]Set, len(nodes))
 	for p := range Count {
 		slices.SortFunc(order, func(a, b int) int { return cmp.Compare(score(seeds[a], p), score(seeds[b], p)) })
-		for _, i := range order[:min(Replicas, len(order))] {
+		for _, i := range domain.Spread(order, Replicas(len(nodes)), func(i int) domain.Place { return nodes[i].Place }) {
 			sets[i].Add(p)
 		}
 	}

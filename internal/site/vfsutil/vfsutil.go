@@ -1,5 +1,5 @@
-// Package smallfile reads and replaces the small files in which a node notes what its folders are.
-package smallfile
+// Package vfsutil has what a node needs of its file system beyond vfs.FS.
+package vfsutil
 
 import (
 	"errors"
@@ -12,8 +12,8 @@ import (
 
 const maxSize = 1 << 20
 
-// Read returns a file's contents.
-func Read(fs vfs.FS, path string) ([]byte, error) {
+// ReadFile returns a small file's contents.
+func ReadFile(fs vfs.FS, path string) ([]byte, error) {
 	f, err := fs.Open(path)
 	if err != nil {
 		return nil, err
@@ -22,8 +22,8 @@ func Read(fs vfs.FS, path string) ([]byte, error) {
 	return io.ReadAll(io.LimitReader(f, maxSize))
 }
 
-// Write replaces a file in one durable step. Only one process may write to the folder.
-func Write(fs vfs.FS, path string, data []byte) error {
+// WriteFile replaces a file in one durable step. Only one process may write to the folder.
+func WriteFile(fs vfs.FS, path string, data []byte) error {
 	draft := path + ".new"
 	f, err := fs.Create(draft, vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -69,4 +69,18 @@ func MakeDir(fs vfs.FS, path string) error {
 		return err
 	}
 	return nil
+}
+
+// MountPoint returns where the file system is mounted that holds path, or that would.
+func MountPoint(fs vfs.FS, path string) string {
+	info, err := fs.Stat(path)
+	for parent := fs.PathDir(path); parent != path; path, parent = parent, fs.PathDir(parent) {
+		above, aboveErr := fs.Stat(parent)
+		if err != nil {
+			info, err = above, aboveErr
+		} else if aboveErr != nil || above.DeviceID() != info.DeviceID() {
+			break
+		}
+	}
+	return path
 }

@@ -1,0 +1,33 @@
+package api
+
+import "meshvault/internal/rpc"
+
+// The calls with which administrators look after a site's disks.
+var (
+	// ChangeDisk adds a disk to a running node, or removes one.
+	ChangeDisk = rpc.Method[DiskRequest, rpc.Empty]{Path: "/v1/disks/change", Allow: rpc.Admins, MaxBytes: smallMessage}
+	// AcceptLoss says that the disks that are away won't return, so that repair gives up the packs that need them.
+	AcceptLoss = rpc.Method[rpc.Empty, AcceptedLoss]{Path: "/v1/disks/accept-loss", Allow: rpc.Admins, MaxBytes: smallMessage}
+)
+
+// DiskRequest names a folder on a node.
+type DiskRequest struct {
+	Node, Path string
+	Remove     bool
+}
+
+// AcceptedLoss counts the packs that will be given up.
+type AcceptedLoss struct {
+	Packs uint64 `json:"packs"`
+}
+
+// DiskStatus describes one of a node's disks, or its tier on flash.
+type DiskStatus struct {
+	Path string `json:"path"`
+	// State is ok, draining, failing, empty, missing, foreign or failed.
+	State     string `json:"state"`
+	Problem   string `json:"problem,omitempty"`
+	UsedBytes int64  `json:"used_bytes"`
+	FreeBytes int64  `json:"free_bytes"`
+	Flash     bool   `json:"flash,omitempty"`
+}

@@ -1,0 +1,50 @@
+package config
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"os"
+	"path/filepath"
+)
+
+// LastRun is what a node notes beside node.toml, where it outlasts a data folder that is not mounted.
+type LastRun struct {
+	// Data is the data folder, and Mount where its file system was mounted.
+	Data  string `json:"data"`
+	Mount string `json:"mount"`
+	// Alone says that the mesh had no other site to rebuild this one from.
+	Alone bool `json:"alone"`
+	// Credentials is their hash. The new ones of a rebuilt or replaced node void the note.
+	Credentials string `json:"credentials"`
+}
+
+// LastRunFile returns where the note is.
+func (n *Node) LastRunFile() string { return filepath.Join(n.Dir, "last-run.json") }
+
+func (n *Node) credentialsHash() string {
+	text, _ := n.Credentials.Marshal() // They were parsed from this.
+	hash := sha256.Sum256(text)
+	return hex.EncodeToString(hash[:8])
+}
+
+// LastRun returns the node's note, or the zero value if it has none.
+func (n *Node) LastRun() (run LastRun) {
+	text, err := os.ReadFile(n.LastRunFile())
+	if n.Dir == "" || err != nil || json.Unmarshal(text, &run) != nil || run.Credentials != n.credentialsHash() {
+		return LastRun{}
+	}
+	return run
+}
+
+// NoteRun writes the note, unless it says that already.
+func (n *Node) NoteRun(run LastRun) error {
+	if run.Credentials = n.credentialsHash(); n.Dir == "" || run == n.LastRun() {
+		return nil
+	}
+	text, err := json.Marshal(run)
+	if err != nil {
+		return err
+	}
+	return WriteFile(n.LastRunFile(), append(text, '\n'))
+}

@@ -1,0 +1,21 @@
+package membership
+
+import (
+	"context"
+
+	"meshvault/internal/api"
+	"meshvault/internal/rpc"
+)
+
+func (s *Service) changeDisk(ctx context.Context, req *api.DiskRequest) (*rpc.Empty, error) {
+	m, err := s.member(req.Node)
+	if err != nil {
+		return nil, err
+	}
+	return nil, s.Repair.ChangeDisk(ctx, m.ID, req.Path, req.Remove)
+}
+
+func (s *Service) acceptLoss(ctx context.Context, _ *rpc.Empty) (*api.AcceptedLoss, error) {
+	packs, err := s.Repair.AcceptLoss(ctx)
+	return &api.AcceptedLoss{Packs: packs}, err
+}

@@ -1,0 +1,63 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meshvault/internal/config"
+	"meshvault/internal/mesh/catalog"
+	"meshvault/internal/site/kv"
+	"meshvault/internal/site/shard"
+	"meshvault/internal/site/vfsutil"
+)
+
+// A data folder that is not mounted looks like a new one. These guards tell them apart.
+
+// noteEvery is the least time between two looks at whether the mesh has other sites.
+const noteEvery = time.Second
+
+// checkMounted refuses an empty data folder whose file system has gone.
+func checkMounted(dir string, cfg *config.Node) error {
+	last := cfg.LastRun()
+	if _, err := vfs.Default.Stat(filepath.Join(dir, ownerFile)); err == nil || last.Data != dir || len(vfsutil.MountPoint(vfs.Default, dir)) >= len(last.Mount) {
+		return nil
+	}
+	return fmt.Errorf("it is empty, and nothing is mounted at %s as it was before; mount its disk or a new one, or else delete %s", last.Mount, cfg.LastRunFile())
+}
+
+// whyNotForm says why an empty site must not form, or returns "". One that has
+// other sites forms, says that it is rebuilding, and fetches everything from them.
+func whyNotForm(cfg *config.Node) string {
+	const lead = "every node's data folder is empty, but the site has run before and has no other site to be rebuilt from; mount the nodes' data, or to start an empty site, delete "
+	last := cfg.LastRun()
+	if last.Alone {
+		return lead + cfg.LastRunFile() + " on " + cfg.Name
+	}
+	if volumes := shard.FindVolumes(vfs.Default, cfg.Disks); volumes != "" && len(cfg.Peers) == 0 && last.Data == "" {
+		return lead + volumes + " on " + cfg.Name
+	}
+	return ""
+}
+
+// noteRuns keeps the note on which those guards rest, where the node may write it.
+func (n *node) noteRuns(ctx context.Context, cat *catalog.Catalog) {
+	if n.group.WaitReady(ctx) != nil {
+		return
+	}
+	run := config.LastRun{Data: n.dir, Mount: vfsutil.MountPoint(vfs.Default, n.dir)}
+	for first := true; first || n.group.Rest(ctx, noteEvery); first = false {
+		was := run
+		n.group.Look(func(r kv.Reader) { run.Alone = len(cat.Members(r)) <= 1 })
+		if !first && run == was {
+			continue
+		}
+		if err := n.cfg.NoteRun(run); err != nil {
+			n.log.Debug("can't note this run beside node.toml", "error", err)
+			return
+		}
+	}
+}

@@ -1,0 +1,122 @@
+// Package domain knows which of a site's nodes may fail together: those in one
+// rack, and those on one machine. It does no I/O.
+package domain
+
+import (
+	"cmp"
+	"net"
+	"slices"
+	"strings"
+
+	"meshvault/internal/format/pack"
+)
+
+// Level is a kind of failure domain.
+type Level int
+
+// The levels, from the widest.
+const (
+	Rack Level = iota
+	Machine
+	levels
+)
+
+// least is the fewest domains with which a site can outlast one: its voters need a majority.
+const least = 3
+
+func (l Level) String() string { return [...]string{"rack", "machine"}[l] }
+
+// Place is the domains that a node is in.
+type Place [levels]string
+
+// Of returns the place of a node. One without a rack has its machine for one.
+func Of(rack, addr string) Place {
+	host, _, _ := net.SplitHostPort(strings.ToLower(addr))
+	return Place{Rack: cmp.Or(rack, host), Machine: host}
+}
+
+// Layout is how a site's nodes lie. The zero value is a site with no domains to speak of.
+type Layout struct {
+	// counted is the levels that have enough domains to spread over, and some with several nodes.
+	counted []Level
+	// width is the most shards that fit with no more in any domain than a pack can spare.
+	width int
+}
+
+// LayoutOf returns the layout of a site's nodes.
+func LayoutOf(nodes []Place) (l Layout) {
+	for level := range levels {
+		sizes, width := count(nodes, level), 0
+		for _, size := range sizes {
+			width += min(size, pack.Spares)
+		}
+		if len(sizes) >= least && len(sizes) < len(nodes) {
+			l.counted, l.width = append(l.counted, level), min(cmp.Or(l.width, width), width)
+		}
+	}
+	return l
+}
+
+func count(nodes []Place, level Level) map[string]int {
+	sizes := map[string]int{}
+	for _, p := range nodes {
+		sizes[p[level]]++
+	}
+	return sizes
+}
+
+// Flat reports whether no level counts.
+func (l Layout) Flat() bool { return len(l.counted) == 0 }
+
+// MostData returns the most data shards with which a pack outlasts any one domain.
+func (l Layout) MostData() int {
+	if l.width == 0 {
+		return pack.MaxData
+	}
+	return l.width - pack.Spares
+}
+
+// Excess counts the shards that holders have in some domain beyond what a pack can spare.
+func (l Layout) Excess(holders []Place) (excess int) {
+	for _, level := range l.counted {
+		for _, size := range count(holders, level) {
+			excess += max(size-pack.Spares, 0)
+		}
+	}
+	return excess
+}
+
+// Domain returns a node's domain at the widest level that counts, or "" if none does.
+func (l Layout) Domain(p Place) string {
+	if l.Flat() {
+		return ""
+	}
+	return p[l.counted[0]]
+}
+
+// Spread returns up to n of the candidates. Each is the first of those in the rack,
+// and then on the machine, that has the fewest so far.
+func Spread[T any](candidates []T, n int, place func(T) Place) (chosen []T) {
+	candidates = slices.Clone(candidates)
+	var taken []Place
+	for len(chosen) < n && len(candidates) > 0 {
+		best, fewest := 0, [levels]int{n}
+		for i := 0; i < len(candidates) && fewest != [levels]int{}; i++ {
+			var beside [levels]int
+			p := place(candidates[i])
+			for _, other := range taken {
+				for level := range levels {
+					if other[level] == p[level] {
+						beside[level]++
+					}
+				}
+			}
+			if slices.Compare(beside[:], fewest[:]) < 0 {
+				best, fewest = i, beside
+			}
+		}
+		chosen, taken = append(chosen, candidates[best]), append(taken, place(candidates[best]))
+		candidates = slices.Delete(candidates, best, best+1)
+	}
+	return chosen
+}
