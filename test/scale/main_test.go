@@ -30,6 +30,7 @@ var (
 	chunks   = flag.Int("chunks", 24_000, "new chunks in each night, over all hosts")
 	nights   = flag.Int("nights", 2, "nights, with a report each")
 	history  = flag.Int("history", 2, "snapshots of one chunk that each host makes before the nights")
+	missed   = flag.Bool("missed", false, "cut the last site off during each night, and time its catching up; needs -trip")
 	work     = flag.String("work", "", "where the nodes' data goes; the temporary folder if empty")
 	logs     = flag.String("logs", "", "where to keep the nodes' logs")
 	progress = flag.Duration("progress", 30*time.Second, "time between lines of progress")

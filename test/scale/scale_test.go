@@ -58,6 +58,9 @@ func TestScale(t *testing.T) {
 }
 
 func start(t *testing.T) *bench {
+	if *missed && *trip == 0 {
+		t.Fatal("-missed cuts links, so it needs -trip")
+	}
 	b := &bench{t: t}
 	dir, remove, err := proc.Scratch(*work, false)
 	harness.Check(t, err)
@@ -108,6 +111,9 @@ func (b *bench) backUp(title string, snapshots, size int) {
 	first := b.made + 1
 	b.made, b.size = b.made+snapshots, size
 
+	if *missed {
+		b.network.Partition(len(b.Sites) - 1)
+	}
 	group, ctx := errgroup.WithContext(b.t.Context())
 	committed := make([]time.Duration, *origins)
 	for i, site := range b.Sites[:*origins] {
@@ -115,6 +121,12 @@ func (b *bench) backUp(title string, snapshots, size int) {
 			defer func() { committed[i] = time.Since(began) }()
 			return b.play(ctx, site, crowd{Hosts: every(i, *origins), AtOnce: max(1, *atOnce / *origins), First: first, Last: b.made, Chunks: size})
 		})
+	}
+	if *missed {
+		harness.Check(b.t, group.Wait())
+		b.network.Heal()
+		title, before, began = title+", from the heal", b.read(), time.Now()
+		group, ctx = errgroup.WithContext(b.t.Context())
 	}
 	for _, site := range b.Sites {
 		group.Go(func() error { return b.awaitListed(ctx, site, began) })
