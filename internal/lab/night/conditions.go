@@ -52,7 +52,7 @@ func (r *run) shapeMeasured() error {
 	}
 	r.Links = r.Links.With(func(from, to int, s *links.Shape) {
 		if from == a && to == b || from == b && to == a {
-			s.Mbit *= max(factor, 1e-4) // A link that is cut adds nothing to the bounds.
+			s.Mbit = max(s.Mbit*factor, 0.01) // A link that is cut adds next to nothing to the bounds.
 		}
 	})
 	if factor == 0 && r.network != nil {

@@ -10,6 +10,7 @@ import (
 
 	"meshvault/internal/api"
 	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/manifest/manifesttest"
 	"meshvault/internal/format/record"
 	"meshvault/internal/mesh/meshtest"
 	"meshvault/internal/rpc"
@@ -170,4 +171,45 @@ func hang(s *meshtest.Site, names ...chunk.Name) (asked, release chan struct{}) 
 		return handle()
 	})
 	return asked, release
+}
+
+// Each night overwrites another stretch of every chunk. The newest has all that was written,
+// and the oldest all that was overwritten, so those between should cost no new bytes.
+func TestHistoryIsFetchedAgainstBothNeighbours(t *testing.T) {
+	const nights, chunks, edit = 8, 16, 2000
+	m, sites := start(t, 2)
+	a, b := sites[0], sites[1]
+	file := noise(0, chunks)
+	arrives(b, a.Save(ofHost("h", file)))
+	m.Cut(a.Site, b.Site)
+	before := received(t, b)
+	var missed []*meshtest.Snapshot
+	for night := range nights {
+		next, at := manifesttest.File(), 100+night*2*edit
+		for i, c := range storetest.Chunks(uint64(night+1), chunks, edit) {
+			old := file.Parts[i].(string)
+			next.Parts = append(next.Parts, old[:at]+string(c.Data)+old[at+edit:])
+		}
+		file, missed = next, append(missed, a.Save(ofHost("h", next)))
+	}
+	a.Intercept(meshtest.Refuse(planPath))
+	m.Heal()
+	hears(b, missed[nights-1], 1)
+	a.Intercept(nil)
+	arrives(b, missed...)
+	if moved, written := received(t, b)-before, int64(nights*chunks*edit); moved > written*108/100 {
+		t.Errorf("%d bytes crossed the link, and %d were written", moved, written)
+	}
+}
+
+func TestChunksThatComeAnotherWayDoNotWaitForALinkOnceTheSiteIsTold(t *testing.T) {
+	_, sites := start(t, 2)
+	a, b := sites[0], sites[1]
+	meshtest.Ask(b, api.SetLimit, api.Limit{Site: "a", Peer: "b", BitsPerSecond: 64_000})
+	b.Eventually("the cap", func() bool { r := report(t, b); return len(r.Links) > 0 && r.Links[0].Limit > 0 })
+	snap := a.Save(ofHost("h", noise(1, 256)))
+	b.Eventually("its segments to be queued", func() bool { return report(t, b).QueuedBytes > 4<<20 })
+	b.Upload(snap)
+	meshtest.Ask(b, api.Recheck, rpc.Empty{})
+	arrives(b, snap)
 }

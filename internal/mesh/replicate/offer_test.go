@@ -1,13 +1,19 @@
 package replicate_test
 
 import (
+	"context"
+	"maps"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/record"
+	"meshvault/internal/mesh/gate"
+	"meshvault/internal/mesh/meshtest"
 	"meshvault/internal/mesh/replicate"
+	"meshvault/internal/rpc"
 	"meshvault/internal/site/consensus/consensustest"
 	"meshvault/internal/site/store/storetest"
 )
@@ -50,4 +56,52 @@ func TestAnOfferDoesNotQueueBehindTheBacklogsDeltas(t *testing.T) {
 	old := storetest.Chunks(1, 1, chunkSize)[0]
 	tonight := chunk.New(slices.Concat(old.Data, []byte("more")))
 	busy.Offer(t.Context(), record.NewKey(), block.Build([]chunk.Chunk{tonight}), map[chunk.Name][]chunk.Name{tonight.Name: {old.Name}})
+}
+
+// runs keeps a backup's pin, as its host does, until the test ends.
+func runs(t *testing.T, s *meshtest.Site, snap *meshtest.Snapshot) {
+	t.Helper()
+	snap.Key = record.NewKey()
+	_, err := s.Lead().Gate.Begin(t.Context(), gate.Opening{Host: snap.Host, Dataset: "d", Key: snap.Key})
+	meshtest.Must(t, err)
+	s.Follower().Replicator.Offer(t.Context(), snap.Key, s.Upload(snap).Blocks(), nil)
+}
+
+func TestARunningBackupsOffersOutlastACutAndEveryLeader(t *testing.T) {
+	m, sites := start(t, 2)
+	a, b := sites[0], sites[1]
+	m.Cut(a.Site, b.Site)
+	snap := ofHost("h", noise(1, 128))
+	runs(t, a, snap)
+	asked, release := hang(a, slices.Collect(maps.Keys(snap.Chunks))...)
+	m.Heal()
+	<-asked
+	b.Restart(0, 1, 2)
+	close(release)
+	b.Eventually("all to be fetched before the commit", func() bool { return received(t, b) >= 128*chunkSize })
+	a.Intercept(meshtest.Refuse(planPath, segmentPath))
+	arrives(b, a.Admit(snap, record.ID{}))
+}
+
+func TestWhatALeaderLeftInOpenPacksIsNotFetchedAgain(t *testing.T) {
+	_, sites := start(t, 2)
+	a, b := sites[0], sites[1]
+	var unpacked atomic.Int64
+	b.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
+		err := handle()
+		if call.Path == unpackPath && err == nil {
+			unpacked.Add(1)
+		}
+		return err
+	})
+	snap := ofHost("h", noise(1, 16))
+	runs(t, a, snap)
+	b.Eventually("the segment to be unpacked", func() bool { return unpacked.Load() > 0 })
+	a.Intercept(meshtest.Refuse(planPath, segmentPath))
+	first := b.Lead()
+	b.Eventually("another leader", func() bool {
+		first.Replicator.Group.Resign(t.Context())
+		return b.Lead() != first
+	})
+	arrives(b, a.Admit(snap, record.ID{}))
 }

@@ -40,6 +40,7 @@ func (s *Scheduler) fit(b *budget, t *Transfer) {
 }
 
 func (s *Scheduler) sleep(b *budget, t *Transfer) {
+	s.release(t)
 	t.asleep, t.Resume, t.passes, t.reserve = true, Resume{}, 0, t.names
 	s.dropWaiting(t)
 	b.asleep.push(t)

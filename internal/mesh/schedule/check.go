@@ -11,8 +11,6 @@ const (
 	PageNames = 1 << 17
 	// maxPasses bounds the checks in a row that start over and find chunks missing.
 	maxPasses = 5
-	// transferNames is what a transfer with segments weighs besides their names.
-	transferNames = 256
 	// smallNeed is what is as soon fetched as given up for a newer snapshot.
 	smallNeed = 1 << 20
 )

@@ -131,9 +131,6 @@ func (s *Scheduler) add(t *Transfer, w Want, b *budget) *Segment {
 func (seg *Segment) charge(sign int) {
 	t, weight := seg.Transfer, seg.weight()
 	if !seg.Offered {
-		if t.names == 0 || t.names == weight+transferNames && sign < 0 {
-			weight += transferNames
-		}
 		t.names, t.budget = t.names+sign*weight, seg.budget
 	}
 	seg.budget.used += sign * weight
