@@ -33,7 +33,7 @@ type HostUsage struct {
 	UnsavedBytes uint64 `json:"unsaved_bytes"`
 	// UsualBytes is the mean of the nights of the week before.
 	UsualBytes uint64 `json:"usual_bytes"`
-	// WANBytes is the most that it takes to bring AddedBytes to the other sites. Deltas make it less.
+	// WANBytes is about what it takes to bring AddedBytes to all other sites, as deltas where that pays.
 	WANBytes uint64 `json:"wan_bytes"`
 	// WouldFreeBytes is about the most that forgetting all its snapshots would free at each site.
 	WouldFreeBytes uint64 `json:"would_free_bytes,omitempty"`

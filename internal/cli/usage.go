@@ -15,7 +15,7 @@ func usageCommand(a *app) *cobra.Command {
 		Use:   "usage",
 		Short: "Show what each host adds a night, the largest first",
 		Long: `Show what each host added in its last night and usually adds, after deduplication and
-compression. WAN is the most that this takes on the links to the other sites, and
+compression. WAN is about what this takes on the links to the other sites, and
 WOULD FREE about the most that forgetting all of the host's snapshots would free.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

@@ -37,7 +37,8 @@ type Config struct {
 // Meter counts what backups add, and may refuse them. See usage.Service.
 type Meter interface {
 	Charge(context.Context, usage.Upload) error
-	Settle(context.Context, usage.Ending) (added uint64, err error)
+	ChargeOffers(context.Context, usage.Backup)
+	Settle(context.Context, usage.Ending) (record.Added, error)
 }
 
 type front struct {

@@ -138,5 +138,8 @@ func TestAClockYearsAheadDecidesNeitherLatestNorShrunken(t *testing.T) {
 // unmetered lets every backup through.
 type unmetered struct{}
 
-func (unmetered) Charge(context.Context, usage.Upload) error           { return nil }
-func (unmetered) Settle(context.Context, usage.Ending) (uint64, error) { return 0, nil }
+func (unmetered) Charge(context.Context, usage.Upload) error { return nil }
+func (unmetered) Settle(context.Context, usage.Ending) (record.Added, error) {
+	return record.Added{}, nil
+}
+func (unmetered) ChargeOffers(context.Context, usage.Backup) {}

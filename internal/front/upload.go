@@ -65,6 +65,7 @@ func (f *front) upload(ctx context.Context, req *api.UploadRequest) (*api.Upload
 		f.Replicator.Offer(ctx, req.Key, blocks, hintsOf(req))
 	}
 	endExpansion()
+	f.Meter.ChargeOffers(ctx, size.Backup)
 	if err := staged.Wait(ctx); err != nil {
 		return nil, err
 	}

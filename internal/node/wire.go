@@ -99,8 +99,10 @@ func (n *node) wire() error {
 		FirstStart: func() bool { return config.ClearFirstStart(cfg.Dir) },
 	})
 	n.run(links.Run)
+	meter := usage.New(usage.Config{Catalog: cat, Group: group, Gossip: links, Space: chunks.Space, Mux: mux, Client: n.client})
+	n.run(meter.Run)
 	replicator := replicate.New(replicate.Config{
-		Group: group, Store: chunks, Catalog: cat, Gate: listing, Gossip: links,
+		Group: group, Store: chunks, Catalog: cat, Gate: listing, Gossip: links, Offered: meter.Offered,
 		Mux: mux, Client: n.client, Credentials: creds, Log: log,
 	})
 	n.run(replicator.Run)
@@ -117,8 +119,6 @@ func (n *node) wire() error {
 	// Hosts and operators.
 	guard := access.New(group, register, creds, mux)
 	n.run(guard.Run)
-	meter := usage.New(usage.Config{Catalog: cat, Group: group, Gossip: links, Space: chunks.Space, Mux: mux, Client: n.client})
-	n.run(meter.Run)
 	n.run(testrestore.New(testrestore.Config{Catalog: cat, Group: group, Gossip: links, Chunks: chunks, Idle: chunks.Idle, Mux: mux, Log: log}).Run)
 	front.Serve(front.Config{
 		Group: group, Store: chunks, Catalog: cat, Gate: listing, Replicator: replicator, Meter: meter,

@@ -5,6 +5,7 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -67,6 +68,9 @@ func TestAQuotaHoldsAcrossSitesRetriesAndAPartition(t *testing.T) {
 	}
 	if all[0].Host != "db" && all[0].Host != "web-1" || added["db"] != 30 || added["web-1"] != 0 || added["web-2"] != 16 || added["web-3"] != 0 {
 		t.Errorf("the usage is %+v", all)
+	}
+	if db := all[slices.IndexFunc(all, func(u api.HostUsage) bool { return u.Host == "db" })]; db.WANBytes>>20 != 30 {
+		t.Errorf("the usage of db is %+v", db)
 	}
 	w.run(a, "quota", "remove", "web")
 	w.run(a, large...)

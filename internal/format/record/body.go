@@ -32,8 +32,15 @@ type Body struct {
 	// Checkpoint ends a series of Survivors that spans this much of the logs.
 	Checkpoint Vector `cbor:"15,keyasint,omitempty"`
 
-	// Added may accompany Commit. It is the bytes by which the backup made its site grow.
-	Added uint64 `cbor:"16,keyasint,omitempty"`
+	// Added may accompany Commit.
+	Added *Added `cbor:"16,keyasint,omitempty"`
+}
+
+// Added is what a backup brought that its site lacked, in bytes.
+type Added struct {
+	_ struct{} `cbor:",toarray"`
+	// Stored is its size on the disks before coding, and Wire its size on the way to one other site.
+	Stored, Wire uint64
 }
 
 // Expiry ends one life of a snapshot.

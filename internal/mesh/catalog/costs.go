@@ -12,9 +12,10 @@ import (
 // Cost is what a backup added to the site that took it. It is not part of the
 // snapshot, which its host can read: it would tell what other hosts have stored.
 type Cost struct {
-	_     struct{}  `cbor:",toarray"`
-	Time  time.Time `cbor:"-"`
-	Bytes uint64
+	_    struct{}  `cbor:",toarray"`
+	Time time.Time `cbor:"-"`
+	// Bytes were stored, and WireBytes offered to each other site.
+	Bytes, WireBytes uint64
 	// First means that the snapshot had no parent.
 	First bool
 }

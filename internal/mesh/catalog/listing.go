@@ -17,11 +17,11 @@ const maxSnapshotSize = record.MaxSize / 2
 // It fills in Origin and Order. If the backup was committed before under the
 // same Key, here or with the same tree at another site, it returns that snapshot.
 func (c *Catalog) Commit(tx kv.Tx, snapshot record.Snapshot) (record.ID, error) {
-	return c.CommitAdding(tx, snapshot, 0)
+	return c.CommitAdding(tx, snapshot, record.Added{})
 }
 
-// CommitAdding is Commit for a backup that is known to have added so many bytes to the site.
-func (c *Catalog) CommitAdding(tx kv.Tx, snapshot record.Snapshot, added uint64) (record.ID, error) {
+// CommitAdding is Commit for a backup that is known to have added so much to the site.
+func (c *Catalog) CommitAdding(tx kv.Tx, snapshot record.Snapshot, added record.Added) (record.ID, error) {
 	for _, first := range byKey(tx, snapshot.Key) {
 		if first.snapshot.Host != snapshot.Host || first.snapshot.Dataset != snapshot.Dataset {
 			continue
@@ -47,7 +47,11 @@ func (c *Catalog) CommitAdding(tx kv.Tx, snapshot record.Snapshot, added uint64)
 	if _, err := checkSnapshot(encoded); err != nil {
 		return record.ID{}, err
 	}
-	u.append(record.Body{Commit: encoded, Added: added})
+	body := record.Body{Commit: encoded}
+	if added.Stored > 0 {
+		body.Added = &added
+	}
+	u.append(body)
 	u.finish()
 	return snapshot.ID(), nil
 }
@@ -89,8 +93,9 @@ func (u *update) beginLife(r *record.Record, encoded []byte, held bool) *stored 
 func (u *update) applyCommit(r *record.Record) {
 	if s := u.beginLife(r, r.Body.Commit, false); s != nil {
 		u.noteClaim(s, r, true)
-		if r.Body.Added > 0 {
-			kv.Store(u.tx, costKey(s), &Cost{Bytes: r.Body.Added, First: len(s.snapshot.Parents) == 0 && !s.snapshot.Imported})
+		if added := r.Body.Added; added != nil {
+			first := len(s.snapshot.Parents) == 0 && !s.snapshot.Imported
+			kv.Store(u.tx, costKey(s), &Cost{Bytes: added.Stored, WireBytes: added.Wire, First: first})
 		}
 		u.save(s)
 	}

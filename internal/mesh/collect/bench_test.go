@@ -85,7 +85,7 @@ func history(ctx context.Context, n *node, host, chunks, snapshots int) error {
 			}
 		}
 		snapshot := record.Snapshot{Host: fmt.Sprint(host), Dataset: "d", Key: record.NewKey()}
-		if _, err := n.gate.Commit(ctx, snapshot, &gate.Proof{Root: root, At: n.Group.Applied()}, 0); err != nil {
+		if _, err := n.gate.Commit(ctx, snapshot, &gate.Proof{Root: root, At: n.Group.Applied()}, record.Added{}); err != nil {
 			return err
 		}
 	}

@@ -60,7 +60,9 @@ func TestWithTwoNodesOfSixDownAnUnchangedSnapshotGetsASpareAndNoSecondCopy(t *te
 		}
 	}
 	s.Kill(down...)
-	s.Eventually("their absence", func() bool { return len(s.leader().Store.Roster.View().Where(func(n *roster.Node) bool { return n.Up })) == 4 })
+	s.Eventually("their absence", func() bool {
+		return len(s.leader().Store.Roster.View().Where(func(n *roster.Node) bool { return n.Up })) == 4
+	})
 
 	s.Admit(new(*snap), snap.ID)
 	if after := s.leader().Store.Summary(); after.Last != before.Last {

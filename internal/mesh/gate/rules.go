@@ -78,13 +78,12 @@ func (u Rules) begin() consensus.Command[Opening, Opened] {
 type commitment struct {
 	Snapshot record.Snapshot
 	Proof    claim
-	Added    uint64 `cbor:",omitempty"`
+	Added    record.Added
 }
 
 // Commit adds a host's snapshot of the proven tree to the catalog, lists it,
-// and ends its pin. Repeated with the same key, it returns the first ID. added is
-// the bytes by which the backup has made the site grow.
-func (g *Gate) Commit(ctx context.Context, s record.Snapshot, proof *Proof, added uint64) (record.ID, error) {
+// and ends its pin. Repeated with the same key, it returns the first ID.
+func (g *Gate) Commit(ctx context.Context, s record.Snapshot, proof *Proof, added record.Added) (record.ID, error) {
 	if err := g.mayTakeBackups(); err != nil {
 		return record.ID{}, err
 	}

@@ -11,6 +11,7 @@ import (
 
 	"meshvault/internal/api"
 	"meshvault/internal/clock"
+	"meshvault/internal/format/record"
 	"meshvault/internal/glob"
 	"meshvault/internal/mesh/catalog"
 	"meshvault/internal/rpc"
@@ -39,7 +40,7 @@ func hosts(c *catalog.Catalog, r kv.Reader) iter.Seq[string] {
 }
 
 // Unsaved returns what each host's running and abandoned backups have added to this site.
-func (s *Service) Unsaved(ctx context.Context) (map[string]uint64, error) {
+func (s *Service) Unsaved(ctx context.Context) (map[string]record.Added, error) {
 	byHost, err := consensus.CallLeader(ctx, s.Group, s.Client, unsavedMethod, nil)
 	if err != nil {
 		return nil, err
@@ -68,13 +69,13 @@ func (s *Service) usage(ctx context.Context, req *api.UsageRequest) (*[]api.Host
 
 // Measure returns every host's usage, the largest first, but for what it would
 // free. It reads only the last week, so its cost does not grow with the history.
-func Measure(c *catalog.Catalog, r kv.Reader, now time.Time, unsaved map[string]uint64) []api.HostUsage {
+func Measure(c *catalog.Catalog, r kv.Reader, now time.Time, unsaved map[string]record.Added) []api.HostUsage {
 	names := slices.AppendSeq(slices.Collect(hosts(c, r)), maps.Keys(unsaved))
 	slices.Sort(names)
 	all, limits, copies, total := []api.HostUsage{}, loadQuotas(c, r), max(len(c.Members(r)), 1)-1, uint64(0)
 	for _, host := range slices.Compact(names) {
 		u := measureHost(c.Costs(r, host), now, unsaved[host])
-		u.Host, u.WANBytes = host, u.AddedBytes*uint64(copies)
+		u.Host, u.WANBytes = host, u.WANBytes*uint64(copies)
 		if quota := limits.of(host); quota != nil {
 			u.Quota, u.QuotaBytes = quota.Name, quota.NightlyBytes
 		}
@@ -89,14 +90,14 @@ func Measure(c *catalog.Catalog, r kv.Reader, now time.Time, unsaved map[string]
 	return all
 }
 
-func measureHost(costs iter.Seq[catalog.Cost], now time.Time, unsaved uint64) api.HostUsage {
-	u := api.HostUsage{AddedBytes: unsaved, UnsavedBytes: unsaved}
+func measureHost(costs iter.Seq[catalog.Cost], now time.Time, unsaved record.Added) api.HostUsage {
+	u := api.HostUsage{AddedBytes: unsaved.Stored, UnsavedBytes: unsaved.Stored, WANBytes: unsaved.Wire}
 	// The last night ends with the newest backup, if that is not late.
 	var recent []catalog.Cost
 	end, tonight := now, 0
 	var earliest time.Time
 	for cost := range costs {
-		if len(recent) == 0 && unsaved == 0 && now.Sub(cost.Time) < api.DefaultLateAfter {
+		if len(recent) == 0 && unsaved.Stored == 0 && now.Sub(cost.Time) < api.DefaultLateAfter {
 			end = cost.Time
 		}
 		age := end.Sub(cost.Time)
@@ -106,7 +107,8 @@ func measureHost(costs iter.Seq[catalog.Cost], now time.Time, unsaved uint64) ap
 		recent = append(recent, cost)
 		switch {
 		case age <= api.Night:
-			u.AddedBytes, tonight = u.AddedBytes+cost.Bytes, tonight+1
+			u.AddedBytes, u.WANBytes = u.AddedBytes+cost.Bytes, u.WANBytes+cost.WireBytes
+			tonight++
 		case age <= api.Night+week && !cost.First:
 			u.UsualBytes, earliest = u.UsualBytes+cost.Bytes, cost.Time
 		}
@@ -114,7 +116,7 @@ func measureHost(costs iter.Seq[catalog.Cost], now time.Time, unsaved uint64) ap
 	if !earliest.IsZero() {
 		u.UsualBytes /= uint64(max(1, end.Sub(earliest).Round(24*time.Hour)/(24*time.Hour)))
 	}
-	u.Grown = dwarfs(unsaved, recent)
+	u.Grown = dwarfs(unsaved.Stored, recent)
 	for i, cost := range recent[:tonight] {
 		u.Grown = u.Grown || dwarfs(cost.Bytes, recent[i+1:])
 	}

@@ -26,11 +26,20 @@ const (
 
 // attempt is a backup that has not been saved.
 type attempt struct {
-	key                record.Key
-	sent, plain, added uint64
-	last               time.Time
+	key                      record.Key
+	sent, plain, added, wire uint64
+	last                     time.Time
 	// settled means that it was let through to the gate, so that the catalog may have it by now.
 	settled bool
+}
+
+// takeOver moves up to so many bytes from another attempt to this one, and returns how many.
+func (a *attempt) takeOver(other *attempt, most uint64) uint64 {
+	added := min(most, other.added)
+	wire := min(added, other.wire)
+	a.added, other.added = a.added+added, other.added-added
+	a.wire, other.wire = a.wire+wire, other.wire-wire
+	return added
 }
 
 // ledger holds each host's attempts, the oldest first.
@@ -84,7 +93,7 @@ func (l *ledger) attempt(r kv.Reader, b Backup) (*attempt, []*attempt) {
 		return open[i], open
 	}
 	if len(open) == maxAttempts {
-		open[1].added += open[0].added
+		open[1].takeOver(open[0], open[0].added)
 		open = open[1:]
 	}
 	own := &attempt{key: b.Key, last: time.Now()}
@@ -119,17 +128,24 @@ func (l *ledger) charge(ctx context.Context, u *Upload) (*rpc.Empty, error) {
 	})
 }
 
+func (l *ledger) offer(_ context.Context, o *offer) (*rpc.Empty, error) {
+	return nil, l.look(func(r kv.Reader) error {
+		own, _ := l.attempt(r, o.Backup)
+		own.wire += o.Bytes
+		return nil
+	})
+}
+
 // settle charges a backup also for what it may have taken over from earlier
 // attempts. Otherwise a host could get past its quota by trying again.
-func (l *ledger) settle(_ context.Context, e *Ending) (added *uint64, err error) {
+func (l *ledger) settle(_ context.Context, e *Ending) (added *record.Added, err error) {
 	err = l.look(func(r kv.Reader) error {
 		own, all := l.attempt(r, e.Backup)
 		if !own.settled {
 			reused := own.sent - min(own.sent, own.added) + e.Changed - min(e.Changed, own.plain)
 			for _, other := range all {
 				if other != own && !other.settled {
-					taken := min(reused, other.added)
-					reused, other.added, own.added = reused-taken, other.added-taken, own.added+taken
+					reused -= own.takeOver(other, reused)
 				}
 			}
 		}
@@ -139,19 +155,19 @@ func (l *ledger) settle(_ context.Context, e *Ending) (added *uint64, err error)
 				return errOverQuota(e.Host, quota)
 			}
 		}
-		own.settled, added = true, new(own.added)
+		own.settled, added = true, &record.Added{Stored: own.added, Wire: own.wire}
 		return nil
 	})
 	return added, err
 }
 
 // unsaved returns what each host's attempts have added.
-func (l *ledger) unsaved(context.Context, *rpc.Empty) (*map[string]uint64, error) {
-	byHost := map[string]uint64{}
+func (l *ledger) unsaved(context.Context, *rpc.Empty) (*map[string]record.Added, error) {
+	byHost := map[string]record.Added{}
 	return &byHost, l.look(func(r kv.Reader) error {
 		for _, host := range slices.Collect(maps.Keys(l.attempts)) {
-			if added := addedBy(l.open(r, host)); added > 0 {
-				byHost[host] = added
+			for _, a := range l.open(r, host) {
+				byHost[host] = record.Added{Stored: byHost[host].Stored + a.added, Wire: byHost[host].Wire + a.wire}
 			}
 		}
 		return nil

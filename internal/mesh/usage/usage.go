@@ -8,6 +8,7 @@ package usage
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 
 	"meshvault/internal/api"
@@ -36,6 +37,9 @@ type Service struct {
 	Config
 	// ledger is nil unless this node leads.
 	ledger atomic.Pointer[ledger]
+
+	mu      sync.Mutex
+	offered map[record.Key]uint64
 }
 
 // Backup names a running backup.
@@ -51,6 +55,12 @@ type Upload struct {
 	Sent, Plain, Added uint64
 }
 
+// offer is the size of uploads on their way to another site.
+type offer struct {
+	Backup
+	Bytes uint64
+}
+
 // Ending is a backup that is about to be committed.
 type Ending struct {
 	Backup
@@ -60,14 +70,16 @@ type Ending struct {
 
 var (
 	chargeMethod  = rpc.Method[Upload, rpc.Empty]{Path: "/usage/charge", Allow: rpc.SiteNodes}
-	settleMethod  = rpc.Method[Ending, uint64]{Path: "/usage/settle", Allow: rpc.SiteNodes}
-	unsavedMethod = rpc.Method[rpc.Empty, map[string]uint64]{Path: "/usage/unsaved", Allow: rpc.SiteNodes}
+	offerMethod   = rpc.Method[offer, rpc.Empty]{Path: "/usage/offer", Allow: rpc.SiteNodes}
+	settleMethod  = rpc.Method[Ending, record.Added]{Path: "/usage/settle", Allow: rpc.SiteNodes}
+	unsavedMethod = rpc.Method[rpc.Empty, map[string]record.Added]{Path: "/usage/unsaved", Allow: rpc.SiteNodes}
 )
 
 // New serves operators and the site's nodes on config.Mux. Run keeps the ledger.
 func New(config Config) *Service {
-	s := &Service{Config: config}
+	s := &Service{Config: config, offered: map[record.Key]uint64{}}
 	atLeader(s, chargeMethod, (*ledger).charge)
+	atLeader(s, offerMethod, (*ledger).offer)
 	atLeader(s, settleMethod, (*ledger).settle)
 	atLeader(s, unsavedMethod, (*ledger).unsaved)
 	api.Usage.Handle(s.Mux, gossip.WithCatalog(s.Gossip, s.usage))
@@ -100,11 +112,29 @@ func (s *Service) Charge(ctx context.Context, upload Upload) error {
 	return err
 }
 
-// Settle returns what a backup has added, or says why the host may not commit it.
-func (s *Service) Settle(ctx context.Context, ending Ending) (added uint64, err error) {
-	total, err := consensus.CallLeader(ctx, s.Group, s.Client, settleMethod, &ending)
-	if err != nil {
-		return 0, err
+// Offered notes that this node has offered so many bytes of a backup to the other sites.
+func (s *Service) Offered(backup record.Key, bytes int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.offered[backup] += uint64(bytes)
+}
+
+// ChargeOffers passes on to the leader what Offered has noted. Each upload must call it.
+func (s *Service) ChargeOffers(ctx context.Context, b Backup) {
+	s.mu.Lock()
+	bytes := s.offered[b.Key]
+	delete(s.offered, b.Key)
+	s.mu.Unlock()
+	if bytes > 0 {
+		_, _ = consensus.CallLeader(ctx, s.Group, s.Client, offerMethod, &offer{b, bytes}) // Nothing but a figure depends on it.
 	}
-	return *total, nil
+}
+
+// Settle returns what a backup has added, or says why the host may not commit it.
+func (s *Service) Settle(ctx context.Context, ending Ending) (record.Added, error) {
+	added, err := consensus.CallLeader(ctx, s.Group, s.Client, settleMethod, &ending)
+	if err != nil {
+		return record.Added{}, err
+	}
+	return *added, nil
 }

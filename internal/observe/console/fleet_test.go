@@ -44,7 +44,7 @@ func commitSome(cat *catalog.Catalog) consensus.Command[int, rpc.Empty] {
 			for _, head := range cat.Heads(tx, s.Host, s.Dataset) {
 				s.Parents = append(s.Parents, head.ID)
 			}
-			if _, err := cat.CommitAdding(tx, s, 1<<28); err != nil {
+			if _, err := cat.CommitAdding(tx, s, record.Added{Stored: 1 << 28}); err != nil {
 				return err
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"meshvault/internal/api"
+	"meshvault/internal/format/record"
 	"meshvault/internal/mesh/access"
 	"meshvault/internal/mesh/catalog"
 	"meshvault/internal/mesh/usage"
@@ -28,7 +29,7 @@ type Conditions struct {
 	// Away are out of contact, so their copies don't count. Full ones can take no more.
 	Away, Full []string
 	// Unsaved is what each host's unfinished backups have added to this site.
-	Unsaved map[string]uint64
+	Unsaved map[string]record.Added
 }
 
 // judge judges the datasets of one state of the catalog.

@@ -8,6 +8,7 @@ import (
 
 	"meshvault/internal/api"
 	"meshvault/internal/clock"
+	"meshvault/internal/format/record"
 	"meshvault/internal/mesh/catalog"
 	"meshvault/internal/mesh/gossip"
 	"meshvault/internal/observe/status"
@@ -27,7 +28,7 @@ type Config struct {
 	Mux         *rpc.Mux
 	Credentials *trust.Credentials
 	// Unsaved returns what each host's unfinished backups have added to the site.
-	Unsaved func(context.Context) (map[string]uint64, error)
+	Unsaved func(context.Context) (map[string]record.Added, error)
 	// StoredBytes returns the site's compressed data, before coding.
 	StoredBytes func() uint64
 }
