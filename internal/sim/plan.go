@@ -132,7 +132,7 @@ func Drill(seed uint64, o Options, log io.Writer) (Plan, drill.Result, error) {
 	h.disturbances = slices.DeleteFunc(h.allDisturbances(), func(d drill.Disturbance) bool { return !slices.Contains(p.Disturbances, d.Name) })
 	result, err := drill.Run(context.Background(), drill.Config{
 		Seed: seed, Duration: cmp.Or(o.Duration, time.Minute), Settle: 2 * time.Minute, Hosts: p.Hosts, Slowness: p.Slowness,
-		Operations: p.Operations, Faults: p.Faults, Simulator: h, Evidence: "/" + Evidence, Progress: log,
+		Operations: p.Operations, Faults: p.Faults, Simulator: h, Began: w.began, Evidence: "/" + Evidence, Progress: log,
 	}, lab)
 	return p, result, err
 }

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -25,9 +26,9 @@ type Recorder struct {
 	err     error
 }
 
-// NewRecorder starts a history, and its clock.
+// NewRecorder starts a history, and its clock unless the header says when that began.
 func NewRecorder(w io.Writer, h Header) *Recorder {
-	h.Version, h.Began = Version, time.Now()
+	h.Version, h.Began = Version, cmp.Or(h.Began, time.Now())
 	r := &Recorder{began: h.Began, out: json.NewEncoder(w), history: History{Header: h}}
 	r.err = r.out.Encode(h)
 	return r

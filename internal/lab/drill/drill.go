@@ -37,6 +37,8 @@ type Config struct {
 	Progress io.Writer
 	// Simulator is nil for a drill of real processes.
 	Simulator Simulator
+	// Began is where the history's clock starts. If it is zero, that is once the mesh is up.
+	Began time.Time
 	// Slowness stretches the pauses between the moves of hosts and operators. Zero is as 1.
 	Slowness int
 }
@@ -139,7 +141,7 @@ func record(ctx context.Context, cfg Config, c *client, dir string, trash *time.
 	if err != nil {
 		return Result{}, err
 	}
-	c.history = checker.NewRecorder(file, checker.Header{Seed: cfg.Seed, Sites: c.sites, Trash: trash})
+	c.history = checker.NewRecorder(file, checker.Header{Seed: cfg.Seed, Began: cfg.Began, Sites: c.sites, Trash: trash})
 	ctx, c.abort = context.WithCancelCause(ctx)
 	defer c.abort(nil)
 

@@ -3,7 +3,12 @@
 // A simulation has its operating system process to itself, so the state is global.
 package point
 
-import "fmt"
+import (
+	"fmt"
+	"time"
+)
+
+const effectsAtOnce = 2000
 
 // Point is a place in the code.
 type Point struct {
@@ -17,6 +22,9 @@ type Point struct {
 
 var (
 	all []*Point
+	// effects counts those that were passed at one instant.
+	instant time.Time
+	effects int
 	// BeforeEffect is called before every effect, on the goroutine that is about to cause it.
 	BeforeEffect func(*Point)
 )
@@ -35,7 +43,16 @@ func All() []*Point { return all }
 // Pass notes that a goroutine is at the point.
 func (p *Point) Pass() {
 	p.Passes++
-	if p.Effect != "" && BeforeEffect != nil {
+	if p.Effect == "" {
+		return
+	}
+	// Computing takes no virtual time, so a loop that waits for some to pass must be given it.
+	if now := time.Now(); !now.Equal(instant) {
+		instant, effects = now, 0
+	} else if effects++; effects > effectsAtOnce {
+		time.Sleep(time.Millisecond)
+	}
+	if BeforeEffect != nil {
 		BeforeEffect(p)
 	}
 }
