@@ -19,7 +19,7 @@ import (
 func main() {
 	root := seedsCommand()
 	root.SilenceErrors, root.SilenceUsage = true, true
-	root.AddCommand(buildCommand(), playCommand())
+	root.AddCommand(nightCommand(), buildCommand(), playCommand())
 	if err := root.Execute(); err != nil {
 		fmt.Fprintln(os.Stderr, "meshvault-sim:", err)
 		os.Exit(1)

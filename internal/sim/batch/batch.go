@@ -26,6 +26,8 @@ import (
 type Report struct {
 	Plan   sim.Plan
 	Result drill.Result
+	// Text describes a run of nights, which has neither of those.
+	Text string
 	// Error says why the run could not be carried out.
 	Error   string
 	Virtual time.Duration
@@ -63,6 +65,8 @@ type Config struct {
 	// Evidence is where the folders of failed seeds go. With KeepAll, those of all do.
 	Evidence string
 	KeepAll  bool
+	// Progress, if set, gets a copy of what a run says as it goes.
+	Progress io.Writer
 	// Timeout is the real time after which a seed counts as stuck.
 	Timeout time.Duration
 }
@@ -95,7 +99,7 @@ func Run(ctx context.Context, cfg Config, seeds iter.Seq[uint64], done func(*Out
 }
 
 func (cfg Config) run(ctx context.Context, seed uint64) (*Outcome, error) {
-	root, err := Root()
+	root, err := newRoot()
 	if err != nil {
 		return nil, err
 	}
@@ -109,8 +113,10 @@ func (cfg Config) run(ctx context.Context, seed uint64) (*Outcome, error) {
 
 	limited, cancel := context.WithTimeout(ctx, cfg.Timeout)
 	defer cancel()
-	cmd := Command(limited, cfg.Program, root, append([]string{"--seed", strconv.FormatUint(seed, 10)}, cfg.Args...)...)
-	cmd.Stderr = log
+	cmd := command(limited, cfg.Program, root, append([]string{"--seed", strconv.FormatUint(seed, 10)}, cfg.Args...)...)
+	if cmd.Stderr = log; cfg.Progress != nil {
+		cmd.Stderr = io.MultiWriter(log, cfg.Progress)
+	}
 	out, err := cmd.Output()
 	if cmd.ProcessState == nil || ctx.Err() != nil {
 		return nil, err
@@ -129,8 +135,8 @@ func (cfg Config) run(ctx context.Context, seed uint64) (*Outcome, error) {
 	return o, errors.Join(os.RemoveAll(o.Evidence), os.CopyFS(o.Evidence, os.DirFS(evidence)))
 }
 
-// Root makes the folder that one run sees as the root of its file system, in memory if it can.
-func Root() (string, error) {
+// newRoot makes the folder that one run sees as the root of its file system, in memory if it can.
+func newRoot() (string, error) {
 	root, err := os.MkdirTemp("/dev/shm", "meshvault-sim-")
 	if err != nil {
 		root, err = os.MkdirTemp("", "meshvault-sim-")
@@ -141,9 +147,9 @@ func Root() (string, error) {
 	return root, os.Mkdir(filepath.Join(root, sim.Evidence), 0o700)
 }
 
-// Command returns the command for one run. That changes its root, so that no path or file of
+// command returns the command for one run. That changes its root, so that no path or file of
 // this machine gets into a snapshot. Without privileges it needs a user namespace for that.
-func Command(ctx context.Context, program, root string, args ...string) *exec.Cmd {
+func command(ctx context.Context, program, root string, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, program, append([]string{"play"}, args...)...)
 	cmd.Dir, cmd.Env = root, []string{"GOMAXPROCS=1", "GOGC=off", "TZ=UTC"}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}

@@ -10,10 +10,8 @@ import (
 	"time"
 )
 
-const (
-	// A write waits while more than sendBuffer has yet to leave, or more than window is unread.
-	sendBuffer, window = 512 << 10, 32 << 20
-)
+// window is how much may be unread before a write waits.
+const window = 32 << 20
 
 // segment is some bytes of a stream, or with none its end.
 type segment struct {
@@ -82,6 +80,14 @@ func (s *side) setDeadline(t time.Time) error {
 	s.deadline = t
 	s.wake.Reset(0)
 	return nil
+}
+
+// sendBuffer returns how much may have yet to leave before a write waits. It is scaled with the link.
+func (p *pipe) sendBuffer() int {
+	if p.from.Site == p.to.Site {
+		return 4 << 20
+	}
+	return max(4<<10, int(p.from.network.links[p.from.Site][p.to.Site].shape.BytesPerSecond()/50))
 }
 
 func (p *pipe) queue(data []byte) {
@@ -165,7 +171,7 @@ func (c *conn) Read(into []byte) (n int, err error) {
 
 func (c *conn) Write(data []byte) (int, error) {
 	p := c.out
-	for p.writing.check("write") == nil && (p.unsentBytes > sendBuffer || p.unreadBytes > window) {
+	for p.writing.check("write") == nil && (p.unsentBytes > p.sendBuffer() || p.unreadBytes > window) {
 		p.writing.wait(time.Time{})
 	}
 	if err := p.writing.check("write"); err != nil || len(data) == 0 {

@@ -6,8 +6,8 @@ import (
 	"meshvault/internal/lab/links"
 )
 
-// turn is for how long one connection has a link at a time, if that carries a packet or more.
-const turn = 5 * time.Millisecond
+// A connection has a link for one turn at a time, or for leastBytes if that is longer.
+const turn, leastBytes = 5 * time.Millisecond, 1024
 
 // link is one direction between two sites. Connections share it equally and lose
 // nothing, as under a perfect congestion control.
@@ -37,7 +37,7 @@ func (l *link) run() {
 		for len(l.waiting) > 0 {
 			p, rate := l.waiting[0], l.shape.BytesPerSecond()
 			l.waiting = l.waiting[1:]
-			size := min(p.unsentBytes, max(links.MTU, int(rate*turn.Seconds())))
+			size := min(p.unsentBytes, max(leastBytes, int(rate*turn.Seconds())))
 			time.Sleep(time.Duration(float64(size) / rate * float64(time.Second)))
 			if p.onLink = false; !p.from.network.isCut(p.from, p.to) {
 				l.carried += int64(size)
