@@ -82,11 +82,9 @@ func choose(seed uint64, o Options) Plan {
 	}
 	disks, racks := pick(rng, 0, 0, 1, 2, 3), pick(rng, 0, 3)
 	p.Sites, p.Nodes = cmp.Or(o.Sites, p.Sites), cmp.Or(o.Nodes, p.Nodes)
-	if severalDisks {
-		p.Disks = disks
-		if p.Nodes == 6 {
-			p.Racks = racks
-		}
+	p.Disks = disks
+	if p.Nodes == 6 && severalDisks {
+		p.Racks = racks
 	}
 	some := func(names []string, percent int) []string {
 		return slices.DeleteFunc(names, func(name string) bool { return rng.IntN(100) >= percent || slices.Contains(o.Without, name) })

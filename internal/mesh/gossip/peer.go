@@ -120,6 +120,7 @@ func (p *peer) connect(ctx context.Context) (greeting, bool) {
 
 	results, pace := make(chan greeting), time.NewTimer(0)
 	defer pace.Stop()
+	underWay, patience := map[route]bool{}, dialTimeout
 	for tried, quick := 0, 0; ; {
 		select {
 		case <-ctx.Done():
@@ -128,12 +129,16 @@ func (p *peer) connect(ctx context.Context) (greeting, bool) {
 			if opened.err == nil {
 				return opened, true
 			}
+			delete(underWay, opened.route)
+			if opened.route.client.Connected() && errors.Is(opened.err, context.DeadlineExceeded) {
+				patience = min(2*patience, dialTimeout<<maxDoublings) // The link works, and may be very slow.
+			}
 			if p.missed(ctx, opened.err); tried < quick {
 				pace.Reset(0) // One dead node says nothing of the next.
 			}
 		case <-pace.C:
 			site := p.site(p.name)
-			if pace.Reset(redial); site.Retired && tried >= len(site.Nodes) {
+			if pace.Reset(untilRedial(underWay)); site.Retired && tried >= len(site.Nodes) {
 				pace.Reset(redialRetired)
 			}
 			if len(site.Nodes) == 0 {
@@ -142,13 +147,27 @@ func (p *peer) connect(ctx context.Context) (greeting, bool) {
 			tried, quick, p.next = tried+1, len(site.Nodes), p.next+1
 			options := rpc.Options{Site: p.name, WAN: true, Local: p.config.Mux}
 			way := route{rpc.NewClient(p.config.Creds, options), site.Nodes[p.next%len(site.Nodes)]}
-			attempts.Go(func() { p.dial(ctx, way, results) })
+			timeout := patience
+			underWay[way] = true
+			attempts.Go(func() { p.dial(ctx, way, timeout, results) })
 		}
 	}
 }
 
-func (p *peer) dial(ctx context.Context, way route, results chan<- greeting) {
-	opened := p.greet(ctx, way, dialTimeout)
+// untilRedial returns the time until the next attempt. That is longer while others are
+// in their handshakes, since four of those a second are all that a slow link carries.
+func untilRedial(underWay map[route]bool) time.Duration {
+	pause := redial
+	for way := range underWay {
+		if way.client.Connected() {
+			pause = min(4*pause, dialTimeout/2)
+		}
+	}
+	return pause
+}
+
+func (p *peer) dial(ctx context.Context, way route, timeout time.Duration, results chan<- greeting) {
+	opened := p.greet(ctx, way, timeout)
 	select {
 	case results <- opened:
 		if opened.err == nil {
