@@ -128,9 +128,8 @@ func TestWritesWaitForAnIndexThatIsStepsBehind(t *testing.T) {
 	impatient, cancel := context.WithCancel(t.Context())
 	cancel()
 	heldBack := func() bool {
-		prepared := false
-		_ = s.Store(2).Produce(impatient, store.Here, func() ([]block.Block, error) { prepared = true; return nil, nil })
-		return !prepared
+		_, err := s.Store(2).Stage(impatient, store.Run{}, nil)
+		return err != nil
 	}
 	s.Eventually("a write to be held back", heldBack)
 	s.Disk(0).Hang.Store(false)

@@ -25,5 +25,12 @@ func (s *Store) Lacking(ctx context.Context, blocks []block.Block) ([]block.Bloc
 
 // Put stores the chunks of blocks that the site lacks.
 func (s *Store) Put(ctx context.Context, blocks []block.Block) error {
-	return s.Produce(ctx, Here, func() ([]block.Block, error) { return s.Lacking(ctx, blocks) })
+	if err := s.Index.Pace(ctx); err != nil {
+		return err
+	}
+	lacking, err := s.Lacking(ctx, blocks)
+	if err != nil {
+		return err
+	}
+	return s.Write(ctx, lacking)
 }

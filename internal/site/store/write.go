@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"meshvault/internal/buffer"
-	"meshvault/internal/format/block"
 	"meshvault/internal/format/pack"
 	"meshvault/internal/format/patch"
 	"meshvault/internal/rpc"
@@ -28,18 +27,6 @@ const (
 	// persistFor is how long a write waits for enough nodes to come up.
 	persistFor = 20 * time.Second
 )
-
-// Produce is Write for blocks that take work to prepare. That waits while the node's index is behind.
-func (s *Store) Produce(ctx context.Context, from Origin, prepare func() ([]block.Block, error)) error {
-	if err := s.Index.Pace(ctx); err != nil {
-		return err
-	}
-	blocks, err := prepare()
-	if err != nil {
-		return err
-	}
-	return s.write(ctx, blocks, batch{from: from})
-}
 
 // dispatch starts as many packs as it may. The caller holds the writer's lock.
 func (s *Store) dispatch() {
@@ -114,6 +101,23 @@ func layOut(parts []*part) []pack.Block {
 	return append(data, nodes...)
 }
 
+// isCold reports whether blocks are many and mostly incompressible. Those are seldom a delta's
+// base, and copying them into the kernel's cache would cost a fifth of all that storing them does.
+func isCold(blocks []pack.Block) bool {
+	all, raw := 0, 0
+	for _, b := range blocks {
+		plain := 0
+		for _, e := range b.Entries {
+			plain += int(e.Size)
+		}
+		all += len(b.Encoded)
+		if len(b.Encoded) > plain {
+			raw += len(b.Encoded)
+		}
+	}
+	return all >= fullEnough && raw > all*3/4
+}
+
 func (s *Store) stopWriting() {
 	s.writer.mu.Lock()
 	s.end()
@@ -158,6 +162,7 @@ func (s *Store) tryPack(ctx context.Context, v *roster.View, blocks []pack.Block
 	}
 	id, room := pack.NewID(), buffer.Get(code.Room())
 	sealed := s.Stripes.Cipher(id).Seal(room, blocks)
+	how.Metadata, how.Cold = max(sealed.Metadata, 1), isCold(blocks)
 	offer := func(n *roster.Node) []byte { return index.Offer(id, sealed.Entries, n.Report.Held) }
 	shipment := &stripe.Shipment{
 		Pack: packtable.Pack{
