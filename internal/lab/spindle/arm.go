@@ -10,10 +10,10 @@ const (
 	Seek           = 8 * time.Millisecond
 	BytesPerSecond = 200e6
 
-	// largestOperation is the most that Linux puts in one request to a disk.
+	// largestOperation is the most that one operation moves, as on a virtual disk that is capped.
 	largestOperation = 4 << 20
-	// piece is the most that FUSE carries at once, so a larger request arrives in pieces of this size.
-	piece = 1 << 20
+	// A loop device cuts a larger request at loopRequest, and FUSE cuts each of those again at piece.
+	loopRequest, piece = 1280 << 10, 1 << 20
 )
 
 // Work is what a spindle has done.
@@ -42,7 +42,7 @@ type arm struct {
 	done Work
 	free time.Time // when the work that it has been given will have ended
 
-	// The operation that the next piece may continue.
+	// The transfer that the next piece may continue.
 	writing   bool
 	end, size int64
 }
@@ -51,10 +51,12 @@ type arm struct {
 func (a *arm) transfer(writing bool, offset, size int64) time.Time {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	var operations int64
-	if continues := writing == a.writing && offset == a.end && a.size > 0 && a.size%piece == 0; !continues || a.size >= largestOperation {
-		operations, a.size = 1, 0
+	wasCut := a.size%loopRequest == 0 || a.size%loopRequest == piece
+	if writing != a.writing || offset != a.end || !wasCut {
+		a.size = 0
 	}
+	operationsFor := func(size int64) int64 { return (size + largestOperation - 1) / largestOperation }
+	operations := operationsFor(a.size+size) - operationsFor(a.size)
 	a.writing, a.end, a.size = writing, offset+size, a.size+size
 	if writing {
 		return a.spend(Work{Writes: operations, Written: size})

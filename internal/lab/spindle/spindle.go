@@ -84,7 +84,7 @@ func (s *Spindle) mount(ctx context.Context) (err error) {
 		return err
 	}
 	queue := filepath.Join("/sys/block", filepath.Base(s.device), "queue")
-	for setting, value := range map[string]any{"max_sectors_kb": largestOperation >> 10, "scheduler": "mq-deadline", "read_ahead_kb": 128} {
+	for setting, value := range map[string]any{"max_sectors_kb": loopRequest >> 10, "scheduler": "mq-deadline", "read_ahead_kb": 128} {
 		_ = os.WriteFile(filepath.Join(queue, setting), fmt.Append(nil, value), 0) // a kernel that refuses one only makes the disk slower
 	}
 	return nil

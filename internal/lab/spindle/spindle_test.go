@@ -9,13 +9,15 @@ import (
 
 func TestPiecesOfOneRequestCostOneSeek(t *testing.T) {
 	var a arm
-	for offset := int64(0); offset < 6*piece; offset += piece {
-		a.transfer(false, offset, piece) // one full request, and half of the next
+	const end = 5 * loopRequest // one full operation, and part of the next
+	for offset := int64(0); offset < end; offset += loopRequest {
+		a.transfer(false, offset, piece)
+		a.transfer(false, offset+piece, loopRequest-piece)
 	}
-	a.transfer(true, 6*piece, 4096)
-	a.transfer(true, 6*piece+4096, 4096)
+	a.transfer(true, end, 4096)
+	a.transfer(true, end+4096, 4096)
 	a.flush()
-	if want := (Work{Reads: 2, Writes: 2, Flushes: 1, Read: 6 * piece, Written: 8192}); a.work() != want {
+	if want := (Work{Reads: 2, Writes: 2, Flushes: 1, Read: end, Written: 8192}); a.work() != want {
 		t.Errorf("counted %+v, want %+v", a.work(), want)
 	}
 }
