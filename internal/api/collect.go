@@ -37,7 +37,7 @@ type Collection struct {
 // Held is a Holdback, measured.
 type Held struct {
 	Holdback
-	// UniqueBytes is the data, before compression, that only the trash refers to.
+	// UniqueBytes is about what a collection will free, parity included, once the site has released them.
 	UniqueBytes uint64 `json:"unique_bytes"`
 }
 

@@ -51,7 +51,11 @@ func describeUnfreed(text *bytes.Buffer, c *api.Collection) {
 		statusLine(text, "Up to %s more goes by itself, once the running backups, restores and transfers have ended.", ui.Bytes(c.DeferredBytes))
 	}
 	for _, h := range c.HeldBack {
-		statusLine(text, "Site %s holds back %s that only the trash needs, in %s.", h.Site, ui.Bytes(h.UniqueBytes), ui.Count(h.Snapshots, "snapshot"))
+		if c.Problem != "" { // Nothing has been weighed.
+			statusLine(text, "Site %s holds back %s in the trash.", h.Site, ui.Count(h.Snapshots, "snapshot"))
+		} else {
+			statusLine(text, "Site %s holds back %s in the trash, whose release will free about %s.", h.Site, ui.Count(h.Snapshots, "snapshot"), ui.Bytes(h.UniqueBytes))
+		}
 	}
 }
 

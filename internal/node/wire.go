@@ -23,6 +23,7 @@ import (
 	"meshvault/internal/mesh/replicate"
 	"meshvault/internal/mesh/retention"
 	"meshvault/internal/mesh/usage"
+	"meshvault/internal/mesh/verify"
 	"meshvault/internal/observe/console"
 	"meshvault/internal/observe/metrics"
 	"meshvault/internal/observe/report"
@@ -58,7 +59,8 @@ func (n *node) wire() error {
 			rules.Commands(),
 			gossip.Commands(cat),
 			expiry.Commands(cat),
-			collect.Commands(cat),
+			collect.Commands(),
+			verify.Commands(cat),
 			retention.Commands(cat),
 			register.Commands(),
 			usage.Commands(cat),
@@ -110,10 +112,14 @@ func (n *node) wire() error {
 	n.run(trash.Run)
 	trail := audit.New(group, cat, mux, log)
 	collector := collect.New(collect.Config{
-		Group: group, Store: chunks, Repair: upkeep, Catalog: cat, Mux: mux, Client: n.client, Log: log,
-		Release: trash.ReleaseNow, FetchManifest: replicator.FetchManifest, Checked: trail.RecordCheck,
+		Group: group, Store: chunks, Catalog: cat, Mux: mux, Client: n.client, Log: log,
+		Release: trash.ReleaseNow, FetchManifest: replicator.FetchManifest,
 	})
 	n.run(collector.Run)
+	verifier := verify.New(verify.Config{
+		Group: group, Store: chunks, Repair: upkeep, Catalog: cat, Mux: mux, Client: n.client, Log: log, Checked: trail.RecordCheck,
+	})
+	n.run(verifier.Run)
 	n.run(retention.New(retention.Config{Catalog: cat, Group: group, Gossip: links, Mux: mux, Log: log}).Run)
 
 	// Hosts and operators.
@@ -132,7 +138,7 @@ func (n *node) wire() error {
 		status.Catalog(group, cat, links, trash),
 		status.Room(chunks),
 		status.Replication(replicator),
-		status.Collection(collector),
+		status.Collection(collector, verifier),
 	}}
 	reporter.Serve(mux)
 	morning := report.New(report.Config{

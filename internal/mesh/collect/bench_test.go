@@ -2,16 +2,12 @@ package collect
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-	pebblebloom "github.com/cockroachdb/pebble/v2/bloom"
 	"golang.org/x/sync/errgroup"
 
 	"meshvault/internal/format/block"
@@ -20,6 +16,7 @@ import (
 	"meshvault/internal/format/record"
 	"meshvault/internal/mesh/gate"
 	"meshvault/internal/mesh/meshtest"
+	"meshvault/internal/site/index/partition"
 	"meshvault/internal/site/store/storetest"
 )
 
@@ -52,7 +49,6 @@ func BenchmarkCollection(b *testing.B) {
 			}
 			b.ReportMetric(marking.Seconds()*1000/float64(b.N), "mark-ms/op")
 			b.ReportMetric(float64(s.check(false).ReadBytes)/1e6, "manifest-MB")
-			b.ReportMetric(float64(newFilter(leader.Store.Summary().Chunks/6, filterBits).bits.Cap())/8e6, "filter-MB/node")
 		})
 	}
 }
@@ -60,7 +56,7 @@ func BenchmarkCollection(b *testing.B) {
 // history commits a host's snapshots.
 func history(ctx context.Context, n *node, host, chunks, snapshots int) error {
 	const perFile, folders = 10, 30
-	tree, sent := manifesttest.Tree{}, nameSet{}
+	tree, sent := manifesttest.Tree{}, map[chunk.Name]bool{}
 	write := func(file int) {
 		var parts []any
 		for _, c := range storetest.Chunks(seeds.Add(1), perFile, 32) {
@@ -92,120 +88,23 @@ func history(ctx context.Context, n *node, host, chunks, snapshots int) error {
 	return nil
 }
 
-// BenchmarkWalk compares the walk with one that takes each snapshot by itself.
-func BenchmarkWalk(b *testing.B) {
-	for _, count := range []int{30, 300} {
-		source := chunk.Map{}
-		roots := nights(source, 10_000, count)
-		for _, shared := range []bool{true, false} {
-			b.Run(fmt.Sprintf("snapshots=%d/shared=%v", count, shared), func(b *testing.B) {
-				for b.Loop() {
-					w, reads, _ := testWalker(source, memoNames)
-					for _, root := range roots {
-						if !shared {
-							w.memo = &memo{limit: memoNames}
-						}
-						_, err := w.broken(b.Context(), []chunk.Name{root})
-						meshtest.Must(b, err)
-					}
-					b.ReportMetric(float64(len(reads.Names)), "nodes")
-				}
-			})
-		}
-	}
-}
-
-func heap() float64 {
-	var m runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&m)
-	return float64(m.HeapAlloc)
-}
-
-// BenchmarkMarks compares ways to hold a node's marks. Each gets a hundredth of
-// one node's share of 2.7 billion names, and the filter a hundredth of its memory.
+// BenchmarkMarks gives one partition its share of 2.7 billion names, and the memory that it would have.
 func BenchmarkMarks(b *testing.B) {
-	const share, scale = 2_700_000_000 / 6, 100
-	// A way marks a batch of keys, or else tests them.
-	type way func(keys []uint64, add bool) []bool
-	filterFor := func(nodes uint64) func(*testing.B) way {
-		return func(*testing.B) way { return newFilter(share/scale, filterBits/scale*nodes/6).each }
-	}
-	for name, open := range map[string]func(*testing.B) way{
-		"filter/nodes=3": filterFor(3), "filter/nodes=6": filterFor(6), "filter/nodes=12": filterFor(12),
-		"map": func(*testing.B) way {
-			set := map[uint64]struct{}{}
-			return oneByOne(func(key uint64) { set[key] = struct{}{} }, func(key uint64) bool {
-				_, ok := set[key]
-				return ok
-			})
-		},
-		"disk": func(b *testing.B) way {
-			o := &pebble.Options{DisableWAL: true, Logger: quietPebble{pebble.DefaultLogger}}
-			o.Levels[0].FilterPolicy = pebblebloom.FilterPolicy(10)
-			db, err := pebble.Open(b.TempDir(), o)
-			meshtest.Must(b, err)
-			b.Cleanup(func() { meshtest.Must(b, db.Close()) })
-			return oneByOne(func(key uint64) {
-				meshtest.Must(b, db.Set(binary.BigEndian.AppendUint64(nil, key), nil, pebble.NoSync))
-			}, func(key uint64) bool {
-				_, closer, err := db.Get(binary.BigEndian.AppendUint64(nil, key))
-				return err == nil && closer.Close() == nil
-			})
-		},
-	} {
-		b.Run(name, func(b *testing.B) {
+	const names = 2_700_000_000
+	for _, nodes := range []int{3, 6, 12} {
+		b.Run(fmt.Sprintf("nodes=%d", nodes), func(b *testing.B) {
 			for b.Loop() {
-				before := heap()
-				marks, keys := open(b), make([]uint64, markBatch)
-				sweep := func(seed uint64, batches int, add bool) (nanos, marked float64) {
-					began := time.Now()
-					for rng, i := rand.NewPCG(seed, 0), 0; i < batches; i++ {
-						for j := range keys {
-							keys[j] = rng.Uint64()
-						}
-						marked += float64(len(slices.DeleteFunc(marks(keys, add), func(m bool) bool { return !m })))
-					}
-					return float64(time.Since(began)) / float64(batches*markBatch), marked / float64(batches*markBatch)
+				m, rng, wrong := &marks{filterShape: shapeFor(names, copies*partition.Count/nodes, 1)}, rand.NewPCG(1, 0), 0
+				for range names / partition.Count {
+					m.raise(rng.Uint64()/partition.Count, kept)
 				}
-				adding, _ := sweep(1, share/scale/markBatch, true)
-				b.ReportMetric((heap()-before)/(share/scale), "heap-B/name")
-				testing, _ := sweep(1, 8, false)
-				_, wrong := sweep(2, 8, false)
-				b.ReportMetric(adding, "ns/mark")
-				b.ReportMetric(testing, "ns/test")
-				b.ReportMetric(100*wrong, "garbage-kept-%")
+				for range 100_000 {
+					if m.raise(rng.Uint64()/partition.Count, unmarked) != unmarked {
+						wrong++
+					}
+				}
+				b.ReportMetric(float64(wrong)/1000, "garbage-kept-%")
 			}
 		})
-	}
-}
-
-type quietPebble struct{ pebble.Logger }
-
-func (quietPebble) Infof(string, ...any) {}
-
-func oneByOne(mark func(uint64), test func(uint64) bool) func([]uint64, bool) []bool {
-	return func(keys []uint64, add bool) []bool {
-		marked := make([]bool, len(keys))
-		for i, key := range keys {
-			if add {
-				mark(key)
-			} else {
-				marked[i] = test(key)
-			}
-		}
-		return marked
-	}
-}
-
-// BenchmarkMemo fills a memo several times over, and reports its memory at the fullest.
-func BenchmarkMemo(b *testing.B) {
-	for b.Loop() {
-		before, m := heap(), &memo{limit: memoNames}
-		for i := range uint64(4*memoNames - 1) {
-			m.put(memoKey{name: chunk.Sum(binary.BigEndian.AppendUint64(nil, i))}, whole)
-		}
-		b.ReportMetric((heap()-before)/1e6, "heap-MB")
-		runtime.KeepAlive(m)
 	}
 }

@@ -65,7 +65,8 @@ func (l *ledger) discount(w weight) weight {
 func (l *ledger) add(w weight) {
 	l.live, l.waste = l.live+w.live(), l.waste+uint64(w.Dead)
 	if w.Dead > 0 || w.mergeable() || w.Condemned != 0 {
-		if l.candidates = append(l.candidates, w); len(l.candidates) == 2*mostCandidates {
+		l.candidates = append(l.candidates, w)
+		if len(l.candidates) == 2*mostCandidates {
 			l.trim()
 		}
 	}
@@ -119,7 +120,8 @@ func withLeaners(r kv.Reader, chosen []weight) []weight {
 	}
 	for i := range chosen {
 		for n := range packtable.Leaners(r, chosen[i].Pack) {
-			if chosen[i].lastLeaner = n; !taken[n] {
+			chosen[i].lastLeaner = n
+			if !taken[n] {
 				p := packtable.Get(r, n)
 				taken[n], chosen = true, append(chosen, weight{Pack: n, Size: p.Size, Chunks: p.Chunks, Condemned: p.Condemned})
 			}

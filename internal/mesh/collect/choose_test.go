@@ -11,6 +11,7 @@ import (
 
 	"meshvault/internal/api"
 	"meshvault/internal/format/record"
+	"meshvault/internal/site/index/partition"
 	"meshvault/internal/site/pin"
 	"meshvault/internal/site/store"
 	"meshvault/internal/site/store/storetest"
@@ -61,20 +62,19 @@ func TestALargeStoreIsNotCopiedForALittleGarbage(t *testing.T) {
 func TestAFullFilterKeepsAllThatIsLiveAndOtherGarbageEachRun(t *testing.T) {
 	const count = 100_000
 	names := storetest.Names(storetest.Chunks(1, 2*count, 8))
-	survivors := func(salt uint64) (kept []int) {
-		f, crew, keys := newFilter(count, 4*count), team{Workers: make([]worker, 1), Salt: salt}, make([]uint64, len(names))
-		for i, name := range names {
-			_, keys[i] = crew.route(name)
+	survivors := func(salt uint64) (survived []int) {
+		m := &marks{filterShape: filterShape{Salt: salt, Bits: 4 * count / partition.Count, Hashes: 3}}
+		for i := range names[:count] {
+			m.raise(keyOf(&names[i]), kept)
 		}
-		f.each(keys[:count], true)
-		for i, marked := range f.each(keys, false) {
-			if i < count && !marked {
+		for i := range names {
+			if marked := m.raise(keyOf(&names[i]), unmarked) != unmarked; i < count && !marked {
 				t.Fatal("a live chunk is not marked")
 			} else if i >= count && marked {
-				kept = append(kept, i)
+				survived = append(survived, i)
 			}
 		}
-		return kept
+		return survived
 	}
 	first, second := survivors(1), survivors(2)
 	both := slices.DeleteFunc(slices.Clone(first), func(i int) bool {
@@ -112,7 +112,7 @@ func TestSchedule(t *testing.T) {
 		"full, and nothing changes": {site: quiet, crowded: true},
 		"catching up":               {site: with(func(s *sight) { s.version, s.pending = 1, backlog })},
 	} {
-		s := &schedule{Timing: timing}
+		s := newSchedule(timing, begin)
 		s.begin(quiet, false)
 		s.end(begin, c.took, c.more)
 		s.observe(begin, c.site)
@@ -127,17 +127,17 @@ func TestSchedule(t *testing.T) {
 		}
 	}
 
-	s := &schedule{Timing: timing}
+	s := newSchedule(timing, begin)
 	horizonAfter := func(wait time.Duration, site sight) uint64 {
 		s.observe(begin.Add(wait), site)
 		horizon, _ := s.due(begin.Add(wait), false)
 		return horizon
 	}
-	if horizonAfter(0, pinned) != 50 || horizonAfter(timing.Resume, quiet) != 50 || horizonAfter(2*timing.Resume, quiet) != math.MaxUint64 {
+	if horizonAfter(0, pinned) != 50 || horizonAfter(time.Second, quiet) != 50 || horizonAfter(timing.Resume, quiet) != 50 || horizonAfter(2*timing.Resume, quiet) != math.MaxUint64 {
 		t.Error("an interrupted backup's uploads should be spared for a while, and no longer")
 	}
 
-	s = &schedule{Timing: timing, since: begin}
+	s = newSchedule(timing, begin)
 	s.resume(begin, &api.Collection{Time: begin.Add(-48 * time.Hour)}, false)
 	s.observe(begin, grown)
 	if _, due := s.due(begin.Add(timing.AfterFree), false); !due {

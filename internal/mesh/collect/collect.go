@@ -1,6 +1,5 @@
-// Package collect reclaims a site's space, and finds the snapshots that have
-// lost data. Both rest on one walk over the manifests (walk.go), which the
-// site's leader spreads over the nodes that are up (crew.go).
+// Package collect reclaims a site's space. The site's leader spreads the work over
+// the nodes that are up (team.go), and it goes on if any one of them stops.
 //
 // A collection has five steps, and may be killed at any of them:
 //
@@ -20,9 +19,7 @@ package collect
 import (
 	"cmp"
 	"context"
-	"errors"
 	"log/slog"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,9 +29,6 @@ import (
 	"meshvault/internal/mesh/catalog"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/consensus"
-	"meshvault/internal/site/kv"
-	"meshvault/internal/site/pin"
-	"meshvault/internal/site/repair"
 	"meshvault/internal/site/store"
 	"meshvault/internal/wait"
 )
@@ -47,7 +41,6 @@ type Config struct {
 	// Group must know Commands.
 	Group   *consensus.Group
 	Store   *store.Store
-	Repair  *repair.Repair
 	Catalog *catalog.Catalog
 	Mux     *rpc.Mux
 	Client  *rpc.Client // for calls inside the site
@@ -55,66 +48,40 @@ type Config struct {
 	Release func(context.Context) ([]api.Holdback, error)
 	// FetchManifest stores the manifest of an unlisted snapshot. The leader calls it.
 	FetchManifest func(context.Context, record.ID) error
-	// Checked, if set, records the outcome of an operator's check.
-	Checked func(context.Context, *api.CheckResponse) error
 	// Timing is DefaultTiming if zero.
 	Timing Timing
 	Log    *slog.Logger
 }
 
-// Collector is one node's part in collection and checking.
+// Collector is one node's part in collection.
 type Collector struct {
 	Config
 	sessions sessions
 	// term is nil unless this node leads.
 	term atomic.Pointer[term]
-	// busy says that a pin was open at the last tick.
-	busy atomic.Bool
 	// backlog is the constant of that name, except in tests.
 	backlog int
 	// reached is told of each step that a collection is about to take.
 	reached func(context.Context, step)
 }
 
-// The calls that a node passes on to its leader.
-var (
-	askCollect = rpc.Method[rpc.Empty, api.Collection]{Path: "/collect/run", Allow: rpc.SiteNodes}
-	askCheck   = rpc.Method[api.CheckRequest, api.CheckResponse]{Path: "/collect/check", Allow: rpc.SiteNodes}
-)
+var askCollect = rpc.Method[rpc.Empty, api.Collection]{Path: "/collect/run", Allow: rpc.SiteNodes}
 
 // New serves operators and the site's other nodes on cfg.Mux.
 func New(cfg Config) *Collector {
 	cfg.Timing, cfg.Log = cmp.Or(cfg.Timing, DefaultTiming()), cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	c := &Collector{Config: cfg, backlog: backlog, reached: func(context.Context, step) {}}
-	atLeader(c, api.Collect, askCollect, (*term).collectNow)
-	atLeader(c, api.Check, askCheck, (*term).check)
+	api.Collect.Handle(c.Mux, func(ctx context.Context, req *rpc.Empty) (*api.Collection, error) {
+		return consensus.CallLeader(ctx, c.Group, c.Client, askCollect, req)
+	})
+	consensus.ServeAtLeader(c.Group, askCollect, func(ctx context.Context, _ *rpc.Empty) (*api.Collection, error) {
+		if t := c.term.Load(); t != nil && t.ctx.Err() == nil {
+			return t.collectNow(ctx)
+		}
+		return nil, consensus.ErrNotLeading
+	})
 	c.serveSessions()
 	return c
-}
-
-// atLeader serves an operator's call at any node, by passing it to the leader.
-func atLeader[Req, Resp any](c *Collector, outer, inner rpc.Method[Req, Resp], do func(*term, context.Context, *Req) (*Resp, error)) {
-	outer.Handle(c.Mux, func(ctx context.Context, req *Req) (*Resp, error) {
-		resp, err := consensus.CallLeader(ctx, c.Group, c.Client, inner, req)
-		if found, isCheck := any(resp).(*api.CheckResponse); isCheck && err == nil && c.Checked != nil {
-			err = c.Checked(ctx, found)
-		}
-		return resp, err
-	})
-	inner.Handle(c.Mux, func(ctx context.Context, req *Req) (*Resp, error) {
-		if t := c.term.Load(); t != nil {
-			led, cancel := context.WithCancel(t.ctx) // It carries the leader's mandate.
-			defer cancel()
-			defer context.AfterFunc(ctx, cancel)()
-			switch resp, err := do(t, led, req); {
-			case err == nil:
-				return resp, nil
-			case led.Err() == nil && !errors.Is(err, consensus.ErrStale): // It has had its retries, so no caller should repeat it.
-				return nil, rpc.Errorf(rpc.Internal, "%v", err)
-			}
-		}
-		return nil, rpc.Errorf(rpc.Unavailable, "this node does not lead its site")
-	})
 }
 
 // Run works until ctx ends.
@@ -122,24 +89,7 @@ func (c *Collector) Run(ctx context.Context) {
 	var leading sync.WaitGroup
 	defer leading.Wait()
 	leading.Go(func() { c.Group.WhileLeader(ctx, c.lead) })
-	for c.Group.Rest(ctx, tick) {
-		c.Group.Look(func(r kv.Reader) { c.busy.Store(pin.Before(r, math.MaxUint64)) })
-		c.sessions.dropOrphans(c.Group.Live())
+	for wait.Sleep(ctx, sessionLife/10) {
+		c.sessions.drop(func(s *session) bool { return time.Since(s.used) > sessionLife })
 	}
-}
-
-// attempts is how often work is begun before its failure is reported. A node
-// that stops takes its share of the marks with it, and so fails one attempt.
-const attempts = 4
-
-func persist(ctx context.Context, try func() error) (err error) {
-	for i := range attempts {
-		if !wait.Sleep(ctx, time.Duration(2*i)*tick) {
-			return ctx.Err()
-		}
-		if err = try(); err == nil {
-			break
-		}
-	}
-	return err
 }

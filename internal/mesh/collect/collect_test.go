@@ -8,6 +8,7 @@ import (
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/record"
 	"meshvault/internal/mesh/meshtest"
+	"meshvault/internal/mesh/treewalk"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/packtable"
 	"meshvault/internal/site/store"
@@ -30,7 +31,7 @@ func TestOneCollectionFreesAnExpiredSnapshotAndNothingElse(t *testing.T) {
 	if got := s.gc(); got.FreedBytes+got.CopiedBytes != 0 {
 		t.Errorf("a second collection found work: %+v", got)
 	}
-	if last, _ := s.leader().Status(); last == nil || last.Problem != "" {
+	if last := s.leader().Last(); last == nil || last.Problem != "" {
 		t.Errorf("status has %+v", last)
 	}
 }
@@ -63,12 +64,12 @@ func TestTwinPacksThatAreEmptiedAtOnceLeaveOneDurableCopy(t *testing.T) {
 			meshtest.Must(t, s.leader().Store.Write(t.Context(), block.Build(slices.Concat(file, fresh(20)))))
 		}
 		snap := s.backup(file)
-		k, err := s.leader().hire(t.Context(), marking)
+		k, err := s.leader().hire(t.Context())
 		meshtest.Must(t, err)
 		u := &run{marker: newMarker(k, new(stopwatch))}
 		at, err := u.Store.Condemn(t.Context(), []packtable.Number{1, 2, 3})
 		meshtest.Must(t, err)
-		meshtest.Must(t, u.markCohort(t.Context(), &cohort{roots: []root{{tree: snap.Root, listed: true}}}))
+		meshtest.Must(t, u.markCohort(t.Context(), &cohort{mark: kept, roots: []treewalk.Root{{ID: snap.ID, Tree: snap.Root, Listed: true}}}))
 		for _, wave := range waves {
 			if meshtest.Must(t, u.wave(t.Context(), wave, at)); s.presence(file...)[0].State != store.Durable {
 				t.Errorf("%s: a pack was dropped while its chunks were only in condemned ones", name)
@@ -147,7 +148,7 @@ func TestALostManifestNodeStopsTheMark(t *testing.T) {
 	_, err = chunks.Drop(t.Context(), []store.Emptied{{Pack: manifest[0]}}, at)
 	meshtest.Must(t, err)
 
-	k, err := s.leader().hire(t.Context(), marking)
+	k, err := s.leader().hire(t.Context())
 	meshtest.Must(t, err)
 	u := &run{marker: newMarker(k, new(stopwatch)), horizon: chunks.Group.Applied()}
 	if err := u.collect(t.Context()); err == nil || s.stored(file) != len(file) {
@@ -163,7 +164,7 @@ func TestMarksThatANodeHasForgottenFailTheRun(t *testing.T) {
 	snap := s.backup(file)
 	// As when a repeated or late call opens the session anew.
 	got, err := s.gcAround(stepCopy, func() {
-		_, err := s.node(s.Follower().Node).sessions.begin(t.Context(), &openOrder{Purpose: marking, Leader: s.Leader().Group.Self().Run})
+		_, err := s.node(s.Follower().Node).sessions.begin(t.Context(), new(shapeFor(0, 1, 1)))
 		meshtest.Must(t, err)
 	})
 	if meshtest.Must(t, err); got.FreedBytes == 0 {

@@ -11,118 +11,161 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/manifest"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/consensus"
+	"meshvault/internal/site/index/partition"
 )
 
 const (
-	// filterBits is the most that a node spends on marks, however large the store: 384 MiB.
-	filterBits = 384 << 23
-	// While that allows, a name gets bitsPerName, and one dead chunk in 100,000 is kept.
+	// nodeBits is the most that a node spends on marks, however large the store: 512 MiB.
+	nodeBits = 512 << 23
+	// While that allows, a name gets bitsPerName, and one dead chunk in 40,000 is kept.
 	bitsPerName, mostHashes = 32, 6
-	// spareNames is room for names that are marked but not stored.
-	spareNames = 1 << 16
+	// spareNames is room in each partition for names that are marked but not stored.
+	spareNames = 256
 	// markBatch bounds the names in one call.
 	markBatch = 1 << 15
 )
 
-// filter is one node's share of the marks. It may call a dead chunk live, which
-// keeps garbage for one more run, and never a live chunk dead.
+// mark says who needs a chunk.
+type mark = uint8
+
+const (
+	unmarked mark = iota
+	trashed       // only snapshots that have expired
+	kept
+)
+
+// key stands for a name. Its first bits are the name's partition in the index.
+type key = uint64
+
+func keyOf(name *chunk.Name) key { return binary.BigEndian.Uint64(name[:]) }
+
+func partitionOf(k key) int { return int(k / (math.MaxUint64/partition.Count + 1)) }
+
+// filterShape is the same for every partition's filter, at every node.
+type filterShape struct {
+	// Salt makes the false marks of each collection fall on other chunks.
+	Salt         uint64
+	Bits, Hashes uint
+}
+
+// shapeFor returns the filters for a store of that many names, of which a node holds at most share.
+func shapeFor(names uint64, share int, salt uint64) filterShape {
+	names = names/partition.Count + spareNames
+	size := min(names*bitsPerName, nodeBits/uint64(share))
+	hashes := math.Round(float64(size) / float64(names) * math.Ln2)
+	return filterShape{Salt: salt, Bits: uint(size), Hashes: uint(min(max(hashes, 1), mostHashes))}
+}
+
+// marks is one node's share of the marks, as a Bloom filter for each partition. It may
+// call a dead chunk live, which keeps garbage for one more run, and never a live chunk dead.
+type marks struct {
+	filterShape
+	filters [partition.Count]filter
+}
+
 type filter struct {
 	mu   sync.Mutex
 	bits *bloom.BloomFilter
+	// hasTrash saves the second test where there is none.
+	hasTrash bool
 }
 
-func newFilter(names, mostBits uint64) *filter {
-	names += spareNames
-	size := min(names*bitsPerName, mostBits)
-	hashes := math.Round(float64(size) / float64(names) * math.Ln2)
-	return &filter{bits: bloom.New(uint(size), uint(min(max(hashes, 1), mostHashes)))}
-}
-
-// each reports for each key whether it was marked, and marks it if add is set.
-func (f *filter) each(keys []uint64, add bool) []bool {
+// raise returns a key's mark, and then makes it at least to.
+func (m *marks) raise(k key, to mark) (was mark) {
+	f := &m.filters[partitionOf(k)]
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	marked, buf := make([]bool, len(keys)), make([]byte, 8)
-	for i, key := range keys {
-		if binary.LittleEndian.PutUint64(buf, key); add {
-			marked[i] = f.bits.TestOrAdd(buf)
-		} else {
-			marked[i] = f.bits.Test(buf)
+	if f.bits == nil {
+		if to == unmarked {
+			return unmarked
+		}
+		f.bits = bloom.New(m.Bits, m.Hashes)
+	}
+	var buf [9]byte
+	binary.LittleEndian.PutUint64(buf[1:], k^m.Salt)
+	as := func(level mark) []byte {
+		buf[0] = level
+		return buf[:]
+	}
+	if f.bits.Test(as(kept)) {
+		return kept
+	}
+	if f.hasTrash && f.bits.Test(as(trashed)) {
+		was = trashed
+	}
+	if to > was {
+		f.bits.Add(as(to))
+		f.hasTrash = f.hasTrash || to == trashed
+	}
+	return was
+}
+
+// markOrder raises the marks of keys, or with unmarked only reads them.
+type markOrder struct {
+	Token uint64
+	To    mark
+	Keys  []key
+}
+
+var doMark = rpc.Method[markOrder, []mark]{Path: "/collect/mark", Allow: rpc.SiteNodes}
+
+func (c *Collector) serveMarks(_ context.Context, o *markOrder) (*[]mark, error) {
+	s, err := c.sessions.get(o.Token, nil)
+	if err != nil {
+		return nil, err
+	}
+	was := make([]mark, len(o.Keys))
+	for i, k := range o.Keys {
+		was[i] = s.marks.raise(k, o.To)
+	}
+	return &was, nil
+}
+
+// raise has every owner of each name raise its mark, and returns the highest that any had before.
+func (t *task) raise(ctx context.Context, names []chunk.Name, to mark) ([]mark, error) {
+	shares := make([][]int, len(t.Workers))
+	for i := range names {
+		for _, owner := range t.ownersOf(partition.Of(&names[i])) {
+			shares[owner] = append(shares[owner], i)
 		}
 	}
-	return marked
-}
-
-var (
-	doMark = orderMethod[[]uint64, []bool]("mark")
-	doTest = orderMethod[[]uint64, []bool]("test")
-)
-
-func (t *task) addMarks(_ context.Context, keys []uint64) (*[]bool, error) {
-	return new(t.filter.each(keys, true)), nil
-}
-
-func (t *task) testMarks(_ context.Context, keys []uint64) (*[]bool, error) {
-	return new(t.filter.each(keys, false)), nil
-}
-
-// route returns which of the workers holds a name's mark, and under what key.
-func (t *team) route(name chunk.Name) (place int, key uint64) {
-	return int(binary.LittleEndian.Uint32(name[8:])) % len(t.Workers), binary.LittleEndian.Uint64(name[:]) ^ t.Salt
-}
-
-// askOwners sends each name to the node that holds its mark, with doMark or
-// doTest, and reports whether it was marked before.
-func (t *task) askOwners(ctx context.Context, m rpc.Method[envelope[[]uint64], []bool], names []chunk.Name) ([]bool, error) {
-	shares := make([][]int, len(t.Workers))
-	for i, name := range names {
-		place, _ := t.route(name)
-		shares[place] = append(shares[place], i)
-	}
-	marked := make([]bool, len(names))
+	was := make([]mark, len(names))
+	var mu sync.Mutex
 	g, ctx := errgroup.WithContext(ctx)
-	for place, w := range t.Workers {
-		for share := range slices.Chunk(shares[place], markBatch) {
+	for owner, w := range t.Workers {
+		if w.Lost {
+			continue
+		}
+		for share := range slices.Chunk(shares[owner], markBatch) {
 			g.Go(func() error {
-				keys := make([]uint64, len(share))
+				o := &markOrder{Token: w.Token, To: to, Keys: make([]key, len(share))}
 				for j, i := range share {
-					_, keys[j] = t.route(names[i])
+					o.Keys[j] = keyOf(&names[i])
 				}
-				answers, err := consensus.CallMember(ctx, t.Group, t.Client, w.Member, m, &envelope[[]uint64]{Token: w.Token, Order: keys})
+				answers, err := consensus.CallMember(ctx, t.Group, t.Client, w.Member, doMark, o)
 				if err != nil {
 					return err
 				}
+				mu.Lock()
+				defer mu.Unlock()
 				for j, i := range share {
-					marked[i] = (*answers)[j]
+					was[i] = max(was[i], (*answers)[j])
 				}
 				return nil
 			})
 		}
 	}
-	return marked, g.Wait()
+	return was, g.Wait()
 }
 
-// mark marks chunks, and returns the bytes of those that were not marked yet.
-func (t *task) mark(ctx context.Context, refs []manifest.Ref) (fresh uint64, err error) {
-	marked, err := t.askOwners(ctx, doMark, namesOf(refs))
-	if err != nil {
-		return 0, err
+// areLive reports for each name whether it is marked.
+func (t *task) areLive(ctx context.Context, names []chunk.Name) ([]bool, error) {
+	found, err := t.raise(ctx, names, unmarked)
+	live := make([]bool, len(found))
+	for i, m := range found {
+		live[i] = m != unmarked
 	}
-	for i, ref := range refs {
-		if !marked[i] {
-			fresh += ref.Size
-		}
-	}
-	return fresh, nil
-}
-
-func namesOf(refs []manifest.Ref) []chunk.Name {
-	names := make([]chunk.Name, len(refs))
-	for i, ref := range refs {
-		names[i] = ref.Name
-	}
-	return names
+	return live, err
 }

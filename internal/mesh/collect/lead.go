@@ -11,12 +11,16 @@ import (
 
 	"meshvault/internal/api"
 	"meshvault/internal/clock"
-	"meshvault/internal/rpc"
+	"meshvault/internal/mesh/treewalk"
+	"meshvault/internal/mesh/verify"
 	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/kv"
 	"meshvault/internal/site/store"
 	"meshvault/internal/wait"
 )
+
+// mostShown bounds the snapshots that a report names.
+const mostShown = 100
 
 // term is the leader's part, for as long as this node leads.
 type term struct {
@@ -24,8 +28,6 @@ type term struct {
 	ctx context.Context
 	// requests carries, from each operator who waits, where to send the outcome.
 	requests chan chan<- outcome
-	// checks admits one check at a time.
-	checks chan struct{}
 }
 
 type outcome struct {
@@ -34,19 +36,21 @@ type outcome struct {
 }
 
 func (c *Collector) lead(ctx context.Context) {
-	t := &term{Collector: c, ctx: ctx, requests: make(chan chan<- outcome), checks: make(chan struct{}, 1)}
+	t := &term{Collector: c, ctx: ctx, requests: make(chan chan<- outcome)}
 	c.term.Store(t)
 	defer c.term.Store(nil)
-	plan := &schedule{Timing: c.Timing, since: time.Now()}
-	c.Group.Look(func(r kv.Reader) { plan.resume(time.Now(), lastRun(r), unfinished(r)) })
+	plan := newSchedule(c.Timing, time.Now())
+	c.Group.Look(func(r kv.Reader) {
+		plan.resume(time.Now(), lastRun(r), unfinished(r) || c.sessions.isOpen())
+		plan.spared.interruptions = recordedInterruptions(r)
+	})
 
 	var loops sync.WaitGroup
 	defer loops.Wait()
-	loops.Go(func() { t.watchDamage(ctx) })
 	look := make(chan struct{}, 1)
 	loops.Go(func() {
 		for c.Group.Rest(ctx, tick) {
-			c.Group.Look(func(r kv.Reader) { plan.observe(time.Now(), c.sight(r)) })
+			c.observe(ctx, plan)
 			wait.Wake(look)
 		}
 	})
@@ -62,6 +66,18 @@ func (c *Collector) lead(ctx context.Context) {
 				t.answer(ctx, plan, t.waiting(), o.report.FreedBytes)
 			}
 		}
+	}
+}
+
+// observe shows the site to the schedule, and records for the next leader what that spares.
+func (c *Collector) observe(ctx context.Context, plan *schedule) {
+	var recorded []interruption
+	c.Group.Look(func(r kv.Reader) {
+		plan.observe(time.Now(), c.sight(r))
+		recorded = recordedInterruptions(r)
+	})
+	if current := plan.interruptions(); !sameInterruptions(current, recorded) {
+		_, _ = recordInterruptions.Propose(ctx, c.Group, &current) // The next look tries again.
 	}
 }
 
@@ -91,7 +107,7 @@ func (t *term) waiting() (all []chan<- outcome) {
 }
 
 // collectNow waits for a collection that begins after the call. If the caller leaves, it goes on.
-func (t *term) collectNow(ctx context.Context, _ *rpc.Empty) (*api.Collection, error) {
+func (t *term) collectNow(ctx context.Context) (*api.Collection, error) {
 	done := make(chan outcome, 1)
 	for requests := t.requests; ; {
 		select {
@@ -101,6 +117,8 @@ func (t *term) collectNow(ctx context.Context, _ *rpc.Empty) (*api.Collection, e
 			return &o.report, o.err
 		case <-ctx.Done():
 			return nil, ctx.Err()
+		case <-t.ctx.Done():
+			return nil, consensus.ErrNotLeading
 		}
 	}
 }
@@ -117,29 +135,31 @@ func (t *term) collect(ctx context.Context, plan *schedule, horizon consensus.Po
 	var watch stopwatch
 	var held []api.Holdback
 	released := false // It can take seconds, so a further attempt does without.
-	err := persist(ctx, func() (err error) {
-		if watch.turnTo(stepRelease); !released {
+	exact := asked || t.crowded()
+	err := treewalk.Retry(ctx, func() (err error) {
+		watch.turnTo(stepRelease)
+		if !released {
 			if held, err = t.Release(ctx); err != nil {
 				return err
 			}
 			released = true
 		}
 		t.Group.Look(func(r kv.Reader) { plan.begin(t.sight(r), asked) })
-		k, err := t.hire(ctx, marking)
+		m, err := t.resumeMarks(ctx, &watch, exact)
 		if err != nil {
 			return err
 		}
-		defer k.dismiss(ctx)
-		u := &run{marker: newMarker(k, &watch), horizon: horizon}
-		err = u.collect(ctx)
+		exact = false // These marks are as new as the request.
+		u := &run{marker: m, horizon: horizon}
+		if err = u.collect(ctx); err == nil {
+			u.dismiss(ctx)
+		}
 		u.describe(&report, held)
-		more = err != nil || u.more || len(u.blocked) > 0
+		more = err != nil || u.more || u.stale || len(u.blocked) > 0
 		return err
 	})
 	if err == nil {
-		err = t.Store.AbandonRemains(ctx, func(r kv.Reader) bool {
-			return !slices.ContainsFunc(losses(r), func(l loss) bool { return !healed(t.Catalog, r, l.ID) })
-		})
+		err = t.Store.AbandonRemains(ctx, func(r kv.Reader) bool { return verify.AllHealed(t.Catalog, r) })
 	}
 	if asked { // An operator who asks expects the space now.
 		t.Store.Purge(ctx)
@@ -172,7 +192,8 @@ func (u *run) describe(report *api.Collection, held []api.Holdback) {
 	sites := maps.Clone(u.holders)
 	for _, h := range held {
 		sites[h.Site] = true
-		report.HeldBack = append(report.HeldBack, api.Held{Holdback: h, UniqueBytes: u.held[h.Site]})
+		share := float64(u.Held[h.Site]) / float64(max(u.Trash, 1))
+		report.HeldBack = append(report.HeldBack, api.Held{Holdback: h, UniqueBytes: uint64(share * float64(u.awaited))})
 	}
 	report.WaitingFor = slices.AppendSeq([]string{}, maps.Keys(sites))
 	slices.Sort(report.WaitingFor)

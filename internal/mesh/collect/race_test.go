@@ -214,18 +214,24 @@ func TestASecondCollectionRunsAtEveryStep(t *testing.T) {
 	s := startSite(t, options{})
 	atEveryStep(t, s, func(sc scene, _ step) []*snapshot {
 		revived := s.backup(sc.garbage[:2])
-		// The rival keeps to a session of its own, so that it can't spoil the first's.
-		rival := s.node(s.Follower().Node)
-		rival.sessions.mu.Lock()
-		first := rival.sessions.open[marking]
-		rival.sessions.mu.Unlock()
-		token, err := rival.sessions.begin(t.Context(), &openOrder{Purpose: marking, Leader: rival.Group.Self().Run})
+		// The rival has sessions of its own, so that it can't spoil the first's.
+		var firsts []*session
+		swap := func(n *consensustest.Node, with *session) (was *session) {
+			ss := &s.node(n).sessions
+			ss.mu.Lock()
+			defer ss.mu.Unlock()
+			was, ss.open = ss.open, with
+			return was
+		}
+		for _, n := range s.Nodes {
+			firsts = append(firsts, swap(n, nil))
+		}
+		k, err := s.node(s.Follower().Node).hire(t.Context())
 		meshtest.Must(t, err)
-		k := &crew{Collector: rival.Collector, team: team{Workers: []worker{{rival.Group.Self(), *token}}}}
 		meshtest.Must(t, (&run{marker: newMarker(k, new(stopwatch)), horizon: 1 << 62}).collect(t.Context()))
-		rival.sessions.mu.Lock()
-		rival.sessions.open[marking] = first
-		rival.sessions.mu.Unlock()
+		for i, n := range s.Nodes {
+			swap(n, firsts[i])
+		}
 		return []*snapshot{revived}
 	})
 }

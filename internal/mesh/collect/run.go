@@ -2,7 +2,7 @@ package collect
 
 import (
 	"context"
-	"iter"
+	"math"
 	"slices"
 	"time"
 
@@ -37,6 +37,10 @@ type run struct {
 	horizon consensus.Position
 
 	freed, deferred, copied uint64
+	// growth is, for a pack that patches lean on, what those take on all disks once they are stored whole.
+	growth map[packtable.Number]uint64
+	// awaited is what a collection will free once the trash has been freed.
+	awaited uint64
 	// more says that another run would free more, once the pins allow.
 	more bool
 }
@@ -90,18 +94,22 @@ func (u *run) collect(ctx context.Context) error {
 // choose weighs the packs up to last, and returns those that are worth emptying.
 func (u *run) choose(ctx context.Context, last packtable.Number) ([]weight, error) {
 	l := ledger{room: u.room() / 2} // The growth is only an estimate.
-	share := u.Store.Summary().Bytes / uint64(lanes*len(u.Workers))
-	for _, patches := range []bool{true, false} {
-		err := spread(ctx, u.crew, doWeigh, orders(u.unweighed(last, patches), share), func(_ []packtable.Number, weights *[]weight) {
-			u.Group.Look(func(r kv.Reader) {
-				for _, w := range *weights {
-					u.account(r, &l, w)
-				}
-			})
-		})
-		if err != nil {
-			return nil, err
+	// later is the ledger of a collection after the trash has been freed.
+	later := ledger{room: math.MaxUint64}
+	err := u.weighAll(ctx, last, func(r kv.Reader, w weight) {
+		w.lastLeaner = packtable.LastLeaner(r, w.Pack)
+		u.account(r, &l, w)
+		if u.Trash > 0 {
+			later.claim(w.withoutTrash())
+			later.add(later.discount(w.withoutTrash()))
 		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	worthIt, _ := later.choose()
+	for _, w := range worthIt {
+		u.awaited += w.onDisks(min(w.Dead, w.trash))
 	}
 	chosen, pardoned := l.choose()
 	u.more = u.more || l.cramped || l.overflowed && len(chosen) == mostCandidates
@@ -128,24 +136,11 @@ func (u *run) room() uint64 {
 	return uint64(second)
 }
 
-// unweighed yields the packs up to last that hold patches, or else the others.
-func (u *run) unweighed(last packtable.Number, patches bool) iter.Seq[weight] {
-	return func(yield func(weight) bool) {
-		for page := u.Store.Packs(0, orderPacks); len(page) > 0; page = u.Store.Packs(page[len(page)-1].Number, orderPacks) {
-			for _, p := range page {
-				if p.Number > last || (p.Leans != nil) == patches && !yield(weight{Pack: p.Number, Size: p.Size, Chunks: p.Chunks}) {
-					return
-				}
-			}
-		}
-	}
-}
-
 // account puts a weight in the ledger, unless the pack, or one that leans on it, is past the horizon.
 func (u *run) account(r kv.Reader, l *ledger, w weight) {
 	l.claim(w)
 	w = l.discount(w)
-	if w.lastLeaner = packtable.LastLeaner(r, w.Pack); w.lastLeaner != 0 {
+	if w.lastLeaner != 0 {
 		w.Added = packtable.Get(r, w.lastLeaner).Added
 	}
 	if w.Added <= u.horizon || w.Condemned != 0 {

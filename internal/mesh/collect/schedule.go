@@ -2,6 +2,7 @@ package collect
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,8 +20,6 @@ const (
 	mostDoublings = 6
 	// backlog is the number of pending snapshots from which a site catches up first.
 	backlog = 1000
-	// mostAbandoned bounds the pins that are remembered after their end.
-	mostAbandoned = 1 << 16
 )
 
 // Timing says when a site collects by itself. None of it bears on safety.
@@ -33,8 +32,8 @@ type Timing struct {
 	AfterFree time.Duration
 	// Period is the wait after any other change.
 	Period time.Duration
-	// Resume is how long the uploads of an interrupted backup are spared, unless
-	// the site is full or an operator collects.
+	// Resume is how long what an interrupted backup or transfer has stored is spared,
+	// unless the site is full or an operator collects.
 	Resume time.Duration
 	// Rest is how many times as long a site rests as its last collection took.
 	Rest int
@@ -42,7 +41,7 @@ type Timing struct {
 
 // DefaultTiming returns the timing of a node.
 func DefaultTiming() Timing {
-	return Timing{Patience: 2 * time.Second, Retry: 20 * time.Second, AfterFree: 5 * time.Minute, Period: 6 * time.Hour, Resume: time.Hour, Rest: 10}
+	return Timing{Patience: 2 * time.Second, Retry: 20 * time.Second, AfterFree: 5 * time.Minute, Period: 6 * time.Hour, Resume: 24 * time.Hour, Rest: 10}
 }
 
 // sight is what the schedule sees of a site.
@@ -89,21 +88,17 @@ type schedule struct {
 	// before it that did too. Each doubles the wait.
 	more    bool
 	repeats int
-	// waived is where an operator last collected. Pins from before spare nothing once they end.
-	waived consensus.Position
-	// uncommitted has the pins that are open, or ended lately without a snapshot.
-	uncommitted map[record.Key]sighting
+	spared  spared
 }
 
-type sighting struct {
-	since consensus.Position
-	seen  time.Time
-	open  bool
+func newSchedule(timing Timing, now time.Time) *schedule {
+	return &schedule{Timing: timing, since: now, spared: spared{period: timing.Resume}}
 }
 
 // resume takes over from an earlier leader, so that changes of leader put nothing off.
 func (s *schedule) resume(now time.Time, last *api.Collection, unfinished bool) {
-	if s.more = unfinished; last != nil {
+	s.more = unfinished
+	if last != nil {
 		s.more = s.more || last.DeferredBytes > 0 || last.Problem != ""
 		s.took = time.Duration(last.Seconds * float64(time.Second))
 		if !s.more {
@@ -121,34 +116,23 @@ func (s *schedule) observe(now time.Time, site sight) {
 	if s.changed.IsZero() && (site.version != s.start.version || !s.freed.IsZero()) {
 		s.changed = now
 	}
-	if s.last = site; s.uncommitted == nil {
-		s.uncommitted = map[record.Key]sighting{}
-	}
-	for _, p := range site.pins {
-		if known, ok := s.uncommitted[p.Key]; ok {
-			s.uncommitted[p.Key] = sighting{known.since, now, true}
-		} else if len(s.uncommitted) < mostAbandoned {
-			s.uncommitted[p.Key] = sighting{p.Since, now, true}
-		}
-	}
-	for key, p := range s.uncommitted {
-		switch ended := p.open && p.seen != now; {
-		case ended && site.committed(key) || now.Sub(p.seen) > s.Resume:
-			delete(s.uncommitted, key)
-		case ended:
-			s.uncommitted[key] = sighting{p.since, p.seen, false}
-		}
-	}
+	s.last = site
+	s.spared.observe(now, site.pins, site.committed)
+}
+
+func (s *schedule) interruptions() []interruption {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.spared.interruptions)
 }
 
 // due reports whether to collect now, and the position after which packs are to be spared.
 func (s *schedule) due(now time.Time, crowded bool) (horizon consensus.Position, due bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	horizon = math.MaxUint64
 	rested, changed := now.Sub(s.since), !s.changed.IsZero()
 	if crowded {
-		return horizon, (s.more || changed && now.Sub(s.changed) >= s.Retry) && rested >= max(s.Retry, s.took)
+		return math.MaxUint64, (s.more || changed && now.Sub(s.changed) >= s.Retry) && rested >= max(s.Retry, s.took)
 	}
 	if rested < time.Duration(s.Rest)*s.took || s.last.pending >= backlog {
 		return 0, false
@@ -158,12 +142,7 @@ func (s *schedule) due(now time.Time, crowded bool) (horizon consensus.Position,
 	for _, p := range s.last.pins {
 		unpinned = unpinned && p.Since > s.start.at
 	}
-	for _, p := range s.uncommitted {
-		if p.since > s.waived {
-			horizon = min(horizon, p.since)
-		}
-	}
-	return horizon, s.more && unpinned && rested >= s.Retry<<min(s.repeats, mostDoublings) ||
+	return s.spared.horizon(), s.more && unpinned && rested >= s.Retry<<min(s.repeats, mostDoublings) ||
 		!s.freed.IsZero() && now.Sub(s.freed) >= s.AfterFree || changed && rested >= s.Period
 }
 
@@ -173,14 +152,16 @@ func (s *schedule) begin(site sight, asked bool) {
 	defer s.mu.Unlock()
 	s.start, s.last, s.changed, s.freed = site, site, time.Time{}, time.Time{}
 	if asked {
-		s.waived, s.more = site.at, false
+		s.spared.waive(site.at)
+		s.more = false
 	}
 }
 
 func (s *schedule) end(now time.Time, took time.Duration, more bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.repeats++; !more || !s.more {
+	s.repeats++
+	if !more || !s.more {
 		s.repeats = 0
 	}
 	s.since, s.took, s.more = now, took, more

@@ -20,6 +20,7 @@ import (
 	"meshvault/internal/mesh/gate"
 	"meshvault/internal/mesh/gossip/gossiptest"
 	"meshvault/internal/mesh/meshtest"
+	"meshvault/internal/mesh/verify"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/consensus/consensustest"
@@ -52,7 +53,9 @@ type snapshot = meshtest.Snapshot
 
 type node struct {
 	*Collector
-	gate *gate.Gate
+	gate     *gate.Gate
+	Repair   *repair.Repair
+	verifier *verify.Verifier
 }
 
 type pause struct {
@@ -66,7 +69,9 @@ func start(tb testing.TB, o options) (*gossiptest.Mesh, []*site) {
 	var sites []*site
 	m, _ := meshtest.Start(tb, meshtest.Options{
 		Sites: o.sites, Nodes: o.nodes, Capacity: o.capacity,
-		Commands: func(c *catalog.Catalog) []consensus.AnyCommand { return slices.Concat(expiry.Commands(c), Commands(c)) },
+		Commands: func(c *catalog.Catalog) []consensus.AnyCommand {
+			return slices.Concat(expiry.Commands(c), Commands(), verify.Commands(c))
+		},
 		Setup: func(ms *meshtest.Site, n *meshtest.Node) {
 			if !slices.ContainsFunc(sites, func(s *site) bool { return s.Site == ms }) {
 				sites = append(sites, &site{Site: ms, tb: tb})
@@ -91,12 +96,13 @@ func (s *site) wire(n *meshtest.Node, o options) {
 	n.Gate.Repair = upkeep.AddSpare
 	trash := expiry.New(expiry.Config{Catalog: s.Catalog, Group: n.Group, Gossip: n.Gossip, Mux: n.Mux, Log: n.Store.Log})
 	c := New(Config{
-		Group: n.Group, Store: n.Store, Repair: upkeep, Catalog: s.Catalog, Mux: n.Mux, Client: n.Client,
+		Group: n.Group, Store: n.Store, Catalog: s.Catalog, Mux: n.Mux, Client: n.Client,
 		Release: trash.ReleaseNow, FetchManifest: n.Replicator.FetchManifest, Timing: o.timing,
 	})
 	c.reached, c.backlog = s.hold, cmp.Or(o.backlog, backlog)
-	s.parts.Store(n.Node, &node{c, n.Gate})
-	n.Run(upkeep.Run, trash.Run, c.Run)
+	v := verify.New(verify.Config{Group: n.Group, Store: n.Store, Repair: upkeep, Catalog: s.Catalog, Mux: n.Mux, Client: n.Client})
+	s.parts.Store(n.Node, &node{c, n.Gate, upkeep, v})
+	n.Run(upkeep.Run, trash.Run, c.Run, v.Run)
 }
 
 func (s *site) hold(ctx context.Context, at step) {

@@ -13,6 +13,8 @@ import (
 	"meshvault/internal/mesh/gossip/gossiptest"
 	"meshvault/internal/mesh/meshtest"
 	"meshvault/internal/rpc"
+	"meshvault/internal/site/kv"
+	"meshvault/internal/site/pin"
 	"meshvault/internal/site/store/storetest"
 )
 
@@ -71,7 +73,7 @@ func TestExpiryRacesACutOffSite(t *testing.T) {
 	if !slices.Equal(got.Blocked, []record.ID{second.ID}) || !slices.Equal(got.WaitingFor, []string{"b"}) || a.stored(own) != len(own) {
 		t.Fatalf("without the manifest: %+v", got)
 	}
-	if last, _ := a.leader().Status(); !strings.Contains(last.Problem, second.ID.Short()) {
+	if last := a.leader().Last(); !strings.Contains(last.Problem, second.ID.Short()) {
 		t.Errorf("status says %q", last.Problem)
 	}
 
@@ -113,7 +115,10 @@ func TestSteadyReplicationDefersOnlyWhatIsStillArriving(t *testing.T) {
 		return snap
 	}
 	running := begin()
-	a.Eventually("the transfer is pinned", func() bool { return a.leader().busy.Load() })
+	a.Eventually("the transfer is pinned", func() (pinned bool) {
+		a.View(func(r kv.Reader) { pinned = pin.Any(r) })
+		return pinned
+	})
 	a.forget(garbage)
 	done := make(chan error, 1)
 	go func() {
@@ -159,7 +164,7 @@ func TestHeldBackBytesAreThoseThatOnlyTheTrashNeeds(t *testing.T) {
 	m.Cut(a.Site.Site, sites[1].Site.Site)
 	a.forget(a.backup(shared, fresh(10)))
 	held := a.gc().HeldBack
-	if len(held) != 1 || held[0].Site != "b" || held[0].UniqueBytes/chunkSize != 10 {
+	if len(held) != 1 || held[0].Site != "b" || held[0].UniqueBytes/(3*chunkSize) != 10 {
 		t.Errorf("got %+v", held)
 	}
 }
@@ -255,7 +260,7 @@ func TestDamageBeyondParityIsRepairedFromAnotherSite(t *testing.T) {
 	meshtest.Must(t, err)
 
 	a.Eventually("the audit", func() bool { return a.leader().Store.Sound() })
-	_, damage := a.leader().Status()
+	damage := a.leader().verifier.Damage()
 	if damage.DamagedSnapshots != 2 || !slices.Equal(damage.Damaged[1].Files, []string{"/d/1"}) || !slices.Equal(damage.Damaged[1].Sites, []string{"b"}) {
 		t.Fatalf("status has %+v", damage)
 	}

@@ -3,8 +3,11 @@ package collect
 import (
 	"cmp"
 	"context"
+	"errors"
+	"maps"
 	"slices"
 
+	"meshvault/internal/rpc"
 	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/kv"
 	"meshvault/internal/site/packtable"
@@ -19,16 +22,34 @@ const mostFailures = 8
 // the packs that need none. The others go in the order that withLeaners
 // gave them, which keeps a file's chunks together.
 func (u *run) sweep(ctx context.Context, packs []weight, sentence consensus.Position) error {
+	u.growth = map[packtable.Number]uint64{}
+	for _, w := range packs {
+		if w.growth > 0 {
+			u.growth[w.Pack] = w.growth * uint64(w.Stored) / uint64(w.Size)
+		}
+	}
 	for _, unused := range []bool{true, false} {
 		kind := slices.DeleteFunc(slices.Clone(packs), func(w weight) bool { return w.Unused != unused })
-		for wave := range slices.Chunk(slices.Collect(orders(slices.Values(kind), orderBytes)), len(u.Workers)) {
-			if err := u.wave(ctx, wave, sentence); err != nil {
+		empty := u.wave
+		if unused {
+			empty = u.dropUnused
+		}
+		for wave := range slices.Chunk(slices.Collect(orders(slices.Values(kind), orderBytes)), len(u.active())) {
+			if err := empty(ctx, wave, sentence); err != nil && !u.intact(err) {
+				return err
+			} else if err != nil {
 				u.Log.Info("collection goes on one pack at a time", "reason", err)
 				return u.sweepSingly(ctx, packs, sentence)
 			}
 		}
 	}
 	return nil
+}
+
+// intact reports whether the crew can go on after an error. Otherwise the next attempt takes it over.
+func (u *run) intact(err error) bool {
+	stopped := slices.ContainsFunc(u.active(), func(w worker) bool { return !u.Group.Up(w.Member.ID) })
+	return !stopped && rpc.CodeOf(err) != rpc.NotFound && !errors.Is(err, consensus.ErrStale)
 }
 
 // sweepSingly is for a site that has no room for a wave, or has a pack that
@@ -46,9 +67,13 @@ func (u *run) sweepSingly(ctx context.Context, packs []weight, sentence consensu
 		var batch []packtable.Number
 		u.Group.Look(func(r kv.Reader) { batch = slices.Collect(packtable.Leaners(r, w.Pack)) })
 		batch = slices.DeleteFunc(batch, func(n packtable.Number) bool { return !condemned[n] })
-		if err := u.wave(ctx, [][]packtable.Number{append(batch, w.Pack)}, sentence); err == nil {
+		err := u.wave(ctx, [][]packtable.Number{append(batch, w.Pack)}, sentence)
+		if err == nil {
 			failures = 0
-		} else if first, failures = cmp.Or(first, err), failures+1; failures == mostFailures {
+			continue
+		}
+		first, failures = cmp.Or(first, err), failures+1
+		if failures == mostFailures || !u.intact(err) {
 			break
 		}
 	}
@@ -62,22 +87,19 @@ func (u *run) wave(ctx context.Context, batches [][]packtable.Number, sentence c
 	for _, packs := range batches {
 		todo = append(todo, copyOrder{Packs: packs, Duplicates: len(batches) == 1})
 	}
-	// Only a pack that a node has read, and finished with, may be dropped.
-	var emptied []packtable.Number
 	// A pack is weighed before its first copying, which makes all of it duplicates.
-	weights := map[packtable.Number]weight{}
+	garbage := map[packtable.Number]uint64{}
 	for len(todo) > 0 {
 		var again []copyOrder
 		err := spread(ctx, u.crew, doCopy, slices.Values(todo), func(o copyOrder, r *copyResult) {
-			for _, w := range r.Weights {
-				if _, weighed := weights[w.Pack]; !weighed {
-					weights[w.Pack] = w
+			for n, bytes := range r.Garbage {
+				if _, weighed := garbage[n]; !weighed {
+					garbage[n] = bytes
 				}
 			}
-			if u.copied += r.Copied; r.Unfinished {
+			u.copied += r.Copied
+			if r.Unfinished {
 				again = append(again, copyOrder{Packs: o.Packs, Duplicates: true})
-			} else {
-				emptied = append(emptied, numbersOf(r.Weights)...)
 			}
 		})
 		if err != nil {
@@ -85,24 +107,41 @@ func (u *run) wave(ctx context.Context, batches [][]packtable.Number, sentence c
 		}
 		todo = again
 	}
+	return u.drop(ctx, garbage, sentence)
+}
 
+// dropUnused is wave for packs that had nothing to copy when they were weighed.
+func (u *run) dropUnused(ctx context.Context, batches [][]packtable.Number, sentence consensus.Position) error {
+	u.enter(ctx, stepCopy)
+	garbage := map[packtable.Number]uint64{}
+	for _, n := range slices.Concat(batches...) {
+		if p := u.Store.Pack(n); p != nil {
+			garbage[n] = p.Stored()
+		}
+	}
+	if err := u.drop(ctx, garbage, sentence); rpc.CodeOf(err) != rpc.Conflict {
+		return err
+	}
+	return u.wave(ctx, batches, sentence) // A snapshot has come to need some of them since.
+}
+
+// drop has it proven that packs hold nothing that is needed, and drops them. It is given what each gives back.
+func (u *run) drop(ctx context.Context, garbage map[packtable.Number]uint64, sentence consensus.Position) error {
 	u.enter(ctx, stepProve)
 	var proofs []store.Emptied
-	err := spread(ctx, u.crew, doProve, slices.Chunk(emptied, len(emptied)/len(u.Workers)+1), func(_ []packtable.Number, p *[]store.Emptied) {
+	packs := slices.Sorted(maps.Keys(garbage))
+	err := spread(ctx, u.crew, doProve, slices.Chunk(packs, len(packs)/len(u.active())+1), func(_ []packtable.Number, p *[]store.Emptied) {
 		proofs = append(proofs, *p...)
 	})
 	if err != nil {
 		return err
 	}
-
 	u.enter(ctx, stepDrop)
-	var garbage, stored uint64
-	for _, n := range emptied {
-		garbage, stored = garbage+weights[n].garbage(), stored+uint64(weights[n].Stored)
-	}
-	dropped, err := u.Store.Drop(ctx, proofs, sentence)
-	if stored > 0 {
-		u.freed += uint64(float64(dropped) / float64(stored) * float64(garbage))
+	_, err = u.Store.Drop(ctx, proofs, sentence)
+	for n, bytes := range garbage {
+		if u.Store.Pack(n) == nil {
+			u.freed += bytes - min(bytes, u.growth[n])
+		}
 	}
 	return err
 }

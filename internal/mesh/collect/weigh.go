@@ -1,29 +1,37 @@
 package collect
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/pack"
 	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/index"
+	"meshvault/internal/site/index/partition"
 	"meshvault/internal/site/kv"
 	"meshvault/internal/site/packtable"
 	"meshvault/internal/site/store"
-	"meshvault/internal/site/stripe"
 )
 
-// lookupBatch is how many names go to the index at once, and trailerReads how many trailers an order reads at once.
-const lookupBatch, trailerReads = 8192, 8
+// Packs are weighed from the index, which is on flash and sorted by name. Each node
+// reads its own partitions in order, beside their marks, and finds all copies of a chunk
+// next to each other. So weighing reads no pack, and looks nothing up.
+const (
+	// weighAtOnce bounds the packs that one reading of the index weighs, and so the memory for it.
+	weighAtOnce = 1 << 19
+	// talliesAtOnce is how many nodes read at a time. The leader may hold all their results at once.
+	talliesAtOnce = 6
+	// aloneFrom is the size from which a chunk that opens a block has it to itself.
+	aloneFrom = 32 << 10
+)
 
 // weight is how much of a pack is worth keeping.
 type weight struct {
-	_    struct{} `cbor:",toarray"`
 	Pack packtable.Number
 	// Size is the pack's bytes, and Dead those of them that hold garbage or
 	// duplicates. Stored is its bytes on all disks.
@@ -35,16 +43,31 @@ type weight struct {
 	Plain uint64
 	// Leans is set for a pack of patches.
 	Leans []packtable.Lean
-	// lastLeaner is the newest pack that leans on it. Only the leader knows it.
+
+	// trash is the bytes that only the trash needs, and onlyTrash says that nothing else needs the pack.
+	trash     uint32
+	onlyTrash bool
+	// lastLeaner is the newest pack that leans on it.
 	lastLeaner packtable.Number
-	// growth is what emptying it would add to the patches that lean on it. Only the leader knows it.
+	// growth is what emptying it would add to the patches that lean on it.
 	growth uint64
 }
 
 func (w weight) live() uint64 { return uint64(w.Size - w.Dead) }
 
+// onDisks returns what so many of the pack's bytes take on all disks.
+func (w weight) onDisks(bytes uint32) uint64 {
+	return uint64(w.Stored) * uint64(bytes) / uint64(w.Size)
+}
+
 // garbage returns what emptying the pack would give back to the disks.
-func (w weight) garbage() uint64 { return uint64(w.Stored) * uint64(w.Dead) / uint64(w.Size) }
+func (w weight) garbage() uint64 { return w.onDisks(w.Dead) }
+
+// withoutTrash returns the weight that the pack will have once the trash has been freed.
+func (w weight) withoutTrash() weight {
+	w.Dead, w.Unused = w.Dead+w.trash, w.onlyTrash
+	return w
+}
 
 // fate is what becomes of one copy of a chunk if its pack is emptied.
 type fate uint8
@@ -54,95 +77,6 @@ const (
 	duplicate      // live, and another pack's copy is the one to keep
 	needed
 )
-
-// contents is a pack's chunks, and the fate of each.
-type contents struct {
-	*packtable.Pack
-	entries []pack.Entry
-	fates   []fate
-}
-
-// survey returns the contents of those of the packs that are still in the table.
-// It leaves out any whose trailer is lost, which are for repair to salvage.
-func (t *task) survey(ctx context.Context, numbers []packtable.Number) (packs []contents, err error) {
-	if packs, err = t.trailers(ctx, numbers); err != nil {
-		return nil, err
-	}
-	var names []chunk.Name
-	var homes []packtable.Number
-	for _, p := range packs {
-		for _, e := range p.entries {
-			names, homes = append(names, e.Name), append(homes, p.Number)
-		}
-	}
-	marked, err := t.askOwners(ctx, doTest, names)
-	if err != nil {
-		return nil, err
-	}
-	var live []int
-	for i := range names {
-		if marked[i] {
-			live = append(live, i)
-		}
-	}
-	fates := make([]fate, len(names))
-	for batch := range slices.Chunk(live, lookupBatch) {
-		if err := t.findDuplicates(ctx, batch, names, homes, fates); err != nil {
-			return nil, err
-		}
-	}
-	for i := range packs {
-		packs[i].fates, fates = fates[:len(packs[i].entries)], fates[len(packs[i].entries):]
-		packs[i].findRepeats()
-	}
-	return packs, nil
-}
-
-// trailers reads the packs' entries, several at a time, since each costs a seek and a round trip.
-func (c *Collector) trailers(ctx context.Context, numbers []packtable.Number) ([]contents, error) {
-	packs := make([]contents, len(numbers))
-	g, ctx := errgroup.WithContext(ctx)
-	g.SetLimit(trailerReads)
-	for i, n := range numbers {
-		g.Go(func() (err error) {
-			packs[i].Pack = c.Store.Pack(n)
-			if packs[i].entries, err = c.Store.Entries(ctx, n); errors.Is(err, stripe.ErrLost) || errors.Is(err, store.ErrGone) {
-				return nil
-			}
-			return err
-		})
-	}
-	err := g.Wait()
-	return slices.DeleteFunc(packs, func(p contents) bool { return p.Pack == nil || len(p.entries) == 0 }), err
-}
-
-// findDuplicates decides the fates of some live chunks, which are named by their places.
-func (t *task) findDuplicates(ctx context.Context, places []int, names []chunk.Name, homes []packtable.Number, fates []fate) error {
-	asked := make([]chunk.Name, len(places))
-	for j, i := range places {
-		asked[j] = names[i]
-	}
-	copies, err := t.Store.Index.Lookup(ctx, asked, t.Store.Summary().Last)
-	if err != nil {
-		return err
-	}
-	v := t.Store.Roster.View()
-	t.Group.Look(func(r kv.Reader) {
-		states := map[packtable.Number]store.State{}
-		state := func(n packtable.Number) store.State {
-			if _, judged := states[n]; !judged {
-				states[n] = store.StateOf(r, v, n)
-			}
-			return states[n]
-		}
-		for j, i := range places {
-			if fates[i] = needed; slices.ContainsFunc(copies[j], func(c index.Location) bool { return outranks(state, c.Pack, homes[i]) }) {
-				fates[i] = duplicate
-			}
-		}
-	})
-	return nil
-}
 
 // outranks reports whether pack a's copy of a chunk is kept rather than pack
 // b's: it is if only b is Weak, and otherwise if it is older.
@@ -159,115 +93,198 @@ func outranks(state func(packtable.Number) store.State, a, b packtable.Number) b
 	return a < b
 }
 
-// findRepeats notes the chunks that the pack holds twice, as when two hosts sent them at once.
-func (c *contents) findRepeats() {
-	seen := make(nameSet, len(c.entries))
-	for i, e := range c.entries {
-		if seen[e.Name] {
-			c.fates[i] = dead
-		}
-		seen[e.Name] = true
-	}
-}
-
-// plain returns the size of all the pack's chunks.
-func (c *contents) plain() (bytes uint64) {
-	for _, e := range c.entries {
-		bytes += uint64(e.Size)
-	}
-	return bytes
-}
-
-// weigh shares each block's bytes among its chunks by their plain sizes, and
-// the trailer's among the blocks.
-func (c *contents) weigh() weight {
-	var all, gone, total float64
-	for i := 0; i < len(c.entries); {
-		frame, plain, unneeded := c.entries[i].Frame, 0.0, 0.0
-		for ; i < len(c.entries) && c.entries[i].Frame == frame; i++ {
-			size := float64(c.entries[i].Size + 1)
-			if plain += size; c.fates[i] != needed {
-				unneeded += size
+// ranking returns the test for whether a pack's copy of a live chunk is a duplicate. It is for one goroutine.
+func (c *Collector) ranking() func(home packtable.Number, copies []index.Location) bool {
+	v, states := c.Store.Roster.View(), map[packtable.Number]store.State{}
+	state := func(n packtable.Number) store.State {
+		if _, judged := states[n]; !judged {
+			if len(states) == weighAtOnce {
+				clear(states)
 			}
+			c.Group.Look(func(r kv.Reader) { states[n] = store.StateOf(r, v, n) })
 		}
-		all, gone, total = all+float64(frame.Length), gone+unneeded/plain*float64(frame.Length), total+plain
+		return states[n]
 	}
-	return weight{
-		Pack: c.Number, Size: c.Size, Dead: uint32(gone / all * float64(c.Size)), Stored: uint32(c.Stored()),
-		Chunks: c.Chunks, Added: c.Added, Condemned: c.Condemned, Plain: uint64(total), Leans: c.Leans,
-		Unused: !slices.ContainsFunc(c.fates, func(f fate) bool { return f != dead }),
+	return func(home packtable.Number, copies []index.Location) bool {
+		return slices.ContainsFunc(copies, func(c index.Location) bool { return outranks(state, c.Pack, home) })
 	}
 }
 
-var doWeigh = orderMethod[[]packtable.Number, []weight]("weigh")
+// split is an amount, and how much of it nothing needs or only the trash does.
+type split struct {
+	_                struct{} `cbor:",toarray"`
+	All, Dead, Trash uint64
+}
 
-func (t *task) weigh(ctx context.Context, numbers []packtable.Number) (*[]weight, error) {
-	defer t.pace(ctx, time.Now())
-	packs, err := t.survey(ctx, numbers)
-	weights := make([]weight, len(packs))
-	for i := range packs {
-		weights[i] = packs[i].weigh()
+func (s *split) add(more split) {
+	s.All, s.Dead, s.Trash = s.All+more.All, s.Dead+more.Dead, s.Trash+more.Trash
+}
+
+func splitOf(amount uint32, m mark) split {
+	s := split{All: uint64(amount)}
+	switch m {
+	case unmarked:
+		s.Dead = s.All
+	case trashed:
+		s.Trash = s.All
 	}
-	return &weights, err
+	return s
 }
 
-type copyOrder struct {
-	Packs []packtable.Number
-	// Duplicates has those looked after too. Their own packs should have had
-	// their turn, or two nodes may copy one chunk.
-	Duplicates bool
+// tally is what some partitions of the index say of one pack.
+type tally struct {
+	_ struct{} `cbor:",toarray"`
+	// Alone is the stored bytes of the chunks that have a block each, and Shared the plain bytes of the others.
+	Alone, Shared split
+	Plain         uint64
+	Chunks        uint32
+	// Highest is the highest mark of any chunk, duplicates included.
+	Highest mark
 }
 
-type copyResult struct {
-	// Weights has the packs that were read.
-	Weights []weight
-	Copied  uint64
-	// Unfinished says that duplicates were left out.
-	Unfinished bool
+func (t *tally) add(more *tally) {
+	t.Alone.add(more.Alone)
+	t.Shared.add(more.Shared)
+	t.Plain, t.Chunks, t.Highest = t.Plain+more.Plain, t.Chunks+more.Chunks, max(t.Highest, more.Highest)
 }
 
-var doCopy = orderMethod[copyOrder, copyResult]("copy")
-
-// copyLive makes the live chunks of condemned packs durable in other packs.
-func (t *task) copyLive(ctx context.Context, o copyOrder) (*copyResult, error) {
-	defer t.pace(ctx, time.Now())
-	packs, err := t.survey(ctx, o.Packs)
-	if err != nil {
-		return nil, err
+func (t *tally) count(c index.Location, m mark, isDuplicate bool) {
+	t.Plain, t.Chunks, t.Highest = t.Plain+uint64(c.Size), t.Chunks+1, max(t.Highest, m)
+	if isDuplicate {
+		m = unmarked
 	}
-	var result copyResult
-	var sources []packtable.Number
-	keep := nameSet{}
-	for _, p := range packs {
-		result.Weights = append(result.Weights, p.weigh())
-		source := false
-		for i, f := range p.fates {
-			if f == needed || f == duplicate && o.Duplicates {
-				keep[p.entries[i].Name], source = true, true
-			} else if f == duplicate {
-				result.Unfinished = true
+	if c.Ordinal == 0 && c.Size >= aloneFrom {
+		t.Alone.add(splitOf(c.Frame.Length, m))
+	} else {
+		t.Shared.add(splitOf(c.Size+1, m))
+	}
+}
+
+// weigh shares the blocks that hold several chunks among those by their plain sizes, and the trailer among all.
+func (t *tally) weigh(p *packtable.Pack) weight {
+	// The index has one entry for a chunk that the pack holds twice, as when two hosts sent it at once.
+	distinct := min(float64(t.Chunks)/float64(p.Chunks), 1)
+	blocks, alone := float64(p.Trailer), float64(t.Alone.All)
+	var shared float64
+	if t.Shared.All > 0 {
+		shared = max(blocks-alone, 0) * distinct
+	}
+	bytesOf := func(ofAlone, ofShared uint64) float64 {
+		return (float64(ofAlone) + shared*float64(ofShared)/float64(max(t.Shared.All, 1))) / blocks * float64(p.Size)
+	}
+	w := weight{
+		Pack: p.Number, Size: p.Size, Stored: uint32(p.Stored()), Chunks: p.Chunks, Added: p.Added, Condemned: p.Condemned,
+		Plain: max(t.Plain, 1), Leans: p.Leans, Unused: t.Highest == unmarked, onlyTrash: t.Highest != kept,
+	}
+	gone := bytesOf(t.Alone.Dead, t.Shared.Dead)
+	if distinct < 1 {
+		gone += max(blocks-alone-shared, 1) / blocks * float64(p.Size)
+	}
+	w.Dead = uint32(min(gone, float64(p.Size)))
+	if w.Unused {
+		w.Dead = p.Size
+	}
+	w.trash = uint32(min(bytesOf(t.Alone.Trash, t.Shared.Trash), float64(p.Size-w.Dead)))
+	return w
+}
+
+// weighOrder asks for the tallies of the packs from First to Last. The index must have reached UpTo.
+type weighOrder struct {
+	Partitions        partition.Set
+	First, Last, UpTo packtable.Number
+}
+
+type tallies = map[packtable.Number]*tally
+
+var doWeigh = orderMethod[weighOrder, tallies]("weigh")
+
+func (t *task) weigh(ctx context.Context, o weighOrder) (*tallies, error) {
+	all, isDuplicate := tallies{}, t.ranking()
+	count := func(name *chunk.Name, copies []index.Location) {
+		for _, c := range copies {
+			if c.Pack < o.First || c.Pack > o.Last {
+				continue
 			}
-		}
-		if source {
-			sources = append(sources, p.Number)
+			if all[c.Pack] == nil {
+				all[c.Pack] = new(tally)
+			}
+			m := t.session.marks.raise(keyOf(name), unmarked)
+			all[c.Pack].count(c, m, m != unmarked && isDuplicate(c.Pack, copies))
 		}
 	}
-	result.Copied, err = t.Store.Rewrite(ctx, sources, func(name chunk.Name) bool { return keep[name] })
-	return &result, err
+	began := time.Now()
+	for p := range partition.Count {
+		if !o.Partitions.Has(p) {
+			continue
+		}
+		if err := t.Store.Index.Scan(ctx, p, o.UpTo, count); err != nil {
+			// It may have handed the partition on. The next attempt then does without this node.
+			if ctx.Err() == nil {
+				t.sessions.drop(func(s *session) bool { return s == t.session })
+			}
+			return nil, err
+		}
+		if time.Since(began) > tick/10 {
+			t.pacer.Rest(ctx, began)
+			began = time.Now()
+		}
+	}
+	return &all, nil
 }
 
-var doProve = orderMethod[[]packtable.Number, []store.Emptied]("prove")
-
-// proveEmptied shows that condemned packs may be dropped, or fails.
-func (t *task) proveEmptied(ctx context.Context, packs []packtable.Number) (*[]store.Emptied, error) {
-	proofs := make([]store.Emptied, len(packs))
-	g, ctx := errgroup.WithContext(ctx)
-	g.SetLimit(trailerReads)
-	for i, n := range packs {
-		g.Go(func() (err error) {
-			proofs[i], err = t.Store.ProveEmptied(ctx, n, func(names []chunk.Name) ([]bool, error) { return t.askOwners(ctx, doTest, names) })
+// weighAll shows each pack up to last to visit, the newest first, so a pack of patches before those that it leans on.
+func (k *crew) weighAll(ctx context.Context, last packtable.Number, visit func(kv.Reader, weight)) error {
+	shares, _ := k.shares()
+	for o := (weighOrder{Last: last, UpTo: last}); o.Last > 0; o.Last = o.First - 1 {
+		var numbers []packtable.Number
+		k.Group.Look(func(r kv.Reader) { numbers = packtable.NumbersDown(r, o.Last, weighAtOnce) })
+		if len(numbers) == 0 {
+			break
+		}
+		o.First = numbers[len(numbers)-1]
+		totals, err := k.tally(ctx, shares, o)
+		if err != nil {
 			return err
+		}
+		k.Group.Look(func(r kv.Reader) {
+			for _, n := range numbers {
+				if p := packtable.Get(r, n); p != nil {
+					visit(r, cmp.Or(totals[n], new(tally)).weigh(p))
+				}
+			}
 		})
 	}
-	return &proofs, g.Wait()
+	return nil
+}
+
+// tally has each worker carry out the order for its share of the partitions, and adds up the results.
+func (k *crew) tally(ctx context.Context, shares []partition.Set, o weighOrder) (tallies, error) {
+	totals := tallies{}
+	var mu sync.Mutex
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(talliesAtOnce)
+	for i, w := range k.Workers {
+		if shares[i].Empty() {
+			continue
+		}
+		order := o
+		order.Partitions = shares[i]
+		g.Go(func() error {
+			part, err := send(ctx, k, w, doWeigh, order)
+			if err != nil {
+				return err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			for n, t := range *part {
+				if totals[n] == nil {
+					totals[n] = t
+				} else {
+					totals[n].add(t)
+				}
+			}
+			return nil
+		})
+	}
+	return totals, g.Wait()
 }

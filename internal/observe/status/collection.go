@@ -5,12 +5,14 @@ import (
 
 	"meshvault/internal/api"
 	"meshvault/internal/mesh/collect"
+	"meshvault/internal/mesh/verify"
 )
 
 // Collection is the Section on reclaiming space, and on snapshots that have lost data.
-func Collection(collector *collect.Collector) Section {
+func Collection(collector *collect.Collector, verifier *verify.Verifier) Section {
 	return func(_ context.Context, s *api.SiteStatus) error {
-		if s.Collection, s.Damage = collector.Status(); s.DamagedSnapshots > 0 {
+		s.Collection, s.Damage = collector.Last(), verifier.Damage()
+		if s.DamagedSnapshots > 0 {
 			s.Problem("snapshots that have lost data here, and are hidden until it is fetched again: %d", s.DamagedSnapshots)
 		}
 		if s.Collection != nil && s.Collection.Problem != "" {

@@ -161,6 +161,17 @@ func After(r kv.Reader, n Number) iter.Seq[*Pack] {
 	}
 }
 
+// NumbersDown returns the numbers of up to limit packs, from n downwards.
+func NumbersDown(r kv.Reader, n Number, limit int) (numbers []Number) {
+	for k := range r.ScanBack(key(kindPack), key(kindPack, n+1)) {
+		if len(numbers) == limit {
+			break
+		}
+		numbers = append(numbers, lastNumber(k))
+	}
+	return numbers
+}
+
 // Condemned yields the condemned packs numbered above n, in order.
 func Condemned(r kv.Reader, n Number) iter.Seq[*Pack] {
 	return func(yield func(*Pack) bool) {

@@ -85,9 +85,12 @@ func All(r kv.Reader) (pins []Pin) {
 	return pins
 }
 
-// Before reports whether a pin that began before the position is still open.
-func Before(r kv.Reader, at consensus.Position) bool {
-	return slices.ContainsFunc(All(r), func(p Pin) bool { return p.Since < at })
+// Any reports whether a pin is open.
+func Any(r kv.Reader) bool {
+	for range kv.Prefix(r, []byte(byKey)) {
+		return true
+	}
+	return false
 }
 
 // Renew opens or renews the pin Key on Snapshot. A holder whose work from before

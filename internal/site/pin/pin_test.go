@@ -17,13 +17,13 @@ func TestRenewalKeepsTheStartAndOutrunsRevocation(t *testing.T) {
 	if _, err := End.Apply(state, 21, &seen); err != nil {
 		t.Fatal(err)
 	}
-	if !Holds(state, snapshot) || !Before(state, 11) || Before(state, 10) {
+	if !Holds(state, snapshot) || !Any(state) || All(state)[0].Since != 10 {
 		t.Fatalf("after a renewal and a late revocation: %+v", All(state))
 	}
 	if _, err := End.Apply(state, 22, &[]Pin{{Key: key}}); err != nil {
 		t.Fatal(err)
 	}
-	if Holds(state, snapshot) || Before(state, 100) {
+	if Holds(state, snapshot) || Any(state) {
 		t.Fatalf("after its end: %+v", All(state))
 	}
 }

@@ -1,4 +1,4 @@
-package collect
+package verify
 
 import (
 	"context"
@@ -9,10 +9,15 @@ import (
 
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/manifest"
+	"meshvault/internal/mesh/treewalk"
 	"meshvault/internal/site/store"
 )
 
+type nameSet = map[chunk.Name]bool
+
 const (
+	// lookupBatch is how many names go to the index at once.
+	lookupBatch = 8192
 	// readBatch is the bytes of chunks that a check reads at once.
 	readBatch = 8 << 20
 	// A damaged snapshot's record names at most mostPaths, each cut to longestPath.
@@ -22,22 +27,22 @@ const (
 )
 
 // missing returns those of the chunks of data that the site can't supply, and counts what it reads.
-func (t *task) missing(ctx context.Context, refs []manifest.Ref, result *walkResult) (nameSet, error) {
+func (t *task) missing(ctx context.Context, refs []manifest.Ref) (nameSet, error) {
 	refs = slices.DeleteFunc(slices.Clone(refs), func(r manifest.Ref) bool {
 		// A node has been read already, and has no size if that failed.
-		return r.Node && r.Size > 0 || t.purpose == reading && t.memo.isWhole(memoKey{name: r.Name})
+		return r.Node && r.Size > 0 || t.depth == readAll && t.memo.IsWhole(r.Name, false)
 	})
 	missing, doubtful := nameSet{}, []manifest.Ref(nil)
 	for batch := range slices.Chunk(refs, lookupBatch) {
-		presence, err := t.Store.Have(ctx, namesOf(batch), t.Group.Applied())
+		presence, err := t.Store.Have(ctx, treewalk.Names(batch), t.Group.Applied())
 		if err != nil {
 			return nil, err
 		}
 		for i, p := range presence {
-			result.Absent = result.Absent || p.State == store.Absent
+			t.result.Absent = t.result.Absent || p.State == store.Absent
 			_, listed := missing[batch[i].Name]
-			if missing[batch[i].Name] = p.State == store.Absent; !listed && p.State != store.Absent &&
-				(t.purpose == reading || t.purpose == checking && p.State == store.Weak) {
+			missing[batch[i].Name] = p.State == store.Absent
+			if !listed && p.State != store.Absent && (t.depth == readAll || t.depth == readWeak && p.State == store.Weak) {
 				doubtful = append(doubtful, batch[i])
 			}
 		}
@@ -47,16 +52,16 @@ func (t *task) missing(ctx context.Context, refs []manifest.Ref, result *walkRes
 		for ; n < min(len(doubtful), lookupBatch) && size < readBatch; n++ {
 			size += doubtful[n].Size
 		}
-		found, err := t.Store.Get(ctx, namesOf(doubtful[:n]))
+		found, err := t.Store.Get(ctx, treewalk.Names(doubtful[:n]))
 		if err != nil {
 			return nil, err
 		}
 		for i, data := range found {
-			result.Read += uint64(len(data))
+			t.result.Read += uint64(len(data))
 			if data == nil {
 				missing[doubtful[i].Name] = true
-			} else if t.purpose == reading {
-				t.memo.put(memoKey{name: doubtful[i].Name}, whole)
+			} else if t.depth == readAll {
+				t.memo.NoteRead(doubtful[i].Name)
 			}
 		}
 		doubtful = doubtful[n:]
@@ -73,7 +78,8 @@ type casualties struct {
 var errEnough = errors.New("enough files are named")
 
 func (c *casualties) add(path string) error {
-	if path = path[:min(len(path), longestPath)]; !utf8.ValidString(path) {
+	path = path[:min(len(path), longestPath)]
+	if !utf8.ValidString(path) {
 		path = strconv.Quote(path)
 	}
 	switch {
@@ -87,12 +93,12 @@ func (c *casualties) add(path string) error {
 	return nil
 }
 
-// casualties names what is missing from a broken tree. It opens no subtree that is known to be whole.
-func (w *walker) casualties(ctx context.Context, tree chunk.Name) (c casualties, err error) {
+// casualtiesOf names what is missing from a broken tree. It opens no subtree that is known to be whole.
+func casualtiesOf(ctx context.Context, w *treewalk.Walker, tree chunk.Name) (c casualties, err error) {
 	var refs []manifest.Ref
 	var paths []*manifest.Path
 	flush := func() error {
-		missing, err := w.visit(ctx, refs)
+		missing, err := w.Visit(ctx, refs)
 		for i := 0; i < len(refs) && err == nil; i++ {
 			if missing[refs[i].Name] {
 				err = c.add(paths[i].String())
@@ -102,12 +108,12 @@ func (w *walker) casualties(ctx context.Context, tree chunk.Name) (c casualties,
 		return err
 	}
 	choose := func(_ *manifest.Path, e *manifest.Entry) manifest.Choice {
-		if !e.Tree.IsZero() && w.memo.isWhole(memoKey{e.Tree, true}) {
+		if !e.Tree.IsZero() && w.Memo.IsWhole(e.Tree, true) {
 			return manifest.Skip
 		}
 		return manifest.Open
 	}
-	err = manifest.Walk(ctx, w.source, "/", manifest.Root(tree), choose, func(ev manifest.Event) error {
+	err = manifest.Walk(ctx, w.Source, "/", manifest.Root(tree), choose, func(ev manifest.Event) error {
 		if ev.Kind == manifest.Fault {
 			return c.add(ev.Path.String())
 		}
@@ -124,7 +130,8 @@ func (w *walker) casualties(ctx context.Context, tree chunk.Name) (c casualties,
 	if err == nil {
 		err = flush()
 	}
-	if slices.Sort(c.Paths); errors.Is(err, errEnough) {
+	slices.Sort(c.Paths)
+	if errors.Is(err, errEnough) {
 		err = nil
 	}
 	return c, err

@@ -1,4 +1,4 @@
-package collect
+package treewalk
 
 import (
 	"context"
@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"testing"
-	"time"
 
 	"pgregory.net/rapid"
 
@@ -16,12 +15,14 @@ import (
 	"meshvault/internal/mesh/meshtest"
 )
 
+type nameSet = map[chunk.Name]bool
+
 // testWalker walks what source holds, and notes each name that it is shown.
-func testWalker(source chunk.Map, memoLimit int) (*walker, *manifesttest.Counter, nameSet) {
+func testWalker(source chunk.Map, memoLimit int) (*Walker, *manifesttest.Counter, nameSet) {
 	reads, shown := &manifesttest.Counter{Source: source}, nameSet{}
-	return &walker{
-		source: reads, memo: &memo{limit: memoLimit}, pass: 1, rest: func(context.Context, time.Time) {},
-		visit: func(_ context.Context, refs []manifest.Ref) (nameSet, error) {
+	return &Walker{
+		Source: reads, Memo: &Memo{limit: memoLimit}, Pass: 1,
+		Visit: func(_ context.Context, refs []manifest.Ref) (nameSet, error) {
 			missing := nameSet{}
 			for _, ref := range refs {
 				shown[ref.Name], missing[ref.Name] = true, source[ref.Name] == nil
@@ -53,7 +54,7 @@ func TestTheWalkFindsExactlyTheBrokenTrees(t *testing.T) {
 		}
 		roots := slices.SortedFunc(maps.Keys(chunksIn), chunk.Name.Compare)
 		w, _, shown := testWalker(source, rapid.SampledFrom([]int{1, 3, 1000}).Draw(t, "memo"))
-		broken, err := w.broken(context.Background(), roots)
+		broken, err := w.Broken(context.Background(), roots)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -65,8 +66,8 @@ func TestTheWalkFindsExactlyTheBrokenTrees(t *testing.T) {
 
 		// What arrives below a node that an earlier pass entered must not be skipped.
 		maps.Copy(source, all)
-		w.pass++
-		if broken, err := w.broken(context.Background(), roots); err != nil || len(broken) > 0 || len(shown) != len(all) {
+		w.Pass++
+		if broken, err := w.Broken(context.Background(), roots); err != nil || len(broken) > 0 || len(shown) != len(all) {
 			t.Fatalf("the next pass returned %v, %v, and %d of %d chunks have been shown", broken, err, len(shown), len(all))
 		}
 	})
@@ -90,7 +91,7 @@ func TestTheWalkReadsEachNodeOnce(t *testing.T) {
 	source := chunk.Map{}
 	roots := nights(source, 200, 150)
 	w, reads, shown := testWalker(source, memoNames)
-	_, err := w.broken(t.Context(), roots)
+	_, err := w.Broken(t.Context(), roots)
 	meshtest.Must(t, err)
 	distinct := slices.Compact(slices.SortedFunc(slices.Values(reads.Names), chunk.Name.Compare))
 	if len(reads.Names) != len(distinct) || len(shown) != len(source) {
@@ -98,18 +99,25 @@ func TestTheWalkReadsEachNodeOnce(t *testing.T) {
 	}
 }
 
-func TestCasualtiesAreNamedWithinBounds(t *testing.T) {
-	source := chunk.Map{}
-	tree := manifesttest.Tree{"/a/fine": manifesttest.File("fine"), "/b/\xff": manifesttest.File("fine", "lost")}
-	for i := range 2 * mostPaths {
-		tree[fmt.Sprintf("/c/%02d", i)] = manifesttest.File("lost")
-	}
-	root := tree.Build(source)
-	delete(source, chunk.Sum([]byte("lost")))
-	w, _, _ := testWalker(source, memoNames)
-	got, err := w.casualties(t.Context(), root)
-	meshtest.Must(t, err)
-	if len(got.Paths) != mostPaths || !got.More || got.Paths[0] != `"/b/\xff"` {
-		t.Errorf("got %.40q, and more is %v", got.Paths, got.More)
+// BenchmarkWalk compares the walk with one that takes each snapshot by itself.
+func BenchmarkWalk(b *testing.B) {
+	for _, count := range []int{30, 300} {
+		source := chunk.Map{}
+		roots := nights(source, 10_000, count)
+		for _, shared := range []bool{true, false} {
+			b.Run(fmt.Sprintf("snapshots=%d/shared=%v", count, shared), func(b *testing.B) {
+				for b.Loop() {
+					w, reads, _ := testWalker(source, memoNames)
+					for _, root := range roots {
+						if !shared {
+							w.Memo = NewMemo()
+						}
+						_, err := w.Broken(b.Context(), []chunk.Name{root})
+						meshtest.Must(b, err)
+					}
+					b.ReportMetric(float64(len(reads.Names)), "nodes")
+				}
+			})
+		}
 	}
 }

@@ -1,0 +1,95 @@
+package verify
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/record"
+	"meshvault/internal/mesh/catalog"
+	"meshvault/internal/site/consensus"
+	"meshvault/internal/site/kv"
+	"meshvault/internal/site/packtable"
+	"meshvault/internal/wait"
+)
+
+const (
+	// tidyEvery is how often the records of damage that has been repaired are deleted.
+	tidyEvery = 30 * time.Second
+	// lookEvery is how often the leader looks for damage, and retryAfter its pause after a failed audit.
+	lookEvery, retryAfter = 250 * time.Millisecond, 2 * time.Second
+)
+
+// watchDamage audits the snapshots whenever a pack has been declared damaged, or a read has missed a chunk.
+func (v *Verifier) watchDamage(ctx context.Context) {
+	for tidied := time.Now(); v.Group.Rest(ctx, lookEvery); {
+		var err error
+		if v.Store.Summary().Unaudited > 0 {
+			err = v.audit(ctx)
+		} else if time.Since(tidied) > tidyEvery {
+			tidied, err = time.Now(), v.tidy(ctx)
+		}
+		if err != nil && ctx.Err() == nil {
+			v.Log.Warn("the audit of damage will try again", "error", err)
+			wait.Sleep(ctx, retryAfter)
+		}
+	}
+}
+
+// audit hides the snapshots that the recorded damage and misses have broken.
+func (v *Verifier) audit(ctx context.Context) error {
+	if _, err := v.Group.Barrier(ctx); err != nil {
+		return err
+	}
+	var upTo consensus.Position
+	var missed map[chunk.Name]bool
+	var damaged, anyHost bool
+	v.Group.View(func(r kv.Reader, at consensus.Position) {
+		upTo, missed = at, packtable.Misses(r)
+		for d := range packtable.Damaged(r) {
+			damaged, anyHost = true, anyHost || !d.Tracked
+		}
+	})
+	if len(missed) > 0 {
+		in := inspection{walkOrder: walkOrder{Depth: readWeak, Urgent: true}}
+		in.only = func(_ kv.Reader, e *catalog.Entry) bool { return missed[e.Snapshot.Root] }
+		if !damaged {
+			// A loss that no damaged pack explains may have hit any snapshot. Until the
+			// next audit has looked at them all, this record keeps the gate from trusting them.
+			in.beforeHiding = func() error { return v.Store.ReportMiss(ctx, chunk.Name{}) }
+		}
+		if err := v.inspect(ctx, &in); err != nil {
+			return err
+		}
+	}
+	if damaged || missed[chunk.Name{}] {
+		in := inspection{walkOrder: walkOrder{Depth: lookUp, Urgent: true}}
+		if !anyHost && !missed[chunk.Name{}] {
+			in.only = func(r kv.Reader, e *catalog.Entry) bool {
+				return packtable.UsesAny(r, packtable.HostOf(e.Snapshot.Host))
+			}
+		}
+		if err := v.inspect(ctx, &in); err != nil {
+			return err
+		}
+	}
+	return v.Store.Audited(ctx, upTo)
+}
+
+func (v *Verifier) tidy(ctx context.Context) error {
+	var ids []record.ID
+	v.Group.Look(func(r kv.Reader) {
+		for _, l := range losses(r) {
+			if healed(v.Catalog, r, l.ID) {
+				ids = append(ids, l.ID)
+			}
+		}
+	})
+	for batch := range slices.Chunk(ids, lossBatch) {
+		if _, err := forgetDamage(v.Catalog).Propose(ctx, v.Group, &batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,50 @@
+package index
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/fields"
+	"meshvault/internal/rpc"
+	"meshvault/internal/site/packtable"
+)
+
+// Scan shows visit each name in one of this node's own partitions, with all its
+// copies in packs up to upTo. Both are valid only during the call. It reads the
+// database in order, which costs a name about a hundredth of a lookup.
+func (x *Index) Scan(ctx context.Context, p int, upTo packtable.Number, visit func(name *chunk.Name, copies []Location)) error {
+	if err := x.await(ctx, upTo, persistFor); err != nil {
+		return err
+	}
+	x.swap.RLock()
+	defer x.swap.RUnlock()
+	if s, trusted, _ := x.current(); x.db == nil || !trusted || s.Cursor < upTo || !s.Held.Has(p) || s.Filling.Has(p) {
+		return rpc.Errorf(rpc.Unavailable, "this node lacks part %d of the index", p)
+	}
+	lo, hi := partitionBounds(p)
+	it, err := x.db.NewIter(&pebble.IterOptions{LowerBound: lo, UpperBound: hi})
+	if err != nil {
+		return err
+	}
+	var name chunk.Name
+	var copies []Location
+	for ok := it.First(); ok; ok = it.Next() {
+		if next := (*chunk.Name)(it.Key()[1:]); *next != name {
+			if len(copies) > 0 {
+				visit(&name, copies)
+			}
+			name, copies = *next, copies[:0]
+		}
+		if number, _ := binary.Uvarint(it.Key()[prefixSize:]); number <= upTo {
+			copies = append(copies, Location{number, readPlace(&fields.Reader{Rest: it.Value()})})
+		}
+	}
+	if len(copies) > 0 {
+		visit(&name, copies)
+	}
+	return errors.Join(it.Close(), ctx.Err())
+}
