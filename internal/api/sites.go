@@ -12,6 +12,7 @@ var (
 	ListSites   = rpc.Method[rpc.Empty, SitesResponse]{Path: "/v1/sites/list", Allow: rpc.Operators, MaxBytes: smallMessage}
 	AddSite     = rpc.Method[record.Site, rpc.Empty]{Path: "/v1/sites/add", Allow: rpc.MeshAdmins, MaxBytes: smallMessage}
 	RetireSites = rpc.Method[RetireRequest, rpc.Empty]{Path: "/v1/sites/retire", Allow: rpc.MeshAdmins, MaxBytes: smallMessage}
+	DeclareNew  = rpc.Method[rpc.Empty, rpc.Empty]{Path: "/v1/sites/new", Allow: rpc.MeshAdmins, MaxBytes: smallMessage}
 	Lost        = rpc.Method[LostRequest, LostResponse]{Path: "/v1/sites/lost", Allow: rpc.Operators, MaxBytes: smallMessage}
 )
 

@@ -104,18 +104,12 @@ func (a *app) sites() ([]*client.Site, error) {
 
 // call makes one call at the first site that answers.
 func call[Req, Resp any](ctx context.Context, a *app, method rpc.Method[Req, Resp], req *Req) (*Resp, error) {
-	resp, _, err := callAt(ctx, a, method, req)
-	return resp, err
-}
-
-// callAt is call, and also names the site that answered.
-func callAt[Req, Resp any](ctx context.Context, a *app, method rpc.Method[Req, Resp], req *Req) (resp *Resp, name string, err error) {
-	err = a.atSite(func(site *client.Site) (err error) {
-		name = site.Name
+	var resp *Resp
+	err := a.atSite(func(site *client.Site) (err error) {
 		resp, err = client.Call(ctx, site, method, req)
 		return err
 	})
-	return resp, name, err
+	return resp, err
 }
 
 // printJSON writes a value to standard output, on one line.

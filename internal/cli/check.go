@@ -28,7 +28,7 @@ from another. The exit code is 1 if one is found, or is still waiting for that r
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			stop := a.messages.Progress(elapsedSince("checking"))
-			found, site, err := callAt(cmd.Context(), a, api.Check, &req)
+			found, site, err := callWarning(cmd.Context(), a, api.Check, &req)
 			if stop(); err != nil {
 				return err
 			}

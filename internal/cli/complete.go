@@ -44,3 +44,20 @@ func ask[Req, Resp any](ctx context.Context, a *app, method rpc.Method[Req, Resp
 	})
 	return resp, err
 }
+
+// callWarning is call for work on one site's own data. It returns that site's name, and warns if it is rebuilding.
+func callWarning[Req, Resp any](ctx context.Context, a *app, method rpc.Method[Req, Resp], req *Req) (resp *Resp, name string, err error) {
+	err = a.atSite(func(site *client.Site) error {
+		caveat, err := client.Call(ctx, site, api.Completeness, nil)
+		if err != nil {
+			return err
+		}
+		if caveat.Rebuilding != "" {
+			a.warnIncomplete(caveat.Rebuilding)
+		}
+		name = site.Name
+		resp, err = client.Call(ctx, site, method, req)
+		return err
+	})
+	return resp, name, err
+}

@@ -24,7 +24,7 @@ for other sites. If you interrupt the command, the collection goes on.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			stop := a.messages.Progress(elapsedSince("collecting"))
-			c, site, err := callAt(cmd.Context(), a, api.Collect, &rpc.Empty{})
+			c, site, err := callWarning(cmd.Context(), a, api.Collect, &rpc.Empty{})
 			if stop(); err != nil {
 				return err
 			}

@@ -144,7 +144,9 @@ func (all opinions) forgotten() []record.ID {
 func (all opinions) decide(chosenSite bool) (*opinion, error) {
 	answered := all.answered()
 	for _, o := range all {
-		// A site that has yet to hear of a revocation must not undo another's refusal.
+		if o.LatestResponse != nil && o.Rebuilding == "" {
+			break // It would have served the command by itself.
+		}
 		if rpc.CodeOf(o.err) == rpc.Denied || len(answered) == 0 && !errors.Is(o.err, client.ErrUnreachable) {
 			return nil, o.err
 		}

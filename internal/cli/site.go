@@ -17,7 +17,7 @@ import (
 
 func siteCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{Use: "site", Short: "List, add and retire the sites of the mesh"}
-	cmd.AddCommand(siteListCommand(a), siteAddCommand(a), siteRetireCommand(a), siteLostCommand(a))
+	cmd.AddCommand(siteListCommand(a), siteAddCommand(a), siteRetireCommand(a), siteLostCommand(a), siteNewCommand(a))
 	return cmd
 }
 
@@ -150,6 +150,24 @@ If a retired site returns after all, its snapshots are imported, and
 	}
 	cmd.Flags().BoolVar(&force, "force", false, "retire a site even though it answers")
 	return cmd
+}
+
+func siteNewCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "is-new NAME",
+		Short: "Say that an empty site has never run, so that it stops waiting for sites that have yet to start",
+		Long: `A site that starts empty takes itself to be rebuilding until it has heard from all the others.
+A new one knows better from the file first-start beside node.toml, if its nodes can remove that.
+Otherwise say so with this command. It is refused once another site has shown that it is not new.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			a.siteName = args[0]
+			if _, err := call(cmd.Context(), a, api.DeclareNew, nil); err != nil {
+				return err
+			}
+			return a.result(map[string]string{"new": args[0]}, "Site %s no longer waits for sites that have never started.", args[0])
+		},
+	}
 }
 
 func siteLostCommand(a *app) *cobra.Command {

@@ -110,14 +110,13 @@ func (n *node) wire() error {
 	n.run(replicator.Run)
 	trash := expiry.New(expiry.Config{Catalog: cat, Group: group, Gossip: links, Mux: mux, Trash: cfg.Trash, Log: log})
 	n.run(trash.Run)
-	trail := audit.New(group, cat, mux, log)
 	collector := collect.New(collect.Config{
 		Group: group, Store: chunks, Catalog: cat, Mux: mux, Client: n.client, Log: log,
 		Release: trash.ReleaseNow, FetchManifest: replicator.FetchManifest,
 	})
 	n.run(collector.Run)
 	verifier := verify.New(verify.Config{
-		Group: group, Store: chunks, Repair: upkeep, Catalog: cat, Mux: mux, Client: n.client, Log: log, Checked: trail.RecordCheck,
+		Group: group, Store: chunks, Repair: upkeep, Catalog: cat, Mux: mux, Client: n.client, Log: log,
 	})
 	n.run(verifier.Run)
 	n.run(retention.New(retention.Config{Catalog: cat, Group: group, Gossip: links, Mux: mux, Log: log}).Run)
@@ -125,6 +124,7 @@ func (n *node) wire() error {
 	// Hosts and operators.
 	guard := access.New(group, register, creds, mux)
 	n.run(guard.Run)
+	trail := audit.New(group, cat, mux, log)
 	n.run(testrestore.New(testrestore.Config{Catalog: cat, Group: group, Gossip: links, Chunks: chunks, Idle: chunks.Idle, Mux: mux, Log: log}).Run)
 	front.Serve(front.Config{
 		Group: group, Store: chunks, Catalog: cat, Gate: listing, Replicator: replicator, Meter: meter,

@@ -111,6 +111,13 @@ func TestANewSiteIsHealthyBeforeTheOthersStart(t *testing.T) {
 	w.backup(first)
 	w.run(first, "policy", "set", "all", "--host", "*", "--keep-last", "3")
 	w.verify(first)
+
+	// With the same folders a second time, only an operator can tell.
+	w.destroy(first.Nodes...)
+	w.launch(first)
+	w.awaitProblem(first, "site is-new")
+	w.run(first, "site", "is-new", first.Name)
+	w.heal(first)
 }
 
 func TestTheFirstSiteIsRebuiltAfterASecondWasAdded(t *testing.T) {

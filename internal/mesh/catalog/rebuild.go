@@ -37,6 +37,8 @@ type rebuild struct {
 	// New means that, for all anyone knows, the site has never run before. It
 	// then waits only for the members that have.
 	New bool
+	// Returned means that another site has shown it to have run before.
+	Returned bool
 	// Lone means that the site is not new, and knows of no other. One that was
 	// added later may be about to call, so the site is not synced until GoOnAlone.
 	Lone bool
@@ -99,6 +101,8 @@ type Rebuild struct {
 	Site       string
 	Stage      Stage
 	RolledBack bool
+	// Returned means that it is known to have run before.
+	Returned bool
 	// Records is how many records a site in contact is known to have, and this one lacks.
 	Records uint64
 	// Unheard are the members whose catalogs the site still waits for.
@@ -116,7 +120,7 @@ func (c *Catalog) Rebuild(r kv.Reader) Rebuild {
 		}
 		b = &rebuild{Stage: Replaying}
 	}
-	state := Rebuild{Site: c.Site, Stage: b.Stage, RolledBack: b.RolledBack, Unheard: c.Unsynced(r)}
+	state := Rebuild{Site: c.Site, Stage: b.Stage, RolledBack: b.RolledBack, Returned: b.Returned, Unheard: c.Unsynced(r)}
 	for _, g := range b.Goals {
 		state.Records = max(state.Records, c.Short(r, g.Have))
 	}
@@ -185,6 +189,24 @@ func (c *Catalog) GoOnAlone(tx kv.Tx) {
 	}
 }
 
+// DeclareNew is GoOnAlone on an operator's word that the site has never run before.
+func (c *Catalog) DeclareNew(tx kv.Tx) error {
+	b := loadRebuild(tx)
+	switch {
+	case b == nil:
+		return nil
+	case b.Returned || c.halfway(tx):
+		return rpc.Errorf(rpc.Conflict, "%s, and another site has a history for it to read; wait for that, "+
+			"or `meshvault site retire` the sites that are gone for good", c.Rebuild(tx))
+	case b.Stage != Fetching:
+		u := c.begin(tx)
+		b.New = true
+		u.endReplay(b)
+		u.finish()
+	}
+	return nil
+}
+
 func (u *update) endReplay(b *rebuild) {
 	b.Stage, b.Lone, b.Goals, b.LeastOrder = Syncing, false, nil, 0
 	kv.Store(u.tx, rebuildRow.key(), b)
@@ -210,7 +232,7 @@ func (u *update) noteSync() {
 		return
 	}
 	u.settleSettings()
-	*b = rebuild{Stage: Fetching, RolledBack: b.RolledBack, Through: u.PendingSeq}
+	*b = rebuild{Stage: Fetching, RolledBack: b.RolledBack, Returned: b.Returned, Through: u.PendingSeq}
 	kv.Store(u.tx, rebuildRow.key(), b)
 	u.reconsider()
 	u.endRebuild()

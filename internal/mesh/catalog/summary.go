@@ -147,7 +147,10 @@ func (c *Catalog) Learn(tx kv.Tx, s *Summary) {
 		if b == nil || b.Stage == Fetching {
 			b, u.Synced = &rebuild{Stage: Replaying, RolledBack: b == nil || b.RolledBack}, false
 		}
-		b.New = false
+		b.Returned = true
+		if b.New {
+			b.Stage, b.New = Replaying, false
+		}
 	}
 	if b == nil {
 		return

@@ -54,6 +54,7 @@ type commands struct {
 	release consensus.Command[releaseRequest, rpc.Empty]
 	restate consensus.Command[[]record.Expiry, rpc.Empty]
 	tidy    consensus.Command[rpc.Empty, rpc.Empty]
+	fresh   consensus.Command[rpc.Empty, rpc.Empty]
 	join    consensus.Command[record.Site, rpc.Empty]
 	retire  consensus.Command[[]string, rpc.Empty]
 }
@@ -68,7 +69,7 @@ type releaseRequest struct {
 func Commands(c *catalog.Catalog) []consensus.AnyCommand {
 	all := newCommands(c)
 	return []consensus.AnyCommand{
-		all.forget, all.undelete, all.hold, all.unhold, all.tick, all.release, all.restate, all.tidy, all.join, all.retire,
+		all.forget, all.undelete, all.hold, all.unhold, all.tick, all.release, all.restate, all.tidy, all.fresh, all.join, all.retire,
 	}
 }
 
@@ -97,6 +98,7 @@ func newCommands(c *catalog.Catalog) commands {
 			c.Tidy(tx)
 			return nil
 		}),
+		fresh:  consensus.Change("catalog.new", func(tx kv.Tx, _ *rpc.Empty) error { return c.DeclareNew(tx) }),
 		join:   consensus.Change("catalog.join", func(tx kv.Tx, site *record.Site) error { return c.Join(tx, *site) }),
 		retire: consensus.Change("catalog.retire", func(tx kv.Tx, sites *[]string) error { return c.Retire(tx, *sites...) }),
 	}

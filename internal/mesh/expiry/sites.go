@@ -16,6 +16,9 @@ func (e *Expiry) serveSites() {
 	api.ListSites.Handle(mux, e.listSites)
 	api.AddSite.Handle(mux, e.addSite)
 	api.RetireSites.Handle(mux, e.retireSites)
+	api.DeclareNew.Handle(mux, func(ctx context.Context, req *rpc.Empty) (*rpc.Empty, error) {
+		return e.commands.fresh.Propose(ctx, e.config.Group, req)
+	})
 	api.Lost.Handle(mux, e.lost)
 }
 

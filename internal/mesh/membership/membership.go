@@ -35,7 +35,9 @@ func (s *Service) Serve(mux *rpc.Mux) {
 	api.AdmitNode.Handle(mux, current(s, s.admit))
 	api.DrainNode.Handle(mux, current(s, s.drain))
 	api.WeighNode.Handle(mux, current(s, s.weigh))
-	api.RemoveNode.Handle(mux, current(s, s.remove))
+	api.RemoveNode.Handle(mux, current(s, func(ctx context.Context, req *api.RemoveRequest) (*rpc.Empty, error) {
+		return nil, s.Group.Decide(ctx, func(ctx context.Context) error { return s.remove(ctx, req) })
+	}))
 	api.ChangeDisk.Handle(mux, current(s, s.changeDisk))
 	api.AcceptLoss.Handle(mux, current(s, s.acceptLoss))
 	api.RecoverSite.Handle(mux, func(ctx context.Context, req *api.RecoverRequest) (*rpc.Empty, error) {
@@ -136,7 +138,7 @@ func (s *Service) load(m consensus.Member) *api.NodeLoad {
 	return load
 }
 
-func (s *Service) remove(ctx context.Context, req *api.RemoveRequest) (*rpc.Empty, error) {
+func (s *Service) remove(ctx context.Context, req *api.RemoveRequest) error {
 	// An unknown name is left to the group, which knows whether this is a repeat.
 	if m, err := s.member(req.Name); err == nil {
 		// The drain may have been seen to end at a node with fresher reports than this one's.
@@ -144,11 +146,11 @@ func (s *Service) remove(ctx context.Context, req *api.RemoveRequest) (*rpc.Empt
 		switch load := s.load(m); {
 		case load.Empty:
 		case !req.Force:
-			return nil, rpc.Errorf(rpc.Conflict, "%s is not empty (it has shards of %d packs); first run: meshvault node drain %[1]s --wait, "+
+			return rpc.Errorf(rpc.Conflict, "%s is not empty (it has shards of %d packs); first run: meshvault node drain %[1]s --wait, "+
 				"or pass --force to have the others rebuild what it holds", m.Name, load.Packs)
 		case health.Spares < 1:
-			return nil, rpc.Errorf(rpc.Conflict, "some data has no spare, and may need %s; bring nodes back, or wait for the repair", m.Name)
+			return rpc.Errorf(rpc.Conflict, "some data has no spare, and may need %s; bring nodes back, or wait for the repair", m.Name)
 		}
 	}
-	return nil, s.Group.Remove(ctx, req.Name)
+	return s.Group.Remove(ctx, req.Name)
 }

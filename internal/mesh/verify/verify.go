@@ -26,8 +26,6 @@ type Config struct {
 	Catalog *catalog.Catalog
 	Mux     *rpc.Mux
 	Client  *rpc.Client // for calls inside the site
-	// Checked, if set, records the outcome of an operator's check.
-	Checked func(context.Context, *api.CheckResponse) error
 	Log     *slog.Logger
 }
 
@@ -48,11 +46,7 @@ func New(cfg Config) *Verifier {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	v := &Verifier{Config: cfg, checks: make(chan struct{}, 1)}
 	api.Check.Handle(cfg.Mux, func(ctx context.Context, req *api.CheckRequest) (*api.CheckResponse, error) {
-		found, err := consensus.CallLeader(ctx, v.Group, v.Client, askCheck, req)
-		if err == nil && v.Checked != nil {
-			err = v.Checked(ctx, found)
-		}
-		return found, err
+		return consensus.CallLeader(ctx, v.Group, v.Client, askCheck, req)
 	})
 	consensus.ServeAtLeader(cfg.Group, askCheck, v.check)
 	doWalk.Handle(cfg.Mux, v.walk)

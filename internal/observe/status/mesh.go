@@ -2,6 +2,7 @@ package status
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"time"
 
@@ -18,54 +19,73 @@ import (
 // warning. A wrong clock costs no data, but it makes snapshots' times misleading.
 const clockTolerance = 5 * time.Minute
 
+// greetingTime is how long a site that has just come back gives the others to
+// tell it that it was rolled back, before it calls itself healthy.
+const greetingTime = 4 * time.Second
+
 // Catalog is the Section on snapshots and on contact with the other sites.
 func Catalog(group *consensus.Group, cat *catalog.Catalog, links *gossip.Gossip, trash *expiry.Expiry) Section {
 	return func(ctx context.Context, s *api.SiteStatus) error {
-		var retired map[string]bool
-		group.Look(func(r kv.Reader) {
-			retired = cat.Retired(r)
+		// The contacts come first, so that the state has whatever a first contact has brought.
+		contacts, err := links.LeaderContacts(ctx)
+		if err != nil {
+			s.Warn("the links to the other sites are unknown: %v", err)
+		}
+		return group.Read(ctx, func(r kv.Reader) error {
 			counts, lost := cat.Counts(r), trash.Lost(r)
 			s.Snapshots = api.SnapshotCounts{Listed: counts.Visible, Pending: counts.Pending - lost, Lost: lost, Trashed: counts.Trashed}
 			if lost > 0 {
 				s.Warn("snapshots that no site has the whole of: %d; see `meshvault site lost`", lost)
 			}
 			s.Holdbacks = trash.Holdbacks(r)
-			if rebuild := cat.Rebuild(r); rebuild.Stage != catalog.Whole {
-				s.Rebuilding = true
-				s.Problem("%s", rebuild)
-			}
-			if sites := cat.Unsynced(r); len(sites) > 0 {
-				s.Warn("since its last cold start the site has not heard from %s, so it cannot undelete, hold or free snapshots yet",
-					strings.Join(sites, ", "))
-				delete(retired, s.Site) // It may be reading of a retirement that was undone later.
-			}
+			describeStanding(s, cat, r, contacts)
+			describePeers(s, contacts, cat.Retired(r))
+			return nil
 		})
-		if retired[s.Site] {
-			s.Problem("this site has been retired from the mesh; to take it back, run `meshvault site add %s --kit KIT` at another site", s.Site)
-		}
-		contacts, err := links.LeaderContacts(ctx)
-		if err != nil {
-			s.Warn("the links to the other sites are unknown: %v", err)
-		}
-		for _, c := range contacts {
-			if retired[c.Site] {
-				if !c.Up {
-					continue
-				}
-				s.Warn("site %s is retired, but running", c.Site)
-			}
-			s.Peers = append(s.Peers, api.PeerStatus{
-				Site: c.Site, InContact: c.Up, Seconds: time.Since(c.Since).Round(time.Second).Seconds(),
-				RoundTripMS: float64(c.RTT.Microseconds()) / 1000, Problem: c.Problem,
-			})
+	}
+}
+
+// describeStanding says whether the site is a whole member of the mesh.
+func describeStanding(s *api.SiteStatus, cat *catalog.Catalog, r kv.Reader, contacts []gossip.Contact) {
+	rebuild, unsynced := cat.Rebuild(r), cat.Unsynced(r)
+	s.Rebuilding = rebuild.Stage != catalog.Whole
+	mayYetAnswer := func(site string) bool {
+		i := slices.IndexFunc(contacts, func(c gossip.Contact) bool { return c.Site == site })
+		return i < 0 || contacts[i].LastHeard.IsZero() && time.Since(contacts[i].Since) < greetingTime
+	}
+	switch {
+	case s.Rebuilding && !rebuild.Returned && rebuild.Records == 0 && len(unsynced) > 0:
+		s.Problem("%s (for a site that has never run, see `meshvault site is-new --help`)", rebuild)
+	case s.Rebuilding:
+		s.Problem("%s", rebuild)
+	case slices.ContainsFunc(unsynced, mayYetAnswer):
+		s.Problem("the site has just started, and is asking the others whether it has lost anything")
+	case len(unsynced) > 0:
+		s.Warn("since its last cold start the site has not heard from %s, so it cannot apply policies, undelete, hold or free snapshots yet",
+			strings.Join(unsynced, ", "))
+	case cat.Retired(r)[s.Site]:
+		s.Problem("this site has been retired from the mesh; to take it back, run `meshvault site add %s --kit KIT` at another site", s.Site)
+	}
+}
+
+func describePeers(s *api.SiteStatus, contacts []gossip.Contact, retired map[string]bool) {
+	for _, c := range contacts {
+		if retired[c.Site] {
 			if !c.Up {
-				s.Warn("site %s is out of contact", c.Site)
+				continue
 			}
-			if c.ClockAhead.Abs() > clockTolerance {
-				s.Warn("the clock of site %s differs from this site's by %v", c.Site, c.ClockAhead.Round(time.Minute))
-			}
+			s.Warn("site %s is retired, but running", c.Site)
 		}
-		return nil
+		s.Peers = append(s.Peers, api.PeerStatus{
+			Site: c.Site, InContact: c.Up, Seconds: time.Since(c.Since).Round(time.Second).Seconds(),
+			RoundTripMS: float64(c.RTT.Microseconds()) / 1000, Problem: c.Problem,
+		})
+		if !c.Up {
+			s.Warn("site %s is out of contact", c.Site)
+		}
+		if c.ClockAhead.Abs() > clockTolerance {
+			s.Warn("the clock of site %s differs from this site's by %v", c.Site, c.ClockAhead.Round(time.Minute))
+		}
 	}
 }
 
@@ -88,7 +108,7 @@ func Replication(replicator *replicate.Replicator) Section {
 	}
 }
 
-// expectNothing takes the backlog out of a report, when all of it is for snapshots that nobody has.
+// expectNothing takes out of a report what was queued before its snapshots proved to be lost.
 func expectNothing(r *api.Replication) {
 	r.Fresh, r.Backlog, r.QueuedBytes, r.ETASeconds = 0, 0, 0, 0
 	for i := range r.Links {
