@@ -109,10 +109,15 @@ func (k *Keeper) inventory(ctx context.Context, self uint64) error {
 	})
 	var missing, strays []shard.Name
 	for bucket, wanted := range named.buckets {
-		held, err := k.Shards.List(bucket)
+		held, away, err := k.Shards.List(bucket)
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return err
 		}
+		k.Group.Look(func(r kv.Reader) {
+			for _, n := range slices.DeleteFunc(away, func(n shard.Name) bool { return packtable.Names(r, n) }) {
+				k.watch(n) // A power cut has made the node forget that it deleted this.
+			}
+		})
 		slices.Sort(wanted)
 		found := 0
 		for n, size := range held {
@@ -148,7 +153,7 @@ func (k *Keeper) missing(self uint64, bucket int) (missing []shard.Name, err err
 			}
 		}
 	})
-	held, err := k.Shards.List(bucket)
+	held, _, err := k.Shards.List(bucket)
 	for n, size := range named {
 		if err == nil && held[n] != size {
 			missing = append(missing, n)

@@ -23,6 +23,7 @@ type SweepRequest struct {
 }
 
 func (k *Keeper) serveSweep() {
+	ListResting.Handle(k.Mux, k.listResting)
 	Sweep.Handle(k.Mux, func(ctx context.Context, req *SweepRequest) (*rpc.Empty, error) {
 		s := k.standing.Load()
 		if s == nil {
@@ -104,4 +105,12 @@ func (k *Keeper) reapOrphans(ctx context.Context, self uint64) error {
 		orphans = slices.DeleteFunc(orphans, func(n shard.Name) bool { return packtable.Names(r, n) })
 	})
 	return k.Shards.Drop(orphans)
+}
+
+// ListResting returns the shards in one bucket that the node has dropped and still has.
+var ListResting = rpc.Method[int, []shard.Resting]{Path: "/store/resting", Allow: rpc.SiteNodes}
+
+func (k *Keeper) listResting(ctx context.Context, bucket *int) (*[]shard.Resting, error) {
+	resting, err := k.Shards.Resting(ctx, *bucket)
+	return &resting, err
 }

@@ -145,6 +145,9 @@ func (r *Repair) recoverForever(ctx context.Context) {
 	}
 	failed := map[attempt]time.Time{}
 	for wait.Sleep(ctx, recoverEvery) {
+		if r.searchDue.Swap(false) {
+			r.searchDropped(ctx)
+		}
 		if !r.leads() {
 			continue
 		}
@@ -171,3 +174,20 @@ func (r *Repair) recoverForever(ctx context.Context) {
 }
 
 func mayBeWhole(v *roster.View, p *packtable.Pack) bool { return v.Spares(p) >= 0 }
+
+// SearchDropped has this node look among the dropped packs, in the background, for
+// chunks that a snapshot needs and no pack has.
+func (r *Repair) SearchDropped() { r.searchDue.Store(true) }
+
+func (r *Repair) searchDropped(ctx context.Context) {
+	var explained bool
+	r.store.Group.Look(func(table kv.Reader) { explained = len(packtable.Page(packtable.Remains(table), 1)) > 0 })
+	if explained {
+		return
+	}
+	// The second round finds the bases of the patches that the first had to leave.
+	for range 2 {
+		packs, err := r.store.RecoverDropped(ctx)
+		r.store.Log.Warn("chunks are missing although no pack was damaged, so the packs that were dropped lately are stored again", "packs", packs, "error", err)
+	}
+}

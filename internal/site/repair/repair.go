@@ -15,6 +15,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meshvault/internal/buffer"
@@ -41,6 +42,8 @@ type Repair struct {
 	store *store.Store
 	// ScrubPeriod is the least time that a scrub of the node takes. Set it before Run.
 	ScrubPeriod time.Duration
+
+	searchDue atomic.Bool
 
 	// Only Run's loop uses the rest. progress is where the work on each shape stands.
 	progress map[string]*progress

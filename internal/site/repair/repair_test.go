@@ -312,3 +312,23 @@ func TestAShardThatCannotBeReadForNowIsNeverDamage(t *testing.T) {
 	s.awaitHealth()
 	s.Expect(0, store.Durable, chunks)
 }
+
+func TestAPackThatWasDroppedByMistakeComesBackFromItsRest(t *testing.T) {
+	s := start(t, options{nodes: 6})
+	s.fill(1, 25) // Only a twentieth may rest.
+	chunks := s.fill(2, 1)
+	s.awaitHealth()
+	st := s.Store(0)
+	last := st.Summary().Last
+	at, err := st.Condemn(t.Context(), []packtable.Number{last})
+	if err == nil {
+		_, err = st.Drop(t.Context(), []store.Emptied{{Pack: last}}, at)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.Expect(0, store.Absent, chunks)
+	s.repair(0).SearchDropped()
+	s.Eventually("the chunks to be back", func() bool { return s.States(0, chunks)[store.Durable] == len(chunks) })
+	s.Expect(3, store.Durable, chunks)
+}

@@ -11,7 +11,6 @@ import (
 
 	"meshvault/internal/buffer"
 	"meshvault/internal/format/pack"
-	"meshvault/internal/site/kv"
 )
 
 const (
@@ -27,36 +26,34 @@ type Held struct {
 	Size uint32
 }
 
-// List returns the sizes of the shards in one bucket, but for those that are dropped or away.
-func (s *Store) List(bucket int) (map[Name]uint32, error) {
+// List returns the sizes of the shards in one bucket that are not dropped. Those
+// whose volumes are away it only names.
+func (s *Store) List(bucket int) (sizes map[Name]uint32, away []Name, err error) {
 	if !s.isLoaded() {
-		return nil, ErrStarting
+		return nil, nil, ErrStarting
 	}
 	// A shard that is being converted is in the map before its file goes.
-	sizes, err := s.listLegacy(bucket)
-	if err != nil {
-		return nil, err
+	if sizes, err = s.listLegacy(bucket); err != nil {
+		return nil, nil, err
 	}
-	const width = 256 / Buckets
-	var malformed error
-	homes := map[Name]place{}
-	err = s.locations.scan([]byte{keyName, byte(bucket * width)}, kv.PrefixEnd([]byte{keyName, byte(bucket*width + width - 1)}), func(k, value []byte) bool {
-		var found entry
-		if malformed = kv.Unmarshal(value, &found); found.Dropped == 0 {
-			sizes[nameAt(k[1:])], homes[nameAt(k[1:])] = found.Size, found.Home
+	var mapped []resident
+	err = s.locations.inBucket(bucket, func(n Name, found *entry) {
+		if found.Dropped == 0 {
+			mapped = append(mapped, resident{n, found.Size, found.Home})
 		}
-		return malformed == nil
 	})
-	err = errors.Join(err, malformed)
-	for n, home := range homes {
-		if err == nil && s.diskOf(home) == nil {
+	for i := 0; i < len(mapped) && err == nil; i++ {
+		r := mapped[i]
+		if s.diskOf(r.at) == nil {
 			var found *entry // It may have moved since the scan began.
-			if found, err = s.locations.find(n); found == nil || s.diskOf(found.Home) == nil {
-				delete(sizes, n)
+			if found, err = s.locations.find(r.name); found == nil || s.diskOf(found.Home) == nil {
+				away = append(away, r.name)
+				continue
 			}
 		}
+		sizes[r.name] = r.size
 	}
-	return sizes, err
+	return sizes, away, err
 }
 
 // Locate returns the file in which the node keeps a shard, and the offset of its first byte there.

@@ -45,8 +45,12 @@ func (s *Store) sizeFlash() {
 	if capacity == 0 {
 		return // The disks may be back in a moment, and the cache is worth keeping.
 	}
+	others := []string{s.flash.path}
+	for _, d := range s.diskList() {
+		others = append(others, d.path)
+	}
 	// The log and the index may grow before the next look.
-	limit := capacity/flashShare*15/16 - s.sizeOf(s.cfg.Dir, s.flash.path, s.defaultDisk())
+	limit := capacity/flashShare*15/16 - s.sizeOf(s.cfg.Dir, others...)
 	if usage, err := s.fs.GetDiskUsage(s.cfg.Dir); err == nil {
 		limit = min(limit, used+int64(usage.AvailBytes)-int64(usage.TotalBytes/4))
 	}
@@ -77,7 +81,7 @@ func (s *Store) flashTakes(size int64) bool {
 		return false
 	}
 	free := s.flashLimit.Load() - s.flashUsed.Load() - s.flash.writing.Load() - size
-	if free < s.flashLimit.Load()/8 {
+	if free < s.flashLimit.Load()/16 {
 		s.wakeTidier()
 	}
 	return free >= 0

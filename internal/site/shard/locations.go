@@ -195,6 +195,21 @@ func (m *locations) scan(lo, hi []byte, each func(k, value []byte) bool) error {
 	})
 }
 
+// inBucket calls each for the shards in one bucket.
+func (m *locations) inBucket(bucket int, each func(Name, *entry)) error {
+	const width = 256 / Buckets
+	var malformed error
+	first := byte(bucket * width)
+	err := m.scan([]byte{keyName, first}, kv.PrefixEnd([]byte{keyName, first + width - 1}), func(k, value []byte) bool {
+		var found entry
+		if malformed = kv.Unmarshal(value, &found); malformed == nil {
+			each(nameAt(k[1:]), &found)
+		}
+		return malformed == nil
+	})
+	return errors.Join(err, malformed)
+}
+
 // residents returns the live records of a volume, in order.
 func (m *locations) residents(volume uint64) (found []resident, err error) {
 	prefix := key(keyPlace, volume)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"strings"
 	"sync"
 	"testing"
@@ -159,9 +160,9 @@ func (n *node) expectRanges(name Name, ranges ...pack.Range) {
 func (n *node) listed() map[Name]uint32 {
 	all := map[Name]uint32{}
 	for bucket := range Buckets {
-		for name, size := range must(n.List(bucket))(n.t) {
-			all[name] = size
-		}
+		sizes, _, err := n.List(bucket)
+		check(n.t, err)
+		maps.Copy(all, sizes)
 	}
 	return all
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"io/fs"
-	"math"
 	"slices"
 	"time"
 
@@ -51,30 +50,34 @@ func (s *Store) Drop(names []Name) error {
 	return nil
 }
 
-// Resting returns the shards that were dropped and are still there, the oldest first.
-func (s *Store) Resting(ctx context.Context) (map[Name]Label, error) {
+// Resting is a shard that was dropped, and is still there.
+type Resting struct {
+	_     struct{} `cbor:",toarray"`
+	Name  Name
+	Label Label
+}
+
+// Resting returns the resting shards in one bucket.
+func (s *Store) Resting(ctx context.Context, bucket int) (resting []Resting, err error) {
 	if err := s.awaitLoad(ctx); err != nil {
 		return nil, err
 	}
-	names, err := s.oldestDropped(math.MaxInt, func(int64, int64) bool { return true })
-	labels := make(map[Name]Label, len(names))
-	for i := 0; i < len(names) && err == nil; i++ {
-		var found *entry
-		if found, err = s.locations.find(names[i]); found != nil {
-			labels[names[i]] = found.Label
+	err = s.locations.inBucket(bucket, func(n Name, found *entry) {
+		if found.Dropped != 0 {
+			resting = append(resting, Resting{Name: n, Label: found.Label})
 		}
-	}
-	return labels, err
+	})
+	return resting, err
 }
 
 // oldestDropped returns dropped shards while due, given each one's time and bytes, says so.
-func (s *Store) oldestDropped(limit int, due func(when, size int64) bool) (names []Name, err error) {
+func (s *Store) oldestDropped(due func(when, size int64) bool) (names []Name, err error) {
 	err = s.locations.scan(key(keyDropped), key(keyDropped+1), func(k, size []byte) bool {
 		if !due(int64(binary.BigEndian.Uint64(k[1:])), FileSize(binary.LittleEndian.Uint32(size))) {
 			return false
 		}
 		names = append(names, nameAt(k[len(k)-nameSize:]))
-		return len(names) < limit
+		return len(names) < removeBatch
 	})
 	return names, err
 }
@@ -140,7 +143,7 @@ func (s *Store) reclaim(ctx context.Context, keep int64, background bool) error 
 	}
 	for s.resting.Load() > 0 && ctx.Err() == nil {
 		left, expired := s.resting.Load(), time.Now().Add(-restFor).UnixNano()
-		names, err := s.oldestDropped(removeBatch, func(when, size int64) bool {
+		names, err := s.oldestDropped(func(when, size int64) bool {
 			left -= size
 			return left+size > keep || when < expired
 		})

@@ -191,7 +191,9 @@ func (s *Store) put(n Name, label Label, data []byte, how Handling) error {
 	r.cold = how.Cold || how.Background
 	s.lastPut.Store(time.Now().UnixNano())
 	if !how.Background && s.flashTakes(FileSize(size)) && s.flash.appenders[shards].append(r) == nil {
-		wait.Wake(s.wake)
+		if s.flash.live.Load() >= min(runSize, s.flashLimit.Load()/2) {
+			wait.Wake(s.wake)
+		}
 		return nil
 	}
 	err := errors.New("it is full")

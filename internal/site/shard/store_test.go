@@ -234,9 +234,8 @@ func TestDroppedShardsRestUntilTheyTakeTooMuchOrAreCalledIn(t *testing.T) {
 	}
 	check(t, n.settle())
 	n.restartOn(n.config.FS)
-	resting := must(n.Resting(t.Context()))(t)
-	if _, last := resting[names[3]]; len(resting) != 2 || !last {
-		t.Fatalf("resting: %v", resting)
+	for i, name := range names[:4] {
+		expect(t, "resting", len(must(n.Resting(t.Context(), BucketOf(name.Pack)))(t)), i/2)
 	}
 	expect(t, "listed", len(n.listed()), 41)
 	check(t, n.Reclaim(t.Context(), true))

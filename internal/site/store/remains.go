@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"meshvault/internal/site/kv"
 	"meshvault/internal/site/packtable"
 	"meshvault/internal/site/roster"
+	"meshvault/internal/site/shard"
 )
 
 // sweepPatience is how long the nodes get to free the space of dropped packs. They go on by themselves.
@@ -28,6 +30,58 @@ func (s *Store) Recover(ctx context.Context, p *packtable.Pack) error {
 	s.Log.Info("a pack that was given up has returned", "pack", p.ID.String())
 	_, err := packtable.Abandon.Propose(ctx, s.Group, &[]pack.ID{p.ID})
 	return err
+}
+
+// RecoverDropped stores again the chunks of the dropped packs whose shards are still
+// resting, and returns how many packs those were. It undoes a drop that was a mistake.
+func (s *Store) RecoverDropped(ctx context.Context) (recovered int, err error) {
+	for bucket := range shard.Buckets {
+		packs, failure := s.restingPacks(ctx, bucket)
+		for _, p := range packs {
+			if s.restore(ctx, p) == nil { // Many are only the odd shards of failed writes.
+				recovered++
+			}
+		}
+		if err = cmp.Or(err, failure); ctx.Err() != nil {
+			return recovered, ctx.Err()
+		}
+	}
+	return recovered, err
+}
+
+// restingPacks puts together, from their shards' labels, the packs of a bucket that have left the table.
+func (s *Store) restingPacks(ctx context.Context, bucket int) (packs []*packtable.Pack, err error) {
+	type coding struct {
+		id   pack.ID
+		code pack.Code
+	}
+	found := map[coding]*packtable.Pack{}
+	for _, n := range s.Roster.View().Where(func(n *roster.Node) bool { return n.Up }) {
+		bound, cancel := n.Bind(ctx)
+		resting, failure := keeper.ListResting.Call(bound, s.Client, n.Addr, &bucket)
+		if cancel(); failure != nil {
+			err = cmp.Or(err, failure)
+			continue
+		}
+		for _, r := range *resting {
+			key := coding{r.Name.Pack, r.Label.Code}
+			if key.code.Data < 1 || key.code.Data > pack.MaxData || r.Label.Index >= key.code.Width() {
+				continue
+			}
+			if found[key] == nil {
+				found[key] = &packtable.Pack{ID: key.id, Size: key.code.Size, Trailer: r.Label.Trailer, Shards: make([]packtable.Shard, key.code.Width())}
+			}
+			found[key].Shards[r.Label.Index] = packtable.Shard{Node: n.ID, Stamp: r.Name.Stamp, Nonce: r.Name.Nonce}
+		}
+	}
+	s.Group.Look(func(r kv.Reader) {
+		for _, p := range found {
+			if packtable.ByID(r, p.ID) == nil && len(p.Shape().Holders) >= p.Code().Data {
+				packs = append(packs, p)
+			}
+		}
+	})
+	return packs, err
 }
 
 // restore makes Durable every chunk of a pack that is not in the table.

@@ -57,7 +57,7 @@ func newDisk(n *consensustest.Node, inner vfs.FS) *Disk {
 func (d *Disk) Shards(tb testing.TB) (names []string) {
 	tb.Helper()
 	for bucket := range shard.Buckets {
-		held, err := d.shards.List(bucket)
+		held, _, err := d.shards.List(bucket)
 		if !errors.Is(err, shard.ErrStarting) {
 			must(tb, err)
 		}
