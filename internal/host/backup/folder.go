@@ -17,7 +17,8 @@ import (
 
 const (
 	// stretchLength is how many of a folder's entries are handled at once.
-	stretchLength = 1024
+	stretchLength = 1 << stretchBits
+	stretchBits   = 10
 	// stretchXattrs ends a stretch early, once its old entries have so many bytes of attributes.
 	stretchXattrs = 1 << 20
 	// taskLength is how many of them one worker takes in a row. Neighbours
@@ -159,6 +160,7 @@ func (f *folder) saveEntries(list *scan.Listing, builder *manifest.DirBuilder) {
 			for i := range s.entries {
 				f.add(builder, &s.entries[i])
 			}
+			f.spare.put(s.entries)
 		}
 		older, old = old, done
 		if more {

@@ -46,6 +46,7 @@ type pass struct {
 	aligning *semaphore.Weighted
 	lister   scan.Lister
 	owners   scan.Owners
+	spare    spareEntries
 	linked   linkTable
 	spill    xattrSpill
 	// readSource is set once some source has turned out to be readable.

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"iter"
+	"math/bits"
 	"slices"
 	"sync"
 
@@ -80,7 +81,7 @@ type stretch struct {
 // that are left if these are the folder's final names. It may take only the first names.
 func (h *past) stretch(names []string, final bool) *stretch {
 	s := &stretch{names: names, was: make([]*manifest.Entry, len(names)), item: make([]*cache.Item, len(names))}
-	s.entries = make([]saved, len(names))
+	s.entries = h.nodes.pass.spare.get(len(names))
 	old := make([]*manifest.Entry, 0, len(names))
 	gone, xattrs := 0, 0
 	// skip passes over the old entries before a name. A bounded number are kept as bases.
@@ -194,4 +195,21 @@ func sameStart(a, b manifest.Content) bool {
 		return c.Head
 	}
 	return head(a) != 0 && head(a) == head(b)
+}
+
+// spareEntries keeps the entries of finished stretches for later ones, by size. Memory
+// that a process touches for the first time costs it more than the work done in it.
+type spareEntries [stretchBits + 1]sync.Pool
+
+func (s *spareEntries) get(n int) []saved {
+	class := bits.Len(uint(max(n, 1) - 1))
+	if spare, ok := s[class].Get().(*[]saved); ok {
+		return (*spare)[:n]
+	}
+	return make([]saved, n, 1<<class)
+}
+
+func (s *spareEntries) put(entries []saved) {
+	clear(entries)
+	s[bits.Len(uint(cap(entries)-1))].Put(&entries)
 }

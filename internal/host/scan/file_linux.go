@@ -45,9 +45,10 @@ func open(dir int, name string, flags int) (int, error) {
 	return fd, err
 }
 
-// anchored returns a path of name for calls that take no folder. It goes through the open folder if it can.
+// anchored returns a path of name for calls that take no folder. One that
+// would be too long goes through the open folder, which is slower.
 func (f *File) anchored(name string) string {
-	if f.parent == nil || !hasProc() {
+	if f.length+len(name) < unix.PathMax || !hasProc() {
 		return f.path(name)
 	}
 	return fmt.Sprintf("/proc/self/fd/%d/%s", f.fd, name)

@@ -22,6 +22,8 @@ type File struct {
 	fd     int
 	parent *File
 	name   string
+	// length is that of its path, with a slash.
+	length int
 }
 
 // Top returns the folder in which names are whole paths. It is not to be closed.
@@ -95,7 +97,7 @@ func (f *File) Open(name string, follow bool, info *Info) (*File, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	return (&File{fd: fd, parent: f, name: name}).confirm(info)
+	return (&File{fd: fd, parent: f, name: name, length: f.length + len(name) + 1}).confirm(info)
 }
 
 // Close releases f.

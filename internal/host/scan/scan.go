@@ -9,6 +9,7 @@ package scan
 import (
 	"encoding/binary"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -77,13 +78,32 @@ func (i *Info) Settled(now time.Time) bool {
 
 // Owners looks up the names of users and groups, each once.
 // The zero value is ready, and safe for concurrent use.
-type Owners struct{ accounts accounts.Directory }
+type Owners struct {
+	accounts accounts.Directory
+	// last is the owner of the last file, and so most likely of the next.
+	last atomic.Pointer[owner]
+}
+
+type owner struct {
+	uid, gid    uint32
+	user, group string
+}
+
+func (o *Owners) of(i *Info) *owner {
+	known := o.last.Load()
+	if known == nil || known.uid != i.UID || known.gid != i.GID {
+		known = &owner{i.UID, i.GID, o.accounts.UserName(i.UID), o.accounts.GroupName(i.GID)}
+		o.last.Store(known)
+	}
+	return known
+}
 
 // Describe returns the entry for a file, without its attributes and content.
 func (o *Owners) Describe(name string, i *Info) manifest.Entry {
+	owner := o.of(i)
 	e := manifest.Entry{
 		Name: name, Type: i.Type, Mode: i.Mode, UID: i.UID, GID: i.GID, ModTime: i.ModTime,
-		User: o.accounts.UserName(i.UID), Group: o.accounts.GroupName(i.GID),
+		User: owner.user, Group: owner.group,
 	}
 	if i.Type == manifest.CharDevice || i.Type == manifest.BlockDevice {
 		e.Major, e.Minor = i.Major, i.Minor
