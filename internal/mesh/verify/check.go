@@ -67,6 +67,9 @@ func (v *Verifier) tryInspect(ctx context.Context, in *inspection) error {
 }
 
 func (v *Verifier) hide(ctx context.Context, in *inspection, roots []treewalk.Root, result *walkResult) error {
+	if result.Absent {
+		v.Repair.SearchDropped()
+	}
 	if result.Absent && in.beforeHiding != nil {
 		if err := in.beforeHiding(); err != nil {
 			return err
