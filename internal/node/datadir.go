@@ -38,7 +38,7 @@ const (
 	ownerFile    = "owner.json"
 	consensusDir = "consensus"
 	indexDir     = "index"
-	ballastDir   = "ballast"
+	headroomDir  = "ballast"
 )
 
 // contents lists what makes a node remember anything. The identity comes last,

@@ -16,8 +16,8 @@ import (
 
 	"meshvault/internal/config"
 	"meshvault/internal/rpc"
-	"meshvault/internal/site/ballast"
 	"meshvault/internal/site/consensus"
+	"meshvault/internal/site/headroom"
 )
 
 // resignTimeout bounds how long a stopping leader looks for a successor.
@@ -32,7 +32,7 @@ func Run(ctx context.Context, cfg *config.Node, dir string, log *slog.Logger) er
 	defer lock.Close()
 	defer profileOnSignals(cfg.Name, log)()
 
-	spare := ballast.Lay(vfs.Default, filepath.Join(dir, ballastDir), log)
+	spare := headroom.Reserve(vfs.Default, filepath.Join(dir, headroomDir), log)
 	ended := make(chan error, 1)
 	go func() { ended <- serveAfresh(ctx, cfg, dir, spare, log) }()
 	for look := time.Tick(time.Second); ; {
@@ -50,7 +50,7 @@ func Run(ctx context.Context, cfg *config.Node, dir string, log *slog.Logger) er
 }
 
 // serveAfresh serves, and starts again as an empty node if the disk's history is not the site's.
-func serveAfresh(ctx context.Context, cfg *config.Node, dir string, spare *ballast.Ballast, log *slog.Logger) error {
+func serveAfresh(ctx context.Context, cfg *config.Node, dir string, spare *headroom.Headroom, log *slog.Logger) error {
 	for {
 		switch err := serve(ctx, cfg, dir, spare, log); {
 		case errors.Is(err, consensus.ErrRemoved):
@@ -71,7 +71,7 @@ func serveAfresh(ctx context.Context, cfg *config.Node, dir string, spare *balla
 type node struct {
 	cfg    *config.Node
 	dir    string
-	spare  *ballast.Ballast
+	spare  *headroom.Headroom
 	log    *slog.Logger
 	mux    *rpc.Mux
 	client *rpc.Client // for calls inside the site
@@ -94,7 +94,7 @@ func (n *node) close() (err error) {
 	return err
 }
 
-func serve(ctx context.Context, cfg *config.Node, dir string, spare *ballast.Ballast, log *slog.Logger) (err error) {
+func serve(ctx context.Context, cfg *config.Node, dir string, spare *headroom.Headroom, log *slog.Logger) (err error) {
 	listener, err := rpc.Listen(ctx, cfg.Listen)
 	if err != nil {
 		return err

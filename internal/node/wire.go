@@ -29,8 +29,8 @@ import (
 	"meshvault/internal/observe/report"
 	"meshvault/internal/observe/status"
 	"meshvault/internal/observe/testrestore"
-	"meshvault/internal/site/ballast"
 	"meshvault/internal/site/consensus"
+	"meshvault/internal/site/headroom"
 	"meshvault/internal/site/kv"
 	"meshvault/internal/site/pin"
 	"meshvault/internal/site/repair"
@@ -50,7 +50,7 @@ func (n *node) wire() error {
 	rules, register := gate.Rules{Catalog: cat}, access.Register{Catalog: cat}
 	group, err := consensus.Open(consensus.Config{
 		Self: consensus.Peer{Name: cfg.Name, Addr: cfg.Addr}, Rack: cfg.Rack, Founders: foundingNodes(cfg),
-		FS: n.spare.FS(ballast.Compactions), Dir: filepath.Join(n.dir, consensusDir), Stalled: n.spare.Err,
+		FS: n.spare.FS(headroom.Compactions), Dir: filepath.Join(n.dir, consensusDir), Stalled: n.spare.Err,
 		Mux: mux, Client: n.client, Log: log, WhyNotForm: func() string { return whyNotForm(cfg) },
 		OnColdStart: func(tx kv.Tx, _ consensus.Position, nonce [16]byte) { cat.OpenLog(tx, nonce) },
 		Commands: slices.Concat(
@@ -81,8 +81,8 @@ func (n *node) wire() error {
 	chunks, err := store.Open(store.Config{
 		Group: group, Client: n.client, Mux: mux, FS: vfs.Default, Dir: n.dir, Log: log,
 		Secret: creds.Secret("pack"), Capacity: cfg.Capacity, CacheSize: cfg.CacheSize,
-		Disks: cfg.Disks, Owner: ownerOf(cfg).label(), MapFS: n.spare.FS(ballast.Compactions),
-		IndexFS: n.spare.FS(ballast.Flushes, ballast.Compactions),
+		Disks: cfg.Disks, Owner: ownerOf(cfg).label(), MapFS: n.spare.FS(headroom.Compactions),
+		IndexFS: n.spare.FS(headroom.Flushes, headroom.Compactions),
 	})
 	if err != nil {
 		return err

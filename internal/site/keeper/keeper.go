@@ -34,8 +34,8 @@ type PutRequest struct {
 	Name  shard.Name
 	Label shard.Label
 	shard.Handling
-	// Rider is passed to Config.Rider, which saves its sender a call.
-	Rider []byte
+	// Attachment is passed to Config.Attachment, which saves its sender a call.
+	Attachment []byte
 }
 
 // ReadRequest asks one member for parts of its shards.
@@ -74,10 +74,10 @@ type Answer struct {
 
 // Config is what a Keeper needs.
 type Config struct {
-	Group  *consensus.Group
-	Mux    *rpc.Mux
-	Shards *shard.Store
-	Rider  func([]byte)
+	Group      *consensus.Group
+	Mux        *rpc.Mux
+	Shards     *shard.Store
+	Attachment func([]byte)
 	// OrphanAge is how long a new file is left for its writer to record. It can
 	// cost a slow writer a retry, and never data.
 	OrphanAge time.Duration
@@ -139,8 +139,8 @@ func (k *Keeper) Report(r *roster.Report) {
 }
 
 func (k *Keeper) put(_ context.Context, req *PutRequest) (*rpc.Empty, error) {
-	if len(req.Rider) > 0 {
-		k.Rider(req.Rider)
+	if len(req.Attachment) > 0 {
+		k.Attachment(req.Attachment)
 	}
 	if s := k.standing.Load(); s == nil || s.node != req.Node {
 		return nil, rpc.Errorf(rpc.Unavailable, "node %s is starting", k.Group.Self().Name)

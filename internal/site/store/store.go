@@ -127,7 +127,7 @@ func Open(cfg Config) (*Store, error) {
 		return nil, err
 	}
 	s.Keeper = keeper.New(keeper.Config{
-		Group: cfg.Group, Mux: cfg.Mux, Shards: shards, Rider: s.Index.Accept,
+		Group: cfg.Group, Mux: cfg.Mux, Shards: shards, Attachment: s.Index.Accept,
 		OrphanAge: cmp.Or(cfg.OrphanAge, 30*time.Second), Log: cfg.Log,
 	})
 	s.life, s.end = context.WithCancel(context.Background())

@@ -169,7 +169,7 @@ func (s *Store) tryPack(ctx context.Context, v *roster.View, blocks []pack.Block
 			ID: id, Size: uint32(len(sealed.Bytes)), Trailer: sealed.Trailer.Offset, Chunks: uint32(len(sealed.Entries)),
 			Shards: make([]packtable.Shard, code.Width()), Leans: leans,
 		},
-		Bytes: sealed.Bytes, Nodes: nodes, Handling: how, Rider: offer, Refused: refused,
+		Bytes: sealed.Bytes, Nodes: nodes, Handling: how, Attachment: offer, Refused: refused,
 	}
 	offerToTheRest := func() {
 		for _, n := range v.Nodes {

@@ -23,8 +23,8 @@ type Shipment struct {
 	// Nodes has the node to send each shard to, or nil for none.
 	Nodes []*roster.Node
 	shard.Handling
-	// Rider, if set, returns bytes that travel with a node's shard.
-	Rider func(*roster.Node) []byte
+	// Attachment, if set, returns bytes that travel with a node's shard.
+	Attachment func(*roster.Node) []byte
 	// Refused, if set, collects the nodes whose disks would not take a shard.
 	Refused map[uint64]error
 
@@ -66,8 +66,8 @@ func (s *Stripes) send(ctx context.Context, m *Shipment, spareSlow bool) {
 			Label: shard.Label{Code: code, Trailer: m.Pack.Trailer, Index: i},
 		}
 		s.late.Go(func() {
-			if m.Rider != nil {
-				req.Rider = m.Rider(n)
+			if m.Attachment != nil {
+				req.Attachment = m.Attachment(n)
 			}
 			_, err := call(ctx, s, keeper.Put, n, req)
 			if probe {

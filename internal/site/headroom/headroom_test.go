@@ -1,4 +1,4 @@
-package ballast
+package headroom
 
 import (
 	"errors"
@@ -53,7 +53,7 @@ func TestWritesOutlastAFullDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk := &smallDisk{FS: vfs.NewMem()}
 		disk.free.Store(1 << 29)
-		b := Lay(disk, "ballast", slog.New(slog.DiscardHandler))
+		b := Reserve(disk, "ballast", slog.New(slog.DiscardHandler))
 		go b.Run(t.Context())
 		write := func(kind vfs.DiskWriteCategory, size int) error {
 			f, err := b.FS(Compactions).Create("file", kind)

@@ -1,4 +1,4 @@
-package ballast
+package headroom
 
 import (
 	"os"
@@ -16,13 +16,13 @@ const (
 // FS returns a file system on which no write fails for lack of space, but for
 // those to files of the given kinds. A sync that fails stays failed, since
 // the kernel may have dropped the data.
-func (b *Ballast) FS(except ...vfs.DiskWriteCategory) vfs.FS { return &guardedFS{b.fs, b, except} }
+func (h *Headroom) FS(except ...vfs.DiskWriteCategory) vfs.FS { return &guardedFS{h.fs, h, except} }
 
 // guardedFS is used by pointer, because Pebble compares file systems with ==.
 type guardedFS struct {
 	vfs.FS
-	ballast *Ballast
-	except  []vfs.DiskWriteCategory
+	headroom *Headroom
+	except   []vfs.DiskWriteCategory
 }
 
 func (g *guardedFS) Unwrap() vfs.FS { return g.FS }
@@ -31,10 +31,13 @@ func (g *guardedFS) open(kind vfs.DiskWriteCategory, open func() (vfs.File, erro
 	if slices.Contains(g.except, kind) {
 		return open()
 	}
-	if err := g.ballast.insist(func() error { f, err = open(); return err }); err != nil {
+	if err := g.headroom.retry(func() error { f, err = open(); return err }); err != nil {
 		return nil, err
 	}
-	return guardedFile{f, g.ballast}, nil
+	if kind == writeAheadLog {
+		f = padLog(f)
+	}
+	return guardedFile{f, g.headroom}, nil
 }
 
 func (g *guardedFS) Create(name string, kind vfs.DiskWriteCategory) (vfs.File, error) {
@@ -46,24 +49,24 @@ func (g *guardedFS) ReuseForWrite(from, to string, kind vfs.DiskWriteCategory) (
 }
 
 func (g *guardedFS) Link(from, to string) error {
-	return g.ballast.insist(func() error { return g.FS.Link(from, to) })
+	return g.headroom.retry(func() error { return g.FS.Link(from, to) })
 }
 
 func (g *guardedFS) Rename(from, to string) error {
-	return g.ballast.insist(func() error { return g.FS.Rename(from, to) })
+	return g.headroom.retry(func() error { return g.FS.Rename(from, to) })
 }
 
 func (g *guardedFS) MkdirAll(dir string, perm os.FileMode) error {
-	return g.ballast.insist(func() error { return g.FS.MkdirAll(dir, perm) })
+	return g.headroom.retry(func() error { return g.FS.MkdirAll(dir, perm) })
 }
 
 type guardedFile struct {
 	vfs.File
-	ballast *Ballast
+	headroom *Headroom
 }
 
 func (g guardedFile) Write(p []byte) (written int, err error) {
-	err = g.ballast.insist(func() error {
+	err = g.headroom.retry(func() error {
 		n, err := g.File.Write(p[written:])
 		written += max(n, 0)
 		return err
