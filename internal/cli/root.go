@@ -116,6 +116,7 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 		a.messages.Error(err)
 	}
 	a.renewIfDue(ctx, err)
+	a.settle(ctx)
 	return code
 }
 

@@ -41,6 +41,9 @@ func Send[Req, Resp any](ctx context.Context, s *Site, m rpc.Method[Req, Resp], 
 	c := &call{site: s, lineFree: lineFree, events: make(chan event), running: map[*node]*attempt{}, lastErr: errStalled, pause: firstPause}
 	c.invoke = func(ctx context.Context, addr string) (any, error) { return m.Call(ctx, s.rpc, addr, req) }
 	resp, err := c.run(ctx)
+	if c.answered && c.unanswered > 0 && changesSite(m) {
+		s.unsettled.Store(true)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -59,6 +62,9 @@ type call struct {
 	failure time.Time // when an attempt last ended in failure
 	lastErr error
 	pause   time.Duration
+	// answered says that a node has had the last word, and unanswered counts the attempts whose outcome is unknown.
+	answered   bool
+	unanswered int
 }
 
 func (c *call) run(ctx context.Context) (any, error) {
@@ -85,11 +91,15 @@ func (c *call) run(ctx context.Context) (any, error) {
 			}
 		case e := <-c.events:
 			code := rpc.CodeOf(e.err)
+			if e.ended && code != rpc.Unavailable {
+				c.unanswered--
+			}
 			switch {
 			case ctx.Err() != nil:
 				return nil, context.Cause(ctx)
 			case c.running[e.attempt.node] != e.attempt: // It was withdrawn.
 			case e.ended && code != rpc.Unavailable && code != rpc.Busy:
+				c.answered = true
 				c.site.served(e.attempt.node)
 				return e.resp, e.err
 			case e.healthy:
@@ -124,6 +134,7 @@ func (c *call) start(ctx context.Context) bool {
 	ctx, withdraw := context.WithCancel(ctx)
 	a := &attempt{call: c, node: n, began: time.Now(), withdraw: withdraw}
 	c.running[n] = a
+	c.unanswered++
 	go a.run(ctx)
 	return true
 }

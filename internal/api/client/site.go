@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meshvault/internal/api"
@@ -73,6 +74,8 @@ type Site struct {
 	Fallbacks []*Site
 
 	rpc *rpc.Client
+	// unsettled says that a node may still hold a copy of a change that another has made.
+	unsettled atomic.Bool
 
 	mu    sync.Mutex
 	nodes []*node

@@ -64,12 +64,12 @@ func (c Command[Req, Resp]) Propose(ctx context.Context, g *Group, req *Req) (*R
 
 // envelope is the payload of a log entry.
 //
-//	+---------+-----+-----+------+-------+-------------+------+--------------+
-//	| version | run | seq | term | since | kind length | kind | CBOR request |
-//	|    1    |  8  |  8  |  8   |   8   |      1      |      |              |
-//	+---------+-----+-----+------+-------+-------------+------+--------------+
+//	+---------+-----+-----+------+-------+--------+-------------+------+--------------+
+//	| version | run | seq | term | since | caller | kind length | kind | CBOR request |
+//	|    1    |  8  |  8  |  8   |   8   |   8    |      1      |      |              |
+//	+---------+-----+-----+------+-------+--------+-------------+------+--------------+
 //
-// Term and since are the mandate, which version 1 lacks.
+// Term, since and caller are the mandate, which version 1 lacks.
 //
 // A change of the roster has the empty kind, and travels as the context of a Raft
 // configuration change, so that Raft allows only one at a time.
@@ -83,7 +83,7 @@ type envelope struct {
 
 const (
 	envelopeVersion = 2
-	envelopeHeader  = 34
+	envelopeHeader  = 42
 	// firstHeader is the length of the header in version 1.
 	firstHeader  = 18
 	maxKindBytes = 255
@@ -97,6 +97,7 @@ func (e envelope) entry() *pb.Entry {
 	data = binary.BigEndian.AppendUint64(data, e.seq)
 	data = binary.BigEndian.AppendUint64(data, e.term)
 	data = binary.BigEndian.AppendUint64(data, e.since)
+	data = binary.BigEndian.AppendUint64(data, e.caller)
 	data = append(data, byte(len(e.kind)))
 	data = append(append(data, e.kind...), e.body...)
 	if e.kind != rosterKind {
@@ -133,7 +134,9 @@ func openEnvelope(entry *pb.Entry) (envelope, error) {
 		kind: string(data[header:end]), body: data[end:],
 	}
 	if header == envelopeHeader {
-		e.mandate = mandate{term: binary.BigEndian.Uint64(data[17:]), since: binary.BigEndian.Uint64(data[25:])}
+		e.mandate = mandate{
+			term: binary.BigEndian.Uint64(data[17:]), since: binary.BigEndian.Uint64(data[25:]), caller: binary.BigEndian.Uint64(data[33:]),
+		}
 	}
 	return e, nil
 }

@@ -105,7 +105,7 @@ func Open(cfg Config) (*Group, error) {
 		cfg.Stalled = func() error { return nil }
 	}
 	commands := map[string]AnyCommand{}
-	for _, c := range slices.Concat(cfg.Commands, []AnyCommand{noteAbsence, requestChecksum}) {
+	for _, c := range slices.Concat(cfg.Commands, []AnyCommand{noteAbsence, requestChecksum, endRun}) {
 		if kind := c.kind(); commands[kind] != nil || kind == "" || len(kind) > maxKindBytes {
 			return nil, fmt.Errorf("command kind %q is taken, empty or too long", kind)
 		}
@@ -128,6 +128,7 @@ func Open(cfg Config) (*Group, error) {
 	pledgeMethod.Handle(cfg.Mux, g.servePledge)
 	deliverMethod.Handle(cfg.Mux, g.serveDeliver)
 	pageMethod.Handle(cfg.Mux, g.servePage)
+	rpc.EndRun.Handle(cfg.Mux, g.serveEndRun)
 	g.workers.Go(g.live)
 	return g, nil
 }

@@ -19,6 +19,10 @@ const (
 	termPrefix = "mt" // + index: the term that starts there, for the whole history
 	// nodesChangedKey has the last position at which the roster changed, or a member was found absent.
 	nodesChangedKey = "mn"
+
+	endedPrefix     = "me" // + caller: its run has ended
+	endedSlotPrefix = "mq" // + slot: a caller in that ring, which bounds them
+	endedCountKey   = "mc" // how many have been put in the ring
 )
 
 // machine applies committed entries to the state.
@@ -116,8 +120,8 @@ func (m *machine) applyEntry(before *head, entry *pb.Entry) outcome {
 	e, fresh := freshEnvelope(t, before.roster, entry)
 	if fresh {
 		o.run, o.seq = e.run, e.seq
-		if !e.holds(t, entry.GetTerm()) {
-			o.err = ErrStale
+		if err := e.check(t, entry.GetTerm()); err != nil {
+			o.err = err
 		} else if e.kind == rosterKind {
 			after.roster, o.err = m.changeRoster(t, before.roster, kv.Decode[change](e.body), o.index)
 			o.steps = before.roster.confChanges(after.roster)

@@ -21,6 +21,8 @@ type mandate struct {
 	term uint64
 	// since, unless it is zero, must not precede the last change among the nodes.
 	since Position
+	// caller, unless it is zero, must not have ended. See caller.go.
+	caller uint64
 }
 
 // holder is a mandate, and the run that was given it.
@@ -35,25 +37,33 @@ func (h holder) grant(ctx context.Context) context.Context {
 	return context.WithValue(ctx, holderKey{}, h)
 }
 
-// mandateOf returns the mandate of ctx, which is zero if it has none, or ErrStale if it is another run's.
+// mandateOf returns the mandate of ctx, or ErrStale if it is another run's.
 func mandateOf(ctx context.Context, run uint64) (mandate, error) {
 	h, ok := ctx.Value(holderKey{}).(holder)
 	if ok && h.run != run {
 		return mandate{}, ErrStale
 	}
+	h.caller = callerOf(ctx)
 	return h.mandate, nil
 }
 
 // coversTerm reports whether the mandate allows an entry of that term.
 func (m mandate) coversTerm(term uint64) bool { return m.term == 0 || m.term == term }
 
-func (m mandate) holds(r kv.Reader, term uint64) bool {
+// check returns why the mandate does not allow an entry of that term, if it doesn't.
+func (m mandate) check(r kv.Reader, term uint64) error {
+	if hasEnded(r, m.caller) {
+		return ErrCallerGone
+	}
 	if m.since != 0 {
 		if changed, _ := kv.Load[Position](r, []byte(nodesChangedKey)); changed > m.since {
-			return false
+			return ErrStale
 		}
 	}
-	return m.coversTerm(term)
+	if !m.coversTerm(term) {
+		return ErrStale
+	}
+	return nil
 }
 
 // Decide is for a decision that destroys data or changes members, at any node. It
@@ -74,7 +84,7 @@ func (g *Group) Decide(ctx context.Context, decide func(context.Context) error) 
 			return err
 		}
 		applied := g.state.head.Load().applied
-		err := decide(holder{mandate{applied.Term, applied.Index}, run}.grant(ctx))
+		err := decide(holder{mandate{term: applied.Term, since: applied.Index}, run}.grant(ctx))
 		if !errors.Is(err, ErrStale) {
 			return err
 		}

@@ -3,8 +3,12 @@ package consensus_test
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 
+	"meshvault/internal/api"
+	"meshvault/internal/api/client"
+	"meshvault/internal/rpc"
 	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/consensus/consensustest"
 )
@@ -80,4 +84,40 @@ func TestADecisionIsMadeAgainWhenTheNodesChange(t *testing.T) {
 			expectEverywhere(t, s, "fresh", "applied")
 		})
 	}
+}
+
+func TestACallThatANodeHeldBackDoesNotApplyOnceItsClientHasFinished(t *testing.T) {
+	t.Parallel()
+	method := rpc.Method[pair, consensus.Position]{Path: "/test/put", Allow: rpc.Admins}
+	var first atomic.Bool
+	wake, late := make(chan struct{}), make(chan error, 1)
+	o := options(t, 3)
+	o.Setup = func(n *consensustest.Node) {
+		api.Ping.Handle(n.Mux, func(context.Context, *rpc.Empty) (*api.PingResponse, error) { return &api.PingResponse{Ready: true}, nil })
+		method.Handle(n.Mux, func(ctx context.Context, p *pair) (*consensus.Position, error) {
+			if !first.CompareAndSwap(false, true) {
+				return put.Propose(ctx, n.Group, p)
+			}
+			go func() { // The client hears nothing that it can rely on, and tries another node.
+				<-wake
+				_, err := put.Propose(context.WithoutCancel(ctx), n.Group, p)
+				late <- err
+			}()
+			return nil, rpc.Errorf(rpc.Unavailable, "the connection broke")
+		})
+	}
+	s := consensustest.Start(t, o)
+	admin := s.Mesh.Client(s.Mesh.Admin(), rpc.Options{Site: "site", Purpose: rpc.Purpose{Command: "forget", Run: "one"}})
+	site := client.New("site", admin, []string{s.Nodes[0].Addr, s.Nodes[1].Addr})
+	_, err := client.Call(patiently(t), site, method, &pair{"k", "forgotten"})
+	check(t, err)
+	check(t, site.Settle(patiently(t)))
+	check(t, site.Settle(patiently(t)))
+
+	write(t, s.Nodes[2], "k", "undeleted")
+	close(wake)
+	if err := <-late; !errors.Is(err, consensus.ErrCallerGone) {
+		t.Errorf("the late copy: %v", err)
+	}
+	expectEverywhere(t, s, "k", "undeleted")
 }

@@ -185,7 +185,7 @@ func TestLogMatchesAModel(t *testing.T) {
 
 func FuzzOpenEnvelope(f *testing.F) {
 	for _, kind := range []string{rosterKind, "test.put"} {
-		entry := envelope{run: 1, seq: 2, kind: kind, body: []byte("body"), mandate: mandate{3, 4}}.entry()
+		entry := envelope{run: 1, seq: 2, kind: kind, body: []byte("body"), mandate: mandate{3, 4, 5}}.entry()
 		f.Add(entry.GetData(), entry.GetType() == pb.EntryConfChange)
 	}
 	f.Fuzz(func(t *testing.T, data []byte, wrapped bool) {

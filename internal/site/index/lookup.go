@@ -55,7 +55,7 @@ func (x *Index) persist(ctx context.Context, names []chunk.Name, upTo packtable.
 	began := time.Now()
 	for v := x.Roster.View(); ; v = x.Roster.Refresh(ctx) {
 		found, err := x.route(ctx, x.preferred(v), names, upTo)
-		if err == nil || time.Since(began) > persistFor || !wait.Sleep(ctx, time.Since(began)/4) {
+		if err == nil || time.Since(began) > persistFor || !wait.Sleep(ctx, max(time.Since(began)/4, time.Millisecond)) {
 			return found, err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -49,9 +50,9 @@ func (s *Store) ProveEmptied(ctx context.Context, n packtable.Number, live func(
 		return Emptied{}, err
 	}
 	heirs := map[packtable.Number]bool{}
-	for _, p := range found.judge(s.steadyView(ctx, found)) {
+	for i, p := range found.judge(s.steadyView(ctx, found)) {
 		if p.State != Durable || p.Pack == n {
-			return Emptied{}, ErrNeeded
+			return Emptied{}, fmt.Errorf("%w: chunk %s of pack %d is %s, at best in pack %d", ErrNeeded, needed[i], n, p.State, p.Pack)
 		}
 		heirs[p.Pack] = true
 	}

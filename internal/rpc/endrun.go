@@ -1,0 +1,5 @@
+package rpc
+
+// EndRun tells a site that the run of a command, which the caller's Purpose names,
+// has its answers. No copy of its calls that some node still holds takes effect afterwards.
+var EndRun = Method[Empty, Empty]{Path: "/v1/end-run", Allow: Operators | Hosts | Tokens, MaxBytes: 64}
