@@ -63,14 +63,14 @@ func (h *hardware) Limit(dir string, free int64) error {
 
 func (h *hardware) Break(dir string, broken bool) { h.Volume(dir).Broken = broken }
 
-func (h *hardware) Twin(original *mesh.Site) (_ *mesh.Site, err error) {
+func (h *hardware) Twin(original *mesh.Site) (*mesh.Site, error) {
 	h.twins++
 	alone := make(links.Topology, len(h.sites))
 	for i := range alone {
 		alone[i] = make([]links.Shape, len(alone))
 	}
 	place := proc.In(&site{world: h.world, network: network.New(alone), index: original.Index})
-	twin := original.Twin(place, fmt.Sprint("/twin", h.twins))
+	twin, err := original.Twin(place, fmt.Sprint("/twin", h.twins))
 	for i, node := range original.Nodes {
 		for j, dir := range node.Folders() {
 			err = errors.Join(err, h.FS.Copy(dir, twin.Nodes[i].Folders()[j], chance()))

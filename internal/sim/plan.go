@@ -83,7 +83,7 @@ func choose(seed uint64, o Options) Plan {
 	disks, racks := pick(rng, 0, 0, 1, 2, 3), pick(rng, 0, 3)
 	p.Sites, p.Nodes = cmp.Or(o.Sites, p.Sites), cmp.Or(o.Nodes, p.Nodes)
 	p.Disks = disks
-	if p.Nodes == 6 && severalDisks {
+	if p.Nodes == 6 {
 		p.Racks = racks
 	}
 	some := func(names []string, percent int) []string {
@@ -103,8 +103,6 @@ func choose(seed uint64, o Options) Plan {
 	p.Faults, p.Disturbances = some(faults, pick(rng, 10, 20, 35)), some(disturbances, pick(rng, 0, 30, 30, 60))
 	return p
 }
-
-const severalDisks = false
 
 func (p Plan) possibleFaults() (names []string) {
 	for _, f := range drill.Faults() {

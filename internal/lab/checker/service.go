@@ -49,6 +49,9 @@ func (f *facts) mustSucceed(e *Event) (Promise, bool) {
 		s := f.snapshots[e.ID]
 		return answer, s != nil && s.heldAt(e.Site, e.Start, e.End) && len(s.begun(Forget, e.End)) == 1 && len(s.begun(Hold, e.End)) == 0 &&
 			!f.mayBeDisplaced(s, e.End)
+	case Policy:
+		// A site that has restarted applies no policy until it has heard from all others.
+		return answer, e.Exit != 1 || len(f.faults(anywhere, upTo(e), SiteDown, SiteWiped, Retired, LinkCut, Isolated)) == 0
 	case Undelete:
 		return Kept, f.inTrash(e)
 	case GC, Check:

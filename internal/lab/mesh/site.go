@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"time"
@@ -34,9 +35,11 @@ func (s *Site) NewNode(n int, address string) *Node {
 	return node
 }
 
-// Twin returns the same site at another place, with its nodes stopped and their folders in dir.
-func (s *Site) Twin(place proc.Place, dir string) *Site {
-	twin := &Site{Index: s.Index, Name: s.Name, Place: place, mesh: s.mesh}
+// Twin returns the same site at another place, with its nodes stopped. Their folders
+// are in dir, and so is a copy of the kit, since nodes leave notes in theirs.
+func (s *Site) Twin(place proc.Place, dir string) (*Site, error) {
+	own := &Mesh{Kit: filepath.Join(dir, "kit"), Profile: s.mesh.Profile, cfg: s.mesh.cfg}
+	twin := &Site{Index: s.Index, Name: s.Name, Place: place, mesh: own}
 	moved := func(folder string) string { return filepath.Join(dir, filepath.Base(folder)) }
 	for _, n := range s.Nodes {
 		node := &Node{Site: twin, Name: n.Name, Address: n.Address, Rack: n.Rack, DataDir: moved(n.DataDir), LogFile: n.LogFile + ".twin"}
@@ -45,7 +48,7 @@ func (s *Site) Twin(place proc.Place, dir string) *Site {
 		}
 		twin.Nodes = append(twin.Nodes, node)
 	}
-	return twin
+	return twin, os.CopyFS(own.Kit, os.DirFS(s.mesh.Kit))
 }
 
 // Command returns `meshvault args...` for Place.Run or Place.Start. It adds no
