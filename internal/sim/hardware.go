@@ -9,6 +9,7 @@ import (
 	"meshvault/internal/lab/links"
 	"meshvault/internal/lab/mesh"
 	"meshvault/internal/lab/proc"
+	"meshvault/internal/sim/disk"
 	"meshvault/internal/sim/network"
 )
 
@@ -48,10 +49,14 @@ func (h *hardware) Heal() {
 	h.heals = nil
 }
 
-func (h *hardware) Copy(from, to string) error { return h.FS.Copy(from, to, 1) }
+func (h *hardware) Copy(from, to string) error { return h.FS.Copy(h.FS, from, to, 1) }
+
+func (h *hardware) Mkdir(dir string) error { return h.MkdirAll(dir, 0) }
 
 func (h *hardware) Files(dir string) (files []drill.File) {
-	h.Walk(dir, func(name string, size int64) { files = append(files, drill.File{Path: name, Size: size}) })
+	h.Walk(dir, func(name string, size, space int64) {
+		files = append(files, drill.File{Path: name, Size: size, Space: space})
+	})
 	return files
 }
 
@@ -63,17 +68,21 @@ func (h *hardware) Limit(dir string, free int64) error {
 
 func (h *hardware) Break(dir string, broken bool) { h.Volume(dir).Broken = broken }
 
-func (h *hardware) Twin(original *mesh.Site) (*mesh.Site, error) {
+func (h *hardware) Twin(original *mesh.Site, without *mesh.Node) (*mesh.Site, error) {
 	h.twins++
 	alone := make(links.Topology, len(h.sites))
 	for i := range alone {
 		alone[i] = make([]links.Shape, len(alone))
 	}
-	place := proc.In(&site{world: h.world, network: network.New(alone), index: original.Index})
-	twin, err := original.Twin(place, fmt.Sprint("/twin", h.twins))
-	for i, node := range original.Nodes {
-		for j, dir := range node.Folders() {
-			err = errors.Join(err, h.FS.Copy(dir, twin.Nodes[i].Folders()[j], chance()))
+	disks := disk.New()
+	disks.ReadTime, disks.SyncTime = h.ReadTime, h.SyncTime
+	place := proc.In(&site{world: h.world, network: network.New(alone), disks: disks, index: original.Index})
+	twin, err := original.Twin(place, fmt.Sprint("/tmp/kit", h.twins))
+	for _, node := range original.Nodes {
+		for _, dir := range node.Folders() {
+			if node != without {
+				err = errors.Join(err, disks.Copy(h.FS, dir, dir, chance()))
+			}
 		}
 	}
 	return twin, err

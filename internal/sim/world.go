@@ -46,11 +46,16 @@ type world struct {
 // must be the root, and holds all that hosts and operators keep.
 func newWorld(topology links.Topology, log io.Writer) (*world, mesh.Config, error) {
 	w := &world{FS: disk.New(), network: network.New(topology), running: map[*process.Process]*program{}, log: log, began: time.Now()}
-	vfs.Default = w.FS
+	vfs.Default, w.Instead = w.FS, func() *disk.FS {
+		if node := w.running[process.Current()]; node != nil {
+			return node.site.disks
+		}
+		return nil
+	}
 	// The nodes must leave the runtime's settings alone.
 	lab := mesh.Config{Dir: "/", Program: "/meshvault", Env: []string{"GOGC=off", "GOMEMLIMIT=off", "GOMAXPROCS=1"}}
 	for index := range topology {
-		s := &site{world: w, network: w.network, index: index}
+		s := &site{world: w, network: w.network, disks: w.FS, index: index}
 		w.sites, lab.Places = append(w.sites, s), append(lab.Places, proc.In(s))
 	}
 	return w, lab, errors.Join(os.WriteFile(lab.Program, nil, 0o600), os.MkdirAll(os.TempDir(), 0o700), w.MkdirAll("/data", 0))
@@ -64,6 +69,7 @@ func (w *world) say(format string, args ...any) {
 type site struct {
 	world     *world
 	network   *network.Network
+	disks     *disk.FS
 	index     int
 	addresses int
 	// nodes holds those that run, in order of their start.
@@ -128,7 +134,7 @@ func (p *program) leave() {
 	s := p.site
 	p.host.Close()
 	for _, dir := range p.folders {
-		s.world.Unlock(dir)
+		s.disks.Unlock(dir)
 	}
 	s.nodes = slices.DeleteFunc(s.nodes, func(other *program) bool { return other == p })
 	delete(s.world.running, p.Process)
@@ -173,7 +179,7 @@ func (w *world) PowerCut(node *mesh.Node) (err error) {
 		}
 	}
 	for _, dir := range node.Folders() {
-		err = errors.Join(err, w.FS.Copy(dir, dir, chance()))
+		err = errors.Join(err, w.FS.Copy(w.FS, dir, dir, chance()))
 	}
 	node.Kill()
 	return err

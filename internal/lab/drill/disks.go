@@ -31,6 +31,9 @@ func (l *lane) emptyDisk(ctx context.Context) error {
 }
 
 func (l *lane) destroySite(ctx context.Context) error {
+	if l.unborn.Load() != nil && len(l.sites) == 2 {
+		return nil // A lone site refuses to start empty.
+	}
 	s := l.restart(wholeSite(checker.SiteWiped), l.outage(), eachFolder(l.disks.RemoveAll), l.site.Nodes...)
 	s.Rebuilt = true
 	if start := s.undo; !slices.Contains(l.site.Nodes, l.founders[0]) {
@@ -90,7 +93,8 @@ func (l *lane) putBack(dir string) error {
 // loseDisk has a node come back with one of its disks empty.
 func (l *lane) loseDisk(ctx context.Context) error {
 	node := l.victim(ctx)
-	erase := func(...*mesh.Node) error { return l.disks.RemoveAll(pick(l.rng, node.Disks)) }
+	dir := pick(l.rng, node.Disks)
+	erase := func(...*mesh.Node) error { return errors.Join(l.disks.RemoveAll(dir), l.disks.Mkdir(dir)) }
 	return l.take(ctx, l.restart(on(node, checker.NodeDown), l.outage(), erase, node))
 }
 

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 
 	"meshvault/internal/lab/proc"
 )
@@ -22,6 +23,7 @@ type Links interface {
 // Disks are the nodes' folders.
 type Disks interface {
 	RemoveAll(path string) error
+	Mkdir(dir string) error
 	Rename(from, to string) error
 	Copy(from, to string) error
 	Files(dir string) []File
@@ -33,12 +35,14 @@ type Disks interface {
 // File is a regular file.
 type File struct {
 	Path string
-	Size int64
+	// Space is what it takes on the disk, which is less than its Size if it has holes.
+	Size, Space int64
 }
 
 type realDisks struct{}
 
 func (realDisks) RemoveAll(path string) error            { return os.RemoveAll(path) }
+func (realDisks) Mkdir(dir string) error                 { return os.Mkdir(dir, 0o700) }
 func (realDisks) Rename(from, to string) error           { return os.Rename(from, to) }
 func (realDisks) Truncate(path string, size int64) error { return os.Truncate(path, size) }
 
@@ -51,7 +55,7 @@ func (realDisks) Files(dir string) (files []File) {
 	_ = filepath.WalkDir(dir, func(path string, d fs.DirEntry, err error) error {
 		if err == nil && d.Type().IsRegular() {
 			if info, err := d.Info(); err == nil {
-				files = append(files, File{path, info.Size()})
+				files = append(files, File{path, info.Size(), 512 * info.Sys().(*syscall.Stat_t).Blocks})
 			}
 		}
 		return nil

@@ -27,7 +27,8 @@ type Simulator interface {
 	// Spoil makes the page around a byte read as EIO until it is written again.
 	Spoil(path string, at int64) error
 	// Twin returns a stopped copy of a site, out of everyone's reach, on disks as a power cut would leave them.
-	Twin(site *mesh.Site) (*mesh.Site, error)
+	// Those of one node are empty.
+	Twin(site *mesh.Site, without *mesh.Node) (*mesh.Site, error)
 	// Disturbances are the ways in which this run harasses its sites.
 	Disturbances() []Disturbance
 }
@@ -82,15 +83,14 @@ func (l *lane) audit(ctx context.Context) {
 		return
 	}
 	l.aim(ctx)
-	twin, err := l.Simulator.Twin(l.site)
+	lost := pick(l.rng, l.site.Nodes)
+	twin, err := l.Simulator.Twin(l.site, lost)
 	if err != nil {
 		l.abort(err)
 		return
 	}
-	lost := pick(l.rng, twin.Nodes)
 	e := checker.Event{Kind: checker.Audit, Site: twin.Name, Target: lost.Name}
 	l.history.Begin(&e)
-	err = eachFolder(l.disks.RemoveAll)(lost)
 	for i, node := range twin.Nodes {
 		err = errors.Join(err, node.Start(clockEnv(l.offsets[l.site.Nodes[i]])...))
 	}
@@ -99,7 +99,7 @@ func (l *lane) audit(ctx context.Context) {
 			e.Listed, err = l.readAll(ctx, twin, lost)
 		}
 		each(twin.Nodes, (*mesh.Node).Kill)
-		if err = errors.Join(err, eachFolder(l.disks.RemoveAll)(twin.Nodes...)); err != nil {
+		if err != nil {
 			e.Exit, e.Error, e.Abandoned = 1, err.Error(), ctx.Err() != nil
 		}
 		l.history.End(&e)

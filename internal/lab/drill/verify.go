@@ -136,7 +136,7 @@ func (s *saboteur) reclaim(ctx context.Context) error {
 
 func (s *saboteur) shardBytes(site *mesh.Site) (total int64) {
 	for _, f := range s.shardFiles(site.Nodes...) {
-		total += f.Size
+		total += f.Space
 	}
 	return total
 }

@@ -35,20 +35,16 @@ func (s *Site) NewNode(n int, address string) *Node {
 	return node
 }
 
-// Twin returns the same site at another place, with its nodes stopped. Their folders
-// are in dir, and so is a copy of the kit, since nodes leave notes in theirs.
-func (s *Site) Twin(place proc.Place, dir string) (*Site, error) {
-	own := &Mesh{Kit: filepath.Join(dir, "kit"), Profile: s.mesh.Profile, cfg: s.mesh.cfg}
-	twin := &Site{Index: s.Index, Name: s.Name, Place: place, mesh: own}
-	moved := func(folder string) string { return filepath.Join(dir, filepath.Base(folder)) }
+// Twin returns the same site, with its nodes stopped, at a place that has other disks.
+// It copies the kit to a new folder, since nodes leave notes in theirs.
+func (s *Site) Twin(place proc.Place, kit string) (*Site, error) {
+	twin := &Site{Index: s.Index, Name: s.Name, Place: place, mesh: &Mesh{Kit: kit, Profile: s.mesh.Profile, cfg: s.mesh.cfg}}
 	for _, n := range s.Nodes {
-		node := &Node{Site: twin, Name: n.Name, Address: n.Address, Rack: n.Rack, DataDir: moved(n.DataDir), LogFile: n.LogFile + ".twin"}
-		for _, disk := range n.Disks {
-			node.Disks = append(node.Disks, moved(disk))
-		}
-		twin.Nodes = append(twin.Nodes, node)
+		twin.Nodes = append(twin.Nodes, &Node{
+			Site: twin, Name: n.Name, Address: n.Address, Rack: n.Rack, DataDir: n.DataDir, Disks: n.Disks, LogFile: n.LogFile + ".twin",
+		})
 	}
-	return twin, os.CopyFS(own.Kit, os.DirFS(s.mesh.Kit))
+	return twin, os.CopyFS(kit, os.DirFS(s.mesh.Kit))
 }
 
 // Command returns `meshvault args...` for Place.Run or Place.Start. It adds no

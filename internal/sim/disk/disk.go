@@ -3,6 +3,7 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -25,6 +26,9 @@ type FS struct {
 	// ReadTime and SyncTime are those of new volumes.
 	ReadTime, SyncTime time.Duration
 
+	// Instead, if it is set, may return another file system for the caller to see in place of this one.
+	Instead func() *FS
+
 	root    *inode
 	volumes map[string]*Volume
 	locks   map[string]bool
@@ -33,6 +37,14 @@ type FS struct {
 // New returns an empty file system.
 func New() *FS {
 	return &FS{root: newFolder(), volumes: map[string]*Volume{}, locks: map[string]bool{}}
+}
+
+// seen returns the file system that the caller sees.
+func (d *FS) seen() *FS {
+	if d.Instead == nil {
+		return d
+	}
+	return cmp.Or(d.Instead(), d)
 }
 
 // Volume is one disk.
@@ -63,6 +75,7 @@ func split(name string) []string {
 
 // Volume returns the volume that a path is on.
 func (d *FS) Volume(name string) *Volume {
+	d = d.seen()
 	parts := split(name)
 	key := strings.Join(parts[:min(len(parts), 2)], "/")
 	if d.volumes[key] == nil {
@@ -78,7 +91,7 @@ func (d *FS) find(op, name string) (folder, found *inode, err error) {
 	if d.Volume(name).Broken {
 		return nil, nil, failure(op, name, syscall.EIO)
 	}
-	found = d.root
+	found = d.seen().root
 	for _, part := range split(name) {
 		switch folder = found; {
 		case folder == nil:
@@ -240,7 +253,7 @@ func (u unlocker) Close() error {
 
 // Lock creates a file and locks it.
 func (d *FS) Lock(name string) (io.Closer, error) {
-	if d.locks[name] {
+	if d = d.seen(); d.locks[name] {
 		return nil, syscall.EAGAIN
 	}
 	if _, err := d.Create(name, vfs.WriteCategoryUnspecified); err != nil {

@@ -8,10 +8,10 @@ import (
 	"slices"
 )
 
-// Copy puts in place of the volume to what the volume from would hold after a power
-// cut, in which each unsynced change survives with the given chance. They may be the same.
-func (d *FS) Copy(from, to string, chance float64) error {
-	_, found, err := d.existing("copy", from)
+// Copy puts in place of the volume to what the source's volume from would hold after a
+// power cut, in which each unsynced change survives with the given chance. They may be the same.
+func (d *FS) Copy(source *FS, from, to string, chance float64) error {
+	_, found, err := source.existing("copy", from)
 	if errors.Is(err, fs.ErrNotExist) {
 		return d.RemoveAll(to)
 	}
@@ -26,13 +26,13 @@ func (d *FS) Copy(from, to string, chance float64) error {
 }
 
 // Walk calls visit for each file below a folder, in order of name.
-func (d *FS) Walk(name string, visit func(name string, size int64)) {
+func (d *FS) Walk(name string, visit func(name string, size, space int64)) {
 	_, found, err := d.existing("walk", name)
 	if err != nil {
 		return
 	}
 	if !found.isFolder() {
-		visit(name, found.size)
+		visit(name, found.size, found.space())
 	}
 	for _, entry := range slices.Sorted(maps.Keys(found.entries)) {
 		d.Walk(path.Join(name, entry), visit)

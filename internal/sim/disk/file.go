@@ -88,13 +88,21 @@ func (f *file) Truncate(size int64) error {
 	})
 }
 
+// Punch frees the space of whole pages, which then read as zeros.
+func (f *file) Punch(at, size int64) error {
+	if at%pageSize != 0 || size%pageSize != 0 {
+		return failure("fallocate", f.path, syscall.EINVAL)
+	}
+	return f.change("fallocate", 0, func() { f.inode.punch(pagesFor(at), pagesFor(at+size)) })
+}
+
 // change makes a change that needs space up to end.
 func (f *file) change(op string, end int64, do func()) error {
 	if err := f.check(op, true); err != nil {
 		return err
 	}
 	before := f.inode.space()
-	if end-before > f.volume.free() {
+	if end-before-int64(len(f.inode.holes))*pageSize > f.volume.free() {
 		return failure(op, f.path, syscall.ENOSPC)
 	}
 	if do(); f.inode.links > 0 {

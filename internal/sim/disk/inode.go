@@ -21,6 +21,8 @@ type inode struct {
 	dirty              map[int]bool
 	// bad holds the pages that read as EIO until they are written again.
 	bad map[int]bool
+	// holes holds the pages that take no space.
+	holes map[int]bool
 	// allocated is the space that Preallocate has taken.
 	allocated int64
 	modified  time.Time
@@ -37,7 +39,7 @@ func pagesFor(size int64) int { return int((size + pageSize - 1) / pageSize) }
 
 // space returns what the inode and all below it take up.
 func (n *inode) space() int64 {
-	total := int64(pagesFor(max(n.size, n.allocated))) * pageSize
+	total := int64(pagesFor(max(n.size, n.allocated))-len(n.holes)) * pageSize
 	for _, child := range n.entries {
 		total += child.space()
 	}
@@ -79,6 +81,7 @@ func (n *inode) dirtyPage(i int) []byte {
 		}
 		n.pages[i], n.dirty[i] = page, true
 		delete(n.bad, i)
+		delete(n.holes, i)
 	}
 	return n.pages[i]
 }
@@ -90,6 +93,7 @@ func (n *inode) resize(size int64) {
 			clear(n.dirtyPage(int(size / pageSize))[size%pageSize:])
 		}
 		maps.DeleteFunc(n.dirty, func(i int, _ bool) bool { return i >= pagesFor(size) })
+		maps.DeleteFunc(n.holes, func(i int, _ bool) bool { return i >= pagesFor(size) })
 		n.syncedSize = min(n.syncedSize, size)
 		n.syncedPages = resized(n.syncedPages, n.syncedSize)
 	}
@@ -101,6 +105,22 @@ func resized(pages [][]byte, size int64) [][]byte {
 		return append(pages, make([][]byte, extra)...)
 	}
 	return slices.Delete(pages, pagesFor(size), len(pages))
+}
+
+// punch turns whole pages into a hole. That reaches the disk at once, which is the worst case.
+func (n *inode) punch(from, to int) {
+	if n.holes == nil {
+		n.holes = map[int]bool{}
+	}
+	for i := from; i < min(to, len(n.pages)); i++ {
+		n.pages[i], n.holes[i] = nil, true
+		if i < len(n.syncedPages) {
+			n.syncedPages[i] = nil
+		}
+		delete(n.dirty, i)
+		delete(n.bad, i)
+	}
+	n.modified = time.Now()
 }
 
 func (n *inode) sync() {
@@ -130,10 +150,11 @@ func (n *inode) survivor(chance float64) *inode {
 		folder.sync()
 		return folder
 	}
-	file := &inode{size: n.syncedSize, allocated: n.allocated, modified: n.modified, bad: maps.Clone(n.bad), links: 1}
+	file := &inode{size: n.syncedSize, allocated: n.allocated, modified: n.modified, bad: maps.Clone(n.bad), holes: maps.Clone(n.holes), links: 1}
 	if lucky() {
 		file.size = n.size
 	}
+	maps.DeleteFunc(file.holes, func(i int, _ bool) bool { return i >= pagesFor(file.size) })
 	file.pages = resized(slices.Clone(n.syncedPages), file.size)
 	for _, i := range slices.Sorted(maps.Keys(n.dirty)) {
 		if i < len(file.pages) && lucky() {

@@ -61,6 +61,9 @@ func useHugePages(b []byte) {
 
 // punch frees the space of part of a file.
 func punch(f vfs.File, offset, size int64) error {
+	if simulated, ok := f.(interface{ Punch(_, _ int64) error }); ok {
+		return simulated.Punch(offset, size)
+	}
 	if f.Fd() == vfs.InvalidFd {
 		return errors.ErrUnsupported
 	}
