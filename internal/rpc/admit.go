@@ -20,10 +20,10 @@ type stages struct {
 type budgets struct{ receiving, working, sending int64 }
 
 var (
-	clientBudgets = budgets{144 << 20, 288 << 20, 96 << 20}
+	clientBudgets = budgets{128 << 20, 256 << 20, 96 << 20}
 	// Callers across a WAN or on slow lines spend seconds where others spend milliseconds.
 	// A few dozen would hold all of a shared budget, and keep the node idle.
-	slowClientBudgets = budgets{48 << 20, 96 << 20, 32 << 20}
+	slowClientBudgets = budgets{96 << 20, 96 << 20, 32 << 20}
 	// Nodes have a set for each method, because serving one call often means making another,
 	// and a shared one could deadlock. What they use is bounded by the callers' own windows.
 	nodeBudgets = budgets{768 << 20, 1536 << 20, 512 << 20}

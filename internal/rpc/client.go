@@ -29,8 +29,7 @@ type Options struct {
 	// long path, which only nodes may open. Otherwise each call takes a connection from a pool.
 	WAN bool
 	// Quiet leaves an idle WAN connection without pings, so its caller must have
-	// another way to notice a paused node. BBR stalls a connection for half a
-	// second once in ten, and only one that was quiet begins with all ten ahead of it.
+	// another way to notice a paused node.
 	Quiet bool
 	// Local is the calling node's own Mux. Calls to its address skip the network,
 	// and nodes that it would refuse as callers are refused as servers.
@@ -135,7 +134,7 @@ func (s *localStream) readBody(body []byte) error {
 	return nil
 }
 
-func (s *localStream) writeReply(m message) error {
+func (s *localStream) writeReply(_ context.Context, m message) error {
 	s.reply = s.room(int(m.size()))
 	m.copyTo(s.reply)
 	return nil

@@ -49,7 +49,7 @@ func (c *Client) Heard(addr string) time.Time {
 // Trace follows one call that is not between sites. Its functions must not block.
 type Trace struct {
 	// Received is called when the node has the whole of a large request, with how long its
-	// bytes took. That leaves out the time for which the node kept the call waiting.
+	// bytes took. On a quick line that leaves out the time for which the node kept the call waiting.
 	Received func(took time.Duration)
 	// Heartbeat is called for each, with whether the node said that it can serve.
 	Heartbeat func(ready bool)

@@ -84,9 +84,12 @@ func (s httpStream) readBody(body []byte) error {
 }
 
 // writeReply leaves the caller a short body if it fails.
-func (s httpStream) writeReply(m message) error {
+func (s httpStream) writeReply(ctx context.Context, m message) error {
 	s.reply.Header().Set("Content-Type", mediaType)
 	s.reply.Header().Set("Content-Length", strconv.FormatInt(m.size(), 10))
+	if serial, ok := ctx.Value(serialKey{}).(*serialReply); ok {
+		return serial.send(ctx, m, s.reply.Write)
+	}
 	for _, part := range m {
 		if _, err := s.reply.Write(part); err != nil {
 			return err

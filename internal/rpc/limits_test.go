@@ -206,7 +206,7 @@ func TestCallsQueueWithinTheBudget(t *testing.T) {
 	proceed := make(chan struct{})
 	method.Handle(server.Mux, func(context.Context, *rpc.Empty) (*rpc.Empty, error) {
 		defer running.Add(-1)
-		if n := running.Add(1); n*reserve > 288<<20 {
+		if n := running.Add(1); n*reserve > 256<<20 {
 			t.Errorf("%d calls ran at once", n)
 		}
 		<-proceed

@@ -9,6 +9,7 @@ package rpc
 import (
 	"context"
 	"strings"
+	"time"
 
 	"meshvault/internal/buffer"
 	"meshvault/internal/trust"
@@ -109,7 +110,17 @@ type Empty struct{}
 
 // Ping is served by every Mux and never queues, so it tells a busy node from a
 // dead or paused one.
-var Ping = Method[Empty, Empty]{Path: "/ping", Allow: MeshNodes | Operators | Hosts | Tokens, MaxBytes: 64, Prompt: true}
+var Ping = Method[Empty, Pong]{Path: "/ping", Allow: MeshNodes | Operators | Hosts | Tokens, MaxBytes: 64, Prompt: true}
+
+// Pong is the reply to a Ping.
+type Pong struct {
+	_ struct{} `cbor:",toarray"`
+	// Started is when the node did, in Unix nanoseconds. Uptime is steady even if its clock is set.
+	Started int64
+	Uptime  time.Duration
+	// Window is the node's.
+	Window int
+}
 
 // Access is the set of callers that may use a method.
 type Access uint8

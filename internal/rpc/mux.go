@@ -67,7 +67,10 @@ func NewMux(creds *trust.Credentials, addr string, log *slog.Logger) *Mux {
 		pages: http.NewServeMux(), routes: map[string]*route{},
 		versionWarnings: rate.Sometimes{Interval: time.Minute},
 	}
-	Ping.Handle(m, func(context.Context, *Empty) (*Empty, error) { return &Empty{}, nil })
+	started, window := time.Now(), Window()
+	Ping.Handle(m, func(context.Context, *Empty) (*Pong, error) {
+		return &Pong{Started: started.UnixNano(), Uptime: time.Since(started), Window: window}, nil
+	})
 	return m
 }
 
@@ -189,7 +192,7 @@ type call struct {
 // stream is the way by which a call came.
 type stream interface {
 	readBody(body []byte) error
-	writeReply(message) error
+	writeReply(context.Context, message) error
 }
 
 // dispatch runs a call. It has written the reply unless it returns an error.
@@ -271,7 +274,7 @@ func (m *Mux) admitAndServe(ctx context.Context, r *route, c call, outcome *Outc
 		return err
 	}
 	if r.serial {
-		ctx = context.WithValue(ctx, yieldKey{}, new(bool))
+		ctx = withSerialReply(ctx)
 	}
 	reply, err := m.serve(ctx, r, body, &lent)
 	if err != nil {
@@ -286,14 +289,7 @@ func (m *Mux) admitAndServe(ctx context.Context, r *route, c call, outcome *Outc
 		t.leave(1)
 	}
 	outcome.Sent = reply.size()
-	if r.serial {
-		done, err := awaitTurn(ctx, reply.size())
-		if err != nil {
-			return Errorf(Unavailable, "send reply: %w", err)
-		}
-		defer done()
-	}
-	if c.stream.writeReply(reply) == nil { // After a failure, HTTP/2 may still be reading them.
+	if c.stream.writeReply(ctx, reply) == nil { // After a failure, HTTP/2 may still be reading them.
 		for _, b := range lent {
 			buffer.Put(b)
 		}

@@ -109,26 +109,6 @@ func TestPooledConnectionSurvivesRestart(t *testing.T) {
 	}
 }
 
-func BenchmarkEcho(b *testing.B) {
-	for _, wan := range []bool{false, true} {
-		for _, size := range []int{100, 4 << 20} {
-			b.Run(fmt.Sprintf("wan=%v/bytes=%d", wan, size), func(b *testing.B) {
-				mesh := rpctest.NewMesh(b)
-				server := mesh.Serve("a", "a-1")
-				serveEcho(server)
-				client := mesh.Client(mesh.Node("b", "b-1"), rpc.Options{WAN: wan})
-				req := &note{Bulk: rpc.Bulk{Parts: [][]byte{make([]byte, size)}}}
-				b.SetBytes(2 * int64(size))
-				for b.Loop() {
-					if _, err := echo.Call(b.Context(), client, server.Addr, req); err != nil {
-						b.Fatal(err)
-					}
-				}
-			})
-		}
-	}
-}
-
 func BenchmarkConnect(b *testing.B) {
 	mesh := rpctest.NewMesh(b)
 	server, host := mesh.Serve("a", "a-1"), mesh.Host("web")

@@ -71,6 +71,8 @@ func (m *Mux) Serve(ctx context.Context, listener net.Listener) error {
 		case c.protocol == "h2" && c.peer.Role == trust.Node:
 			c.socket.patience = stallTimeout
 			control(c.socket.Conn, tuneForWAN)
+			g := &governor{restarted: time.Now()}
+			c.socket.onWrite = func() { g.govern(c.socket.Conn) }
 			sites.queue.add(c)
 		default:
 			pages.queue.add(c)
@@ -98,8 +100,8 @@ func (m *Mux) httpServer(ctx context.Context, addr net.Addr, handler http.Handle
 		Handler:     handler,
 		BaseContext: func(net.Listener) context.Context { return ctx },
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
-			accepted, pace := c.(*acceptedConn), new(governor)
-			return WithCaller(withTurns(ctx, func() { control(accepted.socket.Conn, pace.apply) }), accepted.peer)
+			accepted := c.(*acceptedConn)
+			return WithCaller(withSharedConn(ctx, accepted.socket.Conn), accepted.peer)
 		},
 		MaxHeaderBytes: 16 << 10,
 		ErrorLog:       slog.NewLogLogger(m.log.Handler(), slog.LevelDebug),

@@ -80,6 +80,10 @@ func (m *Mux) serveFrames(ctx context.Context, c *acceptedConn) {
 func (s *session) serve(ctx context.Context, request frame) {
 	s.unread = request.size
 	s.setWorking(true)
+	// A slow caller's wait counts as part of its transfer, so it sends less at once when many wait.
+	if s.slow {
+		s.report(admittedFrame, request.size)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	err := s.mux.dispatch(ctx, call{caller: s.conn.peer, path: request.label, size: request.size, slow: s.slow, stream: s})
 	cancel()
@@ -108,18 +112,24 @@ func (s *session) Read(p []byte) (int, error) {
 
 func (s *session) readBody(body []byte) error {
 	defer s.timeTransfer(time.Now(), int64(len(body)))
-	if len(body) < LargeRequest || s.conn.peer.Role == trust.Node {
-		_, err := io.ReadFull(s, body)
-		return err
+	if !s.slow {
+		s.report(admittedFrame, int64(len(body)))
 	}
-	_ = s.conn.writeFrame(admittedFrame, "", nil) // Reading fails too if this does.
 	if _, err := io.ReadFull(s, body); err != nil {
 		return err
 	}
-	return s.conn.writeFrame(receivedFrame, "", nil)
+	s.report(receivedFrame, int64(len(body)))
+	return nil
 }
 
-func (s *session) writeReply(m message) error {
+// report tells a host or an operator how far a request of that size has come, if it is large.
+func (s *session) report(kind frameKind, size int64) {
+	if size >= LargeRequest && s.conn.peer.Role != trust.Node {
+		_ = s.conn.writeFrame(kind, "", nil) // Reading or replying fails too if this does.
+	}
+}
+
+func (s *session) writeReply(_ context.Context, m message) error {
 	defer s.timeTransfer(time.Now(), m.size())
 	s.setWorking(false)
 	err := s.conn.writeFrame(replyFrame, "", m)

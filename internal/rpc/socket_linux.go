@@ -59,9 +59,9 @@ func Congestion() string {
 	return name
 }
 
-// Reach returns how many bytes are worth asking for at once on one connection
+// Window returns how many bytes are worth asking for at once on one connection
 // between sites. More than that need another connection.
-func Reach() int {
+func Window() int {
 	switch name, buffer := tryTuning(); {
 	case name != "bbr":
 		return 1 // Each lost packet halves a connection's rate, so the more the better.
@@ -97,7 +97,28 @@ func bufferLimit(setting string) int {
 	return most
 }
 
-// apply reviews a socket, and sets its limit.
+// queueDelay returns how far a connection's recent round trips exceed its least, or the longest time if that is unknown.
+func queueDelay(c net.Conn) time.Duration {
+	delay := time.Duration(math.MaxInt64)
+	control(c, func(socket uintptr) {
+		if info, err := unix.GetsockoptTCPInfo(int(socket), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			delay = time.Duration(info.Rtt-min(info.Rtt, info.Min_rtt)) * time.Microsecond
+		}
+	})
+	return delay
+}
+
+// reviewEvery spares a fast link a review for each write.
+const reviewEvery = 10 * time.Millisecond
+
+// govern reviews a connection that is about to be written to.
+func (g *governor) govern(c net.Conn) {
+	if time.Since(g.reviewed) >= reviewEvery {
+		g.reviewed = time.Now()
+		control(c, g.apply)
+	}
+}
+
 func (g *governor) apply(socket uintptr) {
 	const gainOfOne = 256
 	fd := int(socket)
@@ -105,18 +126,23 @@ func (g *governor) apply(socket uintptr) {
 	if err != nil {
 		return
 	}
-	bbr, err := unix.GetsockoptTCPCCBBRInfo(fd, unix.IPPROTO_TCP, unix.TCP_CC_INFO) // All zeros under Reno or CUBIC.
-	if err != nil {
+	bbr, err := unix.GetsockoptTCPCCBBRInfo(fd, unix.IPPROTO_TCP, unix.TCP_CC_INFO)
+	if err != nil || bbr.Pacing_gain == 0 { // It is all zeros under Reno or CUBIC.
 		return
 	}
-	now := sending{sent: tcp.Bytes_sent, resent: tcp.Bytes_retrans, rate: uint64(bbr.Bw_hi)<<32 | uint64(bbr.Bw_lo)}
-	now.trip, now.lately = time.Duration(bbr.Min_rtt)*time.Microsecond, time.Duration(tcp.Rtt)*time.Microsecond
-	now.starting = bbr.Pacing_gain > 2*gainOfOne
-	now.cruising = !now.starting && bbr.Cwnd_gain > gainOfOne
-	if limit, changed := g.review(now); changed {
-		_ = unix.SetsockoptUint64(fd, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, cmp.Or(limit, math.MaxUint64)) // It works without.
+	now := sending{
+		at: g.reviewed, sent: tcp.Bytes_sent, resent: tcp.Bytes_retrans, delivered: uint64(tcp.Delivered) * uint64(tcp.Snd_mss),
+		rate: uint64(bbr.Bw_hi)<<32 | uint64(bbr.Bw_lo),
+		trip: time.Duration(tcp.Min_rtt) * time.Microsecond, lately: time.Duration(tcp.Rtt) * time.Microsecond,
+		starting: bbr.Pacing_gain > 2*gainOfOne, idle: tcp.Unacked == 0 && tcp.Notsent_bytes == 0,
 	}
-	if g.forgot(now) {
+	now.cruising = !now.starting && bbr.Cwnd_gain > gainOfOne && bbr.Pacing_gain > gainOfOne/2
+	before := g.limit
+	restart := g.review(now)
+	if g.limit != before {
+		_ = unix.SetsockoptUint64(fd, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, cmp.Or(g.limit, math.MaxUint64)) // It works without.
+	}
+	if restart {
 		restartBBR(fd)
 	}
 }

@@ -11,13 +11,14 @@ import (
 func tuneForWAN(uintptr)                    {}
 func dropWhenSilent(uintptr)                {}
 func leastRoundTrip(net.Conn) time.Duration { return 0 }
+func queueDelay(net.Conn) time.Duration     { return math.MaxInt64 }
 func descriptorLimit() int                  { return math.MaxInt32 }
 func direct(c net.Conn) net.Conn            { return c }
 
 // Congestion names the congestion control that connections between sites get.
 func Congestion() string { return "unknown" }
 
-// Reach returns how many bytes are worth asking for at once on one connection between sites.
-func Reach() int { return 2 * defaultBuffer }
+// Window returns how many bytes are worth asking for at once on one connection between sites.
+func Window() int { return 2 * defaultBuffer }
 
-func (*governor) apply(uintptr) {}
+func (*governor) govern(net.Conn) {}

@@ -9,11 +9,12 @@ import (
 )
 
 const (
-	// With leastTransfers on the line, one fills the round trip that the other spends ending.
-	// Many would overflow a slow line's queue, and much of them would be sent again.
-	leastTransfers = 2
-	// One more is allowed for each transferRate bytes a second, since a fast, long path needs several connections.
-	transferRate = 2 << 20
+	// A backup begins with firstTransfers on the line. A slow line then gets only one, since
+	// more would overflow its queue, and much of them would be sent again. One more is allowed
+	// for each transferRate bytes a second, since a fast, long path needs several connections.
+	firstTransfers, transferRate = 2, 1 << 20
+	// The one waits up to replyWait for the last one's reply, and so for its connection, which knows the line's rate.
+	replyWait = 300 * time.Millisecond
 	// A batch is cut to take about transferTime, but not below leastBatch. A node holds
 	// memory for it that long, and a failure wastes it.
 	transferTime = 4 * time.Second
@@ -30,7 +31,7 @@ type uplink struct {
 }
 
 func newUplink() *uplink {
-	return &uplink{freed: make(chan struct{}, 1), limit: leastTransfers, batch: firstBatch}
+	return &uplink{freed: make(chan struct{}, 1), limit: firstTransfers, batch: firstBatch}
 }
 
 // batchLimit returns the encoded bytes at which a batch should leave.
@@ -41,7 +42,7 @@ func (l *uplink) batchLimit() int {
 }
 
 // acquire waits until the line has room for a transfer, and has one caller at a time.
-// The first call of release ends the transfer, with how long it took, or zero if it failed.
+// release takes how long the transfer took, or zero once it has stalled or been answered.
 func (l *uplink) acquire(ctx context.Context, size int) (release func(took time.Duration), err error) {
 	for !l.enter() {
 		select {
@@ -50,8 +51,14 @@ func (l *uplink) acquire(ctx context.Context, size int) (release func(took time.
 			return nil, context.Cause(ctx)
 		}
 	}
-	var once sync.Once
-	return func(took time.Duration) { once.Do(func() { l.leave(size, took) }) }, nil
+	leave := sync.OnceFunc(l.leave)
+	return func(took time.Duration) {
+		if took > 0 && l.learn(size, took) == 1 {
+			time.AfterFunc(replyWait, leave)
+		} else {
+			leave()
+		}
+	}, nil
 }
 
 func (l *uplink) enter() bool {
@@ -64,15 +71,20 @@ func (l *uplink) enter() bool {
 	return true
 }
 
-func (l *uplink) leave(size int, took time.Duration) {
+func (l *uplink) leave() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if took > 0 {
-		// One sample may be far too high, as when the bytes waited in the node's socket.
-		rate := float64(size) / took.Seconds()
-		l.limit = int(min(leastTransfers+rate*float64(l.moving)/transferRate, float64(2*l.limit), maxInFlight/minWeight))
-		l.batch = int(max(min(rate*transferTime.Seconds(), float64(batchGrowth*l.batch), batchSize), leastBatch))
-	}
 	l.moving--
 	wait.Wake(l.freed)
+}
+
+// learn takes the time of a transfer, and returns how many are allowed from now on.
+func (l *uplink) learn(size int, took time.Duration) int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	// One sample may be far too high, as when the bytes waited in the node's socket.
+	rate := float64(size) / took.Seconds()
+	l.limit = int(min(1+rate*float64(l.moving)/transferRate, float64(2*l.limit), maxInFlight/minWeight))
+	l.batch = int(max(min(rate*transferTime.Seconds(), float64(batchGrowth*l.batch), batchSize), leastBatch))
+	return l.limit
 }

@@ -34,7 +34,7 @@ func TestUploadsFitTheLine(t *testing.T) {
 	}
 	const slow = 625_000
 	settle(t, l, slow)
-	if took := time.Duration(l.batchLimit()*l.limit/slow) * time.Second; l.limit != leastTransfers || took > transferTime {
+	if took := time.Duration(l.batchLimit()*l.limit/slow) * time.Second; l.limit != 1 || took > transferTime {
 		t.Errorf("a slow line gets %d batches, which take %v", l.limit, took)
 	}
 }
@@ -43,12 +43,12 @@ func TestATransferWaitsForRoomOnTheLine(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newUplink()
 		var release func(time.Duration)
-		for range leastTransfers {
+		for range firstTransfers {
 			release, _ = l.acquire(t.Context(), firstBatch)
 		}
 		began := time.Now()
 		time.AfterFunc(time.Second, func() { release(0); release(0) })
-		if _, err := l.acquire(t.Context(), firstBatch); err != nil || time.Since(began) != time.Second || l.moving != leastTransfers {
+		if _, err := l.acquire(t.Context(), firstBatch); err != nil || time.Since(began) != time.Second || l.moving != firstTransfers {
 			t.Errorf("after %v, %d are moving; error: %v", time.Since(began), l.moving, err)
 		}
 	})

@@ -91,7 +91,7 @@ func (c *check) run(ctx context.Context) (schedule.Result, error) {
 	found, err := c.settle()
 	if err == nil && found.Proof == nil && len(c.view.holders) > 0 {
 		if c.Offered() { // A commit can overtake its last offers, since they travel on other connections.
-			wait.Sleep(ctx, time.Until(c.Arrived.Add(c.view.holders[0].trip()/2+2*newsSpacing)))
+			wait.Sleep(ctx, time.Until(c.Arrived.Add(c.view.holders[0].RoundTrip()/2+2*newsSpacing)))
 		}
 		if found.NeedsPlan && ctx.Err() == nil {
 			if err = c.plan(ctx, &c.view, false); err == nil {

@@ -61,7 +61,6 @@ func (r *Replicator) direct(ctx context.Context) {
 	r.director.Store(d)
 	defer d.wg.Wait()
 	defer r.director.Store(nil)
-	d.wg.Go(d.giveWayIfDeaf)
 	d.flushInherited()
 	d.wg.Go(d.followPending)
 	d.wg.Go(d.followHolders)
@@ -93,11 +92,11 @@ func (d *director) tune() {
 		}
 	}
 	for _, p := range peers {
-		link, reachable := d.queue.Link(p.site), p.reachable()
+		link, reachable := d.queue.Link(p.site), p.Reachable()
 		if reachable && !link.InReach() {
 			wait.Wake(d.healed)
 		}
-		link.Tune(reachable, p.trip(), linkCap(limits, d.site, p.site, len(peers)))
+		link.Tune(reachable, p.RoundTrip(), linkCap(limits, d.site, p.site, len(peers)))
 		d.meter(p.site).tick(now)
 	}
 	d.queue.Tick(now)

@@ -7,6 +7,7 @@ import (
 
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/segment"
+	"meshvault/internal/mesh/wan"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/consensus"
 )
@@ -20,7 +21,7 @@ func (r *Replicator) download(ctx context.Context, o *fetchOrder, s segment.Segm
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, o.Patience+probeTimeout) // The gateway should be the first to give up.
+	ctx, cancel := context.WithTimeout(ctx, o.Patience+wan.ProbeTimeout) // The gateway should be the first to give up.
 	defer cancel()
 	// The first retry is made by the same gateway, which has turned from a node that failed it.
 	turn := o.From.Turn / 2
@@ -56,14 +57,10 @@ func (r *Replicator) importSegment(ctx context.Context, o *importOrder) (*segmen
 	if err != nil {
 		return nil, err
 	}
-	if !p.reachable() {
+	if !p.Reachable() {
 		return nil, rpc.Errorf(rpc.Busy, "node %s can't reach site %s", r.Group.Self().Name, p.site)
 	}
-	reply, err := ask(ctx, p, 0, o.Size, o.Patience, getSegment, &o.Request)
-	if err == nil {
-		p.data.learn(reply.Reach)
-	}
-	return reply, err
+	return wan.Fetch(ctx, p.Link, wan.Transfer{Size: o.Size, Patience: o.Patience}, getSegment, &o.Request)
 }
 
 // export answers another site's request with the help of the node that announced
@@ -91,6 +88,9 @@ func (r *Replicator) export(ctx context.Context, req *segmentRequest) (reply *se
 		}
 		return nil, err
 	}
-	reply.Reach, reply.Work = r.reach, time.Since(began)
+	if p := r.peers.get(rpc.Caller(ctx).Site); p != nil && req.Old {
+		rpc.Pace(ctx, p.Pacer())
+	}
+	reply.Work = time.Since(began)
 	return reply, nil
 }

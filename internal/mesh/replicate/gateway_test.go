@@ -64,21 +64,3 @@ func TestOneNodeAsksForAllOfALinksSegmentsAndAllEncodeThem(t *testing.T) {
 		t.Errorf("of 24 segments, other nodes asked for %d, and the gateway passed on %d", strangers.Load(), exports.Load())
 	}
 }
-
-func TestOnlyTheGatewayTakesARunUpAtASiteThatWasLost(t *testing.T) {
-	_, sites := start(t, 2)
-	a, b := sites[0], sites[1]
-	var runUps atomic.Int64
-	a.Intercept(func(ctx context.Context, call rpc.Request, handle func() error) error {
-		switch caller := rpc.Caller(ctx); {
-		case call.Path == rpc.Ping.Path && caller.Site == b.Catalog.Site:
-			return rpc.Errorf(rpc.Unavailable, "the test refuses probes")
-		case call.Path == "/v1/mesh/run-up":
-			if runUps.Add(1); caller.Name != b.Nodes[1].Name {
-				t.Errorf("%s took a run-up", caller.Name)
-			}
-		}
-		return handle()
-	})
-	b.Eventually("a run-up with each new try", func() bool { return runUps.Load() >= 5 })
-}

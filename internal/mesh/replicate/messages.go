@@ -21,7 +21,6 @@ var (
 	tellNews   = rpc.Method[news, newsReply]{Path: "/v1/mesh/news", Allow: rpc.MeshNodes, MaxBytes: maxMessage}
 	getSegment = rpc.Method[segmentRequest, segmentReply]{Path: "/v1/mesh/segment", Allow: rpc.MeshNodes, MaxBytes: maxMessage, Reserve: 2 << 20, Serial: true, Lends: true}
 	getPlan    = rpc.Method[planRequest, planReply]{Path: "/v1/mesh/plan", Allow: rpc.MeshNodes, Reserve: planPage}
-	getRunUp   = rpc.Method[rpc.Empty, rpc.Bulk]{Path: "/v1/mesh/run-up", Allow: rpc.MeshNodes, Reserve: runUpBytes}
 )
 
 // Calls to the leader of this site.
@@ -116,8 +115,6 @@ type segmentRequest struct {
 }
 
 type segmentReply struct {
-	// Reach is the sender's rpc.Reach.
-	Reach int `cbor:"1,keyasint,omitempty"`
 	// Work is how long the sender took to have the body ready.
 	Work time.Duration `cbor:"2,keyasint,omitempty"`
 	rpc.Bulk

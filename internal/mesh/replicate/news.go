@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"meshvault/internal/mesh/wan"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/consensus"
 	"meshvault/internal/wait"
@@ -117,13 +118,10 @@ func (r *Replicator) deliver(ctx context.Context, p *peer) {
 func (p *peer) tell(ctx context.Context, n *news) *newsReply {
 	call, cancel := context.WithTimeout(ctx, newsTimeout)
 	defer cancel()
-	to := p.buddy(0)
-	defer context.AfterFunc(to.heard, cancel)()
-	reply, err := tellNews.Call(call, p.control, to.addr, n)
+	reply, err := wan.Call(call, p.Link, tellNews, n)
 	switch {
 	case err == nil:
 	case rpc.CodeOf(err) == rpc.Unavailable:
-		p.blame(to.addr)
 		wait.Sleep(ctx, 10*newsSpacing)
 	default:
 		wait.Sleep(ctx, heartbeat)

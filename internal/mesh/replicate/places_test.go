@@ -16,7 +16,7 @@ func TestASiteWithNodesToSpareGivesEachLinkAndThenEachDirectionItsOwnGateway(t *
 					if other == site {
 						continue
 					}
-					in, out := gatewayPlace(sites, other, site, nodes)%nodes, gatewayPlace(sites, site, other, nodes)%nodes
+					in, out := gatewayRank(sites, other, site, nodes)%nodes, gatewayRank(sites, site, other, nodes)%nodes
 					if serves[in]+serves[out] != "" || nodes > links && in*out == 0 || nodes > 2*links && in == out {
 						t.Errorf("among %d sites of %d nodes, %s has nodes %d and %d for %s, beside %v", n, nodes, site, in, out, other, serves)
 					}

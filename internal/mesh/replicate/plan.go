@@ -8,6 +8,7 @@ import (
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/manifest"
 	"meshvault/internal/format/segment"
+	"meshvault/internal/mesh/wan"
 	"meshvault/internal/rpc"
 )
 
@@ -134,7 +135,7 @@ func (r *Replicator) fetchPlan(ctx context.Context, o *planOrder) (*fetchResult,
 	}
 	result := &fetchResult{}
 	for req := (planRequest{Root: o.Root, Base: o.Base}); ; {
-		page, err := ask(ctx, p, o.From.Turn, 0, planTimeout, getPlan, &req)
+		page, err := wan.Fetch(ctx, p.Link, wan.Transfer{Turn: o.From.Turn, Patience: planTimeout}, getPlan, &req)
 		if err != nil {
 			return failed(err), nil
 		}

@@ -61,7 +61,6 @@ type Replicator struct {
 	site   string
 	peers  peers
 	bodies *bodies
-	reach  int // rpc.Reach
 	// encodings makes sites that want the same segment share one encoding of it.
 	encodings singleflight.Group
 	// encoders and decoders bound the segments being worked on, and so their memory.
@@ -90,7 +89,7 @@ func New(c Config) *Replicator {
 	cpus := int64(runtime.GOMAXPROCS(0))
 	coders := min(max(cpus/2, 3), 12) // Each expands its bases on several processors.
 	r := &Replicator{
-		Config: c, site: c.Credentials.Identity().Site, bodies: newBodies(bodyBudget), reach: rpc.Reach(),
+		Config: c, site: c.Credentials.Identity().Site, bodies: newBodies(bodyBudget),
 		encoders: semaphore.NewWeighted(coders), decoders: semaphore.NewWeighted(coders), oldEncoders: semaphore.NewWeighted((coders + 1) / 2),
 		spare: semaphore.NewWeighted(max(1, min(cpus/2, 8))),
 	}
@@ -101,7 +100,6 @@ func New(c Config) *Replicator {
 	doExport.Handle(c.Mux, r.serveSegment)
 	doImport.Handle(c.Mux, r.importSegment)
 	getPlan.Handle(c.Mux, r.servePlan)
-	getRunUp.Handle(c.Mux, serveRunUp)
 	passNews.Handle(c.Mux, directed(r, (*director).hear))
 	askReport.Handle(c.Mux, directed(r, (*director).report))
 	askHurry.Handle(c.Mux, directed(r, (*director).hurry))
@@ -125,6 +123,7 @@ func (r *Replicator) Run(ctx context.Context) {
 	defer r.plans.close()
 	defer r.diffs.close()
 	wg.Go(func() { r.Group.WhileLeader(ctx, r.direct) })
+	wg.Go(func() { r.Group.WhileLeader(ctx, r.handOverIfCutOff) })
 	if r.Group.WaitReady(ctx) != nil {
 		return
 	}

@@ -67,7 +67,7 @@ func (d *director) report(*rpc.Empty) (*api.Replication, error) {
 	for _, p := range peers {
 		s, m := d.queue.Link(p.site).Stats(), d.meter(p.site)
 		link := api.InboundLink{
-			Site: p.site, Reachable: p.reachable(), RoundTrip: s.Trip, Rate: m.rate(), Capacity: int64(s.Rate), Limit: int64(schedule.Tighter(s.Cap, siteCap(*d.limits.Load(), d.site))),
+			Site: p.site, Reachable: p.Reachable(), RoundTrip: s.Trip, Rate: m.rate(), Capacity: int64(s.Rate), Limit: int64(schedule.Tighter(s.Cap, siteCap(*d.limits.Load(), d.site))),
 			ReceivedBytes: m.total, BacklogBytes: s.Owed,
 		}
 		if link.Reachable {

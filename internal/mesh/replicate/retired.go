@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"meshvault/internal/mesh/wan"
 	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/kv"
 	"meshvault/internal/wait"
@@ -22,7 +23,7 @@ func (r *Replicator) watchRetired(ctx context.Context) {
 		if len(retired) == 0 {
 			continue
 		}
-		asking, cancel := context.WithTimeout(ctx, probeTimeout)
+		asking, cancel := context.WithTimeout(ctx, wan.ProbeTimeout)
 		contacts, err := r.Gossip.LeaderContacts(asking)
 		cancel()
 		if err != nil {

@@ -10,9 +10,9 @@ import (
 	"meshvault/internal/wait"
 )
 
-// A leader gives way once another node has reached more sites in deafChecks
+// A leader gives way once another node has reached more sites in handOverChecks
 // checks in a row. Fewer might only have seen a cut begin or heal.
-const deafEvery, deafChecks = 2 * time.Second, 5
+const handOverEvery, handOverChecks = 2 * time.Second, 5
 
 var askInReach = rpc.Method[rpc.Empty, []string]{Path: "/v1/replicate/in-reach", Allow: rpc.SiteNodes}
 
@@ -27,17 +27,18 @@ func (r *Replicator) sitesReached(context.Context, *rpc.Empty) (*[]string, error
 	return &sites, nil
 }
 
-// giveWayIfDeaf passes the lead on when this node alone has lost its route to
+// handOverIfCutOff passes the lead on when this node alone has lost its route to
 // some site. The leader exchanges the catalog, so the whole site would be cut off.
-func (d *director) giveWayIfDeaf() {
-	for checks := 0; wait.Sleep(d.ctx, deafEvery); {
-		ctx, cancel := context.WithTimeout(d.ctx, deafEvery)
-		heirs := d.betterConnected(ctx)
-		if checks++; len(heirs) == 0 {
+func (r *Replicator) handOverIfCutOff(term context.Context) {
+	for checks := 0; wait.Sleep(term, handOverEvery); {
+		ctx, cancel := context.WithTimeout(term, handOverEvery)
+		heirs := r.betterConnected(ctx)
+		checks++
+		if len(heirs) == 0 {
 			checks = 0
-		} else if checks >= deafChecks {
-			d.Log.Warn("passing the lead on, since other nodes reach a site that this one can't")
-			d.Group.ResignTo(ctx, heirs)
+		} else if checks >= handOverChecks {
+			r.Log.Warn("passing the lead on, since other nodes reach a site that this one can't")
+			r.Group.ResignTo(ctx, heirs)
 			checks = 0
 		}
 		cancel()
@@ -45,16 +46,16 @@ func (d *director) giveWayIfDeaf() {
 }
 
 // betterConnected returns the voters that reach all the sites that this node does, and more.
-func (d *director) betterConnected(ctx context.Context) (better []consensus.Member) {
-	if !slices.ContainsFunc(d.peers.all(), func(p *peer) bool { return !p.retired.Load() && !p.reachable() }) {
+func (r *Replicator) betterConnected(ctx context.Context) (better []consensus.Member) {
+	if !slices.ContainsFunc(r.peers.all(), func(p *peer) bool { return !p.retired.Load() && !p.Reachable() }) {
 		return nil
 	}
-	own, _ := d.sitesReached(ctx, nil) // It can't fail.
-	for _, m := range d.Group.Live() {
+	own, _ := r.sitesReached(ctx, nil) // It can't fail.
+	for _, m := range r.Group.Live() {
 		if !m.Voter {
 			continue
 		}
-		theirs, err := askInReach.Call(ctx, d.Client, m.Addr, nil)
+		theirs, err := askInReach.Call(ctx, r.Client, m.Addr, nil)
 		if err == nil && len(*theirs) > len(*own) && !slices.ContainsFunc(*own, func(site string) bool { return !slices.Contains(*theirs, site) }) {
 			better = append(better, m)
 		}

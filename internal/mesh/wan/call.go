@@ -1,0 +1,69 @@
+package wan
+
+import (
+	"context"
+	"time"
+
+	"meshvault/internal/rpc"
+	"meshvault/internal/wait"
+)
+
+// Call makes a call with a small reply. If it is Unavailable, the next goes to another node.
+func Call[Req, Resp any](ctx context.Context, l *Link, m rpc.Method[Req, Resp], req *Req) (*Resp, error) {
+	wait.Wake(l.probeSoon)
+	to := l.partner(0)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(to.answering, cancel)()
+	reply, err := m.Call(ctx, l.control, to.addr, req)
+	if rpc.CodeOf(err) == rpc.Unavailable {
+		l.blame(to.addr)
+	}
+	return reply, err
+}
+
+// Transfer describes a call with a large reply.
+type Transfer struct {
+	// Turn counts earlier tries. Each is made at another node.
+	Turn int
+	// Size is an estimate of the reply.
+	Size int
+	// Patience is a backstop. A node that is dead or paused fails the call long before.
+	Patience time.Duration
+}
+
+// Fetch makes a call with a large reply. A node that fails it or runs out
+// of patience is passed over from then on, unless the fault is the request's.
+func Fetch[Req, Resp any](ctx context.Context, l *Link, t Transfer, m rpc.Method[Req, Resp], req *Req) (*Resp, error) {
+	wait.Wake(l.probeSoon)
+	to := l.partner(t.Turn)
+	call, cancel := context.WithTimeout(ctx, t.Patience)
+	defer cancel()
+	defer context.AfterFunc(to.answering, cancel)()
+	defer time.AfterFunc(ProbeTimeout, func() { l.awaitSilence(call, to.addr); cancel() }).Stop()
+	for {
+		loan := l.bulk.borrow(call, t.Size)
+		reply, err := m.Call(loan.ctx, loan.client, to.addr, req)
+		replaced := loan.end()
+		code := rpc.CodeOf(err)
+		if code == rpc.Unavailable && replaced && call.Err() == nil {
+			continue
+		}
+		if (code == rpc.Unavailable || code == rpc.Internal) && ctx.Err() == nil {
+			l.blame(to.addr)
+		}
+		return reply, err
+	}
+}
+
+// awaitSilence returns when ctx ends or the node at addr is silent. The
+// regular probes speak only for the partner at a site that is in reach.
+func (l *Link) awaitSilence(ctx context.Context, addr string) {
+	for ; ctx.Err() == nil; wait.Sleep(ctx, ProbeTimeout) {
+		if addr != l.partner(0).addr || !l.Reachable() {
+			if _, err := ping(ctx, l.probes, addr); err != nil {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,135 @@
+// Package wan keeps one node's connections to another site: it finds a node there
+// that answers, measures the path, and paces a backlog so that others get through.
+// What is fetched, and how much at once, is for its callers to decide.
+package wan
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"meshvault/internal/rpc"
+	"meshvault/internal/trust"
+	"meshvault/internal/wait"
+)
+
+// Link is one node's way to another site. It is safe for concurrent use.
+type Link struct {
+	// Probes, small calls and bulk have connections of their own, so that none queues behind the next.
+	probes, control *rpc.Client
+	bulk            *bulkConns
+	pacer           *pacer
+	// probeSoon says that the link is in use, and probeNow that a call has failed.
+	probeSoon, probeNow chan struct{}
+
+	mu    sync.Mutex
+	nodes []string
+	// rank is this node's among its own site's members. Its partner is the other
+	// site's node of that rank, or as many further on as have been passed over.
+	rank, passed int
+	// answering lasts until a probe goes unanswered for ProbeTimeout, or is refused.
+	answering context.Context //nolint:containedctx // it ends the calls that wait on a silent node
+	silenced  context.CancelFunc
+	// lost is since when no probe has been answered. It is zero while the site is in reach.
+	lost time.Time
+	path path
+}
+
+// New returns the link to a site, which needs SetNodes and Run. The Mux is the node's own.
+func New(creds *trust.Credentials, mux *rpc.Mux, site string) *Link {
+	client := func() *rpc.Client {
+		return rpc.NewClient(creds, rpc.Options{Site: site, WAN: true, Quiet: true, Local: mux})
+	}
+	l := &Link{
+		probes: client(), control: client(), bulk: newBulkConns(client, rpc.Window()), pacer: newPacer(),
+		probeSoon: make(chan struct{}, 1), probeNow: make(chan struct{}, 1),
+	}
+	l.answering, l.silenced = context.WithCancel(context.Background())
+	return l
+}
+
+// SetNodes gives the addresses of the other site, of which there must be some, and this node's rank in its own.
+func (l *Link) SetNodes(nodes []string, rank int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.nodes, l.rank = nodes, rank
+}
+
+// Run keeps the link open and measured until ctx ends. It calls answered after each probe that was.
+func (l *Link) Run(ctx context.Context, answered func()) {
+	var wg sync.WaitGroup
+	defer l.hangUp()
+	defer wg.Wait()
+	wg.Go(func() { l.followQueue(ctx, &wg) })
+	l.keepProbing(ctx, &wg, answered)
+}
+
+func (l *Link) hangUp() {
+	l.probes.Close()
+	l.control.Close()
+	l.bulk.close()
+}
+
+// Reachable reports whether the site has answered lately. One dead node does not make it false.
+func (l *Link) Reachable() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.lost.IsZero() || time.Since(l.lost) < ProbeTimeout/2
+}
+
+// RoundTrip returns that of the present route without its queues, or zero if it is unknown.
+func (l *Link) RoundTrip() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.path.least.roundTrip
+}
+
+// Pacer returns what a reply to the other site must pass through if it is part of a backlog.
+func (l *Link) Pacer() rpc.Pacer { return l.pacer }
+
+// partner is the node of the other site that this one talks to.
+type partner struct {
+	addr      string
+	answering context.Context //nolint:containedctx // see Link.answering
+}
+
+// partner returns the present one, or the node that is turn places past it.
+func (l *Link) partner(turn int) partner {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return partner{l.nodeAt(l.passed + turn), l.answering}
+}
+
+// nodeAt returns the node that many places past this one's rank. The caller holds l.mu.
+func (l *Link) nodeAt(places int) string { return l.nodes[(l.rank+places)%len(l.nodes)] }
+
+// blame takes the next node as partner if this one is at addr, and has the site probed.
+// It never goes back on its own, since a connection that has found its rate is worth keeping.
+func (l *Link) blame(addr string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.pass(addr)
+	wait.Wake(l.probeNow)
+}
+
+func (l *Link) pass(addr string) {
+	if l.nodeAt(l.passed) == addr {
+		l.passed++
+	}
+}
+
+// firstPartner returns the node that is the partner unless some have been passed over.
+func (l *Link) firstPartner() string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.nodeAt(0)
+}
+
+// turnTo takes the node at addr as partner.
+func (l *Link) turnTo(addr string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for i := 0; i < len(l.nodes) && l.nodeAt(l.passed) != addr; i++ {
+		l.passed++
+	}
+}

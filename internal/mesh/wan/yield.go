@@ -1,0 +1,95 @@
+package wan
+
+import (
+	"slices"
+	"time"
+)
+
+// A backlog makes way as LEDBAT does: it keeps the link's queue short, and so gives up whatever
+// flows that react only to loss will take. Alone, it fills the link, since the queue is not empty.
+// journal/changing-links.md has the measurements behind these.
+const (
+	// The queue that it aims for is a part in targetShare of the round trip, and at least leastTarget.
+	targetShare, leastTarget = 6, 15 * time.Millisecond
+	// Rates are set in steps of the round trip, or of leastStep if that is longer.
+	leastStep = 150 * time.Millisecond
+	// The limit comes into force once the queue has been above the target for onsetSteps,
+	// which is longer than BBR's own probing lasts.
+	onsetSteps = 6
+	// For each step's worth of queue above the target, the limit is cut by proportionalGain
+	// while it lasts, and by integralGain in each step for good.
+	proportionalGain, integralGain = 0.4, 0.1
+	// While there is no queue to speak of, it rises by idleGain a step.
+	idleGain = 0.04
+	// floorShare of the highest rate is never given up, so that greedy flows can't stop replication.
+	floorShare = 0.3
+	// The limit is lifted once the sender has used under unusedShare of it for onsetSteps.
+	unusedShare = 0.8
+	// filterProbes probes in a row must see a queue, since a lost packet or a busy node delays some.
+	filterProbes = 3
+)
+
+// reading is the state of the link when a probe came back.
+type reading struct {
+	at       time.Time
+	queueing time.Duration
+	// sent counts the backlog's bytes.
+	sent int64
+}
+
+// yielder sets a backlog's rate from the delays of probes. It does no I/O.
+type yielder struct {
+	recent []reading // oldest first, over about onsetSteps
+	// level is the limit before the proportional cut, in bytes a second, or zero for none.
+	level float64
+	// peak is the highest rate that the backlog has had since the limit was last lifted.
+	peak float64
+}
+
+// update returns the limit in bytes a second, or zero for none.
+func (y *yielder) update(now reading, roundTrip time.Duration) float64 {
+	step, target := max(roundTrip, leastStep), max(roundTrip/targetShare, leastTarget)
+	y.recent = append(y.recent, now)
+	for len(y.recent) > filterProbes && now.at.Sub(y.recent[1].at) >= onsetSteps*step {
+		y.recent = y.recent[1:]
+	}
+	span := now.at.Sub(y.recent[0].at)
+	if len(y.recent) < filterProbes || span < onsetSteps*step {
+		return y.level
+	}
+	rate := float64(now.sent-y.recent[0].sent) / span.Seconds()
+	y.peak = max(y.peak, rate)
+	steps := min(1, now.at.Sub(y.recent[len(y.recent)-2].at).Seconds()/step.Seconds())
+	queue := shortest(y.recent[len(y.recent)-filterProbes:])
+	excess := min(1, (queue-target).Seconds()/step.Seconds())
+
+	switch {
+	case y.level == 0 && shortest(y.recent) > target:
+		y.level = rate
+	case y.level == 0:
+	case rate < unusedShare*y.level && longest(y.recent) < target:
+		y.level, y.peak = 0, rate
+	case longest(y.recent) < target/2:
+		y.level *= 1 + idleGain*steps
+	default:
+		y.level *= 1 - integralGain*excess*steps
+	}
+	if y.level == 0 {
+		return 0
+	}
+	floor := floorShare * y.peak
+	y.level = max(y.level, floor)
+	return max(y.level*(1-proportionalGain*excess), floor)
+}
+
+func byQueueing(a, b reading) int { return int(a.queueing - b.queueing) }
+
+func shortest(rs []reading) time.Duration { return slices.MinFunc(rs, byQueueing).queueing }
+
+// longest leaves out delays that fewer than filterProbes saw.
+func longest(rs []reading) (queue time.Duration) {
+	for i := filterProbes; i <= len(rs); i++ {
+		queue = max(queue, shortest(rs[i-filterProbes:i]))
+	}
+	return queue
+}
