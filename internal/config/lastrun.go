@@ -19,6 +19,9 @@ type LastRun struct {
 	Credentials string `json:"credentials"`
 }
 
+// HadPeers reports whether there is a note, and it tells of another site.
+func (r LastRun) HadPeers() bool { return r.Data != "" && !r.Alone }
+
 // LastRunFile returns where the note is.
 func (n *Node) LastRunFile() string { return filepath.Join(n.Dir, "last-run.json") }
 

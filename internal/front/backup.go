@@ -51,11 +51,14 @@ func (f *front) begin(ctx context.Context, req *api.BeginRequest) (*api.BeginRes
 			return nil, err
 		}
 	}
-	var prefer record.ID
+	opening := gate.Opening{Host: req.Host, Dataset: req.Dataset, Key: req.Key}
 	f.Group.Look(func(r kv.Reader) {
-		prefer = f.sameJob(r, &record.Snapshot{Host: req.Host, Dataset: req.Dataset, Paths: req.Paths}, req.Prefer)
+		opening.Prefer = cmp.Or(f.sameJob(r, &record.Snapshot{Host: req.Host, Dataset: req.Dataset, Paths: req.Paths}, req.Prefer), req.Prefer)
+		if _, known := f.Catalog.Lookup(r, req.Prefer); !known && !req.Prefer.IsZero() {
+			opening.Overtake = clock.Now()
+		}
 	})
-	opened, err := f.Gate.Begin(ctx, gate.Opening{Host: req.Host, Dataset: req.Dataset, Key: req.Key, Prefer: cmp.Or(prefer, req.Prefer)})
+	opened, err := f.Gate.Begin(ctx, opening)
 	if err != nil {
 		return nil, err
 	}

@@ -49,9 +49,10 @@ func (n *node) noteRuns(ctx context.Context, cat *catalog.Catalog) {
 		return
 	}
 	run := config.LastRun{Data: n.dir, Mount: vfsutil.MountPoint(vfs.Default, n.dir)}
+	hadPeers := n.cfg.LastRun().HadPeers() // An empty site may have yet to hear from them.
 	for first := true; first || n.group.Rest(ctx, noteEvery); first = false {
 		was := run
-		n.group.Look(func(r kv.Reader) { run.Alone = len(cat.Members(r)) <= 1 })
+		n.group.Look(func(r kv.Reader) { run.Alone = len(cat.Members(r)) <= 1 && (!hadPeers || !cat.Replaying(r)) })
 		if !first && run == was {
 			continue
 		}

@@ -99,6 +99,7 @@ func (n *node) wire() error {
 	links := gossip.New(gossip.Config{
 		Catalog: cat, Group: group, Mux: mux, Client: n.client, Creds: creds, Log: log,
 		FirstStart: func() bool { return config.ClearFirstStart(cfg.Dir) },
+		HadPeers:   cfg.LastRun().HadPeers(),
 	})
 	n.run(links.Run)
 	meter := usage.New(usage.Config{Catalog: cat, Group: group, Gossip: links, Space: chunks.Space, Mux: mux, Client: n.client})

@@ -134,12 +134,48 @@ func TestTheFirstSiteIsRebuiltAfterASecondWasAdded(t *testing.T) {
 			if folders == "from the kit" {
 				w.run(second, "kit", "rebuild-site", first.Name, "--kit", w.Kit)
 			}
+			kill(second.Nodes...)
+			w.launch(first)
+			w.awaitProblem(first, "is rebuilding")
+			w.refused(first, "is rebuilding", "site", "lost") // That waits for longer than a lone site would.
+			w.launch(second)
 			w.heal(first)
 			w.verify(first)
 			w.backup(first, "--wait-for", "all")
 			w.verify(second)
 		})
 	}
+}
+
+func TestASiteIsAddedAgainIfItsSponsorLostTheRecord(t *testing.T) {
+	w := start(t, 2, 3)
+	a, b := w.Sites[0], w.Sites[1]
+	w.backup(a, "--wait-for", "all")
+	added := w.addSite("lagos")
+	w.destroy(slices.Concat(a.Nodes, b.Nodes, added.Nodes)...)
+	clear(w.saved)
+	w.launch(w.Sites...)
+	w.awaitProblem(added, "meshvault site add "+added.Name)
+	w.heal(a)
+	w.run(a, "site", "add", added.Name, "--kit", w.Kit)
+	w.heal(added)
+	w.backup(added, "--wait-for", "3")
+	w.verify(b)
+}
+
+// The second site is far behind the first in its count of records, and has not heard of the host's last backup.
+func TestLatestFollowsAHostThatFailsOverInAPartition(t *testing.T) {
+	w := start(t, 2, 3)
+	a, b := w.Sites[0], w.Sites[1]
+	kill(b.Nodes...)
+	for range 10 {
+		w.backup(a)
+	}
+	kill(a.Nodes...)
+	w.heal(b)
+	newest := w.backup(b)
+	w.heal(a)
+	w.restoresLatest(a, newest)
 }
 
 func TestLatestComesFromWhicheverSiteHasIt(t *testing.T) {

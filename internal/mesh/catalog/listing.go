@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 
 	"meshvault/internal/format/record"
 	"meshvault/internal/rpc"
@@ -55,6 +56,18 @@ func (c *Catalog) CommitAdding(tx kv.Tx, snapshot record.Snapshot, added record.
 	u.finish()
 	return snapshot.ID(), nil
 }
+
+// Overtake makes this site's next commits later in Order than those of which it
+// has not heard, as after a partition or a rollback. It raises the Lamport clock
+// to the time. If that is wrong, siblings are only as arbitrary in order as without it.
+func (c *Catalog) Overtake(tx kv.Tx, now time.Time) {
+	u := c.begin(tx)
+	u.Clock = max(u.Clock, orderAt(now))
+	u.finish()
+}
+
+// orderAt is beyond every Order given before that time, since no mesh writes a record each microsecond.
+func orderAt(t time.Time) uint64 { return uint64(max(0, t.UnixMicro())) }
 
 // checkSnapshot decodes a snapshot that the tables can hold.
 func checkSnapshot(encoded []byte) (record.Snapshot, error) {

@@ -42,6 +42,8 @@ type rebuild struct {
 	// Lone means that the site is not new, and knows of no other. One that was
 	// added later may be about to call, so the site is not synced until GoOnAlone.
 	Lone bool
+	// HadPeers means that one is known to have been added, so that only an operator may end that wait.
+	HadPeers bool
 	// Goals holds what each site had when it first sent its summary. It is
 	// dropped when Replaying ends.
 	Goals map[string]goal
@@ -76,7 +78,9 @@ type Beginning struct {
 	Founders, Added []record.Site
 	// New means that the site's nodes have never run before.
 	New bool
-	Now time.Time
+	// HadPeers means that they have, and that the mesh then had another site.
+	HadPeers bool
+	Now      time.Time
 }
 
 // Start records the founders in a catalog that has no members, and begins a
@@ -87,9 +91,8 @@ func (c *Catalog) Start(tx kv.Tx, b Beginning) {
 		return
 	}
 	// A backup made before any contact must count as newer than those that the site has forgotten.
-	leastOrder := uint64(max(0, b.Now.UnixMicro()))
 	lone := !b.New && !slices.ContainsFunc(slices.Concat(b.Founders, b.Added), func(s record.Site) bool { return s.Name != c.Site })
-	kv.Store(tx, rebuildRow.key(), &rebuild{Stage: Replaying, New: b.New, Lone: lone, LeastOrder: leastOrder})
+	kv.Store(tx, rebuildRow.key(), &rebuild{Stage: Replaying, New: b.New, Lone: lone, HadPeers: b.HadPeers, LeastOrder: orderAt(b.Now)})
 	for _, site := range strangers(tx, b.Added) {
 		kv.Store(tx, heardSiteTable.key().name(site.Name), &member{Site: site})
 	}
@@ -176,7 +179,7 @@ func anyGoal(r kv.Reader, test func(goal) bool) bool {
 // MayGoOnAlone reports whether GoOnAlone would have an effect.
 func (c *Catalog) MayGoOnAlone(r kv.Reader) bool {
 	b := loadRebuild(r)
-	return b.replaying() && (b.New || b.Lone) && !c.halfway(r)
+	return b.replaying() && (b.New || b.Lone && !b.HadPeers) && !c.halfway(r)
 }
 
 // GoOnAlone lets a site that is new, or knows of no other, stop waiting for a first contact.

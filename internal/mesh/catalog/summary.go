@@ -156,7 +156,8 @@ func (c *Catalog) Learn(tx kv.Tx, s *Summary) {
 		return
 	}
 	b.Lone = b.Lone && len(heardMembers(tx)) == 1
-	if s.Goal != nil && b.Stage != Fetching {
+	// A site whose Join is lost has records that this one will refuse.
+	if _, member := loadAuthor(tx, s.Site); member && s.Goal != nil && b.Stage != Fetching {
 		u.learnPresent(b, s)
 	}
 	kv.Store(tx, rebuildRow.key(), b)

@@ -2,6 +2,7 @@ package gate
 
 import (
 	"context"
+	"time"
 
 	"meshvault/internal/format/record"
 	"meshvault/internal/mesh/catalog"
@@ -25,6 +26,8 @@ type Opening struct {
 	Key           record.Key
 	// Prefer becomes the base if the site shows it in this dataset.
 	Prefer record.ID
+	// Overtake is the time, if the host's last snapshot is one of which this site has not heard. See catalog.Overtake.
+	Overtake time.Time `cbor:",omitzero"`
 }
 
 // Opened names a backup's pinned base, which may be zero, and its parents.
@@ -54,6 +57,9 @@ func (g *Gate) mayTakeBackups() (err error) {
 
 func (u Rules) begin() consensus.Command[Opening, Opened] {
 	return consensus.Command[Opening, Opened]{Kind: "gate.begin", Apply: func(tx kv.Tx, at consensus.Position, o *Opening) (*Opened, error) {
+		if !o.Overtake.IsZero() {
+			u.Catalog.Overtake(tx, o.Overtake)
+		}
 		var opened Opened
 		var newest uint64
 		for _, head := range u.Catalog.Heads(tx, o.Host, o.Dataset) {

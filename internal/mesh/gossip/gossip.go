@@ -36,6 +36,8 @@ type Config struct {
 	// FirstStart reports whether this node is known never to have been part of a
 	// running site. It is called once, when the site has formed. Nil means no.
 	FirstStart func() bool
+	// HadPeers means that this node is known to have run in a mesh of several sites.
+	HadPeers bool
 }
 
 // Gossip is one node's part in the exchange.
@@ -115,7 +117,7 @@ func (g *Gossip) start(ctx context.Context, waited bool) (err error) {
 	g.config.Group.Look(func(r kv.Reader) { founders, alone = c.Founders(r), c.MayGoOnAlone(r) })
 	switch {
 	case founders != nil:
-		beginning := &catalog.Beginning{Founders: founders, Added: c.Added, New: g.firstStart(), Now: clock.Now()}
+		beginning := &catalog.Beginning{Founders: founders, Added: c.Added, New: g.firstStart(), HadPeers: g.config.HadPeers, Now: clock.Now()}
 		_, err = g.commands.start.Propose(ctx, g.config.Group, beginning)
 	case alone && waited:
 		_, err = g.commands.alone.Propose(ctx, g.config.Group, &rpc.Empty{})

@@ -53,8 +53,11 @@ func describeStanding(s *api.SiteStatus, cat *catalog.Catalog, r kv.Reader, cont
 		i := slices.IndexFunc(contacts, func(c gossip.Contact) bool { return c.Site == site })
 		return i < 0 || contacts[i].LastHeard.IsZero() && time.Since(contacts[i].Since) < greetingTime
 	}
+	inContact := slices.ContainsFunc(contacts, func(c gossip.Contact) bool { return c.Up })
 	switch {
-	case s.Rebuilding && !rebuild.Returned && rebuild.Records == 0 && len(unsynced) > 0:
+	case inContact && !slices.Contains(cat.MemberNames(r), s.Site):
+		s.Problem("no other site has heard that this one was added; at one of them, run `meshvault site add %s --kit KIT`", s.Site)
+	case s.Rebuilding && !rebuild.Returned && rebuild.Records == 0 && rebuild.Stage != catalog.Fetching:
 		s.Problem("%s (for a site that has never run, see `meshvault site is-new --help`)", rebuild)
 	case s.Rebuilding:
 		s.Problem("%s", rebuild)
