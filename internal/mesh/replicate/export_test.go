@@ -1,5 +1,10 @@
 package replicate
 
+import (
+	"meshvault/internal/format/manifest"
+	"meshvault/internal/format/segment"
+)
+
 // Unread is the weight of the node's bodies that no site has asked for.
 func (r *Replicator) Unread() int {
 	r.bodies.mu.Lock()
@@ -18,3 +23,16 @@ func (r *Replicator) OccupyOldEncoders() (free func()) {
 
 // OldEncodersAwaited reports whether work is queueing for them.
 func (r *Replicator) OldEncodersAwaited() bool { return !r.oldEncoders.TryAcquire(0) }
+
+// Cut returns the segments in which a site would ask for those items of a diff.
+func Cut(items []manifest.Item) (segments []segment.Segment) {
+	var cut diffCutter
+	var wants []want
+	for _, item := range items {
+		wants = append(wants, cut.add(item, false)...)
+	}
+	for _, w := range append(wants, cut.end()...) {
+		segments = append(segments, w.Segment)
+	}
+	return segments
+}

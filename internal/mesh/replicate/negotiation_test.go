@@ -47,8 +47,9 @@ type cost struct{ trips, bytes, holes int }
 
 // night is one host's last two snapshots.
 type night struct {
-	nodes    chunk.Map
-	old, new tree
+	// data, unless nil, keeps the files' chunks.
+	nodes, data chunk.Map
+	old, new    tree
 }
 
 type tree struct {
@@ -97,6 +98,9 @@ func (n *night) snapshot(dir string) tree {
 				for _, part := range parts {
 					x := manifest.Extent{Name: chunk.Sum(part), Size: uint64(len(part)), Cut: manifest.CutOf(part)}
 					t.names[x.Name] = must(true, file.Add(x))
+					if n.data != nil {
+						n.data[x.Name] = part
+					}
 				}
 				e.Type, e.Content = manifest.File, must(file.Finish())
 			}

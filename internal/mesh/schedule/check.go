@@ -120,7 +120,7 @@ func (s *Scheduler) NextCheck() *Transfer {
 // Checked takes the result of a check. It returns Failed if the transfer has been set aside for that.
 func (s *Scheduler) Checked(now time.Time, t *Transfer, r Result) Outcome {
 	t.check.room++
-	t.check, t.checking = nil, false
+	t.check, t.checking, t.moved = nil, false, now
 	s.release(t)
 	if t.Resume.Skip == 0 && !t.outdated && r.Outcome != Over {
 		t.passes++

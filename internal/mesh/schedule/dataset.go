@@ -6,12 +6,12 @@ import (
 )
 
 const (
-	// A dataset's newest snapshot waits for an earlier one that is being fetched, which is
-	// its best base, but for no longer than newestWait.
-	newestWait = 2 * time.Second
-	// settleTime is how long a missed one waits to see whether the catalog brings a newer.
-	// After a cut the catalog arrives oldest first.
-	settleTime = 250 * time.Millisecond
+	// A dataset's newest snapshot waits for an earlier one that is well under way, or it would fetch
+	// most of that one's changes again. It stops waiting if nothing of that has arrived for stallTime.
+	stallTime = 10 * time.Second
+	// settleTime is how long a missed one waits to see whether the catalog brings a newer, and
+	// formingTime how long its dataset does in all. After a cut the catalog arrives oldest first.
+	settleTime, formingTime = 250 * time.Millisecond, 2 * time.Second
 	// maxFilling bounds the superseded snapshots that are fetched at once: enough
 	// to hide their round trips, and few enough that each ends soon.
 	maxFilling = 256
@@ -139,22 +139,25 @@ func (s *Scheduler) steer(now time.Time, d *dataset) {
 		d.newestSince = now
 	}
 	for _, lead := range slices.Clone(d.leads) {
-		if !lead.checking && (!lead.sized || d.hardlyBegun(lead.need)) {
+		if !lead.checking && (!lead.sized || d.hardlyBegun(lead.need) || next.Bytes < lead.waiting) {
 			s.makeWay(lead)
 		}
 	}
-	start := d.newestSince.Add(newestWait)
+	start := d.newestSince.Add(formingTime)
 	switch {
 	case len(d.leads) > 1:
 		return
+	case len(d.leads) > 0 && (d.leads[0].waiting > 0 || d.leads[0].asleep):
+		start = now.Add(stallTime)
 	case len(d.leads) > 0:
+		start = d.leads[0].moved.Add(stallTime)
 	case len(d.older) == 0 || next.Offered():
 		start = now
 	case next.Arrived.Add(settleTime).Before(start):
 		start = next.Arrived.Add(settleTime)
 	}
 	if !start.After(now) {
-		s.lead(next)
+		s.lead(now, next)
 	} else if !d.alarm.After(now) || start.Before(d.alarm) {
 		d.alarm = start
 		s.at(start, func(now time.Time) { s.steer(now, d) })
@@ -172,16 +175,16 @@ func (s *Scheduler) makeWay(lead *Transfer) {
 }
 
 // lead starts a dataset's newest snapshot.
-func (s *Scheduler) lead(t *Transfer) {
+func (s *Scheduler) lead(now time.Time, t *Transfer) {
 	d := t.of
 	for _, id := range t.Parents {
 		if parent := s.byID[id]; parent != nil && !slices.Contains(d.leads, parent) {
 			s.dropWaiting(t) // They are deltas against what the site lacks, and say nothing of all that it needs.
 		}
 	}
-	d.leads, d.newestSince = append(d.leads, t), time.Time{}
+	d.leads, d.newestSince, t.moved = append(d.leads, t), time.Time{}, now
 	if t.Offered() {
-		s.size(t, t.waitingBytes())
+		s.size(t, t.waiting)
 	} else {
 		s.reclass(t, thisRound, 0)
 	}

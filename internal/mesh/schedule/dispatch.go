@@ -99,6 +99,7 @@ func (s *Scheduler) start(now time.Time, seg *Segment, l *Link) Fetch {
 	}
 	backlog := seg.class != urgent && (!t.Offered() || s.Drain() > backlogAfter)
 	s.unqueue(seg)
+	t.moved = now
 	probe := len(l.flying) == 0 && now.Sub(l.started) >= probeEvery
 	seg.state, seg.flight = moving, l.start(now, seg, size)
 	seg.flight.probe = probe

@@ -90,15 +90,6 @@ func (seg *Segment) servable() bool {
 	return slices.ContainsFunc(seg.sources, func(from source) bool { return !from.Coming && from.link.inReach })
 }
 
-func (t *Transfer) waitingBytes() (bytes int64) {
-	for seg := range t.segments {
-		if seg.state == waiting {
-			bytes += int64(seg.Size)
-		}
-	}
-	return bytes
-}
-
 // add returns a transfer's segment, and queues it if it is new.
 func (s *Scheduler) add(t *Transfer, w Want, b *budget) *Segment {
 	for _, seg := range s.segments[w.ID] {
@@ -140,6 +131,7 @@ func (seg *Segment) charge(sign int) {
 func (s *Scheduler) queue(seg *Segment) {
 	seg.state, seg.class = waiting, seg.Transfer.class
 	s.waiting[seg.class] += int64(seg.Size)
+	seg.Transfer.waiting += int64(seg.Size)
 	for _, from := range seg.sources {
 		if !from.Coming {
 			from.link.push(seg)
@@ -151,6 +143,7 @@ func (s *Scheduler) queue(seg *Segment) {
 func (s *Scheduler) unqueue(seg *Segment) {
 	seg.version++
 	s.waiting[seg.class] -= int64(seg.Size)
+	seg.Transfer.waiting -= int64(seg.Size)
 	for _, from := range seg.sources {
 		if !from.Coming {
 			from.link.forget(seg)
@@ -246,6 +239,7 @@ func (s *Scheduler) Fetched(now time.Time, seg *Segment, moved int, overhead tim
 		}
 		l.deliver(now, seg.flight, moved, overhead)
 	}
+	seg.Transfer.moved = now
 	s.land(seg, moved)
 }
 

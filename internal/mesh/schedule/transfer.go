@@ -102,6 +102,9 @@ type Transfer struct {
 	reserved *budget
 
 	segments set[*Segment]
+	// waiting is the expected bytes of those that have not started. moved is when one last started or arrived, or a check ended.
+	waiting int64
+	moved   time.Time
 	// names is the weight of those that checks have asked for.
 	names int
 	// budget is the one that those names count against.
