@@ -24,8 +24,8 @@ func nightCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "night",
 		Short: "Play whole nights of a fleet on four sites, with data and links scaled down alike",
-		Example: `  meshvault-sim night --hosts 600 --window 30m --scale 1000
-  meshvault-sim night --hosts 300 --nights 7 --away 5`,
+		Example: `  meshvault-sim night --hosts 125 --window 5m --scale 1000
+  meshvault-sim night --hosts 250 --window 10m --scale 1000 --nights 7 --away 5`,
 		Args: cobra.NoArgs,
 	}
 	cmd.RunE = interruptible(func(ctx context.Context, _ []string) error {
@@ -55,8 +55,8 @@ func nightCommand() *cobra.Command {
 	f.IntVar(&n.Away, "away", 0, "for how many nights, from the second, the most remote site is cut off")
 	f.DurationVar(&n.Window, "window", 8*time.Hour, "the time in which a night's backups start")
 	f.DurationVar(&n.Day, "day", 24*time.Hour, "the time from one night to the next")
-	f.Float64Var(&n.Scale, "scale", 4000, "what the rate of each link is divided by")
-	f.Float64Var(&n.Load, "load", 0.7, "a night's new bytes, as a share of what the most remote site's links carry in the window")
+	f.Float64Var(&n.Scale, "scale", 2000, "what the rate of each link is divided by")
+	f.Float64Var(&n.Load, "load", 0.6, "a night's new bytes, as a share of what the most remote site's links carry in the window")
 	f.StringArrayVar(&n.Env, "env", nil, "KEY=value for every node and command")
 	f.StringVar(&cfg.Evidence, "evidence", filepath.Join(os.TempDir(), "meshvault-sim"), "the `folder` for the logs, if the run fails")
 	f.BoolVar(&cfg.KeepAll, "keep", false, "keep the logs in any case")

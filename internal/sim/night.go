@@ -65,7 +65,8 @@ type fleet struct {
 	*world
 	mesh  *mesh.Mesh
 	seed  uint64
-	sizes []int // of each host's new data in a night
+	dusk  time.Time // when the first night begins
+	sizes []int     // of each host's new data in a night
 	saved map[string]*saved
 	// due counts the backups that each site has yet to list.
 	due      [nightSites]int
@@ -89,7 +90,7 @@ func (n Nights) Play(seed uint64, log io.Writer) (report string, err error) {
 	f.chooseSizes()
 
 	var nights sync.WaitGroup
-	began := time.Now()
+	f.dusk = time.Now()
 	for night := range n.Nights {
 		nights.Go(func() {
 			time.Sleep(time.Duration(night) * n.Day)
@@ -105,11 +106,11 @@ func (n Nights) Play(seed uint64, log io.Writer) (report string, err error) {
 			h.Heal()
 		})
 	}
-	lastStart := began.Add(time.Duration(n.Nights-1)*n.Day + n.Window)
+	lastStart := f.dusk.Add(time.Duration(n.Nights-1)*n.Day + n.Window)
 	f.watch(ctx, lastStart, lastStart.Add(time.Duration(4*n.Load*float64(n.Nights)*float64(n.Window))+10*time.Minute))
 	nights.Wait()
 	f.verify(ctx)
-	return f.report(began), errors.Join(append(f.failures[:min(len(f.failures), 10)], f.mesh.Crashed())...)
+	return f.report(), errors.Join(append(f.failures[:min(len(f.failures), 10)], f.mesh.Crashed())...)
 }
 
 // inflow returns the bytes a second that a site's links bring.
@@ -212,6 +213,7 @@ func (f *fleet) watch(ctx context.Context, after, limit time.Time) {
 			f.failures = append(f.failures, fmt.Errorf("the sites never listed %v of the backups", f.due))
 			return
 		}
+		f.skipDay(after)
 		time.Sleep(f.Window / polls)
 		for index, site := range f.mesh.Sites {
 			var listed []struct{ ID string }
@@ -232,6 +234,25 @@ func (f *fleet) watch(ctx context.Context, after, limit time.Time) {
 			f.say("%d backups, of which the sites lack %v", len(f.saved), f.due)
 		}
 	}
+}
+
+// skipDay suspends every node until shortly before the next night, if there is one and
+// nothing is left to do. Their clocks go on. Idle nodes would cost hours of computing a day.
+func (f *fleet) skipDay(lastStart time.Time) {
+	const margin = 2 * time.Minute
+	night, sinceDusk := int(time.Since(f.dusk)/f.Day), time.Since(f.dusk)%f.Day
+	due := f.due
+	if f.away(night) {
+		due[remoteSite] = 0
+	}
+	if time.Now().After(lastStart) || sinceDusk < f.Window+margin || sinceDusk > f.Day-2*margin || due != [nightSites]int{} {
+		return
+	}
+	for _, node := range f.mesh.Nodes() {
+		node.Pause()
+		defer node.Resume()
+	}
+	time.Sleep(f.Day - sinceDusk - margin)
 }
 
 // verify has every site check itself, and restores some backups at the most remote one.

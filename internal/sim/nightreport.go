@@ -23,7 +23,7 @@ func (f *fleet) toCarry(bytes int) time.Duration {
 	return time.Duration(float64(bytes)/f.inflow(remoteSite)) * time.Second
 }
 
-func (f *fleet) report(began time.Time) string {
+func (f *fleet) report() string {
 	var b strings.Builder
 	needed := 0
 	for night := range f.Nights.Nights {
@@ -34,7 +34,7 @@ func (f *fleet) report(began time.Time) string {
 				continue
 			}
 			last := slices.MaxFunc(s.listed[:], time.Time.Compare)
-			delays, ends = append(delays, last.Sub(s.at)), append(ends, last.Sub(began)-time.Duration(night)*f.Day)
+			delays, ends = append(delays, last.Sub(s.at)), append(ends, last.Sub(f.dusk)-time.Duration(night)*f.Day)
 			if bytes += s.bytes; s.origin != remoteSite {
 				remote += s.bytes
 			}
@@ -44,7 +44,7 @@ func (f *fleet) report(began time.Time) string {
 			night+1, len(delays), bytes, f.toCarry(remote), slices.Max(append(ends, 0)).Round(time.Second), spread(delays))
 	}
 	if f.Away > 0 {
-		f.reportReturn(&b, began.Add(time.Duration(f.Away+1)*f.Day))
+		f.reportReturn(&b, f.dusk.Add(time.Duration(f.Away+1)*f.Day))
 	}
 	var carried int64
 	for from := range remoteSite {

@@ -131,11 +131,12 @@ func Simulate(seed uint64, body func()) {
 
 // collectGarbage collects only while every goroutine is blocked, where that can't change their order.
 func collectGarbage() {
-	const slack = 64 << 20
+	const leastSlack, mostSlack = 64 << 20, 1 << 30
 	heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}}
 	for range time.Tick(100 * time.Millisecond) {
 		synctest.Wait()
-		if metrics.Read(heap); heap[0].Value.Uint64() > heap[1].Value.Uint64()*3/2+slack {
+		metrics.Read(heap)
+		if all, live := heap[0].Value.Uint64(), heap[1].Value.Uint64(); all > live+min(live/2+leastSlack, mostSlack) {
 			runtime.GC()
 		}
 	}
