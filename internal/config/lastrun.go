@@ -15,6 +15,8 @@ type LastRun struct {
 	Mount string `json:"mount"`
 	// Alone says that the mesh had no other site to rebuild this one from.
 	Alone bool `json:"alone"`
+	// Stored says that the site had stored something.
+	Stored bool `json:"stored"`
 	// Credentials is their hash. The new ones of a rebuilt or replaced node void the note.
 	Credentials string `json:"credentials"`
 }

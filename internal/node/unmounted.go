@@ -11,8 +11,10 @@ import (
 	"meshvault/internal/config"
 	"meshvault/internal/mesh/catalog"
 	"meshvault/internal/site/kv"
+	"meshvault/internal/site/packtable"
 	"meshvault/internal/site/shard"
 	"meshvault/internal/site/vfsutil"
+	"meshvault/internal/wait"
 )
 
 // A data folder that is not mounted looks like a new one. These guards tell them apart.
@@ -31,10 +33,10 @@ func checkMounted(dir string, cfg *config.Node) error {
 
 // whyNotForm says why an empty site must not form, or returns "". One that has
 // other sites forms, says that it is rebuilding, and fetches everything from them.
-func whyNotForm(cfg *config.Node) string {
+func whyNotForm(dir string, cfg *config.Node) string {
 	const lead = "every node's data folder is empty, but the site has run before and has no other site to be rebuilt from; mount the nodes' data, or to start an empty site, delete "
 	last := cfg.LastRun()
-	if last.Alone {
+	if last.Alone && last.Stored && last.Data == dir {
 		return lead + cfg.LastRunFile() + " on " + cfg.Name
 	}
 	if volumes := shard.FindVolumes(vfs.Default, cfg.Disks); volumes != "" && len(cfg.Peers) == 0 && last.Data == "" {
@@ -50,9 +52,14 @@ func (n *node) noteRuns(ctx context.Context, cat *catalog.Catalog) {
 	}
 	run := config.LastRun{Data: n.dir, Mount: vfsutil.MountPoint(vfs.Default, n.dir)}
 	hadPeers := n.cfg.LastRun().HadPeers() // An empty site may have yet to hear from them.
-	for first := true; first || n.group.Rest(ctx, noteEvery); first = false {
+	var changed <-chan struct{}
+	for first := true; first || n.awaitNews(ctx, run.Stored, changed); first = false {
 		was := run
-		n.group.Look(func(r kv.Reader) { run.Alone = len(cat.Members(r)) <= 1 && (!hadPeers || !cat.Replaying(r)) })
+		changed = n.group.Changed()
+		n.group.Look(func(r kv.Reader) {
+			run.Alone = len(cat.Members(r)) <= 1 && (!hadPeers || !cat.Replaying(r))
+			run.Stored = packtable.Summarize(r).Last > 0
+		})
 		if !first && run == was {
 			continue
 		}
@@ -61,4 +68,12 @@ func (n *node) noteRuns(ctx context.Context, cat *catalog.Catalog) {
 			return
 		}
 	}
+}
+
+// awaitNews waits until the note may be out of date. The site's first data is noted at once.
+func (n *node) awaitNews(ctx context.Context, stored bool, changed <-chan struct{}) bool {
+	if stored {
+		return n.group.Rest(ctx, noteEvery)
+	}
+	return wait.Nap(ctx, time.Minute, changed)
 }

@@ -51,7 +51,7 @@ func (n *node) wire() error {
 	group, err := consensus.Open(consensus.Config{
 		Self: consensus.Peer{Name: cfg.Name, Addr: cfg.Addr}, Rack: cfg.Rack, Founders: foundingNodes(cfg),
 		FS: n.spare.FS(headroom.Compactions), Dir: filepath.Join(n.dir, consensusDir), Stalled: n.spare.Err,
-		Mux: mux, Client: n.client, Log: log, WhyNotForm: func() string { return whyNotForm(cfg) },
+		Mux: mux, Client: n.client, Log: log, WhyNotForm: func() string { return whyNotForm(n.dir, cfg) },
 		OnColdStart: func(tx kv.Tx, _ consensus.Position, nonce [16]byte) { cat.OpenLog(tx, nonce) },
 		Commands: slices.Concat(
 			store.Commands(),

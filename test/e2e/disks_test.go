@@ -157,7 +157,9 @@ func TestASiteWithNoOtherDoesNotFormAfreshOnEmptyFolders(t *testing.T) {
 	w := startDisks(t, mesh.Config{Sites: 1, Nodes: 3, Disks: 1})
 	site := w.Sites[0]
 	w.backup(site)
-	kill(site.Nodes...)
+	for _, n := range site.Nodes {
+		n.Stop()
+	}
 	mount := w.unmount(true, site.Nodes[0].DataDir, site.Nodes[1].DataDir, site.Nodes[2].DataDir)
 	w.startAll(site.Nodes...)
 	w.awaitProblem(site, "the site has run before")
