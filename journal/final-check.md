@@ -81,6 +81,7 @@ last was healthy, and singapore and santos were so within four seconds of their 
 A guess, not tested: the first two had replayed the catalog only as far as the retirement when the last two lost their disks, so the record that added singapore back was lost everywhere.
 Then later snapshots were lost too, which the checker excuses after a site is destroyed. If that is right, a rebuilt site calls itself healthy too early, or the drill must wait for more than
 health. The next step is to rebuild one site behind a slow link, and watch `status` while it replays. The run's history was not kept.
+[That was done later](rebuilding-site.md), and bore the guess out.
 
 ### An expiry that never ends
 

@@ -198,21 +198,25 @@ func (f *front) await(ctx context.Context, req *api.AwaitRequest) (*api.AwaitRes
 	ctx, cancel := context.WithTimeout(ctx, api.AwaitPoll)
 	defer cancel()
 	resp := &api.AwaitResponse{}
-	for version, members, replaying := uint64(0), 0, true; ; {
+	var members []string
+	for version, replaying := uint64(0), true; ; {
 		changed := f.Group.Changed()
 		f.Group.View(func(r kv.Reader, _ consensus.Position) {
 			if v := f.Catalog.Version(r); v != version || replaying {
 				e, _ := f.Catalog.Lookup(r, req.ID)
-				version, resp.Sites, members = v, e.Sites, len(f.Catalog.Members(r))
+				version, resp.Sites, members = v, e.Sites, f.Catalog.MemberNames(r)
+				if !slices.Contains(members, f.Catalog.Site) { // It has yet to hear that it was added.
+					members = append(members, f.Catalog.Site)
+				}
 				replaying = f.Catalog.Replaying(r) // The mesh may have members that the site has forgotten.
 			}
 		})
-		if req.Sites < 0 || req.Sites > members && !replaying {
-			return nil, rpc.Errorf(rpc.Invalid, "can't wait for %d sites: the mesh has %d", req.Sites, members)
+		if req.Sites < 0 || req.Sites > len(members) && !replaying {
+			return nil, rpc.Errorf(rpc.Invalid, "can't wait for %d sites: the mesh has %d", req.Sites, len(members))
 		}
 		resp.Done = len(resp.Sites) >= req.Sites
 		if req.Sites == 0 {
-			resp.Done = len(resp.Sites) >= members && !replaying
+			resp.Done = !replaying && !slices.ContainsFunc(members, func(site string) bool { return !slices.Contains(resp.Sites, site) })
 		}
 		if resp.Done {
 			return resp, nil

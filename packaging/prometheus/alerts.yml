@@ -88,7 +88,7 @@ groups:
           summary: "No site holds the whole of some hosts' newest backups. Run meshvault report."
       # A site that is cut off sees the others' hosts as late, so all sites must agree.
       - alert: MeshvaultHostsNeedALook
-        expr: min by (finding) (meshvault_hosts_with_finding{finding=~"late|shrunken|rewritten|partial"}) > 0
+        expr: min by (finding) (meshvault_hosts_with_finding{finding=~"late|shrunken|rewritten|partial|test_failed|grown"}) > 0
         for: 1h
         labels: {severity: warning}
         annotations:
@@ -100,7 +100,7 @@ groups:
         annotations:
           summary: "Some hosts are enrolled but have no backup. Run meshvault report."
       - alert: MeshvaultHeldAtOneSite
-        expr: max(meshvault_hosts_with_finding{finding="one_site"}) > 0
+        expr: max(meshvault_hosts_with_finding{finding=~"one_site|out_of_reach"}) > 0
         for: 12h
         labels: {severity: warning}
         annotations:

@@ -147,6 +147,15 @@ func TestTheFirstSiteIsRebuiltAfterASecondWasAdded(t *testing.T) {
 	}
 }
 
+func TestANewcomerThatIsCutOffIsNotAllSites(t *testing.T) {
+	w := start(t, 1, 3)
+	added := w.sponsor("lagos")
+	kill(w.Sites[0].Nodes...)
+	w.heal(added)
+	w.change(1 << 20)
+	harness.Exits(t, 4, added, nil, "backup", w.source, "--host", "web", "--wait-for", "all", "--wait-timeout", "1s")
+}
+
 func TestASiteIsAddedAgainIfItsSponsorLostTheRecord(t *testing.T) {
 	w := start(t, 2, 3)
 	a, b := w.Sites[0], w.Sites[1]

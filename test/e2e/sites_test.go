@@ -132,6 +132,14 @@ func TestADestroyedSiteIsRebuiltFromTheKit(t *testing.T) {
 // addSite adds a site of three nodes, and waits until it is healthy.
 func (w *world) addSite(name string) *mesh.Site {
 	w.t.Helper()
+	added := w.sponsor(name)
+	w.heal(added)
+	return added
+}
+
+// sponsor adds a site of three nodes, and doesn't start them.
+func (w *world) sponsor(name string) *mesh.Site {
+	w.t.Helper()
 	added := new(*w.Sites[0])
 	added.Name, added.Nodes = name, nil
 	args := []string{"site", "add", added.Name, "--kit", w.Kit}
@@ -141,7 +149,6 @@ func (w *world) addSite(name string) *mesh.Site {
 	}
 	w.run(w.Sites[0], args...)
 	w.Sites = append(w.Sites, added)
-	w.heal(added)
 	return added
 }
 

@@ -103,6 +103,11 @@ func Replication(replicator *replicate.Replicator) Section {
 		if s.Snapshots.Pending == 0 && s.Snapshots.Lost > 0 {
 			expectNothing(report)
 		}
+		for i, link := range report.Links {
+			if link.Limit > 0 { // The link's own estimate leaves out a cap on the whole site.
+				report.Links[i].ETASeconds = max(link.ETASeconds, float64(link.BacklogBytes)/float64(link.Limit))
+			}
+		}
 		s.Replication = report
 		if report.Warning != "" && len(report.Links) > 0 {
 			s.Warn("%s", report.Warning)

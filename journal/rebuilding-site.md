@@ -1,0 +1,65 @@
+# A site that is rebuilding
+
+## The problem
+
+[The last check](final-check.md#a-site-that-became-retired-again) ended with a drill in which a site became retired again, and
+a guess: that rebuilt sites call themselves healthy too early. The guess was right. Twelve snapshots of 5 MiB were confirmed at
+four sites, the links were slowed to 20 Mbit/s, and each site in turn was wiped as soon as the last was healthy.
+
+| | Healthy after | Listing then | Left at the end |
+|---|---|---|---|
+| ab4c962 | 0.7 s | 0 | 0 of 12 |
+| With the rebuilding state | 17 to 22 s | 12 | 12 of 12 |
+
+The drill did the same within a minute, so the record that took the site back can well have been lost with all four. That
+run's history is gone, so this is an explanation and no proof. The deeper fault was that records come in the order of history,
+and the site acted on each: a host not yet revoked, a policy not yet replaced, a snapshot not yet forgotten.
+
+## Keeping half a history from having an effect
+
+| Option | Why not, or why |
+|---|---|
+| Refuse everything until the replay ends | A rebuilt site must take backups, and the replay may take hours. |
+| Replay into a second set of tables, and swap | Backups made meanwhile are in the first set, and the merge is a second way to catch up. It also leaves revocations last. |
+| Copy a peer's tables | They hold that peer's own view, and nothing in them is signed. |
+| Send the present ahead of the history | Chosen. |
+
+Settings and members already resolve by stamp, so a *summary* of their present values makes every older record a no-op when it
+comes. That leaves snapshots, and for those it is enough that `Pending` yields nothing half way.
+
+My first version wrote the summary's settings into the tables for good. The simulation found in 2 of 400 seeds that the sites
+then disagreed, when the only holder of the record was rolled back. Signing such settings anew would have undone later
+changes. So the records' own value is now set aside and put back at the end, and only revocations are signed anew.
+
+I also held back fetching whenever any peer was known to have more records. In a new mesh, a site that was cut off just after its
+greeting then stopped the other two from copying, in a third of the runs of one test under load. Only a peer that is whole and
+has had snapshots counts now. Two rebuilding sites whose one source dies half way still wait for it, or for its retirement.
+
+## Whose copies count
+
+No new record was needed. A log begins by saying what it holds, and corrects an old claim before it acknowledges it. So a claim
+that an unsynced log of its site has not acknowledged is void. I first wanted to ask which of a site's logs is the current one,
+but that depends on the order of arrival. The rule as chosen can doubt a true claim for a while, if two logs in a row are
+unsynced. That only understates the copies, and such a site is still asked if no other is.
+
+## New, or wiped and cut off?
+
+Nothing in an empty data folder tells. Always waiting is honest, but a firm that opens its first site weeks before the second
+would have no healthy site, no report and no enrolment. Guessing from the age of the kit trusts a clock. So the kit puts a mark
+beside `node.toml`, which counts only if the node can remove it. A folder that is copied from the old kit again brings the mark
+back. Such a site is wrongly healthy while it is cut off, and begins its rebuild at its first contact.
+
+## Which sibling is the latest
+
+`Order` is a Lamport clock, and an empty site's starts at zero, so its first backups lost to all that it had forgotten. The same
+happened to a host that failed over, in a partition, to a quieter site. In both cases the site now raises its clock to the time
+in microseconds. Any value keeps cause and effect, so a wrong clock makes siblings no more arbitrary than they were. Doing it at
+every cold start was worse: the restarted site's backups then beat later ones made elsewhere.
+
+`latest` asks every site at once, and not only the first. A site's own knowledge is not enough, since a host may reach two sites
+that can't reach each other. That costs the round trips to the farthest site, and up to 3 s if one is silent.
+
+## Upgrades
+
+A node may apply entries that the last release wrote, and must get the same state as the nodes that applied them then. So the
+rebuild is one row that only new commands create, and every new rule is inert without it.
