@@ -52,7 +52,9 @@ func TestScale(t *testing.T) {
 	b.verify()
 	far := b.Sites[len(b.Sites)-1]
 	b.list(far)
+	b.collect(far)
 	b.restart(far)
+	b.backUp("a night after the restarts", 1, (*chunks+*hosts-1) / *hosts)
 	b.list(far)
 	b.verify()
 }
@@ -189,6 +191,16 @@ func (b *bench) list(site *mesh.Site) {
 	}
 	slices.Sort(times)
 	b.t.Logf("listing one host's %d snapshots among %d: median %v, worst %v", b.made, b.made**hosts, times[len(times)/2], times[len(times)-1])
+}
+
+// collect times two collections. The first may merge small packs, and the second has only to mark and weigh.
+func (b *bench) collect(site *mesh.Site) {
+	for range 2 {
+		var report api.Collection
+		before := usageOf(site)
+		harness.Check(b.t, site.Ask(b.t.Context(), &report, "gc"))
+		b.t.Logf("a collection took %.1f s and %.1f s of CPU, and copied %d MB", report.Seconds, (usageOf(site).CPU - before.CPU).Seconds(), report.CopiedBytes/1e6)
+	}
 }
 
 // restart times a site's return to health after its leader is stopped, after it is killed, and after all nodes are.
