@@ -75,6 +75,7 @@ func newNight(o *options) *cobra.Command {
 	f.DurationVar(&n.HealLead, "heal-lead", 0, "with --backlog, heal the cut this long before the night starts")
 	f.DurationVar(&n.CutFor, "cut-for", 30*time.Second, "with --backlog, keep the cut for at least this long")
 	f.StringVar(&n.Kill, "kill", "", "kill a node or the leader at the peak: node, leader")
+	f.BoolVar(&n.Pause, "pause", false, "with --kill, pause that node instead")
 	f.DurationVar(&n.KillAt, "kill-at", 0, "kill this long after the start instead")
 	f.StringVar(&n.During, "during", "", "run one of gc, scrub and rebuild during the night")
 	f.IntVar(&n.FaultSite, "fault-site", 0, "`index` of the site whose node is killed or rebuilt")

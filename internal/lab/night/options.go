@@ -36,6 +36,8 @@ type Options struct {
 	// Kill is "node" or "leader": who is killed, KillAt after the start, or at the peak if that is zero.
 	Kill   string
 	KillAt time.Duration
+	// Pause has that node stopped with SIGSTOP instead, so that its connections stay open.
+	Pause bool
 	// During is "gc" or "scrub", which then run at every site, or "rebuild".
 	During    string
 	FaultSite int // where a node is killed or rebuilt

@@ -139,7 +139,11 @@ func (r *run) killAtPeak(race *race, needed demand.Demand, m *meter, report *Rep
 		}
 	}
 	report.Killed, report.KilledAt, report.RunningAtKill = r.victim.Name, seconds(race.since()), hosts-int(race.saved.Load())
-	r.victim.Kill()
+	if r.Pause {
+		r.victim.Pause()
+	} else {
+		r.victim.Kill()
+	}
 	return nil
 }
 
@@ -177,7 +181,9 @@ func (r *run) recoverFromStress(ctx context.Context) error {
 	}
 	ctx, cancel := r.withTimeout(ctx)
 	defer cancel()
-	if err := r.victim.Start(); err != nil {
+	if r.Pause {
+		r.victim.Resume()
+	} else if err := r.victim.Start(); err != nil {
 		return err
 	}
 	return r.victim.Site.WaitHealthy(ctx)

@@ -177,6 +177,10 @@ var doProve = orderMethod[[]packtable.Number, []store.Emptied]("prove")
 
 // proveEmptied shows that condemned packs may be dropped, or fails.
 func (t *task) proveEmptied(ctx context.Context, packs []packtable.Number) (*[]store.Emptied, error) {
+	// The copies may be in packs that the leader had yet to apply when it gave the order.
+	if _, err := t.Group.Barrier(ctx); err != nil {
+		return nil, err
+	}
 	defer t.pacer.Rest(ctx, time.Now())
 	proofs := make([]store.Emptied, len(packs))
 	g, ctx := errgroup.WithContext(ctx)

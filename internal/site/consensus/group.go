@@ -143,6 +143,7 @@ func (g *Group) Stop() {
 // so its Mux must have stopped serving.
 func (g *Group) Close() error {
 	g.Stop()
+	g.state.dropView()
 	return g.disk.db.Close()
 }
 
@@ -155,17 +156,9 @@ func (g *Group) Err() error { return context.Cause(g.ctx) }
 // View calls read with a consistent snapshot of this node's state, which may lag
 // the site's. The reader is valid until read returns.
 func (g *Group) View(read func(r kv.Reader, at Position)) {
-	var at Position
-	steady := g.state.mu.TryLock()
-	snapshot := g.disk.db.NewSnapshot()
-	if steady { // No entry is being applied, so the position needs no read.
-		at = g.Applied()
-		g.state.mu.Unlock()
-	} else {
-		at = appliedOf(reader{snapshot}).Index
-	}
-	defer func() { must(snapshot.Close()) }()
-	read(stateAt{reader{snapshot}, &g.disk.hot, at}, at)
+	v := g.state.openView()
+	defer v.release()
+	read(stateAt{reader{v.snapshot}, &g.disk.hot, v.at}, v.at)
 }
 
 // Look is View for a reader that needs no position.

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"sync"
 
@@ -12,6 +13,9 @@ import (
 
 	"meshvault/internal/site/kv"
 )
+
+// The log keeps its last tailEntries in memory, as long as none is larger than tailEntryBytes.
+const tailEntries, tailEntryBytes = 128, 64 << 10
 
 // entryID names a log entry, and so everything before it.
 type entryID struct{ Term, Index uint64 }
@@ -32,6 +36,8 @@ type raftLog struct {
 	// of each later term.
 	terms []entryID
 	last  entryID
+	// tail has the last few entries. Raft reads each soon after it was written, to apply and to send it.
+	tail []*pb.Entry
 }
 
 func openLog(d *disk) *raftLog {
@@ -55,6 +61,7 @@ func (l *raftLog) reset(id entryID) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.terms, l.last = []entryID{id}, id
+	l.tail = nil
 }
 
 // note records that id is now the last entry.
@@ -90,7 +97,20 @@ func (l *raftLog) append(entries []*pb.Entry) {
 	defer l.mu.Unlock()
 	for _, e := range entries {
 		l.note(idOf(e))
+		l.keep(e)
 	}
+}
+
+// keep makes e the last entry of the tail.
+func (l *raftLog) keep(e *pb.Entry) {
+	for len(l.tail) > 0 && l.tail[len(l.tail)-1].GetIndex() >= e.GetIndex() {
+		l.tail = l.tail[:len(l.tail)-1]
+	}
+	if len(e.GetData()) > tailEntryBytes {
+		l.tail = nil
+		return
+	}
+	l.tail = append(l.tail[max(len(l.tail)-tailEntries+1, 0):], e)
 }
 
 // truncate drops the entries up to index, which must have been applied.
@@ -159,13 +179,29 @@ func (l *raftLog) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 	}
 	var entries []*pb.Entry
 	var size uint64
-	for _, value := range (reader{l.disk.db}).Scan(numberKey(entryPrefix, lo), numberKey(entryPrefix, hi)) {
-		if size += uint64(len(value)); size > maxSize && len(entries) > 0 {
+	for e := range l.between(lo, hi) {
+		size += uint64(proto.Size(e))
+		if size > maxSize && len(entries) > 0 {
 			break
 		}
-		entries = append(entries, decodeEntry(value))
+		entries = append(entries, e)
 	}
 	return entries, nil
+}
+
+// between yields the entries from lo up to, but without, hi. The caller holds mu.
+func (l *raftLog) between(lo, hi uint64) iter.Seq[*pb.Entry] {
+	if len(l.tail) > 0 && lo >= l.tail[0].GetIndex() && lo <= hi {
+		first := l.tail[0].GetIndex()
+		return slices.Values(l.tail[lo-first : hi-first])
+	}
+	return func(yield func(*pb.Entry) bool) {
+		for _, value := range (reader{l.disk.db}).Scan(numberKey(entryPrefix, lo), numberKey(entryPrefix, hi)) {
+			if !yield(decodeEntry(value)) {
+				return
+			}
+		}
+	}
 }
 
 // storage is what Raft sees of the disk, in one epoch.

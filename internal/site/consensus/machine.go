@@ -39,6 +39,7 @@ type machine struct {
 	mu      sync.Mutex // held to apply, truncate or replace
 	head    atomic.Pointer[head]
 	changed signal
+	views   views
 	// broken says that an entry could not be applied, and so no later one may be.
 	broken bool
 }

@@ -93,7 +93,9 @@ func TestACallThatANodeHeldBackDoesNotApplyOnceItsClientHasFinished(t *testing.T
 	wake, late := make(chan struct{}), make(chan error, 1)
 	o := options(t, 3)
 	o.Setup = func(n *consensustest.Node) {
-		api.Ping.Handle(n.Mux, func(context.Context, *rpc.Empty) (*api.PingResponse, error) { return &api.PingResponse{Ready: true}, nil })
+		api.Ping.Handle(n.Mux, func(context.Context, *rpc.Empty) (*api.PingResponse, error) {
+			return &api.PingResponse{Ready: true}, nil
+		})
 		method.Handle(n.Mux, func(ctx context.Context, p *pair) (*consensus.Position, error) {
 			if !first.CompareAndSwap(false, true) {
 				return put.Propose(ctx, n.Group, p)
