@@ -148,3 +148,19 @@ func TestAMeshIsUpgradedOneSiteAtATimeAmidBackups(t *testing.T) {
 	w.awaitAll(w.Sites...)
 	w.age(first)
 }
+
+func TestWhatAnAdministratorIssuedBeforeAnUpgradeIsRevokedWithThem(t *testing.T) {
+	w, install := startPrevious(t, 1, 3, "0s")
+	site, dir := w.Sites[0], t.TempDir()
+	ada, remo := filepath.Join(dir, "ada"), filepath.Join(dir, "remo")
+	w.run(site, "operator", "add", "ada", "--role", "admin", "--out", ada)
+	w.run(site, "operator", "add", "remo", "--role", "restorer", "--out", remo, "--profile", ada)
+	install("")
+	w.upgrade(site.Nodes...)
+	w.heal(site)
+	if listed := string(w.run(site, "credential", "list", "restorer", "--profile", remo)); !strings.Contains(listed, "admin ada") {
+		t.Errorf("the list names no issuer: %s", listed)
+	}
+	w.run(site, "credential", "revoke", "admin", "ada")
+	w.eventually("the restorer to be refused", func() bool { return harness.Run(t, site, nil, "status", "--profile", remo).Exit == 12 })
+}

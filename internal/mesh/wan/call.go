@@ -17,7 +17,7 @@ func Call[Req, Resp any](ctx context.Context, l *Link, m rpc.Method[Req, Resp], 
 	defer context.AfterFunc(to.answering, cancel)()
 	reply, err := m.Call(ctx, l.control, to.addr, req)
 	if rpc.CodeOf(err) == rpc.Unavailable {
-		l.blame(to.addr)
+		l.blame(to)
 	}
 	return reply, err
 }
@@ -50,7 +50,7 @@ func Fetch[Req, Resp any](ctx context.Context, l *Link, t Transfer, m rpc.Method
 			continue
 		}
 		if (code == rpc.Unavailable || code == rpc.Internal) && ctx.Err() == nil {
-			l.blame(to.addr)
+			l.blame(to)
 		}
 		return reply, err
 	}

@@ -103,12 +103,15 @@ func (l *Link) partner(turn int) partner {
 // nodeAt returns the node that many places past this one's rank. The caller holds l.mu.
 func (l *Link) nodeAt(places int) string { return l.nodes[(l.rank+places)%len(l.nodes)] }
 
-// blame takes the next node as partner if this one is at addr, and has the site probed.
+// blame takes the next node as partner if this one has failed a call, and has the site probed.
 // It never goes back on its own, since a connection that has found its rate is worth keeping.
-func (l *Link) blame(addr string) {
+func (l *Link) blame(failed partner) {
+	if failed.answering.Err() != nil {
+		return // A probe ended the call, and has passed over the node that was at fault.
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.pass(addr)
+	l.pass(failed.addr)
 	wait.Wake(l.probeNow)
 }
 

@@ -12,19 +12,16 @@ import (
 func CallMember[Req, Resp any](ctx context.Context, g *Group, c *rpc.Client, to Member, m rpc.Method[Req, Resp], req *Req) (*Resp, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go func() {
+	const lookEvery = 250 * time.Millisecond
+	// Most calls end sooner, and are spared a goroutine.
+	defer time.AfterFunc(lookEvery, func() {
 		defer cancel()
-		for look := time.Tick(250 * time.Millisecond); ; {
-			select {
-			case <-ctx.Done():
+		for g.Up(to.ID) {
+			if !wait.Sleep(ctx, lookEvery) {
 				return
-			case <-look:
-				if !g.Up(to.ID) {
-					return
-				}
 			}
 		}
-	}()
+	}).Stop()
 	return m.Call(ctx, c, to.Addr, req)
 }
 
