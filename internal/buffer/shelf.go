@@ -47,7 +47,7 @@ func (s *Shelf[T]) Take() (value T, ok bool) {
 
 // Put adds a value of about that many bytes, to which nothing else refers.
 func (s *Shelf[T]) Put(value T, bytes int) {
-	if idle.Add(int64(bytes)) > maxIdle {
+	if idle.Add(int64(bytes)) > Budget[int64](maxIdle) {
 		idle.Add(-int64(bytes))
 		return
 	}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meshvault/internal/buffer"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/manifest"
 	"meshvault/internal/rpc"
@@ -191,7 +192,7 @@ func (rs *reaches) of(nodes chunk.Source, root chunk.Name, dir string) *reach {
 func (rs *reaches) sweep(now time.Time, inUse chunk.Name) {
 	kept, total := map[chunk.Name]*keptReach{}, int64(0)
 	for root, k := range rs.byRoot {
-		if size := k.size.Load(); root == inUse || now.Sub(k.used) < reachLife && total+size <= reachBudget {
+		if size := k.size.Load(); root == inUse || now.Sub(k.used) < reachLife && total+size <= buffer.Budget[int64](reachBudget) {
 			kept[root], total = k, total+size
 		}
 	}

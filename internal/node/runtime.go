@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"runtime/debug"
 
+	"meshvault/internal/buffer"
 	"meshvault/internal/config"
 )
 
@@ -13,6 +14,8 @@ const (
 	// memoryLimit is where the garbage collector starts working harder, to keep a
 	// node under 2 GB plus its cache.
 	memoryLimit = 1700 << 20
+	// memoryShort is the live heap, besides the cache, at which the budgets shrink. docs/memory.md adds them up.
+	memoryShort = 1200 << 20
 	// gcPercent is half the default. The heap is mostly bytes, which cost a collection
 	// nothing, while pages that it grows onto are dear in a virtual machine.
 	gcPercent = 50
@@ -31,15 +34,20 @@ func TuneRuntime(cfg *config.Node) (release func()) {
 		debug.SetGCPercent(gcPercent)
 		ballast = make([]byte, ballastSize) // never touched, so it takes no memory
 	}
+	stopWatching := func() {}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(memoryLimit + cfg.CacheSize)
+		stopWatching = buffer.WatchMemory(uint64(memoryShort + cfg.CacheSize))
 	}
 	// Nodes that each take a whole machine for their own spend it on idle
 	// threads, collector workers and per-processor caches.
 	if all, sharing := runtime.GOMAXPROCS(0), neighbours(cfg); sharing > 1 && os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(all, max(leastProcessors, (all+sharing-1)/sharing)))
 	}
-	return func() { runtime.KeepAlive(ballast) }
+	return func() {
+		stopWatching()
+		runtime.KeepAlive(ballast)
+	}
 }
 
 // neighbours counts the site's nodes that have this node's address, itself included.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"meshvault/internal/buffer"
 	"meshvault/internal/rpc/fair"
 )
 
@@ -52,7 +53,7 @@ func (t *ticket) enter(ctx context.Context, stage *fair.Queue, cost int64) error
 		return nil
 	}
 	start := time.Now()
-	release, err := stage.Acquire(ctx, t.caller, cost)
+	release, err := stage.Acquire(ctx, t.caller, buffer.Cost(cost))
 	t.waited += time.Since(start)
 	switch {
 	case errors.Is(err, fair.ErrFull):

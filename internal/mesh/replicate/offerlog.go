@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"meshvault/internal/buffer"
 	"meshvault/internal/format/record"
 )
 
@@ -42,7 +43,7 @@ func (l *offerLog) add(o offer) {
 	}
 	l.offers, l.seen[o.Backup] = append(l.offers, loggedOffer{o, l.next}), time.Now()
 	l.next++
-	for l.weight += o.weight(); l.weight > offerBudget; l.offers = l.offers[1:] {
+	for l.weight += o.weight(); l.weight > buffer.Budget(offerBudget); l.offers = l.offers[1:] {
 		l.weight -= l.offers[0].weight()
 		l.offers[0] = loggedOffer{}
 	}

@@ -87,7 +87,7 @@ func (s *Store) release(w *window) {
 	ws := &s.windows
 	ws.mu.Lock()
 	w.readers, w.used = w.readers-1, time.Now()
-	crowded := ws.size > windowMemory
+	crowded := ws.size > buffer.Budget[int64](windowMemory)
 	ws.mu.Unlock()
 	if crowded {
 		s.expireWindows()
@@ -106,7 +106,7 @@ func (s *Store) expireWindows() {
 	}
 	slices.SortFunc(idle, func(a, b *window) int { return a.used.Compare(b.used) })
 	count := 0
-	for ; count < len(idle) && (ws.size > windowMemory || time.Since(idle[count].used) >= windowLife); count++ {
+	for ; count < len(idle) && (ws.size > buffer.Budget[int64](windowMemory) || time.Since(idle[count].used) >= windowLife); count++ {
 		delete(ws.held, idle[count].at)
 		ws.size -= int64(cap(idle[count].whole))
 	}
