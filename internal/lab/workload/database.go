@@ -23,7 +23,9 @@ type database struct {
 	churn  float64 // the share of rows that is updated each night
 	growth float64 // the share that is inserted
 	corpus *corpus
-	rows   int // the highest id so far
+	// zip, unless it is zero, compresses the dump.
+	zip  compressor
+	rows int // the highest id so far
 }
 
 const (
@@ -54,7 +56,7 @@ func (d *database) plan(n night) []job {
 		if err := d.transact(ctx, file, n, e.rng); err != nil {
 			return err
 		}
-		return e.write(d.dump(n), oldDump, func(w *bufio.Writer) error { return sqlite(ctx, nil, w, file, ".dump") })
+		return e.write(d.dump(n), oldDump, func(w *bufio.Writer) error { return d.writeDump(ctx, w, file) })
 	}}
 }
 
@@ -63,7 +65,16 @@ func (d *database) firstRows() int { return max(100, d.bytes/bytesPerRow) }
 func (d *database) newRows() int { return int(float64(d.rows) * d.growth) }
 
 func (d *database) dump(n night) string {
-	return filepath.Join(d.dir, "dumps", n.date().Format("shipments-2006-01-02.sql"))
+	return filepath.Join(d.dir, "dumps", n.date().Format("shipments-2006-01-02.sql")+d.zip.suffix)
+}
+
+func (d *database) writeDump(ctx context.Context, w io.Writer, file string) error {
+	if d.zip.command == nil {
+		return sqlite(ctx, nil, w, file, ".dump")
+	}
+	dump, pipe := io.Pipe()
+	go func() { pipe.CloseWithError(sqlite(ctx, nil, pipe, file, ".dump")) }()
+	return errors.Join(d.zip.run(ctx, w, dump), dump.Close())
 }
 
 func sqlite(ctx context.Context, in io.Reader, out io.Writer, args ...string) error {

@@ -21,7 +21,9 @@ type fleet struct {
 func fleets() map[string]fleet {
 	return map[string]fleet{
 		"mixed":          {256 * kb, mixed},
+		"mixed-gzip":     {256 * kb, mixedGzip},
 		"databases":      {64 * kb, databases},
+		"databases-gzip": {64 * kb, databasesGzip},
 		"halvard":        {256 * kb, halvard},
 		"bulk":           {64 * kb, bulk},
 		"small-files":    {24 * kb, smallFiles},
@@ -33,16 +35,31 @@ func fleets() map[string]fleet {
 }
 
 // mixed is 48 hosts in five roles. A few of each role do most of its work.
-func mixed(l *layout) {
-	for _, h := range l.hosts("db", 8, 0.7) {
-		l.add(h, &database{dir: h.path("db"), bytes: l.size(260 * mb * h.share), churn: 0.025, growth: 0.02, corpus: l.corpus})
+func mixed(l *layout) { mixedFleet(l, 360*mb, 90*mb, false) }
+
+// mixedGzip has as many bytes for the links, of which a fifth are gzipped logs and dumps.
+func mixedGzip(l *layout) { mixedFleet(l, 270*mb, 250*mb, true) }
+
+// dumpCompressor gives every third host one.
+func dumpCompressor(zipped bool, rank int) compressor {
+	if all := compressors(); zipped && rank%3 == 1 {
+		return all[rank/3%len(all)]
+	}
+	return compressor{}
+}
+
+func mixedFleet(l *layout, nightlyMedia, dailyLogs float64, zipped bool) {
+	for rank, h := range l.hosts("db", 8, 0.7) {
+		l.add(h, &database{
+			dir: h.path("db"), bytes: l.size(260 * mb * h.share), churn: 0.025, growth: 0.02, corpus: l.corpus, zip: dumpCompressor(zipped, rank),
+		})
 	}
 	for _, h := range l.hosts("media", 8, 1) {
-		l.add(h, &media{h.path("scans"), l.size(60 * mb * h.share), l.size(360 * mb * h.share), l.size(20 * mb * h.share), l.fork()})
+		l.add(h, &media{h.path("scans"), l.size(60 * mb * h.share), l.size(nightlyMedia * h.share), l.size(20 * mb * h.share), l.fork()})
 	}
 	servers := l.hosts("web", 12, 1)
 	for _, h := range servers {
-		l.add(h, &logs{h.path("log"), l.size(90 * mb * h.share), l.corpus})
+		l.add(h, &logs{h.path("log"), l.size(dailyLogs * h.share), l.corpus})
 		l.add(h, l.tree(h, 200, 0.01))
 	}
 	desks := l.hosts("dev", 12, 1)
@@ -70,9 +87,16 @@ func mixed(l *layout) {
 	}
 }
 
-func databases(l *layout) {
-	for _, h := range l.hosts("db", 16, 0.6) {
-		l.add(h, &database{dir: h.path("db"), bytes: l.size(760 * mb * h.share), churn: 0.02, growth: 0.06, corpus: l.corpus})
+func databases(l *layout) { databaseFleet(l, 760*mb, false) }
+
+// databasesGzip has about as many bytes for the links, of which over half are gzipped dumps.
+func databasesGzip(l *layout) { databaseFleet(l, 320*mb, true) }
+
+func databaseFleet(l *layout, bytes float64, zipped bool) {
+	for rank, h := range l.hosts("db", 16, 0.6) {
+		l.add(h, &database{
+			dir: h.path("db"), bytes: l.size(bytes * h.share), churn: 0.02, growth: 0.06, corpus: l.corpus, zip: dumpCompressor(zipped, rank),
+		})
 	}
 }
 

@@ -5,14 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"time"
-
-	"github.com/klauspost/compress/gzip"
 )
 
 // logs is a web server's logs. The access log rotates as logrotate does it with
@@ -29,7 +26,7 @@ func (l *logs) plan(n night) []job {
 	lines := func(e *editor, share float64) func(*bufio.Writer) error {
 		return func(w *bufio.Writer) error { return l.writeLines(w, int(share*float64(l.daily)), n, e.rng) }
 	}
-	return []job{func(_ context.Context, e *editor) error {
+	return []job{func(ctx context.Context, e *editor) error {
 		if n == 0 {
 			return errors.Join(e.write(access, "", lines(e, 0.7)), e.write(access+".1", "", lines(e, 0.9)), e.write(audit, "", lines(e, 0.5)))
 		}
@@ -37,7 +34,7 @@ func (l *logs) plan(n night) []job {
 			return err
 		}
 		return errors.Join(
-			e.write(access+".2.gz", "", func(w *bufio.Writer) error { return compress(w, access+".1") }),
+			e.write(access+".2.gz", "", func(w *bufio.Writer) error { return compressFile(ctx, w, access+".1", gnuGzip) }),
 			os.Rename(access, access+".1"),
 			e.extend(access+".1", lines(e, 0.2)),
 			e.write(access, "", lines(e, 0.7)),
@@ -68,15 +65,4 @@ func (l *logs) writeLines(w *bufio.Writer, size int, n night, rng *rand.Rand) er
 		}
 	}
 	return nil
-}
-
-func compress(w io.Writer, path string) error {
-	f, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	z := gzip.NewWriter(w)
-	_, err = io.Copy(z, f)
-	return errors.Join(err, z.Close())
 }
