@@ -193,7 +193,7 @@ func (f *front) lossOf(ctx context.Context, old *catalog.Entry, root chunk.Name)
 			if has, err := moved.has(ctx, item.Name); has || err != nil {
 				return err
 			}
-			if bytes += item.Size; item.First {
+			if bytes += item.Size; item.Offset == 0 {
 				files++
 			}
 			if len(l.sample) < noiseSample {

@@ -20,8 +20,17 @@ type Item struct {
 	Like []chunk.Name
 	// Absent marks a node that the source lacks. What is below it is not visited.
 	Absent bool
-	// Edited marks a chunk that ends as one of the base's file does, and First one that begins a file of few chunks.
-	Edited, First bool
+	// Edited marks a chunk that ends as one of the base's file does.
+	Edited bool
+	// File holds the chunk at Offset. It is nil for a node.
+	File   *Versions
+	Offset uint64
+}
+
+// Versions is a file, and those of the base from which it may derive, the likeliest first.
+type Versions struct {
+	*Entry
+	Old []*Entry
 }
 
 // Diff visits each node and chunk of the tree target that the tree base, which
@@ -41,7 +50,7 @@ func Diff(ctx context.Context, src chunk.Source, base, target chunk.Name, visit 
 	if !base.IsZero() {
 		old = Root(base)
 	}
-	return traverse(ctx, src, d.entry(nil, old, Root(target), 0), visit)
+	return traverse(ctx, src, d.entry(nil, old, Root(target), nil, 0), visit)
 }
 
 type differ struct {
@@ -61,6 +70,9 @@ type part struct {
 	// node is nil until loaded. Inline extents are a node with no name.
 	node *node
 	like []chunk.Name
+	// file is the new one to which the node belongs, if any, and offset where in it the node begins.
+	file   *Versions
+	offset uint64
 }
 
 func (e *Entry) parts() []part {
@@ -75,21 +87,30 @@ func (e *Entry) parts() []part {
 }
 
 // entry appends the steps for e, given the old entry of its type, if any, that it derives from.
-func (d *differ) entry(steps []step[Item], old, e *Entry, depth int16) []step[Item] {
+// unzipped are old files that e may be the compressed form of.
+func (d *differ) entry(steps []step[Item], old, e *Entry, unzipped []*Entry, depth int16) []step[Item] {
 	if old != nil && old.Equal(e.Content) {
 		return steps
+	}
+	var file *Versions
+	if e.Type == File {
+		file = &Versions{Entry: e, Old: unzipped}
+		if old != nil {
+			file.Old = append([]*Entry{old}, unzipped...)
+		}
 	}
 	if e.Tree.IsZero() && (old == nil || old.Tree.IsZero()) {
 		var was []Extent
 		if old != nil {
 			was = old.Extents
 		}
-		return diffExtents(steps, was, e.Extents, true)
+		return diffExtents(steps, was, []part{{node: &node{extents: e.Extents}, file: file}})
 	}
 	if e.Type == File {
 		depth = 0
 	}
 	now := e.parts()
+	now[0].file = file
 	if !e.Tree.IsZero() {
 		if !d.enter(e.top(), depth) {
 			return steps
@@ -130,7 +151,7 @@ func (d *differ) comparing(was, now []part, depth int16) step[Item] {
 			was, now = descend(was, now)
 			return d.windows(steps, was, now, depth), nil
 		case now[0].kind == kindExtents:
-			return diffExtents(steps, extentsOf(was), extentsOf(now), false), nil
+			return diffExtents(steps, extentsOf(was), now), nil
 		}
 		return d.entries(steps, entriesOf(was), entriesOf(now), depth)
 	}}}
@@ -182,7 +203,7 @@ func (d *differ) entries(steps []step[Item], was, now []*Entry, depth int16) ([]
 		if old == nil && e.Type == Dir {
 			old = renamed
 		}
-		steps = d.entry(steps, old, e, depth+1)
+		steps = d.entry(steps, old, e, likeness.unzipped(e), depth+1)
 	}
 	return steps, nil
 }
@@ -203,15 +224,20 @@ func onlyVanishedDir(was, now []*Entry) (gone *Entry) {
 	return gone
 }
 
-func diffExtents(steps []step[Item], was, now []Extent, whole bool) []step[Item] {
+func diffExtents(steps []step[Item], was []Extent, leaves []part) []step[Item] {
 	aligner := &Aligner{}
 	if len(was) > 0 {
 		aligner = NewAligner(was)
 	}
-	for i, x := range now {
-		if like, held := aligner.Align(x); !held && !x.Hole() {
-			item := Item{Ref: Ref{Name: x.Name, Size: x.Size}, Like: like, Edited: aligner.guessed == 0, First: whole && i == 0}
-			steps = append(steps, step[Item]{result: item})
+	for _, leaf := range leaves {
+		offset := leaf.offset
+		for _, x := range leaf.node.extents {
+			if like, held := aligner.Align(x); !held && !x.Hole() {
+				steps = append(steps, step[Item]{result: Item{
+					Ref: Ref{Name: x.Name, Size: x.Size}, Like: like, Edited: aligner.guessed == 0, File: leaf.file, Offset: offset,
+				}})
+			}
+			offset += x.Size
 		}
 	}
 	return steps

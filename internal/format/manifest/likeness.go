@@ -153,6 +153,22 @@ func (l *Likeness) nearestInSeries(e *Entry) (best *Entry) {
 	return best
 }
 
+// unzipped returns a few old files that e, by its name, may be the result of running gzip on.
+func (l *Likeness) unzipped(e *Entry) (found []*Entry) {
+	name, ok := strings.CutSuffix(e.Name, ".gz")
+	if !ok || e.Type != File {
+		return nil
+	}
+	l.indexSeries()
+	stem, fields := splitName(name)
+	members := l.bySeries[series{stem, File}]
+	at, _ := slices.BinarySearchFunc(members, fields, compareFields)
+	for _, m := range members[max(0, at-2):min(len(members), at+1)] {
+		found = append(found, m.Entry)
+	}
+	return found
+}
+
 // compareFields orders numbers by value, so that 1.9 comes before 1.10.
 func compareFields(m member, fields []string) int {
 	return slices.CompareFunc(m.fields, fields, func(a, b string) int {

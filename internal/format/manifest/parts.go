@@ -57,7 +57,7 @@ func loadParts(run []part, data [][]byte, outcome func(part, error) error) ([]pa
 			if n == nil {
 				continue
 			}
-			p = part{child: n.child, node: n}
+			p = part{child: n.child, node: n, file: p.file, offset: p.offset}
 		}
 		loaded = append(loaded, p)
 	}
@@ -86,8 +86,10 @@ func below(run []part, level int8) (children []part) {
 		return run
 	}
 	for _, p := range run {
+		offset := p.offset
 		for _, c := range p.node.children {
-			children = append(children, part{child: c})
+			children = append(children, part{child: c, file: p.file, offset: offset})
+			offset += c.Size
 		}
 	}
 	return children

@@ -1,0 +1,125 @@
+// Package archive sends the chunks of compressed files as the change in their content.
+//
+// The sender opens the stretch of the file that holds the chunks (see package deflate), finds
+// the matching stretches of an old version's content, and makes a delta. The receiver opens the same
+// stretches of its own copy of the old version, applies the delta, and compresses the result again
+// by a recipe. Only the sender reads files from their beginning: it tells the receiver where in which
+// chunks to begin, with the window of history that it needs there.
+//
+// docs/formats/deflate.md specifies the bytes.
+package archive
+
+import (
+	"errors"
+
+	"meshvault/internal/buffer"
+	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/deflate"
+	"meshvault/internal/format/delta"
+	"meshvault/internal/format/manifest"
+)
+
+const (
+	// A piece ends after so many bytes of the file, or of content.
+	pieceBytes, pieceContent = 4 << 20, 8 << 20
+	maxContent               = pieceContent + deflate.MaxExcess
+	// baseContent bounds the old content for one piece, and maxStretches the places from which it comes.
+	baseContent  = 3 * pieceContent
+	maxStretches = 64
+
+	// MaxStream bounds each of an Opened's three streams.
+	MaxStream = 48 << 20
+	// maxPlain bounds its chunks, and maxWork all the content that is opened or made for them.
+	maxPlain = 16 << 20
+	maxWork  = 1 << 30
+)
+
+var (
+	// ErrCorrupt is wrapped by every error about bytes that can't be decoded.
+	ErrCorrupt = errors.New("corrupt opened file")
+	// ErrMissing says that a chunk of a file or of its old version is not at hand.
+	ErrMissing = errors.New("a chunk of a compressed file is missing")
+)
+
+// Span is the stretch of a file in which some chunks lie.
+type Span struct {
+	_            struct{} `cbor:",toarray"`
+	File         File
+	Offset, Size uint64
+	// Old are files from which it may derive, the likeliest first. The receiver has them.
+	Old []File
+}
+
+// File names the bytes of a file, as a manifest does.
+type File struct {
+	_    struct{} `cbor:",toarray"`
+	Size uint64
+	// Tree is the top node of a file that is too long for Chunks and Sizes.
+	Tree   *chunk.Name
+	Chunks []chunk.Name
+	Sizes  []uint64
+}
+
+// FileOf returns the File that has this content.
+func FileOf(c manifest.Content) File {
+	f := File{Size: c.Size}
+	if !c.Tree.IsZero() {
+		f.Tree = &c.Tree
+	}
+	for _, x := range c.Extents {
+		f.Chunks, f.Sizes = append(f.Chunks, x.Name), append(f.Sizes, x.Size)
+	}
+	return f
+}
+
+// Key is the same for files of the same bytes, and differs for others.
+func (f File) Key() chunk.Name {
+	if f.Tree != nil {
+		return *f.Tree
+	}
+	var names []byte
+	for _, name := range f.Chunks {
+		names = append(names, name[:]...)
+	}
+	return chunk.Sum(names)
+}
+
+func (f File) entry() *manifest.Entry {
+	e := &manifest.Entry{Type: manifest.File, Content: manifest.Content{Size: f.Size}}
+	if f.Tree != nil {
+		e.Tree = *f.Tree
+	}
+	for i, name := range f.Chunks[:min(len(f.Chunks), len(f.Sizes), manifest.MaxInline)] {
+		e.Extents = append(e.Extents, manifest.Extent{Name: name, Size: f.Sizes[i]})
+	}
+	return e
+}
+
+// Opened is some chunks in their opened form: three streams, which compress better apart.
+type Opened struct {
+	// Head has the recipes and says where the old content is.
+	Head []byte
+	delta.Patch
+}
+
+// workspace is the reusable memory of an encoding or a decoding.
+type workspace struct {
+	piece, old deflate.Piece
+	codec      deflate.Codec
+	delta      delta.Encoder
+	data, base []byte
+}
+
+var workspaces buffer.Shelf[*workspace]
+
+func takeWorkspace() *workspace {
+	if w, ok := workspaces.Take(); ok {
+		return w
+	}
+	return new(workspace)
+}
+
+func (w *workspace) release() {
+	const tables = 4 << 20
+	workspaces.Put(w, tables+2*cap(w.piece.Content)+cap(w.old.Content)+cap(w.data)+2*cap(w.base))
+}

@@ -1,0 +1,198 @@
+package archive
+
+import (
+	"bytes"
+	"compress/gzip"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/klauspost/compress/zstd"
+
+	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/manifest"
+)
+
+// rows returns a dump in which so many rows of a thousand differ from those of version zero.
+func rows(size, changed int) []byte {
+	rng, edits := rand.New(rand.NewPCG(1, 0)), rand.New(rand.NewPCG(2, 0))
+	var b []byte
+	for id := 0; len(b) < size; id++ {
+		cents := rng.IntN(1e6)
+		if edits.IntN(1000) < changed {
+			cents = edits.IntN(1e9)
+		}
+		b = fmt.Appendf(b, "INSERT INTO shipments VALUES(%d,'%x',%d,'%x');\n", id, rng.Uint64(), cents, rng.Uint64())
+	}
+	return b
+}
+
+func gzipped(content []byte) []byte {
+	var b bytes.Buffer
+	w := gzip.NewWriter(&b)
+	_, _ = w.Write(content)
+	_ = w.Close()
+	return b.Bytes()
+}
+
+// save stores a file, and returns it with its extents.
+func save(store chunk.Map, data []byte) (File, []manifest.Extent) {
+	builder := manifest.NewFileBuilder(nil, func(node manifest.Node) error {
+		store.Add(node.Data)
+		return nil
+	})
+	parts, _ := chunk.Split(data, true)
+	var extents []manifest.Extent
+	for _, part := range parts {
+		x := manifest.Extent{Name: store.Add(part), Size: uint64(len(part)), Cut: manifest.CutOf(part)}
+		extents = append(extents, x)
+		_ = builder.Add(x)
+	}
+	content, _ := builder.Finish()
+	return FileOf(content), extents
+}
+
+// send sends a file to a site that has the old ones, so many chunks at a time and in
+// any order. It returns the bytes that this took, and those that were not opened.
+func send(t testing.TB, file []byte, olds [][]byte, chunks int, unlike bool) (sent, left int) {
+	t.Helper()
+	sender, receiver := chunk.Map{}, chunk.Map{}
+	var span Span
+	for _, old := range olds {
+		f, _ := save(sender, old)
+		save(receiver, old)
+		span.Old = append(span.Old, f)
+	}
+	var extents []manifest.Extent
+	span.File, extents = save(sender, file)
+	var spans []Span
+	groups := slices.Collect(slices.Chunk(extents, chunks))
+	for _, group := range groups {
+		span.Offset, span.Size = span.Offset+span.Size, 0
+		for _, x := range group {
+			span.Size += x.Size
+		}
+		spans = append(spans, span)
+	}
+	var opener Opener
+	compressor, _ := zstd.NewWriter(nil)
+	src := Source{sender, sender}
+	for _, i := range rand.New(rand.NewPCG(3, 0)).Perm(len(spans)) {
+		wanted := map[chunk.Name]bool{}
+		for _, x := range groups[i] {
+			wanted[x.Name] = true
+		}
+		opened := opener.Encode(t.Context(), src, opener.Compressed(t.Context(), src, spans[i:i+1]), wanted, unlike)
+		got, err := opened.Decode(t.Context(), receiver)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, x := range groups[i] {
+			if wanted[x.Name] {
+				left += int(x.Size)
+			} else if !slices.ContainsFunc(got, func(c chunk.Chunk) bool { return c.Name == x.Name }) {
+				t.Fatalf("a chunk of span %d did not come back", i)
+			}
+		}
+		for _, stream := range [][]byte{opened.Head, opened.Steps, opened.Literals} {
+			sent += len(compressor.EncodeAll(stream, nil))
+		}
+	}
+	return sent + left, left
+}
+
+func TestOnlyTheChangeInContentIsSent(t *testing.T) {
+	was, now := rows(3<<20, 0), rows(3<<20, 20)
+	file, other := gzipped(now), bytes.ToUpper(was)
+	for name, olds := range map[string][][]byte{
+		"compressed":        {gzipped(was)},
+		"plain":             {was},
+		"the second of two": {gzipped(other), was},
+		"moved":             {gzipped(slices.Concat(was[2<<20:], other[:1<<20], was[:2<<20]))},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if sent, _ := send(t, file, olds, 7, false); sent > len(file)/12 {
+				t.Errorf("a file of %d bytes took %d", len(file), sent)
+			}
+		})
+	}
+}
+
+func TestWhatIsUnlikeIsOpenedOnlyOnRequest(t *testing.T) {
+	text := rows(3<<20, 0)
+	file, olds := gzipped(text), [][]byte{bytes.Repeat([]byte("something else"), 1<<17)}
+	if _, left := send(t, file, olds, 99, false); left != len(file) {
+		t.Errorf("%d bytes were opened", len(file)-left)
+	}
+	if _, left := send(t, file, nil, 3, true); left != 0 {
+		t.Errorf("%d bytes were not opened", left)
+	}
+	if _, left := send(t, text, [][]byte{text}, 3, true); left != len(text) {
+		t.Error("a plain file was opened")
+	}
+}
+
+func TestDamagedFilesArriveAsTheyAre(t *testing.T) {
+	whole := gzipped(rows(2<<20, 0))
+	damaged := bytes.Clone(whole)
+	clear(damaged[len(damaged)/2:][:999])
+	for _, pair := range [][2][]byte{{damaged, whole}, {whole, damaged}, {whole[:len(whole)/2], whole}, {whole, whole[:99]}, {gzipped(whole), whole}} {
+		send(t, pair[0], pair[1:], 4, true)
+	}
+}
+
+func TestAnIndexStaysSmallHoweverLongTheFile(t *testing.T) {
+	store := chunk.Map{}
+	file, _ := save(store, bytes.Repeat(gzipped(bytes.Repeat([]byte("row\n"), stepContent/4)), 2*maxPoints))
+	var opener Opener
+	x, w := opener.index(file, false), takeWorkspace()
+	for _, offset := range []int64{2 * maxPoints * stepContent, 7 * stepContent, maxPoints * stepContent} {
+		p, err := x.seek(t.Context(), Source{store, store}, target{offset, true}, &w.piece)
+		if err != nil || p.Content > offset || p.Content < offset-3*stepContent || len(x.points) > maxPoints {
+			t.Errorf("seeking %d gives %d, with %d points: %v", offset, p.Content, len(x.points), err)
+		}
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	store := chunk.Map{}
+	old, _ := save(store, gzipped(rows(2000, 0)))
+	file, extents := save(store, gzipped(rows(2000, 200)))
+	var opener Opener
+	seed := opener.Encode(f.Context(), Source{store, store}, []Span{{File: file, Size: file.Size, Old: []File{old}}}, map[chunk.Name]bool{extents[0].Name: true}, true)
+	f.Add(seed.Head, seed.Steps, seed.Literals)
+	f.Fuzz(func(t *testing.T, head, steps, literals []byte) {
+		opened := Opened{Head: head}
+		opened.Steps, opened.Literals = steps, literals
+		chunks, _ := opened.Decode(t.Context(), store)
+		for _, c := range chunks {
+			if c.Name != chunk.Sum(c.Data) {
+				t.Error("a chunk does not match its name")
+			}
+		}
+	})
+}
+
+// BenchmarkPairs sends each file 2.X that matches $ARCHIVE_FILES against the file 1.X beside it.
+func BenchmarkPairs(b *testing.B) {
+	paths, _ := filepath.Glob(os.Getenv("ARCHIVE_FILES"))
+	for _, path := range paths {
+		b.Run(filepath.Base(path), func(b *testing.B) {
+			file, err := os.ReadFile(path)
+			old, errOld := os.ReadFile(filepath.Join(filepath.Dir(path), strings.Replace(filepath.Base(path), "2.", "1.", 1)))
+			if err != nil || errOld != nil {
+				b.Fatal(err, errOld)
+			}
+			for b.Loop() {
+				sent, left := send(b, file, [][]byte{old}, 64, false)
+				b.ReportMetric(float64(sent)/1e3, "kB-sent")
+				b.ReportMetric(float64(left)/1e3, "kB-unopened")
+			}
+		})
+	}
+}
