@@ -99,6 +99,8 @@ type UploadRequest struct {
 	// Like is empty, or has for each of Names the old chunks that it resembles.
 	// They are hints for deltas between sites and never affect what is stored.
 	Like [][]chunk.Name
+	// Compressed has the indexes in Names of the chunks of files that sites can open (see package archive).
+	Compressed []int
 	// Local marks chunks that no snapshot will refer to (spilled receipts), and
 	// that other sites therefore don't need.
 	Local bool

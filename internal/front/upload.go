@@ -62,7 +62,7 @@ func (f *front) upload(ctx context.Context, req *api.UploadRequest) (*api.Upload
 		return nil, err
 	}
 	if !req.Local {
-		f.Replicator.Offer(ctx, req.Key, blocks, hintsOf(req))
+		f.Replicator.Offer(ctx, req.Key, blocks, hintsOf(req), compressedIn(req)...)
 	}
 	endExpansion()
 	f.Meter.ChargeOffers(ctx, size.Backup)
@@ -79,6 +79,15 @@ func hintsOf(req *api.UploadRequest) map[chunk.Name][]chunk.Name {
 		like[req.Names[i]] = bases[:min(len(bases), api.MaxLike)]
 	}
 	return like
+}
+
+func compressedIn(req *api.UploadRequest) (compressed []chunk.Name) {
+	for _, i := range req.Compressed {
+		if i >= 0 && i < len(req.Names) {
+			compressed = append(compressed, req.Names[i])
+		}
+	}
+	return compressed
 }
 
 // measureUpload checks an upload's limits, and returns the bytes by which expanding it would make it grow.

@@ -11,6 +11,8 @@ package archive
 
 import (
 	"errors"
+	"path"
+	"strings"
 
 	"meshvault/internal/buffer"
 	"meshvault/internal/format/chunk"
@@ -122,4 +124,21 @@ func takeWorkspace() *workspace {
 func (w *workspace) release() {
 	const tables = 4 << 20
 	workspaces.Put(w, tables+2*cap(w.piece.Content)+cap(w.old.Content)+cap(w.data)+2*cap(w.base))
+}
+
+// LeastSize is the size below which opening a file can't save what it costs to ask.
+const LeastSize = 8 << 10
+
+// MayOpen reports whether a file could be one that is worth opening, by its manifest entry alone.
+// It takes a look at a file's bytes to tell, and that is not spent on every small one.
+func MayOpen(e *manifest.Entry) bool {
+	if e.Size >= 2*chunk.MinCut {
+		return true
+	}
+	switch strings.ToLower(path.Ext(e.Name)) {
+	case ".gz", ".tgz", ".zip", ".jar", ".war", ".whl", ".epub", ".pdf", ".dump", ".docx", ".xlsx", ".pptx", ".odt", ".ods", ".odp":
+		return e.Size >= LeastSize
+	default:
+		return false
+	}
 }

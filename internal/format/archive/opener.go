@@ -101,12 +101,12 @@ func (o *Opener) Compressed(ctx context.Context, src Source, spans []Span) (foun
 	return found
 }
 
-// Prefetch returns src with the small files of the spans in memory, and their old versions too if asked.
-func Prefetch(ctx context.Context, src Source, spans []Span, old bool) Source {
+// Prefetch returns src with the small files of the spans in memory, and their old versions.
+func Prefetch(ctx context.Context, src Source, spans []Span) Source {
 	var wanted []chunk.Name
 	for _, span := range spans {
 		wanted = append(wanted, span.File.Chunks...)
-		if old && len(span.Old) > 0 {
+		if len(span.Old) > 0 {
 			wanted = append(wanted, span.Old[0].Chunks...)
 		}
 	}

@@ -4,9 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/klauspost/compress/zstd"
-
 	"meshvault/internal/buffer"
+	"meshvault/internal/format/archive"
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/delta"
@@ -16,25 +15,25 @@ import (
 
 // Body is a parsed body whose chunks have not been decoded yet.
 type Body struct {
+	// Effort is what went into it.
+	Effort Effort
 	// bases are the base entries: size times two, plus one if used.
-	bases           []int
-	baseBytes       int // the sum of their sizes
-	sizes           []int
-	plain           int // the sum of sizes
-	steps, literals stream
-	blocks          []byte
-	growth          int // of the blocks when they are expanded
+	bases     []int
+	baseBytes int // the sum of their sizes
+	sizes     []int
+	plain     int // the sum of sizes
+	streams   [streamCount]stream
+	blocks    []byte
+	growth    int // of the blocks when they are expanded
 }
 
-type stream struct {
-	plain  int
-	stored []byte
-}
-
-func readStream(r *fields.Reader, limit int) stream {
-	plain := r.AtMost(limit)
-	return stream{plain, r.Take(uint64(r.AtMost(plain)))}
-}
+// The streams of a body, in order.
+const (
+	steps = iota
+	literals
+	openedHead
+	streamCount = openedHead + 3
+)
 
 // Parse reads the body of a segment that has the given number of bases.
 func Parse(body []byte, bases int) (*Body, error) {
@@ -42,7 +41,7 @@ func Parse(body []byte, bases int) (*Body, error) {
 		return nil, fmt.Errorf("%w: its version is not %d", ErrCorrupt, version)
 	}
 	r := &fields.Reader{Rest: body[1:]}
-	b := &Body{bases: make([]int, bases)}
+	b := &Body{Effort: Effort(r.AtMost(int(Strong))), bases: make([]int, bases)}
 	for i := range b.bases {
 		b.bases[i] = r.AtMost(2*(MaxBaseBytes-b.baseBytes) + 1)
 		b.baseBytes += b.bases[i] / 2
@@ -52,7 +51,10 @@ func Parse(body []byte, bases int) (*Body, error) {
 		b.sizes[i] = r.AtMost(min(chunk.MaxSize, MaxPlain-b.plain))
 		b.plain += b.sizes[i]
 	}
-	b.steps, b.literals = readStream(r, 3*b.plain), readStream(r, b.plain)
+	b.streams[steps], b.streams[literals] = readStream(r, 3*b.plain), readStream(r, b.plain)
+	for i := openedHead; i < streamCount; i++ {
+		b.streams[i] = readStream(r, archive.MaxStream)
+	}
 	if r.Bad {
 		return nil, fmt.Errorf("%w: it is cut short or past a limit", ErrCorrupt)
 	}
@@ -71,7 +73,7 @@ func (b *Body) Uses(i int) bool { return b.bases[i]&1 == 1 }
 // Work returns how many bytes Decode must patch or gain by expanding.
 func (b *Body) Work() int { return b.plain + b.growth }
 
-// Decode returns the body's chunks, each named by its hash: those that were
+// Decode returns the body's chunks but for the Opened ones, each named by its hash: those that were
 // patched, and those that came as blocks. Their bytes are valid until loan ends.
 // bases holds each base that the body Uses.
 func (b *Body) Decode(bases []*patch.Chunk, loan *buffer.Loan) (patched []*patch.Chunk, blocks []block.Block, err error) {
@@ -93,10 +95,10 @@ func (b *Body) Decode(bases []*patch.Chunk, loan *buffer.Loan) (patched []*patch
 		}
 	}
 	var p delta.Patch
-	if p.Steps, err = b.steps.expand(loan); err != nil {
+	if p.Steps, err = b.streams[steps].expand(loan); err != nil {
 		return nil, nil, err
 	}
-	if p.Literals, err = b.literals.expand(loan); err != nil {
+	if p.Literals, err = b.streams[literals].expand(loan); err != nil {
 		return nil, nil, err
 	}
 	room := loan.Get(b.plain)
@@ -113,22 +115,16 @@ func (b *Body) Decode(bases []*patch.Chunk, loan *buffer.Loan) (patched []*patch
 	return patched, blocks, nil
 }
 
-var expanders buffer.Shelf[*zstd.Decoder]
-
-func (s stream) expand(loan *buffer.Loan) ([]byte, error) {
-	if len(s.stored) == s.plain {
-		return s.stored, nil
+// Opened returns the chunks of compressed files that the body holds, still to be decoded.
+// They are valid until loan ends.
+func (b *Body) Opened(loan *buffer.Loan) (opened archive.Opened, err error) {
+	for i, into := range []*[]byte{&opened.Head, &opened.Steps, &opened.Literals} {
+		if *into, err = b.streams[openedHead+i].expand(loan); err != nil {
+			return archive.Opened{}, err
+		}
 	}
-	expander, ok := expanders.Take()
-	if !ok {
-		// The options are valid.
-		expander, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1),
-			zstd.WithDecoderMaxMemory(4*MaxPlain), zstd.WithDecodeAllCapLimit(true))
-	}
-	defer expanders.Put(expander, expanderBytes)
-	plain, err := expander.DecodeAll(s.stored, block.Room(s.plain, loan))
-	if err != nil || len(plain) != s.plain {
-		return nil, fmt.Errorf("%w: a stream does not expand to its stated length", ErrCorrupt)
-	}
-	return plain, nil
+	return opened, nil
 }
+
+// HasOpened reports whether there are any.
+func (b *Body) HasOpened() bool { return b.streams[openedHead].plain > 0 }

@@ -1,12 +1,12 @@
 package segment
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"github.com/klauspost/compress/zstd"
 
 	"meshvault/internal/buffer"
+	"meshvault/internal/format/archive"
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/delta"
 )
@@ -17,17 +17,21 @@ type Effort uint8
 const (
 	// Quick makes deltas where they pay, and passes every other block on as it is.
 	Quick Effort = iota
+	// Open is Quick, but opens the compressed files that resemble their old versions.
+	Open
 	// Thorough also compresses all chunks again, together and harder. Each
 	// receiver must then compress them once more for its own store.
 	Thorough
+	// Strong opens all compressed files, and uses a coder that is ten times slower at both ends.
+	Strong
 )
 
 // workspace is the reusable memory of one Encode.
 type workspace struct {
 	// frame is the last stream that was compressed.
-	base, frame []byte
-	delta       delta.Encoder
-	compressor  [Thorough + 1]*zstd.Encoder
+	base, frame     []byte
+	delta           delta.Encoder
+	quick, thorough *zstd.Encoder
 }
 
 // What a workspace and an expander take, roughly.
@@ -35,14 +39,17 @@ const workspaceBytes, expanderBytes = 16 << 20, 256 << 10
 
 var workspaces buffer.Shelf[*workspace]
 
-// Encode returns the body that holds blocks, and whether it copies from any
-// base. bases has one element for each of the segment's Bases, nil where the
-// sender lacks it.
-func Encode(blocks []block.Block, bases [][]byte, effort Effort) (body []byte, patched bool) {
-	w, ok := workspaces.Take()
-	if !ok {
-		w = new(workspace)
+func takeWorkspace() *workspace {
+	if w, ok := workspaces.Take(); ok {
+		return w
 	}
+	return new(workspace)
+}
+
+// Encode returns the body that holds blocks and what was opened, and whether it copies from any
+// base. bases has one element for each of the segment's Bases, nil where the sender lacks it.
+func Encode(blocks []block.Block, bases [][]byte, opened archive.Opened, effort Effort) (body []byte, patched bool) {
+	w := takeWorkspace()
 	defer workspaces.Put(w, workspaceBytes)
 
 	total := 0
@@ -85,28 +92,22 @@ func Encode(blocks []block.Block, bases [][]byte, effort Effort) (body []byte, p
 		}
 	}
 
-	head := []byte{version}
+	c := contents{sizes: sizes, steps: w.delta.Patch().Steps, literals: w.delta.Patch().Literals, opened: opened, blocks: whole}
 	start := 0
 	for i, end := range ends {
-		entry := uint64(end-start) << 1
+		entry := (end - start) << 1
 		if used[i] {
 			entry |= 1
 		}
-		head, start = binary.AppendUvarint(head, entry), end
+		c.bases, start = append(c.bases, entry), end
 	}
-	head = binary.AppendUvarint(head, uint64(len(sizes)))
-	for _, size := range sizes {
-		head = binary.AppendUvarint(head, uint64(size))
-	}
-	head = w.appendStream(head, w.delta.Patch().Steps, effort)
-	head = w.appendStream(head, w.delta.Patch().Literals, effort)
-	return slices.Concat(append([][]byte{head}, whole...)...), patched
+	return w.marshal(&c, effort), patched
 }
 
 // patch adds a block's chunks to the patch, and reports false if the block is better sent as it is.
 func (w *workspace) patch(b block.Block, effort Effort, touch func(from, n int)) bool {
 	plain := b.Size()
-	recompress := effort == Thorough && len(b.Encoded) < plain
+	recompress := effort >= Thorough && len(b.Encoded) < plain
 	if len(w.base) == 0 && !recompress {
 		return false
 	}
@@ -126,23 +127,4 @@ func (w *workspace) patch(b block.Block, effort Effort, touch func(from, n int))
 		}
 	}
 	return recompress
-}
-
-func (w *workspace) appendStream(dst, plain []byte, effort Effort) []byte {
-	stored := plain
-	if len(plain) > 32 {
-		if w.compressor[effort] == nil {
-			level := [...]zstd.EncoderLevel{Quick: zstd.SpeedDefault, Thorough: zstd.SpeedBetterCompression}[effort]
-			// The options are valid. Chunks are hashed, so a frame needs no checksum.
-			w.compressor[effort], _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithEncoderConcurrency(1),
-				zstd.WithEncoderCRC(false), zstd.WithWindowSize(4<<20), zstd.WithLowerEncoderMem(true),
-				zstd.WithAllLitEntropyCompression(true))
-		}
-		if w.frame = w.compressor[effort].EncodeAll(plain, w.frame[:0]); len(w.frame) < len(plain) {
-			stored = w.frame
-		}
-	}
-	dst = binary.AppendUvarint(dst, uint64(len(plain)))
-	dst = binary.AppendUvarint(dst, uint64(len(stored)))
-	return append(dst, stored...)
 }

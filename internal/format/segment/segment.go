@@ -3,16 +3,16 @@
 //
 // A Segment names the chunks and their delta bases. Its body holds the bytes:
 //
-//	+---------+--------------+---------+--------------+-------+----------+--------+
-//	| version | base × bases | patched | size×patched | steps | literals | blocks |
-//	| 1 byte  | uvarint each | uvarint | uvarint each |  stream, stream  |  rest  |
-//	+---------+--------------+---------+--------------+-------+----------+--------+
+//	+---------+--------+--------------+---------+--------------+-----------------+----------+--------+
+//	| version | effort | base × bases | patched | size×patched | steps, literals | opened   | blocks |
+//	| 1 byte  | 1 byte | uvarint each | uvarint | uvarint each | 2 streams       | 3 streams| rest   |
+//	+---------+--------+--------------+---------+--------------+-----------------+----------+--------+
 //
 // There is one base entry for each name in Segment.Bases: its size times two,
 // plus one if the patch copies from it. The patch (see package delta) applies
 // to the bases laid end to end, and yields the patched chunks. A stream is its
-// plain length, its stored length, and a zstd frame, or the plain bytes when
-// the two lengths are equal. The other chunks follow as blocks, in the very
+// plain length, its stored length, and a coder's number and output, or the plain bytes when
+// the two lengths are equal. Package archive describes the opened chunks. The other chunks follow as blocks, in the very
 // bytes in which a site stores them.
 //
 // A body names no chunk. The receiver hashes what it decodes.
@@ -22,11 +22,13 @@ import (
 	"errors"
 	"fmt"
 
+	"meshvault/internal/format/archive"
 	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/manifest"
 )
 
 const (
-	version = 1
+	version = 2
 
 	// MaxNames is the most chunks that a segment holds.
 	MaxNames = 16384
@@ -51,6 +53,8 @@ type ID = chunk.Name
 type Segment struct {
 	Names []chunk.Name `cbor:"1,keyasint,omitempty"`
 	Bases []chunk.Name `cbor:"2,keyasint,omitempty"`
+	// Spans say where those chunks lie that may be of compressed files. They are no part of the ID.
+	Spans []archive.Span `cbor:"3,keyasint,omitempty"`
 }
 
 // ID returns the segment's name.
@@ -66,7 +70,7 @@ func (s *Segment) ID() ID {
 
 // Validate checks the limits on a segment that came from another site.
 func (s *Segment) Validate() error {
-	if len(s.Names) > MaxNames || len(s.Bases) > MaxBases {
+	if len(s.Names) > MaxNames || len(s.Bases) > MaxBases || len(s.Spans) > MaxNames {
 		return fmt.Errorf("%w: it names %d chunks and %d bases, and the limits are %d and %d",
 			ErrCorrupt, len(s.Names), len(s.Bases), MaxNames, MaxBases)
 	}
@@ -77,6 +81,8 @@ func (s *Segment) Validate() error {
 type Builder struct {
 	segment Segment
 	bases   map[chunk.Name]bool
+	// file is that of the last of the Spans.
+	file *manifest.Versions
 	// Size is the sum of the sizes given to Add.
 	Size int
 }
@@ -94,6 +100,19 @@ func (b *Builder) Add(name chunk.Name, size int, like []chunk.Name) {
 			b.segment.Bases = append(b.segment.Bases, base)
 		}
 	}
+}
+
+// Place notes where in its file a chunk lies. A file's chunks must come in order.
+func (b *Builder) Place(item manifest.Item) {
+	if item.File != b.file {
+		span := archive.Span{File: archive.FileOf(item.File.Content), Offset: item.Offset}
+		for _, old := range item.File.Old {
+			span.Old = append(span.Old, archive.FileOf(old.Content))
+		}
+		b.segment.Spans, b.file = append(b.segment.Spans, span), item.File
+	}
+	span := &b.segment.Spans[len(b.segment.Spans)-1]
+	span.Size = item.Offset + item.Size - span.Offset
 }
 
 // Len returns the number of chunks added.

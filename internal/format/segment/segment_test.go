@@ -8,6 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"meshvault/internal/format/archive"
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/patch"
@@ -52,7 +53,7 @@ func TestRoundTrip(t *testing.T) {
 			c := chunk.New(slices.Concat(old[from:rapid.IntRange(from, len(old)).Draw(t, "to")], data.Draw(t, "new")))
 			chunks, want[c.Name] = append(chunks, c), true
 		}
-		body, _ := Encode(block.Build(chunks), bases, Effort(rapid.IntRange(0, 1).Draw(t, "effort")))
+		body, _ := Encode(block.Build(chunks), bases, archive.Opened{}, Effort(rapid.IntRange(0, int(Strong)).Draw(t, "effort")))
 		if got, err := decode(body, bases); err != nil || !maps.Equal(got, want) {
 			t.Fatalf("decoded %d of %d chunks: %v", len(got), len(want), err)
 		}
@@ -62,7 +63,7 @@ func TestRoundTrip(t *testing.T) {
 func TestEditTravelsAsDeltaAndNeedsItsBase(t *testing.T) {
 	bases := [][]byte{sample.Noise(1, 60_000), sample.Noise(2, 60_000), sample.Noise(3, 60_000)}
 	edited := slices.Concat(bases[0][30_000:], []byte("edit"), bases[1][:30_000])
-	body, patched := Encode(block.Build([]chunk.Chunk{chunk.New(edited)}), bases, Quick)
+	body, patched := Encode(block.Build([]chunk.Chunk{chunk.New(edited)}), bases, archive.Opened{}, Quick)
 	if !patched || len(body) > 100 {
 		t.Fatalf("a four-byte edit took %d bytes", len(body))
 	}
@@ -76,7 +77,7 @@ func TestEditTravelsAsDeltaAndNeedsItsBase(t *testing.T) {
 
 func TestUnrelatedBaseCostsAlmostNothing(t *testing.T) {
 	blocks := block.Build([]chunk.Chunk{chunk.New(sample.Noise(1, 60_000))})
-	body, patched := Encode(blocks, [][]byte{sample.Noise(2, 60_000)}, Thorough)
+	body, patched := Encode(blocks, [][]byte{sample.Noise(2, 60_000)}, archive.Opened{}, Thorough)
 	if patched || len(body) > len(blocks[0].Encoded)+16 {
 		t.Fatalf("%d bytes for a block of %d", len(body), len(blocks[0].Encoded))
 	}
@@ -85,7 +86,7 @@ func TestUnrelatedBaseCostsAlmostNothing(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	bases := [][]byte{sample.Text(1, 500), sample.Noise(1, 100)}
 	for _, effort := range []Effort{Quick, Thorough} {
-		body, _ := Encode(block.Build([]chunk.Chunk{chunk.New(sample.Text(1, 900)), chunk.New(sample.Noise(2, 40))}), bases, effort)
+		body, _ := Encode(block.Build([]chunk.Chunk{chunk.New(sample.Text(1, 900)), chunk.New(sample.Noise(2, 40))}), bases, archive.Opened{}, effort)
 		f.Add(body)
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {

@@ -5,7 +5,9 @@ import (
 	"io"
 	"sync"
 
+	"meshvault/internal/format/archive"
 	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/deflate"
 	"meshvault/internal/format/manifest"
 	"meshvault/internal/host/upload"
 )
@@ -30,6 +32,8 @@ type content struct {
 	choose func(manifest.Content) *manifest.Entry
 	// size counts the bytes added so far, of about expected in all.
 	size, expected uint64
+	// compressed says that the file is of a kind that sites can open.
+	compressed bool
 
 	// aligner and builder are nil until the first chunk has come, which is what
 	// tells the old file. Any bytes before it are one hole.
@@ -123,11 +127,12 @@ func (c *content) addHole(size uint64) {
 func (c *content) add(pieces []upload.Piece, chunks []chunk.Chunk, last bool) []upload.Piece {
 	if c.builder == nil && len(chunks) > 0 {
 		c.start(c.choose(c.preview(chunks, last && c.size == 0)))
+		c.compressed = len(chunks[0].Data) >= archive.LeastSize && deflate.Sniff(chunks[0].Data) != deflate.Plain
 	}
 	for _, ch := range chunks {
 		c.size += uint64(len(ch.Data))
 		if like, held := c.append(extentOf(ch)); !held || c.folder.lost[ch.Name] {
-			pieces = append(pieces, upload.Piece{Chunk: ch, Like: like, Guessed: c.aligner.Adrift()})
+			pieces = append(pieces, upload.Piece{Chunk: ch, Like: like, Guessed: c.aligner.Adrift(), Compressed: c.compressed})
 		}
 	}
 	return pieces

@@ -60,7 +60,8 @@ func (in *intake) drain() []Piece { return in.gathered }
 // hinted is a block with the hints for its chunks.
 type hinted struct {
 	block.Block
-	like [][]chunk.Name
+	like       [][]chunk.Name
+	compressed []int
 }
 
 // encode compresses pieces. It hurries if most have a hint: those cross the WAN
@@ -95,10 +96,14 @@ func (u *Uploader) encode(pieces []Piece) []hinted {
 // or compressed afresh each night has nothing of its old version but the name.
 func hint(b block.Block, pieces []Piece) hinted {
 	like, compresses := make([][]chunk.Name, len(b.Chunks)), len(b.Encoded) < b.Size()
+	var compressed []int
 	for i, p := range pieces[:len(like)] {
+		if p.Compressed {
+			compressed = append(compressed, i)
+		}
 		if compresses || !p.Guessed {
 			like[i] = p.Like
 		}
 	}
-	return hinted{b, like}
+	return hinted{b, like, compressed}
 }

@@ -46,6 +46,8 @@ type Piece struct {
 	Like []chunk.Name
 	// Guessed says that only their place in the file speaks for them.
 	Guessed bool
+	// Compressed says that it is of a file that sites can open.
+	Compressed bool
 }
 
 // Counters tell how far uploads have got.
@@ -185,6 +187,9 @@ func (u *Uploader) newBatch() *batch {
 }
 
 func (b *batch) add(block hinted) {
+	for _, i := range block.compressed {
+		b.Compressed = append(b.Compressed, len(b.Names)+i)
+	}
 	for _, c := range block.Chunks {
 		b.Names, b.plain = append(b.Names, c.Name), b.plain+len(c.Data)
 	}

@@ -20,18 +20,31 @@ const (
 type body struct {
 	segment segment.Segment
 	data    []byte
-	effort  segment.Effort
 }
 
 func (b *body) weight() int {
 	return len(b.data) + (len(b.segment.Names)+len(b.segment.Bases))*chunk.NameSize
 }
 
-// couldShrink reports whether more effort might make the body smaller. For one that is
-// nearly all incompressible, reading its chunks back from the store would be for nothing.
-func (b *body) couldShrink() bool {
+// couldShrink reports whether that much effort might make the body smaller by enough to matter.
+func (b *body) couldShrink(effort segment.Effort) bool {
 	parsed, err := segment.Parse(b.data, len(b.segment.Bases))
-	return b.effort == segment.Quick && err == nil && parsed.Work() > len(b.data)/8
+	return err == nil && parsed.Effort < effort && parsed.Compressible() > max(len(b.data)/16, 4<<10)
+}
+
+func (b *body) opened() bool {
+	parsed, err := segment.Parse(b.data, len(b.segment.Bases))
+	return err == nil && parsed.HasOpened()
+}
+
+// suits reports whether the body answers a request that spells out its segment. One
+// without spans may not have the old versions, and one with them wants its files opened.
+func (b *body) suits(req *segmentRequest) bool {
+	parsed, err := segment.Parse(b.data, len(b.segment.Bases))
+	if len(req.Segment.Spans) == 0 {
+		return err == nil && !parsed.HasOpened()
+	}
+	return err == nil && (parsed.Effort >= segment.Open || req.Root == nil)
 }
 
 // bodies keeps the segments that this node lately encoded or received, so that

@@ -1,18 +1,19 @@
 package replicate
 
 import (
-	"bytes"
 	"testing"
 
+	"meshvault/internal/format/archive"
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/segment"
+	"meshvault/internal/sample"
 	"meshvault/internal/site/store/storetest"
 )
 
 func TestOnlyABodyWithMuchThatCompressesIsWorthEncodingAgain(t *testing.T) {
 	noise := storetest.Chunks(1, 16, 64<<10)
-	text := func(size int) chunk.Chunk { return chunk.New(bytes.Repeat([]byte("some text "), size/10)) }
+	text := func(size int) chunk.Chunk { return chunk.New(sample.Text(1, size)) }
 	for name, c := range map[string]struct {
 		chunks []chunk.Chunk
 		effort segment.Effort
@@ -24,8 +25,8 @@ func TestOnlyABodyWithMuchThatCompressesIsWorthEncodingAgain(t *testing.T) {
 		"text":                     {[]chunk.Chunk{text(64 << 10)}, segment.Quick, true},
 		"text that has had effort": {[]chunk.Chunk{text(64 << 10)}, segment.Thorough, false},
 	} {
-		b := &body{effort: c.effort}
-		if b.data, _ = segment.Encode(block.Build(c.chunks), nil, c.effort); b.couldShrink() != c.want {
+		b := &body{}
+		if b.data, _ = segment.Encode(block.Build(c.chunks), nil, archive.Opened{}, c.effort); b.couldShrink(segment.Thorough) != c.want {
 			t.Errorf("%s could shrink: %v", name, !c.want)
 		}
 	}

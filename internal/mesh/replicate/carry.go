@@ -16,8 +16,6 @@ const (
 	// unpackingPerNode bounds the segments that have arrived and wait for processors
 	// or disks, which is how slow ones hold back the links.
 	unpackingPerNode = 48
-	// thoroughAfter is the queue, in time on the links, from which harder compression pays.
-	thoroughAfter = 10 * time.Second
 	// fullPause is how long a full site waits before it fetches again.
 	fullPause = 5 * time.Second
 )
@@ -36,9 +34,7 @@ func (d *director) startFetch(f schedule.Fetch) {
 	} else if f.From.Node == "" && !f.Offered {
 		order.Root = new(t.Root)
 	}
-	if d.queue.Drain() > thoroughAfter {
-		order.Effort = segment.Thorough
-	}
+	order.Effort = d.effort()
 	ctx, recall := context.WithCancel(d.ctx)
 	d.fetches[f.Segment] = recall
 	d.wg.Go(func() {
@@ -51,7 +47,7 @@ func (d *director) startFetch(f schedule.Fetch) {
 // unpacker returns the node that should store a segment. Whole chunks are many bytes and little work, so
 // they stay at the node that takes them off the link. Deltas are the opposite, and are spread, a run to a node.
 func (d *director) unpacker(f schedule.Fetch) consensus.Member {
-	if p := d.peers.get(f.From.Site); p != nil && len(f.Segment.Segment.Bases) == 0 && !f.Inline && f.Failures == 0 {
+	if p := d.peers.get(f.From.Site); p != nil && len(f.Segment.Segment.Bases) == 0 && d.effort() < segment.Strong && !f.Inline && f.Failures == 0 {
 		return d.gateway(p, 0)
 	}
 	return d.anyNode(int(f.Transfer.Backup[0]) + int(f.Run%(1<<30)) + f.Failures)

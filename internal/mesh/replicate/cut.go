@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"meshvault/internal/format/archive"
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/manifest"
@@ -30,10 +31,34 @@ func nearlyAll(part, whole int) bool { return part*8 >= whole*7 }
 type uploadPart struct {
 	want
 	blocks []block.Block
+	later  bool
 }
 
 // cutUpload cuts an upload's new blocks into segments. like gives each chunk's delta bases.
-func cutUpload(blocks []block.Block, like map[chunk.Name][]chunk.Name) (parts []uploadPart) {
+// Blocks that are mostly of later chunks get segments of their own.
+func cutUpload(blocks []block.Block, like map[chunk.Name][]chunk.Name, later []chunk.Name) []uploadPart {
+	isLater := map[chunk.Name]bool{}
+	for _, name := range later {
+		isLater[name] = true
+	}
+	var now, deferrable []block.Block
+	for _, b := range blocks {
+		size := 0
+		for _, c := range b.Chunks {
+			if isLater[c.Name] {
+				size += len(c.Data)
+			}
+		}
+		if size > b.Size()/2 {
+			deferrable = append(deferrable, b)
+		} else {
+			now = append(now, b)
+		}
+	}
+	return append(cutBlocks(now, like, false), cutBlocks(deferrable, like, true)...)
+}
+
+func cutBlocks(blocks []block.Block, like map[chunk.Name][]chunk.Name, later bool) (parts []uploadPart) {
 	expected := func(b block.Block) int {
 		if len(b.Encoded) >= b.Size() {
 			return len(b.Encoded) // what doesn't compress seldom resembles its base
@@ -55,7 +80,7 @@ func cutUpload(blocks []block.Block, like map[chunk.Name][]chunk.Name) (parts []
 		}
 		size += expected(b)
 		if size >= share || i == len(blocks)-1 {
-			parts = append(parts, uploadPart{want{cut.Take(), size}, blocks[first : i+1]})
+			parts = append(parts, uploadPart{want{cut.Take(), size}, blocks[first : i+1], later})
 			first, size = i+1, 0
 		}
 	}
@@ -77,9 +102,13 @@ func (c *diffCutter) add(item manifest.Item, held bool) []want {
 		size = 16 << 10 // a node that could be read, but is not safely stored
 	}
 	size = expectedSize(size, item.Like)
-	c.all.Add(item.Name, size, item.Like)
-	if !held {
-		c.missing.Add(item.Name, size, item.Like)
+	add := func(b *segment.Builder) {
+		if b.Add(item.Name, size, item.Like); !item.Node && archive.MayOpen(item.File.Entry) {
+			b.Place(item)
+		}
+	}
+	if add(&c.all); !held {
+		add(&c.missing)
 	}
 	if c.all.Size < segmentSize && c.all.Len() < segment.MaxNames/2 {
 		return nil

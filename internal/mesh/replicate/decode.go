@@ -5,7 +5,10 @@ import (
 	"errors"
 	"slices"
 
+	"golang.org/x/sync/semaphore"
+
 	"meshvault/internal/buffer"
+	"meshvault/internal/format/archive"
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/patch"
@@ -15,18 +18,41 @@ import (
 )
 
 func (r *Replicator) decode(ctx context.Context, b *body, loan *buffer.Loan) ([]block.Block, error) {
-	// A body that needs only hashing doesn't wait behind deltas.
-	if parsed, err := segment.Parse(b.data, len(b.segment.Bases)); err == nil && (len(b.segment.Bases) > 0 || parsed.Work() >= store.MuchWork) {
-		if err := r.decoders.Acquire(ctx, 1); err != nil {
+	parsed, err := segment.Parse(b.data, len(b.segment.Bases))
+	if err != nil {
+		return nil, rpc.Errorf(rpc.Invalid, "%w", err)
+	}
+	// A body that needs only hashing doesn't wait behind deltas, nor do those wait behind compressed files.
+	var turns *semaphore.Weighted
+	if parsed.HasOpened() {
+		turns = r.closers
+	} else if len(b.segment.Bases) > 0 || parsed.Work() >= store.MuchWork {
+		turns = r.decoders
+	}
+	if turns != nil {
+		if err := turns.Acquire(ctx, 1); err != nil {
 			return nil, err
 		}
-		defer r.decoders.Release(1)
+		defer turns.Release(1)
 	}
 	return b.decode(ctx, r.Store, loan)
 }
 
+// decodeOpened returns the chunks of compressed files that a body holds.
+func decodeOpened(ctx context.Context, parsed *segment.Body, src chunk.Source) ([]block.Block, error) {
+	var loan buffer.Loan
+	defer loan.End()
+	opened, err := parsed.Opened(&loan)
+	if err != nil || len(opened.Head) == 0 {
+		return nil, err
+	}
+	chunks, err := opened.Decode(ctx, src)
+	return block.BuildQuick(chunks), err
+}
+
 // workshop is what decoding needs of a store.
 type workshop interface {
+	chunk.Source
 	GetBases(context.Context, store.Origin, []chunk.Name, *buffer.Loan) ([]*patch.Chunk, error)
 	Compute(from store.Origin, bytes int, work func())
 }
@@ -63,8 +89,18 @@ func (b *body) decode(ctx context.Context, st workshop, loan *buffer.Loan) ([]bl
 		patched, blocks, err = parsed.Decode(bases, loan)
 		blocks = append(blocks, store.Condense(patched)...)
 	})
-	if errors.Is(err, segment.ErrCorrupt) || errors.Is(err, segment.ErrNoBase) {
-		return nil, rpc.Errorf(rpc.Invalid, "%w", err)
+	if err == nil {
+		var closed []block.Block
+		closed, err = decodeOpened(ctx, parsed, st)
+		blocks = append(blocks, closed...)
+	}
+	for _, damage := range []error{segment.ErrCorrupt, segment.ErrNoBase, archive.ErrCorrupt, archive.ErrMissing} {
+		if errors.Is(err, damage) {
+			return nil, rpc.Errorf(rpc.Invalid, "%w", err)
+		}
+	}
+	if err != nil {
+		return nil, err
 	}
 
 	places := make(map[chunk.Name]int, len(b.segment.Names))
@@ -80,5 +116,5 @@ func (b *body) decode(ctx context.Context, st workshop, loan *buffer.Loan) ([]bl
 	if len(places) > 0 {
 		return nil, rpc.Errorf(rpc.Invalid, "%d chunks of a segment don't match their names", len(places))
 	}
-	return blocks, err
+	return blocks, nil
 }

@@ -47,6 +47,7 @@ type director struct {
 	full     bool
 	meters   map[string]*meter
 	failures failures
+	thrift   thrift
 }
 
 // direct runs the director for one term.
@@ -158,6 +159,10 @@ func (d *director) hear(n *passedNews) (*newsReply, error) {
 	defer wait.Wake(d.wake)
 	for i, o := range offers {
 		d.meter(n.From).total += int64(len(o.Body))
+		if d.defers(&o) {
+			d.queue.StillRunning(now, o.Backup)
+			continue
+		}
 		from := schedule.Source{Site: n.From, Node: n.News.Node, Ready: o.Ready}
 		if t := d.queue.Offer(now, o.Backup, uint64(applied), wants[i], from); t != nil {
 			d.checks[t]()

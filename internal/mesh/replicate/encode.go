@@ -2,10 +2,15 @@ package replicate
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"meshvault/internal/buffer"
+	"meshvault/internal/format/archive"
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/segment"
@@ -14,26 +19,37 @@ import (
 	"meshvault/internal/wait"
 )
 
-// encodeTimeout ends an encoding, which outlives the request that began it.
-const encodeTimeout = 30 * time.Second
+const (
+	// encodeTimeout ends an encoding, which outlives the request that began it.
+	encodeTimeout = 30 * time.Second
+	// recodeWait is how long a slow link's request waits for a processor. Its window covers that.
+	recodeWait = 1500 * time.Millisecond
+)
+
+var errNoneToSpare = errors.New("no processor is idle")
 
 // encodeUpload makes the body of a segment whose blocks are still in memory.
 func (r *Replicator) encodeUpload(ctx context.Context, s segment.Segment, blocks []block.Block) (*body, error) {
 	b, patched, err := r.encode(ctx, s, blocks, segment.Quick, false)
 	if err == nil && !patched && len(s.Bases) > 0 {
 		b.segment.Bases = nil // Receivers would look for bases that the body never uses.
-		b.data, _ = segment.Encode(blocks, nil, segment.Quick)
+		b.data, _ = segment.Encode(blocks, nil, archive.Opened{}, segment.Quick)
 	}
 	return b, err
 }
 
 // encode makes the body of s, which holds blocks. An old one is worked on after the site's own backups.
 func (r *Replicator) encode(ctx context.Context, s segment.Segment, blocks []block.Block, effort segment.Effort, old bool) (b *body, patched bool, err error) {
+	return r.encodeWith(ctx, s, blocks, archive.Opened{}, effort, old)
+}
+
+// encodeWith is encode for a segment that also holds opened chunks.
+func (r *Replicator) encodeWith(ctx context.Context, s segment.Segment, blocks []block.Block, opened archive.Opened, effort segment.Effort, old bool) (b *body, patched bool, err error) {
 	encoders, rank := r.encoders, store.Here
 	if old {
 		encoders, rank = r.oldEncoders, store.Afar
 	}
-	laborious := len(s.Bases) > 0 || effort > segment.Quick // Otherwise it is only a copy.
+	laborious := len(s.Bases) > 0 || len(opened.Head) > 0 // Otherwise it is only a copy.
 	if laborious {
 		if err := encoders.Acquire(ctx, 1); err != nil {
 			return nil, false, err
@@ -49,17 +65,17 @@ func (r *Replicator) encode(ctx context.Context, s segment.Segment, blocks []blo
 			bases[i] = base.Data
 		}
 	}
-	b = &body{segment: s, effort: effort}
+	b = &body{segment: s}
 	work := 0
 	for i := 0; i < len(blocks) && laborious; i++ {
 		work += blocks[i].Size()
 	}
-	r.Store.Compute(rank, work, func() { b.data, patched = segment.Encode(blocks, bases, effort) })
+	r.Store.Compute(rank, work, func() { b.data, patched = segment.Encode(blocks, bases, opened, effort) })
 	return b, patched, nil
 }
 
-// serveSegment returns a body that this node has at hand, or else encodes it.
-func (r *Replicator) serveSegment(ctx context.Context, req *segmentRequest) (*segmentReply, error) {
+// serveHere returns the body that this node has at hand, unless it can make a better one.
+func (r *Replicator) serveHere(ctx context.Context, req *segmentRequest) (reply *segmentReply, err error) {
 	var b *body
 	switch {
 	case req.ID != nil:
@@ -71,35 +87,23 @@ func (r *Replicator) serveSegment(ctx context.Context, req *segmentRequest) (*se
 	default:
 		b = r.bodies.get(req.Segment.ID())
 	}
-	effort := segment.Quick
-	if req.Effort > effort && (b == nil || b.couldShrink()) && r.spare.TryAcquire(1) {
-		defer r.spare.Release(1)
-		effort = segment.Thorough
-	}
-	if b == nil {
-		var err error
-		if b, err = r.encodeStored(ctx, *req.Segment, effort, req.Old); err != nil {
+	if b == nil || req.Segment != nil && !b.suits(req) {
+		if b, err = r.encodeStored(ctx, *req.Segment, req); err != nil {
 			return nil, err
 		}
-	} else if effort > b.effort {
-		if better, err := r.encodeStored(ctx, b.segment, effort, req.Old); err == nil {
-			b = better
-		}
+	}
+	if req.Effort >= segment.Thorough && b.couldShrink(req.Effort) {
+		b = r.recode(ctx, b, req.Effort)
 	}
 	return &segmentReply{Bulk: rpc.Bulk{Parts: [][]byte{b.data}}}, nil
 }
 
-// encodeStored encodes a segment from the site's store, and keeps it for other sites.
-func (r *Replicator) encodeStored(ctx context.Context, s segment.Segment, effort segment.Effort, old bool) (*body, error) {
-	id := s.ID()
-	b, err, _ := r.encodings.Do(string(id[:]), func() (any, error) {
+// shared makes a body once for all who ask for it under that key meanwhile, and keeps it for other sites.
+func (r *Replicator) shared(ctx context.Context, id segment.ID, key string, encode func(context.Context) (*body, error)) (*body, error) {
+	b, err, _ := r.encodings.Do(string(id[:])+key, func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), encodeTimeout)
 		defer cancel()
-		blocks, err := r.storedBlocks(ctx, s.Names)
-		if err != nil {
-			return nil, err
-		}
-		b, _, err := r.encode(ctx, s, blocks, effort, old)
+		b, err := encode(ctx)
 		if err == nil {
 			r.bodies.put(id, b)
 			r.bodies.get(id) // It has been asked for, so it must not crowd out offers that haven't.
@@ -110,6 +114,54 @@ func (r *Replicator) encodeStored(ctx context.Context, s segment.Segment, effort
 		return nil, err
 	}
 	return b.(*body), nil
+}
+
+// recode returns b compressed harder, if a processor can soon be spared for that.
+func (r *Replicator) recode(ctx context.Context, b *body, effort segment.Effort) *body {
+	better, err := r.shared(ctx, b.segment.ID(), fmt.Sprint("recode", effort), func(ctx context.Context) (*body, error) {
+		ctx, cancel := context.WithTimeout(ctx, recodeWait)
+		defer cancel()
+		if !acquire(ctx, r.spare, effort == segment.Strong) {
+			return nil, errNoneToSpare
+		}
+		defer r.spare.Release(1)
+		parsed, err := segment.Parse(b.data, len(b.segment.Bases))
+		if err != nil {
+			return nil, err
+		}
+		data, err := parsed.Recode(effort)
+		return &body{segment: b.segment, data: data}, err
+	})
+	if err != nil || better.opened() != b.opened() {
+		return b
+	}
+	return better
+}
+
+// acquire takes one of s, and reports whether it did. It waits only if patient.
+func acquire(ctx context.Context, s *semaphore.Weighted, patient bool) bool {
+	return s.TryAcquire(1) || patient && s.Acquire(ctx, 1) == nil
+}
+
+// encodeStored encodes a segment from the site's store.
+func (r *Replicator) encodeStored(ctx context.Context, s segment.Segment, req *segmentRequest) (*body, error) {
+	return r.shared(ctx, s.ID(), fmt.Sprint("encode", len(s.Spans) > 0), func(ctx context.Context) (*body, error) {
+		opened, rest := r.openFiles(ctx, s, req.Effort)
+		effort := segment.Quick
+		if len(s.Spans) > 0 {
+			effort = segment.Open
+		}
+		if len(rest) == 0 {
+			data, _ := segment.Encode(nil, make([][]byte, len(s.Bases)), opened, effort)
+			return &body{segment: s, data: data}, nil
+		}
+		blocks, err := r.storedBlocks(ctx, rest)
+		if err != nil {
+			return nil, err
+		}
+		b, _, err := r.encodeWith(ctx, s, blocks, opened, effort, req.Old)
+		return b, err
+	})
 }
 
 // storedBlocks returns all of the named chunks, or an error.

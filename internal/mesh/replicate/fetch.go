@@ -40,19 +40,22 @@ func (r *Replicator) fetch(ctx context.Context, o *fetchOrder) (*fetchResult, er
 			s.Bases = append(s.Bases, name)
 		}
 	}
+	if o.Effort > segment.Quick && !o.Plain {
+		s.Spans = whole.Spans
+	}
 	needed, allBases := len(s.Names), len(s.Bases) == len(whole.Bases)
 	switch {
 	case len(s.Names) == 0:
 		return &fetchResult{}, nil
 	case o.Offered && !nearlyAll(len(s.Bases), len(whole.Bases)) && !o.gainsLittle():
 		return &fetchResult{}, nil // this site is behind, and a plan will find bases that it has
-	case allBases && (o.Body != nil || nearlyAll(len(s.Names), len(whole.Names))):
-		s = whole
+	case allBases && !o.Plain && (o.Body != nil || nearlyAll(len(s.Names), len(whole.Names))):
+		s.Names, s.Bases = whole.Names, whole.Bases
 	default:
 		o.Body, o.From.Ready = nil, false
 	}
 
-	result, b := &fetchResult{Parcel: &parcel{ID: s.ID(), Surplus: needed < len(s.Names)}}, &body{segment: s, data: o.Body, effort: o.Effort}
+	result, b := &fetchResult{Parcel: &parcel{ID: s.ID(), Surplus: needed < len(s.Names)}}, &body{segment: s, data: o.Body}
 	if b.data == nil {
 		began := time.Now()
 		reply, err := r.download(ctx, o, s)

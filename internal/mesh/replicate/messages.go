@@ -81,6 +81,8 @@ type offer struct {
 	Part int    `cbor:"6,keyasint,omitempty"`
 	// Body comes along when it is too small to be worth a round trip.
 	Body []byte `cbor:"7,keyasint,omitempty"`
+	// Later says that the chunks may travel as far fewer bytes after the commit.
+	Later bool `cbor:"8,keyasint,omitempty"`
 }
 
 // weight is roughly the offer's size, in memory and on the wire.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"meshvault/internal/format/archive"
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/manifest"
@@ -128,7 +129,7 @@ func (n *night) nodeBytes(names, bases []chunk.Name) (size int) {
 	for i, name := range bases {
 		old[i] = n.nodes[name]
 	}
-	body, _ := segment.Encode(block.Build(chunks), old, segment.Quick)
+	body, _ := segment.Encode(block.Build(chunks), old, archive.Opened{}, segment.Quick)
 	return len(body) + len(bases)*chunk.NameSize
 }
 

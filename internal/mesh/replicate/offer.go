@@ -18,17 +18,17 @@ const inlineSize = 24 << 10
 
 // Offer tells the other sites of blocks that a running backup has just brought
 // to this one, and that may not be stored yet. like gives each chunk's delta
-// bases. Offer cannot fail: what it leaves out is fetched after the commit.
+// bases, and later names those that a site may prefer to fetch after the commit. Offer cannot fail: what it leaves out is fetched after the commit.
 // It works the same while no site is in reach, since one may be about to return.
-func (r *Replicator) Offer(ctx context.Context, backup record.Key, blocks []block.Block, like map[chunk.Name][]chunk.Name) {
+func (r *Replicator) Offer(ctx context.Context, backup record.Key, blocks []block.Block, like map[chunk.Name][]chunk.Name, later ...chunk.Name) {
 	if len(r.peers.all()) == 0 {
 		return
 	}
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	run := uint64(time.Now().UnixMicro())
-	for i, part := range cutUpload(blocks, like) {
-		o := offer{Backup: backup, Segment: part.Segment, Size: part.Size, Run: run, Part: i}
+	for i, part := range cutUpload(blocks, like, later) {
+		o := offer{Backup: backup, Segment: part.Segment, Size: part.Size, Run: run, Part: i, Later: part.later}
 		wg.Go(func() { r.offer(ctx, o, part.blocks) })
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"meshvault/internal/buffer"
+	"meshvault/internal/format/archive"
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/patch"
@@ -23,8 +24,8 @@ func FuzzPlan(f *testing.F) {
 	base := storetest.Chunks(1, 1, 300)[0]
 	stored := oneBase(base)
 	node := chunk.New(slices.Concat(base.Data[:100], []byte("edit"), base.Data[100:]))
-	patched, _ := segment.Encode(block.Build([]chunk.Chunk{node}), [][]byte{base.Data}, segment.Quick)
-	plain, _ := segment.Encode(block.Build([]chunk.Chunk{node, base}), nil, segment.Quick)
+	patched, _ := segment.Encode(block.Build([]chunk.Chunk{node}), [][]byte{base.Data}, archive.Opened{}, segment.Quick)
+	plain, _ := segment.Encode(block.Build([]chunk.Chunk{node, base}), nil, archive.Opened{}, segment.Quick)
 	seed := func(bulk []byte, parts ...planPart) {
 		head, err := cbor.Marshal(parts)
 		if err != nil {
@@ -74,4 +75,8 @@ func (b oneBase) GetBases(_ context.Context, _ store.Origin, names []chunk.Name,
 		}
 	}
 	return found, nil
+}
+
+func (oneBase) Get(ctx context.Context, names []chunk.Name) ([][]byte, error) {
+	return chunk.Map{}.Get(ctx, names)
 }

@@ -27,6 +27,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"meshvault/internal/api"
+	"meshvault/internal/format/archive"
 	"meshvault/internal/format/record"
 	"meshvault/internal/mesh/catalog"
 	"meshvault/internal/mesh/gate"
@@ -70,6 +71,9 @@ type Replicator struct {
 	oldEncoders *semaphore.Weighted
 	// spare bounds thorough encodings, which may only use idle processors.
 	spare *semaphore.Weighted
+	// openers bound the compressed files that are being opened for sending, and closers those that are being made again.
+	openers, closers *semaphore.Weighted
+	opener           archive.Opener
 	// offers are those of the backups that run at this node.
 	offers offerLog
 	// plans and diffs are those that this node is making a page at a time, for other sites and for its own.
@@ -91,13 +95,15 @@ func New(c Config) *Replicator {
 	r := &Replicator{
 		Config: c, site: c.Credentials.Identity().Site, bodies: newBodies(bodyBudget),
 		encoders: semaphore.NewWeighted(coders), decoders: semaphore.NewWeighted(coders), oldEncoders: semaphore.NewWeighted((coders + 1) / 2),
-		spare: semaphore.NewWeighted(max(1, min(cpus/2, 8))),
+		spare:   semaphore.NewWeighted(max(1, min(cpus/2, 8))),
+		openers: semaphore.NewWeighted(min(cpus, 4)), closers: semaphore.NewWeighted(min(cpus, 4)),
 	}
 	r.limits.Store(new([]api.Limit))
 	r.returned.Store(new(map[string]bool))
 	tellNews.Handle(c.Mux, r.receiveNews)
 	getSegment.Handle(c.Mux, r.export)
 	doExport.Handle(c.Mux, r.serveSegment)
+	doOpen.Handle(c.Mux, r.serveHere)
 	doImport.Handle(c.Mux, r.importSegment)
 	getPlan.Handle(c.Mux, r.servePlan)
 	passNews.Handle(c.Mux, directed(r, (*director).hear))
@@ -132,6 +138,7 @@ func (r *Replicator) Run(ctx context.Context) {
 		r.followMembers(ctx, &wg)
 		r.followLimits()
 		r.bodies.expire(time.Now())
+		r.opener.Trim(time.Now())
 		r.plans.expire(time.Now().Add(-walkLife))
 		r.diffs.expire(time.Now().Add(-walkLife))
 		r.retireOffers()

@@ -1,0 +1,63 @@
+package replicate
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"meshvault/internal/format/archive"
+	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/segment"
+	"meshvault/internal/rpc"
+	"meshvault/internal/site/consensus"
+)
+
+// openTimeout is how long a request waits for its files to be opened, well within a fetch's patience.
+// What is not done by then goes as it is, and how far a file has been read is kept for the next.
+const openTimeout = 15 * time.Second
+
+// doOpen has a segment served by the node that keeps track of its first compressed file.
+var doOpen = rpc.Method[segmentRequest, segmentReply]{Path: "/v1/replicate/open", Allow: rpc.SiteNodes, MaxBytes: maxMessage, Reserve: 2 << 20}
+
+func (r *Replicator) source() archive.Source {
+	return archive.Source{Nodes: r.Store.Nodes(), Data: r.Store}
+}
+
+// serveSegment returns a body that this node has at hand, or else has it encoded.
+func (r *Replicator) serveSegment(ctx context.Context, req *segmentRequest) (*segmentReply, error) {
+	if req.Segment == nil || req.Segment.Validate() != nil || len(req.Segment.Spans) == 0 {
+		return r.serveHere(ctx, req)
+	}
+	s, narrowed := *req.Segment, *req
+	narrowed.Segment = &s
+	// Only a site that lists the snapshot has its files from their beginning.
+	if req.Root == nil && r.bodies.get(s.ID()) != nil {
+		return r.serveHere(ctx, req)
+	}
+	if s.Spans = r.opener.Compressed(ctx, r.source(), s.Spans); len(s.Spans) == 0 {
+		return r.serveHere(ctx, &narrowed)
+	}
+	if node := r.anyNode(spreadOf(s.Spans[0].File.Key())); node.ID != r.Group.Self().ID {
+		if reply, err := consensus.CallMember(ctx, r.Group, r.Client, node, doOpen, &narrowed); err == nil {
+			return reply, nil
+		}
+	}
+	return r.serveHere(ctx, &narrowed)
+}
+
+// openFiles returns as many of a segment's chunks as it can in their opened form, and the names of the others.
+func (r *Replicator) openFiles(ctx context.Context, s segment.Segment, effort segment.Effort) (opened archive.Opened, rest []chunk.Name) {
+	ctx, cancel := context.WithTimeout(ctx, openTimeout)
+	defer cancel()
+	// The links that ask for Thorough are fast, and would stand idle meanwhile.
+	if len(s.Spans) == 0 || !acquire(ctx, r.openers, effort != segment.Thorough) {
+		return opened, s.Names
+	}
+	defer r.openers.Release(1)
+	wanted := make(map[chunk.Name]bool, len(s.Names))
+	for _, name := range s.Names {
+		wanted[name] = true
+	}
+	opened = r.opener.Encode(ctx, archive.Prefetch(ctx, r.source(), s.Spans), s.Spans, wanted, effort == segment.Strong)
+	return opened, slices.DeleteFunc(slices.Clone(s.Names), func(name chunk.Name) bool { return !wanted[name] })
+}

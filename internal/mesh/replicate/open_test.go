@@ -1,0 +1,48 @@
+package replicate_test
+
+import (
+	"bytes"
+	"compress/gzip"
+	"testing"
+
+	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/manifest/manifesttest"
+	"meshvault/internal/mesh/meshtest"
+	"meshvault/internal/sample"
+)
+
+func fileOf(data []byte) manifesttest.Item {
+	chunks, _ := chunk.Split(data, true)
+	var parts []any
+	for _, part := range chunks {
+		parts = append(parts, string(part))
+	}
+	return manifesttest.File(parts...)
+}
+
+func gzipped(content []byte) []byte {
+	var b bytes.Buffer
+	w := gzip.NewWriter(&b)
+	_, _ = w.Write(content)
+	_ = w.Close()
+	return b.Bytes()
+}
+
+func TestACompressedFileTravelsAsTheChangeInItsContent(t *testing.T) {
+	_, sites := start(t, 2)
+	a, b := sites[0], sites[1]
+	rows, log := sample.Text(1, 3<<20), sample.Text(2, 2<<20)
+	arrives(b, a.Save(meshtest.Build(manifesttest.Tree{"/dump-1.sql.gz": fileOf(gzipped(rows)), "/access.log.1": fileOf(log)})))
+
+	before := received(t, b)
+	for at := 0; at < len(rows); at += 20_000 {
+		rows[at] = '#'
+	}
+	dump, rotated := gzipped(rows), gzipped(log)
+	tonight := a.Save(meshtest.Build(manifesttest.Tree{"/dump-2.sql.gz": fileOf(dump), "/access.log.2.gz": fileOf(rotated)}))
+	arrives(b, tonight)
+	b.Restore(tonight)
+	if moved, size := received(t, b)-before, int64(len(dump)+len(rotated)); moved > size/20 {
+		t.Errorf("files of %d bytes took %d", size, moved)
+	}
+}
