@@ -34,7 +34,7 @@ func (d *director) startFetch(f schedule.Fetch) {
 	} else if f.From.Node == "" && !f.Offered {
 		order.Root = new(t.Root)
 	}
-	order.Effort = d.effort()
+	order.Effort = d.thrift.effort
 	ctx, recall := context.WithCancel(d.ctx)
 	d.fetches[f.Segment] = recall
 	d.wg.Go(func() {
@@ -47,7 +47,7 @@ func (d *director) startFetch(f schedule.Fetch) {
 // unpacker returns the node that should store a segment. Whole chunks are many bytes and little work, so
 // they stay at the node that takes them off the link. Deltas are the opposite, and are spread, a run to a node.
 func (d *director) unpacker(f schedule.Fetch) consensus.Member {
-	if p := d.peers.get(f.From.Site); p != nil && len(f.Segment.Segment.Bases) == 0 && d.effort() < segment.Strong && !f.Inline && f.Failures == 0 {
+	if p := d.peers.get(f.From.Site); p != nil && len(f.Segment.Segment.Bases) == 0 && d.thrift.effort < segment.Strong && !f.Inline && f.Failures == 0 {
 		return d.gateway(p, 0)
 	}
 	return d.anyNode(int(f.Transfer.Backup[0]) + int(f.Run%(1<<30)) + f.Failures)

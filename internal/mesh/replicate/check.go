@@ -86,6 +86,9 @@ func (c *check) run(ctx context.Context) (schedule.Result, error) {
 	if !wanted(&c.view.Entry) {
 		return schedule.Result{Outcome: schedule.Over}, nil
 	}
+	if taken := c.awaitEffort(); taken {
+		return schedule.Result{Outcome: schedule.Again}, nil
+	}
 	c.chooseBases(&c.view)
 	c.keepBases()
 	found, err := c.settle()

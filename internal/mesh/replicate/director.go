@@ -101,6 +101,7 @@ func (d *director) tune() {
 		d.meter(p.site).tick(now)
 	}
 	d.queue.Tick(now)
+	d.chooseEffort(now)
 	for _, late := range d.queue.Recall(now) {
 		d.fetches[late]()
 	}
@@ -126,13 +127,14 @@ func (d *director) dispatch() (idle bool) {
 		}
 	}
 	d.startFlushes()
+	slow := len(d.fetches) > 0 && d.thrift.tellSlow(time.Now())
 	idle = d.queue.Idle() && d.claims.idle()
 	d.mu.Unlock()
 	if !idle {
 		wait.Wake(d.begun)
 	}
-	if len(coming) > 0 {
-		d.announce(announcements{Coming: coming})
+	if len(coming) > 0 || slow {
+		d.announce(announcements{Coming: coming, Slow: slow})
 	}
 	return idle
 }
@@ -159,14 +161,16 @@ func (d *director) hear(n *passedNews) (*newsReply, error) {
 	defer wait.Wake(d.wake)
 	for i, o := range offers {
 		d.meter(n.From).total += int64(len(o.Body))
-		if d.defers(&o) {
+		d.thrift.noteWork(now)
+		taken := deferredOffer{o.Backup, uint64(applied), wants[i], schedule.Source{Site: n.From, Node: n.News.Node, Ready: o.Ready}}
+		if o.Later && o.Body == nil && d.thrift.defers(taken) {
 			d.queue.StillRunning(now, o.Backup)
-			continue
+		} else {
+			d.takeOffer(now, taken)
 		}
-		from := schedule.Source{Site: n.From, Node: n.News.Node, Ready: o.Ready}
-		if t := d.queue.Offer(now, o.Backup, uint64(applied), wants[i], from); t != nil {
-			d.checks[t]()
-		}
+	}
+	if n.News.Slow {
+		d.thrift.hearSlow(now)
 	}
 	for _, backup := range n.News.Running {
 		d.queue.StillRunning(now, backup)

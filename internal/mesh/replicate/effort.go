@@ -2,9 +2,13 @@ package replicate
 
 import (
 	"runtime"
+	"slices"
 	"time"
 
+	"meshvault/internal/format/record"
 	"meshvault/internal/format/segment"
+	"meshvault/internal/mesh/schedule"
+	"meshvault/internal/wait"
 )
 
 const (
@@ -12,54 +16,146 @@ const (
 	strongRate = 0.9e6
 	// From so long a queue on the links, harder compression pays however fast they are.
 	thoroughAfter, strongAfter = 10 * time.Second, 2 * time.Minute
+	// slowFor is how long a sign of slow links counts, at this site and at the others.
+	slowFor = 3 * time.Second
+	// The first trial of work after a pause shows whether the links are still as fast as they were.
+	workPause, trial, longestTrial = time.Second, 1300 * time.Millisecond, 3 * time.Second
+
 	// A site is quiet once it has had at most quietTransfers at a time for quietAfter.
 	quietTransfers, quietAfter = 3, 5 * time.Second
 	// quietBytes bounds the compressed files that a quiet site waits for, to have them
 	// opened. A few processors are slower at that than a fast link is at carrying them.
 	quietBytes = 256 << 20
+	// maxDeferred bounds the offers that are kept in case the links turn out to be fast.
+	maxDeferred = 1024
 )
 
-// thrift is what the director remembers to choose between bytes and processor time.
+// thrift is what the director remembers to choose between bytes and processor time. Its mutex guards it.
 type thrift struct {
-	// crowded is when the site last had many transfers.
-	crowded time.Time
-	// deferred is the bytes of the offers that it has passed over, the last at lastDeferred.
-	deferred     int
-	lastDeferred time.Time
+	effort segment.Effort
+	// unsure says that the links have yet to show their present rate.
+	unsure bool
+	// began and busy are the ends of the latest stretch of work, and crowded is when it last had many transfers.
+	began, busy, crowded time.Time
+	// slow and fast are when the links last seemed so, and told when the other sites were last told.
+	slow, fast, told time.Time
+	// Other sites have said of their links that they are slow, from firstSlowThere to slowThere.
+	firstSlowThere, slowThere time.Time
+
+	deferred []deferredOffer
+	// deferredBytes counts those of this stretch of work.
+	deferredBytes int
 }
 
-// effort returns how hard senders should work to save bytes now. It needs the director's mutex.
-func (d *director) effort() segment.Effort {
-	now := time.Now()
+type deferredOffer struct {
+	backup record.Key
+	since  uint64
+	want   schedule.Want
+	from   schedule.Source
+}
+
+// chooseEffort decides how hard senders should work to save bytes.
+func (d *director) chooseEffort(now time.Time) {
+	t := &d.thrift
+	if !d.queue.Idle() {
+		t.noteWork(now)
+	}
 	if d.queue.Transfers() > quietTransfers {
-		d.thrift.crowded = now
+		t.crowded = now
 	}
-	processors := runtime.GOMAXPROCS(0) * len(d.Group.Live())
+	limit := strongRate * float64(runtime.GOMAXPROCS(0)*len(d.Group.Live()))
+	capacity, pending := d.queue.Observed(now)
+	carried := int64(0)
+	for _, m := range d.meters {
+		carried += m.rate()
+	}
+	switch {
+	case float64(carried) > limit:
+		t.slow, t.fast = time.Time{}, now
+	case capacity < limit:
+		t.slow = now
+	}
+	// A site that needs little never fills its links. If another's are slow, the night is long anyway.
+	slow := now.Sub(t.slow) < slowFor || now.Sub(t.slowThere) < slowFor && t.fast.Before(t.firstSlowThere)
+	t.unsure = !slow && (now.Sub(t.began) < trial || pending && now.Sub(t.began) < longestTrial)
 	switch drain := d.queue.Drain(); {
-	case d.queue.Capacity() < strongRate*float64(processors) || drain > strongAfter:
-		return segment.Strong
+	case slow || drain > strongAfter:
+		t.effort = segment.Strong
 	case drain > thoroughAfter:
-		return segment.Thorough
-	case now.Sub(d.thrift.crowded) > quietAfter:
-		return segment.Open
+		t.effort = segment.Thorough
+	case now.Sub(t.crowded) > quietAfter:
+		t.effort = segment.Open
 	default:
-		return segment.Quick
+		t.effort = segment.Quick
+	}
+	if t.effort == segment.Quick && !t.unsure {
+		for _, o := range t.deferred {
+			d.takeOffer(now, o)
+		}
+	}
+	if t.effort == segment.Quick && !t.unsure || now.Sub(t.busy) > workPause {
+		t.deferred = nil
 	}
 }
 
-// defers reports whether to pass over an offer of chunks that may travel as far
-// fewer bytes once their snapshot's manifest is known. It needs the director's mutex.
-func (d *director) defers(o *offer) bool {
-	if !o.Later || o.Body != nil {
+func (t *thrift) noteWork(now time.Time) {
+	if now.Sub(t.busy) > workPause {
+		t.began, t.unsure, t.deferredBytes = now, true, 0
+	}
+	t.busy = now
+}
+
+// tellSlow reports whether it is time to tell the other sites that this one's links are slow.
+func (t *thrift) tellSlow(now time.Time) bool {
+	if now.Sub(t.slow) >= slowFor || now.Sub(t.told) < slowFor/3 {
 		return false
 	}
-	t, effort := &d.thrift, d.effort()
-	if time.Since(t.lastDeferred) > time.Minute {
-		t.deferred = 0
+	t.told = now
+	return true
+}
+
+func (t *thrift) hearSlow(now time.Time) {
+	if now.Sub(t.slowThere) > 10*time.Minute {
+		t.firstSlowThere = now
 	}
-	if effort == segment.Quick {
+	t.slowThere = now
+}
+
+// defers reports whether to pass over an offer of chunks that may travel
+// as far fewer bytes once their snapshot's manifest is known.
+func (t *thrift) defers(o deferredOffer) bool {
+	if t.effort == segment.Quick && !t.unsure {
 		return false
 	}
-	t.deferred, t.lastDeferred = t.deferred+o.Size, time.Now()
-	return effort > segment.Open || t.deferred <= quietBytes
+	if t.deferredBytes += o.want.Size; t.effort <= segment.Open && t.deferredBytes > quietBytes {
+		return false
+	}
+	if len(t.deferred) < maxDeferred {
+		t.deferred = append(t.deferred, o)
+	}
+	return true
+}
+
+func (d *director) takeOffer(now time.Time, o deferredOffer) {
+	if t := d.queue.Offer(now, o.backup, o.since, o.want, o.from); t != nil {
+		d.checks[t]()
+	}
+}
+
+// awaitEffort holds a check back while it is not known how its deferred chunks should travel.
+// It reports whether their offers have been taken after all.
+func (c *check) awaitEffort() (taken bool) {
+	own := func(o deferredOffer) bool { return o.backup == c.Backup }
+	for waited := false; ; waited = true {
+		c.mu.Lock()
+		t := &c.thrift
+		deferred, unsure := slices.ContainsFunc(t.deferred, own), t.unsure && t.effort == segment.Quick
+		if !unsure {
+			t.deferred = slices.DeleteFunc(t.deferred, own)
+		}
+		c.mu.Unlock()
+		if !deferred || !unsure || !wait.Sleep(c.ctx, busyTick) {
+			return waited && !deferred
+		}
+	}
 }

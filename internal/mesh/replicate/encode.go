@@ -22,8 +22,8 @@ import (
 const (
 	// encodeTimeout ends an encoding, which outlives the request that began it.
 	encodeTimeout = 30 * time.Second
-	// recodeWait is how long a slow link's request waits for a processor. Its window covers that.
-	recodeWait = 1500 * time.Millisecond
+	// recodeWait is how long a slow link's request waits for a processor.
+	recodeWait = 4 * time.Second
 )
 
 var errNoneToSpare = errors.New("no processor is idle")

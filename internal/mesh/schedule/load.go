@@ -1,4 +1,33 @@
 package schedule
 
+import "time"
+
 // Transfers returns about how many backups and snapshots are on their way.
 func (s *Scheduler) Transfers() int { return max(len(s.busy), len(s.uncommitted)) }
+
+// queuedFor is how long beyond a round trip a segment must have waited to show what its link carries.
+const queuedFor = 400 * time.Millisecond
+
+// Observed returns Capacity, or less if the links that have a queue carry less than they did. That is
+// known a second into a night, long before their rates are, but a stall of the nodes looks the same
+// while it lasts. pending says that a link has a queue, so that more may soon be known.
+func (s *Scheduler) Observed(now time.Time) (capacity float64, pending bool) {
+	var inReach, queued int
+	var carried, remembered float64
+	for _, l := range s.links {
+		if !l.inReach {
+			continue
+		}
+		if inReach++; len(l.flying) == 0 || !l.flying[0].Exact {
+			continue
+		}
+		waited := now.Sub(l.flying[0].flight.at) - l.roundTrip() - l.overhead
+		if pending = pending || waited > queuedFor/2; waited > queuedFor {
+			queued, carried, remembered = queued+1, carried+l.progress(now), remembered+l.speed()
+		}
+	}
+	if queued == 0 || queued == 1 && inReach > 1 { // One link tells nothing of the others.
+		return s.Capacity(), pending
+	}
+	return s.Capacity() * carried / remembered, pending
+}
