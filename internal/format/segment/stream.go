@@ -22,12 +22,9 @@ const (
 )
 
 // The BWT coder is kanzi's, without its header. journal/coders.md compares the choices.
-var (
-	bwtTransform, bwtEntropy = "TEXT+UTF+BWT+SRT+ZRLT", "FPAQ"
-)
-
 const (
-	bwtVersion = 7
+	bwtTransform, bwtEntropy = "BWT+SRT+ZRLT", "FPAQ"
+	bwtVersion               = 7
 	// bwtBlock bounds its memory, to some 40 MB. Below leastBWT it has too little to learn from.
 	bwtBlock, leastBWT = 4 << 20, 8 << 10
 )

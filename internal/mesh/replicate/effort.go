@@ -42,9 +42,18 @@ type thrift struct {
 	// Other sites have said of their links that they are slow, from firstSlowThere to slowThere.
 	firstSlowThere, slowThere time.Time
 
+	// peaks tell of fast links also while the processors keep them from being filled.
+	peaks map[string]peak
+
 	deferred []deferredOffer
 	// deferredBytes counts those of this stretch of work.
 	deferredBytes int
+}
+
+// A peak is the highest rate at which one segment has lately crossed a link.
+type peak struct {
+	rate float64
+	at   time.Time
 }
 
 type deferredOffer struct {
@@ -65,12 +74,16 @@ func (d *director) chooseEffort(now time.Time) {
 	}
 	limit := strongRate * float64(runtime.GOMAXPROCS(0)*len(d.Group.Live()))
 	capacity, pending := d.queue.Observed(now)
-	carried := int64(0)
-	for _, m := range d.meters {
-		carried += m.rate()
+	carried := 0.0
+	for site, m := range d.meters {
+		rate := float64(m.rate())
+		if p := t.peaks[site]; now.Sub(p.at) < slowFor {
+			rate = max(rate, p.rate)
+		}
+		carried += rate
 	}
 	switch {
-	case float64(carried) > limit:
+	case carried > limit:
 		t.slow, t.fast = time.Time{}, now
 	case capacity < limit:
 		t.slow = now
@@ -103,6 +116,18 @@ func (t *thrift) noteWork(now time.Time) {
 		t.began, t.unsure, t.deferredBytes = now, true, 0
 	}
 	t.busy = now
+}
+
+// noteFetch takes the time that so many bytes took beyond a round trip.
+func (t *thrift) noteFetch(site string, moved int, took time.Duration) {
+	const doubt = 15 * time.Millisecond // about the round trip
+	rate := float64(moved) / (max(took, 0) + doubt).Seconds()
+	if t.peaks == nil {
+		t.peaks = map[string]peak{}
+	}
+	if p := t.peaks[site]; rate > p.rate || time.Since(p.at) > slowFor {
+		t.peaks[site] = peak{rate, time.Now()}
+	}
 }
 
 // tellSlow reports whether it is time to tell the other sites that this one's links are slow.
