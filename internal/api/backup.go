@@ -99,6 +99,9 @@ type UploadRequest struct {
 	// Like is empty, or has for each of Names the old chunks that it resembles.
 	// They are hints for deltas between sites and never affect what is stored.
 	Like [][]chunk.Name
+	// Patched is empty, or has for each of Names zero or its size. In the latter case the blocks hold
+	// in its place a patch against its Like (see Signatures), which must be chunks of Base.
+	Patched []int
 	// Compressed has the indexes in Names of the chunks of files that sites can open (see package archive).
 	Compressed []int
 	// Local marks chunks that no snapshot will refer to (spilled receipts), and

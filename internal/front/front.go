@@ -61,6 +61,7 @@ func Serve(c Config) {
 	c.Mux.Readiness(func() bool { return f.Group.Blocked() == "" })
 	handle(f, api.Begin, f.begin)
 	handle(f, api.Upload, f.upload)
+	handle(f, api.Signatures, f.signatures)
 	handle(f, api.Commit, f.commit)
 	handle(f, api.Await, f.await)
 	handle(f, api.Renew, f.renew)

@@ -25,6 +25,13 @@ func (f *front) upload(ctx context.Context, req *api.UploadRequest) (*api.Upload
 	if _, err := ownHost(ctx, req.Host); err != nil {
 		return nil, err
 	}
+	if len(req.Patched) > 0 {
+		whole, err := f.applyPatches(ctx, req)
+		if err != nil {
+			return nil, err
+		}
+		req = whole
+	}
 	growth, err := measureUpload(req)
 	if err != nil {
 		return nil, err

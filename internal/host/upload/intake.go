@@ -60,8 +60,9 @@ func (in *intake) drain() []Piece { return in.gathered }
 // hinted is a block with the hints for its chunks.
 type hinted struct {
 	block.Block
-	like       [][]chunk.Name
-	compressed []int
+	like [][]chunk.Name
+	// These are indexes of chunks.
+	compressed, alike []int
 }
 
 // encode compresses pieces. It hurries if most have a hint: those cross the WAN
@@ -96,8 +97,11 @@ func (u *Uploader) encode(pieces []Piece) []hinted {
 // or compressed afresh each night has nothing of its old version but the name.
 func hint(b block.Block, pieces []Piece) hinted {
 	like, compresses := make([][]chunk.Name, len(b.Chunks)), len(b.Encoded) < b.Size()
-	var compressed []int
+	var compressed, alike []int
 	for i, p := range pieces[:len(like)] {
+		if len(p.Like) > 0 && !p.Guessed {
+			alike = append(alike, i)
+		}
 		if p.Compressed {
 			compressed = append(compressed, i)
 		}
@@ -105,5 +109,5 @@ func hint(b block.Block, pieces []Piece) hinted {
 			like[i] = p.Like
 		}
 	}
-	return hinted{b, like, compressed}
+	return hinted{b, like, compressed, alike}
 }

@@ -88,6 +88,7 @@ type Uploader struct {
 
 	// compressing has an element for each compressor at work.
 	compressing chan struct{}
+	patching    chan struct{}
 	inFlight    *semaphore.Weighted
 	uplink      *uplink
 	limiter     *rate.Limiter
@@ -105,14 +106,17 @@ type Uploader struct {
 type batch struct {
 	api.UploadRequest
 	plain, encoded int
-	timer          *time.Timer
+	// alike has the indexes of the chunks that share a boundary with their bases, which take about alikeBytes.
+	alike      []int
+	alikeBytes int
+	timer      *time.Timer
 }
 
 // New returns an Uploader that works until ctx ends, and calls fail, which must
 // end ctx, with its first error.
 func New(ctx context.Context, fail context.CancelCauseFunc, config Config) *Uploader {
 	u := &Uploader{
-		Config: config, ctx: ctx, fail: fail, compressing: make(chan struct{}, maxCompressors),
+		Config: config, ctx: ctx, fail: fail, compressing: make(chan struct{}, maxCompressors), patching: make(chan struct{}, maxPatching),
 		inFlight: semaphore.NewWeighted(maxInFlight), uplink: newUplink(), limiter: rate.NewLimiter(rate.Inf, batchSize),
 	}
 	if config.Limit > 0 {
@@ -187,6 +191,10 @@ func (u *Uploader) newBatch() *batch {
 }
 
 func (b *batch) add(block hinted) {
+	for _, i := range block.alike {
+		b.alike = append(b.alike, len(b.Names)+i)
+		b.alikeBytes += len(block.Encoded) / len(block.Chunks)
+	}
 	for _, i := range block.compressed {
 		b.Compressed = append(b.Compressed, len(b.Names)+i)
 	}
@@ -219,6 +227,13 @@ func (u *Uploader) dispatch() {
 	if u.inFlight.Acquire(u.ctx, weight) != nil {
 		return
 	}
+	if b.alikeBytes >= leastPatched && u.dear() {
+		u.sending.Go(func() {
+			defer u.inFlight.Release(weight)
+			u.deliverPatched(b)
+		})
+		return
+	}
 	lineFree, err := u.reserveLine(b)
 	if err != nil {
 		u.fail(err)
@@ -226,9 +241,8 @@ func (u *Uploader) dispatch() {
 	}
 	u.sending.Go(func() {
 		defer u.inFlight.Release(weight)
-		if r, ok := u.send(b, lineFree); ok {
-			u.OnReceipt(r)
-			u.keep(r)
+		if err := u.send(b, lineFree); err != nil {
+			u.fail(err)
 		}
 	})
 }
@@ -248,18 +262,20 @@ func (u *Uploader) reserveLine(b *batch) (lineFree func(time.Duration), err erro
 	return u.uplink.acquire(u.ctx, b.encoded)
 }
 
-func (u *Uploader) send(b *batch, lineFree func(time.Duration)) (api.Receipt, bool) {
+func (u *Uploader) send(b *batch, lineFree func(time.Duration)) error {
 	defer lineFree(0)
 	if !slices.ContainsFunc(b.Like, func(like []chunk.Name) bool { return len(like) > 0 }) {
 		b.Like = nil
 	}
 	resp, err := client.Send(u.ctx, u.Site, api.Upload, &b.UploadRequest, lineFree)
 	if err != nil {
-		u.fail(err)
-		return api.Receipt{}, false
+		return err
 	}
 	u.Counters.Sent.Add(uint64(b.encoded))
-	return api.Receipt{Names: b.Names, MAC: resp.MAC}, true
+	receipt := api.Receipt{Names: b.Names, MAC: resp.MAC}
+	u.OnReceipt(receipt)
+	u.keep(receipt)
+	return nil
 }
 
 // Finish waits until the site has confirmed every chunk, and puts the proof of

@@ -1,0 +1,133 @@
+package front
+
+import (
+	"context"
+	"slices"
+
+	"meshvault/internal/api"
+	"meshvault/internal/format/block"
+	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/delta"
+	"meshvault/internal/format/record"
+	"meshvault/internal/rpc"
+	"meshvault/internal/site/store"
+)
+
+// ownChunks reads those of the names that are in the caller's snapshot base. Any other is nil, as if
+// the site lacked it, so that a host learns nothing of another's data. Call release when done with them.
+func (f *front) ownChunks(ctx context.Context, base record.ID, names []chunk.Name) (found chunk.Map, release func(), err error) {
+	e, err := f.listed(ctx, base)
+	if err != nil {
+		return nil, nil, err
+	}
+	tree := f.reaches.of(f.Store.Nodes(), e.Snapshot.Root, f.Scratch)
+	var own []chunk.Name
+	found = chunk.Map{}
+	for _, name := range names {
+		if _, seen := found[name]; seen {
+			continue
+		}
+		found[name] = nil
+		if has, err := tree.has(ctx, name); err != nil {
+			return nil, nil, err
+		} else if has {
+			own = append(own, name)
+		}
+	}
+	if err := f.expanded.Acquire(ctx, api.MaxBaseBytes); err != nil {
+		return nil, nil, err
+	}
+	release = func() { f.expanded.Release(api.MaxBaseBytes) }
+	const batch = 64
+	for size := 0; len(own) > 0 && size < api.MaxBaseBytes; own = own[min(batch, len(own)):] {
+		chunks, err := f.Store.Get(ctx, own[:min(batch, len(own))])
+		if err != nil {
+			release()
+			return nil, nil, err
+		}
+		for i, data := range chunks {
+			found[own[i]], size = data, size+len(data)
+		}
+	}
+	return found, release, nil
+}
+
+func (f *front) signatures(ctx context.Context, req *api.SignaturesRequest) (*api.SignaturesResponse, error) {
+	found, release, err := f.ownChunks(ctx, req.Base, req.Names)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	resp := &api.SignaturesResponse{Signatures: make([][]byte, len(req.Names))}
+	for i, name := range req.Names {
+		if data := found[name]; data != nil {
+			resp.Signatures[i], found[name] = delta.Sign(data), nil
+		}
+	}
+	return resp, nil
+}
+
+// applyPatches returns the upload that has the chunks which req's patches make. Their names are still to be checked.
+func (f *front) applyPatches(ctx context.Context, req *api.UploadRequest) (*api.UploadRequest, error) {
+	invalid := rpc.Errorf(rpc.Invalid, "the upload's patches don't fit their bases")
+	if _, err := measureUpload(req); err != nil {
+		return nil, err
+	}
+	if len(req.Patched) != len(req.Names) || len(req.Like) != len(req.Names) {
+		return nil, invalid
+	}
+	var names []chunk.Name
+	plain := 0
+	for i, size := range req.Patched {
+		if plain += size; size < 0 || size > chunk.MaxSize || plain > api.MaxUploadBytes || len(req.Like[i]) > api.MaxLike {
+			return nil, invalid
+		}
+		if size > 0 {
+			names = append(names, req.Like[i]...)
+		}
+	}
+	found, release, err := f.ownChunks(ctx, req.Base, names)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	whole := *req
+	f.Store.Compute(store.Here, plain, func() {
+		var chunks []chunk.Chunk
+		if chunks, err = patchedChunks(req, found); err == nil {
+			whole.Patched, whole.Bulk = nil, rpc.Bulk{Parts: [][]byte{slices.Concat(block.Encodings(block.BuildQuick(chunks))...)}}
+		}
+	})
+	if err != nil {
+		return nil, invalid
+	}
+	return &whole, nil
+}
+
+func patchedChunks(req *api.UploadRequest, found chunk.Map) (chunks []chunk.Chunk, err error) {
+	blocks, err := block.DecodeAll(req.Bytes())
+	for _, b := range blocks {
+		chunks = append(chunks, b.Chunks...)
+	}
+	if err != nil || len(chunks) != len(req.Names) {
+		return nil, block.ErrCorrupt
+	}
+	for i, size := range req.Patched {
+		if size == 0 {
+			continue
+		}
+		var bases delta.Bases
+		for _, name := range req.Like[i] {
+			bases.Add(found[name])
+		}
+		patch, err := delta.Unmarshal(chunks[i].Data)
+		if err != nil {
+			return nil, err
+		}
+		chunks[i].Data = make([]byte, size)
+		if _, err := patch.Apply(chunks[i].Data, &bases); err != nil {
+			return nil, err
+		}
+	}
+	return chunks, nil
+}
