@@ -99,6 +99,8 @@ type UploadRequest struct {
 	// Like is empty, or has for each of Names the old chunks that it resembles.
 	// They are hints for deltas between sites and never affect what is stored.
 	Like [][]chunk.Name
+	// Sources is the hash of the backup's paths, by which a first backup may be seen to resemble another host's.
+	Sources chunk.Name
 	// Patched is empty, or has for each of Names zero or its size. In the latter case the blocks hold
 	// in its place a patch against its Like (see Signatures), which must be chunks of Base.
 	Patched []int

@@ -53,7 +53,8 @@ func (f *front) upload(ctx context.Context, req *api.UploadRequest) (*api.Upload
 		return nil, err
 	}
 	began := time.Now()
-	if blocks, err = f.Store.Lacking(ctx, blocks); err != nil {
+	all := blocks
+	if blocks, err = f.Store.Lacking(ctx, all); err != nil {
 		return nil, err
 	}
 	stored, sent := 0, len(req.Bytes())
@@ -69,7 +70,7 @@ func (f *front) upload(ctx context.Context, req *api.UploadRequest) (*api.Upload
 		return nil, err
 	}
 	if !req.Local {
-		f.Replicator.Offer(ctx, req.Key, blocks, hintsOf(req), compressedIn(req)...)
+		f.Replicator.Offer(ctx, req.Key, blocks, hintsOf(req), f.later(req, all, blocks)...)
 	}
 	endExpansion()
 	f.Meter.ChargeOffers(ctx, size.Backup)
@@ -88,13 +89,32 @@ func hintsOf(req *api.UploadRequest) map[chunk.Name][]chunk.Name {
 	return like
 }
 
-func compressedIn(req *api.UploadRequest) (compressed []chunk.Name) {
+// later returns the chunks that other sites may prefer to fetch after the commit: those of compressed
+// files, and the large ones of a first backup that seems to resemble another host's. lacking are those of all that are new.
+func (f *front) later(req *api.UploadRequest, all, lacking []block.Block) (names []chunk.Name) {
 	for _, i := range req.Compressed {
 		if i >= 0 && i < len(req.Names) {
-			compressed = append(compressed, req.Names[i])
+			names = append(names, req.Names[i])
 		}
 	}
-	return compressed
+	if !req.Base.IsZero() {
+		return names
+	}
+	if fresh := largeChunks(lacking); len(fresh) > 0 && (len(fresh) < len(largeChunks(all)) || f.Replicator.MayHaveLookalike(req.Sources)) {
+		names = append(names, fresh...)
+	}
+	return names
+}
+
+func largeChunks(blocks []block.Block) (names []chunk.Name) {
+	for _, b := range blocks {
+		for _, c := range b.Chunks {
+			if len(c.Data) >= chunk.MinCut {
+				names = append(names, c.Name)
+			}
+		}
+	}
+	return names
 }
 
 // measureUpload checks an upload's limits, and returns the bytes by which expanding it would make it grow.

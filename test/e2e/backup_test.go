@@ -25,6 +25,7 @@ type backupReply struct {
 	Files, Omitted      int
 	BytesRead           int `json:"bytes_read"`
 	BytesAdded          int `json:"bytes_added"`
+	BytesSent           int `json:"bytes_sent"`
 	Shrunken            bool
 	Seconds             float64
 }

@@ -132,12 +132,14 @@ const LeastSize = 8 << 10
 // MayOpen reports whether a file could be one that is worth opening, by its manifest entry alone.
 // It takes a look at a file's bytes to tell, and that is not spent on every small one.
 func MayOpen(e *manifest.Entry) bool {
-	if e.Size >= 2*chunk.MinCut {
-		return true
-	}
-	switch strings.ToLower(path.Ext(e.Name)) {
+	return e.Size >= 2*chunk.MinCut || e.Size >= LeastSize && LooksCompressed(e.Name)
+}
+
+// LooksCompressed reports whether a file's name says that it holds deflate streams.
+func LooksCompressed(name string) bool {
+	switch strings.ToLower(path.Ext(name)) {
 	case ".gz", ".tgz", ".zip", ".jar", ".war", ".whl", ".epub", ".pdf", ".dump", ".docx", ".xlsx", ".pptx", ".odt", ".ods", ".odp":
-		return e.Size >= LeastSize
+		return true
 	default:
 		return false
 	}

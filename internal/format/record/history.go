@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"math/bits"
 	"slices"
+
+	"meshvault/internal/format/chunk"
 )
 
 // Sources returns a key that is equal for snapshots that named the same paths, in any order.
@@ -12,6 +14,9 @@ func (s *Snapshot) Sources() string {
 	paths := slices.SortedFunc(slices.Values(s.Paths), bytes.Compare)
 	return string(bytes.Join(slices.CompactFunc(paths, bytes.Equal), []byte{0}))
 }
+
+// SourcesHash returns the hash of Sources.
+func (s *Snapshot) SourcesHash() chunk.Name { return chunk.Sum([]byte(s.Sources())) }
 
 // FarSmaller reports whether s has under half of good's files or bytes.
 func (s *Snapshot) FarSmaller(good *Snapshot) bool {

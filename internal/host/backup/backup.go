@@ -171,7 +171,7 @@ func (b *Backup) newPass(ctx context.Context, site *client.Site, commit *api.Com
 		onReceipt = func(api.Receipt) {}
 	}
 	p.uploads = upload.New(p.ctx, p.fail, upload.Config{
-		Site: site, Host: b.Host, Key: commit.Key, Base: commit.Base,
+		Site: site, Host: b.Host, Key: commit.Key, Base: commit.Base, Sources: (&record.Snapshot{Paths: commit.Paths}).SourcesHash(),
 		Limit: b.Limit, DryRun: b.DryRun, Counters: &p.counts.Counters, OnReceipt: onReceipt,
 	})
 	if !b.DryRun {

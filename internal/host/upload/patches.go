@@ -28,7 +28,7 @@ func (u *Uploader) deliverPatched(b *batch) {
 		if err != nil {
 			return err
 		}
-		return u.send(b, lineFree)
+		return u.deliver(b, lineFree)
 	}
 	if smaller := u.patched(b); smaller != nil && deliver(smaller) == nil {
 		return

@@ -47,9 +47,12 @@ func (u *Uploader) keep(r api.Receipt) {
 		u.fail(err)
 		return
 	}
-	if r, ok := u.send(b, lineFree); ok {
-		p.spilled, p.ofSpilled = append(p.spilled, r.Names...), append(p.ofSpilled, r)
+	receipt, err := u.send(b, lineFree)
+	if err != nil {
+		u.fail(err)
+		return
 	}
+	p.spilled, p.ofSpilled = append(p.spilled, receipt.Names...), append(p.ofSpilled, receipt)
 	p.receipts, p.names = nil, 0
 }
 

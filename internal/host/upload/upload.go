@@ -62,6 +62,8 @@ type Config struct {
 	Host string
 	Key  record.Key
 	Base record.ID
+	// Sources is that of an api.UploadRequest.
+	Sources chunk.Name
 	// Limit is in encoded bytes a second. Zero is none.
 	Limit int
 	// DryRun only counts.
@@ -187,7 +189,7 @@ func (u *Uploader) queue(blocks []hinted) {
 }
 
 func (u *Uploader) newBatch() *batch {
-	return &batch{UploadRequest: api.UploadRequest{Host: u.Host, Key: u.Key, Base: u.Base}}
+	return &batch{UploadRequest: api.UploadRequest{Host: u.Host, Key: u.Key, Base: u.Base, Sources: u.Sources}}
 }
 
 func (b *batch) add(block hinted) {
@@ -241,7 +243,7 @@ func (u *Uploader) dispatch() {
 	}
 	u.sending.Go(func() {
 		defer u.inFlight.Release(weight)
-		if err := u.send(b, lineFree); err != nil {
+		if err := u.deliver(b, lineFree); err != nil {
 			u.fail(err)
 		}
 	})
@@ -262,20 +264,27 @@ func (u *Uploader) reserveLine(b *batch) (lineFree func(time.Duration), err erro
 	return u.uplink.acquire(u.ctx, b.encoded)
 }
 
-func (u *Uploader) send(b *batch, lineFree func(time.Duration)) error {
+func (u *Uploader) send(b *batch, lineFree func(time.Duration)) (api.Receipt, error) {
 	defer lineFree(0)
 	if !slices.ContainsFunc(b.Like, func(like []chunk.Name) bool { return len(like) > 0 }) {
 		b.Like = nil
 	}
 	resp, err := client.Send(u.ctx, u.Site, api.Upload, &b.UploadRequest, lineFree)
 	if err != nil {
-		return err
+		return api.Receipt{}, err
 	}
 	u.Counters.Sent.Add(uint64(b.encoded))
-	receipt := api.Receipt{Names: b.Names, MAC: resp.MAC}
-	u.OnReceipt(receipt)
-	u.keep(receipt)
-	return nil
+	return api.Receipt{Names: b.Names, MAC: resp.MAC}, nil
+}
+
+// deliver sends a batch of the backup's chunks, and keeps its receipt.
+func (u *Uploader) deliver(b *batch, lineFree func(time.Duration)) error {
+	receipt, err := u.send(b, lineFree)
+	if err == nil {
+		u.OnReceipt(receipt)
+		u.keep(receipt)
+	}
+	return err
 }
 
 // Finish waits until the site has confirmed every chunk, and puts the proof of

@@ -165,6 +165,9 @@ func (c *check) settle() (*settleResult, error) {
 		diff:  diff{Root: c.view.Snapshot.Root, Base: c.view.base.ID, Beside: c.view.beside.Snapshot.Root, Skip: c.Resume.Skip},
 		After: c.Group.Committed(),
 	}
+	if order.Base.IsZero() && order.Beside.IsZero() {
+		order.Lookalikes = c.candidates(&c.view.Snapshot)
+	}
 	return consensus.CallMember(c.ctx, c.Group, c.Client, c.node, doSettle, order)
 }
 

@@ -227,7 +227,9 @@ type diff struct {
 
 type settleOrder struct {
 	diff
-	After consensus.Position
+	// Lookalikes are roots of other datasets, of which one may stand in for Beside.
+	Lookalikes []chunk.Name
+	After      consensus.Position
 }
 
 // settleResult says that the snapshot is whole, or what it needs next.

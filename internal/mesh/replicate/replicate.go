@@ -74,6 +74,7 @@ type Replicator struct {
 	// openers bound the compressed files that are being opened for sending, and closers those that are being made again.
 	openers, closers *semaphore.Weighted
 	opener           archive.Opener
+	lookalikes       lookalikes
 	// offers are those of the backups that run at this node.
 	offers offerLog
 	// plans and diffs are those that this node is making a page at a time, for other sites and for its own.

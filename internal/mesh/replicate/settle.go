@@ -29,7 +29,7 @@ func (r *Replicator) settle(ctx context.Context, o *settleOrder) (*settleResult,
 }
 
 func (r *Replicator) findMissing(ctx context.Context, o *settleOrder, emit func(*settleResult, int) error) (*settleResult, error) {
-	likeBeside, stop := r.likeBeside(ctx, o.diff)
+	likeBeside, stop := r.likeBeside(ctx, o)
 	defer stop()
 	var cut diffCutter
 	page, names, seen := &settleResult{}, 0, 0
@@ -41,7 +41,10 @@ func (r *Replicator) findMissing(ctx context.Context, o *settleOrder, emit func(
 			return nil
 		}
 		if !held && !item.Node {
-			item.Like = slices.Concat(item.Like, likeBeside(item.Name))
+			beside := likeBeside(item.Name)
+			if item.Like = slices.Concat(item.Like, beside.Like); len(item.File.Old) == 0 && beside.File != nil {
+				item.File.Old = beside.File.Old
+			}
 		}
 		wants := cut.add(item, held)
 		for _, w := range wants {
@@ -65,8 +68,12 @@ func (r *Replicator) findMissing(ctx context.Context, o *settleOrder, emit func(
 // likeBeside returns what gives the delta bases that the snapshot's other neighbour has for a missing chunk.
 // What the base has overwritten is often there still. Chunks must be asked about in the diff's order:
 // one that is in neither neighbour comes in both diffs.
-func (r *Replicator) likeBeside(ctx context.Context, d diff) (like func(chunk.Name) []chunk.Name, stop func()) {
+func (r *Replicator) likeBeside(ctx context.Context, o *settleOrder) (like func(chunk.Name) manifest.Item, stop func()) {
 	next, stop := iter.Pull(func(yield func(manifest.Item) bool) {
+		d := o.diff
+		if d.Beside.IsZero() {
+			d.Beside = r.likest(ctx, d.Root, o.Lookalikes)
+		}
 		if d.Beside.IsZero() {
 			return
 		}
@@ -77,12 +84,12 @@ func (r *Replicator) likeBeside(ctx context.Context, d diff) (like func(chunk.Na
 			return nil
 		})
 	})
-	return func(name chunk.Name) []chunk.Name {
+	return func(name chunk.Name) manifest.Item {
 		for item, ok := next(); ok; item, ok = next() {
 			if item.Name == name {
-				return item.Like
+				return item
 			}
 		}
-		return nil
+		return manifest.Item{}
 	}, stop
 }

@@ -1,0 +1,123 @@
+package replicate
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"meshvault/internal/format/archive"
+	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/manifest"
+	"meshvault/internal/format/record"
+	"meshvault/internal/site/kv"
+)
+
+// A dataset's first snapshot has no base. But a standby, or a machine that was renamed, holds
+// nearly what another host's snapshot does, whose chunks then serve as delta bases. All of this
+// happens between sites, so no host learns of it.
+const (
+	// leastLookalike is the size below which a snapshot is not worth the search.
+	leastLookalike = 1 << 20
+	// likenessSample is how many chunks tell whether a snapshot resembles another.
+	likenessSample = 256
+)
+
+// lookalikes is a node's list of the datasets' newest snapshots, by size.
+type lookalikes struct {
+	mu      sync.Mutex
+	all     []lookalike
+	sources map[chunk.Name]bool
+	version uint64
+	// stale is when it may be made again, which must not take more than a small share of the time.
+	stale time.Time
+}
+
+type lookalike struct {
+	root, sources chunk.Name
+	bytes         uint64
+}
+
+func (r *Replicator) refreshLookalikes() (all []lookalike, sources map[chunk.Name]bool) {
+	l := &r.lookalikes
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	r.Group.Look(func(state kv.Reader) {
+		began, version := time.Now(), r.Catalog.Version(state)
+		if version == l.version || began.Before(l.stale) {
+			return
+		}
+		l.all, l.sources = nil, map[chunk.Name]bool{}
+		for _, e := range r.Catalog.Heads(state, "", "") {
+			if s := &e.Snapshot; s.Bytes >= leastLookalike {
+				l.all, l.sources[s.SourcesHash()] = append(l.all, lookalike{s.Root, s.SourcesHash(), s.Bytes}), true
+			}
+		}
+		slices.SortFunc(l.all, func(a, b lookalike) int { return cmp.Or(cmp.Compare(a.bytes, b.bytes), a.root.Compare(b.root)) })
+		l.version, l.stale = version, time.Now().Add(50*time.Since(began))
+	})
+	return l.all, l.sources
+}
+
+// MayHaveLookalike reports whether some dataset has a snapshot of the sources with that hash.
+func (r *Replicator) MayHaveLookalike(sources chunk.Name) bool {
+	if len(r.peers.all()) == 0 {
+		return false
+	}
+	_, known := r.refreshLookalikes()
+	return known[sources]
+}
+
+// candidates returns the roots of the snapshots that are nearest in size to s: two of the same paths, and two of any.
+func (r *Replicator) candidates(s *record.Snapshot) (roots []chunk.Name) {
+	if s.Bytes < leastLookalike {
+		return nil
+	}
+	all, _ := r.refreshLookalikes()
+	above, _ := slices.BinarySearchFunc(all, s.Bytes, func(l lookalike, bytes uint64) int { return cmp.Compare(l.bytes, bytes) })
+	sources, same, others := s.SourcesHash(), 2, 2
+	for below := above - 1; same+others > 0 && (below >= 0 || above < len(all)); {
+		var l lookalike
+		if below < 0 || above < len(all) && all[above].bytes-s.Bytes < s.Bytes-all[below].bytes {
+			l, above = all[above], above+1
+		} else {
+			l, below = all[below], below-1
+		}
+		left := &others
+		if l.sources == sources {
+			left = &same
+		}
+		if *left > 0 && l.root != s.Root {
+			roots, *left = append(roots, l.root), *left-1
+		}
+	}
+	return roots
+}
+
+var errSampled = errors.New("the sample is complete")
+
+// likest returns the candidate with which the tree at root shares most chunk boundaries, or zero.
+func (r *Replicator) likest(ctx context.Context, root chunk.Name, candidates []chunk.Name) (best chunk.Name) {
+	most := 0
+	for _, candidate := range candidates {
+		seen, edited := 0, 0
+		_ = manifest.Diff(ctx, r.Store.Nodes(), candidate, root, func(item manifest.Item) error { // A failure only costs bytes.
+			if item.Node {
+				return nil
+			}
+			if item.Edited || len(item.Like) > 0 && item.Offset == 0 && archive.LooksCompressed(item.File.Name) {
+				edited++
+			}
+			if seen++; seen == likenessSample {
+				return errSampled
+			}
+			return nil
+		})
+		if edited > most {
+			best, most = candidate, edited
+		}
+	}
+	return best
+}

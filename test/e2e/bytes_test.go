@@ -1,0 +1,78 @@
+//go:build linux
+
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"meshvault/internal/api"
+	"meshvault/internal/sample"
+)
+
+// costs saves the host's folder, and returns the bytes of segments and plans that the second site then received.
+func (w *world) costs(flags ...string) (received int64, reply backupReply) {
+	w.t.Helper()
+	count := func() (total int64) {
+		for _, link := range w.awaitStatus(w.Sites[1], "an answer", func(s *api.SiteStatus) bool { return s.Replication != nil }).Replication.Links {
+			total += link.ReceivedBytes
+		}
+		return total
+	}
+	before := count()
+	w.check(w.Sites[0].Ask(w.ctx, &reply, append([]string{"backup", w.source, "--wait-for", "2"}, flags...)...))
+	w.saved[reply.ID] = w.list(w.source)
+	return count() - before, reply
+}
+
+func TestACompressedDumpCostsWhatThePlainOneDoes(t *testing.T) {
+	servers, _ := filepath.Glob("/usr/lib/postgresql/*/bin/initdb")
+	need(t, "Debian's postgresql", len(servers) > 0)
+	need(t, "zip", installed("zip"))
+	w := start(t, 2, 3)
+	pg := w.startPostgres(filepath.Dir(servers[0]))
+	pg.sql("postgres", `create table orders as select i id, md5(i::text) tracking, i * 7919 % 100000 cents from generate_series(1, 200000) i`)
+	forms := []struct{ name, script string }{{"plain", `"$@"`}, {"gzip", `"$@" | gzip`}, {"zip", `"$@" | zip -q`}, {"custom", `"$@" -Fc`}}
+	cost := map[string]int64{}
+	for night := range 2 {
+		for _, form := range forms {
+			dump, err := exec.Command("sh", append([]string{"-c", form.script, "sh"}, pg.client("pg_dump", "postgres").Args...)...).Output()
+			w.check(err)
+			w.check(os.WriteFile(filepath.Join(w.source, "dump"), dump, 0o600))
+			cost[form.name], _ = w.costs("--host", "db", "--dataset", form.name)
+		}
+		pg.sql("postgres", fmt.Sprintf(`update orders set tracking = md5(tracking) where id * 7919 %% 100 < %d`, 3-3*night))
+	}
+	t.Log(cost)
+	for _, form := range forms {
+		if cost[form.name] > cost["plain"]*3/2 {
+			t.Errorf("%s took %d bytes, and the plain dump %d", form.name, cost[form.name], cost["plain"])
+		}
+	}
+	w.verify(w.Sites[1])
+}
+
+func TestAChangedFileIsCheapOnASlowLineAndUnderANewHostName(t *testing.T) {
+	w := start(t, 2, 3)
+	data := sample.Noise(1, 12<<20)
+	edit := func(by byte) {
+		for at := 1000; at < len(data); at += 40_000 {
+			data[at] += by
+		}
+		w.check(os.WriteFile(filepath.Join(w.source, "database"), data, 0o600))
+	}
+	edit(0)
+	w.costs("--host", "primary")
+	edit(1)
+	if _, reply := w.costs("--host", "primary", "--limit-upload", "100000"); reply.BytesSent > len(data)/10 {
+		t.Errorf("the host sent %d bytes", reply.BytesSent)
+	}
+	edit(2)
+	if received, _ := w.costs("--host", "standby"); received > int64(len(data)/20) {
+		t.Errorf("the standby's backup took %d bytes", received)
+	}
+	w.verify(w.Sites[1])
+}
