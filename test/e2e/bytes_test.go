@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"meshvault/internal/api"
@@ -75,4 +76,15 @@ func TestAChangedFileIsCheapOnASlowLineAndUnderANewHostName(t *testing.T) {
 		t.Errorf("the standby's backup took %d bytes", received)
 	}
 	w.verify(w.Sites[1])
+}
+
+func TestBackupNamesALargeFileThatDefeatsDeltas(t *testing.T) {
+	w := start(t, 1, 3)
+	for night, want := range []string{"dump.zst: its format, zstd,", "export.bin: it shares nothing"} {
+		w.check(os.WriteFile(filepath.Join(w.source, "dump.zst"), append([]byte("\x28\xb5\x2f\xfd"), sample.Noise(9, 9<<20)...), 0o600))
+		w.check(os.WriteFile(filepath.Join(w.source, "export.bin"), sample.Noise(night, 9<<20), 0o600))
+		if _, said := w.say(0, "backup", "--host", "db", w.source); !strings.Contains(said, want) || strings.Count(said, "sent whole") != 1 {
+			t.Errorf("night %d: %s", night, said)
+		}
+	}
 }

@@ -41,6 +41,8 @@ type Backup struct {
 	sources *sourceTree
 	// consumed is set once a stream has been opened, which rules out another pass.
 	consumed atomic.Bool
+	// opaqueFiles counts those that noteOpaque has met.
+	opaqueFiles atomic.Int64
 }
 
 // Prepare checks the options. It reads no file, and touches no site.

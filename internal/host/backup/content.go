@@ -5,9 +5,7 @@ import (
 	"io"
 	"sync"
 
-	"meshvault/internal/format/archive"
 	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/deflate"
 	"meshvault/internal/format/manifest"
 	"meshvault/internal/host/upload"
 )
@@ -32,8 +30,9 @@ type content struct {
 	choose func(manifest.Content) *manifest.Entry
 	// size counts the bytes added so far, of about expected in all.
 	size, expected uint64
-	// compressed says that the file is of a kind that sites can open.
-	compressed bool
+	// unrelated counts those that seem to have no counterpart in the old file.
+	unrelated uint64
+	packing
 
 	// aligner and builder are nil until the first chunk has come, which is what
 	// tells the old file. Any bytes before it are one hole.
@@ -55,6 +54,7 @@ func (t *task) finishContent(c *content, at *target) (err error) {
 	if at.out.Content, err = c.builder.Finish(); err != nil {
 		return err
 	}
+	t.noteOpaque(c, at)
 	t.reportRead(at)
 	return nil
 }
@@ -127,12 +127,15 @@ func (c *content) addHole(size uint64) {
 func (c *content) add(pieces []upload.Piece, chunks []chunk.Chunk, last bool) []upload.Piece {
 	if c.builder == nil && len(chunks) > 0 {
 		c.start(c.choose(c.preview(chunks, last && c.size == 0)))
-		c.compressed = len(chunks[0].Data) >= archive.LeastSize && deflate.Sniff(chunks[0].Data) != deflate.Plain
+		c.packing = packingOf(chunks[0].Data, c.expected)
 	}
 	for _, ch := range chunks {
 		c.size += uint64(len(ch.Data))
 		if like, held := c.append(extentOf(ch)); !held || c.folder.lost[ch.Name] {
 			pieces = append(pieces, upload.Piece{Chunk: ch, Like: like, Guessed: c.aligner.Adrift(), Compressed: c.compressed})
+			if !held && (len(like) == 0 || c.aligner.Adrift()) {
+				c.unrelated += uint64(len(ch.Data))
+			}
 		}
 	}
 	return pieces
