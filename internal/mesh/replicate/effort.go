@@ -91,6 +91,7 @@ func (d *director) chooseEffort(now time.Time) {
 	// A site that needs little never fills its links. If another's are slow, the night is long anyway.
 	slow := now.Sub(t.slow) < slowFor || now.Sub(t.slowThere) < slowFor && t.fast.Before(t.firstSlowThere)
 	t.unsure = !slow && (now.Sub(t.began) < trial || pending && now.Sub(t.began) < longestTrial)
+	before := t.effort
 	switch drain := d.queue.Drain(); {
 	case slow || drain > strongAfter:
 		t.effort = segment.Strong
@@ -100,6 +101,9 @@ func (d *director) chooseEffort(now time.Time) {
 		t.effort = segment.Open
 	default:
 		t.effort = segment.Quick
+	}
+	if t.effort != before {
+		d.Log.Debug("changed the effort", "to", t.effort, "capacity", int(capacity), "carried", int(carried), "since", now.Sub(t.began))
 	}
 	if t.effort == segment.Quick && !t.unsure {
 		for _, o := range t.deferred {
