@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"meshvault/internal/format/archive"
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/manifest"
@@ -97,6 +98,6 @@ func (n *night) bodyBytes(s segment.Segment) int {
 	for i, name := range s.Bases {
 		bases[i] = n.data[name]
 	}
-	body, _ := segment.Encode(block.Build(chunks), bases, segment.Quick)
+	body, _ := segment.Encode(block.Build(chunks), bases, archive.Opened{}, segment.Quick)
 	return len(body)
 }
