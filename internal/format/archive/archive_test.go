@@ -124,7 +124,7 @@ func TestOnlyTheChangeInContentIsSent(t *testing.T) {
 }
 
 func TestWhatIsUnlikeIsOpenedOnlyOnRequest(t *testing.T) {
-	text := rows(3<<20, 0)
+	text := rows(4<<20, 0)
 	file, olds := gzipped(text), [][]byte{bytes.Repeat([]byte("something else"), 1<<17)}
 	if _, left := send(t, file, olds, 99, false); left == 0 {
 		t.Error("all of it was opened")
