@@ -18,8 +18,12 @@ import (
 	"meshvault/internal/wait"
 )
 
-// warnEvery spaces out the warnings of failed tries.
-const warnEvery = time.Minute
+const (
+	// relayTime is how long after its commit other sites usually list a snapshot.
+	relayTime = 3 * time.Second
+	// warnEvery spaces out the warnings of failed tries.
+	warnEvery = time.Minute
+)
 
 var (
 	errNoHolder = errors.New("no site in reach has the snapshot")
@@ -96,6 +100,9 @@ func (c *check) run(ctx context.Context) (schedule.Result, error) {
 		if c.Offered() { // A commit can overtake its last offers, since they travel on other connections.
 			wait.Sleep(ctx, time.Until(c.Arrived.Add(c.view.holders[0].RoundTrip()/2+2*newsSpacing)))
 		}
+		if found.NeedsPlan {
+			c.awaitFastHolder(ctx)
+		}
 		if found.NeedsPlan && ctx.Err() == nil {
 			if err = c.plan(ctx, &c.view, false); err == nil {
 				found, err = c.settle()
@@ -116,6 +123,19 @@ func (c *check) run(ctx context.Context) (schedule.Result, error) {
 		return schedule.Result{Outcome: schedule.NoHolder}, errNoHolder
 	}
 	return c.lacking(found), nil
+}
+
+// awaitFastHolder gives other sites a moment to list a new snapshot, if only a very slow link leads to it.
+func (c *check) awaitFastHolder(ctx context.Context) {
+	ctx, cancel := context.WithDeadline(ctx, c.Arrived.Add(relayTime))
+	defer cancel()
+	for changed := c.Group.Changed(); c.view.slow && wait.Nap(ctx, relayTime, changed); {
+		changed = c.Group.Changed()
+		if v := c.look(c.ID, c.Failures); len(v.holders) > 0 {
+			v.base, v.beside = c.view.base, c.view.beside
+			c.view = v
+		}
+	}
 }
 
 // keepBases has a check that continues a diff take that diff's bases.

@@ -162,7 +162,7 @@ func (d *director) hear(n *passedNews) (*newsReply, error) {
 	for i, o := range offers {
 		d.meter(n.From).total += int64(len(o.Body))
 		d.thrift.noteWork(now)
-		taken := deferredOffer{o.Backup, uint64(applied), wants[i], schedule.Source{Site: n.From, Node: n.News.Node, Ready: o.Ready}}
+		taken := deferredOffer{o.Backup, applied, wants[i], schedule.Source{Site: n.From, Node: n.News.Node, Ready: o.Ready}}
 		if o.Later && o.Body == nil && d.thrift.defers(taken) {
 			d.queue.StillRunning(now, o.Backup)
 		} else {

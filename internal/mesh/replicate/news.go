@@ -111,7 +111,7 @@ func (r *Replicator) deliver(ctx context.Context, p *peer) {
 			defer func() { <-calls }()
 			p.outbox.settle(&b, p.tell(ctx, &b.news))
 		})
-		wait.Sleep(ctx, newsSpacing)
+		wait.Sleep(ctx, newsSpacing*time.Duration(1+len(calls)/4)) // A slow link gets fewer, larger batches.
 	}
 }
 

@@ -65,7 +65,7 @@ func (ws *walks[Key, Page]) take(ctx context.Context, at position[Key], makePage
 		delete(ws.waiting, at)
 		return w
 	}
-	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
+	ctx, stop := context.WithCancel(context.WithoutCancel(ctx)) //nolint:gosec // the walk keeps stop
 	w := &walk[Page]{pages: make(chan paged[Page]), stop: stop}
 	send := func(p paged[Page]) error {
 		select {

@@ -19,8 +19,8 @@ func (d *director) receiving() (since consensus.Position, active bool) {
 	applied := d.Group.Applied()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	first, active := d.queue.Receiving(time.Now(), uint64(applied))
-	return consensus.Position(first), active && !d.full // A full site's queue is waiting for collection.
+	first, active := d.queue.Receiving(time.Now(), applied)
+	return first, active && !d.full // A full site's queue is waiting for collection.
 }
 
 // keepPinned holds a pin while the site is receiving, so that collection makes way,

@@ -23,6 +23,8 @@ type view struct {
 	catalog.Entry
 	// holders are those in reach, the one to ask first.
 	holders []*peer
+	// slow says that even the best has a very slow link.
+	slow bool
 	// spread chooses the nodes that check it and fetch its plan, and turn the holder's node.
 	spread, turn int
 	// base is the listed snapshot that is likely to differ least, and beside the nearest on its other side. Either may be zero.
@@ -42,6 +44,7 @@ func (d *director) look(id record.ID, failures int) (v view) {
 	slices.SortFunc(v.holders, func(a, b *peer) int {
 		return cmp.Compare(d.queue.Link(a.site).Soonest(now, usualPlan), d.queue.Link(b.site).Soonest(now, usualPlan))
 	})
+	v.slow = len(v.holders) > 0 && d.queue.VerySlow(now, d.queue.Link(v.holders[0].site), usualPlan)
 	d.mu.Unlock()
 	if n := len(v.holders); n > 0 {
 		v.holders = slices.Concat(v.holders[failures%n:], v.holders[:failures%n])

@@ -128,6 +128,13 @@ func (l *Link) Soonest(now time.Time, bytes int64) time.Duration {
 	return l.roundTrip() + TimeFor(bytes, l.pace(now))
 }
 
+// VerySlow reports whether another link in reach would bring that many bytes far sooner.
+func (s *Scheduler) VerySlow(now time.Time, l *Link, bytes int64) bool {
+	return slices.ContainsFunc(s.links, func(other *Link) bool {
+		return other.inReach && l.Soonest(now, bytes) > 2*other.Soonest(now, bytes)+muchLater/2
+	})
+}
+
 // patience is generous: a link may have become ten times slower, and giving up wastes what has arrived.
 func (l *Link) patience() time.Duration {
 	return 20*time.Second + 10*(l.roundTrip()+TimeFor(l.load, max(l.speed(), crawl)))

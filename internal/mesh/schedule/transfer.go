@@ -15,6 +15,9 @@ const (
 	// A backup that has not been heard of for quietAfter no longer counts as running. What
 	// it has offered is kept until forgetAfter, in case its site is only briefly out of reach.
 	quietAfter, forgetAfter = 10 * time.Second, time.Minute
+	// A commit can overtake its last offers. Those that come lateOffer after it are
+	// trickling over a slow link, and a plan from another site is sooner had.
+	lateOffer = time.Second
 	// firstRetry doubles up to lastRetry while a snapshot fails. retryEach is added for each
 	// pending snapshot, so that a million which fail for one cause don't take all the processors.
 	firstRetry, lastRetry, retryEach = 200 * time.Millisecond, 3 * time.Second, 100 * time.Microsecond
@@ -151,7 +154,7 @@ func (s *Scheduler) Offer(now time.Time, backup record.Key, since uint64, w Want
 		t.Since, s.uncommitted[t] = since, struct{}{}
 	}
 	t.origin, t.heard = from.Site, now
-	if t.planned || t.stage != offered && t.of.newest != t && t.stage != active {
+	if t.stage != offered && (t.planned || now.Sub(t.Arrived) > lateOffer || t.of.newest != t && t.stage != active) {
 		return nil
 	}
 	s.hold(s.add(t, w, &s.memory.offered), from)
