@@ -124,10 +124,11 @@ func TestALinkThatWasVerySlowIsUsedAgainOnceItIsNot(t *testing.T) {
 }
 
 func TestALinkIsFilledWhateverTheGuessesAndHoweverBusyItsNodes(t *testing.T) {
-	for name, c := range map[string]struct {
+	for _, c := range []struct {
+		name    string
 		share   float64
 		service time.Duration
-	}{"small deltas": {1.0 / 16, 0}, "noise": {4, 0}, "busy nodes": {1, 1100 * time.Millisecond}} {
+	}{{"small deltas", 1.0 / 16, 0}, {"noise", 4, 0}, {"busy nodes", 1, 1100 * time.Millisecond}} {
 		m := newMesh(t, 2)
 		m.setRate(0, 1, 200)
 		m.service = c.service
@@ -135,7 +136,7 @@ func TestALinkIsFilledWhateverTheGuessesAndHoweverBusyItsNodes(t *testing.T) {
 		for i := range int(100 / c.share) {
 			m.publish(m.save(0, fmt.Sprint("host", i), guessed(m.data(10*mib), c.share)))
 		}
-		within(t, name, m.finish(), m.bound(m.snapshots...), 1.1)
+		within(t, c.name, m.finish(), m.bound(m.snapshots...), 1.1)
 	}
 }
 
