@@ -15,8 +15,9 @@ const (
 	wastePercent = 4
 	// cheapCopy is how much is copied to remove even that, so a small store ends up with none.
 	cheapCopy = 256 << 20
-	// smallPack is the size under which packs are merged.
-	smallPack = 1 << 20
+	// Packs under smallPack are merged, unless they have manyChunks. Each of those would
+	// cost a lookup to move, and together they outweigh the pack's row many times.
+	smallPack, manyChunks = 1 << 20, 1024
 	// mostCandidates bounds the packs that one collection empties, and so the leader's memory.
 	mostCandidates = 1 << 19
 
@@ -73,7 +74,9 @@ func (l *ledger) add(w weight) {
 }
 
 // mergeable leaves out packs of patches, which are small by nature, and the packs that they lean on.
-func (w weight) mergeable() bool { return w.Size < smallPack && w.Leans == nil && w.lastLeaner == 0 }
+func (w weight) mergeable() bool {
+	return w.Size < smallPack && w.Chunks < manyChunks && w.Leans == nil && w.lastLeaner == 0
+}
 
 // trim puts the emptiest packs first, and forgets those that are too many.
 func (l *ledger) trim() {

@@ -13,6 +13,7 @@ import (
 	"meshvault/internal/clock"
 	"meshvault/internal/mesh/treewalk"
 	"meshvault/internal/mesh/verify"
+	"meshvault/internal/rpc"
 	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/kv"
 	"meshvault/internal/site/store"
@@ -151,10 +152,15 @@ func (t *term) collect(ctx context.Context, plan *schedule, horizon consensus.Po
 		}
 		exact = false // These marks are as new as the request.
 		u := &run{marker: m, horizon: horizon}
-		if err = u.collect(ctx); err == nil {
+		err = u.collect(ctx)
+		u.describe(&report, held)
+		if rpc.CodeOf(err) == rpc.Full { // It has freed what it could, and another attempt would find no more room.
+			report.Problem = "there is no room to copy live data, so some garbage has to wait: " + err.Error()
+			u.more, err = true, nil
+		}
+		if err == nil {
 			u.dismiss(ctx)
 		}
-		u.describe(&report, held)
 		more = err != nil || u.more || u.stale || len(u.blocked) > 0
 		return err
 	})

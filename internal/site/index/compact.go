@@ -11,6 +11,9 @@ import (
 const (
 	// Each flush adds a run to level 0. Pebble wants to merge them from leastRuns, and is let at mostRuns.
 	leastRuns, mostRuns = 16, 64
+	// While entries arrive, busyFactor times as many may pile up. That is room for a whole
+	// night, so merging is left to the day: to when no entry has come for quietAfter.
+	busyFactor, quietAfter = 3, 30 * time.Second
 	// cachePerRun keeps the runs' filters, of up to 0.5 MB each, a small part of the cache.
 	cachePerRun = 3 << 20
 	// probeBytes is how many bytes can be rewritten in the time that a lookup spends on one run.
@@ -24,17 +27,23 @@ const (
 // digests answer. So runs pile up until the other lookups have lost as much
 // time to them as a merge would take, or until there are too many.
 type compactor struct {
-	// most is the number of runs that is merged in any case.
+	// most is the number of runs that is merged once the index is quiet.
 	most int
 	// lookups counts those that have reached the database since the last merge.
 	lookups atomic.Int64
+	// written is when entries last arrived, in Unix nanoseconds.
+	written atomic.Int64
 }
 
 func runsFor(cacheSize int64) int { return int(min(max(cacheSize/cachePerRun, leastRuns), mostRuns)) }
 
 // due is given the runs in level 0, and the size of the database.
 func (c *compactor) due(runs int, size int64) bool {
-	return runs >= c.most || c.lookups.Load()*int64(runs)*probeBytes >= min(size, 2*baseBytes)
+	most := c.most
+	if time.Since(time.Unix(0, c.written.Load())) < quietAfter {
+		most *= busyFactor
+	}
+	return runs >= most || c.lookups.Load()*int64(runs)*probeBytes >= min(size, 2*baseBytes)
 }
 
 // run compacts db until ctx ends. Writes stall without it.

@@ -2,6 +2,8 @@ package index
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"meshvault/internal/format/pack"
 )
@@ -37,4 +39,18 @@ func TestRunsAreMergedOnlyForLookupsOrWhenTheyAreTooMany(t *testing.T) {
 			t.Fatalf("entry %d is at %v", i, copies)
 		}
 	}
+}
+
+func TestMergingWaitsForTheEndOfANightWithinLimits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := compactor{most: leastRuns}
+		c.written.Store(time.Now().UnixNano())
+		if c.due(leastRuns, baseBytes) || !c.due(busyFactor*leastRuns, baseBytes) {
+			t.Error("while entries arrive, only too many runs should be merged")
+		}
+		time.Sleep(quietAfter)
+		if !c.due(leastRuns, baseBytes) {
+			t.Error("the runs outlasted the night")
+		}
+	})
 }

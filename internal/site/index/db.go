@@ -52,7 +52,7 @@ func openDB(fs vfs.FS, dir string, cacheSize int64, log *slog.Logger, corrupt fu
 		FS: paced, Comparer: &byName, DisableWAL: true, CacheSize: cacheSize + memTables*memTableSize, Logger: pebbleLog{log},
 		FormatMajorVersion: pebble.FormatTableFormatV6, MemTableSize: memTableSize, MemTableStopWritesThreshold: memTables,
 		// Pebble counts each run twice towards its threshold. Few splits keep all of level 0's files open.
-		L0CompactionThreshold: 2 * leastRuns, L0StopWritesThreshold: 2 * mostRuns, LBaseMaxBytes: baseBytes, FlushSplitBytes: baseBytes / 8,
+		L0CompactionThreshold: 2 * leastRuns, L0StopWritesThreshold: 2 * (busyFactor + 1) * mostRuns, LBaseMaxBytes: baseBytes, FlushSplitBytes: baseBytes / 8,
 		EventListener: &pebble.EventListener{
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { corrupt(info.Details) },
 			BackgroundError: paced.Failed,

@@ -166,6 +166,9 @@ func (x *Index) commit(batch *pebble.Batch, change func(*state)) error {
 	s, _, _ := x.current()
 	change(&s)
 	x.digests.note(batch)
+	if !batch.Empty() {
+		x.compactor.written.Store(time.Now().UnixNano())
+	}
 	if err := errors.Join(batch.Set([]byte(stateKey), kv.Encode(s), nil), batch.Commit(pebble.NoSync), batch.Close()); err != nil {
 		return err
 	}
