@@ -16,6 +16,8 @@ const (
 	// unpackingPerNode bounds the segments that have arrived and wait for processors
 	// or disks, which is how slow ones hold back the links.
 	unpackingPerNode = 48
+	// deltasTogether is how many segments of deltas in a row go to one node: about a pack of their chunks.
+	deltasTogether = 4
 	// fullPause is how long a full site waits before it fetches again.
 	fullPause = 5 * time.Second
 )
@@ -45,12 +47,12 @@ func (d *director) startFetch(f schedule.Fetch) {
 }
 
 // unpacker returns the node that should store a segment. Whole chunks are many bytes and little work, so
-// they stay at the node that takes them off the link. Deltas are the opposite, and are spread, a run to a node.
+// they stay at the node that takes them off the link. Deltas are the opposite, and are spread over the nodes.
 func (d *director) unpacker(f schedule.Fetch) consensus.Member {
 	if p := d.peers.get(f.From.Site); p != nil && len(f.Segment.Segment.Bases) == 0 && d.thrift.effort < segment.Strong && !f.Inline && f.Failures == 0 {
 		return d.gateway(p, 0)
 	}
-	return d.anyNode(int(f.Transfer.Backup[0]) + int(f.Run%(1<<30)) + f.Failures)
+	return d.anyNode(int(f.Transfer.Backup[0]) + int(f.Run%(1<<30)) + f.Part/deltasTogether + f.Failures)
 }
 
 // carry has a node fetch the segment and add it to an open pack. The link is free,
