@@ -11,8 +11,9 @@ const (
 	historyShare = 0.05
 	// A link leaves a segment to another that has less than shortQueue of work, for at most leftFor.
 	shortQueue, leftFor = 2 * time.Second, 3 * time.Second
-	// muchLater is how far past twice another link's time a link must be to count as very slow.
-	muchLater = time.Second
+	// A link is very slow beside another that is muchSlower times as fast, if it would take
+	// muchLater than twice that one's time. A recall may waste a segment, so less is no reason.
+	muchSlower, muchLater = 8, time.Second
 	// A link that is too slow to be given anything gets one segment each probeEvery, and
 	// probeTime for it, to find out whether it still is.
 	probeEvery, probeTime = 10 * time.Second, 3 * time.Second
@@ -200,13 +201,14 @@ func farSooner(now time.Time, seg *Segment, l *Link, ahead, size int64) bool {
 		if other == l || from.Coming || from.recalled || !other.usable(now) {
 			return false
 		}
-		rate, theirs := l.pace(now), other.roundTrip()+TimeFor(other.load+size, other.progress(now))
+		theirRate := min(other.progress(now), cmp.Or(other.rate, other.best))
+		rate, theirs := l.pace(now), other.roundTrip()+TimeFor(other.load+size, theirRate)
 		if other.waiting.upTo(seg.Transfer.class) > 0 {
 			theirs = max(theirs, other.span())
 		} else if other.load == 0 {
 			rate = l.progress(now)
 		}
-		return TimeFor(ahead, rate) > 2*theirs+muchLater
+		return rate*muchSlower < theirRate && TimeFor(ahead, rate) > 2*theirs+muchLater
 	})
 }
 

@@ -12,9 +12,9 @@ const (
 	windowTrips = 4.5
 	// leastSpan is the work that even a short link keeps in flight, and mostOverhead the most
 	// that is added for the time that busy nodes and cold disks take over a segment.
-	leastSpan, mostOverhead = 600 * time.Millisecond, 2 * time.Second
-	// minWindow keeps two segments moving on the slowest link.
-	minWindow = 3 << 19
+	leastSpan, mostOverhead = 600 * time.Millisecond, 4 * time.Second
+	// minWindow keeps a few small segments moving on the slowest link.
+	minWindow = 128 << 10
 	// firstRate is assumed until a link has shown its own. A new connection needs
 	// several round trips to reach it, and should find requests waiting.
 	firstRate = 12e6
@@ -28,7 +28,7 @@ const (
 	// maxMoving bounds the requests on one link, however small they are.
 	maxMoving = 256
 	// crawl is the least rate that patience allows for.
-	crawl = 128 << 10
+	crawl = 8 << 10
 	// assumedTrip stands in until a round trip has been measured.
 	assumedTrip = 100 * time.Millisecond
 	// serviceTime is allowed on top of each round trip.
@@ -179,12 +179,25 @@ func (l *Link) arrival(now time.Time, more int64) time.Duration {
 	return max(l.roundTrip(), TimeFor(l.load, rate)) + TimeFor(more, rate)
 }
 
+// unsent is the load, but for what should have arrived of the oldest segment. On a slow link that one is many windows.
+func (l *Link) unsent(now time.Time) int64 {
+	if len(l.flying) == 0 {
+		return 0
+	}
+	oldest := l.flying[0].flight
+	since := oldest.at.Add(l.roundTrip())
+	if n := len(l.recent); n > 0 && l.recent[n-1].at.After(since) {
+		since = l.recent[n-1].at
+	}
+	return l.load - int64(min(max(now.Sub(since).Seconds()*l.speed(), 0), float64(oldest.size)))
+}
+
 func (l *Link) usable(now time.Time) bool { return l.inReach && !now.Before(l.restUntil) }
 
 func (l *Link) room(now time.Time) bool {
 	l.requests.rate = l.speed()
 	paced := l.requests.open(now, burst) || len(l.flying) == 0
-	return paced && l.usable(now) && l.load < l.window() && len(l.flying) < maxMoving && l.limit.open(now, l.limit.rate/4)
+	return paced && l.usable(now) && l.unsent(now) < l.window() && len(l.flying) < maxMoving && l.limit.open(now, l.limit.rate/4)
 }
 
 func (l *Link) start(now time.Time, seg *Segment, size int) flight {
@@ -234,7 +247,7 @@ func (l *Link) deliver(now time.Time, f flight, moved int, overhead time.Duratio
 	switch rate := cmp.Or(l.rate, firstRate); {
 	case sample > rate:
 		l.rate = sample
-	case now.Sub(f.at)-overhead > f.late && l.delivered-f.delivered >= crawl:
+	case now.Sub(f.at)-overhead > f.late && l.delivered-f.delivered >= minWindow:
 		l.rate = sample
 	case f.full:
 		l.rate = rate + (sample-rate)/8

@@ -23,6 +23,7 @@ func (m *mesh) night(seed uint64, hosts, bytes int, span time.Duration) {
 }
 
 func TestOneSnapshotFillsEveryPath(t *testing.T) {
+	t.Parallel()
 	for origin := range 4 {
 		m := newMesh(t, 4)
 		m.warm()
@@ -32,6 +33,7 @@ func TestOneSnapshotFillsEveryPath(t *testing.T) {
 }
 
 func TestManySmallSnapshotsOfTheFarthestSiteAreTraded(t *testing.T) {
+	t.Parallel()
 	m := newMesh(t, 4)
 	m.warm()
 	for i := range 400 {
@@ -41,6 +43,7 @@ func TestManySmallSnapshotsOfTheFarthestSiteAreTraded(t *testing.T) {
 }
 
 func TestAShortNightEndsSoonAfterItsBound(t *testing.T) {
+	t.Parallel()
 	var took, bound time.Duration
 	for seed := range uint64(8) {
 		m := newMesh(t, 4)
@@ -52,13 +55,24 @@ func TestAShortNightEndsSoonAfterItsBound(t *testing.T) {
 }
 
 func TestALongNightEndsAtItsBound(t *testing.T) {
+	t.Parallel()
 	m := newMesh(t, 4)
 	m.scaleRates(0.1)
 	m.night(1, 600, 7000*mib, 30*time.Second)
 	within(t, "the night", 30*time.Second+m.finish(), m.bound(m.snapshots...), 1.02)
 }
 
+func TestLinksOnWhichASegmentTakesAMinuteCarryNothingTwice(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t, 4)
+	m.scaleRates(0.001)
+	m.night(1, 125, 100*mib, 15*time.Minute)
+	within(t, "the night", 15*time.Minute+m.finish(), max(15*time.Minute, m.bound(m.snapshots...)), 1.2)
+	m.expectSentOnce()
+}
+
 func TestAVerySlowLinkIsNoWorseThanADeadOne(t *testing.T) {
+	t.Parallel()
 	night := func(mbit float64, known bool) (took time.Duration) {
 		for seed := range uint64(4) {
 			m := newMesh(t, 4)
@@ -80,6 +94,7 @@ func TestAVerySlowLinkIsNoWorseThanADeadOne(t *testing.T) {
 }
 
 func TestLinksThatChangeTenfoldAreFollowed(t *testing.T) {
+	t.Parallel()
 	for _, factor := range []float64{0.1, 10} {
 		night := func(always bool) (time.Duration, *mesh) {
 			m := newMesh(t, 4)
@@ -97,22 +112,12 @@ func TestLinksThatChangeTenfoldAreFollowed(t *testing.T) {
 		usual, _ := night(true)
 		took, m := night(false)
 		within(t, fmt.Sprint("with rates times ", factor), took, usual, 1.3)
-		var sent, needed int64
-		for _, snap := range m.snapshots {
-			needed += 3 * snap.Bytes
-		}
-		for from := range m.sent {
-			for _, bytes := range m.sent[from] {
-				sent += int64(bytes)
-			}
-		}
-		if sent > needed*103/100 {
-			t.Errorf("with rates times %v, %d bytes were sent for %d", factor, sent, needed)
-		}
+		m.expectSentOnce()
 	}
 }
 
 func TestALinkThatWasVerySlowIsUsedAgainOnceItIsNot(t *testing.T) {
+	t.Parallel()
 	m := newMesh(t, 4)
 	m.setRate(2, 3, 1)
 	m.warm()
@@ -124,6 +129,7 @@ func TestALinkThatWasVerySlowIsUsedAgainOnceItIsNot(t *testing.T) {
 }
 
 func TestALinkIsFilledWhateverTheGuessesAndHoweverBusyItsNodes(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		name    string
 		share   float64
@@ -141,6 +147,7 @@ func TestALinkIsFilledWhateverTheGuessesAndHoweverBusyItsNodes(t *testing.T) {
 }
 
 func TestCapsHoldOnAverage(t *testing.T) {
+	t.Parallel()
 	const limit = 5e6
 	for name, set := range map[string]func(*site){"a link's": func(s *site) { s.cap = limit }, "a site's": func(s *site) { s.Cap(limit) }} {
 		m := newMesh(t, 2)

@@ -330,15 +330,6 @@ func (m *mesh) runUntil(done func() bool) time.Duration {
 	for !done() {
 		e := m.events.pop()
 		if m.now = e.at; m.since() > time.Hour {
-			for _, s := range m.sites {
-				for _, t := range s.byID {
-					m.t.Logf("site %d lacks %+v", s.index, *t)
-					for seg := range t.segments {
-						m.t.Logf("  %+v", *seg)
-						break
-					}
-				}
-			}
 			m.t.Fatal("it never ends")
 		}
 		e.do()
@@ -405,6 +396,22 @@ func (m *mesh) bound(snapshots ...*snapshot) (bound time.Duration) {
 		bound = max(bound, TimeFor(bytes, mbit*1e6/8))
 	}
 	return bound
+}
+
+func (m *mesh) expectSentOnce() {
+	m.t.Helper()
+	var sent, needed int64
+	for _, snap := range m.snapshots {
+		needed += int64(len(m.sites)-1) * snap.Bytes
+	}
+	for from := range m.sent {
+		for _, bytes := range m.sent[from] {
+			sent += int64(bytes)
+		}
+	}
+	if sent > needed*103/100 {
+		m.t.Errorf("%d bytes were sent for %d", sent, needed)
+	}
 }
 
 // within fails the test if a time is more than that many times its yardstick.

@@ -16,6 +16,7 @@ func pair(t *testing.T) *mesh {
 }
 
 func TestAReturningSiteTakesEachNewestFirstAndTheSmallestNeedFirst(t *testing.T) {
+	t.Parallel()
 	m := pair(t)
 	var newest []*snapshot
 	for night := range 12 {
@@ -35,6 +36,7 @@ func TestAReturningSiteTakesEachNewestFirstAndTheSmallestNeedFirst(t *testing.T)
 }
 
 func TestNoCopyGrowsOldWhenHostsWriteTwiceWhatTheLinkCarries(t *testing.T) {
+	t.Parallel()
 	for name, sizes := range map[string][]int{
 		"equal": {25, 25, 25, 25, 25, 25, 25, 25}, "uneven": {100, 50, 20, 10, 5, 5, 4, 3, 2, 1}, "one giant": {170, 10, 10, 5, 5},
 	} {
@@ -65,6 +67,7 @@ func TestNoCopyGrowsOldWhenHostsWriteTwiceWhatTheLinkCarries(t *testing.T) {
 }
 
 func TestTonightDoesNotWaitForARoundThatTakesDays(t *testing.T) {
+	t.Parallel()
 	m := pair(t)
 	m.publish(m.save(0, "giant", m.data(10_000*mib)))
 	for range 5 {
@@ -78,6 +81,7 @@ func TestTonightDoesNotWaitForARoundThatTakesDays(t *testing.T) {
 }
 
 func TestALongHistoryOfSmallSnapshotsTakesFewSteps(t *testing.T) {
+	t.Parallel()
 	m := pair(t)
 	for range 5000 {
 		m.save(0, "h", m.data(8000))
@@ -90,6 +94,7 @@ func TestALongHistoryOfSmallSnapshotsTakesFewSteps(t *testing.T) {
 }
 
 func TestHistoryMovesBehindAnEndlessNight(t *testing.T) {
+	t.Parallel()
 	m := pair(t)
 	old := m.save(0, "h", m.data(10*mib))
 	m.publish(old, m.save(0, "h", m.data(mib)))
@@ -99,6 +104,7 @@ func TestHistoryMovesBehindAnEndlessNight(t *testing.T) {
 }
 
 func TestHurryPassesAllElse(t *testing.T) {
+	t.Parallel()
 	m := pair(t)
 	old := m.save(0, "h", m.data(50*mib))
 	m.publish(old, m.save(0, "h", m.data(500*mib)), m.save(0, "other", m.data(40*mib)))
@@ -108,6 +114,7 @@ func TestHurryPassesAllElse(t *testing.T) {
 }
 
 func TestTheQueueStaysWithinItsMemoryAndTheOrderHolds(t *testing.T) {
+	t.Parallel()
 	m := pair(t)
 	for host := range 300 { // They have 45 million names.
 		m.save(0, fmt.Sprint("host", host), named(m.data((host*7%300/10+4)*mib), 8192))
@@ -127,6 +134,7 @@ func TestTheQueueStaysWithinItsMemoryAndTheOrderHolds(t *testing.T) {
 }
 
 func TestAGiantSnapshotIsCheckedOnceAPageAndFillsTheLink(t *testing.T) {
+	t.Parallel()
 	m := pair(t)
 	snap := m.save(0, "h", named(m.data(1280*mib), 8192))
 	m.publish(snap)
