@@ -53,15 +53,18 @@ func writeAt(f vfs.File, parts [][]byte, offset int64, direct bool) error {
 	}
 	joined, whole := bufferFor(direct, lengthOf(parts))
 	defer buffer.Put(whole)
-	rest := joined
-	for _, part := range parts {
-		rest = rest[copy(rest, part):]
-	}
+	join(joined, parts)
 	_, err := f.WriteAt(joined, offset)
 	if direct && errors.Is(err, syscall.EINVAL) && setDirect(f, false) {
 		_, err = f.WriteAt(joined, offset)
 	}
 	return err
+}
+
+func join(into []byte, parts [][]byte) {
+	for _, part := range parts {
+		into = into[copy(into, part):]
+	}
 }
 
 // readAt fills buf, which is aligned, and returns the offsets of the pages that

@@ -39,6 +39,8 @@ func TestManyShardsReachTheDiskInOneWriteAndStayOnFlash(t *testing.T) {
 	expect(t, "writes before the move", n.did(errorfs.OpFileWriteAt), 0)
 	check(t, n.settle())
 	expect(t, "writes", n.did(errorfs.OpFileWriteAt), 1)
+	n.staging.expire(lingering)
+	expect(t, "arenas", n.staging.arenas, 0)
 	n.expectRanges(last, pack.Range{Offset: 100, Length: 1000})
 	expect(t, "reads", n.did(errorfs.OpFileReadAt), 0)
 }
@@ -84,6 +86,7 @@ func TestAShardThatRottedOnFlashIsReportedAndNotMoved(t *testing.T) {
 	name := n.put(200_000)
 	path, offset := n.locate(name)
 	n.rewrite(path, func(file []byte) []byte { file[offset]++; return file })
+	n.staging.expire(0)
 	check(t, n.settle())
 	names, _, err := n.Touched(false)
 	if err != nil || len(names) != 1 || names[0] != name || n.did(errorfs.OpFileWriteAt) > 0 {

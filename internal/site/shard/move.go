@@ -144,18 +144,29 @@ func (s *Store) isSparse(v *volume) bool {
 // move writes a run of shards to a disk with one write and one sync.
 func (m *mover) move(ctx context.Context, run []load, urgent bool) error {
 	s := m.s
-	var size int64
-	for _, l := range run {
-		size += FileSize(l.size)
+	var size, unstaged int64
+	inMemory := make([]staged, len(run))
+	for i, l := range run {
+		if size, inMemory[i] = size+FileSize(l.size), s.staging.take(l.name); inMemory[i].arena == nil {
+			unstaged += FileSize(l.size)
+		}
 	}
-	buf, whole := bufferFor(s.native, size)
+	buf, whole := bufferFor(s.native, unstaged)
+	defer func() {
+		if ctx.Err() == nil { // Otherwise a disk may still be using them.
+			buffer.Put(whole)
+			s.staging.release(inMemory...)
+		}
+	}()
 	records := make([]*record, len(run))
 	var reads errgroup.Group
 	reads.SetLimit(readers)
 	for i, l := range run {
-		into := buf[:FileSize(l.size)]
-		buf = buf[len(into):]
-		reads.Go(func() (err error) { records[i], err = m.lift(ctx, l, into, !urgent); return err })
+		into, filled := inMemory[i].record, inMemory[i].arena != nil
+		if !filled {
+			into, buf = buf[:FileSize(l.size)], buf[FileSize(l.size):]
+		}
+		reads.Go(func() (err error) { records[i], err = m.lift(ctx, l, into, filled, !urgent); return err })
 	}
 	if err := reads.Wait(); err != nil {
 		return err
@@ -174,12 +185,12 @@ func (m *mover) move(ctx context.Context, run []load, urgent bool) error {
 	for _, r := range records {
 		s.cacheMetadata(r.header, r.parts[0][dataOffset(r.size):])
 	}
-	buffer.Put(whole)
 	return s.removeMovedLegacy(run)
 }
 
-// lift reads a shard's record into buf and checks it. It returns nil for one that is not to be moved.
-func (m *mover) lift(ctx context.Context, l load, buf []byte, background bool) (*record, error) {
+// lift reads a shard's record into buf and checks it, unless buf is filled already.
+// It returns nil for one that is not to be moved.
+func (m *mover) lift(ctx context.Context, l load, buf []byte, filled, background bool) (*record, error) {
 	s := m.s
 	r := &record{parts: [][]byte{buf}, cold: true}
 	var intact bool
@@ -195,6 +206,9 @@ func (m *mover) lift(ctx context.Context, l load, buf []byte, background bool) (
 			return nil, s.removeDropped([]Name{l.name})
 		}
 		r.header, r.replaces = found.header(l.name), &l.at
+		if filled {
+			return r, nil
+		}
 		if intact, err = s.liftRecord(ctx, l.at, buf, background); err != nil {
 			return nil, err
 		}

@@ -120,6 +120,7 @@ func (s *Store) tidyForever(ctx context.Context) {
 			measured = time.Now()
 		}
 		s.expireWindows()
+		s.staging.expire(2 * lingering)
 		err := s.reclaim(ctx, s.mayRest(), true)
 		if !s.locations.unsaved.Load() {
 			saved = time.Now()

@@ -63,6 +63,7 @@ type Store struct {
 	puts      singleflight.Group
 	watch     watch
 	windows   windows
+	staging   staging
 	// toCache holds what was read and waits to be written to flash. What doesn't fit is not cached.
 	toCache chan cacheable
 	caching atomic.Int64
@@ -103,7 +104,7 @@ func Open(cfg Config) (*Store, error) {
 		wakeTidy: make(chan struct{}, 1), reclaiming: make(chan struct{}, 1),
 		volumes: map[uint64]*volume{}, doubts: map[*volume]bool{}, noHoles: map[*disk]bool{}, earlier: map[*disk]string{},
 	}
-	s.windows.held = map[place]*window{}
+	s.windows.held, s.staging.held = map[place]*window{}, map[Name]staged{}
 	s.flash = s.newDisk(s.fs.PathJoin(cfg.Dir, flashDir))
 	s.flash.flash = true
 	if err := s.openDisks(); err != nil {
@@ -190,10 +191,7 @@ func (s *Store) put(n Name, label Label, data []byte, how Handling) error {
 	n.sumPages(sums, data)
 	r.cold = how.Cold || how.Background
 	s.lastPut.Store(time.Now().UnixNano())
-	if !how.Background && s.flashTakes(FileSize(size)) && s.flash.appenders[shards].append(r) == nil {
-		if s.flash.live.Load() >= min(runSize, s.flashLimit.Load()/2) {
-			wait.Wake(s.wake)
-		}
+	if !how.Background && s.flashTakes(FileSize(size)) && s.putOnFlash(r) == nil {
 		return nil
 	}
 	err := errors.New("it is full")
@@ -208,6 +206,22 @@ func (s *Store) put(n Name, label Label, data []byte, how Handling) error {
 		delete(rooms, d)
 	}
 	return fmt.Errorf("%w: %w", ErrFull, err)
+}
+
+func (s *Store) putOnFlash(r *record) error {
+	if own := s.stage(r.name, FileSize(r.size)); own.arena != nil {
+		defer s.staging.release(own)
+		join(own.record, r.parts)
+		r = &record{header: r.header, parts: [][]byte{own.record}}
+	}
+	if err := s.flash.appenders[shards].append(r); err != nil {
+		s.staging.release(s.staging.take(r.name))
+		return err
+	}
+	if s.flash.live.Load() >= min(runSize, s.flashLimit.Load()/2) {
+		wait.Wake(s.wake)
+	}
+	return nil
 }
 
 // diskOf returns the disk that has a place, or nil.
