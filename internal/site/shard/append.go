@@ -108,7 +108,7 @@ func (a *appender) write(records []*record) error {
 		}
 	}
 	direct := !a.disk.flash && cold > (end-start)*3/4
-	err = s.change(v, a.disk, true, func(f vfs.File) error { return writeAt(f, parts, start, direct) })
+	err = s.change(v, a.disk, true, func(f vfs.File) error { return writeAt(f, parts, start, direct, a.disk.queue.slow()) })
 	return errors.Join(err, s.edit(func(e *edit) {
 		v.appending, v.Length, e.changed[v] = false, end, true
 		if v.Flash {

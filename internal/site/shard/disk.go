@@ -51,7 +51,10 @@ type disk struct {
 
 	condition atomic.Pointer[condition]
 	draining  atomic.Bool
-	failure   atomic.Pointer[failure]
+	// disowned says that the data folder has moved since it was used with this disk. If it
+	// was copied, the disk is still the original's.
+	disowned atomic.Bool
+	failure  atomic.Pointer[failure]
 	// badReads counts the reads in a row of which no page succeeded.
 	badReads atomic.Int32
 	// live is the bytes of shards, and writing those that are on their way.
@@ -124,6 +127,9 @@ func (d *disk) prepare() error {
 
 // examine finds out what is in the disk's folder. mount is where its file system was last mounted.
 func (d *disk) examine(mount string) (c condition) {
+	if d.disowned.Load() {
+		return condition{state: Missing, problem: "the data folder has moved or was copied; if the disk belongs with it, name it with --disk"}
+	}
 	files := d.s.fs
 	if info, err := files.Stat(d.path); err == nil {
 		defer func() { c.root = inode(info) }()

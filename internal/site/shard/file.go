@@ -25,11 +25,11 @@ func alignedBuffer(size int64) (data, whole []byte) {
 	return whole[skip:][:size], whole
 }
 
-// bufferFor is alignedBuffer, and takes more care if direct is set. A request holds a few hundred
+// bufferFor is alignedBuffer, and takes more care if it is for direct I/O on a spindle. A request holds a few hundred
 // stretches of memory at most, so the kernel splits one of some MiB unless it lies on huge pages.
-func bufferFor(direct bool, size int64) (data, whole []byte) {
+func bufferFor(spindle bool, size int64) (data, whole []byte) {
 	const hugePage, scattered = 2 << 20, 256 << 10
-	if size <= 2*scattered || !direct {
+	if size <= 2*scattered || !spindle {
 		return alignedBuffer(size)
 	}
 	huge := (size - scattered + hugePage - 1) / hugePage * hugePage
@@ -43,15 +43,16 @@ func address(b []byte) uintptr { return uintptr(unsafe.Pointer(unsafe.SliceData(
 
 func isAligned(b []byte) bool { return address(b)%PageSize == 0 && len(b)%PageSize == 0 }
 
-// writeAt writes whole pages in one call. With direct, it tries to keep them out of the kernel's cache.
-func writeAt(f vfs.File, parts [][]byte, offset int64, direct bool) error {
+// writeAt writes whole pages in one call. With direct, it tries to keep them out of the kernel's
+// cache, and with slow also to make them few requests.
+func writeAt(f vfs.File, parts [][]byte, offset int64, direct, slow bool) error {
 	direct = direct && setDirect(f, true)
 	if !direct || !slices.ContainsFunc(parts, func(b []byte) bool { return !isAligned(b) }) {
 		if done, err := writeParts(f, parts, offset); done && (!direct || !errors.Is(err, syscall.EINVAL)) {
 			return err
 		}
 	}
-	joined, whole := bufferFor(direct, lengthOf(parts))
+	joined, whole := bufferFor(direct && slow, lengthOf(parts))
 	defer buffer.Put(whole)
 	join(joined, parts)
 	_, err := f.WriteAt(joined, offset)

@@ -203,7 +203,7 @@ func (q *queue) readTogether(batch []*request) int {
 		all.direct, end = all.direct || r.direct, max(end, r.end())
 	}
 	var whole []byte
-	all.buf, whole = bufferFor(all.direct, end-lead.at.Offset)
+	all.buf, whole = bufferFor(all.direct && q.slow(), end-lead.at.Offset)
 	defer buffer.Put(whole)
 	bad, err := q.read(all)
 	for _, r := range batch {

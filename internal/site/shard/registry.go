@@ -25,6 +25,8 @@ func Contents() []string { return []string{defaultDir, flashDir, mapDir, registr
 // registered is what a node remembers of a disk, so that it can tell one that is
 // missing from one that is new.
 type registered struct {
+	// Data is the data folder with which the disk was last used.
+	Data string `json:"data"`
 	// Mount is where the disk's file system was mounted.
 	Mount string `json:"mount"`
 	// Added says that the disk came by AddDisk, and so need not be on the command line.
@@ -46,7 +48,13 @@ func (s *Store) openDisks() error {
 	if err != nil || s.registry == nil {
 		s.registry = map[string]registered{}
 		if s.cfg.Used && !s.hasLegacy(s.defaultDisk()) {
-			s.registry[s.defaultDisk()] = registered{} // The first release had no other, and it may be unmounted.
+			s.registry[s.defaultDisk()] = registered{Data: s.cfg.Dir} // The first release had no other, and it may be unmounted.
+		}
+	}
+	for path, was := range maps.Clone(s.registry) {
+		if was.Data != s.cfg.Dir && path == s.fs.PathJoin(was.Data, defaultDir) { // It has moved with the data folder.
+			delete(s.registry, path)
+			s.registry[s.defaultDisk()] = registered{Data: s.cfg.Dir}
 		}
 	}
 	if _, err := s.fs.Stat(s.defaultDisk()); err == nil || len(s.cfg.Disks) == 0 && len(s.registry) == 0 {
@@ -85,6 +93,12 @@ func (s *Store) diskAt(path string) *disk {
 func (s *Store) addDisk(path string) error {
 	d := s.newDisk(path)
 	was, known := s.registry[path]
+	if known && was.Data != s.cfg.Dir && !slices.Contains(s.given, path) {
+		d.disowned.Store(true)
+		was.Added = false
+	} else {
+		was.Data = s.cfg.Dir
+	}
 	c := d.examine(was.Mount)
 	if c.state == Foreign || c.state == Failed && !known {
 		return fmt.Errorf("disk %s: %s", path, c.problem)
@@ -95,7 +109,7 @@ func (s *Store) addDisk(path string) error {
 		}
 		c = d.examine("")
 	}
-	if info, err := s.fs.Stat(d.label()); err == nil {
+	if info, err := s.fs.Stat(d.label()); err == nil && c.state == Working {
 		for _, other := range s.diskList() {
 			if twin, err := s.fs.Stat(other.label()); err == nil && inode(info) != [2]uint64{} && inode(info) == inode(twin) {
 				if known && !slices.Contains(s.given, path) {
@@ -146,13 +160,13 @@ func (s *Store) AddDisk(path string) error {
 		}
 		d = s.diskAt(path)
 		s.place(d)
-	} else if c := d.examine(""); c.state == Foreign {
-		return fmt.Errorf("disk %s: %s", path, c.problem)
+	} else if d.disowned.Store(false); d.examine("").state == Foreign {
+		return fmt.Errorf("disk %s: %s", path, d.examine("").problem)
 	} else if err := vfsutil.MakeDir(s.fs, d.label()); err != nil {
 		return fmt.Errorf("disk %s: %w", path, err)
 	}
 	d.draining.Store(false)
-	s.registry[path] = registered{Mount: vfsutil.MountPoint(s.fs, path), Added: !slices.Contains(s.given, path)}
+	s.registry[path] = registered{Data: s.cfg.Dir, Mount: vfsutil.MountPoint(s.fs, path), Added: !slices.Contains(s.given, path)}
 	return errors.Join(s.saveRegistry(), s.look(d, true))
 }
 
@@ -175,7 +189,9 @@ func (s *Store) RemoveDisk(path string) error {
 		return fmt.Errorf("the node's other disks have no room for the shards of %s; add a disk first, or drain the node", path)
 	}
 	d.draining.Store(true)
-	s.registry[path] = registered{Mount: s.registry[path].Mount, Draining: true}
+	was := s.registry[path]
+	was.Draining = true
+	s.registry[path] = was
 	return s.saveRegistry()
 }
 

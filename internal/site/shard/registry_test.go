@@ -117,3 +117,29 @@ func TestASiteThatFormsAfreshLeavesTheOldVolumesAlone(t *testing.T) {
 	n.open()
 	n.expectAll()
 }
+
+func TestACopyOfANodeLeavesTheOriginalsDisksAlone(t *testing.T) {
+	for _, disks := range [][]string{nil, {"/disks/a"}} {
+		fs := vfs.NewMem()
+		n := start(t, fs, disks...)
+		name := n.put(10_000)
+		check(t, n.settle())
+		n.restartOn(fs)
+		copied := Config{FS: fs, Dir: "/copy/data", Owner: "me"}
+		must(vfs.Clone(fs, fs, "/data", copied.Dir))(t)
+		if disks != nil {
+			copied.Disks = []string{"/copy/a"}
+			must(vfs.Clone(fs, fs, disks[0], "/copy/a"))(t)
+		}
+		n.put(10_000)
+		check(t, n.settle())
+
+		twin := startWith(t, copied)
+		twin.touched()
+		expect(t, "the copy's shards", len(twin.listed()), 1)
+		twin.drop(name)
+		check(t, twin.Reclaim(t.Context(), true))
+		expect(t, "the copy's disks", len(twin.diskList()), 1)
+		n.expectAll()
+	}
+}
