@@ -109,7 +109,8 @@ func (j *judge) checkLineage() {
 			}
 		}
 		ancestors, complete := j.ancestors(s)
-		if !complete {
+		// A site that is rolled back under a backup no longer knows the parents that it had named.
+		if !complete || len(j.faults(s.Origin, b, SiteWiped)) > 0 {
 			continue
 		}
 		for _, o := range j.byHost[s.Host] {
