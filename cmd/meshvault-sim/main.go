@@ -12,14 +12,16 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meshvault/internal/sim/mutation"
 	"meshvault/internal/sim/overlay"
+	"meshvault/internal/sim/point"
 	"meshvault/internal/sim/process"
 )
 
 func main() {
 	root := seedsCommand()
 	root.SilenceErrors, root.SilenceUsage = true, true
-	root.AddCommand(nightCommand(), buildCommand(), playCommand())
+	root.AddCommand(nightCommand(), mutationsCommand(), buildCommand(), playCommand())
 	if err := root.Execute(); err != nil {
 		fmt.Fprintln(os.Stderr, "meshvault-sim:", err)
 		os.Exit(1)
@@ -37,8 +39,11 @@ func interruptible(run func(ctx context.Context, args []string) error) func(*cob
 
 // withProgram calls use with the simulation's build. That is this program if `build`
 // wrote it, and is otherwise made from the source.
-func withProgram(ctx context.Context, edits []overlay.Edit, use func(program string) error) error {
-	if process.Available && edits == nil {
+func withProgram(ctx context.Context, mutations bool, use func(program string) error) error {
+	if process.Available {
+		if mutations && !point.Mutable {
+			return errors.New("this program was built without --mutations")
+		}
 		self, err := os.Executable()
 		if err != nil {
 			return err
@@ -51,17 +56,30 @@ func withProgram(ctx context.Context, edits []overlay.Edit, use func(program str
 	}
 	defer os.RemoveAll(dir)
 	program := filepath.Join(dir, "meshvault-sim")
-	if err := overlay.Build(ctx, program, edits); err != nil {
+	if err := build(ctx, program, mutations); err != nil {
 		return err
 	}
 	return use(program)
 }
 
+func build(ctx context.Context, program string, mutations bool) (err error) {
+	var edits []overlay.Edit
+	if mutations {
+		if edits, err = mutation.Edits(ctx); err != nil {
+			return err
+		}
+	}
+	return overlay.Build(ctx, program, edits)
+}
+
 func buildCommand() *cobra.Command {
-	return &cobra.Command{
+	var mutations bool
+	cmd := &cobra.Command{
 		Use:   "build FILE",
 		Short: "Write a program that runs the simulation without Go or the source",
 		Args:  cobra.ExactArgs(1),
-		RunE:  interruptible(func(ctx context.Context, args []string) error { return overlay.Build(ctx, args[0], nil) }),
+		RunE:  interruptible(func(ctx context.Context, args []string) error { return build(ctx, args[0], mutations) }),
 	}
+	cmd.Flags().BoolVar(&mutations, "mutations", false, "include the mutations, none of which is in force unless asked for")
+	return cmd
 }

@@ -35,7 +35,7 @@ func nightCommand() *cobra.Command {
 		}
 		cfg.Args = []string{"--nights", string(description), "--profile=" + strconv.FormatBool(profile)}
 		var failure error
-		err = withProgram(ctx, nil, func(program string) error {
+		err = withProgram(ctx, false, func(program string) error {
 			cfg.Program = program
 			return batch.Run(ctx, cfg, func(yield func(uint64) bool) { yield(seed) }, func(o *batch.Outcome) bool {
 				fmt.Printf("%s%v of virtual time in %v of CPU %s\n", o.Text, o.Virtual.Round(time.Second), o.CPU.Round(time.Second), o.Evidence)

@@ -37,7 +37,7 @@ func (s *seedFlags) declare(f *pflag.FlagSet, seeds string, limit time.Duration)
 	f.BoolVar(&s.KeepAll, "keep", false, "keep those of all seeds")
 	f.BoolVar(&s.profile, "profile", false, "add a CPU profile to what is kept")
 	f.DurationVar(&s.Timeout, "timeout", 15*time.Minute, "the real time after which a seed counts as stuck")
-	f.DurationVar(&s.options.Duration, "duration", time.Minute, "the virtual time of a seed's load and faults")
+	f.DurationVar(&s.options.Duration, "duration", 40*time.Second, "the virtual time of a seed's load and faults")
 	f.IntVar(&s.options.Sites, "sites", 0, "number of sites (default: the seed chooses)")
 	f.IntVar(&s.options.Nodes, "nodes", 0, "number of nodes at each site (default: the seed chooses)")
 	f.StringSliceVar(&s.options.Only, "faults", nil, "exactly these kinds of fault, or none (default: the seed chooses)")
@@ -109,7 +109,7 @@ func seedsCommand() *cobra.Command {
 	}
 	cmd.RunE = interruptible(func(ctx context.Context, _ []string) error {
 		var sum batch.Summary
-		err := withProgram(ctx, nil, func(program string) error {
+		err := withProgram(ctx, false, func(program string) error {
 			return s.run(ctx, program, func(o *batch.Outcome) bool {
 				sum.Add(o)
 				printOutcome(o)

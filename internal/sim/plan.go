@@ -12,6 +12,7 @@ import (
 
 	"meshvault/internal/lab/drill"
 	"meshvault/internal/lab/links"
+	"meshvault/internal/sim/point"
 )
 
 // Options narrow what a seed chooses. The zero value leaves it all to the seed.
@@ -23,6 +24,8 @@ type Options struct {
 	// Without holds faults, disturbances and operations to leave out.
 	Without []string
 	Env     []string // KEY=value for every node and command
+	// Planted names the mutations that are in force.
+	Planted []string
 }
 
 // Check refuses options that make no sense.
@@ -116,6 +119,7 @@ func (p Plan) possibleFaults() (names []string) {
 // Drill runs the drill that a seed chooses. It must be called under process.Simulate.
 func Drill(seed uint64, o Options, log io.Writer) (Plan, drill.Result, error) {
 	p := choose(seed, o)
+	point.Plant(o.Planted)
 	fmt.Fprintln(log, "seed", seed, p)
 	topology := links.Standard(p.Sites).With(func(_, _ int, s *links.Shape) { s.Mbit = cmp.Or(p.LinkMbit, s.Mbit) })
 	w, lab, err := newWorld(topology, log)

@@ -1,10 +1,11 @@
-// Package point counts the places that a simulation's nodes pass, and lets faults
-// strike there. Package overlay puts the calls into the nodes' code at build time.
+// Package point counts the places that a simulation's nodes pass, lets faults strike
+// there, and switches mutations on. Package overlay puts the calls into the nodes' code at build time.
 // A simulation has its operating system process to itself, so the state is global.
 package point
 
 import (
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -21,13 +22,23 @@ type Point struct {
 }
 
 var (
-	all []*Point
+	all     []*Point
+	planted []string
 	// effects counts those that were passed at one instant.
 	instant time.Time
 	effects int
 	// BeforeEffect is called before every effect, on the goroutine that is about to cause it.
 	BeforeEffect func(*Point)
 )
+
+// Mutable says that the build holds the mutations.
+const Mutable = false
+
+// Plant puts mutations in force.
+func Plant(names []string) { planted = names }
+
+// Planted reports whether a mutation is in force.
+func Planted(name string) bool { return slices.Contains(planted, name) }
 
 // Register makes a file's points known, and returns them.
 func Register(points []Point) []Point {
