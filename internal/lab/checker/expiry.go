@@ -65,7 +65,7 @@ func (f *facts) follows(s *snapshot, e *Event, earlier []*Event) bool {
 func (f *facts) hid(s *snapshot, e *Event) bool {
 	for _, l := range slices.Backward(f.byKind[List]) {
 		if l.Site == e.Site && (l.Host == "" || l.Host == s.Host) && f.firm(l, e.Start, e.End) {
-			return s.heldAt(l.Site, l.Start, e.End) && !slices.Contains(l.Listed, s.ID)
+			return s.heldAt(l.Site, l.Start, e.End) && len(f.faults(l.Site, l, DisksAway)) == 0 && !slices.Contains(l.Listed, s.ID)
 		}
 	}
 	return false
@@ -74,7 +74,7 @@ func (f *facts) hid(s *snapshot, e *Event) bool {
 // owes reports whether a site must list and restore the snapshot throughout e,
 // and under which promise.
 func (f *facts) owes(site string, s *snapshot, e *Event) (Promise, bool) {
-	if !s.heldAt(site, e.Start, e.End) {
+	if !s.heldAt(site, e.Start, e.End) || slices.ContainsFunc(f.away, func(w *Event) bool { return w.Site == site && w.overlaps(e) }) {
 		return "", false
 	}
 	switch f.fateAt(s, site, e.Start, e.End) {

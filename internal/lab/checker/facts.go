@@ -9,14 +9,14 @@ import (
 // facts is a history indexed by the questions that the rules ask.
 type facts struct {
 	Header
-	byKind    map[Kind][]*Event // In order of End.
-	byHost    map[string][]*snapshot
-	snapshots map[string]*snapshot
-	byDigest  map[string]*Event    // Every backup, confirmed or not.
-	backups   map[dataset][]*Event // The same, in order of End.
-	policies  map[string]*Event    // By host, the first to start.
-	wipes     []*Event
-	forgotten map[string]time.Duration // By ID, when the first forget began.
+	byKind      map[Kind][]*Event // In order of End.
+	byHost      map[string][]*snapshot
+	snapshots   map[string]*snapshot
+	byDigest    map[string]*Event    // Every backup, confirmed or not.
+	backups     map[dataset][]*Event // The same, in order of End.
+	policies    map[string]*Event    // By host, the first to start.
+	wipes, away []*Event
+	forgotten   map[string]time.Duration // By ID, when the first forget began.
 }
 
 // snapshot is all that is known of one ID.
@@ -58,6 +58,8 @@ func gather(h History) *facts {
 		f.byKind[e.Kind] = append(f.byKind[e.Kind], e)
 		if e.Effect == SiteWiped {
 			f.wipes = append(f.wipes, e)
+		} else if e.Effect == DisksAway {
+			f.away = append(f.away, e)
 		}
 		if first := f.policies[e.Host]; e.Kind == Policy && (first == nil || e.Start < first.Start) {
 			f.policies[e.Host] = e
@@ -198,7 +200,7 @@ func upTo(e *Event) *Event { return &Event{End: e.End} }
 
 // serving reports whether at most one node of the site was out at any instant of e.
 func (f *facts) serving(site string, e *Event) bool {
-	if len(f.faults(site, e, SiteDown, SiteWiped, Retired)) > 0 {
+	if len(f.faults(site, e, SiteDown, DisksAway, SiteWiped, Retired)) > 0 {
 		return false
 	}
 	out := f.faults(site, e, NodeDown, NodeHurt)

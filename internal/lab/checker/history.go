@@ -80,6 +80,7 @@ const (
 	NodeHurt  Effect = "node-hurt"  // One node runs, but is damaged, full, joining or leaving. It excuses nothing.
 	SiteDown  Effect = "site-down"  // Requests may fail. With no Site, at every site.
 	SiteWiped Effect = "site-wiped" // SiteDown, and the site loses what it learned after Since.
+	DisksAway Effect = "disks-away" // SiteDown, and the site may hide snapshots until it has healed.
 	SiteFull  Effect = "site-full"  // Writes may be refused.
 	LinkCut   Effect = "link-cut"   // It excuses only the wait for other sites.
 	Isolated  Effect = "isolated"   // Every link of the site is cut, both ways.

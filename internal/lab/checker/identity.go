@@ -57,13 +57,15 @@ func (f *facts) looseEnds(s *snapshot, e *Event) int {
 
 // mayHaveMade reports whether a backup can be the source of a snapshot. One
 // that chose its own site may have committed there, lost the reply, and
-// committed again at the next.
+// committed again at the next. So may one whose site was wiped under it.
 func (f *facts) mayHaveMade(b *Event, s *snapshot) bool {
 	switch {
 	case s.backup != nil:
 		return b == s.backup
 	case b.dataset() != s.dataset():
 		return false
+	case len(f.faults(s.Origin, b, SiteWiped)) > 0:
+		return b.Site == "" || b.Site == s.Origin
 	case b.Site != "":
 		return b.Site == s.Origin && !b.OK()
 	default:
@@ -90,7 +92,7 @@ func (j *judge) checkContents() {
 		digests[e.ID] = e.Digest
 		key := commit{e.Digest, s.Origin}
 		twin, twice := ids[key]
-		j.expect(Once, !twice, e, "backup %d made both %s and %s at %s", b.Seq, twin, e.ID, s.Origin)
+		j.expect(Once, !twice || len(j.faults(s.Origin, b, SiteWiped)) > 0, e, "backup %d made both %s and %s at %s", b.Seq, twin, e.ID, s.Origin)
 		ids[key] = e.ID
 	}
 }

@@ -51,7 +51,7 @@ func (f *facts) mustSucceed(e *Event) (Promise, bool) {
 			!f.mayBeDisplaced(s, e.End)
 	case Policy:
 		// A site that has restarted applies no policy until it has heard from all others.
-		return answer, e.Exit != 1 || len(f.faults(anywhere, upTo(e), SiteDown, SiteWiped, Retired, LinkCut, Isolated)) == 0
+		return answer, e.Exit != 1 || len(f.faults(anywhere, upTo(e), SiteDown, DisksAway, SiteWiped, Retired, LinkCut, Isolated)) == 0
 	case Undelete:
 		return Kept, f.inTrash(e)
 	case GC, Check:
@@ -120,7 +120,7 @@ func (f *facts) hasLatest(e *Event) bool {
 // can't if the way to the others is cut.
 func (f *facts) couldFailOver(e *Event) bool {
 	cut := len(f.faults(anywhere, e, LinkCut, Isolated, Retired)) > 0
-	for _, fault := range f.faults(anywhere, e, SiteDown, SiteWiped, SiteFull, Retired) {
+	for _, fault := range f.faults(anywhere, e, SiteDown, DisksAway, SiteWiped, SiteFull, Retired) {
 		if cut || fault.Effect == SiteFull || !fault.during(e.Start, e.End) {
 			return false
 		}

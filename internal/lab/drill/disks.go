@@ -115,7 +115,7 @@ func (l *lane) absentDisks(ctx context.Context) error {
 	for _, i := range l.rng.Perm(len(l.site.Nodes))[l.rng.IntN(len(l.site.Nodes)/2+1):] {
 		folders = append(folders, l.site.Nodes[i].ShardFolders()...)
 	}
-	s := l.restart(wholeSite(checker.SiteDown), l.outage()+3*time.Second, nil, l.site.Nodes...)
+	s := l.restart(wholeSite(checker.DisksAway), l.outage()+3*time.Second, nil, l.site.Nodes...)
 	stop := s.strike
 	s.strike = func() error {
 		err := stop()
