@@ -64,9 +64,12 @@ func (f *front) begin(ctx context.Context, req *api.BeginRequest) (*api.BeginRes
 	}
 	base := f.describeID(opened.Base)
 	if req.OnePass && base != nil {
-		if f.readBack(ctx, base.Snapshot); !f.Store.Sound() {
-			base = nil // The commit might ask for some of it again.
-		}
+		f.readBack(ctx, base.Snapshot)
+		f.Group.Look(func(r kv.Reader) {
+			if !f.Store.SoundFor(r, base.Snapshot.Host) {
+				base = nil // The commit might ask for some of it again.
+			}
+		})
 	}
 	return &api.BeginResponse{Base: base, Parents: opened.Parents, Nodes: f.liveNodes(), Lease: pin.Lease}, nil
 }

@@ -35,13 +35,18 @@ func Run(ctx context.Context, cfg *config.Node, dir string, log *slog.Logger) er
 	spare := headroom.Reserve(vfs.Default, filepath.Join(dir, headroomDir), log)
 	ended := make(chan error, 1)
 	go func() { ended <- serveAfresh(ctx, cfg, dir, spare, log) }()
+	select {
+	case err := <-ended:
+		return err
+	case <-ctx.Done():
+	}
 	for look := time.Tick(time.Second); ; {
 		select {
 		case err := <-ended:
 			return err
 		case <-look:
 			// A write that waits for space can't be called off. Leaving it is as safe as a crash.
-			if ctx.Err() != nil && spare.Err() != nil {
+			if spare.Err() != nil {
 				log.Warn("stopping without closing the databases, since the disk is full")
 				return nil
 			}

@@ -9,7 +9,6 @@ import (
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/kv"
 	"meshvault/internal/trust"
-	"meshvault/internal/wait"
 )
 
 // nodeRefresh is how long a revoked node may go on being served.
@@ -45,7 +44,7 @@ func (s *Service) Run(ctx context.Context) {
 	var registering sync.WaitGroup
 	defer registering.Wait()
 	registering.Go(func() { s.keepRegistering(ctx) })
-	for wait.Sleep(ctx, nodeRefresh) {
+	for s.group.Rest(ctx, nodeRefresh) {
 		s.copyRevokedNodes()
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"meshvault/internal/mesh/wan"
 	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/kv"
-	"meshvault/internal/wait"
 )
 
 // retiredEvery is how soon a node learns that its leader has heard from a retired site.
@@ -17,7 +16,7 @@ const retiredEvery = time.Second
 // the only copy of a snapshot. One that is dead must cost nothing, so it is
 // left to gossip, which tries it anyway, to notice the difference.
 func (r *Replicator) watchRetired(ctx context.Context) {
-	for wait.Sleep(ctx, retiredEvery) {
+	for r.Group.Rest(ctx, retiredEvery) {
 		var retired map[string]bool
 		r.Group.View(func(state kv.Reader, _ consensus.Position) { retired = r.Catalog.Retired(state) })
 		if len(retired) == 0 {

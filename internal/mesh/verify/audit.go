@@ -2,6 +2,7 @@ package verify
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -51,6 +52,7 @@ func (v *Verifier) audit(ctx context.Context) error {
 			damaged, anyHost = true, anyHost || !d.Tracked
 		}
 	})
+	var failure error // Nodes that are away may keep the first walk from ending, and not the second.
 	if len(missed) > 0 {
 		in := inspection{walkOrder: walkOrder{Depth: readWeak, Urgent: true}}
 		in.only = func(_ kv.Reader, e *catalog.Entry) bool { return missed[e.Snapshot.Root] }
@@ -59,9 +61,7 @@ func (v *Verifier) audit(ctx context.Context) error {
 			// next audit has looked at them all, this record keeps the gate from trusting them.
 			in.beforeHiding = func() error { return v.Store.ReportMiss(ctx, chunk.Name{}) }
 		}
-		if err := v.inspect(ctx, &in); err != nil {
-			return err
-		}
+		failure = v.inspect(ctx, &in)
 	}
 	if damaged || missed[chunk.Name{}] {
 		in := inspection{walkOrder: walkOrder{Depth: lookUp, Urgent: true}}
@@ -70,9 +70,10 @@ func (v *Verifier) audit(ctx context.Context) error {
 				return packtable.UsesAny(r, packtable.HostOf(e.Snapshot.Host))
 			}
 		}
-		if err := v.inspect(ctx, &in); err != nil {
-			return err
-		}
+		failure = errors.Join(failure, v.inspect(ctx, &in))
+	}
+	if failure != nil {
+		return failure
 	}
 	return v.Store.Audited(ctx, upTo)
 }

@@ -17,6 +17,7 @@ import (
 	"meshvault/internal/mesh/catalog"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/kv"
+	"meshvault/internal/site/store"
 	"meshvault/internal/text"
 	"meshvault/internal/trust"
 )
@@ -59,8 +60,13 @@ func (c *console) find(ctx context.Context, v *visit) (p place, err error) {
 		return p, err
 	}
 	p.Path = path.Clean("/" + v.FormValue("path"))
-	p.entry, err = manifest.Lookup(ctx, c.Store.Nodes(), p.Snapshot.Snapshot.Root, p.Path)
+	p.entry, err = manifest.Lookup(p.expecting(ctx), c.Store.Nodes(), p.Snapshot.Snapshot.Root, p.Path)
 	return p, err
+}
+
+// expecting returns the context for reads of the snapshot.
+func (p place) expecting(ctx context.Context) context.Context {
+	return store.Expecting(ctx, p.Snapshot.Snapshot.Root)
 }
 
 type folderPage struct {
@@ -94,7 +100,7 @@ func (c *console) browse(v *visit) (err error) {
 	if p.place, err = c.find(ctx, v); err != nil {
 		return err
 	}
-	entries, err := manifest.Page(ctx, c.Store.Nodes(), p.entry, v.FormValue("after"), folderRows+1)
+	entries, err := manifest.Page(p.expecting(ctx), c.Store.Nodes(), p.entry, v.FormValue("after"), folderRows+1)
 	if err != nil {
 		return err
 	}
@@ -149,7 +155,7 @@ func (c *console) download(v *visit) error {
 	if v.Method == http.MethodHead {
 		return nil
 	}
-	if err := browse.WriteFile(v.Context(), guarded{c, v}, c.Store, p.Path, p.entry); err != nil {
+	if err := browse.WriteFile(p.expecting(v.Context()), guarded{c, v}, c.Store, p.Path, p.entry); err != nil {
 		c.Log.Warn("download cut short", "file", detail, "user", v.user.String(), "error", err)
 		panic(http.ErrAbortHandler) // A broken connection, so that no browser takes a part for the whole.
 	}

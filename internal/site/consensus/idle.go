@@ -11,8 +11,8 @@ import (
 const (
 	// A node is idle once nothing has been proposed or applied, and no node has come or gone, for idleAfter.
 	idleAfter = 2 * time.Second
-	// idleBeat is then the time between heartbeats, and between probes to and from the leader.
-	idleBeat = 500 * time.Millisecond
+	// idleBeat is then the time between heartbeats, and idleProbe that between probes to and from the leader.
+	idleBeat, idleProbe = 500 * time.Millisecond, time.Second
 	// idleRest is the longest that Rest then waits.
 	idleRest = 2 * time.Second
 )
@@ -41,7 +41,8 @@ func (a *activity) pause(busy, idle time.Duration) (time.Duration, <-chan struct
 	if !a.idle() || idle <= busy {
 		return busy, nil
 	}
-	return idle - time.Since(a.began)%idle, woke
+	// By the wall clock, so that the other nodes' calls arrive while this one is awake.
+	return idle - time.Duration(time.Now().UnixNano())%idle, woke
 }
 
 // Rest is the pause of a loop that watches the site's state or its nodes. It waits

@@ -163,7 +163,7 @@ func (p *peers) probe(ctx context.Context, addr string, w *watch) {
 func (p *peers) pause(vouched bool) (time.Duration, <-chan struct{}) {
 	switch gap := p.probeGap(); {
 	case !vouched:
-		return p.activity.pause(gap, idleBeat)
+		return p.activity.pause(gap, idleProbe)
 	case p.large():
 		return gap * calmFactor, nil
 	default:

@@ -48,7 +48,7 @@ func (g *Group) keepVoters(r *replica) {
 				g.cfg.Log.Info("the voters changed", "node", c.Member.Name, "votes", c.Op == opPromote)
 				continue
 			}
-			pause, woke := g.activity.pause(tick, idleBeat)
+			pause, woke := g.activity.pause(tick, idleProbe)
 			wait.Nap(ctx, pause, woke)
 		}
 	})

@@ -202,7 +202,7 @@ func (k *Keeper) claim(ctx context.Context, c packtable.Claiming) error {
 
 // readmitForever reads the shards that have returned, and tells the table of the good ones.
 func (k *Keeper) readmitForever(ctx context.Context) {
-	for wait.Sleep(ctx, tidyEvery) {
+	for k.Group.Rest(ctx, tidyEvery) {
 		for more := true; more; {
 			k.mu.Lock()
 			names := k.returned[:min(len(k.returned), reviewBatch)]

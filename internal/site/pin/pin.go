@@ -16,7 +16,6 @@ import (
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/kv"
-	"meshvault/internal/wait"
 )
 
 const (
@@ -117,7 +116,7 @@ func Commands() []consensus.AnyCommand { return []consensus.AnyCommand{Renew, En
 func Expire(ctx context.Context, group *consensus.Group) {
 	group.WhileLeader(ctx, func(ctx context.Context) {
 		var watched watch
-		for wait.Sleep(ctx, Lease/10) {
+		for group.Rest(ctx, Lease/15) {
 			var pins []Pin
 			group.Look(func(r kv.Reader) { pins = All(r) })
 			if stale := watched.stale(time.Now(), pins); len(stale) > 0 {

@@ -16,7 +16,6 @@ import (
 	"meshvault/internal/site/roster"
 	"meshvault/internal/site/shard"
 	"meshvault/internal/site/stripe"
-	"meshvault/internal/wait"
 )
 
 const (
@@ -144,7 +143,7 @@ func (r *Repair) recoverForever(ctx context.Context) {
 		layout uint32
 	}
 	failed := map[attempt]time.Time{}
-	for wait.Sleep(ctx, recoverEvery) {
+	for r.store.Group.Rest(ctx, recoverEvery) {
 		if r.searchDue.Swap(false) {
 			r.searchDropped(ctx)
 		}
