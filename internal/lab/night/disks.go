@@ -12,6 +12,9 @@ import (
 	"meshvault/internal/lab/tools"
 )
 
+// windowsExpire is how long it takes nodes to let go of what they have read from their spindles.
+const windowsExpire = 7 * time.Second
+
 // Disks says what the nodes store on, and what to measure of that.
 type Disks struct {
 	Spindles string // as in mesh.Config
@@ -53,14 +56,14 @@ type diskMeter struct {
 	cpu      time.Duration
 }
 
-// startDisks empties the page cache of the spindles' data, and has them take their time.
-func (r *run) startDisks() (*diskMeter, error) {
+// startDisks empties the page cache of the data on some sites' spindles, or on all, and has them take their time.
+func (r *run) startDisks(sites ...int) (*diskMeter, error) {
 	m := &diskMeter{}
 	if r.product == nil {
 		return m, nil
 	}
 	for _, node := range r.product.Nodes() {
-		if node.Spindle == nil {
+		if node.Spindle == nil || sites != nil && !slices.Contains(sites, node.Site.Index) {
 			continue
 		}
 		node.Spindle.Pace(false)
@@ -141,7 +144,10 @@ func (r *run) timeRestore(ctx context.Context, s tools.Snapshot, site int) (time
 	if err != nil {
 		return timed, err
 	}
-	m, err := r.startDisks()
+	if err := sleep(ctx, windowsExpire); err != nil {
+		return timed, err
+	}
+	m, err := r.startDisks(site)
 	if err != nil {
 		return timed, err
 	}
