@@ -25,6 +25,8 @@ type index struct {
 	turn chan struct{}
 	// weight is roughly the memory that it takes.
 	weight atomic.Int64
+	// compressed is set once it is known to be of a kind that can be opened.
+	compressed atomic.Bool
 
 	// points ascend. The last is as far as the file has been read.
 	points []point
@@ -58,17 +60,18 @@ func (x *index) unlock() {
 	<-x.turn
 }
 
-// layout reads the file's first chunk, unless that has been done.
-func (x *index) layout(ctx context.Context, src Source) (deflate.Layout, error) {
-	if len(x.points) == 0 {
-		r := reader{Source: src, file: x.file}
-		head, err := r.read(ctx, 0, 1)
-		if err != nil {
-			return 0, err
-		}
-		x.points = []point{{Point: deflate.Point{Layout: deflate.Sniff(head)}}}
+// begin reads the file's first chunk, unless that has been done.
+func (x *index) begin(ctx context.Context, src Source) error {
+	if len(x.points) > 0 {
+		return nil
 	}
-	return x.points[0].Layout, nil
+	r := reader{Source: src, file: x.file}
+	head, err := r.read(ctx, 0, 1)
+	if err == nil {
+		x.points = []point{{Point: deflate.Point{Layout: deflate.Sniff(head)}}}
+		x.compressed.Store(x.points[0].Layout != deflate.Plain)
+	}
+	return err
 }
 
 // target is a place in a file, by its offset there or in the content.
@@ -87,7 +90,7 @@ func (t target) before(p deflate.Point) bool {
 // seek returns a point at most a step before t, or the file's end. It reads on from the nearest one that
 // it has, and what it learns on the way is kept also if ctx ends. A point before an offset is the very last.
 func (x *index) seek(ctx context.Context, src Source, t target, scratch *deflate.Piece) (deflate.Point, error) {
-	if _, err := x.layout(ctx, src); err != nil {
+	if err := x.begin(ctx, src); err != nil {
 		return deflate.Point{}, err
 	}
 	r := reader{Source: src, file: x.file}

@@ -5,8 +5,10 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"meshvault/internal/buffer"
 	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/deflate"
 )
 
 const (
@@ -75,28 +77,36 @@ func (o *Opener) trim(now time.Time) {
 				total += kept.weight.Load()
 			}
 		}
-		if total <= indexBudget || life == 0 {
+		if total <= buffer.Budget(int64(indexBudget)) || life == 0 {
 			return
 		}
 	}
 }
 
-// Compressed returns those of the spans whose files can be opened.
+// Compressed returns those of the spans whose files can be opened. One that can't be read is not among them.
 func (o *Opener) Compressed(ctx context.Context, src Source, spans []Span) (found []Span) {
-	for _, span := range spans {
+	const readers = 8
+	indexes := make([]*index, len(spans))
+	var sniffing errgroup.Group
+	sniffing.SetLimit(readers)
+	for i, span := range spans {
 		x := o.index(span.File, false)
-		// Whoever holds the index for long is reading the file, which is done to no other kind.
-		if x.weight.Load() > 1<<10 {
-			found = append(found, span)
+		if indexes[i] = x; x.compressed.Load() { // Its lock may be held for long.
 			continue
 		}
-		if x.lock(ctx) != nil {
-			break
+		sniffing.Go(func() error {
+			if err := x.lock(ctx); err != nil {
+				return err
+			}
+			defer x.unlock()
+			return x.begin(ctx, src)
+		})
+	}
+	_ = sniffing.Wait()
+	for i, x := range indexes {
+		if x.compressed.Load() {
+			found = append(found, spans[i])
 		}
-		if layout, _ := x.layout(ctx, src); layout != deflate.Plain { // A file that can't be read goes the usual way, and fails there.
-			found = append(found, span)
-		}
-		x.unlock()
 	}
 	return found
 }

@@ -70,7 +70,8 @@ func (p *Piece) Open(data []byte, from Point, limits Limits) {
 		data = p.payload
 		until = sort.Search(len(data), func(at int) bool { return p.fileOffset(at) >= limits.Until })
 	}
-	p.bitReader, p.content, p.tokens = bitReader{data: data}, append(p.Content[:0], from.Window...), nil
+	p.bitReader, p.content, p.tokens = bitReader{data: data}, p.Content[:0], nil
+	p.content = append(p.content, from.Window...)
 	p.window, p.used = len(from.Window), make([]bool, len(from.Window))
 	if limits.Recipe {
 		p.tokens = append(p.spare, literal)[:0]

@@ -24,6 +24,8 @@ const (
 	Thorough
 	// Strong opens all compressed files, and uses a coder that is ten times slower at both ends.
 	Strong
+	// Patient asks for Strong even if that means waiting for a processor. No body has it.
+	Patient
 )
 
 // workspace is the reusable memory of one Encode.

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"meshvault/internal/buffer"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/segment"
 )
@@ -29,7 +30,7 @@ func (b *body) weight() int {
 // couldShrink reports whether that much effort might make the body smaller by enough to matter.
 func (b *body) couldShrink(effort segment.Effort) bool {
 	parsed, err := segment.Parse(b.data, len(b.segment.Bases))
-	return err == nil && parsed.Effort < effort && parsed.Compressible() > max(len(b.data)/16, 4<<10)
+	return err == nil && parsed.Effort < min(effort, segment.Strong) && parsed.Compressible() > max(len(b.data)/16, 4<<10)
 }
 
 func (b *body) opened() bool {
@@ -80,7 +81,7 @@ func (c *bodies) put(id segment.ID, b *body) {
 	c.unread += b.weight()
 	// Bodies that were already read go first: most sites have them by now.
 	for _, onlyRead := range []bool{true, false} {
-		for e := c.byAge.Front(); e != nil && c.used > c.budget; {
+		for e := c.byAge.Front(); e != nil && c.used > buffer.Budget(c.budget); {
 			next := e.Next()
 			if e.Value.(*kept).read || !onlyRead {
 				c.remove(e)
@@ -110,7 +111,7 @@ func (c *bodies) get(id segment.ID) *body {
 func (c *bodies) crowded() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.unread > c.budget*3/4
+	return c.unread > buffer.Budget(c.budget)*3/4
 }
 
 func (c *bodies) expire(now time.Time) {

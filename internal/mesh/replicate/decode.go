@@ -24,16 +24,17 @@ func (r *Replicator) decode(ctx context.Context, b *body, loan *buffer.Loan) ([]
 	}
 	// A body that needs only hashing doesn't wait behind deltas, nor do those wait behind compressed files.
 	var turns *semaphore.Weighted
+	cost := int64(1)
 	if parsed.HasOpened() {
-		turns = r.closers
+		turns, cost = r.closers, buffer.Cost(1)
 	} else if len(b.segment.Bases) > 0 || parsed.Work() >= store.MuchWork {
 		turns = r.decoders
 	}
 	if turns != nil {
-		if err := turns.Acquire(ctx, 1); err != nil {
+		if err := turns.Acquire(ctx, cost); err != nil {
 			return nil, err
 		}
-		defer turns.Release(1)
+		defer turns.Release(cost)
 	}
 	return b.decode(ctx, r.Store, loan)
 }

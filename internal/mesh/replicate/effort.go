@@ -72,7 +72,8 @@ func (d *director) chooseEffort(now time.Time) {
 	if d.queue.Transfers() > quietTransfers {
 		t.crowded = now
 	}
-	limit := strongRate * float64(runtime.GOMAXPROCS(0)*len(d.Group.Live()))
+	nodes := len(d.Group.Live())
+	limit := strongRate * float64(runtime.GOMAXPROCS(0)*nodes)
 	capacity, pending := d.queue.Observed(now)
 	carried := 0.0
 	for site, m := range d.meters {
@@ -93,7 +94,9 @@ func (d *director) chooseEffort(now time.Time) {
 	t.unsure = !slow && (now.Sub(t.began) < trial || pending && now.Sub(t.began) < longestTrial)
 	before := t.effort
 	switch drain := d.queue.Drain(); {
-	case slow || drain > strongAfter:
+	case slow:
+		t.effort = segment.Patient
+	case drain > strongAfter && d.unpacking < unpackingPerNode*nodes/4: // This site keeps up with what arrives.
 		t.effort = segment.Strong
 	case drain > thoroughAfter:
 		t.effort = segment.Thorough

@@ -121,7 +121,7 @@ func (r *Replicator) recode(ctx context.Context, b *body, effort segment.Effort)
 	better, err := r.shared(ctx, b.segment.ID(), fmt.Sprint("recode", effort), func(ctx context.Context) (*body, error) {
 		ctx, cancel := context.WithTimeout(ctx, recodeWait)
 		defer cancel()
-		if !acquire(ctx, r.spare, effort == segment.Strong) {
+		if !acquire(ctx, r.spare, 1, effort == segment.Patient) {
 			return nil, errNoneToSpare
 		}
 		defer r.spare.Release(1)
@@ -129,7 +129,7 @@ func (r *Replicator) recode(ctx context.Context, b *body, effort segment.Effort)
 		if err != nil {
 			return nil, err
 		}
-		data, err := parsed.Recode(effort)
+		data, err := parsed.Recode(min(effort, segment.Strong))
 		return &body{segment: b.segment, data: data}, err
 	})
 	if err != nil || better.opened() != b.opened() {
@@ -138,9 +138,9 @@ func (r *Replicator) recode(ctx context.Context, b *body, effort segment.Effort)
 	return better
 }
 
-// acquire takes one of s, and reports whether it did. It waits only if patient.
-func acquire(ctx context.Context, s *semaphore.Weighted, patient bool) bool {
-	return s.TryAcquire(1) || patient && s.Acquire(ctx, 1) == nil
+// acquire takes n of s, and reports whether it did. It waits only if patient.
+func acquire(ctx context.Context, s *semaphore.Weighted, n int64, patient bool) bool {
+	return s.TryAcquire(n) || patient && s.Acquire(ctx, n) == nil
 }
 
 // encodeStored encodes a segment from the site's store.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"meshvault/internal/buffer"
 	"meshvault/internal/format/archive"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/segment"
@@ -15,6 +16,9 @@ import (
 // openTimeout is how long a request waits for its files to be opened, well within a fetch's patience.
 // What is not done by then goes as it is, and how far a file has been read is kept for the next.
 const openTimeout = 15 * time.Second
+
+// maxOpening is how many segments a node opens at once, and how many it makes again. Each takes some 50 MB.
+const maxOpening = 4
 
 // doOpen has a segment served by the node that keeps track of its first compressed file.
 var doOpen = rpc.Method[segmentRequest, segmentReply]{Path: "/v1/replicate/open", Allow: rpc.SiteNodes, MaxBytes: maxMessage, Reserve: 2 << 20}
@@ -49,15 +53,16 @@ func (r *Replicator) serveSegment(ctx context.Context, req *segmentRequest) (*se
 func (r *Replicator) openFiles(ctx context.Context, s segment.Segment, effort segment.Effort) (opened archive.Opened, rest []chunk.Name) {
 	ctx, cancel := context.WithTimeout(ctx, openTimeout)
 	defer cancel()
-	// The links that ask for Thorough are fast, and would stand idle meanwhile.
-	if len(s.Spans) == 0 || !acquire(ctx, r.openers, effort != segment.Thorough) {
+	// A link with a long queue would stand idle while it waited.
+	cost := buffer.Cost(1)
+	if len(s.Spans) == 0 || !acquire(ctx, r.openers, cost, effort == segment.Open || effort == segment.Patient) {
 		return opened, s.Names
 	}
-	defer r.openers.Release(1)
+	defer r.openers.Release(cost)
 	wanted := make(map[chunk.Name]bool, len(s.Names))
 	for _, name := range s.Names {
 		wanted[name] = true
 	}
-	opened = r.opener.Encode(ctx, archive.Prefetch(ctx, r.source(), s.Spans), s.Spans, wanted, effort == segment.Strong)
+	opened = r.opener.Encode(ctx, archive.Prefetch(ctx, r.source(), s.Spans), s.Spans, wanted, effort >= segment.Strong)
 	return opened, slices.DeleteFunc(slices.Clone(s.Names), func(name chunk.Name) bool { return !wanted[name] })
 }

@@ -97,7 +97,7 @@ func New(c Config) *Replicator {
 		Config: c, site: c.Credentials.Identity().Site, bodies: newBodies(bodyBudget),
 		encoders: semaphore.NewWeighted(coders), decoders: semaphore.NewWeighted(coders), oldEncoders: semaphore.NewWeighted((coders + 1) / 2),
 		spare:   semaphore.NewWeighted(max(1, min(cpus/2, 8))),
-		openers: semaphore.NewWeighted(min(cpus, 4)), closers: semaphore.NewWeighted(min(cpus, 4)),
+		openers: semaphore.NewWeighted(maxOpening), closers: semaphore.NewWeighted(maxOpening),
 	}
 	r.limits.Store(new([]api.Limit))
 	r.returned.Store(new(map[string]bool))

@@ -1,0 +1,53 @@
+package segment
+
+import (
+	"bytes"
+	"testing"
+
+	"meshvault/internal/format/archive"
+	"meshvault/internal/format/block"
+	"meshvault/internal/format/chunk"
+	"meshvault/internal/sample"
+)
+
+func TestRecodingShrinksABodyWithoutItsBases(t *testing.T) {
+	bases := [][]byte{sample.Text(1, 60_000)}
+	chunks := []chunk.Chunk{chunk.New(append([]byte("new"), bases[0]...)), chunk.New(sample.Text(2, 90_000)), chunk.New(sample.Noise(3, 50_000))}
+	opened := archive.Opened{Head: sample.Text(4, 50_000)}
+	quick, _ := Encode(block.Build(chunks), bases, opened, Quick)
+	parsed, err := Parse(quick, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	strong, err := parsed.Recode(Strong)
+	if err != nil || len(quick)-len(strong) < parsed.Compressible()/8 {
+		t.Fatalf("%d bytes became %d: %v", len(quick), len(strong), err)
+	}
+	got, err := decode(strong, bases)
+	for _, c := range chunks {
+		if !got[c.Name] {
+			t.Errorf("a chunk is missing: %v", err)
+		}
+	}
+	parsed, _ = Parse(strong, 1)
+	if back, err := parsed.Opened(nil); err != nil || !bytes.Equal(back.Head, opened.Head) || parsed.Effort != Strong {
+		t.Errorf("the opened part has changed: %v", err)
+	}
+}
+
+func FuzzBWT(f *testing.F) {
+	for _, size := range []int{300, 9000} {
+		packed, _ := packBWT(sample.Text(1, size))
+		f.Add(packed[1:], uint16(size))
+	}
+	f.Fuzz(func(t *testing.T, data []byte, size uint16) {
+		_, _ = stream{int(size) + len(data) + 2, append([]byte{bwtCoder}, data...)}.expand(nil)
+		_ = unpackBWT(data, make([]byte, size))
+		if packed, err := packBWT(data); err == nil {
+			back := make([]byte, len(data))
+			if err := unpackBWT(packed[1:], back); err != nil || !bytes.Equal(back, data) {
+				t.Errorf("%d bytes don't come back: %v", len(data), err)
+			}
+		}
+	})
+}
