@@ -132,7 +132,9 @@ func (c *content) add(pieces []upload.Piece, chunks []chunk.Chunk, last bool) []
 	for _, ch := range chunks {
 		c.size += uint64(len(ch.Data))
 		if like, held := c.append(extentOf(ch)); !held || c.folder.lost[ch.Name] {
-			pieces = append(pieces, upload.Piece{Chunk: ch, Like: like, Guessed: c.aligner.Adrift(), Compressed: c.compressed})
+			// A small new file would gain too little to be held back for.
+			compressed := c.compressed && (len(like) > 0 || !last || len(chunks) > 1 || c.size >= 2*chunk.MinCut)
+			pieces = append(pieces, upload.Piece{Chunk: ch, Like: like, Guessed: c.aligner.Adrift(), Compressed: compressed})
 			if !held && (len(like) == 0 || c.aligner.Adrift()) {
 				c.unrelated += uint64(len(ch.Data))
 			}

@@ -71,7 +71,7 @@ func (d *director) carry(ctx context.Context, f schedule.Fetch, a *attempt, orde
 	if fetched {
 		d.queue.Fetched(time.Now(), f.Segment, result.Moved, max(took-result.OnLink, 0))
 		d.meter(f.From.Site).total += int64(result.Moved)
-		d.thrift.noteFetch(f.From.Site, result.Moved, result.OnLink-d.queue.Link(f.From.Site).Stats().Trip)
+		d.thrift.noteFetch(f.From.Site, d.queue.Link(f.From.Site).Stats(), result.Moved, result.OnLink)
 	}
 	d.mu.Unlock()
 

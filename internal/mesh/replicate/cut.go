@@ -14,6 +14,8 @@ const (
 	segmentSize = 1 << 20
 	// deltaDiscount is how much smaller a chunk is expected to travel when it has a base.
 	deltaDiscount = 4
+	// leastLater is the bytes of an upload for which it is worth waiting until the commit.
+	leastLater = 64 << 10
 )
 
 // expectedSize guesses what a chunk of that size takes on the wire.
@@ -42,6 +44,7 @@ func cutUpload(blocks []block.Block, like map[chunk.Name][]chunk.Name, later []c
 		isLater[name] = true
 	}
 	var now, deferrable []block.Block
+	total := 0
 	for _, b := range blocks {
 		size := 0
 		for _, c := range b.Chunks {
@@ -50,10 +53,13 @@ func cutUpload(blocks []block.Block, like map[chunk.Name][]chunk.Name, later []c
 			}
 		}
 		if size > b.Size()/2 {
-			deferrable = append(deferrable, b)
+			deferrable, total = append(deferrable, b), total+len(b.Encoded)
 		} else {
 			now = append(now, b)
 		}
+	}
+	if total < leastLater {
+		return cutBlocks(blocks, like, false)
 	}
 	return append(cutBlocks(now, like, false), cutBlocks(deferrable, like, true)...)
 }

@@ -18,8 +18,9 @@ const (
 	thoroughAfter, strongAfter = 10 * time.Second, 2 * time.Minute
 	// slowFor is how long a sign of slow links counts, at this site and at the others.
 	slowFor = 3 * time.Second
-	// The first trial of work after a pause shows whether the links are still as fast as they were.
-	workPause, trial, longestTrial = time.Second, 1300 * time.Millisecond, 3 * time.Second
+	// After a workPause the links must show again that they are as fast as they were.
+	// Checks wait for that for as long as trial, or longestTrial if a link has a queue.
+	workPause, trial, longestTrial = time.Second, 1500 * time.Millisecond, 3 * time.Second
 
 	// A site is quiet once it has had at most quietTransfers at a time for quietAfter.
 	quietTransfers, quietAfter = 3, 5 * time.Second
@@ -33,8 +34,8 @@ const (
 // thrift is what the director remembers to choose between bytes and processor time. Its mutex guards it.
 type thrift struct {
 	effort segment.Effort
-	// unsure says that the links have yet to show their present rate.
-	unsure bool
+	// confirmed says that a link has shown its old rate in this stretch of work, and unsure that one may yet.
+	confirmed, unsure bool
 	// began and busy are the ends of the latest stretch of work, and crowded is when it last had many transfers.
 	began, busy, crowded time.Time
 	// slow and fast are when the links last seemed so, and told when the other sites were last told.
@@ -85,13 +86,13 @@ func (d *director) chooseEffort(now time.Time) {
 	}
 	switch {
 	case carried > limit:
-		t.slow, t.fast = time.Time{}, now
-	case capacity < limit:
+		t.slow, t.fast, t.confirmed = time.Time{}, now, true
+	case capacity > 0 && capacity < limit:
 		t.slow = now
 	}
 	// A site that needs little never fills its links. If another's are slow, the night is long anyway.
 	slow := now.Sub(t.slow) < slowFor || now.Sub(t.slowThere) < slowFor && t.fast.Before(t.firstSlowThere)
-	t.unsure = !slow && (now.Sub(t.began) < trial || pending && now.Sub(t.began) < longestTrial)
+	t.unsure = !slow && !t.confirmed && (now.Sub(t.began) < trial || pending && now.Sub(t.began) < longestTrial)
 	before := t.effort
 	switch drain := d.queue.Drain(); {
 	case slow:
@@ -100,7 +101,7 @@ func (d *director) chooseEffort(now time.Time) {
 		t.effort = segment.Strong
 	case drain > thoroughAfter:
 		t.effort = segment.Thorough
-	case now.Sub(t.crowded) > quietAfter:
+	case now.Sub(t.crowded) > quietAfter || !t.confirmed:
 		t.effort = segment.Open
 	default:
 		t.effort = segment.Quick
@@ -108,27 +109,29 @@ func (d *director) chooseEffort(now time.Time) {
 	if t.effort != before {
 		d.Log.Debug("changed the effort", "to", t.effort, "capacity", int(capacity), "carried", int(carried), "since", now.Sub(t.began))
 	}
-	if t.effort == segment.Quick && !t.unsure {
+	if t.effort == segment.Quick {
 		for _, o := range t.deferred {
 			d.takeOffer(now, o)
 		}
 	}
-	if t.effort == segment.Quick && !t.unsure || now.Sub(t.busy) > workPause {
+	if t.effort == segment.Quick || now.Sub(t.busy) > workPause {
 		t.deferred = nil
 	}
 }
 
 func (t *thrift) noteWork(now time.Time) {
 	if now.Sub(t.busy) > workPause {
-		t.began, t.unsure, t.deferredBytes = now, true, 0
+		t.began, t.confirmed, t.deferredBytes = now, false, 0
+		t.effort = max(t.effort, segment.Open)
 	}
 	t.busy = now
 }
 
-// noteFetch takes the time that so many bytes took beyond a round trip.
-func (t *thrift) noteFetch(site string, moved int, took time.Duration) {
+// noteFetch takes the time that so many bytes spent on a link.
+func (t *thrift) noteFetch(site string, link schedule.Stats, moved int, took time.Duration) {
 	const doubt = 15 * time.Millisecond // about the round trip
-	rate := float64(moved) / (max(took, 0) + doubt).Seconds()
+	rate := float64(moved) / (max(took-link.Trip, 0) + doubt).Seconds()
+	t.confirmed = t.confirmed || rate > link.Speed/4
 	if t.peaks == nil {
 		t.peaks = map[string]peak{}
 	}
@@ -147,7 +150,7 @@ func (t *thrift) tellSlow(now time.Time) bool {
 }
 
 func (t *thrift) hearSlow(now time.Time) {
-	if now.Sub(t.slowThere) > 10*time.Minute {
+	if now.Sub(t.slowThere) > 2*slowFor {
 		t.firstSlowThere = now
 	}
 	t.slowThere = now
@@ -156,7 +159,7 @@ func (t *thrift) hearSlow(now time.Time) {
 // defers reports whether to pass over an offer of chunks that may travel
 // as far fewer bytes once their snapshot's manifest is known.
 func (t *thrift) defers(o deferredOffer) bool {
-	if t.effort == segment.Quick && !t.unsure {
+	if t.effort == segment.Quick {
 		return false
 	}
 	if t.deferredBytes += o.want.Size; t.effort <= segment.Open && t.deferredBytes > quietBytes {
@@ -181,7 +184,7 @@ func (c *check) awaitEffort() (taken bool) {
 	for waited := false; ; waited = true {
 		c.mu.Lock()
 		t := &c.thrift
-		deferred, unsure := slices.ContainsFunc(t.deferred, own), t.unsure && t.effort == segment.Quick
+		deferred, unsure := slices.ContainsFunc(t.deferred, own), t.unsure && time.Since(t.crowded) <= quietAfter
 		if !unsure {
 			t.deferred = slices.DeleteFunc(t.deferred, own)
 		}
