@@ -217,6 +217,12 @@ func TestLatestComesFromWhicheverSiteHasIt(t *testing.T) {
 // a host was not yet revoked, a policy not yet replaced, and the site itself retired.
 func TestHalfAHistoryHasNoEffect(t *testing.T) {
 	t.Parallel()
+	t.Run("empty", func(t *testing.T) { replayBehindASlowLink(t, false) })
+	t.Run("rolled back", func(t *testing.T) { replayBehindASlowLink(t, true) })
+}
+
+func replayBehindASlowLink(t *testing.T, rolledBack bool) {
+	t.Parallel()
 	network, err := links.New(links.Config{Topology: links.Standard(2).With(func(_, _ int, s *links.Shape) { s.RoundTrip = 20 * time.Millisecond })})
 	if err != nil {
 		t.Skip(err)
@@ -228,6 +234,11 @@ func TestHalfAHistoryHasNoEffect(t *testing.T) {
 	profile := filepath.Join(t.TempDir(), "profile")
 	w.run(b, "host", "add", "stolen", "--out", profile)
 	forgotten := w.backup(b, "--wait-for", "all")
+	loseData, stillListed := func() { w.destroy(a.Nodes...) }, 0
+	if rolledBack {
+		loseData, stillListed = w.copyDisks(a.Nodes...), 1
+		w.heal(a)
+	}
 	w.run(b, "site", "retire", a.Name, "--force")
 	for range 80 {
 		w.run(b, "backup", w.source, "--host", "web", "--tag", strings.Repeat("x", 4000))
@@ -243,7 +254,7 @@ func TestHalfAHistoryHasNoEffect(t *testing.T) {
 	w.run(b, "credential", "revoke", "host", "stolen")
 	w.eventually("the copies", func() bool { return slices.Equal(w.listed(a), w.listed(b)) })
 
-	w.destroy(a.Nodes...)
+	loseData()
 	w.check(network.Change(func(_, _ int, s *links.Shape) { s.Mbit = 0.1 }))
 	w.launch(a)
 	w.awaitProblem(a, "records to go")
@@ -256,7 +267,7 @@ func TestHalfAHistoryHasNoEffect(t *testing.T) {
 	}
 	w.refused(a, "is rebuilding", "ls", "latest", "--host", "web")
 	w.restoresLatest(b, newest)
-	if s := w.awaitProblem(a, "records to go"); len(s.Problems) != 1 || len(w.listed(a)) > 0 {
+	if s := w.awaitProblem(a, "records to go"); len(s.Problems) != 1 || len(w.listed(a)) > stillListed {
 		t.Errorf("half way, the site lists %.8s and has the problems %q", w.listed(a), s.Problems)
 	}
 	w.refused(a, "is rebuilding", "policy", "apply")

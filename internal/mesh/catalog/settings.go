@@ -79,6 +79,18 @@ func (c *Catalog) Settings(r kv.Reader, topic string) iter.Seq[Setting] {
 	return c.SettingsUnder(r, topic, "", "")
 }
 
+// Decoded returns the values of a topic that decode as a T, in order of key. It is never nil.
+func Decoded[T any](c *Catalog, r kv.Reader, topic string) []T {
+	all := []T{}
+	for setting := range c.Settings(r, topic) {
+		var value T
+		if kv.Unmarshal(setting.Value, &value) == nil {
+			all = append(all, value)
+		}
+	}
+	return all
+}
+
 // SettingsUnder is Settings for the keys that start with prefix and sort after
 // the given one, which is empty at first.
 func (c *Catalog) SettingsUnder(r kv.Reader, topic, prefix, afterKey string) iter.Seq[Setting] {

@@ -28,14 +28,7 @@ const (
 type quotas []api.Quota
 
 func loadQuotas(c *catalog.Catalog, r kv.Reader) quotas {
-	all := quotas{}
-	for setting := range c.Settings(r, quotaTopic) {
-		var q api.Quota
-		if kv.Unmarshal(setting.Value, &q) == nil {
-			all = append(all, q)
-		}
-	}
-	return all
+	return catalog.Decoded[api.Quota](c, r, quotaTopic)
 }
 
 // of returns the quota that applies to a host, or nil.

@@ -24,13 +24,7 @@ const (
 type expectations []api.Expectation
 
 func loadExpectations(cat *catalog.Catalog, r kv.Reader) expectations {
-	all := expectations{}
-	for setting := range cat.Settings(r, expectTopic) {
-		var e api.Expectation
-		if kv.Unmarshal(setting.Value, &e) == nil {
-			all = append(all, e)
-		}
-	}
+	all := catalog.Decoded[api.Expectation](cat, r, expectTopic)
 	slices.SortStableFunc(all, func(a, b api.Expectation) int {
 		return cmp.Or(cmp.Compare(weight(b.Hosts), weight(a.Hosts)), cmp.Compare(weight(b.Datasets), weight(a.Datasets)))
 	})
