@@ -221,7 +221,7 @@ func (e *Entry) SameData(o *Entry) bool {
 }
 
 func validName(name string) bool {
-	return name != "" && name != "." && name != ".." && len(name) <= MaxName && !strings.ContainsAny(name, "/\x00")
+	return name != "" && name != "." && name != ".." && len(name) <= MaxName && strings.IndexByte(name, '/') < 0 && strings.IndexByte(name, 0) < 0
 }
 
 // check enforces the invariants stated on the fields, for writers and readers alike.

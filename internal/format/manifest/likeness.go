@@ -28,13 +28,21 @@ type Likeness struct {
 	// The indexes are built when first needed.
 	byContent map[chunk.Name]*Entry
 	byHead    map[uint32]*Entry // nil for a head that several files share
-	bySeries  map[series][]member
+	bySeries  map[series]*memberList
+	// indexed counts the old entries that bySeries has, and next is the one after the last namesake.
+	indexed, next int
 }
 
 // series is what names such as dump-2027-01-05.sql and dump-2027-01-06.sql share.
 type series struct {
 	stem string
 	typ  Type
+}
+
+// memberList holds the members of a series. It is sorted only once it has all of them.
+type memberList struct {
+	members []member
+	sorted  bool
 }
 
 type member struct {
@@ -59,9 +67,8 @@ func (l *Likeness) Match(e *Entry) *Entry {
 		return nil
 	}
 	var namesake *Entry
-	i, ok := slices.BinarySearchFunc(l.old, e.Name, func(o *Entry, name string) int { return cmp.Compare(o.Name, name) })
-	if ok && l.old[i].Type == e.Type {
-		if namesake = l.old[i]; namesake.Equal(e.Content) {
+	if o := l.named(e.Name); o != nil && o.Type == e.Type {
+		if namesake = o; namesake.Equal(e.Content) {
 			return namesake
 		}
 	}
@@ -76,6 +83,19 @@ func (l *Likeness) Match(e *Entry) *Entry {
 		return namesake
 	}
 	return l.nearestInSeries(e)
+}
+
+// named returns the old entry with a name, or nil. Names tend to be asked for in order.
+func (l *Likeness) named(name string) *Entry {
+	i, ok := l.next, l.next < len(l.old) && l.old[l.next].Name == name
+	if !ok {
+		i, ok = slices.BinarySearchFunc(l.old, name, func(o *Entry, name string) int { return strings.Compare(o.Name, name) })
+	}
+	if !ok {
+		return nil
+	}
+	l.next = i + 1
+	return l.old[i]
 }
 
 // identity is a name that equal contents share, or zero.
@@ -112,31 +132,45 @@ func (l *Likeness) indexContent() {
 	}
 }
 
-func (l *Likeness) indexSeries() {
-	if l.bySeries != nil {
-		return
+// indexSeries adds old entries to their series, until enough says that it has seen enough of one.
+// Taking names apart is slow, and in a folder of mail the first hundred already show a crowd.
+func (l *Likeness) indexSeries(of series, enough func(members int) bool) *memberList {
+	if l.bySeries == nil {
+		l.bySeries = map[series]*memberList{}
 	}
-	l.bySeries = map[series][]member{}
-	for _, o := range l.old {
-		if !o.identity().IsZero() || o.Size > 0 {
+	listOf := func(key series) *memberList {
+		if l.bySeries[key] == nil {
+			l.bySeries[key] = &memberList{}
+		}
+		return l.bySeries[key]
+	}
+	wanted := listOf(of)
+	for ; l.indexed < len(l.old) && !enough(len(wanted.members)); l.indexed++ {
+		if o := l.old[l.indexed]; !o.identity().IsZero() || o.Size > 0 {
 			stem, fields := splitName(o.Name)
-			key := series{stem, o.Type}
-			l.bySeries[key] = append(l.bySeries[key], member{o, fields})
+			r := listOf(series{stem, o.Type})
+			r.members = append(r.members, member{o, fields})
 		}
 	}
-	for _, members := range l.bySeries {
-		slices.SortStableFunc(members, func(a, b member) int { return compareFields(a, b.fields) })
-	}
+	return wanted
 }
 
 // nearestInSeries picks the name that differs in the fewest fields, and among
 // those the closest one before e's, else the closest after.
 func (l *Likeness) nearestInSeries(e *Entry) (best *Entry) {
-	l.indexSeries()
-	stem, fields := splitName(e.Name)
-	members := l.bySeries[series{stem, e.Type}]
-	if len(members) > crowd && e.Type == File && e.Size > 0 && e.Size < crowdSize {
+	if len(l.old) == 0 {
 		return nil
+	}
+	stem, fields := splitName(e.Name)
+	crowded := func(members int) bool { return members > crowd && e.Type == File && e.Size > 0 && e.Size < crowdSize }
+	r := l.indexSeries(series{stem, e.Type}, crowded)
+	members := r.members
+	if crowded(len(members)) {
+		return nil
+	}
+	if !r.sorted {
+		slices.SortStableFunc(members, func(a, b member) int { return compareFields(a, b.fields) })
+		r.sorted = true
 	}
 	at, _ := slices.BinarySearchFunc(members, fields, compareFields)
 	candidates := slices.Clone(members[max(0, at-neighbours):at])

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
+	"slices"
 
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/fields"
@@ -107,10 +108,13 @@ func decodeNode(data []byte) (*node, error) {
 }
 
 func (n *node) decodeEntries(d *decoder) error {
-	const usualEntrySize = 64
-	n.entries = make([]Entry, 0, min(len(d.Rest)/usualEntrySize+1, maxNodeSize/usualEntrySize))
-	previous := &Entry{}
+	previous, size := &Entry{}, len(d.Rest)
+	n.entries = make([]Entry, 0, 1)
 	for d.More() {
+		if done := len(n.entries); done == cap(n.entries) { // The rest are likely to be as long as those so far.
+			const mostEntries = maxNodeSize / 48
+			n.entries = slices.Grow(n.entries, min(len(d.Rest)*done/(size-len(d.Rest))+2, mostEntries))
+		}
 		n.entries = append(n.entries, Entry{})
 		e := &n.entries[len(n.entries)-1]
 		d.entry(e, previous)

@@ -103,7 +103,12 @@ func without(run, other []part) []part {
 	return slices.DeleteFunc(slices.Clone(run), func(p part) bool { return shared[p.child] })
 }
 
-func entriesOf(leaves []part) (entries []*Entry) {
+func entriesOf(leaves []part) []*Entry {
+	count := 0
+	for _, p := range leaves {
+		count += len(p.node.entries)
+	}
+	entries := make([]*Entry, 0, count)
 	for _, p := range leaves {
 		for i := range p.node.entries {
 			entries = append(entries, &p.node.entries[i])
