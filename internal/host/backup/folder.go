@@ -21,6 +21,8 @@ const (
 	stretchBits   = 10
 	// stretchXattrs ends a stretch early, once its old entries have so many bytes of attributes.
 	stretchXattrs = 1 << 20
+	// wideOverlap stretches may be open in one large folder at a time, and two in any other.
+	wideOverlap = 8
 	// taskLength is how many of them one worker takes in a row. Neighbours
 	// tend to be alike, and compress well together.
 	taskLength = 64
@@ -131,10 +133,11 @@ func (f *folder) hasMarker(m Marker) bool {
 }
 
 // saveEntries saves what is listed, on as many workers as are idle. In a large
-// folder three stretches overlap: while one is joined with its past, the one
-// before is being saved, and the one before that added to the tree.
+// folder stretches overlap: while one is joined with its past, those
+// before are being saved, and the oldest is added to the tree.
 func (f *folder) saveEntries(list *scan.Listing, builder *manifest.DirBuilder) {
-	older, old := finished(), finished()
+	// open has a channel for each of the last stretches, which is closed once that is in the tree.
+	open := []chan struct{}{finished(), finished()}
 	var names []string
 	for more := list.More(); more && f.ctx.Err() == nil; {
 		if len(names) == 0 {
@@ -143,7 +146,11 @@ func (f *folder) saveEntries(list *scan.Listing, builder *manifest.DirBuilder) {
 		s := f.past.stretch(names, !list.More())
 		names = names[len(s.names):]
 		more = len(names) > 0 || list.More()
-		<-older
+		if more && len(open) < wideOverlap && f.widest.TryLock() {
+			defer f.widest.Unlock()
+			open = append(slices.Repeat(open[:1], wideOverlap-1), open[1])
+		}
+		<-open[0]
 		for start := 0; start < len(s.names); start += taskLength {
 			t, end := &task{folder: f, stretch: s}, min(start+taskLength, len(s.names))
 			if end == len(s.names) && !more {
@@ -152,7 +159,7 @@ func (f *folder) saveEntries(list *scan.Listing, builder *manifest.DirBuilder) {
 				f.fork(&s.work, func() { t.run(start, end) })
 			}
 		}
-		turn, done := old, make(chan struct{})
+		turn, done := open[len(open)-1], make(chan struct{})
 		add := func() {
 			defer close(done)
 			s.work.Wait()
@@ -162,14 +169,14 @@ func (f *folder) saveEntries(list *scan.Listing, builder *manifest.DirBuilder) {
 			}
 			f.spare.put(s.entries)
 		}
-		older, old = old, done
+		open = append(open[1:], done)
 		if more {
 			go add()
 		} else {
 			add()
 		}
 	}
-	<-old
+	<-open[len(open)-1]
 }
 
 // finished starts a chain of goroutines that each wait for the one before.

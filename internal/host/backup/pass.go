@@ -46,9 +46,11 @@ type pass struct {
 	aligning *semaphore.Weighted
 	lister   scan.Lister
 	owners   scan.Owners
-	spare    spareEntries
-	linked   linkTable
-	spill    xattrSpill
+	// widest is held by the folder that has wideOverlap.
+	widest sync.Mutex
+	spare  spareEntries
+	linked linkTable
+	spill  xattrSpill
 	// readSource is set once some source has turned out to be readable.
 	readSource atomic.Bool
 }
