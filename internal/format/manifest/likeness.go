@@ -45,6 +45,14 @@ type memberList struct {
 	sorted  bool
 }
 
+func (m *memberList) inOrder() []member {
+	if !m.sorted {
+		slices.SortStableFunc(m.members, func(a, b member) int { return compareFields(a, b.fields) })
+		m.sorted = true
+	}
+	return m.members
+}
+
 type member struct {
 	*Entry
 	// fields are the parts of the name that vary: numbers, dates and hashes.
@@ -164,14 +172,10 @@ func (l *Likeness) nearestInSeries(e *Entry) (best *Entry) {
 	stem, fields := splitName(e.Name)
 	crowded := func(members int) bool { return members > crowd && e.Type == File && e.Size > 0 && e.Size < crowdSize }
 	r := l.indexSeries(series{stem, e.Type}, crowded)
-	members := r.members
-	if crowded(len(members)) {
+	if crowded(len(r.members)) {
 		return nil
 	}
-	if !r.sorted {
-		slices.SortStableFunc(members, func(a, b member) int { return compareFields(a, b.fields) })
-		r.sorted = true
-	}
+	members := r.inOrder()
 	at, _ := slices.BinarySearchFunc(members, fields, compareFields)
 	candidates := slices.Clone(members[max(0, at-neighbours):at])
 	slices.Reverse(candidates)
@@ -193,9 +197,8 @@ func (l *Likeness) unzipped(e *Entry) (found []*Entry) {
 	if !ok || e.Type != File {
 		return nil
 	}
-	l.indexSeries()
 	stem, fields := splitName(name)
-	members := l.bySeries[series{stem, File}]
+	members := l.indexSeries(series{stem, File}, func(int) bool { return false }).inOrder()
 	at, _ := slices.BinarySearchFunc(members, fields, compareFields)
 	for _, m := range members[max(0, at-2):min(len(members), at+1)] {
 		found = append(found, m.Entry)
