@@ -224,5 +224,8 @@ func fromHere(pattern string, sources []backup.Source) (string, error) {
 	if !slices.ContainsFunc(sources, func(s backup.Source) bool { return candidate.MayMatchBelow(s.Path) }) {
 		return "", fmt.Errorf("it means %s, which is in no source; write the whole path, or leave out ./ to match at any depth", absolute)
 	}
+	if strings.HasSuffix(pattern, "/") {
+		absolute += "/"
+	}
 	return absolute, nil
 }

@@ -32,18 +32,24 @@ func newNarrowing(a *app, cmd *cobra.Command) *narrowing {
 	return n
 }
 
+// amongDatasets returns the request for a host and a dataset, each a name, a pattern or empty.
+func amongDatasets(host, dataset string) (api.LatestRequest, error) {
+	req := api.LatestRequest{Host: host, Dataset: dataset}
+	if glob.HasMeta(host) {
+		req.Host, req.HostPattern = "", host
+	}
+	if glob.HasMeta(dataset) {
+		req.Dataset, req.DatasetPattern = "", dataset
+	}
+	return req, cmp.Or(glob.Check(cmp.Or(host, "*")), glob.Check(cmp.Or(dataset, "*")))
+}
+
 // latestRequest returns the flags as a request.
 func (n *narrowing) latestRequest() (req api.LatestRequest, err error) {
-	req = api.LatestRequest{Host: n.hostName, Dataset: n.dataset, Tags: n.tags}
-	if glob.HasMeta(req.Host) {
-		req.Host, req.HostPattern = "", req.Host
-	}
-	if glob.HasMeta(req.Dataset) {
-		req.Dataset, req.DatasetPattern = "", req.Dataset
-	}
-	if err := cmp.Or(glob.Check(cmp.Or(n.hostName, "*")), glob.Check(cmp.Or(n.dataset, "*"))); err != nil {
+	if req, err = amongDatasets(n.hostName, n.dataset); err != nil {
 		return req, err
 	}
+	req.Tags = n.tags
 	for _, given := range n.paths {
 		if !path.IsAbs(given) {
 			given, _ = localpath.Abs(given) // Without a working folder it matches nothing.

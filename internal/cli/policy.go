@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"meshvault/internal/api"
 	"meshvault/internal/api/client"
 	"meshvault/internal/cli/ui"
+	"meshvault/internal/glob"
 	"meshvault/internal/rpc"
 )
 
@@ -174,6 +176,9 @@ func policyApplyCommand(a *app) *cobra.Command {
 		Short: "Apply the policies now, or show what they keep and why",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if glob.HasMeta(req.Host + req.Dataset) {
+				return errors.New("--host and --dataset take one name here, and no pattern; leave them out for all")
+			}
 			if dryRun {
 				return runPlan(cmd.Context(), a, api.PlanPolicies, req)
 			}

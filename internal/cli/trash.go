@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"time"
 
@@ -27,13 +28,18 @@ func trashCommand(a *app) *cobra.Command {
 			return printTrash(a, all)
 		},
 	}
-	cmd.PersistentFlags().StringVar(&filter.Host, "host", "", "only the snapshots of this `host`")
-	cmd.PersistentFlags().StringVar(&filter.Dataset, "dataset", "", "only the snapshots of this `dataset`")
+	cmd.PersistentFlags().StringVar(&filter.Host, "host", "", "only the snapshots of the hosts that match this `pattern`")
+	cmd.PersistentFlags().StringVar(&filter.Dataset, "dataset", "", "only the snapshots of the datasets that match this `pattern`")
 	cmd.AddCommand(trashEmptyCommand(a, &filter))
 	return cmd
 }
 
 func listTrash(ctx context.Context, a *app, filter api.SnapshotsRequest) (all []api.Trashed, err error) {
+	among, err := amongDatasets(filter.Host, filter.Dataset)
+	if err != nil {
+		return nil, err
+	}
+	filter.Host, filter.Dataset = among.Host, among.Dataset
 	err = a.listAt(ctx, func(site *client.Site) error {
 		for all, filter.After = []api.Trashed{}, nil; ; {
 			page, err := client.Call(ctx, site, api.Trash, &filter)
@@ -45,7 +51,7 @@ func listTrash(ctx context.Context, a *app, filter api.SnapshotsRequest) (all []
 			}
 		}
 	})
-	return all, err
+	return slices.DeleteFunc(all, func(t api.Trashed) bool { return !among.Covers(t.Host, t.Dataset) }), err
 }
 
 func printTrash(a *app, all []api.Trashed) error {

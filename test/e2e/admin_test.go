@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"meshvault/internal/lab/mesh"
 	"meshvault/test/harness"
 )
 
@@ -19,7 +20,8 @@ var needs = regexp.MustCompile(`(?m)^# Needs: (.*)$`)
 // TestAsAnAdministratorWould runs each script of testdata/host in an empty folder, against
 // one site. A script that needs root gets a mount namespace of its own.
 func TestAsAnAdministratorWould(t *testing.T) {
-	w := start(t, 1, 3)
+	t.Parallel()
+	w := startWith(t, mesh.Config{Sites: 1, Nodes: 3, Trash: "1h"})
 	scripts, err := filepath.Abs("testdata/host")
 	w.check(err)
 	files, err := filepath.Glob(scripts + "/*.sh")

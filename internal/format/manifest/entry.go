@@ -210,6 +210,10 @@ func (e *Entry) XattrSize() (size int) {
 	return size
 }
 
+// IsMadeUp reports whether e is a directory that stands for none on the host. It only leads to
+// a stream, or to a source that is stored under another path.
+func (e *Entry) IsMadeUp() bool { return e.Type == Dir && e.Partial && e.ModTime == Time{} }
+
 // IsEmptyDir reports whether e is a directory with no entries.
 func (e *Entry) IsEmptyDir() bool {
 	return e.Type == Dir && e.Tree == chunk.Sum([]byte{version, byte(kindDir), 0})

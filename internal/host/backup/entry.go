@@ -56,19 +56,32 @@ func (t *task) run(start, end int) {
 
 // saveListed saves an entry that lies inside a source, unless a pattern excludes it.
 func (t *task) saveListed(at *target) {
-	excluded := at.cursor.Matched()
-	if excluded && !at.cursor.CancelledBelow() {
+	asFile, asFolder := at.cursor.Matched(), at.excludedAsFolder()
+	if asFile && asFolder {
 		t.exclude(at)
 		return
 	}
 	switch err := at.look(); {
 	case err != nil:
 		t.finish(at, err)
-	case excluded && at.info.Type != manifest.Dir:
+	case at.excluded():
 		t.exclude(at)
 	default:
 		t.saveEntry(at)
 	}
+}
+
+func (at *target) excludedAsFolder() bool {
+	c := at.cursor.AsFolder()
+	return c.Matched() && !c.CancelledBelow()
+}
+
+// excluded reports whether the patterns leave out an entry that has been looked at.
+func (at *target) excluded() bool {
+	if at.info.Type == manifest.Dir {
+		return at.excludedAsFolder()
+	}
+	return at.cursor.Matched()
 }
 
 func (at *target) look() (err error) {
@@ -152,6 +165,8 @@ func (t *task) saveSpecial(at *target) (err error) {
 		if at.source() != nil {
 			t.report(Notice, t.path, at.out.Name, "this source is a symlink and is saved as one; for a folder behind it, end the path with a slash")
 		}
+	} else if source := at.source(); source != nil && source.ReadDevice {
+		t.report(Notice, t.path, at.out.Name, "this source is saved without any data; for what comes out of it, use --stdin-from-command -- cat")
 	}
 	attrs, err := at.dir.XattrsOf(at.name)
 	t.setXattrs(at, attrs, err)

@@ -8,7 +8,7 @@ import (
 // savePlace saves an entry that is a source, or leads to one.
 func (t *task) savePlace(at *target) {
 	source, leads := at.source(), len(at.place.children) > 0
-	if source == nil && t.dir != nil && !at.cursor.Matched() && at.look() == nil {
+	if source == nil && t.dir != nil && at.look() == nil && !at.excluded() {
 		// It is inside one source and leads to another, so it is saved whole, as its neighbours are.
 		if behind, err := at.dir.Look(at.name, true); err != nil || at.info.Type != manifest.Symlink || behind.Type != manifest.Dir {
 			t.saveWhole(at)
@@ -22,11 +22,13 @@ func (t *task) savePlace(at *target) {
 	case source.Stream != nil:
 		t.saveStream(at)
 		return
-	case at.cursor.Matched() && !at.cursor.CancelledBelow():
-		t.report(Notice, t.path, t.stretch.names[at.index], "this source matches an exclude pattern, and is left out")
-		t.partial.Store(true)
 	default:
 		err := at.lookAtSource(leads)
+		if at.excluded() {
+			t.report(Notice, t.path, t.stretch.names[at.index], "this source matches an exclude pattern, and is left out")
+			t.partial.Store(true)
+			break
+		}
 		if err == nil {
 			t.noteLink(at)
 			t.saveWhole(at)

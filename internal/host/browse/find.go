@@ -96,11 +96,11 @@ func (f *Finder) update(ctx context.Context, src chunk.Source, root *manifest.En
 func (f *Finder) compare(ctx context.Context, src chunk.Source, root *manifest.Entry, visit func(*manifest.Path, *manifest.Entry) error) error {
 	selector := f.Filter.Below(0)
 	mayMatch := func(dir *manifest.Path) bool {
-		_, below := selector.Select(dir)
+		_, below := selector.Select(dir, true)
 		return below
 	}
 	return manifest.Compare(ctx, f.src, src, manifest.Change{Path: manifest.NewPath("/"), Old: f.root, New: root}, mayMatch, func(c manifest.Change) error {
-		if selected, _ := selector.Select(c.Path); !selected || c.New == root {
+		if selected, _ := selector.Select(c.Path, c.New != nil && c.New.Type == manifest.Dir); !selected || c.New == root {
 			return visit(c.Path, nil)
 		}
 		return visit(c.Path, c.New)

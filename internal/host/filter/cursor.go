@@ -39,6 +39,7 @@ func (c Cursor) Child(name string) Cursor {
 	if len(c.at) == 0 {
 		return c
 	}
+	c = c.AsFolder()
 	next := Cursor{steps: c.steps, at: make([]int, 0, len(c.at)+1)}
 	lower := strings.ToLower(name)
 	for _, i := range c.at {
@@ -50,6 +51,21 @@ func (c Cursor) Child(name string) Cursor {
 			next.advance(i + 1)
 		}
 	}
+	return next
+}
+
+// AsFolder returns c for an entry that has turned out to be a folder.
+func (c Cursor) AsFolder() Cursor {
+	if !slices.ContainsFunc(c.at, func(i int) bool { return c.steps[i].kind == folder }) {
+		return c
+	}
+	next := Cursor{steps: c.steps, at: slices.Clone(c.at)}
+	for k, i := range next.at {
+		if c.steps[i].kind == folder {
+			next.at[k]++
+		}
+	}
+	next.at = slices.Compact(next.at)
 	return next
 }
 

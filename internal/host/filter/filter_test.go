@@ -85,7 +85,7 @@ func TestSelectorTellsWhichPatternsWereNotUsed(t *testing.T) {
 	}
 	selector := s.Below(1)
 	for path, want := range map[string]bool{"/top/a/x": true, "/top/b": false, "/top/b/c.txt": true, "/a": false} {
-		if selected, _ := selector.Select(manifest.NewPath(path)); selected != want {
+		if selected, _ := selector.Select(manifest.NewPath(path), false); selected != want {
 			t.Errorf("%s selected = %v", path, selected)
 		}
 	}

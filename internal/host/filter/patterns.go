@@ -5,6 +5,7 @@ package filter
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -17,8 +18,8 @@ import (
 // A pattern is a run of path components, each matched as in the shell, where
 // "**" stands for any number of components. It may start anywhere in a path
 // unless it begins with "/". Matching a folder matches everything below it. A
-// pattern that begins with "!" cancels a match by an earlier one. A pattern
-// also matches the name that is spelt just like it, so a list may hold literal names.
+// pattern that begins with "!" cancels a match by an earlier one. One that
+// ends in "/" matches only folders. A pattern also matches the name that is spelt just like it, so a list may hold literal names.
 //
 // The zero value matches nothing.
 type Patterns struct {
@@ -53,6 +54,7 @@ const (
 	literal  stepKind = iota // one component, equal to text
 	wildcard                 // one component that matches pattern, or equals text
 	anyDepth                 // any number of components
+	folder                   // no component, but the one before must be a folder
 	end                      // the end of a pattern
 )
 
@@ -105,7 +107,7 @@ func (p *Patterns) spellings(text string) []string {
 	}
 	all := []string{text}
 	for _, alias := range p.Aliases {
-		if below, ok := strings.CutPrefix(filepath.Clean(text)+"/", strings.TrimSuffix(alias.From, "/")+"/"); ok && below != "" {
+		if below, ok := strings.CutPrefix(text, strings.TrimSuffix(alias.From, "/")+"/"); ok && below != "" {
 			all = append(all, alias.To+"/"+below)
 		}
 	}
@@ -133,6 +135,9 @@ func (p *Patterns) add(g *given, text string) (err error) {
 			}
 		}
 		steps, begun = append(steps, s), begun || s.kind != anyDepth
+	}
+	if len(steps) > 0 && os.IsPathSeparator(text[len(text)-1]) {
+		steps = append(steps, step{given: g, kind: folder, begun: begun})
 	}
 	p.starts = append(p.starts, len(p.steps))
 	p.steps = append(append(p.steps, steps...), step{given: g, kind: end})
@@ -162,8 +167,8 @@ func Components(name string) []string {
 	return strings.FieldsFunc(filepath.ToSlash(name), func(r rune) bool { return r == '/' })
 }
 
-// Match reports whether the patterns match an absolute path.
-func (p *Patterns) Match(name string) bool { return p.cursor(name).Matched() }
+// Match reports whether the patterns match the absolute path of a folder.
+func (p *Patterns) Match(name string) bool { return p.cursor(name).AsFolder().Matched() }
 
 // MayMatchBelow reports whether they could match an absolute path, or anything below it.
 func (p *Patterns) MayMatchBelow(name string) bool { return p.cursor(name).MayMatchBelow() }

@@ -34,11 +34,14 @@ func (s *Selection) Below(skip int) *Selector {
 }
 
 // Select reports whether a path is chosen, and whether anything below it could be.
-func (s *Selector) Select(path *manifest.Path) (selected, below bool) {
+func (s *Selector) Select(path *manifest.Path, isFolder bool) (selected, below bool) {
 	if s.Include.Empty() && s.Exclude.Empty() {
 		return true, true
 	}
 	at := s.moveTo(path)
+	if isFolder {
+		at.include, at.exclude = at.include.AsFolder(), at.exclude.AsFolder()
+	}
 	at.include.markUsed()
 	selected = s.Include.Empty() || at.include.Matched()
 	below = selected || at.include.MayMatchBelow()

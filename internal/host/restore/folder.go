@@ -48,8 +48,9 @@ func (j *job) openFolder(parent, f *folder) bool {
 		f.action = Unchanged
 		j.liftLocks(parent.dir.Named(name), f.entry)
 		f.dir, f.relock, err = j.enterDir(parent.dir, name)
-		if err == nil && f.entry.IsEmptyDir() && f.dir.IsMount(parent.dir) {
-			f.entry = nil // The snapshot describes the bare mount point, and not what now covers it.
+		// The snapshot may describe no real folder, or the bare mount point and not what now covers it.
+		if err == nil && (f.entry.IsMadeUp() || f.entry.IsEmptyDir() && f.dir.IsMount(parent.dir)) {
+			f.entry = nil
 		}
 	case exists && j.keeps(f.entry, old):
 		err = fmt.Errorf("a %s is in the way, and --overwrite %s keeps it", old.Type, j.Overwrite)

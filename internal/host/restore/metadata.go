@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 	"strings"
 
@@ -31,12 +32,12 @@ func (j *job) setMetadata(n dirfs.Node, e *manifest.Entry) error {
 		disturbed = true
 		if err := n.Chown(int(uid), int(gid)); err != nil {
 			errs = append(errs, err)
-			// Neither bit may end up granting the rights of somebody else.
+			// No bit may end up granting the rights of somebody else, or to somebody else.
 			if info.UID != uid {
 				mode &^= setuid
 			}
-			if n.Chown(-1, int(gid)) != nil && e.Type != manifest.Dir {
-				mode &^= setgid
+			if n.Chown(-1, int(gid)) != nil {
+				mode = forAnyGroup(mode, e.Type)
 			}
 		}
 	}
@@ -54,9 +55,30 @@ func (j *job) setMetadata(n dirfs.Node, e *manifest.Entry) error {
 		errs = append(errs, n.Chmod(mode))
 	}
 	if info.ModTime != e.ModTime {
-		errs = append(errs, n.SetTime(e.ModTime))
+		errs = append(errs, setTime(n, e.ModTime))
 	}
 	return j.verdict(errs...)
+}
+
+// forAnyGroup leaves the group and the others only what both had, for a file that is in the wrong group.
+func forAnyGroup(mode uint32, typ manifest.Type) uint32 {
+	if typ != manifest.Dir {
+		mode &^= setgid
+	}
+	both := mode & (mode >> 3) & 7
+	return mode&^0o77 | both<<3 | both
+}
+
+// setTime notices when a file system puts the nearest time that it can hold in place of a distant one.
+func setTime(n dirfs.Node, t manifest.Time) error {
+	const from1980, until2038 = 315_532_800, math.MaxInt32
+	if err := n.SetTime(t); err != nil || t.Sec >= from1980 && t.Sec <= until2038 {
+		return err
+	}
+	if info, err := n.Stat(); err == nil && info.ModTime.Sec != t.Sec {
+		return inexactError{fmt.Errorf("the file system can't hold its time of modification, in the year %d", t.Time().Year())}
+	}
+	return nil
 }
 
 // safeMode returns the most that n's mode may allow, so that nobody gains from

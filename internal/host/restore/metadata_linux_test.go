@@ -93,14 +93,16 @@ func TestOwnersCapabilitiesAndDevices(t *testing.T) {
 		"/ping": mt.File("x").With(func(e *manifest.Entry) {
 			e.UID, e.GID, e.Mode, e.Xattrs = 1234, 5678, 0o6755, []manifest.Xattr{{Name: "security.capability", Value: capNetRaw}}
 		}),
-		"/link": mt.Symlink("ping").With(func(e *manifest.Entry) { e.UID, e.GID = 4321, 8765 }),
-		"/null": {Entry: manifest.Entry{Type: manifest.CharDevice, Mode: 0o666, Major: 1, Minor: 3}},
+		"/link":   mt.Symlink("ping").With(func(e *manifest.Entry) { e.UID, e.GID = 4321, 8765 }),
+		"/shadow": mt.File("x").With(func(e *manifest.Entry) { e.UID, e.GID, e.Mode = 1234, 42, 0o640 }),
+		"/null":   {Entry: manifest.Entry{Type: manifest.CharDevice, Mode: 0o666, Major: 1, Minor: 3}},
 	}
 	f.restore(tree)
 	if os.Geteuid() != 0 {
 		// The content is there, and nobody gains this user's rights.
-		f.expect(Inexact, "/link", "/null", "/ping")
-		f.holds(mt.Tree{"/ping": tree["/ping"], "/link": tree["/link"]})
+		f.expect(Inexact, "/link", "/null", "/ping", "/shadow")
+		f.holds(mt.Tree{"/ping": tree["/ping"], "/link": tree["/link"], "/shadow": tree["/shadow"]})
+		f.exact("/shadow", tree["/shadow"].With(func(e *manifest.Entry) { e.UID, e.Mode = 0, 0o600 }).Entry)
 		f.exact("/ping", tree["/ping"].With(func(e *manifest.Entry) { e.UID, e.Mode, e.Xattrs = 0, 0o755, nil }).Entry)
 		return
 	}

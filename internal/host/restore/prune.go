@@ -154,8 +154,8 @@ func (s prunedFolder) close() {
 // dir, and reports whether the name is gone. It enters nothing that is mounted.
 func (j *job) remove(ctx context.Context, dir *dirfs.Dir, path *manifest.Path) (gone bool) {
 	name := path.Name()
-	selected, below := j.selector.Select(path)
 	info, err := dir.Lstat(name)
+	selected, below := j.selector.Select(path, info.Type == manifest.Dir)
 	if err == nil && info.Type == manifest.Dir && (selected || below) {
 		var emptied bool
 		emptied, err = j.removeInside(ctx, dir, path)

@@ -165,7 +165,7 @@ func (j *job) openTarget() (*folder, error) {
 	if original, err := os.Stat(j.base.String()); err == nil && info != nil {
 		j.inPlace = os.SameFile(original, info)
 	}
-	if j.Entry.Type == manifest.Dir && j.Path != "/" && (top.fresh || j.Delete && !j.coversEmptyTop()) {
+	if j.Entry.Type == manifest.Dir && j.Path != "/" && (top.fresh || j.Delete && !j.coversEmptyTop()) && (info == nil || !j.Entry.IsMadeUp()) {
 		top.entry = j.Entry
 		if !j.DryRun {
 			j.liftLocks(top.dir.Self(), j.Entry)
@@ -191,7 +191,7 @@ func (j *job) local(path *manifest.Path) string {
 
 // choose steers both walks: it opens what is selected or may lead to something that is.
 func (j *job) choose(path *manifest.Path, e *manifest.Entry) manifest.Choice {
-	selected, below := j.selector.Select(path)
+	selected, below := j.selector.Select(path, e.Type == manifest.Dir)
 	if selected || below && e.Type == manifest.Dir {
 		return manifest.Open
 	}

@@ -134,6 +134,9 @@ func (j *job) enterBehindLink(f *folder) {
 		j.liftLocks(f.dir.Self(), f.entry)
 		f.relock = j.unlock(f.dir.Self())
 	}
+	if f.entry.IsMadeUp() {
+		f.entry = nil
+	}
 }
 
 // openParent opens the folder that holds a restored path.

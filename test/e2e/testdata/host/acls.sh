@@ -32,3 +32,8 @@ backup xfs/src
 exits 0 "user.long" restore "latest:$here/xfs/src" --target ext4/long
 diff -r xfs/src ext4/long
 same "$(access ext4/long)" "$(access xfs/src)"
+
+# So does a time that it can't hold.
+touch -d 1850-01-01 bare/file
+backup bare
+exits 0 "in the year 18" restore "latest:$here/bare" --target ext4/old

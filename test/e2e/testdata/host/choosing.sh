@@ -18,3 +18,12 @@ exits 1 "has no /nowhere" dump latest /nowhere
 exits 0 "holds no data" backup empty --dataset empty
 exits 0 "holds no data" backup --dataset silent --stdin-from-command true
 same "$(snapshots | grep -o '"shrunken":true' | wc -l)" 2
+
+# The folders above a dump are made up, and don't change real ones.
+mkdir -m 700 private
+backup --dataset private --stdin-from-command --stdin-filename "$here/private/dump.sql" -- echo rows
+restore "latest:$here" --dataset private --target .
+same "$(stat -c %a private) $(cat private/dump.sql)" "700 rows"
+
+meshvault forget latest --host "$HOST" --dataset private
+same "$(meshvault trash --json --host 'choos*' | grep -c private)" 1

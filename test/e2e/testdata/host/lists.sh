@@ -17,3 +17,12 @@ same "$(files some)" "./ann/notes ./ann/plan [v2].txt"
 echo /ann/typo >>wanted
 exits 1 /ann/typo restore "latest:$here/home" --target most --include-file wanted
 same "$(files most)" "$(files some)"
+
+# A final slash means only folders.
+mkdir -p build/out build/src
+touch build/out/blob build/src/out
+backup build --exclude out/
+restore "latest:$here/build" --target built
+same "$(files built)" ./src/out
+restore "latest:$here/home" --target flat --exclude '/*/*/' --include '*/'
+same "$(files flat)" "./ann/notes ./ann/plan [v2].txt ./bob/mail"
