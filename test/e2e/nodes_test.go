@@ -135,6 +135,9 @@ func TestADiskFromASitesEarlierLifeIsSetAside(t *testing.T) {
 	rollBack := w.copyDisks(node)
 	w.destroy(site.Nodes...)
 	clear(w.saved)
+	w.startAll(site.Nodes...)
+	w.awaitProblem(site, "to start an empty site, delete")
+	w.check(os.Remove(filepath.Join(w.Kit, "nodes", site.Nodes[0].Name, "last-run.json")))
 	w.heal(site)
 	w.backup(site)
 	rollBack()
@@ -211,7 +214,7 @@ func TestServeRefusesAFolderThatIsNotItsOwn(t *testing.T) {
 	owner := filepath.Join(first.DataDir, "owner.json")
 	text, err := os.ReadFile(owner)
 	w.check(err)
-	for content, refusal := range map[string]string{`{"format":2}`: "has format 2", "{": "is damaged"} {
+	for content, refusal := range map[string]string{`{"format":3}`: "has format 3", "{": "is damaged"} {
 		w.check(os.WriteFile(owner, []byte(content), 0o600))
 		serve(w.Kit, first.Name, refusal)
 	}
