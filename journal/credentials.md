@@ -57,3 +57,21 @@ administrator may call, and writes before the handler runs. Entries are catalog 
 - The pattern for valid names, `{0,252}` in a regular expression, took 1.4 ms to compile at the start of every command.
 
 To see whether the tests can fail, the revocation check and the per-snapshot read check were both removed at once. Five tests in `test/security` failed.
+
+## Revoking an administrator
+
+Revocation used to end one key, and left valid every profile that its holder had issued.
+
+| Option | |
+|---|---|
+| End everything that they issued | A stolen `admin.profile` and a colleague who leaves would both stop every host's backups, for good |
+| End nothing more unless asked | The default leaves a way back in |
+| **End their operators and tokens, and their hosts only with `--enrolled`** | What can issue or read everything goes. A host's profile reads one host, and the command says how many remain |
+
+The revocation is a rule on the issuer's key as well as a list, since a cut-off site may have let them issue more. Who issued a key is a record of its own, because a renewal at
+a site that hasn't heard of the credential would overwrite it. For credentials from before that record existed, the audit log tells.
+
+## A revoked node that runs
+
+Only callers were checked on each call, and servers only at the handshake. So a revoked node could say nothing but was still told everything, answered probes, and counted as up.
+A node now checks the other end before each write, and one that knows of its own revocation answers every call as unavailable.
