@@ -55,14 +55,20 @@ func descriptorLimit() int {
 // Congestion names the congestion control that connections between sites get:
 // "bbr" if the kernel offers it to this process, and otherwise its default.
 func Congestion() string {
-	name, _ := tryTuning()
+	name, _ := trySocket(tuneForWAN)
 	return name
+}
+
+// HostUsesBBR reports whether a host's connections do, which keep the kernel's default.
+func HostUsesBBR() bool {
+	name, _ := trySocket(func(uintptr) {})
+	return name == "bbr"
 }
 
 // Window returns how many bytes are worth asking for at once on one connection
 // between sites. More than that need another connection.
 func Window() int {
-	switch name, buffer := tryTuning(); {
+	switch name, buffer := trySocket(tuneForWAN); {
 	case name != "bbr":
 		return 1 // Each lost packet halves a connection's rate, so the more the better.
 	case buffer >= wanWindow:
@@ -72,14 +78,14 @@ func Window() int {
 	return min(2*bufferLimit("tcp_wmem"), 2*bufferLimit("tcp_rmem"), 2*wanWindow)
 }
 
-// tryTuning returns the congestion control and the send buffer that tuneForWAN gets.
-func tryTuning() (congestion string, buffer int) {
+// trySocket returns the congestion control and the send buffer that a socket has after tune.
+func trySocket(tune func(socket uintptr)) (congestion string, buffer int) {
 	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return "unknown", 0
 	}
 	defer func() { _ = unix.Close(fd) }()
-	tuneForWAN(uintptr(fd))
+	tune(uintptr(fd))
 	buffer, _ = unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF) // zero if it fails
 	if congestion, err = unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION); err != nil {
 		return "unknown", buffer

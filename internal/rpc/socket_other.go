@@ -18,6 +18,9 @@ func direct(c net.Conn) net.Conn            { return c }
 // Congestion names the congestion control that connections between sites get.
 func Congestion() string { return "unknown" }
 
+// HostUsesBBR reports whether a host's connections do.
+func HostUsesBBR() bool { return false }
+
 // Window returns how many bytes are worth asking for at once on one connection between sites.
 func Window() int { return 2 * defaultBuffer }
 

@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// A backup begins with firstTransfers on the line. A slow line then gets only one, since
-	// more would overflow its queue, and much of them would be sent again. One more is allowed
-	// for each transferRate bytes a second, since a fast, long path needs several connections.
+	// A backup begins with firstTransfers on the line, so that one fills it while the other ends. Under BBR a
+	// slow line then gets only one, since two would overflow its queue, and much would be sent again. One more
+	// is allowed for each transferRate bytes a second, since a fast, long path needs several connections.
 	firstTransfers, transferRate = 2, 1 << 20
 	// The one waits up to replyWait for the last one's reply, and so for its connection, which knows the line's rate.
 	replyWait = 300 * time.Millisecond
@@ -24,14 +24,19 @@ const (
 // uplink fits uploads to the line between a host and its site, by how long earlier ones took to cross it.
 type uplink struct {
 	freed chan struct{}
+	least int // transfers
 
 	mu            sync.Mutex
 	moving, limit int
 	batch         int
 }
 
-func newUplink() *uplink {
-	return &uplink{freed: make(chan struct{}, 1), limit: firstTransfers, batch: firstBatch}
+func newUplink(bbr bool) *uplink {
+	l := &uplink{freed: make(chan struct{}, 1), least: firstTransfers, limit: firstTransfers, batch: firstBatch}
+	if bbr {
+		l.least = 1
+	}
+	return l
 }
 
 // batchLimit returns the encoded bytes at which a batch should leave.
@@ -84,7 +89,7 @@ func (l *uplink) learn(size int, took time.Duration) int {
 	defer l.mu.Unlock()
 	// One sample may be far too high, as when the bytes waited in the node's socket.
 	rate := float64(size) / took.Seconds()
-	l.limit = int(min(1+rate*float64(l.moving)/transferRate, float64(2*l.limit), maxInFlight/minWeight))
+	l.limit = max(l.least, int(min(1+rate*float64(l.moving)/transferRate, float64(2*l.limit), maxInFlight/minWeight)))
 	l.batch = int(max(min(rate*transferTime.Seconds(), float64(batchGrowth*l.batch), batchSize), leastBatch))
 	return l.limit
 }

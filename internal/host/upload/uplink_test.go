@@ -27,7 +27,7 @@ func settle(t *testing.T, l *uplink, rate float64) {
 }
 
 func TestUploadsFitTheLine(t *testing.T) {
-	l := newUplink()
+	l := newUplink(true)
 	settle(t, l, 1e9)
 	if l.batchLimit() != batchSize || l.limit != maxInFlight/minWeight {
 		t.Errorf("a fast line gets %d batches of %d bytes", l.limit, l.batchLimit())
@@ -41,7 +41,7 @@ func TestUploadsFitTheLine(t *testing.T) {
 
 func TestATransferWaitsForRoomOnTheLine(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := newUplink()
+		l := newUplink(true)
 		var release func(time.Duration)
 		for range firstTransfers {
 			release, _ = l.acquire(t.Context(), firstBatch)

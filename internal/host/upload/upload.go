@@ -119,7 +119,7 @@ type batch struct {
 func New(ctx context.Context, fail context.CancelCauseFunc, config Config) *Uploader {
 	u := &Uploader{
 		Config: config, ctx: ctx, fail: fail, compressing: make(chan struct{}, maxCompressors), patching: make(chan struct{}, maxPatching),
-		inFlight: semaphore.NewWeighted(maxInFlight), uplink: newUplink(), limiter: rate.NewLimiter(rate.Inf, batchSize),
+		inFlight: semaphore.NewWeighted(maxInFlight), uplink: newUplink(rpc.HostUsesBBR()), limiter: rate.NewLimiter(rate.Inf, batchSize),
 	}
 	if config.Limit > 0 {
 		u.limiter = rate.NewLimiter(rate.Limit(config.Limit), u.fullSize())
