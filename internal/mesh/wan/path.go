@@ -32,6 +32,9 @@ const (
 	// A route has changed if jumpProbes in a row take jumpFactor times the least, plus jumpMargin,
 	// and agree within a part in jumpSpread. Queues and busy nodes cause delays that vary more.
 	jumpProbes, jumpFactor, jumpMargin, jumpSpread = 3, 2.5, 20 * time.Millisecond, 8
+	// They need not agree if all take leapFactor times the least. Since a node that is starved
+	// of processors could see that again and again, it counts only once in leapRest.
+	leapFactor, leapRest = 4, time.Minute
 	// A smaller change is believed once most probes have agreed within a part in steadySpread for steadyTime.
 	steadyTime, steadySpread = 20 * time.Second, 40
 )
@@ -50,6 +53,7 @@ type path struct {
 	least   delays
 	history []sample // the least of each second, oldest first
 	jumps   []sample // the latest probes, if they took far too long
+	changed time.Time
 }
 
 // judge takes a probe that began after the last had ended.
@@ -64,10 +68,14 @@ func (p *path) judge(s sample) verdict {
 	if len(p.jumps) < jumpProbes {
 		return doubtful
 	}
-	if trips := sortedTrips(p.jumps[len(p.jumps)-jumpProbes:]); trips[jumpProbes-1]-trips[0] > trips[0]/jumpSpread {
+	trips := sortedTrips(p.jumps[len(p.jumps)-jumpProbes:])
+	agree := trips[jumpProbes-1]-trips[0] <= trips[0]/jumpSpread
+	leapt := trips[0]-jumpMargin >= leapFactor*p.least.roundTrip && s.at.Sub(p.changed) >= leapRest
+	if !agree && !leapt {
 		return usual
 	}
-	*p = path{}
+	*p = path{changed: s.at}
+	s.roundTrip = trips[0]
 	p.add(s)
 	return rerouted
 }

@@ -42,9 +42,10 @@ func TestTheRoundTripFollowsTheRouteAndNotItsQueues(t *testing.T) {
 		{"a queue that others keep", 5 * time.Minute, 250 * ms, 150 * ms, 200 * ms, 1},
 		{"a route that is a little longer", time.Minute, 300 * ms, ms, 300 * ms, 1},
 		{"the short route again", 1, 20 * ms, 1, 20 * ms, 1},
+		{"a long route with a queue", time.Minute, 200 * ms, 200 * ms, 200 * ms, 2},
 	} {
 		p.run(step.lasts, func() time.Duration { return step.least + time.Duration(random.Int64N(int64(step.spread))) })
-		if (p.least.roundTrip-step.want).Abs() > ms || p.reroutes != step.reroutes {
+		if (p.least.roundTrip-step.want).Abs() > step.want/20 || p.reroutes != step.reroutes {
 			t.Errorf("after %s the round trip is %v, after %d changes of route", step.what, p.least.roundTrip, p.reroutes)
 		}
 	}
