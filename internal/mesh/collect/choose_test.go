@@ -88,19 +88,19 @@ func TestAFullFilterKeepsAllThatIsLiveAndOtherGarbageEachRun(t *testing.T) {
 
 func TestSchedule(t *testing.T) {
 	timing, begin := DefaultTiming(), time.Now()
-	quiet := sight{snapshots: 10, at: 100, committed: func(record.Key) bool { return false }}
-	with := func(change func(*sight)) sight {
+	quiet := observation{snapshots: 10, at: 100, committed: func(record.Key) bool { return false }}
+	with := func(change func(*observation)) observation {
 		s := quiet
 		change(&s)
 		return s
 	}
-	grown, freed := with(func(s *sight) { s.version++ }), with(func(s *sight) { s.snapshots-- })
-	pinned := with(func(s *sight) { s.pins = []pin.Pin{{Since: 50}} })
+	grown, freed := with(func(s *observation) { s.version++ }), with(func(s *observation) { s.snapshots-- })
+	pinned := with(func(s *observation) { s.pins = []pin.Pin{{Since: 50}} })
 	for name, c := range map[string]struct {
-		took          time.Duration
-		more, crowded bool
-		site          sight
-		want          time.Duration // zero is never
+		took             time.Duration
+		more, nearlyFull bool
+		site             observation
+		want             time.Duration // zero is never
 	}{
 		"nothing changes":           {site: quiet},
 		"data arrives":              {site: grown, want: timing.Period},
@@ -108,9 +108,9 @@ func TestSchedule(t *testing.T) {
 		"the last run was long":     {site: freed, took: time.Hour, want: 10 * time.Hour},
 		"work was left":             {site: quiet, more: true, want: timing.Retry},
 		"its pin is still open":     {site: pinned, more: true},
-		"the site is full":          {site: grown, crowded: true, want: timing.Retry},
-		"full, and nothing changes": {site: quiet, crowded: true},
-		"catching up":               {site: with(func(s *sight) { s.version, s.pending = 1, backlog })},
+		"the site is full":          {site: grown, nearlyFull: true, want: timing.Retry},
+		"full, and nothing changes": {site: quiet, nearlyFull: true},
+		"catching up":               {site: with(func(s *observation) { s.version, s.pending = 1, backlog })},
 	} {
 		s := newSchedule(timing, begin)
 		s.begin(quiet, false)
@@ -118,7 +118,7 @@ func TestSchedule(t *testing.T) {
 		s.observe(begin, c.site)
 		var got time.Duration
 		for wait := 24 * time.Hour; wait > 0; wait -= 10 * time.Second {
-			if _, due := s.due(begin.Add(wait), c.crowded); due {
+			if _, due := s.due(begin.Add(wait), c.nearlyFull); due {
 				got = wait
 			}
 		}
@@ -128,7 +128,7 @@ func TestSchedule(t *testing.T) {
 	}
 
 	s := newSchedule(timing, begin)
-	horizonAfter := func(wait time.Duration, site sight) uint64 {
+	horizonAfter := func(wait time.Duration, site observation) uint64 {
 		s.observe(begin.Add(wait), site)
 		horizon, _ := s.due(begin.Add(wait), false)
 		return horizon

@@ -62,7 +62,7 @@ func (c *Collector) lead(ctx context.Context) {
 		case first := <-t.requests:
 			t.answer(ctx, plan, append(t.waiting(), first), 0)
 		case <-look:
-			if horizon, due := plan.due(time.Now(), c.crowded()); due {
+			if horizon, due := plan.due(time.Now(), c.nearlyFull()); due {
 				o := t.collect(ctx, plan, horizon, false)
 				t.answer(ctx, plan, t.waiting(), o.report.FreedBytes)
 			}
@@ -74,7 +74,7 @@ func (c *Collector) lead(ctx context.Context) {
 func (c *Collector) observe(ctx context.Context, plan *schedule) {
 	var recorded []interruption
 	c.Group.Look(func(r kv.Reader) {
-		plan.observe(time.Now(), c.sight(r))
+		plan.observe(time.Now(), c.look(r))
 		recorded = recordedInterruptions(r)
 	})
 	if current := plan.interruptions(); !sameInterruptions(current, recorded) {
@@ -124,8 +124,8 @@ func (t *term) collectNow(ctx context.Context) (*api.Collection, error) {
 	}
 }
 
-// crowded reports whether some node is about to refuse data.
-func (c *Collector) crowded() bool {
+// nearlyFull reports whether some node is about to refuse data.
+func (c *Collector) nearlyFull() bool {
 	return len(c.Store.Roster.View().Where(store.Crowded)) > 0
 }
 
@@ -136,7 +136,7 @@ func (t *term) collect(ctx context.Context, plan *schedule, horizon consensus.Po
 	var watch stopwatch
 	var held []api.Holdback
 	released := false // It can take seconds, so a further attempt does without.
-	exact := asked || t.crowded()
+	exact := asked || t.nearlyFull()
 	err := treewalk.Retry(ctx, func() (err error) {
 		watch.turnTo(stepRelease)
 		if !released {
@@ -145,7 +145,7 @@ func (t *term) collect(ctx context.Context, plan *schedule, horizon consensus.Po
 			}
 			released = true
 		}
-		t.Group.Look(func(r kv.Reader) { plan.begin(t.sight(r), asked) })
+		t.Group.Look(func(r kv.Reader) { plan.begin(t.look(r), asked) })
 		m, err := t.resumeMarks(ctx, &watch, exact)
 		if err != nil {
 			return err

@@ -153,7 +153,7 @@ func (m *marker) markCohort(ctx context.Context, c *cohort) error {
 // yieldToBacklog blocks the collection, and says so, if the site is far behind
 // and has room. Fetching so many manifests would only repeat the work of catching up.
 func (m *marker) yieldToBacklog(partial []treewalk.Root) bool {
-	if len(partial) < m.backlog || m.crowded() {
+	if len(partial) < m.backlog || m.nearlyFull() {
 		return false
 	}
 	var coming []catalog.Entry

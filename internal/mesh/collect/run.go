@@ -69,7 +69,7 @@ func (u *run) collect(ctx context.Context) error {
 		return err
 	}
 	sentence := condemned
-	if !u.crowded() { // On a full site the pins' holders are themselves waiting for room.
+	if !u.nearlyFull() { // On a full site the pins' holders are themselves waiting for room.
 		u.enter(ctx, stepAwait)
 		sentence = u.awaitPins(ctx, condemned)
 	}

@@ -44,8 +44,8 @@ func DefaultTiming() Timing {
 	return Timing{Patience: 2 * time.Second, Retry: 20 * time.Second, AfterFree: 5 * time.Minute, Period: 6 * time.Hour, Resume: 24 * time.Hour, Rest: 10}
 }
 
-// sight is what the schedule sees of a site.
-type sight struct {
+// observation is what the schedule sees of a site.
+type observation struct {
 	snapshots, pending int64
 	// version grows with the catalog and with the pack table.
 	version uint64
@@ -55,9 +55,9 @@ type sight struct {
 	committed func(record.Key) bool
 }
 
-func (c *Collector) sight(r kv.Reader) sight {
+func (c *Collector) look(r kv.Reader) observation {
 	n := c.Catalog.Counts(r)
-	return sight{
+	return observation{
 		snapshots: n.Visible + n.Pending + n.Trashed, pending: n.Pending, version: c.Catalog.Version(r) + packtable.Summarize(r).Last,
 		at: c.Group.Applied(), pins: pin.All(r),
 		committed: func(key record.Key) bool {
@@ -80,7 +80,7 @@ type schedule struct {
 	since time.Time
 	took  time.Duration
 	// start is the site as the last collection began, and last as of the latest tick.
-	start, last sight
+	start, last observation
 	// changed is when anything first changed since, and freed when a snapshot
 	// was first freed. Either may be zero.
 	changed, freed time.Time
@@ -107,7 +107,7 @@ func (s *schedule) resume(now time.Time, last *api.Collection, unfinished bool) 
 	}
 }
 
-func (s *schedule) observe(now time.Time, site sight) {
+func (s *schedule) observe(now time.Time, site observation) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if site.snapshots < s.last.snapshots && s.freed.IsZero() {
@@ -127,11 +127,11 @@ func (s *schedule) interruptions() []interruption {
 }
 
 // due reports whether to collect now, and the position after which packs are to be spared.
-func (s *schedule) due(now time.Time, crowded bool) (horizon consensus.Position, due bool) {
+func (s *schedule) due(now time.Time, nearlyFull bool) (horizon consensus.Position, due bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	rested, changed := now.Sub(s.since), !s.changed.IsZero()
-	if crowded {
+	if nearlyFull {
 		return math.MaxUint64, (s.more || changed && now.Sub(s.changed) >= s.Retry) && rested >= max(s.Retry, s.took)
 	}
 	if rested < time.Duration(s.Rest)*s.took || s.last.pending >= backlog {
@@ -147,7 +147,7 @@ func (s *schedule) due(now time.Time, crowded bool) (horizon consensus.Position,
 }
 
 // begin notes that a collection is about to read the catalog.
-func (s *schedule) begin(site sight, asked bool) {
+func (s *schedule) begin(site observation, asked bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.start, s.last, s.changed, s.freed = site, site, time.Time{}, time.Time{}

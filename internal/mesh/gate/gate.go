@@ -88,7 +88,8 @@ func (g *Gate) Check(ctx context.Context, c Check) (*Proof, error) {
 
 	s := &checker{Check: c, Gate: g, at: proof.At, packs: map[packtable.Number]bool{}}
 	err := manifest.Diff(ctx, s, shortcut, c.Root, func(item manifest.Item) error {
-		if s.batch = append(s.batch, item); len(s.batch) < lookupBatch {
+		s.batch = append(s.batch, item)
+		if len(s.batch) < lookupBatch {
 			return nil
 		}
 		return s.flush(ctx)

@@ -17,8 +17,8 @@ const (
 	minProbeGap  = 200 * time.Millisecond
 	probeSpacing = 10 * time.Millisecond
 	// In a site that is idle, or too large for minProbeGap, followers that are both well
-	// probe each other calmFactor times less often, and let the leader watch for them.
-	calmFactor = 10
+	// probe each other rareFactor times less often, and let the leader watch for them.
+	rareFactor = 10
 	// visitorMemory is how long a node that is not a member is probed after it called.
 	visitorMemory = 10 * time.Second
 )
@@ -165,9 +165,9 @@ func (p *peers) pause(vouched bool) (time.Duration, <-chan struct{}) {
 	case !vouched:
 		return p.activity.pause(gap, idleProbe)
 	case p.large():
-		return gap * calmFactor, nil
+		return gap * rareFactor, nil
 	default:
-		return p.activity.pause(gap, gap*calmFactor)
+		return p.activity.pause(gap, gap*rareFactor)
 	}
 }
 
@@ -277,9 +277,9 @@ func (p *peers) lost(m Member) bool {
 // have to begin its work again. If it can't reach a majority, it steps down itself.
 func (p *peers) ticks(leader Member, beat int) int {
 	if p.lost(leader) {
-		return hurry
+		return speedUp
 	}
-	if h, up := p.at(leader.Addr); up && h.Stage.Leads && beat%hurry != 0 {
+	if h, up := p.at(leader.Addr); up && h.Stage.Leads && beat%speedUp != 0 {
 		return 0
 	}
 	return 1

@@ -21,11 +21,11 @@ func TestAFollowersClockGoesByWhatProbesSayOfItsLeader(t *testing.T) {
 		watch watch
 		want  int
 	}{
-		"it answers":         {watch{last: leading}, 16 / hurry},
+		"it answers":         {watch{last: leading}, 16 / speedUp},
 		"it has stood down":  {watch{last: hello{Run: 1}}, 16},
 		"it is yet to reply": {watch{}, 16},
-		"it is gone":         {watch{last: leading, failed: true}, 16 * hurry},
-		"it has restarted":   {watch{last: hello{Run: 2, Stage: leading.Stage}}, 16 * hurry},
+		"it is gone":         {watch{last: leading, failed: true}, 16 * speedUp},
+		"it has restarted":   {watch{last: hello{Run: 2, Stage: leading.Stage}}, 16 * speedUp},
 	} {
 		p, got := &peers{watches: map[string]*watch{"a": &c.watch}}, 0
 		for beat := range 16 {

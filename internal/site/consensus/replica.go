@@ -16,10 +16,10 @@ const (
 	tick           = 50 * time.Millisecond
 	heartbeatTicks = 2
 	electionTicks  = 16 // a follower stands after 0.8 to 1.6 s of silence
-	// hurry is how much faster time passes for a follower whose leader fails its
+	// speedUp is how much faster time passes for a follower whose leader fails its
 	// probes. Heartbeats that still arrive are enough to hold off an election. Time
 	// passes as much slower while the leader answers them, and says that it leads.
-	hurry = 4
+	speedUp = 4
 	// leaderSilence is when a node that has not stood for election counts as having no leader.
 	leaderSilence = 2 * electionTicks * tick
 
@@ -191,7 +191,7 @@ func (r *replica) updateRole() {
 		// it ready may stop the next node.
 		ready = len(head.roster.voters()) >= head.roster.wantedVoters()
 	}
-	ready = ready && !r.hampered()
+	ready = ready && !r.diskLags()
 	var term uint64
 	if status := r.raft.BasicStatus(); ready && status.RaftState == raft.StateLeader && status.GetTerm() == head.applied.Term {
 		term = head.applied.Term
@@ -214,7 +214,7 @@ func (r *replica) keepTime() {
 		} else if woke != nil {
 			ticks = heartbeatTicks
 		}
-		if r.g.peers.newlyLate() || ticks == hurry {
+		if r.g.peers.newlyLate() || ticks == speedUp {
 			r.g.activity.stir()
 		}
 		r.do(func() {
@@ -225,7 +225,7 @@ func (r *replica) keepTime() {
 			r.retryRead()
 			r.pace.check(r.g.entries.lastID().Index, r.raft.BasicStatus().GetCommit())
 			r.updateRole()
-			behind = r.hampered()
+			behind = r.diskLags()
 		})
 		if behind && r.lead.Load() == r.id {
 			members := r.g.roster()
@@ -234,8 +234,8 @@ func (r *replica) keepTime() {
 	}
 }
 
-// hampered reports whether this node's disk is holding it back.
-func (r *replica) hampered() bool { return r.pace.behind || r.g.cfg.Stalled() != nil }
+// diskLags reports whether this node's disk is holding it back.
+func (r *replica) diskLags() bool { return r.pace.behind || r.g.cfg.Stalled() != nil }
 
 // pace tells a node whose own disk is slow from a site that is slow as a whole:
 // only the first falls behind what is committed. It stops being ready, so that

@@ -128,7 +128,8 @@ func (r *replica) readIndex(ctx context.Context) (Position, error) {
 			r.questions++
 			r.later = &question{token: numberKey("", r.questions), done: make(chan struct{})}
 		}
-		if q = r.later; r.asked == nil {
+		q = r.later
+		if r.asked == nil {
 			r.nextRead()
 		}
 	})

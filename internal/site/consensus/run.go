@@ -119,7 +119,7 @@ func (g *Group) live() {
 			g.endRun()
 		case r.leader() != 0:
 			patience, complained = enrolPatience, time.Now().Add(complainAfter-complainEvery)
-		case enrolled && g.stranded(r):
+		case enrolled && g.groupIsDead(r):
 			g.startOver()
 		case !enrolled && r.silence() > patience:
 			patience = min(2*patience, time.Minute)
@@ -163,10 +163,10 @@ func (g *Group) addresses(r *run) map[string]bool {
 	return addrs
 }
 
-// stranded reports whether a run without a leader will never have one again:
+// groupIsDead reports whether a run without a leader will never have one again:
 // the site has gone on without it, or too many of the voting runs have ended.
 // A wrong yes costs no more than a restart.
-func (g *Group) stranded(r *replica) bool {
+func (g *Group) groupIsDead(r *replica) bool {
 	if r.silence() < 2*g.peers.probeGap() {
 		return false // What the probes say may be older than the roster.
 	}

@@ -84,7 +84,8 @@ func (r *replica) sendPages(addr string, m *pb.Message, state reader) error {
 	size := 0
 	for key, value := range state.Scan(nil, nil) {
 		p.Pairs = append(p.Pairs, [2][]byte{key, value})
-		if size += len(key) + len(value); size >= pageBytes {
+		size += len(key) + len(value)
+		if size >= pageBytes {
 			if err := send(); err != nil {
 				return err
 			}
@@ -143,7 +144,8 @@ func (r *replica) receive(p *page) error {
 		before = r.restored
 		_ = r.raft.Step(m) // Raft ignores a state that it no longer needs.
 	})
-	if r.do(func() { after = r.restored }); after != before {
+	r.do(func() { after = r.restored })
+	if after != before {
 		r.incoming = nil // The file is now install's.
 	}
 	r.dropIncoming()

@@ -76,7 +76,8 @@ func (r *replica) send(m *pb.Message) {
 		addr := l.addr
 		r.workers.Go(func() { r.sendState(addr, m) })
 	case len(l.queue) < maxQueued:
-		if l.queue = append(l.queue, m); !l.repeats(m) && !l.active {
+		l.queue = append(l.queue, m)
+		if !l.repeats(m) && !l.active {
 			l.active = true
 			r.workers.Go(func() { r.flush(m.GetTo(), l) })
 		}

@@ -65,7 +65,8 @@ func (d *digest) add(name *chunk.Name, at Location) {
 	if d.filter == nil {
 		return
 	}
-	if d.names++; d.filter.add(name) {
+	d.names++
+	if d.filter.add(name) {
 		d.newcomers.Put(*name, at, 1)
 	} else if _, known := d.newcomers.Get(*name); known {
 		d.newcomers.Put(*name, Location{}, 1)

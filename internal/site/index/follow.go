@@ -81,7 +81,8 @@ func (x *Index) advance(ctx context.Context) (bool, error) {
 		return false, err
 	}
 	return true, x.commit(batch, func(s *state) {
-		if s.Cursor, s.Anchor = upTo, (pack.ID{}); len(packs) > 0 {
+		s.Cursor, s.Anchor = upTo, (pack.ID{})
+		if len(packs) > 0 {
 			s.Anchor = packs[len(packs)-1].ID
 		}
 	})
@@ -106,7 +107,8 @@ func (x *Index) nextPacks(after, limit packtable.Number) (packs []*packtable.Pac
 				}
 				p, n = next[0], next[0].Number
 			}
-			if packs, chunks = append(packs, p), chunks+p.Chunks; len(packs) == stepPacks || chunks >= stepChunks {
+			packs, chunks = append(packs, p), chunks+p.Chunks
+			if len(packs) == stepPacks || chunks >= stepChunks {
 				upTo = n
 			}
 		}
@@ -264,7 +266,8 @@ func (x *Index) fill(ctx context.Context) error {
 			if s.Filling != was.Filling || s.Filled != was.Filled || s.FillTo != was.FillTo {
 				return // More was taken on meanwhile, and the fill starts over.
 			}
-			if s.Filled = upTo; upTo >= s.FillTo {
+			s.Filled = upTo
+			if upTo >= s.FillTo {
 				s.Filling = partition.Set{}
 			}
 		})
@@ -282,7 +285,8 @@ func (x *Index) purge(ctx context.Context) error {
 	var alive []uint64 // a bit for each pack number
 	x.Group.View(func(r kv.Reader, _ consensus.Position) {
 		// The packs that replace the dropped ones must be indexed first.
-		if table = packtable.Summarize(r); !trusted || table.Last > s.Cursor || table.DroppedChunks <= s.Purged+table.Chunks/4 {
+		table = packtable.Summarize(r)
+		if !trusted || table.Last > s.Cursor || table.DroppedChunks <= s.Purged+table.Chunks/4 {
 			return
 		}
 		alive = make([]uint64, table.Last/64+1)

@@ -134,7 +134,8 @@ func (x *Index) Close() error {
 	x.swap.Lock()
 	defer x.swap.Unlock()
 	db := x.db
-	if x.db = nil; db == nil {
+	x.db = nil
+	if db == nil {
 		return nil
 	}
 	if flushed, err := db.AsyncFlush(); err == nil {

@@ -85,7 +85,8 @@ func (e *edit) claim(req *Claiming) (*rpc.Empty, error) {
 			p.Shards[i].Node = req.Node
 		}
 		// The new layout voids a declaration of loss that is under way.
-		if p.Shards[i].Bad, p.Layout = was.Bad && !req.Verified, p.Layout+1; p.Shards[i] == was {
+		p.Shards[i].Bad, p.Layout = was.Bad && !req.Verified, p.Layout+1
+		if p.Shards[i] == was {
 			continue
 		}
 		if lost {

@@ -199,7 +199,8 @@ func InBucket(r kv.Reader, bucket int) iter.Seq[*Pack] {
 // Page returns the first limit packs of a sequence.
 func Page(packs iter.Seq[*Pack], limit int) (page []*Pack) {
 	for p := range packs {
-		if page = append(page, p); len(page) >= limit {
+		page = append(page, p)
+		if len(page) >= limit {
 			break
 		}
 	}
