@@ -24,3 +24,15 @@ rule finds them, as it does rotated logs. Names still take 15% off the databases
 An index of sketches would find a base anywhere in the site, under any name and on any host. It would cost every chunk more index entries and every new
 chunk more lookups. Headers take 4% of the WAN figures, so on these nights the rules are within 2% and 13% of a tool that is told the true old version.
 What the lab lacks is a file that resembles only another host's, or one whose name and start both change. Those get no base today.
+
+## A host across the WAN
+
+Such a host has no copy of its old chunks, and sent each changed one whole. Keeping them in its cache would cost it a second copy of its data, and the cache may be lost. It now asks the site for
+a hash of every 384 bytes of the chunks that it names as bases, and sends patches, as rsync does. The hashes are 1.3% of the old chunks, and each edit costs one or two such stretches.
+At five bytes a hash misleads about once in a million chunks. The site checks every name, and the host then sends that batch whole. The site signs only chunks of the host's own base.
+
+## A new host name
+
+A standby's first snapshot had no base. An index of sketches would find one, at the cost described above. Instead the receiving site tries the two newest snapshots of other datasets with the same paths and the two nearest in
+size, and takes the one that shares most chunk boundaries in a sample of the manifests. The first site marks such a backup's offers as worth waiting for if some of its large chunks are duplicates, or
+if another dataset has the same paths. A copy under other paths, in which every chunk has changed, is therefore still sent whole.

@@ -1,0 +1,36 @@
+# Spending processors on the wire
+
+## Which coder
+
+Literals of the lab's database deltas, in streams of about 750 kB, on one core of a very busy machine:
+
+| Coder | Size | Encode, decode, MB/s |
+|---|---|---|
+| zstd, default | 100 | 65 |
+| zstd, better; best | 98; 90 | 22; 9 |
+| kanzi level 5 | 86 | 9, 20 |
+| **Its BWT, SRT, ZRLT and FPAQ** | **78** | **7, 11** |
+| The same with its text transforms, which is level 6 | 78 | 7, 11 |
+| Level 7 | 74 | 4.5, 6 |
+| TPAQ | 71 | 0.9, 0.8 |
+
+Steps gain only 4%. A body is recoded from its own streams, so that needs no disk, and any site that holds it can do so, once for all who ask.
+
+## When
+
+The same work that halves a night on slow links would double one on fast links, where the processors are the limit.
+
+| Rule | What breaks it |
+|---|---|
+| The length of the queue | One dump is two seconds of a slow link, and a mixed night is four of fast ones |
+| Idle processors | In a night's first seconds none is idle, whatever the links, and that is when the choice must be made |
+| The links' learnt rates against the site's processors | They are yesterday's. After a tenfold drop, the stale window let a whole night be asked for as it was before the rate was relearnt |
+| **That, corrected by how fast the queue moves** | Chosen. It knows 1.2 to 1.7 s into a night |
+
+Offers of compressed files are held back until then, and taken as they are as soon as one segment crosses a link at a quarter of its old rate.
+
+**Wrong guesses.** I first released them after a fixed 1.3 s, which was just before the verdict as often as just after: the same night took 39 MB or 91 MB. New connections
+looked slow while they started up, and a sender that was busy coding kept the link looking so, which is why only a link with a known rate counts, and why one quick segment ends the verdict.
+And the site with the best links never fills them, so it never saw that they had slowed. It now takes the word of the others until it has seen otherwise.
+
+What is asked for before the verdict travels with zstd. Under a load of five times the machine's cores the lab's own links starve, and a fast night was taken for a slow one.
