@@ -15,9 +15,8 @@ const (
 	// A backup that has not been heard of for quietAfter no longer counts as running. What
 	// it has offered is kept until forgetAfter, in case its site is only briefly out of reach.
 	quietAfter, forgetAfter = 10 * time.Second, time.Minute
-	// A commit can overtake its last offers. Those that come lateOffer after it are
-	// trickling over a slow link, and a plan from another site is sooner had.
-	lateOffer = time.Second
+	// A commit can overtake its last offers. It waits for them no longer than lateOffer.
+	lateOffer = 3 * time.Second
 	// firstRetry doubles up to lastRetry while a snapshot fails. retryEach is added for each
 	// pending snapshot, so that a million which fail for one cause don't take all the processors.
 	firstRetry, lastRetry, retryEach = 200 * time.Millisecond, 3 * time.Second, 100 * time.Microsecond
@@ -154,7 +153,7 @@ func (s *Scheduler) Offer(now time.Time, backup record.Key, since uint64, w Want
 		t.Since, s.uncommitted[t] = since, struct{}{}
 	}
 	t.origin, t.heard = from.Site, now
-	if t.stage != offered && (t.planned || now.Sub(t.Arrived) > lateOffer || t.of.newest != t && t.stage != active) {
+	if t.stage != offered && (t.planned || s.trickles(now, t, from) || t.of.newest != t && t.stage != active) {
 		return nil
 	}
 	s.hold(s.add(t, w, &s.memory.offered), from)
@@ -162,6 +161,11 @@ func (s *Scheduler) Offer(now time.Time, backup record.Key, since uint64, w Want
 		return t
 	}
 	return nil
+}
+
+// trickles reports whether a committed snapshot's offers come so slowly that a plan from another site is sooner had.
+func (s *Scheduler) trickles(now time.Time, t *Transfer, from Source) bool {
+	return now.Sub(t.Arrived) > lateOffer || s.VerySlow(now, s.Link(from.Site), smallNeed/4)
 }
 
 // StillRunning notes that a backup's site has said so.
