@@ -59,6 +59,13 @@ every cold start was worse: the restarted site's backups then beat later ones ma
 `latest` asks every site at once, and not only the first. A site's own knowledge is not enough, since a host may reach two sites
 that can't reach each other. That costs the round trips to the farthest site, and up to 3 s if one is silent.
 
+## What was run afterwards
+
+The drill with the failing seed 60102, all faults and extras, and three nodes a site, had no violation in four minutes: 4,520
+backups and 68 faults. The run that failed had six nodes and took 24 minutes to fail, and was not repeated. Sixteen seeds of the
+whole-mesh simulation, with 99 sites destroyed or rolled back, had none either. Earlier seeds had found a sponsor that could
+not finish its rebuild after losing the record of a newcomer, and a newcomer that took itself for all sites in `--wait-for`.
+
 ## Upgrades
 
 A node may apply entries that the last release wrote, and must get the same state as the nodes that applied them then. So the
