@@ -28,6 +28,12 @@ func (w *world) startAll(nodes ...*mesh.Node) {
 	}
 }
 
+func stop(nodes ...*mesh.Node) {
+	for _, n := range nodes {
+		n.Stop()
+	}
+}
+
 // unmount moves folders aside, and leaves empty ones if asked to. Calling mount puts them back.
 func (w *world) unmount(leaveEmpty bool, folders ...string) (mount func()) {
 	w.t.Helper()
@@ -67,7 +73,7 @@ func TestShardsThatWereNotMountedOnThreeNodesAreNotLost(t *testing.T) {
 			site := w.Sites[0]
 			id := w.backup(site)
 			w.heal(site)
-			kill(site.Nodes...)
+			stop(site.Nodes...) // After a crash the index would wait for the last packs, and each command would take a minute to fail.
 			mount := w.unmount(leaveEmpty, shardFolders(site.Nodes[:3]...)...)
 			w.startAll(site.Nodes...)
 			w.awaitProblem(site, "run: meshvault disk accept-loss --site "+site.Name)
@@ -157,9 +163,7 @@ func TestASiteWithNoOtherDoesNotFormAfreshOnEmptyFolders(t *testing.T) {
 	w := startDisks(t, mesh.Config{Sites: 1, Nodes: 3, Disks: 1})
 	site := w.Sites[0]
 	w.backup(site)
-	for _, n := range site.Nodes {
-		n.Stop()
-	}
+	stop(site.Nodes...)
 	mount := w.unmount(true, site.Nodes[0].DataDir, site.Nodes[1].DataDir, site.Nodes[2].DataDir)
 	w.startAll(site.Nodes...)
 	w.awaitProblem(site, "the site has run before")
