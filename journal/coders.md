@@ -16,6 +16,9 @@ Literals of the lab's database deltas, in streams of about 750 kB, on one core o
 
 Steps gain only 4%. A body is recoded from its own streams, so that needs no disk, and any site that holds it can do so, once for all who ask.
 
+The exception is a new log, which goes as a delta of short phrases from yesterday's. For 8.4 MB that gave 1,174 kB with zstd, against 1,723 kB without the delta, but 932 kB with the BWT, against 652.
+So a body that is mostly such phrases is also tried with them spelt out, which takes its bases, and the smaller is sent.
+
 ## When
 
 The same work that halves a night on slow links would double one on fast links, where the processors are the limit.

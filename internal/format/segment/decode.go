@@ -83,17 +83,6 @@ func (b *Body) Decode(bases []*patch.Chunk, loan *buffer.Loan) (patched []*patch
 	if len(b.sizes) == 0 {
 		return nil, blocks, nil
 	}
-	var from delta.Bases
-	for i, entry := range b.bases {
-		switch {
-		case !b.Uses(i):
-			from.Skip(entry / 2)
-		case bases[i] == nil || len(bases[i].Data) != entry/2:
-			return nil, nil, ErrNoBase
-		default:
-			from.Add(bases[i].Data)
-		}
-	}
 	var p delta.Patch
 	if p.Steps, err = b.streams[steps].expand(loan); err != nil {
 		return nil, nil, err
@@ -102,9 +91,9 @@ func (b *Body) Decode(bases []*patch.Chunk, loan *buffer.Loan) (patched []*patch
 		return nil, nil, err
 	}
 	room := loan.Get(b.plain)
-	copies, err := p.Apply(room, &from)
+	copies, err := b.apply(p, bases, room)
 	if err != nil {
-		return nil, nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+		return nil, nil, err
 	}
 	patched = make([]*patch.Chunk, len(b.sizes))
 	at := 0
@@ -113,6 +102,26 @@ func (b *Body) Decode(bases []*patch.Chunk, loan *buffer.Loan) (patched []*patch
 		patched[i], at = &patch.Chunk{Chunk: chunk.New(room[at:][:size:size]), Bases: bases, Copies: own}, at+size
 	}
 	return patched, blocks, nil
+}
+
+// apply fills out with the patched chunks.
+func (b *Body) apply(p delta.Patch, bases []*patch.Chunk, out []byte) ([]delta.Copy, error) {
+	var from delta.Bases
+	for i, entry := range b.bases {
+		switch {
+		case !b.Uses(i):
+			from.Skip(entry / 2)
+		case bases[i] == nil || len(bases[i].Data) != entry/2:
+			return nil, ErrNoBase
+		default:
+			from.Add(bases[i].Data)
+		}
+	}
+	copies, err := p.Apply(out, &from)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return copies, nil
 }
 
 // Opened returns the chunks of compressed files that the body holds, still to be decoded.

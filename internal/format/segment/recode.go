@@ -7,6 +7,8 @@ import (
 	"meshvault/internal/buffer"
 	"meshvault/internal/format/archive"
 	"meshvault/internal/format/block"
+	"meshvault/internal/format/delta"
+	"meshvault/internal/format/patch"
 )
 
 // contents is what a body holds, before its streams are compressed.
@@ -63,13 +65,14 @@ func compressed(encoded []byte) bool {
 	return len(encoded) < plain-plain/16
 }
 
-// Recode returns the same chunks in a body that is compressed with more effort. It needs no base.
-func (b *Body) Recode(effort Effort) ([]byte, error) {
+// Recode returns the same chunks in a body that is compressed with more effort.
+// It seldom asks for the bases, which are as for Decode, and does without them if they are nil.
+func (b *Body) Recode(effort Effort, bases func() []*patch.Chunk) ([]byte, error) {
 	w := takeWorkspace()
 	defer workspaces.Put(w, workspaceBytes)
 	var loan buffer.Loan
 	defer loan.End()
-	c := contents{bases: b.bases, sizes: slices.Clone(b.sizes)}
+	c := contents{bases: b.bases, sizes: slices.Clip(b.sizes)}
 	for i, into := range []*[]byte{&c.steps, &c.literals, &c.opened.Head, &c.opened.Steps, &c.opened.Literals} {
 		plain, err := b.streams[i].expand(&loan)
 		if err != nil {
@@ -77,12 +80,31 @@ func (b *Body) Recode(effort Effort) ([]byte, error) {
 		}
 		*into = slices.Clip(plain)
 	}
+	body, err := b.recode(w, c, effort, &loan)
+	p := delta.Patch{Steps: c.steps, Literals: c.literals}
+	if err != nil || effort < Strong || p.Phrases() <= max(len(p.Literals), leastBWT) {
+		return body, err
+	}
+	if found, target := bases(), loan.Get(b.plain); found != nil {
+		if _, err := b.apply(p, found, target); err == nil {
+			p = p.WithoutPhrases(target)
+			c.steps, c.literals = p.Steps, p.Literals
+			if spelt, err := b.recode(w, c, effort, &loan); err == nil && len(spelt) < len(body) {
+				body = spelt
+			}
+		}
+	}
+	return body, nil
+}
+
+// recode returns the body that has c's streams and b's blocks.
+func (b *Body) recode(w *workspace, c contents, effort Effort, loan *buffer.Loan) ([]byte, error) {
 	for encoded := range b.eachBlock {
 		if !compressed(encoded) {
 			c.blocks = append(c.blocks, encoded)
 			continue
 		}
-		parts, err := block.Expand(encoded, &loan)
+		parts, err := block.Expand(encoded, loan)
 		if err != nil {
 			return nil, err
 		}

@@ -2,11 +2,14 @@ package segment
 
 import (
 	"bytes"
+	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"meshvault/internal/format/archive"
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/patch"
 	"meshvault/internal/sample"
 )
 
@@ -19,7 +22,7 @@ func TestRecodingShrinksABodyWithoutItsBases(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	strong, err := parsed.Recode(Strong)
+	strong, err := parsed.Recode(Strong, nil)
 	if err != nil || len(quick)-len(strong) < parsed.Compressible()/8 {
 		t.Fatalf("%d bytes became %d: %v", len(quick), len(strong), err)
 	}
@@ -32,6 +35,23 @@ func TestRecodingShrinksABodyWithoutItsBases(t *testing.T) {
 	parsed, _ = Parse(strong, 1)
 	if back, err := parsed.Opened(nil); err != nil || !bytes.Equal(back.Head, opened.Head) || parsed.Effort != Strong {
 		t.Errorf("the opened part has changed: %v", err)
+	}
+}
+
+func TestRecodingSpellsOutThePhrasesOfAnUnrelatedLog(t *testing.T) {
+	log := func(seed uint64) (text []byte) {
+		for rng := rand.New(rand.NewPCG(seed, 0)); len(text) < 900_000; {
+			text = fmt.Appendf(text, "%d GET /%.12s/index.html %d Mozilla/5.0 (X11; Linux x86_64) Gecko/20100101\n", rng.IntN(1e4), chunk.Sum([]byte{byte(rng.IntN(20))}), rng.IntN(1e4))
+		}
+		return text
+	}
+	old, tonight := chunk.New(log(1)), chunk.New(log(2))
+	quick, _ := Encode(block.Build([]chunk.Chunk{tonight}), [][]byte{old.Data}, archive.Opened{}, Quick)
+	parsed, _ := Parse(quick, 1)
+	with, _ := parsed.Recode(Strong, func() []*patch.Chunk { return nil })
+	without, _ := parsed.Recode(Strong, func() []*patch.Chunk { return []*patch.Chunk{{Chunk: old}} })
+	if got, err := decode(without, [][]byte{old.Data}); !got[tonight.Name] || len(without) >= len(with) {
+		t.Errorf("%d bytes with the phrases, and %d without: %v", len(with), len(without), err)
 	}
 }
 

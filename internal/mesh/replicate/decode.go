@@ -66,23 +66,11 @@ func (b *body) decode(ctx context.Context, st workshop, loan *buffer.Loan) ([]bl
 	if err != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "%w", err)
 	}
-	var used []chunk.Name
-	for i, name := range b.segment.Bases {
-		if parsed.Uses(i) {
-			used = append(used, name)
-		}
-	}
 	var old buffer.Loan
 	defer old.End()
-	found, err := st.GetBases(ctx, store.Afar, used, &old)
+	bases, err := b.bases(ctx, st, parsed, &old)
 	if err != nil {
 		return nil, err
-	}
-	bases := make([]*patch.Chunk, len(b.segment.Bases))
-	for i := range bases {
-		if parsed.Uses(i) {
-			bases[i], found = found[0], found[1:]
-		}
 	}
 	var blocks []block.Block
 	st.Compute(store.Afar, parsed.Work(), func() {
@@ -118,4 +106,25 @@ func (b *body) decode(ctx context.Context, st workshop, loan *buffer.Loan) ([]bl
 		return nil, rpc.Errorf(rpc.Invalid, "%d chunks of a segment don't match their names", len(places))
 	}
 	return blocks, nil
+}
+
+// bases reads those that the body uses. They are valid until loan ends.
+func (b *body) bases(ctx context.Context, st workshop, parsed *segment.Body, loan *buffer.Loan) ([]*patch.Chunk, error) {
+	var used []chunk.Name
+	for i, name := range b.segment.Bases {
+		if parsed.Uses(i) {
+			used = append(used, name)
+		}
+	}
+	found, err := st.GetBases(ctx, store.Afar, used, loan)
+	if err != nil {
+		return nil, err
+	}
+	bases := make([]*patch.Chunk, len(b.segment.Bases))
+	for i := range bases {
+		if parsed.Uses(i) {
+			bases[i], found = found[0], found[1:]
+		}
+	}
+	return bases, nil
 }

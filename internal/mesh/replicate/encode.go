@@ -13,6 +13,7 @@ import (
 	"meshvault/internal/format/archive"
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/patch"
 	"meshvault/internal/format/segment"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/store"
@@ -119,9 +120,9 @@ func (r *Replicator) shared(ctx context.Context, id segment.ID, key string, enco
 // recode returns b compressed harder, if a processor can soon be spared for that.
 func (r *Replicator) recode(ctx context.Context, b *body, effort segment.Effort) *body {
 	better, err := r.shared(ctx, b.segment.ID(), fmt.Sprint("recode", effort), func(ctx context.Context) (*body, error) {
-		ctx, cancel := context.WithTimeout(ctx, recodeWait)
+		waiting, cancel := context.WithTimeout(ctx, recodeWait)
 		defer cancel()
-		if !acquire(ctx, r.spare, 1, effort == segment.Patient) {
+		if !acquire(waiting, r.spare, 1, effort == segment.Patient) {
 			return nil, errNoneToSpare
 		}
 		defer r.spare.Release(1)
@@ -129,7 +130,12 @@ func (r *Replicator) recode(ctx context.Context, b *body, effort segment.Effort)
 		if err != nil {
 			return nil, err
 		}
-		data, err := parsed.Recode(min(effort, segment.Strong))
+		var loan buffer.Loan
+		defer loan.End()
+		data, err := parsed.Recode(min(effort, segment.Strong), func() []*patch.Chunk {
+			bases, _ := b.bases(ctx, r.Store, parsed, &loan) // A failure only costs bytes.
+			return bases
+		})
 		return &body{segment: b.segment, data: data}, err
 	})
 	if err != nil || better.opened() != b.opened() {
