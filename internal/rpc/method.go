@@ -143,6 +143,9 @@ const (
 
 // String names the callers, for one who is not among them.
 func (a Access) String() string {
+	if a == Operators { // Which of them may go on to the next step is for that step to say.
+		return "operators"
+	}
 	var kinds []string
 	for i, kind := range []string{"the site's nodes", "nodes", "the mesh's administrators", "administrators", "restorers", "viewers", "hosts", "enrolment tokens"} {
 		if a&(1<<i) != 0 {

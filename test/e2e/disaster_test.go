@@ -5,11 +5,14 @@ package e2e
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+
+	"meshvault/internal/api"
 )
 
 func TestManyHostsAreRestoredEachFromASiteThatHasItsNewest(t *testing.T) {
@@ -52,4 +55,26 @@ func TestManyHostsAreRestoredEachFromASiteThatHasItsNewest(t *testing.T) {
 	save(second.Name, "web-3", "page", "only here")
 	restore(0, "[{web-2 default restored SECOND} {web-3 default restored SECOND}]", "web-[23]")
 	holds("web-2/default", "page", "new")
+}
+
+func TestAHostWhoseNewestIsOutOfReachIsRestoredAndNamed(t *testing.T) {
+	w := start(t, 2, 3)
+	a, b, target := w.Sites[0], w.Sites[1], t.TempDir()
+	older := w.backup(a, "--wait-for", "all")
+	w.run(a, "limit", "set", a.Name, "1Mbit")
+	w.change(64 << 20)
+	newest := w.backup(b)
+	w.awaitStatus(a, "word of the newest", func(s *api.SiteStatus) bool { return s.Snapshots.Pending == 1 })
+	restored := func(id string) bool {
+		return maps.Equal(w.list(filepath.Join(target, "web/default", w.source)), w.saved[id])
+	}
+
+	if out, _ := w.say(0, "restore-hosts", "web", "--target", target); !strings.Contains(out, b.Name) || !restored(newest) {
+		t.Errorf("with both sites: %s", out)
+	}
+	kill(b.Nodes...)
+	out, _ := w.say(1, "restore-hosts", "web", "--target", target, "--delete")
+	if !strings.Contains(out, "1 stale") || !strings.Contains(out, newest[:8]) || !restored(older) {
+		t.Errorf("with the newest out of reach: %s", out)
+	}
 }
