@@ -137,10 +137,12 @@ func (cfg Config) run(ctx context.Context, seed uint64) (*Outcome, error) {
 
 // newRoot makes the folder that one run sees as the root of its file system, in memory if it can.
 func newRoot() (string, error) {
-	root, err := os.MkdirTemp("/dev/shm", "meshvault-sim-")
-	if err != nil {
-		root, err = os.MkdirTemp("", "meshvault-sim-")
+	const memory, enough = "/dev/shm", 2 << 30
+	parent, room := os.TempDir(), syscall.Statfs_t{}
+	if syscall.Statfs(memory, &room) == nil && room.Bavail*uint64(room.Bsize) > enough {
+		parent = memory
 	}
+	root, err := os.MkdirTemp(parent, "meshvault-sim-")
 	if err != nil {
 		return "", err
 	}
