@@ -28,7 +28,7 @@ func (h *hardware) allDisturbances() []drill.Disturbance {
 
 // aWhile is mostly longer than an election, and at times longer than a node keeps its vote.
 func aWhile() time.Duration {
-	return time.Second + rand.N([]time.Duration{2, 4, 8, 20}[rand.N(4)]*time.Second)
+	return time.Second + rand.N(time.Duration([]int{2, 4, 8, 20}[rand.N(4)])*time.Second)
 }
 
 // freeze stops a node just before it acts.
@@ -47,12 +47,13 @@ func (h *hardware) overtake(ctx context.Context, site int) {
 	if node == nil {
 		return
 	}
+	folder := path.Dir(at.File)
 	node.Stop()
 	wait.Sleep(ctx, time.Second)
 	// It passes over some of the successor's steps, each counted once however often it repeats.
 	skip, passed := rand.N(12), map[*point.Point]bool{}
 	successor, _ := h.await(ctx, site, 15*time.Second, func(_ *program, here *point.Point) bool {
-		if path.Dir(here.File) != path.Dir(at.File) || here.Passes > 20*at.Passes || passed[here] {
+		if path.Dir(here.File) != folder || here.Passes > 20*at.Passes || passed[here] {
 			return false
 		}
 		passed[here] = true

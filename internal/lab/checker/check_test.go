@@ -101,6 +101,8 @@ func honest() *story {
 		s.restore("restore of expired", "b", "base")
 	})
 
+	s.add("audit", Event{Kind: Audit, Site: "a", Listed: []string{"undone", "left"}})
+
 	s.during("quiet", Event{Kind: Quiet}, func() {
 		s.add("gc", Event{Kind: GC, Site: "b", Bytes: 100})
 		s.add("check", Event{Kind: Check, Site: "b"})
@@ -131,6 +133,16 @@ func TestDoctoredHistoriesAreCaught(t *testing.T) {
 		doctor func(*story)
 	}{
 		{"a confirmed backup is not listed", Saved, func(s *story) { s.unlist("first", "first listing") }},
+		{"a power cut would lose a confirmed backup", Saved, func(s *story) { s.unlist("left", "audit") }},
+		{"a site can't start from its disks", Saved, func(s *story) { s.fail("audit", 1) }},
+		{"a rebuilt site calls itself healthy too soon", Saved, func(s *story) {
+			s.add("", Event{Kind: Fault, Site: "b", Effect: SiteWiped, Rebuilt: true})
+			s.list("", "b", "first", "undone", "right")
+		}},
+		{"a site hides a snapshot after its disks are back", Saved, func(s *story) {
+			s.add("", Event{Kind: Fault, Site: "b", Effect: DisksAway})
+			s.list("", "b", "first", "undone", "right")
+		}},
 		{"wait-for-all returned early", Saved, func(s *story) { s.at("backup base").WaitAll = true; s.unlist("base", "replicated") }},
 		{"a listed snapshot can't be restored", Whole, func(s *story) { s.fail("degraded restore", 1) }},
 		{"check finds damage", Whole, func(s *story) { s.fail("check", 1) }},
@@ -228,6 +240,9 @@ func TestWhatIsAllowedIsNoViolation(t *testing.T) {
 			s.backup("a", "doomed", "left", "right")
 			s.add("", Event{Kind: Fault, Site: "a", Effect: SiteWiped, Since: since})
 			agree(s, all...)
+		},
+		"a site hides a snapshot while its disks are away": func(s *story) {
+			s.during("away", Event{Kind: Fault, Site: "b", Effect: DisksAway}, func() { s.list("", "b", "first") })
 		},
 		"a rolled-back site loses a forget": func(s *story) {
 			since := s.now

@@ -31,8 +31,12 @@ func (l *lane) emptyDisk(ctx context.Context) error {
 }
 
 func (l *lane) destroySite(ctx context.Context) error {
-	if l.unborn.Load() != nil && len(l.sites) == 2 {
-		return nil // A lone site refuses to start empty.
+	if slices.Contains(l.Faults, addSite) {
+		// Sites that were not founded together can't find each other if all are empty, and a lone one refuses to start.
+		if l.unborn.Load() != nil && len(l.sites) == 2 || !l.destroying.TryLock() {
+			return nil
+		}
+		defer l.destroying.Unlock()
 	}
 	s := l.restart(wholeSite(checker.SiteWiped), l.outage(), eachFolder(l.disks.RemoveAll), l.site.Nodes...)
 	s.Rebuilt = true

@@ -87,6 +87,8 @@ type saboteur struct {
 	striking sync.RWMutex
 	// kit is locked by whoever rewrites the kit's list of sites.
 	kit sync.Mutex
+	// destroying is locked while a site is rebuilt, in a mesh to which one is added.
+	destroying sync.Mutex
 	// unborn is open until the last site has been added, and otherwise nil.
 	unborn atomic.Pointer[checker.Event]
 	// background holds the audits under way, and the disturbances that have yet to heal.

@@ -96,8 +96,9 @@ func (w *workload) run(ctx context.Context, faults ...actor) error {
 			actors = append(actors, w.collector(site, w.stream(collectorStreams+i)))
 		}
 	}
-	for i, slowness := 0, time.Duration(max(w.Slowness, 1)); i < len(actors); i++ {
-		actors[i].minGap, actors[i].maxGap = slowness*actors[i].minGap, slowness*actors[i].maxGap
+	for i := range actors {
+		actors[i].minGap *= time.Duration(max(w.Slowness, 1))
+		actors[i].maxGap *= time.Duration(max(w.Slowness, 1))
 	}
 	load, cancel := context.WithTimeout(ctx, w.Duration)
 	defer cancel()

@@ -24,10 +24,15 @@ var (
 	runtimeEdits []byte
 	//go:embed runtime.go.txt
 	runtimeFile []byte
+	//go:embed maps.go.txt
+	mapsFile []byte
 )
 
-// Edit replaces the only occurrence of a text in a file.
-type Edit struct{ File, Old, New string }
+// Edit replaces the only occurrence of a text in a file, or with All every one.
+type Edit struct {
+	File, Old, New string
+	All            bool
+}
 
 // files holds the changed contents by absolute path.
 type files map[string][]byte
@@ -46,10 +51,10 @@ func (f files) apply(root string, edits []Edit) error {
 		if err != nil {
 			return err
 		}
-		if n := bytes.Count(text, []byte(e.Old)); n != 1 {
+		if n := bytes.Count(text, []byte(e.Old)); n == 0 || n > 1 && !e.All {
 			return fmt.Errorf("%s holds %q %d times, not once", e.File, e.Old, n)
 		}
-		f[path] = bytes.Replace(text, []byte(e.Old), []byte(e.New), 1)
+		f[path] = bytes.ReplaceAll(text, []byte(e.Old), []byte(e.New))
 	}
 	return nil
 }
@@ -83,7 +88,10 @@ func Build(ctx context.Context, program string, edits []Edit) error {
 	if err := toml.Unmarshal(runtimeEdits, &standard); err != nil {
 		return err
 	}
-	changed := files{filepath.Join(library, "runtime", "simulation.go"): runtimeFile}
+	changed := files{
+		filepath.Join(library, "runtime/simulation.go"):               runtimeFile,
+		filepath.Join(library, "internal/runtime/maps/simulation.go"): mapsFile,
+	}
 	if err := changed.apply(library, standard.Edit); err != nil {
 		return fmt.Errorf("internal/sim/overlay/runtime.toml does not fit this version of Go: %w", err)
 	}

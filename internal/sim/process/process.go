@@ -137,7 +137,7 @@ func collectGarbage() {
 		synctest.Wait()
 		metrics.Read(heap)
 		if all, live := heap[0].Value.Uint64(), heap[1].Value.Uint64(); all > live+min(live/2+leastSlack, mostSlack) {
-			runtime.GC()
+			collect()
 		}
 	}
 }

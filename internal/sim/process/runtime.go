@@ -15,6 +15,8 @@ type group = runtime.SimProcess
 
 func currentGroup() *group { return runtime.SimCurrent() }
 
+func collect() { runtime.SimGC() }
+
 func start(seed uint64) {
 	runtime.SimStart(seed)
 	net.SimListen = func(address string) (net.Listener, error) { return Current().Network.Listen(address) }

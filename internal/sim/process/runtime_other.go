@@ -21,4 +21,6 @@ func (*group) Kill()     { panic(unavailable) }
 
 func currentGroup() *group { return nil }
 
+func collect() { panic(unavailable) }
+
 func start(uint64) { panic(unavailable) }

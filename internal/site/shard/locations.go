@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meshvault/internal/format/pack"
+	"meshvault/internal/site/backoff"
 	"meshvault/internal/site/kv"
 )
 
@@ -93,10 +94,11 @@ type locations struct {
 func openLocations(fs vfs.FS, dir string, lineage uint64, log *slog.Logger) (*locations, error) {
 	m, identity := new(locations), key(mapVersion, lineage)
 	condemned := fs.PathJoin(dir, "corrupt")
+	paced := backoff.Wrap(fs, func(err error) { log.Error("can't save the map of the shards yet", "error", err) })
 	options := &pebble.Options{
-		FS: fs, DisableWAL: true, CacheSize: 32 << 20, MemTableSize: 4 << 20, Logger: pebbleLog{log},
+		FS: paced, DisableWAL: true, CacheSize: 32 << 20, MemTableSize: 4 << 20, Logger: pebbleLog{log},
 		FormatMajorVersion: pebble.FormatTableFormatV6,
-		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
+		EventListener: &pebble.EventListener{BackgroundError: paced.Failed, DataCorruption: func(info pebble.DataCorruptionInfo) {
 			if m.corrupt.CompareAndSwap(false, true) {
 				log.Error("the map of the shards is corrupt; restart the node, which rebuilds it", "error", info.Details)
 				_ = fs.MkdirAll(condemned, 0o700) // Otherwise the next start meets the fault again.
