@@ -26,9 +26,9 @@ func (h *hardware) allDisturbances() []drill.Disturbance {
 	}
 }
 
-// aWhile is mostly longer than an election, and at times longer than a node keeps its vote.
+// aWhile is mostly longer than an election, and at times longer than a node keeps its vote, or a pin lasts.
 func aWhile() time.Duration {
-	return time.Second + rand.N(time.Duration([]int{2, 4, 8, 20}[rand.N(4)])*time.Second)
+	return time.Second + rand.N(time.Duration([]int{2, 2, 4, 4, 8, 8, 20, 45}[rand.N(8)])*time.Second)
 }
 
 // freeze stops a node just before it acts.
@@ -40,20 +40,20 @@ func (h *hardware) freeze(ctx context.Context, site int) {
 	}
 }
 
-// overtake stops a node just before it acts, and continues it when another node is in the
+// overtake stops a node just before it proposes, and continues it when another node is in the
 // middle of the same kind of work. That one then waits a moment, so that the stale act lands.
 func (h *hardware) overtake(ctx context.Context, site int) {
-	node, at := h.aim(ctx, site)
+	node, at := h.await(ctx, site, 2*aimFor, func(_ *program, at *point.Point) bool { return at.Effect == "Propose" && h.hits(at, 4) })
 	if node == nil {
 		return
 	}
-	folder := path.Dir(at.File)
+	folder, passes := path.Dir(at.File), at.Passes
 	node.Stop()
 	wait.Sleep(ctx, time.Second)
 	// It passes over some of the successor's steps, each counted once however often it repeats.
 	skip, passed := rand.N(12), map[*point.Point]bool{}
 	successor, _ := h.await(ctx, site, 15*time.Second, func(_ *program, here *point.Point) bool {
-		if path.Dir(here.File) != folder || here.Passes > 20*at.Passes || passed[here] {
+		if path.Dir(here.File) != folder || here.Passes > 30*passes || passed[here] {
 			return false
 		}
 		passed[here] = true

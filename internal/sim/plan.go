@@ -15,7 +15,7 @@ import (
 	"meshvault/internal/sim/point"
 )
 
-// Options narrow what a seed chooses. The zero value leaves it all to the seed.
+// Options say how long a run is, and may narrow what its seed chooses.
 type Options struct {
 	Duration     time.Duration
 	Sites, Nodes int
@@ -30,7 +30,7 @@ type Options struct {
 
 // Check refuses options that make no sense.
 func (o Options) Check() error {
-	if o.Duration < 0 || o.Sites < 0 || o.Sites > links.MaxSites || o.Nodes != 0 && (o.Nodes < 3 || o.Nodes > 100) {
+	if o.Duration <= 0 || o.Sites < 0 || o.Sites > links.MaxSites || o.Nodes != 0 && (o.Nodes < 3 || o.Nodes > 100) {
 		return fmt.Errorf("a simulation needs a positive duration, and 1 to %d sites of 3 to 100 nodes", links.MaxSites)
 	}
 	known := slices.Concat(Faults(), drill.Operations(), drill.OptInOperations(), []string{"none"})
@@ -79,12 +79,16 @@ func choose(seed uint64, o Options) Plan {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	p := Plan{
 		Sites: pick(rng, 1, 1, 1, 2, 2, 2, 3, 3), Nodes: pick(rng, 3, 3, 3, 3, 4, 6), Hosts: pick(rng, 1, 1, 2),
-		Focus:    pick(rng, "", "", "mesh/collect", "mesh/collect", "site/repair", "site/store", "site/consensus", "mesh/gate", "mesh/replicate", "mesh/expiry"),
+		Focus:    pick(rng, "", "", "mesh/collect", "site/repair", "site/store", "site/store", "site/consensus", "mesh/gate", "mesh/replicate", "mesh/expiry"),
 		LinkMbit: pick(rng, 0.0, 0, 40, 10), SyncTime: pick(rng, 200*time.Microsecond, 2*time.Millisecond, 16*time.Millisecond),
-		Slowness: pick(rng, 2, 3, 5),
+		Slowness: pick(rng, 1, 2, 4),
 	}
 	disks, racks := pick(rng, 0, 0, 1, 2, 3), pick(rng, 0, 3)
 	p.Sites, p.Nodes = cmp.Or(o.Sites, p.Sites), cmp.Or(o.Nodes, p.Nodes)
+	if o.Nodes == 0 && p.Sites > 1 && rng.IntN(4) > 0 {
+		p.Nodes = 3
+	}
+	p.Slowness += p.Sites * p.Nodes / 3 // so that a large mesh costs not much more
 	p.Disks = disks
 	if p.Nodes == 6 {
 		p.Racks = racks
@@ -131,7 +135,7 @@ func Drill(seed uint64, o Options, log io.Writer) (Plan, drill.Result, error) {
 	h := &hardware{world: w, sniper: newSniper(w, p.Focus)}
 	h.disturbances = slices.DeleteFunc(h.allDisturbances(), func(d drill.Disturbance) bool { return !slices.Contains(p.Disturbances, d.Name) })
 	result, err := drill.Run(context.Background(), drill.Config{
-		Seed: seed, Duration: cmp.Or(o.Duration, time.Minute), Settle: 2 * time.Minute, Hosts: p.Hosts, Slowness: p.Slowness,
+		Seed: seed, Duration: o.Duration, Settle: 2 * time.Minute, Hosts: p.Hosts, Slowness: p.Slowness,
 		Operations: p.Operations, Faults: p.Faults, Simulator: h, Began: w.began, Evidence: "/" + Evidence, Progress: log,
 	}, lab)
 	return p, result, err
