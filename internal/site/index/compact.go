@@ -37,10 +37,13 @@ type compactor struct {
 
 func runsFor(cacheSize int64) int { return int(min(max(cacheSize/cachePerRun, leastRuns), mostRuns)) }
 
+// busy reports whether entries are arriving.
+func (c *compactor) busy() bool { return time.Since(time.Unix(0, c.written.Load())) < quietAfter }
+
 // due is given the runs in level 0, and the size of the database.
 func (c *compactor) due(runs int, size int64) bool {
 	most := c.most
-	if time.Since(time.Unix(0, c.written.Load())) < quietAfter {
+	if c.busy() {
 		most *= busyFactor
 	}
 	return runs >= most || c.lookups.Load()*int64(runs)*probeBytes >= min(size, 2*baseBytes)

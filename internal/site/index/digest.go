@@ -17,6 +17,9 @@ const (
 	// A filter is built with roomyBits for each name, and again when its names have about doubled.
 	// That point differs by partition, or one night would pay for building them all.
 	roomyBits = 32
+	// Building reads the whole partition, so during a night a filter is widened instead: by
+	// mostWidening, whenever it has gained widenLoad names for each block. At mostLoad it is built even then.
+	mostWidening, widenLoad, mostLoad = 4, 4, 32
 	// leastNames is what the smallest filter is built for.
 	leastNames = 1024
 	// maxNewcomers bounds the newcomers of all partitions, at 70 to 140 MB.
@@ -32,6 +35,10 @@ type digest struct {
 	filter filter
 	// names counts the entries that filter was given, and sizedFor is what it was built for.
 	names, sizedFor int
+	// load is how many names each block had taken when the filter got its size, and loaded what names was then.
+	load, loaded int
+	// widened says that the filter is larger than its names call for.
+	widened bool
 	// newcomers has names that filter lacked when they arrived, so the place is their
 	// only one. A second copy replaces it by the zero Location.
 	newcomers recent.Map[chunk.Name, Location]
@@ -93,6 +100,33 @@ func (d *digest) forget() {
 	d.newcomers.Clear()
 }
 
+// expect says how many names a partition that has no filter is likely to hold.
+func (d *digest) expect(names int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.filter == nil {
+		d.names = names
+	}
+}
+
+// widen makes room in the filter, up to most bytes. It reports whether that puts off building it.
+func (d *digest) widen(most int) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.filter == nil || len(d.filter)*blockSize > most {
+		return false
+	}
+	gained := (d.names - d.loaded) / len(d.filter)
+	load := d.load + gained
+	if load >= mostLoad {
+		return load < 2*d.names/(most/blockSize) // Unless no filter of that size would do much better.
+	}
+	if factor := min(most/blockSize/len(d.filter), mostWidening); gained >= widenLoad && factor > 1 {
+		d.filter, d.load, d.loaded, d.widened = d.filter.widened(factor), load, d.names, true
+	}
+	return true
+}
+
 // successor returns an empty filter for partition p if it has none, or that is too full or
 // too large, and the names that it is for. The partition is one of held that share budget bytes.
 func (d *digest) successor(p, held, budget int) (next filter, names int) {
@@ -100,7 +134,7 @@ func (d *digest) successor(p, held, budget int) (next filter, names int) {
 	defer d.mu.Unlock()
 	d.newcomers.Limit = int64(maxNewcomers / held)
 	size, names, most := len(d.filter)*blockSize, max(d.names, leastNames), max(budget/held, blockSize)
-	if size > 0 && size <= most && (d.names <= d.sizedFor*3/2+d.sizedFor*p/partition.Count || size > most*3/4) {
+	if size > 0 && size <= most && !d.widened && (d.names <= d.sizedFor*3/2+d.sizedFor*p/partition.Count || size > most*3/4) {
 		return nil, 0
 	}
 	return newFilter(min(names*roomyBits/8, most)), names
@@ -160,6 +194,7 @@ func (d *digest) rebuild(it *pebble.Iterator, next filter, names int) error {
 	defer d.mu.Unlock()
 	if it.Error() == nil && d.next != nil {
 		d.filter, d.sizedFor = next, names
+		d.load, d.loaded, d.widened = d.names/len(next), d.names, false
 	}
 	d.next = nil
 	return it.Error()

@@ -51,12 +51,14 @@ func TestADigestNeverChangesAnAnswer(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {
 		d := &digested{DB: testDB(t)}
 		for number := range uint64(rapid.IntRange(1, 8).Draw(r, "packs")) {
-			switch rapid.IntRange(0, 4).Draw(r, "step") {
+			switch rapid.IntRange(0, 5).Draw(r, "step") {
 			case 0:
 				if err := purgePartition(d.DB, 0, func(n uint64) bool { return n%2 == number%2 }); err != nil {
 					r.Fatal(err)
 				}
 				d.known[0].forget()
+			case 3:
+				d.known[0].widen(rapid.SampledFrom([]int{1000, 13_000, 1 << 20}).Draw(r, "most"))
 			case 1, 2:
 				d.renew(t, rapid.SampledFrom([]int{0, 1000, 1 << 20}).Draw(r, "budget"))
 			}
@@ -142,5 +144,27 @@ func TestANightIsAnsweredFromMemoryHoweverLargeThePartition(t *testing.T) {
 	d.renew(t, 4096)
 	if size := len(d.known[0].filter) * blockSize; size != 4096 {
 		t.Errorf("a filter takes %d bytes of a budget of 4096", size)
+	}
+}
+
+func TestAFilterThatIsOnlyWidenedStaysSelective(t *testing.T) {
+	d := &digested{DB: testDB(t)}
+	d.renew(t, 1<<20)
+	for night := range uint64(100) {
+		d.add(t, night+1, inFirstPartition(night, 400))
+		if !d.known[0].widen(1 << 20) {
+			t.Fatalf("night %d called for a scan", night)
+		}
+	}
+	unsure := 0
+	for _, e := range inFirstPartition(1000, 2000) {
+		if _, sure := d.known[0].recall(&e.Name); !sure {
+			unsure++
+		}
+	}
+	wide := len(d.known[0].filter)
+	d.renew(t, 1<<20)
+	if unsure > 20 || len(d.known[0].filter) >= wide {
+		t.Errorf("%d of 2,000 new names need the database, and %d blocks became %d", unsure, wide, len(d.known[0].filter))
 	}
 }

@@ -43,3 +43,13 @@ func (f filter) lacks(name *chunk.Name) bool {
 	}
 	return missing != 0
 }
+
+// widened returns a filter that has all of f's names, in factor times the room. Each block becomes
+// that many copies of itself, so it is no more selective than f, but fills that much more slowly.
+func (f filter) widened(factor int) filter {
+	wide := make(filter, len(f)*factor)
+	for i := range wide {
+		wide[i] = f[i/factor]
+	}
+	return wide
+}

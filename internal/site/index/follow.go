@@ -237,11 +237,18 @@ func (x *Index) keepFilters(ctx context.Context) {
 				x.digests[p].forget()
 			}
 		}
-		for some := range slices.Chunk(held, renewAtOnce) {
+		var names uint64
+		x.Group.Look(func(r kv.Reader) { names = packtable.Summarize(r).Chunks / partition.Count })
+		budget, busy := int(filterMemory+x.lentCache()), x.compactor.busy()
+		due := slices.DeleteFunc(slices.Clone(held), func(p int) bool {
+			x.digests[p].expect(int(names))
+			return busy && x.digests[p].widen(budget/len(held))
+		})
+		for some := range slices.Chunk(due, renewAtOnce) {
 			if ctx.Err() != nil {
 				return
 			}
-			if err := x.digests.renew(x.db, &x.writing, len(held), int(filterMemory+x.lentCache()), some...); err != nil {
+			if err := x.digests.renew(x.db, &x.writing, len(held), budget, some...); err != nil {
 				x.Log.Debug("can't build a filter yet", "error", err)
 				break
 			}
