@@ -25,6 +25,9 @@ const (
 	// paceFor is the longest that a write waits for the index.
 	paceFor = 10 * time.Second
 
+	// briefAbsence covers nodes that start a moment after the others.
+	briefAbsence = 3 * time.Second
+
 	retryAfter = 250 * time.Millisecond
 	// These bound how much a crash makes the node read again. Flushing more often
 	// would make each compaction rewrite as much for fewer new entries.
@@ -154,11 +157,24 @@ type assignment struct {
 	sets  []partition.Set
 }
 
+// holdersOf returns the nodes that should hold the index. One that is down keeps its
+// share for a while, unless so many are that a partition may be on its last node.
+// Repair then gives the packs a spare again, which is no use without their index.
+func holdersOf(v *roster.View) []*roster.Node {
+	staying := v.Where((*roster.Node).Stays)
+	present := slices.DeleteFunc(slices.Clone(staying), func(n *roster.Node) bool { return !n.Up && time.Since(n.Since) > briefAbsence })
+	// A node that sees only a few others is more likely the one that is away.
+	if len(staying)-len(present) >= partition.Replicas(len(staying))-1 && 2*len(present) >= len(staying) {
+		return present
+	}
+	return staying
+}
+
 // reassign takes on the partitions that fall to this node. It gives one up only
 // when all the nodes that it now falls to have it whole.
 func (x *Index) reassign(a *assignment) error {
 	v := x.Roster.View()
-	nodes := v.Where((*roster.Node).Stays)
+	nodes := holdersOf(v)
 	if v.Node(v.Self) == nil || len(nodes) == 0 {
 		return nil
 	}

@@ -14,8 +14,10 @@ import (
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/consensus/consensustest"
+	"meshvault/internal/site/index/partition"
 	"meshvault/internal/site/kv"
 	"meshvault/internal/site/packtable"
+	"meshvault/internal/site/roster"
 	"meshvault/internal/site/shard"
 	"meshvault/internal/site/store"
 	"meshvault/internal/site/store/storetest"
@@ -38,6 +40,26 @@ func TestAChunkIsDurableOnlyWhileItHasASpare(t *testing.T) {
 		t.Fatal("no pack has a spare")
 	}
 	s.Expect(2, store.Durable, s.Write(0, storetest.Chunks(3, 20, big)))
+}
+
+func TestWithTwoNodesDownTheIndexComesToOutlastAThird(t *testing.T) {
+	s := start(t, 6, nil)
+	s.Kill(4, 5)
+	s.Ready()
+	written := s.Write(0, storetest.Chunks(1, 2000, 100))
+	s.Eventually("three copies of each partition, and a voter to spare", func() bool {
+		held := 0
+		for _, n := range s.Store(0).Roster.View().Where(func(n *roster.Node) bool { return n.Up }) {
+			held += n.Report.Whole.Len()
+		}
+		spare, _ := s.Store(0).Group.Margin()
+		return held == 3*partition.Count && spare > 0
+	})
+	s.Kill(3)
+	s.Ready()
+	if found := must(s.Store(0).Get(t.Context(), storetest.Names(written)))(t); slices.ContainsFunc(found, func(data []byte) bool { return data == nil }) {
+		t.Error("a chunk was not found")
+	}
 }
 
 func TestAPowerCutLosesNothingThatWasConfirmed(t *testing.T) {
