@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"meshvault/internal/mesh/treewalk"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/kv"
@@ -34,7 +35,9 @@ func (u *run) sweep(ctx context.Context, packs []weight, sentence consensus.Posi
 		if unused {
 			empty = u.dropUnused
 		}
-		for wave := range slices.Chunk(slices.Collect(orders(slices.Values(kind), orderBytes)), len(u.active())) {
+		for left := slices.Collect(orders(slices.Values(kind), orderBytes)); len(left) > 0; {
+			wave := left[:min(len(left), u.width())]
+			left = left[len(wave):]
 			if err := empty(ctx, wave, sentence); err != nil && !u.intact(err) {
 				return err
 			} else if err != nil {
@@ -44,6 +47,14 @@ func (u *run) sweep(ctx context.Context, packs []weight, sentence consensus.Posi
 		}
 	}
 	return nil
+}
+
+// width returns how many nodes may copy at once. Each of them keeps all disks busy.
+func (u *run) width() int {
+	if treewalk.Busy(u.Group) && !u.nearlyFull() {
+		return 1
+	}
+	return len(u.active())
 }
 
 // intact reports whether the crew can go on after an error. Otherwise the next attempt takes it over.

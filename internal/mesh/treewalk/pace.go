@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/kv"
 	"meshvault/internal/site/packtable"
 	"meshvault/internal/site/pin"
@@ -15,7 +16,7 @@ const (
 	// yield is how many times as long a node rests as it has worked, while the site
 	// serves a backup, a restore or a transfer. That spares the processors. The seeks
 	// have a budget of their own, at each disk: see keeper.InBackground.
-	yield = 3
+	yield = 15
 
 	// Work gives way only during its first leastPatience, and these for what the store holds.
 	// Otherwise a site that is never quiet would never finish it.
@@ -35,7 +36,7 @@ type Pacer struct {
 // Rest pauses after a stretch of work that began at the given time.
 func (p Pacer) Rest(ctx context.Context, began time.Time) {
 	until := time.Now().Add(bounded(yield*time.Since(began), time.Since(p.Began), p.Store.Summary()))
-	for time.Now().Before(until) && p.busy() && wait.Sleep(ctx, min(time.Until(until), lookEvery)) {
+	for time.Now().Before(until) && Busy(p.Store.Group) && wait.Sleep(ctx, min(time.Until(until), lookEvery)) {
 		continue
 	}
 }
@@ -46,7 +47,8 @@ func bounded(pause, age time.Duration, table packtable.Summary) time.Duration {
 	return min(pause, max(patience-age, 0))
 }
 
-func (p Pacer) busy() (busy bool) {
-	p.Store.Group.Look(func(r kv.Reader) { busy = pin.Any(r) })
+// Busy reports whether a site serves a backup, a restore or a transfer.
+func Busy(g *consensus.Group) (busy bool) {
+	g.Look(func(r kv.Reader) { busy = pin.Any(r) })
 	return busy
 }
