@@ -61,7 +61,9 @@ func TestAChangedFileIsCheapOnASlowLineAndUnderANewHostName(t *testing.T) {
 	data := sample.Noise(1, 12<<20)
 	edit := func(by byte) {
 		for at := 1000; at < len(data); at += 40_000 {
-			data[at] += by
+			if at/(1<<17)%10 != 0 { // Some chunks stay as they are.
+				data[at] += by
+			}
 		}
 		w.check(os.WriteFile(filepath.Join(w.source, "database"), data, 0o600))
 	}
@@ -72,7 +74,7 @@ func TestAChangedFileIsCheapOnASlowLineAndUnderANewHostName(t *testing.T) {
 		t.Errorf("the host sent %d bytes", reply.BytesSent)
 	}
 	edit(2)
-	if received, _ := w.costs("--host", "standby"); received > int64(len(data)/20) {
+	if received, _ := w.costs("--host", "standby"); received > int64(len(data)/50) {
 		t.Errorf("the standby's backup took %d bytes", received)
 	}
 	w.verify(w.Sites[1])

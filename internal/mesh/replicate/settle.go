@@ -40,6 +40,9 @@ func (r *Replicator) findMissing(ctx context.Context, o *settleOrder, emit func(
 		if seen++; seen <= o.Skip {
 			return nil
 		}
+		if held && len(o.Lookalikes) > 0 { // It has no base, and would outweigh all the deltas of its segment.
+			return nil
+		}
 		if !held && !item.Node {
 			beside := likeBeside(item.Name)
 			if item.Like = slices.Concat(item.Like, beside.Like); len(item.File.Old) == 0 && beside.File != nil {
