@@ -93,3 +93,15 @@ func TestAShardThatRottedOnFlashIsReportedAndNotMoved(t *testing.T) {
 		t.Fatalf("reported %v (%v)", names, err)
 	}
 }
+
+func TestATrailerThatHasLeftFlashIsReadWithoutItsPacksData(t *testing.T) {
+	n := startTiered(t)
+	name := n.put(900_000)
+	check(t, n.settle())
+	n.forgetCopies(name, true)
+	n.expectRanges(name, pack.Range{Offset: 850_000, Length: 1000})
+	for _, w := range n.windows.held {
+		expect(t, "the window", w.part, pack.Range{Offset: 810_000, Length: 90_000})
+	}
+	expect(t, "windows", len(n.windows.held), 1)
+}

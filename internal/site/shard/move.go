@@ -45,8 +45,14 @@ func (s *Store) moveForever(ctx context.Context) {
 	for {
 		runs, urgent, err := m.plan()
 		var moves errgroup.Group
-		for _, run := range runs {
-			moves.Go(func() error { return m.move(ctx, run, urgent) })
+		rooms := s.rooms()
+		for i, run := range runs {
+			if d := choose(rooms, sizeOfRun(run)); d != nil {
+				delete(rooms, d)
+				moves.Go(func() error { return m.move(ctx, run, d, urgent) })
+			} else if i == 0 {
+				err = ErrFull
+			}
 		}
 		switch err = errors.Join(err, moves.Wait()); {
 		case ctx.Err() != nil:
@@ -141,13 +147,20 @@ func (s *Store) isSparse(v *volume) bool {
 	return v.Live*sparse <= v.Length && v.Length >= inMemoryVolume
 }
 
+func sizeOfRun(run []load) (size int64) {
+	for _, l := range run {
+		size += FileSize(l.size)
+	}
+	return size
+}
+
 // move writes a run of shards to a disk with one write and one sync.
-func (m *mover) move(ctx context.Context, run []load, urgent bool) error {
+func (m *mover) move(ctx context.Context, run []load, d *disk, urgent bool) error {
 	s := m.s
-	var size, unstaged int64
+	var unstaged int64
 	inMemory := make([]staged, len(run))
 	for i, l := range run {
-		if size, inMemory[i] = size+FileSize(l.size), s.staging.take(l.name); inMemory[i].arena == nil {
+		if inMemory[i] = s.staging.take(l.name); inMemory[i].arena == nil {
 			unstaged += FileSize(l.size)
 		}
 	}
@@ -173,10 +186,6 @@ func (m *mover) move(ctx context.Context, run []load, urgent bool) error {
 	}
 	if records = slices.DeleteFunc(records, func(r *record) bool { return r == nil }); len(records) == 0 {
 		return nil
-	}
-	d := choose(s.rooms(), size)
-	if d == nil {
-		return ErrFull
 	}
 	err := d.queue.do(ctx, &request{background: !urgent, work: func() error { return d.appenders[shards].append(records...) }})
 	if err != nil {

@@ -190,7 +190,7 @@ func (n *node) settle() error {
 		}
 		runs, _, err := m.plan()
 		for _, run := range runs {
-			err = errors.Join(err, m.move(ctx, run, false))
+			err = errors.Join(err, m.move(ctx, run, choose(n.rooms(), sizeOfRun(run)), false))
 		}
 		n.cacheWaiting(nil)
 		if err = errors.Join(err, n.Reclaim(ctx, false)); err != nil || len(runs) == 0 {

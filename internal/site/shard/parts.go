@@ -67,10 +67,10 @@ func (s *Store) readParts(ctx context.Context, w Want, found *entry, p priority)
 	}
 	for _, piece := range pieces(w.Ranges, s.liveCopies(found), gap) {
 		faults := len(reading.Rotten)
-		switch err := s.readPiece(ctx, w, piece, p, &reading); {
+		switch err := s.readPiece(ctx, found.header(w.Name), piece, p, &reading); {
 		case !piece.home && ctx.Err() == nil && (err != nil || len(reading.Rotten) > faults):
 			s.forgetCopies(w.Name, true)
-			return s.readParts(ctx, w, &entry{Size: found.Size, Home: found.Home}, p)
+			return s.readParts(ctx, w, &entry{Size: found.Size, Label: found.Label, Metadata: found.Metadata, Home: found.Home}, p)
 		case err != nil:
 			return failed(err)
 		}
@@ -79,7 +79,7 @@ func (s *Store) readParts(ctx context.Context, w Want, found *entry, p priority)
 	return reading
 }
 
-func (s *Store) readPiece(ctx context.Context, w Want, piece piece, p priority, into *Reading) error {
+func (s *Store) readPiece(ctx context.Context, h header, piece piece, p priority, into *Reading) error {
 	d := s.diskOf(place{Volume: piece.volume})
 	if d == nil {
 		return fs.ErrNotExist
@@ -87,7 +87,7 @@ func (s *Store) readPiece(ctx context.Context, w Want, piece piece, p priority, 
 	need := span{piece.start + piece.span().from, piece.start + piece.span().to}
 	x, ok, err := s.fetchCheaply(d, piece.volume, need)
 	if !ok && !p.background && d.queue.slow() {
-		return s.readAround(ctx, d, w, piece, into)
+		return s.readAround(ctx, d, h, piece, into)
 	} else if !ok {
 		x, err = s.fetchInTurn(ctx, d, piece.volume, need, p.background, p.background || need.size() >= directFrom)
 	}

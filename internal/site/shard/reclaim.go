@@ -16,8 +16,10 @@ import (
 const (
 	// A dropped shard rests for restFor, in case dropping it was a mistake. The oldest
 	// go sooner if they take over a twentieth of the data, or a quarter of the free space.
-	restFor                    = 24 * time.Hour
-	restOfUsed, restOfFree     = 20, 4
+	restFor                = 24 * time.Hour
+	restOfUsed, restOfFree = 20, 4
+	// One look plans freeBatch jobs for the disks, so that flash is not kept waiting behind them.
+	freeBatch                  = 16
 	removeBatch                = 1024
 	tidyEvery, measureEvery    = time.Second, 5 * time.Second
 	saveWhenIdle, saveWhenBusy = 3 * time.Second, 30 * time.Second
@@ -157,7 +159,15 @@ func (s *Store) reclaim(ctx context.Context, keep int64, background bool) error 
 			break
 		}
 	}
-	jobs, moved, err := s.planFreeing()
+	for {
+		if more, err := s.freeSome(ctx, background); err != nil || !more {
+			return err
+		}
+	}
+}
+
+func (s *Store) freeSome(ctx context.Context, background bool) (more bool, err error) {
+	onFlash, onDisks, moved, err := s.planFreeing()
 	if err == nil && moved {
 		if err = s.locations.save(ctx); err != nil {
 			s.mu.Lock()
@@ -165,14 +175,13 @@ func (s *Store) reclaim(ctx context.Context, keep int64, background bool) error 
 			s.mu.Unlock()
 		}
 	}
-	for _, job := range jobs {
-		if err == nil && job.disk != nil && !job.disk.flash {
-			err = job.disk.queue.do(ctx, &request{background: background, work: func() error { s.free(job); return nil }})
-		} else if err == nil {
-			s.free(job)
-		}
+	for i := 0; i < len(onFlash) && err == nil; i++ {
+		s.free(onFlash[i])
 	}
-	return err
+	for i := 0; i < len(onDisks) && err == nil; i++ {
+		err = onDisks[i].disk.queue.do(ctx, &request{background: background, work: func() error { s.free(onDisks[i]); return nil }})
+	}
+	return len(onDisks) == freeBatch, err
 }
 
 // freeing is the holes to punch in a volume, or else its deletion.
@@ -189,17 +198,19 @@ type freeing struct {
 func (v *volume) spent() bool { return v.Live == 0 && !v.appending && !v.scanning }
 
 // planFreeing returns what can be freed once the map is saved, and whether it must be.
-func (s *Store) planFreeing() (jobs []freeing, moved bool, err error) {
+// The first list also has the volumes that are away, which need only be forgotten.
+func (s *Store) planFreeing() (onFlash, onDisks []freeing, moved bool, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	evicted := map[*volume]bool{}
+	evicted, now := map[*volume]bool{}, time.Now()
 	for _, v := range s.evictions() {
 		evicted[v] = true
 	}
 	for _, v := range s.volumes {
 		job := freeing{v: v, disk: v.disk, frees: v.frees}
+		onDisk := v.disk != nil && !v.Flash
 		switch {
-		case v.disk != nil && time.Now().Before(v.retryAt):
+		case onDisk && len(onDisks) == freeBatch, v.disk != nil && now.Before(v.retryAt):
 			continue
 		case v.spent() && (v.Cached <= 0 || v.Spoiled || v.disk == nil || evicted[v]) || v.deleting:
 			job.delete, v.sealed = true, true
@@ -207,15 +218,19 @@ func (s *Store) planFreeing() (jobs []freeing, moved bool, err error) {
 			continue
 		default:
 			if job.holes, err = s.holes(v); err != nil {
-				return nil, false, err
+				return nil, nil, false, err
 			}
 		}
-		jobs = append(jobs, job)
+		if onDisk {
+			onDisks = append(onDisks, job)
+		} else {
+			onFlash = append(onFlash, job)
+		}
 	}
-	if moved = s.moved && len(jobs) > 0; moved {
+	if moved = s.moved && len(onFlash)+len(onDisks) > 0; moved {
 		s.moved = false
 	}
-	return jobs, moved, nil
+	return onFlash, onDisks, moved, nil
 }
 
 // holes returns the gaps between a volume's live records that are not known to be holes yet.
@@ -239,12 +254,17 @@ func (s *Store) free(job freeing) {
 	} else {
 		err = s.punchHoles(job)
 	}
-	if err != nil && !errors.Is(err, errTampered) && !errors.Is(err, errClosed) {
-		s.log.Warn("can't free the space of dropped shards yet", "error", err)
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		job.v.retryAt = time.Now().Add(time.Minute)
+	if err == nil {
+		return
 	}
+	pause := tidyEvery
+	if !errors.Is(err, errTampered) && !errors.Is(err, errClosed) {
+		s.log.Warn("can't free the space of dropped shards yet", "error", err)
+		pause = time.Minute
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	job.v.retryAt = time.Now().Add(pause)
 }
 
 func (s *Store) deleteVolume(v *volume, d *disk) error {

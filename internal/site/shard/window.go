@@ -21,8 +21,9 @@ const (
 
 // window is part of a shard that a spindle has read, or is reading.
 type window struct {
-	name Name
-	part pack.Range
+	name    Name
+	part    pack.Range
+	content content
 	// at is where the part starts.
 	at place
 	// ready is closed once extent and err are set.
@@ -44,13 +45,18 @@ type windows struct {
 }
 
 // readAround serves a piece from its window. Those who want the same one share one read.
-func (s *Store) readAround(ctx context.Context, d *disk, w Want, p piece, into *Reading) error {
-	from := p.window() * windowSize
+func (s *Store) readAround(ctx context.Context, d *disk, h header, p piece, into *Reading) error {
+	from, content := p.window()*windowSize, wasRead
+	end := min(from+windowSize, h.size)
+	// Whoever walks manifests or reads a trailer wants none of the data before them.
+	if m := h.metadataPart(); m.Length > 0 && m.Offset <= p.ranges[0].Offset {
+		from, content = max(from, m.Offset), metadata
+	}
 	at, ws := place{Volume: p.volume, Offset: p.start + int64(from)}, &s.windows
 	ws.mu.Lock()
 	own := ws.held[at]
 	if own == nil {
-		own = &window{name: w.Name, part: pack.Range{Offset: from, Length: min(windowSize, w.Size-from)}, at: at, ready: make(chan struct{})}
+		own = &window{name: h.name, content: content, part: pack.Range{Offset: from, Length: end - from}, at: at, ready: make(chan struct{})}
 		ws.held[at], own.readers = own, 1
 		go s.fill(d, own) //nolint:gosec // Other readers may come to wait for it.
 	}
@@ -112,8 +118,8 @@ func (s *Store) expireWindows() {
 	}
 	ws.mu.Unlock()
 	for _, w := range idle[:count] {
-		if 2*w.taken < int64(w.part.Length) || w.part.Length < directFrom {
-			s.offer(&record{header: header{name: w.name}, part: &w.part}, wasRead, w.cut(w.at.Offset, int64(w.part.Length)))
+		if 2*w.taken < int64(w.part.Length) || w.part.Length < directFrom || w.content == metadata {
+			s.offer(&record{header: header{name: w.name}, part: &w.part}, w.content, w.cut(w.at.Offset, int64(w.part.Length)))
 		}
 		buffer.Put(w.whole)
 	}
