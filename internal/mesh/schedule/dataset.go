@@ -9,9 +9,9 @@ const (
 	// A dataset's newest snapshot waits for an earlier one that is well under way, or it would fetch
 	// most of that one's changes again. It stops waiting if nothing of that has arrived for stallTime.
 	stallTime = 10 * time.Second
-	// settleTime is how long a missed one waits to see whether the catalog brings a newer, and
-	// formingTime how long its dataset does in all. After a cut the catalog arrives oldest first.
-	settleTime, formingTime = 250 * time.Millisecond, 2 * time.Second
+	// After a cut the catalog arrives oldest first, a round trip at a time. So a dataset with several
+	// missed snapshots waits until none of any dataset has come for settleTime, or formingTime has passed.
+	settleTime, formingTime = 400 * time.Millisecond, 3 * time.Second
 	// maxFilling bounds the superseded snapshots that are fetched at once: enough
 	// to hide their round trips, and few enough that each ends soon.
 	maxFilling = 256
@@ -153,8 +153,8 @@ func (s *Scheduler) steer(now time.Time, d *dataset) {
 		start = d.leads[0].moved.Add(stallTime)
 	case len(d.older) == 0 || next.Offered():
 		start = now
-	case next.Arrived.Add(settleTime).Before(start):
-		start = next.Arrived.Add(settleTime)
+	case s.lastMissed.Add(settleTime).Before(start):
+		start = s.lastMissed.Add(settleTime)
 	}
 	if !start.After(now) {
 		s.lead(now, next)

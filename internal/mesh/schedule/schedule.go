@@ -58,7 +58,8 @@ type Scheduler struct {
 	luck     *rand.Rand
 	sequence uint64
 	timers   heap[timer]
-	swept    time.Time
+	// swept is when sweep last ran, and lastMissed when a snapshot last became pending that had not been offered.
+	lastMissed, swept time.Time
 
 	byID        map[record.ID]*Transfer
 	byBackup    map[record.Key]*Transfer

@@ -200,6 +200,9 @@ func (s *Scheduler) Pending(now time.Time, snapshots ...Snapshot) {
 		}
 		t.Snapshot, t.Arrived, s.byID[snapshot.ID] = snapshot, now, t
 		delete(s.uncommitted, t)
+		if !t.Offered() {
+			s.lastMissed = now
+		}
 		s.join(t)
 		added = append(added, t)
 	}
