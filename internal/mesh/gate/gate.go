@@ -25,8 +25,9 @@ import (
 	"meshvault/internal/site/store"
 )
 
-// lookupBatch is how many names go to the index at once.
-const lookupBatch = 8192
+// lookupBatch is how many names go to the index at first. That doubles up to largestBatch:
+// names that are looked up together share the reading of the index's blocks.
+const lookupBatch, largestBatch = 8192, 1 << 18
 
 // ErrBaseGone says that the site does not list the base that a check was to build on.
 var ErrBaseGone = rpc.Errorf(rpc.Conflict, "the base snapshot is not listed here")
@@ -87,11 +88,13 @@ func (g *Gate) Check(ctx context.Context, c Check) (*Proof, error) {
 	}
 
 	s := &checker{Check: c, Gate: g, at: proof.At, packs: map[packtable.Number]bool{}}
+	size := lookupBatch
 	err := manifest.Diff(ctx, s, shortcut, c.Root, func(item manifest.Item) error {
 		s.batch = append(s.batch, item)
-		if len(s.batch) < lookupBatch {
+		if len(s.batch) < size {
 			return nil
 		}
+		size = min(2*size, largestBatch)
 		return s.flush(ctx)
 	})
 	if err == nil {

@@ -39,12 +39,25 @@ type lookupReply struct{ rpc.Bulk }
 // that were added before the drop. With zero, any may be missing.
 func (x *Index) Lookup(ctx context.Context, names []chunk.Name, upTo packtable.Number) ([][]Location, error) {
 	found := make([][]Location, len(names))
+	order := make([]int, len(names))
+	for i := range order {
+		order[i] = i
+	}
+	if len(names) > lookupBatch { // Each batch then covers a narrow stretch of the index.
+		slices.SortFunc(order, func(a, b int) int { return names[a].Compare(names[b]) })
+	}
 	var batches errgroup.Group
 	batches.SetLimit(4)
-	for first := 0; first < len(names); first += lookupBatch {
+	for batch := range slices.Chunk(order, lookupBatch) {
 		batches.Go(func() error {
-			part, err := x.persist(ctx, names[first:min(first+lookupBatch, len(names))], upTo)
-			copy(found[first:], part)
+			asked := make([]chunk.Name, len(batch))
+			for j, i := range batch {
+				asked[j] = names[i]
+			}
+			part, err := x.persist(ctx, asked, upTo)
+			for j, locations := range part {
+				found[batch[j]] = locations
+			}
 			return err
 		})
 	}
