@@ -155,6 +155,8 @@ type Snapshot struct {
 	Origin  string   `json:"origin"`
 	Time    string   `json:"time"`
 	Parents []string `json:"parents,omitempty"`
+	// Imported history stands outside the lineage. The drill dates it before all else.
+	Imported bool `json:"imported,omitempty"`
 }
 
 // OK reports whether the request did its work. A backup that ran out of time

@@ -102,7 +102,7 @@ func (j *judge) checkContents() {
 func (j *judge) checkLineage() {
 	for _, s := range j.byHost[""] {
 		b := s.backup
-		if b == nil || !s.described {
+		if b == nil || !s.described || s.Imported {
 			continue
 		}
 		for _, id := range s.Parents {
@@ -116,7 +116,7 @@ func (j *judge) checkLineage() {
 			continue
 		}
 		for _, o := range j.byHost[s.Host] {
-			if _, owed := j.owes(s.Origin, o, b); owed && o.Dataset == s.Dataset {
+			if _, owed := j.owes(s.Origin, o, b); owed && o.Dataset == s.Dataset && !o.Imported {
 				j.expect(Siblings, ancestors[o], b, "%s does not descend from all that %s listed of its dataset", s.ID, s.Origin)
 			}
 		}
@@ -166,13 +166,16 @@ func (j *judge) checkLatest() {
 			continue // The tree may belong to a snapshot whose ID is not known.
 		}
 		// An imagined snapshot with the parents of all that the site lists.
-		older := &snapshot{}
+		older, taken := &snapshot{}, j.snapshots[b.ID]
 		for _, s := range j.byHost[e.Host] {
 			if _, owed := j.owes(e.Site, s, e); owed && s.Dataset == e.Dataset {
 				older.Parents = append(older.Parents, s.Parents...)
+				if taken != nil && taken.Imported && s.described {
+					j.expect(Newest, s.Imported && s.Time <= taken.Time, e, "%s takes the import %s for the latest, but lists %s", e.Site, b.ID, s.ID)
+				}
 			}
 		}
 		superseded, _ := j.ancestors(older)
-		j.expect(Newest, !superseded[j.snapshots[b.ID]], e, "%s takes %s for the latest, but lists a descendant of it", e.Site, b.ID)
+		j.expect(Newest, !superseded[taken], e, "%s takes %s for the latest, but lists a descendant of it", e.Site, b.ID)
 	}
 }

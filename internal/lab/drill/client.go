@@ -102,7 +102,7 @@ func (c *client) backup(ctx context.Context, t *tree, r request) checker.Event {
 		c.abort(err)
 	}
 	r.Digest, _ = c.digest(t.dir)
-	r.args = []string{"backup", t.dir, "--host", t.host, "--dataset", t.dataset}
+	r.args = append([]string{"backup", t.dir, "--host", t.host, "--dataset", t.dataset}, r.args...)
 	if r.WaitAll {
 		r.args = append(r.args, "--wait-for", "all")
 	}

@@ -23,7 +23,7 @@ func Operations() []string {
 }
 
 // OptInOperations lists those that "all" leaves out, so that a seed still means the drill that it always has.
-func OptInOperations() []string { return []string{"policy", "churn"} }
+func OptInOperations() []string { return []string{"policy", "churn", "import"} }
 
 // workload is the hosts and the operators.
 type workload struct {
@@ -140,6 +140,9 @@ func (w *workload) host(t *tree, site string) actor {
 		}
 		if offset := skew(t.rng); oneIn(t.rng, 4) && slices.Contains(w.Faults, "skew") {
 			r.env = clockEnv(offset)
+		}
+		if w.does("import") && oneIn(t.rng, 6) { // in any order, and before what any skewed clock says
+			r.args = []string{"--time", fmt.Sprintf("%d-06-30", 1971+t.rng.IntN(9))}
 		}
 		w.writing.RLock()
 		defer w.writing.RUnlock()
