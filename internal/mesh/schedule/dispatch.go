@@ -15,7 +15,7 @@ const (
 	// muchLater than twice that one's time. A recall may waste a segment, so less is no reason.
 	muchSlower, muchLater = 8, time.Second
 	// A link that is too slow to be given anything gets one segment each probeEvery, and
-	// probeTime for it, to find out whether it still is.
+	// at least probeTime for it, to find out whether it still is.
 	probeEvery, probeTime = 10 * time.Second, 3 * time.Second
 	// backlogAfter is the queue, in time on the links, from which all of it counts as a backlog.
 	backlogAfter = 10 * time.Second
@@ -207,6 +207,9 @@ func farSooner(now time.Time, seg *Segment, l *Link, ahead, size int64) bool {
 			theirs = max(theirs, other.span())
 		} else if other.load == 0 {
 			rate = l.progress(now)
+		}
+		if seg.state == moving && l.ceiling(now)*muchSlower >= theirRate {
+			return false // What the link is believed to have is no reason to waste what it has sent.
 		}
 		return rate*muchSlower < theirRate && TimeFor(ahead, rate) > 2*theirs+muchLater
 	})

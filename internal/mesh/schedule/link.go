@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 )
@@ -156,13 +157,16 @@ func Tighter(a, b float64) float64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 func (l *Link) speed() float64 { return Tighter(cmp.Or(l.rate, firstRate), l.limit.rate) }
 
 // progress is the link's speed, or less if what is in flight has been arriving more slowly.
-func (l *Link) progress(now time.Time) float64 {
+func (l *Link) progress(now time.Time) float64 { return min(l.speed(), l.ceiling(now)) }
+
+// ceiling is the highest rate that the link can have had, or its oldest segment would have arrived.
+func (l *Link) ceiling(now time.Time) float64 {
 	if len(l.flying) == 0 {
-		return l.speed()
+		return math.Inf(1)
 	}
 	oldest := l.flying[0].flight
 	flowing := max(now.Sub(oldest.at)-l.roundTrip(), time.Millisecond)
-	return min(l.speed(), float64(l.delivered-oldest.delivered+int64(max(oldest.size, 1)))/flowing.Seconds())
+	return float64(l.delivered-oldest.delivered+int64(max(oldest.size, 1))) / flowing.Seconds()
 }
 
 // pace is the link's speed, or its progress once its oldest segment is too late for chance.

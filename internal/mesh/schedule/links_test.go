@@ -163,3 +163,15 @@ func TestCapsHoldOnAverage(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowLinkThatOnceStalledGetsTimeToShowItsRate(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t, 4)
+	m.scaleRates(0.006)
+	m.warm()
+	m.sites[3].Link("0").rate = 5000
+	snap := m.save(0, "h", m.data(300*mib))
+	snap.listed[1], snap.listed[2] = 1, 1
+	m.publish(snap)
+	within(t, "a backlog", m.finish(), TimeFor(snap.Bytes, 600e3), 1.05)
+}
