@@ -152,8 +152,8 @@ func (it *item) close(f *os.File) {
 }
 
 // write puts chunks into the temporary file, and returns it if it had to open it.
-func (j *job) write(it *item, patches []patch) (f *os.File) {
-	if j.DryRun {
+func (r *restorer) write(it *item, patches []patch) (f *os.File) {
+	if r.DryRun {
 		return nil
 	}
 	it.writing.Lock()
@@ -173,7 +173,7 @@ func (j *job) write(it *item, patches []patch) (f *os.File) {
 		if err != nil {
 			it.fail(err)
 			if dirfs.IsFull(err) {
-				j.conclude(it.path, it.Type, Failed, err)
+				r.conclude(it.path, it.Type, Failed, err)
 			}
 			break
 		}
@@ -183,14 +183,14 @@ func (j *job) write(it *item, patches []patch) (f *os.File) {
 
 // placeFile finishes a file all of whose chunks are in the temporary file, which
 // f may have open, or in the old one.
-func (j *job) placeFile(it *item, f *os.File) (Action, error) {
+func (r *restorer) placeFile(it *item, f *os.File) (Action, error) {
 	dir := it.in.dir
 	switch {
-	case !it.differs && j.DryRun:
+	case !it.differs && r.DryRun:
 		return Unchanged, nil
 	case !it.differs:
-		return Unchanged, j.setMetadata(dir.Named(it.Name), it.Entry)
-	case j.DryRun:
+		return Unchanged, r.setMetadata(dir.Named(it.Name), it.Entry)
+	case r.DryRun:
 		return created(it.exists), nil
 	}
 	var err error
@@ -203,11 +203,11 @@ func (j *job) placeFile(it *item, f *os.File) (Action, error) {
 		_ = f.Close()
 		return Failed, err
 	}
-	inexact := j.setMetadata(dir.Opened(f), it.Entry)
+	inexact := r.setMetadata(dir.Opened(f), it.Entry)
 	if it.unnamed {
 		err = cmp.Or(dir.Adopt(f, it.Name), f.Close())
 	} else if err = f.Close(); err == nil {
-		err = j.install(it)
+		err = r.install(it)
 	}
 	if err != nil {
 		return Failed, err

@@ -32,8 +32,8 @@ func setFlags(n dirfs.Node, flags uint32) error {
 
 // liftLocks unlocks what the restore will lock again, because its entry e is locked,
 // and returns the locks that it had. Any other lock is respected.
-func (j *job) liftLocks(n dirfs.Node, e *manifest.Entry) (lifted uint32) {
-	if e == nil || e.Flags&chattr.Locks == 0 || j.DryRun {
+func (r *restorer) liftLocks(n dirfs.Node, e *manifest.Entry) (lifted uint32) {
+	if e == nil || e.Flags&chattr.Locks == 0 || r.DryRun {
 		return 0
 	}
 	lifted = n.Flags() & e.Flags & chattr.Locks
@@ -53,25 +53,25 @@ type lockedFile struct {
 }
 
 // flagFile sets the flags of a file that has taken its place.
-func (j *job) flagFile(it *item) error {
+func (r *restorer) flagFile(it *item) error {
 	if it.Flags&chattr.Locks == 0 || it.Link == 0 {
 		return setFlags(it.in.dir.Named(it.Name), it.Flags)
 	}
-	j.locks.mu.Lock()
-	defer j.locks.mu.Unlock()
-	j.locks.files = append(j.locks.files, lockedFile{it.path, it.Flags})
+	r.locks.mu.Lock()
+	defer r.locks.mu.Unlock()
+	r.locks.files = append(r.locks.files, lockedFile{it.path, it.Flags})
 	return nil
 }
 
-func (j *job) lockLinkedFiles() {
-	for _, file := range j.locks.files {
-		dir, err := j.openParent(file.path)
+func (r *restorer) lockLinkedFiles() {
+	for _, file := range r.locks.files {
+		dir, err := r.openParent(file.path)
 		if err == nil {
 			err = setFlags(dir.Named(file.path.Name()), file.flags)
 			dir.Close()
 		}
 		if err != nil {
-			j.report(file.path, manifest.File, Inexact, err)
+			r.report(file.path, manifest.File, Inexact, err)
 		}
 	}
 }

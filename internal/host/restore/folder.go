@@ -19,7 +19,7 @@ type folder struct {
 	// dir is nil if it is broken or not opened, and in a dry run if it is missing.
 	dir            *dirfs.Dir
 	opened, broken bool
-	// behindLink means that its name is a symlink, which stays. The job then closes dir.
+	// behindLink means that its name is a symlink, which stays. The restorer then closes dir.
 	behindLink bool
 	// fresh means that it was empty, so that nothing in it need be looked for.
 	fresh  bool
@@ -34,34 +34,34 @@ type folder struct {
 }
 
 // openFolder makes or opens f, replacing whatever else has its name.
-func (j *job) openFolder(parent, f *folder) bool {
+func (r *restorer) openFolder(parent, f *folder) bool {
 	name := f.entry.Name
 	old, exists, err := parent.lookup(name)
 	if exists && old.Type == manifest.Symlink {
-		f.dir, f.behindLink, err = j.follow(parent.dir, f.path, f.entry, old)
+		f.dir, f.behindLink, err = r.follow(parent.dir, f.path, f.entry, old)
 	}
 	switch {
 	case err != nil:
 	case f.behindLink:
-		j.enterBehindLink(f)
+		r.enterBehindLink(f)
 	case exists && old.Type == manifest.Dir:
 		f.action = Unchanged
-		j.liftLocks(parent.dir.Named(name), f.entry)
-		f.dir, f.relock, err = j.enterDir(parent.dir, name)
+		r.liftLocks(parent.dir.Named(name), f.entry)
+		f.dir, f.relock, err = r.enterDir(parent.dir, name)
 		// The snapshot may describe no real folder, or the bare mount point and not what now covers it.
 		if err == nil && (f.entry.IsMadeUp() || f.entry.IsEmptyDir() && f.dir.IsMount(parent.dir)) {
 			f.entry = nil
 		}
-	case exists && j.keeps(f.entry, old):
-		err = fmt.Errorf("a %s is in the way, and --overwrite %s keeps it", old.Type, j.Overwrite)
+	case exists && r.keeps(f.entry, old):
+		err = fmt.Errorf("a %s is in the way, and --overwrite %s keeps it", old.Type, r.Overwrite)
 	default:
 		f.action, f.fresh = created(exists), true
-		if !j.DryRun {
-			f.dir, err = j.makeDir(parent.dir, name, exists)
+		if !r.DryRun {
+			f.dir, err = r.makeDir(parent.dir, name, exists)
 		}
 	}
 	if err != nil {
-		j.conclude(f.path, manifest.Dir, Failed, fmt.Errorf("nothing in this folder is restored: %w", err))
+		r.conclude(f.path, manifest.Dir, Failed, fmt.Errorf("nothing in this folder is restored: %w", err))
 	}
 	return err == nil
 }
@@ -73,7 +73,7 @@ func created(existed bool) Action {
 	return Restored
 }
 
-func (j *job) makeDir(parent *dirfs.Dir, name string, replace bool) (*dirfs.Dir, error) {
+func (r *restorer) makeDir(parent *dirfs.Dir, name string, replace bool) (*dirfs.Dir, error) {
 	if replace {
 		if err := parent.Remove(name); err != nil {
 			return nil, err
@@ -97,11 +97,11 @@ func (f *folder) lookup(name string) (info dirfs.Info, exists bool, err error) {
 }
 
 // enterDir opens an existing directory, unlocked unless this is a dry run.
-func (j *job) enterDir(parent *dirfs.Dir, name string) (dir *dirfs.Dir, relock func(), err error) {
+func (r *restorer) enterDir(parent *dirfs.Dir, name string) (dir *dirfs.Dir, relock func(), err error) {
 	var mode uint32
 	locked := false
-	if !j.DryRun {
-		mode, locked = j.unlockNode(parent.Named(name))
+	if !r.DryRun {
+		mode, locked = r.unlockNode(parent.Named(name))
 	}
 	if dir, err = parent.OpenDir(name); err != nil || !locked {
 		return dir, nil, err
@@ -110,16 +110,16 @@ func (j *job) enterDir(parent *dirfs.Dir, name string) (dir *dirfs.Dir, relock f
 }
 
 // unlock is unlockNode for an open directory. relock is nil if it did nothing.
-func (j *job) unlock(n dirfs.Node) (relock func()) {
-	if mode, locked := j.unlockNode(n); locked {
+func (r *restorer) unlock(n dirfs.Node) (relock func()) {
+	if mode, locked := r.unlockNode(n); locked {
 		return func() { _ = n.Chmod(mode) }
 	}
 	return nil
 }
 
 // unlockNode gives the user full access to a directory of their own that denies it.
-func (j *job) unlockNode(n dirfs.Node) (mode uint32, locked bool) {
-	if j.owners.root {
+func (r *restorer) unlockNode(n dirfs.Node) (mode uint32, locked bool) {
+	if r.owners.root {
 		return 0, false
 	}
 	info, err := n.Stat()
@@ -127,7 +127,7 @@ func (j *job) unlockNode(n dirfs.Node) (mode uint32, locked bool) {
 }
 
 // release drops a reference to f. The last one finishes it.
-func (j *job) release(f *folder) {
+func (r *restorer) release(f *folder) {
 	if f.refs.Add(-1) > 0 || !f.opened || f.broken {
 		return
 	}
@@ -135,12 +135,12 @@ func (j *job) release(f *folder) {
 	if f.relock != nil {
 		f.relock()
 	}
-	if f.entry != nil && !j.DryRun {
-		err = j.setMetadata(f.dir.Self(), f.entry)
+	if f.entry != nil && !r.DryRun {
+		err = r.setMetadata(f.dir.Self(), f.entry)
 		err = firstFailure(err, setFlags(f.dir.Self(), f.entry.Flags))
 	}
 	if f.dir != nil && !f.behindLink {
 		f.dir.Close()
 	}
-	j.conclude(f.path, manifest.Dir, f.action, err)
+	r.conclude(f.path, manifest.Dir, f.action, err)
 }

@@ -84,7 +84,7 @@ func (it *item) fail(err error) {
 
 // examine looks at what the target has in the item's place. It reports
 // whether the item's content has to be compared or written.
-func (j *job) examine(it *item) bool {
+func (r *restorer) examine(it *item) bool {
 	it.examined.Do(func() {
 		var err error
 		it.temp = tempName(it.Entry)
@@ -93,28 +93,28 @@ func (j *job) examine(it *item) bool {
 			it.kept = true
 			return
 		}
-		it.kept = it.exists && j.keeps(it.Entry, it.old)
-		if it.exists && !it.kept && it.Type == manifest.File && j.isDevice(it) {
+		it.kept = it.exists && r.keeps(it.Entry, it.old)
+		if it.exists && !it.kept && it.Type == manifest.File && r.isDevice(it) {
 			it.fail(errors.New("a device is in the way, and is left as it is; `meshvault dump SNAPSHOT PATH --target DEVICE` writes onto it"))
 			it.kept = true
 			return
 		}
 		if it.exists && !it.kept && it.old.Type == manifest.File {
-			if it.lifted = j.liftLocks(it.in.dir.Named(it.Name), it.Entry); it.lifted != 0 {
+			if it.lifted = r.liftLocks(it.in.dir.Named(it.Name), it.Entry); it.lifted != 0 {
 				it.old, _ = it.in.dir.Lstat(it.Name) // Its change time has moved. If it is gone, it is written anew.
 			}
 		}
 		// Giving metadata to a file with other names would change those too.
 		same := it.exists && it.old.Type == it.Type && it.old.Links <= uint64(max(1, it.Links)) &&
 			(it.Type != manifest.File || it.old.Size == it.Size) &&
-			(it.old.Links <= 1 || it.link != nil || j.claims.take(it.old.ID))
-		it.trusted = same && j.Overwrite == IfChanged && !j.verifying && it.old.ModTime == it.ModTime
+			(it.old.Links <= 1 || it.link != nil || r.claims.take(it.old.ID))
+		it.trusted = same && r.Overwrite == IfChanged && !r.verifying && it.old.ModTime == it.ModTime
 		it.differs = !same
-		if j.verifying && it.kept && it.old.ModTime == it.ModTime {
+		if r.verifying && it.kept && it.old.ModTime == it.ModTime {
 			it.kept = false // it is one that the restore wrote, or ought to be the same
 		}
-		if !j.verifying {
-			j.examineTemp(it)
+		if !r.verifying {
+			r.examineTemp(it)
 		}
 	})
 	return !it.kept && !it.trusted && it.Type == manifest.File && it.link == nil
@@ -122,22 +122,22 @@ func (j *job) examine(it *item) bool {
 
 // examineTemp adopts a temporary file that only this user can have written,
 // and clears anything else from its place.
-func (j *job) examineTemp(it *item) {
+func (r *restorer) examineTemp(it *item) {
 	info, exists, _ := it.in.lookup(it.temp)
-	private := !dirfs.HasOwners || info.UID == j.owners.self && info.Mode == 0o600 && info.Links == 1
+	private := !dirfs.HasOwners || info.UID == r.owners.self && info.Mode == 0o600 && info.Links == 1
 	switch {
 	case !exists:
 	case private && info.Type == manifest.File && info.Size == it.Size && it.Type == manifest.File && !it.kept && !it.trusted && it.link == nil:
 		it.resumed, it.begun, it.tempID, it.differs = true, true, info.ID, true
-	case !j.DryRun:
+	case !r.DryRun:
 		_ = it.in.dir.Remove(it.temp) // if it stays, making a new one fails
 	}
 }
 
 // install gives the temporary name's file the item's own name.
-func (j *job) install(it *item) error {
+func (r *restorer) install(it *item) error {
 	dir := it.in.dir
-	err := j.clearPlace(it)
+	err := r.clearPlace(it)
 	if err == nil {
 		err = dir.Rename(it.temp, it.Name)
 	}
@@ -147,7 +147,7 @@ func (j *job) install(it *item) error {
 	return err
 }
 
-func (j *job) clearPlace(it *item) error {
+func (r *restorer) clearPlace(it *item) error {
 	if it.in.fresh && runtime.GOOS != "linux" {
 		if _, err := it.in.dir.Lstat(it.Name); err == nil {
 			return errors.New("this file system takes another restored name for the same one")
@@ -171,7 +171,7 @@ func firstFailure(a, b error) error {
 }
 
 // placeSpecial restores a symlink, device, FIFO or socket.
-func (j *job) placeSpecial(it *item) (Action, error) {
+func (r *restorer) placeSpecial(it *item) (Action, error) {
 	dir := it.in.dir
 	same := !it.differs && it.old.Major == it.Major && it.old.Minor == it.Minor
 	if same && it.Type == manifest.Symlink {
@@ -180,13 +180,13 @@ func (j *job) placeSpecial(it *item) (Action, error) {
 	}
 	isDevice := it.Type == manifest.CharDevice || it.Type == manifest.BlockDevice
 	switch {
-	case same && j.DryRun:
+	case same && r.DryRun:
 		return Unchanged, nil
 	case same:
-		return Unchanged, j.setMetadata(dir.Named(it.Name), it.Entry)
-	case isDevice && !j.owners.root:
+		return Unchanged, r.setMetadata(dir.Named(it.Name), it.Entry)
+	case isDevice && !r.owners.root:
 		return "", inexactError{errors.New("only root can make a device")}
-	case j.DryRun:
+	case r.DryRun:
 		return created(it.exists), nil
 	}
 	if err := dir.MakeSpecial(it.temp, it.Entry); errors.Is(err, errors.ErrUnsupported) && it.Type != manifest.Symlink {
@@ -194,6 +194,6 @@ func (j *job) placeSpecial(it *item) (Action, error) {
 	} else if err != nil {
 		return Failed, err
 	}
-	err := j.setMetadata(dir.Named(it.temp), it.Entry)
-	return created(it.exists), firstFailure(err, j.install(it))
+	err := r.setMetadata(dir.Named(it.temp), it.Entry)
+	return created(it.exists), firstFailure(err, r.install(it))
 }

@@ -60,14 +60,14 @@ func (w *worker) placeLink(ctx context.Context, it *item) (Action, error) {
 	return w.placeAlone(ctx, it)
 }
 
-func (j *job) link(it *item) (Action, error) {
-	if j.DryRun && Action(it.link.Outcome()) != Unchanged {
+func (r *restorer) link(it *item) (Action, error) {
+	if r.DryRun && Action(it.link.Outcome()) != Unchanged {
 		return created(it.exists), nil
 	}
 	from := it.in.dir
 	if it.link.Path.Dir() != it.path.Dir() {
 		var err error
-		if from, err = j.openParent(it.link.Path); err != nil {
+		if from, err = r.openParent(it.link.Path); err != nil {
 			return Failed, err
 		}
 		defer from.Close()
@@ -78,13 +78,13 @@ func (j *job) link(it *item) (Action, error) {
 			return Unchanged, nil
 		}
 	}
-	if j.DryRun {
+	if r.DryRun {
 		return created(it.exists), nil
 	}
 	if err := it.in.dir.Link(from, name, it.temp); err != nil {
 		return Failed, err
 	}
-	return created(it.exists), j.install(it)
+	return created(it.exists), r.install(it)
 }
 
 // placeAlone restores a later name from its own content, one batch after another.

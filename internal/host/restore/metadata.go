@@ -21,14 +21,14 @@ const (
 // setMetadata changes what differs between n and e. The order matters: a new
 // owner clears setuid and capabilities, an ACL changes the mode, and a
 // read-only mode forbids setting attributes.
-func (j *job) setMetadata(n dirfs.Node, e *manifest.Entry) error {
+func (r *restorer) setMetadata(n dirfs.Node, e *manifest.Entry) error {
 	info, err := n.Stat()
 	if err != nil {
 		return err
 	}
 	mode, disturbed := e.Mode, false
 	var errs []error
-	if uid, gid := j.owners.of(e); dirfs.HasOwners && (info.UID != uid || info.GID != gid) {
+	if uid, gid := r.owners.of(e); dirfs.HasOwners && (info.UID != uid || info.GID != gid) {
 		disturbed = true
 		if err := n.Chown(int(uid), int(gid)); err != nil {
 			errs = append(errs, err)
@@ -57,7 +57,7 @@ func (j *job) setMetadata(n dirfs.Node, e *manifest.Entry) error {
 	if info.ModTime != e.ModTime {
 		errs = append(errs, setTime(n, e.ModTime))
 	}
-	return j.verdict(errs...)
+	return r.verdict(errs...)
 }
 
 // forAnyGroup leaves the group and the others only what both had, for a file that is in the wrong group.
@@ -95,11 +95,11 @@ func safeMode(n dirfs.Node, e *manifest.Entry) uint32 {
 }
 
 // verdict returns the first error that is a failure, or else the first that is to be expected.
-func (j *job) verdict(errs ...error) (verdict error) {
+func (r *restorer) verdict(errs ...error) (verdict error) {
 	for _, err := range errs {
 		switch _, inexact := errors.AsType[inexactError](err); {
 		case err == nil:
-		case !inexact && !errors.Is(err, errors.ErrUnsupported) && (j.owners.root || !errors.Is(err, fs.ErrPermission)):
+		case !inexact && !errors.Is(err, errors.ErrUnsupported) && (r.owners.root || !errors.Is(err, fs.ErrPermission)):
 			return err
 		case verdict == nil:
 			verdict = inexactError{err}

@@ -37,12 +37,12 @@ type Outcome struct {
 	// Err is the reason, for Omitted, Failed, Inexact and Noted.
 	Err error
 
-	job  *job
-	path *manifest.Path
+	restorer *restorer
+	path     *manifest.Path
 }
 
 // Path returns where on this machine it happened.
-func (o Outcome) Path() string { return o.job.local(o.path) }
+func (o Outcome) Path() string { return o.restorer.local(o.path) }
 
 // Summary counts outcomes.
 type Summary struct {
@@ -102,11 +102,11 @@ func (s *Summary) count(action Action, typ manifest.Type) {
 }
 
 // report records what became of the entry of type typ at a snapshot path.
-func (j *job) report(path *manifest.Path, typ manifest.Type, action Action, err error) {
+func (r *restorer) report(path *manifest.Path, typ manifest.Type, action Action, err error) {
 	if action == "" {
 		return // the target itself
 	}
-	if j.verifying {
+	if r.verifying {
 		switch action {
 		case Restored:
 			action, err = Failed, errors.New("verify: it is missing")
@@ -117,12 +117,12 @@ func (j *job) report(path *manifest.Path, typ manifest.Type, action Action, err 
 		default:
 		}
 	}
-	j.tally.mu.Lock()
-	j.tally.sum.count(action, typ)
-	if j.Report != nil {
-		j.Report(Outcome{action, err, j, path})
+	r.tally.mu.Lock()
+	r.tally.sum.count(action, typ)
+	if r.Report != nil {
+		r.Report(Outcome{action, err, r, path})
 	}
-	j.tally.mu.Unlock()
+	r.tally.mu.Unlock()
 }
 
 // inexactError is a shortfall that is no failure: the content is right, or
@@ -132,17 +132,17 @@ type inexactError struct{ error }
 func (e inexactError) Unwrap() error { return e.error }
 
 // conclude reports action, or the error that prevented or qualifies it.
-func (j *job) conclude(path *manifest.Path, typ manifest.Type, action Action, err error) {
+func (r *restorer) conclude(path *manifest.Path, typ manifest.Type, action Action, err error) {
 	_, inexact := err.(inexactError) //nolint:errorlint // only the outermost verdict counts
 	switch {
 	case err == nil:
-		j.report(path, typ, action, nil)
+		r.report(path, typ, action, nil)
 	case inexact:
-		j.report(path, typ, action, nil)
-		j.report(path, typ, Inexact, err)
+		r.report(path, typ, action, nil)
+		r.report(path, typ, Inexact, err)
 	case dirfs.IsFull(err):
-		j.abort(fmt.Errorf("%s: %w; make room and run the restore again, and it will resume", j.local(path), err))
+		r.abort(fmt.Errorf("%s: %w; make room and run the restore again, and it will resume", r.local(path), err))
 	default:
-		j.report(path, typ, Failed, err)
+		r.report(path, typ, Failed, err)
 	}
 }

@@ -53,7 +53,7 @@ type piece struct {
 // planner turns a walk into batches. It makes the folders itself, so that
 // workers depend on each other only for hard links.
 type planner struct {
-	*job
+	*restorer
 	out chan<- *batch
 	// open is sent on only to make room, so it has the last piece of current.
 	open *batch
@@ -65,26 +65,26 @@ type planner struct {
 	maxFolders int
 }
 
-func (j *job) plan(ctx context.Context, top *folder, out chan<- *batch) error {
+func (r *restorer) plan(ctx context.Context, top *folder, out chan<- *batch) error {
 	p := planner{
-		job: j, out: out, open: &batch{}, stack: []*folder{top},
+		restorer: r, out: out, open: &batch{}, stack: []*folder{top},
 		// Running and queued batches may use half of the descriptors between them.
 		maxFolders: max(1, dirfs.MaxOpen()/(4*workers)),
 	}
 	defer p.links.Close()
-	err := manifest.Walk(ctx, j.src, j.Path, j.Entry, j.choose, func(ev manifest.Event) error {
+	err := manifest.Walk(ctx, r.src, r.Path, r.Entry, r.choose, func(ev manifest.Event) error {
 		p.visit(ev)
 		return ctx.Err()
 	})
 	if err != nil {
-		j.abort(err) // before current is let go, or it would pass for complete
+		r.abort(err) // before current is let go, or it would pass for complete
 	}
 	if p.current != nil {
 		p.current.pending.Add(-1)
 	}
 	out <- p.open
 	for _, f := range p.stack[1:] {
-		j.release(f)
+		r.release(f)
 	}
 	return err
 }
@@ -123,7 +123,7 @@ func (p *planner) visitFolder(ev manifest.Event) {
 			f := &folder{path: ev.Path, entry: ev.Entry}
 			f.refs.Store(1)
 			if p.stack = append(p.stack, f); selected {
-				p.reach(last + 1)
+				p.openUpTo(last + 1)
 			}
 		}
 	case !isTop:
@@ -132,14 +132,14 @@ func (p *planner) visitFolder(ev manifest.Event) {
 	}
 }
 
-// reach opens stack[i] and the folders above it, which wait until something
+// openUpTo opens stack[i] and the folders above it, which wait until something
 // in them is selected, and reports whether that worked.
-func (p *planner) reach(i int) bool {
+func (p *planner) openUpTo(i int) bool {
 	f := p.stack[i]
 	if !f.opened {
 		f.opened = true
 		p.open.bytes += uint64(f.entry.XattrSize())
-		f.broken = !p.reach(i-1) || !p.openFolder(p.stack[i-1], f)
+		f.broken = !p.openUpTo(i-1) || !p.openFolder(p.stack[i-1], f)
 		p.open.folders++
 	}
 	return !f.broken
@@ -151,7 +151,7 @@ func (p *planner) enter(ev manifest.Event) {
 		p.report(ev.Path, e.Type, Omitted, errors.New(e.Omitted))
 		return
 	}
-	if !p.reach(last) {
+	if !p.openUpTo(last) {
 		return
 	}
 	it := &item{Entry: e, path: ev.Path, in: p.stack[last]}

@@ -26,7 +26,7 @@ type prunedFolder struct {
 // prune deletes what the snapshot doesn't have. It is a pass of its own, before
 // anything is written: that makes room first, and on a file system that
 // ignores case it can't delete a restored file under its old spelling.
-func (j *job) prune(ctx context.Context) error {
+func (r *restorer) prune(ctx context.Context) error {
 	var stack []prunedFolder
 	defer func() {
 		for _, s := range slices.Backward(stack) {
@@ -34,34 +34,34 @@ func (j *job) prune(ctx context.Context) error {
 		}
 	}()
 	choose := func(path *manifest.Path, e *manifest.Entry) manifest.Choice {
-		if e.Type == manifest.Dir && j.choose(path, e) == manifest.Open {
+		if e.Type == manifest.Dir && r.choose(path, e) == manifest.Open {
 			return manifest.Open
 		}
 		return manifest.Show
 	}
-	return manifest.Walk(ctx, j.src, j.Path, j.Entry, choose, func(ev manifest.Event) error {
+	return manifest.Walk(ctx, r.src, r.Path, r.Entry, choose, func(ev manifest.Event) error {
 		last := len(stack) - 1
 		switch {
 		case ev.Kind == manifest.Enter && last < 0:
-			dir, err := j.target.OpenDir(".")
-			top := prunedFolder{dir: dir, backedUp: j.sources.covers(ev.Path)}
-			if top.backedUp && j.coversEmptyTop() {
-				j.stopAtMount(&top, ev.Path)
+			dir, err := r.target.OpenDir(".")
+			top := prunedFolder{dir: dir, backedUp: r.sources.covers(ev.Path)}
+			if top.backedUp && r.coversEmptyTop() {
+				r.stopAtMount(&top, ev.Path)
 			}
-			stack = append(stack, j.findStrays(top, ev))
+			stack = append(stack, r.findStrays(top, ev))
 			return err
 		case ev.Kind == manifest.Enter && ev.Entry.Type == manifest.Dir:
 			stack[last].strays.spare(ev.Entry.Name)
-			stack = append(stack, j.findStrays(j.enterPruned(stack[last], ev), ev))
+			stack = append(stack, r.findStrays(r.enterPruned(stack[last], ev), ev))
 		case ev.Kind == manifest.Enter:
-			j.account(stack[last], ev)
+			r.account(stack[last], ev)
 		case ev.Kind == manifest.Fault:
 			stack[last].strays = nil
 		case ev.Kind == manifest.Leave && ev.Entry.Type == manifest.Dir:
 			names, err := stack[last].strays.names(stack[last].dir)
-			j.failedToLook(ev.Path, err)
+			r.failedToLook(ev.Path, err)
 			for _, name := range names {
-				j.remove(ctx, stack[last].dir, ev.Path.Child(name))
+				r.remove(ctx, stack[last].dir, ev.Path.Child(name))
 			}
 			stack[last].close()
 			stack = stack[:last]
@@ -71,62 +71,62 @@ func (j *job) prune(ctx context.Context) error {
 }
 
 // enterPruned opens the target's folder for a directory of the snapshot. The restore reports any failure.
-func (j *job) enterPruned(parent prunedFolder, ev manifest.Event) (s prunedFolder) {
-	if parent.dir == nil || j.choose(ev.Path, ev.Entry) != manifest.Open {
+func (r *restorer) enterPruned(parent prunedFolder, ev manifest.Event) (s prunedFolder) {
+	if parent.dir == nil || r.choose(ev.Path, ev.Entry) != manifest.Open {
 		return s
 	}
-	isSource := j.sources.has(ev.Path)
+	isSource := r.sources.has(ev.Path)
 	s.backedUp = parent.backedUp || isSource
 	switch info, _ := parent.dir.Lstat(ev.Entry.Name); info.Type {
 	case manifest.Dir:
-		s.lifted = j.liftLocks(parent.dir.Named(ev.Entry.Name), ev.Entry)
-		s.dir, s.relock, _ = j.enterDir(parent.dir, ev.Entry.Name)
+		s.lifted = r.liftLocks(parent.dir.Named(ev.Entry.Name), ev.Entry)
+		s.dir, s.relock, _ = r.enterDir(parent.dir, ev.Entry.Name)
 	case manifest.Symlink:
-		s.dir, _, _ = j.follow(parent.dir, ev.Path, ev.Entry, info)
+		s.dir, _, _ = r.follow(parent.dir, ev.Path, ev.Entry, info)
 	default:
 	}
 	// A disk that was named as a source is meant, unless the snapshot has only its bare mount point.
 	if s.dir != nil && s.backedUp && (!isSource || ev.Entry.IsEmptyDir()) && s.dir.IsMount(parent.dir) {
-		j.stopAtMount(&s, ev.Path)
+		r.stopAtMount(&s, ev.Path)
 	}
 	return s
 }
 
 // coversEmptyTop reports whether something is mounted at the target, for which the snapshot has an empty folder.
-func (j *job) coversEmptyTop() bool {
-	if !j.Entry.IsEmptyDir() {
+func (r *restorer) coversEmptyTop() bool {
+	if !r.Entry.IsEmptyDir() {
 		return false
 	}
-	parent, err := j.target.OpenDir("..")
+	parent, err := r.target.OpenDir("..")
 	if err != nil {
 		return false
 	}
 	defer parent.Close()
-	return j.target.IsMount(parent)
+	return r.target.IsMount(parent)
 }
 
-func (j *job) stopAtMount(s *prunedFolder, path *manifest.Path) {
+func (r *restorer) stopAtMount(s *prunedFolder, path *manifest.Path) {
 	s.backedUp = false
-	j.report(path, manifest.Dir, Noted, errors.New("a file system is mounted here, so --delete leaves it alone"))
+	r.report(path, manifest.Dir, Noted, errors.New("a file system is mounted here, so --delete leaves it alone"))
 }
 
-func (j *job) findStrays(s prunedFolder, ev manifest.Event) prunedFolder {
+func (r *restorer) findStrays(s prunedFolder, ev manifest.Event) prunedFolder {
 	if s.dir != nil && s.backedUp && !ev.Entry.Partial && ev.Entry.Omitted == "" {
 		var err error
 		s.strays, err = listStrays(s.dir)
-		j.failedToLook(ev.Path, err)
+		r.failedToLook(ev.Path, err)
 	}
 	return s
 }
 
-func (j *job) failedToLook(path *manifest.Path, err error) {
+func (r *restorer) failedToLook(path *manifest.Path, err error) {
 	if err != nil {
-		j.report(path, manifest.Dir, Failed, fmt.Errorf("look for files to delete: %w", err))
+		r.report(path, manifest.Dir, Failed, fmt.Errorf("look for files to delete: %w", err))
 	}
 }
 
 // account spares the names of an entry that is no folder, unless a folder is in its way.
-func (j *job) account(s prunedFolder, ev manifest.Event) {
+func (r *restorer) account(s prunedFolder, ev manifest.Event) {
 	if s.strays.none() {
 		return
 	}
@@ -134,7 +134,7 @@ func (j *job) account(s prunedFolder, ev manifest.Event) {
 	s.strays.spare(tempName(e))
 	if _, stray := s.strays.find(e.Name); stray {
 		info, err := s.dir.Lstat(e.Name)
-		if err != nil || info.Type != manifest.Dir || e.Omitted != "" || j.keeps(e, info) {
+		if err != nil || info.Type != manifest.Dir || e.Omitted != "" || r.keeps(e, info) {
 			s.strays.spare(e.Name)
 		}
 	}
@@ -152,31 +152,31 @@ func (s prunedFolder) close() {
 
 // remove deletes what the filter selects at and below a path, which lies in
 // dir, and reports whether the name is gone. It enters nothing that is mounted.
-func (j *job) remove(ctx context.Context, dir *dirfs.Dir, path *manifest.Path) (gone bool) {
+func (r *restorer) remove(ctx context.Context, dir *dirfs.Dir, path *manifest.Path) (gone bool) {
 	name := path.Name()
 	info, err := dir.Lstat(name)
-	selected, below := j.selector.Select(path, info.Type == manifest.Dir)
+	selected, below := r.selector.Select(path, info.Type == manifest.Dir)
 	if err == nil && info.Type == manifest.Dir && (selected || below) {
 		var emptied bool
-		emptied, err = j.removeInside(ctx, dir, path)
+		emptied, err = r.removeInside(ctx, dir, path)
 		selected = selected && emptied
 	}
 	switch {
 	case err != nil:
 	case !selected || ctx.Err() != nil:
 		return false
-	case j.DryRun:
+	case r.DryRun:
 	case info.Type == manifest.Dir:
 		err = dir.RemoveDir(name)
 	default:
 		err = dir.Remove(name)
 	}
-	j.conclude(path, info.Type, Deleted, err)
+	r.conclude(path, info.Type, Deleted, err)
 	return err == nil
 }
 
-func (j *job) removeInside(ctx context.Context, parent *dirfs.Dir, path *manifest.Path) (emptied bool, err error) {
-	dir, relock, err := j.enterDir(parent, path.Name())
+func (r *restorer) removeInside(ctx context.Context, parent *dirfs.Dir, path *manifest.Path) (emptied bool, err error) {
+	dir, relock, err := r.enterDir(parent, path.Name())
 	if err != nil {
 		return false, err
 	}
@@ -188,7 +188,7 @@ func (j *job) removeInside(ctx context.Context, parent *dirfs.Dir, path *manifes
 	err = dir.EachName(func(name string) { names = append(names, name) })
 	emptied = true
 	for _, name := range names {
-		emptied = j.remove(ctx, dir, path.Child(name)) && emptied
+		emptied = r.remove(ctx, dir, path.Child(name)) && emptied
 	}
 	return emptied, err
 }

@@ -66,18 +66,18 @@ type Options struct {
 // carries on past entries that fail and leaves them to the tally. An error
 // means that it stopped early.
 func Run(ctx context.Context, src chunk.Source, opts Options, tally *Tally) error {
-	return (&job{Options: opts, src: src, tally: tally}).run(ctx)
+	return (&restorer{Options: opts, src: src, tally: tally}).run(ctx)
 }
 
 // Verify reads the target back after a Run with the same options, and reports
 // as Failed every entry whose type or content is not the snapshot's.
 func Verify(ctx context.Context, src chunk.Source, opts Options, tally *Tally) error {
 	opts.DryRun, opts.Delete = true, false
-	return (&job{Options: opts, src: src, tally: tally, verifying: true}).run(ctx)
+	return (&restorer{Options: opts, src: src, tally: tally, verifying: true}).run(ctx)
 }
 
-// job is one pass over the snapshot and the target.
-type job struct {
+// restorer makes one pass over the snapshot and the target.
+type restorer struct {
 	Options
 	src       chunk.Source
 	tally     *Tally
@@ -99,24 +99,24 @@ type job struct {
 	abort    context.CancelCauseFunc
 }
 
-func (j *job) run(ctx context.Context) error {
-	ctx, j.abort = context.WithCancelCause(ctx)
-	defer j.abort(nil)
-	defer j.claims.table.Close()
-	defer j.closeFollowed()
-	j.owners = newOwners(j.OwnersByName, func(err error) { j.report(j.base, manifest.Dir, Noted, err) })
-	j.base = manifest.NewPath(j.Path)
-	if j.Entry.Type != manifest.Dir {
-		j.base = j.base.Dir()
+func (r *restorer) run(ctx context.Context) error {
+	ctx, r.abort = context.WithCancelCause(ctx)
+	defer r.abort(nil)
+	defer r.claims.table.Close()
+	defer r.closeFollowed()
+	r.owners = newOwners(r.OwnersByName, func(err error) { r.report(r.base, manifest.Dir, Noted, err) })
+	r.base = manifest.NewPath(r.Path)
+	if r.Entry.Type != manifest.Dir {
+		r.base = r.base.Dir()
 	}
-	j.selector, j.sources = j.Filter.Below(j.base.Depth()), newSourceSet(j.Sources)
-	top, err := j.openTarget()
+	r.selector, r.sources = r.Filter.Below(r.base.Depth()), newSourceSet(r.Sources)
+	top, err := r.openTarget()
 	if err != nil {
 		return err
 	}
-	defer j.release(top) // last, since hard links are found through it
-	if j.Delete && !top.fresh && j.Entry.Type == manifest.Dir {
-		if err := j.prune(ctx); err != nil {
+	defer r.release(top) // last, since hard links are found through it
+	if r.Delete && !top.fresh && r.Entry.Type == manifest.Dir {
+		if err := r.prune(ctx); err != nil {
 			return err
 		}
 	}
@@ -125,73 +125,73 @@ func (j *job) run(ctx context.Context) error {
 	var wg sync.WaitGroup
 	for range workers {
 		wg.Go(func() {
-			w := worker{job: j}
+			w := worker{restorer: r}
 			for b := range batches {
 				w.do(ctx, b)
 			}
 		})
 	}
-	if err := j.plan(ctx, top, batches); err != nil {
-		j.abort(err)
+	if err := r.plan(ctx, top, batches); err != nil {
+		r.abort(err)
 	}
 	close(batches)
 	wg.Wait()
-	j.lockLinkedFiles()
+	r.lockLinkedFiles()
 	return context.Cause(ctx)
 }
 
 // openTarget opens Target, making it if need be. It stands for the restored
 // folder, and takes its metadata, only if it is empty or is to mirror it.
-func (j *job) openTarget() (*folder, error) {
-	top := &folder{path: j.base, opened: true}
+func (r *restorer) openTarget() (*folder, error) {
+	top := &folder{path: r.base, opened: true}
 	top.refs.Store(1)
-	info, err := os.Stat(j.Target)
+	info, err := os.Stat(r.Target)
 	switch {
-	case errors.Is(err, fs.ErrNotExist) && j.DryRun:
+	case errors.Is(err, fs.ErrNotExist) && r.DryRun:
 		top.fresh = true
 		return top, nil
 	case errors.Is(err, fs.ErrNotExist):
-		err = os.MkdirAll(j.Target, 0o777) //nolint:gosec // as mkdir would, under the umask
+		err = os.MkdirAll(r.Target, 0o777) //nolint:gosec // as mkdir would, under the umask
 	case err == nil && !info.IsDir():
-		err = fmt.Errorf("%s is not a folder", j.Target)
+		err = fmt.Errorf("%s is not a folder", r.Target)
 	}
 	if err == nil {
-		top.dir, err = dirfs.Open(j.Target)
+		top.dir, err = dirfs.Open(r.Target)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("target: %w", err)
 	}
-	j.target, top.fresh = top.dir, top.dir.Empty()
-	if original, err := os.Stat(j.base.String()); err == nil && info != nil {
-		j.inPlace = os.SameFile(original, info)
+	r.target, top.fresh = top.dir, top.dir.Empty()
+	if original, err := os.Stat(r.base.String()); err == nil && info != nil {
+		r.inPlace = os.SameFile(original, info)
 	}
-	if j.Entry.Type == manifest.Dir && j.Path != "/" && (top.fresh || j.Delete && !j.coversEmptyTop()) && (info == nil || !j.Entry.IsMadeUp()) {
-		top.entry = j.Entry
-		if !j.DryRun {
-			j.liftLocks(top.dir.Self(), j.Entry)
+	if r.Entry.Type == manifest.Dir && r.Path != "/" && (top.fresh || r.Delete && !r.coversEmptyTop()) && (info == nil || !r.Entry.IsMadeUp()) {
+		top.entry = r.Entry
+		if !r.DryRun {
+			r.liftLocks(top.dir.Self(), r.Entry)
 			// Already now, so that a private folder's files are never exposed.
 			// Whatever fails here is reported when the folder is finished.
-			_ = j.setMetadata(top.dir.Self(), j.Entry)
+			_ = r.setMetadata(top.dir.Self(), r.Entry)
 		}
 	}
-	if !j.DryRun {
-		top.relock = j.unlock(top.dir.Self())
+	if !r.DryRun {
+		top.relock = r.unlock(top.dir.Self())
 	}
 	return top, nil
 }
 
 // local returns where a snapshot path lies on this machine.
-func (j *job) local(path *manifest.Path) string {
-	below := filepath.FromSlash(path.Below(j.base.Depth()))
+func (r *restorer) local(path *manifest.Path) string {
+	below := filepath.FromSlash(path.Below(r.base.Depth()))
 	if len(below) == 1 {
-		return j.Target
+		return r.Target
 	}
-	return strings.TrimRight(j.Target, string(filepath.Separator)) + below
+	return strings.TrimRight(r.Target, string(filepath.Separator)) + below
 }
 
 // choose steers both walks: it opens what is selected or may lead to something that is.
-func (j *job) choose(path *manifest.Path, e *manifest.Entry) manifest.Choice {
-	selected, below := j.selector.Select(path, e.Type == manifest.Dir)
+func (r *restorer) choose(path *manifest.Path, e *manifest.Entry) manifest.Choice {
+	selected, below := r.selector.Select(path, e.Type == manifest.Dir)
 	if selected || below && e.Type == manifest.Dir {
 		return manifest.Open
 	}
@@ -199,6 +199,6 @@ func (j *job) choose(path *manifest.Path, e *manifest.Entry) manifest.Choice {
 }
 
 // keeps reports whether the policy protects what is in e's place.
-func (j *job) keeps(e *manifest.Entry, old dirfs.Info) bool {
-	return j.Overwrite == Never || j.Overwrite == IfNewer && !e.ModTime.Time().After(old.ModTime.Time())
+func (r *restorer) keeps(e *manifest.Entry, old dirfs.Info) bool {
+	return r.Overwrite == Never || r.Overwrite == IfNewer && !e.ModTime.Time().After(old.ModTime.Time())
 }

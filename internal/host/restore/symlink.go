@@ -23,8 +23,8 @@ var errOutside = errors.New("it leads out of the target")
 // The link stays if the backup went through the same one. So does one that the snapshot doesn't know,
 // above a source, if root or this user made it: all else that lies behind it is none of the restore's business.
 // Only a link that the backup went through may lead out of the target, and only in a restore in place.
-func (j *job) follow(parent *dirfs.Dir, path *manifest.Path, e *manifest.Entry, link dirfs.Info) (dir *dirfs.Dir, stays bool, err error) {
-	if e.Via == "" && !j.sources.leadsTo(path) || !dirfs.HasOwners {
+func (r *restorer) follow(parent *dirfs.Dir, path *manifest.Path, e *manifest.Entry, link dirfs.Info) (dir *dirfs.Dir, stays bool, err error) {
+	if e.Via == "" && !r.sources.leadsTo(path) || !dirfs.HasOwners {
 		return nil, false, nil
 	}
 	text, err := parent.Readlink(e.Name)
@@ -32,17 +32,17 @@ func (j *job) follow(parent *dirfs.Dir, path *manifest.Path, e *manifest.Entry, 
 		return nil, false, err
 	}
 	recorded := text == e.Via
-	root, names, err := j.resolve(path, recorded)
-	if err == nil && !recorded && link.UID != 0 && link.UID != j.owners.self {
+	root, names, err := r.resolve(path, recorded)
+	if err == nil && !recorded && link.UID != 0 && link.UID != r.owners.self {
 		err = errors.New("another user made it")
 	}
 	if err == nil {
-		dir, err = openBelow(root, names, recorded && !j.DryRun)
+		dir, err = openBelow(root, names, recorded && !r.DryRun)
 	}
 	switch {
-	case err == nil, recorded && j.DryRun && errors.Is(err, fs.ErrNotExist):
+	case err == nil, recorded && r.DryRun && errors.Is(err, fs.ErrNotExist):
 		return dir, true, nil
-	case j.inPlace:
+	case r.inPlace:
 		return nil, false, fmt.Errorf("it is a symlink to %s, which is neither followed nor replaced, because %w; "+
 			"remove it, or restore what lies below with SNAPSHOT:PATH and --target", text, err)
 	}
@@ -50,16 +50,16 @@ func (j *job) follow(parent *dirfs.Dir, path *manifest.Path, e *manifest.Entry, 
 }
 
 // resolve returns where a snapshot path really lies, as names below a folder, none of them a symlink.
-func (j *job) resolve(path *manifest.Path, mayLeave bool) (root string, names []string, err error) {
-	if !j.inPlace {
+func (r *restorer) resolve(path *manifest.Path, mayLeave bool) (root string, names []string, err error) {
+	if !r.inPlace {
 		// A target that stands for "/" is the root of the absolute links in it, as it is once it has booted.
-		names, err = resolveBelow(j.Target, path.Names(j.base.Depth()), j.base.Depth() == 0)
-		return j.Target, names, err
+		names, err = resolveBelow(r.Target, path.Names(r.base.Depth()), r.base.Depth() == 0)
+		return r.Target, names, err
 	}
 	if names, err = resolveBelow("/", path.Names(0), true); err != nil || mayLeave {
 		return "/", names, err
 	}
-	target, err := filepath.EvalSymlinks(j.base.String())
+	target, err := filepath.EvalSymlinks(r.base.String())
 	if err == nil && !isAtOrBelow("/"+strings.Join(names, "/"), target) {
 		err = errOutside
 	}
@@ -123,16 +123,16 @@ func descend(top *dirfs.Dir, names []string, create bool) (*dirfs.Dir, error) {
 	return dir, err
 }
 
-func (j *job) enterBehindLink(f *folder) {
+func (r *restorer) enterBehindLink(f *folder) {
 	f.action = Unchanged
 	if f.dir == nil {
 		f.action, f.fresh = Restored, true
 		return
 	}
-	j.followed.Store(f.path, f.dir)
-	if !j.DryRun {
-		j.liftLocks(f.dir.Self(), f.entry)
-		f.relock = j.unlock(f.dir.Self())
+	r.followed.Store(f.path, f.dir)
+	if !r.DryRun {
+		r.liftLocks(f.dir.Self(), f.entry)
+		f.relock = r.unlock(f.dir.Self())
 	}
 	if f.entry.IsMadeUp() {
 		f.entry = nil
@@ -140,26 +140,26 @@ func (j *job) enterBehindLink(f *folder) {
 }
 
 // openParent opens the folder that holds a restored path.
-func (j *job) openParent(path *manifest.Path) (*dirfs.Dir, error) {
-	for at := path.Dir(); at.Depth() > j.base.Depth(); at = at.Dir() {
-		if dir, ok := j.followed.Load(at); ok {
+func (r *restorer) openParent(path *manifest.Path) (*dirfs.Dir, error) {
+	for at := path.Dir(); at.Depth() > r.base.Depth(); at = at.Dir() {
+		if dir, ok := r.followed.Load(at); ok {
 			return descend(dir.(*dirfs.Dir), path.Dir().Names(at.Depth()), false)
 		}
 	}
-	return descend(j.target, path.Dir().Names(j.base.Depth()), false)
+	return descend(r.target, path.Dir().Names(r.base.Depth()), false)
 }
 
-func (j *job) closeFollowed() {
-	for _, dir := range j.followed.Range {
+func (r *restorer) closeFollowed() {
+	for _, dir := range r.followed.Range {
 		dir.(*dirfs.Dir).Close()
 	}
 }
 
 // isDevice reports whether replacing the item's old file would only take a device's name away.
 // A symlink to one counts where the snapshot's file may be that device's bytes.
-func (j *job) isDevice(it *item) bool {
-	if it.old.Type == manifest.Symlink && j.sources.has(it.path) {
-		behind, err := os.Stat(j.local(it.path))
+func (r *restorer) isDevice(it *item) bool {
+	if it.old.Type == manifest.Symlink && r.sources.has(it.path) {
+		behind, err := os.Stat(r.local(it.path))
 		return err == nil && behind.Mode().Type() == fs.ModeDevice
 	}
 	return it.old.Type == manifest.BlockDevice || it.old.Type == manifest.CharDevice

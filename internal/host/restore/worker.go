@@ -11,7 +11,7 @@ import (
 
 // worker does one batch at a time.
 type worker struct {
-	*job
+	*restorer
 	// buf holds one chunk's worth of an existing file.
 	buf []byte
 }
@@ -94,7 +94,7 @@ func (w *worker) finish(ctx context.Context, it *item, f *os.File) {
 }
 
 func (w *worker) place(ctx context.Context, it *item, f *os.File) (Action, error) {
-	// Once the job is aborted, some piece may have been passed over.
+	// Once the restore is aborted, some piece may have been passed over.
 	if err := ctx.Err(); err != nil {
 		it.fail(err)
 	}
