@@ -1,0 +1,22 @@
+# Making a node's budgets add up
+
+## The problem
+
+A node is meant to stay within 2 GB plus its cache. Each part had a budget that was sensible by itself, and nobody had added them up. They
+came to 2.9 GiB, before the calls between nodes. Go's memory limit only makes the collector work harder; it can't free what is in use.
+
+## The options
+
+| | |
+|---|---|
+| Cut each budget until they fit | The index, Raft and the packs being written need 1 GiB. The other 1.9 would have to fit in about 0.5, always, though a night rarely fills more than two of them |
+| One pool from which all parts borrow | Exact, but a part that waits for memory while it holds some can deadlock with another, and every cache needs a way to be asked for its share back |
+| **Full budgets while the heap is small, and a quarter of them when it is not** | One call at each place that compares with a budget. The small budgets add up to 1.5 GiB |
+
+The third was built. It looks at the live heap after each collection, so an idle node pays nothing. It reacts one collection late, and a cache
+gives its memory back only when it is next used, so it is a bound on the steady state and not on every instant.
+
+## What was measured
+
+With 24 hosts backing up and 24 restoring 100 MB each at once, the largest of three nodes took 1.37 GB. A unit test shows the budgets shrinking and
+growing again. No run of real nodes is known to have reached the threshold, so what the smaller budgets cost a night has not been measured.
