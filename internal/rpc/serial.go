@@ -8,9 +8,9 @@ import (
 
 // Pacer holds back a reply on its way to another site.
 type Pacer interface {
-	// Admit waits until some of the next size bytes may leave, and returns how many. By the kernel's
-	// own measure, which a busy process can't distort, the path's queues add at most queueDelay.
-	Admit(ctx context.Context, size int, queueDelay time.Duration) (int, error)
+	// Admit waits until some of the next size bytes may leave, and returns how many. roundTrip is the
+	// connection's of late, or zero. The kernel measures it, so a busy process can't distort it.
+	Admit(ctx context.Context, size int, roundTrip time.Duration) (int, error)
 }
 
 // Pace makes the reply of the Serial call which a handler is serving pass through p.
@@ -62,7 +62,8 @@ func (r *serialReply) send(ctx context.Context, m message, write func([]byte) (i
 		for len(part) > 0 {
 			n := len(part)
 			if r.pacer != nil {
-				if n, err = r.pacer.Admit(ctx, min(n, batchBytes), queueDelay(r.tcp)); err != nil {
+				_, lately := roundTrips(r.tcp)
+				if n, err = r.pacer.Admit(ctx, min(n, batchBytes), lately); err != nil {
 					return err
 				}
 			}

@@ -55,7 +55,8 @@ func (m *Mux) serveFrames(ctx context.Context, c *acceptedConn) {
 	context.AfterFunc(ctx, func() { _ = c.Close() })
 	s := &session{mux: m, conn: c, hangUp: hangUp, interval: nodeHeartbeat}
 	if c.peer.Role != trust.Node {
-		s.interval, s.slow = Heartbeat, leastRoundTrip(c.socket.Conn) >= farRoundTrip
+		least, _ := roundTrips(c.socket.Conn)
+		s.interval, s.slow = Heartbeat, least >= farRoundTrip
 	}
 	s.pulse = time.AfterFunc(s.interval, s.beat)
 	defer s.pulse.Stop()

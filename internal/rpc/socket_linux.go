@@ -33,14 +33,14 @@ func dropWhenSilent(socket uintptr) {
 	_ = unix.SetsockoptInt(int(socket), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(silenceLimit.Milliseconds()))
 }
 
-// leastRoundTrip returns the shortest that a connection has seen, or zero if that is unknown.
-func leastRoundTrip(c net.Conn) (trip time.Duration) {
+// roundTrips returns the shortest that a connection has seen and the mean of its latest, or zeros if they are unknown.
+func roundTrips(c net.Conn) (least, lately time.Duration) {
 	control(c, func(socket uintptr) {
 		if info, err := unix.GetsockoptTCPInfo(int(socket), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			trip = time.Duration(info.Min_rtt) * time.Microsecond
+			least, lately = time.Duration(info.Min_rtt)*time.Microsecond, time.Duration(info.Rtt)*time.Microsecond
 		}
 	})
-	return trip
+	return least, lately
 }
 
 // descriptorLimit returns how many files and sockets the process may have open.
@@ -101,17 +101,6 @@ func bufferLimit(setting string) int {
 		return defaultBuffer
 	}
 	return most
-}
-
-// queueDelay returns how far a connection's recent round trips exceed its least, or the longest time if that is unknown.
-func queueDelay(c net.Conn) time.Duration {
-	delay := time.Duration(math.MaxInt64)
-	control(c, func(socket uintptr) {
-		if info, err := unix.GetsockoptTCPInfo(int(socket), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			delay = time.Duration(info.Rtt-min(info.Rtt, info.Min_rtt)) * time.Microsecond
-		}
-	})
-	return delay
 }
 
 // reviewEvery spares a fast link a review for each write.

@@ -8,12 +8,11 @@ import (
 	"time"
 )
 
-func tuneForWAN(uintptr)                    {}
-func dropWhenSilent(uintptr)                {}
-func leastRoundTrip(net.Conn) time.Duration { return 0 }
-func queueDelay(net.Conn) time.Duration     { return math.MaxInt64 }
-func descriptorLimit() int                  { return math.MaxInt32 }
-func direct(c net.Conn) net.Conn            { return c }
+func tuneForWAN(uintptr)                                {}
+func dropWhenSilent(uintptr)                            {}
+func roundTrips(net.Conn) (least, lately time.Duration) { return 0, 0 }
+func descriptorLimit() int                              { return math.MaxInt32 }
+func direct(c net.Conn) net.Conn                        { return c }
 
 // Congestion names the congestion control that connections between sites get.
 func Congestion() string { return "unknown" }

@@ -23,8 +23,8 @@ const (
 type pacer struct {
 	limiter *rate.Limiter
 	sent    atomic.Int64
-	// queueDelay is the latest that Admit was given.
-	queueDelay atomic.Int64
+	// roundTrip is the latest that Admit was given.
+	roundTrip atomic.Int64
 	// used says that a backlog is being sent.
 	used chan struct{}
 }
@@ -34,8 +34,8 @@ func newPacer() *pacer {
 }
 
 // Admit implements rpc.Pacer.
-func (p *pacer) Admit(ctx context.Context, size int, queueDelay time.Duration) (int, error) {
-	p.queueDelay.Store(int64(queueDelay))
+func (p *pacer) Admit(ctx context.Context, size int, roundTrip time.Duration) (int, error) {
+	p.roundTrip.Store(int64(roundTrip))
 	wait.Wake(p.used)
 	if limit := p.limiter.Limit(); limit != rate.Inf {
 		size = min(size, max(leastSlice, int(float64(limit)*sliceTime.Seconds())))
@@ -92,7 +92,9 @@ func (l *Link) yieldWhileUsed(ctx context.Context, wg *sync.WaitGroup) {
 			l.path.add(s)
 			queueing, roundTrip := l.path.queueing(s), l.path.least.roundTrip
 			l.mu.Unlock()
-			queueing = min(queueing, time.Duration(l.pacer.queueDelay.Load()))
+			if kernels := time.Duration(l.pacer.roundTrip.Load()); kernels > 0 {
+				queueing = min(queueing, max(0, kernels-roundTrip))
+			}
 			limit := y.update(reading{time.Now(), queueing, l.pacer.sent.Load()}, roundTrip)
 			l.pacer.setLimit(limit)
 		}

@@ -26,8 +26,9 @@ type sample struct {
 }
 
 const (
-	// pathMemory is how long the least delays are remembered, one for each second.
-	pathMemory = 10 * time.Minute
+	// The least delays are remembered for pathMemory seconds in which a probe came back. A cut doesn't
+	// count, or a site that returns to a busy link would take its queue for part of the route.
+	pathMemory = 600
 
 	// A route has changed if jumpProbes in a row take jumpFactor times the least, plus jumpMargin,
 	// and agree within a part in jumpSpread. Queues and busy nodes cause delays that vary more.
@@ -89,7 +90,7 @@ func (p *path) add(s sample) {
 		return
 	}
 	p.history = append(p.history, s)
-	p.history = p.since(s.at.Add(-pathMemory))
+	p.history = p.history[max(0, len(p.history)-pathMemory):]
 	if recent := p.since(s.at.Add(-steadyTime)); len(recent) >= jumpProbes+2 {
 		trips := sortedTrips(recent)
 		if margin := trips[0]/steadySpread + time.Millisecond; trips[len(trips)*3/4]-trips[0] < margin && trips[0]-p.least.roundTrip > 2*margin {
