@@ -88,8 +88,8 @@ func (r *Replicator) export(ctx context.Context, req *segmentRequest) (reply *se
 		}
 		return nil, err
 	}
-	if p := r.peers.get(rpc.Caller(ctx).Site); p != nil && req.Old {
-		rpc.Pace(ctx, p.Pacer())
+	if p := r.peers.get(rpc.Caller(ctx).Site); p != nil {
+		rpc.Pace(ctx, p.Pacer(req.Old))
 	}
 	reply.Work = time.Since(began)
 	return reply, nil

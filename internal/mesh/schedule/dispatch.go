@@ -18,6 +18,7 @@ const (
 	// at least probeTime for it, to find out whether it still is.
 	probeEvery, probeTime = 10 * time.Second, 3 * time.Second
 	// backlogAfter is the queue, in time on the links, from which all of it counts as a backlog.
+	// So does all on a link that has been busy for that long, since only part of a queue is known at a time.
 	backlogAfter = 10 * time.Second
 )
 
@@ -98,7 +99,11 @@ func (s *Scheduler) start(now time.Time, seg *Segment, l *Link) Fetch {
 	if seg.class == thisRound || seg.class == nextRound {
 		t.of.spent += int64(seg.Size)
 	}
-	backlog := seg.class != urgent && (!t.Offered() || s.Drain() > backlogAfter)
+	if len(l.flying) == 0 && now.Sub(l.started) > backlogAfter/2 {
+		l.busySince = now
+	}
+	long := s.Drain() > backlogAfter || now.Sub(l.busySince) > backlogAfter
+	backlog := seg.class != urgent && (seg.class == history || !t.Offered() || long)
 	s.unqueue(seg)
 	t.moved = now
 	probe := len(l.flying) == 0 && now.Sub(l.started) >= probeEvery

@@ -59,9 +59,9 @@ type Link struct {
 	overhead  time.Duration
 	delivered int64
 	recent    []reading // oldest first
-	// started is when it last began a segment.
-	started, restUntil time.Time
-	limit              allowance
+	// started is when it last began a segment, and busySince when it last did after a rest.
+	started, busySince, restUntil time.Time
+	limit                         allowance
 	// requests spreads out those that fill the window, so that each is chosen
 	// as late as possible, when more is known of what other sites have chosen.
 	requests allowance

@@ -36,6 +36,9 @@ type Transfer struct {
 // of patience is passed over from then on, unless the fault is the request's.
 func Fetch[Req, Resp any](ctx context.Context, l *Link, t Transfer, m rpc.Method[Req, Resp], req *Req) (*Resp, error) {
 	wait.Wake(l.probeSoon)
+	if t.Size > 0 {
+		l.gateway.Store(true)
+	}
 	to := l.partner(t.Turn)
 	call, cancel := context.WithTimeout(ctx, t.Patience)
 	defer cancel()

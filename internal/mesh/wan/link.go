@@ -6,6 +6,7 @@ package wan
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meshvault/internal/rpc"
@@ -21,6 +22,8 @@ type Link struct {
 	pacer           *pacer
 	// probeSoon says that the link is in use, and probeNow that a call has failed.
 	probeSoon, probeNow chan struct{}
+	// gateway says that this node has fetched bulk over the link.
+	gateway atomic.Bool
 
 	mu    sync.Mutex
 	nodes []string
@@ -84,8 +87,13 @@ func (l *Link) RoundTrip() time.Duration {
 	return l.path.least.roundTrip
 }
 
-// Pacer returns what a reply to the other site must pass through if it is part of a backlog.
-func (l *Link) Pacer() rpc.Pacer { return l.pacer }
+// Pacer returns what a large reply to the other site must pass through. One that is no part of a backlog is only counted.
+func (l *Link) Pacer(backlog bool) rpc.Pacer {
+	if backlog {
+		return l.pacer
+	}
+	return counter{l.pacer}
+}
 
 // partner is the node of the other site that this one talks to.
 type partner struct {

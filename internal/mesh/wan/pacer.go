@@ -35,7 +35,6 @@ func newPacer() *pacer {
 
 // Admit implements rpc.Pacer.
 func (p *pacer) Admit(ctx context.Context, size int, roundTrip time.Duration) (int, error) {
-	p.roundTrip.Store(int64(roundTrip))
 	wait.Wake(p.used)
 	if limit := p.limiter.Limit(); limit != rate.Inf {
 		size = min(size, max(leastSlice, int(float64(limit)*sliceTime.Seconds())))
@@ -44,7 +43,17 @@ func (p *pacer) Admit(ctx context.Context, size int, roundTrip time.Duration) (i
 			return 0, ctx.Err()
 		}
 	}
-	p.sent.Add(int64(size))
+	return counter{p}.Admit(ctx, size, roundTrip)
+}
+
+// counter is an rpc.Pacer that holds nothing back. The limit is found from all that is
+// sent, or a backlog that had been a small part of that would be held to a crawl.
+type counter struct{ pacer *pacer }
+
+// Admit implements rpc.Pacer.
+func (c counter) Admit(_ context.Context, size int, roundTrip time.Duration) (int, error) {
+	c.pacer.roundTrip.Store(int64(roundTrip))
+	c.pacer.sent.Add(int64(size))
 	return size, nil
 }
 
@@ -78,13 +87,15 @@ func (l *Link) yieldWhileUsed(ctx context.Context, wg *sync.WaitGroup) {
 	defer tick.Stop()
 	var y yielder
 	samples := make(chan sample)
-	for used, sent := time.Now(), l.pacer.sent.Load(); time.Since(used) < pacerLife; {
+	for used := time.Now(); time.Since(used) < pacerLife; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-tick.C:
-			if now := l.pacer.sent.Load(); now != sent {
-				used, sent = time.Now(), now
+			select {
+			case <-l.pacer.used:
+				used = time.Now()
+			default:
 			}
 			wg.Go(func() { l.probeQueue(ctx, samples) })
 		case s := <-samples:
@@ -98,10 +109,6 @@ func (l *Link) yieldWhileUsed(ctx context.Context, wg *sync.WaitGroup) {
 			limit := y.update(reading{time.Now(), queueing, l.pacer.sent.Load()}, roundTrip)
 			l.pacer.setLimit(limit)
 		}
-	}
-	select {
-	case <-l.pacer.used: // That was left from the use that has just ended.
-	default:
 	}
 }
 

@@ -14,6 +14,8 @@ const (
 	ProbeTimeout = 3 * time.Second
 	// A site is probed every probeIdle, or every probeBusy while the link is in use.
 	probeIdle, probeBusy = 4 * time.Second, 500 * time.Millisecond
+	// A gateway probes every probeGateway, so that it has connections for a new route before they are needed.
+	probeGateway = 1500 * time.Millisecond
 	// redialEvery spaces out the tries at a site that is lost. One in redialsPerTurn goes to another node.
 	redialEvery, redialsPerTurn = 200 * time.Millisecond, 5
 )
@@ -66,11 +68,15 @@ func (l *Link) rest(ctx context.Context) {
 	if !wait.Nap(ctx, probeBusy, l.probeNow) || time.Since(began) < probeBusy || l.bulk.busy() {
 		return
 	}
+	idle := probeIdle
+	if l.gateway.Load() {
+		idle = probeGateway
+	}
 	select {
 	case <-ctx.Done():
 	case <-l.probeNow:
 	case <-l.probeSoon:
-	case <-time.After(probeIdle - probeBusy):
+	case <-time.After(idle - probeBusy):
 	}
 }
 

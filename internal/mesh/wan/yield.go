@@ -14,7 +14,7 @@ const (
 	// Rates are set in steps of the round trip, or of leastStep if that is longer.
 	leastStep = 150 * time.Millisecond
 	// The limit comes into force once the queue has been above the target for onsetSteps,
-	// which is longer than BBR's own probing lasts.
+	// which is longer than BBR's own probing lasts, and the rate has stopped growing.
 	onsetSteps = 6
 	// For each step's worth of queue above the target, the limit is cut by proportionalGain
 	// while it lasts, and by integralGain in each step for good.
@@ -23,6 +23,9 @@ const (
 	idleGain = 0.04
 	// floorShare of the highest rate is never given up, so that greedy flows can't stop replication.
 	floorShare = 0.3
+	// Nor does the limit fall below trailShare of what is being sent. A queue that
+	// replies which don't yield have made says nothing of other traffic.
+	trailShare = 0.9
 	// The limit is lifted once the sender has used under unusedShare of it for onsetSteps.
 	unusedShare = 0.8
 	// filterProbes probes in a row must see a queue, since a lost packet or a busy node delays some.
@@ -33,7 +36,7 @@ const (
 type reading struct {
 	at       time.Time
 	queueing time.Duration
-	// sent counts the backlog's bytes.
+	// sent counts the bytes of all large replies.
 	sent int64
 }
 
@@ -42,8 +45,9 @@ type yielder struct {
 	recent []reading // oldest first, over about onsetSteps
 	// level is the limit before the proportional cut, in bytes a second, or zero for none.
 	level float64
-	// peak is the highest rate that the backlog has had since the limit was last lifted.
+	// peak is the highest rate so far, and is halved when the limit is lifted. grew is when it last rose by much.
 	peak float64
+	grew time.Time
 }
 
 // update returns the limit in bytes a second, or zero for none.
@@ -58,17 +62,19 @@ func (y *yielder) update(now reading, roundTrip time.Duration) float64 {
 		return y.level
 	}
 	rate := float64(now.sent-y.recent[0].sent) / span.Seconds()
-	y.peak = max(y.peak, rate)
+	if rate > y.peak*(1+idleGain) {
+		y.peak, y.grew = rate, now.at
+	}
 	steps := min(1, now.at.Sub(y.recent[len(y.recent)-2].at).Seconds()/step.Seconds())
 	queue := shortest(y.recent[len(y.recent)-filterProbes:])
 	excess := min(1, (queue-target).Seconds()/step.Seconds())
 
 	switch {
-	case y.level == 0 && shortest(y.recent) > target:
-		y.level = rate
+	case y.level == 0 && shortest(y.recent) > target && now.at.Sub(y.grew) > onsetSteps*step/2:
+		y.level = max(rate, y.peak/2)
 	case y.level == 0:
 	case rate < unusedShare*y.level && longest(y.recent) < target:
-		y.level, y.peak = 0, rate
+		y.level, y.peak = 0, max(rate, y.peak/2)
 	case longest(y.recent) < target/2:
 		y.level *= 1 + idleGain*steps
 	default:
@@ -78,7 +84,7 @@ func (y *yielder) update(now reading, roundTrip time.Duration) float64 {
 		return 0
 	}
 	floor := floorShare * y.peak
-	y.level = max(y.level, floor)
+	y.level = max(y.level, floor, trailShare*rate)
 	return max(y.level*(1-proportionalGain*excess), floor)
 }
 
