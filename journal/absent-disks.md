@@ -31,6 +31,9 @@ A failed read of a sector now counts as a rotten page. That is safe only because
 One command, `Claim`, lets a node say that it has a shard that the table has written off. It serves for a disk that returns, and for a node that has
 lost its flash and so its identity. A shard that was marked bad is read before it is claimed.
 
+Until a new node has checked its disks, no read may call a pack of its earlier identity lost. A restore failed in that fifth of a second before I saw this.
+A node whose only disk has gone gets the same minute as one that is down. Without it, a site of six began to code everything as 3+2 while the disk was being swapped.
+
 A pack that is given up keeps its row and its shards. When enough return, its chunks are stored again. Entering the old row again would copy nothing, but a
 pack of patches names its bases' packs by number, and those may have been collected meanwhile. The halt keeps large losses from coming this way.
 

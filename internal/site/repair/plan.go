@@ -114,7 +114,7 @@ func (s *assessment) plan(shape packtable.Shape, size uint32) (plan, bool) {
 	}
 
 	// nodes is how many could hold a shard in the long run.
-	nodes := room.Soon + len(s.holders(shape, func(n *roster.Node) bool { return n.Stays() && n.Up && !slices.Contains(room.Now, n) }))
+	nodes := room.Soon + len(s.holders(shape, func(n *roster.Node) bool { return n.Stays() && !n.Expected() && !slices.Contains(room.Now, n) }))
 	ideal := min(stripe.DataShards(nodes), room.Widest, shape.MostData)
 	recodable := len(room.Now) >= ideal+pack.Spares
 	switch {

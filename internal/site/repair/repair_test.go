@@ -332,3 +332,22 @@ func TestAPackThatWasDroppedByMistakeComesBackFromItsRest(t *testing.T) {
 	s.Eventually("the chunks to be back", func() bool { return s.States(0, chunks)[store.Durable] == len(chunks) })
 	s.Expect(3, store.Durable, chunks)
 }
+
+func TestADiskThatIsSoonReplacedCostsOnlyItsOwnShards(t *testing.T) {
+	s := start(t, options{nodes: 6})
+	chunks := s.fill(1, 6)
+	s.awaitHealth()
+	before := s.files()
+	if err := s.Nodes[3].FS.RemoveAll("/shards"); err != nil {
+		t.Fatal(err)
+	}
+	s.await("the shards to be missed", func(h repair.Health) bool { return h.DegradedPacks == 6 })
+	if err := s.Nodes[3].FS.MkdirAll("/shards", 0o700); err != nil {
+		t.Fatal(err)
+	}
+	s.awaitHealth()
+	if kept := slices.DeleteFunc(s.files(), func(name string) bool { return !slices.Contains(before, name) }); len(kept) != 5*6 {
+		t.Errorf("%d of the other nodes' 30 shards were kept", len(kept))
+	}
+	s.Expect(3, store.Durable, chunks)
+}

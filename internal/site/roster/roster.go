@@ -41,9 +41,11 @@ type Roster struct {
 // peer is what is remembered of a member from one View to the next.
 type peer struct {
 	Node
-	stop     context.CancelFunc // ends Node.alive
-	answers  bool
-	asked    time.Time // when the poll that last ended began
+	stop    context.CancelFunc // ends Node.alive
+	answers bool
+	asked   time.Time // when the poll that last ended began
+	// worked is when the node last had a disk that takes shards, as far as is known.
+	worked   time.Time
 	polling  bool
 	nextPoll time.Time
 }
@@ -132,6 +134,10 @@ func (r *Roster) publish() {
 		p.Member = m
 		p.setUp(p.answers && p.Report.Run == m.Run && live[m.ID])
 		p.Gone = !p.Up && time.Since(p.Since) > r.grace && inMajority
+		if p.Report.Space.Failure == "" {
+			p.worked = time.Now()
+		}
+		p.Diskless = time.Since(p.worked) > r.grace
 		nodes = append(nodes, new(p.Node))
 	}
 	v := NewView(r.group.Self().ID, nodes)

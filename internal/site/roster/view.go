@@ -49,6 +49,8 @@ type Node struct {
 	Since time.Time
 	// Gone says that the node has been down for longer than a restart takes.
 	Gone bool
+	// Diskless says that none of its disks has worked for as long.
+	Diskless bool
 
 	// alive ends when the node is seen to be down.
 	alive context.Context
@@ -62,6 +64,11 @@ func (n *Node) Counts(stamp consensus.Position) bool {
 
 // Stays reports whether data belongs on the node in the long run.
 func (n *Node) Stays() bool { return n != nil && !n.Draining && !n.Gone }
+
+// Expected reports whether the node takes no shards now, but probably will again soon.
+func (n *Node) Expected() bool {
+	return n.Stays() && (!n.Up || n.Report.Booted == 0 || n.Report.Space.Failure != "" && !n.Diskless)
+}
 
 // Takes reports whether a shard of the given size can be sent to the node now.
 func (n *Node) Takes(size uint32, reserve bool) bool {

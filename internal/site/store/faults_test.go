@@ -291,3 +291,31 @@ func TestAReadThatFailsHasMarkedTheDamageWhenItReturns(t *testing.T) {
 		t.Fatalf("the table knows nothing of the damage: %+v", s.Store(0).Pack(1).Shards)
 	}
 }
+
+// A node that has lost its data folder has a new identity, and may yet find the old one's shards on its disks.
+func TestNothingIsLostForCertainWhileANewNodeIsCheckingItsDisks(t *testing.T) {
+	t.Parallel()
+	var s *storetest.Site
+	s = storetest.Start(t, storetest.Options{Opened: func(n *consensustest.Node, _ *store.Store) {
+		if s != nil {
+			s.Disk(n.Index).Hang.Store(true)
+		}
+	}})
+	names := storetest.Names(s.Write(0, storetest.Chunks(1, 1, big)))
+	s.States(0, storetest.Chunks(2, 100, 8))
+	p, old := s.Whole(1), s.Nodes[2].Group.Self().ID
+	for i := range p.Shards {
+		s.Lose(p, i)
+	}
+	s.Wipe(2)
+	s.Restart(2)
+	s.Eventually("the new identity", func() bool { return s.Store(0).Roster.View().Node(old) == nil })
+	if found, err := s.Store(0).Get(t.Context(), names); rpc.CodeOf(err) != rpc.Unavailable {
+		t.Fatalf("got %d chunks (%v)", len(found), err)
+	}
+	s.Disk(2).Hang.Store(false)
+	s.Eventually("the loss to be certain", func() bool {
+		found, err := s.Store(0).Get(t.Context(), names)
+		return err == nil && found[0] == nil
+	})
+}

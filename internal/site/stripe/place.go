@@ -37,7 +37,7 @@ type Room struct {
 func RoomFor(v *roster.View, size uint32, reserve bool) Room {
 	need := size / uint32(min(DataShards(len(v.Nodes)), v.Layout.MostData(), packtable.MostData(size)))
 	room := Room{Widest: v.Layout.MostData(), Now: v.Where(func(n *roster.Node) bool { return n.Takes(need, reserve) })}
-	room.Soon = len(room.Now) + len(v.Where(func(n *roster.Node) bool { return n.Stays() && (!n.Up || n.Report.Booted == 0) }))
+	room.Soon = len(room.Now) + len(v.Where((*roster.Node).Expected))
 	return room
 }
 

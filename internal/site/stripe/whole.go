@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"meshvault/internal/buffer"
 	"meshvault/internal/format/pack"
 	"meshvault/internal/rpc"
+	"meshvault/internal/site/kv"
 	"meshvault/internal/site/packtable"
 	"meshvault/internal/site/roster"
 	"meshvault/internal/site/shard"
@@ -90,7 +92,7 @@ func (s *Stripes) readRemains(ctx context.Context, p *packtable.Pack) ([]byte, e
 	}
 	// The holders will report these too, but a backup could be confirmed on them first.
 	s.markBad(ctx, p, func(i int) bool { return slices.Contains(order, i) && remains[i].err == nil && !remains[i].good() })
-	var unsure error
+	unsure := s.mayBeClaimed(v, p)
 	for i, f := range remains {
 		unsure = cmp.Or(unsure, f.err)
 		if id := p.Shards[i].Node; v.Node(id) == nil && s.isMember(id) {
@@ -147,6 +149,24 @@ func wrongAtBirth(p *packtable.Pack, cipher *pack.Cipher, remains []fetched, who
 	}
 	_, err := cipher.Open(slices.Clone(whole[p.Trailer:]), p.Trailer)
 	return err == nil
+}
+
+// mayBeClaimed returns an error if a pack names a node that has left, whose shard may be
+// on the disks of one that has yet to check them, or if the pack has changed since p was read.
+func (s *Stripes) mayBeClaimed(v *roster.View, p *packtable.Pack) error {
+	const firstReport = 10 * time.Second
+	if slices.ContainsFunc(p.Shards, func(held packtable.Shard) bool { return held.Node != 0 && v.Node(held.Node) == nil }) {
+		for _, m := range s.group.Members() {
+			if n := v.Node(m.ID); n == nil || !n.Counts(0) && (n.Up || time.Since(n.Since) < firstReport) {
+				return fmt.Errorf("node %s has yet to check its disks", m.Name)
+			}
+		}
+	}
+	var now *packtable.Pack
+	if s.group.Look(func(r kv.Reader) { now = packtable.ByID(r, p.ID) }); now != nil && now.Layout != p.Layout {
+		return errors.New("its shards have just changed")
+	}
+	return nil
 }
 
 // isMember asks the group, which the roster follows a moment later.
