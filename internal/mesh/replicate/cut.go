@@ -96,18 +96,37 @@ func cutBlocks(blocks []block.Block, like map[chunk.Name][]chunk.Name, later boo
 // diffCutter cuts a diff into segments. The cuts depend on the snapshot and its base,
 // not on what this site holds, so sites that lack the same stretch ask for the
 // same segment, which is then encoded once and relayed.
-type diffCutter struct{ all, missing segment.Builder }
+type diffCutter struct {
+	all, missing segment.Builder
+	// trust is the bytes of chunks that are still taken for edits, since one has ended as an old one did.
+	trust int
+}
+
+// expected guesses what an item takes on the wire. Large chunks are edits only if the files share
+// boundaries. Otherwise the old file is a mere namesake, as with media.
+func (c *diffCutter) expected(item manifest.Item) int {
+	const large, trustFor = 32 << 10, 1 << 20
+	size := int(item.Size)
+	if c.trust = max(c.trust-size, 0); item.Edited && len(item.Like) > 0 {
+		c.trust = trustFor
+	}
+	switch {
+	case item.Node: // one that could be read, but is not safely stored
+		return expectedSize(16<<10, item.Like)
+	case size < large || len(item.Like) == 0:
+		return expectedSize(size, item.Like)
+	case c.trust > 0: // Uploads are cut by their compressed size, which is about half.
+		return expectedSize(size/2, item.Like)
+	}
+	return size
+}
 
 // add takes the diff's next item, and returns the segments that this completes.
 func (c *diffCutter) add(item manifest.Item, held bool) []want {
 	if item.Absent || item.Node && held {
 		return nil
 	}
-	size := int(item.Size)
-	if item.Node {
-		size = 16 << 10 // a node that could be read, but is not safely stored
-	}
-	size = expectedSize(size, item.Like)
+	size := c.expected(item)
 	add := func(b *segment.Builder) {
 		if b.Add(item.Name, size, item.Like); !item.Node && archive.MayOpen(item.File.Entry) {
 			b.Place(item)
@@ -128,7 +147,7 @@ func (c *diffCutter) end() []want {
 	if nearlyAll(c.missing.Len(), c.all.Len()) {
 		chosen = c.all
 	}
-	*c = diffCutter{}
+	*c = diffCutter{trust: c.trust}
 	if size := chosen.Size; size > 0 {
 		return []want{{chosen.Take(), size}}
 	}
