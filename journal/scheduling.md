@@ -1,5 +1,7 @@
 # Scheduling: which segment, over which link
 
+This describes the first scheduler. [Its successor](long-nights.md) kept the window, the shuffle and the share rule, and replaced the order.
+
 ## The problem
 
 The farthest site has three links, of 200, 200 and 400 Mbit/s. If it fetches only from a snapshot's origin it
