@@ -51,6 +51,9 @@ func playCommand() *cobra.Command {
 			if err != nil {
 				report.Error = err.Error()
 			}
+			if report.Error != "" || report.Result.Violations > 0 {
+				saveStacks()
+			}
 			finish(json.NewEncoder(os.Stdout).Encode(report))
 		})
 		return nil
@@ -71,6 +74,13 @@ func startProfile(wanted bool) error {
 		return err
 	}
 	return pprof.StartCPUProfile(file)
+}
+
+// saveStacks notes where each goroutine was when its process ended.
+func saveStacks() {
+	if file, err := os.Create(filepath.Join(sim.Evidence, "goroutines.txt")); err == nil {
+		_ = errors.Join(pprof.Lookup("goroutine").WriteTo(file, 1), file.Close()) // The verdict stands without it.
+	}
 }
 
 // finish ends a run, whose killed processes never would.
