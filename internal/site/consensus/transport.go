@@ -26,8 +26,11 @@ type address struct {
 }
 
 type delivery struct {
-	To       address
-	FromAddr string // a run that is still catching up doesn't know its leader's
+	To address
+	// From sends it, at FromAddr. A run that is still catching up doesn't know its leader's address.
+	// The messages' own senders may be others, since a follower passes proposals and reads on.
+	From     uint64
+	FromAddr string
 	Messages [][]byte
 }
 
@@ -106,7 +109,7 @@ func (r *replica) flush(to uint64, l *link) {
 
 func (r *replica) deliver(addr string, to uint64, messages []*pb.Message) error {
 	for len(messages) > 0 {
-		d := &delivery{To: address{r.epoch, to}, FromAddr: r.g.cfg.Self.Addr}
+		d := &delivery{To: address{r.epoch, to}, From: r.id, FromAddr: r.g.cfg.Self.Addr}
 		for size := 0; size < deliveryBytes && len(messages) > 0; messages = messages[1:] {
 			encoded := marshal(messages[0])
 			d.Messages = append(d.Messages, encoded)
@@ -132,8 +135,8 @@ func (g *Group) serveDeliver(_ context.Context, d *delivery) (*rpc.Empty, error)
 		}
 	}
 	r.do(func() {
+		r.link(d.From).addr = d.FromAddr
 		for _, m := range messages {
-			r.link(m.GetFrom()).addr = d.FromAddr
 			if m.GetFrom() == r.lead.Load() {
 				r.heard.Store(new(time.Now()))
 			}

@@ -1,0 +1,13 @@
+package consensus
+
+import pb "go.etcd.io/raft/v3/raftpb"
+
+// AddrAfterForwarding has g take a read of origin's that a follower has passed on,
+// and returns where g then sends its messages for origin.
+func (g *Group) AddrAfterForwarding(origin, follower Member) (addr string, err error) {
+	r := g.replica()
+	read := &pb.Message{Type: pb.MsgReadIndex.Enum(), From: &origin.Run, To: &r.id, Entries: []*pb.Entry{{Data: make([]byte, 16)}}}
+	_, err = g.serveDeliver(g.ctx, &delivery{To: address{r.epoch, r.id}, From: follower.Run, FromAddr: follower.Addr, Messages: [][]byte{marshal(read)}})
+	r.do(func() { addr = r.link(origin.Run).addr })
+	return addr, err
+}
