@@ -57,14 +57,14 @@ func (f *facts) looseEnds(s *snapshot, e *Event) int {
 
 // mayHaveMade reports whether a backup can be the source of a snapshot. One
 // that chose its own site may have committed there, lost the reply, and
-// committed again at the next. So may one whose site was wiped under it.
+// committed again at the next. So may one whose site lost the first.
 func (f *facts) mayHaveMade(b *Event, s *snapshot) bool {
 	switch {
 	case s.backup != nil:
 		return b == s.backup
 	case b.dataset() != s.dataset():
 		return false
-	case len(f.faults(s.Origin, b, SiteWiped)) > 0:
+	case f.mayHaveLost(s.Origin, s, b):
 		return b.Site == "" || b.Site == s.Origin
 	case b.Site != "":
 		return b.Site == s.Origin && !b.OK()
@@ -72,6 +72,14 @@ func (f *facts) mayHaveMade(b *Event, s *snapshot) bool {
 		return !b.OK() || f.snapshots[b.ID].Origin != s.Origin
 	}
 }
+
+// mayHaveLost reports whether a site may have lost or freed a snapshot while a backup still waited for its reply.
+func (f *facts) mayHaveLost(site string, s *snapshot, b *Event) bool {
+	return len(f.faults(site, b, SiteWiped)) > 0 || f.outlastsTrash(b) && (len(s.begun(Forget, b.End)) > 0 || f.policies[s.Host] != nil)
+}
+
+// outlastsTrash reports whether a snapshot can be expired and freed during a request.
+func (f *facts) outlastsTrash(e *Event) bool { return f.Trash != nil && e.End-e.Start >= *f.Trash }
 
 // checkContents demands that every restore that claims success gave back the tree that was backed up.
 func (j *judge) checkContents() {
@@ -92,7 +100,7 @@ func (j *judge) checkContents() {
 		digests[e.ID] = e.Digest
 		key := commit{e.Digest, s.Origin}
 		twin, twice := ids[key]
-		j.expect(Once, !twice || len(j.faults(s.Origin, b, SiteWiped)) > 0, e, "backup %d made both %s and %s at %s", b.Seq, twin, e.ID, s.Origin)
+		j.expect(Once, !twice || j.mayHaveLost(s.Origin, s, b) || j.mayHaveLost(s.Origin, j.snapshots[twin], b), e, "backup %d made both %s and %s at %s", b.Seq, twin, e.ID, s.Origin)
 		ids[key] = e.ID
 	}
 }
@@ -111,8 +119,8 @@ func (j *judge) checkLineage() {
 			}
 		}
 		ancestors, complete := j.ancestors(s)
-		// A site that is rolled back under a backup no longer knows the parents that it had named.
-		if !complete || len(j.faults(s.Origin, b, SiteWiped)) > 0 {
+		// A parent that the site has lost by the commit is left out.
+		if !complete || slices.ContainsFunc(j.byHost[s.Host], func(o *snapshot) bool { return j.mayHaveLost(s.Origin, o, b) }) {
 			continue
 		}
 		for _, o := range j.byHost[s.Host] {
