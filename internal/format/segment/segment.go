@@ -21,6 +21,7 @@ package segment
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"meshvault/internal/format/archive"
 	"meshvault/internal/format/chunk"
@@ -66,6 +67,13 @@ func (s *Segment) ID() ID {
 		}
 	}
 	return chunk.Sum(buf)
+}
+
+// Sequential reports whether the segment is of a long file that has an old version. If that is
+// compressed, the sender reads both from their beginning, so its segments should be asked for in order.
+func (s *Segment) Sequential() bool {
+	const long = 256 << 20
+	return slices.ContainsFunc(s.Spans, func(span archive.Span) bool { return span.File.Size > long && len(span.Old) > 0 })
 }
 
 // Validate checks the limits on a segment that came from another site.

@@ -69,7 +69,11 @@ func (d *director) carry(ctx context.Context, f schedule.Fetch, a *attempt, orde
 	d.unpacking++
 	wasFull := d.full
 	if fetched {
-		d.queue.Fetched(time.Now(), f.Segment, result.Moved, max(took-result.OnLink, 0))
+		note := d.queue.Fetched
+		if result.Opened {
+			note = d.queue.FetchedOpened
+		}
+		note(time.Now(), f.Segment, result.Moved, max(took-result.OnLink, 0))
 		d.meter(f.From.Site).total += int64(result.Moved)
 		d.thrift.noteFetch(f.From.Site, d.queue.Link(f.From.Site).Stats(), result.Moved, result.OnLink)
 	}

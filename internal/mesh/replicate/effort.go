@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"cmp"
 	"runtime"
 	"slices"
 	"time"
@@ -82,8 +83,10 @@ func (d *director) chooseEffort(now time.Time) {
 		if p := t.peaks[site]; now.Sub(p.at) < slowFor {
 			rate = max(rate, p.rate)
 		}
-		carried += rate
+		carried += min(rate, cmp.Or(d.queue.Link(site).Stats().Cap, rate))
 	}
+	// Under a cap segments still cross at full speed.
+	carried = min(carried, cmp.Or(siteCap(*d.limits.Load(), d.site), carried))
 	switch {
 	case carried > limit:
 		t.slow, t.fast, t.confirmed = time.Time{}, now, true

@@ -64,6 +64,7 @@ func (r *Replicator) fetch(ctx context.Context, o *fetchOrder) (*fetchResult, er
 		}
 		b.data, result.Moved, result.OnLink = reply.Bytes(), len(reply.Bytes()), time.Since(began)-reply.Work
 	}
+	result.Opened = b.opened()
 	r.bodies.put(result.Parcel.ID, b)
 	return result, nil
 }

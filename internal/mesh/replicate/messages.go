@@ -186,6 +186,8 @@ type fetchResult struct {
 	Moved int
 	// OnLink is the time that they and their request spent on it.
 	OnLink time.Duration
+	// Opened says that they were of compressed files.
+	Opened bool
 	// Parcel is nil if nothing was needed.
 	Parcel *parcel
 	// Failure is what went wrong at the other site or on the way, if anything did.

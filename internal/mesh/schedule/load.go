@@ -31,3 +31,12 @@ func (s *Scheduler) Observed(now time.Time) (capacity float64, pending bool) {
 	}
 	return s.Capacity() * carried / remembered, pending
 }
+
+// FetchedOpened is Fetched for a segment of compressed files that were opened. Its few bytes took
+// the sender long, so they tell nothing of the link, and are no reason to ask for more at once.
+func (s *Scheduler) FetchedOpened(now time.Time, seg *Segment, moved int, overhead time.Duration) {
+	seg.flight.full = false
+	before := s.yield
+	s.Fetched(now, seg, moved, overhead)
+	s.yield, seg.Transfer.yield = before, yield{expected: 1, moved: 1}
+}

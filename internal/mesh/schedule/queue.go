@@ -59,7 +59,11 @@ func shuffle(x uint64) uint64 {
 
 func (q *linkQueue) push(seg *Segment) {
 	t := seg.Transfer
-	q.queues[seg.class].push(entry{seg, seg.version, t.rank(), t.sequence, shuffle(seg.Run + q.seed)})
+	run := seg.Run
+	if !seg.Want.Segment.Sequential() {
+		run = shuffle(run + q.seed)
+	}
+	q.queues[seg.class].push(entry{seg, seg.version, t.rank(), t.sequence, run})
 	q.waiting[seg.class] += int64(seg.Size)
 	q.live++
 }
