@@ -36,3 +36,12 @@ At five bytes a hash misleads about once in a million chunks. The site checks ev
 A standby's first snapshot had no base. An index of sketches would find one, at the cost described above. Instead the receiving site tries the two newest snapshots of other datasets with the same paths and the two nearest in
 size, and takes the one that shares most chunk boundaries in a sample of the manifests. The first site marks such a backup's offers as worth waiting for if some of its large chunks are duplicates, or
 if another dataset has the same paths. A copy under other paths, in which every chunk has changed, is therefore still sent whole.
+
+A SQLite file of 59 MB with 2,000 rows updated, on four sites over loopback. These are bytes of segments and uploads, without names and headers:
+
+| | Host to site, MB | Between sites, MB |
+|---|---|---|
+| At home | 23.6, on the LAN | 0.35 |
+| With signatures, which add about 0.7 MB the other way | 0.62 | 0.35 |
+| Under a new host name; and under other paths too | 27.1, on the LAN | 0.38; 1.9 |
+| With no base at all | 27.1 | 81.2 |

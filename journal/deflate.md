@@ -49,4 +49,6 @@ A piece needs the 32 KiB before it, in the new file and in the old, and only rea
 The price is that a file is opened only after its commit, and that all its segments are encoded on one node, four at a time. That node reads each file twice, once
 for the index and once for the pieces, and each receiver reads the old one once. An index keeps at most 256 points and 262,144 anchors, so it takes under 20 MB
 whatever the file's size, and a segment in work about 50 MB. A request that has waited 15 s for the reading gets its chunks as they are, and the next goes on from there.
-The thinning of points is tested, but no file above 26 MB has been sent.
+
+The largest file sent was a pigz dump of 523 MB with 1.4 GB of content, between real nodes under a cap of 100 Mbit/s. At first it took 329 MB: the cap was not seen as slow, and the small bodies opened
+the window until requests timed out. With that mended, and a long file's segments asked for in order, it took 38 MB, a change of leader included, at about 20 MB of the file a second.
