@@ -18,5 +18,11 @@ gives its memory back only when it is next used, so it is a bound on the steady 
 
 ## What was measured
 
-With 24 hosts backing up and 24 restoring 100 MB each at once, the largest of three nodes took 1.37 GB. A unit test shows the budgets shrinking and
-growing again. No run of real nodes is known to have reached the threshold, so what the smaller budgets cost a night has not been measured.
+Three nodes served 24 hosts that backed up and 24 that restored, 60 MB each and all at once, on a busy machine. Every byte was compared.
+
+| | Largest node | Seconds |
+|---|---|---|
+| As it is | 1.02, 1.16 GB | 7.8, 9.7 |
+| With the threshold so low that the budgets are always small | 0.49, 0.50 GB | 9.6, 16.3 |
+
+So the small budgets halve the memory, and keeping them small for good would cost time. No run is known to have reached the real threshold.
