@@ -136,9 +136,10 @@ func (s *Scheduler) VerySlow(now time.Time, l *Link, bytes int64) bool {
 	})
 }
 
-// patience is generous: a link may have become ten times slower, and giving up wastes what has arrived.
+// patience is generous: a link may have become a hundred times slower, and giving up wastes what has arrived.
 func (l *Link) patience() time.Duration {
-	return 20*time.Second + 10*(l.roundTrip()+TimeFor(l.load, max(l.speed(), crawl)))
+	queue := TimeFor(l.load, max(l.speed(), crawl))
+	return 20*time.Second + 10*(l.roundTrip()+queue) + min(100*queue, 2*time.Minute)
 }
 
 func (l *Link) roundTrip() time.Duration { return cmp.Or(l.trip, assumedTrip) + serviceTime }
