@@ -103,7 +103,9 @@ func (d *director) tune() {
 	d.queue.Tick(now)
 	d.chooseEffort(now)
 	for _, late := range d.queue.Recall(now) {
-		d.fetches[late]()
+		if recall := d.fetches[late]; recall != nil { // Otherwise it has just failed.
+			recall()
+		}
 	}
 	d.failures.report(d.Log, now)
 }
