@@ -64,6 +64,11 @@ pure waste, which a later collection had to remove. The gate now has the packs t
 Killing a third node in that test showed that the promise had been hollow in both builds: the packs had their spare, and some partitions of the index were on exactly those three nodes. With half the site down nobody
 counts as gone, so that lasted. The index is now spread anew as soon as two nodes are down.
 
+## Giving way to the night
+
+A mixed night at a fifth of its size, on cold spindles and eight cores, with `gc` running at every site. Each node rested three times as long as it had worked, and the night took 1.74, 1.18 and 1.13 times as long as without. The rests came after
+each order, so six nodes had copied 64 MiB each before the first of them paused. Now one node copies at a time while the site is busy, and the rests are five times as long. Six pairs of nights gave 0.97 to 1.28, and 1.08 over all.
+
 ## What the trash will free
 
 `gc` gave the plain size of the chunks that only the trash named. They may compress tenfold, stay as the bases of patches, or lie in packs that are not worth emptying. Marks now tell the trash from the rest, and the figure comes

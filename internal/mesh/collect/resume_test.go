@@ -12,6 +12,7 @@ import (
 	"meshvault/internal/site/consensus/consensustest"
 	"meshvault/internal/site/keeper"
 	"meshvault/internal/site/kv"
+	"meshvault/internal/site/pin"
 )
 
 // countCalls returns a function that says how often the site has served a path since.
@@ -114,7 +115,12 @@ func TestWhatAnInterruptedBackupStoredOutlastsAChangeOfLeader(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, options{timing: Timing{Retry: time.Millisecond, AfterFree: time.Millisecond, Period: 100 * time.Millisecond, Resume: time.Hour}})
 	old := fresh(2 * smallPack / chunkSize)
-	expired := s.backup(old)
+	// Without a pin of its own, a collection could move this backup's chunks to a pack that is then spared.
+	expired := treeOf(old)
+	expired.Key = record.NewKey()
+	_, err := pin.Renew.Propose(t.Context(), s.Leader().Group, &pin.Pin{Key: expired.Key})
+	meshtest.Must(t, err)
+	s.Save(expired)
 	end := s.pin(record.ID{})
 	sent := s.Upload(treeOf(fresh(5)))
 	s.Eventually("a collection that sees the pin", func() bool { last := s.leader().Last(); return last != nil && last.DeferredBytes > 0 })
