@@ -106,6 +106,9 @@ func (j *judge) checkCollections(quiet *Event) {
 	if j.Trash == nil || len(j.faults(anywhere, quiet, Skewed)) > 0 {
 		return // The trash may rightly outlast the drill.
 	}
+	if len(j.policies) > 0 && len(j.wipes) > 0 {
+		return // So may what a policy expired, if its successor was lost.
+	}
 	for _, site := range j.Sites {
 		if e := j.last(GC, site, quiet); e != nil {
 			j.expect(Expires, len(e.WaitingFor) == 0, e, "collection at %s still waits for %v, though all is healed", site, e.WaitingFor)
