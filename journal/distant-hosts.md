@@ -7,15 +7,15 @@ A host that fails over backs up across a link that was never meant for it, and t
 
 | | ab4c962 | Now |
 |---|---|---|
-| One host, 20 MB, 5 Mbit/s, 40 ms: bytes; time | 1.75; 1.50 | 1.08; 1.14 |
-| The same over 250 ms | 1.14; 1.19 | 1.08; 1.19 to 1.23 |
+| One host, 20 MB, 5 Mbit/s, 40 ms: bytes; time | 1.75; 1.50 | 1.09; 1.12 |
+| The same over 250 ms | 1.14; 1.19 | 1.08; 1.23 |
 | 12 hosts, 4 MB each, 4 Mbit/s, 250 ms | 2.16; 1.63 | 1.24; 1.09 |
-| 24 hosts, 50 MB each, 200 Mbit/s, 250 ms | 1.10; 1.24 | 1.23; 1.28 |
+| 24 hosts, 50 MB each, 200 Mbit/s, 250 ms | 1.10; 1.24 | 1.23; 1.28, and in a second run 1.12; **1.45** |
 | The slowest local backup of 5 MB meanwhile | 47.9 s | 1.3 s, and 0.15 s at the median |
 | One host, 200 MB, 200 Mbit/s, 250 ms | 1.22; 1.59 | 1.05; **1.82** |
-| One host, 5 Mbit/s, 250 ms, with Reno | 1.08; 1.16 | 1.08; **1.54** |
+| One host, 5 Mbit/s, 250 ms, with Reno | 1.08; 1.16 | 1.08; **1.33** |
 
-RENO
+The bold times are worse than before. A host now starts with two uploads where it started with all, and so takes about two seconds longer to fill a fast, long link.
 
 ## Local hosts waited for memory
 
@@ -30,9 +30,11 @@ sets the size and number of its uploads from that.
 
 | Uploads at once on a slow line | BBR over 250 ms: bytes; time | Reno |
 |---|---|---|
-| Two | 1.24; 1.18 | 1.08; 1.34 |
+| Two | 1.24; 1.18 | **1.08; 1.34** |
 | One, on whichever connection is free | 1.09; 1.22 | 1.08; 1.95 |
-| **One, which waits a moment for the last one's connection** | 1.08; 1.23 | 1.08; 1.54 |
+| One, which waits a moment for the last one's connection | **1.08; 1.23** | 1.08; 1.54 |
+
+Reno and CUBIC start slowly again after each gap, and BBR overflows the queue when there are two. So the host looks at which it has.
 
 **A wrong guess: that the node's wait should never count as transfer time.** With 24 hosts, an upload that waited for memory arrived meanwhile in the node's socket, and was then read in no time.
 The host concluded that its line was fast, sent larger uploads, and made the wait longer: the run took 105 s, not 60. The wait now counts on slow connections. It still doesn't on

@@ -1,5 +1,7 @@
 # Filling a long link quickly, and finishing it cleanly
 
+This is how the transport came to be. [Links that change](changing-links.md) has what later replaced the padding, and removed BBR's pause.
+
 ## The problem
 
 The scheduler's simulation promised 1.04 of the bound for 1 GB of noise. The baseline took 16.5 and 17.5 s against a
