@@ -17,15 +17,17 @@ The calls on those are made again at once.
 
 | The night before had | ab4c962 | Now |
 |---|---|---|
-| The same links | 8.3 | 8.8, 8.4, 8.7 |
-| A LAN | **64.3** | 9.9, 9.8 |
-| A tenth of the round trips | **8.8** | RTT10 |
-| Ten times the rates | 10.6 | 8.8, 8.9 |
+| The same links | 8.3 | 8.4 to 8.8, in four runs |
+| A LAN | **64.3** | 9.4, 9.8 |
+| A tenth of the round trips | **8.8** | 10.0, 9.9, 10.3 |
+| Ten times the rates | 10.6 | 9.6, 9.6 |
 | A tenth of the rates | 11.8 | 10.8, 9.9 |
 | The same links, but tonight 1% is lost | 9.1 | 8.9, 8.9 |
 
 The third row is a loss. There the old connections would have done, and new ones need ten round trips to fill a link. A probe can't tell the two cases apart in time, and
-the loss is three seconds once, where the other case cost a minute.
+the loss is under two seconds once, where the other case cost a minute. It was three to four until gateways probed every 1.5 s, and so had their new connections before the night began.
+
+The scheduler must forget a link's rate with its route. While it kept the LAN's, it asked the slowest link for most of the night at once, and that took 12.7 to 19.1 s.
 
 ## BBR's pause
 
@@ -54,13 +56,23 @@ Without privileges, on several connections, three nights took 10.4, 9.6 and 9.3 
 
 The delay is that of the way there alone. A returning site sends and receives at once, and a round trip would make each direction yield to the other.
 
-CUBICTABLE
+`night --workload exports --sites 2 --nodes 3 --rate 0.2 --backlog N --cubic 8`, on 200 Mbit/s. The share is over the whole catch-up, whose first seconds are fresh snapshots that don't yield.
 
-Three first tries were wrong:
+| | 80 ms | 250 ms |
+|---|---|---|
+| The share of eight CUBIC flows, without yielding | 13% | 38% |
+| With it, in a catch-up of one minute | 58% | 56% |
+| In one of two minutes | 67% | 68% |
+| Alone, 851 MB drain after a cut in, against a bound of 34.0 s | 36.5 s | 39.1 s, of which 3 are new connections |
+
+On links of 500 Mbit/s and more, random loss alone keeps eight CUBIC flows under half, whatever the backlog does. That is by CUBIC's response function, and was not run.
+
+Four first tries were wrong:
 
 - **Probes measured the nodes as well as the link.** On a starved machine a lone backlog fell to its floor. The kernel's own round trip must now show the queue too.
 - **The limit was found from the backlog's bytes alone.** Where fresh replies were most of the traffic, their queue drove it down to a crawl, and the backlog took seconds to climb back. It now counts
   all replies, waits until the rate has stopped growing, and never trails what is being sent by much.
+- **Too little counted as backlog.** Most of a catch-up had been heard of while it ran, and little of it is queued at a time, so it passed for fresh. A link that stays busy now counts.
 - **The floor followed the rate down,** to allow for a link that had slowed. In a fluid model, greedy flows then pushed the backlog to nothing.
 
 ## Each old mechanism alone
