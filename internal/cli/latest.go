@@ -21,6 +21,9 @@ import (
 // that is known to have a newer snapshot gets as long as any call does.
 const stragglerPatience = 3 * time.Second
 
+// overtakenRetries bounds the polls that are repeated, since a site that others count on may really have lost the snapshot.
+const overtakenRetries = 3
+
 // opinion is one site's answer to the question which snapshot is the latest.
 type opinion struct {
 	site *client.Site
@@ -49,15 +52,26 @@ func (a *app) findLatest(ctx context.Context, req api.LatestRequest) (*api.Snaps
 	return best.Listed, slices.Concat(sites[i:], sites[:i]), nil
 }
 
-// pollUntilAgreed asks again for as long as one site offers what another has in its trash.
 func pollUntilAgreed(ctx context.Context, sites []*client.Site, req api.LatestRequest) opinions {
-	for {
-		all := poll(ctx, sites, &req)
+	return askUntilAgreed(ctx, req, func(req *api.LatestRequest) opinions { return poll(ctx, sites, req) })
+}
+
+// askUntilAgreed asks again for as long as one site offers what another has in its trash,
+// and a few times if a backup seems to have ended between the answers of two sites.
+func askUntilAgreed(ctx context.Context, req api.LatestRequest, ask func(*api.LatestRequest) opinions) opinions {
+	for retries := overtakenRetries; ; {
+		all := ask(&req)
 		forgotten := all.forgotten()
-		if len(forgotten) == 0 || ctx.Err() != nil {
+		switch {
+		case ctx.Err() != nil:
+			return all
+		case len(forgotten) > 0:
+			req.Except = append(slices.Clip(req.Except), forgotten...)
+		case retries > 0 && all.overtaken():
+			retries--
+		default:
 			return all
 		}
-		req.Except = append(slices.Clip(req.Except), forgotten...)
 	}
 }
 
@@ -123,6 +137,12 @@ func (all opinions) newest() (best *opinion, pending *api.SnapshotInfo) {
 		return best, nil
 	}
 	return best, pending
+}
+
+// overtaken reports whether a site has answered without a snapshot that another knows it to list.
+func (all opinions) overtaken() bool {
+	_, pending := all.newest()
+	return pending != nil && slices.ContainsFunc(all.answered(), func(o *opinion) bool { return slices.Contains(pending.Sites, o.site.Name) })
 }
 
 // forgotten returns the snapshots in one site's trash, if another has yet to hear of that and offers one.

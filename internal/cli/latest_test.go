@@ -1,0 +1,32 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+
+	"meshvault/internal/api"
+	"meshvault/internal/api/client"
+	"meshvault/internal/format/record"
+)
+
+func TestLatestAsksAgainASiteThatAnsweredJustBeforeACommit(t *testing.T) {
+	older := &api.SnapshotInfo{ID: record.ID{1}, Snapshot: record.Snapshot{Order: 1}, Sites: []string{"a", "b"}}
+	newer := &api.SnapshotInfo{ID: record.ID{2}, Snapshot: record.Snapshot{Order: 2}, Sites: []string{"a"}}
+	// latest has site a answer with first, and then always with later. Site b has heard that a lists the newer.
+	latest := func(first, later *api.SnapshotInfo) (*opinion, error) {
+		return askUntilAgreed(t.Context(), api.LatestRequest{}, func(*api.LatestRequest) opinions {
+			listed := first
+			first = later
+			return opinions{
+				{site: &client.Site{Name: "a"}, LatestResponse: &api.LatestResponse{Listed: listed}},
+				{site: &client.Site{Name: "b"}, LatestResponse: &api.LatestResponse{Listed: older, Pending: newer}},
+			}
+		}).decide(false)
+	}
+	if best, err := latest(older, newer); err != nil || best.Listed != newer {
+		t.Errorf("with a commit between the two answers, it found %+v, %v", best, err)
+	}
+	if best, err := latest(older, older); err == nil || !strings.Contains(err.Error(), newer.ID.Short()) {
+		t.Errorf("with a site that has lost the newer, it found %+v, %v", best, err)
+	}
+}
