@@ -85,7 +85,7 @@ func (s *Scheduler) part(t *Transfer) {
 			s.supersede(earlier)
 		}
 	}
-	s.openGap(d)
+	s.openGap(d, t)
 }
 
 // enqueue hands transfers to their datasets, which start them in due course.
@@ -131,7 +131,7 @@ func (s *Scheduler) steer(now time.Time, d *dataset) {
 	if next == nil || next.stage != queued {
 		d.newestSince = time.Time{}
 		if len(d.leads) == 0 {
-			s.openGap(d)
+			s.openGap(d, nil)
 		}
 		return
 	}
@@ -191,11 +191,15 @@ func (s *Scheduler) lead(now time.Time, t *Transfer) {
 	s.activate(t)
 }
 
-// openGap lets a dataset's queued history start.
-func (s *Scheduler) openGap(d *dataset) {
-	if len(d.older) > 0 {
-		slices.SortFunc(d.older, byAge)
-		s.gaps, d.older = append(s.gaps, d.older), nil
+// openGap lets a dataset's queued history start: all of it, or what is older than a snapshot that has just arrived.
+func (s *Scheduler) openGap(d *dataset, arrived *Transfer) {
+	slices.SortFunc(d.older, byAge)
+	n := len(d.older)
+	if arrived != nil {
+		n, _ = slices.BinarySearchFunc(d.older, arrived, byAge)
+	}
+	if n > 0 {
+		s.gaps, d.older = append(s.gaps, d.older[:n:n]), d.older[n:]
 	}
 }
 

@@ -21,7 +21,9 @@ const (
 	firstRate = 12e6
 	// burst is what a link may ask for at once after a pause.
 	burst = 3 << 20
-	// growth is how many bytes may be asked for, beyond the known rate, for each that
+	// blindRate bounds how fast a link asks on the strength of a rate that it may no longer have.
+	blindRate = 25e6
+	// growth is how many bytes may be asked for, beyond that, for each that
 	// arrives. TCP doubles its rate each round trip, and must not wait for requests.
 	growth = 2
 	// sampleTrips is the least time over which the rate is measured. Segments land in bursts.
@@ -101,6 +103,9 @@ func (s *Scheduler) Link(site string) *Link {
 // Tune tells a link whether its site is in reach, the round trip of the unloaded path,
 // and its cap in bytes a second, of which zero is none.
 func (l *Link) Tune(inReach bool, trip time.Duration, limit float64) {
+	if l.trip > 0 && trip > 2*l.trip+serviceTime { // It has taken another route, whose rate is unknown.
+		l.rate, l.best, l.recent = 0, 0, nil
+	}
 	l.inReach, l.trip, l.limit.rate = inReach, trip, limit
 }
 
@@ -197,12 +202,19 @@ func (l *Link) unsent(now time.Time) int64 {
 	return l.load - int64(min(max(now.Sub(since).Seconds()*l.speed(), 0), float64(oldest.size)))
 }
 
+// jammed reports whether bodies that were ready are arriving so slowly that two windows' time is queued.
+// That shows a link to have slowed well before its rate does.
+func (l *Link) jammed(now time.Time) bool {
+	return len(l.flying) > 1 && l.flying[0].Exact && now.Sub(l.flying[0].flight.at) > 2*l.roundTrip()+l.overhead &&
+		TimeFor(l.unsent(now), l.ceiling(now)) > 2*l.span()
+}
+
 func (l *Link) usable(now time.Time) bool { return l.inReach && !now.Before(l.restUntil) }
 
 func (l *Link) room(now time.Time) bool {
-	l.requests.rate = l.speed()
+	l.requests.rate = min(l.speed(), blindRate)
 	paced := l.requests.open(now, burst) || len(l.flying) == 0
-	return paced && l.usable(now) && l.unsent(now) < l.window() && len(l.flying) < maxMoving && l.limit.open(now, l.limit.rate/4)
+	return paced && l.usable(now) && l.unsent(now) < l.window() && !l.jammed(now) && len(l.flying) < maxMoving && l.limit.open(now, l.limit.rate/4)
 }
 
 func (l *Link) start(now time.Time, seg *Segment, size int) flight {

@@ -175,3 +175,19 @@ func TestASlowLinkThatOnceStalledGetsTimeToShowItsRate(t *testing.T) {
 	m.publish(snap)
 	within(t, "a backlog", m.finish(), TimeFor(snap.Bytes, 600e3), 1.05)
 }
+
+func TestAfterALANTheLinksOfAMeshAreNotGivenTheWholeNightAtOnce(t *testing.T) {
+	t.Parallel()
+	night := func(earlier float64) (took time.Duration) {
+		for seed := range uint64(4) {
+			m := newMesh(t, 4)
+			m.scaleRates(earlier)
+			m.warm()
+			m.scaleRates(0.15 / earlier)
+			m.night(seed, 16, 120*mib, time.Second/2)
+			took += time.Second/2 + m.finish()
+		}
+		return took / 4
+	}
+	within(t, "the first slow night", night(1.5), night(0.15), 1.15)
+}

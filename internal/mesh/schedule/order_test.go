@@ -143,3 +143,17 @@ func TestAGiantSnapshotIsCheckedOnceAPageAndFillsTheLink(t *testing.T) {
 		t.Errorf("%d pages took %d checks, and the queue held %d names", pages, s.checks, s.mostNames)
 	}
 }
+
+// Until the newest is there they have no newer neighbour, and would bring most of its bytes a second time.
+func TestSnapshotsThatAnEarlyLeadPrecedesWaitForTheNewest(t *testing.T) {
+	t.Parallel()
+	m := pair(t)
+	m.publish(m.save(0, "h", m.data(mib)))
+	m.runFor(200 * time.Millisecond)
+	between, newest := m.save(0, "h", m.data(1000)), m.save(0, "h", m.data(50*mib))
+	m.publish(between, newest)
+	m.finish()
+	if between.listed[1] < newest.listed[1] {
+		t.Error("an older snapshot came before the newest")
+	}
+}
