@@ -79,15 +79,15 @@ func (d *director) carry(ctx context.Context, f schedule.Fetch, a *attempt, orde
 	}
 	d.mu.Unlock()
 
-	brought := fetched && result.Parcel != nil
+	brought := fetched && result.Unpack != nil
 	if brought {
 		wait.Wake(d.wake)
-		if result.Parcel.ID == f.ID && !f.Inline {
+		if result.Unpack.ID == f.ID && !f.Inline {
 			d.announce(announcements{Held: []holding{{ID: f.ID, Node: a.node.Addr}}})
 		}
-		result.Parcel.Run = store.Run{ID: a.run, Position: f.Run<<8 + uint64(f.Part)}
-		result.Parcel.Flush = wasFull
-		_, err = consensus.CallMember(d.ctx, d.Group, d.Client, a.node, doUnpack, result.Parcel)
+		result.Unpack.Run = store.Run{ID: a.run, Position: f.Run<<8 + uint64(f.Part)}
+		result.Unpack.Flush = wasFull
+		_, err = consensus.CallMember(d.ctx, d.Group, d.Client, a.node, doUnpack, result.Unpack)
 	}
 	if err != nil {
 		d.Log.Debug("a segment failed", "from", f.From.Site, "node", a.node.Name, "recalled", ctx.Err() != nil, "error", err)

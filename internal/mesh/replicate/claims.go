@@ -107,7 +107,8 @@ func (c *claims) end(a *attempt) {
 		}
 	}
 	for _, t := range a.transfers {
-		if delete(c.byTransfer[t], a); len(c.byTransfer[t]) == 0 {
+		delete(c.byTransfer[t], a)
+		if len(c.byTransfer[t]) == 0 {
 			delete(c.byTransfer, t)
 		}
 	}

@@ -55,7 +55,7 @@ func (r *Replicator) fetch(ctx context.Context, o *fetchOrder) (*fetchResult, er
 		o.Body, o.From.Ready = nil, false
 	}
 
-	result, b := &fetchResult{Parcel: &parcel{ID: s.ID(), Surplus: needed < len(s.Names)}}, &body{segment: s, data: o.Body}
+	result, b := &fetchResult{Unpack: &unpackOrder{ID: s.ID(), Surplus: needed < len(s.Names)}}, &body{segment: s, data: o.Body}
 	if b.data == nil {
 		began := time.Now()
 		reply, err := r.download(ctx, o, s)
@@ -65,12 +65,12 @@ func (r *Replicator) fetch(ctx context.Context, o *fetchOrder) (*fetchResult, er
 		b.data, result.Moved, result.OnLink = reply.Bytes(), len(reply.Bytes()), time.Since(began)-reply.Work
 	}
 	result.Opened = b.opened()
-	r.bodies.put(result.Parcel.ID, b)
+	r.bodies.put(result.Unpack.ID, b)
 	return result, nil
 }
 
 // unpack decodes a fetched segment and adds its chunks to an open pack.
-func (r *Replicator) unpack(ctx context.Context, p *parcel) (*rpc.Empty, error) {
+func (r *Replicator) unpack(ctx context.Context, p *unpackOrder) (*rpc.Empty, error) {
 	b := r.bodies.get(p.ID)
 	if b == nil {
 		return nil, rpc.Errorf(rpc.NotFound, "the segment was dropped before it was unpacked")

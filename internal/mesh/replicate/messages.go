@@ -40,7 +40,7 @@ var (
 // Calls by which the leader hands work to the site's nodes.
 var (
 	doFetch  = rpc.Method[fetchOrder, fetchResult]{Path: "/v1/replicate/fetch", Allow: rpc.SiteNodes, MaxBytes: maxMessage}
-	doUnpack = rpc.Method[parcel, rpc.Empty]{Path: "/v1/replicate/unpack", Allow: rpc.SiteNodes, Reserve: 8 << 20}
+	doUnpack = rpc.Method[unpackOrder, rpc.Empty]{Path: "/v1/replicate/unpack", Allow: rpc.SiteNodes, Reserve: 8 << 20}
 	doFlush  = rpc.Method[flushOrder, rpc.Empty]{Path: "/v1/replicate/flush", Allow: rpc.SiteNodes}
 	doSettle = rpc.Method[settleOrder, settleResult]{Path: "/v1/replicate/settle", Allow: rpc.SiteNodes, Reserve: 8 << 20}
 	doPlan   = rpc.Method[planOrder, fetchResult]{Path: "/v1/replicate/plan", Allow: rpc.SiteNodes, Reserve: planPage}
@@ -188,14 +188,14 @@ type fetchResult struct {
 	OnLink time.Duration
 	// Opened says that they were of compressed files.
 	Opened bool
-	// Parcel is nil if nothing was needed.
-	Parcel *parcel
+	// Unpack is nil if nothing was needed.
+	Unpack *unpackOrder
 	// Failure is what went wrong at the other site or on the way, if anything did.
 	Failure *failure
 }
 
-// parcel names a fetched body that waits on a node to be unpacked.
-type parcel struct {
+// unpackOrder names a fetched body that waits on a node to be unpacked.
+type unpackOrder struct {
 	// ID is the ordered segment's if the whole of that came.
 	ID segment.ID
 	// Surplus says that the site has some of its chunks already.

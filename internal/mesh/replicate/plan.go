@@ -65,7 +65,8 @@ func (r *Replicator) makePlan(ctx context.Context, req *planRequest, emit func(*
 			}
 			p.reply, p.size = &planReply{}, 0
 		}
-		if seen++; seen <= req.Skip {
+		seen++
+		if seen <= req.Skip {
 			return nil
 		}
 		p.batch = append(p.batch, item)
@@ -171,7 +172,8 @@ func (r *Replicator) storePlan(ctx context.Context, page *planReply, reserved bo
 			plain += b.Size()
 		}
 		if plain >= segment.MaxPlain || i == len(parts)-1 {
-			if nodes, err = r.Store.Lacking(ctx, nodes); err != nil {
+			nodes, err = r.Store.Lacking(ctx, nodes)
+			if err != nil {
 				return err
 			}
 			if err := write(ctx, nodes); err != nil {

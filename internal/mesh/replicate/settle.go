@@ -37,7 +37,8 @@ func (r *Replicator) findMissing(ctx context.Context, o *settleOrder, emit func(
 		if item.Absent {
 			return errNeedsPlan
 		}
-		if seen++; seen <= o.Skip {
+		seen++
+		if seen <= o.Skip {
 			return nil
 		}
 		if held && len(o.Lookalikes) > 0 { // It has no base, and would outweigh all the deltas of its segment.
@@ -45,7 +46,8 @@ func (r *Replicator) findMissing(ctx context.Context, o *settleOrder, emit func(
 		}
 		if !held && !item.Node {
 			beside := likeBeside(item.Name)
-			if item.Like = slices.Concat(item.Like, beside.Like); len(item.File.Old) == 0 && beside.File != nil {
+			item.Like = slices.Concat(item.Like, beside.Like)
+			if len(item.File.Old) == 0 && beside.File != nil {
 				item.File.Old = beside.File.Old
 			}
 		}

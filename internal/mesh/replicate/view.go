@@ -94,7 +94,8 @@ func (v *view) nearest(entries iter.Seq[catalog.Entry]) (shared catalog.Entry) {
 		if !shared.Listed && v.shares(&e) {
 			shared = e
 		}
-		if seen++; seen == baseSearch {
+		seen++
+		if seen == baseSearch {
 			break
 		}
 	}

@@ -46,8 +46,8 @@ func (s *Scheduler) sleep(b *budget, t *Transfer) {
 	b.asleep.push(t)
 }
 
-// rouse wakes the transfers that are next in turn, as far as there is room for what they had.
-func (s *Scheduler) rouse(b *budget) {
+// wakeSleepers wakes the transfers that are next in turn, as far as there is room for what they had.
+func (s *Scheduler) wakeSleepers(b *budget) {
 	for t, ok := b.firstAsleep(); ok && b.used < b.limit/2; t, ok = b.firstAsleep() {
 		t.asleep, t.reserved = false, b
 		b.used += t.reserve

@@ -97,8 +97,8 @@ func (t *Transfer) Patient() bool { return t.class == history || !t.sized && t.c
 // NextCheck returns a snapshot that should be put before the gate, or nil. Checked must follow.
 func (s *Scheduler) NextCheck() *Transfer {
 	s.fillGaps()
-	s.rouse(&s.memory.newest)
-	s.rouse(&s.memory.history)
+	s.wakeSleepers(&s.memory.newest)
+	s.wakeSleepers(&s.memory.history)
 	for i := range s.checks {
 		for q := &s.checks[i]; q.room > 0 && q.Len() > 0; {
 			t := q.pop()

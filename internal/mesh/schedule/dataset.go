@@ -69,7 +69,8 @@ func (s *Scheduler) join(t *Transfer) {
 // part takes a transfer that has arrived, or is not wanted, out of its dataset.
 func (s *Scheduler) part(t *Transfer) {
 	d := t.of
-	if d.pending--; d.pending == 0 {
+	d.pending--
+	if d.pending == 0 {
 		delete(s.datasets, d.name)
 	}
 	if d.newest == t {

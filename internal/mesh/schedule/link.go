@@ -95,7 +95,7 @@ func (s *Scheduler) Link(site string) *Link {
 			return l
 		}
 	}
-	l := &Link{Site: site, linkQueue: newLinkQueue(s.luck.Uint64()), epoch: s.luck.Uint64() >> 32}
+	l := &Link{Site: site, linkQueue: newLinkQueue(s.random.Uint64()), epoch: s.random.Uint64() >> 32}
 	s.links = append(s.links, l)
 	return l
 }

@@ -22,7 +22,8 @@ func (s *Scheduler) Observed(now time.Time) (capacity float64, pending bool) {
 			continue
 		}
 		waited := now.Sub(l.flying[0].flight.at) - l.roundTrip() - l.overhead
-		if pending = pending || waited > queuedFor/2; waited > queuedFor {
+		pending = pending || waited > queuedFor/2
+		if waited > queuedFor {
 			queued, carried, remembered = queued+1, carried+l.progress(now), remembered+l.speed()
 		}
 	}

@@ -217,7 +217,8 @@ func (m *mesh) publish(snapshots ...*snapshot) {
 				newest[snap.Dataset] = snap.ID
 			}
 			for _, snap := range snapshots {
-				if s.known[snap.ID] = snap; snap.origin != s.index {
+				s.known[snap.ID] = snap
+				if snap.origin != s.index {
 					pending = append(pending, snap.Snapshot)
 					pending[len(pending)-1].Newest = newest[snap.Dataset] == snap.ID
 				}
@@ -244,7 +245,8 @@ func (m *mesh) check(s *site, t *Transfer) {
 	for i := t.Resume.Skip; i < len(snap.parts) && result.Resume.Skip == 0; i++ {
 		if _, held := s.held[snap.parts[i].ID]; !held {
 			result.Outcome, result.Wants = Lacking, append(result.Wants, snap.parts[i].Want)
-			if names += len(snap.parts[i].Segment.Names); names >= PageNames {
+			names += len(snap.parts[i].Segment.Names)
+			if names >= PageNames {
 				result.Resume.Skip = i + 1
 			}
 		}
@@ -253,7 +255,8 @@ func (m *mesh) check(s *site, t *Transfer) {
 		result.Outcome = Lacking
 	}
 	var inReach bool
-	if result.Holders, inReach = m.holders(snap, s.index); result.Outcome == Lacking && !inReach {
+	result.Holders, inReach = m.holders(snap, s.index)
+	if result.Outcome == Lacking && !inReach {
 		result.Outcome = NoHolder
 	}
 	if !t.Offered() && !t.planned {
@@ -299,7 +302,8 @@ func (m *mesh) fetch(s *site, f Fetch) {
 	m.tell(s.index, func(other *site) { other.Announced(id, Source{Site: self, Coming: true}) })
 	m.after(half+m.service, func() {
 		l := &m.lines[from][s.index]
-		if l.queue = append(l.queue, r); !l.busy {
+		l.queue = append(l.queue, r)
+		if !l.busy {
 			m.send(from, s.index)
 		}
 	})
@@ -308,7 +312,8 @@ func (m *mesh) fetch(s *site, f Fetch) {
 func (m *mesh) send(from, to int) {
 	l := &m.lines[from][to]
 	l.queue = slices.DeleteFunc(l.queue, func(r *request) bool { return r.cancelled })
-	if l.busy = len(l.queue) > 0; !l.busy {
+	l.busy = len(l.queue) > 0
+	if !l.busy {
 		return
 	}
 	r := l.queue[0]
@@ -329,7 +334,8 @@ func (m *mesh) runUntil(done func() bool) time.Duration {
 	m.t.Helper()
 	for !done() {
 		e := m.events.pop()
-		if m.now = e.at; m.since() > time.Hour {
+		m.now = e.at
+		if m.since() > time.Hour {
 			m.t.Fatal("it never ends")
 		}
 		e.do()

@@ -51,7 +51,8 @@ func TestNoCopyGrowsOldWhenHostsWriteTwiceWhatTheLinkCarries(t *testing.T) {
 		m.every(time.Second, func() {
 			newest := map[string]time.Duration{}
 			for _, snap := range m.snapshots {
-				if newest[snap.Dataset.Host] = max(newest[snap.Dataset.Host], began); snap.listed[1] > 0 {
+				newest[snap.Dataset.Host] = max(newest[snap.Dataset.Host], began)
+				if snap.listed[1] > 0 {
 					newest[snap.Dataset.Host] = snap.listed[0]
 				}
 			}

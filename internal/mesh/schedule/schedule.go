@@ -47,15 +47,15 @@ func (t *tally) upTo(c class) (sum int64) {
 const (
 	// The names of the waiting segments are most of a scheduler's memory, at about 40 bytes each.
 	offeredNames, newestNames, historyNames = 4 << 20, 4 << 20, 1 << 20
-	// rumours bounds the segments that others have announced before this site asked for them.
-	rumours = 1 << 17
+	// maxAnnounced bounds the segments that others have announced before this site asked for them.
+	maxAnnounced = 1 << 17
 	// sweepEvery spaces out the searches for work that nobody in reach can serve.
 	sweepEvery = time.Second
 )
 
 // Scheduler is the state of one site's fetching. It is not safe for concurrent use.
 type Scheduler struct {
-	luck     *rand.Rand
+	random   *rand.Rand
 	sequence uint64
 	timers   heap[timer]
 	// swept is when sweep last ran, and lastMissed when a snapshot last became pending that had not been offered.
@@ -76,9 +76,9 @@ type Scheduler struct {
 	// sized and sizedBytes count the transfers whose need has been found, and its sum.
 	sized, sizedBytes int64
 
-	links    []*Link
-	segments map[segment.ID][]*Segment
-	rumours  recent.Map[segment.ID, []Source]
+	links     []*Link
+	segments  map[segment.ID][]*Segment
+	announced recent.Map[segment.ID, []Source]
 	// inline are the segments whose bodies came with their offers.
 	inline []*Segment
 	// waiting is the expected bytes of the segments that have not started.
@@ -99,13 +99,13 @@ type timer struct {
 // New returns a scheduler without links or work. Each site must use its own seed.
 func New(seed uint64) *Scheduler {
 	s := &Scheduler{
-		luck: rand.New(rand.NewPCG(seed, 0)), byID: map[record.ID]*Transfer{}, byBackup: map[record.Key]*Transfer{},
+		random: rand.New(rand.NewPCG(seed, 0)), byID: map[record.ID]*Transfer{}, byBackup: map[record.Key]*Transfer{},
 		datasets: map[Dataset]*dataset{}, busy: set[*Transfer]{}, parked: set[*Transfer]{}, round: round{served: set[Dataset]{}},
 		uncommitted: set[*Transfer]{}, segments: map[segment.ID][]*Segment{}, checks: newCheckQueues(),
 	}
 	s.timers.less = func(a, b timer) bool { return a.at.Before(b.at) }
 	s.memory.offered, s.memory.newest, s.memory.history = newBudget(offeredNames), newBudget(newestNames), newBudget(historyNames)
-	s.rumours.Limit = rumours
+	s.announced.Limit = maxAnnounced
 	return s
 }
 

@@ -111,8 +111,8 @@ func (s *Scheduler) add(t *Transfer, w Want, b *budget) *Segment {
 	if w.Body != nil {
 		s.inline = append(s.inline, seg)
 	}
-	rumours, _ := s.rumours.Get(w.ID)
-	for _, from := range rumours {
+	announced, _ := s.announced.Get(w.ID)
+	for _, from := range announced {
 		s.hold(seg, from)
 	}
 	return seg
@@ -167,10 +167,10 @@ func (s *Scheduler) Announced(id segment.ID, from Source) {
 	for _, seg := range s.segments[id] {
 		s.hold(seg, from)
 	}
-	known, _ := s.rumours.Get(id)
+	known, _ := s.announced.Get(id)
 	switch i := slices.IndexFunc(known, func(other Source) bool { return other.Site == from.Site }); {
 	case i < 0:
-		s.rumours.Put(id, append(known, from), 1)
+		s.announced.Put(id, append(known, from), 1)
 	case !from.Coming:
 		known[i] = from
 	}
@@ -217,7 +217,8 @@ func (s *Scheduler) remove(seg *Segment) {
 	t := seg.Transfer
 	seg.charge(-1)
 	seg.state, seg.Segment, seg.Body = ended, segment.Segment{}, nil // The links' entries may outlast it.
-	if s.segments[seg.ID] = slices.DeleteFunc(s.segments[seg.ID], func(other *Segment) bool { return other == seg }); len(s.segments[seg.ID]) == 0 {
+	s.segments[seg.ID] = slices.DeleteFunc(s.segments[seg.ID], func(other *Segment) bool { return other == seg })
+	if len(s.segments[seg.ID]) == 0 {
 		delete(s.segments, seg.ID)
 	}
 	delete(t.segments, seg)

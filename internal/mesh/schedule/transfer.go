@@ -70,8 +70,8 @@ type Transfer struct {
 	stage    stage
 	class    class
 	sequence uint64
-	// luck is below one.
-	luck float64
+	// jitter is random, and below one.
+	jitter float64
 	// origin is the site that offered it, if one did, and heard when that last spoke of it.
 	origin string
 	heard  time.Time
@@ -116,7 +116,7 @@ type Transfer struct {
 
 func (s *Scheduler) newTransfer(backup record.Key) *Transfer {
 	s.sequence++
-	t := &Transfer{Snapshot: Snapshot{Backup: backup}, class: running, sequence: s.sequence, luck: s.luck.Float64()}
+	t := &Transfer{Snapshot: Snapshot{Backup: backup}, class: running, sequence: s.sequence, jitter: s.random.Float64()}
 	s.byBackup[backup] = t
 	return t
 }
@@ -129,9 +129,9 @@ func (t *Transfer) Offered() bool { return t.origin != "" }
 func (t *Transfer) rank() int64 {
 	switch t.class {
 	case thisRound, nextRound:
-		return t.need + int64(float64(t.need)*t.luck/5)
+		return t.need + int64(float64(t.need)*t.jitter/5)
 	case running:
-		return int64(t.luck * (1 << 30))
+		return int64(t.jitter * (1 << 30))
 	}
 	return 0
 }
@@ -157,7 +157,8 @@ func (s *Scheduler) Offer(now time.Time, backup record.Key, since uint64, w Want
 		return nil
 	}
 	s.hold(s.add(t, w, &s.memory.offered), from)
-	if t.outdated = t.checking; t.outdated {
+	t.outdated = t.checking
+	if t.outdated {
 		return t
 	}
 	return nil
