@@ -59,6 +59,9 @@ bound by half. The cache holds about three nights at Halvard's ratios, and at th
 
 A window that was only sampled goes to flash, and one that a restore has used up doesn't, so a restore doesn't flush the bases.
 
+The scrub at first read eight shards at a time, which is sequential only for large ones. Reading ahead by bytes lets the queue join them: 400 shards of
+200 KB take 39 reads in place of 229. How much a scrub, a rebuild or a collection slows a night on spindles has not been timed on a quiet machine.
+
 ## Long requests need contiguous memory
 
 A request holds 128 or so stretches of memory, and Go's heap is in pages of 4 KiB. Direct I/O was therefore cut every 512 KiB:

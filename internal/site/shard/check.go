@@ -16,8 +16,8 @@ import (
 const (
 	// maxSuspects bounds the names that Touched returns. No review could read more.
 	maxSuspects = 1 << 18
-	// checkers read at once, so that the queue can join small shards.
-	checkers = 8
+	// Shards of about checkAhead bytes are read at once, so that the queue can join small ones.
+	checkAhead, leastCheckers, mostCheckers = 32 << 20, 4, 256
 )
 
 // Held is a shard that the node has, and its size.
@@ -75,10 +75,13 @@ func (s *Store) Locate(n Name) (path string, offset int64, err error) {
 // Verify reads whole shards from the disk itself, and reports whether each is as it was stored.
 func (s *Store) Verify(ctx context.Context, shards []Held, background bool) (good []bool, err error) {
 	wants, failures := make([]Want, len(shards)), make([]error, len(shards))
+	largest := uint32(1)
 	for i, h := range shards {
+		largest = max(largest, h.Size)
 		wants[i] = Want{Name: h.Name, Size: h.Size, Ranges: []pack.Range{{Length: h.Size}}}
 	}
 	good = make([]bool, len(shards))
+	checkers := min(max(checkAhead/int(largest), leastCheckers), mostCheckers)
 	s.readEach(ctx, wants, priority{background: background, checking: true}, checkers, func(i int, r Reading) {
 		if good[i] = r.Good(); errors.Is(r.Err, syscall.EMFILE) || errors.Is(r.Err, errClosed) {
 			failures[i] = r.Err // It says nothing of the shard.
