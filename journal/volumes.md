@@ -90,7 +90,7 @@ never heard of, and that the scan took the torn one and freed the good one. A sc
 A node remembers disks that its command line no longer names, so that a forgotten flag loses nothing. The simulation then started a copy of a node
 beside the original, and the copy used the original's disks. The list now says which data folder it belongs to.
 
-`test/power-cuts` shuts ext4 down under a working site. 81 confirmed backups outlasted 24 cuts, half of them with flash, and no shard was bad.
+`test/power-cuts` shuts ext4 down under a working site. 81 confirmed backups outlasted 24 cuts, half of them with flash, and no shard was bad. So did 214 through six cuts on XFS.
 
 ## Rebuilding
 

@@ -85,3 +85,19 @@ func FuzzParseName(f *testing.F) {
 		}
 	})
 }
+
+func TestTheFirstReleasesFolderCanBecomeADisk(t *testing.T) {
+	n, _ := upgraded(t)
+	fs := vfs.NewMem()
+	must(vfs.Clone(n.config.FS, fs, "/data/shards", "/disks/old"))(t)
+	check(t, fs.RemoveAll("/disks/old/"+labelPrefix))
+	check(t, fs.MkdirAll("/data", 0o700))
+	n.config.Disks = []string{"/disks/old"}
+	n.restartOn(fs)
+	n.touched()
+	n.expectAll()
+	check(t, n.settle())
+	n.expectAll()
+	expect(t, "files are left", n.hasLegacy("/disks/old"), false)
+	expect(t, "the default disk", n.stateOf("/data/shards"), "")
+}
