@@ -183,7 +183,9 @@ func (d *drillOptions) chooseFaults(lab mesh.Config) (names []string, err error)
 		if named {
 			return nil, fmt.Errorf("the fault %s needs %s", f.Name, lacks)
 		}
-		fmt.Fprintf(os.Stderr, "leaving out %s, which needs %s\n", f.Name, lacks)
+		if !f.Disks && !f.Racks {
+			fmt.Fprintf(os.Stderr, "leaving out %s, which needs %s\n", f.Name, lacks)
+		}
 	}
 	return names, nil
 }

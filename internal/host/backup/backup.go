@@ -13,6 +13,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,6 +42,8 @@ type Backup struct {
 	sources *sourceTree
 	// consumed is set once a stream has been opened, which rules out another pass.
 	consumed atomic.Bool
+	// unanswered is the key of a commit that may yet succeed. Later tries use it, so that a site saves only one.
+	unanswered record.Key
 	// opaqueFiles counts those that noteOpaque has met.
 	opaqueFiles atomic.Int64
 }
@@ -110,6 +113,7 @@ func (b *Backup) Run(ctx context.Context, site *client.Site) (*Result, error) {
 // attempt begins, makes one pass, and commits. It returns one of its three results.
 func (b *Backup) attempt(ctx context.Context, site *client.Site, last *cache.State, d doubt) (*Result, *api.CommitResponse, error) {
 	commit := &api.CommitRequest{Host: b.Host, Dataset: b.Dataset, Key: record.NewKey(), Tags: b.Tags, Time: b.Time, Paths: b.sources.summary()}
+	commit.Key = cmp.Or(b.unanswered, commit.Key)
 	begun, err := client.Call(ctx, site, api.Begin, &api.BeginRequest{
 		Host: b.Host, Dataset: b.Dataset, Key: commit.Key, Prefer: last.Snapshot, Paths: commit.Paths, OnePass: b.sources.streams, Time: b.Time,
 	})
@@ -147,6 +151,7 @@ func (b *Backup) attempt(ctx context.Context, site *client.Site, last *cache.Sta
 		b.Cache.ForgetReceipts()
 		return nil, &api.CommitResponse{}, nil
 	case err != nil:
+		b.unanswered = commit.Key
 		return nil, nil, err
 	case resp.Snapshot == nil:
 		return nil, resp, nil

@@ -230,6 +230,25 @@ func TestHolesAreNotRead(t *testing.T) {
 	}
 }
 
+func TestABackupThatIsRunAgainAfterAnUnansweredCommitIsSavedOnce(t *testing.T) {
+	h := newHost(t)
+	h.populate()
+	h.site.after = func(req any) error {
+		if _, ok := req.(*api.CommitRequest); ok && h.site.commits == 1 {
+			return rpc.Errorf(rpc.Internal, "the outcome is unknown")
+		}
+		return nil
+	}
+	job, err := backup.Prepare(h.options)
+	h.must(err)
+	_, lost := job.Run(h.Context(), h.site.client)
+	_, err = job.Run(h.Context(), h.site.client)
+	h.must(err)
+	if lost == nil || len(h.site.snapshots) != 1 {
+		t.Errorf("%d snapshots, after a first try that gave %v", len(h.site.snapshots), lost)
+	}
+}
+
 func TestLostReplies(t *testing.T) {
 	h := newHost(t)
 	h.populate()

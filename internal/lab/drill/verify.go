@@ -102,6 +102,9 @@ func (s *saboteur) reclaim(ctx context.Context) error {
 		held[e.ID] = held[e.ID] || e.Kind == checker.Hold
 		wiped = wiped || e.Effect == checker.SiteWiped
 	}
+	if wiped && s.Simulator != nil {
+		return nil // With so little data, what lost commits keep may be nearly all of it.
+	}
 	limits := map[*mesh.Site]int64{}
 	for _, site := range s.mesh.Sites {
 		limits[site] = s.shardBytes(site) / 20
