@@ -13,8 +13,15 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [manifest-shape](manifest-shape.md) | The shape of a snapshot's tree |
 | [host-cache](host-cache.md) | What a host remembers, and what a backup costs it |
 | [restore-pipeline](restore-pipeline.md) | Restoring quickly, with no file that only looks whole |
+| [host-faults](host-faults.md) | What a host does when the input is not what it seems |
+| [small-files](small-files.md) | The host's share of a night of small files |
+| [distant-hosts](distant-hosts.md) | Hosts across a WAN |
 | **Inside a site** | |
 | [site-layout](site-layout.md) | Packs, shards and repair |
+| [spindles](spindles.md) | The roofline of cold disks, and how packs get full |
+| [volumes](volumes.md) | Volumes, flash and a spindle's queue |
+| [absent-disks](absent-disks.md) | What seems lost may only be away |
+| [fencing](fencing.md) | Decisions that come late |
 | [rebuild](rebuild.md) | Rebuilding a lost node from all the others, and what linear can mean |
 | [patches](patches.md) | Storing a delta without a chain, and keeping its bases alive |
 | [inherited-damage](inherited-damage.md) | Keeping rot out of the next snapshot without reading the store |
@@ -23,19 +30,31 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [admission](admission.md) | Letting 3,000 hosts in at once |
 | [receipts](receipts.md) | Checking a commit's receipts in bounded memory |
 | [collection](collection.md) | Marks that fit, and a walk that can stop anywhere |
-| [small-packs](small-packs.md) | Merging packs after the night, and a table of 12 million |
+| [work-follows-change](work-follows-change.md) | Work that follows the change, not the store |
+| [small-calls](small-calls.md) | Small calls cost more than their work |
+| [node-memory](node-memory.md) | Making a node's budgets add up |
+| [small-packs](small-packs.md) | Merging packs after the night, which is no longer needed, and a table of 12 million |
 | **Between sites** | |
 | [catalog](catalog.md) | The sites' logs, their order, and how they are shortened |
 | [negotiation](negotiation.md) | How a site finds out what it lacks |
 | [offers](offers.md) | Sending chunks before the backup has committed |
 | [bases](bases.md) | What each way of finding a delta's base earns |
+| [deflate](deflate.md) | Seeing through gzip |
+| [coders](coders.md) | Spending processors on the wire |
+| [at-rest](at-rest.md) | Which versions to store whole |
 | [scheduling](scheduling.md) | Which segment goes over which link |
+| [long-nights](long-nights.md) | Replication for long nights and backlogs |
 | [transport](transport.md) | Filling a long link quickly, and finishing it cleanly |
+| [changing-links](changing-links.md) | Links that change, and links that are shared |
+| [rebuilding-site](rebuilding-site.md) | A site that has lost its history |
 | [cross-site-expiry](cross-site-expiry.md) | Freeing a snapshot with no timer |
 | [retention](retention.md) | Retention under wrong clocks |
+| [imported-history](imported-history.md) | Where imported history goes in a dataset |
 | **Operating** | |
 | [credentials](credentials.md) | Credentials that work at a site that is cut off |
 | [morning-check](morning-check.md) | One survey of all hosts, and a sign-in with no passwords |
+| [fair-shares](fair-shares.md) | Counting what a host adds, and refusing fairly |
+| [seeding](seeding.md) | Shipping disks |
 | **Measuring and checking** | |
 | [lab](lab.md) | A lab whose ratios can be believed |
 | [night-cpu](night-cpu.md) | Why the night is bound by CPU on one machine |
