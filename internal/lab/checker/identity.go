@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"maps"
 	"reflect"
 	"slices"
 )
@@ -119,8 +120,7 @@ func (j *judge) checkLineage() {
 			}
 		}
 		ancestors, complete := j.ancestors(s)
-		// A parent that the site has lost by the commit is left out.
-		if !complete || slices.ContainsFunc(j.byHost[s.Host], func(o *snapshot) bool { return j.mayHaveLost(s.Origin, o, b) }) {
+		if !complete || !j.addLostParents(ancestors, s) {
 			continue
 		}
 		for _, o := range j.byHost[s.Host] {
@@ -129,6 +129,25 @@ func (j *judge) checkLineage() {
 			}
 		}
 	}
+}
+
+// addLostParents adds the ancestors of those snapshots that s's backup may have named as parents,
+// and that its site had lost by the commit, which leaves them out. It reports whether all are known.
+func (f *facts) addLostParents(ancestors map[*snapshot]bool, s *snapshot) bool {
+	b := s.backup
+	if len(f.faults(s.Origin, b, SiteWiped)) > 0 {
+		return false
+	}
+	for _, o := range f.byHost[s.Host] {
+		if o == s || o.Dataset != s.Dataset || !f.mayHaveLost(s.Origin, o, b) || !f.mayPrecede(o, s) || f.fateAt(o, s.Origin, b.Start, b.Start) == expired {
+			continue
+		}
+		more, complete := f.ancestors(o)
+		if maps.Copy(ancestors, more); !complete {
+			return false
+		}
+	}
+	return true
 }
 
 func (f *facts) mayPrecede(parent, child *snapshot) bool {

@@ -8,6 +8,9 @@ import (
 // noticeWithin is how long a site may take to notice that a node is down.
 const noticeWithin = 5 * time.Second
 
+// meetWithin is how long sites may take to hear from each other after a fault.
+const meetWithin = 15 * time.Second
+
 // checkRequests demands that every request without an excuse succeeded.
 func (j *judge) checkRequests() {
 	for _, kind := range []Kind{Backup, List, Restore, Latest, Forget, Undelete, GC, Check, Status, Policy} {
@@ -51,7 +54,8 @@ func (f *facts) mustSucceed(e *Event) (Promise, bool) {
 			!f.mayBeDisplaced(s, e.End)
 	case Policy:
 		// A site that has restarted applies no policy until it has heard from all others.
-		return answer, e.Exit != 1 || len(f.faults(anywhere, upTo(e), SiteDown, DisksAway, SiteWiped, Retired, LinkCut, Isolated)) == 0
+		lately := &Event{Start: e.Start - meetWithin, End: e.End}
+		return answer, e.Exit != 1 || len(f.faults(anywhere, lately, SiteDown, DisksAway, SiteWiped, Retired, LinkCut, Isolated)) == 0
 	case Undelete:
 		return Kept, f.inTrash(e)
 	case GC, Check:

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meshvault/internal/lab/checker"
@@ -32,6 +33,9 @@ type client struct {
 	scratch string       // folder for restores
 	history *checker.Recorder
 	abort   context.CancelCauseFunc // ends the drill when it can't go on
+
+	// calm counts the rebuilds for which no new fault may begin.
+	calm atomic.Int32
 
 	fullIDs   sync.Map // by the short form that the history holds
 	described sync.Map // short ID → the checker.Snapshot last recorded
@@ -256,34 +260,54 @@ func (c *client) heed(ctx context.Context, site, reply string) {
 // endFault ends a fault's event once the sites have healed from it. If they
 // don't, that is a violation, and the drill is over.
 func (c *client) endFault(ctx context.Context, fault *checker.Event, within time.Duration, sites ...string) error {
-	limited, cancel := context.WithTimeout(ctx, within)
-	defer cancel()
 	for _, site := range sites {
-		last, heeded := "no reply", time.Now()
-		// Twice, since the first reply may come from before the site noticed the fault.
-		for healthy := 0; healthy < 2; {
-			if !sleep(limited, 400*time.Millisecond) {
-				if ctx.Err() != nil {
-					return context.Cause(ctx) // The fault stays open, as it is.
-				}
-				fault.Error = fmt.Sprintf("%s is not healthy after %v: %q", site, within, last)
-				c.abort(errBroken)
-				c.history.End(fault)
-				return errBroken
-			}
-			e, reply := c.status(limited, site)
-			if healthy++; !e.Healthy {
-				healthy = 0
-			}
-			if !e.Abandoned {
-				last = reply
-			}
-			if time.Since(heeded) > adviceAfter {
-				c.heed(limited, site, reply)
-				heeded = time.Now()
-			}
+		healthy, last := c.awaitHealth(ctx, site, within)
+		if !healthy && onlyRebuilding(last) {
+			// A rebuild needs every other site, which their own faults may have kept out of reach.
+			c.calm.Add(1)
+			healthy, last = c.awaitHealth(ctx, site, within)
+			c.calm.Add(-1)
+		}
+		if ctx.Err() != nil {
+			return context.Cause(ctx) // The fault stays open, as it is.
+		}
+		if !healthy {
+			fault.Error = fmt.Sprintf("%s is not healthy after %v: %q", site, within, last)
+			c.abort(errBroken)
+			c.history.End(fault)
+			return errBroken
 		}
 	}
 	c.history.End(fault)
 	return nil
+}
+
+// awaitHealth reports whether a site calls itself healthy in time, and returns its last status.
+func (c *client) awaitHealth(ctx context.Context, site string, within time.Duration) (healthy bool, last string) {
+	ctx, cancel := context.WithTimeout(ctx, within)
+	defer cancel()
+	last, heeded := "no reply", time.Now()
+	for sleep(ctx, 400*time.Millisecond) {
+		e, reply := c.status(ctx, site)
+		// Twice, since the first reply may come from before the site noticed the fault.
+		if healthy && e.Healthy {
+			return true, reply
+		}
+		if healthy = e.Healthy; !e.Abandoned {
+			last = reply
+		}
+		if time.Since(heeded) > adviceAfter {
+			c.heed(ctx, site, reply)
+			heeded = time.Now()
+		}
+	}
+	return false, last
+}
+
+func onlyRebuilding(reply string) bool {
+	var status struct {
+		Rebuilding bool
+		Problems   []string
+	}
+	return json.Unmarshal([]byte(reply), &status) == nil && status.Rebuilding && len(status.Problems) == 1
 }

@@ -159,7 +159,7 @@ func (l *lane) cause(ctx context.Context, f Fault) error {
 	}
 	lock.Lock()
 	defer lock.Unlock()
-	if ctx.Err() != nil || l.history.Now() > l.Duration {
+	if ctx.Err() != nil || l.history.Now() > l.Duration || l.calm.Load() > 0 {
 		return nil
 	}
 	if l.site != nil {
