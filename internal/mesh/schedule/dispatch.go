@@ -90,9 +90,12 @@ func (s *Scheduler) NextFetch(now time.Time) (Fetch, bool) {
 
 func (s *Scheduler) start(now time.Time, seg *Segment, l *Link) Fetch {
 	t, size, from := seg.Transfer, s.likely(seg), seg.source(l)
+	onCredit := seg.class == history && l.waiting.upTo(running) > 0
 	switch {
+	case onCredit:
+		l.credit -= float64(size)
 	case seg.class == history:
-		l.credit = max(0, l.credit-float64(size))
+		l.credit = 0
 	case seg.class != urgent && l.waiting[history] > 0:
 		l.credit += float64(size) * historyShare / (1 - historyShare)
 	}
@@ -108,7 +111,7 @@ func (s *Scheduler) start(now time.Time, seg *Segment, l *Link) Fetch {
 	t.moved = now
 	probe := len(l.flying) == 0 && now.Sub(l.started) >= probeEvery
 	seg.state, seg.flight = moving, l.start(now, seg, size)
-	seg.flight.probe = probe
+	seg.flight.probe, seg.flight.onCredit = probe, onCredit
 	s.inbound.spend(size)
 	return Fetch{Segment: seg, From: from.Source, Backlog: backlog, Patience: l.patience() << seg.Failures}
 }

@@ -84,8 +84,9 @@ type flight struct {
 	// late is how long it must take to show that the link has slowed.
 	late time.Duration
 	// full says that the window was in full use, so that a slow delivery means a slow link.
-	full            bool
-	probe, recalled bool
+	full bool
+	// onCredit says that it is history which has passed other work.
+	onCredit, probe, recalled bool
 }
 
 // Link returns the link from the named site, making it on first use.
@@ -239,6 +240,9 @@ func (l *Link) recall(now time.Time, seg *Segment) {
 func (l *Link) land(seg *Segment, moved int) {
 	l.load -= int64(seg.flight.size)
 	l.flying = slices.DeleteFunc(l.flying, func(other *Segment) bool { return other == seg })
+	if seg.flight.onCredit {
+		l.credit -= float64(moved - seg.flight.size)
+	}
 	l.limit.spend(moved - seg.flight.size)
 	l.requests.spend(moved - seg.flight.size - growth*moved)
 }

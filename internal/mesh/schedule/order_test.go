@@ -104,6 +104,17 @@ func TestHistoryMovesBehindAnEndlessNight(t *testing.T) {
 	within(t, "the old snapshot", m.finish(old), TimeFor(old.Bytes, historyShare*10e6), 1.3)
 }
 
+func TestHistoryKeepsToItsShareWhenItsSizesAreGuessedTooLow(t *testing.T) {
+	t.Parallel()
+	m := pair(t)
+	for host := range 200 {
+		m.publish(m.save(0, fmt.Sprint(host), guessed(m.data(mib/4), 8)), m.save(0, fmt.Sprint(host), nil))
+	}
+	newest := m.save(0, "h", m.data(500*mib))
+	m.publish(newest)
+	within(t, "the newest", m.finish(newest), m.bound(newest), 1.12)
+}
+
 func TestHurryPassesAllElse(t *testing.T) {
 	t.Parallel()
 	m := pair(t)
