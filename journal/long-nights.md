@@ -50,8 +50,9 @@ Twelve nights of `databases` at scale 0.1, in segments of 4 MiB before encoding 
 
 I had expected halving to cost more, since it describes each edit at several levels. For `mixed` all four are within 1%.
 
-Real runs stayed at 1.2 times, because a site that keeps up gets its deltas in offers, which are cut by compressed size and so are twice as long. That alone saves 7%.
-Wants are now cut the same way where the files share chunk boundaries. Where they share none, as with media, a chunk counts at its full size, which also puts its snapshot in the right place.
+A site that keeps up does better than the first row, at 103.2 MB, because offers are cut by compressed size and so are twice as long. Wants are now cut that way
+too where the files share chunk boundaries, which brings halving to 111.6 MB, or 1.09 times with the names. Where they share none, as with media, a chunk counts at
+its full size. Real runs still take 1.19 times. In those the heal falls on a night, so some snapshots are begun and then superseded. I did not show that this is all of the gap.
 
 ### Large snapshots
 
@@ -95,9 +96,51 @@ The simulation passed each time, and a run of real nodes showed the fault. The s
 | 1.43 bytes for each that was lacking, at 200 kbit/s | Where a segment takes 40 s, the usual differences between links passed for a slowdown | The other link must be eight times as fast. The window is also no longer at least two segments |
 | One link of three idle for most of a long night | It had stalled once. Its trial segments were recalled after 3 s, and needed 7 | Only what a fetch has itself shown is a reason to recall it |
 
+A remembered rate also misleads. After a LAN became the standard mesh, one link took most of an `exports` night into its window, which then lasted 17.2 s against the usual 8.8.
+A link now forgets its rate when its round trip doubles, and stops asking while ready bodies arrive far too slowly. Together those gave 11.0 s. Before a plain tenfold fall it made no clear difference: 9.2 and 9.0 s.
+
 ## Fewer hands
 
 Whole chunks are stored by the gateway that takes them off the link, which spares a hop. Deltas are small and laborious, so they still go on to other nodes. No segment
 waits for its pack. Snapshots that have all arrived share a flush, at most two seconds apart while the links are busy, and at once when they are not.
 
 ## Measured
+
+All are single runs at seed 3. They include other changes of the same days, to the store, the links and the coders.
+
+Long nights ran on virtual machines of eight cores, and their restores equalled their sources:
+
+    meshvault-lab night --seed 3 --rate 0.006 --earlier-rate 0.5 --spread 4m --timeout 25m --verify one
+
+| Build | Night, s | Over the bound for the bytes sent | Median host, s | The two slowest hosts |
+|---|---|---|---|---|
+| ab4c962 | 728 | 1.08 | 547 | media-05 at 728 s, web-06 at 721 |
+| Now, two builds | 709, 699 | 1.06, 1.06 | 168, 151 | media-00, and then one at 473 or 500 |
+| With `--spread 1m` | 697 | 1.055 | 70 | media-02, media-04 at 619 |
+| The far site's leader is killed at 180 s | 715 | 1.07 | 154 | media-00, media-01 at 492 |
+
+That misses 1.05. The links wait for the first hosts, a last segment takes 7 s, and the lab sees a listing up to 7 s late.
+
+| Case | ab4c962 | Now | Where |
+|---|---|---|---|
+| Twice what the link carries, in rounds of 20 s: the oldest copy; the tiny host's | 138 s; 189 s, and growing | 42 s; 6 s | `test/overload` |
+| 1,000 missed snapshots, 250 ms away | | 8.3 s | `test/scale -missed`, a busy machine |
+| A million chunks; ten million | 67 s; | 10.7 s; 107 s | The same, on two machines of eight cores |
+| A link falls to a fortieth; is dead | | 8.1 s; 10.1 s | 32 cores |
+| Twelve missed mixed nights, at a quarter of the size and rate: the last newest; all | | 51.7 s; 55.8 s, of a bound of 48.0 | 32 cores |
+
+That drain is 1.16 times its bound. Three seconds go before the links are full, and four on the histories of the last datasets, whose steps follow one another.
+
+Short nights on 32 quiet cores, whose restores were not checked. Each figure is one run:
+
+| Night | Last, s | Last commit, s | Nodes' CPU, s | Slowest host |
+|---|---|---|---|---|
+| Mixed | 5.8, 5.6, 4.9, 4.9 | 3.6, 4.0, 3.1, 2.7 | 86 to 99 | media-00 or web-00 |
+| With a node killed at the peak; the far site's leader | 6.1; 6.4 | 3.2; 3.5 | 92; 103 | web-08; media-00 |
+| While collection runs | 5.4 | 3.1 | 111 | db-00 |
+| Databases | 3.8, 4.0 | 3.2, 3.3 | 74, 79 | db-00 |
+| Small files | 2.2, 1.7 | 1.5, 1.1 | 32, 22 | files-00 |
+| Incompressible | 11.8, 11.8 | 1.9, 2.1 | 79, 83 | media-00 |
+
+Second nights of the same runs took 6.0, 4.7 and 2.7 s for mixed, databases and small files. Databases and small files end about 0.6 s after their last commit, of which an offer, its request and
+the reply are 0.4 s. Sending last segments unasked would save a round trip, and was not built.
