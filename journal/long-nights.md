@@ -9,7 +9,7 @@ The [first scheduler](scheduling.md) was tuned on nights of five seconds. Longer
 | A snapshot of millions of chunks | Each check stopped at 262,144 names and began the diff again. A million took 67 s, and two million did not end in three minutes |
 | Hosts write twice what the link carries | Every snapshot that had been heard counted as fresh, superseded or not, so all copies grew older without end |
 | 5,000 missed small snapshots | 178 s, at most 32 at a time |
-| A link falls to a fortieth | The night waited for its window: 21 and 47 s, against 11 to 14 with the link dead |
+| A link falls to a fortieth | The night waited for its window: 21 and 47 s at a quarter of the size and rate, where it now takes 10 |
 | A change of leader | It forgot all offers, and tonight's snapshots became backlog |
 
 Each pending snapshot had a goroutine that polled the catalog, and the order was spread over four bands, two windows, a queue at the sender and the director's lock.
