@@ -34,7 +34,7 @@ func (d *director) startFetch(f schedule.Fetch) {
 	if f.Inline {
 		order.Body = f.Body
 	} else if f.From.Node == "" && !f.Offered {
-		order.Root = new(t.Root)
+		order.Snapshot = new(t.ID)
 	}
 	order.Effort = d.thrift.effort
 	ctx, recall := context.WithCancel(d.ctx)

@@ -194,7 +194,7 @@ func (c *check) settle() (*settleResult, error) {
 // plan fetches the snapshot's manifest. If reserved, it may use the disks' reserve.
 func (d *director) plan(ctx context.Context, v *view, reserved bool) error {
 	from, worker := source{Site: v.holders[0].site, Turn: v.turn}, d.anyNode(v.spread)
-	order := &planOrder{Root: v.Snapshot.Root, Base: v.base.Snapshot.Root, From: from, Reserved: reserved}
+	order := &planOrder{Snapshot: v.ID, Root: v.Snapshot.Root, Base: v.base.Snapshot.Root, From: from, Reserved: reserved}
 	result, err := consensus.CallMember(ctx, d.Group, d.Client, worker, doPlan, order)
 	if err != nil {
 		return err

@@ -1,7 +1,11 @@
 package replicate
 
 import (
+	"context"
+
+	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/manifest"
+	"meshvault/internal/format/record"
 	"meshvault/internal/format/segment"
 )
 
@@ -35,4 +39,10 @@ func Cut(items []manifest.Item) (segments []segment.Segment) {
 		segments = append(segments, w.Segment)
 	}
 	return segments
+}
+
+// ServePlan answers as if another site had asked for the manifest of a snapshot with that root.
+func (r *Replicator) ServePlan(ctx context.Context, id record.ID, root chunk.Name) error {
+	_, err := r.servePlan(ctx, &planRequest{Snapshot: id, Root: root})
+	return err
 }

@@ -26,7 +26,7 @@ func (r *Replicator) download(ctx context.Context, o *fetchOrder, s segment.Segm
 	// The first retry is made by the same gateway, which has turned from a node that failed it.
 	turn := o.From.Turn / 2
 	request := func(req segmentRequest) (reply *segmentReply, err error) {
-		req.Effort, req.Node, req.Old, req.Root = o.Effort, o.From.Node, o.Old, o.Root
+		req.Effort, req.Node, req.Old, req.Snapshot = o.Effort, o.From.Node, o.Old, o.Snapshot
 		order := &importOrder{From: o.From, Request: req, Size: o.Size, Patience: o.Patience}
 		for last := turn + len(r.Group.Members()) - 1; ; turn++ {
 			if gateway := r.gateway(p, turn); gateway.ID == r.Group.Self().ID {
@@ -79,8 +79,8 @@ func (r *Replicator) export(ctx context.Context, req *segmentRequest) (reply *se
 	if here || err != nil && rpc.CodeOf(err) != rpc.NotFound && ctx.Err() == nil {
 		reply, err = r.serveSegment(ctx, req)
 	}
-	if rpc.CodeOf(err) == rpc.NotFound && req.Root != nil {
-		_ = r.Store.ReportMiss(ctx, *req.Root) // The next request would miss it again.
+	if rpc.CodeOf(err) == rpc.NotFound && req.Snapshot != nil {
+		r.reportMiss(ctx, *req.Snapshot)
 	}
 	if err != nil {
 		if _, led := r.Group.Leader(); !led && req.Segment != nil { // Another node may well have what this one can't find.

@@ -114,8 +114,8 @@ type segmentRequest struct {
 	Node string `cbor:"4,keyasint,omitempty"`
 	// Old marks a backlog, which should make way for other traffic.
 	Old bool `cbor:"5,keyasint,omitempty"`
-	// Root, unless nil, is that of a snapshot which the site is thought to list, and which has the chunks.
-	Root *chunk.Name `cbor:"6,keyasint,omitempty"`
+	// Snapshot, unless nil, is one that the site is thought to list, and that has the chunks.
+	Snapshot *record.ID `cbor:"6,keyasint,omitempty"`
 }
 
 type segmentReply struct {
@@ -137,6 +137,8 @@ type planRequest struct {
 	Root chunk.Name `cbor:"1,keyasint"`
 	Base chunk.Name `cbor:"2,keyasint"`
 	Skip int        `cbor:"3,keyasint,omitempty"`
+	// Snapshot is the one that has Root.
+	Snapshot record.ID `cbor:"4,keyasint"`
 }
 
 // planReply has the parts' bodies back to back in its bulk.
@@ -174,8 +176,8 @@ type fetchOrder struct {
 	Plain  bool
 	Effort segment.Effort
 	Old    bool
-	// Root is that of the segmentRequest.
-	Root *chunk.Name
+	// Snapshot is that of the segmentRequest.
+	Snapshot *record.ID
 	// After is the position as of which the site's own chunks count.
 	After    consensus.Position
 	Patience time.Duration
@@ -212,6 +214,7 @@ func (f *failure) Error() string { return f.Message }
 func failed(err error) *fetchResult { return &fetchResult{Failure: &failure{err.Error()}} }
 
 type planOrder struct {
+	Snapshot   record.ID
 	Root, Base chunk.Name
 	From       source
 	// Reserved lets the plan use the disks' reserve, without which a full site could not be collected.

@@ -35,7 +35,7 @@ func (r *Replicator) serveSegment(ctx context.Context, req *segmentRequest) (*se
 	s, narrowed := *req.Segment, *req
 	narrowed.Segment = &s
 	// Only a site that lists the snapshot has its files from their beginning.
-	if req.Root == nil && r.bodies.get(s.ID()) != nil {
+	if req.Snapshot == nil && r.bodies.get(s.ID()) != nil {
 		return r.serveHere(ctx, req)
 	}
 	if s.Spans = r.opener.Compressed(ctx, r.source(), s.Spans); len(s.Spans) == 0 {

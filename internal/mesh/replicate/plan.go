@@ -7,9 +7,12 @@ import (
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/manifest"
+	"meshvault/internal/format/record"
 	"meshvault/internal/format/segment"
+	"meshvault/internal/mesh/catalog"
 	"meshvault/internal/mesh/wan"
 	"meshvault/internal/rpc"
+	"meshvault/internal/site/kv"
 )
 
 const (
@@ -57,7 +60,7 @@ func (r *Replicator) makePlan(ctx context.Context, req *planRequest, emit func(*
 		case !item.Node:
 			return nil
 		case item.Absent:
-			_ = r.Store.ReportMiss(ctx, req.Root) // The next request would miss it again.
+			r.reportMiss(ctx, req.Snapshot)
 			return rpc.Errorf(rpc.NotFound, "site %s lacks part of the manifest", r.site)
 		case p.size >= planPage:
 			if err := emit(p.reply, seen); err != nil {
@@ -79,6 +82,16 @@ func (r *Replicator) makePlan(ctx context.Context, req *planRequest, emit func(*
 		err = p.flush(ctx)
 	}
 	return p.reply, err
+}
+
+// reportMiss has a snapshot audited that another site asked for in vain, if this site lists it.
+// The other site may be reading old records, and ask for one that is long gone.
+func (r *Replicator) reportMiss(ctx context.Context, id record.ID) {
+	var e catalog.Entry
+	r.Group.Look(func(state kv.Reader) { e, _ = r.Catalog.Lookup(state, id) })
+	if e.Listed {
+		_ = r.Store.ReportMiss(ctx, e.Snapshot.Root) // The next request would miss it again.
+	}
 }
 
 // confirmState waits until this node has all that its site has committed. Without a
@@ -135,7 +148,7 @@ func (r *Replicator) fetchPlan(ctx context.Context, o *planOrder) (*fetchResult,
 		return nil, err
 	}
 	result := &fetchResult{}
-	for req := (planRequest{Root: o.Root, Base: o.Base}); ; {
+	for req := (planRequest{Snapshot: o.Snapshot, Root: o.Root, Base: o.Base}); ; {
 		page, err := wan.Fetch(ctx, p.Link, wan.Transfer{Turn: o.From.Turn, Patience: planTimeout}, getPlan, &req)
 		if err != nil {
 			return failed(err), nil

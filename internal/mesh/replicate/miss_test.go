@@ -1,0 +1,27 @@
+package replicate_test
+
+import (
+	"log/slog"
+	"testing"
+
+	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/record"
+	"meshvault/internal/mesh/meshtest"
+	"meshvault/internal/rpc"
+)
+
+func TestARequestInVainCountsAsDamageOnlyIfTheSnapshotIsListed(t *testing.T) {
+	t.Parallel()
+	misses := logCount{text: "has missed a chunk"}
+	_, sites := meshtest.Start(t, meshtest.Options{Setup: func(_ *meshtest.Site, n *meshtest.Node) {
+		n.Store.Log = slog.New(slog.NewTextHandler(&misses, nil))
+	}})
+	a := sites[0]
+	listed := a.Save(ofHost("h", noise(0, 2)))
+	for want, id := range []record.ID{{1}, listed.ID} {
+		err := a.Lead().Replicator.ServePlan(t.Context(), id, chunk.Name{1})
+		if rpc.CodeOf(err) != rpc.NotFound || misses.Load() != int64(want) {
+			t.Fatalf("the plan of %s gave %v, and %d misses were reported, not %d", id.Short(), err, misses.Load(), want)
+		}
+	}
+}
