@@ -7,6 +7,8 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
+	"slices"
+	"sync"
 
 	"lukechampine.com/blake3"
 )
@@ -22,8 +24,26 @@ const NameSize = 32
 // chunk. It is hex in text and JSON, and a byte string in CBOR.
 type Name [NameSize]byte
 
+// hashStep is the most that the library hashes without starting goroutines. Callers
+// already hash many chunks at once, so those would only wake threads.
+const hashStep = 64 << 10
+
+var hashers = sync.Pool{New: func() any { return blake3.New(NameSize, nil) }}
+
 // Sum returns the name of data.
-func Sum(data []byte) Name { return blake3.Sum256(data) }
+func Sum(data []byte) (name Name) {
+	if len(data) <= hashStep {
+		return blake3.Sum256(data)
+	}
+	h := hashers.Get().(*blake3.Hasher)
+	defer hashers.Put(h)
+	h.Reset()
+	for piece := range slices.Chunk(data, hashStep) {
+		_, _ = h.Write(piece) // It never fails.
+	}
+	h.Sum(name[:0])
+	return name
+}
 
 // String returns the name in hex.
 func (n Name) String() string { return hex.EncodeToString(n[:]) }
