@@ -78,8 +78,9 @@ func Within(copies []Copy, at, n int32) iter.Seq[Copy] {
 }
 
 // Make returns the patch that makes target with the given copies, which ascend and hold.
-func Make(target []byte, bases *Bases, copies []Copy) Patch {
-	var w writer
+// It reuses the memory of spare.
+func Make(spare Patch, target []byte, bases *Bases, copies []Copy) Patch {
+	w := writer{patch: Patch{spare.Steps[:0], spare.Literals[:0]}}
 	done := 0
 	for _, c := range copies {
 		w.copy(target[done:c.At], bases.start(int(c.Base))+int(c.From), int(c.N))

@@ -22,6 +22,9 @@ import (
 // ErrCorrupt reports a patch that does not fit its base or its stated size.
 var ErrCorrupt = errors.New("corrupt delta")
 
+// usualStep is about the bytes that one triple takes.
+const usualStep = 4
+
 // Patch is the encoded form of a run of targets against one base.
 type Patch struct {
 	Steps, Literals []byte
@@ -32,6 +35,7 @@ type Patch struct {
 func (p Patch) Apply(out []byte, bases *Bases) (copies []Copy, err error) {
 	steps, literals := p.Steps, p.Literals
 	at, cursor, end := 0, int64(0), int64(bases.start(len(bases.ends)))
+	copies = make([]Copy, 0, min(len(steps)/usualStep, len(out)/minCopy))
 	for len(steps) > 0 {
 		inserted, n := binary.Uvarint(steps)
 		if n <= 0 || inserted > uint64(min(len(literals), len(out)-at)) {

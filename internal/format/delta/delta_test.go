@@ -49,7 +49,7 @@ func TestAnyEditsRoundTrip(t *testing.T) {
 			t.Fatalf("round trip failed: %v", err)
 		}
 		clear(got)
-		if _, err := Make(want, bases, copies).Apply(got, bases); err != nil || !bytes.Equal(got, want) {
+		if _, err := Make(Patch{}, want, bases, copies).Apply(got, bases); err != nil || !bytes.Equal(got, want) {
 			t.Fatalf("the patch's own copies make other bytes: %v", err)
 		}
 	})

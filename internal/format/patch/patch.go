@@ -13,11 +13,8 @@
 package patch
 
 import (
-	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 
 	"meshvault/internal/buffer"
 	"meshvault/internal/format/block"
@@ -51,69 +48,6 @@ type Chunk struct {
 
 // Is reports whether the contents of a pack's frame are a patch and not a block.
 func Is(encoded []byte) bool { return len(encoded) > 0 && encoded[0] == codec }
-
-// source is a whole chunk, and what a patch could copy from it.
-type source struct {
-	*Chunk
-	copies []delta.Copy
-	share  int
-}
-
-// trace follows the stretch of c at from back to whole chunks. It lies at at in the chunk being traced.
-func (c *Chunk) trace(at, from, n int32, found func(*Chunk, delta.Copy)) {
-	if c.Bases == nil {
-		found(c, delta.Copy{At: at, N: n, From: from})
-		return
-	}
-	for part := range delta.Within(c.Copies, from, n) {
-		c.Bases[part.Base].trace(at+part.At, part.From, part.N, found)
-	}
-}
-
-// sources returns the whole chunks from which most of c came. It compares the
-// bytes, so a patch is right whatever c's Copies say.
-func (c *Chunk) sources() (sources []*source) {
-	byName := map[chunk.Name]*source{}
-	c.trace(0, 0, int32(len(c.Data)), func(whole *Chunk, part delta.Copy) {
-		if whole == c || len(whole.Data) > MaxBaseSize || !part.Holds(c.Data, whole.Data) {
-			return
-		}
-		s := byName[whole.Name]
-		if s == nil {
-			s = &source{Chunk: whole}
-			byName[whole.Name], sources = s, append(sources, s)
-		}
-		s.copies, s.share = append(s.copies, part), s.share+int(part.N)
-	})
-	sources = slices.DeleteFunc(sources, func(s *source) bool { return s.share < len(c.Data)/leastShare })
-	slices.SortStableFunc(sources, func(a, b *source) int { return cmp.Compare(b.share, a.share) })
-	return sources[:min(len(sources), MaxBases)]
-}
-
-// Encode returns c as a patch, unless that would be over half its size before
-// compression. The result has a block's shape, but only a pack may be given it.
-func (c *Chunk) Encode() (block.Block, bool) {
-	sources := c.sources()
-	head := binary.AppendUvarint([]byte{codec}, uint64(len(c.Data)))
-	head = binary.AppendUvarint(head, uint64(len(sources)))
-	var bases delta.Bases
-	var copies []delta.Copy
-	for i, s := range sources {
-		head = binary.AppendUvarint(append(head, s.Name[:]...), uint64(s.share))
-		bases.Add(s.Data)
-		for _, part := range s.copies {
-			part.Base = int32(i)
-			copies = append(copies, part)
-		}
-	}
-	slices.SortFunc(copies, func(a, b delta.Copy) int { return cmp.Compare(a.At, b.At) })
-	p := delta.Make(c.Data, &bases, copies)
-	if len(sources) == 0 || len(p.Steps)+len(p.Literals) > len(c.Data)/2 {
-		return block.Block{}, false
-	}
-	rest := block.BuildQuick([]chunk.Chunk{{Data: append(p.Steps, p.Literals...)}})[0].Encoded
-	return block.Block{Chunks: []chunk.Chunk{c.Chunk}, Encoded: append(binary.AppendUvarint(head, uint64(len(p.Steps))), rest...)}, true
-}
 
 // Patch is a parsed patch.
 type Patch struct {

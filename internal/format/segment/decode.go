@@ -96,10 +96,10 @@ func (b *Body) Decode(bases []*patch.Chunk, loan *buffer.Loan) (patched []*patch
 		return nil, nil, err
 	}
 	patched = make([]*patch.Chunk, len(b.sizes))
-	at := 0
+	at, own := 0, make([]delta.Copy, 0, len(copies)+len(b.sizes)) // Each boundary may cut one in two.
 	for i, size := range b.sizes {
-		own := slices.Collect(delta.Within(copies, int32(at), int32(size)))
-		patched[i], at = &patch.Chunk{Chunk: chunk.New(room[at:][:size:size]), Bases: bases, Copies: own}, at+size
+		own = slices.AppendSeq(own[len(own):], delta.Within(copies, int32(at), int32(size)))
+		patched[i], at = &patch.Chunk{Chunk: chunk.New(room[at:][:size:size]), Bases: bases, Copies: slices.Clip(own)}, at+size
 	}
 	return patched, blocks, nil
 }
