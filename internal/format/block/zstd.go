@@ -34,9 +34,10 @@ func (e *effort) compressor() *compressor {
 	if c, ok := e.idle.Take(); ok {
 		return c
 	}
-	// Chunks are hashed, so a frame needs no checksum. The options are valid.
-	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(e.level), zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false),
-		zstd.WithWindowSize(chunk.MaxSize), zstd.WithLowerEncoderMem(true), zstd.WithAllLitEntropyCompression(true))
+	// Chunks are hashed, so a frame needs no checksum. The options are valid. The window comes before the level,
+	// or the fastest would halve zstd's blocks, and copy every chunk that needs two into a history buffer.
+	encoder, _ := zstd.NewWriter(nil, zstd.WithWindowSize(chunk.MaxSize), zstd.WithEncoderLevel(e.level), zstd.WithEncoderConcurrency(1),
+		zstd.WithEncoderCRC(false), zstd.WithLowerEncoderMem(true), zstd.WithAllLitEntropyCompression(true))
 	return &compressor{encoder: encoder}
 }
 
