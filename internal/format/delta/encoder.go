@@ -60,6 +60,9 @@ func (e *Encoder) Reset(base []byte) {
 	}
 }
 
+// Borrow has an empty patch put its literals in room, and go on elsewhere if that is too small.
+func (e *Encoder) Borrow(room []byte) { e.patch.Literals = room[:0] }
+
 // tag is never zero, which marks an empty slot.
 func tag(hash uint64) byte { return byte(hash>>24) | 1 }
 

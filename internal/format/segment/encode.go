@@ -68,6 +68,12 @@ func Encode(blocks []block.Block, bases [][]byte, opened archive.Opened, effort 
 		ends[i] = len(w.base)
 	}
 	w.delta.Reset(w.base)
+	if len(w.base) > 0 { // Literals that grew by appending would leave four times their size as garbage.
+		room := buffer.Get(plainSize(blocks))
+		w.delta.Borrow(room)
+		defer buffer.Put(room)
+		defer w.delta.Borrow(nil)
+	}
 
 	used := make([]bool, len(bases))
 	var sizes []int
@@ -104,6 +110,13 @@ func Encode(blocks []block.Block, bases [][]byte, opened archive.Opened, effort 
 		c.bases, start = append(c.bases, entry), end
 	}
 	return w.marshal(&c, effort), patched
+}
+
+func plainSize(blocks []block.Block) (size int) {
+	for _, b := range blocks {
+		size += b.Size()
+	}
+	return size
 }
 
 // patch adds a block's chunks to the patch, and reports false if the block is better sent as it is.
