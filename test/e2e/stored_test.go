@@ -94,7 +94,7 @@ func startSample(t *testing.T, sample string) (w *world, note sampleNote) {
 	harness.Check(t, err)
 	harness.Check(t, json.Unmarshal(text, &note))
 	t.Parallel()
-	turn, err := os.Create(filepath.Join(os.TempDir(), "meshvault-"+filepath.Base(sample)+".lock"))
+	turn, err := os.Create(filepath.Join(os.TempDir(), "meshvault-"+filepath.Base(sample)+".lock")) //nolint:gosec // Other checkouts must find it.
 	harness.Check(t, err)
 	t.Cleanup(func() { _ = turn.Close() })
 	harness.Check(t, syscall.Flock(int(turn.Fd()), syscall.LOCK_EX))

@@ -15,9 +15,9 @@ type group struct {
 }
 
 func (*group) Enter()    { panic(unavailable) }
-func (*group) Stop()     { panic(unavailable) }
-func (*group) Continue() { panic(unavailable) }
-func (*group) Kill()     { panic(unavailable) }
+func (*group) Stop()     {}
+func (*group) Continue() {}
+func (*group) Kill()     {}
 
 func currentGroup() *group { return nil }
 
