@@ -30,6 +30,16 @@ Medians on a busy machine, taken in turn. A backup is of 80,000 messages, of whi
 | Start on eight cores, not four | The same time, for 14 to 24% more processor time | No |
 | Decode a diff's leaves in parallel | 125 to 100 ms, within the noise of that machine | No |
 
+The first two together, in the lab's night on 32 quiet cores, with another seed than they were made on. Medians and ranges of four runs each, in seconds:
+
+| | Before | After |
+|---|---|---|
+| The last commit | 1.11 (1.04 to 1.18) | 0.95 (0.91 to 1.00) |
+| The night | 1.73 (1.64 to 1.84) | 1.65 (1.61 to 1.73) |
+| The hosts' processor time | 7.98 (7.70 to 8.34) | 7.84 (7.68 to 8.18) |
+
+Only the commit's gain is beyond the noise. Other hosts' transfers now end the night about as late as the mail folder's does.
+
 ## Wrong guesses
 
 Page faults were 15 to 35% of the host's profile, so a smaller heap or larger pages looked like the cure. `GOGC=100` in place of 400 saved up to a third of the
