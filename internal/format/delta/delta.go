@@ -33,6 +33,12 @@ type Patch struct {
 // Apply fills out, which is under 2 GiB, with what the patch makes from bases.
 // It returns all but the shortest of the copies that it made.
 func (p Patch) Apply(out []byte, bases *Bases) (copies []Copy, err error) {
+	return p.ApplyGradually(out, bases, func(int, []Copy) {})
+}
+
+// ApplyGradually is Apply that calls made after each step, with how much of out is filled and the copies
+// so far. The caller can then use those bytes, and the bases', while the processor's cache has them.
+func (p Patch) ApplyGradually(out []byte, bases *Bases, made func(filled int, copies []Copy)) (copies []Copy, err error) {
 	steps, literals := p.Steps, p.Literals
 	at, cursor, end := 0, int64(0), int64(bases.start(len(bases.ends)))
 	copies = make([]Copy, 0, min(len(steps)/usualStep, len(out)/minCopy))
@@ -49,6 +55,7 @@ func (p Patch) Apply(out []byte, bases *Bases) (copies []Copy, err error) {
 			return nil, ErrCorrupt
 		}
 		if steps = steps[n:]; copied == 0 {
+			made(at, copies)
 			continue
 		}
 		jump, n := binary.Varint(steps)
@@ -60,6 +67,7 @@ func (p Patch) Apply(out []byte, bases *Bases) (copies []Copy, err error) {
 			return nil, ErrCorrupt
 		}
 		steps, at, cursor = steps[n:], at+int(copied), cursor+jump+int64(copied)
+		made(at, copies)
 	}
 	if at != len(out) || len(literals) != 0 {
 		return nil, ErrCorrupt

@@ -73,55 +73,57 @@ func (b *Body) Uses(i int) bool { return b.bases[i]&1 == 1 }
 // Work returns how many bytes Decode must patch or gain by expanding.
 func (b *Body) Work() int { return b.plain + b.growth }
 
-// Decode returns the body's chunks but for the Opened ones, each named by its hash: those that were
-// patched, and those that came as blocks. Their bytes are valid until loan ends.
-// bases holds each base that the body Uses.
-func (b *Body) Decode(bases []*patch.Chunk, loan *buffer.Loan) (patched []*patch.Chunk, blocks []block.Block, err error) {
+// Decode makes the body's chunks but for the Opened ones, each named by its hash. It hands over those that
+// were patched as soon as each is made, and returns those that came as blocks. An error voids them all.
+// Their bytes are valid until loan ends. bases holds each base that the body Uses.
+func (b *Body) Decode(bases []*patch.Chunk, loan *buffer.Loan, patched func(*patch.Chunk)) (blocks []block.Block, err error) {
 	if blocks, err = block.DecodeLent(b.blocks, loan); err != nil {
-		return nil, nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	if len(b.sizes) == 0 {
-		return nil, blocks, nil
+		return blocks, nil
 	}
 	var p delta.Patch
 	if p.Steps, err = b.streams[steps].expand(loan); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if p.Literals, err = b.streams[literals].expand(loan); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	room := loan.Get(b.plain)
-	copies, err := b.apply(p, bases, room)
-	if err != nil {
-		return nil, nil, err
+	room, sizes, at := loan.Get(b.plain), b.sizes, 0
+	var own []delta.Copy
+	handOver := func(filled int, copies []delta.Copy) {
+		for len(sizes) > 0 && at+sizes[0] <= filled {
+			size := sizes[0]
+			own = slices.AppendSeq(own[:0], delta.Within(copies, int32(at), int32(size)))
+			patched(&patch.Chunk{Chunk: chunk.New(room[at:][:size:size]), Bases: bases, Copies: slices.Clone(own)})
+			sizes, at = sizes[1:], at+size
+		}
 	}
-	patched = make([]*patch.Chunk, len(b.sizes))
-	at, own := 0, make([]delta.Copy, 0, len(copies)+len(b.sizes)) // Each boundary may cut one in two.
-	for i, size := range b.sizes {
-		own = slices.AppendSeq(own[len(own):], delta.Within(copies, int32(at), int32(size)))
-		patched[i], at = &patch.Chunk{Chunk: chunk.New(room[at:][:size:size]), Bases: bases, Copies: slices.Clip(own)}, at+size
+	handOver(0, nil) // Empty chunks need no step.
+	if err := b.apply(p, bases, room, handOver); err != nil {
+		return nil, err
 	}
-	return patched, blocks, nil
+	return blocks, nil
 }
 
-// apply fills out with the patched chunks.
-func (b *Body) apply(p delta.Patch, bases []*patch.Chunk, out []byte) ([]delta.Copy, error) {
+// apply fills out with the patched chunks, and calls made as delta.Patch.ApplyGradually does.
+func (b *Body) apply(p delta.Patch, bases []*patch.Chunk, out []byte, made func(int, []delta.Copy)) error {
 	var from delta.Bases
 	for i, entry := range b.bases {
 		switch {
 		case !b.Uses(i):
 			from.Skip(entry / 2)
 		case bases[i] == nil || len(bases[i].Data) != entry/2:
-			return nil, ErrNoBase
+			return ErrNoBase
 		default:
 			from.Add(bases[i].Data)
 		}
 	}
-	copies, err := p.Apply(out, &from)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	if _, err := p.ApplyGradually(out, &from, made); err != nil {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
-	return copies, nil
+	return nil
 }
 
 // Opened returns the chunks of compressed files that the body holds, still to be decoded.

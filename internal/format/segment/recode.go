@@ -86,7 +86,7 @@ func (b *Body) Recode(effort Effort, bases func() []*patch.Chunk) ([]byte, error
 		return body, err
 	}
 	if found, target := bases(), loan.Get(b.plain); found != nil {
-		if _, err := b.apply(p, found, target); err == nil {
+		if err := b.apply(p, found, target, func(int, []delta.Copy) {}); err == nil {
 			p = p.WithoutPhrases(target)
 			c.steps, c.literals = p.Steps, p.Literals
 			if spelt, err := b.recode(w, c, effort, &loan); err == nil && len(spelt) < len(body) {

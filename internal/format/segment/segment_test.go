@@ -27,7 +27,8 @@ func decode(body []byte, bases [][]byte) (map[chunk.Name]bool, error) {
 			given[i] = &patch.Chunk{Chunk: chunk.New(bases[i])}
 		}
 	}
-	patched, blocks, err := parsed.Decode(given, nil)
+	var patched []*patch.Chunk
+	blocks, err := parsed.Decode(given, nil, func(c *patch.Chunk) { patched = append(patched, c) })
 	names := map[chunk.Name]bool{}
 	for _, name := range block.Names(blocks) {
 		names[name] = true

@@ -74,9 +74,10 @@ func (b *body) decode(ctx context.Context, st workshop, loan *buffer.Loan) ([]bl
 	}
 	var blocks []block.Block
 	st.Compute(store.Afar, parsed.Work(), func() {
-		var patched []*patch.Chunk
-		patched, blocks, err = parsed.Decode(bases, loan)
-		blocks = append(blocks, store.Condense(patched)...)
+		var patched store.Condenser
+		if blocks, err = parsed.Decode(bases, loan, patched.Add); err == nil {
+			blocks = append(blocks, patched.Blocks()...)
+		}
 	})
 	if err == nil {
 		var closed []block.Block

@@ -7,7 +7,6 @@ import (
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/pack"
-	"meshvault/internal/format/patch"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/consensus"
 	"meshvault/internal/site/kv"
@@ -220,7 +219,7 @@ func (r *rewriter) readPatches(ctx context.Context, names []chunk.Name) ([]block
 	if err != nil {
 		return nil, err
 	}
-	support, err := r.store.support(ctx, condense(slices.DeleteFunc(chunks, func(c *patch.Chunk) bool { return c == nil }), 0))
+	support, err := r.store.support(ctx, condense(chunks))
 	return append(support.whole, support.patches...), err
 }
 

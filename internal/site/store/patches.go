@@ -29,29 +29,48 @@ const (
 
 var errBaseLost = fmt.Errorf("a patch's base is %w", stripe.ErrLost)
 
-// Condense encodes, for Write, chunks that were made from those that GetBases
-// returned: as patches where that pays, and otherwise as blocks.
-func Condense(chunks []*patch.Chunk) []block.Block { return condense(chunks, worthAPack) }
+// Condenser encodes, for Write, chunks that were made from those that GetBases
+// returned: as patches where that pays, and otherwise as blocks. The zero value is empty.
+type Condenser struct {
+	patches   []block.Block
+	all, rest []chunk.Chunk
+	// patched is the bytes that patches stand for.
+	patched int
+}
 
-// condense makes no patch unless they would stand for at least that many bytes.
-func condense(chunks []*patch.Chunk, least int) []block.Block {
-	var patches []block.Block
-	var all, rest []chunk.Chunk
+// Add takes a chunk. It is quickest just after the chunk was made.
+func (d *Condenser) Add(c *patch.Chunk) {
+	d.all = append(d.all, c.Chunk)
+	if len(c.Data) >= leastPatched && !manifest.LooksLikeNode(c.Data) {
+		if b, ok := c.Encode(); ok {
+			d.patches = append(d.patches, b)
+			d.patched += len(c.Data)
+			return
+		}
+	}
+	d.rest = append(d.rest, c.Chunk)
+}
+
+// Blocks returns all that was added.
+func (d *Condenser) Blocks() []block.Block { return d.blocks(worthAPack) }
+
+// blocks has no patch unless they stand for at least that many bytes.
+func (d *Condenser) blocks(least int) []block.Block {
+	if d.patched < least {
+		return block.BuildQuick(d.all)
+	}
+	return append(block.BuildQuick(d.rest), d.patches...)
+}
+
+// condense encodes chunks as patches wherever that pays, however few those are. It passes over a nil one.
+func condense(chunks []*patch.Chunk) []block.Block {
+	var d Condenser
 	for _, c := range chunks {
-		b, ok := block.Block{}, len(c.Data) >= leastPatched && !manifest.LooksLikeNode(c.Data)
-		if ok {
-			b, ok = c.Encode()
-		}
-		if all = append(all, c.Chunk); ok {
-			patches, least = append(patches, b), least-len(c.Data)
-		} else {
-			rest = append(rest, c.Chunk)
+		if c != nil {
+			d.Add(c)
 		}
 	}
-	if least > 0 {
-		return block.BuildQuick(all)
-	}
-	return append(block.BuildQuick(rest), patches...)
+	return d.blocks(0)
 }
 
 // parsePatches returns the patches, and all their bases in order.

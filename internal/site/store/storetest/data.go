@@ -55,16 +55,17 @@ func Deltas(tb testing.TB, st *store.Store, old []chunk.Chunk) (edited []chunk.C
 	must(tb, err)
 	bases, err := st.GetBases(tb.Context(), store.Afar, Names(old), nil)
 	must(tb, err)
-	var derived []*patch.Chunk
+	var derived store.Condenser
 	for i, base := range bases {
 		// The edit depends on the old name, and so is elsewhere in each version.
 		at, size := int32(base.Name[0])*64, int32(len(base.Data))
 		c := chunk.New(slices.Concat(base.Data[:at], base.Name[:], base.Data[at+chunk.NameSize:]))
 		at += chunk.NameSize
 		copies := []delta.Copy{{N: at - chunk.NameSize}, {At: at, N: size - at, From: at}}
-		edited, derived = append(edited, c), append(derived, &patch.Chunk{Chunk: c, Bases: bases[i : i+1], Copies: copies})
+		edited = append(edited, c)
+		derived.Add(&patch.Chunk{Chunk: c, Bases: bases[i : i+1], Copies: copies})
 	}
-	return edited, store.Condense(derived)
+	return edited, derived.Blocks()
 }
 
 // States counts the chunks in each state, as node i sees them now.
