@@ -54,7 +54,7 @@ func decodeOpened(ctx context.Context, parsed *segment.Body, src chunk.Source) (
 // workshop is what decoding needs of a store.
 type workshop interface {
 	chunk.Source
-	GetBases(context.Context, store.Origin, []chunk.Name, *buffer.Loan) ([]*patch.Chunk, error)
+	GetBasesUnhashed(context.Context, []chunk.Name, *buffer.Loan) ([]*patch.Chunk, error)
 	Compute(from store.Origin, bytes int, work func())
 }
 
@@ -117,7 +117,7 @@ func (b *body) bases(ctx context.Context, st workshop, parsed *segment.Body, loa
 			used = append(used, name)
 		}
 	}
-	found, err := st.GetBases(ctx, store.Afar, used, loan)
+	found, err := st.GetBasesUnhashed(ctx, used, loan)
 	if err != nil {
 		return nil, err
 	}

@@ -67,7 +67,7 @@ type oneBase chunk.Chunk
 
 func (oneBase) Compute(_ store.Origin, _ int, work func()) { work() }
 
-func (b oneBase) GetBases(_ context.Context, _ store.Origin, names []chunk.Name, _ *buffer.Loan) ([]*patch.Chunk, error) {
+func (b oneBase) GetBasesUnhashed(_ context.Context, names []chunk.Name, _ *buffer.Loan) ([]*patch.Chunk, error) {
 	found := make([]*patch.Chunk, len(names))
 	for i, name := range names {
 		if name == b.Name {

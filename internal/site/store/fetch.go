@@ -219,7 +219,7 @@ func (f *fetcher) deliver(ctx context.Context, frames []*frame) (missed []int, e
 			encoded[i] = fr.encoded
 		}
 		chunks, err := f.apply(encoded, f.reading, func(bases []chunk.Name) ([]*patch.Chunk, error) {
-			return f.read(ctx, bases, reading{whole: true, from: f.from, loan: f.loan})
+			return f.read(ctx, bases, reading{whole: true, unhashed: f.unhashed, from: f.from, loan: f.loan})
 		})
 		var applied []*frame
 		for i, fr := range batch {

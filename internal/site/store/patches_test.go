@@ -122,3 +122,21 @@ func TestSalvageKeepsThePatchesWhoseBasesSurviveInADamagedPack(t *testing.T) {
 		})
 	}
 }
+
+func TestUnhashedBasesAreTheChunksAskedFor(t *testing.T) {
+	t.Parallel()
+	s := storetest.Start(t, storetest.Options{})
+	st := s.Store(0)
+	whole := s.Write(0, storetest.Chunks(1, 10, patchable))
+	want := slices.Concat(whole, storetest.Edit(t, st, whole))
+	absent := storetest.Chunks(2, 1, patchable)
+	got := must(st.GetBasesUnhashed(t.Context(), storetest.Names(slices.Concat(want, absent)), nil))(t)
+	for i, c := range want {
+		if patched := i >= len(whole); got[i].Name != c.Name || !slices.Equal(got[i].Data, c.Data) || (got[i].Bases != nil) != patched {
+			t.Errorf("base %d is not what was stored", i)
+		}
+	}
+	if got[len(want)] != nil {
+		t.Error("a base that was never stored was found")
+	}
+}

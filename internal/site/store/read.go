@@ -8,6 +8,7 @@ import (
 	"meshvault/internal/buffer"
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
+	"meshvault/internal/format/manifest"
 	"meshvault/internal/format/patch"
 	"meshvault/internal/site/index"
 	"meshvault/internal/site/packtable"
@@ -51,12 +52,21 @@ func (s *Store) GetBases(ctx context.Context, from Origin, names []chunk.Name, l
 	return s.read(ctx, names, reading{withBases: true, from: from, loan: loan})
 }
 
+// GetBasesUnhashed is GetBases for a delta that another site made from hashed bases, and whose result
+// will be checked against its name. That check covers every byte that is used of them.
+func (s *Store) GetBasesUnhashed(ctx context.Context, names []chunk.Name, loan *buffer.Loan) ([]*patch.Chunk, error) {
+	s.noteBusy()
+	return s.read(ctx, names, reading{withBases: true, unhashed: true, from: Afar, loan: loan})
+}
+
 // reading says how chunks are to be read.
 type reading struct {
 	// whole passes over patches, and withBases keeps what a patch was made from.
 	whole, withBases bool
 	// scouted lets chunks be found in each other's blocks, without the index.
 	scouted bool
+	// unhashed takes the index's word for the names of file data in an authenticated frame.
+	unhashed bool
 	// raw leaves uncompressed what must be encoded anew.
 	raw    bool
 	beside func([]byte)
@@ -184,6 +194,11 @@ type frame struct {
 	patched *patch.Chunk
 }
 
+// accepts reports whether data is the chunk of that name and size. A manifest node is always hashed, since it will be cached.
+func (how reading) accepts(data []byte, name chunk.Name, size uint32) bool {
+	return how.unhashed && len(data) == int(size) && !manifest.LooksLikeNode(data) || chunk.Sum(data) == name
+}
+
 // chunks returns the checked chunk for each want.
 func (f *frame) chunks(names []chunk.Name, how reading) ([]chunk.Chunk, error) {
 	if c := f.patched; c != nil && len(f.wants) == 1 && c.Name == names[f.wants[0].name] {
@@ -195,7 +210,7 @@ func (f *frame) chunks(names []chunk.Name, how reading) ([]chunk.Chunk, error) {
 	}
 	chunks := make([]chunk.Chunk, len(f.wants))
 	for i, w := range f.wants {
-		if int(w.Ordinal) >= len(parts) || chunk.Sum(parts[w.Ordinal]) != names[w.name] {
+		if int(w.Ordinal) >= len(parts) || !how.accepts(parts[w.Ordinal], names[w.name], w.Size) {
 			return nil, fmt.Errorf("pack %d doesn't hold chunk %s where the index says", w.Pack, names[w.name])
 		}
 		chunks[i] = chunk.Chunk{Name: names[w.name], Data: parts[w.Ordinal]}
