@@ -22,7 +22,8 @@ const maxExpanded = 4 * api.MaxUploadBytes
 // upload stores what is new to the site, and offers it to the others meanwhile. Its reply is
 // the same whether or not the site had the chunks, and comes about as late.
 func (f *front) upload(ctx context.Context, req *api.UploadRequest) (*api.UploadResponse, error) {
-	if _, err := ownHost(ctx, req.Host); err != nil {
+	host, err := ownHost(ctx, req.Host)
+	if err != nil {
 		return nil, err
 	}
 	if len(req.Patched) > 0 {
@@ -61,7 +62,7 @@ func (f *front) upload(ctx context.Context, req *api.UploadRequest) (*api.Upload
 	for _, b := range blocks {
 		stored += len(b.Encoded)
 	}
-	size := usage.Upload{Backup: usage.Backup{Host: req.Host, Key: req.Key}, Sent: uint64(sent), Plain: uint64(sent + growth), Added: uint64(stored)}
+	size := usage.Upload{Backup: usage.Backup{Host: host, Key: req.Key}, Sent: uint64(sent), Plain: uint64(sent + growth), Added: uint64(stored)}
 	if err := f.Meter.Charge(ctx, size); err != nil {
 		return nil, err
 	}

@@ -104,3 +104,30 @@ func TestADamagedOrForeignDiskIsNamedAndTheRestTaken(t *testing.T) {
 		t.Errorf("%d bytes crossed the link for one bad page", crossed)
 	}
 }
+
+func TestShippedDisksCountAgainstNoHost(t *testing.T) {
+	w := start(t, 2, 3)
+	a, b := w.Sites[0], w.Sites[1]
+	w.run(a, "limit", "set", a.Name+":"+b.Name, "64kbit")
+	w.run(a, w.folder("db", 12)...)
+	disk := t.TempDir()
+	w.export(disk)
+	w.run(b, "quota", "set", "fleet", "--host", "*", "--nightly", "1MiB")
+	w.run(b, "seed", "import", disk)
+	w.eventually("the snapshot to be listed", func() bool { return len(w.listed(b)) == 1 })
+	if all := w.usage(b); len(all) != 1 || all[0].Host != "db" {
+		t.Errorf("the usage is %+v", all)
+	}
+}
+
+func TestShippedDisksLeaveRoomForTheSitesOwnHosts(t *testing.T) {
+	w := start(t, 2, 3)
+	large, small := w.Sites[0], w.Sites[1]
+	w.limitCapacity(small, "200MiB")
+	w.run(large, "limit", "set", large.Name+":"+small.Name, "64kbit")
+	w.run(large, w.folder("db", 220)...)
+	disk := t.TempDir()
+	w.export(disk)
+	w.refused(small, "for its own hosts", "seed", "import", disk)
+	w.run(small, w.folder("web", 8)...)
+}

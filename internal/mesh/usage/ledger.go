@@ -113,6 +113,9 @@ func addedBy(attempts []*attempt) (bytes uint64) {
 func (l *ledger) charge(ctx context.Context, u *Upload) (*rpc.Empty, error) {
 	space := l.Space(ctx)
 	return nil, l.look(func(r kv.Reader) error {
+		if u.Host == "" {
+			return l.fairness.admitCopy(space, u)
+		}
 		own, all := l.attempt(r, u.Backup)
 		if quota := loadQuotas(l.Catalog, r).of(u.Host); quota != nil {
 			saved := addedSince(l.Catalog, r, u.Host, clock.Now(), api.Night)

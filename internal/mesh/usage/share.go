@@ -61,8 +61,22 @@ func (l *ledger) checkShare(r kv.Reader, space store.Space, u *Upload, unsaved u
 				l.Catalog.Site, text.Bytes(free), u.Host, text.Bytes(taken))
 		}
 	}
-	f.inFlight, f.charged = min(f.inFlight+u.Added, maxInFlight), time.Now()
+	f.admit(u)
 	return nil
+}
+
+// admitCopy lets in an upload from shipped disks, which is no host's, as long as the site takes copies.
+func (f *fairness) admitCopy(space store.Space, u *Upload) error {
+	space.Free = f.free(space)
+	if err := space.TakesCopies(u.Added); err != nil {
+		return err
+	}
+	f.admit(u)
+	return nil
+}
+
+func (f *fairness) admit(u *Upload) {
+	f.inFlight, f.charged = min(f.inFlight+u.Added, maxInFlight), time.Now()
 }
 
 // beyondShare reports whether a host has taken more than all that is left, and

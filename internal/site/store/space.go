@@ -46,9 +46,10 @@ func (s *Store) spaceIn(v *roster.View) Space {
 }
 
 // RoomForCopies refuses if the site keeps the rest of its room for its own hosts.
-func (s *Store) RoomForCopies(ctx context.Context) error { return s.Space(ctx).takesCopies(PackSize) }
+func (s *Store) RoomForCopies(ctx context.Context) error { return s.Space(ctx).TakesCopies(PackSize) }
 
-func (s Space) takesCopies(bytes uint64) error {
+// TakesCopies refuses so many bytes of copies if they would cut into the room that is Kept.
+func (s Space) TakesCopies(bytes uint64) error {
 	if s.Size > 0 && s.Free < s.Kept()+bytes {
 		return rpc.Errorf(rpc.Full, "the site keeps the last of its room for its own hosts, and takes no copies from other sites")
 	}
@@ -63,7 +64,7 @@ func (s *Store) admitCopies(ctx context.Context, blocks []block.Block) (landed f
 	}
 	// The other nodes have about as much on its way as this one.
 	coming := s.copying.Load()*int64(len(s.Roster.View().Nodes)) + size
-	if err := s.Space(ctx).takesCopies(uint64(coming)); err != nil && size > 0 {
+	if err := s.Space(ctx).TakesCopies(uint64(coming)); err != nil && size > 0 {
 		return nil, err
 	}
 	s.copying.Add(size)
