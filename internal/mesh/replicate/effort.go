@@ -37,6 +37,10 @@ type thrift struct {
 	effort segment.Effort
 	// confirmed says that a link has shown its old rate in this stretch of work, and unsure that one may yet.
 	confirmed, unsure bool
+	// slowed says that the links were seen to be slower than their learnt rates, and have not been fast since.
+	slowed bool
+	// limit is the rate of all links together below which they count as slow.
+	limit float64
 	// began and busy are the ends of the latest stretch of work, and crowded is when it last had many transfers.
 	began, busy, crowded time.Time
 	// slow and fast are when the links last seemed so, and told when the other sites were last told.
@@ -76,6 +80,7 @@ func (d *director) chooseEffort(now time.Time) {
 	}
 	nodes := len(d.Group.Live())
 	limit := strongRate * float64(runtime.GOMAXPROCS(0)*nodes)
+	t.limit = limit
 	capacity, pending := d.queue.Observed(now)
 	carried := 0.0
 	for site, m := range d.meters {
@@ -89,9 +94,9 @@ func (d *director) chooseEffort(now time.Time) {
 	carried = min(carried, cmp.Or(siteCap(*d.limits.Load(), d.site), carried))
 	switch {
 	case carried > limit:
-		t.slow, t.fast, t.confirmed = time.Time{}, now, true
-	case capacity > 0 && capacity < limit:
-		t.slow = now
+		t.slow, t.fast, t.confirmed, t.slowed = time.Time{}, now, true, false
+	case capacity > 0 && capacity < limit || t.slowed:
+		t.slow, t.slowed = now, t.slowed || d.queue.Capacity() >= limit
 	}
 	// A site that needs little never fills its links. If another's are slow, the night is long anyway.
 	slow := now.Sub(t.slow) < slowFor || now.Sub(t.slowThere) < slowFor && t.fast.Before(t.firstSlowThere)
@@ -134,7 +139,7 @@ func (t *thrift) noteWork(now time.Time) {
 func (t *thrift) noteFetch(site string, link schedule.Stats, moved int, took time.Duration) {
 	const doubt = 15 * time.Millisecond // about the round trip
 	rate := float64(moved) / (max(took-link.Trip, 0) + doubt).Seconds()
-	t.confirmed = t.confirmed || rate > link.Speed/4
+	t.confirmed = t.confirmed || rate > max(link.Speed, t.limit)/4
 	if t.peaks == nil {
 		t.peaks = map[string]peak{}
 	}
