@@ -129,14 +129,17 @@ func (d *director) dispatch() (idle bool) {
 		}
 	}
 	d.startFlushes()
-	slow := len(d.fetches) > 0 && d.thrift.tellSlow(time.Now())
+	links := noLinkNews
+	if len(d.fetches)+d.unpacking > 0 {
+		links = d.thrift.tell(time.Now())
+	}
 	idle = d.queue.Idle() && d.claims.idle()
 	d.mu.Unlock()
 	if !idle {
 		wait.Wake(d.begun)
 	}
-	if len(coming) > 0 || slow {
-		d.announce(announcements{Coming: coming, Slow: slow})
+	if len(coming) > 0 || links != noLinkNews {
+		d.announce(announcements{Coming: coming, Links: links})
 	}
 	return idle
 }
@@ -171,9 +174,7 @@ func (d *director) hear(n *passedNews) (*newsReply, error) {
 			d.takeOffer(now, taken)
 		}
 	}
-	if n.News.Slow {
-		d.thrift.hearSlow(now)
-	}
+	d.thrift.hear(now, n.News.Links)
 	for _, backup := range n.News.Running {
 		d.queue.StillRunning(now, backup)
 	}

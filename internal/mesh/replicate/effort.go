@@ -21,7 +21,7 @@ const (
 	slowFor = 3 * time.Second
 	// After a workPause the links must show again that they are as fast as they were.
 	// Checks wait for that for as long as trial, or longestTrial if a link has a queue.
-	workPause, trial, longestTrial = time.Second, 1500 * time.Millisecond, 3 * time.Second
+	workPause, trial, longestTrial = time.Second, 2 * time.Second, 3 * time.Second
 
 	// A site is quiet once it has had at most quietTransfers at a time for quietAfter.
 	quietTransfers, quietAfter = 3, 5 * time.Second
@@ -36,8 +36,9 @@ const (
 type thrift struct {
 	effort segment.Effort
 	// confirmed says that a link has shown its old rate in this stretch of work, and unsure that one may yet.
-	confirmed, unsure bool
-	// slowed says that the links were seen to be slower than their learnt rates, and have not been fast since.
+	// toldFast says that the other sites know of the former.
+	confirmed, unsure, toldFast bool
+	// slowed says that the links were slower than their learnt rates for longer than a stall, and have not been fast since.
 	slowed bool
 	// limit is the rate of all links together below which they count as slow.
 	limit float64
@@ -45,6 +46,8 @@ type thrift struct {
 	began, busy, crowded time.Time
 	// slow and fast are when the links last seemed so, and told when the other sites were last told.
 	slow, fast, told time.Time
+	// firstSlow is when they began to seem slow.
+	firstSlow time.Time
 	// Other sites have said of their links that they are slow, from firstSlowThere to slowThere.
 	firstSlowThere, slowThere time.Time
 
@@ -95,8 +98,15 @@ func (d *director) chooseEffort(now time.Time) {
 	switch {
 	case carried > limit:
 		t.slow, t.fast, t.confirmed, t.slowed = time.Time{}, now, true, false
-	case capacity > 0 && capacity < limit || t.slowed:
-		t.slow, t.slowed = now, t.slowed || d.queue.Capacity() >= limit
+	case capacity > 0 && capacity < limit:
+		if now.Sub(t.slow) > slowFor {
+			t.firstSlow = now
+		}
+		t.slow = now
+		lasting := now.Sub(t.firstSlow) > slowFor/2 && t.fast.Before(t.began)
+		t.slowed = t.slowed || lasting && d.queue.Capacity() >= limit
+	case t.slowed:
+		t.slow = now
 	}
 	// A site that needs little never fills its links. If another's are slow, the night is long anyway.
 	slow := now.Sub(t.slow) < slowFor || now.Sub(t.slowThere) < slowFor && t.fast.Before(t.firstSlowThere)
@@ -129,7 +139,7 @@ func (d *director) chooseEffort(now time.Time) {
 
 func (t *thrift) noteWork(now time.Time) {
 	if now.Sub(t.busy) > workPause {
-		t.began, t.confirmed, t.deferredBytes = now, false, 0
+		t.began, t.confirmed, t.toldFast, t.deferredBytes = now, false, false, 0
 		t.effort = max(t.effort, segment.Open)
 	}
 	t.busy = now
@@ -148,20 +158,41 @@ func (t *thrift) noteFetch(site string, link schedule.Stats, moved int, took tim
 	}
 }
 
-// tellSlow reports whether it is time to tell the other sites that this one's links are slow.
-func (t *thrift) tellSlow(now time.Time) bool {
-	if now.Sub(t.slow) >= slowFor || now.Sub(t.told) < slowFor/3 {
-		return false
+// linkNews is what a site has seen of its links. One that needs little learns little from its own.
+type linkNews uint8
+
+const (
+	noLinkNews linkNews = iota
+	// asFastAsEver is said once in a stretch of work, and tooSlow for as long as the links are the limit.
+	asFastAsEver
+	tooSlow
+)
+
+// tell returns what the other sites should be told now.
+func (t *thrift) tell(now time.Time) linkNews {
+	switch slow := now.Sub(t.slow) < slowFor; {
+	case slow && now.Sub(t.told) >= slowFor/3:
+		t.told = now
+		return tooSlow
+	case !slow && t.confirmed && !t.toldFast:
+		t.toldFast = true
+		return asFastAsEver
+	default:
+		return noLinkNews
 	}
-	t.told = now
-	return true
 }
 
-func (t *thrift) hearSlow(now time.Time) {
-	if now.Sub(t.slowThere) > 2*slowFor {
-		t.firstSlowThere = now
+func (t *thrift) hear(now time.Time, news linkNews) {
+	switch news {
+	case asFastAsEver:
+		t.confirmed, t.toldFast = true, true
+	case tooSlow:
+		if now.Sub(t.slowThere) > 2*slowFor {
+			t.firstSlowThere = now
+		}
+		t.slowThere = now
+	case noLinkNews:
 	}
-	t.slowThere = now
 }
 
 // defers reports whether to pass over an offer of chunks that may travel

@@ -59,8 +59,7 @@ type news struct {
 type announcements struct {
 	Coming []segment.ID `cbor:"4,keyasint,omitempty"`
 	Held   []holding    `cbor:"5,keyasint,omitempty"`
-	// Slow says that the site's links are the limit, and not its processors.
-	Slow bool `cbor:"6,keyasint,omitempty"`
+	Links  linkNews     `cbor:"6,keyasint,omitempty"`
 }
 
 type newsReply struct {

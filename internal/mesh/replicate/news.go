@@ -44,7 +44,7 @@ func (r *Replicator) announce(a announcements) {
 			if len(o.Coming)+len(o.Held) < maxAnnounced {
 				o.Coming, o.Held = append(o.Coming, a.Coming...), append(o.Held, a.Held...)
 			}
-			o.Slow = o.Slow || a.Slow
+			o.Links = max(o.Links, a.Links)
 			o.mu.Unlock()
 			wait.Wake(o.wake)
 		}
@@ -99,7 +99,7 @@ func (r *Replicator) deliver(ctx context.Context, p *peer) {
 		if time.Since(beat) >= heartbeat {
 			b.Running, beat = r.offers.backups(), time.Now()
 		}
-		if len(b.Offers)+len(b.Running)+len(b.Coming)+len(b.Held) == 0 && !b.Slow {
+		if len(b.Offers)+len(b.Running)+len(b.Coming)+len(b.Held) == 0 && b.Links == noLinkNews {
 			continue
 		}
 		if len(b.Offers) > 0 {
