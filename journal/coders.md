@@ -43,13 +43,13 @@ What is asked for before the verdict travels with zstd. Under a load of five tim
 
 ## Whole nights
 
-`meshvault-lab night --workload W --scale S --rate R`, against ab4c962. The machines were shared with other work, so the times are rough. Ranges are of two to four nights.
+`meshvault-lab night --workload W --scale S --rate R`, against ab4c962. The machines were shared with other work, so the times are rough. Ranges are of two to six nights.
 
 | | WAN, MB | ab4c962 | Night, s | ab4c962 | Nodes' processor time, s | ab4c962 |
 |---|---|---|---|---|---|---|
-| `databases-gzip`, 1, 0.1, on 32 cores | 69 to 88 | 230 to 240 | 6.4 to 7.9 | 8.8 to 10.4 | 89 to 104 | 58 |
+| `databases-gzip`, 1, 0.1, on 32 cores | 69 to 88 | 230 to 240 | 5.7 to 7.9 | 8.8 to 10.4 | 78 to 104 | 58 |
 | `mixed-gzip`, 0.3, 0.03, on 32 cores | 314 | 407 | 35.8 | 49.6 | 170 | 174 |
 | `mixed-gzip`, 0.25, 0.025, on 8 cores | 266 | 333 | 38.9 | 46.0 | 170 | 149 |
 
-In the first of these, opening the dumps takes a site's 41 MB of them to about 2, and the strong coder takes a fifth off the rest. That night is no longer bound by its links, which need 2 to 3 s, but by
+In the first of these, opening the dumps takes a site's 40 MB or so of them to about 2, and the strong coder takes a fifth off the rest. That night is no longer bound by its links, which need 2 to 3 s, but by
 the commit, the verdict, and the largest dump's way through one sender and one receiver. The largest node took 870 MB, against 510.
