@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"meshvault/internal/api"
 	"meshvault/internal/lab/links"
 	"meshvault/internal/lab/mesh"
 	"meshvault/test/harness"
@@ -130,4 +131,16 @@ func TestShippedDisksLeaveRoomForTheSitesOwnHosts(t *testing.T) {
 	w.export(disk)
 	w.refused(small, "for its own hosts", "seed", "import", disk)
 	w.run(small, w.folder("web", 8)...)
+}
+
+func TestALimitSetWhileASiteIsDownHoldsFromItsStart(t *testing.T) {
+	w := start(t, 2, 3)
+	a, b := w.Sites[0], w.Sites[1]
+	kill(b.Nodes...)
+	w.run(a, "limit", "set", a.Name+":"+b.Name, "64kbit")
+	w.run(a, w.folder("db", 30)...)
+	w.heal(b)
+	w.awaitStatus(b, "the snapshot to wait behind the cap", func(s *api.SiteStatus) bool {
+		return s.Replication != nil && s.Replication.QueuedBytes > 20<<20 && s.Replication.Links[0].Limit > 0
+	})
 }

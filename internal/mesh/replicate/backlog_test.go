@@ -213,3 +213,19 @@ func TestChunksThatComeAnotherWayDoNotWaitForALinkOnceTheSiteIsTold(t *testing.T
 	meshtest.Ask(b, api.Recheck, rpc.Empty{})
 	arrives(b, snap)
 }
+
+func TestACapThatComesWithTheBacklogAppliesToAllOfIt(t *testing.T) {
+	m, sites := start(t, 2)
+	a, b := sites[0], sites[1]
+	m.Cut(a.Site, b.Site)
+	meshtest.Ask(a, api.SetLimit, api.Limit{Site: "a", Peer: "b", BitsPerSecond: 64_000})
+	a.Save(ofHost("h", noise(1, 256)))
+	m.Heal()
+	b.Eventually("the cap and a first segment", func() bool {
+		r := report(t, b)
+		return len(r.Links) > 0 && r.Links[0].Limit > 0 && r.Links[0].ReceivedBytes > 16*chunkSize
+	})
+	if moved := received(t, b); moved > 64*chunkSize {
+		t.Errorf("%d bytes crossed the link ahead of its cap", moved)
+	}
+}

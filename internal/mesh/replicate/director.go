@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"meshvault/internal/api"
 	"meshvault/internal/format/segment"
 	"meshvault/internal/mesh/schedule"
 	"meshvault/internal/site/consensus"
@@ -46,6 +47,7 @@ type director struct {
 	// full says that the last segment found no room. Until one does, they are fetched one at a time.
 	full     bool
 	meters   map[string]*meter
+	told     map[string]toldCap
 	failures failures
 	thrift   thrift
 }
@@ -55,7 +57,7 @@ func (r *Replicator) direct(ctx context.Context) {
 	d := &director{
 		Replicator: r, ctx: ctx, wake: make(chan struct{}, 1), healed: make(chan struct{}, 1), begun: make(chan struct{}, 1),
 		checkers: newCheckers(len(r.Group.Members())),
-		queue:    schedule.New(rand.Uint64()), claims: newClaims(), meters: map[string]*meter{},
+		queue:    schedule.New(rand.Uint64()), claims: newClaims(), meters: map[string]*meter{}, told: map[string]toldCap{},
 		checks: map[*schedule.Transfer]context.CancelFunc{}, fetches: map[*schedule.Segment]context.CancelFunc{},
 	}
 	d.tune()
@@ -68,10 +70,11 @@ func (r *Replicator) direct(ctx context.Context) {
 	d.wg.Go(d.keepPinned)
 
 	var tuned time.Time
+	var capped *[]api.Limit
 	for pause := time.Duration(0); wait.Nap(ctx, pause, d.wake); {
-		if time.Since(tuned) >= busyTick {
+		if limits := d.limits.Load(); limits != capped || time.Since(tuned) >= busyTick {
 			d.tune()
-			tuned = time.Now()
+			tuned, capped = time.Now(), limits
 		}
 		pause = busyTick
 		if idle := d.dispatch(); idle {
@@ -97,7 +100,8 @@ func (d *director) tune() {
 		if reachable && !link.InReach() {
 			wait.Wake(d.healed)
 		}
-		link.Tune(reachable, p.RoundTrip(), linkCap(limits, d.site, p.site, len(peers)))
+		limit := schedule.Tighter(linkCap(limits, d.site, p.site, len(peers)), d.told[p.site].at(now))
+		link.Tune(reachable, p.RoundTrip(), limit)
 		d.meter(p.site).tick(now)
 	}
 	d.queue.Tick(now)
@@ -147,6 +151,9 @@ func (d *director) dispatch() (idle bool) {
 // hear takes news from another site.
 func (d *director) hear(n *passedNews) (*newsReply, error) {
 	offers := slices.Clone(n.News.Offers)
+	if len(offers) > 0 {
+		d.hearCap(n.From, n.News.Cap)
+	}
 	d.Group.Look(func(r kv.Reader) {
 		offers = slices.DeleteFunc(offers, func(o offer) bool {
 			e, _ := d.Catalog.ByKey(r, o.Backup)

@@ -20,6 +20,8 @@ const (
 	limitTopic = "limit"
 	// leastLimit keeps a slip of the unit from stopping replication.
 	leastLimit = 64_000
+	// toldCapLife is how long the catalog has to bring a cap that came with offers.
+	toldCapLife = 5 * time.Second
 )
 
 func (r *Replicator) allLimits() (limits []api.Limit) {
@@ -34,12 +36,41 @@ func (r *Replicator) allLimits() (limits []api.Limit) {
 	return limits
 }
 
+// followLimits replaces r.limits if other caps are in force now.
 func (r *Replicator) followLimits() {
-	now := clock.Now()
-	r.limits.Store(new(slices.DeleteFunc(r.allLimits(), func(l api.Limit) bool {
+	known, now := r.limits.Load(), clock.Now()
+	limits := slices.DeleteFunc(r.allLimits(), func(l api.Limit) bool {
 		applies, _ := inForce(l, now)
 		return !applies
-	})))
+	})
+	if !slices.Equal(limits, *known) {
+		r.limits.CompareAndSwap(known, &limits)
+	}
+}
+
+// toldCap is a link's cap as the other site's offers gave it.
+type toldCap struct {
+	rate  float64
+	until time.Time
+}
+
+func (c toldCap) at(now time.Time) float64 {
+	if now.After(c.until) {
+		return 0
+	}
+	return c.rate
+}
+
+// hearCap applies a cap that came with offers, before any of them is fetched.
+func (d *director) hearCap(from string, rate float64) {
+	now, rate := time.Now(), max(rate, 0)
+	d.mu.Lock()
+	changed := d.told[from].at(now) != rate
+	d.told[from] = toldCap{rate, now.Add(toldCapLife)}
+	d.mu.Unlock()
+	if changed {
+		d.tune()
+	}
 }
 
 // inForce reports whether the limit applies at that moment. A span that ends before it starts runs over midnight.

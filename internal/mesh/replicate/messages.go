@@ -52,6 +52,8 @@ type news struct {
 	Node    string       `cbor:"1,keyasint,omitempty"`
 	Offers  []offer      `cbor:"2,keyasint,omitempty"`
 	Running []record.Key `cbor:"3,keyasint,omitempty"`
+	// Cap is the link's rate cap as the sender knows it, since offers can overtake the record that sets it.
+	Cap float64 `cbor:"7,keyasint,omitempty"`
 	announcements
 }
 

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"meshvault/internal/mesh/schedule"
 	"meshvault/internal/mesh/wan"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/consensus"
@@ -103,7 +104,10 @@ func (r *Replicator) deliver(ctx context.Context, p *peer) {
 			continue
 		}
 		if len(b.Offers) > 0 {
+			r.followLimits()
+			limits := *r.limits.Load()
 			b.Node = r.Group.Self().Addr
+			b.Cap = schedule.Tighter(siteCap(limits, p.site), linkCap(limits, p.site, r.site, max(len(r.peers.all()), 1)))
 			wait.Wake(p.outbox.wake) // There may be more.
 		}
 		calls <- struct{}{}
