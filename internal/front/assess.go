@@ -183,7 +183,7 @@ func (f *front) lossOf(ctx context.Context, old *catalog.Entry, root chunk.Name)
 	}
 	// Looking for what has moved means reading the whole tree, so the first pass does without.
 	for _, anywhere := range []chunk.Name{{}, root} {
-		moved := newReach(f.Store.Nodes(), anywhere, f.Scratch)
+		moved := newTreeSet(f.Store.Nodes(), anywhere, f.Scratch)
 		var files, bytes uint64
 		l.sample = nil
 		err := manifest.Diff(ctx, f.Store.Nodes(), root, was.Root, func(item manifest.Item) error {

@@ -125,13 +125,13 @@ func (f *front) tryCommit(ctx context.Context, req *api.CommitRequest) (*api.Com
 	if err != nil || resp.Snapshot != nil {
 		return resp, err
 	}
-	sent := newPrintSet(f.Scratch)
+	sent := newFingerprintSet(f.Scratch)
 	defer sent.close()
 	missing, err := f.receipts(ctx, req, sent)
 	if err != nil || len(missing) > 0 {
 		return &api.CommitResponse{Missing: missing}, err
 	}
-	inBase := newReach(f.Store.Nodes(), baseRoot, f.Scratch)
+	inBase := newTreeSet(f.Store.Nodes(), baseRoot, f.Scratch)
 	defer inBase.close()
 	fresh := novelty{base: req.Base}
 	proof, err := f.Gate.Check(ctx, gate.Check{

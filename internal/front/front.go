@@ -43,9 +43,9 @@ type Meter interface {
 
 type front struct {
 	Config
-	notary  notary
-	reaches reaches
-	aheads  walks
+	signer   signer
+	treeSets treeSets
+	aheads   walks
 
 	expanded    *semaphore.Weighted
 	uploadTimes uploadTimes
@@ -53,7 +53,7 @@ type front struct {
 
 // Serve adds the calls of package api for backups and snapshots to the Mux.
 func Serve(c Config) {
-	f := &front{Config: c, notary: c.Credentials.Secret("receipt"), expanded: semaphore.NewWeighted(maxExpanded)}
+	f := &front{Config: c, signer: c.Credentials.Secret("receipt"), expanded: semaphore.NewWeighted(maxExpanded)}
 	api.Ping.Handle(c.Mux, func(context.Context, *rpc.Empty) (*api.PingResponse, error) {
 		problem := f.Group.Blocked()
 		return &api.PingResponse{Ready: problem == "", Problem: problem}, nil

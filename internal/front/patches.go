@@ -21,7 +21,7 @@ func (f *front) ownChunks(ctx context.Context, base record.ID, names []chunk.Nam
 		return nil, nil, err
 	}
 	ctx = store.Expecting(ctx, e.Snapshot.Root)
-	tree := f.reaches.of(f.Store.Nodes(), e.Snapshot.Root, f.Scratch)
+	tree := f.treeSets.of(f.Store.Nodes(), e.Snapshot.Root, f.Scratch)
 	var own []chunk.Name
 	found = chunk.Map{}
 	for _, name := range names {

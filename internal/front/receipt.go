@@ -19,11 +19,11 @@ const (
 	spillBatch = 16
 )
 
-// notary signs receipts with a key that every node of the mesh has.
-type notary [32]byte
+// signer signs receipts with a key that every node of the mesh has.
+type signer [32]byte
 
-func (n notary) sign(host string, names []chunk.Name) (mac [32]byte) {
-	h := hmac.New(sha256.New, n[:])
+func (s signer) sign(host string, names []chunk.Name) (mac [32]byte) {
+	h := hmac.New(sha256.New, s[:])
 	h.Write(append(binary.AppendUvarint(nil, uint64(len(host))), host...))
 	for i := range names {
 		h.Write(names[i][:])
@@ -33,17 +33,17 @@ func (n notary) sign(host string, names []chunk.Name) (mac [32]byte) {
 }
 
 // genuine reports whether the receipts were all issued to the host.
-func (n notary) genuine(host string, receipts []api.Receipt) bool {
+func (s signer) genuine(host string, receipts []api.Receipt) bool {
 	return !slices.ContainsFunc(receipts, func(r api.Receipt) bool {
-		mac := n.sign(host, r.Names)
+		mac := s.sign(host, r.Names)
 		return !hmac.Equal(mac[:], r.MAC[:])
 	})
 }
 
 // receipts checks a commit's receipts, and fills and seals sent. missing are
 // chunks of spilled receipts that the host must send again.
-func (f *front) receipts(ctx context.Context, req *api.CommitRequest, sent *printSet) (missing []chunk.Name, err error) {
-	if !f.notary.genuine(req.Host, req.Receipts) {
+func (f *front) receipts(ctx context.Context, req *api.CommitRequest, sent *fingerprintSet) (missing []chunk.Name, err error) {
+	if !f.signer.genuine(req.Host, req.Receipts) {
 		return nil, rpc.Errorf(rpc.Denied, "a receipt was not issued to host %s by this mesh; remove the host's cache and back up again", req.Host)
 	}
 	if err := accept(sent, req.Receipts); err != nil {
@@ -56,7 +56,7 @@ func (f *front) receipts(ctx context.Context, req *api.CommitRequest, sent *prin
 		}
 		for i, data := range spilled {
 			// Anything but this host's own receipts reads as absent, so naming a chunk here tells nothing of it.
-			if receipts, err := api.DecodeReceipts(data); err != nil || len(receipts) == 0 || !f.notary.genuine(req.Host, receipts) {
+			if receipts, err := api.DecodeReceipts(data); err != nil || len(receipts) == 0 || !f.signer.genuine(req.Host, receipts) {
 				missing = append(missing, batch[i])
 			} else if err := accept(sent, receipts); err != nil {
 				return nil, err
@@ -69,7 +69,7 @@ func (f *front) receipts(ctx context.Context, req *api.CommitRequest, sent *prin
 	return missing, noRoom(sent.seal())
 }
 
-func accept(sent *printSet, receipts []api.Receipt) error {
+func accept(sent *fingerprintSet, receipts []api.Receipt) error {
 	for _, r := range receipts {
 		if sent.count+len(r.Names) > maxSent {
 			return rpc.Errorf(rpc.Invalid, "a backup may add at most %d chunks; split the dataset", maxSent)

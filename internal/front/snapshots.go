@@ -108,7 +108,7 @@ func (f *front) read(ctx context.Context, req *api.ReadRequest) (*api.ReadRespon
 	ctx = store.Expecting(ctx, e.Snapshot.Root)
 	names := req.Names
 	if rpc.Caller(ctx).Role != trust.Admin {
-		tree := f.reaches.of(f.Store.Nodes(), e.Snapshot.Root, f.Scratch)
+		tree := f.treeSets.of(f.Store.Nodes(), e.Snapshot.Root, f.Scratch)
 		names = make([]chunk.Name, 0, len(req.Names))
 		for _, name := range req.Names {
 			own, err := tree.has(ctx, name)

@@ -78,8 +78,8 @@ func (f *front) upload(ctx context.Context, req *api.UploadRequest) (*api.Upload
 	if err := staged.Wait(ctx); err != nil {
 		return nil, err
 	}
-	f.uploadTimes.disguise(ctx, began, len(req.Bytes()), stored)
-	return &api.UploadResponse{MAC: f.notary.sign(req.Host, req.Names)}, nil
+	f.uploadTimes.pad(ctx, began, len(req.Bytes()), stored)
+	return &api.UploadResponse{MAC: f.signer.sign(req.Host, req.Names)}, nil
 }
 
 func hintsOf(req *api.UploadRequest) map[chunk.Name][]chunk.Name {

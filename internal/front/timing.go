@@ -18,8 +18,8 @@ const (
 	keptTimes = 8
 	// Until a node has stored an upload of some class, it assumes these.
 	assumedLatency, assumedRate = 5 * time.Millisecond, 500e6
-	// longestDisguise keeps one stall from being repeated.
-	longestDisguise = time.Second
+	// longestPadding keeps one stall from being repeated.
+	longestPadding = time.Second
 )
 
 // uploadTimes remembers how long it lately took to store new uploads, so that one which the
@@ -29,8 +29,8 @@ type uploadTimes struct {
 	times [sizeClasses][]time.Duration
 }
 
-// disguise is called once stored of an upload's size bytes have been stored.
-func (u *uploadTimes) disguise(ctx context.Context, began time.Time, size, stored int) {
+// pad is called once stored of an upload's size bytes have been stored.
+func (u *uploadTimes) pad(ctx context.Context, began time.Time, size, stored int) {
 	if left := u.owed(time.Since(began), size, stored); left > 0 {
 		wait.Sleep(ctx, left)
 	}
@@ -43,7 +43,7 @@ func (u *uploadTimes) owed(took time.Duration, size, stored int) time.Duration {
 	times := &u.times[min(bits.Len(uint(size/smallUpload)), sizeClasses-1)]
 	switch {
 	case stored > 0 && stored >= size-size/16:
-		*times = append((*times)[max(len(*times)-keptTimes+1, 0):], min(took, longestDisguise))
+		*times = append((*times)[max(len(*times)-keptTimes+1, 0):], min(took, longestPadding))
 		return 0
 	case len(*times) == 0:
 		return assumedLatency + time.Duration(float64(size)/assumedRate*float64(time.Second)) - took

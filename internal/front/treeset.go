@@ -16,19 +16,19 @@ import (
 )
 
 const (
-	// reachBatch is how many manifest nodes are opened at once.
-	reachBatch = 512
-	// reachBudget bounds the names that a node remembers for hosts' reads, beyond the tree in use.
-	reachBudget = 8 << 20
-	reachLife   = time.Minute
-	// reachInMemory is how many names of file data a reach holds, in some 20 MB, before it moves them to a file.
-	reachInMemory = 1 << 19
+	// treeSetBatch is how many manifest nodes are opened at once.
+	treeSetBatch = 512
+	// treeSetBudget bounds the names that a node remembers for hosts' reads, beyond the tree in use.
+	treeSetBudget = 8 << 20
+	treeSetLife   = time.Minute
+	// treeSetInMemory is how many names of file data a treeSet holds, in some 20 MB, before it moves them to a file.
+	treeSetInMemory = 1 << 19
 )
 
-// reach answers whether a tree holds a name. It reads only as much of the tree
+// treeSet answers whether a tree holds a name. It reads only as much of the tree
 // as it must, starting below the nodes that were last asked about, so a reader
 // who follows the tree down pays only for what it visits.
-type reach struct {
+type treeSet struct {
 	nodes chunk.Source
 	// dir is where its files go.
 	dir   string
@@ -43,7 +43,7 @@ type reach struct {
 	marks map[uint64]mark
 	// data counts the marks of file data, and filed has the earlier ones, the oldest first.
 	data  int
-	filed []*printSet
+	filed []*fingerprintSet
 	// asked and waiting hold every node that is marked closed, and perhaps others.
 	asked, waiting []chunk.Name
 }
@@ -58,18 +58,18 @@ const (
 	opened
 )
 
-// newReach returns the reach of the tree at root, which is empty if root is zero.
-func newReach(nodes chunk.Source, root chunk.Name, dir string) *reach {
-	r := &reach{nodes: nodes, dir: dir, limit: reachInMemory, seed: maphash.MakeSeed(), marks: map[uint64]mark{}}
+// newTreeSet returns the treeSet of the tree at root, which is empty if root is zero.
+func newTreeSet(nodes chunk.Source, root chunk.Name, dir string) *treeSet {
+	r := &treeSet{nodes: nodes, dir: dir, limit: treeSetInMemory, seed: maphash.MakeSeed(), marks: map[uint64]mark{}}
 	if !root.IsZero() {
 		r.add(manifest.Ref{Name: root, Node: true})
 	}
 	return r
 }
 
-func (r *reach) key(name chunk.Name) uint64 { return maphash.Comparable(r.seed, name) }
+func (r *treeSet) key(name chunk.Name) uint64 { return maphash.Comparable(r.seed, name) }
 
-func (r *reach) add(ref manifest.Ref) {
+func (r *treeSet) add(ref manifest.Ref) {
 	switch key := r.key(ref.Name); {
 	case ref.Node && r.marks[key] < closed:
 		r.marks[key], r.waiting = closed, append(r.waiting, ref.Name)
@@ -78,7 +78,7 @@ func (r *reach) add(ref manifest.Ref) {
 	}
 }
 
-func (r *reach) has(ctx context.Context, name chunk.Name) (bool, error) {
+func (r *treeSet) has(ctx context.Context, name chunk.Name) (bool, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.marks[r.key(name)] == unknown {
@@ -97,7 +97,7 @@ func (r *reach) has(ctx context.Context, name chunk.Name) (bool, error) {
 		if len(*from) == 0 {
 			return false, nil
 		}
-		n := min(len(*from), reachBatch)
+		n := min(len(*from), treeSetBatch)
 		if err := r.open(ctx, (*from)[:n]); err != nil {
 			return false, err
 		}
@@ -110,14 +110,14 @@ func (r *reach) has(ctx context.Context, name chunk.Name) (bool, error) {
 }
 
 // file moves the marks of file data to a file, if they are too many.
-func (r *reach) file() {
+func (r *treeSet) file() {
 	if r.data < r.limit {
 		return
 	}
-	set := &printSet{seed: r.seed, dir: r.dir}
+	set := &fingerprintSet{seed: r.seed, dir: r.dir}
 	for key, m := range r.marks {
 		if m == data {
-			set.prints = append(set.prints, key)
+			set.fingerprints = append(set.fingerprints, key)
 		}
 	}
 	if set.spill() != nil || set.seal() != nil {
@@ -126,18 +126,18 @@ func (r *reach) file() {
 		return
 	}
 	maps.DeleteFunc(r.marks, func(_ uint64, m mark) bool { return m == data })
-	set.prints, set.buffer = nil, nil
+	set.fingerprints, set.buffer = nil, nil
 	r.filed, r.data = append(r.filed, set), 0
 }
 
-// close frees the files at once. Those of a reach that is only dropped go with it.
-func (r *reach) close() {
+// close frees the files at once. Those of a treeSet that is only dropped go with it.
+func (r *treeSet) close() {
 	for _, set := range r.filed {
 		set.close()
 	}
 }
 
-func (r *reach) open(ctx context.Context, names []chunk.Name) error {
+func (r *treeSet) open(ctx context.Context, names []chunk.Name) error {
 	names = slices.DeleteFunc(slices.Clone(names), func(name chunk.Name) bool { return r.marks[r.key(name)] != closed })
 	nodes, err := r.nodes.Get(ctx, names)
 	if err != nil {
@@ -161,40 +161,40 @@ func (r *reach) open(ctx context.Context, names []chunk.Name) error {
 	return nil
 }
 
-// reaches keeps the reach of the trees that hosts are reading.
-type reaches struct {
+// treeSets caches a treeSet for each of the trees that hosts are reading.
+type treeSets struct {
 	mu     sync.Mutex
-	byRoot map[chunk.Name]*keptReach
+	byRoot map[chunk.Name]*cachedTreeSet
 	swept  time.Time
 }
 
-type keptReach struct {
-	*reach
+type cachedTreeSet struct {
+	*treeSet
 	used time.Time
 }
 
-func (rs *reaches) of(nodes chunk.Source, root chunk.Name, dir string) *reach {
-	rs.mu.Lock()
-	defer rs.mu.Unlock()
+func (c *treeSets) of(nodes chunk.Source, root chunk.Name, dir string) *treeSet {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	now := time.Now()
-	if now.Sub(rs.swept) > time.Second {
-		rs.sweep(now, root)
+	if now.Sub(c.swept) > time.Second {
+		c.sweep(now, root)
 	}
-	k := rs.byRoot[root]
+	k := c.byRoot[root]
 	if k == nil || k.holed.Load() {
-		k = &keptReach{reach: newReach(nodes, root, dir)}
-		rs.byRoot[root] = k
+		k = &cachedTreeSet{treeSet: newTreeSet(nodes, root, dir)}
+		c.byRoot[root] = k
 	}
 	k.used = now
-	return k.reach
+	return k.treeSet
 }
 
-func (rs *reaches) sweep(now time.Time, inUse chunk.Name) {
-	kept, total := map[chunk.Name]*keptReach{}, int64(0)
-	for root, k := range rs.byRoot {
-		if size := k.size.Load(); root == inUse || now.Sub(k.used) < reachLife && total+size <= buffer.Budget[int64](reachBudget) {
+func (c *treeSets) sweep(now time.Time, inUse chunk.Name) {
+	kept, total := map[chunk.Name]*cachedTreeSet{}, int64(0)
+	for root, k := range c.byRoot {
+		if size := k.size.Load(); root == inUse || now.Sub(k.used) < treeSetLife && total+size <= buffer.Budget[int64](treeSetBudget) {
 			kept[root], total = k, total+size
 		}
 	}
-	rs.byRoot, rs.swept = kept, now
+	c.byRoot, c.swept = kept, now
 }

@@ -16,11 +16,11 @@ func numbered(n int) (name chunk.Name) {
 	return name
 }
 
-func TestAPrintSetHasWhatWasAddedWhereverItKeepsIt(t *testing.T) {
+func TestAFingerprintSetHasWhatWasAddedWhereverItKeepsIt(t *testing.T) {
 	dir := t.TempDir()
 	rapid.Check(t, func(t *rapid.T) {
 		const universe = 2000
-		s, added := newPrintSet(dir), map[int]bool{}
+		s, added := newFingerprintSet(dir), map[int]bool{}
 		defer s.close()
 		s.limit = rapid.SampledFrom([]int{1, 300, 2 * universe}).Draw(t, "limit")
 		for _, first := range rapid.SliceOfN(rapid.IntRange(0, universe), 0, 8).Draw(t, "receipts") {
@@ -46,11 +46,11 @@ func TestAPrintSetHasWhatWasAddedWhereverItKeepsIt(t *testing.T) {
 	})
 }
 
-// BenchmarkPrintSet adds b.N names and looks each up. The largest backup is -benchtime 134217728x.
-func BenchmarkPrintSet(b *testing.B) {
-	for name, limit := range map[string]int{"memory": maxSent + 1, "file": printsInMemory} {
+// BenchmarkFingerprintSet adds b.N names and looks each up. The largest backup is -benchtime 134217728x.
+func BenchmarkFingerprintSet(b *testing.B) {
+	for name, limit := range map[string]int{"memory": maxSent + 1, "file": fingerprintsInMemory} {
 		b.Run(name, func(b *testing.B) {
-			s := newPrintSet(b.TempDir())
+			s := newFingerprintSet(b.TempDir())
 			defer s.close()
 			s.limit = limit
 			for n := range b.N {

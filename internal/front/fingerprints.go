@@ -1,0 +1,162 @@
+package front
+
+import (
+	"encoding/binary"
+	"hash/maphash"
+	"os"
+	"slices"
+	"sync"
+
+	"meshvault/internal/format/chunk"
+)
+
+const (
+	// fingerprintsInMemory is how many fingerprints a commit holds, which is 8 MiB for a backup that adds 64 GiB.
+	fingerprintsInMemory = 1 << 20
+	// fingerprintsPerPage is how many are read from the file to look for one.
+	fingerprintsPerPage = 256
+	// sortRanges is into how many ranges the fingerprints are cut, to sort one at a time.
+	sortRanges = 256
+)
+
+// fingerprintSet is a set of chunks, such as those that a host has receipts for, as sorted
+// fingerprints. The seed is secret, so a host can't find a name that passes for another.
+//
+// A set that outgrows its limit moves to a file with no name, which holds eight
+// bytes for each fingerprint, twice:
+//
+//	| sorted run | sorted run | ... | all of them, sorted, in pages |
+//
+// Call add, then seal, then has, and at last close. Only has is safe for concurrent use.
+type fingerprintSet struct {
+	seed  maphash.Seed
+	dir   string
+	limit int
+	// count is how many names were added.
+	count int
+	// fingerprints has those that are not in the file.
+	fingerprints []uint64
+
+	file *os.File
+	// written is how many fingerprints the file holds.
+	written int
+	// runs has, for each run, where each of its slices begins and where the last ends.
+	runs [][sortRanges + 1]int
+	// pages is where the pages begin, and fences has the first fingerprint of each.
+	pages  int
+	fences []uint64
+	// mu guards buffer and fingerprints while has reads a page into them.
+	mu     sync.Mutex
+	buffer []byte
+}
+
+// newFingerprintSet returns a set that keeps its file in dir.
+func newFingerprintSet(dir string) *fingerprintSet {
+	return &fingerprintSet{seed: maphash.MakeSeed(), dir: dir, limit: fingerprintsInMemory}
+}
+
+func (s *fingerprintSet) add(names []chunk.Name) error {
+	for _, name := range names {
+		s.fingerprints = append(s.fingerprints, maphash.Comparable(s.seed, name))
+	}
+	if s.count += len(names); len(s.fingerprints) < s.limit {
+		return nil
+	}
+	return s.spill()
+}
+
+// spill moves the fingerprints in memory to a new run.
+func (s *fingerprintSet) spill() (err error) {
+	if s.file == nil {
+		if s.file, err = os.CreateTemp(s.dir, "fingerprints-"); err != nil {
+			return err
+		}
+		_ = os.Remove(s.file.Name()) // Now no crash leaves it behind. Nodes run on systems that allow it.
+	}
+	slices.Sort(s.fingerprints)
+	s.fingerprints = slices.Compact(s.fingerprints)
+	run := [sortRanges + 1]int{sortRanges: s.written + len(s.fingerprints)}
+	for i := range sortRanges {
+		before, _ := slices.BinarySearch(s.fingerprints, uint64(i)*(1<<64/sortRanges))
+		run[i] = s.written + before
+	}
+	s.runs = append(s.runs, run)
+	return s.flush()
+}
+
+// flush appends fingerprints to the file, and empties it.
+func (s *fingerprintSet) flush() error {
+	for part := range slices.Chunk(s.fingerprints, 64*fingerprintsPerPage) {
+		s.buffer = s.buffer[:0]
+		for _, p := range part {
+			s.buffer = binary.LittleEndian.AppendUint64(s.buffer, p)
+		}
+		if _, err := s.file.Write(s.buffer); err != nil {
+			return err
+		}
+	}
+	s.written, s.fingerprints = s.written+len(s.fingerprints), s.fingerprints[:0]
+	return nil
+}
+
+// load appends a stretch of the file to fingerprints.
+func (s *fingerprintSet) load(from, to int) error {
+	s.buffer = slices.Grow(s.buffer[:0], 8*(to-from))[:8*(to-from)]
+	_, err := s.file.ReadAt(s.buffer, 8*int64(from))
+	for p := range slices.Chunk(s.buffer, 8) {
+		s.fingerprints = append(s.fingerprints, binary.LittleEndian.Uint64(p))
+	}
+	return err
+}
+
+// seal makes the set ready for has. Hashes are spread evenly and no run repeats
+// one, so a slice of all the runs is smaller than one run, whatever the names.
+func (s *fingerprintSet) seal() error {
+	if s.file == nil {
+		slices.Sort(s.fingerprints)
+		return nil
+	}
+	if err := s.spill(); err != nil {
+		return err
+	}
+	s.pages = s.written
+	for i := range sortRanges {
+		for _, run := range s.runs {
+			if err := s.load(run[i], run[i+1]); err != nil {
+				return err
+			}
+		}
+		slices.Sort(s.fingerprints)
+		for next := s.pages + len(s.fences)*fingerprintsPerPage; next < s.written+len(s.fingerprints); next += fingerprintsPerPage {
+			s.fences = append(s.fences, s.fingerprints[next-s.written])
+		}
+		if err := s.flush(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *fingerprintSet) has(name chunk.Name) (bool, error) {
+	wanted := maphash.Comparable(s.seed, name)
+	if s.file != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		after, found := slices.BinarySearch(s.fences, wanted)
+		if found || after == 0 {
+			return found, nil
+		}
+		s.fingerprints = s.fingerprints[:0]
+		if err := s.load(s.pages+(after-1)*fingerprintsPerPage, min(s.pages+after*fingerprintsPerPage, s.written)); err != nil {
+			return false, err
+		}
+	}
+	_, found := slices.BinarySearch(s.fingerprints, wanted)
+	return found, nil
+}
+
+func (s *fingerprintSet) close() {
+	if s.file != nil {
+		_ = s.file.Close() // It holds nothing of value.
+	}
+}
