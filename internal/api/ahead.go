@@ -18,7 +18,7 @@ type AheadRequest struct {
 	Snapshot record.ID
 	Path     []byte
 	// Reach may also ask for the first nodes below it.
-	Reach manifest.Reach
+	Reach manifest.Depth
 	// Parts, if more than one, cuts the answer into that many, and asks for number
 	// Part, from zero. New connections carry them sooner than one would carry it all.
 	Part, Parts uint8

@@ -74,7 +74,7 @@ func (c *chooser) choose(ctx context.Context, arg string) (*chosen, error) {
 
 // chooseEntry returns the entry at a path below what arg means. Where "latest" could be of several
 // datasets, it is that of the newest which has the path. It is never an older snapshot of the same sources.
-func (c *chooser) chooseEntry(ctx context.Context, arg, below string, reach manifest.Reach) (*chosen, *manifest.Entry, error) {
+func (c *chooser) chooseEntry(ctx context.Context, arg, below string, depth manifest.Depth) (*chosen, *manifest.Entry, error) {
 	const maxDatasets = 16
 	var tried [][2]string
 	var first error
@@ -83,7 +83,7 @@ func (c *chooser) chooseEntry(ctx context.Context, arg, below string, reach mani
 		if err != nil {
 			return nil, nil, cmp.Or(first, err)
 		}
-		e, err := s.lookup(ctx, below, reach)
+		e, err := s.lookup(ctx, below, depth)
 		if _, lacking := errors.AsType[noSuchPathError](err); !lacking || byID(arg) || c.dataset != "" && !glob.HasMeta(c.dataset) {
 			return s, e, err
 		}
@@ -163,12 +163,12 @@ func (a *app) ready(info api.SnapshotInfo, folder string, sites []*client.Site) 
 
 func (a *app) warn(err error) { a.messages.Printf("warning: %v", err) }
 
-// lookup returns the entry at a path below s.folder. reach says what the caller
+// lookup returns the entry at a path below s.folder. depth says what the caller
 // will read next.
-func (s *chosen) lookup(ctx context.Context, below string, reach manifest.Reach) (*manifest.Entry, error) {
+func (s *chosen) lookup(ctx context.Context, below string, depth manifest.Depth) (*manifest.Entry, error) {
 	full := path.Join(s.folder, below)
-	if full != "/" || reach > manifest.ReachEntry {
-		s.src = s.ahead(ctx, full, reach)
+	if full != "/" || depth > manifest.DepthEntry {
+		s.src = s.ahead(ctx, full, depth)
 	}
 	e, err := manifest.Lookup(ctx, s.src, s.Snapshot.Root, full)
 	if errors.Is(err, manifest.ErrNotFound) {
@@ -178,8 +178,8 @@ func (s *chosen) lookup(ctx context.Context, below string, reach manifest.Reach)
 }
 
 // ahead returns s.src with the nodes on the way to a path at hand.
-func (s *chosen) ahead(ctx context.Context, path string, reach manifest.Reach) chunk.Source {
-	return fetch.Chain{fetch.Ahead(ctx, s.site, s.ID, path, reach), s.src}
+func (s *chosen) ahead(ctx context.Context, path string, depth manifest.Depth) chunk.Source {
+	return fetch.Chain{fetch.Ahead(ctx, s.site, s.ID, path, depth), s.src}
 }
 
 func sourcePaths(s *record.Snapshot) (paths []string) {

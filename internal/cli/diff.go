@@ -89,7 +89,7 @@ func (r *diffRun) run(ctx context.Context, args []string) error {
 		if s := &sides[i].Snapshot; r.hostName+r.dataset == "" && byID(arg) && !byID(args[1-i]) {
 			r.hostName, r.dataset = s.Host, s.Dataset
 		}
-		if tops[i], err = sides[i].lookup(ctx, "", manifest.ReachEntry); err != nil {
+		if tops[i], err = sides[i].lookup(ctx, "", manifest.DepthEntry); err != nil {
 			return err
 		}
 	}

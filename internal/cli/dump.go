@@ -54,7 +54,7 @@ func (r *dumpRun) run(ctx context.Context, arg, at string) error {
 	}
 	defer boundMemory()()
 	r.much = true
-	s, e, err := r.chooseEntry(ctx, arg, at, manifest.ReachExtents)
+	s, e, err := r.chooseEntry(ctx, arg, at, manifest.DepthExtents)
 	if err != nil {
 		return err
 	}

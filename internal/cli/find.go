@@ -76,7 +76,7 @@ func (r *findRun) run(ctx context.Context, patterns []string) error {
 		// whole, and so is one that turns out to differ much from the one before.
 		if anywhere {
 			whole := func(ctx context.Context) chunk.Map {
-				return fetch.Ahead(ctx, s.site, s.ID, "/", manifest.ReachFolders)
+				return fetch.Ahead(ctx, s.site, s.ID, "/", manifest.DepthFolders)
 			}
 			if i == 0 || unrelated(&snapshots[i-1].Snapshot, &s.Snapshot) {
 				src = fetch.Chain{whole(ctx), src}

@@ -62,11 +62,11 @@ func (r *lsRun) run(ctx context.Context, arg string, folders []string) error {
 }
 
 func (r *lsRun) list(ctx context.Context, s *chosen, at string) error {
-	reach := manifest.ReachEntry
+	depth := manifest.DepthEntry
 	if r.recursive {
-		reach = manifest.ReachFolders
+		depth = manifest.DepthFolders
 	}
-	top, err := s.lookup(ctx, at, reach)
+	top, err := s.lookup(ctx, at, depth)
 	if err != nil {
 		return err
 	}

@@ -116,11 +116,11 @@ func (r *restoreRun) run(ctx context.Context, arg string) error {
 	defer boundMemory()()
 	began := time.Now()
 	r.much = true
-	reach := manifest.ReachExtents
+	depth := manifest.DepthExtents
 	if r.include.given() {
-		reach = manifest.ReachEntry
+		depth = manifest.DepthEntry
 	}
-	s, e, err := r.chooseEntry(ctx, arg, "", reach)
+	s, e, err := r.chooseEntry(ctx, arg, "", depth)
 	if err != nil {
 		return err
 	}

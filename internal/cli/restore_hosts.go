@@ -166,7 +166,7 @@ func (r *fleetRestore) write(ctx context.Context, s *chosen, out *hostOutcome) e
 		verify: r.verify, quiet: true, casualties: []casualtyJSON{},
 	}
 	r.fleet.widen(ctx, s.site)
-	root, err := s.lookup(ctx, "", manifest.ReachExtents)
+	root, err := s.lookup(ctx, "", manifest.DepthExtents)
 	if err != nil {
 		return err
 	}

@@ -110,9 +110,9 @@ func (a *anchors) streaks(content []byte) (found []streak) {
 func (a *anchors) match(content []byte) (stretches []interval, votes int) {
 	streaks := a.streaks(content)
 	// What lies just beyond a streak's outermost anchors most likely matches too.
-	reach := 16 * a.spacing()
+	margin := 16 * a.spacing()
 	for _, s := range streaks {
-		before, after := min(reach, s.now.from), min(reach, int64(len(content))-s.now.to)
+		before, after := min(margin, s.now.from), min(margin, int64(len(content))-s.now.to)
 		votes += s.anchors
 		stretches = append(stretches, interval{max(0, s.old.from-before-a.spacing()), s.old.to + after + a.spacing()})
 	}

@@ -48,8 +48,8 @@ var models = [...]model{
 }
 
 const (
-	// zlibReach is how far back zlib looks: it keeps room for the longest match ahead.
-	zlibReach = WindowSize - maxMatch - minMatch - 1
+	// zlibMaxDistance is how far back zlib looks: it keeps room for the longest match ahead.
+	zlibMaxDistance = WindowSize - maxMatch - minMatch - 1
 	// tooFar is the distance beyond which a match of the least length is not worth its bits.
 	tooFar   = 4096
 	longGram = 6
@@ -175,7 +175,7 @@ func (p *predictor) follow(t token) {
 
 // search returns the best match at at that is longer than beat, among the places from first back.
 func (p *predictor) search(at, first, beat int) token {
-	s := search{at: at, first: first, chain: p.chain, floor: max(p.start, at-zlibReach), best: max(beat, p.shortest()-1)}
+	s := search{at: at, first: first, chain: p.chain, floor: max(p.start, at-zlibMaxDistance), best: max(beat, p.shortest()-1)}
 	switch {
 	case p.hash == fourHash:
 		s.floor = max(p.start, at-WindowSize)

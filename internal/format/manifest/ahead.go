@@ -7,26 +7,26 @@ import (
 	"meshvault/internal/format/chunk"
 )
 
-// Reach says how much a reader will read at a path.
-type Reach uint8
+// Depth says how much a reader will read at a path.
+type Depth uint8
 
 // Each includes those before it.
 const (
-	ReachEntry   Reach = iota // the entry itself
-	ReachFolders              // the entries of every directory below it
-	ReachExtents              // and the extents of every file
+	DepthEntry   Depth = iota // the entry itself
+	DepthFolders              // the entries of every directory below it
+	DepthExtents              // and the extents of every file
 )
 
 // ReadAhead returns the nodes that a reader will ask for first when it looks up
 // path and then walks what is there: about limit bytes at most. Run
 // next to the store, it saves a distant reader a round trip per level.
-func ReadAhead(ctx context.Context, src chunk.Source, root chunk.Name, path string, reach Reach, limit int) ([]chunk.Chunk, error) {
+func ReadAhead(ctx context.Context, src chunk.Source, root chunk.Name, path string, depth Depth, limit int) ([]chunk.Chunk, error) {
 	r := &recorder{src: src, room: limit}
 	e, err := Lookup(ctx, r, root, path)
-	if err == nil && reach > ReachEntry {
+	if err == nil && depth > DepthEntry {
 		// Repeated subtrees are counted each time, which bounds the work too.
 		err = Walk(ctx, r, path, e, func(_ *Path, e *Entry) Choice {
-			if e.Type == Dir || reach >= ReachExtents {
+			if e.Type == Dir || depth >= DepthExtents {
 				return Open
 			}
 			return Skip

@@ -116,12 +116,12 @@ func TestBuilderNamesTheNodesThatItReplaces(t *testing.T) {
 func TestReadAheadHasWhatTheReaderWillAskForAndNoMore(t *testing.T) {
 	store := chunk.Map{}
 	root := mt.Tree{"/a/b/big": mt.File(run(0, 5)...), "/a/b/c/f": mt.File("f"), "/other/g": mt.File("g")}.Build(store)
-	for reach, want := range []int{manifest.ReachEntry: 2, manifest.ReachFolders: 4, manifest.ReachExtents: 5} {
-		if nodes, err := manifest.ReadAhead(background, store, root, "/a/b", manifest.Reach(reach), 1<<20); err != nil || len(nodes) != want {
-			t.Errorf("reach %d: %d nodes, %v", reach, len(nodes), err)
+	for depth, want := range []int{manifest.DepthEntry: 2, manifest.DepthFolders: 4, manifest.DepthExtents: 5} {
+		if nodes, err := manifest.ReadAhead(background, store, root, "/a/b", manifest.Depth(depth), 1<<20); err != nil || len(nodes) != want {
+			t.Errorf("depth %d: %d nodes, %v", depth, len(nodes), err)
 		}
 	}
-	if nodes, err := manifest.ReadAhead(background, store, root, "/", manifest.ReachExtents, 150); err != nil || len(nodes) != 1 {
+	if nodes, err := manifest.ReadAhead(background, store, root, "/", manifest.DepthExtents, 150); err != nil || len(nodes) != 1 {
 		t.Errorf("with little room: %d nodes, %v", len(nodes), err)
 	}
 }

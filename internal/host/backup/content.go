@@ -16,9 +16,9 @@ const (
 	maxWindows = 24
 
 	// Aligning with an old file takes memory in proportion to its size, up to
-	// alignerReach. maxAligning bounds the sum of those sizes, to about 40 MB.
-	alignerReach = 6 << 30
-	maxAligning  = 2 * alignerReach
+	// maxAlignerSpan. maxAligning bounds the sum of those sizes, to about 40 MB.
+	maxAlignerSpan = 6 << 30
+	maxAligning    = 2 * maxAlignerSpan
 	// maxOutlined is the largest old file whose outline is worth its memory.
 	maxOutlined = 512 << 30
 )

@@ -42,7 +42,7 @@ func (t *task) flush() {
 // readFile saves a regular file, or the bytes of a block device.
 func (t *task) readFile(at *target) error {
 	// The old file is not chosen yet, but is most likely of the same size.
-	if weight := min(at.info.Size, alignerReach); weight > maxAligning/(4*maxWorkers) {
+	if weight := min(at.info.Size, maxAlignerSpan); weight > maxAligning/(4*maxWorkers) {
 		if err := t.aligning.Acquire(t.ctx, weight); err != nil {
 			return err
 		}

@@ -17,9 +17,9 @@ const Width = 24 * shares
 
 // Ahead returns the nodes on the way to a path in a snapshot, and the first
 // ones within reach below it. They only save round trips, so a failure yields none.
-func Ahead(ctx context.Context, site *client.Site, snapshot record.ID, path string, reach manifest.Reach) chunk.Map {
+func Ahead(ctx context.Context, site *client.Site, snapshot record.ID, path string, depth manifest.Depth) chunk.Map {
 	parts := uint8(1)
-	if reach > manifest.ReachEntry && site.Distant() {
+	if depth > manifest.DepthEntry && site.Distant() {
 		parts = Width
 	}
 	nodes := chunk.Map{}
@@ -27,7 +27,7 @@ func Ahead(ctx context.Context, site *client.Site, snapshot record.ID, path stri
 	var calls sync.WaitGroup
 	for part := range parts {
 		calls.Go(func() {
-			resp, err := client.Call(ctx, site, api.Ahead, &api.AheadRequest{Snapshot: snapshot, Path: []byte(path), Reach: reach, Part: part, Parts: parts})
+			resp, err := client.Call(ctx, site, api.Ahead, &api.AheadRequest{Snapshot: snapshot, Path: []byte(path), Reach: depth, Part: part, Parts: parts})
 			if err != nil {
 				return
 			}
