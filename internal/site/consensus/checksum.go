@@ -92,7 +92,7 @@ func (g *Group) compareChecksums(logged *Position) bool {
 	if own.At == 0 {
 		return false
 	}
-	members, others := g.roster().Members, map[checksum]int{}
+	members, others := g.membership().Members, map[checksum]int{}
 	for _, m := range members {
 		if h, up := g.peers.at(m.Addr); up && h.Run == m.Run && h.Checksum.At == own.At && h.Checksum != own {
 			others[h.Checksum]++

@@ -15,20 +15,20 @@ const stragglerWait = 2 * time.Second
 
 // situation is what a waiting run knows when it has found no leader.
 type situation struct {
-	self     string
-	founders []Peer
-	rosters  []roster         // empty if self's log is
-	heard    map[string]hello // by name, self included
-	waited   time.Duration
-	probeGap time.Duration
+	self        string
+	founders    []Peer
+	memberships []membership     // empty if self's log is
+	heard       map[string]hello // by name, self included
+	waited      time.Duration
+	probeGap    time.Duration
 }
 
 // plan is an epoch to found.
 type plan struct {
-	roster   roster
-	pledgers []hello // every node in the roster that answers
-	after    epoch   // the highest that any of them has seen
-	forced   bool    // a node that may hold a better log is excused
+	membership membership
+	pledgers   []hello // every node in the membership that answers
+	after      epoch   // the highest that any of them has seen
+	forced     bool    // a node that may hold a better log is excused
 }
 
 // planEpoch decides whether this node should found an epoch now. If not, it
@@ -39,7 +39,7 @@ func planEpoch(s situation) (plan, string) {
 			return plan{}, "waiting to reach the leader that " + name + " has"
 		}
 	}
-	if len(s.rosters) == 0 {
+	if len(s.memberships) == 0 {
 		return s.planFormation()
 	}
 	return s.planColdStart()
@@ -53,7 +53,7 @@ func (s situation) planFormation() (plan, string) {
 			return plan{}, "this node is empty, and waits for " + name + " to bring the site back"
 		}
 	}
-	members := roster{Lineage: randomID()}
+	members := membership{Lineage: randomID()}
 	var absent []string
 	for _, p := range s.founders {
 		if h, ok := s.heard[p.Name]; !ok || h.Stage.Running {
@@ -75,9 +75,9 @@ func (s situation) planFormation() (plan, string) {
 
 func (s situation) planColdStart() (plan, string) {
 	excused := excusedBy(s.heard)
-	latest := s.rosters[len(s.rosters)-1]
+	latest := s.memberships[len(s.memberships)-1]
 	var needed, running []string
-	for _, members := range s.rosters {
+	for _, members := range s.memberships {
 		needed = append(needed, s.missingVoters(members)...)
 		for _, m := range members.voters() {
 			if s.heard[m.Name].Stage.Running {
@@ -124,7 +124,7 @@ func (s situation) planColdStart() (plan, string) {
 // missingVoters returns the voters without whose logs a commit may be lost. One
 // that is back on another disk has no log to give, and that is no loss as long as
 // every majority includes a voter that has.
-func (s situation) missingVoters(members roster) []string {
+func (s situation) missingVoters(members membership) []string {
 	voters := members.voters()
 	var silent, replaced []string
 	for _, m := range voters {
@@ -142,8 +142,8 @@ func (s situation) missingVoters(members roster) []string {
 
 // staff returns the plan in which the members that are waiting take part, with
 // their present disks and runs. Only they vote, those that voted before first.
-func (s situation) staff(members roster) plan {
-	p := plan{roster: members}
+func (s situation) staff(members membership) plan {
+	p := plan{membership: members}
 	rank := func(m Member) int {
 		switch {
 		case m.Name == s.self:
@@ -169,7 +169,7 @@ func (s situation) staff(members roster) plan {
 			p.pledgers = append(p.pledgers, h)
 			p.after = max(p.after, epochOf(h.Last.Term))
 		}
-		p.roster = p.roster.with(m)
+		p.membership = p.membership.with(m)
 	}
 	return p
 }

@@ -71,7 +71,7 @@ func (c Command[Req, Resp]) Propose(ctx context.Context, g *Group, req *Req) (*R
 //
 // Term, since and caller are the mandate, which version 1 lacks.
 //
-// A change of the roster has the empty kind, and travels as the context of a Raft
+// A change of the membership has the empty kind, and travels as the context of a Raft
 // configuration change, so that Raft allows only one at a time.
 type envelope struct {
 	run  uint64 // the proposer
@@ -85,9 +85,9 @@ const (
 	envelopeVersion = 2
 	envelopeHeader  = 42
 	// firstHeader is the length of the header in version 1.
-	firstHeader  = 18
-	maxKindBytes = 255
-	rosterKind   = ""
+	firstHeader    = 18
+	maxKindBytes   = 255
+	membershipKind = ""
 )
 
 func (e envelope) entry() *pb.Entry {
@@ -100,7 +100,7 @@ func (e envelope) entry() *pb.Entry {
 	data = binary.BigEndian.AppendUint64(data, e.caller)
 	data = append(data, byte(len(e.kind)))
 	data = append(append(data, e.kind...), e.body...)
-	if e.kind != rosterKind {
+	if e.kind != membershipKind {
 		return &pb.Entry{Type: pb.EntryNormal.Enum(), Data: data}
 	}
 	wrapped := &pb.ConfChange{Type: pb.ConfChangeUpdateNode.Enum(), Context: data}

@@ -83,10 +83,10 @@ func (g *Group) found(self *run, p plan) error {
 		return err
 	}
 
-	c := change{Op: opFound, Roster: p.roster}
+	c := change{Op: opFound, Roster: p.membership}
 	_, _ = rand.Read(c.Nonce[:]) // It never fails.
 	r, err := g.admit(self.id, e, func() {
-		entry := envelope{run: self.id, kind: rosterKind, body: kv.Encode(c)}.entry()
+		entry := envelope{run: self.id, kind: membershipKind, body: kv.Encode(c)}.entry()
 		entry.Term, entry.Index = new(e.firstTerm()), new(g.entries.lastID().Index+1)
 		g.entries.append([]*pb.Entry{entry})
 		g.state.apply(g.unapplied())
@@ -94,7 +94,7 @@ func (g *Group) found(self *run, p plan) error {
 	if err := cmp.Or(err, g.Err()); err != nil {
 		return err
 	}
-	g.cfg.Log.Info("starting the site", "new", len(self.rosters) == 0, "forced", p.forced, "position", g.Applied(), "nodes", len(p.pledgers))
+	g.cfg.Log.Info("starting the site", "new", len(self.memberships) == 0, "forced", p.forced, "position", g.Applied(), "nodes", len(p.pledgers))
 	r.do(func() { _ = r.raft.Campaign() }) // If it fails, the election timer tries again.
 	return nil
 }

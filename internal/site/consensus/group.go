@@ -87,7 +87,7 @@ type Group struct {
 	life     sync.Mutex // held while a run starts its replica, or ends
 	current  atomic.Pointer[run]
 	role     signal                  // fires when the run, its readiness or its leader changes
-	changing chan struct{}           // holds a token while this node changes the roster
+	changing chan struct{}           // holds a token while this node changes the membership
 	excused  atomic.Pointer[excusal] // what an operator last said to Recover
 	blocked  atomic.Pointer[string]  // why no epoch can be founded
 }
@@ -219,19 +219,19 @@ func (g *Group) WaitReady(ctx context.Context) error { return g.await(ctx, &g.ro
 // Self returns this node, whether or not it is among the Members yet.
 func (g *Group) Self() Member {
 	id := g.current.Load().id
-	if m, ok := g.roster().byRun(id); ok {
+	if m, ok := g.membership().byRun(id); ok {
 		return m
 	}
 	return Member{ID: g.disk.id, Run: id, Name: g.cfg.Self.Name, Addr: g.cfg.Self.Addr}
 }
 
 // Members returns the site's nodes, ordered by name.
-func (g *Group) Members() []Member { return slices.Clone(g.roster().Members) }
+func (g *Group) Members() []Member { return slices.Clone(g.membership().Members) }
 
 // Up reports whether the member with that ID is Ready and answers this node. A
 // killed or paused member is down within about a second, or two on an idle site and three in a large one.
 func (g *Group) Up(id uint64) bool {
-	m, ok := g.roster().find(func(m Member) bool { return m.ID == id })
+	m, ok := g.membership().find(func(m Member) bool { return m.ID == id })
 	return ok && g.up(m)
 }
 
@@ -251,7 +251,7 @@ func (g *Group) up(m Member) bool {
 // Leader returns the leader, if this node has heard from one lately.
 func (g *Group) Leader() (Member, bool) {
 	if r := g.replica(); r != nil {
-		return g.roster().byRun(r.leader())
+		return g.membership().byRun(r.leader())
 	}
 	return Member{}, false
 }
@@ -284,8 +284,8 @@ func (g *Group) leadership() holder {
 	return holder{}
 }
 
-func (g *Group) roster() roster    { return g.state.head.Load().roster }
-func (g *Group) replica() *replica { return g.current.Load().replica.Load() }
+func (g *Group) membership() membership { return g.state.head.Load().membership }
+func (g *Group) replica() *replica      { return g.current.Load().replica.Load() }
 
 // await returns once done, which is tried again whenever s fires.
 func (g *Group) await(ctx context.Context, s *signal, done func() bool) error {

@@ -46,7 +46,7 @@ func (g *Group) serveJoin(ctx context.Context, h *hello) (*joinReply, error) {
 	if _, err := g.Barrier(ctx); err != nil {
 		return nil, err
 	}
-	members := g.roster()
+	members := g.membership()
 	old, known := members.byName(h.Name)
 	switch {
 	case slices.Contains(members.Removed, h.Name):
@@ -74,7 +74,7 @@ func (g *Group) serveJoin(ctx context.Context, h *hello) (*joinReply, error) {
 	return g.welcome(r, h), nil
 }
 
-// welcome admits a run that is in the roster. If its state is wrong, the log is first
+// welcome admits a run that is in the membership. If its state is wrong, the log is first
 // cut past its joining, so that Raft has nothing to send it but the whole state.
 func (g *Group) welcome(r *replica, h *hello) *joinReply {
 	if h.Outvoted && !h.Stage.Running {
@@ -89,7 +89,7 @@ func (h *hello) member() Member {
 	return Member{ID: h.Disk, Run: h.Run, Name: h.Name, Addr: h.Addr, Rack: h.Rack}
 }
 
-// change commits a change of the roster. Raft drops one that is proposed while
+// change commits a change of the membership. Raft drops one that is proposed while
 // another is under way, so this node's take turns.
 func (g *Group) change(ctx context.Context, c change) error {
 	select {
@@ -98,6 +98,6 @@ func (g *Group) change(ctx context.Context, c change) error {
 	case <-ctx.Done():
 		return gaveUp(ctx.Err())
 	}
-	_, err := withReplica(ctx, g, func(r *replica) (any, error) { return r.propose(ctx, rosterKind, kv.Encode(c)) })
+	_, err := withReplica(ctx, g, func(r *replica) (any, error) { return r.propose(ctx, membershipKind, kv.Encode(c)) })
 	return err
 }

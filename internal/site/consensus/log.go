@@ -214,7 +214,7 @@ type storage struct {
 // InitialState implements raft.Storage. A new run has voted for nobody.
 func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 	head := s.state.head.Load()
-	return &pb.HardState{Term: new(s.epoch.firstTerm()), Commit: new(head.applied.Index)}, head.roster.confState(), nil
+	return &pb.HardState{Term: new(s.epoch.firstTerm()), Commit: new(head.applied.Index)}, head.membership.confState(), nil
 }
 
 // Snapshot implements raft.Storage. The state itself is streamed by sendState.

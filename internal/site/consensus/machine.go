@@ -13,11 +13,11 @@ import (
 
 // This package's own part of the replicated state.
 const (
-	appliedKey = "ma" // the entryID of the last entry applied
-	rosterKey  = "mr"
-	seqPrefix  = "ms" // + run: the last seq applied, for each run in the roster
-	termPrefix = "mt" // + index: the term that starts there, for the whole history
-	// nodesChangedKey has the last position at which the roster changed, or a member was found absent.
+	appliedKey    = "ma" // the entryID of the last entry applied
+	membershipKey = "mr"
+	seqPrefix     = "ms" // + run: the last seq applied, for each run in the membership
+	termPrefix    = "mt" // + index: the term that starts there, for the whole history
+	// nodesChangedKey has the last position at which the membership changed, or a member was found absent.
 	nodesChangedKey = "mn"
 
 	endedPrefix     = "me" // + caller: its run has ended
@@ -46,19 +46,19 @@ type machine struct {
 
 // head is the part of the state that is kept in memory.
 type head struct {
-	applied entryID
-	roster  roster
+	applied    entryID
+	membership membership
 }
 
-func headOf(r kv.Reader) *head { return &head{appliedOf(r), rosterOf(r)} }
+func headOf(r kv.Reader) *head { return &head{appliedOf(r), membershipOf(r)} }
 
 func appliedOf(r kv.Reader) entryID {
 	id, _ := kv.Load[entryID](r, []byte(appliedKey))
 	return id
 }
 
-func rosterOf(r kv.Reader) roster {
-	members, _ := kv.Load[roster](r, []byte(rosterKey))
+func membershipOf(r kv.Reader) membership {
+	members, _ := kv.Load[membership](r, []byte(membershipKey))
 	return members
 }
 
@@ -69,7 +69,7 @@ func seqOf(r kv.Reader, run uint64) uint64 {
 
 func (h *head) snapshot() *pb.Snapshot {
 	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{
-		ConfState: h.roster.confState(), Index: new(h.applied.Index), Term: new(h.applied.Term),
+		ConfState: h.membership.confState(), Index: new(h.applied.Index), Term: new(h.applied.Term),
 	}}
 }
 
@@ -115,22 +115,22 @@ func (m *machine) applyOrHalt(outcomes []outcome, before *head, entry *pb.Entry)
 }
 
 func (m *machine) applyEntry(before *head, entry *pb.Entry) outcome {
-	after := &head{idOf(entry), before.roster}
+	after := &head{idOf(entry), before.membership}
 	o := outcome{index: entry.GetIndex()}
 	t := m.disk.begin(before.applied.Index)
-	e, fresh := freshEnvelope(t, before.roster, entry)
+	e, fresh := freshEnvelope(t, before.membership, entry)
 	if fresh {
 		o.run, o.seq = e.run, e.seq
 		if err := e.check(t, entry.GetTerm()); err != nil {
 			o.err = err
-		} else if e.kind == rosterKind {
-			after.roster, o.err = m.changeRoster(t, before.roster, kv.Decode[change](e.body), o.index)
-			o.steps = before.roster.confChanges(after.roster)
+		} else if e.kind == membershipKind {
+			after.membership, o.err = m.changeMembership(t, before.membership, kv.Decode[change](e.body), o.index)
+			o.steps = before.membership.confChanges(after.membership)
 		} else if o.result, o.err = m.runCommand(t, e, o.index); o.err != nil {
 			must(t.batch.Close())
 			t = m.disk.begin(before.applied.Index)
 		}
-		if _, member := after.roster.byRun(e.run); member {
+		if _, member := after.membership.byRun(e.run); member {
 			kv.Store(t, numberKey(seqPrefix, e.run), e.seq)
 		}
 	}
@@ -148,7 +148,7 @@ func (m *machine) applyEntry(before *head, entry *pb.Entry) outcome {
 
 // freshEnvelope opens an entry, unless it is empty, a repeat, overtaken by a
 // later one of its run, or from a run that has since been replaced.
-func freshEnvelope(r kv.Reader, members roster, entry *pb.Entry) (envelope, bool) {
+func freshEnvelope(r kv.Reader, members membership, entry *pb.Entry) (envelope, bool) {
 	if len(entry.GetData()) == 0 {
 		return envelope{}, false
 	}
@@ -163,12 +163,12 @@ func freshEnvelope(r kv.Reader, members roster, entry *pb.Entry) (envelope, bool
 	return e, member && e.seq > seqOf(r, e.run)
 }
 
-func (m *machine) changeRoster(t tx, before roster, c change, at Position) (roster, error) {
+func (m *machine) changeMembership(t tx, before membership, c change, at Position) (membership, error) {
 	after, err := before.apply(c, at)
 	if err != nil {
 		return before, err
 	}
-	kv.Store(t, []byte(rosterKey), after)
+	kv.Store(t, []byte(membershipKey), after)
 	kv.Store(t, []byte(nodesChangedKey), at)
 	for _, member := range before.Members {
 		if _, stays := after.byRun(member.Run); !stays {

@@ -101,7 +101,7 @@ var noteAbsence = Command[rpc.Empty, rpc.Empty]{Kind: "consensus.absence", Apply
 // and returns the runs that are lost and on record.
 func (g *Group) noteAbsences(ctx context.Context, noted map[uint64]bool) map[uint64]bool {
 	lost, news := map[uint64]bool{}, false
-	for _, m := range g.roster().Members {
+	for _, m := range g.membership().Members {
 		if g.peers.lost(m) {
 			lost[m.Run], news = true, news || !noted[m.Run]
 		}

@@ -36,7 +36,7 @@ func (g *Group) Recover(ctx context.Context, names []string) error {
 			return nil
 		}
 	}
-	members := g.roster()
+	members := g.membership()
 	if r := g.current.Load(); r.replica.Load() == nil {
 		members = r.latest()
 	}
@@ -73,7 +73,7 @@ func (g *Group) Drain(ctx context.Context, name string, draining bool) error {
 // refuses if the voters that remain could not elect a leader.
 func (g *Group) Remove(ctx context.Context, name string) error {
 	return g.Decide(ctx, func(ctx context.Context) error {
-		if voters := g.roster().without(name).voters(); g.countUp(voters) < quorum(len(voters)) {
+		if voters := g.membership().without(name).voters(); g.countUp(voters) < quorum(len(voters)) {
 			return rpc.Errorf(rpc.Conflict, "without %s, too few of the site's voters would be up; bring the others back first", name)
 		}
 		return g.change(ctx, change{Op: opRemove, Member: Member{Name: name}})
@@ -100,7 +100,7 @@ func (g *Group) countUp(members []Member) int {
 // Margin returns how many more voters can stop before the site has no majority,
 // and whether it has all the voters that it should, all of them up.
 func (g *Group) Margin() (spare int, full bool) {
-	members := g.roster()
+	members := g.membership()
 	voters := members.voters()
 	up := g.countUp(voters)
 	return up - quorum(len(voters)), up == len(voters) && up >= members.wantedVoters()
@@ -133,7 +133,7 @@ func (g *Group) ResignTo(ctx context.Context, heirs []Member) {
 	if spare, _ := g.Margin(); r == nil || r.termLed.Load() == 0 || spare < 1 {
 		return
 	}
-	members := g.roster()
-	r.handOver(roster{Members: heirs}, g.rank(r, members))
+	members := g.membership()
+	r.handOver(membership{Members: heirs}, g.rank(r, members))
 	_ = g.await(ctx, &g.role, func() bool { return r.leader() != r.id && r.leader() != 0 }) // An election will do instead.
 }

@@ -242,7 +242,7 @@ func (p *peers) serveHello(_ context.Context, h *hello) (*hello, error) {
 	if h.Addr == self.Addr {
 		return &self, nil
 	}
-	// A ready node is in the roster of every node that has caught up.
+	// A ready node is in the membership of every node that has caught up.
 	if !h.Stage.Ready || !self.Stage.Ready {
 		p.visits[h.Addr] = time.Now()
 	}

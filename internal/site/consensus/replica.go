@@ -155,7 +155,7 @@ func (r *replica) follow(lead uint64) {
 	if lead != raft.None {
 		r.repeatProposals()
 		r.sendRead()
-		if m, ok := r.g.roster().byRun(lead); ok {
+		if m, ok := r.g.membership().byRun(lead); ok {
 			r.g.cfg.Log.Info("the site has a leader", "leader", m.Name)
 		}
 	}
@@ -182,14 +182,14 @@ func (r *replica) silence() time.Duration {
 // updateRole works out readiness and leadership from what has been applied.
 func (r *replica) updateRole() {
 	head := r.g.state.head.Load()
-	self, enrolled := head.roster.byRun(r.id)
+	self, enrolled := head.membership.byRun(r.id)
 	// The founder applies the founding entry on its own authority. Only a later
 	// one shows that a majority holds it.
 	ready := enrolled && head.applied.Term > r.epoch.firstTerm()
 	if ready && !self.Voter && !r.ready.Load() {
 		// A run whose vote is needed waits for its promotion, so that whoever sees
 		// it ready may stop the next node.
-		ready = len(head.roster.voters()) >= head.roster.wantedVoters()
+		ready = len(head.membership.voters()) >= head.membership.wantedVoters()
 	}
 	ready = ready && !r.diskLags()
 	var term uint64
@@ -209,7 +209,7 @@ func (r *replica) keepTime() {
 			return
 		}
 		ticks, behind := 1, false
-		if m, ok := r.g.roster().byRun(r.lead.Load()); ok && m.Run != r.id {
+		if m, ok := r.g.membership().byRun(r.lead.Load()); ok && m.Run != r.id {
 			ticks = r.g.peers.ticks(m, beat)
 		} else if woke != nil {
 			ticks = heartbeatTicks
@@ -228,7 +228,7 @@ func (r *replica) keepTime() {
 			behind = r.diskLags()
 		})
 		if behind && r.lead.Load() == r.id {
-			members := r.g.roster()
+			members := r.g.membership()
 			r.handOver(members, r.g.rank(r, members))
 		}
 	}

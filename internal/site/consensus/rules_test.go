@@ -15,10 +15,10 @@ import (
 	"pgregory.net/rapid"
 )
 
-// site returns a roster of n members named a, b, c and so on, and each one's
+// site returns a membership of n members named a, b, c and so on, and each one's
 // hello after a power cut. Their logs are equal.
-func site(n int) (roster, map[string]hello) {
-	members, heard := roster{Lineage: 1}, map[string]hello{}
+func site(n int) (membership, map[string]hello) {
+	members, heard := membership{Lineage: 1}, map[string]hello{}
 	for i := range uint64(n) {
 		name := string(rune('a' + i))
 		members = members.with(Member{ID: i + 1, Run: i + 101, Name: name})
@@ -66,11 +66,11 @@ func TestWhoMayFoundAnEpoch(t *testing.T) {
 		for _, e := range c.edits {
 			e(heard)
 		}
-		p, why := planEpoch(situation{self: "a", rosters: []roster{members}, heard: heard, waited: time.Hour})
+		p, why := planEpoch(situation{self: "a", memberships: []membership{members}, heard: heard, waited: time.Hour})
 		if !strings.Contains(why, c.want) || (why == "") != (c.want == "") {
 			t.Errorf("%s: waits for %q, want %q", name, why, c.want)
 		}
-		for _, m := range p.roster.voters() {
+		for _, m := range p.membership.voters() {
 			if heard[m.Name].Run != m.Run {
 				t.Errorf("%s: %s votes without having pledged", name, m.Name)
 			}
@@ -82,13 +82,13 @@ func TestAVoterPromotedInTheUnappliedLogIsWaitedFor(t *testing.T) {
 	members, heard := site(4)
 	promoted, err := members.apply(change{Op: opPromote, Member: members.Members[3]}, 10)
 	delete(heard, "d")
-	_, why := planEpoch(situation{self: "a", rosters: []roster{members, promoted}, heard: heard, waited: time.Hour})
+	_, why := planEpoch(situation{self: "a", memberships: []membership{members, promoted}, heard: heard, waited: time.Hour})
 	if err != nil || !strings.Contains(why, "--without d") {
 		t.Errorf("waits for %q; %v", why, err)
 	}
 }
 
-// From any roster, the leader's steps end with the wanted voters, none of them
+// From any membership, the leader's steps end with the wanted voters, none of them
 // absent while a learner is fit, and never make a majority smaller.
 func TestVotersConverge(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
@@ -184,7 +184,7 @@ func TestLogMatchesAModel(t *testing.T) {
 }
 
 func FuzzOpenEnvelope(f *testing.F) {
-	for _, kind := range []string{rosterKind, "test.put"} {
+	for _, kind := range []string{membershipKind, "test.put"} {
 		entry := envelope{run: 1, seq: 2, kind: kind, body: []byte("body"), mandate: mandate{3, 4, 5}}.entry()
 		f.Add(entry.GetData(), entry.GetType() == pb.EntryConfChange)
 	}

@@ -27,18 +27,18 @@ const (
 type run struct {
 	id      uint64
 	started time.Time
-	// rosters are the applied roster, and those in the unapplied part of the log,
+	// memberships are the applied membership, and those in the unapplied part of the log,
 	// when the run started. Any of them may be the one in force.
-	rosters []roster
-	replica atomic.Pointer[replica] // nil while waiting
+	memberships []membership
+	replica     atomic.Pointer[replica] // nil while waiting
 }
 
 func (g *Group) newRun() *run {
 	must(g.disk.fs.RemoveAll(g.disk.incomingDir()))
 	r := &run{id: randomID(), started: time.Now()}
-	members := g.roster()
+	members := g.membership()
 	if len(members.Members) > 0 {
-		r.rosters = append(r.rosters, members)
+		r.memberships = append(r.memberships, members)
 	}
 	for _, entry := range g.unapplied() {
 		if entry.GetType() == pb.EntryConfChange {
@@ -47,18 +47,18 @@ func (g *Group) newRun() *run {
 			if e.coversTerm(entry.GetTerm()) {
 				members, _ = members.apply(kv.Decode[change](e.body), entry.GetIndex()) // A refusal changes nothing.
 			}
-			r.rosters = append(r.rosters, members)
+			r.memberships = append(r.memberships, members)
 		}
 	}
 	return r
 }
 
-// latest returns the last roster in the run's log.
-func (r *run) latest() roster {
-	if len(r.rosters) == 0 {
-		return roster{}
+// latest returns the last membership in the run's log.
+func (r *run) latest() membership {
+	if len(r.memberships) == 0 {
+		return membership{}
 	}
-	return r.rosters[len(r.rosters)-1]
+	return r.memberships[len(r.memberships)-1]
 }
 
 func (g *Group) unapplied() []*pb.Entry {
@@ -79,7 +79,7 @@ func (g *Group) hello() hello {
 		h.Stalled = err.Error()
 	}
 	if r := run.replica.Load(); r != nil {
-		h.Lineage = head.roster.Lineage
+		h.Lineage = head.membership.Lineage
 		h.Stage = stage{Running: true, Led: r.leader() != 0, Ready: r.ready.Load(), Leads: r.termLed.Load() != 0}
 	}
 	if leader, ok := g.Leader(); ok {
@@ -110,7 +110,7 @@ func (g *Group) live() {
 		}
 
 		r := run.replica.Load()
-		_, enrolled := g.roster().byRun(run.id)
+		_, enrolled := g.membership().byRun(run.id)
 		switch {
 		case r == nil:
 			g.seekEpoch(run)
@@ -147,14 +147,14 @@ func (g *Group) live() {
 // addresses returns where the other nodes may be.
 func (g *Group) addresses(r *run) map[string]bool {
 	addrs := map[string]bool{}
-	rosters := []roster{g.roster()}
+	memberships := []membership{g.membership()}
 	if !g.Ready() {
-		rosters = append(rosters, r.rosters...)
+		memberships = append(memberships, r.memberships...)
 		for _, p := range g.cfg.Founders {
 			addrs[p.Addr] = true
 		}
 	}
-	for _, members := range rosters {
+	for _, members := range memberships {
 		for _, m := range members.Members {
 			addrs[m.Addr] = true
 		}
@@ -168,7 +168,7 @@ func (g *Group) addresses(r *run) map[string]bool {
 // A wrong yes costs no more than a restart.
 func (g *Group) groupIsDead(r *replica) bool {
 	if r.silence() < 2*g.peers.probeGap() {
-		return false // What the probes say may be older than the roster.
+		return false // What the probes say may be older than the membership.
 	}
 	heard := g.peers.heard()
 	if leader, ok := leaderAmong(heard); ok {
@@ -178,7 +178,7 @@ func (g *Group) groupIsDead(r *replica) bool {
 		reply, err := g.askToJoin(leader)
 		return err == nil && reply.Epoch != r.epoch
 	}
-	voters, excused := g.roster().voters(), excusedBy(heard)
+	voters, excused := g.membership().voters(), excusedBy(heard)
 	left := 0
 	for _, m := range voters {
 		if h, answers := heard[m.Name]; h.Run == m.Run || !answers && !slices.Contains(excused, m.Name) {
@@ -249,10 +249,10 @@ func (g *Group) seekEpoch(r *run) {
 		return
 	}
 	plan, why := planEpoch(situation{
-		self: g.cfg.Self.Name, founders: g.cfg.Founders, rosters: r.rosters, heard: heard,
+		self: g.cfg.Self.Name, founders: g.cfg.Founders, memberships: r.memberships, heard: heard,
 		waited: time.Since(r.started), probeGap: g.peers.probeGap(),
 	})
-	if why == "" && len(r.rosters) == 0 && g.cfg.WhyNotForm != nil {
+	if why == "" && len(r.memberships) == 0 && g.cfg.WhyNotForm != nil {
 		why = g.cfg.WhyNotForm()
 	}
 	if g.blocked.Store(&why); why == "" {
@@ -279,7 +279,7 @@ func (g *Group) Blocked() string {
 		return "starting"
 	case r.leader() == 0:
 		var down []string
-		for _, m := range g.roster().voters() {
+		for _, m := range g.membership().voters() {
 			if !g.up(m) && m.Run != r.id {
 				down = append(down, m.Name)
 			}

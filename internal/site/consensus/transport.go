@@ -63,7 +63,7 @@ func (l *link) repeats(m *pb.Message) bool {
 func (r *replica) link(run uint64) *link {
 	l := r.links[run]
 	if l == nil {
-		m, _ := r.g.roster().byRun(run)
+		m, _ := r.g.membership().byRun(run)
 		l = &link{addr: m.Addr}
 		r.links[run] = l
 	}

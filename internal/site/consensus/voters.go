@@ -38,7 +38,7 @@ func (g *Group) keepVoters(r *replica) {
 		var absent map[uint64]bool
 		for ctx.Err() == nil {
 			absent = g.noteAbsences(ctx, absent)
-			members := g.roster()
+			members := g.membership()
 			ranks := g.rank(r, members)
 			switch c, ok := nextVoterChange(members, ranks, r.id); {
 			case !ok:
@@ -55,7 +55,7 @@ func (g *Group) keepVoters(r *replica) {
 }
 
 // rank returns each member's fitness, by run.
-func (g *Group) rank(r *replica, members roster) map[uint64]fitness {
+func (g *Group) rank(r *replica, members membership) map[uint64]fitness {
 	match := map[uint64]Position{}
 	r.do(func() {
 		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
@@ -90,7 +90,7 @@ func (g *Group) rank(r *replica, members roster) map[uint64]fitness {
 // One that is gone and has no successor loses its vote all the same, if that
 // leaves a majority the same size. The others are each needed for every commit
 // either way, and a cold start then knows that it need not wait for this one.
-func nextVoterChange(members roster, ranks map[uint64]fitness, leader uint64) (change, bool) {
+func nextVoterChange(members membership, ranks map[uint64]fitness, leader uint64) (change, bool) {
 	voters := members.voters()
 	layout, votes := LayoutOf(members.Members), map[string]int{}
 	for _, m := range voters {
@@ -127,7 +127,7 @@ func nextVoterChange(members roster, ranks map[uint64]fitness, leader uint64) (c
 }
 
 // handOver passes the leadership to a fit voter, if there is one.
-func (r *replica) handOver(members roster, ranks map[uint64]fitness) {
+func (r *replica) handOver(members membership, ranks map[uint64]fitness) {
 	if heir, ok := members.find(func(m Member) bool { return m.Voter && m.Run != r.id && ranks[m.Run] == fit }); ok {
 		r.do(func() { r.raft.TransferLeader(heir.Run) })
 	}

@@ -47,11 +47,11 @@ func LayoutOf(members []Member) domain.Layout {
 }
 
 // MembersOf returns the members as of r, ordered by name, for use inside Apply.
-func MembersOf(r kv.Reader) []Member { return rosterOf(r).Members }
+func MembersOf(r kv.Reader) []Member { return membershipOf(r).Members }
 
-// roster is the site's membership, from which Raft's configuration is derived.
+// membership is the site's nodes and their roles, from which Raft's configuration is derived.
 // It is a value: its slices are never changed in place.
-type roster struct {
+type membership struct {
 	// Lineage is chosen when the site forms from empty disks. Logs of different
 	// lineages have nothing in common.
 	Lineage uint64
@@ -59,29 +59,29 @@ type roster struct {
 	Removed []string // names that may not join
 }
 
-func (r roster) find(match func(Member) bool) (Member, bool) {
+func (r membership) find(match func(Member) bool) (Member, bool) {
 	if i := slices.IndexFunc(r.Members, match); i >= 0 {
 		return r.Members[i], true
 	}
 	return Member{}, false
 }
 
-func (r roster) byRun(run uint64) (Member, bool) {
+func (r membership) byRun(run uint64) (Member, bool) {
 	return r.find(func(m Member) bool { return m.Run == run })
 }
 
-func (r roster) byName(name string) (Member, bool) {
+func (r membership) byName(name string) (Member, bool) {
 	return r.find(func(m Member) bool { return m.Name == name })
 }
 
-func (r roster) voters() []Member {
+func (r membership) voters() []Member {
 	return slices.DeleteFunc(slices.Clone(r.Members), func(m Member) bool { return !m.Voter })
 }
 
 // wantedVoters is how many members should vote. Both nodes of a site of two do,
 // so that no commit rests on one disk. From nine nodes many packs outlast three of
 // them, and so must the majority.
-func (r roster) wantedVoters() int {
+func (r membership) wantedVoters() int {
 	if len(r.Members) >= 9 {
 		return 7
 	}
@@ -93,20 +93,20 @@ func (r roster) wantedVoters() int {
 
 func quorum(voters int) int { return voters/2 + 1 }
 
-func (r roster) without(name string) roster {
+func (r membership) without(name string) membership {
 	r.Members = slices.DeleteFunc(slices.Clone(r.Members), func(m Member) bool { return m.Name == name })
 	return r
 }
 
-// with returns the roster with m in place of the member of its name.
-func (r roster) with(m Member) roster {
+// with returns the membership with m in place of the member of its name.
+func (r membership) with(m Member) membership {
 	r = r.without(m.Name)
 	r.Members = append(r.Members, m)
 	slices.SortFunc(r.Members, func(a, b Member) int { return strings.Compare(a.Name, b.Name) })
 	return r
 }
 
-// change is an entry that alters the roster. All but opFound add or take away at
+// change is an entry that alters the membership. All but opFound add or take away at
 // most one voter, which Raft needs of a change within a group.
 type change struct {
 	Op op
@@ -114,7 +114,7 @@ type change struct {
 	// so they lapse if it restarts. The others go by its Name.
 	Member Member
 	// Roster and Nonce belong to opFound.
-	Roster roster
+	Roster membership
 	Nonce  [16]byte
 }
 
@@ -131,11 +131,11 @@ const (
 	opAllow
 )
 
-// apply returns the roster after a change at a position, or a refusal.
-func (r roster) apply(c change, at Position) (roster, error) {
+// apply returns the membership after a change at a position, or a refusal.
+func (r membership) apply(c change, at Position) (membership, error) {
 	name := c.Member.Name
 	old, known := r.byName(name)
-	var next roster
+	var next membership
 	switch {
 	case c.Op == opFound:
 		return c.Roster, nil
@@ -173,7 +173,7 @@ func (r roster) apply(c change, at Position) (roster, error) {
 	return next, nil
 }
 
-func (r roster) confState() *pb.ConfState {
+func (r membership) confState() *pb.ConfState {
 	cs := pb.EnsureConfState(nil)
 	for _, m := range r.Members {
 		if m.Voter {
@@ -187,7 +187,7 @@ func (r roster) confState() *pb.ConfState {
 
 // confChanges returns the steps that take Raft's configuration from r to next.
 // New voters come first, because Raft refuses a configuration without any.
-func (r roster) confChanges(next roster) []*pb.ConfChange {
+func (r membership) confChanges(next membership) []*pb.ConfChange {
 	var voters, others []*pb.ConfChange
 	step := func(kind pb.ConfChangeType, m Member) *pb.ConfChange {
 		return &pb.ConfChange{Type: kind.Enum(), NodeId: new(m.Run)}
