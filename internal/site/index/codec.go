@@ -53,11 +53,11 @@ func readPlace(r *fields.Reader) pack.Place {
 	return pack.Place{Frame: pack.Range{Offset: r.Uvarint32(), Length: r.Uvarint32()}, Ordinal: r.Uvarint32(), Size: r.Uvarint32()}
 }
 
-// Offer returns what a node that holds the given partitions must index of a
+// Update returns what a node that holds the given partitions must index of a
 // pack. Sent ahead of the pack's commit, it saves that node reading the trailer.
 //
 //	pack ID 16 | partitions covered, a bit each | (name 32 | place) × entries
-func Offer(id pack.ID, entries []pack.Entry, held partition.Set) []byte {
+func Update(id pack.ID, entries []pack.Entry, held partition.Set) []byte {
 	const usual = chunk.NameSize + 12
 	buf := make([]byte, 0, len(id)+len(held)+(len(entries)*held.Len()/partition.Count*9/8+8)*usual)
 	buf = append(append(buf, id[:]...), held[:]...)
@@ -69,14 +69,14 @@ func Offer(id pack.ID, entries []pack.Entry, held partition.Set) []byte {
 	return buf
 }
 
-// offer is a parsed Offer.
-type offer struct {
+// update is a parsed Update.
+type update struct {
 	id      pack.ID
 	covers  partition.Set
 	entries []byte
 }
 
-func parseOffer(buf []byte) (o offer, err error) {
+func parseUpdate(buf []byte) (o update, err error) {
 	r := &fields.Reader{Rest: buf}
 	r.Fill(o.id[:])
 	r.Fill(o.covers[:])
@@ -84,7 +84,7 @@ func parseOffer(buf []byte) (o offer, err error) {
 		r.Take(chunk.NameSize)
 	}
 	if r.Bad {
-		return offer{}, errMalformed
+		return update{}, errMalformed
 	}
 	return o, nil
 }

@@ -33,7 +33,7 @@ func entriesOf(number uint64, count int) []pack.Entry {
 
 func add(tb testing.TB, db *pebble.DB, number uint64, entries []pack.Entry) {
 	tb.Helper()
-	o, err := parseOffer(Offer(pack.ID{}, entries, everything))
+	o, err := parseUpdate(Update(pack.ID{}, entries, everything))
 	batch := db.NewBatch()
 	if insert(batch, number, o.entries, &everything); err != nil || batch.Commit(pebble.NoSync) != nil || batch.Close() != nil {
 		tb.Fatalf("can't insert (%v)", err)
@@ -89,10 +89,10 @@ func TestEveryCopyIsFoundInMemoryAndInTables(t *testing.T) {
 }
 
 func FuzzDecoders(f *testing.F) {
-	f.Add(Offer(pack.ID{1}, entriesOf(1, 3), everything))
+	f.Add(Update(pack.ID{1}, entriesOf(1, 3), everything))
 	f.Add([]byte{5, 1, 2, 3, 4, 0, 0})
 	f.Fuzz(func(t *testing.T, buf []byte) {
-		if o, err := parseOffer(buf); err == nil {
+		if o, err := parseUpdate(buf); err == nil {
 			insert(new(pebble.Batch), 1, o.entries, &everything)
 		}
 		if found, err := parseAnswer(buf, 2); err == nil && len(found) != 2 {

@@ -83,7 +83,7 @@ func openDB(fs vfs.FS, dir string, cacheSize int64, log *slog.Logger, corrupt fu
 	return db, s, nil
 }
 
-// insert adds the entries of an offer that fall in the wanted partitions.
+// insert adds the entries of an update that fall in the wanted partitions.
 func insert(batch *pebble.Batch, number packtable.Number, entries []byte, want *partition.Set) {
 	key := make([]byte, 0, prefixSize+binary.MaxVarintLen64)
 	for r := (&fields.Reader{Rest: entries}); r.More(); {

@@ -30,7 +30,7 @@ type digested struct {
 }
 
 func (d *digested) add(tb testing.TB, number uint64, entries []pack.Entry) {
-	o, _ := parseOffer(Offer(pack.ID{}, entries, everything))
+	o, _ := parseUpdate(Update(pack.ID{}, entries, everything))
 	batch := d.NewBatch()
 	insert(batch, number, o.entries, &everything)
 	d.writing.Lock()

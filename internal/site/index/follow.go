@@ -120,26 +120,26 @@ func (x *Index) nextPacks(after, limit packtable.Number) (packs []*packtable.Pac
 }
 
 // batchOf gathers the packs' entries in the wanted partitions.
-func (x *Index) batchOf(ctx context.Context, packs []*packtable.Pack, want partition.Set, offered bool) (*pebble.Batch, error) {
-	found := make([]offer, len(packs))
+func (x *Index) batchOf(ctx context.Context, packs []*packtable.Pack, want partition.Set, useUpdates bool) (*pebble.Batch, error) {
+	found := make([]update, len(packs))
 	var unread []*packtable.Pack
 	var places []int
 	for i, p := range packs {
-		if offered {
-			found[i], _ = x.offers.take(p.ID)
+		if useUpdates {
+			found[i], _ = x.updates.take(p.ID)
 		}
 		if !want.Minus(found[i].covers).Empty() {
 			unread, places = append(unread, p), append(places, i)
 		}
 	}
 	err := x.Trailers(ctx, unread, func(i int, entries []pack.Entry) (err error) {
-		found[places[i]], err = parseOffer(Offer(unread[i].ID, entries, want))
+		found[places[i]], err = parseUpdate(Update(unread[i].ID, entries, want))
 		return err
 	})
 	if err != nil {
 		for _, o := range found {
-			if offered && !o.covers.Empty() {
-				x.offers.put(o) // The next try need not read these again.
+			if useUpdates && !o.covers.Empty() {
+				x.updates.put(o) // The next try need not read these again.
 			}
 		}
 		return nil, err

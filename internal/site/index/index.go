@@ -2,8 +2,8 @@
 // kept by three nodes in a local database.
 //
 // The index is derived from the packs and never synced. Each node follows the
-// pack table in order. A writer offers it each pack's entries beforehand, and it
-// reads the trailer of any pack whose offer it missed. So a node always knows up
+// pack table in order. A writer sends it each pack's entries beforehand, and it
+// reads the trailer of any pack whose update it missed. So a node always knows up
 // to which pack it is complete, and can say "absent" for certain.
 package index
 
@@ -45,7 +45,7 @@ type Config struct {
 // Index is one node's partitions, and its way to the others.
 type Index struct {
 	Config
-	offers   offers
+	updates  updates
 	laggards roster.Laggards
 	// corrupt holds the error that calls for building the database anew.
 	corrupt chan error
@@ -80,7 +80,7 @@ func Open(cfg Config) (*Index, error) {
 			return nil, fmt.Errorf("open the index: %w", err)
 		}
 	}
-	offerMethod.Handle(cfg.Mux, func(_ context.Context, req *offerRequest) (*rpc.Empty, error) {
+	updateMethod.Handle(cfg.Mux, func(_ context.Context, req *updateRequest) (*rpc.Empty, error) {
 		x.Accept(req.Bytes())
 		return nil, nil
 	})

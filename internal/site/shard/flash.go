@@ -149,8 +149,8 @@ type cacheable struct {
 	buffer  []byte
 }
 
-// offer has a copy of some bytes kept on flash as r, if that is not too busy.
-func (s *Store) offer(r *record, c content, data []byte) {
+// cacheOnFlash has a copy of some bytes kept on flash as r, if that is not too busy.
+func (s *Store) cacheOnFlash(r *record, c content, data []byte) {
 	size := int64(len(data))
 	if s.caching.Load() > cacheBacklogBytes || !s.flashTakes(size) {
 		return
@@ -168,7 +168,7 @@ func (s *Store) offer(r *record, c content, data []byte) {
 // cacheMetadata keeps on flash the part of a shard that walks, collection and the index read without the rest.
 func (s *Store) cacheMetadata(h header, data []byte) {
 	if part := h.metadataPart(); part.Length > 0 {
-		s.offer(&record{header: h, part: &part}, metadata, data[part.Offset:part.End()])
+		s.cacheOnFlash(&record{header: h, part: &part}, metadata, data[part.Offset:part.End()])
 	}
 }
 

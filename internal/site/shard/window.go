@@ -119,7 +119,7 @@ func (s *Store) expireWindows() {
 	ws.mu.Unlock()
 	for _, w := range idle[:count] {
 		if 2*w.taken < int64(w.part.Length) || w.part.Length < directFrom || w.content == metadata {
-			s.offer(&record{header: header{name: w.name}, part: &w.part}, w.content, w.cut(w.at.Offset, int64(w.part.Length)))
+			s.cacheOnFlash(&record{header: header{name: w.name}, part: &w.part}, w.content, w.cut(w.at.Offset, int64(w.part.Length)))
 		}
 		buffer.Put(w.whole)
 	}

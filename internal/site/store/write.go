@@ -163,22 +163,22 @@ func (s *Store) tryPack(ctx context.Context, v *roster.View, blocks []pack.Block
 	id, room := pack.NewID(), buffer.Get(code.Room())
 	sealed := s.Stripes.Cipher(id).Seal(room, blocks)
 	how.Metadata, how.Cold = max(sealed.Metadata, 1), isCold(blocks)
-	offer := func(n *roster.Node) []byte { return index.Offer(id, sealed.Entries, n.Report.Held) }
+	update := func(n *roster.Node) []byte { return index.Update(id, sealed.Entries, n.Report.Held) }
 	shipment := &stripe.Shipment{
 		Pack: packtable.Pack{
 			ID: id, Size: uint32(len(sealed.Bytes)), Trailer: sealed.Trailer.Offset, Chunks: uint32(len(sealed.Entries)),
 			Shards: make([]packtable.Shard, code.Width()), Leans: leans,
 		},
-		Bytes: sealed.Bytes, Nodes: nodes, Handling: how, Attachment: offer, Refused: refused,
+		Bytes: sealed.Bytes, Nodes: nodes, Handling: how, Attachment: update, Refused: refused,
 	}
-	offerToTheRest := func() {
+	updateTheRest := func() {
 		for _, n := range v.Nodes {
 			if n.Up && !slices.Contains(shipment.Nodes, n) {
-				go s.Index.Send(ctx, n, offer(n))
+				go s.Index.Send(ctx, n, update(n))
 			}
 		}
 	}
-	if err := s.Stripes.Add(ctx, shipment, offerToTheRest, func() { buffer.Put(room) }); err != nil {
+	if err := s.Stripes.Add(ctx, shipment, updateTheRest, func() { buffer.Put(room) }); err != nil {
 		return err
 	}
 	s.places.noteWritten(&shipment.Pack, sealed.Entries)
