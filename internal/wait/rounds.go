@@ -6,11 +6,11 @@ import (
 	"sync/atomic"
 )
 
-// Rounds shares a job among callers who each need a run of it that began after
+// Rounds shares work among callers who each need a run of it that began after
 // they asked. One run goes at a time. The zero value is ready.
 type Rounds struct {
 	once sync.Once
-	// turn holds a token while a caller runs the job, and guards succeeded.
+	// turn holds a token while a caller runs the work, and guards succeeded.
 	turn chan struct{}
 	// begun counts the runs, and succeeded is the number of the last that did.
 	begun     atomic.Uint64
@@ -18,8 +18,8 @@ type Rounds struct {
 }
 
 // Do returns nil once a run that began after the call has succeeded. If nobody
-// else makes one, it runs job itself and returns its error.
-func (r *Rounds) Do(ctx context.Context, job func() error) error {
+// else makes one, it runs work itself and returns its error.
+func (r *Rounds) Do(ctx context.Context, work func() error) error {
 	r.once.Do(func() { r.turn = make(chan struct{}, 1) })
 	asked := r.begun.Load()
 	select {
@@ -32,7 +32,7 @@ func (r *Rounds) Do(ctx context.Context, job func() error) error {
 		return nil
 	}
 	number := r.begun.Add(1)
-	err := job()
+	err := work()
 	if err == nil {
 		r.succeeded = number
 	}

@@ -38,8 +38,8 @@ CREATE INDEX by_tracking ON shipments(tracking);
 `
 )
 
-func (d *database) plan(n night) []job {
-	return []job{func(ctx context.Context, e *editor) error {
+func (d *database) plan(n night) []task {
+	return []task{func(ctx context.Context, e *editor) error {
 		file := filepath.Join(d.dir, "shipments.db")
 		var oldFile, oldDump string
 		err := os.MkdirAll(d.dir, folderMode)

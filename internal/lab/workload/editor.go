@@ -18,11 +18,11 @@ const (
 	folderMode  = 0o755
 )
 
-// An editor changes files for one job, and notes what it changed.
+// An editor changes files for one task, and notes what it changed.
 type editor struct {
 	rng     *rand.Rand
 	site    int
-	attic   string // this job's folder for old versions
+	attic   string // this task's folder for old versions
 	kept    int
 	changes []Change
 	buffer  *bufio.Writer

@@ -34,12 +34,12 @@ func bulk(l *layout) {
 // A spool is media whose nightly files are deleted two nights later, so that expiry frees space.
 type spool struct{ media }
 
-func (s *spool) plan(n night) []job {
-	jobs := s.media.plan(n)
+func (s *spool) plan(n night) []task {
+	tasks := s.media.plan(n)
 	if n <= 2 {
-		return jobs
+		return tasks
 	}
-	return append(jobs, func(context.Context, *editor) error {
+	return append(tasks, func(context.Context, *editor) error {
 		return os.RemoveAll(filepath.Join(s.dir, (n - 2).date().Format("2006-01-02")))
 	})
 }

@@ -21,12 +21,12 @@ type logs struct {
 	corpus *corpus
 }
 
-func (l *logs) plan(n night) []job {
+func (l *logs) plan(n night) []task {
 	access, audit := filepath.Join(l.dir, "access.log"), filepath.Join(l.dir, "audit.log")
 	lines := func(e *editor, share float64) func(*bufio.Writer) error {
 		return func(w *bufio.Writer) error { return l.writeLines(w, int(share*float64(l.daily)), n, e.rng) }
 	}
-	return []job{func(ctx context.Context, e *editor) error {
+	return []task{func(ctx context.Context, e *editor) error {
 		if n == 0 {
 			return errors.Join(e.write(access, "", lines(e, 0.7)), e.write(access+".1", "", lines(e, 0.9)), e.write(audit, "", lines(e, 0.5)))
 		}

@@ -18,12 +18,12 @@ type maildir struct {
 	messages int     // on the first night
 	churn    float64 // the share that arrives each night
 	corpus   *corpus
-	batches  []*[]string // the messages' names, in groups that one job looks after
+	batches  []*[]string // the messages' names, in groups that one task looks after
 }
 
 const mailBatch = 2000
 
-func (m *maildir) plan(n night) (jobs []job) {
+func (m *maildir) plan(n night) (tasks []task) {
 	for len(m.batches)*mailBatch < m.messages {
 		m.batches = append(m.batches, new([]string))
 	}
@@ -32,7 +32,7 @@ func (m *maildir) plan(n night) (jobs []job) {
 		if n > 0 {
 			arrivals *= m.churn
 		}
-		jobs = append(jobs, func(_ context.Context, e *editor) error {
+		tasks = append(tasks, func(_ context.Context, e *editor) error {
 			if err := m.read(e, names); err != nil {
 				return err
 			}
@@ -46,7 +46,7 @@ func (m *maildir) plan(n night) (jobs []job) {
 			return nil
 		})
 	}
-	return jobs
+	return tasks
 }
 
 func (m *maildir) read(e *editor, names *[]string) (err error) {

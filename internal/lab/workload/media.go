@@ -20,7 +20,7 @@ type media struct {
 	rng      *rand.Rand
 }
 
-func (m *media) plan(n night) (jobs []job) {
+func (m *media) plan(n night) (tasks []task) {
 	left := m.nightly
 	if n == 0 {
 		left = m.first
@@ -28,10 +28,10 @@ func (m *media) plan(n night) (jobs []job) {
 	for left > 0 {
 		size := min(left, 1+about(m.rng, float64(m.fileSize)))
 		left -= size
-		path := filepath.Join(m.dir, n.date().Format("2006-01-02"), fmt.Sprintf("scan-%04d.bin", len(jobs)))
-		jobs = append(jobs, writeNoise(path, size))
+		path := filepath.Join(m.dir, n.date().Format("2006-01-02"), fmt.Sprintf("scan-%04d.bin", len(tasks)))
+		tasks = append(tasks, writeNoise(path, size))
 	}
-	return jobs
+	return tasks
 }
 
 // export is an encrypted archive that is made anew each night.
@@ -40,9 +40,9 @@ type export struct {
 	bytes int
 }
 
-func (x *export) plan(night) []job { return []job{writeNoise(x.path, x.bytes)} }
+func (x *export) plan(night) []task { return []task{writeNoise(x.path, x.bytes)} }
 
-func writeNoise(path string, size int) job {
+func writeNoise(path string, size int) task {
 	return func(_ context.Context, e *editor) error {
 		return e.write(path, "", func(w *bufio.Writer) error {
 			_, err := io.CopyN(w, newNoise(e.rng), int64(size))

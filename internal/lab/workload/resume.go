@@ -45,7 +45,7 @@ func (w *Workload) Resume(nights int) error {
 	return nil
 }
 
-// A resumer is a part that remembers what its jobs did.
+// A resumer is a part that remembers what its tasks did.
 type resumer interface{ resume(nights int) error }
 
 func (d *database) resume(nights int) error {

@@ -40,7 +40,7 @@ func newVendor(dir string, bytes, offset int) *vendor {
 	return v
 }
 
-func (v *vendor) plan(n night) []job {
+func (v *vendor) plan(n night) []task {
 	var once sync.Once
 	var err error
 	v.latest = func(ctx context.Context) error {
@@ -96,8 +96,8 @@ type software struct {
 	path     func(program string, n night) string // may hold the version, in the folder or the name
 }
 
-func (s *software) plan(n night) []job {
-	return []job{func(ctx context.Context, e *editor) error {
+func (s *software) plan(n night) []task {
+	return []task{func(ctx context.Context, e *editor) error {
 		if err := s.vendor.latest(ctx); err != nil {
 			return err
 		}

@@ -25,14 +25,14 @@ type project struct {
 	files []string // relative to dir
 }
 
-func (t *tree) plan(n night) (jobs []job) {
+func (t *tree) plan(n night) (tasks []task) {
 	for i, p := range t.projects {
 		if t.churn > 0 && t.rng.IntN(4) == 0 { // work is concentrated in a few projects
-			jobs = append(jobs, func(_ context.Context, e *editor) error { return t.work(e, p, n) })
+			tasks = append(tasks, func(_ context.Context, e *editor) error { return t.work(e, p, n) })
 		} else if t.rng.Float64() < t.churn {
 			from := p.dir
 			p.dir = filepath.Join(t.dir, fmt.Sprint("archive-", n), fmt.Sprint("project-", i))
-			jobs = append(jobs, func(context.Context, *editor) error { return move(from, p.dir) })
+			tasks = append(tasks, func(context.Context, *editor) error { return move(from, p.dir) })
 		}
 	}
 	var arrivals []sample
@@ -44,12 +44,12 @@ func (t *tree) plan(n night) (jobs []job) {
 	for samples := range slices.Chunk(arrivals, runLength) {
 		p := &project{dir: filepath.Join(t.dir, fmt.Sprint("project-", len(t.projects)))}
 		t.projects = append(t.projects, p)
-		jobs = append(jobs, func(_ context.Context, e *editor) (err error) {
+		tasks = append(tasks, func(_ context.Context, e *editor) (err error) {
 			p.files, err = t.corpus.install(e, p.dir, samples)
 			return err
 		})
 	}
-	return jobs
+	return tasks
 }
 
 // install copies samples into a folder and returns their names there.
@@ -132,7 +132,7 @@ type inbox struct {
 	corpus *corpus
 }
 
-func (in *inbox) plan(n night) []job {
+func (in *inbox) plan(n night) []task {
 	take := in.corpus.fromReserve
 	if n == 0 {
 		take = in.corpus.fromStock
@@ -141,7 +141,7 @@ func (in *inbox) plan(n night) []job {
 	for size := 0; size < in.bytes; size += samples[len(samples)-1].size {
 		samples = append(samples, take(1)...)
 	}
-	return []job{func(_ context.Context, e *editor) error {
+	return []task{func(_ context.Context, e *editor) error {
 		if err := os.RemoveAll(in.dir); err != nil {
 			return err
 		}

@@ -83,12 +83,12 @@ type Workload struct {
 
 // A part is one kind of data on a host.
 type part interface {
-	// plan returns the jobs that bring the part to this night. Parts are planned
-	// one at a time, so they may draw from what they share; jobs run in parallel.
-	plan(n night) []job
+	// plan returns the tasks that bring the part to this night. Parts are planned
+	// one at a time, so they may draw from what they share; tasks run in parallel.
+	plan(n night) []task
 }
 
-type job func(ctx context.Context, e *editor) error
+type task func(ctx context.Context, e *editor) error
 
 type placed struct {
 	part

@@ -18,7 +18,7 @@ const (
 	// go sooner if they take over a twentieth of the data, or a quarter of the free space.
 	restFor                = 24 * time.Hour
 	restOfUsed, restOfFree = 20, 4
-	// One look plans freeBatch jobs for the disks, so that flash is not kept waiting behind them.
+	// One look plans freeBatch tasks for the disks, so that flash is not kept waiting behind them.
 	freeBatch                  = 16
 	removeBatch                = 1024
 	tidyEvery, measureEvery    = time.Second, 5 * time.Second
@@ -207,24 +207,24 @@ func (s *Store) planFreeing() (onFlash, onDisks []freeing, moved bool, err error
 		evicted[v] = true
 	}
 	for _, v := range s.volumes {
-		job := freeing{v: v, disk: v.disk, frees: v.frees}
+		task := freeing{v: v, disk: v.disk, frees: v.frees}
 		onDisk := v.disk != nil && !v.Flash
 		switch {
 		case onDisk && len(onDisks) == freeBatch, v.disk != nil && now.Before(v.retryAt):
 			continue
 		case v.spent() && (v.Cached <= 0 || v.Spoiled || v.disk == nil || evicted[v]) || v.deleting:
-			job.delete, v.sealed = true, true
+			task.delete, v.sealed = true, true
 		case v.disk == nil || v.Flash || v.FreedTo == 0 || v.scanning || s.noHoles[v.disk]:
 			continue
 		default:
-			if job.holes, err = s.holes(v); err != nil {
+			if task.holes, err = s.holes(v); err != nil {
 				return nil, nil, false, err
 			}
 		}
 		if onDisk {
-			onDisks = append(onDisks, job)
+			onDisks = append(onDisks, task)
 		} else {
-			onFlash = append(onFlash, job)
+			onFlash = append(onFlash, task)
 		}
 	}
 	if moved = s.moved && len(onFlash)+len(onDisks) > 0; moved {
@@ -246,13 +246,13 @@ func (s *Store) holes(v *volume) (holes []span, err error) {
 	return holes, err
 }
 
-// free does a job. One that fails is put off, and the others go on.
-func (s *Store) free(job freeing) {
+// free does a task. One that fails is put off, and the others go on.
+func (s *Store) free(task freeing) {
 	var err error
-	if job.delete {
-		err = s.deleteVolume(job.v, job.disk)
+	if task.delete {
+		err = s.deleteVolume(task.v, task.disk)
 	} else {
-		err = s.punchHoles(job)
+		err = s.punchHoles(task)
 	}
 	if err == nil {
 		return
@@ -264,7 +264,7 @@ func (s *Store) free(job freeing) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	job.v.retryAt = time.Now().Add(pause)
+	task.v.retryAt = time.Now().Add(pause)
 }
 
 func (s *Store) deleteVolume(v *volume, d *disk) error {
@@ -292,11 +292,11 @@ func (s *Store) deleteVolume(v *volume, d *disk) error {
 	})
 }
 
-func (s *Store) punchHoles(job freeing) (err error) {
-	if len(job.holes) > 0 {
-		err = s.change(job.v, job.disk, false, func(f vfs.File) (err error) {
-			for i := 0; i < len(job.holes) && err == nil; i++ {
-				err = punch(f, job.holes[i].from, job.holes[i].size())
+func (s *Store) punchHoles(task freeing) (err error) {
+	if len(task.holes) > 0 {
+		err = s.change(task.v, task.disk, false, func(f vfs.File) (err error) {
+			for i := 0; i < len(task.holes) && err == nil; i++ {
+				err = punch(f, task.holes[i].from, task.holes[i].size())
 			}
 			return err
 		})
@@ -305,10 +305,10 @@ func (s *Store) punchHoles(job freeing) (err error) {
 		return err
 	}
 	return s.edit(func(e *edit) {
-		v := job.v
+		v := task.v
 		if e.changed[v] = true; err != nil {
-			s.noHoles[job.disk] = true
-		} else if v.frees == job.frees {
+			s.noHoles[task.disk] = true
+		} else if v.frees == task.frees {
 			v.FreedFrom, v.FreedTo = 0, 0
 		}
 	})
