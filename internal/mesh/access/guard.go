@@ -23,7 +23,7 @@ func (s *Service) Check(id trust.Identity) error {
 			c, registered := s.register.recordOf(r, id)
 			state = s.register.State(r, c, time.Now())
 			if id.Site == "" && !registered && state == api.CredentialValid {
-				s.sight(c)
+				s.noteSeen(c)
 			}
 		})
 	} else if (*s.revokedNodes.Load())[id.Issuer] {

@@ -71,7 +71,7 @@ func (s *Service) revoke(ctx context.Context, req *api.RevokeRequest) (*api.Revo
 	case req.Only && req.Enrolled:
 		return nil, rpc.Errorf(rpc.Invalid, "--only keeps all that the holder issued and --enrolled revokes it; choose one")
 	}
-	if err := s.registerSighted(ctx); err != nil {
+	if err := s.registerSeen(ctx); err != nil {
 		return nil, err
 	}
 	var resp *api.RevokeResponse

@@ -35,9 +35,9 @@ type Service struct {
 	// revokedNodes copies that topic, so that calls between nodes, which carry the
 	// replicated state, never wait for it.
 	revokedNodes atomic.Pointer[map[trust.Fingerprint]bool]
-	// sighted holds, by key, the api.Credentials that the register may lack. wake says that there are some.
-	sighted sync.Map
-	wake    chan struct{}
+	// seen holds, by key, the api.Credentials that the register may lack. wake says that there are some.
+	seen sync.Map
+	wake chan struct{}
 }
 
 // New serves the register on mux, and makes mux refuse revoked credentials.
@@ -137,7 +137,7 @@ func (s *Service) sign(ctx context.Context, action string, change *entering, pub
 }
 
 func (s *Service) list(ctx context.Context, req *api.CredentialsRequest) (*api.CredentialsResponse, error) {
-	if err := s.registerSighted(ctx); err != nil {
+	if err := s.registerSeen(ctx); err != nil {
 		return nil, err
 	}
 	if _, err := s.group.Barrier(ctx); err != nil {

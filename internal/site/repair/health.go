@@ -120,7 +120,7 @@ func (s *assessment) health(summary packtable.Summary) Health {
 			h.DegradedPacks += g.Packs
 		}
 	}
-	for _, c := range s.chores() {
+	for _, c := range s.backlogs() {
 		if c.urgency >= leaving && c.urgency < lopsided {
 			h.MovingPacks += c.packs
 		}

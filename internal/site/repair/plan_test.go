@@ -65,7 +65,7 @@ func evenSite(t *testing.T, nodes int) *paper {
 func (p *paper) rebuild() (first map[uint64]bool) {
 	for {
 		targets := map[uint64]bool{}
-		for _, c := range p.assess().chores() {
+		for _, c := range p.assess().backlogs() {
 			if c.urgency == degraded {
 				p.count(c.shape.Holders, -1)
 				p.count(append(c.kept, c.targets[0].ID), 1)

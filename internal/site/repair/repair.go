@@ -92,8 +92,8 @@ func (r *Repair) assess(v *roster.View) *assessment {
 	return s
 }
 
-// chore is a group that needs work.
-type chore struct {
+// backlog is a group that needs work.
+type backlog struct {
 	shape packtable.Shape
 	packs uint64
 	// size is that of an average pack.
@@ -102,47 +102,47 @@ type chore struct {
 	*progress
 }
 
-// chores returns the work that can be done now, most pressing first.
-func (s *assessment) chores() (chores []*chore) {
+// backlogs returns the work that can be done now, most pressing first.
+func (s *assessment) backlogs() (backlogs []*backlog) {
 	for _, g := range s.groups {
 		size := uint32(g.Bytes / g.Packs)
 		if p, ok := s.plan(g.Shape, size); ok {
-			chores = append(chores, &chore{shape: g.Shape, packs: g.Packs, size: size, plan: p})
+			backlogs = append(backlogs, &backlog{shape: g.Shape, packs: g.Packs, size: size, plan: p})
 		}
 	}
-	slices.SortStableFunc(chores, func(a, b *chore) int { return cmp.Compare(a.urgency, b.urgency) })
-	return chores
+	slices.SortStableFunc(backlogs, func(a, b *backlog) int { return cmp.Compare(a.urgency, b.urgency) })
+	return backlogs
 }
 
 // pass does some of the most pressing work, and reports whether there is more.
 func (r *Repair) pass(ctx context.Context) (more bool) {
 	s := r.assess(r.store.Roster.View())
-	crew := s.Where(func(n *roster.Node) bool { return n.Counts(0) })
-	self := slices.Index(crew, s.Node(s.Self))
+	workers := s.Where(func(n *roster.Node) bool { return n.Counts(0) })
+	self := slices.Index(workers, s.Node(s.Self))
 	if self < 0 {
 		return false
 	}
-	chores, before := s.chores(), r.progress
+	backlogs, before := s.backlogs(), r.progress
 	r.progress = map[string]*progress{}
-	for _, c := range chores {
+	for _, c := range backlogs {
 		c.progress = cmp.Or(before[c.shape.String()], new(progress))
 		r.progress[c.shape.String()] = c.progress
 	}
-	chores = slices.DeleteFunc(chores, func(c *chore) bool { return time.Now().Before(c.retryAt) })
+	backlogs = slices.DeleteFunc(backlogs, func(c *backlog) bool { return time.Now().Before(c.retryAt) })
 	// Loads are stale after any move, and a lesser urgency waits for a new look.
-	for len(chores) > 0 && !more {
+	for len(backlogs) > 0 && !more {
 		n := 1
-		for n < len(chores) && chores[n].urgency == chores[0].urgency && chores[0].urgency != lopsided {
+		for n < len(backlogs) && backlogs[n].urgency == backlogs[0].urgency && backlogs[0].urgency != lopsided {
 			n++
 		}
 		var tasks []*task
 		r.store.Group.Look(func(table kv.Reader) {
-			tasks = deal{chores: chores[:n], crew: uint64(len(crew)), self: uint64(self), list: func(c *chore, after packtable.Number) iter.Seq[packtable.Number] {
+			tasks = assignment{backlogs: backlogs[:n], workers: uint64(len(workers)), self: uint64(self), list: func(c *backlog, after packtable.Number) iter.Seq[packtable.Number] {
 				return packtable.WithShape(table, c.shape, after)
 			}}.tasks()
 		})
 		more = r.work(ctx, s, tasks)
-		chores = chores[n:]
+		backlogs = backlogs[n:]
 	}
 	if !more {
 		r.flight.drain()

@@ -107,7 +107,7 @@ func (r *Repair) awaitRepairs(ctx context.Context, all bool) {
 	for {
 		var left uint64
 		s := r.assess(r.store.Roster.View())
-		for _, c := range slices.DeleteFunc(s.chores(), func(c *chore) bool { return !c.beyond && (!all || c.urgency > degraded) }) {
+		for _, c := range slices.DeleteFunc(s.backlogs(), func(c *backlog) bool { return !c.beyond && (!all || c.urgency > degraded) }) {
 			left += c.packs
 		}
 		if left < least {

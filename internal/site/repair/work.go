@@ -24,9 +24,9 @@ const (
 	quietAfter, restFactor = time.Second, 4
 )
 
-// task is one pack of a chore, and what became of it.
+// task is one pack of a backlog, and what became of it.
 type task struct {
-	*chore
+	*backlog
 	number packtable.Number
 	// turn orders the tasks of a pass.
 	turn   float64

@@ -8,21 +8,21 @@ import (
 	"meshvault/internal/site/packtable"
 )
 
-// dealOf deals packs as five chores, by the remainders of their numbers.
-func dealOf(packs []packtable.Number, crew, self uint64) deal {
-	d := deal{crew: crew, self: self}
-	lists := map[*chore][]packtable.Number{}
+// assignmentOf assigns packs as five backlogs, by the remainders of their numbers.
+func assignmentOf(packs []packtable.Number, workers, self uint64) assignment {
+	a := assignment{workers: workers, self: self}
+	lists := map[*backlog][]packtable.Number{}
 	for i := range uint64(5) {
 		own := slices.DeleteFunc(slices.Clone(packs), func(n packtable.Number) bool { return n%5 != i })
-		if c := (&chore{packs: uint64(len(own)), size: packSize, progress: new(progress)}); len(own) > 0 {
-			d.chores, lists[c] = append(d.chores, c), own
+		if b := (&backlog{packs: uint64(len(own)), size: packSize, progress: new(progress)}); len(own) > 0 {
+			a.backlogs, lists[b] = append(a.backlogs, b), own
 		}
 	}
-	d.list = func(c *chore, after packtable.Number) iter.Seq[packtable.Number] {
-		at, _ := slices.BinarySearch(lists[c], after+1)
-		return slices.Values(lists[c][at:])
+	a.list = func(b *backlog, after packtable.Number) iter.Seq[packtable.Number] {
+		at, _ := slices.BinarySearch(lists[b], after+1)
+		return slices.Values(lists[b][at:])
 	}
-	return d
+	return a
 }
 
 func numbered(count uint64) (packs []packtable.Number) {
@@ -33,9 +33,9 @@ func numbered(count uint64) (packs []packtable.Number) {
 }
 
 func TestAPassInterleavesTheShapes(t *testing.T) {
-	shapes := map[*chore]bool{}
-	for _, task := range dealOf(numbered(100_000), 8, 3).tasks()[:5] {
-		shapes[task.chore] = true
+	shapes := map[*backlog]bool{}
+	for _, task := range assignmentOf(numbered(100_000), 8, 3).tasks()[:5] {
+		shapes[task.backlog] = true
 	}
 	if len(shapes) != 5 {
 		t.Errorf("the first five packs have %d shapes", len(shapes))
@@ -43,18 +43,18 @@ func TestAPassInterleavesTheShapes(t *testing.T) {
 }
 
 func TestNodesThatHaveDoneTheirShareDivideWhatASlowOneHasNotBegun(t *testing.T) {
-	const crew, slow = 8, 2
-	left := slices.DeleteFunc(numbered(2000), func(n packtable.Number) bool { return deal{crew: crew}.owner(n) != slow })
+	const workers, slow = 8, 2
+	left := slices.DeleteFunc(numbered(2000), func(n packtable.Number) bool { return assignment{workers: workers}.owner(n) != slow })
 	helpers := map[packtable.Number]int{}
-	for node := range uint64(crew) {
-		tasks := dealOf(left, crew, node).tasks()
+	for node := range uint64(workers) {
+		tasks := assignmentOf(left, workers, node).tasks()
 		if node == slow {
 			for _, task := range tasks[:5] {
 				helpers[task.number]++
 			}
 			continue
 		}
-		if len(tasks) < len(left)/crew/2 {
+		if len(tasks) < len(left)/workers/2 {
 			t.Errorf("node %d takes only %d of %d packs", node, len(tasks), len(left))
 		}
 		for _, task := range tasks {
@@ -69,7 +69,7 @@ func TestNodesThatHaveDoneTheirShareDivideWhatASlowOneHasNotBegun(t *testing.T) 
 	if len(helpers) < len(left)-spokenFor/packSize {
 		t.Errorf("only %d of %d packs are taken", len(helpers), len(left))
 	}
-	if tasks := dealOf(left[:1], crew, 0).tasks(); len(tasks) > 0 {
+	if tasks := assignmentOf(left[:1], workers, 0).tasks(); len(tasks) > 0 {
 		t.Error("a lone pack is repaired twice")
 	}
 }

@@ -16,15 +16,15 @@ import (
 
 const registerTimeout = 5 * time.Second
 
-// sight notes a credential for registerSighted.
-func (s *Service) sight(c api.Credential) {
-	s.sighted.Store(c.Key, c)
+// noteSeen notes a credential for registerSeen.
+func (s *Service) noteSeen(c api.Credential) {
+	s.seen.Store(c.Key, c)
 	wait.Wake(s.wake)
 }
 
-// registerSighted enters the noted credentials that the register lacks.
-func (s *Service) registerSighted(ctx context.Context) (err error) {
-	s.sighted.Range(func(key, value any) bool {
+// registerSeen enters the noted credentials that the register lacks.
+func (s *Service) registerSeen(ctx context.Context) (err error) {
+	s.seen.Range(func(key, value any) bool {
 		c := value.(api.Credential)
 		var known bool
 		s.group.Look(func(r kv.Reader) { _, known = s.register.lookup(r, c) })
@@ -32,7 +32,7 @@ func (s *Service) registerSighted(ctx context.Context) (err error) {
 			_, err = s.register.enter().Propose(ctx, s.group, &entering{Credential: c})
 		}
 		if err == nil || rpc.CodeOf(err) == rpc.Denied { // It has been revoked by its key.
-			s.sighted.Delete(key)
+			s.seen.Delete(key)
 			err = nil
 		}
 		return err == nil
@@ -43,11 +43,11 @@ func (s *Service) registerSighted(ctx context.Context) (err error) {
 // keepRegistering runs until ctx ends.
 func (s *Service) keepRegistering(ctx context.Context) {
 	self := s.creds.Identity()
-	s.sight(api.Credential{Role: trust.Node, Name: self.Name, Key: self.Issuer, Site: self.Site, Issued: time.Now().UTC()})
+	s.noteSeen(api.Credential{Role: trust.Node, Name: self.Name, Key: self.Issuer, Site: self.Site, Issued: time.Now().UTC()})
 	for rest := time.Hour; wait.Nap(ctx, rest, s.wake); {
 		attempt, cancel := context.WithTimeout(ctx, registerTimeout)
 		rest = nodeRefresh
-		if s.group.Ready() && s.registerSighted(attempt) == nil {
+		if s.group.Ready() && s.registerSeen(attempt) == nil {
 			rest = time.Hour
 		}
 		cancel()

@@ -1,0 +1,103 @@
+package repair
+
+import (
+	"cmp"
+	"iter"
+	"math/rand/v2"
+	"slices"
+
+	"meshvault/internal/site/packtable"
+)
+
+// A node that has done its share looks at about helpPacks of the others'. It
+// leaves each its next spokenFor bytes, which are probably under way.
+const helpPacks, spokenFor = 4096, mostWindow / 2
+
+// assignment divides equally urgent backlogs among the workers, which count from
+// zero. It does no I/O, and nodes that see the same table get different packs.
+type assignment struct {
+	backlogs      []*backlog
+	workers, self uint64
+	// packs is the backlogs' sum, which tasks works out.
+	packs uint64
+	// list yields a backlog's packs above a number, in order.
+	list func(*backlog, packtable.Number) iter.Seq[packtable.Number]
+}
+
+// tasks returns what this node should do next, in order.
+func (a assignment) tasks() []*task {
+	for _, b := range a.backlogs {
+		a.packs += b.packs
+	}
+	tasks := a.own()
+	if len(tasks) == 0 && a.backlogs[0].limit == 0 {
+		tasks = a.others()
+	}
+	slices.SortFunc(tasks, func(a, b *task) int { return cmp.Compare(a.turn, b.turn) })
+	return tasks
+}
+
+// owner returns the node whose share a pack is in. Nodes of all releases must agree
+// on it. The number is mixed, since the packs of one shape may be every sixth.
+func (a assignment) owner(n packtable.Number) uint64 { return n * 0x9e3779b97f4a7c15 >> 32 % a.workers }
+
+// portion returns a backlog's part of count packs, by its size, and at least one.
+func (a assignment) portion(b *backlog, count uint64) int { return int(count*b.packs/a.packs) + 1 }
+
+// own returns the next of this node's share. It interleaves the backlogs, since
+// each keeps only its own holders busy.
+func (a assignment) own() (tasks []*task) {
+	for _, b := range a.backlogs {
+		numbers, phase := a.next(b, min(cmp.Or(b.limit, passPacks), a.portion(b, passPacks))), rand.Float64()
+		for i, n := range numbers {
+			tasks = append(tasks, &task{backlog: b, number: n, turn: (float64(i) + phase) / float64(len(numbers))})
+		}
+	}
+	return tasks
+}
+
+// next returns up to limit of this node's packs. It goes on after the cursor, so
+// that packs that fail don't keep it from the others, and starts over at the end.
+func (a assignment) next(b *backlog, limit int) (numbers []packtable.Number) {
+	for n := range a.list(b, b.cursor) {
+		if a.owner(n) != a.self {
+			continue
+		}
+		if numbers = append(numbers, n); len(numbers) >= limit {
+			break
+		}
+	}
+	if len(numbers) == 0 && b.cursor > 0 {
+		b.cursor = 0
+		return a.next(b, limit)
+	}
+	return numbers
+}
+
+// others returns this node's part of what the slower nodes have yet to begin. Each
+// such pack goes to the idle node that bids lowest, so few change hands when another joins in.
+func (a assignment) others() (tasks []*task) {
+	busy := make([]bool, a.workers)
+	for _, b := range a.backlogs {
+		left, kept, seen := a.portion(b, helpPacks), a.portion(b, spokenFor/max(uint64(b.size), leastWeight)), make([]int, a.workers)
+		for n := range a.list(b, 0) {
+			owner := a.owner(n)
+			if busy[owner], seen[owner] = true, seen[owner]+1; seen[owner] > kept {
+				tasks = append(tasks, &task{backlog: b, number: n, turn: bid(n, a.self)})
+			}
+			if left--; left == 0 {
+				break
+			}
+		}
+	}
+	return slices.DeleteFunc(tasks, func(t *task) bool {
+		for node := range a.workers {
+			if !busy[node] && bid(t.number, node) < t.turn {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+func bid(n packtable.Number, node uint64) float64 { return float64(mix(mix(n) ^ node)) }
