@@ -12,7 +12,8 @@ func TestSeedsAreNumbersAndRanges(t *testing.T) {
 	}
 	var first []uint64
 	for seed := range seeds {
-		if first = append(first, seed); len(first) == 6 {
+		first = append(first, seed)
+		if len(first) == 6 {
 			break
 		}
 	}

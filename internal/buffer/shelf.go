@@ -53,7 +53,8 @@ func (s *Shelf[T]) Put(value T, bytes int) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.items = append(s.items, shelved[T]{value, int64(bytes)}); !s.sweeping {
+	s.items = append(s.items, shelved[T]{value, int64(bytes)})
+	if !s.sweeping {
 		s.sweeping, s.stale = true, len(s.items)
 		time.AfterFunc(shelfLife, s.sweep)
 	}

@@ -60,7 +60,8 @@ func searchAudit(ctx context.Context, site *client.Site, req api.AuditRequest, t
 			if !strings.Contains(strings.Join([]string{e.Site, e.Who, string(e.Key), e.Action, e.Detail}, "\n"), text) {
 				continue
 			}
-			if entries = append(entries, e); uint(len(entries)) == limit {
+			entries = append(entries, e)
+			if uint(len(entries)) == limit {
 				return entries, nil
 			}
 		}

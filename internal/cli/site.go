@@ -200,7 +200,9 @@ func lostSnapshots(cmd *cobra.Command, site *client.Site) ([]api.Brief, error) {
 		if err != nil {
 			return nil, err
 		}
-		if lost, after = append(lost, page.Snapshots...), page.Next; after == 0 {
+		lost = append(lost, page.Snapshots...)
+		after = page.Next
+		if after == 0 {
 			return lost, nil
 		}
 	}

@@ -95,7 +95,8 @@ func describeSnapshot(info *api.SnapshotInfo) *snapshotJSON {
 		Shrunken: s.Shrunken, Rewritten: s.Rewritten, Head: info.Head, Sibling: info.Sibling, Held: info.Held,
 	}
 	for _, path := range s.Paths {
-		if out.Paths = append(out.Paths, string(path)); !utf8.Valid(path) {
+		out.Paths = append(out.Paths, string(path))
+		if !utf8.Valid(path) {
 			out.PathsBase64 = s.Paths
 		}
 	}

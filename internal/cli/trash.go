@@ -46,7 +46,9 @@ func listTrash(ctx context.Context, a *app, filter api.SnapshotsRequest) (all []
 			if err != nil {
 				return err
 			}
-			if all, filter.After = append(all, page.Snapshots...), page.Next; len(page.Next) == 0 {
+			all = append(all, page.Snapshots...)
+			filter.After = page.Next
+			if len(page.Next) == 0 {
 				return nil
 			}
 		}

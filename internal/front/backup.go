@@ -145,7 +145,8 @@ func (f *front) tryCommit(ctx context.Context, req *api.CommitRequest) (*api.Com
 		Found: func(item manifest.Item, held bool) error {
 			fresh.add(item)
 			if !held {
-				if resp.Missing = append(resp.Missing, item.Name); len(resp.Missing) == api.MaxMissing {
+				resp.Missing = append(resp.Missing, item.Name)
+				if len(resp.Missing) == api.MaxMissing {
 					return errManyMissing
 				}
 			}

@@ -27,7 +27,9 @@ func (f *front) readBack(ctx context.Context, s record.Snapshot) {
 	var size uint64
 	err := manifest.Diff(ctx, f.Store.Nodes(), chunk.Name{}, s.Root, func(item manifest.Item) error {
 		// The record's figures are the host's word, and don't count folders.
-		if names, size = append(names, item.Name), size+item.Size; len(names) > 4*readBackFiles || size > 2*readBackBytes {
+		names = append(names, item.Name)
+		size += item.Size
+		if len(names) > 4*readBackFiles || size > 2*readBackBytes {
 			return errTooLarge
 		}
 		return nil

@@ -46,7 +46,8 @@ func (f *front) snapshots(ctx context.Context, req *api.SnapshotsRequest) (*api.
 			if !mayKnow(ctx, e) {
 				continue // the cursor is the caller's to choose
 			}
-			if resp.Snapshots = append(resp.Snapshots, f.describe(r, e)); len(resp.Snapshots) == pageSize {
+			resp.Snapshots = append(resp.Snapshots, f.describe(r, e))
+			if len(resp.Snapshots) == pageSize {
 				resp.Next = e.Cursor()
 				break
 			}

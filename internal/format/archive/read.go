@@ -71,7 +71,8 @@ func (r *reader) read(ctx context.Context, offset int64, size int) ([]byte, erro
 		if err == nil {
 			r.data, err = join(ctx, r.Data, r.data, names(more), size+2*chunk.MaxSize)
 		}
-		if r.extents = append(r.extents, more...); err != nil {
+		r.extents = append(r.extents, more...)
+		if err != nil {
 			r.extents, r.data = nil, nil
 			return nil, err
 		}

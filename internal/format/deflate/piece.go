@@ -142,7 +142,8 @@ func (p *Piece) stream(history, skip int, full func() bool) (open bool) {
 			p.at, p.content, p.tokens = at, p.content[:size], p.tokens[:tokens]
 			break
 		}
-		if p.parts = append(p.parts, block); block.final {
+		p.parts = append(p.parts, block)
+		if block.final {
 			break
 		}
 		p.mark(history)

@@ -36,7 +36,8 @@ func FuzzReader(f *testing.F) {
 		text, name := r.Counted(), r.Name()
 		again = append(append(binary.AppendUvarint(again, uint64(len(text))), text...), name[:]...)
 		again = append(le.AppendUint64(le.AppendUint32(again, r.Uint32()), r.Uint64()), r.Byte())
-		if again = append(again, r.Rest...); !r.Bad && !bytes.Equal(again, input) {
+		again = append(again, r.Rest...)
+		if !r.Bad && !bytes.Equal(again, input) {
 			t.Errorf("%x was read as %x", input, again)
 		}
 	})

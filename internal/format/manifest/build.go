@@ -194,7 +194,8 @@ func (b *FileBuilder) endHole() error {
 func (b *FileBuilder) add(x Extent) error {
 	spill := []Extent{x}
 	if len(b.inline) <= MaxInline {
-		if b.inline = append(b.inline, x); len(b.inline) <= MaxInline {
+		b.inline = append(b.inline, x)
+		if len(b.inline) <= MaxInline {
 			return nil
 		}
 		spill = b.inline

@@ -42,7 +42,8 @@ func ReadOutline(ctx context.Context, src chunk.Source, old *Entry) (*Outline, e
 				levels[n.level] = []child{n.child}
 			}
 			for _, below := range n.children {
-				if levels[below.level] = append(levels[below.level], below); below.level > 0 {
+				levels[below.level] = append(levels[below.level], below)
+				if below.level > 0 {
 					next = append(next, open(below))
 				}
 			}

@@ -57,7 +57,8 @@ func TestExtentsReadsOnlyItsRange(t *testing.T) {
 	src := &mt.Counter{Source: store}
 	var got []manifest.Span
 	for span, err := range manifest.Extents(background, src, file, offset+1, offset+extent(12345, 0).Size) {
-		if got = append(got, span); err != nil {
+		got = append(got, span)
+		if err != nil {
 			t.Fatal(err)
 		}
 	}

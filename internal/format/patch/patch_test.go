@@ -29,7 +29,8 @@ func stored(t rapid.TB, c *Chunk, wholes map[chunk.Name]*Chunk) *Chunk {
 	}
 	var bases []*Chunk
 	for _, name := range p.Bases {
-		if bases = append(bases, wholes[name]); wholes[name] == nil {
+		bases = append(bases, wholes[name])
+		if wholes[name] == nil {
 			t.Fatal("a patch builds on a chunk that is not whole")
 		}
 	}

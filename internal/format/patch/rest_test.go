@@ -29,7 +29,8 @@ func derive(data []byte, old version, patching bool) (v version, added int) {
 		c := &Chunk{Chunk: chunk.New(part)}
 		x := manifest.Extent{Name: c.Name, Size: uint64(len(part)), Cut: manifest.CutOf(part)}
 		like, held := aligner.Align(x)
-		if v.extents = append(v.extents, x); held {
+		v.extents = append(v.extents, x)
+		if held {
 			v.chunks[c.Name] = old.chunks[c.Name]
 			continue
 		}

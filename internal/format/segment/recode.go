@@ -109,7 +109,8 @@ func (b *Body) recode(w *workspace, c contents, effort Effort, loan *buffer.Loan
 			return nil, err
 		}
 		for _, data := range parts {
-			if c.sizes = append(c.sizes, len(data)); len(data) > 0 {
+			c.sizes = append(c.sizes, len(data))
+			if len(data) > 0 {
 				c.steps, c.literals = append(binary.AppendUvarint(c.steps, uint64(len(data))), 0), append(c.literals, data...)
 			}
 		}

@@ -131,7 +131,8 @@ func (h *host) extents(e *manifest.Entry) (extents []manifest.Extent) {
 
 func (h *host) content(e *manifest.Entry) (data []byte) {
 	for _, x := range h.extents(e) {
-		if data = append(data, h.site.chunks[x.Name]...); x.Hole() {
+		data = append(data, h.site.chunks[x.Name]...)
+		if x.Hole() {
 			data = append(data, make([]byte, x.Size)...)
 		}
 	}

@@ -122,7 +122,8 @@ func (p *planner) visitFolder(ev manifest.Event) {
 		if !isTop {
 			f := &folder{path: ev.Path, entry: ev.Entry}
 			f.refs.Store(1)
-			if p.stack = append(p.stack, f); selected {
+			p.stack = append(p.stack, f)
+			if selected {
 				p.openUpTo(last + 1)
 			}
 		}

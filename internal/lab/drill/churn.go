@@ -48,7 +48,8 @@ func (w *workload) churner(t *tree, site string, stream int) actor {
 		if err != nil || !revived.OK() {
 			return err
 		}
-		if kept = append(kept, revived.ID); len(kept) > churnKept {
+		kept = append(kept, revived.ID)
+		if len(kept) > churnKept {
 			w.restore(ctx, site, kept[0], t)
 			w.mark(ctx, checker.Forget, site, kept[0])
 			kept = kept[1:]

@@ -32,7 +32,8 @@ func newVendor(dir string, bytes, offset int) *vendor {
 		name string
 		mb   int
 	}{{"gofmt", 4}, {"cover", 5}, {"asm", 6}, {"link", 7}, {"vet", 9}, {"pprof", 13}, {"go", 16}} {
-		if v.programs = append(v.programs, p.name); bytes <= p.mb*mb {
+		v.programs = append(v.programs, p.name)
+		if bytes <= p.mb*mb {
 			break
 		}
 		bytes -= p.mb * mb

@@ -200,7 +200,8 @@ func (w *world) owed() (ids []record.ID) {
 	for _, s := range w.sites {
 		for e := range s.Roots(s.disk) {
 			if held := e.Held && !w.unheld[e.ID]; e.Listed && (held || !w.expired[e.ID]) {
-				if ids = append(ids, e.ID); w.expired[e.ID] {
+				ids = append(ids, e.ID)
+				if w.expired[e.ID] {
 					w.reached["held against an expiry"]++
 				}
 			}

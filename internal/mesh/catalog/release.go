@@ -64,7 +64,8 @@ func (c *Catalog) Due(r kv.Reader, trash time.Duration) []record.Dot {
 	var due []record.Dot
 	for s, l := range served(r, trash) {
 		if c.obstacle(r, &now, s, l, trash) == "" {
-			if due = append(due, l.Born); len(due) == c.limits.batch {
+			due = append(due, l.Born)
+			if len(due) == c.limits.batch {
 				break
 			}
 		}

@@ -79,7 +79,8 @@ type row struct{ key, value []byte }
 func take(rows iter.Seq2[[]byte, []byte], n int) []row {
 	var taken []row
 	for k, v := range rows {
-		if taken = append(taken, row{k, v}); len(taken) == n {
+		taken = append(taken, row{k, v})
+		if len(taken) == n {
 			break
 		}
 	}

@@ -102,7 +102,8 @@ func (e *Expiry) lost(ctx context.Context, req *api.LostRequest) (*api.LostRespo
 			if !entry.Lost() {
 				continue
 			}
-			if resp.Snapshots = append(resp.Snapshots, api.BriefOf(entry.ID, &entry.Snapshot)); len(resp.Snapshots) == page {
+			resp.Snapshots = append(resp.Snapshots, api.BriefOf(entry.ID, &entry.Snapshot))
+			if len(resp.Snapshots) == page {
 				resp.Next = entry.Seq
 				return nil
 			}

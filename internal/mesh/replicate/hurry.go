@@ -29,7 +29,8 @@ func (r *Replicator) hurry(ctx context.Context, req *api.HurryRequest) (*api.Hur
 	r.Group.View(func(state kv.Reader, _ consensus.Position) {
 		for e := range r.Catalog.ByPrefix(state, req.Spec) {
 			if !e.Expired {
-				if found = append(found, e); len(found) > 1 {
+				found = append(found, e)
+				if len(found) > 1 {
 					return
 				}
 			}

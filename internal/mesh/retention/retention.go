@@ -185,7 +185,8 @@ func (t *Retention) plan(ctx context.Context, req *api.PlanRequest) (*api.PlanRe
 				continue
 			}
 			for _, v := range p.plan(covering, slices.Collect(c.Dataset(r, name.Host, name.Dataset))) {
-				if resp.Verdicts = append(resp.Verdicts, v.Verdict); !v.Keep {
+				resp.Verdicts = append(resp.Verdicts, v.Verdict)
+				if !v.Keep {
 					displaced = append(displaced, catalog.Displacement{ID: v.ID, Successor: v.successor})
 				}
 			}

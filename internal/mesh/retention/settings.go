@@ -60,7 +60,8 @@ func (t *Retention) planner(r kv.Reader, req *api.PlanRequest, now time.Time) (*
 		return old.Name == req.Without || req.With != nil && old.Name == req.With.Policy.Name
 	})
 	if req.With != nil {
-		if all.Policies = append(all.Policies, req.With.Policy); req.After == [2]string{} {
+		all.Policies = append(all.Policies, req.With.Policy)
+		if req.After == [2]string{} {
 			if err := t.vet(r, req.With); err != nil {
 				return nil, err
 			}

@@ -15,7 +15,8 @@ func TestRunsAreMergedOnlyForLookupsOrWhenTheyAreTooMany(t *testing.T) {
 		for range flushes {
 			entries := entriesOf(uint64(len(all)), 100)
 			add(t, db, 1, entries)
-			if all = append(all, entries...); db.Flush() != nil {
+			all = append(all, entries...)
+			if db.Flush() != nil {
 				t.Fatal("can't flush")
 			}
 		}

@@ -129,7 +129,8 @@ func (k *Keeper) inventory(ctx context.Context, self uint64) error {
 		}
 		if found < len(wanted) {
 			gone, err := k.missing(self, bucket)
-			if missing = append(missing, gone...); err != nil {
+			missing = append(missing, gone...)
+			if err != nil {
 				return err
 			}
 		}

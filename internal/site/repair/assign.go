@@ -63,7 +63,8 @@ func (a assignment) next(b *backlog, limit int) (numbers []packtable.Number) {
 		if a.owner(n) != a.self {
 			continue
 		}
-		if numbers = append(numbers, n); len(numbers) >= limit {
+		numbers = append(numbers, n)
+		if len(numbers) >= limit {
 			break
 		}
 	}

@@ -95,7 +95,8 @@ func (q *queue) do(ctx context.Context, r *request) error {
 		depth = slowDepth
 	}
 	q.mu.Lock()
-	if q.waiting = append(q.waiting, r); q.workers < depth {
+	q.waiting = append(q.waiting, r)
+	if q.workers < depth {
 		q.workers++
 		go q.serve() //nolint:gosec // It serves all requests, and ends with the last.
 	}
