@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"meshvault/internal/api"
+	"meshvault/internal/cpu"
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/delta"
@@ -93,7 +94,7 @@ func (f *front) applyPatches(ctx context.Context, req *api.UploadRequest) (*api.
 	}
 	defer release()
 	whole := *req
-	f.Store.Compute(store.Here, plain, func() {
+	f.Store.Compute(cpu.Local, plain, func() {
 		var chunks []chunk.Chunk
 		if chunks, err = patchedChunks(req, found); err == nil {
 			whole.Patched, whole.Bulk = nil, rpc.Bulk{Parts: [][]byte{slices.Concat(block.Encodings(block.BuildQuick(chunks))...)}}

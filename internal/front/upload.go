@@ -8,11 +8,11 @@ import (
 
 	"meshvault/internal/api"
 	"meshvault/internal/buffer"
+	"meshvault/internal/cpu"
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/mesh/usage"
 	"meshvault/internal/rpc"
-	"meshvault/internal/site/store"
 )
 
 // maxExpanded bounds the bytes by which the uploads that a node works on have grown.
@@ -135,7 +135,7 @@ func measureUpload(req *api.UploadRequest) (growth int, err error) {
 
 // verifyUpload decodes and hashes an upload's chunks.
 func (f *front) verifyUpload(req *api.UploadRequest, growth int, loan *buffer.Loan) (blocks []block.Block, err error) {
-	f.Store.Compute(store.Here, growth, func() { blocks, err = block.DecodeLent(req.Bytes(), loan) })
+	f.Store.Compute(cpu.Local, growth, func() { blocks, err = block.DecodeLent(req.Bytes(), loan) })
 	if err != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "the upload is damaged: %w", err)
 	}

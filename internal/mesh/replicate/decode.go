@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"meshvault/internal/buffer"
+	"meshvault/internal/cpu"
 	"meshvault/internal/format/archive"
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
@@ -27,7 +28,7 @@ func (r *Replicator) decode(ctx context.Context, b *body, loan *buffer.Loan) ([]
 	cost := int64(1)
 	if parsed.HasOpened() {
 		turns, cost = r.closers, buffer.Cost(1)
-	} else if len(b.segment.Bases) > 0 || parsed.Work() >= store.MuchWork {
+	} else if len(b.segment.Bases) > 0 || parsed.Work() >= cpu.MuchWork {
 		turns = r.decoders
 	}
 	if turns != nil {
@@ -55,7 +56,7 @@ func decodeOpened(ctx context.Context, parsed *segment.Body, src chunk.Source) (
 type workshop interface {
 	chunk.Source
 	GetBasesUnhashed(context.Context, []chunk.Name, *buffer.Loan) ([]*patch.Chunk, error)
-	Compute(from store.Origin, bytes int, work func())
+	Compute(from cpu.Origin, bytes int, work func())
 }
 
 // decode returns a body's chunks in the segment's order, so that a file's
@@ -73,7 +74,7 @@ func (b *body) decode(ctx context.Context, st workshop, loan *buffer.Loan) ([]bl
 		return nil, err
 	}
 	var blocks []block.Block
-	st.Compute(store.Afar, parsed.Work(), func() {
+	st.Compute(cpu.Remote, parsed.Work(), func() {
 		var patched store.Condenser
 		if blocks, err = parsed.Decode(bases, loan, patched.Add); err == nil {
 			blocks = append(blocks, patched.Blocks()...)

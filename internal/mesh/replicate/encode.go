@@ -10,13 +10,13 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"meshvault/internal/buffer"
+	"meshvault/internal/cpu"
 	"meshvault/internal/format/archive"
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/patch"
 	"meshvault/internal/format/segment"
 	"meshvault/internal/rpc"
-	"meshvault/internal/site/store"
 	"meshvault/internal/wait"
 )
 
@@ -46,9 +46,9 @@ func (r *Replicator) encode(ctx context.Context, s segment.Segment, blocks []blo
 
 // encodeWith is encode for a segment that also holds opened chunks.
 func (r *Replicator) encodeWith(ctx context.Context, s segment.Segment, blocks []block.Block, opened archive.Opened, effort segment.Effort, old bool) (b *body, patched bool, err error) {
-	encoders, rank := r.encoders, store.Here
+	encoders, rank := r.encoders, cpu.Local
 	if old {
-		encoders, rank = r.oldEncoders, store.Afar
+		encoders, rank = r.oldEncoders, cpu.Remote
 	}
 	laborious := len(s.Bases) > 0 || len(opened.Head) > 0 // Otherwise it is only a copy.
 	if laborious {

@@ -9,13 +9,13 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"meshvault/internal/buffer"
+	"meshvault/internal/cpu"
 	"meshvault/internal/format/archive"
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/patch"
 	"meshvault/internal/format/segment"
 	"meshvault/internal/rpc"
-	"meshvault/internal/site/store"
 	"meshvault/internal/site/store/storetest"
 )
 
@@ -65,7 +65,7 @@ func FuzzPlan(f *testing.F) {
 // oneBase is a store that holds one chunk.
 type oneBase chunk.Chunk
 
-func (oneBase) Compute(_ store.Origin, _ int, work func()) { work() }
+func (oneBase) Compute(_ cpu.Origin, _ int, work func()) { work() }
 
 func (b oneBase) GetBasesUnhashed(_ context.Context, names []chunk.Name, _ *buffer.Loan) ([]*patch.Chunk, error) {
 	found := make([]*patch.Chunk, len(names))

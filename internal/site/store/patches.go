@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"meshvault/internal/cpu"
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/manifest"
@@ -99,7 +100,7 @@ func (s *Store) apply(encoded [][]byte, how reading, read func(bases []chunk.Nam
 	for i, p := range patches {
 		bases[i], found = found[:len(p.Bases)], found[len(p.Bases):]
 	}
-	return chunks, s.inParallel(how.from, len(patches), len(patches)*leastPatched, func(i int) (err error) {
+	return chunks, s.InParallel(how.from, len(patches), len(patches)*leastPatched, func(i int) (err error) {
 		if !slices.Contains(bases[i], nil) {
 			chunks[i], err = patches[i].Apply(bases[i], how.loan)
 		}
@@ -192,8 +193,8 @@ func (s *Store) keepSupported(ctx context.Context, patches []pack.Block, how sha
 }
 
 func (s *Store) writeApplied(ctx context.Context, patches [][]byte, how shard.Handling) error {
-	made, err := s.apply(patches, reading{from: Afar}, func(bases []chunk.Name) ([]*patch.Chunk, error) {
-		return s.read(ctx, bases, reading{whole: true, from: Afar})
+	made, err := s.apply(patches, reading{from: cpu.Remote}, func(bases []chunk.Name) ([]*patch.Chunk, error) {
+		return s.read(ctx, bases, reading{whole: true, from: cpu.Remote})
 	})
 	if err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"meshvault/internal/buffer"
+	"meshvault/internal/cpu"
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/manifest"
@@ -47,7 +48,7 @@ func (s *Store) get(ctx context.Context, names []chunk.Name, beside func([]byte)
 
 // GetBases is Get for chunks from which others are about to be made. One that is
 // stored as a patch comes with its own bases. Their bytes are valid until loan ends.
-func (s *Store) GetBases(ctx context.Context, from Origin, names []chunk.Name, loan *buffer.Loan) ([]*patch.Chunk, error) {
+func (s *Store) GetBases(ctx context.Context, from cpu.Origin, names []chunk.Name, loan *buffer.Loan) ([]*patch.Chunk, error) {
 	s.noteBusy()
 	return s.read(ctx, names, reading{withBases: true, from: from, loan: loan})
 }
@@ -56,7 +57,7 @@ func (s *Store) GetBases(ctx context.Context, from Origin, names []chunk.Name, l
 // will be checked against its name. That check covers every byte that is used of them.
 func (s *Store) GetBasesUnhashed(ctx context.Context, names []chunk.Name, loan *buffer.Loan) ([]*patch.Chunk, error) {
 	s.noteBusy()
-	return s.read(ctx, names, reading{withBases: true, unhashed: true, from: Afar, loan: loan})
+	return s.read(ctx, names, reading{withBases: true, unhashed: true, from: cpu.Remote, loan: loan})
 }
 
 // reading says how chunks are to be read.
@@ -71,7 +72,7 @@ type reading struct {
 	raw    bool
 	beside func([]byte)
 	// from is the origin of the backup that the read serves.
-	from Origin
+	from cpu.Origin
 	loan *buffer.Loan
 }
 
@@ -79,7 +80,7 @@ func (s *Store) read(ctx context.Context, names []chunk.Name, how reading) ([]*p
 	unique, places := distinct(names)
 	read := make([]patch.Chunk, len(unique))
 	err := s.fetch(ctx, unique, how, func(frames []*frame) error {
-		return s.inParallel(how.from, len(frames), plainSize(frames), func(i int) error {
+		return s.InParallel(how.from, len(frames), plainSize(frames), func(i int) error {
 			f := frames[i]
 			chunks, err := f.chunks(unique, how)
 			for j, c := range chunks {
@@ -156,7 +157,7 @@ func (s *Store) blocks(ctx context.Context, names []chunk.Name, how reading) (en
 func (s *Store) rebuild(frames []*frame, names []chunk.Name, how reading) ([][]byte, error) {
 	runs := slices.Collect(slices.Chunk(frames, 8))
 	rebuilt := make([][][]byte, len(runs))
-	err := s.inParallel(Here, len(runs), plainSize(frames), func(i int) error {
+	err := s.InParallel(cpu.Local, len(runs), plainSize(frames), func(i int) error {
 		var loose []chunk.Chunk
 		build := block.Build
 		for _, f := range runs[i] {
@@ -224,4 +225,14 @@ func (f *frame) chunks(names []chunk.Name, how reading) ([]chunk.Chunk, error) {
 		}
 	}
 	return chunks, nil
+}
+
+// plainSize returns the size of the chunks that are wanted of frames.
+func plainSize(frames []*frame) (bytes int) {
+	for _, f := range frames {
+		for _, w := range f.wants {
+			bytes += int(w.Size)
+		}
+	}
+	return bytes
 }

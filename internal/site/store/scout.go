@@ -53,7 +53,7 @@ func (f *fetcher) adopt(frames []*frame, waiting map[chunk.Name]int) error {
 		}
 	}
 	found := make([][]want, len(shared))
-	err := f.inParallel(f.from, len(shared), work, func(i int) error {
+	err := f.InParallel(f.from, len(shared), work, func(i int) error {
 		var loan buffer.Loan
 		defer loan.End()
 		parts, err := block.Expand(shared[i].encoded, &loan)

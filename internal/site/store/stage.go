@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"meshvault/internal/buffer"
+	"meshvault/internal/cpu"
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/pack"
 	"meshvault/internal/format/patch"
@@ -80,7 +81,7 @@ func (l *load) add(more load) bool {
 type batch struct {
 	parts []*part
 	load
-	from Origin
+	from cpu.Origin
 	// reserve lets the pack use the disks' reserve.
 	reserve bool
 	expiry  *time.Timer
@@ -162,18 +163,18 @@ func (st *Staged) Wait(ctx context.Context) error {
 
 // Submit is Stage for a host's blocks, which leave at once. Small ones that arrive together share a pack.
 func (s *Store) Submit(ctx context.Context, blocks []block.Block) (*Staged, error) {
-	return s.submit(ctx, blocks, batch{from: Here})
+	return s.submit(ctx, blocks, batch{from: cpu.Local})
 }
 
 // Write submits blocks and waits for them.
 func (s *Store) Write(ctx context.Context, blocks []block.Block) error {
-	return s.write(ctx, blocks, batch{from: Here})
+	return s.write(ctx, blocks, batch{from: cpu.Local})
 }
 
 // WriteReserved is Write for what a full site must still be able to store, in
 // order to be collected or repaired. It may use the disks' reserve.
 func (s *Store) WriteReserved(ctx context.Context, blocks []block.Block) error {
-	return s.write(ctx, blocks, batch{from: Afar, reserve: true})
+	return s.write(ctx, blocks, batch{from: cpu.Remote, reserve: true})
 }
 
 func (s *Store) write(ctx context.Context, blocks []block.Block, how batch) error {
@@ -265,7 +266,7 @@ func (s *Store) addToRun(key openKey, p *part) {
 	b := w.open[key]
 	if b == nil || !b.add(p.load) {
 		s.closeRun(key)
-		b = &batch{load: p.load, from: Afar}
+		b = &batch{load: p.load, from: cpu.Remote}
 		b.expiry = time.AfterFunc(openFor, func() { s.Flush(key.run) })
 		w.open[key] = b
 	}
@@ -296,10 +297,10 @@ func (w *writer) largest() (key openKey) {
 	return key
 }
 
-// enqueue lets a host's batch pass those from Afar, of which there may be a backlog.
+// enqueue lets a host's batch pass those from other sites, of which there may be a backlog.
 func (w *writer) enqueue(b *batch) {
-	at := slices.IndexFunc(w.ready, func(other *batch) bool { return other.from == Afar })
-	if at < 0 || b.from == Afar {
+	at := slices.IndexFunc(w.ready, func(other *batch) bool { return other.from == cpu.Remote })
+	if at < 0 || b.from == cpu.Remote {
 		at = len(w.ready)
 	}
 	w.ready = slices.Insert(w.ready, at, b)

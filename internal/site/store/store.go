@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 
+	"meshvault/internal/cpu"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/rpc"
 	"meshvault/internal/site/consensus"
@@ -62,13 +63,14 @@ type Config struct {
 type Store struct {
 	// Parts is for the store's maintenance.
 	Parts
+	// Scheduler is shared by all that computes on the store's chunks.
+	*cpu.Scheduler
 
-	writer     writer
-	nodes      nodeCache
-	places     places
-	processors *processors
-	shapes     atomic.Pointer[shapeList]
-	reviews    wait.Rounds
+	writer  writer
+	nodes   nodeCache
+	places  places
+	shapes  atomic.Pointer[shapeList]
+	reviews wait.Rounds
 	// busy is when a caller last wrote or read, in Unix nanoseconds.
 	busy atomic.Int64
 	// copying is the bytes from other sites that are staged here.
@@ -106,7 +108,7 @@ func Open(cfg Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{Parts: Parts{Group: cfg.Group, Client: cfg.Client, Log: cfg.Log}, processors: newProcessors()}
+	s := &Store{Parts: Parts{Group: cfg.Group, Client: cfg.Client, Log: cfg.Log}, Scheduler: cpu.NewScheduler()}
 	s.nodes.store, s.nodes.held.Limit = s, cfg.CacheSize/4
 	s.writer.memory, s.writer.open = semaphore.NewWeighted(maxStaged), map[openKey]*batch{}
 	s.places.known.Limit = maxPlaces

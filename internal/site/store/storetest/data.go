@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"meshvault/internal/cpu"
 	"meshvault/internal/format/block"
 	"meshvault/internal/format/chunk"
 	"meshvault/internal/format/delta"
@@ -53,7 +54,7 @@ func Deltas(tb testing.TB, st *store.Store, old []chunk.Chunk) (edited []chunk.C
 	tb.Helper()
 	_, err := st.Group.Barrier(tb.Context())
 	must(tb, err)
-	bases, err := st.GetBases(tb.Context(), store.Afar, Names(old), nil)
+	bases, err := st.GetBases(tb.Context(), cpu.Remote, Names(old), nil)
 	must(tb, err)
 	var derived store.Condenser
 	for i, base := range bases {
