@@ -15,7 +15,7 @@ func TestARetiredSiteIsForgottenUntilItReturns(t *testing.T) {
 	a, b := w.Sites[0], w.Sites[1]
 	w.backup(a, "--wait-for", "all")
 	kill(a.Nodes...)
-	stranded := w.backup(b)
+	unreplicated := w.backup(b)
 	kill(b.Nodes...)
 	w.heal(a)
 	w.run(a, "site", "retire", b.Name, "--force")
@@ -27,7 +27,7 @@ func TestARetiredSiteIsForgottenUntilItReturns(t *testing.T) {
 	for _, n := range b.Nodes {
 		w.check(n.Start())
 	}
-	w.eventually("the retired site's snapshot", func() bool { return slices.Contains(w.listed(a), stranded) })
+	w.eventually("the retired site's snapshot", func() bool { return slices.Contains(w.listed(a), unreplicated) })
 	if s := w.awaitProblem(b, "meshvault site add "+b.Name); s.Healthy {
 		t.Error("a retired site calls itself healthy")
 	}

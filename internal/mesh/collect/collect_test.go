@@ -64,7 +64,7 @@ func TestTwinPacksThatAreEmptiedAtOnceLeaveOneDurableCopy(t *testing.T) {
 			meshtest.Must(t, s.leader().Store.Write(t.Context(), block.Build(slices.Concat(file, fresh(20)))))
 		}
 		snap := s.backup(file)
-		k, err := s.leader().hire(t.Context())
+		k, err := s.leader().openSessions(t.Context())
 		meshtest.Must(t, err)
 		u := &run{marker: newMarker(k, new(stopwatch))}
 		at, err := u.Store.Condemn(t.Context(), []packtable.Number{1, 2, 3})
@@ -148,7 +148,7 @@ func TestALostManifestNodeStopsTheMark(t *testing.T) {
 	_, err = chunks.Drop(t.Context(), []store.Emptied{{Pack: manifest[0]}}, at)
 	meshtest.Must(t, err)
 
-	k, err := s.leader().hire(t.Context())
+	k, err := s.leader().openSessions(t.Context())
 	meshtest.Must(t, err)
 	u := &run{marker: newMarker(k, new(stopwatch)), horizon: chunks.Group.Applied()}
 	if err := u.collect(t.Context()); err == nil || s.stored(file) != len(file) {

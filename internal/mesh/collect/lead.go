@@ -159,7 +159,7 @@ func (t *term) collect(ctx context.Context, plan *schedule, horizon consensus.Po
 			u.more, err = true, nil
 		}
 		if err == nil {
-			u.dismiss(ctx)
+			u.closeSessions(ctx)
 		}
 		more = err != nil || u.more || u.stale || len(u.blocked) > 0
 		return err

@@ -29,7 +29,7 @@ const manifestFetches = 32
 
 // marker marks the roots of one collection.
 type marker struct {
-	*crew
+	*coordinator
 	*stopwatch
 	progress
 	// stale says that the marks were taken over, and some are of snapshots that have since been freed.
@@ -44,8 +44,8 @@ type marker struct {
 	behind bool
 }
 
-func newMarker(k *crew, w *stopwatch) *marker {
-	return &marker{crew: k, stopwatch: w, progress: newProgress(), asked: map[record.ID]bool{}, holders: map[string]bool{}}
+func newMarker(k *coordinator, w *stopwatch) *marker {
+	return &marker{coordinator: k, stopwatch: w, progress: newProgress(), asked: map[record.ID]bool{}, holders: map[string]bool{}}
 }
 
 // resumeMarks goes on with the marks of an unfinished collection, or else begins anew.
@@ -69,7 +69,7 @@ func (c *Collector) resumeMarks(ctx context.Context, w *stopwatch, exact bool) (
 			return m, nil
 		}
 	}
-	k, err := c.hire(ctx)
+	k, err := c.openSessions(ctx)
 	return newMarker(k, w), err
 }
 
@@ -206,7 +206,7 @@ func (m *marker) markBatch(ctx context.Context, w worker, c *cohort, batch []tre
 	if err := m.tellAll(ctx, p); err != nil {
 		return p, err
 	}
-	result, err := send(ctx, m.crew, w, doWalk, walkOrder{treewalk.Trees(batch), c.mark, pass})
+	result, err := send(ctx, m.coordinator, w, doWalk, walkOrder{treewalk.Trees(batch), c.mark, pass})
 	if err != nil {
 		return p, err
 	}
@@ -226,7 +226,7 @@ func (m *marker) tellAll(ctx context.Context, p progress) error {
 	var g errgroup.Group
 	for _, w := range m.active() {
 		g.Go(func() error {
-			_, err := send(ctx, m.crew, w, doNote, p)
+			_, err := send(ctx, m.coordinator, w, doNote, p)
 			return err
 		})
 	}

@@ -226,7 +226,7 @@ func TestASecondCollectionRunsAtEveryStep(t *testing.T) {
 		for _, n := range s.Nodes {
 			firsts = append(firsts, swap(n, nil))
 		}
-		k, err := s.node(s.Follower().Node).hire(t.Context())
+		k, err := s.node(s.Follower().Node).openSessions(t.Context())
 		meshtest.Must(t, err)
 		meshtest.Must(t, (&run{marker: newMarker(k, new(stopwatch)), horizon: 1 << 62}).collect(t.Context()))
 		for i, n := range s.Nodes {

@@ -63,7 +63,7 @@ func TestMarksOutlastAnyOneNode(t *testing.T) {
 func TestANodeThatMissedSomeMarksIsNeverAskedAgain(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, options{})
-	k, err := s.leader().hire(t.Context())
+	k, err := s.leader().openSessions(t.Context())
 	meshtest.Must(t, err)
 	meshtest.Must(t, newMarker(k, nil).tellAll(t.Context(), newProgress()))
 	k.Workers[0].Lost = true
@@ -84,7 +84,7 @@ func TestAnOperatorGetsNoMarksThatKeepAFreedSnapshot(t *testing.T) {
 	s := startSite(t, options{})
 	file := fresh(8)
 	snap := s.backup(file)
-	k, err := s.leader().hire(t.Context())
+	k, err := s.leader().openSessions(t.Context())
 	meshtest.Must(t, err)
 	meshtest.Must(t, newMarker(k, new(stopwatch)).mark(t.Context(), func(kv.Reader, uint64) {}))
 	s.forget(snap)
@@ -99,7 +99,7 @@ func TestWeighingReadsNoPackAndLooksNothingUp(t *testing.T) {
 	sc := s.scene()
 	s.gc()
 	s.write(sc.live) // a duplicate
-	k, err := s.leader().hire(t.Context())
+	k, err := s.leader().openSessions(t.Context())
 	meshtest.Must(t, err)
 	meshtest.Must(t, newMarker(k, new(stopwatch)).mark(t.Context(), func(kv.Reader, uint64) {}))
 

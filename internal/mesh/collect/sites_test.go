@@ -183,14 +183,14 @@ func TestASnapshotThatNoOneCanSupplyBlocksUntilAnOperatorDecides(t *testing.T) {
 			a, b := sites[0], sites[1]
 			kept, garbage := everywhere(sites, a.backup(fresh(2))), fresh(4)
 			a.Intercept(meshtest.Refuse(settlePath))
-			stranded := b.backup(fresh(2))
-			a.awaitPending(stranded)
+			unreplicated := b.backup(fresh(2))
+			a.awaitPending(unreplicated)
 			m.Cut(a.Site.Site, b.Site.Site)
 			meshtest.Must(t, a.leader().Store.Write(t.Context(), block.Build(garbage)))
 			if got := a.gc(); len(got.Blocked) != 1 || a.stored(garbage) != len(garbage) {
 				t.Fatalf("got %+v", got)
 			}
-			decide(m, a, stranded)
+			decide(m, a, unreplicated)
 			a.gcUntil("the garbage goes", func(c *api.Collection) bool { return c.FreedBytes > 0 && c.Problem == "" })
 			a.expectOnly(kept)
 		})

@@ -57,7 +57,7 @@ func (u *run) width() int {
 	return len(u.active())
 }
 
-// intact reports whether the crew can go on after an error. Otherwise the next attempt takes it over.
+// intact reports whether the coordinator can go on after an error. Otherwise the next attempt takes it over.
 func (u *run) intact(err error) bool {
 	stopped := slices.ContainsFunc(u.active(), func(w worker) bool { return !u.Group.Up(w.Member.ID) })
 	return !stopped && rpc.CodeOf(err) != rpc.NotFound && !errors.Is(err, consensus.ErrStale)
@@ -102,7 +102,7 @@ func (u *run) wave(ctx context.Context, batches [][]packtable.Number, sentence c
 	garbage := map[packtable.Number]uint64{}
 	for len(todo) > 0 {
 		var again []copyOrder
-		err := spread(ctx, u.crew, doCopy, slices.Values(todo), func(o copyOrder, r *copyResult) {
+		err := spread(ctx, u.coordinator, doCopy, slices.Values(todo), func(o copyOrder, r *copyResult) {
 			for n, bytes := range r.Garbage {
 				if _, weighed := garbage[n]; !weighed {
 					garbage[n] = bytes
@@ -141,7 +141,7 @@ func (u *run) drop(ctx context.Context, garbage map[packtable.Number]uint64, sen
 	u.enter(ctx, stepProve)
 	var proofs []store.Emptied
 	packs := slices.Sorted(maps.Keys(garbage))
-	err := spread(ctx, u.crew, doProve, slices.Chunk(packs, len(packs)/len(u.active())+1), func(_ []packtable.Number, p *[]store.Emptied) {
+	err := spread(ctx, u.coordinator, doProve, slices.Chunk(packs, len(packs)/len(u.active())+1), func(_ []packtable.Number, p *[]store.Emptied) {
 		proofs = append(proofs, *p...)
 	})
 	if err != nil {

@@ -103,15 +103,15 @@ func newTeam(nodes []*roster.Node) (t team, most int) {
 	return t, slices.Max(loads)
 }
 
-// crew is a team, as its leader holds it.
-type crew struct {
+// coordinator is the leader's handle on a team.
+type coordinator struct {
 	*Collector
 	team
 }
 
-// hire opens a new session on each node that is up.
-func (c *Collector) hire(ctx context.Context) (*crew, error) {
-	k := &crew{Collector: c}
+// openSessions opens a new session on each node that is up.
+func (c *Collector) openSessions(ctx context.Context) (*coordinator, error) {
+	k := &coordinator{Collector: c}
 	var most int
 	for began := time.Now(); ; {
 		k.team, most = newTeam(c.Store.Roster.Refresh(ctx).Where(func(n *roster.Node) bool { return n.Up }))
@@ -136,12 +136,12 @@ func (c *Collector) hire(ctx context.Context) (*crew, error) {
 	return k, g.Wait()
 }
 
-// takeOver returns the crew of an unfinished collection, less the nodes that have
+// takeOver returns the coordinator of an unfinished collection, less the nodes that have
 // stopped, or nil if there is none or its marks are no longer complete.
 //
 // A node that has walked, or noted progress, without some worker knows that worker
 // to be lost. So whatever is taken over comes with the losses that it depends on.
-func (c *Collector) takeOver(ctx context.Context) *crew {
+func (c *Collector) takeOver(ctx context.Context) *coordinator {
 	live := c.Group.Live()
 	found := make([]*takeover, len(live))
 	var all sync.WaitGroup
@@ -153,7 +153,7 @@ func (c *Collector) takeOver(ctx context.Context) *crew {
 	if first < 0 {
 		return nil
 	}
-	k := &crew{Collector: c, team: team{Workers: slices.Clone(found[first].Team.Workers), Owners: found[first].Team.Owners}}
+	k := &coordinator{Collector: c, team: team{Workers: slices.Clone(found[first].Team.Workers), Owners: found[first].Team.Owners}}
 	for i := range k.Workers {
 		w := &k.Workers[i]
 		at := slices.IndexFunc(live, func(m consensus.Member) bool { return m.ID == w.Member.ID })
@@ -170,8 +170,8 @@ func (c *Collector) takeOver(ctx context.Context) *crew {
 	return k
 }
 
-// dismiss frees the sessions' memory. One that it misses goes when the next is opened.
-func (k *crew) dismiss(ctx context.Context) {
+// closeSessions frees the sessions' memory. One that it misses goes when the next is opened.
+func (k *coordinator) closeSessions(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	var all sync.WaitGroup
@@ -182,13 +182,13 @@ func (k *crew) dismiss(ctx context.Context) {
 }
 
 // send gives one worker an order.
-func send[Order, Result any](ctx context.Context, k *crew, w worker, m rpc.Method[envelope[Order], Result], order Order) (*Result, error) {
+func send[Order, Result any](ctx context.Context, k *coordinator, w worker, m rpc.Method[envelope[Order], Result], order Order) (*Result, error) {
 	return consensus.CallMember(ctx, k.Group, k.Client, w.Member, m, &envelope[Order]{w.Token, k.team, k.Group.Applied(), order})
 }
 
 // spread gives each order to whichever node is free, and passes the results,
 // one at a time, to done. It stops at the first error.
-func spread[Order, Result any](ctx context.Context, k *crew, m rpc.Method[envelope[Order], Result], orders iter.Seq[Order], done func(Order, *Result)) error {
+func spread[Order, Result any](ctx context.Context, k *coordinator, m rpc.Method[envelope[Order], Result], orders iter.Seq[Order], done func(Order, *Result)) error {
 	var mu sync.Mutex
 	return treewalk.Spread(ctx, k.active(), orders, func(ctx context.Context, w worker, order Order) error {
 		result, err := send(ctx, k, w, m, order)

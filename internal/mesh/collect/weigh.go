@@ -233,7 +233,7 @@ func (t *task) weigh(ctx context.Context, o weighOrder) (*tallies, error) {
 }
 
 // weighAll shows each pack up to last to visit, the newest first, so a pack of patches before those that it leans on.
-func (k *crew) weighAll(ctx context.Context, last packtable.Number, visit func(kv.Reader, weight)) error {
+func (k *coordinator) weighAll(ctx context.Context, last packtable.Number, visit func(kv.Reader, weight)) error {
 	shares, _ := k.shares()
 	for o := (weighOrder{Last: last, UpTo: last}); o.Last > 0; o.Last = o.First - 1 {
 		var numbers []packtable.Number
@@ -258,7 +258,7 @@ func (k *crew) weighAll(ctx context.Context, last packtable.Number, visit func(k
 }
 
 // tally has each worker carry out the order for its share of the partitions, and adds up the results.
-func (k *crew) tally(ctx context.Context, shares []partition.Set, o weighOrder) (tallies, error) {
+func (k *coordinator) tally(ctx context.Context, shares []partition.Set, o weighOrder) (tallies, error) {
 	totals := tallies{}
 	var mu sync.Mutex
 	g, ctx := errgroup.WithContext(ctx)

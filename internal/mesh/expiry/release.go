@@ -20,9 +20,9 @@ const (
 	// breather is the least pause between two looks at the trash.
 	breather = 25 * time.Millisecond
 
-	// ReleaseNow gives the other sites reachTime to answer, and then settleTime to release.
-	reachTime  = 2 * time.Second
-	settleTime = 2 * time.Second
+	// ReleaseNow gives the other sites catchUpTime to answer, and then settleTime to release.
+	catchUpTime = 2 * time.Second
+	settleTime  = 2 * time.Second
 )
 
 // Run does the leader's work whenever this node leads, until ctx ends.
@@ -105,7 +105,7 @@ func (e *Expiry) releaseDue(ctx context.Context) (bool, error) {
 // few seconds at most, besides the releasing itself, and works at any node.
 // It returns what is still held back, by site.
 func (e *Expiry) ReleaseNow(ctx context.Context) ([]api.Holdback, error) {
-	reachable, err := e.reachAll(ctx)
+	reachable, err := e.catchUpWithAll(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -135,17 +135,17 @@ func (e *Expiry) ReleaseNow(ctx context.Context) ([]api.Holdback, error) {
 	}
 }
 
-// reachAll fetches the latest from the members, and returns this site and those that answered.
-func (e *Expiry) reachAll(ctx context.Context) ([]string, error) {
+// catchUpWithAll fetches the latest from the members, and returns this site and those that answered.
+func (e *Expiry) catchUpWithAll(ctx context.Context) ([]string, error) {
 	members, err := e.members(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return append(e.reach(ctx, members), e.config.Catalog.Site), nil
+	return append(e.catchUp(ctx, members), e.config.Catalog.Site), nil
 }
 
-func (e *Expiry) reach(ctx context.Context, sites []string) []string {
-	ctx, cancel := context.WithTimeout(ctx, reachTime)
+func (e *Expiry) catchUp(ctx context.Context, sites []string) []string {
+	ctx, cancel := context.WithTimeout(ctx, catchUpTime)
 	defer cancel()
 	return e.config.Gossip.CatchUp(ctx, sites)
 }

@@ -83,7 +83,7 @@ func (e *Expiry) retire(ctx context.Context, req *api.RetireRequest) error {
 		return err
 	}
 	members = slices.DeleteFunc(members, func(name string) bool { return !slices.Contains(req.Sites, name) })
-	if alive := e.reach(ctx, members); len(alive) > 0 && !req.Force {
+	if alive := e.catchUp(ctx, members); len(alive) > 0 && !req.Force {
 		return rpc.Errorf(rpc.Conflict, "%s still answers, so it is not gone: "+
 			"let the other sites copy its snapshots and stop it, or add --force", strings.Join(alive, ", "))
 	}

@@ -140,7 +140,7 @@ func (e *Expiry) emptyTrash(ctx context.Context, req *api.IDs) (*api.EmptyTrashR
 	}
 	c := e.config.Catalog
 	// The snapshots may have been forgotten, or undeleted, elsewhere a moment ago.
-	if _, err := e.reachAll(ctx); err != nil {
+	if _, err := e.catchUpWithAll(ctx); err != nil {
 		return nil, err
 	}
 	if err := e.config.Group.Decide(ctx, func(ctx context.Context) (err error) {

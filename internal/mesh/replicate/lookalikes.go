@@ -98,8 +98,8 @@ func (r *Replicator) candidates(s *record.Snapshot) (roots []chunk.Name) {
 
 var errSampled = errors.New("the sample is complete")
 
-// likest returns the candidate with which the tree at root shares most chunk boundaries, or zero.
-func (r *Replicator) likest(ctx context.Context, root chunk.Name, candidates []chunk.Name) (best chunk.Name) {
+// mostSimilar returns the candidate with which the tree at root shares most chunk boundaries, or zero.
+func (r *Replicator) mostSimilar(ctx context.Context, root chunk.Name, candidates []chunk.Name) (best chunk.Name) {
 	most := 0
 	for _, candidate := range candidates {
 		seen, edited := 0, 0

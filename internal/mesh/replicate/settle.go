@@ -77,7 +77,7 @@ func (r *Replicator) likeBeside(ctx context.Context, o *settleOrder) (like func(
 	next, stop := iter.Pull(func(yield func(manifest.Item) bool) {
 		d := o.diff
 		if d.Beside.IsZero() {
-			d.Beside = r.likest(ctx, d.Root, o.Lookalikes)
+			d.Beside = r.mostSimilar(ctx, d.Root, o.Lookalikes)
 		}
 		if d.Beside.IsZero() {
 			return

@@ -163,13 +163,13 @@ func TestALeaderThatAloneCannotReachTheOtherSiteGivesWay(t *testing.T) {
 	_, sites := start(t, 2)
 	a, b := sites[0], sites[1]
 	arrives(b, a.Save(ofHost("first", noise(1, 1))))
-	deaf := b.Lead().Replicator.Group.Self().Name
+	cutOff := b.Lead().Replicator.Group.Self().Name
 	a.Intercept(func(ctx context.Context, _ rpc.Request, handle func() error) error {
-		if rpc.Caller(ctx).Name == deaf {
+		if rpc.Caller(ctx).Name == cutOff {
 			return rpc.Errorf(rpc.Unavailable, "no route")
 		}
 		return handle()
 	})
-	b.Eventually("another node to lead", func() bool { return b.Leader().Name != deaf })
+	b.Eventually("another node to lead", func() bool { return b.Leader().Name != cutOff })
 	arrives(b, a.Save(ofHost("second", noise(2, 1))))
 }

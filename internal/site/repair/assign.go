@@ -37,7 +37,7 @@ func (a assignment) tasks() []*task {
 	return tasks
 }
 
-// owner returns the node whose share a pack is in. Nodes of all releases must agree
+// owner returns the node whose share a pack is in. All nodes must agree
 // on it. The number is mixed, since the packs of one shape may be every sixth.
 func (a assignment) owner(n packtable.Number) uint64 { return n * 0x9e3779b97f4a7c15 >> 32 % a.workers }
 

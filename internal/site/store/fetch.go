@@ -42,8 +42,8 @@ type fetcher struct {
 func (s *Store) fetch(ctx context.Context, names []chunk.Name, how reading, use func([]*frame) error) (err error) {
 	f := &fetcher{Store: s, reading: how, names: names, use: use, failed: map[attempt]error{}}
 	var pending []int
-	if how.scouted && len(names) >= leastScouted {
-		pending, err = f.scout(ctx)
+	if how.sampled && len(names) >= leastSampled {
+		pending, err = f.readSample(ctx)
 	} else {
 		pending = make([]int, len(names))
 		for i := range pending {

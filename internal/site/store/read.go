@@ -64,8 +64,8 @@ func (s *Store) GetBasesUnhashed(ctx context.Context, names []chunk.Name, loan *
 type reading struct {
 	// whole passes over patches, and withBases keeps what a patch was made from.
 	whole, withBases bool
-	// scouted lets chunks be found in each other's blocks, without the index.
-	scouted bool
+	// sampled lets chunks be found in each other's blocks, without the index.
+	sampled bool
 	// unhashed takes the index's word for the names of file data in an authenticated frame.
 	unhashed bool
 	// raw leaves uncompressed what must be encoded anew.
@@ -127,11 +127,11 @@ func (s *Store) GetBlocks(ctx context.Context, names []chunk.Name) ([][]byte, er
 // must be encoded anew are not compressed, which would take longer than a LAN does.
 func (s *Store) LendBlocks(ctx context.Context, names []chunk.Name, raw bool, loan *buffer.Loan) ([][]byte, error) {
 	s.noteBusy()
-	return s.blocks(ctx, names, reading{scouted: true, raw: raw, loan: loan})
+	return s.blocks(ctx, names, reading{sampled: true, raw: raw, loan: loan})
 }
 
 func (s *Store) blocksOf(ctx context.Context, names []chunk.Name) ([][]byte, error) {
-	return s.blocks(ctx, names, reading{scouted: true})
+	return s.blocks(ctx, names, reading{sampled: true})
 }
 
 func (s *Store) blocks(ctx context.Context, names []chunk.Name, how reading) (encoded [][]byte, err error) {

@@ -12,21 +12,21 @@ import (
 )
 
 const (
-	// One in scoutEvery names is looked up first, if a fetch has leastScouted.
-	scoutEvery   = 32
-	leastScouted = 8 * scoutEvery
+	// One in sampleEvery names is looked up first, if a fetch has leastSampled.
+	sampleEvery  = 32
+	leastSampled = 8 * sampleEvery
 )
 
-// scout reads a sample of the names, and with each takes whatever else is wanted from its
+// readSample reads a sample of the names, and with each takes whatever else is wanted from its
 // block. Small chunks are mostly asked for in the order in which they were stored, and
 // finding an old name in a large index costs far more than hashing a small chunk.
 // It returns the names that are left.
-func (f *fetcher) scout(ctx context.Context) ([]int, error) {
-	var scouts []int
+func (f *fetcher) readSample(ctx context.Context) ([]int, error) {
+	var sample []int
 	waiting := make(map[chunk.Name]int, len(f.names))
 	for i, name := range f.names {
-		if i%scoutEvery == 0 {
-			scouts = append(scouts, i)
+		if i%sampleEvery == 0 {
+			sample = append(sample, i)
 		} else {
 			waiting[name] = i
 		}
@@ -39,7 +39,7 @@ func (f *fetcher) scout(ctx context.Context) ([]int, error) {
 		}
 		return use(frames)
 	}
-	again, err := f.round(ctx, scouts, false)
+	again, err := f.round(ctx, sample, false)
 	return slices.Concat(again, slices.Sorted(maps.Values(waiting))), err
 }
 
