@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"meshvault/internal/api"
 	"meshvault/internal/format/record"
@@ -91,6 +92,7 @@ func (v *Verifier) hide(ctx context.Context, in *inspection, roots []treewalk.Ro
 }
 
 func (v *Verifier) check(ctx context.Context, req *api.CheckRequest) (*api.CheckResponse, error) {
+	asked := time.Now()
 	select {
 	case v.checks <- struct{}{}:
 		defer func() { <-v.checks }()
@@ -108,6 +110,7 @@ func (v *Verifier) check(ctx context.Context, req *api.CheckRequest) (*api.Check
 			return nil, err
 		}
 	}
+	in.Waited = time.Since(asked)
 	if err := v.inspect(ctx, &in); err != nil {
 		return nil, err
 	}

@@ -38,6 +38,9 @@ type walkOrder struct {
 	// At is a position that the node must have applied before it begins.
 	At    consensus.Position
 	Trees []chunk.Name
+	// Waited is how long the request was under way before its walk. That counts against its pauses,
+	// or each of a queue of checks would add all of its own to the wait of the next.
+	Waited time.Duration
 }
 
 type walkResult struct {
@@ -107,7 +110,7 @@ func (v *Verifier) sessionOf(o *walkOrder) *session {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if s := v.sessions[o.Depth]; s == nil || s.id != o.Session {
-		v.sessions[o.Depth] = &session{id: o.Session, began: time.Now(), memo: treewalk.NewMemo()}
+		v.sessions[o.Depth] = &session{id: o.Session, began: time.Now().Add(-o.Waited), memo: treewalk.NewMemo()}
 	}
 	return v.sessions[o.Depth]
 }
