@@ -77,6 +77,40 @@ is never worse than 3.5 times the best plan, is the best plan for a file that li
 | 40 restore workers, not 24 | 334 and 346 MB/s against 395 and 375. Windows were read twice | Not committed |
 | 96 MiB of uploads in flight, not 56 | The backup took 6.95 s against 6.65, and the host used a third more processor time near its memory limit | Not committed |
 
+## On separate machines
+
+Four sites of six virtual machines with 2 cores each, their disks capped at 100 reads and 100 writes a second, and the page cache dropped before each night. Flash was
+memory, bounded at 200 MB a node. Seconds until a mixed night was everywhere, for successive nights:
+
+| | The first release | Soon after volumes came | Half an hour of changes later |
+|---|---|---|---|
+| Everything in memory | Not run | 13.1, 8.6 | 8.5, 8.7, 9.2 |
+| Shards on the capped disk | 13.2 | 9.8, 8.8 | 10.2, 10.7, 10.2 |
+| Everything on the capped disk | 13.3 | 12.5 | 10.7, 10.2 |
+| A node's disk operations in such a night, with flash | 1,900 to 2,400 | 70 to 250 | Not read |
+
+**I expected the first release to take 75 s, as it once had, and it took 13.** These caps count reads and writes apart and charge no time for each, and a sync
+costs two or three operations on this file system where it had cost eight to ten. The lab's spindle, with one arm, is the harsher test.
+
+The first backup into an empty store got slower: 16 to 23 s against 15 to 16, and 15 to 20 s even in memory. A single large file on one machine did too, at 1.31 s against 1.09.
+My guess is the large uploads, of which a host has only three under way. I have not shown that, and a wider window did not help above.
+
+Restores there ran at 170 to 320 MB/s, and no faster from memory. So those machines' processors and tunnels hide what the disks would allow.
+
+## Why the processor's share only halved
+
+A gigabyte of noise costs a site about 20 s, where it cost 39, and the roofline is 4. In a profile of 69 s for all four sites, waking and parking threads took 17,
+sockets 8, AES 8, copies 5, page faults and allocation 7, and hashing 2. The night made 66,000 calls:
+
+| Calls | For |
+|---|---|
+| 24,000 | Raft. By arithmetic about half are for the lab's own polling, each of whose reads is confirmed by the voters |
+| 25,000 | About nine for each segment of 1 MiB: news, lookups, the order, the fetch, the hop to the gateway, unpacking |
+| 10,000 | Liveness |
+| 1,600 | Shards, which carry 6 of the 13 GB that moved |
+
+So the next step is fewer calls for each byte, such as segments of 4 MiB while a link has a long queue. That was not tried: it coarsens relaying and a night's last second.
+
 ## Smaller things
 
 - A patched chunk was compressed again for its reader, at 150 MB/s a core. For a reader within 3 ms it now goes as it is (ad06559). That was not timed apart.
