@@ -202,6 +202,34 @@ packet is followed by a burst. But with better ones the nights were no shorter. 
 **Another: that logs travel badly as deltas against yesterday's log.** They shrink 6.7 times. zstd alone on the whole file gives 6.5 at its default level, and 8.0 at level 7, at a
 quarter of the speed. That would save 6 of the 26 MB that the night is over its target.
 
+## A fifth round: passes over the bytes
+
+A databases night at scale 0.4 cost the nodes 30 s, and only expanding (4.3 s) was more than a tenth of it. Whole nights on a busy machine differ by 15%,
+so each change was measured where it acts. "Decoding" is applying, hashing and storing 180 MB of that night's segments on one core.
+
+| Change | Measured | |
+|---|---|---|
+| A chunk is hashed on the caller's goroutine (32659ea). The library starts others from 64 KiB | 100 kB: 36 to 42 µs of processor time before, and 20 to 21 after | Kept |
+| Patches are made in reused memory (a5b6f6d) | Decoding allocates 22 MB, not 85. Its time was within the noise | Kept |
+| The fastest level compresses a chunk as one zstd block (87713d8). The order of two options had given it blocks of 64 KiB | 3% less time to compress and to expand, and 0.07% fewer bytes | Kept |
+| A segment's literals go into a lent buffer (09ebf66) | Growing them caused 5% of the nodes' page faults in a databases night, and afterwards 2% in a mixed one. Not measured on one workload | Kept |
+| Each patched chunk is hashed and stored as soon as it is made (f961ff8) | Decoding: 264 ms against 317, in four runs of each at once. Comparing a chunk with its bases fell to a fifth | Kept |
+| A receiver doesn't hash a delta's bases (c6d7b4e) | That hashing was three quarters of 1.3 s in a full night's profile | Kept |
+| A smaller table for the delta search | Building it: 2.4 s against 3.1, for 0.4% more bytes on the wire | Not committed |
+| Ten bits of a match's surroundings beside its place, to spare a look at the base | Looking up: 2.5 s against 2.6, and building 3.7 against 3.1 | Not committed |
+| Tag and place written as one word, and the tags copied out afterwards | Building: 2.6 s against 3.1, but probing 2.4 against 1.7 | Not committed |
+| `GODEBUG=madvdontneed=0` | No fewer faults. Nothing is given back between nights, so each is a page's first use | Not committed |
+| Hosts find matches with S2, and convert them to zstd | See below | Not committed |
+
+A receiver need not hash bases, because a chunk that matches its name proves every stretch that was copied into it. The sender still hashes its own. If neither
+did, a wrong index at both could leave a patch that names one chunk and was made from another.
+
+**Converting Snappy's matches to a zstd frame is the largest gain that was left out.** It compresses databases and dumps in 62% of the time, which would
+take about 6 s from the hosts' 24, and expands as fast. But it stores 3.6% more of them, and 12% more of logs, which it compresses no faster. The library has also deprecated the converter.
+
+**A busy machine makes nights useless as a measure.** With a load of three to seven times its cores the links look slow, and the nodes [code harder](coders.md):
+the same night took from 65 to 118 s of their processor time, and sent from 208 down to 168 MB.
+
 ## What remains
 
 - **Mixed is bound by its links,** and loses about a second at its two ends. Sending first segments unasked would save up to a round trip, and was not built.
