@@ -62,6 +62,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [scale](scale.md) | Halvard's counts of hosts, chunks and snapshots |
 | [falling-behind](falling-behind.md) | Four faults that only 50 million names on four cores showed |
 | [separate-machines](separate-machines.md) | Halvard's nights, and growth, on separate machines |
+| [simulation](simulation.md) | A simulation that runs the real program |
 | [checker](checker.md) | Judging a history without a model of the system |
 | [drill-findings](drill-findings.md) | What the drill found |
 | [replication-review](replication-review.md) | What a second reading of the gate and of replication found |
