@@ -1,166 +1,111 @@
 # The last check of the promises
 
-The product was checked from outside on 2027-01-06, by a model that read the requirements and the manual, and none of the
-code. It used [the drill](../docs/drill.md), a recorder of its own, and scripts for single cases. The last two are not in
-the repository. All of it ran on one shared machine of 32 cores, with the nodes' disks in memory.
+The product was checked from outside on 2027-01-06, after its disk layer, replication, transport and rebuilding had been
+rewritten. The checker was a model that had written none of that code. It judged by the command line alone, with
+[the drill](../docs/drill.md) and a recorder of its own, which is not in the repository. It read the code only to explain what it
+had found, and made the three fixes named below.
 
-**Commit feeb05d had three runs of 30 minutes, side by side: 35,994 backups, 18,952 restores and 1,094 faults. Two runs had no violation,
-and one failed.** In that one, [something expired was never freed](#an-expiry-that-never-ends), which the drill reports once for each site.
-No run of that commit broke any of the five [promises](../docs/promises.md): no restore returned wrong bytes, no needed chunk was
-deleted, and no node crashed. Each was run once.
-
-**The check was repeated on 4aa5b89, which mends that expiry. Again two runs had no violation and one failed**, in a new way that is
-[not explained and not fixed](#a-site-that-became-retired-again). The product's author started these three, unchanged, each on a virtual machine of eight cores.
-1628f33 then made the repair of expiries stricter, and has had only a drill of seven minutes.
+**No run lost a snapshot that a promise covers, or restored wrong bytes.** Drills with every fault failed on time limits, and `gc` can still
+take over their minute.
 
 ## The runs
 
-Every run under load that was started is listed, but for the test of the checker below. Backups and restores are those that
-succeeded. All have four sites. The drill has shaped links, `--faults all` and the default `--settle`. "Extras" is
-`--with policy,churn,throttle,retire,add-site`.
+Every run on a virtual machine is listed. Backups and restores are those that succeeded. The drills have four sites and
+`--faults all`, each on a machine of eight cores. Those with extras have six nodes a site and `--with policy,churn,throttle,retire,add-site`,
+and keep all eight cores busy. Processors differed between machines, by over twice in a backup's median time.
 
-| Commit | By | Seed | Nodes a site | Load | Backups | Restores | Faults | Violations |
-|---|---|---|---|---|---|---|---|---|
-| 1628f33 | Drill, extras | 60102 | 6 | 7 min | 5,493 | 2,550 | 118 | 0 |
-| **4aa5b89** | Drill | 270105 | 3 | 30 min | 9,562 | 2,784 | 380 | 0 |
-| **4aa5b89** | Drill, extras | 60102 | 6 | Aborted at 27 min | 15,138 | 4,471 | 368 | **337** (a site retired again) |
-| **4aa5b89** | Recorder | 26 | 6, 3, 5, 3 | 30 min | 6,253 | 9,360 | 341 | 0 |
-| **feeb05d** | Drill | 270105 | 3 | 30 min | 8,970 | 2,675 | 378 | 0 |
-| **feeb05d** | Drill, extras | 60102 | 6 | 30 min | 21,161 | 7,493 | 383 | **4** (one stuck expiry) |
-| **feeb05d** | Recorder | 25 | 6, 3, 5, 3 | 30 min | 5,863 | 8,784 | 333 | 0 |
-| dac4c77 | Drill | 60103 | 3 | 9 min | 1,689 | 1,191 | 131 | 0 |
-| dac4c77 | Recorder | 24 | 6, 3, 5, 3 | 10 min | 1,468 | 2,078 | 99 | 0 |
-| e25f144 | Recorder | 23 | 6, 3, 5, 3 | 15 min | 3,018 | 4,848 | 178 | 0 |
-| b69c7b6 | Drill, extras | 60102 | 6 | 10 min | 5,546 | 2,376 | 137 | **1** (a slow `gc`) |
-| 41a8de6 upgraded to b69c7b6 | Recorder | 22 | 6, 3, 5, 3 | 15 min | 3,100 | 4,536 | 174 | 0 |
-| 41a8de6 | Drill, extras | 60101 | 3 | 15 min | 10,128 | 3,851 | 178 | 0 |
-| 41a8de6 | Recorder | 21 | 6, 3, 5, 3 | 18 min | 3,337 | 4,865 | 196 | 0 |
-| 41a8de6 | Recorder | 1 | 6, 3, 5, 3 | 45 s | 187 | 446 | 12 | 0, after a false alarm |
-
-The false alarm was a restore that began after its snapshot's `forget`. The checker didn't know the refusal's wording, and was corrected.
+| Commit | By | Load | Backups | Restores | Faults | Violations |
+|---|---|---|---|---|---|---|
+| 9ff6ff3 | Recorder, mostly faults during collection and old disks | 14 min | 2,559 | 3,926 | 121 | 0 |
+| 99b2719 with a change that was dropped | Drill, extras, seed 60102 | Aborted | 4,659 | 1,072 | 170 | 1 (the drill's mistake) |
+| 822658e | Drill, seed 270105, three nodes of two disks | 18 min | 6,171 | 1,803 | 215 | 0 |
+| 822658e | Drill, extras, seed 60102, `--settle 10m` | 22 min | 10,669 | 3,542 | 197 | 16 (slow `gc` and `check`) |
+| 3caaa6b | Drill, extras, seed 60102 | Aborted at 12 min | 6,448 | 1,553 | 170 | 1 (a slow rebuild) |
+| 3caaa6b | Drill, extras, seed 81147 | Aborted at 18 min | 9,099 | 2,260 | 213 | 5 (a slow rebuild, `gc` and `check`) |
+| 3caaa6b | Recorder, power cuts | 21 min | 5,613 | 5,952 | 75 | 1 (`latest` refused) |
+| 3caaa6b | Recorder | 15 min | 5,705 | 5,828 | 130 | 1 (a false alarm of damage) |
+| ab4c962 upgraded to 3caaa6b | Recorder | 15 min | 5,014 | 4,901 | 126 | 1 (the same) |
 
 ### The recorder
 
-It shares nothing with the lab. It runs `init` and 17 `serve` processes in four network namespaces, joined by a forwarder of its
-own with the standard mesh's rates and round trips, and no random loss. Eight hosts move between sites. Each has a file of 2 to 5 MiB
-(one of 40 MiB) that gets edits, insertions and its old versions back, a sparse file of 1 GiB, hard links that are made and parted,
-a name that changes its type, and edits with the mtime put back. One backup in twenty is killed early.
+It shares nothing with the lab. Eight hosts move between three sites. Each backs up a tree with a file of up to 40 MiB that gets edits
+and its old versions back, a table and its gzip dump, files that all hosts share, and edits with the mtime put back. It also backs up a
+stream, plain or gzip. One backup in eight has `--wait-for`, and one in twenty is killed. Other clients list, restore by ID and by
+`latest`, dump, forget, undelete, collect, check and ask for the status. A restore is compared in names, bytes, modes, mtimes and link targets.
 
-At every site it lists, forgets, undeletes, holds, empties the trash, collects and checks. It restores into an empty folder, over an
-older or interrupted restore with and without `--delete`, with `--overwrite if-changed`, and through `dump` and `ls`. A restore is
-compared with the source in names, bytes, modes, owners, times, attributes, links and holes. A separate program judges the record.
+| Set-up | Nodes | Faults |
+|---|---|---|
+| One machine | Sites of 3, 4 and 6 nodes. The first has no `--disk`, and the others have `--data` on another device. | Kills and pauses of up to 25 s, also of the leader during a collection. Data folders and disks that are emptied, old, taken away or rotten. A site killed, at times with one node's data. A site rolled back. All three sites wiped in turn, each as soon as `status` calls the last healthy. |
+| Power cuts | Three sites of four machines of one core each. The device that loses power holds everything at one site, the disks at another, and mostly flash at the third. | Cuts that drop unsynced writes, at one node or a whole site, at times with the loss of a node's data. Partitions between and inside sites. |
 
-| Faults on feeb05d | Count |
-|---|---|
-| One node is killed, stopped or paused | 120 |
-| One node returns on an empty or old disk | 43 |
-| Half the shard files rot on one or two nodes, running or stopped | 65 |
-| A quarter of the packs is lost on every node of a site | 9 |
-| A site is killed, half the time losing a disk too | 21 |
-| A site is destroyed or rolled back | 28 |
-| A link is cut, a site is cut off one way or both, or the mesh is halved | 47 |
+At the end it waits for the catalogs to agree, restores every snapshot at every site, runs `check --read-data`, forgets everything and measures
+the space. A separate program judges the record. It tracks which sites are known to hold each snapshot, and counts a rebuilt site as holding
+all that the others had once it is healthy. Requests may fail only at a site that is wholly down or rebuilding, and `gc` and `check` also during any fault at their site.
 
-A site is destroyed or rolled back without warning. Before it loses packs beyond parity, the recorder waits until others list all that
-it does. Only one site loses data at a time. Requests may fail only at a site that is wholly down; restores also at one that has just lost data,
-or when refused after a `forget`; `gc` and `check` during any fault at their site, but `check` may report lost data only after such a loss.
-
-The checker was tested for 50 s under a client that lied. It reported all 21 restores with one flipped bit, all 6 that failed, the snapshots of
-2 swallowed `forget`s, and 23 of 33 snapshots left out of a list. Of the other ten, nine were being forgotten, and one had only just arrived.
+The judge was given seven records with one lie each, and caught all: wrong bytes, a failed restore, a snapshot left out early or at the end, a
+swallowed `forget`, a stale `latest`, and a `--wait-for` that came back early. On ab4c962 it also caught that release's stale `latest`, four times in 305.
 
 ## What was found
 
-### A site that became retired again
-
-With seed 60102 on 4aa5b89, singapore was retired at 876 s and added back by 895 s. From 1,465 s it refused every backup as retired, though nobody had retired it
-again. The drill aborted at 1,598 s, as singapore could not retire another site. It shows 7 of its 337 violations, and the rest were not read. Five are those refusals.
-Two are `saved`: singapore didn't list a snapshot that another site had confirmed under a second before, as would happen if `--wait-for all` no longer counted it.
-
-Before that, **all four sites were destroyed within a minute**: singapore at 1,314 s, santos at 1,330 s, hamburg at 1,371 s and newark at 1,373 s. The drill went on each time the
-last was healthy, and singapore and santos were so within four seconds of their restart, with 3,000 snapshots to fetch.
-
-A guess, not tested: the first two had replayed the catalog only as far as the retirement when the last two lost their disks, so the record that added singapore back was lost everywhere.
-Then later snapshots were lost too, which the checker excuses after a site is destroyed. If that is right, a rebuilt site calls itself healthy too early, or the drill must wait for more than
-health. The next step is to rebuild one site behind a slow link, and watch `status` while it replays. The run's history was not kept.
-[That was done later](rebuilding-site.md), and bore the guess out.
-
-### An expiry that never ends
-
-With seed 60102 on feeb05d, `gc` at every site still waited for all four sites once all was healed, against the drill's rule `expires`.
-So did all 424 calls in the next five minutes, also after every listed snapshot was forgotten. At least one snapshot was thus in the trash, and
-no site released it. All else was freed: three sites ended with no shard byte, and santos with 1.2 MB.
-
-The simulation then showed [two such faults](cross-site-expiry.md#a-successor-that-was-freed-unseen), which are fixed. The repeated drill aborted before it could confirm that.
-The drill doesn't record what `trash` gives as the obstacle. The first guess was: a policy expired the snapshot,
-and after sites were destroyed none could list [its replacement or a descendant](../docs/expiry.md#from-expired-to-free) again. The
-rule held in every run without a policy, and in two shorter ones with it. The cost is space, and a `gc` that always names sites to wait for.
-
-### The rest
-
-| Found on | Finding | On feeb05d |
+| Finding | Cause | Outcome |
 |---|---|---|
-| b69c7b6, seed 60102 | **A `gc` took 104 s**, where the rule `alone` allows 60. It spent 71 s copying 94 MB, on six cores that ran over 40 nodes. | A collection stops resting after a while, and the rule held. `gc` still had no reply in a minute 5 and 17 times in the two drills, which their checker excused. The slowest collection took 120 s. |
-| e25f144, by script | **Three of twelve nodes down stop a restore for about 52 s**, though its packs have a spare, until their part of the index is rebuilt. `status` had said that no node could be stopped. | The same. The promises now state it. |
-| e25f144, by script | **After a cut of about 15 s, a fresh snapshot can wait behind the cut's backups**, whose offers arrive late and count as fresh: up to 13 s for 4 MiB under a cap of 30 Mbit/s. | The same, and documented. After a cut of over a minute it took 1.6 to 2.1 s in nine tries. |
-| 41a8de6 | Nodes logged the recovery kit's pings as `denied`, and a base that had gone as a failed call | Changed in b69c7b6 and 82288be |
+| `restore latest` failed on a healthy mesh, once in 971, and called the newest snapshot out of reach | One site answered just before a commit, and another just after hearing of it. | It asks again (822658e). |
+| A sound site said for a moment that packs were "damaged beyond parity", and logged 270 errors in two runs | A rebuilding site asked it for snapshots that were long gone, and each miss counted as damage. The recorder had no rule for this, and got one. | Only a listed snapshot counts (99b2719). |
+| `check` took over a minute on a busy site, even with no fault: 9 of 16 times with twelve callers | Checks run one at a time, and each paused for over ten seconds. | Time in the queue counts against the pauses (1d99736). The slowest of 40 then took 25 s, though on a quieter machine. |
+| `gc` took over a minute in the drills with extras | Marking pauses for its first 10 to 15 s, and copying 70 MB took up to 82 s with the cores full. A profile showed no hot spot. | **Not fixed.** |
+| A rebuild took over the drill's two minutes | `healthy` now waits for every snapshot: 3,400 or more, with links cut most of the time. | The drill's rule was changed, as [below](#the-tests-that-were-changed). |
+| The drill says "not healthy" of a site whose first healthy reply comes in the last 0.4 s of its limit | It wants two such replies, and extends the limit only for a site that is still rebuilding. | Not fixed. |
 
-The slowest backup with a node out took 4.5 and 7.3 s in the drills on feeb05d. The recorder's slowest took 3.0 s.
+My first guess at the slow `gc` and `check` was that the disks give upkeep only an eighth of their time. Ending that along with the pauses changed nothing
+when both builds ran side by side (43.6 s against 41.9 s for the slowest `gc`), so it was dropped.
 
-## Each promise, and its evidence
+A script of 30 commands covered hosts' limits, `--time`, quotas, a site that is wiped while the other is down, a revocation across that, seeding, and
+disks that are away. Three gave another exit code than expected, all by the script's mistake, so no seeded snapshot was restored.
 
-All on feeb05d, unless another commit is named. The scripts ran beside the three runs, and made 1,335 checks, counting every command's exit code. Two failed: the
-second and third rows above. On 41a8de6 one had failed by the script's mistake, in looking for the order of a backlog before it had arrived.
+[The promises](../docs/promises.md) claimed too much in three places. A rebuilt site that is healthy may lack the backups made since it got the catalogs, so that alone doesn't
+make it safe to destroy the next. A site that restarts during a cut also refuses `undelete` and `hold`. And a rebuilt site doesn't have the trash.
 
-| Promise | Drill's rule | Recorder and scripts |
-|---|---|---|
-| A confirmed backup survives the loss of any one node | `saved` | 10,115 listings, each compared with all that the site had confirmed or listed. Three snapshots were lost with the only site that had them, a stated limit. |
-| What a site lists, it restores | `whole` | 8,784 restores and 182 passes of `check`. 36 restores failed at a site that was down or had just lost data, and 9 after a `forget`. |
-| Siblings are kept, and catalogs agree within ten minutes | `siblings`, `converges`, `once`, `latest` | 581 siblings and 825 restores of `latest`. Once healed, all four sites listed the same 168 snapshots at the first look. |
-| One ID, the same bytes | `same` | 5,486 restores were at a site other than the origin |
-| No needed chunk is deleted, and space comes back | `kept`; `expires` **failed** | 5,864 snapshots forgotten, 95 undeleted or held, and 302 collections freed 9 GB. With everything forgotten, no shard byte was left. |
-| A site carries on when cut off or a node short, and heals | `alone`, `available`, `heals` | Healthy within 44 s of each fault's end. 216 backups failed, each at a site that was wholly down. |
-| Rate caps | | 40.8 Mbit/s under a site's cap of 40, and 10.2 to 10.6 with headers under three links' caps of 10 |
-| `hurry`, and each dataset's newest first | | The oldest of 28 came 1.8 s after `hurry` |
-| A lost reply makes one snapshot | | 50 backups had their connections cut, three of them after the commit: all succeeded, with 50 snapshots |
-| Twelve nodes | | 1.25 bytes a byte; backups and restores with two down, which then returned empty |
-| The runbook | | `node recover`, replace, add, drain and remove; a site rebuilt at new addresses; one retired while it built on a freed snapshot, and added back; a full site |
-| Retention | | Dry runs, refusals, holds, undeletes, tags, a site away, siblings, shrunken snapshots, `trash empty` |
-| Access | | Each role's refusals, tokens, revocation across a cut, audit entries for `ls`, `find`, `diff` and a dry run, `/metrics` |
-| Restoring and looking | | 800 restores of random trees over each other, whole and in part; without root; `ls`, `find`, `diff`, `dump` and `mount` |
-| A host's memory | | At most 206 MiB for a file of 1 GB, on 41a8de6 |
-| A rolling upgrade | | From 41a8de6 to b69c7b6 under all the recorder's faults, each restart being an upgrade |
+## The tests that were changed
 
-## Earlier checks
-
-**On 2027-01-05, builds up to e89c530** had recorders, drills, rolling upgrades under load from 044eaa8 and dc52415, and faults during the
-merging of packs. That found no violation, and two small defects that have since been fixed: `ls` and `find` left no audit entry, and the
-order of a list. Its slowest `gc` took 480 s, under constant faults. Its last round, on ec8b40d, was cut at about 20 minutes by a
-shutdown of the machine. Its records were lost, so this account could not be checked against them.
-
-**16432c6** had three runs of 30 minutes: 47,710 backups, 23,510 restores, 1,215 faults and no violation. Its scripts also covered the bases
-of patches, inherited damage, the failover of gateways, a restart of two nodes of three, and an upgrade from 044eaa8. A change to the order of
-fetching followed, and b470a22 completed it.
-
-**5a01526** had a clean drill of 22 minutes, in which 42 of 152 `gc` calls had no reply within a minute. Its scripts also covered a million
-files in one folder, and syncs before the reply.
-
-| Found before | Defect | Fixed in |
-|---|---|---|
-| 16432c6 | A site fetched nothing, and called itself healthy, while its leader alone had no route to the other site | 8a1f332 |
-| | A site that had been retired, added back and destroyed refused backups as retired (seed 51739, the one violation) | 8a1f332 |
-| | An added node didn't join a rebuilt site whose leader it knew under an old address (seed 61740, aborted) | 8a1f332 |
-| 5a01526 | A node panicked when it was streamed the site's state. No drill of three minutes reached that: a short drill tests only young sites. | d8c95e1 |
-| | A backup right after a restore had met rot in all three copies exited 0, and could not be restored | f25191f |
-| | The same with no read in between: see [inherited-damage](inherited-damage.md) | d8ec4a3 |
-| | `init` accepted 101 nodes | 36a1f7b |
-| | A rebuilt site listed one dataset's old snapshots at 5 to 7 a second, which failed seed 270105 after 24 minutes | 4345322 |
+| Change since ab4c962 | As strict as before? |
+|---|---|
+| The drill gives a site whose only problem is its rebuild a second `--settle`, without new faults | Yes. The old `healthy` did not wait for a rebuild, and all else is still due in the first. It is looser than the rule that failed above. |
+| A refused `policy apply` is excused near a fault of a site or link | It was excused for the rest of the run after the first such fault. That was narrowed to 15 s, and follows from a documented refusal. |
+| Parents and a second snapshot are excused if the site lost or freed the first during the backup | Slightly looser, for a real limit that the promises now state. At first it excused the whole lineage of any slow backup, which was narrowed. |
+| A site may hide snapshots while its disks are away | Yes. The fault is new, and everything is owed again once it has healed. |
+| The simulation measures no space after a site was wiped | It is a gap in a new test. The drill still measures. |
+| The catalog's simulation owes a rebuilt site only snapshots whose holder's claim has not changed since | The check is new. Seeds 1 to 600 also pass without that exception. |
+| Tests of merging packs between collections, of classes of reply, and of lingering writes are gone | So are those features. |
+| The tests of the scheduler and of shard files are gone | Both were rewritten. By their names, the new tests cover the same behaviour. |
+| The test of upgrading one node at a time now upgrades one site at a time | No. The two builds refuse each other, so a site is down for its upgrade. |
 
 ## Not checked
 
-- Real power cuts and syncs, separate machines, real disks under the nodes, and runs of more than 30 minutes or a few GB.
-- The drill's own checker. The recorder doesn't depend on it.
-- Wrong clocks, full disks and changes of membership under load, but by the drill.
-- A million files in one folder (300,000 were), block devices, and retention by calendar periods.
-- Silent rot under a snapshot of more than 32 MiB, which is a [stated limit](../docs/damage.md#what-is-not). All rot here came from a write.
-- A chunk that is damaged on its way to the site, and all else in [Security](../docs/security.md) that needs a modified client or a stolen node.
-- Credentials that expire, the console's pages, the alerts, the Debian package, macOS and Windows.
-- The manual's figures for speed, and those for memory beyond one file of 1 GB.
+- Real disks and their caches, torn sectors, links with delay between separate machines, and runs of over 30 minutes or a few GB.
+- Power cuts at sites of other than four nodes, or at two sites at once.
+- Racks, sites of over ten nodes, and silent rot. All rot here came from a write.
+- Wrong clocks, full disks, policies, holds and changes of membership, but by the drill.
+- Owners, attributes, hard links and holes, `mount`, the console, the package, macOS and Windows.
+- The manual's figures for speed and memory.
+
+## Earlier checks
+
+Earlier builds were checked in the same way by a model that read none of the code, on one machine with the disks in memory. Three runs of
+30 minutes on 16432c6 had 47,710 backups, 1,215 faults and no violation. Of three on feeb05d, one failed because
+[an expiry never ended](cross-site-expiry.md#a-successor-that-was-freed-unseen). In a drill on 5a01526, 42 of 152 `gc` calls had no reply within a minute.
+Scripts covered the runbook, retention, access, rate caps and restores of random trees.
+
+| Found on | Defect | Fixed in |
+|---|---|---|
+| Before 16432c6 | A site fetched nothing, and called itself healthy, while its leader alone had no route to the other site | 8a1f332 |
+| | A site that had been retired, added back and destroyed refused backups as retired | 8a1f332 |
+| Before 5a01526 | A node panicked when it was streamed the site's state. No drill of three minutes reached that: a short drill tests only young sites. | d8c95e1 |
+| | A backup [inherited damage](inherited-damage.md), exited 0, and could not be restored | f25191f, d8ec4a3 |
+| | A rebuilt site listed one dataset's old snapshots at 5 to 7 a second | 4345322 |
+
+### A site that became retired again
+
+With seed 60102 on 4aa5b89, singapore was retired and added back, and ten minutes later refused every backup as retired. The drill aborted with 337
+violations. All four sites had been destroyed within a minute, each once the last was healthy, and two were so within four seconds, with 3,000
+snapshots to fetch. So the record that added singapore back was probably lost everywhere. That run's history was not kept, which is why it stays a guess.
+[A later experiment](rebuilding-site.md) bore it out, and led to the state of rebuilding.
