@@ -221,6 +221,14 @@ so each change was measured where it acts. "Decoding" is applying, hashing and s
 | `GODEBUG=madvdontneed=0` | No fewer faults. Nothing is given back between nights, so each is a page's first use | Not committed |
 | Hosts find matches with S2, and convert them to zstd | See below | Not committed |
 
+Together they took 6% off the nodes' processor time, and **did not shorten the night**. These are three alternating databases nights of each build, at seed 3 on a quiet
+machine of 32 cores. The first run without them shared its host with busy guests.
+
+| | Nodes' CPU, s | Hosts' CPU, s | Night, s | Sent, MB | Largest node, MB |
+|---|---|---|---|---|---|
+| With the six changes reverted | 78.3, 72.8, 70.7 | 25.3, 22.5, 22.4 | 4.20, 3.90, 3.86 | 206–209 | 978–1,152 |
+| With them (00a436c) | 70.3, 68.7, 68.0 | 23.6, 23.4, 22.6 | 3.90, 3.70, 3.93 | 204–208 | 920–945 |
+
 A receiver need not hash bases, because a chunk that matches its name proves every stretch that was copied into it. The sender still hashes its own. If neither
 did, a wrong index at both could leave a patch that names one chunk and was made from another.
 
