@@ -33,9 +33,9 @@ linters:
         format:
           files: ["**/internal/format/**"]
           deny:
-            - { pkg: meshvault/internal/trust, desc: formats stand alone }
-            - { pkg: meshvault/internal/rpc, desc: formats stand alone }
-            - { pkg: meshvault/internal/api, desc: formats stand alone }
+            - { pkg: github.com/meshvault/meshvault/internal/trust, desc: formats stand alone }
+            - { pkg: github.com/meshvault/meshvault/internal/rpc, desc: formats stand alone }
+            - { pkg: github.com/meshvault/meshvault/internal/api, desc: formats stand alone }
         shared:
           files:
             - "**/internal/format/**"
@@ -44,35 +44,35 @@ linters:
             - "**/internal/rpc/**"
             - "**/internal/api/**"
           deny:
-            - { pkg: meshvault/internal/host, desc: hosts and nodes both build on this package }
-            - { pkg: meshvault/internal/site, desc: hosts and nodes both build on this package }
-            - { pkg: meshvault/internal/mesh, desc: hosts and nodes both build on this package }
+            - { pkg: github.com/meshvault/meshvault/internal/host, desc: hosts and nodes both build on this package }
+            - { pkg: github.com/meshvault/meshvault/internal/site, desc: hosts and nodes both build on this package }
+            - { pkg: github.com/meshvault/meshvault/internal/mesh, desc: hosts and nodes both build on this package }
         host:
           files: ["**/internal/host/**"]
           deny:
-            - { pkg: meshvault/internal/site, desc: a host reaches storage only through the API }
-            - { pkg: meshvault/internal/mesh, desc: a host reaches the catalog only through the API }
-            - { pkg: meshvault/internal/front, desc: a host reaches a site only through the API }
+            - { pkg: github.com/meshvault/meshvault/internal/site, desc: a host reaches storage only through the API }
+            - { pkg: github.com/meshvault/meshvault/internal/mesh, desc: a host reaches the catalog only through the API }
+            - { pkg: github.com/meshvault/meshvault/internal/front, desc: a host reaches a site only through the API }
         site:
           files: ["**/internal/site/**"]
           deny:
-            - { pkg: meshvault/internal/mesh, desc: "a site's storage knows nothing of other sites" }
+            - { pkg: github.com/meshvault/meshvault/internal/mesh, desc: "a site's storage knows nothing of other sites" }
         storage:
           files: ["**/internal/site/**", "**/internal/mesh/**"]
           deny:
-            - { pkg: meshvault/internal/host, desc: storage does not depend on its clients }
-            - { pkg: meshvault/internal/front, desc: storage does not depend on its front }
+            - { pkg: github.com/meshvault/meshvault/internal/host, desc: storage does not depend on its clients }
+            - { pkg: github.com/meshvault/meshvault/internal/front, desc: storage does not depend on its front }
         wiring:
           files: ["**/internal/**", "!**/internal/cli/**", "!**/internal/node/**", "!**/internal/sim/**", "!$test"]
           deny:
-            - { pkg: meshvault/internal/node, desc: only the command line starts a node }
-            - { pkg: meshvault/internal/cli, desc: nothing builds on the command line }
+            - { pkg: github.com/meshvault/meshvault/internal/node, desc: only the command line starts a node }
+            - { pkg: github.com/meshvault/meshvault/internal/cli, desc: nothing builds on the command line }
         lab:
           files: ["**/internal/lab/**", "**/cmd/meshvault-lab/**"]
           list-mode: lax
-          allow: [meshvault/internal/lab]
+          allow: [github.com/meshvault/meshvault/internal/lab]
           deny:
-            - { pkg: meshvault/, desc: the lab judges the product from outside }
+            - { pkg: github.com/meshvault/meshvault/, desc: the lab judges the product from outside }
     gocognit:
       min-complexity: 40
     gosec:
@@ -100,7 +100,7 @@ formatters:
   enable: [gofmt, goimports]
   settings:
     goimports:
-      local-prefixes: [meshvault]
+      local-prefixes: [github.com/meshvault/meshvault]
 
 issues:
   max-issues-per-linter: 0

@@ -1,4 +1,4 @@
-module meshvault
+module github.com/meshvault/meshvault
 
 go 1.26.5
 

@@ -12,10 +12,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshvault/internal/lab/checker"
-	"meshvault/internal/lab/drill"
-	"meshvault/internal/lab/links"
-	"meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/lab/checker"
+	"github.com/meshvault/meshvault/internal/lab/drill"
+	"github.com/meshvault/meshvault/internal/lab/links"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
 )
 
 // drillOptions are the flags of drill.

@@ -13,11 +13,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshvault/internal/lab/fleet"
-	"meshvault/internal/lab/links"
-	"meshvault/internal/lab/mesh"
-	"meshvault/internal/lab/proc"
-	"meshvault/internal/lab/workload"
+	"github.com/meshvault/meshvault/internal/lab/fleet"
+	"github.com/meshvault/meshvault/internal/lab/links"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/lab/proc"
+	"github.com/meshvault/meshvault/internal/lab/workload"
 )
 
 type fleetCommand struct {

@@ -10,12 +10,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshvault/internal/lab/links"
-	"meshvault/internal/lab/mesh"
-	"meshvault/internal/lab/night"
-	"meshvault/internal/lab/proc"
-	"meshvault/internal/lab/tools"
-	"meshvault/internal/lab/workload"
+	"github.com/meshvault/meshvault/internal/lab/links"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/lab/night"
+	"github.com/meshvault/meshvault/internal/lab/proc"
+	"github.com/meshvault/meshvault/internal/lab/tools"
+	"github.com/meshvault/meshvault/internal/lab/workload"
 )
 
 type nightCommand struct {

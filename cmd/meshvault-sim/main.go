@@ -12,10 +12,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshvault/internal/sim/mutation"
-	"meshvault/internal/sim/overlay"
-	"meshvault/internal/sim/point"
-	"meshvault/internal/sim/process"
+	"github.com/meshvault/meshvault/internal/sim/mutation"
+	"github.com/meshvault/meshvault/internal/sim/overlay"
+	"github.com/meshvault/meshvault/internal/sim/point"
+	"github.com/meshvault/meshvault/internal/sim/process"
 )
 
 func main() {

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshvault/internal/sim/batch"
-	"meshvault/internal/sim/mutation"
+	"github.com/meshvault/meshvault/internal/sim/batch"
+	"github.com/meshvault/meshvault/internal/sim/mutation"
 )
 
 func mutationsCommand() *cobra.Command {

@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshvault/internal/sim"
-	"meshvault/internal/sim/batch"
+	"github.com/meshvault/meshvault/internal/sim"
+	"github.com/meshvault/meshvault/internal/sim/batch"
 )
 
 func nightCommand() *cobra.Command {

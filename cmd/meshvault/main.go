@@ -4,7 +4,7 @@ package main
 import (
 	"os"
 
-	"meshvault/internal/cli"
+	"github.com/meshvault/meshvault/internal/cli"
 )
 
 func main() { os.Exit(cli.Main()) }

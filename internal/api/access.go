@@ -3,8 +3,8 @@ package api
 import (
 	"time"
 
-	"meshvault/internal/rpc"
-	"meshvault/internal/trust"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 // The calls that grant and end access. Each takes effect at the site that is

@@ -8,7 +8,7 @@
 // another host's content.
 package api
 
-import "meshvault/internal/rpc"
+import "github.com/meshvault/meshvault/internal/rpc"
 
 // Who may call what. A host may act only for itself, which the site checks.
 const (

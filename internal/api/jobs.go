@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"meshvault/internal/format/record"
-	"meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 // ListJobs asks a site what the hosts back up, whether or not it has the snapshots itself.

@@ -6,9 +6,9 @@ import (
 	"strings"
 	"time"
 
-	"meshvault/internal/format/record"
-	"meshvault/internal/glob"
-	"meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/glob"
+	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 // Latest is how a user names the newest snapshot.

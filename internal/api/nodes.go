@@ -1,6 +1,6 @@
 package api
 
-import "meshvault/internal/rpc"
+import "github.com/meshvault/meshvault/internal/rpc"
 
 // The calls with which administrators change a site's nodes.
 var (

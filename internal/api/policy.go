@@ -1,6 +1,6 @@
 package api
 
-import "meshvault/internal/rpc"
+import "github.com/meshvault/meshvault/internal/rpc"
 
 // The calls that manage retention policies, which hold at every site.
 var (

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"time"
 
-	"meshvault/internal/format/record"
-	"meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 // The calls behind the morning check.

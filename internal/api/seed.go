@@ -1,6 +1,6 @@
 package api
 
-import "meshvault/internal/rpc"
+import "github.com/meshvault/meshvault/internal/rpc"
 
 // SeedKey gives an administrator the key with which data travels between sites on disks.
 var SeedKey = rpc.Method[SeedKeyRequest, SeedKeyResponse]{Path: "/v1/seed/key", Allow: rpc.Admins, MaxBytes: smallMessage}

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 // Status describes a site. A node answers it even when the site has no leader,

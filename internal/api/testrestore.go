@@ -3,8 +3,8 @@ package api
 import (
 	"time"
 
-	"meshvault/internal/format/record"
-	"meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 // The calls about test restores.

@@ -3,7 +3,7 @@ package api
 import (
 	"time"
 
-	"meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 // The calls that show and limit what hosts add.

@@ -12,11 +12,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshvault/internal/api/client"
-	"meshvault/internal/cli/ui"
-	"meshvault/internal/config"
-	"meshvault/internal/rpc"
-	"meshvault/internal/trust"
+	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/cli/ui"
+	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 // app is what every command shares: the global flags, the streams, and the way

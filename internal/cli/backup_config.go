@@ -10,10 +10,10 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"meshvault/internal/config"
-	"meshvault/internal/host/filter"
-	"meshvault/internal/host/localpath"
-	"meshvault/internal/trust"
+	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/host/filter"
+	"github.com/meshvault/meshvault/internal/host/localpath"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 // table is a part of a config file. Most of its keys are the flags' names.

@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"meshvault/internal/config"
-	"meshvault/internal/host/backup"
-	"meshvault/internal/host/cache"
+	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/host/backup"
+	"github.com/meshvault/meshvault/internal/host/cache"
 )
 
 // backupFlags are the options of backup. A config file may set any of them.

@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"time"
 
-	"meshvault/internal/host/filter"
+	"github.com/meshvault/meshvault/internal/host/filter"
 )
 
 // backupJob is one snapshot to make, with the commands around it.

@@ -14,10 +14,10 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"meshvault/internal/host/backup"
-	"meshvault/internal/host/cache"
-	"meshvault/internal/host/filter"
-	"meshvault/internal/host/localpath"
+	"github.com/meshvault/meshvault/internal/host/backup"
+	"github.com/meshvault/meshvault/internal/host/cache"
+	"github.com/meshvault/meshvault/internal/host/filter"
+	"github.com/meshvault/meshvault/internal/host/localpath"
 )
 
 const defaultStreamName = "stdin"

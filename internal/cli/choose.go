@@ -11,14 +11,14 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshvault/internal/api"
-	"meshvault/internal/api/client"
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/format/record"
-	"meshvault/internal/glob"
-	"meshvault/internal/host/fetch"
-	"meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/glob"
+	"github.com/meshvault/meshvault/internal/host/fetch"
+	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 const snapshotHelp = `SNAPSHOT is an ID or a unique prefix of one, "latest", or a date such as 2027-01-31

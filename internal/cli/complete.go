@@ -3,9 +3,9 @@ package cli
 import (
 	"context"
 
-	"meshvault/internal/api"
-	"meshvault/internal/api/client"
-	"meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 // listAt runs do, which reads the catalog, at the first site that is not

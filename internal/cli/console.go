@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshvault/internal/api"
-	"meshvault/internal/config"
-	"meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 func consoleCommand(a *app) *cobra.Command {

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshvault/internal/cli/ui"
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/cli/ui"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/record"
 )
 
 type diffRun struct {

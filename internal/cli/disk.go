@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshvault/internal/api"
-	"meshvault/internal/cli/ui"
-	"meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/cli/ui"
+	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 func diskCommand(a *app) *cobra.Command {

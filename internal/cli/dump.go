@@ -14,9 +14,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/host/browse"
-	"meshvault/internal/host/localpath"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/browse"
+	"github.com/meshvault/meshvault/internal/host/localpath"
 )
 
 type dumpRun struct {

@@ -9,8 +9,8 @@ import (
 	"strconv"
 	"unicode/utf8"
 
-	"meshvault/internal/cli/ui"
-	"meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/cli/ui"
+	"github.com/meshvault/meshvault/internal/format/manifest"
 )
 
 // pathJSON is a path that JSON doesn't lose.

@@ -7,8 +7,8 @@ import (
 	"os"
 	"syscall"
 
-	"meshvault/internal/api/client"
-	"meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 // The exit codes. Scripts rely on them.

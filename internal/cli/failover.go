@@ -8,10 +8,10 @@ import (
 	"slices"
 	"time"
 
-	"meshvault/internal/api/client"
-	"meshvault/internal/cli/ui"
-	"meshvault/internal/rpc"
-	"meshvault/internal/wait"
+	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/cli/ui"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 const (

@@ -11,13 +11,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshvault/internal/api/client"
-	"meshvault/internal/cli/ui"
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/format/record"
-	"meshvault/internal/host/browse"
-	"meshvault/internal/host/fetch"
+	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/cli/ui"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/host/browse"
+	"github.com/meshvault/meshvault/internal/host/fetch"
 )
 
 type findRun struct {

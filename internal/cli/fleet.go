@@ -11,11 +11,11 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"meshvault/internal/api"
-	"meshvault/internal/api/client"
-	"meshvault/internal/glob"
-	"meshvault/internal/host/fetch"
-	"meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/glob"
+	"github.com/meshvault/meshvault/internal/host/fetch"
+	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 // fleet is the backup jobs of many hosts, and the sites that can restore them.

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshvault/internal/config"
-	"meshvault/internal/kit"
+	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/kit"
 )
 
 func initCommand(a *app) *cobra.Command {

@@ -12,7 +12,7 @@ import (
 	"syscall"
 	"testing"
 
-	"meshvault/internal/cli"
+	"github.com/meshvault/meshvault/internal/cli"
 )
 
 const asProgram = "MESHVAULT_TEST_AS_PROGRAM"

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"strings"
 
-	"meshvault/internal/api/client"
-	"meshvault/internal/config"
-	"meshvault/internal/host/cache"
+	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/host/cache"
 )
 
 // A profile names a site's nodes as they were when it was written. Nodes that the

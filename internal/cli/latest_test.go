@@ -4,9 +4,9 @@ import (
 	"strings"
 	"testing"
 
-	"meshvault/internal/api"
-	"meshvault/internal/api/client"
-	"meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/format/record"
 )
 
 func TestLatestAsksAgainASiteThatAnsweredJustBeforeACommit(t *testing.T) {

@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshvault/internal/api"
-	"meshvault/internal/api/client"
-	"meshvault/internal/glob"
-	"meshvault/internal/host/localpath"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/glob"
+	"github.com/meshvault/meshvault/internal/host/localpath"
 )
 
 // narrowing holds the flags that say which snapshots a command considers.

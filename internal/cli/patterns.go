@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"meshvault/internal/host/filter"
+	"github.com/meshvault/meshvault/internal/host/filter"
 )
 
 // patternFlags are restic's four ways to give one list of patterns.

@@ -10,11 +10,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshvault/internal/api"
-	"meshvault/internal/cli/ui"
-	"meshvault/internal/config"
-	"meshvault/internal/observe/report"
-	"meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/cli/ui"
+	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/observe/report"
+	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 func reportCommand(a *app) *cobra.Command {

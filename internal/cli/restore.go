@@ -13,12 +13,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshvault/internal/cli/ui"
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/format/record"
-	"meshvault/internal/host/filter"
-	"meshvault/internal/host/localpath"
-	"meshvault/internal/host/restore"
+	"github.com/meshvault/meshvault/internal/cli/ui"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/host/filter"
+	"github.com/meshvault/meshvault/internal/host/localpath"
+	"github.com/meshvault/meshvault/internal/host/restore"
 )
 
 // restoreRun is one use of the restore command.

@@ -13,12 +13,12 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"meshvault/internal/api"
-	"meshvault/internal/cli/ui"
-	"meshvault/internal/config"
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/host/restore"
-	"meshvault/internal/trust"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/cli/ui"
+	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/restore"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 // The states of a restored job, from the gravest down.

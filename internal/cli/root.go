@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshvault/internal/cli/ui"
-	"meshvault/internal/rpc"
-	"meshvault/internal/version"
+	"github.com/meshvault/meshvault/internal/cli/ui"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/version"
 )
 
 // The headings in help.

@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshvault/internal/api/client"
-	"meshvault/internal/cli/ui"
-	"meshvault/internal/host/seed"
-	"meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/cli/ui"
+	"github.com/meshvault/meshvault/internal/host/seed"
+	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 func seedCommand(a *app) *cobra.Command {

@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshvault/internal/config"
-	"meshvault/internal/node"
+	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/node"
 )
 
 func serveCommand(a *app) *cobra.Command {

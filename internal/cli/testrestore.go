@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshvault/internal/api"
-	"meshvault/internal/cli/ui"
-	"meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/cli/ui"
+	"github.com/meshvault/meshvault/internal/config"
 )
 
 func testRestoreCommand(a *app) *cobra.Command {

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshvault/internal/cli/ui"
-	"meshvault/internal/kit"
-	"meshvault/internal/localmesh"
+	"github.com/meshvault/meshvault/internal/cli/ui"
+	"github.com/meshvault/meshvault/internal/kit"
+	"github.com/meshvault/meshvault/internal/localmesh"
 )
 
 func upCommand(a *app) *cobra.Command {

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshvault/internal/api"
-	"meshvault/internal/cli/ui"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/cli/ui"
 )
 
 func usageCommand(a *app) *cobra.Command {

@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"meshvault/internal/version"
+	"github.com/meshvault/meshvault/internal/version"
 )
 
 func versionCommand(a *app) *cobra.Command {

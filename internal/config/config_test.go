@@ -12,7 +12,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"pgregory.net/rapid"
 
-	"meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/config"
 )
 
 const hamburg = `[[site]]

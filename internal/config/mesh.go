@@ -12,7 +12,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"meshvault/internal/trust"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 // The limits of a mesh.

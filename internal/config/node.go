@@ -11,7 +11,7 @@ import (
 	"slices"
 	"time"
 
-	"meshvault/internal/trust"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 // DefaultCache is the memory that a node spends on caches.

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"meshvault/internal/trust"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 // Profile is the one file that a host or an operator needs: who they are, and

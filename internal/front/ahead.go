@@ -7,13 +7,13 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"meshvault/internal/api"
-	"meshvault/internal/format/block"
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/recent"
-	"meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/recent"
+	"github.com/meshvault/meshvault/internal/site/store"
 )
 
 // ahead follows a path on the reader's behalf. All that it comes to is in the

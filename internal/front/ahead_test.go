@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 )
 
 func TestPartsThatComeOneByOneShareAWalk(t *testing.T) {

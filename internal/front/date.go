@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"meshvault/internal/clock"
-	"meshvault/internal/rpc"
-	"meshvault/internal/trust"
+	"github.com/meshvault/meshvault/internal/clock"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 // maxDateAhead allows for a date that was written in another time zone.

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"sync"
 
-	"meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 )
 
 func numbered(n int) (name chunk.Name) {

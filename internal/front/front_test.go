@@ -7,16 +7,16 @@ import (
 	"testing"
 	"time"
 
-	"meshvault/internal/api"
-	"meshvault/internal/api/client"
-	"meshvault/internal/clock"
-	"meshvault/internal/format/block"
-	"meshvault/internal/format/manifest/manifesttest"
-	"meshvault/internal/format/record"
-	"meshvault/internal/front"
-	"meshvault/internal/mesh/meshtest"
-	"meshvault/internal/mesh/usage"
-	"meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/clock"
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/front"
+	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/mesh/usage"
+	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 // host speaks the API by hand, as "web".

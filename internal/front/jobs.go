@@ -5,9 +5,9 @@ import (
 	"context"
 	"slices"
 
-	"meshvault/internal/api"
-	"meshvault/internal/mesh/catalog"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/mesh/catalog"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 const (

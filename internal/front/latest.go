@@ -5,10 +5,10 @@ import (
 	"context"
 	"slices"
 
-	"meshvault/internal/api"
-	"meshvault/internal/mesh/catalog"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/mesh/catalog"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // maxTrashed bounds the expired snapshots that an answer about "latest" names.

@@ -4,14 +4,14 @@ import (
 	"context"
 	"slices"
 
-	"meshvault/internal/api"
-	"meshvault/internal/cpu"
-	"meshvault/internal/format/block"
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/delta"
-	"meshvault/internal/format/record"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/cpu"
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/delta"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/store"
 )
 
 // ownChunks reads those of the names that are in the caller's snapshot base. Any other is nil, as if

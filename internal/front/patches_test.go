@@ -3,16 +3,16 @@ package front_test
 import (
 	"testing"
 
-	"meshvault/internal/api"
-	"meshvault/internal/api/client"
-	"meshvault/internal/format/block"
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/delta"
-	"meshvault/internal/format/manifest/manifesttest"
-	"meshvault/internal/format/record"
-	"meshvault/internal/mesh/meshtest"
-	"meshvault/internal/rpc"
-	"meshvault/internal/sample"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/delta"
+	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/sample"
 )
 
 func TestAHostCanPatchItsOwnChunksAndNoOthers(t *testing.T) {

@@ -7,9 +7,9 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"meshvault/internal/api"
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 const (

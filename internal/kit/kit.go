@@ -19,8 +19,8 @@ import (
 	"slices"
 	"time"
 
-	"meshvault/internal/config"
-	"meshvault/internal/trust"
+	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 const (

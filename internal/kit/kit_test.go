@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"meshvault/internal/config"
-	"meshvault/internal/kit"
+	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/kit"
 )
 
 func check(t *testing.T, err error) {

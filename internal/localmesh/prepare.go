@@ -8,8 +8,8 @@ import (
 	"io/fs"
 	"net"
 
-	"meshvault/internal/config"
-	"meshvault/internal/kit"
+	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/kit"
 )
 
 // maxProcesses keeps a slip of the finger from exhausting the machine.

@@ -14,11 +14,11 @@ import (
 	"syscall"
 	"time"
 
-	"meshvault/internal/api"
-	"meshvault/internal/config"
-	"meshvault/internal/kit"
-	"meshvault/internal/rpc"
-	"meshvault/internal/wait"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/kit"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 const (

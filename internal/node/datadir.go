@@ -13,9 +13,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"meshvault/internal/config"
-	"meshvault/internal/site/shard"
-	"meshvault/internal/site/vfsutil"
+	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/site/shard"
+	"github.com/meshvault/meshvault/internal/site/vfsutil"
 )
 
 // A data folder holds:

@@ -6,8 +6,8 @@ import (
 	"runtime"
 	"runtime/debug"
 
-	"meshvault/internal/buffer"
-	"meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/config"
 )
 
 const (

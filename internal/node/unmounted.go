@@ -8,13 +8,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"meshvault/internal/config"
-	"meshvault/internal/mesh/catalog"
-	"meshvault/internal/site/kv"
-	"meshvault/internal/site/packtable"
-	"meshvault/internal/site/shard"
-	"meshvault/internal/site/vfsutil"
-	"meshvault/internal/wait"
+	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/mesh/catalog"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/shard"
+	"github.com/meshvault/meshvault/internal/site/vfsutil"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // A data folder that is not mounted looks like a new one. These guards tell them apart.

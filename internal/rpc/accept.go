@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
-	"meshvault/internal/trust"
-	"meshvault/internal/wait"
+	"github.com/meshvault/meshvault/internal/trust"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 const (

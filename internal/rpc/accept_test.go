@@ -10,7 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"meshvault/internal/trust"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 // pipeNode serves a Mux on connections in memory, so that a test's clock can be a fake one.

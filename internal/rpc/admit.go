@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"meshvault/internal/buffer"
-	"meshvault/internal/rpc/fair"
+	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/rpc/fair"
 )
 
 // A call holds memory in three stages, and waits its turn for each. They are

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"meshvault/internal/buffer"
-	"meshvault/internal/rpc"
-	"meshvault/internal/rpc/rpctest"
+	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/rpc/rpctest"
 )
 
 func processCPU(b *testing.B) time.Duration {

@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meshvault/internal/trust"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 const (

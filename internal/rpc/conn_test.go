@@ -7,7 +7,7 @@ import (
 	"net"
 	"testing"
 
-	"meshvault/internal/trust"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 // BenchmarkStream compares crypto/tls alone with the batching around it. Run it

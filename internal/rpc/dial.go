@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"time"
 
-	"meshvault/internal/trust"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 const (

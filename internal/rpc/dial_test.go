@@ -3,8 +3,8 @@ package rpc_test
 import (
 	"testing"
 
-	"meshvault/internal/rpc"
-	"meshvault/internal/rpc/rpctest"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/rpc/rpctest"
 )
 
 func TestAcceptsTellsWhetherANodeListensAndLeavesTheClientFitForCalls(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"meshvault/internal/trust"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 // HTTP carries pages, and over HTTP/2 the calls between sites, where many must share one connection.

@@ -16,9 +16,9 @@ import (
 	"testing"
 	"time"
 
-	"meshvault/internal/rpc"
-	"meshvault/internal/rpc/rpctest"
-	"meshvault/internal/trust"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/rpc/rpctest"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 func TestEachRoleGetsOnlyItsOwnMethods(t *testing.T) {

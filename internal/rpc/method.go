@@ -11,8 +11,8 @@ import (
 	"strings"
 	"time"
 
-	"meshvault/internal/buffer"
-	"meshvault/internal/trust"
+	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 // DefaultMaxBytes bounds the requests of a Method that sets no MaxBytes.

@@ -11,8 +11,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"meshvault/internal/buffer"
-	"meshvault/internal/trust"
+	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 // Mux routes a node's calls, and decides who may make them and when.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"strings"
 
-	"meshvault/internal/trust"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 // Purpose is what a client says that its calls are for. It is for the audit log, and proves nothing.

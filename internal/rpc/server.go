@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"time"
 
-	"meshvault/internal/trust"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 // idleTimeout closes a connection that carries no request, unless it is a node's.

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"meshvault/internal/trust"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 const (

@@ -3,7 +3,7 @@ package rpc
 import (
 	"errors"
 
-	"meshvault/internal/trust"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 // protocolVersion rises with every release that changes a message. Programs of

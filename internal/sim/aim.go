@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"meshvault/internal/sim/point"
-	"meshvault/internal/sim/process"
+	"github.com/meshvault/meshvault/internal/sim/point"
+	"github.com/meshvault/meshvault/internal/sim/process"
 )
 
 const (

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"meshvault/internal/lab/drill"
-	"meshvault/internal/sim/network"
-	"meshvault/internal/sim/point"
-	"meshvault/internal/wait"
+	"github.com/meshvault/meshvault/internal/lab/drill"
+	"github.com/meshvault/meshvault/internal/sim/network"
+	"github.com/meshvault/meshvault/internal/sim/point"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // allDisturbances lists the faults that may cost time, but never data.

@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"slices"
 
-	"meshvault/internal/lab/drill"
-	"meshvault/internal/lab/links"
-	"meshvault/internal/lab/mesh"
-	"meshvault/internal/lab/proc"
-	"meshvault/internal/sim/disk"
-	"meshvault/internal/sim/network"
+	"github.com/meshvault/meshvault/internal/lab/drill"
+	"github.com/meshvault/meshvault/internal/lab/links"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/lab/proc"
+	"github.com/meshvault/meshvault/internal/sim/disk"
+	"github.com/meshvault/meshvault/internal/sim/network"
 )
 
 // hardware offers a world to the drill.

@@ -14,8 +14,8 @@ import (
 	"sync"
 	"time"
 
-	"meshvault/internal/lab/links"
-	"meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/lab/links"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
 )
 
 // Nights describes a run without faults, in which a fleet backs up night after night

@@ -10,9 +10,9 @@ import (
 	"strings"
 	"time"
 
-	"meshvault/internal/lab/drill"
-	"meshvault/internal/lab/links"
-	"meshvault/internal/sim/point"
+	"github.com/meshvault/meshvault/internal/lab/drill"
+	"github.com/meshvault/meshvault/internal/lab/links"
+	"github.com/meshvault/meshvault/internal/sim/point"
 )
 
 // Options say how long a run is, and may narrow what its seed chooses.

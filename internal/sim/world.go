@@ -19,13 +19,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"meshvault/internal/cli"
-	"meshvault/internal/lab/links"
-	"meshvault/internal/lab/mesh"
-	"meshvault/internal/lab/proc"
-	"meshvault/internal/sim/disk"
-	"meshvault/internal/sim/network"
-	"meshvault/internal/sim/process"
+	"github.com/meshvault/meshvault/internal/cli"
+	"github.com/meshvault/meshvault/internal/lab/links"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/lab/proc"
+	"github.com/meshvault/meshvault/internal/sim/disk"
+	"github.com/meshvault/meshvault/internal/sim/network"
+	"github.com/meshvault/meshvault/internal/sim/process"
 )
 
 // Evidence is the folder, below the root of a run, that is kept if it fails.

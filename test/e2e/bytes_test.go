@@ -10,8 +10,8 @@ import (
 	"strings"
 	"testing"
 
-	"meshvault/internal/api"
-	"meshvault/internal/sample"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/sample"
 )
 
 // costs saves the host's folder, and returns the bytes of segments and plans that the second site then received.

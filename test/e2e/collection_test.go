@@ -12,11 +12,11 @@ import (
 	"testing"
 	"time"
 
-	"meshvault/internal/api"
-	"meshvault/internal/lab/links"
-	"meshvault/internal/lab/mesh"
-	"meshvault/internal/sample"
-	"meshvault/test/harness"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/lab/links"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/sample"
+	"github.com/meshvault/meshvault/test/harness"
 )
 
 // TestTheRaceOnShapedLinks is package collect's TestExpiryRacesACutOffSite with real processes,

@@ -18,8 +18,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
 
-	"meshvault/internal/api"
-	"meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
 )
 
 // visitor is an HTTP client that trusts the mesh's authority, and nothing else.

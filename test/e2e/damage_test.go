@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
 )
 
 // A harm damages the shard file at a path.

@@ -12,7 +12,7 @@ import (
 	"strings"
 	"testing"
 
-	"meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/api"
 )
 
 func TestManyHostsAreRestoredEachFromASiteThatHasItsNewest(t *testing.T) {

@@ -10,9 +10,9 @@ import (
 	"strings"
 	"testing"
 
-	"meshvault/internal/api"
-	"meshvault/internal/lab/mesh"
-	"meshvault/test/harness"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/test/harness"
 )
 
 func startDisks(t *testing.T, config mesh.Config) *world {

@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"meshvault/internal/lab/links"
-	"meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/lab/links"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
 )
 
 // BenchmarkDistantHost reads snapshots of the Go toolchain and of 256 MiB of

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"meshvault/internal/api"
-	"meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
 )
 
 func TestBackupsLeaveAFullSite(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/api"
 )
 
 // These sites have no trash period, so each releases an expiry as soon as it hears of it.

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
 )
 
 // BenchmarkLeaderLoss has four hosts make small backups back to back, stops the

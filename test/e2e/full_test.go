@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"meshvault/internal/api"
-	"meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
 )
 
 // smallDisks moves a site's nodes to empty file systems of 128 MiB.

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/api"
 )
 
 func TestLimitsFollowTheTimeOfDayAtEverySite(t *testing.T) {

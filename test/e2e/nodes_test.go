@@ -10,8 +10,8 @@ import (
 	"strings"
 	"testing"
 
-	"meshvault/internal/api"
-	"meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
 )
 
 func without(site *mesh.Site, n *mesh.Node) []*mesh.Node {

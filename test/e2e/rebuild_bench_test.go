@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"meshvault/internal/api"
-	"meshvault/internal/lab/mesh"
-	"meshvault/internal/lab/spindle"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/lab/spindle"
 )
 
 // BenchmarkRebuild empties one node of six that hold b.N files of 64 MiB, and times

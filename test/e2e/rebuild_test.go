@@ -13,11 +13,11 @@ import (
 	"testing"
 	"time"
 
-	"meshvault/internal/api"
-	"meshvault/internal/lab/links"
-	"meshvault/internal/lab/mesh"
-	"meshvault/internal/lab/proc"
-	"meshvault/test/harness"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/lab/links"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/lab/proc"
+	"github.com/meshvault/meshvault/test/harness"
 )
 
 func (w *world) launch(sites ...*mesh.Site) {

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"meshvault/internal/api"
-	"meshvault/internal/lab/links"
-	"meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/lab/links"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
 )
 
 func TestStatusFollowsARouteThatChanges(t *testing.T) {

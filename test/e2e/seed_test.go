@@ -8,10 +8,10 @@ import (
 	"path/filepath"
 	"testing"
 
-	"meshvault/internal/api"
-	"meshvault/internal/lab/links"
-	"meshvault/internal/lab/mesh"
-	"meshvault/test/harness"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/lab/links"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/test/harness"
 )
 
 type seedReply struct{ Snapshots, Bytes int64 }

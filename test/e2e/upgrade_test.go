@@ -11,8 +11,8 @@ import (
 	"strings"
 	"testing"
 
-	"meshvault/internal/lab/mesh"
-	"meshvault/test/harness"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/test/harness"
 )
 
 // previous names a build of an earlier release. The tests of upgrades are skipped without one.

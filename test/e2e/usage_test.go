@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"meshvault/internal/api"
-	"meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
 )
 
 // folder makes a new source of so many MiB of noise, and returns the arguments that back it up as a host's.

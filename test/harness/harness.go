@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"meshvault/internal/cli"
-	"meshvault/internal/lab/mesh"
-	"meshvault/internal/lab/proc"
+	"github.com/meshvault/meshvault/internal/cli"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/lab/proc"
 )
 
 const (

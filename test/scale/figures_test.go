@@ -17,9 +17,9 @@ import (
 	"strconv"
 	"strings"
 
-	"meshvault/internal/lab/mesh"
-	"meshvault/internal/lab/proc"
-	"meshvault/test/harness"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/lab/proc"
+	"github.com/meshvault/meshvault/test/harness"
 )
 
 // wanCalls finds, in a node's metrics, the calls that other sites have made. Each is one round trip.

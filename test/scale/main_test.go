@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"meshvault/test/harness"
+	"github.com/meshvault/meshvault/test/harness"
 )
 
 // asCrowd makes the test binary stand in for a crowd of hosts.

@@ -9,13 +9,13 @@ import (
 	"testing"
 	"time"
 
-	"meshvault/internal/api"
-	"meshvault/internal/api/client"
-	"meshvault/internal/config"
-	"meshvault/internal/lab/mesh"
-	"meshvault/internal/rpc"
-	"meshvault/internal/trust"
-	"meshvault/test/harness"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/trust"
+	"github.com/meshvault/meshvault/test/harness"
 )
 
 func TestTokens(t *testing.T) {

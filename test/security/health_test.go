@@ -8,7 +8,7 @@ import (
 	"net/http"
 	"testing"
 
-	"meshvault/test/harness"
+	"github.com/meshvault/meshvault/test/harness"
 )
 
 func TestHealthNeedsOnlyTheRootCertificate(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"meshvault/internal/lab/mesh"
-	"meshvault/test/harness"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/test/harness"
 )
 
 // A site added with the wrong kit could never start, and every expiry would wait for it.

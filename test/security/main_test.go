@@ -10,13 +10,13 @@ import (
 	"path/filepath"
 	"testing"
 
-	"meshvault/internal/api"
-	"meshvault/internal/api/client"
-	"meshvault/internal/config"
-	"meshvault/internal/lab/mesh"
-	"meshvault/internal/lab/proc"
-	"meshvault/internal/rpc"
-	"meshvault/test/harness"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/lab/proc"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/test/harness"
 )
 
 const (

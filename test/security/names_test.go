@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/api"
 )
 
 func TestReadingOnlyNamesIsAudited(t *testing.T) {

@@ -9,9 +9,9 @@ import (
 	"strings"
 	"testing"
 
-	"meshvault/internal/api"
-	"meshvault/internal/format/chunk"
-	"meshvault/test/harness"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/test/harness"
 )
 
 func TestRolesAndTheAuditLog(t *testing.T) {

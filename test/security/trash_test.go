@@ -6,13 +6,13 @@ import (
 	"strings"
 	"testing"
 
-	"meshvault/internal/api"
-	"meshvault/internal/api/client"
-	"meshvault/internal/format/record"
-	"meshvault/internal/kit"
-	"meshvault/internal/lab/mesh"
-	"meshvault/internal/rpc"
-	"meshvault/test/harness"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/kit"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/test/harness"
 )
 
 func TestOnlyTheKitEmptiesTheTrash(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 // attempt is a call at one node.

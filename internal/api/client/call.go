@@ -7,7 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 const (

@@ -9,11 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"meshvault/internal/api"
-	"meshvault/internal/api/client"
-	"meshvault/internal/format/record"
-	"meshvault/internal/rpc"
-	"meshvault/internal/rpc/rpctest"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/rpc/rpctest"
 )
 
 var which = rpc.Method[rpc.Empty, int]{Path: "/which", Allow: rpc.Hosts}

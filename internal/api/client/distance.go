@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"meshvault/internal/wait"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // distant is the round trip beyond which the slow start of a connection is worth avoiding.

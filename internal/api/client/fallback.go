@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"meshvault/internal/wait"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // A site has headStart to accept a connection before its fallbacks are dialled, and is

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"meshvault/internal/api/client"
-	"meshvault/internal/rpc"
-	"meshvault/internal/rpc/rpctest"
+	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/rpc/rpctest"
 )
 
 // blackHole returns an address that ignores attempts to connect, as a dead site's

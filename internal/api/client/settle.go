@@ -3,8 +3,8 @@ package client
 import (
 	"context"
 
-	"meshvault/internal/api"
-	"meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 // changesSite reports whether it matters if a copy of the call takes effect late.

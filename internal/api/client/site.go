@@ -13,8 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meshvault/internal/api"
-	"meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 // ErrUnreachable is wrapped by the error of a call that no node could serve.

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"meshvault/internal/api"
-	"meshvault/internal/format/block"
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/record"
 )
 
 // Snapshots yields, page by page, the snapshots that the site can restore.

@@ -9,7 +9,7 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"meshvault/internal/text"
+	"github.com/meshvault/meshvault/internal/text"
 )
 
 // Safe is text.Safe.

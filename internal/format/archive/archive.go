@@ -14,11 +14,11 @@ import (
 	"path"
 	"strings"
 
-	"meshvault/internal/buffer"
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/deflate"
-	"meshvault/internal/format/delta"
-	"meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/deflate"
+	"github.com/meshvault/meshvault/internal/format/delta"
+	"github.com/meshvault/meshvault/internal/format/manifest"
 )
 
 const (

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"slices"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/deflate"
-	"meshvault/internal/format/delta"
-	"meshvault/internal/format/fields"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/deflate"
+	"github.com/meshvault/meshvault/internal/format/delta"
+	"github.com/meshvault/meshvault/internal/format/fields"
 )
 
 // maxStretchBytes bounds the chunks that are read for one stretch of an old file.

@@ -5,9 +5,9 @@ import (
 	"encoding/binary"
 	"errors"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/deflate"
-	"meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/deflate"
+	"github.com/meshvault/meshvault/internal/format/manifest"
 )
 
 // An old file of up to smallFile bytes of content is a base as a whole.

@@ -6,8 +6,8 @@ import (
 	"sort"
 	"sync/atomic"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/deflate"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/deflate"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"meshvault/internal/buffer"
-	"meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 )
 
 const (

@@ -20,9 +20,9 @@ import (
 	"errors"
 	"fmt"
 
-	"meshvault/internal/buffer"
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/fields"
+	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/fields"
 )
 
 const (

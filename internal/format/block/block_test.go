@@ -10,8 +10,8 @@ import (
 
 	"pgregory.net/rapid"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/sample"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/sample"
 )
 
 func named(data []byte) chunk.Chunk { return chunk.Chunk{Name: chunk.Sum(data), Data: data} }

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 
-	"meshvault/internal/buffer"
-	"meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 )
 
 const (

@@ -1,6 +1,6 @@
 package block
 
-import "meshvault/internal/format/chunk"
+import "github.com/meshvault/meshvault/internal/format/chunk"
 
 // Names returns the names of the blocks' chunks, in order.
 func Names(blocks []Block) []chunk.Name {

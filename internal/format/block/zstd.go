@@ -3,8 +3,8 @@ package block
 import (
 	"github.com/klauspost/compress/zstd"
 
-	"meshvault/internal/buffer"
-	"meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 )
 
 // The shelves hold scratch state only. An encoder costs ten times more to make

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"meshvault/internal/sample"
+	"github.com/meshvault/meshvault/internal/sample"
 
 	"github.com/fxamacker/cbor/v2"
 	"pgregory.net/rapid"

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"meshvault/internal/sample"
+	"github.com/meshvault/meshvault/internal/sample"
 
 	"pgregory.net/rapid"
 )

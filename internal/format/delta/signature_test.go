@@ -7,7 +7,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"meshvault/internal/sample"
+	"github.com/meshvault/meshvault/internal/sample"
 )
 
 func TestAPatchMadeFromSignaturesAloneIsSmallAndRight(t *testing.T) {

@@ -4,7 +4,7 @@ package fields
 import (
 	"encoding/binary"
 
-	"meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 )
 
 // Reader takes fields off the front of Rest. After the first fault it has

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 )
 
 // Depth says how much a reader will read at a path.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sort"
 
-	"meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 )
 
 // MaxLike is the most delta bases that are suggested for one chunk.

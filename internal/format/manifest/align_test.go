@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
 )
 
 func TestAligner(t *testing.T) {

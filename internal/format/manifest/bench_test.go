@@ -5,9 +5,9 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/manifest"
-	mt "meshvault/internal/format/manifest/manifesttest"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	mt "github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
 )
 
 // BenchmarkDiffOfAMailFolder has every leaf of a large folder change a little.

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 
-	"meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 )
 
 // A node ends after an item whose key is a boundary, once it has minItems, or

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 )
 
 func named(s string) chunk.Name { return chunk.Sum([]byte(s)) }

@@ -1,8 +1,8 @@
 package manifest
 
 import (
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/fields"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/fields"
 )
 
 // decoder reads the layout drawn in encode.go, and accepts only what the encoder would have written.

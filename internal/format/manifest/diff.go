@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 )
 
 // diffWindow is the most new nodes of one directory or file that are compared

@@ -20,7 +20,7 @@ import (
 	"strings"
 	"time"
 
-	"meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 )
 
 // Limits of the format.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 )
 
 const (

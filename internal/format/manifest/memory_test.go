@@ -7,9 +7,9 @@ import (
 	"strings"
 	"testing"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/manifest"
-	mt "meshvault/internal/format/manifest/manifesttest"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	mt "github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
 )
 
 // readers read a whole tree, each in its way, and call visit for each result.

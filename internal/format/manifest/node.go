@@ -6,8 +6,8 @@ import (
 	"math"
 	"slices"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/fields"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/fields"
 )
 
 // child is what a parent says about a node. Loading the node checks all of

@@ -5,7 +5,7 @@ import (
 	"context"
 	"sort"
 
-	"meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 )
 
 // Outline knows the nodes of one old directory or file, but not what is in

@@ -3,7 +3,7 @@ package manifest
 import (
 	"context"
 
-	"meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 )
 
 // Page returns up to limit entries of the directory dir whose names sort after

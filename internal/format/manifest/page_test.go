@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"testing"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/format/manifest/manifesttest"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
 )
 
 func TestPageReadsOnlyItsOwnNodes(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"iter"
 	"slices"
 
-	"meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 )
 
 // Diff and Compare go down two versions of a directory or file together. They

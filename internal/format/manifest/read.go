@@ -10,7 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 )
 
 // Lookup returns the entry at a slash-separated path below the top node root.

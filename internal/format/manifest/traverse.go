@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 )
 
 // A traversal yields its results depth first but reads breadth first: each

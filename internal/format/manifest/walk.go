@@ -3,7 +3,7 @@ package manifest
 import (
 	"context"
 
-	"meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 )
 
 // EventKind says what a walk has come to.

@@ -32,8 +32,8 @@ import (
 
 	"lukechampine.com/blake3"
 
-	"meshvault/internal/format/block"
-	"meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/manifest"
 )
 
 const (

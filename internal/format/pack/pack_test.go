@@ -10,8 +10,8 @@ import (
 
 	"pgregory.net/rapid"
 
-	"meshvault/internal/format/block"
-	"meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 )
 
 func blocksOf(sizes ...int) (blocks []block.Block) {

@@ -4,9 +4,9 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"meshvault/internal/format/block"
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/fields"
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/fields"
 )
 
 // The trailer describes the pack's blocks in order, from offset 0:

@@ -5,10 +5,10 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"meshvault/internal/buffer"
-	"meshvault/internal/format/block"
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/delta"
+	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/delta"
 )
 
 // source is a whole chunk, and how many bytes a patch could copy from it.

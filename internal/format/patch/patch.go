@@ -16,11 +16,11 @@ import (
 	"errors"
 	"fmt"
 
-	"meshvault/internal/buffer"
-	"meshvault/internal/format/block"
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/delta"
-	"meshvault/internal/format/fields"
+	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/delta"
+	"github.com/meshvault/meshvault/internal/format/fields"
 )
 
 const (

@@ -8,10 +8,10 @@ import (
 
 	"pgregory.net/rapid"
 
-	"meshvault/internal/format/block"
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/delta"
-	"meshvault/internal/sample"
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/delta"
+	"github.com/meshvault/meshvault/internal/sample"
 )
 
 func whole(data []byte) *Chunk { return &Chunk{Chunk: chunk.New(data)} }

@@ -6,10 +6,10 @@ import (
 	"path/filepath"
 	"testing"
 
-	"meshvault/internal/format/block"
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/delta"
-	"meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/delta"
+	"github.com/meshvault/meshvault/internal/format/manifest"
 )
 
 // version is a file's chunks, as a site holds them.

@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 )
 
 // Sources returns a key that is equal for snapshots that named the same paths, in any order.

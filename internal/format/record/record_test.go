@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/format/record"
 )
 
 var (

@@ -11,7 +11,7 @@ import (
 	"fmt"
 	"time"
 
-	"meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 )
 
 // ID names a snapshot. It is the hash of the snapshot's canonical encoding,

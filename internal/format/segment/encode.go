@@ -5,10 +5,10 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"meshvault/internal/buffer"
-	"meshvault/internal/format/archive"
-	"meshvault/internal/format/block"
-	"meshvault/internal/format/delta"
+	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/format/archive"
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/delta"
 )
 
 // Effort says how much CPU to spend on making a body small.

@@ -4,11 +4,11 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"meshvault/internal/buffer"
-	"meshvault/internal/format/archive"
-	"meshvault/internal/format/block"
-	"meshvault/internal/format/delta"
-	"meshvault/internal/format/patch"
+	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/format/archive"
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/delta"
+	"github.com/meshvault/meshvault/internal/format/patch"
 )
 
 // contents is what a body holds, before its streams are compressed.

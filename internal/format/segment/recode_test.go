@@ -6,11 +6,11 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"meshvault/internal/format/archive"
-	"meshvault/internal/format/block"
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/patch"
-	"meshvault/internal/sample"
+	"github.com/meshvault/meshvault/internal/format/archive"
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/patch"
+	"github.com/meshvault/meshvault/internal/sample"
 )
 
 func TestRecodingShrinksABodyWithoutItsBases(t *testing.T) {

@@ -23,9 +23,9 @@ import (
 	"fmt"
 	"slices"
 
-	"meshvault/internal/format/archive"
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/archive"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
 )
 
 const (

@@ -8,11 +8,11 @@ import (
 
 	"pgregory.net/rapid"
 
-	"meshvault/internal/format/archive"
-	"meshvault/internal/format/block"
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/patch"
-	"meshvault/internal/sample"
+	"github.com/meshvault/meshvault/internal/format/archive"
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/patch"
+	"github.com/meshvault/meshvault/internal/sample"
 )
 
 // decode gives the decoder only the bases that the body asks for.

@@ -10,9 +10,9 @@ import (
 	kanzi "github.com/flanglet/kanzi-go/v2/io"
 	"github.com/klauspost/compress/zstd"
 
-	"meshvault/internal/buffer"
-	"meshvault/internal/format/block"
-	"meshvault/internal/format/fields"
+	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/fields"
 )
 
 // The first byte of a compressed stream names its coder.

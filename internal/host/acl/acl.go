@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"strings"
 
-	"meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/manifest"
 )
 
 // The attributes that hold a file's ACL, and the one that a folder passes on.

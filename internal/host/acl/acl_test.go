@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"testing"
 
-	"meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/manifest"
 )
 
 func encode(rules ...rule) string {

@@ -21,13 +21,13 @@ import (
 	"sync/atomic"
 	"unicode/utf8"
 
-	"meshvault/internal/api"
-	"meshvault/internal/api/client"
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/record"
-	"meshvault/internal/host/cache"
-	"meshvault/internal/host/upload"
-	"meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/host/cache"
+	"github.com/meshvault/meshvault/internal/host/upload"
+	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 // maxPasses bounds the passes at one site: one for each step of doubt, and some for lost bases.

@@ -5,9 +5,9 @@ import (
 	"io"
 	"sync"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/host/upload"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/upload"
 )
 
 const (

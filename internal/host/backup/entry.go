@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"io/fs"
 
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/host/filter"
-	"meshvault/internal/host/scan"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/filter"
+	"github.com/meshvault/meshvault/internal/host/scan"
 )
 
 // task saves some consecutive entries of a stretch, on one goroutine.

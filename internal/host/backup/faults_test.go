@@ -15,11 +15,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"meshvault/internal/api"
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/host/backup"
-	"meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/backup"
+	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 func TestEveryKindOfEntry(t *testing.T) {

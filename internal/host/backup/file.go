@@ -8,11 +8,11 @@ import (
 	"os"
 	"time"
 
-	"meshvault/internal/clock"
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/host/scan"
-	"meshvault/internal/host/upload"
+	"github.com/meshvault/meshvault/internal/clock"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/scan"
+	"github.com/meshvault/meshvault/internal/host/upload"
 )
 
 const (

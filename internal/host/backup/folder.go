@@ -8,11 +8,11 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/host/cache"
-	"meshvault/internal/host/filter"
-	"meshvault/internal/host/scan"
-	"meshvault/internal/host/upload"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/cache"
+	"github.com/meshvault/meshvault/internal/host/filter"
+	"github.com/meshvault/meshvault/internal/host/scan"
+	"github.com/meshvault/meshvault/internal/host/upload"
 )
 
 const (

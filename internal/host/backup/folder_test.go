@@ -3,7 +3,7 @@ package backup
 import (
 	"testing"
 
-	"meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/manifest"
 )
 
 // No local file system gives such an entry, but one over a network may.

@@ -11,11 +11,11 @@ import (
 	"testing"
 	"time"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/host/backup"
-	"meshvault/internal/host/cache"
-	"meshvault/internal/sample"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/backup"
+	"github.com/meshvault/meshvault/internal/host/cache"
+	"github.com/meshvault/meshvault/internal/sample"
 )
 
 // host is a folder to back up, a cache, and a site.

@@ -14,11 +14,11 @@ import (
 
 	"pgregory.net/rapid"
 
-	"meshvault/internal/api"
-	"meshvault/internal/api/client"
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/host/backup"
-	"meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/host/backup"
+	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 func (h *host) populate() {

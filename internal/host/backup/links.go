@@ -4,8 +4,8 @@ import (
 	"maps"
 	"sync"
 
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/host/scan"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/scan"
 )
 
 const (

@@ -5,10 +5,10 @@ import (
 	"context"
 	"errors"
 
-	"meshvault/internal/api/client"
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/host/cache"
+	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/cache"
 )
 
 // maxPrefetch bounds the nodes that one stretch asks for ahead of need.

@@ -6,10 +6,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meshvault/internal/api"
-	"meshvault/internal/host/cache"
-	"meshvault/internal/host/filter"
-	"meshvault/internal/host/upload"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/host/cache"
+	"github.com/meshvault/meshvault/internal/host/filter"
+	"github.com/meshvault/meshvault/internal/host/upload"
 )
 
 // Options say what to back up, and how.

@@ -8,13 +8,13 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"meshvault/internal/api"
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/host/cache"
-	"meshvault/internal/host/pool"
-	"meshvault/internal/host/scan"
-	"meshvault/internal/host/upload"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/cache"
+	"github.com/meshvault/meshvault/internal/host/pool"
+	"github.com/meshvault/meshvault/internal/host/scan"
+	"github.com/meshvault/meshvault/internal/host/upload"
 )
 
 // maxWorkers bounds the goroutines that walk and read, and so the folders that are open.

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"sync"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/host/cache"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/cache"
 )
 
 // origin is the old version of a folder: its entry in the base, and its record

@@ -1,8 +1,8 @@
 package backup
 
 import (
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/host/scan"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/scan"
 )
 
 // savePlace saves an entry that is a source, or leads to one.

@@ -6,9 +6,9 @@ import (
 	"os"
 	"testing"
 
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/host/backup"
-	"meshvault/internal/host/cache"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/backup"
+	"github.com/meshvault/meshvault/internal/host/cache"
 )
 
 func TestExclusions(t *testing.T) {

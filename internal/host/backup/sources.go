@@ -10,8 +10,8 @@ import (
 	"slices"
 	"strings"
 
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/host/filter"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/filter"
 )
 
 // maxPathBytes bounds the paths that a snapshot's record lists one by one.

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/manifest"
 )
 
 // maxHeldXattrs is the most bytes of attributes that an entry keeps in memory while it waits for its neighbours.

@@ -5,8 +5,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/host/scan"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/scan"
 )
 
 // looseStamp marks a file that counts as unchanged only while change times are ignored.

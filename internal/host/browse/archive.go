@@ -8,10 +8,10 @@ import (
 	"io/fs"
 	"strings"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/host/acl"
-	"meshvault/internal/host/links"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/acl"
+	"github.com/meshvault/meshvault/internal/host/links"
 )
 
 // Archive writes a folder as one stream. An error leaves it without its end marker.

@@ -15,10 +15,10 @@ import (
 
 	"pgregory.net/rapid"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/manifest"
-	mt "meshvault/internal/format/manifest/manifesttest"
-	"meshvault/internal/host/fetch"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	mt "github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
+	"github.com/meshvault/meshvault/internal/host/fetch"
 )
 
 // large is a file of 8 MiB with holes.

@@ -4,8 +4,8 @@ import (
 	"context"
 	"sync"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
 )
 
 // File reads parts of one file. A read fetches only the chunks that it touches,

@@ -6,9 +6,9 @@ import (
 	"maps"
 	"slices"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/host/filter"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/filter"
 )
 
 // maxKept bounds the matches that a Finder remembers, to about 40 MB, and

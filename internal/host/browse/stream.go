@@ -10,8 +10,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
 )
 
 // A stream keeps about 32 MiB on its way, which covers 250 ms at 1 Gbit/s.

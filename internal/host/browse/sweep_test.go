@@ -12,10 +12,10 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/manifest"
-	mt "meshvault/internal/format/manifest/manifesttest"
-	"meshvault/internal/host/fetch"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	mt "github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
+	"github.com/meshvault/meshvault/internal/host/fetch"
 )
 
 // tally counts the requests for files' chunks, and those chunks.

@@ -13,7 +13,7 @@ import (
 	"slices"
 	"time"
 
-	"meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 )
 
 // keptStates is how many different sets of paths a dataset's cache remembers.

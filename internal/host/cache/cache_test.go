@@ -7,10 +7,10 @@ import (
 	"slices"
 	"testing"
 
-	"meshvault/internal/api"
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/record"
 )
 
 func open(t *testing.T) *Cache {

@@ -8,8 +8,8 @@ import (
 	"path/filepath"
 	"sync"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/record"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 
-	"meshvault/internal/format/fields"
-	"meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/fields"
+	"github.com/meshvault/meshvault/internal/format/manifest"
 )
 
 // A state file is written once, front to back, and is a tree of frames that is

@@ -8,7 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/api"
 )
 
 // The journal holds the receipts since the last commit, each in one write:

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"sync"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/fields"
-	"meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/fields"
+	"github.com/meshvault/meshvault/internal/format/record"
 )
 
 // State describes the files of a host as one backup saw them. It is read a

@@ -6,8 +6,8 @@ import (
 	"context"
 	"sync"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
 )
 
 // Cache keeps chunks, and fetches one only once when several readers want it

@@ -8,10 +8,10 @@ import (
 	"sync"
 	"testing"
 
-	"meshvault/internal/api/client"
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/manifest/manifesttest"
-	"meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
+	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 func chunks(n int) (store chunk.Map, names []chunk.Name) {

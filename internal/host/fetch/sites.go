@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"sync"
 
-	"meshvault/internal/api/client"
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 // Sites is a source that asks each of several sites in turn for what those

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 )
 
 // counted returns a store that lacks the last of n names, and a source that counts its requests.

@@ -9,7 +9,7 @@ import (
 	"runtime"
 	"strings"
 
-	"meshvault/internal/host/localpath"
+	"github.com/meshvault/meshvault/internal/host/localpath"
 )
 
 // mistake is a way of writing that would pass for a pattern, and match nothing that it seems to.

@@ -15,8 +15,8 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
-	"meshvault/internal/glob"
-	"meshvault/internal/host/localpath"
+	"github.com/meshvault/meshvault/internal/glob"
+	"github.com/meshvault/meshvault/internal/host/localpath"
 )
 
 // line is a line of a list, without its ending.

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"strings"
 
-	"meshvault/internal/glob"
+	"github.com/meshvault/meshvault/internal/glob"
 )
 
 // Patterns is an ordered list of patterns in restic's syntax.

@@ -3,7 +3,7 @@ package filter
 import (
 	"slices"
 
-	"meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/manifest"
 )
 
 // Selection chooses paths of a snapshot. The zero value chooses all.

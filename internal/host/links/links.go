@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"maps"
 
-	"meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/manifest"
 )
 
 // inMemory is how many files may wait for further names before they go to disk.

@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/manifest"
 )
 
 func name(link int) *manifest.Entry {

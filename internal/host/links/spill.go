@@ -6,7 +6,7 @@ import (
 	"os"
 	"strings"
 
-	"meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/manifest"
 )
 
 // buckets take 8 MiB. A search reads one record for each million in the file.

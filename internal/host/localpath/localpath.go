@@ -11,7 +11,7 @@ import (
 	"slices"
 	"strings"
 
-	"meshvault/internal/host/accounts"
+	"github.com/meshvault/meshvault/internal/host/accounts"
 )
 
 const separator = string(filepath.Separator)

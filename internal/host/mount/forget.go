@@ -13,7 +13,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fs"
 
-	"meshvault/internal/wait"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // pruneBatch is how many inodes one message to the kernel names.

@@ -12,7 +12,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"meshvault/internal/host/browse"
+	"github.com/meshvault/meshvault/internal/host/browse"
 )
 
 // A trip from the reader through the kernel to this process costs far more than a

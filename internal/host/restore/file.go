@@ -8,10 +8,10 @@ import (
 	"os"
 	"slices"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/host/chattr"
-	"meshvault/internal/host/restore/dirfs"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/chattr"
+	"github.com/meshvault/meshvault/internal/host/restore/dirfs"
 )
 
 var errMeddled = errors.New("another program changed it during the restore")

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"sync"
 
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/host/chattr"
-	"meshvault/internal/host/restore/dirfs"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/chattr"
+	"github.com/meshvault/meshvault/internal/host/restore/dirfs"
 )
 
 // setFlags adds chattr's flags to n. It must come last, since a locked file takes no other change.

@@ -6,8 +6,8 @@ import (
 	"io/fs"
 	"sync/atomic"
 
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/host/restore/dirfs"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/restore/dirfs"
 )
 
 // folder is a directory of the target that is being filled. It gets its

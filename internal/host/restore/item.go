@@ -10,10 +10,10 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/host/links"
-	"meshvault/internal/host/restore/dirfs"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/links"
+	"github.com/meshvault/meshvault/internal/host/restore/dirfs"
 )
 
 // item is an entry, other than a folder, on its way into the target. Several

@@ -7,9 +7,9 @@ import (
 	"math"
 	"sync"
 
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/host/links"
-	"meshvault/internal/host/restore/dirfs"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/links"
+	"github.com/meshvault/meshvault/internal/host/restore/dirfs"
 )
 
 // claims has the target's files of several names that an item has taken for its own.

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"strings"
 
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/host/acl"
-	"meshvault/internal/host/restore/dirfs"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/acl"
+	"github.com/meshvault/meshvault/internal/host/restore/dirfs"
 )
 
 const (

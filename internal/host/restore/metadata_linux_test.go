@@ -14,8 +14,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"meshvault/internal/format/manifest"
-	mt "meshvault/internal/format/manifest/manifesttest"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	mt "github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
 )
 
 // These are in the kernel's encodings.

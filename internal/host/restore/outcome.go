@@ -6,8 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/host/restore/dirfs"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/restore/dirfs"
 )
 
 // Action is what became of an entry.

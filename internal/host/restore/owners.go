@@ -6,8 +6,8 @@ import (
 	"os"
 	"sync"
 
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/host/accounts"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/accounts"
 )
 
 // owners maps recorded owners to local ones.

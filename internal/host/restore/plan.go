@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"slices"
 
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/host/links"
-	"meshvault/internal/host/restore/dirfs"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/links"
+	"github.com/meshvault/meshvault/internal/host/restore/dirfs"
 )
 
 // The workers hold at most workers × batchBytes of file data, 48 MiB, which

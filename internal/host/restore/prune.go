@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"slices"
 
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/host/restore/dirfs"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/restore/dirfs"
 )
 
 // prunedFolder is an existing directory that the walk is in.

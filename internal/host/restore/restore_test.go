@@ -18,9 +18,9 @@ import (
 
 	"pgregory.net/rapid"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/manifest"
-	mt "meshvault/internal/format/manifest/manifesttest"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	mt "github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
 )
 
 // fixture restores trees of the current user into one target.

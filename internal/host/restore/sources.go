@@ -3,7 +3,7 @@ package restore
 import (
 	"strings"
 
-	"meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/manifest"
 )
 
 // sourceSet holds the paths that were backed up.

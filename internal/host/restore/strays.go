@@ -4,7 +4,7 @@ import (
 	"hash/maphash"
 	"slices"
 
-	"meshvault/internal/host/restore/dirfs"
+	"github.com/meshvault/meshvault/internal/host/restore/dirfs"
 )
 
 // strays are the names in a folder that have not been spared, at nine bytes each.

@@ -8,8 +8,8 @@ import (
 	"path/filepath"
 	"strings"
 
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/host/restore/dirfs"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/restore/dirfs"
 )
 
 // maxLinks bounds the symlinks on one path, as the kernel does.

@@ -10,8 +10,8 @@ import (
 	"strings"
 	"testing"
 
-	"meshvault/internal/format/manifest"
-	mt "meshvault/internal/format/manifest/manifesttest"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	mt "github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
 )
 
 func TestNothingIsWrittenOutsideTheTarget(t *testing.T) {

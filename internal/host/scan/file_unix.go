@@ -11,9 +11,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/host/acl"
-	"meshvault/internal/host/chattr"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/acl"
+	"github.com/meshvault/meshvault/internal/host/chattr"
 )
 
 // File is an open file or folder. It holds a bare descriptor, because an

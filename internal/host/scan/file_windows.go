@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sys/windows"
 
-	"meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/manifest"
 )
 
 // File is an open file or folder.

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/manifest"
 )
 
 func TestLargeListingIsSortedThroughDiskOrMemory(t *testing.T) {

@@ -14,9 +14,9 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/host/accounts"
-	"meshvault/internal/host/chattr"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/accounts"
+	"github.com/meshvault/meshvault/internal/host/chattr"
 )
 
 // ErrReplaced says that a name changed its type between two calls.

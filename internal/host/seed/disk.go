@@ -21,7 +21,7 @@ import (
 
 	"lukechampine.com/blake3"
 
-	"meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/format/pack"
 )
 
 const (

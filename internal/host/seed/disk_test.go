@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/format/pack"
 )
 
 func FuzzPiecesAreFoundAfterAnyDamage(f *testing.F) {

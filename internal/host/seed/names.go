@@ -8,8 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/pack"
 )
 
 // nameSet is the chunks that are on the disks or on their way there. They may be billions.

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"sync"
 
-	"meshvault/internal/format/block"
-	"meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 )
 
 // A run of fewer than groupSize bytes compresses poorly by itself. Such runs

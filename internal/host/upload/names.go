@@ -3,7 +3,7 @@ package upload
 import (
 	"encoding/binary"
 
-	"meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 )
 
 // maxSlots bounds a nameSet to 32 MiB, or 3 million names: about 200 GB of large files.

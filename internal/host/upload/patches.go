@@ -3,11 +3,11 @@ package upload
 import (
 	"slices"
 
-	"meshvault/internal/api"
-	"meshvault/internal/api/client"
-	"meshvault/internal/format/block"
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/delta"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/delta"
 )
 
 const (

@@ -3,8 +3,8 @@ package upload
 import (
 	"sync"
 
-	"meshvault/internal/api"
-	"meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 )
 
 // inlineNames is how many names the receipts in memory may have before they are spilled.

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"meshvault/internal/wait"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 const (

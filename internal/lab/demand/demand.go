@@ -12,10 +12,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"meshvault/internal/lab/inventory"
-	"meshvault/internal/lab/links"
-	"meshvault/internal/lab/proc"
-	"meshvault/internal/lab/workload"
+	"github.com/meshvault/meshvault/internal/lab/inventory"
+	"github.com/meshvault/meshvault/internal/lab/links"
+	"github.com/meshvault/meshvault/internal/lab/proc"
+	"github.com/meshvault/meshvault/internal/lab/workload"
 )
 
 // Sites is a set, which has bit n set for site n.

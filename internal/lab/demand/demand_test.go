@@ -4,7 +4,7 @@ import (
 	"math"
 	"testing"
 
-	"meshvault/internal/lab/links"
+	"github.com/meshvault/meshvault/internal/lab/links"
 )
 
 func TestBound(t *testing.T) {

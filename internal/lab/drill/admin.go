@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"meshvault/internal/lab/checker"
-	"meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/lab/checker"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
 )
 
 // insist repeats an administrator's command until the site takes it.

@@ -7,7 +7,7 @@ import (
 	"os"
 	"time"
 
-	"meshvault/internal/lab/checker"
+	"github.com/meshvault/meshvault/internal/lab/checker"
 )
 
 const (

@@ -15,8 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meshvault/internal/lab/checker"
-	"meshvault/internal/lab/proc"
+	"github.com/meshvault/meshvault/internal/lab/checker"
+	"github.com/meshvault/meshvault/internal/lab/proc"
 )
 
 // patience is how long a request may take before it counts as failed.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"meshvault/internal/lab/checker"
+	"github.com/meshvault/meshvault/internal/lab/checker"
 )
 
 // sever cuts links for long enough that sites expire, collect and commit apart.

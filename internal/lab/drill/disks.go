@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"meshvault/internal/lab/checker"
-	"meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/lab/checker"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
 )
 
 // eachFolder returns a function that applies f to every folder of some nodes.

@@ -16,9 +16,9 @@ import (
 	"sync"
 	"time"
 
-	"meshvault/internal/lab/checker"
-	"meshvault/internal/lab/mesh"
-	"meshvault/internal/lab/proc"
+	"github.com/meshvault/meshvault/internal/lab/checker"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/lab/proc"
 )
 
 // Config describes a drill.

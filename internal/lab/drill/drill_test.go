@@ -9,16 +9,16 @@ import (
 	"testing"
 	"time"
 
-	"meshvault/internal/lab/checker"
-	"meshvault/internal/lab/links"
-	"meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/lab/checker"
+	"github.com/meshvault/meshvault/internal/lab/links"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
 )
 
 // TestShortDrill runs on shaped links, with link faults, if it has the
 // privileges for them, and otherwise on loopback.
 func TestShortDrill(t *testing.T) {
 	lab := mesh.Config{Program: filepath.Join(t.TempDir(), "meshvault"), Dir: t.TempDir(), Sites: 3}
-	if out, err := exec.Command("go", "build", "-o", lab.Program, "meshvault/cmd/meshvault").CombinedOutput(); err != nil {
+	if out, err := exec.Command("go", "build", "-o", lab.Program, "github.com/meshvault/meshvault/cmd/meshvault").CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
 	evidence, err := os.MkdirTemp("", "meshvault-drill-")

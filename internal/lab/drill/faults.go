@@ -11,9 +11,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meshvault/internal/lab/checker"
-	"meshvault/internal/lab/links"
-	"meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/lab/checker"
+	"github.com/meshvault/meshvault/internal/lab/links"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
 )
 
 // Fault is a kind of fault, and what it needs.

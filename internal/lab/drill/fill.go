@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"meshvault/internal/lab/checker"
-	"meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/lab/checker"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
 )
 
 // roomy is the size of a small disk before it fills. Only what is used takes memory.

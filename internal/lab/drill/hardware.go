@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"meshvault/internal/lab/proc"
+	"github.com/meshvault/meshvault/internal/lab/proc"
 )
 
 // Links are the links between the sites, which are known by their index.

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"meshvault/internal/lab/checker"
-	"meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/lab/checker"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
 )
 
 // victim chooses a node: the leader half of the time, if the site names one.

@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"time"
 
-	"meshvault/internal/lab/checker"
+	"github.com/meshvault/meshvault/internal/lab/checker"
 )
 
 // keepLast is how many snapshots the drill's retention policy keeps.

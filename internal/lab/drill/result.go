@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"strings"
 
-	"meshvault/internal/lab/checker"
+	"github.com/meshvault/meshvault/internal/lab/checker"
 )
 
 // Result sums up a drill.

@@ -6,7 +6,7 @@ import (
 	"os"
 	"time"
 
-	"meshvault/internal/lab/checker"
+	"github.com/meshvault/meshvault/internal/lab/checker"
 )
 
 // A content comes back between leastLag and mostLag rounds after it was

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"meshvault/internal/lab/checker"
-	"meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/lab/checker"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
 )
 
 // Simulator is the hardware of a simulated drill, which can fail in more ways than a real drill's.

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"meshvault/internal/lab/checker"
-	"meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/lab/checker"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
 )
 
 // mostRestores bounds the restores at each site at the end. `check` covers the rest.

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"meshvault/internal/lab/checker"
+	"github.com/meshvault/meshvault/internal/lab/checker"
 )
 
 // Operations lists what a drill can do besides backing up and listing.

@@ -22,8 +22,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"meshvault/internal/lab/demand"
-	"meshvault/internal/lab/proc"
+	"github.com/meshvault/meshvault/internal/lab/demand"
+	"github.com/meshvault/meshvault/internal/lab/proc"
 )
 
 // Machine is one of the machines that play a site's hosts.

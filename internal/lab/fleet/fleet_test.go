@@ -14,8 +14,8 @@ import (
 	"testing"
 	"time"
 
-	"meshvault/internal/lab/mesh"
-	"meshvault/internal/lab/workload"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/lab/workload"
 )
 
 // record gathers the events of all machines.
@@ -45,7 +45,7 @@ func TestMachinesShareANightAndCheckEachOthers(t *testing.T) {
 		}
 	}
 	program := filepath.Join(t.TempDir(), "meshvault")
-	check(exec.Command("go", "build", "-o", program, "meshvault/cmd/meshvault").Run())
+	check(exec.Command("go", "build", "-o", program, "github.com/meshvault/meshvault/cmd/meshvault").Run())
 	lab, err := mesh.Start(t.Context(), mesh.Config{Program: program, Dir: t.TempDir(), Sites: 2})
 	check(err)
 	defer lab.Close()

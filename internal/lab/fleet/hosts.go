@@ -13,9 +13,9 @@ import (
 	"runtime"
 	"slices"
 
-	"meshvault/internal/lab/demand"
-	"meshvault/internal/lab/inventory"
-	"meshvault/internal/lab/workload"
+	"github.com/meshvault/meshvault/internal/lab/demand"
+	"github.com/meshvault/meshvault/internal/lab/inventory"
+	"github.com/meshvault/meshvault/internal/lab/workload"
 )
 
 // state is what one step on a machine leaves for the next.

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"meshvault/internal/lab/inventory"
+	"github.com/meshvault/meshvault/internal/lab/inventory"
 )
 
 const watchEvery, watchTimeout = 250 * time.Millisecond, 10 * time.Second

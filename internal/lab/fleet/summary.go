@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"meshvault/internal/lab/demand"
-	"meshvault/internal/lab/links"
+	"github.com/meshvault/meshvault/internal/lab/demand"
+	"github.com/meshvault/meshvault/internal/lab/links"
 )
 
 // Summary is what the records of all machines say together.

@@ -13,8 +13,8 @@ import (
 	"strings"
 	"time"
 
-	"meshvault/internal/lab/links"
-	"meshvault/internal/lab/proc"
+	"github.com/meshvault/meshvault/internal/lab/links"
+	"github.com/meshvault/meshvault/internal/lab/proc"
 )
 
 // Config describes a mesh.

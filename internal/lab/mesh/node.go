@@ -7,8 +7,8 @@ import (
 	"sync"
 	"syscall"
 
-	"meshvault/internal/lab/proc"
-	"meshvault/internal/lab/spindle"
+	"github.com/meshvault/meshvault/internal/lab/proc"
+	"github.com/meshvault/meshvault/internal/lab/spindle"
 )
 
 // Node is one storage node. Its methods are safe for concurrent use.

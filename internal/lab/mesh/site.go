@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"meshvault/internal/lab/proc"
+	"github.com/meshvault/meshvault/internal/lab/proc"
 )
 
 // Site is one site of a mesh, and the place where its hosts run commands.

@@ -9,8 +9,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"meshvault/internal/lab/proc"
-	"meshvault/internal/lab/spindle"
+	"github.com/meshvault/meshvault/internal/lab/proc"
+	"github.com/meshvault/meshvault/internal/lab/spindle"
 )
 
 // mountSpindles gives each node the disk that the configuration asks for.

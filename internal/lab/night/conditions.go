@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"meshvault/internal/lab/links"
+	"github.com/meshvault/meshvault/internal/lab/links"
 )
 
 // Conditions make the links less than steady and empty.

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"meshvault/internal/lab/mesh"
-	"meshvault/internal/lab/spindle"
-	"meshvault/internal/lab/tools"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/lab/spindle"
+	"github.com/meshvault/meshvault/internal/lab/tools"
 )
 
 // windowsExpire is how long it takes nodes to let go of what they have read from their spindles.

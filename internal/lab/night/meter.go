@@ -6,10 +6,10 @@ import (
 	"sync"
 	"time"
 
-	"meshvault/internal/lab/demand"
-	"meshvault/internal/lab/links"
-	"meshvault/internal/lab/mesh"
-	"meshvault/internal/lab/proc"
+	"github.com/meshvault/meshvault/internal/lab/demand"
+	"github.com/meshvault/meshvault/internal/lab/links"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/lab/proc"
 )
 
 const (

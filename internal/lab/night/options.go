@@ -10,10 +10,10 @@ import (
 	"strings"
 	"time"
 
-	"meshvault/internal/lab/links"
-	"meshvault/internal/lab/mesh"
-	"meshvault/internal/lab/tools"
-	"meshvault/internal/lab/workload"
+	"github.com/meshvault/meshvault/internal/lab/links"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/lab/tools"
+	"github.com/meshvault/meshvault/internal/lab/workload"
 )
 
 // Options describes a run.

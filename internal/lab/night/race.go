@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"meshvault/internal/lab/mesh"
-	"meshvault/internal/lab/tools"
-	"meshvault/internal/lab/workload"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/lab/tools"
+	"github.com/meshvault/meshvault/internal/lab/workload"
 )
 
 // A race is every host's backup, from a common start until the sites have them.

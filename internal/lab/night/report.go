@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
-	"meshvault/internal/lab/links"
-	"meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/lab/links"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
 )
 
 // Report holds a night's figures, which docs/lab.md defines. Times are seconds from the common start.

@@ -12,11 +12,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"meshvault/internal/lab/demand"
-	"meshvault/internal/lab/links"
-	"meshvault/internal/lab/mesh"
-	"meshvault/internal/lab/tools"
-	"meshvault/internal/lab/workload"
+	"github.com/meshvault/meshvault/internal/lab/demand"
+	"github.com/meshvault/meshvault/internal/lab/links"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/lab/tools"
+	"github.com/meshvault/meshvault/internal/lab/workload"
 )
 
 // A run is one tool with one fleet.

@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"meshvault/internal/lab/demand"
-	"meshvault/internal/lab/mesh"
-	"meshvault/internal/lab/tools"
+	"github.com/meshvault/meshvault/internal/lab/demand"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/lab/tools"
 )
 
 // A backlog is what piled up while the last site was cut off.

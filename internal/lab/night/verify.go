@@ -8,9 +8,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"meshvault/internal/lab/inventory"
-	"meshvault/internal/lab/mesh"
-	"meshvault/internal/lab/tools"
+	"github.com/meshvault/meshvault/internal/lab/inventory"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/lab/tools"
 )
 
 // An expectation is a snapshot with what it must restore to.

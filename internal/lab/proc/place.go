@@ -10,7 +10,7 @@ import (
 	"runtime"
 	"strings"
 
-	"meshvault/internal/lab/links"
+	"github.com/meshvault/meshvault/internal/lab/links"
 )
 
 // Place is where processes run: a site of a shaped or simulated network, or this machine's loopback.

@@ -15,9 +15,9 @@ import (
 	"sync"
 	"time"
 
-	"meshvault/internal/lab/links"
-	"meshvault/internal/lab/mesh"
-	"meshvault/internal/lab/proc"
+	"github.com/meshvault/meshvault/internal/lab/links"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/lab/proc"
 )
 
 // The network has two places: the site, and the hosts beyond the link.

@@ -24,7 +24,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"meshvault/internal/lab/proc"
+	"github.com/meshvault/meshvault/internal/lab/proc"
 )
 
 // Spindle is a mounted disk. It is fast until Pace is called.

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"strconv"
 
-	"meshvault/internal/lab/proc"
-	"meshvault/internal/lab/workload"
+	"github.com/meshvault/meshvault/internal/lab/proc"
+	"github.com/meshvault/meshvault/internal/lab/workload"
 )
 
 // borg (version 1) has one repository for each host, because a backup locks its repository.

@@ -11,8 +11,8 @@ import (
 	"syscall"
 	"time"
 
-	"meshvault/internal/lab/mesh"
-	"meshvault/internal/lab/proc"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/lab/proc"
 )
 
 // daemons is an rsync daemon at every site, which all the peers use to cross the

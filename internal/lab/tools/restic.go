@@ -11,9 +11,9 @@ import (
 	"slices"
 	"strings"
 
-	"meshvault/internal/lab/mesh"
-	"meshvault/internal/lab/proc"
-	"meshvault/internal/lab/workload"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/lab/proc"
+	"github.com/meshvault/meshvault/internal/lab/workload"
 )
 
 // restic has one compressed repository for each site, so that its hosts

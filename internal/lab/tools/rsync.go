@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 	"sync"
 
-	"meshvault/internal/lab/mesh"
-	"meshvault/internal/lab/workload"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/lab/workload"
 )
 
 // plainRsync has each host update a mirror of itself at all sites at once. It

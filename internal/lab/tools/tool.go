@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
-	"meshvault/internal/lab/mesh"
-	"meshvault/internal/lab/proc"
-	"meshvault/internal/lab/workload"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/lab/proc"
+	"github.com/meshvault/meshvault/internal/lab/workload"
 )
 
 // Snapshot is a backup that its own site has confirmed.

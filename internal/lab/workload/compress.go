@@ -6,7 +6,7 @@ import (
 	"os"
 	"os/exec"
 
-	"meshvault/internal/lab/proc"
+	"github.com/meshvault/meshvault/internal/lab/proc"
 )
 
 // A compressor is a real program that compresses its standard input. Go's own would not

@@ -14,7 +14,7 @@ import (
 	"sync"
 	"unicode/utf8"
 
-	"meshvault/internal/lab/proc"
+	"github.com/meshvault/meshvault/internal/lab/proc"
 )
 
 // A corpus hands out the machine's real files, in runs of neighbours so that

@@ -12,7 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 
-	"meshvault/internal/lab/proc"
+	"github.com/meshvault/meshvault/internal/lab/proc"
 )
 
 // A database is a real SQLite file and its dump, which has a new name each night.

@@ -12,7 +12,7 @@ import (
 	"strings"
 	"sync"
 
-	"meshvault/internal/lab/proc"
+	"github.com/meshvault/meshvault/internal/lab/proc"
 )
 
 // A vendor ships a new release of some real programs every night: the Go

@@ -13,7 +13,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"meshvault/internal/lab/proc"
+	"github.com/meshvault/meshvault/internal/lab/proc"
 )
 
 func testCorpus() []string { return []string{filepath.Join(build.Default.GOROOT, "src")} }

@@ -5,10 +5,10 @@ import (
 	"sync"
 	"time"
 
-	"meshvault/internal/api"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/kv"
-	"meshvault/internal/trust"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 // nodeRefresh is how long a revoked node may go on being served.

@@ -3,10 +3,10 @@ package access
 import (
 	"regexp"
 
-	"meshvault/internal/api"
-	"meshvault/internal/mesh/audit"
-	"meshvault/internal/site/kv"
-	"meshvault/internal/trust"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/mesh/audit"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 const (

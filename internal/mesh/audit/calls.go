@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"strings"
 
-	"meshvault/internal/api"
-	"meshvault/internal/rpc"
-	"meshvault/internal/trust"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 // intercept records reads of a snapshot's content or names, and every call of an operator

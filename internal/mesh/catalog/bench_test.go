@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"meshvault/internal/format/record"
-	"meshvault/internal/mesh/catalog"
-	"meshvault/internal/site/consensus"
-	"meshvault/internal/site/consensus/consensustest"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/catalog"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 var snapshots = flag.Int("snapshots", 24_000, "how many snapshots the benchmarks' catalog holds")

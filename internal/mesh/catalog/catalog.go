@@ -16,8 +16,8 @@ package catalog
 import (
 	"crypto/ed25519"
 
-	"meshvault/internal/format/record"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // Catalog applies the rules on behalf of one site. All its state is in the

@@ -5,8 +5,8 @@ import (
 	"maps"
 	"slices"
 
-	"meshvault/internal/format/record"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // history is the state of checkpointing, which keeps the logs in proportion to

@@ -5,8 +5,8 @@ import (
 	"iter"
 	"time"
 
-	"meshvault/internal/format/record"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // Cost is what a backup added to the site that took it. It is not part of the

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"maps"
 
-	"meshvault/internal/format/record"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // Cursor is a moment in one site's catalog.

@@ -5,8 +5,8 @@ import (
 	"reflect"
 	"slices"
 
-	"meshvault/internal/format/record"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // Rule is a precaution that a test can switch off.

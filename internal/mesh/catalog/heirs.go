@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"meshvault/internal/format/record"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // Heirs returns new successors for a batch of the expiries that wait for freed ones alone.

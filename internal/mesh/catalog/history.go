@@ -3,8 +3,8 @@ package catalog
 import (
 	"iter"
 
-	"meshvault/internal/format/record"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // History is one dataset's snapshots, of which none has been loaded yet.

@@ -5,8 +5,8 @@ import (
 	"iter"
 	"time"
 
-	"meshvault/internal/format/record"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // Imported snapshots have an Order of zero, so in the index of a dataset they

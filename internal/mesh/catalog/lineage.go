@@ -3,7 +3,7 @@ package catalog
 import (
 	"slices"
 
-	"meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/format/record"
 )
 
 // link records that s descends from those of the ancestors that are known. It

@@ -6,9 +6,9 @@ import (
 	"strings"
 	"time"
 
-	"meshvault/internal/format/record"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // maxSnapshotSize bounds the description of a snapshot, which is mostly its paths and tags.

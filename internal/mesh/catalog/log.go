@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"meshvault/internal/format/record"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // logHead is the last record held of a log. That record is never dropped.

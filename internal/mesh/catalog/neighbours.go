@@ -3,8 +3,8 @@ package catalog
 import (
 	"iter"
 
-	"meshvault/internal/format/record"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // Neighbours yields the visible snapshots of e's dataset that come before it and after it, each nearest first.

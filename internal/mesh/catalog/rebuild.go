@@ -7,9 +7,9 @@ import (
 	"strings"
 	"time"
 
-	"meshvault/internal/format/record"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // Stage is how far a rebuild has come. A site is rebuilding from when it starts

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"meshvault/internal/mesh/catalog"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/mesh/catalog"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // trickle gives one site another's next record, and reports whether there was one.

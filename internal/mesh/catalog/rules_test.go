@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"meshvault/internal/format/record"
-	"meshvault/internal/mesh/catalog"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/catalog"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // story is a mesh of three synced sites with no trash period, which all list

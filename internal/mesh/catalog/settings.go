@@ -6,9 +6,9 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"meshvault/internal/format/record"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // MaxValueSize bounds the value of a setting and the data of an event.

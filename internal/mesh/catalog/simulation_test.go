@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"meshvault/internal/mesh/catalog"
+	"github.com/meshvault/meshvault/internal/mesh/catalog"
 )
 
 var (

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"meshvault/internal/format/record"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // stored is all that the catalog knows of one snapshot.

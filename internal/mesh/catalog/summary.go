@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
-	"meshvault/internal/format/record"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // Records come in the order of history, which may take hours, and until the end

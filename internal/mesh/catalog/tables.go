@@ -5,8 +5,8 @@ import (
 	"encoding/binary"
 	"iter"
 
-	"meshvault/internal/format/record"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // table is the second byte of a key. The first is 'c'. Numbers are big-endian,

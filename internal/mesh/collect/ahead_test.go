@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"meshvault/internal/format/record"
-	"meshvault/internal/mesh/gate"
-	"meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/gate"
+	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 )
 
 func TestCollectionKeepsWhatAQuietBackupElsewhereHasSentAhead(t *testing.T) {

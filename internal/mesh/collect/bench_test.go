@@ -10,14 +10,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"meshvault/internal/format/block"
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/manifest/manifesttest"
-	"meshvault/internal/format/record"
-	"meshvault/internal/mesh/gate"
-	"meshvault/internal/mesh/meshtest"
-	"meshvault/internal/site/index/partition"
-	"meshvault/internal/site/store/storetest"
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/gate"
+	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/site/index/partition"
+	"github.com/meshvault/meshvault/internal/site/store/storetest"
 )
 
 // BenchmarkCollection marks and weighs a site of six nodes and twelve hosts,

@@ -5,8 +5,8 @@ import (
 	"iter"
 	"slices"
 
-	"meshvault/internal/site/kv"
-	"meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/packtable"
 )
 
 const (

@@ -9,12 +9,12 @@ import (
 
 	"pgregory.net/rapid"
 
-	"meshvault/internal/api"
-	"meshvault/internal/format/record"
-	"meshvault/internal/site/index/partition"
-	"meshvault/internal/site/pin"
-	"meshvault/internal/site/store"
-	"meshvault/internal/site/store/storetest"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/index/partition"
+	"github.com/meshvault/meshvault/internal/site/pin"
+	"github.com/meshvault/meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/site/store/storetest"
 )
 
 func TestWhatIsSparedIsWithinTheLimit(t *testing.T) {

@@ -5,13 +5,13 @@ import (
 	"testing"
 	"time"
 
-	"meshvault/internal/format/block"
-	"meshvault/internal/format/record"
-	"meshvault/internal/mesh/meshtest"
-	"meshvault/internal/mesh/treewalk"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/packtable"
-	"meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/mesh/treewalk"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/store"
 )
 
 func TestOneCollectionFreesAnExpiredSnapshotAndNothingElse(t *testing.T) {

@@ -8,11 +8,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/pack"
-	"meshvault/internal/site/packtable"
-	"meshvault/internal/site/store"
-	"meshvault/internal/site/stripe"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/site/stripe"
 )
 
 // lookupBatch is how many names go to the index at once, and trailerReads how many trailers an order reads at once.

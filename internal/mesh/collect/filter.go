@@ -10,10 +10,10 @@ import (
 	"github.com/bits-and-blooms/bloom/v3"
 	"golang.org/x/sync/errgroup"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/consensus"
-	"meshvault/internal/site/index/partition"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/index/partition"
 )
 
 const (

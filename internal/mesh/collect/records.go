@@ -1,9 +1,9 @@
 package collect
 
 import (
-	"meshvault/internal/api"
-	"meshvault/internal/site/consensus"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // Keys are "x", the version of this layout and a kind. Package verify has "x1d".

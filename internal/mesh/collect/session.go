@@ -8,11 +8,11 @@ import (
 	"sync"
 	"time"
 
-	"meshvault/internal/format/record"
-	"meshvault/internal/mesh/treewalk"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/consensus"
-	"meshvault/internal/site/keeper"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/treewalk"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/keeper"
 )
 
 // sessionLife is how long a node keeps marks that nobody uses.

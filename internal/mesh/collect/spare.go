@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"meshvault/internal/format/record"
-	"meshvault/internal/site/consensus"
-	"meshvault/internal/site/pin"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/pin"
 )
 
 // interruptionSteps is about how many interruptions are kept apart. Those that are closer in time count as one.

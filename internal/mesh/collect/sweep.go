@@ -7,12 +7,12 @@ import (
 	"maps"
 	"slices"
 
-	"meshvault/internal/mesh/treewalk"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/consensus"
-	"meshvault/internal/site/kv"
-	"meshvault/internal/site/packtable"
-	"meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/mesh/treewalk"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/store"
 )
 
 // mostFailures is how many packs in a row may fail before a sweep gives up.

@@ -3,12 +3,12 @@ package collect
 import (
 	"testing"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/mesh/meshtest"
-	"meshvault/internal/site/kv"
-	"meshvault/internal/site/packtable"
-	"meshvault/internal/site/roster"
-	"meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/roster"
+	"github.com/meshvault/meshvault/internal/site/store"
 )
 
 func (s *site) backupOf(host string, files ...[]chunk.Chunk) *snapshot {

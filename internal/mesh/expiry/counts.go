@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"meshvault/internal/api"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // recount is the result of a pass over many snapshots. That of a large pass is

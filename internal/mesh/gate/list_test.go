@@ -5,12 +5,12 @@ import (
 	"sync"
 	"testing"
 
-	"meshvault/internal/format/manifest/manifesttest"
-	"meshvault/internal/format/record"
-	"meshvault/internal/mesh/meshtest"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/consensus"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 func TestListingsThatShareAnEntryAreJudgedApart(t *testing.T) {

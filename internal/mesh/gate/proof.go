@@ -5,13 +5,13 @@ import (
 	"errors"
 	"slices"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/record"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/consensus"
-	"meshvault/internal/site/kv"
-	"meshvault/internal/site/packtable"
-	"meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/store"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
 )
 
 // lostAfter is how long a site must be silent, despite attempts, to be out of contact.

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"meshvault/internal/mesh/gossip"
-	"meshvault/internal/mesh/gossip/gossiptest"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/mesh/gossip"
+	"github.com/meshvault/meshvault/internal/mesh/gossip/gossiptest"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 func start(t *testing.T, nodes int) (m *gossiptest.Mesh, a, b, c *gossiptest.Site) {

@@ -4,9 +4,9 @@ import (
 	"maps"
 	"time"
 
-	"meshvault/internal/format/record"
-	"meshvault/internal/mesh/catalog"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/catalog"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // Request is what a site's leader sends to any node of another site.

@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
-	"meshvault/internal/clock"
-	"meshvault/internal/mesh/catalog"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/clock"
+	"github.com/meshvault/meshvault/internal/mesh/catalog"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 var exchangeMethod = rpc.Method[Request, Reply]{Path: "/gossip/v1", Allow: rpc.MeshNodes, MaxBytes: 8 << 20}

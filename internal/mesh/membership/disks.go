@@ -3,8 +3,8 @@ package membership
 import (
 	"context"
 
-	"meshvault/internal/api"
-	"meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 func (s *Service) changeDisk(ctx context.Context, req *api.DiskRequest) (*rpc.Empty, error) {

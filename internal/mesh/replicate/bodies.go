@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"meshvault/internal/buffer"
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/segment"
+	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/segment"
 )
 
 const (

@@ -3,12 +3,12 @@ package replicate
 import (
 	"testing"
 
-	"meshvault/internal/format/archive"
-	"meshvault/internal/format/block"
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/segment"
-	"meshvault/internal/sample"
-	"meshvault/internal/site/store/storetest"
+	"github.com/meshvault/meshvault/internal/format/archive"
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/segment"
+	"github.com/meshvault/meshvault/internal/sample"
+	"github.com/meshvault/meshvault/internal/site/store/storetest"
 )
 
 func TestOnlyABodyWithMuchThatCompressesIsWorthEncodingAgain(t *testing.T) {

@@ -4,12 +4,12 @@ import (
 	"context"
 	"time"
 
-	"meshvault/internal/format/segment"
-	"meshvault/internal/mesh/schedule"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/consensus"
-	"meshvault/internal/site/store"
-	"meshvault/internal/wait"
+	"github.com/meshvault/meshvault/internal/format/segment"
+	"github.com/meshvault/meshvault/internal/mesh/schedule"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 const (

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"meshvault/internal/format/record"
-	"meshvault/internal/format/segment"
-	"meshvault/internal/mesh/schedule"
-	"meshvault/internal/wait"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/format/segment"
+	"github.com/meshvault/meshvault/internal/mesh/schedule"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 const (

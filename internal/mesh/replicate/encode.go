@@ -9,15 +9,15 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"meshvault/internal/buffer"
-	"meshvault/internal/cpu"
-	"meshvault/internal/format/archive"
-	"meshvault/internal/format/block"
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/patch"
-	"meshvault/internal/format/segment"
-	"meshvault/internal/rpc"
-	"meshvault/internal/wait"
+	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/cpu"
+	"github.com/meshvault/meshvault/internal/format/archive"
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/patch"
+	"github.com/meshvault/meshvault/internal/format/segment"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 const (

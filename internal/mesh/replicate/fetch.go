@@ -8,10 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"meshvault/internal/buffer"
-	"meshvault/internal/format/segment"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/format/segment"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/store"
 )
 
 // gainsLittle reports whether an offered segment would cost little more without its bases,

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/segment"
-	"meshvault/internal/mesh/wan"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/segment"
+	"github.com/meshvault/meshvault/internal/mesh/wan"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
 )
 
 // fewNames is how many times its names a body must weigh for them to be sent along in any case.

@@ -3,7 +3,7 @@ package replicate
 import (
 	"slices"
 
-	"meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/consensus"
 )
 
 // The segments that go one way over a link all pass through one node at each end, its

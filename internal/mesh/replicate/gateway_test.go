@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"meshvault/internal/mesh/meshtest"
-	"meshvault/internal/rpc"
-	"meshvault/internal/wait"
+	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // Whichever node is the gateway, at either end, one of these kills it with segments on their way.

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/consensus"
-	"meshvault/internal/wait"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // A leader gives way once another node has reached more sites in handOverChecks

@@ -5,13 +5,13 @@ import (
 	"slices"
 	"testing"
 
-	"meshvault/internal/format/archive"
-	"meshvault/internal/format/block"
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/format/segment"
-	"meshvault/internal/lab/workload"
-	"meshvault/internal/mesh/replicate"
+	"github.com/meshvault/meshvault/internal/format/archive"
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/segment"
+	"github.com/meshvault/meshvault/internal/lab/workload"
+	"github.com/meshvault/meshvault/internal/mesh/replicate"
 )
 
 // step fetches one night against a base, and beside another unless that is negative.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/api"
 )
 
 func TestALimitAppliesDuringItsSpanInItsZone(t *testing.T) {

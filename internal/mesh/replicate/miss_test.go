@@ -4,10 +4,10 @@ import (
 	"log/slog"
 	"testing"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/record"
-	"meshvault/internal/mesh/meshtest"
-	"meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 func TestARequestInVainCountsAsDamageOnlyIfTheSnapshotIsListed(t *testing.T) {

@@ -5,11 +5,11 @@ import (
 	"sync"
 	"time"
 
-	"meshvault/internal/mesh/schedule"
-	"meshvault/internal/mesh/wan"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/consensus"
-	"meshvault/internal/wait"
+	"github.com/meshvault/meshvault/internal/mesh/schedule"
+	"github.com/meshvault/meshvault/internal/mesh/wan"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 const (

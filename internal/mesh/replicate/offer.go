@@ -5,12 +5,12 @@ import (
 	"sync"
 	"time"
 
-	"meshvault/internal/format/block"
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/record"
-	"meshvault/internal/site/kv"
-	"meshvault/internal/site/pin"
-	"meshvault/internal/wait"
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/pin"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // inlineSize is the largest body that travels with its offer.

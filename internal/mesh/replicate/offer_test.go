@@ -7,15 +7,15 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"meshvault/internal/format/block"
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/record"
-	"meshvault/internal/mesh/gate"
-	"meshvault/internal/mesh/meshtest"
-	"meshvault/internal/mesh/replicate"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/consensus/consensustest"
-	"meshvault/internal/site/store/storetest"
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/gate"
+	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/mesh/replicate"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
+	"github.com/meshvault/meshvault/internal/site/store/storetest"
 )
 
 // Otherwise a node that serves a backlog would drop, and stop making, the bodies of tonight's offers.

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"meshvault/internal/buffer"
-	"meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/format/record"
 )
 
 const (

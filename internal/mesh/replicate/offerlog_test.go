@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/format/record"
 )
 
 func TestOffersAreSentOnceUnlessTheyMayBeLostAndOnlyWhileThereIsRoom(t *testing.T) {

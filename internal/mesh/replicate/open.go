@@ -5,12 +5,12 @@ import (
 	"slices"
 	"time"
 
-	"meshvault/internal/buffer"
-	"meshvault/internal/format/archive"
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/segment"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/format/archive"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/segment"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
 )
 
 // openTimeout is how long a request waits for its files to be opened, well within a fetch's patience.

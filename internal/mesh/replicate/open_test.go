@@ -5,10 +5,10 @@ import (
 	"compress/gzip"
 	"testing"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/manifest/manifesttest"
-	"meshvault/internal/mesh/meshtest"
-	"meshvault/internal/sample"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
+	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/sample"
 )
 
 func fileOf(data []byte) manifesttest.Item {

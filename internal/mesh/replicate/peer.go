@@ -7,12 +7,12 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"meshvault/internal/mesh/catalog"
-	"meshvault/internal/mesh/wan"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/consensus"
-	"meshvault/internal/site/kv"
-	"meshvault/internal/wait"
+	"github.com/meshvault/meshvault/internal/mesh/catalog"
+	"github.com/meshvault/meshvault/internal/mesh/wan"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // peers are the other sites of the mesh.

@@ -3,10 +3,10 @@ package replicate
 import (
 	"time"
 
-	"meshvault/internal/format/record"
-	"meshvault/internal/site/consensus"
-	"meshvault/internal/site/pin"
-	"meshvault/internal/wait"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/pin"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // pinStep is how often the pin moves on, past the backups that have arrived.

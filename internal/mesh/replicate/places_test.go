@@ -3,7 +3,7 @@ package replicate
 import (
 	"testing"
 
-	"meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/consensus"
 )
 
 func TestASiteWithNodesToSpareGivesEachLinkAndThenEachDirectionItsOwnGateway(t *testing.T) {

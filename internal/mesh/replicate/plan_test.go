@@ -8,15 +8,15 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"meshvault/internal/buffer"
-	"meshvault/internal/cpu"
-	"meshvault/internal/format/archive"
-	"meshvault/internal/format/block"
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/patch"
-	"meshvault/internal/format/segment"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/store/storetest"
+	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/cpu"
+	"github.com/meshvault/meshvault/internal/format/archive"
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/patch"
+	"github.com/meshvault/meshvault/internal/format/segment"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/store/storetest"
 )
 
 // FuzzPlan demands that a page of a plan is refused as Invalid, or yields blocks that a store can read back.

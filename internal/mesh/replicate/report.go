@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"meshvault/internal/api"
-	"meshvault/internal/mesh/schedule"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/mesh/schedule"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
 )
 
 // meter counts the bytes from one site.

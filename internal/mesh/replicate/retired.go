@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"meshvault/internal/mesh/wan"
-	"meshvault/internal/site/consensus"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/mesh/wan"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // retiredEvery is how soon a node learns that its leader has heard from a retired site.

@@ -6,10 +6,10 @@ import (
 	"iter"
 	"slices"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/mesh/gate"
-	"meshvault/internal/mesh/schedule"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/mesh/gate"
+	"github.com/meshvault/meshvault/internal/mesh/schedule"
 )
 
 var errNeedsPlan = errors.New("a node of the manifest is missing")

@@ -6,13 +6,13 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"meshvault/internal/api"
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/mesh/meshtest"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/kv"
-	"meshvault/internal/site/store/storetest"
-	"meshvault/internal/wait"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/store/storetest"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // obstacles make a site hold back the segment with one chunk for good, and refuse one snapshot's plan for a while.

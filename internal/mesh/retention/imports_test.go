@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/api"
 )
 
 func TestImportedHistoryIsKeptByItsDates(t *testing.T) {

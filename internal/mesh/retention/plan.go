@@ -7,9 +7,9 @@ import (
 	"strings"
 	"time"
 
-	"meshvault/internal/api"
-	"meshvault/internal/format/record"
-	"meshvault/internal/mesh/catalog"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/catalog"
 )
 
 const (

@@ -7,10 +7,10 @@ import (
 	"strconv"
 	"time"
 
-	"meshvault/internal/api"
-	"meshvault/internal/glob"
-	"meshvault/internal/mesh/catalog"
-	"meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/glob"
+	"github.com/meshvault/meshvault/internal/mesh/catalog"
+	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 // policy is an api.Policy that has been checked.

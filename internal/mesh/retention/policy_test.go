@@ -3,8 +3,8 @@ package retention
 import (
 	"testing"
 
-	"meshvault/internal/api"
-	"meshvault/internal/mesh/catalog"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/mesh/catalog"
 )
 
 func TestANegatedSetCoversTheOtherHosts(t *testing.T) {

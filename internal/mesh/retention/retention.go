@@ -14,14 +14,14 @@ import (
 	"strings"
 	"time"
 
-	"meshvault/internal/api"
-	"meshvault/internal/clock"
-	"meshvault/internal/mesh/catalog"
-	"meshvault/internal/mesh/gossip"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/consensus"
-	"meshvault/internal/site/kv"
-	"meshvault/internal/wait"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/clock"
+	"github.com/meshvault/meshvault/internal/mesh/catalog"
+	"github.com/meshvault/meshvault/internal/mesh/gossip"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // Config is what a node's retention is built from.

@@ -8,12 +8,12 @@ import (
 	"strings"
 	"time"
 
-	"meshvault/internal/api"
-	"meshvault/internal/clock"
-	"meshvault/internal/glob"
-	"meshvault/internal/mesh/catalog"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/clock"
+	"github.com/meshvault/meshvault/internal/glob"
+	"github.com/meshvault/meshvault/internal/mesh/catalog"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // The catalog holds each policy under its name, as JSON, and the zone's name.

@@ -3,8 +3,8 @@ package retention
 import (
 	"slices"
 
-	"meshvault/internal/format/record"
-	"meshvault/internal/mesh/catalog"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/catalog"
 )
 
 // bySources splits a dataset's snapshots into one series for each set of sources, in the

@@ -3,7 +3,7 @@ package schedule
 import (
 	"time"
 
-	"meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/format/record"
 )
 
 const (

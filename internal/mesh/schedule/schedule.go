@@ -16,9 +16,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"meshvault/internal/format/record"
-	"meshvault/internal/format/segment"
-	"meshvault/internal/site/recent"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/format/segment"
+	"github.com/meshvault/meshvault/internal/site/recent"
 )
 
 // class is a degree of urgency. Lower goes first.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/segment"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/segment"
 )
 
 // maxFailures ends a segment. If a snapshot still needs its chunks, the next check asks again.

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/record"
 )
 
 const (

@@ -3,7 +3,7 @@ package treewalk
 import (
 	"sync"
 
-	"meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 )
 
 // memoNames is the most names in each generation of a memo. Both take about 100 MB.

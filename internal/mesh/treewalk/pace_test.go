@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/packtable"
 )
 
 func TestPausesEndWhenWorkHasTakenLongForItsStore(t *testing.T) {

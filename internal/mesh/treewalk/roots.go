@@ -3,9 +3,9 @@ package treewalk
 import (
 	"iter"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/record"
-	"meshvault/internal/mesh/catalog"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/catalog"
 )
 
 // A batch has about usualRoots, and more only to keep a dataset together.

@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"meshvault/internal/wait"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // Lanes is how many orders a node works on at once, to hide its round trips.

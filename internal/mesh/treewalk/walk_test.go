@@ -9,10 +9,10 @@ import (
 
 	"pgregory.net/rapid"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/format/manifest/manifesttest"
-	"meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
+	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 )
 
 type nameSet = map[chunk.Name]bool

@@ -7,13 +7,13 @@ import (
 	"sync"
 	"time"
 
-	"meshvault/internal/api"
-	"meshvault/internal/clock"
-	"meshvault/internal/format/record"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/kv"
-	"meshvault/internal/text"
-	"meshvault/internal/wait"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/clock"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/text"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 const (

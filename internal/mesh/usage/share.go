@@ -3,12 +3,12 @@ package usage
 import (
 	"time"
 
-	"meshvault/internal/clock"
-	"meshvault/internal/mesh/catalog"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/kv"
-	"meshvault/internal/site/store"
-	"meshvault/internal/text"
+	"github.com/meshvault/meshvault/internal/clock"
+	"github.com/meshvault/meshvault/internal/mesh/catalog"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/text"
 )
 
 const (

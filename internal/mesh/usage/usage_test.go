@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"meshvault/internal/api"
-	"meshvault/internal/format/record"
-	"meshvault/internal/mesh/catalog"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/catalog"
 )
 
 func TestWhoIsBeyondItsShare(t *testing.T) {

@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"meshvault/internal/api"
-	"meshvault/internal/format/record"
-	"meshvault/internal/mesh/catalog"
-	"meshvault/internal/mesh/treewalk"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/catalog"
+	"github.com/meshvault/meshvault/internal/mesh/treewalk"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // lossBatch bounds the snapshots that one command names.

@@ -7,10 +7,10 @@ import (
 	"strconv"
 	"unicode/utf8"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/mesh/treewalk"
-	"meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/mesh/treewalk"
+	"github.com/meshvault/meshvault/internal/site/store"
 )
 
 type nameSet = map[chunk.Name]bool

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"testing"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/format/manifest/manifesttest"
-	"meshvault/internal/mesh/treewalk"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
+	"github.com/meshvault/meshvault/internal/mesh/treewalk"
 )
 
 func TestCasualtiesAreNamedWithinBounds(t *testing.T) {

@@ -9,12 +9,12 @@ import (
 	"log/slog"
 	"sync"
 
-	"meshvault/internal/api"
-	"meshvault/internal/mesh/catalog"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/consensus"
-	"meshvault/internal/site/repair"
-	"meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/mesh/catalog"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/repair"
+	"github.com/meshvault/meshvault/internal/site/store"
 )
 
 // Config is what a node gives its Verifier.

@@ -5,11 +5,11 @@ import (
 	"sync"
 	"time"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/mesh/treewalk"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/consensus"
-	"meshvault/internal/site/keeper"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/mesh/treewalk"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/keeper"
 )
 
 // depth is how closely a walk looks at the chunks that it comes to.

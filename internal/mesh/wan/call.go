@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"meshvault/internal/rpc"
-	"meshvault/internal/wait"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // Call makes a call with a small reply. If it is Unavailable, the next goes to another node.

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"meshvault/internal/rpc"
-	"meshvault/internal/rpc/rpctest"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/rpc/rpctest"
 )
 
 var get = rpc.Method[rpc.Empty, string]{Path: "/get", Allow: rpc.MeshNodes, Serial: true}

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 const (

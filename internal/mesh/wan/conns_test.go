@@ -3,7 +3,7 @@ package wan
 import (
 	"testing"
 
-	"meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 func TestOnlyAsManyConnectionsAreUsedAsTheBuffersRequire(t *testing.T) {

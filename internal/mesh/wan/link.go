@@ -9,9 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meshvault/internal/rpc"
-	"meshvault/internal/trust"
-	"meshvault/internal/wait"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/trust"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // Link is one node's way to another site. It is safe for concurrent use.

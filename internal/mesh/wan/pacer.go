@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"meshvault/internal/wait"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"meshvault/internal/rpc"
-	"meshvault/internal/wait"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 const (

@@ -9,14 +9,14 @@ import (
 	"net/http"
 	"time"
 
-	"meshvault/internal/api"
-	"meshvault/internal/mesh/audit"
-	"meshvault/internal/mesh/catalog"
-	"meshvault/internal/observe/report"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/consensus"
-	"meshvault/internal/site/store"
-	"meshvault/internal/trust"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/mesh/audit"
+	"github.com/meshvault/meshvault/internal/mesh/catalog"
+	"github.com/meshvault/meshvault/internal/observe/report"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 const (

@@ -10,16 +10,16 @@ import (
 	"strconv"
 	"strings"
 
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/format/record"
-	"meshvault/internal/host/browse"
-	"meshvault/internal/mesh/audit"
-	"meshvault/internal/mesh/catalog"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/kv"
-	"meshvault/internal/site/store"
-	"meshvault/internal/text"
-	"meshvault/internal/trust"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/host/browse"
+	"github.com/meshvault/meshvault/internal/mesh/audit"
+	"github.com/meshvault/meshvault/internal/mesh/catalog"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/text"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"net/http"
 	"slices"
 
-	"meshvault/internal/api"
-	"meshvault/internal/observe/report"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/observe/report"
 )
 
 // overviewRows is how many troubled datasets the first page names.

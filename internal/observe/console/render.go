@@ -13,13 +13,13 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"meshvault/internal/api"
-	"meshvault/internal/clock"
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/kv"
-	"meshvault/internal/text"
-	"meshvault/internal/trust"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/clock"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/text"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 //go:embed pages static

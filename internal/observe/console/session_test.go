@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"meshvault/internal/format/record"
-	"meshvault/internal/site/kv"
-	"meshvault/internal/trust"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 func TestPasses(t *testing.T) {

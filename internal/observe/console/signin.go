@@ -10,11 +10,11 @@ import (
 	"sync"
 	"time"
 
-	"meshvault/internal/mesh/audit"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/kv"
-	"meshvault/internal/trust"
-	"meshvault/internal/wait"
+	"github.com/meshvault/meshvault/internal/mesh/audit"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/trust"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 const (

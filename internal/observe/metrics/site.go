@@ -5,8 +5,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"meshvault/internal/api"
-	"meshvault/internal/observe/report"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/observe/report"
 )
 
 // siteCollector turns a fresh status into gauges. Every node reports its whole

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"meshvault/internal/format/record"
-	"meshvault/internal/mesh/catalog"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/catalog"
 )
 
 // lookBack bounds the unexpired snapshots of a dataset that are searched for other jobs.

@@ -5,12 +5,12 @@ import (
 	"slices"
 	"strings"
 
-	"meshvault/internal/api"
-	"meshvault/internal/glob"
-	"meshvault/internal/mesh/catalog"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/consensus"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/glob"
+	"github.com/meshvault/meshvault/internal/mesh/catalog"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 const (

@@ -5,12 +5,12 @@ import (
 	"slices"
 	"time"
 
-	"meshvault/internal/api"
-	"meshvault/internal/clock"
-	"meshvault/internal/observe/status"
-	"meshvault/internal/site/consensus"
-	"meshvault/internal/site/kv"
-	"meshvault/internal/wait"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/clock"
+	"github.com/meshvault/meshvault/internal/observe/status"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/api"
 )
 
 // Link is the traffic in one direction, as the receiving site sees it.

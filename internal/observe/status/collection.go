@@ -3,9 +3,9 @@ package status
 import (
 	"context"
 
-	"meshvault/internal/api"
-	"meshvault/internal/mesh/collect"
-	"meshvault/internal/mesh/verify"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/mesh/collect"
+	"github.com/meshvault/meshvault/internal/mesh/verify"
 )
 
 // Collection is the Section on reclaiming space, and on snapshots that have lost data.

@@ -6,13 +6,13 @@ import (
 	"strings"
 	"time"
 
-	"meshvault/internal/api"
-	"meshvault/internal/mesh/catalog"
-	"meshvault/internal/mesh/expiry"
-	"meshvault/internal/mesh/gossip"
-	"meshvault/internal/mesh/replicate"
-	"meshvault/internal/site/consensus"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/mesh/catalog"
+	"github.com/meshvault/meshvault/internal/mesh/expiry"
+	"github.com/meshvault/meshvault/internal/mesh/gossip"
+	"github.com/meshvault/meshvault/internal/mesh/replicate"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // clockTolerance is how far apart two sites' clocks may be before it is worth a

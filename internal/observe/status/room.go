@@ -3,9 +3,9 @@ package status
 import (
 	"context"
 
-	"meshvault/internal/api"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/store"
 )
 
 // Room is the Section on whether the site takes backups and copies. It must follow Storage and Catalog.

@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"time"
 
-	"meshvault/internal/api"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
 )
 
 const (

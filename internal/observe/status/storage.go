@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
-	"meshvault/internal/api"
-	"meshvault/internal/site/repair"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/site/repair"
 )
 
 // Storage is the Section on disks and redundancy.

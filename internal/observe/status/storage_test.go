@@ -5,14 +5,14 @@ import (
 	"strings"
 	"testing"
 
-	"meshvault/internal/api"
-	"meshvault/internal/format/block"
-	"meshvault/internal/observe/status"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/consensus/consensustest"
-	"meshvault/internal/site/repair"
-	"meshvault/internal/site/store"
-	"meshvault/internal/site/store/storetest"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/observe/status"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
+	"github.com/meshvault/meshvault/internal/site/repair"
+	"github.com/meshvault/meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/site/store/storetest"
 )
 
 // Nodes refuse a pack that doesn't fit, so their free space never reaches zero.

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"meshvault/internal/api"
-	"meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 // versionPatience is short, since a node that has just been paused still counts as up.

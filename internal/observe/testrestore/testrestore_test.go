@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/manifest/manifesttest"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
 )
 
 func TestATestNamesWhatARestoreWouldMiss(t *testing.T) {

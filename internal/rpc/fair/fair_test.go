@@ -12,7 +12,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"meshvault/internal/rpc/fair"
+	"github.com/meshvault/meshvault/internal/rpc/fair"
 )
 
 func TestLateCallerWaitsATurnNotAQueue(t *testing.T) {

@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"meshvault/internal/rpc"
-	"meshvault/internal/trust"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 // Mesh issues credentials that trust one another.

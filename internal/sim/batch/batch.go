@@ -17,9 +17,9 @@ import (
 	"syscall"
 	"time"
 
-	"meshvault/internal/lab/drill"
-	"meshvault/internal/sim"
-	"meshvault/internal/sim/point"
+	"github.com/meshvault/meshvault/internal/lab/drill"
+	"github.com/meshvault/meshvault/internal/sim"
+	"github.com/meshvault/meshvault/internal/sim/point"
 )
 
 // Report is what the process of one seed writes to its standard output.

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"meshvault/internal/sim/point"
+	"github.com/meshvault/meshvault/internal/sim/point"
 )
 
 // Summary adds up outcomes.

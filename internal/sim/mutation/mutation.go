@@ -11,7 +11,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"meshvault/internal/sim/overlay"
+	"github.com/meshvault/meshvault/internal/sim/overlay"
 )
 
 //go:embed mutations.toml

@@ -3,7 +3,7 @@ package network
 import (
 	"time"
 
-	"meshvault/internal/lab/links"
+	"github.com/meshvault/meshvault/internal/lab/links"
 )
 
 // A connection has a link for one turn at a time, or for leastBytes if that is longer.

@@ -12,7 +12,7 @@ import (
 	"syscall"
 	"time"
 
-	"meshvault/internal/lab/links"
+	"github.com/meshvault/meshvault/internal/lab/links"
 )
 
 const (

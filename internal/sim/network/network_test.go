@@ -10,7 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"meshvault/internal/lab/links"
+	"github.com/meshvault/meshvault/internal/lab/links"
 )
 
 // connect returns both ends of a connection inside a site. The tests use them from one goroutine, as the package requires.

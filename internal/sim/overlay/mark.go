@@ -13,7 +13,7 @@ import (
 	"slices"
 	"strings"
 
-	"meshvault/internal/sim/point"
+	"github.com/meshvault/meshvault/internal/sim/point"
 )
 
 // mark puts points into all the code that only nodes run.
@@ -67,7 +67,7 @@ func markFile(name string, text []byte) ([]byte, error) {
 	table := fmt.Sprintf("points%08x", crc32.ChecksumIEEE([]byte(name)))
 	var out, entries bytes.Buffer
 	done := m.set.Position(file.Name.End()).Offset
-	fmt.Fprintf(&out, `%s; import simpoint "meshvault/internal/sim/point"`, text[:done])
+	fmt.Fprintf(&out, `%s; import simpoint "github.com/meshvault/meshvault/internal/sim/point"`, text[:done])
 	for i, p := range m.places {
 		fmt.Fprintf(&out, "%s%s[%d].Pass(); ", text[done:p.offset], table, i)
 		fmt.Fprintf(&entries, "{File: %q, Line: %d, Function: %q, Effect: %q},\n", p.File, p.Line, p.Function, p.Effect)

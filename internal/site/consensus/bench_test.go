@@ -11,9 +11,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"meshvault/internal/site/consensus"
-	"meshvault/internal/site/consensus/consensustest"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 func isSync(op errorfs.Op) bool {

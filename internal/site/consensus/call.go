@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"meshvault/internal/rpc"
-	"meshvault/internal/wait"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // CallMember calls a node of the site, and gives up as soon as that node counts as down.

@@ -6,8 +6,8 @@ import (
 	"encoding/binary"
 	"errors"
 
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // A client repeats a call at another node when the first is silent. That one may only be

@@ -1,8 +1,8 @@
 package consensus
 
 import (
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // Change returns a command that needs no position and has no result.

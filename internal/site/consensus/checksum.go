@@ -10,9 +10,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/kv"
-	"meshvault/internal/wait"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // Members that have applied the same entries must hold the same state. To find out

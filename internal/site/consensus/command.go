@@ -9,8 +9,8 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // MaxCommandBytes bounds an encoded request.

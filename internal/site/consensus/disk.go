@@ -13,8 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"meshvault/internal/site/backoff"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/backoff"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // One Pebble database holds the log and the state, so one write-ahead log orders

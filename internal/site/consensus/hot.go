@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"sync"
 
-	"meshvault/internal/site/recent"
+	"github.com/meshvault/meshvault/internal/site/recent"
 )
 
 const (

@@ -3,9 +3,9 @@ package consensus_test
 import (
 	"testing"
 
-	"meshvault/internal/site/consensus"
-	"meshvault/internal/site/consensus/consensustest"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 func TestAViewSeesNoLaterWrite(t *testing.T) {

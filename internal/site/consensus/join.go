@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // joinReply is the leader's verdict. If it is all zero, the caller is running

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"meshvault/internal/site/consensus/consensustest"
+	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
 )
 
 func TestEveryNodeOfALargeSiteLearnsOfADeathAndAReturn(t *testing.T) {

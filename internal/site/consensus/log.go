@@ -11,7 +11,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // The log keeps its last tailEntries in memory, as long as none is larger than tailEntryBytes.

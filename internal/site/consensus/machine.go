@@ -8,7 +8,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // This package's own part of the replicated state.

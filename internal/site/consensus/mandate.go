@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // ErrStale refuses a command whose mandate had ended when the log came to it.

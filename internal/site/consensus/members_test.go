@@ -5,9 +5,9 @@ import (
 	"slices"
 	"testing"
 
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/consensus"
-	"meshvault/internal/site/consensus/consensustest"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
 )
 
 func votersOf(n *consensustest.Node) []string {

@@ -6,9 +6,9 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/domain"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/domain"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // MaxMembers is the largest site.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 // excusalLife is how long an operator's word holds. A recovery that hasn't

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meshvault/internal/rpc"
-	"meshvault/internal/wait"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 const (

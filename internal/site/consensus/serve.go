@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 // ErrNotLeading has CallLeader try again.

@@ -7,7 +7,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 const (

@@ -3,7 +3,7 @@ package consensus_test
 import (
 	"testing"
 
-	"meshvault/internal/site/consensus/consensustest"
+	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
 )
 
 // A learner speaks only when spoken to, so it would never hear of the leader again.

@@ -9,7 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
-	"meshvault/internal/wait"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/format/pack"
 )
 
 // Level is a kind of failure domain.

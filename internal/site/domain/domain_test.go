@@ -6,7 +6,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/format/pack"
 )
 
 func TestAPackOfTheLayoutsWidthOutlastsAnyOneDomain(t *testing.T) {

@@ -17,7 +17,7 @@ import (
 	"syscall"
 	"time"
 
-	"meshvault/internal/wait"
+	"github.com/meshvault/meshvault/internal/wait"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )

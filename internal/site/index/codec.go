@@ -4,11 +4,11 @@ import (
 	"encoding/binary"
 	"errors"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/fields"
-	"meshvault/internal/format/pack"
-	"meshvault/internal/site/index/partition"
-	"meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/fields"
+	"github.com/meshvault/meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/site/index/partition"
+	"github.com/meshvault/meshvault/internal/site/packtable"
 )
 
 // The database has one key for each copy of a chunk, and one for its state. The

@@ -5,7 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/format/pack"
 )
 
 func TestRunsAreMergedOnlyForLookupsOrWhenTheyAreTooMany(t *testing.T) {

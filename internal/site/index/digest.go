@@ -7,10 +7,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/fields"
-	"meshvault/internal/site/index/partition"
-	"meshvault/internal/site/recent"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/fields"
+	"github.com/meshvault/meshvault/internal/site/index/partition"
+	"github.com/meshvault/meshvault/internal/site/recent"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"pgregory.net/rapid"
 
-	"meshvault/internal/format/pack"
-	"meshvault/internal/site/index/partition"
+	"github.com/meshvault/meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/site/index/partition"
 )
 
 // inFirstPartition returns entries that all fall in partition 0.

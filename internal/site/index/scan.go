@@ -7,10 +7,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/fields"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/fields"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/packtable"
 )
 
 // Scan shows visit each name in one of this node's own partitions, with all its

@@ -5,9 +5,9 @@ import (
 	"context"
 	"sync"
 
-	"meshvault/internal/format/pack"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/roster"
+	"github.com/meshvault/meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/roster"
 )
 
 // maxUpdateBytes bounds the memory of updates whose packs are not in the table yet.

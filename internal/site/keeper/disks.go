@@ -5,8 +5,8 @@ import (
 	"errors"
 	"path/filepath"
 
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/shard"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/shard"
 )
 
 // ChangeDisk adds a disk to the node, or removes one.

@@ -11,11 +11,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/consensus"
-	"meshvault/internal/site/roster"
-	"meshvault/internal/site/shard"
-	"meshvault/internal/wait"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/roster"
+	"github.com/meshvault/meshvault/internal/site/shard"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // The calls that a keeper serves.

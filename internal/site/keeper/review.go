@@ -5,10 +5,10 @@ import (
 	"errors"
 	"time"
 
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/packtable"
-	"meshvault/internal/site/shard"
-	"meshvault/internal/wait"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/shard"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // Review returns once the table knows the state of every shard that there was

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/consensus"
-	"meshvault/internal/site/kv"
-	"meshvault/internal/site/packtable"
-	"meshvault/internal/site/shard"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/shard"
 )
 
 // Sweep returns once the node has dropped the shards that the table has stopped

@@ -10,7 +10,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 func keys(pairs iter.Seq2[[]byte, []byte]) (all []string) {

@@ -3,11 +3,11 @@ package packtable
 import (
 	"iter"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/pack"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/consensus"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // Damage records a pack that lost more than parity could restore. It is kept

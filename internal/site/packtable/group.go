@@ -5,8 +5,8 @@ import (
 	"iter"
 	"slices"
 
-	"meshvault/internal/format/pack"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // leastShard is the size under which a shard costs more in files, fsyncs and

@@ -4,9 +4,9 @@ import (
 	"context"
 	"iter"
 
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/consensus"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // Lean says that a pack's patches have bases in another, which holds only blocks.

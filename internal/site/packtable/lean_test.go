@@ -6,8 +6,8 @@ import (
 
 	"pgregory.net/rapid"
 
-	"meshvault/internal/format/pack"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 func TestNoOrderOfCommandsRemovesAPackThatIsLeanedOn(t *testing.T) {

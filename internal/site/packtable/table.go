@@ -13,10 +13,10 @@ import (
 	"encoding/binary"
 	"iter"
 
-	"meshvault/internal/format/pack"
-	"meshvault/internal/site/consensus"
-	"meshvault/internal/site/kv"
-	"meshvault/internal/site/shard"
+	"github.com/meshvault/meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/shard"
 )
 
 // Keys are "p", the version of this layout, a kind and big-endian numbers.

@@ -4,9 +4,9 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // The table knows which hosts may use each pack, so that trouble with one pack

@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/packtable"
 )
 
 // A node that has done its share looks at about helpPacks of the others'. It

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/packtable"
 )
 
 // assignmentOf assigns packs as five backlogs, by the remainders of their numbers.

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"meshvault/internal/site/repair"
-	"meshvault/internal/site/store/storetest"
+	"github.com/meshvault/meshvault/internal/site/repair"
+	"github.com/meshvault/meshvault/internal/site/store/storetest"
 )
 
 // BenchmarkRebuild replaces one of six nodes with an empty one. An operation is

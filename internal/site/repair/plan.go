@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"meshvault/internal/format/pack"
-	"meshvault/internal/site/domain"
-	"meshvault/internal/site/packtable"
-	"meshvault/internal/site/roster"
-	"meshvault/internal/site/stripe"
+	"github.com/meshvault/meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/site/domain"
+	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/roster"
+	"github.com/meshvault/meshvault/internal/site/stripe"
 )
 
 // blip is how long a node may be out of sight before even a pack with no spare

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"testing"
 
-	"meshvault/internal/format/pack"
-	"meshvault/internal/site/packtable"
-	"meshvault/internal/site/roster"
-	"meshvault/internal/site/shard"
-	"meshvault/internal/site/stripe"
+	"github.com/meshvault/meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/roster"
+	"github.com/meshvault/meshvault/internal/site/shard"
+	"github.com/meshvault/meshvault/internal/site/stripe"
 )
 
 const packSize = 4 << 20

@@ -6,12 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/site/consensus/consensustest"
-	"meshvault/internal/site/packtable"
-	"meshvault/internal/site/repair"
-	"meshvault/internal/site/store"
-	"meshvault/internal/site/store/storetest"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
+	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/repair"
+	"github.com/meshvault/meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/site/store/storetest"
 )
 
 const big = 64 << 10

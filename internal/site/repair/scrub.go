@@ -8,9 +8,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"meshvault/internal/site/keeper"
-	"meshvault/internal/site/shard"
-	"meshvault/internal/wait"
+	"github.com/meshvault/meshvault/internal/site/keeper"
+	"github.com/meshvault/meshvault/internal/site/shard"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // The continuous scrub reads scrubRate bytes a second for each disk, which covers

@@ -9,9 +9,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"meshvault/internal/site/consensus/consensustest"
-	"meshvault/internal/site/repair"
-	"meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
+	"github.com/meshvault/meshvault/internal/site/repair"
+	"github.com/meshvault/meshvault/internal/site/store"
 )
 
 func TestAScrubOutlastsANodesRestart(t *testing.T) {

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"strings"
 
-	"meshvault/internal/format/pack"
-	"meshvault/internal/site/domain"
-	"meshvault/internal/site/index/partition"
-	"meshvault/internal/site/packtable"
-	"meshvault/internal/site/roster"
+	"github.com/meshvault/meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/site/domain"
+	"github.com/meshvault/meshvault/internal/site/index/partition"
+	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/roster"
 )
 
 // excess counts the shards that some nodes would have in one rack or machine beyond what a pack can spare.

@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
-	"meshvault/internal/site/packtable"
-	"meshvault/internal/site/roster"
-	"meshvault/internal/site/store"
-	"meshvault/internal/wait"
+	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/roster"
+	"github.com/meshvault/meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"meshvault/internal/wait"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 func TestHedge(t *testing.T) {

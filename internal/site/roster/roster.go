@@ -9,9 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/consensus"
-	"meshvault/internal/wait"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"meshvault/internal/site/consensus/consensustest"
-	"meshvault/internal/site/roster"
+	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
+	"github.com/meshvault/meshvault/internal/site/roster"
 )
 
 func TestANodeCountsOnlyOnceTheTableHasWhatItsInventoryFound(t *testing.T) {

@@ -4,11 +4,11 @@ import (
 	"context"
 	"time"
 
-	"meshvault/internal/site/consensus"
-	"meshvault/internal/site/domain"
-	"meshvault/internal/site/index/partition"
-	"meshvault/internal/site/packtable"
-	"meshvault/internal/site/shard"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/domain"
+	"github.com/meshvault/meshvault/internal/site/index/partition"
+	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/shard"
 )
 
 // Report is what a node says of its storage.

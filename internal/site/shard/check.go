@@ -9,8 +9,8 @@ import (
 	"slices"
 	"syscall"
 
-	"meshvault/internal/buffer"
-	"meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/format/pack"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"meshvault/internal/site/vfsutil"
+	"github.com/meshvault/meshvault/internal/site/vfsutil"
 )
 
 // A disk's folder holds LABEL/LINEAGE/ID.vol. The label names the node and its mesh.

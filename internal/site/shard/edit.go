@@ -8,8 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"meshvault/internal/format/pack"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // edit is one atomic change to the map, and to the volumes' counts in memory.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/buffer"
 )
 
 // maxFailedReads bounds the search for bad sectors, each of which can take a disk seconds.

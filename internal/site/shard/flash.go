@@ -7,7 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/buffer"
 )
 
 const (

@@ -12,9 +12,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meshvault/internal/buffer"
-	"meshvault/internal/format/pack"
-	"meshvault/internal/site/vfsutil"
+	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/site/vfsutil"
 )
 
 // The first release kept each shard in a file of its own, DISK/BUCKET/NAME:

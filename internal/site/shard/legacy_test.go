@@ -8,8 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"meshvault/internal/format/pack"
-	"meshvault/internal/site/vfsutil"
+	"github.com/meshvault/meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/site/vfsutil"
 )
 
 // legacyFile returns a shard's file as the first release wrote it.

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"meshvault/internal/site/kv"
-	"meshvault/internal/site/vfsutil"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/vfsutil"
 )
 
 // Load opens the map and brings it up to date with the volumes. It reads only the

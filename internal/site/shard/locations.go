@@ -13,9 +13,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"meshvault/internal/format/pack"
-	"meshvault/internal/site/backoff"
-	"meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/site/backoff"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // The kinds of key in the map. Numbers in keys are big endian.

@@ -15,7 +15,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/format/pack"
 )
 
 const (

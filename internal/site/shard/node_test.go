@@ -15,9 +15,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"pgregory.net/rapid"
 
-	"meshvault/internal/format/pack"
-	"meshvault/internal/sample"
-	"meshvault/internal/site/vfsutil"
+	"github.com/meshvault/meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/sample"
+	"github.com/meshvault/meshvault/internal/site/vfsutil"
 )
 
 const lineage = 7

@@ -6,8 +6,8 @@ import (
 	"io/fs"
 	"slices"
 
-	"meshvault/internal/buffer"
-	"meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/format/pack"
 )
 
 // source is a volume that has some of a shard, whose first byte is or would be at start.

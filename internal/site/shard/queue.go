@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meshvault/internal/buffer"
-	"meshvault/internal/wait"
+	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 const (

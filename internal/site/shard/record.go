@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 
-	"meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/format/pack"
 )
 
 // A volume is a run of records, each a whole number of pages:

@@ -8,7 +8,7 @@ import (
 	"maps"
 	"slices"
 
-	"meshvault/internal/site/vfsutil"
+	"github.com/meshvault/meshvault/internal/site/vfsutil"
 )
 
 // What the store keeps under the data folder.

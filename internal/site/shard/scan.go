@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/buffer"
 )
 
 // scanWindow is how much a scan reads for each header. It covers the small records that follow.

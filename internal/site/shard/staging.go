@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/buffer"
 )
 
 // A record that goes to flash also stays in memory, in an arena, while there is room.

@@ -15,7 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"pgregory.net/rapid"
 
-	"meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/format/pack"
 )
 
 func drawRanges(t *rapid.T, size int) (ranges []pack.Range) {

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"meshvault/internal/buffer"
-	"meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/format/pack"
 )
 
 const (

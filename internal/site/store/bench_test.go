@@ -13,11 +13,11 @@ import (
 	"testing"
 	"time"
 
-	"meshvault/internal/format/block"
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/sample"
-	"meshvault/internal/site/consensus/consensustest"
-	"meshvault/internal/site/store/storetest"
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/sample"
+	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
+	"github.com/meshvault/meshvault/internal/site/store/storetest"
 )
 
 func benchSite(b *testing.B) *storetest.Site {

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"sync"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/site/recent"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/site/recent"
 )
 
 // nodeCache keeps the manifest nodes that were used lately.

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"testing"
 
-	"meshvault/internal/format/block"
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/manifest/manifesttest"
-	"meshvault/internal/site/store/storetest"
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
+	"github.com/meshvault/meshvault/internal/site/store/storetest"
 )
 
 func TestOneReadBringsAllTheNodesOfItsBlock(t *testing.T) {

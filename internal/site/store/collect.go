@@ -4,13 +4,13 @@ import (
 	"context"
 	"slices"
 
-	"meshvault/internal/format/block"
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/pack"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/consensus"
-	"meshvault/internal/site/kv"
-	"meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/packtable"
 )
 
 // commandBatch bounds the packs that one command names.

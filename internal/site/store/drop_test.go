@@ -5,10 +5,10 @@ import (
 	"slices"
 	"testing"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/site/packtable"
-	"meshvault/internal/site/store"
-	"meshvault/internal/site/store/storetest"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/site/store/storetest"
 )
 
 // among returns a test for being one of the chunks.

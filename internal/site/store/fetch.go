@@ -8,12 +8,12 @@ import (
 	"slices"
 	"time"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/patch"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/packtable"
-	"meshvault/internal/site/stripe"
-	"meshvault/internal/wait"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/patch"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/stripe"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // attempt identifies a frame in one layout of its pack.

@@ -3,12 +3,12 @@ package store
 import (
 	"context"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/site/consensus"
-	"meshvault/internal/site/index"
-	"meshvault/internal/site/kv"
-	"meshvault/internal/site/packtable"
-	"meshvault/internal/site/roster"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/index"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/roster"
 )
 
 // State says how safely the site holds a chunk.

@@ -3,8 +3,8 @@ package store
 import (
 	"testing"
 
-	"meshvault/internal/site/index"
-	"meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/index"
+	"github.com/meshvault/meshvault/internal/site/packtable"
 )
 
 // Collection moves a chunk from pack 1 to pack 3 while it is being looked up.

@@ -3,9 +3,9 @@ package store
 import (
 	"context"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/site/kv"
-	"meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/packtable"
 )
 
 type expectedKey struct{}

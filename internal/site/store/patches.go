@@ -6,16 +6,16 @@ import (
 	"maps"
 	"slices"
 
-	"meshvault/internal/cpu"
-	"meshvault/internal/format/block"
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/format/pack"
-	"meshvault/internal/format/patch"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/packtable"
-	"meshvault/internal/site/shard"
-	"meshvault/internal/site/stripe"
+	"github.com/meshvault/meshvault/internal/cpu"
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/format/patch"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/shard"
+	"github.com/meshvault/meshvault/internal/site/stripe"
 )
 
 const (

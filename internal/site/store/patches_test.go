@@ -4,13 +4,13 @@ import (
 	"slices"
 	"testing"
 
-	"meshvault/internal/format/block"
-	"meshvault/internal/format/pack"
-	"meshvault/internal/site/consensus/consensustest"
-	"meshvault/internal/site/packtable"
-	"meshvault/internal/site/shard"
-	"meshvault/internal/site/store"
-	"meshvault/internal/site/store/storetest"
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
+	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/shard"
+	"github.com/meshvault/meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/site/store/storetest"
 )
 
 const patchable = 64 << 10

@@ -4,13 +4,13 @@ import (
 	"context"
 	"sync"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/pack"
-	"meshvault/internal/site/consensus"
-	"meshvault/internal/site/index"
-	"meshvault/internal/site/kv"
-	"meshvault/internal/site/packtable"
-	"meshvault/internal/site/recent"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/index"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/recent"
 )
 
 // maxPlaces is how many chunks' places a node remembers, in about 8 MB.

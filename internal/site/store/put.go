@@ -3,8 +3,8 @@ package store
 import (
 	"context"
 
-	"meshvault/internal/format/block"
-	"meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 )
 
 // Lacking returns blocks with only the chunks that the site does not hold

@@ -5,14 +5,14 @@ import (
 	"fmt"
 	"slices"
 
-	"meshvault/internal/buffer"
-	"meshvault/internal/cpu"
-	"meshvault/internal/format/block"
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/format/patch"
-	"meshvault/internal/site/index"
-	"meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/cpu"
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/patch"
+	"github.com/meshvault/meshvault/internal/site/index"
+	"github.com/meshvault/meshvault/internal/site/packtable"
 )
 
 const (

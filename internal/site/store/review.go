@@ -4,11 +4,11 @@ import (
 	"context"
 	"time"
 
-	"meshvault/internal/buffer"
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/keeper"
-	"meshvault/internal/site/roster"
+	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/keeper"
+	"github.com/meshvault/meshvault/internal/site/roster"
 )
 
 // Review has the nodes look into every shard file that they have reason to doubt.

@@ -3,8 +3,8 @@ package store_test
 import (
 	"testing"
 
-	"meshvault/internal/site/store"
-	"meshvault/internal/site/store/storetest"
+	"github.com/meshvault/meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/site/store/storetest"
 )
 
 // miswrite changes a shard so that its checksums stay right: by their own polynomial.

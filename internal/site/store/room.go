@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"meshvault/internal/site/roster"
+	"github.com/meshvault/meshvault/internal/site/roster"
 )
 
 // Room returns the error that a write of a whole pack would meet now, if any.

@@ -6,9 +6,9 @@ import (
 	"maps"
 	"slices"
 
-	"meshvault/internal/buffer"
-	"meshvault/internal/format/block"
-	"meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 )
 
 const (

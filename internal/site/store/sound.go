@@ -3,9 +3,9 @@ package store
 import (
 	"slices"
 
-	"meshvault/internal/site/consensus"
-	"meshvault/internal/site/kv"
-	"meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/packtable"
 )
 
 // mostWeak is the number of packs without a spare beyond which every host is taken to use one.

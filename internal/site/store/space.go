@@ -3,11 +3,11 @@ package store
 import (
 	"context"
 
-	"meshvault/internal/format/block"
-	"meshvault/internal/format/pack"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/roster"
-	"meshvault/internal/site/stripe"
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/roster"
+	"github.com/meshvault/meshvault/internal/site/stripe"
 )
 
 // ample is free space that can't run out between two of the nodes' reports.

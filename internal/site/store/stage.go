@@ -8,12 +8,12 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"meshvault/internal/buffer"
-	"meshvault/internal/cpu"
-	"meshvault/internal/format/block"
-	"meshvault/internal/format/pack"
-	"meshvault/internal/format/patch"
-	"meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/cpu"
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/format/patch"
+	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"meshvault/internal/cpu"
+	"github.com/meshvault/meshvault/internal/cpu"
 )
 
 func TestAHostsWritePassesABacklogAndSmallWritesShareAPack(t *testing.T) {

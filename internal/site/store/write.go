@@ -6,16 +6,16 @@ import (
 	"slices"
 	"time"
 
-	"meshvault/internal/buffer"
-	"meshvault/internal/format/pack"
-	"meshvault/internal/format/patch"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/index"
-	"meshvault/internal/site/packtable"
-	"meshvault/internal/site/roster"
-	"meshvault/internal/site/shard"
-	"meshvault/internal/site/stripe"
-	"meshvault/internal/wait"
+	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/format/patch"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/index"
+	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/roster"
+	"github.com/meshvault/meshvault/internal/site/shard"
+	"github.com/meshvault/meshvault/internal/site/stripe"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 const (

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"strings"
 
-	"meshvault/internal/format/pack"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/domain"
-	"meshvault/internal/site/packtable"
-	"meshvault/internal/site/roster"
+	"github.com/meshvault/meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/domain"
+	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/roster"
 )
 
 // DataShards returns the number of data shards that suits a site of this many

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sync"
 
-	"meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/format/pack"
 )
 
 // starts is how many patterns are tried. For 100 nodes that takes 30 ms.

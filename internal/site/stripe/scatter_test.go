@@ -5,9 +5,9 @@ import (
 	"slices"
 	"testing"
 
-	"meshvault/internal/format/pack"
-	"meshvault/internal/site/roster"
-	"meshvault/internal/site/shard"
+	"github.com/meshvault/meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/site/roster"
+	"github.com/meshvault/meshvault/internal/site/shard"
 )
 
 const width = pack.MaxData + pack.Spares

@@ -7,13 +7,13 @@ import (
 	"errors"
 	"sync"
 
-	"meshvault/internal/buffer"
-	"meshvault/internal/format/pack"
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/consensus"
-	"meshvault/internal/site/keeper"
-	"meshvault/internal/site/packtable"
-	"meshvault/internal/site/roster"
+	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/keeper"
+	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/roster"
 )
 
 // ErrLost says that bytes are beyond parity: every member that should hold a

@@ -6,8 +6,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"meshvault/internal/format/pack"
-	"meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/site/packtable"
 )
 
 // Trailers are read in trailerBatches at once, each with about trailersPerCall for each node.

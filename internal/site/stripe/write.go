@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
-	"meshvault/internal/rpc"
-	"meshvault/internal/site/keeper"
-	"meshvault/internal/site/packtable"
-	"meshvault/internal/site/roster"
-	"meshvault/internal/site/shard"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/keeper"
+	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/roster"
+	"github.com/meshvault/meshvault/internal/site/shard"
 )
 
 // Shipment is one attempt to put shards of a pack on nodes.

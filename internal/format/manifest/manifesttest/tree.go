@@ -8,8 +8,8 @@ import (
 	"strings"
 	"sync"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
 )
 
 // Tree maps absolute paths to what is there. Directories on the way are implied.

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/manifest"
 )
 
 // Dir is an open directory. It is safe for concurrent use.

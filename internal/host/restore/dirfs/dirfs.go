@@ -11,7 +11,7 @@ import (
 	"slices"
 	"strings"
 
-	"meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/manifest"
 )
 
 // Info is what the system says about a name.

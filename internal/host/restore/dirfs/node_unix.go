@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"meshvault/internal/format/manifest"
-	"meshvault/internal/host/acl"
-	"meshvault/internal/host/chattr"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/acl"
+	"github.com/meshvault/meshvault/internal/host/chattr"
 )
 
 // HasOwners says that files have Unix owners and modes here.

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"unsafe"
 
-	"meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/manifest"
 
 	"golang.org/x/sys/unix"
 )

@@ -7,8 +7,8 @@ import (
 	"math/bits"
 	"slices"
 
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/site/domain"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/site/domain"
 )
 
 const (

@@ -5,13 +5,13 @@ import (
 	"slices"
 	"testing"
 
-	"meshvault/internal/cpu"
-	"meshvault/internal/format/block"
-	"meshvault/internal/format/chunk"
-	"meshvault/internal/format/delta"
-	"meshvault/internal/format/patch"
-	"meshvault/internal/sample"
-	"meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/cpu"
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/delta"
+	"github.com/meshvault/meshvault/internal/format/patch"
+	"github.com/meshvault/meshvault/internal/sample"
+	"github.com/meshvault/meshvault/internal/site/store"
 )
 
 // Chunks returns count incompressible chunks of one size. They depend only on seed.

@@ -11,10 +11,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"meshvault/internal/site/consensus/consensustest"
-	"meshvault/internal/site/packtable"
-	"meshvault/internal/site/shard"
-	"meshvault/internal/wait"
+	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
+	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/shard"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // Disk is a file system whose shard files can be made to hang or fail.

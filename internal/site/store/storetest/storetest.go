@@ -8,9 +8,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"meshvault/internal/site/consensus/consensustest"
-	"meshvault/internal/site/roster"
-	"meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
+	"github.com/meshvault/meshvault/internal/site/roster"
+	"github.com/meshvault/meshvault/internal/site/store"
 )
 
 // Options describe a site. The zero value is three nodes.
