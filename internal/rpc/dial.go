@@ -105,7 +105,12 @@ func (c *Client) dialTCP(ctx context.Context, addr string) (net.Conn, error) {
 	began := time.Now()
 	tcp, err := dialer.DialContext(ctx, "tcp", addr)
 	if err == nil {
-		c.contact(addr).accepted(time.Since(began))
+		took := time.Since(began)
+		// The kernel's figure leaves out the wait for a processor, which would make a busy host take its site for distant.
+		if least, _ := roundTrips(tcp); least > 0 {
+			took = min(took, least)
+		}
+		c.contact(addr).accepted(took)
 		c.connected.Store(true)
 	}
 	return tcp, err
