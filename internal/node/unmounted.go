@@ -53,7 +53,7 @@ func (n *node) noteRuns(ctx context.Context, cat *catalog.Catalog) {
 	run := config.LastRun{Data: n.dir, Mount: vfsutil.MountPoint(vfs.Default, n.dir)}
 	hadPeers := n.cfg.LastRun().HadPeers() // An empty site may have yet to hear from them.
 	var changed <-chan struct{}
-	for first := true; first || n.awaitNews(ctx, run.Stored, changed); first = false {
+	for first := true; first || n.awaitNews(ctx, run, changed); first = false {
 		was := run
 		changed = n.group.Changed()
 		n.group.Look(func(r kv.Reader) {
@@ -70,9 +70,9 @@ func (n *node) noteRuns(ctx context.Context, cat *catalog.Catalog) {
 	}
 }
 
-// awaitNews waits until the note may be out of date. The site's first data is noted at once.
-func (n *node) awaitNews(ctx context.Context, stored bool, changed <-chan struct{}) bool {
-	if stored {
+// awaitNews waits until the note may be out of date. The site's first data and its first peer are noted at once.
+func (n *node) awaitNews(ctx context.Context, noted config.LastRun, changed <-chan struct{}) bool {
+	if noted.Stored && !noted.Alone {
 		return n.group.Rest(ctx, noteEvery)
 	}
 	return wait.Nap(ctx, time.Minute, changed)
