@@ -5,8 +5,9 @@ rewritten. The checker was a model that had written none of that code. It judged
 [the drill](../docs/drill.md) and a recorder of its own, which is not in the repository. It read the code only to explain what it
 had found, and made the three fixes named below.
 
-**No run lost a snapshot that a promise covers, or restored wrong bytes.** Drills with every fault failed on time limits, and `gc` can still
-take over their minute.
+**Commit 1d99736 had four runs of about 30 minutes, side by side. Both recorders found no violation, and both drills failed.** Of the drills' 27
+violations, 26 are a `gc` or `check` with no answer in a minute, and one is a site that was not healthy in time. No run of any commit
+lost a snapshot that a promise covers, restored wrong bytes, or had a node crash. 7d39414 differs from it only in the module's path.
 
 ## The runs
 
@@ -16,6 +17,12 @@ and keep all eight cores busy. Processors differed between machines, by over twi
 
 | Commit | By | Load | Backups | Restores | Faults | Violations |
 |---|---|---|---|---|---|---|
+| 7d39414 | Recorder | 10 min | 4,030 | 4,188 | 109 | 0 |
+| **1d99736** | Recorder | 30 min | 10,722 | 10,889 | 250 | 0 |
+| ab4c962 upgraded to **1d99736** | Recorder, power cuts: 60 of a site and 18 of a node | 5 and 28 min | 9,554 | 9,640 | 95 | 0 after the upgrade |
+| **1d99736** | Drill, extras, seed 60102 | Aborted at 29 min | 11,922 | 3,160 | 259 | **16** (slow `gc` and `check`, and a site not healthy in time) |
+| **1d99736** | Drill, extras, seed 93320, stopped before its last step of freeing all space | 30 min | 15,095 | 5,489 | 294 | **11** (slow `gc` and `check`) |
+| 9ff6ff3 | Drill, extras, seed 60102 | 30 min | 14,692 | 4,704 | 273 | 13 (slow `gc` and `check`) |
 | 9ff6ff3 | Recorder, mostly faults during collection and old disks | 14 min | 2,559 | 3,926 | 121 | 0 |
 | 99b2719 with a change that was dropped | Drill, extras, seed 60102 | Aborted | 4,659 | 1,072 | 170 | 1 (the drill's mistake) |
 | 822658e | Drill, seed 270105, three nodes of two disks | 18 min | 6,171 | 1,803 | 215 | 0 |
@@ -44,6 +51,8 @@ all that the others had once it is healthy. Requests may fail only at a site tha
 
 The judge was given seven records with one lie each, and caught all: wrong bytes, a failed restore, a snapshot left out early or at the end, a
 swallowed `forget`, a stale `latest`, and a `--wait-for` that came back early. On ab4c962 it also caught that release's stale `latest`, four times in 305.
+The run that spans an upgrade used two recorders in turn, which gave three kinds of false alarm until the judge allowed for that: one ID seen by both,
+a status asked before the upgrade, and a snapshot that the first undeleted and the second forgot. Its shards were converted within seconds, so few of its cuts fell during that.
 
 ## What was found
 
@@ -51,16 +60,18 @@ swallowed `forget`, a stale `latest`, and a `--wait-for` that came back early. O
 |---|---|---|
 | `restore latest` failed on a healthy mesh, once in 971, and called the newest snapshot out of reach | One site answered just before a commit, and another just after hearing of it. | It asks again (822658e). |
 | A sound site said for a moment that packs were "damaged beyond parity", and logged 270 errors in two runs | A rebuilding site asked it for snapshots that were long gone, and each miss counted as damage. The recorder had no rule for this, and got one. | Only a listed snapshot counts (99b2719). |
-| `check` took over a minute on a busy site, even with no fault: 9 of 16 times with twelve callers | Checks run one at a time, and each paused for over ten seconds. | Time in the queue counts against the pauses (1d99736). The slowest of 40 then took 25 s, though on a quieter machine. |
+| `check` took over a minute on a busy site, even with no fault: 9 of 16 times with twelve callers | Checks run one at a time, and each paused for over ten seconds. | Time in the queue counts against the pauses (1d99736). The slowest of 40 then took 25 s, though on a quieter machine. The drills with extras still have slow ones. |
 | `gc` took over a minute in the drills with extras | Marking pauses for its first 10 to 15 s, and copying 70 MB took up to 82 s with the cores full. A profile showed no hot spot. | **Not fixed.** |
 | A rebuild took over the drill's two minutes | `healthy` now waits for every snapshot: 3,400 or more, with links cut most of the time. | The drill's rule was changed, as [below](#the-tests-that-were-changed). |
+| On 1d99736, a destroyed site's `status` said "the leader is not answering" when its two minutes ended, which aborted the drill | It was still reading the catalogs, with its followers 46 entries behind. The log shows the leader at work before and after, so overload is likely. | **Not explained further, and not fixed.** |
+| With all of a site's disks away, a restore waits 106 s and exits 10, as if the site were unreachable | The index is not available. | Not fixed. All restores once the disks are back. |
 | The drill says "not healthy" of a site whose first healthy reply comes in the last 0.4 s of its limit | It wants two such replies, and extends the limit only for a site that is still rebuilding. | Not fixed. |
 
 My first guess at the slow `gc` and `check` was that the disks give upkeep only an eighth of their time. Ending that along with the pauses changed nothing
 when both builds ran side by side (43.6 s against 41.9 s for the slowest `gc`), so it was dropped.
 
 A script of 30 commands covered hosts' limits, `--time`, quotas, a site that is wiped while the other is down, a revocation across that, seeding, and
-disks that are away. Three gave another exit code than expected, all by the script's mistake, so no seeded snapshot was restored.
+disks that are away. On 7d39414 only the restore above gave another exit code than expected.
 
 [The promises](../docs/promises.md) claimed too much in three places. A rebuilt site that is healthy may lack the backups made since it got the catalogs, so that alone doesn't
 make it safe to destroy the next. A site that restarts during a cut also refuses `undelete` and `hold`. And a rebuilt site doesn't have the trash.
