@@ -7,7 +7,7 @@ had found, and made the three fixes named below.
 
 **Commit 1d99736 had four runs of about 30 minutes, side by side. Both recorders found no violation, and both drills failed.** Of the drills' 27
 violations, 26 are a `gc` or `check` with no answer in a minute, and one is a site that was not healthy in time. No run of any commit
-lost a snapshot that a promise covers, restored wrong bytes, or had a node crash. 7d39414 differs from it only in the module's path.
+lost a snapshot that a promise covers, restored wrong bytes, or had a node crash. 7d39414 differs from it only in the module's path. Two small fixes for failed tests came later (89118c8, 5b3bf9b), and have had only the tests and twelve simulated seeds.
 
 ## The runs
 
