@@ -28,7 +28,7 @@ linters:
   settings:
     depguard:
       # Imports point one way:
-      #   format → trust, rpc, api → host | site → mesh → front → node → cli
+      #   format → trust, rpc, api → host | site → snapshots → mesh → admin → front → node → cli
       rules:
         format:
           files: ["**/internal/format/**"]
@@ -46,19 +46,30 @@ linters:
           deny:
             - { pkg: github.com/meshvault/meshvault/internal/host, desc: hosts and nodes both build on this package }
             - { pkg: github.com/meshvault/meshvault/internal/site, desc: hosts and nodes both build on this package }
+            - { pkg: github.com/meshvault/meshvault/internal/snapshots, desc: hosts and nodes both build on this package }
             - { pkg: github.com/meshvault/meshvault/internal/mesh, desc: hosts and nodes both build on this package }
+            - { pkg: github.com/meshvault/meshvault/internal/admin, desc: hosts and nodes both build on this package }
         host:
           files: ["**/internal/host/**"]
           deny:
             - { pkg: github.com/meshvault/meshvault/internal/site, desc: a host reaches storage only through the API }
+            - { pkg: github.com/meshvault/meshvault/internal/snapshots, desc: a host reaches the catalog only through the API }
             - { pkg: github.com/meshvault/meshvault/internal/mesh, desc: a host reaches the catalog only through the API }
+            - { pkg: github.com/meshvault/meshvault/internal/admin, desc: a host reaches the catalog only through the API }
             - { pkg: github.com/meshvault/meshvault/internal/front, desc: a host reaches a site only through the API }
         site:
           files: ["**/internal/site/**"]
           deny:
+            - { pkg: github.com/meshvault/meshvault/internal/snapshots, desc: "a site's storage knows nothing of other sites" }
             - { pkg: github.com/meshvault/meshvault/internal/mesh, desc: "a site's storage knows nothing of other sites" }
+            - { pkg: github.com/meshvault/meshvault/internal/admin, desc: "a site's storage knows nothing of other sites" }
+        snapshots:
+          files: ["**/internal/snapshots/**", "!$test"]
+          deny:
+            - { pkg: github.com/meshvault/meshvault/internal/mesh, desc: a site lists and frees snapshots without talking to other sites }
+            - { pkg: github.com/meshvault/meshvault/internal/admin, desc: a site lists and frees snapshots without talking to other sites }
         storage:
-          files: ["**/internal/site/**", "**/internal/mesh/**"]
+          files: ["**/internal/site/**", "**/internal/snapshots/**", "**/internal/mesh/**", "**/internal/admin/**"]
           deny:
             - { pkg: github.com/meshvault/meshvault/internal/host, desc: storage does not depend on its clients }
             - { pkg: github.com/meshvault/meshvault/internal/front, desc: storage does not depend on its front }

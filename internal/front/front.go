@@ -7,16 +7,16 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/meshvault/meshvault/internal/admin/usage"
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
-	"github.com/meshvault/meshvault/internal/mesh/catalog"
-	"github.com/meshvault/meshvault/internal/mesh/gate"
 	"github.com/meshvault/meshvault/internal/mesh/replicate"
-	"github.com/meshvault/meshvault/internal/mesh/usage"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/gate"
 	"github.com/meshvault/meshvault/internal/trust"
 )
 

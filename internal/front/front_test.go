@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/admin/usage"
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/clock"
@@ -15,7 +16,6 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/front"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
-	"github.com/meshvault/meshvault/internal/mesh/usage"
 	"github.com/meshvault/meshvault/internal/rpc"
 )
 

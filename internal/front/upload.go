@@ -6,12 +6,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/admin/usage"
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/buffer"
 	"github.com/meshvault/meshvault/internal/cpu"
 	"github.com/meshvault/meshvault/internal/format/block"
 	"github.com/meshvault/meshvault/internal/format/chunk"
-	"github.com/meshvault/meshvault/internal/mesh/usage"
 	"github.com/meshvault/meshvault/internal/rpc"
 )
 

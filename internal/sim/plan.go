@@ -79,7 +79,7 @@ func choose(seed uint64, o Options) Plan {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	p := Plan{
 		Sites: pick(rng, 1, 1, 1, 2, 2, 2, 3, 3), Nodes: pick(rng, 3, 3, 3, 3, 4, 6), Hosts: pick(rng, 1, 1, 2),
-		Focus:    pick(rng, "", "", "mesh/collect", "site/repair", "site/store", "site/store", "site/consensus", "mesh/gate", "mesh/replicate", "mesh/expiry"),
+		Focus:    pick(rng, "", "", "snapshots/collect", "site/repair", "site/store", "site/store", "site/consensus", "snapshots/gate", "mesh/replicate", "mesh/expiry"),
 		LinkMbit: pick(rng, 0.0, 0, 40, 10), SyncTime: pick(rng, 200*time.Microsecond, 2*time.Millisecond, 16*time.Millisecond),
 		Slowness: pick(rng, 1, 2, 4),
 	}

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/record"
-	"github.com/meshvault/meshvault/internal/mesh/catalog"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
 // Request is what a site's leader sends to any node of another site.

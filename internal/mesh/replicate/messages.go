@@ -7,10 +7,10 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/format/segment"
-	"github.com/meshvault/meshvault/internal/mesh/gate"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/snapshots/gate"
 )
 
 // maxMessage bounds a request that lists chunks: a batch of news, or one segment's names and bases.

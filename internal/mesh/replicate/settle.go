@@ -8,8 +8,8 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
-	"github.com/meshvault/meshvault/internal/mesh/gate"
 	"github.com/meshvault/meshvault/internal/mesh/schedule"
+	"github.com/meshvault/meshvault/internal/snapshots/gate"
 )
 
 var errNeedsPlan = errors.New("a node of the manifest is missing")

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/api"
-	"github.com/meshvault/meshvault/internal/mesh/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
 func TestANegatedSetCoversTheOtherHosts(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/record"
-	"github.com/meshvault/meshvault/internal/mesh/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
 // bySources splits a dataset's snapshots into one series for each set of sources, in the

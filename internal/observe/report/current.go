@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/record"
-	"github.com/meshvault/meshvault/internal/mesh/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
 // lookBack bounds the unexpired snapshots of a dataset that are searched for other jobs.

@@ -4,8 +4,8 @@ import (
 	"context"
 
 	"github.com/meshvault/meshvault/internal/api"
-	"github.com/meshvault/meshvault/internal/mesh/collect"
-	"github.com/meshvault/meshvault/internal/mesh/verify"
+	"github.com/meshvault/meshvault/internal/snapshots/collect"
+	"github.com/meshvault/meshvault/internal/snapshots/verify"
 )
 
 // Collection is the Section on reclaiming space, and on snapshots that have lost data.

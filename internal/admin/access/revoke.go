@@ -1,0 +1,152 @@
+package access
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/admin/audit"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/trust"
+)
+
+const revocationsAtOnce = 500
+
+type revoking struct {
+	Targets []api.Credential
+	Event   audit.Event
+	// Operators and Hosts extend the revocation to what the targets have issued of that kind.
+	Operators, Hosts bool
+}
+
+// topics returns those in which the request enters the key of c.
+func (req *revoking) topics(c api.Credential) []string {
+	topics := []string{revocationTopic(c.Role)}
+	if req.Operators && mayIssue(c) {
+		topics = append(topics, revokedOperatorsTopic)
+	}
+	if req.Hosts && mayIssue(c) {
+		topics = append(topics, revokedHostsTopic)
+	}
+	return topics
+}
+
+// mayIssue is also true of a bare key, whose role the site doesn't know.
+func mayIssue(c api.Credential) bool {
+	return c.Role == trust.Admin || c.Role == trust.Token || c.Role == ""
+}
+
+func (reg Register) revoke() consensus.Command[revoking, rpc.Empty] {
+	return consensus.Change("access.revoke", func(tx kv.Tx, req *revoking) error {
+		for _, c := range req.Targets {
+			topics := slices.DeleteFunc(req.topics(c), func(topic string) bool {
+				_, done := reg.Catalog.Setting(tx, topic, string(c.Key))
+				return done
+			})
+			if len(topics) == 0 {
+				continue
+			}
+			event := req.Event
+			event.Entry.Detail = describe(c)
+			if err := event.Write(tx, reg.Catalog); err != nil {
+				return err
+			}
+			for _, topic := range topics {
+				if err := reg.Catalog.Set(tx, topic, string(c.Key), []byte{1}); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+}
+
+func (s *Service) revoke(ctx context.Context, req *api.RevokeRequest) (*api.RevokeResponse, error) {
+	switch {
+	case req.Key == "" && (req.Role == "" || req.Name == ""), req.Key != "" && !req.Key.Valid():
+		return nil, rpc.Errorf(rpc.Invalid, "name a role and a holder, or a key of 32 hexadecimal digits")
+	case req.Only && req.Enrolled:
+		return nil, rpc.Errorf(rpc.Invalid, "--only keeps all that the holder issued and --enrolled revokes it; choose one")
+	}
+	if err := s.registerSeen(ctx); err != nil {
+		return nil, err
+	}
+	var resp *api.RevokeResponse
+	if err := s.group.Read(ctx, func(r kv.Reader) (err error) {
+		resp, err = s.register.planRevocation(r, rpc.Caller(ctx), req)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	// The holder comes first, so that it can issue nothing more.
+	for batch := range slices.Chunk(resp.Revoked, revocationsAtOnce) {
+		change := &revoking{Targets: batch, Event: audit.NewEvent(ctx, "access/revoke", ""), Operators: !req.Only, Hosts: req.Enrolled}
+		if _, err := s.register.revoke().Propose(ctx, s.group, change); err != nil {
+			return nil, err
+		}
+	}
+	for i := range resp.Revoked {
+		resp.Revoked[i].State = api.CredentialRevoked
+	}
+	return resp, nil
+}
+
+// planRevocation returns the credentials that a request means, if caller may revoke them.
+func (reg Register) planRevocation(r kv.Reader, caller trust.Identity, req *api.RevokeRequest) (*api.RevokeResponse, error) {
+	named, err := reg.named(r, caller, req)
+	if err != nil {
+		return nil, err
+	}
+	is := &issuers{Register: reg, state: r}
+	for i, c := range named {
+		if c.Key == caller.Key || c.Key == caller.Issuer {
+			return nil, rpc.Errorf(rpc.Conflict, "that would revoke your own credential; use another administrator's, or name one other key with --key")
+		}
+		named[i].IssuedBy = is.of(c)
+	}
+	plan := &api.RevokeResponse{Revoked: named}
+	if slices.ContainsFunc(named, mayIssue) {
+		for _, c := range is.descendants(named) {
+			switch {
+			case req.Only || c.Role == trust.Host && !req.Enrolled:
+				if reg.State(r, c, time.Now()) == api.CredentialValid {
+					plan.Kept++
+				}
+			default:
+				plan.Revoked = append(plan.Revoked, c)
+			}
+		}
+	}
+	for _, c := range plan.Revoked {
+		if caller.Site != "" && (c.Site != caller.Site || c.Role == trust.Node) {
+			return nil, rpc.Errorf(rpc.Denied, "%s may not revoke %s %s, which site %s did not issue; ask an administrator of the whole mesh", caller, c.Role, c.Name, caller.Site)
+		}
+	}
+	if slices.ContainsFunc(plan.Revoked, func(c api.Credential) bool { return c.Key == caller.Key }) {
+		return nil, rpc.Errorf(rpc.Conflict, "that administrator issued your own credential, which would be revoked too; use another administrator's, or --only")
+	}
+	return plan, nil
+}
+
+// named returns the credentials that a request names.
+func (reg Register) named(r kv.Reader, caller trust.Identity, req *api.RevokeRequest) ([]api.Credential, error) {
+	var found []api.Credential
+	for c := range reg.Credentials(r, req.Role, req.Name, "") {
+		if req.Key == "" || c.Key == req.Key {
+			found = append(found, c)
+		}
+	}
+	switch {
+	case len(found) > 0:
+		return found, nil
+	case req.Key != "" && caller.Site == "":
+		// It is that of a mesh administrator who has never called, or from a site that is cut off.
+		return []api.Credential{{Key: req.Key}}, nil
+	case req.Key != "":
+		return nil, rpc.Errorf(rpc.Denied, "site %s did not issue the key %s; ask an administrator of the whole mesh", caller.Site, req.Key)
+	}
+	return nil, rpc.Errorf(rpc.NotFound, "site %s knows no credential of %s %s; see meshvault credential list, or revoke it by its --key", reg.Catalog.Site, req.Role, req.Name)
+}

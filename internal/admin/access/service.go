@@ -1,0 +1,159 @@
+package access
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/admin/audit"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/glob"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/trust"
+)
+
+const (
+	maxTokenLifetime    = 90 * 24 * time.Hour
+	maxOperatorLifetime = 3650 * 24 * time.Hour
+	maxScope            = 253
+	pageSize            = 2000
+	// clockTolerance is how far a node's clock may trail its caller's, whatever the lifetime.
+	clockTolerance = time.Minute
+
+	issueAction = "access/issue"
+)
+
+// Service is one node's part in granting and refusing access.
+type Service struct {
+	register Register
+	group    *consensus.Group
+	creds    *trust.Credentials
+	// revokedNodes copies that topic, so that calls between nodes, which carry the
+	// replicated state, never wait for it.
+	revokedNodes atomic.Pointer[map[trust.Fingerprint]bool]
+	// seen holds, by key, the api.Credentials that the register may lack. wake says that there are some.
+	seen sync.Map
+	wake chan struct{}
+}
+
+// New serves the register on mux, and makes mux refuse revoked credentials.
+func New(group *consensus.Group, register Register, creds *trust.Credentials, mux *rpc.Mux) *Service {
+	s := &Service{register: register, group: group, creds: creds, wake: make(chan struct{}, 1)}
+	s.copyRevokedNodes()
+	mux.Guard(s.Check)
+	api.Issue.Handle(mux, s.issue)
+	api.Extend.Handle(mux, s.extend)
+	api.Revoke.Handle(mux, s.revoke)
+	api.Credentials.Handle(mux, s.list)
+	return s
+}
+
+func (s *Service) issue(ctx context.Context, req *api.IssueRequest) (*api.IssueResponse, error) {
+	caller := rpc.Caller(ctx)
+	if err := checkIssue(caller, req); err != nil {
+		return nil, err
+	}
+	now := time.Now().UTC().Truncate(time.Second)
+	c := api.Credential{Role: req.Role, Name: req.Name, Scope: req.Scope, Issued: now, Expires: now.Add(req.Lifetime)}
+	if c.Role == trust.Host {
+		c.Expires = hostExpiry(now)
+	}
+	if req.Now.Sub(now) > c.Expires.Sub(now)/2+clockTolerance {
+		// The credential would be half spent, or expired. Another node may know the time.
+		return nil, rpc.Errorf(rpc.Unavailable, "the clock of %s shows %s, and this machine's %s; set the one that is wrong",
+			s.creds.Identity(), now.Format(time.RFC3339), req.Now.UTC().Format(time.RFC3339))
+	}
+	if caller.Role == trust.Token {
+		c.Token = caller.Key
+	}
+	return s.sign(ctx, issueAction, &entering{Credential: c, By: &api.Issuer{Who: caller.String(), Key: caller.Key}}, req.PublicKey)
+}
+
+// hostExpiry is to the day, so that a host that asks again and again adds no records.
+func hostExpiry(now time.Time) time.Time { return now.Add(api.HostLifetime).Truncate(24 * time.Hour) }
+
+func checkIssue(caller trust.Identity, req *api.IssueRequest) error {
+	if caller.Role == trust.Token {
+		if !glob.Match(caller.Scope, req.Name) || req.Role != trust.Host {
+			return rpc.Errorf(rpc.Denied, "%s enrols only hosts whose names match %q", caller, caller.Scope)
+		}
+	}
+	limit := maxOperatorLifetime
+	if req.Role == trust.Token {
+		limit = maxTokenLifetime
+		if len(req.Scope) > maxScope || glob.Check(req.Scope) != nil {
+			return rpc.Errorf(rpc.Invalid, "%.300q is not a pattern of host names, such as \"web-*\"", req.Scope)
+		}
+	} else if req.Scope != "" {
+		return rpc.Errorf(rpc.Invalid, "only a token has a scope")
+	}
+	if req.Role != trust.Host && (req.Lifetime < time.Second || req.Lifetime > limit) {
+		return rpc.Errorf(rpc.Invalid, "this kind of credential can be valid for 1s to %dd", limit/(24*time.Hour))
+	}
+	return nil
+}
+
+func (s *Service) extend(ctx context.Context, req *api.ExtendRequest) (*api.IssueResponse, error) {
+	caller := rpc.Caller(ctx)
+	if trust.FingerprintOf(req.PublicKey) != caller.Key {
+		return nil, rpc.Errorf(rpc.Denied, "a credential is renewed only for its own key")
+	}
+	now := time.Now().UTC().Truncate(time.Second)
+	c := api.Credential{Role: caller.Role, Name: caller.Name, Issued: now, Expires: hostExpiry(now)}
+	if c.Expires.Before(caller.Expires) { // This node's clock is behind.
+		c.Issued, c.Expires = caller.Issued, caller.Expires
+	}
+	return s.sign(ctx, "access/extend", &entering{Credential: c}, req.PublicKey)
+}
+
+// sign issues a credential, which leaves the node only once it is registered.
+func (s *Service) sign(ctx context.Context, action string, change *entering, publicKey []byte) (*api.IssueResponse, error) {
+	self, c := s.creds.Identity(), &change.Credential
+	c.Key, c.Site, c.Issuer = trust.FingerprintOf(publicKey), self.Site, self.Issuer
+	chain, err := s.creds.Issue(trust.Identity{Role: c.Role, Name: c.Name, Scope: c.Scope, Issued: c.Issued, Expires: c.Expires}, publicKey)
+	if err != nil {
+		return nil, rpc.Errorf(rpc.Invalid, "%w", err)
+	}
+	change.Event = new(audit.NewEvent(ctx, action, fmt.Sprintf("%s, until %s", describe(*c), c.Expires.Format(time.RFC3339))))
+	if _, err := s.register.enter().Propose(ctx, s.group, change); err != nil {
+		return nil, err
+	}
+	resp := &api.IssueResponse{Chain: chain}
+	s.group.Look(func(r kv.Reader) {
+		for _, site := range s.register.Catalog.Members(r) {
+			resp.Sites = append(resp.Sites, api.SiteNodes{Name: site.Name, Nodes: site.Nodes})
+		}
+		for other := range s.register.Credentials(r, c.Role, c.Name, "") {
+			if other.Key != c.Key && s.register.State(r, other, time.Now()) == api.CredentialValid {
+				resp.Others++
+			}
+		}
+	})
+	return resp, nil
+}
+
+func (s *Service) list(ctx context.Context, req *api.CredentialsRequest) (*api.CredentialsResponse, error) {
+	if err := s.registerSeen(ctx); err != nil {
+		return nil, err
+	}
+	if _, err := s.group.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	var resp api.CredentialsResponse
+	s.group.Look(func(r kv.Reader) {
+		is := &issuers{Register: s.register, state: r}
+		for c := range s.register.Credentials(r, req.Role, req.Name, req.After) {
+			c.State, c.IssuedBy = s.register.State(r, c, time.Now()), is.of(c)
+			resp.Credentials = append(resp.Credentials, c)
+			if len(resp.Credentials) == pageSize {
+				resp.Next = keyOf(c)
+				return
+			}
+		}
+	})
+	return &resp, nil
+}

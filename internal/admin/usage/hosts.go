@@ -1,0 +1,156 @@
+package usage
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/clock"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/glob"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+)
+
+const (
+	// A backup has grown if it added growthFactor times as much as any of the
+	// host's before it, of which at least leastCompared and at most maxCompared count.
+	growthFactor               = 4
+	leastCompared, maxCompared = 2, 14
+)
+
+// hosts yields the hosts that have a snapshot in any state, in order.
+func hosts(c *catalog.Catalog, r kv.Reader) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		last := ""
+		for name := range c.Datasets(r, catalog.DatasetName{}) {
+			if name.Host != last && !yield(name.Host) {
+				return
+			}
+			last = name.Host
+		}
+	}
+}
+
+// Unsaved returns what each host's running and abandoned backups have added to this site.
+func (s *Service) Unsaved(ctx context.Context) (map[string]record.Added, error) {
+	byHost, err := consensus.CallLeader(ctx, s.Group, s.Client, unsavedMethod, nil)
+	if err != nil {
+		return nil, err
+	}
+	return *byHost, nil
+}
+
+func (s *Service) usage(ctx context.Context, req *api.UsageRequest) (*[]api.HostUsage, error) {
+	pattern := cmp.Or(req.Hosts, "*")
+	if err := glob.Check(pattern); err != nil {
+		return nil, rpc.Errorf(rpc.Invalid, "%w", err)
+	}
+	unsaved, err := s.Unsaved(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var all []api.HostUsage
+	s.Group.Look(func(r kv.Reader) {
+		all = slices.DeleteFunc(Measure(s.Catalog, r, clock.Now(), unsaved), func(u api.HostUsage) bool { return !glob.Match(pattern, u.Host) })
+		for i := range all {
+			all[i].WouldFreeBytes = wouldFree(s.Catalog, r, all[i].Host)
+		}
+	})
+	return &all, nil
+}
+
+// Measure returns every host's usage, the largest first, but for what it would
+// free. It reads only the last week, so its cost does not grow with the history.
+func Measure(c *catalog.Catalog, r kv.Reader, now time.Time, unsaved map[string]record.Added) []api.HostUsage {
+	names := slices.AppendSeq(slices.Collect(hosts(c, r)), maps.Keys(unsaved))
+	slices.Sort(names)
+	all, limits, copies, total := []api.HostUsage{}, loadQuotas(c, r), max(len(c.Members(r)), 1)-1, uint64(0)
+	for _, host := range slices.Compact(names) {
+		u := measureHost(c.Costs(r, host), now, unsaved[host])
+		u.Host, u.WANBytes = host, u.WANBytes*uint64(copies)
+		if quota := limits.of(host); quota != nil {
+			u.Quota, u.QuotaBytes = quota.Name, quota.NightlyBytes
+		}
+		all, total = append(all, u), total+u.AddedBytes
+	}
+	for i := range all { // A tiny host's growth is nobody's concern.
+		all[i].Grown = all[i].Grown && all[i].AddedBytes >= total/uint64(len(all))/growthFactor
+	}
+	slices.SortFunc(all, func(a, b api.HostUsage) int {
+		return cmp.Or(cmp.Compare(b.AddedBytes, a.AddedBytes), strings.Compare(a.Host, b.Host))
+	})
+	return all
+}
+
+func measureHost(costs iter.Seq[catalog.Cost], now time.Time, unsaved record.Added) api.HostUsage {
+	u := api.HostUsage{AddedBytes: unsaved.Stored, UnsavedBytes: unsaved.Stored, WANBytes: unsaved.Wire}
+	// The last night ends with the newest backup, if that is not late.
+	var recent []catalog.Cost
+	end, tonight := now, 0
+	var earliest time.Time
+	for cost := range costs {
+		if len(recent) == 0 && unsaved.Stored == 0 && now.Sub(cost.Time) < api.DefaultLateAfter {
+			end = cost.Time
+		}
+		age := end.Sub(cost.Time)
+		if age > api.Night+week && len(recent) >= tonight+leastCompared {
+			break
+		}
+		recent = append(recent, cost)
+		switch {
+		case age <= api.Night:
+			u.AddedBytes, u.WANBytes = u.AddedBytes+cost.Bytes, u.WANBytes+cost.WireBytes
+			tonight++
+		case age <= api.Night+week && !cost.First:
+			u.UsualBytes, earliest = u.UsualBytes+cost.Bytes, cost.Time
+		}
+	}
+	if !earliest.IsZero() {
+		u.UsualBytes /= uint64(max(1, end.Sub(earliest).Round(24*time.Hour)/(24*time.Hour)))
+	}
+	u.Grown = dwarfs(unsaved.Stored, recent)
+	for i, cost := range recent[:tonight] {
+		u.Grown = u.Grown || dwarfs(cost.Bytes, recent[i+1:])
+	}
+	return u
+}
+
+// dwarfs reports whether a backup added far more than any of the earlier ones. A first backup says nothing of what is usual.
+func dwarfs(added uint64, earlier []catalog.Cost) bool {
+	compared := 0
+	for _, cost := range earlier[:min(len(earlier), maxCompared)] {
+		if cost.First {
+			continue
+		}
+		if added <= growthFactor*cost.Bytes {
+			return false
+		}
+		compared++
+	}
+	return compared >= leastCompared
+}
+
+// wouldFree is what the host's snapshots have added. The oldest of a dataset may
+// also hold what freed ones added, or was made before that was counted, so it counts in full.
+func wouldFree(c *catalog.Catalog, r kv.Reader, host string) (bytes uint64) {
+	for cost := range c.Costs(r, host) {
+		bytes += cost.Bytes
+	}
+	for name := range c.Datasets(r, catalog.DatasetName{Host: host}) {
+		if name.Host != host {
+			break
+		}
+		if oldest, cost := c.Oldest(r, name); !cost.First {
+			bytes += oldest.Bytes - min(oldest.Bytes, cost.Bytes)
+		}
+	}
+	return bytes
+}

@@ -1,0 +1,140 @@
+// Package usage counts what each host adds, and keeps one host from taking the
+// room of all: by quotas, and by refusing those far beyond their share at a site
+// that is running out.
+//
+// What a saved backup added is in the catalog, so every site has it. What running
+// and abandoned backups have added is in the memory of their site's leader.
+package usage
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/gossip"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+)
+
+// Config is what a node's part is built from.
+type Config struct {
+	Catalog *catalog.Catalog
+	// Group must know Commands.
+	Group  *consensus.Group
+	Gossip *gossip.Gossip
+	Space  func(context.Context) store.Space
+	Mux    *rpc.Mux
+	// Client reaches the nodes of this site.
+	Client *rpc.Client
+}
+
+// Service is one node's part.
+type Service struct {
+	Config
+	// ledger is nil unless this node leads.
+	ledger atomic.Pointer[ledger]
+
+	mu      sync.Mutex
+	offered map[record.Key]uint64
+}
+
+// Backup names a running backup.
+type Backup struct {
+	Host string
+	Key  record.Key
+}
+
+// Upload is the size of one upload of a backup.
+type Upload struct {
+	Backup
+	// Sent is its size as it came, Plain its size expanded, and Added the part of Sent that the site lacked.
+	Sent, Plain, Added uint64
+}
+
+// offer is the size of uploads on their way to another site.
+type offer struct {
+	Backup
+	Bytes uint64
+}
+
+// Ending is a backup that is about to be committed.
+type Ending struct {
+	Backup
+	// Changed is the plain size of the chunks in which it differs from its base.
+	Changed uint64
+}
+
+var (
+	chargeMethod  = rpc.Method[Upload, rpc.Empty]{Path: "/usage/charge", Allow: rpc.SiteNodes}
+	offerMethod   = rpc.Method[offer, rpc.Empty]{Path: "/usage/offer", Allow: rpc.SiteNodes}
+	settleMethod  = rpc.Method[Ending, record.Added]{Path: "/usage/settle", Allow: rpc.SiteNodes}
+	unsavedMethod = rpc.Method[rpc.Empty, map[string]record.Added]{Path: "/usage/unsaved", Allow: rpc.SiteNodes}
+)
+
+// New serves operators and the site's nodes on config.Mux. Run keeps the ledger.
+func New(config Config) *Service {
+	s := &Service{Config: config, offered: map[record.Key]uint64{}}
+	atLeader(s, chargeMethod, (*ledger).charge)
+	atLeader(s, offerMethod, (*ledger).offer)
+	atLeader(s, settleMethod, (*ledger).settle)
+	atLeader(s, unsavedMethod, (*ledger).unsaved)
+	api.Usage.Handle(s.Mux, gossip.WithCatalog(s.Gossip, s.usage))
+	s.serveQuotas()
+	return s
+}
+
+func atLeader[Req, Resp any](s *Service, m rpc.Method[Req, Resp], do func(*ledger, context.Context, *Req) (*Resp, error)) {
+	m.Handle(s.Mux, func(ctx context.Context, req *Req) (*Resp, error) {
+		if l := s.ledger.Load(); l != nil {
+			return do(l, ctx, req)
+		}
+		return nil, rpc.Errorf(rpc.Unavailable, "this node does not lead its site")
+	})
+}
+
+// Run keeps the ledger whenever this node leads, until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	s.Group.WhileLeader(ctx, func(ctx context.Context) {
+		l := newLedger(s.Config)
+		s.ledger.Store(l)
+		defer s.ledger.Store(nil)
+		l.run(ctx)
+	})
+}
+
+// Charge counts an upload before it is stored, or says why the host may not make it.
+func (s *Service) Charge(ctx context.Context, upload Upload) error {
+	_, err := consensus.CallLeader(ctx, s.Group, s.Client, chargeMethod, &upload)
+	return err
+}
+
+// Offered notes that this node has offered so many bytes of a backup to the other sites.
+func (s *Service) Offered(backup record.Key, bytes int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.offered[backup] += uint64(bytes)
+}
+
+// ChargeOffers passes on to the leader what Offered has noted. Each upload must call it.
+func (s *Service) ChargeOffers(ctx context.Context, b Backup) {
+	s.mu.Lock()
+	bytes := s.offered[b.Key]
+	delete(s.offered, b.Key)
+	s.mu.Unlock()
+	if bytes > 0 {
+		_, _ = consensus.CallLeader(ctx, s.Group, s.Client, offerMethod, &offer{b, bytes}) // Nothing but a figure depends on it.
+	}
+}
+
+// Settle returns what a backup has added, or says why the host may not commit it.
+func (s *Service) Settle(ctx context.Context, ending Ending) (record.Added, error) {
+	added, err := consensus.CallLeader(ctx, s.Group, s.Client, settleMethod, &ending)
+	if err != nil {
+		return record.Added{}, err
+	}
+	return *added, nil
+}

@@ -1,0 +1,75 @@
+package usage
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+)
+
+func TestWhoIsBeyondItsShare(t *testing.T) {
+	for name, c := range map[string]struct {
+		taken, free, byOthers uint64
+		others                int
+		beyond                bool
+	}{
+		"the only host":                  {80, 20, 0, 0, true},
+		"one large among many small":     {30, 20, 5000, 12_000, true},
+		"one of two that ran away":       {40, 20, 40, 1, true},
+		"one of ten that are alike":      {9, 5, 81, 9, false},
+		"large, with more than it left":  {15, 20, 1, 100, false},
+		"small, beside one that ran off": {2, 1, 90, 3, false},
+	} {
+		if got := beyondShare(c.taken, c.free, c.byOthers, c.others); got != c.beyond {
+			t.Errorf("%s: %v", name, got)
+		}
+	}
+}
+
+func TestTheMostSpecificQuotaCounts(t *testing.T) {
+	all := quotas{
+		{Name: "all", Hosts: []string{"*"}, NightlyBytes: 10},
+		{Name: "db", Hosts: []string{"mail", "db-*"}, NightlyBytes: 100},
+		{Name: "db-low", Hosts: []string{"db-*"}, NightlyBytes: 50},
+		{Name: "first", Hosts: []string{"db-1"}, NightlyBytes: 900},
+		{Name: "not-first", Hosts: []string{"db-[!1]"}, NightlyBytes: 70},
+	}
+	for host, want := range map[string]string{"web": "all", "mail": "db", "db-10": "db-low", "db-1": "first", "db-2": "not-first"} {
+		if got := all.of(host); got.Name != want {
+			t.Errorf("%s has quota %s, want %s", host, got.Name, want)
+		}
+	}
+	if got := all[1:].of("web"); got != nil {
+		t.Errorf("web has quota %s", got.Name)
+	}
+}
+
+func TestNightsAreMeasured(t *testing.T) {
+	now := time.Date(2027, 1, 20, 21, 0, 0, 0, time.UTC)
+	// nights returns a backup for each night, the newest first and 23 hours old.
+	nights := func(bytes ...uint64) (costs []catalog.Cost) {
+		for i, n := range bytes {
+			costs = append(costs, catalog.Cost{Time: now.Add(time.Hour).AddDate(0, 0, -1-i), Bytes: n, First: i == len(bytes)-1})
+		}
+		return costs
+	}
+	for name, c := range map[string]struct {
+		costs   []catalog.Cost
+		unsaved uint64
+		want    api.HostUsage
+	}{
+		"steady":          {nights(12, 10, 8, 900), 0, api.HostUsage{AddedBytes: 12, UsualBytes: 9}},
+		"grown":           {nights(50, 10, 8, 900), 0, api.HostUsage{AddedBytes: 50, UsualBytes: 9, Grown: true}},
+		"a weekly dump":   {nights(80, 10, 10, 10, 10, 10, 10, 80, 900), 0, api.HostUsage{AddedBytes: 80, UsualBytes: 20}},
+		"new":             {nights(900), 0, api.HostUsage{AddedBytes: 900}},
+		"stopped":         {nights(1, 1, 1, 7, 7, 900)[3:], 0, api.HostUsage{UsualBytes: 2}},
+		"never finishing": {nights(10, 10, 900), 500, api.HostUsage{AddedBytes: 500, UnsavedBytes: 500, UsualBytes: 10, Grown: true}},
+	} {
+		if got := measureHost(slices.Values(c.costs), now, record.Added{Stored: c.unsaved}); got != c.want {
+			t.Errorf("%s: %+v, want %+v", name, got, c.want)
+		}
+	}
+}

@@ -1,0 +1,258 @@
+package catalog_test
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+)
+
+// Operators forget the snapshots of one host, and a policy expires the other's.
+const (
+	manualHost = "manual"
+	policyHost = "policy"
+)
+
+// backup is a backup in progress.
+type backup struct {
+	host    string
+	base    record.ID
+	parents []record.ID
+	// binding means that the site was fit to promise the base when it began. If it
+	// was not, the gate may find the base gone, and the host sends the data again.
+	binding bool
+}
+
+func (w *world) begin(s *site, host string) {
+	s.backup = &backup{host: host, binding: catalog.Synced(s.disk) && w.inGoodStanding(s)}
+	for _, head := range s.Heads(s.disk, host, "d") {
+		s.backup.parents, s.backup.base = append(s.backup.parents, head.ID), head.ID
+	}
+	s.backup.binding = s.backup.binding && !w.orphaned(s.backup.base) && !w.released[siteAndID{s, s.backup.base}]
+}
+
+func (w *world) commit(s *site) (id record.ID) {
+	b := s.backup
+	s.backup = nil
+	snapshot := record.Snapshot{Host: b.host, Dataset: "d", Parents: b.parents, Bytes: 1 + w.Uint64N(1<<40), Time: w.now}
+	var err error
+	w.apply(s, func(tx kv.Tx) { id, err = s.Commit(tx, snapshot) })
+	if err != nil {
+		w.violate("%s refused a commit: %v", s.Site, err)
+	}
+	w.note(s, "commit", id.Short(), "on", b.base.Short())
+	if w.parents[id] = b.parents; b.binding && !b.base.IsZero() {
+		w.promise(s, "commit on top", b.base, lastRecord(s))
+	}
+	return id
+}
+
+// fetch lists the pending snapshots that a site in reach has.
+func (w *world) fetch(s *site, chance float64) {
+	for _, e := range slices.Collect(s.Pending(s.disk, 0)) {
+		if w.Float64() < chance && slices.ContainsFunc(w.sites, func(from *site) bool {
+			there, _ := from.Lookup(from.disk, e.ID)
+			return there.Listed && !w.cut[[2]*site{s, from}]
+		}) {
+			w.apply(s, func(tx kv.Tx) { s.List(tx, e.ID) })
+		}
+	}
+}
+
+func (w *world) forget(s *site, id record.ID) {
+	w.apply(s, func(tx kv.Tx) {
+		if s.Forget(tx, id) == nil {
+			w.note(s, "forget", id.Short())
+			w.expired[id] = true
+		}
+	})
+}
+
+// displace expires a snapshot in favour of its child.
+func (w *world) displace(s *site, id, child record.ID) {
+	w.apply(s, func(tx kv.Tx) {
+		if s.Displace(tx, []catalog.Displacement{{ID: id, Successor: child}}) > 0 {
+			w.note(s, "displace", id.Short(), "for", child.Short())
+			w.expired[id] = true
+		}
+	})
+}
+
+func (w *world) revive(s *site, id record.ID, hold bool) (err error) {
+	what, do := "undelete", s.Undelete
+	if hold {
+		what, do = "hold", s.Hold
+	}
+	next, abandoned := lastRecord(s), catalog.Abandoned(s.disk, id)
+	next.Seq++
+	if w.apply(s, func(tx kv.Tx) { err = do(tx, id) }); err != nil {
+		w.reached["refused revival"]++
+		return err
+	}
+	w.note(s, what, id.Short())
+	if abandoned || !w.inGoodStanding(s) {
+		w.needs = append(w.needs, &need{snapshot: id})
+	}
+	w.promise(s, what, id, next)
+	return nil
+}
+
+// release lets time pass in a site's trash, and releases what is due.
+func (w *world) release(s *site, passed time.Duration) {
+	w.apply(s, func(tx kv.Tx) { s.Tick(tx, s.Elapsed(tx)+passed) })
+	due := s.Due(s.disk, s.trash)
+	if len(due) == 0 {
+		return
+	}
+	kept := slices.DeleteFunc(slices.Collect(s.Dataset(s.disk, policyHost, "")), func(e catalog.Entry) bool {
+		return !e.Listed || e.Released || catalog.Abandoned(s.disk, e.ID)
+	})
+	w.note(s, "release", due)
+	for _, life := range due {
+		w.released[siteAndID{s, catalog.Owner(s.disk, life)}] = true
+	}
+	w.apply(s, func(tx kv.Tx) { s.Release(tx, due, s.trash) })
+	for _, was := range kept {
+		if e, known := s.Lookup(s.disk, was.ID); !known || e.Released {
+			w.judgeRelease(s, was.ID)
+		}
+	}
+}
+
+func (w *world) tidy(s *site) {
+	if heirs := s.Heirs(s.disk, s.trash); len(heirs) > 0 {
+		w.apply(s, func(tx kv.Tx) { s.Restate(tx, heirs) })
+		w.reached["restate"]++
+	}
+	if s.Untidy(s.disk) {
+		before := s.Counts(s.disk).Records
+		if w.apply(s, s.Tidy); s.Counts(s.disk).Records < before {
+			w.reached["trim"]++
+		}
+	}
+}
+
+func (w *world) retire(s, gone *site) (err error) {
+	next := lastRecord(s)
+	next.Seq++
+	if w.apply(s, func(tx kv.Tx) { err = s.Retire(tx, gone.Site) }); s.Vector(s.disk).Has(next) {
+		w.note(s, "retire", gone.Site)
+		w.retirements[gone.Site] = append(w.retirements[gone.Site], next)
+		w.forgets(gone, nil, s)
+	}
+	return err
+}
+
+// join has a sponsor add a site, which starts if it is new.
+func (w *world) join(sponsor *site, name string) *site {
+	before, standing := sponsor.Version(sponsor.disk), sponsor.counts(sponsor.Site)
+	if w.apply(sponsor, func(tx kv.Tx) { _ = sponsor.Join(tx, memberOf(name)) }); sponsor.Version(sponsor.disk) == before {
+		return nil
+	}
+	w.note(sponsor, "join", name)
+	w.stray[name] = !standing
+	if i := slices.IndexFunc(w.sites, func(s *site) bool { return s.Site == name }); i >= 0 {
+		return w.sites[i]
+	}
+	return w.addSite(name)
+}
+
+// action is something that can happen at a site, and how often.
+type action struct {
+	weight int
+	do     func(w *world, s *site)
+}
+
+// onSnapshot acts on one of a host's snapshots, if the site knows of any.
+func onSnapshot(host string, do func(w *world, s *site, e catalog.Entry)) func(*world, *site) {
+	return func(w *world, s *site) {
+		if e, ok := pick(w, slices.Collect(s.Dataset(s.disk, host, ""))); ok {
+			do(w, s, e)
+		}
+	}
+}
+
+func onMessage(do func(w *world, m *message)) func(*world, *site) {
+	return func(w *world, _ *site) {
+		if m, ok := pick(w, w.messages); ok {
+			do(w, m)
+		}
+	}
+}
+
+func onOther(do func(w *world, s, other *site)) func(*world, *site) {
+	return func(w *world, s *site) {
+		if other, _ := pick(w, w.sites); other != s {
+			do(w, s, other)
+		}
+	}
+}
+
+// everyday is what happens in every run.
+var everyday = []action{
+	{3000, onOther(func(w *world, s, other *site) { w.send(s, other) })},
+	{4000, onMessage(func(w *world, m *message) {
+		// A request that was given up on lingers, and one behind a cut waits.
+		if !w.cut[[2]*site{m.from, m.to}] && (m.link != nil || w.IntN(w.linger) == 0) {
+			w.deliver(m, w.IntN(3) > 0)
+		}
+	})},
+	{60, onMessage(func(w *world, m *message) { w.timeOut(m, w.IntN(2) == 0) })},
+	{200, func(w *world, s *site) {
+		if s.backup == nil {
+			w.begin(s, []string{manualHost, policyHost}[w.IntN(2)])
+		} else {
+			w.commit(s)
+		}
+	}},
+	{300, func(w *world, s *site) { w.fetch(s, 0.7) }},
+	{150, onSnapshot(manualHost, func(w *world, s *site, e catalog.Entry) { w.forget(s, e.ID) })},
+	{200, onSnapshot(policyHost, func(w *world, s *site, e catalog.Entry) {
+		if parent, ok := pick(w, e.Ancestors); ok {
+			w.displace(s, parent, e.ID)
+		}
+	})},
+	{30, onSnapshot("", func(w *world, s *site, e catalog.Entry) { _ = w.revive(s, e.ID, w.IntN(2) == 0) })},
+	{100, onSnapshot("", func(w *world, s *site, e catalog.Entry) {
+		w.unheld[e.ID] = w.unheld[e.ID] || e.Held
+		w.apply(s, func(tx kv.Tx) { _ = s.Unhold(tx, e.ID) })
+	})},
+	{600, func(w *world, s *site) { w.release(s, time.Second) }},
+	{400, (*world).tidy},
+	{30, func(w *world, s *site) {
+		w.apply(s, func(tx kv.Tx) {
+			_ = s.Set(tx, "topic", fmt.Sprint(w.IntN(3)), make([]byte, w.IntN(3)))
+			_ = s.Note(tx, "topic", []byte{byte(w.IntN(256))})
+		})
+	}},
+	{100, func(_ *world, s *site) { s.copies = append(s.copies, s.disk.Clone()) }},
+	{30, func(w *world, _ *site) { clear(w.cut) }},
+}
+
+// faults are what a run has some of. Leaving some out lets the others go deeper.
+var faults = []action{
+	{40, onOther(func(w *world, s, other *site) { w.cut[[2]*site{s, other}] = true })},
+	{20, func(w *world, s *site) {
+		for _, other := range w.sites {
+			w.cut[[2]*site{s, other}], w.cut[[2]*site{other, s}] = true, true
+		}
+	}},
+	{100, func(w *world, s *site) {
+		if t, ok := pick(w, slices.Collect(s.Trash(s.disk, s.trash, nil))); ok {
+			_ = w.revive(s, t.ID, false)
+		}
+	}},
+	{20, (*world).newLeader},
+	{8, (*world).coldStart},
+	{15, func(w *world, s *site) { w.rollBack(s, max(0, len(s.copies)-1-w.IntN(2))) }},
+	{3, func(w *world, s *site) { w.rollBack(s, w.IntN(len(s.copies))*w.IntN(2)) }},
+	{20, onSnapshot("", func(w *world, s *site, e catalog.Entry) {
+		w.damaged[e.ID] = true
+		w.apply(s, func(tx kv.Tx) { s.Unlist(tx, e.ID) })
+	})},
+	{8, onOther(func(w *world, s, other *site) { _ = w.retire(s, other) })},
+	{8, func(w *world, s *site) { w.join(s, string(rune('a'+w.IntN(5)))) }},
+}

@@ -1,0 +1,77 @@
+package catalog_test
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+)
+
+var snapshots = flag.Int("snapshots", 24_000, "how many snapshots the benchmarks' catalog holds")
+
+const hosts = 12_000
+
+func hostName(i int) string { return fmt.Sprintf("host-%05d", i%hosts) }
+
+// BenchmarkCatalog times the catalog on a one-node site, through Raft and
+// Pebble on a file system in memory, with 12,000 hosts and -snapshots snapshots.
+func BenchmarkCatalog(b *testing.B) {
+	founders := []record.Site{memberOf("a")}
+	c := catalog.New("a", siteKey("a"), founders)
+	night := consensus.Change("night", func(tx kv.Tx, span *[2]int) error {
+		c.Introduce(tx, founders)
+		for i := span[0]; i < span[1]; i++ {
+			s := record.Snapshot{
+				Host: hostName(i), Dataset: "default", Time: time.Unix(int64(i), 0), Paths: [][]byte{[]byte("/srv")},
+				Key: record.Key{1, byte(i), byte(i >> 8), byte(i >> 16), byte(i >> 24)}, Files: 50_000, Bytes: 1 << 34,
+			}
+			s.Parents = idsOf(c.Heads(tx, s.Host, s.Dataset))
+			if _, err := c.Commit(tx, s); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	group := consensustest.Start(b, consensustest.Options{
+		Nodes: 1, Commands: []consensus.AnyCommand{night},
+		OnColdStart: func(tx kv.Tx, _ consensus.Position, nonce [16]byte) { c.OpenLog(tx, nonce) },
+	}).Leader().Group
+	next := 0
+	commit := func(n int) {
+		if _, err := night.Propose(b.Context(), group, &[2]int{next, next + n}); err != nil {
+			b.Fatal(err)
+		}
+		next += n
+	}
+	for next < *snapshots {
+		commit(500)
+	}
+
+	read := func(name string, f func(r kv.Reader, i int)) {
+		b.Run(name, func(b *testing.B) {
+			for i := 0; b.Loop(); i += 7919 {
+				group.View(func(r kv.Reader, _ consensus.Position) { f(r, i) })
+			}
+		})
+	}
+	read("heads", func(r kv.Reader, i int) { c.Heads(r, hostName(i), "default") })
+	read("one host", func(r kv.Reader, i int) { _ = slices.Collect(c.Visible(r, hostName(i), "", nil)) })
+	read("every head", func(r kv.Reader, _ int) { c.Heads(r, "", "") })
+	read("roots", func(r kv.Reader, _ int) {
+		for e := range c.Roots(r) {
+			_ = e
+		}
+	})
+	b.Run("100 commits", func(b *testing.B) {
+		for b.Loop() {
+			commit(100)
+		}
+	})
+}

@@ -1,0 +1,108 @@
+package catalog_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+)
+
+// trickle gives one site another's next record, and reports whether there was one.
+func (s *story) trickle(from, to *site) bool {
+	have := to.Vector(to.disk)
+	batch, _ := from.Missing(from.disk, catalog.Peer{Log: to.Cursor(to.disk).Log, Confirmed: have, Expected: have})
+	batch.Steps = batch.Steps[:min(1, len(batch.Steps))]
+	s.apply(to, func(tx kv.Tx) {
+		if err := to.Receive(tx, batch); err != nil {
+			s.violate("%s refused a record: %v", to.Site, err)
+		}
+	})
+	return len(batch.Steps) > 0
+}
+
+func (s *story) set(at *site, topic, key, value string) {
+	s.apply(at, func(tx kv.Tx) {
+		if err := at.Set(tx, topic, key, []byte(value)); err != nil {
+			s.violate("%v", err)
+		}
+	})
+}
+
+func TestNoStepOfAReplayShowsThePast(t *testing.T) {
+	for name, disk := range map[string]int{"empty": 0, "rolled back": 1} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(0, manualHost)
+			s.set(s.a, "policy", "web", "replaced")
+			forgotten, kept := s.backUp(s.b, manualHost), s.backUp(s.b, manualHost)
+			s.settle(func(at *site) { s.fetch(at, 1) }, s.sites...)
+			for _, gone := range []*site{s.a, s.c} {
+				if err := s.retire(s.b, gone); err != nil {
+					t.Fatal(err)
+				}
+				s.join(s.b, gone.Site)
+			}
+			s.set(s.b, "policy", "web", "current")
+			s.forget(s.b, forgotten)
+			s.talk(s.sites...)
+
+			s.rollBack(s.a, disk)
+			s.trickle(s.a, s.b)
+			if e, _ := s.b.Lookup(s.b.disk, kept); !slices.Equal(e.Sites, []string{"b", "c"}) {
+				t.Errorf("after one record of the new log, site b counts on %v", e.Sites)
+			}
+			s.brief(s.b, s.a)
+			for step := 0; s.a.Replaying(s.a.disk); step++ {
+				policy, _ := s.a.Setting(s.a.disk, "policy", "web")
+				pending, retired := slices.Collect(s.a.Pending(s.a.disk, 0)), s.a.Retired(s.a.disk)
+				if string(policy.Value) != "current" || len(pending)+len(retired) > 0 || catalog.Synced(s.a.disk) || !s.trickle(s.b, s.a) {
+					t.Fatalf("at step %d the policy is %q, %d are pending, and %v are retired", step, policy.Value, len(pending), retired)
+				}
+			}
+
+			stage := func(want catalog.Stage) {
+				t.Helper()
+				if got := s.a.Rebuild(s.a.disk); got.Stage != want || want != catalog.Whole && got.RolledBack != (disk > 0) {
+					t.Fatalf("the rebuild is %#v, want stage %d", got, want)
+				}
+			}
+			s.talk(s.a, s.b)
+			stage(catalog.Syncing)
+			if s.a.DeclareNew(s.a.disk) == nil {
+				t.Error("a site with a history was declared new")
+			}
+			s.talk(s.sites...)
+			s.tidy(s.a)
+			stage(catalog.Fetching)
+			s.backUp(s.b, policyHost) // It came too late to be waited for.
+			s.fetch(s.a, 1)
+			s.talk(s.sites...)
+			s.tidy(s.a)
+			stage(catalog.Whole)
+		})
+	}
+}
+
+func TestRevocationsComeFirstAndOutliveTheirSite(t *testing.T) {
+	s := newStory(0, manualHost)
+	for i := range 1000 {
+		s.set(s.c, "access/1/credentials", fmt.Sprint(i), "a credential")
+	}
+	s.set(s.c, catalog.RevocationTopics, "stolen", "yes")
+	s.rollBack(s.a, 0)
+	first := s.c.Summarize(s.c.disk, s.a.Inquiry(s.a.disk))
+	s.apply(s.a, func(tx kv.Tx) { s.a.Learn(tx, first) })
+	if _, revoked := s.a.Setting(s.a.disk, catalog.RevocationTopics, "stolen"); !revoked || len(first.Next) == 0 {
+		t.Fatalf("the first of several pages lacks the revocation")
+	}
+
+	s.rollBack(s.c, 1) // The only site with those records loses them.
+	s.heal()
+	for _, at := range s.sites {
+		_, revoked := at.Setting(at.disk, catalog.RevocationTopics, "stolen")
+		if others := slices.Collect(at.Settings(at.disk, "access/1/credentials")); !revoked || len(others) > 0 {
+			t.Errorf("at %s the revocation is %v, beside %d settings without a record", at.Site, revoked, len(others))
+		}
+	}
+}

@@ -1,0 +1,95 @@
+// Package collect reclaims a site's space. The site's leader spreads the work over
+// the nodes that are up (team.go), and it goes on if any one of them stops.
+//
+// A collection has five steps, and may be killed at any of them:
+//
+//  1. Mark every chunk of every snapshot that the catalog has not freed (mark.go).
+//  2. Weigh each pack (weigh.go), and choose those worth emptying (choose.go).
+//  3. Condemn them. From here on the gate lists nothing that needs them.
+//  4. Mark what has been listed, or heard of, since step 1.
+//  5. Copy their live chunks to other packs, and drop them (sweep.go).
+//
+// Steps 1 and 2 only decide what is worth doing. Safety comes from the order of
+// the rest: a snapshot listed before the condemnation is marked by step 4, and
+// one listed after it was checked by the gate, which counts no condemned pack.
+// A pack is dropped only on a proof of its own that its live chunks are durable
+// elsewhere, and the log refuses the commands of a leader that has been deposed.
+package collect
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/wait"
+)
+
+// tick is how often a node looks at its site's state.
+const tick = 250 * time.Millisecond
+
+// Config is what a node gives its collector.
+type Config struct {
+	// Group must know Commands.
+	Group   *consensus.Group
+	Store   *store.Store
+	Catalog *catalog.Catalog
+	Mux     *rpc.Mux
+	Client  *rpc.Client // for calls inside the site
+	// Release has the site release what it can, and returns what is still held back.
+	Release func(context.Context) ([]api.Holdback, error)
+	// FetchManifest stores the manifest of an unlisted snapshot. The leader calls it.
+	FetchManifest func(context.Context, record.ID) error
+	// Timing is DefaultTiming if zero.
+	Timing Timing
+	Log    *slog.Logger
+}
+
+// Collector is one node's part in collection.
+type Collector struct {
+	Config
+	sessions sessions
+	// term is nil unless this node leads.
+	term atomic.Pointer[term]
+	// backlog is the constant of that name, except in tests.
+	backlog int
+	// reached is told of each step that a collection is about to take.
+	reached func(context.Context, step)
+}
+
+var askCollect = rpc.Method[rpc.Empty, api.Collection]{Path: "/collect/run", Allow: rpc.SiteNodes}
+
+// New serves operators and the site's other nodes on cfg.Mux.
+func New(cfg Config) *Collector {
+	cfg.Timing, cfg.Log = cmp.Or(cfg.Timing, DefaultTiming()), cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	c := &Collector{Config: cfg, backlog: backlog, reached: func(context.Context, step) {}}
+	api.Collect.Handle(c.Mux, func(ctx context.Context, req *rpc.Empty) (*api.Collection, error) {
+		return consensus.CallLeader(ctx, c.Group, c.Client, askCollect, req)
+	})
+	consensus.ServeAtLeader(c.Group, askCollect, func(ctx context.Context, _ *rpc.Empty) (*api.Collection, error) {
+		if t := c.term.Load(); t != nil && t.ctx.Err() == nil {
+			return t.collectNow(ctx)
+		}
+		return nil, consensus.ErrNotLeading
+	})
+	c.serveSessions()
+	return c
+}
+
+// Run works until ctx ends.
+func (c *Collector) Run(ctx context.Context) {
+	var leading sync.WaitGroup
+	defer leading.Wait()
+	leading.Go(func() { c.Group.WhileLeader(ctx, c.lead) })
+	for wait.Sleep(ctx, sessionLife/10) {
+		c.sessions.drop(func(s *session) bool { return time.Since(s.used) > sessionLife })
+	}
+}

@@ -1,0 +1,217 @@
+package collect
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/clock"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
+	"github.com/meshvault/meshvault/internal/snapshots/verify"
+	"github.com/meshvault/meshvault/internal/wait"
+)
+
+// mostShown bounds the snapshots that a report names.
+const mostShown = 100
+
+// term is the leader's part, for as long as this node leads.
+type term struct {
+	*Collector
+	ctx context.Context
+	// requests carries, from each operator who waits, where to send the outcome.
+	requests chan chan<- outcome
+}
+
+type outcome struct {
+	report api.Collection
+	err    error
+}
+
+func (c *Collector) lead(ctx context.Context) {
+	t := &term{Collector: c, ctx: ctx, requests: make(chan chan<- outcome)}
+	c.term.Store(t)
+	defer c.term.Store(nil)
+	plan := newSchedule(c.Timing, time.Now())
+	c.Group.Look(func(r kv.Reader) {
+		plan.resume(time.Now(), lastRun(r), unfinished(r) || c.sessions.isOpen())
+		plan.spared.interruptions = recordedInterruptions(r)
+	})
+
+	var loops sync.WaitGroup
+	defer loops.Wait()
+	look := make(chan struct{}, 1)
+	loops.Go(func() {
+		for c.Group.Rest(ctx, tick) {
+			c.observe(ctx, plan)
+			wait.Wake(look)
+		}
+	})
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case first := <-t.requests:
+			t.answer(ctx, plan, append(t.waiting(), first), 0)
+		case <-look:
+			if horizon, due := plan.due(time.Now(), c.nearlyFull()); due {
+				o := t.collect(ctx, plan, horizon, false)
+				t.answer(ctx, plan, t.waiting(), o.report.FreedBytes)
+			}
+		}
+	}
+}
+
+// observe shows the site to the schedule, and records for the next leader what that spares.
+func (c *Collector) observe(ctx context.Context, plan *schedule) {
+	var recorded []interruption
+	c.Group.Look(func(r kv.Reader) {
+		plan.observe(time.Now(), c.look(r))
+		recorded = recordedInterruptions(r)
+	})
+	if current := plan.interruptions(); !sameInterruptions(current, recorded) {
+		_, _ = recordInterruptions.Propose(ctx, c.Group, &current) // The next look tries again.
+	}
+}
+
+// answer collects for the operators who wait, if any do. It counts in what an
+// automatic collection has freed while they waited.
+func (t *term) answer(ctx context.Context, plan *schedule, waiting []chan<- outcome, freed uint64) {
+	if len(waiting) == 0 {
+		return
+	}
+	o := t.collect(ctx, plan, math.MaxUint64, true)
+	o.report.FreedBytes += freed
+	for _, w := range waiting {
+		w <- o
+	}
+}
+
+// waiting takes the requests that have queued up, so that one collection serves them all.
+func (t *term) waiting() (all []chan<- outcome) {
+	for {
+		select {
+		case w := <-t.requests:
+			all = append(all, w)
+		default:
+			return all
+		}
+	}
+}
+
+// collectNow waits for a collection that begins after the call. If the caller leaves, it goes on.
+func (t *term) collectNow(ctx context.Context) (*api.Collection, error) {
+	done := make(chan outcome, 1)
+	for requests := t.requests; ; {
+		select {
+		case requests <- done:
+			requests = nil
+		case o := <-done:
+			return &o.report, o.err
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-t.ctx.Done():
+			return nil, consensus.ErrNotLeading
+		}
+	}
+}
+
+// nearlyFull reports whether some node is about to refuse data.
+func (c *Collector) nearlyFull() bool {
+	return len(c.Store.Roster.View().Where(store.Crowded)) > 0
+}
+
+// collect runs a collection that spares the packs added after horizon, and records its outcome.
+func (t *term) collect(ctx context.Context, plan *schedule, horizon consensus.Position, asked bool) outcome {
+	began, more := time.Now(), true
+	report := api.Collection{WaitingFor: []string{}}
+	var watch stopwatch
+	var held []api.Holdback
+	released := false // It can take seconds, so a further attempt does without.
+	exact := asked || t.nearlyFull()
+	err := treewalk.Retry(ctx, func() (err error) {
+		watch.turnTo(stepRelease)
+		if !released {
+			if held, err = t.Release(ctx); err != nil {
+				return err
+			}
+			released = true
+		}
+		t.Group.Look(func(r kv.Reader) { plan.begin(t.look(r), asked) })
+		m, err := t.resumeMarks(ctx, &watch, exact)
+		if err != nil {
+			return err
+		}
+		exact = false // These marks are as new as the request.
+		u := &run{marker: m, horizon: horizon}
+		err = u.collect(ctx)
+		u.describe(&report, held)
+		if rpc.CodeOf(err) == rpc.Full { // It has freed what it could, and another attempt would find no more room.
+			report.Problem = "there is no room to copy live data, so some garbage has to wait: " + err.Error()
+			u.more, err = true, nil
+		}
+		if err == nil {
+			u.closeSessions(ctx)
+		}
+		more = err != nil || u.more || u.stale || len(u.blocked) > 0
+		return err
+	})
+	if err == nil {
+		err = t.Store.AbandonRemains(ctx, func(r kv.Reader) bool { return verify.AllHealed(t.Catalog, r) })
+	}
+	if asked { // An operator who asks expects the space now.
+		t.Store.Purge(ctx)
+	}
+	if ctx.Err() != nil {
+		return outcome{err: ctx.Err()}
+	}
+	plan.end(time.Now(), time.Since(began), more)
+	report.Time, report.Seconds = clock.Now(), time.Since(began).Seconds()
+	if err != nil {
+		report.Problem = err.Error()
+	}
+	if report.Problem != "" {
+		t.Log.Warn("collection did not finish", "problem", report.Problem)
+	}
+	t.Log.Info("collected", "freed_bytes", report.FreedBytes, "deferred_bytes", report.DeferredBytes,
+		"copied_bytes", report.CopiedBytes, "seconds", report.Seconds, "steps", watch.stop())
+	if _, err := recordRun.Propose(ctx, t.Group, &report); err != nil {
+		t.Log.Warn("the collection's outcome was not recorded", "error", err)
+	}
+	return outcome{report, err}
+}
+
+// describe adds an attempt to the report of those before it.
+func (u *run) describe(report *api.Collection, held []api.Holdback) {
+	*report = api.Collection{
+		FreedBytes: report.FreedBytes + u.freed, CopiedBytes: report.CopiedBytes + u.copied, DeferredBytes: u.deferred,
+		Blocked: u.blocked[:min(len(u.blocked), mostShown)],
+	}
+	sites := maps.Clone(u.holders)
+	for _, h := range held {
+		sites[h.Site] = true
+		share := float64(u.Held[h.Site]) / float64(max(u.Trash, 1))
+		report.HeldBack = append(report.HeldBack, api.Held{Holdback: h, UniqueBytes: uint64(share * float64(u.awaited))})
+	}
+	report.WaitingFor = slices.AppendSeq([]string{}, maps.Keys(sites))
+	slices.Sort(report.WaitingFor)
+	if len(u.blocked) > 0 {
+		remedy := "it is damaged and no site has it whole: back up its files again, or forget it"
+		if len(u.holders) > 0 {
+			remedy = fmt.Sprintf("restore contact with %v, or retire a site that is gone for good", slices.Sorted(maps.Keys(u.holders)))
+		}
+		if u.behind {
+			remedy = "let the site catch up, or " + remedy
+		}
+		report.Problem = fmt.Sprintf("nothing can be freed until the manifest of snapshot %s is here (%d are missing); %s",
+			u.blocked[0].Short(), len(u.blocked), remedy)
+	}
+}

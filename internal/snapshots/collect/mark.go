@@ -1,0 +1,300 @@
+package collect
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
+	"github.com/meshvault/meshvault/internal/snapshots/verify"
+)
+
+// manifestFetches is how many manifests are fetched at once, to hide the WAN's round trips.
+const manifestFetches = 32
+
+// marker marks the roots of one collection.
+type marker struct {
+	*coordinator
+	*stopwatch
+	progress
+	// stale says that the marks were taken over, and some are of snapshots that have since been freed.
+	stale bool
+	// asked has the snapshots whose manifests have been asked for.
+	asked map[record.ID]bool
+	// blocked are the snapshots whose chunks must be kept, and can't be told.
+	blocked []record.ID
+	// holders are the sites that have their manifests.
+	holders map[string]bool
+	// behind says that they are so many that they were not asked for.
+	behind bool
+}
+
+func newMarker(k *coordinator, w *stopwatch) *marker {
+	return &marker{coordinator: k, stopwatch: w, progress: newProgress(), asked: map[record.ID]bool{}, holders: map[string]bool{}}
+}
+
+// resumeMarks goes on with the marks of an unfinished collection, or else begins anew.
+// With exact it also begins anew if those marks would keep garbage.
+func (c *Collector) resumeMarks(ctx context.Context, w *stopwatch, exact bool) (*marker, error) {
+	if k := c.takeOver(ctx); k != nil {
+		m := newMarker(k, w)
+		earlier, err := send(ctx, k, k.active()[0], doRecall, rpc.Empty{})
+		if err != nil {
+			return nil, err
+		}
+		m.add(earlier)
+		c.Group.Look(func(r kv.Reader) {
+			for id := range m.Snapshots {
+				root, _ := c.Catalog.Tree(r, id)
+				m.stale = m.stale || root.IsZero()
+			}
+		})
+		if !m.stale || !exact {
+			c.Log.Info("collection goes on with the marks that it has", "snapshots", len(m.Snapshots), "nodes", len(k.active()))
+			return m, nil
+		}
+	}
+	k, err := c.openSessions(ctx)
+	return newMarker(k, w), err
+}
+
+// cohort is the roots that wait for the same sites. Those outside the trash wait for none.
+type cohort struct {
+	mark       mark
+	waitingFor []string
+	roots      []treewalk.Root
+}
+
+// mark marks each snapshot that the catalog holds, as of one position that is
+// no earlier than the call. It shows that state to also.
+func (m *marker) mark(ctx context.Context, also func(kv.Reader, consensus.Position)) error {
+	if _, err := m.Group.Barrier(ctx); err != nil {
+		return err
+	}
+	var cohorts []*cohort
+	m.Group.View(func(r kv.Reader, at consensus.Position) {
+		cohorts = m.cohorts(r)
+		also(r, at)
+	})
+	for _, c := range cohorts {
+		if err := m.markCohort(ctx, c); err != nil || len(m.blocked) > 0 {
+			return err
+		}
+	}
+	return nil
+}
+
+// cohorts returns the unmarked roots outside the trash, and then the trash, beginning
+// with what waits for the most sites. In that order, the chunks that a cohort is
+// the first to mark are those that its sites hold back.
+func (m *marker) cohorts(r kv.Reader) []*cohort {
+	unexpired, bySites, waiting := &cohort{mark: kept}, map[string]*cohort{}, map[record.ID]*cohort{}
+	for t := range m.Catalog.Trash(r, 0, nil) {
+		key := strings.Join(t.WaitingFor, "\x00")
+		if bySites[key] == nil {
+			bySites[key] = &cohort{mark: trashed, waitingFor: t.WaitingFor}
+		}
+		waiting[t.ID] = bySites[key]
+	}
+	for _, root := range treewalk.RootsOf(m.Catalog.Dataset(r, "", "")) {
+		if c := cmp.Or(waiting[root.ID], unexpired); !m.Snapshots[root.ID] {
+			c.roots = append(c.roots, root)
+		}
+	}
+	trash := slices.SortedFunc(maps.Values(bySites), func(a, b *cohort) int {
+		return cmp.Or(cmp.Compare(len(b.waitingFor), len(a.waitingFor)), slices.Compare(a.waitingFor, b.waitingFor))
+	})
+	return append([]*cohort{unexpired}, trash...)
+}
+
+func (m *marker) markCohort(ctx context.Context, c *cohort) error {
+	partial, err := m.markRoots(ctx, c, c.roots)
+	if err != nil || len(partial) == 0 {
+		return err
+	}
+	if m.yieldToBacklog(partial) {
+		return nil
+	}
+	m.fetchManifests(ctx, partial)
+	if partial, err = m.markRoots(ctx, c, partial); err != nil {
+		return err
+	}
+	var arrived []treewalk.Root // since the walk passed them
+	m.Group.Look(func(r kv.Reader) {
+		for _, root := range partial {
+			e, known := m.Catalog.Lookup(r, root.ID)
+			if e.Listed {
+				root.Listed = true
+				arrived = append(arrived, root)
+			} else if known && needsManifest(r, e) {
+				m.block(e)
+			}
+		}
+	})
+	_, err = m.markRoots(ctx, c, arrived)
+	return err
+}
+
+// yieldToBacklog blocks the collection, and says so, if the site is far behind
+// and has room. Fetching so many manifests would only repeat the work of catching up.
+func (m *marker) yieldToBacklog(partial []treewalk.Root) bool {
+	if len(partial) < m.backlog || m.nearlyFull() {
+		return false
+	}
+	var coming []catalog.Entry
+	m.Group.Look(func(r kv.Reader) {
+		for _, root := range partial {
+			if e, known := m.Catalog.Lookup(r, root.ID); known && !e.Listed && needsManifest(r, e) {
+				coming = append(coming, e)
+			}
+		}
+	})
+	m.behind = len(coming) >= m.backlog
+	if m.behind {
+		for _, e := range coming {
+			m.block(e)
+		}
+	}
+	return m.behind
+}
+
+// markRoots marks some of a cohort's roots, and returns those that lack part of their manifest. None is listed.
+func (m *marker) markRoots(ctx context.Context, c *cohort, roots []treewalk.Root) ([]treewalk.Root, error) {
+	var mu sync.Mutex
+	workers, pass := m.active(), rand.Uint32()|1
+	err := treewalk.Spread(ctx, workers, treewalk.Batches(roots, len(workers)), func(ctx context.Context, w worker, batch []treewalk.Root) error {
+		done, err := m.markBatch(ctx, w, c, batch, pass)
+		mu.Lock()
+		defer mu.Unlock()
+		m.add(&done)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	partial := slices.DeleteFunc(slices.Clone(roots), func(root treewalk.Root) bool { return m.Snapshots[root.ID] })
+	for _, root := range partial {
+		if root.Listed {
+			err := fmt.Errorf("part of the manifest of snapshot %s can't be read, so nothing was freed", root.ID.Short())
+			return nil, errors.Join(err, m.Store.ReportMiss(ctx, root.Tree))
+		}
+	}
+	return partial, nil
+}
+
+// markBatch has one worker walk a batch. It tells all workers before, and after.
+func (m *marker) markBatch(ctx context.Context, w worker, c *cohort, batch []treewalk.Root, pass treewalk.Pass) (progress, error) {
+	p := newProgress()
+	for _, root := range batch {
+		p.Snapshots[root.ID] = false
+	}
+	if err := m.tellAll(ctx, p); err != nil {
+		return p, err
+	}
+	result, err := send(ctx, m.coordinator, w, doWalk, walkOrder{treewalk.Trees(batch), c.mark, pass})
+	if err != nil {
+		return p, err
+	}
+	for _, root := range batch {
+		p.Snapshots[root.ID] = !result.Broken[root.Tree]
+	}
+	if c.mark == trashed {
+		p.Trash = result.Fresh
+	}
+	for _, site := range c.waitingFor {
+		p.Held[site] = result.Fresh
+	}
+	return p, m.tellAll(ctx, p)
+}
+
+func (m *marker) tellAll(ctx context.Context, p progress) error {
+	var g errgroup.Group
+	for _, w := range m.active() {
+		g.Go(func() error {
+			_, err := send(ctx, m.coordinator, w, doNote, p)
+			return err
+		})
+	}
+	return g.Wait()
+}
+
+type walkOrder struct {
+	Trees []chunk.Name
+	Mark  mark
+	Pass  treewalk.Pass
+}
+
+type walkResult struct {
+	// Broken has the trees that lack part of their manifest.
+	Broken map[chunk.Name]bool
+	// Fresh is the plain bytes that the walk was the first to mark.
+	Fresh uint64
+}
+
+var doWalk = orderMethod[walkOrder, walkResult]("walk")
+
+// walk reads past the cache of nodes, which it would only flush.
+func (t *task) walk(ctx context.Context, o walkOrder) (result *walkResult, err error) {
+	result = &walkResult{}
+	w := &treewalk.Walker{Source: t.Store, Memo: t.session.memo, Pass: o.Pass, Rest: t.pacer.Rest}
+	w.Visit = func(ctx context.Context, refs []manifest.Ref) (map[chunk.Name]bool, error) {
+		was, err := t.raise(ctx, treewalk.Names(refs), o.Mark)
+		for i, m := range was {
+			if m == unmarked {
+				result.Fresh += refs[i].Size
+			}
+		}
+		return nil, err
+	}
+	result.Broken, err = w.Broken(ctx, o.Trees)
+	return result, err
+}
+
+func (m *marker) fetchManifests(ctx context.Context, roots []treewalk.Root) {
+	defer m.turnTo(m.turnTo(stepFetch))
+	var g errgroup.Group
+	g.SetLimit(manifestFetches)
+	for _, root := range roots {
+		if !m.asked[root.ID] {
+			m.asked[root.ID] = true
+			g.Go(func() error { return m.FetchManifest(ctx, root.ID) })
+		}
+	}
+	if err := g.Wait(); err != nil { // The next walk finds which are still missing.
+		m.Log.Info("collection could not fetch every manifest", "error", err)
+	}
+}
+
+// needsManifest reports whether the collection can't go on without all of an unlisted
+// snapshot's manifest. If it does go on, the chunks that only the missing part names are freed.
+func needsManifest(r kv.Reader, e catalog.Entry) bool {
+	switch {
+	case e.Expired:
+		return false // If it is ever undeleted, it is fetched from a site that lists it.
+	case e.Lost() && !verify.WasDamaged(r, e.ID):
+		return false // It was never whole here, and its sites are retired or have lost it.
+	}
+	return true // Either a site has it and will be back, or what is left here is all there is.
+}
+
+func (m *marker) block(e catalog.Entry) {
+	m.blocked = append(m.blocked, e.ID)
+	for _, site := range e.Sites {
+		m.holders[site] = true
+	}
+}

@@ -1,0 +1,199 @@
+package collect
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/keeper"
+	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
+)
+
+// sessionLife is how long a node keeps marks that nobody uses.
+const sessionLife = 6 * time.Hour
+
+// session is what a node remembers of one collection. It outlives the leader that began it.
+type session struct {
+	marks  marks
+	memo   *treewalk.Memo
+	opened time.Time
+
+	// The lock of sessions guards the rest.
+
+	// token is chosen by the node, anew for each leader that opens or takes over the
+	// session. So one that a restart or a repeated call has emptied can't pass for the
+	// one that holds the marks, and an earlier leader's orders are refused.
+	token uint64
+	used  time.Time
+	// team is as the orders gave it, with every worker lost that any of them called so.
+	team     *team
+	progress progress
+}
+
+// progress is how far the marking has come. Every worker keeps it, for whoever leads next.
+type progress struct {
+	// Snapshots has those whose walks have begun, and says if they are marked to the last chunk.
+	Snapshots map[record.ID]bool
+	// Held is, for each site, the plain bytes that only snapshots which wait
+	// for it refer to. Trash is the same for all of the trash.
+	Held  map[string]uint64
+	Trash uint64
+}
+
+func newProgress() progress {
+	return progress{Snapshots: map[record.ID]bool{}, Held: map[string]uint64{}}
+}
+
+func (p *progress) add(more *progress) {
+	for id, done := range more.Snapshots {
+		p.Snapshots[id] = p.Snapshots[id] || done
+	}
+	for site, bytes := range more.Held {
+		p.Held[site] += bytes
+	}
+	p.Trash += more.Trash
+}
+
+// sessions holds a node's one session, if it has any.
+type sessions struct {
+	mu   sync.Mutex
+	open *session
+}
+
+// takeover is what a leader learns of a node's session. Token is zero if there is none.
+type takeover struct {
+	Token, Salt uint64
+	Team        *team
+}
+
+var (
+	doOpen     = rpc.Method[filterShape, uint64]{Path: "/collect/open", Allow: rpc.SiteNodes}
+	doTakeOver = rpc.Method[rpc.Empty, takeover]{Path: "/collect/take-over", Allow: rpc.SiteNodes}
+	doClose    = rpc.Method[uint64, rpc.Empty]{Path: "/collect/close", Allow: rpc.SiteNodes}
+	doNote     = orderMethod[progress, rpc.Empty]("note")
+	doRecall   = orderMethod[rpc.Empty, progress]("recall")
+)
+
+func (c *Collector) serveSessions() {
+	doOpen.Handle(c.Mux, c.sessions.begin)
+	doTakeOver.Handle(c.Mux, c.sessions.takeOver)
+	doClose.Handle(c.Mux, func(_ context.Context, token *uint64) (*rpc.Empty, error) {
+		c.sessions.drop(func(s *session) bool { return s.token == *token })
+		return nil, nil
+	})
+	doMark.Handle(c.Mux, c.serveMarks)
+	serveOrders(c, doNote, (*task).note)
+	serveOrders(c, doRecall, (*task).recall)
+	serveOrders(c, doWalk, (*task).walk)
+	serveOrders(c, doWeigh, (*task).weigh)
+	serveOrders(c, doCopy, (*task).copyLive)
+	serveOrders(c, doProve, (*task).proveEmptied)
+}
+
+// task is one order under way.
+type task struct {
+	*Collector
+	team
+	session *session
+	pacer   treewalk.Pacer
+}
+
+// envelope takes an order to one session.
+type envelope[Order any] struct {
+	Token uint64
+	Team  team
+	// At is a position that the node must have applied before it begins.
+	At    consensus.Position
+	Order Order
+}
+
+// orderMethod returns the call that carries one kind of order.
+func orderMethod[Order, Result any](name string) rpc.Method[envelope[Order], Result] {
+	return rpc.Method[envelope[Order], Result]{Path: "/collect/" + name, Allow: rpc.SiteNodes}
+}
+
+func serveOrders[Order, Result any](c *Collector, m rpc.Method[envelope[Order], Result], do func(*task, context.Context, Order) (*Result, error)) {
+	m.Handle(c.Mux, func(ctx context.Context, e *envelope[Order]) (*Result, error) {
+		s, err := c.sessions.get(e.Token, &e.Team)
+		if err != nil {
+			return nil, err
+		}
+		if err := c.Group.Wait(ctx, e.At); err != nil {
+			return nil, err
+		}
+		return do(&task{c, e.Team, s, treewalk.Pacer{Store: c.Store, Began: s.opened}}, keeper.InBackground(ctx), e.Order)
+	})
+}
+
+func (t *task) note(_ context.Context, more progress) (*rpc.Empty, error) {
+	t.sessions.mu.Lock()
+	defer t.sessions.mu.Unlock()
+	t.session.progress.add(&more)
+	return nil, nil
+}
+
+func (t *task) recall(context.Context, rpc.Empty) (*progress, error) {
+	t.sessions.mu.Lock()
+	defer t.sessions.mu.Unlock()
+	p := t.session.progress
+	return &progress{maps.Clone(p.Snapshots), maps.Clone(p.Held), p.Trash}, nil
+}
+
+func newToken() uint64 { return rand.Uint64() | 1 }
+
+func (ss *sessions) begin(_ context.Context, shape *filterShape) (*uint64, error) {
+	s := &session{memo: treewalk.NewMemo(), opened: time.Now(), token: newToken(), used: time.Now(), progress: newProgress()}
+	s.marks.filterShape = *shape
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	ss.open = s
+	return new(s.token), nil
+}
+
+func (ss *sessions) takeOver(context.Context, *rpc.Empty) (*takeover, error) {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	s := ss.open
+	if s == nil {
+		return &takeover{}, nil
+	}
+	s.token, s.used = newToken(), time.Now()
+	return &takeover{Token: s.token, Salt: s.marks.Salt, Team: s.team}, nil
+}
+
+// get returns the session with that token, which learns what the team, if given, has lost.
+func (ss *sessions) get(token uint64, given *team) (*session, error) {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	s := ss.open
+	if s == nil || s.token != token {
+		return nil, rpc.Errorf(rpc.NotFound, "a node has restarted, or begun another collection")
+	}
+	s.used = time.Now()
+	if given != nil {
+		known := &team{Workers: slices.Clone(given.Workers), Owners: given.Owners}
+		known.learnLosses(s.team)
+		s.team = known
+	}
+	return s, nil
+}
+
+func (ss *sessions) isOpen() bool {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	return ss.open != nil
+}
+
+func (ss *sessions) drop(match func(*session) bool) {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	if ss.open != nil && match(ss.open) {
+		ss.open = nil
+	}
+}

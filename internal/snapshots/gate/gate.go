@@ -1,0 +1,201 @@
+// Package gate is the one place where a site decides to list a snapshot,
+// whether a host or another site sent it.
+//
+// Listing has two steps. Check looks for every chunk of the snapshot, outside
+// the subtrees that it shares with a listed base, and yields a Proof. Commit or
+// List then presents the proof to the site's log, which refuses it if anything
+// that it relied on has changed since. Just before, the nodes review their disks,
+// so damage to the base that nobody has read yet counts as such a change.
+package gate
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+)
+
+// lookupBatch is how many names go to the index at first. That doubles up to largestBatch:
+// names that are looked up together share the reading of the index's blocks.
+const lookupBatch, largestBatch = 8192, 1 << 18
+
+// ErrBaseGone says that the site does not list the base that a check was to build on.
+var ErrBaseGone = rpc.Errorf(rpc.Conflict, "the base snapshot is not listed here")
+
+// Gate checks and lists snapshots on one node.
+type Gate struct {
+	// Repair, if set, gives a pack a spare now. Set it before the first Check.
+	Repair func(context.Context, packtable.Number) error
+
+	group    *consensus.Group
+	store    *store.Store
+	rules    Rules
+	listings listings
+}
+
+// New returns the gate of a node whose group was opened with rules.Commands.
+func New(group *consensus.Group, chunks *store.Store, rules Rules) *Gate {
+	return &Gate{group: group, store: chunks, rules: rules, listings: listings{turn: make(chan struct{}, 1)}}
+}
+
+// Check asks whether the site durably holds the whole tree at Root.
+type Check struct {
+	Root chunk.Name
+	// Base is a listed snapshot whose subtrees need no second look, or zero.
+	Base record.ID
+	// After is a position that covers the writes of the tree's chunks. Zero costs
+	// a Barrier. Too early a position can only make chunks look missing, or the proof fail.
+	After consensus.Position
+	// Admit, if set, says whether the tree may refer to a name. One that it
+	// refuses is missing, and the store is never asked about it.
+	Admit func(context.Context, chunk.Name) (bool, error)
+	// Found is told, in the order of manifest.Diff, of each chunk that was looked for.
+	Found func(item manifest.Item, held bool) error
+}
+
+// Check returns a Proof, or nil if a chunk is missing. A chunk that it finds
+// only in a condemned pack, or in one without a spare, it makes durable.
+func (g *Gate) Check(ctx context.Context, c Check) (*Proof, error) {
+	if c.Root.IsZero() {
+		return nil, rpc.Errorf(rpc.Invalid, "the snapshot names no tree")
+	}
+	if err := g.catchUp(ctx, c.After); err != nil {
+		return nil, err
+	}
+	proof := &Proof{Root: c.Root, Base: c.Base}
+	var base catalog.Entry
+	var shortcut chunk.Name
+	g.group.View(func(r kv.Reader, at consensus.Position) {
+		proof.At = at
+		base, _ = g.rules.Catalog.Lookup(r, c.Base)
+		// Otherwise the base itself may need a pack that is lost, or one failure from it.
+		if base.Listed && g.store.SoundFor(r, base.Snapshot.Host) {
+			shortcut, proof.Trusted = base.Snapshot.Root, base.Snapshot.Host
+		}
+	})
+	if !c.Base.IsZero() && !base.Listed {
+		return nil, ErrBaseGone
+	}
+
+	s := &checker{Check: c, Gate: g, at: proof.At, packs: map[packtable.Number]bool{}}
+	size := lookupBatch
+	err := manifest.Diff(ctx, s, shortcut, c.Root, func(item manifest.Item) error {
+		s.batch = append(s.batch, item)
+		if len(s.batch) < size {
+			return nil
+		}
+		size = min(2*size, largestBatch)
+		return s.flush(ctx)
+	})
+	if err == nil {
+		err = s.flush(ctx)
+	}
+	if errors.Is(err, manifest.ErrInvalid) {
+		return nil, rpc.Errorf(rpc.Invalid, "%w", err)
+	}
+	if err != nil || s.incomplete {
+		return nil, err
+	}
+	proof.Packs = slices.Sorted(maps.Keys(s.packs))
+	return proof, nil
+}
+
+func (g *Gate) catchUp(ctx context.Context, after consensus.Position) error {
+	if after > 0 {
+		return g.group.Wait(ctx, after)
+	}
+	_, err := g.group.Barrier(ctx)
+	return err
+}
+
+// checker is one Check under way.
+type checker struct {
+	Check
+	*Gate
+	// packs hold the chunks that have been found.
+	packs      map[packtable.Number]bool
+	at         consensus.Position
+	batch      []manifest.Item
+	incomplete bool
+}
+
+// admitted returns those of n names that Admit accepts, and the place of each among the n.
+func (c *checker) admitted(ctx context.Context, n int, name func(i int) chunk.Name) (names []chunk.Name, places []int, err error) {
+	for i := range n {
+		ok := true
+		if c.Admit != nil {
+			if ok, err = c.Admit(ctx, name(i)); err != nil {
+				return nil, nil, err
+			}
+		}
+		if ok {
+			names, places = append(names, name(i)), append(places, i)
+		}
+	}
+	return names, places, nil
+}
+
+// Get gives the diff the manifest nodes that it may see.
+func (c *checker) Get(ctx context.Context, wanted []chunk.Name) ([][]byte, error) {
+	names, places, err := c.admitted(ctx, len(wanted), func(i int) chunk.Name { return wanted[i] })
+	if err != nil {
+		return nil, err
+	}
+	found, err := c.store.Nodes().Get(ctx, names)
+	if err != nil {
+		return nil, err
+	}
+	nodes := make([][]byte, len(wanted))
+	for i, place := range places {
+		nodes[place] = found[i]
+	}
+	return nodes, nil
+}
+
+// flush looks the batch up. Nodes are looked up too: one that could be read may have come from a cache.
+func (c *checker) flush(ctx context.Context) error {
+	batch := c.batch
+	c.batch = c.batch[:0]
+	names, places, err := c.admitted(ctx, len(batch), func(i int) chunk.Name { return batch[i].Name })
+	if err != nil {
+		return err
+	}
+	presence, err := c.store.Have(ctx, names, c.at)
+	if err != nil {
+		return err
+	}
+	for i, p := range presence {
+		switch item := batch[places[i]]; {
+		case p.State == store.Absent || item.Absent:
+			presence[i] = store.Presence{}
+		case !item.Node && uint64(p.Size) != item.Size:
+			return rpc.Errorf(rpc.Invalid, "the manifest gives chunk %s %d bytes, and it has %d", item.Name, item.Size, p.Size)
+		}
+	}
+	if err := c.strengthen(ctx, names, presence); err != nil {
+		return err
+	}
+	held := make([]bool, len(batch))
+	for i, p := range presence {
+		if p.State == store.Durable {
+			held[places[i]], c.packs[p.Pack] = true, true
+		}
+	}
+	for i, item := range batch {
+		c.incomplete = c.incomplete || !held[i]
+		if err := c.Found(item, held[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,121 @@
+package gate
+
+import (
+	"context"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/pin"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+)
+
+// Rules are the gate's changes to the replicated state.
+type Rules struct{ Catalog *catalog.Catalog }
+
+// Commands returns what the Raft group must know to apply.
+func (u Rules) Commands() []consensus.AnyCommand {
+	return []consensus.AnyCommand{u.begin(), u.commit(), u.list()}
+}
+
+// Opening asks for the base of a new backup.
+type Opening struct {
+	Host, Dataset string
+	Key           record.Key
+	// Prefer becomes the base if the site shows it in this dataset.
+	Prefer record.ID
+	// Overtake is the time, if the host's last snapshot is one of which this site has not heard. See catalog.Overtake.
+	Overtake time.Time `cbor:",omitzero"`
+}
+
+// Opened names a backup's pinned base, which may be zero, and its parents.
+type Opened struct {
+	Base    record.ID
+	Parents []record.ID
+}
+
+// Begin chooses a base and pins it, in one step.
+func (g *Gate) Begin(ctx context.Context, o Opening) (*Opened, error) {
+	if err := g.mayTakeBackups(); err != nil {
+		return nil, err
+	}
+	return g.rules.begin().Propose(ctx, g.group, &o)
+}
+
+// mayTakeBackups refuses once the site knows that the mesh goes on without it.
+// Such a site is about to be switched off, and no other waits for it.
+func (g *Gate) mayTakeBackups() (err error) {
+	g.group.View(func(r kv.Reader, _ consensus.Position) {
+		if c := g.rules.Catalog; c.LeftBehind(r) {
+			err = rpc.Errorf(rpc.Retired, "site %s is retired, and takes no backups: use another site, or run `meshvault site add %[1]s --kit KIT` at one", c.Site)
+		}
+	})
+	return err
+}
+
+func (u Rules) begin() consensus.Command[Opening, Opened] {
+	return consensus.Command[Opening, Opened]{Kind: "gate.begin", Apply: func(tx kv.Tx, at consensus.Position, o *Opening) (*Opened, error) {
+		if !o.Overtake.IsZero() {
+			u.Catalog.Overtake(tx, o.Overtake)
+		}
+		var opened Opened
+		var newest uint64
+		for _, head := range u.Catalog.Heads(tx, o.Host, o.Dataset) {
+			opened.Parents = append(opened.Parents, head.ID)
+			if head.Snapshot.Order > newest {
+				opened.Base, newest = head.ID, head.Snapshot.Order
+			}
+		}
+		if opened.Base.IsZero() {
+			if imported, ok := u.Catalog.NewestImport(tx, catalog.DatasetName{Host: o.Host, Dataset: o.Dataset}); ok {
+				opened.Base = imported.ID
+			}
+		}
+		if e, _ := u.Catalog.Lookup(tx, o.Prefer); e.Listed && !e.Expired && e.Snapshot.Host == o.Host && e.Snapshot.Dataset == o.Dataset {
+			opened.Base = o.Prefer
+		}
+		pin.Set(tx, at, o.Key, opened.Base)
+		return &opened, nil
+	}}
+}
+
+type commitment struct {
+	Snapshot record.Snapshot
+	Proof    claim
+	Added    record.Added
+}
+
+// Commit adds a host's snapshot of the proven tree to the catalog, lists it,
+// and ends its pin. Repeated with the same key, it returns the first ID.
+func (g *Gate) Commit(ctx context.Context, s record.Snapshot, proof *Proof, added record.Added) (record.ID, error) {
+	if err := g.mayTakeBackups(); err != nil {
+		return record.ID{}, err
+	}
+	s.Root = proof.Root
+	if err := g.store.Review(ctx); err != nil {
+		return record.ID{}, err
+	}
+	var id *record.ID
+	err := g.present(ctx, s.Host, proof, func(c claim) (err error) {
+		id, err = g.rules.commit().Propose(ctx, g.group, &commitment{s, c, added})
+		return err
+	})
+	if err != nil {
+		return record.ID{}, err
+	}
+	return *id, nil
+}
+
+func (u Rules) commit() consensus.Command[commitment, record.ID] {
+	return consensus.Command[commitment, record.ID]{Kind: "gate.commit", Apply: func(tx kv.Tx, _ consensus.Position, c *commitment) (*record.ID, error) {
+		if !u.stands(tx, c.Proof) {
+			return nil, errOvertaken
+		}
+		u.recordUse(tx, c.Proof)
+		pin.Clear(tx, c.Snapshot.Key)
+		id, err := u.Catalog.CommitAdding(tx, c.Snapshot, c.Added)
+		return &id, err
+	}}
+}

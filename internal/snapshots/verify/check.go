@@ -1,0 +1,120 @@
+package verify
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
+)
+
+// lossBatch bounds the snapshots that one command names.
+const lossBatch = 128
+
+// inspection is a look at listed snapshots.
+type inspection struct {
+	walkOrder
+	// only, if set, chooses the snapshots to look at.
+	only func(kv.Reader, *catalog.Entry) bool
+	// beforeHiding, if set, is called when chunks prove to be in no pack at all.
+	beforeHiding func() error
+
+	snapshots int
+	read      uint64
+	found     map[record.ID]casualties
+}
+
+// inspect hides each snapshot that is not whole. If a node stops, the others go on from what they remember.
+func (v *Verifier) inspect(ctx context.Context, in *inspection) error {
+	in.Session, in.found = rand.Uint64(), map[record.ID]casualties{}
+	defer v.forgetAll(ctx, in.Session)
+	return treewalk.Retry(ctx, func() error { return v.tryInspect(ctx, in) })
+}
+
+// tryInspect goes on until it finds nothing broken, because a backup may have built on what it has hidden.
+func (v *Verifier) tryInspect(ctx context.Context, in *inspection) error {
+	if _, err := v.Group.Barrier(ctx); err != nil {
+		return err
+	}
+	in.snapshots = 0
+	for seen := map[record.ID]bool{}; ; {
+		var roots []treewalk.Root
+		v.Group.Look(func(r kv.Reader) {
+			for e, root := range treewalk.RootsOf(v.Catalog.Dataset(r, "", "")) {
+				if !root.Listed || seen[root.ID] || in.only != nil && !in.only(r, e) {
+					continue
+				}
+				roots, seen[root.ID] = append(roots, root), true
+				if e.Visible() {
+					in.snapshots++
+				}
+			}
+		})
+		in.Pass++
+		result, err := v.walkAll(ctx, roots, in.walkOrder)
+		in.read += result.Read
+		if err != nil || len(result.Broken) == 0 {
+			return err
+		}
+		if err := v.hide(ctx, in, roots, result); err != nil {
+			return err
+		}
+	}
+}
+
+func (v *Verifier) hide(ctx context.Context, in *inspection, roots []treewalk.Root, result *walkResult) error {
+	if result.Absent {
+		v.Repair.SearchDropped()
+	}
+	if result.Absent && in.beforeHiding != nil {
+		if err := in.beforeHiding(); err != nil {
+			return err
+		}
+	}
+	var lost []loss
+	for _, root := range roots {
+		if files, broken := result.Broken[root.Tree]; broken {
+			lost, in.found[root.ID] = append(lost, loss{root.ID, files}), files
+		}
+	}
+	v.Log.Error("snapshots have lost data, and are hidden until it is fetched again", "snapshots", len(lost), "first", lost[0].ID.Short())
+	for batch := range slices.Chunk(lost, lossBatch) {
+		if _, err := unlist(v.Catalog).Propose(ctx, v.Group, &batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (v *Verifier) check(ctx context.Context, req *api.CheckRequest) (*api.CheckResponse, error) {
+	asked := time.Now()
+	select {
+	case v.checks <- struct{}{}:
+		defer func() { <-v.checks }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	resp, in := &api.CheckResponse{}, inspection{walkOrder: walkOrder{Depth: readWeak}}
+	if req.ReadData {
+		in.Depth = readAll
+		if err := treewalk.Retry(ctx, func() error {
+			scrubbed, err := v.Repair.Scrub(ctx)
+			resp.BadShards, resp.SkippedNodes = resp.BadShards+scrubbed.Bad, scrubbed.Skipped
+			return err
+		}); err != nil {
+			return nil, err
+		}
+	}
+	in.Waited = time.Since(asked)
+	if err := v.inspect(ctx, &in); err != nil {
+		return nil, err
+	}
+	resp.Snapshots, resp.ReadBytes = in.snapshots, in.read
+	v.Group.Look(func(r kv.Reader) { resp.Damage = v.describeLosses(r, in.found) })
+	return resp, nil
+}

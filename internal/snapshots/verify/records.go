@@ -1,0 +1,113 @@
+package verify
+
+import (
+	"slices"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+)
+
+const (
+	// damagePrefix and a snapshot's ID lead to its casualties, from its unlisting until it is listed or freed.
+	damagePrefix = "x1d"
+	// mostShown bounds the snapshots that a report names.
+	mostShown = 100
+)
+
+// Commands returns what the site's Raft group must know to apply.
+func Commands(cat *catalog.Catalog) []consensus.AnyCommand {
+	return []consensus.AnyCommand{unlist(cat), forgetDamage(cat)}
+}
+
+// loss is a snapshot that is no longer whole.
+type loss struct {
+	ID    record.ID
+	Files casualties
+}
+
+func damageKey(id record.ID) []byte { return slices.Concat([]byte(damagePrefix), id[:]) }
+
+// WasDamaged reports whether a snapshot that is not listed has been whole here.
+func WasDamaged(r kv.Reader, id record.ID) bool {
+	_, ok := r.Get(damageKey(id))
+	return ok
+}
+
+// unlist hides snapshots, which makes replication fetch what they lack, and records why.
+func unlist(cat *catalog.Catalog) consensus.Command[[]loss, rpc.Empty] {
+	return consensus.Change("collect.unlist", func(tx kv.Tx, losses *[]loss) error {
+		var ids []record.ID
+		for _, l := range *losses {
+			ids = append(ids, l.ID)
+			kv.Store(tx, damageKey(l.ID), l.Files)
+		}
+		cat.Unlist(tx, ids...)
+		return nil
+	})
+}
+
+// healed reports whether the record of a snapshot's damage is out of date.
+func healed(cat *catalog.Catalog, r kv.Reader, id record.ID) bool {
+	e, known := cat.Lookup(r, id)
+	return !known || e.Listed
+}
+
+// AllHealed reports whether each snapshot that was hidden for damage is listed again, or has been freed.
+func AllHealed(cat *catalog.Catalog, r kv.Reader) bool {
+	return !slices.ContainsFunc(losses(r), func(l loss) bool { return !healed(cat, r, l.ID) })
+}
+
+func forgetDamage(cat *catalog.Catalog) consensus.Command[[]record.ID, rpc.Empty] {
+	return consensus.Change("collect.healed", func(tx kv.Tx, ids *[]record.ID) error {
+		for _, id := range *ids {
+			if healed(cat, tx, id) {
+				tx.Delete(damageKey(id))
+			}
+		}
+		return nil
+	})
+}
+
+// losses returns the recorded damage.
+func losses(r kv.Reader) (all []loss) {
+	for key, value := range kv.Prefix(r, []byte(damagePrefix)) {
+		all = append(all, loss{record.ID(key[len(damagePrefix):]), kv.Decode[casualties](value)})
+	}
+	return all
+}
+
+// describeLosses reports the unexpired snapshots that are damaged, or are among those just found to be.
+func (v *Verifier) describeLosses(r kv.Reader, found map[record.ID]casualties) (damage api.Damage) {
+	all := slices.DeleteFunc(losses(r), func(l loss) bool {
+		_, again := found[l.ID]
+		return again || healed(v.Catalog, r, l.ID)
+	})
+	for id, files := range found {
+		all = append(all, loss{id, files})
+	}
+	slices.SortFunc(all, func(a, b loss) int { return a.ID.Compare(b.ID) })
+	for _, l := range all {
+		e, known := v.Catalog.Lookup(r, l.ID)
+		if !known || e.Expired {
+			continue
+		}
+		damage.DamagedSnapshots++
+		if len(damage.Damaged) < mostShown {
+			damage.Damaged = append(damage.Damaged, api.Damaged{
+				Brief: api.BriefOf(l.ID, &e.Snapshot), Files: append([]string{}, l.Files.Paths...), MoreFiles: l.Files.More,
+				Sites: append([]string{}, e.Sites...),
+			})
+		}
+	}
+	return damage
+}
+
+// Damage returns the site's damaged snapshots. It works at any node.
+func (v *Verifier) Damage() (damage api.Damage) {
+	v.Group.Look(func(r kv.Reader) { damage = v.describeLosses(r, nil) })
+	return damage
+}
