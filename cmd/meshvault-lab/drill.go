@@ -114,7 +114,8 @@ func (d *drillOptions) run(ctx context.Context) (err error) {
 	}
 	d.Operations = slices.DeleteFunc(append(d.Operations, d.with...), func(name string) bool { return slices.Contains(d.without, name) })
 	d.Seed, d.Progress = d.seed, os.Stderr
-	if d.Evidence = d.logs; d.logs == "" {
+	d.Evidence = d.logs
+	if d.logs == "" {
 		if err := os.MkdirAll(cmp.Or(d.work, os.TempDir()), 0o750); err != nil {
 			return err
 		}

@@ -110,7 +110,8 @@ func (c *fleetCommand) report(_ *cobra.Command, files []string) error {
 				events = append(events, e)
 			}
 		}
-		if file.Close(); !errors.Is(err, io.EOF) {
+		file.Close()
+		if !errors.Is(err, io.EOF) {
 			return fmt.Errorf("read %s: %w", name, err)
 		}
 	}

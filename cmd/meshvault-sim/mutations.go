@@ -45,7 +45,8 @@ func (s seedFlags) hunt(ctx context.Context, program string, m mutation.Mutation
 	var found *batch.Outcome
 	var controlErr error
 	err := s.run(ctx, program, func(o *batch.Outcome) bool {
-		if sum.Add(o); !o.Failed() {
+		sum.Add(o)
+		if !o.Failed() {
 			return true
 		}
 		plain.seeds = fmt.Sprint(o.Seed)

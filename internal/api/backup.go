@@ -138,7 +138,8 @@ func DecodeReceipts(data []byte) ([]Receipt, error) {
 		if err != nil {
 			return nil, fmt.Errorf("decoding a receipt: %w", err)
 		}
-		receipts, data = append(receipts, r), rest
+		receipts = append(receipts, r)
+		data = rest
 	}
 	return receipts, nil
 }

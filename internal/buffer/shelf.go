@@ -64,7 +64,8 @@ func (s *Shelf[T]) sweep() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.remove(0, s.stale)
-	if s.stale, s.sweeping = len(s.items), len(s.items) > 0; s.sweeping {
+	s.stale, s.sweeping = len(s.items), len(s.items) > 0
+	if s.sweeping {
 		time.AfterFunc(shelfLife, s.sweep)
 	}
 }

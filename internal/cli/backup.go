@@ -89,7 +89,8 @@ func (a *app) backup(ctx context.Context, flags *backupFlags, args []string) (*s
 		}
 		return err
 	})
-	if stop(); err != nil {
+	stop()
+	if err != nil {
 		return nil, err
 	}
 	return &savedBackup{result, site, time.Since(started)}, nil

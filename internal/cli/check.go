@@ -29,7 +29,8 @@ from another. The exit code is 1 if one is found, or is still waiting for that r
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			stop := a.messages.Progress(elapsedSince("checking"))
 			found, site, err := callWarning(cmd.Context(), a, api.Check, &req)
-			if stop(); err != nil {
+			stop()
+			if err != nil {
 				return err
 			}
 			if err := printCheck(a, site, found); err != nil || found.DamagedSnapshots == 0 {
@@ -63,7 +64,8 @@ func printCheck(a *app, site string, found *api.CheckResponse) error {
 	if found.BadShards > 0 {
 		statusLine(&text, "Found %s gone or rotten. The site rebuilds them by itself.", ui.Count(found.BadShards, "shard"))
 	}
-	if describeDamage(&text, found.Damage); found.DamagedSnapshots == 0 {
+	describeDamage(&text, found.Damage)
+	if found.DamagedSnapshots == 0 {
 		statusLine(&text, "Every snapshot is whole.")
 	}
 	_, err := text.WriteTo(a.stdout)

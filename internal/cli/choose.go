@@ -87,7 +87,8 @@ func (c *chooser) chooseEntry(ctx context.Context, arg, below string, depth mani
 		if _, lacking := errors.AsType[noSuchPathError](err); !lacking || byID(arg) || c.dataset != "" && !glob.HasMeta(c.dataset) {
 			return s, e, err
 		}
-		first, tried = cmp.Or(first, err), append(tried, [2]string{s.Snapshot.Host, s.Snapshot.Dataset})
+		first = cmp.Or(first, err)
+		tried = append(tried, [2]string{s.Snapshot.Host, s.Snapshot.Dataset})
 	}
 	return nil, nil, first
 }

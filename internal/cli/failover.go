@@ -69,7 +69,8 @@ func (t tour) run(ctx context.Context, do func(sites []*client.Site) error) erro
 		}
 		pause := min(rest/2+rand.N(rest), left) // spread out, since a whole fleet is in the same trouble
 		t.messages.Printf("%v; trying again in %s", t.last, ui.Elapsed(pause))
-		if t.last = nil; !wait.Sleep(ctx, pause) {
+		t.last = nil
+		if !wait.Sleep(ctx, pause) {
 			return context.Cause(ctx)
 		}
 	}

@@ -95,7 +95,8 @@ func (r *findRun) run(ctx context.Context, patterns []string) error {
 		if matches > 0 && r.json && err == nil {
 			_, err = fmt.Fprintf(r.stdout, "],\"hits\":%d}\n", matches)
 		}
-		if hits += min(matches, 1); err != nil {
+		hits += min(matches, 1)
+		if err != nil {
 			return fmt.Errorf("snapshot %s: %w", s.ID.Short(), err)
 		}
 	}

@@ -75,7 +75,8 @@ func listJobs(ctx context.Context, site *client.Site, among api.LatestRequest) (
 		if err != nil {
 			return jobs, err
 		}
-		jobs, req.After = append(jobs, page.Jobs...), page.Next
+		jobs = append(jobs, page.Jobs...)
+		req.After = page.Next
 		if page.Next == [2]string{} {
 			return jobs, nil
 		}
@@ -175,7 +176,8 @@ func (f *fleet) drop(site *client.Site, why error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if at := slices.Index(f.sites, site); at >= 0 && len(f.sites) > 1 {
-		f.sites, f.unreachable = slices.Delete(slices.Clone(f.sites), at, at+1), append(f.unreachable, site.Name)
+		f.sites = slices.Delete(slices.Clone(f.sites), at, at+1)
+		f.unreachable = append(f.unreachable, site.Name)
 		f.warn(fmt.Errorf("%w; it may have newer snapshots than the others know of", why))
 	}
 }

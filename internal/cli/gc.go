@@ -25,7 +25,8 @@ for other sites. If you interrupt the command, the collection goes on.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			stop := a.messages.Progress(elapsedSince("collecting"))
 			c, site, err := callWarning(cmd.Context(), a, api.Collect, &rpc.Empty{})
-			if stop(); err != nil {
+			stop()
+			if err != nil {
 				return err
 			}
 			if c.Problem != "" {

@@ -113,7 +113,8 @@ func grantCommand(a *app, use, short string, req *api.IssueRequest, lifetime tim
 	}
 	cmd.Flags().StringVar(&out, "out", "", "the `file` to write")
 	require(cmd, "out")
-	if req.Lifetime = lifetime; lifetime != 0 {
+	req.Lifetime = lifetime
+	if lifetime != 0 {
 		cmd.Flags().Var((*config.Duration)(&req.Lifetime), "valid", "how long it is valid")
 	}
 	return cmd

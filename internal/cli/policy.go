@@ -39,7 +39,8 @@ func policySetCommand(a *app) *cobra.Command {
   meshvault policy set dumps --host 'db-*' --dataset postgres --keep-within 2d --keep-within-daily 3m`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if req.Policy.Name = args[0]; dryRun {
+			req.Policy.Name = args[0]
+			if dryRun {
 				return runPlan(cmd.Context(), a, api.PlanPolicies, api.PlanRequest{With: &req})
 			}
 			if _, err := call(cmd.Context(), a, api.SetPolicy, &req); err != nil {
@@ -55,7 +56,8 @@ func policySetCommand(a *app) *cobra.Command {
 	flags.StringArrayVar(&p.Datasets, "dataset", nil, "cover only the datasets that match this `pattern` (repeatable)")
 	for _, period := range api.Periods() {
 		flags.Func(keepFlag(period), fmt.Sprintf("keep the last `n` %ssnapshots, or \"unlimited\"", adjective(period)), func(text string) (err error) {
-			if p.Keep[period] = api.Unlimited; text != "unlimited" {
+			p.Keep[period] = api.Unlimited
+			if text != "unlimited" {
 				if p.Keep[period], err = strconv.Atoi(text); err != nil || p.Keep[period] < 0 {
 					return fmt.Errorf("%q is neither a count nor \"unlimited\"", text)
 				}

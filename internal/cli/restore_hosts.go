@@ -114,7 +114,8 @@ func (r *fleetRestore) run(ctx context.Context, hosts []string) error {
 		})
 	}
 	err = group.Wait()
-	if stop(); err != nil {
+	stop()
+	if err != nil {
 		return err
 	}
 	for i, pattern := range r.fleet.unmatched {

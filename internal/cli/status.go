@@ -66,7 +66,8 @@ func printStatus(w io.Writer, s *api.SiteStatus) error {
 		statusPeers,
 	} {
 		var text bytes.Buffer
-		if section(&text, s); text.Len() > 0 {
+		section(&text, s)
+		if text.Len() > 0 {
 			paragraphs = append(paragraphs, text.String())
 		}
 	}

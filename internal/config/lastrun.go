@@ -44,7 +44,8 @@ func (n *Node) LastRun() (run LastRun) {
 
 // NoteRun writes the note, unless it says that already.
 func (n *Node) NoteRun(run LastRun) error {
-	if run.Credentials = n.credentialsHash(); n.Dir == "" || run == n.LastRun() {
+	run.Credentials = n.credentialsHash()
+	if n.Dir == "" || run == n.LastRun() {
 		return nil
 	}
 	text, err := json.Marshal(run)

@@ -71,7 +71,8 @@ func (p *Profile) Learn(site Site) {
 	sites := slices.Clone(p.Sites)
 	i := slices.IndexFunc(sites, func(s Site) bool { return s.Name == site.Name })
 	if i < 0 {
-		i, sites = len(sites), append(sites, Site{Name: site.Name})
+		i = len(sites)
+		sites = append(sites, Site{Name: site.Name})
 	}
 	for _, addr := range site.Nodes {
 		if !slices.Contains(sites[i].Nodes, addr) {

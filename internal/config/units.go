@@ -29,7 +29,8 @@ func (d *Duration) Set(text string) error {
 	weeks, _ := strconv.Atoi(match[1]) // empty or a few digits
 	days, _ := strconv.Atoi(match[2])
 	rest, err := time.ParseDuration("0s" + match[3])
-	if days += 7 * weeks; err != nil || time.Duration(days) > (math.MaxInt64-rest)/day {
+	days += 7 * weeks
+	if err != nil || time.Duration(days) > (math.MaxInt64-rest)/day {
 		return invalid
 	}
 	*d = Duration(time.Duration(days)*day + rest)

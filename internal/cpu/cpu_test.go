@@ -31,7 +31,8 @@ func TestLocalWorkGoesFirstButStarvesNothing(t *testing.T) {
 	if want := strings.Repeat("h ", remoteEvery-1) + "a h h a a "; order.String() != want {
 		t.Errorf("the turns went to %q, want %q", &order, want)
 	}
-	if s.leave(); s.busy != 0 {
+	s.leave()
+	if s.busy != 0 {
 		t.Errorf("%d processors are still busy", s.busy)
 	}
 }

@@ -43,7 +43,8 @@ func (f *front) past(r kv.Reader, s *record.Snapshot) (p past) {
 			continue
 		}
 		if was.Sources() != sources {
-			if strangers++; strangers == lookBack {
+			strangers++
+			if strangers == lookBack {
 				break
 			}
 			continue
@@ -162,7 +163,8 @@ func (f *front) turnover(ctx context.Context, p past, e *catalog.Entry, matters 
 			}
 			t = t.Then(loss.nearlyAll)
 		}
-		if older = &next; next.ID == e.ID {
+		older = &next
+		if next.ID == e.ID {
 			break
 		}
 	}
@@ -193,7 +195,8 @@ func (f *front) lossOf(ctx context.Context, old *catalog.Entry, root chunk.Name)
 			if has, err := moved.has(ctx, item.Name); has || err != nil {
 				return err
 			}
-			if bytes += item.Size; item.Offset == 0 {
+			bytes += item.Size
+			if item.Offset == 0 {
 				files++
 			}
 			if len(l.sample) < noiseSample {

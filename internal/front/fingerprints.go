@@ -59,7 +59,8 @@ func (s *fingerprintSet) add(names []chunk.Name) error {
 	for _, name := range names {
 		s.fingerprints = append(s.fingerprints, maphash.Comparable(s.seed, name))
 	}
-	if s.count += len(names); len(s.fingerprints) < s.limit {
+	s.count += len(names)
+	if len(s.fingerprints) < s.limit {
 		return nil
 	}
 	return s.spill()

@@ -26,7 +26,8 @@ func TestAFingerprintSetHasWhatWasAddedWhereverItKeepsIt(t *testing.T) {
 		for _, first := range rapid.SliceOfN(rapid.IntRange(0, universe), 0, 8).Draw(t, "receipts") {
 			var names []chunk.Name
 			for n := range rapid.IntRange(0, 400).Draw(t, "names") {
-				names, added[first+n] = append(names, numbered(first+n)), true
+				names = append(names, numbered(first+n))
+				added[first+n] = true
 			}
 			if err := s.add(names); err != nil {
 				t.Fatal(err)

@@ -100,7 +100,8 @@ func TestCommitsThatRaceGiveOneSnapshot(t *testing.T) {
 			}
 		})
 	}
-	if retries.Wait(); len(h.listed()) != 1 {
+	retries.Wait()
+	if len(h.listed()) != 1 {
 		t.Errorf("the site lists %v", h.listed())
 	}
 }

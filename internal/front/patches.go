@@ -81,7 +81,8 @@ func (f *front) applyPatches(ctx context.Context, req *api.UploadRequest) (*api.
 	var names []chunk.Name
 	plain := 0
 	for i, size := range req.Patched {
-		if plain += size; size < 0 || size > chunk.MaxSize || plain > api.MaxUploadBytes || len(req.Like[i]) > api.MaxLike {
+		plain += size
+		if size < 0 || size > chunk.MaxSize || plain > api.MaxUploadBytes || len(req.Like[i]) > api.MaxLike {
 			return nil, invalid
 		}
 		if size > 0 {

@@ -72,7 +72,8 @@ func (r *treeSet) key(name chunk.Name) uint64 { return maphash.Comparable(r.seed
 func (r *treeSet) add(ref manifest.Ref) {
 	switch key := r.key(ref.Name); {
 	case ref.Node && r.marks[key] < closed:
-		r.marks[key], r.waiting = closed, append(r.waiting, ref.Name)
+		r.marks[key] = closed
+		r.waiting = append(r.waiting, ref.Name)
 	case r.marks[key] == unknown:
 		r.marks[key], r.data = data, r.data+1
 	}
@@ -127,7 +128,8 @@ func (r *treeSet) file() {
 	}
 	maps.DeleteFunc(r.marks, func(_ uint64, m mark) bool { return m == data })
 	set.fingerprints, set.buffer = nil, nil
-	r.filed, r.data = append(r.filed, set), 0
+	r.filed = append(r.filed, set)
+	r.data = 0
 }
 
 // close frees the files at once. Those of a treeSet that is only dropped go with it.

@@ -67,7 +67,8 @@ func parseBraces(text string) (choices []string, rest string, err error) {
 		case c == '{':
 			depth++
 		case c == ',' && depth == 0:
-			choices, start = append(choices, text[start:i]), i+1
+			choices = append(choices, text[start:i])
+			start = i + 1
 		case c == '}' && depth > 0:
 			depth--
 		case c == '}' && start > 0:

@@ -42,7 +42,8 @@ func Run(ctx context.Context, program string, k *kit.Kit, events Events) error {
 	var members []config.Member
 	var addrs []string
 	for _, site := range k.Mesh.Sites {
-		members, addrs = append(members, site.Members()...), append(addrs, site.Nodes...)
+		members = append(members, site.Members()...)
+		addrs = append(addrs, site.Nodes...)
 	}
 	if err := claim(ctx, addrs); err != nil {
 		return fmt.Errorf("%w; this mesh may be running in another terminal", err)

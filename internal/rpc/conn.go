@@ -148,7 +148,8 @@ func (c *conn) writeFrame(kind frameKind, label string, body message) error {
 	// A large body's frame is in a small record, which the other end can read from the first packet.
 	joined := f.append(record[:0])
 	for len(body) > 0 && len(joined)+len(body[0]) <= recordBytes && (f.size <= recordBytes || len(body[0]) <= smallPart) {
-		joined, body = append(joined, body[0]...), body[1:]
+		joined = append(joined, body[0]...)
+		body = body[1:]
 	}
 	return c.writeParts(append(message{joined}, body...))
 }

@@ -11,7 +11,8 @@ func TestAcceptsTellsWhetherANodeListensAndLeavesTheClientFitForCalls(t *testing
 	mesh := rpctest.NewMesh(t)
 	server := mesh.Serve("a", "a-1")
 	client := mesh.Client(mesh.Node("b", "b-1"), rpc.Options{Site: "a", WAN: true})
-	if server.Stop(); client.Accepts(t.Context(), server.Addr) || client.Connected() {
+	server.Stop()
+	if client.Accepts(t.Context(), server.Addr) || client.Connected() {
 		t.Error("a stopped node accepted a connection")
 	}
 	server.Restart()

@@ -82,7 +82,9 @@ func (n Nights) Play(seed uint64, log io.Writer) (report string, err error) {
 		return "", err
 	}
 	w.ReadTime, w.SyncTime = 100*time.Microsecond, time.Millisecond
-	lab.Nodes, lab.LogDir, lab.Env = n.Nodes, "/"+Evidence, append(lab.Env, n.Env...)
+	lab.Nodes = n.Nodes
+	lab.LogDir = "/" + Evidence
+	lab.Env = append(lab.Env, n.Env...)
 	f := &fleet{Nights: n, world: w, seed: seed, saved: map[string]*saved{}}
 	if f.mesh, err = mesh.Start(ctx, lab); err != nil {
 		return "", err
@@ -264,7 +266,8 @@ func (f *fleet) verify(ctx context.Context) {
 	}
 	restores := 0
 	for id, s := range f.saved {
-		if restores++; restores > 50 {
+		restores++
+		if restores > 50 {
 			return
 		}
 		target := filepath.Join("/restored", id)

@@ -35,7 +35,8 @@ func (f *fleet) report() string {
 			}
 			last := slices.MaxFunc(s.listed[:], time.Time.Compare)
 			delays, ends = append(delays, last.Sub(s.at)), append(ends, last.Sub(f.dusk)-time.Duration(night)*f.Day)
-			if bytes += s.bytes; s.origin != remoteSite {
+			bytes += s.bytes
+			if s.origin != remoteSite {
 				remote += s.bytes
 			}
 		}
@@ -66,7 +67,8 @@ func (f *fleet) reportReturn(b *strings.Builder, returned time.Time) {
 			continue
 		}
 		if f.away(s.night) {
-			backlog, bytes = append(backlog, delay), bytes+s.bytes
+			backlog = append(backlog, delay)
+			bytes += s.bytes
 		}
 		if first, ok := current[s.host]; s.night >= f.Away && (!ok || delay < first) {
 			current[s.host] = delay

@@ -131,7 +131,10 @@ func Drill(seed uint64, o Options, log io.Writer) (Plan, drill.Result, error) {
 		return p, drill.Result{}, err
 	}
 	w.ReadTime, w.SyncTime = p.SyncTime/8, p.SyncTime
-	lab.Nodes, lab.Disks, lab.Racks, lab.Env = p.Nodes, p.Disks, p.Racks, append(lab.Env, o.Env...)
+	lab.Nodes = p.Nodes
+	lab.Disks = p.Disks
+	lab.Racks = p.Racks
+	lab.Env = append(lab.Env, o.Env...)
 	h := &hardware{world: w, sniper: newSniper(w, p.Focus)}
 	h.disturbances = slices.DeleteFunc(h.allDisturbances(), func(d drill.Disturbance) bool { return !slices.Contains(p.Disturbances, d.Name) })
 	result, err := drill.Run(context.Background(), drill.Config{

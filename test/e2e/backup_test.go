@@ -111,7 +111,8 @@ func TestBackupLeavesASiteWithoutALeader(t *testing.T) {
 	w.change(1 << 20)
 	kill(w.Sites[0].Nodes[1:]...)
 	r := w.backupExits(0, w.source)
-	if t.Logf("it took %.1f s", r.Seconds); r.Origin != w.Sites[1].Name {
+	t.Logf("it took %.1f s", r.Seconds)
+	if r.Origin != w.Sites[1].Name {
 		t.Errorf("%+v", r)
 	}
 }

@@ -42,7 +42,8 @@ func TestTheRaceOnShapedLinks(t *testing.T) {
 		t.Helper()
 		for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
 			var got api.Collection
-			if w.check(s.Ask(ctx, &got, "gc")); done(got) {
+			w.check(s.Ask(ctx, &got, "gc"))
+			if done(got) {
 				return
 			} else if time.Now().After(deadline) {
 				t.Fatalf("gc at %s: %+v", s.Name, got)
@@ -65,13 +66,15 @@ func TestTheRaceOnShapedLinks(t *testing.T) {
 		target := t.TempDir()
 		w.check(s.Ask(ctx, nil, "restore", second.ID+":"+source, "--target", target))
 		restored, err := os.ReadFile(filepath.Join(target, "file"))
-		if w.check(err); !bytes.Equal(restored, data) {
+		w.check(err)
+		if !bytes.Equal(restored, data) {
 			t.Errorf("%s restored other bytes", s.Name)
 		}
 		w.check(s.Ask(ctx, nil, "check", "--read-data"))
 	}
 	crossed := carried(network) - before
-	if t.Logf("%d bytes crossed the links after the heal, for a snapshot of %d", crossed, size); crossed > size/10 {
+	t.Logf("%d bytes crossed the links after the heal, for a snapshot of %d", crossed, size)
+	if crossed > size/10 {
 		t.Error("the chunks were sent again")
 	}
 

@@ -38,7 +38,8 @@ func stop(nodes ...*mesh.Node) {
 func (w *world) unmount(leaveEmpty bool, folders ...string) (mount func()) {
 	w.t.Helper()
 	for _, folder := range folders {
-		if w.check(os.Rename(folder, folder+".away")); leaveEmpty {
+		w.check(os.Rename(folder, folder+".away"))
+		if leaveEmpty {
 			w.check(os.Mkdir(folder, 0o700))
 		}
 	}

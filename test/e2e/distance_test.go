@@ -54,7 +54,8 @@ func BenchmarkDistantHost(b *testing.B) {
 			before := network.Counters()[0][1]
 			for b.Loop() {
 				_, err := far.Succeed(w.ctx, site.Command(nil, c[1:]...))
-				if b.StopTimer(); err == nil && c[1] == "restore" {
+				b.StopTimer()
+				if err == nil && c[1] == "restore" {
 					err = exec.Command("diff", "-r", sources[c[0]], target).Run()
 				}
 				if err = cmp.Or(err, os.RemoveAll(target)); err != nil {

@@ -50,7 +50,8 @@ func longestBackup(w *world, site *mesh.Site, fault func()) time.Duration {
 				began := time.Now()
 				err := site.Ask(w.ctx, nil, "backup", "--host", fmt.Sprint("host-", i),
 					"--stdin-from-command", "--stdin-filename", "data", "--", "head", "-c", "262144", "/dev/urandom")
-				if longest[i] = max(longest[i], time.Since(began)); err != nil {
+				longest[i] = max(longest[i], time.Since(began))
+				if err != nil {
 					w.t.Error(err)
 					return
 				}

@@ -155,7 +155,8 @@ func TestABlockDeviceIsSavedAsItsBytes(t *testing.T) {
 	w.shell(`printf changed | dd of="$1" bs=1 seek=5000000 conv=notrunc,fsync status=none`, device)
 	copy(content[5000000:], "changed")
 	r := w.backupExits(0, device)
-	if expect(r.ID); r.BytesAdded > 1<<20 {
+	expect(r.ID)
+	if r.BytesAdded > 1<<20 {
 		t.Errorf("seven bytes added %d", r.BytesAdded)
 	}
 }

@@ -31,7 +31,8 @@ func BenchmarkRebuild(b *testing.B) {
 			lost.Kill()
 			w.check(lost.Wipe(w.ctx))
 			for _, n := range site.Nodes {
-				if cpu -= n.Usage().CPU; n.Spindle != nil {
+				cpu -= n.Usage().CPU
+				if n.Spindle != nil {
 					w.check(n.Spindle.Chill())
 					n.Spindle.Pace(true)
 					work[n] = n.Spindle.Work()
@@ -44,7 +45,8 @@ func BenchmarkRebuild(b *testing.B) {
 			})
 			took, busiest := time.Since(began), time.Duration(0)
 			for _, n := range site.Nodes {
-				if cpu += n.Usage().CPU; n.Spindle != nil {
+				cpu += n.Usage().CPU
+				if n.Spindle != nil {
 					done := n.Spindle.Work().Plus(-1, work[n])
 					b.Logf("%s: %+v", n.Name, done)
 					busiest = max(busiest, done.Time())

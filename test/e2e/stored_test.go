@@ -106,7 +106,8 @@ func startSample(t *testing.T, sample string) (w *world, note sampleNote) {
 	w.check(os.RemoveAll(w.Kit))
 	w.check(fs.WalkDir(archive, ".", func(name string, d fs.DirEntry, err error) error {
 		path := filepath.Join(filepath.Dir(w.Kit), name)
-		if w.check(err); d.IsDir() {
+		w.check(err)
+		if d.IsDir() {
 			return os.MkdirAll(path, 0o700)
 		}
 		data, err := fs.ReadFile(archive, name)

@@ -59,7 +59,8 @@ func Start(t testing.TB, config mesh.Config) *mesh.Mesh {
 		if err := m.Crashed(); err != nil {
 			t.Error(err)
 		}
-		if m.Close(); !t.Failed() {
+		m.Close()
+		if !t.Failed() {
 			return
 		}
 		for _, n := range m.Nodes() {

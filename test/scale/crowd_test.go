@@ -125,7 +125,8 @@ func (c *crowd) backUp(ctx context.Context, site *client.Site, host, snapshot in
 		return err
 	}
 	site.SetLive(begun.Nodes)
-	if commit.Parents = begun.Parents; begun.Base != nil {
+	commit.Parents = begun.Parents
+	if begun.Base != nil {
 		commit.Base = begun.Base.ID
 	}
 	defer site.KeepAlive(ctx, api.RenewRequest{Key: commit.Key, Snapshot: commit.Base}, begun.Lease)()

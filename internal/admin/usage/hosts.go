@@ -79,7 +79,8 @@ func Measure(c *catalog.Catalog, r kv.Reader, now time.Time, unsaved map[string]
 		if quota := limits.of(host); quota != nil {
 			u.Quota, u.QuotaBytes = quota.Name, quota.NightlyBytes
 		}
-		all, total = append(all, u), total+u.AddedBytes
+		all = append(all, u)
+		total += u.AddedBytes
 	}
 	for i := range all { // A tiny host's growth is nobody's concern.
 		all[i].Grown = all[i].Grown && all[i].AddedBytes >= total/uint64(len(all))/growthFactor

@@ -79,7 +79,8 @@ func (l *ledger) open(r kv.Reader, host string) []*attempt {
 		}
 		return time.Since(a.last) > api.Night
 	})
-	if l.attempts[host] = open; len(open) == 0 {
+	l.attempts[host] = open
+	if len(open) == 0 {
 		delete(l.attempts, host)
 	}
 	return open

@@ -52,7 +52,8 @@ func start(t *testing.T, behaviour func() error) (*client.Site, []*node) {
 			hold(ctx)
 			return &i, n.behaviour()
 		})
-		nodes, addrs = append(nodes, n), append(addrs, n.Addr)
+		nodes = append(nodes, n)
+		addrs = append(addrs, n.Addr)
 	}
 	site := client.New("s", mesh.Client(mesh.Host("h"), rpc.Options{Site: "s"}), addrs)
 	site.Timing.Check, site.Timing.Stall = 20*time.Millisecond, 2*rpc.Heartbeat

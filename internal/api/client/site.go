@@ -264,7 +264,8 @@ func (s *Site) hopeless(trouble time.Duration, last error) (end bool, problem er
 	case (allGone || problem != nil) && time.Since(s.lastReady) > s.Timing.Outage:
 		limit = min(limit, s.Timing.Outage)
 	}
-	if problem = cmp.Or(problem, last); !anyGone && s.rpc.Connected() {
+	problem = cmp.Or(problem, last)
+	if !anyGone && s.rpc.Connected() {
 		problem = fmt.Errorf("%w; %w", problem, ErrCrowded)
 	}
 	return trouble > limit, problem

@@ -72,7 +72,8 @@ func (s *Site) Await(ctx context.Context, id record.ID, sites int) (listed []str
 		if err != nil {
 			return listed, err
 		}
-		if listed = resp.Sites; resp.Done {
+		listed = resp.Sites
+		if resp.Done {
 			return listed, nil
 		}
 	}

@@ -40,7 +40,8 @@ func (a *anchors) sample(content []byte) iter.Seq2[int64, uint64] {
 		limit := a.limit()
 		for i, b := range content {
 			if hash = hash<<1 + gear[b]; hash < limit && hash != last {
-				if last = hash; !yield(int64(i), hash) {
+				last = hash
+				if !yield(int64(i), hash) {
 					return
 				}
 			}

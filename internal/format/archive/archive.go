@@ -69,7 +69,8 @@ func FileOf(c manifest.Content) File {
 		f.Tree = &c.Tree
 	}
 	for _, x := range c.Extents {
-		f.Chunks, f.Sizes = append(f.Chunks, x.Name), append(f.Sizes, x.Size)
+		f.Chunks = append(f.Chunks, x.Name)
+		f.Sizes = append(f.Sizes, x.Size)
 	}
 	return f
 }

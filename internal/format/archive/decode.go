@@ -37,10 +37,13 @@ func (o Opened) Decode(ctx context.Context, src chunk.Source) (chunks []chunk.Ch
 		}
 		for range d.head.AtMost(len(run)) {
 			size := d.head.AtMost(min(chunk.MaxSize, len(run), maxPlain-plain))
-			if d.head.Require(size > 0); d.head.Bad {
+			d.head.Require(size > 0)
+			if d.head.Bad {
 				break
 			}
-			chunks, run, plain = append(chunks, chunk.New(slices.Clone(run[:size]))), run[size:], plain+size
+			chunks = append(chunks, chunk.New(slices.Clone(run[:size])))
+			run = run[size:]
+			plain += size
 		}
 		run = run[:0]
 	}
@@ -56,7 +59,8 @@ func (d *decoder) addPiece(ctx context.Context, run []byte, size int) ([]byte, e
 	d.base = d.base[:0]
 	for stretches := 0; ; stretches++ {
 		count := d.head.AtMost(len(d.head.Rest) / chunk.NameSize)
-		if d.head.Require(count == 0 || stretches < maxStretches && len(d.base) < baseContent); count == 0 || d.head.Bad {
+		d.head.Require(count == 0 || stretches < maxStretches && len(d.base) < baseContent)
+		if count == 0 || d.head.Bad {
 			break
 		}
 		if err := d.addStretch(ctx, count); err != nil {
@@ -65,7 +69,8 @@ func (d *decoder) addPiece(ctx context.Context, run []byte, size int) ([]byte, e
 	}
 	patch := delta.Patch{Steps: d.steps.Take(d.head.Uvarint()), Literals: d.literals.Take(d.head.Uvarint())}
 	recipe := d.head.Counted()
-	if d.work += length + len(d.base); d.head.Bad || d.steps.Bad || d.literals.Bad || d.work > maxWork {
+	d.work += length + len(d.base)
+	if d.head.Bad || d.steps.Bad || d.literals.Bad || d.work > maxWork {
 		return nil, fmt.Errorf("%w: a piece is cut short or past a limit", ErrCorrupt)
 	}
 	if err := ctx.Err(); err != nil {

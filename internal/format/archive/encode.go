@@ -49,7 +49,8 @@ func (o *Opener) Encode(ctx context.Context, src Source, spans []Span, wanted ma
 				flush()
 				continue
 			}
-			run, plain = append(run, x), plain+int(x.Size)
+			run = append(run, x)
+			plain += int(x.Size)
 		}
 		flush()
 	}
@@ -166,9 +167,11 @@ func (e *encoder) addPiece(ctx context.Context, from deflate.Point, old *index, 
 	recipe := e.codec.Recipe(&e.piece)
 	e.number(len(patch.Steps), len(patch.Literals), len(recipe))
 	e.out.Head = append(e.out.Head, recipe...)
-	e.out.Steps, e.out.Literals = append(e.out.Steps, patch.Steps...), append(e.out.Literals, patch.Literals...)
+	e.out.Steps = append(e.out.Steps, patch.Steps...)
+	e.out.Literals = append(e.out.Literals, patch.Literals...)
 	const sizes = 1 << 20 // of the chunks, which follow
-	if e.work += len(content) + len(e.base); e.work > maxWork || max(len(e.out.Head)+sizes, len(e.out.Steps), len(e.out.Literals)) > MaxStream {
+	e.work += len(content) + len(e.base)
+	if e.work > maxWork || max(len(e.out.Head)+sizes, len(e.out.Steps), len(e.out.Literals)) > MaxStream {
 		return errFull
 	}
 	return nil

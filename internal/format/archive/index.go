@@ -123,7 +123,8 @@ func (x *index) seek(ctx context.Context, src Source, t target, scratch *deflate
 		if t.before(next) && !last {
 			return nearest(scratch, from, t), nil
 		}
-		if x.add(i+1, next); t.before(next) {
+		x.add(i+1, next)
+		if t.before(next) {
 			return nearest(scratch, from, t), nil
 		}
 		data = data[next.Offset-from.Offset:]

@@ -40,7 +40,8 @@ type keptIndex struct {
 func (o *Opener) index(f File, old bool) *index {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.calls++; o.calls > len(o.indexes)/16 {
+	o.calls++
+	if o.calls > len(o.indexes)/16 {
 		o.trim(time.Now())
 	}
 	key := indexKey{f.Key(), old}
@@ -91,7 +92,8 @@ func (o *Opener) Compressed(ctx context.Context, src Source, spans []Span) (foun
 	sniffing.SetLimit(readers)
 	for i, span := range spans {
 		x := o.index(span.File, false)
-		if indexes[i] = x; x.compressed.Load() { // Its lock may be held for long.
+		indexes[i] = x
+		if x.compressed.Load() { // Its lock may be held for long.
 			continue
 		}
 		sniffing.Go(func() error {

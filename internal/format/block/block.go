@@ -81,11 +81,13 @@ func parse(buf []byte) (header, error) {
 	h.sizes = h.sizes[:len(h.sizes)-len(r.Rest)]
 	stored := h.plain
 	if h.codec == codecZstd {
-		if stored = r.AtMost(h.plain); r.Bad {
+		stored = r.AtMost(h.plain)
+		if r.Bad {
 			return header{}, corrupt("its payload is longer than its chunks")
 		}
 	}
-	if h.payload = r.Take(uint64(stored)); r.Bad {
+	h.payload = r.Take(uint64(stored))
+	if r.Bad {
 		return header{}, corrupt("its payload is cut short")
 	}
 	h.length = len(buf) - len(r.Rest)

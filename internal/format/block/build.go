@@ -35,7 +35,8 @@ func BuildRaw(chunks []chunk.Chunk, loan *buffer.Loan) []Block {
 		for _, c := range b.Chunks {
 			b.Encoded = append(b.Encoded, c.Data...)
 		}
-		blocks, chunks = append(blocks, b), chunks[n:]
+		blocks = append(blocks, b)
+		chunks = chunks[n:]
 	}
 	return blocks
 }

@@ -73,7 +73,8 @@ func TestCutsDoNotDependOnBuffers(t *testing.T) {
 		for start, end := 0, 0; start < len(data); {
 			end = min(end+rapid.IntRange(1, 20).Draw(t, "read")*50_001, len(data))
 			chunks, rest := Split(data[start:end], end == len(data))
-			pieces, start = append(pieces, chunks...), end-len(rest)
+			pieces = append(pieces, chunks...)
+			start = end - len(rest)
 		}
 		if !slices.Equal(sizes(pieces), sizes(whole)) {
 			t.Fatalf("in pieces %v, whole %v", sizes(pieces), sizes(whole))

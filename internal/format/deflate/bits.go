@@ -46,7 +46,8 @@ type bitWriter struct {
 // write appends the n low bits of v, at most 32, above which v must be zero.
 func (w *bitWriter) write(v uint64, n uint) {
 	w.pending |= v << (w.n & 63)
-	if w.n += n; w.n >= 32 {
+	w.n += n
+	if w.n >= 32 {
 		w.data = binary.LittleEndian.AppendUint32(w.data, uint32(w.pending))
 		w.pending, w.n = w.pending>>32, w.n-32
 	}
@@ -57,7 +58,8 @@ func (w *bitWriter) align(padding int) {
 	n := -w.n & 7
 	w.write(uint64(padding)&(1<<n-1), n)
 	for ; w.n > 0; w.n -= 8 {
-		w.data, w.pending = append(w.data, byte(w.pending)), w.pending>>8
+		w.data = append(w.data, byte(w.pending))
+		w.pending = w.pending >> 8
 	}
 }
 

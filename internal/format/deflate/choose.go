@@ -48,7 +48,8 @@ func (r *recipe) try(main *recipe, model int, tokens []token, limit int) (cost i
 		r.follow(tokens[0])
 	}
 	for _, t := range tokens[:min(len(tokens), sampleTokens)] {
-		if r.token(t); len(r.data) > limit {
+		r.token(t)
+		if len(r.data) > limit {
 			break
 		}
 	}

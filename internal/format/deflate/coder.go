@@ -28,7 +28,8 @@ func newReader(data []byte) coder {
 }
 
 func (c *coder) shiftIn() {
-	if c.code <<= 8; len(c.data) == 0 {
+	c.code <<= 8
+	if len(c.data) == 0 {
 		c.lacking++
 		return
 	}
@@ -91,7 +92,8 @@ func (c *coder) number(m *numbers, v int) int {
 	coded := min(width, 1)
 	for width > bits.Len(uint(coded)) && coded < len(m.top[0]) {
 		one := c.bit(&m.top[width][coded], v>>(width-bits.Len(uint(coded))-1)&1 == 1)
-		if coded <<= 1; one {
+		coded <<= 1
+		if one {
 			coded++
 		}
 	}

@@ -85,10 +85,12 @@ func roundTrip(t failer, file []byte, layout Layout, limits Limits) (content []b
 		own, end := p.Content[len(at.Window):], p.End()
 		sparse := at
 		sparse.Window = p.Needed()
-		if again.Open(rest, sparse, Limits{Until: limits.Until, Content: limits.Content}); !bytes.Equal(again.Content[len(at.Window):], own) {
+		again.Open(rest, sparse, Limits{Until: limits.Until, Content: limits.Content})
+		if !bytes.Equal(again.Content[len(at.Window):], own) {
 			t.Fatalf("the piece at %d needs more of its window", at.Offset)
 		}
-		content, recipes = append(content, own...), recipes+len(recipe)
+		content = append(content, own...)
+		recipes += len(recipe)
 		if len(p.Content) > limits.Content+MaxExcess || end.Content != int64(len(content)) {
 			t.Fatalf("the piece at %d has %d bytes of content, and ends at %d, not %d", at.Offset, len(p.Content), end.Content, len(content))
 		}

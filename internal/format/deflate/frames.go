@@ -32,10 +32,14 @@ func unframe(payload, data []byte, left int) (_ []byte, frames []frame) {
 			left = nextFramedStream(data)
 		}
 		n := min(left, len(data))
-		payload, data = append(payload, data[:n]...), data[n:]
+		payload = append(payload, data[:n]...)
+		data = data[n:]
 		length, ok := frameLength(data)
-		if left = noFrame; ok {
-			frames, data, left = append(frames, frame{len(payload), length}), data[frameHeader:], length
+		left = noFrame
+		if ok {
+			frames = append(frames, frame{len(payload), length})
+			data = data[frameHeader:]
+			left = length
 		}
 	}
 	return payload, frames

@@ -57,7 +57,8 @@ func (f *inflater) block() (p part, ok bool) {
 		p.padding, p.size = f.align(), f.read(16)
 		complement := f.read(16)
 		from := f.at >> 3
-		if f.at += 8 * p.size; p.size^complement != 0xffff || f.overrun() {
+		f.at += 8 * p.size
+		if p.size^complement != 0xffff || f.overrun() {
 			return p, false
 		}
 		f.content = append(f.content, f.data[from:][:p.size]...)

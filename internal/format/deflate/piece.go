@@ -123,7 +123,8 @@ func (p *Piece) between(end int) {
 	if size <= 0 {
 		return
 	}
-	p.content, p.at = append(p.content, p.data[p.at>>3:end]...), 8*end
+	p.content = append(p.content, p.data[p.at>>3:end]...)
+	p.at = 8 * end
 	p.parts = append(p.parts, part{kind: outside, size: size})
 	p.mark(-1)
 }

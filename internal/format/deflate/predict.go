@@ -219,7 +219,8 @@ func (p *predictor) walk(s *search) {
 		if binary.LittleEndian.Uint16(content[candidate+s.best-1:]) == binary.LittleEndian.Uint16(ahead[s.best-1:]) {
 			n := commonPrefix(ahead, content[candidate:])
 			if n > s.best && (p.hash != fourHash || p.greedy || n > 4 || s.at-candidate <= tooFar) {
-				if s.best, s.from = n, candidate; n >= s.nice {
+				s.best, s.from = n, candidate
+				if n >= s.nice {
 					break
 				}
 			}
@@ -251,7 +252,8 @@ func (p *predictor) leap(s *search) (done bool) {
 		done = true
 		for place := int(p.longHead[longHash(content[s.at+shift:])]); place > s.floor+shift; place = int(p.longPrev[place&(WindowSize-1)]) {
 			candidate := place - shift
-			if left--; left == 0 {
+			left--
+			if left == 0 {
 				done = false
 				break
 			}

@@ -105,7 +105,8 @@ func (c *Codec) Bytes(instructions, content []byte, limit int) ([]byte, error) {
 			w.align(p.padding)
 			inside = false
 		case outside:
-			w.data, at = append(w.data, content[at:][:p.size]...), at+p.size
+			w.data = append(w.data, content[at:][:p.size]...)
+			at += p.size
 		case pieceEnd:
 			frames, ok := r.frames(nil, len(w.data))
 			if !ok || len(w.data)+frameHeader*len(frames) > limit {
@@ -281,7 +282,9 @@ func (r *recipe) frames(given []frame, size int) (frames []frame, ok bool) {
 		if f.at > size {
 			return nil, false
 		}
-		frames, end, r.longestFrame = append(frames, f), f.at+f.length, max(r.longestFrame, f.length)
+		frames = append(frames, f)
+		end = f.at + f.length
+		r.longestFrame = max(r.longestFrame, f.length)
 	}
 	return frames, true
 }

@@ -35,8 +35,10 @@ func (f *forest) sink(at int) {
 func chooseLengths(lengths []uint8, counts []int, limit int) (span int) {
 	f := forest{nodes: make([]treeNode, len(counts), 2*len(counts)), heap: make([]int, 0, len(counts))}
 	for symbol, count := range counts {
-		if f.nodes[symbol].weight = count; count > 0 {
-			f.heap, span = append(f.heap, symbol), symbol+1
+		f.nodes[symbol].weight = count
+		if count > 0 {
+			f.heap = append(f.heap, symbol)
+			span = symbol + 1
 		}
 	}
 	for len(f.heap) < 2 { // A code has at least two symbols.
@@ -45,7 +47,8 @@ func chooseLengths(lengths []uint8, counts []int, limit int) (span int) {
 			filler = span
 			span++
 		}
-		f.nodes[filler].weight, f.heap = 1, append(f.heap, filler)
+		f.nodes[filler].weight = 1
+		f.heap = append(f.heap, filler)
 	}
 	for at := len(f.heap)/2 - 1; at >= 0; at-- {
 		f.sink(at)
@@ -58,7 +61,8 @@ func chooseLengths(lengths []uint8, counts []int, limit int) (span int) {
 		b, parent := f.heap[0], len(f.nodes)
 		f.nodes[a].parent, f.nodes[b].parent = parent, parent
 		f.nodes = append(f.nodes, treeNode{weight: f.nodes[a].weight + f.nodes[b].weight, height: 1 + max(f.nodes[a].height, f.nodes[b].height)})
-		order, f.heap[0] = append(order, a, b), parent
+		order = append(order, a, b)
+		f.heap[0] = parent
 		f.sink(0)
 	}
 
@@ -70,7 +74,8 @@ func chooseLengths(lengths []uint8, counts []int, limit int) (span int) {
 			length = limit
 			tooLong++
 		}
-		if f.nodes[i].length = length; i < len(counts) {
+		f.nodes[i].length = length
+		if i < len(counts) {
 			lengths[i] = uint8(length)
 			perLength[length]++
 		}

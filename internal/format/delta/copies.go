@@ -21,7 +21,8 @@ type Bases struct {
 
 // Add appends a part. It does not copy it.
 func (b *Bases) Add(part []byte) {
-	b.ends, b.parts = append(b.ends, b.start(len(b.ends))+len(part)), append(b.parts, part)
+	b.ends = append(b.ends, b.start(len(b.ends))+len(part))
+	b.parts = append(b.parts, part)
 }
 
 // Skip appends a part of that size, from which nothing may be copied.
@@ -46,7 +47,8 @@ func (b *Bases) copyTo(out []byte, at, from, n int, copies []Copy) (_ []Copy, ok
 		if offset+step > len(b.parts[i]) {
 			return nil, false
 		}
-		if copy(out[at:], b.parts[i][offset:offset+step]); step >= minCopy {
+		copy(out[at:], b.parts[i][offset:offset+step])
+		if step >= minCopy {
 			copies = append(copies, Copy{At: int32(at), N: int32(step), Base: int32(i), From: int32(offset)})
 		}
 		at, from, n = at+step, from+step, n-step

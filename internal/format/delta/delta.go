@@ -54,7 +54,8 @@ func (p Patch) ApplyGradually(out []byte, bases *Bases, made func(filled int, co
 		if n <= 0 || copied > uint64(len(out)-at) {
 			return nil, ErrCorrupt
 		}
-		if steps = steps[n:]; copied == 0 {
+		steps = steps[n:]
+		if copied == 0 {
 			made(at, copies)
 			continue
 		}

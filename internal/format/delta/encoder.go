@@ -124,7 +124,8 @@ func (e *Encoder) search(target []byte) []match {
 			continue
 		}
 		e.take(best)
-		if offset = best.from - best.at; best.n >= settled {
+		offset = best.from - best.at
+		if best.n >= settled {
 			anchor = offset
 		}
 		i, misses = best.end(), 0
@@ -139,7 +140,8 @@ func (e *Encoder) skip(target []byte, i, offset, anchor, misses int) (int, int) 
 	for {
 		// Hurry through new data. The pace stays odd, so that it meets every phase of stride.
 		misses++
-		if i += 1 + misses>>7<<1; i+window > len(target) {
+		i += 1 + misses>>7<<1
+		if i+window > len(target) {
 			return i, misses
 		}
 		here := target[i : i+window]

@@ -26,7 +26,8 @@ func (r *Reader) Require(ok bool) {
 
 // Take returns the next n bytes without copying them, or nil if there are fewer.
 func (r *Reader) Take(n uint64) []byte {
-	if r.Require(n <= uint64(len(r.Rest))); r.Bad {
+	r.Require(n <= uint64(len(r.Rest)))
+	if r.Bad {
 		return nil
 	}
 	taken := r.Rest[:n:n]
@@ -40,7 +41,8 @@ func (r *Reader) Fill(field []byte) { copy(field, r.Take(uint64(len(field)))) }
 // Uvarint reads a number in the shortest form, which binary.AppendUvarint writes.
 func (r *Reader) Uvarint() uint64 {
 	v, n := binary.Uvarint(r.Rest)
-	if r.Require(n == 1 || n > 1 && r.Rest[n-1] != 0); r.Bad {
+	r.Require(n == 1 || n > 1 && r.Rest[n-1] != 0)
+	if r.Bad {
 		return 0
 	}
 	r.Rest = r.Rest[n:]
@@ -50,7 +52,8 @@ func (r *Reader) Uvarint() uint64 {
 // AtMost reads a Uvarint that may not exceed limit.
 func (r *Reader) AtMost(limit int) int {
 	v := r.Uvarint()
-	if r.Require(v <= uint64(max(limit, 0))); r.Bad {
+	r.Require(v <= uint64(max(limit, 0)))
+	if r.Bad {
 		return 0
 	}
 	return int(v)
@@ -59,7 +62,8 @@ func (r *Reader) AtMost(limit int) int {
 // Uvarint32 reads a Uvarint that must fit in 32 bits.
 func (r *Reader) Uvarint32() uint32 {
 	v := r.Uvarint()
-	if r.Require(v>>32 == 0); r.Bad {
+	r.Require(v>>32 == 0)
+	if r.Bad {
 		return 0
 	}
 	return uint32(v)

@@ -47,7 +47,8 @@ type recorder struct {
 func (r *recorder) Get(ctx context.Context, names []chunk.Name) ([][]byte, error) {
 	data, err := r.src.Get(ctx, names)
 	for i, node := range data {
-		if r.room -= len(node) + len(names[i]); r.room < 0 {
+		r.room -= len(node) + len(names[i])
+		if r.room < 0 {
 			return nil, errStopped
 		}
 		if node != nil {

@@ -62,7 +62,8 @@ func (b *treeBuilder) level(level int) *openNode {
 // added accounts for an item that was just appended to the level's buffer.
 func (b *treeBuilder) added(level int, item child) error {
 	n := b.level(level)
-	if n.items++; n.items == 1 {
+	n.items++
+	if n.items == 1 {
 		n.sum.first = item.first
 	}
 	n.sum.last, n.sum.Cut, n.newest = item.last, item.Cut, item

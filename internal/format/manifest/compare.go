@@ -139,7 +139,8 @@ func (s stretch) split(was, now []part) (steps []step[Change]) {
 	slices.Sort(starts)
 	piece, window := s, windowFor(was, now)
 	for i := window; ; i += window {
-		if piece.to = s.to; i < len(starts) {
+		piece.to = s.to
+		if i < len(starts) {
 			piece.to = starts[i]
 		}
 		steps = append(steps, piece.comparing(piece.within(was), piece.within(now)))

@@ -169,7 +169,8 @@ func checkCompare(t rapid.TB, was, now mt.Tree) {
 		}
 		return nil
 	})
-	if slices.Sort(want); err != nil || !slices.Equal(got, want) {
+	slices.Sort(want)
+	if err != nil || !slices.Equal(got, want) {
 		t.Fatalf("got %d paths, want %d: %v", len(got), len(want), err)
 	}
 }
@@ -223,7 +224,8 @@ func TestOneChangeInAHugeFolderIsCheap(t *testing.T) {
 
 	size := 0
 	for _, it := range items {
-		if size += len(store[it.Name]); len(it.Like) != 1 {
+		size += len(store[it.Name])
+		if len(it.Like) != 1 {
 			t.Errorf("%+v should be like one old chunk", it)
 		}
 	}

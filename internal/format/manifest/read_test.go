@@ -30,7 +30,8 @@ func TestLookupAndEntriesInATallDirectory(t *testing.T) {
 	dir, _ := manifest.Lookup(background, store, root, "/d")
 	count := uint64(0)
 	for e, err := range manifest.Entries(background, store, dir.Tree) {
-		if count++; err != nil || e.Size != count {
+		count++
+		if err != nil || e.Size != count {
 			t.Fatalf("entry %d: %+v, %v", count, e, err)
 		}
 	}

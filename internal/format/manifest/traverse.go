@@ -110,7 +110,9 @@ func nextRound[T any](src chunk.Source, stack []step[T], usual int) (need []chun
 			if idle && t.held == 0 {
 				break
 			}
-			need, held, bottom = append(need, t.need...), held+t.held, i
+			need = append(need, t.need...)
+			held += t.held
+			bottom = i
 			size += max(len(t.need)*usual, t.large*largeNode)
 		}
 	}

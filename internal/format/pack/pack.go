@@ -263,7 +263,8 @@ func (c *Cipher) Salvage(buf []byte) iter.Seq[[]byte] {
 		for offset := 0; offset < len(buf); {
 			contents, length := c.next(&s, nil, buf, offset)
 			// The last frame is the trailer.
-			if offset += max(length, 1); length > 0 && offset < len(buf) && !yield(contents) {
+			offset += max(length, 1)
+			if length > 0 && offset < len(buf) && !yield(contents) {
 				return
 			}
 		}

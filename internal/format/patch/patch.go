@@ -67,7 +67,8 @@ func Parse(encoded []byte) (*Patch, error) {
 	for range r.AtMost(MaxBases) {
 		p.Bases, p.Shares = append(p.Bases, r.Name()), append(p.Shares, r.AtMost(p.size))
 	}
-	if p.steps = r.AtMost(p.size); r.Bad || len(p.Bases) == 0 {
+	p.steps = r.AtMost(p.size)
+	if r.Bad || len(p.Bases) == 0 {
 		return nil, fmt.Errorf("%w: it is cut short or past a limit", ErrCorrupt)
 	}
 	p.block = r.Rest

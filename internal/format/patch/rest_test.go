@@ -37,7 +37,8 @@ func derive(data []byte, old version, patching bool) (v version, added int) {
 		var joined []byte
 		var bases delta.Bases
 		for _, name := range like {
-			c.Bases, joined = append(c.Bases, old.chunks[name]), append(joined, old.chunks[name].Data...)
+			c.Bases = append(c.Bases, old.chunks[name])
+			joined = append(joined, old.chunks[name].Data...)
 			bases.Add(old.chunks[name].Data)
 		}
 		encoder.Reset(joined)

@@ -50,7 +50,8 @@ func TestTheSignatureCoversEveryByte(t *testing.T) {
 	}
 	for i := range signed {
 		damaged := bytes.Clone(signed)
-		if damaged[i] ^= 1; record.Signed(damaged).SignedBy(public) || signed[:i].SignedBy(public) {
+		damaged[i] ^= 1
+		if record.Signed(damaged).SignedBy(public) || signed[:i].SignedBy(public) {
 			t.Fatalf("damage at byte %d goes unnoticed", i)
 		}
 	}

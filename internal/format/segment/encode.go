@@ -107,7 +107,8 @@ func Encode(blocks []block.Block, bases [][]byte, opened archive.Opened, effort 
 		if used[i] {
 			entry |= 1
 		}
-		c.bases, start = append(c.bases, entry), end
+		c.bases = append(c.bases, entry)
+		start = end
 	}
 	return w.marshal(&c, effort), patched
 }

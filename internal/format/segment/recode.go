@@ -111,7 +111,8 @@ func (b *Body) recode(w *workspace, c contents, effort Effort, loan *buffer.Loan
 		for _, data := range parts {
 			c.sizes = append(c.sizes, len(data))
 			if len(data) > 0 {
-				c.steps, c.literals = append(binary.AppendUvarint(c.steps, uint64(len(data))), 0), append(c.literals, data...)
+				c.steps = append(binary.AppendUvarint(c.steps, uint64(len(data))), 0)
+				c.literals = append(c.literals, data...)
 			}
 		}
 	}

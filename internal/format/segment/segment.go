@@ -117,7 +117,8 @@ func (b *Builder) Place(item manifest.Item) {
 		for _, old := range item.File.Old {
 			span.Old = append(span.Old, archive.FileOf(old.Content))
 		}
-		b.segment.Spans, b.file = append(b.segment.Spans, span), item.File
+		b.segment.Spans = append(b.segment.Spans, span)
+		b.file = item.File
 	}
 	span := &b.segment.Spans[len(b.segment.Spans)-1]
 	span.Size = item.Offset + item.Size - span.Offset

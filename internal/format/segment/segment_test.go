@@ -52,7 +52,8 @@ func TestRoundTrip(t *testing.T) {
 		for range rapid.IntRange(0, 5).Draw(t, "chunks") {
 			from := rapid.IntRange(0, len(old)).Draw(t, "from")
 			c := chunk.New(slices.Concat(old[from:rapid.IntRange(from, len(old)).Draw(t, "to")], data.Draw(t, "new")))
-			chunks, want[c.Name] = append(chunks, c), true
+			chunks = append(chunks, c)
+			want[c.Name] = true
 		}
 		body, _ := Encode(block.Build(chunks), bases, archive.Opened{}, Effort(rapid.IntRange(0, int(Strong)).Draw(t, "effort")))
 		if got, err := decode(body, bases); err != nil || !maps.Equal(got, want) {

@@ -122,13 +122,15 @@ func (b *Backup) attempt(ctx context.Context, site *client.Site, last *cache.Sta
 	}
 	site.SetLive(begun.Nodes)
 	var base chunk.Name
-	if commit.Parents = begun.Parents; begun.Base != nil && !d.rebuild {
+	commit.Parents = begun.Parents
+	if begun.Base != nil && !d.rebuild {
 		commit.Base, base = begun.Base.ID, begun.Base.Snapshot.Root
 	}
 	stopRenewing := site.KeepAlive(ctx, api.RenewRequest{Key: commit.Key, Snapshot: commit.Base}, begun.Lease)
 	committed := false
 	defer func() {
-		if stopRenewing(); !committed {
+		stopRenewing()
+		if !committed {
 			site.Unpin(ctx, commit.Key)
 		}
 	}()

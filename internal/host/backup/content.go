@@ -118,7 +118,8 @@ func (c *content) append(x manifest.Extent) (like []chunk.Name, held bool) {
 }
 
 func (c *content) addHole(size uint64) {
-	if c.size += size; c.builder != nil && size > 0 {
+	c.size += size
+	if c.builder != nil && size > 0 {
 		c.append(manifest.Extent{Size: size})
 	}
 }

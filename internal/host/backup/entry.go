@@ -146,7 +146,8 @@ func (t *task) describe(at *target) {
 
 // setXattrs keeps the entry even if its attributes could not be read, and reports whether they could.
 func (t *task) setXattrs(at *target, attrs []manifest.Xattr, err error) bool {
-	if at.out.Xattrs = attrs; err != nil {
+	at.out.Xattrs = attrs
+	if err != nil {
 		t.report(Omitted, t.path, at.out.Name, fmt.Sprintf("its extended attributes were left out: %v", err))
 	}
 	return err == nil

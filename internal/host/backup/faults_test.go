@@ -53,7 +53,8 @@ func TestAttributesAreNotTakenFromAnOlderBase(t *testing.T) {
 	h.backup()
 	h.site = other
 	for range 2 {
-		if h.backup(); h.entry("file").Xattrs[len(h.entry("file").Xattrs)-1].Value != "2" {
+		h.backup()
+		if h.entry("file").Xattrs[len(h.entry("file").Xattrs)-1].Value != "2" {
 			t.Errorf("the attributes are %v", h.entry("file").Xattrs)
 		}
 	}
@@ -67,7 +68,8 @@ func TestPathLongerThanTheSystemAllows(t *testing.T) {
 	deep := strings.Repeat(strings.Repeat("d", 200)+"/", 30)
 	h.must(root.MkdirAll(deep, 0o755))
 	h.must(root.WriteFile(deep+"file", []byte("deep"), 0o644))
-	if h.save(); string(h.content(h.entry(deep+"file"))) != "deep" {
+	h.save()
+	if string(h.content(h.entry(deep+"file"))) != "deep" {
 		t.Error("the file was not saved")
 	}
 }
@@ -103,7 +105,8 @@ func TestFileReadRightAfterAnEditIsNotTrusted(t *testing.T) {
 		h.site.snapshots = nil
 		_, err := h.try()
 		h.must(err)
-		if h.site.after = nil; gap < 10*time.Millisecond {
+		h.site.after = nil
+		if gap < 10*time.Millisecond {
 			if h.backup().Read.Load() != 1000 {
 				t.Error("it was not read again")
 			}
@@ -173,7 +176,8 @@ func TestStream(t *testing.T) {
 		}
 	}
 	command("dump-1.sql", `cat "$0"`)
-	if h.save(); !bytes.Equal(h.content(h.entry("dump-1.sql")), dump) {
+	h.save()
+	if !bytes.Equal(h.content(h.entry("dump-1.sql")), dump) {
 		t.Error("the dump differs")
 	}
 	h.write("data", edited(dump, 50<<10))
@@ -268,7 +272,8 @@ func TestLostReplies(t *testing.T) {
 		*lost = true
 		return rpc.Errorf(rpc.Unavailable, "the connection was reset")
 	}
-	if h.save(); len(h.site.snapshots) != 1 || h.site.commits != 2 || !uploadLost {
+	h.save()
+	if len(h.site.snapshots) != 1 || h.site.commits != 2 || !uploadLost {
 		t.Errorf("%d snapshots from %d commits", len(h.site.snapshots), h.site.commits)
 	}
 	h.compare()

@@ -143,7 +143,8 @@ func (h *host) content(e *manifest.Entry) (data []byte) {
 func (h *host) walk(dir *manifest.Entry, prefix string, into map[string]*manifest.Entry) map[string]*manifest.Entry {
 	for e, err := range manifest.Entries(h.Context(), h.site.chunks, dir.Tree) {
 		h.must(err)
-		if into[prefix+e.Name] = e; e.Type == manifest.Dir {
+		into[prefix+e.Name] = e
+		if e.Type == manifest.Dir {
 			h.walk(e, prefix+e.Name+"/", into)
 		}
 	}
@@ -157,7 +158,8 @@ func (h *host) expect(want string) {
 	for path := range h.walk(h.entry(""), "", map[string]*manifest.Entry{}) {
 		got = append(got, path)
 	}
-	if slices.Sort(got); strings.Join(got, " ") != want {
+	slices.Sort(got)
+	if strings.Join(got, " ") != want {
 		h.Errorf("the snapshot has %q, want %q", got, want)
 	}
 }
@@ -173,7 +175,8 @@ func (h *host) compare() {
 		name := path[len(h.dir)+1:]
 		info, err := d.Info()
 		e := entries[name]
-		if delete(entries, name); err != nil || e == nil {
+		delete(entries, name)
+		if err != nil || e == nil {
 			h.Fatalf("%q is not in the snapshot (%v)", name, err)
 		}
 		if e.Mode&0o777 != uint32(info.Mode().Perm()) || !e.ModTime.Time().Equal(info.ModTime()) || e.Omitted != "" || e.Changed {

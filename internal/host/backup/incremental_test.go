@@ -48,7 +48,8 @@ func TestLostCacheSendsNothingAndAsksInBatches(t *testing.T) {
 	}
 	h.backup()
 	h.loseCache()
-	if h.backup(); len(h.site.likes) != 0 || h.site.reads > 20 {
+	h.backup()
+	if len(h.site.likes) != 0 || h.site.reads > 20 {
 		t.Errorf("sent %d chunks, made %d reads", len(h.site.likes), h.site.reads)
 	}
 }
@@ -188,7 +189,8 @@ func (h *host) interrupt() []chunk.Name {
 	}
 	h.site.before = func(req any) error {
 		if req, ok := req.(*api.UploadRequest); ok {
-			if uploads++; uploads > 2 {
+			uploads++
+			if uploads > 2 {
 				go cancelOnceConfirmed(size)
 				return rpc.Errorf(rpc.Busy, "wait")
 			}
@@ -248,7 +250,8 @@ func TestFailOverHalfWay(t *testing.T) {
 	result, err := job.Run(t.Context(), other.client)
 	h.must(err)
 	h.site, h.root = other, result.Snapshot.Snapshot.Root
-	if h.compare(); result.Read.Load() != 3<<20 {
+	h.compare()
+	if result.Read.Load() != 3<<20 {
 		t.Errorf("read %d bytes at the second site", result.Read.Load())
 	}
 }
@@ -269,7 +272,8 @@ func TestLargeProofIsSpilled(t *testing.T) {
 		}
 		return nil
 	}
-	if h.backup(); h.site.spilled == 0 {
+	h.backup()
+	if h.site.spilled == 0 {
 		t.Error("nothing was spilled")
 	}
 }

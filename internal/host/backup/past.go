@@ -106,7 +106,9 @@ func (h *past) stretch(names []string, final bool) *stretch {
 		}
 		skip(func(e *manifest.Entry) bool { return e.Name < name })
 		if e := h.peek(); e != nil && e.Name == name {
-			s.was[i], old, h.ahead = e, append(old, e), nil
+			s.was[i] = e
+			old = append(old, e)
+			h.ahead = nil
 			xattrs += e.XattrSize()
 		}
 		s.item[i] = h.nodes.record.Seek(name)

@@ -112,7 +112,8 @@ func (s *site) upload(req *api.UploadRequest) (*api.UploadResponse, error) {
 		return nil, rpc.Errorf(rpc.Invalid, "the blocks don't hold the named chunks")
 	}
 	for i, name := range names {
-		if s.likes[name] = nil; req.Like != nil {
+		s.likes[name] = nil
+		if req.Like != nil {
 			s.likes[name] = req.Like[i]
 		}
 	}
@@ -157,7 +158,8 @@ func (s *site) commit(req *api.CommitRequest) (*api.CommitResponse, error) {
 		if err != nil {
 			return nil, err
 		}
-		receipts, s.spilled = append(receipts, more...), s.spilled+1
+		receipts = append(receipts, more...)
+		s.spilled++
 	}
 	for _, r := range receipts {
 		if r.MAC != macOf(r.Names) {

@@ -96,7 +96,8 @@ func arrange(sources []Source) (*sourceTree, error) {
 			return nil, fmt.Errorf("both %q and %q would be stored as %q", at.path, s.Path, stored)
 		}
 		at.source, at.path = s, s.Path
-		t.paths, t.streams = append(t.paths, stored), t.streams || s.Stream != nil
+		t.paths = append(t.paths, stored)
+		t.streams = t.streams || s.Stream != nil
 	}
 	slices.Sort(t.paths)
 	t.paths = slices.Compact(t.paths)

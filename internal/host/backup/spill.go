@@ -42,7 +42,8 @@ func (s *xattrSpill) store(e *saved) {
 	values := make([]byte, 0, e.XattrSize())
 	for i, x := range e.Xattrs {
 		names[i].Name = x.Name
-		values, at.lengths = append(values, x.Value...), append(at.lengths, len(x.Value))
+		values = append(values, x.Value...)
+		at.lengths = append(at.lengths, len(x.Value))
 	}
 	at.offset = s.size.Add(int64(len(values))) - int64(len(values))
 	if _, err := s.file.WriteAt(values, at.offset); err == nil {

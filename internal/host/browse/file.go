@@ -62,7 +62,8 @@ func (f *File) chunks(ctx context.Context, from, to uint64) (spans []manifest.Sp
 			return nil, nil, err
 		}
 		if !s.Hole() {
-			spans, names = append(spans, s), append(names, s.Name)
+			spans = append(spans, s)
+			names = append(names, s.Name)
 		}
 	}
 	data, err = f.src.Get(ctx, names)

@@ -86,7 +86,8 @@ func (f *Finder) update(ctx context.Context, src chunk.Source, root *manifest.En
 		}
 		return nil
 	})
-	if f.root, f.src = root, src; err != nil {
+	f.root, f.src = root, src
+	if err != nil {
 		f.root, f.matches = nil, nil
 	}
 	return err

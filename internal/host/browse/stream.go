@@ -112,7 +112,8 @@ func plan(ctx context.Context, src chunk.Source, path string, e *manifest.Entry,
 		extents := ev.Extents
 		for i, x := range extents {
 			if !x.Hole() {
-				b.names, b.bytes = append(b.names, x.Name), b.bytes+x.Size
+				b.names = append(b.names, x.Name)
+				b.bytes += x.Size
 			}
 			ev.Extents = extents[i : i+1]
 			if err := add(ev); err != nil {

@@ -101,17 +101,20 @@ func sweepCost(e *manifest.Entry) int64 {
 func (s *Sweep) Opened(ctx context.Context, at string, folder, e *manifest.Entry) (foreseen []string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.opened++; s.opened >= sweepAfter && s.Type == manifest.File {
+	s.opened++
+	if s.opened >= sweepAfter && s.Type == manifest.File {
 		s.share = s.Window.share(s)
 	}
 	if w := s.walk; w != nil && w.waiting[at] != nil {
 		return s.follow(w, w.waiting[at])
 	}
 	s.earn(sweepCost(e))
-	if s.inOrder++; walkOrder(s.missed, at) >= 0 {
+	s.inOrder++
+	if walkOrder(s.missed, at) >= 0 {
 		s.inOrder = 0
 	}
-	if s.inFolder++; path.Dir(at) != path.Dir(s.missed) {
+	s.inFolder++
+	if path.Dir(at) != path.Dir(s.missed) {
 		s.inFolder = 0
 	}
 	switch s.missed = at; {
@@ -138,7 +141,8 @@ func (s *Sweep) follow(w *walkAhead, at *stop) (foreseen []string) {
 	}
 	folder, streak, cost := path.Dir(at.path), w.streak, int64(0)
 	for {
-		if delete(w.waiting, at.path); w.taken != nil {
+		delete(w.waiting, at.path)
+		if w.taken != nil {
 			w.taken.next = nil // or one stop that was left out would keep all later ones alive
 		}
 		w.lead, w.taken = w.lead-at.cost, at
@@ -147,13 +151,15 @@ func (s *Sweep) follow(w *walkAhead, at *stop) (foreseen []string) {
 		if at = at.next; at == nil || !at.small || len(foreseen) == streak || w.waiting[at.path] == nil || path.Dir(at.path) != folder {
 			break
 		}
-		if cost += at.cost; cost > maxForeseen {
+		cost += at.cost
+		if cost > maxForeseen {
 			break
 		}
 		foreseen = append(foreseen, path.Base(at.path))
 	}
 	// Room is announced in large steps, or the requests would be tiny.
-	if s.inOrder = 0; w.lead <= s.limit()-min(s.limit()/2, 4*batchBytes) {
+	s.inOrder = 0
+	if w.lead <= s.limit()-min(s.limit()/2, 4*batchBytes) {
 		wait.Wake(w.room)
 	}
 	return foreseen
@@ -173,12 +179,14 @@ func (s *Sweep) fetchFolder(ctx context.Context, folder *manifest.Entry) {
 		if e.Type != s.Type {
 			continue
 		}
-		if cost += entryCost; !e.Tree.IsZero() {
+		cost += entryCost
+		if !e.Tree.IsZero() {
 			names = append(names, e.Tree)
 		}
 		for _, x := range e.Extents {
 			if !x.Hole() {
-				names, cost = append(names, x.Name), cost+int64(x.Size)
+				names = append(names, x.Name)
+				cost += int64(x.Size)
 			}
 		}
 	}
@@ -232,7 +240,8 @@ func (s *Sweep) run(ctx context.Context, w *walkAhead, from string) {
 	_ = manifest.Walk(ctx, manifest.Narrow(charging{s, w}), "/", s.Root, choose, func(ev manifest.Event) error {
 		for _, x := range ev.Extents {
 			if !x.Hole() {
-				names, size = append(names, x.Name), size+x.Size
+				names = append(names, x.Name)
+				size += x.Size
 			}
 		}
 		if size >= batchBytes || len(names) >= batchEvents/2 {

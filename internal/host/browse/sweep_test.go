@@ -138,7 +138,8 @@ func TestManySweepsShareOneWindow(t *testing.T) {
 			t.Errorf("%d files are fetched ahead, by %d walks", ahead, window.walks)
 		}
 		cancel()
-		if synctest.Wait(); window.walks != 0 {
+		synctest.Wait()
+		if window.walks != 0 {
 			t.Errorf("%d walks keep their places", window.walks)
 		}
 	})

@@ -34,7 +34,8 @@ func (w *Window) share(reader any) int64 {
 	if w.seen == nil {
 		w.seen = map[any]time.Time{}
 	}
-	if w.seen[reader] = now; now.Sub(w.aged) > time.Second {
+	w.seen[reader] = now
+	if now.Sub(w.aged) > time.Second {
 		maps.DeleteFunc(w.seen, func(_ any, last time.Time) bool { return now.Sub(last) > readerIdle })
 		w.aged = now
 	}

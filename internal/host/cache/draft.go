@@ -156,7 +156,8 @@ func (f *FolderDraft) flushPage() {
 	index := func(ids []uint64, limit int) {
 		for _, id := range ids[:max(0, min(len(ids), limit-d.indexed))] {
 			d.moves = le.AppendUint64(le.AppendUint64(d.moves, id), ref)
-			if d.indexed++; d.indexed%movesPerFrame == 0 {
+			d.indexed++
+			if d.indexed%movesPerFrame == 0 {
 				d.flushMoves()
 			}
 		}

@@ -60,7 +60,8 @@ func (c *Cache) Receipts() iter.Seq[api.Receipt] {
 				_ = file.Truncate(sound)
 				return
 			}
-			if sound += size; !yield(r) {
+			sound += size
+			if !yield(r) {
 				return
 			}
 		}

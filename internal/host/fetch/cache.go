@@ -62,7 +62,8 @@ func (c *Cache) Over(lifetime context.Context, src chunk.Source) chunk.Source {
 				return nil, ctx.Err()
 			case <-e.done:
 			}
-			if data[i] = e.data; e.err != nil {
+			data[i] = e.data
+			if e.err != nil {
 				return nil, e.err
 			}
 		}
@@ -85,7 +86,8 @@ func (c *Cache) claim(names []chunk.Name) (entries, fresh []*entry) {
 		switch {
 		case e == nil:
 			e = &entry{name: name, done: make(chan struct{})}
-			c.entries[name], fresh = e, append(fresh, e)
+			c.entries[name] = e
+			fresh = append(fresh, e)
 		case e.queue == &c.nodes:
 			c.put(e, &c.nodes)
 		case e.queue != nil:
@@ -103,7 +105,8 @@ func (c *Cache) fill(ctx context.Context, src chunk.Source, fresh []*entry) {
 	}
 	data, err := src.Get(ctx, names)
 	for i, e := range fresh {
-		if e.err = err; err == nil {
+		e.err = err
+		if err == nil {
 			e.data = bytes.Clone(data[i]) // or it would keep its whole reply alive
 		}
 	}

@@ -77,7 +77,8 @@ func TestCacheFetchesOnceAndStaysWithinItsLimit(t *testing.T) {
 			}
 		})
 	}
-	if wg.Wait(); len(counter.Names) != 10 {
+	wg.Wait()
+	if len(counter.Names) != 10 {
 		t.Errorf("fetched %d chunks", len(counter.Names))
 	}
 	err := errors.Join(get(counter, names[:10]), get(counter, names[:1]), get(counter, names[10:19]), get(counter, names[10:19]), get(counter, names[:2]))

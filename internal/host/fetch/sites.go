@@ -85,7 +85,8 @@ func (s *Sites) giveUp(i int, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.given[i] == nil {
-		if s.given[i] = err; i+1 < len(s.sources) {
+		s.given[i] = err
+		if i+1 < len(s.sources) {
 			s.warn(fmt.Errorf("%w; trying the next site", err))
 		}
 	}
@@ -108,7 +109,8 @@ func gather(ctx context.Context, n int, names []chunk.Name, get func(int, []chun
 		var places []int
 		for i, data := range found {
 			if data == nil {
-				wanted, places = append(wanted, names[i]), append(places, i)
+				wanted = append(wanted, names[i])
+				places = append(places, i)
 			}
 		}
 		if len(wanted) == 0 {

@@ -146,7 +146,8 @@ func RawPaths(r io.Reader) ([]string, error) {
 		if !ended || len(name) == 0 {
 			return nil, fmt.Errorf("path %d is empty or doesn't end in a NUL byte: the list may have been cut short", len(paths)+1)
 		}
-		paths, data = append(paths, string(name)), rest
+		paths = append(paths, string(name))
+		data = rest
 	}
 	return paths, nil
 }

@@ -134,7 +134,8 @@ func (p *Patterns) add(g *given, text string) (err error) {
 				return err
 			}
 		}
-		steps, begun = append(steps, s), begun || s.kind != anyDepth
+		steps = append(steps, s)
+		begun = begun || s.kind != anyDepth
 	}
 	if len(steps) > 0 && os.IsPathSeparator(text[len(text)-1]) {
 		steps = append(steps, step{given: g, kind: folder, begun: begun})

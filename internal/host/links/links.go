@@ -82,7 +82,8 @@ func (t *Table) add(link uint64, first *First) {
 	if t.recent == nil {
 		t.recent = map[uint64]*First{}
 	}
-	if t.added++; t.added >= inMemory && len(t.recent) >= inMemory {
+	t.added++
+	if t.added >= inMemory && len(t.recent) >= inMemory {
 		// What can't be written stays in memory.
 		t.added = 0
 		maps.DeleteFunc(t.recent, func(link uint64, f *First) bool { return f.finished() && t.older.put(link, f) == nil })

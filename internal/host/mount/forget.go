@@ -113,7 +113,8 @@ func invalidate(ctx context.Context, list []known) {
 		if ctx.Err() != nil {
 			return
 		}
-		if occupied[k.folder] = true; k.inode.IsDir() {
+		occupied[k.folder] = true
+		if k.inode.IsDir() {
 			if occupied[k.inode] || len(k.inode.Children()) > 0 {
 				continue
 			}

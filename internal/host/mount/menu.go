@@ -55,7 +55,8 @@ func (c choice) mode() uint32 {
 // folder returns the entries of a folder, making it and those above it.
 func (x index) folder(dir string) map[string]choice {
 	if x[dir] == nil {
-		if x[dir] = map[string]choice{}; dir != "/" {
+		x[dir] = map[string]choice{}
+		if dir != "/" {
 			x.folder(path.Dir(dir))[path.Base(dir)] = choice{}
 		}
 	}

@@ -72,7 +72,8 @@ func serveWith(ctx context.Context, cfg Config, f *forgetter) error {
 	}}
 	if cfg.AllowOther {
 		// The kernel must then hold others to the recorded owners, modes and ACLs.
-		opts.Options, opts.EnableAcl = append(opts.Options, "default_permissions"), true
+		opts.Options = append(opts.Options, "default_permissions")
+		opts.EnableAcl = true
 	}
 	root := &menu{fsys: fsys, path: "/"}
 	server, err := fs.Mount(cfg.Dir, root, opts)

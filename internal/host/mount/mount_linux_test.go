@@ -134,7 +134,8 @@ func TestReadersOfTheSameFilesAllGetThem(t *testing.T) {
 	var want strings.Builder
 	for i := range 600 {
 		content := strings.Repeat(fmt.Sprint(i, " "), i%7*i)
-		if tree[fmt.Sprintf("/%d/%03d", i/100, i)] = mt.File(); content != "" {
+		tree[fmt.Sprintf("/%d/%03d", i/100, i)] = mt.File()
+		if content != "" {
 			tree[fmt.Sprintf("/%d/%03d", i/100, i)] = mt.File(content)
 		}
 		want.WriteString(content)

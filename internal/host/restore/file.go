@@ -41,12 +41,14 @@ func (w *worker) compare(p piece) (lacking []patch) {
 		case w.holds(old, at):
 			reusable = appendSpan(reusable, span{at.Offset, offset})
 		default:
-			differs, lacking = true, append(lacking, patch{Span: at})
+			differs = true
+			lacking = append(lacking, patch{Span: at})
 		}
 	}
 	it.mu.Lock()
 	defer it.mu.Unlock()
-	it.differs, it.reusable = it.differs || differs, append(it.reusable, reusable...)
+	it.differs = it.differs || differs
+	it.reusable = append(it.reusable, reusable...)
 	return lacking
 }
 
@@ -121,7 +123,8 @@ func (it *item) openTemp() (*os.File, error) {
 		return f, nil
 	}
 	info, err := dir.Opened(f).Stat()
-	if it.tempID = info.ID; err == nil {
+	it.tempID = info.ID
+	if err == nil {
 		err = f.Truncate(int64(it.Size))
 	}
 	if err != nil {

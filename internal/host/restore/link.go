@@ -104,8 +104,10 @@ func (w *worker) placeAlone(ctx context.Context, name *item) (Action, error) {
 		if err != nil {
 			return Failed, err
 		}
-		p.extents, p.end = append(p.extents, span.Extent), span.Offset+span.Size
-		if size += span.Size; size >= batchBytes {
+		p.extents = append(p.extents, span.Extent)
+		p.end = span.Offset + span.Size
+		size += span.Size
+		if size >= batchBytes {
 			write()
 		}
 	}

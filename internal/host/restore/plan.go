@@ -192,7 +192,8 @@ func (p *planner) addExtents(offset uint64, extents []manifest.Extent) {
 		}
 		last := &p.open.pieces[len(p.open.pieces)-1]
 		offset += x.Size
-		last.extents, last.end = append(last.extents, x), offset
+		last.extents = append(last.extents, x)
+		last.end = offset
 		if !x.Hole() {
 			p.open.bytes += x.Size
 		}

@@ -122,7 +122,8 @@ func (f *fixture) contents(dir string) map[string]string {
 			return err
 		}
 		text, err := os.Readlink(path)
-		if text = "-> " + text; d.Type().IsRegular() {
+		text = "-> " + text
+		if d.Type().IsRegular() {
 			var data []byte
 			data, err = os.ReadFile(path)
 			text = string(data)

@@ -127,7 +127,8 @@ func TestDeleteInAFolderOfManyNames(t *testing.T) {
 	f, all, some := newFixture(t), mt.Tree{}, mt.Tree{}
 	for i := range 2500 {
 		name := fmt.Sprint("/d/", i)
-		if all[name] = mt.File(); i%3 == 0 {
+		all[name] = mt.File()
+		if i%3 == 0 {
 			some[name] = mt.File()
 		}
 	}

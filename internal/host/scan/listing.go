@@ -56,7 +56,8 @@ func (l *Lister) List(dir *File) *Listing {
 			names = nil
 			sorter.Wait()
 			sorter.Go(func() {
-				if slices.Sort(full); !list.spillRun(l.TempDir, full) {
+				slices.Sort(full)
+				if !list.spillRun(l.TempDir, full) {
 					list.Add(full)
 				}
 			})
@@ -121,9 +122,11 @@ func (l *Listing) Next(limit int) (names []string) {
 		least := l.runs[0]
 		// A folder that changes while it is read may list a name twice.
 		if name := least.names[0]; name != l.last {
-			names, l.last = append(names, name), name
+			names = append(names, name)
+			l.last = name
 		}
-		if l.runs = slices.Delete(l.runs, 0, 1); l.advance(least) {
+		l.runs = slices.Delete(l.runs, 0, 1)
+		if l.advance(least) {
 			l.insert(least)
 		}
 	}

@@ -19,7 +19,8 @@ func FuzzPiecesAreFoundAfterAnyDamage(f *testing.F) {
 		}
 		size, found := disk.Len(), false
 		for p, err := range pieces(disk) {
-			if size -= headerSize + len(p.bytes); err != nil || size < 0 {
+			size -= headerSize + len(p.bytes)
+			if err != nil || size < 0 {
 				t.Fatalf("read %d bytes too many: %v", -size, err)
 			}
 			found = p.id == want.id && p.offset == want.offset && bytes.Equal(p.bytes, body)

@@ -131,7 +131,8 @@ func (e *Export) openDisks(ctx context.Context) (writers []*writer, err error) {
 		default:
 			set.Seed = l.Seed
 		}
-		folders, writers = append(folders, folder), append(writers, &writer{dir: dir, label: l})
+		folders = append(folders, folder)
+		writers = append(writers, &writer{dir: dir, label: l})
 	}
 	set.Seed = cmp.Or(set.Seed, rand.Text())
 	resp, err := client.Call(ctx, e.From, api.SeedKey, &api.SeedKeyRequest{Seed: set.Seed, For: e.For})

@@ -53,7 +53,8 @@ func Import(ctx context.Context, site *client.Site, dirs []string, tally *Tally)
 			if _, fromSite := errors.AsType[*rpc.Error](err); fromSite || errors.Is(err, client.ErrUnreachable) {
 				return err
 			}
-			if problems[i] = err; err == nil {
+			problems[i] = err
+			if err == nil {
 				problems[i] = in.readDisk(running, dir, l, key)
 			}
 			return nil

@@ -32,7 +32,8 @@ func (in *intake) admit(pieces []Piece) (fresh []Piece, size int) {
 	defer in.mu.Unlock()
 	for _, p := range pieces {
 		if in.seen.add(p.Name) {
-			fresh, size = append(fresh, p), size+len(p.Data)
+			fresh = append(fresh, p)
+			size += len(p.Data)
 		}
 	}
 	return fresh, size
@@ -46,7 +47,8 @@ func (in *intake) gather(pieces []Piece) (enough []Piece) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	for _, p := range pieces {
-		in.gathered, in.size = append(in.gathered, p), in.size+len(p.Data)
+		in.gathered = append(in.gathered, p)
+		in.size += len(p.Data)
 	}
 	if in.size >= gatherSize || len(in.gathered) >= gatherChunks {
 		enough, in.gathered, in.size = in.gathered, nil, 0
@@ -76,7 +78,8 @@ func (u *Uploader) encode(pieces []Piece) []hinted {
 	chunks := make([]chunk.Chunk, len(pieces))
 	build, lead := block.Build, 0 // of bytes with a hint over bytes without
 	for i, p := range pieces {
-		if chunks[i] = p.Chunk; len(p.Like) > 0 {
+		chunks[i] = p.Chunk
+		if len(p.Like) > 0 {
 			lead += len(p.Data)
 		} else {
 			lead -= len(p.Data)
@@ -87,7 +90,8 @@ func (u *Uploader) encode(pieces []Piece) []hinted {
 	}
 	var blocks []hinted
 	for _, b := range build(chunks) {
-		blocks, pieces = append(blocks, hint(b, pieces)), pieces[len(b.Chunks):]
+		blocks = append(blocks, hint(b, pieces))
+		pieces = pieces[len(b.Chunks):]
 	}
 	return blocks
 }

@@ -83,7 +83,8 @@ func (u *Uploader) signatures(b *batch) map[chunk.Name][]byte {
 	for _, i := range b.alike {
 		for _, name := range b.Like[i] {
 			if _, asked := signatures[name]; !asked {
-				signatures[name], req.Names = nil, append(req.Names, name)
+				signatures[name] = nil
+				req.Names = append(req.Names, name)
 			}
 		}
 	}

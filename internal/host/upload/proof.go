@@ -52,7 +52,8 @@ func (u *Uploader) keep(r api.Receipt) {
 		u.fail(err)
 		return
 	}
-	p.spilled, p.ofSpilled = append(p.spilled, receipt.Names...), append(p.ofSpilled, receipt)
+	p.spilled = append(p.spilled, receipt.Names...)
+	p.ofSpilled = append(p.ofSpilled, receipt)
 	p.receipts, p.names = nil, 0
 }
 
@@ -65,7 +66,8 @@ func pack(receipts []api.Receipt) (pieces []Piece, err error) {
 			return nil, err
 		}
 		if len(data)+len(encoded) > chunk.MaxSize {
-			pieces, data = append(pieces, Piece{Chunk: chunk.New(data)}), nil
+			pieces = append(pieces, Piece{Chunk: chunk.New(data)})
+			data = nil
 		}
 		data = append(data, encoded...)
 	}

@@ -160,7 +160,8 @@ func (u *Uploader) add(in *intake, pieces []Piece) {
 		return
 	}
 	fresh, size := in.admit(pieces)
-	if u.Counters.Added.Add(uint64(size)); u.DryRun {
+	u.Counters.Added.Add(uint64(size))
+	if u.DryRun {
 		return
 	}
 	if size < groupSize {
@@ -201,9 +202,11 @@ func (b *batch) add(block hinted) {
 		b.Compressed = append(b.Compressed, len(b.Names)+i)
 	}
 	for _, c := range block.Chunks {
-		b.Names, b.plain = append(b.Names, c.Name), b.plain+len(c.Data)
+		b.Names = append(b.Names, c.Name)
+		b.plain += len(c.Data)
 	}
-	b.Like, b.Parts = append(b.Like, block.like...), append(b.Parts, block.Encoded)
+	b.Like = append(b.Like, block.like...)
+	b.Parts = append(b.Parts, block.Encoded)
 	b.encoded += len(block.Encoded)
 }
 

@@ -143,7 +143,8 @@ func (f *facts) addLostParents(ancestors map[*snapshot]bool, s *snapshot) bool {
 			continue
 		}
 		more, complete := f.ancestors(o)
-		if maps.Copy(ancestors, more); !complete {
+		maps.Copy(ancestors, more)
+		if !complete {
 			return false
 		}
 	}

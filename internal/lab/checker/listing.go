@@ -59,7 +59,8 @@ func (j *judge) checkAgreement(quiet *Event) {
 			if sets[i][s.ID] {
 				with = append(with, e.Site)
 			} else {
-				without, shownBy = append(without, e.Site), e
+				without = append(without, e.Site)
+				shownBy = e
 			}
 		}
 		fate := j.fateAt(s, anywhere, start, end)

@@ -53,9 +53,11 @@ func distinctContents(changes []workload.Change) ([]*content, error) {
 		c := bySum[sums[i]]
 		if c == nil {
 			c = &content{size: sizes[i]}
-			bySum[sums[i]], distinct = c, append(distinct, c)
+			bySum[sums[i]] = c
+			distinct = append(distinct, c)
 		}
-		if c.origins |= 1 << change.Site; c.Old == "" {
+		c.origins |= 1 << change.Site
+		if c.Old == "" {
 			c.Change = change
 		}
 	}

@@ -144,7 +144,8 @@ func (c *client) list(ctx context.Context, site, host string) (listed []checker.
 			if before, _ := c.described.Swap(s.ID, s); !reflect.DeepEqual(before, s) {
 				e.Described = append(e.Described, s)
 			}
-			e.Listed, listed = append(e.Listed, s.ID), append(listed, s)
+			e.Listed = append(e.Listed, s.ID)
+			listed = append(listed, s)
 		}
 		return nil
 	}
@@ -293,7 +294,8 @@ func (c *client) awaitHealth(ctx context.Context, site string, within time.Durat
 		if healthy && e.Healthy {
 			return true, reply
 		}
-		if healthy = e.Healthy; !e.Abandoned {
+		healthy = e.Healthy
+		if !e.Abandoned {
 			last = reply
 		}
 		if time.Since(heeded) > adviceAfter {

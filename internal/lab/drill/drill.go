@@ -61,7 +61,8 @@ func Run(ctx context.Context, cfg Config, lab mesh.Config) (Result, error) {
 	defer m.Close()
 	c := &client{command: m.Sites[0].Command, prefix: "host"}
 	for _, site := range m.Sites {
-		c.sites, c.places = append(c.sites, site.Name), append(c.places, site.Place)
+		c.sites = append(c.sites, site.Name)
+		c.places = append(c.places, site.Place)
 	}
 	return record(ctx, cfg, c, lab.Dir, new(trash), func(ctx context.Context, w *workload) error {
 		s := newSaboteur(w, m, lab.Network)

@@ -49,7 +49,8 @@ func Judge(h checker.History) Result {
 	for _, v := range verdict.Violations {
 		r.all = fmt.Appendln(r.all, v)
 		kind := string(v.Promise) + v.Rule
-		if shown[kind]++; shown[kind] <= shownPerKind {
+		shown[kind]++
+		if shown[kind] <= shownPerKind {
 			r.First = append(r.First, v)
 		}
 	}

@@ -36,7 +36,8 @@ func (w *workload) reviver(t *tree, site string) actor {
 			return err
 		}
 		w.list(ctx, site, t.host)
-		if w.mark(ctx, checker.Forget, site, e.ID); old > 0 {
+		w.mark(ctx, checker.Forget, site, e.ID)
+		if old > 0 {
 			_, err = save(ctx, old)
 		}
 		return err

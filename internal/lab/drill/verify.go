@@ -31,7 +31,8 @@ func (w *workload) quietly(ctx context.Context, body func()) error {
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	if w.history.End(&quiet); !agreed {
+	w.history.End(&quiet)
+	if !agreed {
 		return errBroken
 	}
 	return nil

@@ -224,7 +224,8 @@ func (o *operator) move(ctx context.Context) error {
 	case "undelete":
 		o.undo(ctx, checker.Undelete, site, &o.forgotten)
 	case "hold":
-		if o.mark(ctx, checker.Hold, site, s.ID); oneIn(rng, 2) && o.does("forget") {
+		o.mark(ctx, checker.Hold, site, s.ID)
+		if oneIn(rng, 2) && o.does("forget") {
 			o.mark(ctx, checker.Forget, pick(rng, o.sites), s.ID)
 		}
 		o.held = append(o.held, s)

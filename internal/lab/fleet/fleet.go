@@ -72,7 +72,8 @@ func (m *Machine) note(e Event, err error) error {
 	if e.End.IsZero() {
 		e.End = time.Now()
 	}
-	if e.Site = cmp.Or(e.Site, m.Site); err != nil {
+	e.Site = cmp.Or(e.Site, m.Site)
+	if err != nil {
 		e.Error = err.Error()
 	}
 	m.mu.Lock()

@@ -72,7 +72,8 @@ func TestMachinesShareANightAndCheckEachOthers(t *testing.T) {
 		}
 	}
 	for s := all.summary(sites); len(s.Failures) > 0 || slices.Min(s.Nights[1].Listed) < 0; s = all.summary(sites) {
-		if time.Sleep(watchEvery); ctx.Err() != nil {
+		time.Sleep(watchEvery)
+		if ctx.Err() != nil {
 			t.Fatal(s)
 		}
 	}
@@ -95,7 +96,8 @@ func TestMachinesShareANightAndCheckEachOthers(t *testing.T) {
 	if err := m.Restore(ctx, 2, t.TempDir(), false); err == nil || !strings.Contains(all.summary(sites).String(), "differs from its source") {
 		t.Errorf("a wrong restore passed: %v", err)
 	}
-	if cfg.Seed++; m.Make(ctx, cfg) == nil {
+	cfg.Seed++
+	if m.Make(ctx, cfg) == nil {
 		t.Error("another seed was let into the same folder")
 	}
 }

@@ -21,12 +21,14 @@ func (m *Machine) Watch(ctx context.Context) (err error) {
 	for ticks := time.Tick(watchEvery); ctx.Err() == nil && err == nil; <-ticks {
 		attempt, cancel := context.WithTimeout(ctx, watchTimeout)
 		listed, unanswered := m.list(attempt)
-		if cancel(); unanswered != nil {
+		cancel()
+		if unanswered != nil {
 			continue // A site that doesn't answer makes its snapshots late.
 		}
 		now := map[string]bool{}
 		for _, s := range listed {
-			if now[s.ID] = true; !known[s.ID] {
+			now[s.ID] = true
+			if !known[s.ID] {
 				err = cmp.Or(err, m.note(Event{Kind: Listed, ID: s.ID}, nil))
 			}
 		}
@@ -88,7 +90,8 @@ func (m *Machine) Restore(ctx context.Context, night int, scratch string, togeth
 			}
 			return m.note(Event{Kind: Restored, Night: night, Host: s.Host, ID: s.ID, Start: r.Start, End: r.End, Bytes: s.Bytes}, err)
 		}
-		if later[i] = compare; together {
+		later[i] = compare
+		if together {
 			return nil
 		}
 		return compare()

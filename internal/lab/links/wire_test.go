@@ -61,7 +61,8 @@ func TestRateDelayQueueAndLoss(t *testing.T) {
 			w.send(now, ten, nil) // at twice the rate
 		}
 		for f, ok := w.receive(now); ok; f, ok = w.receive(now) {
-			if last = f.due; first == 0 {
+			last = f.due
+			if first == 0 {
 				first = f.due
 			}
 		}

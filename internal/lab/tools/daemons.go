@@ -82,7 +82,8 @@ func (d *daemons) start(site int, privileged bool) error {
 	if err != nil {
 		return err
 	}
-	d.addresses, d.processes = append(d.addresses, addresses[0]), append(d.processes, process)
+	d.addresses = append(d.addresses, addresses[0])
+	d.processes = append(d.processes, process)
 	return place.Do(func() error {
 		for {
 			conn, err := net.Dial("tcp", addresses[0])

@@ -110,7 +110,8 @@ func (d *database) insert(w *bufio.Writer, rows int, n night, rng *rand.Rand) {
 	const perStatement = 200
 	var b []byte
 	for i := range rows {
-		if b = b[:0]; i%perStatement == 0 {
+		b = b[:0]
+		if i%perStatement == 0 {
 			b = append(b, "INSERT INTO shipments VALUES"...)
 		}
 		d.rows++

@@ -156,7 +156,8 @@ func (l *Link) unsent(r kv.Reader) []catalog.Step {
 		Confirmed: l.confirmed, Expected: l.expected,
 		Hears: func(site string) bool { return site != l.catalog.Site && !l.relay[site] && !l.relayAll },
 	})
-	if l.expected, l.backlog = expected, !expected.Covers(have); !l.backlog {
+	l.expected, l.backlog = expected, !expected.Covers(have)
+	if !l.backlog {
 		l.examined = version
 	} else if batch.Steps == nil {
 		return l.probe() // A long run was passed over. Ask before passing over more.
@@ -252,7 +253,8 @@ func (l *Link) Idle() bool {
 
 // Failed notes that an exchange got no reply. Its records may or may not have arrived.
 func (l *Link) Failed(x *Exchange) {
-	if l.end(x); x.attempt == l.attempt {
+	l.end(x)
+	if x.attempt == l.attempt {
 		l.takeBack()
 	}
 }

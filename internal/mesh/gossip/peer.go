@@ -133,12 +133,14 @@ func (p *peer) connect(ctx context.Context) (greeting, bool) {
 			if opened.route.client.Connected() && errors.Is(opened.err, context.DeadlineExceeded) {
 				patience = min(2*patience, dialTimeout<<maxDoublings) // The link works, and may be very slow.
 			}
-			if p.missed(ctx, opened.err); tried < quick {
+			p.missed(ctx, opened.err)
+			if tried < quick {
 				pace.Reset(0) // One dead node says nothing of the next.
 			}
 		case <-pace.C:
 			site := p.site(p.name)
-			if pace.Reset(untilRedial(underWay)); site.Retired && tried >= len(site.Nodes) {
+			pace.Reset(untilRedial(underWay))
+			if site.Retired && tried >= len(site.Nodes) {
 				pace.Reset(redialRetired)
 			}
 			if len(site.Nodes) == 0 {
@@ -278,7 +280,8 @@ func (p *peer) exchange(ctx context.Context, way route, x *Exchange, timeout tim
 	done := call(ctx, way, x, timeout)
 	if done.err == nil && done.reply.Pulled != nil {
 		taken, err := p.take(ctx, *done.reply.Pulled)
-		if done.err = err; err == nil && taken.Problem != "" {
+		done.err = err
+		if err == nil && taken.Problem != "" {
 			done.reply.Problem = "its records are refused here: " + taken.Problem
 		}
 	}

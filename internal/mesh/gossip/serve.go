@@ -54,7 +54,8 @@ func (g *Gossip) take(ctx context.Context, batch catalog.Batch) (*Reply, error) 
 			}
 			g.receiving.Add(1)
 			problem, err := g.commands.receive.Propose(ctx, g.config.Group, &receipt{Batch: *ready, Verified: ready.Verified})
-			if g.receiving.Add(-1); err != nil {
+			g.receiving.Add(-1)
+			if err != nil {
 				return nil, err
 			}
 			if *problem != "" {
@@ -120,7 +121,8 @@ func (in *Intake) Next(r kv.Reader) *catalog.Batch {
 	for site, fresh := range sifted.Authors {
 		in.fresh[site] = in.fresh[site] || fresh
 	}
-	if in.rest.Steps = sifted.Blocked; sifted.Ready == nil {
+	in.rest.Steps = sifted.Blocked
+	if sifted.Ready == nil {
 		return nil
 	}
 	return &catalog.Batch{To: in.rest.To, Steps: sifted.Ready, Verified: sifted.Verified}

@@ -88,7 +88,8 @@ func Start(tb testing.TB, o Options) (*gossiptest.Mesh, []*Site) {
 		Setup: func(gs *gossiptest.Site, n *consensustest.Node, g *gossip.Gossip) {
 			at := slices.IndexFunc(sites, func(s *Site) bool { return s.Site == gs })
 			if at < 0 {
-				at, sites = len(sites), append(sites, &Site{Site: gs, tb: tb})
+				at = len(sites)
+				sites = append(sites, &Site{Site: gs, tb: tb})
 			}
 			sites[at].wire(&Node{Node: n, Gossip: g, started: started}, o)
 		},

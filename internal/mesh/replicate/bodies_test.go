@@ -26,7 +26,8 @@ func TestOnlyABodyWithMuchThatCompressesIsWorthEncodingAgain(t *testing.T) {
 		"text that has had effort": {[]chunk.Chunk{text(64 << 10)}, segment.Thorough, false},
 	} {
 		b := &body{}
-		if b.data, _ = segment.Encode(block.Build(c.chunks), nil, archive.Opened{}, c.effort); b.couldShrink(segment.Thorough) != c.want {
+		b.data, _ = segment.Encode(block.Build(c.chunks), nil, archive.Opened{}, c.effort)
+		if b.couldShrink(segment.Thorough) != c.want {
 			t.Errorf("%s could shrink: %v", name, !c.want)
 		}
 	}

@@ -84,7 +84,8 @@ func (c *claims) rely(t *schedule.Transfer, a *attempt) {
 		c.byTransfer[t] = map[*attempt]struct{}{}
 	}
 	if _, known := c.byTransfer[t][a]; !known {
-		c.byTransfer[t][a], a.transfers = struct{}{}, append(a.transfers, t)
+		c.byTransfer[t][a] = struct{}{}
+		a.transfers = append(a.transfers, t)
 	}
 }
 

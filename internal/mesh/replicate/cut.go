@@ -53,7 +53,8 @@ func cutUpload(blocks []block.Block, like map[chunk.Name][]chunk.Name, later []c
 			}
 		}
 		if size > b.Size()/2 {
-			deferrable, total = append(deferrable, b), total+len(b.Encoded)
+			deferrable = append(deferrable, b)
+			total += len(b.Encoded)
 		} else {
 			now = append(now, b)
 		}
@@ -107,7 +108,8 @@ type diffCutter struct {
 func (c *diffCutter) expected(item manifest.Item) int {
 	const large, trustFor = 32 << 10, 1 << 20
 	size := int(item.Size)
-	if c.trust = max(c.trust-size, 0); item.Edited && len(item.Like) > 0 {
+	c.trust = max(c.trust-size, 0)
+	if item.Edited && len(item.Like) > 0 {
 		c.trust = trustFor
 	}
 	switch {
@@ -128,11 +130,13 @@ func (c *diffCutter) add(item manifest.Item, held bool) []want {
 	}
 	size := c.expected(item)
 	add := func(b *segment.Builder) {
-		if b.Add(item.Name, size, item.Like); !item.Node && archive.MayOpen(item.File.Entry) {
+		b.Add(item.Name, size, item.Like)
+		if !item.Node && archive.MayOpen(item.File.Entry) {
 			b.Place(item)
 		}
 	}
-	if add(&c.all); !held {
+	add(&c.all)
+	if !held {
 		add(&c.missing)
 	}
 	if c.all.Size < segmentSize && c.all.Len() < segment.MaxNames/2 {

@@ -201,7 +201,8 @@ func (t *thrift) defers(o deferredOffer) bool {
 	if t.effort == segment.Quick {
 		return false
 	}
-	if t.deferredBytes += o.want.Size; t.effort <= segment.Open && t.deferredBytes > quietBytes {
+	t.deferredBytes += o.want.Size
+	if t.effort <= segment.Open && t.deferredBytes > quietBytes {
 		return false
 	}
 	if len(t.deferred) < maxDeferred {

@@ -47,7 +47,8 @@ func TestOneNodeAsksForAllOfALinksSegmentsAndAllEncodeThem(t *testing.T) {
 	a.Intercept(func(ctx context.Context, call rpc.Request, handle func() error) error {
 		switch name := rpc.Caller(ctx).Name; call.Path {
 		case segmentPath:
-			if asker.CompareAndSwap(nil, &name); *asker.Load() != name {
+			asker.CompareAndSwap(nil, &name)
+			if *asker.Load() != name {
 				strangers.Add(1)
 			}
 		case "/v1/replicate/export":

@@ -83,7 +83,8 @@ func (n *night) lacking(b *testing.B, nights []tree, s step, held map[chunk.Name
 	must(0, manifest.Diff(b.Context(), n.nodes, nights[s.base].root, nights[s.night].root, func(item manifest.Item) error {
 		if !item.Node && !held[item.Name] {
 			item.Like = slices.Concat(item.Like, beside[item.Name])
-			items, held[item.Name] = append(items, item), true
+			items = append(items, item)
+			held[item.Name] = true
 		}
 		return nil
 	}))

@@ -52,7 +52,8 @@ func (r *Replicator) refreshLookalikes() (all []lookalike, sources map[chunk.Nam
 		l.all, l.sources = nil, map[chunk.Name]bool{}
 		for _, e := range r.Catalog.Heads(state, "", "") {
 			if s := &e.Snapshot; s.Bytes >= leastLookalike {
-				l.all, l.sources[s.SourcesHash()] = append(l.all, lookalike{s.Root, s.SourcesHash(), s.Bytes}), true
+				l.all = append(l.all, lookalike{s.Root, s.SourcesHash(), s.Bytes})
+				l.sources[s.SourcesHash()] = true
 			}
 		}
 		slices.SortFunc(l.all, func(a, b lookalike) int { return cmp.Or(cmp.Compare(a.bytes, b.bytes), a.root.Compare(b.root)) })
@@ -90,7 +91,8 @@ func (r *Replicator) candidates(s *record.Snapshot) (roots []chunk.Name) {
 			left = &same
 		}
 		if *left > 0 && l.root != s.Root {
-			roots, *left = append(roots, l.root), *left-1
+			roots = append(roots, l.root)
+			*left--
 		}
 	}
 	return roots
@@ -110,7 +112,8 @@ func (r *Replicator) mostSimilar(ctx context.Context, root chunk.Name, candidate
 			if item.Edited || len(item.Like) > 0 && item.Offset == 0 && archive.LooksCompressed(item.File.Name) {
 				edited++
 			}
-			if seen++; seen == likenessSample {
+			seen++
+			if seen == likenessSample {
 				return errSampled
 			}
 			return nil

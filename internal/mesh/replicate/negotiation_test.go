@@ -149,7 +149,8 @@ func merkleWalk(_ *testing.B, n *night) (c cost) {
 			if node := n.nodes[name]; node != nil {
 				for _, ref := range must(manifest.Children(node)) {
 					if !asked[ref.Name] {
-						asked[ref.Name], next = true, append(next, ref.Name)
+						asked[ref.Name] = true
+						next = append(next, ref.Name)
 					}
 				}
 			}

@@ -43,7 +43,8 @@ func (r *Replicator) announce(a announcements) {
 		if o := &p.outbox; p.listens() {
 			o.mu.Lock()
 			if len(o.Coming)+len(o.Held) < maxAnnounced {
-				o.Coming, o.Held = append(o.Coming, a.Coming...), append(o.Held, a.Held...)
+				o.Coming = append(o.Coming, a.Coming...)
+				o.Held = append(o.Held, a.Held...)
 			}
 			o.Links = max(o.Links, a.Links)
 			o.mu.Unlock()

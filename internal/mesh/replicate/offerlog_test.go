@@ -14,7 +14,8 @@ func TestOffersAreSentOnceUnlessTheyMayBeLostAndOnlyWhileThereIsRoom(t *testing.
 	expect := func(when string, offers int, reply *newsReply) {
 		t.Helper()
 		b := o.take(&log)
-		if o.settle(&b, reply); len(b.Offers) != offers {
+		o.settle(&b, reply)
+		if len(b.Offers) != offers {
 			t.Errorf("%s, %d offers were sent, want %d", when, len(b.Offers), offers)
 		}
 	}

@@ -14,7 +14,8 @@ func TestAWalkContinuesWhereItStoppedAndIsMadeAgainIfItWasLost(t *testing.T) {
 	page := func(key string, skip int) int {
 		got, next, err := ws.page(t.Context(), key, skip, func(_ context.Context, emit func(int, int) error) (int, error) {
 			for i := range items - 1 {
-				if visited.Add(1); i < skip {
+				visited.Add(1)
+				if i < skip {
 					continue
 				}
 				if err := emit(i, i+1); err != nil {

@@ -204,7 +204,8 @@ func splitPlan(parts []planPart, rest []byte) (bodies []*body, err error) {
 		if part.Size < 0 || part.Size > len(rest) || len(part.Bases) > segment.MaxBases {
 			return nil, rpc.Errorf(rpc.Invalid, "a plan's parts don't fit its bytes")
 		}
-		bodies, rest = append(bodies, &body{segment: segment.Segment{Bases: part.Bases}, data: rest[:part.Size]}), rest[part.Size:]
+		bodies = append(bodies, &body{segment: segment.Segment{Bases: part.Bases}, data: rest[:part.Size]})
+		rest = rest[part.Size:]
 	}
 	return bodies, nil
 }

@@ -86,7 +86,8 @@ func (p *planner) planSeries(policies []*policy, entries []catalog.Entry) []verd
 			verdicts = append(verdicts, p.judge(c))
 		}
 		if c.counts && len(c.reasons) > 0 {
-			if c.heir = c; !c.flawed {
+			c.heir = c
+			if !c.flawed {
 				c.soundHeir = c
 			}
 		}
@@ -151,7 +152,8 @@ func (p *planner) keep(policy *policy, series []*candidate, flawed bool) {
 	for _, period := range api.Periods() {
 		if left := policy.Keep[period]; left != 0 {
 			for c, rule := range standIns(period, series) {
-				if because(c, rule); left == 1 {
+				because(c, rule)
+				if left == 1 {
 					break
 				}
 				left--

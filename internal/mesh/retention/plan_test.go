@@ -215,7 +215,8 @@ func TestEveryExpiryHasAWorthySuccessor(t *testing.T) {
 			}
 			for parent := max(0, i-3); parent < i; parent++ {
 				if rapid.Bool().Draw(t, "parent") {
-					e.Ancestors, ancestors[i] = append(e.Ancestors, h[parent].ID), ancestors[i]|ancestors[parent]|1<<parent
+					e.Ancestors = append(e.Ancestors, h[parent].ID)
+					ancestors[i] = ancestors[i] | ancestors[parent] | 1<<parent
 				}
 			}
 		}

@@ -88,7 +88,8 @@ func (t *Retention) vet(r kv.Reader, req *api.SetPolicyRequest) error {
 	hosts, datasets, tags := slices.Concat(p.Hosts, p.ExceptHosts), slices.Clone(p.Datasets), slices.Clone(p.Tags)
 	hosts = slices.DeleteFunc(hosts, func(pattern string) bool { return pattern == "*" })
 	for name := range c.Datasets(r, catalog.DatasetName{}) {
-		if hosts = slices.DeleteFunc(hosts, func(pattern string) bool { return glob.Match(pattern, name.Host) }); !p.covers(name) {
+		hosts = slices.DeleteFunc(hosts, func(pattern string) bool { return glob.Match(pattern, name.Host) })
+		if !p.covers(name) {
 			continue
 		}
 		datasets = slices.DeleteFunc(datasets, func(pattern string) bool { return glob.Match(pattern, name.Dataset) })

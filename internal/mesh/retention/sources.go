@@ -18,7 +18,9 @@ func bySources(entries []catalog.Entry) (all [][]catalog.Entry) {
 			n, bySource[sources] = len(all), len(all)
 			all = append(all, nil)
 		}
-		all[n], seriesOf[e.ID], places[e.ID] = append(all[n], e), n, i
+		all[n] = append(all[n], e)
+		seriesOf[e.ID] = n
+		places[e.ID] = i
 	}
 	for n, series := range all {
 		oldest := places[series[len(series)-1].ID]
@@ -30,7 +32,8 @@ func bySources(entries []catalog.Entry) (all [][]catalog.Entry) {
 				if !known || seen[todo[0]] || place > oldest {
 					continue
 				}
-				if seen[todo[0]] = true; seriesOf[todo[0]] == n {
+				seen[todo[0]] = true
+				if seriesOf[todo[0]] == n {
 					nearest = append(nearest, todo[0])
 				} else {
 					todo = append(todo, entries[place].Ancestors...)

@@ -121,7 +121,8 @@ func (s *Scheduler) leave(t *Transfer) {
 		t.of.leads = slices.DeleteFunc(t.of.leads, func(lead *Transfer) bool { return lead == t })
 	}
 	if t.sides != nil {
-		s.gaps, t.sides = append(s.gaps, t.sides...), nil
+		s.gaps = append(s.gaps, t.sides...)
+		t.sides = nil
 		s.filling--
 	}
 }
@@ -183,7 +184,9 @@ func (s *Scheduler) lead(now time.Time, t *Transfer) {
 			s.dropWaiting(t) // They are deltas against what the site lacks, and say nothing of all that it needs.
 		}
 	}
-	d.leads, d.newestSince, t.moved = append(d.leads, t), time.Time{}, now
+	d.leads = append(d.leads, t)
+	d.newestSince = time.Time{}
+	t.moved = now
 	if t.Offered() {
 		s.size(t, t.waiting)
 	} else {
@@ -200,7 +203,8 @@ func (s *Scheduler) openGap(d *dataset, arrived *Transfer) {
 		n, _ = slices.BinarySearchFunc(d.older, arrived, byAge)
 	}
 	if n > 0 {
-		s.gaps, d.older = append(s.gaps, d.older[:n:n]), d.older[n:]
+		s.gaps = append(s.gaps, d.older[:n:n])
+		d.older = d.older[n:]
 	}
 }
 

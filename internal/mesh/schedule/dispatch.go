@@ -239,7 +239,8 @@ func (s *Scheduler) Recall(now time.Time) (late []*Segment) {
 		for _, seg := range slices.Backward(l.flying) {
 			f := &seg.flight
 			if !f.recalled && (!f.probe || now.Sub(f.at) > probeTime) && farSooner(now, seg, l, ahead, int64(f.size)) {
-				f.recalled, late = true, append(late, seg)
+				f.recalled = true
+				late = append(late, seg)
 				l.recall(now, seg)
 				break
 			}

@@ -220,7 +220,9 @@ func (l *Link) room(now time.Time) bool {
 
 func (l *Link) start(now time.Time, seg *Segment, size int) flight {
 	late := 2*l.arrival(now, int64(size)) + sampleTrips*l.roundTrip() + muchLater
-	l.load, l.flying, l.started = l.load+int64(size), append(l.flying, seg), now
+	l.load += int64(size)
+	l.flying = append(l.flying, seg)
+	l.started = now
 	l.limit.spend(size)
 	l.requests.spend(size)
 	return flight{link: l, reading: reading{now, l.delivered}, size: size, late: late, full: l.load >= l.window()}

@@ -18,7 +18,8 @@ func (s *Scheduler) Observed(now time.Time) (capacity float64, pending bool) {
 		if !l.inReach {
 			continue
 		}
-		if inReach++; len(l.flying) == 0 || !l.flying[0].Exact || l.rate == 0 { // A new connection is slow at first.
+		inReach++
+		if len(l.flying) == 0 || !l.flying[0].Exact || l.rate == 0 { // A new connection is slow at first.
 			continue
 		}
 		waited := now.Sub(l.flying[0].flight.at) - l.roundTrip() - l.overhead

@@ -231,7 +231,8 @@ func (m *mesh) publish(snapshots ...*snapshot) {
 func (m *mesh) holders(snap *snapshot, to int) (sites []string, inReach bool) {
 	for i, at := range snap.listed {
 		if at > 0 {
-			sites, inReach = append(sites, strconv.Itoa(i)), inReach || m.mbit[i][to] > 0
+			sites = append(sites, strconv.Itoa(i))
+			inReach = inReach || m.mbit[i][to] > 0
 		}
 	}
 	return sites, inReach
@@ -244,7 +245,8 @@ func (m *mesh) check(s *site, t *Transfer) {
 	names := 0
 	for i := t.Resume.Skip; i < len(snap.parts) && result.Resume.Skip == 0; i++ {
 		if _, held := s.held[snap.parts[i].ID]; !held {
-			result.Outcome, result.Wants = Lacking, append(result.Wants, snap.parts[i].Want)
+			result.Outcome = Lacking
+			result.Wants = append(result.Wants, snap.parts[i].Want)
 			names += len(snap.parts[i].Segment.Names)
 			if names >= PageNames {
 				result.Resume.Skip = i + 1
@@ -276,7 +278,8 @@ func (m *mesh) check(s *site, t *Transfer) {
 func (m *mesh) refresh(s *site, snap *snapshot) {
 	if t := s.byID[snap.ID]; t != nil {
 		holders, inReach := m.holders(snap, s.index)
-		if s.Holders(t, holders); inReach {
+		s.Holders(t, holders)
+		if inReach {
 			s.Wake(m.now, t)
 		}
 	}
@@ -424,7 +427,8 @@ func (m *mesh) expectSentOnce() {
 func within(t *testing.T, what string, took, yardstick time.Duration, most float64) {
 	t.Helper()
 	ratio := took.Seconds() / yardstick.Seconds()
-	if t.Logf("%s: %.2f s, %.3f times %.2f s", what, took.Seconds(), ratio, yardstick.Seconds()); ratio > most {
+	t.Logf("%s: %.2f s, %.3f times %.2f s", what, took.Seconds(), ratio, yardstick.Seconds())
+	if ratio > most {
 		t.Errorf("%s should take at most %.2f times that", what, most)
 	}
 }

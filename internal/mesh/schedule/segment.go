@@ -105,7 +105,8 @@ func (s *Scheduler) add(t *Transfer, w Want, b *budget) *Segment {
 	if len(t.segments) == 0 {
 		t.segments, s.busy[t] = set[*Segment]{}, struct{}{}
 	}
-	t.segments[seg], s.segments[w.ID] = struct{}{}, append(s.segments[w.ID], seg)
+	t.segments[seg] = struct{}{}
+	s.segments[w.ID] = append(s.segments[w.ID], seg)
 	seg.charge(1)
 	s.queue(seg)
 	if w.Body != nil {

@@ -19,7 +19,8 @@ func TestOnlyAsManyConnectionsAreUsedAsTheBuffersRequire(t *testing.T) {
 		var borrowed []loan
 		for range 32 {
 			l := conns.borrow(t.Context(), 1<<20)
-			used[l.client], borrowed = true, append(borrowed, l)
+			used[l.client] = true
+			borrowed = append(borrowed, l)
 		}
 		for _, l := range borrowed {
 			l.end()

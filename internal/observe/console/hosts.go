@@ -88,9 +88,11 @@ func (c *console) dataset(v *visit) error {
 		for e := range c.Catalog.Dataset(r, p.Host, p.Dataset) {
 			row := lines.place(e.ID, e.Ancestors)
 			if p.shows(known) {
-				p.Rows, p.Largest = append(p.Rows, historyRow{&e, row}), max(p.Largest, e.Snapshot.Bytes)
+				p.Rows = append(p.Rows, historyRow{&e, row})
+				p.Largest = max(p.Largest, e.Snapshot.Bytes)
 			}
-			if known++; p.Next > 0 {
+			known++
+			if p.Next > 0 {
 				break
 			}
 		}
@@ -127,12 +129,14 @@ func (graphRow) X(lane int) int { return 8 + 14*lane }
 func (l *lanes) place(id record.ID, ancestors []record.ID) (row graphRow) {
 	for i, awaited := range *l {
 		if awaited == id {
-			row.From, (*l)[i] = append(row.From, i), record.ID{}
+			row.From = append(row.From, i)
+			(*l)[i] = record.ID{}
 		} else if !awaited.IsZero() {
 			row.Past = append(row.Past, i)
 		}
 	}
-	if row.Own = l.free(); len(row.From) > 0 {
+	row.Own = l.free()
+	if len(row.From) > 0 {
 		row.Own = row.From[0]
 	}
 	for i, ancestor := range ancestors {
@@ -140,7 +144,8 @@ func (l *lanes) place(id record.ID, ancestors []record.ID) (row graphRow) {
 		if i > 0 {
 			lane = l.free()
 		}
-		row.To, (*l)[lane] = append(row.To, lane), ancestor
+		row.To = append(row.To, lane)
+		(*l)[lane] = ancestor
 	}
 	return row
 }

@@ -68,8 +68,10 @@ var issueCommand = consensus.Change("console.issue", func(tx kv.Tx, req *issuing
 			tx.Delete(key)
 			continue
 		}
-		if all++; p.Holder.Key == req.Holder.Key {
-			if own++; oldestKey == nil || p.Issued.Before(oldest) {
+		all++
+		if p.Holder.Key == req.Holder.Key {
+			own++
+			if oldestKey == nil || p.Issued.Before(oldest) {
 				oldestKey, oldest = key, p.Issued
 			}
 		}

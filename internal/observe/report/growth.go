@@ -92,7 +92,8 @@ func forecast(s *api.SiteStatus, samples []sample, now time.Time) {
 	if st.Bytes > 0 {
 		growth *= max(1, float64(st.UsedBytes)/float64(st.Bytes)) // the parity
 	}
-	if st.DailyGrowth = new(int64(growth)); growth < 1 {
+	st.DailyGrowth = new(int64(growth))
+	if growth < 1 {
 		return
 	}
 	if st.DaysUntilFull = new(float64(max(st.FreeBytes, 0)) / growth); *st.DaysUntilFull < warnDays {

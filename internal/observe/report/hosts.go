@@ -82,7 +82,8 @@ func JudgeHosts(cat *catalog.Catalog, r kv.Reader, now time.Time, sites Conditio
 		if grown[name.Host] {
 			row.Findings = gravestFirst(append(row.Findings, api.Grown))
 		}
-		rows, seen[name.Host] = append(rows, row), true
+		rows = append(rows, row)
+		seen[name.Host] = true
 	}
 	for host, active := range j.enrolled {
 		if active && !seen[host] && !j.expected.of(host, "").Never {

@@ -47,7 +47,8 @@ func LinksInto(s *api.SiteStatus) (links []Link) {
 		}
 		if i := slices.IndexFunc(inbound, func(in api.InboundLink) bool { return in.Site == peer.Site }); i >= 0 {
 			in := inbound[i]
-			if link.Rate, link.Limit, link.Backlog = in.Rate, in.Limit, in.BacklogBytes; link.Up {
+			link.Rate, link.Limit, link.Backlog = in.Rate, in.Limit, in.BacklogBytes
+			if link.Up {
 				link.ETA = time.Duration(math.Ceil(in.ETASeconds)) * time.Second
 			}
 		}

@@ -67,8 +67,10 @@ func (s *Service) ask(ctx context.Context, site catalog.Member) api.SiteReport {
 		}
 		select {
 		case status := <-answers:
-			if answered++; status != nil {
-				if report.Status, report.Error = status, ""; status.Leader != "" {
+			answered++
+			if status != nil {
+				report.Status, report.Error = status, ""
+				if status.Leader != "" {
 					return report
 				}
 			}

@@ -161,7 +161,9 @@ func (r *reading) tree(ctx context.Context, root chunk.Name) error {
 			if extent.Hole() {
 				continue
 			}
-			r.extents, r.paths, r.pending = append(r.extents, extent), append(r.paths, e.Path), r.pending+extent.Size
+			r.extents = append(r.extents, extent)
+			r.paths = append(r.paths, e.Path)
+			r.pending += extent.Size
 			if r.pending >= batchBytes || len(r.extents) == batchChunks {
 				if err := r.flush(ctx); err != nil {
 					return err

@@ -126,6 +126,7 @@ func (q *Queue) eligible(c *caller) bool {
 
 func (q *Queue) enqueue(c *caller) {
 	if !c.hasTurn && q.eligible(c) {
-		q.turns, c.hasTurn = append(q.turns, c), true
+		q.turns = append(q.turns, c)
+		c.hasTurn = true
 	}
 }

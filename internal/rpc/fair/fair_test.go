@@ -83,7 +83,8 @@ func TestBudgetHoldsAndEveryRequestEnds(t *testing.T) {
 		record := func(change int64, starved bool) {
 			mu.Lock()
 			defer mu.Unlock()
-			if used += change; used > 100 || starved {
+			used += change
+			if used > 100 || starved {
 				faults = append(faults, fmt.Sprintf("used %d, starved %v", used, starved))
 			}
 		}

@@ -114,7 +114,8 @@ func (cfg Config) run(ctx context.Context, seed uint64) (*Outcome, error) {
 	limited, cancel := context.WithTimeout(ctx, cfg.Timeout)
 	defer cancel()
 	cmd := command(limited, cfg.Program, root, append([]string{"--seed", strconv.FormatUint(seed, 10)}, cfg.Args...)...)
-	if cmd.Stderr = log; cfg.Progress != nil {
+	cmd.Stderr = log
+	if cfg.Progress != nil {
 		cmd.Stderr = io.MultiWriter(log, cfg.Progress)
 	}
 	out, err := cmd.Output()

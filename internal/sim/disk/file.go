@@ -42,7 +42,8 @@ func (f *file) Close() error {
 
 func (f *file) Read(p []byte) (int, error) {
 	n, err := f.ReadAt(p, f.position)
-	if f.position += int64(n); n > 0 {
+	f.position += int64(n)
+	if n > 0 {
 		return n, nil
 	}
 	return 0, err
@@ -105,7 +106,8 @@ func (f *file) change(op string, end int64, do func()) error {
 	if end-before-int64(len(f.inode.holes))*pageSize > f.volume.free() {
 		return failure(op, f.path, syscall.ENOSPC)
 	}
-	if do(); f.inode.links > 0 {
+	do()
+	if f.inode.links > 0 {
 		f.volume.used += f.inode.space() - before
 	}
 	return nil

@@ -70,7 +70,8 @@ func (s *side) wait(until time.Time) {
 			until = t
 		}
 	}
-	if s.wake.Stop(); !until.IsZero() {
+	s.wake.Stop()
+	if !until.IsZero() {
 		s.wake.Reset(time.Until(until))
 	}
 	<-s.wake.C

@@ -39,7 +39,8 @@ func (l *link) run() {
 			l.waiting = l.waiting[1:]
 			size := min(p.unsentBytes, max(leastBytes, int(rate*turn.Seconds())))
 			time.Sleep(time.Duration(float64(size) / rate * float64(time.Second)))
-			if p.onLink = false; !p.from.network.isCut(p.from, p.to) {
+			p.onLink = false
+			if !p.from.network.isCut(p.from, p.to) {
 				l.carried += int64(size)
 				p.depart(size)
 				p.send()

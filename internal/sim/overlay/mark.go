@@ -143,7 +143,8 @@ func effectOfCall(call *ast.CallExpr) string {
 	case *ast.Ident:
 		name = callee.Name
 	case *ast.SelectorExpr:
-		if name = callee.Sel.Name; isIdent(callee.X, "context") {
+		name = callee.Sel.Name
+		if isIdent(callee.X, "context") {
 			return ""
 		}
 	}

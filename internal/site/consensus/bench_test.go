@@ -91,7 +91,8 @@ func BenchmarkStateTransfer(b *testing.B) {
 		return nil
 	})
 	o := options(b, 3)
-	o.Commands, o.LogEntries = append(o.Commands, fill), 8
+	o.Commands = append(o.Commands, fill)
+	o.LogEntries = 8
 	s := consensustest.Start(b, o)
 	leader, follower, _ := roles(s)
 	for batch := range batches {

@@ -50,7 +50,8 @@ func TestAMemberWhoseStateDiffersIsGivenTheOthers(t *testing.T) {
 		tx.Set([]byte("tk"), []byte("wrong"))
 		tx.Set([]byte("tstray"), nil)
 	})
-	o.Commands, o.CompareEvery = append(o.Commands, command), 100*time.Millisecond
+	o.Commands = append(o.Commands, command)
+	o.CompareEvery = 100 * time.Millisecond
 	s := consensustest.Start(t, o)
 	_, err := command.Propose(patiently(t), s.Nodes[0].Group, nil)
 	check(t, err)

@@ -241,7 +241,8 @@ func TestADiskFromAnAbandonedHistoryIsRefused(t *testing.T) {
 			future := s.CopyDisk(2)
 			s.Kill(0, 1, 2)
 			for i := range old {
-				if s.SetDisk(i, old[i]); site == "formed again" {
+				s.SetDisk(i, old[i])
+				if site == "formed again" {
 					s.Wipe(i)
 				}
 			}

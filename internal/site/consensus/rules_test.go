@@ -130,7 +130,8 @@ func TestNoRackKeepsAMajorityOfTheVotes(t *testing.T) {
 		}
 		votes := map[string]int{}
 		for _, m := range members.voters() {
-			if votes[m.Rack]++; votes[m.Rack] >= quorum(members.wantedVoters()) {
+			votes[m.Rack]++
+			if votes[m.Rack] >= quorum(members.wantedVoters()) {
 				t.Errorf("of %d nodes, the voters are %+v", nodes, members.voters())
 			}
 		}

@@ -255,7 +255,8 @@ func (g *Group) seekEpoch(r *run) {
 	if why == "" && len(r.memberships) == 0 && g.cfg.WhyNotForm != nil {
 		why = g.cfg.WhyNotForm()
 	}
-	if g.blocked.Store(&why); why == "" {
+	g.blocked.Store(&why)
+	if why == "" {
 		if err := g.found(r, plan); err != nil {
 			g.cfg.Log.Info("could not start the site yet", "error", err)
 			wait.Sleep(g.ctx, minProbeGap)

@@ -90,7 +90,8 @@ func (h *Headroom) refill() {
 			err = errors.Join(f.Preallocate(0, pieceSize), f.Close())
 		}
 	}
-	if h.held, h.short = pieces, isFull(err); err != nil {
+	h.held, h.short = pieces, isFull(err)
+	if err != nil {
 		h.log.Warn("can't set space aside for a full disk", "error", err)
 	}
 }
@@ -100,7 +101,8 @@ func (h *Headroom) release() bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for h.held > 0 {
-		if h.held--; h.fs.Remove(h.piece(h.held)) == nil {
+		h.held--
+		if h.fs.Remove(h.piece(h.held)) == nil {
 			h.short = true
 			h.log.Warn("the disk is full, and the node is using up the space that it set aside; free some", "bytes_left", h.held*pieceSize)
 			return true

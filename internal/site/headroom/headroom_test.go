@@ -43,7 +43,8 @@ type smallFile struct {
 
 func (f smallFile) Write(p []byte) (int, error) {
 	n, err := f.File.Write(p[:min(int64(len(p)), f.disk.free.Load())])
-	if f.disk.free.Add(-int64(n)); n < len(p) {
+	f.disk.free.Add(-int64(n))
+	if n < len(p) {
 		err = syscall.ENOSPC
 	}
 	return n, err

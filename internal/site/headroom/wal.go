@@ -27,7 +27,8 @@ func padLog(f vfs.File) vfs.File {
 
 func (l *paddedLog) Write(p []byte) (int, error) {
 	n, err := l.File.Write(p)
-	if l.written += int64(max(n, 0)); err == nil && l.written >= l.size {
+	l.written += int64(max(n, 0))
+	if err == nil && l.written >= l.size {
 		zeros := make([]byte, min(max(l.written, leastAhead), mostAhead))
 		_, _ = l.WriteAt(zeros, l.written) // On a full disk, the log does without.
 		l.size = l.written + int64(len(zeros))

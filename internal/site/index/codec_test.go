@@ -35,7 +35,8 @@ func add(tb testing.TB, db *pebble.DB, number uint64, entries []pack.Entry) {
 	tb.Helper()
 	o, err := parseUpdate(Update(pack.ID{}, entries, everything))
 	batch := db.NewBatch()
-	if insert(batch, number, o.entries, &everything); err != nil || batch.Commit(pebble.NoSync) != nil || batch.Close() != nil {
+	insert(batch, number, o.entries, &everything)
+	if err != nil || batch.Commit(pebble.NoSync) != nil || batch.Close() != nil {
 		tb.Fatalf("can't insert (%v)", err)
 	}
 }
@@ -112,7 +113,8 @@ func BenchmarkDatabase(b *testing.B) {
 		if err != nil {
 			b.Fatal(err)
 		}
-		if work(db); errors.Join(db.Flush(), db.Close()) != nil {
+		work(db)
+		if errors.Join(db.Flush(), db.Close()) != nil {
 			b.Fatal("can't close the database")
 		}
 	}

@@ -29,10 +29,12 @@ func TestRunsAreMergedOnlyForLookupsOrWhenTheyAreTooMany(t *testing.T) {
 	if got := runsAfter(1); got >= leastRuns {
 		t.Errorf("%d runs are left at the limit", got)
 	}
-	if c.lookups.Add(1); runsAfter(leastRuns) < leastRuns {
+	c.lookups.Add(1)
+	if runsAfter(leastRuns) < leastRuns {
 		t.Error("one lookup caused a merge")
 	}
-	if c.lookups.Add(int64(len(all))); runsAfter(0) >= leastRuns || c.lookups.Load() != 0 {
+	c.lookups.Add(int64(len(all)))
+	if runsAfter(0) >= leastRuns || c.lookups.Load() != 0 {
 		t.Error("looking everything up caused no merge, or still counts")
 	}
 	for i, copies := range find(t, db, new(digests), all) {

@@ -89,7 +89,8 @@ func insert(batch *pebble.Batch, number packtable.Number, entries []byte, want *
 	for r := (&fields.Reader{Rest: entries}); r.More(); {
 		name := r.Take(chunk.NameSize)
 		place := r.Rest
-		if readPlace(r); want.Has(partition.Of((*chunk.Name)(name))) {
+		readPlace(r)
+		if want.Has(partition.Of((*chunk.Name)(name))) {
 			// A batch without an index fails only on being committed.
 			_ = batch.Set(binary.AppendUvarint(appendKey(key, name), number), place[:len(place)-len(r.Rest)], nil)
 		}

@@ -35,7 +35,8 @@ func (d *digested) add(tb testing.TB, number uint64, entries []pack.Entry) {
 	insert(batch, number, o.entries, &everything)
 	d.writing.Lock()
 	defer d.writing.Unlock()
-	if d.known.note(batch); batch.Commit(pebble.NoSync) != nil {
+	d.known.note(batch)
+	if batch.Commit(pebble.NoSync) != nil {
 		tb.Error("can't insert")
 	}
 }
@@ -92,7 +93,8 @@ func TestManyFiltersAreBuiltForOneTurnAtTheLock(t *testing.T) {
 	}
 	counted := 0
 	for p := range d.known {
-		if counted += d.known[p].names; d.known[p].filter == nil {
+		counted += d.known[p].names
+		if d.known[p].filter == nil {
 			t.Fatalf("partition %d has no filter", p)
 		}
 	}
@@ -137,7 +139,8 @@ func TestANightIsAnsweredFromMemoryHoweverLargeThePartition(t *testing.T) {
 		}
 		ask()
 		d.add(t, night+1, tonight)
-		if ask(); unsure > 40 {
+		ask()
+		if unsure > 40 {
 			t.Fatalf("night %d: %d of 800 lookups need the database", night, unsure)
 		}
 	}

@@ -110,7 +110,8 @@ func (x *Index) nextPacks(after, limit packtable.Number) (packs []*packtable.Pac
 				}
 				p, n = next[0], next[0].Number
 			}
-			packs, chunks = append(packs, p), chunks+p.Chunks
+			packs = append(packs, p)
+			chunks += p.Chunks
 			if len(packs) == stepPacks || chunks >= stepChunks {
 				upTo = n
 			}
@@ -129,7 +130,8 @@ func (x *Index) batchOf(ctx context.Context, packs []*packtable.Pack, want parti
 			found[i], _ = x.updates.take(p.ID)
 		}
 		if !want.Minus(found[i].covers).Empty() {
-			unread, places = append(unread, p), append(places, i)
+			unread = append(unread, p)
+			places = append(places, i)
 		}
 	}
 	err := x.Trailers(ctx, unread, func(i int, entries []pack.Entry) (err error) {

@@ -171,7 +171,8 @@ func (x *Index) answer(ctx context.Context, req *lookupRequest) (*lookupReply, e
 		}
 	}
 	found, read, err := search(ctx, x.db, x.digests, names)
-	if x.compactor.lookups.Add(read); err != nil {
+	x.compactor.lookups.Add(read)
+	if err != nil {
 		return nil, rpc.Errorf(rpc.Unavailable, "read the index: %w", err)
 	}
 	return &lookupReply{rpc.Bulk{Parts: [][]byte{found}}}, nil

@@ -229,7 +229,8 @@ func (k *Keeper) verify(ctx context.Context, names []shard.Name, choose func(s p
 	k.Group.Look(func(r kv.Reader) {
 		for _, n := range names {
 			if p, i, lost := packtable.Naming(r, n); p != nil && p.Shards[i].Node == self && choose(p.Shards[i], lost) {
-				held, wasBad = append(held, shard.Held{Name: n, Size: p.Code().ShardSize()}), append(wasBad, p.Shards[i].Bad)
+				held = append(held, shard.Held{Name: n, Size: p.Code().ShardSize()})
+				wasBad = append(wasBad, p.Shards[i].Bad)
 			}
 		}
 	})

@@ -171,7 +171,8 @@ func (k *Keeper) read(ctx context.Context, req *ReadRequest) (*ReadReply, error)
 		return nil, err
 	}
 	for i, reading := range readings {
-		reply.Answers[i].Reading, reply.Parts = reading, append(reply.Parts, reading.Parts...)
+		reply.Answers[i].Reading = reading
+		reply.Parts = append(reply.Parts, reading.Parts...)
 		reply.Lent = append(reply.Lent, reading.Buffers...)
 		if reading.Err != nil {
 			reply.Answers[i].Error = reading.Err.Error()

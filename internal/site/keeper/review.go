@@ -72,7 +72,8 @@ func (k *Keeper) gatherDoubts(ctx context.Context, self uint64, thorough bool) e
 	suspects := map[shard.Name]bool{}
 	for range len(k.suspects) {
 		if n := <-k.suspects; !suspects[n] {
-			touched, suspects[n] = append(touched, n), true
+			touched = append(touched, n)
+			suspects[n] = true
 		}
 	}
 	r.doubts = append(r.doubts, touched[:min(len(touched), maxDoubts-len(r.doubts))]...)

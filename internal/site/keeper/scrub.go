@@ -70,7 +70,8 @@ func (k *Keeper) ScrubForever(ctx context.Context, period time.Duration, pace fu
 		if err := k.scrubPart(ctx, (first+done)%shard.Buckets, pace); err != nil && ctx.Err() == nil {
 			k.Log.Warn("can't scrub the shards", "error", err)
 		}
-		if done++; done%shard.Buckets == 0 {
+		done++
+		if done%shard.Buckets == 0 {
 			k.mu.Lock()
 			k.scrub.Finished = time.Now()
 			k.mu.Unlock()
@@ -90,7 +91,8 @@ func (k *Keeper) scrubPart(ctx context.Context, part int, each func(shards, byte
 		for len(held) > 0 && err == nil {
 			var names []shard.Name
 			for size := 0; len(held) > 0 && size < scrubStep && len(names) < batch; held = held[1:] {
-				names, size = append(names, held[0].Name), size+int(held[0].Size)
+				names = append(names, held[0].Name)
+				size += int(held[0].Size)
 			}
 			err = k.scrubSome(ctx, names, each)
 		}

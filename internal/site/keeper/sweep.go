@@ -50,7 +50,8 @@ func (k *Keeper) sweep(ctx context.Context, self uint64) error {
 				if len(names) >= batch && at != upTo {
 					break
 				}
-				names, upTo = append(names, n), at
+				names = append(names, n)
+				upTo = at
 			}
 		})
 		if len(names) == 0 {
@@ -72,7 +73,8 @@ func (k *Keeper) reapOrphans(ctx context.Context, self uint64) error {
 	var orphans []shard.Name
 	k.mu.Lock()
 	for len(k.fresh) > 0 && time.Since(k.fresh[0].written) >= k.OrphanAge {
-		orphans, k.fresh = append(orphans, k.fresh[0].name), k.fresh[1:]
+		orphans = append(orphans, k.fresh[0].name)
+		k.fresh = k.fresh[1:]
 	}
 	k.mu.Unlock()
 	if len(orphans) == 0 {

@@ -42,7 +42,8 @@ func TestMemoryScansLikeASortedMap(t *testing.T) {
 			return key < string(lo) || hi != nil && key >= string(hi)
 		})
 		forward, back := keys(memory.Scan(lo, hi)), keys(memory.ScanBack(lo, hi))
-		if slices.Reverse(back); !slices.Equal(forward, want) || !slices.Equal(back, want) {
+		slices.Reverse(back)
+		if !slices.Equal(forward, want) || !slices.Equal(back, want) {
 			t.Fatalf("forward %q, backward %q, want %q", forward, back, want)
 		}
 	})

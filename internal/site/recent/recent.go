@@ -32,7 +32,8 @@ func (m *Map[K, V]) Get(key K) (V, bool) {
 // Put sets the value of key.
 func (m *Map[K, V]) Put(key K, value V, cost int64) {
 	m.cost -= m.young[key].cost
-	if m.cost += cost; m.young == nil || m.cost > m.Limit/2 {
+	m.cost += cost
+	if m.young == nil || m.cost > m.Limit/2 {
 		m.young, m.old, m.cost = map[K]entry[V]{}, m.young, cost
 	}
 	delete(m.old, key)

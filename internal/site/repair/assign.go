@@ -83,10 +83,12 @@ func (a assignment) others() (tasks []*task) {
 		left, kept, seen := a.portion(b, helpPacks), a.portion(b, spokenFor/max(uint64(b.size), leastWeight)), make([]int, a.workers)
 		for n := range a.list(b, 0) {
 			owner := a.owner(n)
-			if busy[owner], seen[owner] = true, seen[owner]+1; seen[owner] > kept {
+			busy[owner], seen[owner] = true, seen[owner]+1
+			if seen[owner] > kept {
 				tasks = append(tasks, &task{backlog: b, number: n, turn: bid(n, a.self)})
 			}
-			if left--; left == 0 {
+			left--
+			if left == 0 {
 				break
 			}
 		}

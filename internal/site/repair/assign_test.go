@@ -15,7 +15,8 @@ func assignmentOf(packs []packtable.Number, workers, self uint64) assignment {
 	for i := range uint64(5) {
 		own := slices.DeleteFunc(slices.Clone(packs), func(n packtable.Number) bool { return n%5 != i })
 		if b := (&backlog{packs: uint64(len(own)), size: packSize, progress: new(progress)}); len(own) > 0 {
-			a.backlogs, lists[b] = append(a.backlogs, b), own
+			a.backlogs = append(a.backlogs, b)
+			lists[b] = own
 		}
 	}
 	a.list = func(b *backlog, after packtable.Number) iter.Seq[packtable.Number] {

@@ -136,7 +136,8 @@ func (s *assessment) health(summary packtable.Summary) Health {
 		h.addNode(n, s.load[n.ID] == 0, summary.Last)
 	}
 	copies := s.indexCopies()
-	if h.Spares = min(h.Spares, copies-1); copies <= pack.Spares && len(h.Problems) == 0 {
+	h.Spares = min(h.Spares, copies-1)
+	if copies <= pack.Spares && len(h.Problems) == 0 {
 		h.Problems = append(h.Problems, "part of the index is being rebuilt")
 	}
 	h.Survives = s.survives(h.Spares)
@@ -160,7 +161,8 @@ func (h *Health) addNode(n *roster.Node, empty bool, last packtable.Number) {
 		IndexLag:      last - min(report.Indexed, last),
 		ScrubbedBytes: report.Scrub.Bytes, BadShards: report.Scrub.Bad, LastScrub: report.Scrub.Finished,
 	})
-	if h.UsedBytes += report.Space.Used; n.Up && !n.Draining {
+	h.UsedBytes += report.Space.Used
+	if n.Up && !n.Draining {
 		h.FreeBytes += report.Space.Free
 	}
 	switch {

@@ -107,7 +107,8 @@ func (s *assessment) plan(shape packtable.Shape, size uint32) (plan, bool) {
 
 	gaps := shape.Data + pack.Spares - len(p.kept)
 	if p.urgency == exposed {
-		if p.targets = s.choose(shape, p.kept, free, gaps); len(free) == 0 && room.Data(shape.MostData) >= 1 {
+		p.targets = s.choose(shape, p.kept, free, gaps)
+		if len(free) == 0 && room.Data(shape.MostData) >= 1 {
 			return p.recode(room.Data(shape.MostData), room), true
 		}
 		return p, len(free) > 0 || p.beyond
@@ -152,7 +153,8 @@ func (s *assessment) choose(shape packtable.Shape, kept []uint64, nodes []*roste
 		most := aboutAsEmpty * s.fullness(best[0])
 		best = slices.DeleteFunc(best, func(n *roster.Node) bool { return s.fullness(n) > most })
 		next := slices.MinFunc(best, func(a, b *roster.Node) int { return cmp.Compare(mix(seed^a.ID), mix(seed^b.ID)) })
-		chosen, kept = append(chosen, next), append(kept, next.ID)
+		chosen = append(chosen, next)
+		kept = append(kept, next.ID)
 		nodes = slices.DeleteFunc(nodes, func(n *roster.Node) bool { return n == next })
 	}
 	return chosen

@@ -29,7 +29,8 @@ func (p *paper) addNode() *roster.Node {
 func (p *paper) count(holders []uint64, packs int) {
 	shape := packtable.Shape{Data: pack.MaxData, MostData: pack.MaxData, Holders: slices.Sorted(slices.Values(holders))}
 	left := uint64(int(p.groups[shape.String()].Packs) + packs)
-	if p.groups[shape.String()] = (packtable.Group{Shape: shape, Packs: left, Bytes: left * packSize}); left == 0 {
+	p.groups[shape.String()] = (packtable.Group{Shape: shape, Packs: left, Bytes: left * packSize})
+	if left == 0 {
 		delete(p.groups, shape.String())
 	}
 }

@@ -86,7 +86,8 @@ func (r *Repair) assess(v *roster.View) *assessment {
 	var accepted bool
 	r.store.Group.Look(func(table kv.Reader) { groups, accepted = packtable.Groups(table), packtable.LossAccepted(table) })
 	s := newAssessment(v, groups)
-	if s.accepted = accepted; !accepted {
+	s.accepted = accepted
+	if !accepted {
 		s.halt = s.massLoss()
 	}
 	return s

@@ -38,7 +38,8 @@ func start(tb testing.TB, o options) *site {
 	s.Site = storetest.Start(tb, storetest.Options{
 		Options: consensustest.Options{Nodes: o.nodes},
 		Configure: func(n *consensustest.Node, cfg *store.Config) {
-			if cfg.Grace = o.grace; o.configure != nil {
+			cfg.Grace = o.grace
+			if o.configure != nil {
 				o.configure(n, cfg)
 			}
 		},

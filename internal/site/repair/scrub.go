@@ -86,7 +86,8 @@ func (r *Repair) scrubPart(ctx context.Context, id uint64, part int) (*keeper.Sc
 		case n.Up:
 			bound, cancel := n.BindFor(ctx, 30*24*time.Hour)
 			done, err := keeper.Scrub.Call(bound, r.store.Client, n.Addr, &keeper.ScrubRequest{Part: part})
-			if cancel(); err == nil {
+			cancel()
+			if err == nil {
 				return done, nil
 			}
 			r.store.Roster.Doubt(id)

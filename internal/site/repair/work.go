@@ -51,13 +51,15 @@ func (r *Repair) work(ctx context.Context, s *assessment, tasks []*task) (more b
 			break
 		}
 		p := r.store.Pack(t.number)
-		if t.cursor = t.number; p == nil || f.packs[t.number] {
+		t.cursor = t.number
+		if p == nil || f.packs[t.number] {
 			continue
 		}
 		t.weight = max(int64(p.Size), leastWeight)
 		settled := r.settled
 		f.start(t, func() (bool, error) { return r.consider(ctx, s, p, settled) })
-		if begun += t.weight; begun > store.PackSize/2 {
+		begun += t.weight
+		if begun > store.PackSize/2 {
 			if t.urgency != exposed && r.store.Idle() < quietAfter {
 				f.drain()
 				wait.Sleep(ctx, min(restFactor*time.Since(began), blip)) // A lost node makes nothing urgent sooner.

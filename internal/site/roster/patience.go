@@ -69,7 +69,8 @@ func Hedge[T any](ctx context.Context, l *Laggards, id uint64, first, second fun
 	for direct != nil || backup != nil || hedged.IsZero() {
 		var again <-chan time.Time
 		if hedged.IsZero() {
-			if again = time.After(Patience / 10); l.hedges.Load() < maxHedges || l.Has(id) || direct == nil {
+			again = time.After(Patience / 10)
+			if l.hedges.Load() < maxHedges || l.Has(id) || direct == nil {
 				l.hedges.Add(1)
 				defer l.hedges.Add(-1)
 				backup, hedged = start(second), time.Now()
@@ -78,11 +79,13 @@ func Hedge[T any](ctx context.Context, l *Laggards, id uint64, first, second fun
 		select {
 		case <-again:
 		case o := <-direct:
-			if direct = nil; o.err == nil {
+			direct = nil
+			if o.err == nil {
 				return o.value, nil
 			}
 		case last = <-backup:
-			if backup = nil; last.err == nil {
+			backup = nil
+			if last.err == nil {
 				if time.Since(hedged) < Patience {
 					l.Mark(id)
 				}

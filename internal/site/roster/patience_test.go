@@ -63,7 +63,8 @@ func TestHedgingDoesNotMultiplyTheLoadOfABusySite(t *testing.T) {
 			time.Sleep(time.Microsecond)
 			requests.Go(func() { _, _ = Hedge(t.Context(), &laggards, id%6, slow, slow) })
 		}
-		if time.Sleep(3 * Patience); running.Load() != 100+maxHedges {
+		time.Sleep(3 * Patience)
+		if running.Load() != 100+maxHedges {
 			t.Errorf("100 requests have %d calls running", running.Load())
 		}
 	})

@@ -101,7 +101,8 @@ func (r *Roster) poll(ctx context.Context, m consensus.Member) {
 	if asked.Before(p.asked) || err != nil && (ctx.Err() != nil || time.Since(asked) > pollTimeout+time.Second) {
 		return
 	}
-	if p.asked, p.answers = asked, err == nil && report.Node == m.ID; p.answers {
+	p.asked, p.answers = asked, err == nil && report.Node == m.ID
+	if p.answers {
 		// Until then this node's table may name shards that the disk has lost.
 		report.Counted = report.Counted && r.group.Applied() >= report.CountedAt
 		p.Report = *report
@@ -155,7 +156,8 @@ func (p *peer) setUp(up bool) {
 		return
 	}
 	p.stop()
-	if p.Up, p.Since = up, time.Now(); up {
+	p.Up, p.Since = up, time.Now()
+	if up {
 		p.alive, p.stop = context.WithCancel(context.Background())
 	}
 }

@@ -74,7 +74,9 @@ func (a *appender) writeWaiting() {
 	for len(a.waiting) > 0 && (size == 0 || size+a.waiting[0].size <= runSize) {
 		next := a.waiting[0]
 		a.waiting[0], a.waiting = nil, a.waiting[1:]
-		batch, records, size = append(batch, next), append(records, next.records...), size+next.size
+		batch = append(batch, next)
+		records = append(records, next.records...)
+		size += next.size
 	}
 	a.mu.Unlock()
 	err := a.write(records)
@@ -99,7 +101,8 @@ func (a *appender) write(records []*record) error {
 	var cold int64
 	places, end := make([]place, len(records)), start
 	for i, r := range records {
-		if places[i] = (place{Volume: v.id, Offset: end}); r.part == nil {
+		places[i] = (place{Volume: v.id, Offset: end})
+		if r.part == nil {
 			r.encode(r.parts[0], places[i])
 		}
 		parts, end = append(parts, r.parts...), end+lengthOf(r.parts)

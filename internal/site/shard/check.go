@@ -83,7 +83,8 @@ func (s *Store) Verify(ctx context.Context, shards []Held, background bool) (goo
 	good = make([]bool, len(shards))
 	checkers := min(max(checkAhead/int(largest), leastCheckers), mostCheckers)
 	s.readEach(ctx, wants, priority{background: background, checking: true}, checkers, func(i int, r Reading) {
-		if good[i] = r.Good(); errors.Is(r.Err, syscall.EMFILE) || errors.Is(r.Err, errClosed) {
+		good[i] = r.Good()
+		if errors.Is(r.Err, syscall.EMFILE) || errors.Is(r.Err, errClosed) {
 			failures[i] = r.Err // It says nothing of the shard.
 		}
 		for _, b := range r.Buffers {

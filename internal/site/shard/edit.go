@@ -121,7 +121,8 @@ func (e *edit) uncache(found *entry, whole bool) {
 	for _, c := range found.Excerpts {
 		e.countCached(c.At, -int64(c.Part.Length))
 	}
-	if found.Excerpts = nil; whole && found.Copy != nil {
+	found.Excerpts = nil
+	if whole && found.Copy != nil {
 		e.countCached(*found.Copy, -FileSize(found.Size))
 		found.Copy = nil
 	}

@@ -79,7 +79,8 @@ func TestHolesFreeSpaceAndDontStopAScan(t *testing.T) {
 	check(t, n.Reclaim(t.Context(), true))
 	path, _ := n.locate(first)
 	var stat syscall.Stat_t
-	if check(t, syscall.Stat(path, &stat)); len(n.noHoles) == 0 && stat.Blocks*512 > 4<<20+100_000 {
+	check(t, syscall.Stat(path, &stat))
+	if len(n.noHoles) == 0 && stat.Blocks*512 > 4<<20+100_000 {
 		t.Fatalf("the volume takes %d bytes", stat.Blocks*512)
 	}
 	check(t, n.Close())

@@ -96,7 +96,8 @@ func (s *Store) evictions() []*volume {
 		if !v.Flash || v.disk == nil {
 			continue
 		}
-		if used += v.Length; v.Content == metadata {
+		used += v.Length
+		if v.Content == metadata {
 			kept += v.Length
 		}
 		if v.spent() {

@@ -230,7 +230,8 @@ func (s *Store) eachLegacy(d *disk, take func(load) bool) (found bool) {
 			s.log.Info("all shard files of the first release are in volumes now", "disk", d.path)
 		}
 		for ; len(l.left) > 0; l.left = l.left[1:] {
-			if found = true; !take(l.left[0]) {
+			found = true
+			if !take(l.left[0]) {
 				return true
 			}
 		}

@@ -33,7 +33,8 @@ func upgraded(t *testing.T, disks ...string) (n *node, names []Name) {
 	for _, size := range []int{1, PageSize - footerSize - sumSize, PageSize, PageSize + 1, 100_000} {
 		name, data := n.newShard(size)
 		check(t, vfsutil.WriteFile(fs, paths.legacyPath(&disk{path: "/data/shards"}, name), legacyFile(name, data)))
-		n.held[name], names = data, append(names, name)
+		n.held[name] = data
+		names = append(names, name)
 	}
 	started := startWith(t, Config{FS: fs, Dir: "/data", Disks: disks, Used: true})
 	started.held, started.count = n.held, n.count

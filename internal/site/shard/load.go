@@ -75,7 +75,8 @@ func (s *Store) openMap(lineage uint64) error {
 	s.mu.Lock()
 	s.locations, s.lineage, s.volumes = m, lineage, volumes
 	s.mu.Unlock()
-	if s.resting.Store(resting); s.native {
+	s.resting.Store(resting)
+	if s.native {
 		s.warnIfUnwatched(s.watch.start())
 	}
 	return nil

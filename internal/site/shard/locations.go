@@ -115,7 +115,8 @@ func openLocations(fs vfs.FS, dir string, lineage uint64, log *slog.Logger) (*lo
 		}
 	}
 	err := fs.RemoveAll(dir)
-	if m.corrupt.Store(false); err == nil {
+	m.corrupt.Store(false)
+	if err == nil {
 		m.db, err = pebble.Open(dir, options)
 	}
 	if err != nil {
@@ -138,7 +139,8 @@ func (m *locations) close() error {
 	m.use.Lock()
 	defer m.use.Unlock()
 	db := m.db
-	if m.db = nil; db == nil {
+	m.db = nil
+	if db == nil {
 		return nil
 	}
 	return db.Close()

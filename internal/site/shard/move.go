@@ -80,7 +80,9 @@ func (m *mover) plan() (runs [][]load, urgent bool, err error) {
 			return
 		}
 		if size > 0 && size+FileSize(l.size) > runSize {
-			runs, run, size = append(runs, run), nil, 0
+			runs = append(runs, run)
+			run = nil
+			size = 0
 		}
 		run, size = append(run, l), size+FileSize(l.size)
 	}
@@ -116,7 +118,9 @@ func (m *mover) sources() (volumes []*volume, urgent, whole bool) {
 		switch {
 		case v.disk == nil || v.Live == 0 || v.scanning:
 		case v.Flash:
-			volumes, pinned, waiting = append(volumes, v), pinned+v.Length, waiting+v.Live
+			volumes = append(volumes, v)
+			pinned += v.Length
+			waiting += v.Live
 		case v.disk.draining.Load() || !v.appending && s.isSparse(v):
 			v.sealed, others = true, append(others, v)
 		}

@@ -102,7 +102,8 @@ func (s *Store) excerptsMatch(ctx context.Context, found *entry, data []byte) bo
 	for _, c := range found.Excerpts {
 		x, err := s.fetch(ctx, c.At.Volume, span{c.At.Offset, c.At.Offset + int64(c.Part.Length)}, priority{})
 		same := err == nil && bytes.Equal(x.data[:c.Part.Length], data[c.Part.Offset:c.Part.End()])
-		if buffer.Put(x.whole); !same {
+		buffer.Put(x.whole)
+		if !same {
 			return false
 		}
 	}
@@ -131,7 +132,8 @@ func (r *Reading) copy(x extent, p piece) {
 		joined = append(joined, x.cut(p.start+int64(part.Offset), int64(part.Length))...)
 		r.Rotten = append(r.Rotten, badPages(x.bad, p.start, part)...)
 	}
-	r.Parts, r.Buffers = append(r.Parts, joined), append(r.Buffers, joined)
+	r.Parts = append(r.Parts, joined)
+	r.Buffers = append(r.Buffers, joined)
 }
 
 func (p piece) bytes() (total int64) {

@@ -137,7 +137,8 @@ func (q *queue) next() (batch []*request, pause time.Duration) {
 	upkeepDue := !q.busy() || q.inUpkeep == 0 && !time.Now().Before(q.upkeepAt)
 	background := upkeepDue && slices.ContainsFunc(q.waiting, func(r *request) bool { return r.background && time.Since(r.since) > starved })
 	if !slices.ContainsFunc(q.waiting, func(r *request) bool { return !r.background }) {
-		if background = true; !upkeepDue {
+		background = true
+		if !upkeepDue {
 			return nil, min(max(time.Until(q.upkeepAt), time.Millisecond), busyFor/10)
 		}
 	}

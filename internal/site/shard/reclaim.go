@@ -284,7 +284,8 @@ func (s *Store) deleteVolume(v *volume, d *disk) error {
 		}
 	}
 	return s.edit(func(e *edit) {
-		if e.delete(key(keyVolume, v.id)); v.Flash {
+		e.delete(key(keyVolume, v.id))
+		if v.Flash {
 			s.flashUsed.Add(-v.Length)
 		}
 		delete(s.volumes, v.id)
@@ -306,7 +307,8 @@ func (s *Store) punchHoles(task freeing) (err error) {
 	}
 	return s.edit(func(e *edit) {
 		v := task.v
-		if e.changed[v] = true; err != nil {
+		e.changed[v] = true
+		if err != nil {
 			s.noHoles[task.disk] = true
 		} else if v.frees == task.frees {
 			v.FreedFrom, v.FreedTo = 0, 0

@@ -31,7 +31,8 @@ func (s *Store) scan(ctx context.Context, v *volume, d *disk) error {
 		for at < from+int64(len(buf)) {
 			here := place{Volume: v.id, Offset: at}
 			h, ok := decodeHeader(buf[at-from:], here)
-			if at += PageSize; ok {
+			at += PageSize
+			if ok {
 				found, at = append(found, scanned{&record{header: h}, here}), here.Offset+FileSize(h.size)
 			}
 		}

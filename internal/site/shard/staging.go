@@ -45,7 +45,8 @@ func (s *Store) stage(n Name, size int64) staged {
 		return staged{}
 	}
 	if g.open == nil || int64(len(g.open.free)) < size {
-		if g.close(); g.arenas == mostArenas {
+		g.close()
+		if g.arenas == mostArenas {
 			return staged{}
 		}
 		g.open, g.arenas = &arena{users: 1}, g.arenas+1
@@ -96,7 +97,8 @@ func (g *staging) leave(a *arena) {
 	if a == nil {
 		return
 	}
-	if a.users--; a.users == 0 {
+	a.users--
+	if a.users == 0 {
 		g.arenas--
 		buffer.Put(a.whole)
 	}

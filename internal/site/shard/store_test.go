@@ -42,14 +42,16 @@ func (n *node) settleThroughPowerCut(operation int, seed uint64) {
 	var left *vfs.MemFS
 	n.setFault(func(op errorfs.Op) error {
 		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
-			if operation--; operation < 0 && left == nil {
+			operation--
+			if operation < 0 && left == nil {
 				left = crash()
 			}
 		}
 		return nil
 	})
 	check(n.t, n.settle())
-	if n.setFault(nil); left == nil {
+	n.setFault(nil)
+	if left == nil {
 		left = crash()
 	}
 	n.restartOn(left)
@@ -135,7 +137,8 @@ func TestEveryFlippedByteAndEveryCutIsFound(t *testing.T) {
 		path, offset := n.locate(name)
 		at, cut := rapid.Int64Range(0, offset+size-1).Draw(t, "offset"), rapid.Bool().Draw(t, "cut")
 		n.rewrite(path, func(file []byte) []byte {
-			if file[at]++; cut {
+			file[at]++
+			if cut {
 				return file[:at]
 			}
 			return file

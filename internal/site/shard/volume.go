@@ -86,7 +86,8 @@ func (v *volume) row() volumeRow {
 }
 
 func (v *volume) free(offset, size int64) {
-	if v.frees++; v.FreedTo == 0 {
+	v.frees++
+	if v.FreedTo == 0 {
 		v.FreedFrom = offset
 	}
 	v.FreedFrom, v.FreedTo = min(v.FreedFrom, offset), max(v.FreedTo, offset+size)
@@ -132,7 +133,8 @@ func (s *Store) compare(v *volume, d *disk) error {
 	if same {
 		return nil
 	}
-	if s.distrust(v); err != nil {
+	s.distrust(v)
+	if err != nil {
 		return fmt.Errorf("%w: %w", errTampered, err)
 	}
 	return errTampered

@@ -62,8 +62,10 @@ func (w *watch) ignoring(file string, f func() error) error {
 	count := func(by int) {
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		if w.drain(); w.own != nil {
-			if w.own[file] += by; w.own[file] == 0 {
+		w.drain()
+		if w.own != nil {
+			w.own[file] += by
+			if w.own[file] == 0 {
 				delete(w.own, file)
 			}
 		}

@@ -41,7 +41,8 @@ func (c *nodeCache) Get(ctx context.Context, names []chunk.Name) ([][]byte, erro
 	}
 	for i, name := range names {
 		if found[i] == nil {
-			if found[i], read = read[0], read[1:]; found[i] != nil {
+			found[i], read = read[0], read[1:]
+			if found[i] != nil {
 				c.remember(chunk.Chunk{Name: name, Data: found[i]})
 			}
 		}

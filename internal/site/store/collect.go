@@ -129,7 +129,8 @@ func (r *rewriter) copyFrom(ctx context.Context, n packtable.Number, keep func(c
 	seen := map[chunk.Name]bool{}
 	for _, e := range entries {
 		if !r.held[e.Name] && !seen[e.Name] && keep(e.Name) {
-			kept, seen[e.Name] = append(kept, e), true
+			kept = append(kept, e)
+			seen[e.Name] = true
 		}
 	}
 	presence, err := r.store.Have(ctx, namesIn(kept), r.store.Group.Applied())
@@ -189,7 +190,8 @@ func (r *rewriter) readBlocks(ctx context.Context, wanted []pack.Entry, unwanted
 		if unwanted[e.Frame] == 0 {
 			intact = append(intact, e.Name)
 		} else {
-			remnants, runs = append(remnants, e.Name), append(runs, len(intact))
+			remnants = append(remnants, e.Name)
+			runs = append(runs, len(intact))
 		}
 	}
 	encoded, err := r.store.blocksOf(ctx, intact)
@@ -207,7 +209,8 @@ func (r *rewriter) readBlocks(ctx context.Context, wanted []pack.Entry, unwanted
 			run = append(run, c.Chunk)
 		}
 		if i == len(found)-1 || runs[i+1] != runs[i] {
-			blocks, run = append(blocks, block.Build(run)...), nil
+			blocks = append(blocks, block.Build(run)...)
+			run = nil
 		}
 	}
 	return blocks, err

@@ -31,12 +31,14 @@ func TestAChunkIsDurableOnlyWhileItHasASpare(t *testing.T) {
 	s.Kill(5)
 	during := s.Write(0, storetest.Chunks(2, 20, big)) // before anyone has noticed
 	s.Ready()
-	if s.Expect(1, store.Durable, slices.Concat(old, during)); !s.Store(1).Sound() {
+	s.Expect(1, store.Durable, slices.Concat(old, during))
+	if !s.Store(1).Sound() {
 		t.Fatal("every pack has a spare")
 	}
 	s.Kill(4)
 	s.Ready()
-	if s.Expect(1, store.Weak, slices.Concat(old, during)); s.Store(1).Sound() {
+	s.Expect(1, store.Weak, slices.Concat(old, during))
+	if s.Store(1).Sound() {
 		t.Fatal("no pack has a spare")
 	}
 	s.Expect(2, store.Durable, s.Write(0, storetest.Chunks(3, 20, big)))

@@ -98,7 +98,8 @@ func (f *fetcher) round(ctx context.Context, pending []int, exact bool) ([]int, 
 		f.Stripes.ReadFrames(ctx, f.loan, reads)
 		frames, missed := f.sort(reads, frames)
 		unsupported, err := f.deliver(ctx, frames)
-		if again = slices.Concat(again, missed, unsupported); err != nil {
+		again = slices.Concat(again, missed, unsupported)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -168,7 +169,8 @@ func step(found located, wants []want) (reads []*stripe.Read, frames []*frame, r
 			reads = append(reads, &stripe.Read{Pack: found.packs[first.Pack]})
 		}
 		r := reads[len(reads)-1]
-		r.Frames, frames = append(r.Frames, first.Frame), append(frames, &frame{pack: r.Pack, wants: wants[:n]})
+		r.Frames = append(r.Frames, first.Frame)
+		frames = append(frames, &frame{pack: r.Pack, wants: wants[:n]})
 		wants, size = wants[n:], size+first.Frame.Length
 	}
 	return reads, frames, wants
@@ -179,7 +181,8 @@ func step(found located, wants []want) (reads []*stripe.Read, frames []*frame, r
 func (f *fetcher) sort(reads []*stripe.Read, frames []*frame) (read []*frame, missed []int) {
 	for _, r := range reads {
 		for i, encoded := range r.Contents {
-			if frames[i].encoded = encoded; encoded != nil {
+			frames[i].encoded = encoded
+			if encoded != nil {
 				read = append(read, frames[i])
 				continue
 			}
@@ -194,7 +197,8 @@ func (f *fetcher) sort(reads []*stripe.Read, frames []*frame) (read []*frame, mi
 func (f *fetcher) fail(fr *frame, err error, missed []int) []int {
 	f.failed[attempt{fr.pack.Number, fr.pack.Layout, fr.wants[0].Frame.Offset}] = err
 	for _, w := range fr.wants {
-		missed, f.plain = append(missed, w.name), f.plain-uint64(w.Size)
+		missed = append(missed, w.name)
+		f.plain -= uint64(w.Size)
 	}
 	return missed
 }

@@ -81,7 +81,8 @@ func parsePatches(encoded [][]byte) (patches []*patch.Patch, bases []chunk.Name,
 		if err != nil {
 			return nil, nil, err
 		}
-		patches, bases = append(patches, p), append(bases, p.Bases...)
+		patches = append(patches, p)
+		bases = append(bases, p.Bases...)
 	}
 	return patches, bases, nil
 }

@@ -108,7 +108,8 @@ func TestSalvageKeepsThePatchesWhoseBasesSurviveInADamagedPack(t *testing.T) {
 				t.Fatal(err)
 			}
 			for i := range base.Shards {
-				if s.Rot(base, i, 100); trailerToo {
+				s.Rot(base, i, 100)
+				if trailerToo {
 					s.Rot(base, i, int(base.Size)-20)
 				}
 			}

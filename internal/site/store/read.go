@@ -84,7 +84,8 @@ func (s *Store) read(ctx context.Context, names []chunk.Name, how reading) ([]*p
 			f := frames[i]
 			chunks, err := f.chunks(unique, how)
 			for j, c := range chunks {
-				if read[f.wants[j].name].Chunk = c; how.withBases && f.patched != nil {
+				read[f.wants[j].name].Chunk = c
+				if how.withBases && f.patched != nil {
 					read[f.wants[j].name] = *f.patched
 				}
 				s.nodes.consider(c) // A node that was a delta's base is about to be compared at the gate.
@@ -110,7 +111,8 @@ func distinct(names []chunk.Name) ([]chunk.Name, map[chunk.Name]int) {
 	unique, places := make([]chunk.Name, 0, len(names)), make(map[chunk.Name]int, len(names))
 	for _, name := range names {
 		if _, seen := places[name]; !seen {
-			places[name], unique = len(unique), append(unique, name)
+			places[name] = len(unique)
+			unique = append(unique, name)
 		}
 	}
 	return unique, places

@@ -42,7 +42,8 @@ func (s *Store) RecoverDropped(ctx context.Context) (recovered int, err error) {
 				recovered++
 			}
 		}
-		if err = cmp.Or(err, failure); ctx.Err() != nil {
+		err = cmp.Or(err, failure)
+		if ctx.Err() != nil {
 			return recovered, ctx.Err()
 		}
 	}
@@ -59,7 +60,8 @@ func (s *Store) restingPacks(ctx context.Context, bucket int) (packs []*packtabl
 	for _, n := range s.Roster.View().Where(func(n *roster.Node) bool { return n.Up }) {
 		bound, cancel := n.Bind(ctx)
 		resting, failure := keeper.ListResting.Call(bound, s.Client, n.Addr, &bucket)
-		if cancel(); failure != nil {
+		cancel()
+		if failure != nil {
 			err = cmp.Or(err, failure)
 			continue
 		}

@@ -49,7 +49,8 @@ func (f *fetcher) adopt(frames []*frame, waiting map[chunk.Name]int) error {
 	work := 0
 	for _, fr := range frames {
 		if count, plain, err := block.Measure(fr.encoded); err == nil && count > len(fr.wants) {
-			shared, work = append(shared, fr), work+plain
+			shared = append(shared, fr)
+			work += plain
 		}
 	}
 	found := make([][]want, len(shared))
@@ -74,7 +75,8 @@ func (f *fetcher) adopt(frames []*frame, waiting map[chunk.Name]int) error {
 		for _, w := range found[i] {
 			if _, wanted := waiting[f.names[w.name]]; wanted { // An earlier block may have had it too.
 				delete(waiting, f.names[w.name])
-				fr.wants, f.plain = append(fr.wants, w), f.plain+uint64(w.Size)
+				fr.wants = append(fr.wants, w)
+				f.plain += uint64(w.Size)
 			}
 		}
 		slices.SortFunc(fr.wants, func(a, b want) int { return cmp.Compare(a.Ordinal, b.Ordinal) })

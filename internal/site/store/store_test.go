@@ -58,7 +58,8 @@ func TestWhatOneNodeWritesEveryNodeReads(t *testing.T) {
 	for _, p := range s.Store(0).Packs(0, 100) {
 		widths = append(widths, len(p.Shards))
 	}
-	if slices.Sort(widths); !slices.Equal(widths, []int{3, 3, 6, 6, 6, 6}) {
+	slices.Sort(widths)
+	if !slices.Equal(widths, []int{3, 3, 6, 6, 6, 6}) {
 		t.Errorf("packs have %v shards: tiny ones should be copied, and the 17 MiB should make two", widths)
 	}
 }
@@ -77,7 +78,8 @@ func TestAHealthyReadTouchesOneShardAndTheCacheNone(t *testing.T) {
 	}
 	touched()
 	for _, want := range []int{1, 0} {
-		if must(s.Store(0).Nodes().Get(t.Context(), names[2:5]))(t); touched() != want {
+		must(s.Store(0).Nodes().Get(t.Context(), names[2:5]))(t)
+		if touched() != want {
 			t.Fatalf("the read should have touched %d nodes", want)
 		}
 	}

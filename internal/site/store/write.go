@@ -70,7 +70,8 @@ func (w *writer) nextPack() (parts []*part, reserve bool) {
 			case total.add(b.load):
 				taken = append(taken, b)
 			default:
-				left, full = append(left, b), true
+				left = append(left, b)
+				full = true
 			}
 		}
 		if full || total.size >= fullEnough || w.inFlight < eagerPacks {

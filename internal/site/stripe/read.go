@@ -201,7 +201,8 @@ func (s *Stripes) gather(ctx context.Context, loan *buffer.Loan, v *roster.View,
 				ask()
 			}
 		case r := <-results:
-			if delete(waiting, r.shard); r.good() {
+			delete(waiting, r.shard)
+			if r.good() {
 				shards[r.shard] = r.data
 				need--
 			} else {

@@ -81,7 +81,8 @@ func (p *pattern) mostApart() (best int) {
 			continue
 		}
 		repeats := p.count(at, 1)
-		if p.count(at, -1); least < 0 || repeats < least {
+		p.count(at, -1)
+		if least < 0 || repeats < least {
 			best, least = at, repeats
 		}
 	}

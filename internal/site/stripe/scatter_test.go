@@ -51,17 +51,20 @@ func TestASiteHasAsManySetsOfHoldersAsNodesAndOneThatIsAwayAddsFew(t *testing.T)
 					ids = append(ids, n.ID)
 				}
 			}
-			if slices.Sort(ids); err != nil || len(slices.Compact(ids)) != width {
+			slices.Sort(ids)
+			if err != nil || len(slices.Compact(ids)) != width {
 				t.Fatalf("placed on %v (%v)", ids, err)
 			}
 			sets[fmt.Sprint(ids)] = true
 		}
 	}
-	if place(); len(sets) != count {
+	place()
+	if len(sets) != count {
 		t.Errorf("there are %d sets", len(sets))
 	}
 	nodes[5].Up = false
-	if place(); len(sets) > count+width {
+	place()
+	if len(sets) > count+width {
 		t.Errorf("with a node away there are %d sets", len(sets))
 	}
 }

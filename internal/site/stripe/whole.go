@@ -75,7 +75,8 @@ func (s *Stripes) readRemains(ctx context.Context, p *packtable.Pack) ([]byte, e
 			remains[i] = s.fetch(ctx, nil, v.Node(p.Shards[i].Node), piece{pack: p, shard: i, ranges: []pack.Range{{Length: code.ShardSize()}}})[0]
 		})
 	}
-	if reads.Wait(); ctx.Err() != nil {
+	reads.Wait()
+	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
 
@@ -163,7 +164,8 @@ func (s *Stripes) mayBeClaimed(v *roster.View, p *packtable.Pack) error {
 		}
 	}
 	var now *packtable.Pack
-	if s.group.Look(func(r kv.Reader) { now = packtable.ByID(r, p.ID) }); now != nil && now.Layout != p.Layout {
+	s.group.Look(func(r kv.Reader) { now = packtable.ByID(r, p.ID) })
+	if now != nil && now.Layout != p.Layout {
 		return errors.New("its shards have just changed")
 	}
 	return nil

@@ -175,7 +175,8 @@ func (s *Stripes) Add(ctx context.Context, m *Shipment, sent, done func()) error
 	}
 	s.late.Go(func() {
 		a := <-m.arrivals // With one spare in place, only one shard can be late.
-		if done(); a.err != nil || err != nil {
+		done()
+		if a.err != nil || err != nil {
 			return
 		}
 		if time.Now().Before(due) {

@@ -29,7 +29,8 @@ type backup struct {
 func (w *world) begin(s *site, host string) {
 	s.backup = &backup{host: host, binding: catalog.Synced(s.disk) && w.inGoodStanding(s)}
 	for _, head := range s.Heads(s.disk, host, "d") {
-		s.backup.parents, s.backup.base = append(s.backup.parents, head.ID), head.ID
+		s.backup.parents = append(s.backup.parents, head.ID)
+		s.backup.base = head.ID
 	}
 	s.backup.binding = s.backup.binding && !w.orphaned(s.backup.base) && !w.released[siteAndID{s, s.backup.base}]
 }
@@ -44,7 +45,8 @@ func (w *world) commit(s *site) (id record.ID) {
 		w.violate("%s refused a commit: %v", s.Site, err)
 	}
 	w.note(s, "commit", id.Short(), "on", b.base.Short())
-	if w.parents[id] = b.parents; b.binding && !b.base.IsZero() {
+	w.parents[id] = b.parents
+	if b.binding && !b.base.IsZero() {
 		w.promise(s, "commit on top", b.base, lastRecord(s))
 	}
 	return id
@@ -88,7 +90,8 @@ func (w *world) revive(s *site, id record.ID, hold bool) (err error) {
 	}
 	next, abandoned := lastRecord(s), catalog.Abandoned(s.disk, id)
 	next.Seq++
-	if w.apply(s, func(tx kv.Tx) { err = do(tx, id) }); err != nil {
+	w.apply(s, func(tx kv.Tx) { err = do(tx, id) })
+	if err != nil {
 		w.reached["refused revival"]++
 		return err
 	}
@@ -129,7 +132,8 @@ func (w *world) tidy(s *site) {
 	}
 	if s.Untidy(s.disk) {
 		before := s.Counts(s.disk).Records
-		if w.apply(s, s.Tidy); s.Counts(s.disk).Records < before {
+		w.apply(s, s.Tidy)
+		if s.Counts(s.disk).Records < before {
 			w.reached["trim"]++
 		}
 	}
@@ -138,7 +142,8 @@ func (w *world) tidy(s *site) {
 func (w *world) retire(s, gone *site) (err error) {
 	next := lastRecord(s)
 	next.Seq++
-	if w.apply(s, func(tx kv.Tx) { err = s.Retire(tx, gone.Site) }); s.Vector(s.disk).Has(next) {
+	w.apply(s, func(tx kv.Tx) { err = s.Retire(tx, gone.Site) })
+	if s.Vector(s.disk).Has(next) {
 		w.note(s, "retire", gone.Site)
 		w.retirements[gone.Site] = append(w.retirements[gone.Site], next)
 		w.forgets(gone, nil, s)
@@ -149,7 +154,8 @@ func (w *world) retire(s, gone *site) (err error) {
 // join has a sponsor add a site, which starts if it is new.
 func (w *world) join(sponsor *site, name string) *site {
 	before, standing := sponsor.Version(sponsor.disk), sponsor.counts(sponsor.Site)
-	if w.apply(sponsor, func(tx kv.Tx) { _ = sponsor.Join(tx, memberOf(name)) }); sponsor.Version(sponsor.disk) == before {
+	w.apply(sponsor, func(tx kv.Tx) { _ = sponsor.Join(tx, memberOf(name)) })
+	if sponsor.Version(sponsor.disk) == before {
 		return nil
 	}
 	w.note(sponsor, "join", name)

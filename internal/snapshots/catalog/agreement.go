@@ -60,7 +60,8 @@ func (u *update) applySeen(r *record.Record) {
 // reconsider notes that who is waited for may have changed.
 func (u *update) reconsider() {
 	u.agreed = nil
-	if u.Reap = nil; len(take(releasedIndex.key().all(u.tx), 1)) > 0 {
+	u.Reap = nil
+	if len(take(releasedIndex.key().all(u.tx), 1)) > 0 {
 		u.Reap = releasedIndex.key()
 	}
 }
@@ -114,7 +115,8 @@ func (a *agreement) lackingAmong(sites []string, d record.Dot) []string {
 		heard := false
 		for _, ack := range a.acks {
 			if ack.Site == site {
-				if heard = true; !ack.has(d) {
+				heard = true
+				if !ack.has(d) {
 					return false
 				}
 			}

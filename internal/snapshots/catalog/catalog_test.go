@@ -50,10 +50,12 @@ func TestARepeatedCommitFindsTheFirst(t *testing.T) {
 	if e, _ := s.b.ByKey(s.b.disk, snapshot.Key); !e.Listed {
 		t.Error("the site that the host failed over to does not list the snapshot")
 	}
-	if snapshot.Root[0]++; mustCommit(t, s.c, snapshot) == first {
+	snapshot.Root[0]++
+	if mustCommit(t, s.c, snapshot) == first {
 		t.Error("site c listed a snapshot on the strength of another tree")
 	}
-	if snapshot.Host = "other"; mustCommit(t, s.a, snapshot) == first {
+	snapshot.Host = "other"
+	if mustCommit(t, s.a, snapshot) == first {
 		t.Error("one host's key found another's snapshot")
 	}
 }
@@ -107,7 +109,8 @@ func TestTheTrashPeriodStartsAtTheNextTick(t *testing.T) {
 		now time.Duration
 		due int
 	}{{50 * time.Hour, 0}, {time.Minute, 0}, {74*time.Hour - 1, 0}, {74 * time.Hour, 1}} {
-		if a.Tick(a.disk, c.now); len(a.Due(a.disk, 24*time.Hour)) != c.due {
+		a.Tick(a.disk, c.now)
+		if len(a.Due(a.disk, 24*time.Hour)) != c.due {
 			t.Errorf("at %v, %v are due", c.now, a.Due(a.disk, 24*time.Hour))
 		}
 	}
@@ -117,7 +120,8 @@ func TestTheTrashPeriodStartsAtTheNextTick(t *testing.T) {
 func (s *story) churn(nights int) (last record.ID) {
 	for i := range nights {
 		previous := last
-		if last = s.backUp(s.a, manualHost); i > 0 {
+		last = s.backUp(s.a, manualHost)
+		if i > 0 {
 			s.forget(s.a, previous)
 		}
 		if i%10 == 0 {
@@ -196,7 +200,8 @@ func TestEachRecordCrossesEachPathOnceAndOneWayIsEnough(t *testing.T) {
 	s.talk(s.sites...)
 	s.reached["record sent"] = 0
 	s.backUp(s.a, manualHost)
-	if s.talk(s.sites...); s.reached["record sent"] != 2 {
+	s.talk(s.sites...)
+	if s.reached["record sent"] != 2 {
 		t.Errorf("one record was sent %d times to two peers", s.reached["record sent"])
 	}
 

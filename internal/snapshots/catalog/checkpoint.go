@@ -126,7 +126,8 @@ func (u *update) applySurvivors(r *record.Record) {
 		survives[survivor.Seq] = true
 		if s := u.edit(loadLife(u.tx, record.Dot{Log: page.Log, Seq: survivor.Seq})); s != nil {
 			if known := len(s.Up); len(survivor.Ancestors) > 0 {
-				if u.link(s, survivor.Ancestors); len(s.Up) > known {
+				u.link(s, survivor.Ancestors)
+				if len(s.Up) > known {
 					u.write(s)
 				}
 			}

@@ -118,7 +118,8 @@ func (c *Catalog) Missing(r kv.Reader, peer Peer) (Batch, record.Vector) {
 		}
 		if !t.skip {
 			step := Step{After: expected.Beyond(required), Record: t.record}
-			batch.Steps, size = append(batch.Steps, step), size+len(t.record)
+			batch.Steps = append(batch.Steps, step)
+			size += len(t.record)
 			maps.Copy(required, step.After)
 			required[t.at.Log] = t.at.Seq
 		}
@@ -138,7 +139,8 @@ type tail struct {
 }
 
 func (t *tail) advance(r kv.Reader) {
-	if t.record = nil; t.at.Seq >= t.last {
+	t.record = nil
+	if t.at.Seq >= t.last {
 		return
 	}
 	t.at.Seq++
@@ -198,7 +200,8 @@ func (c *Catalog) Sift(r kv.Reader, steps []Step) Sifted {
 			break
 		}
 		fresh := !have.Has(rec.At)
-		if sifted.Authors[rec.Site] = sifted.Authors[rec.Site] || fresh; fresh {
+		sifted.Authors[rec.Site] = sifted.Authors[rec.Site] || fresh
+		if fresh {
 			have[rec.At.Log] = rec.At.Seq
 			if sifted.Verified == len(sifted.Ready) {
 				if author, known := loadAuthor(r, rec.Site); known && step.Record.SignedBy(author.Site.Key) {

@@ -123,7 +123,8 @@ func (w *world) forgets(s *site, still record.Vector, heir *site) {
 		if !n.witnesses[s] || still.Has(n.at) {
 			continue
 		}
-		if delete(n.witnesses, s); s == n.author {
+		delete(n.witnesses, s)
+		if s == n.author {
 			for _, other := range w.sites {
 				if other != s && other.Vector(other.disk).Has(n.at) && w.inGoodStanding(other) && heir.counts(other.Site) {
 					n.witnesses[other] = true

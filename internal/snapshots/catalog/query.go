@@ -76,13 +76,15 @@ func (v *viewer) holders(s *stored) (sites, holders []string) {
 		switch {
 		case !c.Listed:
 		case c.Site == v.Site:
-			sites, holders = append(sites, c.Site), append(holders, c.Site)
+			sites = append(sites, c.Site)
+			holders = append(holders, c.Site)
 		case v.doubts(c):
 			doubted = append(doubted, c.Site)
 		case v.retired[c.Site]:
 			holders = append(holders, c.Site)
 		default:
-			sites, holders = append(sites, c.Site), append(holders, c.Site)
+			sites = append(sites, c.Site)
+			holders = append(holders, c.Site)
 		}
 	}
 	if len(holders) == 0 {

@@ -212,13 +212,15 @@ func (u *update) reap() {
 		return
 	}
 	rows := take(u.tx.Scan(u.Reap, kv.PrefixEnd(releasedIndex.key())), u.limits.batch)
-	if u.Reap = nil; len(rows) == u.limits.batch {
+	u.Reap = nil
+	if len(rows) == u.limits.batch {
 		u.Reap = after(rows[len(rows)-1].key)
 	}
 	for _, released := range rows {
 		s, born := u.edit(load(u.tx, record.ID(released.value))), lastDot(released.key)
 		lives := len(s.Lives)
-		if u.endIfReleased(s, s.life(born)); len(s.Lives) < lives {
+		u.endIfReleased(s, s.life(born))
+		if len(s.Lives) < lives {
 			u.save(s)
 		}
 	}
@@ -261,7 +263,8 @@ func (c *Catalog) Trash(r kv.Reader, trash time.Duration, position []byte) iter.
 					t.WaitingFor = append(t.WaitingFor, agreed.unaware(c.Site, now.Log, nil)...)
 				}
 				slices.Sort(t.WaitingFor)
-				if t.WaitingFor = slices.Compact(t.WaitingFor); !yield(t) {
+				t.WaitingFor = slices.Compact(t.WaitingFor)
+				if !yield(t) {
 					return
 				}
 			}

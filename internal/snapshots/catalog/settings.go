@@ -147,7 +147,8 @@ func (u *update) applyEvent(r *record.Record) {
 		return
 	}
 	kv.Store(u.tx, eventKey(r), &Event{Data: e.Data, Site: r.Site})
-	if t.Events++; t.Events > u.limits.events {
+	t.Events++
+	if t.Events > u.limits.events {
 		events := eventTable.key().name(e.Topic)
 		if t.Dropped == nil {
 			t.Dropped = events
@@ -170,7 +171,8 @@ func (c *Catalog) Events(r kv.Reader, topic string, cursor []byte) iter.Seq[Even
 		}
 		for k, v := range r.ScanBack(events, end) {
 			e := kv.Decode[Event](v)
-			if e.Cursor = bytes.Clone(k[len(events):]); !yield(e) {
+			e.Cursor = bytes.Clone(k[len(events):])
+			if !yield(e) {
 				return
 			}
 		}

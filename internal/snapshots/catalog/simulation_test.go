@@ -49,7 +49,8 @@ func (w *world) try(run func()) (err error) {
 		switch problem := recover().(type) {
 		case nil:
 		case violation:
-			if err = fmt.Errorf("%s", problem); *traced {
+			err = fmt.Errorf("%s", problem)
+			if *traced {
 				err = fmt.Errorf("%s%w", strings.Join(w.trace, ""), err)
 			}
 		default:
@@ -69,7 +70,8 @@ func (w *world) step(actions []action) {
 	s, _ := pick(w, w.sites)
 	roll := w.IntN(total)
 	for _, a := range actions {
-		if roll -= a.weight; roll < 0 {
+		roll -= a.weight
+		if roll < 0 {
 			a.do(w, s)
 			return
 		}
@@ -146,7 +148,8 @@ func TestHunt(t *testing.T) {
 				failed.Add(1)
 			}
 		})
-		if t.Logf("without %q, %d of %d runs fail", name, failed.Load(), *runs); failed.Load() == 0 {
+		t.Logf("without %q, %d of %d runs fail", name, failed.Load(), *runs)
+		if failed.Load() == 0 {
 			t.Fail()
 		}
 	}

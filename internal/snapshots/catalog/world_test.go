@@ -235,7 +235,8 @@ func (w *world) deliver(m *message, patient bool) {
 		if problem == "" && patient && m.intake.Blocked() {
 			return
 		}
-		if m.reply = m.intake.Reply(); problem != "" {
+		m.reply = m.intake.Reply()
+		if problem != "" {
 			m.reply = &gossip.Reply{Problem: problem}
 		}
 		gossip.Answer(m.to.Catalog, m.to.disk, &m.exchange.Request, m.reply)
@@ -271,7 +272,8 @@ func (w *world) timeOut(m *message, lost bool) {
 	if m.link != nil {
 		m.link.Failed(m.exchange)
 	}
-	if m.link = nil; lost {
+	m.link = nil
+	if lost {
 		w.messages = slices.DeleteFunc(w.messages, func(other *message) bool { return other == m })
 	}
 }
@@ -301,7 +303,8 @@ func (w *world) settle(work func(*site), sites ...*site) {
 		for _, s := range sites {
 			work(s)
 		}
-		if quiet++; !maps.Equal(before, versions(sites)) {
+		quiet++
+		if !maps.Equal(before, versions(sites)) {
 			quiet = 0
 		}
 	}

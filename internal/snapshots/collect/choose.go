@@ -97,7 +97,8 @@ func (l *ledger) choose() (chosen, pardoned []weight) {
 		worthwhile := w.Dead > 0 && (w.Dead >= w.Size/2 || 100*waste > wastePercent*l.live || copied+w.live() <= cheapCopy)
 		switch {
 		case worthwhile && min(grown, w.growth) > 0 && grown+w.growth > l.room:
-			spared, l.cramped = append(spared, w), true
+			spared = append(spared, w)
+			l.cramped = true
 		case worthwhile:
 			chosen, waste, copied, grown = append(chosen, w), waste-uint64(w.Dead), copied+w.live(), grown+w.growth
 		case w.mergeable():
@@ -126,7 +127,8 @@ func withLeaners(r kv.Reader, chosen []weight) []weight {
 			chosen[i].lastLeaner = n
 			if !taken[n] {
 				p := packtable.Get(r, n)
-				taken[n], chosen = true, append(chosen, weight{Pack: n, Size: p.Size, Chunks: p.Chunks, Condemned: p.Condemned})
+				taken[n] = true
+				chosen = append(chosen, weight{Pack: n, Size: p.Size, Chunks: p.Chunks, Condemned: p.Condemned})
 			}
 		}
 	}

@@ -71,7 +71,8 @@ func TestTwinPacksThatAreEmptiedAtOnceLeaveOneDurableCopy(t *testing.T) {
 		meshtest.Must(t, err)
 		meshtest.Must(t, u.markCohort(t.Context(), &cohort{mark: kept, roots: []treewalk.Root{{ID: snap.ID, Tree: snap.Root, Listed: true}}}))
 		for _, wave := range waves {
-			if meshtest.Must(t, u.wave(t.Context(), wave, at)); s.presence(file...)[0].State != store.Durable {
+			meshtest.Must(t, u.wave(t.Context(), wave, at))
+			if s.presence(file...)[0].State != store.Durable {
 				t.Errorf("%s: a pack was dropped while its chunks were only in condemned ones", name)
 			}
 		}
@@ -167,7 +168,8 @@ func TestMarksThatANodeHasForgottenFailTheRun(t *testing.T) {
 		_, err := s.node(s.Follower().Node).sessions.begin(t.Context(), new(shapeFor(0, 1, 1)))
 		meshtest.Must(t, err)
 	})
-	if meshtest.Must(t, err); got.FreedBytes == 0 {
+	meshtest.Must(t, err)
+	if got.FreedBytes == 0 {
 		t.Errorf("the second attempt freed nothing: %+v", got)
 	}
 	s.expectOnly(snap)

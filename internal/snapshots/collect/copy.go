@@ -35,7 +35,8 @@ func (t *task) inspect(ctx context.Context, numbers []packtable.Number) (packs [
 	var homes []packtable.Number
 	for _, p := range packs {
 		for _, e := range p.entries {
-			names, homes = append(names, e.Name), append(homes, p.Number)
+			names = append(names, e.Name)
+			homes = append(homes, p.Number)
 		}
 	}
 	marked, err := t.areLive(ctx, names)

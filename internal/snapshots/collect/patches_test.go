@@ -174,7 +174,8 @@ func TestAFullSiteFreesBasesAFewAtATime(t *testing.T) {
 	var old []*snapshot
 	for range 10 {
 		file, snap := s.original(30)
-		used, old = append(used, file[:8]...), append(old, snap)
+		used = append(used, file[:8]...)
+		old = append(old, snap)
 	}
 	kept := s.backup(s.edit(used))
 	for filler := treeOf(fresh(8)); s.leader().Store.Write(t.Context(), block.Build(chunksOf(filler.Chunks))) == nil; filler = treeOf(fresh(8)) {

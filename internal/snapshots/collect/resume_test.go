@@ -88,7 +88,8 @@ func TestAnOperatorGetsNoMarksThatKeepAFreedSnapshot(t *testing.T) {
 	meshtest.Must(t, err)
 	meshtest.Must(t, newMarker(k, new(stopwatch)).mark(t.Context(), func(kv.Reader, uint64) {}))
 	s.forget(snap)
-	if s.gc(); s.stored(file) > 0 {
+	s.gc()
+	if s.stored(file) > 0 {
 		t.Error("the snapshot's chunks were kept")
 	}
 }

@@ -299,7 +299,8 @@ func TestCheckReadsDataAndANewBackupRepairsIt(t *testing.T) {
 	if got := s.check(true); got.DamagedSnapshots != 0 || got.BadShards == 0 {
 		t.Errorf("within parity, check found %+v", got)
 	}
-	if s.awaitHealth(); s.check(true).BadShards != 0 {
+	s.awaitHealth()
+	if s.check(true).BadShards != 0 {
 		t.Error("a lost shard outlasted a check")
 	}
 	s.destroy(file[0].Name, 3)

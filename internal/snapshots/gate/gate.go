@@ -139,7 +139,8 @@ func (c *checker) admitted(ctx context.Context, n int, name func(i int) chunk.Na
 			}
 		}
 		if ok {
-			names, places = append(names, name(i)), append(places, i)
+			names = append(names, name(i))
+			places = append(places, i)
 		}
 	}
 	return names, places, nil

@@ -86,7 +86,8 @@ func (w *Walker) open(ctx context.Context, batch []chunk.Name, broken map[chunk.
 	var parents []int // for each of refs, its place in batch
 	below := make([][]chunk.Name, len(batch))
 	for i, name := range batch {
-		refs, parents = append(refs, manifest.Ref{Name: name, Size: uint64(len(nodes[i])), Node: true}), append(parents, i)
+		refs = append(refs, manifest.Ref{Name: name, Size: uint64(len(nodes[i])), Node: true})
+		parents = append(parents, i)
 		w.Read += uint64(len(nodes[i]))
 		if nodes[i] == nil {
 			broken[name] = true
@@ -100,7 +101,8 @@ func (w *Walker) open(ctx context.Context, batch []chunk.Name, broken map[chunk.
 			if child.Node {
 				below[i] = append(below[i], child.Name)
 			} else {
-				refs, parents = append(refs, child), append(parents, i)
+				refs = append(refs, child)
+				parents = append(parents, i)
 			}
 		}
 	}

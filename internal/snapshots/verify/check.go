@@ -49,7 +49,8 @@ func (v *Verifier) tryInspect(ctx context.Context, in *inspection) error {
 				if !root.Listed || seen[root.ID] || in.only != nil && !in.only(r, e) {
 					continue
 				}
-				roots, seen[root.ID] = append(roots, root), true
+				roots = append(roots, root)
+				seen[root.ID] = true
 				if e.Visible() {
 					in.snapshots++
 				}
@@ -79,7 +80,8 @@ func (v *Verifier) hide(ctx context.Context, in *inspection, roots []treewalk.Ro
 	var lost []loss
 	for _, root := range roots {
 		if files, broken := result.Broken[root.Tree]; broken {
-			lost, in.found[root.ID] = append(lost, loss{root.ID, files}), files
+			lost = append(lost, loss{root.ID, files})
+			in.found[root.ID] = files
 		}
 	}
 	v.Log.Error("snapshots have lost data, and are hidden until it is fetched again", "snapshots", len(lost), "first", lost[0].ID.Short())

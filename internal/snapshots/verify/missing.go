@@ -119,7 +119,8 @@ func casualtiesOf(ctx context.Context, w *treewalk.Walker, tree chunk.Name) (c c
 		}
 		for _, x := range ev.Extents {
 			if !x.Hole() {
-				refs, paths = append(refs, manifest.Ref{Name: x.Name, Size: x.Size}), append(paths, ev.Path)
+				refs = append(refs, manifest.Ref{Name: x.Name, Size: x.Size})
+				paths = append(paths, ev.Path)
 			}
 		}
 		if len(refs) < lookupBatch {

@@ -12,14 +12,16 @@ func TestANewNodeOnlyTakesItsShareFromTheOthers(t *testing.T) {
 		names = append(names, Node{Name: fmt.Sprintf("hamburg-%d", n)})
 		sets, total := Assign(names), 0
 		for i, set := range sets {
-			if total += set.Len(); i < len(before) && Replicas(n) == Replicas(n-1) && !set.Minus(before[i]).Empty() {
+			total += set.Len()
+			if i < len(before) && Replicas(n) == Replicas(n-1) && !set.Minus(before[i]).Empty() {
 				t.Fatalf("node %d gained partitions when node %d joined", i+1, n)
 			}
 			if fair := Count * Replicas(n) / n; set.Len() > fair*3/2 {
 				t.Fatalf("node %d of %d has %d partitions, and its share is %d", i+1, n, set.Len(), fair)
 			}
 		}
-		if before = sets; total != Count*min(Replicas(n), n) {
+		before = sets
+		if total != Count*min(Replicas(n), n) {
 			t.Fatalf("%d nodes hold %d replicas", n, total)
 		}
 	}

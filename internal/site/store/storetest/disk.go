@@ -42,7 +42,8 @@ func newDisk(n *consensustest.Node, inner vfs.FS) *Disk {
 		}
 		switch {
 		case op.Kind == errorfs.OpFileReadAt:
-			if d.Reads.Add(1); d.FailReads.Load() {
+			d.Reads.Add(1)
+			if d.FailReads.Load() {
 				return errorfs.ErrInjected
 			}
 		case (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) && d.FailWrites.Load():
