@@ -17,8 +17,8 @@ var Ahead = rpc.Method[AheadRequest, ReadResponse]{Path: "/v1/snapshots/ahead", 
 type AheadRequest struct {
 	Snapshot record.ID
 	Path     []byte
-	// Reach may also ask for the first nodes below it.
-	Reach manifest.Depth
+	// Depth may also ask for the first nodes below it.
+	Depth manifest.Depth
 	// Parts, if more than one, cuts the answer into that many, and asks for number
 	// Part, from zero. New connections carry them sooner than one would carry it all.
 	Part, Parts uint8

@@ -101,7 +101,7 @@ func (f *front) later(req *api.UploadRequest, all, lacking []block.Block) (names
 	if !req.Base.IsZero() {
 		return names
 	}
-	if fresh := largeChunks(lacking); len(fresh) > 0 && (len(fresh) < len(largeChunks(all)) || f.Replicator.MayHaveLookalike(req.Sources)) {
+	if fresh := largeChunks(lacking); len(fresh) > 0 && (len(fresh) < len(largeChunks(all)) || f.Replicator.MayHaveSimilar(req.Sources)) {
 		names = append(names, fresh...)
 	}
 	return names

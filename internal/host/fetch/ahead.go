@@ -27,7 +27,7 @@ func Ahead(ctx context.Context, site *client.Site, snapshot record.ID, path stri
 	var calls sync.WaitGroup
 	for part := range parts {
 		calls.Go(func() {
-			resp, err := client.Call(ctx, site, api.Ahead, &api.AheadRequest{Snapshot: snapshot, Path: []byte(path), Reach: depth, Part: part, Parts: parts})
+			resp, err := client.Call(ctx, site, api.Ahead, &api.AheadRequest{Snapshot: snapshot, Path: []byte(path), Depth: depth, Part: part, Parts: parts})
 			if err != nil {
 				return
 			}

@@ -18,9 +18,9 @@ type prunedFolder struct {
 	lifted uint32
 	// backedUp says that it lies at or below a source, with nothing mounted in between.
 	backedUp bool
-	// strays are the names in it that the walk has not come to. It is nil
+	// extraneous holds the names in it that the walk has not come to. It is nil
 	// where the snapshot doesn't say all that was in the folder.
-	strays *strays
+	extraneous *extraneous
 }
 
 // prune deletes what the snapshot doesn't have. It is a pass of its own, before
@@ -48,17 +48,17 @@ func (r *restorer) prune(ctx context.Context) error {
 			if top.backedUp && r.coversEmptyTop() {
 				r.stopAtMount(&top, ev.Path)
 			}
-			stack = append(stack, r.findStrays(top, ev))
+			stack = append(stack, r.findExtraneous(top, ev))
 			return err
 		case ev.Kind == manifest.Enter && ev.Entry.Type == manifest.Dir:
-			stack[last].strays.spare(ev.Entry.Name)
-			stack = append(stack, r.findStrays(r.enterPruned(stack[last], ev), ev))
+			stack[last].extraneous.spare(ev.Entry.Name)
+			stack = append(stack, r.findExtraneous(r.enterPruned(stack[last], ev), ev))
 		case ev.Kind == manifest.Enter:
 			r.account(stack[last], ev)
 		case ev.Kind == manifest.Fault:
-			stack[last].strays = nil
+			stack[last].extraneous = nil
 		case ev.Kind == manifest.Leave && ev.Entry.Type == manifest.Dir:
-			names, err := stack[last].strays.names(stack[last].dir)
+			names, err := stack[last].extraneous.names(stack[last].dir)
 			r.failedToLook(ev.Path, err)
 			for _, name := range names {
 				r.remove(ctx, stack[last].dir, ev.Path.Child(name))
@@ -110,10 +110,10 @@ func (r *restorer) stopAtMount(s *prunedFolder, path *manifest.Path) {
 	r.report(path, manifest.Dir, Noted, errors.New("a file system is mounted here, so --delete leaves it alone"))
 }
 
-func (r *restorer) findStrays(s prunedFolder, ev manifest.Event) prunedFolder {
+func (r *restorer) findExtraneous(s prunedFolder, ev manifest.Event) prunedFolder {
 	if s.dir != nil && s.backedUp && !ev.Entry.Partial && ev.Entry.Omitted == "" {
 		var err error
-		s.strays, err = listStrays(s.dir)
+		s.extraneous, err = listExtraneous(s.dir)
 		r.failedToLook(ev.Path, err)
 	}
 	return s
@@ -127,15 +127,15 @@ func (r *restorer) failedToLook(path *manifest.Path, err error) {
 
 // account spares the names of an entry that is no folder, unless a folder is in its way.
 func (r *restorer) account(s prunedFolder, ev manifest.Event) {
-	if s.strays.none() {
+	if s.extraneous.none() {
 		return
 	}
 	e := ev.Entry
-	s.strays.spare(tempName(e))
-	if _, stray := s.strays.find(e.Name); stray {
+	s.extraneous.spare(tempName(e))
+	if _, found := s.extraneous.find(e.Name); found {
 		info, err := s.dir.Lstat(e.Name)
 		if err != nil || info.Type != manifest.Dir || e.Omitted != "" || r.keeps(e, info) {
-			s.strays.spare(e.Name)
+			s.extraneous.spare(e.Name)
 		}
 	}
 }

@@ -186,7 +186,7 @@ func (c *check) settle() (*settleResult, error) {
 		After: c.Group.Committed(),
 	}
 	if order.Base.IsZero() && order.Beside.IsZero() {
-		order.Lookalikes = c.candidates(&c.view.Snapshot)
+		order.Candidates = c.candidates(&c.view.Snapshot)
 	}
 	return consensus.CallMember(c.ctx, c.Group, c.Client, c.node, doSettle, order)
 }

@@ -97,7 +97,7 @@ func (d *director) tune() {
 	}
 	for _, p := range peers {
 		link, reachable := d.queue.Link(p.site), p.Reachable()
-		if reachable && !link.InReach() {
+		if reachable && !link.Reachable() {
 			wait.Wake(d.healed)
 		}
 		limit := schedule.Tighter(linkCap(limits, d.site, p.site, len(peers)), d.told[p.site].at(now))

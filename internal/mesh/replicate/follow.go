@@ -73,13 +73,13 @@ func wanted(e *catalog.Entry) bool { return !e.ID.IsZero() && !e.Listed && !e.Ex
 // parked, whenever the catalog changes or a site comes into reach.
 func (d *director) followHolders() {
 	var version uint64
-	var strays strayChunks
+	var rechecks recheckTimer
 	for healed := false; ; {
 		changed, began, last := d.Group.Changed(), time.Now(), version
 		d.Group.Look(func(r kv.Reader) { version = d.Catalog.Version(r) })
 		d.mu.Lock()
 		transfers := slices.Collect(d.queue.Parked())
-		recheck := strays.due(began, len(transfers) > 0, d.Store.Summary().Last)
+		recheck := rechecks.due(began, len(transfers) > 0, d.Store.Summary().Last)
 		transfers = slices.AppendSeq(transfers, d.queue.Fetching())
 		d.mu.Unlock()
 		if version != last || healed || recheck {
@@ -91,7 +91,7 @@ func (d *director) followHolders() {
 			return
 		case <-changed:
 			healed = false
-		case <-strays.alarm:
+		case <-rechecks.alarm:
 			healed = false
 		case <-d.healed:
 			healed = true
@@ -118,16 +118,16 @@ func (d *director) refresh(transfers []*schedule.Transfer, recheck bool) {
 			continue
 		}
 		d.queue.Holders(t, holders[i])
-		if recheck || slices.ContainsFunc(holders[i], func(site string) bool { return d.queue.Link(site).InReach() }) {
+		if recheck || slices.ContainsFunc(holders[i], func(site string) bool { return d.queue.Link(site).Reachable() }) {
 			woken = append(woken, t)
 		}
 	}
 	d.queue.Wake(time.Now(), woken...)
 }
 
-// strayChunks spaces out the checks of parked snapshots. Only chunks that come some other
+// recheckTimer spaces out the checks of parked snapshots. Only chunks that come some other
 // way, as from a host, can complete those, and thousands may wait for days.
-type strayChunks struct {
+type recheckTimer struct {
 	// since is since when some have been parked, and next when they may be checked again.
 	since, next time.Time
 	// lastPack is the site's newest pack before their last check.
@@ -136,7 +136,7 @@ type strayChunks struct {
 	alarm <-chan time.Time
 }
 
-func (s *strayChunks) due(now time.Time, parked bool, lastPack packtable.Number) bool {
+func (s *recheckTimer) due(now time.Time, parked bool, lastPack packtable.Number) bool {
 	s.alarm = nil
 	switch {
 	case !parked && now.Sub(s.next) > longestPark:

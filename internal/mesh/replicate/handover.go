@@ -14,10 +14,10 @@ import (
 // checks in a row. Fewer might only have seen a cut begin or heal.
 const handOverEvery, handOverChecks = 2 * time.Second, 5
 
-var askInReach = rpc.Method[rpc.Empty, []string]{Path: "/v1/replicate/in-reach", Allow: rpc.SiteNodes}
+var askReachable = rpc.Method[rpc.Empty, []string]{Path: "/v1/replicate/reachable", Allow: rpc.SiteNodes}
 
-// sitesReached returns the member sites that this node reaches.
-func (r *Replicator) sitesReached(context.Context, *rpc.Empty) (*[]string, error) {
+// reachableSites returns the member sites that this node reaches.
+func (r *Replicator) reachableSites(context.Context, *rpc.Empty) (*[]string, error) {
 	var sites []string
 	for _, p := range r.peers.all() {
 		if p.listens() {
@@ -50,12 +50,12 @@ func (r *Replicator) betterConnected(ctx context.Context) (better []consensus.Me
 	if !slices.ContainsFunc(r.peers.all(), func(p *peer) bool { return !p.retired.Load() && !p.Reachable() }) {
 		return nil
 	}
-	own, _ := r.sitesReached(ctx, nil) // It can't fail.
+	own, _ := r.reachableSites(ctx, nil) // It can't fail.
 	for _, m := range r.Group.Live() {
 		if !m.Voter {
 			continue
 		}
-		theirs, err := askInReach.Call(ctx, r.Client, m.Addr, nil)
+		theirs, err := askReachable.Call(ctx, r.Client, m.Addr, nil)
 		if err == nil && len(*theirs) > len(*own) && !slices.ContainsFunc(*own, func(site string) bool { return !slices.Contains(*theirs, site) }) {
 			better = append(better, m)
 		}

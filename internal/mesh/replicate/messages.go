@@ -233,8 +233,8 @@ type diff struct {
 
 type settleOrder struct {
 	diff
-	// Lookalikes are roots of other datasets, of which one may stand in for Beside.
-	Lookalikes []chunk.Name
+	// Candidates are roots of other datasets, of which one may stand in for Beside.
+	Candidates []chunk.Name
 	After      consensus.Position
 }
 

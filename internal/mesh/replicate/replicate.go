@@ -74,7 +74,7 @@ type Replicator struct {
 	// openers bound the compressed files that are being opened for sending, and closers those that are being made again.
 	openers, closers *semaphore.Weighted
 	opener           archive.Opener
-	lookalikes       lookalikes
+	baseCandidates   baseCandidates
 	// offers are those of the backups that run at this node.
 	offers offerLog
 	// plans and diffs are those that this node is making a page at a time, for other sites and for its own.
@@ -111,7 +111,7 @@ func New(c Config) *Replicator {
 	askReport.Handle(c.Mux, directed(r, (*director).report))
 	askHurry.Handle(c.Mux, directed(r, (*director).hurry))
 	askRecheck.Handle(c.Mux, directed(r, (*director).recheck))
-	askInReach.Handle(c.Mux, r.sitesReached)
+	askReachable.Handle(c.Mux, r.reachableSites)
 	doFetch.Handle(c.Mux, r.fetch)
 	doUnpack.Handle(c.Mux, r.unpack)
 	doFlush.Handle(c.Mux, r.flush)

@@ -41,7 +41,7 @@ func (r *Replicator) findMissing(ctx context.Context, o *settleOrder, emit func(
 		if seen <= o.Skip {
 			return nil
 		}
-		if held && len(o.Lookalikes) > 0 { // It has no base, and would outweigh all the deltas of its segment.
+		if held && len(o.Candidates) > 0 { // It has no base, and would outweigh all the deltas of its segment.
 			return nil
 		}
 		if !held && !item.Node {
@@ -77,7 +77,7 @@ func (r *Replicator) likeBeside(ctx context.Context, o *settleOrder) (like func(
 	next, stop := iter.Pull(func(yield func(manifest.Item) bool) {
 		d := o.diff
 		if d.Beside.IsZero() {
-			d.Beside = r.mostSimilar(ctx, d.Root, o.Lookalikes)
+			d.Beside = r.mostSimilar(ctx, d.Root, o.Candidates)
 		}
 		if d.Beside.IsZero() {
 			return

@@ -40,7 +40,7 @@ func (s *Scheduler) Cap(rate float64) { s.inbound.rate = rate }
 // Capacity returns what the links in reach can carry together, in bytes a second.
 func (s *Scheduler) Capacity() (rate float64) {
 	for _, l := range s.links {
-		if l.inReach {
+		if l.reachable {
 			rate += l.speed()
 		}
 	}

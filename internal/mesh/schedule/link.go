@@ -53,9 +53,9 @@ type Link struct {
 	credit float64
 	epoch  uint64
 
-	inReach bool
-	trip    time.Duration
-	rate    float64 // bytes a second
+	reachable bool
+	trip      time.Duration
+	rate      float64 // bytes a second
 	// best is the highest sample.
 	best      float64
 	overhead  time.Duration
@@ -103,15 +103,15 @@ func (s *Scheduler) Link(site string) *Link {
 
 // Tune tells a link whether its site is in reach, the round trip of the unloaded path,
 // and its cap in bytes a second, of which zero is none.
-func (l *Link) Tune(inReach bool, trip time.Duration, limit float64) {
+func (l *Link) Tune(reachable bool, trip time.Duration, limit float64) {
 	if l.trip > 0 && trip > 2*l.trip+serviceTime { // It has taken another route, whose rate is unknown.
 		l.rate, l.best, l.recent = 0, 0, nil
 	}
-	l.inReach, l.trip, l.limit.rate = inReach, trip, limit
+	l.reachable, l.trip, l.limit.rate = reachable, trip, limit
 }
 
-// InReach returns what Tune was last told.
-func (l *Link) InReach() bool { return l.inReach }
+// Reachable returns what Tune was last told.
+func (l *Link) Reachable() bool { return l.reachable }
 
 // Epoch changes when offers of the link's site have been forgotten, so that it should repeat them.
 func (l *Link) Epoch() uint64 { return l.epoch }
@@ -138,7 +138,7 @@ func (l *Link) Soonest(now time.Time, bytes int64) time.Duration {
 // VerySlow reports whether another link in reach would bring that many bytes far sooner.
 func (s *Scheduler) VerySlow(now time.Time, l *Link, bytes int64) bool {
 	return slices.ContainsFunc(s.links, func(other *Link) bool {
-		return other.inReach && l.Soonest(now, bytes) > 2*other.Soonest(now, bytes)+muchLater/2
+		return other.reachable && l.Soonest(now, bytes) > 2*other.Soonest(now, bytes)+muchLater/2
 	})
 }
 
@@ -210,7 +210,7 @@ func (l *Link) jammed(now time.Time) bool {
 		TimeFor(l.unsent(now), l.ceiling(now)) > 2*l.span()
 }
 
-func (l *Link) usable(now time.Time) bool { return l.inReach && !now.Before(l.restUntil) }
+func (l *Link) usable(now time.Time) bool { return l.reachable && !now.Before(l.restUntil) }
 
 func (l *Link) room(now time.Time) bool {
 	l.requests.rate = min(l.speed(), blindRate)

@@ -12,13 +12,13 @@ const queuedFor = 400 * time.Millisecond
 // known a second into a night, long before their rates are, but a stall of the nodes looks the same
 // while it lasts. pending says that a link has a queue, so that more may soon be known.
 func (s *Scheduler) Observed(now time.Time) (capacity float64, pending bool) {
-	var inReach, queued int
+	var reachable, queued int
 	var carried, remembered float64
 	for _, l := range s.links {
-		if !l.inReach {
+		if !l.reachable {
 			continue
 		}
-		inReach++
+		reachable++
 		if len(l.flying) == 0 || !l.flying[0].Exact || l.rate == 0 { // A new connection is slow at first.
 			continue
 		}
@@ -28,7 +28,7 @@ func (s *Scheduler) Observed(now time.Time) (capacity float64, pending bool) {
 			queued, carried, remembered = queued+1, carried+l.progress(now), remembered+l.speed()
 		}
 	}
-	if queued == 0 || queued == 1 && inReach > 1 { // One link tells nothing of the others.
+	if queued == 0 || queued == 1 && reachable > 1 { // One link tells nothing of the others.
 		return s.Capacity(), pending
 	}
 	return s.Capacity() * carried / remembered, pending

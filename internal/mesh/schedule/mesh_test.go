@@ -228,14 +228,14 @@ func (m *mesh) publish(snapshots ...*snapshot) {
 	}
 }
 
-func (m *mesh) holders(snap *snapshot, to int) (sites []string, inReach bool) {
+func (m *mesh) holders(snap *snapshot, to int) (sites []string, reachable bool) {
 	for i, at := range snap.listed {
 		if at > 0 {
 			sites = append(sites, strconv.Itoa(i))
-			inReach = inReach || m.mbit[i][to] > 0
+			reachable = reachable || m.mbit[i][to] > 0
 		}
 	}
-	return sites, inReach
+	return sites, reachable
 }
 
 // check is what a director and the gate do.
@@ -256,9 +256,9 @@ func (m *mesh) check(s *site, t *Transfer) {
 	if t.Resume.Skip > 0 {
 		result.Outcome = Lacking
 	}
-	var inReach bool
-	result.Holders, inReach = m.holders(snap, s.index)
-	if result.Outcome == Lacking && !inReach {
+	var reachable bool
+	result.Holders, reachable = m.holders(snap, s.index)
+	if result.Outcome == Lacking && !reachable {
 		result.Outcome = NoHolder
 	}
 	if !t.Offered() && !t.planned {
@@ -277,9 +277,9 @@ func (m *mesh) check(s *site, t *Transfer) {
 
 func (m *mesh) refresh(s *site, snap *snapshot) {
 	if t := s.byID[snap.ID]; t != nil {
-		holders, inReach := m.holders(snap, s.index)
+		holders, reachable := m.holders(snap, s.index)
 		s.Holders(t, holders)
-		if inReach {
+		if reachable {
 			s.Wake(m.now, t)
 		}
 	}

@@ -87,7 +87,7 @@ func (seg *Segment) source(l *Link) *source {
 }
 
 func (seg *Segment) servable() bool {
-	return slices.ContainsFunc(seg.sources, func(from source) bool { return !from.Coming && from.link.inReach })
+	return slices.ContainsFunc(seg.sources, func(from source) bool { return !from.Coming && from.link.reachable })
 }
 
 // add returns a transfer's segment, and queues it if it is new.

@@ -32,10 +32,10 @@ func (l *Link) keepProbing(ctx context.Context, wg *sync.WaitGroup, answered fun
 		if addr != open {
 			l.open(ctx, wg, addr, l.control, l.bulk.clients(1)[0])
 		}
-		wasInReach := l.Reachable()
+		wasReachable := l.Reachable()
 		s, err := ping(ctx, l.probes, addr)
 		if err != nil {
-			l.missed(addr, wasInReach)
+			l.missed(addr, wasReachable)
 			open = ""
 			wait.Sleep(ctx, redialEvery/2)
 			continue
@@ -92,11 +92,11 @@ func (l *Link) heard(s sample, timed bool) verdict {
 	return l.path.judge(s)
 }
 
-func (l *Link) missed(addr string, wasInReach bool) {
+func (l *Link) missed(addr string, wasReachable bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.pass(addr)
-	if wasInReach { // Otherwise it may have begun before a heal, and says nothing of calls begun since.
+	if wasReachable { // Otherwise it may have begun before a heal, and says nothing of calls begun since.
 		l.silenced()
 		l.answering, l.silenced = context.WithCancel(context.Background())
 	}

@@ -107,7 +107,7 @@ func (k *Keeper) inventory(ctx context.Context, self uint64) error {
 			}
 		}
 	})
-	var missing, strays []shard.Name
+	var missing, orphans []shard.Name
 	for bucket, wanted := range named.buckets {
 		held, away, err := k.Shards.List(bucket)
 		if err = errors.Join(err, ctx.Err()); err != nil {
@@ -124,7 +124,7 @@ func (k *Keeper) inventory(ctx context.Context, self uint64) error {
 			if _, ok := slices.BinarySearch(wanted, named.of(n, size)); ok {
 				found++
 			} else {
-				strays = append(strays, n)
+				orphans = append(orphans, n)
 			}
 		}
 		if found < len(wanted) {
@@ -134,11 +134,11 @@ func (k *Keeper) inventory(ctx context.Context, self uint64) error {
 				return err
 			}
 		}
-		if len(missing)+len(strays) >= batch || bucket == shard.Buckets-1 {
-			if err := errors.Join(k.markBad(ctx, missing), k.placeStrays(ctx, self, strays)); err != nil {
+		if len(missing)+len(orphans) >= batch || bucket == shard.Buckets-1 {
+			if err := errors.Join(k.markBad(ctx, missing), k.placeOrphans(ctx, self, orphans)); err != nil {
 				return err
 			}
-			missing, strays = nil, nil
+			missing, orphans = nil, nil
 		}
 	}
 	return nil
@@ -163,12 +163,12 @@ func (k *Keeper) missing(self uint64, bucket int) (missing []shard.Name, err err
 	return missing, err
 }
 
-// placeStrays deals with shards that the node has, and the table doesn't count on. They may
+// placeOrphans deals with shards that the node has, and the table doesn't count on. They may
 // be orphans, or have come back with a disk, or have outlived the node's earlier identity.
-func (k *Keeper) placeStrays(ctx context.Context, self uint64, strays []shard.Name) error {
+func (k *Keeper) placeOrphans(ctx context.Context, self uint64, orphans []shard.Name) error {
 	var inherited, returned []shard.Name
 	k.Group.Look(func(r kv.Reader) {
-		for _, n := range strays {
+		for _, n := range orphans {
 			p, i, _ := packtable.Naming(r, n)
 			if p == nil || p.Shards[i].Node != self {
 				k.watch(n)

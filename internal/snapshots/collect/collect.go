@@ -1,5 +1,5 @@
 // Package collect reclaims a site's space. The site's leader spreads the work over
-// the nodes that are up (team.go), and it goes on if any one of them stops.
+// the nodes that are up (workers.go), and it goes on if any one of them stops.
 //
 // A collection has five steps, and may be killed at any of them:
 //

@@ -31,9 +31,9 @@ type session struct {
 	// one that holds the marks, and an earlier leader's orders are refused.
 	token uint64
 	used  time.Time
-	// team is as the orders gave it, with every worker lost that any of them called so.
-	team     *team
-	progress progress
+	// workerSet is as the orders gave it, with every worker lost that any of them called so.
+	workerSet *workerSet
+	progress  progress
 }
 
 // progress is how far the marking has come. Every worker keeps it, for whoever leads next.
@@ -69,7 +69,7 @@ type sessions struct {
 // takeover is what a leader learns of a node's session. Token is zero if there is none.
 type takeover struct {
 	Token, Salt uint64
-	Team        *team
+	WorkerSet   *workerSet
 }
 
 var (
@@ -99,15 +99,15 @@ func (c *Collector) serveSessions() {
 // task is one order under way.
 type task struct {
 	*Collector
-	team
+	workerSet
 	session *session
 	pacer   treewalk.Pacer
 }
 
 // envelope takes an order to one session.
 type envelope[Order any] struct {
-	Token uint64
-	Team  team
+	Token     uint64
+	WorkerSet workerSet
 	// At is a position that the node must have applied before it begins.
 	At    consensus.Position
 	Order Order
@@ -120,14 +120,14 @@ func orderMethod[Order, Result any](name string) rpc.Method[envelope[Order], Res
 
 func serveOrders[Order, Result any](c *Collector, m rpc.Method[envelope[Order], Result], do func(*task, context.Context, Order) (*Result, error)) {
 	m.Handle(c.Mux, func(ctx context.Context, e *envelope[Order]) (*Result, error) {
-		s, err := c.sessions.get(e.Token, &e.Team)
+		s, err := c.sessions.get(e.Token, &e.WorkerSet)
 		if err != nil {
 			return nil, err
 		}
 		if err := c.Group.Wait(ctx, e.At); err != nil {
 			return nil, err
 		}
-		return do(&task{c, e.Team, s, treewalk.Pacer{Store: c.Store, Began: s.opened}}, keeper.InBackground(ctx), e.Order)
+		return do(&task{c, e.WorkerSet, s, treewalk.Pacer{Store: c.Store, Began: s.opened}}, keeper.InBackground(ctx), e.Order)
 	})
 }
 
@@ -164,11 +164,11 @@ func (ss *sessions) takeOver(context.Context, *rpc.Empty) (*takeover, error) {
 		return &takeover{}, nil
 	}
 	s.token, s.used = newToken(), time.Now()
-	return &takeover{Token: s.token, Salt: s.marks.Salt, Team: s.team}, nil
+	return &takeover{Token: s.token, Salt: s.marks.Salt, WorkerSet: s.workerSet}, nil
 }
 
-// get returns the session with that token, which learns what the team, if given, has lost.
-func (ss *sessions) get(token uint64, given *team) (*session, error) {
+// get returns the session with that token, which learns what the set of workers, if given, has lost.
+func (ss *sessions) get(token uint64, given *workerSet) (*session, error) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	s := ss.open
@@ -177,9 +177,9 @@ func (ss *sessions) get(token uint64, given *team) (*session, error) {
 	}
 	s.used = time.Now()
 	if given != nil {
-		known := &team{Workers: slices.Clone(given.Workers), Owners: given.Owners}
-		known.learnLosses(s.team)
-		s.team = known
+		known := &workerSet{Workers: slices.Clone(given.Workers), Owners: given.Owners}
+		known.learnLosses(s.workerSet)
+		s.workerSet = known
 	}
 	return s, nil
 }

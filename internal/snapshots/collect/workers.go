@@ -36,15 +36,15 @@ type worker struct {
 	Lost bool
 }
 
-// team is the nodes that share one collection.
-type team struct {
+// workerSet is the nodes that share one collection.
+type workerSet struct {
 	Workers []worker
 	// Owners has, for each partition of the index, the places in Workers of those that hold
 	// its marks. They hold the partition too, and so can weigh it without a call.
 	Owners []uint8
 }
 
-func (t *team) ownersOf(p int) []uint8 {
+func (t *workerSet) ownersOf(p int) []uint8 {
 	owners := t.Owners[p*copies : (p+1)*copies]
 	if i := slices.Index(owners, nobody); i >= 0 {
 		return owners[:i]
@@ -53,7 +53,7 @@ func (t *team) ownersOf(p int) []uint8 {
 }
 
 // shares returns for each worker the partitions that it is to weigh. It reports whether each has a worker left.
-func (t *team) shares() (shares []partition.Set, complete bool) {
+func (t *workerSet) shares() (shares []partition.Set, complete bool) {
 	shares = make([]partition.Set, len(t.Workers))
 	for p := range partition.Count {
 		left := slices.DeleteFunc(slices.Clone(t.ownersOf(p)), func(owner uint8) bool { return t.Workers[owner].Lost })
@@ -65,20 +65,20 @@ func (t *team) shares() (shares []partition.Set, complete bool) {
 	return shares, true
 }
 
-func (t *team) active() []worker {
+func (t *workerSet) active() []worker {
 	return slices.DeleteFunc(slices.Clone(t.Workers), func(w worker) bool { return w.Lost })
 }
 
-// learnLosses takes on what another account of the same team, if there is one, has lost.
-func (t *team) learnLosses(other *team) {
+// learnLosses takes on what another account of the same set, if there is one, has lost.
+func (t *workerSet) learnLosses(other *workerSet) {
 	for i := 0; other != nil && i < min(len(t.Workers), len(other.Workers)); i++ {
 		t.Workers[i].Lost = t.Workers[i].Lost || other.Workers[i].Lost
 	}
 }
 
-// newTeam spreads the partitions evenly over the nodes that have them whole. It
+// newWorkerSet spreads the partitions evenly over the nodes that have them whole. It
 // returns the most that one node got, or zero if a partition is whole at none.
-func newTeam(nodes []*roster.Node) (t team, most int) {
+func newWorkerSet(nodes []*roster.Node) (t workerSet, most int) {
 	loads := make([]int, len(nodes))
 	for _, n := range nodes {
 		t.Workers = append(t.Workers, worker{Member: n.Member})
@@ -91,7 +91,7 @@ func newTeam(nodes []*roster.Node) (t team, most int) {
 			}
 		}
 		if len(holders) == 0 {
-			return team{}, 0
+			return workerSet{}, 0
 		}
 		slices.SortStableFunc(holders, func(a, b uint8) int { return cmp.Compare(loads[a], loads[b]) })
 		holders = holders[:min(len(holders), copies)]
@@ -103,10 +103,10 @@ func newTeam(nodes []*roster.Node) (t team, most int) {
 	return t, slices.Max(loads)
 }
 
-// coordinator is the leader's handle on a team.
+// coordinator is the leader's handle on the workers.
 type coordinator struct {
 	*Collector
-	team
+	workerSet
 }
 
 // openSessions opens a new session on each node that is up.
@@ -114,7 +114,7 @@ func (c *Collector) openSessions(ctx context.Context) (*coordinator, error) {
 	k := &coordinator{Collector: c}
 	var most int
 	for began := time.Now(); ; {
-		k.team, most = newTeam(c.Store.Roster.Refresh(ctx).Where(func(n *roster.Node) bool { return n.Up }))
+		k.workerSet, most = newWorkerSet(c.Store.Roster.Refresh(ctx).Where(func(n *roster.Node) bool { return n.Up }))
 		if most > 0 {
 			break
 		}
@@ -149,11 +149,11 @@ func (c *Collector) takeOver(ctx context.Context) *coordinator {
 		all.Go(func() { found[i], _ = consensus.CallMember(ctx, c.Group, c.Client, m, doTakeOver, nil) }) // It is then lost.
 	}
 	all.Wait()
-	first := slices.IndexFunc(found, func(t *takeover) bool { return t != nil && t.Team != nil })
+	first := slices.IndexFunc(found, func(t *takeover) bool { return t != nil && t.WorkerSet != nil })
 	if first < 0 {
 		return nil
 	}
-	k := &coordinator{Collector: c, team: team{Workers: slices.Clone(found[first].Team.Workers), Owners: found[first].Team.Owners}}
+	k := &coordinator{Collector: c, workerSet: workerSet{Workers: slices.Clone(found[first].WorkerSet.Workers), Owners: found[first].WorkerSet.Owners}}
 	for i := range k.Workers {
 		w := &k.Workers[i]
 		at := slices.IndexFunc(live, func(m consensus.Member) bool { return m.ID == w.Member.ID })
@@ -162,7 +162,7 @@ func (c *Collector) takeOver(ctx context.Context) *coordinator {
 			continue
 		}
 		w.Member, w.Token = live[at], found[at].Token
-		k.learnLosses(found[at].Team)
+		k.learnLosses(found[at].WorkerSet)
 	}
 	if _, complete := k.shares(); !complete {
 		return nil
@@ -183,7 +183,7 @@ func (k *coordinator) closeSessions(ctx context.Context) {
 
 // send gives one worker an order.
 func send[Order, Result any](ctx context.Context, k *coordinator, w worker, m rpc.Method[envelope[Order], Result], order Order) (*Result, error) {
-	return consensus.CallMember(ctx, k.Group, k.Client, w.Member, m, &envelope[Order]{w.Token, k.team, k.Group.Applied(), order})
+	return consensus.CallMember(ctx, k.Group, k.Client, w.Member, m, &envelope[Order]{w.Token, k.workerSet, k.Group.Applied(), order})
 }
 
 // spread gives each order to whichever node is free, and passes the results,

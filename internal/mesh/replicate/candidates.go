@@ -19,29 +19,29 @@ import (
 // nearly what another host's snapshot does, whose chunks then serve as delta bases. All of this
 // happens between sites, so no host learns of it.
 const (
-	// leastLookalike is the size below which a snapshot is not worth the search.
-	leastLookalike = 1 << 20
+	// minCandidateBytes is the size below which a snapshot is not worth the search.
+	minCandidateBytes = 1 << 20
 	// likenessSample is how many chunks tell whether a snapshot resembles another.
 	likenessSample = 256
 )
 
-// lookalikes is a node's list of the datasets' newest snapshots, by size.
-type lookalikes struct {
+// baseCandidates is a node's list of the datasets' newest snapshots, by size.
+type baseCandidates struct {
 	mu      sync.Mutex
-	all     []lookalike
+	all     []baseCandidate
 	sources map[chunk.Name]bool
 	version uint64
 	// stale is when it may be made again, which must not take more than a small share of the time.
 	stale time.Time
 }
 
-type lookalike struct {
+type baseCandidate struct {
 	root, sources chunk.Name
 	bytes         uint64
 }
 
-func (r *Replicator) refreshLookalikes() (all []lookalike, sources map[chunk.Name]bool) {
-	l := &r.lookalikes
+func (r *Replicator) refreshCandidates() (all []baseCandidate, sources map[chunk.Name]bool) {
+	l := &r.baseCandidates
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	r.Group.Look(func(state kv.Reader) {
@@ -51,36 +51,36 @@ func (r *Replicator) refreshLookalikes() (all []lookalike, sources map[chunk.Nam
 		}
 		l.all, l.sources = nil, map[chunk.Name]bool{}
 		for _, e := range r.Catalog.Heads(state, "", "") {
-			if s := &e.Snapshot; s.Bytes >= leastLookalike {
-				l.all = append(l.all, lookalike{s.Root, s.SourcesHash(), s.Bytes})
+			if s := &e.Snapshot; s.Bytes >= minCandidateBytes {
+				l.all = append(l.all, baseCandidate{s.Root, s.SourcesHash(), s.Bytes})
 				l.sources[s.SourcesHash()] = true
 			}
 		}
-		slices.SortFunc(l.all, func(a, b lookalike) int { return cmp.Or(cmp.Compare(a.bytes, b.bytes), a.root.Compare(b.root)) })
+		slices.SortFunc(l.all, func(a, b baseCandidate) int { return cmp.Or(cmp.Compare(a.bytes, b.bytes), a.root.Compare(b.root)) })
 		l.version, l.stale = version, time.Now().Add(50*time.Since(began))
 	})
 	return l.all, l.sources
 }
 
-// MayHaveLookalike reports whether some dataset has a snapshot of the sources with that hash.
-func (r *Replicator) MayHaveLookalike(sources chunk.Name) bool {
+// MayHaveSimilar reports whether some dataset has a snapshot of the sources with that hash.
+func (r *Replicator) MayHaveSimilar(sources chunk.Name) bool {
 	if len(r.peers.all()) == 0 {
 		return false
 	}
-	_, known := r.refreshLookalikes()
+	_, known := r.refreshCandidates()
 	return known[sources]
 }
 
 // candidates returns the roots of the snapshots that are nearest in size to s: two of the same paths, and two of any.
 func (r *Replicator) candidates(s *record.Snapshot) (roots []chunk.Name) {
-	if s.Bytes < leastLookalike {
+	if s.Bytes < minCandidateBytes {
 		return nil
 	}
-	all, _ := r.refreshLookalikes()
-	above, _ := slices.BinarySearchFunc(all, s.Bytes, func(l lookalike, bytes uint64) int { return cmp.Compare(l.bytes, bytes) })
+	all, _ := r.refreshCandidates()
+	above, _ := slices.BinarySearchFunc(all, s.Bytes, func(l baseCandidate, bytes uint64) int { return cmp.Compare(l.bytes, bytes) })
 	sources, same, others := s.SourcesHash(), 2, 2
 	for below := above - 1; same+others > 0 && (below >= 0 || above < len(all)); {
-		var l lookalike
+		var l baseCandidate
 		if below < 0 || above < len(all) && all[above].bytes-s.Bytes < s.Bytes-all[below].bytes {
 			l, above = all[above], above+1
 		} else {

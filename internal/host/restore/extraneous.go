@@ -7,9 +7,9 @@ import (
 	"github.com/meshvault/meshvault/internal/host/restore/dirfs"
 )
 
-// strays are the names in a folder that have not been spared, at nine bytes each.
+// extraneous holds the names in a folder that have not been spared, at nine bytes each.
 // Two that hash alike are spared together. A nil one is empty.
-type strays struct {
+type extraneous struct {
 	seed maphash.Seed
 	// hashes are sorted and distinct, and left counts those that are not spared.
 	hashes []uint64
@@ -17,8 +17,8 @@ type strays struct {
 	left   int
 }
 
-func listStrays(dir *dirfs.Dir) (*strays, error) {
-	s := &strays{seed: maphash.MakeSeed()}
+func listExtraneous(dir *dirfs.Dir) (*extraneous, error) {
+	s := &extraneous{seed: maphash.MakeSeed()}
 	if err := dir.EachName(func(name string) { s.hashes = append(s.hashes, maphash.String(s.seed, name)) }); err != nil {
 		return nil, err
 	}
@@ -28,30 +28,30 @@ func listStrays(dir *dirfs.Dir) (*strays, error) {
 	return s, nil
 }
 
-func (s *strays) none() bool { return s == nil || s.left == 0 }
+func (s *extraneous) none() bool { return s == nil || s.left == 0 }
 
-func (s *strays) find(name string) (i int, stray bool) {
+func (s *extraneous) find(name string) (i int, found bool) {
 	if s.none() {
 		return 0, false
 	}
-	i, found := slices.BinarySearch(s.hashes, maphash.String(s.seed, name))
+	i, found = slices.BinarySearch(s.hashes, maphash.String(s.seed, name))
 	return i, found && !s.spared[i]
 }
 
-func (s *strays) spare(name string) {
-	if i, stray := s.find(name); stray {
+func (s *extraneous) spare(name string) {
+	if i, found := s.find(name); found {
 		s.spared[i] = true
 		s.left--
 	}
 }
 
-// names reads the folder again, to learn what the strays are called.
-func (s *strays) names(dir *dirfs.Dir) (names []string, err error) {
+// names reads the folder again, to learn what the remaining entries are called.
+func (s *extraneous) names(dir *dirfs.Dir) (names []string, err error) {
 	if s.none() {
 		return nil, nil
 	}
 	err = dir.EachName(func(name string) {
-		if _, stray := s.find(name); stray {
+		if _, found := s.find(name); found {
 			names = append(names, name)
 		}
 	})
