@@ -12,10 +12,14 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/cli/ui"
 	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/host/failover"
+	"github.com/meshvault/meshvault/internal/host/latest"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/text"
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
@@ -43,7 +47,7 @@ type app struct {
 
 func (a *app) close() {
 	for _, site := range a.opened {
-		rememberNodes(a.loaded, site)
+		failover.RememberNodes(a.loaded, site)
 	}
 	for _, c := range a.clients {
 		c.Close()
@@ -93,13 +97,33 @@ func (a *app) sites() ([]*client.Site, error) {
 	for i, site := range chosen {
 		c := rpc.NewClient(profile.Credentials, rpc.Options{Site: site.Name, Purpose: a.purpose})
 		a.clients = append(a.clients, c)
-		sites[i] = client.New(site.Name, c, knownNodes(profile, site))
+		sites[i] = client.New(site.Name, c, failover.KnownNodes(profile, site))
 		sites[i].Fallbacks = slices.Clip(sites[i+1:])
 	}
 	a.opened = append(a.opened, sites...)
 	last := sites[len(sites)-1]
 	last.Timing = last.Timing.LastResort()
 	return sites, nil
+}
+
+// failover returns a runner that tries the profile's sites in turn. It passes
+// over a site that refuses with the declined code, if that is given.
+func (a *app) failover(declined rpc.Code) failover.Runner {
+	return failover.Runner{Sites: a.sites, Notify: a.messages.Printf, Declined: declined}
+}
+
+// atSite runs do at the first site that can be reached.
+func (a *app) atSite(do func(*client.Site) error) error {
+	return a.failover("").Run(context.Background(), func(sites []*client.Site) error { return do(sites[0]) })
+}
+
+// findLatest returns the newest snapshot at any site, and the sites with one that has it first.
+func (a *app) findLatest(ctx context.Context, req api.LatestRequest) (*api.SnapshotInfo, []*client.Site, error) {
+	sites, err := a.sites()
+	if err != nil {
+		return nil, nil, err
+	}
+	return latest.Find(ctx, sites, req, a.siteName != "", a.messages.Printf)
 }
 
 // call makes one call at the first site that answers.
@@ -121,7 +145,7 @@ func (a *app) printJSON(value any) error {
 
 // printf writes one line to standard output, made safe for a terminal.
 func (a *app) printf(format string, args ...any) error {
-	_, err := fmt.Fprintln(a.stdout, ui.Safe(fmt.Sprintf(format, args...)))
+	_, err := fmt.Fprintln(a.stdout, text.Safe(fmt.Sprintf(format, args...)))
 	return err
 }
 

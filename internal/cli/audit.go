@@ -9,6 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/cli/ui"
+	"github.com/meshvault/meshvault/internal/text"
 )
 
 func auditCommand(a *app) *cobra.Command {
@@ -39,7 +40,7 @@ such as a person, a host or the start of a snapshot's ID.`,
 				if e.Error != "" {
 					e.Detail += " FAILED: " + e.Error
 				}
-				table.Row(ui.Time(e.Time), e.Site, e.Who, e.Key, e.Action, e.Detail)
+				table.Row(text.Time(e.Time), e.Site, e.Who, e.Key, e.Action, e.Detail)
 			}
 			return table.Flush()
 		},

@@ -13,9 +13,10 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
-	"github.com/meshvault/meshvault/internal/cli/ui"
 	"github.com/meshvault/meshvault/internal/host/backup"
+	"github.com/meshvault/meshvault/internal/host/failover"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/text"
 )
 
 func backupCommand(a *app) *cobra.Command {
@@ -78,14 +79,16 @@ func (a *app) backup(ctx context.Context, flags *backupFlags, args []string) (*s
 	}
 	var result *backup.Result
 	var site *client.Site
-	err = tour{app: a, declined: rpc.Full, persist: time.Duration(flags.retryFor)}.run(ctx, func(sites []*client.Site) (err error) {
+	runner := a.failover(rpc.Full)
+	runner.RetryFor = time.Duration(flags.retryFor)
+	err = runner.Run(ctx, func(sites []*client.Site) (err error) {
 		site = sites[0]
 		result, err = job.Run(ctx, site)
 		if rpc.CodeOf(err) == rpc.Full {
 			err = fmt.Errorf("%s: %w", site.Name, err)
 		}
 		if job.Spent() && (errors.Is(err, client.ErrUnreachable) || rpc.CodeOf(err) == rpc.Full || rpc.CodeOf(err) == rpc.Retired) {
-			return finalError{fmt.Errorf("%w; a stream can't be read twice, so run the backup again", err)}
+			return failover.FinalError{Err: fmt.Errorf("%w; a stream can't be read twice, so run the backup again", err)}
 		}
 		return err
 	})
@@ -100,7 +103,7 @@ func (a *app) backup(ctx context.Context, flags *backupFlags, args []string) (*s
 func (a *app) concludeBackup(ctx context.Context, result *savedBackup, flags *backupFlags) error {
 	const manyFiles = 100
 	if n := result.Renumbered.Load(); n >= manyFiles && n > result.Files.Load()/2 && !flags.force && !flags.ignoreInode {
-		a.messages.Printf("%s had new inode numbers, and were read in vain; if this file system renumbers them, pass --ignore-inode", ui.Count(n, "file"))
+		a.messages.Printf("%s had new inode numbers, and were read in vain; if this file system renumbers them, pass --ignore-inode", text.Count(n, "file"))
 	}
 	summary := summarize(result.Result, result.took)
 	var outcome error
@@ -113,7 +116,7 @@ func (a *app) concludeBackup(ctx context.Context, result *savedBackup, flags *ba
 	}
 	if summary.Omitted > 0 {
 		// A partial snapshot needs attention even when the wait ran out, which mends itself.
-		return withExit(exitPartial, errors.Join(fmt.Errorf("the snapshot is partial: %s could not be read", ui.Count(summary.Omitted, "item")), outcome))
+		return withExit(exitPartial, errors.Join(fmt.Errorf("the snapshot is partial: %s could not be read", text.Count(summary.Omitted, "item")), outcome))
 	}
 	return outcome
 }
@@ -158,7 +161,7 @@ func backupProgress(c *backup.Counts, started time.Time) string {
 		return fmt.Sprintf("[%s] connecting", elapsed)
 	}
 	return fmt.Sprintf("[%s] %s, %s; read %s, sent %s", elapsed,
-		ui.Count(c.Files.Load(), "file"), ui.Bytes(c.Bytes.Load()), ui.Bytes(c.Read.Load()), ui.Bytes(c.Sent.Load()))
+		text.Count(c.Files.Load(), "file"), text.Bytes(c.Bytes.Load()), text.Bytes(c.Read.Load()), text.Bytes(c.Sent.Load()))
 }
 
 // backupSummary is the result of a backup with --json. A dry run has no snapshot.
@@ -210,11 +213,11 @@ func (a *app) printBackup(s *backupSummary, info *api.SnapshotInfo, quiet bool) 
 	if quiet {
 		return nil
 	}
-	err := a.printf("%s, %s: %d new, %d modified, %d unchanged", ui.Count(s.Files, "file"), ui.Bytes(s.Bytes), s.FilesNew, s.FilesModified, s.FilesUnchanged)
+	err := a.printf("%s, %s: %d new, %d modified, %d unchanged", text.Count(s.Files, "file"), text.Bytes(s.Bytes), s.FilesNew, s.FilesModified, s.FilesUnchanged)
 	if info == nil {
-		return errors.Join(err, a.printf("dry run: would add %s before compression", ui.Bytes(s.BytesAdded)))
+		return errors.Join(err, a.printf("dry run: would add %s before compression", text.Bytes(s.BytesAdded)))
 	}
 	return errors.Join(err,
-		a.printf("added %s, sent as %s, in %s", ui.Bytes(s.BytesAdded), ui.Bytes(s.BytesSent), ui.Elapsed(time.Duration(s.Seconds*float64(time.Second)))),
+		a.printf("added %s, sent as %s, in %s", text.Bytes(s.BytesAdded), text.Bytes(s.BytesSent), text.Elapsed(time.Duration(s.Seconds*float64(time.Second)))),
 		a.printf("snapshot %s saved at %s", info.ID.Short(), strings.Join(info.Sites, ", ")))
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/meshvault/meshvault/internal/api"
-	"github.com/meshvault/meshvault/internal/cli/ui"
+	"github.com/meshvault/meshvault/internal/text"
 )
 
 func checkCommand(a *app) *cobra.Command {
@@ -36,7 +36,7 @@ from another. The exit code is 1 if one is found, or is still waiting for that r
 			if err := printCheck(a, site, found); err != nil || found.DamagedSnapshots == 0 {
 				return err
 			}
-			return fmt.Errorf("site %s has lost data of %s", site, ui.Count(found.DamagedSnapshots, "snapshot"))
+			return fmt.Errorf("site %s has lost data of %s", site, text.Count(found.DamagedSnapshots, "snapshot"))
 		},
 	}
 	cmd.Flags().BoolVar(&req.ReadData, "read-data", false, "also read and verify all the data")
@@ -46,7 +46,7 @@ from another. The exit code is 1 if one is found, or is still waiting for that r
 // elapsedSince returns a progress line for work that reports nothing until it is done.
 func elapsedSince(doing string) func() string {
 	began := time.Now()
-	return func() string { return doing + ", " + ui.Elapsed(time.Since(began)) }
+	return func() string { return doing + ", " + text.Elapsed(time.Since(began)) }
 }
 
 func printCheck(a *app, site string, found *api.CheckResponse) error {
@@ -59,34 +59,34 @@ func printCheck(a *app, site string, found *api.CheckResponse) error {
 			*api.CheckResponse
 		}{site, found})
 	}
-	var text bytes.Buffer
-	statusLine(&text, "Checked %s at %s, and read %s.", ui.Count(found.Snapshots, "snapshot"), site, ui.Bytes(found.ReadBytes))
+	var out bytes.Buffer
+	statusLine(&out, "Checked %s at %s, and read %s.", text.Count(found.Snapshots, "snapshot"), site, text.Bytes(found.ReadBytes))
 	if found.BadShards > 0 {
-		statusLine(&text, "Found %s gone or rotten. The site rebuilds them by itself.", ui.Count(found.BadShards, "shard"))
+		statusLine(&out, "Found %s gone or rotten. The site rebuilds them by itself.", text.Count(found.BadShards, "shard"))
 	}
-	describeDamage(&text, found.Damage)
+	describeDamage(&out, found.Damage)
 	if found.DamagedSnapshots == 0 {
-		statusLine(&text, "Every snapshot is whole.")
+		statusLine(&out, "Every snapshot is whole.")
 	}
-	_, err := text.WriteTo(a.stdout)
+	_, err := out.WriteTo(a.stdout)
 	return err
 }
 
-func describeDamage(text *bytes.Buffer, damage api.Damage) {
+func describeDamage(out *bytes.Buffer, damage api.Damage) {
 	for _, d := range damage.Damaged {
 		remedy := "no site has it whole; a new backup of the same data repairs it"
 		if len(d.Sites) > 0 {
 			remedy = "it is whole at " + strings.Join(d.Sites, ", ")
 		}
-		statusLine(text, "Snapshot %s of %s/%s is damaged (%s):", d.ID.Short(), d.Host, d.Dataset, remedy)
+		statusLine(out, "Snapshot %s of %s/%s is damaged (%s):", d.ID.Short(), d.Host, d.Dataset, remedy)
 		for _, path := range d.Files {
-			statusLine(text, "  %s", path)
+			statusLine(out, "  %s", path)
 		}
 		if d.MoreFiles {
-			statusLine(text, "  and more")
+			statusLine(out, "  and more")
 		}
 	}
 	if rest := damage.DamagedSnapshots - len(damage.Damaged); rest > 0 {
-		statusLine(text, "So are %d more.", rest)
+		statusLine(out, "So are %d more.", rest)
 	}
 }

@@ -129,7 +129,7 @@ func (c *chooser) chooseHolding(ctx context.Context, arg, below string, tried []
 
 // chooseByID finds a snapshot at the first site that lists it.
 func (c *chooser) chooseByID(ctx context.Context, prefix, folder string, among api.LatestRequest) (found *chosen, err error) {
-	err = tour{app: c.app, declined: rpc.NotFound}.run(ctx, func(sites []*client.Site) error {
+	err = c.failover(rpc.NotFound).Run(ctx, func(sites []*client.Site) error {
 		c.widen(ctx, sites[0])
 		resp, err := sites[0].Resolve(ctx, api.ResolveRequest{Spec: prefix, Host: among.Host, Dataset: among.Dataset})
 		switch {

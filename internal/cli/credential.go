@@ -12,6 +12,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/cli/ui"
+	"github.com/meshvault/meshvault/internal/text"
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
@@ -62,7 +63,7 @@ func expiry(t time.Time) string {
 	if t.IsZero() || t.UTC().Year() >= 9999 {
 		return "never"
 	}
-	return ui.Time(t)
+	return text.Time(t)
 }
 
 func credentialListCommand(a *app) *cobra.Command {
@@ -150,7 +151,7 @@ that was stolen; one that is merely gone needs only "meshvault node remove".`,
 				a.messages.Printf("No site is known to have issued that key. It is revoked all the same; check that you typed it right.")
 			}
 			if resp.Kept > 0 {
-				a.messages.Printf("Still valid: %s that it issued. To revoke all that it issued, run this with --enrolled.", ui.Count(resp.Kept, "credential"))
+				a.messages.Printf("Still valid: %s that it issued. To revoke all that it issued, run this with --enrolled.", text.Count(resp.Kept, "credential"))
 			}
 			return printCredentials(a, resp.Revoked)
 		},
@@ -209,7 +210,7 @@ func (a *app) renewIfDue(ctx context.Context, result error) {
 		ctx, cancel := context.WithTimeout(ctx, renewTimeout)
 		defer cancel()
 		if err := a.renew(ctx); err != nil {
-			a.messages.Printf("warning: this host's credential expires on %s, and renewing it failed: %v", ui.Time(id.Expires), err)
+			a.messages.Printf("warning: this host's credential expires on %s, and renewing it failed: %v", text.Time(id.Expires), err)
 		}
 	}
 }

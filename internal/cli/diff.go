@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/meshvault/meshvault/internal/cli/ui"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/text"
 )
 
 type diffRun struct {
@@ -102,8 +102,8 @@ func (r *diffRun) run(ctx context.Context, args []string) error {
 	}
 	s := &r.stats
 	s.Source, s.Target = sides[0].ID, sides[1].ID
-	return r.result(s, "%s changed; %s added (%s); %s removed (%s)", ui.Count(s.ChangedFiles, "file"),
-		ui.Count(s.Added.Files, "file"), ui.Bytes(s.Added.Bytes), ui.Count(s.Removed.Files, "file"), ui.Bytes(s.Removed.Bytes))
+	return r.result(s, "%s changed; %s added (%s); %s removed (%s)", text.Count(s.ChangedFiles, "file"),
+		text.Count(s.Added.Files, "file"), text.Bytes(s.Added.Bytes), text.Count(s.Removed.Files, "file"), text.Bytes(s.Removed.Bytes))
 }
 
 func (r *diffRun) show(c manifest.Change) error {

@@ -9,6 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/cli/ui"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/text"
 )
 
 func diskCommand(a *app) *cobra.Command {
@@ -63,23 +64,23 @@ disks until no snapshot lacks it.`,
 			if accepted.Packs == 0 {
 				return a.result(accepted, "No data is beyond parity, so there is nothing to give up.")
 			}
-			return a.result(accepted, "Giving up %s.", ui.Count(accepted.Packs, "pack"))
+			return a.result(accepted, "Giving up %s.", text.Count(accepted.Packs, "pack"))
 		},
 	}
 }
 
 // statusDisks lists the disks, unless each node has just one that works.
-func statusDisks(text *bytes.Buffer, s *api.SiteStatus) {
+func statusDisks(out *bytes.Buffer, s *api.SiteStatus) {
 	if !slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return len(n.Disks) > 1 || len(n.Disks) == 1 && n.Disks[0].State != "ok" }) {
 		return
 	}
-	table := ui.NewTable(text, "NODE", "DISK", "STATE", "USED", "FREE")
+	table := ui.NewTable(out, "NODE", "DISK", "STATE", "USED", "FREE")
 	for _, n := range s.Nodes {
 		for _, d := range n.Disks {
 			if d.Flash {
 				d.State += ", flash"
 			}
-			table.Row(n.Name, d.Path, d.State, ui.Bytes(d.UsedBytes), ui.Bytes(d.FreeBytes))
+			table.Row(n.Name, d.Path, d.State, text.Bytes(d.UsedBytes), text.Bytes(d.FreeBytes))
 		}
 	}
 	_ = table.Flush()

@@ -9,8 +9,8 @@ import (
 	"strconv"
 	"unicode/utf8"
 
-	"github.com/meshvault/meshvault/internal/cli/ui"
 	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/text"
 )
 
 // pathJSON is a path that JSON doesn't lose.
@@ -87,7 +87,7 @@ func (a *app) printEntry(at string, e *manifest.Entry, long bool) error {
 		note = " -> " + e.Target
 	}
 	owner := func(name string, number uint32) string { return cmp.Or(name, strconv.FormatUint(uint64(number), 10)) }
-	return a.printf("%s %-8s %-8s %12d %s %s%s", permissions(e), owner(e.User, e.UID), owner(e.Group, e.GID), e.Size, ui.Time(e.ModTime.Time()), at, note)
+	return a.printf("%s %-8s %-8s %12d %s %s%s", permissions(e), owner(e.User, e.UID), owner(e.Group, e.GID), e.Size, text.Time(e.ModTime.Time()), at, note)
 }
 
 // buffered runs a command that prints many lines.
@@ -103,5 +103,5 @@ func unreadable(faults int) error {
 	if faults == 0 {
 		return nil
 	}
-	return fmt.Errorf("%s could not be read", ui.Count(faults, "part"))
+	return fmt.Errorf("%s could not be read", text.Count(faults, "part"))
 }

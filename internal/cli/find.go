@@ -12,12 +12,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/meshvault/meshvault/internal/api/client"
-	"github.com/meshvault/meshvault/internal/cli/ui"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/browse"
 	"github.com/meshvault/meshvault/internal/host/fetch"
+	"github.com/meshvault/meshvault/internal/text"
 )
 
 type findRun struct {
@@ -106,7 +106,7 @@ func (r *findRun) run(ctx context.Context, patterns []string) error {
 	case r.json:
 		_, err = io.WriteString(r.stdout, "]\n")
 	case hits == 0:
-		r.messages.Printf("no match in %s", ui.Count(len(snapshots), "snapshot"))
+		r.messages.Printf("no match in %s", text.Count(len(snapshots), "snapshot"))
 	}
 	return err
 }
@@ -176,7 +176,7 @@ func (r *findRun) print(s *chosen, m browse.Match, firstSnapshot, firstMatch boo
 	case r.json:
 		_, err = io.WriteString(r.stdout, ",")
 	case firstMatch:
-		err = r.printf("in %s (%s, %s, %s):", s.ID.Short(), s.Snapshot.Host, s.Snapshot.Dataset, ui.Time(s.Snapshot.Time))
+		err = r.printf("in %s (%s, %s, %s):", s.ID.Short(), s.Snapshot.Host, s.Snapshot.Dataset, text.Time(s.Snapshot.Time))
 	}
 	if r.json {
 		return cmp.Or(err, r.printJSON(describeEntry(m.Path, m.Entry)))

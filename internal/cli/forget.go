@@ -11,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/cli/ui"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/text"
 )
 
 func forgetCommand(a *app) *cobra.Command {
@@ -54,13 +55,13 @@ func previewForget(ctx context.Context, a *app, pick *picker, specs []string) er
 	return a.result(struct {
 		DryRun bool `json:"dry_run"`
 		*api.ForgetPreview
-	}{true, preview}, "Would put %s in the trash.", ui.Count(len(preview.Snapshots), "snapshot"))
+	}{true, preview}, "Would put %s in the trash.", text.Count(len(preview.Snapshots), "snapshot"))
 }
 
 func printBriefs(a *app, snapshots []api.Brief) error {
 	table := ui.NewTable(a.stdout, "ID", "Time", "Host", "Dataset", "Size", "Origin")
 	for _, s := range snapshots {
-		table.Row(s.ID.Short(), ui.Time(s.Time), s.Host, s.Dataset, ui.Bytes(s.Bytes), s.Origin)
+		table.Row(s.ID.Short(), text.Time(s.Time), s.Host, s.Dataset, text.Bytes(s.Bytes), s.Origin)
 	}
 	return table.Flush()
 }
@@ -89,13 +90,13 @@ func (p *picker) change(ctx context.Context, a *app, specs []string, method rpc.
 	if len(found.IDs) == 1 {
 		return a.result(found, done+".", "snapshot "+found.IDs[0].Short())
 	}
-	return a.result(found, done+".", ui.Count(len(found.IDs), "snapshot"))
+	return a.result(found, done+".", text.Count(len(found.IDs), "snapshot"))
 }
 
 // withIDs calls do at the first site that knows of the snapshots. It decides
 // once what "latest" means, so that a change of site cannot make that a second one.
 func (p *picker) withIDs(ctx context.Context, a *app, specs []string, do func(*client.Site, *api.IDs) error) error {
-	prefixes, sites := slices.Compact(slices.Sorted(slices.Values(specs))), tour{app: a}
+	prefixes, sites := slices.Compact(slices.Sorted(slices.Values(specs))), a.failover("")
 	if i := slices.Index(prefixes, api.Latest); i >= 0 {
 		if p.host == "" {
 			return errors.New(`"latest" needs --host here, and means a listed snapshot: see "meshvault snapshots" and "meshvault trash" for IDs`)
@@ -104,10 +105,10 @@ func (p *picker) withIDs(ctx context.Context, a *app, specs []string, do func(*c
 		if err != nil {
 			return err
 		}
-		prefixes[i], sites.declined = latest.ID.String(), rpc.NotFound
+		prefixes[i], sites.Declined = latest.ID.String(), rpc.NotFound
 	}
 	var found *api.IDs
-	return sites.run(ctx, func(sites []*client.Site) (err error) {
+	return sites.Run(ctx, func(sites []*client.Site) (err error) {
 		if found == nil {
 			if found, err = client.Call(ctx, sites[0], api.Identify, &api.IdentifyRequest{Prefixes: prefixes}); err != nil {
 				return err

@@ -6,8 +6,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/meshvault/meshvault/internal/api"
-	"github.com/meshvault/meshvault/internal/cli/ui"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/text"
 )
 
 func gcCommand(a *app) *cobra.Command {
@@ -38,33 +38,33 @@ for other sites. If you interrupt the command, the collection goes on.`,
 					*api.Collection
 				}{site, c})
 			}
-			var text bytes.Buffer
-			statusLine(&text, "Freed %s at %s and copied %s, in %s.", ui.Bytes(c.FreedBytes), site, ui.Bytes(c.CopiedBytes), seconds(c.Seconds))
-			describeUnfreed(&text, c)
-			_, err = text.WriteTo(a.stdout)
+			var out bytes.Buffer
+			statusLine(&out, "Freed %s at %s and copied %s, in %s.", text.Bytes(c.FreedBytes), site, text.Bytes(c.CopiedBytes), seconds(c.Seconds))
+			describeUnfreed(&out, c)
+			_, err = out.WriteTo(a.stdout)
 			return err
 		},
 	}
 }
 
-func describeUnfreed(text *bytes.Buffer, c *api.Collection) {
+func describeUnfreed(out *bytes.Buffer, c *api.Collection) {
 	if c.DeferredBytes > 0 {
-		statusLine(text, "Up to %s more goes by itself, once the running backups, restores and transfers have ended.", ui.Bytes(c.DeferredBytes))
+		statusLine(out, "Up to %s more goes by itself, once the running backups, restores and transfers have ended.", text.Bytes(c.DeferredBytes))
 	}
 	for _, h := range c.HeldBack {
 		if c.Problem != "" { // Nothing has been weighed.
-			statusLine(text, "Site %s holds back %s in the trash.", h.Site, ui.Count(h.Snapshots, "snapshot"))
+			statusLine(out, "Site %s holds back %s in the trash.", h.Site, text.Count(h.Snapshots, "snapshot"))
 		} else {
-			statusLine(text, "Site %s holds back %s in the trash, whose release will free about %s.", h.Site, ui.Count(h.Snapshots, "snapshot"), ui.Bytes(h.UniqueBytes))
+			statusLine(out, "Site %s holds back %s in the trash, whose release will free about %s.", h.Site, text.Count(h.Snapshots, "snapshot"), text.Bytes(h.UniqueBytes))
 		}
 	}
 }
 
 // statusCollection is the paragraph of status on collection and damage.
-func statusCollection(text *bytes.Buffer, s *api.SiteStatus) {
+func statusCollection(out *bytes.Buffer, s *api.SiteStatus) {
 	if c := s.Collection; c != nil {
-		statusLine(text, "The last collection, at %s, freed %s.", ui.Time(c.Time), ui.Bytes(c.FreedBytes))
-		describeUnfreed(text, c)
+		statusLine(out, "The last collection, at %s, freed %s.", text.Time(c.Time), text.Bytes(c.FreedBytes))
+		describeUnfreed(out, c)
 	}
-	describeDamage(text, s.Damage)
+	describeDamage(out, s.Damage)
 }

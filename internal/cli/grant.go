@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/meshvault/meshvault/internal/api"
-	"github.com/meshvault/meshvault/internal/cli/ui"
 	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/text"
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
@@ -147,7 +147,7 @@ func grant(ctx context.Context, a *app, req *api.IssueRequest, out string) (*con
 		return nil, err
 	}
 	if resp.Others > 0 {
-		a.messages.Printf("%s %s also has %s; see meshvault credential list %[1]s %[2]s", req.Role, req.Name, ui.Count(resp.Others, "older credential"))
+		a.messages.Printf("%s %s also has %s; see meshvault credential list %[1]s %[2]s", req.Role, req.Name, text.Count(resp.Others, "older credential"))
 	}
 	profile, err := adopt(own, key, resp, a.siteName)
 	if err != nil {

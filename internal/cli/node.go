@@ -14,8 +14,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/meshvault/meshvault/internal/api"
-	"github.com/meshvault/meshvault/internal/cli/ui"
 	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/text"
 	"github.com/meshvault/meshvault/internal/trust"
 	"github.com/meshvault/meshvault/internal/wait"
 )
@@ -137,7 +137,7 @@ func nodeDrainCommand(a *app) *cobra.Command {
 			case !load.Draining:
 				return a.result(load, "%s stays in service.", load.Name)
 			case !load.Empty:
-				return a.result(load, "%s is draining, with %s to move.", load.Name, ui.Count(load.Packs, "pack"))
+				return a.result(load, "%s is draining, with %s to move.", load.Name, text.Count(load.Packs, "pack"))
 			}
 			return a.result(load, "%s is empty. To finish, run: meshvault node remove %[1]s", load.Name)
 		},
@@ -151,7 +151,7 @@ func nodeDrainCommand(a *app) *cobra.Command {
 func awaitDrained(ctx context.Context, a *app, load *api.NodeLoad) (_ *api.NodeLoad, err error) {
 	var left atomic.Uint64
 	left.Store(load.Packs)
-	defer a.messages.Progress(func() string { return ui.Count(left.Load(), "pack") + " to move" })()
+	defer a.messages.Progress(func() string { return text.Count(left.Load(), "pack") + " to move" })()
 	// One full node need not stop a drain, so it is named only once nothing moves.
 	const pollsBeforeStalled = 6
 	still := 0
@@ -169,7 +169,7 @@ func awaitDrained(ctx context.Context, a *app, load *api.NodeLoad) (_ *api.NodeL
 			still = 0
 		} else if still++; still == pollsBeforeStalled {
 			a.messages.Printf("Waiting, with %s to move: there is no room on %s. Run gc, add a node, or run: meshvault node drain %s --undo",
-				ui.Count(load.Packs, "pack"), strings.Join(load.Full, ", "), load.Name)
+				text.Count(load.Packs, "pack"), strings.Join(load.Full, ", "), load.Name)
 		}
 	}
 	return load, nil

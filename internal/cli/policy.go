@@ -15,6 +15,7 @@ import (
 	"github.com/meshvault/meshvault/internal/cli/ui"
 	"github.com/meshvault/meshvault/internal/glob"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/text"
 )
 
 func policyCommand(a *app) *cobra.Command {
@@ -224,9 +225,9 @@ func runPlan(ctx context.Context, a *app, method rpc.Method[api.PlanRequest, api
 	case report.Kept == 0:
 		return a.result(report, "No policy covers any of these snapshots, so none expires.")
 	case report.DryRun:
-		return a.result(report, "Would keep %s and expire %d.", ui.Count(report.Kept, "snapshot"), report.Expired)
+		return a.result(report, "Would keep %s and expire %d.", text.Count(report.Kept, "snapshot"), report.Expired)
 	}
-	return a.result(report, "Kept %s and put %d in the trash.", ui.Count(report.Kept, "snapshot"), report.Expired)
+	return a.result(report, "Kept %s and put %d in the trash.", text.Count(report.Kept, "snapshot"), report.Expired)
 }
 
 func (r *planReport) add(a *app, verdicts []api.Verdict) error {
@@ -243,7 +244,7 @@ func (r *planReport) add(a *app, verdicts []api.Verdict) error {
 		case a.json:
 			r.Snapshots = append(r.Snapshots, v)
 		default:
-			table.Row(action, v.ID.Short(), ui.Time(v.Time), v.Host, v.Dataset, strings.Join(v.Reasons, "; "))
+			table.Row(action, v.ID.Short(), text.Time(v.Time), v.Host, v.Dataset, strings.Join(v.Reasons, "; "))
 		}
 	}
 	return table.Flush()

@@ -8,6 +8,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/cli/ui"
 	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/text"
 )
 
 func quotaCommand(a *app) *cobra.Command {
@@ -32,7 +33,7 @@ func setQuotaCommand(a *app) *cobra.Command {
 			if _, err := call(cmd.Context(), a, api.SetQuota, &quota); err != nil {
 				return err
 			}
-			return a.result(quota, "Each host that matches %s may add %s a night.", strings.Join(quota.Hosts, " or "), ui.Bytes(quota.NightlyBytes))
+			return a.result(quota, "Each host that matches %s may add %s a night.", strings.Join(quota.Hosts, " or "), text.Bytes(quota.NightlyBytes))
 		},
 	}
 	cmd.Flags().StringArrayVarP(&quota.Hosts, "host", "H", nil, "the hosts that match this `pattern`; may be repeated")
@@ -67,7 +68,7 @@ func listQuotasCommand(a *app) *cobra.Command {
 			}
 			table := ui.NewTable(a.stdout, "NAME", "HOSTS", "NIGHTLY")
 			for _, q := range *all {
-				table.Row(q.Name, strings.Join(q.Hosts, " "), ui.Bytes(q.NightlyBytes))
+				table.Row(q.Name, strings.Join(q.Hosts, " "), text.Bytes(q.NightlyBytes))
 			}
 			return table.Flush()
 		},

@@ -15,6 +15,7 @@ import (
 	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/observe/report"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/text"
 )
 
 func reportCommand(a *app) *cobra.Command {
@@ -36,13 +37,13 @@ code is 0 whenever a site answers: scripts should read "counts" and "sites_with_
 			if a.json {
 				return a.printJSON(r)
 			}
-			var text bytes.Buffer
-			reportVerdict(&text, r)
-			reportSites(&text, r.Sites)
-			reportLinks(&text, report.Links(r.Sites))
-			reportLargest(&text, r.Largest)
-			reportDatasets(&text, r.Datasets)
-			_, err = text.WriteTo(a.stdout)
+			var out bytes.Buffer
+			reportVerdict(&out, r)
+			reportSites(&out, r.Sites)
+			reportLinks(&out, report.Links(r.Sites))
+			reportLargest(&out, r.Largest)
+			reportDatasets(&out, r.Datasets)
+			_, err = out.WriteTo(a.stdout)
 			return err
 		},
 	}
@@ -50,7 +51,7 @@ code is 0 whenever a site answers: scripts should read "counts" and "sites_with_
 	return cmd
 }
 
-func reportVerdict(text *bytes.Buffer, r *api.ReportResponse) {
+func reportVerdict(out *bytes.Buffer, r *api.ReportResponse) {
 	var counts []string
 	for _, f := range api.Findings() {
 		if n := r.Counts[f]; n > 0 {
@@ -62,13 +63,13 @@ func reportVerdict(text *bytes.Buffer, r *api.ReportResponse) {
 			counts = append(counts, fmt.Sprintf("site %s: %s", site.Name, site.State))
 		}
 	}
-	statusLine(text, "%s, as %s sees them: %s.", ui.Count(r.Hosts, "host"), r.Site, cmp.Or(strings.Join(counts, ", "), "nothing to look at"))
+	statusLine(out, "%s, as %s sees them: %s.", text.Count(r.Hosts, "host"), r.Site, cmp.Or(strings.Join(counts, ", "), "nothing to look at"))
 }
 
-func reportSites(text *bytes.Buffer, sites []api.SiteReport) {
-	text.WriteString("\n")
+func reportSites(out *bytes.Buffer, sites []api.SiteReport) {
+	out.WriteString("\n")
 	var notes []string
-	table := ui.NewTable(text, "SITE", "STATE", "NODES UP", "ON THE WAY", "USED", "FREE", "OUTLOOK")
+	table := ui.NewTable(out, "SITE", "STATE", "NODES UP", "ON THE WAY", "USED", "FREE", "OUTLOOK")
 	for _, site := range sites {
 		s := site.Status
 		if s == nil {
@@ -81,7 +82,7 @@ func reportSites(text *bytes.Buffer, sites []api.SiteReport) {
 			state = strings.ToUpper(state)
 		}
 		if st := s.Storage; s.Leader != "" {
-			table.Row(site.Name, state, nodes, s.Snapshots.Pending, ui.Bytes(st.UsedBytes), ui.Bytes(st.FreeBytes), st.Outlook())
+			table.Row(site.Name, state, nodes, s.Snapshots.Pending, text.Bytes(st.UsedBytes), text.Bytes(st.FreeBytes), st.Outlook())
 		} else {
 			table.Row(site.Name, state, nodes, "-", "-", "-", "-")
 		}
@@ -91,39 +92,39 @@ func reportSites(text *bytes.Buffer, sites []api.SiteReport) {
 	}
 	_ = table.Flush()
 	for _, note := range notes {
-		statusLine(text, "%s", note)
+		statusLine(out, "%s", note)
 	}
 }
 
-func reportLinks(text *bytes.Buffer, links []report.Link) {
+func reportLinks(out *bytes.Buffer, links []report.Link) {
 	if len(links) == 0 {
 		return
 	}
-	text.WriteString("\n")
-	table := ui.NewTable(text, "FROM", "TO", "ROUND TRIP", "RATE", "BACKLOG", "ETA")
+	out.WriteString("\n")
+	table := ui.NewTable(out, "FROM", "TO", "ROUND TRIP", "RATE", "BACKLOG", "ETA")
 	for _, link := range links {
 		trip, eta := "DOWN", "-"
 		if link.Up {
-			trip = ui.Elapsed(link.RoundTrip)
+			trip = text.Elapsed(link.RoundTrip)
 		}
 		if link.ETA > 0 {
-			eta = ui.Elapsed(link.ETA)
+			eta = text.Elapsed(link.ETA)
 		}
-		rate := ui.Bytes(link.Rate) + "/s"
+		rate := text.Bytes(link.Rate) + "/s"
 		if link.Limit > 0 {
-			rate += " (cap " + ui.Bytes(link.Limit) + "/s)"
+			rate += " (cap " + text.Bytes(link.Limit) + "/s)"
 		}
-		table.Row(link.From, link.To, trip, rate, ui.Bytes(link.Backlog), eta)
+		table.Row(link.From, link.To, trip, rate, text.Bytes(link.Backlog), eta)
 	}
 	_ = table.Flush()
 }
 
-func reportDatasets(text *bytes.Buffer, rows []api.DatasetReport) {
+func reportDatasets(out *bytes.Buffer, rows []api.DatasetReport) {
 	if len(rows) == 0 {
 		return
 	}
-	text.WriteString("\n")
-	table := ui.NewTable(text, "HOST", "DATASET", "FINDINGS", "SNAPSHOT", "TIME", "SIZE", "HELD AT", "TEST RESTORE")
+	out.WriteString("\n")
+	table := ui.NewTable(out, "HOST", "DATASET", "FINDINGS", "SNAPSHOT", "TIME", "SIZE", "HELD AT", "TEST RESTORE")
 	for _, row := range rows {
 		var words []string
 		for _, f := range row.Findings {
@@ -133,20 +134,20 @@ func reportDatasets(text *bytes.Buffer, rows []api.DatasetReport) {
 		if row.Snapshot.IsZero() {
 			table.Row(row.Host, "-", findings, "-", "-", "-", "-", "-")
 		} else {
-			table.Row(row.Host, row.Dataset, findings, row.Snapshot.Short(), ui.Time(row.Time), ui.Bytes(row.Bytes), heldAt(&row), tested(row.TestRestore))
+			table.Row(row.Host, row.Dataset, findings, row.Snapshot.Short(), text.Time(row.Time), text.Bytes(row.Bytes), heldAt(&row), tested(row.TestRestore))
 		}
 	}
 	_ = table.Flush()
 }
 
-func reportLargest(text *bytes.Buffer, hosts []api.HostUsage) {
+func reportLargest(out *bytes.Buffer, hosts []api.HostUsage) {
 	if len(hosts) == 0 {
 		return
 	}
-	text.WriteString("\n")
-	table := ui.NewTable(text, "ADDED MOST", "LAST NIGHT", "USUAL", "NOTES")
+	out.WriteString("\n")
+	table := ui.NewTable(out, "ADDED MOST", "LAST NIGHT", "USUAL", "NOTES")
 	for _, u := range hosts {
-		table.Row(u.Host, ui.Bytes(u.AddedBytes), ui.Bytes(u.UsualBytes), usageNotes(&u))
+		table.Row(u.Host, text.Bytes(u.AddedBytes), text.Bytes(u.UsualBytes), usageNotes(&u))
 	}
 	_ = table.Flush()
 }
@@ -154,10 +155,10 @@ func reportLargest(text *bytes.Buffer, hosts []api.HostUsage) {
 func tested(record api.TestRecord) string {
 	var words []string
 	if t := record.Failed; t != nil {
-		words = append(words, fmt.Sprintf("FAILED %s at %s (%s)", ui.Time(t.Time), t.Site, t.Problem))
+		words = append(words, fmt.Sprintf("FAILED %s at %s (%s)", text.Time(t.Time), t.Site, t.Problem))
 	}
 	if t := record.Passed; t != nil {
-		words = append(words, fmt.Sprintf("passed %s at %s", ui.Time(t.Time), t.Site))
+		words = append(words, fmt.Sprintf("passed %s at %s", text.Time(t.Time), t.Site))
 	}
 	return cmp.Or(strings.Join(words, ", "), "not yet")
 }

@@ -13,12 +13,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/meshvault/meshvault/internal/cli/ui"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/filter"
 	"github.com/meshvault/meshvault/internal/host/localpath"
 	"github.com/meshvault/meshvault/internal/host/restore"
+	"github.com/meshvault/meshvault/internal/text"
 )
 
 // restoreRun is one use of the restore command.
@@ -158,12 +158,12 @@ func (r *restoreRun) pass(s *chosen, doing string, do func(*restore.Tally) error
 	var tally restore.Tally
 	began, total := time.Now(), ""
 	if s.folder == "/" && !r.include.given() && !r.exclude.given() {
-		total = " of " + ui.Bytes(s.Snapshot.Bytes)
+		total = " of " + text.Bytes(s.Snapshot.Bytes)
 	}
 	progress := func() string {
 		sum := tally.Summary()
-		return fmt.Sprintf("%s: %s%s, %s, %s/s", doing, ui.Bytes(sum.Bytes), total,
-			ui.Count(sum.Files+sum.Unchanged+sum.Kept, "file"), ui.Bytes(uint64(float64(sum.Bytes)/time.Since(began).Seconds())))
+		return fmt.Sprintf("%s: %s%s, %s, %s/s", doing, text.Bytes(sum.Bytes), total,
+			text.Count(sum.Files+sum.Unchanged+sum.Kept, "file"), text.Bytes(uint64(float64(sum.Bytes)/time.Since(began).Seconds())))
 	}
 	if !r.quiet {
 		defer r.messages.Progress(progress)()
@@ -212,8 +212,8 @@ func (r *restoreRun) conclude(out restoreJSON) error {
 	if out.DryRun {
 		verb = "would restore"
 	}
-	line := fmt.Sprintf("%s %s and %s of %s from %s, fetching %s, in %s", verb, ui.Count(out.Files, "file"), ui.Count(out.Dirs, "folder"),
-		out.ID.Short(), out.Site, ui.Bytes(out.FetchedBytes), ui.Elapsed(time.Duration(out.Seconds*float64(time.Second))))
+	line := fmt.Sprintf("%s %s and %s of %s from %s, fetching %s, in %s", verb, text.Count(out.Files, "file"), text.Count(out.Dirs, "folder"),
+		out.ID.Short(), out.Site, text.Bytes(out.FetchedBytes), text.Elapsed(time.Duration(out.Seconds*float64(time.Second))))
 	for i, n := range []uint64{out.Unchanged, out.Kept, out.Deleted, out.Omitted} {
 		if n > 0 {
 			line += fmt.Sprintf("; %d %s", n, []string{"already there", "kept", "deleted", "not in the backup"}[i])
@@ -223,9 +223,9 @@ func (r *restoreRun) conclude(out restoreJSON) error {
 		line += "; verified"
 	}
 	if r.forbidden > 0 {
-		r.messages.Printf("warning: %s not restored exactly (--verbose lists all); owners, devices and some attributes need root", ui.Count(out.Inexact, "path"))
+		r.messages.Printf("warning: %s not restored exactly (--verbose lists all); owners, devices and some attributes need root", text.Count(out.Inexact, "path"))
 	} else if out.Inexact > 0 {
-		r.messages.Printf("warning: %s not restored exactly, since the target can't hold all of the metadata", ui.Count(out.Inexact, "path"))
+		r.messages.Printf("warning: %s not restored exactly, since the target can't hold all of the metadata", text.Count(out.Inexact, "path"))
 	}
 	if !r.quiet || r.json {
 		if err := unlessReaderLeft(r.result(out, "%s", line)); err != nil {
@@ -234,7 +234,7 @@ func (r *restoreRun) conclude(out restoreJSON) error {
 	}
 	var failures []error
 	if out.Failed > 0 {
-		failures = append(failures, fmt.Errorf("%s could not be restored", ui.Count(out.Failed, "path")))
+		failures = append(failures, fmt.Errorf("%s could not be restored", text.Count(out.Failed, "path")))
 	}
 	for _, pattern := range r.opts.Filter.Include.Unused() {
 		failures = append(failures, fmt.Errorf("nothing in the snapshot matches %.300q", pattern))

@@ -17,7 +17,9 @@ import (
 	"github.com/meshvault/meshvault/internal/cli/ui"
 	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/latest"
 	"github.com/meshvault/meshvault/internal/host/restore"
+	"github.com/meshvault/meshvault/internal/text"
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
@@ -38,7 +40,9 @@ type fleetRestore struct {
 	verify, dryRun, delete bool
 	within                 config.Duration
 
-	fleet *fleet
+	fleet *latest.Fleet
+	// missedNewer is set once a job's newest snapshot has turned out to be out of reach.
+	missedNewer atomic.Bool
 	// asOf is the time by which a snapshot's age is judged.
 	asOf time.Time
 }
@@ -95,19 +99,23 @@ func (r *fleetRestore) run(ctx context.Context, hosts []string) error {
 	}
 	r.asOf = cmp.Or(among.Before, time.Now())
 	defer boundMemoryOf(r.parallel)()
-	if r.fleet, err = r.findFleet(ctx, among, hosts); err != nil {
+	sites, err := r.sites()
+	if err != nil {
 		return err
 	}
-	outcomes := make([]hostOutcome, len(r.fleet.jobs)+len(r.fleet.unmatched))
+	if r.fleet, err = latest.FindFleet(ctx, sites, among, hosts, r.warn); err != nil {
+		return err
+	}
+	outcomes := make([]hostOutcome, len(r.fleet.Jobs)+len(r.fleet.Unmatched))
 	var done atomic.Int64
-	stop := r.messages.Progress(func() string { return fmt.Sprintf("restoring: %d of %d done", done.Load(), len(r.fleet.jobs)) })
+	stop := r.messages.Progress(func() string { return fmt.Sprintf("restoring: %d of %d done", done.Load(), len(r.fleet.Jobs)) })
 	var group errgroup.Group
 	group.SetLimit(r.parallel)
 	// The jobs of one dataset share the folders above their sources, and so take turns.
-	for first, end := range r.fleet.datasets() {
+	for first, end := range r.fleet.Datasets() {
 		group.Go(func() error {
 			for i := first; i < end && ctx.Err() == nil; i++ {
-				outcomes[i] = r.restoreJob(ctx, &r.fleet.jobs[i])
+				outcomes[i] = r.restoreJob(ctx, &r.fleet.Jobs[i])
 				done.Add(1)
 			}
 			return context.Cause(ctx)
@@ -118,15 +126,15 @@ func (r *fleetRestore) run(ctx context.Context, hosts []string) error {
 	if err != nil {
 		return err
 	}
-	for i, pattern := range r.fleet.unmatched {
-		outcomes[len(r.fleet.jobs)+i] = hostOutcome{Host: pattern, State: stateFailed, Reason: "no site in reach knows of such a snapshot"}
+	for i, pattern := range r.fleet.Unmatched {
+		outcomes[len(r.fleet.Jobs)+i] = hostOutcome{Host: pattern, State: stateFailed, Reason: "no site in reach knows of such a snapshot"}
 	}
 	return r.summarize(outcomes)
 }
 
 func (r *fleetRestore) restoreJob(ctx context.Context, job *api.SnapshotInfo) hostOutcome {
 	out := hostOutcome{Host: job.Snapshot.Host, Dataset: job.Snapshot.Dataset, State: stateFailed}
-	info, sites, missed, err := r.fleet.locate(ctx, job)
+	info, sites, missed, err := r.fleet.Locate(ctx, job)
 	if err != nil {
 		out.Reason = err.Error()
 		return out
@@ -141,8 +149,8 @@ func (r *fleetRestore) restoreJob(ctx context.Context, job *api.SnapshotInfo) ho
 	case err != nil:
 		out.Reason = err.Error()
 	case missed != nil:
-		r.fleet.missedNewer.Store(true)
-		out.State, out.Reason = stateStale, fmt.Sprintf("%s of %s is newer, but no site in reach has it", missed.ID.Short(), ui.Time(missed.Snapshot.Time))
+		r.missedNewer.Store(true)
+		out.State, out.Reason = stateStale, fmt.Sprintf("%s of %s is newer, but no site in reach has it", missed.ID.Short(), text.Time(missed.Snapshot.Time))
 	case age > time.Duration(r.within):
 		out.State, out.Reason = stateStale, fmt.Sprintf("it is %.1f days old", age.Hours()/24)
 	case s.Rewritten:
@@ -150,7 +158,7 @@ func (r *fleetRestore) restoreJob(ctx context.Context, job *api.SnapshotInfo) ho
 	case s.Shrunken:
 		out.State, out.Reason = stateDoubtful, "it is empty, or far smaller than the one before; --before chooses an earlier one"
 	case s.Omitted > 0:
-		out.State, out.Reason = stateDoubtful, "the backup could not read "+ui.Count(s.Omitted, "item")
+		out.State, out.Reason = stateDoubtful, "the backup could not read "+text.Count(s.Omitted, "item")
 	default:
 		out.State = stateRestored
 	}
@@ -166,7 +174,7 @@ func (r *fleetRestore) write(ctx context.Context, s *chosen, out *hostOutcome) e
 		chooser: &chooser{narrowing: r.narrowing}, opts: restore.Options{Target: out.Target, Overwrite: restore.Always, Delete: r.delete},
 		verify: r.verify, quiet: true, casualties: []casualtyJSON{},
 	}
-	r.fleet.widen(ctx, s.site)
+	r.fleet.Widen(ctx, s.site)
 	root, err := s.lookup(ctx, "", manifest.DepthExtents)
 	if err != nil {
 		return err
@@ -177,7 +185,7 @@ func (r *fleetRestore) write(ctx context.Context, s *chosen, out *hostOutcome) e
 	}
 	result.Seconds, out.restoreJSON = time.Since(began).Seconds(), &result
 	if result.Failed > 0 {
-		return fmt.Errorf("%s could not be restored", ui.Count(result.Failed, "path"))
+		return fmt.Errorf("%s could not be restored", text.Count(result.Failed, "path"))
 	}
 	return nil
 }
@@ -195,7 +203,7 @@ func (r *fleetRestore) summarize(outcomes []hostOutcome) error {
 	if r.json {
 		err = r.printJSON(map[string]any{
 			stateRestored: counts[stateRestored], stateDoubtful: counts[stateDoubtful], stateStale: counts[stateStale], stateFailed: counts[stateFailed],
-			"dry_run": r.dryRun, "unreachable_sites": r.fleet.silent(), "hosts": outcomes,
+			"dry_run": r.dryRun, "unreachable_sites": r.fleet.Unreachable(), "hosts": outcomes,
 		})
 	} else {
 		err = cmp.Or(r.printOutcomes(outcomes), r.printf("%s", line))
@@ -203,7 +211,7 @@ func (r *fleetRestore) summarize(outcomes []hostOutcome) error {
 	switch err = unlessReaderLeft(err); {
 	case err != nil || counts[stateRestored] == len(outcomes):
 		return err
-	case counts[stateFailed] > 0 || r.fleet.missedNewer.Load():
+	case counts[stateFailed] > 0 || r.missedNewer.Load():
 		return errors.New("not every host has its newest snapshot back")
 	}
 	return withExit(exitPartial, errors.New("every host has its newest snapshot back, but some of those are old or doubtful"))
@@ -215,7 +223,7 @@ func (r *fleetRestore) printOutcomes(outcomes []hostOutcome) error {
 	for _, state := range []string{stateRestored, stateDoubtful, stateStale, stateFailed} {
 		for _, o := range outcomes {
 			if o.State == state && o.restoreJSON != nil {
-				table.Row(o.Host, o.Dataset, o.ID.Short(), ui.Time(o.Time), o.Site, o.State, o.Reason)
+				table.Row(o.Host, o.Dataset, o.ID.Short(), text.Time(o.Time), o.Site, o.State, o.Reason)
 			} else if o.State == state {
 				table.Row(o.Host, o.Dataset, "", "", "", o.State, o.Reason)
 			}

@@ -8,9 +8,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/meshvault/meshvault/internal/api/client"
-	"github.com/meshvault/meshvault/internal/cli/ui"
 	"github.com/meshvault/meshvault/internal/host/seed"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/text"
 )
 
 func seedCommand(a *app) *cobra.Command {
@@ -36,8 +36,8 @@ type seedSummary struct {
 // seeding runs work at the first site that answers, and shows its progress.
 func (a *app) seeding(ctx context.Context, doing string, work func(*client.Site, *seed.Tally) error) (summary seedSummary, err error) {
 	var tally seed.Tally
-	defer a.messages.Progress(func() string { return doing + ", " + ui.Bytes(tally.Bytes.Load()) })()
-	err = tour{app: a, declined: rpc.Conflict}.run(ctx, func(sites []*client.Site) error {
+	defer a.messages.Progress(func() string { return doing + ", " + text.Bytes(tally.Bytes.Load()) })()
+	err = a.failover(rpc.Conflict).Run(ctx, func(sites []*client.Site) error {
 		summary.Site = sites[0].Name
 		return work(sites[0], &tally)
 	})
@@ -62,7 +62,7 @@ more disks at once. Run again with the same folders, it writes only what they do
 				return err
 			}
 			return a.result(summary, "the disks hold what %s lacks of %s at %s; this run wrote %s",
-				export.For, ui.Count(summary.Snapshots, "snapshot"), summary.Site, ui.Bytes(summary.Bytes))
+				export.For, text.Count(summary.Snapshots, "snapshot"), summary.Site, text.Bytes(summary.Bytes))
 		},
 	}
 	cmd.Flags().StringVar(&export.For, "for", "", "the `site` that the disks will go to")
@@ -94,10 +94,10 @@ The exit code is 1 if a disk is damaged or from another mesh. All that can be re
 			for _, fault := range faults {
 				a.messages.Printf("%s: %s", fault.Dir, fault.Problem)
 			}
-			if err := a.result(summary, "site %s took in %s, %s", summary.Site, ui.Count(summary.Chunks, "chunk"), ui.Bytes(summary.Bytes)); err != nil || len(faults) == 0 {
+			if err := a.result(summary, "site %s took in %s, %s", summary.Site, text.Count(summary.Chunks, "chunk"), text.Bytes(summary.Bytes)); err != nil || len(faults) == 0 {
 				return err
 			}
-			return fmt.Errorf("%s could not be taken in whole", ui.Count(len(faults), "disk"))
+			return fmt.Errorf("%s could not be taken in whole", text.Count(len(faults), "disk"))
 		},
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/cli/ui"
 	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/text"
 )
 
 func siteCommand(a *app) *cobra.Command {
@@ -38,7 +39,7 @@ func siteListCommand(a *app) *cobra.Command {
 			for _, site := range mesh.Sites {
 				held := "nothing"
 				if site.HoldsBack.Snapshots > 0 {
-					held = ui.Count(site.HoldsBack.Snapshots, "snapshot") + ", " + ui.Bytes(site.HoldsBack.Bytes)
+					held = text.Count(site.HoldsBack.Snapshots, "snapshot") + ", " + text.Bytes(site.HoldsBack.Bytes)
 				}
 				table.Row(site.Name, len(site.Nodes), siteState(mesh.Site, &site), held)
 			}
@@ -62,11 +63,11 @@ func siteState(here string, site *api.MeshSite) string {
 	case site.Name == here:
 		return "this site"
 	case !site.InContact:
-		return "out of contact since " + ui.Time(site.Since)
+		return "out of contact since " + text.Time(site.Since)
 	case site.Problem != "":
 		return site.Problem
 	}
-	return "in contact since " + ui.Time(site.Since)
+	return "in contact since " + text.Time(site.Since)
 }
 
 func siteAddCommand(a *app) *cobra.Command {
@@ -143,7 +144,7 @@ If a retired site returns after all, its snapshots are imported, and
 				return err
 			}
 			if len(lost) > 0 {
-				a.messages.Printf("no remaining site has the whole of %s: see `meshvault site lost`", ui.Count(len(lost), "snapshot"))
+				a.messages.Printf("no remaining site has the whole of %s: see `meshvault site lost`", text.Count(len(lost), "snapshot"))
 			}
 			return a.result(map[string]any{"retired": args, "lost": lost}, "Retired %s.", strings.Join(args, ", "))
 		},

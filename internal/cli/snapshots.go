@@ -15,6 +15,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/cli/ui"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/text"
 )
 
 func snapshotsCommand(a *app) *cobra.Command {
@@ -164,7 +165,7 @@ func (a *app) printSnapshots(list []*snapshotJSON) error {
 				notes = append(notes, []string{"sibling", "partial", "shrunken", "rewritten", "held"}[i])
 			}
 		}
-		table.Row(s.ID.Short(), ui.Time(s.Time), s.Host, s.Dataset, ui.Bytes(s.Bytes),
+		table.Row(s.ID.Short(), text.Time(s.Time), s.Host, s.Dataset, text.Bytes(s.Bytes),
 			strings.Join(s.Sites, ","), strings.Join(s.Tags, ","), strings.Join(notes, ","), strings.Join(s.Paths, " "))
 	}
 	return table.Flush()

@@ -13,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/cli/ui"
+	"github.com/meshvault/meshvault/internal/text"
 )
 
 func statusCommand(a *app) *cobra.Command {
@@ -65,47 +66,47 @@ func printStatus(w io.Writer, s *api.SiteStatus) error {
 		statusCollection,
 		statusPeers,
 	} {
-		var text bytes.Buffer
-		section(&text, s)
-		if text.Len() > 0 {
-			paragraphs = append(paragraphs, text.String())
+		var out bytes.Buffer
+		section(&out, s)
+		if out.Len() > 0 {
+			paragraphs = append(paragraphs, out.String())
 		}
 	}
 	_, err := io.WriteString(w, strings.Join(paragraphs, "\n"))
 	return err
 }
 
-func statusLine(text *bytes.Buffer, format string, args ...any) {
-	text.WriteString(ui.Safe(fmt.Sprintf(format, args...)) + "\n")
+func statusLine(out *bytes.Buffer, format string, args ...any) {
+	out.WriteString(text.Safe(fmt.Sprintf(format, args...)) + "\n")
 }
 
-func statusVerdict(text *bytes.Buffer, s *api.SiteStatus) {
+func statusVerdict(out *bytes.Buffer, s *api.SiteStatus) {
 	if s.Healthy {
-		statusLine(text, "Site %s is healthy.", s.Site)
+		statusLine(out, "Site %s is healthy.", s.Site)
 	} else {
-		statusLine(text, "Site %s is NOT healthy:", s.Site)
+		statusLine(out, "Site %s is NOT healthy:", s.Site)
 	}
 	for _, problem := range s.Problems {
-		statusLine(text, "  - %s", problem)
+		statusLine(out, "  - %s", problem)
 	}
 	if s.SafeToStop {
-		statusLine(text, "It is safe to stop one node.")
+		statusLine(out, "It is safe to stop one node.")
 	} else {
-		statusLine(text, "It is NOT safe to stop a node: %s.", strings.Join(s.StopRisks, "; "))
+		statusLine(out, "It is NOT safe to stop a node: %s.", strings.Join(s.StopRisks, "; "))
 	}
 	if s.Storage.Survives != "" {
-		statusLine(text, "%s", s.Storage.Survives)
+		statusLine(out, "%s", s.Storage.Survives)
 	}
 	for _, warning := range s.Warnings {
-		statusLine(text, "Warning: %s.", warning)
+		statusLine(out, "Warning: %s.", warning)
 	}
 }
 
-func statusNodes(text *bytes.Buffer, s *api.SiteStatus) {
+func statusNodes(out *bytes.Buffer, s *api.SiteStatus) {
 	if len(s.Nodes) == 0 {
 		return
 	}
-	table := ui.NewTable(text, "NODE", "ADDRESS", "STATE", "ROLE", "USED", "FREE", "VERSION")
+	table := ui.NewTable(out, "NODE", "ADDRESS", "STATE", "ROLE", "USED", "FREE", "VERSION")
 	for _, n := range s.Nodes {
 		state, role := string(n.State), "learner"
 		if n.Drained {
@@ -119,7 +120,7 @@ func statusNodes(text *bytes.Buffer, s *api.SiteStatus) {
 			role = "voter"
 		}
 		if n.State == api.NodeUp {
-			table.Row(n.Name, n.Addr, state, role, ui.Bytes(n.UsedBytes), ui.Bytes(n.FreeBytes), cmp.Or(n.Version, "-"))
+			table.Row(n.Name, n.Addr, state, role, text.Bytes(n.UsedBytes), text.Bytes(n.FreeBytes), cmp.Or(n.Version, "-"))
 		} else {
 			table.Row(n.Name, n.Addr, state, role, "-", "-", cmp.Or(n.Version, "-"))
 		}
@@ -127,23 +128,23 @@ func statusNodes(text *bytes.Buffer, s *api.SiteStatus) {
 	_ = table.Flush()
 }
 
-func statusContents(text *bytes.Buffer, s *api.SiteStatus) {
+func statusContents(out *bytes.Buffer, s *api.SiteStatus) {
 	if s.Leader == "" {
 		return
 	}
 	c, st := s.Snapshots, s.Storage
-	statusLine(text, "Snapshots: %d restorable here, %d on the way, %d in the trash.", c.Listed, c.Pending, c.Trashed)
-	statusLine(text, "Data: %s in %s, %s with parity; %s free.",
-		ui.Bytes(st.Bytes), ui.Count(st.Packs, "pack"), ui.Bytes(st.UsedBytes), ui.Bytes(st.FreeBytes))
+	statusLine(out, "Snapshots: %d restorable here, %d on the way, %d in the trash.", c.Listed, c.Pending, c.Trashed)
+	statusLine(out, "Data: %s in %s, %s with parity; %s free.",
+		text.Bytes(st.Bytes), text.Count(st.Packs, "pack"), text.Bytes(st.UsedBytes), text.Bytes(st.FreeBytes))
 	if st.RepairingPacks+st.MovingPacks > 0 {
-		statusLine(text, "Upkeep: %s to repair, %d to move.", ui.Count(st.RepairingPacks, "pack"), st.MovingPacks)
+		statusLine(out, "Upkeep: %s to repair, %d to move.", text.Count(st.RepairingPacks, "pack"), st.MovingPacks)
 	}
 	for _, h := range s.Holdbacks {
-		statusLine(text, "Site %s has yet to release %s, of %s.", h.Site, ui.Count(h.Snapshots, "expired snapshot"), ui.Bytes(h.Bytes))
+		statusLine(out, "Site %s has yet to release %s, of %s.", h.Site, text.Count(h.Snapshots, "expired snapshot"), text.Bytes(h.Bytes))
 	}
 }
 
-func statusPeers(text *bytes.Buffer, s *api.SiteStatus) {
+func statusPeers(out *bytes.Buffer, s *api.SiteStatus) {
 	if len(s.Peers) == 0 {
 		return
 	}
@@ -153,25 +154,25 @@ func statusPeers(text *bytes.Buffer, s *api.SiteStatus) {
 			inbound[link.Site] = link
 		}
 	}
-	table := ui.NewTable(text, "SITE", "CONTACT", "ROUND TRIP", "RECEIVING", "BACKLOG", "ETA")
+	table := ui.NewTable(out, "SITE", "CONTACT", "ROUND TRIP", "RECEIVING", "BACKLOG", "ETA")
 	for _, p := range s.Peers {
 		link, contact, trip, eta := inbound[p.Site], "none for "+seconds(p.Seconds), "-", "-"
 		if p.InContact {
 			contact, trip = "yes", fmt.Sprintf("%.0f ms", p.RoundTripMS)
 		}
-		rate := ui.Bytes(link.Rate) + "/s"
+		rate := text.Bytes(link.Rate) + "/s"
 		if link.Limit > 0 {
-			rate += " (cap " + ui.Bytes(link.Limit) + "/s)"
+			rate += " (cap " + text.Bytes(link.Limit) + "/s)"
 		}
 		if link.ETASeconds > 0 {
 			eta = seconds(link.ETASeconds)
 		}
-		table.Row(p.Site, contact, trip, rate, ui.Bytes(link.BacklogBytes), eta)
+		table.Row(p.Site, contact, trip, rate, text.Bytes(link.BacklogBytes), eta)
 	}
 	_ = table.Flush()
 	for _, p := range s.Peers {
 		if p.Problem != "" {
-			statusLine(text, "%s: %s", p.Site, p.Problem)
+			statusLine(out, "%s: %s", p.Site, p.Problem)
 		}
 	}
 	if r := s.Replication; r != nil && r.Fresh+r.Backlog > 0 {
@@ -179,8 +180,8 @@ func statusPeers(text *bytes.Buffer, s *api.SiteStatus) {
 		if r.ETASeconds > 0 {
 			eta = ", for about " + seconds(r.ETASeconds) + " more"
 		}
-		statusLine(text, "Fetching %d fresh and %d older snapshots%s.", r.Fresh, r.Backlog, eta)
+		statusLine(out, "Fetching %d fresh and %d older snapshots%s.", r.Fresh, r.Backlog, eta)
 	}
 }
 
-func seconds(s float64) string { return ui.Elapsed(time.Duration(s * float64(time.Second))) }
+func seconds(s float64) string { return text.Elapsed(time.Duration(s * float64(time.Second))) }

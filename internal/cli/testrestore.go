@@ -11,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/cli/ui"
 	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/text"
 )
 
 func testRestoreCommand(a *app) *cobra.Command {
@@ -64,7 +65,7 @@ func printTestRestores(a *app, results []api.TestRestore) error {
 	}
 	table := ui.NewTable(a.stdout, "HOST", "DATASET", "SNAPSHOT", "SITE", "READ", "RESULT")
 	for _, t := range results {
-		read := ui.Bytes(t.ReadBytes)
+		read := text.Bytes(t.ReadBytes)
 		if t.Sampled {
 			read += " (a sample)"
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/cli/ui"
 	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/text"
 )
 
 func trashCommand(a *app) *cobra.Command {
@@ -71,7 +72,7 @@ func printTrash(a *app, all []api.Trashed) error {
 		case t.Obstacle != "":
 			undelete = "kept: " + t.Obstacle
 		}
-		table.Row(t.ID.Short(), ui.Time(t.Time), t.Host, t.Dataset, ui.Bytes(t.Bytes), undelete, strings.Join(t.WaitingFor, ", "))
+		table.Row(t.ID.Short(), text.Time(t.Time), t.Host, t.Dataset, text.Bytes(t.Bytes), undelete, strings.Join(t.WaitingFor, ", "))
 	}
 	return table.Flush()
 }

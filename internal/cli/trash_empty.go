@@ -10,10 +10,10 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
-	"github.com/meshvault/meshvault/internal/cli/ui"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/kit"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/text"
 )
 
 func trashEmptyCommand(a *app, filter *api.SnapshotsRequest) *cobra.Command {
@@ -59,7 +59,7 @@ whose successor it lacks.`,
 			if err := errors.Join(failures...); err != nil {
 				return fmt.Errorf("not every site has let go: %w", err)
 			}
-			return a.result(api.IDs{IDs: ids}, "Gave up %s. Run `meshvault gc` at each site to free the space now.", ui.Count(len(ids), "snapshot"))
+			return a.result(api.IDs{IDs: ids}, "Gave up %s. Run `meshvault gc` at each site to free the space now.", text.Count(len(ids), "snapshot"))
 		},
 	}
 	cmd.Flags().StringVar(&dir, "kit", "", "the `folder` that init wrote; only its recovery/ is needed")
@@ -103,7 +103,7 @@ func emptyTrashAt(ctx context.Context, k *kit.Kit, site api.MeshSite, ids []reco
 		kept = append(kept, resp.Kept...)
 	}
 	if len(kept) > 0 {
-		return fmt.Errorf("%s keeps %s (%s: %s); repeat this later", site.Name, ui.Count(len(kept), "snapshot"), kept[0].ID.Short(), kept[0].Obstacle)
+		return fmt.Errorf("%s keeps %s (%s: %s); repeat this later", site.Name, text.Count(len(kept), "snapshot"), kept[0].ID.Short(), kept[0].Obstacle)
 	}
 	return nil
 }

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/meshvault/meshvault/internal/cli/ui"
 	"github.com/meshvault/meshvault/internal/kit"
 	"github.com/meshvault/meshvault/internal/localmesh"
+	"github.com/meshvault/meshvault/internal/text"
 )
 
 func upCommand(a *app) *cobra.Command {
@@ -35,7 +35,7 @@ func upCommand(a *app) *cobra.Command {
 			hasSites, hasNodes := len(k.Mesh.Sites), len(k.Mesh.Sites[0].Nodes)
 			if (cmd.Flags().Changed("sites") && sites != hasSites) || (cmd.Flags().Changed("nodes") && nodes != hasNodes) {
 				return fmt.Errorf("%s holds a mesh of %s with %s each: leave out --sites and --nodes, or choose another folder",
-					dir, ui.Count(hasSites, "site"), ui.Count(hasNodes, "node"))
+					dir, text.Count(hasSites, "site"), text.Count(hasNodes, "node"))
 			}
 			program, err := os.Executable()
 			if err != nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/cli/ui"
+	"github.com/meshvault/meshvault/internal/text"
 )
 
 func usageCommand(a *app) *cobra.Command {
@@ -28,7 +29,7 @@ WOULD FREE about the most that forgetting all of the host's snapshots would free
 			}
 			table := ui.NewTable(a.stdout, "HOST", "LAST NIGHT", "USUAL", "WAN", "WOULD FREE", "NOTES")
 			for _, u := range *all {
-				table.Row(u.Host, ui.Bytes(u.AddedBytes), ui.Bytes(u.UsualBytes), ui.Bytes(u.WANBytes), ui.Bytes(u.WouldFreeBytes), usageNotes(&u))
+				table.Row(u.Host, text.Bytes(u.AddedBytes), text.Bytes(u.UsualBytes), text.Bytes(u.WANBytes), text.Bytes(u.WouldFreeBytes), usageNotes(&u))
 			}
 			return table.Flush()
 		},
@@ -43,10 +44,10 @@ func usageNotes(u *api.HostUsage) string {
 		notes = append(notes, "suddenly grown")
 	}
 	if u.UnsavedBytes > 0 {
-		notes = append(notes, ui.Bytes(u.UnsavedBytes)+" in unfinished backups")
+		notes = append(notes, text.Bytes(u.UnsavedBytes)+" in unfinished backups")
 	}
 	if u.Quota != "" {
-		notes = append(notes, "quota "+u.Quota+" of "+ui.Bytes(u.QuotaBytes))
+		notes = append(notes, "quota "+u.Quota+" of "+text.Bytes(u.QuotaBytes))
 	}
 	return strings.Join(notes, ", ")
 }

@@ -1,9 +1,10 @@
-// Package text words names, sizes and counts for people, on a terminal or a page.
+// Package text words names, sizes, counts and times for people, on a terminal or a page.
 package text
 
 import (
 	"strconv"
 	"strings"
+	"time"
 	"unicode"
 	"unicode/utf8"
 
@@ -39,4 +40,18 @@ func Count[N ~int | ~int64 | ~uint64](n N, noun string) string {
 		noun += "s"
 	}
 	return humanize.Comma(int64(n)) + " " + noun
+}
+
+// Time formats an instant in the local time zone.
+func Time(t time.Time) string { return t.Local().Format(time.DateTime) }
+
+// Elapsed formats a duration with a precision that suits its size.
+func Elapsed(d time.Duration) string {
+	switch {
+	case d < time.Second:
+		return d.Round(time.Millisecond).String()
+	case d < time.Minute:
+		return d.Round(100 * time.Millisecond).String()
+	}
+	return d.Round(time.Second).String()
 }

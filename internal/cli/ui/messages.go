@@ -9,6 +9,8 @@ import (
 
 	"golang.org/x/term"
 	"golang.org/x/text/width"
+
+	"github.com/meshvault/meshvault/internal/text"
 )
 
 const (
@@ -44,7 +46,7 @@ func NewMessages(w io.Writer) *Messages {
 
 // Printf writes one line, made safe.
 func (m *Messages) Printf(format string, args ...any) {
-	m.print(Safe(fmt.Sprintf(format, args...)))
+	m.print(text.Safe(fmt.Sprintf(format, args...)))
 }
 
 // Error writes the error that ends a command.
@@ -78,7 +80,7 @@ func (m *Messages) Progress(line func() string) (stop func()) {
 		for {
 			select {
 			case <-ticker.C:
-				m.draw(clip(Safe(line()), m.columns()-1))
+				m.draw(clip(text.Safe(line()), m.columns()-1))
 			case <-done:
 				m.draw("")
 				return

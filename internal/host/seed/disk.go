@@ -21,6 +21,7 @@ import (
 
 	"lukechampine.com/blake3"
 
+	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/format/pack"
 )
 
@@ -67,6 +68,8 @@ func readLabel(dir string) (l label, err error) {
 }
 
 // write replaces a disk's label, whole or not at all.
+// Unlike config.WriteFile it leaves the label readable by others,
+// since another user will import the disk.
 func (l label) write(dir string) error {
 	data, err := json.Marshal(l)
 	if err != nil {
@@ -84,10 +87,7 @@ func (l label) write(dir string) error {
 	if err := os.Rename(temp, filepath.Join(dir, labelFile)); err != nil {
 		return err
 	}
-	if folder, err := os.Open(dir); err == nil {
-		_ = folder.Sync() // Not every system can, and an older label only costs a volume.
-		return folder.Close()
-	}
+	config.SyncDir(dir)
 	return nil
 }
 

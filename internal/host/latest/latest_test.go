@@ -1,4 +1,4 @@
-package cli
+package latest
 
 import (
 	"strings"
@@ -13,11 +13,11 @@ func TestLatestAsksAgainASiteThatAnsweredJustBeforeACommit(t *testing.T) {
 	older := &api.SnapshotInfo{ID: record.ID{1}, Snapshot: record.Snapshot{Order: 1}, Sites: []string{"a", "b"}}
 	newer := &api.SnapshotInfo{ID: record.ID{2}, Snapshot: record.Snapshot{Order: 2}, Sites: []string{"a"}}
 	// latest has site a answer with first, and then always with later. Site b has heard that a lists the newer.
-	latest := func(first, later *api.SnapshotInfo) (*opinion, error) {
-		return askUntilAgreed(t.Context(), api.LatestRequest{}, func(*api.LatestRequest) opinions {
+	latest := func(first, later *api.SnapshotInfo) (*reply, error) {
+		return askUntilAgreed(t.Context(), api.LatestRequest{}, func(*api.LatestRequest) replies {
 			listed := first
 			first = later
-			return opinions{
+			return replies{
 				{site: &client.Site{Name: "a"}, LatestResponse: &api.LatestResponse{Listed: listed}},
 				{site: &client.Site{Name: "b"}, LatestResponse: &api.LatestResponse{Listed: older, Pending: newer}},
 			}

@@ -1,4 +1,4 @@
-package cli
+package failover
 
 import (
 	"crypto/sha256"
@@ -27,8 +27,8 @@ func knownNodesFile(profile *config.Profile, site string) string {
 	return filepath.Join(root, fmt.Sprintf("nodes-%x-%s", mesh[:8], site))
 }
 
-// knownNodes returns the profile's addresses for a site, and those remembered.
-func knownNodes(profile *config.Profile, site config.Site) []string {
+// KnownNodes returns the profile's addresses for a site, and those remembered.
+func KnownNodes(profile *config.Profile, site config.Site) []string {
 	addrs := slices.Clone(site.Nodes)
 	text, _ := os.ReadFile(knownNodesFile(profile, site.Name))
 	for addr := range strings.FieldsSeq(string(text)) {
@@ -39,13 +39,13 @@ func knownNodes(profile *config.Profile, site config.Site) []string {
 	return addrs
 }
 
-// rememberNodes notes the site's live nodes, if any of them is news.
-func rememberNodes(profile *config.Profile, site *client.Site) {
+// RememberNodes notes the site's live nodes, if any of them is news.
+func RememberNodes(profile *config.Profile, site *client.Site) {
 	listed, err := profile.Choose(site.Name)
 	if err != nil {
 		return
 	}
-	live, known := site.Live(), knownNodes(profile, listed[0])
+	live, known := site.Live(), KnownNodes(profile, listed[0])
 	path := knownNodesFile(profile, site.Name)
 	if path != "" && slices.ContainsFunc(live, func(addr string) bool { return !slices.Contains(known, addr) }) {
 		_ = os.MkdirAll(filepath.Dir(path), 0o700)

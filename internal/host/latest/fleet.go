@@ -1,4 +1,4 @@
-package cli
+package latest
 
 import (
 	"cmp"
@@ -9,7 +9,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
@@ -18,15 +17,13 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 )
 
-// fleet is the backup jobs of many hosts, and the sites that can restore them.
-type fleet struct {
+// Fleet is the backup jobs of many hosts, and the sites that can restore them.
+type Fleet struct {
 	among api.LatestRequest
-	// jobs has the newest snapshot that any site knows of each, by host and dataset.
-	jobs []api.SnapshotInfo
-	// unmatched are the hosts and patterns that have none.
-	unmatched []string
-	// missedNewer is set once a job's newest snapshot has turned out to be out of reach.
-	missedNewer atomic.Bool
+	// Jobs has the newest snapshot that any site knows of each, by host and dataset.
+	Jobs []api.SnapshotInfo
+	// Unmatched are the hosts and patterns that have none.
+	Unmatched []string
 
 	mu sync.Mutex
 	// sites leaves out those that were unreachable, or each host would wait for them again.
@@ -36,18 +33,14 @@ type fleet struct {
 	warn        func(error)
 }
 
-// findFleet asks all sites for the jobs of the hosts that match, since each may know of some that the others don't.
-func (a *app) findFleet(ctx context.Context, among api.LatestRequest, hosts []string) (*fleet, error) {
+// FindFleet asks all sites for the jobs of the hosts that match, since each may know of some that the others don't.
+func FindFleet(ctx context.Context, sites []*client.Site, among api.LatestRequest, hosts []string, warn func(error)) (*Fleet, error) {
 	for _, pattern := range hosts {
 		if err := glob.Check(pattern); err != nil {
 			return nil, err
 		}
 	}
-	sites, err := a.sites()
-	if err != nil {
-		return nil, err
-	}
-	f := &fleet{among: among, sites: sites, unreachable: []string{}, widened: map[*client.Site]bool{}, warn: a.warn}
+	f := &Fleet{among: among, sites: sites, unreachable: []string{}, widened: map[*client.Site]bool{}, warn: warn}
 	if len(hosts) == 1 {
 		among.HostPattern = hosts[0]
 	}
@@ -84,7 +77,7 @@ func listJobs(ctx context.Context, site *client.Site, among api.LatestRequest) (
 }
 
 // merge keeps the jobs of the hosts that match, each once.
-func (f *fleet) merge(known []api.SnapshotInfo, hosts []string) {
+func (f *Fleet) merge(known []api.SnapshotInfo, hosts []string) {
 	used := map[string]bool{}
 	patterns := slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return !glob.HasMeta(host) })
 	for _, host := range hosts {
@@ -108,17 +101,17 @@ func (f *fleet) merge(known []api.SnapshotInfo, hosts []string) {
 	}
 	for _, name := range slices.SortedFunc(maps.Keys(byDataset), func(a, b [2]string) int { return slices.Compare(a[:], b[:]) }) {
 		slices.SortFunc(byDataset[name], func(a, b api.SnapshotInfo) int { return b.Compare(&a) })
-		f.jobs = append(f.jobs, api.DistinctJobs(byDataset[name])...)
+		f.Jobs = append(f.Jobs, api.DistinctJobs(byDataset[name])...)
 	}
-	f.unmatched = slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return used[host] })
+	f.Unmatched = slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return used[host] })
 }
 
-// datasets yields where each dataset's jobs begin and end.
-func (f *fleet) datasets() iter.Seq2[int, int] {
+// Datasets yields where each dataset's jobs begin and end.
+func (f *Fleet) Datasets() iter.Seq2[int, int] {
 	return func(yield func(int, int) bool) {
 		first := 0
-		for end := 1; end <= len(f.jobs); end++ {
-			if s := &f.jobs[first].Snapshot; end < len(f.jobs) && f.jobs[end].Snapshot.Host == s.Host && f.jobs[end].Snapshot.Dataset == s.Dataset {
+		for end := 1; end <= len(f.Jobs); end++ {
+			if s := &f.Jobs[first].Snapshot; end < len(f.Jobs) && f.Jobs[end].Snapshot.Host == s.Host && f.Jobs[end].Snapshot.Dataset == s.Dataset {
 				continue
 			}
 			if !yield(first, end) {
@@ -129,50 +122,50 @@ func (f *fleet) datasets() iter.Seq2[int, int] {
 	}
 }
 
-// locate returns the newest snapshot of a job that can be had, with the sites in the
+// Locate returns the newest snapshot of a job that can be had, with the sites in the
 // order in which to ask them, and any newer one that can't be had.
-func (f *fleet) locate(ctx context.Context, job *api.SnapshotInfo) (found *api.SnapshotInfo, sites []*client.Site, missed *api.SnapshotInfo, err error) {
+func (f *Fleet) Locate(ctx context.Context, job *api.SnapshotInfo) (found *api.SnapshotInfo, sites []*client.Site, missed *api.SnapshotInfo, err error) {
 	req := f.among
 	req.Host, req.Dataset, req.Sharing = job.Snapshot.Host, job.Snapshot.Dataset, job.Snapshot.Paths
 	f.mu.Lock()
 	sites = slices.Clone(f.sites)
 	f.mu.Unlock()
 	all := pollUntilAgreed(ctx, sites, req)
-	for _, o := range all {
-		if len(all.answered()) > 0 && errors.Is(o.err, client.ErrUnreachable) {
-			f.drop(o.site, o.err)
+	for _, r := range all {
+		if len(all.answered()) > 0 && errors.Is(r.err, client.ErrUnreachable) {
+			f.drop(r.site, r.err)
 		}
 	}
 	best, missed := all.newest()
-	if best == nil || !slices.ContainsFunc(all.answered(), func(o *opinion) bool { return !o.Stale }) {
+	if best == nil || !slices.ContainsFunc(all.answered(), func(r *reply) bool { return !r.Stale }) {
 		_, err := all.decide(false)
 		return nil, nil, nil, err
 	}
-	if missed == nil && job.Compare(best.Listed) > 0 && len(f.silent()) > 0 {
+	if missed == nil && job.Compare(best.Listed) > 0 && len(f.Unreachable()) > 0 {
 		missed = job // The site that knew of it has gone since.
 	}
 	if missed == nil && best.Rebuilding != "" {
 		f.warn(fmt.Errorf("%s may have a newer snapshot, since %s", req.Host, best.Rebuilding))
 	}
 	// Those that have it come first, and among them the near ones, in the profile's order.
-	cost := func(o *opinion) (cost int) {
-		has := o.LatestResponse != nil && o.Listed != nil && o.Listed.ID == best.Listed.ID
-		for i, drawback := range []bool{!o.site.Near(), o.site.Distant(), !has} {
+	cost := func(r *reply) (cost int) {
+		has := r.LatestResponse != nil && r.Listed != nil && r.Listed.ID == best.Listed.ID
+		for i, drawback := range []bool{!r.site.Near(), r.site.Distant(), !has} {
 			if drawback {
 				cost += 1 << i
 			}
 		}
 		return cost
 	}
-	slices.SortStableFunc(all, func(a, b *opinion) int { return cmp.Compare(cost(a), cost(b)) })
-	for i, o := range all {
-		sites[i] = o.site
+	slices.SortStableFunc(all, func(a, b *reply) int { return cmp.Compare(cost(a), cost(b)) })
+	for i, r := range all {
+		sites[i] = r.site
 	}
 	return best.Listed, sites, missed, nil
 }
 
 // drop stops asking a site, unless it is the last.
-func (f *fleet) drop(site *client.Site, why error) {
+func (f *Fleet) drop(site *client.Site, why error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if at := slices.Index(f.sites, site); at >= 0 && len(f.sites) > 1 {
@@ -182,14 +175,15 @@ func (f *fleet) drop(site *client.Site, why error) {
 	}
 }
 
-func (f *fleet) silent() []string {
+// Unreachable names the sites that have failed to answer.
+func (f *Fleet) Unreachable() []string {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.unreachable
 }
 
-// widen opens the connections for reading much from a distant site, once.
-func (f *fleet) widen(ctx context.Context, site *client.Site) {
+// Widen opens the connections for reading much from a distant site, once.
+func (f *Fleet) Widen(ctx context.Context, site *client.Site) {
 	f.mu.Lock()
 	done := f.widened[site]
 	f.widened[site] = true

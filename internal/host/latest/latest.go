@@ -1,0 +1,228 @@
+// Package latest finds the newest snapshot of a dataset, or of many, by asking every
+// site, since any of them may have one of which the others have not heard.
+package latest
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/text"
+)
+
+// stragglerPatience is how long the other sites get to answer once one has. A site
+// that is known to have a newer snapshot gets as long as any call does.
+const stragglerPatience = 3 * time.Second
+
+// overtakenRetries bounds the polls that are repeated, since a site that others count on may really have lost the snapshot.
+const overtakenRetries = 3
+
+// reply is one site's answer to the question which snapshot is the latest.
+type reply struct {
+	site *client.Site
+	// Both are nil until the site has answered or failed.
+	*api.LatestResponse
+	err error
+}
+
+// Find returns the newest snapshot, and the sites with one that has it first. It tells
+// notify what it chose and any doubts. With chosenSite, the user has named the only site.
+func Find(ctx context.Context, sites []*client.Site, req api.LatestRequest, chosenSite bool, notify func(string, ...any)) (*api.SnapshotInfo, []*client.Site, error) {
+	all := pollUntilAgreed(ctx, sites, req)
+	if ctx.Err() != nil {
+		return nil, nil, context.Cause(ctx)
+	}
+	best, err := all.decide(chosenSite)
+	if err != nil {
+		return nil, nil, err
+	}
+	all.explain(best, notify)
+	i := slices.Index(sites, best.site)
+	return best.Listed, slices.Concat(sites[i:], sites[:i]), nil
+}
+
+func pollUntilAgreed(ctx context.Context, sites []*client.Site, req api.LatestRequest) replies {
+	return askUntilAgreed(ctx, req, func(req *api.LatestRequest) replies { return poll(ctx, sites, req) })
+}
+
+// askUntilAgreed asks again for as long as one site offers what another has in its trash,
+// and a few times if a backup seems to have ended between the answers of two sites.
+func askUntilAgreed(ctx context.Context, req api.LatestRequest, ask func(*api.LatestRequest) replies) replies {
+	for retries := overtakenRetries; ; {
+		all := ask(&req)
+		forgotten := all.forgotten()
+		switch {
+		case ctx.Err() != nil:
+			return all
+		case len(forgotten) > 0:
+			req.Except = append(slices.Clip(req.Except), forgotten...)
+		case retries > 0 && all.overtaken():
+			retries--
+		default:
+			return all
+		}
+	}
+}
+
+// replies are in the order of the profile's sites.
+type replies []*reply
+
+func poll(ctx context.Context, sites []*client.Site, req *api.LatestRequest) replies {
+	ctx, cancel := context.WithCancel(ctx)
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	defer cancel()
+	all, arrived := make(replies, len(sites)), make(chan *reply, len(sites))
+	for i, site := range sites {
+		all[i] = &reply{site: site}
+		calls.Go(func() {
+			resp, err := site.Latest(ctx, req)
+			arrived <- &reply{site, resp, err}
+		})
+	}
+	var patience <-chan time.Time
+	for waiting, late := len(sites), false; waiting > 0 && (!late || all.awaitsBetter()); {
+		select {
+		case r := <-arrived:
+			all[slices.Index(sites, r.site)] = r
+			waiting--
+			if patience == nil && r.err == nil {
+				patience = time.After(stragglerPatience)
+			}
+		case <-patience:
+			late = true
+		}
+	}
+	return all
+}
+
+// awaitsBetter reports whether the answers so far can't settle the question, and one to come may.
+func (all replies) awaitsBetter() bool {
+	best, pending := all.newest()
+	if pending != nil {
+		return slices.ContainsFunc(all, func(r *reply) bool {
+			return r.LatestResponse == nil && r.err == nil && slices.Contains(pending.Sites, r.site.Name)
+		})
+	}
+	return best == nil || !slices.ContainsFunc(all.answered(), func(r *reply) bool { return r.Rebuilding == "" })
+}
+
+func (all replies) answered() replies {
+	return slices.DeleteFunc(slices.Clone(all), func(r *reply) bool { return r.LatestResponse == nil })
+}
+
+// newest returns the first site that lists the newest snapshot that can be had,
+// and any newer one that a site knows of. Either may be nil.
+func (all replies) newest() (best *reply, pending *api.SnapshotInfo) {
+	for _, r := range all.answered() {
+		if r.Listed != nil && (best == nil || r.Listed.Compare(best.Listed) > 0) {
+			best = r
+		}
+		if r.Pending != nil && (pending == nil || r.Pending.Compare(pending) > 0) {
+			pending = r.Pending
+		}
+	}
+	if best != nil && pending != nil && pending.Compare(best.Listed) <= 0 {
+		return best, nil
+	}
+	return best, pending
+}
+
+// overtaken reports whether a site has answered without a snapshot that another knows it to list.
+func (all replies) overtaken() bool {
+	_, pending := all.newest()
+	return pending != nil && slices.ContainsFunc(all.answered(), func(r *reply) bool { return slices.Contains(pending.Sites, r.site.Name) })
+}
+
+// forgotten returns the snapshots in one site's trash, if another has yet to hear of that and offers one.
+func (all replies) forgotten() []record.ID {
+	best, pending := all.newest()
+	for _, r := range all.answered() {
+		if pending != nil && slices.Contains(r.Trashed, pending.ID) {
+			return []record.ID{pending.ID}
+		}
+		if best != nil && !best.Revived && slices.Contains(r.Trashed, best.Listed.ID) {
+			return []record.ID{best.Listed.ID}
+		}
+	}
+	return nil
+}
+
+// decide returns the site whose snapshot is the latest. If the user chose the
+// one site, its own newest will do, unless it is rebuilding.
+func (all replies) decide(chosenSite bool) (*reply, error) {
+	answered := all.answered()
+	for _, r := range all {
+		if r.LatestResponse != nil && r.Rebuilding == "" {
+			break // It would have served the command by itself.
+		}
+		if rpc.CodeOf(r.err) == rpc.Denied || len(answered) == 0 && !errors.Is(r.err, client.ErrUnreachable) {
+			return nil, r.err
+		}
+	}
+	if len(answered) == 0 {
+		return nil, all[len(all)-1].err
+	}
+	best, pending := all.newest()
+	first := answered[0]
+	switch {
+	case !slices.ContainsFunc(answered, func(r *reply) bool { return !r.Stale }):
+		return nil, fmt.Errorf("%s, so it can't tell which snapshot is the latest; wait for that, or use another site", first.Rebuilding)
+	case pending != nil && (best == nil || !chosenSite || best.Rebuilding != ""):
+		return nil, outOfReach(pending, best)
+	case best == nil && first.Rebuilding != "":
+		return nil, fmt.Errorf("%s, and lists no such snapshot yet", first.Rebuilding)
+	case best == nil:
+		return nil, fmt.Errorf("site %s lists no such snapshot; `meshvault snapshots` shows what it has", first.site.Name)
+	}
+	return best, nil
+}
+
+func outOfReach(latest *api.SnapshotInfo, best *reply) error {
+	where := "no site has the whole of it"
+	if len(latest.Sites) > 0 {
+		where = "it is whole only at " + strings.Join(latest.Sites, ", ")
+	}
+	instead := "no older one can be had either"
+	if best != nil {
+		instead = fmt.Sprintf("the newest that can be had is %s of %s, at %s: name it by its ID",
+			best.Listed.ID.Short(), text.Time(best.Listed.Snapshot.Time), best.site.Name)
+	}
+	return fmt.Errorf("the latest snapshot is %s of %s, but %s; %s", latest.ID.Short(), text.Time(latest.Snapshot.Time), where, instead)
+}
+
+func (all replies) explain(best *reply, notify func(string, ...any)) {
+	s := &best.Listed.Snapshot
+	notify("latest at %s is %s: host %s, dataset %s, made at %s on %s",
+		best.site.Name, best.Listed.ID.Short(), s.Host, s.Dataset, s.Origin, text.Time(s.Time))
+	for _, id := range best.Siblings {
+		notify("warning: it has a sibling, %s, made while sites were apart; diff shows how they differ", id.Short())
+	}
+	if _, pending := all.newest(); pending != nil {
+		notify("warning: %s is newer, but has not fully reached %s; leave out --site to get it from another site",
+			pending.ID.Short(), best.site.Name)
+	}
+	for _, r := range all {
+		switch {
+		case r.LatestResponse == nil:
+			notify("warning: site %s may have a newer one: %v", r.site.Name, cmp.Or(r.err, errors.New("it did not answer")))
+		case r.Rebuilding != "" && r == best:
+			notify("warning: the answer may be incomplete, since %s", r.Rebuilding)
+		}
+	}
+	if s.Shrunken {
+		notify("warning: it is far smaller than the snapshot before it")
+	}
+	if s.Rewritten {
+		notify("warning: nearly all of its content was suddenly rewritten, as by ransomware; an earlier snapshot may be the one that you want")
+	}
+}
