@@ -91,4 +91,12 @@ it only sends a listed snapshot through the receiving site's own trash.
 
 Finding heads by walking a dataset would grow with its history, on every backup. Each snapshot instead has a bit for
 "some descendant is visible", and heads have an index. A commit touches only its parents. From 96,000 to a million
-snapshots, finding the heads and committing went from 0.26 to 0.30 ms; [the manual](../docs/catalog.md#figures) has the rest.
+snapshots, finding the heads and committing went from 0.26 to 0.30 ms.
+
+| On one node of a busy AMD EPYC, with 12,000 hosts | 96,000 snapshots | 1,000,000 snapshots |
+|---|---|---|
+| Find a dataset's heads, and commit | 0.26 ms | 0.30 ms |
+| List one host's snapshots | 0.2 ms | 2.7 ms |
+| Read every snapshot, as collection does | 0.8 s | 8.0 s |
+
+These come from `go test ./internal/snapshots/catalog -run - -bench Catalog -snapshots 1000000`, with the database in memory.

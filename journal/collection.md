@@ -100,3 +100,13 @@ same file. After the heal it restores everywhere, and 0.16 and 0.27 MB crossed a
 
 A night with `gc` running throughout took 6.8 s, and one without took 11.1 s, at loads that swung between 50 and
 210. That measures the machine. Whether resting three quarters of the time keeps a night within 1.2 times is open.
+
+## Limits
+
+- When a pack is lost or has no spare, the site checks only the hosts that use it. But packs from the first release count as used by all hosts, and a
+  host that has used a lost pack or another host's snapshot counts as using all packs. That costs only time.
+- The marks are Bloom filters of at most 512 MiB a node, which can err only by keeping garbage. With 2.7 billion chunks, one collection keeps a tenth
+  of the garbage on six nodes, and a hundredth on twelve. The next one errs on other chunks.
+- The leader needs about 250 bytes for each snapshot, and so extra memory beyond four million.
+- One collection empties at most half a million packs, and leaves the rest to the next.
+- One node walks all of a dataset's snapshots, up to 4,096.

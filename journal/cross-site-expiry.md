@@ -52,7 +52,7 @@ traced were of three kinds.
 
 - **The checker asked too much**, in most. A site retires all the others and is then rolled back, so nobody is left to
   remind it. Or every member is rolled back to before a newcomer joined. No protocol can help there. Each such case is
-  now a named exception in the checker and a line in [the manual](../docs/expiry.md#the-limits-of-the-promise).
+  now a named exception in the checker and a line in [the manual](../docs/promises.md#5-no-chunk-that-a-snapshot-needs-is-deleted).
 - **A cost in time.** A rolled-back site begins a backup on a base whose release it has forgotten. The gate refuses the
   commit and the host sends the data again, so I left it.
 - **A real hole**, at seed 23704, with no rollback at all. Site C sponsors D, while A retires C without having heard of D.

@@ -2,7 +2,7 @@
 
 The product was checked from outside on 2027-01-06, after its disk layer, replication, transport and rebuilding had been
 rewritten. The checker was a model that had written none of that code. It judged by the command line alone, with
-[the drill](../docs/drill.md) and a recorder of its own, which is not in the repository. It read the code only to explain what it
+[the drill](../docs/dev/drill.md) and a recorder of its own, which is not in the repository. It read the code only to explain what it
 had found, and made the three fixes named below.
 
 **Commit 1d99736 had four runs of about 30 minutes, side by side. Both recorders found no violation, and both drills failed.** Of the drills' 27

@@ -47,3 +47,31 @@ With every shard file of the 66,000 files and the 2 GB file overwritten in part 
   it, but only if something else in the pack opens: a node with the wrong key must not condemn the store.
 - A holder reported a failed read on its next tick, so a commit could beat it. The same call now settles those reports.
 - Deleting a shard's folder made the next write into it count as a failing disk. The folder is made again.
+
+## What is found before a snapshot is listed
+
+| Damage | Found by |
+|---|---|
+| A volume is overwritten, cut short, replaced, moved or deleted, whatever its mtime says | Its node watches its folders, and reads each volume that anyone else has touched. |
+| The same while the node was down | The node compares each volume's size and ctime with its own record when it starts. |
+| A disk has gone, or another has taken its place | The node looks at each disk's label. |
+| A read has failed, or met a bad page or sector | The reader and the holder both report it. |
+| Rot with no write, under a host's snapshot of up to 32 MiB and 4,096 files | The commit reads and authenticates all of the snapshot's stored chunks. |
+
+Before a site lists anything, each of its nodes confirms that it has no volume left in doubt. That is one small call to each
+node, whatever the size of the snapshot or the store.
+
+## What is not
+
+- **Silent rot under a larger snapshot** is left to parity and the scrub. It loses data only if the same
+  page rots on three nodes within one pass.
+- An ordinary read may be served from memory or flash, and then says nothing of the disk. The scrub always reads the disk.
+- Bytes that were wrong before they were checksummed pass the scrub. A read or `check --read-data` finds them.
+- A write through a memory map is seen when the file is closed. One through a hard link in another folder, or from another
+  machine, is seen at the node's next start. It is missed if it falls within one of the node's own writes to that volume.
+- A node reads doubted volumes for at most a minute, during which commits wait if two nodes are doing so. It then logs a warning
+  and leaves the rest to the scrub. Expect that after copying a node's folders, or after `chown -R` on them.
+- A stream can't be read twice. It gets no base while the site knows of damage, so it sends everything. If damage is found
+  while it runs, it exits 1 and saves nothing.
+
+A node needs one inotify instance. Without it, and on systems other than Linux, it looks at every volume for each commit.

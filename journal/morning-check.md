@@ -59,3 +59,9 @@ is named for its site, or the sites that `up` starts on one address would sign e
 
 The browser test passed while the labels of the map's two diagonals overlapped, and an idle, capped link read "– of 1.5 MiB/s".
 Only the screenshots showed either.
+
+## At full size
+
+With 12,000 hosts and 360,000 snapshots, `report` took 2.2 s and `usage` 1.7 s on an overloaded AMD EPYC, with the database
+in memory. Pages share the findings for 10 s, and then take a few milliseconds. To measure it, run
+`go test ./internal/observe/console -run - -bench Fleet -benchtime 2x -nights 30`.

@@ -26,3 +26,21 @@ Three nodes served 24 hosts that backed up and 24 that restored, 60 MB each and 
 | With the threshold so low that the budgets are always small | 0.49, 0.50 GB | 9.6, 16.3 |
 
 So the small budgets halve the memory, and keeping them small for good would cost time. No run is known to have reached the real threshold.
+
+## The budgets
+
+| MiB | Usually | When memory is short |
+|---|---|---|
+| Calls of hosts and operators | 704 | 176 |
+| Segments and offers for other sites | 512 | 128 |
+| The names that hosts may read, for running restores | about 300 | about 75 |
+| Compressed files that are being opened or made again, and their indexes | 496 | 124 |
+| Spare buffers | 256 | 64 |
+| Reading ahead on spinning disks | 160 | 40 |
+| Packs that are being filled and written, and copies on their way to flash | 320 | 320 |
+| The index's filters and recent entries | 480 | 480 |
+| Raft's log and state, and the list of shards | 184 | 184 |
+| **Sum** | | **1,591** |
+
+That leaves 316 MiB of the 2 GB for garbage, and for the calls that nodes make of each other. Those have no budget in common, since
+serving one often means making another. The windows of their callers bound them.

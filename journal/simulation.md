@@ -2,7 +2,7 @@
 
 Reviews kept finding races that lose data, and that neither the tests nor the drill had met. Each needed a node to stall
 between two particular lines while another did something particular. The drill takes minutes a run, strikes at
-random times, and can't repeat a failure. [docs/simulation.md](../docs/simulation.md) describes what was built instead.
+random times, and can't repeat a failure. [docs/dev/simulation.md](../docs/dev/simulation.md) describes what was built instead.
 
 ## Options
 

@@ -82,3 +82,8 @@ neighbouring nodes so that shapes stay few. The answer is a loop over shapes, no
 Six real processes, 300 MB, load about 200. A backup took 1.0 s, and 1.4 s with a node stopped by `SIGSTOP` in the
 middle. The next, with the node still stopped, took 0.6 s. Reading the file back took 0.8 s, and 1.7 s with a node
 stopped in the middle. `status` was healthy 2.3 s after the node resumed, with the two backups' shards rebuilt.
+
+## The price of scattering
+
+Packs are scattered so that a lost node is rebuilt from all the others. The price is that losing three nodes at once loses some pack:
+always with up to 24 nodes, one time in three with 48, and one in fourteen with 100.

@@ -8,7 +8,7 @@ and restores were read about 100 KB at a time. A node could use one disk, and li
 A spindle costs 8 ms an operation and moves 200 MB/s, so a seek is worth 1.6 MB. A mixed night brings each of a site's six spindles
 about 250 MB, which is 1.25 s of a night whose links need 3.7 s. That leaves about 300 operations for everything, bases included.
 
-All counts below are of requests that reached a [lab spindle](../docs/lab.md), which is ext4 on a loop device. The machine was shared, so
+All counts below are of requests that reached a [lab spindle](../docs/dev/lab.md), which is ext4 on a loop device. The machine was shared, so
 times are the model's and not the clock's. Nights are mixed, at scale 0.3 on four sites of six, where the links' bound is 1.15 s. Each is one run.
 
 ## What a sync costs

@@ -1,4 +1,4 @@
-// Command meshvault-sim runs whole meshes in a seeded simulation. See docs/simulation.md.
+// Command meshvault-sim runs whole meshes in a seeded simulation. See docs/dev/simulation.md.
 package main
 
 import (

@@ -20,7 +20,16 @@ func gcCommand(a *app) *cobra.Command {
 It frees the data of expired snapshots that every site has released, removes
 duplicates and merges small packs. Backups and restores carry on meanwhile, and
 sites also collect by themselves. The exit code is 0 also when space has to wait
-for other sites. If you interrupt the command, the collection goes on.`,
+for other sites. If you interrupt the command, the collection goes on.
+
+With --json:
+  freed_bytes     about what the disks got back, parity included
+  copied_bytes    live data that was moved to new packs, before parity
+  deferred_bytes  garbage that running work may yet use, which is otherwise freed later
+  waiting_for     the sites that hold space back, this one too during its trash period
+  held_back       for each of them its snapshots, their bytes, and in unique_bytes
+                  about what their release will free
+  blocked_by      snapshots whose file lists are missing; problem says what to do`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			stop := a.messages.Progress(elapsedSince("collecting"))

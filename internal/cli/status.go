@@ -24,7 +24,9 @@ func statusCommand(a *app) *cobra.Command {
 
 A site is healthy when all its nodes are up and caught up, and all its data has full
 redundancy. The exit code is 0 whenever the site answers: scripts should read
-"healthy" and "safe_to_stop_a_node" from --json.`,
+"healthy" and "safe_to_stop_a_node" from --json. "problems" and "stop_risks" say why
+either is false, "warnings" don't affect health, and "storage.survives" says what the
+site can lose now.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			var s *api.SiteStatus

@@ -17,7 +17,11 @@ func usageCommand(a *app) *cobra.Command {
 		Short: "Show what each host adds a night, the largest first",
 		Long: `Show what each host added in its last night and usually adds, after deduplication and
 compression. WAN is about what this takes on the links to the other sites, and
-WOULD FREE about the most that forgetting all of the host's snapshots would free.`,
+WOULD FREE about the most that forgetting all of the host's snapshots would free.
+
+With --json these are added_bytes, usual_bytes, wan_bytes and would_free_bytes. Of the
+first, unsaved_bytes came from unfinished backups. Data that two hosts share counts for
+the one that brought it first.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			all, err := ask(cmd.Context(), a, api.Usage, &req)

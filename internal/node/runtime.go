@@ -14,7 +14,7 @@ const (
 	// memoryLimit is where the garbage collector starts working harder, to keep a
 	// node under 2 GB plus its cache.
 	memoryLimit = 1700 << 20
-	// memoryShort is the live heap, besides the cache, at which the budgets shrink. docs/memory.md adds them up.
+	// memoryShort is the live heap, besides the cache, at which the budgets shrink. journal/node-memory.md adds them up.
 	memoryShort = 1200 << 20
 	// gcPercent is half the default. The heap is mostly bytes, which cost a collection
 	// nothing, while pages that it grows onto are dear in a virtual machine.

@@ -29,7 +29,7 @@ var (
 )
 
 // TestCrowd has every host enrol and back up at the same instant, each with its
-// own key and connections. It logs what docs/security.md reports.
+// own key and connections. It logs how long they took.
 func TestCrowd(t *testing.T) {
 	m, admin := start(t, 1)
 	token := admin.grant("token", "add", "crowd").load()

@@ -41,6 +41,12 @@ type Versions struct {
 // refers to, and a file's chunks together and in order. A name may be visited
 // more than once, but a repeated subtree is entered at most once per depth.
 //
+// For a file or folder, the old version is the one with the same content, or else
+// the same head (a rotated log), the same name, or the nearest name that differs
+// only in numbers, hashes, weekdays or months. Renames and moved extents are found
+// only within a window of changed leaves. Beyond it Diff visits more than it must,
+// which costs the receiver a look in its index and no transfer.
+//
 // Diff trusts that base is valid and checks the rest of target. An error that
 // wraps ErrInvalid says that target could not be restored. Nodes of base that
 // the source lacks only make Diff visit more.

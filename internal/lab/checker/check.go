@@ -10,7 +10,7 @@ import (
 // Promise names one thing that Meshvault promises.
 type Promise string
 
-// The promises. docs/drill.md gives each one's exact limits.
+// The promises. docs/dev/drill.md gives each one's rule and main exceptions.
 const (
 	Saved     Promise = "saved"     // A confirmed backup, and whatever a site has listed, stays listed there.
 	Whole     Promise = "whole"     // What a site lists, it can restore.

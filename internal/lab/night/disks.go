@@ -23,7 +23,7 @@ type Disks struct {
 	Restores int           // how many of the largest hosts have their restores timed
 }
 
-// DiskReport holds the figures of the spindles, which docs/lab.md defines.
+// DiskReport holds the figures of the spindles.
 type DiskReport struct {
 	Night      *SpindleWork   `json:"spindles,omitempty"`
 	Settled    *SpindleWork   `json:"spindles_settled,omitempty"`
@@ -36,7 +36,7 @@ type DiskReport struct {
 type SpindleWork struct {
 	spindle.Work
 	Kept    int64   `json:"kept_bytes"`
-	Busiest float64 `json:"busiest_s"`
+	Busiest float64 `json:"busiest_s"` // how long the busiest one worked
 }
 
 // TimedRestore is one restore that had the site to itself, and began with nothing in the page cache.
