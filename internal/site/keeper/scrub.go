@@ -13,18 +13,22 @@ import (
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
-// Scrub checks every byte of one part of the shards now, and returns once the table knows
+// Scrub checks every byte of some parts of the shards now, and returns once the table knows
 // what was bad.
 var Scrub = rpc.Method[ScrubRequest, Scrubbed]{Path: "/store/scrub", Allow: rpc.SiteNodes}
 
-// ScrubRequest names a part, below shard.Buckets.
+// ScrubRequest names the first part, below shard.Buckets. The node goes on to the next ones until scrubCall has passed.
 type ScrubRequest struct{ Part int }
 
-// scrubStep is about how many bytes a scrub reads in one go.
-const scrubStep = 16 << 20
+// scrubStep is about how many bytes a scrub reads in one go, and scrubCall about how much of its work a failed call loses.
+const scrubStep, scrubCall = 16 << 20, 10 * time.Second
 
 // Scrubbed counts the shards that a scrub read, and those found bad meanwhile.
-type Scrubbed struct{ Shards, Bytes, Bad uint64 }
+type Scrubbed struct {
+	Shards, Bytes, Bad uint64
+	// Next is the first part that is still to do.
+	Next int
+}
 
 func (k *Keeper) serveScrub() {
 	Scrub.Handle(k.Mux, func(ctx context.Context, req *ScrubRequest) (*Scrubbed, error) {
@@ -43,10 +47,14 @@ func (k *Keeper) serveScrub() {
 				return nil, err
 			}
 		}
-		done := new(Scrubbed)
-		err := k.scrubPart(ctx, req.Part, func(shards, bytes uint64) {
-			done.Shards, done.Bytes = done.Shards+shards, done.Bytes+bytes
-		})
+		done := &Scrubbed{Next: req.Part}
+		var err error
+		for began := time.Now(); err == nil && done.Next < shard.Buckets && time.Since(began) < scrubCall; done.Next++ {
+			err = k.scrubPart(ctx, done.Next, func(shards, bytes uint64) {
+				done.Shards += shards
+				done.Bytes += bytes
+			})
+		}
 		done.Bad = k.scrubbed().Bad - before
 		return done, err
 	})

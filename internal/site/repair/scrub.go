@@ -47,7 +47,7 @@ func (r *Repair) Scrub(ctx context.Context) (Scrubbed, error) {
 	var nodes errgroup.Group
 	for _, n := range r.store.Roster.Refresh(ctx).Nodes {
 		nodes.Go(func() error {
-			for part := range shard.Buckets {
+			for part := 0; part < shard.Buckets; {
 				done, err := r.scrubPart(ctx, n.ID, part)
 				if err != nil {
 					return err
@@ -60,6 +60,7 @@ func (r *Repair) Scrub(ctx context.Context) (Scrubbed, error) {
 				}
 				total.Shards, total.Bytes, total.Bad = total.Shards+done.Shards, total.Bytes+done.Bytes, total.Bad+done.Bad
 				mu.Unlock()
+				part = done.Next
 			}
 			return nil
 		})
@@ -75,7 +76,7 @@ func (r *Repair) Scrub(ctx context.Context) (Scrubbed, error) {
 	return total, ctx.Err()
 }
 
-// scrubPart has a node scrub one part, and returns nil if the node is down. A
+// scrubPart has a node scrub from one part on, and returns nil if the node is down. A
 // scrub takes days, so it outlasts a node that restarts or is briefly out of sight.
 func (r *Repair) scrubPart(ctx context.Context, id uint64, part int) (*keeper.Scrubbed, error) {
 	var failure error

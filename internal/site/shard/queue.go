@@ -24,9 +24,9 @@ const (
 	// maxRead bounds what is joined into one read.
 	maxRead = 8 << 20
 
-	// A disk counts as busy for busyFor after it has served anyone who waits. Upkeep
-	// then gets one part in upkeepShare of its time, and waits for starved at most.
-	busyFor, upkeepShare, starved = 500 * time.Millisecond, 8, 2 * time.Second
+	// A spindle counts as busy for busyFor after it has served anyone who waits. Upkeep then
+	// gets one part in upkeepShare of its time, however many wait, and rests for longestRest at most.
+	busyFor, upkeepShare, longestRest = 500 * time.Millisecond, 8, 500 * time.Millisecond
 )
 
 // queue orders the reads of one disk: those that someone waits for first, in one
@@ -134,13 +134,14 @@ func (q *queue) next() (batch []*request, pause time.Duration) {
 		q.workers--
 		return nil, 0
 	}
-	upkeepDue := !q.busy() || q.inUpkeep == 0 && !time.Now().Before(q.upkeepAt)
-	background := upkeepDue && slices.ContainsFunc(q.waiting, func(r *request) bool { return r.background && time.Since(r.since) > starved })
-	if !slices.ContainsFunc(q.waiting, func(r *request) bool { return !r.background }) {
-		background = true
-		if !upkeepDue {
+	hasUpkeep := slices.ContainsFunc(q.waiting, func(r *request) bool { return r.background })
+	hasOthers := slices.ContainsFunc(q.waiting, func(r *request) bool { return !r.background })
+	background := hasUpkeep && q.inUpkeep == 0 && !time.Now().Before(q.upkeepAt)
+	if !background && !hasOthers {
+		if q.slow() && q.busy() {
 			return nil, min(max(time.Until(q.upkeepAt), time.Millisecond), busyFor/10)
 		}
+		background = true
 	}
 	slices.SortStableFunc(q.waiting, func(a, b *request) int { return comparePlaces(a.at, b.at) })
 	eligible := func(r *request) bool { return r.background == background }
@@ -185,7 +186,8 @@ func (q *queue) perform(batch []*request) {
 	}
 	if lead.background {
 		q.mu.Lock()
-		q.inUpkeep, q.upkeepAt = q.inUpkeep-1, time.Now().Add((upkeepShare-1)*min(time.Since(began), starved/upkeepShare))
+		q.inUpkeep--
+		q.upkeepAt = time.Now().Add(min((upkeepShare-1)*time.Since(began), longestRest))
 		q.mu.Unlock()
 	}
 	for _, r := range batch {

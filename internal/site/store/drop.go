@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
@@ -26,37 +25,53 @@ type Emptied struct {
 	Heirs []packtable.Number
 }
 
-// ProveEmptied returns the proof for a condemned pack, or else ErrNeeded. It takes
-// nothing from whoever copied the chunks: it reads the pack's own trailer, asks live
-// about each name in it, and finds the live ones through the index and the table.
-func (s *Store) ProveEmptied(ctx context.Context, n packtable.Number, live func([]chunk.Name) ([]bool, error)) (Emptied, error) {
-	entries, err := s.Entries(ctx, n)
+// ProveEmptied returns the proofs for condemned packs, or else ErrNeeded. It takes
+// nothing from whoever copied the chunks: it reads the packs' own trailers, asks live
+// about each name in them, and finds the live ones through the index and the table.
+func (s *Store) ProveEmptied(ctx context.Context, numbers []packtable.Number, live func([]chunk.Name) ([]bool, error)) ([]Emptied, error) {
+	packs, err := s.Contents(ctx, numbers)
 	if err != nil {
-		return Emptied{}, err
+		return nil, err
 	}
-	names := namesIn(entries)
+	if len(packs) < len(numbers) {
+		return nil, rpc.Errorf(rpc.Conflict, "a pack has left the table, or has lost its trailer")
+	}
+	var names []chunk.Name
+	var homes []packtable.Number
+	for _, p := range packs {
+		names = append(names, namesIn(p.Entries)...)
+		homes = append(homes, slices.Repeat([]packtable.Number{p.Number}, len(p.Entries))...)
+	}
 	isLive, err := live(names)
 	if err != nil {
-		return Emptied{}, err
+		return nil, err
 	}
 	var needed []chunk.Name
+	var neededIn []packtable.Number
 	for i, name := range names {
 		if isLive[i] {
 			needed = append(needed, name)
+			neededIn = append(neededIn, homes[i])
 		}
 	}
 	found, err := s.locate(ctx, needed, true)
 	if err != nil {
-		return Emptied{}, err
+		return nil, err
 	}
-	heirs := map[packtable.Number]bool{}
+	heirs := map[packtable.Number][]packtable.Number{}
 	for i, p := range found.judge(s.steadyView(ctx, found)) {
-		if p.State != Durable || p.Pack == n {
-			return Emptied{}, fmt.Errorf("%w: chunk %s of pack %d is %s, at best in pack %d", ErrNeeded, needed[i], n, p.State, p.Pack)
+		n := neededIn[i]
+		if p.State != Durable || slices.Contains(numbers, p.Pack) {
+			return nil, fmt.Errorf("%w: chunk %s of pack %d is %s, at best in pack %d", ErrNeeded, needed[i], n, p.State, p.Pack)
 		}
-		heirs[p.Pack] = true
+		heirs[n] = append(heirs[n], p.Pack)
 	}
-	return Emptied{Pack: n, Heirs: slices.Sorted(maps.Keys(heirs))}, nil
+	proofs := make([]Emptied, len(numbers))
+	for i, n := range numbers {
+		slices.Sort(heirs[n])
+		proofs[i] = Emptied{Pack: n, Heirs: slices.Compact(heirs[n])}
+	}
+	return proofs, nil
 }
 
 // AllDurable reports whether each of the packs is Durable in a state.

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"testing"
@@ -22,6 +23,15 @@ func among(live []chunk.Chunk) func([]chunk.Name) ([]bool, error) {
 	}
 }
 
+func rewrite(ctx context.Context, st *store.Store, numbers []packtable.Number, live []chunk.Chunk) (uint64, error) {
+	packs, err := st.Contents(ctx, numbers)
+	if err != nil {
+		return 0, err
+	}
+	names := storetest.Names(live)
+	return st.Rewrite(ctx, packs, func(n chunk.Name) bool { return slices.Contains(names, n) }, func(int) {})
+}
+
 func TestAPackIsDroppedOnlyOnAProofThatStillHolds(t *testing.T) {
 	s := start(t, 3, nil)
 	st, ctx := s.Store(0), t.Context()
@@ -29,12 +39,12 @@ func TestAPackIsDroppedOnlyOnAProofThatStillHolds(t *testing.T) {
 	old := []packtable.Number{1}
 	at := must(st.Condemn(ctx, old))(t)
 
-	must(st.Rewrite(ctx, old, func(name chunk.Name) bool { return slices.Contains(storetest.Names(live[:4]), name) }))(t)
-	if _, err := st.ProveEmptied(ctx, 1, among(live)); !errors.Is(err, store.ErrNeeded) {
+	must(rewrite(ctx, st, old, live[:4]))(t)
+	if _, err := st.ProveEmptied(ctx, old, among(live)); !errors.Is(err, store.ErrNeeded) {
 		t.Fatalf("with a chunk that was not copied: %v", err)
 	}
 	s.Write(0, live[4:])
-	proof := must(st.ProveEmptied(ctx, 1, among(live)))(t)
+	proof := must(st.ProveEmptied(ctx, old, among(live)))(t)[0]
 
 	later := must(st.Condemn(ctx, proof.Heirs[:1]))(t)
 	if _, err := st.Drop(ctx, []store.Emptied{proof}, at); !errors.Is(err, store.ErrNeeded) {
@@ -51,8 +61,8 @@ func TestAPackIsDroppedOnlyOnAProofThatStillHolds(t *testing.T) {
 		t.Error("a sound proof freed nothing")
 	}
 	s.Expect(1, store.Durable, live)
-	if _, err := st.Rewrite(ctx, old, func(chunk.Name) bool { return true }); !errors.Is(err, store.ErrGone) {
-		t.Errorf("copying from a pack that is gone: %v", err)
+	if _, err := st.ProveEmptied(ctx, old, among(live)); err == nil {
+		t.Error("a pack that is gone was proven empty")
 	}
 }
 

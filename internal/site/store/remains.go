@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/format/block"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/format/patch"
@@ -92,19 +93,15 @@ func (s *Store) restore(ctx context.Context, p *packtable.Pack) error {
 	if err != nil {
 		return err
 	}
-	w, complete := rewriter{store: s, held: map[chunk.Name]bool{}}, true
+	w, complete := rewriter{store: s}, true
 	for frames := range slices.Chunk(slices.Collect(s.Stripes.Cipher(p.ID).Salvage(whole)), applyBatch) {
 		blocks, err := s.revive(frames, func(names []chunk.Name) ([]*patch.Chunk, error) {
 			bases, err := s.read(ctx, names, reading{})
 			complete = complete && !slices.Contains(bases, nil)
 			return bases, err
 		})
-		for i := 0; i < len(blocks) && err == nil; i++ {
-			var presence []Presence
-			presence, err = s.Have(ctx, chunkNames(blocks[i].Chunks), s.Group.Applied())
-			if slices.ContainsFunc(presence, func(p Presence) bool { return p.State != Durable }) {
-				err = w.add(ctx, blocks[i])
-			}
+		if err == nil {
+			err = w.addUnlessDurable(ctx, blocks)
 		}
 		if err != nil {
 			return err
@@ -116,11 +113,16 @@ func (s *Store) restore(ctx context.Context, p *packtable.Pack) error {
 	return rpc.Errorf(rpc.Unavailable, "pack %s holds patches whose bases are missing", p.ID)
 }
 
-func chunkNames(chunks []chunk.Chunk) (names []chunk.Name) {
-	for _, c := range chunks {
-		names = append(names, c.Name)
+func (r *rewriter) addUnlessDurable(ctx context.Context, blocks []block.Block) error {
+	presence, err := r.store.Have(ctx, block.Names(blocks), r.store.Group.Applied())
+	for i := 0; i < len(blocks) && err == nil; i++ {
+		count := len(blocks[i].Chunks)
+		if slices.ContainsFunc(presence[:count], func(p Presence) bool { return p.State != Durable }) {
+			err = r.add(ctx, blocks[i])
+		}
+		presence = presence[count:]
 	}
-	return names
+	return err
 }
 
 // AbandonRemains has the shards of the packs that were given up deleted, if needless

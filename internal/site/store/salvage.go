@@ -37,7 +37,7 @@ func (s *Store) Salvage(ctx context.Context, p *packtable.Pack, remains []byte) 
 	}
 
 	loss := packtable.Loss{Number: p.Number, Layout: p.Layout, Lost: p.Chunks}
-	w := rewriter{store: s, held: map[chunk.Name]bool{}}
+	w := rewriter{store: s}
 	for frames := range slices.Chunk(slices.Collect(s.Stripes.Cipher(p.ID).Salvage(remains)), applyBatch) {
 		blocks, err := s.revive(frames, func(bases []chunk.Name) ([]*patch.Chunk, error) { return s.basesIn(ctx, p.Leans, bases) })
 		for i := 0; i < len(blocks) && err == nil; i++ {

@@ -126,15 +126,12 @@ func collect(ctx context.Context, st *store.Store, live []chunk.Chunk) (freed ui
 	if err != nil {
 		return 0, err
 	}
-	names := storetest.Names(live)
-	if _, err := st.Rewrite(ctx, numbers, func(n chunk.Name) bool { return slices.Contains(names, n) }); err != nil {
+	if _, err := rewrite(ctx, st, numbers, live); err != nil {
 		return 0, err
 	}
-	proofs := make([]store.Emptied, len(numbers))
-	for i, n := range numbers {
-		if proofs[i], err = st.ProveEmptied(ctx, n, among(live)); err != nil {
-			return 0, err
-		}
+	proofs, err := st.ProveEmptied(ctx, numbers, among(live))
+	if err != nil {
+		return 0, err
 	}
 	return st.Drop(ctx, proofs, at)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/index/partition"
+	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
 )
 
 const (
@@ -162,6 +163,7 @@ func (t *task) raise(ctx context.Context, names []chunk.Name, to mark) ([]mark, 
 
 // areLive reports for each name whether it is marked.
 func (t *task) areLive(ctx context.Context, names []chunk.Name) ([]bool, error) {
+	t.pacer.Spend(ctx, len(names), treewalk.PerName)
 	found, err := t.raise(ctx, names, unmarked)
 	live := make([]bool, len(found))
 	for i, m := range found {

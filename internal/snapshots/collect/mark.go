@@ -248,10 +248,10 @@ type walkResult struct {
 
 var doWalk = orderMethod[walkOrder, walkResult]("walk")
 
-// walk reads past the cache of nodes, which it would only flush.
+// walk reads past the cache of nodes, so that it notices one that is lost.
 func (t *task) walk(ctx context.Context, o walkOrder) (result *walkResult, err error) {
 	result = &walkResult{}
-	w := &treewalk.Walker{Source: t.Store, Memo: t.session.memo, Pass: o.Pass, Rest: t.pacer.Rest}
+	w := &treewalk.Walker{Source: t.Store.FreshNodes(), Memo: t.session.memo, Pass: o.Pass, Pacer: t.pacer}
 	w.Visit = func(ctx context.Context, refs []manifest.Ref) (map[chunk.Name]bool, error) {
 		was, err := t.raise(ctx, treewalk.Names(refs), o.Mark)
 		for i, m := range was {

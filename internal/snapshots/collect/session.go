@@ -20,9 +20,8 @@ const sessionLife = 6 * time.Hour
 
 // session is what a node remembers of one collection. It outlives the leader that began it.
 type session struct {
-	marks  marks
-	memo   *treewalk.Memo
-	opened time.Time
+	marks marks
+	memo  *treewalk.Memo
 
 	// The lock of sessions guards the rest.
 
@@ -101,7 +100,6 @@ type task struct {
 	*Collector
 	workerSet
 	session *session
-	pacer   treewalk.Pacer
 }
 
 // envelope takes an order to one session.
@@ -127,7 +125,7 @@ func serveOrders[Order, Result any](c *Collector, m rpc.Method[envelope[Order], 
 		if err := c.Group.Wait(ctx, e.At); err != nil {
 			return nil, err
 		}
-		return do(&task{c, e.WorkerSet, s, treewalk.Pacer{Store: c.Store, Began: s.opened}}, keeper.InBackground(ctx), e.Order)
+		return do(&task{c, e.WorkerSet, s}, keeper.InBackground(ctx), e.Order)
 	})
 }
 
@@ -148,7 +146,7 @@ func (t *task) recall(context.Context, rpc.Empty) (*progress, error) {
 func newToken() uint64 { return rand.Uint64() | 1 }
 
 func (ss *sessions) begin(_ context.Context, shape *filterShape) (*uint64, error) {
-	s := &session{memo: treewalk.NewMemo(), opened: time.Now(), token: newToken(), used: time.Now(), progress: newProgress()}
+	s := &session{memo: treewalk.NewMemo(), token: newToken(), used: time.Now(), progress: newProgress()}
 	s.marks.filterShape = *shape
 	ss.mu.Lock()
 	defer ss.mu.Unlock()

@@ -12,7 +12,6 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/store"
-	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
 )
 
 // mostFailures is how many packs in a row may fail before a sweep gives up.
@@ -36,7 +35,7 @@ func (u *run) sweep(ctx context.Context, packs []weight, sentence consensus.Posi
 			empty = u.dropUnused
 		}
 		for left := slices.Collect(orders(slices.Values(kind), orderBytes)); len(left) > 0; {
-			wave := left[:min(len(left), u.width())]
+			wave := left[:min(len(left), len(u.active()))]
 			left = left[len(wave):]
 			if err := empty(ctx, wave, sentence); err != nil && !u.intact(err) {
 				return err
@@ -47,14 +46,6 @@ func (u *run) sweep(ctx context.Context, packs []weight, sentence consensus.Posi
 		}
 	}
 	return nil
-}
-
-// width returns how many nodes may copy at once. Each of them keeps all disks busy.
-func (u *run) width() int {
-	if treewalk.Busy(u.Group) && !u.nearlyFull() {
-		return 1
-	}
-	return len(u.active())
 }
 
 // intact reports whether the coordinator can go on after an error. Otherwise the next attempt takes it over.
@@ -140,8 +131,13 @@ func (u *run) dropUnused(ctx context.Context, batches [][]packtable.Number, sent
 func (u *run) drop(ctx context.Context, garbage map[packtable.Number]uint64, sentence consensus.Position) error {
 	u.enter(ctx, stepProve)
 	var proofs []store.Emptied
-	packs := slices.Sorted(maps.Keys(garbage))
-	err := spread(ctx, u.coordinator, doProve, slices.Chunk(packs, len(packs)/len(u.active())+1), func(_ []packtable.Number, p *[]store.Emptied) {
+	var packs []weight
+	for _, n := range slices.Sorted(maps.Keys(garbage)) {
+		if p := u.Store.Pack(n); p != nil {
+			packs = append(packs, weight{Pack: n, Chunks: p.Chunks})
+		}
+	}
+	err := spread(ctx, u.coordinator, doProve, orders(slices.Values(packs), orderBytes), func(_ []packtable.Number, p *[]store.Emptied) {
 		proofs = append(proofs, *p...)
 	})
 	if err != nil {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,6 +15,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
 )
 
 // Packs are weighed from the index, which is on flash and sorted by name. Each node
@@ -199,8 +199,9 @@ type tallies = map[packtable.Number]*tally
 var doWeigh = orderMethod[weighOrder, tallies]("weigh")
 
 func (t *task) weigh(ctx context.Context, o weighOrder) (*tallies, error) {
-	all, isDuplicate := tallies{}, t.ranking()
+	all, isDuplicate, entries := tallies{}, t.ranking(), 0
 	count := func(name *chunk.Name, copies []index.Location) {
+		entries++
 		for _, c := range copies {
 			if c.Pack < o.First || c.Pack > o.Last {
 				continue
@@ -212,7 +213,6 @@ func (t *task) weigh(ctx context.Context, o weighOrder) (*tallies, error) {
 			all[c.Pack].count(c, m, m != unmarked && isDuplicate(c.Pack, copies))
 		}
 	}
-	began := time.Now()
 	for p := range partition.Count {
 		if !o.Partitions.Has(p) {
 			continue
@@ -224,10 +224,8 @@ func (t *task) weigh(ctx context.Context, o weighOrder) (*tallies, error) {
 			}
 			return nil, err
 		}
-		if time.Since(began) > tick/10 {
-			t.pacer.Rest(ctx, began)
-			began = time.Now()
-		}
+		t.pacer.Spend(ctx, entries, treewalk.PerEntry)
+		entries = 0
 	}
 	return &all, nil
 }

@@ -2,53 +2,70 @@ package treewalk
 
 import (
 	"context"
+	"sync"
 	"time"
 
-	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/pin"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
+// What upkeep's work costs all of a site's processors, roughly. Work is counted and not
+// timed, because on a loaded machine most of its time is spent waiting for others.
 const (
-	// yield is how many times as long a node rests as it has worked, while the site
-	// serves a backup, a restore or a transfer. That spares the processors. The seeks
-	// have a budget of their own, at each disk: see keeper.InBackground.
-	yield = 15
+	PerNode       = 30 * time.Microsecond // reading and parsing a manifest node
+	PerName       = 2 * time.Microsecond  // marking or looking up a chunk
+	PerEntry      = 500 * time.Nanosecond // reading an entry of the index, in order
+	PerByteRead   = 2 * time.Nanosecond
+	PerByteCopied = 8 * time.Nanosecond
+)
 
-	// Work gives way only during its first leastPatience, and these for what the store holds.
-	// Otherwise a site that is never quiet would never finish it.
-	leastPatience, patiencePerMB, patiencePerChunk = 10 * time.Second, 5 * time.Millisecond, 50 * time.Microsecond
-
-	// lookEvery is how often a pause looks whether the site has become quiet.
+const (
+	// share is the part of one core that a node's upkeep gets while the site is busy. The
+	// seeks have a budget of their own, at each disk: see keeper.InBackground.
+	share = 10
+	// saved bounds how much of an unused share is made up for.
+	saved = 250 * time.Millisecond
+	// lookEvery is how often a wait looks whether the site has become quiet.
 	lookEvery = 250 * time.Millisecond
 )
 
-// Pacer makes one piece of background work give way to hosts and other sites.
+// Pacer holds one node's upkeep to a steady share of the processors while hosts or other sites need them.
 type Pacer struct {
-	Store *store.Store
-	// Began is when the work did.
-	Began time.Time
+	busy func() bool
+
+	mu sync.Mutex
+	// paid is when the share will have covered all work so far.
+	paid time.Time
 }
 
-// Rest pauses after a stretch of work that began at the given time.
-func (p Pacer) Rest(ctx context.Context, began time.Time) {
-	until := time.Now().Add(bounded(yield*time.Since(began), time.Since(p.Began), p.Store.Summary()))
-	for time.Now().Before(until) && Busy(p.Store.Group) && wait.Sleep(ctx, min(time.Until(until), lookEvery)) {
+// NewPacer returns a Pacer that applies while the site serves a backup, a restore
+// or a transfer. On a full site those are waiting for upkeep, so there it doesn't.
+func NewPacer(s *store.Store) *Pacer {
+	return &Pacer{busy: func() (busy bool) {
+		s.Group.Look(func(r kv.Reader) { busy = pin.Any(r) })
+		return busy && len(s.Roster.View().Where(store.Crowded)) == 0
+	}}
+}
+
+// Spend waits until the share covers n units of work at that cost. A nil Pacer never waits.
+func (p *Pacer) Spend(ctx context.Context, n int, cost time.Duration) {
+	if p == nil || !p.busy() {
+		return
+	}
+	until := p.reserve(time.Duration(n) * cost * share)
+	for time.Now().Before(until) && p.busy() && wait.Sleep(ctx, min(time.Until(until), lookEvery)) {
 		continue
 	}
 }
 
-// bounded cuts a pause to the patience that work of that age has left.
-func bounded(pause, age time.Duration, table packtable.Summary) time.Duration {
-	patience := leastPatience + time.Duration(table.Bytes/1e6)*patiencePerMB + time.Duration(table.Chunks)*patiencePerChunk
-	return min(pause, max(patience-age, 0))
-}
-
-// Busy reports whether a site serves a backup, a restore or a transfer.
-func Busy(g *consensus.Group) (busy bool) {
-	g.Look(func(r kv.Reader) { busy = pin.Any(r) })
-	return busy
+func (p *Pacer) reserve(d time.Duration) time.Time {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if earliest := time.Now().Add(-saved); p.paid.Before(earliest) {
+		p.paid = earliest
+	}
+	p.paid = p.paid.Add(d)
+	return p.paid
 }

@@ -1,25 +1,37 @@
 package treewalk
 
 import (
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
-
-	"github.com/meshvault/meshvault/internal/site/packtable"
 )
 
-func TestPausesEndWhenWorkHasTakenLongForItsStore(t *testing.T) {
-	small, large := packtable.Summary{Bytes: 200e6, Chunks: 20_000}, packtable.Summary{Bytes: 180e12, Chunks: 2.7e9}
+func TestUpkeepGetsItsShareHoweverLongItWaitsForOthers(t *testing.T) {
 	for name, c := range map[string]struct {
-		store     packtable.Summary
-		age, want time.Duration
+		busyFor, waiting, want time.Duration
 	}{
-		"at first":             {small, time.Second, 3 * time.Second},
-		"near the end":         {small, 11 * time.Second, time.Second},
-		"a small store, late":  {small, time.Minute, 0},
-		"a large store, later": {large, 72 * time.Hour, 3 * time.Second},
+		"on a busy site":             {time.Hour, 0, 20*time.Second - saved},
+		"behind slow calls":          {time.Hour, 150 * time.Millisecond, 20*time.Second - saved + 150*time.Millisecond},
+		"on a quiet site":            {0, 0, 0},
+		"on a site that turns quiet": {time.Second, 0, time.Second},
 	} {
-		if got := bounded(3*time.Second, c.age, c.store); got != c.want {
-			t.Errorf("%s: it pauses for %v, not %v", name, got, c.want)
-		}
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			p := &Pacer{busy: func() bool { return time.Since(began) < c.busyFor }}
+			var lanes sync.WaitGroup
+			for range 2 {
+				lanes.Go(func() {
+					for range 100 {
+						p.Spend(t.Context(), 10, time.Millisecond)
+						time.Sleep(c.waiting)
+					}
+				})
+			}
+			lanes.Wait()
+			if took := time.Since(began); took < c.want || took > c.want+lookEvery {
+				t.Errorf("%s, two seconds of work took %v, not %v", name, took, c.want)
+			}
+		})
 	}
 }

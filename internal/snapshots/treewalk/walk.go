@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
@@ -14,7 +13,7 @@ import (
 
 // nodeBatch is how many manifest nodes are read at once. A walk holds the names
 // of one batch's children for each level that it has descended.
-const nodeBatch = 96
+const nodeBatch = 256
 
 // Walker finds out which trees are whole, and shows each of their chunks to
 // Visit on the way. It enters a subtree once, however many snapshots share it,
@@ -26,8 +25,8 @@ type Walker struct {
 	// Visit is given nodes, each with its length as Size, and the data that they
 	// refer to. It returns those that are missing.
 	Visit func(context.Context, []manifest.Ref) (map[chunk.Name]bool, error)
-	// Rest, if set, is called after each batch, with the time at which that began.
-	Rest func(context.Context, time.Time)
+	// Pacer is nil for a walk that gives way to nothing.
+	Pacer *Pacer
 	// Read counts the bytes of the nodes.
 	Read uint64
 }
@@ -75,9 +74,7 @@ func (w *Walker) enter(ctx context.Context, batch []chunk.Name, broken map[chunk
 
 // open reads a batch of nodes and visits their data. It returns the nodes below each.
 func (w *Walker) open(ctx context.Context, batch []chunk.Name, broken map[chunk.Name]bool) ([][]chunk.Name, error) {
-	if w.Rest != nil {
-		defer w.Rest(ctx, time.Now())
-	}
+	w.Pacer.Spend(ctx, len(batch), PerNode)
 	nodes, err := w.Source.Get(ctx, batch)
 	if err != nil {
 		return nil, err
@@ -106,6 +103,7 @@ func (w *Walker) open(ctx context.Context, batch []chunk.Name, broken map[chunk.
 			}
 		}
 	}
+	w.Pacer.Spend(ctx, len(refs), PerName)
 	missing, err := w.Visit(ctx, refs)
 	for j, ref := range refs {
 		if missing[ref.Name] {

@@ -1,16 +1,18 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
-	"time"
+	"sync/atomic"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // lossBatch bounds the snapshots that one command names.
@@ -93,14 +95,31 @@ func (v *Verifier) hide(ctx context.Context, in *inspection, roots []treewalk.Ro
 	return nil
 }
 
+// sharedChecks runs one check at a time, which answers all who asked before it began.
+type sharedChecks struct {
+	rounds wait.Rounds
+	last   atomic.Pointer[api.CheckResponse]
+}
+
 func (v *Verifier) check(ctx context.Context, req *api.CheckRequest) (*api.CheckResponse, error) {
-	asked := time.Now()
-	select {
-	case v.checks <- struct{}{}:
-		defer func() { <-v.checks }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	shared := &v.quickChecks
+	if req.ReadData {
+		shared = &v.fullChecks
 	}
+	var own *api.CheckResponse
+	err := shared.rounds.Do(ctx, func() (err error) {
+		if own, err = v.runCheck(ctx, req); err == nil {
+			shared.last.Store(own)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return cmp.Or(own, shared.last.Load()), nil
+}
+
+func (v *Verifier) runCheck(ctx context.Context, req *api.CheckRequest) (*api.CheckResponse, error) {
 	resp, in := &api.CheckResponse{}, inspection{walkOrder: walkOrder{Depth: readWeak}}
 	if req.ReadData {
 		in.Depth = readAll
@@ -112,7 +131,6 @@ func (v *Verifier) check(ctx context.Context, req *api.CheckRequest) (*api.Check
 			return nil, err
 		}
 	}
-	in.Waited = time.Since(asked)
 	if err := v.inspect(ctx, &in); err != nil {
 		return nil, err
 	}

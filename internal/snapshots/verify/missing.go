@@ -52,6 +52,7 @@ func (t *task) missing(ctx context.Context, refs []manifest.Ref) (nameSet, error
 		for ; n < min(len(doubtful), lookupBatch) && size < readBatch; n++ {
 			size += doubtful[n].Size
 		}
+		t.pacer.Spend(ctx, int(size), treewalk.PerByteRead)
 		found, err := t.Store.Get(ctx, treewalk.Names(doubtful[:n]))
 		if err != nil {
 			return nil, err

@@ -15,6 +15,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/repair"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
 )
 
 // Config is what a node gives its Verifier.
@@ -32,8 +33,9 @@ type Config struct {
 // Verifier is one node's part in checks and audits.
 type Verifier struct {
 	Config
-	// checks admits one operator's check at a time.
-	checks chan struct{}
+	upkeep *treewalk.Pacer
+	// Operators' checks of each kind share their runs.
+	quickChecks, fullChecks sharedChecks
 
 	mu       sync.Mutex
 	sessions [depths]*session
@@ -44,7 +46,7 @@ var askCheck = rpc.Method[api.CheckRequest, api.CheckResponse]{Path: "/verify/ch
 // New serves operators and the site's other nodes on cfg.Mux.
 func New(cfg Config) *Verifier {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
-	v := &Verifier{Config: cfg, checks: make(chan struct{}, 1)}
+	v := &Verifier{Config: cfg, upkeep: treewalk.NewPacer(cfg.Store)}
 	api.Check.Handle(cfg.Mux, func(ctx context.Context, req *api.CheckRequest) (*api.CheckResponse, error) {
 		return consensus.CallLeader(ctx, v.Group, v.Client, askCheck, req)
 	})

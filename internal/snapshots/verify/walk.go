@@ -24,9 +24,8 @@ const (
 
 // session is what a node remembers between the orders of one inspection. Losing it costs only time.
 type session struct {
-	id    uint64
-	began time.Time
-	memo  *treewalk.Memo
+	id   uint64
+	memo *treewalk.Memo
 }
 
 type walkOrder struct {
@@ -38,9 +37,6 @@ type walkOrder struct {
 	// At is a position that the node must have applied before it begins.
 	At    consensus.Position
 	Trees []chunk.Name
-	// Waited is how long the request was under way before its walk. That counts against its pauses,
-	// or each of a queue of checks would add all of its own to the wait of the next.
-	Waited time.Duration
 }
 
 type walkResult struct {
@@ -110,7 +106,7 @@ func (v *Verifier) sessionOf(o *walkOrder) *session {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if s := v.sessions[o.Depth]; s == nil || s.id != o.Session {
-		v.sessions[o.Depth] = &session{id: o.Session, began: time.Now().Add(-o.Waited), memo: treewalk.NewMemo()}
+		v.sessions[o.Depth] = &session{id: o.Session, memo: treewalk.NewMemo()}
 	}
 	return v.sessions[o.Depth]
 }
@@ -119,11 +115,13 @@ func (v *Verifier) sessionOf(o *walkOrder) *session {
 type task struct {
 	*Verifier
 	*session
-	depth  depth
+	depth depth
+	// pacer is nil for urgent work.
+	pacer  *treewalk.Pacer
 	result walkResult
 }
 
-// walk reads past the cache of nodes, which it would only flush, and which proves nothing.
+// walk reads past the cache of nodes, which proves nothing.
 func (v *Verifier) walk(ctx context.Context, o *walkOrder) (*walkResult, error) {
 	if o.Depth >= depths {
 		return nil, rpc.Errorf(rpc.Invalid, "unknown depth %d", o.Depth)
@@ -132,11 +130,10 @@ func (v *Verifier) walk(ctx context.Context, o *walkOrder) (*walkResult, error) 
 		return nil, err
 	}
 	t := &task{Verifier: v, session: v.sessionOf(o), depth: o.Depth, result: walkResult{Broken: map[chunk.Name]casualties{}}}
-	w := &treewalk.Walker{Source: v.Store, Memo: t.memo, Pass: o.Pass, Visit: t.missing}
 	if !o.Urgent {
-		ctx = keeper.InBackground(ctx)
-		w.Rest = treewalk.Pacer{Store: v.Store, Began: t.began}.Rest
+		ctx, t.pacer = keeper.InBackground(ctx), v.upkeep
 	}
+	w := &treewalk.Walker{Source: v.Store.FreshNodes(), Memo: t.memo, Pass: o.Pass, Visit: t.missing, Pacer: t.pacer}
 	broken, err := w.Broken(ctx, o.Trees)
 	if err != nil {
 		return nil, err
