@@ -53,6 +53,7 @@ func (n *node) wire() error {
 		FS: n.spare.FS(headroom.Compactions), Dir: filepath.Join(n.dir, consensusDir), Stalled: n.spare.Err,
 		Mux: mux, Client: n.client, Log: log, WhyNotForm: func() string { return whyNotForm(n.dir, cfg) },
 		OnColdStart: func(tx kv.Tx, _ consensus.Position, nonce [16]byte) { cat.OpenLog(tx, nonce) },
+		OnNewLeader: cat.ContinueLog,
 		Commands: slices.Concat(
 			store.Commands(),
 			pin.Commands(),

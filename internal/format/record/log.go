@@ -9,7 +9,7 @@ import (
 const MaxSize = 2 << 20
 
 // Log names one log. A site draws a new one at random whenever it cannot be
-// sure that it has the whole of its old one, so no position is used twice.
+// sure that it has the whole of its old one, and with each new leader, so no position is used twice.
 type Log uint64
 
 // Dot is a position in a log. The first record has Seq 1.

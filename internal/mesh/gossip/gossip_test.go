@@ -1,13 +1,20 @@
 package gossip_test
 
 import (
+	"bytes"
+	"context"
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/mesh/gossip/gossiptest"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
 func start(t *testing.T, nodes int) (m *gossiptest.Mesh, a, b, c *gossiptest.Site) {
@@ -74,6 +81,41 @@ func TestARolledBackSiteLearnsWhatItSaidAndCorrectsIt(t *testing.T) {
 		})
 	}
 	m.Spread(id, next)
+}
+
+// The copies hold an entry that was never committed, and that the next leader replaced. The cold start can't tell, and applies it.
+func TestCopiesOfRunningNodesDoNotForkTheLog(t *testing.T) {
+	m, a, b, _ := start(t, 3)
+	m.Spread(a.Commit("web", time.Now()))
+	deposed := a.Leader()
+	a.Cut(deposed.Index)
+	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	if a.Gossip(deposed).Set(ctx, "topic", "uncommitted", []byte("value")) == nil {
+		t.Fatal("a leader that is cut off committed an entry")
+	}
+	copies := []*vfs.MemFS{a.CopyDisk(0), a.CopyDisk(1), a.CopyDisk(2)}
+	a.Kill(deposed.Index)
+	a.Cut()
+	a.Settle()
+	replacement := a.Commit("db", time.Now())
+	m.Spread(replacement)
+
+	for i, disk := range copies {
+		a.SetDisk(i, disk)
+	}
+	a.Restart(0, 1, 2)
+	m.Spread(replacement, a.Commit("mail", time.Now()))
+	b.Eventually("the sites hold the same records", func() bool {
+		var ours, theirs record.Vector
+		var here, there catalog.Setting
+		a.View(func(r kv.Reader) { ours = a.Catalog.Vector(r); here, _ = a.Catalog.Setting(r, "topic", "uncommitted") })
+		b.View(func(r kv.Reader) {
+			theirs = b.Catalog.Vector(r)
+			there, _ = b.Catalog.Setting(r, "topic", "uncommitted")
+		})
+		return maps.Equal(ours, theirs) && bytes.Equal(here.Value, there.Value)
+	})
 }
 
 func TestContactIsLostAndRegained(t *testing.T) {

@@ -29,7 +29,7 @@ func epochOf(term uint64) epoch { return epoch(term >> electionBits) }
 // firstTerm is the term of the founding entry, and of no other.
 func (e epoch) firstTerm() uint64 { return uint64(e) << electionBits }
 
-func isFounding(e *pb.Entry) bool { return e.GetTerm() == epochOf(e.GetTerm()).firstTerm() }
+func isFounding(id entryID) bool { return id.Term == epochOf(id.Term).firstTerm() }
 
 func (p plan) epoch() epoch {
 	generation := p.after>>randomBits + 1
@@ -84,6 +84,7 @@ func (g *Group) found(self *run, p plan) error {
 	}
 
 	c := change{Op: opFound, Roster: p.membership}
+	c.Roster.NotesLeaders = true
 	_, _ = rand.Read(c.Nonce[:]) // It never fails.
 	r, err := g.admit(self.id, e, func() {
 		entry := envelope{run: self.id, kind: membershipKind, body: kv.Encode(c)}.entry()

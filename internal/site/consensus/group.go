@@ -56,6 +56,10 @@ type Config struct {
 	// OnColdStart is applied as an entry, before the site answers anything, when
 	// it forms and whenever it comes back with no leader to vouch for it.
 	OnColdStart func(tx kv.Tx, at Position, nonce [16]byte)
+	// OnNewLeader is applied before the entries of each leader but the first after a
+	// cold start. From there on, an old disk may hold other entries than the site's,
+	// which were never committed, and which a cold start on that disk would apply.
+	OnNewLeader func(tx kv.Tx, term uint64)
 	// LogEntries is about how many applied entries are kept for members that lag.
 	// Those further behind are sent the state. Zero means 10,000.
 	LogEntries int
@@ -118,7 +122,10 @@ func Open(cfg Config) (*Group, error) {
 	g := &Group{cfg: cfg, disk: d, entries: openLog(d), changing: make(chan struct{}, 1)}
 	g.activity.began = time.Now()
 	g.ctx, g.stop = context.WithCancelCause(context.Background())
-	g.state = &machine{disk: d, commands: commands, onColdStart: cfg.OnColdStart, onChecksum: g.startChecksum, halt: g.stop, activity: &g.activity}
+	g.state = &machine{
+		disk: d, commands: commands, onColdStart: cfg.OnColdStart, onNewLeader: cfg.OnNewLeader,
+		onChecksum: g.startChecksum, halt: g.stop, activity: &g.activity,
+	}
 	g.state.load()
 	g.peers = newPeers(cfg.Client, g.hello, &g.activity, cmp.Or(cfg.LateAfter, time.Second))
 	g.current.Store(g.newRun())

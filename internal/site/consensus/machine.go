@@ -30,6 +30,7 @@ type machine struct {
 	disk        *disk
 	commands    map[string]AnyCommand
 	onColdStart func(tx kv.Tx, at Position, nonce [16]byte)
+	onNewLeader func(tx kv.Tx, term uint64)
 	// onChecksum is called once an entry that asks for one has been applied.
 	onChecksum func(at Position)
 	// halt stops the member.
@@ -71,6 +72,11 @@ func (h *head) snapshot() *pb.Snapshot {
 	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{
 		ConfState: h.membership.confState(), Index: new(h.applied.Index), Term: new(h.applied.Term),
 	}}
+}
+
+// succeededBy reports whether the first entry of a term, which is empty, follows those of another leader.
+func (h *head) succeededBy(first *pb.Entry) bool {
+	return h.membership.NotesLeaders && !isFounding(idOf(first)) && !isFounding(h.applied)
 }
 
 func (m *machine) load() {
@@ -136,6 +142,9 @@ func (m *machine) applyEntry(before *head, entry *pb.Entry) outcome {
 	}
 	if after.applied.Term != before.applied.Term {
 		kv.Store(t, numberKey(termPrefix, o.index), after.applied.Term)
+		if m.onNewLeader != nil && before.succeededBy(entry) {
+			m.onNewLeader(t, entry.GetTerm())
+		}
 	}
 	kv.Store(t, []byte(appliedKey), after.applied)
 	t.commit(o.index)
@@ -156,7 +165,7 @@ func freshEnvelope(r kv.Reader, members membership, entry *pb.Entry) (envelope, 
 	if err != nil {
 		panic(fmt.Errorf("log entry %d: %w", entry.GetIndex(), err))
 	}
-	if isFounding(entry) {
+	if isFounding(idOf(entry)) {
 		return e, true
 	}
 	_, member := members.byRun(e.run)

@@ -57,6 +57,8 @@ type membership struct {
 	Lineage uint64
 	Members []Member // ordered by name, with distinct names
 	Removed []string // names that may not join
+	// NotesLeaders is unset in the epochs of the first release, whose entries are applied without Config.OnNewLeader.
+	NotesLeaders bool `cbor:",omitempty"`
 }
 
 func (r membership) find(match func(Member) bool) (Member, bool) {

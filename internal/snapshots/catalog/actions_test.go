@@ -251,7 +251,7 @@ var faults = []action{
 			_ = w.revive(s, t.ID, false)
 		}
 	}},
-	{20, (*world).newLeader},
+	{20, (*world).elect},
 	{8, (*world).coldStart},
 	{15, func(w *world, s *site) { w.rollBack(s, max(0, len(s.copies)-1-w.IntN(2))) }},
 	{3, func(w *world, s *site) { w.rollBack(s, w.IntN(len(s.copies))*w.IntN(2)) }},

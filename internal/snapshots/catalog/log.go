@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 
@@ -40,13 +41,29 @@ func (c *Catalog) Vector(r kv.Reader) record.Vector { return c.Progress(r, Curso
 // whenever its state may be older than what it has told other sites.
 func (c *Catalog) OpenLog(tx kv.Tx, nonce [16]byte) {
 	u := c.begin(tx)
-	u.Log, u.Synced = record.Log(binary.BigEndian.Uint64(nonce[:])>>1), false
-	for u.Log == 0 || loadHead(tx, u.Log).Seq > 0 {
+	u.Synced = false
+	u.openLog(nonce[:])
+	u.finish()
+}
+
+// ContinueLog starts a new log for a new leader, of a site that has forgotten nothing.
+// An old disk may hold commands of the last leader that were never committed. If
+// the site is rolled back to it, their records lengthen the last leader's log, and
+// so must not find their positions taken.
+func (c *Catalog) ContinueLog(tx kv.Tx, term uint64) {
+	u := c.begin(tx)
+	seed := sha256.Sum256(logTable.key().log(u.Log).number(term))
+	u.openLog(seed[:])
+	u.finish()
+}
+
+func (u *update) openLog(random []byte) {
+	u.Log = record.Log(binary.BigEndian.Uint64(random) >> 1)
+	for u.Log == 0 || loadHead(u.tx, u.Log).Seq > 0 {
 		u.Log++
 	}
 	u.History.Writing = nil
 	u.appendSeen()
-	u.finish()
 }
 
 // append signs a record, adds it to this site's log and applies it.

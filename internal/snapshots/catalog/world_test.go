@@ -127,6 +127,18 @@ func (w *world) coldStart(s *site) {
 	})
 }
 
+// elect gives a site a new leader. The last may have left commands that were never committed, in a copy of its disk.
+func (w *world) elect(s *site) {
+	if w.IntN(4) == 0 {
+		copied := s.disk.Clone()
+		_ = s.Set(copied, "uncommitted", fmt.Sprint(w.IntN(3)), fmt.Append(nil, w.Uint64())) // It is a valid setting.
+		s.Release(copied, s.Due(copied, s.trash), s.trash)
+		s.copies = append(s.copies, copied)
+	}
+	w.newLeader(s)
+	w.apply(s, func(tx kv.Tx) { s.ContinueLog(tx, w.Uint64()) })
+}
+
 func (w *world) newLeader(s *site) {
 	s.links, s.briefed = map[*site]*gossip.Link{}, map[*site]record.Log{}
 	for _, m := range w.messages {

@@ -91,6 +91,7 @@ func (m *Mesh) boot(tb testing.TB, c *catalog.Catalog, options Options, founded 
 	s.Site = consensustest.New(tb, consensustest.Options{
 		Site: c.Site, Nodes: options.Nodes, Mesh: m.Mesh, Commands: commands,
 		OnColdStart: func(tx kv.Tx, _ consensus.Position, nonce [16]byte) { c.OpenLog(tx, nonce) },
+		OnNewLeader: c.ContinueLog,
 		Guard: func(caller trust.Identity) error {
 			if _, cut := m.cuts.Load([2]string{c.Site, caller.Site}); cut && caller.Role == trust.Node {
 				return rpc.Errorf(rpc.Unavailable, "the link is cut")

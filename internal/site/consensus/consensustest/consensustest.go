@@ -34,6 +34,7 @@ type Options struct {
 	Mesh         *rpctest.Mesh
 	Commands     []consensus.AnyCommand
 	OnColdStart  func(tx kv.Tx, at consensus.Position, nonce [16]byte)
+	OnNewLeader  func(tx kv.Tx, term uint64)
 	LogEntries   int
 	VoterAbsence time.Duration
 	CompareEvery time.Duration
@@ -151,9 +152,9 @@ func (s *Site) Boot(i int) {
 	cfg := consensus.Config{
 		Self: consensus.Peer{Name: n.Name, Addr: n.Addr}, Founders: s.founders,
 		FS: n.FS, Dir: "consensus", Mux: n.Mux, Client: n.Client,
-		Commands: s.options.Commands, OnColdStart: s.options.OnColdStart, VoterAbsence: s.options.VoterAbsence, LogEntries: s.options.LogEntries,
-		CompareEvery: s.options.CompareEvery,
-		LateAfter:    patience, // A node that is killed or cut off fails its probes at once, so a late one is only short of CPU.
+		Commands: s.options.Commands, OnColdStart: s.options.OnColdStart, OnNewLeader: s.options.OnNewLeader,
+		VoterAbsence: s.options.VoterAbsence, LogEntries: s.options.LogEntries, CompareEvery: s.options.CompareEvery,
+		LateAfter: patience, // A node that is killed or cut off fails its probes at once, so a late one is only short of CPU.
 	}
 	if s.options.Dir != "" {
 		cfg.FS, cfg.Dir = vfs.Default, vfs.Default.PathJoin(s.options.Dir, n.Name)
