@@ -106,3 +106,20 @@ func TestRevocationsComeFirstAndOutliveTheirSite(t *testing.T) {
 		}
 	}
 }
+
+func TestRecordsOfASiteWhoseJoinIsLostHoldNobodyUp(t *testing.T) {
+	s := newStory(0, manualHost)
+	before := len(s.b.copies)
+	s.b.copies = append(s.b.copies, s.b.disk.Clone())
+	d := s.join(s.b, "d")
+	s.brief(s.b, d)
+	s.rollBack(s.b, before)
+	s.brief(d, s.b)
+	s.talk(s.b, d)
+	for _, at := range []*site{s.a, s.b, s.c} {
+		s.coldStart(at) // None may add the site again until it has the others' records.
+	}
+	s.rollBack(d, 0)
+	s.heal()
+	s.judgeAgreement()
+}

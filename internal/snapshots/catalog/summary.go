@@ -82,6 +82,12 @@ func (q Inquiry) Continue(s *Summary) *Inquiry {
 func (c *Catalog) Summarize(r kv.Reader, q Inquiry) *Summary {
 	s := &Summary{Site: c.Site, To: q.Log, Yours: record.Vector{}, Members: c.presentMembers(r)}
 	for log, head := range loadHeads(r) {
+		// Every Join of a site may have been lost. Its records are in the history all the same, and need its key.
+		if !slices.ContainsFunc(s.Members, func(m member) bool { return m.Site.Name == head.Site }) {
+			if author, known := loadAuthor(r, head.Site); known {
+				s.Members = append(s.Members, author)
+			}
+		}
 		if head.Site == q.Site && log != q.Log && head.Seq > q.Have[log] {
 			s.Yours[log] = head.Seq
 		}
