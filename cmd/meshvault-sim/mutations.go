@@ -5,16 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/meshvault/meshvault/internal/lab/checker"
 	"github.com/meshvault/meshvault/internal/sim/batch"
 	"github.com/meshvault/meshvault/internal/sim/mutation"
 )
 
 func mutationsCommand() *cobra.Command {
 	var s seedFlags
+	var finds int
 	cmd := &cobra.Command{
 		Use:   "mutations [NAME...]",
 		Short: "Take safeguards out, one at a time, and say how soon a seed finds the harm",
@@ -26,7 +29,7 @@ func mutationsCommand() *cobra.Command {
 		}
 		return withProgram(ctx, true, func(program string) error {
 			for _, m := range chosen {
-				if err := s.hunt(ctx, program, m); err != nil || ctx.Err() != nil {
+				if err := s.hunt(ctx, program, m, finds); err != nil || ctx.Err() != nil {
 					return err
 				}
 			}
@@ -34,19 +37,24 @@ func mutationsCommand() *cobra.Command {
 		})
 	})
 	s.declare(cmd.Flags(), "1-", 10*time.Minute)
+	cmd.Flags().IntVar(&finds, "finds", 1, "go on until so many seeds have found each")
 	return cmd
 }
 
-// hunt runs seeds until one fails with the mutation and passes without it.
-func (s seedFlags) hunt(ctx context.Context, program string, m mutation.Mutation) error {
+// hunt runs seeds until enough show the mutation's harm, and pass without it.
+func (s seedFlags) hunt(ctx context.Context, program string, m mutation.Mutation, finds int) error {
 	plain := s
 	s.options.Planted, s.Evidence = m.Planted(), filepath.Join(s.Evidence, m.Name)
 	var sum batch.Summary
-	var found *batch.Outcome
 	var controlErr error
+	found := 0
 	err := s.run(ctx, program, func(o *batch.Outcome) bool {
 		sum.Add(o)
-		if !o.Failed() {
+		harm := slices.IndexFunc(o.Result.First, func(v checker.Violation) bool { return m.Harm.MatchString(v.String()) })
+		if harm < 0 {
+			if o.Failed() {
+				fmt.Printf("  %s: seed %d fails in another way: %.300q\n", m.Name, o.Seed, o.Reason())
+			}
 			return true
 		}
 		plain.seeds = fmt.Sprint(o.Seed)
@@ -54,16 +62,13 @@ func (s seedFlags) hunt(ctx context.Context, program string, m mutation.Mutation
 			if control.Failed() {
 				printOutcome(control)
 			} else {
-				found = o
+				found++
+				fmt.Printf("  %s: seed %d (%s) finds it: %.300s\n", m.Name, o.Seed, o.Plan.Profile, o.Result.First[harm])
 			}
 			return true
 		})
-		return found == nil && controlErr == nil
+		return found < finds && controlErr == nil
 	})
-	verdict := "NOT found"
-	if found != nil {
-		verdict = fmt.Sprintf("found by seed %d (%.300s)", found.Seed, found.Reason())
-	}
-	fmt.Printf("%s: %d seeds, %.0f s of CPU: %s\n", m.Name, sum.Seeds, sum.CPU.Seconds(), verdict)
+	fmt.Printf("%s: found by %d of %d seeds, in %.0f s of CPU\n", m.Name, found, sum.Seeds, sum.CPU.Seconds())
 	return errors.Join(err, controlErr)
 }

@@ -38,6 +38,7 @@ func (s *seedFlags) declare(f *pflag.FlagSet, seeds string, limit time.Duration)
 	f.BoolVar(&s.profile, "profile", false, "add a CPU profile to what is kept")
 	f.DurationVar(&s.Timeout, "timeout", 15*time.Minute, "the real time after which a seed counts as stuck")
 	f.DurationVar(&s.options.Duration, "duration", 40*time.Second, "the virtual time of a seed's load and faults")
+	f.StringVar(&s.options.Profile, "world", "", "the kind of world: "+strings.Join(sim.Profiles(), ", ")+" (default: the seed chooses)")
 	f.IntVar(&s.options.Sites, "sites", 0, "number of sites (default: the seed chooses)")
 	f.IntVar(&s.options.Nodes, "nodes", 0, "number of nodes at each site (default: the seed chooses)")
 	f.StringSliceVar(&s.options.Only, "faults", nil, "exactly these kinds of fault, or none (default: the seed chooses)")
@@ -138,8 +139,8 @@ func printOutcome(o *batch.Outcome) {
 	if o.Failed() {
 		verdict = "FAILED"
 	}
-	fmt.Printf("seed %d %s: %d×%d nodes, %d backups, %d faults, history %s, %.0f s of CPU %s\n",
-		o.Seed, verdict, o.Plan.Sites, o.Plan.Nodes, o.Result.Backups, o.Result.Faults, o.Digest, o.CPU.Seconds(), o.Evidence)
+	fmt.Printf("seed %d %s: %s, %d×%d nodes, %d backups, %d faults, history %s, %.1f s of CPU %s\n",
+		o.Seed, verdict, o.Plan.Profile, o.Plan.Sites, o.Plan.Nodes, o.Result.Backups, o.Result.Faults, o.Digest, o.CPU.Seconds(), o.Evidence)
 	for _, v := range o.Result.First {
 		fmt.Printf("  seed %d: %.400s\n", o.Seed, v)
 	}

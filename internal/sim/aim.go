@@ -2,7 +2,10 @@ package sim
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
+	"path"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -14,92 +17,166 @@ import (
 const (
 	// aimFor is how long a fault waits for its moment.
 	aimFor = 4 * time.Second
-	// A proposal, and any effect in a run's focus, is so many times as likely to be struck as another.
+	// A proposal, and any step of a run's focus, is so many times as likely to be struck as another.
 	proposalWeight, focusWeight = 8, 30
 )
 
-// trap waits for a node of a site to come to a point.
+// activities are the packages whose loops and handlers set work going.
+var activities = []string{"front", "collect", "repair", "keeper", "verify", "index", "replicate", "gossip", "expiry", "retention", "membership", "pin"}
+
+// step is an effect in the course of one activity. Storage serves many, and a write
+// for a collection is another moment than the same write for a backup.
+type step struct {
+	*point.Point
+	activity string
+}
+
+func (s step) String() string { return fmt.Sprintf("%v for %s", s.Point, s.activity) }
+
+// activityOfCaller returns the outermost activity on the stack. Whatever serves none counts as consensus.
+func activityOfCaller() string {
+	pcs := make([]uintptr, 128)
+	activity := "consensus"
+	for frames, more := runtime.CallersFrames(pcs[:runtime.Callers(0, pcs)]), true; more; {
+		var frame runtime.Frame
+		frame, more = frames.Next()
+		if folder := path.Base(path.Dir(frame.File)); slices.Contains(activities, folder) && strings.Contains(frame.Function, "meshvault/internal/") {
+			activity = folder
+		}
+	}
+	return activity
+}
+
+// tally counts how often the nodes have come to a step.
+type tally struct {
+	step
+	passes, weight float64
+}
+
+// trap waits for a node of a site to come to a step.
 type trap struct {
 	// spring is called on the node's own goroutine, before the effect.
-	spring func(node *program, at *point.Point)
+	spring func(node *program, at *tally)
 }
 
 // sniper lets faults strike between a decision and its effect.
 type sniper struct {
 	w *world
-	// focus is the folder below internal/ that this run's faults prefer, or is empty.
-	focus string
-	// total is the weight of the effects that have been passed, and seen holds those.
-	total float64
-	seen  map[*point.Point]bool
+	// focus holds the activities that this run's faults prefer.
+	focus []string
+	// byStack finds a step's tally without a look at the stack's frames.
+	byStack map[uint64]*tally
+	tallies map[step]*tally
+	// weights holds the sum for each activity of the steps that have been passed, and under "" that of all.
+	weights map[string]float64
 }
 
-func newSniper(w *world, focus string) *sniper {
-	s := &sniper{w: w, focus: focus, seen: map[*point.Point]bool{}}
+func newSniper(w *world, focus []string) *sniper {
+	s := &sniper{w: w, focus: focus, byStack: map[uint64]*tally{}, tallies: map[step]*tally{}, weights: map[string]float64{}}
 	point.BeforeEffect = func(at *point.Point) {
-		if !s.seen[at] {
-			s.seen[at], s.total = true, s.total+s.weight(at)
+		node := w.running[process.Current()]
+		if node == nil || node.site.twin {
+			return
 		}
-		if node := w.running[process.Current()]; node != nil && len(node.site.traps) > 0 {
-			for _, t := range slices.Clone(node.site.traps) {
-				t.spring(node, at)
-			}
+		t := s.tallyOf(at)
+		t.passes++
+		for _, trap := range node.site.traps {
+			trap.spring(node, t)
 		}
 	}
 	return s
 }
 
-func (s *sniper) weight(at *point.Point) float64 {
-	weight := 1.0
-	if at.Effect == "Propose" {
-		weight *= proposalWeight
+func (s *sniper) tallyOf(at *point.Point) *tally {
+	stack := process.Stack()
+	if t := s.byStack[stack]; t != nil && t.Point == at {
+		return t
 	}
-	if s.focus != "" && strings.HasPrefix(at.File, s.focus) {
-		weight *= focusWeight
+	here := step{at, activityOfCaller()}
+	if s.tallies[here] == nil {
+		t := &tally{step: here, weight: 1}
+		if at.Effect == "Propose" {
+			t.weight *= proposalWeight
+		}
+		if slices.Contains(s.focus, here.activity) {
+			t.weight *= focusWeight
+		}
+		s.tallies[here] = t
+		s.weights[here.activity] += t.weight
+		s.weights[""] += t.weight
 	}
-	return weight
+	s.byStack[stack] = s.tallies[here]
+	return s.tallies[here]
 }
 
-// hits decides whether to strike now, so that a site is struck about perSecond times a
-// second, and at a point that is passed once a minute as often as at one in a hot loop.
-func (s *sniper) hits(at *point.Point, perSecond float64) bool {
-	passesPerSecond := float64(at.Passes) / float64(len(s.w.sites)) / (time.Since(s.w.began).Seconds() + 1)
-	return rand.Float64()*passesPerSecond < perSecond*s.weight(at)/s.total
+// hits decides whether to strike now, so that a site is struck about perSecond times a second, and at
+// a step that is passed once a minute as often as at one in a hot loop. An activity narrows it to its own.
+func (s *sniper) hits(at *tally, activity string, perSecond float64) bool {
+	passesPerSecond := at.passes / float64(len(s.w.sites)) / (time.Since(s.w.began).Seconds() + 1)
+	return (activity == "" || activity == at.activity) && rand.Float64()*passesPerSecond < perSecond*at.weight/s.weights[activity]
 }
 
 // lay sets a trap until remove is called.
-func (s *sniper) lay(site int, spring func(*program, *point.Point)) (remove func()) {
+func (s *sniper) lay(site int, spring func(*program, *tally)) (remove func()) {
 	t, in := &trap{spring}, s.w.sites[site]
-	in.traps = append(in.traps, t)
-	return func() { in.traps = slices.DeleteFunc(in.traps, func(other *trap) bool { return other == t }) }
+	in.traps = append(slices.Clip(in.traps), t)
+	return func() {
+		t.spring = func(*program, *tally) {}
+		in.traps = slices.DeleteFunc(slices.Clone(in.traps), func(other *trap) bool { return other == t })
+	}
 }
 
-// await waits until a node comes to a point that matches, and keeps it there for an
-// instant. It returns nil if none does in time.
-func (s *sniper) await(ctx context.Context, site int, within time.Duration, match func(*program, *point.Point) bool) (node *program, at *point.Point) {
+// catch is a goroutine of a node that is being held before a step.
+type catch struct {
+	node *program
+	step
+	released chan struct{}
+}
+
+// release lets the goroutine go on. It has not acted until the caller next waits for a time.
+func (c *catch) release() {
+	if c != nil {
+		close(c.released)
+	}
+}
+
+// hold waits until a goroutine comes to a step that matches, and holds it. It returns nil if none does in time.
+func (s *sniper) hold(ctx context.Context, site int, within time.Duration, match func(*program, *tally) bool) (caught *catch) {
 	sprung := make(chan struct{})
-	defer s.lay(site, func(p *program, here *point.Point) {
-		if node == nil && match(p, here) {
-			node, at = p, here
+	defer s.lay(site, func(p *program, at *tally) {
+		if caught == nil && match(p, at) {
+			caught = &catch{p, at.step, make(chan struct{})}
+			s.w.say("%s is at %v", p.name, at.step)
 			close(sprung)
+			<-caught.released
 			time.Sleep(time.Nanosecond)
 		}
 	})()
 	select {
 	case <-sprung:
-		s.w.say("%s is at %v", node.name, at)
 	case <-time.After(within):
 	case <-ctx.Done():
 	}
-	return node, at
+	return caught
 }
 
-func (s *sniper) aim(ctx context.Context, site int) (*program, *point.Point) {
-	return s.await(ctx, site, aimFor, func(_ *program, at *point.Point) bool { return s.hits(at, 1) })
+// holdAny holds a goroutine before whichever step.
+func (s *sniper) holdAny(ctx context.Context, site int) *catch {
+	return s.hold(ctx, site, aimFor, func(_ *program, at *tally) bool { return s.hits(at, "", 1) })
+}
+
+// aim waits for a node to be about to act, and returns it, or else nil.
+func (s *sniper) aim(ctx context.Context, site int) *program {
+	caught := s.holdAny(ctx, site)
+	if caught == nil {
+		return nil
+	}
+	caught.release()
+	return caught.node
 }
 
 func (s *sniper) Aim(ctx context.Context, site int) string {
-	if node, _ := s.aim(ctx, site); node != nil {
+	if node := s.aim(ctx, site); node != nil {
 		return node.host.Address
 	}
 	return ""

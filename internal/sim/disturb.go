@@ -3,13 +3,13 @@ package sim
 import (
 	"context"
 	"math/rand/v2"
-	"path"
 	"slices"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/lab/drill"
 	"github.com/meshvault/meshvault/internal/sim/network"
-	"github.com/meshvault/meshvault/internal/sim/point"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/pin"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -19,6 +19,12 @@ func (h *hardware) allDisturbances() []drill.Disturbance {
 		{Name: "freeze", Run: h.freeze},
 		{Name: "overtake", Run: h.overtake},
 		{Name: "lag", Run: h.lag},
+		{Name: "starve", Run: h.starve},
+		{Name: "hang", Run: h.hang},
+		{Name: "pause-host", Run: h.pauseHost},
+		{Name: "crash", Run: h.crash},
+		{Name: "revoke-pins", Run: h.revokePins},
+		{Name: "cut-site", Run: h.cutSite},
 		{Name: "late-messages", Run: h.lateMessages},
 		{Name: "flaky-network", Run: h.flakyNetwork},
 		{Name: "cut-node", Run: h.cutNode},
@@ -26,64 +32,46 @@ func (h *hardware) allDisturbances() []drill.Disturbance {
 	}
 }
 
-// aWhile is mostly longer than an election, and at times longer than a node keeps its vote, or a pin lasts.
-func aWhile() time.Duration {
-	return time.Second + rand.N(time.Duration([]int{2, 2, 4, 4, 8, 8, 20, 45}[rand.N(8)])*time.Second)
-}
-
-// freeze stops a node just before it acts.
-func (h *hardware) freeze(ctx context.Context, site int) {
-	if node, _ := h.aim(ctx, site); node != nil {
-		node.Stop()
-		defer node.Continue()
-		wait.Sleep(ctx, aWhile())
+// crash cuts a node's power, whatever else is wrong with its site, and has it start again by itself.
+func (h *hardware) crash(ctx context.Context, site int) {
+	if node := h.aim(ctx, site); node != nil {
+		start := node.service.crash()
+		wait.Sleep(ctx, []time.Duration{0, rand.N(time.Second), aWhile()}[rand.N(3)])
+		start()
 	}
 }
 
-// overtake stops a node just before it proposes, and continues it when another node is in the
-// middle of the same kind of work. That one then waits a moment, so that the stale act lands.
-func (h *hardware) overtake(ctx context.Context, site int) {
-	node, at := h.await(ctx, site, 2*aimFor, func(_ *program, at *point.Point) bool { return at.Effect == "Propose" && h.hits(at, 4) })
-	if node == nil {
-		return
-	}
-	folder, passes := path.Dir(at.File), at.Passes
-	node.Stop()
-	wait.Sleep(ctx, time.Second)
-	// It passes over some of the successor's steps, each counted once however often it repeats.
-	skip, passed := rand.N(12), map[*point.Point]bool{}
-	successor, _ := h.await(ctx, site, 15*time.Second, func(_ *program, here *point.Point) bool {
-		if path.Dir(here.File) != folder || here.Passes > 30*passes || passed[here] {
-			return false
+// revokePins ends all of a site's pins a few times, as a leader whose clock runs fast would.
+func (h *hardware) revokePins(ctx context.Context, site int) {
+	for range 1 + rand.N(4) {
+		node := h.aim(ctx, site)
+		if node == nil || node.group == nil {
+			return
 		}
-		passed[here] = true
-		return len(passed) > skip
-	})
-	node.Continue()
-	if successor != nil {
-		successor.Stop()
-		defer successor.Continue()
-		wait.Sleep(ctx, rand.N(500*time.Millisecond))
+		node.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, time.Second)
+			defer cancel()
+			var pins []pin.Pin
+			node.group.Look(func(r kv.Reader) { pins = pin.All(r) })
+			_, _ = pin.End.Propose(ctx, node.group, &pins) // A fault may fail.
+		})
 	}
 }
 
-// lag holds up single goroutines just before they act, while the rest of their node goes on.
-func (h *hardware) lag(ctx context.Context, site int) {
-	until := time.Now().Add(aWhile() + 3*time.Second)
-	defer h.lay(site, func(node *program, at *point.Point) {
-		if h.hits(at, 3) {
-			delay := min(aWhile(), time.Until(until))
-			h.say("%s lags %v at %v", node.name, delay.Round(time.Millisecond), at)
-			time.Sleep(delay)
-		}
+// cutSite cuts a site off from some or all of the others, one way or both.
+func (h *hardware) cutSite(ctx context.Context, site int) {
+	h.aim(ctx, site)
+	others, ways := rand.Uint64()|rand.Uint64(), []int{1, 2, 3, 3}[rand.N(4)] // a bit for each site, and each for out and in
+	defer h.network.Cut(func(from, to *network.Host) bool {
+		return from.Site != to.Site && (ways&1 > 0 && from.Site == site && others>>to.Site&1 > 0 || ways&2 > 0 && to.Site == site && others>>from.Site&1 > 0)
 	})()
-	wait.Sleep(ctx, time.Until(until))
+	wait.Sleep(ctx, aWhile()+aWhile())
 }
 
 // lateMessages holds what a node sends in the moment after a decision. It arrives in
 // the end, even if the node has long given up on it and said it again.
 func (h *hardware) lateMessages(ctx context.Context, site int) {
-	node, _ := h.aim(ctx, site)
+	node := h.aim(ctx, site)
 	if node == nil {
 		return
 	}
@@ -113,7 +101,7 @@ func (h *hardware) flakyNetwork(ctx context.Context, site int) {
 
 // cutNode cuts a node off from some or all of its site's others, one way or both. Hosts still reach it.
 func (h *hardware) cutNode(ctx context.Context, site int) {
-	node, _ := h.aim(ctx, site)
+	node := h.aim(ctx, site)
 	if node == nil {
 		return
 	}
@@ -133,7 +121,7 @@ func (h *hardware) cutNode(ctx context.Context, site int) {
 
 // slowDisk has one of a node's disks take seconds for a read or a sync.
 func (h *hardware) slowDisk(ctx context.Context, site int) {
-	node, _ := h.aim(ctx, site)
+	node := h.aim(ctx, site)
 	if node == nil {
 		return
 	}

@@ -4,13 +4,20 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
+	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/lab/drill"
 	"github.com/meshvault/meshvault/internal/lab/links"
 	"github.com/meshvault/meshvault/internal/lab/mesh"
 	"github.com/meshvault/meshvault/internal/lab/proc"
 	"github.com/meshvault/meshvault/internal/sim/disk"
+	"github.com/meshvault/meshvault/internal/sim/invariant"
 	"github.com/meshvault/meshvault/internal/sim/network"
+	"github.com/meshvault/meshvault/internal/sim/point"
+	"github.com/meshvault/meshvault/internal/sim/process"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // hardware offers a world to the drill.
@@ -21,6 +28,48 @@ type hardware struct {
 	twins int
 	// disturbances are those that this run has.
 	disturbances []drill.Disturbance
+	watcher      *invariant.Watcher
+	// replaced holds when each folder was last emptied or swapped for another.
+	replaced map[string]time.Time
+	loadEnds time.Time
+	hung     bool
+}
+
+// watch has every entry that a site applies judged.
+func (h *hardware) watch() {
+	var names []string
+	for index := range h.sites {
+		names = append(names, mesh.SiteName(index))
+	}
+	h.watcher, h.replaced = invariant.New(names, h), map[string]time.Time{}
+	point.Named = func(name [32]byte, data []byte) { h.watcher.Named(name, data) }
+	point.Sealed = func(id [16]byte, entries any) { h.watcher.Sealed(id, entries.([]pack.Entry)) }
+	point.Opened = func(group any) { h.running[process.Current()].group = group.(*consensus.Group) }
+	point.Applied = func(state any, position, term uint64, data []byte, kind string) {
+		if at := h.running[process.Current()].site; !at.twin {
+			h.watcher.Applied(at.index, state.(kv.Reader), position, term, data, kind)
+		}
+	}
+}
+
+func (h *hardware) AwaySince(address string) time.Time {
+	for _, s := range h.sites {
+		if i := slices.IndexFunc(s.nodes, func(p *program) bool { return p.host.Address == address }); i >= 0 {
+			return s.nodes[i].stoppedSince
+		} else if ended, known := s.ended[address]; known {
+			return ended
+		}
+	}
+	return time.Time{}
+}
+
+func (h *hardware) Replaced(site int, since time.Time) bool {
+	return !slices.ContainsFunc(h.sites[site].nodes, func(p *program) bool { return h.replaced[p.folders[0]].Before(since) })
+}
+
+func (h *hardware) RemoveAll(name string) error {
+	h.replaced[name] = time.Now()
+	return h.FS.RemoveAll(name)
 }
 
 func (h *hardware) Disturbances() []drill.Disturbance { return h.disturbances }
@@ -76,7 +125,7 @@ func (h *hardware) Twin(original *mesh.Site, without *mesh.Node) (*mesh.Site, er
 	}
 	disks := disk.New()
 	disks.ReadTime, disks.SyncTime = h.ReadTime, h.SyncTime
-	place := proc.In(&site{world: h.world, network: network.New(alone), disks: disks, index: original.Index})
+	place := proc.In(&site{world: h.world, network: network.New(alone), disks: disks, index: original.Index, twin: true, ended: map[string]time.Time{}})
 	twin, err := original.Twin(place, fmt.Sprint("/tmp/kit", h.twins))
 	for _, node := range original.Nodes {
 		for _, dir := range node.Folders() {

@@ -19,6 +19,8 @@ import (
 type Options struct {
 	Duration     time.Duration
 	Sites, Nodes int
+	// Profile is one of Profiles, or empty.
+	Profile string
 	// Only, unless it is empty, holds the only faults and disturbances that may be chosen.
 	Only []string
 	// Without holds faults, disturbances and operations to leave out.
@@ -32,6 +34,9 @@ type Options struct {
 func (o Options) Check() error {
 	if o.Duration <= 0 || o.Sites < 0 || o.Sites > links.MaxSites || o.Nodes != 0 && (o.Nodes < 3 || o.Nodes > 100) {
 		return fmt.Errorf("a simulation needs a positive duration, and 1 to %d sites of 3 to 100 nodes", links.MaxSites)
+	}
+	if o.Profile != "" && !slices.Contains(Profiles(), o.Profile) {
+		return fmt.Errorf("there is no profile %q: choose from %s", o.Profile, strings.Join(Profiles(), ", "))
 	}
 	known := slices.Concat(Faults(), drill.Operations(), drill.OptInOperations(), []string{"none"})
 	for _, name := range slices.Concat(o.Only, o.Without) {
@@ -56,14 +61,15 @@ func disturbanceNames() (names []string) {
 
 // Plan is what a seed has chosen.
 type Plan struct {
+	Profile                           string
 	Sites, Nodes, Disks, Racks, Hosts int
 	Operations, Faults, Disturbances  []string
-	// Focus is the folder below internal/ whose effects the faults prefer.
-	Focus string
+	// Focus holds the activities whose steps the faults prefer.
+	Focus []string
 	// LinkMbit is the rate of every link, or zero for the standard mesh's.
 	LinkMbit float64
 	SyncTime time.Duration
-	Slowness int
+	drill.Mix
 }
 
 func (p Plan) String() string {
@@ -71,43 +77,29 @@ func (p Plan) String() string {
 	return fmt.Sprintf("%+v", fields(p))
 }
 
-func pick[T any](rng *rand.Rand, from ...T) T { return from[rng.IntN(len(from))] }
+// settle is how long a site may take to heal, and the sites to agree.
+const settle = 2 * time.Minute
 
-// choose makes a seed's plan. Each has few kinds of fault, since one that is always
-// there hides the others' rare outcomes, and a run has time for only a few dozen.
+// choose makes a seed's plan.
 func choose(seed uint64, o Options) Plan {
-	rng := rand.New(rand.NewPCG(seed, 0))
+	d := dice{rand.New(rand.NewPCG(seed, 0))}
 	p := Plan{
-		Sites: pick(rng, 1, 1, 1, 2, 2, 2, 3, 3), Nodes: pick(rng, 3, 3, 3, 3, 4, 6), Hosts: pick(rng, 1, 1, 2),
-		Focus:    pick(rng, "", "", "snapshots/collect", "site/repair", "site/store", "site/store", "site/consensus", "snapshots/gate", "mesh/replicate", "mesh/expiry"),
-		LinkMbit: pick(rng, 0.0, 0, 40, 10), SyncTime: pick(rng, 200*time.Microsecond, 2*time.Millisecond, 16*time.Millisecond),
-		Slowness: pick(rng, 1, 2, 4),
+		Profile:  cmp.Or(o.Profile, d.profile()),
+		LinkMbit: pick(d, 0.0, 0, 40, 10), SyncTime: pick(d, 200*time.Microsecond, 2*time.Millisecond, 16*time.Millisecond),
 	}
-	disks, racks := pick(rng, 0, 0, 1, 2, 3), pick(rng, 0, 3)
+	profiles()[slices.IndexFunc(profiles(), func(f profile) bool { return f.name == p.Profile })].choose(d, &p)
 	p.Sites, p.Nodes = cmp.Or(o.Sites, p.Sites), cmp.Or(o.Nodes, p.Nodes)
-	if o.Nodes == 0 && p.Sites > 1 && rng.IntN(4) > 0 {
-		p.Nodes = 3
+	if p.Nodes != 6 {
+		p.Racks = 0
 	}
-	p.Slowness += p.Sites * p.Nodes / 3 // so that a large mesh costs not much more
-	p.Disks = disks
-	if p.Nodes == 6 {
-		p.Racks = racks
-	}
-	some := func(names []string, percent int) []string {
-		return slices.DeleteFunc(names, func(name string) bool { return rng.IntN(100) >= percent || slices.Contains(o.Without, name) })
-	}
-	// Without these two nothing is ever freed.
-	p.Operations = append(some(drill.Operations(), 80), some([]string{"forget", "gc"}, 100)...)
-	p.Operations = slices.Compact(slices.Sorted(slices.Values(append(p.Operations, some(drill.OptInOperations(), 40)...))))
-
-	faults, disturbances := p.possibleFaults(), disturbanceNames()
 	if len(o.Only) > 0 {
-		unwanted := func(name string) bool { return !slices.Contains(o.Only, name) }
-		p.Faults, p.Disturbances = slices.DeleteFunc(faults, unwanted), slices.DeleteFunc(disturbances, unwanted)
-		return p
+		p.Faults, p.Disturbances = slices.Clone(o.Only), slices.Clone(o.Only)
 	}
-	// A disturbance excuses failed requests, so some runs have none.
-	p.Faults, p.Disturbances = some(faults, pick(rng, 10, 20, 35)), some(disturbances, pick(rng, 0, 30, 30, 60))
+	only := func(names, possible []string) []string {
+		return slices.DeleteFunc(names, func(name string) bool { return !slices.Contains(possible, name) || slices.Contains(o.Without, name) })
+	}
+	p.Faults, p.Disturbances = only(p.Faults, p.possibleFaults()), only(p.Disturbances, disturbanceNames())
+	p.Operations = only(slices.Compact(slices.Sorted(slices.Values(p.Operations))), p.Operations)
 	return p
 }
 
@@ -135,11 +127,17 @@ func Drill(seed uint64, o Options, log io.Writer) (Plan, drill.Result, error) {
 	lab.Disks = p.Disks
 	lab.Racks = p.Racks
 	lab.Env = append(lab.Env, o.Env...)
-	h := &hardware{world: w, sniper: newSniper(w, p.Focus)}
-	h.disturbances = slices.DeleteFunc(h.allDisturbances(), func(d drill.Disturbance) bool { return !slices.Contains(p.Disturbances, d.Name) })
+	h := &hardware{world: w, sniper: newSniper(w, p.Focus), loadEnds: w.began.Add(o.Duration)}
+	h.watch()
+	all := h.allDisturbances()
+	for _, name := range p.Disturbances {
+		h.disturbances = append(h.disturbances, all[slices.Index(disturbanceNames(), name)])
+	}
 	result, err := drill.Run(context.Background(), drill.Config{
-		Seed: seed, Duration: o.Duration, Settle: 2 * time.Minute, Hosts: p.Hosts, Slowness: p.Slowness,
+		Seed: seed, Duration: o.Duration, Settle: settle, Hosts: p.Hosts, Mix: p.Mix,
 		Operations: p.Operations, Faults: p.Faults, Simulator: h, Began: w.began, Evidence: "/" + Evidence, Progress: log,
 	}, lab)
+	result.First = append(h.watcher.Violations, result.First...)
+	result.Violations += len(h.watcher.Violations)
 	return p, result, err
 }

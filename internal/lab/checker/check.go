@@ -34,7 +34,7 @@ func Promises() []Promise {
 // Violation is a broken promise.
 type Violation struct {
 	Promise Promise `json:"promise"`
-	// Seq and At are those of the event that shows it.
+	// Seq and At are those of the event that shows it. Seq is zero if none does.
 	Seq    int           `json:"seq"`
 	At     time.Duration `json:"at"`
 	Detail string        `json:"detail"`
@@ -43,6 +43,9 @@ type Violation struct {
 }
 
 func (v Violation) String() string {
+	if v.Seq == 0 {
+		return fmt.Sprintf("%s: at %v: %s", v.Promise, v.At.Round(time.Millisecond), v.Detail)
+	}
 	return fmt.Sprintf("%s: event %d at %v: %s", v.Promise, v.Seq, v.At.Round(time.Millisecond), v.Detail)
 }
 

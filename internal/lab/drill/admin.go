@@ -91,7 +91,7 @@ func (l *lane) newcomer() actor {
 			return nil
 		}
 		l.say("%s %s", addSite, l.site.Name)
-		args := []string{"site", "add", l.site.Name, "--kit", l.mesh.Kit, "--trash", trash.String()}
+		args := []string{"site", "add", l.site.Name, "--kit", l.mesh.Kit, "--trash", l.trashAt(l.site.Index)}
 		for _, node := range l.site.Nodes {
 			args = append(args, node.Address)
 		}

@@ -104,6 +104,8 @@ func (l *lane) loseDisk(ctx context.Context) error {
 
 // loseRack empties every disk of one rack, which has at most two nodes. A healthy site survives that.
 func (l *lane) loseRack(ctx context.Context) error {
+	l.disturbing.Lock()
+	defer l.disturbing.Unlock()
 	l.writing.Lock() // What is written while a node is slow has only one spare at first.
 	defer l.writing.Unlock()
 	if err := l.take(ctx, step{prepares: true, strike: func() error { return nil }}); err != nil {
@@ -173,6 +175,8 @@ func (l *lane) spoilNode(ctx context.Context, damage harm) error {
 
 // spoilSite spoils more than parity can mend, once other sites have everything.
 func (l *lane) spoilSite(ctx context.Context, damage harm) error {
+	l.disturbing.Lock()
+	defer l.disturbing.Unlock()
 	l.writing.Lock()
 	defer l.writing.Unlock()
 	if err := l.quietly(ctx, func() {}); err != nil {

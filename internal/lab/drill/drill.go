@@ -39,18 +39,38 @@ type Config struct {
 	Simulator Simulator
 	// Began is where the history's clock starts. If it is zero, that is once the mesh is up.
 	Began time.Time
+	Mix
+}
+
+// Mix varies a drill's load. Its zero value is the usual one.
+type Mix struct {
 	// Slowness stretches the pauses between the moves of hosts and operators. Zero is as 1.
 	Slowness int
+	// Small keeps files to a few chunks, and the restores at the end to a few.
+	Small bool
+	// Moves, unless it is empty, holds each move of the operators as often as it is to be made.
+	Moves []string
+	// Trash, unless it is empty, holds the trash periods that are dealt to the sites.
+	Trash []time.Duration
+	// Disturbers is how many of a Simulator's disturbances a site may have at once. Zero is as 1.
+	Disturbers int
+	// Unaudited leaves out a Simulator's audits.
+	Unaudited bool
 }
 
 // trash is the trash period of a drill's own mesh: long enough to undelete in,
 // and short enough for collection to race with everything else.
 const trash = 3 * time.Second
 
+func (m Mix) trashAt(site int) string { return m.Trash[site%len(m.Trash)].String() }
+
 // Run starts a mesh and drills it. The error is for a drill that could not be
 // carried out: what the product does wrong is in the Result.
 func Run(ctx context.Context, cfg Config, lab mesh.Config) (Result, error) {
-	lab.Trash, lab.LogDir = trash.String(), cfg.Evidence
+	if len(cfg.Trash) == 0 {
+		cfg.Trash = []time.Duration{trash}
+	}
+	lab.TrashAt, lab.LogDir = cfg.trashAt, cfg.Evidence
 	if slices.Contains(cfg.Faults, addSite) {
 		lab.Unborn = 1
 	}
@@ -64,7 +84,7 @@ func Run(ctx context.Context, cfg Config, lab mesh.Config) (Result, error) {
 		c.sites = append(c.sites, site.Name)
 		c.places = append(c.places, site.Place)
 	}
-	return record(ctx, cfg, c, lab.Dir, new(trash), func(ctx context.Context, w *workload) error {
+	return record(ctx, cfg, c, lab.Dir, new(slices.Min(cfg.Trash)), func(ctx context.Context, w *workload) error {
 		s := newSaboteur(w, m, lab.Network)
 		if err := w.run(ctx, s.lanes()...); err != nil {
 			return err
@@ -173,6 +193,7 @@ const (
 	churnStreams
 	newcomerStream
 	disturbanceStreams
+	regretStream
 )
 
 func (c Config) stream(n int) *rand.Rand { return rand.New(rand.NewPCG(c.Seed, uint64(n))) }

@@ -85,6 +85,8 @@ type saboteur struct {
 
 	// striking is shared by faults under way, and locked by one that must be alone.
 	striking sync.RWMutex
+	// disturbing is shared by disturbances under way, and locked by a fault that needs quiet times.
+	disturbing sync.RWMutex
 	// kit is locked by whoever rewrites the kit's list of sites.
 	kit sync.Mutex
 	// destroying is locked while a site is rebuilt, in a mesh to which one is added.
@@ -131,7 +133,7 @@ func (s *saboteur) lanes() (actors []actor) {
 		if site != nil {
 			l.founders, l.named = slices.Clone(site.Nodes), len(site.Nodes)
 			s.all = append(s.all, l)
-			actors = append(actors, l.disturber()...)
+			actors = append(actors, l.disturbers()...)
 			if i == len(s.mesh.Sites)-1 && slices.Contains(s.Faults, addSite) {
 				actors = append(actors, l.newcomer())
 			}

@@ -41,15 +41,18 @@ type Disturbance struct {
 	Run func(ctx context.Context, site int)
 }
 
-// disturber returns the actor that disturbs this lane's site, if there is one.
-func (l *lane) disturber() []actor {
-	if l.Simulator == nil || len(l.Simulator.Disturbances()) == 0 {
-		return nil
+// disturbers returns the actors that disturb this lane's site.
+func (l *lane) disturbers() (actors []actor) {
+	for i := 0; i < max(l.Disturbers, 1) && l.Simulator != nil && len(l.Simulator.Disturbances()) > 0; i++ {
+		actors = append(actors, l.disturber(l.stream(disturbanceStreams+l.site.Index+i<<16)))
 	}
-	rng := l.stream(disturbanceStreams + l.site.Index)
-	return []actor{{rng, time.Second, 6 * time.Second, func(ctx context.Context) error {
-		l.striking.RLock()
-		defer l.striking.RUnlock()
+	return actors
+}
+
+func (l *lane) disturber(rng *rand.Rand) actor {
+	return actor{rng, 500 * time.Millisecond, 5 * time.Second, func(ctx context.Context) error {
+		l.disturbing.RLock()
+		defer l.disturbing.RUnlock()
 		if unborn := l.unborn.Load(); unborn != nil && unborn.Site == l.site.Name || l.history.Now() > l.Duration {
 			return nil
 		}
@@ -61,7 +64,7 @@ func (l *lane) disturber() []actor {
 		// The next needn't wait for the site to heal.
 		l.background.Go(func() { _ = l.endFault(ctx, &e, l.Duration+l.Settle, l.site.Name) }) // It aborts the drill if it fails.
 		return nil
-	}}}
+	}}
 }
 
 // aim waits for a telling moment, in a simulation, and returns the node that it concerns, or nil.
@@ -79,7 +82,7 @@ func (l *lane) aim(ctx context.Context) *mesh.Node {
 // audit shows what is on the disks of this lane's site. It starts a twin of the site as if
 // the power had failed now and taken one node's disks with it, and has that read everything.
 func (l *lane) audit(ctx context.Context) {
-	if l.Simulator == nil || l.site == nil {
+	if l.Simulator == nil || l.site == nil || l.Unaudited {
 		return
 	}
 	l.aim(ctx)

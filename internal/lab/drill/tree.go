@@ -23,9 +23,10 @@ type tree struct {
 	rng *rand.Rand
 	// pool returns one of a few contents that all hosts draw from. They come
 	// and go, so hosts keep sending the very bytes that a site is freeing.
-	pool       func(n int) []byte
-	files      []string // the copies from the pool, relative to dir
-	generation int
+	pool         func(n int) []byte
+	files        []string // the copies from the pool, relative to dir
+	generation   int
+	databaseSize int
 }
 
 const (
@@ -39,6 +40,9 @@ const (
 func (c Config) pool(n int) []byte {
 	rng := c.stream(poolStreams + n)
 	size := rng.IntN(1 << (n % 20))
+	if c.Small {
+		size %= 16 << 10
+	}
 	if n%3 == 0 {
 		return noise(rng, size)
 	}
@@ -66,7 +70,7 @@ func (t *tree) path(name string) string { return filepath.Join(t.dir, name) }
 func (t *tree) create() error {
 	err := errors.Join(
 		os.MkdirAll(t.path("empty"), 0o750),
-		os.WriteFile(t.path("database"), noise(t.rng, databaseSize), 0o600),
+		os.WriteFile(t.path("database"), noise(t.rng, t.databaseSize), 0o600),
 		os.WriteFile(t.path("log"), nil, 0o600),
 	)
 	for range mostFiles / 2 {
@@ -100,7 +104,7 @@ func (t *tree) update() error {
 	before, err := f.Stat()
 	// Rows all over it reach the other sites as enough deltas to be stored as patches.
 	for rows := 1 + 39*t.rng.IntN(2); rows > 0 && err == nil; rows-- {
-		_, err = f.WriteAt(noise(t.rng, 200), t.rng.Int64N(databaseSize-200))
+		_, err = f.WriteAt(noise(t.rng, 200), t.rng.Int64N(int64(t.databaseSize-200)))
 	}
 	if err = errors.Join(err, f.Close()); err != nil || !oneIn(t.rng, 4) {
 		return err

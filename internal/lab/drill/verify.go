@@ -12,6 +12,9 @@ import (
 
 // mostRestores bounds the restores at each site at the end. `check` covers the rest.
 func (c Config) mostRestores() int {
+	if c.Small {
+		return 4
+	}
 	if c.Simulator != nil {
 		return 20 // It has one core, and many seeds.
 	}

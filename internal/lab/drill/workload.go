@@ -23,7 +23,7 @@ func Operations() []string {
 }
 
 // OptInOperations lists those that "all" leaves out, so that a seed still means the drill that it always has.
-func OptInOperations() []string { return []string{"policy", "churn", "import"} }
+func OptInOperations() []string { return []string{"policy", "churn", "import", "rotate", "regret"} }
 
 // workload is the hosts and the operators.
 type workload struct {
@@ -87,7 +87,17 @@ func (w *workload) run(ctx context.Context, faults ...actor) error {
 		}
 		actors = append(actors, w.churner(t, w.sites[i], churnStreams+i<<26))
 	}
-	for i := range w.Hosts {
+	for i := 0; i < len(w.sites) && w.does("rotate"); i++ {
+		t, err := w.newTree(2*(w.Hosts+2+len(w.sites)+i), &w.datasets)
+		if err != nil {
+			return err
+		}
+		actors = append(actors, w.rotator(t, w.sites[i]))
+	}
+	if w.does("regret") {
+		actors = append(actors, w.regretter(w.stream(regretStream)))
+	}
+	for i := range max(w.Hosts, 1) {
 		o := &operator{workload: w, rng: w.stream(operatorStreams + i)}
 		actors = append(actors, actor{o.rng, 100 * time.Millisecond, 500 * time.Millisecond, o.move})
 	}
@@ -114,7 +124,10 @@ func (w *workload) run(ctx context.Context, faults ...actor) error {
 
 // newTree creates the ith dataset, and adds it to a list. Each host has two.
 func (w *workload) newTree(i int, list *[]*tree) (*tree, error) {
-	t := &tree{host: fmt.Sprintf("%s-%d", w.prefix, i/2), dataset: []string{"default", "db"}[i%2], rng: w.stream(hostStreams + i), pool: w.pool}
+	t := &tree{host: fmt.Sprintf("%s-%d", w.prefix, i/2), dataset: []string{"default", "db"}[i%2], rng: w.stream(hostStreams + i), pool: w.pool, databaseSize: databaseSize}
+	if w.Small {
+		t.databaseSize /= 8
+	}
 	t.dir = filepath.Join(w.dir, t.host, t.dataset)
 	*list = append(*list, t)
 	return t, t.create()
@@ -187,8 +200,11 @@ type operator struct {
 	forgotten, held []checker.Snapshot // by this operator, oldest first
 }
 
-// operatorMoves holds each move as often as it is to be made.
-func operatorMoves() []string {
+// moves holds each move as often as it is to be made.
+func (o *operator) moves() []string {
+	if len(o.Moves) > 0 {
+		return o.Moves
+	}
 	return []string{
 		"restore", "restore", "restore", "restore", "restore", "restore", "latest", "latest", "status", "status", "check",
 		"forget", "forget", "forget", "forget", "forget", "undelete", "hold", "unhold",
@@ -196,7 +212,7 @@ func operatorMoves() []string {
 }
 
 func (o *operator) move(ctx context.Context) error {
-	move, site, t := pick(o.rng, operatorMoves()), pick(o.rng, o.sites), pick(o.rng, o.datasets)
+	move, site, t := pick(o.rng, o.moves()), pick(o.rng, o.sites), pick(o.rng, o.datasets)
 	// What follows depends on replies, so it must not draw from the operator's own stream.
 	rng := rand.New(rand.NewPCG(o.rng.Uint64(), 0))
 	o.writing.RLock()

@@ -32,6 +32,9 @@ type Config struct {
 	Disks   int            // how many folders each node gets with --disk
 	Racks   int            // over how many racks each site's nodes are dealt; none are named if zero
 
+	// TrashAt, if it is set, gives each site a trash period of its own.
+	TrashAt func(site int) string
+
 	Spindles    string // what each node keeps on a spindle of its own: "", "shards" or "all"
 	SpindleSize int64
 }
@@ -152,8 +155,12 @@ func (m *Mesh) description() string {
 			}
 			b.WriteString("]\n")
 		}
-		if m.cfg.Trash != "" {
-			fmt.Fprintf(&b, "trash = %q\n", m.cfg.Trash)
+		trash := m.cfg.Trash
+		if m.cfg.TrashAt != nil {
+			trash = m.cfg.TrashAt(site.Index)
+		}
+		if trash != "" {
+			fmt.Fprintf(&b, "trash = %q\n", trash)
 		}
 	}
 	return b.String()

@@ -154,7 +154,7 @@ func newRoot() (string, error) {
 // this machine gets into a snapshot. Without privileges it needs a user namespace for that.
 func command(ctx context.Context, program, root string, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, program, append([]string{"play"}, args...)...)
-	cmd.Dir, cmd.Env = root, []string{"GOMAXPROCS=1", "GOGC=off", "TZ=UTC"}
+	cmd.Dir, cmd.Env = root, []string{"GOMAXPROCS=1", "GOGC=off", "TZ=UTC", "GODEBUG=tlsmlkem=0"}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	if os.Geteuid() != 0 {
 		cmd.SysProcAttr.Cloneflags = syscall.CLONE_NEWUSER

@@ -6,6 +6,7 @@ import (
 	"context"
 	_ "embed"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -20,6 +21,8 @@ var table []byte
 // Mutation takes out one safeguard.
 type Mutation struct {
 	Name, Removes string
+	// Harm matches the violations that show it.
+	Harm *regexp.Regexp
 	// With names the mutations that are in force along with it.
 	With []string
 	Edit []overlay.Edit

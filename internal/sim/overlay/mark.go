@@ -19,7 +19,7 @@ import (
 // mark puts points into all the code that only nodes run.
 func (f files) mark(module string) error {
 	root := filepath.Join(module, "internal")
-	for _, top := range []string{"site", "mesh", "front", "node"} {
+	for _, top := range []string{"site", "snapshots", "mesh", "admin", "front", "node"} {
 		err := filepath.WalkDir(filepath.Join(root, top), func(path string, _ fs.DirEntry, err error) error {
 			if err != nil || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") {
 				return err
@@ -66,8 +66,7 @@ func markFile(name string, text []byte) ([]byte, error) {
 
 	table := fmt.Sprintf("points%08x", crc32.ChecksumIEEE([]byte(name)))
 	var out, entries bytes.Buffer
-	done := m.set.Position(file.Name.End()).Offset
-	fmt.Fprintf(&out, `%s; import simpoint "github.com/meshvault/meshvault/internal/sim/point"`, text[:done])
+	done := 0
 	for i, p := range m.places {
 		fmt.Fprintf(&out, "%s%s[%d].Pass(); ", text[done:p.offset], table, i)
 		fmt.Fprintf(&entries, "{File: %q, Line: %d, Function: %q, Effect: %q},\n", p.File, p.Line, p.Function, p.Effect)

@@ -13,6 +13,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -22,6 +24,8 @@ import (
 var (
 	//go:embed runtime.toml
 	runtimeEdits []byte
+	//go:embed hooks.toml
+	hookEdits []byte
 	//go:embed runtime.go.txt
 	runtimeFile []byte
 	//go:embed maps.go.txt
@@ -68,6 +72,18 @@ func Check(ctx context.Context, edits []Edit) error {
 	return files{}.apply(module, edits)
 }
 
+var packageClause = regexp.MustCompile(`(?m)^package \w+`)
+
+// importPoints gives package point to the files that now use it. No line moves.
+func (f files) importPoints() {
+	for path, text := range f {
+		if bytes.Contains(text, []byte("simpoint.")) {
+			end := packageClause.FindIndex(text)[1]
+			f[path] = slices.Concat(text[:end], []byte(`; import simpoint "github.com/meshvault/meshvault/internal/sim/point"`), text[end:])
+		}
+	}
+}
+
 // roots returns the folders of the standard library and of the module that the working folder is in.
 func roots(ctx context.Context) (library, module string, err error) {
 	out, err := exec.CommandContext(ctx, "go", "env", "GOROOT", "GOMOD").Output()
@@ -84,8 +100,8 @@ func Build(ctx context.Context, program string, edits []Edit) error {
 	if err != nil {
 		return err
 	}
-	var standard struct{ Edit []Edit }
-	if err := toml.Unmarshal(runtimeEdits, &standard); err != nil {
+	var standard, hooks struct{ Edit []Edit }
+	if err := errors.Join(toml.Unmarshal(runtimeEdits, &standard), toml.Unmarshal(hookEdits, &hooks)); err != nil {
 		return err
 	}
 	changed := files{
@@ -95,12 +111,16 @@ func Build(ctx context.Context, program string, edits []Edit) error {
 	if err := changed.apply(library, standard.Edit); err != nil {
 		return fmt.Errorf("internal/sim/overlay/runtime.toml does not fit this version of Go: %w", err)
 	}
+	if err := changed.apply(module, hooks.Edit); err != nil {
+		return fmt.Errorf("internal/sim/overlay/hooks.toml needs updating: %w", err)
+	}
 	if err := changed.apply(module, edits); err != nil {
 		return err
 	}
 	if err := changed.mark(module); err != nil {
 		return err
 	}
+	changed.importPoints()
 	dir, err := os.MkdirTemp("", "meshvault-overlay-")
 	if err != nil {
 		return err

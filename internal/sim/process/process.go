@@ -54,11 +54,16 @@ const Killed = -1
 func Start(cfg Config) *Process {
 	p := &Process{Config: cfg, done: make(chan struct{})}
 	p.group = &group{Owner: p, Getenv: p.getenv, Exit: p.end}
+	p.Go(func() { p.end(p.Main(), nil) })
+	return p
+}
+
+// Go runs f as a goroutine of the process.
+func (p *Process) Go(f func()) {
 	go func() {
 		p.group.Enter()
-		p.end(p.Main(), nil)
+		f()
 	}()
-	return p
 }
 
 // Current returns the caller's process, or nil if it is in none.
@@ -131,7 +136,7 @@ func Simulate(seed uint64, body func()) {
 
 // collectGarbage collects only while every goroutine is blocked, where that can't change their order.
 func collectGarbage() {
-	const leastSlack, mostSlack = 64 << 20, 1 << 30
+	const leastSlack, mostSlack = 192 << 20, 1 << 30
 	heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}}
 	for range time.Tick(100 * time.Millisecond) {
 		synctest.Wait()

@@ -15,6 +15,9 @@ type group = runtime.SimProcess
 
 func currentGroup() *group { return runtime.SimCurrent() }
 
+// Stack returns a number that stands for the caller's chain of calls.
+func Stack() uint64 { return runtime.SimStack() }
+
 func collect() { runtime.SimGC() }
 
 func start(seed uint64) {

@@ -21,6 +21,9 @@ func (*group) Kill()     {}
 
 func currentGroup() *group { return nil }
 
+// Stack returns a number that stands for the caller's chain of calls.
+func Stack() uint64 { panic(unavailable) }
+
 func collect() { panic(unavailable) }
 
 func start(uint64) { panic(unavailable) }

@@ -1,0 +1,155 @@
+package invariant
+
+import (
+	"slices"
+
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/lab/checker"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+)
+
+// expiry is what the sites have said about the lives of snapshots.
+type expiry struct {
+	revivals map[record.ID][]*revival
+	// datasets holds the dataset of each life, and manual those in which an operator has forgotten a snapshot.
+	datasets map[record.Dot]catalog.DatasetName
+	manual   map[catalog.DatasetName]bool
+	// changes holds, for each site, the records that retire or add it.
+	changes    map[string][]record.Dot
+	rolledBack bool
+}
+
+func newExpiry() expiry {
+	return expiry{
+		revivals: map[record.ID][]*revival{}, datasets: map[record.Dot]catalog.DatasetName{},
+		manual: map[catalog.DatasetName]bool{}, changes: map[string][]record.Dot{},
+	}
+}
+
+// revival is an undelete or a hold that a site has confirmed.
+type revival struct {
+	at     record.Dot
+	author *site
+	// era is the author's, and members those that it counted.
+	era     *era
+	members map[string]bool
+	// witnesses are the sites that heard of it before the author was rolled back, or they knew it to be retired.
+	witnesses map[*site]*era
+	// binding is false if it may rest on a request that was lost with its site.
+	binding bool
+}
+
+func datasetOf(s *record.Snapshot) catalog.DatasetName {
+	return catalog.DatasetName{Host: s.Host, Dataset: s.Dataset}
+}
+
+// judgeExpiry judges a change to a site's catalog, in which it has written some records.
+func (w *Watcher) judgeExpiry(s *site, before *state, written []*record.Record) {
+	for _, r := range written {
+		w.noteRecord(s, r)
+	}
+	for id, e := range s.snapshots {
+		delete(s.freed, id)
+		name := datasetOf(&e.Snapshot)
+		if newest, some := s.newest[name]; e.Listed && (!some || newest.Compare(&e.Snapshot) < 0) {
+			s.newest[name] = e.Snapshot
+		}
+	}
+	for id, old := range before.snapshots {
+		e := s.snapshots[id]
+		if !old.Released && (e == nil || e.Released) {
+			s.released[id] = true
+			w.judgeRelease(s, old)
+		}
+		if e == nil {
+			s.freed[id] = true
+			w.judgeFree(s, id)
+		}
+	}
+	for _, revivals := range w.revivals {
+		for _, r := range revivals {
+			if s.vector.Has(r.at) && r.author.era == r.era && s.members[r.author.name()] && w.inGoodStanding(s) {
+				r.witnesses[s] = s.era
+			}
+		}
+	}
+}
+
+func (w *Watcher) noteRecord(s *site, r *record.Record) {
+	encoded := r.Body.Commit
+	if r.Body.Revive != nil {
+		encoded = r.Body.Revive.Snapshot
+	}
+	if snapshot, err := record.DecodeSnapshot(encoded); err == nil {
+		w.datasets[r.At] = datasetOf(&snapshot)
+		if r.Body.Revive != nil {
+			w.judgeRevival(s, snapshot.ID(), r.At)
+		}
+	}
+	for _, e := range r.Body.Expire {
+		if e.Successor.IsZero() {
+			w.manual[w.datasets[e.Life]] = true
+		}
+	}
+	changed := r.Body.Retire
+	if r.Body.Join != nil {
+		changed = []string{r.Body.Join.Site.Name}
+	}
+	for _, name := range changed {
+		w.changes[name] = append(w.changes[name], r.At)
+	}
+}
+
+// inGoodStanding reports whether a site is a member, and not just by its own belief.
+func (w *Watcher) inGoodStanding(s *site) bool {
+	return s.members[s.name()] && !slices.ContainsFunc(w.changes[s.name()], func(at record.Dot) bool { return !s.vector.Has(at) })
+}
+
+// judgeRevival demands that no member has freed a snapshot that a site undeletes or holds.
+func (w *Watcher) judgeRevival(s *site, id record.ID, at record.Dot) {
+	r := &revival{at: at, author: s, era: s.era, members: s.members, witnesses: map[*site]*era{}}
+	r.binding = w.inGoodStanding(s) && !w.forgetful() && !slices.ContainsFunc(w.revivals[id], func(earlier *revival) bool {
+		return !earlier.binding || earlier.author.era != earlier.era || len(w.changes[earlier.author.name()]) > 0
+	})
+	w.revivals[id] = append(w.revivals[id], r)
+	for _, other := range w.sites {
+		if r.binding && other.freed[id] && s.members[other.name()] && other != s {
+			w.Violate(checker.Kept, "%s confirmed an undelete or a hold of snapshot %.16s, which %s has freed", s.name(), id, other.name())
+		}
+	}
+}
+
+// forgetful reports whether a site may have been rolled back past a change of membership. The promise then has exceptions.
+func (w *Watcher) forgetful() bool { return w.rolledBack && len(w.changes) > 0 }
+
+// boundElsewhere reports whether a site may be bound by a release that it has not decided on in this era.
+func (w *Watcher) boundElsewhere(s *site, id record.ID) bool {
+	return s.forgotten[id] || len(w.changes[s.name()]) > 0
+}
+
+// judgeRelease demands that a site lets go of what a policy has expired only once it has had something later.
+func (w *Watcher) judgeRelease(s *site, e *catalog.Entry) {
+	name := datasetOf(&e.Snapshot)
+	if newest := s.newest[name]; e.Listed && !w.manual[name] && !w.boundElsewhere(s, e.ID) && newest.ID() == e.ID {
+		w.Violate(checker.Kept, "%s has released snapshot %.16s, and has no later one of %s in its place", s.name(), e.ID, name.Host)
+	}
+}
+
+// judgeFree demands that a site frees no snapshot that is pinned, or of whose revival it has not heard.
+func (w *Watcher) judgeFree(s *site, id record.ID) {
+	for _, p := range s.pins {
+		if p.Snapshot == id && s.guards[p.Key] == id && !w.boundElsewhere(s, id) {
+			w.Violate(checker.Kept, "%s has freed snapshot %.16s, which a backup, restore or transfer has pinned", s.name(), id)
+		}
+	}
+	for _, r := range w.revivals[id] {
+		if !r.binding || w.forgetful() || s.vector.Has(r.at) || !r.members[s.name()] || !w.inGoodStanding(s) {
+			continue
+		}
+		for witness, era := range r.witnesses {
+			if witness.era == era && s.members[witness.name()] {
+				w.Violate(checker.Kept, "%s has freed snapshot %.16s, of whose undelete or hold at %s only %s has heard", s.name(), id, r.author.name(), witness.name())
+			}
+		}
+	}
+}

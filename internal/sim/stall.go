@@ -1,0 +1,119 @@
+package sim
+
+import (
+	"context"
+	"math/rand/v2"
+	"path"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/lab/checker"
+	"github.com/meshvault/meshvault/internal/wait"
+)
+
+// aWhile is mostly longer than an election, and at times longer than a node keeps its vote, or a pin lasts.
+func aWhile() time.Duration {
+	return time.Second + rand.N(time.Duration([]int{2, 2, 4, 4, 8, 8, 20, 45}[rand.N(8)])*time.Second)
+}
+
+// freeze stops a node just before it acts.
+func (h *hardware) freeze(ctx context.Context, site int) {
+	if node := h.aim(ctx, site); node != nil {
+		defer node.stop()()
+		wait.Sleep(ctx, aWhile())
+	}
+}
+
+// overtake holds one step back until others have got ahead of it, and has it land in the middle of theirs.
+// Mostly the first is a proposal and its whole node is stopped, so that another takes over the same work.
+func (h *hardware) overtake(ctx context.Context, site int) {
+	proposal, wholeNode := rand.N(4) > 0, rand.N(3) > 0
+	first := h.hold(ctx, site, 2*aimFor, func(_ *program, at *tally) bool {
+		return (!proposal || at.Effect == "Propose") && h.hits(at, "", 2)
+	})
+	if first == nil {
+		return
+	}
+	resume, activity := func() {}, ""
+	if wholeNode {
+		resume = first.node.stop()
+		activity = []string{first.activity, first.activity, first.activity, ""}[rand.N(4)]
+	}
+	wait.Sleep(ctx, rand.N(aWhile()))
+	second := h.hold(ctx, site, 15*time.Second, func(_ *program, at *tally) bool { return h.hits(at, activity, 0.5) })
+	// The node of the second goes on, since the first may need it.
+	defer second.release()
+	first.release()
+	resume()
+	if second != nil {
+		wait.Sleep(ctx, rand.N(2*time.Second))
+	}
+}
+
+// lag holds up single goroutines just before they act, while the rest of their node goes on.
+func (h *hardware) lag(ctx context.Context, site int) {
+	until := time.Now().Add(aWhile() + 3*time.Second)
+	defer h.lay(site, func(node *program, at *tally) {
+		if h.hits(at, "", 3) {
+			delay := min(aWhile(), time.Until(until))
+			h.say("%s lags %v at %v", node.name, delay.Round(time.Millisecond), at.step)
+			time.Sleep(delay)
+		}
+	})()
+	wait.Sleep(ctx, time.Until(until))
+}
+
+// suspend holds an activity up at all of a site's nodes, until resume is called.
+func (h *hardware) suspend(site int, activity string) (resume func()) {
+	h.say("%s is held up at site %d", activity, site)
+	resumed := make(chan struct{})
+	remove := h.lay(site, func(_ *program, at *tally) {
+		// Not further down, where it may hold locks that the others need.
+		if at.activity == activity && path.Base(path.Dir(at.File)) == activity {
+			<-resumed
+		}
+	})
+	return func() {
+		remove()
+		close(resumed)
+	}
+}
+
+// starve holds up one whole activity, such as repair, so that the site meets other faults before that has done its work.
+func (h *hardware) starve(ctx context.Context, site int) {
+	among := h.focus
+	if len(among) == 0 || rand.N(4) == 0 {
+		among = activities
+	}
+	defer h.suspend(site, among[rand.N(len(among))])()
+	wait.Sleep(ctx, aWhile()+aWhile())
+}
+
+// hang has the transfers of one site in three stand still, with every connection open, until
+// the load is over and the other two have each other's snapshots. They must not need it for that.
+func (h *hardware) hang(ctx context.Context, site int) {
+	if len(h.sites) != 3 || h.hung {
+		return
+	}
+	h.hung = true
+	defer h.suspend(site, "replicate")()
+	wait.Sleep(ctx, time.Until(h.loadEnds.Add(5*time.Second)))
+	for deadline := time.Now().Add(2 * settle); wait.Sleep(ctx, time.Second); {
+		id, lacks := h.watcher.Lacking((site+1)%3, (site+2)%3)
+		if !lacks {
+			return
+		}
+		if time.Now().After(deadline) {
+			h.watcher.Violate(checker.Converges, "snapshot %.16s does not get from one site to another while the transfers of a third hang", id)
+			return
+		}
+	}
+}
+
+// pauseHost stops a command in the middle of its work.
+func (h *hardware) pauseHost(ctx context.Context, site int) {
+	h.aim(ctx, site)
+	if running := h.sites[site].commands; len(running) > 0 {
+		defer running[rand.N(len(running))].stop()()
+		wait.Sleep(ctx, aWhile())
+	}
+}
