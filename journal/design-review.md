@@ -67,3 +67,27 @@ The commits to the product that followed dc52415 were read as they landed. None 
 
 Each test that changed was compared with its old form. One is looser, on purpose: a buffer may be 2.5 times the size asked for, not 1.25
 (5f7c6fe). Others had been eased, and were made up for: a short link's rate (aaa9c58), and the files that repair leaves behind (834e59b).
+
+## A second look, at things of one kind
+
+A later review counted five trackers of liveness, five hand-made caches, four fair queues, two launchers of a mesh and four drivers of load,
+and asked for one of each. The search for copied code was no help here: of 266 pairs, those outside tests that were read were import blocks,
+structs and lists of constants. `deadcode` found only `kv.Memory` and two hooks of the simulation. So each kind was taken by reading.
+**None of the choices below was measured,** apart from the memo's size above.
+
+| Kind | What there is | Why it is not one |
+|---|---|---|
+| Caches | `recent.Map`, with six users | It is the general one, and a new cache should use it. It is under 50 lines, and bounds bytes, not entries |
+| | A host's `fetch.Cache` | It joins concurrent fetches, and keeps what was read ahead from being pushed out before its use |
+| | Encoded segments, opened files, and the name sets of running restores | They end by age, and the last two grow while they are held. `recent.Map` knows neither |
+| Queues | `rpc/fair` | It is the only one that shares among callers. `cpu` has two priorities, a disk's queue sorts by offset, and a link's by dataset |
+| Liveness | `rpc` notes when an address was last heard, and `roster` which of a site's nodes answer | |
+| | `gossip` and `wan` each follow the other sites | One runs on the leader and the other on each gateway. A cut can part one node from a site and not another |
+| Launchers | `localmesh` for `meshvault up`, and `lab/mesh` for all tests and measurements | The lab imports nothing of the product, and must be able to run an earlier release |
+| Load | `night` times one machine, `fleet` many, `remote` one link, and `drill` records races | They share `lab/workload` or `lab/mesh`. What is left of each is its own way of timing and judging |
+
+`internal/cli` did hold logic that was not a command: failing over between sites, and finding the latest snapshot. Those are now `host/failover`
+and `host/latest`. A script unfolded 434 lines that assigned and tested, or assigned and appended, at once.
+
+The manual had grown to 30,000 words without its figures, many of them in riddles. The rewrite
+dropped fourteen pages, moved what users need from them into pages by task, and ran the examples against `meshvault up`.

@@ -26,7 +26,7 @@ for the latest by the end of that day. With :PATH after it, that folder stands f
 
 // chooser finds the snapshot that an argument means.
 type chooser struct {
-	*narrowing
+	*snapshotFilter
 	// much says that the command may well read a whole tree.
 	much bool
 	// widened is the site to which connections were last opened for that.
@@ -34,7 +34,7 @@ type chooser struct {
 }
 
 func newChooser(a *app, cmd *cobra.Command) *chooser {
-	return &chooser{narrowing: newNarrowing(a, cmd)}
+	return &chooser{snapshotFilter: newSnapshotFilter(a, cmd)}
 }
 
 // chosen is a snapshot that is ready to be read.

@@ -59,7 +59,7 @@ func previewForget(ctx context.Context, a *app, pick *picker, specs []string) er
 }
 
 func printBriefs(a *app, snapshots []api.Brief) error {
-	table := ui.NewTable(a.stdout, "ID", "Time", "Host", "Dataset", "Size", "Origin")
+	table := ui.NewTable(a.stdout, "ID", "TIME", "HOST", "DATASET", "SIZE", "ORIGIN")
 	for _, s := range snapshots {
 		table.Row(s.ID.Short(), text.Time(s.Time), s.Host, s.Dataset, text.Bytes(s.Bytes), s.Origin)
 	}

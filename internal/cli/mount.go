@@ -12,7 +12,7 @@ import (
 )
 
 func mountCommand(a *app) *cobra.Command {
-	var among *narrowing
+	var among *snapshotFilter
 	cfg := mount.Config{Warn: a.warn}
 	cmd := &cobra.Command{
 		Use:   "mount FOLDER",
@@ -39,7 +39,7 @@ They are under ids/, snapshots/, hosts/, datasets/ and tags/. Only what is read 
 			})
 		},
 	}
-	among = newNarrowing(a, cmd)
+	among = newSnapshotFilter(a, cmd)
 	cmd.Flags().BoolVar(&cfg.AllowOther, "allow-other", false, "let other users read what the recorded permissions allow")
 	return cmd
 }

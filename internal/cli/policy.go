@@ -102,7 +102,7 @@ func policyListCommand(a *app) *cobra.Command {
 			if a.json || len(all.Policies) == 0 {
 				return a.result(all, "There is no policy, so nothing expires by itself.")
 			}
-			table := ui.NewTable(a.stdout, "Policy", "Hosts", "Datasets", "Keeps (in "+all.Zone+")")
+			table := ui.NewTable(a.stdout, "POLICY", "HOSTS", "DATASETS", "KEEPS (in "+all.Zone+")")
 			for _, p := range all.Policies {
 				hosts := strings.Join(p.Hosts, " ")
 				if len(p.ExceptHosts) > 0 {

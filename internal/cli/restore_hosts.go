@@ -34,7 +34,7 @@ const (
 
 // fleetRestore is one use of the restore-hosts command.
 type fleetRestore struct {
-	*narrowing
+	*snapshotFilter
 	target                 string
 	parallel               int
 	verify, dryRun, delete bool
@@ -69,14 +69,14 @@ from the nearest site that has it. A HOST may be a pattern such as 'web-*'.
 
 If the newest can't be had, the newest that can is restored, and counts as stale. The summary
 names every host that is stale, doubtful or failed. Run it again to resume, or to catch up.
-The exit code is 1 if a host failed or a newer snapshot is out of reach, and 3 if
+The exit code is 1 if a host failed or a newer snapshot is unreachable, and 3 if
 a snapshot is only old, partial, shrunken or rewritten.`,
 		Example: `  meshvault restore-hosts '*' --target /srv/recovered --dry-run
   meshvault restore-hosts 'web-*' db-1 --target /srv/recovered --before "2027-01-30 12:00"`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, hosts []string) error { return r.run(cmd.Context(), hosts) },
 	}
-	r.narrowing = newNarrowing(a, cmd)
+	r.snapshotFilter = newSnapshotFilter(a, cmd)
 	flags := cmd.Flags()
 	flags.StringVarP(&r.target, "target", "t", "", "the `folder` to restore into, made if need be")
 	flags.IntVar(&r.parallel, "parallel", 4, "restore this `many` at once, each in up to 256 MB of memory")
@@ -127,7 +127,7 @@ func (r *fleetRestore) run(ctx context.Context, hosts []string) error {
 		return err
 	}
 	for i, pattern := range r.fleet.Unmatched {
-		outcomes[len(r.fleet.Jobs)+i] = hostOutcome{Host: pattern, State: stateFailed, Reason: "no site in reach knows of such a snapshot"}
+		outcomes[len(r.fleet.Jobs)+i] = hostOutcome{Host: pattern, State: stateFailed, Reason: "no reachable site knows of such a snapshot"}
 	}
 	return r.summarize(outcomes)
 }
@@ -150,7 +150,7 @@ func (r *fleetRestore) restoreJob(ctx context.Context, job *api.SnapshotInfo) ho
 		out.Reason = err.Error()
 	case missed != nil:
 		r.missedNewer.Store(true)
-		out.State, out.Reason = stateStale, fmt.Sprintf("%s of %s is newer, but no site in reach has it", missed.ID.Short(), text.Time(missed.Snapshot.Time))
+		out.State, out.Reason = stateStale, fmt.Sprintf("%s of %s is newer, but no reachable site has it", missed.ID.Short(), text.Time(missed.Snapshot.Time))
 	case age > time.Duration(r.within):
 		out.State, out.Reason = stateStale, fmt.Sprintf("it is %.1f days old", age.Hours()/24)
 	case s.Rewritten:
@@ -171,7 +171,7 @@ func (r *fleetRestore) write(ctx context.Context, s *chosen, out *hostOutcome) e
 	}
 	began := time.Now()
 	one := &restoreRun{
-		chooser: &chooser{narrowing: r.narrowing}, opts: restore.Options{Target: out.Target, Overwrite: restore.Always, Delete: r.delete},
+		chooser: &chooser{snapshotFilter: r.snapshotFilter}, opts: restore.Options{Target: out.Target, Overwrite: restore.Always, Delete: r.delete},
 		verify: r.verify, quiet: true, casualties: []casualtyJSON{},
 	}
 	r.fleet.Widen(ctx, s.site)

@@ -35,7 +35,7 @@ func siteListCommand(a *app) *cobra.Command {
 			if a.json {
 				return a.printJSON(mesh)
 			}
-			table := ui.NewTable(a.stdout, "Site", "Nodes", "State", "Holds back")
+			table := ui.NewTable(a.stdout, "SITE", "NODES", "STATE", "HOLDS BACK")
 			for _, site := range mesh.Sites {
 				held := "nothing"
 				if site.HoldsBack.Snapshots > 0 {

@@ -19,7 +19,7 @@ import (
 )
 
 func snapshotsCommand(a *app) *cobra.Command {
-	var among *narrowing
+	var among *snapshotFilter
 	var latest uint
 	cmd := &cobra.Command{
 		Use:   "snapshots [ID...]",
@@ -55,7 +55,7 @@ of its content suddenly replaced) and held.`,
 			return a.printSnapshots(newest(list, latest))
 		},
 	}
-	among = newNarrowing(a, cmd)
+	among = newSnapshotFilter(a, cmd)
 	cmd.Flags().UintVar(&latest, "latest", 0, "only the newest `n` of each dataset")
 	return cmd
 }

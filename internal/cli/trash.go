@@ -61,7 +61,7 @@ func printTrash(a *app, all []api.Trashed) error {
 	if a.json || len(all) == 0 {
 		return a.result(all, "The trash is empty.")
 	}
-	table := ui.NewTable(a.stdout, "ID", "Time", "Host", "Dataset", "Size", "Undelete here", "Waiting for")
+	table := ui.NewTable(a.stdout, "ID", "TIME", "HOST", "DATASET", "SIZE", "UNDELETE HERE", "WAITING FOR")
 	for _, t := range all {
 		undelete := "yes"
 		switch left := time.Duration(t.LeftSeconds * float64(time.Second)); {

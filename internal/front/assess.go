@@ -68,13 +68,13 @@ func (f *front) past(r kv.Reader, s *record.Snapshot) (p past) {
 	return p
 }
 
-// novelty counts the chunks of files in which a commit differs from its base.
-type novelty struct {
+// changeCounts counts the chunks of files in which a commit differs from its base.
+type changeCounts struct {
 	base          record.ID
 	chunks, bytes uint64
 }
 
-func (n *novelty) add(item manifest.Item) {
+func (n *changeCounts) add(item manifest.Item) {
 	if !item.Node {
 		n.chunks, n.bytes = n.chunks+1, n.bytes+item.Size
 	}
@@ -82,7 +82,7 @@ func (n *novelty) add(item manifest.Item) {
 
 // assess flags a snapshot that is suddenly far smaller than the last good one, or has
 // suddenly lost nearly all of its content, as after ransomware. Retention then keeps that one.
-func (f *front) assess(ctx context.Context, s *record.Snapshot, p past, n novelty) error {
+func (f *front) assess(ctx context.Context, s *record.Snapshot, p past, n changeCounts) error {
 	if s.Imported { // It follows nothing.
 		return nil
 	}

@@ -133,7 +133,7 @@ func (f *front) tryCommit(ctx context.Context, req *api.CommitRequest) (*api.Com
 	}
 	inBase := newTreeSet(f.Store.Nodes(), baseRoot, f.Scratch)
 	defer inBase.close()
-	fresh := novelty{base: req.Base}
+	fresh := changeCounts{base: req.Base}
 	proof, err := f.Gate.Check(ctx, gate.Check{
 		Root: req.Root, Base: req.Base, After: f.Group.Applied(), // Read has just caught up
 		Admit: func(ctx context.Context, name chunk.Name) (bool, error) {

@@ -237,7 +237,7 @@ func (s *Sweep) run(ctx context.Context, w *walkAhead, from string) {
 		names, size = nil, 0
 	}
 	defer flush()
-	_ = manifest.Walk(ctx, manifest.Narrow(charging{s, w}), "/", s.Root, choose, func(ev manifest.Event) error {
+	_ = manifest.Walk(ctx, manifest.Narrow(countingSource{s, w}), "/", s.Root, choose, func(ev manifest.Event) error {
 		for _, x := range ev.Extents {
 			if !x.Hole() {
 				names = append(names, x.Name)
@@ -284,13 +284,13 @@ func (s *Sweep) admit(w *walkAhead, ev manifest.Event) bool {
 	return true
 }
 
-// charging is the source of a walk's nodes, which counts them against it.
-type charging struct {
+// countingSource is the source of a walk's nodes, which counts them against it.
+type countingSource struct {
 	sweep *Sweep
 	walk  *walkAhead
 }
 
-func (c charging) Get(ctx context.Context, names []chunk.Name) ([][]byte, error) {
+func (c countingSource) Get(ctx context.Context, names []chunk.Name) ([][]byte, error) {
 	nodes, err := c.sweep.Src.Get(ctx, names)
 	c.sweep.mu.Lock()
 	defer c.sweep.mu.Unlock()

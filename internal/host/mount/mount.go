@@ -36,12 +36,12 @@ const (
 type filesystem struct {
 	Config
 	// lifetime ends with the mount.
-	lifetime  context.Context
-	cache     *fetch.Cache
-	window    browse.Window
-	handing   chan struct{}
-	owner     fuse.Owner
-	forgetter *forgetter
+	lifetime     context.Context
+	cache        *fetch.Cache
+	window       browse.Window
+	handing      chan struct{}
+	owner        fuse.Owner
+	inodeEvictor *inodeEvictor
 
 	mu     sync.Mutex
 	index  index
@@ -50,10 +50,10 @@ type filesystem struct {
 
 // Serve mounts the snapshots, and serves them until ctx ends or they are unmounted.
 func Serve(ctx context.Context, cfg Config) error {
-	return serveWith(ctx, cfg, newForgetter(keptNodes))
+	return serveWith(ctx, cfg, newInodeEvictor(keptNodes))
 }
 
-func serveWith(ctx context.Context, cfg Config, f *forgetter) error {
+func serveWith(ctx context.Context, cfg Config, f *inodeEvictor) error {
 	if info, err := os.Stat(cfg.Dir); err != nil || !info.IsDir() {
 		return fmt.Errorf("the mount point %s must be an existing folder", cfg.Dir)
 	}
@@ -61,7 +61,7 @@ func serveWith(ctx context.Context, cfg Config, f *forgetter) error {
 	defer cancel()
 	fsys := &filesystem{
 		Config: cfg, lifetime: ctx, cache: fetch.NewCache(cacheSize), handing: make(chan struct{}, maxHanding),
-		owner: *fuse.CurrentOwner(), forgetter: f,
+		owner: *fuse.CurrentOwner(), inodeEvictor: f,
 	}
 	if _, err := fsys.snapshots(ctx); err != nil {
 		return err

@@ -20,7 +20,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 )
 
-func serve(t *testing.T, f *forgetter, store chunk.Map, snapshots ...record.Snapshot) string {
+func serve(t *testing.T, f *inodeEvictor, store chunk.Map, snapshots ...record.Snapshot) string {
 	ctx, stop := context.WithCancel(t.Context())
 	ready, ended, dir := make(chan struct{}), make(chan error, 1), t.TempDir()
 	go func() {
@@ -73,7 +73,7 @@ func TestOrdinaryToolsOnAMount(t *testing.T) {
 	newer := record.Snapshot{Host: "web", Dataset: "a/b", Order: 2, Time: time.Unix(2e9, 0), Root: tree.Build(store), Tags: []string{"t"}}
 	delete(store, chunk.Sum([]byte("lost")))
 	delete(store, mt.Tree{"/f": mt.File("broken")}.Build(store))
-	dir := serve(t, newForgetter(keptNodes), store, newer, older)
+	dir := serve(t, newInodeEvictor(keptNodes), store, newer, older)
 
 	for script, want := range map[string]string{
 		"tr '\\0' _ < link":                            "one two___",
@@ -107,7 +107,7 @@ func TestAMountForgetsWhatIsNotInUse(t *testing.T) {
 	snapshot := record.Snapshot{Host: "web", Root: tree.Build(store)}
 	for _, byName := range []bool{false, true} {
 		t.Run(fmt.Sprint("byName=", byName), func(t *testing.T) {
-			f := newForgetter(100)
+			f := newInodeEvictor(100)
 			f.byName = byName
 			dir := serve(t, f, store, snapshot)
 			// The shell's folder and its open file are the oldest, and must go on working.
@@ -141,7 +141,7 @@ func TestReadersOfTheSameFilesAllGetThem(t *testing.T) {
 		want.WriteString(content)
 	}
 	store := chunk.Map{}
-	dir := serve(t, newForgetter(keptNodes), store, record.Snapshot{Host: "web", Root: tree.Build(store)})
+	dir := serve(t, newInodeEvictor(keptNodes), store, record.Snapshot{Host: "web", Root: tree.Build(store)})
 	var group sync.WaitGroup
 	for range readers {
 		group.Go(func() {

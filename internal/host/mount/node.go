@@ -80,7 +80,7 @@ func (n *node) path() string {
 }
 
 func (n *node) newInode(ctx context.Context, parent *fs.Inode, ino uint64, out *fuse.EntryOut) *fs.Inode {
-	n.serial = n.fsys.forgetter.admit()
+	n.serial = n.fsys.inodeEvictor.admit()
 	out.SetAttrTimeout(treeTimeout)
 	out.Attr = attr(n.entry)
 	return parent.NewInode(ctx, n, fs.StableAttr{Mode: out.Mode & syscall.S_IFMT, Ino: ino})
@@ -189,7 +189,7 @@ func (d *openDir) Readdirent(ctx context.Context) (*fuse.DirEntry, syscall.Errno
 // Lookup serves the attributes that the kernel asks for along with a listing. Far into
 // a large folder it declines, which lists only the name: they would be forgotten before use.
 func (d *openDir) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
-	if d.offset > uint64(d.node.fsys.forgetter.keep) {
+	if d.offset > uint64(d.node.fsys.inodeEvictor.keep) {
 		return nil, syscall.EAGAIN
 	}
 	if d.last == nil || d.last.Name != name {

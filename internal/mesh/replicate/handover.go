@@ -32,13 +32,13 @@ func (r *Replicator) reachableSites(context.Context, *rpc.Empty) (*[]string, err
 func (r *Replicator) handOverIfCutOff(term context.Context) {
 	for checks := 0; wait.Sleep(term, handOverEvery); {
 		ctx, cancel := context.WithTimeout(term, handOverEvery)
-		heirs := r.betterConnected(ctx)
+		candidates := r.betterConnected(ctx)
 		checks++
-		if len(heirs) == 0 {
+		if len(candidates) == 0 {
 			checks = 0
 		} else if checks >= handOverChecks {
 			r.Log.Warn("passing the lead on, since other nodes reach a site that this one can't")
-			r.Group.ResignTo(ctx, heirs)
+			r.Group.ResignTo(ctx, candidates)
 			checks = 0
 		}
 		cancel()

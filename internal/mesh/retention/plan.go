@@ -46,9 +46,9 @@ type candidate struct {
 	counts bool
 
 	reasons []string
-	// heir is its nearest descendant that counts and is kept, and soundHeir the
+	// successor is its nearest descendant that counts and is kept, and soundSuccessor the
 	// nearest such that is not flawed.
-	heir, soundHeir *candidate
+	successor, soundSuccessor *candidate
 }
 
 // verdict is the judgement of an unexpired snapshot. It is kept if successor is zero.
@@ -86,13 +86,13 @@ func (p *planner) planSeries(policies []*policy, entries []catalog.Entry) []verd
 			verdicts = append(verdicts, p.judge(c))
 		}
 		if c.counts && len(c.reasons) > 0 {
-			c.heir = c
+			c.successor = c
 			if !c.flawed {
-				c.soundHeir = c
+				c.soundSuccessor = c
 			}
 		}
 		for _, a := range c.ancestors {
-			a.heir, a.soundHeir = nearer(a.heir, c.heir), nearer(a.soundHeir, c.soundHeir)
+			a.successor, a.soundSuccessor = nearer(a.successor, c.successor), nearer(a.soundSuccessor, c.soundSuccessor)
 		}
 	}
 	return verdicts
@@ -204,9 +204,9 @@ func standIns(period api.Period, series []*candidate) iter.Seq2[*candidate, stri
 
 // judge decides on a snapshot whose descendants have been judged.
 func (p *planner) judge(c *candidate) verdict {
-	heir := c.soundHeir
+	successor := c.soundSuccessor
 	if c.flawed {
-		heir = c.heir
+		successor = c.successor
 	}
 	if c.Held {
 		c.reasons = append(c.reasons, "held")
@@ -218,15 +218,15 @@ func (p *planner) judge(c *candidate) verdict {
 	case !c.counts:
 		c.reasons = append(c.reasons, "not yet at "+strings.Join(p.missing(&c.Entry), ", "))
 	case len(c.reasons) > 0:
-	case c.heir == nil:
+	case c.successor == nil:
 		c.reasons = []string{"no later snapshot builds on it with the same paths"}
-	case heir == nil:
+	case successor == nil:
 		c.reasons = []string{"every later snapshot is partial, shrunken or rewritten"}
 	}
 
 	v := verdict{Verdict: api.Verdict{Brief: api.BriefOf(c.ID, &c.Snapshot), Keep: len(c.reasons) > 0, Reasons: c.reasons}}
 	if !v.Keep {
-		v.successor, v.Reasons = heir.ID, []string{"gives way to " + heir.ID.Short()}
+		v.successor, v.Reasons = successor.ID, []string{"gives way to " + successor.ID.Short()}
 	}
 	v.Reasons = slices.Concat(v.Reasons, c.remarks())
 	return v

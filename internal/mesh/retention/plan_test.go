@@ -223,10 +223,10 @@ func TestEveryExpiryHasAWorthySuccessor(t *testing.T) {
 		period := rapid.SampledFrom(api.Periods()).Draw(t, "period")
 		verdicts := h.judged(time.UTC, 0, api.Policy{Keep: counts{period: rapid.IntRange(1, 3).Draw(t, "count")}})
 		for _, v := range verdicts {
-			old, heir := night(v.ID), night(v.successor)
-			if !v.Keep && (ancestors[heir]&(1<<old) == 0 || !slices.Contains(kept(verdicts), heir) ||
-				len(h[heir].Sites) < 2 || len(h[old].Sites) < 2 || h[heir].Snapshot.Shrunken && !h[old].Snapshot.Shrunken) {
-				t.Fatalf("night %d gives way to night %d", old, heir)
+			old, successor := night(v.ID), night(v.successor)
+			if !v.Keep && (ancestors[successor]&(1<<old) == 0 || !slices.Contains(kept(verdicts), successor) ||
+				len(h[successor].Sites) < 2 || len(h[old].Sites) < 2 || h[successor].Snapshot.Shrunken && !h[old].Snapshot.Shrunken) {
+				t.Fatalf("night %d gives way to night %d", old, successor)
 			}
 		}
 	})

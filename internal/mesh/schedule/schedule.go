@@ -18,7 +18,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/format/segment"
-	"github.com/meshvault/meshvault/internal/site/recent"
+	"github.com/meshvault/meshvault/internal/recent"
 )
 
 // class is a degree of urgency. Lower goes first.

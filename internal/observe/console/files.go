@@ -155,22 +155,22 @@ func (c *console) download(v *visit) error {
 	if v.Method == http.MethodHead {
 		return nil
 	}
-	if err := browse.WriteFile(p.expecting(v.Context()), guarded{c, v}, c.Store, p.Path, p.entry); err != nil {
+	if err := browse.WriteFile(p.expecting(v.Context()), sessionWriter{c, v}, c.Store, p.Path, p.entry); err != nil {
 		c.Log.Warn("download cut short", "file", detail, "user", v.user.String(), "error", err)
 		panic(http.ErrAbortHandler) // A broken connection, so that no browser takes a part for the whole.
 	}
 	return nil
 }
 
-// guarded writes to a browser for as long as its session is good.
-type guarded struct {
+// sessionWriter writes to a browser for as long as its session is good.
+type sessionWriter struct {
 	*console
 	visit *visit
 }
 
-func (g guarded) Write(p []byte) (int, error) {
+func (g sessionWriter) Write(p []byte) (int, error) {
 	if _, err := g.holder(g.session(g.visit), false); err != nil {
 		return 0, err
 	}
-	return impatient{g.visit.w}.Write(p)
+	return deadlineWriter{g.visit.w}.Write(p)
 }

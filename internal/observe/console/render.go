@@ -77,7 +77,7 @@ func (c *console) render(v *visit, code int, page, title string, data any) error
 	}
 	v.w.Header().Set("Content-Type", "text/html; charset=utf-8")
 	v.w.WriteHeader(code)
-	_, _ = io.Copy(impatient{v.w}, &html) // The browser has gone.
+	_, _ = io.Copy(deadlineWriter{v.w}, &html) // The browser has gone.
 	return nil
 }
 
@@ -114,10 +114,10 @@ func serveStatic(v *visit) error {
 	return nil
 }
 
-// impatient gives up on a browser that has stopped reading.
-type impatient struct{ w http.ResponseWriter }
+// deadlineWriter gives up on a browser that has stopped reading.
+type deadlineWriter struct{ w http.ResponseWriter }
 
-func (i impatient) Write(p []byte) (int, error) {
+func (i deadlineWriter) Write(p []byte) (int, error) {
 	_ = http.NewResponseController(i.w).SetWriteDeadline(time.Now().Add(patience)) // Write reports a closed connection.
 	return i.w.Write(p)
 }

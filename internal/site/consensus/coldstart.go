@@ -13,8 +13,8 @@ import (
 // of them may hold the best log, if the voters are all on old disks.
 const stragglerWait = 2 * time.Second
 
-// situation is what a waiting run knows when it has found no leader.
-type situation struct {
+// coldStartState is what a waiting run knows when it has found no leader.
+type coldStartState struct {
 	self        string
 	founders    []Peer
 	memberships []membership     // empty if self's log is
@@ -33,7 +33,7 @@ type plan struct {
 
 // planEpoch decides whether this node should found an epoch now. If not, it
 // says what the site is waiting for.
-func planEpoch(s situation) (plan, string) {
+func planEpoch(s coldStartState) (plan, string) {
 	for _, name := range slices.Sorted(maps.Keys(s.heard)) {
 		if s.heard[name].Stage.Led {
 			return plan{}, "waiting to reach the leader that " + name + " has"
@@ -47,7 +47,7 @@ func planEpoch(s situation) (plan, string) {
 
 // planFormation forms a site only if all its nodes are there and empty. Any
 // fewer might be the blank replacements of a site that lives on elsewhere.
-func (s situation) planFormation() (plan, string) {
+func (s coldStartState) planFormation() (plan, string) {
 	for _, name := range slices.Sorted(maps.Keys(s.heard)) {
 		if s.heard[name].Last.Index > 0 {
 			return plan{}, "this node is empty, and waits for " + name + " to bring the site back"
@@ -73,7 +73,7 @@ func (s situation) planFormation() (plan, string) {
 	return s.staff(members), ""
 }
 
-func (s situation) planColdStart() (plan, string) {
+func (s coldStartState) planColdStart() (plan, string) {
 	excused := excusedBy(s.heard)
 	latest := s.memberships[len(s.memberships)-1]
 	var needed, running []string
@@ -124,7 +124,7 @@ func (s situation) planColdStart() (plan, string) {
 // missingVoters returns the voters without whose logs a commit may be lost. One
 // that is back on another disk has no log to give, and that is no loss as long as
 // every majority includes a voter that has.
-func (s situation) missingVoters(members membership) []string {
+func (s coldStartState) missingVoters(members membership) []string {
 	voters := members.voters()
 	var silent, replaced []string
 	for _, m := range voters {
@@ -142,7 +142,7 @@ func (s situation) missingVoters(members membership) []string {
 
 // staff returns the plan in which the members that are waiting take part, with
 // their present disks and runs. Only they vote, those that voted before first.
-func (s situation) staff(members membership) plan {
+func (s coldStartState) staff(members membership) plan {
 	p := plan{membership: members}
 	rank := func(m Member) int {
 		switch {

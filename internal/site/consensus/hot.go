@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"sync"
 
-	"github.com/meshvault/meshvault/internal/site/recent"
+	"github.com/meshvault/meshvault/internal/recent"
 )
 
 const (

@@ -66,7 +66,7 @@ func TestWhoMayFoundAnEpoch(t *testing.T) {
 		for _, e := range c.edits {
 			e(heard)
 		}
-		p, why := planEpoch(situation{self: "a", memberships: []membership{members}, heard: heard, waited: time.Hour})
+		p, why := planEpoch(coldStartState{self: "a", memberships: []membership{members}, heard: heard, waited: time.Hour})
 		if !strings.Contains(why, c.want) || (why == "") != (c.want == "") {
 			t.Errorf("%s: waits for %q, want %q", name, why, c.want)
 		}
@@ -82,7 +82,7 @@ func TestAVoterPromotedInTheUnappliedLogIsWaitedFor(t *testing.T) {
 	members, heard := site(4)
 	promoted, err := members.apply(change{Op: opPromote, Member: members.Members[3]}, 10)
 	delete(heard, "d")
-	_, why := planEpoch(situation{self: "a", memberships: []membership{members, promoted}, heard: heard, waited: time.Hour})
+	_, why := planEpoch(coldStartState{self: "a", memberships: []membership{members, promoted}, heard: heard, waited: time.Hour})
 	if err != nil || !strings.Contains(why, "--without d") {
 		t.Errorf("waits for %q; %v", why, err)
 	}

@@ -248,7 +248,7 @@ func (g *Group) seekEpoch(r *run) {
 		}
 		return
 	}
-	plan, why := planEpoch(situation{
+	plan, why := planEpoch(coldStartState{
 		self: g.cfg.Self.Name, founders: g.cfg.Founders, memberships: r.memberships, heard: heard,
 		waited: time.Since(r.started), probeGap: g.peers.probeGap(),
 	})

@@ -9,8 +9,8 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/fields"
+	"github.com/meshvault/meshvault/internal/recent"
 	"github.com/meshvault/meshvault/internal/site/index/partition"
-	"github.com/meshvault/meshvault/internal/site/recent"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
-	"github.com/meshvault/meshvault/internal/site/recent"
+	"github.com/meshvault/meshvault/internal/recent"
 )
 
 // nodeCache keeps the manifest nodes that were used lately.

@@ -14,15 +14,15 @@ import (
 	"github.com/meshvault/meshvault/internal/host/localpath"
 )
 
-// narrowing holds the flags that say which snapshots a command considers.
-type narrowing struct {
+// snapshotFilter holds the flags that say which snapshots a command considers.
+type snapshotFilter struct {
 	*app
 	hostName, dataset, before string
 	tags, paths               []string
 }
 
-func newNarrowing(a *app, cmd *cobra.Command) *narrowing {
-	n := &narrowing{app: a}
+func newSnapshotFilter(a *app, cmd *cobra.Command) *snapshotFilter {
+	n := &snapshotFilter{app: a}
 	flags := cmd.Flags()
 	flags.StringVarP(&n.hostName, "host", "H", "", "only snapshots of the hosts that match this `pattern`")
 	flags.StringVar(&n.dataset, "dataset", "", "only snapshots of the datasets that match this `pattern`")
@@ -45,7 +45,7 @@ func amongDatasets(host, dataset string) (api.LatestRequest, error) {
 }
 
 // latestRequest returns the flags as a request.
-func (n *narrowing) latestRequest() (req api.LatestRequest, err error) {
+func (n *snapshotFilter) latestRequest() (req api.LatestRequest, err error) {
 	if req, err = amongDatasets(n.hostName, n.dataset); err != nil {
 		return req, err
 	}
@@ -66,7 +66,7 @@ func (n *narrowing) latestRequest() (req api.LatestRequest, err error) {
 }
 
 // list yields the snapshots at a site that match req.
-func (n *narrowing) list(ctx context.Context, site *client.Site, req api.LatestRequest) iter.Seq2[api.SnapshotInfo, error] {
+func (n *snapshotFilter) list(ctx context.Context, site *client.Site, req api.LatestRequest) iter.Seq2[api.SnapshotInfo, error] {
 	return func(yield func(api.SnapshotInfo, error) bool) {
 		for info, err := range site.Snapshots(ctx, req.Host, req.Dataset) {
 			if (err != nil || req.Matches(&info.Snapshot)) && !yield(info, err) {

@@ -19,10 +19,10 @@ import (
 // pruneBatch is how many inodes one message to the kernel names.
 const pruneBatch = 512
 
-// forgetter bounds a mount's memory. Each inode that the kernel remembers takes
+// inodeEvictor bounds a mount's memory. Each inode that the kernel remembers takes
 // about a kilobyte here, and left alone it forgets none until the whole machine
 // is short of memory. So it is asked to drop all but the latest that are not in use.
-type forgetter struct {
+type inodeEvictor struct {
 	// root is set before run is called.
 	root *fs.Inode
 	// keep is how many of the latest nodes are left alone.
@@ -34,13 +34,13 @@ type forgetter struct {
 	due         chan struct{}
 }
 
-func newForgetter(keep int64) *forgetter {
-	return &forgetter{keep: keep, due: make(chan struct{}, 1)}
+func newInodeEvictor(keep int64) *inodeEvictor {
+	return &inodeEvictor{keep: keep, due: make(chan struct{}, 1)}
 }
 
 // admit returns the serial number of a new node. It slows readers that outrun
 // the sweeps, but must not wait for one, which may need a lock that they hold.
-func (f *forgetter) admit() int64 {
+func (f *inodeEvictor) admit() int64 {
 	serial := f.made.Add(1)
 	behind := serial - f.swept.Load()
 	if behind > f.keep {
@@ -53,7 +53,7 @@ func (f *forgetter) admit() int64 {
 }
 
 // run sweeps the tree whenever it has grown, until ctx ends.
-func (f *forgetter) run(ctx context.Context) {
+func (f *inodeEvictor) run(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
