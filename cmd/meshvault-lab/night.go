@@ -76,13 +76,15 @@ func newNight(o *options) *cobra.Command {
 	f.DurationVar(&n.CutFor, "cut-for", 30*time.Second, "with --backlog, keep the cut for at least this long")
 	f.StringVar(&n.Kill, "kill", "", "kill a node or the leader at the peak: node, leader")
 	f.BoolVar(&n.Pause, "pause", false, "with --kill, pause that node instead")
+	f.IntVar(&n.Crawl, "crawl", 0, "with --kill and --spindles, slow that node's spindle by this `factor` instead")
 	f.DurationVar(&n.KillAt, "kill-at", 0, "kill this long after the start instead")
 	f.StringVar(&n.During, "during", "", "run one of gc, scrub and rebuild during the night")
 	f.IntVar(&n.FaultSite, "fault-site", 0, "`index` of the site whose node is killed or rebuilt")
 	f.StringVar(&n.Disks.Spindles, "spindles", "", "give each node a cold spinning disk, for its shards or for all that it keeps: shards, all")
 	f.Int64Var(&n.Disks.SizeMiB, "spindle-size", 4096, "each spindle's size in `MiB`")
 	f.DurationVar(&n.Disks.Settle, "settle", 0, "count what spindles and nodes do for this long after the night, too")
-	f.IntVar(&n.Disks.Restores, "time-restores", 0, "time cold restores of this many of the largest `hosts`, at their own site and at the next")
+	f.BoolVar(&n.Disks.ColdFlash, "cold-flash", false, "push all file data out of the nodes' flash before each measurement")
+	f.IntVar(&n.Disks.Restores, "time-restores", 0, "time cold restores of this many `hosts`, the largest of each kind first, at their own site and at the next")
 	return cmd
 }
 

@@ -3,8 +3,10 @@ package night
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/lab/mesh"
@@ -17,10 +19,11 @@ const windowsExpire = 7 * time.Second
 
 // Disks says what the nodes store on, and what to measure of that.
 type Disks struct {
-	Spindles string // as in mesh.Config
-	SizeMiB  int64
-	Settle   time.Duration // how long after the night its work is still counted
-	Restores int           // how many of the largest hosts have their restores timed
+	Spindles  string // as in mesh.Config
+	SizeMiB   int64
+	ColdFlash bool          // whether other data pushes the hosts' out of flash before each measurement
+	Settle    time.Duration // how long after the night its work is still counted
+	Restores  int           // how many of the largest hosts have their restores timed
 }
 
 // DiskReport holds the figures of the spindles.
@@ -54,6 +57,22 @@ type diskMeter struct {
 	work     []spindle.Work
 	used     []int64
 	cpu      time.Duration
+}
+
+// flushFlash backs up more noise than a site's flash holds, as the nights of many other hosts would.
+func (r *run) flushFlash(ctx context.Context) error {
+	if !r.Disks.ColdFlash {
+		return nil
+	}
+	const flashShare = 20
+	for _, node := range r.product.Nodes() {
+		node.Spindle.Pace(false)
+	}
+	site := r.product.Sites[0]
+	size := fmt.Sprint(r.Disks.SizeMiB << 20 / flashShare * int64(len(site.Nodes)))
+	err := site.Ask(ctx, nil, "backup", "--host", "filler", "--wait-for", "all", "--stdin-filename", "noise",
+		"--stdin-from-command", "--", "head", "-c", size, "/dev/urandom")
+	return cmp.Or(err, sleep(ctx, windowsExpire))
 }
 
 // startDisks empties the page cache of the data on some sites' spindles, or on all, and has them take their time.
@@ -113,6 +132,9 @@ func (r *run) measureDisks(ctx context.Context, m *diskMeter, race *race, report
 		}
 	}
 	for _, s := range largest(race.snapshots(), r.Disks.Restores) {
+		if err := r.flushFlash(ctx); err != nil {
+			return err
+		}
 		for _, site := range []int{s.Host.Site, (s.Host.Site + 1) % len(r.Links)} {
 			timed, err := r.timeRestore(ctx, s, site)
 			if err != nil {
@@ -127,6 +149,7 @@ func (r *run) measureDisks(ctx context.Context, m *diskMeter, race *race, report
 	return nil
 }
 
+// largest returns n snapshots: the largest of each kind of host, and then the largest of the rest.
 func largest(snapshots []tools.Snapshot, n int) []tools.Snapshot {
 	if n == 0 {
 		return nil
@@ -136,7 +159,17 @@ func largest(snapshots []tools.Snapshot, n int) []tools.Snapshot {
 		sizes[s.ID] = folderSize(s.Host.Dir)
 	}
 	slices.SortFunc(snapshots, func(a, b tools.Snapshot) int { return cmp.Compare(sizes[b.ID], sizes[a.ID]) })
-	return snapshots[:min(n, len(snapshots))]
+	var firsts, others []tools.Snapshot
+	seen := map[string]bool{}
+	for _, s := range snapshots {
+		if kind := strings.TrimRight(s.Host.Name, "0123456789"); seen[kind] {
+			others = append(others, s)
+		} else {
+			seen[kind] = true
+			firsts = append(firsts, s)
+		}
+	}
+	return append(firsts, others...)[:min(n, len(snapshots))]
 }
 
 func (r *run) timeRestore(ctx context.Context, s tools.Snapshot, site int) (timed TimedRestore, err error) {
@@ -144,8 +177,10 @@ func (r *run) timeRestore(ctx context.Context, s tools.Snapshot, site int) (time
 	if err != nil {
 		return timed, err
 	}
-	if err := sleep(ctx, windowsExpire); err != nil {
-		return timed, err
+	if !r.Disks.ColdFlash { // Flushing has taken as long.
+		if err := sleep(ctx, windowsExpire); err != nil {
+			return timed, err
+		}
 	}
 	m, err := r.startDisks(site)
 	if err != nil {

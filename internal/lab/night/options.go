@@ -38,6 +38,8 @@ type Options struct {
 	KillAt time.Duration
 	// Pause has that node stopped with SIGSTOP instead, so that its connections stay open.
 	Pause bool
+	// Crawl, if not zero, has its spindle take that many times as long instead.
+	Crawl int
 	// During is "gc" or "scrub", which then run at every site, or "rebuild".
 	During    string
 	FaultSite int // where a node is killed or rebuilt
@@ -59,6 +61,10 @@ func (o Options) Check(shaped bool) error {
 		return fmt.Errorf("--backlog, --kill and --during work with meshvault only, not with %s", o.Tool)
 	case o.Backlog > 0 && !shaped:
 		return errors.New("--backlog cuts links, so it can't work with --loopback")
+	case o.Crawl < 0 || o.Crawl > 0 && (o.Kill == "" || o.Pause || o.Disks.Spindles == ""):
+		return errors.New("--crawl takes a positive factor, needs --kill and --spindles, and doesn't go with --pause")
+	case o.Disks.ColdFlash && (o.Disks.Spindles != "shards" || o.Tool != "meshvault"):
+		return errors.New("--cold-flash needs meshvault and --spindles shards")
 	case o.During == "gc" && o.Earlier < 2:
 		return errors.New("--during gc collects the oldest night, so it needs --earlier 2 or more")
 	}

@@ -160,7 +160,7 @@ func (r *run) measured(ctx context.Context) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(r.prepareStress(ctx), r.rest(ctx)); err != nil {
+	if err := cmp.Or(r.flushFlash(ctx), r.prepareStress(ctx), r.rest(ctx)); err != nil {
 		return nil, err
 	}
 	r.say("measuring night %d", r.number-1)

@@ -139,9 +139,12 @@ func (r *run) killAtPeak(race *race, needed demand.Demand, m *meter, report *Rep
 		}
 	}
 	report.Killed, report.KilledAt, report.RunningAtKill = r.victim.Name, seconds(race.since()), hosts-int(race.saved.Load())
-	if r.Pause {
+	switch {
+	case r.Crawl > 0:
+		r.victim.Spindle.Crawl(r.Crawl)
+	case r.Pause:
 		r.victim.Pause()
-	} else {
+	default:
 		r.victim.Kill()
 	}
 	return nil
@@ -181,7 +184,9 @@ func (r *run) recoverFromStress(ctx context.Context) error {
 	}
 	ctx, cancel := r.withTimeout(ctx)
 	defer cancel()
-	if r.Pause {
+	if r.Crawl > 0 {
+		r.victim.Spindle.Crawl(1)
+	} else if r.Pause {
 		r.victim.Resume()
 	} else if err := r.victim.Start(); err != nil {
 		return err

@@ -40,7 +40,9 @@ func (w Work) Time() time.Duration {
 type arm struct {
 	mu   sync.Mutex
 	done Work
-	free time.Time // when the work that it has been given will have ended
+	// slowdown, if not zero, multiplies the time that all work takes.
+	slowdown time.Duration
+	free     time.Time // when the work that it has been given will have ended
 
 	// The transfer that the next piece may continue.
 	writing   bool
@@ -77,7 +79,7 @@ func (a *arm) spend(w Work) time.Time {
 	if now := time.Now(); now.Sub(a.free) > time.Millisecond {
 		a.free = now
 	}
-	a.done, a.free = a.done.Plus(1, w), a.free.Add(w.Time())
+	a.done, a.free = a.done.Plus(1, w), a.free.Add(w.Time()*max(a.slowdown, 1))
 	return a.free
 }
 

@@ -98,6 +98,13 @@ func run(ctx context.Context, program string, args ...string) (string, error) {
 // Pace makes the disk take its time, or stop doing so. It counts its work either way.
 func (s *Spindle) Pace(on bool) { s.image.paced.Store(on) }
 
+// Crawl makes a paced disk take that many times as long, as a dying one does. With 1 it is well again.
+func (s *Spindle) Crawl(factor int) {
+	s.image.arm.mu.Lock()
+	defer s.image.arm.mu.Unlock()
+	s.image.arm.slowdown = time.Duration(factor)
+}
+
 // Work returns all that the disk has done.
 func (s *Spindle) Work() Work { return s.image.arm.work() }
 
