@@ -110,7 +110,7 @@ func (a *acceptor) handshake(ctx context.Context, tcp net.Conn) (*acceptedConn, 
 	}
 	defer endTurn()
 	config := a.mux.creds.ServerTLS()
-	config.NextProtos = []string{frameProtocol, "http/1.1", "h2"} // so only those that insist get HTTP/2
+	config.NextProtos = []string{frameProtocol, multiplexProtocol, "http/1.1", "h2"} // so only those that insist get HTTP/2
 	config.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
 		select {
 		case a.turns <- struct{}{}:
@@ -133,6 +133,7 @@ func (a *acceptor) handshake(ctx context.Context, tcp net.Conn) (*acceptedConn, 
 	if len(state.PeerCertificates) > 0 {
 		c.peer, err = a.mux.creds.Verify(state.PeerCertificates)
 	}
+	s.patient = c.peer.Role == trust.Node
 	return c, err
 }
 

@@ -3,8 +3,6 @@ package rpc
 import (
 	"context"
 	"errors"
-	"net"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,17 +13,13 @@ import (
 const (
 	maxReplyBytes = 1 << 30
 	maxErrorBytes = 16 << 10
-
-	// Unless it is Quiet, a connection between sites is pinged after pingAfter
-	// of silence, and dropped if no answer comes within pingPatience.
-	pingAfter, pingPatience = 4 * time.Second, 6 * time.Second
 )
 
 // Options configure a Client.
 type Options struct {
 	// Site is the site that every server must belong to. Empty accepts any.
 	Site string
-	// WAN chooses one long-lived HTTP/2 connection to each address, tuned for a
+	// WAN chooses one long-lived connection to each address, tuned for a
 	// long path, which only nodes may open. Otherwise each call takes a connection from a pool.
 	WAN bool
 	// Quiet leaves an idle WAN connection without pings, so its caller must have
@@ -44,44 +38,33 @@ type Client struct {
 	options   Options
 	made      time.Time
 	pool      pool
-	transport *http.Transport // nil unless options.WAN
 	connected atomic.Bool
 	contacts  sync.Map // of *contact, by address
 	spares    sync.Map // of net.Conn, by address
+
+	mu          sync.Mutex
+	multiplexed map[string]*multiplexed // by address
 }
 
 // NewClient returns a client, which connects when it is first used.
 func NewClient(creds *trust.Credentials, options Options) *Client {
-	c := &Client{creds: creds, options: options, made: time.Now()}
+	c := &Client{creds: creds, options: options, made: time.Now(), multiplexed: map[string]*multiplexed{}}
 	c.pool = pool{dial: c.dial, dialsAtOnce: nodeDials, idle: map[string][]*pooled{}}
 	if options.Local == nil { // A host may be far away, where dials in turn would be slow.
 		c.pool.dialsAtOnce = maxIdlePerAddr
 	}
-	if options.WAN {
-		c.transport = &http.Transport{
-			DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
-				conn, err := c.dial(ctx, addr)
-				if err != nil {
-					return nil, err
-				}
-				return conn, nil
-			},
-			DisableCompression: true, Protocols: new(http.Protocols), HTTP2: wanHTTP2(), MaxConnsPerHost: 1,
-		}
-		if !options.Quiet {
-			c.transport.HTTP2.SendPingTimeout, c.transport.HTTP2.PingTimeout = pingAfter, pingPatience
-		}
-		c.transport.Protocols.SetUnencryptedHTTP2(true)
-	}
 	return c
 }
 
-// Close drops the connections that no call is using.
+// Close drops the connections that no call is using. One to another site that is in use ends with its last call.
 func (c *Client) Close() {
 	c.pool.drop(func(string, *pooled) bool { return true })
-	if c.transport != nil {
-		c.transport.CloseIdleConnections()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, m := range c.multiplexed {
+		m.closeWhenIdle()
 	}
+	clear(c.multiplexed)
 }
 
 // exchange sends a request and returns the body of the reply.
@@ -92,10 +75,10 @@ func (c *Client) exchange(ctx context.Context, addr, path string, request messag
 	case err != nil:
 	case local != nil && local.addr == addr:
 		reply, err = c.exchangeLocally(ctx, path, request, room)
-	case c.transport == nil:
+	case !c.options.WAN:
 		reply, err = c.pool.exchange(ctx, addr, path, request, room)
 	default:
-		reply, err = c.exchangeHTTP(ctx, addr, path, request, room)
+		reply, err = c.exchangeMultiplexed(ctx, addr, path, request, room)
 	}
 	if err == nil {
 		return reply, nil
@@ -134,7 +117,7 @@ func (s *localStream) readBody(body []byte) error {
 	return nil
 }
 
-func (s *localStream) writeReply(_ context.Context, m message) error {
+func (s *localStream) writeReply(_ context.Context, m message, _ bool) error {
 	s.reply = s.room(int(m.size()))
 	m.copyTo(s.reply)
 	return nil

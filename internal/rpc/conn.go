@@ -6,6 +6,8 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"github.com/meshvault/meshvault/internal/buffer"
 )
 
 // crypto/tls makes one system call for each 16 KiB record. The types here sit
@@ -17,16 +19,9 @@ const (
 	bufferBytes = batchBytes + batchBytes/16 // with room for the records' headers and tags
 	// Parts of up to smallPart bytes are copied together, and share a record.
 	smallPart = 2 << 10
+	// A patient reader sleeps until all that it expects has come, or wakeBytes of it.
+	wakeBytes = 1 << 20
 )
-
-var (
-	buffers = sync.Pool{New: func() any { return new([bufferBytes]byte) }}
-	records = sync.Pool{New: func() any { return new([recordBytes]byte) }}
-)
-
-func takeBuffer() *[bufferBytes]byte {
-	return buffers.Get().(*[bufferBytes]byte)
-}
 
 // socket is the connection below TLS.
 type socket struct {
@@ -36,9 +31,13 @@ type socket struct {
 	// patience, if set, is how long a write may make no progress.
 	patience time.Duration
 
+	// patient says that nobody takes the arrival of bytes for a sign of life.
+	patient bool
+
 	// TLS serialises reads.
-	streaming bool               // the last read filled the space that it was given
-	in        *[bufferBytes]byte // held while unread is not empty
+	expected  int    // bytes that are sure to follow what TLS has decrypted
+	streaming bool   // the last read filled the space that it was given
+	in        []byte // held while unread is not empty
 	unread    []byte
 
 	mu  sync.Mutex // TLS also writes while it reads, to answer a key update
@@ -47,15 +46,15 @@ type socket struct {
 
 func (s *socket) Read(p []byte) (int, error) {
 	if s.in == nil {
-		if !s.streaming || len(p) < recordBytes/2 {
+		if s.expected < 2*recordBytes && (!s.streaming || len(p) < recordBytes/2) {
 			n, err := s.receive(p)
 			s.streaming = n == len(p)
 			return n, err
 		}
-		in := takeBuffer()
-		n, err := s.receive(in[:])
+		in := buffer.Get(bufferBytes)
+		n, err := s.receive(in)
 		if n == 0 {
-			buffers.Put(in)
+			buffer.Put(in)
 			return 0, err
 		}
 		s.in, s.unread, s.streaming = in, in[:n], n == len(in)
@@ -63,14 +62,24 @@ func (s *socket) Read(p []byte) (int, error) {
 	n := copy(p, s.unread)
 	s.unread = s.unread[n:]
 	if len(s.unread) == 0 {
-		buffers.Put(s.in)
+		buffer.Put(s.in)
 		s.in, s.unread = nil, nil
 	}
 	return n, nil
 }
 
-func (s *socket) receive(p []byte) (int, error) {
-	n, err := s.Conn.Read(p)
+// batchReader is a connection that can sleep through the arrival of single packets.
+type batchReader interface {
+	// readBatch is Read, but if there is nothing to read it may wait for least bytes.
+	readBatch(p []byte, least int) (int, error)
+}
+
+func (s *socket) receive(p []byte) (n int, err error) {
+	if r, ok := s.Conn.(batchReader); ok && s.patient {
+		n, err = r.readBatch(p, min(s.expected-recordBytes, wakeBytes)) // TLS may hold most of a record.
+	} else {
+		n, err = s.Conn.Read(p)
+	}
 	if n > 0 && s.onRead != nil {
 		s.onRead()
 	}
@@ -127,13 +136,35 @@ type conn struct {
 	allowed func() error
 
 	writing sync.Mutex
+	joined  []byte // scratch, for a frame and the small parts of its body
 }
 
 func (c *conn) Write(p []byte) (int, error) {
-	if err := c.writeParts(message{p}); err != nil {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	if err := c.write(message{p}); err != nil {
 		return 0, err
 	}
 	return len(p), nil
+}
+
+// readSome is Read for a caller who knows that enough is on its way to fill p.
+func (c *conn) readSome(p []byte) (int, error) {
+	c.socket.expected = len(p)
+	n, err := c.Read(p)
+	c.socket.expected = 0
+	return n, err
+}
+
+func (c *conn) readFull(p []byte) error {
+	for len(p) > 0 {
+		n, err := c.readSome(p)
+		p = p[n:]
+		if err != nil && len(p) > 0 {
+			return err
+		}
+	}
+	return nil
 }
 
 // writeFrame sends a frame and its body, and closes the connection if that fails.
@@ -143,21 +174,22 @@ func (c *conn) writeFrame(kind frameKind, label string, body message) error {
 		_ = c.Close()
 		return Errorf(Internal, "a message of %d bytes is too large to send", f.size)
 	}
-	record := records.Get().(*[recordBytes]byte)
-	defer records.Put(record)
+	c.writing.Lock()
+	defer c.writing.Unlock()
 	// A large body's frame is in a small record, which the other end can read from the first packet.
-	joined := f.append(record[:0])
+	joined := f.append(c.joined[:0])
 	for len(body) > 0 && len(joined)+len(body[0]) <= recordBytes && (f.size <= recordBytes || len(body[0]) <= smallPart) {
 		joined = append(joined, body[0]...)
 		body = body[1:]
 	}
-	return c.writeParts(append(message{joined}, body...))
+	if cap(joined) <= smallPart {
+		c.joined = joined
+	}
+	return c.write(append(message{joined}, body...))
 }
 
-// writeParts closes the connection if it fails, since TLS believes that a whole batch was sent.
-func (c *conn) writeParts(parts message) (err error) {
-	c.writing.Lock()
-	defer c.writing.Unlock()
+// write needs the mutex. It closes the connection if it fails, since TLS believes that a whole batch was sent.
+func (c *conn) write(parts message) (err error) {
 	if c.allowed != nil {
 		err = c.allowed()
 	}
@@ -175,17 +207,17 @@ func (c *conn) writeParts(parts message) (err error) {
 }
 
 func (c *conn) writeBatches(parts message) error {
-	buf := takeBuffer()
-	defer buffers.Put(buf)
-	c.socket.gather(buf[:])
-	room := batchBytes + smallPart // HTTP/2 puts a header before a whole batch.
+	buf := buffer.Get(bufferBytes)
+	defer buffer.Put(buf)
+	c.socket.gather(buf)
+	room := batchBytes + smallPart // A frame comes before a whole batch.
 	for _, part := range parts {
 		for len(part) > 0 {
 			if room == 0 {
 				if err := c.socket.flush(); err != nil {
 					return err
 				}
-				c.socket.gather(buf[:])
+				c.socket.gather(buf)
 				room = batchBytes
 			}
 			n, err := c.Conn.Write(part[:min(len(part), room)])

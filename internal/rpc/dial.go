@@ -61,6 +61,7 @@ func (c *Client) handshake(ctx context.Context, addr string, tcp net.Conn) (*con
 	defer cancel()
 	contact := c.contact(addr)
 	s := &socket{Conn: direct(tcp), onRead: func() { contact.heard.Store(int64(time.Since(c.made)) + 1) }}
+	s.patient = c.options.Quiet || c.options.Local != nil && !c.options.WAN
 	secure := &conn{socket: s}
 
 	// A node that is revoked later must not be told more over a connection that is open.
@@ -73,7 +74,7 @@ func (c *Client) handshake(ctx context.Context, addr string, tcp net.Conn) (*con
 	})
 	config.NextProtos = []string{frameProtocol, "http/1.1"} // Another version takes the second.
 	if c.options.WAN {
-		config.NextProtos = []string{"h2"}
+		config.NextProtos[0] = multiplexProtocol
 	}
 	client := tls.Client(s, config)
 	secure.Conn = client

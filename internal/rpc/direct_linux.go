@@ -17,13 +17,15 @@ import (
 type directConn struct {
 	*net.TCPConn
 	raw syscall.RawConn
+	// lowWater is the socket's SO_RCVLOWAT.
+	lowWater int
 }
 
 // direct returns c itself unless it is a TCP socket.
 func direct(c net.Conn) net.Conn {
 	if tcp, ok := c.(*net.TCPConn); ok {
 		if raw, err := tcp.SyscallConn(); err == nil {
-			return directConn{tcp, raw}
+			return &directConn{tcp, raw, 1}
 		}
 	}
 	return c
@@ -41,13 +43,21 @@ func transfer(call, fd uintptr, p []byte) (int, syscall.Errno) {
 	}
 }
 
-func (c directConn) Read(p []byte) (n int, err error) {
+func (c *directConn) Read(p []byte) (int, error) { return c.readBatch(p, 1) }
+
+// readBatch spares a wake-up for each few packets, which costs more than their bytes do.
+func (c *directConn) readBatch(p []byte, least int) (n int, err error) {
+	least = max(least, 1)
 	if len(p) == 0 {
 		return 0, nil
 	}
 	var errno syscall.Errno
 	err = c.raw.Read(func(fd uintptr) bool {
 		n, errno = transfer(unix.SYS_READ, fd, p)
+		if errno == unix.EAGAIN && least != c.lowWater && setLowWater(fd, least) {
+			c.lowWater = least
+			n, errno = transfer(unix.SYS_READ, fd, p) // Not every kernel looks at what has come meanwhile.
+		}
 		return errno != unix.EAGAIN
 	})
 	switch {
@@ -59,7 +69,13 @@ func (c directConn) Read(p []byte) (n int, err error) {
 	return n, err
 }
 
-func (c directConn) Write(p []byte) (written int, err error) {
+func setLowWater(fd uintptr, bytes int) bool {
+	value := int32(bytes)
+	_, _, errno := unix.RawSyscall6(unix.SYS_SETSOCKOPT, fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, uintptr(unsafe.Pointer(&value)), unsafe.Sizeof(value), 0) //nolint:gosec // as package syscall does
+	return errno == 0
+}
+
+func (c *directConn) Write(p []byte) (written int, err error) {
 	var errno syscall.Errno
 	err = c.raw.Write(func(fd uintptr) bool {
 		for errno = 0; written < len(p) && errno == 0; {

@@ -67,3 +67,18 @@ func (fr *frameReader) read(r io.Reader) (frame, error) {
 	f.label = string(label)
 	return f, err
 }
+
+func failureBody(err error) message {
+	text := err.Error()
+	return message{[]byte(text[:min(len(text), maxErrorBytes)])}
+}
+
+// readFailure reads the body of a failureFrame.
+func (c *conn) readFailure(f frame) (*Error, error) {
+	if f.size > maxErrorBytes {
+		return nil, errFrame
+	}
+	text := make([]byte, f.size)
+	err := c.readFull(text)
+	return &Error{Code: Code(f.label), Message: string(text)}, err
+}

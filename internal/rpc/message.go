@@ -127,3 +127,14 @@ func (m message) copyTo(body []byte) {
 		body = body[copy(body, part):]
 	}
 }
+
+// cut returns the first n bytes, and the rest.
+func (m message) cut(n int) (first, rest message) {
+	for i, part := range m {
+		if len(part) >= n {
+			return append(m[:i:i], part[:n]), append(message{part[n:]}, m[i+1:]...)
+		}
+		n -= len(part)
+	}
+	return m, nil
+}

@@ -192,7 +192,7 @@ type call struct {
 // stream is the way by which a call came.
 type stream interface {
 	readBody(body []byte) error
-	writeReply(context.Context, message) error
+	writeReply(ctx context.Context, m message, serial bool) error
 }
 
 // dispatch runs a call. It has written the reply unless it returns an error.
@@ -273,9 +273,6 @@ func (m *Mux) admitAndServe(ctx context.Context, r *route, c call, outcome *Outc
 	if err := t.enter(ctx, stages.working, callOverhead+c.size+items*itemBytes+r.reserve); err != nil {
 		return err
 	}
-	if r.serial {
-		ctx = withSerialReply(ctx)
-	}
 	reply, err := m.serve(ctx, r, body, &lent)
 	if err != nil {
 		return err
@@ -289,10 +286,9 @@ func (m *Mux) admitAndServe(ctx context.Context, r *route, c call, outcome *Outc
 		t.leave(1)
 	}
 	outcome.Sent = reply.size()
-	if c.stream.writeReply(ctx, reply) == nil { // After a failure, HTTP/2 may still be reading them.
-		for _, b := range lent {
-			buffer.Put(b)
-		}
+	_ = c.stream.writeReply(ctx, reply, r.serial) // Then the caller has gone.
+	for _, b := range lent {
+		buffer.Put(b)
 	}
 	return nil
 }

@@ -105,20 +105,19 @@ func (c *pooled) awaitAnswer(trace *Trace) (answer frame, reports int, err error
 }
 
 func (c *pooled) readAnswer(f frame, room room) ([]byte, callState, error) {
-	var body []byte
 	switch {
-	case f.kind == replyFrame && f.size <= maxReplyBytes:
-		body = room(int(f.size))
-	case f.kind == failureFrame && f.size <= maxErrorBytes:
-		body = make([]byte, f.size)
-	default:
+	case f.kind == failureFrame:
+		failure, err := c.readFailure(f)
+		if err != nil {
+			return nil, cutShort, err
+		}
+		return nil, complete, failure
+	case f.kind != replyFrame || f.size > maxReplyBytes:
 		return nil, cutShort, errFrame
 	}
-	if _, err := io.ReadFull(c, body); err != nil {
+	body := room(int(f.size))
+	if err := c.readFull(body); err != nil {
 		return nil, cutShort, err
-	}
-	if f.kind == failureFrame {
-		return nil, complete, &Error{Code: Code(f.label), Message: string(body)}
 	}
 	return body, complete, nil
 }

@@ -50,16 +50,8 @@ func (m *Mux) Serve(ctx context.Context, listener net.Listener) error {
 		m.serveHTTP(w, r)
 	})
 
-	// Only nodes get HTTP/2, whose windows let a peer fill this node's memory
-	// before any of its calls is admitted, and only they may stay idle.
-	sites, pages := m.httpServer(ctx, listener.Addr(), handler), m.httpServer(ctx, listener.Addr(), handler)
-	sites.Protocols.SetUnencryptedHTTP2(true)
-	sites.HTTP2 = wanHTTP2()
-	pages.Protocols.SetHTTP1(true)
-	pages.ReadHeaderTimeout, pages.IdleTimeout = idleTimeout, idleTimeout
-
+	pages := m.httpServer(ctx, listener.Addr(), handler)
 	var serving sync.WaitGroup
-	serving.Go(sites.run)
 	serving.Go(pages.run)
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	err := newAcceptor(m, func(c *acceptedConn) {
@@ -68,12 +60,12 @@ func (m *Mux) Serve(ctx context.Context, listener net.Listener) error {
 		case c.protocol == frameProtocol:
 			c.socket.patience = stallTimeout
 			m.serveFrames(ctx, c)
-		case c.protocol == "h2" && c.peer.Role == trust.Node:
+		case c.protocol == multiplexProtocol && c.peer.Role == trust.Node:
 			c.socket.patience = stallTimeout
 			control(c.socket.Conn, tuneForWAN)
 			g := &governor{restarted: time.Now()}
 			c.socket.onWrite = func() { g.govern(c.socket.Conn) }
-			sites.queue.add(c)
+			m.serveMultiplexed(ctx, c)
 		default:
 			pages.queue.add(c)
 		}
@@ -81,7 +73,7 @@ func (m *Mux) Serve(ctx context.Context, listener net.Listener) error {
 
 	cancel()
 	serving.Wait()
-	_, _, _ = listener.Close(), sites.Close(), pages.Close()
+	_, _ = listener.Close(), pages.Close()
 	handlers.Lock()
 	defer handlers.Unlock()
 	return err
@@ -96,17 +88,21 @@ type httpServer struct {
 func (s httpServer) run() { _ = s.Serve(s.queue) } // The queue fails only by closing.
 
 func (m *Mux) httpServer(ctx context.Context, addr net.Addr, handler http.Handler) httpServer {
-	server := &http.Server{ //nolint:gosec // Serve sets the timeouts.
+	server := &http.Server{
 		Handler:     handler,
 		BaseContext: func(net.Listener) context.Context { return ctx },
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
-			accepted := c.(*acceptedConn)
-			return WithCaller(withSharedConn(ctx, accepted.socket.Conn), accepted.peer)
+			return WithCaller(ctx, c.(*acceptedConn).peer)
 		},
-		MaxHeaderBytes: 16 << 10,
-		ErrorLog:       slog.NewLogLogger(m.log.Handler(), slog.LevelDebug),
-		Protocols:      new(http.Protocols),
+		MaxHeaderBytes:    16 << 10,
+		ErrorLog:          slog.NewLogLogger(m.log.Handler(), slog.LevelDebug),
+		Protocols:         new(http.Protocols),
+		ReadHeaderTimeout: idleTimeout,
+		IdleTimeout:       idleTimeout,
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 8, MaxReceiveBufferPerConnection: maxPageBytes, MaxReadFrameSize: recordBytes},
 	}
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetUnencryptedHTTP2(true) // The first version's sites understand no other refusal.
 	return httpServer{server, connQueue{addr, make(chan net.Conn), ctx.Done()}}
 }
 

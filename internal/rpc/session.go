@@ -95,8 +95,7 @@ func (s *session) serve(ctx context.Context, request frame) {
 		_, _ = io.CopyN(io.Discard, s, s.unread) // The refusal is sent either way.
 	}
 	s.setWorking(false)
-	text := err.Error()
-	sendErr := s.conn.writeFrame(failureFrame, string(wireCode(err)), message{[]byte(text[:min(len(text), maxErrorBytes)])})
+	sendErr := s.conn.writeFrame(failureFrame, string(wireCode(err)), failureBody(err))
 	s.broken = s.broken || sendErr != nil || s.unread > 0
 }
 
@@ -105,7 +104,7 @@ func (s *session) Read(p []byte) (int, error) {
 	if s.unread > smallPart { // Less is within the deadline of the bytes before it.
 		_ = s.conn.SetReadDeadline(time.Now().Add(stallTimeout)) // Reading reports a closed connection.
 	}
-	n, err := s.conn.Read(p)
+	n, err := s.conn.readSome(p)
 	s.unread -= int64(n)
 	s.broken = err != nil
 	return n, err
@@ -130,7 +129,7 @@ func (s *session) report(kind frameKind, size int64) {
 	}
 }
 
-func (s *session) writeReply(_ context.Context, m message) error {
+func (s *session) writeReply(_ context.Context, m message, _ bool) error {
 	defer s.timeTransfer(time.Now(), m.size())
 	s.setWorking(false)
 	err := s.conn.writeFrame(replyFrame, "", m)

@@ -24,7 +24,7 @@ func tuneForWAN(socket uintptr) {
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, wanWindow)
 	}
 	dropWhenSilent(socket)
-	// Unsent data waits in HTTP/2, where a small message can pass it.
+	// Unsent data waits in the process, where a small message can pass it.
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 2*batchBytes)
 }
 
