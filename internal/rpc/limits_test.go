@@ -129,14 +129,18 @@ func TestServerRefusesStrangersAndNonsense(t *testing.T) {
 func TestVersionOneIsRefusedAndRefuses(t *testing.T) {
 	mesh := rpctest.NewMesh(t)
 	server := mesh.Serve("a", "a-1")
-	old := http.Client{Transport: &http.Transport{TLSClientConfig: mesh.Host("web").ClientTLS("a", nil), DisableKeepAlives: true}}
-	resp, err := old.Post("https://"+server.Addr+rpc.Ping.Path, "application/vnd.meshvault.1", strings.NewReader("\xa0"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer resp.Body.Close()
-	if said, _ := io.ReadAll(resp.Body); resp.Header.Get("Meshvault-Error") != string(rpc.Unavailable) || !strings.Contains(string(said), "upgrade") {
-		t.Errorf("an old host got %v: %s", resp.Header, said)
+	for _, h2 := range []bool{false, true} { // Hosts spoke HTTP/1, and sites HTTP/2.
+		transport := &http.Transport{TLSClientConfig: mesh.Node("b", "b-1").ClientTLS("a", nil), DisableKeepAlives: true, Protocols: new(http.Protocols)}
+		transport.Protocols.SetHTTP1(!h2)
+		transport.Protocols.SetHTTP2(h2)
+		resp, err := (&http.Client{Transport: transport}).Post("https://"+server.Addr+rpc.Ping.Path, "application/vnd.meshvault.1", strings.NewReader("\xa0"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if said, _ := io.ReadAll(resp.Body); resp.Header.Get("Meshvault-Error") != string(rpc.Unavailable) || !strings.Contains(string(said), "upgrade") {
+			t.Errorf("an old caller got %v: %s", resp.Header, said)
+		}
+		_ = resp.Body.Close()
 	}
 
 	oldNode := httptest.NewUnstartedServer(http.NotFoundHandler())
@@ -148,9 +152,11 @@ func TestVersionOneIsRefusedAndRefuses(t *testing.T) {
 	oldNode.TLS.Certificates = []tls.Certificate{*certificate}
 	oldNode.StartTLS()
 	defer oldNode.Close()
-	_, err = rpc.Ping.Call(t.Context(), mesh.Client(mesh.Host("web"), rpc.Options{}), oldNode.Listener.Addr().String(), nil)
-	if rpc.CodeOf(err) != rpc.Unavailable || !errors.Is(err, rpc.ErrVersion) {
-		t.Errorf("a call to an old node got %v", err)
+	for _, wan := range []bool{false, true} {
+		_, err = rpc.Ping.Call(t.Context(), mesh.Client(server.Creds, rpc.Options{WAN: wan}), oldNode.Listener.Addr().String(), nil)
+		if rpc.CodeOf(err) != rpc.Unavailable || !errors.Is(err, rpc.ErrVersion) {
+			t.Errorf("a call to an old node got %v", err)
+		}
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/meshvault/meshvault/internal/rpc"
 )
@@ -122,10 +121,6 @@ func (cs *bulkConns) borrow(ctx context.Context, size int) loan {
 		cs.mu.Lock()
 		defer cs.mu.Unlock()
 		best.waiting -= size
-		if replaced && best.waiting == 0 {
-			// HTTP/2 lets go of a cancelled call only a moment after it has returned.
-			time.AfterFunc(time.Second, best.client.Close)
-		}
 		return replaced
 	}}
 }
