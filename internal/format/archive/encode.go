@@ -7,6 +7,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/deflate"
+	"github.com/meshvault/meshvault/internal/format/delta"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 )
 
@@ -158,7 +159,9 @@ func (e *encoder) addPiece(ctx context.Context, from deflate.Point, old *index, 
 		}
 	}
 	e.number(0)
-	e.delta.Reset(e.base)
+	var base delta.Bases
+	base.Add(e.base)
+	e.delta.Reset(&base)
 	e.delta.Add(content, func(int, int) {})
 	patch := e.delta.Patch()
 	if !e.unlike && len(patch.Literals) > len(content)/2 && e.piece.Size > smallFile {

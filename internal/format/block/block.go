@@ -2,8 +2,7 @@
 // travel from a host, rest in a pack and cross the WAN, so data is compressed
 // once.
 //
-// A block is one chunk, or a run of chunks that starts with a small one and is
-// compressed together:
+// A block is one chunk, or a run of chunks that is compressed together:
 //
 //	+--------+---------+-----------------+------------------+---------+
 //	| codec  | count   | size × count    | payload length   | payload |

@@ -100,6 +100,21 @@ func TestBombsAreRefused(t *testing.T) {
 	}
 }
 
+func TestLongBlocksHoldAllChunksInFewerBytes(t *testing.T) {
+	var chunks []chunk.Chunk
+	for part := range slices.Chunk(append(slices.Repeat(sample.Text(1, 100<<10), 25), sample.Noise(1, 300<<10)...), 60<<10) {
+		chunks = append(chunks, chunk.New(part))
+	}
+	long, short := slices.Concat(Encodings(BuildLong(chunks))...), BuildQuick(chunks)
+	blocks, err := DecodeAll(long)
+	if err != nil || !slices.Equal(Names(blocks), Names(short)) {
+		t.Fatalf("other chunks came back: %v", err)
+	}
+	if before := len(slices.Concat(Encodings(short)...)); len(long) >= before {
+		t.Errorf("long blocks take %d bytes, and short ones %d", len(long), before)
+	}
+}
+
 func FuzzDecodeAll(f *testing.F) {
 	f.Add(Build([]chunk.Chunk{named(sample.Text(1, 500)), named(sample.Text(2, 90))})[0].Encoded)
 	f.Add(Build([]chunk.Chunk{named(sample.Noise(1, 50))})[0].Encoded)

@@ -17,6 +17,8 @@ type Bases struct {
 	// A part is nil if it was skipped.
 	parts [][]byte
 	ends  []int
+	// last is the part that was used last.
+	last int
 }
 
 // Add appends a part. It does not copy it.
@@ -38,10 +40,29 @@ func (b *Bases) start(part int) int {
 	return b.ends[part-1]
 }
 
+// Size returns the bytes of all parts.
+func (b *Bases) Size() int { return b.start(len(b.ends)) }
+
+// partAt returns the part that holds a place, which must lie in one.
+func (b *Bases) partAt(place int) int {
+	if place >= b.ends[b.last] || place < b.start(b.last) {
+		b.last, _ = slices.BinarySearch(b.ends, place+1)
+	}
+	return b.last
+}
+
+// from returns the rest of the part that holds a place, if one does.
+func (b *Bases) from(place int) []byte {
+	if place < 0 || place >= b.Size() {
+		return nil
+	}
+	i := b.partAt(place)
+	return b.parts[i][place-b.start(i):]
+}
+
 // copyTo fills out[at:at+n] with the bytes at from, and notes where they came from.
 func (b *Bases) copyTo(out []byte, at, from, n int, copies []Copy) (_ []Copy, ok bool) {
-	i, _ := slices.BinarySearch(b.ends, from+1)
-	for ; n > 0; i++ {
+	for i := b.partAt(from); n > 0; i++ {
 		offset := from - b.start(i)
 		step := min(n, b.ends[i]-from)
 		if offset+step > len(b.parts[i]) {

@@ -25,7 +25,8 @@ func TestAnyEditsRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		unit := sample.Noise(rapid.Byte().Draw(t, "seed"), rapid.IntRange(0, 5000).Draw(t, "period"))
 		base := bytes.Repeat(unit, rapid.IntRange(1, 5).Draw(t, "repeats"))
-		e.Reset(base)
+		split := rapid.IntRange(0, len(base)).Draw(t, "split")
+		e.Reset(basesOf(base[:split], nil, base[split:]))
 		var want []byte
 		for range rapid.IntRange(0, 4).Draw(t, "targets") {
 			var target []byte
@@ -67,7 +68,7 @@ func TestSmallEditsMakeSmallPatches(t *testing.T) {
 		"swapped":     slices.Concat(base[700_001:], base[:700_001]),
 	} {
 		var e Encoder
-		e.Reset(base)
+		e.Reset(basesOf(base))
 		e.Add(target, ignore)
 		if steps, literals := e.Since(Mark{}); steps+literals > 2000 {
 			t.Errorf("%s: %d bytes of steps and %d of literals", name, steps, literals)
@@ -96,7 +97,7 @@ func BenchmarkScatteredEdits(b *testing.B) {
 	var e Encoder
 	b.SetBytes(int64(len(target)))
 	for b.Loop() {
-		e.Reset(base)
+		e.Reset(basesOf(base))
 		e.Add(target, ignore)
 	}
 }

@@ -1,36 +1,41 @@
 package delta
 
 import (
-	"bytes"
 	"encoding/binary"
-	"math/bits"
 )
 
+// journal/delta-search.md has the measurements behind these.
 const (
-	// window is how many bytes are hashed to find a match elsewhere in the base.
-	window = 16
-	// stride is the distance between indexed base positions. Every common run
-	// of window+stride bytes can be found.
-	stride = 8
-	// minResume is the shortest copy worth a step when it needs no jump.
-	minResume = 6
-	// minJump is the shortest copy worth a step and a jump.
-	minJump = 24
+	// minResume is the shortest copy worth a step when it needs no jump, and minJump when it does.
+	minResume, minJump = 6, 24
 	// settled is the length from which a copy is taken without looking for a better one.
 	settled = 64
+	// A match is more than a common phrase if it is as long as certain, or jumps by at most nearJump.
+	certain, nearJump = 256, 256
+
+	// The strides are the distances between the places in the two tables. Every common run of window+stride bytes can be found.
+	nearStride, farStride = 8, 64
+	nearSlots             = 1<<14 - 1
+	// strip is how much of the bases is entered in the near table at a time.
+	strip = 256
+	// After firstLook misses, and each time that they have doubled, the near table
+	// takes in reachPerMiss bytes for each, up to maxReach, around the expected place.
+	firstLook, reachPerMiss, maxReach = 16, 16, 8 << 10
+	// From lostAfter misses on the search is in new data, and passes over phrases. It starts afresh after restartAfter.
+	lostAfter, restartAfter = 256, 4096
 )
 
 // Encoder builds one Patch from a run of targets. The zero value is ready for
 // Reset, and reusing an Encoder reuses its memory.
+//
+// Most of a target lies in step with its bases, and is found by comparing the two. Only where that
+// fails are the bytes around the expected place indexed. A sparse index of all the rest finds what has moved.
 type Encoder struct {
-	base []byte
-	// The high bits of a hash of window bytes choose a slot, which has a base position
-	// and a tag of the hash's other bits. Most probes end at the tags, which fit the
-	// processor's cache where the places and the base do not.
-	tags   []byte
-	places []uint32
-	shift  uint
-	found  []match
+	bases     *Bases
+	near, far table
+	// indexed says which strips have been entered in near.
+	indexed []bool
+	found   []match
 	writer
 }
 
@@ -42,34 +47,24 @@ func (m match) end() int { return m.at + m.n }
 // Mark is a point in a patch that an Encoder can return to.
 type Mark struct{ steps, literals, cursor int }
 
-// Reset starts an empty patch against base, which must be under 4 GiB.
-func (e *Encoder) Reset(base []byte) {
-	e.base, e.cursor = base, 0
+// Reset starts an empty patch against bases, which must be under 4 GiB and have no skipped part.
+func (e *Encoder) Reset(bases *Bases) {
+	e.bases, e.cursor = bases, 0
 	e.patch = Patch{e.patch.Steps[:0], e.patch.Literals[:0]}
-	width := bits.Len(uint(len(base) / stride))
-	e.shift = uint(64 - width)
-	if cap(e.tags) < 1<<width {
-		e.tags, e.places = make([]byte, 1<<width), make([]uint32, 1<<width)
-	}
-	e.tags = e.tags[:1<<width]
-	clear(e.tags)
-	tags, places, shift := e.tags, e.places, e.shift
-	for i := 0; i+window <= len(base); i += stride {
-		h := hash(base[i:])
-		tags[h>>shift], places[h>>shift] = tag(h), uint32(i)
+	size := bases.Size()
+	e.indexed = append(e.indexed[:0], make([]bool, size/strip+1)...)
+	e.near.reset(min(size/nearStride, nearSlots))
+	e.far.reset(size / farStride)
+	for i, part := range bases.parts {
+		e.far.add(part, bases.start(i), farStride)
 	}
 }
 
 // Borrow has an empty patch put its literals in room, and go on elsewhere if that is too small.
 func (e *Encoder) Borrow(room []byte) { e.patch.Literals = room[:0] }
 
-// tag is never zero, which marks an empty slot.
-func tag(hash uint64) byte { return byte(hash>>24) | 1 }
-
-func hash(b []byte) uint64 {
-	hi, lo := bits.Mul64(binary.LittleEndian.Uint64(b)^0x9e3779b97f4a7c15, binary.LittleEndian.Uint64(b[8:])^0xc2b2ae3d27d4eb4f)
-	return (hi ^ lo) * 0xff51afd7ed558ccd
-}
+// Release lets go of the bases, and of the room that was borrowed.
+func (e *Encoder) Release() { e.bases, e.patch.Literals = nil, nil }
 
 // Patch returns what was added since Reset. It is valid until the next Reset.
 func (e *Encoder) Patch() Patch { return e.patch }
@@ -99,14 +94,13 @@ func (e *Encoder) Add(target []byte, used func(from, n int)) {
 	e.Insert(target[done:])
 }
 
-// search returns disjoint matches in target order. It first tries to carry on
-// in step with the last long match, which finds in-place edits at the speed of
-// a memory comparison, and asks the table only where that fails.
+// search returns disjoint matches in target order.
 func (e *Encoder) search(target []byte) []match {
 	e.found = e.found[:0]
 	offset := e.cursor // base position minus target position, as of the last match
 	anchor := offset   // the same, as of the last long match
-	misses := 0
+	// misses counts the places tried since a match that was more than a common phrase.
+	misses, widenAt := 0, firstLook
 	for i := 0; i+window <= len(target); {
 		best := e.resume(target, i, offset)
 		if best.n < settled && anchor != offset {
@@ -115,73 +109,97 @@ func (e *Encoder) search(target []byte) []match {
 			}
 		}
 		if best.n < settled {
-			if m := e.lookup(target, i); m.n >= minJump && m.end() > i+best.n+minResume {
+			m := e.lookup(target, i)
+			if m.end() > i+best.n+minResume && (m.n >= certain || m.n >= minJump && misses < lostAfter) {
 				best = m
 			}
 		}
 		if best.n == 0 {
-			i, misses = e.skip(target, i, offset, anchor, misses)
+			if misses >= restartAfter {
+				misses, widenAt = 0, firstLook
+			} else if misses >= widenAt {
+				e.indexAround(i+anchor, min(reachPerMiss*widenAt, maxReach))
+				e.indexAround(i+offset, reachPerMiss*firstLook)
+				widenAt *= 2
+			}
+			i, misses = e.skip(target, i, offset, anchor, misses, widenAt)
 			continue
 		}
 		e.take(best)
-		offset = best.from - best.at
+		jump := best.from - best.at - offset
+		offset += jump
 		if best.n >= settled {
 			anchor = offset
 		}
-		i, misses = best.end(), 0
+		if best.n >= certain || max(jump, -jump) <= nearJump {
+			misses, widenAt = 0, firstLook
+		}
+		i = best.end()
 	}
 	return e.found
 }
 
-// skip returns the next place after i at which a match is possible. It is the hot
-// loop, and is short so that the processor overlaps many of its probes.
-func (e *Encoder) skip(target []byte, i, offset, anchor, misses int) (int, int) {
-	base, tags, shift := e.base, e.tags, e.shift
+// indexAround enters in the near table what lies so far before a place, and twice as far after it.
+func (e *Encoder) indexAround(place, reach int) {
+	for s := max(place-reach, 0) / strip; s < len(e.indexed) && s*strip < place+2*reach; s++ {
+		if !e.indexed[s] {
+			e.indexed[s] = true
+			data := e.bases.from(s * strip)
+			e.near.add(data[:min(len(data), strip+window-1)], s*strip, nearStride)
+		}
+	}
+}
+
+// skip returns the next place after i at which a match is possible, unless misses reaches limit
+// first. It is the hot loop, and is short so that the processor overlaps many of its probes.
+func (e *Encoder) skip(target []byte, i, offset, anchor, misses, limit int) (int, int) {
+	start, first, second := i, e.bases.from(i+offset), e.bases.from(i+anchor)
 	for {
-		// Hurry through new data. The pace stays odd, so that it meets every phase of stride.
+		// Hurry through new data. The pace stays odd, so that it meets every phase of a stride.
 		misses++
 		i += 1 + misses>>7<<1
-		if i+window > len(target) {
+		if i+window > len(target) || misses >= limit {
 			return i, misses
 		}
 		here := target[i : i+window]
 		word, h := binary.LittleEndian.Uint64(here), hash(here)
-		if tags[h>>shift] == tag(h) || resumes(word, base, i+offset) || resumes(word, base, i+anchor) {
+		if e.near.has(h) || e.far.has(h) || resumes(word, first, i-start) || resumes(word, second, i-start) {
 			return i, misses
 		}
 	}
 }
 
-// resumes reports whether the base at from starts like word, for long enough to be worth a step.
+// resumes reports whether base at from starts like word, for long enough to be worth a step.
 func resumes(word uint64, base []byte, from int) bool {
-	return from >= 0 && from+window <= len(base) && (word^binary.LittleEndian.Uint64(base[from:]))<<(64-8*minResume) == 0
+	return from+8 <= len(base) && (word^binary.LittleEndian.Uint64(base[from:]))<<(64-8*minResume) == 0
 }
 
 // resume returns the match at i that keeps the given offset, if there is one.
 func (e *Encoder) resume(target []byte, i, offset int) match {
-	from := i + offset
-	if !resumes(binary.LittleEndian.Uint64(target[i:]), e.base, from) {
-		return match{}
+	if n := e.bases.commonPrefix(target[i:], i+offset); n >= minResume {
+		return match{i, i + offset, n}
 	}
-	return match{i, from, commonPrefix(target[i:], e.base[from:])}
+	return match{}
 }
 
-// lookup returns the match around i that the table knows, grown in both directions.
-func (e *Encoder) lookup(target []byte, i int) match {
-	h := hash(target[i:])
-	if e.tags[h>>e.shift] != tag(h) {
-		return match{}
+// lookup returns the longest match around i that the tables know, grown in both directions.
+func (e *Encoder) lookup(target []byte, i int) (best match) {
+	h, floor := hash(target[i:]), 0
+	if len(e.found) > 0 { // Growing backwards is bounded, or periodic data would take quadratic time.
+		floor = max(0, e.found[len(e.found)-1].end()-certain)
 	}
-	from := int(e.places[h>>e.shift])
-	if binary.LittleEndian.Uint64(target[i:]) != binary.LittleEndian.Uint64(e.base[from:]) {
-		return match{}
+	for _, t := range [...]*table{&e.near, &e.far} {
+		if !t.has(h) || best.n >= settled {
+			continue
+		}
+		from := t.place(h)
+		if n := e.bases.commonPrefix(target[i:], from); n >= window {
+			if back := e.bases.commonSuffix(target[floor:i], from); n+back > best.n {
+				best = match{i - back, from - back, n + back}
+			}
+		}
 	}
-	m := match{i, from, commonPrefix(target[i:], e.base[from:])}
-	// Growing backwards is bounded, or periodic data would take quadratic time.
-	for floor := max(0, i-1024); m.at > floor && m.from > 0 && target[m.at-1] == e.base[m.from-1]; {
-		m = match{m.at - 1, m.from - 1, m.n + 1}
-	}
-	return m
+	return best
 }
 
 // take appends m, dropping earlier matches that it covers and yielding to one that it overlaps.
@@ -195,23 +213,4 @@ func (e *Encoder) take(m match) {
 		}
 	}
 	e.found = append(e.found, m)
-}
-
-func commonPrefix(a, b []byte) int {
-	const leap = 256
-	limit, n := min(len(a), len(b)), 0
-	for ; n+8 <= limit; n += 8 {
-		if x := binary.LittleEndian.Uint64(a[n:]) ^ binary.LittleEndian.Uint64(b[n:]); x != 0 {
-			return n + bits.TrailingZeros64(x)/8
-		}
-		if n == settled {
-			for n+8+leap <= limit && bytes.Equal(a[n+8:n+8+leap], b[n+8:n+8+leap]) {
-				n += leap
-			}
-		}
-	}
-	for n < limit && a[n] == b[n] {
-		n++
-	}
-	return n
 }

@@ -122,7 +122,7 @@ func (a *Aligner) Align(next Extent) (like []chunk.Name, held bool) {
 // shared no boundary between chunks for long, or none yet though the old one has some.
 func (a *Aligner) Adrift() bool {
 	const long = 1 << 20
-	return a.guessed > long || a.guessed == a.offset && len(a.old) > 1
+	return a.guessed > long && len(a.old) > 0 || a.guessed == a.offset && len(a.old) > 1
 }
 
 func (a *Aligner) place(next Extent) (places []int, held bool) {

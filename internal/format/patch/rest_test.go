@@ -34,14 +34,12 @@ func derive(data []byte, old version, patching bool) (v version, added int) {
 			v.chunks[c.Name] = old.chunks[c.Name]
 			continue
 		}
-		var joined []byte
 		var bases delta.Bases
 		for _, name := range like {
 			c.Bases = append(c.Bases, old.chunks[name])
-			joined = append(joined, old.chunks[name].Data...)
 			bases.Add(old.chunks[name].Data)
 		}
-		encoder.Reset(joined)
+		encoder.Reset(&bases)
 		encoder.Add(part, func(int, int) {})
 		c.Copies, _ = encoder.Patch().Apply(make([]byte, len(part)), &bases)
 		stored, ok := c.Encode()

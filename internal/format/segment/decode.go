@@ -41,7 +41,9 @@ func Parse(body []byte, bases int) (*Body, error) {
 		return nil, fmt.Errorf("%w: its version is not %d", ErrCorrupt, version)
 	}
 	r := &fields.Reader{Rest: body[1:]}
-	b := &Body{Effort: Effort(r.AtMost(int(Strong))), bases: make([]int, bases)}
+	b := &Body{Effort: Effort(r.AtMost(int(Strong)))}
+	b.bases = make([]int, r.AtMost(bases))
+	r.Require(len(b.bases) == 0 || len(b.bases) == bases)
 	for i := range b.bases {
 		b.bases[i] = r.AtMost(2*(MaxBaseBytes-b.baseBytes) + 1)
 		b.baseBytes += b.bases[i] / 2
@@ -68,7 +70,7 @@ func Parse(body []byte, bases int) (*Body, error) {
 }
 
 // Uses reports whether decoding needs the i-th base.
-func (b *Body) Uses(i int) bool { return b.bases[i]&1 == 1 }
+func (b *Body) Uses(i int) bool { return i < len(b.bases) && b.bases[i]&1 == 1 }
 
 // Work returns how many bytes Decode must patch or gain by expanding.
 func (b *Body) Work() int { return b.plain + b.growth }

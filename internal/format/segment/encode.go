@@ -19,9 +19,6 @@ const (
 	Quick Effort = iota
 	// Open is Quick, but opens the compressed files that resemble their old versions.
 	Open
-	// Thorough also compresses all chunks again, together and harder. Each
-	// receiver must then compress them once more for its own store.
-	Thorough
 	// Strong opens all compressed files, and uses a coder that is ten times slower at both ends.
 	Strong
 	// Patient asks for Strong even if that means waiting for a processor. No body has it.
@@ -30,14 +27,14 @@ const (
 
 // workspace is the reusable memory of one Encode.
 type workspace struct {
-	// frame is the last stream that was compressed.
-	base, frame     []byte
-	delta           delta.Encoder
-	quick, thorough *zstd.Encoder
+	// head is the front of a body, and frame the last stream that was compressed.
+	head, frame []byte
+	delta       delta.Encoder
+	zstd        *zstd.Encoder
 }
 
 // What a workspace and an expander take, roughly.
-const workspaceBytes, expanderBytes = 16 << 20, 256 << 10
+const workspaceBytes, expanderBytes = 4 << 20, 256 << 10
 
 var workspaces buffer.Shelf[*workspace]
 
@@ -48,31 +45,26 @@ func takeWorkspace() *workspace {
 	return new(workspace)
 }
 
-// Encode returns the body that holds blocks and what was opened, and whether it copies from any
-// base. bases has one element for each of the segment's Bases, nil where the sender lacks it.
+// Encode returns the body that holds blocks and what was opened, and whether it copies from any base. bases
+// has one element for each of the segment's Bases, nil where the sender lacks it. A body that patches nothing suits any Bases.
 func Encode(blocks []block.Block, bases [][]byte, opened archive.Opened, effort Effort) (body []byte, patched bool) {
 	w := takeWorkspace()
 	defer workspaces.Put(w, workspaceBytes)
 
-	total := 0
-	for _, base := range bases {
-		total += len(base)
-	}
-	w.base = buffer.Get(min(total, MaxBaseBytes))[:0]
-	defer buffer.Put(w.base)
+	var old delta.Bases
 	ends := make([]int, len(bases))
 	for i, base := range bases {
-		if len(w.base)+len(base) <= MaxBaseBytes {
-			w.base = append(w.base, base...)
+		if old.Size()+len(base) <= MaxBaseBytes {
+			old.Add(base)
 		}
-		ends[i] = len(w.base)
+		ends[i] = old.Size()
 	}
-	w.delta.Reset(w.base)
-	if len(w.base) > 0 { // Literals that grew by appending would leave four times their size as garbage.
+	w.delta.Reset(&old)
+	defer w.delta.Release()
+	if old.Size() > 0 { // Literals that grew by appending would leave four times their size as garbage.
 		room := buffer.Get(plainSize(blocks))
-		w.delta.Borrow(room)
 		defer buffer.Put(room)
-		defer w.delta.Borrow(nil)
+		w.delta.Borrow(room)
 	}
 
 	used := make([]bool, len(bases))
@@ -88,12 +80,12 @@ func Encode(blocks []block.Block, bases [][]byte, opened archive.Opened, effort 
 	}
 	for _, b := range blocks {
 		touched = touched[:0]
-		if !w.patch(b, effort, touch) {
+		if old.Size() == 0 || !w.patch(b, touch) {
 			whole = append(whole, b.Encoded)
 			continue
 		}
 		for _, i := range touched {
-			used[i], patched = true, true
+			used[i] = true
 		}
 		for _, c := range b.Chunks {
 			sizes = append(sizes, len(c.Data))
@@ -101,6 +93,9 @@ func Encode(blocks []block.Block, bases [][]byte, opened archive.Opened, effort 
 	}
 
 	c := contents{sizes: sizes, steps: w.delta.Patch().Steps, literals: w.delta.Patch().Literals, opened: opened, blocks: whole}
+	if len(sizes) == 0 {
+		ends = nil
+	}
 	start := 0
 	for i, end := range ends {
 		entry := (end - start) << 1
@@ -110,7 +105,7 @@ func Encode(blocks []block.Block, bases [][]byte, opened archive.Opened, effort 
 		c.bases = append(c.bases, entry)
 		start = end
 	}
-	return w.marshal(&c, effort), patched
+	return w.marshal(&c, effort), len(sizes) > 0
 }
 
 func plainSize(blocks []block.Block) (size int) {
@@ -121,26 +116,27 @@ func plainSize(blocks []block.Block) (size int) {
 }
 
 // patch adds a block's chunks to the patch, and reports false if the block is better sent as it is.
-func (w *workspace) patch(b block.Block, effort Effort, touch func(from, n int)) bool {
-	plain := b.Size()
-	recompress := effort >= Thorough && len(b.Encoded) < plain
-	if len(w.base) == 0 && !recompress {
-		return false
+func (w *workspace) patch(b block.Block, touch func(from, n int)) bool {
+	mark, plain, done := w.delta.Mark(), max(b.Size(), 1), 0
+	long := b.IsLong()
+	// pays reports whether the patch so far takes under so many eighths of what the block does. Literals
+	// are expected to compress a little worse than the block did, and steps hardly at all.
+	pays := func(eighths int) bool {
+		steps, literals := w.delta.Since(mark)
+		return steps*3/4+literals*len(b.Encoded)/plain*9/8 < done*len(b.Encoded)/plain*eighths/8
 	}
-	mark := w.delta.Mark()
 	for _, c := range b.Chunks {
 		w.delta.Add(c.Data, touch)
-	}
-	// Literals are expected to compress a little worse than the block did, and steps hardly at all.
-	steps, literals := w.delta.Since(mark)
-	if steps*3/4+literals*len(b.Encoded)/max(plain, 1)*9/8 < len(b.Encoded) {
-		return true
-	}
-	w.delta.Rewind(mark)
-	if recompress {
-		for _, c := range b.Chunks {
-			w.delta.Insert(c.Data)
+		done += len(c.Data)
+		// A new log has the phrases of the old, which are slow to find and save little beside a long block.
+		if long && !pays(4) {
+			w.delta.Rewind(mark)
+			return false
 		}
 	}
-	return recompress
+	if !pays(8) {
+		w.delta.Rewind(mark)
+		return false
+	}
+	return true
 }

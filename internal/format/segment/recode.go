@@ -7,8 +7,6 @@ import (
 	"github.com/meshvault/meshvault/internal/buffer"
 	"github.com/meshvault/meshvault/internal/format/archive"
 	"github.com/meshvault/meshvault/internal/format/block"
-	"github.com/meshvault/meshvault/internal/format/delta"
-	"github.com/meshvault/meshvault/internal/format/patch"
 )
 
 // contents is what a body holds, before its streams are compressed.
@@ -21,7 +19,7 @@ type contents struct {
 
 // marshal returns the body.
 func (w *workspace) marshal(c *contents, effort Effort) []byte {
-	head := []byte{version, byte(effort)}
+	head := binary.AppendUvarint(append(w.head[:0], version, byte(effort)), uint64(len(c.bases)))
 	for _, entry := range c.bases {
 		head = binary.AppendUvarint(head, uint64(entry))
 	}
@@ -32,6 +30,7 @@ func (w *workspace) marshal(c *contents, effort Effort) []byte {
 	for _, plain := range [][]byte{c.steps, c.literals, c.opened.Head, c.opened.Steps, c.opened.Literals} {
 		head = w.appendStream(head, plain, effort)
 	}
+	w.head = head
 	return slices.Concat(append([][]byte{head}, c.blocks...)...)
 }
 
@@ -65,9 +64,8 @@ func compressed(encoded []byte) bool {
 	return len(encoded) < plain-plain/16
 }
 
-// Recode returns the same chunks in a body that is compressed with more effort.
-// It seldom asks for the bases, which are as for Decode, and does without them if they are nil.
-func (b *Body) Recode(effort Effort, bases func() []*patch.Chunk) ([]byte, error) {
+// Recode returns the same chunks in a body of Strong effort.
+func (b *Body) Recode() ([]byte, error) {
 	w := takeWorkspace()
 	defer workspaces.Put(w, workspaceBytes)
 	var loan buffer.Loan
@@ -80,31 +78,12 @@ func (b *Body) Recode(effort Effort, bases func() []*patch.Chunk) ([]byte, error
 		}
 		*into = slices.Clip(plain)
 	}
-	body, err := b.recode(w, c, effort, &loan)
-	p := delta.Patch{Steps: c.steps, Literals: c.literals}
-	if err != nil || effort < Strong || p.Phrases() <= max(len(p.Literals), leastBWT) {
-		return body, err
-	}
-	if found, target := bases(), loan.Get(b.plain); found != nil {
-		if err := b.apply(p, found, target, func(int, []delta.Copy) {}); err == nil {
-			p = p.WithoutPhrases(target)
-			c.steps, c.literals = p.Steps, p.Literals
-			if spelt, err := b.recode(w, c, effort, &loan); err == nil && len(spelt) < len(body) {
-				body = spelt
-			}
-		}
-	}
-	return body, nil
-}
-
-// recode returns the body that has c's streams and b's blocks.
-func (b *Body) recode(w *workspace, c contents, effort Effort, loan *buffer.Loan) ([]byte, error) {
 	for encoded := range b.eachBlock {
 		if !compressed(encoded) {
 			c.blocks = append(c.blocks, encoded)
 			continue
 		}
-		parts, err := block.Expand(encoded, loan)
+		parts, err := block.Expand(encoded, &loan)
 		if err != nil {
 			return nil, err
 		}
@@ -116,5 +95,5 @@ func (b *Body) recode(w *workspace, c contents, effort Effort, loan *buffer.Loan
 			}
 		}
 	}
-	return w.marshal(&c, effort), nil
+	return w.marshal(&c, Strong), nil
 }

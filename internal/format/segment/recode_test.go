@@ -9,7 +9,6 @@ import (
 	"github.com/meshvault/meshvault/internal/format/archive"
 	"github.com/meshvault/meshvault/internal/format/block"
 	"github.com/meshvault/meshvault/internal/format/chunk"
-	"github.com/meshvault/meshvault/internal/format/patch"
 	"github.com/meshvault/meshvault/internal/sample"
 )
 
@@ -22,7 +21,7 @@ func TestRecodingShrinksABodyWithoutItsBases(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	strong, err := parsed.Recode(Strong, nil)
+	strong, err := parsed.Recode()
 	if err != nil || len(quick)-len(strong) < parsed.Compressible()/8 {
 		t.Fatalf("%d bytes became %d: %v", len(quick), len(strong), err)
 	}
@@ -38,20 +37,22 @@ func TestRecodingShrinksABodyWithoutItsBases(t *testing.T) {
 	}
 }
 
-func TestRecodingSpellsOutThePhrasesOfAnUnrelatedLog(t *testing.T) {
+func TestALogThatHasOnlyThePhrasesOfItsBaseGoesAsItIs(t *testing.T) {
 	log := func(seed uint64) (text []byte) {
 		for rng := rand.New(rand.NewPCG(seed, 0)); len(text) < 900_000; {
 			text = fmt.Appendf(text, "%d GET /%.12s/index.html %d Mozilla/5.0 (X11; Linux x86_64) Gecko/20100101\n", rng.IntN(1e4), chunk.Sum([]byte{byte(rng.IntN(20))}), rng.IntN(1e4))
 		}
 		return text
 	}
-	old, tonight := chunk.New(log(1)), chunk.New(log(2))
-	quick, _ := Encode(block.Build([]chunk.Chunk{tonight}), [][]byte{old.Data}, archive.Opened{}, Quick)
-	parsed, _ := Parse(quick, 1)
-	with, _ := parsed.Recode(Strong, func() []*patch.Chunk { return nil })
-	without, _ := parsed.Recode(Strong, func() []*patch.Chunk { return []*patch.Chunk{{Chunk: old}} })
-	if got, err := decode(without, [][]byte{old.Data}); !got[tonight.Name] || len(without) >= len(with) {
-		t.Errorf("%d bytes with the phrases, and %d without: %v", len(with), len(without), err)
+	parts, _ := chunk.Split(log(2), true)
+	var chunks []chunk.Chunk
+	for _, part := range parts {
+		chunks = append(chunks, chunk.New(part))
+	}
+	for seed, want := range map[uint64]bool{1: false, 2: true} {
+		if _, patched := Encode(block.BuildLong(chunks), [][]byte{log(seed)}, archive.Opened{}, Quick); patched != want {
+			t.Errorf("against log %d, patched is %v", seed, patched)
+		}
 	}
 }
 

@@ -3,12 +3,12 @@
 //
 // A Segment names the chunks and their delta bases. Its body holds the bytes:
 //
-//	+---------+--------+--------------+---------+--------------+-----------------+----------+--------+
-//	| version | effort | base × bases | patched | size×patched | steps, literals | opened   | blocks |
-//	| 1 byte  | 1 byte | uvarint each | uvarint | uvarint each | 2 streams       | 3 streams| rest   |
-//	+---------+--------+--------------+---------+--------------+-----------------+----------+--------+
+//	+---------+--------+---------+--------------+---------+--------------+-----------------+-----------+--------+
+//	| version | effort | bases   | base × bases | patched | size×patched | steps, literals | opened    | blocks |
+//	| 1 byte  | 1 byte | uvarint | uvarint each | uvarint | uvarint each | 2 streams       | 3 streams | rest   |
+//	+---------+--------+---------+--------------+---------+--------------+-----------------+-----------+--------+
 //
-// There is one base entry for each name in Segment.Bases: its size times two,
+// There is no base entry, or one for each name in Segment.Bases: its size times two,
 // plus one if the patch copies from it. The patch (see package delta) applies
 // to the bases laid end to end, and yields the patched chunks. A stream is its
 // plain length, its stored length, and a coder's number and output, or the plain bytes when

@@ -79,7 +79,7 @@ func TestEditTravelsAsDeltaAndNeedsItsBase(t *testing.T) {
 
 func TestUnrelatedBaseCostsAlmostNothing(t *testing.T) {
 	blocks := block.Build([]chunk.Chunk{chunk.New(sample.Noise(1, 60_000))})
-	body, patched := Encode(blocks, [][]byte{sample.Noise(2, 60_000)}, archive.Opened{}, Thorough)
+	body, patched := Encode(blocks, [][]byte{sample.Noise(2, 60_000)}, archive.Opened{}, Quick)
 	if patched || len(body) > len(blocks[0].Encoded)+16 {
 		t.Fatalf("%d bytes for a block of %d", len(body), len(blocks[0].Encoded))
 	}
@@ -87,7 +87,7 @@ func TestUnrelatedBaseCostsAlmostNothing(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	bases := [][]byte{sample.Text(1, 500), sample.Noise(1, 100)}
-	for _, effort := range []Effort{Quick, Thorough} {
+	for _, effort := range []Effort{Quick, Strong} {
 		body, _ := Encode(block.Build([]chunk.Chunk{chunk.New(sample.Text(1, 900)), chunk.New(sample.Noise(2, 40))}), bases, archive.Opened{}, effort)
 		f.Add(body)
 	}

@@ -46,7 +46,7 @@ func (w *workspace) appendStream(dst, plain []byte, effort Effort) []byte {
 	stored := plain
 	if len(plain) > 32 {
 		// zstd is quick to tell what does not compress, and beats the BWT on some of what does.
-		w.frame = w.zstd(effort).EncodeAll(plain, append(w.frame[:0], zstdCoder))
+		w.frame = w.compressor().EncodeAll(plain, append(w.frame[:0], zstdCoder))
 		if len(w.frame) < len(stored) {
 			stored = w.frame
 		}
@@ -61,18 +61,13 @@ func (w *workspace) appendStream(dst, plain []byte, effort Effort) []byte {
 	return append(dst, stored...)
 }
 
-func (w *workspace) zstd(effort Effort) *zstd.Encoder {
-	level, encoder := zstd.SpeedDefault, &w.quick
-	if effort == Thorough {
-		level, encoder = zstd.SpeedBetterCompression, &w.thorough
-	}
-	if *encoder == nil {
+func (w *workspace) compressor() *zstd.Encoder {
+	if w.zstd == nil {
 		// The options are valid. Chunks are hashed, so a frame needs no checksum.
-		*encoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithEncoderConcurrency(1),
-			zstd.WithEncoderCRC(false), zstd.WithWindowSize(4<<20), zstd.WithLowerEncoderMem(true),
-			zstd.WithAllLitEntropyCompression(true))
+		w.zstd, _ = zstd.NewWriter(nil, zstd.WithWindowSize(1<<20), zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+			zstd.WithEncoderCRC(false), zstd.WithLowerEncoderMem(true), zstd.WithAllLitEntropyCompression(true))
 	}
-	return *encoder
+	return w.zstd
 }
 
 // bwtBlockSize divides so many bytes into equal blocks, whose size kanzi wants a multiple of 16.

@@ -27,10 +27,10 @@ func (b *body) weight() int {
 	return len(b.data) + (len(b.segment.Names)+len(b.segment.Bases))*chunk.NameSize
 }
 
-// couldShrink reports whether that much effort might make the body smaller by enough to matter.
-func (b *body) couldShrink(effort segment.Effort) bool {
+// couldShrink reports whether more effort might make the body smaller by enough to matter.
+func (b *body) couldShrink() bool {
 	parsed, err := segment.Parse(b.data, len(b.segment.Bases))
-	return err == nil && parsed.Effort < min(effort, segment.Strong) && parsed.Compressible() > max(len(b.data)/16, 4<<10)
+	return err == nil && parsed.Effort < segment.Strong && parsed.Compressible() > max(len(b.data)/16, 4<<10)
 }
 
 func (b *body) opened() bool {

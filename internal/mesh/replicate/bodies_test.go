@@ -23,11 +23,11 @@ func TestOnlyABodyWithMuchThatCompressesIsWorthEncodingAgain(t *testing.T) {
 		"noise and its manifest":   {append(noise[:16:16], text(4<<10)), segment.Quick, false},
 		"half text":                {append(noise[:1:1], text(64<<10)), segment.Quick, true},
 		"text":                     {[]chunk.Chunk{text(64 << 10)}, segment.Quick, true},
-		"text that has had effort": {[]chunk.Chunk{text(64 << 10)}, segment.Thorough, false},
+		"text that has had effort": {[]chunk.Chunk{text(64 << 10)}, segment.Strong, false},
 	} {
 		b := &body{}
 		b.data, _ = segment.Encode(block.Build(c.chunks), nil, archive.Opened{}, c.effort)
-		if b.couldShrink(segment.Thorough) != c.want {
+		if b.couldShrink() != c.want {
 			t.Errorf("%s could shrink: %v", name, !c.want)
 		}
 	}

@@ -16,7 +16,7 @@ const (
 	// strongRate is the bytes a second from the links for which one processor is enough at the greatest effort.
 	strongRate = 0.9e6
 	// From so long a queue on the links, harder compression pays however fast they are.
-	thoroughAfter, strongAfter = 10 * time.Second, 2 * time.Minute
+	strongAfter = 2 * time.Minute
 	// slowFor is how long a sign of slow links counts, at this site and at the others.
 	slowFor = 3 * time.Second
 	// After a workPause the links must show again that they are as fast as they were.
@@ -117,8 +117,6 @@ func (d *director) chooseEffort(now time.Time) {
 		t.effort = segment.Patient
 	case drain > strongAfter && d.unpacking < unpackingPerNode*nodes/4: // This site keeps up with what arrives.
 		t.effort = segment.Strong
-	case drain > thoroughAfter:
-		t.effort = segment.Thorough
 	case now.Sub(t.crowded) > quietAfter || !t.confirmed:
 		t.effort = segment.Open
 	default:

@@ -14,7 +14,6 @@ import (
 	"github.com/meshvault/meshvault/internal/format/archive"
 	"github.com/meshvault/meshvault/internal/format/block"
 	"github.com/meshvault/meshvault/internal/format/chunk"
-	"github.com/meshvault/meshvault/internal/format/patch"
 	"github.com/meshvault/meshvault/internal/format/segment"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/wait"
@@ -34,7 +33,6 @@ func (r *Replicator) encodeUpload(ctx context.Context, s segment.Segment, blocks
 	b, patched, err := r.encode(ctx, s, blocks, segment.Quick, false)
 	if err == nil && !patched && len(s.Bases) > 0 {
 		b.segment.Bases = nil // Receivers would look for bases that the body never uses.
-		b.data, _ = segment.Encode(blocks, nil, archive.Opened{}, segment.Quick)
 	}
 	return b, err
 }
@@ -93,7 +91,7 @@ func (r *Replicator) serveHere(ctx context.Context, req *segmentRequest) (reply 
 			return nil, err
 		}
 	}
-	if req.Effort >= segment.Thorough && b.couldShrink(req.Effort) {
+	if req.Effort >= segment.Strong && b.couldShrink() {
 		b = r.recode(ctx, b, req.Effort)
 	}
 	return &segmentReply{Bulk: rpc.Bulk{Parts: [][]byte{b.data}}}, nil
@@ -130,12 +128,7 @@ func (r *Replicator) recode(ctx context.Context, b *body, effort segment.Effort)
 		if err != nil {
 			return nil, err
 		}
-		var loan buffer.Loan
-		defer loan.End()
-		data, err := parsed.Recode(min(effort, segment.Strong), func() []*patch.Chunk {
-			bases, _ := b.bases(ctx, r.Store, parsed, &loan) // A failure only costs bytes.
-			return bases
-		})
+		data, err := parsed.Recode()
 		return &body{segment: b.segment, data: data}, err
 	})
 	if err != nil || better.opened() != b.opened() {
