@@ -143,4 +143,6 @@ type PeerStatus struct {
 	Seconds     float64 `json:"for_s"`
 	RoundTripMS float64 `json:"round_trip_ms"`
 	Problem     string  `json:"problem,omitempty"`
+	// OnlyThere counts the snapshots that no other member has yet, and that would be lost with that site.
+	OnlyThere int64 `json:"only_there"`
 }

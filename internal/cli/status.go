@@ -156,7 +156,7 @@ func statusPeers(out *bytes.Buffer, s *api.SiteStatus) {
 			inbound[link.Site] = link
 		}
 	}
-	table := ui.NewTable(out, "SITE", "CONTACT", "ROUND TRIP", "RECEIVING", "BACKLOG", "ETA")
+	table := ui.NewTable(out, "SITE", "CONTACT", "ROUND TRIP", "RECEIVING", "BACKLOG", "ETA", "ONLY THERE")
 	for _, p := range s.Peers {
 		link, contact, trip, eta := inbound[p.Site], "none for "+seconds(p.Seconds), "-", "-"
 		if p.InContact {
@@ -169,7 +169,7 @@ func statusPeers(out *bytes.Buffer, s *api.SiteStatus) {
 		if link.ETASeconds > 0 {
 			eta = seconds(link.ETASeconds)
 		}
-		table.Row(p.Site, contact, trip, rate, text.Bytes(link.BacklogBytes), eta)
+		table.Row(p.Site, contact, trip, rate, text.Bytes(link.BacklogBytes), eta, text.Count(p.OnlyThere, "snapshot"))
 	}
 	_ = table.Flush()
 	for _, p := range s.Peers {

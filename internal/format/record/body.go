@@ -34,6 +34,8 @@ type Body struct {
 
 	// Added may accompany Commit.
 	Added *Added `cbor:"16,keyasint,omitempty"`
+	// Damaged may accompany Unlisted. The site has had these snapshots, and keeps what is left of them.
+	Damaged bool `cbor:"17,keyasint,omitempty"`
 }
 
 // Added is what a backup brought that its site lacked, in bytes.

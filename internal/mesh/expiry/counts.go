@@ -45,15 +45,33 @@ func (e *Expiry) countHoldbacks(r kv.Reader) []api.Holdback {
 	return slices.SortedFunc(maps.Values(held), func(a, b api.Holdback) int { return cmp.Compare(a.Site, b.Site) })
 }
 
-// Lost counts the pending snapshots that no member has the whole of.
-func (e *Expiry) Lost(r kv.Reader) int64 {
+// Shortfall counts the pending snapshots that have one copy or none.
+type Shortfall struct {
+	// Lost are those that no member has the whole of. Damaged counts, by site, those of them that may come back there.
+	Lost    int64
+	Damaged map[string]int64
+	// OnlyAt counts those that one member has, by site.
+	OnlyAt map[string]int64
+}
+
+// Shortfall returns counts that the caller must not change.
+func (e *Expiry) Shortfall(r kv.Reader) Shortfall {
 	pending := e.config.Catalog.Counts(r).Pending
-	return min(pending, e.lostCount.get(pending, func() (lost int64) {
+	counts := e.shortfall.get(pending, func() Shortfall {
+		counts := Shortfall{Damaged: map[string]int64{}, OnlyAt: map[string]int64{}}
 		for entry := range e.config.Catalog.Pending(r, 0) {
-			if entry.Lost() {
-				lost++
+			switch len(entry.Sites) {
+			case 0:
+				counts.Lost++
+			case 1:
+				counts.OnlyAt[entry.Sites[0]]++
+			}
+			for _, site := range entry.Damaged {
+				counts.Damaged[site]++
 			}
 		}
-		return lost
-	}))
+		return counts
+	})
+	counts.Lost = min(counts.Lost, pending)
+	return counts
 }

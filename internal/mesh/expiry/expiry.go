@@ -35,7 +35,7 @@ type Expiry struct {
 	config    Config
 	commands  commands
 	holdbacks recount[[]api.Holdback]
-	lostCount recount[int64]
+	shortfall recount[Shortfall]
 }
 
 // New serves operators on config.Mux. Run does the leader's work.

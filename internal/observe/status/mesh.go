@@ -2,6 +2,7 @@ package status
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/text"
 )
 
 // clockTolerance is how far apart two sites' clocks may be before it is worth a
@@ -32,14 +34,18 @@ func Catalog(group *consensus.Group, cat *catalog.Catalog, links *gossip.Gossip,
 			s.Warn("the links to the other sites are unknown: %v", err)
 		}
 		return group.Read(ctx, func(r kv.Reader) error {
-			counts, lost := cat.Counts(r), trash.Lost(r)
-			s.Snapshots = api.SnapshotCounts{Listed: counts.Visible, Pending: counts.Pending - lost, Lost: lost, Trashed: counts.Trashed}
-			if lost > 0 {
-				s.Warn("snapshots that no site has the whole of: %d; see `meshvault site lost`", lost)
+			counts, short := cat.Counts(r), trash.Shortfall(r)
+			s.Snapshots = api.SnapshotCounts{Listed: counts.Visible, Pending: counts.Pending - short.Lost, Lost: short.Lost, Trashed: counts.Trashed}
+			if short.Lost > 0 {
+				s.Warn("snapshots that no site has the whole of: %d; see `meshvault site lost`", short.Lost)
+			}
+			for _, site := range slices.Sorted(maps.Keys(short.Damaged)) {
+				s.Warn("site %s has the last copy of %s, but not whole; bring its disks back, or forget them, which a rebuild waits for",
+					site, text.Count(short.Damaged[site], "snapshot"))
 			}
 			s.Holdbacks = trash.Holdbacks(r)
 			describeStanding(s, cat, r, contacts)
-			describePeers(s, contacts, cat.Retired(r))
+			describePeers(s, contacts, cat.Retired(r), short.OnlyAt)
 			return nil
 		})
 	}
@@ -71,7 +77,7 @@ func describeStanding(s *api.SiteStatus, cat *catalog.Catalog, r kv.Reader, cont
 	}
 }
 
-func describePeers(s *api.SiteStatus, contacts []gossip.Contact, retired map[string]bool) {
+func describePeers(s *api.SiteStatus, contacts []gossip.Contact, retired map[string]bool, onlyAt map[string]int64) {
 	for _, c := range contacts {
 		if retired[c.Site] {
 			if !c.Up {
@@ -81,7 +87,7 @@ func describePeers(s *api.SiteStatus, contacts []gossip.Contact, retired map[str
 		}
 		s.Peers = append(s.Peers, api.PeerStatus{
 			Site: c.Site, InContact: c.Up, Seconds: time.Since(c.Since).Round(time.Second).Seconds(),
-			RoundTripMS: float64(c.RTT.Microseconds()) / 1000, Problem: c.Problem,
+			RoundTripMS: float64(c.RTT.Microseconds()) / 1000, Problem: c.Problem, OnlyThere: onlyAt[c.Site],
 		})
 		if !c.Up {
 			s.Warn("site %s is out of contact", c.Site)

@@ -257,7 +257,7 @@ var faults = []action{
 	{3, func(w *world, s *site) { w.rollBack(s, w.IntN(len(s.copies))*w.IntN(2)) }},
 	{20, onSnapshot("", func(w *world, s *site, e catalog.Entry) {
 		w.damaged[e.ID] = true
-		w.apply(s, func(tx kv.Tx) { s.Unlist(tx, e.ID) })
+		w.apply(s, func(tx kv.Tx) { s.Withdraw(tx, e.ID) })
 	})},
 	{8, onOther(func(w *world, s, other *site) { _ = w.retire(s, other) })},
 	{8, func(w *world, s *site) { w.join(s, string(rune('a'+w.IntN(5)))) }},

@@ -122,13 +122,25 @@ func (c *Catalog) List(tx kv.Tx, ids ...record.ID) { c.setListed(tx, ids, true) 
 // pending again, and tells the other sites.
 func (c *Catalog) Unlist(tx kv.Tx, ids ...record.ID) { c.setListed(tx, ids, false) }
 
+// Withdraw is Unlist for snapshots of which the site keeps what is left, since the rest may only be away.
+func (c *Catalog) Withdraw(tx kv.Tx, ids ...record.ID) {
+	u := c.begin(tx)
+	appendBatches(u, changing(tx, ids, false), func(batch []record.ID) record.Body { return record.Body{Unlisted: batch, Damaged: true} })
+	u.finish()
+}
+
 func (c *Catalog) setListed(tx kv.Tx, ids []record.ID, listed bool) {
 	u := c.begin(tx)
-	u.announce(slices.DeleteFunc(with(ids), func(id record.ID) bool {
-		s := load(tx, id)
-		return s == nil || s.Listed == listed
-	}), listed)
+	u.announce(changing(tx, ids, listed), listed)
 	u.finish()
+}
+
+// changing returns the known snapshots among ids whose Listed is not yet as given.
+func changing(r kv.Reader, ids []record.ID, listed bool) []record.ID {
+	return slices.DeleteFunc(with(ids), func(id record.ID) bool {
+		s := load(r, id)
+		return s == nil || s.Listed == listed
+	})
 }
 
 func (u *update) announce(ids []record.ID, listed bool) {
@@ -150,8 +162,14 @@ func (u *update) applyClaims(r *record.Record, ids []record.ID, listed bool) {
 // log speaks for this site's disks. An older log of this site may tell of
 // chunks that a rollback has taken away, and is then corrected.
 func (u *update) noteClaim(s *stored, r *record.Record, listed bool) {
-	if !stampOf(r).beats(s.claim(r.Site).Stamp) {
+	old := s.claim(r.Site)
+	if !stampOf(r).beats(old.Stamp) {
 		return
+	}
+	if r.Body.Damaged {
+		u.tx.Set(damageKey(s.id, r.Site), nil)
+	} else if old.withdrawn() {
+		u.tx.Delete(damageKey(s.id, r.Site))
 	}
 	s.Claims = slices.DeleteFunc(s.Claims, func(c claim) bool { return c.Site == r.Site })
 	s.Claims = append(s.Claims, claim{Site: r.Site, Listed: listed, Stamp: stampOf(r)})
@@ -159,7 +177,7 @@ func (u *update) noteClaim(s *stored, r *record.Record, listed bool) {
 	switch {
 	case r.At.Log == u.Log:
 		s.Listed = listed
-	case r.Site == u.Site && listed != s.Listed && u.obeys(ruleRestate):
+	case r.Site == u.Site && (listed != s.Listed || r.Body.Damaged) && u.obeys(ruleRestate):
 		u.restate = append(u.restate, s.id)
 	}
 }

@@ -21,6 +21,9 @@ type Entry struct {
 	Sites []string
 	// Holders are Sites and the retired sites that listed it. One of those may return.
 	Holders []string
+	// Damaged, if no member lists the snapshot, are the other members that have had it
+	// and keep what is left. One of those may get the rest back, as when its disks were away.
+	Damaged []string
 	// Listed means whole at this site, even if it is in the trash.
 	Listed bool
 	// Expired means in the trash. Released means that this site has let go of it
@@ -59,6 +62,23 @@ type viewer struct {
 
 func (c *Catalog) viewer(r kv.Reader) *viewer { return &viewer{Catalog: c, r: r} }
 
+func (v *viewer) readMembers() {
+	if v.retired == nil {
+		v.retired, v.unsynced = v.Retired(v.r), unsyncedAcks(v.r)
+	}
+}
+
+// damaged returns the other members whose last word is that a snapshot is damaged there.
+func (v *viewer) damaged(s *stored) (sites []string) {
+	v.readMembers()
+	for _, c := range s.Claims {
+		if _, said := v.r.Get(damageKey(s.id, c.Site)); said && c.Site != v.Site && !v.retired[c.Site] && !v.doubts(c) {
+			sites = append(sites, c.Site)
+		}
+	}
+	return sites
+}
+
 // doubts reports whether a site has opened a log that had not seen its claim. It
 // has then lost the record, and so the chunks. A log corrects each old claim
 // before it acknowledges it.
@@ -70,8 +90,8 @@ func (v *viewer) doubts(c claim) bool {
 func (v *viewer) holders(s *stored) (sites, holders []string) {
 	var doubted []string
 	for _, c := range s.Claims {
-		if c.Listed && c.Site != v.Site && v.retired == nil {
-			v.retired, v.unsynced = v.Retired(v.r), unsyncedAcks(v.r)
+		if c.Listed && c.Site != v.Site {
+			v.readMembers()
 		}
 		switch {
 		case !c.Listed:
@@ -100,6 +120,9 @@ func (v *viewer) entry(s *stored) Entry {
 		Arrived: duration(s.Arrived), Undeleted: duration(s.Undeleted),
 	}
 	e.Sites, e.Holders = v.holders(s)
+	if e.Lost() {
+		e.Damaged = v.damaged(s)
+	}
 	return e
 }
 

@@ -14,7 +14,7 @@ import (
 
 // Stage is how far a rebuild has come. A site is rebuilding from when it starts
 // empty, or learns that it was rolled back, until it has every member's catalog
-// and every snapshot that they then held.
+// and every snapshot that they then held, and has caught up with those made meanwhile.
 type Stage int
 
 // The stages, in order.
@@ -53,7 +53,13 @@ type rebuild struct {
 	LeastOrder uint64
 	// Through is the PendingSeq of the last snapshot that Fetching waits for.
 	Through uint64
+	// Extensions counts the times that Through was moved on, to the snapshots that came meanwhile.
+	Extensions int
 }
+
+// maxExtensions ends a rebuild while backups keep coming. The first extension covers those made
+// during the bulk of it, and the second leaves no more than the usual lag of a site.
+const maxExtensions = 2
 
 type goal struct {
 	Have record.Vector
@@ -252,7 +258,7 @@ func (u *update) lacksOnlyUnborn(b *rebuild) bool {
 }
 
 // fetched reports whether the site is Fetching, and lacks only snapshots that
-// came later or that no member has.
+// came later, or that no member has or may get back.
 func (c *Catalog) fetched(r kv.Reader) bool {
 	b := loadRebuild(r)
 	if b == nil || b.Stage != Fetching {
@@ -262,7 +268,7 @@ func (c *Catalog) fetched(r kv.Reader) bool {
 		if e.Seq > b.Through {
 			break
 		}
-		if !e.Lost() {
+		if !e.Lost() || len(e.Damaged) > 0 {
 			return false
 		}
 	}
@@ -270,7 +276,14 @@ func (c *Catalog) fetched(r kv.Reader) bool {
 }
 
 func (u *update) endRebuild() {
-	if u.fetched(u.tx) {
-		u.tx.Delete(rebuildRow.key())
+	for u.fetched(u.tx) {
+		b := loadRebuild(u.tx)
+		if b.Through == u.PendingSeq || b.Extensions == maxExtensions {
+			u.tx.Delete(rebuildRow.key())
+			return
+		}
+		b.Through = u.PendingSeq
+		b.Extensions++
+		kv.Store(u.tx, rebuildRow.key(), b)
 	}
 }

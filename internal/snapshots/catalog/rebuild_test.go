@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
@@ -75,7 +76,6 @@ func TestNoStepOfAReplayShowsThePast(t *testing.T) {
 			s.talk(s.sites...)
 			s.tidy(s.a)
 			stage(catalog.Fetching)
-			s.backUp(s.b, policyHost) // It came too late to be waited for.
 			s.fetch(s.a, 1)
 			s.talk(s.sites...)
 			s.tidy(s.a)
@@ -122,4 +122,54 @@ func TestRecordsOfASiteWhoseJoinIsLostHoldNobodyUp(t *testing.T) {
 	s.rollBack(d, 0)
 	s.heal()
 	s.judgeAgreement()
+}
+
+// expectStage lets the sites talk and tidy, and fetch nothing.
+func (s *story) expectStage(t *testing.T, at *site, want catalog.Stage, when string) {
+	t.Helper()
+	s.settle(s.tidy, s.sites...)
+	if got := at.Rebuild(at.disk); got.Stage != want {
+		t.Fatalf("%s, the rebuild is %#v, want stage %d", when, got, want)
+	}
+}
+
+func TestARebuildWaitsForWhatIsDamagedAtItsOnlyHolder(t *testing.T) {
+	endings := map[string]func(*story, record.ID){
+		"it comes back": func(s *story, id record.ID) {
+			s.apply(s.b, func(tx kv.Tx) { s.b.List(tx, id) })
+			s.talk(s.sites...)
+			s.fetch(s.a, 1)
+		},
+		"it is forgotten":       func(s *story, id record.ID) { s.forget(s.c, id) },
+		"the holder is wiped":   func(s *story, _ record.ID) { s.rollBack(s.b, 0) },
+		"the holder is retired": func(s *story, _ record.ID) { _ = s.retire(s.c, s.b) },
+	}
+	for name, end := range endings {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(0, manualHost)
+			id := s.backUp(s.b, manualHost)
+			s.apply(s.b, func(tx kv.Tx) { s.b.Withdraw(tx, id) })
+			s.rollBack(s.a, 0)
+			s.talk(s.sites...)
+			s.fetch(s.a, 1)
+			s.expectStage(t, s.a, catalog.Fetching, "while the holder's disks are away")
+			end(s, id)
+			s.expectStage(t, s.a, catalog.Whole, "once "+name)
+		})
+	}
+}
+
+func TestARebuildWaitsForBackupsMadeMeanwhileButNotForEver(t *testing.T) {
+	s := newStory(0, manualHost)
+	s.rollBack(s.a, 0)
+	s.talk(s.sites...)
+	for round := 0; s.a.Rebuild(s.a.disk).Stage != catalog.Whole; round++ {
+		s.fetch(s.a, 1)
+		s.backUp(s.b, manualHost)
+		s.talk(s.sites...)
+		s.tidy(s.a)
+		if whole := s.a.Rebuild(s.a.disk).Stage == catalog.Whole; whole && round == 0 || round > 5 {
+			t.Fatalf("after round %d, whole is %v", round, whole)
+		}
+	}
 }

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
@@ -90,6 +91,13 @@ func (w *world) heal() {
 	w.settle(func(s *site) {
 		for _, other := range w.sites {
 			w.join(s, other.Site)
+		}
+		for _, e := range slices.Collect(s.Pending(s.disk, 0)) {
+			for _, holder := range w.sites {
+				if slices.Contains(e.Damaged, holder.Site) && s.Rebuild(s.disk).Stage == catalog.Fetching { // Its disks come back.
+					w.apply(holder, func(tx kv.Tx) { holder.List(tx, e.ID) })
+				}
+			}
 		}
 		w.fetch(s, 1)
 		w.release(s, time.Second)

@@ -75,6 +75,11 @@ type claim struct {
 	Stamp  stamp
 }
 
+// withdrawn reports whether the site has said that it does not list the snapshot.
+func (c claim) withdrawn() bool { return c.Site != "" && !c.Listed }
+
+func damageKey(id record.ID, site string) key { return damageTable.key().id(id).name(site) }
+
 func (l *life) expired() bool { return len(l.Successors) > 0 }
 
 func (l *life) releasedBy(site string) bool {
@@ -205,6 +210,11 @@ func (u *update) write(s *stored) {
 	if len(s.Lives) == 0 {
 		u.tx.Delete(snapshotTable.key().id(s.id))
 		u.tx.Delete(costKey(s))
+		for _, c := range s.Claims {
+			if c.withdrawn() {
+				u.tx.Delete(damageKey(s.id, c.Site))
+			}
+		}
 	} else {
 		kv.Store(u.tx, snapshotTable.key().id(s.id), s)
 	}

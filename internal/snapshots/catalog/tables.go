@@ -33,6 +33,7 @@ const (
 	releasedIndex table = 'r' // dot                  -> ID, from then until it is gone
 	displaceIndex table = 'u' // successor, ID
 	costTable     table = 'b' // host date ID           -> Cost
+	damageTable   table = 'g' // ID site, while that site's claim is that it is damaged there
 	goneTable     table = 't' // dot, from then until a checkpoint says so
 
 	settingTable  table = 'o' // topic key             -> Setting

@@ -20,7 +20,7 @@ const (
 
 // Commands returns what the site's Raft group must know to apply.
 func Commands(cat *catalog.Catalog) []consensus.AnyCommand {
-	return []consensus.AnyCommand{unlist(cat), forgetDamage(cat)}
+	return []consensus.AnyCommand{unlist(cat), hide("collect.unlist", cat.Unlist), forgetDamage(cat)} // The second is in logs of the first release.
 }
 
 // loss is a snapshot that is no longer whole.
@@ -39,13 +39,17 @@ func WasDamaged(r kv.Reader, id record.ID) bool {
 
 // unlist hides snapshots, which makes replication fetch what they lack, and records why.
 func unlist(cat *catalog.Catalog) consensus.Command[[]loss, rpc.Empty] {
-	return consensus.Change("collect.unlist", func(tx kv.Tx, losses *[]loss) error {
+	return hide("verify.withdraw", cat.Withdraw)
+}
+
+func hide(kind string, unlist func(kv.Tx, ...record.ID)) consensus.Command[[]loss, rpc.Empty] {
+	return consensus.Change(kind, func(tx kv.Tx, losses *[]loss) error {
 		var ids []record.ID
 		for _, l := range *losses {
 			ids = append(ids, l.ID)
 			kv.Store(tx, damageKey(l.ID), l.Files)
 		}
-		cat.Unlist(tx, ids...)
+		unlist(tx, ids...)
 		return nil
 	})
 }
