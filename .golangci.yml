@@ -74,7 +74,7 @@ linters:
             - { pkg: github.com/meshvault/meshvault/internal/host, desc: storage does not depend on its clients }
             - { pkg: github.com/meshvault/meshvault/internal/front, desc: storage does not depend on its front }
         wiring:
-          files: ["**/internal/**", "!**/internal/cli/**", "!**/internal/node/**", "!**/internal/sim/**", "!$test"]
+          files: ["**/internal/**", "!**/internal/cli/**", "!**/internal/node/**", "!**/internal/sim/**", "!**/meshtest/**", "!$test"]
           deny:
             - { pkg: github.com/meshvault/meshvault/internal/node, desc: only the command line starts a node }
             - { pkg: github.com/meshvault/meshvault/internal/cli, desc: nothing builds on the command line }

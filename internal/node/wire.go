@@ -12,14 +12,11 @@ import (
 	"github.com/meshvault/meshvault/internal/admin/access"
 	"github.com/meshvault/meshvault/internal/admin/audit"
 	"github.com/meshvault/meshvault/internal/admin/membership"
-	"github.com/meshvault/meshvault/internal/admin/usage"
 	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/front"
-	"github.com/meshvault/meshvault/internal/mesh/expiry"
-	"github.com/meshvault/meshvault/internal/mesh/gossip"
-	"github.com/meshvault/meshvault/internal/mesh/replicate"
 	"github.com/meshvault/meshvault/internal/mesh/retention"
+	"github.com/meshvault/meshvault/internal/node/datapath"
 	"github.com/meshvault/meshvault/internal/observe/console"
 	"github.com/meshvault/meshvault/internal/observe/metrics"
 	"github.com/meshvault/meshvault/internal/observe/report"
@@ -27,13 +24,10 @@ import (
 	"github.com/meshvault/meshvault/internal/observe/testrestore"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/headroom"
-	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/pin"
-	"github.com/meshvault/meshvault/internal/site/repair"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/collect"
-	"github.com/meshvault/meshvault/internal/snapshots/gate"
 	"github.com/meshvault/meshvault/internal/snapshots/verify"
 	"github.com/meshvault/meshvault/internal/version"
 )
@@ -47,29 +41,21 @@ func (n *node) wire() error {
 	founders, added := configuredSites(cfg)
 	cat := catalog.New(cfg.Site, creds.SiteKey(), founders)
 	cat.Pinned, cat.Added = pin.Holds, added
-	rules, register := gate.Rules{Catalog: cat}, access.Register{Catalog: cat}
-	group, err := consensus.Open(consensus.Config{
+	register := access.Register{Catalog: cat}
+	group, err := consensus.Open(datapath.WithRules(consensus.Config{
 		Self: consensus.Peer{Name: cfg.Name, Addr: cfg.Addr}, Rack: cfg.Rack, Founders: foundingNodes(cfg),
 		FS: n.spare.FS(headroom.Compactions), Dir: filepath.Join(n.dir, consensusDir), Stalled: n.spare.Err,
 		Mux: mux, Client: n.client, Log: log, WhyNotForm: func() string { return whyNotForm(n.dir, cfg) },
-		OnColdStart: func(tx kv.Tx, _ consensus.Position, nonce [16]byte) { cat.OpenLog(tx, nonce) },
-		OnNewLeader: cat.ContinueLog,
 		Commands: slices.Concat(
-			store.Commands(),
-			pin.Commands(),
-			rules.Commands(),
-			gossip.Commands(cat),
-			expiry.Commands(cat),
 			collect.Commands(),
 			verify.Commands(cat),
 			retention.Commands(cat),
 			register.Commands(),
-			usage.Commands(cat),
 			report.Commands(cat),
 			console.Commands(),
 			[]consensus.AnyCommand{audit.Command(cat)},
 		),
-	})
+	}, cat))
 	if err != nil {
 		return err
 	}
@@ -78,40 +64,24 @@ func (n *node) wire() error {
 	n.run(n.spare.Run)
 	n.run(func(ctx context.Context) { n.noteRuns(ctx, cat) })
 
-	// The site's chunks.
-	chunks, err := store.Open(store.Config{
-		Group: group, Client: n.client, Mux: mux, FS: vfs.Default, Dir: n.dir, Log: log,
-		Secret: creds.Secret("pack"), Capacity: cfg.Capacity, CacheSize: cfg.CacheSize,
-		Disks: cfg.Disks, Owner: ownerOf(cfg).label(), MapFS: n.spare.FS(headroom.Compactions),
-		IndexFS: n.spare.FS(headroom.Flushes, headroom.Compactions),
+	// The site's chunks, and the other sites.
+	parts, err := datapath.Open(datapath.Config{
+		Store: store.Config{
+			Group: group, Client: n.client, Mux: mux, FS: vfs.Default, Dir: n.dir, Capacity: cfg.Capacity, CacheSize: cfg.CacheSize,
+			Disks: cfg.Disks, Owner: ownerOf(cfg).label(), MapFS: n.spare.FS(headroom.Compactions),
+			IndexFS: n.spare.FS(headroom.Flushes, headroom.Compactions),
+		},
+		Catalog: cat, Credentials: creds, Trash: cfg.Trash, Log: log,
+		FirstStart: func() bool { return config.ClearFirstStart(cfg.Dir) }, HadPeers: cfg.LastRun().HadPeers(),
 	})
 	if err != nil {
 		return err
 	}
+	chunks, upkeep, links, meter, replicator, trash := parts.Store, parts.Repair, parts.Gossip, parts.Meter, parts.Replicator, parts.Expiry
 	n.onClose(chunks.Close)
-	n.run(chunks.Run)
-	upkeep := repair.New(chunks)
-	n.run(upkeep.Run)
-	n.run(func(ctx context.Context) { pin.Expire(ctx, group) })
-	listing := gate.New(group, chunks, rules)
-	listing.Repair = upkeep.AddSpare
+	n.loops = append(n.loops, parts.Loops()...)
 
-	// The other sites.
-	links := gossip.New(gossip.Config{
-		Catalog: cat, Group: group, Mux: mux, Client: n.client, Creds: creds, Log: log,
-		FirstStart: func() bool { return config.ClearFirstStart(cfg.Dir) },
-		HadPeers:   cfg.LastRun().HadPeers(),
-	})
-	n.run(links.Run)
-	meter := usage.New(usage.Config{Catalog: cat, Group: group, Gossip: links, Space: chunks.Space, Mux: mux, Client: n.client})
-	n.run(meter.Run)
-	replicator := replicate.New(replicate.Config{
-		Group: group, Store: chunks, Catalog: cat, Gate: listing, Gossip: links, Offered: meter.Offered,
-		Mux: mux, Client: n.client, Credentials: creds, Log: log,
-	})
-	n.run(replicator.Run)
-	trash := expiry.New(expiry.Config{Catalog: cat, Group: group, Gossip: links, Mux: mux, Trash: cfg.Trash, Log: log})
-	n.run(trash.Run)
+	// Their upkeep.
 	collector := collect.New(collect.Config{
 		Group: group, Store: chunks, Catalog: cat, Mux: mux, Client: n.client, Log: log,
 		Release: trash.ReleaseNow, FetchManifest: replicator.FetchManifest,
@@ -129,7 +99,7 @@ func (n *node) wire() error {
 	trail := audit.New(group, cat, mux, log)
 	n.run(testrestore.New(testrestore.Config{Catalog: cat, Group: group, Gossip: links, Chunks: chunks, Idle: chunks.Idle, Mux: mux, Log: log}).Run)
 	front.Serve(front.Config{
-		Group: group, Store: chunks, Catalog: cat, Gate: listing, Replicator: replicator, Meter: meter,
+		Group: group, Store: chunks, Catalog: cat, Gate: parts.Gate, Replicator: replicator, Meter: meter,
 		Mux: mux, Credentials: creds, Scratch: n.dir,
 	})
 	members := &membership.Service{Group: group, Repair: upkeep, Catalog: cat}

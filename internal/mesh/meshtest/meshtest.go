@@ -1,11 +1,13 @@
 // Package meshtest runs sites that store, list and replicate snapshots, in one
-// process, for the tests of those parts and of what builds on them.
+// process, for the tests of those parts and of what builds on them. Its nodes
+// are wired as real ones are, by package datapath, and have no trash period.
 package meshtest
 
 import (
 	"bytes"
 	"cmp"
 	"context"
+	"log/slog"
 	"maps"
 	"slices"
 	"sync"
@@ -19,7 +21,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/mesh/gossip/gossiptest"
-	"github.com/meshvault/meshvault/internal/mesh/replicate"
+	"github.com/meshvault/meshvault/internal/node/datapath"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
@@ -52,10 +54,7 @@ type Site struct {
 // Node is one run of a node.
 type Node struct {
 	*consensustest.Node
-	Gossip     *gossip.Gossip
-	Store      *store.Store
-	Gate       *gate.Gate
-	Replicator *replicate.Replicator
+	*datapath.Parts
 
 	started <-chan struct{}
 }
@@ -78,20 +77,14 @@ func Start(tb testing.TB, o Options) (*gossiptest.Mesh, []*Site) {
 	defer close(started)
 	m := gossiptest.Start(tb, gossiptest.Options{
 		Sites: []string{"a", "b", "c"}[:cmp.Or(o.Sites, 1)], Nodes: o.Nodes,
-		Commands: func(c *catalog.Catalog) []consensus.AnyCommand {
-			commands := slices.Concat(store.Commands(), gate.Rules{Catalog: c}.Commands())
-			if o.Commands != nil {
-				commands = append(commands, o.Commands(c)...)
-			}
-			return commands
-		},
-		Setup: func(gs *gossiptest.Site, n *consensustest.Node, g *gossip.Gossip) {
+		Rules: datapath.WithRules, Commands: o.Commands,
+		Wire: func(gs *gossiptest.Site, n *consensustest.Node) *gossip.Gossip {
 			at := slices.IndexFunc(sites, func(s *Site) bool { return s.Site == gs })
 			if at < 0 {
 				at = len(sites)
 				sites = append(sites, &Site{Site: gs, tb: tb})
 			}
-			sites[at].wire(&Node{Node: n, Gossip: g, started: started}, o)
+			return sites[at].wire(&Node{Node: n, started: started}, o).Gossip
 		},
 	})
 	for _, s := range sites {
@@ -100,10 +93,11 @@ func Start(tb testing.TB, o Options) (*gossiptest.Mesh, []*Site) {
 	return m, sites
 }
 
-func (s *Site) wire(n *Node, o Options) {
+func (s *Site) wire(n *Node, o Options) *Node {
 	var err error
-	n.Store, err = store.Open(store.Config{
-		Group: n.Group, Client: n.Client, Mux: n.Mux, FS: n.FS, Dir: "/", Secret: n.Creds.Secret("pack"), Capacity: o.Capacity,
+	n.Parts, err = datapath.Open(datapath.Config{
+		Store:   store.Config{Group: n.Group, Client: n.Client, Mux: n.Mux, FS: n.FS, Dir: "/", Capacity: o.Capacity},
+		Catalog: s.Catalog, Credentials: n.Creds, FirstStart: func() bool { return o.Sites <= 1 }, Log: slog.New(slog.DiscardHandler),
 	})
 	Must(s.tb, err)
 	n.Cleanup(func() { _ = n.Store.Close() })
@@ -113,16 +107,12 @@ func (s *Site) wire(n *Node, o Options) {
 		}
 		return handle()
 	})
-	n.Gate = gate.New(n.Group, n.Store, gate.Rules{Catalog: s.Catalog})
-	n.Replicator = replicate.New(replicate.Config{
-		Group: n.Group, Store: n.Store, Catalog: s.Catalog, Gate: n.Gate, Gossip: n.Gossip,
-		Mux: n.Mux, Client: n.Client, Credentials: n.Creds, Log: n.Store.Log,
-	})
-	n.Run(n.Store.Run, n.Replicator.Run)
+	n.Run(n.Loops()...)
 	s.nodes.Store(n.Node, n)
 	if o.Setup != nil {
 		o.Setup(s, n)
 	}
+	return n
 }
 
 // Must ends the test if there is an error.

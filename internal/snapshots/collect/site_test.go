@@ -15,7 +15,6 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
 	"github.com/meshvault/meshvault/internal/format/record"
-	"github.com/meshvault/meshvault/internal/mesh/expiry"
 	"github.com/meshvault/meshvault/internal/mesh/gossip/gossiptest"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -70,7 +69,7 @@ func start(tb testing.TB, o options) (*gossiptest.Mesh, []*site) {
 	m, _ := meshtest.Start(tb, meshtest.Options{
 		Sites: o.sites, Nodes: o.nodes, Capacity: o.capacity,
 		Commands: func(c *catalog.Catalog) []consensus.AnyCommand {
-			return slices.Concat(expiry.Commands(c), Commands(), verify.Commands(c))
+			return slices.Concat(Commands(), verify.Commands(c))
 		},
 		Setup: func(ms *meshtest.Site, n *meshtest.Node) {
 			if !slices.ContainsFunc(sites, func(s *site) bool { return s.Site == ms }) {
@@ -92,17 +91,14 @@ func startSite(tb testing.TB, o options) *site {
 }
 
 func (s *site) wire(n *meshtest.Node, o options) {
-	upkeep := repair.New(n.Store)
-	n.Gate.Repair = upkeep.AddSpare
-	trash := expiry.New(expiry.Config{Catalog: s.Catalog, Group: n.Group, Gossip: n.Gossip, Mux: n.Mux, Log: n.Store.Log})
 	c := New(Config{
 		Group: n.Group, Store: n.Store, Catalog: s.Catalog, Mux: n.Mux, Client: n.Client,
-		Release: trash.ReleaseNow, FetchManifest: n.Replicator.FetchManifest, Timing: o.timing,
+		Release: n.Expiry.ReleaseNow, FetchManifest: n.Replicator.FetchManifest, Timing: o.timing,
 	})
 	c.reached, c.backlog = s.hold, cmp.Or(o.backlog, backlog)
-	v := verify.New(verify.Config{Group: n.Group, Store: n.Store, Repair: upkeep, Catalog: s.Catalog, Mux: n.Mux, Client: n.Client})
-	s.parts.Store(n.Node, &node{c, n.Gate, upkeep, v})
-	n.Run(upkeep.Run, trash.Run, c.Run, v.Run)
+	v := verify.New(verify.Config{Group: n.Group, Store: n.Store, Repair: n.Repair, Catalog: s.Catalog, Mux: n.Mux, Client: n.Client})
+	s.parts.Store(n.Node, &node{c, n.Gate, n.Repair, v})
+	n.Run(c.Run, v.Run)
 }
 
 func (s *site) hold(ctx context.Context, at step) {

@@ -4,6 +4,7 @@ package gossiptest
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -28,6 +29,15 @@ type Options struct {
 	// Commands and Setup add to each site's group and to each node.
 	Commands func(*catalog.Catalog) []consensus.AnyCommand
 	Setup    func(*Site, *consensustest.Node, *gossip.Gossip)
+	// Rules and Wire, if they are set, stand in for the wiring of gossip alone. What Wire returns, it must run.
+	Rules func(consensus.Config, *catalog.Catalog) consensus.Config
+	Wire  func(*Site, *consensustest.Node) *gossip.Gossip
+}
+
+func gossipRules(cfg consensus.Config, c *catalog.Catalog) consensus.Config {
+	cfg.OnColdStart = func(tx kv.Tx, _ consensus.Position, nonce [16]byte) { c.OpenLog(tx, nonce) }
+	cfg.OnNewLeader, cfg.Commands = c.ContinueLog, slices.Concat(cfg.Commands, gossip.Commands(c), pin.Commands())
+	return cfg
 }
 
 // Mesh is a running mesh.
@@ -84,14 +94,16 @@ func (m *Mesh) boot(tb testing.TB, c *catalog.Catalog, options Options, founded 
 		c.List(tx, *ids...)
 		return nil
 	})
-	commands := append(append(gossip.Commands(c), s.commit, s.list), pin.Commands()...)
+	if options.Rules == nil {
+		options.Rules = gossipRules
+	}
+	rules := options.Rules(consensus.Config{Commands: []consensus.AnyCommand{s.commit, s.list}}, c)
 	if options.Commands != nil {
-		commands = append(commands, options.Commands(c)...)
+		rules.Commands = append(rules.Commands, options.Commands(c)...)
 	}
 	s.Site = consensustest.New(tb, consensustest.Options{
-		Site: c.Site, Nodes: options.Nodes, Mesh: m.Mesh, Commands: commands,
-		OnColdStart: func(tx kv.Tx, _ consensus.Position, nonce [16]byte) { c.OpenLog(tx, nonce) },
-		OnNewLeader: c.ContinueLog,
+		Site: c.Site, Nodes: options.Nodes, Mesh: m.Mesh,
+		Commands: rules.Commands, OnColdStart: rules.OnColdStart, OnNewLeader: rules.OnNewLeader,
 		Guard: func(caller trust.Identity) error {
 			if _, cut := m.cuts.Load([2]string{c.Site, caller.Site}); cut && caller.Role == trust.Node {
 				return rpc.Errorf(rpc.Unavailable, "the link is cut")
@@ -99,6 +111,10 @@ func (m *Mesh) boot(tb testing.TB, c *catalog.Catalog, options Options, founded 
 			return nil
 		},
 		Setup: func(n *consensustest.Node) {
+			if options.Wire != nil {
+				s.gossips.Store(n, options.Wire(s, n))
+				return
+			}
 			g := gossip.New(gossip.Config{
 				Catalog: c, Group: n.Group, Mux: n.Mux, Client: n.Client, Creds: n.Creds,
 				FirstStart: func() bool { return len(options.Sites) == 1 },

@@ -1,0 +1,92 @@
+// Package datapath wires the parts of a node that store, list and replicate snapshots.
+// Package node adds the rest, and tests run them alone through package meshtest.
+package datapath
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/admin/usage"
+	"github.com/meshvault/meshvault/internal/mesh/expiry"
+	"github.com/meshvault/meshvault/internal/mesh/gossip"
+	"github.com/meshvault/meshvault/internal/mesh/replicate"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/pin"
+	"github.com/meshvault/meshvault/internal/site/repair"
+	"github.com/meshvault/meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/gate"
+	"github.com/meshvault/meshvault/internal/trust"
+)
+
+// WithRules adds to a Raft group's configuration what the parts need of it.
+func WithRules(cfg consensus.Config, cat *catalog.Catalog) consensus.Config {
+	cfg.OnColdStart = func(tx kv.Tx, _ consensus.Position, nonce [16]byte) { cat.OpenLog(tx, nonce) }
+	cfg.OnNewLeader = cat.ContinueLog
+	cfg.Commands = slices.Concat(
+		cfg.Commands,
+		store.Commands(),
+		pin.Commands(),
+		gate.Rules{Catalog: cat}.Commands(),
+		gossip.Commands(cat),
+		expiry.Commands(cat),
+		usage.Commands(cat),
+	)
+	return cfg
+}
+
+// Config is what the parts are built on.
+type Config struct {
+	// Store also gives the other parts their group, port and client. The group must have been opened WithRules.
+	Store       store.Config
+	Catalog     *catalog.Catalog
+	Credentials *trust.Credentials
+	Trash       time.Duration
+	// FirstStart and HadPeers are as in gossip.Config.
+	FirstStart func() bool
+	HadPeers   bool
+	Log        *slog.Logger
+}
+
+// Parts are one node's.
+type Parts struct {
+	Store      *store.Store
+	Repair     *repair.Repair
+	Gate       *gate.Gate
+	Gossip     *gossip.Gossip
+	Meter      *usage.Service
+	Replicator *replicate.Replicator
+	Expiry     *expiry.Expiry
+}
+
+// Open builds the parts, from the bottom up. None waits for the site to form. The caller must close the Store.
+func Open(cfg Config) (*Parts, error) {
+	cat, group, mux, client, log := cfg.Catalog, cfg.Store.Group, cfg.Store.Mux, cfg.Store.Client, cfg.Log
+	cfg.Store.Secret, cfg.Store.Log = cfg.Credentials.Secret("pack"), log
+	chunks, err := store.Open(cfg.Store)
+	if err != nil {
+		return nil, err
+	}
+	p := &Parts{Store: chunks, Repair: repair.New(chunks), Gate: gate.New(group, chunks, gate.Rules{Catalog: cat})}
+	p.Gate.Repair = p.Repair.AddSpare
+	p.Gossip = gossip.New(gossip.Config{
+		Catalog: cat, Group: group, Mux: mux, Client: client, Creds: cfg.Credentials, Log: log,
+		FirstStart: cfg.FirstStart, HadPeers: cfg.HadPeers,
+	})
+	p.Meter = usage.New(usage.Config{Catalog: cat, Group: group, Gossip: p.Gossip, Space: chunks.Space, Mux: mux, Client: client})
+	p.Replicator = replicate.New(replicate.Config{
+		Group: group, Store: chunks, Catalog: cat, Gate: p.Gate, Gossip: p.Gossip, Offered: p.Meter.Offered,
+		Mux: mux, Client: client, Credentials: cfg.Credentials, Log: log,
+	})
+	p.Expiry = expiry.New(expiry.Config{Catalog: cat, Group: group, Gossip: p.Gossip, Mux: mux, Trash: cfg.Trash, Log: log})
+	return p, nil
+}
+
+// Loops returns what must run for as long as the node does.
+func (p *Parts) Loops() []func(context.Context) {
+	expirePins := func(ctx context.Context) { pin.Expire(ctx, p.Store.Group) }
+	return []func(context.Context){p.Store.Run, p.Repair.Run, expirePins, p.Gossip.Run, p.Meter.Run, p.Replicator.Run, p.Expiry.Run}
+}
