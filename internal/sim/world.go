@@ -1,6 +1,6 @@
 // Package sim runs a whole mesh in one process: the real command line, for nodes,
 // hosts and operators alike, on virtual time and simulated networks and disks.
-// The seed decides everything, so a run can be repeated. See docs/simulation.md.
+// The seed decides everything, so a run can be repeated. See docs/dev/simulation.md.
 package sim
 
 import (
