@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"crypto/ed25519"
+	"maps"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -79,7 +80,7 @@ func (n *node) wire() error {
 	}
 	chunks, upkeep, links, meter, replicator, trash := parts.Store, parts.Repair, parts.Gossip, parts.Meter, parts.Replicator, parts.Expiry
 	n.onClose(chunks.Close)
-	n.loops = append(n.loops, parts.Loops()...)
+	n.loops = slices.AppendSeq(n.loops, maps.Values(parts.Loops()))
 
 	// Their upkeep.
 	collector := collect.New(collect.Config{

@@ -36,6 +36,8 @@ type Options struct {
 	Sites, Nodes int
 	Capacity     int64
 	Commands     func(*catalog.Catalog) []consensus.AnyCommand
+	// Idle names the loops that are not to run, such as "repair".
+	Idle []string
 	// Setup adds parts to each node as it starts.
 	Setup func(*Site, *Node)
 }
@@ -107,7 +109,11 @@ func (s *Site) wire(n *Node, o Options) *Node {
 		}
 		return handle()
 	})
-	n.Run(n.Loops()...)
+	for name, loop := range n.Loops() {
+		if !slices.Contains(o.Idle, name) {
+			n.Run(loop)
+		}
+	}
 	s.nodes.Store(n.Node, n)
 	if o.Setup != nil {
 		o.Setup(s, n)

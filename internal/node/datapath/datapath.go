@@ -85,8 +85,10 @@ func Open(cfg Config) (*Parts, error) {
 	return p, nil
 }
 
-// Loops returns what must run for as long as the node does.
-func (p *Parts) Loops() []func(context.Context) {
-	expirePins := func(ctx context.Context) { pin.Expire(ctx, p.Store.Group) }
-	return []func(context.Context){p.Store.Run, p.Repair.Run, expirePins, p.Gossip.Run, p.Meter.Run, p.Replicator.Run, p.Expiry.Run}
+// Loops returns, by name, what must run for as long as the node does.
+func (p *Parts) Loops() map[string]func(context.Context) {
+	return map[string]func(context.Context){
+		"store": p.Store.Run, "repair": p.Repair.Run, "pins": func(ctx context.Context) { pin.Expire(ctx, p.Store.Group) },
+		"gossip": p.Gossip.Run, "meter": p.Meter.Run, "replicate": p.Replicator.Run, "expiry": p.Expiry.Run,
+	}
 }

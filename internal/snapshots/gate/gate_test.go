@@ -28,6 +28,7 @@ func unlist(c *catalog.Catalog) consensus.Command[record.ID, rpc.Empty] {
 func start(t *testing.T) *meshtest.Site {
 	t.Parallel()
 	_, sites := meshtest.Start(t, meshtest.Options{
+		Idle:     []string{"repair"}, // Packs that the tests weaken must stay weak.
 		Commands: func(c *catalog.Catalog) []consensus.AnyCommand { return []consensus.AnyCommand{unlist(c)} },
 	})
 	return sites[0]
