@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	sampleInterval = 250 * time.Millisecond
+	sampleInterval = 100 * time.Millisecond
 	// afterglow is how long bytes are still counted after the night: the last acknowledgements are part of its cost.
 	afterglow = time.Second
 )

@@ -20,6 +20,8 @@ type Report struct {
 	Seed     uint64  `json:"seed"`
 	Scale    float64 `json:"scale"`
 	Night    int     `json:"night"`
+	// Started places the times in the nodes' logs.
+	Started time.Time `json:"started"`
 
 	Last            float64 `json:"last_s"`
 	P50             float64 `json:"p50_s"`
@@ -69,7 +71,7 @@ type Link struct {
 	Mbit float64 `json:"mbit"`
 	links.Counters
 	Utilisation float64 `json:"utilisation"`
-	Timeline    []int   `json:"timeline"` // percent of the rate, in each quarter second
+	Timeline    []int   `json:"timeline"` // percent of the rate, in each tenth of a second
 }
 
 // Host is the course of one host's snapshot.
@@ -94,6 +96,7 @@ func percentile(values []float64, share float64) float64 {
 func (r *Report) fillTimes(race *race) {
 	var commits, offsite, everywhere []float64
 	var cpu time.Duration
+	r.Started = race.start
 	for _, res := range race.results {
 		origin := res.snapshot.Host.Site
 		h := Host{Name: res.snapshot.Host.Name, Site: mesh.SiteName(origin), Commit: seconds(res.listed[origin])}

@@ -100,7 +100,7 @@ type watcher struct {
 
 const (
 	// A snapshot is seen at most one interval and one command late. The interval
-	// grows to 1% of the time spent waiting, which keeps the error relative.
+	// grows to 0.1% of the time spent waiting, which keeps the error relative.
 	pollInterval = 40 * time.Millisecond
 	pollTimeout  = 10 * time.Second
 )
@@ -132,7 +132,7 @@ func (w *watcher) run(ctx context.Context) {
 			return
 		}
 		for since, more := time.Now(), true; more && ctx.Err() == nil; {
-			next := time.After(max(pollInterval, time.Since(since)/100))
+			next := time.After(max(pollInterval, time.Since(since)/1000))
 			more = w.poll(ctx)
 			<-next
 		}

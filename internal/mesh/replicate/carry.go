@@ -92,7 +92,7 @@ func (d *director) carry(ctx context.Context, f schedule.Fetch, a *attempt, orde
 	if err != nil {
 		d.Log.Debug("a segment failed", "from", f.From.Site, "node", a.node.Name, "recalled", ctx.Err() != nil, "error", err)
 	} else {
-		d.Log.Debug("carried a segment", "from", f.From.Site, "node", a.node.Name, "offered", f.Offered, "inline", f.Inline,
+		d.Log.Debug("carried a segment", "backup", a.run, "from", f.From.Site, "node", a.node.Name, "offered", f.Offered, "inline", f.Inline,
 			"expected", f.Size, "moved", result.Moved, "fetch", took, "on_link", result.OnLink, "unpack", time.Since(began)-took)
 	}
 	full := rpc.CodeOf(err) == rpc.Full

@@ -14,6 +14,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/wait"
 )
@@ -68,7 +69,7 @@ func (d *director) startCheck(t *schedule.Transfer) {
 		}
 		flushed := time.Since(began)
 		result, err := c.run(ctx)
-		d.Log.Debug("checked a snapshot", "snapshot", c.ID.Short(), "host", c.Dataset.Host, "outcome", result.Outcome, "wants", len(result.Wants),
+		d.Log.Debug("checked a snapshot", "snapshot", c.ID.Short(), "host", c.Dataset.Host, "backup", store.RunID(c.Backup), "outcome", result.Outcome, "wants", len(result.Wants),
 			"since", time.Since(c.Arrived), "flush", flushed, "took", time.Since(began)-flushed, "error", err)
 
 		d.mu.Lock()

@@ -174,6 +174,7 @@ func (d *director) hear(n *passedNews) (*newsReply, error) {
 	for i, o := range offers {
 		d.meter(n.From).total += int64(len(o.Body))
 		d.thrift.noteWork(now)
+		d.Log.Debug("heard an offer", "backup", [16]byte(o.Backup), "from", n.From, "size", o.Size, "bases", len(o.Segment.Bases), "later", o.Later, "ago", now.Sub(time.UnixMicro(int64(o.Run))))
 		taken := deferredOffer{o.Backup, applied, wants[i], schedule.Source{Site: n.From, Node: n.News.Node, Ready: o.Ready}}
 		if o.Later && o.Body == nil && d.thrift.defers(taken) {
 			d.queue.StillRunning(now, o.Backup)
