@@ -1,99 +1,114 @@
 package rpc
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
-// Left alone, Linux's BBR wastes a long link in three ways. It sends almost nothing for a
-// round trip and 200 ms in every ten seconds, to measure the path. It finds a higher rate only by
-// a quarter in eight round trips. And one lost packet in a trickle makes it take that trickle
-// for the link's rate. A fresh start-up, capped a little above the known rate, cures all three:
-// it ends by draining the queue, which is what the pause is for. journal/changing-links.md has the figures.
+// Left alone, Linux's BBR wastes a long link in four ways. It sends almost nothing for a round trip
+// and 200 ms in every ten seconds, to measure the path. It finds a higher rate only by a quarter in
+// eight round trips. One lost packet in a trickle makes it take that trickle for the link's rate. And it
+// overflows the link's queue: in a start-up, which never ends while the sender runs dry now and then, and
+// whenever bunched acknowledgements inflate its estimate. Fresh start-ups cure the first three, and a cap a
+// little above what the link has really delivered cures the last. journal/full-links.md has the figures.
 const (
 	// restartEvery comes before BBR's pause would.
 	restartEvery = 8 * time.Second
-	// A start-up is capped at headroom times the known rate, and freed if it gets reachedCap of that with no queue.
-	headroom, reachedCap = 1.15, 0.96
-	// A rate below forgotten times the best one, with no queue, is a trickle's.
+	// The cap is headroom times the link's rate, and is lifted if twice in a row reachedCap of it arrives with no queue.
+	headroom, reachedCap = 1.08, 0.97
+	// One span of a full link changes its rate by at most step, since acknowledgements come in bunches.
+	step = 0.04
+	// An estimate below forgotten times the link's rate, with no queue, is a trickle's.
 	forgotten = 0.6
 	// Round trips of over queueing times the least, plus jitter, show a queue.
-	queueing, jitter = 1.15, 2 * time.Millisecond
-)
-
-// BBR leaves its start-up only after round trips in which the sender never ran
-// dry. A busy node can't keep up with the start-up's bursts, at nearly three times
-// the link's rate, so it stays there and overflows the link's queue for good.
-const (
-	// A governor looks at spanTrips round trips' worth of bytes at a time, and at least leastSpan.
-	spanTrips, leastSpan = 3, 2 << 20
-	// It sees an overflow if one in lossLimit of them was lost, and the rate grew by less than growth.
+	queueing, jitter = 1.1, 2 * time.Millisecond
+	// What arrives is measured over spanTrips round trips, and over at least leastTime and leastBytes.
+	spanTrips, leastTime, leastBytes = 2, 250 * time.Millisecond, 256 << 10
+	// A span has overflowed if one in lossLimit of its bytes was lost, and it delivered less than growth times the last.
 	lossLimit, growth = 25, 1.25
-	// It then caps the connection at the rate that the span delivered. Data backs up, and BBR moves on.
+	// The socket takes unsentTime of data ahead, so that the link stays full while the process waits for a
+	// processor. More would only be wasted when calls are cancelled.
+	unsentTime, leastUnsent = 400 * time.Millisecond, 2 * batchBytes
 )
 
 // sending is what the kernel says of a connection that uses BBR.
 type sending struct {
 	at time.Time
-	// sent counts all bytes, and resent those that were sent again. delivered counts those that have arrived.
-	sent, resent, delivered uint64
-	// rate is that of the link, in bytes a second.
-	rate uint64
+	// sent counts all bytes, and resent those that were sent again.
+	sent, resent uint64
+	// packets counts those that have arrived, and wraps around.
+	packets, packetSize uint32
+	// estimate is BBR's of the link's rate, in bytes a second.
+	estimate float64
 	// trip is the least round trip, and lately the mean of recent ones.
 	trip, lately time.Duration
 	// starting says that BBR is in its start-up, and cruising that it has left that for good.
 	starting, cruising bool
-	// idle says that nothing is on its way.
-	idle bool
+	// idle says that nothing is on its way, and backlogged that data waits to be sent.
+	idle, backlogged bool
 }
 
-func (s sending) queued() bool { return float64(s.lately-jitter) > queueing*float64(s.trip) }
+func (s sending) queued() bool { return !s.idle && float64(s.lately-jitter) > queueing*float64(s.trip) }
 
-// governor decides when a connection's BBR starts up again, and how fast it may send meanwhile. It does no I/O.
+// governor decides when a connection's BBR starts up again, and how fast it may send. It does no I/O.
 type governor struct {
-	// span is the reading with which the present span began, and reviewed the time of the latest.
-	span     sending
-	reviewed time.Time
-	// limit is in bytes a second, or zero. overflowed says that an overflow set it.
-	limit      uint64
-	overflowed bool
-	// Since it was last restarted, best has been its highest rate, and drained says whether the queue has been empty.
+	// span is the reading with which the present span began, and last the rate of the one before.
+	span sending
+	last float64
+	// rate is the link's in bytes a second, or zero until it has been full. capped says that the last span was held back by it.
+	rate   float64
+	capped bool
+	// Since BBR was last restarted, best has been the fastest span's rate, and drained says whether the queue has been empty.
 	restarted time.Time
-	best      uint64
+	best      float64
 	drained   bool
 }
 
-// review updates the limit, and reports whether BBR should start up again.
+// limit returns the cap in bytes a second, or zero for none.
+func (g *governor) limit() uint64 { return uint64(headroom * g.rate) }
+
+// unsent returns how many bytes may wait in the socket.
+func (g *governor) unsent() int { return max(leastUnsent, int(cmp.Or(g.rate, g.best)*unsentTime.Seconds())) }
+
+// review takes a reading, and reports whether BBR should start up again.
 func (g *governor) review(now sending) (restart bool) {
-	g.best, g.drained = max(g.best, now.rate), g.drained || !now.queued()
-	if now.cruising || !g.overflowed && !now.queued() && float64(now.rate) >= reachedCap*float64(g.limit) {
-		g.limit, g.overflowed = 0, false
-	}
+	g.drained = g.drained || !now.queued()
 	if now.idle {
-		g.span = now
+		g.span, g.last = now, 0
 	}
-	g.capOverflow(now)
+	faster := g.measure(now)
 
 	// If the queue never empties, others are using the link or the route has changed, and BBR must measure.
-	old := now.at.Sub(g.restarted) >= restartEvery
-	due := g.drained && (now.starting && old || now.cruising && (old || now.idle))
-	trickled := now.cruising && !now.queued() && float64(now.rate) < forgotten*float64(g.best)
-	if !due && !trickled {
+	due := g.drained && now.at.Sub(g.restarted) >= restartEvery && (now.starting || now.cruising)
+	trickled := !now.queued() && now.estimate < forgotten*max(g.rate, g.best)
+	if !due && !(now.cruising && (now.idle || faster || trickled)) {
 		return false
 	}
-	if now.cruising {
-		g.limit, g.best = uint64(headroom*float64(g.best)), 0
-	}
-	g.restarted, g.drained, g.overflowed = now.at, false, false
+	g.restarted, g.best, g.drained = now.at, 0, false
 	return true
 }
 
-func (g *governor) capOverflow(now sending) {
-	sent := now.sent - g.span.sent
-	if sent < max(leastSpan, uint64(spanTrips*float64(now.rate)*now.trip.Seconds())) {
-		return
+// measure ends the span if it is long enough. It reports whether the link has become faster than its cap.
+func (g *governor) measure(now sending) (faster bool) {
+	from := g.span
+	took, sent := now.at.Sub(from.at), now.sent-from.sent
+	if took < max(spanTrips*now.trip, leastTime) || sent < leastBytes {
+		return false
 	}
-	overflows := (now.resent-g.span.resent)*lossLimit > sent && float64(now.rate) < growth*float64(g.span.rate)
-	if took := now.at.Sub(g.span.at); now.starting && overflows && took > 0 && now.delivered > g.span.delivered {
-		// A span in which the sender ran dry has delivered less than the link can.
-		g.limit, g.overflowed = uint64(max(float64(now.delivered-g.span.delivered)/took.Seconds(), forgotten*float64(now.rate))), true
+	rate := float64(now.packets-from.packets) * float64(now.packetSize) / took.Seconds()
+	overflowed := (now.resent-from.resent)*lossLimit > sent && rate < growth*g.last
+	full := from.backlogged && from.queued() && now.backlogged && now.queued()
+	capped := g.rate > 0 && !now.queued() && rate >= reachedCap*float64(g.limit())
+	switch {
+	case overflowed || full && g.rate == 0 && !now.starting:
+		g.rate = max(rate, g.last)
+	case capped && g.capped:
+		g.rate, faster = 0, true
+	case capped:
+		g.rate = rate
+	case full:
+		g.rate = min(max(rate, g.rate*(1-step)), g.rate*(1+step))
 	}
-	g.span = now
+	g.span, g.last, g.best, g.capped = now, rate, max(g.best, rate), capped
+	return faster
 }

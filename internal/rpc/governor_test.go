@@ -1,77 +1,81 @@
 package rpc
 
 import (
+	"math"
 	"testing"
 	"time"
 )
 
-const testTrip = 100 * time.Millisecond
+const testTrip = 200 * time.Millisecond
 
-func TestAStartUpIsCappedFromItsOverflowUntilItIsOver(t *testing.T) {
-	const rate, capped = 100e6, 90e6
+func TestTheCapFollowsWhatALinkDelivers(t *testing.T) {
+	const empty, queued = testTrip, 3 * testTrip / 2
 	var g governor
-	var now sending
+	now := sending{packets: math.MaxUint32 - 1000, packetSize: 1000, trip: testTrip, backlogged: true, estimate: 1e9}
+	g.span = now
 	for _, step := range []struct {
-		what               string
-		lostPercent        uint64
-		starting, cruising bool
-		limit              uint64
+		what              string
+		delivered, lost   uint64 // megabytes in a second
+		lately            time.Duration
+		starting, restart bool
+		rate              float64
 	}{
-		{"loss while the rate grows", 10, true, false, 0},
-		{"a lossy path", 1, true, false, 0},
-		{"an overflow", 10, true, false, capped},
-		{"no more loss", 0, true, false, capped},
-		{"the pause that measures the round trip", 0, false, false, capped},
-		{"the end of the start-up", 0, false, true, 0},
-		{"loss after that", 10, false, true, 0},
+		{"loss while the rate grows", 50, 10, empty, true, false, 0},
+		{"a lossy path", 50, 1, empty, true, false, 0},
+		{"a queue that a start-up may not have made", 50, 0, queued, true, false, 0},
+		{"a start-up that overflows", 50, 10, queued, true, false, 50},
+		{"bunched acknowledgements", 70, 0, queued, false, false, 52},
+		{"their end", 50, 0, queued, false, false, 50},
+		{"a sender with little to send", 10, 0, empty, false, false, 50},
+		{"the cap with no queue", 54, 0, empty, false, true, 54},
+		{"the same again", 58, 0, empty, false, true, 0},
+		{"the faster link's start-up", 400, 0, queued, true, false, 0},
+		{"its end", 500, 0, queued, false, false, 500},
+		{"a slower link", 40, 40, queued, false, false, 500},
+		{"the same again", 40, 40, queued, false, false, 40},
 	} {
-		now = sending{
-			at: now.at.Add(time.Second / 10), delivered: now.delivered + 10e6 - step.lostPercent*100e3,
-			sent: now.sent + 10e6, resent: now.resent + step.lostPercent*100e3, rate: rate,
-			trip: testTrip / 10, starting: step.starting, cruising: step.cruising,
+		now.at, now.packets = now.at.Add(time.Second), now.packets+uint32(step.delivered*1000)
+		now.sent, now.resent = now.sent+(step.delivered+step.lost)*1e6, now.resent+step.lost*1e6
+		now.lately, now.starting, now.cruising = step.lately, step.starting, !step.starting
+		if restart := g.review(now); restart != step.restart || math.Round(g.rate/1e6) != step.rate {
+			t.Errorf("after %s the rate is %.0f, and restart is %v", step.what, g.rate, restart)
 		}
-		if restart := g.review(now); restart || g.limit != step.limit {
-			t.Errorf("after %s the limit is %d, and restart is %v", step.what, g.limit, restart)
-		}
+	}
+	if limit, unsent := g.limit(), g.unsent(); limit <= 40e6 || limit > 50e6 || unsent < 4e6 || unsent > 40e6 {
+		t.Errorf("a link of 40 MB/s is capped at %d, with %d bytes unsent", limit, unsent)
 	}
 }
 
 func TestWhenAConnectionStartsUpAgain(t *testing.T) {
-	const capped = headroom * 1000
 	type state int
 	const starting, cruising, idle state = 0, 1, 2
-	var g governor
+	g := governor{rate: 1000}
 	var now time.Time
 	for _, step := range []struct {
-		what    string
-		after   time.Duration
-		rate    uint64
-		lately  time.Duration
-		state   state
-		restart bool
-		limit   uint64
+		what     string
+		after    time.Duration
+		estimate float64
+		lately   time.Duration
+		state    state
+		restart  bool
 	}{
-		{"the first start-up", 0, 500, testTrip, starting, false, 0},
-		{"the true rate", time.Second, 1000, testTrip, cruising, false, 0},
-		{"the time for BBR's pause", restartEvery, 1000, testTrip, cruising, true, capped},
-		{"the same link as before", time.Second, 1000, 3 * testTrip / 2, starting, false, capped},
-		{"the end of that start-up", time.Second, 1000, testTrip, cruising, false, 0},
-		{"a trickle taken for the rate", time.Second, 10, testTrip, cruising, true, capped},
-		{"the true rate again", time.Second, 1000, testTrip, cruising, false, 0},
-		{"a rest", time.Second, 1000, testTrip, idle, true, capped},
-		{"a link that has become faster", time.Second, capped, testTrip, starting, false, 0},
-		{"a link that others fill", time.Second, 300, 2 * testTrip, cruising, false, 0},
-		{"their end, or a slower link", time.Second, 300, testTrip, cruising, true, 1322},
-		{"a queue that stays", time.Second, 300, 2 * testTrip, cruising, false, 0},
-		{"a pause that is needed", restartEvery, 300, 2 * testTrip, cruising, false, 0},
+		{"the first start-up", 0, 500, testTrip, starting, false},
+		{"the true rate", time.Second, 1000, testTrip, cruising, false},
+		{"the time for BBR's pause", restartEvery, 1000, testTrip, cruising, true},
+		{"the same in a start-up", restartEvery, 1000, testTrip, starting, true},
+		{"a trickle taken for the rate", time.Second, 10, testTrip, cruising, true},
+		{"a rest, though the last round trips were long", time.Second, 1000, 2 * testTrip, idle, true},
+		{"a link that others fill", time.Second, 300, 2 * testTrip, cruising, false},
+		{"a pause that is needed", restartEvery, 300, 2 * testTrip, cruising, false},
+		{"their end", time.Second, 300, testTrip, cruising, true},
 	} {
 		now = now.Add(step.after)
 		restart := g.review(sending{
-			at: now, rate: step.rate, trip: testTrip, lately: step.lately,
+			at: now, estimate: step.estimate, trip: testTrip, lately: step.lately,
 			starting: step.state == starting, cruising: step.state != starting, idle: step.state == idle,
 		})
-		if restart != step.restart || g.limit != step.limit {
-			t.Errorf("after %s restart is %v, and the limit %d", step.what, restart, g.limit)
+		if restart != step.restart {
+			t.Errorf("after %s restart is %v", step.what, restart)
 		}
 	}
 }

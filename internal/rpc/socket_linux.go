@@ -6,6 +6,7 @@ import (
 	"math"
 	"net"
 	"os"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -24,8 +25,8 @@ func tuneForWAN(socket uintptr) {
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, wanWindow)
 	}
 	dropWhenSilent(socket)
-	// Unsent data waits in the process, where a small message can pass it.
-	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 2*batchBytes)
+	// Unsent data waits in the process, where a call can still be cancelled.
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, leastUnsent)
 }
 
 // dropWhenSilent applies silenceLimit to data that is not acknowledged, or not taken.
@@ -104,42 +105,63 @@ func bufferLimit(setting string) int {
 }
 
 // reviewEvery spares a fast link a review for each write.
-const reviewEvery = 10 * time.Millisecond
+const reviewEvery = 20 * time.Millisecond
 
-// govern reviews a connection that is about to be written to.
-func (g *governor) govern(c net.Conn) {
-	if time.Since(g.reviewed) >= reviewEvery {
-		g.reviewed = time.Now()
-		control(c, g.apply)
+// govern returns what must be called before each write to a connection, to keep it under a governor.
+func govern(c net.Conn) (beforeWrite func()) {
+	var mu sync.Mutex
+	var reviewed time.Time
+	var timer *time.Timer
+	g := &governor{restarted: time.Now()}
+	beforeWrite = func() {
+		mu.Lock()
+		defer mu.Unlock()
+		if time.Since(reviewed) < reviewEvery {
+			return
+		}
+		reviewed = time.Now()
+		control(c, func(socket uintptr) {
+			if busy := g.apply(int(socket)); busy { // The next write may be long in coming.
+				timer.Reset(2 * reviewEvery)
+			}
+		})
 	}
+	timer = time.AfterFunc(time.Hour, beforeWrite)
+	timer.Stop()
+	return beforeWrite
 }
 
-func (g *governor) apply(socket uintptr) {
+// apply reviews a socket, and reports whether it has much on its way.
+func (g *governor) apply(fd int) (busy bool) {
 	const gainOfOne = 256
-	fd := int(socket)
 	tcp, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {
-		return
+		return false
 	}
 	bbr, err := unix.GetsockoptTCPCCBBRInfo(fd, unix.IPPROTO_TCP, unix.TCP_CC_INFO)
 	if err != nil || bbr.Pacing_gain == 0 { // It is all zeros under Reno or CUBIC.
-		return
+		return false
 	}
 	now := sending{
-		at: g.reviewed, sent: tcp.Bytes_sent, resent: tcp.Bytes_retrans, delivered: uint64(tcp.Delivered) * uint64(tcp.Snd_mss),
-		rate: uint64(bbr.Bw_hi)<<32 | uint64(bbr.Bw_lo),
+		at: time.Now(), sent: tcp.Bytes_sent, resent: tcp.Bytes_retrans, estimate: float64(uint64(bbr.Bw_hi)<<32 | uint64(bbr.Bw_lo)),
+		packets: tcp.Delivered, packetSize: tcp.Snd_mss,
 		trip: time.Duration(tcp.Min_rtt) * time.Microsecond, lately: time.Duration(tcp.Rtt) * time.Microsecond,
-		starting: bbr.Pacing_gain > 2*gainOfOne, idle: tcp.Unacked == 0 && tcp.Notsent_bytes == 0,
+		starting: bbr.Pacing_gain > 2*gainOfOne, idle: tcp.Unacked == 0 && tcp.Notsent_bytes == 0, backlogged: tcp.Notsent_bytes > 0,
 	}
 	now.cruising = !now.starting && bbr.Cwnd_gain > gainOfOne && bbr.Pacing_gain > gainOfOne/2
-	before := g.limit
+	limit, unsent := g.limit(), g.unsent()
 	restart := g.review(now)
-	if g.limit != before {
-		_ = unix.SetsockoptUint64(fd, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, cmp.Or(g.limit, math.MaxUint64)) // It works without.
+	// The connection works without these.
+	if g.limit() != limit {
+		_ = unix.SetsockoptUint64(fd, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, cmp.Or(g.limit(), math.MaxUint64))
+	}
+	if g.unsent() != unsent {
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, g.unsent())
 	}
 	if restart {
 		restartBBR(fd)
 	}
+	return tcp.Notsent_bytes+tcp.Unacked*tcp.Snd_mss >= leastBytes
 }
 
 // restartBBR returns a socket to BBR's start-up, which only a change of congestion control does.

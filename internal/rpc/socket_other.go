@@ -23,4 +23,4 @@ func HostUsesBBR() bool { return false }
 // Window returns how many bytes are worth asking for at once on one connection between sites.
 func Window() int { return 2 * defaultBuffer }
 
-func (*governor) govern(net.Conn) {}
+func govern(net.Conn) (beforeWrite func()) { return nil }
