@@ -40,6 +40,11 @@ func (r *Reader) Fill(field []byte) { copy(field, r.Take(uint64(len(field)))) }
 
 // Uvarint reads a number in the shortest form, which binary.AppendUvarint writes.
 func (r *Reader) Uvarint() uint64 {
+	if len(r.Rest) > 0 && r.Rest[0] < 0x80 {
+		v := r.Rest[0]
+		r.Rest = r.Rest[1:]
+		return uint64(v)
+	}
 	v, n := binary.Uvarint(r.Rest)
 	r.Require(n == 1 || n > 1 && r.Rest[n-1] != 0)
 	if r.Bad {
@@ -74,9 +79,10 @@ func (r *Reader) Counted() []byte { return r.Take(r.Uvarint()) }
 
 // Byte reads one byte.
 func (r *Reader) Byte() byte {
-	var b [1]byte
-	r.Fill(b[:])
-	return b[0]
+	if b := r.Take(1); b != nil {
+		return b[0]
+	}
+	return 0
 }
 
 // Uint32 reads four bytes, the lowest first.

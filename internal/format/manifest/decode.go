@@ -1,24 +1,45 @@
 package manifest
 
 import (
+	"unsafe"
+
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/fields"
 )
 
 // decoder reads the layout drawn in encode.go, and accepts only what the encoder would have written.
-type decoder struct{ fields.Reader }
+type decoder struct {
+	fields.Reader
+	// scratch, if set, has room for MaxInline extents. Each entry then overwrites
+	// those of the last, and its strings share the memory of the node.
+	scratch []Extent
+}
 
 func (d *decoder) varint() int64 {
 	v := d.Uvarint()
 	return int64(v>>1) ^ -int64(v&1)
 }
 
-func (d *decoder) string() string { return string(d.Counted()) }
+func (d *decoder) string() string { return d.stringOf(d.Counted()) }
+
+func (d *decoder) stringOf(b []byte) string {
+	if d.scratch != nil {
+		return unsafe.String(unsafe.SliceData(b), len(b)) //nolint:gosec // A chunk is read-only.
+	}
+	return string(b)
+}
+
+func (d *decoder) extents(n int) []Extent {
+	if n <= len(d.scratch) {
+		return d.scratch[:n]
+	}
+	return make([]Extent, n)
+}
 
 // stringLike saves an allocation when the string is the expected one.
 func (d *decoder) stringLike(expected string) string {
 	if b := d.Counted(); string(b) != expected {
-		return string(b)
+		return d.stringOf(b)
 	}
 	return expected
 }
@@ -82,11 +103,12 @@ func (d *decoder) content(c *Content) {
 	case bodyEmpty:
 	case bodyChunk:
 		c.Size = d.Uvarint()
-		c.Extents = []Extent{{Size: c.Size, Name: d.name()}}
+		c.Extents = d.extents(1)
+		c.Extents[0] = Extent{Size: c.Size, Name: d.name()}
 	case bodyTree:
 		c.Size, c.Tree, c.Head = d.Uvarint(), d.name(), d.Uint32()
 	default:
-		c.Extents = make([]Extent, body-bodyTree)
+		c.Extents = d.extents(int(body - bodyTree))
 		for i := range c.Extents {
 			c.Extents[i] = d.extent()
 			c.Size += c.Extents[i].Size

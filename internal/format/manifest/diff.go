@@ -51,7 +51,11 @@ type Versions struct {
 // wraps ErrInvalid says that target could not be restored. Nodes of base that
 // the source lacks only make Diff visit more.
 func Diff(ctx context.Context, src chunk.Source, base, target chunk.Name, visit func(Item) error) error {
-	d := differ{entered: map[entered]struct{}{}}
+	return (&differ{leaves: &leafReader{}}).run(ctx, src, base, target, visit)
+}
+
+func (d *differ) run(ctx context.Context, src chunk.Source, base, target chunk.Name, visit func(Item) error) error {
+	d.entered = map[entered]struct{}{}
 	var old *Entry
 	if !base.IsZero() {
 		old = Root(base)
@@ -62,6 +66,8 @@ func Diff(ctx context.Context, src chunk.Source, base, target chunk.Name, visit 
 type differ struct {
 	// entered keeps a tree that repeats subtrees from taking exponential time.
 	entered map[entered]struct{}
+	// leaves may be nil, which only costs time.
+	leaves *leafReader
 }
 
 // entered holds all that a subtree's validity depends on.
@@ -139,6 +145,14 @@ func (d *differ) enter(c child, depth int16) bool {
 func (d *differ) comparing(was, now []part, depth int16) step[Item] {
 	return step[Item]{task: &task[Item]{need: unloaded(now, was), large: countLarge(now, was), run: func(data [][]byte) ([]step[Item], error) {
 		var steps []step[Item]
+		if d.leaves != nil && depth < MaxDepth {
+			if old, fresh, ok := d.leaves.changes(was, now, data); ok {
+				for _, p := range now {
+					steps = append(steps, step[Item]{result: Item{Ref: Ref{Name: p.Name, Node: true}, Like: p.like}})
+				}
+				return d.entries(steps, old, fresh, depth)
+			}
+		}
 		now, data, err := loadParts(now, data, func(p part, err error) error {
 			_, absent := errors.AsType[*MissingError](err)
 			steps = append(steps, step[Item]{result: Item{Ref: Ref{Name: p.Name, Node: true}, Like: p.like, Absent: absent}})

@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 
@@ -33,12 +34,6 @@ type Likeness struct {
 	indexed, next int
 }
 
-// series is what names such as dump-2027-01-05.sql and dump-2027-01-06.sql share.
-type series struct {
-	stem string
-	typ  Type
-}
-
 // memberList holds the members of a series. It is sorted only once it has all of them.
 type memberList struct {
 	members []member
@@ -47,6 +42,9 @@ type memberList struct {
 
 func (m *memberList) inOrder() []member {
 	if !m.sorted {
+		for i := range m.members {
+			m.members[i].fields = fieldsOf(m.members[i].Name)
+		}
 		slices.SortStableFunc(m.members, func(a, b member) int { return compareFields(a, b.fields) })
 		m.sorted = true
 	}
@@ -140,24 +138,31 @@ func (l *Likeness) indexContent() {
 	}
 }
 
-// indexSeries adds old entries to their series, until enough says that it has seen enough of one.
-// Taking names apart is slow, and in a folder of mail the first hundred already show a crowd.
-func (l *Likeness) indexSeries(of series, enough func(members int) bool) *memberList {
+// mayBeBase reports whether e has any content that another could derive from.
+func (e *Entry) mayBeBase() bool { return e.Size > 0 || !e.identity().IsZero() }
+
+// lostInCrowd reports whether e gets no base from a series of more than crowd members.
+func (e *Entry) lostInCrowd() bool { return e.Type == File && e.Size > 0 && e.Size < crowdSize }
+
+// indexSeries adds old entries to their series, until the one that is wanted has enough members.
+// In a folder of mail the first hundred already show a crowd.
+func (l *Likeness) indexSeries(of series, enough int) *memberList {
 	if l.bySeries == nil {
 		l.bySeries = map[series]*memberList{}
 	}
 	listOf := func(key series) *memberList {
-		if l.bySeries[key] == nil {
-			l.bySeries[key] = &memberList{}
+		list := l.bySeries[key]
+		if list == nil {
+			list = &memberList{}
+			l.bySeries[key] = list
 		}
-		return l.bySeries[key]
+		return list
 	}
 	wanted := listOf(of)
-	for ; l.indexed < len(l.old) && !enough(len(wanted.members)); l.indexed++ {
-		if o := l.old[l.indexed]; !o.identity().IsZero() || o.Size > 0 {
-			stem, fields := splitName(o.Name)
-			r := listOf(series{stem, o.Type})
-			r.members = append(r.members, member{o, fields})
+	for ; l.indexed < len(l.old) && len(wanted.members) < enough; l.indexed++ {
+		if o := l.old[l.indexed]; o.mayBeBase() {
+			r := listOf(seriesOf(o.Name, o.Type))
+			r.members = append(r.members, member{Entry: o})
 		}
 	}
 	return wanted
@@ -169,13 +174,15 @@ func (l *Likeness) nearestInSeries(e *Entry) (best *Entry) {
 	if len(l.old) == 0 {
 		return nil
 	}
-	stem, fields := splitName(e.Name)
-	crowded := func(members int) bool { return members > crowd && e.Type == File && e.Size > 0 && e.Size < crowdSize }
-	r := l.indexSeries(series{stem, e.Type}, crowded)
-	if crowded(len(r.members)) {
+	enough := math.MaxInt
+	if e.lostInCrowd() {
+		enough = crowd + 1
+	}
+	r := l.indexSeries(seriesOf(e.Name, e.Type), enough)
+	if len(r.members) == 0 || len(r.members) >= enough {
 		return nil
 	}
-	members := r.inOrder()
+	members, fields := r.inOrder(), fieldsOf(e.Name)
 	at, _ := slices.BinarySearchFunc(members, fields, compareFields)
 	candidates := slices.Clone(members[max(0, at-neighbours):at])
 	slices.Reverse(candidates)
@@ -193,17 +200,21 @@ func (l *Likeness) nearestInSeries(e *Entry) (best *Entry) {
 
 // unzipped returns a few old files that e, by its name, may be the result of running gzip on.
 func (l *Likeness) unzipped(e *Entry) (found []*Entry) {
-	name, ok := strings.CutSuffix(e.Name, ".gz")
-	if !ok || e.Type != File {
+	name, ok := e.unzippedName()
+	if !ok {
 		return nil
 	}
-	stem, fields := splitName(name)
-	members := l.indexSeries(series{stem, File}, func(int) bool { return false }).inOrder()
-	at, _ := slices.BinarySearchFunc(members, fields, compareFields)
+	members := l.indexSeries(seriesOf(name, File), math.MaxInt).inOrder()
+	at, _ := slices.BinarySearchFunc(members, fieldsOf(name), compareFields)
 	for _, m := range members[max(0, at-2):min(len(members), at+1)] {
 		found = append(found, m.Entry)
 	}
 	return found
+}
+
+func (e *Entry) unzippedName() (string, bool) {
+	name, ok := strings.CutSuffix(e.Name, ".gz")
+	return name, ok && e.Type == File
 }
 
 // compareFields orders numbers by value, so that 1.9 comes before 1.10.
@@ -222,48 +233,4 @@ func differingFields(a, b []string) int {
 		}
 	}
 	return n
-}
-
-// splitName separates the words that stay the same along a series from the
-// numbers, hashes, weekdays, months and marks of age that don't.
-func splitName(name string) (stem string, fields []string) {
-	var b strings.Builder
-	for word := range strings.FieldsFuncSeq(name, isSeparator) {
-		if isHash(word) {
-			fields = append(fields, word)
-			continue
-		}
-		for word != "" {
-			n := 1
-			for n < len(word) && isDigit(word[n]) == isDigit(word[0]) {
-				n++
-			}
-			if isDigit(word[0]) || isVaryingWord(word[:n]) {
-				fields = append(fields, word[:n])
-			} else {
-				b.WriteString(word[:n])
-			}
-			word = word[n:]
-		}
-	}
-	return b.String(), fields
-}
-
-func isSeparator(r rune) bool { return strings.ContainsRune(" -_.,:+@~", r) }
-
-func isDigit(c byte) bool { return '0' <= c && c <= '9' }
-
-func isHash(word string) bool {
-	return len(word) >= 7 && strings.Trim(word, "0123456789abcdef") == "" && strings.ContainsAny(word, "0123456789")
-}
-
-func isVaryingWord(word string) bool {
-	switch strings.ToLower(word) {
-	case "mon", "tue", "wed", "thu", "fri", "sat", "sun",
-		"monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday",
-		"jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec",
-		"old", "new", "bak", "orig", "prev", "copy", "rc", "beta":
-		return true
-	}
-	return false
 }

@@ -70,10 +70,15 @@ func (c child) load(data []byte) (*node, error) {
 		return nil, fmt.Errorf("node %s: %w", c.Name, err)
 	}
 	n.Name = c.Name
-	if n.child != c && (c.level != topLevel || n.kind != c.kind || n.Size != c.Size) {
+	if !c.describes(n.child) {
 		return nil, invalidf("node %s is not what its parent says", c.Name)
 	}
 	return n, nil
+}
+
+// describes reports whether a parent that says c is right about the node that was found.
+func (c child) describes(found child) bool {
+	return found == c || c.level == topLevel && found.kind == c.kind && found.Size == c.Size
 }
 
 // LooksLikeNode reports whether data starts as a node does. File data rarely does, but may.
@@ -91,7 +96,7 @@ func decodeNode(data []byte) (*node, error) {
 		return nil, invalidf("format version %d is not known to this program; upgrade it", data[0])
 	}
 	n := &node{child: child{kind: kind(data[1]), level: int8(data[2])}}
-	d := &decoder{fields.Reader{Rest: data[headerSize:]}}
+	d := &decoder{Reader: fields.Reader{Rest: data[headerSize:]}}
 	var err error
 	switch {
 	case n.kind == kindExtents:

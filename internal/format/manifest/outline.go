@@ -1,7 +1,6 @@
 package manifest
 
 import (
-	"bytes"
 	"context"
 	"sort"
 
@@ -26,7 +25,7 @@ func ReadOutline(ctx context.Context, src chunk.Source, old *Entry) (*Outline, e
 		if err != nil {
 			return nil, err
 		}
-		if bytes.HasPrefix(data[0], []byte{version, byte(kindDir), 0}) {
+		if isDirLeaf(data[0]) {
 			return &Outline{levels: []*row{newRow([]child{old.top()})}}, nil
 		}
 	}
