@@ -90,3 +90,11 @@ func (c *directConn) Write(p []byte) (written int, err error) {
 	}
 	return written, err
 }
+
+func (c directConn) writeNow(p []byte) (written int) {
+	_ = c.raw.Write(func(fd uintptr) bool { // Writing the rest reports a failure.
+		written, _ = transfer(unix.SYS_WRITE, fd, p)
+		return true
+	})
+	return written
+}

@@ -16,12 +16,14 @@ import (
 //	   1          1             4
 //
 // The client sends a request. The node answers with a heartbeat now and then while
-// the call lasts, and then with a reply or a failure.
+// the call lasts, and then with a reply or a failure. After a call that opens a
+// Feed, the client sends only messages, and the node only a heartbeat when asked.
 type frameKind byte
 
 const (
 	requestFrame frameKind = 'Q' // The label is the method's path.
 	purposeFrame frameKind = 'P' // The label is the Purpose of all later requests.
+	messageFrame frameKind = 'M' // A label asks for a heartbeat.
 	replyFrame   frameKind = 'R'
 	failureFrame frameKind = 'F' // The label is the Code, and the body the message.
 	readyFrame   frameKind = '+' // a heartbeat

@@ -40,6 +40,8 @@ type session struct {
 	// unread is what is left of the present request's body, and broken says that no other can follow.
 	unread int64
 	broken bool
+	// receiver is set by a call that opens a Feed.
+	receiver *Receiver
 
 	// hangUp ends the context of the calls.
 	hangUp   context.CancelFunc
@@ -61,7 +63,12 @@ func (m *Mux) serveFrames(ctx context.Context, c *acceptedConn) {
 	s.pulse = time.AfterFunc(s.interval, s.beat)
 	defer s.pulse.Stop()
 
+	ctx = context.WithValue(ctx, sessionKey{}, s)
 	for calls := ctx; !s.broken; {
+		if s.receiver != nil {
+			s.receive()
+			return
+		}
 		var deadline time.Time
 		if c.peer.Role != trust.Node {
 			deadline = time.Now().Add(idleTimeout)

@@ -7,7 +7,10 @@ import pb "go.etcd.io/raft/v3/raftpb"
 func (g *Group) AddrAfterForwarding(origin, follower Member) (addr string, err error) {
 	r := g.replica()
 	read := &pb.Message{Type: pb.MsgReadIndex.Enum(), From: &origin.Run, To: &r.id, Entries: []*pb.Entry{{Data: make([]byte, 16)}}}
-	_, err = g.serveDeliver(g.ctx, &delivery{To: address{r.epoch, r.id}, From: follower.Run, FromAddr: follower.Addr, Messages: [][]byte{marshal(read)}})
+	receiver, err := g.acceptFeed(&opening{To: address{r.epoch, r.id}, From: follower.Run, FromAddr: follower.Addr})
+	if err == nil {
+		err = receiver.Take(marshal(read))
+	}
 	r.do(func() { addr = r.link(origin.Run).addr })
 	return addr, err
 }

@@ -133,7 +133,7 @@ func Open(cfg Config) (*Group, error) {
 	helloMethod.Handle(cfg.Mux, g.peers.serveHello)
 	joinMethod.Handle(cfg.Mux, g.serveJoin)
 	pledgeMethod.Handle(cfg.Mux, g.servePledge)
-	deliverMethod.Handle(cfg.Mux, g.serveDeliver)
+	raftFeed.Handle(cfg.Mux, g.acceptFeed)
 	pageMethod.Handle(cfg.Mux, g.servePage)
 	rpc.EndRun.Handle(cfg.Mux, g.serveEndRun)
 	g.workers.Go(g.live)

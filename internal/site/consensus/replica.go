@@ -53,7 +53,7 @@ type replica struct {
 	applies  diskQueue
 	restored Position // of the last state transfer that Raft accepted, with its configuration
 	pace     pace
-	links    map[uint64]*link
+	outbox
 	proposals
 	reads
 
@@ -83,7 +83,7 @@ func startReplica(g *Group, id uint64, e epoch) *replica {
 	if err != nil {
 		panic(err) // The configuration is constant.
 	}
-	r := &replica{g: g, id: id, epoch: e, raft: node, links: map[uint64]*link{}}
+	r := &replica{g: g, id: id, epoch: e, raft: node, outbox: outbox{links: map[uint64]*link{}}}
 	r.ctx, r.cancel = context.WithCancel(g.ctx)
 	r.appends.wake, r.applies.wake = make(chan struct{}, 1), make(chan struct{}, 1)
 	r.slots = make(chan struct{}, maxProposals)
@@ -126,6 +126,7 @@ func (r *replica) do(f func()) {
 			r.follow(rd.Lead)
 		}
 	}
+	r.flush()
 }
 
 func (r *replica) route(m *pb.Message) {

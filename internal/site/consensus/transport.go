@@ -12,8 +12,6 @@ import (
 
 const (
 	callTimeout = 3 * time.Second
-	// deliveryBytes is about how much one call carries.
-	deliveryBytes = 4 << 20
 	// maxQueued bounds the messages that wait for one peer. Raft makes up for
 	// those that are dropped.
 	maxQueued = 2 * maxProposals
@@ -25,31 +23,41 @@ type address struct {
 	Run   uint64
 }
 
-type delivery struct {
+// opening introduces the Raft messages that one run sends to another.
+type opening struct {
 	To address
-	// From sends it, at FromAddr. A run that is still catching up doesn't know its leader's address.
+	// From sends them, at FromAddr. A run that is still catching up doesn't know its leader's address.
 	// The messages' own senders may be others, since a follower passes proposals and reads on.
 	From     uint64
 	FromAddr string
-	Messages [][]byte
 }
 
-var deliverMethod = rpc.Method[delivery, rpc.Empty]{
-	Path: "/consensus/deliver", Allow: rpc.SiteNodes, MaxBytes: MaxCommandBytes + 2*deliveryBytes,
+var raftFeed = rpc.Feed[opening]{Path: "/consensus/deliver", MaxBytes: MaxCommandBytes + 8<<20}
+
+// outbox holds Raft's messages until they are written. Whoever made them writes them too, once it has
+// let go of Raft, so that no other thread has to wake. What others add meanwhile shares the next write.
+type outbox struct {
+	links map[uint64]*link
+	// due are the links whose queues are to be written, and flushing says that someone is doing so.
+	due      []*link
+	flushing bool
 }
 
-// link carries messages to one run, in order, with one call at a time. Whatever
-// queues up during a call shares the next.
+// link carries messages to one run, in order.
 type link struct {
-	addr   string
-	queue  []*pb.Message
-	active bool // a goroutine is emptying the queue
+	to    uint64
+	addr  string
+	queue []*pb.Message
+	// connected says that a goroutine is opening or watching the connection, and sender is set while it is open.
+	connected bool
+	sender    *rpc.Sender
+	isDue     bool
 	// acked is the last append that this run acknowledged on the link.
 	acked entryID
 }
 
 // repeats reports whether m acknowledges only what an earlier message did, as the
-// answer to each notice of a commit does. It can wait for the next call, which
+// answer to each notice of a commit does. It can wait for the next write, which
 // the leader's heartbeats ensure.
 func (l *link) repeats(m *pb.Message) bool {
 	if m.GetType() != pb.MsgAppResp || m.GetReject() {
@@ -64,7 +72,7 @@ func (r *replica) link(run uint64) *link {
 	l := r.links[run]
 	if l == nil {
 		m, _ := r.g.membership().byRun(run)
-		l = &link{addr: m.Addr}
+		l = &link{to: run, addr: m.Addr}
 		r.links[run] = l
 	}
 	return l
@@ -80,70 +88,104 @@ func (r *replica) send(m *pb.Message) {
 		r.workers.Go(func() { r.sendState(addr, m) })
 	case len(l.queue) < maxQueued:
 		l.queue = append(l.queue, m)
-		if !l.repeats(m) && !l.active {
-			l.active = true
-			r.workers.Go(func() { r.flush(m.GetTo(), l) })
+		if !l.repeats(m) {
+			r.schedule(l)
 		}
 	}
 }
 
-func (r *replica) flush(to uint64, l *link) {
-	for {
-		var messages []*pb.Message
-		var addr string
+// schedule has the link's queue written as soon as it can be.
+func (r *replica) schedule(l *link) {
+	switch {
+	case !l.connected:
+		l.connected = true
+		addr := l.addr
+		r.workers.Go(func() { r.connect(l, addr) })
+	case l.sender != nil && !l.isDue:
+		l.isDue = true
+		r.due = append(r.due, l)
+	}
+}
+
+// connect gives a link a connection, and returns when that has failed.
+func (r *replica) connect(l *link, addr string) {
+	ctx, cancel := context.WithTimeout(r.ctx, callTimeout)
+	sender, err := raftFeed.Open(ctx, r.g.cfg.Client, addr, &opening{To: address{r.epoch, l.to}, From: r.id, FromAddr: r.g.cfg.Self.Addr})
+	cancel()
+	if err == nil {
 		r.do(func() {
-			messages, addr, l.queue = l.queue, l.addr, nil
-			l.active = len(messages) > 0
+			l.sender = sender
+			r.schedule(l)
 		})
-		if len(messages) == 0 {
-			return
-		}
-		if r.deliver(addr, to, messages) != nil {
-			r.do(func() {
-				l.queue = nil
-				r.raft.ReportUnreachable(to)
-			})
-		}
-	}
-}
-
-func (r *replica) deliver(addr string, to uint64, messages []*pb.Message) error {
-	for len(messages) > 0 {
-		d := &delivery{To: address{r.epoch, to}, From: r.id, FromAddr: r.g.cfg.Self.Addr}
-		for size := 0; size < deliveryBytes && len(messages) > 0; messages = messages[1:] {
-			encoded := marshal(messages[0])
-			d.Messages = append(d.Messages, encoded)
-			size += len(encoded)
-		}
-		if _, err := call(r.ctx, r.g.cfg.Client, deliverMethod, addr, d); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (g *Group) serveDeliver(_ context.Context, d *delivery) (*rpc.Empty, error) {
-	r, err := g.replicaAt(d.To)
-	if err != nil {
-		return nil, err
-	}
-	messages := make([]*pb.Message, len(d.Messages))
-	for i, encoded := range d.Messages {
-		messages[i] = new(pb.Message)
-		if err := proto.Unmarshal(encoded, messages[i]); err != nil {
-			return nil, rpc.Errorf(rpc.Invalid, "malformed Raft message: %w", err)
-		}
+		sender.Run(r.ctx)
 	}
 	r.do(func() {
-		r.link(d.From).addr = d.FromAddr
-		for _, m := range messages {
-			if m.GetFrom() == r.lead.Load() {
-				r.heard.Store(new(time.Now()))
-			}
-			_ = r.raft.Step(m) // It refuses strangers, and proposals that it cannot take now.
-		}
+		l.connected, l.sender, l.queue = false, nil, nil
+		r.raft.ReportUnreachable(l.to)
 	})
-	return &rpc.Empty{}, nil
+}
+
+// flush writes the queues that are due, unless someone else is at it. The caller
+// holds mu, which is let go meanwhile. What falls due by then is left to a worker.
+func (r *replica) flush() {
+	if r.flushing || len(r.due) == 0 {
+		return
+	}
+	writes := make([]link, len(r.due))
+	for i, l := range r.due {
+		writes[i] = *l
+		l.queue, l.isDue = nil, false
+	}
+	r.due, r.flushing = r.due[:0], true
+	r.mu.Unlock()
+	var failed []uint64
+	for _, l := range writes {
+		if l.sender != nil && l.sender.Send(marshalAll(l.queue)) != nil {
+			failed = append(failed, l.to)
+		}
+	}
+	r.mu.Lock()
+	r.flushing = false
+	if (len(r.due) > 0 || len(failed) > 0) && r.ctx.Err() == nil {
+		r.workers.Go(func() {
+			r.do(func() {
+				for _, to := range failed {
+					r.raft.ReportUnreachable(to)
+				}
+			})
+		})
+	}
+}
+
+func marshalAll(messages []*pb.Message) [][]byte {
+	encoded := make([][]byte, len(messages))
+	for i, m := range messages {
+		encoded[i] = marshal(m)
+	}
+	return encoded
+}
+
+func (g *Group) acceptFeed(o *opening) (rpc.Receiver, error) {
+	r, err := g.replicaAt(o.To)
+	if err != nil {
+		return rpc.Receiver{}, err
+	}
+	r.do(func() { r.link(o.From).addr = o.FromAddr })
+	return rpc.Receiver{Take: r.take, Life: r.ctx}, nil
+}
+
+func (r *replica) take(encoded []byte) error {
+	m := new(pb.Message)
+	if err := proto.Unmarshal(encoded, m); err != nil {
+		return err
+	}
+	r.do(func() {
+		if m.GetFrom() == r.lead.Load() {
+			r.heard.Store(new(time.Now()))
+		}
+		_ = r.raft.Step(m) // It refuses strangers, and proposals that it cannot take now.
+	})
+	return nil
 }
 
 func (g *Group) replicaAt(to address) (*replica, error) {
