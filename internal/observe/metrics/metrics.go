@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -72,15 +73,30 @@ func observeCalls(mux *rpc.Mux, registry prometheus.Registerer) {
 	}, []string{"method"})
 	registry.MustRegister(took)
 
-	mux.Observe(func(o rpc.Outcome) {
-		method, code := cmp.Or(o.Path, "unknown"), "ok"
-		if o.Err != nil {
-			code = string(rpc.CodeOf(o.Err))
+	type kind struct{ method, code string }
+	var mu sync.Mutex
+	observers := map[kind]func(rpc.Outcome){} // Finding series by their labels would cost as much as a small call.
+	observerOf := func(k kind) func(rpc.Outcome) {
+		mu.Lock()
+		defer mu.Unlock()
+		if observers[k] == nil {
+			calls, took := calls.WithLabelValues(k.method, k.code), took.WithLabelValues(k.method)
+			received, sent, queued := received.WithLabelValues(k.method), sent.WithLabelValues(k.method), queued.WithLabelValues(k.method)
+			observers[k] = func(o rpc.Outcome) {
+				calls.Inc()
+				received.Add(float64(o.Received))
+				sent.Add(float64(o.Sent))
+				queued.Add(o.Queued.Seconds())
+				took.Observe(o.Took.Seconds())
+			}
 		}
-		calls.WithLabelValues(method, code).Inc()
-		received.WithLabelValues(method).Add(float64(o.Received))
-		sent.WithLabelValues(method).Add(float64(o.Sent))
-		queued.WithLabelValues(method).Add(o.Queued.Seconds())
-		took.WithLabelValues(method).Observe(o.Took.Seconds())
+		return observers[k]
+	}
+	mux.Observe(func(o rpc.Outcome) {
+		k := kind{cmp.Or(o.Path, "unknown"), "ok"}
+		if o.Err != nil {
+			k.code = string(rpc.CodeOf(o.Err))
+		}
+		observerOf(k)(o)
 	})
 }

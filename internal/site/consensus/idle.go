@@ -39,14 +39,14 @@ func (a *activity) idle() bool { return time.Since(a.began)-time.Duration(a.late
 func (a *activity) pause(busy, idle time.Duration) (time.Duration, <-chan struct{}) {
 	woke := a.woke.next()
 	if !a.idle() || idle <= busy {
-		return busy, nil
+		return busy - time.Since(a.began)%busy, nil // So that a node's loops share a wake-up.
 	}
 	// By the wall clock, so that the other nodes' calls arrive while this one is awake.
 	return idle - time.Duration(time.Now().UnixNano())%idle, woke
 }
 
 // Rest is the pause of a loop that watches the site's state or its nodes. It waits
-// for d. On an idle node it waits for up to two seconds, or until either of those
+// for up to d. On an idle node it waits for up to two seconds, or until either of those
 // changes. It reports whether ctx is still live.
 func (g *Group) Rest(ctx context.Context, d time.Duration) bool {
 	d, woke := g.activity.pause(d, idleRest)

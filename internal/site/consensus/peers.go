@@ -149,12 +149,26 @@ func (p *peers) probe(ctx context.Context, addr string, w *watch) {
 			p.activity.stir()
 			p.news.fire()
 		}
+		p.rest(ctx, addr, w, vouched, err == nil && !news && self.Stage.serves() && h.Stage.serves())
+	}
+}
+
+// rest returns when the next probe of a node is due. While both nodes serve, its replies to other
+// calls show as well as a probe that it is up, and it announces any change of its stage itself.
+func (p *peers) rest(ctx context.Context, addr string, w *watch, vouched, serving bool) {
+	for began := time.Now(); ; {
 		pause, woke := p.pause(vouched)
 		select {
 		case <-ctx.Done():
+			return
 		case <-w.again:
+			return
 		case <-woke:
+			return
 		case <-time.After(pause):
+		}
+		if !serving || time.Since(p.client.Heard(addr)) > p.probeGap()/2 || time.Since(began) > idleProbe {
+			return
 		}
 	}
 }
@@ -218,7 +232,8 @@ func (p *peers) down() (addrs []string) {
 	return addrs
 }
 
-func (s stage) follows() bool { return s.Ready && s.Led && !s.Leads }
+func (s stage) serves() bool  { return s.Ready && s.Led }
+func (s stage) follows() bool { return s.serves() && !s.Leads }
 
 func (h *hello) differs(other *hello) bool {
 	return h.Run != other.Run || h.Stage != other.Stage || !slices.Equal(h.Down, other.Down)
