@@ -15,6 +15,8 @@ var Status = rpc.Method[StatusRequest, SiteStatus]{Path: "/v1/status", Allow: rp
 type StatusRequest struct {
 	// Local forbids a node that is not serving to pass the question to the leader.
 	Local bool
+	// Lineage is that of the last status which the caller got from this site, or zero.
+	Lineage uint64
 }
 
 // SiteStatus is a site as one of its nodes sees it. Without a Leader, only
@@ -28,6 +30,8 @@ type SiteStatus struct {
 	Site       string `json:"site"`
 	AnsweredBy string `json:"answered_by"`
 	Leader     string `json:"leader"`
+	// Lineage changes when the site forms anew on empty disks. If part of the status is missing, it may repeat the request's.
+	Lineage uint64 `json:"-" cbor:"lineage"`
 	// SafeToStop means that there are no StopRisks: with any one more node
 	// stopped, the site would still take backups and serve every restore.
 	SafeToStop bool     `json:"safe_to_stop_a_node"`

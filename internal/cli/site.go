@@ -158,7 +158,7 @@ func siteNewCommand(a *app) *cobra.Command {
 		Use:   "is-new NAME",
 		Short: "Say that an empty site has never run, so that it stops waiting for sites that have yet to start",
 		Long: `A site that starts empty takes itself to be rebuilding until it has heard from all the others.
-A new one knows better from the file first-start beside node.toml, if its nodes can remove that.
+A new one knows better from the file first-start beside node.toml, if that is under a week old and its nodes can remove it.
 Otherwise say so with this command. It is refused once another site has shown that it is not new.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

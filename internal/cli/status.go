@@ -13,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/cli/ui"
+	"github.com/meshvault/meshvault/internal/host/failover"
 	"github.com/meshvault/meshvault/internal/text"
 )
 
@@ -31,7 +32,7 @@ site can lose now.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			var s *api.SiteStatus
 			err := a.atSite(func(site *client.Site) (err error) {
-				if s, err = client.Call(cmd.Context(), site, api.Status, &api.StatusRequest{}); err == nil {
+				if s, err = failover.Status(cmd.Context(), a.loaded, site); err == nil {
 					site.SetLive(liveNodes(s))
 				}
 				return err

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/lab/links"
 	"github.com/meshvault/meshvault/internal/lab/mesh"
 	"github.com/meshvault/meshvault/internal/lab/proc"
@@ -118,6 +119,36 @@ func TestANewSiteIsHealthyBeforeTheOthersStart(t *testing.T) {
 	w.awaitProblem(first, "site is-new")
 	w.run(first, "site", "is-new", first.Name)
 	w.heal(first)
+}
+
+// A kit from which the nodes' folders were only copied still says that the site has never run.
+func TestAWipedSiteIsNotNewForHavingTheKitsMark(t *testing.T) {
+	t.Parallel()
+	for name, env := range map[string][]string{"its operator has seen it": nil, "the kit is old": {"MESHVAULT_CLOCK_OFFSET=720h"}} {
+		t.Run(name, func(t *testing.T) {
+			w := start(t, 2, 3)
+			a, b := w.Sites[0], w.Sites[1]
+			w.backup(a, "--wait-for", "all")
+			w.heal(a)
+			kill(b.Nodes...)
+			w.destroy(a.Nodes...)
+			for _, n := range a.Nodes {
+				w.check(config.MarkFirstStart(filepath.Join(w.Kit, "nodes", n.Name)))
+				w.check(n.Start(env...))
+			}
+			if env == nil {
+				w.eventually("the site to take itself for new", func() bool { return harness.Run(t, a, nil, "site", "lost").Exit == 0 })
+			}
+			w.awaitProblem(a, "is rebuilding")
+			w.refused(a, "is rebuilding", "site", "lost") // That waits for longer than a new site would.
+			if said := harness.Run(t, a, nil, "snapshots").Stderr; !strings.Contains(string(said), "is rebuilding") {
+				t.Errorf("the list came with %q", said)
+			}
+			w.launch(b)
+			w.heal(a)
+			w.verify(a)
+		})
+	}
 }
 
 func TestTheFirstSiteIsRebuiltAfterASecondWasAdded(t *testing.T) {

@@ -1,13 +1,16 @@
 package failover
 
 import (
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
+	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/host/cache"
@@ -18,19 +21,19 @@ import (
 // follows its site while every node is replaced. They are only places to try:
 // TLS decides who answers there. So every error here is ignored.
 
-func knownNodesFile(profile *config.Profile, site string) string {
+func memoryFile(profile *config.Profile, kind, site string) string {
 	root, err := cache.DefaultRoot()
 	if err != nil {
 		return ""
 	}
 	mesh := sha256.Sum256(profile.Credentials.RootPEM())
-	return filepath.Join(root, fmt.Sprintf("nodes-%x-%s", mesh[:8], site))
+	return filepath.Join(root, fmt.Sprintf("%s-%x-%s", kind, mesh[:8], site))
 }
 
 // KnownNodes returns the profile's addresses for a site, and those remembered.
 func KnownNodes(profile *config.Profile, site config.Site) []string {
 	addrs := slices.Clone(site.Nodes)
-	text, _ := os.ReadFile(knownNodesFile(profile, site.Name))
+	text, _ := os.ReadFile(memoryFile(profile, "nodes", site.Name))
 	for addr := range strings.FieldsSeq(string(text)) {
 		if config.CheckAddr(addr) == nil && !slices.Contains(addrs, addr) {
 			addrs = append(addrs, addr)
@@ -46,9 +49,27 @@ func RememberNodes(profile *config.Profile, site *client.Site) {
 		return
 	}
 	live, known := site.Live(), KnownNodes(profile, listed[0])
-	path := knownNodesFile(profile, site.Name)
-	if path != "" && slices.ContainsFunc(live, func(addr string) bool { return !slices.Contains(known, addr) }) {
-		_ = os.MkdirAll(filepath.Dir(path), 0o700)
-		_ = config.WriteFile(path, []byte(strings.Join(live, "\n")+"\n"))
+	if slices.ContainsFunc(live, func(addr string) bool { return !slices.Contains(known, addr) }) {
+		remember(memoryFile(profile, "nodes", site.Name), strings.Join(live, "\n"))
 	}
+}
+
+func remember(path, text string) {
+	if path != "" {
+		_ = os.MkdirAll(filepath.Dir(path), 0o700)
+		_ = config.WriteFile(path, []byte(text+"\n"))
+	}
+}
+
+// Status asks a site for its status. It also tells the site what it was at the last such
+// call: one that is wiped and cut off may have no other way to learn that it is not new.
+func Status(ctx context.Context, profile *config.Profile, site *client.Site) (*api.SiteStatus, error) {
+	path := memoryFile(profile, "lineage", site.Name)
+	text, _ := os.ReadFile(path)
+	known, _ := strconv.ParseUint(strings.TrimSpace(string(text)), 16, 64)
+	s, err := client.Call(ctx, site, api.Status, &api.StatusRequest{Lineage: known})
+	if err == nil && s.Lineage != 0 && s.Lineage != known {
+		remember(path, strconv.FormatUint(s.Lineage, 16))
+	}
+	return s, err
 }

@@ -2,12 +2,15 @@ package gossip
 
 import (
 	"context"
+	"time"
 
+	"github.com/meshvault/meshvault/internal/clock"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // receipt is a batch in the site's own log, where what a node says of it counts.
@@ -24,6 +27,7 @@ type commands struct {
 	start   consensus.Command[catalog.Beginning, rpc.Empty]
 	learn   consensus.Command[catalog.Summary, rpc.Empty]
 	alone   consensus.Command[rpc.Empty, rpc.Empty]
+	hasRun  consensus.Command[time.Time, rpc.Empty]
 	set     consensus.Command[record.Setting, rpc.Empty]
 	// introduce is no longer proposed, but older sites have it in their logs.
 	introduce consensus.Command[[]record.Site, rpc.Empty]
@@ -32,7 +36,7 @@ type commands struct {
 // Commands returns what the site's Raft group must know to apply.
 func Commands(c *catalog.Catalog) []consensus.AnyCommand {
 	all := newCommands(c)
-	return []consensus.AnyCommand{all.receive, all.start, all.learn, all.alone, all.set, all.introduce}
+	return []consensus.AnyCommand{all.receive, all.start, all.learn, all.alone, all.hasRun, all.set, all.introduce}
 }
 
 func newCommands(c *catalog.Catalog) commands {
@@ -59,6 +63,10 @@ func newCommands(c *catalog.Catalog) commands {
 			c.GoOnAlone(tx)
 			return nil
 		}),
+		hasRun: consensus.Change("catalog.has-run", func(tx kv.Tx, now *time.Time) error {
+			c.HasRunBefore(tx, *now)
+			return nil
+		}),
 		introduce: consensus.Change("catalog.introduce", func(tx kv.Tx, sites *[]record.Site) error {
 			c.Introduce(tx, *sites)
 			return nil
@@ -72,5 +80,22 @@ func newCommands(c *catalog.Catalog) commands {
 // Set proposes catalog.Catalog.Set, and returns once this node has applied it.
 func (g *Gossip) Set(ctx context.Context, topic, key string, value []byte) error {
 	_, err := g.commands.set.Propose(ctx, g.config.Group, &record.Setting{Topic: topic, Key: key, Value: value})
+	return err
+}
+
+// HasRunBefore proposes catalog.Catalog.HasRunBefore, unless that can have no effect.
+func (g *Gossip) HasRunBefore(ctx context.Context) error {
+	// A site that has yet to start its catalog is waited for, since it may be about to take itself for new.
+	for g.mayAnswer() != nil {
+		if !wait.Sleep(ctx, lookEvery) {
+			return g.mayAnswer()
+		}
+	}
+	assumes := false
+	g.config.Group.Look(func(r kv.Reader) { assumes = g.config.Catalog.AssumesNew(r) })
+	if !assumes {
+		return nil
+	}
+	_, err := g.commands.hasRun.Propose(ctx, g.config.Group, new(clock.Now()))
 	return err
 }

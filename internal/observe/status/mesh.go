@@ -28,12 +28,25 @@ const greetingTime = 4 * time.Second
 // Catalog is the Section on snapshots and on contact with the other sites.
 func Catalog(group *consensus.Group, cat *catalog.Catalog, links *gossip.Gossip, trash *expiry.Expiry) Section {
 	return func(ctx context.Context, s *api.SiteStatus) error {
+		if s.Lineage != 0 && s.Lineage != group.Lineage() {
+			telling, cancel := context.WithTimeout(ctx, busyPatience)
+			defer cancel()
+			if err := links.HasRunBefore(telling); err != nil {
+				return err
+			}
+		}
+		s.Lineage = group.Lineage()
 		// The contacts come first, so that the state has whatever a first contact has brought.
-		contacts, err := links.LeaderContacts(ctx)
+		asking, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		contacts, err := links.LeaderContacts(asking)
 		if err != nil {
 			s.Warn("the links to the other sites are unknown: %v", err)
 		}
-		return group.Read(ctx, func(r kv.Reader) error {
+		if err := catchUp(ctx, group); err != nil {
+			return err
+		}
+		group.Look(func(r kv.Reader) {
 			counts, short := cat.Counts(r), trash.Shortfall(r)
 			s.Snapshots = api.SnapshotCounts{Listed: counts.Visible, Pending: counts.Pending - short.Lost, Lost: short.Lost, Trashed: counts.Trashed}
 			if short.Lost > 0 {
@@ -46,8 +59,8 @@ func Catalog(group *consensus.Group, cat *catalog.Catalog, links *gossip.Gossip,
 			s.Holdbacks = trash.Holdbacks(r)
 			describeStanding(s, cat, r, contacts)
 			describePeers(s, contacts, cat.Retired(r), short.OnlyAt)
-			return nil
 		})
+		return nil
 	}
 }
 
@@ -101,6 +114,8 @@ func describePeers(s *api.SiteStatus, contacts []gossip.Contact, retired map[str
 // Replication is the Section on what the site is fetching. It must follow Catalog.
 func Replication(replicator *replicate.Replicator) Section {
 	return func(ctx context.Context, s *api.SiteStatus) error {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
 		report, err := replicator.Report(ctx)
 		if err != nil {
 			s.Warn("the state of replication is unknown: %v", err)

@@ -10,18 +10,21 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 const (
-	// patience outlasts an election. It is what each step of a report is given.
+	// patience outlasts an election. It is what a call to another node is given.
 	patience = 2 * time.Second
+	// busyPatience is how long a node that hears its leader is given to apply what the site has committed.
+	busyPatience = 20 * time.Second
 	// lagLimit is how many log entries a node may be behind and count as caught up.
 	// It covers what a busy site commits between two probes.
 	lagLimit = 20_000
 )
 
 // Section adds one part's view to a status, with any problems, warnings and
-// reasons not to stop a node. It runs only on a node that is up to date.
+// reasons not to stop a node. It runs only on a node that is up to date, and bounds its own waits.
 type Section func(context.Context, *api.SiteStatus) error
 
 // Reporter answers for one node.
@@ -41,23 +44,25 @@ func (r *Reporter) Serve(mux *rpc.Mux) {
 		if leader, ok := r.Group.LeaderElsewhere(); ok && !req.Local && r.Group.Blocked() != "" {
 			ctx, cancel := context.WithTimeout(ctx, 2*patience)
 			defer cancel()
-			if s, err := api.Status.Call(ctx, r.Client, leader, &api.StatusRequest{Local: true}); err == nil {
+			if s, err := api.Status.Call(ctx, r.Client, leader, &api.StatusRequest{Local: true, Lineage: req.Lineage}); err == nil {
 				return s, nil
 			}
 		}
-		return r.Report(ctx), nil
+		return r.report(ctx, req.Lineage), nil
 	})
 }
 
 // Report describes the site as this node sees it. Whatever it cannot find out
 // counts as a problem, so a site is never called healthy for lack of news.
-func (r *Reporter) Report(ctx context.Context) *api.SiteStatus {
+func (r *Reporter) Report(ctx context.Context) *api.SiteStatus { return r.report(ctx, 0) }
+
+func (r *Reporter) report(ctx context.Context, knownLineage uint64) *api.SiteStatus {
 	s := &api.SiteStatus{
-		Site: r.Site, AnsweredBy: r.Group.Self().Name,
+		Site: r.Site, AnsweredBy: r.Group.Self().Name, Lineage: knownLineage,
 		Problems: []string{}, StopRisks: []string{}, Warnings: []string{}, Nodes: []api.NodeStatus{}, Peers: []api.PeerStatus{},
 	}
 	sections := r.Sections
-	if err := run(ctx, s, r.findLeader); err != nil {
+	if err := r.findLeader(ctx, s); err != nil {
 		s.Problem("%v", err)
 		s.StopRisk("the site is not serving")
 		sections = nil
@@ -65,7 +70,7 @@ func (r *Reporter) Report(ctx context.Context) *api.SiteStatus {
 	r.describeNodes(s)
 	r.describeVersions(ctx, s)
 	for _, section := range sections {
-		if err := run(ctx, s, section); err != nil {
+		if err := section(ctx, s); err != nil {
 			s.Problem("part of the status is missing: %v", err)
 			s.StopRisk("part of the status is missing")
 		}
@@ -74,14 +79,8 @@ func (r *Reporter) Report(ctx context.Context) *api.SiteStatus {
 	return s
 }
 
-func run(ctx context.Context, s *api.SiteStatus, section Section) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	return section(ctx, s)
-}
-
 func (r *Reporter) findLeader(ctx context.Context, s *api.SiteStatus) error {
-	_, err := r.Group.Barrier(ctx)
+	err := catchUp(ctx, r.Group)
 	if leader, ok := r.Group.Leader(); ok && err == nil {
 		s.Leader = leader.Name
 		return nil
@@ -89,7 +88,22 @@ func (r *Reporter) findLeader(ctx context.Context, s *api.SiteStatus) error {
 	if why := r.Group.Blocked(); why != "" {
 		return fmt.Errorf("%s: %s", s.AnsweredBy, why)
 	}
-	return fmt.Errorf("%s: the leader is not answering", s.AnsweredBy)
+	return fmt.Errorf("%s: it hears its leader, but has not caught up in %v; it is overloaded, or cut off one way", s.AnsweredBy, busyPatience)
+}
+
+// catchUp returns once this node has applied all that was committed when it was called. It gives
+// up soon if the site can't serve. A node that is only busy, as while it reads a long history, is waited for.
+func catchUp(ctx context.Context, group *consensus.Group) error {
+	ctx, cancel := context.WithTimeout(ctx, busyPatience)
+	defer cancel()
+	go func() {
+		for pause := patience; wait.Sleep(ctx, pause) && group.Blocked() == ""; {
+			pause = patience / 8
+		}
+		cancel()
+	}()
+	_, err := group.Barrier(ctx)
+	return err
 }
 
 func (r *Reporter) describeNodes(s *api.SiteStatus) {

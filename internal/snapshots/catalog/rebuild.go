@@ -29,8 +29,8 @@ const (
 	Fetching
 )
 
-// rebuild is the row that exists while the site is rebuilding. Only Start and
-// Learn create it.
+// rebuild is the row that exists while the site is rebuilding. Only Start,
+// Learn and HasRunBefore create it.
 type rebuild struct {
 	Stage      Stage
 	RolledBack bool
@@ -192,9 +192,30 @@ func (c *Catalog) MayGoOnAlone(r kv.Reader) bool {
 // The leader calls it once the others have had a moment to answer.
 func (c *Catalog) GoOnAlone(tx kv.Tx) {
 	if c.MayGoOnAlone(tx) {
-		u := c.begin(tx)
-		u.endReplay(loadRebuild(tx))
+		u, b := c.begin(tx), loadRebuild(tx)
+		if b.New {
+			tx.Set(assumedRow.key(), nil)
+		}
+		u.endReplay(b)
 		u.finish()
+	}
+}
+
+// AssumesNew reports whether the site takes itself for new on no other word than
+// the mark of a first start, which may be a copy, and has yet to hear from any of its peers.
+func (c *Catalog) AssumesNew(r kv.Reader) bool {
+	_, assumed := r.Get(assumedRow.key())
+	if b := loadRebuild(r); !assumed && (!b.replaying() || !b.New) || loadState(r).Synced {
+		return false
+	}
+	return !slices.ContainsFunc(slices.Collect(maps.Values(c.Authors(r))), func(site string) bool { return site != c.Site })
+}
+
+// HasRunBefore begins a rebuild at a site that AssumesNew, on the word of someone who knew it with other disks.
+func (c *Catalog) HasRunBefore(tx kv.Tx, now time.Time) {
+	if c.AssumesNew(tx) {
+		tx.Delete(assumedRow.key())
+		kv.Store(tx, rebuildRow.key(), &rebuild{Stage: Replaying, LeastOrder: orderAt(now)})
 	}
 }
 
@@ -203,7 +224,6 @@ func (c *Catalog) DeclareNew(tx kv.Tx) error {
 	b := loadRebuild(tx)
 	switch {
 	case b == nil:
-		return nil
 	case b.Returned || c.halfway(tx):
 		return rpc.Errorf(rpc.Conflict, "%s, and another site has a history for it to read; wait for that, "+
 			"or `meshvault site retire` the sites that are gone for good", c.Rebuild(tx))
@@ -213,6 +233,7 @@ func (c *Catalog) DeclareNew(tx kv.Tx) error {
 		u.endReplay(b)
 		u.finish()
 	}
+	tx.Delete(assumedRow.key())
 	return nil
 }
 

@@ -16,6 +16,7 @@ type table byte
 const (
 	stateRow   table = '0' //                           -> state
 	rebuildRow table = '1' //                         -> rebuild, while there is one
+	assumedRow table = '2' //  -> nothing, if only the mark of a first start has ended a rebuild
 
 	logTable       table = 'v' // log                    -> logHead
 	recordTable    table = 'j' // dot                    -> arrival count, signed record
