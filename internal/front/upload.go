@@ -66,7 +66,7 @@ func (f *front) upload(ctx context.Context, req *api.UploadRequest) (*api.Upload
 	if err := f.Meter.Charge(ctx, size); err != nil {
 		return nil, err
 	}
-	staged, err := f.Store.Submit(ctx, blocks)
+	staged, err := f.Store.Submit(ctx, blocks, req.Memory())
 	if err != nil {
 		return nil, err
 	}

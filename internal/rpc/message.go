@@ -5,6 +5,8 @@ import (
 	"math"
 
 	"github.com/fxamacker/cbor/v2"
+
+	"github.com/meshvault/meshvault/internal/buffer"
 )
 
 // Bulk carries raw bytes beside a request or reply that embeds it.
@@ -13,6 +15,21 @@ type Bulk struct {
 	Parts [][]byte `cbor:"-" json:"-"`
 	// Lent are buffers that go back to package buffer once a reply has been sent.
 	Lent [][]byte `cbor:"-" json:"-"`
+	// Retained is released then too.
+	Retained *buffer.Shared `cbor:"-" json:"-"`
+
+	memory *buffer.Shared
+}
+
+// Memory returns the buffer that the request of a method which Borrows lies in, for a handler that wants to retain it.
+func (b *Bulk) Memory() *buffer.Shared { return b.memory }
+
+// release gives back the memory of a reply that has been sent.
+func (b *Bulk) release() {
+	for _, lent := range b.Lent {
+		buffer.Put(lent)
+	}
+	b.Retained.Release()
 }
 
 // Bytes returns the bulk in one piece. It copies only if there are several.

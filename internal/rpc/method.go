@@ -31,7 +31,7 @@ type Method[Req, Resp any] struct {
 	// Prompt calls never wait their turn. They must be small and return at once.
 	Prompt bool
 	// Borrows says that nothing refers to a request's bulk once the handler has
-	// returned, so its memory can be used again.
+	// returned, so its Memory can be used again.
 	Borrows bool
 	// Lends says that a reply's memory comes from package buffer. Its Bulk has it in
 	// Lent, for the caller to put back, or to pass on in a reply of its own.
@@ -47,10 +47,13 @@ func (m Method[Req, Resp]) Handle(mux *Mux, handler func(context.Context, *Req) 
 	if r.maxBytes == 0 {
 		r.maxBytes = DefaultMaxBytes
 	}
-	r.serve = func(ctx context.Context, body []byte, lent *[][]byte) (message, error) {
+	r.serve = func(ctx context.Context, body []byte, memory *buffer.Shared, sent *Bulk) (message, error) {
 		req := new(Req)
 		if err := decode(body, req); err != nil {
 			return nil, Errorf(Invalid, "malformed request: %v", err)
+		}
+		if carrier, ok := any(req).(bulkCarrier); ok {
+			carrier.bulk().memory = memory
 		}
 		var resp *Resp
 		err := mux.intercepted(ctx, Request{m.Path, m.Allow, req, func() any { return resp }}, func() (err error) {
@@ -64,7 +67,7 @@ func (m Method[Req, Resp]) Handle(mux *Mux, handler func(context.Context, *Req) 
 			resp = new(Resp)
 		}
 		if carrier, ok := any(resp).(bulkCarrier); ok {
-			*lent = append(*lent, carrier.bulk().Lent...)
+			*sent = *carrier.bulk()
 		}
 		return encode(resp)
 	}

@@ -42,7 +42,7 @@ type route struct {
 	maxBytes, reserve       int64
 	prompt, serial, borrows bool
 	nodes                   *stages
-	serve                   func(ctx context.Context, body []byte, lent *[][]byte) (message, error)
+	serve                   func(ctx context.Context, body []byte, memory *buffer.Shared, sent *Bulk) (message, error)
 }
 
 // Outcome describes a finished call.
@@ -252,10 +252,11 @@ func (m *Mux) admitAndServe(ctx context.Context, r *route, c call, outcome *Outc
 		return err
 	}
 	var body []byte
-	var lent [][]byte
+	var memory *buffer.Shared
+	var sent Bulk
 	if r.borrows {
 		body = buffer.Get(int(c.size))
-		lent = append(lent, body)
+		memory = buffer.Share(body)
 	} else {
 		body = make([]byte, c.size)
 	}
@@ -273,7 +274,7 @@ func (m *Mux) admitAndServe(ctx context.Context, r *route, c call, outcome *Outc
 	if err := t.enter(ctx, stages.working, callOverhead+c.size+items*itemBytes+r.reserve); err != nil {
 		return err
 	}
-	reply, err := m.serve(ctx, r, body, &lent)
+	reply, err := m.serve(ctx, r, body, memory, &sent)
 	if err != nil {
 		return err
 	}
@@ -287,19 +288,18 @@ func (m *Mux) admitAndServe(ctx context.Context, r *route, c call, outcome *Outc
 	}
 	outcome.Sent = reply.size()
 	_ = c.stream.writeReply(ctx, reply, r.serial) // Then the caller has gone.
-	for _, b := range lent {
-		buffer.Put(b)
-	}
+	sent.release()
+	memory.Release()
 	return nil
 }
 
 // serve keeps a bug in one handler from taking the node down.
-func (m *Mux) serve(ctx context.Context, r *route, body []byte, lent *[][]byte) (reply message, err error) {
+func (m *Mux) serve(ctx context.Context, r *route, body []byte, memory *buffer.Shared, sent *Bulk) (reply message, err error) {
 	defer func() {
 		if p := recover(); p != nil {
 			m.log.Error("handler panicked", "method", r.path, "panic", fmt.Sprint(p), "stack", string(debug.Stack()))
 			err = Errorf(Internal, "node %s hit a bug in %s; its log has the details", m.addr, r.path)
 		}
 	}()
-	return r.serve(ctx, body, lent)
+	return r.serve(ctx, body, memory, sent)
 }

@@ -21,6 +21,8 @@ const (
 type body struct {
 	segment segment.Segment
 	data    []byte
+	// memory has data, unless it is nil.
+	memory *buffer.Shared
 }
 
 func (b *body) weight() int {
@@ -70,6 +72,7 @@ func newBodies(budget int) *bodies {
 	return &bodies{budget: budget, byID: map[segment.ID]*list.Element{}}
 }
 
+// put takes over the caller's use of the body's memory.
 func (c *bodies) put(id segment.ID, b *body) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -91,6 +94,7 @@ func (c *bodies) put(id segment.ID, b *body) {
 	}
 }
 
+// get returns nil, or a body whose memory it has retained for the caller.
 func (c *bodies) get(id segment.ID) *body {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -103,7 +107,18 @@ func (c *bodies) get(id segment.ID) *body {
 		k.read = true
 		c.unread -= k.weight()
 	}
+	k.memory.Retain()
 	return k.body
+}
+
+func (c *bodies) drop(ids ...segment.ID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, id := range ids {
+		if e := c.byID[id]; e != nil {
+			c.remove(e)
+		}
+	}
 }
 
 // crowded reports that bodies are made faster than the links take them, so
@@ -129,4 +144,5 @@ func (c *bodies) remove(e *list.Element) {
 	if !k.read {
 		c.unread -= k.weight()
 	}
+	k.memory.Release()
 }

@@ -30,20 +30,30 @@ func (d *director) startFetch(f schedule.Fetch) {
 		want: want{f.Segment.Segment, f.Size}, From: source{Site: f.From.Site, Node: f.From.Node, Ready: f.From.Ready, Turn: f.Failures},
 		Offered: f.Offered, Plain: f.Plain, Old: f.Backlog, After: d.Group.Committed(), Patience: f.Patience,
 	}
-	order.Claimed = d.claims.claim(a, t, order.Segment.Names)
+	order.Unneeded, order.Drop = d.claims.claim(a, t, order.Segment.Names), d.holders.takeUnwanted(a.node.ID)
+	if !d.full {
+		order.Run = new(runOf(f))
+	}
 	if f.Inline {
 		order.Body = f.Body
 	} else if f.From.Node == "" && !f.Offered {
 		order.Snapshot = new(t.ID)
 	}
 	order.Effort = d.thrift.effort
+	lookUp := d.joinLookup(f, order)
 	ctx, recall := context.WithCancel(d.ctx)
 	d.fetches[f.Segment] = recall
 	d.wg.Go(func() {
 		defer wait.Wake(d.wake)
 		defer recall()
-		d.carry(ctx, f, a, order)
+		began := time.Now()
+		lookUp(ctx)
+		d.carry(ctx, f, a, order, began)
 	})
+}
+
+func runOf(f schedule.Fetch) store.Run {
+	return store.Run{ID: store.RunID(f.Transfer.Backup), Position: f.Run<<8 + uint64(f.Part)}
 }
 
 // unpacker returns the node that should store a segment. Whole chunks are many bytes and little work, so
@@ -57,8 +67,7 @@ func (d *director) unpacker(f schedule.Fetch) consensus.Member {
 
 // carry has a node fetch the segment and add it to an open pack. The link is free,
 // and other sites may ask for the segment, as soon as its bytes have arrived.
-func (d *director) carry(ctx context.Context, f schedule.Fetch, a *attempt, order *fetchOrder) {
-	began := time.Now()
+func (d *director) carry(ctx context.Context, f schedule.Fetch, a *attempt, order *fetchOrder, began time.Time) {
 	result, err := consensus.CallMember(ctx, d.Group, d.Client, a.node, doFetch, order)
 	if err == nil && result.Failure != nil {
 		err = result.Failure
@@ -82,11 +91,12 @@ func (d *director) carry(ctx context.Context, f schedule.Fetch, a *attempt, orde
 	brought := fetched && result.Unpack != nil
 	if brought {
 		wait.Wake(d.wake)
-		if result.Unpack.ID == f.ID && !f.Inline {
+		if result.Relayable {
 			d.announce(announcements{Held: []holding{{ID: f.ID, Node: a.node.Addr}}})
 		}
-		result.Unpack.Run = store.Run{ID: a.run, Position: f.Run<<8 + uint64(f.Part)}
-		result.Unpack.Flush = wasFull
+	}
+	if brought && !result.Unpacked {
+		result.Unpack.Run, result.Unpack.Flush = runOf(f), wasFull
 		_, err = consensus.CallMember(d.ctx, d.Group, d.Client, a.node, doUnpack, result.Unpack)
 	}
 	if err != nil {
@@ -96,7 +106,7 @@ func (d *director) carry(ctx context.Context, f schedule.Fetch, a *attempt, orde
 			"expected", f.Size, "moved", result.Moved, "fetch", took, "on_link", result.OnLink, "unpack", time.Since(began)-took)
 	}
 	full := rpc.CodeOf(err) == rpc.Full
-	if full || brought && wasFull && err == nil {
+	if full || brought && !result.Unpacked && wasFull && err == nil {
 		d.setFull(full)
 	}
 	if full {
@@ -108,6 +118,9 @@ func (d *director) carry(ctx context.Context, f schedule.Fetch, a *attempt, orde
 	d.unpacking--
 	if brought && err == nil {
 		d.claims.staged(a)
+		if result.Relayable {
+			d.holders.note(time.Now(), f.ID, f.From.Site, a.node.ID)
+		}
 		if f.Offered {
 			f.Transfer.Node = a.node.ID
 		}

@@ -44,6 +44,9 @@ type director struct {
 	// unpacking counts the segments between a link and an open pack.
 	unpacking int
 	claims    claims
+	holders   holders
+	// lookup is the one that fetches may still join, or nil.
+	lookup *sharedLookup
 	// full says that the last segment found no room. Until one does, they are fetched one at a time.
 	full     bool
 	meters   map[string]*meter
@@ -95,7 +98,11 @@ func (d *director) tune() {
 			d.queue.Link(site).Tune(false, 0, 0)
 		}
 	}
+	d.holders.listening = d.holders.listening[:0]
 	for _, p := range peers {
+		if p.listens() {
+			d.holders.listening = append(d.holders.listening, p.site)
+		}
 		link, reachable := d.queue.Link(p.site), p.Reachable()
 		if reachable && !link.Reachable() {
 			wait.Wake(d.healed)
@@ -175,6 +182,7 @@ func (d *director) hear(n *passedNews) (*newsReply, error) {
 		d.meter(n.From).total += int64(len(o.Body))
 		d.thrift.noteWork(now)
 		d.Log.Debug("heard an offer", "backup", [16]byte(o.Backup), "from", n.From, "size", o.Size, "bases", len(o.Segment.Bases), "later", o.Later, "ago", now.Sub(time.UnixMicro(int64(o.Run))))
+		d.holders.note(now, wants[i].ID, n.From, 0)
 		taken := deferredOffer{o.Backup, applied, wants[i], schedule.Source{Site: n.From, Node: n.News.Node, Ready: o.Ready}}
 		if o.Later && o.Body == nil && d.thrift.defers(taken) {
 			d.queue.StillRunning(now, o.Backup)
@@ -191,6 +199,7 @@ func (d *director) hear(n *passedNews) (*newsReply, error) {
 	}
 	for _, h := range n.News.Held {
 		d.queue.Announced(h.ID, schedule.Source{Site: n.From, Node: h.Node, Ready: true})
+		d.holders.note(now, h.ID, n.From, 0)
 	}
 	return &newsReply{Epoch: d.queue.Link(n.From).Epoch(), Full: !d.queue.TakesOffers()}, nil
 }

@@ -94,7 +94,7 @@ func (r *Replicator) serveHere(ctx context.Context, req *segmentRequest) (reply 
 	if req.Effort >= segment.Strong && b.couldShrink() {
 		b = r.recode(ctx, b, req.Effort)
 	}
-	return &segmentReply{Bulk: rpc.Bulk{Parts: [][]byte{b.data}}}, nil
+	return &segmentReply{Bulk: rpc.Bulk{Parts: [][]byte{b.data}, Retained: b.memory}}, nil
 }
 
 // shared makes a body once for all who ask for it under that key meanwhile, and keeps it for other sites.

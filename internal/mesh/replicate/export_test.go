@@ -7,6 +7,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/format/segment"
+	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 // Unread is the weight of the node's bodies that no site has asked for.
@@ -45,4 +46,16 @@ func Cut(items []manifest.Item) (segments []segment.Segment) {
 func (r *Replicator) ServePlan(ctx context.Context, id record.ID, root chunk.Name) error {
 	_, err := r.servePlan(ctx, &planRequest{Snapshot: id, Root: root})
 	return err
+}
+
+// LeaveToUnpack keeps a call that is a fetch from staging its segment itself.
+func LeaveToUnpack(call rpc.Request) {
+	if order, ok := call.Body.(*fetchOrder); ok {
+		order.Run = nil
+	}
+}
+
+// HasStaged reports whether a call that has succeeded has added a segment to an open pack.
+func HasStaged(call rpc.Request) bool {
+	return call.Path == doUnpack.Path || call.Path == doFetch.Path && call.Reply().(*fetchResult).Unpacked
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/cpu"
 	"github.com/meshvault/meshvault/internal/format/segment"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/store"
@@ -23,14 +24,15 @@ func (w want) gainsLittle() bool {
 
 // fetch brings what the site lacks of one segment into this node's memory.
 func (r *Replicator) fetch(ctx context.Context, o *fetchOrder) (*fetchResult, error) {
+	r.bodies.drop(o.Drop...)
 	whole := o.Segment
-	presence, err := r.Store.Have(ctx, slices.Concat(whole.Names, whole.Bases), o.After)
+	presence, err := r.presence(ctx, o)
 	if err != nil {
 		return nil, err
 	}
 	var s segment.Segment
 	for i, name := range whole.Names {
-		if presence[i].State == store.Absent && (i >= len(o.Claimed) || !o.Claimed[i]) {
+		if presence[i].State == store.Absent && (i >= len(o.Unneeded) || !o.Unneeded[i]) {
 			s.Names = append(s.Names, name)
 		}
 	}
@@ -63,18 +65,55 @@ func (r *Replicator) fetch(ctx context.Context, o *fetchOrder) (*fetchResult, er
 			return failed(err), nil
 		}
 		b.data, result.Moved, result.OnLink = reply.Bytes(), len(reply.Bytes()), time.Since(began)-reply.Work
+		b.memory = buffer.Share(reply.Lent[0])
 	}
 	result.Opened = b.opened()
-	r.bodies.put(result.Unpack.ID, b)
+	result.Relayable = o.Body == nil && result.Unpack.ID == whole.ID()
+	// What takes only a moment spares the leader a second call. If it fails, that call says why.
+	if o.Run != nil && b.isLight() && !result.Unpack.Surplus && r.Store.HasRoom(len(b.data)) {
+		result.Unpacked = r.stage(ctx, b, &unpackOrder{Run: *o.Run}) == nil
+	}
+	if result.Unpacked && !result.Relayable {
+		b.memory.Release()
+	} else {
+		r.bodies.put(result.Unpack.ID, b)
+	}
 	return result, nil
 }
 
-// unpack decodes a fetched segment and adds its chunks to an open pack.
+// presence returns what the site holds of the order's names and bases, except where Unneeded tells.
+func (r *Replicator) presence(ctx context.Context, o *fetchOrder) ([]store.Presence, error) {
+	names := slices.Concat(o.Segment.Names, o.Segment.Bases)
+	if o.LookedUp {
+		return make([]store.Presence, len(names)), nil
+	}
+	return r.Store.Have(ctx, names, o.After)
+}
+
+// isLight reports whether decoding the body is little more than hashing it.
+func (b *body) isLight() bool {
+	parsed, err := segment.Parse(b.data, len(b.segment.Bases))
+	return err == nil && len(b.segment.Bases) == 0 && !parsed.HasOpened() && parsed.Work() < cpu.MuchWork
+}
+
+// unpack stages a fetched segment.
 func (r *Replicator) unpack(ctx context.Context, p *unpackOrder) (*rpc.Empty, error) {
 	b := r.bodies.get(p.ID)
 	if b == nil {
 		return nil, rpc.Errorf(rpc.NotFound, "the segment was dropped before it was unpacked")
 	}
+	defer b.memory.Release()
+	if err := r.stage(ctx, b, p); err != nil {
+		return nil, err
+	}
+	if p.Flush {
+		return r.flush(ctx, &flushOrder{Runs: []store.RunID{p.Run.ID}})
+	}
+	return &rpc.Empty{}, nil
+}
+
+// stage decodes a body and adds its chunks to an open pack.
+func (r *Replicator) stage(ctx context.Context, b *body, p *unpackOrder) error {
 	var loan buffer.Loan
 	defer loan.End()
 	blocks, err := r.decode(ctx, b, &loan)
@@ -82,17 +121,13 @@ func (r *Replicator) unpack(ctx context.Context, p *unpackOrder) (*rpc.Empty, er
 		blocks, err = r.Store.Lacking(ctx, blocks)
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
-	staged, err := r.Store.Stage(ctx, p.Run, blocks)
-	if err != nil {
-		return nil, err
+	staged, err := r.Store.Stage(ctx, p.Run, blocks, b.memory)
+	if err == nil {
+		r.open.add(p.Run.ID, staged)
 	}
-	r.open.add(p.Run.ID, staged)
-	if p.Flush {
-		return r.flush(ctx, &flushOrder{Runs: []store.RunID{p.Run.ID}})
-	}
-	return &rpc.Empty{}, nil
+	return err
 }
 
 // flush returns once what this node has unpacked of those runs is durable.

@@ -33,7 +33,7 @@ var (
 
 // Calls between a link's gateway and the other nodes of its site.
 var (
-	doImport = rpc.Method[importOrder, segmentReply]{Path: "/v1/replicate/import", Allow: rpc.SiteNodes, MaxBytes: maxMessage + 1024, Reserve: 2 << 20}
+	doImport = rpc.Method[importOrder, segmentReply]{Path: "/v1/replicate/import", Allow: rpc.SiteNodes, MaxBytes: maxMessage + 1024, Reserve: 2 << 20, Lends: true}
 	doExport = rpc.Method[segmentRequest, segmentReply]{Path: "/v1/replicate/export", Allow: rpc.SiteNodes, MaxBytes: maxMessage, Reserve: 2 << 20, Lends: true}
 )
 
@@ -169,8 +169,14 @@ type fetchOrder struct {
 	From source
 	// Body, if it came with the offer, saves the fetch.
 	Body []byte
-	// Claimed marks the names that are already on their way in other segments.
-	Claimed []bool
+	// Unneeded marks the names that are already on their way in other segments,
+	// and if the leader has LookedUp the names also those that the site holds.
+	Unneeded []bool
+	LookedUp bool
+	// Run is where the chunks belong. It is nil if they must wait for an unpackOrder.
+	Run *store.Run
+	// Drop names earlier bodies that no site will ask for.
+	Drop []segment.ID
 	// Offered says that no snapshot has asked for the segment, so it may be passed over.
 	Offered bool
 	// Plain forbids deltas.
@@ -189,10 +195,13 @@ type fetchResult struct {
 	Moved int
 	// OnLink is the time that they and their request spent on it.
 	OnLink time.Duration
+	// Relayable says that the whole of the ordered segment came, and that the node keeps its body.
+	Relayable bool
 	// Opened says that they were of compressed files.
 	Opened bool
-	// Unpack is nil if nothing was needed.
-	Unpack *unpackOrder
+	// Unpack is nil if nothing was needed. Unpacked says that it has been carried out already.
+	Unpack   *unpackOrder
+	Unpacked bool
 	// Failure is what went wrong at the other site or on the way, if anything did.
 	Failure *failure
 }

@@ -89,7 +89,7 @@ func TestWhatALeaderLeftInOpenPacksIsNotFetchedAgain(t *testing.T) {
 	var unpacked atomic.Int64
 	b.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
 		err := handle()
-		if call.Path == unpackPath && err == nil {
+		if err == nil && replicate.HasStaged(call) {
 			unpacked.Add(1)
 		}
 		return err

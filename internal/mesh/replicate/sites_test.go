@@ -18,6 +18,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/gossip/gossiptest"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/mesh/replicate"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
 )
@@ -188,6 +189,7 @@ func TestAFullSiteDoesNotFetchWhatItCannotKeep(t *testing.T) {
 	var refused atomic.Int64
 	b.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
 		if call.Path != unpackPath {
+			replicate.LeaveToUnpack(call)
 			return handle()
 		}
 		refused.Add(1)

@@ -123,11 +123,13 @@ type Stats struct {
 	Rate, Speed, Cap float64
 	// Owed is the bytes that the site could send and this one lacks.
 	Owed int64
+	// Asked is those of them that have been asked for.
+	Asked int64
 }
 
 // Stats returns the link's present figures.
 func (l *Link) Stats() Stats {
-	return Stats{l.trip, cmp.Or(l.rate, l.best), l.speed(), l.limit.rate, l.waiting.upTo(history) + l.load}
+	return Stats{l.trip, cmp.Or(l.rate, l.best), l.speed(), l.limit.rate, l.waiting.upTo(history) + l.load, l.load}
 }
 
 // Soonest returns how long that many bytes would take if they were asked for now, and passed all else.

@@ -152,7 +152,7 @@ func TestWritesWaitForAnIndexThatIsStepsBehind(t *testing.T) {
 	impatient, cancel := context.WithCancel(t.Context())
 	cancel()
 	heldBack := func() bool {
-		_, err := s.Store(2).Stage(impatient, store.Run{}, nil)
+		_, err := s.Store(2).Stage(impatient, store.Run{}, nil, nil)
 		return err != nil
 	}
 	s.Eventually("a write to be held back", heldBack)

@@ -22,15 +22,3 @@ func (s *Store) Lacking(ctx context.Context, blocks []block.Block) ([]block.Bloc
 		return keep
 	}), nil
 }
-
-// Put stores the chunks of blocks that the site lacks.
-func (s *Store) Put(ctx context.Context, blocks []block.Block) error {
-	if err := s.Index.Pace(ctx); err != nil {
-		return err
-	}
-	lacking, err := s.Lacking(ctx, blocks)
-	if err != nil {
-		return err
-	}
-	return s.Write(ctx, lacking)
-}

@@ -56,8 +56,8 @@ func (s Space) TakesCopies(bytes uint64) error {
 	return nil
 }
 
-// admitCopies counts blocks from another site against the room, until landed is called.
-func (s *Store) admitCopies(ctx context.Context, blocks []block.Block) (landed func(), err error) {
+// admitCopies refuses blocks from another site for which there is no room.
+func (s *Store) admitCopies(ctx context.Context, blocks []block.Block) error {
 	var size int64
 	for _, b := range blocks {
 		size += int64(len(b.Encoded))
@@ -65,8 +65,7 @@ func (s *Store) admitCopies(ctx context.Context, blocks []block.Block) (landed f
 	// The other nodes have about as much on its way as this one.
 	coming := s.copying.Load()*int64(len(s.Roster.View().Nodes)) + size
 	if err := s.Space(ctx).TakesCopies(uint64(coming)); err != nil && size > 0 {
-		return nil, err
+		return err
 	}
-	s.copying.Add(size)
-	return func() { s.copying.Add(-size) }, nil
+	return nil
 }

@@ -46,10 +46,13 @@ type Staged struct {
 	parts []*part
 }
 
-// part is as much of one call's blocks as fits in a pack. It owns their bytes.
+// part is as much of one call's blocks as fits in a pack. Their bytes are in shared, or else copied.
 type part struct {
 	blocks []pack.Block
-	bytes  []byte
+	shared *buffer.Shared
+	copied []byte
+	// counted is what it adds to the bytes from other sites that are staged.
+	counted int64
 	load
 	position uint64
 	// err is set before done is closed.
@@ -104,32 +107,34 @@ type writer struct {
 	// ready is the batches that wait for their turn, and inFlight counts the packs that have theirs.
 	ready    []*batch
 	inFlight int
+	// inFlightSize is their bytes.
+	inFlightSize int
 }
 
 // Stage adds blocks from another site to their run's open pack, without looking for duplicates.
-// It copies them, and waits only for memory. Nobody can find them until the pack is written: when
-// it is full, at Flush, or after openFor. So runs are long on the disks, and packs few.
-func (s *Store) Stage(ctx context.Context, run Run, blocks []block.Block) (*Staged, error) {
+// It copies those that are not in shared, which may be nil, and waits only for memory. Nobody can find them
+// until the pack is written: when it is full, at Flush, or after openFor. So runs are long on the disks, and packs few.
+func (s *Store) Stage(ctx context.Context, run Run, blocks []block.Block, shared *buffer.Shared) (*Staged, error) {
 	if err := s.Index.Pace(ctx); err != nil {
 		return nil, err
 	}
-	landed, err := s.admitCopies(ctx, blocks)
-	if err != nil {
+	if err := s.admitCopies(ctx, blocks); err != nil {
 		return nil, err
 	}
-	staged, err := s.stage(ctx, blocks, func(p *part) {
-		p.position = run.Position
+	return s.stage(ctx, blocks, shared, func(p *part) {
+		p.position, p.counted = run.Position, int64(p.size)
+		s.copying.Add(p.counted)
 		s.addToRun(openKey{run.ID, p.patches > 0}, p)
 	})
-	if err != nil {
-		landed()
-		return nil, err
+}
+
+// HasRoom reports whether Stage would probably take that many bytes without waiting.
+func (s *Store) HasRoom(bytes int) bool {
+	if !s.writer.memory.TryAcquire(2 * int64(bytes)) {
+		return false
 	}
-	go func() {
-		defer landed()
-		_ = staged.Wait(s.life) // The caller hears of a failure.
-	}()
-	return staged, nil
+	s.writer.memory.Release(2 * int64(bytes))
+	return true
 }
 
 // Flush sends the open packs of runs on their way. Small ones are joined.
@@ -162,8 +167,8 @@ func (st *Staged) Wait(ctx context.Context) error {
 }
 
 // Submit is Stage for a host's blocks, which leave at once. Small ones that arrive together share a pack.
-func (s *Store) Submit(ctx context.Context, blocks []block.Block) (*Staged, error) {
-	return s.submit(ctx, blocks, batch{from: cpu.Local})
+func (s *Store) Submit(ctx context.Context, blocks []block.Block, shared *buffer.Shared) (*Staged, error) {
+	return s.submit(ctx, blocks, shared, batch{from: cpu.Local})
 }
 
 // Write submits blocks and waits for them.
@@ -178,23 +183,23 @@ func (s *Store) WriteReserved(ctx context.Context, blocks []block.Block) error {
 }
 
 func (s *Store) write(ctx context.Context, blocks []block.Block, how batch) error {
-	staged, err := s.submit(ctx, blocks, how)
+	staged, err := s.submit(ctx, blocks, nil, how)
 	if err != nil {
 		return err
 	}
 	return staged.Wait(ctx)
 }
 
-func (s *Store) submit(ctx context.Context, blocks []block.Block, how batch) (*Staged, error) {
-	return s.stage(ctx, blocks, func(p *part) {
+func (s *Store) submit(ctx context.Context, blocks []block.Block, shared *buffer.Shared, how batch) (*Staged, error) {
+	return s.stage(ctx, blocks, shared, func(p *part) {
 		b := how
 		b.parts, b.load = []*part{p}, p.load
 		s.writer.enqueue(&b)
 	})
 }
 
-// stage copies blocks into parts, and calls place for each under the writer's lock.
-func (s *Store) stage(ctx context.Context, blocks []block.Block, place func(*part)) (*Staged, error) {
+// stage cuts blocks into parts, and calls place for each under the writer's lock.
+func (s *Store) stage(ctx context.Context, blocks []block.Block, shared *buffer.Shared, place func(*part)) (*Staged, error) {
 	s.noteBusy()
 	if slices.ContainsFunc(blocks, func(b block.Block) bool { return patch.Is(b.Encoded) }) {
 		support, err := s.support(ctx, blocks) // now, while a patch's chunk is at hand
@@ -209,7 +214,7 @@ func (s *Store) stage(ctx context.Context, blocks []block.Block, place func(*par
 		if err := s.writer.memory.Acquire(ctx, int64(size)); err != nil {
 			return nil, err
 		}
-		p := s.newPart(run, size)
+		p := s.newPart(run, size, shared)
 		staged.parts = append(staged.parts, p)
 		s.writer.mu.Lock()
 		place(p)
@@ -219,12 +224,24 @@ func (s *Store) stage(ctx context.Context, blocks []block.Block, place func(*par
 	return staged, nil
 }
 
-func (s *Store) newPart(blocks []block.Block, size int) *part {
-	p := &part{bytes: buffer.Get(size)[:0], load: load{size: size}, done: make(chan struct{})}
+func (s *Store) newPart(blocks []block.Block, size int, shared *buffer.Shared) *part {
+	p, inside := &part{load: load{size: size}, done: make(chan struct{})}, 0
 	for _, b := range blocks {
-		described, start := pack.Describe(b), len(p.bytes)
-		p.bytes = append(p.bytes, b.Encoded...)
-		described.Encoded = p.bytes[start:]
+		if shared.Contains(b.Encoded) {
+			inside += len(b.Encoded)
+		}
+	}
+	if 4*inside > 3*shared.Size() { // Otherwise the part would hold on to much more than it counts for.
+		p.shared = shared.Retain()
+		size -= inside
+	}
+	p.copied = buffer.Get(size)[:0]
+	for _, b := range blocks {
+		described, start := pack.Describe(b), len(p.copied)
+		if !p.shared.Contains(b.Encoded) {
+			p.copied = append(p.copied, b.Encoded...)
+			described.Encoded = p.copied[start:]
+		}
 		p.blocks = append(p.blocks, described)
 		p.patches += loadOf(b).patches
 		for _, c := range b.Chunks {
@@ -235,10 +252,12 @@ func (s *Store) newPart(blocks []block.Block, size int) *part {
 }
 
 // finish tells a part's caller what became of it.
-func (w *writer) finish(p *part, err error) {
-	buffer.Put(p.bytes)
-	p.blocks, p.bytes, p.err = nil, nil, err
-	w.memory.Release(int64(p.size))
+func (s *Store) finish(p *part, err error) {
+	buffer.Put(p.copied)
+	p.shared.Release()
+	p.blocks, p.shared, p.copied, p.err = nil, nil, nil, err
+	s.copying.Add(-p.counted)
+	s.writer.memory.Release(int64(p.size))
 	close(p.done)
 }
 

@@ -15,12 +15,12 @@ func TestAHostsWritePassesABacklogAndSmallWritesShareAPack(t *testing.T) {
 		return p
 	}
 	small := add(cpu.Remote, 1000)
-	if parts, _ := w.nextPack(); parts != nil {
+	if parts, _, _ := w.nextPack(); parts != nil {
 		t.Fatal("a small pack started while others were in flight")
 	}
 	old, host := add(cpu.Remote, PackSize), add(cpu.Local, 1000)
 	for _, want := range [][]*part{{host, small}, {old}, nil} {
-		if got, _ := w.nextPack(); !slices.Equal(got, want) {
+		if got, _, _ := w.nextPack(); !slices.Equal(got, want) {
 			t.Fatalf("got a pack of %v, want %v", got, want)
 		}
 	}

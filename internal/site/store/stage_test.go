@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/meshvault/meshvault/internal/buffer"
 	"github.com/meshvault/meshvault/internal/format/block"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/site/store"
@@ -13,7 +14,7 @@ import (
 func stage(t *testing.T, s *store.Store, run store.Run, chunks []chunk.Chunk) *store.Staged {
 	t.Helper()
 	blocks := block.Build(chunks)
-	staged := must(s.Stage(t.Context(), run, blocks))(t)
+	staged := must(s.Stage(t.Context(), run, blocks, nil))(t)
 	for _, b := range blocks {
 		clear(b.Encoded) // They are the caller's again.
 	}
@@ -62,4 +63,35 @@ func TestAFullPackLeavesWithoutAFlush(t *testing.T) {
 	}
 	s.Expect(1, store.Durable, first)
 	s.Expect(1, store.Absent, second)
+}
+
+func TestStagedBlocksKeepTheirSharedBufferUntilTheyAreWritten(t *testing.T) {
+	t.Parallel()
+	s := storetest.Start(t, storetest.Options{})
+	chunks := storetest.Chunks(1, 9, 40_000)
+	blocks := block.Build(chunks)
+	inside := slices.Concat(block.Encodings(blocks[1:])...)
+	size := len(inside)
+	inside = append(buffer.Get(size)[:0], inside...)
+	shared := buffer.Share(inside)
+	for i := range blocks[1:] {
+		n := len(blocks[1+i].Encoded)
+		blocks[1+i].Encoded, inside = inside[:n], inside[n:]
+	}
+	staged := must(s.Store(0).Stage(t.Context(), store.Run{}, blocks, shared))(t)
+	shared.Release()
+	clear(blocks[0].Encoded)
+	for range 64 { // One of these would be the buffer, if it had gone back.
+		clear(buffer.Get(size))
+	}
+	s.Store(0).Flush(store.RunID{})
+	if err := staged.Wait(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	s.Expect(1, store.Durable, chunks)
+	for i, data := range must(s.Store(1).Get(t.Context(), storetest.Names(chunks)))(t) {
+		if !slices.Equal(data, chunks[i].Data) {
+			t.Errorf("chunk %d has changed", i)
+		}
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/cpu"
 	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/format/patch"
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -23,6 +24,8 @@ const (
 	// only for fullEnough bytes, so that small writes share packs and fsyncs.
 	eagerPacks, maxPacks = 2, 6
 	fullEnough           = 4 << 20
+	// A pack for which no host waits starts only beside remoteInFlight bytes of others. Sealing one takes as much memory again and a half.
+	remoteInFlight = 2 * PackSize
 
 	// persistFor is how long a write waits for enough nodes to come up.
 	persistFor = 20 * time.Second
@@ -32,31 +35,33 @@ const (
 func (s *Store) dispatch() {
 	w := &s.writer
 	for w.inFlight < maxPacks && s.life.Err() == nil {
-		parts, reserve := w.nextPack()
+		parts, size, reserve := w.nextPack()
 		if parts == nil {
 			return
 		}
 		w.inFlight++
+		w.inFlightSize += size
 		s.work.Go(func() {
 			err := s.writePack(s.life, layOut(parts), shard.Handling{Reserve: reserve})
 			for _, p := range parts {
-				w.finish(p, err)
+				s.finish(p, err)
 			}
 			w.mu.Lock()
 			defer w.mu.Unlock()
 			w.inFlight--
+			w.inFlightSize -= size
 			s.dispatch()
 		})
 	}
 }
 
 // nextPack takes the first ready batch that may start, with the later ones that fit beside it.
-func (w *writer) nextPack() (parts []*part, reserve bool) {
+func (w *writer) nextPack() (parts []*part, size int, reserve bool) {
 	type kind struct{ patches, reserve bool }
 	kindOf := func(b *batch) kind { return kind{b.patches > 0, b.reserve} }
 	tried := map[kind]bool{}
 	for _, first := range w.ready {
-		if tried[kindOf(first)] {
+		if tried[kindOf(first)] || first.from == cpu.Remote && w.inFlightSize > remoteInFlight {
 			continue
 		}
 		tried[kindOf(first)] = true
@@ -80,10 +85,10 @@ func (w *writer) nextPack() (parts []*part, reserve bool) {
 				slices.SortStableFunc(b.parts, func(p, q *part) int { return cmp.Compare(p.position, q.position) })
 				parts = append(parts, b.parts...)
 			}
-			return parts, first.reserve
+			return parts, total.size, first.reserve
 		}
 	}
-	return nil, false
+	return nil, 0, false
 }
 
 // layOut puts manifest nodes last. With the trailer they are then one short
