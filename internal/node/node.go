@@ -35,15 +35,15 @@ func Run(ctx context.Context, cfg *config.Node, dir string, log *slog.Logger) er
 	spare := headroom.Reserve(vfs.Default, filepath.Join(dir, headroomDir), log)
 	ended := make(chan error, 1)
 	go func() { ended <- serveAfresh(ctx, cfg, dir, spare, log) }()
-	select {
-	case err := <-ended:
-		return err
-	case <-ctx.Done():
-	}
-	for look := time.Tick(time.Second); ; {
+	var look <-chan time.Time
+	for stopping := ctx.Done(); ; {
 		select {
 		case err := <-ended:
 			return err
+		case err := <-spare.Failed():
+			return fmt.Errorf("the disk of data folder %s has failed: %w; give the node an empty folder on a sound one, and the site will fill it", dir, err)
+		case <-stopping:
+			stopping, look = nil, time.Tick(time.Second)
 		case <-look:
 			// A write that waits for space can't be called off. Leaving it is as safe as a crash.
 			if spare.Err() != nil {

@@ -68,26 +68,16 @@ func readLabel(dir string) (l label, err error) {
 }
 
 // write replaces a disk's label, whole or not at all.
-// Unlike config.WriteFile it leaves the label readable by others,
-// since another user will import the disk.
 func (l label) write(dir string) error {
 	data, err := json.Marshal(l)
 	if err != nil {
 		return err
 	}
-	temp := filepath.Join(dir, labelFile+".new")
-	f, err := os.Create(temp)
-	if err != nil {
+	path := filepath.Join(dir, labelFile)
+	if err := config.WriteFile(path, data); err != nil {
 		return err
 	}
-	_, err = f.Write(data)
-	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(temp, filepath.Join(dir, labelFile)); err != nil {
-		return err
-	}
-	config.SyncDir(dir)
+	_ = os.Chmod(path, 0o644) //nolint:gosec // Another user will import the disk, whose file system may have no modes.
 	return nil
 }
 

@@ -285,22 +285,34 @@ func (c *client) endFault(ctx context.Context, fault *checker.Event, within time
 
 // awaitHealth reports whether a site calls itself healthy in time, and returns its last status.
 func (c *client) awaitHealth(ctx context.Context, site string, within time.Duration) (healthy bool, last string) {
-	ctx, cancel := context.WithTimeout(ctx, within)
-	defer cancel()
-	last, heeded := "no reply", time.Now()
-	for sleep(ctx, 400*time.Millisecond) {
+	heeded := time.Now()
+	return confirmed(ctx, within, func(ctx context.Context) (checker.Event, string) {
 		e, reply := c.status(ctx, site)
-		// Twice, since the first reply may come from before the site noticed the fault.
-		if healthy && e.Healthy {
-			return true, reply
-		}
-		healthy = e.Healthy
-		if !e.Abandoned {
-			last = reply
-		}
 		if time.Since(heeded) > adviceAfter {
 			c.heed(ctx, site, reply)
 			heeded = time.Now()
+		}
+		return e, reply
+	})
+}
+
+// confirmed polls until a reply that came in time is healthy, and so is the next:
+// the first may be from before the site noticed the fault.
+func confirmed(ctx context.Context, within time.Duration, status func(context.Context) (checker.Event, string)) (healthy bool, last string) {
+	limited, cancel := context.WithTimeout(ctx, within)
+	defer cancel()
+	last = "no reply"
+	for asking := limited; sleep(asking, 400*time.Millisecond); {
+		e, reply := status(asking)
+		if healthy && e.Healthy {
+			return true, reply
+		}
+		healthy, asking = e.Healthy, limited
+		if healthy {
+			asking = ctx
+		}
+		if !e.Abandoned {
+			last = reply
 		}
 	}
 	return false, last

@@ -83,6 +83,17 @@ func numberKey(prefix string, n uint64) []byte {
 // diskError is the panic with which a failing disk stops the node.
 type diskError struct{ error }
 
+// stopOnDiskError, when deferred, stops the member if its disk has failed. Whoever
+// recovers from the panic would otherwise leave a node that fails request after request.
+func (g *Group) stopOnDiskError() {
+	if p := recover(); p != nil {
+		if failure, ok := p.(diskError); ok {
+			g.stop(failure.error)
+		}
+		panic(p)
+	}
+}
+
 func must(err error) {
 	if err != nil {
 		panic(diskError{fmt.Errorf("the disk that holds the site's state failed: %w", err)})

@@ -163,6 +163,7 @@ func (g *Group) Err() error { return context.Cause(g.ctx) }
 // View calls read with a consistent snapshot of this node's state, which may lag
 // the site's. The reader is valid until read returns.
 func (g *Group) View(read func(r kv.Reader, at Position)) {
+	defer g.stopOnDiskError()
 	v := g.state.openView()
 	defer v.release()
 	read(stateAt{reader{v.snapshot}, &g.disk.hot, v.at}, v.at)

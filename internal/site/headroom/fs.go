@@ -48,6 +48,14 @@ func (g *guardedFS) ReuseForWrite(from, to string, kind vfs.DiskWriteCategory) (
 	return g.open(kind, func() (vfs.File, error) { return g.FS.ReuseForWrite(from, to, kind) })
 }
 
+func (g *guardedFS) OpenDir(name string) (vfs.File, error) {
+	dir, err := g.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return guardedFile{dir, g.headroom}, nil
+}
+
 func (g *guardedFS) Link(from, to string) error {
 	return g.headroom.retry(func() error { return g.FS.Link(from, to) })
 }
@@ -72,4 +80,13 @@ func (g guardedFile) Write(p []byte) (written int, err error) {
 		return err
 	})
 	return written, err
+}
+
+func (g guardedFile) Sync() error     { return g.headroom.check(g.File.Sync()) }
+func (g guardedFile) SyncData() error { return g.headroom.check(g.File.SyncData()) }
+func (g guardedFile) Close() error    { return g.headroom.check(g.File.Close()) }
+
+func (g guardedFile) SyncTo(length int64) (bool, error) {
+	full, err := g.File.SyncTo(length)
+	return full, g.headroom.check(err)
 }

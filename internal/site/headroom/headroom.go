@@ -5,6 +5,8 @@
 // So the node sets some space aside, and a write that finds the disk full takes
 // a piece of that. Pieces go one at a time, since whatever filled the disk may
 // take what is freed. With none left, the write waits for space.
+//
+// A disk that has failed can't be waited for. The node is told, so that it stops and says why.
 package headroom
 
 import (
@@ -40,6 +42,7 @@ type Headroom struct {
 	log *slog.Logger
 
 	waiting atomic.Int64
+	failed  chan error
 
 	mu sync.Mutex
 	// held counts the pieces that may hold space. They are named from zero.
@@ -50,7 +53,7 @@ type Headroom struct {
 
 // Reserve sets space aside in dir, as far as there is room.
 func Reserve(fs vfs.FS, dir string, log *slog.Logger) *Headroom {
-	h := &Headroom{fs: fs, dir: dir, log: log, held: pieces, short: true}
+	h := &Headroom{fs: fs, dir: dir, log: log, held: pieces, short: true, failed: make(chan error, 1)}
 	h.refill()
 	return h
 }
@@ -68,6 +71,20 @@ func (h *Headroom) Err() error {
 		return ErrFull
 	}
 	return nil
+}
+
+// Failed delivers the error of a write that the disk could not do. That write never
+// returns, and the process must end without closing its databases.
+func (h *Headroom) Failed() <-chan error { return h.failed }
+
+// check returns err, unless it means that the disk has failed. Pebble answers those with
+// panics, from which a handler may recover, and which leave its locks in disorder.
+func (h *Headroom) check(err error) error {
+	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EROFS) {
+		h.failed <- err
+		select {}
+	}
+	return err
 }
 
 func (h *Headroom) piece(i int) string { return h.fs.PathJoin(h.dir, strconv.Itoa(i)) }
@@ -120,7 +137,7 @@ func (h *Headroom) retry(op func() error) error {
 		err = op()
 	}
 	if !isFull(err) {
-		return err
+		return h.check(err)
 	}
 	h.log.Error("this node cannot serve", "reason", ErrFull, "error", err)
 	h.waiting.Add(1)
@@ -128,5 +145,5 @@ func (h *Headroom) retry(op func() error) error {
 	for ; isFull(err); err = op() {
 		time.Sleep(retryEvery)
 	}
-	return err
+	return h.check(err)
 }
