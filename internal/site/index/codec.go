@@ -3,6 +3,7 @@ package index
 import (
 	"encoding/binary"
 	"errors"
+	"iter"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/fields"
@@ -51,6 +52,24 @@ func appendPlace(buf []byte, p pack.Place) []byte {
 
 func readPlace(r *fields.Reader) pack.Place {
 	return pack.Place{Frame: pack.Range{Offset: r.Uvarint32(), Length: r.Uvarint32()}, Ordinal: r.Uvarint32(), Size: r.Uvarint32()}
+}
+
+// locationOf decodes an entry of the database.
+func locationOf(key, value []byte) Location {
+	number, _ := binary.Uvarint(key[prefixSize:])
+	return Location{number, readPlace(&fields.Reader{Rest: value})}
+}
+
+// entriesIn yields those entries of a parsed update that fall in the wanted partitions.
+func entriesIn(entries []byte, want *partition.Set) iter.Seq2[*chunk.Name, pack.Place] {
+	return func(yield func(*chunk.Name, pack.Place) bool) {
+		for r := (&fields.Reader{Rest: entries}); r.More(); {
+			name, place := (*chunk.Name)(r.Take(chunk.NameSize)), readPlace(r)
+			if want.Has(partition.Of(name)) && !yield(name, place) {
+				return
+			}
+		}
+	}
 }
 
 // Update returns what a node that holds the given partitions must index of a

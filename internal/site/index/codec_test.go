@@ -47,7 +47,7 @@ func find(tb testing.TB, db *pebble.DB, known *digests, entries []pack.Entry) []
 	for _, e := range entries {
 		names = append(names, e.Name[:]...)
 	}
-	answer, _, err := search(tb.Context(), db, known, names)
+	answer, _, err := search(tb.Context(), db, known, nil, names)
 	if err != nil {
 		tb.Fatal(err)
 	}

@@ -14,7 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
-	"github.com/meshvault/meshvault/internal/format/fields"
 	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/site/backoff"
 	"github.com/meshvault/meshvault/internal/site/index/partition"
@@ -85,40 +84,50 @@ func openDB(fs vfs.FS, dir string, cacheSize int64, log *slog.Logger, corrupt fu
 
 // insert adds the entries of an update that fall in the wanted partitions.
 func insert(batch *pebble.Batch, number packtable.Number, entries []byte, want *partition.Set) {
-	key := make([]byte, 0, prefixSize+binary.MaxVarintLen64)
-	for r := (&fields.Reader{Rest: entries}); r.More(); {
-		name := r.Take(chunk.NameSize)
-		place := r.Rest
-		readPlace(r)
-		if want.Has(partition.Of((*chunk.Name)(name))) {
-			// A batch without an index fails only on being committed.
-			_ = batch.Set(binary.AppendUvarint(appendKey(key, name), number), place[:len(place)-len(r.Rest)], nil)
-		}
+	for name, place := range entriesIn(entries, want) {
+		setEntry(batch, name, Location{number, place})
 	}
 }
 
-// search returns the answer for names, which lie back to back, and for how many it read db.
+func setEntry(batch *pebble.Batch, name *chunk.Name, at Location) {
+	var key [prefixSize + binary.MaxVarintLen64]byte
+	var value [4 * binary.MaxVarintLen32]byte
+	// A batch without an index fails only on being committed.
+	_ = batch.Set(binary.AppendUvarint(appendKey(key[:0], name[:]), at.Pack), appendPlace(value[:0], at.Place), nil)
+}
+
+// search returns the answer for names, which lie back to back, and for how many it read db. newest are
+// their copies that were pending a moment ago, and so may be in db as well.
 // It stops when ctx ends, since the loser of a hedged lookup would only slow a busy site further.
-func search(ctx context.Context, db *pebble.DB, known *digests, names []byte) (answer []byte, read int64, err error) {
+func search(ctx context.Context, db *pebble.DB, known *digests, newest []pendingCopy, names []byte) (answer []byte, read int64, err error) {
 	it, err := db.NewIter(nil)
 	if err != nil {
 		return nil, 0, err
 	}
 	answer, key := make([]byte, 0, len(names)/2), make([]byte, 0, prefixSize)
-	for name := range slices.Chunk(names, chunk.NameSize) {
-		if only, sure := known[partition.Of((*chunk.Name)(name))].recall((*chunk.Name)(name)); sure {
-			if only.Pack != 0 {
-				answer = appendPlace(binary.AppendUvarint(answer, only.Pack), only.Place)
+	var packs []packtable.Number
+	add := func(at Location) {
+		if at.Pack != 0 && !slices.Contains(packs, at.Pack) {
+			packs = append(packs, at.Pack)
+			answer = appendPlace(binary.AppendUvarint(answer, at.Pack), at.Place)
+		}
+	}
+	for place := range len(names) / chunk.NameSize {
+		name := (*chunk.Name)(names[place*chunk.NameSize:])
+		packs = packs[:0]
+		if only, sure := known[partition.Of(name)].recall(name); sure {
+			add(only)
+		} else {
+			read++
+			for ok := it.SeekPrefixGE(appendKey(key, name[:])); ok; ok = it.Next() {
+				add(locationOf(it.Key(), it.Value()))
 			}
-			answer = append(answer, 0)
-			continue
+			if it.Error() != nil || ctx.Err() != nil {
+				break
+			}
 		}
-		read++
-		for ok := it.SeekPrefixGE(appendKey(key, name)); ok; ok = it.Next() {
-			answer = append(append(answer, it.Key()[prefixSize:]...), it.Value()...)
-		}
-		if it.Error() != nil || ctx.Err() != nil {
-			break
+		for ; len(newest) > 0 && newest[0].place == place; newest = newest[1:] {
+			add(newest[0].Location)
 		}
 		answer = append(answer, 0)
 	}

@@ -1,14 +1,12 @@
 package index
 
 import (
-	"encoding/binary"
 	"errors"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
-	"github.com/meshvault/meshvault/internal/format/fields"
 	"github.com/meshvault/meshvault/internal/recent"
 	"github.com/meshvault/meshvault/internal/site/index/partition"
 )
@@ -57,8 +55,7 @@ func (ds *digests) note(batch *pebble.Batch) {
 		}
 		if kind == pebble.InternalKeyKindSet && key[0] == entryTag {
 			name := (*chunk.Name)(key[1:])
-			number, _ := binary.Uvarint(key[prefixSize:])
-			ds[partition.Of(name)].add(name, Location{number, readPlace(&fields.Reader{Rest: value})})
+			ds[partition.Of(name)].add(name, locationOf(key, value))
 		}
 	}
 }

@@ -1,11 +1,10 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/site/consensus"
@@ -79,16 +78,11 @@ func (x *Index) advance(ctx context.Context) (bool, error) {
 	if last > upTo {
 		x.owed.Store(last)
 	}
-	batch, err := x.batchOf(ctx, packs, s.Held, true)
+	updates, err := x.updatesOf(ctx, packs, s.Held, true)
 	if err != nil {
 		return false, err
 	}
-	return true, x.commit(batch, func(s *state) {
-		s.Cursor, s.Anchor = upTo, (pack.ID{})
-		if len(packs) > 0 {
-			s.Anchor = packs[len(packs)-1].ID
-		}
-	})
+	return true, x.accept(packs, updates, upTo)
 }
 
 // Pace holds a writer back while this node's index is more than a step behind. Writers
@@ -120,8 +114,8 @@ func (x *Index) nextPacks(after, limit packtable.Number) (packs []*packtable.Pac
 	return packs, upTo, last
 }
 
-// batchOf gathers the packs' entries in the wanted partitions.
-func (x *Index) batchOf(ctx context.Context, packs []*packtable.Pack, want partition.Set, useUpdates bool) (*pebble.Batch, error) {
+// updatesOf gathers the packs' entries in the wanted partitions.
+func (x *Index) updatesOf(ctx context.Context, packs []*packtable.Pack, want partition.Set, useUpdates bool) ([]update, error) {
 	found := make([]update, len(packs))
 	var unread []*packtable.Pack
 	var places []int
@@ -146,11 +140,7 @@ func (x *Index) batchOf(ctx context.Context, packs []*packtable.Pack, want parti
 		}
 		return nil, err
 	}
-	batch := x.db.NewBatch()
-	for i, p := range packs {
-		insert(batch, p.Number, found[i].entries, &want)
-	}
-	return batch, nil
+	return found, nil
 }
 
 // assignment remembers the partitions of each node for one list of nodes.
@@ -235,6 +225,7 @@ func (x *Index) housekeep(ctx context.Context) {
 		}
 		if s, _, _ := x.current(); time.Since(flushed) > flushEvery || s.Cursor-upTo >= flushPacks {
 			flushed, upTo = time.Now(), s.Cursor
+			err = cmp.Or(err, x.writePending())
 			_, _ = x.db.AsyncFlush() // Pebble logs a failure, and tries again.
 		}
 		if err != nil && ctx.Err() == nil {
@@ -283,9 +274,13 @@ func (x *Index) fill(ctx context.Context) error {
 			return nil
 		}
 		packs, upTo, _ := x.nextPacks(was.Filled, was.FillTo)
-		batch, err := x.batchOf(ctx, packs, was.Filling, false)
+		updates, err := x.updatesOf(ctx, packs, was.Filling, false)
 		if err != nil {
 			return err
+		}
+		batch := x.db.NewBatch()
+		for i, p := range packs {
+			insert(batch, p.Number, updates[i].entries, &was.Filling)
 		}
 		err = x.commit(batch, func(s *state) {
 			if s.Filling != was.Filling || s.Filled != was.Filled || s.FillTo != was.FillTo {
@@ -321,6 +316,9 @@ func (x *Index) purge(ctx context.Context) error {
 	})
 	if alive == nil {
 		return nil
+	}
+	if err := x.writePending(); err != nil {
+		return err
 	}
 	dead := func(n packtable.Number) bool { return n <= table.Last && alive[n/64]&(1<<(n%64)) == 0 }
 	for p := range partition.Count {

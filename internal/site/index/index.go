@@ -53,8 +53,9 @@ type Index struct {
 	// swap is held for reading by lookups, and for writing while db is replaced.
 	swap sync.RWMutex
 	db   *pebble.DB // nil while there is none to use
-	// digests describe db, and are replaced with it.
+	// digests describe db, and pending has the entries that it lacks. Both are replaced with it.
 	digests *digests
+	pending *pending
 
 	compactor compactor
 	// owed is the table's last pack as of the latest step that could not take all that waited.
@@ -62,8 +63,11 @@ type Index struct {
 
 	// writing orders the batches that change state.
 	writing sync.Mutex
-	mu      sync.Mutex
-	state   state
+	// unwritten says that state is ahead of the one in db.
+	unwritten bool
+
+	mu    sync.Mutex
+	state state
 	// trusted says that state has been checked against the pack table.
 	trusted bool
 	// advanced is closed when state changes.
@@ -93,6 +97,7 @@ func (x *Index) open() error {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	x.db, x.digests, x.state, x.trusted = db, new(digests), s, false
+	x.pending, x.unwritten = new(pending), false
 	return err
 }
 
@@ -160,25 +165,78 @@ func (x *Index) current() (s state, trusted bool, advanced <-chan struct{}) {
 	return x.state, x.trusted, x.advanced
 }
 
-// commit writes batch, and with it the change to the state.
+// commit writes what is pending, then batch, and with it the change to the state.
 func (x *Index) commit(batch *pebble.Batch, change func(*state)) error {
 	x.writing.Lock()
 	defer x.writing.Unlock()
+	if err := x.drain(); err != nil {
+		return err
+	}
 	s, _, _ := x.current()
 	change(&s)
-	x.digests.note(batch)
 	if !batch.Empty() {
 		x.compactor.written.Store(time.Now().UnixNano())
 	}
-	if err := errors.Join(batch.Set([]byte(stateKey), kv.Encode(s), nil), batch.Commit(pebble.NoSync), batch.Close()); err != nil {
+	if err := x.write(batch, s); err != nil {
 		return err
 	}
+	x.publish(s)
+	return nil
+}
+
+// accept is commit for the updates of the next packs, which it may leave pending.
+func (x *Index) accept(packs []*packtable.Pack, updates []update, upTo packtable.Number) error {
+	x.writing.Lock()
+	defer x.writing.Unlock()
+	s, _, _ := x.current()
+	s.Cursor, s.Anchor = upTo, pack.ID{}
+	for i, p := range packs {
+		x.pending.add(p.Number, updates[i].entries, &s.Held)
+		s.Anchor = p.ID
+		x.compactor.written.Store(time.Now().UnixNano())
+	}
+	x.unwritten = true
+	x.publish(s)
+	if len(x.pending.entries) < mostPending {
+		return nil
+	}
+	return x.drain()
+}
+
+// writePending brings the database up to date.
+func (x *Index) writePending() error {
+	x.writing.Lock()
+	defer x.writing.Unlock()
+	return x.drain()
+}
+
+// drain, write and publish need x.writing.
+func (x *Index) drain() error {
+	if !x.unwritten {
+		return nil
+	}
+	s, _, _ := x.current()
+	batch := x.db.NewBatch()
+	x.pending.writeTo(batch)
+	if err := x.write(batch, s); err != nil {
+		return err
+	}
+	x.pending.clear()
+	x.unwritten = false
+	return nil
+}
+
+func (x *Index) write(batch *pebble.Batch, s state) error {
+	x.digests.note(batch)
+	return errors.Join(batch.Set([]byte(stateKey), kv.Encode(s), nil), batch.Commit(pebble.NoSync), batch.Close())
+}
+
+func (x *Index) publish(s state) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	x.state, x.trusted = s, true
 	close(x.advanced)
 	x.advanced = make(chan struct{})
-	return nil
 }
 
 // Run keeps the partitions up to date until ctx ends.
@@ -213,7 +271,10 @@ func (x *Index) maintain(ctx context.Context) error {
 	var work sync.WaitGroup
 	defer work.Wait()
 	defer cancel()
-	work.Go(func() { x.follow(ctx) })
+	work.Go(func() {
+		x.follow(ctx)
+		_ = x.writePending() // The packs have it all.
+	})
 	work.Go(func() { x.housekeep(ctx) })
 	work.Go(func() { x.keepFilters(ctx) })
 	for run := x.Group.Self().Run; ; {

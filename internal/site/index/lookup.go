@@ -170,12 +170,12 @@ func (x *Index) answer(ctx context.Context, req *lookupRequest) (*lookupReply, e
 			return nil, rpc.Errorf(rpc.Unavailable, "this node lacks that part of the index")
 		}
 	}
-	found, read, err := search(ctx, x.db, x.digests, names)
+	answer, read, err := search(ctx, x.db, x.digests, x.pending.find(names), names)
 	x.compactor.lookups.Add(read)
 	if err != nil {
 		return nil, rpc.Errorf(rpc.Unavailable, "read the index: %w", err)
 	}
-	return &lookupReply{rpc.Bulk{Parts: [][]byte{found}}}, nil
+	return &lookupReply{rpc.Bulk{Parts: [][]byte{answer}}}, nil
 }
 
 // await waits for the node to index pack upTo, unless it is far behind.

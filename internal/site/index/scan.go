@@ -2,13 +2,11 @@ package index
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
-	"github.com/meshvault/meshvault/internal/format/fields"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 )
@@ -25,6 +23,9 @@ func (x *Index) Scan(ctx context.Context, p int, upTo packtable.Number, visit fu
 	if s, trusted, _ := x.current(); x.db == nil || !trusted || s.Cursor < upTo || !s.Held.Has(p) || s.Filling.Has(p) {
 		return rpc.Errorf(rpc.Unavailable, "this node lacks part %d of the index", p)
 	}
+	if err := x.writePending(); err != nil {
+		return err
+	}
 	lo, hi := partitionBounds(p)
 	it, err := x.db.NewIter(&pebble.IterOptions{LowerBound: lo, UpperBound: hi})
 	if err != nil {
@@ -39,8 +40,8 @@ func (x *Index) Scan(ctx context.Context, p int, upTo packtable.Number, visit fu
 			}
 			name, copies = *next, copies[:0]
 		}
-		if number, _ := binary.Uvarint(it.Key()[prefixSize:]); number <= upTo {
-			copies = append(copies, Location{number, readPlace(&fields.Reader{Rest: it.Value()})})
+		if at := locationOf(it.Key(), it.Value()); at.Pack <= upTo {
+			copies = append(copies, at)
 		}
 	}
 	if len(copies) > 0 {
