@@ -41,7 +41,7 @@ func Parse(body []byte, bases int) (*Body, error) {
 		return nil, fmt.Errorf("%w: its version is not %d", ErrCorrupt, version)
 	}
 	r := &fields.Reader{Rest: body[1:]}
-	b := &Body{Effort: Effort(r.AtMost(int(Strong)))}
+	b := &Body{Effort: Effort(r.AtMost(int(Open | Strong)))}
 	b.bases = make([]int, r.AtMost(bases))
 	r.Require(len(b.bases) == 0 || len(b.bases) == bases)
 	for i := range b.bases {

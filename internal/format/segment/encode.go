@@ -11,19 +11,24 @@ import (
 	"github.com/meshvault/meshvault/internal/format/delta"
 )
 
-// Effort says how much CPU to spend on making a body small.
+// Effort is the set of ways in which CPU is spent on making a body small.
 type Effort uint8
 
 const (
-	// Quick makes deltas where they pay, and passes every other block on as it is.
-	Quick Effort = iota
-	// Open is Quick, but opens the compressed files that resemble their old versions.
-	Open
-	// Strong opens all compressed files, and uses a coder that is ten times slower at both ends.
+	// Open opens the compressed files that resemble their old versions.
+	Open Effort = 1 << iota
+	// Strong compresses all chunks again, together and with a coder that is five times slower at both ends.
+	// Each receiver must then compress them once more for its own store.
 	Strong
-	// Patient asks for Strong even if that means waiting for a processor. No body has it.
-	Patient
+	// OpenAll has Open take the other compressed files too. No body has it.
+	OpenAll
+
+	// Quick only makes deltas where they pay, and passes every other block on as it is.
+	Quick Effort = 0
 )
+
+// Has reports whether e includes all of ways.
+func (e Effort) Has(ways Effort) bool { return e&ways == ways }
 
 // workspace is the reusable memory of one Encode.
 type workspace struct {

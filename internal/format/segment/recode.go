@@ -64,7 +64,7 @@ func compressed(encoded []byte) bool {
 	return len(encoded) < plain-plain/16
 }
 
-// Recode returns the same chunks in a body of Strong effort.
+// Recode returns the same chunks in a body that has them all under the strong coder.
 func (b *Body) Recode() ([]byte, error) {
 	w := takeWorkspace()
 	defer workspaces.Put(w, workspaceBytes)
@@ -95,5 +95,5 @@ func (b *Body) Recode() ([]byte, error) {
 			}
 		}
 	}
-	return w.marshal(&c, Strong), nil
+	return w.marshal(&c, b.Effort|Strong), nil
 }

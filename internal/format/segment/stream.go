@@ -50,7 +50,7 @@ func (w *workspace) appendStream(dst, plain []byte, effort Effort) []byte {
 		if len(w.frame) < len(stored) {
 			stored = w.frame
 		}
-		if effort == Strong && len(stored) >= leastBWT && len(stored) < len(plain)-len(plain)/16 {
+		if effort.Has(Strong) && len(stored) >= leastBWT && len(stored) < len(plain)-len(plain)/16 {
 			if packed, err := packBWT(plain); err == nil && len(packed) < len(stored) {
 				stored = packed
 			}

@@ -47,7 +47,7 @@ func (b *body) suits(req *segmentRequest) bool {
 	if len(req.Segment.Spans) == 0 {
 		return err == nil && !parsed.HasOpened()
 	}
-	return err == nil && (parsed.Effort >= segment.Open || req.Snapshot == nil)
+	return err == nil && (parsed.Effort.Has(segment.Open) || req.Snapshot == nil)
 }
 
 // bodies keeps the segments that this node lately encoded or received, so that

@@ -6,56 +6,63 @@ import (
 	"slices"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/cpu"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/format/segment"
 	"github.com/meshvault/meshvault/internal/mesh/schedule"
+	"github.com/meshvault/meshvault/internal/site/domain"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
-const (
-	// strongRate is the bytes a second from the links for which one processor is enough at the greatest effort.
-	strongRate = 0.9e6
-	// From so long a queue on the links, harder compression pays however fast they are.
-	strongAfter = 2 * time.Minute
-	// slowFor is how long a sign of slow links counts, at this site and at the others.
-	slowFor = 3 * time.Second
-	// After a workPause the links must show again that they are as fast as they were.
-	// Checks wait for that for as long as trial, or longestTrial if a link has a queue.
-	workPause, trial, longestTrial = time.Second, 2 * time.Second, 3 * time.Second
+// A byte is worth saving if the spare processors take less time over that than the links would to carry it.
+// These are the processor seconds, at the sender and three receivers, for each byte saved. journal/coders.md has the measurements.
+const strongCost, openCost, openAllCost = 0.2e-6, 0.55e-6, 1.5e-6
 
-	// A site is quiet once it has had at most quietTransfers at a time for quietAfter.
-	quietTransfers, quietAfter = 3, 5 * time.Second
-	// quietBytes bounds the compressed files that a quiet site waits for, to have them
-	// opened. A few processors are slower at that than a fast link is at carrying them.
-	quietBytes = 256 << 20
+const (
+	// leastQueue is the work on the links below which fewer bytes would not end anything sooner.
+	leastQueue = time.Second
+	// After a workPause the links must show their rate afresh. They count as slow until
+	// they have, for at most trial, or longestTrial if one has a queue that is about to tell.
+	workPause, trial, longestTrial = time.Second, 2 * time.Second, 3 * time.Second
+	// peakLife is how long one quick segment shows that its link is fast, and tellEvery how often other sites hear the rate.
+	peakLife, tellEvery = 3 * time.Second, time.Second
+
+	// A site is quiet once it has had at most quietTransfers at a time for quietAfter. It then has up to
+	// quietBytes of compressed files opened whatever its links' rate, since that delays nothing else.
+	quietTransfers, quietAfter, quietBytes = 3, 5 * time.Second, 256 << 20
 	// maxDeferred bounds the offers that are kept in case the links turn out to be fast.
 	maxDeferred = 1024
 )
 
-// thrift is what the director remembers to choose between bytes and processor time. Its mutex guards it.
+// effortFor is the rule. spare is in processors, rate in bytes a second, and queue is the links' work.
+func effortFor(spare, rate float64, queue time.Duration) segment.Effort {
+	switch budget := spare / rate; {
+	case budget > openAllCost:
+		return segment.Strong | segment.Open | segment.OpenAll
+	case budget > openCost:
+		return segment.Strong | segment.Open
+	case budget > strongCost && queue > leastQueue:
+		return segment.Strong
+	default:
+		return segment.Quick
+	}
+}
+
+// thrift is what the director remembers to apply the rule. Its mutex guards it.
 type thrift struct {
 	effort segment.Effort
-	// confirmed says that a link has shown its old rate in this stretch of work, and unsure that one may yet.
-	// toldFast says that the other sites know of the former.
-	confirmed, unsure, toldFast bool
-	// slowed says that the links were slower than their learnt rates for longer than a stall, and have not been fast since.
-	slowed bool
-	// limit is the rate of all links together below which they count as slow.
-	limit float64
+	idle   cpu.IdleMeter
+	peaks  map[string]peak
 	// began and busy are the ends of the latest stretch of work, and crowded is when it last had many transfers.
 	began, busy, crowded time.Time
-	// slow and fast are when the links last seemed so, and told when the other sites were last told.
-	slow, fast, told time.Time
-	// firstSlow is when they began to seem slow.
-	firstSlow time.Time
-	// Other sites have said of their links that they are slow, from firstSlowThere to slowThere.
-	firstSlowThere, slowThere time.Time
+	// shown is the rate that the links have shown in that stretch, and heard the lowest that another site's lately have, or zero.
+	shown, heard  float64
+	heardAt, told time.Time
+	// unsure says that there is neither yet.
+	unsure bool
 
-	// peaks tell of fast links also while the processors keep them from being filled.
-	peaks map[string]peak
-
-	deferred []deferredOffer
-	// deferredBytes counts those of this stretch of work.
+	// deferred are offers of compressed files, which can be opened only after their commit.
+	deferred      []deferredOffer
 	deferredBytes int
 }
 
@@ -74,139 +81,121 @@ type deferredOffer struct {
 
 // chooseEffort decides how hard senders should work to save bytes.
 func (d *director) chooseEffort(now time.Time) {
-	t := &d.thrift
+	e := &d.thrift
 	if !d.queue.Idle() {
-		t.noteWork(now)
+		e.noteWork(now)
+	}
+	if now.Sub(e.busy) > workPause {
+		e.deferred = nil
+		return
 	}
 	if d.queue.Transfers() > quietTransfers {
-		t.crowded = now
+		e.crowded = now
 	}
-	nodes := len(d.Group.Live())
-	limit := strongRate * float64(runtime.GOMAXPROCS(0)*nodes)
-	t.limit = limit
-	capacity, pending := d.queue.Observed(now)
-	carried := 0.0
-	for site, m := range d.meters {
-		rate := float64(m.rate())
-		if p := t.peaks[site]; now.Sub(p.at) < slowFor {
-			rate = max(rate, p.rate)
-		}
-		carried += min(rate, cmp.Or(d.queue.Link(site).Stats().Cap, rate))
+	// Busy processors count for half: the night that they would delay may be waiting for the links anyway.
+	spare := d.processors() * (1 + e.idle.Share(now)) / 2
+	pending := d.measureLinks(now, spare/openCost)
+	// A site that needs little never fills its links, and goes by those of the others.
+	rate := cmp.Or(e.shown, e.heard)
+	quiet := now.Sub(e.crowded) > quietAfter && e.deferredBytes <= quietBytes
+	e.unsure = rate == 0 && !quiet && (now.Sub(e.began) < trial || pending && now.Sub(e.began) < longestTrial)
+	level := effortFor(spare, cmp.Or(rate, d.queue.Capacity()), d.queue.Drain())
+	if e.unsure {
+		level |= segment.Open | segment.Strong
+	} else if quiet {
+		level |= segment.Open
 	}
-	// Under a cap segments still cross at full speed.
-	carried = min(carried, cmp.Or(siteCap(*d.limits.Load(), d.site), carried))
-	switch {
-	case carried > limit:
-		t.slow, t.fast, t.confirmed, t.slowed = time.Time{}, now, true, false
-	case capacity > 0 && capacity < limit:
-		if now.Sub(t.slow) > slowFor {
-			t.firstSlow = now
-		}
-		t.slow = now
-		lasting := now.Sub(t.firstSlow) > slowFor/2 && t.fast.Before(t.began)
-		t.slowed = t.slowed || lasting && d.queue.Capacity() >= limit
-	case t.slowed:
-		t.slow = now
+	if level != e.effort {
+		d.Log.Debug("changed the effort", "to", level, "spare", int(spare), "shown", int(e.shown), "heard", int(e.heard), "since", now.Sub(e.began))
 	}
-	// A site that needs little never fills its links. If another's are slow, the night is long anyway.
-	slow := now.Sub(t.slow) < slowFor || now.Sub(t.slowThere) < slowFor && t.fast.Before(t.firstSlowThere)
-	t.unsure = !slow && !t.confirmed && (now.Sub(t.began) < trial || pending && now.Sub(t.began) < longestTrial)
-	before := t.effort
-	switch drain := d.queue.Drain(); {
-	case slow:
-		t.effort = segment.Patient
-	case drain > strongAfter && d.unpacking < unpackingPerNode*nodes/4: // This site keeps up with what arrives.
-		t.effort = segment.Strong
-	case now.Sub(t.crowded) > quietAfter || !t.confirmed:
-		t.effort = segment.Open
-	default:
-		t.effort = segment.Quick
-	}
-	if t.effort != before {
-		d.Log.Debug("changed the effort", "to", t.effort, "capacity", int(capacity), "carried", int(carried), "since", now.Sub(t.began))
-	}
-	if t.effort == segment.Quick {
-		for _, o := range t.deferred {
+	e.effort = level
+	if !level.Has(segment.Open) {
+		for _, o := range e.deferred {
 			d.takeOffer(now, o)
 		}
-	}
-	if t.effort == segment.Quick || now.Sub(t.busy) > workPause {
-		t.deferred = nil
+		e.deferred = nil
 	}
 }
 
-func (t *thrift) noteWork(now time.Time) {
-	if now.Sub(t.busy) > workPause {
-		t.began, t.confirmed, t.toldFast, t.deferredBytes = now, false, false, 0
-		t.effort = max(t.effort, segment.Open)
+// processors estimates the site's, taking its other machines to be like this one.
+func (d *director) processors() float64 {
+	live, machines := d.Group.Live(), map[domain.Place]bool{}
+	for _, m := range live {
+		machines[domain.Of("", m.Addr)] = true
 	}
-	t.busy = now
+	return float64(min(runtime.GOMAXPROCS(0)*len(live), runtime.NumCPU()*len(machines)))
+}
+
+// measureLinks sets shown once it is clear on which side of limit the links are, and reports whether a queue may soon tell.
+// Busy nodes can only make links seem slower, so what has arrived quickly outweighs a queue that moves slowly.
+func (d *director) measureLinks(now time.Time, limit float64) (pending bool) {
+	e, least := &d.thrift, 0.0
+	for site, m := range d.meters {
+		rate := float64(m.rate())
+		if p := e.peaks[site]; now.Sub(p.at) < peakLife {
+			rate = max(rate, p.rate)
+		}
+		least += min(rate, cmp.Or(d.queue.Link(site).Stats().Cap, rate))
+	}
+	least = min(least, cmp.Or(siteCap(*d.limits.Load(), d.site), least)) // Under a cap segments still cross at full speed.
+	observed, pending := d.queue.Observed(now)
+	if least > limit || observed < limit {
+		e.shown = max(least, observed)
+	}
+	return pending
+}
+
+func (e *thrift) noteWork(now time.Time) {
+	if now.Sub(e.busy) > workPause {
+		e.began, e.shown, e.deferredBytes = now, 0, 0
+		e.effort |= segment.Open
+		if now.Sub(e.heardAt) > 2*tellEvery {
+			e.heard = 0
+		}
+	}
+	e.busy = now
 }
 
 // noteFetch takes the time that so many bytes spent on a link.
-func (t *thrift) noteFetch(site string, link schedule.Stats, moved int, took time.Duration) {
+func (e *thrift) noteFetch(site string, link schedule.Stats, moved int, took time.Duration) {
 	const doubt = 15 * time.Millisecond // about the round trip
 	rate := float64(moved) / (max(took-link.Trip, 0) + doubt).Seconds()
-	t.confirmed = t.confirmed || rate > max(link.Speed, t.limit)/4
-	if t.peaks == nil {
-		t.peaks = map[string]peak{}
+	if e.peaks == nil {
+		e.peaks = map[string]peak{}
 	}
-	if p := t.peaks[site]; rate > p.rate || time.Since(p.at) > slowFor {
-		t.peaks[site] = peak{rate, time.Now()}
+	if p := e.peaks[site]; rate > p.rate || time.Since(p.at) > peakLife/2 {
+		e.peaks[site] = peak{rate, time.Now()}
 	}
 }
 
-// linkNews is what a site has seen of its links. One that needs little learns little from its own.
-type linkNews uint8
+// linkNews is the bytes a second that the links into a site have just shown.
+type linkNews float64
 
-const (
-	noLinkNews linkNews = iota
-	// asFastAsEver is said once in a stretch of work, and tooSlow for as long as the links are the limit.
-	asFastAsEver
-	tooSlow
-)
+const noLinkNews linkNews = 0
 
-// tell returns what the other sites should be told now.
-func (t *thrift) tell(now time.Time) linkNews {
-	switch slow := now.Sub(t.slow) < slowFor; {
-	case slow && now.Sub(t.told) >= slowFor/3:
-		t.told = now
-		return tooSlow
-	case !slow && t.confirmed && !t.toldFast:
-		t.toldFast = true
-		return asFastAsEver
-	default:
+// tell returns what the other sites should hear now.
+func (e *thrift) tell(now time.Time) linkNews {
+	if e.shown == 0 || now.Sub(e.told) < tellEvery || now.Sub(e.crowded) > quietAfter {
 		return noLinkNews
 	}
+	e.told = now
+	return linkNews(e.shown)
 }
 
-func (t *thrift) hear(now time.Time, news linkNews) {
-	switch news {
-	case asFastAsEver:
-		t.confirmed, t.toldFast = true, true
-	case tooSlow:
-		if now.Sub(t.slowThere) > 2*slowFor {
-			t.firstSlowThere = now
-		}
-		t.slowThere = now
-	case noLinkNews:
+func (e *thrift) hear(now time.Time, news linkNews) {
+	if rate := float64(news); rate > 0 && (rate < e.heard || now.Sub(e.heardAt) > 2*tellEvery) {
+		e.heard, e.heardAt = rate, now
 	}
 }
 
 // defers reports whether to pass over an offer of chunks that may travel
 // as far fewer bytes once their snapshot's manifest is known.
-func (t *thrift) defers(o deferredOffer) bool {
-	if t.effort == segment.Quick {
-		return false
+func (e *thrift) defers(o deferredOffer) bool {
+	e.deferredBytes += o.want.Size
+	if e.effort.Has(segment.Open) && len(e.deferred) < maxDeferred {
+		e.deferred = append(e.deferred, o)
 	}
-	t.deferredBytes += o.want.Size
-	if t.effort <= segment.Open && t.deferredBytes > quietBytes {
-		return false
-	}
-	if len(t.deferred) < maxDeferred {
-		t.deferred = append(t.deferred, o)
-	}
-	return true
+	return e.effort.Has(segment.Open)
 }
 
 func (d *director) takeOffer(now time.Time, o deferredOffer) {
@@ -221,10 +210,10 @@ func (c *check) awaitEffort() (taken bool) {
 	own := func(o deferredOffer) bool { return o.backup == c.Backup }
 	for waited := false; ; waited = true {
 		c.mu.Lock()
-		t := &c.thrift
-		deferred, unsure := slices.ContainsFunc(t.deferred, own), t.unsure && time.Since(t.crowded) <= quietAfter
+		e := &c.thrift
+		deferred, unsure := slices.ContainsFunc(e.deferred, own), e.unsure
 		if !unsure {
-			t.deferred = slices.DeleteFunc(t.deferred, own)
+			e.deferred = slices.DeleteFunc(e.deferred, own)
 		}
 		c.mu.Unlock()
 		if !deferred || !unsure || !wait.Sleep(c.ctx, busyTick) {

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/meshvault/meshvault/internal/buffer"
 	"github.com/meshvault/meshvault/internal/cpu"
 	"github.com/meshvault/meshvault/internal/format/archive"
@@ -91,8 +89,8 @@ func (r *Replicator) serveHere(ctx context.Context, req *segmentRequest) (reply 
 			return nil, err
 		}
 	}
-	if req.Effort >= segment.Strong && b.couldShrink() {
-		b = r.recode(ctx, b, req.Effort)
+	if req.Effort.Has(segment.Strong) && b.couldShrink() {
+		b = r.recode(ctx, b, req.Effort.Has(segment.Open))
 	}
 	return &segmentReply{Bulk: rpc.Bulk{Parts: [][]byte{b.data}, Retained: b.memory}}, nil
 }
@@ -115,12 +113,12 @@ func (r *Replicator) shared(ctx context.Context, id segment.ID, key string, enco
 	return b.(*body), nil
 }
 
-// recode returns b compressed harder, if a processor can soon be spared for that.
-func (r *Replicator) recode(ctx context.Context, b *body, effort segment.Effort) *body {
-	better, err := r.shared(ctx, b.segment.ID(), fmt.Sprint("recode", effort), func(ctx context.Context) (*body, error) {
+// recode returns b compressed harder, if a processor can be spared for that: soon if patient, and otherwise at once.
+func (r *Replicator) recode(ctx context.Context, b *body, patient bool) *body {
+	better, err := r.shared(ctx, b.segment.ID(), fmt.Sprint("recode", patient), func(ctx context.Context) (*body, error) {
 		waiting, cancel := context.WithTimeout(ctx, recodeWait)
 		defer cancel()
-		if !acquire(waiting, r.spare, 1, effort == segment.Patient) {
+		if !r.spare.TryAcquire(1) && (!patient || r.spare.Acquire(waiting, 1) != nil) {
 			return nil, errNoneToSpare
 		}
 		defer r.spare.Release(1)
@@ -137,11 +135,6 @@ func (r *Replicator) recode(ctx context.Context, b *body, effort segment.Effort)
 	return better
 }
 
-// acquire takes n of s, and reports whether it did. It waits only if patient.
-func acquire(ctx context.Context, s *semaphore.Weighted, n int64, patient bool) bool {
-	return s.TryAcquire(n) || patient && s.Acquire(ctx, n) == nil
-}
-
 // encodeStored encodes a segment from the site's store.
 func (r *Replicator) encodeStored(ctx context.Context, s segment.Segment, req *segmentRequest) (*body, error) {
 	return r.shared(ctx, s.ID(), fmt.Sprint("encode", len(s.Spans) > 0), func(ctx context.Context) (*body, error) {
@@ -151,7 +144,7 @@ func (r *Replicator) encodeStored(ctx context.Context, s segment.Segment, req *s
 			effort = segment.Open
 		}
 		if len(rest) == 0 {
-			data, _ := segment.Encode(nil, make([][]byte, len(s.Bases)), opened, effort)
+			data, _ := segment.Encode(nil, nil, opened, effort)
 			return &body{segment: s, data: data}, nil
 		}
 		blocks, err := r.storedBlocks(ctx, rest)

@@ -34,6 +34,10 @@ func (r *Replicator) serveSegment(ctx context.Context, req *segmentRequest) (*se
 	}
 	s, narrowed := *req.Segment, *req
 	narrowed.Segment = &s
+	if !req.Effort.Has(segment.Open) {
+		s.Spans = nil
+		return r.serveHere(ctx, &narrowed)
+	}
 	// Only a site that lists the snapshot has its files from their beginning.
 	if req.Snapshot == nil && r.bodies.get(s.ID()) != nil {
 		return r.serveHere(ctx, req)
@@ -53,9 +57,8 @@ func (r *Replicator) serveSegment(ctx context.Context, req *segmentRequest) (*se
 func (r *Replicator) openFiles(ctx context.Context, s segment.Segment, effort segment.Effort) (opened archive.Opened, rest []chunk.Name) {
 	ctx, cancel := context.WithTimeout(ctx, openTimeout)
 	defer cancel()
-	// A link with a long queue would stand idle while it waited.
 	cost := buffer.Cost(1)
-	if len(s.Spans) == 0 || !acquire(ctx, r.openers, cost, effort == segment.Open || effort == segment.Patient) {
+	if len(s.Spans) == 0 || r.openers.Acquire(ctx, cost) != nil {
 		return opened, s.Names
 	}
 	defer r.openers.Release(cost)
@@ -63,6 +66,6 @@ func (r *Replicator) openFiles(ctx context.Context, s segment.Segment, effort se
 	for _, name := range s.Names {
 		wanted[name] = true
 	}
-	opened = r.opener.Encode(ctx, archive.Prefetch(ctx, r.source(), s.Spans), s.Spans, wanted, effort >= segment.Strong)
+	opened = r.opener.Encode(ctx, archive.Prefetch(ctx, r.source(), s.Spans), s.Spans, wanted, effort.Has(segment.OpenAll))
 	return opened, slices.DeleteFunc(slices.Clone(s.Names), func(name chunk.Name) bool { return !wanted[name] })
 }
