@@ -101,7 +101,7 @@ func leadership(d dice, p *Plan) {
 	small(d, p, 1)
 	p.Nodes, p.Disturbers, p.Unaudited = pick(d, 3, 3, 3, 4, 5), pick(d, 2, 3), d.IntN(4) > 0
 	p.Hosts, p.Focus = 1, d.some(50, "consensus", "expiry")
-	p.Operations = append(d.some(50, "hold", "unhold", "gc", "policy"), "forget", "undelete")
+	p.Operations = append(d.some(50, "hold", "unhold", "gc", "policy", "quota"), "forget", "undelete")
 	p.Moves = []string{"forget", "forget", "forget", "undelete", "hold", "unhold"}
 	p.Faults = d.some(35, "old-disk", "old-disk", "empty-disk", "kill-site", "power-cut-site", "add", "drain")
 	p.Disturbances = d.some(50, "crash", "cut-node", "freeze", "overtake", "late-messages", "flaky-network", "slow-disk")
@@ -121,7 +121,7 @@ func storage(d dice, p *Plan) {
 func expiry(d dice, p *Plan) {
 	small(d, p, pick(d, 2, 2, 2, 3))
 	p.Slowness, p.Trash, p.Focus = 2, d.trash(), d.some(60, "expiry", "gossip", "replicate", "replicate")
-	p.Operations = slices.Concat(d.some(50, "policy", "gc", "restore", "undelete"), []string{"rotate", "regret", "forget"})
+	p.Operations = slices.Concat(d.some(50, "policy", "gc", "restore", "undelete"), d.some(20, "seed", "quota"), []string{"rotate", "regret", "forget"})
 	p.Moves = []string{"restore", "forget", "forget"}
 	p.Faults = d.some(25, "roll-back", "roll-back", "roll-back", "destroy-site", "kill-site", "rot-site")
 	p.Disturbances = d.some(40, "cut-site", "cut-site", "starve", "starve", "overtake", "lag", "pause-host")
@@ -140,7 +140,7 @@ func transfers(d dice, p *Plan) {
 	small(d, p, 3)
 	p.Small, p.Hosts, p.Slowness, p.Disturbers, p.Focus = false, 2, 4, 1, []string{"replicate"}
 	p.LinkMbit = pick(d, 2.0, 10, 40)
-	p.Operations = d.some(60, "move", "wait", "restore", "forget", "gc", "check")
+	p.Operations = d.some(60, "move", "wait", "restore", "forget", "gc", "check", "seed")
 	p.Disturbances = []string{"hang"}
 	if d.IntN(2) == 0 {
 		p.Faults = d.some(30, "kill", "throttle", "cut", "destroy-site", "rot")

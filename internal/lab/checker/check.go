@@ -26,6 +26,9 @@ const (
 	Heals     Promise = "heals"     // A site recovers by itself, says when it hasn't, and no node crashes.
 )
 
+// Rationed is that a host adds no more than its quota. Only some drills set one, so Promises leaves it out.
+const Rationed Promise = "quota"
+
 // Promises lists every promise.
 func Promises() []Promise {
 	return []Promise{Saved, Whole, Same, Once, Siblings, Newest, Converges, Kept, Expires, Available, Alone, Heals}
@@ -70,6 +73,7 @@ func Judge(h History) Verdict {
 	j.checkLineage()
 	j.checkLatest()
 	j.checkRequests()
+	j.checkQuotas()
 	j.checkRecovery()
 	for _, quiet := range j.byKind[Quiet] {
 		if quiet.End != Forever {

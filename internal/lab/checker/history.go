@@ -51,6 +51,9 @@ const (
 	Check    Kind = "check"
 	Status   Kind = "status"
 	Policy   Kind = "policy" // Sets or applies a policy for a host with one dataset.
+	Quota    Kind = "quota"  // Sets a quota of Limit for a host with one dataset.
+	Export   Kind = "export" // Writes to a disk what the site Target lacks.
+	Import   Kind = "import"
 )
 
 // Events that are not requests.
@@ -118,6 +121,8 @@ type Event struct {
 	Error string `json:"error,omitempty"`
 	// Abandoned marks a request that the drill broke off on purpose.
 	Abandoned bool `json:"abandoned,omitempty"`
+	// OverQuota marks a backup that was refused for its host's quota.
+	OverQuota bool `json:"over_quota,omitempty"`
 	// Digest sums up the tree that was backed up or restored. No two backups
 	// have the same one.
 	Digest string `json:"digest,omitempty"`
@@ -128,9 +133,9 @@ type Event struct {
 	Described  []Snapshot `json:"described,omitempty"`
 	Healthy    bool       `json:"healthy,omitempty"`
 	WaitingFor []string   `json:"waiting_for,omitempty"`
-	// Bytes is what a collection freed, or what a site still uses.
+	// Bytes is what a collection freed, what a site still uses, or the least that a backup adds, if that is known.
 	Bytes int64 `json:"bytes,omitempty"`
-	// Limit is the most that Usage may find.
+	// Limit is the most that Usage may find, or a Quota allows.
 	Limit int64 `json:"limit,omitempty"`
 
 	Fault  string `json:"fault,omitempty"`

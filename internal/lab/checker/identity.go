@@ -63,7 +63,7 @@ func (f *facts) mayHaveMade(b *Event, s *snapshot) bool {
 	switch {
 	case s.backup != nil:
 		return b == s.backup
-	case b.dataset() != s.dataset():
+	case b.dataset() != s.dataset(), b.OverQuota:
 		return false
 	case f.mayHaveLost(s.Origin, s, b):
 		return b.Site == "" || b.Site == s.Origin

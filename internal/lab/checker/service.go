@@ -13,7 +13,7 @@ const meetWithin = 15 * time.Second
 
 // checkRequests demands that every request without an excuse succeeded.
 func (j *judge) checkRequests() {
-	for _, kind := range []Kind{Backup, List, Restore, Latest, Forget, Undelete, GC, Check, Status, Policy} {
+	for _, kind := range []Kind{Backup, List, Restore, Latest, Forget, Undelete, GC, Check, Status, Policy, Quota, Export, Import} {
 		for _, e := range j.byKind[kind] {
 			if e.End == Forever || e.Abandoned {
 				continue
@@ -42,8 +42,10 @@ func (f *facts) mustSucceed(e *Event) (Promise, bool) {
 		answer = Alone
 	}
 	switch e.Kind {
-	case Backup:
-		return answer, len(f.faults(e.Site, e, SiteFull)) == 0
+	case Backup, Import:
+		return answer, len(f.faults(e.Site, e, SiteFull)) == 0 && !e.OverQuota
+	case Export:
+		return answer, len(f.faults(e.Target, upTo(e), Retired)) == 0
 	case Restore:
 		return f.mustRestore(e, answer)
 	case Latest:

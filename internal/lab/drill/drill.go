@@ -194,6 +194,7 @@ const (
 	newcomerStream
 	disturbanceStreams
 	regretStream
+	courierStream
 )
 
 func (c Config) stream(n int) *rand.Rand { return rand.New(rand.NewPCG(c.Seed, uint64(n))) }

@@ -23,7 +23,9 @@ func Operations() []string {
 }
 
 // OptInOperations lists those that "all" leaves out, so that a seed still means the drill that it always has.
-func OptInOperations() []string { return []string{"policy", "churn", "import", "rotate", "regret"} }
+func OptInOperations() []string {
+	return []string{"policy", "churn", "import", "rotate", "regret", "quota", "seed"}
+}
 
 // workload is the hosts and the operators.
 type workload struct {
@@ -93,6 +95,16 @@ func (w *workload) run(ctx context.Context, faults ...actor) error {
 			return err
 		}
 		actors = append(actors, w.rotator(t, w.sites[i]))
+	}
+	if w.does("quota") {
+		t, err := w.newTree(2*(w.Hosts+2+2*len(w.sites)), &w.private)
+		if err != nil {
+			return err
+		}
+		actors = append(actors, w.rationed(t))
+	}
+	if w.does("seed") && len(w.sites) > 1 {
+		actors = append(actors, w.courier(w.stream(courierStream)))
 	}
 	if w.does("regret") {
 		actors = append(actors, w.regretter(w.stream(regretStream)))
