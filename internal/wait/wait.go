@@ -19,6 +19,12 @@ func Nap(ctx context.Context, d time.Duration, wake <-chan struct{}) bool {
 	return ctx.Err() == nil
 }
 
+// Times returns a rest of so many times as long as some work has taken since it began. That
+// needs a limit, since the time may be mostly that of a pause, or of a disk that hung.
+func Times(factor int, began time.Time, most time.Duration) time.Duration {
+	return min(time.Duration(factor)*min(time.Since(began), most), most)
+}
+
 // Wake ends the present or next wait on a channel of capacity one. It never blocks.
 func Wake(wake chan<- struct{}) {
 	select {

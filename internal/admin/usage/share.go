@@ -9,6 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/text"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 const (
@@ -48,7 +49,7 @@ func (l *ledger) checkShare(r kv.Reader, space store.Space, u *Upload, unsaved u
 	if free := f.free(space); space.Free >= store.PackSize && free < space.Low()+u.Sent {
 		if began := time.Now(); began.After(f.recount) {
 			f.count(l.Catalog, r)
-			f.recount = time.Now().Add(30 * time.Since(began))
+			f.recount = time.Now().Add(wait.Times(30, began, 5*time.Minute))
 		}
 		taken := addedSince(l.Catalog, r, u.Host, clock.Now(), week) + unsaved
 		others := len(f.fleet)

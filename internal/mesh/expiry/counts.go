@@ -9,6 +9,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // recount is the result of a pass over many snapshots. That of a large pass is
@@ -24,7 +25,7 @@ func (c *recount[T]) get(snapshots int64, count func() T) T {
 	defer c.mu.Unlock()
 	if began := time.Now(); began.After(c.until) || snapshots < page {
 		c.value = count()
-		c.until = time.Now().Add(30 * time.Since(began))
+		c.until = time.Now().Add(wait.Times(30, began, 5*time.Minute))
 	}
 	return c.value
 }

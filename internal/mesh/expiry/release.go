@@ -17,8 +17,8 @@ const (
 	// maxTick is the longest between two ticks, and so the most that a change of
 	// leader adds to a trash period.
 	maxTick = time.Minute
-	// breather is the least pause between two looks at the trash.
-	breather = 25 * time.Millisecond
+	// breather is the least pause between two looks at the trash, and longestRest the most while there is work.
+	breather, longestRest = 25 * time.Millisecond, 5 * time.Second
 
 	// ReleaseNow gives the other sites catchUpTime to answer, and then settleTime to release.
 	catchUpTime = 2 * time.Second
@@ -44,7 +44,7 @@ func (e *Expiry) lead(ctx context.Context) {
 			idle = time.Second
 		}
 		// However much there is to do, it takes at most a quarter of the time.
-		if !wait.Sleep(ctx, max(breather, 3*time.Since(step))) || !wait.Nap(ctx, idle, changed) {
+		if !wait.Sleep(ctx, max(breather, wait.Times(3, step, longestRest))) || !wait.Nap(ctx, idle, changed) {
 			return
 		}
 	}

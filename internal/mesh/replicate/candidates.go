@@ -13,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // A dataset's first snapshot has no base. But a standby, or a machine that was renamed, holds
@@ -57,7 +58,7 @@ func (r *Replicator) refreshCandidates() (all []baseCandidate, sources map[chunk
 			}
 		}
 		slices.SortFunc(l.all, func(a, b baseCandidate) int { return cmp.Or(cmp.Compare(a.bytes, b.bytes), a.root.Compare(b.root)) })
-		l.version, l.stale = version, time.Now().Add(50*time.Since(began))
+		l.version, l.stale = version, time.Now().Add(wait.Times(50, began, 5*time.Minute))
 	})
 	return l.all, l.sources
 }

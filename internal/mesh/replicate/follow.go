@@ -85,7 +85,7 @@ func (d *director) followHolders() {
 		if version != last || healed || recheck {
 			d.refresh(transfers, recheck)
 		}
-		wait.Sleep(d.ctx, leastRest+restFactor*time.Since(began))
+		wait.Sleep(d.ctx, leastRest+wait.Times(restFactor, began, 10*time.Second))
 		select {
 		case <-d.ctx.Done():
 			return
