@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"time"
 
@@ -69,7 +70,11 @@ func (h *hardware) Replaced(site int, since time.Time) bool {
 
 func (h *hardware) RemoveAll(name string) error {
 	h.replaced[name] = time.Now()
-	return h.FS.RemoveAll(name)
+	return errors.Join(h.FS.RemoveAll(name), h.SyncNow(path.Dir(name)))
+}
+
+func (h *hardware) Rename(from, to string) error {
+	return errors.Join(h.FS.Rename(from, to), h.SyncNow(path.Dir(to)))
 }
 
 func (h *hardware) Disturbances() []drill.Disturbance { return h.disturbances }

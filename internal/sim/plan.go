@@ -133,10 +133,16 @@ func Drill(seed uint64, o Options, log io.Writer) (Plan, drill.Result, error) {
 	for _, name := range p.Disturbances {
 		h.disturbances = append(h.disturbances, all[slices.Index(disturbanceNames(), name)])
 	}
-	result, err := drill.Run(context.Background(), drill.Config{
+	ctx, end := context.WithCancel(context.Background())
+	defer end()
+	h.watcher.Broken = end
+	result, err := drill.Run(ctx, drill.Config{
 		Seed: seed, Duration: o.Duration, Settle: settle, Hosts: p.Hosts, Mix: p.Mix,
 		Operations: p.Operations, Faults: p.Faults, Simulator: h, Began: w.began, Evidence: "/" + Evidence, Progress: log,
 	}, lab)
+	if len(h.watcher.Violations) > 0 {
+		err = nil // It only says that the run was ended.
+	}
 	result.First = append(h.watcher.Violations, result.First...)
 	result.Violations += len(h.watcher.Violations)
 	return p, result, err

@@ -51,6 +51,9 @@ func (d *FS) harm(name string, change func(*inode)) error {
 	return err
 }
 
+// SyncNow syncs a file or a folder, so that no crash undoes what a fault has done to it.
+func (d *FS) SyncNow(name string) error { return d.harm(name, func(*inode) {}) }
+
 // Truncate cuts a file short.
 func (d *FS) Truncate(name string, size int64) error {
 	return d.harm(name, func(n *inode) { n.resize(min(size, n.size)) })

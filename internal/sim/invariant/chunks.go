@@ -1,6 +1,7 @@
 package invariant
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -83,7 +84,7 @@ func (w *Watcher) judgeLoss(s *site, gone map[chunk.Name]consensus.Position) {
 			switch condemned, lost := gone[name]; {
 			case lost && e.Listed:
 				w.Violate(checker.Kept, "%s has dropped its last copy of chunk %.16s of snapshot %.16s, which it lists", s.name(), name, id)
-			case lost && awaited && since.position < condemned:
+			case lost && awaited && since < condemned:
 				// One that came later may well need the very bytes that were being freed.
 				w.Violate(checker.Kept, "%s has dropped its last copy of chunk %.16s of snapshot %.16s, which is pending", s.name(), name, id)
 			}
@@ -102,16 +103,13 @@ func (w *Watcher) judgeListings(s *site, before *state) {
 			w.Violate(checker.Whole, blind, "snapshot", id)
 		}
 		// A node that fails while the snapshot is being checked is the one that it must survive.
-		began := s.pinned[e.Snapshot.Key]
-		if since, awaited := s.pending[id]; awaited && (began.IsZero() || since.time.Before(began)) {
-			began = since.time
-		}
+		began := s.begun[e.Snapshot.Key]
 		spared := func(n packtable.Number) bool { return w.hasSpare(s, n, began.Add(-noticeWithin)) }
 		for _, name := range names {
 			if len(s.holders[name]) == 0 {
 				w.Violate(checker.Whole, "%s lists snapshot %.16s without its chunk %.16s", s.name(), id, name)
 			} else if !slices.ContainsFunc(s.holders[name], spared) {
-				w.Violate(checker.Saved, "%s lists snapshot %.16s while its chunk %.16s is only in packs %v, which have no spare", s.name(), id, name, s.holders[name])
+				w.Violate(checker.Saved, "%s lists snapshot %.16s while its chunk %.16s has no spare: %v", s.name(), id, name, s.describe(name, began))
 			}
 		}
 	}
@@ -134,4 +132,18 @@ func (w *Watcher) hasSpare(s *site, n packtable.Number, before time.Time) bool {
 		}
 	}
 	return good > p.Code().Data && !slices.ContainsFunc(p.Leans, func(l packtable.Lean) bool { return !w.hasSpare(s, l.Pack, before) })
+}
+
+// describe says where a chunk lies that a listing needs.
+func (s *site) describe(name chunk.Name, began time.Time) string {
+	text := fmt.Sprintf("%v after it began", time.Since(began).Round(time.Millisecond))
+	for _, n := range s.holders[name] {
+		text += fmt.Sprintf(", pack %d is on", n)
+		for _, m := range s.nodes {
+			if slices.Contains(s.packs[n].Shape().Holders, m.ID) {
+				text += " " + m.Name
+			}
+		}
+	}
+	return text
 }

@@ -35,6 +35,9 @@ type Watcher struct {
 	// Violations holds the first of each kind.
 	Violations []checker.Violation
 
+	// Broken is called at each of them.
+	Broken func()
+
 	machines Machines
 	began    time.Time
 	sites    []*site
@@ -59,9 +62,10 @@ type era struct {
 	*state
 	table
 	// pending holds, for each snapshot that the site waits for, the entry since which it has.
-	pending map[record.ID]moment
-	// pinned holds when each pin was first seen, and guards those that began before their snapshots' release.
-	pinned map[record.Key]time.Time
+	pending map[record.ID]uint64
+	// begun holds when each backup was first seen, as a pin or as a snapshot.
+	begun map[record.Key]time.Time
+	// guards holds the pins that began before their snapshots' release.
 	guards map[record.Key]record.ID
 	// newest holds, for each dataset, the last snapshot of all that the site has listed.
 	newest map[catalog.DatasetName]record.Snapshot
@@ -69,11 +73,6 @@ type era struct {
 	freed map[record.ID]bool
 	// left holds when each disk ceased to be a member's.
 	left map[uint64]time.Time
-}
-
-type moment struct {
-	position uint64
-	time     time.Time
 }
 
 // state is a site's replicated state after an entry.
@@ -95,7 +94,7 @@ type listing struct {
 
 // New returns a watcher of the named sites.
 func New(names []string, machines Machines) *Watcher {
-	w := &Watcher{Contents: newContents(), machines: machines, began: time.Now(), expiry: newExpiry()}
+	w := &Watcher{Contents: newContents(), Broken: func() {}, machines: machines, began: time.Now(), expiry: newExpiry()}
 	for index, name := range names {
 		w.sites = append(w.sites, &site{index: index, catalog: catalog.New(name, nil, nil), entries: map[uint64]uint64{}, released: map[record.ID]bool{}, era: newEra()})
 	}
@@ -104,8 +103,8 @@ func New(names []string, machines Machines) *Watcher {
 
 func newEra() *era {
 	return &era{
-		state: &state{listing: &listing{}}, table: newTable(), pending: map[record.ID]moment{},
-		pinned: map[record.Key]time.Time{}, guards: map[record.Key]record.ID{},
+		state: &state{listing: &listing{}}, table: newTable(), pending: map[record.ID]uint64{},
+		begun: map[record.Key]time.Time{}, guards: map[record.Key]record.ID{},
 		newest: map[catalog.DatasetName]record.Snapshot{}, freed: map[record.ID]bool{}, left: map[uint64]time.Time{},
 	}
 }
@@ -120,6 +119,7 @@ func (w *Watcher) Violate(promise checker.Promise, format string, args ...any) {
 		}
 	}
 	w.Violations = append(w.Violations, checker.Violation{Promise: promise, At: time.Since(w.began), Detail: fmt.Sprintf(format, args...), Rule: format})
+	w.Broken()
 }
 
 var ecma = crc64.MakeTable(crc64.ECMA)
@@ -208,20 +208,25 @@ func (s *site) noteNodes(before *state) {
 
 func (s *site) notePending(position uint64) {
 	awaited := func(e *catalog.Entry) bool { return e != nil && !e.Listed && !e.Expired && !e.Lost() }
-	maps.DeleteFunc(s.pending, func(id record.ID, _ moment) bool { return !awaited(s.snapshots[id]) })
+	maps.DeleteFunc(s.pending, func(id record.ID, _ uint64) bool { return !awaited(s.snapshots[id]) })
 	for id, e := range s.snapshots {
+		s.noteBegun(e.Snapshot.Key)
 		if _, known := s.pending[id]; !known && awaited(e) {
-			s.pending[id] = moment{position, time.Now()}
+			s.pending[id] = position
 		}
+	}
+}
+
+func (s *site) noteBegun(key record.Key) {
+	if s.begun[key].IsZero() {
+		s.begun[key] = time.Now()
 	}
 }
 
 func (s *site) notePins() {
 	guards := map[record.Key]record.ID{}
 	for _, p := range s.pins {
-		if s.pinned[p.Key].IsZero() {
-			s.pinned[p.Key] = time.Now()
-		}
+		s.noteBegun(p.Key)
 		if e := s.snapshots[p.Snapshot]; e != nil && (!e.Released || s.guards[p.Key] == p.Snapshot) {
 			guards[p.Key] = p.Snapshot
 		}
