@@ -59,7 +59,7 @@ func (w *bitWriter) align(padding int) {
 	w.write(uint64(padding)&(1<<n-1), n)
 	for ; w.n > 0; w.n -= 8 {
 		w.data = append(w.data, byte(w.pending))
-		w.pending = w.pending >> 8
+		w.pending >>= 8
 	}
 }
 

@@ -30,8 +30,11 @@ const localBytes = 5_000_000
 type Options struct {
 	Hosts int
 	Bytes int64 // of noise on each host
-	Link  links.Shape
-	Seed  uint64
+	// Versions, if given, are files that take the place of the noise. Each host backs up
+	// all but the last at the site, as it did before its fail-over.
+	Versions []string
+	Link     links.Shape
+	Seed     uint64
 }
 
 // Report holds the figures of a run.
@@ -39,7 +42,8 @@ type Report struct {
 	Hosts    int      `json:"hosts"`
 	Failures []string `json:"failures"`
 	Last     float64  `json:"last_s"`
-	// ByteRatio is all that was offered to the link in both directions, dropped packets included, over the hosts' data.
+	// Sent is all that was offered to the link in both directions, dropped packets included. ByteRatio is that over the hosts' data.
+	Sent      int64   `json:"sent_bytes"`
 	ByteRatio float64 `json:"byte_ratio"`
 	// TimeRatio is Last over the time that the link needs for the data alone.
 	TimeRatio float64 `json:"time_ratio"`
@@ -50,9 +54,9 @@ type Report struct {
 }
 
 func (r *Report) String() string {
-	return fmt.Sprintf("%d hosts, %d failed; last after %.1f s, %.2f times their data's time; sent %.2f times their data\n"+
+	return fmt.Sprintf("%d hosts, %d failed; last after %.1f s, %.2f times their data's time; sent %.2f MB, %.2f times their data\n"+
 		"a local backup: %.2f s alone; meanwhile p50 %.2f s, slowest %.2f s\n%s",
-		r.Hosts, len(r.Failures), r.Last, r.TimeRatio, r.ByteRatio, r.LocalAlone, r.LocalP50, r.LocalSlowest, strings.Join(r.Failures, "\n"))
+		r.Hosts, len(r.Failures), r.Last, r.TimeRatio, float64(r.Sent)/1e6, r.ByteRatio, r.LocalAlone, r.LocalP50, r.LocalSlowest, strings.Join(r.Failures, "\n"))
 }
 
 // Topology returns the network that Run needs.
@@ -80,7 +84,7 @@ func Run(ctx context.Context, o Options, cfg mesh.Config) (*Report, error) {
 	defer m.Close()
 	r := &run{Options: o, mesh: m, dir: cfg.Dir, noise: rand.NewChaCha8([32]byte{byte(o.Seed), byte(o.Seed >> 8)})}
 	for i := range o.Hosts {
-		if err := r.fill(remoteHost(i), o.Bytes); err != nil {
+		if err := r.prepare(ctx, remoteHost(i)); err != nil {
 			return nil, err
 		}
 	}
@@ -103,14 +107,35 @@ func Run(ctx context.Context, o Options, cfg mesh.Config) (*Report, error) {
 	}
 	slices.Sort(local)
 	report.LocalP50, report.LocalSlowest = local[len(local)/2], local[len(local)-1]
-	data, traffic := float64(o.Bytes)*float64(o.Hosts), cfg.Network.Counters()
+	data, traffic := float64(r.Bytes)*float64(o.Hosts), cfg.Network.Counters()
 	up, down := traffic[beyond][atSite], traffic[atSite][beyond]
-	report.ByteRatio = float64(up.Bytes+(up.Overflowed+up.Lost)*links.MTU+down.Bytes) / data
+	report.Sent = int64(up.Bytes + (up.Overflowed+up.Lost)*links.MTU + down.Bytes)
+	report.ByteRatio = float64(report.Sent) / data
 	report.TimeRatio = report.Last / (data / o.Link.BytesPerSecond())
 	return report, m.Crashed()
 }
 
 func remoteHost(i int) string { return fmt.Sprint("remote-", i) }
+
+// prepare gives a host the file that it is to back up across the link.
+func (r *run) prepare(ctx context.Context, host string) error {
+	if len(r.Versions) == 0 {
+		return r.fill(host, r.Bytes)
+	}
+	for i, path := range r.Versions {
+		data, err := os.ReadFile(path)
+		if err == nil {
+			r.Bytes, err = int64(len(data)), os.WriteFile(filepath.Join(r.dir, host), data, 0o600)
+		}
+		if err == nil && i < len(r.Versions)-1 {
+			err = r.backUp(ctx, r.mesh.Sites[atSite].Place, host)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // fill gives a host one file of fresh noise.
 func (r *run) fill(host string, size int64) error {
