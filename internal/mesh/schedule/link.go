@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// windowTrips is how many round trips of work a link keeps in flight. One fills
-	// it. A lost packet holds back all that follows it for up to two more.
-	windowTrips = 4.5
+	// windowTrips is how many round trips of work a link keeps in flight. One fills it, and the rest finds out whether it could
+	// carry more. A lost packet holds back all that follows it for up to lossTrips, in which the link is taken to go on.
+	windowTrips, lossTrips = 3, 2
 	// leastSpan is the work that even a short link keeps in flight, and mostOverhead the most
 	// that is added for the time that busy nodes and cold disks take over a segment.
 	leastSpan, mostOverhead = 600 * time.Millisecond, 4 * time.Second
@@ -19,13 +19,6 @@ const (
 	// firstRate is assumed until a link has shown its own. A new connection needs
 	// several round trips to reach it, and should find requests waiting.
 	firstRate = 12e6
-	// burst is what a link may ask for at once after a pause.
-	burst = 3 << 20
-	// blindRate bounds how fast a link asks on the strength of a rate that it may no longer have.
-	blindRate = 25e6
-	// growth is how many bytes may be asked for, beyond that, for each that
-	// arrives. TCP doubles its rate each round trip, and must not wait for requests.
-	growth = 2
 	// sampleTrips is the least time over which the rate is measured. Segments land in bursts.
 	sampleTrips = 4
 	// maxMoving bounds the requests on one link, however small they are.
@@ -64,9 +57,6 @@ type Link struct {
 	// started is when it last began a segment, and busySince when it last did after a rest.
 	started, busySince, restUntil time.Time
 	limit                         allowance
-	// requests spreads out those that fill the window, so that each is chosen
-	// as late as possible, when more is known of what other sites have chosen.
-	requests allowance
 }
 
 // reading is how much a link had delivered at a moment.
@@ -79,6 +69,8 @@ type reading struct {
 type flight struct {
 	link *Link
 	reading
+	// from is the link's last delivery, unless it has rested since. Part of the next was on its way by the start.
+	from reading
 	// size is the bytes that the segment was likely to move.
 	size int
 	// late is how long it must take to show that the link has slowed.
@@ -188,11 +180,15 @@ func (l *Link) pace(now time.Time) float64 {
 
 // arrival estimates when that many more bytes would have arrived, if all started now.
 func (l *Link) arrival(now time.Time, more int64) time.Duration {
-	rate := l.pace(now)
-	return max(l.roundTrip(), TimeFor(l.load, rate)) + TimeFor(more, rate)
+	rate, load := l.pace(now), l.load
+	if rate == l.speed() {
+		load = l.unsent(now)
+	}
+	return max(l.roundTrip(), TimeFor(load, rate)) + TimeFor(more, rate)
 }
 
-// unsent is the load, but for what should have arrived of the oldest segment. On a slow link that one is many windows.
+// unsent is the load, but for what should have arrived since the last delivery: a part of the oldest segment,
+// which on a slow link is many windows, or what a lost packet holds back.
 func (l *Link) unsent(now time.Time) int64 {
 	if len(l.flying) == 0 {
 		return 0
@@ -202,7 +198,8 @@ func (l *Link) unsent(now time.Time) int64 {
 	if n := len(l.recent); n > 0 && l.recent[n-1].at.After(since) {
 		since = l.recent[n-1].at
 	}
-	return l.load - int64(min(max(now.Sub(since).Seconds()*l.speed(), 0), float64(oldest.size)))
+	most := max(float64(oldest.size), lossTrips*l.roundTrip().Seconds()*l.speed())
+	return max(l.load-int64(min(max(now.Sub(since).Seconds()*l.speed(), 0), most)), 0)
 }
 
 // jammed reports whether bodies that were ready are arriving so slowly that two windows' time is queued.
@@ -215,19 +212,23 @@ func (l *Link) jammed(now time.Time) bool {
 func (l *Link) usable(now time.Time) bool { return l.reachable && !now.Before(l.restUntil) }
 
 func (l *Link) room(now time.Time) bool {
-	l.requests.rate = min(l.speed(), blindRate)
-	paced := l.requests.open(now, burst) || len(l.flying) == 0
-	return paced && l.usable(now) && l.unsent(now) < l.window() && !l.jammed(now) && len(l.flying) < maxMoving && l.limit.open(now, l.limit.rate/4)
+	return l.usable(now) && l.unsent(now) < l.window() && !l.jammed(now) && len(l.flying) < maxMoving && l.limit.open(now, l.limit.rate/4)
 }
 
 func (l *Link) start(now time.Time, seg *Segment, size int) flight {
+	from := reading{now, l.delivered}
+	if len(l.flying) > 0 {
+		from.at = l.flying[0].flight.at
+		if n := len(l.recent); n > 0 && l.recent[n-1].at.After(from.at) {
+			from.at = l.recent[n-1].at
+		}
+	}
 	late := 2*l.arrival(now, int64(size)) + sampleTrips*l.roundTrip() + muchLater
 	l.load += int64(size)
 	l.flying = append(l.flying, seg)
 	l.started = now
 	l.limit.spend(size)
-	l.requests.spend(size)
-	return flight{link: l, reading: reading{now, l.delivered}, size: size, late: late, full: l.load >= l.window()}
+	return flight{link: l, reading: reading{now, l.delivered}, from: from, size: size, late: late, full: l.load >= l.window()}
 }
 
 // recall notes that the link is too slow for a segment. It may never deliver one to show its rate by.
@@ -248,7 +249,6 @@ func (l *Link) land(seg *Segment, moved int) {
 		l.credit -= float64(moved - seg.flight.size)
 	}
 	l.limit.spend(moved - seg.flight.size)
-	l.requests.spend(moved - seg.flight.size - growth*moved)
 }
 
 // deliver takes a sample of the rate: all that arrived while the segment was under way,
@@ -263,7 +263,7 @@ func (l *Link) deliver(now time.Time, f flight, moved int, overhead time.Duratio
 	for len(l.recent) > 1 && now.Sub(l.recent[1].at) >= sampleTrips*l.roundTrip() {
 		l.recent = l.recent[1:]
 	}
-	from := f.reading
+	from := f.from
 	if l.recent[0].at.Before(from.at) && now.Sub(l.recent[0].at) < 2*sampleTrips*l.roundTrip() {
 		from = l.recent[0]
 	}

@@ -7,17 +7,20 @@ import (
 	"time"
 )
 
-// night starts backups of about that many bytes in all over a span of time. They
-// are spread over hosts by Zipf's law, and over sites as 10:5:3:2.
+// originOf spreads hosts over sites as 10:5:3:2.
+func originOf(host int) int {
+	return []int{0, 1, 0, 2, 0, 3, 1, 0, 0, 1, 2, 0, 0, 1, 3, 0, 2, 0, 1, 0}[host%20]
+}
+
+// night starts backups of about that many bytes in all over a span of time. They are spread over hosts by Zipf's law.
 func (m *mesh) night(seed uint64, hosts, bytes int, span time.Duration) {
 	luck, harmonic := rand.New(rand.NewPCG(seed, 0)), 0.0
 	for i := range hosts {
 		harmonic += 1 / float64(i+1)
 	}
 	for i := range hosts {
-		origin := []int{0, 1, 0, 2, 0, 3, 1, 0, 0, 1, 2, 0, 0, 1, 3, 0, 2, 0, 1, 0}[i%20]
 		size := int(float64(bytes) / harmonic / float64(i+1))
-		m.after(time.Duration(luck.Float64()*float64(span)), func() { m.backUp(origin, fmt.Sprint("host", i), m.data(size)) })
+		m.after(time.Duration(luck.Float64()*float64(span)), func() { m.backUp(originOf(i), fmt.Sprint("host", i), m.data(size)) })
 	}
 	m.runFor(span)
 }
@@ -52,6 +55,26 @@ func TestAShortNightEndsSoonAfterItsBound(t *testing.T) {
 		took, bound = took+time.Second/2+m.finish(), bound+m.bound(m.snapshots...)
 	}
 	within(t, "a night", took/8, bound/8, 1.25)
+}
+
+// The direct link must not be full of what others could relay when the last segments come.
+func TestANightEndsSoonAfterHostsThatAreAboutAsFastAsTheLinks(t *testing.T) {
+	t.Parallel()
+	const nights = 16
+	for _, span := range []time.Duration{2 * time.Second, 3500 * time.Millisecond} {
+		var took, bound time.Duration
+		m := newMesh(t, 4)
+		m.warm()
+		for range nights {
+			m.snapshots = nil
+			for i := range 24 {
+				m.backUpOver(originOf(i), fmt.Sprint("host", i), m.data(105*mib/(i+1)), time.Duration(float64(span)*max(m.luck.Float64(), 1/float64(i+1))))
+			}
+			took, bound = took+m.finish(), bound+m.bound(m.snapshots...)
+			m.runFor(time.Minute)
+		}
+		within(t, fmt.Sprint("hosts of ", span), took/nights, bound/nights, 1.3)
+	}
 }
 
 func TestALongNightEndsAtItsBound(t *testing.T) {

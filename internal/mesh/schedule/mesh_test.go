@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"encoding/binary"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"testing"
@@ -15,6 +16,8 @@ import (
 const (
 	mib  = 1 << 20
 	tick = 20 * time.Millisecond
+	// bytesPerLoss is that of the standard mesh.
+	bytesPerLoss = 15e6
 )
 
 var (
@@ -39,6 +42,7 @@ type mesh struct {
 	sent  [4][4]int
 	// service is how long a sender takes over each segment, side by side.
 	service   time.Duration
+	luck      *rand.Rand
 	snapshots []*snapshot
 	// parts are all segments by ID.
 	parts map[segment.ID]part
@@ -58,6 +62,8 @@ type site struct {
 type line struct {
 	queue []*request
 	busy  bool
+	// held is until when a lost packet holds back all that follows it.
+	held time.Time
 }
 
 type request struct {
@@ -87,7 +93,7 @@ type snapshot struct {
 }
 
 func newMesh(t *testing.T, sites int) *mesh {
-	m := &mesh{t: t, now: epoch, mbit: standardMbit, parts: map[segment.ID]part{}}
+	m := &mesh{t: t, now: epoch, mbit: standardMbit, parts: map[segment.ID]part{}, luck: rand.New(rand.NewPCG(1, 0))}
 	m.events.less = func(a, b event) bool { return a.at.Before(b.at) || a.at.Equal(b.at) && a.number < b.number }
 	for i := range sites {
 		m.sites = append(m.sites, &site{
@@ -207,6 +213,17 @@ func (m *mesh) backUp(origin int, host string, parts []part) *snapshot {
 	return snap
 }
 
+// backUpOver is backUp for a host whose segments come evenly over a span of time.
+func (m *mesh) backUpOver(origin int, host string, parts []part, span time.Duration) {
+	snap := m.save(origin, host, parts)
+	for i, p := range parts {
+		m.after(span*time.Duration(i+1)/time.Duration(len(parts)), func() {
+			m.tell(origin, func(s *site) { s.Offer(m.now, snap.Backup, 0, p.Want, Source{Site: strconv.Itoa(origin)}) })
+		})
+	}
+	m.after(span+tick, func() { m.publish(snap) })
+}
+
 // publish brings snapshots, oldest first, into all catalogs.
 func (m *mesh) publish(snapshots ...*snapshot) {
 	for _, s := range m.sites {
@@ -323,7 +340,10 @@ func (m *mesh) send(from, to int) {
 	l.queue = l.queue[1:]
 	m.sent[from][to] += r.size
 	m.after(time.Duration(float64(r.size)*8000/m.mbit[from][to]), func() {
-		m.after(trip(from, to)/2, func() {
+		if m.luck.Float64()*bytesPerLoss < float64(r.size) {
+			l.held = m.now.Add(trip(from, to) * 5 / 4)
+		}
+		m.after(trip(from, to)/2+max(l.held.Sub(m.now), 0), func() {
 			if !r.cancelled {
 				r.arrive()
 			}
