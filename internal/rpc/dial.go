@@ -62,6 +62,9 @@ func (c *Client) handshake(ctx context.Context, addr string, tcp net.Conn) (*con
 	contact := c.contact(addr)
 	s := &socket{Conn: direct(tcp), onRead: func() { contact.heard.Store(int64(time.Since(c.made)) + 1) }}
 	s.patient = c.options.Quiet || c.options.Local != nil && !c.options.WAN
+	if c.options.WAN {
+		s.onWrite = govern(tcp)
+	}
 	secure := &conn{socket: s}
 
 	// A node that is revoked later must not be told more over a connection that is open.

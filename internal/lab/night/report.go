@@ -13,7 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/lab/mesh"
 )
 
-// Report holds a night's figures, which docs/lab.md defines. Times are seconds from the common start.
+// Report holds a night's figures, which docs/dev/lab.md defines. Times are seconds from the common start.
 type Report struct {
 	Tool     string  `json:"tool"`
 	Workload string  `json:"workload"`

@@ -40,6 +40,7 @@ func (d *director) startFetch(f schedule.Fetch) {
 		order.Snapshot = new(t.ID)
 	}
 	order.Effort = d.thrift.effort
+	order.From.Ticket, order.From.PushRate = ticket(f.Ticket), d.pushRate(f.From.Site)
 	lookUp := d.joinLookup(f, order)
 	ctx, recall := context.WithCancel(d.ctx)
 	d.fetches[f.Segment] = recall
@@ -83,6 +84,9 @@ func (d *director) carry(ctx context.Context, f schedule.Fetch, a *attempt, orde
 			note = d.queue.FetchedOpened
 		}
 		note(time.Now(), f.Segment, result.Moved, max(took-result.OnLink, 0))
+		if f.Ticket != 0 && !result.Needed {
+			d.pushWasted = time.Now()
+		}
 		d.meter(f.From.Site).total += int64(result.Moved)
 		d.thrift.noteFetch(f.From.Site, d.queue.Link(f.From.Site).Stats(), result.Moved, result.OnLink)
 	}
@@ -102,7 +106,7 @@ func (d *director) carry(ctx context.Context, f schedule.Fetch, a *attempt, orde
 	if err != nil {
 		d.Log.Debug("a segment failed", "from", f.From.Site, "node", a.node.Name, "recalled", ctx.Err() != nil, "error", err)
 	} else {
-		d.Log.Debug("carried a segment", "backup", a.run, "from", f.From.Site, "node", a.node.Name, "offered", f.Offered, "inline", f.Inline,
+		d.Log.Debug("carried a segment", "backup", a.run, "from", f.From.Site, "node", a.node.Name, "offered", f.Offered, "inline", f.Inline, "pushed", f.Ticket != 0,
 			"expected", f.Size, "moved", result.Moved, "fetch", took, "on_link", result.OnLink, "unpack", time.Since(began)-took)
 	}
 	full := rpc.CodeOf(err) == rpc.Full

@@ -48,11 +48,13 @@ type director struct {
 	// lookup is the one that fetches may still join, or nil.
 	lookup *sharedLookup
 	// full says that the last segment found no room. Until one does, they are fetched one at a time.
-	full     bool
-	meters   map[string]*meter
-	told     map[string]toldCap
-	failures failures
-	thrift   thrift
+	full bool
+	// pushWasted is when a push last brought little that was needed, as when hosts of several sites take one update.
+	pushWasted time.Time
+	meters     map[string]*meter
+	told       map[string]toldCap
+	failures   failures
+	thrift     thrift
 }
 
 // direct runs the director for one term.
@@ -171,6 +173,7 @@ func (d *director) hear(n *passedNews) (*newsReply, error) {
 	for i, o := range offers {
 		wants[i] = schedule.Want{
 			ID: o.Segment.ID(), Segment: o.Segment, Size: o.Size, Exact: o.Ready || o.Body != nil, Run: o.Run, Part: o.Part, Body: o.Body,
+			Ticket: uint64(o.Ticket),
 		}
 	}
 	now, applied := time.Now(), d.Group.Applied()

@@ -59,3 +59,10 @@ func LeaveToUnpack(call rpc.Request) {
 func HasStaged(call rpc.Request) bool {
 	return call.Path == doUnpack.Path || call.Path == doFetch.Path && call.Reply().(*fetchResult).Unpacked
 }
+
+// AllowPushes overrules a leader that takes its links for slow, if the request is its order to fetch.
+func AllowPushes(request any) {
+	if o, ok := request.(*fetchOrder); ok {
+		o.From.PushRate = 1e9
+	}
+}

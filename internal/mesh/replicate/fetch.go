@@ -51,10 +51,10 @@ func (r *Replicator) fetch(ctx context.Context, o *fetchOrder) (*fetchResult, er
 		return &fetchResult{}, nil
 	case o.Offered && !nearlyAll(len(s.Bases), len(whole.Bases)) && !o.gainsLittle():
 		return &fetchResult{}, nil // this site is behind, and a plan will find bases that it has
-	case allBases && !o.Plain && (o.Body != nil || nearlyAll(len(s.Names), len(whole.Names))):
+	case allBases && !o.Plain && (o.Body != nil || o.From.Ticket != 0 || nearlyAll(len(s.Names), len(whole.Names))):
 		s.Names, s.Bases = whole.Names, whole.Bases
 	default:
-		o.Body, o.From.Ready = nil, false
+		o.Body, o.From.Ready, o.From.Ticket = nil, false, 0
 	}
 
 	result, b := &fetchResult{Unpack: &unpackOrder{ID: s.ID(), Surplus: needed < len(s.Names)}}, &body{segment: s, data: o.Body}
@@ -67,7 +67,7 @@ func (r *Replicator) fetch(ctx context.Context, o *fetchOrder) (*fetchResult, er
 		b.data, result.Moved, result.OnLink = reply.Bytes(), len(reply.Bytes()), time.Since(began)-reply.Work
 		b.memory = buffer.Share(reply.Lent[0])
 	}
-	result.Opened = b.opened()
+	result.Opened, result.Needed = b.opened(), nearlyAll(needed, len(s.Names))
 	result.Relayable = o.Body == nil && result.Unpack.ID == whole.ID()
 	// What takes only a moment spares the leader a second call. If it fails, that call says why.
 	if o.Run != nil && b.isLight() && !result.Unpack.Surplus && r.Store.HasRoom(len(b.data)) {

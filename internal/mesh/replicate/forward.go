@@ -60,6 +60,10 @@ func (r *Replicator) importSegment(ctx context.Context, o *importOrder) (*segmen
 	if !p.Reachable() {
 		return nil, rpc.Errorf(rpc.Busy, "node %s can't reach site %s", r.Group.Self().Name, p.site)
 	}
+	if reply := p.pushReceiver.take(ctx, o); reply != nil {
+		return reply, nil
+	}
+	o.Request.PushRate = o.From.PushRate
 	return wan.Fetch(ctx, p.Link, wan.Transfer{Size: o.Size, Patience: o.Patience}, getSegment, &o.Request)
 }
 
@@ -90,6 +94,7 @@ func (r *Replicator) export(ctx context.Context, req *segmentRequest) (reply *se
 	}
 	if p := r.peers.get(rpc.Caller(ctx).Site); p != nil {
 		rpc.Pace(ctx, p.Pacer(req.Old))
+		p.pushSender.served(time.Now(), req, reply)
 	}
 	reply.Work = time.Since(began)
 	return reply, nil

@@ -26,7 +26,7 @@ type sharedLookup struct {
 func (d *director) joinLookup(f schedule.Fetch, order *fetchOrder) (await func(context.Context)) {
 	link := d.queue.Link(f.From.Site).Stats()
 	queued := schedule.TimeFor(link.Asked-int64(f.Size), link.Speed)
-	if f.Inline || f.Failures > 0 || len(order.Segment.Bases) > 0 || link.Rate == 0 || queued < 2*link.Trip+gatherFor {
+	if f.Inline || f.Ticket != 0 || f.Failures > 0 || len(order.Segment.Bases) > 0 || link.Rate == 0 || queued < 2*link.Trip+gatherFor {
 		return func(context.Context) {}
 	}
 	if d.lookup == nil {

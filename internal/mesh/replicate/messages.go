@@ -86,6 +86,9 @@ type offer struct {
 	Body []byte `cbor:"7,keyasint,omitempty"`
 	// Later says that the chunks may travel as far fewer bytes after the commit.
 	Later bool `cbor:"8,keyasint,omitempty"`
+	// Ticket says that the body has been pushed to the site that is told. tickets are those of all sites.
+	Ticket  ticket `cbor:"9,keyasint,omitempty"`
+	tickets map[string]ticket
 }
 
 // weight is roughly the offer's size, in memory and on the wire.
@@ -117,6 +120,10 @@ type segmentRequest struct {
 	Old bool `cbor:"5,keyasint,omitempty"`
 	// Snapshot, unless nil, is one that the site is thought to list, and that has the chunks.
 	Snapshot *record.ID `cbor:"6,keyasint,omitempty"`
+	// PushRate is the link's in bytes a second, if the asking site takes pushes.
+	PushRate int64 `cbor:"7,keyasint,omitempty"`
+	// pushed says that the sending site has made the request itself.
+	pushed bool
 }
 
 type segmentReply struct {
@@ -162,6 +169,9 @@ type source struct {
 	Ready bool
 	// Turn counts failed tries. Each is made through other nodes.
 	Turn int
+	// Ticket is the offer's, and PushRate the segmentRequest's.
+	Ticket   ticket
+	PushRate int64
 }
 
 type fetchOrder struct {
@@ -197,6 +207,8 @@ type fetchResult struct {
 	OnLink time.Duration
 	// Relayable says that the whole of the ordered segment came, and that the node keeps its body.
 	Relayable bool
+	// Needed says that the site lacked nearly all that came.
+	Needed bool
 	// Opened says that they were of compressed files.
 	Opened bool
 	// Unpack is nil if nothing was needed. Unpacked says that it has been carried out already.

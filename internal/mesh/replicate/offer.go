@@ -50,6 +50,7 @@ func (r *Replicator) offer(ctx context.Context, o offer, blocks []block.Block) {
 	if r.Offered != nil {
 		r.Offered(o.Backup, o.Size)
 	}
+	o.tickets = r.push(ctx, &o)
 	r.offers.add(o)
 	for _, p := range r.peers.all() {
 		wait.Wake(p.outbox.wake)

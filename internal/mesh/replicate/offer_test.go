@@ -105,3 +105,40 @@ func TestWhatALeaderLeftInOpenPacksIsNotFetchedAgain(t *testing.T) {
 	})
 	arrives(b, a.Admit(snap, record.ID{}))
 }
+
+func TestAnIdleLinkBringsANewSegmentUnasked(t *testing.T) {
+	_, sites := start(t, 2)
+	a, b := sites[0], sites[1]
+	var losing atomic.Bool
+	var pushed, lost, asked atomic.Int64
+	a.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
+		err := handle()
+		switch {
+		case call.Path == segmentPath:
+			asked.Add(1)
+		case call.Path != "/v1/mesh/push" || err != nil:
+		case losing.Load():
+			lost.Add(1)
+			return rpc.Errorf(rpc.Unavailable, "lost")
+		default:
+			pushed.Add(1)
+		}
+		return err
+	})
+	b.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
+		replicate.AllowPushes(call.Body)
+		return handle()
+	})
+	var seed uint64
+	backUp := func() (requests int64) {
+		seed++
+		snap, before := ofHost("h", noise(seed, 4)), asked.Load()
+		runs(t, a, snap)
+		b.Eventually("the offered chunks", func() bool { return received(t, b) >= int64(seed)*4*chunkSize })
+		arrives(b, a.Admit(snap, record.ID{}))
+		return asked.Load() - before
+	}
+	b.Eventually("a snapshot to need no request", func() bool { return backUp() == 0 && pushed.Load() > 0 })
+	losing.Store(true)
+	b.Eventually("a lost push to be asked for", func() bool { return backUp() > 0 && lost.Load() > 0 })
+}

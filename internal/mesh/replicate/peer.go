@@ -51,6 +51,10 @@ type peer struct {
 	retired atomic.Bool
 	// gateway is the rank of the node that carries the peer's segments here, if it is up.
 	gateway atomic.Int64
+
+	pushRoute    pushRoute
+	pushSender   pushSender
+	pushReceiver pushReceiver
 }
 
 // followMembers keeps peers in step with the catalog's member sites, and with
@@ -92,10 +96,12 @@ func (r *Replicator) followMembers(ctx context.Context, wg *sync.WaitGroup) {
 
 func (r *Replicator) connect(ctx context.Context, wg *sync.WaitGroup, site string, nodes []string, rank int) *peer {
 	p := &peer{Link: wan.New(r.Credentials, r.Mux, site), site: site, outbox: outbox{wake: make(chan struct{}, 1)}}
+	p.pushReceiver.wanted = make(chan struct{}, 1)
 	p.SetNodes(nodes, rank)
 	ctx, p.stop = context.WithCancel(ctx)
 	wg.Go(func() { p.Run(ctx, func() { wait.Wake(p.outbox.wake) }) })
 	wg.Go(func() { r.deliver(ctx, p) })
+	wg.Go(func() { p.receivePushes(ctx) })
 	return p
 }
 

@@ -7,7 +7,7 @@
 //
 // The package has three parts, and leaves every choice of order and link to package schedule:
 //
-//   - The sender, on every node: offer.go, offerlog.go, news.go, cut.go, encode.go and plan.go.
+//   - The sender, on every node: offer.go, offerlog.go, news.go, push.go, cut.go, encode.go and plan.go.
 //   - The receiver, on every node: settle.go finds what is missing, and fetch.go and decode.go store it.
 //   - The director, on the leader, which does what the scheduler decides through the receivers:
 //     director.go, follow.go, check.go, carry.go and claims.go. A new leader recomputes its state.
@@ -103,6 +103,8 @@ func New(c Config) *Replicator {
 	r.returned.Store(new(map[string]bool))
 	tellNews.Handle(c.Mux, r.receiveNews)
 	getSegment.Handle(c.Mux, r.export)
+	pollPush.Handle(c.Mux, r.servePoll)
+	doPush.Handle(c.Mux, r.acceptPush)
 	doExport.Handle(c.Mux, r.serveSegment)
 	doOpen.Handle(c.Mux, r.serveHere)
 	doImport.Handle(c.Mux, r.importSegment)

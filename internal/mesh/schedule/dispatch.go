@@ -61,15 +61,8 @@ func (s *Scheduler) drain(c class) time.Duration {
 // NextFetch starts one segment. It returns false when no link has both room and work.
 // Fetched or Retry must follow.
 func (s *Scheduler) NextFetch(now time.Time) (Fetch, bool) {
-	for len(s.inline) > 0 {
-		seg := s.inline[0]
-		s.inline[0], s.inline = nil, s.inline[1:]
-		if seg.state == waiting {
-			s.unqueue(seg)
-			seg.state, seg.flight = moving, flight{}
-			from := Source{Site: seg.Transfer.origin}
-			return Fetch{Segment: seg, From: from, Inline: true, Patience: s.Link(from.Site).patience()}, true
-		}
+	if f, ok := s.nextUnasked(now); ok {
+		return f, true
 	}
 	s.turnRound()
 	if !s.inbound.open(now, s.inbound.rate/4) {
@@ -83,6 +76,29 @@ func (s *Scheduler) NextFetch(now time.Time) (Fetch, bool) {
 		}
 		if seg := s.choose(now, l); seg != nil && !s.pastItsShare(now, seg, l) {
 			return s.start(now, seg, l), true
+		}
+	}
+	return Fetch{}, false
+}
+
+// nextUnasked starts a segment that needs no room on a link, since it has been sent already.
+func (s *Scheduler) nextUnasked(now time.Time) (Fetch, bool) {
+	for len(s.unasked) > 0 {
+		seg := s.unasked[0]
+		s.unasked[0], s.unasked = nil, s.unasked[1:]
+		if seg.state != waiting {
+			continue
+		}
+		l := s.Link(seg.Transfer.origin)
+		if seg.Body != nil {
+			s.unqueue(seg)
+			seg.state, seg.flight = moving, flight{}
+			return Fetch{Segment: seg, From: Source{Site: l.Site}, Inline: true, Patience: l.patience()}, true
+		}
+		if seg.source(l) != nil {
+			f := s.start(now, seg, l)
+			seg.flight.at = now.Add(-l.trip) // when it would have been asked for
+			return f, true
 		}
 	}
 	return Fetch{}, false
@@ -223,11 +239,11 @@ func farSooner(now time.Time, seg *Segment, l *Link, ahead, size int64) bool {
 	})
 }
 
-// pastItsShare reports whether the link has half a window in flight and would
-// outlast all the site's work, if that were shared among all links. The other
-// sites may not hold that work yet, but soon will.
+// pastItsShare reports whether the link has enough to stay full, and for half as long as all the site's work would
+// take. So its queue shortens as the night ends, and is short for last segments that only its site has.
+// The other sites may not hold the work that it leaves yet, but soon will.
 func (s *Scheduler) pastItsShare(now time.Time, seg *Segment, l *Link) bool {
-	return seg.Exact && l.load >= l.window()/2 && l.arrival(now, 0) > s.Drain()
+	return seg.Exact && l.arrival(now, 0) > max(l.roundTrip()*3/2+l.overhead, s.Drain()/2)
 }
 
 // Recall returns segments that another link would now bring far sooner, as when theirs has slowed.

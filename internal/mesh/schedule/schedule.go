@@ -79,8 +79,8 @@ type Scheduler struct {
 	links     []*Link
 	segments  map[segment.ID][]*Segment
 	announced recent.Map[segment.ID, []Source]
-	// inline are the segments whose bodies came with their offers.
-	inline []*Segment
+	// unasked are the segments whose bodies came with their offers, or have been pushed.
+	unasked []*Segment
 	// waiting is the expected bytes of the segments that have not started.
 	waiting tally
 	// yield is that of the first segments of transfers.

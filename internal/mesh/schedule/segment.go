@@ -24,6 +24,8 @@ type Want struct {
 	Part int
 	// Body, if it came with the offer, saves the fetch.
 	Body []byte
+	// Ticket, unless zero, says that the offering site has pushed the body, and is how the caller finds that.
+	Ticket uint64
 }
 
 // Source is a site that has a segment, or soon will.
@@ -109,8 +111,8 @@ func (s *Scheduler) add(t *Transfer, w Want, b *budget) *Segment {
 	s.segments[w.ID] = append(s.segments[w.ID], seg)
 	seg.charge(1)
 	s.queue(seg)
-	if w.Body != nil {
-		s.inline = append(s.inline, seg)
+	if w.Body != nil || w.Ticket != 0 {
+		s.unasked = append(s.unasked, seg)
 	}
 	announced, _ := s.announced.Get(w.ID)
 	for _, from := range announced {
@@ -275,7 +277,7 @@ func (s *Scheduler) Retry(now time.Time, seg *Segment) {
 		return
 	}
 	seg.charge(-1)
-	seg.Body = nil
+	seg.Body, seg.Ticket = nil, 0
 	seg.charge(1)
 	s.queue(seg)
 }

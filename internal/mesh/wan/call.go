@@ -70,3 +70,15 @@ func (l *Link) awaitSilence(ctx context.Context, addr string) {
 		}
 	}
 }
+
+// Await makes a call with a large reply that may be hours in coming. It shares the first
+// connection with Fetch, and fails if that is replaced or the node falls silent.
+func Await[Req, Resp any](ctx context.Context, l *Link, m rpc.Method[Req, Resp], req *Req) (*Resp, error) {
+	to := l.partner(0)
+	client, current := l.bulk.first()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(to.answering, cancel)()
+	defer context.AfterFunc(current, cancel)()
+	return m.Call(ctx, client, to.addr, req)
+}

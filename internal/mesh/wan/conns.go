@@ -67,6 +67,13 @@ func (cs *bulkConns) clients(n int) (clients []*rpc.Client) {
 	return clients
 }
 
+// first returns the one that is used first, and a context that ends when it is replaced.
+func (cs *bulkConns) first() (*rpc.Client, context.Context) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	return cs.all[0].client, cs.current
+}
+
 // likely returns those that a night is likely to need.
 func (cs *bulkConns) likely() []*rpc.Client { return cs.clients(openBytes/cs.own + 1) }
 

@@ -1,0 +1,60 @@
+package replicate
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestALinkTakesPushesOnlyWhileItIsIdleAndTheyAreWanted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const trip, rate, size = 100 * time.Millisecond, 10e6, 400e3
+		var s pushSender
+		lanes := map[ticket]uint8{}
+		poll := func(lane uint8, rate int64) {
+			next := ticket(len(lanes) + 1)
+			lanes[next] = lane
+			go s.await(t.Context(), &pushPoll{Lane: lane, Ticket: next, Rate: rate})
+			synctest.Wait()
+		}
+		var onTheirWay []ticket
+		expect := func(when string, want int) {
+			t.Helper()
+			before := len(onTheirWay)
+			for r := s.accept(time.Now(), trip, &pushOrder{Size: size}); r.Ticket != 0; r = s.accept(time.Now(), trip, &pushOrder{Size: size}) {
+				onTheirWay = append(onTheirWay, r.Ticket)
+			}
+			if got := len(onTheirWay) - before; got != want {
+				t.Errorf("%s it took %d pushes, want %d", when, got, want)
+			}
+		}
+		confirm := func(rate int64) {
+			time.Sleep(time.Minute)
+			for _, arrived := range onTheirWay {
+				poll(lanes[arrived], rate)
+			}
+			onTheirWay = nil
+		}
+
+		expect("without polls", 0)
+		for lane := range uint8(pushLanes) {
+			poll(lane, rate)
+		}
+		expect("when idle", 3)
+		time.Sleep(time.Second)
+		expect("a second later", 3)
+		time.Sleep(time.Second)
+		expect("with nothing confirmed", 1)
+		confirm(rate)
+		reply := &segmentReply{}
+		reply.Parts = [][]byte{make([]byte, 2e6)}
+		s.served(time.Now(), &segmentRequest{PushRate: rate}, reply)
+		expect("behind what was asked for", 0)
+		time.Sleep(time.Second)
+		expect("after that", 3)
+		confirm(0)
+		expect("when refused", 0)
+		time.Sleep(pushPause)
+		expect("after the pause", 3)
+	})
+}
