@@ -19,6 +19,10 @@ const (
 	MaxNames = 16384
 	// MaxLike bounds the delta bases named for one chunk.
 	MaxLike = 4
+	// MaxEdits bounds UploadRequest.Edits.
+	MaxEdits = 512
+	// MaxEditLength bounds each of them.
+	MaxEditLength = 64 << 20
 	// MaxMissing bounds CommitResponse.Missing.
 	MaxMissing = 4096
 	// MaxInlineNames bounds the names in CommitRequest.Receipts.
@@ -67,6 +71,8 @@ type BeginResponse struct {
 	Nodes []string
 	// Lease is how long the pin lasts unless it is renewed.
 	Lease time.Duration
+	// TakesRaw says that chunks with a Like may come uncompressed. The site then stores them as patches.
+	TakesRaw bool
 }
 
 // RenewRequest extends the pin Key, opening it if it is not open.
@@ -97,8 +103,10 @@ type UploadRequest struct {
 	Base  record.ID
 	Names []chunk.Name
 	// Like is empty, or has for each of Names the old chunks that it resembles.
-	// They are hints for deltas between sites and never affect what is stored.
+	// They are hints for deltas between sites and for patches of the chunks that come uncompressed.
 	Like [][]chunk.Name
+	// Edits says where in Base the Like are of the chunks that come uncompressed. See BeginResponse.TakesRaw.
+	Edits []Stretch
 	// Sources is the hash of the backup's paths, by which a first backup may be seen to resemble another host's.
 	Sources chunk.Name
 	// Patched is empty, or has for each of Names zero or its size. In the latter case the blocks hold
@@ -110,6 +118,12 @@ type UploadRequest struct {
 	// that other sites therefore don't need.
 	Local bool
 	rpc.Bulk
+}
+
+// Stretch is a part of a file in a snapshot.
+type Stretch struct {
+	Path           []byte
+	Offset, Length uint64
 }
 
 // UploadResponse is sent once the chunks are durable.

@@ -71,7 +71,11 @@ func (f *front) begin(ctx context.Context, req *api.BeginRequest) (*api.BeginRes
 			}
 		})
 	}
-	return &api.BeginResponse{Base: base, Parents: opened.Parents, Nodes: f.liveNodes(), Lease: pin.Lease}, nil
+	return &api.BeginResponse{
+		Base: base, Parents: opened.Parents, Nodes: f.liveNodes(), Lease: pin.Lease,
+		// A lone site searches for no deltas, and a quota goes by the bytes as they come.
+		TakesRaw: f.Replicator.HasPeers() && !f.Meter.HasQuota(req.Host),
+	}, nil
 }
 
 func (f *front) renew(ctx context.Context, req *api.RenewRequest) (*api.RenewResponse, error) {

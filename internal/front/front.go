@@ -36,6 +36,7 @@ type Config struct {
 
 // Meter counts what backups add, and may refuse them. See usage.Service.
 type Meter interface {
+	HasQuota(host string) bool
 	Charge(context.Context, usage.Upload) error
 	ChargeOffers(context.Context, usage.Backup)
 	Settle(context.Context, usage.Ending) (record.Added, error)
@@ -47,8 +48,9 @@ type front struct {
 	treeSets treeSets
 	aheads   walks
 
-	expanded    *semaphore.Weighted
-	uploadTimes uploadTimes
+	expanded *semaphore.Weighted
+	// editTimes are of the uploads that have Edits, which take other work.
+	uploadTimes, editTimes uploadTimes
 }
 
 // Serve adds the calls of package api for backups and snapshots to the Mux.

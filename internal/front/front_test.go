@@ -25,8 +25,10 @@ type host struct {
 	t *testing.T
 }
 
-func start(t *testing.T) (*meshtest.Site, host) {
-	m, sites := meshtest.Start(t, meshtest.Options{Setup: func(s *meshtest.Site, n *meshtest.Node) {
+func start(t *testing.T) (*meshtest.Site, host) { return startOneOf(t, 1) }
+
+func startOneOf(t *testing.T, sitesInAll int) (*meshtest.Site, host) {
+	m, sites := meshtest.Start(t, meshtest.Options{Sites: sitesInAll, Setup: func(s *meshtest.Site, n *meshtest.Node) {
 		front.Serve(front.Config{
 			Meter: unmetered{},
 			Group: n.Group, Store: n.Store, Catalog: s.Catalog, Gate: n.Gate, Replicator: n.Replicator, Mux: n.Mux, Credentials: n.Creds,
@@ -139,6 +141,7 @@ func TestAClockYearsAheadDecidesNeitherLatestNorShrunken(t *testing.T) {
 // unmetered lets every backup through.
 type unmetered struct{}
 
+func (unmetered) HasQuota(string) bool                       { return false }
 func (unmetered) Charge(context.Context, usage.Upload) error { return nil }
 func (unmetered) Settle(context.Context, usage.Ending) (record.Added, error) {
 	return record.Added{}, nil

@@ -13,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/block"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/store"
 )
 
 // maxExpanded bounds the bytes by which the uploads that a node works on have grown.
@@ -54,32 +55,56 @@ func (f *front) upload(ctx context.Context, req *api.UploadRequest) (*api.Upload
 		return nil, err
 	}
 	began := time.Now()
-	all := blocks
-	if blocks, err = f.Store.Lacking(ctx, all); err != nil {
-		return nil, err
-	}
-	stored, sent := 0, len(req.Bytes())
-	for _, b := range blocks {
-		stored += len(b.Encoded)
-	}
-	size := usage.Upload{Backup: usage.Backup{Host: host, Key: req.Key}, Sent: uint64(sent), Plain: uint64(sent + growth), Added: uint64(stored)}
-	if err := f.Meter.Charge(ctx, size); err != nil {
-		return nil, err
-	}
-	staged, err := f.Store.Submit(ctx, blocks, req.Memory())
+	lacking, err := f.Store.Lacking(ctx, blocks)
 	if err != nil {
 		return nil, err
 	}
-	if !req.Local {
-		f.Replicator.Offer(ctx, req.Key, blocks, hintsOf(req), f.later(req, all, blocks)...)
+	sent := len(req.Bytes())
+	size := usage.Upload{Backup: usage.Backup{Host: host, Key: req.Key}, Sent: uint64(sent), Plain: uint64(sent + growth)}
+	staged, err := f.store(ctx, req, size, blocks, lacking)
+	if err != nil {
+		return nil, err
 	}
 	endExpansion()
 	f.Meter.ChargeOffers(ctx, size.Backup)
 	if err := staged.Wait(ctx); err != nil {
 		return nil, err
 	}
-	f.uploadTimes.pad(ctx, began, len(req.Bytes()), stored)
+	times := &f.uploadTimes
+	if len(req.Edits) > 0 {
+		times = &f.editTimes
+	}
+	times.pad(ctx, began, sent, encodedSize(lacking))
 	return &api.UploadResponse{MAC: f.signer.sign(req.Host, req.Names)}, nil
+}
+
+// store charges for those of an upload's blocks that the site lacks, offers them, and starts to write them.
+func (f *front) store(ctx context.Context, req *api.UploadRequest, size usage.Upload, all, lacking []block.Block) (*store.Staged, error) {
+	raw, ready := splitRaw(req, lacking)
+	size.Added = uint64(encodedSize(ready))
+	if err := f.Meter.Charge(ctx, size); err != nil {
+		return nil, err
+	}
+	var offering sync.WaitGroup
+	defer offering.Wait()
+	if !req.Local && len(ready) > 0 {
+		offering.Go(func() { f.Replicator.Offer(ctx, req.Key, ready, hintsOf(req), f.later(req, all, ready)...) })
+	}
+	var edits []block.Block
+	if len(raw) > 0 {
+		edits = f.Replicator.Offer(ctx, req.Key, raw, f.provenHints(ctx, req))
+		if err := f.Meter.Charge(ctx, usage.Upload{Backup: size.Backup, Added: uint64(encodedSize(edits))}); err != nil {
+			return nil, err
+		}
+	}
+	return f.Store.Submit(ctx, slices.Concat(ready, edits), req.Memory())
+}
+
+func encodedSize(blocks []block.Block) (size int) {
+	for _, b := range blocks {
+		size += len(b.Encoded)
+	}
+	return size
 }
 
 func hintsOf(req *api.UploadRequest) map[chunk.Name][]chunk.Name {
@@ -127,6 +152,8 @@ func measureUpload(req *api.UploadRequest) (growth int, err error) {
 	case count > api.MaxNames || plain > api.MaxUploadBytes:
 		return 0, rpc.Errorf(rpc.Invalid, "an upload of %d chunks and %d bytes is past the limits of %d and %d",
 			count, plain, api.MaxNames, api.MaxUploadBytes)
+	case len(req.Edits) > api.MaxEdits || slices.ContainsFunc(req.Edits, func(e api.Stretch) bool { return e.Length > api.MaxEditLength }):
+		return 0, rpc.Errorf(rpc.Invalid, "an upload may name %d edited stretches of up to %d bytes", api.MaxEdits, api.MaxEditLength)
 	case len(req.Like) != 0 && len(req.Like) != len(req.Names):
 		return 0, rpc.Errorf(rpc.Invalid, "the upload has hints for %d of its %d chunks", len(req.Like), len(req.Names))
 	}

@@ -86,7 +86,7 @@ func TestCallersOnSlowLinesLeaveTheOthersTheirBudget(t *testing.T) {
 		}
 		synctest.Wait()
 		began, request := time.Now(), must(encode(&Bulk{Parts: [][]byte{make([]byte, size-1)}}))
-		ctx := WithTrace(t.Context(), &Trace{Received: func(time.Duration) {}, Heartbeat: func(bool) {}})
+		ctx := WithTrace(t.Context(), &Trace{Received: func(time.Duration, uint64) {}, Heartbeat: func(bool) {}})
 		if _, _, err := n.connect(t, "near").call(ctx, upload.Path, request, newRoom); err != nil || time.Since(began) > 0 {
 			t.Errorf("an upload took %v; error: %v", time.Since(began), err)
 		}

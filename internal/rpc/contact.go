@@ -50,7 +50,8 @@ func (c *Client) Heard(addr string) time.Time {
 type Trace struct {
 	// Received is called when the node has the whole of a large request, with how long its
 	// bytes took. On a quick line that leaves out the time for which the node kept the call waiting.
-	Received func(took time.Duration)
+	// rate is the line's bytes a second by the kernel's measure, or zero.
+	Received func(took time.Duration, rate uint64)
 	// Heartbeat is called for each, with whether the node said that it can serve.
 	Heartbeat func(ready bool)
 }

@@ -68,7 +68,9 @@ type governor struct {
 func (g *governor) limit() uint64 { return uint64(headroom * g.rate) }
 
 // unsent returns how many bytes may wait in the socket.
-func (g *governor) unsent() int { return max(leastUnsent, int(cmp.Or(g.rate, g.best)*unsentTime.Seconds())) }
+func (g *governor) unsent() int {
+	return max(leastUnsent, int(cmp.Or(g.rate, g.best)*unsentTime.Seconds()))
+}
 
 // review takes a reading, and reports whether BBR should start up again.
 func (g *governor) review(now sending) (restart bool) {

@@ -92,7 +92,7 @@ func (c *pooled) awaitAnswer(trace *Trace) (answer frame, reports int, err error
 			admitted = time.Now()
 		case receivedFrame:
 			if trace != nil {
-				trace.Received(time.Since(admitted))
+				trace.Received(time.Since(admitted), deliveryRate(c.socket.Conn))
 			}
 		case readyFrame, unreadyFrame:
 			if trace != nil {

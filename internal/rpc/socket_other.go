@@ -24,3 +24,5 @@ func HostUsesBBR() bool { return false }
 func Window() int { return 2 * defaultBuffer }
 
 func govern(net.Conn) (beforeWrite func()) { return nil }
+
+func deliveryRate(net.Conn) uint64 { return 0 }

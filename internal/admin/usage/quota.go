@@ -49,6 +49,12 @@ func (all quotas) of(host string) (best *api.Quota) {
 	return best
 }
 
+// HasQuota reports whether a quota applies to a host.
+func (s *Service) HasQuota(host string) (has bool) {
+	s.Group.Look(func(r kv.Reader) { has = loadQuotas(s.Catalog, r).of(host) != nil })
+	return has
+}
+
 func checkQuota(q *api.Quota, others quotas) error {
 	if err := trust.CheckName(q.Name); err != nil {
 		return rpc.Errorf(rpc.Invalid, "quota: %w", err)

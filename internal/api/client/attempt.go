@@ -35,6 +35,7 @@ func (a *attempt) run(ctx context.Context) {
 	site := a.call.site
 	result := make(chan event, 1)
 	go func() {
+		defer a.call.invoking.Done()
 		resp, err := a.call.invoke(rpc.WithTrace(ctx, a.trace()), a.node.addr)
 		site.release(a.node)
 		result <- event{attempt: a, ended: true, resp: resp, err: err}
@@ -69,7 +70,8 @@ func (a *attempt) run(ctx context.Context) {
 func (a *attempt) trace() *rpc.Trace {
 	return &rpc.Trace{
 		Heartbeat: func(ready bool) { a.unready.Store(!ready) },
-		Received: func(took time.Duration) {
+		Received: func(took time.Duration, rate uint64) {
+			a.call.site.noteRate(rate)
 			a.delivered.Store(true)
 			a.call.lineFree(max(took, 1))
 		},

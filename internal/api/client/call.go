@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -30,15 +31,26 @@ var (
 // wins: the first attempt is not abandoned, since an overloaded node looks just the same.
 // A Busy site is waited for without limit.
 func Call[Req, Resp any](ctx context.Context, s *Site, m rpc.Method[Req, Resp], req *Req) (*Resp, error) {
-	return Send(ctx, s, m, req, func(time.Duration) {})
+	return invoke(ctx, newCall(s, func(time.Duration) {}), m, req)
 }
 
 // Send is Call for a large request. It calls lineFree whenever an attempt has stopped using the
 // line: with the time that the bytes took if they have all arrived, and else with zero.
+// Nothing reads the request any more when it returns.
 func Send[Req, Resp any](ctx context.Context, s *Site, m rpc.Method[Req, Resp], req *Req, lineFree func(took time.Duration)) (*Resp, error) {
+	c := newCall(s, lineFree)
+	defer c.invoking.Wait()
+	return invoke(ctx, c, m, req)
+}
+
+func newCall(s *Site, lineFree func(time.Duration)) *call {
+	return &call{site: s, lineFree: lineFree, events: make(chan event), running: map[*node]*attempt{}, lastErr: errStalled, pause: firstPause}
+}
+
+func invoke[Req, Resp any](ctx context.Context, c *call, m rpc.Method[Req, Resp], req *Req) (*Resp, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	c := &call{site: s, lineFree: lineFree, events: make(chan event), running: map[*node]*attempt{}, lastErr: errStalled, pause: firstPause}
+	s := c.site
 	c.invoke = func(ctx context.Context, addr string) (any, error) { return m.Call(ctx, s.rpc, addr, req) }
 	resp, err := c.run(ctx)
 	if c.answered && c.unanswered > 0 && changesSite(m) {
@@ -56,6 +68,8 @@ type call struct {
 	invoke   func(ctx context.Context, addr string) (any, error)
 	lineFree func(time.Duration)
 	events   chan event
+	// invoking counts the attempts that may read the request.
+	invoking sync.WaitGroup
 
 	running map[*node]*attempt
 	trouble time.Time // when the call first failed or stalled
@@ -135,6 +149,7 @@ func (c *call) start(ctx context.Context) bool {
 	a := &attempt{call: c, node: n, began: time.Now(), withdraw: withdraw}
 	c.running[n] = a
 	c.unanswered++
+	c.invoking.Add(1)
 	go a.run(ctx)
 	return true
 }

@@ -33,6 +33,28 @@ func (s *Site) Near() bool {
 	})
 }
 
+const (
+	// fastRate is the bytes a second that several cores can compress. A line of 1 Gbit/s is well below it.
+	fastRate = 400e6
+	// fewRates may all be low by chance, while connections are new.
+	fewRates = 3
+)
+
+// Fast reports whether the line is so quick that compression would only delay the bytes.
+// A LAN is taken to be, until a few large requests have crossed it.
+func (s *Site) Fast() bool {
+	s.mu.Lock()
+	slow := s.measured >= fewRates && s.rate < fastRate
+	s.mu.Unlock()
+	return !slow && s.Near()
+}
+
+func (s *Site) noteRate(rate uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.rate, s.measured = max(s.rate, rate), s.measured+1
+}
+
 // Widen opens about as many connections as there will be calls at once, as soon
 // as the first one shows the site to be distant. It doesn't wait.
 func (s *Site) Widen(ctx context.Context, calls int) {

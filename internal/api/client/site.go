@@ -90,6 +90,9 @@ type Site struct {
 	// lag is the longest that a node has lately been silent and then gone on, and lagSeen is when.
 	lag     time.Duration
 	lagSeen time.Time
+	// rate is the highest at which a large request has crossed the line, of so many.
+	rate     uint64
+	measured int
 }
 
 // node is what the client believes about one node. Site.mu guards it.

@@ -162,7 +162,7 @@ func (e *encoder) addPiece(ctx context.Context, from deflate.Point, old *index, 
 	var base delta.Bases
 	base.Add(e.base)
 	e.delta.Reset(&base)
-	e.delta.Add(content, func(int, int) {})
+	e.delta.Add(content, func(_, _, _ int) {})
 	patch := e.delta.Patch()
 	if !e.unlike && len(patch.Literals) > len(content)/2 && e.piece.Size > smallFile {
 		return errUnlike

@@ -42,6 +42,8 @@ var ErrCorrupt = errors.New("corrupt block")
 type Block struct {
 	Chunks  []chunk.Chunk
 	Encoded []byte
+	// Uncompressed marks one raw chunk that its host has left for the site to patch or compress.
+	Uncompressed bool
 }
 
 // header is the parsed front of an encoded block.

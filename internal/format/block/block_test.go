@@ -105,7 +105,7 @@ func TestLongBlocksHoldAllChunksInFewerBytes(t *testing.T) {
 	for part := range slices.Chunk(append(slices.Repeat(sample.Text(1, 100<<10), 25), sample.Noise(1, 300<<10)...), 60<<10) {
 		chunks = append(chunks, chunk.New(part))
 	}
-	long, short := slices.Concat(Encodings(BuildLong(chunks))...), BuildQuick(chunks)
+	long, short := slices.Concat(Encodings(BuildLong(chunks, nil))...), BuildQuick(chunks)
 	blocks, err := DecodeAll(long)
 	if err != nil || !slices.Equal(Names(blocks), Names(short)) {
 		t.Fatalf("other chunks came back: %v", err)

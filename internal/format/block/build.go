@@ -17,11 +17,21 @@ const (
 
 // Build groups chunks in order and compresses each group. It trusts their
 // names, and no chunk may be larger than chunk.MaxSize.
-func Build(chunks []chunk.Chunk) []Block { return build(chunks, &thorough) }
+func Build(chunks []chunk.Chunk) []Block { return build(chunks, &thorough, nil) }
 
 // BuildQuick is Build in about half the time, for a twentieth more bytes. It
 // suits blocks that will not cross the WAN as they are.
-func BuildQuick(chunks []chunk.Chunk) []Block { return build(chunks, &quick) }
+func BuildQuick(chunks []chunk.Chunk) []Block { return build(chunks, &quick, nil) }
+
+// BuildLent is Build for encodings that are needed only until loan ends.
+func BuildLent(chunks []chunk.Chunk, loan *buffer.Loan) []Block {
+	return build(chunks, &thorough, loan)
+}
+
+// BuildQuickLent is the same for BuildQuick.
+func BuildQuickLent(chunks []chunk.Chunk, loan *buffer.Loan) []Block {
+	return build(chunks, &quick, loan)
+}
 
 // BuildRaw is Build without compression, for blocks that only cross a LAN.
 func BuildRaw(chunks []chunk.Chunk, loan *buffer.Loan) []Block {
@@ -41,6 +51,9 @@ func BuildRaw(chunks []chunk.Chunk, loan *buffer.Loan) []Block {
 	return blocks
 }
 
+// WorthCompressing reports whether data is large enough for a block of its own, and doesn't look like noise.
+func WorthCompressing(data []byte) bool { return len(data) >= smallChunk && !LooksRandom(data) }
+
 func rawHeader(group []chunk.Chunk) []byte {
 	head := binary.AppendUvarint(append(make([]byte, 0, 64), codecRaw), uint64(len(group)))
 	for _, c := range group {
@@ -49,11 +62,11 @@ func rawHeader(group []chunk.Chunk) []byte {
 	return head
 }
 
-func build(chunks []chunk.Chunk, e *effort) []Block {
+func build(chunks []chunk.Chunk, e *effort, loan *buffer.Loan) []Block {
 	var blocks []Block
 	for len(chunks) > 0 {
 		n := groupLength(chunks)
-		blocks = append(blocks, Block{Chunks: chunks[:n:n], Encoded: encode(chunks[:n], e)})
+		blocks = append(blocks, Block{Chunks: chunks[:n:n], Encoded: encode(chunks[:n], e, loan)})
 		chunks = chunks[n:]
 	}
 	return blocks
@@ -74,7 +87,7 @@ func groupLength(chunks []chunk.Chunk) int {
 	return n
 }
 
-func encode(group []chunk.Chunk, e *effort) []byte {
+func encode(group []chunk.Chunk, e *effort, loan *buffer.Loan) []byte {
 	c := e.compressor()
 	defer e.idle.Put(c, compressorBytes)
 
@@ -85,7 +98,10 @@ func encode(group []chunk.Chunk, e *effort) []byte {
 		head = binary.AppendUvarint(head, uint64(len(packed)))
 		payload = packed
 	}
-	return bytes.Join([][]byte{head, payload}, nil)
+	if loan == nil {
+		return bytes.Join([][]byte{head, payload}, nil)
+	}
+	return append(append(loan.Get(len(head) + len(payload))[:0], head...), payload...)
 }
 
 // Keep returns blocks that hold, in order, only the chunks that keep accepts. It

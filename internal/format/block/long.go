@@ -1,14 +1,17 @@
 package block
 
-import "github.com/meshvault/meshvault/internal/format/chunk"
+import (
+	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+)
 
-// BuildLong is BuildQuick in blocks of up to chunk.MaxSize, which takes a fifth off a log and a tenth off a dump. A reader
+// BuildLong is BuildQuickLent in blocks of up to chunk.MaxSize, which takes a fifth off a log and a tenth off a dump. A reader
 // must expand a whole block for any of its chunks, so it suits a stretch of a file that a later version is unlikely to share.
-func BuildLong(chunks []chunk.Chunk) []Block {
+func BuildLong(chunks []chunk.Chunk, loan *buffer.Loan) []Block {
 	var blocks []Block
 	for len(chunks) > 0 {
 		n := longLength(chunks)
-		blocks = append(blocks, Block{Chunks: chunks[:n:n], Encoded: encode(chunks[:n], &quick)})
+		blocks = append(blocks, Block{Chunks: chunks[:n:n], Encoded: encode(chunks[:n], &quick, loan)})
 		chunks = chunks[n:]
 	}
 	return blocks

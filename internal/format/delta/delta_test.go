@@ -10,7 +10,7 @@ import (
 	"pgregory.net/rapid"
 )
 
-func ignore(int, int) {}
+func ignore(_, _, _ int) {}
 
 func basesOf(parts ...[]byte) *Bases {
 	var b Bases

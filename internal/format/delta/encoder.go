@@ -83,13 +83,13 @@ func (e *Encoder) Rewind(m Mark) {
 	e.cursor = m.cursor
 }
 
-// Add appends target to the patch, and calls used for each stretch of the base that it copies.
-func (e *Encoder) Add(target []byte, used func(from, n int)) {
+// Add appends target to the patch, and calls used for each stretch that it copies from the base.
+func (e *Encoder) Add(target []byte, used func(at, from, n int)) {
 	done := 0
 	for _, m := range e.search(target) {
 		e.copy(target[done:m.at], m.from, m.n)
 		done = m.end()
-		used(m.from, m.n)
+		used(m.at, m.from, m.n)
 	}
 	e.Insert(target[done:])
 }

@@ -31,6 +31,9 @@ type Aligner struct {
 	// guessed is how many bytes have passed since expected was last confirmed.
 	guessed int64
 
+	// places are those of the latest suggestions.
+	places []int
+
 	// more reads old extents from an offset on. It is nil once there are none.
 	more func(offset int64) []Extent
 }
@@ -112,10 +115,19 @@ func (a *Aligner) start(i int) int64 {
 func (a *Aligner) Align(next Extent) (like []chunk.Name, held bool) {
 	a.slide()
 	places, held := a.place(next)
+	a.places = places
 	for _, i := range places {
 		like = append(like, a.old[i].Name)
 	}
 	return like, held
+}
+
+// Span returns the offsets in the old file between which the latest suggestions lie.
+func (a *Aligner) Span() (from, to uint64) {
+	if len(a.places) == 0 {
+		return 0, 0
+	}
+	return uint64(a.start(slices.Min(a.places))), uint64(a.ends[slices.Max(a.places)])
 }
 
 // Adrift reports that the latest suggestions went by offset alone: the files have

@@ -46,6 +46,17 @@ type Chunk struct {
 	Copies []delta.Copy
 }
 
+// DataOf returns the bytes of each chunk, and nil for a nil one.
+func DataOf(chunks []*Chunk) [][]byte {
+	data := make([][]byte, len(chunks))
+	for i, c := range chunks {
+		if c != nil {
+			data[i] = c.Data
+		}
+	}
+	return data
+}
+
 // Is reports whether the contents of a pack's frame are a patch and not a block.
 func Is(encoded []byte) bool { return len(encoded) > 0 && encoded[0] == codec }
 

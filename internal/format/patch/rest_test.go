@@ -40,7 +40,7 @@ func derive(data []byte, old version, patching bool) (v version, added int) {
 			bases.Add(old.chunks[name].Data)
 		}
 		encoder.Reset(&bases)
-		encoder.Add(part, func(int, int) {})
+		encoder.Add(part, func(_, _, _ int) {})
 		c.Copies, _ = encoder.Patch().Apply(make([]byte, len(part)), &bases)
 		stored, ok := c.Encode()
 		if !ok || !patching {

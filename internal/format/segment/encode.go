@@ -9,6 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/archive"
 	"github.com/meshvault/meshvault/internal/format/block"
 	"github.com/meshvault/meshvault/internal/format/delta"
+	"github.com/meshvault/meshvault/internal/format/patch"
 )
 
 // Effort is the set of ways in which CPU is spent on making a body small.
@@ -53,6 +54,24 @@ func takeWorkspace() *workspace {
 // Encode returns the body that holds blocks and what was opened, and whether it copies from any base. bases
 // has one element for each of the segment's Bases, nil where the sender lacks it. A body that patches nothing suits any Bases.
 func Encode(blocks []block.Block, bases [][]byte, opened archive.Opened, effort Effort) (body []byte, patched bool) {
+	return encode(blocks, bases, opened, effort, nil)
+}
+
+// EncodeUpload is Encode for blocks that are yet to be stored, some of them Uncompressed. Each of those it either
+// hands to edited, with the stretches that it shares with the bases, or compresses. rest has all but the former.
+func EncodeUpload(blocks []block.Block, bases []*patch.Chunk, edited func(*patch.Chunk)) (body []byte, patched bool, rest []block.Block) {
+	body, patched = encode(blocks, patch.DataOf(bases), archive.Opened{}, Quick, func(b block.Block, copies []delta.Copy) {
+		if copies == nil {
+			rest = append(rest, b)
+		} else {
+			edited(&patch.Chunk{Chunk: b.Chunks[0], Bases: bases, Copies: copies})
+		}
+	})
+	return body, patched, rest
+}
+
+// encode tells keep, unless that is nil, of each block. One that is still Uncompressed comes with its copies.
+func encode(blocks []block.Block, bases [][]byte, opened archive.Opened, effort Effort, keep func(block.Block, []delta.Copy)) (body []byte, patched bool) {
 	w := takeWorkspace()
 	defer workspaces.Put(w, workspaceBytes)
 
@@ -75,22 +94,34 @@ func Encode(blocks []block.Block, bases [][]byte, opened archive.Opened, effort 
 	used := make([]bool, len(bases))
 	var sizes []int
 	var whole [][]byte
-	var touched []int
-	touch := func(from, n int) {
-		for i, _ := slices.BinarySearch(ends, from+1); i < len(ends) && (i == 0 || ends[i-1] < from+n); i++ {
-			if (i == 0 || ends[i] > ends[i-1]) && (len(touched) == 0 || touched[len(touched)-1] != i) {
-				touched = append(touched, i)
+	var copies []delta.Copy
+	note := func(at, from, n int) {
+		for i, _ := slices.BinarySearch(ends, from+1); n > 0; i++ {
+			if step := min(n, ends[i]-from); step > 0 {
+				copies = append(copies, delta.Copy{At: int32(at), N: int32(step), Base: int32(i), From: int32(from - ends[i] + len(bases[i]))})
+				at, from, n = at+step, from+step, n-step
 			}
 		}
 	}
 	for _, b := range blocks {
-		touched = touched[:0]
-		if old.Size() == 0 || !w.patch(b, touch) {
+		copies = copies[:0]
+		raw := keep != nil && b.Uncompressed
+		inPatch := old.Size() > 0 && w.patch(b, raw, note)
+		switch {
+		case raw && inPatch:
+			keep(b, slices.Clone(copies))
+		case raw:
+			b = block.BuildQuick(b.Chunks)[0]
+			fallthrough
+		case keep != nil:
+			keep(b, nil)
+		}
+		if !inPatch {
 			whole = append(whole, b.Encoded)
 			continue
 		}
-		for _, i := range touched {
-			used[i] = true
+		for _, c := range copies {
+			used[c.Base] = true
 		}
 		for _, c := range b.Chunks {
 			sizes = append(sizes, len(c.Data))
@@ -121,17 +152,20 @@ func plainSize(blocks []block.Block) (size int) {
 }
 
 // patch adds a block's chunks to the patch, and reports false if the block is better sent as it is.
-func (w *workspace) patch(b block.Block, touch func(from, n int)) bool {
+func (w *workspace) patch(b block.Block, raw bool, note func(at, from, n int)) bool {
 	mark, plain, done := w.delta.Mark(), max(b.Size(), 1), 0
-	long := b.IsLong()
+	long, encoded := b.IsLong(), len(b.Encoded)
+	if raw {
+		encoded /= 2
+	}
 	// pays reports whether the patch so far takes under so many eighths of what the block does. Literals
 	// are expected to compress a little worse than the block did, and steps hardly at all.
 	pays := func(eighths int) bool {
 		steps, literals := w.delta.Since(mark)
-		return steps*3/4+literals*len(b.Encoded)/plain*9/8 < done*len(b.Encoded)/plain*eighths/8
+		return steps*3/4+literals*encoded/plain*9/8 < done*encoded/plain*eighths/8
 	}
 	for _, c := range b.Chunks {
-		w.delta.Add(c.Data, touch)
+		w.delta.Add(c.Data, note)
 		done += len(c.Data)
 		// A new log has the phrases of the old, which are slow to find and save little beside a long block.
 		if long && !pays(4) {

@@ -50,7 +50,7 @@ func TestALogThatHasOnlyThePhrasesOfItsBaseGoesAsItIs(t *testing.T) {
 		chunks = append(chunks, chunk.New(part))
 	}
 	for seed, want := range map[uint64]bool{1: false, 2: true} {
-		if _, patched := Encode(block.BuildLong(chunks), [][]byte{log(seed)}, archive.Opened{}, Quick); patched != want {
+		if _, patched := Encode(block.BuildLong(chunks, nil), [][]byte{log(seed)}, archive.Opened{}, Quick); patched != want {
 			t.Errorf("against log %d, patched is %v", seed, patched)
 		}
 	}

@@ -135,7 +135,7 @@ func (b *Backup) attempt(ctx context.Context, site *client.Site, last *cache.Sta
 		}
 	}()
 
-	p := b.newPass(ctx, site, commit, last, d)
+	p := b.newPass(ctx, site, begun, commit, last, d)
 	defer p.close()
 	inherited := p.inherit()
 	root, err := p.run(base, commit)
@@ -168,7 +168,7 @@ func (b *Backup) attempt(ctx context.Context, site *client.Site, last *cache.Sta
 }
 
 // newPass prepares a pass that leads to commit.
-func (b *Backup) newPass(ctx context.Context, site *client.Site, commit *api.CommitRequest, last *cache.State, d doubt) *pass {
+func (b *Backup) newPass(ctx context.Context, site *client.Site, begun *api.BeginResponse, commit *api.CommitRequest, last *cache.State, d doubt) *pass {
 	p := &pass{
 		Backup: b, doubt: d, last: last, counts: &Counts{},
 		lastIsBase: !commit.Base.IsZero() && commit.Base == last.Snapshot,
@@ -181,7 +181,7 @@ func (b *Backup) newPass(ctx context.Context, site *client.Site, commit *api.Com
 	}
 	p.uploads = upload.New(p.ctx, p.fail, upload.Config{
 		Site: site, Host: b.Host, Key: commit.Key, Base: commit.Base, Sources: (&record.Snapshot{Paths: commit.Paths}).SourcesHash(),
-		Limit: b.Limit, DryRun: b.DryRun, Counters: &p.counts.Counters, OnReceipt: onReceipt,
+		Limit: b.Limit, TakesRaw: begun.TakesRaw, DryRun: b.DryRun, Counters: &p.counts.Counters, OnReceipt: onReceipt,
 	})
 	if !b.DryRun {
 		p.draft = b.Cache.Draft()

@@ -5,6 +5,7 @@ import (
 	"io"
 	"sync"
 
+	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/host/upload"
@@ -38,6 +39,8 @@ type content struct {
 	// tells the old file. Any bytes before it are one hole.
 	aligner *manifest.Aligner
 	builder *manifest.FileBuilder
+	// oldPath is where a large old file is in the base, if that is known.
+	oldPath []byte
 }
 
 func (t *task) newContent(at *target) *content {
@@ -105,6 +108,9 @@ func (c *content) start(old *manifest.Entry) {
 		outline, _ = manifest.ReadOutline(f.ctx, f.past.nodes, old)
 	}
 	c.aligner, c.builder = manifest.AlignWith(f.ctx, f.past.nodes, old), manifest.NewFileBuilder(outline, f.emit)
+	if old != nil && old.Size > windowSize && old.Name != "" && f.oldPath != nil {
+		c.oldPath = []byte(f.oldPath.Child(old.Name).String())
+	}
 	if c.size > 0 {
 		c.append(manifest.Extent{Size: c.size})
 	}
@@ -135,8 +141,14 @@ func (c *content) add(pieces []upload.Piece, chunks []chunk.Chunk, last bool) []
 		if like, held := c.append(extentOf(ch)); !held || c.folder.lost[ch.Name] {
 			// A small new file would gain too little to be held back for.
 			compressed := c.compressed && (len(like) > 0 || !last || len(chunks) > 1 || c.size >= 2*chunk.MinCut)
-			pieces = append(pieces, upload.Piece{Chunk: ch, Like: like, Guessed: c.aligner.Adrift(), Compressed: compressed})
-			if !held && (len(like) == 0 || c.aligner.Adrift()) {
+			related := len(like) > 0 && !c.aligner.Adrift()
+			piece := upload.Piece{Chunk: ch, Like: like, Guessed: c.aligner.Adrift(), Compressed: compressed}
+			if related && !compressed && c.oldPath != nil {
+				from, to := c.aligner.Span()
+				piece.Edit = api.Stretch{Path: c.oldPath, Offset: from, Length: to - from}
+			}
+			pieces = append(pieces, piece)
+			if !held && !related {
 				c.unrelated += uint64(len(ch.Data))
 			}
 		}

@@ -94,16 +94,20 @@ func (t *task) exclude(at *target) {
 	t.report(Excluded, t.path, t.stretch.names[at.index], "")
 }
 
-// child returns the folder at, whose entries are read from dir.
-func (f *folder) child(at *target, dir *scan.File) *folder {
-	device := f.device
+// saveChild saves the folder at, whose entries are read from dir.
+func (t *task) saveChild(at *target, dir *scan.File) error {
+	child := &folder{
+		pass: t.pass, dir: dir, path: t.path.Child(at.out.Name),
+		place: at.place, cursor: at.cursor, device: t.device,
+	}
 	if at.source() != nil {
-		device = at.info.Device
+		child.device = at.info.Device
 	}
-	return &folder{
-		pass: f.pass, dir: dir, path: f.path.Child(at.out.Name),
-		place: at.place, cursor: at.cursor, device: device,
+	old := t.oldFolder(t.stretch, at.index, at.out.id)
+	if old.entry != nil && old.entry.Name != "" && t.oldPath != nil {
+		child.oldPath = t.oldPath.Child(old.entry.Name)
 	}
+	return child.save(at.out, old)
 }
 
 // saveEntry saves an entry that has been looked at. What may take long goes to another worker.
@@ -194,7 +198,7 @@ func (t *task) saveFolder(at *target) error {
 		at.out.Flags = dir.Flags()
 		t.spill.store(at.out)
 	}
-	cut := t.child(at, dir).save(at.out, t.oldFolder(t.stretch, at.index, at.out.id))
+	cut := t.saveChild(at, dir)
 	if cut != nil && !gone(cut) {
 		return cut
 	}

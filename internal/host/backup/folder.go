@@ -36,6 +36,8 @@ type folder struct {
 	dir *scan.File
 	// path is in the snapshot.
 	path *manifest.Path
+	// oldPath is that of its old version in the base, or nil if that is unknown.
+	oldPath *manifest.Path
 	// place is nil unless the folder is a source or leads to one.
 	place  *place
 	cursor filter.Cursor

@@ -79,6 +79,7 @@ func (p *pass) run(base chunk.Name, commit *api.CommitRequest) (cache.Ref, error
 		old.entry = manifest.Root(base)
 	}
 	top := &folder{pass: p, path: manifest.NewPath("/"), place: p.sources.root, cursor: p.Exclude.Patterns.Root()}
+	top.oldPath = top.path
 	root := top.saveRoot(old)
 	if !p.readSource.Load() {
 		p.fail(errNothingRead)

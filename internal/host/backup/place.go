@@ -88,7 +88,7 @@ func (t *task) saveWay(at *target) {
 		at.out.Xattrs, _ = at.dir.XattrsOf(at.name + "/") // they are no part of any source
 	}
 	t.flush()
-	_ = t.child(at, nil).save(at.out, t.oldFolder(t.stretch, at.index, at.out.id)) // there is no listing to fail
+	_ = t.saveChild(at, nil) // there is no listing to fail
 
 	// What happens beside the sources, in /tmp say, must not make the snapshot differ.
 	if was := t.stretch.was[at.index]; was != nil && was.Partial && was.Tree == at.out.Tree {

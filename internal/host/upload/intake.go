@@ -2,8 +2,11 @@ package upload
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/buffer"
 	"github.com/meshvault/meshvault/internal/format/block"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 )
@@ -65,18 +68,40 @@ type hinted struct {
 	like [][]chunk.Name
 	// These are indexes of chunks.
 	compressed, alike []int
+	// edit is that of a chunk that was left raw.
+	edit api.Stretch
 }
 
-// encode compresses pieces. It hurries if most have a hint: those cross the WAN
-// as deltas, so how well they are compressed here affects only the disks.
-func (u *Uploader) encode(pieces []Piece) []hinted {
+// encode turns pieces into blocks, whose encodings are borrowed from package buffer.
+//
+// On a fast line it leaves edited chunks raw. The site compares them with their
+// old versions anyway, and then need compress and store only the differences.
+func (u *Uploader) encode(pieces []Piece) (blocks []hinted) {
+	fast := u.TakesRaw && u.Limit == 0 && u.Site.Fast()
+	var loan buffer.Loan // Each batch ends it for its own blocks.
+	from := 0
+	for i, p := range pieces {
+		if fast && p.Edit.Path != nil && p.Edit.Length <= api.MaxEditLength && block.WorthCompressing(p.Data) {
+			raw := block.BuildRaw([]chunk.Chunk{p.Chunk}, &loan)[0]
+			blocks = append(blocks, u.compress(pieces[from:i], &loan)...)
+			blocks = append(blocks, hinted{Block: raw, like: [][]chunk.Name{p.Like}, edit: p.Edit})
+			from = i + 1
+		}
+	}
+	return append(blocks, u.compress(pieces[from:], &loan)...)
+}
+
+// compress hurries if most pieces have a hint: those cross the WAN as deltas,
+// so how well they are compressed here affects only the disks. A stretch that shares
+// nothing with its old file, as of a log, cheaply gains from long blocks.
+func (u *Uploader) compress(pieces []Piece, loan *buffer.Loan) []hinted {
 	if len(pieces) == 0 {
 		return nil
 	}
 	u.compressing <- struct{}{}
 	defer func() { <-u.compressing }()
 	chunks := make([]chunk.Chunk, len(pieces))
-	build, lead := block.Build, 0 // of bytes with a hint over bytes without
+	build, lead := block.BuildLent, 0 // of bytes with a hint over bytes without
 	for i, p := range pieces {
 		chunks[i] = p.Chunk
 		if len(p.Like) > 0 {
@@ -85,11 +110,13 @@ func (u *Uploader) encode(pieces []Piece) []hinted {
 			lead -= len(p.Data)
 		}
 	}
-	if lead > 0 {
-		build = block.BuildQuick
+	if !slices.ContainsFunc(pieces, func(p Piece) bool { return !p.Guessed }) {
+		build = block.BuildLong
+	} else if lead > 0 {
+		build = block.BuildQuickLent
 	}
 	var blocks []hinted
-	for _, b := range build(chunks) {
+	for _, b := range build(chunks, loan) {
 		blocks = append(blocks, hint(b, pieces))
 		pieces = pieces[len(b.Chunks):]
 	}
@@ -113,5 +140,5 @@ func hint(b block.Block, pieces []Piece) hinted {
 			like[i] = p.Like
 		}
 	}
-	return hinted{b, like, compressed, alike}
+	return hinted{Block: b, like: like, compressed: compressed, alike: alike}
 }

@@ -4,6 +4,7 @@
 package upload
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"sync"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/buffer"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -27,6 +29,8 @@ const (
 	firstBatch  = 1 << 20
 	batchGrowth = 4
 	batchSize   = api.MaxUploadBytes - chunk.MaxSize
+	// Raw chunks become small patches, so they fill no pack anyway. rawBatch of them make one segment.
+	rawBatch = 8 << 20
 	// batchChunks keeps the names and hints of tiny chunks within bounds.
 	batchChunks = api.MaxNames / 2
 	// maxFillTime is the longest that a batch waits to fill up.
@@ -46,6 +50,8 @@ type Piece struct {
 	Like []chunk.Name
 	// Guessed says that only their place in the file speaks for them.
 	Guessed bool
+	// Edit, if it has a Path, is where they lie in a large file, from which it most likely differs little.
+	Edit api.Stretch
 	// Compressed says that it is of a file that sites can open.
 	Compressed bool
 }
@@ -66,6 +72,8 @@ type Config struct {
 	Sources chunk.Name
 	// Limit is in encoded bytes a second. Zero is none.
 	Limit int
+	// TakesRaw is that of an api.BeginResponse.
+	TakesRaw bool
 	// DryRun only counts.
 	DryRun   bool
 	Counters *Counters
@@ -107,7 +115,9 @@ type Uploader struct {
 // batch is an upload that is being filled.
 type batch struct {
 	api.UploadRequest
-	plain, encoded int
+	// raw is the part of plain that was left for the site to compress.
+	plain, encoded, raw int
+	loan                buffer.Loan
 	// alike has the indexes of the chunks that share a boundary with their bases, which take about alikeBytes.
 	alike      []int
 	alikeBytes int
@@ -182,7 +192,7 @@ func (u *Uploader) queue(blocks []hinted) {
 			u.startBatch()
 		}
 		u.open.add(block)
-		if u.open.plain >= u.size || u.open.encoded >= u.uplink.batchLimit() || len(u.open.Names) >= batchChunks {
+		if u.open.plain >= u.size || u.open.raw >= rawBatch || u.open.encoded >= u.uplink.batchLimit() || len(u.open.Names) >= batchChunks {
 			u.dispatch()
 			u.size = min(batchGrowth*u.size, u.fullSize())
 		}
@@ -207,7 +217,25 @@ func (b *batch) add(block hinted) {
 	}
 	b.Like = append(b.Like, block.like...)
 	b.Parts = append(b.Parts, block.Encoded)
+	b.loan.Add(block.Encoded)
 	b.encoded += len(block.Encoded)
+	if block.edit.Path != nil {
+		b.raw += block.Size()
+		b.addEdit(block.edit)
+	}
+}
+
+// addEdit joins a stretch to one that is near, if there is any.
+func (b *batch) addEdit(s api.Stretch) {
+	const near = 2 << 20
+	for i, e := range slices.Backward(b.Edits) {
+		from, to := min(e.Offset, s.Offset), max(e.Offset+e.Length, s.Offset+s.Length)
+		if to-from <= min(e.Length+s.Length+near, api.MaxEditLength) && bytes.Equal(e.Path, s.Path) {
+			b.Edits[i].Offset, b.Edits[i].Length = from, to-from
+			return
+		}
+	}
+	b.Edits = append(b.Edits, s)
 }
 
 func (u *Uploader) startBatch() {
@@ -232,9 +260,13 @@ func (u *Uploader) dispatch() {
 	if u.inFlight.Acquire(u.ctx, weight) != nil {
 		return
 	}
+	done := func() {
+		b.loan.End()
+		u.inFlight.Release(weight)
+	}
 	if b.alikeBytes >= leastPatched && u.dear() {
 		u.sending.Go(func() {
-			defer u.inFlight.Release(weight)
+			defer done()
 			u.deliverPatched(b)
 		})
 		return
@@ -245,7 +277,7 @@ func (u *Uploader) dispatch() {
 		return
 	}
 	u.sending.Go(func() {
-		defer u.inFlight.Release(weight)
+		defer done()
 		if err := u.deliver(b, lineFree); err != nil {
 			u.fail(err)
 		}

@@ -67,6 +67,9 @@ func cutUpload(blocks []block.Block, like map[chunk.Name][]chunk.Name, later []c
 
 func cutBlocks(blocks []block.Block, like map[chunk.Name][]chunk.Name, later bool) (parts []uploadPart) {
 	expected := func(b block.Block) int {
+		if b.Uncompressed {
+			return expectedSize(b.Size()/2, like[b.Chunks[0].Name])
+		}
 		if len(b.Encoded) >= b.Size() {
 			return len(b.Encoded) // what doesn't compress seldom resembles its base
 		}

@@ -12,8 +12,10 @@ import (
 	"github.com/meshvault/meshvault/internal/format/archive"
 	"github.com/meshvault/meshvault/internal/format/block"
 	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/patch"
 	"github.com/meshvault/meshvault/internal/format/segment"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -26,49 +28,57 @@ const (
 
 var errNoneToSpare = errors.New("no processor is idle")
 
-// encodeUpload makes the body of a segment whose blocks are still in memory.
-func (r *Replicator) encodeUpload(ctx context.Context, s segment.Segment, blocks []block.Block) (*body, error) {
-	b, patched, err := r.encode(ctx, s, blocks, segment.Quick, false)
-	if err == nil && !patched && len(s.Bases) > 0 {
-		b.segment.Bases = nil // Receivers would look for bases that the body never uses.
-	}
-	return b, err
+// encodeUpload makes the body of a segment whose blocks are still in memory, and returns them as they are to be stored.
+func (r *Replicator) encodeUpload(ctx context.Context, s segment.Segment, blocks []block.Block) (b *body, stored []block.Block, err error) {
+	b = &body{segment: s}
+	laborious := len(s.Bases) > 0 || anyUncompressed(blocks)
+	err = r.withBases(ctx, s, blocks, laborious, false, func(bases []*patch.Chunk) {
+		var edited store.Condenser
+		var patched bool
+		if b.data, patched, stored = segment.EncodeUpload(blocks, bases, edited.Add); !patched && len(s.Bases) > 0 {
+			b.segment.Bases = nil // Receivers would look for bases that the body never uses.
+		}
+		stored = append(stored, edited.Blocks()...)
+	})
+	return b, stored, err
 }
 
-// encode makes the body of s, which holds blocks. An old one is worked on after the site's own backups.
-func (r *Replicator) encode(ctx context.Context, s segment.Segment, blocks []block.Block, effort segment.Effort, old bool) (b *body, patched bool, err error) {
-	return r.encodeWith(ctx, s, blocks, archive.Opened{}, effort, old)
+func anyUncompressed(blocks []block.Block) bool {
+	return slices.ContainsFunc(blocks, func(b block.Block) bool { return b.Uncompressed })
 }
 
-// encodeWith is encode for a segment that also holds opened chunks.
-func (r *Replicator) encodeWith(ctx context.Context, s segment.Segment, blocks []block.Block, opened archive.Opened, effort segment.Effort, old bool) (b *body, patched bool, err error) {
+// encode makes the body of s, which holds blocks and opened chunks.
+func (r *Replicator) encode(ctx context.Context, s segment.Segment, blocks []block.Block, opened archive.Opened, effort segment.Effort, old bool) (*body, error) {
+	b := &body{segment: s}
+	return b, r.withBases(ctx, s, blocks, len(s.Bases) > 0 || len(opened.Head) > 0, old, func(bases []*patch.Chunk) {
+		b.data, _ = segment.Encode(blocks, patch.DataOf(bases), opened, effort)
+	})
+}
+
+// withBases reads a segment's bases, and calls encode in its turn. Unless that is
+// laborious it is only a copy. An old segment is worked on after the site's own backups.
+func (r *Replicator) withBases(ctx context.Context, s segment.Segment, blocks []block.Block, laborious, old bool, encode func([]*patch.Chunk)) error {
 	encoders, rank := r.encoders, cpu.Local
 	if old {
 		encoders, rank = r.oldEncoders, cpu.Remote
 	}
-	laborious := len(s.Bases) > 0 || len(opened.Head) > 0 // Otherwise it is only a copy.
 	if laborious {
 		if err := encoders.Acquire(ctx, 1); err != nil {
-			return nil, false, err
+			return err
 		}
 		defer encoders.Release(1)
 	}
 	var loan buffer.Loan
 	defer loan.End()
-	bases := make([][]byte, len(s.Bases))
+	bases := make([]*patch.Chunk, len(s.Bases))
 	found, _ := r.Store.GetBases(ctx, rank, s.Bases, &loan) // A base that can't be read now only costs bytes.
-	for i, base := range found {
-		if base != nil {
-			bases[i] = base.Data
-		}
-	}
-	b = &body{segment: s}
+	copy(bases, found)
 	work := 0
 	for i := 0; i < len(blocks) && laborious; i++ {
 		work += blocks[i].Size()
 	}
-	r.Store.Compute(rank, work, func() { b.data, patched = segment.Encode(blocks, bases, opened, effort) })
-	return b, patched, nil
+	r.Store.Compute(rank, work, func() { encode(bases) })
+	return nil
 }
 
 // serveHere returns the body that this node has at hand, unless it can make a better one.
@@ -151,8 +161,7 @@ func (r *Replicator) encodeStored(ctx context.Context, s segment.Segment, req *s
 		if err != nil {
 			return nil, err
 		}
-		b, _, err := r.encodeWith(ctx, s, blocks, opened, effort, req.Old)
-		return b, err
+		return r.encode(ctx, s, blocks, opened, effort, req.Old)
 	})
 }
 

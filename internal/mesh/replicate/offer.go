@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,28 +21,35 @@ const inlineSize = 24 << 10
 // to this one, and that may not be stored yet. like gives each chunk's delta
 // bases, and later names those that a site may prefer to fetch after the commit. Offer cannot fail: what it leaves out is fetched after the commit.
 // It works the same while no site is in reach, since one may be about to return.
-func (r *Replicator) Offer(ctx context.Context, backup record.Key, blocks []block.Block, like map[chunk.Name][]chunk.Name, later ...chunk.Name) {
-	if len(r.peers.all()) == 0 {
-		return
+//
+// It returns the blocks as they are to be stored: those that came Uncompressed are now patches, or compressed.
+func (r *Replicator) Offer(ctx context.Context, backup record.Key, blocks []block.Block, like map[chunk.Name][]chunk.Name, later ...chunk.Name) []block.Block {
+	if !r.HasPeers() {
+		return blocks
 	}
 	var wg sync.WaitGroup
-	defer wg.Wait()
-	run := uint64(time.Now().UnixMicro())
-	for i, part := range cutUpload(blocks, like, later) {
+	run, parts := uint64(time.Now().UnixMicro()), cutUpload(blocks, like, later)
+	stored := make([][]block.Block, len(parts))
+	for i, part := range parts {
 		o := offer{Backup: backup, Segment: part.Segment, Size: part.Size, Run: run, Part: i, Later: part.later}
-		wg.Go(func() { r.offer(ctx, o, part.blocks) })
+		wg.Go(func() { stored[i] = r.offer(ctx, o, part.blocks) })
 	}
+	wg.Wait()
+	return slices.Concat(stored...)
 }
 
-// offer encodes a segment while its chunks are still in memory, unless
-// the links are so far behind that it would not be there when they ask.
-func (r *Replicator) offer(ctx context.Context, o offer, blocks []block.Block) {
-	if !r.bodies.crowded() {
-		if b, err := r.encodeUpload(ctx, o.Segment, blocks); err == nil {
-			o.Segment, o.Size = b.segment, len(b.data)
+// HasPeers reports whether the mesh has other sites.
+func (r *Replicator) HasPeers() bool { return len(r.peers.all()) > 0 }
+
+// offer encodes a segment while its chunks are still in memory, unless the links are
+// so far behind that it would not be there when they ask, and the store has no use for the deltas.
+func (r *Replicator) offer(ctx context.Context, o offer, blocks []block.Block) []block.Block {
+	if crowded := r.bodies.crowded(); !crowded || anyUncompressed(blocks) {
+		if b, stored, err := r.encodeUpload(ctx, o.Segment, blocks); err == nil {
+			blocks, o.Segment, o.Size = stored, b.segment, len(b.data)
 			if len(b.data) <= inlineSize && len(*r.limits.Load()) == 0 {
 				o.Body = b.data
-			} else {
+			} else if !crowded {
 				o.Ready = true
 				r.bodies.put(b.segment.ID(), b)
 			}
@@ -55,6 +63,7 @@ func (r *Replicator) offer(ctx context.Context, o offer, blocks []block.Block) {
 	for _, p := range r.peers.all() {
 		wait.Wake(p.outbox.wake)
 	}
+	return blocks
 }
 
 // retireOffers drops the offers of backups that have ended. One runs for as long as it has its pin.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/format/archive"
 	"github.com/meshvault/meshvault/internal/format/block"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
@@ -129,7 +130,7 @@ func (p *planner) flush(ctx context.Context) error {
 		if cut.Size < segment.MaxPlain-chunk.MaxSize && i < len(p.batch)-1 {
 			continue
 		}
-		b, _, err := p.encode(ctx, cut.Take(), block.Build(chunks), segment.Quick, false)
+		b, err := p.encode(ctx, cut.Take(), block.Build(chunks), archive.Opened{}, segment.Quick, false)
 		if err != nil {
 			return err
 		}
