@@ -109,6 +109,7 @@ type Opened struct {
 type workspace struct {
 	piece, old deflate.Piece
 	codec      deflate.Codec
+	guide      deflate.Guide
 	delta      delta.Encoder
 	data, base []byte
 }
@@ -124,7 +125,7 @@ func takeWorkspace() *workspace {
 
 func (w *workspace) release() {
 	const tables = 4 << 20
-	workspaces.Put(w, tables+2*cap(w.piece.Content)+cap(w.old.Content)+cap(w.data)+2*cap(w.base))
+	workspaces.Put(w, tables+2*cap(w.piece.Content)+2*cap(w.old.Content)+cap(w.data)+2*cap(w.base))
 }
 
 // LeastSize is the size below which opening a file can't save what it costs to ask.

@@ -57,6 +57,7 @@ func (o Opened) Decode(ctx context.Context, src chunk.Source) (chunks []chunk.Ch
 func (d *decoder) addPiece(ctx context.Context, run []byte, size int) ([]byte, error) {
 	skip, length := d.head.AtMost(size), d.head.AtMost(maxContent)
 	d.base = d.base[:0]
+	d.guide.Reset()
 	for stretches := 0; ; stretches++ {
 		count := d.head.AtMost(len(d.head.Rest) / chunk.NameSize)
 		d.head.Require(count == 0 || stretches < maxStretches && len(d.base) < baseContent)
@@ -79,10 +80,12 @@ func (d *decoder) addPiece(ctx context.Context, run []byte, size int) ([]byte, e
 	var base delta.Bases
 	base.Add(d.base)
 	d.piece.Content = slices.Grow(d.piece.Content[:0], length)[:length]
-	if _, err := patch.Apply(d.piece.Content, &base); err != nil {
+	copies, err := patch.Apply(d.piece.Content, &base)
+	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
-	made, err := d.codec.Bytes(recipe, d.piece.Content, size)
+	d.guide.Copies = copies
+	made, err := d.codec.Bytes(recipe, d.piece.Content, &d.guide, size)
 	if err != nil || len(made) != size {
 		return nil, fmt.Errorf("%w: a recipe does not fit its content", ErrCorrupt)
 	}
@@ -103,7 +106,7 @@ func (d *decoder) addStretch(ctx context.Context, count int) (err error) {
 	}
 	from.Frame = r.AtMost(1 << 30)
 	from.Window = d.literals.Take(uint64(r.AtMost(deflate.WindowSize)))
-	limits := deflate.Limits{Until: r.AtMost(maxStretchBytes), Content: r.AtMost(baseContent)}
+	limits := deflate.Limits{Until: r.AtMost(maxStretchBytes), Content: r.AtMost(baseContent), Recipe: true}
 	if r.Bad {
 		return nil
 	}
@@ -111,6 +114,7 @@ func (d *decoder) addStretch(ctx context.Context, count int) (err error) {
 		return err
 	}
 	d.old.Open(d.data[min(skip, len(d.data)):], from, limits)
+	d.guide.Add(&d.old)
 	d.base = append(d.base, d.old.Content[len(from.Window):]...)
 	return nil
 }

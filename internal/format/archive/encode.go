@@ -153,6 +153,7 @@ func (e *encoder) addPiece(ctx context.Context, from deflate.Point, old *index, 
 	content := e.piece.Content
 	e.number(e.piece.Size, skip, len(content))
 	e.base = e.base[:0]
+	e.guide.Reset()
 	if old != nil {
 		if err := e.addBase(ctx, old, from.Content+int64(len(content))); err != nil && !errors.Is(err, ErrMissing) {
 			return err
@@ -167,7 +168,8 @@ func (e *encoder) addPiece(ctx context.Context, from deflate.Point, old *index, 
 	if !e.unlike && len(patch.Literals) > len(content)/2 && e.piece.Size > smallFile {
 		return errUnlike
 	}
-	recipe := e.codec.Recipe(&e.piece)
+	e.guide.Copies, _ = patch.Apply(content, &base) // It changes no byte, and finds the copies that the receiver will.
+	recipe := e.codec.Recipe(&e.piece, &e.guide)
 	e.number(len(patch.Steps), len(patch.Literals), len(recipe))
 	e.out.Head = append(e.out.Head, recipe...)
 	e.out.Steps = append(e.out.Steps, patch.Steps...)
@@ -223,13 +225,14 @@ func (e *encoder) addBase(ctx context.Context, old *index, offset int64) error {
 		if size <= 0 || uint64(s.from.Offset) >= old.file.Size {
 			continue
 		}
-		limits := deflate.Limits{Until: old.bytesFor(ctx, s.from, size), Content: size}
+		limits := deflate.Limits{Until: old.bytesFor(ctx, s.from, size), Content: size, Recipe: true}
 		data, err := r.read(ctx, s.from.Offset, limits.Until+deflate.Margin)
 		if err != nil {
 			return err
 		}
 		e.old.Open(data, s.from, limits)
 		e.base = append(e.base, e.old.Content[len(s.from.Window):]...)
+		e.guide.Add(&e.old)
 		e.addStretch(s.from, limits, r.extents)
 	}
 	return err

@@ -40,7 +40,7 @@ func (c *chooser) choose(r, trial *recipe, tokens []token) int {
 // try returns the bytes that a model needs for a sample of tokens, which follow where
 // main stands, and whether it predicts them all. It gives up beyond limit.
 func (r *recipe) try(main *recipe, model int, tokens []token, limit int) (cost int, exact bool) {
-	r.restart(newWriter())
+	r.restart(newWriter(), nil)
 	r.begin(main.content, main.start, main.at)
 	r.reset(models[model], main.at)
 	// Which places of the history a greedy encoder left out of its table is not known, so some tokens only fill it.

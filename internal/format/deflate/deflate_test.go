@@ -78,8 +78,8 @@ func roundTrip(t failer, file []byte, layout Layout, limits Limits) (content []b
 	for at := (Point{Layout: layout}); at.Offset < int64(len(file)); {
 		rest := file[at.Offset:]
 		p.Open(rest, at, limits)
-		recipe := writer.Recipe(&p)
-		if made, err := reader.Bytes(recipe, p.Content, p.Size); err != nil || !bytes.Equal(made, rest[:p.Size]) {
+		recipe := writer.Recipe(&p, nil)
+		if made, err := reader.Bytes(recipe, p.Content, nil, p.Size); err != nil || !bytes.Equal(made, rest[:p.Size]) {
 			t.Fatalf("the piece at %d comes back as %d bytes of %d: %v", at.Offset, len(made), p.Size, err)
 		}
 		own, end := p.Content[len(at.Window):], p.End()
@@ -203,10 +203,10 @@ func FuzzRecipe(f *testing.F) {
 	for _, file := range [][]byte{gzipped(a, 1), zipped(a, a[:9]), dumped(50, a)} {
 		var p Piece
 		p.Open(file, Point{Layout: Sniff(file)}, Limits{Until: len(file), Content: 1 << 20, Recipe: true})
-		f.Add(codec.Recipe(&p), p.Content)
+		f.Add(codec.Recipe(&p, nil), p.Content)
 	}
 	f.Fuzz(func(t *testing.T, recipe, content []byte) {
-		if made, err := codec.Bytes(recipe, content, 4096); err == nil && len(made) > 4096 {
+		if made, err := codec.Bytes(recipe, content, nil, 4096); err == nil && len(made) > 4096 {
 			t.Errorf("it makes %d bytes", len(made))
 		}
 	})

@@ -69,6 +69,8 @@ type predictor struct {
 	// carried is the match at at, if the look ahead from the byte before has found it.
 	carried token
 	steps   int
+	// guided says that most tokens need no search.
+	guided bool
 
 	// head has the last place of each hash, and prev for each place the one before. They are never
 	// cleared between streams, since only places after start count. zlib can't match start either.
@@ -114,6 +116,7 @@ func (p *predictor) hashAt(i int) uint32 {
 
 // insert enters the places before end in the table.
 func (p *predictor) insert(end int) {
+	p.inserted = max(p.inserted, end-WindowSize-1)
 	if p.leaps() {
 		for i := p.inserted; i < min(end, len(p.content)-7); i++ {
 			h := longHash(p.content[i:])
@@ -233,7 +236,7 @@ func (p *predictor) walk(s *search) {
 }
 
 // leaps reports whether the model's chains are long enough for a second table to pay.
-func (p *predictor) leaps() bool { return !p.greedy && p.chain > 32 }
+func (p *predictor) leaps() bool { return !p.greedy && !p.guided && p.chain > 32 }
 
 func longHash(b []byte) uint16 {
 	return uint16(binary.LittleEndian.Uint64(b) << (64 - 8*longGram) * 0x9e3779b97f4a7c15 >> 48)

@@ -21,6 +21,8 @@ type recipe struct {
 	predictor
 	learnt
 	found []token
+	guide follower
+	edits edits
 }
 
 // learnt is the odds of all that a recipe says.
@@ -32,7 +34,8 @@ type learnt struct {
 	final, toEnd, usual, fullFrame odds
 	wrong                          [2][6]odds
 	isLiteral, isChoice            [6]odds
-	whole                          odds
+	whole, isGuided                odds
+	misled                         [2][3]odds
 	choice                         [4]numbers
 	shortBy, anyDistance           numbers
 
@@ -43,17 +46,21 @@ type learnt struct {
 	lastModel, longestFrame int
 	// lastWrong is 1 after a token that was not predicted, and mistakes counts those.
 	lastWrong, mistakes int
+	// lastMisled is the same for a guess, and searches counts the tokens that had none or a wrong one.
+	lastMisled, searches int
 }
 
-func (r *recipe) restart(c coder) {
+func (r *recipe) restart(c coder, guide *Guide) {
+	r.guide, r.edits, r.guided = follower{Guide: guide}, edits{}, false
 	r.coder, r.learnt, r.steps, r.start = c, learnt{}, 0, 0
 	r.reset(models[0], 0)
 }
 
 // Recipe returns what Bytes needs besides p's Content. p must have been opened with Limits.Recipe.
-func (c *Codec) Recipe(p *Piece) []byte {
+// Bytes needs the same guide, which may be nil.
+func (c *Codec) Recipe(p *Piece, guide *Guide) []byte {
 	r := &c.main
-	r.restart(newWriter())
+	r.restart(newWriter(), guide)
 	r.number(&r.general, p.window)
 	chooser := chooser{model: c.model}
 	at := p.window
@@ -63,9 +70,9 @@ func (c *Codec) Recipe(p *Piece) []byte {
 		case streamStart:
 			r.beginStream(p.Content, at, part.size)
 		case fixedBlock, dynamicBlock:
-			from, before := r.at, r.mistakes
+			from, mistakes, searches := r.at, r.mistakes, r.searches
 			r.block(&part, chooser.choose(r, &c.trial, part.tokens), 0)
-			chooser.observe(r.mistakes-before, len(part.tokens))
+			chooser.observe(r.mistakes-mistakes, r.searches-searches)
 			r.header(&part, p.Content[from:])
 		case storedBlock:
 			r.skip(part.size)
@@ -82,9 +89,9 @@ func (c *Codec) Recipe(p *Piece) []byte {
 }
 
 // Bytes returns the stretch of a file, of at most limit bytes, that a recipe makes of content.
-func (c *Codec) Bytes(instructions, content []byte, limit int) ([]byte, error) {
+func (c *Codec) Bytes(instructions, content []byte, guide *Guide, limit int) ([]byte, error) {
 	r := &c.main
-	r.restart(newReader(instructions))
+	r.restart(newReader(instructions), guide)
 	defer func() { r.content = nil }()
 	w := blockWriter{bitWriter: bitWriter{data: make([]byte, 0, limit)}}
 	at, inside := r.number(&r.general, 0), false
@@ -169,8 +176,11 @@ func (r *recipe) block(p *part, model, limit int) bool {
 	if model = r.repeated(&r.learnt.model, model); model >= len(models) {
 		return false
 	}
-	if model != r.lastModel {
-		r.lastModel = model
+	// zlib's greedy levels search little, and an edit changes their tokens far beyond it.
+	steady := !models[model].greedy || models[model].hash == fourHash
+	guided := r.bit(&r.isGuided, !r.reading && steady && r.guide.suits(r.at, p.tokens))
+	if model != r.lastModel || guided != r.guided {
+		r.lastModel, r.guided = model, guided
 		r.reset(models[model], r.at)
 	}
 	end := r.at
@@ -197,8 +207,29 @@ func (r *recipe) block(p *part, model, limit int) bool {
 	return true
 }
 
-// token codes whether the prediction holds, and if not then what does.
+// followsGuide codes whether the guide's guess holds, if it has one that no edit may have bettered.
+func (r *recipe) followsGuide(t token) (guess token, holds bool) {
+	guess, ok := r.guide.guess(r.at)
+	if !ok || r.edits.near(&r.guide, r.content, r.at) {
+		return guess, false
+	}
+	if r.bit(&r.misled[r.lastMisled][min(guess.length()/minMatch, 2)], t != guess) {
+		r.lastMisled = 1
+		return guess, false
+	}
+	r.lastMisled, r.carried = 0, literal
+	r.follow(guess)
+	return guess, true
+}
+
+// token codes whether the guess or else the prediction holds, and if neither then what does.
 func (r *recipe) token(t token) token {
+	if r.guided {
+		if guess, holds := r.followsGuide(t); holds {
+			return guess
+		}
+	}
+	r.searches++
 	predicted := r.predict()
 	class := min(max(0, predicted.length()-2), 4)
 	if r.carried != literal {
