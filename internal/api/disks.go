@@ -24,7 +24,7 @@ type AcceptedLoss struct {
 // DiskStatus describes one of a node's disks, or its tier on flash.
 type DiskStatus struct {
 	Path string `json:"path"`
-	// State is ok, draining, failing, empty, missing, foreign or failed.
+	// State is ok, draining, drained, failing, empty, missing, foreign or failed.
 	State     string `json:"state"`
 	Problem   string `json:"problem,omitempty"`
 	UsedBytes int64  `json:"used_bytes"`

@@ -37,7 +37,7 @@ that it is found if the data folder is lost.`,
 		Use:   "remove NODE FOLDER",
 		Short: "Move a disk's shards to the node's other disks",
 		Args:  cobra.ExactArgs(2),
-		RunE:  change(true, "%s is emptying %s. Once status shows it empty, or no longer shows it, take it out of the node's --disk flags."),
+		RunE:  change(true, "%s is emptying %s. Once status shows it drained, or no longer shows it, take it out of the node's --disk flags."),
 	}
 	return groupCommand("disk", "Add and remove a node's disks, or give up those that are lost", add, remove, acceptLossCommand(a))
 }

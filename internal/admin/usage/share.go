@@ -56,7 +56,7 @@ func (l *ledger) checkShare(r kv.Reader, space store.Space, u *Upload, unsaved u
 		if _, known := f.fleet[u.Host]; known {
 			others--
 		}
-		if beyondShare(taken, free, f.total-f.fleet[u.Host], others) {
+		if (others > 0 || free < keptForNewcomers(space)+u.Sent) && beyondShare(taken, free, f.total-f.fleet[u.Host], others) {
 			return rpc.Errorf(rpc.Full, "site %s is running out of room, and keeps the last %s for its other hosts: "+
 				"%s has brought %s this week, which is far more than its share; leave out what has grown, or add nodes",
 				l.Catalog.Site, text.Bytes(free), u.Host, text.Bytes(taken))
@@ -65,6 +65,9 @@ func (l *ledger) checkShare(r kv.Reader, space store.Space, u *Upload, unsaved u
 	f.admit(u)
 	return nil
 }
+
+// keptForNewcomers is the room that a mesh's only host may not take, so that a second can begin.
+func keptForNewcomers(space store.Space) uint64 { return max(space.Size/20, 2*store.PackSize) }
 
 // admitCopy lets in an upload from shipped disks, which is no host's, as long as the site takes copies.
 func (f *fairness) admitCopy(space store.Space, u *Upload) error {

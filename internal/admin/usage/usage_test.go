@@ -7,6 +7,8 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
@@ -25,6 +27,17 @@ func TestWhoIsBeyondItsShare(t *testing.T) {
 	} {
 		if got := beyondShare(c.taken, c.free, c.byOthers, c.others); got != c.beyond {
 			t.Errorf("%s: %v", name, got)
+		}
+	}
+}
+
+func TestALoneHostLeavesOnlyEnoughForANewcomer(t *testing.T) {
+	const size = 10 << 30
+	for free, refused := range map[uint64]bool{size / 6: false, size / 15: false, size / 25: true} {
+		l := &ledger{Config: Config{Catalog: catalog.New("a", nil, nil)}}
+		upload := &Upload{Backup: Backup{Host: "lone"}}
+		if err := l.checkShare(kv.NewMemory(), store.Space{Free: free, Size: size}, upload, size-free); (err != nil) != refused {
+			t.Errorf("with %d MiB free: %v", free>>20, err)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/site/repair"
+	"github.com/meshvault/meshvault/internal/site/shard"
 )
 
 // Storage is the Section on disks and redundancy.
@@ -51,7 +52,11 @@ func disksOf(n repair.NodeHealth, s *api.SiteStatus) (disks []api.DiskStatus) {
 		return nil
 	}
 	for _, d := range n.Disks {
-		disks = append(disks, api.DiskStatus{Path: d.Path, State: string(d.State), Problem: d.Problem, UsedBytes: d.Used, FreeBytes: d.Free, Flash: d.Flash})
+		state := string(d.State)
+		if d.State == shard.Draining && d.Used == 0 && n.Counted {
+			state = "drained"
+		}
+		disks = append(disks, api.DiskStatus{Path: d.Path, State: state, Problem: d.Problem, UsedBytes: d.Used, FreeBytes: d.Free, Flash: d.Flash})
 		if d.Problem != "" {
 			s.Warn("disk %s of %s is %s: %s", d.Path, n.Name, d.State, d.Problem)
 		}

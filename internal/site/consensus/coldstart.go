@@ -65,8 +65,10 @@ func (s coldStartState) planFormation() (plan, string) {
 	case len(absent) > 0:
 		return plan{}, "a new site forms once all of its nodes have started; waiting for " + listOf(absent) +
 			"; to rebuild a destroyed site on other nodes, see: meshvault kit rebuild-site --help"
-	case len(s.founders) == 0 || s.founders[0].Name != s.self:
+	case len(s.founders) == 0:
 		return plan{}, "waiting for the site's first node to form it"
+	case s.founders[0].Name != s.self:
+		return plan{}, cmp.Or(s.heard[s.founders[0].Name].Veto, "waiting for the site's first node to form it")
 	case s.waited < 2*s.probeGap:
 		return plan{}, "listening for nodes that were added to the site later"
 	}

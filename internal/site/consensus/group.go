@@ -94,6 +94,7 @@ type Group struct {
 	changing chan struct{}           // holds a token while this node changes the membership
 	excused  atomic.Pointer[excusal] // what an operator last said to Recover
 	blocked  atomic.Pointer[string]  // why no epoch can be founded
+	veto     atomic.Pointer[string]  // the part of that which is Config.WhyNotForm
 }
 
 // Open starts a member. It returns at once, and the member becomes Ready when it

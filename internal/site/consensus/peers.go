@@ -36,6 +36,8 @@ type hello struct {
 	Excused []string
 	// Stalled says why its writes are waiting, if they are.
 	Stalled string
+	// Veto is why it won't form the site, although all founders are there and empty.
+	Veto string `cbor:",omitempty"`
 	// Down are the addresses that don't answer the leader, in order.
 	Down []string
 	// Leader is the address of its leader, which a newcomer may know under another.

@@ -259,3 +259,16 @@ func TestADiskFromAnAbandonedHistoryIsRefused(t *testing.T) {
 		})
 	}
 }
+
+func TestEveryNodeSaysWhyTheFirstWillNotFormTheSite(t *testing.T) {
+	t.Parallel()
+	o := options(t, 3)
+	o.WhyNotForm = func() string { return "the data may be unmounted" }
+	s := consensustest.New(t, o)
+	for i := range s.Nodes {
+		s.Boot(i)
+	}
+	for i := range s.Nodes {
+		expectBlocked(s, i, "the data may be unmounted")
+	}
+}

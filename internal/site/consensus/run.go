@@ -78,6 +78,9 @@ func (g *Group) hello() hello {
 	if err := g.cfg.Stalled(); err != nil {
 		h.Stalled = err.Error()
 	}
+	if veto := g.veto.Load(); veto != nil {
+		h.Veto = *veto
+	}
 	if r := run.replica.Load(); r != nil {
 		h.Lineage = head.membership.Lineage
 		h.Stage = stage{Running: true, Led: r.leader() != 0, Ready: r.ready.Load(), Leads: r.termLed.Load() != 0}
@@ -254,6 +257,7 @@ func (g *Group) seekEpoch(r *run) {
 	})
 	if why == "" && len(r.memberships) == 0 && g.cfg.WhyNotForm != nil {
 		why = g.cfg.WhyNotForm()
+		g.veto.Store(new(why))
 	}
 	g.blocked.Store(&why)
 	if why == "" {

@@ -35,6 +35,7 @@ type Options struct {
 	Commands     []consensus.AnyCommand
 	OnColdStart  func(tx kv.Tx, at consensus.Position, nonce [16]byte)
 	OnNewLeader  func(tx kv.Tx, term uint64)
+	WhyNotForm   func() string
 	LogEntries   int
 	VoterAbsence time.Duration
 	CompareEvery time.Duration
@@ -150,7 +151,7 @@ func (s *Site) Boot(i int) {
 	n := &Node{Server: *s.servers[i], Index: i, Name: s.name(i), FS: s.disks[i]}
 	n.Mux.Guard(s.guard(n.Name))
 	cfg := consensus.Config{
-		Self: consensus.Peer{Name: n.Name, Addr: n.Addr}, Founders: s.founders,
+		Self: consensus.Peer{Name: n.Name, Addr: n.Addr}, Founders: s.founders, WhyNotForm: s.options.WhyNotForm,
 		FS: n.FS, Dir: "consensus", Mux: n.Mux, Client: n.Client,
 		Commands: s.options.Commands, OnColdStart: s.options.OnColdStart, OnNewLeader: s.options.OnNewLeader,
 		VoterAbsence: s.options.VoterAbsence, LogEntries: s.options.LogEntries, CompareEvery: s.options.CompareEvery,
