@@ -126,7 +126,8 @@ func (f *front) later(req *api.UploadRequest, all, lacking []block.Block) (names
 	if !req.Base.IsZero() {
 		return names
 	}
-	if fresh := largeChunks(lacking); len(fresh) > 0 && (len(fresh) < len(largeChunks(all)) || f.Replicator.MayHaveSimilar(req.Sources)) {
+	const tooFewToTell = 32 // So many chunks of a much changed copy may well have no duplicate among them.
+	if fresh := largeChunks(lacking); len(fresh) > 0 && (len(fresh) < max(tooFewToTell, len(largeChunks(all))) || f.Replicator.MayHaveSimilar(req.Sources)) {
 		names = append(names, fresh...)
 	}
 	return names

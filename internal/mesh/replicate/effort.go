@@ -158,7 +158,7 @@ func (e *thrift) noteWork(now time.Time) {
 
 // noteFetch takes the time that so many bytes spent on a link.
 func (e *thrift) noteFetch(site string, link schedule.Stats, moved int, took time.Duration) {
-	const doubt = 15 * time.Millisecond // about the round trip
+	const doubt = 3 * time.Millisecond // about the round trip
 	rate := float64(moved) / (max(took-link.Trip, 0) + doubt).Seconds()
 	if e.peaks == nil {
 		e.peaks = map[string]peak{}

@@ -52,8 +52,9 @@ type pushPoll struct {
 	_      struct{} `cbor:",toarray"`
 	Lane   uint8
 	Ticket ticket
-	// Rate is that of the segmentRequest.
-	Rate int64
+	// Rate and Effort are those of the site's latest segmentRequest.
+	Rate   int64
+	Effort segment.Effort
 }
 
 type pushOrder struct {
@@ -75,6 +76,7 @@ type pushSender struct {
 	// rate is what the other site last allowed, and refused is when it last allowed none.
 	rate    int64
 	refused time.Time
+	effort  segment.Effort
 	// free is when the link should have sent all that it was given.
 	free time.Time
 }
@@ -93,13 +95,14 @@ func (s *pushSender) served(now time.Time, req *segmentRequest, reply *segmentRe
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.allow(now, req.PushRate)
+	s.allow(now, req.PushRate, req.Effort)
 	for _, part := range reply.Parts {
 		s.queue(now, len(part))
 	}
 }
 
-func (s *pushSender) allow(now time.Time, rate int64) {
+func (s *pushSender) allow(now time.Time, rate int64, effort segment.Effort) {
+	s.effort = effort
 	if rate > 0 {
 		s.rate = rate
 	} else {
@@ -132,6 +135,7 @@ func (s *pushSender) accept(now time.Time, trip time.Duration, o *pushOrder) pus
 		return pushResult{Wait: max(queued-trip, time.Millisecond)}
 	}
 	s.queue(now, o.Size)
+	o.Request.Effort = s.effort
 	open.orders <- &o.Request
 	open.orders, open.sent = nil, o.Size
 	return pushResult{Ticket: open.ticket}
@@ -145,7 +149,7 @@ func (s *pushSender) await(ctx context.Context, poll *pushPoll) *segmentRequest 
 		close(lane.orders)
 	}
 	*lane = pushLane{ticket: poll.Ticket, orders: orders}
-	s.allow(time.Now(), poll.Rate)
+	s.allow(time.Now(), poll.Rate, poll.Effort)
 	s.mu.Unlock()
 	select {
 	case req := <-orders:
@@ -237,8 +241,9 @@ func (r *Replicator) pushTo(ctx context.Context, p *peer, o *pushOrder) ticket {
 
 // pushReceiver is the receiving gateway's side of a link.
 type pushReceiver struct {
-	// rate is the latest importOrder's, and wanted says that it is not zero.
+	// rate and effort are the latest importOrder's, and wanted says that the rate is not zero.
 	rate   atomic.Int64
+	effort atomic.Uint32
 	wanted chan struct{}
 	// polls has a channel for each ticket. It yields the body to one taker, and is closed when there will be none.
 	polls sync.Map
@@ -253,6 +258,7 @@ type pushedBody struct {
 // take returns the body that has been pushed for an order, or nil if it must be asked for.
 func (in *pushReceiver) take(ctx context.Context, o *importOrder) *segmentReply {
 	in.rate.Store(o.From.PushRate)
+	in.effort.Store(uint32(o.Request.Effort))
 	if o.From.PushRate > 0 {
 		wait.Wake(in.wanted)
 	}
@@ -301,7 +307,7 @@ func (p *peer) poll(ctx context.Context, lane uint8) (taken bool) {
 	in.polls.Store(t, arrival)
 	defer in.polls.Delete(t)
 	defer close(arrival)
-	reply, err := wan.Await(ctx, p.Link, pollPush, &pushPoll{Lane: lane, Ticket: t, Rate: in.rate.Load()})
+	reply, err := wan.Await(ctx, p.Link, pollPush, &pushPoll{Lane: lane, Ticket: t, Rate: in.rate.Load(), Effort: segment.Effort(in.effort.Load())})
 	if err != nil {
 		return false
 	}
@@ -317,7 +323,7 @@ func (p *peer) poll(ctx context.Context, lane uint8) (taken bool) {
 // pushRate returns the rate at which a site may push, or zero if this one has no room, its links' bytes
 // are dear, or it has just been pushed what it had. It needs the director's mutex.
 func (d *director) pushRate(site string) int64 {
-	if d.full || d.thrift.effort >= segment.Strong || time.Since(d.pushWasted) < pushPause {
+	if d.full || d.thrift.effort.Has(segment.Strong) && !d.thrift.unsure || time.Since(d.pushWasted) < pushPause {
 		return 0
 	}
 	return int64(d.queue.Link(site).Stats().Speed)
