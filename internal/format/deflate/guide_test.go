@@ -23,7 +23,7 @@ func guideFor(p, old *Piece) *Guide {
 	g.Add(old)
 	base.Add(old.Content)
 	e.Reset(&base)
-	e.Add(p.Content, func(int, int) {})
+	e.Add(p.Content, func(int, int, int) {})
 	g.Copies, _ = e.Patch().Apply(p.Content, &base)
 	return &g
 }
