@@ -30,6 +30,8 @@ type Config struct {
 	Meter       Meter
 	Mux         *rpc.Mux
 	Credentials *trust.Credentials
+	// Outage is repair.Repair.Outage.
+	Outage func() (why string, total bool)
 	// Scratch is a folder on the node's disk, for files that have no name.
 	Scratch string
 }
@@ -73,8 +75,8 @@ func Serve(c Config) {
 	handle(f, api.ListJobs, f.listJobs)
 	handle(f, api.FindLatest, f.findLatest)
 	handle(f, api.Completeness, f.completeness)
-	handle(f, api.Read, f.read)
-	handle(f, api.Ahead, f.ahead)
+	handle(f, api.Read, explainOutage(f, f.read))
+	handle(f, api.Ahead, explainOutage(f, f.ahead))
 	handle(f, api.SeedKey, f.seedKey)
 }
 

@@ -20,6 +20,7 @@ const (
 	Unavailable Code = "unavailable" // try another node; the call may have taken effect
 	Retired     Code = "retired"     // try another site
 	Rebuilding  Code = "rebuilding"  // try another site, or later
+	DisksAway   Code = "disks-away"  // read from another site
 	Internal    Code = "internal"    // anything else
 )
 

@@ -299,6 +299,9 @@ func (m *Mux) serve(ctx context.Context, r *route, body []byte, memory *buffer.S
 		if p := recover(); p != nil {
 			m.log.Error("handler panicked", "method", r.path, "panic", fmt.Sprint(p), "stack", string(debug.Stack()))
 			err = Errorf(Internal, "node %s hit a bug in %s; its log has the details", m.addr, r.path)
+			if cause, ok := p.(error); ok && CodeOf(cause) == Unavailable { // The node is stopping over it, and another can serve.
+				err = cause
+			}
 		}
 	}()
 	return r.serve(ctx, body, memory, sent)

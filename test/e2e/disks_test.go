@@ -88,6 +88,18 @@ func TestShardsThatWereNotMountedOnThreeNodesAreNotLost(t *testing.T) {
 	}
 }
 
+func TestARestoreSaysAtOnceThatTheDisksAreAwayAndMovesOn(t *testing.T) {
+	w := startDisks(t, mesh.Config{Sites: 2, Nodes: 3, Disks: 1})
+	site := w.Sites[0]
+	id := w.backup(site, "--wait-for", "all")
+	kill(site.Nodes...)
+	w.unmount(false, shardFolders(site.Nodes...)...)
+	w.startAll(site.Nodes...)
+	w.awaitProblem(site, "accept-loss")
+	w.refused(site, "is missing", "restore", id, "--target", t.TempDir())
+	w.restoresLatest(site, id)
+}
+
 func TestAPackThatWasGivenUpReturnsWithItsDisks(t *testing.T) {
 	w := startDisks(t, mesh.Config{Sites: 1, Nodes: 6, Disks: 1})
 	site := w.Sites[0]
@@ -136,7 +148,7 @@ func TestDisksFailAndAreReplacedAddedAndRemovedWhileTheNodeRuns(t *testing.T) {
 	w.refused(site, "another node", "disk", "add", node.Name, site.Nodes[1].Disks[0])
 	w.run(site, "disk", "add", node.Name, added)
 	w.run(site, "disk", "remove", node.Name, kept)
-	w.awaitStatus(site, "the disk to be emptied", func(s *api.SiteStatus) bool { return diskOf(s, kept).UsedBytes == 0 })
+	w.awaitStatus(site, "the disk to be emptied", func(s *api.SiteStatus) bool { return diskOf(s, kept).State == "drained" })
 	w.unmount(false, kept)
 	w.run(site, "check", "--read-data")
 	if after := w.heal(site); after.Nodes[0].BadShards != s.Nodes[0].BadShards {

@@ -152,6 +152,16 @@ func TestASiteThatCannotServeIsLeftEarly(t *testing.T) {
 	}
 }
 
+func TestASiteThatSaysWhyIsNotCalledOverloaded(t *testing.T) {
+	site, nodes := start(t, func() error { return rpc.Errorf(rpc.Unavailable, "not now") })
+	for _, n := range nodes {
+		n.unready.Store(true)
+	}
+	if _, err := client.Call(t.Context(), site, which, nil); err == nil || !strings.HasSuffix(err.Error(), "it says why") {
+		t.Error(err)
+	}
+}
+
 func TestOneUnreadyNodeIsNoOutage(t *testing.T) {
 	until := time.Now().Add(time.Hour)
 	site, nodes := start(t, func() error {

@@ -267,9 +267,13 @@ func (s *Site) hopeless(trouble time.Duration, last error) (end bool, problem er
 	case (allGone || problem != nil) && time.Since(s.lastReady) > s.Timing.Outage:
 		limit = min(limit, s.Timing.Outage)
 	}
-	problem = cmp.Or(problem, last)
-	if !anyGone && s.rpc.Connected() {
-		problem = fmt.Errorf("%w; %w", problem, ErrCrowded)
+	switch {
+	case anyGone || !s.rpc.Connected():
+		problem = cmp.Or(problem, last)
+	case problem == nil:
+		problem = fmt.Errorf("%w; %w", last, ErrCrowded)
+	default:
+		problem = fmt.Errorf("%w%.0w", problem, ErrCrowded) // It is worth another try, but the node's own reason needs no guess beside it.
 	}
 	return trouble > limit, problem
 }

@@ -56,7 +56,7 @@ func (s *Sites) Get(ctx context.Context, names []chunk.Name) ([][]byte, error) {
 // costs no other. Its errors are those that no other request would escape.
 func (s *Sites) ask(ctx context.Context, i int, names []chunk.Name) ([][]byte, error) {
 	data, err := s.sources[i].Get(ctx, names)
-	if code := rpc.CodeOf(err); err == nil || ctx.Err() != nil || errors.Is(err, client.ErrUnreachable) || code == rpc.Denied || code == rpc.NotFound {
+	if code := rpc.CodeOf(err); err == nil || ctx.Err() != nil || errors.Is(err, client.ErrUnreachable) || code == rpc.Denied || code == rpc.NotFound || code == rpc.DisksAway {
 		return data, err
 	}
 	if len(names) <= 1 {

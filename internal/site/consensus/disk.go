@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/backoff"
 	"github.com/meshvault/meshvault/internal/site/kv"
 )
@@ -83,6 +84,8 @@ func numberKey(prefix string, n uint64) []byte {
 // diskError is the panic with which a failing disk stops the node.
 type diskError struct{ error }
 
+func (e diskError) Unwrap() error { return e.error }
+
 // stopOnDiskError, when deferred, stops the member if its disk has failed. Whoever
 // recovers from the panic would otherwise leave a node that fails request after request.
 func (g *Group) stopOnDiskError() {
@@ -96,7 +99,7 @@ func (g *Group) stopOnDiskError() {
 
 func must(err error) {
 	if err != nil {
-		panic(diskError{fmt.Errorf("the disk that holds the site's state failed: %w", err)})
+		panic(diskError{rpc.Errorf(rpc.Unavailable, "the disk that holds the site's state failed: %w", err)})
 	}
 }
 

@@ -189,3 +189,16 @@ func (s *assessment) indexCopies() int {
 	}
 	return least
 }
+
+// Outage says why more is away than parity makes up for, or returns "". total means
+// that no read can succeed. It asks no one, and is cheap while all disks are there.
+func (r *Repair) Outage() (why string, total bool) {
+	v := r.store.Roster.View()
+	away := func(d shard.DiskStatus) bool { return d.State.Away() }
+	if !slices.ContainsFunc(v.Nodes, func(n *roster.Node) bool { return slices.ContainsFunc(n.Report.Disks, away) }) {
+		return "", false
+	}
+	s := r.assess(v)
+	readable := slices.ContainsFunc(s.groups, func(g packtable.Group) bool { return !s.beyond(g.Shape) })
+	return s.halt, s.halt != "" && (!readable || s.indexCopies() == 0)
+}
