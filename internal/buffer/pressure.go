@@ -2,7 +2,9 @@ package buffer
 
 import (
 	"runtime"
+	"runtime/debug"
 	"runtime/metrics"
+	"sync"
 	"sync/atomic"
 )
 
@@ -35,29 +37,52 @@ func Cost(bytes int64) int64 {
 // WatchMemory shrinks the budgets once a collection finds more than high bytes in use, until one
 // finds less than three quarters of that. An idle process does no work for it.
 func WatchMemory(high uint64) (stop func()) {
-	w := &watch{high: high}
+	return afterCollections(func(live, _ uint64) {
+		if live > high || live < high/4*3 {
+			short.Store(live > high)
+		}
+	}, func() { short.Store(false) })
+}
+
+// PaceCollector lets the heap grow between collections by what a collection has to scan, and by at least
+// so many bytes. The runtime's own rule goes by the whole heap. That is mostly buffers, which cost
+// a collection nothing, while the pages that it grows onto are dear in a virtual machine.
+func PaceCollector(least uint64) (stop func()) {
+	const smallHeap = 4 << 20 // The runtime takes a smaller one for this.
+	pace := func(live, scanned uint64) {
+		debug.SetGCPercent(int(1 + 100*max(least, scanned, live/8)/max(live, smallHeap)))
+	}
+	before := debug.SetGCPercent(100)
+	pace(0, 0)
+	return afterCollections(pace, func() { debug.SetGCPercent(before) })
+}
+
+// afterCollections calls collected after each collection until stop, which then calls last.
+func afterCollections(collected func(live, scanned uint64), last func()) (stop func()) {
+	w := &watch{collected: collected}
 	w.awaitCollection()
 	return func() {
-		w.stopped.Store(true)
-		short.Store(false)
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.collected = nil
+		last()
 	}
 }
 
 type watch struct {
-	high    uint64
-	stopped atomic.Bool
+	mu        sync.Mutex
+	collected func(live, scanned uint64)
 }
 
-func (w *watch) awaitCollection() { runtime.AddCleanup(new([32]byte), (*watch).collected, w) }
+func (w *watch) awaitCollection() { runtime.AddCleanup(new([32]byte), (*watch).report, w) }
 
-func (w *watch) collected() {
-	if w.stopped.Load() {
-		return
+func (w *watch) report() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.collected != nil {
+		heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
+		metrics.Read(heap)
+		w.collected(heap[0].Value.Uint64(), heap[1].Value.Uint64())
+		w.awaitCollection()
 	}
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(live)
-	if used := live[0].Value.Uint64(); used > w.high || used < w.high/4*3 {
-		short.Store(used > w.high)
-	}
-	w.awaitCollection()
 }

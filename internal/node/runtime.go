@@ -16,12 +16,8 @@ const (
 	memoryLimit = 1700 << 20
 	// memoryShort is the live heap, besides the cache, at which the budgets shrink. journal/node-memory.md adds them up.
 	memoryShort = 1200 << 20
-	// gcPercent is half the default. The heap is mostly bytes, which cost a collection
-	// nothing, while pages that it grows onto are dear in a virtual machine.
-	gcPercent = 50
-	// ballastSize lets a small heap take in megabytes of passing data between
-	// collections. A higher GOGC would do that too, but would also multiply a large heap.
-	ballastSize = 128 << 20
+	// leastGarbage is what a small heap may take in between collections.
+	leastGarbage = 48 << 20
 	// leastProcessors lets a node that shares its machine still overlap its work.
 	leastProcessors = 4
 )
@@ -29,10 +25,9 @@ const (
 // TuneRuntime sets up the Go runtime of a process that runs one node, except
 // where the environment has already done so. Call release when the node has stopped.
 func TuneRuntime(cfg *config.Node) (release func()) {
-	var ballast []byte
+	stopPacing := func() {}
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
-		ballast = make([]byte, ballastSize) // never touched, so it takes no memory
+		stopPacing = buffer.PaceCollector(leastGarbage)
 	}
 	stopWatching := func() {}
 	if os.Getenv("GOMEMLIMIT") == "" {
@@ -46,7 +41,7 @@ func TuneRuntime(cfg *config.Node) (release func()) {
 	}
 	return func() {
 		stopWatching()
-		runtime.KeepAlive(ballast)
+		stopPacing()
 	}
 }
 
