@@ -3,6 +3,7 @@ package rpc
 import (
 	"bytes"
 	"math"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -92,6 +93,23 @@ func decode(body []byte, v any) error {
 		carrier.bulk().Parts = [][]byte{rest}
 	}
 	return err
+}
+
+// Bulk of at least leastAligned bytes can be padded, so that it begins on a page of its message.
+const pageBytes, leastAligned = 4 << 10, 64 << 10
+
+func (m message) padded() message {
+	if m[1:].size() < leastAligned {
+		return m
+	}
+	return slices.Insert(m, 1, make([]byte, -len(m[0])&(pageBytes-1)))
+}
+
+// skipPadding undoes padded, for the bulk of a message of that size.
+func (b *Bulk) skipPadding(size int) {
+	if bulk := b.Bytes(); len(bulk) >= leastAligned {
+		b.Parts[0] = bulk[(len(bulk)-size)&(pageBytes-1):]
+	}
 }
 
 // A CBOR item of one byte can decode to a struct of itemBytes, so the size of a

@@ -33,6 +33,8 @@ type Method[Req, Resp any] struct {
 	// Borrows says that nothing refers to a request's bulk once the handler has
 	// returned, so its Memory can be used again.
 	Borrows bool
+	// Aligned has a request's large bulk begin on a page, as direct I/O needs.
+	Aligned bool
 	// Lends says that a reply's memory comes from package buffer. Its Bulk has it in
 	// Lent, for the caller to put back, or to pass on in a reply of its own.
 	Lends bool
@@ -54,6 +56,9 @@ func (m Method[Req, Resp]) Handle(mux *Mux, handler func(context.Context, *Req) 
 		}
 		if carrier, ok := any(req).(bulkCarrier); ok {
 			carrier.bulk().memory = memory
+			if m.Aligned {
+				carrier.bulk().skipPadding(len(body))
+			}
 		}
 		var resp *Resp
 		err := mux.intercepted(ctx, Request{m.Path, m.Allow, req, func() any { return resp }}, func() (err error) {
@@ -83,6 +88,9 @@ func (m Method[Req, Resp]) Call(ctx context.Context, c *Client, addr string, req
 	request, err := encode(req)
 	if err != nil {
 		return nil, Errorf(Internal, "encode %s: %v", m.Path, err)
+	}
+	if m.Aligned {
+		request = request.padded()
 	}
 	body, err := c.exchange(ctx, addr, m.Path, request, m.room)
 	if err != nil {

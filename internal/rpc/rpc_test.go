@@ -20,7 +20,7 @@ type note struct {
 	When time.Time
 }
 
-var echo = rpc.Method[note, note]{Path: "/echo", Allow: rpc.MeshNodes | rpc.Hosts, MaxBytes: 16 << 20}
+var echo = rpc.Method[note, note]{Path: "/echo", Allow: rpc.MeshNodes | rpc.Hosts, MaxBytes: 16 << 20, Aligned: true}
 
 func serveEcho(server *rpctest.Server) {
 	echo.Handle(server.Mux, func(ctx context.Context, req *note) (*note, error) {
@@ -59,7 +59,7 @@ func TestMessagesArriveIntact(t *testing.T) {
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
 	eachTransport(t, func(t *testing.T, client *rpc.Client, server *rpctest.Server) {
 		var calls sync.WaitGroup
-		for _, size := range []int{0, 1, 4000, 16 << 10, 16<<10 + 1, 256 << 10, 256<<10 + 1, len(data)} {
+		for _, size := range []int{0, 1, 4000, 16 << 10, 16<<10 + 1, 64<<10 - 1, 64 << 10, 256 << 10, 256<<10 + 1, len(data)} {
 			calls.Go(func() {
 				req := &note{Text: "not UTF-8: \xff", When: time.Unix(1, 2)}
 				req.Parts = [][]byte{data[:size/3], nil, data[size/3 : size]}

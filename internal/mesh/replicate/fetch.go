@@ -15,10 +15,12 @@ import (
 	"github.com/meshvault/meshvault/internal/site/store"
 )
 
+// usualChunk is about the mean size of a large file's chunks.
+const usualChunk = 64 << 10
+
 // gainsLittle reports whether an offered segment would cost little more without its bases,
 // as when only its manifest nodes are deltas. That is sooner had than a plan.
 func (w want) gainsLittle() bool {
-	const usualChunk = 64 << 10
 	return len(w.Segment.Names)*usualChunk <= 2*(w.Size+usualChunk)
 }
 

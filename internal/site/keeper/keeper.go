@@ -21,7 +21,7 @@ import (
 // The calls that a keeper serves.
 var (
 	// Put stores a shard durably. It fails with Full if the disk won't take it.
-	Put = rpc.Method[PutRequest, rpc.Empty]{Path: "/store/put", Allow: rpc.SiteNodes, MaxBytes: 64 << 20, Borrows: true}
+	Put = rpc.Method[PutRequest, rpc.Empty]{Path: "/store/put", Allow: rpc.SiteNodes, MaxBytes: 64 << 20, Borrows: true, Aligned: true}
 	// Read returns parts of any number of shards.
 	Read = rpc.Method[ReadRequest, ReadReply]{Path: "/store/read", Allow: rpc.SiteNodes, MaxBytes: 16 << 20, Lends: true}
 )

@@ -47,6 +47,9 @@ func isAligned(b []byte) bool { return address(b)%PageSize == 0 && len(b)%PageSi
 // cache, and with slow also to make them few requests.
 func writeAt(f vfs.File, parts [][]byte, offset int64, direct, slow bool) error {
 	direct = direct && setDirect(f, true)
+	if direct && !slow {
+		parts = wholePages(parts)
+	}
 	if !direct || !slices.ContainsFunc(parts, func(b []byte) bool { return !isAligned(b) }) {
 		if done, err := writeParts(f, parts, offset); done && (!direct || !errors.Is(err, syscall.EINVAL)) {
 			return err
@@ -60,6 +63,20 @@ func writeAt(f vfs.File, parts [][]byte, offset int64, direct, slow bool) error 
 		_, err = f.WriteAt(joined, offset)
 	}
 	return err
+}
+
+// wholePages moves the last bytes of each part that the next one fills up to a page into a page of their own.
+func wholePages(parts [][]byte) (paged [][]byte) {
+	for i := 0; i < len(parts); i++ {
+		whole := len(parts[i]) / PageSize * PageSize
+		if rest := parts[i][whole:]; i+1 < len(parts) && len(rest) > 0 && len(rest)+len(parts[i+1]) == PageSize {
+			paged = append(paged, parts[i][:whole], slices.Concat(rest, parts[i+1]))
+			i++
+		} else {
+			paged = append(paged, parts[i])
+		}
+	}
+	return slices.DeleteFunc(paged, func(part []byte) bool { return len(part) == 0 })
 }
 
 func join(into []byte, parts [][]byte) {
