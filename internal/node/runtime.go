@@ -25,7 +25,7 @@ const (
 // TuneRuntime sets up the Go runtime of a process that runs one node, except
 // where the environment has already done so. Call release when the node has stopped.
 func TuneRuntime(cfg *config.Node) (release func()) {
-	calmSysmon()
+	loosenTimers()
 	stopPacing := func() {}
 	if os.Getenv("GOGC") == "" {
 		stopPacing = buffer.PaceCollector(leastGarbage)
