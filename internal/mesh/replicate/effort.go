@@ -15,12 +15,11 @@ import (
 )
 
 // A byte is worth saving if the spare processors take less time over that than the links would to carry it.
-// These are the processor seconds, at the sender and three receivers, for each byte saved. journal/coders.md has the measurements.
-const strongCost, openCost, openAllCost = 0.2e-6, 0.55e-6, 1.5e-6
+// These are the processor seconds for each byte that the strong coder or opening a changed file saves, and
+// that opening a new file does. journal/coders.md has the measurements.
+const savingCost, openAllCost = 0.55e-6, 1.5e-6
 
 const (
-	// leastQueue is the work on the links below which fewer bytes would not end anything sooner.
-	leastQueue = time.Second
 	// After a workPause the links must show their rate afresh. They count as slow until
 	// they have, for at most trial, or longestTrial if one has a queue that is about to tell.
 	workPause, trial, longestTrial = time.Second, 2 * time.Second, 3 * time.Second
@@ -34,15 +33,13 @@ const (
 	maxDeferred = 1024
 )
 
-// effortFor is the rule. spare is in processors, rate in bytes a second, and queue is the links' work.
-func effortFor(spare, rate float64, queue time.Duration) segment.Effort {
+// effortFor is the rule. spare is in processors, and rate in bytes a second.
+func effortFor(spare, rate float64) segment.Effort {
 	switch budget := spare / rate; {
 	case budget > openAllCost:
 		return segment.Strong | segment.Open | segment.OpenAll
-	case budget > openCost:
+	case budget > savingCost:
 		return segment.Strong | segment.Open
-	case budget > strongCost && queue > leastQueue:
-		return segment.Strong
 	default:
 		return segment.Quick
 	}
@@ -94,12 +91,12 @@ func (d *director) chooseEffort(now time.Time) {
 	}
 	// Busy processors count for half: the night that they would delay may be waiting for the links anyway.
 	spare := d.processors() * (1 + e.idle.Share(now)) / 2
-	pending := d.measureLinks(now, spare/openCost)
+	pending := d.measureLinks(now, spare/savingCost)
 	// A site that needs little never fills its links, and goes by those of the others.
 	rate := cmp.Or(e.shown, e.heard)
 	quiet := now.Sub(e.crowded) > quietAfter && e.deferredBytes <= quietBytes
 	e.unsure = rate == 0 && !quiet && (now.Sub(e.began) < trial || pending && now.Sub(e.began) < longestTrial)
-	level := effortFor(spare, cmp.Or(rate, d.queue.Capacity()), d.queue.Drain())
+	level := effortFor(spare, cmp.Or(rate, d.queue.Capacity()))
 	if e.unsure {
 		level |= segment.Open | segment.Strong
 	} else if quiet {

@@ -11,17 +11,15 @@ func TestEffortFollowsSpareProcessorsAgainstTheLinks(t *testing.T) {
 	const all = segment.Strong | segment.Open | segment.OpenAll
 	for name, c := range map[string]struct {
 		spare, rate float64
-		queue       time.Duration
 		want        segment.Effort
 	}{
-		"fast links and few processors":  {16, 100e6, time.Hour, segment.Quick},
-		"more processors, and a queue":   {32, 100e6, 3 * time.Second, segment.Strong},
-		"more processors, but no queue":  {32, 100e6, 0, segment.Quick},
-		"the best links at a tenth":      {16, 21e6, 0, segment.Strong | segment.Open},
-		"the worst links at a tenth":     {16, 10e6, 0, all},
-		"a large site on the same links": {200, 100e6, 0, all},
+		"fast links and few processors":  {16, 100e6, segment.Quick},
+		"fast links and an idle machine": {32, 100e6, segment.Quick},
+		"the best links at a tenth":      {16, 21e6, segment.Strong | segment.Open},
+		"the worst links at a tenth":     {16, 10e6, all},
+		"a large site on the same links": {200, 100e6, all},
 	} {
-		if got := effortFor(c.spare, c.rate, c.queue); got != c.want {
+		if got := effortFor(c.spare, c.rate); got != c.want {
 			t.Errorf("%s: effort %03b, want %03b", name, got, c.want)
 		}
 	}

@@ -100,7 +100,7 @@ func (r *Replicator) serveHere(ctx context.Context, req *segmentRequest) (reply 
 		}
 	}
 	if req.Effort.Has(segment.Strong) && b.couldShrink() {
-		b = r.recode(ctx, b, req.Effort.Has(segment.Open))
+		b = r.recode(ctx, b)
 	}
 	return &segmentReply{Bulk: rpc.Bulk{Parts: [][]byte{b.data}, Retained: b.memory}}, nil
 }
@@ -123,12 +123,12 @@ func (r *Replicator) shared(ctx context.Context, id segment.ID, key string, enco
 	return b.(*body), nil
 }
 
-// recode returns b compressed harder, if a processor can be spared for that: soon if patient, and otherwise at once.
-func (r *Replicator) recode(ctx context.Context, b *body, patient bool) *body {
-	better, err := r.shared(ctx, b.segment.ID(), fmt.Sprint("recode", patient), func(ctx context.Context) (*body, error) {
+// recode returns b compressed harder, if a processor can soon be spared for that.
+func (r *Replicator) recode(ctx context.Context, b *body) *body {
+	better, err := r.shared(ctx, b.segment.ID(), "recode", func(ctx context.Context) (*body, error) {
 		waiting, cancel := context.WithTimeout(ctx, recodeWait)
 		defer cancel()
-		if !r.spare.TryAcquire(1) && (!patient || r.spare.Acquire(waiting, 1) != nil) {
+		if r.spare.Acquire(waiting, 1) != nil {
 			return nil, errNoneToSpare
 		}
 		defer r.spare.Release(1)
