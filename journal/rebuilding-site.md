@@ -47,7 +47,28 @@ unsynced. That only understates the copies, and such a site is still asked if no
 Nothing in an empty data folder tells. Always waiting is honest, but a firm that opens its first site weeks before the second
 would have no healthy site, no report and no enrolment. Guessing from the age of the kit trusts a clock. So the kit puts a mark
 beside `node.toml`, which counts only if the node can remove it. A folder that is copied from the old kit again brings the mark
-back. Such a site is wrongly healthy while it is cut off, and begins its rebuild at its first contact.
+back, and such a site was wrongly healthy while it was cut off. Its nodes then hold the very bytes of a new site's, so only something outside them can tell.
+
+| Evidence | Verdict |
+|---|---|
+| None: always wait for a first contact | Exact, but a first site that runs alone would need `site is-new`, which breaks scripts for the first release. |
+| The peers refuse connections, rather than stay silent | A guess in both directions: a firewall refuses, and a machine that is not built yet is silent. |
+| A note elsewhere on the machine | A node would write outside its folders, and a destroyed site has new machines. |
+| The mark is over a week old | Chosen. A wrong clock only makes a new site wait, and a real disaster comes later than that. |
+| The caller of `status` has known the site on other disks | Chosen. It is proof, and the operator who is about to act on `healthy` is the one who has it. |
+
+What remains is the first week, with a caller who has never asked before, or one who lists before asking for the status.
+
+## When a rebuild ends
+
+At first it ended once each snapshot known at the start was here or lost. The simulation then showed a site healthy without two snapshots
+whose only other holder had its disks away. That holder had hidden them, which in the records looked just like a wiped site's word that it never had them.
+The difference can't be derived: a checkpoint drops the earlier claim, and damage is often found before a new log is synced. So the record now says which it is,
+and a rebuild waits for damaged snapshots until they return, are forgotten, or their holder is wiped or retired.
+
+Backups made during a long rebuild were not waited for either. Waiting until nothing is pending would never end under load. The goal is now moved on twice,
+as a virtual machine's migration copies its memory in rounds, so it is exact if the backups have stopped. No state of the rebuilt site can make
+the next safe to destroy while that one takes backups, so `status` also counts what is only at each other site.
 
 ## Which sibling is the latest
 
