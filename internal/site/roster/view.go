@@ -2,6 +2,7 @@ package roster
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/site/consensus"
@@ -73,6 +74,11 @@ func (n *Node) Expected() bool {
 // Takes reports whether a shard of the given size can be sent to the node now.
 func (n *Node) Takes(size uint32, reserve bool) bool {
 	return n.Up && !n.Draining && n.Report.Booted != 0 && n.Report.Space.Takes(size, reserve)
+}
+
+// HasSpindles reports whether some of the node's disks are slow to seek.
+func (n *Node) HasSpindles() bool {
+	return slices.ContainsFunc(n.Report.Disks, func(d shard.DiskStatus) bool { return d.Spindle })
 }
 
 // Bind returns the context for a call to the node. It ends when the node is

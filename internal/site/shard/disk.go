@@ -232,6 +232,8 @@ type DiskStatus struct {
 	Used, Free int64
 	// Flash marks the tier under the data folder. Used is its cache and what waits for a disk.
 	Flash bool
+	// Spindle says that the disk is taken to be slow to seek.
+	Spindle bool
 }
 
 // Disks describes each disk.
@@ -242,7 +244,7 @@ func (s *Store) Disks() (status []DiskStatus) {
 		if others := s.otherLineages(d); problem == "" && others != "" {
 			problem = fmt.Sprintf("%s holds shards from an earlier life of the site, which are kept but not used", others)
 		}
-		status = append(status, DiskStatus{Path: d.path, State: state, Problem: problem, Used: d.used(), Free: rooms[d].free})
+		status = append(status, DiskStatus{Path: d.path, State: state, Problem: problem, Used: d.used(), Free: rooms[d].free, Spindle: d.queue.slow()})
 	}
 	if s.flashLimit.Load() > 0 {
 		state, problem := s.flash.state()

@@ -67,6 +67,8 @@ type priority struct {
 	background bool
 	// checking says that it must come from the shard's Home, and past the kernel's cache.
 	checking bool
+	// ahead returns no bytes, and only fills windows.
+	ahead bool
 }
 
 // Read reads parts of shards. A background read gives way to others, and is not cached.
@@ -74,6 +76,11 @@ func (s *Store) Read(ctx context.Context, wants []Want, background bool) []Readi
 	readings := make([]Reading, len(wants))
 	s.readEach(ctx, wants, priority{background: background}, readers, func(i int, r Reading) { readings[i] = r })
 	return readings
+}
+
+// Prefetch reads into memory the windows that a Read of wants would have to seek for, as far as there is room.
+func (s *Store) Prefetch(ctx context.Context, wants []Want) {
+	s.readEach(ctx, wants, priority{ahead: true}, readers, func(int, Reading) {})
 }
 
 // readEach reads some shards at a time, in the order in which they lie.
@@ -115,6 +122,9 @@ func (s *Store) follow(ctx context.Context, w Want, found *entry, p priority) Re
 	for {
 		var reading Reading
 		switch {
+		case p.ahead:
+			s.readAhead(ctx, w, found)
+			return reading
 		case found == nil:
 			reading = s.readLegacy(ctx, w, p)
 		case found.Size != w.Size:

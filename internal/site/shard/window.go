@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -44,7 +45,32 @@ type windows struct {
 	size int64
 }
 
-// readAround serves a piece from its window. Those who want the same one share one read.
+// mayReadAhead reports whether the windows that nobody has used yet leave room for another. Those
+// of many restores at once would push each other out, and the disks have enough queued then anyway.
+func (ws *windows) mayReadAhead() bool {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	var unused int64
+	for _, w := range ws.held {
+		if w.taken == 0 {
+			unused += int64(w.part.Length)
+		}
+	}
+	return unused < buffer.Budget[int64](windowMemory)*3/8
+}
+
+// rank orders the windows that must make room: first those that are used up, and last those read ahead.
+func (w *window) rank() int {
+	switch {
+	case w.taken == 0:
+		return 2
+	case 8*w.taken < 7*int64(w.part.Length):
+		return 1
+	}
+	return 0
+}
+
+// readAround serves a piece from its window, or with a nil into only fills that. Those who want the same one share one read.
 func (s *Store) readAround(ctx context.Context, d *disk, h header, p piece, into *Reading) error {
 	from, content := p.window()*windowSize, wasRead
 	end := min(from+windowSize, h.size)
@@ -60,7 +86,10 @@ func (s *Store) readAround(ctx context.Context, d *disk, h header, p piece, into
 		ws.held[at], own.readers = own, 1
 		go s.fill(d, own) //nolint:gosec // Other readers may come to wait for it.
 	}
-	own.readers, own.taken = own.readers+1, own.taken+p.bytes()
+	own.readers++
+	if into != nil {
+		own.taken += p.bytes()
+	}
 	ws.mu.Unlock()
 	defer s.release(own)
 	select {
@@ -68,7 +97,7 @@ func (s *Store) readAround(ctx context.Context, d *disk, h header, p piece, into
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	if own.err == nil {
+	if own.err == nil && into != nil {
 		into.copy(own.extent, p)
 	}
 	return own.err
@@ -110,14 +139,17 @@ func (s *Store) expireWindows() {
 			idle = append(idle, w)
 		}
 	}
-	slices.SortFunc(idle, func(a, b *window) int { return a.used.Compare(b.used) })
-	count := 0
-	for ; count < len(idle) && (ws.size > buffer.Budget[int64](windowMemory) || time.Since(idle[count].used) >= windowLife); count++ {
-		delete(ws.held, idle[count].at)
-		ws.size -= int64(cap(idle[count].whole))
+	slices.SortFunc(idle, func(a, b *window) int { return cmp.Or(a.rank()-b.rank(), a.used.Compare(b.used)) })
+	var expired []*window
+	for _, w := range idle {
+		if ws.size > buffer.Budget[int64](windowMemory) || time.Since(w.used) >= windowLife {
+			delete(ws.held, w.at)
+			ws.size -= int64(cap(w.whole))
+			expired = append(expired, w)
+		}
 	}
 	ws.mu.Unlock()
-	for _, w := range idle[:count] {
+	for _, w := range expired {
 		if 2*w.taken < int64(w.part.Length) || w.part.Length < directFrom || w.content == metadata {
 			s.cacheOnFlash(&record{header: header{name: w.name}, part: &w.part}, w.content, w.cut(w.at.Offset, int64(w.part.Length)))
 		}
