@@ -34,7 +34,7 @@ type fixture struct {
 
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, store: chunk.Map{}, opts: Options{Path: "/", Target: filepath.Join(t.TempDir(), "target"), Sources: []string{"/"}}}
-	f.src = f.store
+	f.src, f.opts.Prefetch = f.store, func(context.Context, []chunk.Name) {}
 	t.Cleanup(f.unlockAll)
 	return f
 }

@@ -15,9 +15,10 @@ const (
 	// A spindle reads windowSize of a shard around whatever is wanted. A seek costs as
 	// much as 1.6 MB, and the rest of a pack is likely to be wanted next.
 	windowSize = 4 << 20
-	// Windows stay in memory for windowLife, or until windowMemory is taken. Those that were
-	// only sampled, as delta bases are, then go to flash. Those that a restore has used up don't.
-	windowLife, windowMemory = 5 * time.Second, 160 << 20
+	// Windows stay in memory for windowLife, as a night needs its bases several times. They go sooner
+	// once windowMemory is taken, or none has been used for windowLull. All but those that a
+	// restore has used up then go to flash.
+	windowLife, windowLull, windowMemory = time.Minute, 5 * time.Second, 256 << 20
 )
 
 // window is part of a shard that a spindle has read, or is reading.
@@ -36,6 +37,8 @@ type window struct {
 	readers int
 	taken   int64
 	used    time.Time
+	// ahead says that a restore has announced it.
+	ahead bool
 }
 
 type windows struct {
@@ -43,6 +46,7 @@ type windows struct {
 	held map[place]*window
 	// size is the memory of those that are ready.
 	size int64
+	used time.Time
 }
 
 // mayReadAhead reports whether the windows that nobody has used yet leave room for another. Those
@@ -56,18 +60,23 @@ func (ws *windows) mayReadAhead() bool {
 			unused += int64(w.part.Length)
 		}
 	}
-	return unused < buffer.Budget[int64](windowMemory)*3/8
+	return unused < buffer.Budget[int64](windowMemory)/2
 }
 
-// rank orders the windows that must make room: first those that are used up, and last those read ahead.
+// usedUp reports whether a restore has taken most of a window, and so won't be back.
+func (w *window) usedUp(eighths int64) bool {
+	return w.ahead && 8*w.taken >= eighths*int64(w.part.Length)
+}
+
+// rank orders the windows that must make room: first those that are used up, and last those that await their reader.
 func (w *window) rank() int {
 	switch {
-	case w.taken == 0:
-		return 2
-	case 8*w.taken < 7*int64(w.part.Length):
+	case w.usedUp(7):
+		return 0
+	case w.taken > 0:
 		return 1
 	}
-	return 0
+	return 2
 }
 
 // readAround serves a piece from its window, or with a nil into only fills that. Those who want the same one share one read.
@@ -89,6 +98,8 @@ func (s *Store) readAround(ctx context.Context, d *disk, h header, p piece, into
 	own.readers++
 	if into != nil {
 		own.taken += p.bytes()
+	} else {
+		own.ahead = true
 	}
 	ws.mu.Unlock()
 	defer s.release(own)
@@ -108,6 +119,12 @@ func (s *Store) fill(d *disk, w *window) {
 	defer s.release(w)
 	defer close(w.ready)
 	w.extent, w.err = s.fetchInTurn(context.Background(), d, w.at.Volume, span{w.at.Offset, w.at.Offset + int64(w.part.Length)}, false, true)
+	if w.err == nil && cap(w.whole) > len(w.data)*5/4 { // It was read onto huge pages, most of which would stay empty.
+		tight := buffer.Get(len(w.data))
+		copy(tight, w.data)
+		buffer.Put(w.whole)
+		w.data, w.whole = tight, tight
+	}
 	ws := &s.windows
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
@@ -121,7 +138,8 @@ func (s *Store) fill(d *disk, w *window) {
 func (s *Store) release(w *window) {
 	ws := &s.windows
 	ws.mu.Lock()
-	w.readers, w.used = w.readers-1, time.Now()
+	w.readers--
+	w.used, ws.used = time.Now(), time.Now()
 	crowded := ws.size > buffer.Budget[int64](windowMemory)
 	ws.mu.Unlock()
 	if crowded {
@@ -142,7 +160,7 @@ func (s *Store) expireWindows() {
 	slices.SortFunc(idle, func(a, b *window) int { return cmp.Or(a.rank()-b.rank(), a.used.Compare(b.used)) })
 	var expired []*window
 	for _, w := range idle {
-		if ws.size > buffer.Budget[int64](windowMemory) || time.Since(w.used) >= windowLife {
+		if ws.size > buffer.Budget[int64](windowMemory) || time.Since(w.used) >= windowLife || time.Since(ws.used) >= windowLull {
 			delete(ws.held, w.at)
 			ws.size -= int64(cap(w.whole))
 			expired = append(expired, w)
@@ -150,7 +168,7 @@ func (s *Store) expireWindows() {
 	}
 	ws.mu.Unlock()
 	for _, w := range expired {
-		if 2*w.taken < int64(w.part.Length) || w.part.Length < directFrom || w.content == metadata {
+		if !w.usedUp(4) || w.part.Length < directFrom || w.content == metadata {
 			s.cacheOnFlash(&record{header: header{name: w.name}, part: &w.part}, w.content, w.cut(w.at.Offset, int64(w.part.Length)))
 		}
 		buffer.Put(w.whole)
