@@ -182,7 +182,9 @@ func (q *queue) perform(batch []*request) {
 	} else {
 		delay := -time.Duration(float64(q.readTogether(batch)) / spindleRate * float64(time.Second))
 		delay = min(max(delay+time.Since(began), 0), 4*slowSeek)
-		q.seek.Add((int64(delay) - q.seek.Load()) / 8)
+		// A loaded machine makes any read slow, but no spindle makes one quick. So quick ones weigh more.
+		change := int64(delay) - q.seek.Load()
+		q.seek.Add(min(change/16, change/2))
 	}
 	if lead.background {
 		q.mu.Lock()

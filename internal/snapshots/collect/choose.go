@@ -13,7 +13,8 @@ const (
 	// wastePercent is the garbage that may stay, as a share of the live data.
 	// Removing the last few percent would mean copying nearly everything.
 	wastePercent = 4
-	// cheapCopy is how much is copied to remove even that, so a small store ends up with none.
+	// cheapCopy is how much is copied to remove even that, so a small store ends up with none. A busy
+	// site leaves that for later: its backups would have to store again what they need of those packs.
 	cheapCopy = 256 << 20
 	// Packs under smallPack are merged, unless they have manyChunks. Each of those would
 	// cost a lookup to move, and together they outweigh the pack's row many times.
@@ -38,6 +39,8 @@ type ledger struct {
 	room uint64
 	// cramped says that some packs had to wait for the room that this collection makes.
 	cramped bool
+	// busy says that hosts or other sites are at work.
+	busy bool
 }
 
 // claim notes what a pack of patches needs of others. It must come before their add.
@@ -94,7 +97,7 @@ func (l *ledger) choose() (chosen, pardoned []weight) {
 	var small, spared []weight
 	waste, copied, grown := l.waste, uint64(0), uint64(0)
 	for _, w := range l.candidates {
-		worthwhile := w.Dead > 0 && (w.Dead >= w.Size/2 || 100*waste > wastePercent*l.live || copied+w.live() <= cheapCopy)
+		worthwhile := w.Dead > 0 && (w.Dead >= w.Size/2 || 100*waste > wastePercent*l.live || !l.busy && copied+w.live() <= cheapCopy)
 		switch {
 		case worthwhile && min(grown, w.growth) > 0 && grown+w.growth > l.room:
 			spared = append(spared, w)

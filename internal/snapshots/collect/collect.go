@@ -30,7 +30,6 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
-	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -58,7 +57,6 @@ type Config struct {
 type Collector struct {
 	Config
 	sessions sessions
-	pacer    *treewalk.Pacer
 	// term is nil unless this node leads.
 	term atomic.Pointer[term]
 	// backlog is the constant of that name, except in tests.
@@ -72,7 +70,7 @@ var askCollect = rpc.Method[rpc.Empty, api.Collection]{Path: "/collect/run", All
 // New serves operators and the site's other nodes on cfg.Mux.
 func New(cfg Config) *Collector {
 	cfg.Timing, cfg.Log = cmp.Or(cfg.Timing, DefaultTiming()), cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
-	c := &Collector{Config: cfg, pacer: treewalk.NewPacer(cfg.Store), backlog: backlog, reached: func(context.Context, step) {}}
+	c := &Collector{Config: cfg, backlog: backlog, reached: func(context.Context, step) {}}
 	api.Collect.Handle(c.Mux, func(ctx context.Context, req *rpc.Empty) (*api.Collection, error) {
 		return consensus.CallLeader(ctx, c.Group, c.Client, askCollect, req)
 	})

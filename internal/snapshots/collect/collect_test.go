@@ -165,7 +165,7 @@ func TestMarksThatANodeHasForgottenFailTheRun(t *testing.T) {
 	snap := s.backup(file)
 	// As when a repeated or late call opens the session anew.
 	got, err := s.gcAround(stepCopy, func() {
-		_, err := s.node(s.Follower().Node).sessions.begin(t.Context(), new(shapeFor(0, 1, 1)))
+		_, err := s.node(s.Follower().Node).openSession(t.Context(), new(shapeFor(0, 1, 1)))
 		meshtest.Must(t, err)
 	})
 	meshtest.Must(t, err)

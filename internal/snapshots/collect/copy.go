@@ -141,7 +141,7 @@ func (t *task) copyLive(ctx context.Context, o copyOrder) (*copyResult, error) {
 			sources = append(sources, p.Contents)
 		}
 	}
-	pace := func(bytes int) { t.pacer.Spend(ctx, bytes, treewalk.PerByteCopied) }
+	pace := func(bytes int) { t.session.pacer.Spend(ctx, bytes, treewalk.PerByteCopied) }
 	result.Copied, err = t.Store.Rewrite(ctx, sources, func(name chunk.Name) bool { return keep[name] }, pace)
 	return &result, err
 }

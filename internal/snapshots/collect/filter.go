@@ -163,7 +163,7 @@ func (t *task) raise(ctx context.Context, names []chunk.Name, to mark) ([]mark, 
 
 // areLive reports for each name whether it is marked.
 func (t *task) areLive(ctx context.Context, names []chunk.Name) ([]bool, error) {
-	t.pacer.Spend(ctx, len(names), treewalk.PerName)
+	t.session.pacer.Spend(ctx, len(names), treewalk.PerName)
 	found, err := t.raise(ctx, names, unmarked)
 	live := make([]bool, len(found))
 	for i, m := range found {

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,6 +27,10 @@ import (
 
 // manifestFetches is how many manifests are fetched at once, to hide the WAN's round trips.
 const manifestFetches = 32
+
+// fetchPatience is how long a collection waits for manifests in all, or else as long as the
+// marking that it would have to repeat. Replication goes on to fetch them, unless the site is full.
+const fetchPatience = 10 * time.Second
 
 // marker marks the roots of one collection.
 type marker struct {
@@ -251,7 +256,7 @@ var doWalk = orderMethod[walkOrder, walkResult]("walk")
 // walk reads past the cache of nodes, so that it notices one that is lost.
 func (t *task) walk(ctx context.Context, o walkOrder) (result *walkResult, err error) {
 	result = &walkResult{}
-	w := &treewalk.Walker{Source: t.Store.FreshNodes(), Memo: t.session.memo, Pass: o.Pass, Pacer: t.pacer}
+	w := &treewalk.Walker{Source: t.Store.FreshNodes(), Memo: t.session.memo, Pass: o.Pass, Pacer: t.session.pacer}
 	w.Visit = func(ctx context.Context, refs []manifest.Ref) (map[chunk.Name]bool, error) {
 		was, err := t.raise(ctx, treewalk.Names(refs), o.Mark)
 		for i, m := range was {
@@ -267,6 +272,11 @@ func (t *task) walk(ctx context.Context, o walkOrder) (result *walkResult, err e
 
 func (m *marker) fetchManifests(ctx context.Context, roots []treewalk.Root) {
 	defer m.turnTo(m.turnTo(stepFetch))
+	if !m.nearlyFull() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, max(fetchPatience, m.spent[stepMark])-m.spent[stepFetch])
+		defer cancel()
+	}
 	var g errgroup.Group
 	g.SetLimit(manifestFetches)
 	for _, root := range roots {

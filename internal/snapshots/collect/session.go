@@ -22,6 +22,7 @@ const sessionLife = 6 * time.Hour
 type session struct {
 	marks marks
 	memo  *treewalk.Memo
+	pacer *treewalk.Pacer
 
 	// The lock of sessions guards the rest.
 
@@ -80,7 +81,7 @@ var (
 )
 
 func (c *Collector) serveSessions() {
-	doOpen.Handle(c.Mux, c.sessions.begin)
+	doOpen.Handle(c.Mux, c.openSession)
 	doTakeOver.Handle(c.Mux, c.sessions.takeOver)
 	doClose.Handle(c.Mux, func(_ context.Context, token *uint64) (*rpc.Empty, error) {
 		c.sessions.drop(func(s *session) bool { return s.token == *token })
@@ -145,12 +146,12 @@ func (t *task) recall(context.Context, rpc.Empty) (*progress, error) {
 
 func newToken() uint64 { return rand.Uint64() | 1 }
 
-func (ss *sessions) begin(_ context.Context, shape *filterShape) (*uint64, error) {
-	s := &session{memo: treewalk.NewMemo(), token: newToken(), used: time.Now(), progress: newProgress()}
+func (c *Collector) openSession(_ context.Context, shape *filterShape) (*uint64, error) {
+	s := &session{memo: treewalk.NewMemo(), pacer: treewalk.NewPacer(c.Store), token: newToken(), used: time.Now(), progress: newProgress()}
 	s.marks.filterShape = *shape
-	ss.mu.Lock()
-	defer ss.mu.Unlock()
-	ss.open = s
+	c.sessions.mu.Lock()
+	defer c.sessions.mu.Unlock()
+	c.sessions.open = s
 	return new(s.token), nil
 }
 

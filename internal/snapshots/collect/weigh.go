@@ -224,7 +224,7 @@ func (t *task) weigh(ctx context.Context, o weighOrder) (*tallies, error) {
 			}
 			return nil, err
 		}
-		t.pacer.Spend(ctx, entries, treewalk.PerEntry)
+		t.session.pacer.Spend(ctx, entries, treewalk.PerEntry)
 		entries = 0
 	}
 	return &all, nil

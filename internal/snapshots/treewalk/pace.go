@@ -22,31 +22,36 @@ const (
 )
 
 const (
-	// share is the part of one core that a node's upkeep gets while the site is busy. The
-	// seeks have a budget of their own, at each disk: see keeper.InBackground.
-	share = 10
+	// While the site is busy, a node's upkeep starts with one part in firstShare of a core. That doubles
+	// every ageing, up to one part in lastShare. So a burst of backups hardly notices, and a site
+	// that is never quiet still gets done. The seeks have a budget of their own: see keeper.InBackground.
+	firstShare, lastShare, ageing = 16, 2, 4 * time.Second
 	// saved bounds how much of an unused share is made up for.
 	saved = 250 * time.Millisecond
 	// lookEvery is how often a wait looks whether the site has become quiet.
 	lookEvery = 250 * time.Millisecond
 )
 
-// Pacer holds one node's upkeep to a steady share of the processors while hosts or other sites need them.
+// Pacer holds a node's part in one collection or check to a share of the processors while hosts or other sites need them.
 type Pacer struct {
-	busy func() bool
+	busy  func() bool
+	began time.Time
 
 	mu sync.Mutex
 	// paid is when the share will have covered all work so far.
 	paid time.Time
 }
 
-// NewPacer returns a Pacer that applies while the site serves a backup, a restore
-// or a transfer. On a full site those are waiting for upkeep, so there it doesn't.
+// NewPacer returns the Pacer for work that begins now.
 func NewPacer(s *store.Store) *Pacer {
-	return &Pacer{busy: func() (busy bool) {
-		s.Group.Look(func(r kv.Reader) { busy = pin.Any(r) })
-		return busy && len(s.Roster.View().Where(store.Crowded)) == 0
-	}}
+	return &Pacer{busy: func() bool { return Busy(s) }, began: time.Now()}
+}
+
+// Busy reports whether a site serves a backup, a restore or a transfer. A full site
+// doesn't count, since there they are waiting for upkeep.
+func Busy(s *store.Store) (busy bool) {
+	s.Group.Look(func(r kv.Reader) { busy = pin.Any(r) })
+	return busy && len(s.Roster.View().Where(store.Crowded)) == 0
 }
 
 // Spend waits until the share covers n units of work at that cost. A nil Pacer never waits.
@@ -54,18 +59,23 @@ func (p *Pacer) Spend(ctx context.Context, n int, cost time.Duration) {
 	if p == nil || !p.busy() {
 		return
 	}
-	until := p.reserve(time.Duration(n) * cost * share)
+	until := p.reserve(time.Duration(n) * cost)
 	for time.Now().Before(until) && p.busy() && wait.Sleep(ctx, min(time.Until(until), lookEvery)) {
 		continue
 	}
 }
 
-func (p *Pacer) reserve(d time.Duration) time.Time {
+// reserve returns when the share will have covered that much more work.
+func (p *Pacer) reserve(work time.Duration) time.Time {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if earliest := time.Now().Add(-saved); p.paid.Before(earliest) {
 		p.paid = earliest
 	}
-	p.paid = p.paid.Add(d)
+	const step = 10 * time.Millisecond
+	for ; work > 0; work -= step {
+		doublings := max(p.paid.Sub(p.began)/ageing, 0)
+		p.paid = p.paid.Add(min(work, step) * max(time.Duration(firstShare)>>doublings, lastShare))
+	}
 	return p.paid
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/meshvault/meshvault/internal/site/repair"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
-	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
 )
 
 // Config is what a node gives its Verifier.
@@ -33,7 +32,6 @@ type Config struct {
 // Verifier is one node's part in checks and audits.
 type Verifier struct {
 	Config
-	upkeep *treewalk.Pacer
 	// Operators' checks of each kind share their runs.
 	quickChecks, fullChecks sharedChecks
 
@@ -46,7 +44,7 @@ var askCheck = rpc.Method[api.CheckRequest, api.CheckResponse]{Path: "/verify/ch
 // New serves operators and the site's other nodes on cfg.Mux.
 func New(cfg Config) *Verifier {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
-	v := &Verifier{Config: cfg, upkeep: treewalk.NewPacer(cfg.Store)}
+	v := &Verifier{Config: cfg}
 	api.Check.Handle(cfg.Mux, func(ctx context.Context, req *api.CheckRequest) (*api.CheckResponse, error) {
 		return consensus.CallLeader(ctx, v.Group, v.Client, askCheck, req)
 	})

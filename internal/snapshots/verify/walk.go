@@ -26,6 +26,8 @@ const (
 type session struct {
 	id   uint64
 	memo *treewalk.Memo
+	// pacer is nil for urgent work.
+	pacer *treewalk.Pacer
 }
 
 type walkOrder struct {
@@ -107,6 +109,9 @@ func (v *Verifier) sessionOf(o *walkOrder) *session {
 	defer v.mu.Unlock()
 	if s := v.sessions[o.Depth]; s == nil || s.id != o.Session {
 		v.sessions[o.Depth] = &session{id: o.Session, memo: treewalk.NewMemo()}
+		if !o.Urgent {
+			v.sessions[o.Depth].pacer = treewalk.NewPacer(v.Store)
+		}
 	}
 	return v.sessions[o.Depth]
 }
@@ -115,9 +120,7 @@ func (v *Verifier) sessionOf(o *walkOrder) *session {
 type task struct {
 	*Verifier
 	*session
-	depth depth
-	// pacer is nil for urgent work.
-	pacer  *treewalk.Pacer
+	depth  depth
 	result walkResult
 }
 
@@ -131,7 +134,7 @@ func (v *Verifier) walk(ctx context.Context, o *walkOrder) (*walkResult, error) 
 	}
 	t := &task{Verifier: v, session: v.sessionOf(o), depth: o.Depth, result: walkResult{Broken: map[chunk.Name]casualties{}}}
 	if !o.Urgent {
-		ctx, t.pacer = keeper.InBackground(ctx), v.upkeep
+		ctx = keeper.InBackground(ctx)
 	}
 	w := &treewalk.Walker{Source: v.Store.FreshNodes(), Memo: t.memo, Pass: o.Pass, Visit: t.missing, Pacer: t.pacer}
 	broken, err := w.Broken(ctx, o.Trees)
