@@ -20,6 +20,9 @@ import (
 // The others wait while they are still compressed.
 const maxExpanded = 4 * api.MaxUploadBytes
 
+// runGrowth is how much of that is worth a processor of its own.
+const runGrowth = 2 << 20
+
 // upload stores what is new to the site, and offers it to the others meanwhile. Its reply is
 // the same whether or not the site had the chunks, and comes about as late.
 func (f *front) upload(ctx context.Context, req *api.UploadRequest) (*api.UploadResponse, error) {
@@ -163,7 +166,13 @@ func measureUpload(req *api.UploadRequest) (growth int, err error) {
 
 // verifyUpload decodes and hashes an upload's chunks.
 func (f *front) verifyUpload(req *api.UploadRequest, growth int, loan *buffer.Loan) (blocks []block.Block, err error) {
-	f.Store.Compute(cpu.Local, growth, func() { blocks, err = block.DecodeLent(req.Bytes(), loan) })
+	runs := cutRuns(req.Bytes(), 1+growth/runGrowth)
+	decoded := make([][]block.Block, len(runs))
+	err = f.Store.InParallel(cpu.Local, len(runs), growth, func(i int) (err error) {
+		decoded[i], err = block.DecodeLent(runs[i], loan)
+		return err
+	})
+	blocks = slices.Concat(decoded...)
 	if err != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "the upload is damaged: %w", err)
 	}
@@ -171,4 +180,17 @@ func (f *front) verifyUpload(req *api.UploadRequest, growth int, loan *buffer.Lo
 		return nil, rpc.Errorf(rpc.Invalid, "the upload is damaged: its chunks don't match their names")
 	}
 	return blocks, nil
+}
+
+// cutRuns cuts blocks that have been measured into about n runs, and at least one.
+func cutRuns(blocks []byte, n int) (runs [][]byte) {
+	share := len(blocks) / n
+	for rest := blocks; len(rest) > 0; {
+		_, rest, _ = block.Next(rest)
+		if end := len(blocks) - len(rest); end > share && len(rest) > 0 {
+			runs = append(runs, blocks[:end])
+			blocks = rest
+		}
+	}
+	return append(runs, blocks)
 }

@@ -15,6 +15,9 @@ func BenchmarkDiffOfAMailFolder(b *testing.B) {
 	random, was, now := rand.New(rand.NewPCG(1, 2)), mt.Tree{}, mt.Tree{}
 	for i := range 84_000 {
 		name, mail := fmt.Sprintf("/%016x.mx%d:2,", random.Uint64(), i%4), mt.File(fmt.Sprint("message ", i))
+		if i%1000 == 0 {
+			mail = mt.File(extent(i, 0), extent(i+1, 0))
+		}
 		switch i % 100 {
 		case 0, 1, 2, 3, 4:
 			now[name] = mail

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"sync"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 )
@@ -43,7 +44,13 @@ type treeBuilder struct {
 	open []openNode
 }
 
+// A nodeRoom holds any open node but one with long attributes.
+type nodeRoom [maxNodeSize + 2*MaxName]byte
+
+var nodeRooms = sync.Pool{New: func() any { return new(nodeRoom) }}
+
 type openNode struct {
+	room  *nodeRoom
 	buf   []byte
 	items int
 	// sum is what the node's parent will say about it.
@@ -54,7 +61,8 @@ type openNode struct {
 
 func (b *treeBuilder) level(level int) *openNode {
 	if level == len(b.open) {
-		b.open = append(b.open, openNode{buf: []byte{version, byte(b.kind), byte(level)}})
+		room := nodeRooms.Get().(*nodeRoom)
+		b.open = append(b.open, openNode{room: room, buf: append(room[:0], version, byte(b.kind), byte(level))})
 	}
 	return &b.open[level]
 }
@@ -87,7 +95,7 @@ func (b *treeBuilder) seal(level int) (child, error) {
 	n := b.level(level)
 	c, data := n.sum, bytes.Clone(n.buf)
 	c.Name, c.kind, c.level = chunk.Sum(data), b.kind, int8(level)
-	*n = openNode{buf: n.buf[:headerSize]}
+	*n = openNode{room: n.room, buf: n.buf[:headerSize]}
 	like, held := b.old.like(c)
 	return c, b.emit(Node{Chunk: chunk.Chunk{Name: c.Name, Data: data}, Held: held, Like: like})
 }
@@ -104,6 +112,12 @@ func (b *treeBuilder) promote(level int) error {
 }
 
 func (b *treeBuilder) finish() (child, error) {
+	defer func() {
+		for _, n := range b.open {
+			nodeRooms.Put(n.room)
+		}
+		b.open = nil
+	}()
 	level := 0
 	for ; level < len(b.open)-1; level++ {
 		if b.open[level].items > 0 {

@@ -2,8 +2,8 @@ package manifest
 
 import (
 	"bytes"
-	"math"
 	"slices"
+	"strings"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/fields"
@@ -24,6 +24,8 @@ type oldEntry struct {
 	mayBeBase bool
 	// same says that the new version has it unchanged.
 	same bool
+	// nearby says that it lies near a new entry whose series may be a multitude.
+	nearby bool
 }
 
 // leafReader compares runs of leaves, and reuses its memory.
@@ -147,7 +149,7 @@ func (r *leafReader) want(changed []*Entry) {
 			r.heads[e.head()] = true
 		}
 		if name, ok := e.unzippedName(); ok {
-			r.series[seriesOf(name, File)] = math.MaxInt
+			r.wantSeries(name, File)
 		}
 		for len(old) > 0 && old[0].name < e.Name {
 			old = old[1:]
@@ -155,11 +157,24 @@ func (r *leafReader) want(changed []*Entry) {
 		if len(old) > 0 && old[0].name == e.Name && old[0].typ == e.Type {
 			continue
 		}
-		members, key := math.MaxInt, seriesOf(e.Name, e.Type)
 		if e.lostInCrowd() {
-			members = crowd + 1
+			key := seriesOf(e.Name, e.Type)
+			r.series[key] = max(r.series[key], crowd+1)
+		} else {
+			r.wantSeries(e.Name, e.Type)
 		}
-		r.series[key] = max(r.series[key], members)
+	}
+}
+
+// wantSeries notes what Likeness.membersFor needs.
+func (r *leafReader) wantSeries(name string, typ Type) {
+	r.series[seriesOf(name, typ)] = multitude + 1
+	if len(r.old) <= multitude {
+		return
+	}
+	at, _ := slices.BinarySearchFunc(r.old, name, func(o oldEntry, name string) int { return strings.Compare(o.name, name) })
+	for i := max(0, at-nearby); i < min(len(r.old), at+nearby); i++ {
+		r.old[i].nearby = true
 	}
 }
 
@@ -174,5 +189,5 @@ func (r *leafReader) matters(o *oldEntry) bool {
 			return true
 		}
 	}
-	return o.content != 0 && r.contents[o.content] || r.heads[o.head]
+	return o.nearby || o.content != 0 && r.contents[o.content] || r.heads[o.head]
 }

@@ -32,7 +32,7 @@ func relatedFolders(r *rand.Rand, entries int) (was, now mt.Tree) {
 		path, old := name(), file()
 		was[path], now[path] = old, old
 	}
-	for range 1 + r.IntN(entries/8+2) {
+	for range 1 + r.IntN(min(entries/8+2, 40)) {
 		now[name()] = file()
 		delete(now, name())
 	}
@@ -64,7 +64,7 @@ func checkShortcut(t rapid.TB, store chunk.Map, base, target chunk.Name) {
 func TestSkippingUnchangedEntriesChangesNoResult(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		r := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
-		was, now := relatedFolders(r, rapid.SampledFrom([]int{3, 20, 150, 600}).Draw(t, "entries"))
+		was, now := relatedFolders(r, rapid.SampledFrom([]int{3, 20, 20, 150, 150, 600, 8 * 256}).Draw(t, "entries"))
 		store := chunk.Map{}
 		checkShortcut(t, store, was.Build(store), now.Build(store))
 	})

@@ -2,7 +2,6 @@ package manifest
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"strings"
 
@@ -15,6 +14,8 @@ const (
 	// smaller ones, reading a wrong base costs more than a right one saves.
 	crowd     = 32
 	crowdSize = 64 << 10
+	// Of a series of more than multitude names, only the members that are nearby in the directory count.
+	multitude, nearby = 256, 64
 	// neighbours is how many names on each side of a new one are considered.
 	neighbours = 8
 	// sizeRatio is how many times larger than a file its base may be, or smaller.
@@ -168,21 +169,34 @@ func (l *Likeness) indexSeries(of series, enough int) *memberList {
 	return wanted
 }
 
+// membersFor returns, in order, the members of a name's series that may be its base.
+func (l *Likeness) membersFor(name string, typ Type) []member {
+	key := seriesOf(name, typ)
+	all := l.indexSeries(key, multitude+1)
+	if len(all.members) <= multitude {
+		return all.inOrder()
+	}
+	var near memberList
+	at, _ := slices.BinarySearchFunc(l.old, name, func(o *Entry, name string) int { return strings.Compare(o.Name, name) })
+	for _, o := range l.old[max(0, at-nearby):min(len(l.old), at+nearby)] {
+		if o.mayBeBase() && seriesOf(o.Name, o.Type) == key {
+			near.members = append(near.members, member{Entry: o})
+		}
+	}
+	return near.inOrder()
+}
+
 // nearestInSeries picks the name that differs in the fewest fields, and among
 // those the closest one before e's, else the closest after.
 func (l *Likeness) nearestInSeries(e *Entry) (best *Entry) {
-	if len(l.old) == 0 {
+	if len(l.old) == 0 || e.lostInCrowd() && len(l.indexSeries(seriesOf(e.Name, e.Type), crowd+1).members) > crowd {
 		return nil
 	}
-	enough := math.MaxInt
-	if e.lostInCrowd() {
-		enough = crowd + 1
-	}
-	r := l.indexSeries(seriesOf(e.Name, e.Type), enough)
-	if len(r.members) == 0 || len(r.members) >= enough {
+	members := l.membersFor(e.Name, e.Type)
+	if len(members) == 0 {
 		return nil
 	}
-	members, fields := r.inOrder(), fieldsOf(e.Name)
+	fields := fieldsOf(e.Name)
 	at, _ := slices.BinarySearchFunc(members, fields, compareFields)
 	candidates := slices.Clone(members[max(0, at-neighbours):at])
 	slices.Reverse(candidates)
@@ -204,7 +218,7 @@ func (l *Likeness) unzipped(e *Entry) (found []*Entry) {
 	if !ok {
 		return nil
 	}
-	members := l.indexSeries(seriesOf(name, File), math.MaxInt).inOrder()
+	members := l.membersFor(name, File)
 	at, _ := slices.BinarySearchFunc(members, fieldsOf(name), compareFields)
 	for _, m := range members[max(0, at-2):min(len(members), at+1)] {
 		found = append(found, m.Entry)

@@ -91,6 +91,18 @@ func Entries(ctx context.Context, src chunk.Source, dir chunk.Name) iter.Seq2[*E
 	}
 }
 
+// OnlyLeaf returns the entries of a directory, given its top node, if that holds them all. Most do.
+func OnlyLeaf(top chunk.Chunk) ([]Entry, bool) {
+	if !isDirLeaf(top.Data) {
+		return nil, false
+	}
+	n, err := topOfDir(top.Name).load(top.Data)
+	if err != nil {
+		return nil, false
+	}
+	return n.entries, true
+}
+
 func listing(c child) step[*Entry] {
 	return loading(c, func(n *node, err error) ([]step[*Entry], error) {
 		if err != nil {

@@ -175,6 +175,9 @@ func (b *Backup) newPass(ctx context.Context, site *client.Site, begun *api.Begi
 		site:       site.Source(commit.Base),
 	}
 	p.init(ctx)
+	if begun.Base != nil {
+		p.counts.baseFiles = begun.Base.Snapshot.Files
+	}
 	onReceipt := b.Cache.AddReceipt
 	if b.sources.streams {
 		onReceipt = func(api.Receipt) {}

@@ -13,8 +13,11 @@ const (
 	firstCores = 4
 	firstStep  = 32 << 20
 	// fileWork is what looking at a file counts for, in bytes read.
-	fileWork = 2 << 10
+	fileWork = 4 << 10
 )
+
+// work estimates the backup's size so far. Most of the base's files will be looked at again.
+func (c *Counts) work() uint64 { return c.Read.Load() + fileWork*max(c.Files.Load(), c.baseFiles) }
 
 // RationCores lets the whole process use cores only as the backup whose counts
 // are in progress proves large, until restore is called. Each core brings a
@@ -26,7 +29,7 @@ func RationCores(progress *atomic.Pointer[Counts]) (restore func()) {
 	done := make(chan struct{})
 	var watching sync.WaitGroup
 	watching.Go(func() {
-		tick := time.NewTicker(20 * time.Millisecond)
+		tick := time.NewTicker(10 * time.Millisecond)
 		defer tick.Stop()
 		for cores, step := firstCores, uint64(firstStep); cores < all; {
 			select {
@@ -34,7 +37,7 @@ func RationCores(progress *atomic.Pointer[Counts]) (restore func()) {
 				return
 			case <-tick.C:
 			}
-			if c := progress.Load(); c != nil && c.Read.Load()+fileWork*c.Files.Load() > step {
+			for c := progress.Load(); c != nil && cores < all && c.work() > step; {
 				cores, step = min(all, 2*cores), 4*step
 				runtime.GOMAXPROCS(cores)
 			}

@@ -15,6 +15,8 @@ type task struct {
 	*folder
 	stretch *stretch
 	bundle  bundle
+	// These are added to the pass's counts at each flush, since workers would slow each other.
+	files, bytes, unchanged uint64
 }
 
 // target is one entry while it is being saved.
@@ -215,8 +217,7 @@ func (t *task) finish(at *target, err error) {
 	case err == nil:
 		t.spill.store(at.out)
 		if at.out.Type == manifest.File {
-			t.counts.Files.Add(1)
-			t.counts.Bytes.Add(at.out.Size)
+			t.files, t.bytes = t.files+1, t.bytes+at.out.Size
 		}
 		if named {
 			t.readSource.Store(true)

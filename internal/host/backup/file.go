@@ -30,8 +30,14 @@ type bundle struct {
 	pieces []upload.Piece
 }
 
-// flush hands the bundle to the uploader and gives its buffer back.
+// flush hands the bundle to the uploader and gives its buffer back, and passes on the task's counts.
 func (t *task) flush() {
+	if t.files > 0 {
+		t.counts.Files.Add(t.files)
+		t.counts.Bytes.Add(t.bytes)
+		t.counts.Unchanged.Add(t.unchanged)
+		t.files, t.bytes, t.unchanged = 0, 0, 0
+	}
 	if b := &t.bundle; b.buf != nil {
 		t.uploads.AddData(b.pieces)
 		t.bundles.Put(b.buf)

@@ -111,6 +111,8 @@ type Counts struct {
 	// Renumbered counts the files that were read for nothing, and had a new inode.
 	Renumbered atomic.Uint64
 	upload.Counters
+
+	baseFiles uint64
 }
 
 // Result describes a finished backup.

@@ -1,7 +1,7 @@
 package backup
 
 import (
-	"iter"
+	"context"
 	"math/bits"
 	"slices"
 	"sync"
@@ -20,41 +20,82 @@ type origin struct {
 	top []byte
 }
 
+const (
+	// The old entries of a large folder are decoded ahead, in up to oldBatches batches
+	// of oldBatch entries or oldBatchXattrs bytes of attributes.
+	oldBatches, oldBatch, oldBatchXattrs = 16, 256, 32 << 10
+)
+
 // past reads the old version of a folder, in step with its listing.
 type past struct {
 	nodes oldNodes
-	// next yields the base's entries. ahead was read but belongs to a later stretch.
-	next  func() (*manifest.Entry, error, bool)
-	stop  func()
-	ahead *manifest.Entry
+	// ahead are the base's next entries, and more has the rest unless it is nil.
+	ahead []*manifest.Entry
+	more  chan []*manifest.Entry
+	stop  context.CancelFunc
 }
 
 func (p *pass) openPast(old origin) *past {
 	h := &past{nodes: oldNodes{pass: p, record: p.last.Folder(old.record)}}
-	if old.entry != nil {
-		if old.top == nil {
-			if found, err := h.nodes.Get(p.ctx, []chunk.Name{old.entry.Tree}); err == nil {
-				old.top = found[0]
-			}
-		}
-		h.nodes.top = chunk.Chunk{Name: old.entry.Tree, Data: old.top}
-		h.next, h.stop = iter.Pull2(manifest.Entries(p.ctx, manifest.Narrow(h.nodes), old.entry.Tree))
+	if old.entry == nil {
+		return h
 	}
+	if old.top == nil {
+		if found, err := h.nodes.Get(p.ctx, []chunk.Name{old.entry.Tree}); err == nil {
+			old.top = found[0]
+		}
+	}
+	h.nodes.top = chunk.Chunk{Name: old.entry.Tree, Data: old.top}
+	if entries, ok := manifest.OnlyLeaf(h.nodes.top); ok {
+		h.ahead = make([]*manifest.Entry, len(entries))
+		for i := range entries {
+			h.ahead[i] = &entries[i]
+		}
+		return h
+	}
+	var ctx context.Context
+	ctx, h.stop = context.WithCancel(p.ctx)
+	h.more = make(chan []*manifest.Entry, oldBatches)
+	go h.decode(ctx)
 	return h
 }
 
+// decode fills h.more, as far as the base can be read.
+func (h *past) decode(ctx context.Context) {
+	defer close(h.more)
+	var batch []*manifest.Entry
+	xattrs := 0
+	for e, err := range manifest.Entries(ctx, manifest.Narrow(h.nodes), h.nodes.top.Name) {
+		if err != nil {
+			break
+		}
+		batch = append(batch, e)
+		xattrs += e.XattrSize()
+		if len(batch) == oldBatch || xattrs > oldBatchXattrs {
+			h.more <- batch
+			batch, xattrs = make([]*manifest.Entry, 0, len(batch)), 0
+		}
+	}
+	h.more <- batch
+}
+
 func (h *past) close() {
-	if h.stop != nil {
-		h.stop()
+	if h.more != nil {
+		for h.stop(); h.peek() != nil; {
+			h.ahead = nil
+		}
 	}
 }
 
 // peek returns the next old entry, or nil at the end or where the rest can't be read.
 func (h *past) peek() *manifest.Entry {
-	if h.ahead == nil && h.next != nil {
-		h.ahead, _, _ = h.next()
+	if len(h.ahead) == 0 && h.more != nil {
+		h.ahead = <-h.more // Only the last batch may be empty.
 	}
-	return h.ahead
+	if len(h.ahead) == 0 {
+		return nil
+	}
+	return h.ahead[0]
 }
 
 // stretch is a run of a folder's names with their past. A folder is saved a
@@ -87,7 +128,7 @@ func (h *past) stretch(names []string, final bool) *stretch {
 	// skip passes over the old entries before a name. A bounded number are kept as bases.
 	skip := func(before func(*manifest.Entry) bool) {
 		for e := h.peek(); e != nil && before(e); e = h.peek() {
-			h.ahead = nil
+			h.ahead = h.ahead[1:]
 			if gone == stretchLength {
 				continue
 			}
@@ -108,7 +149,7 @@ func (h *past) stretch(names []string, final bool) *stretch {
 		if e := h.peek(); e != nil && e.Name == name {
 			s.was[i] = e
 			old = append(old, e)
-			h.ahead = nil
+			h.ahead = h.ahead[1:]
 			xattrs += e.XattrSize()
 		}
 		s.item[i] = h.nodes.record.Seek(name)

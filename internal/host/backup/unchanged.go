@@ -60,6 +60,6 @@ func (t *task) reuse(at *target) bool {
 	t.describe(at)
 	at.out.Content, at.out.Xattrs, at.out.Flags, at.out.stamp = was.Content, attrs, was.Flags, item.Stamp
 	at.out.id = item.ID // the inode that was read
-	t.report(Unchanged, nil, "", "")
+	t.unchanged++
 	return true
 }

@@ -119,7 +119,13 @@ type FolderDraft struct {
 }
 
 // Folder starts the record of a folder.
-func (d *Draft) Folder() *FolderDraft { return &FolderDraft{draft: d} }
+func (d *Draft) Folder() *FolderDraft {
+	f := folderDrafts.Get().(*FolderDraft)
+	*f = FolderDraft{draft: d, nodes: f.nodes[:0], pages: f.pages[:0], page: f.page[:0], large: f.large[:0], small: f.small[:0]}
+	return f
+}
+
+var folderDrafts = sync.Pool{New: func() any { return new(FolderDraft) }}
 
 // AddNode keeps a manifest node. Unlike the other methods, it is safe for concurrent use.
 func (f *FolderDraft) AddNode(node chunk.Chunk) {
@@ -167,12 +173,13 @@ func (f *FolderDraft) flushPage() {
 	f.pages, f.page, f.large, f.small = le.AppendUint64(f.pages, ref), f.page[:0], f.large[:0], f.small[:0]
 }
 
-// Finish writes the record, for the Item of the folder in its parent.
+// Finish writes the record, for the Item of the folder in its parent. It is the last call on f.
 func (f *FolderDraft) Finish() Ref {
 	d := f.draft
 	if d == nil {
 		return 0
 	}
+	defer folderDrafts.Put(f)
 	if len(f.page) > 0 {
 		f.flushPage()
 	}

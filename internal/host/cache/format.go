@@ -28,8 +28,10 @@ import (
 const (
 	magic      = "MVS1"
 	footerSize = 8 + len(magic)
-	maxFrame   = 1<<24 - 1
-	maxOffset  = 1<<40 - 1
+	// usualItemSize is that of a small file with a short name.
+	usualItemSize = 64
+	maxFrame      = 1<<24 - 1
+	maxOffset     = 1<<40 - 1
 )
 
 // Ref locates a record in a state file. Zero is none.
@@ -85,7 +87,7 @@ func appendItem(b []byte, it *Item) []byte {
 // decodePage returns a page's items, or none if it is malformed.
 func decodePage(page []byte) []Item {
 	f := fields.Reader{Rest: page}
-	items := make([]Item, 0, min(pageItems, len(page)/48+1))
+	items := make([]Item, 0, min(pageItems, len(page)/usualItemSize+1))
 	for f.More() {
 		it := Item{Name: string(f.Counted()), ID: f.Uint64(), Stamp: f.Uint64()}
 		it.Size = f.Uvarint()

@@ -8,12 +8,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 )
 
 const (
-	// smallFolder is the most names that a Listing keeps in memory.
-	smallFolder = 16 << 10
-	// runLength is how many names of a larger folder are sorted at once.
+	// Any Listing may keep a run of smallFolder names in memory, and all together extraRuns more.
+	smallFolder, extraRuns = 16 << 10, 8
+	// runLength is how many of the names beyond those are sorted at once.
 	runLength = 64 << 10
 )
 
@@ -23,6 +24,8 @@ type Lister struct {
 	// TempDir holds those files. If it can't, memory does.
 	TempDir string
 	sorting sync.Mutex
+	// extra counts the runs that are held of extraRuns.
+	extra atomic.Int32
 }
 
 // Listing yields a folder's names in increasing byte order, each once.
@@ -33,6 +36,9 @@ type Listing struct {
 	spill *os.File
 	size  int64 // of spill
 	err   error
+	// extra is its share of lister.extra.
+	extra  int32
+	lister *Lister
 }
 
 // run is a sorted run of names, in memory or as NUL-terminated strings on disk.
@@ -44,13 +50,23 @@ type run struct {
 
 // List reads the folder dir. After an error the Listing has the names read so far.
 func (l *Lister) List(dir *File) *Listing {
-	list := &Listing{}
+	list := &Listing{lister: l}
 	names := list.read(dir, nil, smallFolder)
+	// One run is sorted while the next is read.
+	var sorter sync.WaitGroup
+	for list.err == nil && l.lendRun() {
+		list.extra++
+		full := names
+		sorter.Wait()
+		sorter.Go(func() {
+			slices.Sort(full)
+			list.Add(full)
+		})
+		names = list.read(dir, make([]string, 0, len(full)+len(full)/8), smallFolder)
+	}
 	if list.err == nil {
 		l.sorting.Lock()
 		defer l.sorting.Unlock()
-		// One run is sorted and written while the next is read.
-		var sorter sync.WaitGroup
 		for list.err == nil {
 			full := list.read(dir, names, runLength)
 			names = nil
@@ -62,14 +78,22 @@ func (l *Lister) List(dir *File) *Listing {
 				}
 			})
 		}
-		sorter.Wait()
 	}
 	if errors.Is(list.err, io.EOF) {
 		list.err = nil
 	}
 	slices.Sort(names)
+	sorter.Wait()
 	list.Add(names)
 	return list
+}
+
+func (l *Lister) lendRun() bool {
+	if l.extra.Add(1) > extraRuns {
+		l.extra.Add(-1)
+		return false
+	}
+	return true
 }
 
 func (l *Listing) read(dir *File, names []string, limit int) []string {
@@ -118,6 +142,9 @@ func (l *Listing) spillRun(dir string, names []string) bool {
 
 // Next returns up to limit further names.
 func (l *Listing) Next(limit int) (names []string) {
+	if l.More() {
+		names = make([]string, 0, min(limit, len(l.runs)*len(l.runs[0].names)))
+	}
 	for len(names) < limit && l.More() {
 		least := l.runs[0]
 		// A folder that changes while it is read may list a name twice.
@@ -154,6 +181,9 @@ func (l *Listing) More() bool { return len(l.runs) > 0 }
 
 // Close releases the Listing, and returns the error that cut it short, if any.
 func (l *Listing) Close() error {
+	if l.extra > 0 {
+		l.lister.extra.Add(-l.extra)
+	}
 	if l.spill != nil {
 		_ = l.spill.Close()
 		_ = os.Remove(l.spill.Name())

@@ -25,18 +25,24 @@ func TestLargeListingIsSortedThroughDiskOrMemory(t *testing.T) {
 	}
 	want = append(want, "extra")
 	slices.Sort(want)
-	for temp, spills := range map[string]bool{t.TempDir(): true, filepath.Join(path, "absent"): false} {
+	for _, c := range []struct {
+		temp   string
+		taken  int32
+		spills bool
+	}{{t.TempDir(), extraRuns, true}, {filepath.Join(path, "absent"), extraRuns, false}, {t.TempDir(), 0, false}} {
 		dir, err := Top().Open(path, false, &Info{Type: manifest.Dir})
 		if err != nil {
 			t.Fatal(err)
 		}
-		list := (&Lister{TempDir: temp}).List(dir)
+		lister := &Lister{TempDir: c.temp}
+		lister.extra.Store(c.taken)
+		list := lister.List(dir)
 		list.Add([]string{"5", "extra"})
 		var got []string
 		for list.More() {
 			got = append(got, list.Next(1000)...)
 		}
-		if err := list.Close(); err != nil || !slices.Equal(got, want) || spills != (list.spill != nil) {
+		if err := list.Close(); err != nil || !slices.Equal(got, want) || c.spills != (list.spill != nil) || lister.extra.Load() != c.taken {
 			t.Errorf("%d names, %v, spilled %v", len(got), err, list.spill != nil)
 		}
 		dir.Close()

@@ -1,7 +1,6 @@
 package upload
 
 import (
-	"bytes"
 	"slices"
 	"sync"
 
@@ -42,10 +41,10 @@ func (in *intake) admit(pieces []Piece) (fresh []Piece, size int) {
 	return fresh, size
 }
 
-// gather keeps a copy of pieces, and returns all that it has kept if that is enough.
+// gather keeps pieces, and returns all that it has kept if that is enough.
 func (in *intake) gather(pieces []Piece) (enough []Piece) {
-	for i := range pieces {
-		pieces[i].Data = bytes.Clone(pieces[i].Data)
+	if len(pieces) == 0 {
+		return nil
 	}
 	in.mu.Lock()
 	defer in.mu.Unlock()

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
@@ -31,6 +32,8 @@ const (
 	batchSize   = api.MaxUploadBytes - chunk.MaxSize
 	// Raw chunks become small patches, so they fill no pack anyway. rawBatch of them make one segment.
 	rawBatch = 8 << 20
+	// A chunk with a hint counts for hintWork more, since the site must find and read its old version.
+	hintWork = 8 << 10
 	// batchChunks keeps the names and hints of tiny chunks within bounds.
 	batchChunks = api.MaxNames / 2
 	// maxFillTime is the longest that a batch waits to fill up.
@@ -38,6 +41,8 @@ const (
 
 	// maxCompressors work at once. Each has about 3 MB of state.
 	maxCompressors = 14
+	// nodeEncoders of them may work on manifest nodes.
+	nodeEncoders = 3
 	// maxInFlight encoded bytes wait for a reply, of which an upload counts for at least minWeight.
 	maxInFlight = 56 << 20
 	minWeight   = 2 << 20
@@ -97,14 +102,15 @@ type Uploader struct {
 	data, nodes intake
 
 	// compressing has an element for each compressor at work.
-	compressing chan struct{}
-	patching    chan struct{}
-	inFlight    *semaphore.Weighted
-	uplink      *uplink
-	limiter     *rate.Limiter
-	pacing      sync.Mutex
-	sending     sync.WaitGroup
-	proof       proof
+	compressing   chan struct{}
+	patching      chan struct{}
+	inFlight      *semaphore.Weighted
+	uplink        *uplink
+	limiter       *rate.Limiter
+	pacing        sync.Mutex
+	sending       sync.WaitGroup
+	proof         proof
+	encodingNodes errgroup.Group
 
 	mu   sync.Mutex
 	open *batch
@@ -117,7 +123,9 @@ type batch struct {
 	api.UploadRequest
 	// raw is the part of plain that was left for the site to compress.
 	plain, encoded, raw int
-	loan                buffer.Loan
+	// hinted counts the chunks that have a hint.
+	hinted int
+	loan   buffer.Loan
 	// alike has the indexes of the chunks that share a boundary with their bases, which take about alikeBytes.
 	alike      []int
 	alikeBytes int
@@ -134,6 +142,7 @@ func New(ctx context.Context, fail context.CancelCauseFunc, config Config) *Uplo
 	if config.Limit > 0 {
 		u.limiter = rate.NewLimiter(rate.Limit(config.Limit), u.fullSize())
 	}
+	u.encodingNodes.SetLimit(nodeEncoders)
 	u.size = min(firstBatch, u.fullSize())
 	return u
 }
@@ -160,24 +169,40 @@ func (u *Uploader) Inherit(r api.Receipt, lost map[chunk.Name]bool) {
 // AddData queues chunks of files, at most a few MiB, which stay together. It
 // keeps neither the slice nor the bytes, and blocks while too much is in flight.
 // After a failure it does nothing.
-func (u *Uploader) AddData(pieces []Piece) { u.add(&u.data, pieces) }
-
-// AddNode queues a manifest node, as AddData does.
-func (u *Uploader) AddNode(node Piece) { u.add(&u.nodes, []Piece{node}) }
-
-func (u *Uploader) add(in *intake, pieces []Piece) {
-	if len(pieces) == 0 || u.ctx.Err() != nil {
-		return
-	}
-	fresh, size := in.admit(pieces)
-	u.Counters.Added.Add(uint64(size))
-	if u.DryRun {
-		return
-	}
+func (u *Uploader) AddData(pieces []Piece) {
+	fresh, size := u.admit(&u.data, pieces)
 	if size < groupSize {
-		fresh = in.gather(fresh)
+		for i := range fresh {
+			fresh[i].Data = bytes.Clone(fresh[i].Data)
+		}
+		fresh = u.data.gather(fresh)
 	}
 	u.queue(u.encode(fresh))
+}
+
+// AddNode queues a manifest node, whose bytes it keeps. It compresses on
+// another goroutine, since a huge folder's nodes are all made by one.
+func (u *Uploader) AddNode(node Piece) {
+	fresh, _ := u.admit(&u.nodes, []Piece{node})
+	if enough := u.nodes.gather(fresh); len(enough) > 0 {
+		u.encodingNodes.Go(func() error {
+			u.queue(u.encode(enough))
+			return nil
+		})
+	}
+}
+
+// admit returns the pieces that are to be sent, and their size.
+func (u *Uploader) admit(in *intake, pieces []Piece) (fresh []Piece, size int) {
+	if len(pieces) == 0 || u.ctx.Err() != nil {
+		return nil, 0
+	}
+	fresh, size = in.admit(pieces)
+	u.Counters.Added.Add(uint64(size))
+	if u.DryRun {
+		return nil, 0
+	}
+	return fresh, size
 }
 
 // queue appends blocks to the open batch, and sends it whenever it is full.
@@ -192,7 +217,7 @@ func (u *Uploader) queue(blocks []hinted) {
 			u.startBatch()
 		}
 		u.open.add(block)
-		if u.open.plain >= u.size || u.open.raw >= rawBatch || u.open.encoded >= u.uplink.batchLimit() || len(u.open.Names) >= batchChunks {
+		if u.open.plain+hintWork*u.open.hinted >= u.size || u.open.raw >= rawBatch || u.open.encoded >= u.uplink.batchLimit() || len(u.open.Names) >= batchChunks {
 			u.dispatch()
 			u.size = min(batchGrowth*u.size, u.fullSize())
 		}
@@ -214,6 +239,9 @@ func (b *batch) add(block hinted) {
 	for _, c := range block.Chunks {
 		b.Names = append(b.Names, c.Name)
 		b.plain += len(c.Data)
+	}
+	for _, like := range block.like {
+		b.hinted += min(len(like), 1)
 	}
 	b.Like = append(b.Like, block.like...)
 	b.Parts = append(b.Parts, block.Encoded)
@@ -326,6 +354,7 @@ func (u *Uploader) deliver(b *batch, lineFree func(time.Duration)) error {
 // that in a commit. It must follow the last Add, also after a failure.
 func (u *Uploader) Finish(commit *api.CommitRequest) error {
 	u.queue(append(u.encode(u.data.drain()), u.encode(u.nodes.drain())...))
+	_ = u.encodingNodes.Wait() // They return no error.
 	u.mu.Lock()
 	if u.open != nil {
 		u.dispatch()
