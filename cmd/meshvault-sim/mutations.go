@@ -28,12 +28,17 @@ func mutationsCommand() *cobra.Command {
 			return err
 		}
 		return withProgram(ctx, true, func(program string) error {
+			var missed error
 			for _, m := range chosen {
-				if err := s.hunt(ctx, program, m, finds); err != nil || ctx.Err() != nil {
+				found, err := s.hunt(ctx, program, m, finds)
+				if err != nil || ctx.Err() != nil {
 					return err
 				}
+				if found == 0 {
+					missed = errors.Join(missed, fmt.Errorf("no seed found %s", m.Name))
+				}
 			}
-			return nil
+			return missed
 		})
 	})
 	s.declare(cmd.Flags(), "1-", 10*time.Minute)
@@ -42,13 +47,12 @@ func mutationsCommand() *cobra.Command {
 }
 
 // hunt runs seeds until enough show the mutation's harm, and pass without it.
-func (s seedFlags) hunt(ctx context.Context, program string, m mutation.Mutation, finds int) error {
+func (s seedFlags) hunt(ctx context.Context, program string, m mutation.Mutation, finds int) (found int, err error) {
 	plain := s
 	s.options.Planted, s.Evidence = m.Planted(), filepath.Join(s.Evidence, m.Name)
 	var sum batch.Summary
 	var controlErr error
-	found := 0
-	err := s.run(ctx, program, func(o *batch.Outcome) bool {
+	err = s.run(ctx, program, func(o *batch.Outcome) bool {
 		sum.Add(o)
 		harm := slices.IndexFunc(o.Result.First, func(v checker.Violation) bool { return m.Harm.MatchString(v.String()) })
 		if harm < 0 {
@@ -70,5 +74,5 @@ func (s seedFlags) hunt(ctx context.Context, program string, m mutation.Mutation
 		return found < finds && controlErr == nil
 	})
 	fmt.Printf("%s: found by %d of %d seeds, in %.0f s of CPU\n", m.Name, found, sum.Seeds, sum.CPU.Seconds())
-	return errors.Join(err, controlErr)
+	return found, errors.Join(err, controlErr)
 }

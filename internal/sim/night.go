@@ -16,6 +16,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/lab/links"
 	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/sim/point"
 )
 
 // Nights describes a run without faults, in which a fleet backs up night after night
@@ -90,6 +91,7 @@ func (n Nights) Play(seed uint64, log io.Writer) (report string, err error) {
 		return "", err
 	}
 	f.chooseSizes()
+	point.AlwaysIdle = true
 
 	var nights sync.WaitGroup
 	f.dusk = time.Now()

@@ -57,10 +57,13 @@ func (d dice) profile() string {
 	return pick(d, deck...)
 }
 
-// trash deals three sites trash periods that may differ widely.
+// trash deals three sites trash periods. Often one can still undelete what the others have long released.
 func (d dice) trash() (periods []time.Duration) {
 	for range 3 {
-		periods = append(periods, pick(d, 0, time.Second, time.Second, 3*time.Second, 15*time.Second))
+		periods = append(periods, pick(d, 0, 0, time.Second, time.Second, 3*time.Second))
+	}
+	if d.IntN(2) == 0 {
+		periods[d.IntN(3)] = 20 * time.Second
 	}
 	return periods
 }
@@ -83,6 +86,7 @@ func everything(d dice, p *Plan) {
 func small(d dice, p *Plan, sites int) {
 	p.Sites, p.Nodes, p.Small, p.Unaudited = sites, 3, true, true
 	p.Slowness, p.Disturbers = sites*pick(d, 1, 2), pick(d, 1, 2, 3)
+	p.OldestCopy, p.KeepLast = pick(d, 5*time.Second, 15*time.Second), pick(d, 1, 1, 2)
 }
 
 // collection has packs condemned, copied and dropped all the time, under backups and changing leaders.

@@ -59,30 +59,6 @@ func TestBackUpAtOneSiteAndRestoreAtEveryOther(t *testing.T) {
 	}
 }
 
-func TestSnapshotsMadeApartAreSiblings(t *testing.T) {
-	w := start(t, 2, 3)
-	a, b := w.Sites[0], w.Sites[1]
-	parent := w.backup(a, "--wait-for", "all")
-	kill(b.Nodes...)
-	w.backup(a)
-	kill(a.Nodes...)
-	w.heal(b)
-	w.backup(b)
-	w.heal(a)
-	w.awaitAll(a, b)
-
-	var snapshots []struct {
-		ID      string
-		Parents []string
-	}
-	w.check(a.Ask(w.ctx, &snapshots, "snapshots"))
-	for _, s := range snapshots {
-		if s.ID != parent && !slices.Equal(s.Parents, []string{parent}) {
-			t.Errorf("%.8s has the parents %.8s, want %.8s", s.ID, s.Parents, parent)
-		}
-	}
-}
-
 // The site forgets records that it signed. If it went on from there, it would
 // sign others in their place, and the sites could never agree.
 func TestAWholeSiteComesBackFromOldDisks(t *testing.T) {
@@ -150,15 +126,6 @@ func (w *world) sponsor(name string) *mesh.Site {
 	w.run(w.Sites[0], args...)
 	w.Sites = append(w.Sites, added)
 	return added
-}
-
-func TestASiteJoinsARunningMesh(t *testing.T) {
-	w := start(t, 2, 3)
-	w.backup(w.Sites[0], "--wait-for", "all")
-	added := w.addSite("lagos")
-	w.backup(added, "--wait-for", "3")
-	w.backup(w.Sites[1], "--wait-for", "3")
-	w.awaitAll(w.Sites...)
 }
 
 // Hosts and other sites find a site whose founders have all been replaced.

@@ -163,14 +163,15 @@ func TestASiteThatSaysWhyIsNotCalledOverloaded(t *testing.T) {
 }
 
 func TestOneUnreadyNodeIsNoOutage(t *testing.T) {
-	until := time.Now().Add(time.Hour)
+	var serving atomic.Bool
 	site, nodes := start(t, func() error {
-		if time.Now().Before(until) {
+		if !serving.Load() {
 			return rpc.Errorf(rpc.Unavailable, "not now")
 		}
 		return nil
 	})
-	site.Timing.Outage, until = time.Second, time.Now().Add(2*time.Second)
+	site.Timing.Outage = time.Second
+	time.AfterFunc(2*time.Second, func() { serving.Store(true) })
 	nodes[0].unready.Store(true)
 	if _, err := client.Call(t.Context(), site, which, nil); err != nil {
 		t.Error(err)

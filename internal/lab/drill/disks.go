@@ -83,7 +83,7 @@ func (l *lane) revert(ctx context.Context, copying, reverting checker.Event, nod
 	if err := l.take(ctx, s); err != nil {
 		return err
 	}
-	sleep(ctx, between(l.rng, time.Second, 5*time.Second))
+	sleep(ctx, between(l.rng, time.Second, cmp.Or(l.OldestCopy, 5*time.Second)))
 	return l.take(ctx, l.restart(reverting, l.outage(), eachFolder(l.putBack), nodes...))
 }
 

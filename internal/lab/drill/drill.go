@@ -52,6 +52,10 @@ type Mix struct {
 	Moves []string
 	// Trash, unless it is empty, holds the trash periods that are dealt to the sites.
 	Trash []time.Duration
+	// OldestCopy, unless it is zero, is how far a disk may go back in time.
+	OldestCopy time.Duration
+	// KeepLast, unless it is zero, is how many snapshots the retention policy keeps.
+	KeepLast int
 	// Disturbers is how many of a Simulator's disturbances a site may have at once. Zero is as 1.
 	Disturbers int
 	// Unaudited leaves out a Simulator's audits.

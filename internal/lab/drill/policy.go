@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"strconv"
@@ -9,13 +10,10 @@ import (
 	"github.com/meshvault/meshvault/internal/lab/checker"
 )
 
-// keepLast is how many snapshots the drill's retention policy keeps.
-const keepLast = 3
-
 // retained returns the actor of a host whose snapshots only a policy expires. It
 // moves between sites, so it makes siblings, and it sets and applies the policy anywhere.
 func (w *workload) retained(t *tree) actor {
-	site := pick(t.rng, w.sites)
+	site, keepLast := pick(t.rng, w.sites), cmp.Or(w.KeepLast, 3)
 	return actor{t.rng, 100 * time.Millisecond, time.Second, func(ctx context.Context) error {
 		if err := t.change(); err != nil {
 			return err

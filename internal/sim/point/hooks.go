@@ -12,3 +12,6 @@ var (
 	// Sealed is given a pack's ID and its []pack.Entry.
 	Sealed = func([16]byte, any) {}
 )
+
+// AlwaysIdle keeps the nodes' heartbeats, probes and polling at their idle rates. What waits for a change still wakes at once.
+var AlwaysIdle bool
