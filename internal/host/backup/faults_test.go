@@ -245,8 +245,8 @@ func TestABackupThatIsRunAgainAfterAnUnansweredCommitIsSavedOnce(t *testing.T) {
 	}
 	job, err := backup.Prepare(h.options)
 	h.must(err)
-	_, lost := job.Run(h.Context(), h.site.client)
-	_, err = job.Run(h.Context(), h.site.client)
+	_, lost := h.site.run(h.Context(), job)
+	_, err = h.site.run(h.Context(), job)
 	h.must(err)
 	if lost == nil || len(h.site.snapshots) != 1 {
 		t.Errorf("%d snapshots, after a first try that gave %v", len(h.site.snapshots), lost)

@@ -85,7 +85,7 @@ func (h *host) try() (*backup.Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	result, err := job.Run(h.Context(), h.site.client)
+	result, err := h.site.run(h.Context(), job)
 	if err == nil && result.Snapshot != nil {
 		h.root = result.Snapshot.Snapshot.Root
 	}

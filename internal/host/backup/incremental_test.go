@@ -200,7 +200,7 @@ func (h *host) interrupt() []chunk.Name {
 	}
 	job, err := backup.Prepare(options)
 	h.must(err)
-	if _, err := job.Run(ctx, h.site.client); !errors.Is(err, context.Canceled) || len(h.site.snapshots) > 0 {
+	if _, err := h.site.run(ctx, job); !errors.Is(err, context.Canceled) || len(h.site.snapshots) > 0 {
 		h.Fatalf("the interrupted backup gave %v", err)
 	}
 	h.site.mu.Lock()
@@ -244,10 +244,10 @@ func TestFailOverHalfWay(t *testing.T) {
 	h.site.client.Timing.Patience, h.site.client.Timing.Stall = 300*time.Millisecond, time.Hour
 	job, err := backup.Prepare(h.options)
 	h.must(err)
-	if _, err := job.Run(t.Context(), h.site.client); !errors.Is(err, client.ErrUnreachable) {
+	if _, err := h.site.run(t.Context(), job); !errors.Is(err, client.ErrUnreachable) {
 		t.Fatalf("the first site gave %v", err)
 	}
-	result, err := job.Run(t.Context(), other.client)
+	result, err := other.run(t.Context(), job)
 	h.must(err)
 	h.site, h.root = other, result.Snapshot.Snapshot.Root
 	h.compare()

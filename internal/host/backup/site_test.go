@@ -14,6 +14,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/host/backup"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/rpc/rpctest"
 )
@@ -71,6 +72,18 @@ func (s *site) reset() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.likes, s.reads, s.commits, s.spilled = map[chunk.Name][]chunk.Name{}, 0, 0, 0
+}
+
+// run runs a backup. Taking the lock before and after it orders the test's own use of the
+// site's fields with the calls, which the race detector can't see through the sockets.
+func (s *site) run(ctx context.Context, job *backup.Backup) (*backup.Result, error) {
+	quiesce := func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+	}
+	quiesce()
+	defer quiesce()
+	return job.Run(ctx, s.client)
 }
 
 // copyFrom replicates everything that other has.
