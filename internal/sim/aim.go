@@ -67,12 +67,13 @@ type sniper struct {
 	// byStack finds a step's tally without a look at the stack's frames.
 	byStack map[uint64]*tally
 	tallies map[step]*tally
-	// weights holds the sum for each activity of the steps that have been passed, and under "" that of all.
-	weights map[string]float64
+	// steps holds those of each activity that have been passed, and weight is the sum for all.
+	steps  map[string][]*tally
+	weight float64
 }
 
 func newSniper(w *world, focus []string) *sniper {
-	s := &sniper{w: w, focus: focus, byStack: map[uint64]*tally{}, tallies: map[step]*tally{}, weights: map[string]float64{}}
+	s := &sniper{w: w, focus: focus, byStack: map[uint64]*tally{}, tallies: map[step]*tally{}, steps: map[string][]*tally{}}
 	point.BeforeEffect = func(at *point.Point) {
 		node := w.running[process.Current()]
 		if node == nil || node.site.twin {
@@ -102,18 +103,18 @@ func (s *sniper) tallyOf(at *point.Point) *tally {
 			t.weight *= focusWeight
 		}
 		s.tallies[here] = t
-		s.weights[here.activity] += t.weight
-		s.weights[""] += t.weight
+		s.steps[here.activity] = append(s.steps[here.activity], t)
+		s.weight += t.weight
 	}
 	s.byStack[stack] = s.tallies[here]
 	return s.tallies[here]
 }
 
 // hits decides whether to strike now, so that a site is struck about perSecond times a second, and at
-// a step that is passed once a minute as often as at one in a hot loop. An activity narrows it to its own.
-func (s *sniper) hits(at *tally, activity string, perSecond float64) bool {
+// a step that is passed once a minute as often as at one in a hot loop.
+func (s *sniper) hits(at *tally, perSecond float64) bool {
 	passesPerSecond := at.passes / float64(len(s.w.sites)) / (time.Since(s.w.began).Seconds() + 1)
-	return (activity == "" || activity == at.activity) && rand.Float64()*passesPerSecond < perSecond*at.weight/s.weights[activity]
+	return rand.Float64()*passesPerSecond < perSecond*at.weight/s.weight
 }
 
 // lay sets a trap until remove is called.
@@ -162,7 +163,7 @@ func (s *sniper) hold(ctx context.Context, site int, within time.Duration, match
 
 // holdAny holds a goroutine before whichever step.
 func (s *sniper) holdAny(ctx context.Context, site int) *catch {
-	return s.hold(ctx, site, aimFor, func(_ *program, at *tally) bool { return s.hits(at, "", 1) })
+	return s.hold(ctx, site, aimFor, func(_ *program, at *tally) bool { return s.hits(at, 1) })
 }
 
 // aim waits for a node to be about to act, and returns it, or else nil.

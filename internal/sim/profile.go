@@ -21,13 +21,13 @@ type profile struct {
 
 func profiles() []profile {
 	return []profile{
-		{"everything", 4, everything},
-		{"collection", 8, collection},
-		{"leadership", 3, leadership},
-		{"storage", 3, storage},
-		{"expiry", 3, expiry},
-		{"membership", 2, membership},
-		{"transfers", 1, transfers},
+		{"everything", 3, everything},
+		{"collection", 14, collection},
+		{"leadership", 6, leadership},
+		{"storage", 5, storage},
+		{"expiry", 7, expiry},
+		{"membership", 5, membership},
+		{"transfers", 2, transfers},
 	}
 }
 
@@ -91,10 +91,10 @@ func small(d dice, p *Plan, sites int) {
 
 // collection has packs condemned, copied and dropped all the time, under backups and changing leaders.
 func collection(d dice, p *Plan) {
-	small(d, p, pick(d, 1, 1, 1, 1, 1, 2))
+	small(d, p, pick(d, 1, 1, 1, 1, 1, 1, 1, 2))
 	p.Trash = []time.Duration{pick(d, 0, 0, time.Second)}
 	p.Focus = pick(d, []string{"collect"}, []string{"collect"}, []string{"front", "replicate"})
-	p.Operations = append(d.some(25, "revive", "restore", "interrupt"), "rotate", "forget", "gc")
+	p.Operations = slices.Concat(d.some(10, "revive"), d.some(25, "restore"), []string{"rotate", "forget", "gc"})
 	p.Moves = []string{"restore", "forget", "status"}
 	p.Faults = d.some(8, "kill", "power-cut", "rot", "fill-site", "empty-disk")
 	p.Disturbances = append(d.some(25, "overtake", "lag", "revoke-pins", "revoke-pins", "pause-host", "starve", "cut-site", "late-messages"), "overtake")
@@ -127,7 +127,7 @@ func expiry(d dice, p *Plan) {
 	p.Slowness, p.Trash, p.Focus = 2, d.trash(), d.some(60, "expiry", "gossip", "replicate", "replicate")
 	p.Operations = slices.Concat(d.some(50, "policy", "gc", "restore", "undelete"), d.some(20, "seed", "quota"), []string{"rotate", "regret", "forget"})
 	p.Moves = []string{"restore", "forget", "forget"}
-	p.Faults = d.some(25, "roll-back", "roll-back", "roll-back", "destroy-site", "kill-site", "rot-site")
+	p.Faults = d.some(25, "roll-back", "roll-back", "roll-back", "destroy-site", "kill-site", "rot-site", "bad-sectors-site")
 	p.Disturbances = d.some(40, "cut-site", "cut-site", "starve", "starve", "overtake", "lag", "pause-host")
 }
 

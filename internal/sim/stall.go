@@ -26,26 +26,31 @@ func (h *hardware) freeze(ctx context.Context, site int) {
 // overtake holds one step back until others have got ahead of it, and has it land in the middle of theirs.
 // Mostly the first is a proposal and its whole node is stopped, so that another takes over the same work.
 func (h *hardware) overtake(ctx context.Context, site int) {
-	proposal, wholeNode := rand.N(4) > 0, rand.N(3) > 0
+	proposal := rand.N(5) > 0
 	first := h.hold(ctx, site, 2*aimFor, func(_ *program, at *tally) bool {
-		return (!proposal || at.Effect == "Propose") && h.hits(at, "", 2)
+		return (!proposal || at.Effect == "Propose") && h.hits(at, 2)
 	})
 	if first == nil {
 		return
 	}
-	resume, activity := func() {}, ""
-	if wholeNode {
+	resume := func() {}
+	if rand.N(4) > 0 {
 		resume = first.node.stop()
-		activity = []string{first.activity, first.activity, first.activity, ""}[rand.N(4)]
 	}
-	wait.Sleep(ctx, rand.N(aWhile()))
-	second := h.hold(ctx, site, 15*time.Second, func(_ *program, at *tally) bool { return h.hits(at, activity, 0.5) })
+	// The second is any step of the same work, the next time that it comes, or else any at all a while later.
+	rival := h.steps[first.activity][rand.N(len(h.steps[first.activity]))]
+	match := func(_ *program, at *tally) bool { return at == rival }
+	if rand.N(4) == 0 {
+		wait.Sleep(ctx, aWhile())
+		match = func(_ *program, at *tally) bool { return h.hits(at, 1) }
+	}
+	second := h.hold(ctx, site, 2*aimFor, match)
 	// The node of the second goes on, since the first may need it.
 	defer second.release()
 	first.release()
 	resume()
 	if second != nil {
-		wait.Sleep(ctx, rand.N(2*time.Second))
+		wait.Sleep(ctx, rand.N(time.Second))
 	}
 }
 
@@ -53,7 +58,7 @@ func (h *hardware) overtake(ctx context.Context, site int) {
 func (h *hardware) lag(ctx context.Context, site int) {
 	until := time.Now().Add(aWhile() + 3*time.Second)
 	defer h.lay(site, func(node *program, at *tally) {
-		if h.hits(at, "", 3) {
+		if h.hits(at, 3) {
 			delay := min(aWhile(), time.Until(until))
 			h.say("%s lags %v at %v", node.name, delay.Round(time.Millisecond), at.step)
 			time.Sleep(delay)

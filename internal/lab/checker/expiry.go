@@ -33,7 +33,7 @@ func (f *facts) fateAt(s *snapshot, site string, start, end time.Duration) fate 
 	// made in the knowledge of every request that opposes it.
 	stands := func(k Kind, opposed []*Event) bool {
 		return slices.ContainsFunc(s.asked[k], func(e *Event) bool {
-			return (site == anywhere || site == e.Site) && f.firm(e, start, end) && f.follows(s, e, opposed)
+			return (site == anywhere && f.bindsAll(s, e) || site == e.Site) && f.firm(e, start, end) && f.follows(s, e, opposed)
 		})
 	}
 	switch {
@@ -43,6 +43,12 @@ func (f *facts) fateAt(s *snapshot, site string, start, end time.Duration) fate 
 		return expired
 	}
 	return undecided
+}
+
+// bindsAll reports whether a request can take effect at every site. The others do not wait
+// for one that they have retired, so that one can save only a snapshot that it has itself.
+func (f *facts) bindsAll(s *snapshot, e *Event) bool {
+	return e.Kind == Forget || s.heldAt(e.Site, e.Start, e.End) || len(f.faults(e.Site, &Event{Start: e.Start, End: Forever}, Retired)) == 0
 }
 
 // firm reports whether e was confirmed before start, and its site still knew of it at end.

@@ -12,7 +12,8 @@ func (j *judge) checkQuotas() {
 			if b.Start <= e.Start {
 				tried += b.Bytes
 			}
-			if b == e || b.Site == e.Site && j.firm(b, e.Start, e.End) {
+			// A change of leader makes a site forget what an unfinished backup has added.
+			if (b == e || b.Site == e.Site && j.firm(b, e.Start, e.End)) && len(j.faults(b.Site, b)) == 0 {
 				saved += b.Bytes
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/lab/checker"
@@ -14,6 +15,9 @@ import (
 func (l *lane) insist(ctx context.Context, site *mesh.Site, args ...string) (err error) {
 	l.eventually(ctx, func() bool {
 		err = site.Ask(ctx, nil, args...)
+		if err != nil && strings.Contains(err.Error(), "no such limit") {
+			err = nil // A try whose answer was lost has removed it.
+		}
 		return err == nil
 	})
 	return err

@@ -85,7 +85,9 @@ type state struct {
 
 // listing is a site's catalog.
 type listing struct {
-	cursor    catalog.Cursor
+	cursor catalog.Cursor
+	// counts change also when a snapshot is freed with no new record.
+	counts    catalog.Counts
 	snapshots map[record.ID]*catalog.Entry
 	vector    record.Vector
 	// members holds the sites that are known, with false for the retired.
@@ -138,7 +140,7 @@ func (w *Watcher) Applied(index int, r kv.Reader, position, term uint64, data []
 	before, era := s.state, s.era
 	after := &state{nodes: consensus.MembersOf(r), pins: pin.All(r), packTable: packtable.Summarize(r), listing: before.listing}
 	var written []*record.Record
-	if s.catalog.Cursor(r) != before.cursor {
+	if s.catalog.Cursor(r) != before.cursor || s.catalog.Counts(r) != before.counts {
 		after.listing, written = s.readCatalog(r), s.readOwnRecords(r, before.vector)
 	}
 	packs := s.packs
@@ -169,7 +171,7 @@ func (w *Watcher) rollBack(s *site, position uint64) {
 }
 
 func (s *site) readCatalog(r kv.Reader) *listing {
-	l := &listing{cursor: s.catalog.Cursor(r), vector: s.catalog.Vector(r), snapshots: map[record.ID]*catalog.Entry{}, members: map[string]bool{}}
+	l := &listing{cursor: s.catalog.Cursor(r), counts: s.catalog.Counts(r), vector: s.catalog.Vector(r), snapshots: map[record.ID]*catalog.Entry{}, members: map[string]bool{}}
 	for e := range s.catalog.Roots(r) {
 		l.snapshots[e.ID] = &e
 	}
