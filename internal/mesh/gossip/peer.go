@@ -292,9 +292,7 @@ func (p *peer) heard(done result) {
 	if len(done.exchange.Request.Batch.Steps) == 0 && done.exchange.Request.Pull == nil || p.rtt == 0 {
 		p.rtt = done.took
 	}
-	if p.link.Idle() {
-		p.doublings = 0
-	}
+	p.relax(done)
 	p.updateContact(p.name, func(c *Contact, now time.Time) {
 		if !c.Up {
 			c.Up, c.Since = true, now
@@ -306,6 +304,15 @@ func (p *peer) heard(done result) {
 		c.LastHeard, c.RTT, c.Problem = now, p.rtt, done.reply.Problem
 		c.ClockAhead = time.Unix(done.reply.Now, 0).Sub(clock.Now()).Truncate(2 * time.Second)
 	})
+}
+
+// relax takes the doublings back once the link has shown that it is not slow. They also
+// come from cuts, and a link that is never idle would wait for minutes after the next.
+func (p *peer) relax(done result) {
+	bytes := done.exchange.Bytes
+	if p.link.Idle() || bytes >= maxPageBytes/2 && done.took < 4*p.rtt+time.Duration(bytes)*time.Second/slowRate {
+		p.doublings = 0
+	}
 }
 
 // missed notes a failed attempt. Contact outlasts a change of node or of leader.
