@@ -57,7 +57,7 @@ provoked it, because Pebble allocates its log some megabytes ahead.
 | Exit with a clear message | One runaway log file on every machine would end all restores. |
 | Serve restores with no pin and no audit entry | Filling a disk would switch the audit off. |
 | One ballast file, deleted at the first `ENOSPC` | Whatever filled the disk takes that space too. |
-| 16 pieces of 1 MiB, each given up when a write needs it, and then wait | Chosen: `internal/site/ballast`. |
+| 16 pieces of 1 MiB, each given up when a write needs it, and then wait | Chosen: `internal/site/headroom`. |
 
 These were reasoned, not measured. Compactions get no ballast, since they can fail and run again. A node that waits
 is not ready, hands over the leadership, and is named in `status`. `TestDisksFilledByAStranger` fills three real file

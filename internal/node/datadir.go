@@ -29,7 +29,7 @@ import (
 //	shardmap/     where on them each shard is, which can be rebuilt
 //	flash/        shards on their way to the disks, and a cache of those
 //	set-aside-*/  the six above, from a history that the site abandoned
-//	ballast/      space set aside for the day that something else fills the disk
+//	headroom/     space set aside for the day that something else fills the disk
 const (
 	// Format 1 has a file for each shard. Its program must refuse a folder with volumes, which it would take for empty.
 	dataFormat, oldestFormat = 2, 1
@@ -38,7 +38,9 @@ const (
 	ownerFile    = "owner.json"
 	consensusDir = "consensus"
 	indexDir     = "index"
-	headroomDir  = "ballast"
+	headroomDir  = "headroom"
+	// firstHeadroomDir is what format 1 called that.
+	firstHeadroomDir = "ballast"
 )
 
 // contents lists what makes a node remember anything. The identity comes last,
@@ -109,6 +111,10 @@ func checkOwner(dir string, self owner) error {
 	case found.Site != self.Site || found.Node != self.Node:
 		return fmt.Errorf("it belongs to node %q of site %q, not to %s; check --config and --data", found.Node, found.Site, self.Node)
 	case found != self:
+		// Its space may be all that there is for the new file.
+		if err := vfs.Default.RemoveAll(filepath.Join(dir, firstHeadroomDir)); err != nil {
+			return err
+		}
 		return writeOwner(path, self)
 	}
 	return nil

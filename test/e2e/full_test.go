@@ -112,9 +112,9 @@ func TestADrainSaysThatItWaitsForRoom(t *testing.T) {
 	w.verify(site)
 }
 
-// takeLastSpace fills a node's disk, after taking its ballast and what its log has allocated ahead.
+// takeLastSpace fills a node's disk, after taking its headroom and what its log has allocated ahead.
 func (w *world) takeLastSpace(n *mesh.Node) {
-	w.check(os.RemoveAll(filepath.Join(n.DataDir, "ballast")))
+	w.check(os.RemoveAll(filepath.Join(n.DataDir, "headroom")))
 	logs, err := filepath.Glob(filepath.Join(n.DataDir, "consensus", "*.log"))
 	w.check(err)
 	n.Pause()

@@ -68,7 +68,7 @@ func TestMakeSample(t *testing.T) {
 	for _, n := range w.Nodes() {
 		n.Stop()
 		note.Addresses = append(note.Addresses, n.Address)
-		w.check(os.RemoveAll(filepath.Join(n.DataDir, "ballast")))
+		w.check(os.RemoveAll(filepath.Join(n.DataDir, "headroom")))
 	}
 	text, err := json.Marshal(note)
 	w.check(err)

@@ -12,8 +12,10 @@ func halvard(l *layout) {
 	for _, h := range l.hosts("archive", 80, 0.2) {
 		l.add(h, &spool{media{h.path("scans"), l.size(1120 * mb * h.share * (1 - l.cfg.Without)), l.size(30 * mb * h.share), l.size(5 * mb * h.share), l.fork()}})
 	}
-	for _, h := range l.hosts("db", 10, 0.3) {
-		l.add(h, &database{dir: h.path("db"), bytes: l.size(8 * mb * h.share), churn: 0.025, growth: 0.02, corpus: l.corpus})
+	for rank, h := range l.hosts("db", 10, 0.3) {
+		l.add(h, &database{
+			dir: h.path("db"), bytes: l.size(8 * mb * h.share), churn: 0.025, growth: 0.02, corpus: l.corpus, zip: dumpCompressor(true, rank),
+		})
 	}
 	for _, h := range l.hosts("web", 10, 0.3) {
 		l.add(h, &logs{h.path("log"), l.size(4 * mb * h.share), l.corpus})

@@ -67,7 +67,7 @@ func (w *Watcher) judgePacks(s *site, packs map[packtable.Number]*packtable.Pack
 			}
 		}
 		for _, other := range packs {
-			if slices.ContainsFunc(other.Leans, func(l packtable.Lean) bool { return l.Pack == n }) {
+			if slices.ContainsFunc(other.Dependencies, func(l packtable.Dependency) bool { return l.Pack == n }) {
 				w.Violate(checker.Kept, "%s has dropped pack %d, which holds bases of the patches in pack %d", s.name(), n, other.Number)
 			}
 		}
@@ -131,7 +131,7 @@ func (w *Watcher) hasSpare(s *site, n packtable.Number, before time.Time) bool {
 			good++
 		}
 	}
-	return good > p.Code().Data && !slices.ContainsFunc(p.Leans, func(l packtable.Lean) bool { return !w.hasSpare(s, l.Pack, before) })
+	return good > p.Code().Data && !slices.ContainsFunc(p.Dependencies, func(l packtable.Dependency) bool { return !w.hasSpare(s, l.Pack, before) })
 }
 
 // describe says where a chunk lies that a listing needs.

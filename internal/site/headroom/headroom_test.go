@@ -54,7 +54,7 @@ func TestWritesOutlastAFullDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk := &smallDisk{FS: vfs.NewMem()}
 		disk.free.Store(1 << 29)
-		b := Reserve(disk, "ballast", slog.New(slog.DiscardHandler))
+		b := Reserve(disk, "headroom", slog.New(slog.DiscardHandler))
 		go b.Run(t.Context())
 		write := func(kind vfs.DiskWriteCategory, size int) error {
 			f, err := b.FS(Compactions).Create("file", kind)
@@ -69,7 +69,7 @@ func TestWritesOutlastAFullDisk(t *testing.T) {
 		expect := func(when string, left int, stalled error) {
 			t.Helper()
 			time.Sleep(2 * refillEvery)
-			if names, _ := disk.List("ballast"); len(names) != left || !errors.Is(b.Err(), stalled) {
+			if names, _ := disk.List("headroom"); len(names) != left || !errors.Is(b.Err(), stalled) {
 				t.Fatalf("%s: %d pieces and %v, want %d and %v", when, len(names), b.Err(), left, stalled)
 			}
 		}

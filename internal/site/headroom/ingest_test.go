@@ -21,7 +21,7 @@ func TestADatabaseIngestsATable(t *testing.T) {
 		}
 	}
 	dir := t.TempDir()
-	files := Reserve(vfs.Default, filepath.Join(dir, "ballast"), slog.New(slog.DiscardHandler)).FS(Compactions)
+	files := Reserve(vfs.Default, filepath.Join(dir, "headroom"), slog.New(slog.DiscardHandler)).FS(Compactions)
 	db, err := pebble.Open(filepath.Join(dir, "db"), &pebble.Options{FS: files})
 	check(err)
 	path := filepath.Join(dir, "state.sst")

@@ -16,9 +16,9 @@ var (
 	// Add enters a pack whose shards are on disk, with at least one spare, and
 	// returns its row. It is refused with Conflict if a fence has overtaken it.
 	Add = command("pack.add", (*edit).add)
-	// AddLeaning is Add for a pack of patches. It is also refused with Conflict if
-	// a pack that it leans on is gone or condemned.
-	AddLeaning = command("pack.add.leaning", (*edit).addLeaning)
+	// AddDepending is Add for a pack of patches. It is also refused with Conflict if
+	// a pack that it depends on is gone or condemned.
+	AddDepending = command("pack.add.leaning", (*edit).addDepending)
 	// Relay replaces a pack's shards, unless someone else has done so first.
 	Relay = command("pack.relay", (*edit).relay)
 	// MarkBad records that shard files are gone or rotten.
@@ -32,10 +32,10 @@ var (
 	// Pardon undoes a condemnation.
 	Pardon = command("pack.pardon", (*edit).pardon)
 	// Drop removes those of the packs that are still under the same
-	// condemnation, and on which no other pack leans.
+	// condemnation, and on which no other pack depends.
 	Drop = command("pack.drop", (*edit).drop)
 	// Declare removes a pack that is beyond parity, and records the damage.
-	// It is refused with Conflict while another pack leans on it.
+	// It is refused with Conflict while another pack depends on it.
 	Declare = command("pack.damaged", (*edit).declare)
 	// Abandon forgets the remains of packs, and has their shards deleted.
 	Abandon = command("pack.abandon", (*edit).abandon)
@@ -52,7 +52,7 @@ var (
 
 // Commands returns the commands, for the site's consensus group.
 func Commands() []consensus.AnyCommand {
-	return []consensus.AnyCommand{Add, AddLeaning, Relay, MarkBad, Fence, Swept, Condemn, Pardon, Drop, Declare, Abandon, Claim, AcceptLoss, Miss, Audited, AddUse}
+	return []consensus.AnyCommand{Add, AddDepending, Relay, MarkBad, Fence, Swept, Condemn, Pardon, Drop, Declare, Abandon, Claim, AcceptLoss, Miss, Audited, AddUse}
 }
 
 // edit is one command's change to the table.
@@ -100,7 +100,7 @@ func (e *edit) add(req *Pack) (*Pack, error) {
 	if err := e.admit(req, nil); err != nil {
 		return nil, err
 	}
-	if err := e.lean(req, e.Last+1); err != nil {
+	if err := e.addDependencies(req, e.Last+1); err != nil {
 		return nil, err
 	}
 	p := *req
@@ -247,8 +247,8 @@ type Dropping struct {
 	// Proven is a position at which the packs' live chunks were durable elsewhere.
 	// It is zero in entries of the first release.
 	Proven consensus.Position
-	// Heirs has, for each pack, those that hold its live chunks.
-	Heirs map[Number][]Number
+	// Replacements has, for each pack, those that hold its live chunks.
+	Replacements map[Number][]Number `cbor:"Heirs"`
 }
 
 // drop returns the bytes that the packs took on all disks.
@@ -257,11 +257,11 @@ func (e *edit) drop(req *Dropping) (*uint64, error) {
 		return nil, ErrDisturbed
 	}
 	var freed uint64
-	for _, p := range slices.Backward(e.sentenced(&Sentence{req.Packs, req.Condemned})) { // A pack leans only on older ones.
-		if LastLeaner(e.tx, p.Number) == 0 {
+	for _, p := range slices.Backward(e.sentenced(&Sentence{req.Packs, req.Condemned})) { // A pack depends only on older ones.
+		if LastDependent(e.tx, p.Number) == 0 {
 			freed += p.Stored()
 			e.remove(p)
-			e.bequeath(p.Number, req.Heirs[p.Number])
+			e.moveUsers(p.Number, req.Replacements[p.Number])
 			e.discardAll(p)
 		}
 	}
@@ -269,8 +269,8 @@ func (e *edit) drop(req *Dropping) (*uint64, error) {
 }
 
 func (e *edit) remove(p *Pack) {
-	for _, l := range p.Leans {
-		e.tx.Delete(key(kindLeaner, l.Pack, p.Number))
+	for _, l := range p.Dependencies {
+		e.tx.Delete(key(kindDependent, l.Pack, p.Number))
 	}
 	e.leave(p)
 	e.tx.Delete(append(key(kindID), p.ID[:]...))
@@ -300,8 +300,8 @@ func (e *edit) declare(req *Loss) (*rpc.Empty, error) {
 	if err != nil {
 		return nil, err
 	}
-	if LastLeaner(e.tx, p.Number) != 0 {
-		return nil, rpc.Errorf(rpc.Conflict, "pack %d is still leaned on", p.Number)
+	if LastDependent(e.tx, p.Number) != 0 {
+		return nil, rpc.Errorf(rpc.Conflict, "pack %d is still depended on", p.Number)
 	}
 	e.remove(p)
 	if req.Keep {

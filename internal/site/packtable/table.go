@@ -24,8 +24,8 @@ const (
 	prefix = "p1"
 
 	kindSummary   = 's' // → Summary
-	kindPack      = 'p' // number → Pack, and then its Leans if it has any
-	kindLeaner    = 'l' // number, number of a pack that leans on it
+	kindPack      = 'p' // number → Pack, and then its Dependencies if it has any
+	kindDependent = 'l' // number, number of a pack that depends on it
 	kindID        = 'i' // pack ID → number
 	kindGroup     = 'g' // shape → Group
 	kindMember    = 'm' // shape, number
@@ -78,8 +78,8 @@ type Pack struct {
 	Layout uint32
 	// Added and Condemned are log positions. Condemned is zero for most packs.
 	Added, Condemned consensus.Position
-	// Leans is set if and only if the pack holds patches. It ascends, and never changes.
-	Leans []Lean `cbor:"-"`
+	// Dependencies is set if and only if the pack holds patches. It ascends, and never changes.
+	Dependencies []Dependency `cbor:"-"`
 }
 
 // Code returns how the pack is cut into shards.

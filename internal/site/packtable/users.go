@@ -106,14 +106,14 @@ func (e *edit) takeUsers(n Number) (users []Host) {
 	return users
 }
 
-// bequeath hands the users of a pack that is being dropped on to its heirs.
-func (e *edit) bequeath(n Number, heirs []Number) {
+// moveUsers hands the users of a pack that is being dropped on to its replacements.
+func (e *edit) moveUsers(n Number, replacements []Number) {
 	users := e.takeUsers(n)
-	if len(users)*len(heirs) > mostInherited {
+	if len(users)*len(replacements) > mostInherited {
 		users = []Host{everyHost}
 	}
 	for _, host := range users {
-		RecordUse(e.tx, &Use{Host: host, Packs: heirs})
+		RecordUse(e.tx, &Use{Host: host, Packs: replacements})
 	}
 }
 

@@ -18,11 +18,11 @@ import (
 var ErrNeeded = rpc.Errorf(rpc.Conflict, "a live chunk is not yet safe in another pack")
 
 // Emptied is the proof that a pack may be dropped: each of its live chunks is in
-// one of Heirs. It holds for as long as those are Durable.
+// one of Replacements. It holds for as long as those are Durable.
 type Emptied struct {
-	_     struct{} `cbor:",toarray"`
-	Pack  packtable.Number
-	Heirs []packtable.Number
+	_            struct{} `cbor:",toarray"`
+	Pack         packtable.Number
+	Replacements []packtable.Number
 }
 
 // ProveEmptied returns the proofs for condemned packs, or else ErrNeeded. It takes
@@ -58,18 +58,18 @@ func (s *Store) ProveEmptied(ctx context.Context, numbers []packtable.Number, li
 	if err != nil {
 		return nil, err
 	}
-	heirs := map[packtable.Number][]packtable.Number{}
+	replacements := map[packtable.Number][]packtable.Number{}
 	for i, p := range found.judge(s.steadyView(ctx, found)) {
 		n := neededIn[i]
 		if p.State != Durable || slices.Contains(numbers, p.Pack) {
 			return nil, fmt.Errorf("%w: chunk %s of pack %d is %s, at best in pack %d", ErrNeeded, needed[i], n, p.State, p.Pack)
 		}
-		heirs[n] = append(heirs[n], p.Pack)
+		replacements[n] = append(replacements[n], p.Pack)
 	}
 	proofs := make([]Emptied, len(numbers))
 	for i, n := range numbers {
-		slices.Sort(heirs[n])
-		proofs[i] = Emptied{Pack: n, Heirs: slices.Compact(heirs[n])}
+		slices.Sort(replacements[n])
+		proofs[i] = Emptied{Pack: n, Replacements: slices.Compact(replacements[n])}
 	}
 	return proofs, nil
 }
@@ -82,10 +82,10 @@ func (s *Store) AllDurable(r kv.Reader, packs []packtable.Number) bool {
 
 // Drop removes those of the packs that were condemned at or before the given
 // position, and returns the bytes that they took on all disks. It fails with
-// ErrNeeded if a proof no longer holds. A pack on which another still leans stays.
+// ErrNeeded if a proof no longer holds. A pack on which another still depends stays.
 func (s *Store) Drop(ctx context.Context, proofs []Emptied, condemned consensus.Position) (freed uint64, err error) {
 	proofs = slices.Clone(proofs)
-	// A pack must outlast the newer ones that lean on it.
+	// A pack must outlast the newer ones that depend on it.
 	slices.SortFunc(proofs, func(a, b Emptied) int { return cmp.Compare(b.Pack, a.Pack) })
 	for part := range slices.Chunk(proofs, commandBatch) {
 		bytes, err := s.dropBatch(ctx, part, condemned)
@@ -101,21 +101,21 @@ func (s *Store) Drop(ctx context.Context, proofs []Emptied, condemned consensus.
 }
 
 func (s *Store) dropBatch(ctx context.Context, proofs []Emptied, condemned consensus.Position) (uint64, error) {
-	req := &packtable.Dropping{Condemned: condemned, Heirs: map[packtable.Number][]packtable.Number{}}
-	var heirs []packtable.Number
+	req := &packtable.Dropping{Condemned: condemned, Replacements: map[packtable.Number][]packtable.Number{}}
+	var replacements []packtable.Number
 	for _, p := range proofs {
 		req.Packs = append(req.Packs, p.Pack)
-		req.Heirs[p.Pack] = p.Heirs
-		heirs = append(heirs, p.Heirs...)
+		req.Replacements[p.Pack] = p.Replacements
+		replacements = append(replacements, p.Replacements...)
 	}
-	heirs = slices.Compact(slices.Sorted(slices.Values(heirs)))
+	replacements = slices.Compact(slices.Sorted(slices.Values(replacements)))
 	for {
 		// Another node may have made the proofs, from packs that this one has yet to hear of.
 		if _, err := s.Group.Barrier(ctx); err != nil {
 			return 0, err
 		}
 		var safe bool
-		s.Group.View(func(r kv.Reader, at consensus.Position) { safe, req.Proven = s.AllDurable(r, heirs), at })
+		s.Group.View(func(r kv.Reader, at consensus.Position) { safe, req.Proven = s.AllDurable(r, replacements), at })
 		if !safe {
 			return 0, ErrNeeded
 		}

@@ -46,15 +46,15 @@ func TestAPackIsDroppedOnlyOnAProofThatStillHolds(t *testing.T) {
 	s.Write(0, live[4:])
 	proof := must(st.ProveEmptied(ctx, old, among(live)))(t)[0]
 
-	later := must(st.Condemn(ctx, proof.Heirs[:1]))(t)
+	later := must(st.Condemn(ctx, proof.Replacements[:1]))(t)
 	if _, err := st.Drop(ctx, []store.Emptied{proof}, at); !errors.Is(err, store.ErrNeeded) {
-		t.Fatalf("once an heir was condemned: %v", err)
+		t.Fatalf("once a replacement was condemned: %v", err)
 	}
 	if _, err := packtable.Drop.Propose(ctx, st.Group, &packtable.Dropping{Packs: old, Condemned: at, Proven: at}); !errors.Is(err, packtable.ErrDisturbed) {
 		t.Fatalf("a command that was on its way meanwhile: %v", err)
 	}
 
-	if err := st.Pardon(ctx, proof.Heirs, later); err != nil {
+	if err := st.Pardon(ctx, proof.Replacements, later); err != nil {
 		t.Fatal(err)
 	}
 	if must(st.Drop(ctx, []store.Emptied{proof}, at))(t) == 0 {

@@ -138,14 +138,14 @@ func (f *fetcher) choose(found located, names []int) (wants []want, unplaced []i
 		w := want{name: names[j]}
 		for _, c := range copies {
 			p := found.packs[c.Pack]
-			if p == nil || f.whole && p.Leans != nil {
+			if p == nil || f.whole && p.Dependencies != nil {
 				continue
 			}
 			if err := f.failed[attempt{p.Number, p.Layout, c.Frame.Offset}]; err != nil {
 				if !errors.Is(err, stripe.ErrLost) {
 					failure = err
 				}
-			} else if best == nil || v.Spares(p) > v.Spares(best) || v.Spares(p) == v.Spares(best) && len(p.Leans) < len(best.Leans) {
+			} else if best == nil || v.Spares(p) > v.Spares(best) || v.Spares(p) == v.Spares(best) && len(p.Dependencies) < len(best.Dependencies) {
 				best, w.Location = p, c
 			}
 		}

@@ -18,7 +18,7 @@ type State uint8
 const (
 	// Absent: no pack has the chunk.
 	Absent State = iota
-	// Weak: only packs that are condemned or have no spare have it, or that lean
+	// Weak: only packs that are condemned or have no spare have it, or that depend
 	// on such. It can be read unless more nodes are down than parity covers.
 	Weak
 	// Durable: it would survive the loss of any one more node.
@@ -65,7 +65,7 @@ func (s *Store) steadyView(ctx context.Context, found located) *roster.View {
 // located is what the index said of some names, and the table of its packs.
 type located struct {
 	copies [][]index.Location
-	// packs also has those that they lean on. It has nil for a pack that is not in the table.
+	// packs also has those that they depend on. It has nil for a pack that is not in the table.
 	packs map[packtable.Number]*packtable.Pack
 }
 
@@ -85,7 +85,7 @@ func (l located) judge(v *roster.View) []Presence {
 	return presence
 }
 
-// stateOf judges a pack by the weakest of itself and those that it leans on, which are in rows.
+// stateOf judges a pack by the weakest of itself and those that it depends on, which are in rows.
 func stateOf(v *roster.View, p *packtable.Pack, rows map[packtable.Number]*packtable.Pack) State {
 	switch {
 	case p == nil:
@@ -93,7 +93,7 @@ func stateOf(v *roster.View, p *packtable.Pack, rows map[packtable.Number]*packt
 	case p.Condemned != 0 || v.Spares(p) < 1:
 		return Weak
 	}
-	for _, l := range p.Leans {
+	for _, l := range p.Dependencies {
 		if stateOf(v, rows[l.Pack], rows) != Durable {
 			return Weak
 		}
@@ -107,13 +107,13 @@ func StateOf(r kv.Reader, v *roster.View, n packtable.Number) State {
 	return stateOf(v, l.load(r, n), l.packs)
 }
 
-// load returns the row of pack n, and puts it in packs with those that it leans on.
+// load returns the row of pack n, and puts it in packs with those that it depends on.
 func (l located) load(r kv.Reader, n packtable.Number) *packtable.Pack {
 	p, known := l.packs[n]
 	if !known {
 		if p = packtable.Get(r, n); p != nil {
-			for _, lean := range p.Leans {
-				l.load(r, lean.Pack)
+			for _, dependency := range p.Dependencies {
+				l.load(r, dependency.Pack)
 			}
 		}
 		l.packs[n] = p

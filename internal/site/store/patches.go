@@ -124,7 +124,7 @@ func (s *Store) support(ctx context.Context, blocks []block.Block) (sup support,
 			sup.whole = append(sup.whole, b)
 		}
 	}
-	supported, _, err := s.leans(ctx, block.Encodings(given))
+	supported, _, err := s.dependencies(ctx, block.Encodings(given))
 	if err != nil {
 		return support{}, err
 	}
@@ -140,8 +140,8 @@ func (s *Store) support(ctx context.Context, blocks []block.Block) (sup support,
 	return sup, nil
 }
 
-// leans says which patches have all their bases Durable, and in which packs.
-func (s *Store) leans(ctx context.Context, encoded [][]byte) (supported []bool, leans []packtable.Lean, err error) {
+// dependencies says which patches have all their bases Durable, and in which packs.
+func (s *Store) dependencies(ctx context.Context, encoded [][]byte) (supported []bool, dependencies []packtable.Dependency, err error) {
 	patches, names, err := parsePatches(encoded)
 	if err != nil {
 		return nil, nil, err
@@ -162,19 +162,19 @@ func (s *Store) leans(ctx context.Context, encoded [][]byte) (supported []bool, 
 		}
 	}
 	for _, n := range slices.Sorted(maps.Keys(copied)) {
-		leans = append(leans, packtable.Lean{Pack: n, Bytes: copied[n]})
+		dependencies = append(dependencies, packtable.Dependency{Pack: n, Bytes: copied[n]})
 	}
-	return supported, leans, nil
+	return supported, dependencies, nil
 }
 
 // keepSupported returns the patches that a pack can take now. The bases of the
 // others have been condemned or weakened since they were staged, so it stores those whole.
-func (s *Store) keepSupported(ctx context.Context, patches []pack.Block, how shard.Handling) (kept []pack.Block, leans []packtable.Lean, err error) {
+func (s *Store) keepSupported(ctx context.Context, patches []pack.Block, how shard.Handling) (kept []pack.Block, dependencies []packtable.Dependency, err error) {
 	var all, loose [][]byte
 	for _, b := range patches {
 		all = append(all, b.Encoded)
 	}
-	supported, leans, err := s.leans(ctx, all)
+	supported, dependencies, err := s.dependencies(ctx, all)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -190,7 +190,7 @@ func (s *Store) keepSupported(ctx context.Context, patches []pack.Block, how sha
 			return nil, nil, err
 		}
 	}
-	return kept, leans, nil
+	return kept, dependencies, nil
 }
 
 func (s *Store) writeApplied(ctx context.Context, patches [][]byte, how shard.Handling) error {
@@ -225,7 +225,7 @@ func (s *Store) homes(ctx context.Context, names []chunk.Name) ([]packtable.Numb
 	for i, copies := range found.copies {
 		for _, c := range copies {
 			// Of several copies, collection keeps the oldest.
-			if p := found.packs[c.Pack]; stateOf(v, p, found.packs) == Durable && p.Leans == nil && (homes[i] == 0 || c.Pack < homes[i]) {
+			if p := found.packs[c.Pack]; stateOf(v, p, found.packs) == Durable && p.Dependencies == nil && (homes[i] == 0 || c.Pack < homes[i]) {
 				homes[i] = c.Pack
 			}
 		}

@@ -15,13 +15,13 @@ import (
 
 const patchable = 64 << 10
 
-func TestEditedChunksTakeLittleSpaceAndLeanOnlyOnWholeOnes(t *testing.T) {
+func TestEditedChunksTakeLittleSpaceAndDependOnlyOnWholeOnes(t *testing.T) {
 	t.Parallel()
 	s := storetest.Start(t, storetest.Options{Options: consensustest.Options{Nodes: 6}})
 	chunks := s.Write(0, storetest.Chunks(1, 80, patchable))
 	for night := range 4 {
 		chunks = storetest.Edit(t, s.Store(night), chunks)
-		if p := s.Store(night).Pack(packtable.Number(night + 2)); p.Size > 80*400 || len(p.Leans) != 1 || p.Leans[0].Pack != 1 {
+		if p := s.Store(night).Pack(packtable.Number(night + 2)); p.Size > 80*400 || len(p.Dependencies) != 1 || p.Dependencies[0].Pack != 1 {
 			t.Fatalf("night %d is in %+v", night, p)
 		}
 	}

@@ -76,8 +76,8 @@ func (s *Store) locateAny(ctx context.Context, names []chunk.Name, exact bool) (
 			rest = append(rest, names[i])
 		} else if n := copies[0].Pack; !relied[n] {
 			relied[n] = true
-			for _, lean := range l.packs[n].Leans {
-				relied[lean.Pack] = true
+			for _, dependency := range l.packs[n].Dependencies {
+				relied[dependency.Pack] = true
 			}
 		}
 	}

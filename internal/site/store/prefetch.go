@@ -38,7 +38,7 @@ func (s *Store) planReads(ctx context.Context, names []chunk.Name, how reading) 
 	})
 	reads, _, _ := step(found, wants) // One step is all that a caller may hold the disks up with.
 	for _, r := range reads {
-		if r.Pack.Leans == nil {
+		if r.Pack.Dependencies == nil {
 			blocks = append(blocks, r)
 		} else {
 			patches = append(patches, r)

@@ -61,7 +61,7 @@ func (s *Store) planMoves(ctx context.Context, packs []Contents, keep func(chunk
 		var frame *sourceFrame
 		for i, e := range p.Entries {
 			if i == 0 || e.Frame != p.Entries[i-1].Frame {
-				frame = &sourceFrame{patch: p.Leans != nil}
+				frame = &sourceFrame{patch: p.Dependencies != nil}
 			}
 			frame.left++
 			if !seen[e.Name] && keep(e.Name) {

@@ -16,20 +16,22 @@ import (
 )
 
 // Salvage stores the chunks that survive in the remains of a pack that is beyond
-// parity, and only then gives the pack up. The packs that lean on it are salvaged
+// parity, and only then gives the pack up. The packs that depend on it are salvaged
 // too, so that a chunk whose base is lost becomes Absent with it.
 //
 // It must not ask the index, which may be waiting for this pack's trailer.
 func (s *Store) Salvage(ctx context.Context, p *packtable.Pack, remains []byte) error {
-	var leaners []packtable.Number
-	s.Group.View(func(r kv.Reader, _ consensus.Position) { leaners = slices.Collect(packtable.Leaners(r, p.Number)) })
-	for _, n := range leaners {
-		err := s.following(ctx, n, func(leaner *packtable.Pack) error {
-			whole, err := s.Stripes.ReadPack(ctx, nil, leaner)
+	var dependents []packtable.Number
+	s.Group.View(func(r kv.Reader, _ consensus.Position) {
+		dependents = slices.Collect(packtable.Dependents(r, p.Number))
+	})
+	for _, n := range dependents {
+		err := s.following(ctx, n, func(dependent *packtable.Pack) error {
+			whole, err := s.Stripes.ReadPack(ctx, nil, dependent)
 			if err != nil && !errors.Is(err, stripe.ErrLost) {
 				return err
 			}
-			return s.Salvage(ctx, leaner, whole)
+			return s.Salvage(ctx, dependent, whole)
 		})
 		if err != nil {
 			return err
@@ -39,7 +41,7 @@ func (s *Store) Salvage(ctx context.Context, p *packtable.Pack, remains []byte) 
 	loss := packtable.Loss{Number: p.Number, Layout: p.Layout, Lost: p.Chunks}
 	w := rewriter{store: s}
 	for frames := range slices.Chunk(slices.Collect(s.Stripes.Cipher(p.ID).Salvage(remains)), applyBatch) {
-		blocks, err := s.revive(frames, func(bases []chunk.Name) ([]*patch.Chunk, error) { return s.basesIn(ctx, p.Leans, bases) })
+		blocks, err := s.revive(frames, func(bases []chunk.Name) ([]*patch.Chunk, error) { return s.basesIn(ctx, p.Dependencies, bases) })
 		for i := 0; i < len(blocks) && err == nil; i++ {
 			loss.Lost, err = loss.Lost-uint32(len(blocks[i].Chunks)), w.add(ctx, blocks[i])
 		}
@@ -54,7 +56,7 @@ func (s *Store) Salvage(ctx context.Context, p *packtable.Pack, remains []byte) 
 	if _, err := packtable.Declare.Propose(ctx, s.Group, &loss); err != nil {
 		return err
 	}
-	s.Log.Error("a pack, or one that it leans on, was damaged beyond parity",
+	s.Log.Error("a pack, or one that it depends on, was damaged beyond parity",
 		"pack", p.ID.String(), "lost_chunks", loss.Lost, "salvaged_chunks", p.Chunks-loss.Lost)
 	return nil
 }
@@ -74,14 +76,14 @@ func (s *Store) revive(frames [][]byte, bases func([]chunk.Name) ([]*patch.Chunk
 	return block.BuildQuick(chunks), err
 }
 
-// basesIn reads chunks from the packs that are leaned on. One is nil if it is lost for certain.
-func (s *Store) basesIn(ctx context.Context, leans []packtable.Lean, names []chunk.Name) ([]*patch.Chunk, error) {
+// basesIn reads chunks from the packs that are depended on. One is nil if it is lost for certain.
+func (s *Store) basesIn(ctx context.Context, dependencies []packtable.Dependency, names []chunk.Name) ([]*patch.Chunk, error) {
 	found, missing := map[chunk.Name]*patch.Chunk{}, map[chunk.Name]bool{}
 	for _, name := range names {
 		missing[name] = true
 	}
-	for i := 0; i < len(leans) && len(missing) > 0; i++ {
-		err := s.following(ctx, leans[i].Pack, func(p *packtable.Pack) error {
+	for i := 0; i < len(dependencies) && len(missing) > 0; i++ {
+		err := s.following(ctx, dependencies[i].Pack, func(p *packtable.Pack) error {
 			frames, failure := s.framesWith(ctx, p, missing)
 			for _, encoded := range frames {
 				b, err := block.Decode(encoded)

@@ -35,14 +35,14 @@ func (s *Store) SoundFor(r kv.Reader, host string) bool {
 	return true
 }
 
-// usesShape reports whether a host uses a pack of that shape, or one that leans on such.
+// usesShape reports whether a host uses a pack of that shape, or one that depends on such.
 func usesShape(r kv.Reader, user packtable.Host, shape packtable.Shape) bool {
 	for n := range packtable.WithShape(r, shape, 0) {
 		if packtable.Uses(r, user, n) {
 			return true
 		}
-		for leaner := range packtable.Leaners(r, n) {
-			if packtable.Uses(r, user, leaner) {
+		for dependent := range packtable.Dependents(r, n) {
+			if packtable.Uses(r, user, dependent) {
 				return true
 			}
 		}

@@ -19,7 +19,7 @@ import (
 const (
 	// PackSize is the most that a pack holds, trailer included.
 	PackSize = 16 << 20
-	// packPatches bounds the patches in a pack, and so the packs that it leans on.
+	// packPatches bounds the patches in a pack, and so the packs that it depends on.
 	packPatches = 1024
 
 	// maxStaged bounds the bytes that a node holds for packs, and maxOpen those of them that

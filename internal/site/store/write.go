@@ -156,9 +156,9 @@ func (s *Store) writePack(ctx context.Context, blocks []pack.Block, how shard.Ha
 // tryPack makes one attempt. Each has a pack ID of its own, so that nothing an
 // earlier one left behind can be mistaken for it.
 func (s *Store) tryPack(ctx context.Context, v *roster.View, blocks []pack.Block, how shard.Handling, refused map[uint64]error) (err error) {
-	var leans []packtable.Lean
+	var dependencies []packtable.Dependency
 	if patch.Is(blocks[0].Encoded) {
-		if blocks, leans, err = s.keepSupported(ctx, blocks, how); err != nil || len(blocks) == 0 {
+		if blocks, dependencies, err = s.keepSupported(ctx, blocks, how); err != nil || len(blocks) == 0 {
 			return err
 		}
 	}
@@ -173,7 +173,7 @@ func (s *Store) tryPack(ctx context.Context, v *roster.View, blocks []pack.Block
 	shipment := &stripe.Shipment{
 		Pack: packtable.Pack{
 			ID: id, Size: uint32(len(sealed.Bytes)), Trailer: sealed.Trailer.Offset, Chunks: uint32(len(sealed.Entries)),
-			Shards: make([]packtable.Shard, code.Width()), Leans: leans,
+			Shards: make([]packtable.Shard, code.Width()), Dependencies: dependencies,
 		},
 		Bytes: sealed.Bytes, Nodes: nodes, Handling: how, Attachment: update, Refused: refused,
 	}

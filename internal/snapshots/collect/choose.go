@@ -32,10 +32,10 @@ type ledger struct {
 	candidates  []weight
 	// overflowed says that some candidates had to be left for the next collection.
 	overflowed bool
-	// claims has, for a pack that live patches lean on, the plain bytes that they copy from it.
+	// claims has, for a pack that live patches depend on, the plain bytes that they copy from it.
 	claims map[packtable.Number]uint64
 	// room is how much patches may grow. A pack of them is stored again in one go, so
-	// it needs room for all the chosen packs that it leans on before any is dropped.
+	// it needs room for all the chosen packs that it depends on before any is dropped.
 	room uint64
 	// cramped says that some packs had to wait for the room that this collection makes.
 	cramped bool
@@ -48,14 +48,14 @@ func (l *ledger) claim(w weight) {
 	if l.claims == nil {
 		l.claims = map[packtable.Number]uint64{}
 	}
-	for _, lean := range w.Leans {
+	for _, dependency := range w.Dependencies {
 		if !w.Unused {
-			l.claims[lean.Pack] += 1 + uint64(lean.Bytes)*w.live()/uint64(w.Size)
+			l.claims[dependency.Pack] += 1 + uint64(dependency.Bytes)*w.live()/uint64(w.Size)
 		}
 	}
 }
 
-// discount takes off a pack's garbage what the patches that lean on it would
+// discount takes off a pack's garbage what the patches that depend on it would
 // grow by if it were emptied, since they would then be stored whole.
 func (l *ledger) discount(w weight) weight {
 	if claim := l.claims[w.Pack]; claim > 0 {
@@ -76,9 +76,9 @@ func (l *ledger) add(w weight) {
 	}
 }
 
-// mergeable leaves out packs of patches, which are small by nature, and the packs that they lean on.
+// mergeable leaves out packs of patches, which are small by nature, and the packs that they depend on.
 func (w weight) mergeable() bool {
-	return w.Size < smallPack && w.Chunks < manyChunks && w.Leans == nil && w.lastLeaner == 0
+	return w.Size < smallPack && w.Chunks < manyChunks && w.Dependencies == nil && w.lastDependent == 0
 }
 
 // trim puts the emptiest packs first, and forgets those that are too many.
@@ -118,16 +118,16 @@ func (l *ledger) choose() (chosen, pardoned []weight) {
 	return chosen, slices.DeleteFunc(spared, func(w weight) bool { return w.Condemned == 0 })
 }
 
-// withLeaners adds to chosen the packs that lean on them, which must go first. It
+// withDependents adds to chosen the packs that depend on them, which must go first. It
 // puts each pack after those, and otherwise in the order in which they were written.
-func withLeaners(r kv.Reader, chosen []weight) []weight {
+func withDependents(r kv.Reader, chosen []weight) []weight {
 	taken := map[packtable.Number]bool{}
 	for _, w := range chosen {
 		taken[w.Pack] = true
 	}
 	for i := range chosen {
-		for n := range packtable.Leaners(r, chosen[i].Pack) {
-			chosen[i].lastLeaner = n
+		for n := range packtable.Dependents(r, chosen[i].Pack) {
+			chosen[i].lastDependent = n
 			if !taken[n] {
 				p := packtable.Get(r, n)
 				taken[n] = true
@@ -136,7 +136,7 @@ func withLeaners(r kv.Reader, chosen []weight) []weight {
 		}
 	}
 	slices.SortFunc(chosen, func(a, b weight) int {
-		return cmp.Or(cmp.Compare(max(a.Pack, a.lastLeaner), max(b.Pack, b.lastLeaner)), cmp.Compare(b.Pack, a.Pack))
+		return cmp.Or(cmp.Compare(max(a.Pack, a.lastDependent), max(b.Pack, b.lastDependent)), cmp.Compare(b.Pack, a.Pack))
 	})
 	return chosen
 }

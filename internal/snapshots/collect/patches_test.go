@@ -63,7 +63,7 @@ func TestAFewPatchesDoNotKeepMuchGarbage(t *testing.T) {
 	s := startSite(t, options{})
 	doomed, first := s.original(60)
 	lasting, second := s.original(20)
-	// One pack leans on both. Only what leans on the garbage needs to be stored whole.
+	// One pack depends on both. Only what depends on the garbage needs to be stored whole.
 	edited := s.edit(slices.Concat(doomed[:5], lasting))
 	third := s.backup(edited)
 	s.forget(first)
@@ -166,7 +166,7 @@ func TestALostBaseIsSalvagedWhileTheIndexWaitsForItsTrailer(t *testing.T) {
 	s.Restore(second, whole)
 }
 
-// One pack of patches leans on ten, and there is no room to store all its chunks whole.
+// One pack of patches depends on ten, and there is no room to store all its chunks whole.
 func TestAFullSiteFreesBasesAFewAtATime(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, options{capacity: 24 << 20})

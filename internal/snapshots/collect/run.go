@@ -38,7 +38,7 @@ type run struct {
 	horizon consensus.Position
 
 	freed, deferred, copied uint64
-	// growth is, for a pack that patches lean on, what those take on all disks once they are stored whole.
+	// growth is, for a pack that patches depend on, what those take on all disks once they are stored whole.
 	growth map[packtable.Number]uint64
 	// awaited is what a collection will free once the trash has been freed.
 	awaited uint64
@@ -98,7 +98,7 @@ func (u *run) choose(ctx context.Context, last packtable.Number) ([]weight, erro
 	// later is the ledger of a collection after the trash has been freed.
 	later := ledger{room: math.MaxUint64}
 	err := u.weighAll(ctx, last, func(r kv.Reader, w weight) {
-		w.lastLeaner = packtable.LastLeaner(r, w.Pack)
+		w.lastDependent = packtable.LastDependent(r, w.Pack)
 		u.account(r, &l, w)
 		if u.Trash > 0 {
 			later.claim(w.withoutTrash())
@@ -114,12 +114,12 @@ func (u *run) choose(ctx context.Context, last packtable.Number) ([]weight, erro
 	}
 	chosen, pardoned := l.choose()
 	u.more = u.more || l.cramped || l.overflowed && len(chosen) == mostCandidates
-	u.Group.Look(func(r kv.Reader) { chosen = withLeaners(r, chosen) })
+	u.Group.Look(func(r kv.Reader) { chosen = withDependents(r, chosen) })
 	if err := u.Store.Pardon(ctx, numbersOf(pardoned), u.Group.Applied()); err != nil {
 		return nil, err
 	}
 	for i, w := range chosen {
-		if p := u.Store.Pack(w.Pack); w.Condemned != 0 && p != nil { // A leaner may have just been pardoned.
+		if p := u.Store.Pack(w.Pack); w.Condemned != 0 && p != nil { // A dependent may have just been pardoned.
 			chosen[i].Condemned = p.Condemned
 		}
 	}
@@ -137,12 +137,12 @@ func (u *run) room() uint64 {
 	return uint64(second)
 }
 
-// account puts a weight in the ledger, unless the pack, or one that leans on it, is past the horizon.
+// account puts a weight in the ledger, unless the pack, or one that depends on it, is past the horizon.
 func (u *run) account(r kv.Reader, l *ledger, w weight) {
 	l.claim(w)
 	w = l.discount(w)
-	if w.lastLeaner != 0 {
-		w.Added = packtable.Get(r, w.lastLeaner).Added
+	if w.lastDependent != 0 {
+		w.Added = packtable.Get(r, w.lastDependent).Added
 	}
 	if w.Added <= u.horizon || w.Condemned != 0 {
 		l.add(w)

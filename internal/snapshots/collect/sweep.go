@@ -19,7 +19,7 @@ const mostFailures = 8
 
 // sweep empties packs that were condemned at or before sentence. It drops each
 // wave before it copies the next, so it needs little room, and it begins with
-// the packs that need none. The others go in the order that withLeaners
+// the packs that need none. The others go in the order that withDependents
 // gave them, which keeps a file's chunks together.
 func (u *run) sweep(ctx context.Context, packs []weight, sentence consensus.Position) error {
 	u.growth = map[packtable.Number]uint64{}
@@ -67,7 +67,7 @@ func (u *run) sweepSingly(ctx context.Context, packs []weight, sentence consensu
 	}
 	for _, w := range packs {
 		var batch []packtable.Number
-		u.Group.Look(func(r kv.Reader) { batch = slices.Collect(packtable.Leaners(r, w.Pack)) })
+		u.Group.Look(func(r kv.Reader) { batch = slices.Collect(packtable.Dependents(r, w.Pack)) })
 		batch = slices.DeleteFunc(batch, func(n packtable.Number) bool { return !condemned[n] })
 		err := u.wave(ctx, [][]packtable.Number{append(batch, w.Pack)}, sentence)
 		if err == nil {

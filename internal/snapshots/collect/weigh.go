@@ -41,15 +41,15 @@ type weight struct {
 	Unused bool
 	// Plain is the size of all its chunks.
 	Plain uint64
-	// Leans is set for a pack of patches.
-	Leans []packtable.Lean
+	// Dependencies is set for a pack of patches.
+	Dependencies []packtable.Dependency
 
 	// trash is the bytes that only the trash needs, and onlyTrash says that nothing else needs the pack.
 	trash     uint32
 	onlyTrash bool
-	// lastLeaner is the newest pack that leans on it.
-	lastLeaner packtable.Number
-	// growth is what emptying it would add to the patches that lean on it.
+	// lastDependent is the newest pack that depends on it.
+	lastDependent packtable.Number
+	// growth is what emptying it would add to the patches that depend on it.
 	growth uint64
 }
 
@@ -174,7 +174,7 @@ func (t *tally) weigh(p *packtable.Pack) weight {
 	}
 	w := weight{
 		Pack: p.Number, Size: p.Size, Stored: uint32(p.Stored()), Chunks: p.Chunks, Added: p.Added, Condemned: p.Condemned,
-		Plain: max(t.Plain, 1), Leans: p.Leans, Unused: t.Highest == unmarked, onlyTrash: t.Highest != kept,
+		Plain: max(t.Plain, 1), Dependencies: p.Dependencies, Unused: t.Highest == unmarked, onlyTrash: t.Highest != kept,
 	}
 	gone := bytesOf(t.Alone.Dead, t.Shared.Dead)
 	if distinct < 1 {
@@ -230,7 +230,7 @@ func (t *task) weigh(ctx context.Context, o weighOrder) (*tallies, error) {
 	return &all, nil
 }
 
-// weighAll shows each pack up to last to visit, the newest first, so a pack of patches before those that it leans on.
+// weighAll shows each pack up to last to visit, the newest first, so a pack of patches before those that it depends on.
 func (k *coordinator) weighAll(ctx context.Context, last packtable.Number, visit func(kv.Reader, weight)) error {
 	shares, _ := k.shares()
 	for o := (weighOrder{Last: last, UpTo: last}); o.Last > 0; o.Last = o.First - 1 {

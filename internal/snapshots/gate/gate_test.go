@@ -98,7 +98,7 @@ func TestABaseThatIsGoneIsNoShortcut(t *testing.T) {
 	_, err := unlist(s.Catalog).Propose(t.Context(), s.Leader().Group, &base.ID)
 	meshtest.Must(t, err)
 	if err := s.Present(next, proof); rpc.CodeOf(err) != rpc.Busy {
-		t.Errorf("a proof that leans on an unlisted base: %v", err)
+		t.Errorf("a proof that depends on an unlisted base: %v", err)
 	}
 	for _, gone := range []record.ID{base.ID, {1}} {
 		if _, _, err := check(t, s, next.Root, gone); !errors.Is(err, gate.ErrBaseGone) {

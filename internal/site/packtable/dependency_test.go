@@ -10,7 +10,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
-func TestNoOrderOfCommandsRemovesAPackThatIsLeanedOn(t *testing.T) {
+func TestNoOrderOfCommandsRemovesAPackThatIsDependedOn(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		s := &site{table: new(kv.Memory).Clone()}
 		number := rapid.Uint64Range(1, 8)
@@ -20,14 +20,14 @@ func TestNoOrderOfCommandsRemovesAPackThatIsLeanedOn(t *testing.T) {
 		}
 		t.Repeat(map[string]func(*rapid.T){
 			"add": func(*rapid.T) { _ = apply(s, Add, fresh()) },
-			"lean": func(t *rapid.T) {
-				req := Leaning{Pack: fresh()}
+			"dependency": func(t *rapid.T) {
+				req := Depending{Pack: fresh()}
 				for _, n := range numbers.Draw(t, "bases") {
-					req.Leans = append(req.Leans, Lean{Pack: n})
+					req.Dependencies = append(req.Dependencies, Dependency{Pack: n})
 				}
-				err := apply(s, AddLeaning, req)
-				if err == nil && slices.ContainsFunc(req.Leans, func(l Lean) bool { return Get(s.table, l.Pack).Condemned != 0 }) {
-					t.Fatal("a new pack leans on a condemned one")
+				err := apply(s, AddDepending, req)
+				if err == nil && slices.ContainsFunc(req.Dependencies, func(l Dependency) bool { return Get(s.table, l.Pack).Condemned != 0 }) {
+					t.Fatal("a new pack depends on a condemned one")
 				}
 			},
 			"condemn": func(t *rapid.T) { _ = apply(s, Condemn, numbers.Draw(t, "packs")) },
@@ -35,18 +35,18 @@ func TestNoOrderOfCommandsRemovesAPackThatIsLeanedOn(t *testing.T) {
 			"drop":    func(t *rapid.T) { _ = apply(s, Drop, Dropping{Packs: numbers.Draw(t, "packs"), Condemned: s.at}) },
 			"declare": func(t *rapid.T) { _ = apply(s, Declare, Loss{Number: number.Draw(t, "pack")}) },
 			"": func(t *rapid.T) {
-				leaners := map[Number][]Number{}
+				dependents := map[Number][]Number{}
 				for p := range After(s.table, 0) {
-					for _, l := range p.Leans {
-						if base := Get(s.table, l.Pack); base == nil || base.Leans != nil {
-							t.Fatalf("pack %d leans on %+v", p.Number, base)
+					for _, l := range p.Dependencies {
+						if base := Get(s.table, l.Pack); base == nil || base.Dependencies != nil {
+							t.Fatalf("pack %d depends on %+v", p.Number, base)
 						}
-						leaners[l.Pack] = append(leaners[l.Pack], p.Number)
+						dependents[l.Pack] = append(dependents[l.Pack], p.Number)
 					}
 				}
 				for n := range Summarize(s.table).Last + 1 {
-					if got := slices.Collect(Leaners(s.table, n)); !slices.Equal(got, leaners[n]) {
-						t.Fatalf("pack %d is said to be leaned on by %v, and is by %v", n, got, leaners[n])
+					if got := slices.Collect(Dependents(s.table, n)); !slices.Equal(got, dependents[n]) {
+						t.Fatalf("pack %d is said to be depended on by %v, and is by %v", n, got, dependents[n])
 					}
 				}
 			},
