@@ -5,8 +5,6 @@ import (
 	"errors"
 	"sync"
 	"time"
-
-	"github.com/meshvault/meshvault/internal/buffer"
 )
 
 const (
@@ -15,6 +13,8 @@ const (
 	askEvery, feedPatience = time.Second, 3 * time.Second
 	// askLabel marks the message that asks.
 	askLabel = "?"
+	// maxBatch is the most messages that a Receiver gets at once.
+	maxBatch = 1024
 )
 
 // Feed describes messages that flow one way between two nodes of a site, in order and without
@@ -28,8 +28,8 @@ type Feed[Opening any] struct {
 
 // Receiver takes the messages of one Sender.
 type Receiver struct {
-	// Take is called for each in turn. The bytes are valid until it returns. An error closes the connection.
-	Take func(message []byte) error
+	// Take gets them in order, and small ones that were sent together at once. An error closes the connection.
+	Take func(messages [][]byte) error
 	// Life closes the connection when it ends.
 	Life context.Context
 
@@ -61,19 +61,27 @@ func (f Feed[Opening]) Handle(mux *Mux, accept func(*Opening) (Receiver, error))
 // receive passes on the rest of the connection's frames, which must all be messages.
 func (s *session) receive() {
 	defer context.AfterFunc(s.receiver.Life, s.hangUp)()
+	var batch [][]byte
 	for {
 		f, err := s.frames.read(s.conn)
-		if err != nil || f.kind != messageFrame || f.size > s.receiver.maxBytes || s.mux.vet(s.conn.peer) != nil {
+		if err != nil || f.kind != messageFrame && f.kind != lastMessageFrame || f.size > s.receiver.maxBytes {
 			return
 		}
 		if f.label == askLabel && s.conn.writeFrame(readyFrame, "", nil) != nil {
 			return
 		}
-		body := buffer.Get(int(f.size))
-		if s.conn.readFull(body) != nil || s.receiver.Take(body) != nil {
+		body := make([]byte, f.size)
+		if s.conn.readFull(body) != nil {
 			return
 		}
-		buffer.Put(body)
+		batch = append(batch, body)
+		if f.kind == messageFrame && f.size <= recordBytes && len(batch) < maxBatch {
+			continue
+		}
+		if s.mux.vet(s.conn.peer) != nil || s.receiver.Take(batch) != nil {
+			return
+		}
+		batch = nil
 	}
 }
 
@@ -123,12 +131,16 @@ func (s *Sender) Send(messages [][]byte) error {
 	var frames []byte
 	var dropped error
 	room := s.maxBytes - s.out.size()
-	for _, m := range messages {
+	for i, m := range messages {
 		if int64(len(frames)) > room {
 			dropped = ErrBacklog
 			break
 		}
-		frames = append(frame{messageFrame, s.nextLabel(), int64(len(m))}.append(frames), m...)
+		kind := messageFrame
+		if i == len(messages)-1 {
+			kind = lastMessageFrame
+		}
+		frames = append(frame{kind, s.nextLabel(), int64(len(m))}.append(frames), m...)
 	}
 	_, err := s.conn.Write(frames)
 	return errors.Join(err, dropped)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -31,10 +32,12 @@ func openFeed(t *testing.T) *openedFeed {
 	life, end := context.WithCancel(t.Context())
 	f := &openedFeed{server: mesh.Serve("a", "a-1"), taken: make(chan []byte), end: end, closed: make(chan struct{})}
 	testFeed.Handle(f.server.Mux, func(*string) (rpc.Receiver, error) {
-		return rpc.Receiver{Life: life, Take: func(message []byte) error {
-			select {
-			case f.taken <- bytes.Clone(message):
-			case <-life.Done():
+		return rpc.Receiver{Life: life, Take: func(messages [][]byte) error {
+			for _, message := range messages {
+				select {
+				case f.taken <- message:
+				case <-life.Done():
+				}
 			}
 			return life.Err()
 		}}, nil
@@ -66,6 +69,24 @@ func TestAFeedKeepsOrderAndNeverWaitsForItsReceiver(t *testing.T) {
 	for i, want := range sent {
 		if got := <-f.taken; !bytes.Equal(got, want) {
 			t.Fatalf("message %d of %d has %d bytes, and had %d", i, len(sent), len(got), len(want))
+		}
+	}
+}
+
+func TestAFeedPassesOnABatchOfAnyLength(t *testing.T) {
+	f := openFeed(t)
+	for _, length := range []int{1, 2, 1024, 1025, 5000} {
+		var batch [][]byte
+		for i := range length {
+			batch = append(batch, fmt.Append(nil, i))
+		}
+		if err := f.Send(batch); err != nil {
+			t.Fatal(err)
+		}
+		for _, want := range batch {
+			if got := <-f.taken; !bytes.Equal(got, want) {
+				t.Fatalf("got %s for %s of %d", got, want, length)
+			}
 		}
 	}
 }

@@ -23,7 +23,6 @@ type frameKind byte
 const (
 	requestFrame frameKind = 'Q' // The label is the method's path.
 	purposeFrame frameKind = 'P' // The label is the Purpose of all later requests.
-	messageFrame frameKind = 'M' // A label asks for a heartbeat.
 	replyFrame   frameKind = 'R'
 	failureFrame frameKind = 'F' // The label is the Code, and the body the message.
 	readyFrame   frameKind = '+' // a heartbeat
@@ -31,6 +30,9 @@ const (
 	// These two tell a host when the node begins to read a large request, and when it has all of it.
 	admittedFrame frameKind = '['
 	receivedFrame frameKind = ']'
+	// A Feed's messages that are written together end with the second kind. A label asks for a heartbeat.
+	messageFrame     frameKind = 'm'
+	lastMessageFrame frameKind = 'M'
 
 	frameHeaderBytes = 6
 )

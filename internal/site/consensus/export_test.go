@@ -9,7 +9,7 @@ func (g *Group) AddrAfterForwarding(origin, follower Member) (addr string, err e
 	read := &pb.Message{Type: pb.MsgReadIndex.Enum(), From: &origin.Run, To: &r.id, Entries: []*pb.Entry{{Data: make([]byte, 16)}}}
 	receiver, err := g.acceptFeed(&opening{To: address{r.epoch, r.id}, From: follower.Run, FromAddr: follower.Addr})
 	if err == nil {
-		err = receiver.Take(marshal(read))
+		err = receiver.Take([][]byte{marshal(read)})
 	}
 	r.do(func() { addr = r.link(origin.Run).addr })
 	return addr, err

@@ -174,16 +174,20 @@ func (g *Group) acceptFeed(o *opening) (rpc.Receiver, error) {
 	return rpc.Receiver{Take: r.take, Life: r.ctx}, nil
 }
 
-func (r *replica) take(encoded []byte) error {
-	m := new(pb.Message)
-	if err := proto.Unmarshal(encoded, m); err != nil {
-		return err
+func (r *replica) take(encoded [][]byte) error {
+	messages := make([]pb.Message, len(encoded))
+	for i := range messages {
+		if err := proto.Unmarshal(encoded[i], &messages[i]); err != nil {
+			return err
+		}
 	}
 	r.do(func() {
-		if m.GetFrom() == r.lead.Load() {
-			r.heard.Store(new(time.Now()))
+		for i := range messages {
+			if messages[i].GetFrom() == r.lead.Load() {
+				r.heard.Store(new(time.Now()))
+			}
+			_ = r.raft.Step(&messages[i]) // It refuses strangers, and proposals that it cannot take now.
 		}
-		_ = r.raft.Step(m) // It refuses strangers, and proposals that it cannot take now.
 	})
 	return nil
 }
