@@ -10,8 +10,8 @@ const (
 	minResume, minJump = 6, 24
 	// settled is the length from which a copy is taken without looking for a better one.
 	settled = 64
-	// A match is more than a common phrase if it is as long as certain, or jumps by at most nearJump.
-	certain, nearJump = 256, 256
+	// Matches are more than common phrases once they have covered certain bytes with jumps of at most nearJump.
+	certain, nearJump = 384, 48
 
 	// The strides are the distances between the places in the two tables. Every common run of window+stride bytes can be found.
 	nearStride, farStride = 8, 64
@@ -99,8 +99,8 @@ func (e *Encoder) search(target []byte) []match {
 	e.found = e.found[:0]
 	offset := e.cursor // base position minus target position, as of the last match
 	anchor := offset   // the same, as of the last long match
-	// misses counts the places tried since a match that was more than a common phrase.
-	misses, widenAt := 0, firstLook
+	// misses counts the places tried since a match that was more than a common phrase, and inStep the bytes matched since a long jump.
+	misses, widenAt, inStep := 0, firstLook, 0
 	for i := 0; i+window <= len(target); {
 		best := e.resume(target, i, offset)
 		if best.n < settled && anchor != offset {
@@ -131,7 +131,11 @@ func (e *Encoder) search(target []byte) []match {
 		if best.n >= settled {
 			anchor = offset
 		}
-		if best.n >= certain || max(jump, -jump) <= nearJump {
+		if max(jump, -jump) > nearJump {
+			inStep = 0
+		}
+		inStep += best.n
+		if inStep >= certain {
 			misses, widenAt = 0, firstLook
 		}
 		i = best.end()

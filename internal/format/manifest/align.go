@@ -30,6 +30,10 @@ type Aligner struct {
 	offset int64
 	// guessed is how many bytes have passed since expected was last confirmed.
 	guessed int64
+	// unproven is the same, but a Cut that the old file has in many places proves nothing unless it
+	// comes close to where it was expected twice in a row. inStep says that the last one did.
+	unproven int64
+	inStep   bool
 
 	// places are those of the latest suggestions.
 	places []int
@@ -134,7 +138,7 @@ func (a *Aligner) Span() (from, to uint64) {
 // shared no boundary between chunks for long, or none yet though the old one has some.
 func (a *Aligner) Adrift() bool {
 	const long = 1 << 20
-	return a.guessed > long && len(a.old) > 0 || a.guessed == a.offset && len(a.old) > 1
+	return a.unproven > long && len(a.old) > 0 || a.unproven == a.offset && len(a.old) > 1
 }
 
 func (a *Aligner) place(next Extent) (places []int, held bool) {
@@ -146,11 +150,15 @@ func (a *Aligner) place(next Extent) (places []int, held bool) {
 		return nil, false
 	}
 	i, found := a.nearestCut(next.Cut, to)
+	const common, little = 4, 256
+	wasInStep := a.inStep
+	a.inStep = found && distance(a.ends[i], to) <= little
+	a.unproven += size
 	if same, ok := a.byName[next.Name]; ok && a.old[same].Size == next.Size {
 		if found && a.old[i].Name == next.Name {
 			same = i // the nearest of several copies
 		}
-		a.expected, a.guessed = a.ends[same], 0
+		a.expected, a.guessed, a.unproven, a.inStep = a.ends[same], 0, 0, true
 		return nil, true
 	}
 
@@ -171,6 +179,9 @@ func (a *Aligner) place(next Extent) (places []int, held bool) {
 		return a.overlap(nil, from-slack, to+slack, MaxLike), false
 	}
 	a.expected, a.guessed = a.ends[i], 0
+	if len(a.byCut[next.Cut]) < common || a.inStep && wasInStep {
+		a.unproven = 0
+	}
 	return places, false
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/meshvault/meshvault/internal/buffer"
 	"github.com/meshvault/meshvault/internal/format/archive"
 	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/delta"
 	"github.com/meshvault/meshvault/internal/format/patch"
 )
@@ -103,22 +104,37 @@ func encode(blocks []block.Block, bases [][]byte, opened archive.Opened, effort 
 			}
 		}
 	}
+	// unlike are the latest Uncompressed chunks, which have too little of their bases and are compressed together.
+	var unlike []chunk.Chunk
+	addWhole := func(b block.Block) {
+		whole = append(whole, b.Encoded)
+		if keep != nil {
+			keep(b, nil)
+		}
+	}
+	compressUnlike := func() {
+		for _, b := range block.BuildLong(unlike, nil) {
+			addWhole(b)
+		}
+		unlike = nil
+	}
 	for _, b := range blocks {
 		copies = copies[:0]
 		raw := keep != nil && b.Uncompressed
 		inPatch := old.Size() > 0 && w.patch(b, raw, note)
+		if raw && !inPatch {
+			unlike = append(unlike, b.Chunks...)
+			continue
+		}
+		compressUnlike()
 		switch {
-		case raw && inPatch:
-			keep(b, slices.Clone(copies))
+		case !inPatch:
+			addWhole(b)
+			continue
 		case raw:
-			b = block.BuildQuick(b.Chunks)[0]
-			fallthrough
+			keep(b, slices.Clone(copies))
 		case keep != nil:
 			keep(b, nil)
-		}
-		if !inPatch {
-			whole = append(whole, b.Encoded)
-			continue
 		}
 		for _, c := range copies {
 			used[c.Base] = true
@@ -127,6 +143,7 @@ func encode(blocks []block.Block, bases [][]byte, opened archive.Opened, effort 
 			sizes = append(sizes, len(c.Data))
 		}
 	}
+	compressUnlike()
 
 	c := contents{sizes: sizes, steps: w.delta.Patch().Steps, literals: w.delta.Patch().Literals, opened: opened, blocks: whole}
 	if len(sizes) == 0 {
