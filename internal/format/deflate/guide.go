@@ -60,6 +60,18 @@ func (g *Guide) add(tokens ...token) {
 	g.size = size
 }
 
+// allowance is how many wrong guesses a recipe for so much content may have. Each
+// costs about a byte, and together they must stay small beside the delta.
+func (g *Guide) allowance(content int) int {
+	if g == nil {
+		return 0
+	}
+	for _, c := range g.Copies {
+		content -= int(c.N)
+	}
+	return 256 + len(g.Copies) + content/32
+}
+
 // follower moves forwards through the new content, and keeps its place in a guide.
 type follower struct {
 	*Guide
@@ -81,18 +93,27 @@ func (f *follower) guess(at int) (t token, ok bool) {
 	if f.old != at+f.shift || f.next == len(f.tokens) {
 		return literal, false
 	}
-	t = f.tokens[f.next]
+	if t = f.tokens[f.next]; t != literal || f.next+1 == len(f.tokens) {
+		return f.moved(t, at)
+	}
+	// A literal may have been chosen for the sake of the match after it.
+	_, ok = f.moved(f.tokens[f.next+1], at+1)
+	return literal, ok
+}
+
+// moved returns the old token t as it would be at the place at, unless an edit touches it or its source.
+func (f *follower) moved(t token, at int) (_ token, ok bool) {
 	switch {
 	case at+t.size()+minMatch > f.end, t.distance() > WindowSize:
 		return literal, false
 	case t == literal, at-t.distance() >= f.start:
 		return t, true
 	}
-	source := f.old - t.distance()
+	source := at + f.shift - t.distance()
 	for i := f.copies - 2; i >= max(0, f.copies-lookBack); i-- {
 		if c := f.Copies[i]; source >= int(c.From) && source+t.length() < int(c.From+c.N) {
 			distance := at - (source - int(c.From) + int(c.At))
-			return match(t.length(), distance), distance <= zlibMaxDistance
+			return match(t.length(), distance), distance <= zlibMaxDistance && (t.length() > minMatch || distance <= tooFar)
 		}
 	}
 	return literal, false
@@ -133,20 +154,28 @@ func (f follower) suits(at int, tokens []token) bool {
 // edits remembers the last place of each four bytes that are not in the old version. A match may now be found there.
 type edits struct {
 	last [1 << 14]int32
+	// short is the same for three bytes, which count only nearby.
+	short [1 << 14]int32
 	// copies counts those before which all has been entered, and done is where the last of them ends.
 	copies, done int
 }
 
 func editSlot(b []byte) uint32 { return binary.LittleEndian.Uint32(b) * 0x1e35a7bd >> 18 }
 
+func shortSlot(b []byte) uint32 { return binary.LittleEndian.Uint32(b) << 8 * 0x1e35a7bd >> 18 }
+
 // near reports whether an edit within reach begins as the content at at does, or just after it. The follower has a guess there.
-func (e *edits) near(f *follower, content []byte, at int) bool {
+func (e *edits) near(f *follower, content []byte, at int, guess token) bool {
 	for ; e.copies < f.copies; e.copies++ {
 		c := f.Copies[e.copies]
 		for i := max(e.done-minMatch, at-WindowSize, 0); i < int(c.At) && i+4 <= len(content); i++ {
 			e.last[editSlot(content[i:])] = int32(i + WindowSize)
+			e.short[shortSlot(content[i:])] = int32(i + tooFar)
 		}
 		e.done = int(c.At + c.N)
 	}
-	return at+5 > len(content) || int(max(e.last[editSlot(content[at:])], e.last[editSlot(content[at+1:])])) > at
+	if at+5 > len(content) || guess.length() <= minMatch && int(e.short[shortSlot(content[at:])]) >= at {
+		return true
+	}
+	return int(max(e.last[editSlot(content[at:])], e.last[editSlot(content[at+1:])])) > at
 }

@@ -48,6 +48,8 @@ type learnt struct {
 	lastWrong, mistakes int
 	// lastMisled is the same for a guess, and searches counts the tokens that had none or a wrong one.
 	lastMisled, searches int
+	// allowance is how many more wrong guesses the writer will put up with.
+	allowance int
 }
 
 func (r *recipe) restart(c coder, guide *Guide) {
@@ -61,6 +63,7 @@ func (r *recipe) restart(c coder, guide *Guide) {
 func (c *Codec) Recipe(p *Piece, guide *Guide) []byte {
 	r := &c.main
 	r.restart(newWriter(), guide)
+	r.allowance = guide.allowance(len(p.Content))
 	r.number(&r.general, p.window)
 	chooser := chooser{model: c.model}
 	at := p.window
@@ -178,7 +181,7 @@ func (r *recipe) block(p *part, model, limit int) bool {
 	}
 	// zlib's greedy levels search little, and an edit changes their tokens far beyond it.
 	steady := !models[model].greedy || models[model].hash == fourHash
-	guided := r.bit(&r.isGuided, !r.reading && steady && r.guide.suits(r.at, p.tokens))
+	guided := r.bit(&r.isGuided, r.allowance > 0 && steady && r.guide.suits(r.at, p.tokens))
 	if model != r.lastModel || guided != r.guided {
 		r.lastModel, r.guided = model, guided
 		r.reset(models[model], r.at)
@@ -210,11 +213,12 @@ func (r *recipe) block(p *part, model, limit int) bool {
 // followsGuide codes whether the guide's guess holds, if it has one that no edit may have bettered.
 func (r *recipe) followsGuide(t token) (guess token, holds bool) {
 	guess, ok := r.guide.guess(r.at)
-	if !ok || r.edits.near(&r.guide, r.content, r.at) {
+	if !ok || r.edits.near(&r.guide, r.content, r.at, guess) {
 		return guess, false
 	}
 	if r.bit(&r.misled[r.lastMisled][min(guess.length()/minMatch, 2)], t != guess) {
 		r.lastMisled = 1
+		r.allowance--
 		return guess, false
 	}
 	r.lastMisled, r.carried = 0, literal
