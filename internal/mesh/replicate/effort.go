@@ -20,9 +20,9 @@ import (
 const savingCost, openAllCost = 0.55e-6, 1.5e-6
 
 const (
-	// After a workPause the links must show their rate afresh. They count as slow until
-	// they have, for at most trial, or longestTrial if one has a queue that is about to tell.
-	workPause, trial, longestTrial = time.Second, 2 * time.Second, 3 * time.Second
+	// After a workPause the links must show their rate afresh, and are given as long as trial for that. Meanwhile
+	// compressed files wait, and each link has at most trialBytes of deltas, which might have been made smaller.
+	workPause, trial, trialBytes = time.Second, 3 * time.Second, 2 << 20
 	// peakLife is how long one quick segment shows that its link is fast, and tellEvery how often other sites hear the rate.
 	peakLife, tellEvery = 3 * time.Second, time.Second
 
@@ -58,9 +58,9 @@ type thrift struct {
 	// unsure says that there is neither yet.
 	unsure bool
 
-	// deferred are offers of compressed files, which can be opened only after their commit.
-	deferred      []deferredOffer
-	deferredBytes int
+	// deferred are offers of compressed files, which can be opened only after their commit. paced are those of deltas beyond trialBytes.
+	deferred, paced []deferredOffer
+	deferredBytes   int
 }
 
 // A peak is the highest rate at which one segment has lately crossed a link.
@@ -83,7 +83,8 @@ func (d *director) chooseEffort(now time.Time) {
 		e.noteWork(now)
 	}
 	if now.Sub(e.busy) > workPause {
-		e.deferred = nil
+		e.deferred, e.unsure = nil, false
+		d.takePaced(now)
 		return
 	}
 	if d.queue.Transfers() > quietTransfers {
@@ -91,21 +92,20 @@ func (d *director) chooseEffort(now time.Time) {
 	}
 	// Busy processors count for half: the night that they would delay may be waiting for the links anyway.
 	spare := d.processors() * (1 + e.idle.Share(now)) / 2
-	pending := d.measureLinks(now, spare/savingCost)
+	d.measureLinks(now, spare/savingCost)
 	// A site that needs little never fills its links, and goes by those of the others.
 	rate := cmp.Or(e.shown, e.heard)
 	quiet := now.Sub(e.crowded) > quietAfter && e.deferredBytes <= quietBytes
-	e.unsure = rate == 0 && !quiet && (now.Sub(e.began) < trial || pending && now.Sub(e.began) < longestTrial)
+	e.unsure = rate == 0 && !quiet && now.Sub(e.began) < trial
 	level := effortFor(spare, cmp.Or(rate, d.queue.Capacity()))
-	if e.unsure {
-		level |= segment.Open | segment.Strong
-	} else if quiet {
+	if e.unsure || quiet {
 		level |= segment.Open
 	}
 	if level != e.effort {
 		d.Log.Debug("changed the effort", "to", level, "spare", int(spare), "shown", int(e.shown), "heard", int(e.heard), "since", now.Sub(e.began))
 	}
 	e.effort = level
+	d.takePaced(now)
 	if !level.Has(segment.Open) {
 		for _, o := range e.deferred {
 			d.takeOffer(now, o)
@@ -123,9 +123,9 @@ func (d *director) processors() float64 {
 	return float64(min(runtime.GOMAXPROCS(0)*len(live), runtime.NumCPU()*len(machines)))
 }
 
-// measureLinks sets shown once it is clear on which side of limit the links are, and reports whether a queue may soon tell.
+// measureLinks sets shown once it is clear on which side of limit the links are.
 // Busy nodes can only make links seem slower, so what has arrived quickly outweighs a queue that moves slowly.
-func (d *director) measureLinks(now time.Time, limit float64) (pending bool) {
+func (d *director) measureLinks(now time.Time, limit float64) {
 	e, least := &d.thrift, 0.0
 	for site, m := range d.meters {
 		rate := float64(m.rate())
@@ -135,11 +135,10 @@ func (d *director) measureLinks(now time.Time, limit float64) (pending bool) {
 		least += min(rate, cmp.Or(d.queue.Link(site).Stats().Cap, rate))
 	}
 	least = min(least, cmp.Or(siteCap(*d.limits.Load(), d.site), least)) // Under a cap segments still cross at full speed.
-	observed, pending := d.queue.Observed(now)
+	observed, _ := d.queue.Observed(now)
 	if least > limit || observed < limit {
 		e.shown = max(least, observed)
 	}
-	return pending
 }
 
 func (e *thrift) noteWork(now time.Time) {
@@ -196,8 +195,24 @@ func (e *thrift) defers(o deferredOffer) bool {
 }
 
 func (d *director) takeOffer(now time.Time, o deferredOffer) {
+	e := &d.thrift
+	uncrossed := len(o.want.Segment.Bases) > 0 && o.want.Body == nil && o.want.Ticket == 0
+	if e.unsure && uncrossed && d.queue.Link(o.from.Site).Stats().Owed > trialBytes && len(e.paced) < maxDeferred {
+		e.paced = append(e.paced, o)
+		d.queue.StillRunning(now, o.backup)
+		return
+	}
 	if t := d.queue.Offer(now, o.backup, o.since, o.want, o.from); t != nil {
 		d.checks[t]()
+	}
+}
+
+// takePaced takes those of the paced offers that need wait no longer.
+func (d *director) takePaced(now time.Time) {
+	paced := d.thrift.paced
+	d.thrift.paced = nil
+	for _, o := range paced {
+		d.takeOffer(now, o)
 	}
 }
 
@@ -208,7 +223,7 @@ func (c *check) awaitEffort() (taken bool) {
 	for waited := false; ; waited = true {
 		c.mu.Lock()
 		e := &c.thrift
-		deferred, unsure := slices.ContainsFunc(e.deferred, own), e.unsure
+		deferred, unsure := slices.ContainsFunc(e.deferred, own) || slices.ContainsFunc(e.paced, own), e.unsure
 		if !unsure {
 			e.deferred = slices.DeleteFunc(e.deferred, own)
 		}

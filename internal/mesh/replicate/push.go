@@ -61,6 +61,8 @@ type pushOrder struct {
 	Site    string
 	Request segmentRequest
 	Size    int
+	// Delta says that the segment has bases.
+	Delta bool
 }
 
 // pushResult has a Ticket, or else says for how long there will be none. It is empty if the node has no polls.
@@ -76,7 +78,9 @@ type pushSender struct {
 	// rate is what the other site last allowed, and refused is when it last allowed none.
 	rate    int64
 	refused time.Time
-	effort  segment.Effort
+	// effort is what it last asked for, and heard is when.
+	effort segment.Effort
+	heard  time.Time
 	// free is when the link should have sent all that it was given.
 	free time.Time
 }
@@ -102,7 +106,7 @@ func (s *pushSender) served(now time.Time, req *segmentRequest, reply *segmentRe
 }
 
 func (s *pushSender) allow(now time.Time, rate int64, effort segment.Effort) {
-	s.effort = effort
+	s.effort, s.heard = effort, now
 	if rate > 0 {
 		s.rate = rate
 	} else {
@@ -133,9 +137,10 @@ func (s *pushSender) accept(now time.Time, trip time.Duration, o *pushOrder) pus
 		return pushResult{Wait: pushPause - now.Sub(s.refused)}
 	case open == nil || queued > trip || float64(sent) > pushTrips*trip.Seconds()*float64(s.rate):
 		return pushResult{Wait: max(queued-trip, time.Millisecond)}
+	case o.Delta && sent > trialBytes/2 && (s.effort != segment.Quick || now.Sub(s.heard) > workPause):
+		return pushResult{Wait: time.Millisecond} // The site may yet find that bytes are dear.
 	}
 	s.queue(now, o.Size)
-	o.Request.Effort = s.effort
 	open.orders <- &o.Request
 	open.orders, open.sent = nil, o.Size
 	return pushResult{Ticket: open.ticket}
@@ -210,7 +215,7 @@ func (r *Replicator) push(ctx context.Context, o *offer) (tickets map[string]tic
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	tickets = map[string]ticket{}
 	for _, p := range peers {
-		t := r.pushTo(ctx, p, &pushOrder{Site: p.site, Request: request, Size: o.Size})
+		t := r.pushTo(ctx, p, &pushOrder{Site: p.site, Request: request, Size: o.Size, Delta: len(o.Segment.Bases) > 0})
 		if t == 0 {
 			continue
 		}
@@ -323,7 +328,7 @@ func (p *peer) poll(ctx context.Context, lane uint8) (taken bool) {
 // pushRate returns the rate at which a site may push, or zero if this one has no room, its links' bytes
 // are dear, or it has just been pushed what it had. It needs the director's mutex.
 func (d *director) pushRate(site string) int64 {
-	if d.full || d.thrift.effort.Has(segment.Strong) && !d.thrift.unsure || time.Since(d.pushWasted) < pushPause {
+	if d.full || d.thrift.effort.Has(segment.Strong) || time.Since(d.pushWasted) < pushPause {
 		return 0
 	}
 	return int64(d.queue.Link(site).Stats().Speed)
