@@ -72,6 +72,7 @@ func newNight(o *options) *cobra.Command {
 	f.IntVar(&n.Competitors, "cubic", 0, "share each link into the last site with this many CUBIC `flows`")
 	f.StringVar(&c.congestion, "congestion", "", "the sites' default TCP congestion control (default: the machine's)")
 	f.IntVar(&n.Backlog, "backlog", 0, "cut the last site off for this many `nights`, and heal as the measured night starts")
+	f.IntVar(&n.Skip, "skip", 0, "let the hosts change for this many `nights` without a backup, to find what the newest snapshots of a --backlog need")
 	f.DurationVar(&n.HealLead, "heal-lead", 0, "with --backlog, heal the cut this long before the night starts")
 	f.DurationVar(&n.CutFor, "cut-for", 30*time.Second, "with --backlog, keep the cut for at least this long")
 	f.StringVar(&n.Kill, "kill", "", "kill a node or the leader at the peak: node, leader")

@@ -33,6 +33,8 @@ type Options struct {
 	// night. The cut lasts at least CutFor, and heals HealLead before that night starts.
 	Backlog          int
 	CutFor, HealLead time.Duration
+	// Skip is how many nights the hosts change without a backup before each measured night.
+	Skip int
 	// Kill is "node" or "leader": who is killed, KillAt after the start, or at the peak if that is zero.
 	Kill   string
 	KillAt time.Duration
@@ -53,8 +55,8 @@ type Options struct {
 func (o Options) Check(shaped bool) error {
 	stressed := o.Backlog > 0 || o.Kill != "" || o.During != ""
 	switch {
-	case o.Earlier < 0 || o.Nights < 1 || o.Backlog < 0:
-		return errors.New("--nights must be at least 1, and --earlier and --backlog can't be negative")
+	case o.Earlier < 0 || o.Nights < 1 || o.Backlog < 0 || o.Skip < 0:
+		return errors.New("--nights must be at least 1, and --earlier, --backlog and --skip can't be negative")
 	case o.FaultSite < 0 || o.FaultSite >= len(o.Links):
 		return fmt.Errorf("--fault-site must be 0 to %d", len(o.Links)-1)
 	case stressed && o.Tool != "meshvault":

@@ -156,6 +156,11 @@ func (r *run) measured(ctx context.Context) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	for range r.Skip {
+		if _, err := r.generate(ctx); err != nil {
+			return nil, err
+		}
+	}
 	needed, err := r.generateAndWeigh(ctx)
 	if err != nil {
 		return nil, err
