@@ -16,6 +16,9 @@ const (
 	restartEvery = 8 * time.Second
 	// The cap is headroom times the link's rate, and is lifted if twice in a row reachedCap of it arrives with no queue.
 	headroom, reachedCap = 1.08, 0.97
+	// Until round trips are shortQueue times the least, BBR is kept in its start-up, since its steady state leaves
+	// a few percent of the link unused. Once there is a queue, the cap is then only queuedHeadroom times the rate.
+	queuedHeadroom, shortQueue = 1.02, 1.5
 	// One span of a full link changes its rate by at most step, since acknowledgements come in bunches.
 	step = 0.04
 	// An estimate below forgotten times the link's rate, with no queue, is a trickle's.
@@ -58,6 +61,8 @@ type governor struct {
 	// rate is the link's in bytes a second, or zero until it has been full. capped says that the last span was held back by it.
 	rate   float64
 	capped bool
+	// holding says that the link has a short queue, which should grow no further.
+	holding bool
 	// Since BBR was last restarted, best has been the fastest span's rate, and drained says whether the queue has been empty.
 	restarted time.Time
 	best      float64
@@ -65,7 +70,12 @@ type governor struct {
 }
 
 // limit returns the cap in bytes a second, or zero for none.
-func (g *governor) limit() uint64 { return uint64(headroom * g.rate) }
+func (g *governor) limit() uint64 {
+	if g.holding {
+		return uint64(queuedHeadroom * g.rate)
+	}
+	return uint64(headroom * g.rate)
+}
 
 // unsent returns how many bytes may wait in the socket.
 func (g *governor) unsent() int {
@@ -74,7 +84,8 @@ func (g *governor) unsent() int {
 
 // review takes a reading, and reports whether BBR should start up again.
 func (g *governor) review(now sending) (restart bool) {
-	g.drained = g.drained || !now.queued()
+	short := float64(now.lately-jitter) < shortQueue*float64(now.trip)
+	g.holding, g.drained = short && now.queued(), g.drained || !now.queued()
 	if now.idle {
 		g.span, g.last = now, 0
 	}
@@ -82,8 +93,9 @@ func (g *governor) review(now sending) (restart bool) {
 
 	// If the queue never empties, others are using the link or the route has changed, and BBR must measure.
 	due := g.drained && now.at.Sub(g.restarted) >= restartEvery && (now.starting || now.cruising)
-	trickled := !now.queued() && now.estimate < forgotten*max(g.rate, g.best)
-	if !due && !(now.cruising && (now.idle || faster || trickled)) {
+	trickled := !now.queued() && now.estimate < forgotten*g.best
+	alone := g.rate > 0 && short && !now.starting
+	if !due && !alone && !(now.cruising && (now.idle || faster || trickled)) {
 		return false
 	}
 	g.restarted, g.best, g.drained = now.at, 0, false
@@ -100,14 +112,14 @@ func (g *governor) measure(now sending) (faster bool) {
 	rate := float64(now.packets-from.packets) * float64(now.packetSize) / took.Seconds()
 	overflowed := (now.resent-from.resent)*lossLimit > sent && rate < growth*g.last
 	full := from.backlogged && from.queued() && now.backlogged && now.queued()
-	capped := g.rate > 0 && !now.queued() && rate >= reachedCap*float64(g.limit())
+	capped := g.rate > 0 && !now.queued() && rate >= reachedCap*headroom*g.rate
 	switch {
 	case overflowed || full && g.rate == 0 && !now.starting:
 		g.rate = max(rate, g.last)
 	case capped && g.capped:
 		g.rate, faster = 0, true
 	case capped:
-		g.rate = rate
+		g.rate *= headroom
 	case full:
 		g.rate = min(max(rate, g.rate*(1-step)), g.rate*(1+step))
 	}

@@ -186,6 +186,11 @@ func (d *director) hear(n *passedNews) (*newsReply, error) {
 		d.thrift.noteWork(now)
 		d.Log.Debug("heard an offer", "backup", [16]byte(o.Backup), "from", n.From, "size", o.Size, "bases", len(o.Segment.Bases), "later", o.Later, "ago", now.Sub(time.UnixMicro(int64(o.Run))))
 		d.holders.note(now, wants[i].ID, n.From, 0)
+		for _, site := range o.PushedTo {
+			if d.peers.get(site) != nil {
+				d.queue.Announced(wants[i].ID, schedule.Source{Site: site, Coming: true})
+			}
+		}
 		taken := deferredOffer{o.Backup, applied, wants[i], schedule.Source{Site: n.From, Node: n.News.Node, Ready: o.Ready}}
 		if o.Later && o.Body == nil && d.thrift.defers(taken) {
 			d.queue.StillRunning(now, o.Backup)

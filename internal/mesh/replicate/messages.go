@@ -89,6 +89,8 @@ type offer struct {
 	// Ticket says that the body has been pushed to the site that is told. tickets are those of all sites.
 	Ticket  ticket `cbor:"9,keyasint,omitempty"`
 	tickets map[string]ticket
+	// PushedTo are the other sites that it has been pushed to.
+	PushedTo []string `cbor:"10,keyasint,omitempty"`
 }
 
 // weight is roughly the offer's size, in memory and on the wire.

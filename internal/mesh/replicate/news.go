@@ -108,7 +108,7 @@ func (r *Replicator) deliver(ctx context.Context, p *peer) {
 			r.followLimits()
 			limits := *r.limits.Load()
 			for i := range b.Offers {
-				b.Offers[i].Ticket = b.Offers[i].tickets[p.site]
+				b.Offers[i].addressTo(p.site)
 			}
 			b.Node = r.Group.Self().Addr
 			b.Cap = schedule.Tighter(siteCap(limits, p.site), linkCap(limits, p.site, r.site, max(len(r.peers.all()), 1)))

@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -225,6 +226,14 @@ func (r *Replicator) push(ctx context.Context, o *offer) (tickets map[string]tic
 		}
 	}
 	return tickets
+}
+
+// addressTo fills in what a site should know of an offer's pushes.
+func (o *offer) addressTo(site string) {
+	o.Ticket = o.tickets[site]
+	if o.Ticket == 0 {
+		o.PushedTo = slices.Sorted(maps.Keys(o.tickets))
+	}
 }
 
 func (r *Replicator) pushTo(ctx context.Context, p *peer, o *pushOrder) ticket {
