@@ -14,13 +14,13 @@ import (
 const (
 	// restartEvery comes before BBR's pause would.
 	restartEvery = 8 * time.Second
-	// The cap is headroom times the link's rate, and is lifted if twice in a row reachedCap of it arrives with no queue.
+	// The cap is headroom times the link's rate, and is lifted if twice in a row reachedCap of it arrives.
 	headroom, reachedCap = 1.08, 0.97
 	// Until round trips are shortQueue times the least, BBR is kept in its start-up, since its steady state leaves
 	// a few percent of the link unused. Once there is a queue, the cap is then only queuedHeadroom times the rate.
 	queuedHeadroom, shortQueue = 1.02, 1.5
-	// One span of a full link changes its rate by at most step, since acknowledgements come in bunches.
-	step = 0.04
+	// One span of a full link changes its rate only by a step, since acknowledgements come in bunches, and late when the way back has a queue.
+	stepUp, stepDown = 0.02, 0.01
 	// An estimate below forgotten times the link's rate, with no queue, is a trickle's.
 	forgotten = 0.6
 	// Round trips of over queueing times the least, plus jitter, show a queue.
@@ -112,7 +112,7 @@ func (g *governor) measure(now sending) (faster bool) {
 	rate := float64(now.packets-from.packets) * float64(now.packetSize) / took.Seconds()
 	overflowed := (now.resent-from.resent)*lossLimit > sent && rate < growth*g.last
 	full := from.backlogged && from.queued() && now.backlogged && now.queued()
-	capped := g.rate > 0 && !now.queued() && rate >= reachedCap*headroom*g.rate
+	capped := g.rate > 0 && rate >= reachedCap*headroom*g.rate
 	switch {
 	case overflowed || full && g.rate == 0 && !now.starting:
 		g.rate = max(rate, g.last)
@@ -121,7 +121,7 @@ func (g *governor) measure(now sending) (faster bool) {
 	case capped:
 		g.rate *= headroom
 	case full:
-		g.rate = min(max(rate, g.rate*(1-step)), g.rate*(1+step))
+		g.rate = min(max(rate, g.rate*(1-stepDown)), g.rate*(1+stepUp))
 	}
 	g.span, g.last, g.best, g.capped = now, rate, max(g.best, rate), capped
 	return faster
