@@ -63,7 +63,7 @@ func (c *Client) handshake(ctx context.Context, addr string, tcp net.Conn) (*con
 	s := &socket{Conn: direct(tcp), onRead: func() { contact.heard.Store(int64(time.Since(c.made)) + 1) }}
 	s.patient = c.options.Quiet || c.options.Local != nil && !c.options.WAN
 	if c.options.WAN {
-		s.onWrite = govern(tcp)
+		s.onWrite = govern(tcp, false)
 	}
 	secure := &conn{socket: s}
 

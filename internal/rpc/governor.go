@@ -29,6 +29,8 @@ const (
 	spanTrips, leastTime, leastBytes = 2, 250 * time.Millisecond, 256 << 10
 	// A span has overflowed if one in lossLimit of its bytes was lost, and it delivered less than growth times the last.
 	lossLimit, growth = 25, 1.25
+	// So has a long queue that loses leastLost bytes between two readings, if the link holds leastWindow.
+	leastLost, leastWindow = 32 << 10, 1 << 20
 	// The socket takes unsentTime of data ahead, so that the link stays full while the process waits for a
 	// processor. More would only be wasted when calls are cancelled.
 	unsentTime, leastUnsent = 400 * time.Millisecond, 2 * batchBytes
@@ -55,6 +57,8 @@ func (s sending) queued() bool { return !s.idle && float64(s.lately-jitter) > qu
 
 // governor decides when a connection's BBR starts up again, and how fast it may send. It does no I/O.
 type governor struct {
+	// restartsOnly is for a connection that carries no bulk, and so would take its share of a busy link for all of it.
+	restartsOnly bool
 	// span is the reading with which the present span began, and last the rate of the one before.
 	span sending
 	last float64
@@ -63,6 +67,8 @@ type governor struct {
 	capped bool
 	// holding says that the link has a short queue, which should grow no further.
 	holding bool
+	// resent is the latest reading's.
+	resent uint64
 	// Since BBR was last restarted, best has been the fastest span's rate, and drained says whether the queue has been empty.
 	restarted time.Time
 	best      float64
@@ -89,7 +95,15 @@ func (g *governor) review(now sending) (restart bool) {
 	if now.idle {
 		g.span, g.last = now, 0
 	}
+	// A first overflow is often over before a span is. BBR's estimate is sound until it has been through one.
+	if g.rate == 0 && !short && now.resent-g.resent >= leastLost && now.estimate*now.trip.Seconds() >= leastWindow {
+		g.rate = now.estimate
+	}
+	g.resent = now.resent
 	faster := g.measure(now)
+	if g.restartsOnly {
+		g.rate = 0
+	}
 
 	// If the queue never empties, others are using the link or the route has changed, and BBR must measure.
 	due := g.drained && now.at.Sub(g.restarted) >= restartEvery && (now.starting || now.cruising)

@@ -9,9 +9,9 @@ import (
 const testTrip = 200 * time.Millisecond
 
 func TestTheCapFollowsWhatALinkDelivers(t *testing.T) {
-	const empty, queued = testTrip, 3 * testTrip / 2
+	const empty, queued = testTrip, 2 * testTrip
 	var g governor
-	now := sending{packets: math.MaxUint32 - 1000, packetSize: 1000, trip: testTrip, backlogged: true, estimate: 1e9}
+	now := sending{packets: math.MaxUint32 - 1000, packetSize: 1000, trip: testTrip, backlogged: true, estimate: 1e6}
 	g.span = now
 	for _, step := range []struct {
 		what              string
@@ -24,11 +24,11 @@ func TestTheCapFollowsWhatALinkDelivers(t *testing.T) {
 		{"a lossy path", 50, 1, empty, true, false, 0},
 		{"a queue that a start-up may not have made", 50, 0, queued, true, false, 0},
 		{"a start-up that overflows", 50, 10, queued, true, false, 50},
-		{"bunched acknowledgements", 70, 0, queued, false, false, 52},
-		{"their end", 50, 0, queued, false, false, 50},
-		{"a sender with little to send", 10, 0, empty, false, false, 50},
-		{"the cap with no queue", 54, 0, empty, false, true, 54},
-		{"the same again", 58, 0, empty, false, true, 0},
+		{"bunched acknowledgements", 70, 0, queued, true, false, 54},
+		{"a queue on the way back", 40, 0, queued, false, false, 53},
+		{"a sender with little to send", 10, 0, empty, true, false, 53},
+		{"all that the cap allows, at the time for a restart", 58, 0, empty, true, true, 58},
+		{"the same again", 63, 0, empty, false, true, 0},
 		{"the faster link's start-up", 400, 0, queued, true, false, 0},
 		{"its end", 500, 0, queued, false, false, 500},
 		{"a slower link", 40, 40, queued, false, false, 500},
@@ -49,7 +49,7 @@ func TestTheCapFollowsWhatALinkDelivers(t *testing.T) {
 func TestWhenAConnectionStartsUpAgain(t *testing.T) {
 	type state int
 	const starting, cruising, idle state = 0, 1, 2
-	g := governor{rate: 1000}
+	var g governor
 	var now time.Time
 	for _, step := range []struct {
 		what     string
@@ -69,6 +69,7 @@ func TestWhenAConnectionStartsUpAgain(t *testing.T) {
 		{"a pause that is needed", restartEvery, 300, 2 * testTrip, cruising, false},
 		{"their end", time.Second, 300, testTrip, cruising, true},
 	} {
+		g.best = 1000
 		now = now.Add(step.after)
 		restart := g.review(sending{
 			at: now, estimate: step.estimate, trip: testTrip, lately: step.lately,
@@ -76,6 +77,22 @@ func TestWhenAConnectionStartsUpAgain(t *testing.T) {
 		})
 		if restart != step.restart {
 			t.Errorf("after %s restart is %v", step.what, restart)
+		}
+	}
+}
+
+func TestAShortOverflowSetsTheCapAndAShortQueueKeepsTheStartUp(t *testing.T) {
+	for _, bulk := range []bool{true, false} {
+		g := governor{restartsOnly: !bulk}
+		now := sending{estimate: 25e6, trip: testTrip, lately: 2 * testTrip, starting: true}
+		g.review(now)
+		now.resent += 100e3
+		g.review(now)
+		long := g.limit()
+		now.lately, now.starting = testTrip*5/4, false
+		restart := g.review(now)
+		if short := g.limit(); restart != bulk || bulk && (short <= 25e6 || short >= long || long > 28e6) || !bulk && long+short > 0 {
+			t.Errorf("with bulk %v, the caps are %d and %d, and restart is %v", bulk, long, short, restart)
 		}
 	}
 }

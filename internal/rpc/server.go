@@ -63,7 +63,7 @@ func (m *Mux) Serve(ctx context.Context, listener net.Listener) error {
 		case c.protocol == multiplexProtocol && c.peer.Role == trust.Node:
 			c.socket.patience = stallTimeout
 			control(c.socket.Conn, tuneForWAN)
-			c.socket.onWrite = govern(c.socket.Conn)
+			c.socket.onWrite = govern(c.socket.Conn, true)
 			m.serveMultiplexed(ctx, c)
 		default:
 			pages.queue.add(c)

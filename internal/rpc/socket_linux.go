@@ -108,11 +108,12 @@ func bufferLimit(setting string) int {
 const reviewEvery = 20 * time.Millisecond
 
 // govern returns what must be called before each write to a connection, to keep it under a governor.
-func govern(c net.Conn) (beforeWrite func()) {
+// Only replies are bulk.
+func govern(c net.Conn, bulk bool) (beforeWrite func()) {
 	var mu sync.Mutex
 	var reviewed time.Time
 	var timer *time.Timer
-	g := &governor{restarted: time.Now()}
+	g := &governor{restarted: time.Now(), restartsOnly: !bulk}
 	beforeWrite = func() {
 		mu.Lock()
 		defer mu.Unlock()

@@ -23,6 +23,6 @@ func HostUsesBBR() bool { return false }
 // Window returns how many bytes are worth asking for at once on one connection between sites.
 func Window() int { return 2 * defaultBuffer }
 
-func govern(net.Conn) (beforeWrite func()) { return nil }
+func govern(net.Conn, bool) (beforeWrite func()) { return nil }
 
 func deliveryRate(net.Conn) uint64 { return 0 }

@@ -78,7 +78,7 @@ func (d *director) carry(ctx context.Context, f schedule.Fetch, a *attempt, orde
 	d.mu.Lock()
 	delete(d.fetches, f.Segment)
 	d.unpacking++
-	wasFull := d.full
+	wasFull, origin := d.full, f.Transfer.Origin()
 	if fetched {
 		note := d.queue.Fetched
 		if result.Opened {
@@ -97,7 +97,7 @@ func (d *director) carry(ctx context.Context, f schedule.Fetch, a *attempt, orde
 	if brought {
 		wait.Wake(d.wake)
 		if result.Relayable {
-			d.announce(announcements{Held: []holding{{ID: f.ID, Node: a.node.Addr}}})
+			d.announce(origin, announcements{Held: []holding{{ID: f.ID, Node: a.node.Addr}}})
 		}
 	}
 	if brought && !result.Unpacked {

@@ -126,7 +126,7 @@ func (d *director) tune() {
 // dispatch starts all the work for which there is room, and reports whether none is left.
 func (d *director) dispatch() (idle bool) {
 	limit := unpackingPerNode * len(d.Group.Live())
-	var coming []segment.ID
+	coming := map[string][]segment.ID{} // by origin
 	d.mu.Lock()
 	for t := d.queue.NextCheck(); t != nil; t = d.queue.NextCheck() {
 		d.startCheck(t)
@@ -138,7 +138,7 @@ func (d *director) dispatch() (idle bool) {
 		}
 		d.startFetch(f)
 		if !f.Inline {
-			coming = append(coming, f.ID)
+			coming[f.Transfer.Origin()] = append(coming[f.Transfer.Origin()], f.ID)
 		}
 	}
 	d.startFlushes()
@@ -151,8 +151,11 @@ func (d *director) dispatch() (idle bool) {
 	if !idle {
 		wait.Wake(d.begun)
 	}
-	if len(coming) > 0 || links != noLinkNews {
-		d.announce(announcements{Coming: coming, Links: links})
+	for origin, ids := range coming {
+		d.announce(origin, announcements{Coming: ids})
+	}
+	if links != noLinkNews {
+		d.announce("", announcements{Links: links})
 	}
 	return idle
 }

@@ -37,10 +37,10 @@ type outbox struct {
 	batches, lastBatch int
 }
 
-// announce tells every member that is in reach of segments that this site fetches. It never waits.
-func (r *Replicator) announce(a announcements) {
+// announce tells the members in reach, but for their origin, of segments that this site fetches. It never waits.
+func (r *Replicator) announce(origin string, a announcements) {
 	for _, p := range r.peers.all() {
-		if o := &p.outbox; p.listens() {
+		if o := &p.outbox; p.site != origin && p.listens() {
 			o.mu.Lock()
 			if len(o.Coming)+len(o.Held) < maxAnnounced {
 				o.Coming = append(o.Coming, a.Coming...)

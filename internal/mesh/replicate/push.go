@@ -38,6 +38,8 @@ const (
 	pushSearch, pushRest = 8, time.Second
 	// pushTimeout bounds how long a silent gateway holds up an offer.
 	pushTimeout = 500 * time.Millisecond
+	// Of an upload with bulkParts segments, whole chunks are pushed to one site each, so that the sites have some to trade.
+	bulkParts = 7
 )
 
 var (
@@ -204,8 +206,8 @@ type pushRoute struct {
 }
 
 // push sends the body of an offer, which this node has at hand, to the sites whose links are idle.
-// It returns their tickets.
-func (r *Replicator) push(ctx context.Context, o *offer) (tickets map[string]ticket) {
+// It returns their tickets. parts is the number of segments in its upload.
+func (r *Replicator) push(ctx context.Context, o *offer, parts int) (tickets map[string]ticket) {
 	if !o.Ready || o.Later || len(*r.limits.Load()) > 0 {
 		return nil
 	}
@@ -221,7 +223,7 @@ func (r *Replicator) push(ctx context.Context, o *offer) (tickets map[string]tic
 			continue
 		}
 		tickets[p.site] = t
-		if o.Part > 0 && len(o.Segment.Bases) == 0 { // Of bulk each site gets other segments, so that they have some to trade.
+		if parts >= bulkParts && len(o.Segment.Bases) == 0 {
 			break
 		}
 	}

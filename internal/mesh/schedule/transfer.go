@@ -124,6 +124,9 @@ func (s *Scheduler) newTransfer(backup record.Key) *Transfer {
 // Offered reports whether the transfer's backup was heard to run.
 func (t *Transfer) Offered() bool { return t.origin != "" }
 
+// Origin returns the site that offered it, or "".
+func (t *Transfer) Origin() string { return t.origin }
+
 // rank orders the transfers of a class. Each site blurs it differently, or all would ask
 // a slow origin for the same small snapshot at once, and have nothing to trade.
 func (t *Transfer) rank() int64 {
