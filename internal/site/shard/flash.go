@@ -75,19 +75,25 @@ func (s *Store) sizeOf(path string, except ...string) (size int64) {
 	return size
 }
 
-// flashTakes reports whether some bytes fit on flash, once it has dropped enough of its cache.
+// flashMargin is how much of flash eviction keeps free. A shard that finds no room costs a spindle five operations.
+func (s *Store) flashMargin() int64 {
+	limit := s.flashLimit.Load()
+	return max(limit/8, min(limit/3, 2*runSize))
+}
+
+// flashTakes reports whether some bytes fit on flash. It has the cache trimmed before they no longer would.
 func (s *Store) flashTakes(size int64) bool {
 	if state, _ := s.flash.state(); state != Working || s.flashLimit.Load() == 0 {
 		return false
 	}
 	free := s.flashLimit.Load() - s.flashUsed.Load() - s.flash.writing.Load() - size
-	if free < s.flashLimit.Load()/16 {
+	if free < s.flashMargin()*3/4 {
 		s.wakeTidier()
 	}
 	return free >= 0
 }
 
-// evictions returns the volumes that must leave flash to keep an eighth of it free,
+// evictions returns the volumes that must leave flash to keep its margin free,
 // the oldest first. Metadata goes last while it takes under half. The caller holds s.mu.
 func (s *Store) evictions() []*volume {
 	var idle []*volume
@@ -113,7 +119,7 @@ func (s *Store) evictions() []*volume {
 	}
 	slices.SortFunc(idle, func(a, b *volume) int { return cmp.Or(rank(a)-rank(b), cmp.Compare(a.Created, b.Created)) })
 	count := 0
-	for ; count < len(idle) && used > limit-limit/8; count++ {
+	for ; count < len(idle) && used > limit-s.flashMargin(); count++ {
 		used -= idle[count].Length
 	}
 	return idle[:count]
@@ -152,8 +158,11 @@ type cacheable struct {
 
 // cacheOnFlash has a copy of some bytes kept on flash as r, if that is not too busy.
 func (s *Store) cacheOnFlash(r *record, c content, data []byte) {
-	size := int64(len(data))
-	if s.caching.Load() > cacheBacklogBytes || !s.flashTakes(size) {
+	size, spare := int64(len(data)), int64(0)
+	if c == wasRead { // It must leave room for the shards that hosts wait for.
+		spare = s.caching.Load() + s.flashMargin()/2
+	}
+	if s.caching.Load() > cacheBacklogBytes || !s.flashTakes(size+spare) {
 		return
 	}
 	own := buffer.Get(len(data))

@@ -135,7 +135,7 @@ func (t *term) collect(ctx context.Context, plan *schedule, horizon consensus.Po
 	report := api.Collection{WaitingFor: []string{}}
 	var watch stopwatch
 	var held []api.Holdback
-	released := false // It can take seconds, so a further attempt does without.
+	released := false // That and the wait for pins can take seconds, so a further attempt does without.
 	exact := asked || t.nearlyFull()
 	err := treewalk.Retry(ctx, func() (err error) {
 		watch.turnTo(stepRelease)
@@ -143,6 +143,9 @@ func (t *term) collect(ctx context.Context, plan *schedule, horizon consensus.Po
 			if held, err = t.Release(ctx); err != nil {
 				return err
 			}
+			watch.turnTo(stepAwait)
+			t.reached(ctx, stepAwait)
+			t.awaitPins(ctx, t.Group.Applied()+1)
 			released = true
 		}
 		t.Group.Look(func(r kv.Reader) { plan.begin(t.look(r), asked) })
@@ -171,7 +174,7 @@ func (t *term) collect(ctx context.Context, plan *schedule, horizon consensus.Po
 		t.Store.Purge(ctx)
 	}
 	if ctx.Err() != nil {
-		return outcome{err: ctx.Err()}
+		return outcome{err: consensus.ErrNotLeading}
 	}
 	plan.end(time.Now(), time.Since(began), more)
 	report.Time, report.Seconds = clock.Now(), time.Since(began).Seconds()

@@ -47,8 +47,6 @@ type run struct {
 }
 
 func (u *run) collect(ctx context.Context) error {
-	u.enter(ctx, stepAwait)
-	u.awaitPins(ctx, u.Group.Applied()+1)
 	u.enter(ctx, stepMark)
 	var last packtable.Number
 	err := u.mark(ctx, func(r kv.Reader, at consensus.Position) {

@@ -2,11 +2,13 @@ package treewalk
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -36,18 +38,25 @@ func Spread[Worker, Order any](ctx context.Context, workers []Worker, orders ite
 	return ctx.Err() // Some orders may not have been given.
 }
 
-// attempts is how often work is taken up before its failure is reported. Each node that stops fails one.
-const attempts = 4
+// Work is taken up attempts times before its failure is reported. Attempts that end because a node
+// seems to have stopped are counted apart: on an overloaded site each node may seem so in turn.
+const attempts, mostStops = 4, 12
 
 // Retry calls try until it succeeds, a few times and with growing pauses.
-func Retry(ctx context.Context, try func() error) (err error) {
-	for i := range attempts {
-		if !wait.Sleep(ctx, time.Duration(i)*500*time.Millisecond) {
+func Retry(ctx context.Context, try func() error) error {
+	for failures, stops := 0, 0; ; {
+		err := try()
+		if errors.Is(err, context.Canceled) { // which is how consensus.CallMember gives up on a node
+			stops++
+			err = rpc.Errorf(rpc.Busy, "nodes keep ceasing to answer: %v", err)
+		} else {
+			failures++
+		}
+		if err == nil || failures == attempts || stops == mostStops {
+			return err
+		}
+		if !wait.Sleep(ctx, time.Duration(max(failures, 1))*500*time.Millisecond) {
 			return ctx.Err()
 		}
-		if err = try(); err == nil {
-			break
-		}
 	}
-	return err
 }
