@@ -15,6 +15,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/pin"
+	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
 )
 
@@ -111,7 +112,12 @@ func TestSteadyReplicationDefersOnlyWhatIsStillArriving(t *testing.T) {
 		snap := b.Upload(treeOf(data))
 		snap.Key = record.NewKey()
 		b.offer(snap.Key, data)
-		a.Eventually("the offer arrives", func() bool { return a.stored(data) == len(data) })
+		a.Eventually("the offer arrives", func() bool {
+			for _, n := range a.Nodes { // Its pack would stay open for longer than the collection waits.
+				a.node(n).Store.Flush(store.RunID(snap.Key))
+			}
+			return a.stored(data) == len(data)
+		})
 		return snap
 	}
 	running := begin()
