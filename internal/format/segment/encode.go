@@ -17,13 +17,11 @@ import (
 type Effort uint8
 
 const (
-	// Open opens the compressed files that resemble their old versions.
+	// Open opens the compressed files that resemble their old versions, and together with Strong all others too.
 	Open Effort = 1 << iota
 	// Strong compresses all chunks again, together and with a coder that is five times slower at both ends.
 	// Each receiver must then compress them once more for its own store.
 	Strong
-	// OpenAll has Open take the other compressed files too. No body has it.
-	OpenAll
 
 	// Quick only makes deltas where they pay, and passes every other block on as it is.
 	Quick Effort = 0

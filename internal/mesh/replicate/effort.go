@@ -15,14 +15,14 @@ import (
 )
 
 // A byte is worth saving if the spare processors take less time over that than the links would to carry it.
-// These are the processor seconds for each byte that the strong coder or opening a changed file saves, and
-// that opening a new file does. journal/coders.md has the measurements.
-const savingCost, openAllCost = 0.55e-6, 1.5e-6
+// savingCost is the processor seconds that opening files and the strong coder take at a site for each
+// byte that they save it. journal/coders.md has the measurements.
+const savingCost = 0.55e-6
 
 const (
 	// After a workPause the links must show their rate afresh, and are given as long as trial for that. Meanwhile
-	// compressed files wait, and each link has at most trialBytes of deltas, which might have been made smaller.
-	workPause, trial, trialBytes = time.Second, 3 * time.Second, 2 << 20
+	// compressed files wait, and each link gets trialBytes of deltas at first and for each second, which might have been made smaller.
+	workPause, trial, trialBytes = time.Second, 3 * time.Second, 3 << 19
 	// peakLife is how long one quick segment shows that its link is fast, and tellEvery how often other sites hear the rate.
 	peakLife, tellEvery = 3 * time.Second, time.Second
 
@@ -35,14 +35,10 @@ const (
 
 // effortFor is the rule. spare is in processors, and rate in bytes a second.
 func effortFor(spare, rate float64) segment.Effort {
-	switch budget := spare / rate; {
-	case budget > openAllCost:
-		return segment.Strong | segment.Open | segment.OpenAll
-	case budget > savingCost:
-		return segment.Strong | segment.Open
-	default:
-		return segment.Quick
+	if spare/rate > savingCost {
+		return segment.Open | segment.Strong
 	}
+	return segment.Quick
 }
 
 // thrift is what the director remembers to apply the rule. Its mutex guards it.
@@ -61,6 +57,8 @@ type thrift struct {
 	// deferred are offers of compressed files, which can be opened only after their commit. paced are those of deltas beyond trialBytes.
 	deferred, paced []deferredOffer
 	deferredBytes   int
+	// tried is the bytes of deltas that have been taken from each site in this stretch.
+	tried map[string]int
 }
 
 // A peak is the highest rate at which one segment has lately crossed a link.
@@ -143,7 +141,7 @@ func (d *director) measureLinks(now time.Time, limit float64) {
 
 func (e *thrift) noteWork(now time.Time) {
 	if now.Sub(e.busy) > workPause {
-		e.began, e.shown, e.deferredBytes = now, 0, 0
+		e.began, e.shown, e.deferredBytes, e.tried = now, 0, 0, map[string]int{}
 		e.effort |= segment.Open
 		if now.Sub(e.heardAt) > 2*tellEvery {
 			e.heard = 0
@@ -196,11 +194,14 @@ func (e *thrift) defers(o deferredOffer) bool {
 
 func (d *director) takeOffer(now time.Time, o deferredOffer) {
 	e := &d.thrift
-	uncrossed := len(o.want.Segment.Bases) > 0 && o.want.Body == nil && o.want.Ticket == 0
-	if e.unsure && uncrossed && d.queue.Link(o.from.Site).Stats().Owed > trialBytes && len(e.paced) < maxDeferred {
-		e.paced = append(e.paced, o)
-		d.queue.StillRunning(now, o.backup)
-		return
+	if e.unsure && len(o.want.Segment.Bases) > 0 && o.want.Body == nil {
+		allowed := trialBytes * (1 + int(now.Sub(e.began)/time.Second))
+		if e.tried[o.from.Site] > allowed && o.want.Ticket == 0 && len(e.paced) < maxDeferred {
+			e.paced = append(e.paced, o)
+			d.queue.StillRunning(now, o.backup)
+			return
+		}
+		e.tried[o.from.Site] += o.want.Size
 	}
 	if t := d.queue.Offer(now, o.backup, o.since, o.want, o.from); t != nil {
 		d.checks[t]()

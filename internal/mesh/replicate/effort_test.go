@@ -8,19 +8,19 @@ import (
 )
 
 func TestEffortFollowsSpareProcessorsAgainstTheLinks(t *testing.T) {
-	const all = segment.Strong | segment.Open | segment.OpenAll
+	const all = segment.Strong | segment.Open
 	for name, c := range map[string]struct {
 		spare, rate float64
 		want        segment.Effort
 	}{
 		"fast links and few processors":  {16, 100e6, segment.Quick},
 		"fast links and an idle machine": {32, 100e6, segment.Quick},
-		"the best links at a tenth":      {16, 21e6, segment.Strong | segment.Open},
+		"the best links at a tenth":      {16, 21e6, all},
 		"the worst links at a tenth":     {16, 10e6, all},
 		"a large site on the same links": {200, 100e6, all},
 	} {
 		if got := effortFor(c.spare, c.rate); got != c.want {
-			t.Errorf("%s: effort %03b, want %03b", name, got, c.want)
+			t.Errorf("%s: effort %02b, want %02b", name, got, c.want)
 		}
 	}
 }

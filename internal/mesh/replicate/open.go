@@ -66,6 +66,6 @@ func (r *Replicator) openFiles(ctx context.Context, s segment.Segment, effort se
 	for _, name := range s.Names {
 		wanted[name] = true
 	}
-	opened = r.opener.Encode(ctx, archive.Prefetch(ctx, r.source(), s.Spans), s.Spans, wanted, effort.Has(segment.OpenAll))
+	opened = r.opener.Encode(ctx, archive.Prefetch(ctx, r.source(), s.Spans), s.Spans, wanted, effort.Has(segment.Strong))
 	return opened, slices.DeleteFunc(slices.Clone(s.Names), func(name chunk.Name) bool { return !wanted[name] })
 }

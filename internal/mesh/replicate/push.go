@@ -84,6 +84,9 @@ type pushSender struct {
 	// effort is what it last asked for, and heard is when.
 	effort segment.Effort
 	heard  time.Time
+	// triedBytes counts the deltas that have been pushed since tried without its word that the links are fast.
+	tried      time.Time
+	triedBytes int
 	// free is when the link should have sent all that it was given.
 	free time.Time
 }
@@ -140,8 +143,17 @@ func (s *pushSender) accept(now time.Time, trip time.Duration, o *pushOrder) pus
 		return pushResult{Wait: pushPause - now.Sub(s.refused)}
 	case open == nil || queued > trip || float64(sent) > pushTrips*trip.Seconds()*float64(s.rate):
 		return pushResult{Wait: max(queued-trip, time.Millisecond)}
-	case o.Delta && sent > trialBytes/2 && (s.effort != segment.Quick || now.Sub(s.heard) > workPause):
-		return pushResult{Wait: time.Millisecond} // The site may yet find that bytes are dear.
+	case s.effort.Has(segment.Strong):
+		return pushResult{Wait: pushPause}
+	case o.Delta && (s.effort != segment.Quick || now.Sub(s.heard) > workPause):
+		// The site may yet find that bytes are dear.
+		if now.Sub(s.tried) > trial {
+			s.tried, s.triedBytes = now, 0
+		}
+		if s.triedBytes > trialBytes/2 {
+			return pushResult{Wait: time.Millisecond}
+		}
+		s.triedBytes += o.Size
 	}
 	s.queue(now, o.Size)
 	open.orders <- &o.Request
