@@ -171,6 +171,7 @@ func (t tx) commit(at Position) {
 		row.since = at
 		t.hot.put(key, row)
 	}
+	t.hot.tables.note(t.written, at)
 	commit(t.batch, pebble.NoSync)
 }
 

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"bytes"
+	"iter"
 	"sync"
 
 	"github.com/meshvault/meshvault/internal/recent"
@@ -22,6 +23,8 @@ const (
 type hotRows struct {
 	mu   sync.Mutex
 	rows recent.Map[string, hotRow]
+
+	tables smallTables
 }
 
 // hotRow is a key's value, or its absence, at every position from since on.
@@ -53,6 +56,7 @@ func (h *hotRows) clear() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.rows.Clear()
+	h.tables.clear()
 }
 
 // stateAt reads a snapshot of the state at a known position.
@@ -67,6 +71,30 @@ func (s stateAt) Get(key []byte) ([]byte, bool) {
 		return row.value, row.exists
 	}
 	return s.reader.Get(key)
+}
+
+func (s stateAt) Scan(lo, hi []byte) iter.Seq2[[]byte, []byte] {
+	return s.hot.tables.scan(s.reader, s.at, lo, hi)
+}
+
+// Scan implements kv.Reader.
+func (t tx) Scan(lo, hi []byte) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		rows := t.hot.tables.scan(t.reader, t.before, lo, hi)
+		if len(hi) <= tableBound && t.wrote(bounds{string(lo), string(hi)}) {
+			rows = t.reader.Scan(lo, hi)
+		}
+		rows(yield)
+	}
+}
+
+func (t tx) wrote(b bounds) bool {
+	for key := range t.written {
+		if b.holds(key) {
+			return true
+		}
+	}
+	return false
 }
 
 // Get implements kv.Reader.

@@ -1,0 +1,133 @@
+package consensus
+
+import (
+	"bytes"
+	"iter"
+	"math"
+	"slices"
+	"sync"
+)
+
+const (
+	// A table is all keys between two bounds of up to tableBound bytes, so there are only as many as the code names.
+	tableBound = 3
+	// maxTableRows is the most rows of a table that is kept in memory.
+	maxTableRows = 512
+)
+
+// smallTables holds the short tables that have been scanned, such as the pins and the sites. They are
+// scanned after almost every entry, and Pebble steps over every row that they have had since its last flush.
+//
+// As with hotRows, the applier notes an entry's writes before it commits them.
+type smallTables struct {
+	mu     sync.Mutex
+	tables map[bounds]table
+	// noted is the last position whose writes have been.
+	noted Position
+}
+
+type bounds struct{ lo, hi string }
+
+func (b bounds) holds(key string) bool { return b.lo <= key && key < b.hi }
+
+// table is the rows between two bounds, at every position from since on. They are never changed in place.
+type table struct {
+	rows  []row
+	since Position
+}
+
+type row struct{ key, value []byte }
+
+// scan is from.Scan, where from is the state at a position.
+func (s *smallTables) scan(from reader, at Position, lo, hi []byte) iter.Seq2[[]byte, []byte] {
+	if len(lo) == 0 || len(lo) > tableBound || hi == nil || len(hi) > tableBound {
+		return from.Scan(lo, hi)
+	}
+	b := bounds{string(lo), string(hi)}
+	return func(yield func(key, value []byte) bool) {
+		if t, known := s.get(b); known && t.since <= at {
+			for _, r := range t.rows {
+				if !yield(r.key, r.value) {
+					return
+				}
+			}
+			return
+		}
+		found, small := table{since: at}, true
+		for key, value := range from.Scan(lo, hi) {
+			small = small && len(found.rows) < maxTableRows && len(value) <= maxHotValue
+			if small {
+				found.rows = append(found.rows, row{slices.Clip(key), slices.Clip(value)})
+			}
+			if !yield(key, value) {
+				return
+			}
+		}
+		if small {
+			s.add(b, found)
+		}
+	}
+}
+
+func (s *smallTables) get(b bounds) (table, bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	t, known := s.tables[b]
+	return t, known
+}
+
+// add keeps a table, unless an entry may have changed it since it was read.
+func (s *smallTables) add(b bounds, t table) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.noted > t.since {
+		return
+	}
+	if s.tables == nil {
+		s.tables = map[bounds]table{}
+	}
+	s.tables[b] = t
+}
+
+// note brings the tables up to date with the writes of the entry at a position.
+func (s *smallTables) note(written map[string]hotRow, at Position) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.noted = at
+	for b, t := range s.tables {
+		small := true
+		for key, w := range written {
+			if !b.holds(key) {
+				continue
+			}
+			if t.since != at {
+				t = table{slices.Clone(t.rows), at}
+			}
+			t.rows = withWrite(t.rows, []byte(key), w)
+			small = small && len(w.value) <= maxHotValue
+		}
+		if small && len(t.rows) <= maxTableRows {
+			s.tables[b] = t
+		} else {
+			delete(s.tables, b)
+		}
+	}
+}
+
+func withWrite(rows []row, key []byte, w hotRow) []row {
+	i, found := slices.BinarySearchFunc(rows, key, func(r row, key []byte) int { return bytes.Compare(r.key, key) })
+	if found {
+		rows = slices.Delete(rows, i, i+1)
+	}
+	if w.exists {
+		rows = slices.Insert(rows, i, row{slices.Clip(key), w.value})
+	}
+	return rows
+}
+
+// clear must precede any change to the state that is not an entry's. No table is kept until the next entry.
+func (s *smallTables) clear() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.tables, s.noted = nil, math.MaxUint64
+}
