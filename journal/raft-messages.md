@@ -39,6 +39,12 @@ Whole nights on shared virtual machines could not show it, since two runs of one
 A busy node probed each other node five times a second. Any reply from a node shows as well that it is up, so a probe is now skipped if bytes came from there in the last tenth of a second, though never for more than a second.
 A paused node is found at most 0.1 s later than before. A node's periodic loops also wake at common multiples of their periods. Neither was timed alone.
 
+## Short tables
+
+The pins, the logs' heads and the sites are scanned after almost every entry. I first judged a cache of them not worth its code, from a night of six seconds. The simulation then showed that the cost grows with the night:
+after 30 minutes such scans were 22% of all processor time, since Pebble steps over every row that a table has had since its last flush. So tables of up to 512 rows now stay in memory, and the applier edits them there.
+In a night of 1,200 small hosts the time in Pebble's iterators fell from 3.9 s to 2.1, in one profile each, of about 60 s in all. That night was no shorter.
+
 ## Tried beside it, and left out
 
 Nights of `databases-gzip` at `--scale 0.3 --rate 0.3` on eight cores, alternating, with seeds 4 to 7.
@@ -48,4 +54,4 @@ Nights of `databases-gzip` at `--scale 0.3 --rate 0.3` on eight cores, alternati
 | Profile-guided compilation: the nodes' CPU, s | 19.8, 25.9, 42.3, 22.8 | 21.1, 23.5, 29.0, 21.4 | Within the noise, and the hosts' steadier figure did not move: 6.1 s both ways. The hot loops are assembly or inlined by hand, and a cold build took four more minutes of a core |
 | Slices of 20 ms for threads that compress, so that small calls preempt them: the night, s | 3.9, 4.7, 3.8, 3.8 | 4.4, 5.5, 7.4, 4.2 | Worse. At full size on 32 cores it made no difference: 2.59 and 2.46 s against 2.53 twice |
 
-A cache of small key ranges would save at most 4% of the nodes' time in a night of 1,200 small hosts, by its profile, and less in the others. A command's start costs about 7 ms, of which under one is our own initialisation. Neither was changed.
+A command's start costs about 7 ms, of which under one is our own initialisation. That was left as it is.
