@@ -81,23 +81,22 @@ func (e *Expiry) releaseDue(ctx context.Context) (bool, error) {
 	var untidy bool
 	c := e.config.Catalog
 	e.config.Group.Look(func(r kv.Reader) {
-		if due = c.Due(r, e.config.Trash); len(due) == 0 {
-			heirs, untidy = c.Heirs(r, e.config.Trash), c.Untidy(r)
+		due, untidy = c.Due(r, e.config.Trash), c.Untidy(r)
+		if len(due) == 0 {
+			heirs = c.Heirs(r, e.config.Trash)
 		}
 	})
-	if len(due) > 0 {
-		_, err := e.commands.release.Propose(ctx, e.config.Group, &releaseRequest{Lives: due, Trash: e.config.Trash})
-		return true, err
+	var err error
+	switch {
+	case len(due) > 0:
+		_, err = e.commands.release.Propose(ctx, e.config.Group, &releaseRequest{Lives: due, Trash: e.config.Trash})
+	case len(heirs) > 0:
+		_, err = e.commands.restate.Propose(ctx, e.config.Group, &heirs)
 	}
-	if len(heirs) > 0 {
-		_, err := e.commands.restate.Propose(ctx, e.config.Group, &heirs)
-		return true, err
+	if untidy && err == nil { // Steady expiry must not hold up a checkpoint, or the end of a rebuild.
+		_, err = e.commands.tidy.Propose(ctx, e.config.Group, &rpc.Empty{})
 	}
-	if untidy {
-		_, err := e.commands.tidy.Propose(ctx, e.config.Group, &rpc.Empty{})
-		return true, err
-	}
-	return false, nil
+	return untidy || len(due)+len(heirs) > 0, err
 }
 
 // ReleaseNow fetches the latest from the sites that can be reached, releases

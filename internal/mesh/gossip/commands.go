@@ -20,10 +20,15 @@ type receipt struct {
 	Verified int
 }
 
+// received is what became of a batch.
+type received struct {
+	stored int
+	// problem is why a record was refused. It is no error, so that the records before it stay.
+	problem string
+}
+
 type commands struct {
-	// receive returns why a record was refused, as a result and not an error,
-	// so that the records before it stay.
-	receive consensus.Command[receipt, string]
+	receive consensus.Command[receipt, received]
 	start   consensus.Command[catalog.Beginning, rpc.Empty]
 	learn   consensus.Command[catalog.Summary, rpc.Empty]
 	alone   consensus.Command[rpc.Empty, rpc.Empty]
@@ -41,14 +46,16 @@ func Commands(c *catalog.Catalog) []consensus.AnyCommand {
 
 func newCommands(c *catalog.Catalog) commands {
 	return commands{
-		receive: consensus.Command[receipt, string]{
+		receive: consensus.Command[receipt, received]{
 			Kind: "catalog.receive",
-			Apply: func(tx kv.Tx, _ consensus.Position, r *receipt) (*string, error) {
+			Apply: func(tx kv.Tx, _ consensus.Position, r *receipt) (*received, error) {
 				r.Batch.Verified = r.Verified
+				before, result := c.Version(tx), &received{}
 				if err := c.Receive(tx, r.Batch); err != nil {
-					return new(err.Error()), nil
+					result.problem = err.Error()
 				}
-				return new(""), nil
+				result.stored = int(c.Version(tx) - before)
+				return result, nil
 			},
 		},
 		start: consensus.Change("catalog.start", func(tx kv.Tx, b *catalog.Beginning) error {

@@ -27,6 +27,8 @@ type Reply struct {
 	Taken bool
 	// Known are the sites whose records in the batch were all duplicates.
 	Known []string
+	// Redundant means that most of the batch had come from another site already.
+	Redundant bool
 	// Problem is why a record was refused.
 	Problem string
 	Pulled  *catalog.Batch
@@ -50,6 +52,8 @@ const (
 
 	// farBehind is how many records a peer must lack to be sent those of every site.
 	farBehind = 4096
+	// yieldFor is how long a link leaves such a peer to another site that is quicker, before it tries one batch again.
+	yieldFor = time.Second
 
 	maxInFlight      = 32
 	maxBytesInFlight = 512 << 10
@@ -65,6 +69,7 @@ const (
 //
 // A peer that is far behind is sent every site's records. Their histories
 // interleave, so from one link for each site it could take only a few at a time.
+// The links of all sites begin with that, and each yields while another is ahead.
 type Link struct {
 	catalog *catalog.Catalog
 	// at is the peer's cursor, and confirmed what it held then. Zero until it answers.
@@ -80,6 +85,8 @@ type Link struct {
 	// peer is far behind until the backlog ends.
 	relay    map[string]bool
 	relayAll bool
+	// yielding means that the peer gets the same backlog sooner from another site.
+	yielding bool
 	// attempt counts the times that expected was taken back. A refusal of an
 	// earlier attempt's request has been dealt with already.
 	attempt int
@@ -113,7 +120,7 @@ func NewLink(c *catalog.Catalog) *Link {
 func (l *Link) Next(r kv.Reader, now time.Time) (*Exchange, time.Duration) {
 	silence, pause := now.Sub(l.lastSent), time.Duration(l.inFlight)*spacing
 	switch {
-	case l.inFlight >= maxInFlight, l.bytesInFlight >= maxBytesInFlight, l.at.Log == 0 && l.inFlight > 0:
+	case l.inFlight >= maxInFlight, l.bytesInFlight >= maxBytesInFlight, (l.at.Log == 0 || l.yielding) && l.inFlight > 0:
 		return nil, heartbeat
 	case silence < pause && !l.backlog:
 		return nil, pause - silence
@@ -230,6 +237,12 @@ func (l *Link) Done(r kv.Reader, now time.Time, x *Exchange, reply *Reply) {
 			l.relay[authors[log]] = true
 		}
 		l.takeBack()
+	}
+	l.yielding = reply.Redundant && l.relayAll && l.backlog
+	if l.yielding {
+		l.quietUntil = now.Add(yieldFor)
+	} else if x.size > 0 {
+		l.quietUntil = time.Time{}
 	}
 	if reply.Problem != "" {
 		l.quietUntil = now.Add(time.Second)

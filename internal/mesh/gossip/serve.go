@@ -53,14 +53,15 @@ func (g *Gossip) take(ctx context.Context, batch catalog.Batch) (*Reply, error) 
 				return nil, err
 			}
 			g.receiving.Add(1)
-			problem, err := g.commands.receive.Propose(ctx, g.config.Group, &receipt{Batch: *ready, Verified: ready.Verified})
+			result, err := g.commands.receive.Propose(ctx, g.config.Group, &receipt{Batch: *ready, Verified: ready.Verified})
 			g.receiving.Add(-1)
 			if err != nil {
 				return nil, err
 			}
-			if *problem != "" {
-				return &Reply{Problem: *problem}, nil
+			if result.problem != "" {
+				return &Reply{Problem: result.problem}, nil
 			}
+			intake.Stored += result.stored
 			version = 0
 			continue
 		}
@@ -93,6 +94,8 @@ func (g *Gossip) take(ctx context.Context, batch catalog.Batch) (*Reply, error) 
 type Intake struct {
 	// Forgotten, unless nil, must be learnt before the batch that Next returned is received.
 	Forgotten *catalog.Summary
+	// Stored counts the records that proved to be new when they were received.
+	Stored int
 
 	catalog *catalog.Catalog
 	// rest is what has not been handed out. misdirected means that it is meant for another log.
@@ -101,11 +104,14 @@ type Intake struct {
 	fresh       map[string]bool
 	// short is how many records the first of rest was last seen to wait for.
 	short uint64
+	// offered is the length of the whole batch, and verified says that its signatures were checked while it waited.
+	offered  int
+	verified bool
 }
 
 // NewIntake starts on a batch.
 func NewIntake(c *catalog.Catalog, batch catalog.Batch) *Intake {
-	return &Intake{catalog: c, rest: batch, fresh: map[string]bool{}}
+	return &Intake{catalog: c, rest: batch, fresh: map[string]bool{}, offered: len(batch.Steps)}
 }
 
 // Next returns the records to receive now, or nil if there are none.
@@ -114,6 +120,10 @@ func (in *Intake) Next(r kv.Reader) *catalog.Batch {
 		return nil
 	}
 	if in.short = in.catalog.Short(r, in.rest.Steps[0].After); in.short > 0 {
+		if !in.verified {
+			in.catalog.Verify(r, in.rest.Steps)
+			in.verified = true
+		}
 		return nil
 	}
 	sifted := in.catalog.Sift(r, in.rest.Steps)
@@ -134,6 +144,7 @@ func (in *Intake) Blocked() bool { return !in.misdirected && len(in.rest.Steps) 
 // Reply says what became of the batch.
 func (in *Intake) Reply() *Reply {
 	reply := &Reply{Taken: !in.misdirected && len(in.rest.Steps) == 0}
+	reply.Redundant = reply.Taken && 2*in.Stored < in.offered
 	for site, fresh := range in.fresh {
 		if !fresh {
 			reply.Known = append(reply.Known, site)

@@ -73,6 +73,8 @@ type Step struct {
 	_      struct{} `cbor:",toarray"`
 	After  record.Vector
 	Record record.Signed
+	// verified means that the receiver has checked the signature.
+	verified bool
 }
 
 // Peer is what a sender knows of a receiver.
@@ -183,6 +185,21 @@ func (c *Catalog) Short(r kv.Reader, of record.Vector) (records uint64) {
 	return records
 }
 
+func signedByAuthor(r kv.Reader, signed record.Signed, decoded *record.Record) bool {
+	author, known := loadAuthor(r, decoded.Site)
+	return known && signed.SignedBy(author.Site.Key)
+}
+
+// Verify checks the signatures of the steps that are new, so that Sift need not. Batches
+// that wait for each other can do this side by side, and it is half of a record's cost.
+func (c *Catalog) Verify(r kv.Reader, steps []Step) {
+	for i, step := range steps {
+		if rec, err := step.Record.Decode(); err == nil && rec.At.Seq > loadHead(r, rec.At.Log).Seq {
+			steps[i].verified = signedByAuthor(r, step.Record, rec)
+		}
+	}
+}
+
 // Sift lets a receiver keep duplicates and premature records out of its Raft log.
 func (c *Catalog) Sift(r kv.Reader, steps []Step) Sifted {
 	have, sifted := c.Vector(r), Sifted{Authors: map[string]bool{}}
@@ -203,10 +220,8 @@ func (c *Catalog) Sift(r kv.Reader, steps []Step) Sifted {
 		sifted.Authors[rec.Site] = sifted.Authors[rec.Site] || fresh
 		if fresh {
 			have[rec.At.Log] = rec.At.Seq
-			if sifted.Verified == len(sifted.Ready) {
-				if author, known := loadAuthor(r, rec.Site); known && step.Record.SignedBy(author.Site.Key) {
-					sifted.Verified++
-				}
+			if sifted.Verified == len(sifted.Ready) && (step.verified || signedByAuthor(r, step.Record, rec)) {
+				sifted.Verified++
 			}
 			sifted.Ready = append(sifted.Ready, step)
 		}

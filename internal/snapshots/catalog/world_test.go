@@ -274,6 +274,7 @@ func (w *world) receive(s *site, intake *gossip.Intake) (problem string) {
 			if err := s.Receive(tx, *batch); err != nil {
 				problem = err.Error()
 			}
+			intake.Stored += len(batch.Steps)
 		})
 	}
 	return problem

@@ -1,0 +1,41 @@
+package gossip
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+)
+
+func TestALinkYieldsABacklogThatAnotherSiteSendsSooner(t *testing.T) {
+	c, state := catalog.New("a", ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), nil), kv.NewMemory()
+	c.OpenLog(state, [16]byte{1})
+	for i := range 2 * farBehind {
+		if err := c.Set(state, "topic", fmt.Sprint(i), make([]byte, 200)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	link, now := NewLink(c), time.Unix(1e9, 0)
+	// round answers all that the link will send at once, and returns how many requests that was.
+	round := func(redundant bool) int {
+		var sent []*Exchange
+		for x, _ := link.Next(state, now); x != nil; x, _ = link.Next(state, now) {
+			sent = append(sent, x)
+		}
+		for _, x := range sent {
+			link.Done(state, now, x, &Reply{Progress: catalog.Progress{At: catalog.Cursor{Log: 7}}, Taken: true, Redundant: redundant})
+		}
+		return len(sent)
+	}
+	round(false) // The peer says that it has nothing.
+	if first, paused := round(true), round(true); first < 2 || paused != 0 {
+		t.Fatalf("it sent %d requests, and then %d more although they were redundant", first, paused)
+	}
+	now = now.Add(yieldFor)
+	if tried, resumed := round(false), round(false); tried != 1 || resumed < 2 {
+		t.Errorf("it tried again with %d requests, and went on with %d", tried, resumed)
+	}
+}
