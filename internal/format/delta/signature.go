@@ -3,14 +3,15 @@ package delta
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 )
 
-// A signature lets someone who lacks a base make a patch against it, as rsync does. It is the
-// base's length, and then a hash of each whole stretch of signedBytes. About one patch in a
-// million copies the wrong bytes, so whoever applies one must check the result.
+// A signature lets someone who lacks a base make a patch against it, as rsync does. It is the base's length, and then
+// a hash of each stretch of signedBytes and of what is left. The hashes are short, so a copy begins only where two in a
+// row agree. About one patch in a million copies the wrong bytes, so whoever applies one must check the result.
 const (
 	signedBytes = 384
-	hashBytes   = 5
+	hashBytes   = 3
 	// multiplier makes the polynomial hash, which can be rolled along a target.
 	multiplier = 0x9e3779b97f4a7c15
 )
@@ -24,72 +25,85 @@ func polynomial(b []byte) (h uint64) {
 	return h
 }
 
-func shorten(h uint64) uint64 { return h >> (64 - 8*hashBytes) }
+func shorten(h uint64) uint32 { return uint32(h >> (64 - 8*hashBytes)) }
 
 // Sign returns the signature of a base.
 func Sign(base []byte) []byte {
 	signature := binary.AppendUvarint(make([]byte, 0, 16+len(base)/signedBytes*hashBytes), uint64(len(base)))
-	for ; len(base) >= signedBytes; base = base[signedBytes:] {
-		signature = binary.LittleEndian.AppendUint64(signature, shorten(polynomial(base[:signedBytes])))
-		signature = signature[:len(signature)-8+hashBytes]
+	for part := range slices.Chunk(base, signedBytes) {
+		signature = binary.LittleEndian.AppendUint32(signature, shorten(polynomial(part)))
+		signature = signature[:len(signature)-4+hashBytes]
 	}
 	return signature
 }
 
-// Against returns a patch that makes target from the bases that have these signatures, laid end to end.
-func Against(target []byte, signatures [][]byte) (Patch, error) {
-	places, size := map[uint64]int{}, 0
-	var seen [1 << 10]uint64 // a filter before places
+// signed is a stretch of the bases that is known by its hash.
+type signed struct {
+	from, size int
+	hash       uint32
+}
+
+func (s signed) begins(target []byte) bool {
+	return len(target) >= s.size && shorten(polynomial(target[:s.size])) == s.hash
+}
+
+// parseSignatures returns the stretches of the bases, laid end to end.
+func parseSignatures(signatures [][]byte) (all []signed, err error) {
+	start := 0
 	for _, signature := range signatures {
 		length, n := binary.Uvarint(signature)
-		if n <= 0 || uint64(len(signature)-n) != length/signedBytes*hashBytes {
-			return Patch{}, errSignature
+		if n <= 0 || length > 1<<30 || uint64(len(signature)-n) != (length+signedBytes-1)/signedBytes*hashBytes {
+			return nil, errSignature
 		}
-		for i := range int(length / signedBytes) {
-			h := hashAt(signature[n:], i)
-			places[h], seen[h>>6%uint64(len(seen))] = size+i*signedBytes, seen[h>>6%uint64(len(seen))]|1<<(h&63)
+		end := start + int(length)
+		for h := range slices.Chunk(signature[n:], hashBytes) {
+			size := min(signedBytes, end-start)
+			all = append(all, signed{start, size, uint32(h[0]) | uint32(h[1])<<8 | uint32(h[2])<<16})
+			start += size
 		}
-		size += int(length)
+	}
+	return all, nil
+}
+
+// Against returns a patch that makes target from the bases that have these signatures, laid end to end.
+func Against(target []byte, signatures [][]byte) (Patch, error) {
+	old, err := parseSignatures(signatures)
+	if err != nil {
+		return Patch{}, err
+	}
+	byHash := map[uint32]int{}
+	var seen [1 << 16]bool // a filter before byHash
+	for i, s := range slices.Backward(old) {
+		if s.size == signedBytes {
+			byHash[s.hash], seen[uint16(s.hash)] = i, true
+		}
 	}
 	leaving := polynomial(append([]byte{1}, make([]byte, signedBytes-1)...))
-
-	var w writer
-	// The copy that is growing has n bytes from from, and follows the literal target[done:end-n].
-	done, end, from, n := 0, 0, 0, 0
-	flush := func() {
-		if n > 0 {
-			w.copy(target[done:end-n], from, n)
-			done = end
-		}
-	}
-	for at := 0; at+signedBytes <= len(target); at += signedBytes {
-		rolling := polynomial(target[at:][:signedBytes])
-		for ; ; at++ {
-			if h := shorten(rolling); seen[h>>6%uint64(len(seen))]>>(h&63)&1 != 0 {
-				if place, ok := places[h]; ok {
-					if at != end || place != from+n {
-						flush()
-						from, n = place, 0
-					}
-					end, n = at+signedBytes, n+signedBytes
-					break
+	// find returns the first place from at on where two of old agree, and the index of the first of those.
+	find := func(at int) (_, i int, ok bool) {
+		for rolling := polynomial(target[at:min(len(target), at+signedBytes)]); at+signedBytes < len(target); at++ {
+			if h := shorten(rolling); seen[uint16(h)] {
+				if i, ok := byHash[h]; ok && i+1 < len(old) && old[i+1].begins(target[at+signedBytes:]) {
+					return at, i, true
 				}
-			}
-			if at+signedBytes == len(target) {
-				break
 			}
 			rolling = (rolling - uint64(target[at])*leaving + uint64(target[at+signedBytes])) * multiplier
 		}
+		return 0, 0, false
 	}
-	flush()
+
+	var w writer
+	done := 0
+	for at, first, ok := find(0); ok; at, first, ok = find(done) {
+		end := at
+		for i := first; i < len(old) && old[i].begins(target[end:]); i++ {
+			end += old[i].size
+		}
+		w.copy(target[done:at], old[first].from, end-at)
+		done = end
+	}
 	w.Insert(target[done:])
 	return w.patch, nil
-}
-
-func hashAt(hashes []byte, i int) uint64 {
-	var h [8]byte
-	copy(h[:hashBytes], hashes[i*hashBytes:])
-	return binary.LittleEndian.Uint64(h[:])
 }
 
 // Marshal returns the patch as one run of bytes.
