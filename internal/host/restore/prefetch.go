@@ -13,7 +13,7 @@ const (
 	// several reads queued at each of a site's disks, while they hold about a pack's worth.
 	leadBytes, leadItems = 256 << 20, 16384
 	// An announcement covers about announceBytes, and announcers are under way at once.
-	announceBytes, announcers = 24 << 20, 6
+	announceBytes, announcers = 24 << 20, 5
 	// Small chunks share blocks, so an announcement names one for every sampleBytes.
 	sampleBytes = 32 << 10
 )

@@ -401,3 +401,17 @@ func TestOmissionsAreNamedAndNotMadeEmpty(t *testing.T) {
 	f.expect(Unsteady, "/busy")
 	f.holds(mt.Tree{"/busy": mt.File("x")})
 }
+
+func TestOnlyChunksThatTheTargetMustLackAreAnnounced(t *testing.T) {
+	f := newFixture(t)
+	var announced atomic.Int64
+	f.opts.Prefetch = func(_ context.Context, names []chunk.Name) { announced.Add(int64(len(names))) }
+	tree := mt.Tree{"/big": mt.File(big("a")...)}
+	for range 2 {
+		f.restore(tree)
+		f.holds(tree)
+		if n := announced.Load(); n != 100 {
+			t.Fatalf("%d chunks were announced", n)
+		}
+	}
+}

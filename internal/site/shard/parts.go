@@ -89,7 +89,7 @@ func (s *Store) readPiece(ctx context.Context, h header, piece piece, p priority
 	if !ok && !p.background && d.queue.slow() {
 		return s.readAround(ctx, d, h, piece, into)
 	} else if !ok {
-		x, err = s.fetchInTurn(ctx, d, piece.volume, need, p.background, p.background || need.size() >= directFrom)
+		x, err = s.fetchInTurn(ctx, d, piece.volume, need, &request{background: p.background, direct: p.background || need.size() >= directFrom})
 	}
 	if err == nil {
 		into.take(x, piece)

@@ -30,7 +30,7 @@ const (
 )
 
 // queue orders the reads of one disk: those that someone waits for first, in one
-// sweep across the volumes, with neighbours joined.
+// sweep across the volumes, with neighbours joined. Reads ahead follow in the order in which they came.
 type queue struct {
 	// read does one read.
 	read func(r *request) (bad []int64, err error)
@@ -58,6 +58,8 @@ type request struct {
 	direct     bool
 	background bool
 	work       func() error
+	// unwanted, if set, says that nobody waits for a read yet.
+	unwanted *atomic.Bool
 
 	ctx   context.Context
 	since time.Time
@@ -66,6 +68,8 @@ type request struct {
 	bad []int64
 	err error
 }
+
+func (r *request) ahead() bool { return r.unwanted != nil && r.unwanted.Load() }
 
 func (r *request) end() int64 { return r.at.Offset + int64(len(r.buf)) }
 
@@ -144,14 +148,7 @@ func (q *queue) next() (batch []*request, pause time.Duration) {
 		background = true
 	}
 	slices.SortStableFunc(q.waiting, func(a, b *request) int { return comparePlaces(a.at, b.at) })
-	eligible := func(r *request) bool { return r.background == background }
-	// Other work has no place in the sweep, and goes first.
-	first := slices.IndexFunc(q.waiting, func(r *request) bool {
-		return eligible(r) && (r.work != nil || comparePlaces(r.at, q.head) >= 0)
-	})
-	if first < 0 {
-		first = slices.IndexFunc(q.waiting, eligible)
-	}
+	first := q.choose(background)
 	lead, last := q.waiting[first], first+1
 	if lead.work == nil {
 		end := lead.end()
@@ -170,6 +167,29 @@ func (q *queue) next() (batch []*request, pause time.Duration) {
 	batch = slices.Clone(q.waiting[first:last])
 	q.waiting = slices.Delete(q.waiting, first, last)
 	return batch, 0
+}
+
+// choose returns the place in waiting, which is sorted, of the next request of one kind.
+func (q *queue) choose(background bool) int {
+	lowest, oldest := -1, -1
+	for i, r := range q.waiting {
+		switch {
+		case r.background != background:
+		case r.ahead():
+			// In a sweep, a restore's first chunks might come last, and all its other work would wait for them.
+			if oldest < 0 || r.since.Before(q.waiting[oldest].since) {
+				oldest = i
+			}
+		case r.work != nil || comparePlaces(r.at, q.head) >= 0: // Other work has no place in the sweep, and goes first.
+			return i
+		case lowest < 0:
+			lowest = i
+		}
+	}
+	if lowest < 0 {
+		return oldest
+	}
+	return lowest
 }
 
 func (q *queue) perform(batch []*request) {

@@ -180,11 +180,11 @@ func (s *Store) fetchCheaply(d *disk, volume uint64, need span) (x extent, ok bo
 	return x, true, err
 }
 
-// fetchInTurn reads pages through the disk's queue.
-func (s *Store) fetchInTurn(ctx context.Context, d *disk, volume uint64, need span, background, direct bool) (x extent, err error) {
+// fetchInTurn reads pages through the disk's queue, in the way that r says.
+func (s *Store) fetchInTurn(ctx context.Context, d *disk, volume uint64, need span, r *request) (x extent, err error) {
 	need, x.sought = need.pages(), d.queue.slow()
-	x.data, x.whole = bufferFor(s.native && direct && x.sought, need.size())
-	r := &request{at: place{Volume: volume, Offset: need.from}, buf: x.data, direct: direct, background: background}
+	x.data, x.whole = bufferFor(s.native && r.direct && x.sought, need.size())
+	r.at, r.buf = place{Volume: volume, Offset: need.from}, x.data
 	if err := d.queue.do(ctx, r); err != nil {
 		return extent{}, err
 	}
@@ -203,7 +203,7 @@ func (s *Store) fetch(ctx context.Context, volume uint64, need span, p priority)
 			return x, err
 		}
 	}
-	return s.fetchInTurn(ctx, d, volume, need, p.background, p.checking || p.background || need.size() >= directFrom)
+	return s.fetchInTurn(ctx, d, volume, need, &request{background: p.background, direct: p.checking || p.background || need.size() >= directFrom})
 }
 
 func failed(err error) Reading {

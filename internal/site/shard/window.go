@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/buffer"
@@ -32,6 +33,8 @@ type window struct {
 	ready chan struct{}
 	extent
 	err error
+	// unwanted says that it has only been announced so far.
+	unwanted atomic.Bool
 
 	// windows.mu guards the rest.
 	readers int
@@ -93,11 +96,13 @@ func (s *Store) readAround(ctx context.Context, d *disk, h header, p piece, into
 	if own == nil {
 		own = &window{name: h.name, content: content, part: pack.Range{Offset: from, Length: end - from}, at: at, ready: make(chan struct{})}
 		ws.held[at], own.readers = own, 1
+		own.unwanted.Store(into == nil)
 		go s.fill(d, own) //nolint:gosec // Other readers may come to wait for it.
 	}
 	own.readers++
 	if into != nil {
 		own.taken += p.bytes()
+		own.unwanted.Store(false)
 	} else {
 		own.ahead = true
 	}
@@ -118,7 +123,8 @@ func (s *Store) readAround(ctx context.Context, d *disk, h header, p piece, into
 func (s *Store) fill(d *disk, w *window) {
 	defer s.release(w)
 	defer close(w.ready)
-	w.extent, w.err = s.fetchInTurn(context.Background(), d, w.at.Volume, span{w.at.Offset, w.at.Offset + int64(w.part.Length)}, false, true)
+	all := span{w.at.Offset, w.at.Offset + int64(w.part.Length)}
+	w.extent, w.err = s.fetchInTurn(context.Background(), d, w.at.Volume, all, &request{direct: true, unwanted: &w.unwanted})
 	if w.err == nil && cap(w.whole) > len(w.data)*5/4 { // It was read onto huge pages, most of which would stay empty.
 		tight := buffer.Get(len(w.data))
 		copy(tight, w.data)
