@@ -77,26 +77,26 @@ func (e *Expiry) step(ctx context.Context, now time.Duration) (time.Duration, er
 // whether there was anything to do.
 func (e *Expiry) releaseDue(ctx context.Context) (bool, error) {
 	var due []record.Dot
-	var heirs []record.Expiry
+	var successors []record.Expiry
 	var untidy bool
 	c := e.config.Catalog
 	e.config.Group.Look(func(r kv.Reader) {
 		due, untidy = c.Due(r, e.config.Trash), c.Untidy(r)
 		if len(due) == 0 {
-			heirs = c.Heirs(r, e.config.Trash)
+			successors = c.NewSuccessors(r, e.config.Trash)
 		}
 	})
 	var err error
 	switch {
 	case len(due) > 0:
 		_, err = e.commands.release.Propose(ctx, e.config.Group, &releaseRequest{Lives: due, Trash: e.config.Trash})
-	case len(heirs) > 0:
-		_, err = e.commands.restate.Propose(ctx, e.config.Group, &heirs)
+	case len(successors) > 0:
+		_, err = e.commands.restate.Propose(ctx, e.config.Group, &successors)
 	}
 	if untidy && err == nil { // Steady expiry must not hold up a checkpoint, or the end of a rebuild.
 		_, err = e.commands.tidy.Propose(ctx, e.config.Group, &rpc.Empty{})
 	}
-	return untidy || len(due)+len(heirs) > 0, err
+	return untidy || len(due)+len(successors) > 0, err
 }
 
 // ReleaseNow fetches the latest from the sites that can be reached, releases

@@ -76,9 +76,9 @@ func (p *peer) run(ctx context.Context) {
 			return
 		}
 		began := time.Now()
-		briefed, err := p.brief(ctx, opened, p.timeout(maxPageBytes))
+		opening, err := p.exchangeSummaries(ctx, opened, p.timeout(maxPageBytes))
 		if err == nil {
-			err = p.converse(ctx, opened.route, briefed)
+			err = p.converse(ctx, opened.route, opening)
 		}
 		if errors.Is(err, context.DeadlineExceeded) {
 			p.doublings = min(p.doublings+1, maxDoublings)
@@ -101,7 +101,7 @@ func (p *peer) pull(ctx context.Context) bool {
 		return false
 	}
 	defer opened.route.close()
-	if _, err := p.brief(ctx, opened, p.timeout(maxPageBytes)); err == nil {
+	if _, err := p.exchangeSummaries(ctx, opened, p.timeout(maxPageBytes)); err == nil {
 		var have catalog.Progress
 		p.config.Group.Look(func(r kv.Reader) { have = p.config.Catalog.Progress(r, catalog.Cursor{}) })
 		p.exchange(ctx, opened.route, &Exchange{Request: Request{Pull: &have}}, 3*replyTimeout)
@@ -197,7 +197,7 @@ var errNewLog = errors.New("the site has restarted")
 // converse sends whatever the link has to say, until a request fails. While a
 // site is rebuilding or refuses records, it also keeps the summaries fresh, so
 // that a new revocation need not wait behind the history.
-func (p *peer) converse(ctx context.Context, way route, briefed briefing) error {
+func (p *peer) converse(ctx context.Context, way route, opening handshake) error {
 	ctx, cancel := context.WithCancel(ctx)
 	results, outstanding := make(chan result, maxInFlight), 0
 	var refreshing sync.WaitGroup
@@ -209,7 +209,7 @@ func (p *peer) converse(ctx context.Context, way route, briefed briefing) error 
 	}()
 	stale := make(chan struct{}, 1)
 	patience := p.timeout(maxBytesInFlight + maxPageBytes)
-	refreshing.Go(func() { p.refresh(ctx, way, briefed.rebuilding, stale, patience) })
+	refreshing.Go(func() { p.refresh(ctx, way, opening.rebuilding, stale, patience) })
 
 	wake := time.NewTimer(0)
 	defer wake.Stop()
@@ -235,7 +235,7 @@ func (p *peer) converse(ctx context.Context, way route, briefed briefing) error 
 		case <-wake.C:
 		case done := <-results:
 			outstanding--
-			if done.err == nil && done.reply.Progress.At.Log != briefed.log {
+			if done.err == nil && done.reply.Progress.At.Log != opening.log {
 				done.err = errNewLog
 			}
 			if done.err != nil {
@@ -266,8 +266,8 @@ func (p *peer) refresh(ctx context.Context, way route, needed bool, stale <-chan
 		}
 		needed = true
 		if opened := p.greet(ctx, way, timeout); opened.err == nil {
-			briefed, err := p.brief(ctx, opened, timeout)
-			needed = briefed.rebuilding || err != nil
+			opening, err := p.exchangeSummaries(ctx, opened, timeout)
+			needed = opening.rebuilding || err != nil
 		}
 		if !needed && !wait.Sleep(ctx, heartbeat) {
 			return

@@ -81,18 +81,18 @@ func (g greeting) send(ctx context.Context, request *Greeting, timeout time.Dura
 	return reply, err
 }
 
-// briefing is the state of the summaries between this site and a peer.
-type briefing struct {
+// handshake is the state of the summaries between this site and a peer.
+type handshake struct {
 	// log is the peer's log when they were last exchanged. Under another it needs them again.
 	log record.Log
 	// rebuilding means that one of the sites still needed them then.
 	rebuilding bool
 }
 
-// brief exchanges summaries in both directions, page by page.
-func (p *peer) brief(ctx context.Context, opened greeting, timeout time.Duration) (briefing, error) {
+// exchangeSummaries does so in both directions, page by page.
+func (p *peer) exchangeSummaries(ctx context.Context, opened greeting, timeout time.Duration) (handshake, error) {
 	ours, theirs, reply := opened.sent.Inquiry, opened.answer.Inquiry, opened.answer
-	done := briefing{log: theirs.Log, rebuilding: ours.Rebuilding || theirs.Rebuilding}
+	done := handshake{log: theirs.Log, rebuilding: ours.Rebuilding || theirs.Rebuilding}
 	for {
 		if err := p.learn(ctx, reply.Summary); err != nil {
 			return done, err

@@ -90,11 +90,11 @@ type Group struct {
 
 	life     sync.Mutex // held while a run starts its replica, or ends
 	current  atomic.Pointer[run]
-	role     signal                  // fires when the run, its readiness or its leader changes
-	changing chan struct{}           // holds a token while this node changes the membership
-	excused  atomic.Pointer[excusal] // what an operator last said to Recover
-	blocked  atomic.Pointer[string]  // why no epoch can be founded
-	veto     atomic.Pointer[string]  // the part of that which is Config.WhyNotForm
+	role     signal                    // fires when the run, its readiness or its leader changes
+	changing chan struct{}             // holds a token while this node changes the membership
+	excused  atomic.Pointer[exemption] // what an operator last said to Recover
+	blocked  atomic.Pointer[string]    // why no epoch can be founded
+	veto     atomic.Pointer[string]    // the part of that which is Config.WhyNotForm
 }
 
 // Open starts a member. It returns at once, and the member becomes Ready when it

@@ -8,18 +8,18 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 )
 
-// excusalLife is how long an operator's word holds. A recovery that hasn't
+// exemptionLife is how long an operator's word holds. A recovery that hasn't
 // happened by then must be asked for again, so that it never fires by surprise.
-const excusalLife = time.Minute
+const exemptionLife = time.Minute
 
-// excusal names the nodes that a cold start may go without.
-type excusal struct {
+// exemption names the nodes that a cold start may go without.
+type exemption struct {
 	names []string
 	given time.Time
 }
 
-func (e *excusal) current() []string {
-	if e == nil || time.Since(e.given) > excusalLife {
+func (e *exemption) current() []string {
+	if e == nil || time.Since(e.given) > exemptionLife {
 		return nil
 	}
 	return e.names
@@ -53,7 +53,7 @@ func (g *Group) Recover(ctx context.Context, names []string) error {
 		}
 	}
 	g.cfg.Log.Warn("an operator asked to restart the site without some nodes", "nodes", names)
-	g.excused.Store(&excusal{slices.Clone(names), time.Now()})
+	g.excused.Store(&exemption{slices.Clone(names), time.Now()})
 	defer g.excused.Store(nil)
 	if _, err := g.Barrier(ctx); err != nil {
 		return rpc.Errorf(rpc.Conflict, "the site has not restarted: %s", g.Blocked())
@@ -127,13 +127,13 @@ func (g *Group) LeaderElsewhere() (addr string, ok bool) {
 // node costs no election timeout. It returns when that is done or ctx ends.
 func (g *Group) Resign(ctx context.Context) { g.ResignTo(ctx, g.Members()) }
 
-// ResignTo is Resign, with a choice of heirs. It does nothing if none is a fit voter.
-func (g *Group) ResignTo(ctx context.Context, heirs []Member) {
+// ResignTo is Resign, with a choice of candidates. It does nothing if none is a fit voter.
+func (g *Group) ResignTo(ctx context.Context, candidates []Member) {
 	r := g.replica()
 	if spare, _ := g.Margin(); r == nil || r.termLed.Load() == 0 || spare < 1 {
 		return
 	}
 	members := g.membership()
-	r.handOver(membership{Members: heirs}, g.rank(r, members))
+	r.handOver(membership{Members: candidates}, g.rank(r, members))
 	_ = g.await(ctx, &g.role, func() bool { return r.leader() != r.id && r.leader() != 0 }) // An election will do instead.
 }

@@ -126,8 +126,8 @@ func (w *world) release(s *site, passed time.Duration) {
 }
 
 func (w *world) tidy(s *site) {
-	if heirs := s.Heirs(s.disk, s.trash); len(heirs) > 0 {
-		w.apply(s, func(tx kv.Tx) { s.Restate(tx, heirs) })
+	if successors := s.NewSuccessors(s.disk, s.trash); len(successors) > 0 {
+		w.apply(s, func(tx kv.Tx) { s.Restate(tx, successors) })
 		w.reached["restate"]++
 	}
 	if s.Untidy(s.disk) {

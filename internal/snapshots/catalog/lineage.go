@@ -63,7 +63,7 @@ func (u *update) bypass(freed *stored) {
 		u.change(lastID(displaced.key), func(s *stored) {
 			for i := range s.Lives {
 				if l := &s.Lives[i]; slices.Contains(l.Successors, freed.id) {
-					l.Successors = with(without(l.Successors, freed.id), freed.heirs...)
+					l.Successors = with(without(l.Successors, freed.id), freed.lastSuccessors...)
 				}
 			}
 		})

@@ -120,8 +120,9 @@ func TestRecordsOfASiteWhoseJoinIsLostHoldNobodyUp(t *testing.T) {
 		s.coldStart(at) // None may add the site again until it has the others' records.
 	}
 	s.rollBack(d, 0)
-	s.heal()
-	s.judgeAgreement()
+	if err := s.try(func() { s.heal(); s.judgeAgreement() }); err != nil {
+		t.Error(err)
+	}
 }
 
 // expectStage lets the sites talk and tidy, and fetch nothing.

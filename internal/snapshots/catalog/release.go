@@ -198,7 +198,7 @@ func (u *update) end(s *stored, l *life) {
 		u.History.Gone++
 	}
 	u.History.Lives--
-	s.heirs = l.Successors
+	s.lastSuccessors = l.Successors
 	s.Lives = slices.DeleteFunc(s.Lives, func(l life) bool { return l.Born == born })
 }
 

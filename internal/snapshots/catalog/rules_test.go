@@ -193,8 +193,8 @@ func TestAForgottenChildIsNoHeir(t *testing.T) {
 	s.forget(s.a, child)
 	s.join(s.a, s.c.Site)
 	s.talk(s.sites...)
-	if heirs := s.a.Heirs(s.a.disk, 0); len(heirs) != 1 || heirs[0].Successor != last {
-		t.Errorf("the heirs are %v, not %s alone", heirs, last.Short())
+	if successors := s.a.NewSuccessors(s.a.disk, 0); len(successors) != 1 || successors[0].Successor != last {
+		t.Errorf("the successors are %v, not %s alone", successors, last.Short())
 	}
 }
 

@@ -37,8 +37,8 @@ type stored struct {
 	// indexed and counted are what the tables reflect, so that save writes only the difference.
 	indexed []row
 	counted Counts
-	// heirs are the successors of the last life to go.
-	heirs []record.ID
+	// lastSuccessors are the successors of the last life to go.
+	lastSuccessors []record.ID
 }
 
 // life is one reason to keep a snapshot: its commit, an undelete or a hold.

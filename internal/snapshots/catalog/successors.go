@@ -8,13 +8,13 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
-// Heirs returns new successors for a batch of the expiries that wait for freed ones alone.
+// NewSuccessors returns new successors for a batch of the expiries that wait for freed ones alone.
 //
 // A freed successor passes its place on, but only at sites that have the expiry by then.
 // A site that catches up after a checkpoint, or hears late from a retired one, would wait for
 // ever. The snapshot's nearest descendants that are kept take that place. If its dataset keeps
 // nothing later, an operator has forgotten the last of them, since no policy does that.
-func (c *Catalog) Heirs(r kv.Reader, trash time.Duration) (expiries []record.Expiry) {
+func (c *Catalog) NewSuccessors(r kv.Reader, trash time.Duration) (expiries []record.Expiry) {
 	if !loadState(r).Synced {
 		return nil
 	}
@@ -23,15 +23,15 @@ func (c *Catalog) Heirs(r kv.Reader, trash time.Duration) (expiries []record.Exp
 		if slices.ContainsFunc(l.Successors, exists) {
 			continue
 		}
-		heirs := keptBelow(r, s)
+		successors := keptBelow(r, s)
 		if s.snapshot.Imported {
-			heirs = keptAfterImport(r, s)
+			successors = keptAfterImport(r, s)
 		}
-		if len(heirs) == 0 && !c.keepsLater(r, s) { // A checkpoint may have cut the link to a descendant.
-			heirs = []record.ID{{}}
+		if len(successors) == 0 && !c.keepsLater(r, s) { // A checkpoint may have cut the link to a descendant.
+			successors = []record.ID{{}}
 		}
-		for _, heir := range heirs {
-			expiries = append(expiries, record.Expiry{Life: l.Born, Successor: heir})
+		for _, successor := range successors {
+			expiries = append(expiries, record.Expiry{Life: l.Born, Successor: successor})
 		}
 		if len(expiries) >= c.limits.batch {
 			break
@@ -67,7 +67,7 @@ func (c *Catalog) keepsLater(r kv.Reader, s *stored) bool {
 	return false
 }
 
-// Restate writes those of the expiries, as Heirs returned them, whose lives still exist.
+// Restate writes those of the expiries, as NewSuccessors returned them, whose lives still exist.
 func (c *Catalog) Restate(tx kv.Tx, expiries []record.Expiry) {
 	c.expire(tx, slices.DeleteFunc(slices.Clone(expiries), func(e record.Expiry) bool { return loadLife(tx, e.Life) == nil }))
 }
