@@ -19,14 +19,14 @@ type Codec struct {
 type recipe struct {
 	coder
 	predictor
-	learnt
+	statistics
 	found []token
 	guide follower
 	edits edits
 }
 
-// learnt is the odds of all that a recipe says.
-type learnt struct {
+// statistics is the odds of all that a recipe says.
+type statistics struct {
 	kinds                          [pieceEnd + 1]numbers
 	paddings, sizes                [pieceEnd]numbers
 	frameGaps, frameLengths        numbers
@@ -54,7 +54,7 @@ type learnt struct {
 
 func (r *recipe) restart(c coder, guide *Guide) {
 	r.guide, r.edits, r.guided = follower{Guide: guide}, edits{}, false
-	r.coder, r.learnt, r.steps, r.start = c, learnt{}, 0, 0
+	r.coder, r.statistics, r.steps, r.start = c, statistics{}, 0, 0
 	r.reset(models[0], 0)
 }
 
@@ -176,7 +176,7 @@ func (r *recipe) part(p *part) {
 
 // block codes a block's model and tokens. A reader takes at most limit of those.
 func (r *recipe) block(p *part, model, limit int) bool {
-	if model = r.repeated(&r.learnt.model, model); model >= len(models) {
+	if model = r.repeated(&r.statistics.model, model); model >= len(models) {
 		return false
 	}
 	// zlib's greedy levels search little, and an edit changes their tokens far beyond it.

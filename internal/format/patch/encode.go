@@ -11,6 +11,9 @@ import (
 	"github.com/meshvault/meshvault/internal/format/delta"
 )
 
+// leastCompressed is the size from which a patch is compressed. Below it zstd spends most of its time on tables, to save little.
+const leastCompressed = 2 << 10
+
 // source is a whole chunk, and how many bytes a patch could copy from it.
 type source struct {
 	*Chunk
@@ -112,6 +115,12 @@ func (c *Chunk) Encode() (block.Block, bool) {
 		return block.Block{}, false
 	}
 	w.patch.Steps = append(w.patch.Steps, w.patch.Literals...)
-	rest := block.BuildQuick([]chunk.Chunk{{Data: w.patch.Steps}})[0].Encoded
-	return block.Block{Chunks: []chunk.Chunk{c.Chunk}, Encoded: append(binary.AppendUvarint(head, uint64(steps)), rest...)}, true
+	rest := []chunk.Chunk{{Data: w.patch.Steps}}
+	var packed []block.Block
+	if len(w.patch.Steps) < leastCompressed {
+		packed = block.BuildRaw(rest, nil)
+	} else {
+		packed = block.BuildQuick(rest)
+	}
+	return block.Block{Chunks: []chunk.Chunk{c.Chunk}, Encoded: append(binary.AppendUvarint(head, uint64(steps)), packed[0].Encoded...)}, true
 }

@@ -52,8 +52,8 @@ func decodeOpened(ctx context.Context, parsed *segment.Body, src chunk.Source) (
 	return block.BuildQuick(chunks), err
 }
 
-// workshop is what decoding needs of a store.
-type workshop interface {
+// decodingStore is what decoding needs of a store.
+type decodingStore interface {
 	chunk.Source
 	GetBasesUnhashed(context.Context, []chunk.Name, *buffer.Loan) ([]*patch.Chunk, error)
 	Compute(from cpu.Origin, bytes int, work func())
@@ -62,7 +62,7 @@ type workshop interface {
 // decode returns a body's chunks in the segment's order, so that a file's
 // chunks stay together in their pack. A body that is damaged, or that lacks
 // one of the segment's names, is Invalid. The chunks are valid until loan ends.
-func (b *body) decode(ctx context.Context, st workshop, loan *buffer.Loan) ([]block.Block, error) {
+func (b *body) decode(ctx context.Context, st decodingStore, loan *buffer.Loan) ([]block.Block, error) {
 	parsed, err := segment.Parse(b.data, len(b.segment.Bases))
 	if err != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "%w", err)
@@ -111,7 +111,7 @@ func (b *body) decode(ctx context.Context, st workshop, loan *buffer.Loan) ([]bl
 }
 
 // bases reads those that the body uses. They are valid until loan ends.
-func (b *body) bases(ctx context.Context, st workshop, parsed *segment.Body, loan *buffer.Loan) ([]*patch.Chunk, error) {
+func (b *body) bases(ctx context.Context, st decodingStore, parsed *segment.Body, loan *buffer.Loan) ([]*patch.Chunk, error) {
 	var used []chunk.Name
 	for i, name := range b.segment.Bases {
 		if parsed.Uses(i) {
