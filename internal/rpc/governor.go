@@ -14,7 +14,8 @@ import (
 const (
 	// restartEvery comes before BBR's pause would.
 	restartEvery = 8 * time.Second
-	// The cap is headroom times the link's rate, and is lifted if twice in a row reachedCap of it arrives.
+	// The cap is headroom times the link's rate, and rises when reachedCap of it arrives.
+	// It is lifted when that much has been sent for two spans and made no queue.
 	headroom, reachedCap = 1.08, 0.97
 	// Until round trips are shortQueue times the least, BBR is kept in its start-up, since its steady state leaves
 	// a few percent of the link unused. Once there is a queue, the cap is then only queuedHeadroom times the rate.
@@ -26,7 +27,7 @@ const (
 	// Round trips of over queueing times the least, plus jitter, show a queue.
 	queueing, jitter = 1.1, 2 * time.Millisecond
 	// What arrives is measured over spanTrips round trips, and over at least leastTime and leastBytes.
-	spanTrips, leastTime, leastBytes = 2, 250 * time.Millisecond, 256 << 10
+	spanTrips, leastTime, leastBytes = 2, 250 * time.Millisecond, 128 << 10
 	// A span has overflowed if one in lossLimit of its bytes was lost, and it delivered less than growth times the last.
 	lossLimit, growth = 25, 1.25
 	// So has a long queue that loses leastLost bytes between two readings, if the link holds leastWindow.
@@ -126,13 +127,14 @@ func (g *governor) measure(now sending) (faster bool) {
 	rate := float64(now.packets-from.packets) * float64(now.packetSize) / took.Seconds()
 	overflowed := (now.resent-from.resent)*lossLimit > sent && rate < growth*g.last
 	full := from.backlogged && from.queued() && now.backlogged && now.queued()
-	capped := g.rate > 0 && rate >= reachedCap*headroom*g.rate
+	atCap := reachedCap * headroom * g.rate
+	capped := g.rate > 0 && !now.queued() && float64(sent)/took.Seconds() >= atCap
 	switch {
 	case overflowed || full && g.rate == 0 && !now.starting:
 		g.rate = max(rate, g.last)
 	case capped && g.capped:
 		g.rate, faster = 0, true
-	case capped:
+	case g.rate > 0 && rate >= atCap:
 		g.rate *= headroom
 	case full:
 		g.rate = min(max(rate, g.rate*(1-stepDown)), g.rate*(1+stepUp))

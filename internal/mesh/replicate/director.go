@@ -164,7 +164,7 @@ func (d *director) dispatch() (idle bool) {
 func (d *director) hear(n *passedNews) (*newsReply, error) {
 	offers := slices.Clone(n.News.Offers)
 	if len(offers) > 0 {
-		d.hearCap(n.From, n.News.Cap)
+		d.hearCap(n.Site, n.News.Cap)
 	}
 	d.Group.Look(func(r kv.Reader) {
 		offers = slices.DeleteFunc(offers, func(o offer) bool {
@@ -185,16 +185,16 @@ func (d *director) hear(n *passedNews) (*newsReply, error) {
 	defer d.mu.Unlock()
 	defer wait.Wake(d.wake)
 	for i, o := range offers {
-		d.meter(n.From).total += int64(len(o.Body))
+		d.meter(n.Site).total += int64(len(o.Body))
 		d.thrift.noteWork(now)
-		d.Log.Debug("heard an offer", "backup", [16]byte(o.Backup), "from", n.From, "size", o.Size, "bases", len(o.Segment.Bases), "later", o.Later, "ago", now.Sub(time.UnixMicro(int64(o.Run))))
-		d.holders.note(now, wants[i].ID, n.From, 0)
+		d.Log.Debug("heard an offer", "backup", [16]byte(o.Backup), "from", n.Site, "size", o.Size, "bases", len(o.Segment.Bases), "later", o.Later, "ago", now.Sub(time.UnixMicro(int64(o.Run))))
+		d.holders.note(now, wants[i].ID, n.Site, 0)
 		for _, site := range o.PushedTo {
 			if d.peers.get(site) != nil {
 				d.queue.Announced(wants[i].ID, schedule.Source{Site: site, Coming: true})
 			}
 		}
-		taken := deferredOffer{o.Backup, applied, wants[i], schedule.Source{Site: n.From, Node: n.News.Node, Ready: o.Ready}}
+		taken := deferredOffer{o.Backup, applied, wants[i], schedule.Source{Site: n.Site, Node: n.News.Node, Ready: o.Ready}}
 		if o.Later && o.Body == nil && d.thrift.defers(taken) {
 			d.queue.StillRunning(now, o.Backup)
 		} else {
@@ -206,13 +206,13 @@ func (d *director) hear(n *passedNews) (*newsReply, error) {
 		d.queue.StillRunning(now, backup)
 	}
 	for _, id := range n.News.Coming {
-		d.queue.Announced(id, schedule.Source{Site: n.From, Coming: true})
+		d.queue.Announced(id, schedule.Source{Site: n.Site, Coming: true})
 	}
 	for _, h := range n.News.Held {
-		d.queue.Announced(h.ID, schedule.Source{Site: n.From, Node: h.Node, Ready: true})
-		d.holders.note(now, h.ID, n.From, 0)
+		d.queue.Announced(h.ID, schedule.Source{Site: n.Site, Node: h.Node, Ready: true})
+		d.holders.note(now, h.ID, n.Site, 0)
 	}
-	return &newsReply{Epoch: d.queue.Link(n.From).Epoch(), Full: !d.queue.TakesOffers()}, nil
+	return &newsReply{Epoch: d.queue.Link(n.Site).Epoch(), Full: !d.queue.TakesOffers()}, nil
 }
 
 // anyNode returns one of the site's live nodes.

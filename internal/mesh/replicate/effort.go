@@ -133,7 +133,7 @@ func (d *director) measureLinks(now time.Time, limit float64) {
 		least += min(rate, cmp.Or(d.queue.Link(site).Stats().Cap, rate))
 	}
 	least = min(least, cmp.Or(siteCap(*d.limits.Load(), d.site), least)) // Under a cap segments still cross at full speed.
-	observed, _ := d.queue.Observed(now)
+	observed := d.queue.Observed(now)
 	if least > limit || observed < limit {
 		e.shown = max(least, observed)
 	}

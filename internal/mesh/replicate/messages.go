@@ -34,6 +34,7 @@ var (
 // Calls between a link's gateway and the other nodes of its site.
 var (
 	doImport = rpc.Method[importOrder, segmentReply]{Path: "/v1/replicate/import", Allow: rpc.SiteNodes, MaxBytes: maxMessage + 1024, Reserve: 2 << 20, Lends: true}
+	doTell   = rpc.Method[passedNews, newsReply]{Path: "/v1/replicate/tell", Allow: rpc.SiteNodes, MaxBytes: maxMessage + 1024}
 	doExport = rpc.Method[segmentRequest, segmentReply]{Path: "/v1/replicate/export", Allow: rpc.SiteNodes, MaxBytes: maxMessage, Reserve: 2 << 20, Lends: true}
 )
 
@@ -104,8 +105,9 @@ type holding struct {
 	Node string
 }
 
+// passedNews is from another site on its way to the leader, or for one on its way to a gateway.
 type passedNews struct {
-	From string
+	Site string
 	News news
 }
 

@@ -18,6 +18,9 @@ const (
 	// newsSpacing gathers news into batches, which hold up to newsBatch bytes of offers.
 	newsSpacing, newsBatch = 10 * time.Millisecond, 1 << 20
 	newsTimeout            = 20 * time.Second
+	// coldWindow is about what a connection that has carried little sends in its first two round
+	// trips. Larger batches all go through one node, so that one connection has grown to their size.
+	coldWindow = 40 << 10
 	// heartbeat is how often a node with running backups says so. The reply tells it of a change of leader.
 	heartbeat = time.Second
 	// maxAnnounced bounds the announcements that wait for one site. They are hints, and more are dropped.
@@ -117,16 +120,25 @@ func (r *Replicator) deliver(ctx context.Context, p *peer) {
 		calls <- struct{}{}
 		wg.Go(func() {
 			defer func() { <-calls }()
-			p.outbox.settle(&b, p.tell(ctx, &b.news))
+			p.outbox.settle(&b, r.tell(ctx, p, &b.news))
 		})
 		wait.Sleep(ctx, newsSpacing*time.Duration(1+len(calls)/4)) // A slow link gets fewer, larger batches.
 	}
 }
 
 // tell returns nil if the news may not have arrived.
-func (p *peer) tell(ctx context.Context, n *news) *newsReply {
+func (r *Replicator) tell(ctx context.Context, p *peer, n *news) *newsReply {
 	call, cancel := context.WithTimeout(ctx, newsTimeout)
 	defer cancel()
+	weight := 0
+	for i := range n.Offers {
+		weight += n.Offers[i].weight() - len(n.Offers[i].Body)
+	}
+	if gateway := r.gateway(p, 0); weight > coldWindow && gateway.ID != r.Group.Self().ID {
+		if reply, err := consensus.CallMember(call, r.Group, r.Client, gateway, doTell, &passedNews{Site: p.site, News: *n}); err == nil {
+			return reply
+		}
+	}
 	reply, err := wan.Call(call, p.Link, tellNews, n)
 	switch {
 	case err == nil:
@@ -138,6 +150,18 @@ func (p *peer) tell(ctx context.Context, n *news) *newsReply {
 	return reply
 }
 
+// tellFor sends another node's news.
+func (r *Replicator) tellFor(ctx context.Context, n *passedNews) (*newsReply, error) {
+	p, err := r.peers.named(n.Site)
+	if err != nil {
+		return nil, err
+	}
+	if !p.Reachable() {
+		return nil, rpc.Errorf(rpc.Busy, "node %s can't reach site %s", r.Group.Self().Name, p.site)
+	}
+	return wan.Call(ctx, p.Link, tellNews, &n.News)
+}
+
 func (r *Replicator) receiveNews(ctx context.Context, n *news) (*newsReply, error) {
 	for _, o := range n.Offers {
 		if err := o.Segment.Validate(); err != nil || o.Size < 0 || o.Size > 2*maxMessage {
@@ -146,5 +170,5 @@ func (r *Replicator) receiveNews(ctx context.Context, n *news) (*newsReply, erro
 	}
 	ctx, cancel := context.WithTimeout(ctx, newsTimeout/4)
 	defer cancel()
-	return consensus.CallLeader(ctx, r.Group, r.Client, passNews, &passedNews{From: rpc.Caller(ctx).Site, News: *n})
+	return consensus.CallLeader(ctx, r.Group, r.Client, passNews, &passedNews{Site: rpc.Caller(ctx).Site, News: *n})
 }

@@ -102,6 +102,7 @@ func New(c Config) *Replicator {
 	r.limits.Store(new([]api.Limit))
 	r.returned.Store(new(map[string]bool))
 	tellNews.Handle(c.Mux, r.receiveNews)
+	doTell.Handle(c.Mux, r.tellFor)
 	getSegment.Handle(c.Mux, r.export)
 	pollPush.Handle(c.Mux, r.servePoll)
 	doPush.Handle(c.Mux, r.acceptPush)

@@ -7,8 +7,9 @@ import (
 )
 
 const (
-	// historyShare is the part of a link that history gets while other work waits.
-	historyShare = 0.05
+	// historyShare is the part of a link that history gets while other work waits. It is mostly
+	// deltas, in steps that follow one another, so what is left to the end can't fill the links.
+	historyShare = 0.1
 	// A link leaves a segment to another that has less than shortQueue of work, for at most leftFor.
 	shortQueue, leftFor = 2 * time.Second, 3 * time.Second
 	// A link is very slow beside another that is muchSlower times as fast, if it would take

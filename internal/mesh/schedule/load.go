@@ -10,8 +10,8 @@ const queuedFor = 400 * time.Millisecond
 
 // Observed returns Capacity, or less if the links that have a queue carry less than they did. That is
 // known a second into a night, long before their rates are, but a stall of the nodes looks the same
-// while it lasts. pending says that a link has a queue, so that more may soon be known.
-func (s *Scheduler) Observed(now time.Time) (capacity float64, pending bool) {
+// while it lasts.
+func (s *Scheduler) Observed(now time.Time) float64 {
 	var reachable, queued int
 	var carried, remembered float64
 	for _, l := range s.links {
@@ -23,15 +23,14 @@ func (s *Scheduler) Observed(now time.Time) (capacity float64, pending bool) {
 			continue
 		}
 		waited := now.Sub(l.flying[0].flight.at) - l.roundTrip() - l.overhead
-		pending = pending || waited > queuedFor/2
 		if waited > queuedFor {
 			queued, carried, remembered = queued+1, carried+l.progress(now), remembered+l.speed()
 		}
 	}
 	if queued == 0 || queued == 1 && reachable > 1 { // One link tells nothing of the others.
-		return s.Capacity(), pending
+		return s.Capacity()
 	}
-	return s.Capacity() * carried / remembered, pending
+	return s.Capacity() * carried / remembered
 }
 
 // FetchedOpened is Fetched for a segment of compressed files that were opened. Its few bytes took
