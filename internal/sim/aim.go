@@ -24,6 +24,9 @@ const (
 // activities are the packages whose loops and handlers set work going.
 var activities = []string{"front", "collect", "repair", "keeper", "verify", "index", "replicate", "gossip", "expiry", "retention", "membership", "pin"}
 
+// housekeeping is the activity of whatever serves none of those, such as Raft and the probes.
+const housekeeping = "consensus"
+
 // step is an effect in the course of one activity. Storage serves many, and a write
 // for a collection is another moment than the same write for a backup.
 type step struct {
@@ -33,10 +36,10 @@ type step struct {
 
 func (s step) String() string { return fmt.Sprintf("%v for %s", s.Point, s.activity) }
 
-// activityOfCaller returns the outermost activity on the stack. Whatever serves none counts as consensus.
+// activityOfCaller returns the outermost activity on the stack.
 func activityOfCaller() string {
 	pcs := make([]uintptr, 128)
-	activity := "consensus"
+	activity := housekeeping
 	for frames, more := runtime.CallersFrames(pcs[:runtime.Callers(0, pcs)]), true; more; {
 		var frame runtime.Frame
 		frame, more = frames.Next()
@@ -149,7 +152,7 @@ func (s *sniper) hold(ctx context.Context, site int, within time.Duration, match
 			caught = &catch{p, at.step, make(chan struct{})}
 			s.w.say("%s is at %v", p.name, at.step)
 			close(sprung)
-			<-caught.released
+			p.site.stall(at.step, func() { <-caught.released })
 			time.Sleep(time.Nanosecond)
 		}
 	})()

@@ -53,15 +53,16 @@ func (h *hardware) watch() {
 	}
 }
 
-func (h *hardware) AwaySince(address string) time.Time {
-	for _, s := range h.sites {
-		if i := slices.IndexFunc(s.nodes, func(p *program) bool { return p.host.Address == address }); i >= 0 {
-			return s.nodes[i].stoppedSince
-		} else if ended, known := s.ended[address]; known {
-			return ended
-		}
+func (h *hardware) AwaySince(site int, address string) time.Time {
+	s := h.sites[site]
+	away := s.ended[address]
+	if i := slices.IndexFunc(s.nodes, func(p *program) bool { return p.host.Address == address }); i >= 0 {
+		away = s.nodes[i].stoppedSince
 	}
-	return time.Time{}
+	if away.IsZero() || s.blind > 0 {
+		return time.Time{}
+	}
+	return slices.MaxFunc([]time.Time{away, s.woke}, time.Time.Compare)
 }
 
 func (h *hardware) Replaced(site int, since time.Time) bool {

@@ -125,7 +125,7 @@ func (p *program) stop() (resume func()) {
 	return func() {
 		p.stops--
 		if p.stops == 0 {
-			p.stoppedSince = time.Time{}
+			p.stoppedSince, p.site.woke = time.Time{}, time.Now()
 		}
 		p.Continue()
 	}

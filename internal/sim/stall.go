@@ -61,7 +61,7 @@ func (h *hardware) lag(ctx context.Context, site int) {
 		if h.hits(at, 3) {
 			delay := min(aWhile(), time.Until(until))
 			h.say("%s lags %v at %v", node.name, delay.Round(time.Millisecond), at.step)
-			time.Sleep(delay)
+			node.site.stall(at.step, func() { time.Sleep(delay) })
 		}
 	})()
 	wait.Sleep(ctx, time.Until(until))

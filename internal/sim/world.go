@@ -72,6 +72,18 @@ type site struct {
 	// ended holds when the last run of the node at each address did.
 	ended map[string]time.Time
 	traps []*trap
+	// woke is when a node last went on after it, or its watch on the others, stood still. blind counts the watches that do now.
+	woke  time.Time
+	blind int
+}
+
+// stall holds the calling goroutine up for as long as wait takes.
+func (s *site) stall(at step, wait func()) {
+	if at.activity == housekeeping {
+		s.blind++
+		defer func() { s.blind, s.woke = s.blind-1, time.Now() }()
+	}
+	wait()
 }
 
 func (s *site) NewAddress() string {

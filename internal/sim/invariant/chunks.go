@@ -125,7 +125,7 @@ func (w *Watcher) hasSpare(s *site, n packtable.Number, before time.Time) bool {
 	for _, shard := range p.Shards {
 		away := s.left[shard.Node]
 		if i := slices.IndexFunc(s.nodes, func(m consensus.Member) bool { return m.ID == shard.Node }); i >= 0 {
-			away = w.machines.AwaySince(s.nodes[i].Addr)
+			away = w.machines.AwaySince(s.index, s.nodes[i].Addr)
 		}
 		if shard.Node != 0 && !shard.Bad && (away.IsZero() || away.After(before)) {
 			good++

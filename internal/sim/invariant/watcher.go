@@ -23,8 +23,8 @@ import (
 
 // Machines tells what the sites' states can't.
 type Machines interface {
-	// AwaySince returns since when the node at an address has been down or stopped, or else zero.
-	AwaySince(address string) time.Time
+	// AwaySince returns since when the node at an address has been down or stopped, and the others able to notice. Otherwise it is zero.
+	AwaySince(site int, address string) time.Time
 	// Replaced reports whether all of a site's nodes have been given other disks since a time.
 	Replaced(site int, since time.Time) bool
 }
