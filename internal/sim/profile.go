@@ -106,7 +106,7 @@ func leadership(d dice, p *Plan) {
 	p.Nodes, p.Disturbers, p.Unaudited = pick(d, 3, 3, 3, 4, 5), pick(d, 2, 3), d.IntN(4) > 0
 	p.Hosts, p.Focus = 1, d.some(50, housekeeping, "expiry")
 	p.Operations = append(d.some(50, "hold", "unhold", "gc", "policy", "quota"), "forget", "undelete")
-	p.Moves = []string{"forget", "forget", "forget", "undelete", "hold", "unhold"}
+	p.Moves = []string{"waver", "waver", "waver", "forget", "undelete", "hold", "unhold"}
 	p.Faults = d.some(35, "old-disk", "old-disk", "empty-disk", "kill-site", "power-cut-site", "add", "drain")
 	p.Disturbances = d.some(50, "crash", "cut-node", "freeze", "overtake", "late-messages", "flaky-network", "slow-disk")
 }

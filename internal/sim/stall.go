@@ -67,13 +67,20 @@ func (h *hardware) lag(ctx context.Context, site int) {
 	wait.Sleep(ctx, time.Until(until))
 }
 
-// suspend holds an activity up at all of a site's nodes, until resume is called.
+// suspend holds an activity up at all of a site's nodes, until resume is called. It holds
+// either all of its steps or only some, so that the site goes on promising what it doesn't do.
 func (h *hardware) suspend(site int, activity string) (resume func()) {
 	h.say("%s is held up at site %d", activity, site)
-	resumed := make(chan struct{})
+	resumed, percent, held := make(chan struct{}), []int{10, 30, 100}[rand.N(3)], map[*tally]bool{}
 	remove := h.lay(site, func(_ *program, at *tally) {
 		// Not further down, where it may hold locks that the others need.
-		if at.activity == activity && path.Base(path.Dir(at.File)) == activity {
+		if at.activity != activity || path.Base(path.Dir(at.File)) != activity {
+			return
+		}
+		if _, decided := held[at]; !decided {
+			held[at] = rand.N(100) < percent
+		}
+		if held[at] {
 			<-resumed
 		}
 	})

@@ -230,7 +230,7 @@ func (o *operator) move(ctx context.Context) error {
 	o.writing.RLock()
 	defer o.writing.RUnlock()
 	listed := o.list(ctx, site, t.host)
-	if !o.does(move) || len(listed) == 0 {
+	if !o.does(move) && move != "waver" || len(listed) == 0 {
 		return nil
 	}
 	// Half of the time the newest, which a backup at another site may be building on.
@@ -249,6 +249,9 @@ func (o *operator) move(ctx context.Context) error {
 		o.check(ctx, site, oneIn(rng, 3))
 	case "forget":
 		o.forget(ctx, rng, site, s)
+	case "waver": // Only a Mix has this.
+		o.mark(ctx, checker.Forget, site, s.ID)
+		o.mark(ctx, checker.Undelete, site, s.ID)
 	case "undelete":
 		o.undo(ctx, checker.Undelete, site, &o.forgotten)
 	case "hold":

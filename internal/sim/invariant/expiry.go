@@ -33,6 +33,8 @@ type revival struct {
 	// era is the author's, and members those that it counted.
 	era     *era
 	members map[string]bool
+	// changes is how often the author had been retired or added by then.
+	changes int
 	// witnesses are the sites that heard of it before the author was rolled back, or they knew it to be retired.
 	witnesses map[*site]*era
 	// binding is false if it may rest on a request that was lost with its site.
@@ -68,7 +70,7 @@ func (w *Watcher) judgeExpiry(s *site, before *state, written []*record.Record) 
 	}
 	for _, revivals := range w.revivals {
 		for _, r := range revivals {
-			if s.vector.Has(r.at) && r.author.era == r.era && s.members[r.author.name()] && w.inGoodStanding(s) {
+			if s.vector.Has(r.at) && r.author.era == r.era && !slices.ContainsFunc(w.changes[r.author.name()][r.changes:], s.vector.Has) && w.inGoodStanding(s) {
 				r.witnesses[s] = s.era
 			}
 		}
@@ -107,7 +109,7 @@ func (w *Watcher) inGoodStanding(s *site) bool {
 
 // judgeRevival demands that no member has freed a snapshot that a site undeletes or holds.
 func (w *Watcher) judgeRevival(s *site, id record.ID, at record.Dot) {
-	r := &revival{at: at, author: s, era: s.era, members: s.members, witnesses: map[*site]*era{}}
+	r := &revival{at: at, author: s, era: s.era, members: s.members, changes: len(w.changes[s.name()]), witnesses: map[*site]*era{}}
 	r.binding = w.inGoodStanding(s) && !w.forgetful() && !slices.ContainsFunc(w.revivals[id], func(earlier *revival) bool {
 		return !earlier.binding || earlier.author.era != earlier.era || len(w.changes[earlier.author.name()]) > 0
 	})
