@@ -135,9 +135,11 @@ type catch struct {
 	node *program
 	step
 	released chan struct{}
+	// linger has it wait for an instant after its release, so that a fault can strike first.
+	linger bool
 }
 
-// release lets the goroutine go on. It has not acted until the caller next waits for a time.
+// release lets the goroutine go on.
 func (c *catch) release() {
 	if c != nil {
 		close(c.released)
@@ -149,11 +151,13 @@ func (s *sniper) hold(ctx context.Context, site int, within time.Duration, match
 	sprung := make(chan struct{})
 	defer s.lay(site, func(p *program, at *tally) {
 		if caught == nil && match(p, at) {
-			caught = &catch{p, at.step, make(chan struct{})}
+			caught = &catch{node: p, step: at.step, released: make(chan struct{})}
 			s.w.say("%s is at %v", p.name, at.step)
 			close(sprung)
 			p.site.stall(at.step, func() { <-caught.released })
-			time.Sleep(time.Nanosecond)
+			if caught.linger {
+				time.Sleep(time.Nanosecond)
+			}
 		}
 	})()
 	select {
@@ -164,17 +168,13 @@ func (s *sniper) hold(ctx context.Context, site int, within time.Duration, match
 	return caught
 }
 
-// holdAny holds a goroutine before whichever step.
-func (s *sniper) holdAny(ctx context.Context, site int) *catch {
-	return s.hold(ctx, site, aimFor, func(_ *program, at *tally) bool { return s.hits(at, 1) })
-}
-
-// aim waits for a node to be about to act, and returns it, or else nil.
+// aim waits for a node to be about to act, and returns it, or else nil. It has not acted until the caller next waits for a time.
 func (s *sniper) aim(ctx context.Context, site int) *program {
-	caught := s.holdAny(ctx, site)
+	caught := s.hold(ctx, site, aimFor, func(_ *program, at *tally) bool { return s.hits(at, 1) })
 	if caught == nil {
 		return nil
 	}
+	caught.linger = true
 	caught.release()
 	return caught.node
 }
