@@ -128,7 +128,7 @@ func expiry(d dice, p *Plan) {
 	p.Operations = slices.Concat(d.some(50, "policy", "gc", "restore", "undelete"), d.some(20, "seed", "quota"), []string{"rotate", "regret", "forget"})
 	p.Moves = []string{"restore", "forget", "forget"}
 	p.Faults = d.some(25, "roll-back", "roll-back", "roll-back", "destroy-site", "kill-site", "rot-site", "bad-sectors-site")
-	p.Disturbances = d.some(40, "cut-site", "cut-site", "starve", "starve", "overtake", "lag", "pause-host")
+	p.Disturbances = d.some(40, "cut-site", "cut-site", "starve", "starve", "cut-node", "cut-node", "overtake", "lag", "pause-host")
 }
 
 // membership is expiry while sites are added, retired and taken back.

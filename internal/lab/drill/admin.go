@@ -39,12 +39,17 @@ func (l *lane) throttle(ctx context.Context) error {
 func (l *lane) retire(ctx context.Context) error {
 	others := slices.DeleteFunc(slices.Clone(l.mesh.Sites), func(s *mesh.Site) bool { return s == l.site })
 	judge, sponsor, unaware := pick(l.rng, others), pick(l.rng, others), !oneIn(l.rng, 3) && l.network != nil
+	apart, hesitation := l.site, time.Duration(0)
+	if l.Simulator != nil { // It may as well be the operator's own site that is cut off.
+		apart, hesitation = pick(l.rng, []*mesh.Site{l.site, judge}), l.outage()
+	}
 	return l.take(ctx, step{
 		Event: wholeSite(checker.Retired),
 		hold:  l.outage() + 3*trash,
 		strike: func() error {
 			if unaware {
-				l.network.Partition(l.site.Index)
+				l.network.Partition(apart.Index)
+				sleep(ctx, hesitation)
 			}
 			return l.insist(ctx, judge, "site", "retire", l.site.Name, "--force")
 		},

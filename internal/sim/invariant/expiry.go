@@ -11,9 +11,9 @@ import (
 // expiry is what the sites have said about the lives of snapshots.
 type expiry struct {
 	revivals map[record.ID][]*revival
-	// datasets holds the dataset of each life, and manual those in which an operator has forgotten a snapshot.
-	datasets map[record.Dot]catalog.DatasetName
-	manual   map[catalog.DatasetName]bool
+	lives    map[record.Dot]life
+	// manual holds the datasets in which an operator has forgotten a snapshot.
+	manual map[catalog.DatasetName]bool
 	// changes holds, for each site, the records that retire or add it.
 	changes    map[string][]record.Dot
 	rolledBack bool
@@ -21,7 +21,7 @@ type expiry struct {
 
 func newExpiry() expiry {
 	return expiry{
-		revivals: map[record.ID][]*revival{}, datasets: map[record.Dot]catalog.DatasetName{},
+		revivals: map[record.ID][]*revival{}, lives: map[record.Dot]life{},
 		manual: map[catalog.DatasetName]bool{}, changes: map[string][]record.Dot{},
 	}
 }
@@ -36,9 +36,21 @@ type revival struct {
 	// changes is how often the author had been retired or added by then.
 	changes int
 	// witnesses are the sites that heard of it before the author was rolled back, or they knew it to be retired.
-	witnesses map[*site]*era
+	witnesses map[*site]witness
 	// binding is false if it may rest on a request that was lost with its site.
 	binding bool
+}
+
+// witness is a site as it was when it vouched for a revival.
+type witness struct {
+	era     *era
+	changes int
+}
+
+// life is the reason for which a commit, an undelete or a hold keeps a snapshot.
+type life struct {
+	id      record.ID
+	dataset catalog.DatasetName
 }
 
 func datasetOf(s *record.Snapshot) catalog.DatasetName {
@@ -49,19 +61,17 @@ func datasetOf(s *record.Snapshot) catalog.DatasetName {
 func (w *Watcher) judgeExpiry(s *site, before *state, written []*record.Record) {
 	for _, r := range written {
 		w.noteRecord(s, r)
-	}
-	for id, e := range s.snapshots {
-		delete(s.freed, id)
-		name := datasetOf(&e.Snapshot)
-		if newest, some := s.newest[name]; e.Listed && (!some || newest.Compare(&e.Snapshot) < 0) {
-			s.newest[name] = e.Snapshot
+		for _, born := range r.Body.Release {
+			w.judgeRelease(s, before.snapshots[w.lives[born].id])
 		}
+	}
+	for id := range s.snapshots {
+		delete(s.freed, id)
 	}
 	for id, old := range before.snapshots {
 		e := s.snapshots[id]
 		if !old.Released && (e == nil || e.Released) {
 			s.released[id] = true
-			w.judgeRelease(s, old)
 		}
 		if e == nil {
 			s.freed[id] = true
@@ -70,8 +80,8 @@ func (w *Watcher) judgeExpiry(s *site, before *state, written []*record.Record) 
 	}
 	for _, revivals := range w.revivals {
 		for _, r := range revivals {
-			if s.vector.Has(r.at) && r.author.era == r.era && !slices.ContainsFunc(w.changes[r.author.name()][r.changes:], s.vector.Has) && w.inGoodStanding(s) {
-				r.witnesses[s] = s.era
+			if s.vector.Has(r.at) && r.author.era == r.era && !w.knowsOfChange(s, r.author, r.changes) && w.inGoodStanding(s) {
+				r.witnesses[s] = witness{s.era, len(w.changes[s.name()])}
 			}
 		}
 	}
@@ -83,14 +93,14 @@ func (w *Watcher) noteRecord(s *site, r *record.Record) {
 		encoded = r.Body.Revive.Snapshot
 	}
 	if snapshot, err := record.DecodeSnapshot(encoded); err == nil {
-		w.datasets[r.At] = datasetOf(&snapshot)
+		w.lives[r.At] = life{snapshot.ID(), datasetOf(&snapshot)}
 		if r.Body.Revive != nil {
 			w.judgeRevival(s, snapshot.ID(), r.At)
 		}
 	}
 	for _, e := range r.Body.Expire {
 		if e.Successor.IsZero() {
-			w.manual[w.datasets[e.Life]] = true
+			w.manual[w.lives[e.Life].dataset] = true
 		}
 	}
 	changed := r.Body.Retire
@@ -107,9 +117,14 @@ func (w *Watcher) inGoodStanding(s *site) bool {
 	return s.members[s.name()] && !slices.ContainsFunc(w.changes[s.name()], func(at record.Dot) bool { return !s.vector.Has(at) })
 }
 
+// knowsOfChange reports whether a site has heard that another was retired or added, after the first so many times.
+func (w *Watcher) knowsOfChange(s, of *site, after int) bool {
+	return slices.ContainsFunc(w.changes[of.name()][after:], s.vector.Has)
+}
+
 // judgeRevival demands that no member has freed a snapshot that a site undeletes or holds.
 func (w *Watcher) judgeRevival(s *site, id record.ID, at record.Dot) {
-	r := &revival{at: at, author: s, era: s.era, members: s.members, changes: len(w.changes[s.name()]), witnesses: map[*site]*era{}}
+	r := &revival{at: at, author: s, era: s.era, members: s.members, changes: len(w.changes[s.name()]), witnesses: map[*site]witness{}}
 	r.binding = w.inGoodStanding(s) && !w.forgetful() && !slices.ContainsFunc(w.revivals[id], func(earlier *revival) bool {
 		return !earlier.binding || earlier.author.era != earlier.era || len(w.changes[earlier.author.name()]) > 0
 	})
@@ -129,12 +144,17 @@ func (w *Watcher) boundElsewhere(s *site, id record.ID) bool {
 	return s.forgotten[id] || len(w.changes[s.name()]) > 0
 }
 
-// judgeRelease demands that a site lets go of what a policy has expired only once it has had something later.
+// judgeRelease demands that a site lets go of what a policy has expired only while it offers something later.
 func (w *Watcher) judgeRelease(s *site, e *catalog.Entry) {
-	name := datasetOf(&e.Snapshot)
-	if newest := s.newest[name]; e.Listed && !w.manual[name] && !w.boundElsewhere(s, e.ID) && newest.ID() == e.ID {
-		w.Violate(checker.Kept, "%s has released snapshot %.16s, and has no later one of %s in its place", s.name(), e.ID, name.Host)
+	if e == nil || !e.Listed || !e.Expired || w.manual[datasetOf(&e.Snapshot)] {
+		return
 	}
+	for _, later := range s.snapshots {
+		if later.Visible() && datasetOf(&later.Snapshot) == datasetOf(&e.Snapshot) && later.Snapshot.Compare(&e.Snapshot) > 0 {
+			return
+		}
+	}
+	w.Violate(checker.Kept, "%s has released snapshot %.16s, and has no later one of %s in its place", s.name(), e.ID, e.Snapshot.Host)
 }
 
 // judgeFree demands that a site frees no snapshot that is pinned, or of whose revival it has not heard.
@@ -148,9 +168,9 @@ func (w *Watcher) judgeFree(s *site, id record.ID) {
 		if !r.binding || w.forgetful() || s.vector.Has(r.at) || !r.members[s.name()] || !w.inGoodStanding(s) {
 			continue
 		}
-		for witness, era := range r.witnesses {
-			if witness.era == era && s.members[witness.name()] {
-				w.Violate(checker.Kept, "%s has freed snapshot %.16s, of whose undelete or hold at %s only %s has heard", s.name(), id, r.author.name(), witness.name())
+		for other, was := range r.witnesses {
+			if other.era == was.era && s.members[other.name()] && !w.knowsOfChange(s, other, was.changes) {
+				w.Violate(checker.Kept, "%s has freed snapshot %.16s, of whose undelete or hold at %s only %s has heard", s.name(), id, r.author.name(), other.name())
 			}
 		}
 	}

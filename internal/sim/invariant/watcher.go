@@ -67,8 +67,6 @@ type era struct {
 	begun map[record.Key]time.Time
 	// guards holds the pins that began before their snapshots' release.
 	guards map[record.Key]record.ID
-	// newest holds, for each dataset, the last snapshot of all that the site has listed.
-	newest map[catalog.DatasetName]record.Snapshot
 	// freed holds the snapshots that have left the catalog, and not come back.
 	freed map[record.ID]bool
 	// left holds when each disk ceased to be a member's.
@@ -107,7 +105,7 @@ func newEra() *era {
 	return &era{
 		state: &state{listing: &listing{}}, table: newTable(), pending: map[record.ID]uint64{},
 		begun: map[record.Key]time.Time{}, guards: map[record.Key]record.ID{},
-		newest: map[catalog.DatasetName]record.Snapshot{}, freed: map[record.ID]bool{}, left: map[uint64]time.Time{},
+		freed: map[record.ID]bool{}, left: map[uint64]time.Time{},
 	}
 }
 
