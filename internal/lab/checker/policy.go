@@ -27,6 +27,9 @@ func (j *judge) checkPolicies(quiet *Event) {
 	if len(j.faults(anywhere, upTo(quiet), Skewed)) > 0 {
 		return
 	}
+	if !slices.ContainsFunc(j.Sites, func(site string) bool { return len(j.faults(site, upTo(quiet), SiteWiped)) == 0 }) {
+		return // Every site may have lost the successors of what stays in its trash.
+	}
 	for host, policy := range j.policies {
 		snapshots := j.byHost[host]
 		if slices.ContainsFunc(snapshots, func(s *snapshot) bool { return len(s.begun(Forget, quiet.End)) > 0 }) {
