@@ -36,6 +36,9 @@ type step struct {
 
 func (s step) String() string { return fmt.Sprintf("%v for %s", s.Point, s.activity) }
 
+// own reports whether the step is in its activity's own package.
+func (s step) own() bool { return path.Base(path.Dir(s.File)) == s.activity }
+
 // activityOfCaller returns the outermost activity on the stack.
 func activityOfCaller() string {
 	pcs := make([]uintptr, 128)
@@ -133,7 +136,7 @@ func (s *sniper) lay(site int, spring func(*program, *tally)) (remove func()) {
 // catch is a goroutine of a node that is being held before a step.
 type catch struct {
 	node *program
-	step
+	*tally
 	released chan struct{}
 	// linger has it wait for an instant after its release, so that a fault can strike first.
 	linger bool
@@ -151,7 +154,7 @@ func (s *sniper) hold(ctx context.Context, site int, within time.Duration, match
 	sprung := make(chan struct{})
 	defer s.lay(site, func(p *program, at *tally) {
 		if caught == nil && match(p, at) {
-			caught = &catch{node: p, step: at.step, released: make(chan struct{})}
+			caught = &catch{node: p, tally: at, released: make(chan struct{})}
 			s.w.say("%s is at %v", p.name, at.step)
 			close(sprung)
 			p.site.stall(at.step, func() { <-caught.released })

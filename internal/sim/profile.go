@@ -22,7 +22,7 @@ type profile struct {
 func profiles() []profile {
 	return []profile{
 		{"everything", 3, everything},
-		{"collection", 14, collection},
+		{"collection", 20, collection},
 		{"leadership", 6, leadership},
 		{"storage", 5, storage},
 		{"expiry", 7, expiry},
@@ -85,7 +85,7 @@ func everything(d dice, p *Plan) {
 // small starts a plan with little data, and few checks but the invariants.
 func small(d dice, p *Plan, sites int) {
 	p.Sites, p.Nodes, p.Small, p.Unaudited = sites, 3, true, true
-	p.Slowness, p.Disturbers = sites*pick(d, 1, 2), pick(d, 1, 2, 3)
+	p.Slowness, p.Disturbers = sites*pick(d, 1, 2), pick(d, 1, 1, 2, 3)
 	p.OldestCopy, p.KeepLast = pick(d, 5*time.Second, 15*time.Second), pick(d, 1, 1, 2)
 }
 

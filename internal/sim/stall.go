@@ -3,7 +3,7 @@ package sim
 import (
 	"context"
 	"math/rand/v2"
-	"path"
+	"slices"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/lab/checker"
@@ -38,13 +38,13 @@ func (h *hardware) overtake(ctx context.Context, site int) {
 		resume = first.node.stop()
 	}
 	// The second is any step of the same work, the next time that it comes, or else any at all a while later.
-	rival := h.steps[first.activity][rand.N(len(h.steps[first.activity]))]
+	rival := h.rivalOf(first.tally)
 	match := func(_ *program, at *tally) bool { return at == rival }
 	if rand.N(4) == 0 {
 		wait.Sleep(ctx, aWhile())
 		match = func(_ *program, at *tally) bool { return h.hits(at, 1) }
 	}
-	second := h.hold(ctx, site, 2*aimFor, match)
+	second := h.hold(ctx, site, 3*aimFor/2, match)
 	// The node of the second goes on, since the first may need it.
 	defer second.release()
 	first.release()
@@ -52,6 +52,16 @@ func (h *hardware) overtake(ctx context.Context, site int) {
 	if second != nil {
 		wait.Sleep(ctx, rand.N(time.Second))
 	}
+}
+
+// rivalOf chooses a step that the same activity takes about as often as the given one, or more. Mostly
+// it is in the activity's own package, since the many steps below one call are all the same moment to that.
+func (h *hardware) rivalOf(first *tally) *tally {
+	anywhere := rand.N(4) == 0
+	rivals := slices.DeleteFunc(slices.Clone(h.steps[first.activity]), func(other *tally) bool {
+		return other != first && (2*other.passes < first.passes || !anywhere && !other.own())
+	})
+	return rivals[rand.N(len(rivals))]
 }
 
 // lag holds up single goroutines just before they act, while the rest of their node goes on.
@@ -74,7 +84,7 @@ func (h *hardware) suspend(site int, activity string) (resume func()) {
 	resumed, percent, held := make(chan struct{}), []int{10, 30, 100}[rand.N(3)], map[*tally]bool{}
 	remove := h.lay(site, func(_ *program, at *tally) {
 		// Not further down, where it may hold locks that the others need.
-		if at.activity != activity || path.Base(path.Dir(at.File)) != activity {
+		if at.activity != activity || !at.own() {
 			return
 		}
 		if _, decided := held[at]; !decided {

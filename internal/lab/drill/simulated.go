@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -50,7 +51,8 @@ func (l *lane) disturbers() (actors []actor) {
 }
 
 func (l *lane) disturber(rng *rand.Rand) actor {
-	return actor{rng, 500 * time.Millisecond, 5 * time.Second, func(ctx context.Context) error {
+	// However many there are, the site has about as much peace.
+	return actor{rng, 200 * time.Millisecond, cmp.Or(time.Duration(l.Disturbers)*2*time.Second, 6*time.Second), func(ctx context.Context) error {
 		l.disturbing.RLock()
 		defer l.disturbing.RUnlock()
 		if unborn := l.unborn.Load(); unborn != nil && unborn.Site == l.site.Name || l.history.Now() > l.Duration {
