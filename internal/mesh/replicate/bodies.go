@@ -123,10 +123,13 @@ func (c *bodies) drop(ids ...segment.ID) {
 
 // crowded reports that bodies are made faster than the links take them, so
 // that one made now would be dropped before it is asked for.
-func (c *bodies) crowded() bool {
+func (c *bodies) crowded() bool { return c.waiting() > buffer.Budget(c.budget)*3/4 }
+
+// waiting returns the weight of the bodies that nobody has asked for yet.
+func (c *bodies) waiting() int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.unread > buffer.Budget(c.budget)*3/4
+	return c.unread
 }
 
 func (c *bodies) expire(now time.Time) {

@@ -37,8 +37,8 @@ type uploadPart struct {
 }
 
 // cutUpload cuts an upload's new blocks into segments. like gives each chunk's delta bases.
-// Blocks that are mostly of later chunks get segments of their own.
-func cutUpload(blocks []block.Block, like map[chunk.Name][]chunk.Name, later []chunk.Name) []uploadPart {
+// Blocks that are mostly of later chunks get segments of their own. Those of noise may have up to largest bytes.
+func cutUpload(blocks []block.Block, like map[chunk.Name][]chunk.Name, later []chunk.Name, largest int) []uploadPart {
 	isLater := map[chunk.Name]bool{}
 	for _, name := range later {
 		isLater[name] = true
@@ -60,12 +60,12 @@ func cutUpload(blocks []block.Block, like map[chunk.Name][]chunk.Name, later []c
 		}
 	}
 	if total < leastLater {
-		return cutBlocks(blocks, like, false)
+		return cutBlocks(blocks, like, false, largest)
 	}
-	return append(cutBlocks(now, like, false), cutBlocks(deferrable, like, true)...)
+	return append(cutBlocks(now, like, false, largest), cutBlocks(deferrable, like, true, segmentSize)...)
 }
 
-func cutBlocks(blocks []block.Block, like map[chunk.Name][]chunk.Name, later bool) (parts []uploadPart) {
+func cutBlocks(blocks []block.Block, like map[chunk.Name][]chunk.Name, later bool, largest int) (parts []uploadPart) {
 	expected := func(b block.Block) int {
 		if b.Uncompressed {
 			return expectedSize(b.Size()/2, like[b.Chunks[0].Name])
@@ -75,12 +75,16 @@ func cutBlocks(blocks []block.Block, like map[chunk.Name][]chunk.Name, later boo
 		}
 		return expectedSize(len(b.Encoded), like[b.Chunks[0].Name])
 	}
-	// Equal parts leave no small remainder.
-	total := 0
+	left, noise := 0, 0
 	for _, b := range blocks {
-		total += expected(b)
+		left += expected(b)
+		if !b.Uncompressed && len(b.Encoded) >= b.Size() && len(like[b.Chunks[0].Name]) == 0 {
+			noise += len(b.Encoded)
+		}
 	}
-	share := total / max(1, (total+segmentSize/2)/segmentSize)
+	if !nearlyAll(noise, left) {
+		largest = segmentSize
+	}
 
 	var cut segment.Builder
 	first, size := 0, 0
@@ -89,9 +93,9 @@ func cutBlocks(blocks []block.Block, like map[chunk.Name][]chunk.Name, later boo
 			cut.Add(c.Name, len(c.Data), like[c.Name])
 		}
 		size += expected(b)
-		if size >= share || i == len(blocks)-1 {
+		if size >= nextCut(left, largest) || i == len(blocks)-1 {
 			parts = append(parts, uploadPart{want{cut.Take(), size}, blocks[first : i+1], later})
-			first, size = i+1, 0
+			first, size, left = i+1, 0, left-size
 		}
 	}
 	return parts

@@ -11,11 +11,7 @@ import (
 )
 
 // Unread is the weight of the node's bodies that no site has asked for.
-func (r *Replicator) Unread() int {
-	r.bodies.mu.Lock()
-	defer r.bodies.mu.Unlock()
-	return r.bodies.unread
-}
+func (r *Replicator) Unread() int { return r.bodies.waiting() }
 
 // OccupyOldEncoders takes all of them until free is called.
 func (r *Replicator) OccupyOldEncoders() (free func()) {

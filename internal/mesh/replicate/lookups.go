@@ -14,6 +14,9 @@ import (
 // its bytes do. So while a link has work for a good while, its next segments wait gatherFor to share one.
 const gatherFor = 80 * time.Millisecond
 
+// midst is how far from both ends of a stretch of work a short wait costs nothing.
+const midst = 1500 * time.Millisecond
+
 // sharedLookup is the names of several segments, and once done is closed what the site holds of them.
 type sharedLookup struct {
 	names    []chunk.Name
@@ -26,7 +29,10 @@ type sharedLookup struct {
 func (d *director) joinLookup(f schedule.Fetch, order *fetchOrder) (await func(context.Context)) {
 	link := d.queue.Link(f.From.Site).Stats()
 	queued := schedule.TimeFor(link.Asked-int64(f.Size), link.Speed)
-	if f.Inline || f.Ticket != 0 || f.Failures > 0 || len(order.Segment.Bases) > 0 || link.Rate == 0 || queued < 2*link.Trip+gatherFor {
+	deep := queued >= 2*link.Trip+gatherFor
+	// A link that has asked for all that it can get loses nothing either, in the midst of the site's work.
+	slack := link.Owed == link.Asked && time.Since(d.thrift.began) > midst && d.queue.Drain() > midst
+	if f.Inline || f.Ticket != 0 || f.Failures > 0 || len(order.Segment.Bases) > 0 || link.Rate == 0 || !deep && !slack {
 		return func(context.Context) {}
 	}
 	if d.lookup == nil {

@@ -1,0 +1,45 @@
+package replicate
+
+import "time"
+
+// A segment costs several calls at each site, which come to half of what a mebibyte of noise costs there.
+// So while the links are fast and far behind, a long stretch of noise is cut into larger ones.
+const (
+	// A segment may take longestSegment on a site's slowest link, and have up to largestSegment bytes.
+	longestSegment, largestSegment = 170 * time.Millisecond, 4 << 20
+	// leastBehind is the bytes that must wait at a node for the links to count as far behind.
+	leastBehind = 8 << 20
+)
+
+// welcomeSize returns the largest segment that this site wants. It needs the director's mutex.
+func (d *director) welcomeSize() int {
+	size := float64(largestSegment)
+	for _, site := range d.holders.listening {
+		link := d.queue.Link(site).Stats()
+		size = min(size, min(link.Rate, link.Speed)*longestSegment.Seconds())
+	}
+	return int(size)
+}
+
+// largestCut returns the size up to which an upload's noise may now be cut.
+func (r *Replicator) largestCut() int {
+	size := largestSegment
+	if r.bodies.waiting() < leastBehind {
+		return segmentSize
+	}
+	for _, p := range r.peers.all() {
+		p.outbox.mu.Lock()
+		size = min(size, p.outbox.last.Welcome)
+		p.outbox.mu.Unlock()
+	}
+	return max(size, segmentSize)
+}
+
+// nextCut returns the size of the next segment of so many bytes. An upload ends
+// in small ones whatever the largest is, so that the links can end a night together.
+func nextCut(left, largest int) int {
+	if half := min(left/2, largest); half > segmentSize {
+		return half
+	}
+	return left / max(1, (left+segmentSize/2)/segmentSize) // Equal parts leave no small remainder.
+}
