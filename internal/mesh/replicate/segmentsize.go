@@ -1,24 +1,29 @@
 package replicate
 
-import "time"
+import (
+	"time"
+
+	"github.com/meshvault/meshvault/internal/mesh/schedule"
+)
 
 // A segment costs several calls at each site, which come to half of what a mebibyte of noise costs there.
 // So while the links are fast and far behind, a long stretch of noise is cut into larger ones.
 const (
-	// A segment may take longestSegment on a site's slowest link, and have up to largestSegment bytes.
-	longestSegment, largestSegment = 170 * time.Millisecond, 4 << 20
+	// A segment may take longestSegment on a site's fastest link, and have up to largestSegment bytes.
+	longestSegment, largestSegment = 100 * time.Millisecond, 4 << 20
 	// leastBehind is the bytes that must wait at a node for the links to count as far behind.
 	leastBehind = 8 << 20
 )
 
 // welcomeSize returns the largest segment that this site wants. It needs the director's mutex.
 func (d *director) welcomeSize() int {
-	size := float64(largestSegment)
+	rate := 0.0
 	for _, site := range d.holders.listening {
-		link := d.queue.Link(site).Stats()
-		size = min(size, min(link.Rate, link.Speed)*longestSegment.Seconds())
+		if link := d.queue.Link(site).Stats(); link.Rate > 0 {
+			rate = max(rate, link.Speed)
+		}
 	}
-	return int(size)
+	return int(min(schedule.Tighter(rate, siteCap(*d.limits.Load(), d.site))*longestSegment.Seconds(), largestSegment))
 }
 
 // largestCut returns the size up to which an upload's noise may now be cut.
