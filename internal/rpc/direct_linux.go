@@ -75,6 +75,13 @@ func setLowWater(fd uintptr, bytes int) bool {
 	return errno == 0
 }
 
+// tcpOption reads what the kernel knows of a connection. That is asked for with every few writes.
+func tcpOption[T unix.TCPInfo | unix.TCPBBRInfo](fd uintptr, option uintptr) (value T, ok bool) {
+	size := uint32(unsafe.Sizeof(value))
+	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, option, uintptr(unsafe.Pointer(&value)), uintptr(unsafe.Pointer(&size)), 0) //nolint:gosec // as package syscall does
+	return value, errno == 0
+}
+
 func (c *directConn) Write(p []byte) (written int, err error) {
 	var errno syscall.Errno
 	err = c.raw.Write(func(fd uintptr) bool {

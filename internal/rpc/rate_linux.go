@@ -10,7 +10,7 @@ import (
 // a connection's data, or zero if that is unknown. No wait for a processor is part of it.
 func deliveryRate(c net.Conn) (rate uint64) {
 	control(c, func(socket uintptr) {
-		if info, err := unix.GetsockoptTCPInfo(int(socket), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+		if info, ok := tcpOption[unix.TCPInfo](socket, unix.TCP_INFO); ok {
 			rate = info.Delivery_rate
 		}
 	})

@@ -37,7 +37,7 @@ func dropWhenSilent(socket uintptr) {
 // roundTrips returns the shortest that a connection has seen and the mean of its latest, or zeros if they are unknown.
 func roundTrips(c net.Conn) (least, lately time.Duration) {
 	control(c, func(socket uintptr) {
-		if info, err := unix.GetsockoptTCPInfo(int(socket), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+		if info, ok := tcpOption[unix.TCPInfo](socket, unix.TCP_INFO); ok {
 			least, lately = time.Duration(info.Min_rtt)*time.Microsecond, time.Duration(info.Rtt)*time.Microsecond
 		}
 	})
@@ -135,12 +135,12 @@ func govern(c net.Conn, bulk bool) (beforeWrite func()) {
 // apply reviews a socket, and reports whether it has much on its way.
 func (g *governor) apply(fd int) (busy bool) {
 	const gainOfOne = 256
-	tcp, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
+	tcp, ok := tcpOption[unix.TCPInfo](uintptr(fd), unix.TCP_INFO)
+	if !ok {
 		return false
 	}
-	bbr, err := unix.GetsockoptTCPCCBBRInfo(fd, unix.IPPROTO_TCP, unix.TCP_CC_INFO)
-	if err != nil || bbr.Pacing_gain == 0 { // It is all zeros under Reno or CUBIC.
+	bbr, ok := tcpOption[unix.TCPBBRInfo](uintptr(fd), unix.TCP_CC_INFO)
+	if !ok || bbr.Pacing_gain == 0 { // It is all zeros under Reno or CUBIC.
 		return false
 	}
 	now := sending{
