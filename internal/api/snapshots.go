@@ -32,6 +32,8 @@ type SnapshotsRequest struct {
 	Host, Dataset string
 	// After is empty, or the Next of the page before.
 	After []byte
+	// Complete has a site that is rebuilding refuse, which spares the caller a call to Completeness.
+	Complete bool
 }
 
 // SnapshotsResponse is one page. Next is empty on the last.

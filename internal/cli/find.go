@@ -152,7 +152,7 @@ func (r *findRun) candidates(ctx context.Context) (list []*chosen, err error) {
 	err = r.listAt(ctx, func(site *client.Site) error {
 		list = nil
 		r.widen(ctx, site)
-		for info, err := range r.list(ctx, site, req) {
+		for info, err := range r.list(ctx, site, req, false) {
 			if err != nil {
 				return err
 			}

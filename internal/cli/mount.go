@@ -29,7 +29,7 @@ They are under ids/, snapshots/, hosts/, datasets/ and tags/. Only what is read 
 			return a.listAt(cmd.Context(), func(site *client.Site) error {
 				cfg.Dir, cfg.Source = args[0], site.Source
 				cfg.Snapshots = func(ctx context.Context) iter.Seq2[api.SnapshotInfo, error] {
-					return among.list(ctx, site, req)
+					return among.list(ctx, site, req, false)
 				}
 				cfg.Ready = func() {
 					_ = a.result(map[string]string{"mounted": cfg.Dir, "site": site.Name}, // The mount works without this line.

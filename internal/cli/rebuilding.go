@@ -11,25 +11,33 @@ import (
 // listAt runs do, which reads the catalog, at the first site that is not
 // rebuilding. If there is none, it uses one that is, and says so.
 func (a *app) listAt(ctx context.Context, do func(*client.Site) error) error {
+	return a.preferComplete(ctx, func(site *client.Site, complete bool) error {
+		if complete {
+			if caveat, err := client.Call(ctx, site, api.Completeness, nil); err != nil {
+				return err
+			} else if caveat.Rebuilding != "" {
+				return rpc.Errorf(rpc.Rebuilding, "%s", caveat.Rebuilding)
+			}
+		}
+		return do(site)
+	})
+}
+
+// preferComplete is listAt for a do that itself fails as Rebuilding if it is to be complete and can't be.
+func (a *app) preferComplete(ctx context.Context, do func(site *client.Site, complete bool) error) error {
 	var rebuilding *client.Site
 	err := a.atSite(func(site *client.Site) error {
-		caveat, err := client.Call(ctx, site, api.Completeness, nil)
-		if err != nil {
-			return err
-		}
-		if caveat.Rebuilding == "" {
-			return do(site)
-		}
-		if rebuilding == nil {
+		err := do(site, true)
+		if rebuilding == nil && rpc.CodeOf(err) == rpc.Rebuilding {
 			rebuilding = site
 		}
-		return rpc.Errorf(rpc.Rebuilding, "%s", caveat.Rebuilding)
+		return err
 	})
 	if rebuilding == nil || rpc.CodeOf(err) != rpc.Rebuilding {
 		return err
 	}
 	a.warnIncomplete(err.Error())
-	return do(rebuilding)
+	return do(rebuilding, false)
 }
 
 func (a *app) warnIncomplete(why string) {

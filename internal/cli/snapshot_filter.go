@@ -66,9 +66,9 @@ func (n *snapshotFilter) latestRequest() (req api.LatestRequest, err error) {
 }
 
 // list yields the snapshots at a site that match req.
-func (n *snapshotFilter) list(ctx context.Context, site *client.Site, req api.LatestRequest) iter.Seq2[api.SnapshotInfo, error] {
+func (n *snapshotFilter) list(ctx context.Context, site *client.Site, req api.LatestRequest, complete bool) iter.Seq2[api.SnapshotInfo, error] {
 	return func(yield func(api.SnapshotInfo, error) bool) {
-		for info, err := range site.Snapshots(ctx, req.Host, req.Dataset) {
+		for info, err := range site.Snapshots(ctx, api.SnapshotsRequest{Host: req.Host, Dataset: req.Dataset, Complete: complete}) {
 			if (err != nil || req.Matches(&info.Snapshot)) && !yield(info, err) {
 				return
 			}

@@ -36,9 +36,9 @@ of its content suddenly replaced) and held.`,
 				return err
 			}
 			var list []*snapshotJSON
-			err = a.listAt(cmd.Context(), func(site *client.Site) error {
+			err = a.preferComplete(cmd.Context(), func(site *client.Site, complete bool) error {
 				list = []*snapshotJSON{}
-				for info, err := range among.list(cmd.Context(), site, req) {
+				for info, err := range among.list(cmd.Context(), site, req, complete) {
 					if err != nil {
 						return err
 					}

@@ -42,6 +42,9 @@ func (f *front) snapshots(ctx context.Context, req *api.SnapshotsRequest) (*api.
 	}
 	resp := &api.SnapshotsResponse{}
 	return resp, f.Group.Read(ctx, func(r kv.Reader) error {
+		if caveat := f.Catalog.Rebuild(r).String(); req.Complete && caveat != "" {
+			return rpc.Errorf(rpc.Rebuilding, "%s", caveat)
+		}
 		for e := range f.Catalog.Visible(r, host, req.Dataset, req.After) {
 			if !mayKnow(ctx, e) {
 				continue // the cursor is the caller's to choose

@@ -14,12 +14,10 @@ import (
 )
 
 // Snapshots yields, page by page, the snapshots that the site can restore.
-// Host and dataset narrow the list unless they are empty.
-func (s *Site) Snapshots(ctx context.Context, host, dataset string) iter.Seq2[api.SnapshotInfo, error] {
+func (s *Site) Snapshots(ctx context.Context, req api.SnapshotsRequest) iter.Seq2[api.SnapshotInfo, error] {
 	return func(yield func(api.SnapshotInfo, error) bool) {
-		var after []byte
-		for {
-			page, err := Call(ctx, s, api.Snapshots, &api.SnapshotsRequest{Host: host, Dataset: dataset, After: after})
+		for req := req; ; {
+			page, err := Call(ctx, s, api.Snapshots, new(req))
 			if err != nil {
 				yield(api.SnapshotInfo{}, err)
 				return
@@ -29,9 +27,10 @@ func (s *Site) Snapshots(ctx context.Context, host, dataset string) iter.Seq2[ap
 					return
 				}
 			}
-			if after = page.Next; len(after) == 0 {
+			if len(page.Next) == 0 {
 				return
 			}
+			req.After = page.Next
 		}
 	}
 }

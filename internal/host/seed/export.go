@@ -181,7 +181,7 @@ func (e *Export) produce(ctx context.Context, packs chan<- sealedPack) error {
 // plan takes one dataset at a time, as the site lists them.
 func (e *Export) plan(ctx context.Context, start func(read)) error {
 	var dataset []api.SnapshotInfo
-	for info, err := range e.From.Snapshots(ctx, "", "") {
+	for info, err := range e.From.Snapshots(ctx, api.SnapshotsRequest{}) {
 		if err != nil {
 			return err
 		}
