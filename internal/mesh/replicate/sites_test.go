@@ -207,6 +207,31 @@ func TestAFullSiteDoesNotFetchWhatItCannotKeep(t *testing.T) {
 	arrives(b, small, large)
 }
 
+func TestASiteWhoseDisksAreFullStopsFetching(t *testing.T) {
+	t.Parallel()
+	_, sites := meshtest.Start(t, meshtest.Options{Sites: 2, Capacity: 64 << 20})
+	a, b := sites[0], sites[1]
+	for seed := uint64(10); b.Lead().Store.Space(t.Context()).TakesCopies(chunkSize) == nil; seed++ {
+		meshtest.Must(t, b.Lead().Store.Write(t.Context(), block.Build(storetest.Chunks(seed, 32, chunkSize))))
+	}
+	var refused atomic.Int64
+	b.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
+		err := handle()
+		if rpc.CodeOf(err) == rpc.Full {
+			refused.Add(1)
+		}
+		return err
+	})
+	a.Save(ofHost("small", noise(1, 8)))
+	b.Eventually("a segment to find no room", func() bool { return refused.Load() > 0 })
+	a.Save(ofHost("large", noise(2, 256)))
+	b.Eventually("the large snapshot to be queued", func() bool { return report(t, b).QueuedBytes > 4<<20 })
+	time.Sleep(500 * time.Millisecond)
+	if moved := received(t, b); moved > 3<<20 {
+		t.Errorf("the full site fetched %d bytes, to drop them", moved)
+	}
+}
+
 func TestADeltaWhoseBaseIsMissingComesPlain(t *testing.T) {
 	_, sites := start(t, 2)
 	a, b := sites[0], sites[1]
