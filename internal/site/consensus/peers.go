@@ -18,7 +18,8 @@ const (
 	probeSpacing = 10 * time.Millisecond
 	// In a site that is idle, or too large for minProbeGap, followers that are both well
 	// probe each other rareFactor times less often, and let the leader watch for them.
-	rareFactor = 10
+	// In a small site that is busy they do so busyFactor times less often.
+	rareFactor, busyFactor = 10, 4
 	// visitorMemory is how long a node that is not a member is probed after it called.
 	visitorMemory = 10 * time.Second
 )
@@ -183,7 +184,7 @@ func (p *peers) pause(vouched bool) (time.Duration, <-chan struct{}) {
 	case p.large():
 		return gap * rareFactor, nil
 	default:
-		return p.activity.pause(gap, gap*rareFactor)
+		return p.activity.pause(gap*busyFactor, gap*rareFactor)
 	}
 }
 
