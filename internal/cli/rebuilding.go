@@ -11,7 +11,7 @@ import (
 // listAt runs do, which reads the catalog, at the first site that is not
 // rebuilding. If there is none, it uses one that is, and says so.
 func (a *app) listAt(ctx context.Context, do func(*client.Site) error) error {
-	return a.preferComplete(ctx, func(site *client.Site, complete bool) error {
+	return a.preferComplete(func(site *client.Site, complete bool) error {
 		if complete {
 			if caveat, err := client.Call(ctx, site, api.Completeness, nil); err != nil {
 				return err
@@ -24,7 +24,7 @@ func (a *app) listAt(ctx context.Context, do func(*client.Site) error) error {
 }
 
 // preferComplete is listAt for a do that itself fails as Rebuilding if it is to be complete and can't be.
-func (a *app) preferComplete(ctx context.Context, do func(site *client.Site, complete bool) error) error {
+func (a *app) preferComplete(do func(site *client.Site, complete bool) error) error {
 	var rebuilding *client.Site
 	err := a.atSite(func(site *client.Site) error {
 		err := do(site, true)

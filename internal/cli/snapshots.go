@@ -36,7 +36,7 @@ of its content suddenly replaced) and held.`,
 				return err
 			}
 			var list []*snapshotJSON
-			err = a.preferComplete(cmd.Context(), func(site *client.Site, complete bool) error {
+			err = a.preferComplete(func(site *client.Site, complete bool) error {
 				list = []*snapshotJSON{}
 				for info, err := range among.list(cmd.Context(), site, req, complete) {
 					if err != nil {

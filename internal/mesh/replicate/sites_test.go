@@ -215,7 +215,7 @@ func TestASiteWhoseDisksAreFullStopsFetching(t *testing.T) {
 		meshtest.Must(t, b.Lead().Store.Write(t.Context(), block.Build(storetest.Chunks(seed, 32, chunkSize))))
 	}
 	var refused atomic.Int64
-	b.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
+	b.Intercept(func(_ context.Context, _ rpc.Request, handle func() error) error {
 		err := handle()
 		if rpc.CodeOf(err) == rpc.Full {
 			refused.Add(1)
