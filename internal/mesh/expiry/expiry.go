@@ -70,6 +70,10 @@ func Commands(c *catalog.Catalog) []consensus.AnyCommand {
 	all := newCommands(c)
 	return []consensus.AnyCommand{
 		all.forget, all.undelete, all.hold, all.unhold, all.tick, all.release, all.restate, all.tidy, all.fresh, all.join, all.retire,
+		consensus.Change("catalog.tidy", func(tx kv.Tx, _ *rpc.Empty) error {
+			c.TidyAsFirstRelease(tx)
+			return nil
+		}),
 	}
 }
 
@@ -94,7 +98,7 @@ func newCommands(c *catalog.Catalog) commands {
 			c.Restate(tx, *expiries)
 			return nil
 		}),
-		tidy: consensus.Change("catalog.tidy", func(tx kv.Tx, _ *rpc.Empty) error {
+		tidy: consensus.Change("catalog.tidy.2", func(tx kv.Tx, _ *rpc.Empty) error {
 			c.Tidy(tx)
 			return nil
 		}),

@@ -67,7 +67,7 @@ func BenchmarkCatchUp(b *testing.B) {
 // to get back a history in which all four committed, forgot and released side by
 // side. It counts how often each record is sent, and the records that the rebuild adds.
 func BenchmarkRebuild(b *testing.B) {
-	const commits, way = 2400, 125 * time.Millisecond // Too few for a checkpoint, which would make runs differ.
+	const commits, way = 2400, 125 * time.Millisecond
 	var sent atomic.Int64
 	var far atomic.Bool
 	m := gossiptest.Start(b, gossiptest.Options{

@@ -57,7 +57,7 @@ type limits struct {
 func New(site string, key ed25519.PrivateKey, configured []record.Site) *Catalog {
 	return &Catalog{
 		Site: site, key: key, configured: configured,
-		limits: limits{batch: 1000, slack: 10_000, events: 1_000_000},
+		limits: limits{batch: 1000, slack: 1000, events: 1_000_000},
 	}
 }
 

@@ -61,6 +61,14 @@ func (c *Catalog) Tidy(tx kv.Tx) {
 	u.finish()
 }
 
+// TidyAsFirstRelease is Tidy for the entries that the first release left in a site's
+// log, which must have the effect that they had. It waited longer with a checkpoint.
+func (c *Catalog) TidyAsFirstRelease(tx kv.Tx) {
+	old := *c
+	old.limits.slack = 10_000
+	old.Tidy(tx)
+}
+
 // wantsCheckpoint reports whether this site should start a checkpoint. One site
 // writes for all, and only after enough has changed to pay for a pass over
 // everything, so the cost of each snapshot is constant.
