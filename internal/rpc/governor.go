@@ -19,7 +19,7 @@ const (
 	headroom, reachedCap = 1.08, 0.97
 	// Until round trips are shortQueue times the least, BBR is kept in its start-up, since its steady state leaves
 	// a few percent of the link unused. Once there is a queue, the cap is then only queuedHeadroom times the rate.
-	queuedHeadroom, shortQueue = 1.02, 1.5
+	queuedHeadroom, shortQueue = 1.02, 1.3
 	// One span of a full link changes its rate only by a step, since acknowledgements come in bunches, and late when the way back has a queue.
 	stepUp, stepDown = 0.02, 0.01
 	// An estimate below forgotten times the link's rate, with no queue, is a trickle's.
@@ -110,7 +110,7 @@ func (g *governor) review(now sending) (restart bool) {
 	due := g.drained && now.at.Sub(g.restarted) >= restartEvery && (now.starting || now.cruising)
 	trickled := !now.queued() && now.estimate < forgotten*g.best
 	alone := g.rate > 0 && short && !now.starting
-	if !due && !alone && !(now.cruising && (now.idle || faster || trickled)) {
+	if !due && !alone && !faster && (!now.cruising || !now.idle && !trickled) {
 		return false
 	}
 	g.restarted, g.best, g.drained = now.at, 0, false

@@ -89,7 +89,7 @@ func TestAShortOverflowSetsTheCapAndAShortQueueKeepsTheStartUp(t *testing.T) {
 		now.resent += 100e3
 		g.review(now)
 		long := g.limit()
-		now.lately, now.starting = testTrip*5/4, false
+		now.lately, now.starting = testTrip*6/5, false
 		restart := g.review(now)
 		if short := g.limit(); restart != bulk || bulk && (short <= 25e6 || short >= long || long > 28e6) || !bulk && long+short > 0 {
 			t.Errorf("with bulk %v, the caps are %d and %d, and restart is %v", bulk, long, short, restart)

@@ -88,6 +88,7 @@ func (d *director) carry(ctx context.Context, f schedule.Fetch, a *attempt, orde
 		if f.Ticket != 0 && !result.Needed {
 			d.pushWasted = time.Now()
 		}
+		d.queue.Link(f.From.Site).Crossed(result.Moved, result.OnLink)
 		d.meter(f.From.Site).total += int64(result.Moved)
 		d.thrift.noteFetch(f.From.Site, d.queue.Link(f.From.Site).Stats(), result.Moved, result.OnLink)
 	}

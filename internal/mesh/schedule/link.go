@@ -124,6 +124,15 @@ func (l *Link) Stats() Stats {
 	return Stats{l.trip, cmp.Or(l.rate, l.best), l.speed(), l.limit.rate, l.waiting.upTo(history) + l.load, l.load}
 }
 
+// Crossed notes how long a segment and its request were on the link. Its rate is
+// at least what that shows, which is all that a link that is never full can tell.
+func (l *Link) Crossed(bytes int, took time.Duration) {
+	const doubt = 10 * time.Millisecond // about the round trip
+	if rate := float64(bytes) / (max(took-l.trip, 0) + doubt).Seconds(); l.trip > doubt && rate > cmp.Or(l.rate, firstRate) {
+		l.rate = rate
+	}
+}
+
 // Soonest returns how long that many bytes would take if they were asked for now, and passed all else.
 func (l *Link) Soonest(now time.Time, bytes int64) time.Duration {
 	return l.roundTrip() + TimeFor(bytes, l.pace(now))

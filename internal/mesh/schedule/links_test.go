@@ -214,3 +214,14 @@ func TestAfterALANTheLinksOfAMeshAreNotGivenTheWholeNightAtOnce(t *testing.T) {
 	}
 	within(t, "the first slow night", night(1.5), night(0.15), 1.15)
 }
+
+func TestALinkThatIsNeverFullShowsMostOfItsRate(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t, 2)
+	m.setRate(0, 1, 400)
+	m.backUp(0, "h", m.data(mib))
+	m.finish()
+	if rate := m.sites[1].Link("0").Stats().Rate; rate < 30e6 || rate > 50e6 {
+		t.Errorf("a link of 50 MB/s has shown %.0f", rate)
+	}
+}

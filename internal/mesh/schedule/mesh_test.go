@@ -41,8 +41,10 @@ type mesh struct {
 	lines [4][4]line
 	sent  [4][4]int
 	// service is how long a sender takes over each segment, side by side.
-	service   time.Duration
-	luck      *rand.Rand
+	service time.Duration
+	luck    *rand.Rand
+	// hung is a snapshot whose plan never comes.
+	hung      record.ID
 	snapshots []*snapshot
 	// parts are all segments by ID.
 	parts map[segment.ID]part
@@ -259,6 +261,9 @@ func (m *mesh) holders(snap *snapshot, to int) (sites []string, reachable bool) 
 func (m *mesh) check(s *site, t *Transfer) {
 	snap, result, took := s.known[t.ID], Result{Outcome: Over}, tick
 	s.checks++
+	if t.ID == m.hung {
+		return
+	}
 	names := 0
 	for i := t.Resume.Skip; i < len(snap.parts) && result.Resume.Skip == 0; i++ {
 		if _, held := s.held[snap.parts[i].ID]; !held {
@@ -311,7 +316,9 @@ func (m *mesh) fetch(s *site, f Fetch) {
 		s.Stored(f.Segment)
 		return
 	}
+	began := m.now
 	r.arrive = func() {
+		s.Link(f.From.Site).Crossed(r.size, m.now.Sub(began)-m.service)
 		delete(s.flying, f.Segment)
 		s.held[id] = struct{}{}
 		s.Fetched(m.now, f.Segment, r.size, m.service)

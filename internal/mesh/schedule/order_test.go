@@ -169,3 +169,17 @@ func TestSnapshotsThatAnEarlyLeadPrecedesWaitForTheNewest(t *testing.T) {
 		t.Error("an older snapshot came before the newest")
 	}
 }
+
+func TestASnapshotThatNeverArrivesHoldsUpNoOtherOfItsDataset(t *testing.T) {
+	t.Parallel()
+	for stuck := range 4 {
+		m := pair(t)
+		var all []*snapshot
+		for range 4 {
+			all = append(all, m.save(0, "h", m.data(1000)))
+		}
+		m.hung = all[stuck].ID
+		m.publish(all...)
+		within(t, fmt.Sprint("all but number ", stuck), m.finish(slices.Concat(all[:stuck], all[stuck+1:])...), stuckTime, 2.2)
+	}
+}

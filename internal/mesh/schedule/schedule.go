@@ -58,8 +58,8 @@ type Scheduler struct {
 	random   *rand.Rand
 	sequence uint64
 	timers   heap[timer]
-	// swept is when sweep last ran, and lastMissed when a snapshot last became pending that had not been offered.
-	lastMissed, swept time.Time
+	// swept and passed are when sweep and passStuck last ran, and lastMissed when a snapshot last became pending that had not been offered.
+	lastMissed, swept, passed time.Time
 
 	byID        map[record.ID]*Transfer
 	byBackup    map[record.Key]*Transfer
@@ -119,6 +119,10 @@ func (s *Scheduler) Tick(now time.Time) {
 	if now.Sub(s.swept) >= sweepEvery {
 		s.swept = now
 		s.sweep(now)
+	}
+	if now.Sub(s.passed) >= stuckTime {
+		s.passed = now
+		s.passStuck()
 	}
 }
 

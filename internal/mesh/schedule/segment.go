@@ -243,7 +243,7 @@ func (s *Scheduler) Fetched(now time.Time, seg *Segment, moved int, overhead tim
 		}
 		l.deliver(now, seg.flight, moved, overhead)
 	}
-	seg.Transfer.moved = now
+	seg.Transfer.moved, seg.Transfer.stuck = now, false
 	s.land(seg, moved)
 }
 

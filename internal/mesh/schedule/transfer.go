@@ -107,6 +107,8 @@ type Transfer struct {
 	// waiting is the expected bytes of those that have not started. moved is when one last started or arrived, or a check ended.
 	waiting int64
 	moved   time.Time
+	// stuck says that nothing has arrived since passStuck saw it wait for a check or a link.
+	stuck bool
 	// names is the weight of those that checks have asked for.
 	names int
 	// budget is the one that those names count against.

@@ -16,9 +16,8 @@ const (
 	// The limit comes into force once the queue has been above the target for onsetSteps,
 	// which is longer than BBR's own probing lasts, and the rate has stopped growing.
 	onsetSteps = 6
-	// A connection that is alone keeps a queue of up to half a round trip. So a shorter one
-	// counts only if the rate has also fallen below sharedRate times its highest.
-	sharedRate = 0.9
+	// That queue must also be above a part in onsetShare of the round trip, which a connection that is alone does not keep.
+	onsetShare = 3
 	// For each step's worth of queue above the target, the limit is cut by proportionalGain
 	// while it lasts, and by integralGain in each step for good.
 	proportionalGain, integralGain = 0.4, 0.1
@@ -72,10 +71,8 @@ func (y *yielder) update(now reading, roundTrip time.Duration) float64 {
 	queue := shortest(y.recent[len(y.recent)-filterProbes:])
 	excess := min(1, (queue-target).Seconds()/step.Seconds())
 
-	shared := shortest(y.recent) > max(target, roundTrip/2) || shortest(y.recent) > target && rate < sharedRate*y.peak
-
 	switch {
-	case y.level == 0 && shared && now.at.Sub(y.grew) > onsetSteps*step/2:
+	case y.level == 0 && shortest(y.recent) > max(target, roundTrip/onsetShare) && now.at.Sub(y.grew) > onsetSteps*step/2:
 		y.level = max(rate, y.peak/2)
 	case y.level == 0:
 	case rate < unusedShare*y.level && longest(y.recent) < target:
