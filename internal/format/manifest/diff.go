@@ -210,6 +210,9 @@ func (d *differ) windows(steps []step[Item], was, now []part, depth int16) []ste
 }
 
 func (d *differ) entries(steps []step[Item], was, now []*Entry, depth int16) ([]step[Item], error) {
+	if len(was) == 0 { // Most entries will take one.
+		steps = slices.Grow(steps, len(now))
+	}
 	likeness := NewLikeness(was)
 	renamed := onlyVanishedDir(was, now)
 	for _, e := range now {

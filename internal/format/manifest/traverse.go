@@ -78,12 +78,12 @@ func (s step[T]) patiently() step[T] {
 func traverse[T any](ctx context.Context, src chunk.Source, steps []step[T], visit func(T) error) error {
 	stack := slices.Clone(steps)
 	slices.Reverse(stack) // the next step is on top
-	usual := 0
+	var r rounds[T]
 	for len(stack) > 0 {
 		top := len(stack) - 1
 		if stack[top].task != nil {
 			var err error
-			if stack, err = unfold(ctx, src, stack, &usual); err != nil {
+			if stack, err = r.unfold(ctx, src, stack); err != nil {
 				return err
 			}
 			continue
@@ -134,40 +134,54 @@ func totalSize(nodes [][]byte) (size int) {
 	return size
 }
 
+// rounds is what one round of a traversal leaves to the next.
+type rounds[T any] struct {
+	// usual is the mean size of the nodes that were read last.
+	usual int
+	// taken is reusable memory for the steps that a round takes off the stack.
+	taken []step[T]
+}
+
 // unfold makes one round: it replaces the tasks nearest the top by their steps.
-// It sets usual to the mean size of the nodes that it read.
-func unfold[T any](ctx context.Context, src chunk.Source, stack []step[T], usual *int) ([]step[T], error) {
-	need, bottom := nextRound(src, stack, *usual)
+func (r *rounds[T]) unfold(ctx context.Context, src chunk.Source, stack []step[T]) ([]step[T], error) {
+	need, bottom := nextRound(src, stack, r.usual)
 	data, err := fetch(ctx, src, need)
 	if err != nil {
 		return nil, err
 	}
 	if len(data) > 0 {
-		*usual = totalSize(data) / len(data)
+		r.usual = totalSize(data) / len(data)
 	}
-	var unfolded []step[T]
-	for _, s := range slices.Backward(stack[bottom:]) {
-		if s.task == nil {
-			unfolded = append(unfolded, s)
-			continue
+	r.taken = append(r.taken[:0], stack[bottom:]...)
+	defer clear(r.taken)
+	// runs has the steps in their order, without another copy of each.
+	runs, count := make([][]step[T], 0, len(r.taken)), 0
+	for i := len(r.taken) - 1; i >= 0; i-- {
+		s, steps := &r.taken[i], r.taken[i:i+1]
+		if s.task != nil {
+			own := data[:len(s.task.need)]
+			data = data[len(own):]
+			if s.task.patient && count >= lookAhead/shareOf(src) {
+				// The next round would not see its steps, and they are ten times the size of their node.
+				steps = []step[T]{s.task.holding(own)}
+			} else if steps, err = s.task.run(own); err != nil {
+				return nil, err
+			}
+			if len(steps) > 0 {
+				steps[len(steps)-1].size += s.size + totalSize(own)
+			}
 		}
-		own := data[:len(s.task.need)]
-		data = data[len(own):]
-		var steps []step[T]
-		if s.task.patient && len(unfolded) >= lookAhead/shareOf(src) {
-			// The next round would not see its steps, and they are ten times the size of their node.
-			steps = []step[T]{s.task.holding(own)}
-		} else if steps, err = s.task.run(own); err != nil {
-			return nil, err
-		}
-		if len(steps) > 0 {
-			steps[len(steps)-1].size += s.size + totalSize(own)
-		}
-		unfolded = append(unfolded, steps...)
+		runs = append(runs, steps)
+		count += len(steps)
 	}
-	slices.Reverse(unfolded)
 	clear(stack[bottom:])
-	return append(stack[:bottom], unfolded...), nil
+	stack = slices.Grow(stack[:bottom], count)
+	for _, steps := range slices.Backward(runs) {
+		for i := len(steps) - 1; i >= 0; i-- {
+			stack = append(stack, steps[i])
+		}
+	}
+	return stack, nil
 }
 
 // fetch is src.Get, asking for each name once.

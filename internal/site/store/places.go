@@ -88,7 +88,9 @@ func (s *Store) locateAny(ctx context.Context, names []chunk.Name, exact bool) (
 	if err != nil {
 		return located{}, err
 	}
-	s.places.noteFound(rest, found)
+	if len(rest) <= maxPlaces/8 { // More would only push each other out.
+		s.places.noteFound(rest, found)
+	}
 	for i := range l.copies {
 		if l.copies[i] == nil {
 			l.copies[i], found.copies = found.copies[0], found.copies[1:]
