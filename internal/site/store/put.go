@@ -7,18 +7,33 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 )
 
-// Lacking returns blocks with only the chunks that the site does not hold
-// durably, each once. It may keep one that the site has just stored.
+// spareShare is the part of a block that is stored again rather than have the rest compressed again.
+const spareShare = 16
+
+// Lacking returns blocks with the chunks that the site does not hold durably, each once. It may
+// keep one that the site has just stored, and a few small ones among those that it lacks.
 func (s *Store) Lacking(ctx context.Context, blocks []block.Block) ([]block.Block, error) {
 	names := block.Names(blocks)
 	presence, err := s.Have(ctx, names, 0)
 	if err != nil {
 		return nil, err
 	}
-	seen := make(map[chunk.Name]bool, len(names))
-	return block.Keep(blocks, func(i int) bool {
-		keep := presence[i].State != Durable && !seen[names[i]]
-		seen[names[i]] = true
-		return keep
-	}), nil
+	seen, keep := make(map[chunk.Name]bool, len(names)), make([]bool, 0, len(names))
+	for _, b := range blocks {
+		first, spare := len(keep), 0
+		for _, c := range b.Chunks {
+			held := presence[len(keep)].State == Durable || seen[c.Name]
+			if held {
+				spare += len(c.Data)
+			}
+			seen[c.Name] = true
+			keep = append(keep, !held)
+		}
+		if spare < b.Size()/spareShare {
+			for i := first; i < len(keep); i++ {
+				keep[i] = true
+			}
+		}
+	}
+	return block.Keep(blocks, func(i int) bool { return keep[i] }), nil
 }
