@@ -70,8 +70,9 @@ func (a *app) backup(ctx context.Context, flags *backupFlags, args []string) (*s
 	if err != nil {
 		return nil, err
 	}
-	defer boundMemory()()
-	defer backup.RationCores(options.Progress)()
+	boundMemory()
+	job.Cores = backup.RationCores()
+	defer job.Cores.Restore()
 
 	stop := func() {}
 	if !flags.quiet {

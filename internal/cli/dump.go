@@ -52,7 +52,7 @@ func (r *dumpRun) run(ctx context.Context, arg, at string) error {
 	if writeArchive == nil {
 		return fmt.Errorf("--archive %s: choose tar or zip", r.archive)
 	}
-	defer boundMemory()()
+	boundMemory()
 	r.much = true
 	s, e, err := r.chooseEntry(ctx, arg, at, manifest.DepthExtents)
 	if err != nil {

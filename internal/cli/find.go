@@ -52,7 +52,7 @@ begins with "/", "**" stands for any number of folders, and a folder's match cov
 }
 
 func (r *findRun) run(ctx context.Context, patterns []string) error {
-	defer boundMemory()()
+	boundMemory()
 	var finder browse.Finder
 	for _, pattern := range patterns {
 		if err := finder.Filter.Include.Add(pattern, r.ignoreCase); err != nil {

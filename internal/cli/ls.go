@@ -36,7 +36,7 @@ With --json, the first line is the snapshot and each further line an entry.
 }
 
 func (r *lsRun) run(ctx context.Context, arg string, folders []string) error {
-	defer boundMemory()()
+	boundMemory()
 	r.much = r.recursive || len(folders) == 0
 	if len(folders) == 0 {
 		folders, r.recursive = []string{"/"}, true

@@ -25,7 +25,7 @@ They are under ids/, snapshots/, hosts/, datasets/ and tags/. Only what is read 
 			if err != nil {
 				return err
 			}
-			defer boundMemory()()
+			boundMemory()
 			return a.listAt(cmd.Context(), func(site *client.Site) error {
 				cfg.Dir, cfg.Source = args[0], site.Source
 				cfg.Snapshots = func(ctx context.Context) iter.Seq2[api.SnapshotInfo, error] {

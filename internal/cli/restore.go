@@ -114,7 +114,7 @@ func (r *restoreRun) run(ctx context.Context, arg string) error {
 	if err := r.checkFlags(arg); err != nil {
 		return err
 	}
-	defer boundMemory()()
+	boundMemory()
 	began := time.Now()
 	r.much = true
 	depth := manifest.DepthExtents

@@ -98,7 +98,7 @@ func (r *fleetRestore) run(ctx context.Context, hosts []string) error {
 		return err
 	}
 	r.asOf = cmp.Or(among.Before, time.Now())
-	defer boundMemoryOf(r.parallel)()
+	boundMemoryOf(r.parallel)
 	sites, err := r.sites()
 	if err != nil {
 		return err

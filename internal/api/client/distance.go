@@ -12,12 +12,21 @@ import (
 const distant = 30 * time.Millisecond
 
 // Distant reports whether the site has turned out to be far away.
-func (s *Site) Distant() bool {
+func (s *Site) Distant() bool { return s.Distance() > 0 }
+
+// Distance returns the round trip to a Distant site, and zero for any other.
+func (s *Site) Distance() (least time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	far := func(n *node) bool { return s.rpc.RoundTrip(n.addr) >= distant }
-	nearer := func(n *node) bool { return s.rpc.RoundTrip(n.addr) > 0 && !far(n) }
-	return slices.ContainsFunc(s.nodes, far) && !slices.ContainsFunc(s.nodes, nearer)
+	for _, n := range s.nodes {
+		if roundTrip := s.rpc.RoundTrip(n.addr); roundTrip > 0 && (least == 0 || roundTrip < least) {
+			least = roundTrip
+		}
+	}
+	if least < distant {
+		return 0
+	}
+	return least
 }
 
 // near is the round trip within which a site is taken to be on the host's LAN.

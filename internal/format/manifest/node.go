@@ -114,7 +114,7 @@ func decodeNode(data []byte) (*node, error) {
 
 func (n *node) decodeEntries(d *decoder) error {
 	previous, size := &Entry{}, len(d.Rest)
-	n.entries = make([]Entry, 0, 1)
+	n.entries = slices.Grow(n.entries, 1)
 	for d.More() {
 		if done := len(n.entries); done == cap(n.entries) { // The rest are likely to be as long as those so far.
 			const mostEntries = maxNodeSize / 48

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/fields"
 )
 
 // Lookup returns the entry at a slash-separated path below the top node root.
@@ -92,15 +93,14 @@ func Entries(ctx context.Context, src chunk.Source, dir chunk.Name) iter.Seq2[*E
 }
 
 // OnlyLeaf returns the entries of a directory, given its top node, if that holds them all. Most do.
-func OnlyLeaf(top chunk.Chunk) ([]Entry, bool) {
-	if !isDirLeaf(top.Data) {
+// It reuses the memory of spare.
+func OnlyLeaf(top []byte, spare []Entry) ([]Entry, bool) {
+	if !isDirLeaf(top) {
 		return nil, false
 	}
-	n, err := topOfDir(top.Name).load(top.Data)
-	if err != nil {
-		return nil, false
-	}
-	return n.entries, true
+	n, d := node{entries: spare[:0]}, decoder{Reader: fields.Reader{Rest: top[headerSize:]}}
+	err := n.decodeEntries(&d)
+	return n.entries, err == nil && !d.Bad
 }
 
 func listing(c child) step[*Entry] {

@@ -42,8 +42,9 @@ type Backup struct {
 	sources *sourceTree
 	// consumed is set once a stream has been opened, which rules out another pass.
 	consumed atomic.Bool
-	// unanswered is the key of a commit that may yet succeed. Later tries use it, so that a site saves only one.
-	unanswered record.Key
+	// committing is the key of a commit that was sent. Whatever the answer, another node may have a
+	// copy that will yet succeed. Later tries use that key, so that a site saves only one.
+	committing record.Key
 	// opaqueFiles counts those that noteOpaque has met.
 	opaqueFiles atomic.Int64
 }
@@ -79,6 +80,9 @@ func (b *Backup) Spent() bool { return b.consumed.Load() }
 func (b *Backup) Run(ctx context.Context, site *client.Site) (*Result, error) {
 	last := b.Cache.Load(b.sources.paths)
 	defer last.Close()
+	if last.Snapshot.IsZero() && !b.DryRun { // There is sure to be much to send.
+		site.Widen(ctx, upload.FarTransfers)
+	}
 	d := doubt{lost: map[chunk.Name]bool{}, reread: b.Force}
 	told := ""
 	for refusals, passes := 0, 1; ; passes++ {
@@ -113,7 +117,7 @@ func (b *Backup) Run(ctx context.Context, site *client.Site) (*Result, error) {
 // attempt begins, makes one pass, and commits. It returns one of its three results.
 func (b *Backup) attempt(ctx context.Context, site *client.Site, last *cache.State, d doubt) (*Result, *api.CommitResponse, error) {
 	commit := &api.CommitRequest{Host: b.Host, Dataset: b.Dataset, Key: record.NewKey(), Tags: b.Tags, Time: b.Time, Paths: b.sources.summary()}
-	commit.Key = cmp.Or(b.unanswered, commit.Key)
+	commit.Key = cmp.Or(b.committing, commit.Key)
 	begun, err := client.Call(ctx, site, api.Begin, &api.BeginRequest{
 		Host: b.Host, Dataset: b.Dataset, Key: commit.Key, Prefer: last.Snapshot, Paths: commit.Paths, OnePass: b.sources.streams, Time: b.Time,
 	})
@@ -146,6 +150,7 @@ func (b *Backup) attempt(ctx context.Context, site *client.Site, last *cache.Sta
 		return &Result{Counts: p.counts}, nil, nil
 	}
 
+	b.committing = commit.Key
 	resp, err := client.Call(ctx, site, api.Commit, commit)
 	switch code := rpc.CodeOf(err); {
 	case inherited && (code == rpc.Invalid || code == rpc.Denied):
@@ -153,18 +158,21 @@ func (b *Backup) attempt(ctx context.Context, site *client.Site, last *cache.Sta
 		b.Cache.ForgetReceipts()
 		return nil, &api.CommitResponse{}, nil
 	case err != nil:
-		b.unanswered = commit.Key
 		return nil, nil, err
 	case resp.Snapshot == nil:
 		return nil, resp, nil
 	}
 	committed = true
 	b.Cache.ForgetReceipts()
+	result := &Result{Snapshot: resp.Snapshot, Counts: p.counts}
+	if resp.Snapshot.Snapshot.Root != commit.Root { // An earlier try was saved, which the draft doesn't describe.
+		return result, nil, nil
+	}
 	last.Close() // Windows can't replace a file that is open
 	if err := p.draft.Save(resp.Snapshot.ID, root, b.sources.paths); err != nil {
 		b.Notify(Event{Kind: Notice, Text: fmt.Sprintf("the cache was not updated, so the next backup will be slower: %v", err)})
 	}
-	return &Result{Snapshot: resp.Snapshot, Counts: p.counts}, nil, nil
+	return result, nil, nil
 }
 
 // newPass prepares a pass that leads to commit.
@@ -178,6 +186,7 @@ func (b *Backup) newPass(ctx context.Context, site *client.Site, begun *api.Begi
 	if begun.Base != nil {
 		p.counts.baseFiles = begun.Base.Snapshot.Files
 	}
+	b.Cores.fit(p.counts)
 	onReceipt := b.Cache.AddReceipt
 	if b.sources.streams {
 		onReceipt = func(api.Receipt) {}

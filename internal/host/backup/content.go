@@ -176,6 +176,7 @@ func (p *pass) readWindow(r io.Reader) (w window) {
 		w.n += n
 	}
 	p.counts.Read.Add(uint64(w.n))
+	p.Cores.fit(p.counts)
 	return w
 }
 

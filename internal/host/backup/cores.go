@@ -1,10 +1,10 @@
 package backup
 
 import (
+	"math"
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"time"
 )
 
 const (
@@ -16,36 +16,40 @@ const (
 	fileWork = 4 << 10
 )
 
-// work estimates the backup's size so far. Most of the base's files will be looked at again.
-func (c *Counts) work() uint64 { return c.Read.Load() + fileWork*max(c.Files.Load(), c.baseFiles) }
+// Cores lets the whole process use cores only as a backup proves large. Each brings a thread, a
+// share of the heap and a cold compressor, and 32 of those cost a small backup more than its data does.
+type Cores struct {
+	all int
+	// step is the work at which they are next doubled.
+	step atomic.Uint64
+	mu   sync.Mutex
+}
 
-// RationCores lets the whole process use cores only as the backup whose counts
-// are in progress proves large, until restore is called. Each core brings a
-// thread, a share of the heap and a cold compressor, and 32 of those cost a
-// small backup more than its data does.
-func RationCores(progress *atomic.Pointer[Counts]) (restore func()) {
-	all := runtime.GOMAXPROCS(0)
-	runtime.GOMAXPROCS(min(all, firstCores))
-	done := make(chan struct{})
-	var watching sync.WaitGroup
-	watching.Go(func() {
-		tick := time.NewTicker(10 * time.Millisecond)
-		defer tick.Stop()
-		for cores, step := firstCores, uint64(firstStep); cores < all; {
-			select {
-			case <-done:
-				return
-			case <-tick.C:
-			}
-			for c := progress.Load(); c != nil && cores < all && c.work() > step; {
-				cores, step = min(all, 2*cores), 4*step
-				runtime.GOMAXPROCS(cores)
-			}
-		}
-	})
-	return func() {
-		close(done)
-		watching.Wait()
-		runtime.GOMAXPROCS(all)
+// RationCores leaves the process few cores, until Restore.
+func RationCores() *Cores {
+	c := &Cores{all: runtime.GOMAXPROCS(0)}
+	c.step.Store(firstStep)
+	runtime.GOMAXPROCS(min(c.all, firstCores))
+	return c
+}
+
+// Restore must follow the backup.
+func (c *Cores) Restore() { runtime.GOMAXPROCS(c.all) }
+
+// fit adds cores if the counts call for them. Most of the base's files will be looked at again.
+func (c *Cores) fit(counts *Counts) {
+	work := counts.Read.Load() + fileWork*max(counts.Files.Load(), counts.baseFiles)
+	if c == nil || work <= c.step.Load() {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	cores := runtime.GOMAXPROCS(0)
+	for ; work > c.step.Load() && cores < c.all; cores = min(c.all, 2*cores) {
+		c.step.Store(4 * c.step.Load())
+	}
+	runtime.GOMAXPROCS(cores)
+	if cores == c.all {
+		c.step.Store(math.MaxUint64)
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/backup"
 	"github.com/meshvault/meshvault/internal/rpc"
 )
@@ -250,6 +251,26 @@ func TestABackupThatIsRunAgainAfterAnUnansweredCommitIsSavedOnce(t *testing.T) {
 	h.must(err)
 	if lost == nil || len(h.site.snapshots) != 1 {
 		t.Errorf("%d snapshots, after a first try that gave %v", len(h.site.snapshots), lost)
+	}
+}
+
+// The commit that one node refused may still be waiting at another.
+func TestEveryCommitOfABackupHasOneKey(t *testing.T) {
+	h := newHost(t)
+	h.populate()
+	keys := map[record.Key]bool{}
+	h.site.before = func(req any) error {
+		if commit, ok := req.(*api.CommitRequest); ok {
+			if len(keys) == 0 {
+				clear(h.site.chunks)
+			}
+			keys[commit.Key] = true
+		}
+		return nil
+	}
+	h.save()
+	if h.site.commits < 2 || len(keys) != 1 {
+		t.Errorf("%d commits had %d keys", h.site.commits, len(keys))
 	}
 }
 

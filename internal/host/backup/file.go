@@ -37,6 +37,7 @@ func (t *task) flush() {
 		t.counts.Bytes.Add(t.bytes)
 		t.counts.Unchanged.Add(t.unchanged)
 		t.files, t.bytes, t.unchanged = 0, 0, 0
+		t.Cores.fit(t.counts)
 	}
 	if b := &t.bundle; b.buf != nil {
 		t.uploads.AddData(b.pieces)

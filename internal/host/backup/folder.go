@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
@@ -182,11 +183,11 @@ func (f *folder) saveEntries(list *scan.Listing, builder *manifest.DirBuilder) {
 }
 
 // finished starts a chain of goroutines that each wait for the one before.
-func finished() chan struct{} {
+var finished = sync.OnceValue(func() chan struct{} {
 	done := make(chan struct{})
 	close(done)
 	return done
-}
+})
 
 // add appends an entry to the folder's tree and to its record in the cache.
 func (f *folder) add(builder *manifest.DirBuilder, e *saved) {

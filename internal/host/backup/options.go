@@ -37,6 +37,8 @@ type Options struct {
 	Notify func(Event)
 	// Progress, unless nil, holds the counts of the pass that is running.
 	Progress *atomic.Pointer[Counts]
+	// Cores, if set, grow with the backup.
+	Cores *Cores
 }
 
 // Source is a file, folder or stream that was named to be backed up.

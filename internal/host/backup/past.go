@@ -33,7 +33,16 @@ type past struct {
 	ahead []*manifest.Entry
 	more  chan []*manifest.Entry
 	stop  context.CancelFunc
+	leaf  *oldLeaf
 }
+
+// oldLeaf is the reusable memory for the entries of a small folder.
+type oldLeaf struct {
+	entries  []manifest.Entry
+	pointers []*manifest.Entry
+}
+
+var oldLeaves = sync.Pool{New: func() any { return new(oldLeaf) }}
 
 func (p *pass) openPast(old origin) *past {
 	h := &past{nodes: oldNodes{pass: p, record: p.last.Folder(old.record)}}
@@ -46,11 +55,13 @@ func (p *pass) openPast(old origin) *past {
 		}
 	}
 	h.nodes.top = chunk.Chunk{Name: old.entry.Tree, Data: old.top}
-	if entries, ok := manifest.OnlyLeaf(h.nodes.top); ok {
-		h.ahead = make([]*manifest.Entry, len(entries))
+	h.leaf = oldLeaves.Get().(*oldLeaf)
+	if entries, ok := manifest.OnlyLeaf(old.top, h.leaf.entries); ok {
+		h.ahead = h.leaf.pointers[:0]
 		for i := range entries {
-			h.ahead[i] = &entries[i]
+			h.ahead = append(h.ahead, &entries[i])
 		}
+		*h.leaf = oldLeaf{entries, h.ahead}
 		return h
 	}
 	var ctx context.Context
@@ -79,12 +90,18 @@ func (h *past) decode(ctx context.Context) {
 	h.more <- batch
 }
 
+// close ends the life of all old entries and items.
 func (h *past) close() {
 	if h.more != nil {
 		for h.stop(); h.peek() != nil; {
 			h.ahead = nil
 		}
 	}
+	if h.leaf != nil {
+		clear(h.leaf.entries)
+		oldLeaves.Put(h.leaf)
+	}
+	h.nodes.record.Close()
 }
 
 // peek returns the next old entry, or nil at the end or where the rest can't be read.

@@ -95,8 +95,8 @@ func TestJournalSurvivesATornEnd(t *testing.T) {
 func FuzzPage(f *testing.F) {
 	f.Add(appendItem(appendItem(appendItem(nil, new(item(0))), new(item(1))), new(item(2))))
 	f.Fuzz(func(t *testing.T, page []byte) {
-		for _, it := range decodePage(page) {
-			if again := decodePage(appendItem(nil, &it)); len(again) != 1 || !again[0].Equal(it.Content) {
+		for _, it := range decodePage(page, nil) {
+			if again := decodePage(appendItem(nil, &it), nil); len(again) != 1 || !again[0].Equal(it.Content) {
 				t.Errorf("%+v became %+v", it, again)
 			}
 		}

@@ -1,13 +1,14 @@
 package cache
 
 import (
-	"bufio"
+	"cmp"
 	"encoding/binary"
 	"hash/crc32"
 	"os"
 	"path/filepath"
 	"sync"
 
+	"github.com/meshvault/meshvault/internal/buffer"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/record"
 )
@@ -15,6 +16,7 @@ import (
 const (
 	stateExtension = ".state"
 	pageItems      = 64
+	writeSize      = 128 << 10
 	// maxMoves bounds the index of IDs, which is held in memory when it is
 	// used. Small files may take only half of it, since they matter least.
 	maxMoves      = 1 << 20
@@ -31,9 +33,10 @@ type Draft struct {
 	file  *os.File
 
 	mu sync.Mutex
-	// out remembers its first error, so only Save need look.
-	out  *bufio.Writer
-	size int64
+	// unwritten ends at size. err is the first failure to write, so only Save need look.
+	unwritten []byte
+	size      int64
+	err       error
 	// moves is the open frame of the index, and index the refs of its others.
 	moves, index []byte
 	indexed      int
@@ -48,7 +51,7 @@ func (c *Cache) Draft() *Draft {
 	if err != nil {
 		return nil
 	}
-	return &Draft{cache: c, file: file, out: bufio.NewWriterSize(file, 128<<10)}
+	return &Draft{cache: c, file: file}
 }
 
 func (c *Cache) statePath(paths []string) string {
@@ -61,11 +64,27 @@ func (d *Draft) write(payload []byte) Ref {
 	if length > maxFrame || d.size > maxOffset {
 		return 0
 	}
-	_, _ = d.out.Write(payload)
-	_, _ = d.out.Write(le.AppendUint32(d.out.AvailableBuffer(), crc32.ChecksumIEEE(payload)))
+	d.unwritten = le.AppendUint32(append(d.unwritten, payload...), crc32.ChecksumIEEE(payload))
 	ref := Ref(d.size)<<24 | Ref(length)
 	d.size += int64(length)
 	return ref
+}
+
+// unlock releases d.mu, and then writes what has gathered, for which no other worker need wait.
+func (d *Draft) unlock() {
+	if len(d.unwritten) < writeSize {
+		d.mu.Unlock()
+		return
+	}
+	full, offset := d.unwritten, d.size-int64(len(d.unwritten))
+	d.unwritten = buffer.Get(2 * writeSize)[:0]
+	d.mu.Unlock()
+	defer buffer.Put(full)
+	if _, err := d.file.WriteAt(full, offset); err != nil {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.err = cmp.Or(d.err, err)
+	}
 }
 
 func (d *Draft) flushMoves() {
@@ -82,11 +101,9 @@ func (d *Draft) Save(snapshot record.ID, root Ref, paths []string) error {
 	defer d.mu.Unlock()
 	d.flushMoves()
 	summary := d.write(append(le.AppendUint64(snapshot[:], uint64(root)), d.index...))
-	_, _ = d.out.Write(append(le.AppendUint64(nil, uint64(summary)), magic...))
-	if err := d.out.Flush(); err != nil {
-		return err
-	}
-	if err := d.file.Close(); err != nil {
+	offset := d.size - int64(len(d.unwritten))
+	_, err := d.file.WriteAt(append(le.AppendUint64(d.unwritten, uint64(summary)), magic...), offset)
+	if err := cmp.Or(d.err, err, d.file.Close()); err != nil {
 		return err
 	}
 	// Renaming over a file would make ext4 write the new one out at once.
@@ -131,7 +148,7 @@ var folderDrafts = sync.Pool{New: func() any { return new(FolderDraft) }}
 func (f *FolderDraft) AddNode(node chunk.Chunk) {
 	if d := f.draft; d != nil {
 		d.mu.Lock()
-		defer d.mu.Unlock()
+		defer d.unlock()
 		if len(f.nodes) < maxNodeList {
 			f.nodes = le.AppendUint64(append(f.nodes, node.Name[:]...), uint64(d.write(node.Data)))
 		}
@@ -157,7 +174,7 @@ func (f *FolderDraft) Add(it *Item) {
 func (f *FolderDraft) flushPage() {
 	d := f.draft
 	d.mu.Lock()
-	defer d.mu.Unlock()
+	defer d.unlock()
 	ref := uint64(d.write(f.page))
 	index := func(ids []uint64, limit int) {
 		for _, id := range ids[:max(0, min(len(ids), limit-d.indexed))] {
@@ -184,6 +201,6 @@ func (f *FolderDraft) Finish() Ref {
 		f.flushPage()
 	}
 	d.mu.Lock()
-	defer d.mu.Unlock()
+	defer d.unlock()
 	return d.write(append(append(binary.AppendUvarint(f.page, uint64(len(f.pages)/8)), f.pages...), f.nodes...))
 }

@@ -3,6 +3,7 @@ package cache
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/fields"
 	"github.com/meshvault/meshvault/internal/format/manifest"
@@ -84,10 +85,10 @@ func appendItem(b []byte, it *Item) []byte {
 	return b
 }
 
-// decodePage returns a page's items, or none if it is malformed.
-func decodePage(page []byte) []Item {
+// decodePage returns a page's items, or none if it is malformed. It reuses the memory of spare.
+func decodePage(page []byte, spare []Item) []Item {
 	f := fields.Reader{Rest: page}
-	items := make([]Item, 0, min(pageItems, len(page)/usualItemSize+1))
+	items := slices.Grow(spare[:0], min(pageItems, len(page)/usualItemSize+1))
 	for f.More() {
 		it := Item{Name: string(f.Counted()), ID: f.Uint64(), Stamp: f.Uint64()}
 		it.Size = f.Uvarint()

@@ -83,15 +83,18 @@ func (s *State) Close() {
 }
 
 // frame returns the payload at ref, or nil.
-func (s *State) frame(ref Ref) []byte {
+func (s *State) frame(ref Ref) []byte { return s.frameIn(new([]byte), ref) }
+
+// frameIn is frame in the memory of room, which it enlarges if need be.
+func (s *State) frameIn(room *[]byte, ref Ref) []byte {
 	if ref == 0 || s.file == nil {
 		return nil
 	}
-	frame := make([]byte, ref.length())
-	if _, err := s.file.ReadAt(frame, ref.offset()); err != nil {
+	*room = slices.Grow((*room)[:0], ref.length())[:ref.length()]
+	if _, err := s.file.ReadAt(*room, ref.offset()); err != nil {
 		return nil
 	}
-	return checked(frame)
+	return checked(*room)
 }
 
 // Find returns the item that had the given ID, in whatever folder, or nil.
@@ -104,10 +107,12 @@ func (s *State) Find(id uint64) *Item {
 	if !ok {
 		return nil
 	}
-	for _, it := range decodePage(s.frame(moves[at].page)) {
-		if it.ID == id {
-			return &it
-		}
+	f := s.Folder(0)
+	defer f.Close()
+	f.pages = append(f.pages, moves[at].page)
+	f.turnPage()
+	if i := slices.IndexFunc(f.items, func(it Item) bool { return it.ID == id }); i >= 0 {
+		return new(f.items[i])
 	}
 	return nil
 }
@@ -115,32 +120,64 @@ func (s *State) Find(id uint64) *Item {
 // Folder is the record of one folder.
 type Folder struct {
 	state *State
-	nodes map[chunk.Name]Ref
-	// pages are those not yet read, and items what is left of the last one that was.
+	// nodes is sorted by name.
+	nodes []nodeRef
+	// pages[read:] are yet to be read, and items is what is left of the last one that was.
 	pages []Ref
+	read  int
 	items []Item
+	// The first page's items lie in first, and each frame in room.
+	first []Item
+	room  []byte
 }
+
+type nodeRef struct {
+	name chunk.Name
+	ref  Ref
+}
+
+var folders = sync.Pool{New: func() any { return new(Folder) }}
 
 // Folder returns the record at ref, which is empty if it can't be read.
 func (s *State) Folder(ref Ref) *Folder {
-	folder := &Folder{state: s}
-	f := fields.Reader{Rest: s.frame(ref)}
+	folder := folders.Get().(*Folder)
+	*folder = Folder{state: s, nodes: folder.nodes[:0], pages: folder.pages[:0], first: folder.first, room: folder.room}
+	f := fields.Reader{Rest: s.frameIn(&folder.room, ref)}
 	if !f.More() {
 		return folder
 	}
 	for n := f.Uvarint(); n > 0 && !f.Bad; n-- {
 		folder.pages = append(folder.pages, Ref(f.Uint64()))
 	}
-	folder.nodes = make(map[chunk.Name]Ref, len(f.Rest)/(chunk.NameSize+8))
 	for f.More() {
-		name := f.Name()
-		folder.nodes[name] = Ref(f.Uint64())
+		folder.nodes = append(folder.nodes, nodeRef{f.Name(), Ref(f.Uint64())})
 	}
+	slices.SortFunc(folder.nodes, func(a, b nodeRef) int { return a.name.Compare(b.name) })
 	return folder
 }
 
+// Close lets a later Folder reuse the memory of this one, and of its items.
+func (f *Folder) Close() { folders.Put(f) }
+
 // Node returns a manifest node, or nil. It is safe for concurrent use.
-func (f *Folder) Node(name chunk.Name) []byte { return f.state.frame(f.nodes[name]) }
+func (f *Folder) Node(name chunk.Name) []byte {
+	at, ok := slices.BinarySearchFunc(f.nodes, name, func(n nodeRef, name chunk.Name) int { return n.name.Compare(name) })
+	if !ok {
+		return nil
+	}
+	return f.state.frame(f.nodes[at].ref)
+}
+
+func (f *Folder) turnPage() {
+	page := f.state.frameIn(&f.room, f.pages[f.read])
+	if f.read == 0 {
+		f.first = decodePage(page, f.first)
+		f.items = f.first
+	} else {
+		f.items = decodePage(page, nil)
+	}
+	f.read++
+}
 
 // Seek returns the item with the given name, or nil. Names must not decrease
 // from one call to the next.
@@ -149,10 +186,10 @@ func (f *Folder) Seek(name string) *Item {
 		for len(f.items) > 0 && f.items[0].Name < name {
 			f.items = f.items[1:]
 		}
-		if len(f.items) > 0 || len(f.pages) == 0 {
+		if len(f.items) > 0 || f.read == len(f.pages) {
 			break
 		}
-		f.items, f.pages = decodePage(f.state.frame(f.pages[0])), f.pages[1:]
+		f.turnPage()
 	}
 	if len(f.items) == 0 || f.items[0].Name != name {
 		return nil

@@ -25,6 +25,7 @@ type intake struct {
 	// gathered own their bytes, of which there are size.
 	gathered []Piece
 	size     int
+	copies   []byte
 }
 
 // admit returns the pieces that are new, and their size.
@@ -43,11 +44,29 @@ func (in *intake) admit(pieces []Piece) (fresh []Piece, size int) {
 
 // gather keeps pieces, and returns all that it has kept if that is enough.
 func (in *intake) gather(pieces []Piece) (enough []Piece) {
-	if len(pieces) == 0 {
-		return nil
-	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
+	return in.keep(pieces)
+}
+
+// gatherCopies is gather for pieces of under groupSize whose bytes it must copy. Those that it returns lie in copies, from package buffer.
+func (in *intake) gatherCopies(pieces []Piece) (enough []Piece, copies []byte) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.copies == nil {
+		in.copies = buffer.Get(gatherSize + groupSize)[:0]
+	}
+	for i, p := range pieces {
+		in.copies = append(in.copies, p.Data...)
+		pieces[i].Data = in.copies[len(in.copies)-len(p.Data):]
+	}
+	if enough = in.keep(pieces); enough != nil {
+		copies, in.copies = in.copies, nil
+	}
+	return enough, copies
+}
+
+func (in *intake) keep(pieces []Piece) (enough []Piece) {
 	for _, p := range pieces {
 		in.gathered = append(in.gathered, p)
 		in.size += len(p.Data)
@@ -111,7 +130,7 @@ func (u *Uploader) compress(pieces []Piece, loan *buffer.Loan) []hinted {
 	}
 	if !slices.ContainsFunc(pieces, func(p Piece) bool { return !p.Guessed }) {
 		build = block.BuildLong
-	} else if lead > 0 {
+	} else if lead > 0 || u.Counters.Added.Load() < groupSize { // A tiny backup is not worth a second compressor.
 		build = block.BuildQuickLent
 	}
 	var blocks []hinted

@@ -27,7 +27,7 @@ func settle(t *testing.T, l *uplink, rate float64) {
 }
 
 func TestUploadsFitTheLine(t *testing.T) {
-	l := newUplink(true)
+	l := newUplink(true, 0)
 	settle(t, l, 1e9)
 	if l.batchLimit() != batchSize || l.limit != maxInFlight/minWeight {
 		t.Errorf("a fast line gets %d batches of %d bytes", l.limit, l.batchLimit())
@@ -41,7 +41,7 @@ func TestUploadsFitTheLine(t *testing.T) {
 
 func TestATransferWaitsForRoomOnTheLine(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := newUplink(true)
+		l := newUplink(true, 0)
 		var release func(time.Duration)
 		for range firstTransfers {
 			release, _ = l.acquire(t.Context(), firstBatch)
@@ -52,4 +52,16 @@ func TestATransferWaitsForRoomOnTheLine(t *testing.T) {
 			t.Errorf("after %v, %d are moving; error: %v", time.Since(began), l.moving, err)
 		}
 	})
+}
+
+func TestAProbeTellsALongLineFromASlowOne(t *testing.T) {
+	const roundTrip = 250 * time.Millisecond
+	for took, fast := range map[time.Duration]bool{3 * roundTrip: true, 8 * roundTrip: false} {
+		l := newUplink(true, roundTrip)
+		l.moving = FarTransfers
+		l.learn(probeBatch, took)
+		if wide := l.limit == FarTransfers && l.batch > firstBatch; wide != fast || !fast && l.limit != 1 {
+			t.Errorf("after a probe of %v come %d batches of %d bytes", took, l.limit, l.batch)
+		}
+	}
 }

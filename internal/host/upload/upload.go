@@ -137,7 +137,7 @@ type batch struct {
 func New(ctx context.Context, fail context.CancelCauseFunc, config Config) *Uploader {
 	u := &Uploader{
 		Config: config, ctx: ctx, fail: fail, compressing: make(chan struct{}, maxCompressors), patching: make(chan struct{}, maxPatching),
-		inFlight: semaphore.NewWeighted(maxInFlight), uplink: newUplink(rpc.HostUsesBBR()), limiter: rate.NewLimiter(rate.Inf, batchSize),
+		inFlight: semaphore.NewWeighted(maxInFlight), uplink: newUplink(rpc.HostUsesBBR(), config.Site.Distance()), limiter: rate.NewLimiter(rate.Inf, batchSize),
 	}
 	if config.Limit > 0 {
 		u.limiter = rate.NewLimiter(rate.Limit(config.Limit), u.fullSize())
@@ -171,11 +171,10 @@ func (u *Uploader) Inherit(r api.Receipt, lost map[chunk.Name]bool) {
 // After a failure it does nothing.
 func (u *Uploader) AddData(pieces []Piece) {
 	fresh, size := u.admit(&u.data, pieces)
-	if size < groupSize {
-		for i := range fresh {
-			fresh[i].Data = bytes.Clone(fresh[i].Data)
-		}
-		fresh = u.data.gather(fresh)
+	if len(fresh) > 0 && size < groupSize {
+		var copies []byte
+		fresh, copies = u.data.gatherCopies(fresh)
+		defer buffer.Put(copies)
 	}
 	u.queue(u.encode(fresh))
 }
@@ -217,11 +216,19 @@ func (u *Uploader) queue(blocks []hinted) {
 			u.startBatch()
 		}
 		u.open.add(block)
-		if u.open.plain+hintWork*u.open.hinted >= u.size || u.open.raw >= rawBatch || u.open.encoded >= u.uplink.batchLimit() || len(u.open.Names) >= batchChunks {
+		if u.open.plain+hintWork*u.open.hinted >= u.size || u.open.raw >= rawBatch || u.open.encoded >= u.encodedLimit() || len(u.open.Names) >= batchChunks {
 			u.dispatch()
 			u.size = min(batchGrowth*u.size, u.fullSize())
 		}
 	}
+}
+
+// encodedLimit returns the bytes at which the open batch leaves. One that will go as patches takes less of the line.
+func (u *Uploader) encodedLimit() int {
+	if u.open.alikeBytes >= leastPatched {
+		return max(u.uplink.batchLimit(), firstBatch)
+	}
+	return u.uplink.batchLimit()
 }
 
 func (u *Uploader) newBatch() *batch {
