@@ -20,8 +20,9 @@ const (
 )
 
 // sizeFlash works out how much of the data folder the flash tier may take: the
-// disks' share, less the log and the index, and never the last quarter of its file
-// system. There is no tier if a disk is on that same device.
+// disks' share, less the log and the index, and not the last quarter of its file system. Of
+// one that others have mostly filled, it takes a quarter of what is left. There is no
+// tier if a disk is on that same device.
 func (s *Store) sizeFlash() {
 	var capacity, used int64
 	for _, v := range s.volumesWhere(func(v *volume) bool { return v.Flash }) {
@@ -52,7 +53,8 @@ func (s *Store) sizeFlash() {
 	// The log and the index may grow before the next look.
 	limit := capacity/flashShare*15/16 - s.sizeOf(s.cfg.Dir, others...)
 	if usage, err := s.fs.GetDiskUsage(s.cfg.Dir); err == nil {
-		limit = min(limit, used+int64(usage.AvailBytes)-int64(usage.TotalBytes/4))
+		left := used + int64(usage.AvailBytes)
+		limit = min(limit, max(left-int64(usage.TotalBytes/4), left/4))
 	}
 	if limit < leastFlash {
 		limit = 0
