@@ -41,6 +41,22 @@ func TestASiteCarriesOnWithoutItsLeader(t *testing.T) {
 	}
 }
 
+func TestASiteSurvivesLosingAllItsProcesses(t *testing.T) {
+	t.Parallel()
+	for _, nodes := range []int{3, 6} {
+		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
+			w := start(t, 1, nodes)
+			site := w.Sites[0]
+			for range 2 {
+				w.backup(site)
+				kill(site.Nodes...)
+				w.heal(site)
+				w.verify(site)
+			}
+		})
+	}
+}
+
 func TestTwoNodesOutliveAPowerCutWithoutADeadThird(t *testing.T) {
 	w := start(t, 1, 3)
 	site := w.Sites[0]
@@ -57,6 +73,23 @@ func TestTwoNodesOutliveAPowerCutWithoutADeadThird(t *testing.T) {
 		w.verify(site)
 	}
 	w.heal(site)
+}
+
+// Each node in turn loses its disk, so in the end every byte has been rebuilt.
+func TestEveryNodeComesBackEmptyOrOld(t *testing.T) {
+	w := start(t, 1, 3)
+	site := w.Sites[0]
+	w.backup(site)
+	rollBack := w.copyDisks(site.Nodes[0])
+	w.heal(site)
+	w.backup(site)
+	rollBack()
+	w.heal(site)
+	for _, n := range site.Nodes[1:] {
+		w.destroy(n)
+		w.heal(site)
+	}
+	w.verify(site)
 }
 
 // The last commit is on the leader and on one follower. That follower comes back

@@ -13,7 +13,7 @@ func (j *judge) checkQuotas() {
 				tried += b.Bytes
 			}
 			// A change of leader makes a site forget what an unfinished backup has added.
-			if (b == e || b.Site == e.Site && j.firm(b, e.Start, e.End)) && len(j.faults(b.Site, b)) == 0 {
+			if (b == e || b.Site == e.Site && j.firm(b, e.Start, e.End)) && j.serving(b.Site, b) && !j.degraded(b) {
 				saved += b.Bytes
 			}
 		}

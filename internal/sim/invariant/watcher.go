@@ -210,7 +210,11 @@ func (s *site) notePending(position uint64) {
 	awaited := func(e *catalog.Entry) bool { return e != nil && !e.Listed && !e.Expired && !e.Lost() }
 	maps.DeleteFunc(s.pending, func(id record.ID, _ uint64) bool { return !awaited(s.snapshots[id]) })
 	for id, e := range s.snapshots {
-		s.noteBegun(e.Snapshot.Key)
+		if e.Listed {
+			delete(s.begun, e.Snapshot.Key) // If it is ever listed again, that is new work.
+		} else {
+			s.noteBegun(e.Snapshot.Key)
+		}
 		if _, known := s.pending[id]; !known && awaited(e) {
 			s.pending[id] = position
 		}
