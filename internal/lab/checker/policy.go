@@ -27,15 +27,15 @@ func (j *judge) checkPolicies(quiet *Event) {
 	if len(j.faults(anywhere, upTo(quiet), Skewed)) > 0 {
 		return
 	}
-	if !slices.ContainsFunc(j.Sites, func(site string) bool { return len(j.faults(site, upTo(quiet), SiteWiped)) == 0 }) {
-		return // Every site may have lost the successors of what stays in its trash.
-	}
+	lost := j.lastTotalWipe(quiet)
 	for host, policy := range j.policies {
 		snapshots := j.byHost[host]
 		if slices.ContainsFunc(snapshots, func(s *snapshot) bool { return len(s.begun(Forget, quiet.End)) > 0 }) {
 			continue
 		}
-		due := min(policy.Keep, count(snapshots, func(s *snapshot) bool { return j.survives(s, quiet) }))
+		due := min(policy.Keep, count(snapshots, func(s *snapshot) bool {
+			return j.survives(s, quiet) && (lost == 0 || s.backup != nil && s.backup.Start > lost)
+		}))
 		for _, site := range j.Sites {
 			if e := j.last(List, site, quiet); e != nil {
 				listed := set(e.Listed)
@@ -44,6 +44,18 @@ func (j *judge) checkPolicies(quiet *Event) {
 			}
 		}
 	}
+}
+
+// lastTotalWipe returns when the sites had healed from the last time, before e, at which all were wiped at once, or
+// else zero. Every site may then have lost the successors of what a policy had expired, which stays in the trash.
+func (f *facts) lastTotalWipe(e *Event) (healed time.Duration) {
+	for _, w := range f.wipes {
+		struck := &Event{Start: w.Start, End: w.Start}
+		if w.Start < e.Start && !slices.ContainsFunc(f.Sites, func(site string) bool { return len(f.faults(site, struck, SiteWiped)) == 0 }) {
+			healed = max(healed, w.End)
+		}
+	}
+	return healed
 }
 
 func count(snapshots []*snapshot, match func(*snapshot) bool) (n int) {
