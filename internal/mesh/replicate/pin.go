@@ -23,6 +23,16 @@ func (d *director) receiving() (since consensus.Position, active bool) {
 	return first, active && !d.full // A full site's queue is waiting for collection.
 }
 
+// packsChanged returns where a pack was last added or condemned. A pin that is past that is in
+// nobody's way. If it followed the log instead, each renewal would be the reason for the next.
+func (d *director) packsChanged() consensus.Position {
+	table := d.Store.Summary()
+	if last := d.Store.Pack(table.Last); last != nil {
+		return max(last.Added, table.Disturbed)
+	}
+	return table.Disturbed
+}
+
 // keepPinned holds a pin while the site is receiving, so that collection makes way,
 // and does not drop what a backup at another site has sent ahead, however long that runs.
 func (d *director) keepPinned() {
@@ -40,7 +50,7 @@ func (d *director) keepPinned() {
 		case held.Key.IsZero():
 			held.Key, renewed = record.NewKey(), time.Time{}
 			fallthrough
-		case age > pin.Lease/3 || since > held.Since:
+		case age > pin.Lease/3 || min(since, d.packsChanged()) > held.Since:
 			if _, err := pin.Renew.Propose(d.ctx, d.Group, &pin.Pin{Key: held.Key, Since: since}); err == nil {
 				held.Since, renewed = since, time.Now()
 			}
