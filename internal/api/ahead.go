@@ -11,7 +11,7 @@ const AheadBytes = 4 << 20
 
 // Ahead returns in one round trip the manifest nodes that a reader would
 // otherwise ask for level by level. The reader checks them as it does Read's.
-var Ahead = rpc.Method[AheadRequest, ReadResponse]{Path: "/v1/snapshots/ahead", Allow: readers, MaxBytes: smallMessage, Reserve: 64 << 20}
+var Ahead = rpc.Method[AheadRequest, ReadResponse]{Path: "/v1/snapshots/ahead", Allow: readers, MaxBytes: smallMessage, Reserve: 6 * AheadBytes}
 
 // AheadRequest asks for the nodes on the way to a path.
 type AheadRequest struct {

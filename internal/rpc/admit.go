@@ -15,6 +15,9 @@ type stages struct {
 	receiving *fair.Queue // the request's bytes
 	working   *fair.Queue // the decoded request, and Method.Reserve
 	sending   *fair.Queue // the reply's bytes
+	// light stands in for working, for calls that need little. Some of those last for hours,
+	// and a call that needs its caller's whole share would wait for them.
+	light *fair.Queue
 }
 
 // budgets holds the bytes of each stage.
@@ -36,7 +39,8 @@ const (
 )
 
 func newStages(b budgets) *stages {
-	return &stages{fair.New(b.receiving, maxWaiting), fair.New(b.working, maxWaiting), fair.New(b.sending, maxWaiting)}
+	queue := func(budget int64) *fair.Queue { return fair.New(budget, maxWaiting) }
+	return &stages{queue(b.receiving), queue(b.working), queue(b.sending), queue(b.working / 4)}
 }
 
 // ticket is what one call holds of the budgets.
@@ -64,6 +68,16 @@ func (t *ticket) enter(ctx context.Context, stage *fair.Queue, cost int64) error
 	return err
 }
 
+// work waits for the turn of a call that has been received, and needs that much memory.
+func (t *ticket) work(ctx context.Context, s *stages, cost int64) error {
+	if cost > 2*callOverhead {
+		return t.enter(ctx, s.working, cost)
+	}
+	err := t.enter(ctx, s.light, cost)
+	t.leave(1)
+	return err
+}
+
 // leave gives up all but the last keep stages.
 func (t *ticket) leave(keep int) {
 	for len(t.releases) > keep {
@@ -79,7 +93,9 @@ func (m *Mux) Load() (running, waiting int) {
 		_, receiving := s.receiving.Load()
 		working, received := s.working.Load()
 		_, sending := s.sending.Load()
-		running, waiting = running+working, waiting+receiving+received+sending
+		light, lightReceived := s.light.Load()
+		running += working + light
+		waiting += receiving + received + lightReceived + sending
 	}
 	return running, waiting
 }

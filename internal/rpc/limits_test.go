@@ -237,6 +237,27 @@ func TestCallsQueueWithinTheBudget(t *testing.T) {
 	calls.Wait()
 }
 
+func TestACallThatNeedsAllItsShareDoesNotWaitForALongSmallOne(t *testing.T) {
+	mesh := rpctest.NewMesh(t)
+	server, client := mesh.Serve("a", "a-1"), mesh.Client(mesh.Admin(), rpc.Options{})
+	long := rpc.Method[rpc.Empty, rpc.Empty]{Path: "/long", Allow: rpc.Admins}
+	large := rpc.Method[rpc.Bulk, rpc.Empty]{Path: "/large", Allow: rpc.Admins, MaxBytes: 80 << 20, Reserve: 1 << 30}
+	begun := make(chan struct{})
+	long.Handle(server.Mux, func(ctx context.Context, _ *rpc.Empty) (*rpc.Empty, error) {
+		close(begun)
+		<-ctx.Done()
+		return nil, ctx.Err()
+	})
+	large.Handle(server.Mux, func(context.Context, *rpc.Bulk) (*rpc.Empty, error) { return &rpc.Empty{}, nil })
+	go func() { _, _ = long.Call(t.Context(), client, server.Addr, nil) }()
+	<-begun
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if _, err := large.Call(ctx, client, server.Addr, &rpc.Bulk{Parts: [][]byte{make([]byte, 70<<20)}}); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestSlowSendersDoNotStopOthers(t *testing.T) {
 	mesh := rpctest.NewMesh(t)
 	server := mesh.Serve("a", "a-1")

@@ -271,7 +271,8 @@ func (m *Mux) admitAndServe(ctx context.Context, r *route, c call, outcome *Outc
 			return Errorf(Invalid, "a request may hold at most %d values", maxItems)
 		}
 	}
-	if err := t.enter(ctx, stages.working, callOverhead+c.size+items*itemBytes+r.reserve); err != nil {
+	cost := callOverhead + c.size + items*itemBytes + r.reserve
+	if err := t.work(ctx, stages, cost); err != nil {
 		return err
 	}
 	reply, err := m.serve(ctx, r, body, memory, &sent)
