@@ -44,13 +44,13 @@ func WatchMemory(high uint64) (stop func()) {
 	}, func() { short.Store(false) })
 }
 
-// PaceCollector lets the heap grow between collections by what a collection has to scan, and by at least
+// PaceCollector lets the heap grow between collections by a few times what a collection has to scan, and by at least
 // so many bytes. The runtime's own rule goes by the whole heap. That is mostly buffers, which cost
 // a collection nothing, while the pages that it grows onto are dear in a virtual machine.
 func PaceCollector(least uint64) (stop func()) {
 	const smallHeap = 4 << 20 // The runtime takes a smaller one for this.
 	pace := func(live, scanned uint64) {
-		debug.SetGCPercent(int(1 + 100*max(least, scanned, live/8)/max(live, smallHeap)))
+		debug.SetGCPercent(int(1 + 100*max(least, min(3*scanned, live/2), live/8)/max(live, smallHeap)))
 	}
 	before := debug.SetGCPercent(100)
 	pace(0, 0)

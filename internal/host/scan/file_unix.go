@@ -7,10 +7,10 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"sync"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/meshvault/meshvault/internal/buffer"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/host/acl"
 	"github.com/meshvault/meshvault/internal/host/chattr"
@@ -138,13 +138,11 @@ func (f *File) NextData(offset, size int64) (start, end int64) {
 	return min(start, size), min(end, size)
 }
 
-var direntBuffers = sync.Pool{New: func() any { return new([32 << 10]byte) }}
-
 // readNames appends the folder's next names, and returns io.EOF after the last.
 func (f *File) readNames(names []string) ([]string, error) {
-	buf, _ := direntBuffers.Get().(*[32 << 10]byte)
-	defer direntBuffers.Put(buf)
-	n, err := retry(func() (int, error) { return unix.ReadDirent(f.fd, buf[:]) })
+	buf := buffer.Get(32 << 10)
+	defer buffer.Put(buf)
+	n, err := retry(func() (int, error) { return unix.ReadDirent(f.fd, buf) })
 	if err != nil {
 		return names, err
 	}

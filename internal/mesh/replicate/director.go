@@ -212,7 +212,7 @@ func (d *director) hear(n *passedNews) (*newsReply, error) {
 		d.queue.Announced(h.ID, schedule.Source{Site: n.Site, Node: h.Node, Ready: true})
 		d.holders.note(now, h.ID, n.Site, 0)
 	}
-	return &newsReply{Epoch: d.queue.Link(n.Site).Epoch(), Full: !d.queue.TakesOffers(), Welcome: d.welcomeSize()}, nil
+	return &newsReply{Epoch: d.queue.Link(n.Site).Epoch(), Full: !d.queue.TakesOffers(), MaxSegment: d.maxSegment()}, nil
 }
 
 // anyNode returns one of the site's live nodes.

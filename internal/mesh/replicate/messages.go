@@ -71,8 +71,8 @@ type newsReply struct {
 	Epoch uint64
 	// Full asks for no more offers for now.
 	Full bool
-	// Welcome is the size of the largest segment that its links would carry briskly.
-	Welcome int
+	// MaxSegment is the size of the largest segment that its links would carry briskly.
+	MaxSegment int
 }
 
 // offer announces a segment of a running backup.

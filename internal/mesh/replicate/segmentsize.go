@@ -15,8 +15,8 @@ const (
 	leastBehind = 8 << 20
 )
 
-// welcomeSize returns the largest segment that this site wants. It needs the director's mutex.
-func (d *director) welcomeSize() int {
+// maxSegment returns the largest segment that this site wants. It needs the director's mutex.
+func (d *director) maxSegment() int {
 	rate := 0.0
 	for _, site := range d.holders.listening {
 		if link := d.queue.Link(site).Stats(); link.Rate > 0 {
@@ -34,7 +34,7 @@ func (r *Replicator) largestCut() int {
 	}
 	for _, p := range r.peers.all() {
 		p.outbox.mu.Lock()
-		size = min(size, p.outbox.last.Welcome)
+		size = min(size, p.outbox.last.MaxSegment)
 		p.outbox.mu.Unlock()
 	}
 	return max(size, segmentSize)
