@@ -60,7 +60,7 @@ func runOf(f schedule.Fetch) store.Run {
 // unpacker returns the node that should store a segment. Whole chunks are many bytes and little work, so
 // they stay at the node that takes them off the link. Deltas are the opposite, and are spread over the nodes.
 func (d *director) unpacker(f schedule.Fetch) consensus.Member {
-	laborious := len(f.Segment.Segment.Bases) > 0 || d.thrift.effort >= segment.Strong && f.Size < len(f.Segment.Segment.Names)*usualChunk*3/4
+	laborious := len(f.Segment.Segment.Bases) > 0 || d.thrift.effort >= segment.Strong && compressible(f.Segment.Segment, f.Size)
 	if p := d.peers.get(f.From.Site); p != nil && !laborious && !f.Inline && f.Failures == 0 {
 		return d.gateway(p, 0)
 	}

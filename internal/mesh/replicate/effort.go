@@ -21,7 +21,7 @@ const savingCost = 0.55e-6
 
 const (
 	// After a workPause the links must show their rate afresh, and are given as long as trial for that. Meanwhile
-	// compressed files wait, and each link gets trialBytes of deltas at first and for each second, which might have been made smaller.
+	// compressed files wait, and each link gets trialBytes of other compressible data at first and for each second, which might have been made smaller.
 	workPause, trial, trialBytes = time.Second, 3 * time.Second, 3 << 19
 	// peakLife is how long one quick segment shows that its link is fast, and tellEvery how often other sites hear the rate.
 	peakLife, tellEvery = 3 * time.Second, time.Second
@@ -54,10 +54,10 @@ type thrift struct {
 	// unsure says that there is neither yet.
 	unsure bool
 
-	// deferred are offers of compressed files, which can be opened only after their commit. paced are those of deltas beyond trialBytes.
+	// deferred are offers of compressed files, which can be opened only after their commit. paced are those beyond trialBytes.
 	deferred, paced []deferredOffer
 	deferredBytes   int
-	// tried is the bytes of deltas that have been taken from each site in this stretch.
+	// tried is the compressible bytes that have been taken from each site in this stretch.
 	tried map[string]int
 }
 
@@ -135,7 +135,11 @@ func (d *director) measureLinks(now time.Time, limit float64) {
 	least = min(least, cmp.Or(siteCap(*d.limits.Load(), d.site), least)) // Under a cap segments still cross at full speed.
 	observed := d.queue.Observed(now)
 	if least > limit || observed < limit {
+		first := e.shown == 0
 		e.shown = max(least, observed)
+		if first && e.shown < limit {
+			d.queue.Slowed(e.shown) // Or all that has waited would be asked of the first link that has it.
+		}
 	}
 }
 
@@ -192,9 +196,12 @@ func (e *thrift) defers(o deferredOffer) bool {
 	return e.effort.Has(segment.Open)
 }
 
+// compressible guesses, from the size of its body, whether a segment's chunks have been compressed or patched.
+func compressible(s segment.Segment, size int) bool { return size < len(s.Names)*usualChunk*3/4 }
+
 func (d *director) takeOffer(now time.Time, o deferredOffer) {
 	e := &d.thrift
-	if e.unsure && len(o.want.Segment.Bases) > 0 && o.want.Body == nil {
+	if e.unsure && compressible(o.want.Segment, o.want.Size) && o.want.Body == nil {
 		allowed := trialBytes * (1 + int(now.Sub(e.began)/time.Second))
 		if e.tried[o.from.Site] > allowed && o.want.Ticket == 0 && len(e.paced) < maxDeferred {
 			e.paced = append(e.paced, o)

@@ -65,8 +65,8 @@ type pushOrder struct {
 	Site    string
 	Request segmentRequest
 	Size    int
-	// Delta says that the segment has bases.
-	Delta bool
+	// Compressible says that more effort might make the body smaller.
+	Compressible bool
 }
 
 // pushResult has a Ticket, or else says for how long there will be none. It is empty if the node has no polls.
@@ -85,7 +85,7 @@ type pushSender struct {
 	// effort is what it last asked for, and heard is when.
 	effort segment.Effort
 	heard  time.Time
-	// triedBytes counts the deltas that have been pushed since tried without its word that the links are fast.
+	// triedBytes counts the compressible bytes that have been pushed since tried without its word that the links are fast.
 	tried      time.Time
 	triedBytes int
 	// free is when the link should have sent all that it was given.
@@ -146,7 +146,7 @@ func (s *pushSender) accept(now time.Time, trip time.Duration, o *pushOrder) pus
 		return pushResult{Wait: max(queued-trip*3/4, time.Millisecond)}
 	case s.effort.Has(segment.Strong):
 		return pushResult{Wait: pushPause}
-	case o.Delta && (s.effort != segment.Quick || now.Sub(s.heard) > workPause):
+	case o.Compressible && (s.effort != segment.Quick || now.Sub(s.heard) > workPause):
 		// The site may yet find that bytes are dear.
 		if now.Sub(s.tried) > trial {
 			s.tried, s.triedBytes = now, 0
@@ -231,7 +231,7 @@ func (r *Replicator) push(ctx context.Context, o *offer, parts int) (tickets map
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	tickets = map[string]ticket{}
 	for _, p := range peers {
-		t := r.pushTo(ctx, p, &pushOrder{Site: p.site, Request: request, Size: o.Size, Delta: len(o.Segment.Bases) > 0})
+		t := r.pushTo(ctx, p, &pushOrder{Site: p.site, Request: request, Size: o.Size, Compressible: compressible(o.Segment, o.Size)})
 		if t == 0 {
 			continue
 		}

@@ -33,6 +33,16 @@ func (s *Scheduler) Observed(now time.Time) float64 {
 	return s.Capacity() * carried / remembered
 }
 
+// Slowed takes the word of Observed that the links together carry only so much, if that is far below their rates.
+// One that is faster shows it with its next segment.
+func (s *Scheduler) Slowed(capacity float64) {
+	if share := capacity / s.Capacity(); share > 0 && share < 1.0/3 {
+		for _, l := range s.links {
+			l.rate *= share
+		}
+	}
+}
+
 // FetchedOpened is Fetched for a segment of compressed files that were opened. Its few bytes took
 // the sender long, so they tell nothing of the link, and are no reason to ask for more at once.
 func (s *Scheduler) FetchedOpened(now time.Time, seg *Segment, moved int, overhead time.Duration) {
