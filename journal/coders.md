@@ -16,30 +16,48 @@ Literals of the lab's database deltas, in streams of about 750 kB, on one core o
 
 Steps gain only 4%. A body is recoded from its own streams, so that needs no disk, and any site that holds it can do so, once for all who ask.
 
-The exception is a new log, which goes as a delta of short phrases from yesterday's. For 8.4 MB that gave 1,174 kB with zstd, against 1,723 kB without the delta, but 932 kB with the BWT, against 652.
-So a body that is mostly such phrases is also tried with them spelt out, which takes its bases, and the smaller is sent.
+Per byte of literals it takes about 90 ns to encode and 50 to decode on a busy machine. Following the BWT with context mixing gives 3% fewer bytes for twice the time, and with ANS 7% more.
+zstd's better level was once a middle effort. It saves a few percent where the strong coder saves a third or more, and was removed.
+
+**A wrong figure.** I first timed the coder by one thread's clock, and the library works on others. It looked five times cheaper than it is, so I turned it on at the far site of a fast night
+whenever processors were idle. Those nights ended at 4.7 and 5.2 s, against 4.4 and 4.6, with no fewer bytes on the busiest links.
 
 ## When
 
-The same work that halves a night on slow links would double one on fast links, where the processors are the limit.
+The same work that halves a night on slow links would double one on fast links, where the processors are the limit. The rule is that a byte is saved if the site's
+spare processors take less time over that than its links would to carry it.
 
-| Rule | What breaks it |
+| Way | Processor seconds at a site for each megabyte that it is spared |
 |---|---|
-| The length of the queue | One dump is two seconds of a slow link, and a mixed night is four of fast ones |
-| Idle processors | In a night's first seconds none is idle, whatever the links, and that is when the choice must be made |
-| The links' learnt rates against the site's processors | They are yesterday's. After a tenfold drop, the stale window let a whole night be asked for as it was before the rate was relearnt |
-| **That, corrected by how fast the queue moves** | Chosen. It knows 1.2 to 1.7 s into a night |
+| Opening a changed dump; a rotated log | 0.1; 0.25 |
+| The strong coder on database deltas; on logs | 0.4; 0.8 |
+| Opening a file that has no old version | About 0.75, estimated |
 
-Offers of compressed files are held back until then, and taken as they are as soon as one segment crosses a link of any site at a quarter of its old rate.
+These lie so close, beside the tenfold steps between links, that one threshold of 0.55 serves. On 32 shared cores it falls between 29 and 58 MB/s, where the lab's sites have 100 to 212, or a tenth of that.
 
-**Wrong guesses.** I first released them after a fixed 1.3 s, which was just before the verdict as often as just after: the same night took 39 MB or 91 MB. New connections
-looked slow while they started up, and a sender that was busy coding kept the link looking so, which is why only a link with a known rate counts, and why one quick segment ends the verdict.
-And the site with the best links never fills them, so it never saw that they had slowed. It now takes the word of the others until it has seen otherwise.
+Idle processors count in full and busy ones by half. Counting only the idle would save nothing in a short night, whose first seconds are busy whatever the links. Counting all alike let a
+loaded machine, whose links look slow, add to its own load. A quiet site opens up to 256 MB of changed files whatever its rate, since that delays nothing else.
 
-When each site had to see for itself that its links were fast, one that never did opened its files, and a night of 2.4 s took 6.0. When a verdict of slowness was kept for the
-next night whatever its length, a stall at the end of one night cost the next 56 s of processor time in place of 32. It is now kept only if it lasted, and nothing was fast meanwhile.
+## Knowing the links' rate
 
-What is asked for before the verdict travels with zstd. Under a load of five times the machine's cores the lab's own links starve, and a fast night was taken for a slow one.
+That is the hard half. The learnt rates are yesterday's, and hosts have offered a whole night of databases within a second.
+
+| Evidence | Known after |
+|---|---|
+| Fast: single segments have crossed in so little more than a round trip that the links must carry more than the threshold | 0.65 to 0.75 s |
+| Slow: two links have a queue that moves slowly, and no segment has been quick | 1.0 to 1.5 s |
+| Another site has said what its links showed. The site with the best links never fills them | Half a round trip later |
+
+Busy nodes can only make a link seem slower, so quick segments outweigh a slow queue. Until there is evidence, offers of compressed files wait, and each link gets only a few megabytes of other compressible data.
+
+| Until then | `databases-gzip` at a tenth of yesterday's rate, MB | Fast nights |
+|---|---|---|
+| Use the strong coder (836cb7f) | 73 | 8 s more processor time for `databases`, 5.5 s for `small-files`, and a slower start |
+| Use zstd, with 2 MB in flight on a link (07f4455) | 92 | No cost |
+| **Use zstd, with 1.5 MB a link and second** | See below | No cost |
+
+**Wrong guesses.** I first released the offers after a fixed 1.3 s, which was just before the verdict as often as just after: the same night took 39 MB or 91 MB. New connections
+looked slow while they started up, which is why only a link with a known rate counts. And I allowed 15 ms of doubt in a segment's time, so that small deltas could never show a link to be fast.
 
 ## Whole nights
 

@@ -30,11 +30,35 @@ level. `zstd --patch-from` needs 767 kB for the plain dump. Processor time is fo
 | zstd | 22.6 | All of it | |
 | Go's sources with a line added to every tenth file, as zip; jar; tar.gz | 7.2; 7.1; 6.2 | 34; 29; 16 | 3.3 to 3.7 |
 
-PDF is recognised by the same zlib headers, but no real pair was measured. PNG is not opened, nor is an archive inside another.
+Two PDFs of 1.57 MB that Chromium printed from those versions of a dump took 305 kB, where `zstd --patch-from` needs 1,375. PNG is not opened, nor is an archive inside another.
 
 The search is two thirds of the time. **A wrong guess:** that following the chain of the three bytes at the end of the best match would shorten it. In
 a dump those are as common as the first three, and nothing was gained. A second table of six bytes, with ranks to tell where zlib would have given up, took
 the round trip from 9.9 to 8.1 s at level 6, from 15.3 to 9.1 s at level 9, and from 2.9 to 2.2 s on sources.
+
+## Guessing from the old version
+
+The search still cost each end what gzip had. But away from edits an encoder chooses the tokens that it chose last night, and both ends have those. So a token is first guessed from the old file, with its
+distance moved by the delta's copies, and searched for only where an edit touches it or its source, or begins with the same bytes. That is about a twentieth of them.
+
+| Both ends, on a busy machine | Search only: s; kB | With guesses |
+|---|---|---|
+| The lab's dump of 16 MB, with 2% changed and 6% added | 2.2; 452 | 1.1; 458 |
+| The same dump with 3% updated | 2.3; 37.3 | 1.1; 37.9 |
+| 200,000 short rows, of which 3% moved to the end | 2.0; 149 | 1.6; 162 |
+
+Telling the tokens that differ, without any search, would by my estimate triple a delta. Flagging each wrong guess next to an edit, instead of searching there, saved a tenth of the time for 1 to 10% more bytes.
+The last row was 189 kB at first, and broke the test that a compressed dump costs what a plain one does: deletions bring text within reach that the old version could not match. So a piece may now have only
+as many wrong guesses as are small beside its delta. gzip's levels 1 to 3 gain little, since an edit changes their tokens far beyond it, and a rotated log has no old tokens.
+
+## Disk reads
+
+Nights at `--scale 0.25 --spindles shards --cold-flash`, one run each, with the files sent whole and then opened. The strong coder reads nothing.
+
+| All 24 spindles | Whole: reads; MB | Opened |
+|---|---|---|
+| `databases-gzip` | 403; 363 | 651; 354 |
+| `mixed-gzip` | 932; 727 | 1,172; 889 |
 
 ## Getting at the middle of a file
 
