@@ -30,6 +30,9 @@ func mutationsCommand() *cobra.Command {
 		return withProgram(ctx, true, func(program string) error {
 			var missed error
 			for _, m := range chosen {
+				if m.Covered && len(names) == 0 {
+					continue
+				}
 				found, err := s.hunt(ctx, program, m, finds)
 				if err != nil || ctx.Err() != nil {
 					return err

@@ -53,7 +53,7 @@ func TestShortDrill(t *testing.T) {
 func newTree(t *testing.T) *tree {
 	t.Helper()
 	cfg := Config{Seed: 1}
-	tr := &tree{host: "h", dataset: "d", dir: t.TempDir(), rng: cfg.stream(0), pool: cfg.pool}
+	tr := &tree{host: "h", dataset: "d", dir: t.TempDir(), rng: cfg.stream(0), pool: cfg.pool, databaseSize: databaseSize}
 	if err := errors.Join(tr.create(), tr.link()); err != nil {
 		t.Fatal(err)
 	}

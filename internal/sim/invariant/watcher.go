@@ -238,19 +238,11 @@ func (s *site) notePins() {
 	s.guards = guards
 }
 
-// Lacking returns a snapshot that one of two sites offers, and that the other has yet to list. It passes over a
-// dataset that has a snapshot which neither lists, since a site fetches a dataset's snapshots in an order of its own.
+// Lacking returns a snapshot that one of two sites offers, and that the other has yet to list.
 func (w *Watcher) Lacking(a, b int) (id record.ID, lacks bool) {
 	for _, pair := range [][2]*site{{w.sites[a], w.sites[b]}, {w.sites[b], w.sites[a]}} {
-		holder, other := pair[0].snapshots, pair[1].snapshots
-		elsewhere := map[catalog.DatasetName]bool{}
-		for id, e := range other {
-			if held := holder[id]; !e.Listed && !e.Expired && (held == nil || !held.Listed) {
-				elsewhere[datasetOf(&e.Snapshot)] = true
-			}
-		}
-		for id, e := range holder {
-			if there := other[id]; e.Visible() && (there == nil || !there.Listed) && !elsewhere[datasetOf(&e.Snapshot)] {
+		for id, e := range pair[0].snapshots {
+			if there := pair[1].snapshots[id]; e.Visible() && (there == nil || !there.Listed) {
 				return id, true
 			}
 		}

@@ -23,6 +23,8 @@ type Mutation struct {
 	Name, Removes string
 	// Harm matches the violations that show it.
 	Harm *regexp.Regexp
+	// Covered says that other safeguards stand behind this one, so that it does no harm alone.
+	Covered bool
 	// With names the mutations that are in force along with it.
 	With []string
 	Edit []overlay.Edit
