@@ -109,7 +109,7 @@ func Run(ctx context.Context, o Options, cfg mesh.Config) (*Report, error) {
 	report.LocalP50, report.LocalSlowest = local[len(local)/2], local[len(local)-1]
 	data, traffic := float64(r.Bytes)*float64(o.Hosts), cfg.Network.Counters()
 	up, down := traffic[beyond][atSite], traffic[atSite][beyond]
-	report.Sent = int64(up.Bytes + (up.Overflowed+up.Lost)*links.MTU + down.Bytes)
+	report.Sent = up.Bytes + (up.Overflowed+up.Lost)*links.MTU + down.Bytes
 	report.ByteRatio = float64(report.Sent) / data
 	report.TimeRatio = report.Last / (data / o.Link.BytesPerSecond())
 	return report, m.Crashed()

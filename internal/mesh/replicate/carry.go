@@ -39,7 +39,7 @@ func (d *director) startFetch(f schedule.Fetch) {
 	} else if f.From.Node == "" && !f.Offered {
 		order.Snapshot = new(t.ID)
 	}
-	order.Effort = d.thrift.effort
+	order.Effort = d.effort.level
 	order.From.Ticket, order.From.PushRate = ticket(f.Ticket), d.pushRate(f.From.Site)
 	lookUp := d.joinLookup(f, order)
 	ctx, recall := context.WithCancel(d.ctx)
@@ -60,7 +60,7 @@ func runOf(f schedule.Fetch) store.Run {
 // unpacker returns the node that should store a segment. Whole chunks are many bytes and little work, so
 // they stay at the node that takes them off the link. Deltas are the opposite, and are spread over the nodes.
 func (d *director) unpacker(f schedule.Fetch) consensus.Member {
-	laborious := len(f.Segment.Segment.Bases) > 0 || d.thrift.effort >= segment.Strong && compressible(f.Segment.Segment, f.Size)
+	laborious := len(f.Segment.Segment.Bases) > 0 || d.effort.level >= segment.Strong && compressible(f.Segment.Segment, f.Size)
 	if p := d.peers.get(f.From.Site); p != nil && !laborious && !f.Inline && f.Failures == 0 {
 		return d.gateway(p, 0)
 	}
@@ -90,7 +90,7 @@ func (d *director) carry(ctx context.Context, f schedule.Fetch, a *attempt, orde
 		}
 		d.queue.Link(f.From.Site).Crossed(result.Moved, result.OnLink)
 		d.meter(f.From.Site).total += int64(result.Moved)
-		d.thrift.noteFetch(f.From.Site, d.queue.Link(f.From.Site).Stats(), result.Moved, result.OnLink)
+		d.effort.noteFetch(f.From.Site, d.queue.Link(f.From.Site).Stats(), result.Moved, result.OnLink)
 	}
 	d.mu.Unlock()
 

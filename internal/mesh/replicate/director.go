@@ -54,7 +54,7 @@ type director struct {
 	meters     map[string]*meter
 	told       map[string]toldCap
 	failures   failures
-	thrift     thrift
+	effort     effortState
 }
 
 // direct runs the director for one term.
@@ -144,7 +144,7 @@ func (d *director) dispatch() (idle bool) {
 	d.startFlushes()
 	links := noLinkNews
 	if len(d.fetches)+d.unpacking > 0 {
-		links = d.thrift.tell(time.Now())
+		links = d.effort.tell(time.Now())
 	}
 	idle = d.queue.Idle() && d.claims.idle()
 	d.mu.Unlock()
@@ -186,7 +186,7 @@ func (d *director) hear(n *passedNews) (*newsReply, error) {
 	defer wait.Wake(d.wake)
 	for i, o := range offers {
 		d.meter(n.Site).total += int64(len(o.Body))
-		d.thrift.noteWork(now)
+		d.effort.noteWork(now)
 		d.Log.Debug("heard an offer", "backup", [16]byte(o.Backup), "from", n.Site, "size", o.Size, "bases", len(o.Segment.Bases), "later", o.Later, "ago", now.Sub(time.UnixMicro(int64(o.Run))))
 		d.holders.note(now, wants[i].ID, n.Site, 0)
 		for _, site := range o.PushedTo {
@@ -195,13 +195,13 @@ func (d *director) hear(n *passedNews) (*newsReply, error) {
 			}
 		}
 		taken := deferredOffer{o.Backup, applied, wants[i], schedule.Source{Site: n.Site, Node: n.News.Node, Ready: o.Ready}}
-		if o.Later && o.Body == nil && d.thrift.defers(taken) {
+		if o.Later && o.Body == nil && d.effort.defers(taken) {
 			d.queue.StillRunning(now, o.Backup)
 		} else {
 			d.takeOffer(now, taken)
 		}
 	}
-	d.thrift.hear(now, n.News.Links)
+	d.effort.hear(now, n.News.Links)
 	for _, backup := range n.News.Running {
 		d.queue.StillRunning(now, backup)
 	}

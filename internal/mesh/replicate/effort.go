@@ -41,11 +41,11 @@ func effortFor(spare, rate float64) segment.Effort {
 	return segment.Quick
 }
 
-// thrift is what the director remembers to apply the rule. Its mutex guards it.
-type thrift struct {
-	effort segment.Effort
-	idle   cpu.IdleMeter
-	peaks  map[string]peak
+// effortState is what the director remembers to apply the rule. Its mutex guards it.
+type effortState struct {
+	level segment.Effort
+	idle  cpu.IdleMeter
+	peaks map[string]peak
 	// began and busy are the ends of the latest stretch of work, and crowded is when it last had many transfers.
 	began, busy, crowded time.Time
 	// shown is the rate that the links have shown in that stretch, and heard the lowest that another site's lately have, or zero.
@@ -76,7 +76,7 @@ type deferredOffer struct {
 
 // chooseEffort decides how hard senders should work to save bytes.
 func (d *director) chooseEffort(now time.Time) {
-	e := &d.thrift
+	e := &d.effort
 	if !d.queue.Idle() {
 		e.noteWork(now)
 	}
@@ -99,10 +99,10 @@ func (d *director) chooseEffort(now time.Time) {
 	if e.unsure || quiet {
 		level |= segment.Open
 	}
-	if level != e.effort {
+	if level != e.level {
 		d.Log.Debug("changed the effort", "to", level, "spare", int(spare), "shown", int(e.shown), "heard", int(e.heard), "since", now.Sub(e.began))
 	}
-	e.effort = level
+	e.level = level
 	d.takePaced(now)
 	if !level.Has(segment.Open) {
 		for _, o := range e.deferred {
@@ -124,7 +124,7 @@ func (d *director) processors() float64 {
 // measureLinks sets shown once it is clear on which side of limit the links are.
 // Busy nodes can only make links seem slower, so what has arrived quickly outweighs a queue that moves slowly.
 func (d *director) measureLinks(now time.Time, limit float64) {
-	e, least := &d.thrift, 0.0
+	e, least := &d.effort, 0.0
 	for site, m := range d.meters {
 		rate := float64(m.rate())
 		if p := e.peaks[site]; now.Sub(p.at) < peakLife {
@@ -143,10 +143,10 @@ func (d *director) measureLinks(now time.Time, limit float64) {
 	}
 }
 
-func (e *thrift) noteWork(now time.Time) {
+func (e *effortState) noteWork(now time.Time) {
 	if now.Sub(e.busy) > workPause {
 		e.began, e.shown, e.deferredBytes, e.tried = now, 0, 0, map[string]int{}
-		e.effort |= segment.Open
+		e.level |= segment.Open
 		if now.Sub(e.heardAt) > 2*tellEvery {
 			e.heard = 0
 		}
@@ -155,7 +155,7 @@ func (e *thrift) noteWork(now time.Time) {
 }
 
 // noteFetch takes the time that so many bytes spent on a link.
-func (e *thrift) noteFetch(site string, link schedule.Stats, moved int, took time.Duration) {
+func (e *effortState) noteFetch(site string, link schedule.Stats, moved int, took time.Duration) {
 	const doubt = 3 * time.Millisecond // about the round trip
 	rate := float64(moved) / (max(took-link.Trip, 0) + doubt).Seconds()
 	if e.peaks == nil {
@@ -172,7 +172,7 @@ type linkNews float64
 const noLinkNews linkNews = 0
 
 // tell returns what the other sites should hear now.
-func (e *thrift) tell(now time.Time) linkNews {
+func (e *effortState) tell(now time.Time) linkNews {
 	if e.shown == 0 || now.Sub(e.told) < tellEvery || now.Sub(e.crowded) > quietAfter {
 		return noLinkNews
 	}
@@ -180,7 +180,7 @@ func (e *thrift) tell(now time.Time) linkNews {
 	return linkNews(e.shown)
 }
 
-func (e *thrift) hear(now time.Time, news linkNews) {
+func (e *effortState) hear(now time.Time, news linkNews) {
 	if rate := float64(news); rate > 0 && (rate < e.heard || now.Sub(e.heardAt) > 2*tellEvery) {
 		e.heard, e.heardAt = rate, now
 	}
@@ -188,19 +188,19 @@ func (e *thrift) hear(now time.Time, news linkNews) {
 
 // defers reports whether to pass over an offer of chunks that may travel
 // as far fewer bytes once their snapshot's manifest is known.
-func (e *thrift) defers(o deferredOffer) bool {
+func (e *effortState) defers(o deferredOffer) bool {
 	e.deferredBytes += o.want.Size
-	if e.effort.Has(segment.Open) && len(e.deferred) < maxDeferred {
+	if e.level.Has(segment.Open) && len(e.deferred) < maxDeferred {
 		e.deferred = append(e.deferred, o)
 	}
-	return e.effort.Has(segment.Open)
+	return e.level.Has(segment.Open)
 }
 
 // compressible guesses, from the size of its body, whether a segment's chunks have been compressed or patched.
 func compressible(s segment.Segment, size int) bool { return size < len(s.Names)*usualChunk*3/4 }
 
 func (d *director) takeOffer(now time.Time, o deferredOffer) {
-	e := &d.thrift
+	e := &d.effort
 	if e.unsure && compressible(o.want.Segment, o.want.Size) && o.want.Body == nil {
 		allowed := trialBytes * (1 + int(now.Sub(e.began)/time.Second))
 		if e.tried[o.from.Site] > allowed && o.want.Ticket == 0 && len(e.paced) < maxDeferred {
@@ -217,8 +217,8 @@ func (d *director) takeOffer(now time.Time, o deferredOffer) {
 
 // takePaced takes those of the paced offers that need wait no longer.
 func (d *director) takePaced(now time.Time) {
-	paced := d.thrift.paced
-	d.thrift.paced = nil
+	paced := d.effort.paced
+	d.effort.paced = nil
 	for _, o := range paced {
 		d.takeOffer(now, o)
 	}
@@ -230,7 +230,7 @@ func (c *check) awaitEffort() (taken bool) {
 	own := func(o deferredOffer) bool { return o.backup == c.Backup }
 	for waited := false; ; waited = true {
 		c.mu.Lock()
-		e := &c.thrift
+		e := &c.effort
 		deferred, unsure := slices.ContainsFunc(e.deferred, own) || slices.ContainsFunc(e.paced, own), e.unsure
 		if !unsure {
 			e.deferred = slices.DeleteFunc(e.deferred, own)

@@ -26,7 +26,7 @@ func TestEffortFollowsSpareProcessorsAgainstTheLinks(t *testing.T) {
 }
 
 func TestWhatTheLinksShowedCountsOnlyInTheSameStretchOfWork(t *testing.T) {
-	var e thrift
+	var e effortState
 	now := time.Now()
 	e.noteWork(now)
 	e.hear(now, 10e6)

@@ -31,7 +31,7 @@ func (d *director) joinLookup(f schedule.Fetch, order *fetchOrder) (await func(c
 	queued := schedule.TimeFor(link.Asked-int64(f.Size), link.Speed)
 	deep := queued >= 2*link.Trip+gatherFor
 	// A link that has asked for all that it can get loses nothing either, in the midst of the site's work.
-	slack := link.Owed == link.Asked && time.Since(d.thrift.began) > midst && d.queue.Drain() > midst
+	slack := link.Owed == link.Asked && time.Since(d.effort.began) > midst && d.queue.Drain() > midst
 	if f.Inline || f.Ticket != 0 || f.Failures > 0 || len(order.Segment.Bases) > 0 || link.Rate == 0 || !deep && !slack {
 		return func(context.Context) {}
 	}

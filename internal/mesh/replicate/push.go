@@ -353,7 +353,7 @@ func (p *peer) poll(ctx context.Context, lane uint8) (taken bool) {
 // pushRate returns the rate at which a site may push, or zero if this one has no room, its links' bytes
 // are dear, or it has just been pushed what it had. It needs the director's mutex.
 func (d *director) pushRate(site string) int64 {
-	if d.full || d.thrift.effort.Has(segment.Strong) || time.Since(d.pushWasted) < pushPause {
+	if d.full || d.effort.level.Has(segment.Strong) || time.Since(d.pushWasted) < pushPause {
 		return 0
 	}
 	return int64(d.queue.Link(site).Stats().Speed)
