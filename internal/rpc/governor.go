@@ -67,7 +67,8 @@ type governor struct {
 	rate   float64
 	capped bool
 	// holding says that the link has a short queue, which should grow no further.
-	holding bool
+	// confirmed says that it has been full at about its rate.
+	holding, confirmed bool
 	// resent is the latest reading's.
 	resent uint64
 	// Since BBR was last restarted, best has been the fastest span's rate, and drained says whether the queue has been empty.
@@ -78,7 +79,7 @@ type governor struct {
 
 // limit returns the cap in bytes a second, or zero for none.
 func (g *governor) limit() uint64 {
-	if g.holding {
+	if g.holding && g.confirmed {
 		return uint64(queuedHeadroom * g.rate)
 	}
 	return uint64(headroom * g.rate)
@@ -98,7 +99,7 @@ func (g *governor) review(now sending) (restart bool) {
 	}
 	// A first overflow is often over before a span is. BBR's estimate is sound until it has been through one.
 	if g.rate == 0 && !short && now.resent-g.resent >= leastLost && now.estimate*now.trip.Seconds() >= leastWindow {
-		g.rate = now.estimate
+		g.rate, g.confirmed = now.estimate, true
 	}
 	g.resent = now.resent
 	faster := g.measure(now)
@@ -130,13 +131,16 @@ func (g *governor) measure(now sending) (faster bool) {
 	atCap := reachedCap * headroom * g.rate
 	capped := g.rate > 0 && !now.queued() && float64(sent)/took.Seconds() >= atCap
 	switch {
-	case overflowed || full && g.rate == 0 && !now.starting:
-		g.rate = max(rate, g.last)
+	case g.rate == 0 && (overflowed || full && !now.starting): // The sender may have run dry within the span.
+		g.rate, g.confirmed = max(rate, g.last, min(now.estimate, growth*max(rate, g.last))), false
+	case overflowed && from.backlogged:
+		g.rate, g.confirmed = max(rate, g.last), false
 	case capped && g.capped:
 		g.rate, faster = 0, true
 	case g.rate > 0 && rate >= atCap:
-		g.rate *= headroom
-	case full:
+		g.rate, g.confirmed = g.rate*headroom, false
+	case full && g.rate > 0:
+		g.confirmed = true
 		g.rate = min(max(rate, g.rate*(1-stepDown)), g.rate*(1+stepUp))
 	}
 	g.span, g.last, g.best, g.capped = now, rate, max(g.best, rate), capped

@@ -190,8 +190,8 @@ func (d *director) hear(n *passedNews) (*newsReply, error) {
 		d.Log.Debug("heard an offer", "backup", [16]byte(o.Backup), "from", n.Site, "size", o.Size, "bases", len(o.Segment.Bases), "later", o.Later, "ago", now.Sub(time.UnixMicro(int64(o.Run))))
 		d.holders.note(now, wants[i].ID, n.Site, 0)
 		for _, site := range o.PushedTo {
-			if d.peers.get(site) != nil {
-				d.queue.Announced(wants[i].ID, schedule.Source{Site: site, Coming: true})
+			if p := d.peers.get(site); p != nil {
+				d.queue.Announced(wants[i].ID, schedule.Source{Site: site, Coming: true, Due: now.Add(p.RoundTrip())})
 			}
 		}
 		taken := deferredOffer{o.Backup, applied, wants[i], schedule.Source{Site: n.Site, Node: n.News.Node, Ready: o.Ready}}

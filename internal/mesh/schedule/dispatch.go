@@ -210,7 +210,7 @@ func (s *Scheduler) soonerElsewhere(now time.Time, seg *Segment, l *Link) bool {
 	own := l.arrival(now, size)
 	return slices.ContainsFunc(seg.sources, func(from source) bool {
 		other := from.link
-		if other == l || from.Coming || from.recalled || !other.usable(now) {
+		if other == l || from.Coming && !now.Before(from.Due) || from.recalled || !other.usable(now) {
 			return false
 		}
 		return recalled || other.arrival(now, int64(float64(other.waiting.upTo(seg.class))*float64(size)/float64(seg.Size))) < own

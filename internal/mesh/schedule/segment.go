@@ -36,6 +36,8 @@ type Source struct {
 	Ready bool
 	// Coming says that the site has only begun to fetch it.
 	Coming bool
+	// Due, unless zero, is when it should have said that it has it. Until then it is worth waiting for.
+	Due time.Time
 }
 
 type state uint8
@@ -184,7 +186,7 @@ func (s *Scheduler) hold(seg *Segment, from Source) {
 	l := s.Link(from.Site)
 	known := seg.source(l)
 	if known == nil {
-		seg.sources = append(seg.sources, source{Source: Source{Site: from.Site, Coming: true}, link: l})
+		seg.sources = append(seg.sources, source{Source: Source{Site: from.Site, Coming: true, Due: from.Due}, link: l})
 		known = &seg.sources[len(seg.sources)-1]
 	}
 	if known.Coming && !from.Coming && seg.state == waiting {
