@@ -12,6 +12,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/sim/point"
 	"github.com/meshvault/meshvault/internal/sim/process"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 const (
@@ -179,10 +180,17 @@ func (s *sniper) aim(ctx context.Context, site int) *program {
 	}
 	caught.linger = true
 	caught.release()
+	wait.Wake(s.w.sites[site].struck)
 	return caught.node
 }
 
 func (s *sniper) Aim(ctx context.Context, site int) string {
+	// At times it follows hard on a disturbance, before the site has noticed that.
+	if rand.N(3) == 0 {
+		wait.Nap(ctx, aimFor, s.w.sites[site].struck)
+		wait.Sleep(ctx, rand.N(time.Second))
+		return ""
+	}
 	if node := s.aim(ctx, site); node != nil {
 		return node.host.Address
 	}

@@ -49,7 +49,7 @@ func newWorld(topology links.Topology, log io.Writer) (*world, mesh.Config, erro
 	// The nodes must leave the runtime's settings alone.
 	lab := mesh.Config{Dir: "/", Program: "/meshvault", Env: []string{"GOGC=off", "GOMEMLIMIT=off", "GOMAXPROCS=1"}}
 	for index := range topology {
-		s := &site{world: w, network: w.network, disks: w.FS, index: index, ended: map[string]time.Time{}}
+		s := &site{world: w, network: w.network, disks: w.FS, index: index, ended: map[string]time.Time{}, struck: make(chan struct{})}
 		w.sites, lab.Places = append(w.sites, s), append(lab.Places, proc.In(s))
 	}
 	return w, lab, errors.Join(os.WriteFile(lab.Program, nil, 0o600), os.MkdirAll(os.TempDir(), 0o700), w.MkdirAll("/data", 0))
@@ -72,6 +72,8 @@ type site struct {
 	// ended holds when the last run of the node at each address did.
 	ended map[string]time.Time
 	traps []*trap
+	// struck wakes whoever waits for the next aimed fault.
+	struck chan struct{}
 	// woke is when a node last went on after it, or its watch on the others, stood still. blind counts the watches that do now.
 	woke  time.Time
 	blind int

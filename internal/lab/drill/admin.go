@@ -51,7 +51,11 @@ func (l *lane) retire(ctx context.Context) error {
 				l.network.Partition(apart.Index)
 				sleep(ctx, hesitation)
 			}
-			return l.insist(ctx, judge, "site", "retire", l.site.Name, "--force")
+			args := []string{"site", "retire", l.site.Name, "--force"}
+			if unaware && apart == judge && judge.Ask(ctx, nil, args...) != nil {
+				l.network.Heal() // It may first have to hear from a third.
+			}
+			return l.insist(ctx, judge, args...)
 		},
 		undo: func() error {
 			if unaware {

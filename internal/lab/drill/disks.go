@@ -66,6 +66,7 @@ func (l *lane) oldDisk(ctx context.Context) error {
 }
 
 func (l *lane) rollBack(ctx context.Context) error {
+	l.aim(ctx)
 	return l.revert(ctx, wholeSite(checker.SiteDown), wholeSite(checker.SiteWiped), l.site.Nodes...)
 }
 
