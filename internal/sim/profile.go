@@ -28,6 +28,7 @@ func profiles() []profile {
 		{"expiry", 7, expiry},
 		{"membership", 5, membership},
 		{"transfers", 2, transfers},
+		{"damage", 2, damage},
 	}
 }
 
@@ -150,4 +151,12 @@ func transfers(d dice, p *Plan) {
 		p.Faults = d.some(30, "kill", "throttle", "cut", "destroy-site", "rot")
 		p.Disturbances = d.some(50, "cut-site", "crash", "overtake", "lag", "revoke-pins", "flaky-network")
 	}
+}
+
+// damage has one site of two lose more than parity can mend, again and again.
+func damage(d dice, p *Plan) {
+	small(d, p, 2)
+	p.Small, p.Hosts, p.Slowness, p.Disks = false, 1, 4, pick(d, 0, 2)
+	p.Operations = append(d.some(50, "move", "restore", "check", "policy"), "forget", "gc")
+	p.Faults = []string{pick(d, "rot-site", "bad-sectors-site")}
 }

@@ -251,9 +251,30 @@ func advised(reply string) (commands [][]string) {
 
 // heed does what a status says. It never gives a node up, since all of a drill's come back.
 func (c *client) heed(ctx context.Context, site, reply string) {
+	if strings.Contains(reply, "meshvault site lost") {
+		c.forgetAgain(ctx, site)
+	}
 	for _, args := range advised(reply) {
 		if args[0] != "node" && args[0] != "site" {
 			c.do(ctx, request{Event: checker.Event{Kind: checker.Advice, Site: site, Target: strings.Join(args, " ")}, args: args})
+		}
+	}
+}
+
+// forgetAgain gives up those lost snapshots that had been forgotten before. The trash is not
+// repaired, so an undelete can bring back one that is whole nowhere. Any other loss must show.
+func (c *client) forgetAgain(ctx context.Context, site string) {
+	var lost []struct{ ID string }
+	c.do(ctx, request{
+		Event: checker.Event{Kind: checker.Advice, Site: site, Target: "site lost"}, args: []string{"site", "lost"},
+		parse: func(_ *checker.Event, out proc.Result) error { return decode(out, &lost) },
+	})
+	events := c.history.History().Events
+	for _, s := range lost {
+		id := c.shorten(s.ID)
+		if slices.ContainsFunc(events, func(e checker.Event) bool { return e.Kind == checker.Forget && e.ID == id }) {
+			c.mark(ctx, checker.Unhold, site, id)
+			c.mark(ctx, checker.Forget, site, id)
 		}
 	}
 }

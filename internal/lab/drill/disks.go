@@ -205,7 +205,7 @@ func (l *lane) spoil(ctx context.Context, e checker.Event, damage harm, nodes ..
 			return nil
 		},
 		undo: func() error {
-			if l.Simulator != nil && l.sometimes(rng, "gc", 2) {
+			if l.Simulator != nil && l.does("gc") && !oneIn(rng, 4) {
 				l.gc(ctx, l.site.Name) // It is the first to meet the damage.
 			}
 			l.check(ctx, l.site.Name, true)
