@@ -10,6 +10,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -92,16 +93,16 @@ func TestFileReadRightAfterAnEditIsNotTrusted(t *testing.T) {
 	h := newHost(t)
 	h.write("file", noise(1, 1000))
 	for range 50 {
-		var written time.Time
+		var written atomic.Pointer[time.Time]
 		h.site.after = func(req any) error {
 			if _, ok := req.(*api.BeginRequest); ok {
-				written = time.Now()
+				written.Store(new(time.Now()))
 				h.write("file", noise(2, 1000))
 			}
 			return nil
 		}
 		var gap time.Duration
-		h.options.Notify = func(backup.Event) { gap = time.Since(written) }
+		h.options.Notify = func(backup.Event) { gap = time.Since(*written.Load()) }
 		h.write("file", noise(3, 1000))
 		h.site.snapshots = nil
 		_, err := h.try()
