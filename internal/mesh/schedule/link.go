@@ -128,7 +128,7 @@ func (l *Link) Stats() Stats {
 // at least what that shows, which is all that a link that is never full can tell.
 func (l *Link) Crossed(bytes int, took time.Duration) {
 	const doubt = 10 * time.Millisecond // about the round trip
-	if rate := float64(bytes) / (max(took-l.trip, 0) + doubt).Seconds(); l.trip > doubt && rate > cmp.Or(l.rate, firstRate) {
+	if rate := float64(bytes) / (max(took-l.trip, 0) + doubt).Seconds(); l.trip > doubt && bytes >= minWindow && rate > cmp.Or(l.rate, firstRate) {
 		l.rate = rate
 	}
 }
@@ -148,7 +148,11 @@ func (s *Scheduler) VerySlow(now time.Time, l *Link, bytes int64) bool {
 // patience is generous: a link may have become a hundred times slower, and giving up wastes what has arrived.
 func (l *Link) patience() time.Duration {
 	queue := TimeFor(l.load, max(l.speed(), crawl))
-	return 20*time.Second + 10*(l.roundTrip()+queue) + min(100*queue, 2*time.Minute)
+	slowest := 100 * queue
+	if l.rate == 0 && l.best < firstRate/100 { // It may be far slower than is assumed.
+		slowest = TimeFor(2*l.load, crawl)
+	}
+	return 20*time.Second + 10*(l.roundTrip()+queue) + min(slowest, 2*time.Minute)
 }
 
 func (l *Link) roundTrip() time.Duration { return cmp.Or(l.trip, assumedTrip) + serviceTime }
