@@ -274,8 +274,14 @@ type pushReceiver struct {
 	rate   atomic.Int64
 	effort atomic.Uint32
 	wanted chan struct{}
-	// polls has a channel for each ticket. It yields the body to one taker, and is closed when there will be none.
+	// polls has an openPoll for each ticket.
 	polls sync.Map
+}
+
+// openPoll yields its body to one taker. The channel is closed when there will be none.
+type openPoll struct {
+	arrival chan pushedBody
+	cancel  context.CancelFunc
 }
 
 // pushedBody is the reply to a poll, and the time that the two spent on the link.
@@ -291,15 +297,16 @@ func (in *pushReceiver) take(ctx context.Context, o *importOrder) *segmentReply 
 	if o.From.PushRate > 0 {
 		wait.Wake(in.wanted)
 	}
-	if arrival, ok := in.polls.Load(o.From.Ticket); ok {
-		began := time.Now()
+	if found, ok := in.polls.Load(o.From.Ticket); ok {
+		poll, began := found.(openPoll), time.Now()
 		select {
-		case pushed, ok := <-arrival.(chan pushedBody):
+		case pushed, ok := <-poll.arrival:
 			if ok { // The caller takes the rest of its wait for the time on the link.
 				pushed.Work = time.Since(began) - pushed.onLink
 			}
 			return pushed.segmentReply
 		case <-ctx.Done():
+			poll.cancel() // It has been recalled, and may not have left yet.
 		}
 	}
 	return nil
@@ -333,7 +340,9 @@ func (p *peer) receivePushes(ctx context.Context) {
 // poll waits for one push, and keeps it until it is taken. So a site that can't keep up gets no more.
 func (p *peer) poll(ctx context.Context, lane uint8) (taken bool) {
 	in, t, arrival, began := &p.pushReceiver, ticket(rand.Uint64()|1), make(chan pushedBody), time.Now()
-	in.polls.Store(t, arrival)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	in.polls.Store(t, openPoll{arrival, cancel})
 	defer in.polls.Delete(t)
 	defer close(arrival)
 	reply, err := wan.Await(ctx, p.Link, pollPush, &pushPoll{Lane: lane, Ticket: t, Rate: in.rate.Load(), Effort: segment.Effort(in.effort.Load())})
@@ -356,5 +365,6 @@ func (d *director) pushRate(site string) int64 {
 	if d.full || d.effort.level.Has(segment.Strong) || time.Since(d.pushWasted) < pushPause {
 		return 0
 	}
-	return int64(d.queue.Link(site).Stats().Speed)
+	link := d.queue.Link(site).Stats()
+	return int64(min(link.Rate, link.Speed)) // Until the link has shown a rate, that is none.
 }
