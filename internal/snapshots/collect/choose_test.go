@@ -133,7 +133,7 @@ func TestSchedule(t *testing.T) {
 		horizon, _ := s.due(begin.Add(wait), false)
 		return horizon
 	}
-	if horizonAfter(0, pinned) != 50 || horizonAfter(time.Second, quiet) != 50 || horizonAfter(timing.Resume, quiet) != 50 || horizonAfter(2*timing.Resume, quiet) != math.MaxUint64 {
+	if horizonAfter(0, pinned) != 50 || horizonAfter(time.Second, quiet) != 50 || horizonAfter(timing.Resume, quiet) != 50 || horizonAfter(2*timing.Resume, quiet) != quiet.at {
 		t.Error("an interrupted backup's uploads should be spared for a while, and no longer")
 	}
 

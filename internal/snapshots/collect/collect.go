@@ -59,6 +59,8 @@ type Collector struct {
 	sessions sessions
 	// term is nil unless this node leads.
 	term atomic.Pointer[term]
+	// sweeping says that the collection which this node leads has chosen packs to empty.
+	sweeping atomic.Bool
 	// backlog is the constant of that name, except in tests.
 	backlog int
 	// reached is told of each step that a collection is about to take.

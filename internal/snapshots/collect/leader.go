@@ -63,9 +63,31 @@ func (c *Collector) lead(ctx context.Context) {
 			t.answer(ctx, plan, append(t.waiting(), first), 0)
 		case <-look:
 			if horizon, due := plan.due(time.Now(), c.nearlyFull()); due {
-				o := t.collect(ctx, plan, horizon, false)
-				t.answer(ctx, plan, t.waiting(), o.report.FreedBytes)
+				t.collectUnasked(ctx, plan, horizon)
 			}
+		}
+	}
+}
+
+// collectUnasked runs an automatic collection. Until that has chosen packs it gives
+// way to an operator's, which would have to do the same again afterwards.
+func (t *term) collectUnasked(ctx context.Context, plan *schedule, horizon consensus.Position) {
+	running, giveWay := context.WithCancel(ctx)
+	defer giveWay()
+	t.sweeping.Store(false)
+	ended := make(chan outcome, 1)
+	go func() { ended <- t.collect(running, plan, horizon, false) }()
+	var waiting []chan<- outcome
+	for {
+		select {
+		case w := <-t.requests:
+			waiting = append(waiting, w)
+			if !t.sweeping.Load() {
+				giveWay()
+			}
+		case o := <-ended:
+			t.answer(ctx, plan, waiting, o.report.FreedBytes)
+			return
 		}
 	}
 }

@@ -153,3 +153,18 @@ func TestTheTrashIsSaidToHoldOnlyWhatItsReleaseFrees(t *testing.T) {
 		t.Errorf("%+v was held back, and %d bytes were freed", held, freed)
 	}
 }
+
+func TestAnAutomaticCollectionGivesWayToAnOperatorWhileItMarks(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, options{timing: Timing{Retry: time.Hour, AfterFree: time.Millisecond, Period: 100 * time.Millisecond}})
+	p := &pause{step: stepMark, reached: make(chan struct{}), resume: make(chan struct{})}
+	s.pause.Store(p)
+	file := fresh(8)
+	snap := s.backup(file)
+	<-p.reached // and is never resumed
+	s.forget(snap)
+	s.gc()
+	if s.stored(file) > 0 {
+		t.Error("the snapshot's chunks were kept")
+	}
+}

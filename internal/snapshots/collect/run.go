@@ -62,6 +62,7 @@ func (u *run) collect(ctx context.Context) error {
 		return err
 	}
 
+	u.sweeping.Store(true)
 	u.enter(ctx, stepCondemn)
 	condemned, err := u.Store.Condemn(ctx, numbersOf(chosen))
 	if err != nil {

@@ -142,7 +142,9 @@ func (s *schedule) due(now time.Time, nearlyFull bool) (horizon consensus.Positi
 	for _, p := range s.last.pins {
 		unpinned = unpinned && p.Since > s.start.at
 	}
-	return s.spared.horizon(), s.more && unpinned && rested >= s.Retry<<min(s.repeats, mostDoublings) ||
+	// Work that has yet to be observed may begin, and be interrupted, before the collection looks at the pins.
+	horizon = min(s.spared.horizon(), s.last.at)
+	return horizon, s.more && unpinned && rested >= s.Retry<<min(s.repeats, mostDoublings) ||
 		!s.freed.IsZero() && now.Sub(s.freed) >= s.AfterFree || changed && rested >= s.Period
 }
 
