@@ -329,8 +329,10 @@ func TestAPackThatWasDroppedByMistakeComesBackFromItsRest(t *testing.T) {
 		t.Fatal(err)
 	}
 	s.Expect(0, store.Absent, chunks)
-	s.repair(0).SearchDropped()
-	s.Eventually("the chunks to be back", func() bool { return s.States(0, chunks)[store.Durable] == len(chunks) })
+	s.Eventually("the chunks to be back", func() bool {
+		s.repair(0).SearchDropped() // One search may come before a slow node has put its shard to rest.
+		return s.States(0, chunks)[store.Durable] == len(chunks)
+	})
 	s.Expect(3, store.Durable, chunks)
 }
 
