@@ -10,7 +10,7 @@
 //   - The sender, on every node: offer.go, offerlog.go, news.go, push.go, cut.go, encode.go and plan.go.
 //   - The receiver, on every node: settle.go finds what is missing, and fetch.go and decode.go store it.
 //   - The director, on the leader, which does what the scheduler decides through the receivers:
-//     director.go, follow.go, check.go, carry.go and claims.go. A new leader recomputes its state.
+//     director.go, follow.go, check.go, segments.go and claims.go. A new leader recomputes its state.
 //
 // Each link's bytes pass through one node at each end (forward.go).
 package replicate

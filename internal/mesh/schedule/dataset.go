@@ -9,7 +9,7 @@ const (
 	// A dataset's newest snapshot waits for an earlier one that is well under way, or it would fetch
 	// most of that one's changes again. It stops waiting if nothing of that has arrived for stallTime.
 	stallTime = 10 * time.Second
-	// History stops waiting for a snapshot of which nothing has arrived between two looks that are stuckTime apart.
+	// A dataset stops waiting for a snapshot of which nothing has arrived between two looks that are stuckTime apart.
 	stuckTime = 30 * time.Second
 	// After a cut the catalog arrives oldest first, a round trip at a time. So a dataset with several
 	// missed snapshots waits until none of any dataset has come for settleTime, or formingTime has passed.
@@ -122,29 +122,23 @@ func (s *Scheduler) leave(t *Transfer) {
 	if t.of != nil {
 		t.of.leads = slices.DeleteFunc(t.of.leads, func(lead *Transfer) bool { return lead == t })
 	}
-	s.openSides(t)
-}
-
-// passStuck starts the history that waits for snapshots which get nowhere, as when their only holder hangs.
-func (s *Scheduler) passStuck() {
-	for _, t := range s.byID {
-		wasStuck := t.stuck
-		t.stuck = t.stage == active && t.waiting == 0 && (t.checking || len(t.segments) > 0)
-		if !wasStuck || !t.stuck {
-			continue
-		}
-		s.openSides(t)
-		if slices.Contains(t.of.leads, t) {
-			s.openGap(t.of, t)
-		}
-	}
-}
-
-func (s *Scheduler) openSides(t *Transfer) {
 	if t.sides != nil {
 		s.gaps = append(s.gaps, t.sides...)
 		t.sides = nil
 		s.filling--
+	}
+}
+
+// passStuck starts what waits for snapshots that get nowhere, as when their only holder hangs. They go on beside it.
+func (s *Scheduler) passStuck(now time.Time) {
+	for _, t := range s.byID {
+		wasStuck := t.stuck
+		served := slices.ContainsFunc(t.holders, func(site string) bool { return !s.Link(site).failing })
+		t.stuck = t.stage == active && (t.checking || len(t.segments) > 0 && (t.waiting == 0 || !served))
+		if wasStuck && t.stuck && !t.asleep {
+			s.leave(t)
+			s.steer(now, t.of)
+		}
 	}
 }
 

@@ -46,6 +46,8 @@ type Link struct {
 	credit float64
 	epoch  uint64
 
+	// failing says that a fetch has failed since one last brought anything.
+	failing   bool
 	reachable bool
 	trip      time.Duration
 	rate      float64 // bytes a second
@@ -271,6 +273,7 @@ func (l *Link) deliver(now time.Time, f flight, moved int, overhead time.Duratio
 		return
 	}
 	l.delivered += int64(moved)
+	l.failing = false
 	l.overhead += (overhead - l.overhead) / 8
 	l.recent = append(l.recent, reading{now, l.delivered})
 	for len(l.recent) > 1 && now.Sub(l.recent[1].at) >= sampleTrips*l.roundTrip() {

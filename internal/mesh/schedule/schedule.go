@@ -122,7 +122,7 @@ func (s *Scheduler) Tick(now time.Time) {
 	}
 	if now.Sub(s.passed) >= stuckTime {
 		s.passed = now
-		s.passStuck()
+		s.passStuck(now)
 	}
 }
 

@@ -270,7 +270,7 @@ func (s *Scheduler) Retry(now time.Time, seg *Segment) {
 	if l := seg.flight.link; !seg.flight.recalled {
 		seg.Failures++
 		if l != nil {
-			l.restUntil = now.Add(restAfterFailure)
+			l.restUntil, l.failing = now.Add(restAfterFailure), true
 		}
 	}
 	t := seg.Transfer

@@ -49,7 +49,7 @@ func (d *director) startFetch(f schedule.Fetch) {
 		defer recall()
 		began := time.Now()
 		lookUp(ctx)
-		d.carry(ctx, f, a, order, began)
+		d.fetchSegment(ctx, f, a, order, began)
 	})
 }
 
@@ -67,9 +67,9 @@ func (d *director) unpacker(f schedule.Fetch) consensus.Member {
 	return d.anyNode(int(f.Transfer.Backup[0]) + int(f.Run%(1<<30)) + f.Part/deltasTogether + f.Failures)
 }
 
-// carry has a node fetch the segment and add it to an open pack. The link is free,
+// fetchSegment has a node fetch the segment and add it to an open pack. The link is free,
 // and other sites may ask for the segment, as soon as its bytes have arrived.
-func (d *director) carry(ctx context.Context, f schedule.Fetch, a *attempt, order *fetchOrder, began time.Time) {
+func (d *director) fetchSegment(ctx context.Context, f schedule.Fetch, a *attempt, order *fetchOrder, began time.Time) {
 	result, err := consensus.CallMember(ctx, d.Group, d.Client, a.node, doFetch, order)
 	if err == nil && result.Failure != nil {
 		err = result.Failure
