@@ -31,6 +31,8 @@ The scheduler must forget a link's rate with its route. While it kept the LAN's,
 
 ## BBR's pause
 
+[Full links](full-links.md) has what later became of this cap.
+
 Every ten seconds BBR all but stops for a round trip and 200 ms, to see the path without its own queue. A start-up also ends by draining that queue, and leaves no hole. So the sender now
 restarts BBR after eight seconds, capped a little above the known rate. If the cap is reached with no queue, the link has become faster and the cap is lifted, so the same step after an idle time
 finds a new rate. It is left out if the queue has not been empty since the last one, because the pause is then needed.

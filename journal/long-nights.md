@@ -76,7 +76,7 @@ The simulation in `mesh/schedule` runs four real schedulers on the standard mesh
 | Each site blurs needs by a fifth | 400 small snapshots from there | 1.07 | 2.04 |
 | A link leaves a segment to one that has little to do | The same | 1.07 | 1.14 |
 | A link takes no more than its share of what is left | 2 GB from there | 1.06 | 1.10 |
-| Requests are paced | The same | 1.06 | 1.09 |
+| Requests are paced ([since deleted](full-links.md)) | The same | 1.06 | 1.09 |
 | Recall from a very slow link | A link falls to 5 Mbit/s, against the night with it dead | 1.03 | 9.4 |
 | A link leaves what another would bring sooner after all its own work | The same | 1.03 | 1.07 |
 | An unused slow link is tried every ten seconds | It has recovered | 1.01 | 1.03 |
@@ -143,4 +143,4 @@ Short nights on 32 quiet cores, whose restores were not checked. Each figure is 
 | Incompressible | 11.8, 11.8 | 1.9, 2.1 | 79, 83 | media-00 |
 
 Second nights of the same runs took 6.0, 4.7 and 2.7 s for mixed, databases and small files. Databases and small files end about 0.6 s after their last commit, of which an offer, its request and
-the reply are 0.4 s. Sending last segments unasked would save a round trip, and was not built.
+the reply are 0.4 s. [Pushes](push.md) later saved a round trip of that.
