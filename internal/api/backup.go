@@ -71,6 +71,8 @@ type BeginResponse struct {
 	Nodes []string
 	// Lease is how long the pin lasts unless it is renewed.
 	Lease time.Duration
+	// LastPack is the newest pack that the site had, for the commit.
+	LastPack uint64
 	// TakesRaw says that chunks with a Like may come uncompressed. The site then stores them as patches.
 	TakesRaw bool
 }
@@ -174,6 +176,8 @@ type CommitRequest struct {
 	Time time.Time
 
 	Files, Bytes, Omitted, Changed uint64
+	// LastPack is that of Begin, or zero. Later packs have had no time to rot, and are not read back.
+	LastPack uint64
 
 	// Receipts hold at most MaxInlineNames names in all.
 	Receipts []Receipt

@@ -64,7 +64,7 @@ func (f *front) begin(ctx context.Context, req *api.BeginRequest) (*api.BeginRes
 	}
 	base := f.describeID(opened.Base)
 	if req.OnePass && base != nil {
-		f.readBack(ctx, base.Snapshot)
+		f.readBack(ctx, base.Snapshot, 0)
 		f.Group.Look(func(r kv.Reader) {
 			if !f.Store.SoundFor(r, base.Snapshot.Host) {
 				base = nil // The commit might ask for some of it again.
@@ -72,7 +72,7 @@ func (f *front) begin(ctx context.Context, req *api.BeginRequest) (*api.BeginRes
 		})
 	}
 	return &api.BeginResponse{
-		Base: base, Parents: opened.Parents, Nodes: f.liveNodes(), Lease: pin.Lease,
+		Base: base, Parents: opened.Parents, Nodes: f.liveNodes(), Lease: pin.Lease, LastPack: f.Store.Summary().Last,
 		// A lone site searches for no deltas, and a quota goes by the bytes as they come.
 		TakesRaw: f.Replicator.HasPeers() && !f.Meter.HasQuota(req.Host),
 	}, nil
@@ -171,7 +171,7 @@ func (f *front) tryCommit(ctx context.Context, req *api.CommitRequest) (*api.Com
 	if err := f.assess(ctx, &snapshot, before, fresh); err != nil {
 		return nil, err
 	}
-	f.readBack(ctx, snapshot) // Any damage that it meets overtakes the proof.
+	f.readBack(ctx, snapshot, req.LastPack) // Any damage that it meets overtakes the proof.
 	id, err := f.Gate.Commit(ctx, snapshot, proof, added)
 	if err != nil {
 		return nil, err

@@ -125,6 +125,7 @@ func (b *Backup) attempt(ctx context.Context, site *client.Site, last *cache.Sta
 		return nil, nil, err
 	}
 	site.SetLive(begun.Nodes)
+	commit.LastPack = begun.LastPack
 	var base chunk.Name
 	commit.Parents = begun.Parents
 	if begun.Base != nil && !d.rebuild {
