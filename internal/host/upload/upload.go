@@ -142,6 +142,9 @@ func New(ctx context.Context, fail context.CancelCauseFunc, config Config) *Uplo
 	if config.Limit > 0 {
 		u.limiter = rate.NewLimiter(rate.Limit(config.Limit), u.fullSize())
 	}
+	if config.Site.Near() { // A LAN need not be tried with small batches.
+		u.uplink.batch = batchSize
+	}
 	u.encodingNodes.SetLimit(nodeEncoders)
 	u.size = min(firstBatch, u.fullSize())
 	return u
