@@ -28,7 +28,7 @@ func (r *Replicator) Offer(ctx context.Context, backup record.Key, blocks []bloc
 		return blocks
 	}
 	var wg sync.WaitGroup
-	run, parts := uint64(time.Now().UnixMicro()), cutUpload(blocks, like, later, r.largestCut())
+	run, parts := uint64(time.Now().UnixMicro()), cutUpload(blocks, r.worthwhileHints(blocks, like), later, r.largestCut())
 	stored := make([][]block.Block, len(parts))
 	for i, part := range parts {
 		o := offer{Backup: backup, Segment: part.Segment, Size: part.Size, Run: run, Part: i, Later: part.later}

@@ -28,16 +28,21 @@ func (d *director) maxSegment() int {
 
 // largestCut returns the size up to which an upload's noise may now be cut.
 func (r *Replicator) largestCut() int {
-	size := largestSegment
 	if r.bodies.waiting() < leastBehind {
 		return segmentSize
 	}
+	return max(r.wantedSegment(), segmentSize)
+}
+
+// wantedSegment returns the largest that all other sites want. Less than segmentSize means that one has only slow links.
+func (r *Replicator) wantedSegment() int {
+	size := largestSegment
 	for _, p := range r.peers.all() {
 		p.outbox.mu.Lock()
 		size = min(size, p.outbox.last.MaxSegment)
 		p.outbox.mu.Unlock()
 	}
-	return max(size, segmentSize)
+	return size
 }
 
 // nextCut returns the size of the next segment of so many bytes. An upload ends
