@@ -4,31 +4,12 @@ import (
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/site/consensus"
-	"github.com/meshvault/meshvault/internal/site/domain"
 )
 
 // The segments that go one way over a link all pass through one node at each end, its
 // gateway, so that they can share one connection. Any node can be that; none keeps state for it.
 //
 //	holder --export--> gateway ==== WAN ====> gateway --import--> unpacker
-
-// linkGateway returns the rank of the nodes that carry segments from a site, whose nodes have those addresses,
-// to this one. Links are spread over nodes in order to spread them over machines. Between sites of
-// one machine each, one node carries them all, and so relays what it receives without a hop.
-func linkGateway(sites []string, from, to string, theirs []string, own []consensus.Member) int {
-	addrs := make([]string, len(own))
-	for i, m := range own {
-		addrs[i] = m.Addr
-	}
-	if onOneMachine(theirs) && onOneMachine(addrs) {
-		return 1
-	}
-	return gatewayRank(sites, from, to, min(len(theirs), len(own)))
-}
-
-func onOneMachine(addrs []string) bool {
-	return !slices.ContainsFunc(addrs, func(addr string) bool { return domain.Of("", addr) != domain.Of("", addrs[0]) })
-}
 
 // gatewayRank returns the rank of the nodes that carry segments from one of the
 // sorted sites to another, of which the smaller has that many nodes. It is the same

@@ -83,7 +83,7 @@ func (r *Replicator) followMembers(ctx context.Context, wg *sync.WaitGroup) {
 		}
 		p.SetNodes(m.Nodes, rank)
 		p.retired.Store(m.Retired)
-		p.gateway.Store(int64(linkGateway(names, site, r.site, m.Nodes, members)))
+		p.gateway.Store(int64(gatewayRank(names, site, r.site, min(len(members), len(m.Nodes)))))
 		next[site] = p
 	}
 	for site, p := range r.peers.bySite {
