@@ -37,4 +37,4 @@ of the line, on the call's own connection. The price is that a handler learns of
 
 Bulk costs about 1.2 s a gigabyte at both ends together on those machines. In the night's profile a third of that is AES, nearly half the kernel, and the rest three copies that crypto/tls
 requires, so only fewer hops will lower it. HTTP/2 costs twice as much for each byte. Multiplexing frames between sites would save at most 4% of a night's processor time, and would need flow
-control of our own. It was not built.
+control of our own. It was [built later](wire.md#frames-between-sites), and needed none.
