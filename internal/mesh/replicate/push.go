@@ -26,7 +26,7 @@ import (
 const (
 	// pushLanes is the number of polls on a link, and so of pushes on their way.
 	pushLanes = 48
-	// A link takes pushes while it has less than three quarters of a round trip's work waiting, and less than pushTrips on its way.
+	// A link takes pushes while it has less than a round trip's work waiting, and less than pushTrips on its way.
 	// Behind more, a relay would be as quick.
 	pushTrips = 2.5
 	// longestQueue bounds what a sender believes a link to have waiting, since it may be faster than was said.
@@ -142,8 +142,8 @@ func (s *pushSender) accept(now time.Time, trip time.Duration, o *pushOrder) pus
 		return pushResult{}
 	case now.Sub(s.refused) < pushPause:
 		return pushResult{Wait: pushPause - now.Sub(s.refused)}
-	case open == nil || queued > trip*3/4 || float64(sent) > pushTrips*trip.Seconds()*float64(s.rate):
-		return pushResult{Wait: max(queued-trip*3/4, time.Millisecond)}
+	case open == nil || queued > trip || float64(sent) > pushTrips*trip.Seconds()*float64(s.rate):
+		return pushResult{Wait: max(queued-trip, time.Millisecond)}
 	case s.effort.Has(segment.Strong):
 		return pushResult{Wait: pushPause}
 	case o.Compressible && (s.effort != segment.Quick || now.Sub(s.heard) > workPause):

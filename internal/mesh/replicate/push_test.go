@@ -8,7 +8,7 @@ import (
 
 func TestALinkTakesPushesOnlyWhileItIsIdleAndTheyAreWanted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const trip, rate, size = 100 * time.Millisecond, 10e6, 300e3
+		const trip, rate, size = 100 * time.Millisecond, 10e6, 400e3
 		var s pushSender
 		lanes := map[ticket]uint8{}
 		poll := func(lane uint8, rate int64) {
@@ -43,7 +43,7 @@ func TestALinkTakesPushesOnlyWhileItIsIdleAndTheyAreWanted(t *testing.T) {
 		expect("when idle", 3)
 		time.Sleep(time.Second)
 		expect("a second later", 3)
-		for _, want := range []int{3, 0} {
+		for _, want := range []int{1, 0} {
 			time.Sleep(time.Second)
 			expect("with nothing confirmed", want)
 		}
