@@ -23,6 +23,8 @@ type sample struct {
 	// clock names the clock at the other end, and window is that node's rpc.Window.
 	clock  int64
 	window int
+	// busy says that transfers were under way.
+	busy bool
 }
 
 const (
@@ -33,6 +35,8 @@ const (
 	// A route has changed if jumpProbes in a row take jumpFactor times the least, plus jumpMargin,
 	// and agree within a part in jumpSpread. Queues and busy nodes cause delays that vary more.
 	jumpProbes, jumpFactor, jumpMargin, jumpSpread = 3, 2.5, 20 * time.Millisecond, 8
+	// Queues that are full both ways agree too, at three times the least, so a busy link needs busyFactor.
+	busyFactor = 3.3
 	// They need not agree if all take leapFactor times the least. Since a node that is starved
 	// of processors could see that again and again, it counts only once in leapRest.
 	leapFactor, leapRest = 4, time.Minute
@@ -59,7 +63,11 @@ type path struct {
 
 // judge takes a probe that began after the last had ended.
 func (p *path) judge(s sample) verdict {
-	if len(p.history) == 0 || float64(s.roundTrip-jumpMargin) < jumpFactor*float64(p.least.roundTrip) {
+	factor := jumpFactor
+	if s.busy {
+		factor = busyFactor
+	}
+	if len(p.history) == 0 || float64(s.roundTrip-jumpMargin) < factor*float64(p.least.roundTrip) {
 		p.jumps = nil
 		p.add(s)
 		return usual

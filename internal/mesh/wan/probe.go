@@ -83,6 +83,7 @@ func (l *Link) rest(ctx context.Context) {
 // heard takes an answer. Its times count only if the connection was open, and so needed no handshake.
 func (l *Link) heard(s sample, timed bool) verdict {
 	l.bulk.learn(s.window)
+	s.busy = l.bulk.busy()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.lost = time.Time{}
