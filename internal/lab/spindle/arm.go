@@ -41,7 +41,7 @@ type arm struct {
 	mu   sync.Mutex
 	done Work
 	// slowdown, if not zero, multiplies the time that all work takes.
-	slowdown time.Duration
+	slowdown int
 	free     time.Time // when the work that it has been given will have ended
 
 	// The transfer that the next piece may continue.
@@ -79,7 +79,7 @@ func (a *arm) spend(w Work) time.Time {
 	if now := time.Now(); now.Sub(a.free) > time.Millisecond {
 		a.free = now
 	}
-	a.done, a.free = a.done.Plus(1, w), a.free.Add(w.Time()*max(a.slowdown, 1))
+	a.done, a.free = a.done.Plus(1, w), a.free.Add(w.Time()*time.Duration(max(a.slowdown, 1)))
 	return a.free
 }
 

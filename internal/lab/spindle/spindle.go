@@ -102,7 +102,7 @@ func (s *Spindle) Pace(on bool) { s.image.paced.Store(on) }
 func (s *Spindle) Crawl(factor int) {
 	s.image.arm.mu.Lock()
 	defer s.image.arm.mu.Unlock()
-	s.image.arm.slowdown = time.Duration(factor)
+	s.image.arm.slowdown = factor
 }
 
 // Work returns all that the disk has done.

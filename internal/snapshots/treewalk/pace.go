@@ -74,8 +74,8 @@ func (p *Pacer) reserve(work time.Duration) time.Time {
 	}
 	const step = 10 * time.Millisecond
 	for ; work > 0; work -= step {
-		doublings := max(p.paid.Sub(p.began)/ageing, 0)
-		p.paid = p.paid.Add(min(work, step) * max(time.Duration(firstShare)>>doublings, lastShare))
+		share := max(firstShare>>max(p.paid.Sub(p.began)/ageing, 0), lastShare)
+		p.paid = p.paid.Add(min(work, step) * time.Duration(share))
 	}
 	return p.paid
 }
