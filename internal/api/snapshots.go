@@ -62,8 +62,6 @@ type ReadRequest struct {
 	Names    []chunk.Name
 	// Near says that the reader is on the site's LAN, so nothing need be compressed just for it.
 	Near bool
-	// Later asks for no chunks yet. The site has its disks read them, and answers when they have.
-	Later bool
 }
 
 // ReadResponse has as its bulk part encoded blocks with those of the chunks that

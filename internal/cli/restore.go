@@ -15,7 +15,6 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
-	"github.com/meshvault/meshvault/internal/host/fetch"
 	"github.com/meshvault/meshvault/internal/host/filter"
 	"github.com/meshvault/meshvault/internal/host/localpath"
 	"github.com/meshvault/meshvault/internal/host/restore"
@@ -135,7 +134,7 @@ func (r *restoreRun) run(ctx context.Context, arg string) error {
 
 // restore writes the entry e of a snapshot into the target.
 func (r *restoreRun) restore(ctx context.Context, s *chosen, e *manifest.Entry) (out restoreJSON, err error) {
-	r.opts.Entry, r.opts.Prefetch = e, fetch.Prefetch(s.site, s.ID)
+	r.opts.Entry = e
 	defer s.pin(ctx, r.opts.Entry)()
 	r.opts.Path, r.opts.Sources, r.opts.Report = s.folder, sourcePaths(&s.Snapshot), r.report
 	sum, err := r.pass(s, "restoring", func(t *restore.Tally) error { return restore.Run(ctx, s.src, r.opts, t) })

@@ -124,10 +124,6 @@ func (f *front) read(ctx context.Context, req *api.ReadRequest) (*api.ReadRespon
 			}
 		}
 	}
-	if req.Later {
-		f.Store.Prefetch(ctx, names)
-		return &api.ReadResponse{}, nil
-	}
 	var loan buffer.Loan
 	blocks, err := f.Store.LendBlocks(ctx, names, req.Near, &loan)
 	return &api.ReadResponse{Bulk: rpc.Bulk{Parts: blocks, Lent: loan.Pass()}}, err

@@ -45,18 +45,6 @@ func Ahead(ctx context.Context, site *client.Site, snapshot record.ID, path stri
 	return nodes
 }
 
-// Prefetch returns a function that has the site's disks read chunks of a snapshot that will soon be
-// asked for, and waits for that. It returns nil for a distant site, whose link is slower than its disks.
-func Prefetch(site *client.Site, snapshot record.ID) func(context.Context, []chunk.Name) {
-	if site.Distant() {
-		return nil
-	}
-	return func(ctx context.Context, names []chunk.Name) {
-		req := &api.ReadRequest{Snapshot: snapshot, Names: names[:min(len(names), api.MaxNames)], Later: true}
-		_, _ = client.Call(ctx, site, api.Read, req) // The read itself reports what is wrong.
-	}
-}
-
 // wideRound is how many nodes in one request show that a comparison will read many more.
 const wideRound = 16
 

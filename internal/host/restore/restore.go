@@ -58,8 +58,6 @@ type Options struct {
 	OwnersByName bool
 	// DryRun reports what would happen, and changes nothing.
 	DryRun bool
-	// Prefetch, if set, hears of chunks well before they are asked for. It is called from several goroutines.
-	Prefetch func(context.Context, []chunk.Name)
 	// Report, if set, hears of every outcome, one at a time.
 	Report func(Outcome)
 }
@@ -133,19 +131,10 @@ func (r *restorer) run(ctx context.Context) error {
 			}
 		})
 	}
-	planned := batches
-	if r.Prefetch != nil && !r.DryRun {
-		planned = make(chan *batch)
-		announcing, stop := context.WithCancel(ctx)
-		var ahead sync.WaitGroup
-		defer ahead.Wait()
-		defer stop()
-		ahead.Go(func() { r.prefetch(announcing, planned, batches) })
-	}
-	if err := r.plan(ctx, top, planned); err != nil {
+	if err := r.plan(ctx, top, batches); err != nil {
 		r.abort(err)
 	}
-	close(planned)
+	close(batches)
 	wg.Wait()
 	r.lockLinkedFiles()
 	return context.Cause(ctx)

@@ -34,7 +34,7 @@ type fixture struct {
 
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, store: chunk.Map{}, opts: Options{Path: "/", Target: filepath.Join(t.TempDir(), "target"), Sources: []string{"/"}}}
-	f.src, f.opts.Prefetch = f.store, func(context.Context, []chunk.Name) {}
+	f.src = f.store
 	t.Cleanup(f.unlockAll)
 	return f
 }
@@ -400,18 +400,4 @@ func TestOmissionsAreNamedAndNotMadeEmpty(t *testing.T) {
 	f.expect(Omitted, "/locked")
 	f.expect(Unsteady, "/busy")
 	f.holds(mt.Tree{"/busy": mt.File("x")})
-}
-
-func TestOnlyChunksThatTheTargetMustLackAreAnnounced(t *testing.T) {
-	f := newFixture(t)
-	var announced atomic.Int64
-	f.opts.Prefetch = func(_ context.Context, names []chunk.Name) { announced.Add(int64(len(names))) }
-	tree := mt.Tree{"/big": mt.File(big("a")...)}
-	for range 2 {
-		f.restore(tree)
-		f.holds(tree)
-		if n := announced.Load(); n != 100 {
-			t.Fatalf("%d chunks were announced", n)
-		}
-	}
 }

@@ -24,8 +24,6 @@ var (
 	Put = rpc.Method[PutRequest, rpc.Empty]{Path: "/store/put", Allow: rpc.SiteNodes, MaxBytes: 64 << 20, Borrows: true, Aligned: true}
 	// Read returns parts of any number of shards.
 	Read = rpc.Method[ReadRequest, ReadReply]{Path: "/store/read", Allow: rpc.SiteNodes, MaxBytes: 16 << 20, Lends: true}
-	// Prefetch brings the parts that are on spindles into memory, where a Read finds them.
-	Prefetch = rpc.Method[ReadRequest, rpc.Empty]{Path: "/store/prefetch", Allow: rpc.SiteNodes, MaxBytes: 16 << 20}
 )
 
 // PutRequest carries one shard as its bulk.
@@ -125,10 +123,6 @@ func New(cfg Config) *Keeper {
 	k := &Keeper{Config: cfg, suspects: make(chan shard.Name, 1024), wake: make(chan struct{}, 1)}
 	Put.Handle(cfg.Mux, k.put)
 	Read.Handle(cfg.Mux, k.read)
-	Prefetch.Handle(cfg.Mux, func(ctx context.Context, req *ReadRequest) (*rpc.Empty, error) {
-		k.Shards.Prefetch(ctx, req.Wants)
-		return nil, nil
-	})
 	ChangeDisk.Handle(cfg.Mux, k.changeDisk)
 	k.serveScrub()
 	k.serveReview()

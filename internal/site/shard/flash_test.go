@@ -105,17 +105,3 @@ func TestATrailerThatHasLeftFlashIsReadWithoutItsPacksData(t *testing.T) {
 	}
 	expect(t, "windows", len(n.windows.held), 1)
 }
-
-func TestWhatWasReadAheadCostsNoFurtherSeek(t *testing.T) {
-	n := startTiered(t)
-	name := n.put(900_000)
-	want := []Want{{Name: name, Size: 900_000, Ranges: []pack.Range{{Offset: 1000, Length: 5000}}}}
-	check(t, n.settle())
-	n.Prefetch(t.Context(), want)
-	expect(t, "reads ahead of a shard that is on flash", n.did(errorfs.OpFileReadAt), 0)
-	n.flood()
-	n.Prefetch(t.Context(), append(want, Want{Size: 10, Ranges: []pack.Range{{Length: 5}}}))
-	expect(t, "reads ahead", n.did(errorfs.OpFileReadAt), 1)
-	n.expectRanges(name, pack.Range{Offset: 1000, Length: 500_000})
-	expect(t, "reads", n.did(errorfs.OpFileReadAt), 0)
-}

@@ -89,38 +89,12 @@ func (s *Store) readPiece(ctx context.Context, h header, piece piece, p priority
 	if !ok && !p.background && d.queue.slow() {
 		return s.readAround(ctx, d, h, piece, into)
 	} else if !ok {
-		x, err = s.fetchInTurn(ctx, d, piece.volume, need, &request{background: p.background, direct: p.background || need.size() >= directFrom})
+		x, err = s.fetchInTurn(ctx, d, piece.volume, need, p.background, p.background || need.size() >= directFrom)
 	}
 	if err == nil {
 		into.take(x, piece)
 	}
 	return err
-}
-
-func (s *Store) readAhead(ctx context.Context, w Want, found *entry) {
-	if found == nil || found.Size != w.Size || w.whole() {
-		return
-	}
-	d := s.diskOf(found.Home)
-	if d == nil || d.flash || !d.queue.slow() {
-		return
-	}
-	for _, piece := range pieces(w.Ranges, s.liveCopies(found), windowSize) {
-		if piece.home && !s.isCached(d, piece) && s.windows.mayReadAhead() {
-			_ = s.readAround(ctx, d, found.header(w.Name), piece, nil) // The read that follows meets the same fault.
-		}
-	}
-}
-
-// isCached reports whether the kernel has a piece in memory.
-func (s *Store) isCached(d *disk, p piece) bool {
-	f, err := s.fs.Open(d.volumePath(p.volume))
-	if err != nil {
-		return false
-	}
-	defer f.Close()
-	need := span{p.start + p.span().from, p.start + p.span().to}.pages()
-	return inCache(f, need.from, need.size())
 }
 
 // excerptsMatch reports whether a shard's excerpts are what its bytes say.

@@ -30,7 +30,7 @@ const (
 )
 
 // queue orders the reads of one disk: those that someone waits for first, in one
-// sweep across the volumes, with neighbours joined. Reads ahead follow in the order in which they came.
+// sweep across the volumes, with neighbours joined.
 type queue struct {
 	// read does one read.
 	read func(r *request) (bad []int64, err error)
@@ -58,18 +58,13 @@ type request struct {
 	direct     bool
 	background bool
 	work       func() error
-	// unwanted, if set, says that nobody waits for a read yet.
-	unwanted *atomic.Bool
 
-	ctx   context.Context
-	since time.Time
-	done  chan struct{}
+	ctx  context.Context
+	done chan struct{}
 	// bad is the offsets of the pages that could not be read.
 	bad []int64
 	err error
 }
-
-func (r *request) ahead() bool { return r.unwanted != nil && r.unwanted.Load() }
 
 func (r *request) end() int64 { return r.at.Offset + int64(len(r.buf)) }
 
@@ -93,7 +88,7 @@ func (q *queue) busy() bool { return time.Since(time.Unix(0, q.served.Load())) <
 
 // do waits for r's turn and its end. If ctx ends first, r.buf may still be written to.
 func (q *queue) do(ctx context.Context, r *request) error {
-	r.ctx, r.since, r.done = ctx, time.Now(), make(chan struct{})
+	r.ctx, r.done = ctx, make(chan struct{})
 	depth := fastDepth
 	if q.slow() {
 		depth = slowDepth
@@ -148,7 +143,14 @@ func (q *queue) next() (batch []*request, pause time.Duration) {
 		background = true
 	}
 	slices.SortStableFunc(q.waiting, func(a, b *request) int { return comparePlaces(a.at, b.at) })
-	first := q.choose(background)
+	eligible := func(r *request) bool { return r.background == background }
+	// Other work has no place in the sweep, and goes first.
+	first := slices.IndexFunc(q.waiting, func(r *request) bool {
+		return eligible(r) && (r.work != nil || comparePlaces(r.at, q.head) >= 0)
+	})
+	if first < 0 {
+		first = slices.IndexFunc(q.waiting, eligible)
+	}
 	lead, last := q.waiting[first], first+1
 	if lead.work == nil {
 		end := lead.end()
@@ -167,29 +169,6 @@ func (q *queue) next() (batch []*request, pause time.Duration) {
 	batch = slices.Clone(q.waiting[first:last])
 	q.waiting = slices.Delete(q.waiting, first, last)
 	return batch, 0
-}
-
-// choose returns the place in waiting, which is sorted, of the next request of one kind.
-func (q *queue) choose(background bool) int {
-	lowest, oldest := -1, -1
-	for i, r := range q.waiting {
-		switch {
-		case r.background != background:
-		case r.ahead():
-			// In a sweep, a restore's first chunks might come last, and all its other work would wait for them.
-			if oldest < 0 || r.since.Before(q.waiting[oldest].since) {
-				oldest = i
-			}
-		case r.work != nil || comparePlaces(r.at, q.head) >= 0: // Other work has no place in the sweep, and goes first.
-			return i
-		case lowest < 0:
-			lowest = i
-		}
-	}
-	if lowest < 0 {
-		return oldest
-	}
-	return lowest
 }
 
 func (q *queue) perform(batch []*request) {

@@ -2,24 +2,20 @@ package shard
 
 import (
 	"slices"
-	"sync/atomic"
 	"testing"
-	"time"
 )
 
-func TestReadsAheadFollowTheSweepInTheirOwnOrderAndUpkeepIsNeverStarved(t *testing.T) {
+func TestUpkeepGetsItsTurnAndOtherReadsGoInOneSweep(t *testing.T) {
 	q := &queue{spindle: true, head: place{Volume: 3}}
 	q.noteServed()
-	var unwanted atomic.Bool
-	unwanted.Store(true)
-	for i, r := range []*request{
-		{at: place{Volume: 6}, unwanted: &unwanted},
-		{at: place{Volume: 4}, unwanted: &unwanted},
+	for _, r := range []*request{
+		{at: place{Volume: 6}},
+		{at: place{Volume: 4}},
 		{at: place{Volume: 1}},
 		{at: place{Volume: 5}},
 		{at: place{Volume: 2}, background: true},
 	} {
-		r.ctx, r.since = t.Context(), time.Unix(int64(i), 0)
+		r.ctx = t.Context()
 		q.waiting = append(q.waiting, r)
 	}
 	var order []uint64
@@ -27,7 +23,7 @@ func TestReadsAheadFollowTheSweepInTheirOwnOrderAndUpkeepIsNeverStarved(t *testi
 		batch, _ := q.next()
 		order = append(order, batch[0].at.Volume)
 	}
-	if want := []uint64{2, 5, 1, 6, 4}; !slices.Equal(order, want) {
+	if want := []uint64{2, 4, 5, 6, 1}; !slices.Equal(order, want) {
 		t.Errorf("the volumes were read in the order %v, not %v", order, want)
 	}
 }

@@ -67,8 +67,6 @@ type priority struct {
 	background bool
 	// checking says that it must come from the shard's Home, and past the kernel's cache.
 	checking bool
-	// ahead returns no bytes, and only fills windows.
-	ahead bool
 }
 
 // Read reads parts of shards. A background read gives way to others, and is not cached.
@@ -76,11 +74,6 @@ func (s *Store) Read(ctx context.Context, wants []Want, background bool) []Readi
 	readings := make([]Reading, len(wants))
 	s.readEach(ctx, wants, priority{background: background}, readers, func(i int, r Reading) { readings[i] = r })
 	return readings
-}
-
-// Prefetch reads into memory the windows that a Read of wants would have to seek for, as far as there is room.
-func (s *Store) Prefetch(ctx context.Context, wants []Want) {
-	s.readEach(ctx, wants, priority{ahead: true}, readers, func(int, Reading) {})
 }
 
 // readEach reads some shards at a time, in the order in which they lie.
@@ -122,9 +115,6 @@ func (s *Store) follow(ctx context.Context, w Want, found *entry, p priority) Re
 	for {
 		var reading Reading
 		switch {
-		case p.ahead:
-			s.readAhead(ctx, w, found)
-			return reading
 		case found == nil:
 			reading = s.readLegacy(ctx, w, p)
 		case found.Size != w.Size:
@@ -180,11 +170,11 @@ func (s *Store) fetchCheaply(d *disk, volume uint64, need span) (x extent, ok bo
 	return x, true, err
 }
 
-// fetchInTurn reads pages through the disk's queue, in the way that r says.
-func (s *Store) fetchInTurn(ctx context.Context, d *disk, volume uint64, need span, r *request) (x extent, err error) {
+// fetchInTurn reads pages through the disk's queue.
+func (s *Store) fetchInTurn(ctx context.Context, d *disk, volume uint64, need span, background, direct bool) (x extent, err error) {
 	need, x.sought = need.pages(), d.queue.slow()
-	x.data, x.whole = bufferFor(s.native && r.direct && x.sought, need.size())
-	r.at, r.buf = place{Volume: volume, Offset: need.from}, x.data
+	x.data, x.whole = bufferFor(s.native && direct && x.sought, need.size())
+	r := &request{at: place{Volume: volume, Offset: need.from}, buf: x.data, direct: direct, background: background}
 	if err := d.queue.do(ctx, r); err != nil {
 		return extent{}, err
 	}
@@ -203,7 +193,7 @@ func (s *Store) fetch(ctx context.Context, volume uint64, need span, p priority)
 			return x, err
 		}
 	}
-	return s.fetchInTurn(ctx, d, volume, need, &request{background: p.background, direct: p.checking || p.background || need.size() >= directFrom})
+	return s.fetchInTurn(ctx, d, volume, need, p.background, p.checking || p.background || need.size() >= directFrom)
 }
 
 func failed(err error) Reading {

@@ -1,11 +1,9 @@
 package shard
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/buffer"
@@ -17,8 +15,8 @@ const (
 	// much as 1.6 MB, and the rest of a pack is likely to be wanted next.
 	windowSize = 4 << 20
 	// Windows stay in memory for windowLife, as a night needs its bases several times. They go sooner
-	// once windowMemory is taken, or none has been used for windowLull. All but those that a
-	// restore has used up then go to flash.
+	// once windowMemory is taken, or none has been used for windowLull. Those that were only
+	// sampled then go to flash. Those that a restore has used up don't.
 	windowLife, windowLull, windowMemory = time.Minute, 5 * time.Second, 256 << 20
 )
 
@@ -33,15 +31,11 @@ type window struct {
 	ready chan struct{}
 	extent
 	err error
-	// unwanted says that it has only been announced so far.
-	unwanted atomic.Bool
 
 	// windows.mu guards the rest.
 	readers int
 	taken   int64
 	used    time.Time
-	// ahead says that a restore has announced it.
-	ahead bool
 }
 
 type windows struct {
@@ -52,37 +46,7 @@ type windows struct {
 	used time.Time
 }
 
-// mayReadAhead reports whether the windows that nobody has used yet leave room for another. Those
-// of many restores at once would push each other out, and the disks have enough queued then anyway.
-func (ws *windows) mayReadAhead() bool {
-	ws.mu.Lock()
-	defer ws.mu.Unlock()
-	var unused int64
-	for _, w := range ws.held {
-		if w.taken == 0 {
-			unused += int64(w.part.Length)
-		}
-	}
-	return unused < buffer.Budget[int64](windowMemory)/2
-}
-
-// usedUp reports whether a restore has taken most of a window, and so won't be back.
-func (w *window) usedUp(eighths int64) bool {
-	return w.ahead && 8*w.taken >= eighths*int64(w.part.Length)
-}
-
-// rank orders the windows that must make room: first those that are used up, and last those that await their reader.
-func (w *window) rank() int {
-	switch {
-	case w.usedUp(7):
-		return 0
-	case w.taken > 0:
-		return 1
-	}
-	return 2
-}
-
-// readAround serves a piece from its window, or with a nil into only fills that. Those who want the same one share one read.
+// readAround serves a piece from its window. Those who want the same one share one read.
 func (s *Store) readAround(ctx context.Context, d *disk, h header, p piece, into *Reading) error {
 	from, content := p.window()*windowSize, wasRead
 	end := min(from+windowSize, h.size)
@@ -96,16 +60,10 @@ func (s *Store) readAround(ctx context.Context, d *disk, h header, p piece, into
 	if own == nil {
 		own = &window{name: h.name, content: content, part: pack.Range{Offset: from, Length: end - from}, at: at, ready: make(chan struct{})}
 		ws.held[at], own.readers = own, 1
-		own.unwanted.Store(into == nil)
 		go s.fill(d, own) //nolint:gosec // Other readers may come to wait for it.
 	}
 	own.readers++
-	if into != nil {
-		own.taken += p.bytes()
-		own.unwanted.Store(false)
-	} else {
-		own.ahead = true
-	}
+	own.taken += p.bytes()
 	ws.mu.Unlock()
 	defer s.release(own)
 	select {
@@ -113,7 +71,7 @@ func (s *Store) readAround(ctx context.Context, d *disk, h header, p piece, into
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	if own.err == nil && into != nil {
+	if own.err == nil {
 		into.copy(own.extent, p)
 	}
 	return own.err
@@ -123,8 +81,7 @@ func (s *Store) readAround(ctx context.Context, d *disk, h header, p piece, into
 func (s *Store) fill(d *disk, w *window) {
 	defer s.release(w)
 	defer close(w.ready)
-	all := span{w.at.Offset, w.at.Offset + int64(w.part.Length)}
-	w.extent, w.err = s.fetchInTurn(context.Background(), d, w.at.Volume, all, &request{direct: true, unwanted: &w.unwanted})
+	w.extent, w.err = s.fetchInTurn(context.Background(), d, w.at.Volume, span{w.at.Offset, w.at.Offset + int64(w.part.Length)}, false, true)
 	if w.err == nil && cap(w.whole) > len(w.data)*5/4 { // It was read onto huge pages, most of which would stay empty.
 		tight := buffer.Get(len(w.data))
 		copy(tight, w.data)
@@ -163,7 +120,7 @@ func (s *Store) expireWindows() {
 			idle = append(idle, w)
 		}
 	}
-	slices.SortFunc(idle, func(a, b *window) int { return cmp.Or(a.rank()-b.rank(), a.used.Compare(b.used)) })
+	slices.SortFunc(idle, func(a, b *window) int { return a.used.Compare(b.used) })
 	var expired []*window
 	for _, w := range idle {
 		if ws.size > buffer.Budget[int64](windowMemory) || time.Since(w.used) >= windowLife || time.Since(ws.used) >= windowLull {
@@ -174,7 +131,7 @@ func (s *Store) expireWindows() {
 	}
 	ws.mu.Unlock()
 	for _, w := range expired {
-		if !w.usedUp(4) || w.part.Length < directFrom || w.content == metadata {
+		if 2*w.taken < int64(w.part.Length) || w.part.Length < directFrom || w.content == metadata {
 			s.cacheOnFlash(&record{header: header{name: w.name}, part: &w.part}, w.content, w.cut(w.at.Offset, int64(w.part.Length)))
 		}
 		buffer.Put(w.whole)

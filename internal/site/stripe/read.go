@@ -34,29 +34,7 @@ type Read struct {
 // concerned, and moves only the frames' own bytes. They are valid until loan ends.
 func (s *Stripes) ReadFrames(ctx context.Context, loan *buffer.Loan, reads []*Read) {
 	v := s.roster.View()
-	pieces, places := s.piecesOf(v, reads)
-	shards := make([][pack.MaxData][]byte, len(reads))
-	var nodes sync.WaitGroup
-	for node := range pieces {
-		nodes.Go(func() {
-			for i, data := range s.readPieces(ctx, loan, v, v.Node(node), pieces[node]) {
-				shards[places[node][i].read][places[node][i].shard] = data
-			}
-		})
-	}
-	nodes.Wait()
-	for i, r := range reads {
-		if !s.openFrames(r, shards[i][:]) {
-			s.readThoroughly(ctx, r)
-		}
-	}
-}
-
-// place is the read, and the data shard of its pack, that a piece is for.
-type place struct{ read, shard int }
-
-// piecesOf returns what each node is to be asked for.
-func (s *Stripes) piecesOf(v *roster.View, reads []*Read) (map[uint64][]piece, map[uint64][]place) {
+	type place struct{ read, shard int }
 	pieces, places := map[uint64][]piece{}, map[uint64][]place{}
 	for i, r := range reads {
 		code := r.Pack.Code()
@@ -74,7 +52,21 @@ func (s *Stripes) piecesOf(v *roster.View, reads []*Read) (map[uint64][]piece, m
 			}
 		}
 	}
-	return pieces, places
+	shards := make([][pack.MaxData][]byte, len(reads))
+	var nodes sync.WaitGroup
+	for node := range pieces {
+		nodes.Go(func() {
+			for i, data := range s.readPieces(ctx, loan, v, v.Node(node), pieces[node]) {
+				shards[places[node][i].read][places[node][i].shard] = data
+			}
+		})
+	}
+	nodes.Wait()
+	for i, r := range reads {
+		if !s.openFrames(r, shards[i][:]) {
+			s.readThoroughly(ctx, r)
+		}
+	}
 }
 
 // How willingly a shard is read, from most to least.

@@ -84,18 +84,14 @@ type fetched struct {
 
 func (f fetched) good() bool { return f.data != nil && len(f.rotten) == 0 }
 
-func readRequest(ctx context.Context, n *roster.Node, pieces []piece) *keeper.ReadRequest {
+// fetch asks one node for pieces in one call. Their bytes are valid until loan ends.
+func (s *Stripes) fetch(ctx context.Context, loan *buffer.Loan, n *roster.Node, pieces ...piece) []fetched {
 	req := &keeper.ReadRequest{Node: n.ID, Wants: make([]keeper.Want, len(pieces)), Background: keeper.IsBackground(ctx)}
 	for i, p := range pieces {
 		req.Wants[i] = keeper.Want{Name: p.pack.Name(p.shard), Size: p.pack.Code().ShardSize(), Ranges: p.ranges}
 	}
-	return req
-}
-
-// fetch asks one node for pieces in one call. Their bytes are valid until loan ends.
-func (s *Stripes) fetch(ctx context.Context, loan *buffer.Loan, n *roster.Node, pieces ...piece) []fetched {
 	results := make([]fetched, len(pieces))
-	reply, err := call(ctx, s, keeper.Read, n, readRequest(ctx, n, pieces))
+	reply, err := call(ctx, s, keeper.Read, n, req)
 	var bulk []byte
 	if err == nil {
 		bulk = reply.Bytes()
