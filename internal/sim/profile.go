@@ -110,6 +110,9 @@ func leadership(d dice, p *Plan) {
 	p.Moves = []string{"waver", "waver", "waver", "forget", "undelete", "hold", "unhold"}
 	p.Faults = d.some(35, "old-disk", "old-disk", "empty-disk", "kill-site", "power-cut-site", "add", "drain")
 	p.Disturbances = d.some(50, "crash", "cut-node", "freeze", "overtake", "late-messages", "flaky-network", "slow-disk")
+	if d.IntN(4) == 0 { // A second site shows what the first has said and then lost.
+		p.Sites, p.Nodes, p.Slowness, p.Faults = 2, 3, 2, []string{"roll-back"}
+	}
 }
 
 // storage has shards lost and nodes fail while repair is behind.
