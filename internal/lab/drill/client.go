@@ -34,6 +34,8 @@ type client struct {
 	history *checker.Recorder
 	abort   context.CancelCauseFunc // ends the drill when it can't go on
 
+	// forgetsAgain would hide a snapshot that was freed despite an undelete, so it is only for a simulation, which sees that itself.
+	forgetsAgain bool
 	// calm counts the rebuilds for which no new fault may begin.
 	calm atomic.Int32
 
@@ -251,7 +253,7 @@ func advised(reply string) (commands [][]string) {
 
 // heed does what a status says. It never gives a node up, since all of a drill's come back.
 func (c *client) heed(ctx context.Context, site, reply string) {
-	if strings.Contains(reply, "meshvault site lost") {
+	if c.forgetsAgain && strings.Contains(reply, "meshvault site lost") {
 		c.forgetAgain(ctx, site)
 	}
 	for _, args := range advised(reply) {

@@ -128,6 +128,8 @@ func (l *lane) readAll(ctx context.Context, site *mesh.Site, lost *mesh.Node) (i
 		}
 		if err = site.Ask(ctx, nil, "check", "--read-data"); err == nil {
 			err = site.Ask(ctx, &listed, "snapshots")
+		} else {
+			sleep(ctx, 5*time.Second) // Each try reads everything.
 		}
 		return err == nil
 	})
