@@ -14,6 +14,6 @@ func boundMemory() { boundMemoryOf(1) }
 func boundMemoryOf(commands int) {
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetGCPercent(400)
-		debug.SetMemoryLimit(int64(commands) * 190 << 20)
+		debug.SetMemoryLimit(int64(commands) * 200 << 20)
 	}
 }

@@ -14,7 +14,7 @@ import (
 const (
 	// A long file is read a window at a time. All files together have at most maxWindows in memory.
 	windowSize = 1 << 20
-	maxWindows = 24
+	maxWindows = 16
 
 	// Aligning with an old file takes memory in proportion to its size, up to
 	// maxAlignerSpan. maxAligning bounds the sum of those sizes, to about 40 MB.

@@ -19,7 +19,7 @@ const (
 	// A file of up to smallFile bytes is read by the worker that finds it, into
 	// a bundle of bundleSize that it shares with its neighbours.
 	smallFile  = 256 << 10
-	bundleSize = 512 << 10
+	bundleSize = 384 << 10
 )
 
 // bundle holds the new chunks of consecutive small files, so that they reach

@@ -90,23 +90,22 @@ type hinted struct {
 	edit api.Stretch
 }
 
-// encode turns pieces into blocks, whose encodings are borrowed from package buffer.
+// encode turns pieces into blocks, whose encodings are valid until loan ends.
 //
 // On a fast line it leaves edited chunks raw. The site compares them with their
 // old versions anyway, and then need compress and store only the differences.
-func (u *Uploader) encode(pieces []Piece) (blocks []hinted) {
+func (u *Uploader) encode(pieces []Piece, loan *buffer.Loan) (blocks []hinted) {
 	fast := u.TakesRaw && u.Limit == 0 && u.Site.Fast()
-	var loan buffer.Loan // Each batch ends it for its own blocks.
 	from := 0
 	for i, p := range pieces {
 		if fast && p.Edit.Path != nil && p.Edit.Length <= api.MaxEditLength && block.WorthCompressing(p.Data) {
-			raw := block.BuildRaw([]chunk.Chunk{p.Chunk}, &loan)[0]
-			blocks = append(blocks, u.compress(pieces[from:i], &loan)...)
+			raw := block.BuildRaw([]chunk.Chunk{p.Chunk}, loan)[0]
+			blocks = append(blocks, u.compress(pieces[from:i], loan)...)
 			blocks = append(blocks, hinted{Block: raw, like: [][]chunk.Name{p.Like}, edit: p.Edit})
 			from = i + 1
 		}
 	}
-	return append(blocks, u.compress(pieces[from:], &loan)...)
+	return append(blocks, u.compress(pieces[from:], loan)...)
 }
 
 // compress hurries if most pieces have a hint: those cross the WAN as deltas,
@@ -116,8 +115,6 @@ func (u *Uploader) compress(pieces []Piece, loan *buffer.Loan) []hinted {
 	if len(pieces) == 0 {
 		return nil
 	}
-	u.compressing <- struct{}{}
-	defer func() { <-u.compressing }()
 	chunks := make([]chunk.Chunk, len(pieces))
 	build, lead := block.BuildLent, 0 // of bytes with a hint over bytes without
 	for i, p := range pieces {

@@ -38,8 +38,9 @@ func (u *Uploader) keep(r api.Receipt) {
 		return
 	}
 	b := u.newBatch()
+	defer b.free()
 	b.Local = true
-	for _, block := range u.encode(pieces) {
+	for _, block := range u.encode(pieces, nil) {
 		b.add(block)
 	}
 	lineFree, err := u.reserveLine(b)

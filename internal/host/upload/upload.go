@@ -4,7 +4,6 @@
 package upload
 
 import (
-	"bytes"
 	"context"
 	"slices"
 	"sync"
@@ -40,11 +39,11 @@ const (
 	maxFillTime = time.Second
 
 	// maxCompressors work at once. Each has about 3 MB of state.
-	maxCompressors = 14
+	maxCompressors = 12
 	// nodeEncoders of them may work on manifest nodes.
 	nodeEncoders = 3
 	// maxInFlight encoded bytes wait for a reply, of which an upload counts for at least minWeight.
-	maxInFlight = 56 << 20
+	maxInFlight = 50 << 20
 	minWeight   = 2 << 20
 )
 
@@ -118,20 +117,6 @@ type Uploader struct {
 	size int
 }
 
-// batch is an upload that is being filled.
-type batch struct {
-	api.UploadRequest
-	// raw is the part of plain that was left for the site to compress.
-	plain, encoded, raw int
-	// hinted counts the chunks that have a hint.
-	hinted int
-	loan   buffer.Loan
-	// alike has the indexes of the chunks that share a boundary with their bases, which take about alikeBytes.
-	alike      []int
-	alikeBytes int
-	timer      *time.Timer
-}
-
 // New returns an Uploader that works until ctx ends, and calls fail, which must
 // end ctx, with its first error.
 func New(ctx context.Context, fail context.CancelCauseFunc, config Config) *Uploader {
@@ -179,7 +164,7 @@ func (u *Uploader) AddData(pieces []Piece) {
 		fresh, copies = u.data.gatherCopies(fresh)
 		defer buffer.Put(copies)
 	}
-	u.queue(u.encode(fresh))
+	u.queue(fresh)
 }
 
 // AddNode queues a manifest node, whose bytes it keeps. It compresses on
@@ -188,7 +173,7 @@ func (u *Uploader) AddNode(node Piece) {
 	fresh, _ := u.admit(&u.nodes, []Piece{node})
 	if enough := u.nodes.gather(fresh); len(enough) > 0 {
 		u.encodingNodes.Go(func() error {
-			u.queue(u.encode(enough))
+			u.queue(enough)
 			return nil
 		})
 	}
@@ -207,11 +192,16 @@ func (u *Uploader) admit(in *intake, pieces []Piece) (fresh []Piece, size int) {
 	return fresh, size
 }
 
-// queue appends blocks to the open batch, and sends it whenever it is full.
-func (u *Uploader) queue(blocks []hinted) {
-	if len(blocks) == 0 {
+// queue encodes pieces into the open batch, and sends it whenever it is full.
+func (u *Uploader) queue(pieces []Piece) {
+	if len(pieces) == 0 {
 		return
 	}
+	u.compressing <- struct{}{}
+	defer func() { <-u.compressing }() // Not sooner, or every worker would wait with its blocks.
+	var loan buffer.Loan
+	defer loan.End()
+	blocks := u.encode(pieces, &loan)
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	for _, block := range blocks {
@@ -238,44 +228,6 @@ func (u *Uploader) newBatch() *batch {
 	return &batch{UploadRequest: api.UploadRequest{Host: u.Host, Key: u.Key, Base: u.Base, Sources: u.Sources}}
 }
 
-func (b *batch) add(block hinted) {
-	for _, i := range block.alike {
-		b.alike = append(b.alike, len(b.Names)+i)
-		b.alikeBytes += len(block.Encoded) / len(block.Chunks)
-	}
-	for _, i := range block.compressed {
-		b.Compressed = append(b.Compressed, len(b.Names)+i)
-	}
-	for _, c := range block.Chunks {
-		b.Names = append(b.Names, c.Name)
-		b.plain += len(c.Data)
-	}
-	for _, like := range block.like {
-		b.hinted += min(len(like), 1)
-	}
-	b.Like = append(b.Like, block.like...)
-	b.Parts = append(b.Parts, block.Encoded)
-	b.loan.Add(block.Encoded)
-	b.encoded += len(block.Encoded)
-	if block.edit.Path != nil {
-		b.raw += block.Size()
-		b.addEdit(block.edit)
-	}
-}
-
-// addEdit joins a stretch to one that is near, if there is any.
-func (b *batch) addEdit(s api.Stretch) {
-	const near = 2 << 20
-	for i, e := range slices.Backward(b.Edits) {
-		from, to := min(e.Offset, s.Offset), max(e.Offset+e.Length, s.Offset+s.Length)
-		if to-from <= min(e.Length+s.Length+near, api.MaxEditLength) && bytes.Equal(e.Path, s.Path) {
-			b.Edits[i].Offset, b.Edits[i].Length = from, to-from
-			return
-		}
-	}
-	b.Edits = append(b.Edits, s)
-}
-
 func (u *Uploader) startBatch() {
 	b := u.newBatch()
 	b.timer = time.AfterFunc(maxFillTime, func() {
@@ -299,7 +251,7 @@ func (u *Uploader) dispatch() {
 		return
 	}
 	done := func() {
-		b.loan.End()
+		b.free()
 		u.inFlight.Release(weight)
 	}
 	if b.alikeBytes >= leastPatched && u.dear() {
@@ -363,7 +315,8 @@ func (u *Uploader) deliver(b *batch, lineFree func(time.Duration)) error {
 // Finish waits until the site has confirmed every chunk, and puts the proof of
 // that in a commit. It must follow the last Add, also after a failure.
 func (u *Uploader) Finish(commit *api.CommitRequest) error {
-	u.queue(append(u.encode(u.data.drain()), u.encode(u.nodes.drain())...))
+	u.queue(u.data.drain())
+	u.queue(u.nodes.drain())
 	_ = u.encodingNodes.Wait() // They return no error.
 	u.mu.Lock()
 	if u.open != nil {
