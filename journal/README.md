@@ -32,6 +32,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [collection](collection.md) | Marks that fit, and a walk that can stop anywhere |
 | [work-follows-change](work-follows-change.md) | Work that follows the change, not the store |
 | [small-calls](small-calls.md) | Small calls cost more than their work |
+| [raft-messages](raft-messages.md) | Raft's messages were half of all calls |
 | [node-memory](node-memory.md) | Making a node's budgets add up |
 | [small-packs](small-packs.md) | Merging packs after the night, which is no longer needed, and a table of 12 million |
 | **Between sites** | |
@@ -39,14 +40,19 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [negotiation](negotiation.md) | How a site finds out what it lacks |
 | [offers](offers.md) | Sending chunks before the backup has committed |
 | [bases](bases.md) | What each way of finding a delta's base earns |
+| [delta-search](delta-search.md) | The search for deltas |
 | [deflate](deflate.md) | Seeing through gzip |
 | [coders](coders.md) | Spending processors on the wire |
 | [at-rest](at-rest.md) | Which versions to store whole |
 | [scheduling](scheduling.md) | Which segment goes over which link |
 | [long-nights](long-nights.md) | Replication for long nights and backlogs |
 | [transport](transport.md) | Filling a long link quickly, and finishing it cleanly |
+| [full-links](full-links.md) | Keeping the far links full, and each rule's gain on real nodes |
+| [push](push.md) | Sending a segment before it is asked for |
+| [wire](wire.md) | What a replicated byte costs |
 | [changing-links](changing-links.md) | Links that change, and links that are shared |
 | [rebuilding-site](rebuilding-site.md) | A site that has lost its history |
+| [forked-logs](forked-logs.md) | A catalog log for each leader |
 | [cross-site-expiry](cross-site-expiry.md) | Freeing a snapshot with no timer |
 | [retention](retention.md) | Retention under wrong clocks |
 | [imported-history](imported-history.md) | Where imported history goes in a dataset |
