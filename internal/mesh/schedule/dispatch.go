@@ -72,7 +72,7 @@ func (s *Scheduler) NextFetch(now time.Time) (Fetch, bool) {
 	// The link that would deliver soonest chooses first, so that a last segment does not take the slowest.
 	slices.SortStableFunc(s.links, func(a, b *Link) int { return cmp.Compare(a.arrival(now, 0), b.arrival(now, 0)) })
 	for _, l := range s.links {
-		if !l.room(now) {
+		if !l.room(now, s.Drain()) {
 			continue
 		}
 		if seg := s.choose(now, l); seg != nil && !s.pastItsShare(now, seg, l) {
