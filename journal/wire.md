@@ -67,7 +67,7 @@ Asking only the node's own part of the index, and taking a sample for the whole,
 - Followers probed each other five times a second. They now leave most of that to the leader (b61b043), and so find a paused node within 1.8 s by the timers, not 1.2.
 - The lab lists snapshots some 60 times a second, and each list confirmed its read with the voters twice. It is now once (443b010).
 - After any system call the runtime's monitor thread polls every 70 µs or so. That was 4.8 of 58 s, and 2.2 with a timer slack of 1 ms on that thread (8d32c93). But only root
-  can set one thread's, and threads that it starts inherit it. All threads now have 0.3 ms (508c467), which needs no privilege.
+  can set one thread's, and threads that it starts inherit it. All threads now have 0.3 ms (508c467), which needs no privilege. With 1 ms for all, two nights took 55 and 51 s against 50 and 50.
 
 ## One gateway for all links, which was taken out again
 
@@ -83,6 +83,15 @@ only suit a site on one machine, since elsewhere the links are spread to spread 
 | A mixed night of 7.6 s, when that node is paused | 7.3, 8.2, 9.2, 8.0 | 10.7, 10.1, 10.9, 10.7 |
 
 It gains a twentieth to a tenth in the lab, and nothing for Halvard. And one node's pause then stops every link of its site.
+
+## The result
+
+Both builds in turn at seed 3, with priority on 32 busy cores. The figures include other work of the same hours.
+
+| Nodes' processor time, s; largest node, MB; night, s | The first release | Now |
+|---|---|---|
+| `incompressible` | 132, 143; 476, 443; 12.5, 12.2 | 54, 47, 50, 50; 522 to 556; 11.3 to 11.6 |
+| `mixed-gzip`, one run | 111; 849; 5.4 | 70; 660; 4.8 |
 
 ## What is left
 
