@@ -42,6 +42,25 @@ quick ones, where a busy site must not get small packs.
 
 Restarting BBR on a host's connections, as [between sites](changing-links.md), took 65.6 s against 61.4 s with 24 hosts, and changed nothing for one. It was not committed.
 
+## Filling a long line
+
+Starting with two uploads of 1 MiB, a host took the slow start for a slow line. It now opens six connections and sends 160 KiB on each. If one arrives as soon as TCP's doubling allows,
+the line was not the limit, and the batches jump. One host with 200 MB, at 200 Mbit/s and 250 ms, three runs each on eight cores:
+
+| Connections at most; largest batch | Time | Bytes |
+|---|---|---|
+| 16; 2 MiB | 1.62 to 1.71 | 1.10 to 1.14 |
+| 12; 5 MiB | 1.54 to 2.05 | 1.15 to 1.20 |
+| 6; 4 MiB | 1.59 to 1.64 | 1.11 to 1.16 |
+| **6; 8 MiB** | **1.54 to 1.57** | 1.09 to 1.16 |
+| 4; 12 MiB | 1.52 to 1.63 | 1.08 to 1.10 |
+
+The aim of 1.4 is missed. Each connection rests for a round trip after every upload, and a late one gets almost nothing beside the others under BBR. Several uploads on one connection would mend both, and
+were not built. A limit for the probes that was half a round trip stricter took a fast line for a slow one, and gave 1.84 and 2.07.
+
+At 5 Mbit/s one host takes 1.20 times its bytes' time, and 1.13 with Reno, which needs four uploads at once after the probes' losses: with two it took 1.52. Two things got worse. Twelve hosts
+on 4 Mbit/s send 1.29 times their data, where they sent 1.24, and Reno on the fast line takes 2.69, where it took 2.52. CUBIC could not be measured.
+
 ## A dead first site
 
 Every command waited 6 s for a site that dropped its packets. A shorter limit would also give up on a site that is merely far, or behind a slow name service. So after 300 ms the later sites are dialled

@@ -34,7 +34,7 @@ packs of their own, or the leaning would be transitive, and emptying one old pac
 The price is that collection moves a base only by storing its patches whole. Emptying an expired base under eight
 nights of patches would make the site larger, so a pack's garbage is discounted by that growth.
 
-The site that takes a backup stores it whole. The host has already paid for the compression, and most restores happen there.
+The site that takes a backup at first stored it whole, since the host had already paid for the compression. It [now stores patches too](ingest.md#edited-chunks-are-not-compressed), for hosts on a fast LAN.
 
 ## Measured
 
