@@ -29,6 +29,7 @@ var (
 	origins  = flag.Int("origins", 1, "sites that the hosts are spread over")
 	chunks   = flag.Int("chunks", 24_000, "new chunks in each night, over all hosts")
 	nights   = flag.Int("nights", 2, "nights, with a report each")
+	day      = flag.Duration("day", 0, "quiet time before the last ten nights, in which the nodes merge their index")
 	history  = flag.Int("history", 2, "snapshots of one chunk that each host makes before the nights")
 	missed   = flag.Bool("missed", false, "cut the last site off during each night, and time its catching up; needs -trip")
 	work     = flag.String("work", "", "where the nodes' data goes; the temporary folder if empty")

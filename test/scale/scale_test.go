@@ -47,6 +47,9 @@ func TestScale(t *testing.T) {
 		b.backUp("history", *history, 1)
 	}
 	for night := 1; night <= *nights; night++ {
+		if night == *nights-9 {
+			time.Sleep(*day)
+		}
 		b.backUp(fmt.Sprint("night ", night), 1, (*chunks+*hosts-1) / *hosts)
 	}
 	b.verify()
