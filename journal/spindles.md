@@ -68,6 +68,8 @@ read mostly other hosts' bytes without them.
 
 ## Reading far ahead, which was not built
 
+It was [built later, and gained nothing](cold-reads.md).
+
 The plan was for restores and decoders to name their chunks far ahead, so that nodes could read in disk order. Reading a whole shard at the first miss
 is never worse than 3.5 times the best plan, is the best plan for a file that lies together, and needs no caller to know anything. A cold restore of
 867 MB of noise then took 257 reads of 3.3 MB on average.
