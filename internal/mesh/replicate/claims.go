@@ -119,7 +119,8 @@ func (c *claims) end(a *attempt) {
 // startFlushes has nodes write the open packs that are due. It needs the director's mutex.
 func (d *director) startFlushes() {
 	c, now := &d.claims, time.Now()
-	if now.Sub(c.flushed) < min(d.queue.Drain()/2, flushEvery) {
+	// Compressed files are asked for only after a check, and take long to open.
+	if now.Sub(c.flushed) < min(d.queue.Drain()/2, flushEvery) && (len(d.effort.deferred) == 0 || now.Sub(c.flushed) < flushEvery/20) {
 		return
 	}
 	for node, open := range c.open {

@@ -18,7 +18,7 @@ import (
 const openTimeout = 15 * time.Second
 
 // maxOpening is how many segments a node opens at once, and how many it makes again. Each takes some 50 MB.
-const maxOpening = 4
+const maxOpening = 6
 
 // doOpen has a segment served by the node that keeps track of its first compressed file.
 var doOpen = rpc.Method[segmentRequest, segmentReply]{Path: "/v1/replicate/open", Allow: rpc.SiteNodes, MaxBytes: maxMessage, Reserve: 2 << 20}

@@ -44,10 +44,10 @@ func (s *Scheduler) Slowed(capacity float64) {
 }
 
 // FetchedOpened is Fetched for a segment of compressed files that were opened. Its few bytes took
-// the sender long, so they tell nothing of the link, and are no reason to ask for more at once.
+// the sender long, so they tell nothing of the link, and are a reason to ask for only a few times as many at once.
 func (s *Scheduler) FetchedOpened(now time.Time, seg *Segment, moved int, overhead time.Duration) {
 	seg.flight.full = false
 	before := s.yield
 	s.Fetched(now, seg, moved, overhead)
-	s.yield, seg.Transfer.yield = before, yield{expected: 1, moved: 1}
+	s.yield, seg.Transfer.yield = before, yield{expected: 4, moved: 1}
 }
