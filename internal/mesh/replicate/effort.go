@@ -96,8 +96,7 @@ func (d *director) chooseEffort(now time.Time) {
 	quiet := now.Sub(e.crowded) > quietAfter && e.deferredBytes <= quietBytes
 	e.unsure = rate == 0 && !quiet && now.Sub(e.began) < trial
 	level := effortFor(spare, cmp.Or(rate, d.queue.Capacity()))
-	hidden := spare/cmp.Or(rate, d.queue.Capacity()) > 0.14e-6 && d.queue.Drain() > 600*time.Millisecond
-	if e.unsure || quiet || hidden {
+	if e.unsure || quiet {
 		level |= segment.Open
 	}
 	if level != e.level {
