@@ -54,20 +54,30 @@ Busy nodes can only make a link seem slower, so quick segments outweigh a slow q
 |---|---|---|
 | Use the strong coder (836cb7f) | 73 | 8 s more processor time for `databases`, 5.5 s for `small-files`, and a slower start |
 | Use zstd, with 2 MB in flight on a link (07f4455) | 92 | No cost |
-| **Use zstd, with 1.5 MB a link and second** | See below | No cost |
+| **Use zstd, with 1.5 MB a link and second** | 76 to 83 | No cost |
 
 **Wrong guesses.** I first released the offers after a fixed 1.3 s, which was just before the verdict as often as just after: the same night took 39 MB or 91 MB. New connections
 looked slow while they started up, which is why only a link with a known rate counts. And I allowed 15 ms of doubt in a segment's time, so that small deltas could never show a link to be fast.
 
+At a slow verdict all the links' rates are lowered together. Otherwise what had waited was asked of the slowest link, and segments were recalled from links that had relearnt their rate in favour of those that had not.
+
 ## Whole nights
 
-`meshvault-lab night --workload W --scale S --rate R`, against ab4c962. The machines were shared with other work, so the times are rough. Ranges are of two to six nights.
+`meshvault-lab night --rate 0.1` on 32 quiet cores, at seeds 11 to 13. The earlier night ran at full rate unless the row says otherwise.
 
-| | WAN, MB | ab4c962 | Night, s | ab4c962 | Nodes' processor time, s | ab4c962 |
-|---|---|---|---|---|---|---|
-| `databases-gzip`, 1, 0.1, on 32 cores | 69 to 88 | 230 to 240 | 5.7 to 7.9 | 8.8 to 10.4 | 78 to 104 | 58 |
-| `mixed-gzip`, 0.3, 0.03, on 32 cores | 314 | 407 | 35.8 | 49.6 | 170 | 174 |
-| `mixed-gzip`, 0.25, 0.025, on 8 cores | 266 | 333 | 38.9 | 46.0 | 170 | 149 |
+| | WAN, MB | Night, s | Nodes' processor time, s |
+|---|---|---|---|
+| `databases-gzip`, ab4c962, one run | 232 | 12.95; 10.0 and 10.3 on other days | 82 |
+| Before the rates were lowered together | 88 to 98 | 4.9 to 5.5 | 75 to 79 |
+| That, on links that were always slow | 66 | 4.2, 4.4 | 79, 85 |
+| With the rates lowered, and new rows held back too | 78 to 83 | 5.6 to 7.3 | 76 to 96 |
+| **And with compressed files asked for sooner** | **76 to 82** | **5.3 to 5.9** | 68 to 86 |
+| `mixed-gzip`, before the rates were lowered together, one run | 1,015 | 34.0 | 265 |
 
-In the first of these, opening the dumps takes a site's 40 MB or so of them to about 2, and the strong coder takes a fifth off the rest. That night is no longer bound by its links, which need 2 to 3 s, but by
-the commit, the verdict, and the largest dump's way through one sender and one receiver. The largest node took 870 MB, against 510.
+So holding data back bought a seventh of the bytes for half a second. The databases night is not bound by its links, which need 2.2 s, but by a chain: a second for the verdict, a second for the
+backup's other segments, and then two for opening its dump on one node. Opening at the commit, before anyone asks, would take a second out, and was not built.
+
+In the mixed night the segments are 920 MB, of which 811 are media. The links counted a tenth more, where headers explain a twentieth. I did not find the rest. They also drop some 100,000 packets in such a night.
+
+**Opening files on fast links** should shorten a mixed night's bound by over half a second. I tried it at sites whose links have a queue to hide it behind (c5e4c05). The nights took 4.67, 4.70 and 5.74 s against 4.77, 4.66 and 4.82:
+the hosts with most logs commit when that queue is nearly gone.
