@@ -201,7 +201,7 @@ func (s *Scheduler) Pending(now time.Time, snapshots ...Snapshot) {
 			s.finish(now, old)
 		}
 		t := s.byBackup[snapshot.Backup]
-		if t == nil || t.stage != offered {
+		if _, unclaimed := s.uncommitted[t]; !unclaimed { // One backup may have been committed at two sites.
 			t = s.newTransfer(snapshot.Backup)
 		}
 		t.Snapshot, t.Arrived, s.byID[snapshot.ID] = snapshot, now, t
