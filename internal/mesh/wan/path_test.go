@@ -79,8 +79,8 @@ func TestQueuesThatAreFullBothWaysAreNoNewRoute(t *testing.T) {
 	for _, busy := range []bool{true, false} {
 		var p path
 		var last verdict
-		for i, trip := range []time.Duration{250, 750, 750, 750} {
-			last = p.judge(sample{at: time.Unix(int64(i), 0), delays: delays{roundTrip: trip * time.Millisecond}, busy: busy})
+		for i, trip := range []time.Duration{250 * ms, 750 * ms, 750 * ms, 750 * ms} {
+			last = p.judge(sample{at: time.Unix(int64(i), 0), delays: delays{roundTrip: trip}, busy: busy})
 		}
 		if (last == rerouted) == busy {
 			t.Errorf("with busy %v the verdict is %v", busy, last)
