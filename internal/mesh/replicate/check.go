@@ -24,8 +24,6 @@ const (
 	relayTime = 3 * time.Second
 	// warnEvery spaces out the warnings of failed tries.
 	warnEvery = time.Minute
-	// A call of a check is given stepTime, and more for each file and MiB of the snapshot. That doubles with each failure.
-	stepTime, stepTimeEach = 20 * time.Second, 10 * time.Millisecond
 )
 
 var (
@@ -107,17 +105,13 @@ func (c *check) run(ctx context.Context) (schedule.Result, error) {
 			c.awaitFastHolder(ctx)
 		}
 		if found.NeedsPlan && ctx.Err() == nil {
-			planning, cancel := c.bound(ctx)
-			defer cancel()
-			if err = c.plan(planning, &c.view, false); err == nil {
+			if err = c.plan(ctx, &c.view, false); err == nil {
 				found, err = c.settle()
 			}
 		}
 	}
 	if err == nil && found.Proof != nil {
-		listing, cancel := c.bound(c.ctx)
-		defer cancel()
-		err = c.Gate.List(listing, c.ID, found.Proof) // Listings made at one node share their entries.
+		err = c.Gate.List(c.ctx, c.ID, found.Proof) // Listings made at one node share their entries.
 	}
 	switch {
 	case err == nil && found.Proof != nil:
@@ -195,16 +189,7 @@ func (c *check) settle() (*settleResult, error) {
 	if order.Base.IsZero() && order.Beside.IsZero() {
 		order.Candidates = c.candidates(&c.view.Snapshot)
 	}
-	ctx, cancel := c.bound(c.ctx)
-	defer cancel()
-	return consensus.CallMember(ctx, c.Group, c.Client, c.node, doSettle, order)
-}
-
-// bound ends a call that hangs at a node which still answers probes. The next try goes to another.
-func (c *check) bound(ctx context.Context) (context.Context, context.CancelFunc) {
-	s := &c.view.Snapshot
-	size := min(s.Files, 1<<24) + min(s.Bytes>>20, 1<<24)
-	return context.WithTimeout(ctx, (stepTime+time.Duration(size)*stepTimeEach)<<min(c.Failures, 8))
+	return consensus.CallMember(c.ctx, c.Group, c.Client, c.node, doSettle, order)
 }
 
 // plan fetches the snapshot's manifest. If reserved, it may use the disks' reserve.

@@ -81,22 +81,6 @@ func TestHurryOutlastsTheLeader(t *testing.T) {
 	arrives(b, oldest)
 }
 
-func TestACheckThatHangsIsMadeAgain(t *testing.T) {
-	m, sites := start(t, 2)
-	a, b := sites[0], sites[1]
-	m.Cut(a.Site, b.Site)
-	saved := a.Save(ofHost("h", noise(1, 2)))
-	var plans atomic.Int32
-	a.Intercept(func(ctx context.Context, call rpc.Request, handle func() error) error {
-		if call.Path == planPath && plans.Add(1) == 1 {
-			return pause(ctx)
-		}
-		return handle()
-	})
-	m.Heal()
-	arrives(b, saved)
-}
-
 // pause makes a call hang, as it does on a node that is stopped or behind a silent cut.
 func pause(ctx context.Context) error {
 	<-ctx.Done()
