@@ -91,3 +91,24 @@ not finish its rebuild after losing the record of a newcomer, and a newcomer tha
 
 A node may apply entries that the last release wrote, and must get the same state as the nodes that applied them then. So the
 rebuild is one row that only new commands create, and every new rule is inert without it.
+
+## How long a rebuild takes under load
+
+The drill with all extras keeps eight cores at a load of 80, and gives a destroyed site four minutes. Once a site's `status` said that its leader was not answering.
+The leader was well. Status gave a node two seconds to apply what had been committed, and during a replay followers are further behind than that. It now waits for as long as the node hears a leader.
+
+A profile showed that a replay is bound by one chain: check a batch's signatures, commit it, apply it. All three peers sent the same backlog in step, and each copy went down that chain.
+Now a link yields while another is ahead, and waiting batches check their signatures side by side. Three smaller causes went too: a link's timeout doubled with every cut and never
+came back while it was busy, steady expiry starved the step that ends a rebuild, and a checkpoint waited for ten thousand freed snapshots.
+
+| Drill of 30 minutes, on machines that differ in speed | Records replayed a second | Slowest rebuild | Violations |
+|---|---|---|---|
+| Before, seeds 60102 and 71503 | About 600 to 750 | Over 240 s, and 232 s | 1 each: that rebuild, and a `gc` of over a minute |
+| With one link at a time, seeds 60102 and 82417 | About 1,100 | 179 s and 205 s | 0 and 0 |
+
+The margin is small, since the history grows with the drill's own speed. Half of the time is fetching, at 40 to 110 snapshots a second, and its profile is flat.
+Checking only each run's last signature, as the hash chain allows, would let a relay pass on records that the next site refuses, so it was not tried.
+
+Two later drills, seeds 93551 and 60102, each left one snapshot pending for good. I first took that for a call that hung, and gave checks a time limit (cf549d5, since reverted).
+The histories showed otherwise: each was one of two snapshots that a single backup had made, after a failover or a rollback. The scheduler found transfers by the backup's key, so
+when both became pending together the second took the first's place.
