@@ -53,6 +53,7 @@ func (d *director) startFetch(f schedule.Fetch) {
 	})
 }
 
+// runOf needs the director's mutex.
 func runOf(f schedule.Fetch) store.Run {
 	return store.Run{ID: store.RunID(f.Transfer.Backup), Position: f.Run<<8 + uint64(f.Part)}
 }
@@ -78,7 +79,7 @@ func (d *director) fetchSegment(ctx context.Context, f schedule.Fetch, a *attemp
 	d.mu.Lock()
 	delete(d.fetches, f.Segment)
 	d.unpacking++
-	wasFull, origin := d.full, f.Transfer.Origin()
+	wasFull, origin, run := d.full, f.Transfer.Origin(), runOf(f)
 	if fetched {
 		note := d.queue.Fetched
 		if result.Opened {
@@ -102,7 +103,7 @@ func (d *director) fetchSegment(ctx context.Context, f schedule.Fetch, a *attemp
 		}
 	}
 	if brought && !result.Unpacked {
-		result.Unpack.Run, result.Unpack.Flush = runOf(f), wasFull
+		result.Unpack.Run, result.Unpack.Flush = run, wasFull
 		_, err = consensus.CallMember(d.ctx, d.Group, d.Client, a.node, doUnpack, result.Unpack)
 	}
 	if err != nil {
