@@ -7,10 +7,12 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/lab/links"
 	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/mesh/wan"
 	"github.com/meshvault/meshvault/test/harness"
 )
 
@@ -40,6 +42,8 @@ func cutOff(t *testing.T, nights, size int) (*world, *links.Network) {
 		w.change(size)
 		w.backup(w.Sites[0])
 	}
+	// What was pushed before the cut was noticed would still arrive, if the cut ended before its connection did.
+	time.Sleep(4 * wan.ProbeTimeout)
 	return w, network
 }
 
