@@ -41,6 +41,7 @@ Without pushes its floor is 4.4. Windows of 1.6 and 2 round trips were no better
 - **The cap must be lifted by what is sent, not by what arrives,** which lags by half a span. On links that had become ten times as fast, the night took 15.7 s that way, and now takes 9.9, against the usual 8.1.
 - **The governor's own queue looked like other traffic** to [the backlog's pacer](changing-links.md#making-way), which gave way to nobody. The governor now keeps under 0.3 of a round trip, and the pacer begins above a third.
   So on a link whose buffer is smaller than that, a backlog does not give way.
+- **Queues that are full both ways looked like a new route,** so a busy connection was replaced by a cold one. That is my reading of one night of 12.3 s after a tenfold fall. With a higher threshold four took 8.0 to 8.7.
 - **A cap that is set by an overflow is often too low,** since the sender ran dry within the span. Until the link has been full at that rate, the cap rises by 8% a span in place of 2%.
 
 ## A cold relay
@@ -68,7 +69,36 @@ Two runs of one build differ by about 0.2 s.
 The last three are within the noise. They stay for their cases in the simulation, which the lab has no workload for: nodes that take a second over a segment,
 8.5 s against 9.1 after a tenfold fall, and many small snapshots from the farthest site.
 
+## Long nights and backlogs
+
+These ran on virtual machines of eight cores, at seed 3 unless one is named. The lab now sees a listing at most 0.7 s late on such a night, where it was 7 s.
+
+    meshvault-lab night --rate 0.006 --earlier-rate 0.5 --spread 4m --timeout 25m
+
+| Build | Night, s | Over the bound for the bytes sent | The slowest hosts |
+|---|---|---|---|
+| Before | 706 | 1.065 | media-00 |
+| With the changes above | 673 | 1.056 | media-00, then media-01 at 477 s |
+| The same with `--spread 1m` | 676 | 1.050 | media-02 |
+| The same, and the far site's leader is killed at 180 s | 682 | 1.046 | media-00, then media-01 at 496 |
+| A link asks further ahead while the site has a long queue; at seed 4 | 664; 664 | 1.052; 1.054 | media-00, then one at 446; 436 |
+
+The target is 1.05. The links wait for the first hosts for 15 to 25 s, and have short gaps while segments are being compressed harder. In the second half they are full.
+
+Twelve missed mixed nights, with `--backlog 12 --scale 0.125 --rate 0.125`, have a bound of 48.1 s, or 50.2 to 51.6 for the bytes sent. The newest snapshots alone, with `--skip 12`, have one of 47.0 to 47.4.
+
+| | The last newest, s | All, s |
+|---|---|---|
+| History gets a twentieth of each link | 54.8 | 57.5 |
+| About a tenth, in four runs | 54.8 to 56.5 | 55.6 to 57.9 |
+| That, and asking further ahead | 54.2, 54.6, 57.2 | 54.9, 55.3, 59.9 |
+
+History is mostly deltas in steps that follow one another, so it must end beside the newest snapshots and not after them. About three seconds still go on new connections after the heal.
+The last local commit came after 3.3 s, against 3.0 on the same machine with `--earlier 13`.
+
+A site that missed twelve nights of `databases --scale 0.1` took in 154 MB where one that kept up took 140, or 1.10 times. With links a tenth as fast it took 118 for 128, since its long queue gets the stronger coder.
+
 ## Why second nights were slower
 
 Their data is larger. Databases grow by 6% a night and are dumped whole, so over 13 nights the nodes' CPU and the night both doubled. The rest was BBR's state from the night before: a pause that had come due,
-or a trickle taken for the rate, which once cost a night of small files 2.3 s for its last megabyte.
+or a trickle taken for the rate, which is probably what once cost a night of small files 2.3 s for its last megabyte.

@@ -32,9 +32,11 @@ Those nights sent 3 to 4% more bytes, which is 0.4 to 0.7 MB. At full size the g
 
 | Seen | Change |
 |---|---|
-| The mixed night sent 5% more. Hosts at all sites take the same update, and each site pushed it to the others | A push that was not needed stops them for a second. The night still sends 1.5 to 2% more than without |
+| The mixed night sent 5% more. Hosts at all sites take the same update, and each site pushed it to the others | A push that was not needed stops them for a second. The night still sends 2% more than it did, though the coders changed too |
 | All sites were pushed the same first segments of a large file, and had nothing to relay | Each segment of a large upload goes to one site |
 | That rule caught a mail folder's last 3 MB too | It applies from seven segments |
 | The direct link was asked for segments that had just been pushed to a relay with an idle link | The offer says where it has been pushed, and the scheduler waits a round trip for that site |
 | On links of 100 kbit/s that were still taken for the usual, pushes queued for two minutes and crossed again | A link must have shown a rate, and a recall ends the poll |
 | A body that was waiting at the gateway seemed to have crossed in no time, so its link seemed fast | It is timed by its poll, less the time for which the sender held that |
+
+What is pushed just after a link has been cut waits in the sender's socket. If the cut ends within about eight seconds it still crosses, needed or not. That is at most two and a half round trips' worth.
