@@ -66,7 +66,7 @@ That trial dropped them always. The product does so only while every other site 
 | The diff builds no entry for what is unchanged byte for byte (227acf9). A property test compares it with the plain way | 80,000 mails: 182 to 43 ms. 1% of 300,000 files: 128 to 60 ms |
 | A large new file looks only at nearby members of a series of over 256 | One long mail had made every site sort 80,000 names, for 0.2 s |
 | A round of the diff copies its steps once | A first snapshot of 300,000 files: 500 to 385 ms, and 680 to 416 MB allocated |
-| Index entries wait in a hash table, and go to Pebble 65,536 at a time, in order (5be8525) | 2.8 µs an entry in all, against 3.7 to 5.6. Only a tenth of that is before lookups can answer. The lab's short nights end before most of the rest |
+| Index entries wait in a hash table, and go to Pebble in batches, in order (5be8525) | 2.8 µs an entry in all, against 3.7 to 5.6. Only a tenth of that is before lookups can answer. The lab's short nights end before most of the rest |
 | A block stays whole if the site has under a sixteenth of it | Compressing again in a first night of small files: 3.4 to 1.6 s, for 0.2% more stored |
 | A commit reads back only what it inherits | Reading back had taken 185 ms at the median of a night of gzipped databases. Not timed apart afterwards |
 | A huge folder's past is decoded ahead, its names are sorted while they are read, and its nodes compressed elsewhere | The walk: 366 to 279 ms alone, and no gain in the lab's night |

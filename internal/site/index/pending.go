@@ -13,8 +13,8 @@ import (
 	"github.com/meshvault/meshvault/internal/site/packtable"
 )
 
-// mostPending entries take about 6 MB.
-const mostPending = 1 << 16
+// mostPending entries are a small part of a memtable, which ends when a batch may not fit.
+const mostPending = 1 << 14
 
 // pending holds the newest entries until there are enough to go to the database together, in
 // order. One at a time, each would take a search of the memtable that misses the processor's caches.
