@@ -17,8 +17,7 @@ var slabs = sync.Pool{New: func() any { return new([slabSize]byte) }}
 // batch is an upload that is being filled.
 type batch struct {
 	api.UploadRequest
-	// raw is the part of plain that was left for the site to compress.
-	plain, encoded, raw int
+	plain, encoded int
 	// hinted counts the chunks that have a hint.
 	hinted int
 	// alike has the indexes of the chunks that share a boundary with their bases, which take about alikeBytes.
@@ -46,7 +45,6 @@ func (b *batch) add(block hinted) {
 	b.write(block.Encoded)
 	b.encoded += len(block.Encoded)
 	if block.edit.Path != nil {
-		b.raw += block.Size()
 		b.addEdit(block.edit)
 	}
 }

@@ -29,8 +29,6 @@ const (
 	firstBatch  = 1 << 20
 	batchGrowth = 4
 	batchSize   = api.MaxUploadBytes - chunk.MaxSize
-	// Raw chunks become small patches, so they fill no pack anyway. rawBatch of them make one segment.
-	rawBatch = 8 << 20
 	// A chunk with a hint counts for hintWork more, since the site must find and read its old version.
 	hintWork = 8 << 10
 	// batchChunks keeps the names and hints of tiny chunks within bounds.
@@ -209,7 +207,7 @@ func (u *Uploader) queue(pieces []Piece) {
 			u.startBatch()
 		}
 		u.open.add(block)
-		if u.open.plain+hintWork*u.open.hinted >= u.size || u.open.raw >= rawBatch || u.open.encoded >= u.encodedLimit() || len(u.open.Names) >= batchChunks {
+		if u.open.plain+hintWork*u.open.hinted >= u.size || u.open.encoded >= u.encodedLimit() || len(u.open.Names) >= batchChunks {
 			u.dispatch()
 			u.size = min(batchGrowth*u.size, u.fullSize())
 		}
