@@ -41,6 +41,9 @@ the old version, and then stored whole.
 The stored bytes are from an earlier pair, in which the nodes' time had *risen*, from 74 to 84 s. That was before the faster search for deltas, and I did not find out which run misled.
 The price is that a restore at the first site is now like one at any other, and that later nights read a base in two steps: three in a row cost the nodes 35, 44 and 48 s.
 
+After 30 nights a database's cold restore at its first site got 20% of the disks' rate, where whole chunks had given 75% and other sites get 25%, since each upload leaves small packs of its own.
+Raw uploads were then of 8 MiB, and are now of 15. That left a quiet night of gzipped databases as it was, at 1.72 s against 1.77, and the restore was not measured again.
+
 Raw is wrong on a line that compression outruns. The time that an upload takes can't tell, since a busy node reads slowly, so the host asks the kernel for its delivery rate.
 A host with a quota always compresses, because the quota goes by the bytes as they come.
 
@@ -66,7 +69,7 @@ That trial dropped them always. The product does so only while every other site 
 | The diff builds no entry for what is unchanged byte for byte (227acf9). A property test compares it with the plain way | 80,000 mails: 182 to 43 ms. 1% of 300,000 files: 128 to 60 ms |
 | A large new file looks only at nearby members of a series of over 256 | One long mail had made every site sort 80,000 names, for 0.2 s |
 | A round of the diff copies its steps once | A first snapshot of 300,000 files: 500 to 385 ms, and 680 to 416 MB allocated |
-| Index entries wait in a hash table, and go to Pebble in batches, in order (5be8525) | 2.8 µs an entry in all, against 3.7 to 5.6. Only a tenth of that is before lookups can answer. The lab's short nights end before most of the rest |
+| Index entries wait in a hash table, and go to Pebble in batches, in order (5be8525) | 2.8 µs an entry in all, against 3.7 to 5.6. Only a tenth of that is before lookups can answer. The lab's short nights end before most of the rest. Those batches were of 65,536, which ended memtables early, and are now a quarter of that |
 | A block stays whole if the site has under a sixteenth of it | Compressing again in a first night of small files: 3.4 to 1.6 s, for 0.2% more stored |
 | A commit reads back only what it inherits | Reading back had taken 185 ms at the median of a night of gzipped databases. Not timed apart afterwards |
 | A huge folder's past is decoded ahead, its names are sorted while they are read, and its nodes compressed elsewhere | The walk: 366 to 279 ms alone, and no gain in the lab's night |
