@@ -105,6 +105,7 @@ came back while it was busy, steady expiry starved the step that ends a rebuild,
 |---|---|---|---|
 | Before, seeds 60102 and 71503 | About 600 to 750 | Over 240 s, and 232 s | 1 each: that rebuild, and a `gc` of over a minute |
 | With one link at a time, seeds 60102 and 82417 | About 1,100 | 179 s and 205 s | 0 and 0 |
+| With earlier checkpoints too, seed 60102 | Not measured | 141 s | 0 |
 
 The margin is small, since the history grows with the drill's own speed. Half of the time is fetching, at 40 to 110 snapshots a second, and its profile is flat.
 Checking only each run's last signature, as the hash chain allows, would let a relay pass on records that the next site refuses, so it was not tried.
