@@ -72,15 +72,15 @@ Two rules have no mutation, since no small edit removes them: a pack's two spare
 | Handshakes filled links of under 200 kbit/s, so sites never made contact | Mended |
 | The shard map retried a failing disk without a pause, and wrote 490 MB of log | Mended |
 | `gc` stalled for a minute, and failed at a full site. An added site said too early that it had everything | Mended |
-| A site that is rolled back can fork its catalog log, and stay in `rebuilding` | Open, and [documented](../docs/promises.md#a-site-that-has-lost-its-data-says-so). The likely cause is an uncommitted Raft entry in the copy, which a cold start applies before it opens the new log |
-| A rebuilt site called itself healthy without two snapshots, while the disks of their only other holder were away | Open, seen once. It fetched them when the disks were back |
+| A site that is rolled back can fork its catalog log, and stay in `rebuilding` | [Mended](forked-logs.md) |
+| A rebuilt site called itself healthy without two snapshots, while the disks of their only other holder were away | [Mended](rebuilding-site.md#when-a-rebuild-ends) |
 | A snapshot whose parent is freed during its backup is saved as a sibling | Left: it takes a backup longer than the trash period |
 
 The last campaign, on two builds of the same hour, played 10,055 seeds in 55 hours of CPU. None lost data or gave a wrong answer. Three failed:
 one with the forked log, and two with the first of the false alarms below. Twelve seeds reach 64% of the 2,956 branches in the nodes' code.
 
 Two kinds of failure are false alarms. A rollback can undo `site add`, and `status` then rightly says to run it again, which the drill's
-operator does not do. And Pebble can answer EIO with a fatal error that ends the whole simulation, where it would end one node.
+operator does not do. And Pebble can answer EIO with a fatal error that ends the whole simulation, where it would end one node. A node now stops before Pebble sees that error.
 
 ## Nights
 
