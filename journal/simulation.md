@@ -22,45 +22,71 @@ The last was built. The same overlay marks the places where faults strike, count
   gave the same history on two machines. The other three had three sites each, and the cause is unknown. Every failure that was chased since has repeated.
 - **A fault that loses data would show in the history.** Often it doesn't: the other sites heal the loss, or the
   lost node returns. Hence the audits, which ask at once whether a copy of the site survives a power cut and the loss of a node.
-- **A seed that fails without a safeguard has found it.** Five finds were unrelated failures. `mutations` now runs
-  the seed again with the safeguard in place, but that is another run, so the violation still has to be read.
-- **Whole nights would take minutes.** A virtual minute of 12,000 hosts takes 8 to 15 s of one core, and the profile is flat.
+- **More seeds would find the rest.** Several needed an order of events that the faults could not produce at all.
+- **Whole nights would take minutes.** They take an hour, and the profile is flat.
 
 ## Which safeguards it notices
 
-Each was taken out in turn. The aim was a find within ten minutes on 32 cores, which is 19,200 s of CPU. Each figure is
-one hunt, so it is good to a factor of a few.
+Each safeguard is taken out in turn, and general seeds are played until one fails. The aim is a find within ten minutes on 32 cores, which is 19,200 s of CPU. A seed counts only if it
+reports the harm that the mutation names, and passes with the safeguard in place. Before that rule, five finds were unrelated failures.
 
-| Taken out | Seeds | CPU seconds |
-|---|---|---|
-| `unsynced-shard` | 1 | 167 |
-| `no-drop-proof` | 2 | 24 |
-| `trusted-root` | 2 | 48 |
-| `no-rebuilding` | 7 | 141 |
-| `no-inventory`, seen only as space that is not reclaimed | 9 | 140 |
-| `stale-index` | 11 | 184 |
-| `majority-restart` | 11 | 223 |
-| `no-restating` | 12 | 221 |
-| `early-drop` | 12 | 284 |
-| `hasty-loss` | 20 | 647 |
-| `same-log` | 21 | 473 |
-| `bad-sector` | 26 | 719 |
-| `dropped-base` | 28 | 686 |
-| `unread-manifest` | 78 | 1,073 |
+The first version found 14 of 28. It missed `late-drop`, the first release's loss of data, in 44,000 s. Forcing that one by hand, and reading the others, showed what general faults lacked:
 
-**It did not find the other fourteen:**
-
-| Hunted for | Taken out |
+| Why it was missed | What changed |
 |---|---|
-| 44,000 s | `late-drop`, the first release's loss of data, which takes out three safeguards at once |
-| About 17,500 s each | `repeated-command`, `unfetched-manifest`, `no-spare`, `revive-released`, `no-sync-first`, `no-inheritance`, `hasty-retirement`, `no-successor`, `no-pins` |
-| About 10,000 s or more each | `no-fencing`, `skipped-source`, `overtaken-check`, `endless-claim` |
+| A stall that waited for a change of leader also stopped the successor's node. When it ended, the old leader heard the news before it could propose, so no stale proposal ever arrived | A stall holds one step of one activity, and that step runs first when it ends |
+| The harm needs two stalls in the same piece of work, and each was drawn from all marked lines | The second is drawn from the steps of the activity that the first one held |
+| Other sites healed the harm before any client saw it | `internal/sim/invariant` judges every log entry as it is applied |
+| Each seed stressed everything a little, and cost 20 s | Seven kinds of small world each stress one part. A seed costs 4.3 s |
+| No fault ended a pin early, starved one activity, or hung a site in the middle of a transfer | These are now disturbances like the others |
+| A second safeguard stood behind the first | The mutation takes out both |
 
-The bug behind `repeated-command` was first found by the simulation, and once more after 178 seeds, so luck counts for much. Most of the others
-stand behind another safeguard, or need three rare events in order. A clean run says little about them, and their own
-packages' tests must. The catalog's rules have a model of their own, which plays far more histories ([cross-site-expiry](cross-site-expiry.md)).
+A package's move also once left collection and the catalog without any marked lines, and nothing said so. CI now builds the mutations and hunts three of them.
 
-Two rules have no mutation, since no small edit removes them: a pack's two spares, and a restarted voter's absence from quorums.
+There are now 33 mutations, and 31 are found. The other two are explained below. These are general seeds, on two builds a few minutes apart:
+
+| Taken out | Finds | CPU seconds hunted | Per find |
+|---|---|---|---|
+| `early-drop`, with `no-drop-proof` | 24 | 35 | 1 |
+| `trusted-root` | 24 | 98 | 4 |
+| `no-pins` | 24 | 648 | 27 |
+| `revive-released` | 15 | 833 | 56 |
+| `same-log` | 12 | 806 | 67 |
+| `absent-base` | 7 | 724 | 100 |
+| `unfetched-manifest` | 8 | 911 | 110 |
+| `dropped-base` | 7 | 862 | 120 |
+| `no-drop-proof` | 6 | 859 | 140 |
+| `unsynced-shard` | 6 | 895 | 150 |
+| `no-inventory` | 6 | 903 | 150 |
+| `stale-index` | 6 | 921 | 150 |
+| `bad-sector` | 5 | 922 | 180 |
+| `no-spare` | 4 | 894 | 220 |
+| `no-restating` | 4 | 896 | 220 |
+| `restarted-voter` | 11 | 2,901 | 260 |
+| `no-rebuilding` | 3 | 826 | 280 |
+| `no-inheritance` | 3 | 921 | 310 |
+| `hasty-loss` | 6 | 2,514 | 420 |
+| `one-spare` | 4 | 1,877 | 470 |
+| `no-sync-first` | 2 | 1,867 | 930 |
+| `revoked-pin`, with `overtaken-check` | 2 | 1,895 | 950 |
+| `repeated-command` | 5 | 5,188 | 1,000 |
+| `unread-manifest`, with `unfetched-manifest` | 6 | 6,868 | 1,100 |
+| `majority-restart` | 2 | 3,825 | 1,900 |
+| `overtaken-check` | 2 | 3,921 | 2,000 |
+| `no-successor` | 2 | 6,939 | 3,500 |
+| `endless-claim` | 2 | 8,466 | 4,200 |
+| `shared-log` | 2 | 12,424 | 6,200 |
+| `late-drop`, which takes out three | 6 | 38,375 | 6,400 |
+| `hasty-retirement` | 2 | 15,071 | 7,500 |
+
+With two finds, a rate is good to a factor of a few. At its rate `late-drop` escapes one hunt of 19,200 s in twenty, and one of 10,400 s did miss it. `--world collection` finds it every 500 s,
+and `--world membership` finds `hasty-retirement` as often. `endless-claim` is seen by the check that the hung site below also fails, so its finds are the least certain.
+
+`no-fencing` and `skipped-source` did no harm alone, since each stands behind the other. They were hunted for 7,000 s and 2,000 s, mostly in worlds of collection, and `late-drop` takes out both. The same goes for `unread-manifest` without `unfetched-manifest`,
+which was found once in 9,000 s because a fetch from another site heals it, and for `absent-base` while failed segments are still counted, which was not found in 3,000 s.
+
+The worlds were tuned while these mutations were known, so an unknown bug may well take longer. A rule that was tried afterwards, that a release must be vouched for by its log, was not found in 4,400 s of expiry worlds.
+The catalog's [model](cross-site-expiry.md) covers it. Many finds are broken invariants that another site would have healed, not losses that a client saw.
 
 ## What it found
 
@@ -68,26 +94,27 @@ Two rules have no mutation, since no small edit removes them: a pack's two spare
 |---|---|
 | A paused node repeated a `forget` after its client had finished and the snapshot was undeleted | Mended |
 | A node without a vote took a forwarded Raft message's sender for its author, and lost its leader for good | Mended |
-| A backup whose commit outlasted the host's patience was run again, and saved twice | Mended |
+| A backup whose commit outlasted the host's patience was run again, and saved twice. So was one that took a new key after a refusal | Mended |
 | Handshakes filled links of under 200 kbit/s, so sites never made contact | Mended |
 | The shard map retried a failing disk without a pause, and wrote 490 MB of log | Mended |
 | `gc` stalled for a minute, and failed at a full site. An added site said too early that it had everything | Mended |
-| A site that is rolled back can fork its catalog log, and stay in `rebuilding` | [Mended](forked-logs.md) |
-| A rebuilt site called itself healthy without two snapshots, while the disks of their only other holder were away | [Mended](rebuilding-site.md#when-a-rebuild-ends) |
-| A snapshot whose parent is freed during its backup is saved as a sibling | Left: it takes a backup longer than the trash period |
-
-The last campaign, on two builds of the same hour, played 10,055 seeds in 55 hours of CPU. None lost data or gave a wrong answer. Three failed:
-one with the forked log, and two with the first of the false alarms below. Twelve seeds reach 64% of the 2,956 branches in the nodes' code.
-
-Two kinds of failure are false alarms. A rollback can undo `site add`, and `status` then rightly says to run it again, which the drill's
-operator does not do. And Pebble can answer EIO with a fatal error that ends the whole simulation, where it would end one node. A node now stops before Pebble sees that error.
+| A site that was rolled back forked its catalog log | [Mended](forked-logs.md) |
+| A rebuilt site called itself healthy while the disks of a snapshot's only other holder were away | [Mended](rebuilding-site.md#when-a-rebuild-ends) |
+| A disk error ended Pebble, and with it the whole simulation | Mended: a node now stops first |
+| Background work rested in proportion to its last round, so one stall stopped expiry for three minutes | Mended |
+| A receiving site renewed its pin because it had renewed its pin, which made 19 of a backup's 43 log entries | Mended |
+| While one site hangs, a snapshot can wait for it although a healthy site has the data | Mended twice. About 1% of the seeds that hang a site still fail |
+| A snapshot whose parent is freed during its backup is saved as a sibling. One that is itself freed before its backup ends can be saved again | Left: both take a backup longer than the trash period |
+| If every site is rolled back at once, a policy can leave a dataset with snapshots only in the trash | Left: the checker excuses it |
 
 ## Nights
 
+A virtual second of a short night cost 170 ms of CPU. It now costs 21 ms on a quiet core, and 60 to 110 ms on a busy virtual machine. Signatures and key exchange have quick stand-ins, goroutines start with larger stacks, and nodes
+poll at their idle rates. Two savings were the product's own: the pin above, and scans of small tables, which took 13 to 22% of the time and are now cached. Huge pages gained nothing.
+
 | Run | CPU | Result |
 |---|---|---|
-| 500 hosts in 20 minutes, at a scale of 2,000 | 4 minutes | The last snapshot was everywhere after 30 minutes |
-| 250 hosts in 10 minutes, at a scale of 1,000, for seven nights. One site is away for five days | 20 minutes | It listed its backlog after 48 minutes, where its links need 46. Half of the hosts were current there after 6 minutes. It took in 1.07 bytes for each that it lacked |
-| 12,000 hosts in eight hours | Stopped after 67 minutes | 4.7 of the hours were played, with 7,079 backups. Three sites lacked under ten snapshots each, and the fourth 325, a number that grew slowly |
+| 250 hosts in 10 minutes, at a scale of 1,000, for seven nights. One site is away for five days | 11 minutes, and 20 before | It listed its backlog after 46 minutes, where its links need 40 and that night's backups 6 more. Half of the hosts were current there after 5 minutes. It took in 1.00 bytes for each that it lacked |
 
+A whole night still takes an hour, where the aim was minutes. The profile is flat, and one goroutine runs at a time, so more cores don't help.
 Files are scaled down, but chunks, manifests and messages are not. So these runs overstate overheads, and say nothing of CPU.
