@@ -38,9 +38,12 @@ With cold flash, from `--workload mixed --scale 1.5 --sites 2`, and as shares of
 | Logs and a small tree | 121 | 30% | 28% | 88 |
 | Source tree | 145 | 22% | 21% | 168 |
 | A larger database after three nights | 610 | 44% | 51% | 451 |
-| **A database after 30 nights**, on eight cores | 450 | **20%** | 25% | 902 |
+| After 30 nights: media | 579 | 34% | 35% | 329 |
+| After 30 nights: a database | 450 | 20% | 25% | 902, and 813 on dccff2f |
+| After 30 nights: a small database; a small tree | 40; 29 | 7%; 6% | 8%; 5% | 209; 150 |
 
-The last row misses its target of 25%. The origin stores patches upload by upload, and makes 902 reads where the other site, which gathers them by backup, makes 498.
+The last four rows are from other scales, and those after 30 nights from eight cores. The target is 40%, and 25% after 30 nights, so small hosts and the old database at its origin miss it.
+That database costs another site 500 to 560 reads. I take it that the origin stores patches upload by upload, while the other gathers them by backup.
 
 The busiest spindle works for half to four fifths of each restore, so what is left is the layout. A pack of a megabyte is four shards on four disks, and costs four seeks. Small hosts write such packs, and so does
 each night's share of patches. Coding them narrower would save seeks and cost up to twice the space. A pack's proper width also follows from its size in the replicated table, so that is a change of format. It was not tried.

@@ -127,3 +127,16 @@ hosts' records, gave at most 394 and 606. Its rebuild was lost to the same slip 
 - The last `gc` at newark had not answered after nine minutes, when I stopped the nodes. The site had begun a collection of its own just before, which took 395 s beside
   the restores. `gc` waits for one that begins after it asks, and that one was in its 144th second.
 - The worst night of faults took 49.6 s at feeb05d, against 35.9 s at 41a8de6. It also lost a node for good, and cut newark later, on slower machines. One run each can't tell these from the build.
+
+## On slow, cold disks
+
+The thousandth was run again on the rewritten storage, with capped disks and memory as flash. docs/scale.md has the figures. The first night ran on f4dc554, and the nodes were then upgraded in place to a build shortly before 09bc044. The growth ran on 4f1700c.
+
+- **Slow disks cost the night 2%**, and the hosts' commits 13%. The links set the time, and the busiest disk did about 12 operations a second.
+- The first 115 GB took 13 minutes to reach all sites, most of it without caps or delays. I did not find what held it to about 150 MB/s a site.
+- I ran the fast nights first and the slow ones after, not in turn.
+- At hamburg `gc` waited 10 s for pins, condemned 16 GB, and deferred all of it behind the running backups. The other sites, whose backups had ended sooner, freed theirs.
+- Three node machines were lost near the end of the restores, two of them at newark, whose restores were all equal. I don't know why they went. One belonged to a site that was idle.
+- **Many restores at once read 1.7 to 1.8 times their bytes** at 6, 12 and 24 nodes alike, while one alone reads each byte once. Windows that leave memory before their second reader comes would explain it, and so would
+  reads that wait 500 ms and are then rebuilt from parity. I did not tell them apart. The disks moved 70 to 85 MB/s each and the nodes used half a core, so I don't know what limited those restores either.
+- The rebuild is timed from the empty node's start until `status` was healthy, for 2.5 to 3 GB, so its fixed delays count against it.

@@ -91,8 +91,9 @@ four times, and take two more bits of the hash. It gets no more selective, but f
 This moves work, and does not remove it. Merging happens once no entry has come for 30 s, or at three times the runs in any case. Until then a lookup of an old name is dearer: a collection straight after 110 nights
 without a pause took 120 to 147 s.
 
-**A later run gave 1.6, and 1.23 after a day.** The same 110 nights took 7.6 s of CPU at 3 million and 12 s at 30 million, in three runs. The step came near the eightieth night, and two thirds of it was merging.
-So I take it that the runs now reach their limit there, where they had stopped at 170. With 150 s of quiet before the last ten nights (`-day`), those took 9.4 s. I did not find what the rest is, or which change made more runs.
+**For a while it was 1.6.** The same 110 nights took 7.6 s of CPU at 3 million and 12 s at 30 million, in three runs. The step came near the eightieth night, and two thirds of it was merging.
+So I take it that the runs now reach their limit there, where they had stopped at 170. With 150 s of quiet before the last ten nights (`-day`), those took 9.4 s. Large batches of entries had made more runs, which 0967b53 mended.
+After that the ratio was 1.10, and 1.15 on another machine for ten nights after a day.
 
 Filters are not stored. In the first seconds after all three nodes had been killed, a night took 10 to 12 s in place of 1.5, with or without these changes, since every lookup read a cold disk until the filters were built. Storing them was not tried.
 
