@@ -41,6 +41,9 @@ func (w *Watcher) judgePacks(s *site, packs map[packtable.Number]*packtable.Pack
 	before := s.packs
 	s.packs = packs
 	for n, p := range packs {
+		if holders := p.Shape().Holders; len(slices.Compact(holders)) < len(holders) {
+			w.Violate(checker.Saved, "%s counts on two shards of pack %d that are on one node", s.name(), n)
+		}
 		if before[n] != nil {
 			continue
 		}
