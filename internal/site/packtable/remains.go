@@ -73,7 +73,8 @@ func (e *edit) claim(req *Claiming) (*rpc.Empty, error) {
 	}
 	for _, n := range req.Shards {
 		old, i, lost := Naming(e.tx, n)
-		if old == nil {
+		// Repair may have given the node another shard since, and two on one node are no spare.
+		if old == nil || slices.Contains(old.Shape().Holders, req.Node) {
 			continue
 		}
 		p, was := *old, old.Shards[i]
