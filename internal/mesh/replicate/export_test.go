@@ -59,6 +59,6 @@ func HasStaged(call rpc.Request) bool {
 // AllowPushes overrules a leader that takes its links for slow, if the request is its order to fetch.
 func AllowPushes(request any) {
 	if o, ok := request.(*fetchOrder); ok {
-		o.From.PushRate = 1e9
+		o.From.PushRate, o.Effort = 1e9, segment.Quick
 	}
 }
