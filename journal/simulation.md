@@ -23,7 +23,7 @@ The last was built. The same overlay marks the places where faults strike, count
 - **A fault that loses data would show in the history.** Often it doesn't: the other sites heal the loss, or the
   lost node returns. Hence the audits, which ask at once whether a copy of the site survives a power cut and the loss of a node.
 - **More seeds would find the rest.** Several needed an order of events that the faults could not produce at all.
-- **Whole nights would take minutes.** They take an hour, and the profile is flat.
+- **Whole nights would take minutes.** They take over an hour, and the profile is flat.
 
 ## Which safeguards it notices
 
@@ -103,9 +103,22 @@ The catalog's [model](cross-site-expiry.md) covers it. Many finds are broken inv
 | A disk error ended Pebble, and with it the whole simulation | Mended: a node now stops first |
 | Background work rested in proportion to its last round, so one stall stopped expiry for three minutes | Mended |
 | A receiving site renewed its pin because it had renewed its pin, which made 19 of a backup's 43 log entries | Mended |
-| While one site hangs, a snapshot can wait for it although a healthy site has the data | Mended twice. About 1% of the seeds that hang a site still fail |
+| While one site hangs, a snapshot can wait for it although a healthy site has the data | Open. It was mended twice, and still fails about one seed in 1,000. In those that were read, the snapshot was made at the hung site |
+| While its disk is away, a node can be given another shard of the same pack. When the old one returns, the table counts both, so the pack has a spare fewer than `status` says, and can't be repaired | Open |
+| On links of 100 to 200 kbit/s, catching up takes four times as long as the links need | Open, and the cause is unknown. See the nights below |
 | A snapshot whose parent is freed during its backup is saved as a sibling. One that is itself freed before its backup ends can be saved again | Left: both take a backup longer than the trash period |
 | If every site is rolled back at once, a policy can leave a dataset with snapshots only in the trash | Left: the checker excuses it |
+
+The last campaign played 40,849 seeds of dccff2f in 50.5 hours of CPU. No restore gave wrong bytes, and 41 seeds failed:
+
+| Seeds | Why |
+|---|---|
+| 35 | The hung site |
+| 2037100106 | Two shards on one node |
+| 2416500026 | Not explained. A site confirmed a hold during the retirement of another, and then left the snapshot out of a listing. It restored at the end |
+| 2417900037 | Not explained. On a flaky network, a host was refused for a quota of which it had used about half |
+| 2037000187, 2417700029 | False alarms. A rollback undid `site add`, and the operator did not repeat it as `status` said to |
+| 2015800157 | A false alarm. A site was rolled back into the middle of a commit, and listed that backup under the ID of its first attempt |
 
 ## Nights
 
@@ -114,7 +127,12 @@ poll at their idle rates. Two savings were the product's own: the pin above, and
 
 | Run | CPU | Result |
 |---|---|---|
-| 250 hosts in 10 minutes, at a scale of 1,000, for seven nights. One site is away for five days | 11 minutes, and 20 before | It listed its backlog after 46 minutes, where its links need 40 and that night's backups 6 more. Half of the hosts were current there after 5 minutes. It took in 1.00 bytes for each that it lacked |
+| 12,000 hosts in eight hours, at a scale of 2,000 | 72 minutes | It ran out of memory at 26 GB, beside other runs, after 7.3 of the hours. Of 10,981 backups, no site then lacked more than 4 |
+| 500 hosts in 10 minutes, at a scale of 500, for seven nights. One site is away for five days | 16 minutes | It listed its backlog after 47 minutes, where its links need 40 and that night's backups 6 more. Half of the hosts were current there after 3 minutes. It took in 1.00 bytes for each that it lacked |
+| The same with 250 hosts, at a scale of 1,000 | 9 minutes, and 20 before | 47 minutes, 7 minutes and 1.02 bytes |
+| The same at a scale of 2,000, where that site's links carry 100 to 200 kbit/s | 11 minutes | 157 minutes, 77 minutes and 3.15 bytes. A run of 1,000 hosts on such links was as slow, and was stopped |
 
-A whole night still takes an hour, where the aim was minutes. The profile is flat, and one goroutine runs at a time, so more cores don't help.
+The five days were not played with 12,000 hosts.
+
+A whole night still takes over an hour, where the aim was minutes. The profile is flat, and one goroutine runs at a time, so more cores don't help.
 Files are scaled down, but chunks, manifests and messages are not. So these runs overstate overheads, and say nothing of CPU.
