@@ -104,7 +104,7 @@ The catalog's [model](cross-site-expiry.md) covers it. Many finds are broken inv
 | Background work rested in proportion to its last round, so one stall stopped expiry for three minutes | Mended |
 | A receiving site renewed its pin because it had renewed its pin, which made 19 of a backup's 43 log entries | Mended |
 | While one site hangs, a snapshot can wait for it although a healthy site has the data | Open. It was mended twice, and still fails about one seed in 1,000. In those that were read, the snapshot was made at the hung site |
-| While its disk is away, a node can be given another shard of the same pack. When the old one returns, the table counts both, so the pack has a spare fewer than `status` says, and can't be repaired | Open |
+| While its disk is away, a node can be given another shard of the same pack. When the old one returns, the table counts both, so the pack has a spare fewer than `status` says, and can't be repaired | Mended: the old shard no longer counts |
 | On links of 100 to 200 kbit/s, catching up takes four times as long as the links need | Open, and the cause is unknown. See the nights below |
 | A snapshot whose parent is freed during its backup is saved as a sibling. One that is itself freed before its backup ends can be saved again | Left: both take a backup longer than the trash period |
 | If every site is rolled back at once, a policy can leave a dataset with snapshots only in the trash | Left: the checker excuses it |
