@@ -15,11 +15,13 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [restore-pipeline](restore-pipeline.md) | Restoring quickly, with no file that only looks whole |
 | [host-faults](host-faults.md) | What a host does when the input is not what it seems |
 | [small-files](small-files.md) | The host's share of a night of small files |
+| [ingest](ingest.md) | From a host's start to its commit |
 | [distant-hosts](distant-hosts.md) | Hosts across a WAN |
 | **Inside a site** | |
 | [site-layout](site-layout.md) | Packs, shards and repair |
 | [spindles](spindles.md) | The roofline of cold disks, and how packs get full |
 | [volumes](volumes.md) | Volumes, flash and a spindle's queue |
+| [cold-reads](cold-reads.md) | Cold restores and cold nights |
 | [absent-disks](absent-disks.md) | What seems lost may only be away |
 | [fencing](fencing.md) | Decisions that come late |
 | [rebuild](rebuild.md) | Rebuilding a lost node from all the others, and what linear can mean |
@@ -30,6 +32,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [admission](admission.md) | Letting 3,000 hosts in at once |
 | [receipts](receipts.md) | Checking a commit's receipts in bounded memory |
 | [collection](collection.md) | Marks that fit, and a walk that can stop anywhere |
+| [upkeep](upkeep.md) | Upkeep on a site that is never quiet |
 | [work-follows-change](work-follows-change.md) | Work that follows the change, not the store |
 | [small-calls](small-calls.md) | Small calls cost more than their work |
 | [raft-messages](raft-messages.md) | Raft's messages were half of all calls |

@@ -26,5 +26,5 @@ system where a mistake loses data. Without chains it would have to patch all old
 On cold spindles the patches did not even slow the newest's restore after eight nights: two hosts took 0.27 and 0.17 s at their own site, and 0.20 and 0.17 s at the next
 (`meshvault-lab night --workload databases --scale 0.15 --earlier 7 --spindles shards --time-restores 2`, one run).
 
-So nothing changed. If space at that site becomes the
+So nothing changed then. The first site [later came to store patches too](ingest.md#edited-chunks-are-not-compressed), for the sake of the night. If space at that site becomes the
 limit, the cheaper step is to have collection turn its older whole versions into patches when it moves them anyway. That was not built.
