@@ -109,16 +109,19 @@ The catalog's [model](cross-site-expiry.md) covers it. Many finds are broken inv
 | A snapshot whose parent is freed during its backup is saved as a sibling. One that is itself freed before its backup ends can be saved again | Left: both take a backup longer than the trash period |
 | If every site is rolled back at once, a policy can leave a dataset with snapshots only in the trash | Left: the checker excuses it |
 
-The last campaign played 40,849 seeds of dccff2f in 50.5 hours of CPU. No restore gave wrong bytes, and 41 seeds failed:
+A campaign played 40,849 seeds of dccff2f in 50.5 hours of CPU. No restore gave wrong bytes, and 41 seeds failed:
 
 | Seeds | Why |
 |---|---|
 | 35 | The hung site |
 | 2037100106 | Two shards on one node |
-| 2416500026 | Not explained. A site confirmed a hold during the retirement of another, and then left the snapshot out of a listing. It restored at the end |
+| 2416500026 | Not explained. A site confirmed a hold during the retirement of another, and then left the snapshot out of a listing. It was listed again once the sites were in contact, so its data probably had to be fetched |
 | 2417900037 | Not explained. On a flaky network, a host was refused for a quota of which it had used about half |
 | 2037000187, 2417700029 | False alarms. A rollback undid `site add`, and the operator did not repeat it as `status` said to |
 | 2015800157 | A false alarm. A site was rolled back into the middle of a commit, and listed that backup under the ID of its first attempt |
+
+With the shards mended, ea4aaea played 19,374 seeds in 20.4 hours, with a quarter of the cores on `--world storage`. Eleven failed on the hung site. In 3094600051, a site that had been added and retired
+kept 2.4 MB for two minutes after every snapshot had expired, which is not explained.
 
 ## Nights
 
