@@ -151,7 +151,11 @@ func (a *app) backupEvent(e backup.Event, flags *backupFlags) {
 	default:
 		if flags.verbose {
 			words := [...]string{backup.New: "new", backup.Modified: "modified", backup.Excluded: "excluded", backup.Vanished: "vanished"}
-			a.messages.Printf("%-8s  %s", words[e.Kind], e.Path)
+			why := ""
+			if e.Text != "" {
+				why = "  (" + e.Text + ")"
+			}
+			a.messages.Printf("%-8s  %s%s", words[e.Kind], e.Path, why)
 		}
 	}
 }

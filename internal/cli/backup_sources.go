@@ -75,10 +75,22 @@ func (f *sourceFlags) sources(a *app, args []string) ([]backup.Source, error) {
 		if len(paths) == 1 && absolute == "/dev/stdin" || filepath.Dir(absolute) == "/dev/fd" && !namesFolder(given) && i < len(args) {
 			return nil, fmt.Errorf("%s would be saved as a link, without the data behind it; use --stdin-from-command or --stdin", given)
 		}
-		// A list may come from find, and name every device in /dev without meaning its bytes.
-		sources[i] = backup.Source{Path: absolute, Follow: namesFolder(given), ReadDevice: i < len(args)}
+		sources[i] = backup.Source{Path: absolute, Follow: namesFolder(given), ReadDevice: true}
 	}
+	spareFoundDevices(sources[len(args):])
 	return sources, f.mapPaths(sources)
+}
+
+// spareFoundDevices keeps a list that comes from find from reading every disk: what it
+// names together with its folder is saved as it would be in that folder.
+func spareFoundDevices(listed []backup.Source) {
+	named := make(map[string]bool, len(listed))
+	for _, s := range listed {
+		named[s.Path] = true
+	}
+	for i, s := range listed {
+		listed[i].ReadDevice = !named[filepath.Dir(s.Path)]
+	}
 }
 
 // namesFolder reports whether a path means the folder behind it if it is a symlink, as "link/" and "." do.

@@ -19,6 +19,7 @@ import (
 	"fmt"
 	"strings"
 	"sync/atomic"
+	"time"
 	"unicode/utf8"
 
 	"github.com/meshvault/meshvault/internal/api"
@@ -45,6 +46,8 @@ type Backup struct {
 	// committing is the key of a commit that was sent. Whatever the answer, another node may have a
 	// copy that will yet succeed. Later tries use that key, so that a site saves only one.
 	committing record.Key
+	// sent has the counts of each tree that a commit was sent for.
+	sent map[chunk.Name]*Counts
 	// opaqueFiles counts those that noteOpaque has met.
 	opaqueFiles atomic.Int64
 }
@@ -61,7 +64,7 @@ func Prepare(options Options) (*Backup, error) {
 	if all := strings.Join(options.Tags, ","); len(all) > maxTagBytes || !utf8.ValidString(all) {
 		return nil, fmt.Errorf("tags must be UTF-8 text, of at most %d bytes in all", maxTagBytes)
 	}
-	return &Backup{Options: options, sources: sources}, nil
+	return &Backup{Options: options, sources: sources, sent: map[chunk.Name]*Counts{}}, nil
 }
 
 // doubt is what a pass must not take for granted, after commits were refused.
@@ -70,6 +73,8 @@ type doubt struct {
 	lost map[chunk.Name]bool
 	// reread distrusts the cache, and rebuild the base as well.
 	reread, rebuild bool
+	// repeated says that a pass has missed something that was moved while it ran.
+	repeated bool
 }
 
 // Spent reports whether a stream has been opened, so that the backup can't be run again.
@@ -87,6 +92,11 @@ func (b *Backup) Run(ctx context.Context, site *client.Site) (*Result, error) {
 	told := ""
 	for refusals, passes := 0, 1; ; passes++ {
 		result, refusal, err := b.attempt(ctx, site, last, d)
+		if errors.Is(err, errMoved) {
+			b.Notify(Event{Kind: Notice, Text: err.Error() + "; going through the sources again"})
+			d.repeated = true
+			result, refusal, err = b.attempt(ctx, site, last, d)
+		}
 		if refusal == nil {
 			return result, err
 		}
@@ -116,6 +126,7 @@ func (b *Backup) Run(ctx context.Context, site *client.Site) (*Result, error) {
 
 // attempt begins, makes one pass, and commits. It returns one of its three results.
 func (b *Backup) attempt(ctx context.Context, site *client.Site, last *cache.State, d doubt) (*Result, *api.CommitResponse, error) {
+	began := time.Now()
 	commit := &api.CommitRequest{Host: b.Host, Dataset: b.Dataset, Key: record.NewKey(), Tags: b.Tags, Time: b.Time, Paths: b.sources.summary()}
 	commit.Key = cmp.Or(b.committing, commit.Key)
 	begun, err := client.Call(ctx, site, api.Begin, &api.BeginRequest{
@@ -142,6 +153,7 @@ func (b *Backup) attempt(ctx context.Context, site *client.Site, last *cache.Sta
 
 	p := b.newPass(ctx, site, begun, commit, last, d)
 	defer p.close()
+	p.began = began
 	inherited := p.inherit()
 	root, err := p.run(base, commit)
 	if err != nil {
@@ -151,7 +163,7 @@ func (b *Backup) attempt(ctx context.Context, site *client.Site, last *cache.Sta
 		return &Result{Counts: p.counts}, nil, nil
 	}
 
-	b.committing = commit.Key
+	b.committing, b.sent[commit.Root] = commit.Key, p.counts
 	resp, err := client.Call(ctx, site, api.Commit, commit)
 	switch code := rpc.CodeOf(err); {
 	case inherited && (code == rpc.Invalid || code == rpc.Denied):
@@ -165,8 +177,11 @@ func (b *Backup) attempt(ctx context.Context, site *client.Site, last *cache.Sta
 	}
 	committed = true
 	b.Cache.ForgetReceipts()
-	result := &Result{Snapshot: resp.Snapshot, Counts: p.counts}
-	if resp.Snapshot.Snapshot.Root != commit.Root { // An earlier try was saved, which the draft doesn't describe.
+	saved := &resp.Snapshot.Snapshot
+	result := &Result{Snapshot: resp.Snapshot, Counts: cmp.Or(b.sent[saved.Root], p.counts)}
+	result.Omitted.Store(saved.Omitted) // Two tries may differ in this alone.
+	if saved.Root != commit.Root {      // The draft doesn't describe it.
+		b.Notify(Event{Kind: Notice, Text: "the site had saved an earlier try, so the snapshot holds what that one read"})
 		return result, nil, nil
 	}
 	last.Close() // Windows can't replace a file that is open

@@ -17,6 +17,7 @@ type task struct {
 	bundle  bundle
 	// These are added to the pass's counts at each flush, since workers would slow each other.
 	files, bytes, unchanged uint64
+	met                     []fileKey
 }
 
 // target is one entry while it is being saved.
@@ -58,32 +59,14 @@ func (t *task) run(start, end int) {
 
 // saveListed saves an entry that lies inside a source, unless a pattern excludes it.
 func (t *task) saveListed(at *target) {
-	asFile, asFolder := at.cursor.Matched(), at.excludedAsFolder()
-	if asFile && asFolder {
-		t.exclude(at)
-		return
-	}
-	switch err := at.look(); {
+	switch excluded, err := t.lookAtListed(at); {
 	case err != nil:
 		t.finish(at, err)
-	case at.excluded():
+	case excluded:
 		t.exclude(at)
 	default:
 		t.saveEntry(at)
 	}
-}
-
-func (at *target) excludedAsFolder() bool {
-	c := at.cursor.AsFolder()
-	return c.Matched() && !c.CancelledBelow()
-}
-
-// excluded reports whether the patterns leave out an entry that has been looked at.
-func (at *target) excluded() bool {
-	if at.info.Type == manifest.Dir {
-		return at.excludedAsFolder()
-	}
-	return at.cursor.Matched()
 }
 
 func (at *target) look() (err error) {
@@ -117,9 +100,7 @@ func (t *task) saveEntry(at *target) {
 	source := at.source()
 	isDevice := at.info.Type == manifest.BlockDevice && source != nil && source.ReadDevice
 	switch {
-	case at.info.Type == manifest.File && t.Exclude.LargerThan > 0 && at.info.Size > t.Exclude.LargerThan:
-		t.exclude(at)
-	case at.info.Type != manifest.Dir && at.info.MountRoot && t.Exclude.OtherFileSystems && source == nil:
+	case t.leavesOut(at):
 		t.exclude(at)
 	case at.info.Type == manifest.File && t.reuse(at):
 		t.finish(at, nil)
@@ -174,6 +155,8 @@ func (t *task) saveSpecial(at *target) (err error) {
 		}
 	} else if source := at.source(); source != nil && source.ReadDevice {
 		t.report(Notice, t.path, at.out.Name, "this source is saved without any data; for what comes out of it, use --stdin-from-command -- cat")
+	} else if source != nil && at.info.Type == manifest.BlockDevice {
+		t.report(Notice, t.path, at.out.Name, "this device is listed with its folder, and is saved without its bytes; for those, name it alone")
 	}
 	attrs, err := at.dir.XattrsOf(at.name)
 	t.setXattrs(at, attrs, err)
@@ -187,10 +170,10 @@ func (t *task) saveFolder(at *target) error {
 	}
 	var dir *scan.File
 	var err error
-	if !t.Exclude.OtherFileSystems || at.info.Device == t.device && !at.info.MountRoot || at.source() != nil {
-		if dir, err = at.dir.Open(at.name, at.follow, &at.info); gone(err) {
-			return err
-		}
+	if t.stopsAt(at) {
+		t.report(Excluded, t.path.Child(t.stretch.names[at.index]), "*", "another file system")
+	} else if dir, err = at.dir.Open(at.name, at.follow, &at.info); gone(err) {
+		return err
 	}
 	t.describe(at)
 	if dir != nil {
@@ -200,9 +183,14 @@ func (t *task) saveFolder(at *target) error {
 		at.out.Flags = dir.Flags()
 		t.spill.store(at.out)
 	}
-	cut := t.saveChild(at, dir)
-	if cut != nil && !gone(cut) {
+	switch cut := t.saveChild(at, dir); {
+	case cut == nil:
+	case !gone(cut):
 		return cut
+	default: // That is how the listing of a deleted folder ends, and on some file servers one that has failed.
+		if now, err := at.dir.Look(at.name, at.follow); err == nil && now.ID() == at.info.ID() {
+			return errors.New("its listing was cut short: " + cut.Error())
+		}
 	}
 	return err
 }
@@ -213,6 +201,12 @@ func gone(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(e
 // finish accounts for an entry, which err, unless it is nil, kept from being saved in full.
 func (t *task) finish(at *target, err error) {
 	name, named := t.stretch.names[at.index], at.source() != nil
+	if errors.Is(err, fs.ErrNotExist) && !named {
+		*at.out = saved{}
+		t.notFound.add(name)
+		return
+	}
+	t.met = append(t.met, keyOf(&at.info))
 	switch {
 	case err == nil:
 		t.spill.store(at.out)
@@ -222,10 +216,6 @@ func (t *task) finish(at *target, err error) {
 		if named {
 			t.readSource.Store(true)
 		}
-		return
-	case errors.Is(err, fs.ErrNotExist) && !named:
-		*at.out = saved{}
-		t.report(Vanished, t.path, name, "")
 		return
 	case at.out.Type != manifest.Dir: // a folder keeps what it has
 		t.describe(at)

@@ -39,6 +39,8 @@ func (t *task) flush() {
 		t.files, t.bytes, t.unchanged = 0, 0, 0
 		t.Cores.fit(t.counts)
 	}
+	t.moves.met.add(t.met)
+	t.met = t.met[:0]
 	if b := &t.bundle; b.buf != nil {
 		t.uploads.AddData(b.pieces)
 		t.bundles.Put(b.buf)
@@ -70,6 +72,7 @@ func (t *task) readFile(at *target) error {
 		return t.readDevice(c, file, at)
 	}
 	at.out.Flags = file.Flags()
+	file.WatchMappings(&at.info)
 	if err := t.readContent(c, file, &at.info); err != nil {
 		return err
 	}
@@ -77,11 +80,15 @@ func (t *task) readFile(at *target) error {
 	if err != nil {
 		return err
 	}
+	same := after.Version() == at.info.Version()
+	// The files in /sys are shorter than they say, but take no space.
+	if same && c.size < uint64(after.Size) && after.Allocated > 0 && after.Settled(opened) {
+		return fmt.Errorf("it ended after %d of its %d bytes", c.size, after.Size)
+	}
 	if err := t.finishContent(c, at); err != nil {
 		return err
 	}
 	// A file that was deleted or replaced meanwhile was still read whole.
-	same := after.Version() == at.info.Version()
 	if !same && (after.Links >= at.info.Links || after.Size != at.info.Size || after.ModTime != at.info.ModTime) {
 		at.out.Changed = true
 		t.report(Changed, t.path, at.out.Name, "")

@@ -3,7 +3,6 @@ package backup
 import (
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
 	"sync"
@@ -48,7 +47,8 @@ type folder struct {
 	past   *past
 	record *cache.FolderDraft
 	// partial is set once an entry has been left out, without a trace in the tree.
-	partial atomic.Bool
+	partial  atomic.Bool
+	notFound notFound
 }
 
 // saved is an entry, with what the cache keeps beside it. One without a Name is left out.
@@ -95,6 +95,10 @@ func (f *folder) save(out *saved, old origin) error {
 
 	list := f.list()
 	f.saveEntries(list, builder)
+	if omitted := f.accountForNotFound(); omitted != "" {
+		out.Omitted = omitted
+	}
+	f.watch()
 	var err error
 	if out.Tree, err = builder.Finish(); err != nil {
 		f.fail(err)
@@ -107,32 +111,16 @@ func (f *folder) save(out *saved, old origin) error {
 func (f *folder) list() *scan.Listing {
 	list := &scan.Listing{}
 	if f.dir != nil {
-		if at := slices.IndexFunc(f.Exclude.Markers, f.hasMarker); at >= 0 {
+		if marker := f.marker(); marker != nil {
 			f.partial.Store(true)
-			list.Add([]string{f.Exclude.Markers[at].Name})
+			f.report(Excluded, f.path, "*", "the folder holds "+marker.Name)
+			list.Add([]string{marker.Name})
 		} else {
 			list = f.lister.List(f.dir)
 		}
 	}
 	list.Add(f.place.childNames())
 	return list
-}
-
-func (f *folder) hasMarker(m Marker) bool {
-	info, err := f.dir.Look(m.Name, false)
-	if err != nil || m.Header == "" {
-		return err == nil
-	}
-	if info.Type != manifest.File {
-		return false
-	}
-	file, err := f.dir.Open(m.Name, false, &info)
-	if err != nil {
-		return false
-	}
-	defer file.Close()
-	start, err := io.ReadAll(io.NewSectionReader(file, 0, int64(len(m.Header))))
-	return err == nil && string(start) == m.Header
 }
 
 // saveEntries saves what is listed, on as many workers as are idle. In a large

@@ -47,7 +47,7 @@ func (l *linkTable) join(info *scan.Info) (file *sharedFile, first bool) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	key := fileKey{info.Device, info.ID()}
+	key := keyOf(info)
 	if file = l.files[key]; file != nil {
 		file.unseen--
 		if file.unseen == 0 {

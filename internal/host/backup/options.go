@@ -95,7 +95,7 @@ const (
 // Event is news from a running backup.
 type Event struct {
 	Kind EventKind
-	// Path is in the snapshot. A Notice may have none.
+	// Path is in the snapshot. A Notice may have none. One that is Excluded has a Text if its last name is * for all in a folder.
 	Path string
 	Text string
 }
@@ -121,6 +121,6 @@ type Counts struct {
 type Result struct {
 	// Snapshot is nil after a dry run.
 	Snapshot *api.SnapshotInfo
-	// Counts are those of the last pass.
+	// Counts are those of the pass that was saved.
 	*Counts
 }

@@ -1,10 +1,12 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -25,6 +27,8 @@ type pass struct {
 	*Backup
 	doubt
 	counts *Counts
+	// began is just before the pass. What is made later need not be in the snapshot.
+	began time.Time
 
 	// ctx ends, through fail, at the first error that dooms the whole pass.
 	// Whatever is built after that is thrown away, so only loops need look.
@@ -51,6 +55,7 @@ type pass struct {
 	spare  spareEntries
 	linked linkTable
 	spill  xattrSpill
+	moves  moves
 	// readSource is set once some source has turned out to be readable.
 	readSource atomic.Bool
 }
@@ -62,13 +67,14 @@ func (p *pass) init(ctx context.Context) {
 	p.bundles = pool.New(cap(p.workers)+1, bundleSize)
 	p.windows = pool.New(maxWindows, chunk.Lookahead+windowSize)
 	p.aligning = semaphore.NewWeighted(maxAligning)
-	p.lister.TempDir, p.spill.dir = p.Cache.Dir(), p.Cache.Dir()
+	p.lister.TempDir, p.spill.dir, p.moves.met.temp.dir = p.Cache.Dir(), p.Cache.Dir(), p.Cache.Dir()
 }
 
 func (p *pass) close() {
 	p.fail(nil)
 	p.draft.Discard()
 	p.spill.close()
+	p.moves.met.temp.close()
 }
 
 // run walks the sources and waits for the uploads. It fills in commit, and
@@ -84,10 +90,11 @@ func (p *pass) run(base chunk.Name, commit *api.CommitRequest) (cache.Ref, error
 	if !p.readSource.Load() {
 		p.fail(errNothingRead)
 	}
+	missed := p.checkMoves()
 	commit.Root = root.Tree
 	commit.Files, commit.Bytes = p.counts.Files.Load(), p.counts.Bytes.Load()
 	commit.Omitted, commit.Changed = p.counts.Omitted.Load(), p.counts.Changed.Load()
-	return root.record, p.uploads.Finish(commit)
+	return root.record, cmp.Or(p.uploads.Finish(commit), missed)
 }
 
 // fork runs work on another goroutine if one is to be had, and else on this one.

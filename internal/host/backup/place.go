@@ -1,6 +1,9 @@
 package backup
 
 import (
+	"fmt"
+	"path/filepath"
+
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/host/scan"
 )
@@ -15,6 +18,9 @@ func (t *task) savePlace(at *target) {
 			return
 		}
 		t.report(Notice, t.path, at.name, "this symlink is saved as a folder, since a source lies behind it")
+	}
+	if source != nil && t.dir != nil {
+		t.noteHidden(at)
 	}
 	at.dir, at.name = scan.Top(), at.place.path
 	switch {
@@ -39,6 +45,35 @@ func (t *task) savePlace(at *target) {
 	if leads {
 		t.saveWay(at)
 	}
+}
+
+// noteHidden reports what a source takes the place of, if that is stored under another's path. An empty
+// folder, as a mount point is, is no loss. Neither is the live folder that a frozen copy is said to stand for.
+func (t *task) noteHidden(at *target) {
+	if filepath.Dir(at.place.path) == t.dir.Path() || t.dir.Path() == filepath.FromSlash(t.path.String()) {
+		return
+	}
+	if excluded, err := t.lookAtListed(at); err != nil || excluded || t.stopsAt(at) {
+		return
+	}
+	if source, err := scan.Top().Look(at.place.path, false); err == nil && keyOf(&source) == keyOf(&at.info) {
+		return
+	}
+	if at.info.Type == manifest.Dir && at.isEmpty() {
+		return
+	}
+	t.partial.Store(true)
+	t.report(Omitted, t.path, at.name, fmt.Sprintf("%s is stored here, in place of %s", at.place.path, filepath.Join(t.dir.Path(), at.name)))
+}
+
+func (at *target) isEmpty() bool {
+	dir, err := at.dir.Open(at.name, false, &at.info)
+	if err != nil {
+		return false
+	}
+	defer dir.Close()
+	names := 0
+	return dir.EachName(func(string) { names++ }) == nil && names == 0
 }
 
 // saveWhole is saveEntry for a place. If that is no folder, the sources below it are missing.

@@ -95,6 +95,9 @@ func arrange(sources []Source) (*sourceTree, error) {
 		if at.source != nil && at.path != s.Path {
 			return nil, fmt.Errorf("both %q and %q would be stored as %q", at.path, s.Path, stored)
 		}
+		if earlier := at.source; earlier != nil { // The data behind it is saved if any mention asks for that.
+			s.Follow, s.ReadDevice = s.Follow || earlier.Follow, s.ReadDevice || earlier.ReadDevice
+		}
 		at.source, at.path = s, s.Path
 		t.paths = append(t.paths, stored)
 		t.streams = t.streams || s.Stream != nil

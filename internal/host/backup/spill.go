@@ -11,12 +11,35 @@ import (
 // maxHeldXattrs is the most bytes of attributes that an entry keeps in memory while it waits for its neighbours.
 const maxHeldXattrs = 1 << 10
 
-// xattrSpill holds long attributes in a temporary file. If it can't, memory does.
-type xattrSpill struct {
+// tempFile is made in dir when it is first needed.
+type tempFile struct {
 	dir    string
 	create sync.Once
 	file   *os.File
-	size   atomic.Int64
+}
+
+// open returns the file, or nil if there can be none.
+func (t *tempFile) open() *os.File {
+	t.create.Do(func() {
+		if file, err := os.CreateTemp(t.dir, "spill-*.tmp"); err == nil {
+			t.file = file
+			_ = os.Remove(file.Name()) // where the system allows it, nothing outlives a crash
+		}
+	})
+	return t.file
+}
+
+func (t *tempFile) close() {
+	if t.file != nil {
+		_ = t.file.Close()
+		_ = os.Remove(t.file.Name())
+	}
+}
+
+// xattrSpill holds long attributes in a temporary file. If it can't, memory does.
+type xattrSpill struct {
+	tempFile
+	size atomic.Int64
 }
 
 // spilled says where the values of an entry's attributes are, back to back.
@@ -26,16 +49,7 @@ type spilled struct {
 }
 
 func (s *xattrSpill) store(e *saved) {
-	if e.spilled != nil || e.XattrSize() <= maxHeldXattrs {
-		return
-	}
-	s.create.Do(func() {
-		if file, err := os.CreateTemp(s.dir, "xattrs-*.tmp"); err == nil {
-			s.file = file
-			_ = os.Remove(file.Name()) // where the system allows it, nothing outlives a crash
-		}
-	})
-	if s.file == nil {
+	if e.spilled != nil || e.XattrSize() <= maxHeldXattrs || s.open() == nil {
 		return
 	}
 	at, names := &spilled{}, make([]manifest.Xattr, len(e.Xattrs))
@@ -65,11 +79,4 @@ func (s *xattrSpill) load(e *saved) error {
 		offset += int64(length)
 	}
 	return nil
-}
-
-func (s *xattrSpill) close() {
-	if s.file != nil {
-		_ = s.file.Close()
-		_ = os.Remove(s.file.Name())
-	}
 }

@@ -18,28 +18,37 @@ func (f *File) ReadDevice() (io.ReadCloser, error) {
 	if err := f.bypassCache(); err != nil {
 		return nil, fmt.Errorf("it can't be read past its cache: %w", err)
 	}
+	size, err := unix.Seek(f.fd, 0, io.SeekEnd) // macOS says zero.
+	if err != nil {
+		return nil, err
+	}
 	buf, err := unix.Mmap(-1, 0, deviceRead, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE) // Such reads need aligned memory.
 	if err != nil {
 		return nil, err
 	}
-	return &deviceReader{fd: f.fd, buf: buf}, nil
+	return &deviceReader{fd: f.fd, buf: buf, size: size}, nil
 }
 
 type deviceReader struct {
 	fd          int
 	buf, unread []byte
+	// offset counts the bytes read, of the size that the device had at first.
+	offset, size int64
 }
 
 func (d *deviceReader) Read(p []byte) (int, error) {
 	if len(d.unread) == 0 {
-		n, err := retry(func() (int, error) { return unix.Read(d.fd, d.buf) })
-		if err != nil {
+		n, err := retry(func() (int, error) { return unix.Pread(d.fd, d.buf, d.offset) })
+		switch {
+		case err != nil:
 			return 0, err
-		}
-		if n == 0 {
+		case n > 0:
+		case d.offset < max(d.size, 1): // One that is unplugged has the size zero, and gives no error.
+			return 0, fmt.Errorf("the device ended after %d of %d bytes; is it still connected?", d.offset, d.size)
+		default:
 			return 0, io.EOF
 		}
-		d.unread = d.buf[:n]
+		d.unread, d.offset = d.buf[:n], d.offset+int64(n)
 	}
 	n := copy(p, d.unread)
 	d.unread = d.unread[n:]

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -31,6 +32,35 @@ func stat(fd int, name string, flags int) (Info, error) {
 		Major: st.Rdev_major, Minor: st.Rdev_minor,
 		Flags: uint32(st.Attributes) & StatFlags, MountRoot: st.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0,
 	}, err
+}
+
+// Glance is Look from what the kernel remembers, so it doesn't wait for a file server. Where something
+// is mounted of which the kernel knows nothing, or may tell nothing, the type is unknown.
+func (f *File) Glance(name string) (Info, error) {
+	const flags = unix.AT_SYMLINK_NOFOLLOW | unix.AT_NO_AUTOMOUNT | unix.AT_STATX_DONT_SYNC
+	info, err := retry(func() (Info, error) { return stat(f.fd, name, flags) })
+	if errors.Is(err, unix.EACCES) { // Of another user's FUSE mount even root learns only that it is one.
+		var st unix.Statx_t
+		if unix.Statx(f.fd, name, flags, 0, &st) == nil && st.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0 {
+			return Info{MountRoot: true}, nil
+		}
+	}
+	if err == nil && info.MountRoot && info.Mode == 0 && info.ModTime == (manifest.Time{}) {
+		return Info{MountRoot: true}, nil
+	}
+	return info, err
+}
+
+// WatchMappings makes the next edit through a mapping of f move its times. Only the first
+// write to a clean page does, so this starts to write the dirty ones back. It doesn't wait for
+// that, since an error would then be told to the backup instead of the file's own program.
+func (f *File) WatchMappings(info *Info) {
+	_ = unix.SyncFileRange(f.fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE)
+	// An overlay's pages belong to the file beneath it, which only a full sync reaches. None stays dirty for an hour.
+	var fs unix.Statfs_t
+	if time.Since(info.ChangeTime.Time()) < time.Hour && unix.Fstatfs(f.fd, &fs) == nil && fs.Type == unix.OVERLAYFS_SUPER_MAGIC {
+		_ = unix.Fdatasync(f.fd)
+	}
 }
 
 // open leaves the access time alone where it may: only root and the owner can.

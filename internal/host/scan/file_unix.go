@@ -5,6 +5,8 @@ package scan
 import (
 	"errors"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -36,6 +38,18 @@ func (f *File) path(name string) string {
 	}
 	slices.Reverse(names)
 	return strings.Join(names, "/")
+}
+
+// Path returns the path that f was opened by.
+func (f *File) Path() string { return filepath.Clean(f.path(".")) }
+
+// reopen opens the folder f anew, to be listed from its start.
+func (f *File) reopen() (*os.File, error) {
+	fd, err := retry(func() (int, error) { return open(f.fd, ".", unix.O_RDONLY|unix.O_CLOEXEC|unix.O_DIRECTORY) })
+	if err != nil {
+		return nil, err
+	}
+	return os.NewFile(uintptr(fd), f.name), nil
 }
 
 // retry repeats a call that a signal interrupted, as happens on NFS and FUSE.

@@ -103,6 +103,18 @@ func (f *File) Open(name string, _ bool, info *Info) (*File, error) {
 	return entry.confirm(info)
 }
 
+// Path returns the path that f was opened by.
+func (f *File) Path() string { return f.path }
+
+// reopen opens the folder f anew, to be listed from its start.
+func (f *File) reopen() (*os.File, error) {
+	again, err := openHandle(f.path, windows.GENERIC_READ, true)
+	if err != nil {
+		return nil, err
+	}
+	return again.file, nil
+}
+
 // Close releases f.
 func (f *File) Close() { _ = f.file.Close() }
 

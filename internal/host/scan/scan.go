@@ -7,6 +7,7 @@
 package scan
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"sync/atomic"
@@ -74,6 +75,11 @@ func (i *Info) Settled(now time.Time) bool {
 		tick = 3 * time.Second // a file system that counts in seconds, or in twos as FAT does
 	}
 	return i.ChangeTime.Time().Add(tick).Before(now)
+}
+
+// OlderThan reports whether the file was made before a time. Without a birth time, its last edit must do.
+func (i *Info) OlderThan(t time.Time) bool {
+	return cmp.Or(i.BirthTime, i.ModTime).Time().Before(t)
 }
 
 // Owners looks up the names of users and groups, each once.

@@ -1,0 +1,168 @@
+//go:build linux
+
+package backup_test
+
+import (
+	"os"
+	"slices"
+	"sync"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/host/backup"
+	"github.com/meshvault/meshvault/internal/rpc"
+)
+
+// afterReading runs change each time that a new file has been read. The later entries of its folder wait for that.
+func (h *host) afterReading(name string, change func()) {
+	record := h.options.Notify
+	h.options.Notify = func(e backup.Event) {
+		record(e)
+		if e.Kind == backup.New && e.Path == h.path(name) {
+			change()
+		}
+	}
+}
+
+func (h *host) reported(kind backup.EventKind, name string) bool {
+	return slices.ContainsFunc(h.events, func(e backup.Event) bool { return e.Kind == kind && e.Path == h.path(name) })
+}
+
+func TestWhatIsMovedDuringABackupIsSaved(t *testing.T) {
+	for name, move := range map[string]func(h *host){
+		"renamed folder":        func(h *host) { h.rename("z", "y") },
+		"renamed file":          func(h *host) { h.rename("log", "log.1") },
+		"rotated file":          func(h *host) { h.rename("log", "log.1"); h.write("log", nil) },
+		"out of a later folder": func(h *host) { h.rename("z/deep/thesis", "thesis") },
+		"into a new folder":     func(h *host) { h.write("new/file", nil); h.rename("z/deep", "new/deep") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHost(t)
+			h.write("a", noise(1, 10))
+			h.write("log", noise(2, 10))
+			h.write("z/deep/thesis", noise(3, 10))
+			h.afterReading("a", sync.OnceFunc(func() { move(h) }))
+			if result := h.backup(); result.Omitted.Load() != 0 {
+				t.Errorf("%d omitted", result.Omitted.Load())
+			}
+		})
+	}
+}
+
+func TestWhatKeepsMovingIsReported(t *testing.T) {
+	h := newHost(t)
+	h.write("a", noise(1, 10))
+	h.write("z/thesis", noise(2, 10))
+	name := "z"
+	h.afterReading("a", func() {
+		h.rename(name, name+"z")
+		name += "z"
+	})
+	if result := h.save(); result.Snapshot.Snapshot.Omitted != 1 || !h.reported(backup.Omitted, name) || !h.entry("").Partial {
+		t.Errorf("%d omitted from %+v, after %v", result.Omitted.Load(), h.entry(""), h.events)
+	}
+}
+
+func TestChangesThatHideNothingCostNoSecondPass(t *testing.T) {
+	h := newHost(t)
+	for _, name := range []string{"a", "b", "c", "d", "e.o", "z/file"} {
+		h.write(name, noise(1, 10))
+	}
+	h.must(h.options.Exclude.Patterns.Add("*.o", false))
+	passes := 0
+	h.afterReading("b", func() {
+		passes++
+		h.rename("a", "saved already")
+		h.rename("c", "z/still to come")
+		h.rename("e.o", "f.o")
+		h.must(os.Remove(h.path("d")))
+	})
+	if result := h.save(); passes != 1 || result.Omitted.Load() != 0 || h.entry("z").Partial {
+		t.Errorf("%d passes, %d omitted", passes, result.Omitted.Load())
+	}
+	h.expect("a b z z/file z/still to come")
+}
+
+func TestEditThroughAMappingThatStaysOpen(t *testing.T) {
+	h := newHost(t)
+	var fs unix.Statfs_t
+	if h.must(unix.Statfs(h.dir, &fs)); fs.Type == unix.TMPFS_MAGIC {
+		t.Skip("tmpfs keeps no track of such edits")
+	}
+	h.write("db", make([]byte, 8192))
+	file, err := os.OpenFile(h.path("db"), os.O_RDWR, 0)
+	h.must(err)
+	defer file.Close()
+	mapped, err := unix.Mmap(int(file.Fd()), 0, 8192, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	h.must(err)
+	defer func() { h.must(unix.Munmap(mapped)) }()
+	for _, text := range []string{"monday", "tuesday"} {
+		copy(mapped, text)
+		h.backup()
+	}
+}
+
+func TestPathNamedTwiceIsFollowedIfEitherMentionSaysSo(t *testing.T) {
+	h := newHost(t)
+	h.write("release/data", noise(1, 10))
+	h.must(os.Symlink("release", h.path("current")))
+	for _, first := range []bool{true, false} {
+		h.options.Sources = []backup.Source{{Path: h.path("current"), Follow: first}, {Path: h.path("current"), Follow: !first}}
+		h.save()
+		h.expect("current current/data")
+	}
+}
+
+func TestResultDescribesTheTryThatWasSaved(t *testing.T) {
+	h := newHost(t)
+	h.write("a", noise(1, 10))
+	h.options.Sources = []backup.Source{{Path: h.path("a")}, {Path: h.path("late")}}
+	h.site.after = func(req any) error {
+		if _, ok := req.(*api.CommitRequest); ok && h.site.commits == 1 {
+			return rpc.Errorf(rpc.Internal, "the outcome is unknown")
+		}
+		return nil
+	}
+	job, err := backup.Prepare(h.options)
+	h.must(err)
+	if _, err := h.site.run(h.Context(), job); err == nil {
+		t.Fatal("the first try was confirmed")
+	}
+	h.write("late", noise(2, 10))
+	result, err := h.site.run(h.Context(), job)
+	h.must(err)
+	if result.Omitted.Load() != 1 || result.Files.Load() != 1 || result.Bytes.Load() != 10 {
+		t.Errorf("%d files and %d omitted describe %+v", result.Files.Load(), result.Omitted.Load(), result.Snapshot.Snapshot)
+	}
+}
+
+func TestSourceThatHidesPartOfAnotherIsReported(t *testing.T) {
+	h := newHost(t)
+	h.write("one/p/hidden", nil)
+	h.write("two/p/shown", nil)
+	h.must(os.Mkdir(h.path("one/mount point"), 0o755))
+	h.options.Sources = []backup.Source{
+		{Path: h.path("one"), As: h.path("srv")},
+		{Path: h.path("two/p"), As: h.path("srv/p")},
+		{Path: h.path("two"), As: h.path("srv/mount point")},
+	}
+	if result := h.save(); result.Omitted.Load() != 1 || !h.reported(backup.Omitted, "srv/p") {
+		t.Errorf("%d omitted, after %v", result.Omitted.Load(), h.events)
+	}
+	// A frozen copy is meant to take the place of the live folder.
+	h.options.Sources = []backup.Source{{Path: h.path("one")}, {Path: h.path("two/p"), As: h.path("one/p")}}
+	if result := h.save(); result.Omitted.Load() != 0 {
+		t.Errorf("%d omitted, after %v", result.Omitted.Load(), h.events)
+	}
+}
+
+func TestFolderWithAMarkerIsNamed(t *testing.T) {
+	h := newHost(t)
+	h.write("thesis/.nobackup", nil)
+	h.options.Exclude.Markers = []backup.Marker{{Name: ".nobackup"}}
+	if h.save(); !h.reported(backup.Excluded, "thesis/*") {
+		t.Errorf("the events are %v", h.events)
+	}
+}

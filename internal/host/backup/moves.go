@@ -1,0 +1,142 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/scan"
+)
+
+// A walk misses what is moved from a place that it has yet to come to, to one that it has passed.
+// Such a move changes the folder that it leaves before the walk is done with that. So if any folder
+// has changed since the pass began, the sources are searched for what is older than the pass, has
+// been touched since, and was met under no name.
+
+// maxSuspects is how many such entries are looked up at once among those that were met.
+const maxSuspects = 1 << 15
+
+// errMoved asks for another pass.
+var errMoved = errors.New("something was moved during the backup")
+
+// moves is what a pass remembers for that search.
+type moves struct {
+	met keyLog
+	// possible is set once a folder has turned out to have changed.
+	possible atomic.Bool
+
+	mu sync.Mutex
+	// tops are the sources that are folders. They have no dir.
+	tops []*folder
+}
+
+func keyOf(info *scan.Info) fileKey { return fileKey{info.Device, info.ID()} }
+
+// watch notes that the entries of f have all been dealt with.
+func (f *folder) watch() {
+	if f.dir == nil {
+		return
+	}
+	if info, err := f.dir.Stat(); err != nil || !info.Settled(f.began) {
+		f.moves.possible.Store(true)
+		if f.repeated { // No pass follows this one, and a restore must not delete what it misses.
+			f.partial.Store(true)
+		}
+	}
+	if f.place != nil && f.place.source != nil {
+		f.moves.mu.Lock()
+		defer f.moves.mu.Unlock()
+		f.moves.tops = append(f.moves.tops, &folder{pass: f.pass, path: f.path, place: f.place, cursor: f.cursor, device: f.device})
+	}
+}
+
+// checkMoves returns errMoved if a move has made the pass miss something. If an
+// earlier pass has ended so, it reports what is missing instead.
+func (p *pass) checkMoves() error {
+	if !p.moves.possible.Load() || p.DryRun {
+		return nil
+	}
+	s := &search{pass: p, suspects: map[fileKey]*manifest.Path{}}
+	for _, top := range p.moves.tops {
+		s.enter(top, scan.Top(), top.place.path, true)
+	}
+	s.settle()
+	return s.err
+}
+
+// search looks for what a pass has missed. It passes over what it can't read, which the pass has reported.
+type search struct {
+	*pass
+	suspects map[fileKey]*manifest.Path
+	err      error
+}
+
+// enter searches f, which is name in parent.
+func (s *search) enter(f *folder, parent *scan.File, name string, follow bool) {
+	info := scan.Info{Type: manifest.Dir}
+	var err error
+	if f.dir, err = parent.Open(name, follow, &info); err != nil {
+		return
+	}
+	defer f.dir.Close()
+	if f.marker() != nil {
+		return
+	}
+	changed := !info.Settled(s.began)
+	var below []*folder
+	_ = f.dir.EachEntry(func(name string, isFolder bool) bool {
+		if isFolder || changed {
+			if child := s.examine(f, name); child != nil {
+				below = append(below, child)
+			}
+		}
+		return s.goesOn()
+	})
+	for _, child := range below {
+		if s.goesOn() {
+			s.enter(child, f.dir, child.path.Name(), false)
+		}
+	}
+}
+
+func (s *search) goesOn() bool { return s.err == nil && s.ctx.Err() == nil }
+
+// examine notes an entry of f if it is a suspect, and returns it if it is a folder to search.
+func (s *search) examine(f *folder, name string) *folder {
+	at := &target{dir: f.dir, name: name, place: f.place.child(name), cursor: f.cursor.Child(name)}
+	if at.source() != nil {
+		return nil
+	}
+	if excluded, err := f.lookAtListed(at); err != nil || excluded || f.leavesOut(at) {
+		return nil
+	}
+	if at.info.OlderThan(s.began) && !at.info.Settled(s.began) {
+		if s.suspects[keyOf(&at.info)] = f.path.Child(name); len(s.suspects) == maxSuspects {
+			s.settle()
+		}
+	}
+	if at.info.Type != manifest.Dir || f.stopsAt(at) || f.path.Depth() == manifest.MaxDepth {
+		return nil
+	}
+	return &folder{pass: f.pass, path: f.path.Child(name), place: at.place, cursor: at.cursor, device: f.device}
+}
+
+// settle clears the suspects that the pass has met, and deals with the others.
+func (s *search) settle() {
+	defer clear(s.suspects)
+	if len(s.suspects) == 0 || !s.goesOn() {
+		return
+	}
+	switch err := s.moves.met.each(func(key fileKey) { delete(s.suspects, key) }); {
+	case err != nil:
+		s.err = fmt.Errorf("read back a temporary file: %w", err)
+	case len(s.suspects) > 0 && !s.repeated:
+		s.err = errMoved
+	default:
+		for _, path := range s.suspects {
+			s.report(Omitted, path.Dir(), path.Name(), "it was moved here after its folder had been read")
+		}
+	}
+}
