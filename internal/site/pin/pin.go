@@ -26,6 +26,7 @@ const (
 
 	byKey      = "gp" // key -> Pin
 	bySnapshot = "gs" // snapshot, key -> nothing
+	traces     = "gt" // key -> Trace
 )
 
 // Pin is one lease.
@@ -94,23 +95,39 @@ func Any(r kv.Reader) bool {
 
 // Renew opens or renews the pin Key on Snapshot. A holder whose work from before
 // some position has ended may give that as Since, and so lets collection past.
-var Renew = consensus.Command[Pin, rpc.Empty]{Kind: "pin.renew", Apply: func(tx kv.Tx, at consensus.Position, p *Pin) (*rpc.Empty, error) {
-	renew(tx, at, p)
-	return &rpc.Empty{}, nil
-}}
+var Renew = renewing("pin.extend", leaveTrace)
 
 // End ends pins by Key. One whose Renewed is set ends only if it was not renewed since.
-var End = consensus.Command[[]Pin, rpc.Empty]{Kind: "pin.end", Apply: func(tx kv.Tx, _ consensus.Position, pins *[]Pin) (*rpc.Empty, error) {
-	for _, p := range *pins {
-		if now, _ := kv.Load[Pin](tx, pinKey(p.Key)); p.Renewed == 0 || p.Renewed == now.Renewed {
-			Clear(tx, p.Key)
-		}
-	}
-	return &rpc.Empty{}, nil
-}}
+var End = ending("pin.abandon", leaveTrace)
 
-// Commands returns what the Raft group must know to apply.
-func Commands() []consensus.AnyCommand { return []consensus.AnyCommand{Renew, End} }
+func renewing(kind string, leave tracer) consensus.Command[Pin, rpc.Empty] {
+	return consensus.Command[Pin, rpc.Empty]{Kind: kind, Apply: func(tx kv.Tx, at consensus.Position, p *Pin) (*rpc.Empty, error) {
+		if was, open := kv.Load[Pin](tx, pinKey(p.Key)); open && p.Since > was.Since {
+			leave(tx, at, was)
+		}
+		renew(tx, at, p)
+		return &rpc.Empty{}, nil
+	}}
+}
+
+func ending(kind string, leave tracer) consensus.Command[[]Pin, rpc.Empty] {
+	return consensus.Command[[]Pin, rpc.Empty]{Kind: kind, Apply: func(tx kv.Tx, at consensus.Position, pins *[]Pin) (*rpc.Empty, error) {
+		for _, p := range *pins {
+			if was, open := kv.Load[Pin](tx, pinKey(p.Key)); open && (p.Renewed == 0 || p.Renewed == was.Renewed) {
+				leave(tx, at, was)
+				Clear(tx, p.Key)
+			}
+		}
+		return &rpc.Empty{}, nil
+	}}
+}
+
+// Commands returns what the Raft group must know to apply. The last two are in
+// the logs of earlier releases, which all members must apply alike.
+func Commands() []consensus.AnyCommand {
+	traceless := func(kv.Tx, consensus.Position, Pin) {}
+	return []consensus.AnyCommand{Renew, End, renewing("pin.renew", traceless), ending("pin.end", traceless)}
+}
 
 // Expire revokes abandoned pins whenever this node leads, until ctx ends.
 func Expire(ctx context.Context, group *consensus.Group) {

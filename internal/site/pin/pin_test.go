@@ -52,3 +52,19 @@ func TestAHolderMovesItsStartOnlyForwardAndNotPastTheLog(t *testing.T) {
 		}
 	}
 }
+
+func TestAPinThatEndsWithoutACommitLeavesATrace(t *testing.T) {
+	state, moved, committed := kv.NewMemory(), record.Key{1}, record.Key{2}
+	Set(state, 10, moved, record.ID{})
+	Set(state, 11, committed, record.ID{})
+	Clear(state, committed)
+	_, _ = Renew.Apply(state, 20, &Pin{Key: moved, Since: 15})
+	_, _ = End.Apply(state, 21, &[]Pin{{Key: moved}, {Key: committed}})
+	WipeTraces(state, 20)
+	if got := Traces(state); len(got) != 1 || got[0] != (Trace{Key: moved, Since: 10, Left: 21}) {
+		t.Fatalf("got %+v", got)
+	}
+	if WipeTraces(state, 21); len(Traces(state)) > 0 {
+		t.Error("the trace was not wiped")
+	}
+}

@@ -174,6 +174,8 @@ func (s *Store) Summary() (summary packtable.Summary) {
 // position has not been weakened by anything in the log.
 func Disturbed(r kv.Reader) consensus.Position { return packtable.Summarize(r).Disturbed }
 
-// Crowded reports whether a node that is up may have to refuse the next pack.
-// Its free space seldom reaches zero, since a shard must fit whole.
-func Crowded(n *roster.Node) bool { return n.Up && !n.Takes(PackSize, false) }
+// Crowded reports whether a node may have to refuse the next pack for lack of room. Its free space seldom
+// reaches zero, since a shard must fit whole. One that is starting, drains or has no working disk is not full.
+func Crowded(n *roster.Node) bool {
+	return n.Up && !n.Draining && n.Report.Booted != 0 && n.Report.Space.Failure == "" && !n.Takes(PackSize, false)
+}

@@ -10,7 +10,6 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/meshvault/meshvault/internal/api"
-	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/index/partition"
 	"github.com/meshvault/meshvault/internal/site/pin"
 	"github.com/meshvault/meshvault/internal/site/store"
@@ -88,7 +87,7 @@ func TestAFullFilterKeepsAllThatIsLiveAndOtherGarbageEachRun(t *testing.T) {
 
 func TestSchedule(t *testing.T) {
 	timing, begin := DefaultTiming(), time.Now()
-	quiet := observation{snapshots: 10, at: 100, committed: func(record.Key) bool { return false }}
+	quiet := observation{snapshots: 10, at: 100}
 	with := func(change func(*observation)) observation {
 		s := quiet
 		change(&s)
@@ -118,7 +117,7 @@ func TestSchedule(t *testing.T) {
 		s.observe(begin, c.site)
 		var got time.Duration
 		for wait := 24 * time.Hour; wait > 0; wait -= 10 * time.Second {
-			if _, due := s.due(begin.Add(wait), c.nearlyFull); due {
+			if s.due(begin.Add(wait), c.nearlyFull) {
 				got = wait
 			}
 		}
@@ -128,19 +127,9 @@ func TestSchedule(t *testing.T) {
 	}
 
 	s := newSchedule(timing, begin)
-	horizonAfter := func(wait time.Duration, site observation) uint64 {
-		s.observe(begin.Add(wait), site)
-		horizon, _ := s.due(begin.Add(wait), false)
-		return horizon
-	}
-	if horizonAfter(0, pinned) != 50 || horizonAfter(time.Second, quiet) != 50 || horizonAfter(timing.Resume, quiet) != 50 || horizonAfter(2*timing.Resume, quiet) != quiet.at {
-		t.Error("an interrupted backup's uploads should be spared for a while, and no longer")
-	}
-
-	s = newSchedule(timing, begin)
 	s.resume(begin, &api.Collection{Time: begin.Add(-48 * time.Hour)}, false)
 	s.observe(begin, grown)
-	if _, due := s.due(begin.Add(timing.AfterFree), false); !due {
+	if !s.due(begin.Add(timing.AfterFree), false) {
 		t.Error("a change of leader put off an overdue collection")
 	}
 }

@@ -1,12 +1,13 @@
 package collect
 
 import (
+	"context"
 	"math"
 	"slices"
 	"time"
 
-	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/pin"
 )
 
@@ -20,54 +21,61 @@ type interruption struct {
 	Ended time.Time
 }
 
-// spared finds from the pins what an automatic collection must leave alone. A wrong
-// clock, or a change of leader, can only make space wait or data be sent again.
+// spared is what an automatic collection must leave alone, besides the work of open pins. It is all in
+// the site's state. A wrong clock, or a change of leader, can only make space wait or data be sent again.
 type spared struct {
-	// period is how long an interruption counts.
-	period        time.Duration
-	open          map[record.Key]consensus.Position
 	interruptions []interruption
-	// waived is where an operator last collected. Work from before spares nothing once it ends.
-	waived consensus.Position
+	// traces are interruptions to which the leader has yet to give a time.
+	traces []pin.Trace
 }
 
-// observe is given the open pins, and a test for whether a pin's backup has made a snapshot.
-func (s *spared) observe(now time.Time, pins []pin.Pin, committed func(record.Key) bool) {
-	open := make(map[record.Key]consensus.Position, len(pins))
-	for _, p := range pins {
-		open[p.Key] = p.Since
-	}
-	for key, since := range s.open {
-		if open[key] != since && since > s.waived && !committed(key) {
-			s.interrupt(now, since)
-		}
-	}
-	s.open = open
-	s.interruptions = slices.DeleteFunc(s.interruptions, func(i interruption) bool { return now.Sub(i.Ended) > s.period })
+func (c *Collector) sparedIn(r kv.Reader) spared {
+	return spared{recordedInterruptions(r), slices.DeleteFunc(pin.Traces(r), func(t pin.Trace) bool {
+		_, committed := c.Catalog.ByKey(r, t.Key) // A renewal may cross the commit, and open the pin again.
+		return committed
+	})}
 }
-
-func (s *spared) interrupt(now time.Time, since consensus.Position) {
-	if n := len(s.interruptions); n > 0 && s.interruptions[n-1].Ended.After(now) {
-		s.interruptions[n-1].Since = min(s.interruptions[n-1].Since, since)
-		return
-	}
-	s.interruptions = append(s.interruptions, interruption{since, now.Add(s.period / interruptionSteps)})
-}
-
-func (s *spared) waive(at consensus.Position) { s.waived, s.interruptions = at, nil }
 
 // horizon returns the position after which packs are to be spared.
-func (s *spared) horizon() consensus.Position {
+func (s spared) horizon() consensus.Position {
 	horizon := consensus.Position(math.MaxUint64)
 	for _, i := range s.interruptions {
 		horizon = min(horizon, i.Since)
 	}
-	for _, since := range s.open { // It may be interrupted before the collection looks at the pins.
-		if since > s.waived {
-			horizon = min(horizon, since)
-		}
+	for _, t := range s.traces {
+		horizon = min(horizon, t.Since)
 	}
 	return horizon
+}
+
+// dated returns the interruptions, with the traces among them. It leaves out those that are over
+// period old, and work from before waived, which is where an operator last collected.
+func (s spared) dated(now time.Time, period time.Duration, waived consensus.Position) []interruption {
+	all := slices.DeleteFunc(slices.Clone(s.interruptions), func(i interruption) bool { return i.Since <= waived || now.Sub(i.Ended) > period })
+	for _, t := range s.traces {
+		switch n := len(all); {
+		case t.Since <= waived:
+		case n > 0 && all[n-1].Ended.After(now):
+			all[n-1].Since = min(all[n-1].Since, t.Since)
+		default:
+			all = append(all, interruption{t.Since, now.Add(period / interruptionSteps)})
+		}
+	}
+	return all
+}
+
+// dateInterruptions turns the traces of pins into interruptions, and ends those that no longer count.
+func (c *Collector) dateInterruptions(ctx context.Context, waived consensus.Position) {
+	var d dating
+	var due bool
+	c.Group.View(func(r kv.Reader, at consensus.Position) {
+		s := c.sparedIn(r)
+		d = dating{Interruptions: s.dated(time.Now(), c.Timing.Resume, waived), UpTo: at}
+		due = len(pin.Traces(r)) > 0 || !sameInterruptions(d.Interruptions, s.interruptions)
+	})
+	if due {
+		_, _ = recordDating.Propose(ctx, c.Group, &d) // The next look tries again.
+	}
 }
 
 func sameInterruptions(a, b []interruption) bool {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -41,17 +40,15 @@ func (c *Collector) lead(ctx context.Context) {
 	c.term.Store(t)
 	defer c.term.Store(nil)
 	plan := newSchedule(c.Timing, time.Now())
-	c.Group.Look(func(r kv.Reader) {
-		plan.resume(time.Now(), lastRun(r), unfinished(r) || c.sessions.isOpen())
-		plan.spared.interruptions = recordedInterruptions(r)
-	})
+	c.Group.Look(func(r kv.Reader) { plan.resume(time.Now(), lastRun(r), unfinished(r) || c.sessions.isOpen()) })
 
 	var loops sync.WaitGroup
 	defer loops.Wait()
 	look := make(chan struct{}, 1)
 	loops.Go(func() {
 		for c.Group.Rest(ctx, tick) {
-			c.observe(ctx, plan)
+			c.Group.Look(func(r kv.Reader) { plan.observe(time.Now(), c.look(r)) })
+			c.dateInterruptions(ctx, plan.waived.Load())
 			wait.Wake(look)
 		}
 	})
@@ -62,8 +59,8 @@ func (c *Collector) lead(ctx context.Context) {
 		case first := <-t.requests:
 			t.answer(ctx, plan, append(t.waiting(), first), 0)
 		case <-look:
-			if horizon, due := plan.due(time.Now(), c.nearlyFull()); due {
-				t.collectUnasked(ctx, plan, horizon)
+			if plan.due(time.Now(), c.nearlyFull()) {
+				t.collectUnasked(ctx, plan)
 			}
 		}
 	}
@@ -71,12 +68,12 @@ func (c *Collector) lead(ctx context.Context) {
 
 // collectUnasked runs an automatic collection. Until that has chosen packs it gives
 // way to an operator's, which would have to do the same again afterwards.
-func (t *term) collectUnasked(ctx context.Context, plan *schedule, horizon consensus.Position) {
+func (t *term) collectUnasked(ctx context.Context, plan *schedule) {
 	running, giveWay := context.WithCancel(ctx)
 	defer giveWay()
 	t.sweeping.Store(false)
 	ended := make(chan outcome, 1)
-	go func() { ended <- t.collect(running, plan, horizon, false) }()
+	go func() { ended <- t.collect(running, plan, false) }()
 	var waiting []chan<- outcome
 	for {
 		select {
@@ -92,25 +89,13 @@ func (t *term) collectUnasked(ctx context.Context, plan *schedule, horizon conse
 	}
 }
 
-// observe shows the site to the schedule, and records for the next leader what that spares.
-func (c *Collector) observe(ctx context.Context, plan *schedule) {
-	var recorded []interruption
-	c.Group.Look(func(r kv.Reader) {
-		plan.observe(time.Now(), c.look(r))
-		recorded = recordedInterruptions(r)
-	})
-	if current := plan.interruptions(); !sameInterruptions(current, recorded) {
-		_, _ = recordInterruptions.Propose(ctx, c.Group, &current) // The next look tries again.
-	}
-}
-
 // answer collects for the operators who wait, if any do. It counts in what an
 // automatic collection has freed while they waited.
 func (t *term) answer(ctx context.Context, plan *schedule, waiting []chan<- outcome, freed uint64) {
 	if len(waiting) == 0 {
 		return
 	}
-	o := t.collect(ctx, plan, math.MaxUint64, true)
+	o := t.collect(ctx, plan, true)
 	o.report.FreedBytes += freed
 	for _, w := range waiting {
 		w <- o
@@ -151,8 +136,14 @@ func (c *Collector) nearlyFull() bool {
 	return len(c.Store.Roster.View().Where(store.Crowded)) > 0
 }
 
-// collect runs a collection that spares the packs added after horizon, and records its outcome.
-func (t *term) collect(ctx context.Context, plan *schedule, horizon consensus.Position, asked bool) outcome {
+// refusesData reports whether the site stores nothing more for lack of room.
+func (c *Collector) refusesData(ctx context.Context) bool {
+	return c.nearlyFull() && rpc.CodeOf(c.Store.Room(ctx)) == rpc.Full
+}
+
+// collect runs a collection and records its outcome. It spares what interrupted work has
+// stored, unless an operator has asked or the site is full.
+func (t *term) collect(ctx context.Context, plan *schedule, asked bool) outcome {
 	began, more := time.Now(), true
 	report := api.Collection{WaitingFor: []string{}}
 	var watch stopwatch
@@ -176,7 +167,7 @@ func (t *term) collect(ctx context.Context, plan *schedule, horizon consensus.Po
 			return err
 		}
 		exact = false // These marks are as new as the request.
-		u := &run{marker: m, horizon: horizon}
+		u := &run{marker: m, forOperator: asked}
 		err = u.collect(ctx)
 		u.describe(&report, held)
 		if rpc.CodeOf(err) == rpc.Full { // It has freed what it could, and another attempt would find no more room.

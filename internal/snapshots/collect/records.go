@@ -2,18 +2,23 @@ package collect
 
 import (
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/pin"
 )
 
 // Keys are "x", the version of this layout and a kind. Package verify has "x1d".
 const (
 	lastRunKey = "x1r" // -> api.Collection
 	sparedKey  = "x1s" // -> []interruption
+	datedKey   = "x1t" // -> consensus.Position at which those were written
 )
 
 // Commands returns what the site's Raft group must know to apply.
-func Commands() []consensus.AnyCommand { return []consensus.AnyCommand{recordRun, recordInterruptions} }
+func Commands() []consensus.AnyCommand {
+	return []consensus.AnyCommand{recordRun, recordDating, recordInterruptions} // The last is in the logs of earlier releases.
+}
 
 var recordRun = consensus.Change("collect.ran", func(tx kv.Tx, report *api.Collection) error {
 	kv.Store(tx, []byte(lastRunKey), report)
@@ -29,6 +34,22 @@ var recordInterruptions = consensus.Change("collect.interruptions", func(tx kv.T
 	kv.Store(tx, []byte(sparedKey), all)
 	return nil
 })
+
+// dating replaces the interruptions with those that account for the traces up to a position.
+type dating struct {
+	Interruptions []interruption
+	UpTo          consensus.Position
+}
+
+var recordDating = consensus.Command[dating, rpc.Empty]{Kind: "collect.dated", Apply: func(tx kv.Tx, at consensus.Position, d *dating) (*rpc.Empty, error) {
+	if last, _ := kv.Load[consensus.Position](tx, []byte(datedKey)); d.UpTo < last {
+		return &rpc.Empty{}, nil // It was made without the last one, whose traces are gone.
+	}
+	pin.WipeTraces(tx, d.UpTo)
+	kv.Store(tx, []byte(sparedKey), d.Interruptions)
+	kv.Store(tx, []byte(datedKey), at)
+	return &rpc.Empty{}, nil
+}}
 
 func recordedInterruptions(r kv.Reader) []interruption {
 	all, _ := kv.Load[[]interruption](r, []byte(sparedKey))

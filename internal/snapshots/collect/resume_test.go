@@ -168,3 +168,15 @@ func TestAnAutomaticCollectionGivesWayToAnOperatorWhileItMarks(t *testing.T) {
 		t.Error("the snapshot's chunks were kept")
 	}
 }
+
+func TestABackupTooBriefForTheLeaderToSeeIsSpared(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, options{timing: Timing{Retry: time.Millisecond, AfterFree: time.Millisecond, Period: 100 * time.Millisecond, Resume: time.Hour}})
+	s.pin(record.ID{})()
+	sent := s.Upload(treeOf(fresh(5))) // It was on its way when the backup ended.
+	s.Eventually("a collection that weighs it", func() bool {
+		last := s.leader().Last()
+		return last != nil && last.DeferredBytes+last.FreedBytes > 0
+	})
+	s.Restore(s.Admit(sent, record.ID{}))
+}

@@ -33,6 +33,8 @@ const (
 // run is one attempt at a collection.
 type run struct {
 	*marker
+	// forOperator says that an operator has asked for it.
+	forOperator bool
 	// horizon is the position after which packs are left alone, because work
 	// that no snapshot shows yet may have written them.
 	horizon consensus.Position
@@ -50,7 +52,10 @@ func (u *run) collect(ctx context.Context) error {
 	u.enter(ctx, stepMark)
 	var last packtable.Number
 	err := u.mark(ctx, func(r kv.Reader, at consensus.Position) {
-		last, u.horizon = packtable.Summarize(r).Last, oldestPin(r, min(at, u.horizon))
+		last, u.horizon = packtable.Summarize(r).Last, oldestPin(r, at)
+		if !u.forOperator && !u.nearlyFull() {
+			u.horizon = min(u.horizon, u.sparedIn(r).horizon())
+		}
 	})
 	if err != nil || len(u.blocked) > 0 {
 		return err
@@ -69,7 +74,7 @@ func (u *run) collect(ctx context.Context) error {
 		return err
 	}
 	sentence := condemned
-	if !u.nearlyFull() { // On a full site the pins' holders are themselves waiting for room.
+	if !u.refusesData(ctx) { // On a full site the pins' holders are themselves waiting for room.
 		u.enter(ctx, stepAwait)
 		sentence = u.awaitPins(ctx, condemned)
 	}

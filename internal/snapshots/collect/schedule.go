@@ -1,14 +1,12 @@
 package collect
 
 import (
-	"math"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/clock"
-	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
@@ -51,8 +49,6 @@ type observation struct {
 	version uint64
 	at      consensus.Position
 	pins    []pin.Pin
-	// committed reports whether a pin's backup has made a snapshot.
-	committed func(record.Key) bool
 }
 
 func (c *Collector) look(r kv.Reader) observation {
@@ -60,10 +56,6 @@ func (c *Collector) look(r kv.Reader) observation {
 	return observation{
 		snapshots: n.Visible + n.Pending + n.Trashed, pending: n.Pending, version: c.Catalog.Version(r) + packtable.Summarize(r).Last,
 		at: c.Group.Applied(), pins: pin.All(r),
-		committed: func(key record.Key) bool {
-			_, ok := c.Catalog.ByKey(r, key)
-			return ok
-		},
 	}
 }
 
@@ -88,11 +80,12 @@ type schedule struct {
 	// before it that did too. Each doubles the wait.
 	more    bool
 	repeats int
-	spared  spared
+	// waived is where an operator last collected.
+	waived atomic.Uint64
 }
 
 func newSchedule(timing Timing, now time.Time) *schedule {
-	return &schedule{Timing: timing, since: now, spared: spared{period: timing.Resume}}
+	return &schedule{Timing: timing, since: now}
 }
 
 // resume takes over from an earlier leader, so that changes of leader put nothing off.
@@ -117,34 +110,25 @@ func (s *schedule) observe(now time.Time, site observation) {
 		s.changed = now
 	}
 	s.last = site
-	s.spared.observe(now, site.pins, site.committed)
 }
 
-func (s *schedule) interruptions() []interruption {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return slices.Clone(s.spared.interruptions)
-}
-
-// due reports whether to collect now, and the position after which packs are to be spared.
-func (s *schedule) due(now time.Time, nearlyFull bool) (horizon consensus.Position, due bool) {
+// due reports whether to collect now.
+func (s *schedule) due(now time.Time, nearlyFull bool) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	rested, changed := now.Sub(s.since), !s.changed.IsZero()
 	if nearlyFull {
-		return math.MaxUint64, (s.more || changed && now.Sub(s.changed) >= s.Retry) && rested >= max(s.Retry, s.took)
+		return (s.more || changed && now.Sub(s.changed) >= s.Retry) && rested >= max(s.Retry, s.took)
 	}
 	if rested < time.Duration(s.Rest)*s.took || s.last.pending >= backlog {
-		return 0, false
+		return false
 	}
 	// What an earlier run left is worth a new one once the pins of that time have ended.
 	unpinned := true
 	for _, p := range s.last.pins {
 		unpinned = unpinned && p.Since > s.start.at
 	}
-	// Work that has yet to be observed may begin, and be interrupted, before the collection looks at the pins.
-	horizon = min(s.spared.horizon(), s.last.at)
-	return horizon, s.more && unpinned && rested >= s.Retry<<min(s.repeats, mostDoublings) ||
+	return s.more && unpinned && rested >= s.Retry<<min(s.repeats, mostDoublings) ||
 		!s.freed.IsZero() && now.Sub(s.freed) >= s.AfterFree || changed && rested >= s.Period
 }
 
@@ -154,7 +138,7 @@ func (s *schedule) begin(site observation, asked bool) {
 	defer s.mu.Unlock()
 	s.start, s.last, s.changed, s.freed = site, site, time.Time{}, time.Time{}
 	if asked {
-		s.spared.waive(site.at)
+		s.waived.Store(site.at)
 		s.more = false
 	}
 }
