@@ -1,0 +1,19 @@
+# Two `node drain` commands at the same moment leave a site with two nodes, and new backups with one spare
+
+**Kind** broken promise
+
+**Status** open
+
+**Found by** a model that wrote none of the code, testing the operator's tools
+
+**Promise** Three nodes must stay when a node is drained.
+
+**Showed as** In a site of four, two drains that are started together both exit 0. Two nodes stay, neither drain can end, and the site is down to one spare until a drain is undone. One after the other, the second is refused.
+
+**Cause** `drain` (`internal/admin/membership/membership.go`) counts the nodes that stay before it proposes the change, and `membership.apply` (`internal/site/consensus/membership.go`) does not count again.
+
+**Right result** The rule is checked when the change is applied, so one of the two is refused.
+
+**How to avoid it** Drain one node at a time. `node drain NAME --undo` mends it.
+
+**Test** `test/known/operator/two-drains-at-once-leave-two-nodes.py`
