@@ -51,8 +51,9 @@ type BeginRequest struct {
 	// Prefer is the snapshot that the host's cache describes, or zero. The site
 	// makes it the base if it is a listed snapshot of this dataset.
 	Prefer record.ID
-	// Paths are the sources, as in the commit. Without Prefer, the base is the newest snapshot of the same.
+	// Paths and Job are as in the commit. Without Prefer, the base is the job's newest snapshot.
 	Paths [][]byte
+	Job   record.Job
 	// OnePass says that the host can't read its source again, so it would rather
 	// send everything than build on a base that may be damaged.
 	OnePass bool
@@ -170,8 +171,10 @@ type CommitRequest struct {
 	Base    record.ID
 	Parents []record.ID
 	Root    chunk.Name
-	Paths   [][]byte
-	Tags    []string
+	// Paths are those of record.Abridge, and Job that of them all. Zero means that Paths are all.
+	Paths [][]byte
+	Job   record.Job
+	Tags  []string
 	// Time, unless zero, is the true date of imported history. Only an administrator may give one.
 	Time time.Time
 

@@ -113,7 +113,7 @@ func (r *findRun) run(ctx context.Context, patterns []string) error {
 
 // unrelated reports whether two snapshots are of different things, by their records.
 func unrelated(a, b *record.Snapshot) bool {
-	return a.Host != b.Host || a.Dataset != b.Dataset || !slices.Equal(sourcePaths(a), sourcePaths(b))
+	return a.Host != b.Host || a.Dataset != b.Dataset || a.Job() != b.Job()
 }
 
 // period returns the test for files outside --oldest and --newest.

@@ -137,6 +137,9 @@ func (r *restoreRun) restore(ctx context.Context, s *chosen, e *manifest.Entry) 
 	r.opts.Entry = e
 	defer s.pin(ctx, r.opts.Entry)()
 	r.opts.Path, r.opts.Sources, r.opts.Report = s.folder, sourcePaths(&s.Snapshot), r.report
+	if s.Snapshot.Abridged() { // An error leaves some out, and the restore then names what is damaged.
+		r.opts.Sources, _ = manifest.Sources(ctx, s.src, s.Snapshot.Root, r.opts.Sources[0])
+	}
 	sum, err := r.pass(s, "restoring", func(t *restore.Tally) error { return restore.Run(ctx, s.src, r.opts, t) })
 	if err != nil {
 		return out, err

@@ -36,13 +36,13 @@ type past struct {
 }
 
 func (f *front) past(r kv.Reader, s *record.Snapshot) (p past) {
-	sources, strangers := s.Sources(), 0
+	sources, strangers := s.Job(), 0
 	for e := range f.Catalog.Dataset(r, s.Host, s.Dataset) {
 		was := &e.Snapshot
 		if e.Expired {
 			continue
 		}
-		if was.Sources() != sources {
+		if was.Job() != sources {
 			strangers++
 			if strangers == lookBack {
 				break

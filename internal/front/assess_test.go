@@ -18,7 +18,7 @@ import (
 func (h host) save(dataset, source string, tree manifesttest.Tree) (made, base *api.SnapshotInfo) {
 	h.t.Helper()
 	snap, key, paths := meshtest.Build(tree), record.NewKey(), [][]byte{[]byte(source)}
-	begun := call(h, api.Begin, &api.BeginRequest{Host: "web", Dataset: dataset, Key: key, Paths: paths})
+	begun := call(h, api.Begin, &api.BeginRequest{Host: "web", Dataset: dataset, Key: key, Paths: paths, Job: record.JobOf(paths)})
 	upload := &api.UploadRequest{Host: "web", Key: key, Names: block.Names(snap.Blocks()), Bulk: rpc.Bulk{Parts: block.Encodings(snap.Blocks())}}
 	req := &api.CommitRequest{
 		Host: "web", Dataset: dataset, Key: key, Parents: begun.Parents, Root: snap.Root, Paths: paths, Files: uint64(len(tree)),

@@ -15,8 +15,8 @@ import (
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
-// pageSize is how many snapshots one reply lists.
-const pageSize = 5000
+// One reply lists pageSize snapshots, or as many as have pageBytes of paths and tags.
+const pageSize, pageBytes = 5000, 4 << 20
 
 func (f *front) describe(r kv.Reader, e catalog.Entry) api.SnapshotInfo {
 	return api.SnapshotInfo{
@@ -40,7 +40,7 @@ func (f *front) snapshots(ctx context.Context, req *api.SnapshotsRequest) (*api.
 	if err != nil {
 		return nil, err
 	}
-	resp := &api.SnapshotsResponse{}
+	resp, size := &api.SnapshotsResponse{}, 0
 	return resp, f.Group.Read(ctx, func(r kv.Reader) error {
 		if caveat := f.Catalog.Rebuild(r).String(); req.Complete && caveat != "" {
 			return rpc.Errorf(rpc.Rebuilding, "%s", caveat)
@@ -50,7 +50,8 @@ func (f *front) snapshots(ctx context.Context, req *api.SnapshotsRequest) (*api.
 				continue // the cursor is the caller's to choose
 			}
 			resp.Snapshots = append(resp.Snapshots, f.describe(r, e))
-			if len(resp.Snapshots) == pageSize {
+			size += totalLength(e.Snapshot.Paths) + totalLength(e.Snapshot.Tags)
+			if len(resp.Snapshots) == pageSize || size >= pageBytes {
 				resp.Next = e.Cursor()
 				break
 			}

@@ -1,22 +1,6 @@
 package record
 
-import (
-	"bytes"
-	"math/bits"
-	"slices"
-
-	"github.com/meshvault/meshvault/internal/format/chunk"
-)
-
-// Sources returns a key that is equal for snapshots that named the same paths, in any order.
-// Only such snapshots are compared with each other, or take each other's place.
-func (s *Snapshot) Sources() string {
-	paths := slices.SortedFunc(slices.Values(s.Paths), bytes.Compare)
-	return string(bytes.Join(slices.CompactFunc(paths, bytes.Equal), []byte{0}))
-}
-
-// SourcesHash returns the hash of Sources.
-func (s *Snapshot) SourcesHash() chunk.Name { return chunk.Sum([]byte(s.Sources())) }
+import "math/bits"
 
 // FarSmaller reports whether s has under half of good's files or bytes.
 func (s *Snapshot) FarSmaller(good *Snapshot) bool {
@@ -59,3 +43,6 @@ func (t Turnover) Usual() bool {
 
 // OnlyAtFirst reports that the second backup replaced the first, and that no other did so.
 func (t Turnover) OnlyAtFirst() bool { return t.Backups() > 0 && t == 3<<(t.Backups()-1) }
+
+// Churn is a share of a snapshot's content: one more than its thousandths. Zero says nothing.
+type Churn uint16

@@ -99,11 +99,13 @@ type Snapshot struct {
 	// Root is the top node of the manifest tree, the directory "/".
 	Root chunk.Name `json:"root"`
 	Key  Key        `json:"key"`
-	// Paths are the sources that the backup named. File names are bytes.
+	// Paths are the sources that the backup named, unless it is Abridged. File names are bytes.
 	Paths [][]byte `json:"paths"`
-	Tags  []string `json:"tags"`
-	Files uint64   `json:"files"`
-	Bytes uint64   `json:"bytes"`
+	// MadeBy is zero before version 3. Job answers for every version.
+	MadeBy Job      `json:"made_by"`
+	Tags   []string `json:"tags"`
+	Files  uint64   `json:"files"`
+	Bytes  uint64   `json:"bytes"`
 	// Omitted counts what could not be read. Above zero, the snapshot is partial.
 	Omitted uint64 `json:"omitted"`
 	// Changed counts the files that changed while they were read.
@@ -114,6 +116,10 @@ type Snapshot struct {
 	Rewritten bool `json:"rewritten"`
 	// Turnover is zero in snapshots of version 1, which are never Rewritten.
 	Turnover Turnover `json:"turnover"`
+	// Unproven marks one that only a later backup can show to be good. It takes no other's place.
+	Unproven bool `json:"unproven"`
+	// Churn is how much of its content a backup of this job usually renews.
+	Churn Churn `json:"churn"`
 }
 
 // Compare returns a positive number if s is later than other, which decides "latest".
@@ -150,8 +156,17 @@ type snapshotBytes2 struct {
 	Turnover  Turnover
 }
 
-// headOf2 is how version 2 begins: an array of 19 items, of which the first is 2.
-var headOf2 = []byte{0x80 + 19, 2}
+// snapshotBytes3 is version 3, which adds three more.
+type snapshotBytes3 struct {
+	_ struct{} `cbor:",toarray"`
+	snapshotBytes2
+	MadeBy   Job
+	Unproven bool
+	Churn    Churn
+}
+
+// The later versions begin as an array of so many items, of which the first is the version.
+var headOf2, headOf3 = []byte{0x80 + 19, 2}, []byte{0x80 + 22, 3}
 
 // Encode returns the snapshot's canonical bytes.
 func (s *Snapshot) Encode() []byte {
@@ -161,11 +176,16 @@ func (s *Snapshot) Encode() []byte {
 		Order: s.Order, Parents: s.Parents, Root: s.Root, Key: s.Key, Paths: s.Paths, Tags: s.Tags,
 		Files: s.Files, Bytes: s.Bytes, Omitted: s.Omitted, Changed: s.Changed, Shrunken: s.Shrunken,
 	}
-	if s.Turnover == 0 {
-		return encode(&b)
+	second := snapshotBytes2{snapshotBytes: b, Rewritten: s.Rewritten, Turnover: s.Turnover}
+	switch {
+	case s.MadeBy != Job{}:
+		second.Version = 3
+		return encode(&snapshotBytes3{snapshotBytes2: second, MadeBy: s.MadeBy, Unproven: s.Unproven, Churn: s.Churn})
+	case s.Turnover != 0:
+		second.Version = 2
+		return encode(&second)
 	}
-	b.Version = 2
-	return encode(&snapshotBytes2{snapshotBytes: b, Rewritten: s.Rewritten, Turnover: s.Turnover})
+	return encode(&b)
 }
 
 // ID returns the hash of the snapshot's canonical bytes.
@@ -173,22 +193,24 @@ func (s *Snapshot) ID() ID { return hash(snapshotDomain, s.Encode()) }
 
 // DecodeSnapshot reads what Encode wrote.
 func DecodeSnapshot(data []byte) (Snapshot, error) {
-	var b snapshotBytes2
+	var b snapshotBytes3
 	into, version := any(&b.snapshotBytes), uint8(Version)
 	if bytes.HasPrefix(data, headOf2) {
-		into, version = &b, 2
+		into, version = &b.snapshotBytes2, 2
+	} else if bytes.HasPrefix(data, headOf3) {
+		into, version = &b, 3
 	}
 	if err := decoding.Unmarshal(data, into); err != nil {
 		return Snapshot{}, fmt.Errorf("%w: snapshot: %w", ErrCorrupt, err)
 	}
 	if b.Version != version {
-		return Snapshot{}, fmt.Errorf("snapshot has format version %d, and this program reads 1 and 2", b.Version)
+		return Snapshot{}, fmt.Errorf("snapshot has format version %d, and this program reads 1 to 3", b.Version)
 	}
 	return Snapshot{
 		Host: b.Host, Dataset: b.Dataset, Origin: b.Origin,
 		Time:  time.Unix(b.Seconds, int64(b.Nanos)).UTC(),
 		Order: b.Order, Imported: b.Order == 0, Parents: b.Parents, Root: b.Root, Key: b.Key, Paths: b.Paths, Tags: b.Tags,
 		Files: b.Files, Bytes: b.Bytes, Omitted: b.Omitted, Changed: b.Changed, Shrunken: b.Shrunken,
-		Rewritten: b.Rewritten, Turnover: b.Turnover,
+		Rewritten: b.Rewritten, Turnover: b.Turnover, MadeBy: b.MadeBy, Unproven: b.Unproven, Churn: b.Churn,
 	}, nil
 }

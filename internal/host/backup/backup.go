@@ -127,10 +127,13 @@ func (b *Backup) Run(ctx context.Context, site *client.Site) (*Result, error) {
 // attempt begins, makes one pass, and commits. It returns one of its three results.
 func (b *Backup) attempt(ctx context.Context, site *client.Site, last *cache.State, d doubt) (*Result, *api.CommitResponse, error) {
 	began := time.Now()
-	commit := &api.CommitRequest{Host: b.Host, Dataset: b.Dataset, Key: record.NewKey(), Tags: b.Tags, Time: b.Time, Paths: b.sources.summary()}
+	commit := &api.CommitRequest{
+		Host: b.Host, Dataset: b.Dataset, Key: record.NewKey(), Tags: b.Tags, Time: b.Time,
+		Paths: record.Abridge(b.sources.paths), Job: record.JobOf(b.sources.paths),
+	}
 	commit.Key = cmp.Or(b.committing, commit.Key)
 	begun, err := client.Call(ctx, site, api.Begin, &api.BeginRequest{
-		Host: b.Host, Dataset: b.Dataset, Key: commit.Key, Prefer: last.Snapshot, Paths: commit.Paths, OnePass: b.sources.streams, Time: b.Time,
+		Host: b.Host, Dataset: b.Dataset, Key: commit.Key, Prefer: last.Snapshot, Paths: commit.Paths, Job: commit.Job, OnePass: b.sources.streams, Time: b.Time,
 	})
 	if err != nil {
 		return nil, nil, err

@@ -10,12 +10,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/host/filter"
 )
-
-// maxPathBytes bounds the paths that a snapshot's record lists one by one.
-const maxPathBytes = 4 << 10
 
 // sourceTree arranges the sources by their paths in the snapshot.
 type sourceTree struct {
@@ -140,28 +136,4 @@ func (p *place) childNames() []string {
 		return nil
 	}
 	return slices.Sorted(maps.Keys(p.children))
-}
-
-func totalLength(texts []string) (total int) {
-	for _, text := range texts {
-		total += len(text)
-	}
-	return total
-}
-
-// summary returns the paths for the snapshot's record, which every site keeps
-// in its catalog. Too many are replaced by the folder that holds them all.
-func (t *sourceTree) summary() (paths [][]byte) {
-	if totalLength(t.paths) <= maxPathBytes {
-		for _, path := range t.paths {
-			paths = append(paths, []byte(path))
-		}
-		return paths
-	}
-	common := "/"
-	for at := t.root; at.source == nil && len(at.children) == 1; {
-		name := at.childNames()[0]
-		common, at = manifest.Join(common, name), at.children[name]
-	}
-	return [][]byte{[]byte(common)}
 }

@@ -77,7 +77,7 @@ func (d *director) chooseBases(v *view) {
 
 // suits reports whether this site and the first holder both list e, and it is of the same files.
 func (v *view) suits(e *catalog.Entry) bool {
-	return v.shares(e) && e.Snapshot.Sources() == v.Snapshot.Sources()
+	return v.shares(e) && e.Snapshot.Job() == v.Snapshot.Job()
 }
 
 func (v *view) shares(e *catalog.Entry) bool {

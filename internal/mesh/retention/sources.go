@@ -10,9 +10,9 @@ import (
 // bySources splits a dataset's snapshots into one series for each set of sources, in the
 // given order. In a series, each snapshot's ancestors are its nearest ones of that series.
 func bySources(entries []catalog.Entry) (all [][]catalog.Entry) {
-	seriesOf, places, bySource := map[record.ID]int{}, map[record.ID]int{}, map[string]int{}
+	seriesOf, places, bySource := map[record.ID]int{}, map[record.ID]int{}, map[record.Job]int{}
 	for i, e := range entries {
-		sources := e.Snapshot.Sources()
+		sources := e.Snapshot.Job()
 		n, ok := bySource[sources]
 		if !ok {
 			n, bySource[sources] = len(all), len(all)

@@ -47,9 +47,9 @@ func currentOf(history catalog.History, span time.Duration) (c current) {
 		}
 	}
 
-	jobs := map[string]*catalog.Entry{}
+	jobs := map[record.Job]*catalog.Entry{}
 	for i, e := range recent {
-		job := e.Snapshot.Sources()
+		job := e.Snapshot.Job()
 		// The catalog's heads are those among the listed snapshots, so they ignore what is on its way.
 		head := i == 0 || !covered[e.ID] && !e.Snapshot.Imported && (e.Head || !e.Listed)
 		if head {
@@ -64,9 +64,9 @@ func currentOf(history catalog.History, span time.Duration) (c current) {
 	}
 	// A job runs beside the newest if that one also ran before it. Otherwise the host has changed its paths.
 	for job, e := range jobs {
-		first := recent[0].Snapshot.Sources()
+		first := recent[0].Snapshot.Job()
 		earlier := recent[slices.Index(recent, e):]
-		if job == first || slices.ContainsFunc(earlier, func(e *catalog.Entry) bool { return e.Snapshot.Sources() == first }) {
+		if job == first || slices.ContainsFunc(earlier, func(e *catalog.Entry) bool { return e.Snapshot.Job() == first }) {
 			c.due = append(c.due, e)
 		}
 	}

@@ -1,0 +1,66 @@
+package record
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/meshvault/meshvault/internal/format/chunk"
+)
+
+// MaxPathBytes bounds the Paths of a new snapshot, which every site keeps in its catalog.
+const MaxPathBytes = 4 << 10
+
+// Job identifies the backups of a dataset that name the same paths, in any order. Only snapshots
+// of one job are compared with each other, take each other's place, or make each other outdated.
+type Job [32]byte
+
+// JobOf returns the job that names these paths.
+func JobOf[Path string | []byte](paths []Path) Job {
+	list := make([][]byte, len(paths))
+	for i, path := range paths {
+		list[i] = []byte(path)
+	}
+	slices.SortFunc(list, bytes.Compare)
+	return Job(chunk.Sum(bytes.Join(slices.CompactFunc(list, bytes.Equal), []byte{0})))
+}
+
+// Job returns the job that made s. See also JobInDoubt.
+func (s *Snapshot) Job() Job {
+	if s.MadeBy == (Job{}) {
+		return JobOf(s.Paths)
+	}
+	return s.MadeBy
+}
+
+// Abridged reports that the sources were too many to list, so that Paths has only a folder above them all.
+func (s *Snapshot) Abridged() bool { return s.Job() != JobOf(s.Paths) }
+
+// JobInDoubt reports that s may be abridged without saying so, as versions 1 and 2 were, and so may
+// share its Job with another's snapshots. Whoever would destroy s for one of those must ask its manifest.
+func (s *Snapshot) JobInDoubt() bool { return s.MadeBy == Job{} && len(s.Paths) == 1 }
+
+// SourcesHash is equal for snapshots with the same Paths, which are likely to have similar data.
+func (s *Snapshot) SourcesHash() chunk.Name { return chunk.Name(JobOf(s.Paths)) }
+
+// Abridge returns what a record lists of a job's paths, which are absolute and clean: all
+// of them, or if they pass MaxPathBytes, the deepest folder that holds them all and does not.
+func Abridge(paths []string) (listed [][]byte) {
+	total := 0
+	for _, path := range paths {
+		listed, total = append(listed, []byte(path)), total+len(path)
+	}
+	if total <= MaxPathBytes {
+		return listed
+	}
+	common := append(listed[0], '/')
+	common = common[:min(len(common), MaxPathBytes)]
+	for _, path := range listed[1:] {
+		path = append(path, '/')
+		same := 0
+		for same < min(len(common), len(path)) && common[same] == path[same] {
+			same++
+		}
+		common = common[:same]
+	}
+	return [][]byte{common[:max(1, bytes.LastIndexByte(common, '/'))]}
+}

@@ -1,0 +1,62 @@
+package record_test
+
+import (
+	"fmt"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/meshvault/meshvault/internal/format/record"
+)
+
+func many(format string) (paths []string) {
+	for i := range 500 {
+		paths = append(paths, fmt.Sprintf(format, i))
+	}
+	return paths
+}
+
+func TestLongListsAreAbridgedAndStillToldApart(t *testing.T) {
+	deep, jobs := strings.Repeat("/"+strings.Repeat("n", 999), 1000), map[record.Job]bool{}
+	for _, c := range []struct {
+		paths []string
+		want  string
+	}{
+		{many("/data/invoices-%d"), "/data"},
+		{many("/data/payroll-%d"), "/data"},
+		{append(many("/data/payroll-%d"), "/data"), "/data"},
+		{append(many("/data/payroll-%d"), "/database"), "/"},
+		{append(many("/data/payroll-%d"), "/"), "/"},
+		{[]string{deep}, deep[:4000]},
+	} {
+		s := record.Snapshot{Paths: record.Abridge(c.paths), MadeBy: record.JobOf(c.paths)}
+		if len(s.Paths) != 1 || string(s.Paths[0]) != c.want || !s.Abridged() || s.JobInDoubt() || jobs[s.Job()] {
+			t.Errorf("%.40q and others are recorded as %.40q, of job %x", c.paths[0], s.Paths, s.Job())
+		}
+		jobs[s.Job()] = true
+	}
+}
+
+func TestAJobOutlastsTheRecordsVersion(t *testing.T) {
+	old := record.Snapshot{Paths: [][]byte{[]byte("/srv"), []byte("/etc")}}
+	paths := []string{"/etc", "/srv"}
+	if s := (record.Snapshot{Paths: record.Abridge(paths), MadeBy: record.JobOf(paths)}); s.Job() != old.Job() || s.Abridged() || old.Abridged() {
+		t.Error("the same paths make two jobs")
+	}
+}
+
+// These hashes are the format. The first was computed by the release that wrote version 2.
+func TestLaterVersionsAreStable(t *testing.T) {
+	second := snapshot
+	second.Rewritten, second.Turnover = true, 0b101
+	third := second
+	third.MadeBy, third.Unproven, third.Churn = record.Job{8}, true, 9
+	for want, s := range map[string]record.Snapshot{
+		"738a6549b36e8f439b6583d8b767599fb9963696d99b58c8a9a2b9d45069dca0": second,
+		"6b3f936b6dde1ebe4b3b18e4adc30b7cda1063263c80817ba80edf81abe91061": third,
+	} {
+		if decoded, err := record.DecodeSnapshot(s.Encode()); err != nil || !reflect.DeepEqual(decoded, s) || decoded.ID().String() != want {
+			t.Errorf("decoded %+v with ID %s, %v", decoded, decoded.ID(), err)
+		}
+	}
+}
