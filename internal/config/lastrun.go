@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"reflect"
 )
 
 // LastRun is what a node notes beside node.toml, where it outlasts a data folder that is not mounted.
@@ -17,12 +18,17 @@ type LastRun struct {
 	Alone bool `json:"alone"`
 	// Stored says that the site had stored something.
 	Stored bool `json:"stored"`
+	// Members are the site's nodes. An empty site does not form without them.
+	Members []Member `json:"members,omitempty"`
 	// Credentials is their hash. The new ones of a rebuilt or replaced node void the note.
 	Credentials string `json:"credentials"`
 }
 
 // HadPeers reports whether there is a note, and it tells of another site.
 func (r LastRun) HadPeers() bool { return r.Data != "" && !r.Alone }
+
+// Equal reports whether two notes say the same.
+func (r LastRun) Equal(other LastRun) bool { return reflect.DeepEqual(r, other) }
 
 // LastRunFile returns where the note is.
 func (n *Node) LastRunFile() string { return filepath.Join(n.Dir, "last-run.json") }
@@ -45,7 +51,7 @@ func (n *Node) LastRun() (run LastRun) {
 // NoteRun writes the note, unless it says that already.
 func (n *Node) NoteRun(run LastRun) error {
 	run.Credentials = n.credentialsHash()
-	if n.Dir == "" || run == n.LastRun() {
+	if n.Dir == "" || run.Equal(n.LastRun()) {
 		return nil
 	}
 	text, err := json.Marshal(run)

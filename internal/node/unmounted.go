@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/shard"
@@ -59,8 +60,12 @@ func (n *node) noteRuns(ctx context.Context, cat *catalog.Catalog) {
 		n.group.Look(func(r kv.Reader) {
 			run.Alone = len(cat.Members(r)) <= 1 && (!hadPeers || !cat.Replaying(r))
 			run.Stored = packtable.Summarize(r).Last > 0
+			run.Members = nil
+			for _, m := range consensus.MembersOf(r) {
+				run.Members = append(run.Members, config.Member{Name: m.Name, Addr: m.Addr})
+			}
 		})
-		if !first && run == was {
+		if !first && run.Equal(was) {
 			continue
 		}
 		if err := n.cfg.NoteRun(run); err != nil {

@@ -44,7 +44,7 @@ func (n *node) wire() error {
 	cat.Pinned, cat.Added = pin.Holds, added
 	register := access.Register{Catalog: cat}
 	group, err := consensus.Open(datapath.WithRules(consensus.Config{
-		Self: consensus.Peer{Name: cfg.Name, Addr: cfg.Addr}, Rack: cfg.Rack, Founders: foundingNodes(cfg),
+		Self: consensus.Peer{Name: cfg.Name, Addr: cfg.Addr}, Rack: cfg.Rack, Founders: peersOf(cfg.Nodes), LastMembers: peersOf(cfg.LastRun().Members),
 		FS: n.spare.FS(headroom.Compactions), Dir: filepath.Join(n.dir, consensusDir), Stalled: n.spare.Err,
 		Mux: mux, Client: n.client, Log: log, WhyNotForm: func() string { return whyNotForm(n.dir, cfg) },
 		Commands: slices.Concat(
@@ -127,9 +127,9 @@ func (n *node) wire() error {
 	return nil
 }
 
-func foundingNodes(cfg *config.Node) []consensus.Peer {
-	peers := make([]consensus.Peer, len(cfg.Nodes))
-	for i, m := range cfg.Nodes {
+func peersOf(nodes []config.Member) []consensus.Peer {
+	peers := make([]consensus.Peer, len(nodes))
+	for i, m := range nodes {
 		peers[i] = consensus.Peer(m)
 	}
 	return peers

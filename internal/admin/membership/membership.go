@@ -144,7 +144,7 @@ func (s *Service) remove(ctx context.Context, req *api.RemoveRequest) error {
 		// The drain may have been seen to end at a node with fresher reports than this one's.
 		health := s.Repair.Health(ctx)
 		switch load := s.load(m); {
-		case load.Empty:
+		case load.Empty, len(s.Group.Members()) <= fullRedundancy: // The group refuses that, with or without Force.
 		case !req.Force:
 			return rpc.Errorf(rpc.Conflict, "%s is not empty (it has shards of %d packs); first run: meshvault node drain %[1]s --wait, "+
 				"or pass --force to have the others rebuild what it holds", m.Name, load.Packs)
@@ -152,5 +152,5 @@ func (s *Service) remove(ctx context.Context, req *api.RemoveRequest) error {
 			return rpc.Errorf(rpc.Conflict, "some data has no spare, and may need %s; bring nodes back, or wait for the repair", m.Name)
 		}
 	}
-	return s.Group.Remove(ctx, req.Name)
+	return s.Group.RemoveLeaving(ctx, req.Name, fullRedundancy)
 }

@@ -131,6 +131,9 @@ func (r *Reporter) describeNodes(s *api.SiteStatus) {
 	if s.Leader == "" {
 		return
 	}
+	if why := r.Group.LeftOut(); why != "" {
+		s.Problem("%s", why)
+	}
 	spare, full := r.Group.Margin()
 	if spare < 1 {
 		s.StopRisk("one voter fewer would leave the site without a majority")

@@ -16,7 +16,6 @@ const stragglerWait = 2 * time.Second
 // coldStartState is what a waiting run knows when it has found no leader.
 type coldStartState struct {
 	self        string
-	founders    []Peer
 	memberships []membership     // empty if self's log is
 	heard       map[string]hello // by name, self included
 	waited      time.Duration
@@ -43,36 +42,6 @@ func planEpoch(s coldStartState) (plan, string) {
 		return s.planFormation()
 	}
 	return s.planColdStart()
-}
-
-// planFormation forms a site only if all its nodes are there and empty. Any
-// fewer might be the blank replacements of a site that lives on elsewhere.
-func (s coldStartState) planFormation() (plan, string) {
-	for _, name := range slices.Sorted(maps.Keys(s.heard)) {
-		if s.heard[name].Last.Index > 0 {
-			return plan{}, "this node is empty, and waits for " + name + " to bring the site back"
-		}
-	}
-	members := membership{Lineage: randomID()}
-	var absent []string
-	for _, p := range s.founders {
-		if h, ok := s.heard[p.Name]; !ok || h.Stage.Running {
-			absent = append(absent, p.Name)
-		}
-		members = members.with(Member{Name: p.Name})
-	}
-	switch {
-	case len(absent) > 0:
-		return plan{}, "a new site forms once all of its nodes have started; waiting for " + listOf(absent) +
-			"; to rebuild a destroyed site on other nodes, see: meshvault kit rebuild-site --help"
-	case len(s.founders) == 0:
-		return plan{}, "waiting for the site's first node to form it"
-	case s.founders[0].Name != s.self:
-		return plan{}, cmp.Or(s.heard[s.founders[0].Name].Veto, "waiting for the site's first node to form it")
-	case s.waited < 2*s.probeGap:
-		return plan{}, "listening for nodes that were added to the site later"
-	}
-	return s.staff(members), ""
 }
 
 func (s coldStartState) planColdStart() (plan, string) {
@@ -108,7 +77,11 @@ func (s coldStartState) planColdStart() (plan, string) {
 			best = h
 		}
 	}
+	rivals := slices.DeleteFunc(s.rivals(latest), func(name string) bool { return slices.Contains(excused, name) })
 	switch {
+	case len(rivals) > 0:
+		return plan{}, fmt.Sprintf("the disks of %s are from another life of the site, and may hold backups that this node's lacks; "+
+			"to go on with this node's, run: meshvault node recover --without %s", listOf(rivals), strings.Join(distinct(slices.Concat(rivals, needed)), ","))
 	case len(needed) > 0:
 		return plan{}, fmt.Sprintf("the site has no leader, and its last commits may be only on the disk of %s; "+
 			"bring that back, or if it is gone for good, run: meshvault node recover --without %s",
@@ -116,7 +89,7 @@ func (s coldStartState) planColdStart() (plan, string) {
 	case len(running) > 0:
 		return plan{}, "waiting for " + listOf(running) + " to elect a leader or to compare logs"
 	case best.Name != s.self:
-		return plan{}, "waiting for " + best.Name + ", which has the best log, to restart the site"
+		return plan{}, "waiting for " + best.Name + ", which has the best log, to restart the site" + best.says()
 	case len(absent) > 0 && s.waited < stragglerWait:
 		return plan{}, "waiting a moment for " + listOf(absent)
 	}

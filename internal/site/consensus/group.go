@@ -45,6 +45,8 @@ type Config struct {
 	// Founders are the nodes that form the site if all of them are empty. They
 	// are also where an empty node looks for a site to join.
 	Founders []Peer
+	// LastMembers, if a note of this node's last run has outlasted its disk, take the place of the Founders in forming the site.
+	LastMembers []Peer
 	// WhyNotForm, if set, may give a reason why the founders must not form the site.
 	WhyNotForm func() string
 	FS         vfs.FS
@@ -94,7 +96,6 @@ type Group struct {
 	changing chan struct{}             // holds a token while this node changes the membership
 	excused  atomic.Pointer[exemption] // what an operator last said to Recover
 	blocked  atomic.Pointer[string]    // why no epoch can be founded
-	veto     atomic.Pointer[string]    // the part of that which is Config.WhyNotForm
 }
 
 // Open starts a member. It returns at once, and the member becomes Ready when it

@@ -55,6 +55,8 @@ func (g *Group) serveJoin(ctx context.Context, h *hello) (*joinReply, error) {
 		return g.welcome(r, h), nil
 	case h.Stage.Running:
 		return &joinReply{}, nil
+	case h.leftOut(members):
+		return nil, rpc.Errorf(rpc.Conflict, "%s keeps its data, since the site formed afresh without it; see meshvault status", h.Name)
 	case !g.inHistory(h.Applied):
 		return &joinReply{Diverged: true}, nil
 	}

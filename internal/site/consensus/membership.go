@@ -118,6 +118,8 @@ type change struct {
 	// Roster and Nonce belong to opFound.
 	Roster membership
 	Nonce  [16]byte
+	// Least belongs to opRemove, which is refused if fewer members would stay.
+	Least int `cbor:",omitempty"`
 }
 
 type op uint8
@@ -159,6 +161,8 @@ func (r membership) apply(c change, at Position) (membership, error) {
 	case c.Op == opDrain:
 		old.Draining = c.Member.Draining
 		next = r.with(old)
+	case c.Op == opRemove && len(r.Members) <= c.Least:
+		return r, rpc.Errorf(rpc.Conflict, "a site needs %d nodes, and %d would stay; add a node first, or use node replace", c.Least, len(r.Members)-1)
 	case c.Op == opRemove:
 		next = r.without(name)
 		next.Removed = append(slices.Clone(r.Removed), name)

@@ -71,12 +71,15 @@ func (g *Group) Drain(ctx context.Context, name string, draining bool) error {
 
 // Remove takes a member out of the site, and bars its name until Allow. It
 // refuses if the voters that remain could not elect a leader.
-func (g *Group) Remove(ctx context.Context, name string) error {
+func (g *Group) Remove(ctx context.Context, name string) error { return g.RemoveLeaving(ctx, name, 0) }
+
+// RemoveLeaving is Remove that also refuses to leave fewer than least members, whatever else is being removed.
+func (g *Group) RemoveLeaving(ctx context.Context, name string, least int) error {
 	return g.Decide(ctx, func(ctx context.Context) error {
 		if voters := g.membership().without(name).voters(); g.countUp(voters) < quorum(len(voters)) {
 			return rpc.Errorf(rpc.Conflict, "without %s, too few of the site's voters would be up; bring the others back first", name)
 		}
-		return g.change(ctx, change{Op: opRemove, Member: Member{Name: name}})
+		return g.change(ctx, change{Op: opRemove, Member: Member{Name: name}, Least: least})
 	})
 }
 

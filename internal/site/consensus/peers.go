@@ -37,8 +37,10 @@ type hello struct {
 	Excused []string
 	// Stalled says why its writes are waiting, if they are.
 	Stalled string
-	// Veto is why it won't form the site, although all founders are there and empty.
-	Veto string `cbor:",omitempty"`
+	// Waits is why a waiting run founds no epoch.
+	Waits string `cbor:",omitempty"`
+	// Expects, if it is waiting and empty, are the nodes that it takes the site to have.
+	Expects []Peer `cbor:",omitempty"`
 	// Down are the addresses that don't answer the leader, in order.
 	Down []string
 	// Leader is the address of its leader, which a newcomer may know under another.

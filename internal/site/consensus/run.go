@@ -78,12 +78,14 @@ func (g *Group) hello() hello {
 	if err := g.cfg.Stalled(); err != nil {
 		h.Stalled = err.Error()
 	}
-	if veto := g.veto.Load(); veto != nil {
-		h.Veto = *veto
-	}
 	if r := run.replica.Load(); r != nil {
 		h.Lineage = head.membership.Lineage
 		h.Stage = stage{Running: true, Led: r.leader() != 0, Ready: r.ready.Load(), Leads: r.termLed.Load() != 0}
+	} else if len(run.memberships) == 0 {
+		h.Expects = g.cfg.expects()
+	}
+	if why := g.blocked.Load(); why != nil && !h.Stage.Running {
+		h.Waits = *why
 	}
 	if leader, ok := g.Leader(); ok {
 		h.Leader = leader.Addr
@@ -153,7 +155,7 @@ func (g *Group) addresses(r *run) map[string]bool {
 	memberships := []membership{g.membership()}
 	if !g.Ready() {
 		memberships = append(memberships, r.memberships...)
-		for _, p := range g.cfg.Founders {
+		for _, p := range slices.Concat(g.cfg.Founders, expectedBy(g.peers.heard())) {
 			addrs[p.Addr] = true
 		}
 	}
@@ -252,12 +254,11 @@ func (g *Group) seekEpoch(r *run) {
 		return
 	}
 	plan, why := planEpoch(coldStartState{
-		self: g.cfg.Self.Name, founders: g.cfg.Founders, memberships: r.memberships, heard: heard,
+		self: g.cfg.Self.Name, memberships: r.memberships, heard: heard,
 		waited: time.Since(r.started), probeGap: g.peers.probeGap(),
 	})
 	if why == "" && len(r.memberships) == 0 && g.cfg.WhyNotForm != nil {
 		why = g.cfg.WhyNotForm()
-		g.veto.Store(new(why))
 	}
 	g.blocked.Store(&why)
 	if why == "" {

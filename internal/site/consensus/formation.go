@@ -1,0 +1,114 @@
+package consensus
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// expects returns the nodes that this one, while it is empty, takes its site to have.
+func (c *Config) expects() []Peer {
+	if len(c.LastMembers) > 0 {
+		return c.LastMembers
+	}
+	return c.Founders
+}
+
+// expectedBy returns the nodes that any of the heard ones expects. One that was away while
+// the site grew knows of too few, and one that took another's place does not list itself.
+func expectedBy(heard map[string]hello) (all []Peer) {
+	for _, h := range heard {
+		all = append(all, h.Expects...)
+	}
+	return all
+}
+
+// planFormation forms a site only if all its nodes are there and empty. Any
+// fewer might be the blank replacements of a site that lives on elsewhere.
+func (s coldStartState) planFormation() (plan, string) {
+	var best hello
+	for _, name := range slices.Sorted(maps.Keys(s.heard)) {
+		if h := s.heard[name]; h.Last.Index > 0 && h.Last.compare(best.Last) > 0 {
+			best = h
+		}
+	}
+	if best.Name != "" {
+		return plan{}, "this node is empty, and waits for " + best.Name + " to bring the site back" + best.says()
+	}
+	members := membership{Lineage: randomID()}
+	var absent []string
+	for _, p := range expectedBy(s.heard) {
+		if h, ok := s.heard[p.Name]; !ok || h.Stage.Running {
+			absent = append(absent, p.Name)
+		}
+		if _, known := members.byName(p.Name); !known {
+			members = members.with(Member{Name: p.Name})
+		}
+	}
+	switch {
+	case len(absent) > 0:
+		return plan{}, "an empty site forms once all of its nodes have started, since any of them may have its data; waiting for " + listOf(absent) +
+			"; to rebuild a destroyed site on other nodes, see: meshvault kit rebuild-site --help"
+	case len(members.Members) == 0:
+		return plan{}, "waiting for the site's first node to form it"
+	case members.Members[0].Name != s.self:
+		return plan{}, cmp.Or(s.heard[members.Members[0].Name].Waits, "waiting for the site's first node to form it")
+	case s.waited < 2*s.probeGap:
+		return plan{}, "listening for nodes that were added to the site later"
+	}
+	return s.staff(members), ""
+}
+
+// says passes on a node's reason for waiting, as the end of the reason of one that waits for it.
+func (h hello) says() string {
+	if h.Waits == "" {
+		return ""
+	}
+	return "; " + h.Name + " says: " + h.Waits
+}
+
+// ofAnotherLife reports whether a node's disk is from when the site had formed at another time than with these members.
+func (h hello) ofAnotherLife(members membership) bool {
+	return h.Applied.Index > 0 && h.Lineage != members.Lineage
+}
+
+// leftOut reports whether the site formed on empty disks without ever asking a node that has
+// data. Nothing then shows that its data is the one to give up: it may be all that there is.
+func (h hello) leftOut(members membership) bool {
+	_, known := members.byName(h.Name)
+	return !known && h.ofAnotherLife(members) && !slices.Contains(members.Removed, h.Name)
+}
+
+// rivals returns the members that are back with the data of another life, if they are enough
+// to have confirmed something in it. Nothing tells which of the two lives is the later.
+func (s coldStartState) rivals(members membership) (names []string) {
+	for _, m := range members.Members {
+		if s.heard[m.Name].ofAnotherLife(members) {
+			names = append(names, m.Name)
+		}
+	}
+	if len(names) < 2 {
+		return nil
+	}
+	return names
+}
+
+// LeftOut says which nodes keep the site's earlier data and so do not join, and what to do. It returns "" if there are none.
+func (g *Group) LeftOut() string {
+	members := g.membership()
+	var names, present []string
+	for name, h := range g.peers.heard() {
+		if len(members.Members) > 0 && h.leftOut(members) {
+			names = append(names, name)
+		}
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	for _, m := range members.Members {
+		present = append(present, m.Name)
+	}
+	return fmt.Sprintf("the site formed afresh without %[1]s, where its earlier data is; to get that back, let the other sites copy any newer backups, "+
+		"stop %[2]s, and start those on empty data folders; to give it up, start %[1]s on empty ones", listOf(names), listOf(present))
+}
