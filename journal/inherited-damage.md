@@ -48,6 +48,8 @@ With every shard file of the 66,000 files and the 2 GB file overwritten in part 
 - A holder reported a failed read on its next tick, so a commit could beat it. The same call now settles those reports.
 - Deleting a shard's folder made the next write into it count as a failing disk. The folder is made again.
 
+The commit has since come to [check every copy](bugs/backup-confirmed-on-silent-rot.md), and under larger snapshots.
+
 ## What is found before a snapshot is listed
 
 | Damage | Found by |

@@ -64,9 +64,9 @@ func (f *front) begin(ctx context.Context, req *api.BeginRequest) (*api.BeginRes
 	}
 	base := f.describeID(opened.Base)
 	if req.OnePass && base != nil {
-		f.readBack(ctx, base.Snapshot, 0)
+		unsure := f.readBack(ctx, base.Snapshot, 0) != nil
 		f.Group.Look(func(r kv.Reader) {
-			if !f.Store.SoundFor(r, base.Snapshot.Host) {
+			if unsure || !f.Store.SoundFor(r, base.Snapshot.Host) {
 				base = nil // The commit might ask for some of it again.
 			}
 		})
@@ -171,7 +171,9 @@ func (f *front) tryCommit(ctx context.Context, req *api.CommitRequest) (*api.Com
 	if err := f.assess(ctx, &snapshot, before, fresh); err != nil {
 		return nil, err
 	}
-	f.readBack(ctx, snapshot, req.LastPack) // Any damage that it meets overtakes the proof.
+	if err := f.readBack(ctx, snapshot, req.LastPack); err != nil { // The next try allows for the damage that it met.
+		return nil, err
+	}
 	id, err := f.Gate.Commit(ctx, snapshot, proof, added)
 	if err != nil {
 		return nil, err

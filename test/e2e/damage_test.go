@@ -16,7 +16,10 @@ import (
 type harm func(path string) error
 
 // edit returns the harm that changes a file's middle in place, and puts its mtime back.
-func edit(mask ...byte) harm {
+func edit(mask ...byte) harm { return editAt(2, mask...) }
+
+// editAt is edit for the place some quarters into the file.
+func editAt(quarters int, mask ...byte) harm {
 	return func(path string) error {
 		info, err := os.Stat(path)
 		if err != nil {
@@ -27,7 +30,7 @@ func edit(mask ...byte) harm {
 			return err
 		}
 		for i, bits := range mask {
-			data[len(data)/2&^7+i] ^= bits
+			data[len(data)*quarters/4&^7+i] ^= bits
 		}
 		if err := os.WriteFile(path, data, 0o600); err != nil {
 			return err
@@ -62,12 +65,15 @@ func (w *world) harm(site *mesh.Site, h harm) {
 	}
 }
 
-// enlarge makes the source too large for a commit to read it back.
+// hugeHole is the size of a file that is only a hole, and that a listing doesn't read.
+const hugeHole = 1<<30 + 1
+
+// enlarge makes the source too large for a commit to look under it for rot.
 func (w *world) enlarge() {
 	w.t.Helper()
 	path := filepath.Join(w.source, "sparse")
 	w.check(os.WriteFile(path, nil, 0o600))
-	w.check(os.Truncate(path, 33<<20))
+	w.check(os.Truncate(path, hugeHole))
 }
 
 func (w *world) expectSource(site *mesh.Site, id string) {
@@ -77,6 +83,15 @@ func (w *world) expectSource(site *mesh.Site, id string) {
 	if got, want := w.list(target), w.list(w.source); !maps.Equal(got, want) {
 		w.t.Fatalf("restored\n%v\nwant\n%v", got, want)
 	}
+}
+
+// restart starts a site that is down, and waits until it serves.
+func (w *world) restart(site *mesh.Site) {
+	w.t.Helper()
+	for _, n := range site.Nodes {
+		w.check(n.Start())
+	}
+	w.eventually("the site to serve", func() bool { return site.Ask(w.ctx, new(any), "snapshots") == nil })
 }
 
 func TestDamageThatNobodyHasReadIsNotInherited(t *testing.T) {
@@ -103,10 +118,7 @@ func TestDamageDoneWhileASiteWasDownIsNotInherited(t *testing.T) {
 	w.backup(site)
 	kill(site.Nodes...)
 	w.harm(site, edit(0xff))
-	for _, n := range site.Nodes {
-		w.check(n.Start())
-	}
-	w.eventually("the site to serve", func() bool { return site.Ask(w.ctx, new(any), "snapshots") == nil })
+	w.restart(site)
 	w.expectSource(site, w.save(site))
 }
 
@@ -137,4 +149,62 @@ func TestAReceivingSiteDoesNotInheritDamage(t *testing.T) {
 	w.backup(w.Sites[0], "--wait-for", "2")
 	w.harm(w.Sites[1], edit(0xff))
 	w.expectSource(w.Sites[1], w.save(w.Sites[0], "--wait-for", "2"))
+}
+
+// Each site has lost two places of three, so none has all that another lacks.
+func TestSitesWithDifferentDamageMendEachOther(t *testing.T) {
+	w := start(t, 3, 3)
+	w.change(3 << 20)
+	id := w.save(w.Sites[0], "--wait-for", "all")
+	for _, site := range w.Sites {
+		w.heal(site) // so that no shard lands later, unharmed
+	}
+	for i, site := range w.Sites {
+		kill(site.Nodes...)
+		w.harm(site, editAt(1+i, 0xff))
+		w.harm(site, editAt(1+(i+1)%3, 0xff))
+	}
+	for _, site := range w.Sites {
+		w.restart(site)
+		w.eventually(site.Name+" to hide the snapshot", func() bool {
+			_ = site.Ask(w.ctx, new(any), "check", "--read-data") // It fails once it has found the damage.
+			var listed []any
+			return site.Ask(w.ctx, &listed, "snapshots") == nil && len(listed) == 0
+		})
+		kill(site.Nodes...)
+	}
+	for _, site := range w.Sites {
+		w.restart(site)
+	}
+	for _, site := range w.Sites {
+		w.eventually(site.Name+" to list the snapshot again", func() bool { return len(w.listed(site)) == 1 })
+		w.expectSource(site, id)
+	}
+}
+
+// No node hears of a write through a link in another folder, so that stands for rot.
+func TestABackupIsNotConfirmedOnSilentRotInTwoCopies(t *testing.T) {
+	for name, size := range map[string]int{"small": 1 << 20, "large": 33 << 20} {
+		t.Run(name, func(t *testing.T) {
+			w := start(t, 1, 3)
+			site := w.Sites[0]
+			w.change(size)
+			w.backup(site)
+			w.heal(site) // so that no shard lands later, unharmed
+			for _, n := range site.Nodes[1:] {
+				volumes, err := filepath.Glob(filepath.Join(n.DataDir, "shards", "*", "*", "*.vol"))
+				if len(volumes) == 0 {
+					t.Fatalf("%s has no volumes (%v)", n.Name, err)
+				}
+				for _, volume := range volumes {
+					link := filepath.Join(n.DataDir, filepath.Base(volume))
+					w.check(os.Link(volume, link))
+					w.check(edit(0xff)(link))
+				}
+			}
+			id := w.save(site)
+			w.destroy(site.Nodes[0])
+			w.expectSource(site, id)
+		})
+	}
 }

@@ -223,7 +223,9 @@ func (w *world) list(dir string) listing {
 			return err
 		}
 		var content []byte
-		if d.Type().IsRegular() {
+		if info.Size() == hugeHole {
+			content = []byte("a huge hole")
+		} else if d.Type().IsRegular() {
 			content, err = os.ReadFile(filepath.Join(dir, path))
 		}
 		entries[path] = fmt.Sprintf("%v %d %.8x", info.Mode(), info.ModTime().UnixNano(), sha256.Sum256(content))

@@ -72,6 +72,7 @@ func (r *Replicator) direct(ctx context.Context) {
 	d.flushInherited()
 	d.wg.Go(d.followPending)
 	d.wg.Go(d.followHolders)
+	d.wg.Go(d.followRemains)
 	d.wg.Go(d.keepPinned)
 
 	var tuned time.Time

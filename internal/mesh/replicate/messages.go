@@ -21,6 +21,7 @@ var (
 	tellNews   = rpc.Method[news, newsReply]{Path: "/v1/mesh/news", Allow: rpc.MeshNodes, MaxBytes: maxMessage}
 	getSegment = rpc.Method[segmentRequest, segmentReply]{Path: "/v1/mesh/segment", Allow: rpc.MeshNodes, MaxBytes: maxMessage, Reserve: 2 << 20, Serial: true, Lends: true}
 	getPlan    = rpc.Method[planRequest, planReply]{Path: "/v1/mesh/plan", Allow: rpc.MeshNodes, Reserve: planPage}
+	getRemains = rpc.Method[[]chunk.Name, remainsReply]{Path: "/v1/mesh/remains", Allow: rpc.MeshNodes, Reserve: 8 << 20}
 )
 
 // Calls to the leader of this site.

@@ -110,6 +110,7 @@ func New(c Config) *Replicator {
 	doOpen.Handle(c.Mux, r.serveHere)
 	doImport.Handle(c.Mux, r.importSegment)
 	getPlan.Handle(c.Mux, r.servePlan)
+	getRemains.Handle(c.Mux, r.serveRemains)
 	passNews.Handle(c.Mux, directed(r, (*director).hear))
 	askReport.Handle(c.Mux, directed(r, (*director).report))
 	askHurry.Handle(c.Mux, directed(r, (*director).hurry))

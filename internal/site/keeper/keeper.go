@@ -123,6 +123,7 @@ func New(cfg Config) *Keeper {
 	k := &Keeper{Config: cfg, suspects: make(chan shard.Name, 1024), wake: make(chan struct{}, 1)}
 	Put.Handle(cfg.Mux, k.put)
 	Read.Handle(cfg.Mux, k.read)
+	Inspect.Handle(cfg.Mux, k.inspect)
 	ChangeDisk.Handle(cfg.Mux, k.changeDisk)
 	k.serveScrub()
 	k.serveReview()
@@ -162,8 +163,8 @@ func (k *Keeper) watch(n shard.Name) {
 }
 
 func (k *Keeper) read(ctx context.Context, req *ReadRequest) (*ReadReply, error) {
-	if self := k.Group.Self(); self.ID != req.Node {
-		return nil, rpc.Errorf(rpc.Unavailable, "node %s is not the member that was asked for", self.Name)
+	if err := k.isMeant(req); err != nil {
+		return nil, err
 	}
 	reply := &ReadReply{Answers: make([]Answer, len(req.Wants))}
 	readings := k.Shards.Read(ctx, req.Wants, req.Background)

@@ -7,10 +7,10 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
-	"syscall"
 
 	"github.com/meshvault/meshvault/internal/buffer"
 	"github.com/meshvault/meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/site/vfsutil"
 )
 
 const (
@@ -74,17 +74,24 @@ func (s *Store) Locate(n Name) (path string, offset int64, err error) {
 
 // Verify reads whole shards from the disk itself, and reports whether each is as it was stored.
 func (s *Store) Verify(ctx context.Context, shards []Held, background bool) (good []bool, err error) {
-	wants, failures := make([]Want, len(shards)), make([]error, len(shards))
-	largest := uint32(1)
+	wants := make([]Want, len(shards))
 	for i, h := range shards {
-		largest = max(largest, h.Size)
 		wants[i] = Want{Name: h.Name, Size: h.Size, Ranges: []pack.Range{{Length: h.Size}}}
 	}
-	good = make([]bool, len(shards))
+	return s.Inspect(ctx, wants, background)
+}
+
+// Inspect is Verify for the pages from the first of each want's ranges to the last.
+func (s *Store) Inspect(ctx context.Context, wants []Want, background bool) (good []bool, err error) {
+	largest := uint32(1)
+	for _, w := range wants {
+		largest = max(largest, w.Size)
+	}
+	good, failures := make([]bool, len(wants)), make([]error, len(wants))
 	checkers := min(max(checkAhead/int(largest), leastCheckers), mostCheckers)
 	s.readEach(ctx, wants, priority{background: background, checking: true}, checkers, func(i int, r Reading) {
 		good[i] = r.Good()
-		if errors.Is(r.Err, syscall.EMFILE) || errors.Is(r.Err, errClosed) {
+		if vfsutil.IsShortage(r.Err) || errors.Is(r.Err, errClosed) {
 			failures[i] = r.Err // It says nothing of the shard.
 		}
 		for _, b := range r.Buffers {

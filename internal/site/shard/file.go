@@ -10,10 +10,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/site/vfsutil"
 )
 
-// maxFailedReads bounds the search for bad sectors, each of which can take a disk seconds.
-const maxFailedReads = 64
+// A read that fails is repeated in steps of searchStep, and such a step page by page. That can take a disk
+// seconds for each, so once longestScratch pages in a row have failed, a step that fails counts as bad throughout.
+const searchStep, longestScratch = 16 * PageSize, 64
 
 // alignedBuffer returns size bytes that suit direct I/O, and the buffer to put back after them.
 func alignedBuffer(size int64) (data, whole []byte) {
@@ -94,25 +96,27 @@ func readAt(f vfs.File, buf []byte, offset int64, direct bool) (bad []int64, err
 	failures := 0
 	var read func(buf []byte, offset int64) error
 	read = func(buf []byte, offset int64) error {
-		n, err := 0, io.EOF
-		if failures < maxFailedReads {
-			n, err = f.ReadAt(buf, offset)
-		}
+		n, err := f.ReadAt(buf, offset)
 		switch {
 		case err == nil:
+			failures = 0
 			return nil
 		case direct && errors.Is(err, syscall.EINVAL) && setDirect(f, false):
 			direct = false
 			return read(buf, offset)
-		case isBadSector(err) && len(buf) > PageSize:
-			failures++
+		case vfsutil.IsDiskFault(err) && (len(buf) > searchStep || len(buf) > PageSize && failures < longestScratch):
 			direct = direct || setDirect(f, true) // The cache fails many pages together.
-			half := len(buf) / PageSize / 2 * PageSize
-			if err := read(buf[:half], offset); err != nil {
-				return err
+			step := PageSize
+			if len(buf) > searchStep {
+				step = searchStep
 			}
-			return read(buf[half:], offset+int64(half))
-		case isBadSector(err):
+			for at := 0; at < len(buf); at += step {
+				if err := read(buf[at:min(at+step, len(buf))], offset+int64(at)); err != nil {
+					return err
+				}
+			}
+			return nil
+		case vfsutil.IsDiskFault(err):
 			failures, n = failures+1, 0
 		case !errors.Is(err, io.EOF):
 			return err
@@ -125,9 +129,4 @@ func readAt(f vfs.File, buf []byte, offset int64, direct bool) (bad []int64, err
 	}
 	err = read(buf, offset)
 	return bad, err
-}
-
-// isBadSector reports whether a read failed on the medium, or on a file system's checksum.
-func isBadSector(err error) bool {
-	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, syscall.EILSEQ)
 }

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/meshvault/meshvault/internal/buffer"
 	"github.com/meshvault/meshvault/internal/format/pack"
 )
 
@@ -52,8 +53,8 @@ type Reading struct {
 	Buffers [][]byte `cbor:"-"`
 	// Gone says that there is no such shard.
 	Gone bool
-	// Rotten lists pages that failed their check, or that the disk can't read. Their
-	// bytes are in Parts all the same, or else zeros.
+	// Rotten lists pages that failed their check, or that the disk can't read. Their bytes are in
+	// Parts all the same, or else zeros. They may be right, since it may be their sums that have rotted.
 	Rotten []uint32
 	// Err says why nothing is certain.
 	Err error `cbor:"-"`
@@ -115,12 +116,16 @@ func (s *Store) follow(ctx context.Context, w Want, found *entry, p priority) Re
 	for {
 		var reading Reading
 		switch {
+		case found == nil && p.checking:
+			reading = s.readLegacy(ctx, Want{Name: w.Name, Size: w.Size, Ranges: []pack.Range{{Length: w.Size}}}, p)
 		case found == nil:
 			reading = s.readLegacy(ctx, w, p)
 		case found.Size != w.Size:
 			return Reading{Gone: true}
 		case w.whole():
 			reading = s.readWhole(ctx, w, found, p)
+		case p.checking && len(w.Ranges) > 0:
+			reading = s.checkPages(ctx, w, found.Home, p)
 		default:
 			reading = s.readParts(ctx, w, found, p)
 		}
@@ -231,16 +236,33 @@ func (s *Store) readRecord(ctx context.Context, w Want, at place, p priority) (R
 	start := at.Offset + dataOffset(w.Size)
 	data := x.cut(start, int64(w.Size))
 	reading := Reading{Parts: [][]byte{data}, Buffers: [][]byte{x.whole}}
-	if len(x.bad) > 0 && x.bad[0] < start {
-		// Without their sums, the pages that could be read are probably right. The first stands for the fault.
-		reading.Rotten = slices.Compact(append([]uint32{0}, badPages(x.bad, start, pack.Range{Length: w.Size})...))
-		return reading, x
-	}
 	reading.Rotten = w.Name.rottenPages(x.data[headerSize:], data)
 	if h, ok := decodeHeader(x.data, at); len(reading.Rotten) == 0 && (!ok || h.name != w.Name) {
 		reading.Rotten = []uint32{0} // Without its header, the record would be lost with the map.
 	}
 	return reading, x
+}
+
+// checkPages is readRecord for only the pages around some ranges, and returns no bytes.
+func (s *Store) checkPages(ctx context.Context, w Want, at place, p priority) (reading Reading) {
+	wanted, start := piece{ranges: w.Ranges}.span().pages(), at.Offset+dataOffset(w.Size)
+	wanted.to = min(wanted.to, int64(w.Size))
+	need := span{start + wanted.from, start + wanted.to}
+	front := span{at.Offset, start}
+	if wanted.from < directFrom { // It is quicker to read what lies between than to seek.
+		front.to = need.to
+	}
+	sums, err := s.fetch(ctx, at.Volume, front, p)
+	x := sums
+	if err == nil && front.to < need.to {
+		defer buffer.Put(sums.whole)
+		x, err = s.fetch(ctx, at.Volume, need, p)
+	}
+	if err != nil {
+		return failed(err)
+	}
+	defer buffer.Put(x.whole)
+	return Reading{Rotten: w.Name.rottenPagesFrom(int(wanted.from/PageSize), sums.data[headerSize:], x.cut(need.from, need.size()))}
 }
 
 // badPages returns the pages in a range of a shard that lie on bad pages of its

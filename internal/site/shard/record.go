@@ -124,9 +124,12 @@ func (n Name) sumPages(sums, data []byte) {
 }
 
 // rottenPages returns the pages of data that don't match their sums.
-func (n Name) rottenPages(sums, data []byte) (rotten []uint32) {
-	for i := range int(pages(int64(len(data)))) {
-		if n.pageSum(i, page(data, i)) != binary.LittleEndian.Uint32(sums[i*sumSize:]) {
+func (n Name) rottenPages(sums, data []byte) []uint32 { return n.rottenPagesFrom(0, sums, data) }
+
+// rottenPagesFrom is rottenPages for data that starts at a page of its shard. The sums are the whole shard's.
+func (n Name) rottenPagesFrom(first int, sums, data []byte) (rotten []uint32) {
+	for i := first; i < first+int(pages(int64(len(data)))); i++ {
+		if n.pageSum(i, page(data, i-first)) != binary.LittleEndian.Uint32(sums[i*sumSize:]) {
 			rotten = append(rotten, uint32(i))
 		}
 	}

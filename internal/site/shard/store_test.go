@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -156,22 +157,25 @@ func TestEveryFlippedByteAndEveryCutIsFound(t *testing.T) {
 type badSectors struct {
 	vfs.FS
 	bad func(path string, page int64) bool
+	// err is their error, if that is not EIO.
+	err error
 }
 
 type badFile struct {
 	vfs.File
 	bad func(page int64) bool
+	err error
 }
 
 func (b *badSectors) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
 	f, err := b.FS.Open(path, options...)
-	return badFile{f, func(page int64) bool { return strings.HasSuffix(path, volumeSuffix) && b.bad(path, page) }}, err
+	return badFile{f, func(page int64) bool { return strings.HasSuffix(path, volumeSuffix) && b.bad(path, page) }, cmp.Or[error](b.err, syscall.EIO)}, err
 }
 
 func (f badFile) ReadAt(buf []byte, offset int64) (int, error) {
 	for page := offset / PageSize; page < pages(offset+int64(len(buf))); page++ {
 		if f.bad(page) {
-			return 0, syscall.EIO
+			return 0, f.err
 		}
 	}
 	return f.File.ReadAt(buf, offset)
@@ -182,10 +186,14 @@ func TestABadSectorCostsOnlyItsPage(t *testing.T) {
 	n := start(t, fs)
 	name := n.put(40 * PageSize)
 	_, offset := n.locate(name)
-	for page, want := range map[int64]uint32{offset/PageSize + 17: 17, 0: 0} { // The second holds the sums.
+	var all []uint32
+	for page := range uint32(40) {
+		all = append(all, page)
+	}
+	for page, want := range map[int64][]uint32{offset/PageSize + 17: {17}, 0: all} { // The second holds the sums, without which all are in doubt.
 		fs.bad = func(_ string, p int64) bool { return p == page }
 		r := n.read(name)
-		if r.Err != nil || !slices.Equal(r.Rotten, []uint32{want}) || !slices.Equal(r.Parts[0][18*PageSize:], n.held[name][18*PageSize:]) {
+		if r.Err != nil || !slices.Equal(r.Rotten, want) || !slices.Equal(r.Parts[0][18*PageSize:], n.held[name][18*PageSize:]) {
 			t.Fatalf("rotten: %v (%v)", r.Rotten, r.Err)
 		}
 		n.touched()

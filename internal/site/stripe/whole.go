@@ -80,13 +80,14 @@ func (s *Stripes) readRemains(ctx context.Context, p *packtable.Pack) ([]byte, e
 		return nil, ctx.Err()
 	}
 
-	cipher, whole := s.Cipher(p.ID), restorePages(code, remains)
-	if cipher.Intact(whole) {
+	cipher := s.Cipher(p.ID)
+	whole, doubts := restorePages(code, remains)
+	if cipher.Settle(whole, doubts); cipher.Intact(whole) {
 		return whole, nil
 	}
 	// A shard that was wrong before its node summed it passes its own checks.
 	for without := range leavingOut(remains) {
-		if other := restorePages(code, without); cipher.Intact(other) {
+		if other, _ := restorePages(code, without); cipher.Intact(other) {
 			s.reportWrong(ctx, p, remains, other)
 			return other, nil
 		}
@@ -179,28 +180,6 @@ func (s *Stripes) isMember(id uint64) bool {
 		}
 	}
 	return false
-}
-
-func restorePages(code pack.Code, remains []fetched) []byte {
-	size := int(code.ShardSize())
-	whole := make([]byte, size*code.Data)
-	for at := 0; at < size; at += shard.PageSize {
-		end := min(at+shard.PageSize, size)
-		pages := make([][]byte, len(remains))
-		for i, f := range remains {
-			if _, rotten := slices.BinarySearch(f.rotten, uint32(at/shard.PageSize)); f.data != nil && !rotten {
-				pages[i] = f.data[at:end]
-			}
-		}
-		for i := range code.Data {
-			if pages[i] == nil && code.Rebuild(pages, i) != nil && remains[i].data != nil {
-				// Most of a rotten page is right, and the cipher will say which frames are.
-				copy(whole[i*size+at:], remains[i].data[at:end])
-			}
-			copy(whole[i*size+at:], pages[i])
-		}
-	}
-	return whole[:code.Size]
 }
 
 // reportWrong tells the table of the shards that differ from the pack.

@@ -1,0 +1,157 @@
+package replicate
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/wan"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/gate"
+	"github.com/meshvault/meshvault/internal/wait"
+)
+
+const (
+	// remainsBatch is how many chunks one request for remains names.
+	remainsBatch = 64
+	// Remains that did not complete a snapshot are asked for again after gleanEvery, and then ever more seldom.
+	gleanEvery, gleanAtLeast = 2 * time.Second, time.Hour
+)
+
+// remainsReply has as its bulk the blocks of those of the chunks that the site has.
+type remainsReply struct{ rpc.Bulk }
+
+func (r *Replicator) serveRemains(ctx context.Context, names *[]chunk.Name) (*remainsReply, error) {
+	if len(*names) > remainsBatch {
+		return nil, rpc.Errorf(rpc.Invalid, "ask for at most %d chunks at a time", remainsBatch)
+	}
+	encoded, err := r.Store.GetBlocks(ctx, *names)
+	return &remainsReply{rpc.Bulk{Parts: encoded}}, err
+}
+
+// gleaning is where the search for one snapshot's remains stands.
+type gleaning struct {
+	sites []string
+	due   time.Time
+	pause time.Duration
+}
+
+// followRemains mends the snapshots that are damaged here and that no site lists, from what
+// is left of them at the others. Plans and segments are of no use for that: they come whole or not at all.
+func (d *director) followRemains() {
+	var searches map[record.ID]gleaning
+	for began := time.Now(); d.Group.Rest(d.ctx, gleanEvery+wait.Times(restFactor, began, 10*time.Second)); {
+		began = time.Now()
+		d.mu.Lock()
+		parked := slices.Collect(d.queue.Parked())
+		d.mu.Unlock()
+		before := searches
+		searches = map[record.ID]gleaning{}
+		for _, t := range parked {
+			e, sites := d.remainsOf(t.ID)
+			if len(sites) == 0 {
+				continue
+			}
+			g := before[t.ID]
+			if !slices.Equal(g.sites, sites) {
+				g = gleaning{sites: sites}
+			}
+			if !time.Now().Before(g.due) {
+				whole, err := d.glean(e.Snapshot.Root, sites, int(g.pause/gleanEvery))
+				if whole {
+					d.mu.Lock()
+					d.queue.Wake(time.Now(), t)
+					d.mu.Unlock()
+					wait.Wake(d.wake)
+				} else if err != nil && d.ctx.Err() == nil {
+					d.Log.Warn("can't fetch what other sites have left of a damaged snapshot yet", "snapshot", t.ID.Short(), "error", err)
+				}
+				g.pause = min(g.pause*2+gleanEvery, gleanAtLeast)
+				g.due = time.Now().Add(g.pause)
+			}
+			searches[t.ID] = g
+		}
+	}
+}
+
+// remainsOf returns the sites in reach that keep the remains of a snapshot, if this site does too.
+func (d *director) remainsOf(id record.ID) (e catalog.Entry, sites []string) {
+	d.Group.Look(func(r kv.Reader) {
+		if d.Catalog.KeepsRemains(r, id) {
+			e, _ = d.Catalog.Lookup(r, id)
+		}
+	})
+	return e, slices.DeleteFunc(slices.Clone(e.Damaged), func(site string) bool {
+		p := d.peers.get(site)
+		return p == nil || !p.Reachable()
+	})
+}
+
+// glean stores whatever some sites have of what this one lacks of a tree, and reports whether that is whole now.
+func (d *director) glean(root chunk.Name, sites []string, turn int) (whole bool, failure error) {
+	for gained := true; gained; { // A manifest node that has come shows what lies under it.
+		gained = false
+		var lacking []chunk.Name
+		ask := func() {
+			for _, site := range sites {
+				before := len(lacking)
+				var err error
+				lacking, err = d.fetchRemains(site, turn, lacking)
+				gained, failure = gained || len(lacking) < before, cmp.Or(failure, err)
+			}
+			lacking = nil
+		}
+		proof, err := d.Gate.Check(d.ctx, gate.Check{Root: root, Found: func(item manifest.Item, held bool) error {
+			if !held {
+				if lacking = append(lacking, item.Name); len(lacking) == remainsBatch {
+					ask()
+				}
+			}
+			return nil
+		}})
+		if proof != nil || err != nil {
+			return proof != nil, err
+		}
+		ask()
+	}
+	return false, failure
+}
+
+// fetchRemains stores those of the chunks that a site has and this one lacks, and returns the others.
+func (d *director) fetchRemains(site string, turn int, names []chunk.Name) (rest []chunk.Name, err error) {
+	p, err := d.peers.named(site)
+	if err != nil || len(names) == 0 {
+		return names, err
+	}
+	reply, err := wan.Fetch(d.ctx, p.Link, wan.Transfer{Turn: turn, Patience: planTimeout}, getRemains, &names)
+	if err != nil {
+		return names, err
+	}
+	if _, plain, err := block.Measure(reply.Bytes()); err != nil || plain > len(names)*chunk.MaxSize {
+		return names, cmp.Or(err, rpc.Errorf(rpc.Invalid, "site %s sent more than it was asked for", site))
+	}
+	blocks, err := block.DecodeAll(reply.Bytes())
+	if err == nil {
+		blocks, err = d.Store.Lacking(d.ctx, blocks)
+	}
+	if err == nil {
+		err = d.Store.Write(d.ctx, blocks)
+	}
+	if err != nil {
+		return names, err
+	}
+	came := map[chunk.Name]bool{}
+	for _, b := range blocks {
+		for _, c := range b.Chunks {
+			came[c.Name] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(names), func(name chunk.Name) bool { return came[name] }), nil
+}

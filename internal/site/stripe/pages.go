@@ -1,0 +1,74 @@
+package stripe
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/meshvault/meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/site/shard"
+)
+
+// mostDoubted bounds the memory for the versions of pages in doubt, as a multiple of the pack's size.
+const mostDoubted = 4
+
+// restorePages puts a pack together from the pages that pass their checks. Where those are too few it goes
+// by the others, since most of a rotten page is right, and all of it if the rot is in its sum. It then
+// returns what else each such page may be, for the cipher to choose from.
+func restorePages(code pack.Code, remains []fetched) (whole []byte, doubts []pack.Doubt) {
+	size := int(code.ShardSize())
+	whole = make([]byte, size*code.Data)
+	room := mostDoubted * len(whole)
+	for at := 0; at < size; at += shard.PageSize {
+		end := min(at+shard.PageSize, size)
+		good, all := make([][]byte, len(remains)), make([][]byte, len(remains))
+		for i, f := range remains {
+			if f.data == nil {
+				continue
+			}
+			all[i] = f.data[at:end]
+			if _, rotten := slices.BinarySearch(f.rotten, uint32(at/shard.PageSize)); !rotten {
+				good[i] = all[i]
+			}
+		}
+		for i := range code.Data {
+			offset := i*size + at
+			if good[i] != nil || code.Rebuild(good, i) == nil {
+				copy(whole[offset:], good[i])
+				continue
+			}
+			versions := versionsOf(code, i, good, all, min(end-at, max(int(code.Size)-offset, 0)))
+			if len(versions) > 0 {
+				copy(whole[offset:], versions[0])
+			}
+			if len(versions) > 1 && room > 0 {
+				room -= len(versions) * len(versions[0])
+				doubts = append(doubts, pack.Doubt{Offset: offset, Versions: versions})
+			}
+		}
+	}
+	slices.SortFunc(doubts, func(a, b pack.Doubt) int { return cmp.Compare(a.Offset, b.Offset) })
+	return whole[:code.Size], doubts
+}
+
+// versionsOf returns what the first bytes of shard i's page may be: as they are, or as the
+// other shards have them, short of one that is in doubt. One on which two ways agree comes first.
+func versionsOf(code pack.Code, i int, good, all [][]byte, length int) (versions [][]byte) {
+	if all[i] != nil {
+		versions = append(versions, all[i][:length])
+	}
+	for without := range all {
+		others := slices.Clone(all)
+		others[i], others[without] = nil, nil
+		if without == i || good[without] != nil || code.Rebuild(others, i) != nil {
+			continue
+		}
+		version := others[i][:length]
+		if twin := slices.IndexFunc(versions, func(v []byte) bool { return bytes.Equal(v, version) }); twin >= 0 {
+			versions[0], versions[twin] = versions[twin], versions[0]
+		} else {
+			versions = append(versions, version)
+		}
+	}
+	return versions
+}

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package vfsutil
+
+var ownFaults []error
