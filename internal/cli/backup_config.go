@@ -28,10 +28,15 @@ var fileKeys = []string{"profile", "exclude-file", "iexclude-file", "files-from"
 // loadJobs reads a config file, and returns the jobs to run. A file without [[job]] is one job.
 // A list in the file adds to the command line. Any other value gives way to it, and a shared one to a job's.
 func (a *app) loadJobs(given *backupFlags, global *pflag.FlagSet, args []string) ([]*backupJob, error) {
-	var shared table
-	if err := config.ReadTOML(given.config, &shared); err != nil {
+	text, err := config.ReadText(given.config)
+	if err != nil {
 		return nil, err
 	}
+	var shared table
+	if err := config.DecodeTOML(given.config, text, &shared); err != nil {
+		return nil, err
+	}
+	order := readKeyOrder(text)
 	tables, err := splitJobs(shared, args)
 	for _, key := range slices.Sorted(maps.Keys(shared)) {
 		if global.Lookup(key) != nil {
@@ -44,7 +49,7 @@ func (a *app) loadJobs(given *backupFlags, global *pflag.FlagSet, args []string)
 	}
 	var jobs []*backupJob
 	for i, own := range tables {
-		job, err := a.readJob(own, shared, args)
+		job, err := a.readJob(section{own, order.job(i)}, section{shared, order.shared}, args)
 		if err == nil && slices.ContainsFunc(jobs, func(other *backupJob) bool { return other.name == job.name }) {
 			err = fmt.Errorf("another job is also called %s", job.name)
 		}
@@ -94,7 +99,7 @@ func splitJobs(file table, args []string) (jobs []table, err error) {
 	return jobs, nil
 }
 
-func (a *app) readJob(own, shared table, args []string) (*backupJob, error) {
+func (a *app) readJob(own, shared section, args []string) (*backupJob, error) {
 	job, set := &backupJob{args: args}, pflag.NewFlagSet("", pflag.ContinueOnError)
 	job.register(set)
 	for _, flag := range a.line.flags {
@@ -102,13 +107,13 @@ func (a *app) readJob(own, shared table, args []string) (*backupJob, error) {
 			_ = set.Set(flag.name, flag.value) // It has been parsed once.
 		}
 	}
-	for _, keys := range []table{own, shared} {
-		for _, key := range slices.Sorted(maps.Keys(keys)) {
+	for _, s := range []section{own, shared} {
+		for _, key := range s.lastFirst() { // since each list goes before those that have been set
 			if !slices.Contains(jobKeys, key) {
-				if err := setFromConfig(set, job.config, key, keys[key]); err != nil {
+				if err := setFromConfig(set, job.config, key, s.keys[key]); err != nil {
 					return nil, err
 				}
-			} else if err := job.setOwn(key, keys[key]); err != nil {
+			} else if err := job.setOwn(key, s.keys[key]); err != nil {
 				return nil, fmt.Errorf("key %q: %w", key, err)
 			}
 		}
@@ -117,7 +122,7 @@ func (a *app) readJob(own, shared table, args []string) (*backupJob, error) {
 		job.dataset = job.name
 	}
 	switch lists := len(job.globbed) + len(job.verbatim) + len(job.raw); {
-	case own["paths"] != nil && own["command"] != nil:
+	case own.keys["paths"] != nil && own.keys["command"] != nil:
 		return nil, errors.New("give paths or a command, not both")
 	case job.fromCommand && len(args) > 0 && a.line.mixed:
 		return nil, errCommandNeedsDashes
@@ -200,8 +205,12 @@ func setFlag(flag *pflag.Flag, values []string) error {
 		return errors.New("it is unknown: the keys are paths, command, before, after, and the options in backup --help " +
 			"without their dashes, of which profile, site and json go above the first [[job]]")
 	}
-	if list, ok := flag.Value.(pflag.SliceValue); ok {
+	if patterns, ok := flag.Value.(patternFlag); ok {
 		// The command line comes last, where a "!" pattern can cancel one from the file.
+		patterns.prepend(values)
+		return nil
+	}
+	if list, ok := flag.Value.(pflag.SliceValue); ok {
 		return list.Replace(append(values, list.GetSlice()...))
 	}
 	if len(values) != 1 {

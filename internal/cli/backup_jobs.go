@@ -8,7 +8,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"syscall"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/host/filter"
@@ -23,6 +22,9 @@ type backupJob struct {
 	args, paths   []string
 	before, after hook
 }
+
+// hookGrace is how long a command that is told to end may take.
+const hookGrace = 10 * time.Second
 
 // hook is a command and its arguments.
 type hook []string
@@ -126,10 +128,12 @@ func (a *app) runHook(ctx context.Context, job *backupJob, command hook, snapsho
 	if len(command) == 0 {
 		return nil
 	}
-	cmd := exec.CommandContext(ctx, command[0], command[1:]...)
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	cmd := exec.Command(command[0], command[1:]...)
 	cmd.Dir, _ = filepath.Split(job.config)
 	cmd.Env = append(os.Environ(), "MESHVAULT_JOB="+job.name, "MESHVAULT_SNAPSHOT="+snapshot)
-	cmd.Stdout, cmd.Stderr = a.stderr, a.stderr
-	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(syscall.SIGTERM) }, 10*time.Second
-	return cmd.Run()
+	cmd.Stdout, cmd.Stderr, cmd.WaitDelay = a.stderr, a.stderr, hookGrace
+	return runToEnd(ctx, cmd)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"os"
 	"path"
 	"path/filepath"
@@ -190,6 +191,7 @@ func (f *excludeFlags) register(set *pflag.FlagSet) {
 
 func (f *excludeFlags) exclusions(a *app, sources []backup.Source) (backup.Exclusions, error) {
 	e := backup.Exclusions{LargerThan: f.largerThan.bytes, OtherFileSystems: f.oneFileSystem}
+	e.Patterns.LeavesOut = true
 	if f.patterns.given() {
 		e.Patterns.Aliases, e.Patterns.Relative = otherNames(sources), func(pattern string) (string, error) { return fromHere(pattern, sources) }
 	}
@@ -210,6 +212,7 @@ func (f *excludeFlags) exclusions(a *app, sources []backup.Source) (backup.Exclu
 }
 
 // otherNames lets a pattern name a source by where it really lies, as well as by its path in the snapshot.
+// It doesn't where the snapshot has that place too: the pattern is then about what is stored there.
 func otherNames(sources []backup.Source) (aliases []filter.Alias) {
 	const mostSources = 1000 // A longer list is one of files, which have nothing below them to exclude.
 	for _, s := range sources[:min(len(sources), mostSources)] {
@@ -220,12 +223,36 @@ func otherNames(sources []backup.Source) (aliases []filter.Alias) {
 			aliases = append(aliases, filter.Alias{From: resolved, To: cmp.Or(s.As, s.Path)})
 		}
 	}
-	return aliases
+	if len(aliases) == 0 {
+		return nil
+	}
+	// stored is true for the sources that keep their paths, and false for the folders above them.
+	stored := map[string]bool{}
+	for _, s := range sources {
+		if s.As == "" {
+			for dir := range upFrom(s.Path) {
+				stored[dir] = stored[dir] || dir == s.Path
+			}
+		}
+	}
+	return slices.DeleteFunc(aliases, func(alias filter.Alias) bool {
+		_, leads := stored[alias.From]
+		return leads || slices.ContainsFunc(slices.Collect(upFrom(alias.From)), func(dir string) bool { return stored[dir] })
+	})
+}
+
+// upFrom yields a path, and the folders above it.
+func upFrom(path string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for yield(path) && filepath.Dir(path) != path {
+			path = filepath.Dir(path)
+		}
+	}
 }
 
 // fromHere makes a pattern such as ./cache absolute, as long as it then has to do with some source.
 func fromHere(pattern string, sources []backup.Source) (string, error) {
-	absolute, err := localpath.Abs(pattern)
+	absolute, err := filter.Absolute(pattern)
 	if err != nil {
 		return "", err
 	}
@@ -235,9 +262,6 @@ func fromHere(pattern string, sources []backup.Source) (string, error) {
 	}
 	if !slices.ContainsFunc(sources, func(s backup.Source) bool { return candidate.MayMatchBelow(s.Path) }) {
 		return "", fmt.Errorf("it means %s, which is in no source; write the whole path, or leave out ./ to match at any depth", absolute)
-	}
-	if strings.HasSuffix(pattern, "/") {
-		absolute += "/"
 	}
 	return absolute, nil
 }

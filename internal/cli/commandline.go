@@ -50,5 +50,5 @@ func readCommandLine(root *cobra.Command, args []string) (line commandLine, err 
 
 func takesMany(flag *pflag.Flag) bool {
 	_, isList := flag.Value.(pflag.SliceValue)
-	return isList || flag.Value.Type() == "count" || strings.HasPrefix(flag.Value.Type(), "stringTo")
+	return isList || flag.Value.Type() == "stringArray" || flag.Value.Type() == "count" || strings.HasPrefix(flag.Value.Type(), "stringTo")
 }

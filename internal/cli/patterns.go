@@ -2,40 +2,66 @@ package cli
 
 import (
 	"io"
+	"slices"
 
 	"github.com/spf13/pflag"
 
 	"github.com/meshvault/meshvault/internal/host/filter"
 )
 
-// patternFlags are restic's four ways to give one list of patterns.
-type patternFlags struct {
-	// The first of each pair minds case, and the second doesn't.
-	patterns, files [2][]string
+// patternFlags are restic's four ways to give one list of patterns. They
+// keep one order, since a pattern can cancel only those before it.
+type patternFlags struct{ values []patternValue }
+
+// patternValue is a pattern, or the name of a file of them.
+type patternValue struct {
+	text               string
+	isFile, ignoreCase bool
 }
+
+// patternFlag is one of the four.
+type patternFlag struct {
+	list               *patternFlags
+	isFile, ignoreCase bool
+}
+
+func (f patternFlag) Set(text string) error {
+	f.list.values = append(f.list.values, patternValue{text, f.isFile, f.ignoreCase})
+	return nil
+}
+
+// prepend puts values before all that any of the four has.
+func (f patternFlag) prepend(texts []string) {
+	values := make([]patternValue, len(texts))
+	for i, text := range texts {
+		values[i] = patternValue{text, f.isFile, f.ignoreCase}
+	}
+	f.list.values = slices.Concat(values, f.list.values)
+}
+
+func (patternFlag) String() string { return "" }
+func (patternFlag) Type() string   { return "stringArray" }
 
 // register adds --NAME, --iNAME, --NAME-file and --iNAME-file.
 func (p *patternFlags) register(flags *pflag.FlagSet, name, does string) {
-	flags.StringArrayVarP(&p.patterns[0], name, name[:1], nil, does+" this `pattern`")
-	flags.StringArrayVar(&p.patterns[1], "i"+name, nil, does+" this `pattern`, in either case")
-	flags.StringArrayVar(&p.files[0], name+"-file", nil, "read patterns for --"+name+" from this `file`")
-	flags.StringArrayVar(&p.files[1], "i"+name+"-file", nil, "read patterns for --i"+name+" from this `file`")
+	flags.VarP(patternFlag{list: p}, name, name[:1], does+" this `pattern`")
+	flags.Var(patternFlag{list: p, ignoreCase: true}, "i"+name, does+" this `pattern`, in either case")
+	flags.Var(patternFlag{list: p, isFile: true}, name+"-file", "read patterns for --"+name+" from this `file`")
+	flags.Var(patternFlag{list: p, isFile: true, ignoreCase: true}, "i"+name+"-file", "read patterns for --i"+name+" from this `file`")
 }
 
-func (p *patternFlags) addTo(a *app, list *filter.Patterns) error {
-	for i, ignoreCase := range []bool{false, true} {
-		if err := a.readLists(p.files[i], func(r io.Reader) error { return list.AddList(r, ignoreCase, a.warn) }); err != nil {
-			return err
+func (p *patternFlags) addTo(a *app, list *filter.Patterns) (err error) {
+	for _, v := range p.values {
+		if v.isFile {
+			err = a.readLists([]string{v.text}, func(r io.Reader) error { return list.AddList(r, v.ignoreCase, a.warn) })
+		} else {
+			err = list.Add(v.text, v.ignoreCase)
 		}
-		for _, pattern := range p.patterns[i] {
-			if err := list.Add(pattern, ignoreCase); err != nil {
-				return err
-			}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-func (p *patternFlags) given() bool {
-	return len(p.patterns[0])+len(p.patterns[1])+len(p.files[0])+len(p.files[1]) > 0
-}
+func (p *patternFlags) given() bool { return len(p.values) > 0 }

@@ -78,12 +78,8 @@ func (r *restoreRun) checkFlags(arg string) error {
 	// A pattern is relative to what is restored, but may also spell out its place in the snapshot or in the target.
 	_, folder, _ := strings.Cut(arg, ":")
 	target, _ := localpath.Abs(r.opts.Target) // If that fails, so will the restore.
-	for _, from := range []string{path.Join("/", folder), target} {
-		if len(from) > 1 {
-			r.opts.Filter.Include.Aliases = append(r.opts.Filter.Include.Aliases, filter.Alias{From: from})
-		}
-	}
-	r.opts.Filter.Exclude.Aliases = r.opts.Filter.Include.Aliases
+	r.opts.Filter.Include = filter.Patterns{Folder: path.Join("/", folder), Target: target}
+	r.opts.Filter.Exclude = filter.Patterns{Folder: path.Join("/", folder), Target: target, LeavesOut: true}
 	if err := cmp.Or(r.include.addTo(r.app, &r.opts.Filter.Include), r.exclude.addTo(r.app, &r.opts.Filter.Exclude)); err != nil {
 		return err
 	}

@@ -46,8 +46,13 @@ func ReadTOML(path string, v any) error {
 	if err != nil {
 		return err
 	}
+	return DecodeTOML(path, text, v)
+}
+
+// DecodeTOML is ReadTOML for a file whose text has been read.
+func DecodeTOML(path string, text []byte, v any) error {
 	text = bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")) // The decoder would keep it in a text of several lines.
-	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(v)
+	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(v)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := unknown.Errors[0].Position()
 		return fmt.Errorf("%s, line %d: unknown key %.100q", path, line, strings.Join(unknown.Errors[0].Key(), "."))

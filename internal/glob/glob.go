@@ -9,7 +9,6 @@ package glob
 import (
 	"errors"
 	"fmt"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -159,44 +158,6 @@ func (t term) cut(name string, fold bool) (string, bool) {
 	}
 	r, size := utf8.DecodeRuneInString(name)
 	return name[size:], size > 0 && r != '/' && t.set.has(r, fold)
-}
-
-// Files returns the local paths that match a pattern.
-func Files(pattern string) ([]string, error) {
-	p, err := Compile(filepath.ToSlash(filepath.Clean(pattern)))
-	if err != nil {
-		return nil, err
-	}
-	var paths []string
-	for _, terms := range p.choices {
-		found, err := filepath.Glob(filepath.FromSlash(widen(terms)))
-		if err != nil {
-			return nil, malformed(pattern, err)
-		}
-		for _, path := range found {
-			if match(terms, filepath.ToSlash(path), false) {
-				paths = append(paths, path)
-			}
-		}
-	}
-	return paths, nil
-}
-
-// widen returns a pattern for filepath.Glob that matches at least what terms do.
-func widen(terms []term) string {
-	plain := strings.NewReplacer("[", "?", `\`, "?")
-	var text strings.Builder
-	for _, t := range terms {
-		switch {
-		case t.star:
-			text.WriteByte('*')
-		case t.set != nil:
-			text.WriteByte('?')
-		default:
-			text.WriteString(plain.Replace(t.literal))
-		}
-	}
-	return text.String()
 }
 
 // Specificity tells how narrow p is: the length of the shortest name that it

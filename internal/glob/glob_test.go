@@ -81,8 +81,8 @@ func TestFiles(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	for pattern, want := range map[string]string{"./a[!1]": "a2", "{a1,b*}": "a1 b[1]", "?[[]1]": "b[1]"} {
-		if got, err := Files(filepath.FromSlash(pattern)); err != nil || strings.Join(got, " ") != want {
+	for pattern, want := range map[string]string{"./a[!1]": "./a2", "?*1*": "a1 b[1]", "?[[]1]": "b[1]"} {
+		if got, err := Files(filepath.FromSlash(pattern)); err != nil || strings.Join(got, " ") != filepath.FromSlash(want) {
 			t.Errorf("%q finds %q, %v", pattern, got, err)
 		}
 	}

@@ -46,13 +46,16 @@ func (c Cursor) Child(name string) Cursor {
 		switch s := &c.steps[i]; {
 		case s.kind == anyDepth, s.kind == end:
 			next.advance(i)
-		case s.fold && (s.name == lower || s.kind == wildcard && s.pattern.MatchLower(lower)),
-			!s.fold && (s.name == name || s.kind == wildcard && s.pattern.Match(name)):
+		case s.fold && (s.spelt(lower) || s.kind == wildcard && s.pattern.MatchLower(lower)),
+			!s.fold && (s.spelt(name) || s.kind == wildcard && s.pattern.Match(name)):
 			next.advance(i + 1)
 		}
 	}
 	return next
 }
+
+// spelt reports whether s matches a name by being written like it.
+func (s *step) spelt(name string) bool { return s.name == name && (s.kind == literal || s.chooses) }
 
 // AsFolder returns c for an entry that has turned out to be a folder.
 func (c Cursor) AsFolder() Cursor {

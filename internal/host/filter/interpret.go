@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"strings"
 
+	"github.com/meshvault/meshvault/internal/glob"
 	"github.com/meshvault/meshvault/internal/host/localpath"
 )
 
@@ -33,36 +34,89 @@ var windowsPath = regexp.MustCompile(`^[A-Za-z]:\\|[^\\]\\([A-Za-wyz]|x[^0-9a-f]
 // variable finds what can only be meant as a variable, unlike $RECYCLE.BIN and Outer$Inner.class.
 var variable = regexp.MustCompile(`\$\{(\w+)\}|^\$([A-Za-z_]\w*)$`)
 
-// interpret does to a pattern what the shell would have done: it expands ~ and
-// variables, and makes one that begins with . or .. absolute.
-func (p *Patterns) interpret(text string) (string, error) {
+// systemdEscape finds the \x2d in a name, and skips other escapes.
+var systemdEscape = regexp.MustCompile(`\\x[0-9a-f]{2}|\\.`)
+
+func checkForMistakes(text string) error {
 	for _, m := range mistakes {
 		if m.form.MatchString(text) {
-			return "", errors.New(m.advice)
+			return errors.New(m.advice)
 		}
 	}
 	if runtime.GOOS != "windows" && windowsPath.MatchString(text) {
-		return "", errors.New(`write / between folders, or \\ for a name that has a backslash`)
+		return errors.New(`write / between folders, or \\ for a name that has a backslash`)
 	}
-	text, err := ExpandPath(text)
-	if err != nil {
-		return "", err
+	return nil
+}
+
+// meaning is a way to read a pattern. A local one is about this machine alone, and counts only inside Target.
+type meaning struct {
+	text  string
+	local bool
+}
+
+// interpret does to a pattern what the shell would have done: it expands ~ and
+// variables, and makes one that begins with . or .. absolute.
+func (p *Patterns) interpret(text string) (meanings []meaning, err error) {
+	if text, err = expandPattern(text); err != nil || text == "" {
+		return nil, err
 	}
-	names := strings.Split(filepath.ToSlash(text), "/")
-	switch first := names[0]; {
+	switch first, _, _ := strings.Cut(filepath.ToSlash(text), "/"); {
 	case first != "." && first != "..":
-		return text, nil
 	case p.Relative != nil:
-		return p.Relative(text)
+		if text, err = p.Relative(text); err != nil {
+			return nil, err
+		}
 	case first == "..":
-		return "", errors.New("nothing lies above the snapshot's folder")
+		return nil, errors.New("nothing lies above the snapshot's folder")
+	default:
+		if local, err := Absolute(text); err == nil && p.Target != "" {
+			meanings = append(meanings, meaning{local, true})
+		}
+		text = "/" + text
 	}
-	return "/" + text, nil
+	for _, spelling := range p.spellings(text) {
+		meanings = append(meanings, meaning{text: spelling})
+	}
+	return meanings, nil
+}
+
+// Absolute makes a pattern that begins with . or .. absolute. The working folder's name stays plain text.
+func Absolute(pattern string) (string, error) {
+	names := strings.Split(filepath.ToSlash(pattern), "/")
+	way := 1
+	for i, name := range names {
+		if name == ".." {
+			way = i + 1
+		}
+	}
+	dir, err := localpath.Abs(strings.Join(names[:way], "/"))
+	if err != nil || way == len(names) {
+		return glob.Quote(dir), err
+	}
+	return strings.TrimSuffix(glob.Quote(dir), "/") + "/" + strings.Join(names[way:], "/"), nil
 }
 
 // ExpandPath expands a leading ~, and the variables in a path that no shell has seen.
 // One that is not set is an error: without it, $SCRATCH/* would be /*.
-func ExpandPath(text string) (expanded string, err error) {
+func ExpandPath(text string) (string, error) {
+	return expand(text, func(home string) string { return home })
+}
+
+// expandPattern is ExpandPath for a pattern, in which the home folder's name stays plain text, as \x2d does.
+func expandPattern(text string) (string, error) {
+	if runtime.GOOS != "windows" {
+		text = systemdEscape.ReplaceAllStringFunc(text, func(escape string) string {
+			if len(escape) == len(`\x2d`) && escape[1] == 'x' {
+				return `\` + escape
+			}
+			return escape
+		})
+	}
+	return expand(text, glob.Quote)
+}
+
+func expand(text string, spellHome func(string) string) (expanded string, err error) {
 	names := strings.Split(text, "/")
 	for i := range names {
 		names[i] = variable.ReplaceAllStringFunc(names[i], func(written string) string {
@@ -77,5 +131,5 @@ func ExpandPath(text string) (expanded string, err error) {
 	if err != nil {
 		return "", err
 	}
-	return localpath.ExpandHome(strings.Join(names, "/"))
+	return localpath.ExpandHome(strings.Join(names, "/"), spellHome)
 }

@@ -106,22 +106,45 @@ func GlobbedPaths(r io.Reader) ([]string, error) {
 	return paths, nil
 }
 
-// Glob returns the paths that text stands for in a shell, or else text itself. If it
-// is written in a file, a relative one is taken from that file's folder.
+// Glob returns the paths that text stands for in a shell, and the one that is spelt like it, if that exists. As in
+// the shell, a choice in braces that matches nothing is returned as it is, so that the backup reports it
+// as missing. If text is written in a file, a relative path is taken from that file's folder.
 func Glob(file, text string) ([]string, error) {
-	if _, err := os.Lstat(localpath.Beside(file, text)); err == nil {
-		return []string{localpath.Beside(file, text)}, nil
+	var paths, missing []string
+	choices, err := glob.Expand(text)
+	for _, choice := range slices.DeleteFunc(choices, func(choice string) bool { return choice == "" }) {
+		found, plain, failed := globChoice(file, choice)
+		if paths, err = append(paths, found...), cmp.Or(err, failed); len(found) == 0 {
+			missing = append(missing, plain)
+		}
 	}
-	text, err := ExpandPath(text)
+	if literal := localpath.Beside(file, text); !slices.Contains(paths, literal) && exists(literal) {
+		if len(paths) == 0 { // It is just a name.
+			return []string{literal}, nil
+		}
+		paths = append(paths, literal)
+	}
+	return append(paths, missing...), err
+}
+
+// globChoice returns what a text without braces matches, and the path that it is without wildcards.
+func globChoice(file, text string) (found []string, plain string, err error) {
+	pattern, err := expandPattern(text)
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
-	text = localpath.Beside(file, text)
-	found, err := glob.Files(text)
-	if len(found) == 0 {
-		found = []string{text}
+	plain, _ = ExpandPath(text)
+	plain = localpath.Beside(file, plain)
+	found, err = glob.Files(localpath.Beside(glob.Quote(file), pattern))
+	if !slices.Contains(found, plain) && exists(plain) {
+		return append(found, plain), plain, nil
 	}
-	return found, err
+	return found, plain, err
+}
+
+func exists(path string) bool {
+	_, err := os.Lstat(path)
+	return err == nil
 }
 
 // VerbatimPaths reads a list of paths, one a line, exactly as they are written.

@@ -19,10 +19,16 @@ import (
 // "**" stands for any number of components. It may start anywhere in a path
 // unless it begins with "/". Matching a folder matches everything below it. A
 // pattern that begins with "!" cancels a match by an earlier one. One that
-// ends in "/" matches only folders. A pattern also matches the name that is spelt just like it, so a list may hold literal names.
+// ends in "/" or "/**" matches only folders. One that chooses also matches the name that is spelt
+// just like it, so a list of files to restore may hold literal names. One that leaves out does not.
 //
 // The zero value matches nothing.
 type Patterns struct {
+	// LeavesOut says that a match leaves a path out, so that it is the "!" patterns that choose.
+	LeavesOut bool
+	// Folder and Target, if set, are the absolute paths that the root stands for in a
+	// snapshot and on this machine. A pattern may spell out either.
+	Folder, Target string
 	// Relative returns the absolute path that a pattern such as ./x or ../x means.
 	// Without it, "." is the root.
 	Relative func(pattern string) (string, error)
@@ -37,13 +43,10 @@ type Patterns struct {
 	given  []*given
 }
 
-// Alias says that what lies at the absolute path From is matched at To.
-type Alias struct{ From, To string }
-
 // given is a pattern as it was written.
 type given struct {
-	text          string
-	negated, fold bool
+	text                   string
+	negated, fold, chooses bool
 	// used is set once a Selector has met a path that it includes.
 	used bool
 }
@@ -52,7 +55,7 @@ type stepKind uint8
 
 const (
 	literal  stepKind = iota // one component, equal to text
-	wildcard                 // one component that matches pattern, or equals text
+	wildcard                 // one component that matches pattern
 	anyDepth                 // any number of components
 	folder                   // no component, but the one before must be a folder
 	end                      // the end of a pattern
@@ -74,7 +77,7 @@ func (p *Patterns) Add(pattern string, ignoreCase bool) error {
 	if text == "" {
 		return nil
 	}
-	text, err := p.interpret(text)
+	err := checkForMistakes(text)
 	if err == nil && negated && p.Empty() {
 		err = errors.New(`a leading ! cancels an earlier pattern, and there is none; write \! for a name that begins with one`)
 	}
@@ -85,64 +88,76 @@ func (p *Patterns) Add(pattern string, ignoreCase bool) error {
 	if err != nil {
 		return err
 	}
-	g := &given{text: pattern, negated: negated, fold: ignoreCase}
+	g := &given{text: pattern, negated: negated, fold: ignoreCase, chooses: p.LeavesOut == negated}
 	p.given = append(p.given, g)
-	if !slices.Contains(choices, text) {
+	if g.chooses && !slices.Contains(choices, text) {
 		choices = append(choices, text) // for a name with braces in it
 	}
 	for _, choice := range choices {
-		for _, spelling := range p.spellings(choice) {
-			if err := p.add(g, spelling); err != nil {
+		meanings, err := p.interpret(choice)
+		if err != nil {
+			return fmt.Errorf("pattern %.300q: %w", pattern, err)
+		}
+		for _, meaning := range meanings {
+			steps, err := compile(g, meaning.text)
+			if err != nil {
 				return err
+			}
+			if meaning.local {
+				p.addRests(steps, p.Target)
+			} else {
+				p.push(steps)
+				p.addBelowRoot(steps)
 			}
 		}
 	}
 	return nil
 }
 
-// spellings returns a pattern, and what the aliases make of it.
-func (p *Patterns) spellings(text string) []string {
-	if text == "" {
-		return nil
-	}
-	all := []string{text}
-	for _, alias := range p.Aliases {
-		if below, ok := strings.CutPrefix(text, strings.TrimSuffix(alias.From, "/")+"/"); ok && below != "" {
-			all = append(all, alias.To+"/"+below)
-		}
-	}
-	return all
-}
-
-// add appends a pattern whose braces have been expanded.
-func (p *Patterns) add(g *given, text string) (err error) {
+// compile returns the steps of a pattern whose braces have been expanded, without its end.
+func compile(g *given, text string) (steps []step, err error) {
 	if g.fold {
 		text = strings.ToLower(text)
 	}
-	var steps []step
 	if !filepath.IsAbs(text) && !strings.HasPrefix(filepath.ToSlash(text), "/") {
 		steps = append(steps, step{given: g, kind: anyDepth})
 	}
 	begun := false
-	for _, part := range Components(text) {
+	parts := Components(text)
+	if len(parts) == 0 { // the root, with all in it
+		return []step{{given: g, kind: anyDepth}}, nil
+	}
+	for _, part := range parts {
 		s := step{given: g, name: part, begun: begun}
 		if part == "**" {
 			s.kind = anyDepth
 		} else if glob.HasMeta(part) {
 			s.kind = wildcard
 			if s.pattern, err = glob.Compile(part); err != nil {
-				return err
+				return nil, err
 			}
 		}
 		steps = append(steps, s)
 		begun = begun || s.kind != anyDepth
 	}
-	if len(steps) > 0 && os.IsPathSeparator(text[len(text)-1]) {
+	if os.IsPathSeparator(text[len(text)-1]) {
 		steps = append(steps, step{given: g, kind: folder, begun: begun})
+	}
+	return steps, nil
+}
+
+// push appends a pattern's steps. A final "**" becomes a final slash: it asks for
+// a folder before it, and a folder's match covers what is below anyway.
+func (p *Patterns) push(steps []step) {
+	g, n := steps[0].given, len(steps)
+	for n > 0 && (steps[n-1].kind == anyDepth || steps[n-1].kind == folder) {
+		n--
+	}
+	if n > 0 && n < len(steps) {
+		steps = append(steps[:n:n], step{given: g, kind: folder, begun: true})
 	}
 	p.starts = append(p.starts, len(p.steps))
 	p.steps = append(append(p.steps, steps...), step{given: g, kind: end})
-	return nil
 }
 
 // Empty reports whether there are no patterns.

@@ -64,8 +64,8 @@ func Beside(file, path string) string {
 // home finds ~/ and ~name/, but not the ~* and ~$* that stand for editors' spare files.
 var home = regexp.MustCompile(`^~([\w.@-]*)(/|$)`)
 
-// ExpandHome replaces a leading ~ or ~name by that user's home folder.
-func ExpandHome(path string) (string, error) {
+// ExpandHome replaces a leading ~ or ~name by that user's home folder, as spell writes it.
+func ExpandHome(path string, spell func(string) string) (string, error) {
 	found := home.FindStringSubmatch(path)
 	if found == nil {
 		return path, nil
@@ -80,5 +80,5 @@ func ExpandHome(path string) (string, error) {
 	case dir == "":
 		return "", fmt.Errorf("~%s has no home folder on this machine; write the whole path", name)
 	}
-	return strings.TrimSuffix(dir, "/") + path[1+len(name):], nil
+	return spell(strings.TrimSuffix(dir, "/")) + path[1+len(name):], nil
 }
