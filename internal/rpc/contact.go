@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -44,6 +45,20 @@ func (c *Client) Heard(addr string) time.Time {
 		return c.made.Add(time.Duration(since))
 	}
 	return time.Time{}
+}
+
+// Received returns when a WAN client's connections last received anything, or zero. Unlike
+// Heard, it counts what the kernel keeps back from a Quiet client until it has a whole batch.
+func (c *Client) Received() (last time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for addr, m := range c.multiplexed {
+		m.mu.Lock()
+		socket := m.socket
+		m.mu.Unlock()
+		last = slices.MaxFunc([]time.Time{last, c.Heard(addr), lastReceived(socket)}, time.Time.Compare)
+	}
+	return last
 }
 
 // Trace follows one call that is not between sites. Its functions must not block.

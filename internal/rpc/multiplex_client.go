@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -33,6 +34,8 @@ type multiplexed struct {
 	unsent []unsentFrame
 	// open says that it has connected, and closing that it ends with its last call.
 	open, closing bool
+	// socket is nil until it has connected.
+	socket net.Conn
 }
 
 type unsentFrame struct {
@@ -141,6 +144,9 @@ func (c *Client) runMultiplexed(addr string, m *multiplexed) error {
 		return err
 	}
 	context.AfterFunc(m.life, func() { _ = conn.Close() })
+	m.mu.Lock()
+	m.socket = conn.socket.Conn
+	m.mu.Unlock()
 	go func() { m.end(m.readAnswers(conn)) }()
 	if !c.options.Quiet {
 		go c.keepAlive(addr, m)

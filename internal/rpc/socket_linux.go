@@ -44,6 +44,16 @@ func roundTrips(c net.Conn) (least, lately time.Duration) {
 	return least, lately
 }
 
+// lastReceived returns when the kernel last took data of a connection in, or zero.
+func lastReceived(c net.Conn) (last time.Time) {
+	control(c, func(socket uintptr) {
+		if info, ok := tcpOption[unix.TCPInfo](socket, unix.TCP_INFO); ok {
+			last = time.Now().Add(-time.Duration(info.Last_data_recv) * time.Millisecond)
+		}
+	})
+	return last
+}
+
 // descriptorLimit returns how many files and sockets the process may have open.
 func descriptorLimit() int {
 	var limit unix.Rlimit

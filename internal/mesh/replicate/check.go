@@ -196,15 +196,17 @@ func (c *check) settle() (*settleResult, error) {
 func (d *director) plan(ctx context.Context, v *view, reserved bool) error {
 	from, worker := source{Site: v.holders[0].site, Turn: v.turn}, d.anyNode(v.spread)
 	order := &planOrder{Snapshot: v.ID, Root: v.Snapshot.Root, Base: v.base.Snapshot.Root, From: from, Reserved: reserved}
+	began := time.Now()
 	result, err := consensus.CallMember(ctx, d.Group, d.Client, worker, doPlan, order)
 	if err != nil {
 		return err
 	}
-	if result.Failure != nil {
-		return result.Failure
-	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if result.Failure != nil {
+		d.queue.Link(from.Site).Failed(began, time.Now())
+		return result.Failure
+	}
 	d.meter(from.Site).total += int64(result.Moved)
 	return nil
 }
@@ -218,9 +220,16 @@ func (r *Replicator) FetchManifest(ctx context.Context, id record.ID) error {
 	if d == nil {
 		return err
 	}
-	for v := d.look(id, 0); len(v.holders) > 0 && err != nil && ctx.Err() == nil; v.holders = v.holders[1:] {
-		d.chooseBases(&v)
-		err = d.plan(ctx, &v, true)
+	for turn, again := 0, true; again; turn++ {
+		began := time.Now()
+		for v := d.look(id, 0); len(v.holders) > 0 && err != nil && ctx.Err() == nil; v.holders = v.holders[1:] {
+			v.turn = turn
+			d.chooseBases(&v)
+			err = d.plan(ctx, &v, true)
+		}
+		// A holder may only have needed longer to begin.
+		stall := schedule.StallTime(turn)
+		again = err != nil && time.Since(began) >= stall && stall < planTimeout
 	}
 	return err
 }

@@ -32,6 +32,8 @@ type attempt struct {
 	// names are those that it has claimed, and transfers those that rely on it.
 	names     []chunk.Name
 	transfers []*schedule.Transfer
+	// doubtful says that its link has stalled. It then claims nothing, so that no other snapshot waits for it.
+	doubtful bool
 	// staged is since when it has been in an open pack. demanded says that a check waits for it.
 	staged   time.Time
 	demanded bool
@@ -66,7 +68,9 @@ func (c *claims) claim(a *attempt, t *schedule.Transfer, names []chunk.Name) (ta
 	for i, name := range names {
 		switch other := c.byName[name]; other {
 		case nil:
-			c.byName[name] = a
+			if !a.doubtful {
+				c.byName[name] = a
+			}
 		case a:
 		default:
 			if taken == nil {

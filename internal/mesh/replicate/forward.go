@@ -7,6 +7,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/segment"
+	"github.com/meshvault/meshvault/internal/mesh/schedule"
 	"github.com/meshvault/meshvault/internal/mesh/wan"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
@@ -60,11 +61,13 @@ func (r *Replicator) importSegment(ctx context.Context, o *importOrder) (*segmen
 	if !p.Reachable() {
 		return nil, rpc.Errorf(rpc.Busy, "node %s can't reach site %s", r.Group.Self().Name, p.site)
 	}
-	if reply := p.pushReceiver.take(ctx, o); reply != nil {
-		return reply, nil
-	}
-	o.Request.PushRate = o.From.PushRate
-	return wan.Fetch(ctx, p.Link, wan.Transfer{Size: o.Size, Patience: o.Patience}, getSegment, &o.Request)
+	return wan.Watch(ctx, p.Link, schedule.StallTime(o.From.Turn), func(ctx context.Context) (*segmentReply, error) {
+		if reply := p.pushReceiver.take(ctx, o); reply != nil {
+			return reply, nil
+		}
+		o.Request.PushRate = o.From.PushRate
+		return wan.Fetch(ctx, p.Link, wan.Transfer{Size: o.Size, Patience: o.Patience}, getSegment, &o.Request)
+	})
 }
 
 // export answers another site's request with the help of the node that announced

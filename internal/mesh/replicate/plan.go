@@ -10,6 +10,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/format/segment"
+	"github.com/meshvault/meshvault/internal/mesh/schedule"
 	"github.com/meshvault/meshvault/internal/mesh/wan"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -150,7 +151,9 @@ func (r *Replicator) fetchPlan(ctx context.Context, o *planOrder) (*fetchResult,
 	}
 	result := &fetchResult{}
 	for req := (planRequest{Snapshot: o.Snapshot, Root: o.Root, Base: o.Base}); ; {
-		page, err := wan.Fetch(ctx, p.Link, wan.Transfer{Turn: o.From.Turn, Patience: planTimeout}, getPlan, &req)
+		page, err := wan.Watch(ctx, p.Link, schedule.StallTime(o.From.Turn), func(ctx context.Context) (*planReply, error) {
+			return wan.Fetch(ctx, p.Link, wan.Transfer{Turn: o.From.Turn, Patience: planTimeout}, getPlan, &req)
+		})
 		if err != nil {
 			return failed(err), nil
 		}

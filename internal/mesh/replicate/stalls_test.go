@@ -173,3 +173,21 @@ func TestALeaderThatAloneCannotReachTheOtherSiteGivesWay(t *testing.T) {
 	b.Eventually("another node to lead", func() bool { return b.Leader().Name != cutOff })
 	arrives(b, a.Save(ofHost("second", noise(2, 1))))
 }
+
+func TestARequestThatHangsMovesToAnotherHolder(t *testing.T) {
+	m, sites := start(t, 3)
+	a, b, c := sites[0], sites[1], sites[2]
+	hung := make(chan struct{}, 1)
+	a.Intercept(func(ctx context.Context, call rpc.Request, handle func() error) error {
+		if (call.Path == planPath || call.Path == segmentPath) && rpc.Caller(ctx).Site == "c" {
+			wait.Wake(hung)
+			return pause(ctx)
+		}
+		return handle()
+	})
+	m.Cut(b.Site, a.Site, c.Site)
+	snap := a.Save(ofHost("h", noise(1, 4)))
+	<-hung
+	m.Heal()
+	arrives(c, snap)
+}

@@ -32,6 +32,7 @@ type view struct {
 }
 
 // look returns the view of a snapshot. After each failure it turns to another holder, and then to other nodes.
+// It passes over holders whose links have stalled.
 func (d *director) look(id record.ID, failures int) (v view) {
 	d.Group.Look(func(r kv.Reader) { v.Entry, _ = d.Catalog.Lookup(r, id) })
 	for _, site := range v.Holders {
@@ -45,10 +46,13 @@ func (d *director) look(id record.ID, failures int) (v view) {
 		return cmp.Compare(d.queue.Link(a.site).Soonest(now, usualPlan), d.queue.Link(b.site).Soonest(now, usualPlan))
 	})
 	v.slow = len(v.holders) > 0 && d.queue.VerySlow(now, d.queue.Link(v.holders[0].site), usualPlan)
-	d.mu.Unlock()
 	if n := len(v.holders); n > 0 {
 		v.holders = slices.Concat(v.holders[failures%n:], v.holders[:failures%n])
 	}
+	if i := slices.IndexFunc(v.holders, func(p *peer) bool { return !d.queue.Link(p.site).Stalled(now) }); i > 0 {
+		v.holders = slices.Concat(v.holders[i:], v.holders[:i])
+	}
+	d.mu.Unlock()
 	v.turn = failures / max(len(v.holders), 1)
 	v.spread = spreadOf(id) + v.turn
 	return v

@@ -195,13 +195,16 @@ func (s *Scheduler) anotherHasRoom(now time.Time, seg *Segment, l *Link) bool {
 	own := min(l.arrival(now, l.waiting.upTo(running)), shortQueue)
 	return slices.ContainsFunc(seg.sources, func(from source) bool {
 		other := from.link
-		return other != l && !from.left && other.usable(now) && other.arrival(now, other.waiting.upTo(running)+int64(seg.Size)) < own
+		return other != l && !from.left && other.flows(now) && other.arrival(now, other.waiting.upTo(running)+int64(seg.Size)) < own
 	})
 }
 
 // soonerElsewhere reports whether another link would deliver the segment before l even if it took
 // all else that waits for it first, so that the links end together, or if l is very slow beside it.
 func (s *Scheduler) soonerElsewhere(now time.Time, seg *Segment, l *Link) bool {
+	if l.Stalled(now) && seg.flowsElsewhere(now) {
+		return true
+	}
 	recalled := seg.source(l).recalled
 	if len(l.flying) == 0 && now.Sub(l.started) >= probeEvery && !recalled {
 		return false
@@ -210,7 +213,7 @@ func (s *Scheduler) soonerElsewhere(now time.Time, seg *Segment, l *Link) bool {
 	own := l.arrival(now, size)
 	return slices.ContainsFunc(seg.sources, func(from source) bool {
 		other := from.link
-		if other == l || from.Coming && !now.Before(from.Due) || from.recalled || !other.usable(now) {
+		if other == l || from.Coming && !now.Before(from.Due) || from.recalled || !other.flows(now) {
 			return false
 		}
 		return recalled || other.arrival(now, int64(float64(other.waiting.upTo(seg.class))*float64(size)/float64(seg.Size))) < own
@@ -223,7 +226,7 @@ func (s *Scheduler) soonerElsewhere(now time.Time, seg *Segment, l *Link) bool {
 func farSooner(now time.Time, seg *Segment, l *Link, ahead, size int64) bool {
 	return slices.ContainsFunc(seg.sources, func(from source) bool {
 		other := from.link
-		if other == l || from.Coming || from.recalled || !other.usable(now) {
+		if other == l || from.Coming || from.recalled || !other.flows(now) {
 			return false
 		}
 		theirRate := min(other.progress(now), cmp.Or(other.rate, other.best))

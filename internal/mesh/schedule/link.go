@@ -61,7 +61,9 @@ type Link struct {
 	recent    []reading // oldest first
 	// started is when it last began a segment, and busySince when it last did after a rest.
 	started, busySince, restUntil time.Time
-	limit                         allowance
+	// stalled is when a request last failed after a long wait, unless something has arrived since.
+	stalled time.Time
+	limit   allowance
 }
 
 // reading is how much a link had delivered at a moment.
@@ -278,7 +280,7 @@ func (l *Link) deliver(now time.Time, f flight, moved int, overhead time.Duratio
 		return
 	}
 	l.delivered += int64(moved)
-	l.failing = false
+	l.failing, l.stalled = false, time.Time{}
 	l.overhead += (overhead - l.overhead) / 8
 	l.recent = append(l.recent, reading{now, l.delivered})
 	for len(l.recent) > 1 && now.Sub(l.recent[1].at) >= sampleTrips*l.roundTrip() {

@@ -271,6 +271,7 @@ func (s *Scheduler) Retry(now time.Time, seg *Segment) {
 		seg.Failures++
 		if l != nil {
 			l.restUntil, l.failing = now.Add(restAfterFailure), true
+			l.Failed(seg.flight.at, now)
 		}
 	}
 	t := seg.Transfer

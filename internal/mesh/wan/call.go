@@ -2,6 +2,7 @@ package wan
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -52,7 +53,7 @@ func Fetch[Req, Resp any](ctx context.Context, l *Link, t Transfer, m rpc.Method
 		if code == rpc.Unavailable && replaced && call.Err() == nil {
 			continue
 		}
-		if (code == rpc.Unavailable || code == rpc.Internal) && ctx.Err() == nil {
+		if (code == rpc.Unavailable || code == rpc.Internal) && (ctx.Err() == nil || errors.Is(context.Cause(ctx), ErrStalled)) {
 			l.blame(to)
 		}
 		return reply, err
