@@ -32,7 +32,8 @@ import (
 //	headroom/     space set aside for the day that something else fills the disk
 const (
 	// Format 1 has a file for each shard. Its program must refuse a folder with volumes, which it would take for empty.
-	dataFormat, oldestFormat = 2, 1
+	// That of format 2 must refuse a log and a catalog with entries that it does not know.
+	dataFormat, oldestFormat = 3, 1
 
 	lockFile     = "lock"
 	ownerFile    = "owner.json"

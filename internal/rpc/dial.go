@@ -86,7 +86,11 @@ func (c *Client) handshake(ctx context.Context, addr string, tcp net.Conn) (*con
 	}
 	switch {
 	case client.ConnectionState().NegotiatedProtocol != config.NextProtos[0]:
-		return nil, versionError(addr, "another version", "this program", protocolVersion)
+		err := versionError(addr, "another version", "this program", protocolVersion)
+		if local := c.options.Local; local != nil {
+			local.warnOfVersion(err)
+		}
+		return nil, err
 	case c.options.Purpose != Purpose{}:
 		return secure, secure.writeFrame(purposeFrame, c.options.Purpose.label(), nil)
 	}

@@ -8,7 +8,7 @@ import (
 
 // protocolVersion rises with every release that changes a message. Programs of
 // different versions refuse each other's calls before decoding any of them.
-const protocolVersion = "2"
+const protocolVersion = "3"
 
 // ErrVersion is wrapped by the error of a call to a node of another protocol version.
 var ErrVersion = errors.New("upgrade the older of the two")
@@ -22,6 +22,10 @@ func versionError(addr, nodes, caller, callers string) error {
 
 func (m *Mux) refuseVersion(caller trust.Identity, theirs string) error {
 	err := versionError(m.addr, "version "+protocolVersion, caller.String(), theirs)
-	m.versionWarnings.Do(func() { m.log.Warn("refused a call from another version", "error", err) })
+	m.warnOfVersion(err)
 	return err
+}
+
+func (m *Mux) warnOfVersion(err error) {
+	m.versionWarnings.Do(func() { m.log.Warn("another version of meshvault is in the mesh", "error", err) })
 }

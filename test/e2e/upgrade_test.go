@@ -4,8 +4,10 @@ package e2e
 
 import (
 	"cmp"
+	"encoding/json"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -147,6 +149,49 @@ func TestAMeshIsUpgradedOneSiteAtATimeAmidBackups(t *testing.T) {
 	w.heal(late)
 	w.awaitAll(w.Sites...)
 	w.age(first)
+}
+
+func TestAnEarlierReleaseRefusesAFolderAfterAnUpgrade(t *testing.T) {
+	w, install := startPrevious(t, 1, 3, "0s")
+	site := w.Sites[0]
+	w.night(site)
+	install("")
+	w.upgrade(site.Nodes...)
+	w.heal(site)
+	n := site.Nodes[0]
+	n.Stop()
+	said, err := exec.CommandContext(w.ctx, os.Getenv(previous), "serve", "--config", filepath.Join(w.Kit, "nodes", n.Name, "node.toml"), "--data", n.DataDir).CombinedOutput()
+	if err == nil || !strings.Contains(string(said), "it has format") {
+		t.Errorf("the earlier release ended with %v, and said %q", err, said)
+	}
+	w.heal(site)
+	w.verify(site)
+}
+
+func TestASeedDiskFromBeforeAnUpgradeIsImported(t *testing.T) {
+	w, install := startPrevious(t, 2, 3, "0s")
+	from, to, disk := w.Sites[0], w.Sites[1], t.TempDir()
+	w.night(from)
+	w.awaitAll(w.Sites...)
+	kill(to.Nodes...)
+	w.change(4 << 20)
+	w.backup(from)
+	exported := w.export(disk)
+	kill(from.Nodes...)
+
+	install("")
+	for _, n := range to.Nodes {
+		w.check(n.Start())
+	}
+	var imported seedReply
+	w.check(json.Unmarshal(w.run(to, "seed", "import", disk), &imported))
+	if exported.Bytes < 4<<20 || imported.Bytes < 4<<20 {
+		t.Errorf("exported %+v and imported %+v, of a night of 4 MiB", exported, imported)
+	}
+	w.heal(from)
+	w.heal(to)
+	w.awaitAll(w.Sites...)
+	w.verify(to)
 }
 
 func TestWhatAnAdministratorIssuedBeforeAnUpgradeIsRevokedWithThem(t *testing.T) {
