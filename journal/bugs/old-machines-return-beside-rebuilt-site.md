@@ -1,4 +1,4 @@
-# When the old machines of a rebuilt site come back on, backups are confirmed there and never copied, while every site says healthy
+# When the old machines of a rebuilt site come back on, backups that are confirmed there are not copied, while every site says healthy
 
 **Kind** wrong answer
 
@@ -8,9 +8,9 @@
 
 **Promise** Sites copy every snapshot among themselves with no command, and list the same snapshots within ten minutes once links work.
 
-**Showed as** A site is given up and rebuilt at new addresses with `kit rebuild-site`. Then power returns to its old machines. Hosts that have yet to run `credential renew` back up there with exit 0. Their snapshots do not reach the other sites. `status` says healthy at the old machines, at the new ones and at the other site. `site lost` is empty, or lists those snapshots although they are whole, so the operator is led to forget them or to wipe the only copy. The guide to disaster day does not say to keep the old machines off or to revoke them.
+**Showed as** A site is given up and rebuilt at new addresses with `kit rebuild-site`. Then power returns to its old machines. Hosts that have yet to run `credential renew` back up there with exit 0. Some of their snapshots reach the other sites and some do not, which differs from run to run. `status` says healthy at the old machines, at the new ones and at the other site. `site lost` is empty, or lists those snapshots although they are whole, so the operator is led to forget them or to wipe the only copy. The guide to disaster day does not say to keep the old machines off or to revoke them.
 
-**Cause** `kit rebuild-site` keeps the site's name and key and ends nothing, so both sets of machines are accepted as that site. Their records merge, but a site has one list of addresses (`NodesTopic` in `internal/snapshots/catalog/members.go`) and one claim for each snapshot, so the others ask only one of the two for data. Nothing notices that two logs of one site grow at the same time.
+**Cause** `kit rebuild-site` keeps the site's name and key and ends nothing, so both sets of machines are accepted as that site. Their records merge, but a site has one list of addresses (`NodesTopic` in `internal/snapshots/catalog/members.go`) and one claim for each snapshot. Each set announces its own addresses over the other's (`announce` in `internal/mesh/gossip/gossip.go`), so the others may ask the wrong one for data. Nothing notices that two logs of one site grow at the same time.
 
 **Right result** The superseded machines refuse backups and say why, as a retired site does, and the others fetch what only they have. At the least, `status` names the two as a problem.
 
