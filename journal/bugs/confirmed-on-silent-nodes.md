@@ -12,7 +12,7 @@
 The same happens if the two are killed. If the backup begins 2 s later, it takes 1.7 s, and survives the third node. The exposure ends when repair has given the packs a spare.
 
 **Cause** The gate judges the base by the roster, which still has both nodes up (`SoundFor` in `internal/snapshots/gate/gate.go`). `Store.Review` then calls every node, but `reviewAt` in `internal/site/store/review.go` takes `Unavailable` for success, since the shards "are about to stop counting".
-Nothing judges the proof again: the log refuses it only after a condemnation or damage (`stands` in `gate/proof.go`). So the commit goes through even if the review has waited until the site found both nodes down. By the code, a snapshot from another site is listed in the same way.
+Nothing judges the proof again: the log refuses it only after a condemnation or damage (`stands` in `gate/proof.go`). So the commit goes through even if the review has waited until the site found both nodes down. By the code, a snapshot from another site is listed in the same way, and one silent node is enough while another has long been down, since the review lets any one node go unheard.
 
 **Right result** A node that fails the review counts as down for that commit, and the proof is made again if the packs then lack a spare.
 
