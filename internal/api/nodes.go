@@ -34,7 +34,9 @@ type AdmitRequest struct {
 
 // AdmitResponse is what the node's configuration needs.
 type AdmitResponse struct {
-	Addr   string
+	Addr string
+	// Rack is that of the member of the same name, if there is one.
+	Rack   string
 	Others []NodeAddress
 }
 

@@ -57,4 +57,7 @@ type LostRequest struct {
 type LostResponse struct {
 	Snapshots []Brief
 	Next      uint64
+	// Doubt says why the list may be incomplete. Running are the retired sites that answered. Both are on the first page.
+	Doubt   string
+	Running []string
 }

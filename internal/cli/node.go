@@ -82,7 +82,7 @@ It joins when it starts, once the old machine has stopped. A node that only lost
 disk needs no command: start it on an empty one.`
 	}
 	cmd.Flags().StringVar(&dir, "kit", "", "the `folder` that init wrote; only its recovery/ is needed")
-	cmd.Flags().StringVar(&rack, "rack", "", "the `name` of what may fail together with the node, as in mesh.toml")
+	cmd.Flags().StringVar(&rack, "rack", "", "the `name` of what may fail together with the node, as in mesh.toml; a replacement keeps the old one's")
 	require(cmd, "kit")
 	return cmd
 }
@@ -105,14 +105,18 @@ func writeNode(ctx context.Context, a *app, dir, rack string, req *api.AdmitRequ
 	if err != nil {
 		return "", err
 	}
-	cfg.Rack = cmp.Or(rack, cfg.Rack)
-	// The kit knows only the founders, which may all have gone. The node is not
-	// on its own list, so that it never forms a site of its own.
+	cfg.Rack = cmp.Or(rack, admitted.Rack, cfg.Rack)
+	// The kit names only the founders, which may all have gone. The node is not
+	// on its own list, so that it forms a site only with nodes that know of it.
+	addrs := []string{admitted.Addr}
 	if len(admitted.Others) > 0 {
 		cfg.Nodes = nil
 		for _, other := range admitted.Others {
-			cfg.Nodes = append(cfg.Nodes, config.Member(other))
+			cfg.Nodes, addrs = append(cfg.Nodes, config.Member(other)), append(addrs, other.Addr)
 		}
+	}
+	if err := k.NoteNodes(a.siteName, addrs); err != nil {
+		return "", err
 	}
 	return path, cfg.Save(filepath.Dir(path))
 }

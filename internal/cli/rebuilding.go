@@ -13,14 +13,21 @@ import (
 func (a *app) listAt(ctx context.Context, do func(*client.Site) error) error {
 	return a.preferComplete(func(site *client.Site, complete bool) error {
 		if complete {
-			if caveat, err := client.Call(ctx, site, api.Completeness, nil); err != nil {
+			if err := checkComplete(ctx, site); err != nil {
 				return err
-			} else if caveat.Rebuilding != "" {
-				return rpc.Errorf(rpc.Rebuilding, "%s", caveat.Rebuilding)
 			}
 		}
 		return do(site)
 	})
+}
+
+// checkComplete fails as Rebuilding if the site is.
+func checkComplete(ctx context.Context, site *client.Site) error {
+	caveat, err := client.Call(ctx, site, api.Completeness, nil)
+	if err == nil && caveat.Rebuilding != "" {
+		return rpc.Errorf(rpc.Rebuilding, "%s", caveat.Rebuilding)
+	}
+	return err
 }
 
 // preferComplete is listAt for a do that itself fails as Rebuilding if it is to be complete and can't be.

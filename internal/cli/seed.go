@@ -51,10 +51,16 @@ func seedExportCommand(a *app) *cobra.Command {
 		Use:   "export --for SITE --to DIR...",
 		Short: "Write what a site lacks onto disks",
 		Long: `Export writes the data of every snapshot that a site doesn't list, encrypted, onto one or
-more disks at once. Run again with the same folders, it writes only what they don't hold yet.`,
+more disks at once. Run again with the same folders, it writes only what they don't hold yet.
+A site that is rebuilding can't tell what another lacks, so it is passed over.`,
 		RunE: func(cmd *cobra.Command, more []string) error {
 			export.Dirs, export.Scratch = append(export.Dirs, more...), os.TempDir()
 			summary, err := a.seeding(cmd.Context(), "exporting", func(site *client.Site, tally *seed.Tally) error {
+				if site.Name != export.For { // Run refuses that one.
+					if err := checkComplete(cmd.Context(), site); err != nil {
+						return err
+					}
+				}
 				export.From, export.Tally = site, tally
 				return export.Run(cmd.Context())
 			})

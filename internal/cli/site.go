@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/meshvault/meshvault/internal/api"
-	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/cli/ui"
 	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/format/record"
@@ -133,20 +132,21 @@ If a retired site returns after all, its snapshots are imported, and
 "meshvault site add" makes it a member again.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			var lost []api.Brief
-			err := a.atSite(func(site *client.Site) (err error) {
-				if _, err = client.Call(cmd.Context(), site, api.RetireSites, &api.RetireRequest{Sites: args, Force: force}); err == nil {
-					lost, err = lostSnapshots(cmd, site)
-				}
+			if _, err := call(cmd.Context(), a, api.RetireSites, &api.RetireRequest{Sites: args, Force: force}); err != nil {
 				return err
-			})
+			}
+			retired := strings.Join(args, ", ")
+			lost, err := a.findLost(cmd.Context())
 			if err != nil {
-				return err
+				return fmt.Errorf("retired %s, but run `meshvault site lost` to learn what is lost: %w", retired, err)
 			}
-			if len(lost) > 0 {
-				a.messages.Printf("no remaining site has the whole of %s: see `meshvault site lost`", text.Count(len(lost), "snapshot"))
+			if len(lost.Snapshots) > 0 {
+				a.messages.Printf("no remaining site has the whole of %s: see `meshvault site lost`", text.Count(len(lost.Snapshots), "snapshot"))
 			}
-			return a.result(map[string]any{"retired": args, "lost": lost}, "Retired %s.", strings.Join(args, ", "))
+			for _, site := range lost.Running {
+				a.messages.Printf("%s is running, and may yet confirm the backups that it has begun: stop it only once those have ended and `meshvault site lost` is empty", site)
+			}
+			return a.result(map[string]any{"retired": args, "lost": lost.Snapshots}, "Retired %s.", retired)
 		},
 	}
 	cmd.Flags().BoolVar(&force, "force", false, "retire a site even though it answers")
@@ -159,6 +159,7 @@ func siteNewCommand(a *app) *cobra.Command {
 		Short: "Say that an empty site has never run, so that it stops waiting for sites that have yet to start",
 		Long: `A site that starts empty takes itself to be rebuilding until it has heard from all the others.
 A new one knows better from the file first-start beside node.toml, if that is under a week old and its nodes can remove it.
+It must also reach the machines of another site, since the file may be a copy.
 Otherwise say so with this command. It is refused once another site has shown that it is not new.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -168,43 +169,5 @@ Otherwise say so with this command. It is refused once another site has shown th
 			}
 			return a.result(map[string]string{"new": args[0]}, "Site %s no longer waits for sites that have never started.", args[0])
 		},
-	}
-}
-
-func siteLostCommand(a *app) *cobra.Command {
-	return &cobra.Command{
-		Use:   "lost",
-		Short: "List the snapshots that no remaining site has the whole of",
-		Long: `List the snapshots that were confirmed, but that no member has the whole of: their
-site was retired, rebuilt or damaged before another had copied them.
-"meshvault forget" gives them up, and frees the parts that did arrive.`,
-		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			var lost []api.Brief
-			if err := a.listAt(cmd.Context(), func(site *client.Site) (err error) {
-				lost, err = lostSnapshots(cmd, site)
-				return err
-			}); err != nil {
-				return err
-			}
-			if a.json || len(lost) == 0 {
-				return a.result(lost, "No snapshot is lost.")
-			}
-			return printBriefs(a, lost)
-		},
-	}
-}
-
-func lostSnapshots(cmd *cobra.Command, site *client.Site) ([]api.Brief, error) {
-	for lost, after := []api.Brief{}, uint64(0); ; {
-		page, err := client.Call(cmd.Context(), site, api.Lost, &api.LostRequest{After: after})
-		if err != nil {
-			return nil, err
-		}
-		lost = append(lost, page.Snapshots...)
-		after = page.Next
-		if after == 0 {
-			return lost, nil
-		}
 	}
 }

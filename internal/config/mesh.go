@@ -37,6 +37,8 @@ type MeshSite struct {
 	// Racks, if there are any, has one for each node. Nodes in one rack may fail together.
 	Racks []string `toml:"racks,omitempty"`
 	Trash *string  `toml:"trash,omitempty"`
+	// Joined has, in the recovery kit, the addresses of nodes that were added to the running site.
+	Joined []string `toml:"joined,omitempty"`
 	// Added marks, in the recovery kit, a site that joined a running mesh.
 	Added bool `toml:"added,omitempty"`
 }
@@ -48,6 +50,12 @@ func (s MeshSite) Members() []Member {
 		members[i] = Member{Name: fmt.Sprintf("%s-%d", s.Name, i+1), Addr: addr}
 	}
 	return members
+}
+
+// Addresses returns where the site may be reached, the newest nodes first.
+func (s MeshSite) Addresses() []string {
+	all := slices.Concat(s.Joined, slices.DeleteFunc(slices.Clone(s.Nodes), func(addr string) bool { return slices.Contains(s.Joined, addr) }))
+	return all[:min(len(all), MaxNodes)]
 }
 
 // Rack returns the rack of one of the nodes that the site lists, or "".
@@ -123,6 +131,11 @@ func (m *Mesh) Check() error {
 		}
 		if err := site.checkRacks(); err != nil {
 			return err
+		}
+		for _, addr := range site.Joined {
+			if err := CheckAddr(addr); err != nil {
+				return fmt.Errorf("site %s: %w", site.Name, err)
+			}
 		}
 		for _, node := range site.Members() {
 			canonical, _ := canonicalAddr(node.Addr) // checkSites has passed it.

@@ -3,7 +3,7 @@
 //	admin.profile        an administrator of every site
 //	nodes/NAME/          node.toml and credentials.pem, to copy to that node
 //	recovery/root.pem    the root key, which belongs offline
-//	recovery/mesh.toml   the sites and their founding nodes
+//	recovery/mesh.toml   the sites, their founding nodes, and the addresses of later ones
 //
 // Everything else can be made again from recovery/.
 package kit
@@ -162,7 +162,7 @@ func (k *Kit) WriteAdmin(name, path string) error {
 	}
 	profile := config.Profile{Credentials: credentials}
 	for _, site := range k.Mesh.Sites {
-		profile.Sites = append(profile.Sites, config.Site{Name: site.Name, Nodes: site.Nodes})
+		profile.Sites = append(profile.Sites, config.Site{Name: site.Name, Nodes: site.Addresses()})
 	}
 	return profile.Save(path)
 }
@@ -212,6 +212,21 @@ func (k *Kit) AddNode(site, name, addr string) error {
 	return k.writeNode(k.Mesh.Sites[i], config.Member{Name: name, Addr: addr}, config.Node{})
 }
 
+// NoteNodes records where a site's nodes are now, since its founders may all go.
+func (k *Kit) NoteNodes(site string, addrs []string) error {
+	i, err := k.find(site)
+	if err != nil {
+		return err
+	}
+	s := &k.Mesh.Sites[i]
+	joined := slices.DeleteFunc(slices.Clone(addrs), func(addr string) bool { return slices.Contains(s.Nodes, addr) })
+	if slices.Equal(joined, s.Joined) {
+		return nil
+	}
+	s.Joined = joined
+	return k.saveMesh()
+}
+
 // AddSite records a site that joins a running mesh, and writes its nodes'
 // folders. Repeating it is harmless.
 func (k *Kit) AddSite(site config.MeshSite) error {
@@ -246,7 +261,7 @@ func (k *Kit) RebuildSite(name string, addrs []string) (config.MeshSite, error) 
 	}
 	sites := slices.Clone(k.Mesh.Sites)
 	if len(addrs) > 0 {
-		sites[i].Nodes = addrs
+		sites[i].Nodes, sites[i].Joined = addrs, nil
 	}
 	if len(sites[i].Racks) != len(sites[i].Nodes) {
 		sites[i].Racks = nil
@@ -280,7 +295,7 @@ func (k *Kit) saveMesh() error {
 		return err
 	}
 	for _, site := range k.Mesh.Sites {
-		profile.Learn(config.Site{Name: site.Name, Nodes: site.Nodes})
+		profile.Learn(config.Site{Name: site.Name, Nodes: site.Addresses()})
 	}
 	return profile.Save(k.AdminProfile())
 }
@@ -330,7 +345,7 @@ func (k *Kit) writeNode(site config.MeshSite, member config.Member, kept config.
 	node.Trash = max(node.Trash, kept.Trash)
 	for _, other := range k.Mesh.Sites {
 		if other.Name != site.Name {
-			node.Peers = append(node.Peers, config.Peer{Name: other.Name, Nodes: other.Nodes, Key: k.keys.SitePublicKey(other.Name), Added: other.Added})
+			node.Peers = append(node.Peers, config.Peer{Name: other.Name, Nodes: other.Addresses(), Key: k.keys.SitePublicKey(other.Name), Added: other.Added})
 		}
 	}
 	dir := filepath.Dir(k.NodeConfig(member.Name))

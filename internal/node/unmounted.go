@@ -4,12 +4,12 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/meshvault/meshvault/internal/config"
-	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/shard"
@@ -60,11 +60,8 @@ func (n *node) noteRuns(ctx context.Context, cat *catalog.Catalog) {
 		n.group.Look(func(r kv.Reader) {
 			run.Alone = len(cat.Members(r)) <= 1 && (!hadPeers || !cat.Replaying(r))
 			run.Stored = packtable.Summarize(r).Last > 0
-			run.Members = nil
-			for _, m := range consensus.MembersOf(r) {
-				run.Members = append(run.Members, config.Member{Name: m.Name, Addr: m.Addr})
-			}
 		})
+		run.Members = n.members()
 		if !first && run.Equal(was) {
 			continue
 		}
@@ -75,10 +72,23 @@ func (n *node) noteRuns(ctx context.Context, cat *catalog.Catalog) {
 	}
 }
 
-// awaitNews waits until the note may be out of date. The site's first data and its first peer are noted at once.
+func (n *node) members() (members []config.Member) {
+	for _, m := range n.group.Members() {
+		members = append(members, config.Member{Name: m.Name, Addr: m.Addr})
+	}
+	return members
+}
+
+// awaitNews waits until the note may be out of date. The site's first data, its first peer and its members are noted at once.
 func (n *node) awaitNews(ctx context.Context, noted config.LastRun, changed <-chan struct{}) bool {
-	if noted.Stored && !noted.Alone {
-		return n.group.Rest(ctx, noteEvery)
+	for until := time.Now().Add(noteEvery); noted.Stored && !noted.Alone && time.Now().Before(until); {
+		next := n.group.Changed()
+		if !slices.Equal(noted.Members, n.members()) {
+			return true
+		}
+		if !wait.Nap(ctx, time.Until(until), next) {
+			return false
+		}
 	}
 	return wait.Nap(ctx, time.Minute, changed)
 }

@@ -6,7 +6,7 @@
 
 **Cause:** Forming asked only for the nodes in `node.toml`, and listened 400 ms for others. A leader then told any node with another history to give it up.
 
-**Fix:** Each node notes the site's members in `last-run.json`, and an empty site forms only with every node that any of them has noted. The note can be lost with the machine, so there is a second rule: a node with data
+**Fix:** Each node notes the site's members in `last-run.json`, and an empty site forms only with every node that any of its nodes has noted. My first version also heeded the notes of nodes that nobody expects, so one that was left over could block a rebuild from the kit. The note can be lost with the machine, so there is a second rule: a node with data
 does not join a site that formed without it, and `status` names both ways out. A node that was there, empty, when the site formed still gives up an old disk as before.
 Both lives of such a site may have confirmed backups. So a cold start that finds two or more members with disks of another life waits for `node recover`.
 

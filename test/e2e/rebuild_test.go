@@ -182,7 +182,10 @@ func TestANewcomerThatIsCutOffIsNotAllSites(t *testing.T) {
 	w := start(t, 1, 3)
 	added := w.sponsor("lagos")
 	kill(w.Sites[0].Nodes...)
-	w.heal(added)
+	w.launch(added)
+	w.awaitProblem(added, "is rebuilding")
+	w.refused(added, "is rebuilding", "site", "is-new", added.Name) // That waits for longer than a founder would.
+	w.awaitProblem(added, "is rebuilding")
 	w.change(1 << 20)
 	harness.Exits(t, 4, added, nil, "backup", w.source, "--host", "web", "--wait-for", "all", "--wait-timeout", "1s")
 }

@@ -83,6 +83,7 @@ func (s *Service) admit(ctx context.Context, req *api.AdmitRequest) (*api.AdmitR
 	}
 	for _, m := range s.Group.Members() {
 		if m.Name == req.Name {
+			resp.Rack = m.Rack
 			continue
 		}
 		if m.Addr == resp.Addr {

@@ -52,7 +52,8 @@ func (s *nameSet) close() error { return errors.Join(s.db.Close(), os.RemoveAll(
 
 // addVolume adds what an earlier export has put in a volume. What it can't read is exported again.
 func (s *nameSet) addVolume(dir string, volume int, key [32]byte) error {
-	if _, err := os.Stat(packsPath(dir, volume)); err != nil {
+	packs, err := os.Stat(packsPath(dir, volume))
+	if err != nil {
 		return fmt.Errorf("the disk has lost a volume; empty it, and export again: %w", err)
 	}
 	f, err := os.Open(trailersPath(dir, volume))
@@ -60,9 +61,13 @@ func (s *nameSet) addVolume(dir string, volume int, key [32]byte) error {
 		return err
 	}
 	defer f.Close()
+	var end int64
 	for p, err := range pieces(f) {
 		if err != nil {
 			return err
+		}
+		if end += int64(headerSize) + int64(p.offset) + int64(len(p.bytes)); end > packs.Size() {
+			return fmt.Errorf("the disk has lost the end of %s; empty it, and export again", packs.Name())
 		}
 		trailer, _ := pack.NewCipher(key, p.id).Open(p.bytes, p.offset)
 		entries, _ := pack.ParseTrailer(trailer)

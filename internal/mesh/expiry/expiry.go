@@ -74,6 +74,10 @@ func Commands(c *catalog.Catalog) []consensus.AnyCommand {
 			c.TidyAsFirstRelease(tx)
 			return nil
 		}),
+		consensus.Change("catalog.tidy.2", func(tx kv.Tx, _ *rpc.Empty) error {
+			c.TidyAsSecondRelease(tx)
+			return nil
+		}),
 	}
 }
 
@@ -98,7 +102,7 @@ func newCommands(c *catalog.Catalog) commands {
 			c.Restate(tx, *expiries)
 			return nil
 		}),
-		tidy: consensus.Change("catalog.tidy.2", func(tx kv.Tx, _ *rpc.Empty) error {
+		tidy: consensus.Change("catalog.tidy.3", func(tx kv.Tx, _ *rpc.Empty) error {
 			c.Tidy(tx)
 			return nil
 		}),

@@ -1,7 +1,9 @@
 package expiry_test
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -166,6 +168,38 @@ func TestRetiringASiteEndsTheWaitAndReportsWhatIsLost(t *testing.T) {
 
 	m.c.Restart(0)
 	m.a.Copy(m.c.Commit("db", time.Now(), only))
+}
+
+// The records are many batches, and have had no time to come by themselves.
+func TestWhatIsLostCoversAllThatARetiredSiteHasConfirmed(t *testing.T) {
+	m := start(t, nil)
+	m.snapshot()
+	m.Cut(m.c, m.a, m.b)
+	const confirmed = 12
+	for i := range confirmed {
+		m.c.Commit("db", time.Now())
+		for j := range 10 {
+			if err := m.c.Gossip(m.c.Leader()).Set(t.Context(), "filler", fmt.Sprint(i, j), make([]byte, 3000)); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	m.Cut(m.a, m.b)
+	if doubt := ask(m, m.a, api.Lost, nil, "").Doubt; !strings.Contains(doubt, "b, c") {
+		t.Errorf("a site that is cut off says %q", doubt)
+	}
+	ask(m, m.a, api.RetireSites, &api.RetireRequest{Sites: []string{"c"}}, "")
+	m.Heal()
+	m.a.Eventually("an answer that the retired site has had a part in", func() bool {
+		lost, err := api.Lost.Call(t.Context(), m.Client(m.Admin(), rpc.Options{}), m.a.Leader().Addr, nil)
+		if err != nil || !slices.Contains(lost.Running, "c") {
+			return false
+		}
+		if len(lost.Snapshots) != confirmed {
+			t.Errorf("%d of %d snapshots are called lost", len(lost.Snapshots), confirmed)
+		}
+		return true
+	})
 }
 
 func TestRefusesBadRequests(t *testing.T) {

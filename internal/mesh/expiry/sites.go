@@ -16,9 +16,7 @@ func (e *Expiry) serveSites() {
 	api.ListSites.Handle(mux, e.listSites)
 	api.AddSite.Handle(mux, e.addSite)
 	api.RetireSites.Handle(mux, e.retireSites)
-	api.DeclareNew.Handle(mux, func(ctx context.Context, req *rpc.Empty) (*rpc.Empty, error) {
-		return e.commands.fresh.Propose(ctx, e.config.Group, req)
-	})
+	api.DeclareNew.Handle(mux, e.declareNew)
 	api.Lost.Handle(mux, e.lost)
 }
 
@@ -62,11 +60,24 @@ func (e *Expiry) members(ctx context.Context) (names []string, err error) {
 	return names, err
 }
 
+// declareNew refuses until a site that was added has the catalog of another, since its sponsor has run.
+func (e *Expiry) declareNew(ctx context.Context, req *rpc.Empty) (*rpc.Empty, error) {
+	if e.config.Catalog.WasAdded() {
+		if err := e.config.Gossip.AwaitCatalog(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return e.commands.fresh.Propose(ctx, e.config.Group, req)
+}
+
 func (e *Expiry) addSite(ctx context.Context, site *record.Site) (*rpc.Empty, error) {
 	if err := e.config.Gossip.AwaitCatalog(ctx); err != nil {
 		return nil, err
 	}
 	e.awaitSync(ctx, 0)
+	if err := e.config.Group.Read(ctx, e.refuseIfRetired); err != nil {
+		return nil, err
+	}
 	return nil, e.config.Group.Decide(ctx, func(ctx context.Context) error {
 		_, err := e.commands.join.Propose(ctx, e.config.Group, site)
 		return err
@@ -88,26 +99,9 @@ func (e *Expiry) retire(ctx context.Context, req *api.RetireRequest) error {
 			"let the other sites copy its snapshots and stop it, or add --force", strings.Join(alive, ", "))
 	}
 	e.awaitSync(ctx, len(members))
+	if err := e.config.Group.Read(ctx, e.refuseIfRetired); err != nil {
+		return err
+	}
 	_, err = e.commands.retire.Propose(ctx, e.config.Group, &req.Sites)
 	return err
-}
-
-func (e *Expiry) lost(ctx context.Context, req *api.LostRequest) (*api.LostResponse, error) {
-	if err := e.config.Gossip.AwaitCatalog(ctx); err != nil {
-		return nil, err
-	}
-	resp := &api.LostResponse{}
-	return resp, e.config.Group.Read(ctx, func(r kv.Reader) error {
-		for entry := range e.config.Catalog.Pending(r, req.After) {
-			if !entry.Lost() {
-				continue
-			}
-			resp.Snapshots = append(resp.Snapshots, api.BriefOf(entry.ID, &entry.Snapshot))
-			if len(resp.Snapshots) == page {
-				resp.Next = entry.Seq
-				return nil
-			}
-		}
-		return nil
-	})
 }

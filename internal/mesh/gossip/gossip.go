@@ -44,6 +44,8 @@ type Config struct {
 type Gossip struct {
 	// receiving counts the batches that this node is committing.
 	receiving atomic.Int32
+	// reached means that a machine of another site has answered this node, if only to refuse the connection.
+	reached atomic.Bool
 
 	config     Config
 	commands   commands
@@ -114,7 +116,7 @@ func (g *Gossip) start(ctx context.Context, waited bool) (err error) {
 	c := g.config.Catalog
 	var founders []record.Site
 	var alone bool
-	g.config.Group.Look(func(r kv.Reader) { founders, alone = c.Founders(r), c.MayGoOnAlone(r) })
+	g.config.Group.Look(func(r kv.Reader) { founders, alone = c.Founders(r), c.MayGoOnAlone(r) && g.mayBeFirst(r) })
 	switch {
 	case founders != nil:
 		beginning := &catalog.Beginning{Founders: founders, Added: c.Added, New: g.firstStart(), HadPeers: g.config.HadPeers, Now: clock.Now()}
@@ -123,6 +125,13 @@ func (g *Gossip) start(ctx context.Context, waited bool) (err error) {
 		_, err = g.commands.alone.Propose(ctx, g.config.Group, &rpc.Empty{})
 	}
 	return err
+}
+
+// mayBeFirst reports whether the mesh may have no history for an empty site to get. One that was added
+// has a sponsor that has run. One that is cut off has only the mark of a first start, which may be a copy.
+func (g *Gossip) mayBeFirst(r kv.Reader) bool {
+	c := g.config.Catalog
+	return !c.WasAdded() && (g.reached.Load() || len(c.Sites(r)) <= 1)
 }
 
 // announce tells the other sites where this one's nodes are, whenever that changes.

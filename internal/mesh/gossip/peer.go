@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/clock"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -41,6 +41,8 @@ type peer struct {
 	next      int
 	rtt       time.Duration
 	doublings int
+	// current means that only a node which is up to date with its site will do.
+	current bool
 }
 
 // route is a connection to one node.
@@ -102,9 +104,7 @@ func (p *peer) pull(ctx context.Context) bool {
 	}
 	defer opened.route.close()
 	if _, err := p.exchangeSummaries(ctx, opened, p.timeout(maxPageBytes)); err == nil {
-		var have catalog.Progress
-		p.config.Group.Look(func(r kv.Reader) { have = p.config.Catalog.Progress(r, catalog.Cursor{}) })
-		p.exchange(ctx, opened.route, &Exchange{Request: Request{Pull: &have}}, 3*replyTimeout)
+		p.pullBatch(ctx, opened.route)
 	}
 	return true
 }
@@ -127,6 +127,7 @@ func (p *peer) connect(ctx context.Context) (greeting, bool) {
 			return greeting{}, false
 		case opened := <-results:
 			if opened.err == nil {
+				p.reached.Store(true)
 				return opened, true
 			}
 			delete(underWay, opened.route)
@@ -134,6 +135,9 @@ func (p *peer) connect(ctx context.Context) (greeting, bool) {
 				patience = min(2*patience, dialTimeout<<maxDoublings) // The link works, and may be very slow.
 			}
 			p.missed(ctx, opened.err)
+			if opened.route.client.Connected() || errors.Is(opened.err, syscall.ECONNREFUSED) {
+				p.reached.Store(true)
+			}
 			if tried < quick {
 				pace.Reset(0) // One dead node says nothing of the next.
 			}
@@ -146,7 +150,11 @@ func (p *peer) connect(ctx context.Context) (greeting, bool) {
 			if len(site.Nodes) == 0 {
 				continue
 			}
-			tried, quick, p.next = tried+1, len(site.Nodes), p.next+1
+			quick = len(site.Nodes)
+			if tried >= quick {
+				site.Nodes = p.config.Catalog.WithConfigured(site)
+			}
+			tried, p.next = tried+1, p.next+1
 			options := rpc.Options{Site: p.name, WAN: true, Local: p.config.Mux}
 			way := route{rpc.NewClient(p.config.Creds, options), site.Nodes[p.next%len(site.Nodes)]}
 			timeout := patience

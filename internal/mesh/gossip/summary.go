@@ -17,6 +17,8 @@ type Greeting struct {
 	// Inquiry is always set in a reply.
 	Inquiry *catalog.Inquiry
 	Summary *catalog.Summary
+	// Current asks for a reply that covers all that the site has committed.
+	Current bool `cbor:",omitempty"`
 }
 
 var greetMethod = rpc.Method[Greeting, Greeting]{Path: "/gossip/greet", Allow: rpc.MeshNodes}
@@ -24,6 +26,11 @@ var greetMethod = rpc.Method[Greeting, Greeting]{Path: "/gossip/greet", Allow: r
 func (g *Gossip) serveGreeting(ctx context.Context, request *Greeting) (*Greeting, error) {
 	if err := g.mayAnswer(); err != nil {
 		return nil, err
+	}
+	if request.Current {
+		if _, err := g.config.Group.Barrier(ctx); err != nil {
+			return nil, err
+		}
 	}
 	if err := g.learn(ctx, request.Summary); err != nil {
 		return nil, err
@@ -65,7 +72,7 @@ type greeting struct {
 
 // greet changes nothing at either site, so it may race to several nodes.
 func (p *peer) greet(ctx context.Context, way route, timeout time.Duration) greeting {
-	opened := greeting{route: way, sent: &Greeting{}}
+	opened := greeting{route: way, sent: &Greeting{Current: p.current}}
 	p.config.Group.Look(func(r kv.Reader) { opened.sent.Inquiry = new(p.config.Catalog.Inquiry(r)) })
 	opened.answer, opened.err = opened.send(ctx, opened.sent, timeout)
 	return opened

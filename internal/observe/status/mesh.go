@@ -76,12 +76,14 @@ func describeStanding(s *api.SiteStatus, cat *catalog.Catalog, r kv.Reader, cont
 	switch {
 	case inContact && !slices.Contains(cat.MemberNames(r), s.Site):
 		s.Problem("no other site has heard that this one was added; at one of them, run `meshvault site add %s --kit KIT`", s.Site)
-	case s.Rebuilding && !rebuild.Returned && rebuild.Records == 0 && rebuild.Stage != catalog.Fetching:
+	case s.Rebuilding && !rebuild.Returned && rebuild.Records == 0 && rebuild.Stage != catalog.Fetching && (!cat.WasAdded() || rebuild.Stage != catalog.Replaying):
 		s.Problem("%s (for a site that has never run, see `meshvault site is-new --help`)", rebuild)
 	case s.Rebuilding:
 		s.Problem("%s", rebuild)
 	case slices.ContainsFunc(unsynced, mayYetAnswer):
 		s.Problem("the site has just started, and is asking the others whether it has lost anything")
+	case len(unsynced) > 0 && cat.AssumesNew(r):
+		s.Warn("the site only assumes that it is new: if it has run before, it has lost all that it held, and learns so from %s", strings.Join(unsynced, " or "))
 	case len(unsynced) > 0:
 		s.Warn("since its last cold start the site has not heard from %s, so it cannot apply policies, undelete, hold or free snapshots yet",
 			strings.Join(unsynced, ", "))

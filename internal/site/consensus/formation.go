@@ -15,11 +15,17 @@ func (c *Config) expects() []Peer {
 	return c.Founders
 }
 
-// expectedBy returns the nodes that any of the heard ones expects. One that was away while
-// the site grew knows of too few, and one that took another's place does not list itself.
-func expectedBy(heard map[string]hello) (all []Peer) {
-	for _, h := range heard {
-		all = append(all, h.Expects...)
+// expectedBy returns the nodes that one expects, those that they expect, and so on. One that was away
+// while the site grew knows of too few, and one that took another's place does not list itself.
+// A node that nobody expects has no say, since an operator may have rebuilt the site without it.
+func expectedBy(name string, heard map[string]hello) (all []Peer) {
+	all = slices.Clone(heard[name].Expects)
+	asked := map[string]bool{name: true}
+	for i := 0; i < len(all); i++ {
+		if next := all[i].Name; !asked[next] {
+			asked[next] = true
+			all = append(all, heard[next].Expects...)
+		}
 	}
 	return all
 }
@@ -38,7 +44,7 @@ func (s coldStartState) planFormation() (plan, string) {
 	}
 	members := membership{Lineage: randomID()}
 	var absent []string
-	for _, p := range expectedBy(s.heard) {
+	for _, p := range expectedBy(s.self, s.heard) {
 		if h, ok := s.heard[p.Name]; !ok || h.Stage.Running {
 			absent = append(absent, p.Name)
 		}

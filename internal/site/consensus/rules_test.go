@@ -78,6 +78,25 @@ func TestWhoMayFoundAnEpoch(t *testing.T) {
 	}
 }
 
+func TestWhomAnEmptySiteWaitsFor(t *testing.T) {
+	for want, expects := range map[string]map[string]string{
+		"":               {"a": "bc", "b": "abc", "c": "abc", "x": "abcxy"}, // a was replaced, and x is left from before a rebuild.
+		"waiting for d;": {"a": "abc", "b": "abc", "c": "abcd"},             // Only c was there when d was added.
+	} {
+		heard := map[string]hello{}
+		for name, others := range expects {
+			h := hello{Peer: Peer{Name: name}}
+			for _, other := range others {
+				h.Expects = append(h.Expects, Peer{Name: string(other)})
+			}
+			heard[name] = h
+		}
+		if _, why := planEpoch(coldStartState{self: "a", heard: heard}); !strings.Contains(why, want) || (why == "") != (want == "") {
+			t.Errorf("with %v it waits for %q, want %q", expects, why, want)
+		}
+	}
+}
+
 func TestAVoterPromotedInTheUnappliedLogIsWaitedFor(t *testing.T) {
 	members, heard := site(4)
 	promoted, err := members.apply(change{Op: opPromote, Member: members.Members[3]}, 10)

@@ -155,7 +155,7 @@ func (g *Group) addresses(r *run) map[string]bool {
 	memberships := []membership{g.membership()}
 	if !g.Ready() {
 		memberships = append(memberships, r.memberships...)
-		for _, p := range slices.Concat(g.cfg.Founders, expectedBy(g.peers.heard())) {
+		for _, p := range slices.Concat(g.cfg.Founders, expectedBy(g.cfg.Self.Name, g.peers.heard())) {
 			addrs[p.Addr] = true
 		}
 	}

@@ -50,6 +50,8 @@ type limits struct {
 	slack uint64
 	// events is how many events of one topic are kept.
 	events uint64
+	// hasty ends a rebuild after leastExtensions, whatever it then lacks.
+	hasty bool
 }
 
 // New returns the catalog of a site that signs with key, and whose

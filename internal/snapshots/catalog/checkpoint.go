@@ -66,6 +66,13 @@ func (c *Catalog) Tidy(tx kv.Tx) {
 func (c *Catalog) TidyAsFirstRelease(tx kv.Tx) {
 	old := *c
 	old.limits.slack = 10_000
+	old.TidyAsSecondRelease(tx)
+}
+
+// TidyAsSecondRelease is the same for the second release, which ended a rebuild sooner.
+func (c *Catalog) TidyAsSecondRelease(tx kv.Tx) {
+	old := *c
+	old.limits.hasty = true
 	old.Tidy(tx)
 }
 

@@ -57,9 +57,13 @@ type rebuild struct {
 	Extensions int
 }
 
-// maxExtensions ends a rebuild while backups keep coming. The first extension covers those made
-// during the bulk of it, and the second leaves no more than the usual lag of a site.
-const maxExtensions = 2
+const (
+	// leastExtensions come before a rebuild may end while backups keep coming. The first covers those made during the bulk of it.
+	leastExtensions = 2
+	// It then ends if it lacks at most one byte for so many that it has. Each further extension allows
+	// one more, so that it also ends where the usual lag is a large part of all that is kept.
+	bytesPerLacking = 20
+)
 
 type goal struct {
 	Have record.Vector
@@ -296,10 +300,27 @@ func (c *Catalog) fetched(r kv.Reader) bool {
 	return true
 }
 
+// lacksLittle reports whether the snapshots that came since the last extension are small beside those that the site has.
+func (u *update) lacksLittle(b *rebuild) bool {
+	var lacking, held uint64
+	for e := range u.Pending(u.tx, b.Through) {
+		if !e.Lost() {
+			lacking += e.Snapshot.Bytes
+		}
+	}
+	wanted := lacking / uint64(b.Extensions-leastExtensions+1) * bytesPerLacking
+	for e := range u.Visible(u.tx, "", "", nil) {
+		if held += e.Snapshot.Bytes; held >= wanted {
+			break
+		}
+	}
+	return held >= wanted
+}
+
 func (u *update) endRebuild() {
 	for u.fetched(u.tx) {
 		b := loadRebuild(u.tx)
-		if b.Through == u.PendingSeq || b.Extensions == maxExtensions {
+		if b.Through == u.PendingSeq || b.Extensions >= leastExtensions && (u.limits.hasty || u.lacksLittle(b)) {
 			u.tx.Delete(rebuildRow.key())
 			return
 		}

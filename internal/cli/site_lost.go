@@ -1,0 +1,80 @@
+package cli
+
+import (
+	"context"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/rpc"
+)
+
+func siteLostCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "lost",
+		Short: "List the snapshots that no remaining site has the whole of",
+		Long: `List the snapshots that were confirmed, but that no member has the whole of: their
+site was retired, rebuilt or damaged before another had copied them.
+"meshvault forget" gives them up, and frees the parts that did arrive.
+
+A member answers, once it has asked all the other sites. It warns if one of them was out of reach.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			lost, err := a.findLost(cmd.Context())
+			if err != nil {
+				return err
+			}
+			if a.json || len(lost.Snapshots) == 0 {
+				return a.result(lost.Snapshots, "No snapshot is lost.")
+			}
+			return printBriefs(a, lost.Snapshots)
+		},
+	}
+}
+
+// findLost returns the answer of the first site that is sure of it. If none is, it warns,
+// and returns all that any calls lost: one of them may not know that it has been retired.
+func (a *app) findLost(ctx context.Context) (sure *api.LostResponse, err error) {
+	doubtful, seen := &api.LostResponse{Snapshots: []api.Brief{}}, map[string]bool{}
+	var doubts []string
+	err = a.atSite(func(site *client.Site) error {
+		lost, err := lostAt(ctx, site)
+		if err != nil || lost.Doubt == "" {
+			sure = lost
+			return err
+		}
+		doubts, doubtful.Running = append(doubts, lost.Doubt), lost.Running
+		for _, s := range lost.Snapshots {
+			if id := s.ID.String(); !seen[id] {
+				seen[id], doubtful.Snapshots = true, append(doubtful.Snapshots, s)
+			}
+		}
+		return rpc.Errorf(rpc.Rebuilding, "%s", lost.Doubt)
+	})
+	if len(doubts) == 0 || !slices.Contains([]rpc.Code{rpc.Rebuilding, rpc.Retired}, rpc.CodeOf(err)) {
+		return sure, err
+	}
+	for _, doubt := range doubts {
+		a.warnIncomplete(doubt)
+	}
+	return doubtful, nil
+}
+
+// lostAt joins the pages of one site's answer.
+func lostAt(ctx context.Context, site *client.Site) (*api.LostResponse, error) {
+	all, err := client.Call(ctx, site, api.Lost, &api.LostRequest{})
+	if err != nil {
+		return nil, err
+	}
+	all.Snapshots = append([]api.Brief{}, all.Snapshots...)
+	for all.Next != 0 {
+		page, err := client.Call(ctx, site, api.Lost, &api.LostRequest{After: all.Next})
+		if err != nil {
+			return nil, err
+		}
+		all.Snapshots, all.Next = append(all.Snapshots, page.Snapshots...), page.Next
+	}
+	return all, nil
+}

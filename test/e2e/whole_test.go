@@ -1,0 +1,112 @@
+//go:build linux
+
+package e2e
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/test/harness"
+)
+
+func TestARetiredSiteLeavesItToAMemberToSayWhatIsLost(t *testing.T) {
+	w := start(t, 2, 3)
+	gone, stays := w.Sites[0], w.Sites[1]
+	w.run(gone, "limit", "set", gone.Name+":"+stays.Name, "64kbit")
+	w.run(gone, w.folder("db", 12)...)
+	if said := harness.Exits(t, 0, stays, nil, "site", "retire", gone.Name, "--force").Stderr; !strings.Contains(string(said), "whole of 1 snapshot") {
+		t.Errorf("the retirement said %q", said)
+	}
+	w.awaitProblem(gone, "has been retired")
+	var lost []api.Brief
+	result := w.anywhere(gone, "site", "lost", "--json")
+	if err := json.Unmarshal(result.Stdout, &lost); err != nil || len(lost) != 1 {
+		t.Errorf("site lost said %s%s", result.Stdout, result.Stderr)
+	}
+	w.check(w.anywhere(gone, "site", "add", gone.Name, "--kit", w.Kit).Err())
+}
+
+func TestAWipedSiteThatIsCutOffDoesNotBelieveTheKitsMark(t *testing.T) {
+	w, _ := cutOff(t, 0, 1<<10)
+	site := w.Sites[1]
+	w.destroy(site.Nodes...)
+	for _, n := range site.Nodes {
+		w.check(config.MarkFirstStart(filepath.Join(w.Kit, "nodes", n.Name)))
+	}
+	w.launch(site)
+	// No status is asked for, since that would tell the site that it has run before.
+	w.eventually("the site to form", func() bool { return harness.Run(t, site, nil, "snapshots").Exit == 0 })
+	w.refused(site, "is rebuilding", "site", "lost") // That waits for longer than a new site would.
+}
+
+func TestAnExportPassesOverASiteThatIsRebuilding(t *testing.T) {
+	w := start(t, 3, 3)
+	a, b, c := w.Sites[0], w.Sites[1], w.Sites[2]
+	kill(c.Nodes...)
+	w.backup(b)
+	w.destroy(a.Nodes...)
+	w.launch(a)
+	w.awaitProblem(a, "is rebuilding") // It stays so until it hears from the third.
+	disk := t.TempDir()
+	w.refused(a, "is rebuilding", "seed", "export", "--for", c.Name, "--to", disk)
+	if result := w.anywhere(a, "seed", "export", "--for", c.Name, "--to", disk); !strings.Contains(string(result.Stdout), "1 snapshot at "+b.Name) {
+		t.Fatalf("the export said %s%s", result.Stdout, result.Stderr)
+	}
+
+	volume := filepath.Join(disk, "000000.packs")
+	info, err := os.Stat(volume)
+	w.check(err)
+	w.check(os.Truncate(volume, info.Size()-1))
+	w.refused(b, "has lost the end of 000000.packs", "seed", "export", "--for", c.Name, "--to", disk)
+}
+
+func TestTheKitFollowsANodeThatWasAdded(t *testing.T) {
+	w := start(t, 2, 3)
+	a, b := w.Sites[0], w.Sites[1]
+	added := w.grow(a, "--rack", "cellar")
+	w.run(a, "node", "replace", added.Name, "--kit", w.Kit)
+	if rack := w.config(added).Rack; rack != "cellar" {
+		t.Errorf("its replacement is in rack %q", rack)
+	}
+	path := filepath.Join(t.TempDir(), "profile")
+	w.run(a, "kit", "admin", "bo", "--kit", w.Kit, "--out", path)
+	profile, err := config.LoadProfile(path)
+	w.check(err)
+	w.run(b, "kit", "rebuild-site", b.Name, "--kit", w.Kit)
+	for _, addrs := range [][]string{profile.Sites[0].Nodes, w.config(b.Nodes[0]).Peers[0].Nodes} {
+		if !slices.Contains(addrs, added.Address) {
+			t.Errorf("%s is not among %v", added.Address, addrs)
+		}
+	}
+}
+
+func TestTwoSitesThatHaveBothMovedFindEachOther(t *testing.T) {
+	w := start(t, 2, 3)
+	a, b := w.Sites[0], w.Sites[1]
+	w.backup(a, "--wait-for", "all")
+	w.backup(b, "--wait-for", "all")
+	move := func(site *mesh.Site) []string {
+		kill(site.Nodes...)
+		args := []string{"kit", "rebuild-site", site.Name, "--kit", w.Kit}
+		for _, n := range site.Nodes {
+			n.Address = w.newNode(site, n.Name).Address
+			args = append(args, n.Address)
+		}
+		return args
+	}
+	first, second := move(a), move(b)
+	for _, args := range [][]string{first, second, first} {
+		w.run(a, args...)
+	}
+	w.heal(a)
+	w.heal(b)
+	w.backup(a, "--wait-for", "all")
+	w.awaitAll(a, b)
+}
