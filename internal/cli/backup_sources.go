@@ -103,7 +103,12 @@ func namesFolder(given string) bool {
 // mapPaths applies to each source the first --map-path that covers it.
 func (f *sourceFlags) mapPaths(sources []backup.Source) error {
 	for _, mapping := range f.mappings {
-		from, to, _ := strings.Cut(mapping, "=")
+		from, to, found := strings.Cut(mapping, "=")
+		for found && !filepath.IsAbs(to) { // That one is part of a name.
+			var more string
+			more, to, found = strings.Cut(to, "=")
+			from += "=" + more
+		}
 		if from == "" || !filepath.IsAbs(to) {
 			return fmt.Errorf("--map-path %q: write FROM=TO, where TO is an absolute path", mapping)
 		}

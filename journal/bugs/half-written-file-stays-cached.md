@@ -1,19 +1,15 @@
-# A file that is read during a slow `write` keeps its old bytes in every later snapshot.
+# A file that was read during a slow `write` kept its old bytes in later snapshots
 
-**Kind** loss
+**Found by:** A model that wrote none of the code, testing the host's commands.
 
-**Status** open
+**Showed as:** One `write` stalled while a backup read the file. Every later backup exited 0 with the old bytes.
 
-**Found by** a model that wrote none of the code, testing the host's commands
+**Cause:** The kernel moves the times when a write begins, and not when it ends. The file looked settled, so the cache vouched for it.
 
-**Promise** A file that changes while it is read is saved as it was read, and is read again by the next backup.
+**Fix:** Before it reads a file that changed in the last day, the backup looks at the lock that a write holds. Waiting for it, the first idea, lets another program's stalled write hang the backup beyond SIGKILL.
+On ext4 a direct read can try the lock without waiting, and a file that is being written is marked as changed and read again next time. Other file systems offer only the wait.
+Distrusting every recently changed file would have read each night's changes twice.
 
-**Showed as** One `write` of 200 kB waits for its source, a mapping of a stalled file server, while a backup reads the file. The write ends, and so does the writer. Every later backup exits 0 without a warning, and has the old bytes.
+**Test:** `TestFileReadDuringASlowWriteIsReadAgain` in `internal/host/backup`.
 
-**Cause** The kernel moves the times when a write begins. `stampAfterReading` in `internal/host/backup/unchanged.go` takes a file for settled 25 ms after that, and the write moves no time when it ends. On ext4 a file over 256 KiB escapes by chance, because `SEEK_DATA` waits for the inode's lock. `readShort` makes no such call.
-
-**Right result** Wait for the inode's lock before reading a small file too, or give no stamp to a file that changed shortly before it was read.
-
-**How to avoid it** Run a backup with `--force` now and then.
-
-**Test** `test/known/host/half-written-file-stays-cached.sh`
+**Cost:** Up to five system calls for a file that changed in the last day. A stalled write still holds the backup up at a large file, and now at a small one too outside ext4. Asynchronous direct writes hold no lock, and are not noticed.

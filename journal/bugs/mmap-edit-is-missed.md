@@ -7,7 +7,7 @@
 **Cause:** Only the first write to a clean page moves the times. A page that was dirty during one backup could be changed after it without a trace.
 
 **Fix:** Before it reads a file, the backup starts the writing back of its dirty pages, so that the next write moves the times. It does not wait: that would take a write error away from a program that opens the file later to sync it.
-An overlay passes only a full sync down, so there a file that changed in the last hour gets one. Reading every recently changed file once more would have doubled each night's reading.
+An overlay passes only a full sync down, so there a file that changed in the last day gets one. Reading every recently changed file once more would have doubled each night's reading.
 
 **Test:** `TestEditThroughAMappingThatStaysOpen` in `internal/host/backup`.
 

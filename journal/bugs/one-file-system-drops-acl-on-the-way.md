@@ -1,19 +1,13 @@
-# A restore of a `--one-file-system` backup removes a mount point's ACL, and opens the disk to its group.
+# A restore of a `--one-file-system` backup removed a mount point's ACL
 
-**Kind** security
+**Found by:** A model that wrote none of the code, testing the host's commands.
 
-**Status** open
+**Showed as:** After `backup -x /srv /srv/disk/projects` and a restore in place, the ACL of /srv/disk was gone, and its group could read the disk.
 
-**Found by** a model that wrote none of the code, testing the host's commands
+**Cause:** A mount point was saved with its mode and without its attributes. A restore spares such a folder only if it is empty, and this one led to a source.
 
-**Promise** Folders are saved with their ACLs, and one that loses its ACL never becomes readable by more people.
+**Fix:** The attributes of a mount point that leads to a source are saved.
 
-**Showed as** `backup -x /srv /srv/disk/projects` as root, where /srv/disk is a mount point with an ACL, and a restore in place both exit 0. The ACL is gone, its mask has become the rights of the group, and a member reads the files on the disk.
+**Test:** `test/e2e/testdata/host/mount-on-the-way.sh`.
 
-**Cause** `saveFolder` in `internal/host/backup/entry.go` does not open a mount point under `-x`, and so records its mode without its attributes. `openFolder` in `internal/host/restore/folder.go` spares a mount point only if its entry is empty, and this one leads to a source.
-
-**Right result** Read the attributes of a mount point that leads to a source, as `saveWay` does.
-
-**How to avoid it** Name the mount point itself as a source, or leave out `-x`.
-
-**Test** `test/known/host/one-file-system-drops-acl-on-the-way.sh`
+**Cost:** None. Older snapshots still lack that ACL.

@@ -7,12 +7,12 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/host/backup"
-	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 // afterReading runs change each time that a new file has been read. The later entries of its folder wait for that.
@@ -104,6 +104,49 @@ func TestEditThroughAMappingThatStaysOpen(t *testing.T) {
 	}
 }
 
+// stalledMemory returns zeros that can't be read until release is called. touched waits until something tries.
+//
+//nolint:gosec // the ioctls take addresses
+func (h *host) stalledMemory(size int) (memory []byte, touched, release func()) {
+	const ioctlAPI, ioctlRegister, version, modeMissing = 0xc018aa3f, 0xc020aa00, 0xaa, 1
+	fd, _, errno := unix.Syscall(unix.SYS_USERFAULTFD, unix.O_CLOEXEC, 0, 0)
+	if errno != 0 {
+		h.Skip("it needs root, and userfaultfd:", errno)
+	}
+	release = sync.OnceFunc(func() { _ = unix.Close(int(fd)) })
+	memory, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	h.must(err)
+	h.Cleanup(func() { release(); _ = unix.Munmap(memory) })
+	ioctl := func(request uintptr, words [4]uint64) {
+		if _, _, errno := unix.Syscall(unix.SYS_IOCTL, fd, request, uintptr(unsafe.Pointer(&words))); errno != 0 {
+			h.Fatal(errno)
+		}
+	}
+	ioctl(ioctlAPI, [4]uint64{version})
+	ioctl(ioctlRegister, [4]uint64{uint64(uintptr(unsafe.Pointer(&memory[0]))), uint64(size), modeMissing})
+	return memory, func() { _, _ = unix.Read(int(fd), make([]byte, 32)) }, release
+}
+
+func TestFileReadDuringASlowWriteIsReadAgain(t *testing.T) {
+	h := newHost(t)
+	h.write("table", noise(1, 64<<10))
+	file, err := os.OpenFile(h.path("table"), os.O_WRONLY, 0)
+	h.must(err)
+	defer file.Close()
+	zeros, touched, release := h.stalledMemory(64 << 10)
+	written := make(chan error)
+	go func() {
+		_, err := file.Write(zeros)
+		written <- err
+	}()
+	touched()
+	defer time.AfterFunc(5*time.Second, release).Stop() // On some file systems the backup waits for the write.
+	h.save()
+	release()
+	h.must(<-written)
+	h.backup()
+}
+
 func TestPathNamedTwiceIsFollowedIfEitherMentionSaysSo(t *testing.T) {
 	h := newHost(t)
 	h.write("release/data", noise(1, 10))
@@ -119,12 +162,7 @@ func TestResultDescribesTheTryThatWasSaved(t *testing.T) {
 	h := newHost(t)
 	h.write("a", noise(1, 10))
 	h.options.Sources = []backup.Source{{Path: h.path("a")}, {Path: h.path("late")}}
-	h.site.after = func(req any) error {
-		if _, ok := req.(*api.CommitRequest); ok && h.site.commits == 1 {
-			return rpc.Errorf(rpc.Internal, "the outcome is unknown")
-		}
-		return nil
-	}
+	h.loseFirstCommitReply()
 	job, err := backup.Prepare(h.options)
 	h.must(err)
 	if _, err := h.site.run(h.Context(), job); err == nil {

@@ -182,6 +182,9 @@ func (t *task) saveFolder(at *target) error {
 		t.setXattrs(at, attrs, err)
 		at.out.Flags = dir.Flags()
 		t.spill.store(at.out)
+	} else if err == nil && at.place != nil { // A restore sets this mount point's mode, which is wrong without its ACL.
+		attrs, err := at.dir.XattrsOf(at.name)
+		t.setXattrs(at, attrs, err)
 	}
 	switch cut := t.saveChild(at, dir); {
 	case cut == nil:

@@ -236,15 +236,19 @@ func TestHolesAreNotRead(t *testing.T) {
 	}
 }
 
-func TestABackupThatIsRunAgainAfterAnUnansweredCommitIsSavedOnce(t *testing.T) {
-	h := newHost(t)
-	h.populate()
+func (h *host) loseFirstCommitReply() {
 	h.site.after = func(req any) error {
 		if _, ok := req.(*api.CommitRequest); ok && h.site.commits == 1 {
 			return rpc.Errorf(rpc.Internal, "the outcome is unknown")
 		}
 		return nil
 	}
+}
+
+func TestABackupThatIsRunAgainAfterAnUnansweredCommitIsSavedOnce(t *testing.T) {
+	h := newHost(t)
+	h.populate()
+	h.loseFirstCommitReply()
 	job, err := backup.Prepare(h.options)
 	h.must(err)
 	_, lost := h.site.run(h.Context(), job)

@@ -72,7 +72,7 @@ func (t *task) readFile(at *target) error {
 		return t.readDevice(c, file, at)
 	}
 	at.out.Flags = file.Flags()
-	file.WatchMappings(&at.info)
+	beingWritten := file.TrackEdits(&at.info)
 	if err := t.readContent(c, file, &at.info); err != nil {
 		return err
 	}
@@ -80,7 +80,7 @@ func (t *task) readFile(at *target) error {
 	if err != nil {
 		return err
 	}
-	same := after.Version() == at.info.Version()
+	same := !beingWritten && after.Version() == at.info.Version()
 	// The files in /sys are shorter than they say, but take no space.
 	if same && c.size < uint64(after.Size) && after.Allocated > 0 && after.Settled(opened) {
 		return fmt.Errorf("it ended after %d of its %d bytes", c.size, after.Size)

@@ -3,6 +3,8 @@ package filter
 import (
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 )
 
 // Cursor is how far each pattern has got along one path. A walk keeps one for
@@ -41,7 +43,7 @@ func (c Cursor) Child(name string) Cursor {
 	}
 	c = c.AsFolder()
 	next := Cursor{steps: c.steps, at: make([]int, 0, len(c.at)+1)}
-	lower := strings.ToLower(name)
+	lower := toLower(name)
 	for _, i := range c.at {
 		switch s := &c.steps[i]; {
 		case s.kind == anyDepth, s.kind == end:
@@ -52,6 +54,22 @@ func (c Cursor) Child(name string) Cursor {
 		}
 	}
 	return next
+}
+
+// toLower is strings.ToLower, which would make all bytes that are not UTF-8 the same.
+func toLower(text string) string {
+	if utf8.ValidString(text) {
+		return strings.ToLower(text)
+	}
+	var lower []byte
+	for i, r := range text {
+		if r == utf8.RuneError && !strings.HasPrefix(text[i:], string(r)) {
+			lower = append(lower, text[i])
+		} else {
+			lower = utf8.AppendRune(lower, unicode.ToLower(r))
+		}
+	}
+	return string(lower)
 }
 
 // spelt reports whether s matches a name by being written like it.

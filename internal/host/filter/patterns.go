@@ -117,7 +117,7 @@ func (p *Patterns) Add(pattern string, ignoreCase bool) error {
 // compile returns the steps of a pattern whose braces have been expanded, without its end.
 func compile(g *given, text string) (steps []step, err error) {
 	if g.fold {
-		text = strings.ToLower(text)
+		text = toLower(text)
 	}
 	if !filepath.IsAbs(text) && !strings.HasPrefix(filepath.ToSlash(text), "/") {
 		steps = append(steps, step{given: g, kind: anyDepth})

@@ -49,6 +49,13 @@ func TestFoldersThatAPatternDoesNotWriteAreNoPatterns(t *testing.T) {
 	expect(t, &p, "./cache {~/x,~/y}", dir+"/cache /[to]/cache /[home]/x /[home]/y", filepath.Dir(dir)+"/ab/cache /t/cache /h/x")
 }
 
+func TestEitherCaseKeepsBytesThatAreNotUTF8(t *testing.T) {
+	var p Patterns
+	if err := p.Add("\xf2\xe5É*", true); err != nil || !p.Match("/\xf2\xe5é.TXT") || p.Match("/\xef\xebé") || p.Match("/\ufffd\ufffdé") {
+		t.Errorf("it does not match its own bytes alone (%v)", err)
+	}
+}
+
 func expect(t *testing.T, p *Patterns, patterns, yes, no string) {
 	t.Helper()
 	for pattern := range strings.FieldsSeq(patterns) {

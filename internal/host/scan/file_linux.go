@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -49,18 +48,6 @@ func (f *File) Glance(name string) (Info, error) {
 		return Info{MountRoot: true}, nil
 	}
 	return info, err
-}
-
-// WatchMappings makes the next edit through a mapping of f move its times. Only the first
-// write to a clean page does, so this starts to write the dirty ones back. It doesn't wait for
-// that, since an error would then be told to the backup instead of the file's own program.
-func (f *File) WatchMappings(info *Info) {
-	_ = unix.SyncFileRange(f.fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE)
-	// An overlay's pages belong to the file beneath it, which only a full sync reaches. None stays dirty for an hour.
-	var fs unix.Statfs_t
-	if time.Since(info.ChangeTime.Time()) < time.Hour && unix.Fstatfs(f.fd, &fs) == nil && fs.Type == unix.OVERLAYFS_SUPER_MAGIC {
-		_ = unix.Fdatasync(f.fd)
-	}
 }
 
 // open leaves the access time alone where it may: only root and the owner can.

@@ -5,5 +5,5 @@ package scan
 // Glance is Look: only Linux can tell what it remembers without asking a file server.
 func (f *File) Glance(name string) (Info, error) { return f.Look(name, false) }
 
-// WatchMappings does nothing here.
-func (f *File) WatchMappings(*Info) {}
+// TrackEdits does nothing here.
+func (f *File) TrackEdits(*Info) (beingWritten bool) { return false }

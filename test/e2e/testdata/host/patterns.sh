@@ -42,3 +42,8 @@ for pattern in "$here/*/home/ann" home/ann ./data/home/ann; do
 	absent data/home/stray
 	[ -e data/home/ann/new ]
 done
+
+# A mapped path may have an equals sign.
+cp -r src year=2024
+backup year=2024 --map-path "year=2024=$here/lake/year=2024"
+dump latest "$here/lake/year=2024/a"
