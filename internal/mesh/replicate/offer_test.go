@@ -110,7 +110,7 @@ func TestAnIdleLinkBringsANewSegmentUnasked(t *testing.T) {
 	_, sites := start(t, 2)
 	a, b := sites[0], sites[1]
 	var losing atomic.Bool
-	var pushed, lost, asked atomic.Int64
+	var pushed, lost, asked, staged atomic.Int64
 	a.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
 		err := handle()
 		switch {
@@ -127,14 +127,18 @@ func TestAnIdleLinkBringsANewSegmentUnasked(t *testing.T) {
 	})
 	b.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
 		replicate.AllowPushes(call.Body)
-		return handle()
+		err := handle()
+		if err == nil && replicate.HasStaged(call) {
+			staged.Add(1) // A leader's count of bytes would start again with the next leader.
+		}
+		return err
 	})
 	var seed uint64
 	backUp := func() (requests int64) {
 		seed++
-		snap, before := ofHost("h", noise(seed, 4)), asked.Load()
+		snap, before, stagedBefore := ofHost("h", noise(seed, 4)), asked.Load(), staged.Load()
 		runs(t, a, snap)
-		b.Eventually("the offered chunks", func() bool { return received(t, b) >= int64(seed)*4*chunkSize })
+		b.Eventually("the offered chunks", func() bool { return staged.Load() > stagedBefore })
 		arrives(b, a.Admit(snap, record.ID{}))
 		return asked.Load() - before
 	}
