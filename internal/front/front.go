@@ -70,7 +70,7 @@ func Serve(c Config) {
 	handle(f, api.Await, f.await)
 	handle(f, api.Renew, f.renew)
 	handle(f, api.End, f.end)
-	handle(f, api.Snapshots, f.snapshots)
+	handle(f, api.Snapshots, f.vouchedSnapshots)
 	handle(f, api.Resolve, f.resolve)
 	handle(f, api.ListJobs, f.listJobs)
 	handle(f, api.FindLatest, f.findLatest)

@@ -2,8 +2,13 @@ package front
 
 import (
 	"context"
+	"slices"
 
+	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/store"
 )
 
 // explainOutage has a read that fails for lack of disks say so, which sends the host to
@@ -12,10 +17,27 @@ func explainOutage[Req, Resp any](f *front, read func(context.Context, *Req) (*R
 	return func(ctx context.Context, req *Req) (*Resp, error) {
 		why, total := f.Outage()
 		if !total {
-			if resp, err := read(ctx, req); why == "" || rpc.CodeOf(err) != rpc.Unavailable {
+			if resp, err := read(store.Conclusive(ctx), req); why == "" || rpc.CodeOf(err) != rpc.Unavailable && rpc.CodeOf(err) != rpc.DisksAway {
 				return resp, err
 			}
 		}
 		return nil, rpc.Errorf(rpc.DisksAway, "site %s can't read the snapshot: %s", f.Catalog.Site, why)
 	}
+}
+
+// vouchedSnapshots refuses a listing with snapshots that the site may be unable to restore. To leave
+// them out would say that they don't exist. It goes by a state from before the listing, which an audit may overtake.
+func (f *front) vouchedSnapshots(ctx context.Context, req *api.SnapshotsRequest) (resp *api.SnapshotsResponse, err error) {
+	nodes := f.Store.Roster.View()
+	f.Group.View(func(r kv.Reader, _ consensus.Position) {
+		if resp, err = f.snapshots(ctx, req); err != nil {
+			return
+		}
+		var hosts []string
+		for _, s := range resp.Snapshots {
+			hosts = append(hosts, s.Snapshot.Host)
+		}
+		err = store.Vouch(r, nodes, slices.Compact(slices.Sorted(slices.Values(hosts))))
+	})
+	return resp, err
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/meshvault/meshvault/internal/mesh/schedule"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/wait"
 )
@@ -79,7 +78,8 @@ func (d *director) followHolders() {
 		d.Group.Look(func(r kv.Reader) { version = d.Catalog.Version(r) })
 		d.mu.Lock()
 		transfers := slices.Collect(d.queue.Parked())
-		recheck := rechecks.due(began, len(transfers) > 0, d.Store.Summary().Last)
+		table := d.Store.Summary()
+		recheck := rechecks.due(began, len(transfers) > 0, table.Last+table.Regrouped)
 		transfers = slices.AppendSeq(transfers, d.queue.Fetching())
 		d.mu.Unlock()
 		if version != last || healed || recheck {
@@ -126,29 +126,29 @@ func (d *director) refresh(transfers []*schedule.Transfer, recheck bool) {
 }
 
 // recheckTimer spaces out the checks of parked snapshots. Only chunks that come some other
-// way, as from a host, can complete those, and thousands may wait for days.
+// way, as from a host or with a disk that returns, can complete those, and thousands may wait for days.
 type recheckTimer struct {
 	// since is since when some have been parked, and next when they may be checked again.
 	since, next time.Time
-	// lastPack is the site's newest pack before their last check.
-	lastPack packtable.Number
+	// packs is a number that grows when the site gains a pack or shards return, as of their last check.
+	packs uint64
 	// alarm, unless nil, says when a check that had to wait is due.
 	alarm <-chan time.Time
 }
 
-func (s *recheckTimer) due(now time.Time, parked bool, lastPack packtable.Number) bool {
+func (s *recheckTimer) due(now time.Time, parked bool, packs uint64) bool {
 	s.alarm = nil
 	switch {
 	case !parked && now.Sub(s.next) > longestPark:
 		s.since = time.Time{}
-	case !parked || lastPack == s.lastPack:
+	case !parked || packs == s.packs:
 	case now.Before(s.next):
 		s.alarm = time.After(s.next.Sub(now))
 	default:
 		if s.since.IsZero() {
 			s.since = now
 		}
-		s.next, s.lastPack = now.Add(min(now.Sub(s.since)/2, longestPark)), lastPack
+		s.next, s.packs = now.Add(min(now.Sub(s.since)/2, longestPark)), packs
 		return true
 	}
 	return false

@@ -33,6 +33,8 @@ type state struct {
 	// Filling is the part of Held that lacks the packs in (Filled, FillTo].
 	Filling        partition.Set
 	Filled, FillTo packtable.Number
+	// Unread is the packs up to Cursor that were passed over, because their trailers were out of reach.
+	Unread []packtable.Number `cbor:",omitempty"`
 	// Purged is the table's count of dropped chunks as of the last purge.
 	Purged uint64
 }

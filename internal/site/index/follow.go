@@ -3,6 +3,7 @@ package index
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -79,10 +80,16 @@ func (x *Index) advance(ctx context.Context) (bool, error) {
 		x.owed.Store(last)
 	}
 	updates, err := x.updatesOf(ctx, packs, s.Held, true)
-	if err != nil {
+	unread, ok := x.passOver(packs, updates)
+	if err != nil && !ok {
+		for _, o := range updates {
+			if !o.covers.Empty() {
+				x.updates.put(o) // The next try need not read these again.
+			}
+		}
 		return false, err
 	}
-	return true, x.accept(packs, updates, upTo)
+	return true, x.accept(packs, updates, unread, upTo)
 }
 
 // Pace holds a writer back while this node's index is more than a step behind. Writers
@@ -114,7 +121,8 @@ func (x *Index) nextPacks(after, limit packtable.Number) (packs []*packtable.Pac
 	return packs, upTo, last
 }
 
-// updatesOf gathers the packs' entries in the wanted partitions.
+// updatesOf gathers the packs' entries in the wanted partitions. With an error it returns those
+// that it has. The others lack their pack's ID.
 func (x *Index) updatesOf(ctx context.Context, packs []*packtable.Pack, want partition.Set, useUpdates bool) ([]update, error) {
 	found := make([]update, len(packs))
 	var unread []*packtable.Pack
@@ -123,7 +131,8 @@ func (x *Index) updatesOf(ctx context.Context, packs []*packtable.Pack, want par
 		if useUpdates {
 			found[i], _ = x.updates.take(p.ID)
 		}
-		if !want.Minus(found[i].covers).Empty() {
+		if found[i].id = p.ID; !want.Minus(found[i].covers).Empty() {
+			found[i] = update{}
 			unread = append(unread, p)
 			places = append(places, i)
 		}
@@ -132,15 +141,7 @@ func (x *Index) updatesOf(ctx context.Context, packs []*packtable.Pack, want par
 		found[places[i]], err = parseUpdate(Update(unread[i].ID, entries, want))
 		return err
 	})
-	if err != nil {
-		for _, o := range found {
-			if useUpdates && !o.covers.Empty() {
-				x.updates.put(o) // The next try need not read these again.
-			}
-		}
-		return nil, err
-	}
-	return found, nil
+	return found, err
 }
 
 // assignment remembers the partitions of each node for one list of nodes.
@@ -219,7 +220,7 @@ func (x *Index) reassign(a *assignment) error {
 func (x *Index) housekeep(ctx context.Context) {
 	flushed, upTo := time.Now(), packtable.Number(0)
 	for x.Group.Rest(ctx, retryAfter) {
-		err := x.fill(ctx)
+		err := errors.Join(x.fill(ctx), x.readUnread(ctx))
 		if err == nil {
 			err = x.purge(ctx)
 		}
@@ -275,7 +276,8 @@ func (x *Index) fill(ctx context.Context) error {
 		}
 		packs, upTo, _ := x.nextPacks(was.Filled, was.FillTo)
 		updates, err := x.updatesOf(ctx, packs, was.Filling, false)
-		if err != nil {
+		unread, ok := x.passOver(packs, updates)
+		if err != nil && !ok {
 			return err
 		}
 		batch := x.db.NewBatch()
@@ -283,6 +285,7 @@ func (x *Index) fill(ctx context.Context) error {
 			insert(batch, p.Number, updates[i].entries, &was.Filling)
 		}
 		err = x.commit(batch, func(s *state) {
+			s.addUnread(unread)
 			if s.Filling != was.Filling || s.Filled != was.Filled || s.FillTo != was.FillTo {
 				return // More was taken on meanwhile, and the fill starts over.
 			}
@@ -306,7 +309,7 @@ func (x *Index) purge(ctx context.Context) error {
 	x.Group.View(func(r kv.Reader, _ consensus.Position) {
 		// The packs that replace the dropped ones must be indexed first.
 		table = packtable.Summarize(r)
-		if !trusted || table.Last > s.Cursor || table.DroppedChunks <= s.Purged+table.Chunks/4 {
+		if !trusted || table.Last > s.Cursor || len(s.Unread) > 0 || table.DroppedChunks <= s.Purged+table.Chunks/4 {
 			return
 		}
 		alive = make([]uint64, table.Last/64+1)

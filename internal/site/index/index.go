@@ -4,7 +4,8 @@
 // The index is derived from the packs and never synced. Each node follows the
 // pack table in order. A writer sends it each pack's entries beforehand, and it
 // reads the trailer of any pack whose update it missed. So a node always knows up
-// to which pack it is complete, and can say "absent" for certain.
+// to which pack it is complete, and can say "absent" for certain. It passes over
+// a pack that is beyond parity, and until it has read that, answers only those who can do without.
 package index
 
 import (
@@ -185,11 +186,12 @@ func (x *Index) commit(batch *pebble.Batch, change func(*state)) error {
 }
 
 // accept is commit for the updates of the next packs, which it may leave pending.
-func (x *Index) accept(packs []*packtable.Pack, updates []update, upTo packtable.Number) error {
+func (x *Index) accept(packs []*packtable.Pack, updates []update, unread []packtable.Number, upTo packtable.Number) error {
 	x.writing.Lock()
 	defer x.writing.Unlock()
 	s, _, _ := x.current()
 	s.Cursor, s.Anchor = upTo, pack.ID{}
+	s.addUnread(unread)
 	for i, p := range packs {
 		x.pending.add(p.Number, updates[i].entries, &s.Held)
 		s.Anchor = p.ID

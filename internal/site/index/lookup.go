@@ -29,7 +29,14 @@ var lookupMethod = rpc.Method[lookupRequest, lookupReply]{Path: "/index/lookup",
 // lookupRequest has names back to back as its bulk.
 type lookupRequest struct {
 	rpc.Bulk
+	reach
+}
+
+// reach says which packs an answer must cover.
+type reach struct {
 	UpTo packtable.Number
+	// Readable excuses the packs that were beyond parity when a node came to index them.
+	Readable bool
 }
 
 type lookupReply struct{ rpc.Bulk }
@@ -38,6 +45,15 @@ type lookupReply struct{ rpc.Bulk }
 // up to upTo, unless that pack has been dropped, and then they include the packs
 // that were added before the drop. With zero, any may be missing.
 func (x *Index) Lookup(ctx context.Context, names []chunk.Name, upTo packtable.Number) ([][]Location, error) {
+	return x.lookUp(ctx, names, reach{UpTo: upTo})
+}
+
+// LookupReadable is Lookup for one who does not wait for packs that are beyond parity. It may leave those out.
+func (x *Index) LookupReadable(ctx context.Context, names []chunk.Name, upTo packtable.Number) ([][]Location, error) {
+	return x.lookUp(ctx, names, reach{UpTo: upTo, Readable: true})
+}
+
+func (x *Index) lookUp(ctx context.Context, names []chunk.Name, far reach) ([][]Location, error) {
 	found := make([][]Location, len(names))
 	order := make([]int, len(names))
 	for i := range order {
@@ -54,7 +70,7 @@ func (x *Index) Lookup(ctx context.Context, names []chunk.Name, upTo packtable.N
 			for j, i := range batch {
 				asked[j] = names[i]
 			}
-			part, err := x.persist(ctx, asked, upTo)
+			part, err := x.persist(ctx, asked, far)
 			for j, locations := range part {
 				found[batch[j]] = locations
 			}
@@ -64,10 +80,10 @@ func (x *Index) Lookup(ctx context.Context, names []chunk.Name, upTo packtable.N
 	return found, batches.Wait()
 }
 
-func (x *Index) persist(ctx context.Context, names []chunk.Name, upTo packtable.Number) ([][]Location, error) {
+func (x *Index) persist(ctx context.Context, names []chunk.Name, far reach) ([][]Location, error) {
 	began := time.Now()
 	for v := x.Roster.View(); ; v = x.Roster.Refresh(ctx) {
-		found, err := x.route(ctx, x.preferred(v), names, upTo)
+		found, err := x.route(ctx, x.preferred(v), names, far)
 		if err == nil || time.Since(began) > persistFor || !wait.Sleep(ctx, max(time.Since(began)/4, time.Millisecond)) {
 			return found, err
 		}
@@ -92,12 +108,12 @@ func (x *Index) preferred(v *roster.View) []*roster.Node {
 }
 
 // route asks, for each name, the first of the nodes that has its partition.
-func (x *Index) route(ctx context.Context, nodes []*roster.Node, names []chunk.Name, upTo packtable.Number) ([][]Location, error) {
+func (x *Index) route(ctx context.Context, nodes []*roster.Node, names []chunk.Name, far reach) ([][]Location, error) {
 	shares := make([][]int, len(nodes))
 	for i := range names {
 		p := partition.Of(&names[i])
 		at := slices.IndexFunc(nodes, func(n *roster.Node) bool { return n.Report.Whole.Has(p) })
-		if at < 0 && upTo == 0 {
+		if at < 0 && far.UpTo == 0 {
 			at = slices.IndexFunc(nodes, func(n *roster.Node) bool { return n.Report.Held.Has(p) })
 		}
 		if at < 0 {
@@ -119,9 +135,9 @@ func (x *Index) route(ctx context.Context, nodes []*roster.Node, names []chunk.N
 				asked[j] = names[i]
 			}
 			answers, err := roster.Hedge(ctx, &x.laggards, nodes[at].ID,
-				func(ctx context.Context) ([][]Location, error) { return x.ask(ctx, nodes[at], asked, upTo) },
+				func(ctx context.Context) ([][]Location, error) { return x.ask(ctx, nodes[at], asked, far) },
 				func(ctx context.Context) ([][]Location, error) {
-					return x.route(ctx, slices.Concat(nodes[:at], nodes[at+1:]), asked, upTo)
+					return x.route(ctx, slices.Concat(nodes[:at], nodes[at+1:]), asked, far)
 				})
 			for j, locations := range answers {
 				found[share[j]] = locations
@@ -132,14 +148,14 @@ func (x *Index) route(ctx context.Context, nodes []*roster.Node, names []chunk.N
 	return found, calls.Wait()
 }
 
-func (x *Index) ask(ctx context.Context, n *roster.Node, names []chunk.Name, upTo packtable.Number) ([][]Location, error) {
+func (x *Index) ask(ctx context.Context, n *roster.Node, names []chunk.Name, far reach) ([][]Location, error) {
 	ctx, cancel := n.Bind(ctx)
 	defer cancel()
 	bulk := make([]byte, 0, len(names)*chunk.NameSize)
 	for i := range names {
 		bulk = append(bulk, names[i][:]...)
 	}
-	reply, err := lookupMethod.Call(ctx, x.Client, n.Addr, &lookupRequest{Bulk: rpc.Bulk{Parts: [][]byte{bulk}}, UpTo: upTo})
+	reply, err := lookupMethod.Call(ctx, x.Client, n.Addr, &lookupRequest{Bulk: rpc.Bulk{Parts: [][]byte{bulk}}, reach: far})
 	if err != nil {
 		return nil, err
 	}
@@ -160,6 +176,9 @@ func (x *Index) answer(ctx context.Context, req *lookupRequest) (*lookupReply, e
 	s, trusted, _ := x.current()
 	if x.db == nil || !trusted || s.Cursor < req.UpTo {
 		return nil, rpc.Errorf(rpc.Unavailable, "this node's index is not ready")
+	}
+	if req.UpTo > 0 && !req.Readable && len(s.Unread) > 0 {
+		return nil, rpc.Errorf(rpc.Unavailable, "the index lacks %d packs that can't be read", len(s.Unread))
 	}
 	usable := s.Held
 	if req.UpTo > 0 {

@@ -20,7 +20,7 @@ func (x *Index) Scan(ctx context.Context, p int, upTo packtable.Number, visit fu
 	}
 	x.swap.RLock()
 	defer x.swap.RUnlock()
-	if s, trusted, _ := x.current(); x.db == nil || !trusted || s.Cursor < upTo || !s.Held.Has(p) || s.Filling.Has(p) {
+	if s, trusted, _ := x.current(); x.db == nil || !trusted || s.Cursor < upTo || len(s.Unread) > 0 || !s.Held.Has(p) || s.Filling.Has(p) {
 		return rpc.Errorf(rpc.Unavailable, "this node lacks part %d of the index", p)
 	}
 	if err := x.writePending(); err != nil {

@@ -67,7 +67,7 @@ type NodeHealth struct {
 	FreeBytes int64              `json:"free_bytes"`
 	Failure   string             `json:"failure,omitempty"`
 	Disks     []shard.DiskStatus `json:"disks"`
-	// Full says that a node which should take data is Crowded.
+	// Full says that the node is Crowded.
 	Full bool `json:"full"`
 	// IndexLag is how many packs the node has yet to index.
 	IndexLag uint64 `json:"index_lag"`
@@ -157,7 +157,7 @@ func (h *Health) addNode(n *roster.Node, empty bool, last packtable.Number) {
 		ID: n.ID, Name: n.Name, Rack: n.Rack, Up: n.Up, Counted: n.Counts(0),
 		Draining: n.Draining, Drained: n.Draining && empty && (!n.Up || report.Held.Empty()),
 		UsedBytes: report.Space.Used, FreeBytes: report.Space.Free, Failure: report.Space.Failure, Disks: report.Disks,
-		Full:          !n.Draining && report.Booted != 0 && report.Space.Failure == "" && store.Crowded(n),
+		Full:          store.Crowded(n),
 		IndexLag:      last - min(report.Indexed, last),
 		ScrubbedBytes: report.Scrub.Bytes, BadShards: report.Scrub.Bad, LastScrub: report.Scrub.Finished,
 	})
@@ -199,6 +199,6 @@ func (r *Repair) Outage() (why string, total bool) {
 		return "", false
 	}
 	s := r.assess(v)
-	readable := slices.ContainsFunc(s.groups, func(g packtable.Group) bool { return !s.beyond(g.Shape) })
+	readable := slices.ContainsFunc(s.groups, func(g packtable.Group) bool { return !s.Beyond(g.Shape) })
 	return s.halt, s.halt != "" && (!readable || s.indexCopies() == 0)
 }

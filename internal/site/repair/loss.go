@@ -3,9 +3,7 @@ package repair
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/pack"
@@ -19,8 +17,6 @@ import (
 )
 
 const (
-	// massBytes is more than rot takes beyond parity at once. Such a loss has a common cause.
-	massBytes = 64 << 30
 	// The remains of lost packs are looked at every recoverEvery. Those that have enough
 	// shards, and yet could not be recovered, are read again after recoverAgain.
 	recoverEvery, recoverAgain = 2 * time.Second, time.Minute
@@ -29,55 +25,22 @@ const (
 // AcceptLossCommand is how an operator calls AcceptLoss.
 const AcceptLossCommand = "meshvault disk accept-loss"
 
-// massLoss says why the packs that are beyond parity may only be away, or returns "".
-// Giving them up would hide their snapshots, and fetch them all over the WAN.
-func (s *assessment) massLoss() string {
-	var packs, bytes uint64
-	var causes []string
-	for _, g := range s.groups {
-		if !s.beyond(g.Shape) {
-			continue
-		}
-		packs, bytes = packs+g.Packs, bytes+g.Bytes
-		if len(causes) == 0 && slices.ContainsFunc(g.Shape.Holders, func(id uint64) bool { return s.Node(id) == nil }) {
-			causes = append(causes, "nodes have come back without their data")
-		}
-	}
-	if packs == 0 {
-		return ""
-	}
-	for _, n := range s.Nodes {
-		if n.Up && !n.Report.Counted {
-			causes = append(causes, n.Name+" has yet to check its disks")
-		}
-		for _, d := range n.Report.Disks {
-			if d.State.Away() && !d.Flash {
-				causes = append(causes, fmt.Sprintf("disk %s of %s is %s", d.Path, n.Name, d.State))
-			}
-		}
-	}
-	if len(causes) == 0 && bytes >= massBytes {
-		causes = append(causes, "far more is damaged than rot explains")
-	}
-	if len(causes) == 0 {
-		return ""
-	}
-	return fmt.Sprintf("%d packs lack more shards than parity makes up for, and %s", packs, strings.Join(causes, ", and "))
-}
-
 // giveUp salvages a pack that is beyond parity. It finds that out afresh, from
 // the nodes' present reports, since the table hears of a missing disk first.
 func (r *Repair) giveUp(ctx context.Context, old *packtable.Pack) error {
 	return r.store.Group.Decide(ctx, func(ctx context.Context) error {
 		s, p := r.assess(r.store.Roster.Refresh(ctx)), r.store.Pack(old.Number)
-		if p == nil || s.halt != "" || !s.beyond(p.Shape()) {
+		if p == nil || s.halt != "" || !s.Beyond(p.Shape()) {
 			return rpc.Errorf(rpc.Conflict, "pack %s may not be given up", old.ID)
 		}
 		remains, err := r.store.Stripes.ReadPack(ctx, nil, p)
-		if errors.Is(err, stripe.ErrLost) {
-			return r.store.Salvage(ctx, p, remains)
+		if !errors.Is(err, stripe.ErrLost) {
+			return err
 		}
-		return err
+		if err := r.store.ConfirmLoss(ctx); err != nil {
+			return err
+		}
+		return r.store.Salvage(ctx, p, remains)
 	})
 }
 
@@ -95,7 +58,7 @@ func (r *Repair) AcceptLoss(ctx context.Context) (packs uint64, err error) {
 
 func (s *assessment) packsBeyond() (packs uint64) {
 	for _, g := range s.groups {
-		if s.beyond(g.Shape) {
+		if s.Beyond(g.Shape) {
 			packs += g.Packs
 		}
 	}

@@ -82,18 +82,13 @@ func (s *assessment) present(n *roster.Node) bool {
 	return n != nil && (n.Up || time.Since(n.Since) < s.blip)
 }
 
-// beyond reports whether the members have too few good shards of a shape.
-func (s *assessment) beyond(shape packtable.Shape) bool {
-	return len(s.holders(shape, func(n *roster.Node) bool { return n != nil })) < shape.Data
-}
-
 func (s *assessment) holders(shape packtable.Shape, match func(*roster.Node) bool) []uint64 {
 	return slices.DeleteFunc(slices.Clone(shape.Holders), func(id uint64) bool { return !match(s.Node(id)) })
 }
 
 // plan decides what packs of a shape and size need, if it can be done now.
 func (s *assessment) plan(shape packtable.Shape, size uint32) (plan, bool) {
-	p := plan{data: shape.Data, beyond: s.beyond(shape)}
+	p := plan{data: shape.Data, beyond: s.Beyond(shape)}
 	spares := len(s.holders(shape, s.present)) - shape.Data
 	if spares < 0 && (!p.beyond || s.halt != "") {
 		return p, false // Only the return of a node or a disk can help.

@@ -88,7 +88,7 @@ func (r *Repair) assess(v *roster.View) *assessment {
 	s := newAssessment(v, groups)
 	s.accepted = accepted
 	if !accepted {
-		s.halt = s.massLoss()
+		s.halt = store.Halt(v, groups)
 	}
 	return s
 }

@@ -23,8 +23,10 @@ type Report struct {
 	Counted bool
 	// CountedAt is the position from which the table has what that check found.
 	CountedAt consensus.Position
-	Space     shard.Space
-	Disks     []shard.DiskStatus
+	// Readmitting says that it has found shards which the table has as bad, and is reading them.
+	Readmitting bool
+	Space       shard.Space
+	Disks       []shard.DiskStatus
 	// Held is the index partitions that the node maintains, and Whole those of
 	// them that lack no pack up to Indexed.
 	Held, Whole partition.Set

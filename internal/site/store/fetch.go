@@ -16,6 +16,9 @@ import (
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
+// salvagePatience is how long a read under BeforeFreeing waits for repair to give up a pack.
+const salvagePatience = 10 * time.Second
+
 // attempt identifies a frame in one layout of its pack.
 type attempt struct {
 	pack           packtable.Number
@@ -33,6 +36,8 @@ type fetcher struct {
 	plain uint64
 	// stuck is when nodes that could not be reached first left a chunk unread.
 	stuck time.Time
+	// confirmed is when the nodes first said that nothing is away which could explain a lost chunk.
+	confirmed time.Time
 }
 
 // fetch reads the blocks that hold names, which are distinct, and passes them to
@@ -73,10 +78,9 @@ func (f *fetcher) round(ctx context.Context, pending []int, exact bool) ([]int, 
 	wants, again, unsure := f.choose(found, pending)
 	if exact {
 		if unsure == nil {
-			if len(again) > 0 {
-				f.noteMiss(ctx)
+			if again, err = f.conclude(ctx, found, pending, again); err != nil {
+				return nil, err
 			}
-			again = nil
 		} else if !f.persist(ctx) {
 			return nil, unsure
 		}
@@ -108,6 +112,41 @@ func (f *fetcher) round(ctx context.Context, pending []int, exact bool) ([]int, 
 		_, err = f.Group.Barrier(ctx)
 	}
 	return again, err
+}
+
+// conclude gives up the names that have no copy left to try, with the proof that ctx asks for. It returns them if that may yet come.
+func (f *fetcher) conclude(ctx context.Context, found located, pending, missing []int) (again []int, err error) {
+	if len(missing) == 0 {
+		return nil, nil
+	}
+	asked, inTable := proofAsked(ctx), false
+	for j, rest := 0, missing; len(rest) > 0; j++ { // They are in the same order.
+		if pending[j] == rest[0] {
+			inTable, rest = inTable || found.hasLive(found.copies[j]), rest[1:]
+		}
+	}
+	if asked == noProof || !inTable {
+		if !inTable || f.Halted() == "" {
+			f.noteMiss(ctx)
+		}
+		return nil, nil
+	}
+	if err := f.ConfirmLoss(ctx); err != nil {
+		return nil, err
+	}
+	if f.confirmed.IsZero() { // A disk may have returned since the read, and so be missed by neither.
+		f.confirmed = time.Now()
+		clear(f.failed)
+		return missing, nil
+	}
+	if asked == nothingAway {
+		f.noteMiss(ctx)
+		return nil, nil
+	}
+	if time.Since(f.confirmed) > salvagePatience || !wait.Sleep(ctx, salvagePatience/100) {
+		return nil, rpc.Errorf(rpc.Unavailable, "a chunk is beyond parity, and repair has yet to salvage its pack")
+	}
+	return missing, nil
 }
 
 func (f *fetcher) withinLimit() error {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/site/consensus"
@@ -38,7 +39,7 @@ type Presence struct {
 
 // Have reports how safely the site holds each chunk. The answer is exact as of
 // position after, or a later one. With zero it waits for nothing, and may call
-// a chunk Absent that was stored a moment ago.
+// a chunk Absent that was stored a moment ago. See also Conclusive.
 func (s *Store) Have(ctx context.Context, names []chunk.Name, after consensus.Position) ([]Presence, error) {
 	if err := s.Group.Wait(ctx, after); err != nil {
 		return nil, err
@@ -122,16 +123,17 @@ func (l located) load(r kv.Reader, n packtable.Number) *packtable.Pack {
 }
 
 // locate looks names up and checks the answer against the table. If exact, a
-// name without a live copy had none at some moment during the call.
+// name without a live copy had none at some moment during the call. Unless
+// ctx asks for proof, that leaves aside the packs that are beyond parity.
 func (s *Store) locate(ctx context.Context, names []chunk.Name, exact bool) (located, error) {
-	for {
+	for lookUp, complete := s.Index.LookupReadable, false; ; {
 		var before, after packtable.Summary
 		if exact {
 			if before = s.Summary(); before.Packs == 0 {
 				return located{copies: make([][]index.Location, len(names))}, nil
 			}
 		}
-		copies, err := s.Index.Lookup(ctx, names, before.Last)
+		copies, err := lookUp(ctx, names, before.Last)
 		if err != nil {
 			return located{}, err
 		}
@@ -140,6 +142,10 @@ func (s *Store) locate(ctx context.Context, names []chunk.Name, exact bool) (loc
 			after = packtable.Summarize(r)
 			l.resolve(r)
 		})
+		if exact && !complete && proofAsked(ctx) != noProof && l.lacksAny() {
+			lookUp, complete = s.Index.Lookup, true
+			continue
+		}
 		if !exact || !l.overtaken(before, after) {
 			return l, nil
 		}
@@ -157,16 +163,24 @@ func (l located) resolve(r kv.Reader) {
 	}
 }
 
+// lacksAny reports whether some name has no copy in the table.
+func (l located) lacksAny() bool {
+	return slices.ContainsFunc(l.copies, func(copies []index.Location) bool { return !l.hasLive(copies) })
+}
+
+func (l located) hasLive(copies []index.Location) bool {
+	return slices.ContainsFunc(copies, func(c index.Location) bool { return l.packs[c.Pack] != nil })
+}
+
 // overtaken reports whether a chunk may have moved between the index's answer
 // and the table's: its old pack dropped here, or its new one not added here yet.
 func (l located) overtaken(before, after packtable.Summary) bool {
 	for _, copies := range l.copies {
-		live, moved := false, false
+		moved := false
 		for _, c := range copies {
-			live = live || l.packs[c.Pack] != nil
 			moved = moved || c.Pack > after.Last || before.DroppedChunks != after.DroppedChunks
 		}
-		if moved && !live {
+		if moved && !l.hasLive(copies) {
 			return true
 		}
 	}

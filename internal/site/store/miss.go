@@ -17,7 +17,7 @@ func Expecting(ctx context.Context, root chunk.Name) context.Context {
 	return context.WithValue(ctx, expectedKey{}, root)
 }
 
-// noteMiss is for a read that has found a chunk to be absent or lost.
+// noteMiss is for a read that has not found a chunk. The audit will look for the proof.
 func (s *Store) noteMiss(ctx context.Context) {
 	if root, _ := ctx.Value(expectedKey{}).(chunk.Name); !root.IsZero() {
 		_ = s.ReportMiss(ctx, root) // The next read would miss it again.

@@ -24,8 +24,8 @@ const (
 )
 
 // Get implements chunk.Source. It is exact as of this node's applied position,
-// and reads condemned packs too. A chunk is nil if no pack has it, or if it is
-// lost for certain. Nodes that cannot be reached cause an error instead.
+// and reads condemned packs too. A chunk is nil if no pack has it, or if the nodes have too
+// little of it. Nodes that cannot be reached cause an error instead. See also Conclusive.
 func (s *Store) Get(ctx context.Context, names []chunk.Name) ([][]byte, error) {
 	return s.get(ctx, names, nil)
 }

@@ -15,15 +15,8 @@ const mostWeak = 4096
 // a listed snapshot of that host is then whole, and would survive the loss of a node.
 func (s *Store) SoundFor(r kv.Reader, host string) bool {
 	summary, user := packtable.Summarize(r), packtable.HostOf(host)
-	if summary.Unaudited > 0 {
-		if len(packtable.Misses(r)) > 0 || packtable.UsesAny(r, user) {
-			return false
-		}
-		for d := range packtable.Damaged(r) {
-			if !d.Tracked {
-				return false
-			}
-		}
+	if summary.Unaudited > 0 && (len(packtable.Misses(r)) > 0 || mayHaveLost(r, user)) {
+		return false
 	}
 	weak := uint64(0)
 	for _, g := range s.weakGroups(r, summary) {

@@ -117,6 +117,7 @@ func Open(cfg Config) (*Store, error) {
 		if opened.Load() {
 			s.Keeper.Report(&r)
 			s.Index.Report(&r)
+			r.Readmitting = s.Keeper.Readmitting()
 		}
 		return r
 	})

@@ -162,6 +162,9 @@ func (t *term) collect(ctx context.Context, plan *schedule, asked bool) outcome 
 			released = true
 		}
 		t.Group.Look(func(r kv.Reader) { plan.begin(t.look(r), asked) })
+		if why := t.Store.Halted(); why != "" {
+			return rpc.Errorf(rpc.DisksAway, "nothing is freed while %s", why)
+		}
 		m, err := t.resumeMarks(ctx, &watch, exact)
 		if err != nil {
 			return err

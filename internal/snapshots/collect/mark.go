@@ -20,6 +20,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
 	"github.com/meshvault/meshvault/internal/snapshots/verify"
@@ -266,7 +267,7 @@ func (t *task) walk(ctx context.Context, o walkOrder) (result *walkResult, err e
 		}
 		return nil, err
 	}
-	result.Broken, err = w.Broken(ctx, o.Trees)
+	result.Broken, err = w.Broken(store.BeforeFreeing(ctx), o.Trees)
 	return result, err
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/keeper"
+	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
 )
 
@@ -133,7 +134,7 @@ func (v *Verifier) walk(ctx context.Context, o *walkOrder) (*walkResult, error) 
 		return nil, err
 	}
 	t := &task{Verifier: v, session: v.sessionOf(o), depth: o.Depth, result: walkResult{Broken: map[chunk.Name]casualties{}}}
-	if !o.Urgent {
+	if ctx = store.Conclusive(ctx); !o.Urgent {
 		ctx = keeper.InBackground(ctx)
 	}
 	w := &treewalk.Walker{Source: v.Store.FreshNodes(), Memo: t.memo, Pass: o.Pass, Visit: t.missing, Pacer: t.pacer}
