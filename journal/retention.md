@@ -16,13 +16,13 @@ What I chose never moves a date backwards, since that is how snapshots collapse 
 
 - "Now" is the middle one of the sites' clocks. Snapshots dated after it compete only with each other. If the judge is
   years behind, all are "in the future" together, and the result is the normal one.
-- A snapshot dated before its own ancestor is moved forwards, by the running time that the site counted between the two.
+- Where a snapshot is dated before its own ancestor, the rules run [once for each reading](bugs/clock-ahead-collapses-dailies.md) of the dates.
 - `--keep-within` also keeps whatever arrived within that much running time, for a mesh whose clocks are all wrong alike.
 
 The cost is that the last few snapshots dated far ahead stay until someone forgets them. The dry run says why.
 
 Partial and shrunken snapshots got the same treatment. Ignoring them would mean that a host with one unreadable file
-never expires anything. So good snapshots are counted among themselves, and flawed ones among all.
+never expires anything. So each kind of snapshot is counted among those that are no worse.
 
 Policies run unattended, so the next pass would put an undeleted snapshot straight back in the trash, before anyone had
 restored it. An undelete therefore gives a week's reprieve.
@@ -31,7 +31,7 @@ restored it. An undelete therefore gives a week's reprieve.
 
 Two jobs that named no dataset expired each other's newest snapshots, so a policy now judges each set of paths alone.
 Treating `dump-2027-01-05.sql` and the next night's as one source would keep dated names expiring, but `db1.sql` and
-`db2.sql` look the same, and a wrong guess deletes data. Dated names therefore pile up, and the dry run says why.
+`db2.sql` look the same, and a wrong guess deletes data. Dated names therefore pile up, and `report` says so.
 
 | Measure of a rewrite | What breaks it |
 |---|---|
@@ -39,7 +39,7 @@ Treating `dump-2027-01-05.sql` and the next night's as one source would keep dat
 | The share of old chunks that is gone | A database with scattered updates changes every chunk |
 | Files with new names | Renames; and encryption in place keeps the names |
 | Whether the new data compresses | Photos never did |
-| **Old content that is neither anywhere in the new tree nor edited** | Chosen. A chunk is edited if it still ends in the same 64 bytes. It reads only manifests, and only when the commit's check saw a quarter of the data as new |
+| **Old content that is neither anywhere in the new tree nor edited** | Chosen. A chunk is edited if it still ends in the same 64 bytes. [A sample is read](bugs/small-files-encrypted-unflagged.md) of those that don't |
 
 What is usual travels in each record as a bit for each backup, since a policy may have thinned the history. Once flagged,
 a series does not become usual by repeating itself, or noise that is written thrice would clear the flag. A rewrite that

@@ -51,9 +51,8 @@ type BeginRequest struct {
 	// Prefer is the snapshot that the host's cache describes, or zero. The site
 	// makes it the base if it is a listed snapshot of this dataset.
 	Prefer record.ID
-	// Paths and Job are as in the commit. Without Prefer, the base is the job's newest snapshot.
-	Paths [][]byte
-	Job   record.Job
+	// Job is as in the commit. Without Prefer, the base is its newest snapshot.
+	Job record.Job
 	// OnePass says that the host can't read its source again, so it would rather
 	// send everything than build on a base that may be damaged.
 	OnePass bool

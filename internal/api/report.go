@@ -48,12 +48,14 @@ const (
 	Grown Finding = "grown"
 	// Siblings means that the dataset has several heads.
 	Siblings Finding = "siblings"
+	// PilingUp means that a policy covers the dataset, but can't thin it, since each backup names other paths.
+	PilingUp Finding = "piling_up"
 )
 
 // Findings returns them all, the gravest first.
 func Findings() []Finding {
 	return []Finding{
-		Nowhere, OutOfReach, Unrestorable, Rewritten, Shrunken, Late, NeverSeen, InTrash, Partial, OneSite, MissingCopies, Grown, Siblings,
+		Nowhere, OutOfReach, Unrestorable, Rewritten, Shrunken, Late, NeverSeen, InTrash, Partial, OneSite, MissingCopies, Grown, PilingUp, Siblings,
 	}
 }
 

@@ -2,266 +2,145 @@ package front
 
 import (
 	"context"
-	"errors"
 	"slices"
+	"time"
 
-	"github.com/meshvault/meshvault/internal/format/block"
-	"github.com/meshvault/meshvault/internal/format/chunk"
-	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
-	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
+// Shares of a snapshot's content that a later one may have lost.
 const (
-	// lookBack is how many of a dataset's snapshots are searched for one of the same sources.
-	lookBack = 1024
-	// relearn is how many snapshots of version 1 are compared to learn what is usual.
-	relearn = 8
-	// Less than fewFiles and fewBytes is replaced by any ordinary edit.
-	fewFiles = 10
-	fewBytes = 1 << 20
-	// noiseSample is how many chunks tell whether a snapshot's data compresses.
-	noiseSample = 32
+	// nearlyAll is a rewrite.
+	nearlyAll = 0.8
+	// much may be the beginning of one, if it is unusual for the job.
+	much = 1 - nearlyAll
+	// notable may be so too, if noise has taken its place.
+	notable = 1.0 / 16
 )
 
-// past is what a new snapshot is compared with: the unexpired ones of the same sources.
-type past struct {
-	// recent has the newest first.
-	recent []catalog.Entry
-	// good is the newest that is not suspect. Without it, the second night of an empty folder would look normal.
-	good *catalog.Entry
-	// first is the newest that had none before it to be compared with.
-	first *catalog.Entry
-}
+// patience is the most backups over which a rewrite can be spread and still count as sudden, unless it leaves noise.
+const patience = 3
 
-func (f *front) past(r kv.Reader, s *record.Snapshot) (p past) {
-	sources, strangers := s.Job(), 0
-	for e := range f.Catalog.Dataset(r, s.Host, s.Dataset) {
-		was := &e.Snapshot
-		if e.Expired {
-			continue
-		}
-		if was.Job() != sources {
-			strangers++
-			if strangers == lookBack {
-				break
-			}
-			continue
-		}
-		if len(p.recent) < relearn {
-			p.recent = append(p.recent, e)
-		}
-		if was.Suspect() {
-			continue
-		}
-		if p.good == nil {
-			p.good = &e
-		}
-		if was.Turnover.Backups() == 0 && p.first == nil {
-			p.first = &e
-		}
-		if !was.Turnover.OnlyAtFirst() && (was.Turnover != 0 || len(p.recent) == relearn) {
-			break
-		}
-	}
-	return p
-}
+// ages is how many days after an import any content may have been replaced in the ordinary way.
+const ages = 28
 
-// changeCounts counts the chunks of files in which a commit differs from its base.
-type changeCounts struct {
-	base          record.ID
-	chunks, bytes uint64
-}
+// finding is what one comparison says of a snapshot, from the best to the worst.
+type finding uint8
 
-func (n *changeCounts) add(item manifest.Item) {
-	if !item.Node {
-		n.chunks, n.bytes = n.chunks+1, n.bytes+item.Size
-	}
-}
+const (
+	sound finding = iota
+	unproven
+	rewritten
+)
 
-// assess flags a snapshot that is suddenly far smaller than the last good one, or has
-// suddenly lost nearly all of its content, as after ransomware. Retention then keeps that one.
-func (f *front) assess(ctx context.Context, s *record.Snapshot, p past, n changeCounts) error {
-	if s.Imported { // It follows nothing.
-		return nil
-	}
-	s.Turnover = record.FirstBackup
-	if p.good != nil {
-		s.Shrunken = s.FarSmaller(&p.good.Snapshot)
-	} else { // With nothing to compare it with, only an empty folder or an empty dump is surely wrong.
-		s.Shrunken = s.Files <= 1 && s.Bytes == 0
-	}
+// assess flags a snapshot that is suddenly far smaller than the last good ones, or has suddenly lost nearly all
+// of their content, as after ransomware. If it can't tell yet, the snapshot is unproven. Retention then keeps those.
+func (f *front) assess(ctx context.Context, s *record.Snapshot, p past) error {
+	unflagged := p.newest(func(was *record.Snapshot) bool { return !was.Suspect() })
+	s.Turnover, s.Shrunken = record.FirstBackup, isShrunken(s, slices.Concat(p.good, []*catalog.Entry{unflagged, p.stranger}))
 	if len(p.recent) == 0 {
 		return nil
 	}
-	last := &p.recent[0]
-	if s.Shrunken { // An unmounted disk says nothing of what is usual.
-		s.Turnover = max(last.Snapshot.Turnover, record.FirstBackup)
+	// An unmounted disk says nothing of what is usual, so shrunken snapshots are compared only with each other.
+	s.Turnover, s.Churn = max(p.recent[0].Snapshot.Turnover, record.FirstBackup), p.recent[0].Snapshot.Churn
+	last := p.newest(func(was *record.Snapshot) bool { return was.Shrunken == s.Shrunken })
+	if last == nil || s.Shrunken && (last != p.recent[0] || s.FarSmaller(&last.Snapshot)) {
 		return nil
 	}
-	loss := &loss{}
-	var err error
-	// What is not shrunken has lost nearly everything only if it has much that is new.
-	if was := &last.Snapshot; n.base != last.ID || n.bytes >= was.Bytes/4 || n.chunks >= was.Files/4 {
-		if loss, err = f.lossOf(ctx, last, s.Root); err != nil {
-			return err
-		}
+	if s.Shrunken {
+		p.good, unflagged = nil, p.newest(func(was *record.Snapshot) bool { return was.Shrunken && !was.Rewritten })
 	}
-	before, err := f.turnover(ctx, p, last, loss.nearlyAll)
+	if len(p.good) == 0 && unflagged != nil {
+		p.good = []*catalog.Entry{unflagged}
+	}
+	return f.assessContent(ctx, s, p, last)
+}
+
+// isShrunken compares s with those of the earlier snapshots that are not nil.
+func isShrunken(s *record.Snapshot, earlier []*catalog.Entry) bool {
+	earlier = slices.DeleteFunc(earlier, func(e *catalog.Entry) bool { return e == nil })
+	if len(earlier) == 0 { // Only an empty folder or an empty dump is surely wrong.
+		return s.Files <= 1 && s.Bytes == 0
+	}
+	return slices.ContainsFunc(earlier, func(e *catalog.Entry) bool { return s.FarSmaller(&e.Snapshot) })
+}
+
+// assessContent compares s with each good snapshot, and with the last one to learn what is usual.
+func (f *front) assessContent(ctx context.Context, s *record.Snapshot, p past, last *catalog.Entry) error {
+	step, err := f.lossOf(ctx, last, s.Root)
 	if err != nil {
 		return err
 	}
-	s.Turnover = before.Then(loss.nearlyAll)
-	s.Rewritten, err = f.rewritten(ctx, s, p, loss)
-	return err
-}
-
-// rewritten judges s, given what it has lost of the snapshot before it.
-func (f *front) rewritten(ctx context.Context, s *record.Snapshot, p past, loss *loss) (_ bool, err error) {
-	// A second backup can't tell what is usual, but a third that changes little shows that the second was not.
-	good, inHindsight := p.good, s.Turnover.OnlyAtFirst() && s.Turnover.Backups() > 1
-	if inHindsight {
-		good = p.first
-	}
-	if good == nil {
-		return false, nil
-	}
-	if good.ID != p.recent[0].ID {
-		if loss, err = f.lossOf(ctx, good, s.Root); err != nil {
-			return false, err
-		}
-	}
-	if !good.Listed && p.recent[0].Snapshot.Rewritten { // Nothing shows that it has recovered.
-		return true, nil
-	}
-	if !loss.nearlyAll || inHindsight {
-		return loss.nearlyAll, nil
-	}
-	usual, err := f.turnover(ctx, p, good, true)
-	if err != nil || usual.Backups() > 0 {
-		return !usual.Usual(), err
-	}
-	return f.turnedToNoise(ctx, loss.sample, good.Snapshot.Root, s.Root)
-}
-
-// turnover returns e's. If e has none, and it matters, it is worked out from the snapshots before.
-func (f *front) turnover(ctx context.Context, p past, e *catalog.Entry, matters bool) (record.Turnover, error) {
-	t := e.Snapshot.Turnover
-	if t != 0 || !matters {
-		return t, nil
-	}
-	var older *catalog.Entry
-	for _, next := range slices.Backward(p.recent) {
-		if !next.Listed || next.Snapshot.Suspect() {
-			continue
-		}
-		if older != nil {
-			loss, err := f.lossOf(ctx, older, next.Snapshot.Root)
-			if err != nil {
-				return 0, err
-			}
-			t = t.Then(loss.nearlyAll)
-		}
-		older = &next
-		if next.ID == e.ID {
-			break
-		}
-	}
-	return t, nil
-}
-
-// loss is what a tree lacks of a snapshot.
-type loss struct {
-	nearlyAll bool
-	sample    []chunk.Name
-}
-
-// lossOf finds the content of old that the tree at root has neither moved nor edited.
-func (f *front) lossOf(ctx context.Context, old *catalog.Entry, root chunk.Name) (*loss, error) {
-	was, l := &old.Snapshot, &loss{}
-	if !old.Listed || was.Files < fewFiles && was.Bytes < fewBytes {
-		return l, nil
-	}
-	// Looking for what has moved means reading the whole tree, so the first pass does without.
-	for _, anywhere := range []chunk.Name{{}, root} {
-		moved := newTreeSet(f.Store.Nodes(), anywhere, f.Scratch)
-		var files, bytes uint64
-		l.sample = nil
-		err := manifest.Diff(ctx, f.Store.Nodes(), root, was.Root, func(item manifest.Item) error {
-			if item.Node || item.Edited {
-				return nil
-			}
-			if has, err := moved.has(ctx, item.Name); has || err != nil {
+	s.Turnover = last.Snapshot.Turnover.Then(step.share >= nearlyAll)
+	worst := sound
+	for i, good := range p.good {
+		c := comparison{good: &good.Snapshot, last: &last.Snapshot, total: step, step: step, backups: slices.Index(p.recent, good) + 1}
+		if good != last {
+			if c.total, err = f.lossOf(ctx, good, s.Root); err != nil {
 				return err
 			}
-			bytes += item.Size
-			if item.Offset == 0 {
-				files++
-			}
-			if len(l.sample) < noiseSample {
-				l.sample = append(l.sample, item.Name)
-			}
-			return nil
-		})
-		moved.close()
-		l.nearlyAll = bytes >= was.Bytes-was.Bytes/5 && bytes > 0 || was.Files >= fewFiles && files >= was.Files-was.Files/5
-		if err != nil || !l.nearlyAll {
-			return l, err
 		}
+		if c.backups > 1 && !last.Snapshot.Unsettled() { // A policy may have thinned those between.
+			c.backups = max(c.backups, daysBetween(&good.Snapshot, s))
+		}
+		c.distant = good.Snapshot.Imported && daysBetween(&good.Snapshot, s) >= ages
+		if i == 0 && step.share >= nearlyAll && c.total.share < nearlyAll && !c.total.unknown {
+			s.Turnover, step = good.Snapshot.Turnover.Then(false), c.total // An attack and its undoing make no habit.
+		}
+		worst = max(worst, c.judge())
 	}
-	return l, nil
+	s.Rewritten, s.Unproven = worst == rewritten, worst == unproven
+	if worst == sound && !step.unknown {
+		s.Churn = s.Churn.Then(step.share + s.GrowthOver(&last.Snapshot))
+	}
+	if days := daysBetween(&last.Snapshot, s); last.Snapshot.Imported && (days >= ages || days > 1 && !s.Imported) {
+		s.Turnover, s.Churn = record.FirstBackup, 0 // That was no single backup's change.
+	}
+	return nil
 }
 
-var errSampled = errors.New("the sample is complete")
+func daysBetween(was, s *record.Snapshot) int { return int(s.Time.Sub(was.Time) / (24 * time.Hour)) }
 
-// turnedToNoise reports whether the lost chunks compress, and what root has in their place doesn't.
-func (f *front) turnedToNoise(ctx context.Context, lost []chunk.Name, old, root chunk.Name) (bool, error) {
-	var gained []chunk.Name
-	err := manifest.Diff(ctx, f.Store.Nodes(), old, root, func(item manifest.Item) error {
-		if !item.Node {
-			gained = append(gained, item.Name)
-		}
-		if len(gained) == noiseSample {
-			return errSampled
-		}
-		return nil
-	})
-	if err != nil && !errors.Is(err, errSampled) {
-		return false, err
-	}
-	if was, err := f.compresses(ctx, lost); !was || err != nil {
-		return false, err
-	}
-	is, err := f.compresses(ctx, gained)
-	return !is, err
+// comparison sets a new snapshot against a good one.
+type comparison struct {
+	// total is what it has lost of good, and step what of last, which may be the same snapshot.
+	good, last  *record.Snapshot
+	total, step loss
+	// backups is 1 if no other lies between it and good.
+	backups int
+	// distant means that good was imported from so long before that no change since is sudden.
+	distant bool
 }
 
-func (f *front) compresses(ctx context.Context, names []chunk.Name) (bool, error) {
-	found, err := f.Store.Get(ctx, names)
-	var chunks []chunk.Chunk
-	for i, data := range found {
-		if data != nil {
-			chunks = append(chunks, chunk.Chunk{Name: names[i], Data: data})
-		}
+func (c *comparison) judge() finding {
+	switch {
+	case c.total.unknown && c.last.Rewritten: // Nothing shows that it has recovered.
+		return rewritten
+	case c.total.unknown:
+		return unproven
+	case c.total.share >= nearlyAll:
+		return c.judgeReplacement()
+	case c.step.noise && c.total.share >= notable*float64(c.backups):
+		return unproven
+	case c.backups < patience && c.total.share >= much && c.good.Churn != 0 && c.step.isSudden(c.good.Churn):
+		return unproven
 	}
-	plain, encoded := 0, 0
-	for _, b := range block.Build(chunks) {
-		plain, encoded = plain+b.Size(), encoded+len(b.Encoded)
-	}
-	return encoded < plain-plain/10, err
+	return sound
 }
 
-// sameJob returns the snapshot that a backup of these paths should build on. Two jobs may
-// share a dataset, and the dataset's newest is then the other's as often as not.
-func (f *front) sameJob(r kv.Reader, s *record.Snapshot, preferred record.ID) record.ID {
-	if e, _ := f.Catalog.Lookup(r, preferred); e.Listed && !e.Expired && e.Snapshot.Host == s.Host && e.Snapshot.Dataset == s.Dataset {
-		return preferred
+func (c *comparison) judgeReplacement() finding {
+	// A job's first backup can't tell what is usual. The third shows whether the second's replacement was.
+	first, again := c.good.Turnover.Backups() == 0, c.step.share >= nearlyAll
+	switch {
+	case c.total.noise, c.total.hollow, again && c.step.noise:
+		return rewritten
+	case c.distant && !c.last.Rewritten, c.good.Turnover.Usual(), first && again && c.last.Turnover.Usual():
+		return sound
+	case first && c.last == c.good:
+		return unproven
+	case c.backups > 1 && !c.last.Rewritten && c.good.Churn.Explains(c.total.share, c.backups):
+		return sound
 	}
-	for _, e := range f.past(r, s).recent {
-		if e.Listed {
-			return e.ID
-		}
-	}
-	return record.ID{}
+	return rewritten
 }

@@ -17,8 +17,14 @@ import (
 // save backs up a tree as the given source of a dataset, and returns the base that it was offered too.
 func (h host) save(dataset, source string, tree manifesttest.Tree) (made, base *api.SnapshotInfo) {
 	h.t.Helper()
+	return h.saveWith(dataset, source, tree, nil)
+}
+
+// saveWith lets edit, unless it is nil, change the commit.
+func (h host) saveWith(dataset, source string, tree manifesttest.Tree, edit func(*api.CommitRequest)) (made, base *api.SnapshotInfo) {
+	h.t.Helper()
 	snap, key, paths := meshtest.Build(tree), record.NewKey(), [][]byte{[]byte(source)}
-	begun := call(h, api.Begin, &api.BeginRequest{Host: "web", Dataset: dataset, Key: key, Paths: paths, Job: record.JobOf(paths)})
+	begun := call(h, api.Begin, &api.BeginRequest{Host: "web", Dataset: dataset, Key: key, Job: record.JobOf(paths)})
 	upload := &api.UploadRequest{Host: "web", Key: key, Names: block.Names(snap.Blocks()), Bulk: rpc.Bulk{Parts: block.Encodings(snap.Blocks())}}
 	req := &api.CommitRequest{
 		Host: "web", Dataset: dataset, Key: key, Parents: begun.Parents, Root: snap.Root, Paths: paths, Files: uint64(len(tree)),
@@ -29,6 +35,9 @@ func (h host) save(dataset, source string, tree manifesttest.Tree) (made, base *
 	}
 	if begun.Base != nil {
 		req.Base = begun.Base.ID
+	}
+	if edit != nil {
+		edit(req)
 	}
 	return call(h, api.Commit, req).Snapshot, begun.Base
 }

@@ -53,7 +53,7 @@ func (f *front) begin(ctx context.Context, req *api.BeginRequest) (*api.BeginRes
 	}
 	opening := gate.Opening{Host: req.Host, Dataset: req.Dataset, Key: req.Key}
 	f.Group.Look(func(r kv.Reader) {
-		opening.Prefer = cmp.Or(f.sameJob(r, &record.Snapshot{Host: req.Host, Dataset: req.Dataset, Paths: req.Paths}, req.Prefer), req.Prefer)
+		opening.Prefer = cmp.Or(f.sameJob(r, &record.Snapshot{Host: req.Host, Dataset: req.Dataset, MadeBy: req.Job}, req.Prefer), req.Prefer)
 		if _, known := f.Catalog.Lookup(r, req.Prefer); !known && !req.Prefer.IsZero() {
 			opening.Overtake = clock.Now()
 		}
@@ -93,7 +93,7 @@ func (f *front) end(ctx context.Context, req *api.EndRequest) (*rpc.Empty, error
 }
 
 func (f *front) commit(ctx context.Context, req *api.CommitRequest) (*api.CommitResponse, error) {
-	if err := cmp.Or(checkBackup(ctx, req.Host, req.Dataset, req.Key), checkDate(ctx, req.Time)); err != nil {
+	if err := cmp.Or(checkBackup(ctx, req.Host, req.Dataset, req.Key), checkDate(ctx, req.Time), checkLabels(req)); err != nil {
 		return nil, err
 	}
 	for tries := 1; ; tries++ {
@@ -137,7 +137,7 @@ func (f *front) tryCommit(ctx context.Context, req *api.CommitRequest) (*api.Com
 	}
 	inBase := newTreeSet(f.Store.Nodes(), baseRoot, f.Scratch)
 	defer inBase.close()
-	fresh := changeCounts{base: req.Base}
+	var changed uint64
 	proof, err := f.Gate.Check(ctx, gate.Check{
 		Root: req.Root, Base: req.Base, After: f.Group.Applied(), // Read has just caught up
 		Admit: func(ctx context.Context, name chunk.Name) (bool, error) {
@@ -147,7 +147,9 @@ func (f *front) tryCommit(ctx context.Context, req *api.CommitRequest) (*api.Com
 			return inBase.has(ctx, name)
 		},
 		Found: func(item manifest.Item, held bool) error {
-			fresh.add(item)
+			if !item.Node {
+				changed += item.Size
+			}
 			if !held {
 				resp.Missing = append(resp.Missing, item.Name)
 				if len(resp.Missing) == api.MaxMissing {
@@ -164,11 +166,11 @@ func (f *front) tryCommit(ctx context.Context, req *api.CommitRequest) (*api.Com
 		return resp, nil
 	}
 	snapshot.Root = req.Root
-	added, err := f.Meter.Settle(ctx, usage.Ending{Backup: usage.Backup{Host: req.Host, Key: req.Key}, Changed: fresh.bytes})
+	added, err := f.Meter.Settle(ctx, usage.Ending{Backup: usage.Backup{Host: req.Host, Key: req.Key}, Changed: changed})
 	if err != nil {
 		return nil, err
 	}
-	if err := f.assess(ctx, &snapshot, before, fresh); err != nil {
+	if err := f.assess(ctx, &snapshot, before); err != nil {
 		return nil, err
 	}
 	if err := f.readBack(ctx, snapshot, req.LastPack); err != nil { // The next try allows for the damage that it met.
@@ -185,9 +187,9 @@ func (f *front) tryCommit(ctx context.Context, req *api.CommitRequest) (*api.Com
 func (f *front) draft(r kv.Reader, req *api.CommitRequest) record.Snapshot {
 	s := record.Snapshot{
 		Host: req.Host, Dataset: req.Dataset, Time: clock.Now(), Key: req.Key, Paths: req.Paths, Tags: req.Tags,
-		Files: req.Files, Bytes: req.Bytes, Omitted: req.Omitted, Changed: req.Changed,
+		Files: req.Files, Bytes: req.Bytes, Omitted: req.Omitted, Changed: req.Changed, MadeBy: cmp.Or(req.Job, record.JobOf(req.Paths)),
 	}
-	if !req.Time.IsZero() { // Imported history follows nothing, so there is nothing to compare it with.
+	if !req.Time.IsZero() { // Imported history follows nothing.
 		s.Time, s.Imported = req.Time, true
 		return s
 	}

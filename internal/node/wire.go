@@ -92,7 +92,7 @@ func (n *node) wire() error {
 		Group: group, Store: chunks, Repair: upkeep, Catalog: cat, Mux: mux, Client: n.client, Log: log,
 	})
 	n.run(verifier.Run)
-	n.run(retention.New(retention.Config{Catalog: cat, Group: group, Gossip: links, Mux: mux, Log: log}).Run)
+	n.run(retention.New(retention.Config{Catalog: cat, Group: group, Gossip: links, Nodes: chunks.Nodes(), Mux: mux, Log: log}).Run)
 
 	// Hosts and operators.
 	guard := access.New(group, register, creds, mux)

@@ -1,6 +1,9 @@
 package record
 
-import "math/bits"
+import (
+	"math"
+	"math/bits"
+)
 
 // FarSmaller reports whether s has under half of good's files or bytes.
 func (s *Snapshot) FarSmaller(good *Snapshot) bool {
@@ -9,6 +12,17 @@ func (s *Snapshot) FarSmaller(good *Snapshot) bool {
 
 // Suspect reports whether s was flagged at its commit.
 func (s *Snapshot) Suspect() bool { return s.Shrunken || s.Rewritten }
+
+// Unsettled reports that only a later backup can show s to be good. Version 2 said
+// so only of a second backup that replaced the first, and only by its Turnover.
+func (s *Snapshot) Unsettled() bool {
+	return s.Unproven || s.MadeBy == Job{} && !s.Suspect() && s.Turnover == FirstBackup.Then(true)
+}
+
+// GrowthOver returns the share of its files or bytes, whichever is more, by which s exceeds an earlier snapshot.
+func (s *Snapshot) GrowthOver(was *Snapshot) float64 {
+	return max(0, 1-float64(max(1, was.Files))/float64(max(1, s.Files)), 1-float64(max(1, was.Bytes))/float64(max(1, s.Bytes)))
+}
 
 // Turnover tells which of the latest backups of some sources replaced nearly all
 // that the one before held. It has a bit for each, the newest lowest, below a
@@ -23,9 +37,6 @@ func (t Turnover) Backups() int { return max(0, bits.Len64(uint64(t))-1) }
 
 // Then returns t after one more backup.
 func (t Turnover) Then(replaced bool) Turnover {
-	if t.OnlyAtFirst() && t.Backups() == 63 && !replaced {
-		return t // The one replacement must not be forgotten.
-	}
 	next := max(t, FirstBackup)<<1 | t&(1<<63)
 	if replaced {
 		next |= 1
@@ -33,16 +44,30 @@ func (t Turnover) Then(replaced bool) Turnover {
 	return next
 }
 
-func (t Turnover) replacements() int { return max(0, bits.OnesCount64(uint64(t))-1) }
-
-// Usual reports whether these sources are in the habit of replacing their data.
+// Usual reports whether the next backup would be keeping a habit if it replaced its data: the
+// job does so often, or is too young to tell, or last did so about as long ago as the time before.
 func (t Turnover) Usual() bool {
-	const often = 8
-	return t.replacements() >= 2 || t.replacements() == 1 && t.Backups() <= often
+	const often, manyTimes = 8, 4
+	switch replacements := bits.OnesCount64(uint64(t)) - 1; {
+	case replacements <= 1:
+		return replacements == 1 && t.Backups() <= often
+	case replacements >= manyTimes:
+		return true
+	}
+	since := bits.TrailingZeros64(uint64(t)) + 1
+	before := bits.TrailingZeros64(uint64(t)>>since) + 1
+	return max(since, before) <= often || max(since-before, before-since) <= before/4
 }
-
-// OnlyAtFirst reports that the second backup replaced the first, and that no other did so.
-func (t Turnover) OnlyAtFirst() bool { return t.Backups() > 0 && t == 3<<(t.Backups()-1) }
 
 // Churn is a share of a snapshot's content: one more than its thousandths. Zero says nothing.
 type Churn uint16
+
+func (c Churn) share() float64 { return float64(max(1, c)-1) / 1000 }
+
+// Then returns c after a backup that renewed such a share. It rises at once, and fades within a few backups.
+func (c Churn) Then(share float64) Churn {
+	return 1 + Churn(math.Floor(1000*min(1, max(share, c.share()*3/4))))
+}
+
+// Explains reports whether so many ordinary backups may well lose such a share.
+func (c Churn) Explains(lost float64, backups int) bool { return lost <= 2*c.share()*float64(backups) }

@@ -52,7 +52,7 @@ func Abridge(paths []string) (listed [][]byte) {
 	if total <= MaxPathBytes {
 		return listed
 	}
-	common := append(listed[0], '/')
+	common := []byte(paths[0] + "/")
 	common = common[:min(len(common), MaxPathBytes)]
 	for _, path := range listed[1:] {
 		path = append(path, '/')

@@ -133,7 +133,7 @@ func (b *Backup) attempt(ctx context.Context, site *client.Site, last *cache.Sta
 	}
 	commit.Key = cmp.Or(b.committing, commit.Key)
 	begun, err := client.Call(ctx, site, api.Begin, &api.BeginRequest{
-		Host: b.Host, Dataset: b.Dataset, Key: commit.Key, Prefer: last.Snapshot, Paths: commit.Paths, Job: commit.Job, OnePass: b.sources.streams, Time: b.Time,
+		Host: b.Host, Dataset: b.Dataset, Key: commit.Key, Prefer: last.Snapshot, Job: commit.Job, OnePass: b.sources.streams, Time: b.Time,
 	})
 	if err != nil {
 		return nil, nil, err

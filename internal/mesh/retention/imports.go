@@ -14,7 +14,7 @@ func linkImports(all []*candidate) {
 	}
 	for i, c := range all {
 		imports := all[max(first, i+1):]
-		if at := sort.Search(len(imports), func(at int) bool { return !imports[at].date.After(c.date) }); at < len(imports) {
+		if at := sort.Search(len(imports), func(at int) bool { return !imports[at].corrected.After(c.corrected) }); at < len(imports) {
 			c.ancestors = append(c.ancestors, imports[at])
 		}
 	}

@@ -37,8 +37,12 @@ func nights(n int) history {
 
 // judged returns the verdicts on the day after the last night, by a clock that is ahead by so much.
 func (h history) judged(zone *time.Location, ahead time.Duration, policies ...api.Policy) []verdict {
+	return h.judgedBy(h.planner(zone, ahead, policies...))
+}
+
+func (h history) planner(zone *time.Location, ahead time.Duration, policies ...api.Policy) *planner {
 	elapsed := time.Duration(len(h)) * day
-	p := &planner{zone: zone, members: []string{"a", "b"}, now: monday.Add(elapsed + ahead), elapsed: elapsed}
+	p := &planner{zone: zone, members: []string{"a", "b"}, now: monday.Add(elapsed + ahead), elapsed: elapsed, jobs: &oldJobs{}}
 	for _, source := range policies {
 		source.Name, source.Hosts = "p", []string{"*"}
 		compiled, err := compile(source)
@@ -47,6 +51,10 @@ func (h history) judged(zone *time.Location, ahead time.Duration, policies ...ap
 		}
 		p.policies = append(p.policies, compiled)
 	}
+	return p
+}
+
+func (h history) judgedBy(p *planner) []verdict {
 	newestFirst := slices.Clone(h)
 	slices.Reverse(newestFirst)
 	return p.plan(p.policies, newestFirst)
@@ -123,7 +131,15 @@ func TestWhatIsKept(t *testing.T) {
 			nights: 10, policy: api.Policy{Keep: counts{api.Last: 2}}, want: []int{2, 4, 8, 9},
 			change: func(h history) {
 				for _, i := range []int{0, 2, 4} {
-					h[i].Snapshot.Paths = [][]byte{[]byte("/etc")}
+					h[i].Snapshot.Paths = [][]byte{[]byte("/etc"), []byte("/home")}
+				}
+			},
+		},
+		"two long lists in one folder": {
+			nights: 10, policy: api.Policy{Keep: counts{api.Last: 2}}, want: []int{2, 3, 8, 9},
+			change: func(h history) {
+				for i := range h {
+					h[i].Snapshot.Paths, h[i].Snapshot.MadeBy = [][]byte{[]byte("/data")}, record.Job{1, byte(min(i/4, 1))}
 				}
 			},
 		},
@@ -135,6 +151,59 @@ func TestWhatIsKept(t *testing.T) {
 			nights: 5, policy: api.Policy{Keep: counts{api.Last: 1}}, want: []int{2, 4},
 			change: func(h history) { h[3].Snapshot.Rewritten, h[4].Snapshot.Rewritten = true, true },
 		},
+		"a host that is always partial": {
+			nights: 6, policy: api.Policy{Keep: counts{api.Last: 1}}, want: []int{2, 5},
+			change: func(h history) {
+				for i := range h {
+					h[i].Snapshot.Omitted, h[i].Snapshot.Rewritten = 1, i > 2
+				}
+			},
+		},
+		"and then can read far less": {
+			nights: 4, policy: api.Policy{Keep: counts{api.Last: 1}}, want: []int{0, 3},
+			change: func(h history) {
+				for i := range h {
+					h[i].Snapshot.Omitted, h[i].Snapshot.Files = 40, 60
+				}
+				h[0].Snapshot.Omitted, h[0].Snapshot.Files = 1, 99
+			},
+		},
+		"shrunken, and then empty": {
+			nights: 4, policy: api.Policy{Keep: counts{api.Last: 1}}, want: []int{0, 1, 3},
+			change: func(h history) {
+				h[0].Snapshot.Files, h[1].Snapshot.Files = 100, 40
+				h[1].Snapshot.Shrunken, h[2].Snapshot.Shrunken, h[3].Snapshot.Shrunken = true, true, true
+			},
+		},
+		"unproven ones take no one's place": {
+			nights: 4, policy: api.Policy{Keep: counts{api.Last: 1}}, want: []int{1, 2, 3},
+			change: func(h history) { h[2].Snapshot.Unproven, h[3].Snapshot.Unproven = true, true },
+		},
+		"an accepted second backup": {
+			nights: 8, policy: api.Policy{Keep: counts{api.Last: 1}}, want: []int{5, 7},
+			change: func(h history) {
+				for i := 1; i < len(h); i++ {
+					h[i].Snapshot.Turnover, h[i].Snapshot.Shrunken = 0b11<<(i-1), i > 5
+				}
+				h[0].Expired, h[1].Expired = true, true
+			},
+		},
+		"empty imports": {
+			nights: 6, policy: api.Policy{Keep: counts{api.Last: 1}}, want: []int{2, 5},
+			change: func(h history) {
+				for i := range h {
+					h[i].Snapshot.Imported, h[i].Snapshot.Order, h[i].Ancestors, h[i].Snapshot.Files = true, 0, nil, uint64(100-i/3*100)
+				}
+			},
+		},
+		"a shrinking that its site could not see": {
+			nights: 6, policy: api.Policy{Keep: counts{api.Last: 1}}, want: []int{2, 5},
+			change: func(h history) {
+				for i := range h {
+					h[i].Snapshot.Turnover, h[i].Snapshot.Files = 1<<(i%3), uint64(100-i/3*99)
+				}
+			},
+		},
 		"a second backup that replaced the first": {
 			nights: 2, policy: api.Policy{Keep: counts{api.Last: 1}}, want: []int{0, 1},
 			change: func(h history) { h[1].Snapshot.Turnover = 0b11 },
@@ -143,12 +212,35 @@ func TestWhatIsKept(t *testing.T) {
 			nights: 3, policy: api.Policy{Keep: counts{api.Last: 2}}, want: []int{1, 2},
 			change: func(h history) { h[1].Snapshot.Turnover, h[2].Snapshot.Turnover = 0b11, 0b111 },
 		},
-		"one night years ahead":     {nights: 10, policy: daily3, change: redate(years, 8), want: []int{6, 7, 8, 9}},
-		"the last one years ahead":  {nights: 10, policy: api.Policy{Within: spans{api.Last: "3d"}}, change: redate(years, 9), want: []int{6, 7, 8, 9}},
-		"and every clock with it":   {nights: 10, policy: api.Policy{Within: spans{api.Last: "3d1h"}}, change: redate(years, 9), ahead: years, want: []int{7, 8, 9}},
-		"three nights years behind": {nights: 10, policy: daily3, change: redate(-years, 6, 7, 8), want: []int{7, 8, 9}},
-		"the judge years behind":    {nights: 10, policy: daily3, ahead: -years, want: []int{7, 8, 9}},
-		"the judge years ahead":     {nights: 10, policy: api.Policy{Within: spans{api.Last: "3d"}}, ahead: years, want: []int{7, 8, 9}},
+		"one night years ahead":       {nights: 10, policy: daily3, change: redate(years, 8), want: []int{6, 7, 8, 9}},
+		"the last one years ahead":    {nights: 10, policy: api.Policy{Within: spans{api.Last: "3d"}}, change: redate(years, 9), want: []int{6, 7, 8, 9}},
+		"and every clock with it":     {nights: 10, policy: api.Policy{Within: spans{api.Last: "3d1h"}}, change: redate(years, 9), ahead: years, want: []int{7, 8, 9}},
+		"three nights years behind":   {nights: 10, policy: daily3, change: redate(-years, 6, 7, 8), want: []int{4, 5, 7, 8, 9}},
+		"a date ahead has come round": {nights: 10, policy: api.Policy{Keep: counts{api.Daily: 7}}, change: redate(8*day, 2), want: []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}},
+		"and is in the trash": {
+			nights: 10, policy: daily3, want: []int{7, 8, 9},
+			change: func(h history) { redate(8*day, 2)(h); h[2].Expired = true },
+		},
+		"nights behind that arrived at once": {
+			nights: 10, policy: daily3, want: []int{1, 2, 3, 7, 8, 9},
+			change: func(h history) {
+				for i := 4; i < len(h); i++ {
+					redate(-years, i)(h)
+					h[i].Arrived = 10 * day
+				}
+			},
+		},
+		"imports, when every clock jumps": {
+			nights: 10, policy: api.Policy{Within: spans{api.Last: "5d1h"}}, ahead: years, want: []int{5, 6, 7, 8, 9},
+			change: func(h history) {
+				for i := range h[:8] {
+					h[i].Snapshot.Imported, h[i].Snapshot.Order, h[i].Ancestors, h[i+1].Ancestors = true, 0, nil, nil
+				}
+				redate(years, 9)(h)
+			},
+		},
+		"the judge years behind": {nights: 10, policy: daily3, ahead: -years, want: []int{7, 8, 9}},
+		"the judge years ahead":  {nights: 10, policy: api.Policy{Within: spans{api.Last: "3d"}}, ahead: years, want: []int{7, 8, 9}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := nights(c.nights)
@@ -227,6 +319,29 @@ func TestEveryExpiryHasAWorthySuccessor(t *testing.T) {
 			if !v.Keep && (ancestors[successor]&(1<<old) == 0 || !slices.Contains(kept(verdicts), successor) ||
 				len(h[successor].Sites) < 2 || len(h[old].Sites) < 2 || h[successor].Snapshot.Shrunken && !h[old].Snapshot.Shrunken) {
 				t.Fatalf("night %d gives way to night %d", old, successor)
+			}
+		}
+	})
+}
+
+// Whichever nights of a line are dated wrongly, all by the same amount, a policy
+// keeps of the others what it would keep if they were the only ones.
+func TestWrongDatesCostNoRightlyDatedSnapshot(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		n := rapid.IntRange(3, 40).Draw(t, "nights")
+		from := rapid.IntRange(1, n-2).Draw(t, "from")
+		to := rapid.IntRange(from+1, n-1).Draw(t, "to")
+		// The error exceeds the length of the run, or no date would contradict the lineage.
+		by := time.Duration(rapid.IntRange(to-from+1, 60).Draw(t, "days")*rapid.SampledFrom([]int{-1, 1}).Draw(t, "sign")) * day
+		policy := api.Policy{Keep: counts{rapid.SampledFrom(api.Periods()).Draw(t, "period"): rapid.IntRange(1, 14).Draw(t, "count")}}
+		misdated, without := nights(n), nights(n)
+		for i := from; i < to; i++ {
+			misdated[i].Snapshot.Time, without[i].Expired = misdated[i].Snapshot.Time.Add(by), true
+		}
+		got := kept(misdated.judged(time.UTC, 0, policy))
+		for _, night := range kept(without.judged(time.UTC, 0, policy)) {
+			if !slices.Contains(got, night) {
+				t.Fatalf("kept nights %v, without %d", got, night)
 			}
 		}
 	})

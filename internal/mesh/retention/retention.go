@@ -16,6 +16,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/clock"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
@@ -30,13 +31,16 @@ type Config struct {
 	// Group must know Commands.
 	Group  *consensus.Group
 	Gossip *gossip.Gossip
-	Mux    *rpc.Mux
-	Log    *slog.Logger
+	// Nodes has the manifests of the site's snapshots.
+	Nodes chunk.Source
+	Mux   *rpc.Mux
+	Log   *slog.Logger
 }
 
 // Retention is one node's part.
 type Retention struct {
 	config Config
+	jobs   oldJobs
 }
 
 // New serves operators on config.Mux. Run applies the policies.
@@ -168,13 +172,24 @@ func (t *Retention) plan(ctx context.Context, req *api.PlanRequest) (*api.PlanRe
 	if err != nil {
 		return nil, nil, err
 	}
+	resp, displaced, unread, err := t.planAt(ctx, req, now)
+	if err == nil && len(unread) > 0 {
+		t.jobs.read(ctx, t.config.Nodes, unread)
+		resp, displaced, _, err = t.planAt(ctx, req, now)
+	}
+	return resp, displaced, err
+}
+
+func (t *Retention) planAt(ctx context.Context, req *api.PlanRequest, now time.Time) (
+	resp *api.PlanResponse, displaced []catalog.Displacement, unread []catalog.Entry, err error,
+) {
 	c, resp := t.config.Catalog, &api.PlanResponse{}
-	var displaced []catalog.Displacement
 	err = t.config.Group.Read(ctx, func(r kv.Reader) error {
 		p, err := t.planner(r, req, now)
 		if err != nil || len(p.policies) == 0 {
 			return err
 		}
+		p.jobs = &t.jobs
 		after := catalog.DatasetName{Host: cmp.Or(req.After[0], req.Host), Dataset: req.After[1]}
 		for name := range c.Datasets(r, after) {
 			if req.Host != "" && name.Host != req.Host {
@@ -195,9 +210,10 @@ func (t *Retention) plan(ctx context.Context, req *api.PlanRequest) (*api.PlanRe
 				break
 			}
 		}
+		unread = p.unread
 		return nil
 	})
-	return resp, displaced, err
+	return resp, displaced, unread, err
 }
 
 // meshTime returns the date by the middle one of the clocks of the sites in

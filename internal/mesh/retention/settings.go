@@ -41,6 +41,14 @@ func (t *Retention) stored(r kv.Reader) (*api.Policies, error) {
 	return all, nil
 }
 
+// Covered returns a test of whether some policy covers a dataset.
+func Covered(c *catalog.Catalog, r kv.Reader) func(catalog.DatasetName) bool {
+	all, err := (&Retention{config: Config{Catalog: c}}).stored(r)
+	return func(name catalog.DatasetName) bool {
+		return err == nil && slices.ContainsFunc(all.Policies, func(p api.Policy) bool { return (&policy{Policy: p}).covers(name) })
+	}
+}
+
 // planner returns a planner for the stored policies, as the request amends them.
 func (t *Retention) planner(r kv.Reader, req *api.PlanRequest, now time.Time) (*planner, error) {
 	all, err := t.stored(r)

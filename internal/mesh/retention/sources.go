@@ -7,15 +7,15 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
-// bySources splits a dataset's snapshots into one series for each set of sources, in the
+// byJob splits a dataset's snapshots into one series for each job, in the
 // given order. In a series, each snapshot's ancestors are its nearest ones of that series.
-func bySources(entries []catalog.Entry) (all [][]catalog.Entry) {
-	seriesOf, places, bySource := map[record.ID]int{}, map[record.ID]int{}, map[record.Job]int{}
+func (p *planner) byJob(entries []catalog.Entry) (all [][]catalog.Entry) {
+	seriesOf, places, byJob := map[record.ID]int{}, map[record.ID]int{}, map[record.Job]int{}
 	for i, e := range entries {
-		sources := e.Snapshot.Job()
-		n, ok := bySource[sources]
+		job := p.jobOf(&e)
+		n, ok := byJob[job]
 		if !ok {
-			n, bySource[sources] = len(all), len(all)
+			n, byJob[job] = len(all), len(all)
 			all = append(all, nil)
 		}
 		all[n] = append(all[n], e)
@@ -43,22 +43,4 @@ func bySources(entries []catalog.Entry) (all [][]catalog.Entry) {
 		}
 	}
 	return all
-}
-
-// markFlaws finds the snapshots of a series, newest first, that must not displace a good one.
-func markFlaws(series []*candidate) {
-	// While the only replacement of everything is the second backup's, it may have been ransomware's.
-	unexplained := series[0].Snapshot.Turnover.OnlyAtFirst()
-	var good *record.Snapshot
-	for _, c := range slices.Backward(series) {
-		s := &c.Snapshot
-		// Snapshots of version 1 may have been compared with another job's.
-		if s.Turnover == 0 && !s.Imported && good != nil && s.FarSmaller(good) {
-			s.Shrunken = true
-		}
-		c.flawed = s.Omitted > 0 || s.Suspect() || unexplained && s.Turnover.OnlyAtFirst()
-		if !c.Expired && !s.Suspect() && !s.Imported {
-			good = s
-		}
-	}
 }

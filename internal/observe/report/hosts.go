@@ -12,6 +12,7 @@ import (
 	"github.com/meshvault/meshvault/internal/admin/usage"
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/retention"
 	"github.com/meshvault/meshvault/internal/observe/testrestore"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
@@ -72,7 +73,7 @@ func JudgeHosts(cat *catalog.Catalog, r kv.Reader, now time.Time, sites Conditio
 		}
 	}
 
-	rows, seen := []api.DatasetReport{}, map[string]bool{}
+	rows, seen, covered := []api.DatasetReport{}, map[string]bool{}, retention.Covered(cat, r)
 	for name, history := range cat.Histories(r) {
 		row := j.dataset(name, history)
 		row.TestRestore = testrestore.Record(cat, r, name)
@@ -81,6 +82,9 @@ func JudgeHosts(cat *catalog.Catalog, r kv.Reader, now time.Time, sites Conditio
 		}
 		if grown[name.Host] {
 			row.Findings = gravestFirst(append(row.Findings, api.Grown))
+		}
+		if covered(name) && pilesUp(history, now) {
+			row.Findings = gravestFirst(append(row.Findings, api.PilingUp))
 		}
 		rows = append(rows, row)
 		seen[name.Host] = true

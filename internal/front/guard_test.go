@@ -1,0 +1,159 @@
+package front_test
+
+import (
+	"encoding/hex"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
+)
+
+type tree = manifesttest.Tree
+
+// A content makes so many bytes, the same for the same seed.
+type content func(size int, seed ...int) string
+
+// noise is like a photo, or like what ransomware leaves.
+func noise(size int, seed ...int) string {
+	var key [32]byte
+	copy(key[:], fmt.Sprint(seed))
+	data := make([]byte, size)
+	_, _ = rand.NewChaCha8(key).Read(data)
+	return string(data)
+}
+
+func prose(size int, seed ...int) string {
+	return hex.EncodeToString([]byte(noise(size/2, append(seed, -1)...)))
+}
+
+// folder returns the files from one number up to another, in some version.
+func folder(kind content, version, from, to int) tree {
+	files := tree{}
+	for i := from; i < to; i++ {
+		files[fmt.Sprintf("/d/file%d", i)] = manifesttest.File(kind(600, version, i))
+	}
+	return files
+}
+
+func join(trees ...tree) tree {
+	all := tree{}
+	for _, t := range trees {
+		maps.Copy(all, t)
+	}
+	return all
+}
+
+// large returns a file of 1.2 MB in 40 chunks, and whatever follows them.
+func large(kind content, version int, tail ...any) manifesttest.Item {
+	var parts []any
+	for i := range 40 {
+		parts = append(parts, kind(30_000, version, i))
+	}
+	return manifesttest.File(append(parts, tail...)...)
+}
+
+func mark(s *record.Snapshot) string {
+	switch {
+	case s.Shrunken && s.Rewritten:
+		return "b"
+	case s.Shrunken:
+		return "s"
+	case s.Rewritten:
+		return "r"
+	case s.Unproven:
+		return "?"
+	}
+	return "."
+}
+
+func TestWhatEachNightIsTakenFor(t *testing.T) {
+	_, h := start(t)
+	docs, photos := folder(prose, 0, 0, 20), folder(noise, 0, 0, 20)
+	ruined := func(files int) tree { return folder(noise, 9, 0, files) }
+	holes := tree{}
+	for path := range docs {
+		holes[path] = manifesttest.File(600)
+	}
+	from := func(night int, before, after tree) func(int) tree {
+		return func(n int) tree { return map[bool]tree{false: before, true: after}[n >= night] }
+	}
+	for name, c := range map[string]struct {
+		want  string
+		night func(n int) tree
+	}{
+		"small-files":  {"..rr", from(2, docs, ruined(20))},
+		"small-photos": {"..rr", from(2, photos, ruined(20))},
+		"copies":       {"..r", from(2, tree{"/a": large(noise, 0), "/b": large(noise, 0)}, tree{"/a": large(noise, 1), "/b": large(noise, 2)})},
+		"sparse":       {"..r", from(2, tree{"/vm": large(noise, 0, 900_000)}, tree{"/vm": large(noise, 1)})},
+		"hollowed":     {"..r", from(2, docs, holes)},
+		"half-way":     {"..?rr", func(n int) tree { return join(photos, ruined(min(20, max(0, n-1)*10))) }},
+		"slowly":       {"..?????r", func(n int) tree { return join(docs, ruined(max(0, n-1)*3)) }},
+		"twice": {"..r..r", func(n int) tree {
+			return map[bool]tree{false: photos, true: folder(noise, n, 0, 20)}[n%3 == 2]
+		}},
+		"dumps-encrypted": {".?..r", func(n int) tree {
+			return folder(map[bool]content{false: prose, true: noise}[n == 4], n, 0, 20)
+		}},
+		"shrunken-then-encrypted": {".ssb", func(n int) tree { return []tree{folder(prose, 0, 0, 50), docs, docs, ruined(20)}[n] }},
+
+		"nightly-dumps":   {".?....", func(n int) tree { return folder(noise, n, 0, 20) }},
+		"two-dumps-kept":  {"......", func(n int) tree { return folder(noise, 0, max(0, n-1)*10, (n+1)*10) }},
+		"logs-fill-up":    {"............", func(n int) tree { return folder(prose, 0, max(0, n-3)*5, (n+1)*5) }},
+		"logs-begin":      {"...??.......", func(n int) tree { return folder(prose, 0, max(0, n-2)*5, max(0, n-2)*5+20) }},
+		"spring-cleaning": {"..?..", from(2, docs, folder(prose, 0, 0, 12))},
+	} {
+		got := ""
+		for n := range len(c.want) {
+			made, _ := h.save(name, "/d", c.night(n))
+			got += mark(&made.Snapshot)
+		}
+		if got != c.want {
+			t.Errorf("%s: the nights are taken for %s, want %s", name, got, c.want)
+		}
+	}
+}
+
+func TestABackupIsComparedWithAllThatItCouldDisplace(t *testing.T) {
+	s, _ := start(t)
+	docs, ruined := folder(prose, 0, 0, 20), folder(noise, 9, 0, 20)
+	unheardOf := func(req *api.CommitRequest) { req.Parents = nil }
+	partial := func(req *api.CommitRequest) { req.Omitted = 9 }
+	daysAgo := func(days int) func(*api.CommitRequest) {
+		return func(req *api.CommitRequest) { req.Time = time.Now().AddDate(0, 0, -days) }
+	}
+	type night struct {
+		files tree
+		edit  func(*api.CommitRequest)
+	}
+	admin := host{client.New("a", s.Mesh.Client(s.Mesh.Admin(), rpc.Options{Site: "a"}), []string{s.Nodes[0].Addr}), t}
+	for name, c := range map[string]struct {
+		want   string
+		nights []night
+	}{
+		"ruined-apart":  {"...r", []night{{docs, nil}, {docs, nil}, {ruined, unheardOf}, {ruined, nil}}},
+		"grown-apart":   {"..s", []night{{folder(prose, 0, 0, 50), nil}, {folder(prose, 0, 0, 30), unheardOf}, {docs, nil}}},
+		"after-partial": {"...s", []night{{docs, nil}, {folder(prose, 0, 0, 11), partial}, {folder(prose, 0, 0, 11), partial}, {folder(prose, 0, 0, 6), nil}}},
+		"empty-import":  {".s", []night{{docs, daysAgo(3)}, {folder(prose, 0, 0, 1), daysAgo(2)}}},
+		"ruined-import": {".r", []night{{docs, daysAgo(3)}, {ruined, daysAgo(2)}}},
+		"imported-years": {"......r", []night{
+			{folder(noise, 1, 0, 20), daysAgo(1600)}, {folder(noise, 2, 0, 20), daysAgo(1200)}, {folder(noise, 3, 0, 20), daysAgo(800)},
+			{folder(noise, 4, 0, 20), daysAgo(400)}, {folder(noise, 5, 0, 20), nil}, {folder(noise, 5, 0, 20), nil}, {ruined, nil},
+		}},
+	} {
+		got := ""
+		for _, n := range c.nights {
+			made, _ := admin.saveWith(name, "/d", n.files, n.edit)
+			got += mark(&made.Snapshot)
+		}
+		if got != c.want {
+			t.Errorf("%s: the nights are taken for %s, want %s", name, got, c.want)
+		}
+	}
+}

@@ -1,0 +1,105 @@
+package front
+
+import (
+	"slices"
+
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+)
+
+// past is what a new snapshot is compared with: those of its job whose place it may one day take.
+// A policy lets a snapshot give way only to a descendant, so a good one answers for all its ancestors,
+// and one that a site had not heard of is left to the first backup that builds on it.
+type past struct {
+	// recent are its unexpired ancestors back to the good ones, the newest first.
+	recent []*catalog.Entry
+	// good are the nearest good ones on each line of descent. Without them, the second night of an empty folder would look normal.
+	good []*catalog.Entry
+	// stranger, if it has no ancestors, is the newest unflagged snapshot that the site has heard of.
+	stranger *catalog.Entry
+}
+
+func (f *front) past(r kv.Reader, s *record.Snapshot) (p past) {
+	// Each ancestor in open has yet to be looked at. A good snapshot answers for those in covered.
+	open, covered := map[record.ID]bool{}, map[record.ID]bool{}
+	for _, id := range s.Parents {
+		open[id] = true
+	}
+	for e := range f.Catalog.Dataset(r, s.Host, s.Dataset) {
+		if len(open) == 0 {
+			break
+		}
+		if !open[e.ID] && !covered[e.ID] {
+			continue
+		}
+		delete(open, e.ID)
+		answered := covered[e.ID] || p.add(s, &e)
+		for _, id := range e.Ancestors {
+			if covered[id] = covered[id] || answered; covered[id] {
+				delete(open, id)
+			} else {
+				open[id] = true
+			}
+		}
+	}
+	if len(p.good) == 0 { // Imported history comes before whatever is dated after it.
+		for e := range f.Catalog.Imports(r, catalog.DatasetName{Host: s.Host, Dataset: s.Dataset}) {
+			if !e.Snapshot.Time.After(s.Time) && p.add(s, &e) {
+				break
+			}
+		}
+	}
+	if len(p.recent) == 0 && !s.Imported {
+		p.stranger = f.newestOfJob(r, s, func(e *catalog.Entry) bool { return !e.Snapshot.Suspect() })
+	}
+	return p
+}
+
+// add takes in an ancestor of s, and reports whether comparing s with it makes older ones needless.
+func (p *past) add(s *record.Snapshot, e *catalog.Entry) bool {
+	was := &e.Snapshot
+	if e.Expired || e.Lost() || was.Job() != s.Job() {
+		return false
+	}
+	p.recent = append(p.recent, e)
+	if was.Suspect() || was.Unsettled() {
+		return false
+	}
+	// A partial one can't answer for the complete ones before it.
+	enough := was.Omitted == 0 || s.Omitted > 0
+	if enough || len(p.good) == 0 {
+		p.good = append(p.good, e)
+	}
+	return enough && e.Listed
+}
+
+// newest returns the newest of the recent snapshots that fits, or nil.
+func (p *past) newest(fits func(*record.Snapshot) bool) *catalog.Entry {
+	if i := slices.IndexFunc(p.recent, func(e *catalog.Entry) bool { return fits(&e.Snapshot) }); i >= 0 {
+		return p.recent[i]
+	}
+	return nil
+}
+
+// newestOfJob returns the newest unexpired snapshot of the job of s that fits, or nil.
+func (f *front) newestOfJob(r kv.Reader, s *record.Snapshot, fits func(*catalog.Entry) bool) *catalog.Entry {
+	for e := range f.Catalog.Dataset(r, s.Host, s.Dataset) {
+		if !e.Expired && e.Snapshot.Job() == s.Job() && fits(&e) {
+			return &e
+		}
+	}
+	return nil
+}
+
+// sameJob returns the snapshot that a backup of this job should build on. Two jobs may
+// share a dataset, and the dataset's newest is then the other's as often as not.
+func (f *front) sameJob(r kv.Reader, s *record.Snapshot, preferred record.ID) record.ID {
+	if e, _ := f.Catalog.Lookup(r, preferred); e.Visible() && e.Snapshot.Host == s.Host && e.Snapshot.Dataset == s.Dataset {
+		return preferred
+	}
+	if e := f.newestOfJob(r, s, (*catalog.Entry).Visible); e != nil {
+		return e.ID
+	}
+	return record.ID{}
+}

@@ -1,0 +1,44 @@
+package retention
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
+)
+
+func TestJobsOfOldRecordsAreReadFromTheirManifests(t *testing.T) {
+	for name, c := range map[string]struct {
+		partial bool
+		files   int
+		want    []int
+	}{
+		"two long lists":              {true, 400, []int{2, 5}},
+		"one folder":                  {false, 400, []int{5}},
+		"one with something left out": {true, 4, []int{5}},
+	} {
+		h, store := nights(6), chunk.Map{}
+		for i := range h {
+			tree := manifesttest.Tree{"/data": manifesttest.Dir().With(func(e *manifest.Entry) { e.Partial = c.partial })}
+			for file := range c.files {
+				tree[fmt.Sprintf("/data/job%d-%d", i/3, file)] = manifesttest.File(fmt.Sprint(i))
+			}
+			h[i].Snapshot.Paths, h[i].Snapshot.Root = [][]byte{[]byte("/data")}, tree.Build(store)
+		}
+		p := h.planner(time.UTC, 0, api.Policy{Keep: counts{api.Last: 1}})
+		for _, nodes := range []chunk.Map{{}, store} {
+			if got := kept(h.judgedBy(p)); len(got) != len(h) {
+				t.Errorf("%s: kept nights %v while their jobs were in doubt", name, got)
+			}
+			p.jobs.read(t.Context(), nodes, p.unread)
+		}
+		if got := kept(h.judgedBy(p)); !slices.Equal(got, c.want) {
+			t.Errorf("%s: kept nights %v, want %v", name, got, c.want)
+		}
+	}
+}
