@@ -18,7 +18,7 @@ func TestHistoryIsImportedAfterNewerBackupsInAnyOrder(t *testing.T) {
 		w.write(note, text)
 		w.say(0, append([]string{"backup", w.source, "--host", host, "--wait-for", "all"}, flags...)...)
 	}
-	save("web", "today")
+	save("web", "what it says today") // One under half the size of the imports would displace none.
 	for _, date := range []string{"2022-12-31 23:00:00", "2021-06-30 23:00:00", "2023-03-01 01:02:03", "2021-12-31 23:00:00", "2022-02-02 23:00:00"} {
 		save("web", date, "--time", date)
 		save("retired", date, "--time", date)
@@ -44,7 +44,7 @@ func TestHistoryIsImportedAfterNewerBackupsInAnyOrder(t *testing.T) {
 		t.Errorf("the history is listed as %q", got)
 	}
 	for _, c := range [][3]string{
-		{"web", "latest", "today"}, {"retired", "latest", "2023-03-01 01:02:03"},
+		{"web", "latest", "what it says today"}, {"retired", "latest", "2023-03-01 01:02:03"},
 		{"web", "2022-06-01", "2022-02-02 23:00:00"}, {"retired", "2021-12-31", "2021-12-31 23:00:00"},
 	} {
 		if got, _ := w.say(0, "dump", c[1], note, "--host", c[0]); got != c[2] {
