@@ -75,16 +75,10 @@ func (f *front) assessContent(ctx context.Context, s *record.Snapshot, p past, l
 	s.Turnover = last.Snapshot.Turnover.Then(step.share >= nearlyAll)
 	worst := sound
 	for i, good := range p.good {
-		c := comparison{good: &good.Snapshot, last: &last.Snapshot, total: step, step: step, backups: slices.Index(p.recent, good) + 1}
-		if good != last {
-			if c.total, err = f.lossOf(ctx, good, s.Root); err != nil {
-				return err
-			}
+		c, err := f.compare(ctx, s, p, good, last, step)
+		if err != nil {
+			return err
 		}
-		if c.backups > 1 && !last.Snapshot.Unsettled() { // A policy may have thinned those between.
-			c.backups = max(c.backups, daysBetween(&good.Snapshot, s))
-		}
-		c.distant = good.Snapshot.Imported && daysBetween(&good.Snapshot, s) >= ages
 		if i == 0 && step.share >= nearlyAll && c.total.share < nearlyAll && !c.total.unknown {
 			s.Turnover, step = good.Snapshot.Turnover.Then(false), c.total // An attack and its undoing make no habit.
 		}
@@ -93,6 +87,14 @@ func (f *front) assessContent(ctx context.Context, s *record.Snapshot, p past, l
 	s.Rewritten, s.Unproven = worst == rewritten, worst == unproven
 	if worst == sound && !step.unknown {
 		s.Churn = s.Churn.Then(step.share + s.GrowthOver(&last.Snapshot))
+	}
+	// The flagged ones before it may show an intended change, which a real attack must not displace.
+	if flagged := p.newest(func(was *record.Snapshot) bool { return was.Rewritten && !was.Unproven }); s.Rewritten && flagged != nil {
+		c, err := f.compare(ctx, s, p, flagged, last, step)
+		if err != nil {
+			return err
+		}
+		s.Unproven = c.judge() != sound
 	}
 	if days := daysBetween(&last.Snapshot, s); last.Snapshot.Imported && (days >= ages || days > 1 && !s.Imported) {
 		s.Turnover, s.Churn = record.FirstBackup, 0 // That was no single backup's change.
@@ -111,6 +113,22 @@ type comparison struct {
 	backups int
 	// distant means that good was imported from so long before that no change since is sudden.
 	distant bool
+}
+
+// compare sets s against good, given what it has lost of the last snapshot.
+func (f *front) compare(ctx context.Context, s *record.Snapshot, p past, good, last *catalog.Entry, step loss) (c comparison, err error) {
+	days := daysBetween(&good.Snapshot, s)
+	c = comparison{
+		good: &good.Snapshot, last: &last.Snapshot, total: step, step: step,
+		backups: slices.Index(p.recent, good) + 1, distant: good.Snapshot.Imported && days >= ages,
+	}
+	if c.backups > 1 && !last.Snapshot.Unsettled() { // A policy may have thinned those between.
+		c.backups = max(c.backups, days)
+	}
+	if good != last {
+		c.total, err = f.lossOf(ctx, good, s.Root)
+	}
+	return c, err
 }
 
 func (c *comparison) judge() finding {

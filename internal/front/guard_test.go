@@ -65,6 +65,8 @@ func mark(s *record.Snapshot) string {
 		return "b"
 	case s.Shrunken:
 		return "s"
+	case s.Rewritten && s.Unproven:
+		return "R"
 	case s.Rewritten:
 		return "r"
 	case s.Unproven:
@@ -101,6 +103,7 @@ func TestWhatEachNightIsTakenFor(t *testing.T) {
 		"dumps-encrypted": {".?..r", func(n int) tree {
 			return folder(map[bool]content{false: prose, true: noise}[n == 4], n, 0, 20)
 		}},
+		"replaced-then-encrypted": {"..rrRR", func(n int) tree { return []tree{docs, folder(prose, 1, 0, 20), ruined(20)}[n/2] }},
 		"shrunken-then-encrypted": {".ssb", func(n int) tree { return []tree{folder(prose, 0, 0, 50), docs, docs, ruined(20)}[n] }},
 
 		"nightly-dumps":   {".?....", func(n int) tree { return folder(noise, n, 0, 20) }},
@@ -142,6 +145,7 @@ func TestABackupIsComparedWithAllThatItCouldDisplace(t *testing.T) {
 		"after-partial": {"...s", []night{{docs, nil}, {folder(prose, 0, 0, 11), partial}, {folder(prose, 0, 0, 11), partial}, {folder(prose, 0, 0, 6), nil}}},
 		"empty-import":  {".s", []night{{docs, daysAgo(3)}, {folder(prose, 0, 0, 1), daysAgo(2)}}},
 		"ruined-import": {".r", []night{{docs, daysAgo(3)}, {ruined, daysAgo(2)}}},
+		"one-import":    {"...", []night{{folder(prose, 1, 0, 20), daysAgo(900)}, {docs, nil}, {docs, nil}}},
 		"imported-years": {"......r", []night{
 			{folder(noise, 1, 0, 20), daysAgo(1600)}, {folder(noise, 2, 0, 20), daysAgo(1200)}, {folder(noise, 3, 0, 20), daysAgo(800)},
 			{folder(noise, 4, 0, 20), daysAgo(400)}, {folder(noise, 5, 0, 20), nil}, {folder(noise, 5, 0, 20), nil}, {ruined, nil},

@@ -16,7 +16,7 @@ func (s *Snapshot) Suspect() bool { return s.Shrunken || s.Rewritten }
 // Unsettled reports that only a later backup can show s to be good. Version 2 said
 // so only of a second backup that replaced the first, and only by its Turnover.
 func (s *Snapshot) Unsettled() bool {
-	return s.Unproven || s.MadeBy == Job{} && !s.Suspect() && s.Turnover == FirstBackup.Then(true)
+	return s.Unproven && !s.Rewritten || s.MadeBy == Job{} && !s.Suspect() && s.Turnover == FirstBackup.Then(true)
 }
 
 // GrowthOver returns the share of its files or bytes, whichever is more, by which s exceeds an earlier snapshot.

@@ -117,6 +117,7 @@ type Snapshot struct {
 	// Turnover is zero in snapshots of version 1, which are never Rewritten.
 	Turnover Turnover `json:"turnover"`
 	// Unproven marks one that only a later backup can show to be good. It takes no other's place.
+	// Beside Rewritten, it means that the content of the rewritten ones before it is gone too.
 	Unproven bool `json:"unproven"`
 	// Churn is how much of its content a backup of this job usually renews.
 	Churn Churn `json:"churn"`

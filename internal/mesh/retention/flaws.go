@@ -13,13 +13,14 @@ const (
 	partial flaws = 1 << iota
 	shrunken
 	rewritten
+	rewrittenAgain
 	unproven
 )
 
 func (f flaws) within(other flaws) bool { return f&^other == 0 }
 
 func (f flaws) names() (names []string) {
-	for i, name := range []string{"partial", "shrunken", "rewritten", "not yet known to be good"} {
+	for i, name := range []string{"partial", "shrunken", "rewritten", "for the second time", "not yet known to be good"} {
 		if f&(1<<i) != 0 {
 			names = append(names, name)
 		}
@@ -28,7 +29,7 @@ func (f flaws) names() (names []string) {
 }
 
 func flawsOf(s *record.Snapshot) (f flaws) {
-	for i, has := range []bool{s.Omitted > 0, s.Shrunken, s.Rewritten, s.Unsettled()} {
+	for i, has := range []bool{s.Omitted > 0, s.Shrunken, s.Rewritten, s.Rewritten && s.Unproven, s.Unsettled()} {
 		if has {
 			f |= 1 << i
 		}

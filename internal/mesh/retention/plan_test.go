@@ -179,6 +179,14 @@ func TestWhatIsKept(t *testing.T) {
 			nights: 4, policy: api.Policy{Keep: counts{api.Last: 1}}, want: []int{1, 2, 3},
 			change: func(h history) { h[2].Snapshot.Unproven, h[3].Snapshot.Unproven = true, true },
 		},
+		"rewritten, and then again": {
+			nights: 6, policy: api.Policy{Keep: counts{api.Last: 1}}, want: []int{0, 2, 5},
+			change: func(h history) {
+				for i := 1; i < len(h); i++ {
+					h[i].Snapshot.Rewritten, h[i].Snapshot.Unproven = true, i > 2
+				}
+			},
+		},
 		"an accepted second backup": {
 			nights: 8, policy: api.Policy{Keep: counts{api.Last: 1}}, want: []int{5, 7},
 			change: func(h history) {
