@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
@@ -35,7 +36,7 @@ func (c *nodeCache) Get(ctx context.Context, names []chunk.Name) ([][]byte, erro
 	if len(missing) == 0 {
 		return found, nil
 	}
-	read, err := c.store.get(ctx, missing, c.considerUnnamed)
+	read, err := c.read(ctx, missing)
 	if err != nil {
 		return nil, err
 	}
@@ -48,6 +49,21 @@ func (c *nodeCache) Get(ctx context.Context, names []chunk.Name) ([][]byte, erro
 		}
 	}
 	return found, nil
+}
+
+// read is not bound by MaxRead. Nodes are mostly small, and whoever walks a tree can't know which are not.
+func (c *nodeCache) read(ctx context.Context, names []chunk.Name) (all [][]byte, err error) {
+	if all, err = c.store.get(ctx, names, c.considerUnnamed); !errors.Is(err, errTooMuch) {
+		return all, err
+	}
+	for batch := range slices.Chunk(names, MaxRead/chunk.MaxSize) {
+		found, err := c.store.get(ctx, batch, c.considerUnnamed)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, found...)
+	}
+	return all, nil
 }
 
 // consider keeps a chunk that nobody has asked the cache for yet, if it is a manifest node.

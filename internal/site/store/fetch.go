@@ -19,6 +19,8 @@ import (
 // salvagePatience is how long a read under BeforeFreeing waits for repair to give up a pack.
 const salvagePatience = 10 * time.Second
 
+var errTooMuch = errors.New("too many chunks were asked for")
+
 // attempt identifies a frame in one layout of its pack.
 type attempt struct {
 	pack           packtable.Number
@@ -151,7 +153,7 @@ func (f *fetcher) conclude(ctx context.Context, found located, pending, missing 
 
 func (f *fetcher) withinLimit() error {
 	if f.plain > MaxRead {
-		return rpc.Errorf(rpc.Invalid, "the chunks asked for total %d bytes; ask for at most %d at a time", f.plain, MaxRead)
+		return rpc.Errorf(rpc.Invalid, "%w: they total %d bytes; ask for at most %d at a time", errTooMuch, f.plain, MaxRead)
 	}
 	return nil
 }

@@ -87,6 +87,7 @@ func (c *Collector) serveSessions() {
 		c.sessions.drop(func(s *session) bool { return s.token == *token })
 		return nil, nil
 	})
+	doReach.Handle(c.Mux, c.reach)
 	doMark.Handle(c.Mux, c.serveMarks)
 	serveOrders(c, doNote, (*task).note)
 	serveOrders(c, doRecall, (*task).recall)

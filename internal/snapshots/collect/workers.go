@@ -109,12 +109,13 @@ type coordinator struct {
 	workerSet
 }
 
-// openSessions opens a new session on each node that is up.
+// openSessions opens a new session on each node that is up, and that reaches the others.
 func (c *Collector) openSessions(ctx context.Context) (*coordinator, error) {
 	k := &coordinator{Collector: c}
 	var most int
 	for began := time.Now(); ; {
-		k.workerSet, most = newWorkerSet(c.Store.Roster.Refresh(ctx).Where(func(n *roster.Node) bool { return n.Up }))
+		outside := c.outsiders(ctx, c.Group.Live())
+		k.workerSet, most = newWorkerSet(c.Store.Roster.Refresh(ctx).Where(func(n *roster.Node) bool { return n.Up && !outside[n.ID] }))
 		if most > 0 {
 			break
 		}
@@ -137,7 +138,7 @@ func (c *Collector) openSessions(ctx context.Context) (*coordinator, error) {
 }
 
 // takeOver returns the coordinator of an unfinished collection, less the nodes that have
-// stopped, or nil if there is none or its marks are no longer complete.
+// stopped or been cut off, or nil if there is none or its marks are no longer complete.
 //
 // A node that has walked, or noted progress, without some worker knows that worker
 // to be lost. So whatever is taken over comes with the losses that it depends on.
@@ -163,6 +164,14 @@ func (c *Collector) takeOver(ctx context.Context) *coordinator {
 		}
 		w.Member, w.Token = live[at], found[at].Token
 		k.learnLosses(found[at].WorkerSet)
+	}
+	var members []consensus.Member
+	for _, w := range k.active() {
+		members = append(members, w.Member)
+	}
+	outside := c.outsiders(ctx, members)
+	for i, w := range k.Workers {
+		k.Workers[i].Lost = w.Lost || outside[w.Member.ID]
 	}
 	if _, complete := k.shares(); !complete {
 		return nil

@@ -62,6 +62,7 @@ type Site struct {
 	servers  []*rpctest.Server
 	disks    []*vfs.MemFS // what each node's next start will find
 	side     atomic.Pointer[map[string]bool]
+	severed  sync.Map // by the names of the callee and the caller
 }
 
 // Node is one run of a node's process.
@@ -225,9 +226,16 @@ func (s *Site) Cut(nodes ...int) {
 	s.side.Store(&side)
 }
 
+// Sever makes two nodes refuse each other's calls for good. Both still reach the rest.
+func (s *Site) Sever(i, j int) {
+	s.severed.Store([2]string{s.name(i), s.name(j)}, true)
+	s.severed.Store([2]string{s.name(j), s.name(i)}, true)
+}
+
 func (s *Site) guard(self string) func(trust.Identity) error {
 	return func(caller trust.Identity) error {
-		if side := s.side.Load(); side != nil && caller.Site == s.options.Site && (*side)[caller.Name] != (*side)[self] {
+		_, severed := s.severed.Load([2]string{self, caller.Name})
+		if side := s.side.Load(); severed || side != nil && caller.Site == s.options.Site && (*side)[caller.Name] != (*side)[self] {
 			return rpc.Errorf(rpc.Unavailable, "%s is cut off from %s", self, caller.Name)
 		}
 		if s.options.Guard != nil {
