@@ -77,6 +77,7 @@ type TrashResponse struct {
 // Trashed is an expired snapshot that has not been freed.
 type Trashed struct {
 	Brief
+	Tags []string `json:"tags"`
 	// Released means that this site can no longer undelete it.
 	Released bool `json:"released"`
 	// LeftSeconds is the rest of this site's trash period.

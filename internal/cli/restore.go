@@ -131,6 +131,10 @@ func (r *restoreRun) run(ctx context.Context, arg string) error {
 // restore writes the entry e of a snapshot into the target.
 func (r *restoreRun) restore(ctx context.Context, s *chosen, e *manifest.Entry) (out restoreJSON, err error) {
 	r.opts.Entry = e
+	if r.opts.Delete && s.Snapshot.Imported {
+		r.messages.Printf("warning: --delete deletes nothing, since snapshot %s was imported and does not record what its backup left out", s.ID.Short())
+		r.opts.Delete = false
+	}
 	defer s.pin(ctx, r.opts.Entry)()
 	r.opts.Path, r.opts.Sources, r.opts.Report = s.folder, sourcePaths(&s.Snapshot), r.report
 	if s.Snapshot.Abridged() { // An error leaves some out, and the restore then names what is damaged.

@@ -1,19 +1,13 @@
-# import-restic gives every imported file the default ACL of its scratch folder.
+# import-restic gave every file the default ACL of its scratch folder
 
-**Kind** security
+**Found by** a model that wrote none of the code, testing the host's commands.
 
-**Status** open
+**Showed as** a file of mode 640 that another user could read after a restore.
 
-**Found by** a model that wrote none of the code, testing the host's commands
+**Cause.** The files that restic restored inherited the ACL of `TMPDIR`.
 
-**Promise** import-restic copies what the restic snapshot holds.
+**Fix.** The script removes the default ACL from its own folder.
 
-**Showed as** `TMPDIR` has a default ACL for user 4001. A file of mode 640 without an ACL is imported with exit 0, and after a restore user 4001 can read it. This was with restic 0.14.
+**Test.** `TestAsAnAdministratorWould/restic`.
 
-**Cause** The files that `restic restore` makes in `examples/import-restic` inherit the ACL, and `backup` saves it.
-
-**Right result** Remove the ACLs of the working folder before restoring into it.
-
-**How to avoid it** Use a `TMPDIR` without a default ACL.
-
-**Test** `test/known/host/import-restic-adds-scratch-acl.sh`
+**Cost.** It needs `setfacl`.

@@ -1,19 +1,13 @@
-# An imported snapshot names the importing machine's users as owners, so `--ownership-by-name` gives files to the wrong user.
+# An imported snapshot named the importing machine's users as owners
 
-**Kind** wrong answer
+**Found by** a model that wrote none of the code, testing the host's commands.
 
-**Status** open
+**Showed as** files that `--ownership-by-name` gave to the wrong user.
 
-**Found by** a model that wrote none of the code, testing the host's commands
+**Cause.** `backup` looked the numbers up on the machine where it ran.
 
-**Promise** import-restic copies each snapshot, and `--ownership-by-name` restores the owners by their names.
+**Fix.** `backup --time` records no names, so a restore goes by the numbers.
 
-**Showed as** User 4001 is ann on the host and bob on the machine that imports. `ls` shows bob as the owner of ann's private folder, and `restore --ownership-by-name` on the host gives it to bob, with exit 0.
+**Test.** `TestAsAnAdministratorWould/restic`.
 
-**Cause** `examples/import-restic` restores by number and backs that up, so the names come from its own machine. The names that restic recorded are dropped.
-
-**Right result** Record restic's names, or none.
-
-**How to avoid it** Restore imported snapshots by number.
-
-**Test** `test/known/host/import-restic-takes-local-names.sh`
+**Cost.** restic's own names are not carried over, and imports that are already stored keep the wrong ones.

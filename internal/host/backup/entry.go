@@ -126,6 +126,9 @@ func (t *task) forkFor(at *target, save func(*task, *target) error) {
 
 func (t *task) describe(at *target) {
 	*at.out = saved{Entry: t.owners.Describe(t.stretch.names[at.index], &at.info), id: at.info.ID()}
+	if !t.Time.IsZero() { // History comes from another machine or year, where the numbers had other names.
+		at.out.User, at.out.Group = "", ""
+	}
 	if at.info.Type == manifest.Dir {
 		at.out.Via = at.via
 	}

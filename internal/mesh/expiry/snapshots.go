@@ -127,7 +127,7 @@ func (e *Expiry) trash(ctx context.Context, req *api.SnapshotsRequest) (*api.Tra
 
 func describe(t catalog.Trashed) api.Trashed {
 	return api.Trashed{
-		Brief: api.BriefOf(t.ID, &t.Snapshot), Released: t.Released, LeftSeconds: t.Left.Seconds(),
+		Brief: api.BriefOf(t.ID, &t.Snapshot), Tags: append([]string{}, t.Snapshot.Tags...), Released: t.Released, LeftSeconds: t.Left.Seconds(),
 		Obstacle: string(t.Obstacle), WaitingFor: append([]string{}, t.WaitingFor...),
 	}
 }

@@ -1,4 +1,4 @@
-# Needs: restic jq rsync
+# Needs: root restic jq rsync setfacl
 # A repository of several years moves in, after the host has begun to back up here.
 export RESTIC_REPOSITORY=$here/repository RESTIC_PASSWORD=secret
 restic -q init
@@ -26,3 +26,46 @@ for year in 2021 2022 2023; do
 done
 same "$(dump latest "$here/data/private/year")" today
 same "$(meshvault dump latest "$here/data/private/year" --host "$HOST-relative")" 2022
+
+# import NAME FOLDER ARGUMENTS... has restic back up from that folder, as a host of its own, and copies that snapshot.
+import() {
+	(cd "$2" && restic -q backup --host "$HOST-$1" "${@:3}") || [ $? = 3 ]
+	"$examples/import-restic" --host "$HOST-$1"
+}
+files() { meshvault ls latest --recursive --json --host "$HOST-$1" | jq -r 'select(.type and .type != "dir") | .path' | sed "s|^$here/||" | xargs; }
+
+mkdir -p srv/{shop/shop,cache,mail} cache
+echo orders >srv/shop/db
+echo code >srv/shop/shop/settings
+echo live | tee srv/cache/c srv/mail/m
+
+# A folder that holds one of its own name, a source that was left out, and sources that were named in different ways.
+import dot srv/shop .
+same "$(files dot)" "srv/shop/db srv/shop/shop/settings"
+import excluded . "$here"/srv/* --exclude cache
+same "$(files excluded)" "srv/mail/m srv/shop/db srv/shop/shop/settings"
+import mixed srv shop "$here/srv/mail"
+same "$(files mixed)" "srv/mail/m srv/shop/db srv/shop/shop/settings"
+exits 1 "can't tell" import unclear srv/shop . "$here/srv/mail"
+
+# What restic left out is in no backup, so --delete must spare it.
+import partial . "$here/srv" --exclude cache
+exits 0 "deletes nothing" meshvault restore "latest:$here/srv" --host "$HOST-partial" --target srv --delete
+test -e srv/cache/c
+
+# Nothing of this machine gets into the copy: no user's name, no inherited ACL, and no disk's bytes.
+mkdir scratch
+setfacl -d -m u:4001:rwx scratch
+truncate -s 1M own.img
+loop=$(losetup --find --show own.img)
+trap 'losetup -d "$loop"' EXIT
+cp -a "$loop" srv/mail/disk
+TMPDIR=$here/scratch import foreign . "$here/srv/shop" "$here/srv/mail/disk"
+meshvault restore "latest:$here/srv" --host "$HOST-foreign" --target foreign
+test -b foreign/mail/disk
+same "$(getfacl --skip-base --recursive foreign)" ""
+same "$(meshvault ls latest "$here/srv/shop/db" --json --host "$HOST-foreign" | tail -1 | jq -r '.user // ""')" ""
+
+# A copy that was forgotten is not made again.
+meshvault forget "$(meshvault snapshots --json --host "$HOST-dot" | jq -r '.[0].id')"
+same "$("$examples/import-restic" --host "$HOST-dot")" ""
