@@ -53,6 +53,10 @@ type Policies struct {
 	// Zone is the IANA time zone in which hours, days and weeks begin.
 	Zone     string   `json:"zone"`
 	Policies []Policy `json:"policies"`
+	// Disputed names those that were changed at several sites while these were apart. Policies has each
+	// version, and a snapshot stays if any keeps it. AlsoRemoved names those for which one change was a removal.
+	Disputed    []string `json:"disputed,omitempty"`
+	AlsoRemoved []string `json:"also_removed,omitempty"`
 }
 
 // PolicyName names a policy or a time zone.

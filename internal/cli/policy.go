@@ -99,6 +99,10 @@ func policyListCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			for _, name := range all.Disputed {
+				a.messages.Printf("warning: policy %s was changed or removed at sites that were apart; "+
+					"what any of its versions would keep stays until you set or remove it again", name)
+			}
 			if a.json || len(all.Policies) == 0 {
 				return a.result(all, "There is no policy, so nothing expires by itself.")
 			}

@@ -1,21 +1,13 @@
-# A confirmed change to a policy is dropped for an earlier one from a busier site, and the snapshots that it was to keep expire
+# A confirmed change to a policy was dropped for an earlier one from a busier site
 
-**Kind** loss
+**Found by:** A model that wrote none of the code, testing the core.
 
-**Status** open
+**Showed as:** `--keep-last 100` gave way to an earlier `--keep-last 7` when a cut healed, and five snapshots expired.
 
-**Found by** a model that wrote none of the code, testing the core
+**Cause:** Of two assignments to a setting that were made apart, the catalog keeps the one with the higher Lamport clock.
 
-**Promise** Policies hold for the whole mesh, a snapshot stays if any policy keeps it, and a cut-off site carries on. The manual names no case in which a confirmed `policy set` is undone.
+**Fix:** Each change is also kept under a key of its own, which only a change that knows of it removes. While a policy has several versions, a snapshot stays if any keeps it or does not cover it, and `policy list` shows them all. Letting the later one win would have trusted the clocks with data. The zone, quotas and limits still merge in the old way.
 
-**Showed as** While two sites are apart, the policy `fleet` is set to `--keep-last 7` at s0, which takes backups. Five seconds later it is set to `--keep-last 100` at s1, which exits 0 without a warning. All clocks are right.
-Once the link is back both sites have `--keep-last 7`, and 5 of 12 snapshots expire by themselves. Without the cut none does.
+**Test:** `TestChangesMadeApartKeepWhatEitherWould` in `internal/mesh/retention`.
 
-**Cause** A policy is a setting of the catalog, and of two assignments made apart the one with the higher Lamport clock wins (`applySetting` in `internal/snapshots/catalog/settings.go`, `stamp.beats` in `tables.go`).
-That clock counts records, so the site that has been busier wins, however much later the other change was. Nothing keeps or reports the loser. By the code, `policy remove`, `policy zone`, quotas and limits are merged in the same way.
-
-**Right result** Nothing expires that either of two conflicting versions keeps, until an operator has settled the conflict. At the least the later change wins, or `policy set` does not exit 0 while a site is out of contact.
-
-**How to avoid it** While sites are apart, change a policy at only one of them, or add a policy under a new name. Read `policy list` once they are in contact again.
-
-**Test** `test/known/record/later-policy-change-lost.py`
+**Cost:** Two more records for each change. More snapshots stay until an administrator sets the policy again.

@@ -18,8 +18,10 @@ const reprieve = 7 * 24 * time.Hour
 // planner decides which snapshots to keep. It does no I/O.
 type planner struct {
 	policies []*policy
-	zone     *time.Location
-	members  []string
+	// removed are those of them that another site has removed meanwhile.
+	removed []string
+	zone    *time.Location
+	members []string
 	// now is the date by most sites' clocks, and elapsed the catalog's Elapsed.
 	now     time.Time
 	elapsed time.Duration

@@ -58,7 +58,7 @@ func New(config Config) *Retention {
 
 // Commands returns what the site's Raft group must know to apply.
 func Commands(c *catalog.Catalog) []consensus.AnyCommand {
-	return []consensus.AnyCommand{displaceCommand(c)}
+	return []consensus.AnyCommand{displaceCommand(c), assignCommand(c)}
 }
 
 func displaceCommand(c *catalog.Catalog) consensus.Command[[]catalog.Displacement, rpc.Empty] {
@@ -195,7 +195,7 @@ func (t *Retention) planAt(ctx context.Context, req *api.PlanRequest, now time.T
 			if req.Host != "" && name.Host != req.Host {
 				break
 			}
-			covering := slices.DeleteFunc(slices.Clone(p.policies), func(p *policy) bool { return !p.covers(name) })
+			covering := p.covering(name)
 			if len(covering) == 0 || req.Dataset != "" && name.Dataset != req.Dataset {
 				continue
 			}

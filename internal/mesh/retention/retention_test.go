@@ -18,8 +18,8 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
-func TestAPolicySetAtOneSiteThinsTheDatasetAtAll(t *testing.T) {
-	m := gossiptest.Start(t, gossiptest.Options{
+func start(t *testing.T) *gossiptest.Mesh {
+	return gossiptest.Start(t, gossiptest.Options{
 		Sites: []string{"a", "b"}, Nodes: 1,
 		Commands: func(c *catalog.Catalog) []consensus.AnyCommand {
 			return slices.Concat(expiry.Commands(c), retention.Commands(c))
@@ -29,6 +29,10 @@ func TestAPolicySetAtOneSiteThinsTheDatasetAtAll(t *testing.T) {
 			retention.New(retention.Config{Catalog: s.Catalog, Group: n.Group, Gossip: g, Mux: n.Mux})
 		},
 	})
+}
+
+func TestAPolicySetAtOneSiteThinsTheDatasetAtAll(t *testing.T) {
+	m := start(t)
 	a, b := m.Sites[0], m.Sites[1]
 	line := []record.ID{a.Commit("web-1", time.Now())}
 	for range 4 {
@@ -74,5 +78,57 @@ func TestAPolicySetAtOneSiteThinsTheDatasetAtAll(t *testing.T) {
 		if _, kept := b.Lookup(id); kept != (i >= 3) {
 			t.Errorf("snapshot %d: kept is %v", i, kept)
 		}
+	}
+}
+
+func TestChangesMadeApartKeepWhatEitherWould(t *testing.T) {
+	m := start(t)
+	a, b := m.Sites[0], m.Sites[1]
+	line := []record.ID{a.Commit("web", time.Now())}
+	for range 4 {
+		line = append(line, a.Commit("web", time.Now(), line[len(line)-1]))
+	}
+	m.Spread(line...)
+	ctx, admin := t.Context(), m.Client(m.Admin(), rpc.Options{})
+	change := func(s *gossiptest.Site, host string, last int) {
+		t.Helper()
+		var err error
+		if host == "" {
+			_, err = api.RemovePolicy.Call(ctx, admin, s.Leader().Addr, &api.PolicyName{Name: "p"})
+		} else {
+			policy := api.Policy{Name: "p", Hosts: []string{host}, Keep: map[api.Period]int{api.Last: last}}
+			_, err = api.SetPolicy.Call(ctx, admin, s.Leader().Addr, &api.SetPolicyRequest{Policy: policy, Force: true})
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	keepsAll := func(disputes int) {
+		t.Helper()
+		for _, s := range m.Sites {
+			s.Eventually("the sites agree on the policy", func() bool {
+				all, err := api.ListPolicies.Call(ctx, admin, s.Leader().Addr, nil)
+				return err == nil && len(all.Policies) > 0 && len(all.Disputed) == disputes
+			})
+		}
+		plan, err := api.PlanPolicies.Call(ctx, admin, b.Leader().Addr, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := len(slices.DeleteFunc(plan.Verdicts, func(v api.Verdict) bool { return v.Keep })); got > 0 {
+			t.Errorf("%d snapshots would expire", got)
+		}
+	}
+	// Site a alone applies policies by itself, and never has the short one alone.
+	for _, host := range []string{"web", "db", ""} {
+		change(a, "web", 5)
+		keepsAll(0)
+		m.Cut(a, b)
+		change(a, host, 100)
+		for range 5 { // so that b's clock is the higher
+			change(b, "web", 1)
+		}
+		m.Heal()
+		keepsAll(1)
 	}
 }

@@ -24,26 +24,37 @@ const (
 
 // stored returns the policies and their zone. A policy with a field that this
 // version doesn't know is an error, since that field may keep snapshots.
-func (t *Retention) stored(r kv.Reader) (*api.Policies, error) {
+func stored(c *catalog.Catalog, r kv.Reader) (*api.Policies, error) {
 	all := &api.Policies{Zone: "UTC", Policies: []api.Policy{}}
-	if zone, ok := t.config.Catalog.Setting(r, zoneTopic, ""); ok {
+	if zone, ok := c.Setting(r, zoneTopic, ""); ok {
 		all.Zone = string(zone.Value)
 	}
-	for setting := range t.config.Catalog.Settings(r, policyTopic) {
-		var p api.Policy
-		decoder := json.NewDecoder(bytes.NewReader(setting.Value))
-		decoder.DisallowUnknownFields()
-		if err := decoder.Decode(&p); err != nil {
-			return nil, rpc.Errorf(rpc.Conflict, "policy %q is from a newer version: upgrade this site, or remove it: %w", setting.Key, err)
+	for _, v := range storedVersions(c, r) {
+		if len(v.values) > 1 {
+			all.Disputed = append(all.Disputed, v.name)
 		}
-		all.Policies = append(all.Policies, p)
+		for _, value := range v.values {
+			if string(value) == removal {
+				if len(v.values) > 1 {
+					all.AlsoRemoved = append(all.AlsoRemoved, v.name)
+				}
+				continue
+			}
+			var p api.Policy
+			decoder := json.NewDecoder(bytes.NewReader(value))
+			decoder.DisallowUnknownFields()
+			if err := decoder.Decode(&p); err != nil {
+				return nil, rpc.Errorf(rpc.Conflict, "policy %q is from a newer version: upgrade this site, or remove it: %w", v.name, err)
+			}
+			all.Policies = append(all.Policies, p)
+		}
 	}
 	return all, nil
 }
 
 // Covered returns a test of whether some policy covers a dataset.
 func Covered(c *catalog.Catalog, r kv.Reader) func(catalog.DatasetName) bool {
-	all, err := (&Retention{config: Config{Catalog: c}}).stored(r)
+	all, err := stored(c, r)
 	return func(name catalog.DatasetName) bool {
 		return err == nil && slices.ContainsFunc(all.Policies, func(p api.Policy) bool { return (&policy{Policy: p}).covers(name) })
 	}
@@ -51,7 +62,7 @@ func Covered(c *catalog.Catalog, r kv.Reader) func(catalog.DatasetName) bool {
 
 // planner returns a planner for the stored policies, as the request amends them.
 func (t *Retention) planner(r kv.Reader, req *api.PlanRequest, now time.Time) (*planner, error) {
-	all, err := t.stored(r)
+	all, err := stored(t.config.Catalog, r)
 	if err != nil {
 		return nil, err
 	}
@@ -64,9 +75,9 @@ func (t *Retention) planner(r kv.Reader, req *api.PlanRequest, now time.Time) (*
 			return nil, err
 		}
 	}
-	all.Policies = slices.DeleteFunc(all.Policies, func(old api.Policy) bool {
-		return old.Name == req.Without || req.With != nil && old.Name == req.With.Policy.Name
-	})
+	amended := func(name string) bool { return name == req.Without || req.With != nil && name == req.With.Policy.Name }
+	all.Policies = slices.DeleteFunc(all.Policies, func(old api.Policy) bool { return amended(old.Name) })
+	p.removed = slices.DeleteFunc(all.AlsoRemoved, amended)
 	if req.With != nil {
 		all.Policies = append(all.Policies, req.With.Policy)
 		if req.After == [2]string{} {
@@ -120,7 +131,9 @@ func (t *Retention) vet(r kv.Reader, req *api.SetPolicyRequest) error {
 }
 
 func (t *Retention) exists(r kv.Reader, name string) error {
-	if _, ok := t.config.Catalog.Setting(r, policyTopic, name); !ok {
+	if !slices.ContainsFunc(storedVersions(t.config.Catalog, r), func(v versions) bool {
+		return v.name == name && (len(v.values) > 1 || string(v.values[0]) != removal)
+	}) {
 		return rpc.Errorf(rpc.NotFound, "there is no policy %.80q: see `meshvault policy list`", name)
 	}
 	return nil
@@ -128,7 +141,7 @@ func (t *Retention) exists(r kv.Reader, name string) error {
 
 func (t *Retention) list(ctx context.Context, _ *rpc.Empty) (all *api.Policies, err error) {
 	err = t.config.Group.Read(ctx, func(r kv.Reader) error {
-		all, err = t.stored(r)
+		all, err = stored(t.config.Catalog, r)
 		return err
 	})
 	return all, err
@@ -142,14 +155,14 @@ func (t *Retention) set(ctx context.Context, req *api.SetPolicyRequest) (*rpc.Em
 	if err != nil {
 		return nil, err
 	}
-	return &rpc.Empty{}, t.config.Gossip.Set(ctx, policyTopic, req.Policy.Name, value)
+	return t.assign(ctx, req.Policy.Name, value)
 }
 
 func (t *Retention) remove(ctx context.Context, req *api.PolicyName) (*rpc.Empty, error) {
 	if err := t.config.Group.Read(ctx, func(r kv.Reader) error { return t.exists(r, req.Name) }); err != nil {
 		return nil, err
 	}
-	return &rpc.Empty{}, t.config.Gossip.Set(ctx, policyTopic, req.Name, nil)
+	return t.assign(ctx, req.Name, nil)
 }
 
 func (t *Retention) setZone(ctx context.Context, req *api.PolicyName) (*rpc.Empty, error) {
