@@ -148,5 +148,7 @@ type PeerStatus struct {
 	RoundTripMS float64 `json:"round_trip_ms"`
 	Problem     string  `json:"problem,omitempty"`
 	// OnlyThere counts the snapshots that no other member has yet, and that would be lost with that site.
+	// It includes Unread, the records of that site which have yet to arrive, since each may be of such a snapshot.
 	OnlyThere int64 `json:"only_there"`
+	Unread    int64 `json:"unread_records,omitempty"`
 }

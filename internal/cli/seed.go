@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/host/seed"
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -61,6 +62,9 @@ A site that is rebuilding can't tell what another lacks, so it is passed over.`,
 						return err
 					}
 				}
+				if err := a.warnOfOldWord(cmd.Context(), site, &export); err != nil {
+					return err
+				}
 				export.From, export.Tally = site, tally
 				return export.Run(cmd.Context())
 			})
@@ -73,9 +77,24 @@ A site that is rebuilding can't tell what another lacks, so it is passed over.`,
 	}
 	cmd.Flags().StringVar(&export.For, "for", "", "the `site` that the disks will go to")
 	cmd.Flags().StringArrayVar(&export.Dirs, "to", nil, "a `folder` on a disk; more may follow it")
+	cmd.Flags().BoolVar(&export.All, "all", false, "write every snapshot, for a site that has lost its data and has yet to say so")
 	_ = cmd.MarkFlagRequired("for") // The flags exist.
 	_ = cmd.MarkFlagRequired("to")
 	return cmd
+}
+
+// warnOfOldWord says so if the source can't know what the other site lacks today.
+func (a *app) warnOfOldWord(ctx context.Context, from *client.Site, export *seed.Export) error {
+	mesh, err := client.Call(ctx, from, api.ListSites, nil)
+	if err != nil {
+		return err
+	}
+	for _, site := range mesh.Sites {
+		if site.Name == export.For && !site.InContact && !export.All {
+			a.messages.Printf("warning: %s is out of contact, so the disks leave out what it last said that it had; if it has lost its data since, repeat this with --all", site.Name)
+		}
+	}
+	return nil
 }
 
 func seedImportCommand(a *app) *cobra.Command {

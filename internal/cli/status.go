@@ -170,7 +170,11 @@ func statusPeers(out *bytes.Buffer, s *api.SiteStatus) {
 		if link.ETASeconds > 0 {
 			eta = seconds(link.ETASeconds)
 		}
-		table.Row(p.Site, contact, trip, rate, text.Bytes(link.BacklogBytes), eta, text.Count(p.OnlyThere, "snapshot"))
+		only := text.Count(p.OnlyThere, "snapshot")
+		if p.Unread > 0 {
+			only = "up to " + only
+		}
+		table.Row(p.Site, contact, trip, rate, text.Bytes(link.BacklogBytes), eta, only)
 	}
 	_ = table.Flush()
 	for _, p := range s.Peers {

@@ -20,6 +20,8 @@ type LastRun struct {
 	Stored bool `json:"stored"`
 	// Members are the site's nodes. An empty site does not form without them.
 	Members []Member `json:"members,omitempty"`
+	// Peers are the other sites. An empty site is not whole until it has heard from them.
+	Peers []Peer `json:"peers,omitempty"`
 	// Credentials is their hash. The new ones of a rebuilt or replaced node void the note.
 	Credentials string `json:"credentials"`
 }

@@ -235,6 +235,11 @@ func (k *Kit) AddSite(site config.MeshSite) error {
 		if old := k.Mesh.Sites[i]; !old.Added || !slices.Equal(old.Nodes, site.Nodes) {
 			return fmt.Errorf("the mesh has a site called %s already", site.Name)
 		}
+		had, _ := k.Mesh.Sites[i].TrashPeriod() // Open has checked it.
+		if asked, err := site.TrashPeriod(); err != nil || site.Trash != nil && asked != had {
+			return cmp.Or(err, fmt.Errorf("the kit has site %s already, with a trash period of %s; to change that, edit %s and each of its node.toml",
+				site.Name, config.Duration(had), filepath.Join(k.Dir, meshFile)))
+		}
 		return nil
 	}
 	if err := k.update(append(slices.Clone(k.Mesh.Sites), site), site); err != nil {

@@ -48,6 +48,17 @@ func TestNodesKnowTheirPeersKeys(t *testing.T) {
 	}
 }
 
+func TestAddingASiteAgainDoesNotPassOverAnotherTrashPeriod(t *testing.T) {
+	k, c := create(t), site("c")
+	check(t, k.AddSite(c))
+	for trash, refused := range map[string]bool{"7d": false, "30d": true} {
+		c.Trash = &trash
+		if err := k.AddSite(c); (err != nil) != refused {
+			t.Errorf("with a trash of %s: %v", trash, err)
+		}
+	}
+}
+
 func TestKitIsNeverOverwritten(t *testing.T) {
 	k := create(t)
 	before := load(t, k, "a-1").Credentials.SiteKey()

@@ -34,16 +34,28 @@ func checkMounted(dir string, cfg *config.Node) error {
 
 // whyNotForm says why an empty site must not form, or returns "". One that has
 // other sites forms, says that it is rebuilding, and fetches everything from them.
-func whyNotForm(dir string, cfg *config.Node) string {
-	const lead = "every node's data folder is empty, but the site has run before and has no other site to be rebuilt from; mount the nodes' data, or to start an empty site, delete "
+func whyNotForm(cfg *config.Node) string {
+	const lead = "every node's data folder is empty, but the site has run before and has no other site to be rebuilt from; check --data and mount the nodes' data, or to start an empty site, delete "
 	last := cfg.LastRun()
-	if last.Alone && last.Stored && last.Data == dir {
+	if last.Alone && last.Stored {
 		return lead + cfg.LastRunFile() + " on " + cfg.Name
 	}
-	if volumes := shard.FindVolumes(vfs.Default, cfg.Disks); volumes != "" && len(cfg.Peers) == 0 && last.Data == "" {
+	if volumes := shard.FindVolumes(vfs.Default, cfg.Disks); volumes != "" && len(cfg.Peers) == 0 && !last.HadPeers() {
 		return lead + volumes + " on " + cfg.Name
 	}
 	return ""
+}
+
+// knownPeers returns the other sites of node.toml, and those that were added since and have been noted.
+func knownPeers(cfg *config.Node) []config.Peer {
+	peers := slices.Clone(cfg.Peers)
+	for _, noted := range cfg.LastRun().Peers {
+		if !slices.ContainsFunc(peers, func(p config.Peer) bool { return p.Name == noted.Name }) {
+			noted.Added = true
+			peers = append(peers, noted)
+		}
+	}
+	return peers
 }
 
 // noteRuns keeps the note on which those guards rest, where the node may write it.
@@ -59,6 +71,13 @@ func (n *node) noteRuns(ctx context.Context, cat *catalog.Catalog) {
 		changed = n.group.Changed()
 		n.group.Look(func(r kv.Reader) {
 			run.Alone = len(cat.Members(r)) <= 1 && (!hadPeers || !cat.Replaying(r))
+			run.Peers = nil
+			for _, site := range cat.Peers(r) {
+				run.Peers = append(run.Peers, config.Peer{Name: site.Name, Nodes: site.Nodes, Key: site.Key})
+			}
+			if cat.Founders(r) != nil { // The catalog has yet to start.
+				run.Peers = n.cfg.LastRun().Peers
+			}
 			run.Stored = packtable.Summarize(r).Last > 0
 		})
 		run.Members = n.members()

@@ -46,7 +46,7 @@ func (n *node) wire() error {
 	group, err := consensus.Open(datapath.WithRules(consensus.Config{
 		Self: consensus.Peer{Name: cfg.Name, Addr: cfg.Addr}, Rack: cfg.Rack, Founders: peersOf(cfg.Nodes), LastMembers: peersOf(cfg.LastRun().Members),
 		FS: n.spare.FS(headroom.Compactions), Dir: filepath.Join(n.dir, consensusDir), Stalled: n.spare.Err,
-		Mux: mux, Client: n.client, Log: log, WhyNotForm: func() string { return whyNotForm(n.dir, cfg) },
+		Mux: mux, Client: n.client, Log: log, WhyNotForm: func() string { return whyNotForm(cfg) },
 		Commands: slices.Concat(
 			collect.Commands(),
 			verify.Commands(cat),
@@ -145,7 +145,7 @@ func configuredSites(cfg *config.Node) (founders, added []record.Site) {
 		}
 		founders = append(founders, self)
 	}
-	for _, p := range cfg.Peers {
+	for _, p := range knownPeers(cfg) {
 		if site := (record.Site{Name: p.Name, Nodes: p.Nodes, Key: p.Key}); p.Added {
 			added = append(added, site)
 		} else {

@@ -1,9 +1,5 @@
 # Founding sites that have all lost their data call themselves healthy while empty, if the site that was added later is cut off
 
-**Kind** wrong answer
-
-**Status** open
-
 **Found by** a model that wrote none of the code, testing the operator's tools
 
 **Promise** A site that starts empty is rebuilding, and unhealthy, until it has heard from every other site and has their snapshots. Its lists carry a warning meanwhile.
@@ -12,8 +8,8 @@
 
 **Cause** A founder's `node.toml` names only the founders, and `last-run.json` (`internal/config/lastrun.go`) notes only whether there were other sites, not which. The two hear from each other, and so from every member that they know of.
 
-**Right result** A node notes the names of the mesh's members, and an emptied site waits for them all.
+**Fix** Each node notes the other members in `last-run.json`, with their keys. An empty site waits for those as for the ones in `node.toml`.
 
-**How to avoid it** Write new folders with `kit rebuild-site`, from a kit that knows the added site.
+**Test** `TestEmptiedFoundersWaitForASiteThatWasAddedLater`.
 
-**Test** `test/known/operator/emptied-founding-sites-forget-added-site.py`
+**Cost** Founders whose notes are lost too, and whose folders are from before the site was added, still cannot know of it.

@@ -14,6 +14,9 @@
 
 **Right result** The superseded machines refuse backups and say why, as a retired site does, and the others fetch what only they have. At the least, `status` names the two as a problem.
 
+**Tried** Only the least is done. A site whose present log has been closed by another log of its own name has a twin, and `status` calls that a problem (`TestASiteNoticesOtherMachinesThatRunUnderItsName`).
+Both sets of machines still take backups, and the others may not copy them. A fix needs a rule for which set is the old one, and claims and addresses for each set.
+
 **How to avoid it** Keep the old machines off the network once the site is rebuilt, and run `credential renew` on its hosts.
 
 **Test** `test/known/operator/old-machines-return-beside-rebuilt-site.py`

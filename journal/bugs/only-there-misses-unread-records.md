@@ -1,9 +1,5 @@
 # `status` shows a site in contact with nothing under `ONLY THERE` while hundreds of snapshots are only there, and wiping it as the manual allows loses them
 
-**Kind** loss
-
-**Status** open
-
 **Found by** a model that wrote none of the code, testing the core
 
 **Promise** A site may be wiped once "`status` at another site shows that it is in contact, and has no snapshots under `ONLY THERE`". That figure counts the snapshots that would be lost with the site.
@@ -14,8 +10,8 @@ Both sites are then healthy, 112 of 602 snapshots are left, and `site lost` name
 **Cause** A peer is in contact from its first reply (`heard` in `internal/mesh/gossip/peer.go`), while its records follow in batches of 32 KB. `Shortfall` in `internal/mesh/expiry/counts.go` counts only the pending snapshots whose records have arrived.
 So the figure is zero before the first batch, and between batches whose data the site already has. The link knows that the peer is ahead (`Link.confirmed`), but `status` does not use that.
 
-**Right result** `status` says that the figure is incomplete for as long as the peer has records that this site lacks, and the rule for wiping a site depends on that.
+**Fix** Each answer of a site says how many records it has. Those that have not arrived count under `ONLY THERE`, since each may be a snapshot, and the table then says "up to". So a script that waits for zero is right as it stands.
 
-**How to avoid it** Before you wipe a site, compare its own `snapshots --site NAME` with that of another site.
+**Test** `TestOnlyThereIsNotZeroBeforeTheRecordsHaveArrived`.
 
-**Test** `test/known/record/only-there-misses-unread-records.py`
+**Cost** The figure is too high while records are on their way. It is as of the site's last answer, which may be some seconds old.

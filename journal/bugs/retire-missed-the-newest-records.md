@@ -12,4 +12,4 @@ and warns if a member does not answer. `site retire` also says if the site still
 
 **Test:** `TestWhatIsLostCoversAllThatARetiredSiteHasConfirmed`.
 
-**Cost:** Both commands take two seconds longer while any site is down, even a retired one.
+**Cost:** Both commands take two seconds longer while any site is down, even a retired one, and some more just after it has gone.

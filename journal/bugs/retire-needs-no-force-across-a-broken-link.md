@@ -1,9 +1,5 @@
 # `site retire` without `--force` retires a healthy site if one link to it is down
 
-**Kind** broken promise
-
-**Status** open
-
 **Found by** a model that wrote none of the code, testing the operator's tools
 
 **Promise** A site that answers is retired only with `--force`.
@@ -12,8 +8,8 @@
 
 **Cause** `retire` (`internal/mesh/expiry/sites.go`) tries only the asked site's own link, for two seconds. It asks no other member, and the command does not try the site itself.
 
-**Right result** The command is refused if any member, or the command itself, reaches the site.
+**Fix** The site also asks each other member whether it [still hears](retire-without-force-on-slow-link.md) the one to be retired. A site that no member hears needs no `--force`, even if the administrator can reach it.
 
-**How to avoid it** Look at `site list` at every site before you retire one.
+**Test** `TestASiteThatAnotherMemberHearsIsNotGone`.
 
-**Test** `test/known/operator/retire-needs-no-force-across-a-broken-link.py`
+**Cost** Up to five seconds more if another member is down.

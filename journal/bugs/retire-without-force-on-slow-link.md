@@ -1,9 +1,5 @@
 # `site retire` without `--force` retires a site that is in contact, if its link is slow and busy
 
-**Kind** broken promise
-
-**Status** open
-
 **Found by** a model that wrote none of the code, testing the core
 
 **Promise** A site that answers is retired only with `--force`, and sites make contact over links of under 200 kbit/s.
@@ -12,8 +8,8 @@
 
 **Cause** `retire` in `internal/mesh/expiry/sites.go` takes a site for gone unless a new connection to it is greeted within `catchUpTime`, which is 2 s. It ignores the contact that the leader has.
 
-**Right result** A site that the leader is in contact with needs `--force`.
+**Fix** Without `--force`, a site that opens no new connection in time is watched on the leader's link, until it either answers again or is out of contact.
 
-**How to avoid it** Read `site list` first. `site add NAME --kit KIT` takes the site back.
+**Test** `TestASiteThatAnotherMemberHearsIsNotGone` covers that watch at another member.
 
-**Test** `test/known/record/retire-without-force-on-slow-link.py`
+**Cost** Retiring a site that has only just died takes some seconds more.

@@ -1,9 +1,5 @@
 # While a retired site runs and is first in the profile, `site add` and `hold` fail, and the advice is to repeat the command
 
-**Kind** broken promise
-
-**Status** open
-
 **Found by** a model that wrote none of the code, testing the operator's tools
 
 **Promise** `site add NAME --kit KIT` takes a retired site back, and a command without `--site` moves on to a site that can serve it.
@@ -12,8 +8,8 @@
 
 **Cause** The commands go to the profile's first site that answers. The retired site's refusal (`mayPromise` in `internal/snapshots/catalog`) is not one on which the client moves to the next site.
 
-**Right result** The commands move on to a member.
+**Fix** The refusal now has the code on which a command moves to the next site.
 
-**How to avoid it** Name a member with `--site`.
+**Test** `TestARetiredSiteLeavesItToAMemberToSayWhatIsLost`.
 
-**Test** `test/known/operator/retired-first-site-cannot-be-taken-back.py`
+**Cost** None.

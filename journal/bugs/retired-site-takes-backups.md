@@ -1,9 +1,5 @@
 # A retired site that returns confirms backups for as long as any other site is down, although it lists itself as retired
 
-**Kind** broken promise
-
-**Status** open
-
 **Found by** a model that wrote none of the code, testing the core
 
 **Promise** "If a retired site returns, the others fetch its snapshots, but it refuses backups." The runbook then has the operator stop it once `site lost` is empty.
@@ -13,8 +9,8 @@ So its hosts do not move on, and keep saving to a site that is about to be switc
 
 **Cause** `LeftBehind` in `internal/snapshots/catalog/members.go` is true only at a site that is synced. A site that returns has had a cold start, so it is not synced until every member has acknowledged its new log. One member that is down or out of reach prevents that.
 
-**Right result** A site that has the whole catalog of any member, and finds itself retired there, refuses backups.
+**Fix** A site refuses backups as soon as its records say that it is retired, unless it is half way through the history of a rebuild.
 
-**How to avoid it** Keep hosts away from a retired site that is started again, or start it only while all other sites are up.
+**Test** `TestARetiredSiteTakesNoBackupsWhileAMemberIsDown`.
 
-**Test** `test/known/record/retired-site-takes-backups.py`
+**Cost** A site that was taken back while it was down refuses backups until it hears so.

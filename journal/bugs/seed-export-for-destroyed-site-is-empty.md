@@ -1,9 +1,5 @@
 # `seed export` for a destroyed site writes empty disks, and says that they hold what the site lacks
 
-**Kind** wrong answer
-
-**Status** open
-
 **Found by** a model that wrote none of the code, testing the operator's tools
 
 **Promise** `seed export` writes what a site lacks.
@@ -12,8 +8,8 @@
 
 **Cause** `planDataset` (`internal/host/seed/export.go`) skips each snapshot that the site last claimed to list. Those claims stand until the rebuilt site has made contact, and the export does not look at whether the site is in contact.
 
-**Right result** The export says that the site is out of contact and that it goes by its last word, and can be told that the site is empty.
+**Fix** The export warns when the site is out of contact, and `--all` writes every snapshot. The source cannot tell a destroyed site from one that is cut off. Writing everything by default would turn a backlog's disks into the whole store's.
 
-**How to avoid it** Start the rebuilt site and let it contact the source before you export.
+**Test** `TestAnExportForASiteThatIsOutOfContactSaysWhatItLeavesOut`.
 
-**Test** `test/known/operator/seed-export-for-destroyed-site-is-empty.py`
+**Cost** None.

@@ -1,9 +1,5 @@
 # `site add` that is run again with `--trash 30d` says "Added", and the site gets seven days
 
-**Kind** wrong answer
-
-**Status** open
-
 **Found by** a model that wrote none of the code, testing the operator's tools
 
 **Promise** `--trash` sets how long the new site lets an expired snapshot be undeleted.
@@ -12,8 +8,8 @@
 
 **Cause** `AddSite` (`internal/kit/kit.go`) takes a command with the same name and addresses for a repeat, and does not compare `Trash`.
 
-**Right result** The command writes the new period, or is refused.
+**Fix** A repeat with another period is refused, and names the files to edit.
 
-**How to avoid it** Set `trash` in each `node.toml` and in `KIT/recovery/mesh.toml`.
+**Test** `TestAddingASiteAgainDoesNotPassOverAnotherTrashPeriod`.
 
-**Test** `test/known/operator/site-add-again-ignores-trash.py`
+**Cost** None.

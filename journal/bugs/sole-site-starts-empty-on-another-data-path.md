@@ -1,9 +1,5 @@
 # A mesh's only site starts empty and calls itself healthy if `--data` names another folder, and the backups that it then confirms are lost
 
-**Kind** loss
-
-**Status** open
-
 **Found by** a model that wrote none of the code, testing the operator's tools
 
 **Promise** A mesh's only site refuses to start empty until the files that `status` names are deleted.
@@ -12,8 +8,8 @@
 
 **Cause** `whyNotForm` (`internal/node/unmounted.go`) trusts `last-run.json` only if it names the same data folder, and looks for volumes on the disks only if there is no such note. A note that names another folder turns off both tests.
 
-**Right result** Volumes on a `--disk`, or a note of an earlier run that stored data, stop a sole site from forming whatever `--data` is.
+**Fix** The note and the volumes count whatever `--data` is.
 
-**How to avoid it** After a change to `--data`, see that `snapshots` lists the old snapshots before the hosts back up.
+**Test** `TestASoleSiteDoesNotStartEmptyOnOtherFolders`.
 
-**Test** `test/known/operator/sole-site-starts-empty-on-another-data-path.py`
+**Cost** To start a sole site empty on new folders, the operator must delete the files that `status` names.

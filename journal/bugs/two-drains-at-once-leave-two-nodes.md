@@ -1,9 +1,5 @@
 # Two `node drain` commands at the same moment leave a site with two nodes, and new backups with one spare
 
-**Kind** broken promise
-
-**Status** open
-
 **Found by** a model that wrote none of the code, testing the operator's tools
 
 **Promise** Three nodes must stay when a node is drained.
@@ -12,8 +8,8 @@
 
 **Cause** `drain` (`internal/admin/membership/membership.go`) counts the nodes that stay before it proposes the change, and `membership.apply` (`internal/site/consensus/membership.go`) does not count again.
 
-**Right result** The rule is checked when the change is applied, so one of the two is refused.
+**Fix** The log's entry for a drain carries the least number of nodes, and is refused when it is applied.
 
-**How to avoid it** Drain one node at a time. `node drain NAME --undo` mends it.
+**Test** `TestTwoNodesThatLeaveAtOnceAreCountedInTurn`.
 
-**Test** `test/known/operator/two-drains-at-once-leave-two-nodes.py`
+**Cost** None.

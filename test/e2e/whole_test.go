@@ -30,7 +30,89 @@ func TestARetiredSiteLeavesItToAMemberToSayWhatIsLost(t *testing.T) {
 	if err := json.Unmarshal(result.Stdout, &lost); err != nil || len(lost) != 1 {
 		t.Errorf("site lost said %s%s", result.Stdout, result.Stderr)
 	}
+	w.check(w.anywhere(gone, "hold", lost[0].ID.String()).Err())
 	w.check(w.anywhere(gone, "site", "add", gone.Name, "--kit", w.Kit).Err())
+}
+
+func TestARetiredSiteTakesNoBackupsWhileAMemberIsDown(t *testing.T) {
+	w := start(t, 3, 3)
+	a, b, gone := w.Sites[0], w.Sites[1], w.Sites[2]
+	w.backup(a, "--wait-for", "all")
+	w.run(a, "site", "retire", gone.Name, "--force")
+	w.awaitProblem(gone, "has been retired")
+	kill(slices.Concat(b.Nodes, gone.Nodes)...)
+	w.launch(gone)
+	w.awaitStatus(gone, "a leader", func(s *api.SiteStatus) bool { return s.Leader != "" })
+	w.refused(gone, "is retired, and takes no backups", "backup", w.source, "--host", "web")
+}
+
+func TestEmptiedFoundersWaitForASiteThatWasAddedLater(t *testing.T) {
+	w := start(t, 2, 3)
+	a, b := w.Sites[0], w.Sites[1]
+	added := w.addSite("lagos")
+	w.backup(a, "--wait-for", "all")
+	for _, n := range slices.Concat(a.Nodes, b.Nodes) {
+		w.eventually("the note of "+n.Name, func() bool { return len(w.config(n).LastRun().Peers) == 2 })
+	}
+	kill(added.Nodes...)
+	w.destroy(slices.Concat(a.Nodes, b.Nodes)...)
+	w.launch(a, b)
+	w.awaitProblem(a, "has yet to get the catalog of "+added.Name)
+	w.launch(added)
+	w.heal(a)
+	w.verify(a)
+}
+
+func TestASoleSiteDoesNotStartEmptyOnOtherFolders(t *testing.T) {
+	w := start(t, 1, 3)
+	site := w.Sites[0]
+	w.backup(site)
+	w.eventually("the note", func() bool { return w.config(site.Nodes[0]).LastRun().Stored })
+	kill(site.Nodes...)
+	for _, n := range site.Nodes {
+		n.DataDir += "-slip"
+	}
+	w.launch(site)
+	w.awaitProblem(site, "to start an empty site, delete")
+}
+
+func TestDisksOfADestroyedSiteOutlastACollectionBetweenThem(t *testing.T) {
+	w := start(t, 2, 3)
+	a, b := w.Sites[0], w.Sites[1]
+	w.run(a, "limit", "set", a.Name+":"+b.Name, "64kbit")
+	w.change(12 << 20)
+	id, disk := w.backup(a), t.TempDir()
+	w.export(disk)
+	w.awaitStatus(b, "word of the snapshot", func(s *api.SiteStatus) bool { return s.Snapshots.Pending == 1 })
+	w.destroy(a.Nodes...)
+	w.run(b, "site", "retire", a.Name, "--force")
+
+	// Each pack comes as a disk of its own, and one of them has the manifest.
+	packs, err := os.ReadFile(filepath.Join(disk, "000000.packs"))
+	w.check(err)
+	const magic = "MVSEED\x00\x01"
+	for _, pack := range strings.Split(string(packs), magic)[1:] {
+		w.check(os.WriteFile(filepath.Join(disk, "000000.packs"), []byte(magic+pack), 0o600))
+		w.refused(b, "packs are damaged or missing", "seed", "import", disk)
+		w.run(b, "gc")
+	}
+	w.eventually("the snapshot", func() bool { return slices.Contains(w.listed(b), id) })
+	w.verify(b)
+}
+
+func TestAnExportForASiteThatIsOutOfContactSaysWhatItLeavesOut(t *testing.T) {
+	w := start(t, 2, 3)
+	a, b := w.Sites[0], w.Sites[1]
+	w.backup(a, "--wait-for", "all")
+	w.destroy(b.Nodes...)
+	w.awaitStatus(a, "the loss of contact", func(s *api.SiteStatus) bool { return !s.Peers[0].InContact })
+	disk := t.TempDir()
+	if said := harness.Exits(t, 0, a, nil, "seed", "export", "--for", b.Name, "--to", disk).Stderr; !strings.Contains(string(said), "--all") {
+		t.Errorf("the export said %q", said)
+	}
+	if all := w.export(disk, "--all"); all.Snapshots != 1 || all.Bytes < 1<<20 {
+		t.Errorf("with --all it wrote %+v", all)
+	}
 }
 
 func TestAWipedSiteThatIsCutOffDoesNotBelieveTheKitsMark(t *testing.T) {

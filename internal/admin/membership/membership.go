@@ -101,11 +101,7 @@ func (s *Service) drain(ctx context.Context, req *api.DrainRequest) (*api.NodeLo
 	if _, err := s.member(req.Name); err != nil {
 		return nil, err
 	}
-	staying := slices.DeleteFunc(s.Group.Members(), func(m consensus.Member) bool { return m.Draining || m.Name == req.Name })
-	if !req.Undo && len(staying) < fullRedundancy {
-		return nil, rpc.Errorf(rpc.Conflict, "full redundancy takes %d nodes, and %d would stay; add a node first", fullRedundancy, len(staying))
-	}
-	if err := s.Group.Drain(ctx, req.Name, !req.Undo); err != nil {
+	if err := s.Group.DrainLeaving(ctx, req.Name, !req.Undo, fullRedundancy); err != nil {
 		return nil, err
 	}
 	return s.weigh(ctx, &api.NodeName{Name: req.Name})

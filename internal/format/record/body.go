@@ -36,6 +36,8 @@ type Body struct {
 	Added *Added `cbor:"16,keyasint,omitempty"`
 	// Damaged may accompany Unlisted. The site has had these snapshots, and keeps what is left of them.
 	Damaged bool `cbor:"17,keyasint,omitempty"`
+	// ForGood may accompany Damaged. None of the site's nodes or disks was away, so the rest will not return there.
+	ForGood bool `cbor:"18,keyasint,omitempty"`
 }
 
 // Added is what a backup brought that its site lacked, in bytes.

@@ -43,6 +43,8 @@ type Tally struct {
 type Export struct {
 	From *client.Site
 	For  string
+	// All takes that site to be empty, whatever it last said.
+	All bool
 	// Dirs has a folder on each disk. What an earlier export for the same site left there is not written again.
 	Dirs []string
 	// Scratch is for about 20 bytes a chunk.
@@ -199,7 +201,7 @@ func (e *Export) plan(ctx context.Context, start func(read)) error {
 // planDataset goes from the newest snapshot back, each against the one before, so the newest lies in the longest runs.
 func (e *Export) planDataset(ctx context.Context, dataset []api.SnapshotInfo, start func(read)) error {
 	slices.SortFunc(dataset, func(a, b api.SnapshotInfo) int { return b.Snapshot.Compare(&a.Snapshot) })
-	held := func(info api.SnapshotInfo) bool { return slices.Contains(info.Sites, e.For) }
+	held := func(info api.SnapshotInfo) bool { return !e.All && slices.Contains(info.Sites, e.For) }
 	var base chunk.Name
 	if newest := slices.IndexFunc(dataset, held); newest >= 0 {
 		base = dataset[newest].Snapshot.Root

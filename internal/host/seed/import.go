@@ -40,6 +40,9 @@ func Import(ctx context.Context, site *client.Site, dirs []string, tally *Tally)
 		return nil, err
 	}
 	defer unpin()
+	if _, err := client.Call(ctx, site, api.BeginSeeding, &rpc.Empty{}); err != nil {
+		return nil, err
+	}
 	in := &intake{site: site, tally: tally, key: record.NewKey()}
 	var running context.Context
 	in.sending, running = errgroup.WithContext(ctx)

@@ -202,6 +202,14 @@ func TestWhatIsLostCoversAllThatARetiredSiteHasConfirmed(t *testing.T) {
 	})
 }
 
+func TestASiteThatAnotherMemberHearsIsNotGone(t *testing.T) {
+	m := start(t, nil)
+	m.snapshot()
+	m.b.Eventually("contact", func() bool { return m.b.Gossip(m.b.Leader()).Contacts()[1].Up })
+	m.Cut(m.a, m.c)
+	ask(m, m.a, api.RetireSites, &api.RetireRequest{Sites: []string{"c"}}, rpc.Conflict)
+}
+
 func TestRefusesBadRequests(t *testing.T) {
 	m := start(t, nil)
 	id := m.snapshot()

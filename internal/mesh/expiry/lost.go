@@ -14,8 +14,12 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
-// levelTime is how long a list of what is lost waits for the other sites' records.
-const levelTime = 15 * time.Second
+const (
+	// levelTime is how long a list of what is lost waits for the other sites' records.
+	levelTime = 15 * time.Second
+	// lapseTime is how long a site may be out of contact only because its records fill a slow link.
+	lapseTime = time.Minute
+)
 
 // lost answers a question on which an operator may wipe a site, so it first asks all the others, retired or not.
 func (e *Expiry) lost(ctx context.Context, req *api.LostRequest) (*api.LostResponse, error) {
@@ -29,8 +33,8 @@ func (e *Expiry) lost(ctx context.Context, req *api.LostRequest) (*api.LostRespo
 		}
 	}
 	return resp, e.config.Group.Read(ctx, func(r kv.Reader) error {
-		if err := e.refuseIfRetired(r); err != nil {
-			return err
+		if c.LeftBehind(r) { // It counts its own copies, and the members do not.
+			return rpc.Errorf(rpc.Retired, "site %s is retired, so it can't tell what the members lack: ask one of those", c.Site)
 		}
 		switch rebuild := c.Rebuild(r); rebuild.Stage {
 		case catalog.Whole:
@@ -64,24 +68,36 @@ func (e *Expiry) survey(ctx context.Context, resp *api.LostResponse) error {
 			}
 		}
 	})
-	asking, cancel := context.WithTimeout(ctx, levelTime)
-	defer cancel()
-	heard := e.config.Gossip.Level(asking, others, catchUpTime)
+	heard, err := e.level(ctx, others)
+	if err != nil {
+		return err
+	}
 	contacts, err := e.config.Gossip.LeaderContacts(ctx)
 	if err != nil {
 		return err
 	}
 	var retired map[string]bool
-	e.config.Group.Look(func(r kv.Reader) { retired = c.Retired(r) })
+	ahead := map[string]time.Time{} // when each site last answered that had more records than have arrived
+	e.config.Group.Look(func(r kv.Reader) {
+		retired = c.Retired(r)
+		for _, contact := range contacts {
+			if c.Short(r, contact.Ahead) > 0 {
+				ahead[contact.Site] = contact.LastHeard
+			}
+		}
+	})
 	var unheard []string
 	for i, site := range others {
-		inContact := slices.ContainsFunc(contacts, func(c gossip.Contact) bool { return c.Site == site && c.Up })
+		last, unread := ahead[site]
+		if heard[i] == gossip.Silent && unread && time.Since(last) < lapseTime {
+			heard[i] = gossip.Partly
+		}
 		switch {
 		case retired[site] && heard[i] == gossip.Partly:
-			return rpc.Errorf(rpc.Rebuilding, "site %s has yet to read all the records of %s, which is retired but running; keep that running, and ask again", c.Site, site)
+			return rpc.Errorf(rpc.Rebuilding, "site %s has yet to read all the records of %s, which is retired; keep that running if it is, and ask again", c.Site, site)
 		case retired[site] && heard[i] == gossip.Wholly:
 			resp.Running = append(resp.Running, site)
-		case heard[i] != gossip.Wholly && (!retired[site] || inContact):
+		case heard[i] != gossip.Wholly && (!retired[site] || unread):
 			unheard = append(unheard, site)
 		}
 	}
@@ -91,10 +107,19 @@ func (e *Expiry) survey(ctx context.Context, resp *api.LostResponse) error {
 	return nil
 }
 
-// refuseIfRetired sends a caller on to a member. A retired site counts its own copies, and the members do not.
-func (e *Expiry) refuseIfRetired(r kv.Reader) error {
-	if c := e.config.Catalog; c.Retired(r)[c.Site] && len(c.Members(r)) > 1 {
-		return rpc.Errorf(rpc.Retired, "site %s is retired, and so not a member of the mesh: ask a site that remains", c.Site)
+// level fetches the sites' records. One that answers over its link is never Silent,
+// although that may be too slow and busy for a new connection to open at once.
+func (e *Expiry) level(ctx context.Context, sites []string) ([]gossip.Hearing, error) {
+	fetch := func(sites []string, patience time.Duration) []gossip.Hearing {
+		ctx, cancel := context.WithTimeout(ctx, levelTime)
+		defer cancel()
+		return e.config.Gossip.Level(ctx, sites, patience)
 	}
-	return nil
+	heard := fetch(sites, catchUpTime)
+	silent := slices.DeleteFunc(slices.Clone(sites), func(site string) bool { return heard[slices.Index(sites, site)] != gossip.Silent })
+	slow, err := e.config.Gossip.StillHeard(ctx, silent, nil)
+	for i, again := range fetch(slow, levelTime) {
+		heard[slices.Index(sites, slow[i])] = max(again, gossip.Partly)
+	}
+	return heard, err
 }

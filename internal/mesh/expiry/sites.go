@@ -75,9 +75,6 @@ func (e *Expiry) addSite(ctx context.Context, site *record.Site) (*rpc.Empty, er
 		return nil, err
 	}
 	e.awaitSync(ctx, 0)
-	if err := e.config.Group.Read(ctx, e.refuseIfRetired); err != nil {
-		return nil, err
-	}
 	return nil, e.config.Group.Decide(ctx, func(ctx context.Context) error {
 		_, err := e.commands.join.Propose(ctx, e.config.Group, site)
 		return err
@@ -93,15 +90,20 @@ func (e *Expiry) retire(ctx context.Context, req *api.RetireRequest) error {
 	if err != nil {
 		return err
 	}
-	members = slices.DeleteFunc(members, func(name string) bool { return !slices.Contains(req.Sites, name) })
-	if alive := e.catchUp(ctx, members); len(alive) > 0 && !req.Force {
+	named := func(name string) bool { return slices.Contains(req.Sites, name) }
+	witnesses := slices.DeleteFunc(slices.Clone(members), func(name string) bool { return named(name) || name == e.config.Catalog.Site })
+	members = slices.DeleteFunc(members, func(name string) bool { return !named(name) })
+	alive := e.catchUp(ctx, members)
+	if len(alive) == 0 && len(members) > 0 && !req.Force && !named(e.config.Catalog.Site) {
+		if alive, err = e.config.Gossip.StillHeard(ctx, members, witnesses); err != nil {
+			return err
+		}
+	}
+	if len(alive) > 0 && !req.Force {
 		return rpc.Errorf(rpc.Conflict, "%s still answers, so it is not gone: "+
 			"let the other sites copy its snapshots and stop it, or add --force", strings.Join(alive, ", "))
 	}
 	e.awaitSync(ctx, len(members))
-	if err := e.config.Group.Read(ctx, e.refuseIfRetired); err != nil {
-		return err
-	}
 	_, err = e.commands.retire.Propose(ctx, e.config.Group, &req.Sites)
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 )
@@ -25,6 +26,8 @@ type Contact struct {
 	RTT              time.Duration
 	// ClockAhead is how far the site's wall clock is ahead of this one's, to two seconds.
 	ClockAhead time.Duration
+	// Ahead is how far the site had got, at its last answer, in the logs where this one had not.
+	Ahead record.Vector
 	// Problem is why the site is out of contact, or why records are being refused.
 	Problem string
 }

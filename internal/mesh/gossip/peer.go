@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"sync"
 	"syscall"
@@ -301,6 +302,9 @@ func (p *peer) heard(done result) {
 		p.rtt = done.took
 	}
 	p.relax(done)
+	ahead := maps.Clone(p.link.confirmed)
+	ahead.Merge(done.reply.Progress.Have)
+	p.config.Group.Look(func(r kv.Reader) { ahead = ahead.Beyond(p.config.Catalog.Vector(r)) })
 	p.updateContact(p.name, func(c *Contact, now time.Time) {
 		if !c.Up {
 			c.Up, c.Since = true, now
@@ -309,7 +313,7 @@ func (p *peer) heard(done result) {
 		if done.reply.Problem != "" && done.reply.Problem != c.Problem {
 			p.config.Log.Error("catalog records refused", "peer", p.name, "problem", done.reply.Problem)
 		}
-		c.LastHeard, c.RTT, c.Problem = now, p.rtt, done.reply.Problem
+		c.LastHeard, c.RTT, c.Ahead, c.Problem = now, p.rtt, ahead, done.reply.Problem
 		c.ClockAhead = time.Unix(done.reply.Now, 0).Sub(clock.Now()).Truncate(2 * time.Second)
 	})
 }

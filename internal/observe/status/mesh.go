@@ -53,12 +53,12 @@ func Catalog(group *consensus.Group, cat *catalog.Catalog, links *gossip.Gossip,
 				s.Warn("snapshots that no site has the whole of: %d; see `meshvault site lost`", short.Lost)
 			}
 			for _, site := range slices.Sorted(maps.Keys(short.Damaged)) {
-				s.Warn("site %s has the last copy of %s, but not whole; bring its disks back, or forget them, which a rebuild waits for",
+				s.Warn("site %s has the last copy of %s, but not whole; if its disks are away, a rebuild waits until you bring them back or forget the snapshots",
 					site, text.Count(short.Damaged[site], "snapshot"))
 			}
 			s.Holdbacks = trash.Holdbacks(r)
 			describeStanding(s, cat, r, contacts)
-			describePeers(s, contacts, cat.Retired(r), short.OnlyAt)
+			describePeers(s, contacts, cat, r, short.OnlyAt)
 		})
 		return nil
 	}
@@ -74,6 +74,9 @@ func describeStanding(s *api.SiteStatus, cat *catalog.Catalog, r kv.Reader, cont
 	}
 	inContact := slices.ContainsFunc(contacts, func(c gossip.Contact) bool { return c.Up })
 	switch {
+	case cat.HasTwin(r):
+		s.Problem("other machines have been running as this site too, as when its old ones return after a rebuild, and the other sites may miss the backups of either; " +
+			"send the hosts to the new machines, restore from the old ones what only they list, stop those for good, and then restart this site's leader")
 	case inContact && !slices.Contains(cat.MemberNames(r), s.Site):
 		s.Problem("no other site has heard that this one was added; at one of them, run `meshvault site add %s --kit KIT`", s.Site)
 	case s.Rebuilding && !rebuild.Returned && rebuild.Records == 0 && rebuild.Stage != catalog.Fetching && (!cat.WasAdded() || rebuild.Stage != catalog.Replaying):
@@ -92,7 +95,8 @@ func describeStanding(s *api.SiteStatus, cat *catalog.Catalog, r kv.Reader, cont
 	}
 }
 
-func describePeers(s *api.SiteStatus, contacts []gossip.Contact, retired map[string]bool, onlyAt map[string]int64) {
+func describePeers(s *api.SiteStatus, contacts []gossip.Contact, cat *catalog.Catalog, r kv.Reader, onlyAt map[string]int64) {
+	retired := cat.Retired(r)
 	for _, c := range contacts {
 		if retired[c.Site] {
 			if !c.Up {
@@ -100,9 +104,10 @@ func describePeers(s *api.SiteStatus, contacts []gossip.Contact, retired map[str
 			}
 			s.Warn("site %s is retired, but running", c.Site)
 		}
+		unread := int64(cat.Short(r, c.Ahead))
 		s.Peers = append(s.Peers, api.PeerStatus{
 			Site: c.Site, InContact: c.Up, Seconds: time.Since(c.Since).Round(time.Second).Seconds(),
-			RoundTripMS: float64(c.RTT.Microseconds()) / 1000, Problem: c.Problem, OnlyThere: onlyAt[c.Site],
+			RoundTripMS: float64(c.RTT.Microseconds()) / 1000, Problem: c.Problem, OnlyThere: onlyAt[c.Site] + unread, Unread: unread,
 		})
 		if !c.Up {
 			s.Warn("site %s is out of contact", c.Site)

@@ -80,6 +80,10 @@ func (r membership) voters() []Member {
 	return slices.DeleteFunc(slices.Clone(r.Members), func(m Member) bool { return !m.Voter })
 }
 
+func (r membership) staying() int {
+	return len(slices.DeleteFunc(slices.Clone(r.Members), func(m Member) bool { return m.Draining }))
+}
+
 // wantedVoters is how many members should vote. Both nodes of a site of two do,
 // so that no commit rests on one disk. From nine nodes many packs outlast three of
 // them, and so must the majority.
@@ -118,7 +122,7 @@ type change struct {
 	// Roster and Nonce belong to opFound.
 	Roster membership
 	Nonce  [16]byte
-	// Least belongs to opRemove, which is refused if fewer members would stay.
+	// Least belongs to opRemove and opDrain, which are refused if fewer members would stay.
 	Least int `cbor:",omitempty"`
 }
 
@@ -158,6 +162,8 @@ func (r membership) apply(c change, at Position) (membership, error) {
 		next = r.with(m)
 	case !known:
 		return r, rpc.Errorf(rpc.NotFound, "the site has no node named %q", name)
+	case c.Op == opDrain && c.Member.Draining && r.without(name).staying() < c.Least:
+		return r, rpc.Errorf(rpc.Conflict, "full redundancy takes %d nodes, and %d would stay; add a node first", c.Least, r.without(name).staying())
 	case c.Op == opDrain:
 		old.Draining = c.Member.Draining
 		next = r.with(old)

@@ -64,8 +64,13 @@ func (g *Group) Recover(ctx context.Context, names []string) error {
 // Drain marks a member as leaving, or no longer so. It then votes only if no
 // other node can, and the store moves its data away.
 func (g *Group) Drain(ctx context.Context, name string, draining bool) error {
+	return g.DrainLeaving(ctx, name, draining, 0)
+}
+
+// DrainLeaving is Drain that refuses to leave fewer than least members in service, whatever else is being drained.
+func (g *Group) DrainLeaving(ctx context.Context, name string, draining bool, least int) error {
 	return g.Decide(ctx, func(ctx context.Context) error {
-		return g.change(ctx, change{Op: opDrain, Member: Member{Name: name, Draining: draining}})
+		return g.change(ctx, change{Op: opDrain, Member: Member{Name: name, Draining: draining}, Least: least})
 	})
 }
 

@@ -97,6 +97,16 @@ func TestWhomAnEmptySiteWaitsFor(t *testing.T) {
 	}
 }
 
+func TestTwoNodesThatLeaveAtOnceAreCountedInTurn(t *testing.T) {
+	for _, leave := range []op{opDrain, opRemove} {
+		members, _ := site(4)
+		members, first := members.apply(change{Op: leave, Member: Member{Name: "d", Draining: true}, Least: 3}, 10)
+		if _, second := members.apply(change{Op: leave, Member: Member{Name: "c", Draining: true}, Least: 3}, 11); first != nil || second == nil {
+			t.Errorf("operation %d gave %v, and then %v", leave, first, second)
+		}
+	}
+}
+
 func TestAVoterPromotedInTheUnappliedLogIsWaitedFor(t *testing.T) {
 	members, heard := site(4)
 	promoted, err := members.apply(change{Op: opPromote, Member: members.Members[3]}, 10)

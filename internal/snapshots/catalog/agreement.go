@@ -179,7 +179,7 @@ func (a *agreement) released(site string, l *life) bool {
 func (u *update) mayPromise(retiring []string) error {
 	a := u.agreement()
 	if members := a.members(); len(members) > 0 && !slices.Contains(members, u.Site) {
-		return rpc.Errorf(rpc.Conflict, "site %s is not a member of the mesh: use another site, or add this one there with `meshvault site add`", u.Site)
+		return rpc.Errorf(rpc.Retired, "site %s is not a member of the mesh: use another site, or add this one there with `meshvault site add`", u.Site)
 	}
 	if u.Synced || !u.obeys(ruleSyncFirst) || a.admits(u.Site, u.Log, retiring) {
 		return nil

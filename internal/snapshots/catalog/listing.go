@@ -123,9 +123,16 @@ func (c *Catalog) List(tx kv.Tx, ids ...record.ID) { c.setListed(tx, ids, true) 
 func (c *Catalog) Unlist(tx kv.Tx, ids ...record.ID) { c.setListed(tx, ids, false) }
 
 // Withdraw is Unlist for snapshots of which the site keeps what is left, since the rest may only be away.
-func (c *Catalog) Withdraw(tx kv.Tx, ids ...record.ID) {
+func (c *Catalog) Withdraw(tx kv.Tx, ids ...record.ID) { c.withdraw(tx, ids, false) }
+
+// GiveUp is Withdraw at a site of which nothing is away, so that no rebuild waits for the rest.
+func (c *Catalog) GiveUp(tx kv.Tx, ids ...record.ID) { c.withdraw(tx, ids, true) }
+
+func (c *Catalog) withdraw(tx kv.Tx, ids []record.ID, forGood bool) {
 	u := c.begin(tx)
-	appendBatches(u, changing(tx, ids, false), func(batch []record.ID) record.Body { return record.Body{Unlisted: batch, Damaged: true} })
+	appendBatches(u, changing(tx, ids, false), func(batch []record.ID) record.Body {
+		return record.Body{Unlisted: batch, Damaged: true, ForGood: forGood}
+	})
 	u.finish()
 }
 
@@ -167,7 +174,11 @@ func (u *update) noteClaim(s *stored, r *record.Record, listed bool) {
 		return
 	}
 	if r.Body.Damaged {
-		u.tx.Set(damageKey(s.id, r.Site), nil)
+		var forGood []byte
+		if r.Body.ForGood {
+			forGood = []byte{1}
+		}
+		u.tx.Set(damageKey(s.id, r.Site), forGood)
 	} else if old.withdrawn() {
 		u.tx.Delete(damageKey(s.id, r.Site))
 	}

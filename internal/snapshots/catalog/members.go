@@ -76,10 +76,10 @@ func (c *Catalog) Retired(r kv.Reader) map[string]bool {
 
 // LeftBehind reports whether this site is retired and some other is not. Two
 // halves of a mesh that have retired each other leave nobody behind. A site that
-// is not synced may be reading of a retirement that was undone later.
+// is Replaying may be reading of a retirement that was undone later.
 func (c *Catalog) LeftBehind(r kv.Reader) bool {
 	self, _ := loadMember(r, c.Site)
-	return self.Retired && loadState(r).Synced && slices.ContainsFunc(loadMembers(r), func(m member) bool { return !m.Retired })
+	return self.Retired && !c.Replaying(r) && slices.ContainsFunc(loadMembers(r), func(m member) bool { return !m.Retired })
 }
 
 // NodesTopic holds the node addresses that each site has announced, under its

@@ -293,11 +293,21 @@ func (c *Catalog) fetched(r kv.Reader) bool {
 		if e.Seq > b.Through {
 			break
 		}
-		if !e.Lost() || len(e.Damaged) > 0 {
+		if !e.Lost() || mayReturn(r, &e) {
 			return false
 		}
 	}
 	return true
+}
+
+// mayReturn reports whether a lost snapshot may become whole at another site: the
+// rest of it may only be away there, or two sites may mend it from what each has left.
+func mayReturn(r kv.Reader, e *Entry) bool {
+	if len(e.Damaged) != 1 {
+		return len(e.Damaged) > 1
+	}
+	forGood, _ := r.Get(damageKey(e.ID, e.Damaged[0]))
+	return len(forGood) == 0
 }
 
 // lacksLittle reports whether the snapshots that came since the last extension are small beside those that the site has.

@@ -82,6 +82,7 @@ func New(cfg Config) *Collector {
 		}
 		return nil, consensus.ErrNotLeading
 	})
+	api.BeginSeeding.Handle(c.Mux, c.beginSeeding)
 	c.serveSessions()
 	return c
 }

@@ -297,8 +297,8 @@ func needsManifest(r kv.Reader, e catalog.Entry) bool {
 	switch {
 	case e.Expired:
 		return false // If it is ever undeleted, it is fetched from a site that lists it.
-	case e.Lost() && !verify.WasDamaged(r, e.ID):
-		return false // It was never whole here, and its sites are retired or have lost it.
+	case e.Lost() && !verify.WasDamaged(r, e.ID) && !mayBeSeeded(r, e):
+		return false // It was never whole here, its sites are retired or have lost it, and no disks are bringing it.
 	}
 	return true // Either a site has it and will be back, or what is left here is all there is.
 }

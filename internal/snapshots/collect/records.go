@@ -17,7 +17,7 @@ const (
 
 // Commands returns what the site's Raft group must know to apply.
 func Commands() []consensus.AnyCommand {
-	return []consensus.AnyCommand{recordRun, recordDating, recordInterruptions} // The last is in the logs of earlier releases.
+	return []consensus.AnyCommand{recordRun, recordSeeding, recordDating, recordInterruptions} // The last is in the logs of earlier releases.
 }
 
 var recordRun = consensus.Change("collect.ran", func(tx kv.Tx, report *api.Collection) error {

@@ -87,8 +87,12 @@ func (v *Verifier) hide(ctx context.Context, in *inspection, roots []treewalk.Ro
 		}
 	}
 	v.Log.Error("snapshots have lost data, and are hidden until it is fetched again", "snapshots", len(lost), "first", lost[0].ID.Short())
+	command := unlist(v.Catalog)
+	if v.Store.AllPresent(ctx) {
+		command = giveUp(v.Catalog)
+	}
 	for batch := range slices.Chunk(lost, lossBatch) {
-		if _, err := unlist(v.Catalog).Propose(ctx, v.Group, &batch); err != nil {
+		if _, err := command.Propose(ctx, v.Group, &batch); err != nil {
 			return err
 		}
 	}

@@ -20,7 +20,7 @@ const (
 
 // Commands returns what the site's Raft group must know to apply.
 func Commands(cat *catalog.Catalog) []consensus.AnyCommand {
-	return []consensus.AnyCommand{unlist(cat), hide("collect.unlist", cat.Unlist), forgetDamage(cat)} // The second is in logs of the first release.
+	return []consensus.AnyCommand{unlist(cat), giveUp(cat), forgetDamage(cat), hide("collect.unlist", cat.Unlist)} // The last is in logs of the first release.
 }
 
 // loss is a snapshot that is no longer whole.
@@ -40,6 +40,11 @@ func WasDamaged(r kv.Reader, id record.ID) bool {
 // unlist hides snapshots, which makes replication fetch what they lack, and records why.
 func unlist(cat *catalog.Catalog) consensus.Command[[]loss, rpc.Empty] {
 	return hide("verify.withdraw", cat.Withdraw)
+}
+
+// giveUp is unlist for a site of which nothing is away, so that no other waits for the rest to return.
+func giveUp(cat *catalog.Catalog) consensus.Command[[]loss, rpc.Empty] {
+	return hide("verify.give-up", cat.GiveUp)
 }
 
 func hide(kind string, unlist func(kv.Tx, ...record.ID)) consensus.Command[[]loss, rpc.Empty] {
