@@ -63,6 +63,9 @@ func (f *front) begin(ctx context.Context, req *api.BeginRequest) (*api.BeginRes
 		return nil, err
 	}
 	base := f.describeID(opened.Base)
+	if base != nil && !f.Store.ReadableFor(ctx, base.Snapshot.Host) {
+		base = nil // The host sends everything, and the site stores again what is out of reach.
+	}
 	if req.OnePass && base != nil {
 		unsure := f.readBack(ctx, base.Snapshot, 0) != nil
 		f.Group.Look(func(r kv.Reader) {
@@ -98,7 +101,7 @@ func (f *front) commit(ctx context.Context, req *api.CommitRequest) (*api.Commit
 	}
 	for tries := 1; ; tries++ {
 		resp, err := f.tryCommit(ctx, req)
-		if errors.Is(err, gate.ErrBaseGone) {
+		if errors.Is(err, gate.ErrBaseGone) || rpc.CodeOf(err) == rpc.Unavailable && !req.Base.IsZero() && !f.Store.ReadableFor(ctx, req.Host) {
 			return &api.CommitResponse{BaseGone: true}, nil
 		}
 		if rpc.CodeOf(err) != rpc.Busy || tries == commitTries {

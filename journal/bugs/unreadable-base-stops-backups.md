@@ -1,19 +1,13 @@
-# With three of nine nodes down, a host that has backed up before cannot back up, although the site has its majority and takes new hosts
+# A host could not back up while its last snapshot was out of reach
 
-**Kind** broken promise
+**Found by** a model that wrote none of the code, testing the core.
 
-**Status** open
+**Showed as** "site s0 is unreachable" after 34 s, with three nodes of nine down, while new hosts backed up at once.
 
-**Found by** a model that wrote none of the code, testing the core
+**Cause.** The site named the last snapshot as the base even if it could not read it.
 
-**Promise** A site takes backups while a majority of its voters is up. The manual excepts only restores when more nodes are down than parity covers.
+**Fix.** The site names no base while the host uses a pack of which too few shards are on nodes that are up, whether nodes or disks are away. If that comes about during a backup, its commit is told that the base is gone, and the host begins again.
 
-**Showed as** Three nodes of nine are killed. A new host backs up at once. A host with an earlier snapshot fails after 34 s with exit 10, "site s0 is unreachable: too many of the nodes that hold pack ... are down", also with `--force --no-cache`. With two nodes down, all hosts back up.
+**Test.** `TestAHostBacksUpWhileItsLastSnapshotIsAway`.
 
-**Cause** `begin` in `internal/front/backup.go` names the last snapshot as the base even if its manifest is in a pack that cannot be read. Reading it fails as `Unavailable`, which the host takes for a site out of reach. A host does without its base only after refused commits (`doubt` in `internal/host/backup/backup.go`).
-
-**Right result** A base that cannot be read is not offered or compared with, and the host sends everything.
-
-**How to avoid it** Bring a node back, or back up at another site.
-
-**Test** `test/known/storage/unreadable-base-stops-backups.py`
+**Cost.** Until those packs are back, each backup of such a host sends everything. The site stores only what it lacks.

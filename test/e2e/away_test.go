@@ -23,3 +23,15 @@ func TestASiteListsNothingThatIsAwayAndAllOfItOnceTheDisksReturn(t *testing.T) {
 	w.heal(site)
 	w.awaitAll(site)
 }
+
+func TestAHostBacksUpWhileItsLastSnapshotIsAway(t *testing.T) {
+	w := start(t, 1, 9)
+	site := w.Sites[0]
+	for range 4 { // Each pack leaves out one node, and may do without the three.
+		w.backup(site)
+	}
+	w.heal(site)
+	kill(site.Nodes[6:]...)
+	w.awaitProblem(site, site.Nodes[8].Name+" is down")
+	w.restoresLatest(site, w.backup(site))
+}

@@ -12,3 +12,16 @@ func (v *View) Beyond(shape packtable.Shape) bool {
 	}
 	return held < shape.Data
 }
+
+// Only returns the picture in which the nodes that are not among up are down.
+func (v *View) Only(up map[uint64]bool) *View {
+	if len(v.Where(func(n *Node) bool { return n.Up && !up[n.ID] })) == 0 {
+		return v
+	}
+	nodes := make([]*Node, len(v.Nodes))
+	for i, n := range v.Nodes {
+		nodes[i] = new(*n)
+		nodes[i].Up = n.Up && up[n.ID]
+	}
+	return NewView(v.Self, nodes)
+}

@@ -1,11 +1,13 @@
 package store
 
 import (
+	"context"
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/roster"
 )
 
 // mostWeak is the number of packs without a spare beyond which every host is taken to use one.
@@ -18,14 +20,48 @@ func (s *Store) SoundFor(r kv.Reader, host string) bool {
 	if summary.Unaudited > 0 && (len(packtable.Misses(r)) > 0 || mayHaveLost(r, user)) {
 		return false
 	}
-	weak := uint64(0)
-	for _, g := range s.weakGroups(r, summary) {
-		weak += g.Packs
-		if weak > mostWeak || usesShape(r, user, g.Shape) {
+	return !usesAny(r, user, s.weakGroups(r, s.Roster.View()))
+}
+
+// HaveSpares reports whether some packs, and all that a host uses unless that is "", have a spare on the nodes that are up in v.
+func (s *Store) HaveSpares(r kv.Reader, v *roster.View, host string, packs []packtable.Number) bool {
+	weak := s.weakGroups(r, v)
+	if len(weak) == 0 {
+		return true
+	}
+	l := located{packs: map[packtable.Number]*packtable.Pack{}}
+	for _, n := range packs {
+		l.load(r, n)
+	}
+	for _, p := range l.packs {
+		if p != nil && v.Spares(p) < 1 {
 			return false
 		}
 	}
-	return true
+	return host == "" || !usesAny(r, packtable.HostOf(host), weak)
+}
+
+// ReadableFor reports whether enough nodes and disks are there to read every pack that a host's snapshots use.
+func (s *Store) ReadableFor(ctx context.Context, host string) (readable bool) {
+	judge := func(v *roster.View) bool {
+		s.Group.Look(func(r kv.Reader) {
+			readable = !usesAny(r, packtable.HostOf(host), slices.DeleteFunc(s.weakGroups(r, v), func(g packtable.Group) bool {
+				down := slices.DeleteFunc(slices.Clone(g.Shape.Holders), func(id uint64) bool { return v.Node(id) != nil && v.Node(id).Up })
+				return len(g.Shape.Holders)-len(down) >= g.Shape.Data
+			}))
+		})
+		return readable
+	}
+	return judge(s.Roster.View()) || judge(s.Roster.Steady(ctx))
+}
+
+// usesAny reports whether a host may use a pack of one of the groups.
+func usesAny(r kv.Reader, user packtable.Host, groups []packtable.Group) bool {
+	packs := uint64(0)
+	return slices.ContainsFunc(groups, func(g packtable.Group) bool {
+		packs += g.Packs
+		return packs > mostWeak || usesShape(r, user, g.Shape)
+	})
 }
 
 // usesShape reports whether a host uses a pack of that shape, or one that depends on such.
@@ -50,13 +86,12 @@ type shapeList struct {
 }
 
 // weakGroups returns the groups whose packs have no spare on the nodes that are up.
-func (s *Store) weakGroups(r kv.Reader, summary packtable.Summary) []packtable.Group {
-	shapes := s.shapes.Load()
+func (s *Store) weakGroups(r kv.Reader, v *roster.View) []packtable.Group {
+	shapes, summary := s.shapes.Load(), packtable.Summarize(r)
 	if shapes == nil || shapes.regrouped != summary.Regrouped {
 		shapes = &shapeList{regrouped: summary.Regrouped, groups: packtable.Groups(r)}
 		s.shapes.Store(shapes)
 	}
-	v := s.Roster.View()
 	strong := func(g packtable.Group) bool { return v.ShapeSpares(g.Shape) >= 1 }
 	if !slices.ContainsFunc(shapes.groups, func(g packtable.Group) bool { return !strong(g) }) {
 		return nil
@@ -69,7 +104,7 @@ func (s *Store) weakGroups(r kv.Reader, summary packtable.Summary) []packtable.G
 func (s *Store) Sound() (sound bool) {
 	s.Group.Look(func(r kv.Reader) {
 		summary := packtable.Summarize(r)
-		sound = summary.Unaudited == 0 && len(s.weakGroups(r, summary)) == 0
+		sound = summary.Unaudited == 0 && len(s.weakGroups(r, s.Roster.View())) == 0
 	})
 	return sound
 }

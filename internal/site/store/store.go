@@ -28,7 +28,6 @@ import (
 	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/site/shard"
 	"github.com/meshvault/meshvault/internal/site/stripe"
-	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // Config is what a Store needs. Zero sizes and durations mean the defaults.
@@ -66,11 +65,12 @@ type Store struct {
 	// Scheduler is shared by all that computes on the store's chunks.
 	*cpu.Scheduler
 
-	writer  writer
-	nodes   nodeCache
-	places  places
-	shapes  atomic.Pointer[shapeList]
-	reviews wait.Rounds
+	writer writer
+	nodes  nodeCache
+	places places
+	shapes atomic.Pointer[shapeList]
+	// Patient reviews wait for every node.
+	quickReviews, patientReviews reviews
 	// busy is when a caller last wrote or read, in Unix nanoseconds.
 	busy atomic.Int64
 	// copying is the bytes from other sites that are staged here.

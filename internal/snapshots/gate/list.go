@@ -9,6 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
@@ -33,7 +34,8 @@ type listings struct {
 
 type waiter struct {
 	listing
-	done chan error
+	proof *Proof
+	done  chan error
 }
 
 // List lists a snapshot that the catalog already knows, and whose tree is the proven one.
@@ -46,7 +48,7 @@ func (g *Gate) List(ctx context.Context, id record.ID, proof *Proof) error {
 	if e.ID != id {
 		return errUnknown(id)
 	}
-	return g.present(ctx, e.Snapshot.Host, proof, func(c claim) error { return g.enqueue(ctx, id, c) })
+	return g.present(ctx, e.Snapshot.Host, proof, func(c claim) error { return g.enqueue(ctx, id, proof, c) })
 }
 
 func errUnknown(id record.ID) error {
@@ -54,8 +56,8 @@ func errUnknown(id record.ID) error {
 }
 
 // enqueue returns the log's answer to one listing.
-func (g *Gate) enqueue(ctx context.Context, id record.ID, c claim) error {
-	w, q := &waiter{listing{id, c}, make(chan error, 1)}, &g.listings
+func (g *Gate) enqueue(ctx context.Context, id record.ID, proof *Proof, c claim) error {
+	w, q := &waiter{listing{id, c}, proof, make(chan error, 1)}, &g.listings
 	q.mu.Lock()
 	q.waiting = append(q.waiting, w)
 	q.mu.Unlock()
@@ -88,13 +90,20 @@ func (g *Gate) listWaiting(ctx context.Context) {
 	if len(taken) == 0 {
 		return
 	}
-	batch := make([]listing, len(taken))
-	for i, w := range taken {
-		batch[i] = w.listing
-	}
+	v, err := g.store.Witnesses(ctx, func(v *roster.View) bool {
+		return !slices.ContainsFunc(taken, func(w *waiter) bool { return !g.keepsSpares(v, w.proof) })
+	})
+	var batch []listing
+	taken = slices.DeleteFunc(taken, func(w *waiter) bool {
+		if err == nil && !g.keepsSpares(v, w.proof) {
+			w.done <- errNoSpare
+			return true
+		}
+		batch = append(batch, w.listing)
+		return false
+	})
 	var refusals *[]error
-	err := g.store.Review(ctx)
-	if err == nil {
+	if err == nil && len(batch) > 0 {
 		refusals, err = g.rules.list().Propose(ctx, g.group, &batch)
 	}
 	for i, w := range taken {

@@ -11,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/site/store"
 )
 
@@ -23,6 +24,9 @@ const (
 
 // errOvertaken refuses a proof. A new Check may well succeed.
 var errOvertaken = rpc.Errorf(rpc.Busy, "collection or a failure overtook the check of the snapshot; try again")
+
+// errNoSpare refuses a proof that counted on nodes which have not answered since.
+var errNoSpare = rpc.Errorf(rpc.Busy, "nodes that hold part of the snapshot have stopped answering; try again")
 
 // Proof says that a tree was whole, and what that finding relied on.
 type Proof struct {
@@ -75,6 +79,13 @@ func (g *Gate) present(ctx context.Context, host string, p *Proof, submit func(c
 		}
 	}
 	return errOvertaken
+}
+
+// keepsSpares reports whether all that a proof relied on has a spare on the nodes that are up in v.
+// The log can't tell, since it knows nothing of nodes that have only just failed.
+func (g *Gate) keepsSpares(v *roster.View, p *Proof) (kept bool) {
+	g.group.Look(func(r kv.Reader) { kept = g.store.HaveSpares(r, v, p.Trusted, p.Packs) })
+	return kept
 }
 
 // stands reports whether all that a claim relies on still holds.

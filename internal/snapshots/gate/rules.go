@@ -9,6 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/pin"
+	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
@@ -94,11 +95,15 @@ func (g *Gate) Commit(ctx context.Context, s record.Snapshot, proof *Proof, adde
 		return record.ID{}, err
 	}
 	s.Root = proof.Root
-	if err := g.store.Review(ctx); err != nil {
-		return record.ID{}, err
-	}
 	var id *record.ID
-	err := g.present(ctx, s.Host, proof, func(c claim) (err error) {
+	err := g.present(ctx, s.Host, proof, func(c claim) error {
+		v, err := g.store.Witnesses(ctx, func(v *roster.View) bool { return g.keepsSpares(v, proof) })
+		if err != nil {
+			return err
+		}
+		if !g.keepsSpares(v, proof) {
+			return errNoSpare
+		}
 		id, err = g.rules.commit().Propose(ctx, g.group, &commitment{s, c, added})
 		return err
 	})
