@@ -10,6 +10,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -38,6 +39,7 @@ const (
 	lockFile     = "lock"
 	ownerFile    = "owner.json"
 	consensusDir = "consensus"
+	shardsDir    = "shards"
 	indexDir     = "index"
 	headroomDir  = "headroom"
 	// firstHeadroomDir is what format 1 called that.
@@ -91,7 +93,7 @@ func checkOwner(dir string, self owner) error {
 	text, err := vfsutil.ReadFile(vfs.Default, path)
 	if errors.Is(err, fs.ErrNotExist) {
 		// Volumes say whose they are, and so may be on a disk that is mounted at shards/.
-		for _, name := range []string{filepath.Join("shards", "00"), indexDir, consensusDir} {
+		for _, name := range []string{filepath.Join(shardsDir, "00"), indexDir, consensusDir} {
 			if _, err := vfs.Default.Stat(filepath.Join(dir, name)); err == nil {
 				return fmt.Errorf("it holds %s but no %s, so it is not a whole data folder; give the node an empty one", name, ownerFile)
 			}
@@ -129,18 +131,19 @@ func writeOwner(path string, self owner) error {
 	return vfsutil.WriteFile(vfs.Default, path, append(text, '\n'))
 }
 
-// setAside makes the disk look empty without deleting anything, and returns
-// where its contents went.
-func setAside(dir string) (string, error) {
+// setAside makes the disk look empty without deleting anything, and returns where its
+// contents went. A disk that is mounted at shards/ stays in place, as every other disk does.
+func setAside(files vfs.FS, dir string) (string, error) {
 	aside := filepath.Join(dir, "set-aside-"+rand.Text()[:8])
-	if err := vfs.Default.MkdirAll(aside, 0o700); err != nil {
+	if err := files.MkdirAll(aside, 0o700); err != nil {
 		return "", err
 	}
 	for _, name := range contents() {
-		if err := vfs.Default.Rename(filepath.Join(dir, name), filepath.Join(aside, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		err := files.Rename(filepath.Join(dir, name), filepath.Join(aside, name))
+		if mounted := name == shardsDir && errors.Is(err, syscall.EBUSY); err != nil && !mounted && !errors.Is(err, fs.ErrNotExist) {
 			return "", err
 		}
-		if err := errors.Join(vfsutil.SyncDir(vfs.Default, aside), vfsutil.SyncDir(vfs.Default, dir)); err != nil {
+		if err := errors.Join(vfsutil.SyncDir(files, aside), vfsutil.SyncDir(files, dir)); err != nil {
 			return "", err
 		}
 	}

@@ -63,7 +63,7 @@ func serveAfresh(ctx context.Context, cfg *config.Node, dir string, spare *headr
 		case !errors.Is(err, consensus.ErrDiverged):
 			return err
 		}
-		aside, err := setAside(dir)
+		aside, err := setAside(vfs.Default, dir)
 		if err != nil {
 			return fmt.Errorf("%w, and setting it aside failed: %w", consensus.ErrDiverged, err)
 		}

@@ -1,19 +1,15 @@
-# If the old disk is mounted late at an upgraded node's first start, the node calls it empty for good, and every snapshot stays lost
+# An old disk that was mounted late at an upgrade counted as empty for good
 
-**Kind** loss
+**Found by** A model that wrote none of the code, testing the operator's tools.
 
-**Status** open
+**Showed as** The node made the `--disk` folder on the root file system and confirmed backups there. Once the disk was mounted, neither the old snapshots nor the new
+ones restored.
 
-**Found by** a model that wrote none of the code, testing the operator's tools
+**Cause** The first release left no list of disks, so every `--disk` was new. The real disk then had no label, and nothing looked for its files.
 
-**Promise** Everything that ab4c962 stored opens whole, and its `shards/` can be passed as a `--disk`. A node never takes an unmounted disk for a new one, and with more disks missing than parity covers, repair halts.
+**Fix** A node that starts on that release's data folder, and sees its shards nowhere, takes no disk for new. They are all `missing` until the shards turn up, or the
+operator runs `disk add`. A folder of the node's that has such files is labelled and used.
 
-**Showed as** The data folders have moved to flash, and at the new program's first start the old disks are not mounted. Each node makes the `--disk` folder on the root file system, gives up all packs, and confirms a backup there. Once the disks are mounted and the nodes restarted, `status` calls the disks, which hold every old shard, `empty`, and advises `disk accept-loss`. Neither the old snapshot nor the new one restores. The old shards are intact but never read, and the new ones lie hidden under the mount points.
+**Test** `TestAnUpgradeWaitsForTheFirstReleasesDisk`.
 
-**Cause** ab4c962 left no `disks.json`, so `addDisk` (`internal/site/shard/registry.go`) makes and labels the folder, although the data folder has been used and its shards are nowhere to be seen. The real disk then has no label, and `examine` (`internal/site/shard/disk.go`) calls a known disk without one `Empty` without looking for the first release's files.
-
-**Right result** A used data folder of the first release that finds none of its shards waits for them, and a disk with such files is never empty.
-
-**How to avoid it** See that the old disks are mounted before the new program first starts.
-
-**Test** `test/known/operator/upgrade-takes-old-disk-for-empty.py`
+**Cost** If the old disk is gone for good at that very start, the new one needs a `disk add`. `disks.json` has three more optional fields.

@@ -17,12 +17,13 @@ import (
 func TestEveryFailedWriteOfADatabaseIsReported(t *testing.T) {
 	for working := int32(0); ; working++ {
 		var writes atomic.Int32
+		fault := []error{syscall.EIO, syscall.EBADMSG}[working%2]
 		h := Reserve(vfs.NewMem(), "spare", slog.New(slog.DiscardHandler))
 		h.fs = errorfs.Wrap(h.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			switch op.Kind { //nolint:exhaustive // The others read.
 			case errorfs.OpCreate, errorfs.OpReuseForWrite, errorfs.OpFileWrite, errorfs.OpFileSync, errorfs.OpFileSyncData:
 				if writes.Add(1) > working {
-					return syscall.EIO
+					return fault
 				}
 			}
 			return nil
@@ -31,7 +32,7 @@ func TestEveryFailedWriteOfADatabaseIsReported(t *testing.T) {
 		go func() { done <- fillDatabase(h.FS()) }()
 		select {
 		case err := <-h.Failed():
-			if !errors.Is(err, syscall.EIO) {
+			if !errors.Is(err, fault) {
 				t.Fatalf("after %d writes, the failure is %v", working, err)
 			}
 		case err := <-done:

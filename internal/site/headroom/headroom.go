@@ -19,6 +19,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/site/vfsutil"
 	"github.com/meshvault/meshvault/internal/wait"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -80,11 +81,16 @@ func (h *Headroom) Failed() <-chan error { return h.failed }
 // check returns err, unless it means that the disk has failed. Pebble answers those with
 // panics, from which a handler may recover, and which leave its locks in disorder.
 func (h *Headroom) check(err error) error {
-	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EROFS) {
-		h.failed <- err
-		select {}
+	if vfsutil.IsDiskFault(err) || errors.Is(err, syscall.EROFS) {
+		h.Fail(err)
 	}
 	return err
+}
+
+// Fail tells the node that its disk has failed, and never returns.
+func (h *Headroom) Fail(err error) {
+	h.failed <- err
+	select {}
 }
 
 func (h *Headroom) piece(i int) string { return h.fs.PathJoin(h.dir, strconv.Itoa(i)) }

@@ -181,6 +181,7 @@ func (k *Keeper) placeOrphans(ctx context.Context, self uint64, orphans []shard.
 			}
 		}
 	})
+	k.Shards.Recognize(inherited)
 	if err := k.claim(ctx, packtable.Claiming{Node: self, Shards: inherited}); err != nil {
 		return err
 	}

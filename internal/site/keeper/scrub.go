@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -22,6 +23,9 @@ type ScrubRequest struct{ Part int }
 
 // scrubStep is about how many bytes a scrub reads in one go, and scrubCall about how much of its work a failed call loses.
 const scrubStep, scrubCall = 16 << 20, 10 * time.Second
+
+// scrubTries is how often the continuous scrub tries a part, before it leaves that to its next round.
+const scrubTries = 4
 
 // Scrubbed counts the shards that a scrub read, and those found bad meanwhile.
 type Scrubbed struct {
@@ -71,15 +75,23 @@ func (k *Keeper) scrubbed() roster.Scrub {
 func (k *Keeper) ScrubForever(ctx context.Context, period time.Duration, pace func(shards, bytes uint64)) {
 	// Starting anywhere reaches every part of a node that restarts often.
 	first := rand.IntN(shard.Buckets)
+	// A pass ends once every part has been read to its end.
+	var read [shard.Buckets]bool
 	for done := 0; wait.Sleep(ctx, period/shard.Buckets); {
 		if s := k.standing.Load(); s == nil || !s.counted {
 			continue
 		}
-		if err := k.scrubPart(ctx, (first+done)%shard.Buckets, pace); err != nil && ctx.Err() == nil {
+		part := (first + done) % shard.Buckets
+		err := k.scrubPart(ctx, part, pace)
+		for tries := 1; err != nil && tries < scrubTries && wait.Sleep(ctx, period/shard.Buckets/scrubTries); tries++ {
+			err = k.scrubPart(ctx, part, pace)
+		}
+		if err != nil && ctx.Err() == nil {
 			k.Log.Warn("can't scrub the shards", "error", err)
 		}
 		done++
-		if done%shard.Buckets == 0 {
+		if read[part] = err == nil; !slices.Contains(read[:], false) {
+			clear(read[:])
 			k.mu.Lock()
 			k.scrub.Finished = time.Now()
 			k.mu.Unlock()

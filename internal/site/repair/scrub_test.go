@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
 	"github.com/meshvault/meshvault/internal/site/repair"
+	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/site/store"
 )
 
@@ -43,4 +45,33 @@ func TestAScrubOutlastsANodesRestart(t *testing.T) {
 	if err := <-failure; err != nil || done.Bad > 0 || done.Shards != 4*3 && !slices.Equal(done.Skipped, []string{s.Nodes[2].Name}) {
 		t.Errorf("the scrub found %+v (%v)", done, err)
 	}
+}
+
+func TestAScrubThatSkipsShardsIsNotReportedAsFinished(t *testing.T) {
+	var short atomic.Bool
+	var refused atomic.Int64
+	s := start(t, options{nodes: 3, scrubPeriod: 64 * time.Millisecond, configure: func(n *consensustest.Node, cfg *store.Config) {
+		cfg.FS = errorfs.Wrap(cfg.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if n.Index == 0 && op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, ".vol") && short.Load() {
+				refused.Add(1)
+				return syscall.EMFILE
+			}
+			return nil
+		}))
+	}})
+	s.fill(1, 1)
+	s.awaitHealth()
+	short.Store(true)
+	finished := func(after int64) time.Time {
+		s.Eventually("the scrub to go round", func() bool { return refused.Load() >= after })
+		var report roster.Report
+		s.Store(0).Keeper.Report(&report)
+		return report.Scrub.Finished
+	}
+	before := finished(12)
+	if now := finished(refused.Load() + 12); !now.Equal(before) {
+		t.Fatalf("a scrub finished at %v", now)
+	}
+	short.Store(false)
+	s.Eventually("a scrub to finish", func() bool { return finished(0).After(before) })
 }

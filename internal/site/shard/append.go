@@ -3,11 +3,13 @@ package shard
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/meshvault/meshvault/internal/site/vfsutil"
 )
 
 const (
@@ -53,10 +55,14 @@ func (a *appender) append(records ...*record) error {
 	a.mu.Lock()
 	a.waiting = append(a.waiting, own)
 	a.mu.Unlock()
-	for {
+	for hung := a.disk.writes.hung(); ; {
 		select {
 		case err := <-own.done:
 			return err
+		case <-hung:
+			if hung = nil; a.withdraw(own) {
+				return errHung
+			}
 		case a.turn <- struct{}{}:
 			if len(own.done) == 0 {
 				a.writeWaiting()
@@ -64,6 +70,17 @@ func (a *appender) append(records ...*record) error {
 			<-a.turn
 		}
 	}
+}
+
+// withdraw takes a submission back, unless its write has begun.
+func (a *appender) withdraw(s *submission) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	i := slices.Index(a.waiting, s)
+	if i >= 0 {
+		a.waiting = slices.Delete(a.waiting, i, i+1)
+	}
+	return i >= 0
 }
 
 func (a *appender) writeWaiting() {
@@ -79,11 +96,13 @@ func (a *appender) writeWaiting() {
 		size += next.size
 	}
 	a.mu.Unlock()
-	err := a.write(records)
-	if errors.Is(err, errTampered) {
-		err = a.write(records)
-	}
-	if err != nil && !errors.Is(err, syscall.EMFILE) {
+	err := a.disk.writes.watch(func() error {
+		if err := a.write(records); !errors.Is(err, errTampered) {
+			return err
+		}
+		return a.write(records)
+	})
+	if err != nil && !vfsutil.IsShortage(err) {
 		a.disk.failure.Store(&failure{err: err, when: time.Now()})
 	}
 	for _, s := range batch {

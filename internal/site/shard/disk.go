@@ -1,11 +1,13 @@
 package shard
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +23,8 @@ const labelPrefix = "meshvault-"
 // failingFor is how long a disk is left alone after it has failed a write.
 const failingFor = 5 * time.Second
 
+const hungReads = "its reads hang"
+
 // State says whether a disk is in use.
 type State string
 
@@ -29,7 +33,7 @@ const (
 	// Working and Draining disks are read. Only the first takes new shards.
 	Working  State = "ok"
 	Draining State = "draining"
-	// A Failing disk is read, but has just failed a write.
+	// A Failing disk is read, but has just failed a write, or one hangs.
 	Failing State = "failing"
 	// An Empty folder stands where a disk was. It is put to use by Adopt.
 	Empty   State = "empty"
@@ -57,6 +61,12 @@ type disk struct {
 	failure  atomic.Pointer[failure]
 	// badReads counts the reads in a row of which no page succeeded.
 	badReads atomic.Int32
+	unread   atomic.Pointer[unread]
+	// refusal is why an Empty folder could not be adopted.
+	refusal atomic.Pointer[error]
+	// reads watches only tryReading, which holds reading, as tryWriting holds probing.
+	reads, writes    *watchdog
+	reading, probing sync.Mutex
 	// live is the bytes of shards, and writing those that are on their way.
 	live, writing atomic.Int64
 	legacy        legacyFiles
@@ -69,7 +79,9 @@ type disk struct {
 type condition struct {
 	state   State
 	problem string
-	device  vfs.DeviceID
+	// unlabelled says that the folder is the node's, though it has no label.
+	unlabelled bool
+	device     vfs.DeviceID
 	// root and folder tell path and dir from other folders that have taken their names.
 	root, folder [2]uint64
 }
@@ -80,7 +92,8 @@ type failure struct {
 }
 
 func (s *Store) newDisk(path string) *disk {
-	d := &disk{s: s, path: path}
+	d := &disk{s: s, path: path, reads: newWatchdog(hungRead), writes: newWatchdog(hungWrite)}
+	d.queue.reads, d.queue.writes = d.reads, d.writes
 	d.condition.Store(&condition{state: Missing})
 	d.queue.read, d.queue.wake = d.read, make(chan struct{}, 1)
 	d.queue.spindle = path != s.defaultDisk()
@@ -103,9 +116,15 @@ func (d *disk) hasJustFailed() bool {
 
 // state returns the disk's state, and what is wrong with it.
 func (d *disk) state() (State, string) {
-	switch c := d.condition.Load(); {
+	switch c, refusal := d.condition.Load(), d.refusal.Load(); {
+	case c.state == Empty && refusal != nil:
+		return Empty, fmt.Sprintf("the node cannot write to the folder (%v); give it to the user that runs the node", *refusal)
 	case c.state != Working:
 		return c.state, c.problem
+	case d.reads.hangs():
+		return Failed, hungReads
+	case d.writes.hangs():
+		return Failing, "its writes hang"
 	case d.hasJustFailed():
 		return Failing, d.failure.Load().err.Error()
 	case d.draining.Load():
@@ -125,10 +144,13 @@ func (d *disk) prepare() error {
 	return vfsutil.MakeDir(d.s.fs, d.dir)
 }
 
-// examine finds out what is in the disk's folder. mount is where its file system was last mounted.
+// examine finds out what is in the disk's folder. mount is where its file system was last mounted. The caller holds s.looking.
 func (d *disk) examine(mount string) (c condition) {
 	if d.disowned.Load() {
 		return condition{state: Missing, problem: "the data folder has moved or was copied; if the disk belongs with it, name it with --disk"}
+	}
+	if d.reads.hangs() {
+		return condition{state: Failed, problem: hungReads}
 	}
 	files := d.s.fs
 	if info, err := files.Stat(d.path); err == nil {
@@ -147,16 +169,26 @@ func (d *disk) examine(mount string) (c condition) {
 		return condition{state: Failed, problem: err.Error()}
 	case other >= 0:
 		return condition{state: Foreign, problem: "it belongs to another node, as its folder " + names[other] + " says"}
+	case slices.ContainsFunc(names, isLegacyFolder):
+		return condition{state: Empty, problem: "it has shards of the first release, and is about to be used", unlabelled: true}
+	case d.s.registry[d.path].Legacy && !slices.Contains(d.s.given, d.path):
+		return condition{state: Missing, problem: "the first release's shards should be here; mount their disk, or run disk remove if it is gone for good"}
 	case mount != "" && len(vfsutil.MountPoint(files, d.path)) < len(mount):
-		return condition{state: Missing, problem: "nothing is mounted at " + mount + "; mount the disk, or a new one"}
+		return condition{state: Missing, problem: "nothing is mounted at " + mount + "; mount the disk or a new one, or run disk add if the folder is where it should be"}
 	}
 	return condition{state: Empty, problem: "the folder is empty; it is used as a new disk as soon as no data depends on the old one"}
 }
 
-// FindVolumes returns a folder on one of the disks that holds volumes, or "".
+// FindVolumes returns a folder on one of the disks that holds volumes or files of the first release, or "".
 func FindVolumes(files vfs.FS, disks []string) string {
 	for _, path := range disks {
 		labels, _ := files.List(path) // A disk that can't be listed shows none.
+		if slices.ContainsFunc(labels, func(name string) bool {
+			shards, _ := files.List(files.PathJoin(path, name))
+			return isLegacyFolder(name) && len(shards) > 0
+		}) {
+			return path
+		}
 		for _, label := range labels {
 			if found := otherLineage(files, files.PathJoin(path, label), ""); strings.HasPrefix(label, labelPrefix) && found != "" {
 				return found
@@ -183,44 +215,31 @@ func otherLineage(files vfs.FS, parent, own string) string {
 
 // read does one read now.
 func (d *disk) read(r *request) (bad []int64, err error) {
-	f, err := d.s.fs.Open(d.volumePath(r.at.Volume))
-	if err != nil {
-		return nil, err
+	return d.readFile(d.volumePath(r.at.Volume), r)
+}
+
+func (d *disk) readFile(path string, r *request) (bad []int64, err error) {
+	f, err := d.s.fs.Open(path)
+	if err == nil {
+		defer f.Close()
+		bad, err = readAt(f, r.buf, r.at.Offset, r.direct)
+	} else if vfsutil.IsDiskFault(err) && d.refusesWrites() == nil { // The file system lives, so the fault is this file's.
+		bad, err = blank(r.buf, r.at.Offset, 0), nil
 	}
-	defer f.Close()
-	if bad, err = readAt(f, r.buf, r.at.Offset, r.direct); len(bad)*PageSize == len(r.buf) {
+	switch {
+	case err != nil:
+		d.noteUnread(path, err)
+	case len(bad)*PageSize == len(r.buf):
 		d.badReads.Add(1)
-	} else if err == nil {
+	default:
 		d.badReads.Store(0)
 	}
 	return bad, err
 }
 
-// unreadable reports whether every read fails, and not just those of some sectors.
-func (d *disk) unreadable() bool {
-	const suspicious, leastTries, mostTries = 1, 8, 16
-	if d.badReads.Load() < suspicious {
-		return false
-	}
-	var samples []place
-	for _, v := range d.s.volumesWhere(func(v *volume) bool { return v.disk == d || v.disk == nil && !v.Flash }) {
-		if info, err := d.s.fs.Stat(d.volumePath(v.id)); err == nil && len(samples) < mostTries {
-			count := info.Size() / PageSize
-			for at := int64(0); at < count; at += max(count/leastTries, 1) {
-				samples = append(samples, place{Volume: v.id, Offset: at * PageSize})
-			}
-		}
-	}
-	buf, _ := alignedBuffer(PageSize)
-	for _, at := range samples {
-		if bad, err := d.read(&request{at: at, buf: buf, direct: true}); err == nil && len(bad) == 0 {
-			return false
-		}
-	}
-	if len(samples) < leastTries {
-		d.badReads.Store(0)
-	}
-	return len(samples) >= leastTries
+// change does some writing in its turn. It gives up, but can't call that off, if the disk's writes hang.
+func (d *disk) change(ctx context.Context, background bool, work func() error) error {
+	return d.queue.do(ctx, &request{background: background, writes: true, work: work})
 }
 
 // DiskStatus describes one of a node's disks.
@@ -241,6 +260,12 @@ func (s *Store) Disks() (status []DiskStatus) {
 	rooms := s.rooms()
 	for _, d := range s.diskList() {
 		state, problem := d.state()
+		if last := d.unread.Load(); problem == "" && last != nil {
+			problem = fmt.Sprintf("a file of shards cannot be read: %v", last.err)
+		}
+		if problem == "" && d.legacy.exist.Load() && d.legacy.unclaimed.Load() {
+			problem = "it holds shards of the first release that the site does not know, which are kept but not used; if no data is missing, delete its folders 00 to 3f"
+		}
 		if others := s.otherLineages(d); problem == "" && others != "" {
 			problem = fmt.Sprintf("%s holds shards from an earlier life of the site, which are kept but not used", others)
 		}

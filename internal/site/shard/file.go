@@ -121,12 +121,18 @@ func readAt(f vfs.File, buf []byte, offset int64, direct bool) (bad []int64, err
 		case !errors.Is(err, io.EOF):
 			return err
 		}
-		clear(buf[n:])
-		for at := n / PageSize * PageSize; at < len(buf); at += PageSize {
-			bad = append(bad, offset+int64(at))
-		}
+		bad = append(bad, blank(buf, offset, n)...)
 		return nil
 	}
 	err = read(buf, offset)
 	return bad, err
+}
+
+// blank clears what follows the first n bytes of a read, and returns the offsets of those pages.
+func blank(buf []byte, offset int64, n int) (bad []int64) {
+	clear(buf[n:])
+	for at := n / PageSize * PageSize; at < len(buf); at += PageSize {
+		bad = append(bad, offset+int64(at))
+	}
+	return bad
 }

@@ -3,6 +3,7 @@ package shard
 import (
 	"errors"
 	"io/fs"
+	"os"
 	"syscall"
 	"time"
 
@@ -57,6 +58,15 @@ func writeParts(f vfs.File, parts [][]byte, offset int64) (tried bool, err error
 func useHugePages(b []byte) {
 	_ = unix.Madvise(b, unix.MADV_HUGEPAGE)
 	_ = unix.Madvise(b, unix.MADV_COLLAPSE)
+}
+
+// makeNamelessFile makes a file in a folder, of which nothing ever shows there.
+func makeNamelessFile(folder string) error {
+	f, err := os.OpenFile(folder, os.O_WRONLY|unix.O_TMPFILE, 0o600)
+	if err != nil {
+		return err
+	}
+	return f.Close()
 }
 
 // punch frees the space of part of a file.

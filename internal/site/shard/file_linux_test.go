@@ -88,3 +88,9 @@ func TestHolesFreeSpaceAndDontStopAScan(t *testing.T) {
 	n.open()
 	n.expectAll()
 }
+
+func TestAFolderThatHasJustGoneDoesNotEndTheWatch(t *testing.T) {
+	n := startOnDisk(t)
+	check(t, n.watch.add(filepath.Join(n.config.Dir, "gone")))
+	expect(t, "watching", n.watch.active(), true)
+}

@@ -20,6 +20,8 @@ func writeParts(vfs.File, [][]byte, int64) (bool, error) { return false, nil }
 
 func useHugePages([]byte) {}
 
+func makeNamelessFile(string) error { return errors.ErrUnsupported }
+
 func punch(vfs.File, int64, int64) error { return errors.ErrUnsupported }
 
 func changeTime(info fs.FileInfo) time.Time { return info.ModTime() }

@@ -9,6 +9,7 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -37,8 +38,12 @@ const (
 // legacyFiles is what is known of such files on one disk.
 type legacyFiles struct {
 	exist atomic.Bool
+	// unclaimed says that the site has yet to name any of them, so that they are only read.
+	unclaimed atomic.Bool
 	// bytes is each bucket's, as of its last listing.
 	bytes [Buckets]atomic.Int64
+	// moving has the shards that the mover has read, and whether each was dropped since.
+	moving sync.Map
 	// Only the mover uses the rest: the bucket that it is at, and the files left there.
 	bucket int
 	left   []load
@@ -80,10 +85,13 @@ func (s *Store) legacyPath(d *disk, n Name) string {
 	return s.fs.PathJoin(s.legacyFolder(d.path, BucketOf(n.Pack)), n.String())
 }
 
+// hasLegacy reports whether a folder has such files, or may have.
 func (s *Store) hasLegacy(path string) bool {
-	names, _ := s.fs.List(path) // A folder that can't be listed has none that can be read.
-	return slices.ContainsFunc(names, func(name string) bool { return len(name) == 2 && name >= "00" && name <= "3f" })
+	names, err := s.fs.List(path)
+	return err != nil && !errors.Is(err, fs.ErrNotExist) || slices.ContainsFunc(names, isLegacyFolder)
 }
+
+func isLegacyFolder(name string) bool { return len(name) == 2 && name >= "00" && name <= "3f" }
 
 // findLegacy notices that a disk has such files, and watches them.
 func (s *Store) findLegacy(d *disk, there bool) {
@@ -124,6 +132,10 @@ func (s *Store) eachLegacyFile(d *disk, bucket int, each func(Name, fs.FileInfo)
 			if info, err := s.fs.Stat(s.legacyPath(d, n)); err == nil {
 				bytes += info.Size()
 				each(n, info)
+			} else if vfsutil.IsShortage(err) {
+				return err
+			} else {
+				d.noteUnread(s.legacyPath(d, n), err)
 			}
 		}
 	}
@@ -136,10 +148,12 @@ func (s *Store) legacyDisks() []*disk {
 }
 
 func (s *Store) hasLegacyFile(n Name) bool {
-	return slices.ContainsFunc(s.legacyDisks(), func(d *disk) bool {
-		_, err := s.fs.Stat(s.legacyPath(d, n))
-		return err == nil
-	})
+	return slices.ContainsFunc(s.legacyDisks(), func(d *disk) bool { return s.hasLegacyFileOn(d, n) })
+}
+
+func (s *Store) hasLegacyFileOn(d *disk, n Name) bool {
+	_, err := s.fs.Stat(s.legacyPath(d, n))
+	return err == nil
 }
 
 func (s *Store) listLegacy(bucket int) (sizes map[Name]uint32, err error) {
@@ -158,6 +172,7 @@ func (s *Store) readLegacyFile(ctx context.Context, d *disk, n Name, want span, 
 	err = d.queue.do(ctx, &request{background: p.background, work: func() error {
 		f, err := s.fs.Open(s.legacyPath(d, n))
 		if err != nil {
+			d.noteUnread(s.legacyPath(d, n), err)
 			return err
 		}
 		defer f.Close()
@@ -216,7 +231,7 @@ func decodeFooter(footer []byte) (Label, bool) {
 // It removes each folder that it finds empty, and after the last one the disk has none.
 func (s *Store) eachLegacy(d *disk, take func(load) bool) (found bool) {
 	l := &d.legacy
-	for tried := 0; l.exist.Load() && tried < Buckets; tried++ {
+	for tried := 0; l.exist.Load() && !l.unclaimed.Load() && tried < Buckets; tried++ {
 		if len(l.left) == 0 {
 			l.bucket = (l.bucket + 1) % Buckets
 			_ = s.eachLegacyFile(d, l.bucket, func(n Name, info fs.FileInfo) { // It is tried again in the next round.
@@ -241,6 +256,7 @@ func (s *Store) eachLegacy(d *disk, take func(load) bool) (found bool) {
 
 // liftLegacy fills buf with the record for a file's shard, with the sums that the file has.
 func (s *Store) liftLegacy(ctx context.Context, l load, buf []byte) (h header, intact bool, err error) {
+	l.legacy.legacy.moving.Store(l.name, false)
 	length := legacyLength(l.size)
 	x, err := s.readLegacyFile(ctx, l.legacy, l.name, span{0, length}, priority{background: true})
 	if errors.Is(err, fs.ErrNotExist) {
@@ -256,14 +272,15 @@ func (s *Store) liftLegacy(ctx context.Context, l load, buf []byte) (h header, i
 	return header{name: l.name, label: label, metadata: label.Trailer, size: l.size}, ok && len(x.bad) == 0, nil
 }
 
-// removeMovedLegacy deletes the files of a run that are in volumes now. One that
-// was dropped on the way has no file any more, and is dropped again.
+// removeMovedLegacy deletes the files of a run that are in volumes now. One that was dropped
+// on the way is dropped again. That a file is not there is no sign of it, since its disk may have gone.
 func (s *Store) removeMovedLegacy(run []load) error {
 	var dropped []Name
 	for _, l := range run {
 		if l.legacy == nil {
 			continue
 		}
+		wasDropped, _ := l.legacy.legacy.moving.LoadAndDelete(l.name)
 		if found, err := s.locations.find(l.name); err != nil {
 			return err
 		} else if found == nil {
@@ -275,10 +292,11 @@ func (s *Store) removeMovedLegacy(run []load) error {
 			}
 			continue
 		}
-		if err := s.removeLegacyFile(l.legacy, l.name); errors.Is(err, fs.ErrNotExist) {
-			dropped = append(dropped, l.name)
-		} else if err != nil {
+		if err := s.removeLegacyFile(l.legacy, l.name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
+		}
+		if wasDropped == true {
+			dropped = append(dropped, l.name)
 		}
 	}
 	return s.Drop(dropped)
@@ -286,7 +304,11 @@ func (s *Store) removeMovedLegacy(run []load) error {
 
 func (s *Store) removeLegacy(names []Name) error {
 	for _, d := range s.legacyDisks() {
+		if d.legacy.unclaimed.Load() {
+			continue
+		}
 		for _, n := range names {
+			d.legacy.moving.CompareAndSwap(n, false, true)
 			if err := s.removeLegacyFile(d, n); err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}

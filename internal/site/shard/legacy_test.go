@@ -4,9 +4,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/site/vfsutil"
@@ -24,19 +26,26 @@ func legacyFile(name Name, data []byte) []byte {
 
 // upgraded starts a node on the first release's files.
 func upgraded(t *testing.T, disks ...string) (n *node, names []Name) {
+	return upgradedAt(t, "/data/shards", Config{Disks: disks, Used: true})
+}
+
+// upgradedAt is upgraded for files that lie in some folder.
+func upgradedAt(t *testing.T, folder string, cfg Config) (n *node, names []Name) {
 	fs := vfs.NewCrashableMem()
+	cfg.FS, cfg.Dir = fs, "/data"
+	check(t, vfsutil.MakeDir(fs, "/data"))
 	n = &node{t: t, held: map[Name][]byte{}}
 	paths := &Store{fs: fs}
 	for bucket := range Buckets {
-		check(t, vfsutil.MakeDir(fs, paths.legacyFolder("/data/shards", bucket)))
+		check(t, vfsutil.MakeDir(fs, paths.legacyFolder(folder, bucket)))
 	}
 	for _, size := range []int{1, PageSize - footerSize - sumSize, PageSize, PageSize + 1, 100_000} {
 		name, data := n.newShard(size)
-		check(t, vfsutil.WriteFile(fs, paths.legacyPath(&disk{path: "/data/shards"}, name), legacyFile(name, data)))
+		check(t, vfsutil.WriteFile(fs, paths.legacyPath(&disk{path: folder}, name), legacyFile(name, data)))
 		n.held[name] = data
 		names = append(names, name)
 	}
-	started := startWith(t, Config{FS: fs, Dir: "/data", Disks: disks, Used: true})
+	started := startWith(t, cfg)
 	started.held, started.count = n.held, n.count
 	return started, names
 }
@@ -101,4 +110,87 @@ func TestTheFirstReleasesFolderCanBecomeADisk(t *testing.T) {
 	n.expectAll()
 	expect(t, "files are left", n.hasLegacy("/disks/old"), false)
 	expect(t, "the default disk", n.stateOf("/data/shards"), "")
+}
+
+func TestOnlyADropDuringItsMoveTakesTheCopyOfAFileOfTheFirstRelease(t *testing.T) {
+	n, names := upgraded(t, "/disks/a")
+	m := &mover{s: n.Store}
+	runs, _, err := m.plan()
+	check(t, err)
+	var records []*record
+	for _, l := range runs[0] {
+		records = append(records, must(m.lift(t.Context(), l, make([]byte, FileSize(l.size)), false, false))(t))
+	}
+	n.drop(names[0])
+	check(t, n.diskAt("/disks/a").appenders[shards].append(records...))
+	check(t, n.config.FS.Rename("/data/shards", "/away"))
+	check(t, n.removeMovedLegacy(runs[0]))
+	expect(t, "listed", len(n.listed()), len(names)-1)
+	n.expectAll()
+}
+
+func TestFilesOfTheFirstReleaseOutlastAFolderThatCannotBeListed(t *testing.T) {
+	n, _ := upgraded(t)
+	n.setFault(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpList && op.Path == "/data/shards" {
+			return syscall.EMFILE
+		}
+		return nil
+	})
+	n.touched()
+	n.expectAll()
+}
+
+func TestAnUpgradeWaitsForTheFirstReleasesDisk(t *testing.T) {
+	for _, mountPoint := range []string{"/data/shards", "/disks/old"} {
+		for _, restart := range []bool{false, true} {
+			n, _ := upgradedAt(t, "/away", Config{Disks: []string{"/disks/old", "/disks/new"}, Used: true})
+			fs := n.config.FS
+			check(t, fs.MkdirAll(mountPoint, 0o700))
+			n.touched()
+			check(t, n.Adopt())
+			for _, path := range []string{"/data/shards", "/disks/old", "/disks/new"} {
+				expect(t, path, n.stateOf(path), Missing)
+			}
+			check(t, errors.Join(fs.Remove(mountPoint), fs.MkdirAll("/disks", 0o700), fs.Rename("/away", mountPoint)))
+			if restart {
+				n.restartOn(fs)
+			}
+			n.touched()
+			n.expectAll()
+			expect(t, "the new disk", n.stateOf("/disks/new"), Working)
+			check(t, n.settle())
+			n.touched()
+			n.expectAll()
+			expect(t, "the default disk", n.stateOf("/data/shards"), "")
+		}
+	}
+}
+
+func TestADiskThatGoesDuringItsConversionIsNotForgotten(t *testing.T) {
+	n, _ := upgraded(t, "/disks/a")
+	n.touched()
+	check(t, n.config.FS.Rename("/data/shards", "/away"))
+	n.restartOn(n.config.FS)
+	n.touched()
+	expect(t, "state", n.stateOf("/data/shards"), Missing)
+	check(t, n.RemoveDisk("/data/shards"))
+	n.touched()
+	expect(t, "state once it is given up", n.stateOf("/data/shards"), "")
+}
+
+func TestAnEmptyNodeLeavesTheFirstReleasesFilesAloneUntilItsSiteNamesOne(t *testing.T) {
+	n, names := upgradedAt(t, "/disks/old", Config{Disks: []string{"/disks/old"}})
+	expect(t, "what stops a site from forming", FindVolumes(n.fs, n.config.Disks), "/disks/old")
+	n.touched()
+	n.config.Used = true
+	n.restartOn(n.config.FS)
+	n.Recognize([]Name{{Stamp: 1}})
+	check(t, errors.Join(n.Drop(names), n.settle()))
+	expect(t, "files are left", n.hasLegacy("/disks/old"), true)
+	n.expectAll()
+	n.Recognize(names[:1])
+	check(t, n.settle())
+	expect(t, "files are left in the end", n.hasLegacy("/disks/old"), false)
+	n.expectAll()
 }

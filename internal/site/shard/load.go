@@ -103,9 +103,11 @@ func (s *Store) probe(d *disk) bool {
 	if !d.flash {
 		now = d.examine(s.registry[d.path].Mount)
 	}
-	if now.state == Empty && was.state == Working && now.root == was.root && now.root != [2]uint64{} {
-		// The folder is the same, so nothing was unmounted: someone has deleted its contents.
-		_ = vfsutil.MakeDir(s.fs, d.label()) // The next look shows whether that worked.
+	// If the folder is the same, nothing was unmounted: someone has deleted its contents.
+	if now.unlabelled || now.state == Empty && was.state == Working && now.root == was.root && now.root != [2]uint64{} {
+		if refusal := vfsutil.MakeDir(s.fs, d.label()); refusal != nil {
+			d.refusal.Store(&refusal)
+		}
 		now = d.examine("")
 	}
 	if now.state == Working && (!d.flash || s.flashLimit.Load() > 0) {
@@ -116,6 +118,9 @@ func (s *Store) probe(d *disk) bool {
 	}
 	if now.state == Working && !d.flash && d.unreadable() {
 		now = condition{state: Failed, problem: "every read fails with an I/O error"}
+	}
+	if now.state != Empty {
+		d.refusal.Store(nil)
 	}
 	switch d.condition.Store(&now); {
 	case d.flash || now.state == was.state:
@@ -155,7 +160,11 @@ func (s *Store) relist(d *disk, there bool) func(context.Context) error {
 			s.warnIfUnwatched(s.watch.add(d.dir))
 			files, err = s.fs.List(d.dir)
 		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if vfsutil.IsShortage(err) {
+			s.watch.miss()
+			return func(context.Context) error { return err }
+		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			there = false
 			d.condition.Store(&condition{state: Failed, problem: err.Error()})
 		}
 		s.noteEarlier(d)
@@ -183,6 +192,9 @@ func (s *Store) relist(d *disk, there bool) func(context.Context) error {
 			} else if err != nil {
 				s.log.Error("can't read a volume, whose shards count as lost for now", "file", d.volumePath(v.id), "error", err)
 				s.detach(v, d)
+				if vfsutil.IsShortage(err) {
+					s.watch.miss()
+				}
 			}
 		}
 		return nil
@@ -215,9 +227,11 @@ func (s *Store) attach(d *disk, id uint64) *volume {
 	if elsewhere {
 		return nil // Someone has copied the file, and one is enough.
 	}
-	v.changing.Lock()
-	s.verifyStamp(v, d)
-	v.changing.Unlock()
+	if arrived || !d.writes.hangs() { // A writer has just compared the stamp itself.
+		v.changing.Lock()
+		s.verifyStamp(v, d)
+		v.changing.Unlock()
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if v.scanning = arrived && v.Stamp.Size > v.Length; !v.scanning {

@@ -6,8 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
+	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -16,6 +19,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/site/backoff"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/vfsutil"
 )
 
 // The kinds of key in the map. Numbers in keys are big endian.
@@ -108,10 +112,15 @@ func openLocations(fs vfs.FS, dir string, lineage uint64, log *slog.Logger) (*lo
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	if _, err := fs.Stat(condemned); err != nil {
 		if m.db, err = pebble.Open(dir, options.Clone()); err == nil {
-			if found, _ := get(m.db, key(keyLineage)); string(found) == string(identity) {
+			var found []byte
+			if found, err = get(m.db, key(keyLineage)); string(found) == string(identity) {
 				return m, nil
 			}
-			_ = m.db.Close() // It is about to be deleted.
+			_ = m.db.Close() // It is of no use as it is.
+		}
+		// Any other error of the system says nothing of the map, and building that again takes hours.
+		if errno := syscall.Errno(0); errors.As(err, &errno) && !errors.Is(err, os.ErrNotExist) && !vfsutil.IsDiskFault(err) {
+			return nil, fmt.Errorf("open the map of the shards: %w", err)
 		}
 	}
 	err := fs.RemoveAll(dir)
@@ -215,12 +224,16 @@ func (m *locations) inBucket(bucket int, each func(Name, *entry)) error {
 }
 
 // residents returns the live records of a volume, in order.
-func (m *locations) residents(volume uint64) (found []resident, err error) {
+func (m *locations) residents(volume uint64) ([]resident, error) {
+	return m.firstResidents(volume, math.MaxInt)
+}
+
+func (m *locations) firstResidents(volume uint64, limit int) (found []resident, err error) {
 	prefix := key(keyPlace, volume)
 	err = m.scan(prefix, kv.PrefixEnd(prefix), func(k, value []byte) bool {
 		at := place{Volume: volume, Offset: int64(binary.BigEndian.Uint64(k[len(prefix):]))}
 		found = append(found, resident{nameAt(value), binary.LittleEndian.Uint32(value[nameSize:]), at})
-		return true
+		return len(found) < limit
 	})
 	return found, err
 }

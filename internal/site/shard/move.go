@@ -6,11 +6,13 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/site/vfsutil"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -20,6 +22,8 @@ const (
 	// A volume is emptied once it is this sparse, which frees its file, and keeps its
 	// neighbours in reach of one seek. Where dead records take space, it is done sooner.
 	sparse, sparseWithoutHoles = 4, 2
+	// A shard that could not be read whole is left alone for damagedFor.
+	damagedFor = time.Minute
 	// movers bounds the runs in flight, each on a disk of its own if there are that many.
 	movers = 4
 )
@@ -30,7 +34,8 @@ type mover struct {
 	s *Store
 	// emptied is when flash last had nothing to move.
 	emptied time.Time
-	// damaged has the shards that must stay where they are, as evidence, until repair replaces them.
+	// damaged has the shards that must stay where they are, as evidence, until repair replaces
+	// them, and when to try each again, in case its fault has passed.
 	damaged sync.Map
 }
 
@@ -76,7 +81,7 @@ func (m *mover) plan() (runs [][]load, urgent bool, err error) {
 	var run []load
 	var size int64
 	add := func(l load) {
-		if _, skip := m.damaged.Load(l.name); skip || len(runs) == width {
+		if len(runs) == width || m.stays(l.name) {
 			return
 		}
 		if size > 0 && size+FileSize(l.size) > runSize {
@@ -104,6 +109,19 @@ func (m *mover) plan() (runs [][]load, urgent bool, err error) {
 		runs = append(runs, run)
 	}
 	return runs, urgent, nil
+}
+
+// stays reports whether a shard is damaged, and the site still needs it.
+func (m *mover) stays(n Name) bool {
+	retryAt, damaged := m.damaged.Load(n)
+	if !damaged {
+		return false
+	}
+	if found, _ := m.s.locations.find(n); time.Now().Before(retryAt.(time.Time)) && (found == nil || found.Dropped == 0) {
+		return true
+	}
+	m.damaged.Delete(n)
+	return false
 }
 
 // sources returns the volumes to empty, in order. Unless whole is set, only full runs are due.
@@ -169,8 +187,15 @@ func (m *mover) move(ctx context.Context, run []load, d *disk, urgent bool) erro
 		}
 	}
 	buf, whole := bufferFor(s.native, unstaged)
+	var abandoned atomic.Bool
+	note := func(err error) error {
+		if errors.Is(err, errHung) {
+			abandoned.Store(true)
+		}
+		return err
+	}
 	defer func() {
-		if ctx.Err() == nil { // Otherwise a disk may still be using them.
+		if ctx.Err() == nil && !abandoned.Load() { // Otherwise a disk may still be using them.
 			buffer.Put(whole)
 			s.staging.release(inMemory...)
 		}
@@ -183,7 +208,7 @@ func (m *mover) move(ctx context.Context, run []load, d *disk, urgent bool) erro
 		if !filled {
 			into, buf = buf[:FileSize(l.size)], buf[FileSize(l.size):]
 		}
-		reads.Go(func() (err error) { records[i], err = m.lift(ctx, l, into, filled, !urgent); return err })
+		reads.Go(func() (err error) { records[i], err = m.lift(ctx, l, into, filled, !urgent); return note(err) })
 	}
 	if err := reads.Wait(); err != nil {
 		return err
@@ -191,9 +216,8 @@ func (m *mover) move(ctx context.Context, run []load, d *disk, urgent bool) erro
 	if records = slices.DeleteFunc(records, func(r *record) bool { return r == nil }); len(records) == 0 {
 		return nil
 	}
-	err := d.queue.do(ctx, &request{background: !urgent, work: func() error { return d.appenders[shards].append(records...) }})
-	if err != nil {
-		return err
+	if err := d.change(ctx, !urgent, func() error { return d.appenders[shards].append(records...) }); err != nil {
+		return note(err)
 	}
 	for _, r := range records {
 		s.cacheMetadata(r.header, r.parts[0][dataOffset(r.size):])
@@ -211,8 +235,8 @@ func (m *mover) lift(ctx context.Context, l load, buf []byte, filled, background
 	if l.legacy != nil {
 		r.header, intact, err = s.liftLegacy(ctx, l, buf)
 	} else {
-		found, err := s.locations.find(l.name)
-		if found == nil || found.Home != l.at {
+		var found *entry
+		if found, err = s.locations.find(l.name); found == nil || found.Home != l.at {
 			return nil, err
 		}
 		if found.Dropped != 0 {
@@ -222,15 +246,14 @@ func (m *mover) lift(ctx context.Context, l load, buf []byte, filled, background
 		if filled {
 			return r, nil
 		}
-		if intact, err = s.liftRecord(ctx, l.at, buf, background); err != nil {
-			return nil, err
-		}
+		intact, err = s.liftRecord(ctx, l.at, buf, background)
 	}
-	if err != nil {
+	if err != nil && (ctx.Err() != nil || errors.Is(err, errHung) || vfsutil.IsShortage(err)) {
 		return nil, err
 	}
-	if !intact || len(l.name.rottenPages(buf[headerSize:], buf[dataOffset(l.size):][:l.size])) > 0 {
-		m.damaged.Store(l.name, true)
+	// What can't be read must not hold up the rest of its run.
+	if err != nil || !intact || len(l.name.rottenPages(buf[headerSize:], buf[dataOffset(l.size):][:l.size])) > 0 {
+		m.damaged.Store(l.name, time.Now().Add(damagedFor))
 		s.suspect(l.name)
 		return nil, nil
 	}

@@ -21,6 +21,8 @@ const (
 	spindleRate        = 200e6
 	// slowSeek is the delay of a read, beyond moving its bytes, that marks a disk as a spindle.
 	slowSeek = 3 * time.Millisecond
+	// mostWriters is how many workers writes can hold up: the mover's, and the one that frees space.
+	mostWriters = 2
 	// maxRead bounds what is joined into one read.
 	maxRead = 8 << 20
 
@@ -34,6 +36,8 @@ const (
 type queue struct {
 	// read does one read.
 	read func(r *request) (bad []int64, err error)
+	// reads and writes tell when those hang.
+	reads, writes *watchdog
 	// spindle says that the disk is known to be slow to seek. Otherwise seek tells.
 	spindle bool
 	seek    atomic.Int64 // a moving average, in nanoseconds
@@ -58,6 +62,8 @@ type request struct {
 	direct     bool
 	background bool
 	work       func() error
+	// writes says that the work changes files.
+	writes bool
 
 	ctx  context.Context
 	done chan struct{}
@@ -86,12 +92,23 @@ func (q *queue) noteServed() { q.served.Store(time.Now().UnixNano()) }
 
 func (q *queue) busy() bool { return time.Since(time.Unix(0, q.served.Load())) < busyFor }
 
-// do waits for r's turn and its end. If ctx ends first, r.buf may still be written to.
+// do waits for r's turn and its end. If ctx ends first, or the disk hangs, r.buf may still be written to.
 func (q *queue) do(ctx context.Context, r *request) error {
+	ctx, cancel := context.WithCancel(ctx) // A request that is given up leaves the queue.
+	defer cancel()
 	r.ctx, r.done = ctx, make(chan struct{})
 	depth := fastDepth
 	if q.slow() {
 		depth = slowDepth
+	}
+	dog := q.reads
+	if r.writes {
+		dog = q.writes
+	}
+	if dog.hangs() {
+		return errHung
+	} else if q.writes.hangs() {
+		depth += mostWriters
 	}
 	q.mu.Lock()
 	q.waiting = append(q.waiting, r)
@@ -104,6 +121,8 @@ func (q *queue) do(ctx context.Context, r *request) error {
 	select {
 	case <-r.done:
 		return r.err
+	case <-dog.hung():
+		return errHung
 	case <-ctx.Done():
 		return ctx.Err()
 	}

@@ -163,7 +163,7 @@ func (s span) size() int64 { return s.to - s.from }
 func (s *Store) fetchCheaply(d *disk, volume uint64, need span) (x extent, ok bool, err error) {
 	f, err := s.fs.Open(d.volumePath(volume))
 	if err != nil {
-		return x, true, err
+		return x, errors.Is(err, fs.ErrNotExist), err // Any other fault is judged when it is met in turn.
 	}
 	defer f.Close()
 	if need = need.pages(); !d.flash && !inCache(f, need.from, need.size()) {

@@ -179,7 +179,8 @@ func (s *Store) freeSome(ctx context.Context, background bool) (more bool, err e
 		s.free(onFlash[i])
 	}
 	for i := 0; i < len(onDisks) && err == nil; i++ {
-		err = onDisks[i].disk.queue.do(ctx, &request{background: background, work: func() error { s.free(onDisks[i]); return nil }})
+		d := onDisks[i].disk
+		err = d.change(ctx, background, func() error { return d.writes.watch(func() error { s.free(onDisks[i]); return nil }) })
 	}
 	return len(onDisks) == freeBatch, err
 }
@@ -210,7 +211,7 @@ func (s *Store) planFreeing() (onFlash, onDisks []freeing, moved bool, err error
 		task := freeing{v: v, disk: v.disk, frees: v.frees}
 		onDisk := v.disk != nil && !v.Flash
 		switch {
-		case onDisk && len(onDisks) == freeBatch, v.disk != nil && now.Before(v.retryAt):
+		case onDisk && (len(onDisks) == freeBatch || v.disk.writes.hangs()), v.disk != nil && now.Before(v.retryAt):
 			continue
 		case v.spent() && (v.Cached <= 0 || v.Spoiled || v.disk == nil || evicted[v]) || v.deleting:
 			task.delete, v.sealed = true, true

@@ -32,6 +32,11 @@ type registered struct {
 	// Added says that the disk came by AddDisk, and so need not be on the command line.
 	Added    bool `json:"added,omitempty"`
 	Draining bool `json:"draining,omitempty"`
+	// Legacy says that it has files of the first release, or should have, and Unclaimed that those may be of another
+	// lineage. Awaited says that it has yet to be seen, and so have those files.
+	Legacy    bool `json:"legacy,omitempty"`
+	Unclaimed bool `json:"unclaimed,omitempty"`
+	Awaited   bool `json:"awaited,omitempty"`
 }
 
 func (s *Store) defaultDisk() string { return s.fs.PathJoin(s.cfg.Dir, defaultDir) }
@@ -41,20 +46,30 @@ func (s *Store) openDisks() error {
 	text, err := vfsutil.ReadFile(s.fs, s.fs.PathJoin(s.cfg.Dir, registryFile))
 	if err == nil {
 		err = json.Unmarshal(text, &s.registry)
+	} else if !errors.Is(err, fs.ErrNotExist) && !vfsutil.IsDiskFault(err) {
+		return fmt.Errorf("read which disks the node has: %w", err)
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	_, unmapped := s.fs.Stat(s.fs.PathJoin(s.cfg.Dir, mapDir)) // The list is older than the map.
+	lost := err != nil && (unmapped == nil || !errors.Is(err, fs.ErrNotExist))
+	if lost {
 		s.log.Warn("can't read which disks this node had, and goes by those that it is given", "error", err)
 	}
 	if err != nil || s.registry == nil {
 		s.registry = map[string]registered{}
-		if s.cfg.Used && !s.hasLegacy(s.defaultDisk()) {
-			s.registry[s.defaultDisk()] = registered{Data: s.cfg.Dir} // The first release had no other, and it may be unmounted.
+		if s.cfg.Used && !lost {
+			s.awaitLegacy()
+		} else if s.cfg.Used {
+			s.registry[s.defaultDisk()] = registered{Data: s.cfg.Dir} // It may be unmounted.
 		}
+	}
+	for i := 0; lost && i < len(s.cfg.Disks); i++ {
+		// None can be taken for new, and only a mount point for one that is mounted.
+		s.registry[s.cfg.Disks[i]] = registered{Data: s.cfg.Dir, Mount: s.cfg.Disks[i]}
 	}
 	for path, was := range maps.Clone(s.registry) {
 		if was.Data != s.cfg.Dir && path == s.fs.PathJoin(was.Data, defaultDir) { // It has moved with the data folder.
 			delete(s.registry, path)
-			s.registry[s.defaultDisk()] = registered{Data: s.cfg.Dir}
+			s.registry[s.defaultDisk()] = registered{Data: s.cfg.Dir, Legacy: was.Legacy, Unclaimed: was.Unclaimed, Awaited: was.Awaited}
 		}
 	}
 	if _, err := s.fs.Stat(s.defaultDisk()); err == nil || len(s.cfg.Disks) == 0 && len(s.registry) == 0 {
@@ -69,7 +84,8 @@ func (s *Store) openDisks() error {
 			}
 		}
 	}
-	if len(s.cfg.Disks) > 0 && !slices.Contains(s.cfg.Disks, s.defaultDisk()) {
+	// Disks that the node is started with take the default one's place, but one that was added to it stays an addition.
+	if slices.ContainsFunc(s.cfg.Disks, func(path string) bool { return !s.registry[path].Added }) && !slices.Contains(s.cfg.Disks, s.defaultDisk()) {
 		s.given = s.cfg.Disks
 		if d := s.diskAt(s.defaultDisk()); d != nil {
 			d.draining.Store(true)
@@ -99,6 +115,8 @@ func (s *Store) addDisk(path string) error {
 	} else {
 		was.Data = s.cfg.Dir
 	}
+	was.Unclaimed = was.Unclaimed || !known && !s.cfg.Used && s.hasLegacy(path)
+	d.legacy.unclaimed.Store(was.Unclaimed)
 	c := d.examine(was.Mount)
 	if c.state == Foreign || c.state == Failed && !known {
 		return fmt.Errorf("disk %s: %s", path, c.problem)
@@ -166,7 +184,10 @@ func (s *Store) AddDisk(path string) error {
 		return fmt.Errorf("disk %s: %w", path, err)
 	}
 	d.draining.Store(false)
-	s.registry[path] = registered{Data: s.cfg.Dir, Mount: vfsutil.MountPoint(s.fs, path), Added: !slices.Contains(s.given, path)}
+	was := s.registry[path]
+	was.Data, was.Mount, was.Draining = s.cfg.Dir, vfsutil.MountPoint(s.fs, path), false
+	was.Added = was.Added || !slices.Contains(s.given, path)
+	s.registry[path] = was
 	return errors.Join(s.saveRegistry(), s.look(d, true))
 }
 
@@ -190,20 +211,31 @@ func (s *Store) RemoveDisk(path string) error {
 	}
 	d.draining.Store(true)
 	was := s.registry[path]
-	was.Draining = true
+	was.Draining, was.Legacy = true, false
 	s.registry[path] = was
 	return s.saveRegistry()
 }
 
-// Adopt takes each Empty folder for a new disk.
+// Adopt takes each Empty folder for a new disk. The removal of the old one ends with that, if the node is still given its path.
 func (s *Store) Adopt() (err error) {
 	s.looking.Lock()
 	defer s.looking.Unlock()
 	for _, d := range s.diskList() {
-		if d.condition.Load().state == Empty && !d.draining.Load() && d.examine(s.registry[d.path].Mount).state == Empty {
-			s.log.Warn("taking an empty folder for a new disk", "disk", d.path)
-			err = errors.Join(err, vfsutil.MakeDir(s.fs, d.label()), s.look(d, true))
+		was := s.registry[d.path]
+		if d.condition.Load().state != Empty || d.draining.Load() && !slices.Contains(s.given, d.path) || d.examine(was.Mount).state != Empty {
+			continue
 		}
+		if refusal := vfsutil.MakeDir(s.fs, d.label()); refusal != nil {
+			if d.refusal.Swap(&refusal) == nil { // Its state says so from now on.
+				err = errors.Join(err, refusal)
+			}
+			continue
+		}
+		s.log.Warn("taking an empty folder for a new disk", "disk", d.path)
+		d.draining.Store(false)
+		was.Draining = false
+		s.registry[d.path] = was
+		err = errors.Join(err, s.look(d, true), s.saveRegistry())
 	}
 	return err
 }
@@ -212,9 +244,12 @@ func (s *Store) Adopt() (err error) {
 // One that is still on the command line stays, as draining, so that the next
 // start doesn't take it for new. The caller holds s.looking.
 func (s *Store) forgetSpentDisks() error {
+	err := s.noteLegacy()
 	spent := func(d *disk) bool {
 		switch {
 		case slices.Contains(s.given, d.path), len(s.diskList()) == 1:
+			return false
+		case s.registry[d.path].Legacy: // The map doesn't know of such files.
 			return false
 		case d.present():
 			return d.draining.Load() && !d.legacy.exist.Load() && len(s.volumesWhere(func(v *volume) bool { return v.disk == d })) == 0
@@ -237,5 +272,5 @@ func (s *Store) forgetSpentDisks() error {
 		delete(s.registry, d.path)
 		s.disks.Store(new(slices.DeleteFunc(slices.Clone(s.diskList()), func(other *disk) bool { return other == d })))
 	}
-	return s.saveRegistry()
+	return errors.Join(err, s.saveRegistry())
 }

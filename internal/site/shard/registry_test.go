@@ -1,10 +1,13 @@
 package shard
 
 import (
+	"errors"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
 // filled starts a node with shards on each of two disks.
@@ -142,4 +145,85 @@ func TestACopyOfANodeLeavesTheOriginalsDisksAlone(t *testing.T) {
 		expect(t, "the copy's disks", len(twin.diskList()), 1)
 		n.expectAll()
 	}
+}
+
+func TestANewDiskThatCannotBeWrittenToSaysSo(t *testing.T) {
+	n, fs := filled(t)
+	check(t, errors.Join(fs.RemoveAll("/disks/a"), fs.MkdirAll("/disks/a", 0o700)))
+	n.restartOn(fs)
+	n.setFault(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpMkdirAll {
+			return syscall.EACCES
+		}
+		return nil
+	})
+	expect(t, "refused", n.Adopt() != nil, true)
+	n.touched()
+	expect(t, "reported", strings.Contains(n.problemOf("/disks/a"), "cannot write"), true)
+	n.setFault(nil)
+	check(t, n.Adopt())
+	expect(t, "state", n.stateOf("/disks/a"), Working)
+}
+
+func TestANewDiskInPlaceOfOneThatWasRemovedIsUsed(t *testing.T) {
+	n, fs := filled(t)
+	check(t, errors.Join(n.RemoveDisk("/disks/a"), n.settle(), n.Adopt()))
+	expect(t, "the old disk", n.stateOf("/disks/a"), Draining)
+	check(t, errors.Join(fs.RemoveAll("/disks/a"), fs.MkdirAll("/disks/a", 0o700)))
+	n.restartOn(fs)
+	check(t, n.Adopt())
+	n.restartOn(fs)
+	expect(t, "the new disk", n.stateOf("/disks/a"), Working)
+}
+
+func TestWithTheListOfDisksLostNoneIsTakenForNew(t *testing.T) {
+	for _, harm := range []func(*node){
+		func(n *node) { check(t, n.fs.Remove("/data/disks.json")) },
+		func(n *node) { n.rewrite("/data/disks.json", func(text []byte) []byte { return text[:20] }) },
+	} {
+		n, fs := filled(t)
+		harm(n)
+		check(t, fs.Rename("/disks/a", "/away"))
+		n.restartOn(fs)
+		expect(t, "without its folder", n.stateOf("/disks/a"), Missing)
+		check(t, fs.MkdirAll("/disks/a", 0o700))
+		n.touched()
+		check(t, n.Adopt())
+		expect(t, "with an empty folder", n.stateOf("/disks/a"), Missing)
+		check(t, errors.Join(fs.Remove("/disks/a"), fs.Rename("/away", "/disks/a")))
+		n.touched()
+		n.expectAll()
+	}
+}
+
+func TestALackOfOpenFilesDiscardsNeitherTheMapNorTheListOfDisks(t *testing.T) {
+	for _, path := range []string{"/data/disks.json", "/data/shardmap/", "/disks/a/"} {
+		n, fs := filled(t)
+		check(t, n.Close())
+		cfg := n.config
+		cfg.FS = errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpRemoveAll {
+				t.Errorf("%s is deleted", op.Path)
+			}
+			if (op.Kind == errorfs.OpOpen || op.Kind == errorfs.OpList) && strings.HasPrefix(op.Path, path) {
+				return syscall.EMFILE
+			}
+			return nil
+		}))
+		s, err := Open(cfg)
+		if err == nil {
+			err = errors.Join(s.Load(t.Context(), lineage), s.Close())
+		}
+		expect(t, path+" stops the start", errors.Is(err, syscall.EMFILE), true)
+		n.open()
+		n.expectAll()
+	}
+}
+
+func TestADiskThatWasAddedStaysAnAdditionOnceItIsGiven(t *testing.T) {
+	n := start(t, vfs.NewMem())
+	check(t, n.AddDisk("/disks/a"))
+	n.config.Disks = []string{"/disks/a"}
+	n.restartOn(n.config.FS)
+	expect(t, "the first disk", n.stateOf("/data/shards"), Working)
 }

@@ -145,6 +145,7 @@ func (s *Store) Run(ctx context.Context) {
 	loops.Go(func() { s.moveForever(ctx) })
 	loops.Go(func() { s.cacheForever(ctx) })
 	loops.Go(func() { s.tidyForever(ctx) })
+	loops.Go(func() { s.pulseForever(ctx) })
 	loops.Wait()
 }
 

@@ -1,6 +1,12 @@
 package shard
 
-import "sync"
+import (
+	"errors"
+	"io/fs"
+	"sync"
+
+	"github.com/meshvault/meshvault/internal/site/vfsutil"
+)
 
 // maxTouched bounds the files that a watch remembers. With more it has missed some.
 const maxTouched = 1 << 16
@@ -27,7 +33,7 @@ func (w *watch) start() (err error) {
 	return err
 }
 
-// add watches a folder too. If it can't, it stops watching altogether.
+// add watches a folder too. If it can't, it stops watching altogether, unless the fault is that of a folder which is no use anyway.
 func (w *watch) add(folder string) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -35,11 +41,21 @@ func (w *watch) add(folder string) error {
 		return nil
 	}
 	err := w.events.add(folder)
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) || vfsutil.IsDiskFault(err) {
+		w.missed = true
+		return nil
+	} else if err != nil {
 		w.events.close()
 		w.events = nil
 	}
 	return err
+}
+
+// miss has all files looked at again.
+func (w *watch) miss() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.missed = true
 }
 
 func (w *watch) active() bool {

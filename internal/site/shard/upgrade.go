@@ -1,0 +1,61 @@
+package shard
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/meshvault/meshvault/internal/site/vfsutil"
+)
+
+// The first release left no list of its disks, and its files name neither their node nor their lineage.
+// So a node must find out where they are, and whether they are its site's.
+
+// awaitLegacy is for the first start on that release's data folder. Its shards were in the default
+// folder, and may have become any disk since. Until they are seen, no disk can be taken for new.
+func (s *Store) awaitLegacy() {
+	if s.hasLegacy(s.defaultDisk()) {
+		return
+	}
+	found := slices.ContainsFunc(s.cfg.Disks, func(path string) bool {
+		_, unlabelled := s.fs.Stat(s.newDisk(path).label()) // With a label, this is no first start.
+		return unlabelled == nil || s.hasLegacy(path)
+	})
+	s.registry[s.defaultDisk()] = registered{Data: s.cfg.Dir, Legacy: !found, Awaited: !found}
+	if !found {
+		for _, path := range s.cfg.Disks {
+			s.registry[path] = registered{Data: s.cfg.Dir, Mount: path, Awaited: true}
+		}
+	}
+}
+
+// noteLegacy brings up to date which disks have such files. Once one has turned up,
+// the others that were awaited are new after all. The caller holds s.looking.
+func (s *Store) noteLegacy() (err error) {
+	found := len(s.legacyDisks()) > 0
+	for _, d := range s.diskList() {
+		was := s.registry[d.path]
+		if was.Awaited && found && !d.present() && slices.Contains(s.given, d.path) && d.condition.Load().state != Foreign {
+			if failure := vfsutil.MakeDir(s.fs, d.label()); failure != nil {
+				d.refusal.Store(&failure)
+			}
+			err = errors.Join(err, s.look(d, true))
+			was = s.registry[d.path]
+		}
+		if d.present() || was.Awaited && found {
+			was.Legacy, was.Awaited = d.legacy.exist.Load(), false
+			was.Unclaimed = was.Legacy && d.legacy.unclaimed.Load()
+			s.registry[d.path] = was
+		}
+	}
+	return err
+}
+
+// Recognize says that the site names some shards. If any is in a file of the first release, all such files
+// on its disk are the site's. A node that began with an empty data folder moves and deletes none before.
+func (s *Store) Recognize(names []Name) {
+	for _, d := range s.legacyDisks() {
+		if d.legacy.unclaimed.Load() && slices.ContainsFunc(names, func(n Name) bool { return s.hasLegacyFileOn(d, n) }) {
+			d.legacy.unclaimed.Store(false)
+		}
+	}
+}
