@@ -14,31 +14,17 @@ var ListJobs = rpc.Method[JobsRequest, JobsResponse]{Path: "/v1/snapshots/jobs",
 // JobsRequest asks for a page of the jobs that have a snapshot like those of Among.
 type JobsRequest struct {
 	Among LatestRequest
+	// Now is the caller's time. A site's own may be what has misdated a snapshot.
+	Now time.Time
 	// After is zero, or the Next of the page before.
 	After [2]string
 }
 
 // JobsResponse is one page. Next is zero on the last.
 type JobsResponse struct {
-	// Jobs has the newest snapshot of each: see DistinctJobs.
+	// Jobs has the newest snapshot of each: see record.CurrentJobs.
 	Jobs []SnapshotInfo
 	Next [2]string
-}
-
-// jobSpan is how much older than its dataset's newest snapshot a job's may be. Beyond that it has been given up.
-const jobSpan = 8 * 24 * time.Hour
-
-// DistinctJobs picks from the snapshots of a dataset, given newest first, those that make up
-// its latest state: the newest, and each recent one whose sources no newer one touches.
-func DistinctJobs(snapshots []SnapshotInfo) (jobs []SnapshotInfo) {
-	for _, info := range snapshots {
-		s := &info.Snapshot
-		if len(jobs) == 0 || jobs[0].Snapshot.Time.Sub(s.Time) < jobSpan &&
-			!slices.ContainsFunc(jobs, func(job SnapshotInfo) bool { return SharesSources(&job.Snapshot, s) }) {
-			jobs = append(jobs, info)
-		}
-	}
-	return jobs
 }
 
 // SharesSources reports whether a source of one snapshot is, or lies in, a source of the other.

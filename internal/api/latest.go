@@ -36,6 +36,8 @@ type LatestRequest struct {
 	Holding string
 	// Sharing keeps to the snapshots that have a source at, above or below one of these paths.
 	Sharing [][]byte
+	// Job, unless zero, keeps to the snapshots of that job.
+	Job record.Job
 	// ExceptDatasets are hosts and datasets to pass over.
 	ExceptDatasets [][2]string
 	// Before leaves out those made later.
@@ -76,7 +78,7 @@ func (r *LatestRequest) Labels(s *record.Snapshot) bool {
 	if !r.Covers(s.Host, s.Dataset) || r.Holding != "" && !Overlaps(s, r.Holding) {
 		return false
 	}
-	if len(r.Sharing) > 0 && !SharesSources(&record.Snapshot{Paths: r.Sharing}, s) {
+	if r.Job != (record.Job{}) && r.Job != s.Job() || len(r.Sharing) > 0 && !SharesSources(&record.Snapshot{Paths: r.Sharing}, s) {
 		return false
 	}
 	hasAll := func(list string) bool {

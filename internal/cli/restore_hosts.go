@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -14,9 +15,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/cli/ui"
 	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/glob"
 	"github.com/meshvault/meshvault/internal/host/latest"
 	"github.com/meshvault/meshvault/internal/host/restore"
 	"github.com/meshvault/meshvault/internal/text"
@@ -43,8 +46,9 @@ type fleetRestore struct {
 	fleet *latest.Fleet
 	// missedNewer is set once a job's newest snapshot has turned out to be out of reach.
 	missedNewer atomic.Bool
-	// asOf is the time by which a snapshot's age is judged.
-	asOf time.Time
+	// asOf is the time by which a snapshot's age is judged. goesBack says that the operator chose it.
+	asOf     time.Time
+	goesBack bool
 }
 
 // hostOutcome is what became of one job of a host.
@@ -69,6 +73,7 @@ from the nearest site that has it. A HOST may be a pattern such as 'web-*'.
 
 If the newest can't be had, the newest that can is restored, and counts as stale. The summary
 names every host that is stale, doubtful or failed. Run it again to resume, or to catch up.
+Without --before, it never replaces what it has restored by something older.
 The exit code is 1 if a host failed or a newer snapshot is unreachable, and 3 if
 a snapshot is only old, partial, shrunken or rewritten.`,
 		Example: `  meshvault restore-hosts '*' --target /srv/recovered --dry-run
@@ -97,7 +102,7 @@ func (r *fleetRestore) run(ctx context.Context, hosts []string) error {
 	if err != nil {
 		return err
 	}
-	r.asOf = cmp.Or(among.Before, time.Now())
+	r.asOf, r.goesBack = cmp.Or(among.Before, time.Now()), !among.Before.IsZero()
 	boundMemoryOf(r.parallel)
 	sites, err := r.sites()
 	if err != nil {
@@ -106,7 +111,7 @@ func (r *fleetRestore) run(ctx context.Context, hosts []string) error {
 	if r.fleet, err = latest.FindFleet(ctx, sites, among, hosts, r.warn); err != nil {
 		return err
 	}
-	outcomes := make([]hostOutcome, len(r.fleet.Jobs)+len(r.fleet.Unmatched))
+	outcomes := make([]hostOutcome, len(r.fleet.Jobs))
 	var done atomic.Int64
 	stop := r.messages.Progress(func() string { return fmt.Sprintf("restoring: %d of %d done", done.Load(), len(r.fleet.Jobs)) })
 	var group errgroup.Group
@@ -114,10 +119,8 @@ func (r *fleetRestore) run(ctx context.Context, hosts []string) error {
 	// The jobs of one dataset share the folders above their sources, and so take turns.
 	for first, end := range r.fleet.Datasets() {
 		group.Go(func() error {
-			for i := first; i < end && ctx.Err() == nil; i++ {
-				outcomes[i] = r.restoreJob(ctx, &r.fleet.Jobs[i])
-				done.Add(1)
-			}
+			copy(outcomes[first:], r.restoreDataset(ctx, r.fleet.Jobs[first:end]))
+			done.Add(int64(end - first))
 			return context.Cause(ctx)
 		})
 	}
@@ -126,28 +129,107 @@ func (r *fleetRestore) run(ctx context.Context, hosts []string) error {
 	if err != nil {
 		return err
 	}
-	for i, pattern := range r.fleet.Unmatched {
-		outcomes[len(r.fleet.Jobs)+i] = hostOutcome{Host: pattern, State: stateFailed, Reason: "no reachable site knows of such a snapshot"}
-	}
-	return r.summarize(outcomes)
+	return r.summarize(slices.Concat(outcomes, r.unrestorable(ctx, among, hosts)))
 }
 
-func (r *fleetRestore) restoreJob(ctx context.Context, job *api.SnapshotInfo) hostOutcome {
-	out := hostOutcome{Host: job.Snapshot.Host, Dataset: job.Snapshot.Dataset, State: stateFailed}
-	info, sites, missed, err := r.fleet.Locate(ctx, job)
+// unrestorable names what was asked for and has no snapshot. Of a pattern's hosts, those are the ones that the morning check misses.
+func (r *fleetRestore) unrestorable(ctx context.Context, among api.LatestRequest, hosts []string) (outcomes []hostOutcome) {
+	report, err := r.fleet.Report(ctx)
 	if err != nil {
-		out.Reason = err.Error()
-		return out
+		r.warn(fmt.Errorf("hosts that have no snapshot may go unnamed: %w", err))
 	}
-	out.Time, out.restoreJSON = info.Snapshot.Time, &restoreJSON{ID: info.ID, Site: sites[0].Name, DryRun: true, Casualties: []casualtyJSON{}}
+	named := map[string]bool{}
+	for _, row := range report {
+		out := hostOutcome{Host: row.Host, Dataset: row.Dataset, State: stateFailed}
+		switch {
+		case len(among.Tags)+len(among.Paths) > 0 || !among.Covers(row.Host, row.Dataset) || r.fleet.Has(row.Host, row.Dataset):
+			continue
+		case slices.Contains(row.Findings, api.InTrash):
+			out.Reason = "all of its snapshots are in the trash, from where undelete may bring one back"
+		case slices.Contains(row.Findings, api.NeverSeen):
+			out.Reason = "it is enrolled, but no reachable site knows of a backup"
+		default:
+			continue
+		}
+		if slices.ContainsFunc(hosts, func(pattern string) bool { return glob.Match(pattern, row.Host) }) {
+			outcomes, named[row.Host] = append(outcomes, out), true
+		}
+	}
+	for _, pattern := range r.fleet.Unmatched {
+		if !named[pattern] {
+			outcomes = append(outcomes, hostOutcome{Host: pattern, State: stateFailed, Reason: "no reachable site knows of such a snapshot"})
+		}
+	}
+	return outcomes
+}
+
+// locatedJob is the newest snapshot of a job that can be had, and any newer one that can't.
+type locatedJob struct {
+	info, missed *api.SnapshotInfo
+	sites        []*client.Site
+	out          *hostOutcome
+}
+
+// restoreDataset writes the oldest job first, so that where two overlap the newer files stay.
+func (r *fleetRestore) restoreDataset(ctx context.Context, jobs []api.SnapshotInfo) []hostOutcome {
+	host, dataset := jobs[0].Snapshot.Host, jobs[0].Snapshot.Dataset
+	var note *targetNote
+	failure := cmp.Or(trust.CheckName(host), trust.CheckName(dataset)) // Such a name could lead out of the target.
+	if failure == nil {
+		note, failure = readNote(r.target, host, dataset, r.goesBack)
+	}
+	outcomes := make([]hostOutcome, len(jobs))
+	var plan []locatedJob
+	for i := range jobs {
+		outcomes[i] = hostOutcome{Host: host, Dataset: dataset, State: stateFailed}
+		job, err := locatedJob{out: &outcomes[i]}, failure
+		if err == nil {
+			job.info, job.sites, job.missed, err = r.fleet.Locate(ctx, &jobs[i])
+		}
+		if err != nil {
+			job.out.Reason = err.Error()
+			continue
+		}
+		plan = append(plan, job)
+	}
+	slices.SortStableFunc(plan, func(a, b locatedJob) int { return a.info.Compare(b.info) })
+	for i := 0; i < len(plan) && ctx.Err() == nil; i++ {
+		r.restoreJob(ctx, plan[i], plan[i+1:], note)
+	}
+	return outcomes
+}
+
+func (r *fleetRestore) restoreJob(ctx context.Context, job locatedJob, following []locatedJob, note *targetNote) {
+	info, missed, out := job.info, job.missed, job.out
+	out.Time, out.restoreJSON = info.Snapshot.Time, &restoreJSON{ID: info.ID, Site: job.sites[0].Name, DryRun: true, Casualties: []casualtyJSON{}}
 	out.Target = strings.Join([]string{r.target, out.Host, out.Dataset}, string(filepath.Separator))
-	if !r.dryRun {
-		err = r.write(ctx, r.ready(*info, "/", sites), &out)
+	newer := note.newer(info)
+	// onlyHere is one that the target holds, and that this run will not write again.
+	onlyHere := slices.IndexFunc(newer, func(h heldSnapshot) bool {
+		return !slices.ContainsFunc(following, func(next locatedJob) bool { return h.givesWayTo(next.info) })
+	})
+	var err error
+	switch s := r.ready(*info, "/", job.sites); {
+	case r.dryRun || onlyHere >= 0 && newer[onlyHere].Whole && newer[onlyHere].Job == jobOf(info):
+	case onlyHere >= 0 || len(newer) > 0 && note.holdsWhole(info.ID):
+		err = r.write(ctx, s, restore.Never, out)
+	default:
+		if err = note.add(info, false); err == nil {
+			err = r.write(ctx, s, restore.Always, out)
+		}
+		if err == nil {
+			err = note.add(info, true)
+		}
 	}
 	s := &info.Snapshot
 	switch age := r.asOf.Sub(s.Time); {
 	case err != nil:
 		out.Reason = err.Error()
+	case onlyHere >= 0:
+		r.missedNewer.Store(true)
+		held := newer[onlyHere]
+		out.State, out.Reason = stateStale, fmt.Sprintf("the target keeps the files of %s of %s, which is newer and can't be had now; --before overwrites them",
+			held.ID.Short(), text.Time(held.Time))
 	case missed != nil:
 		r.missedNewer.Store(true)
 		out.State, out.Reason = stateStale, fmt.Sprintf("%s of %s is newer, but no reachable site has it", missed.ID.Short(), text.Time(missed.Snapshot.Time))
@@ -162,17 +244,14 @@ func (r *fleetRestore) restoreJob(ctx context.Context, job *api.SnapshotInfo) ho
 	default:
 		out.State = stateRestored
 	}
-	return out
 }
 
-func (r *fleetRestore) write(ctx context.Context, s *chosen, out *hostOutcome) error {
-	if err := cmp.Or(trust.CheckName(out.Host), trust.CheckName(out.Dataset)); err != nil {
-		return err // Such a name could lead out of the target.
-	}
-	began := time.Now()
+// write with restore.Never only adds the files that are missing.
+func (r *fleetRestore) write(ctx context.Context, s *chosen, overwrite restore.Overwrite, out *hostOutcome) error {
+	began, exact := time.Now(), overwrite == restore.Always
 	one := &restoreRun{
-		chooser: &chooser{snapshotFilter: r.snapshotFilter}, opts: restore.Options{Target: out.Target, Overwrite: restore.Always, Delete: r.delete},
-		verify: r.verify, quiet: true, casualties: []casualtyJSON{},
+		chooser: &chooser{snapshotFilter: r.snapshotFilter}, opts: restore.Options{Target: out.Target, Overwrite: overwrite, Delete: r.delete && exact},
+		verify: r.verify && exact, quiet: true, casualties: []casualtyJSON{},
 	}
 	r.fleet.Widen(ctx, s.site)
 	root, err := s.lookup(ctx, "", manifest.DepthExtents)

@@ -3,19 +3,14 @@ package front
 import (
 	"cmp"
 	"context"
-	"slices"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
-const (
-	// jobsPage is how many datasets one reply covers.
-	jobsPage = 500
-	// jobsLookBack is how many of a dataset's snapshots are searched for its jobs.
-	jobsLookBack = 256
-)
+// jobsPage is how many datasets one reply covers, or fewer once it has ten times as many jobs.
+const jobsPage = 500
 
 func (f *front) listJobs(ctx context.Context, req *api.JobsRequest) (*api.JobsResponse, error) {
 	host, err := ownHost(ctx, req.Among.Host)
@@ -32,27 +27,15 @@ func (f *front) listJobs(ctx context.Context, req *api.JobsRequest) (*api.JobsRe
 			if !req.Among.Covers(name.Host, name.Dataset) {
 				continue
 			}
-			resp.Jobs = append(resp.Jobs, f.jobsOf(r, name, &req.Among)...)
+			for _, e := range f.Catalog.Jobs(r, name, req.Now, req.Among.Matches) {
+				resp.Jobs = append(resp.Jobs, api.SnapshotInfo{ID: e.ID, Snapshot: e.Snapshot, Sites: e.Sites})
+			}
 			datasets++
-			if datasets == jobsPage {
+			if datasets == jobsPage || len(resp.Jobs) >= 10*jobsPage {
 				resp.Next = [2]string{name.Host, name.Dataset}
 				break
 			}
 		}
 		return nil
 	})
-}
-
-func (f *front) jobsOf(r kv.Reader, name catalog.DatasetName, among *api.LatestRequest) []api.SnapshotInfo {
-	var recent []api.SnapshotInfo
-	for e := range f.Catalog.Dataset(r, name.Host, name.Dataset) {
-		if !e.Expired && among.Matches(&e.Snapshot) {
-			recent = append(recent, api.SnapshotInfo{ID: e.ID, Snapshot: e.Snapshot, Sites: e.Sites})
-		}
-		if len(recent) == jobsLookBack {
-			break
-		}
-	}
-	slices.SortStableFunc(recent, func(a, b api.SnapshotInfo) int { return b.Compare(&a) })
-	return api.DistinctJobs(recent)
 }

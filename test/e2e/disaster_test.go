@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
 )
 
 func TestManyHostsAreRestoredEachFromASiteThatHasItsNewest(t *testing.T) {
@@ -73,8 +74,76 @@ func TestAHostWhoseNewestIsOutOfReachIsRestoredAndNamed(t *testing.T) {
 		t.Errorf("with both sites: %s", out)
 	}
 	kill(b.Nodes...)
-	out, _ := w.say(1, "restore-hosts", "web", "--target", target, "--delete")
-	if !strings.Contains(out, "1 stale") || !strings.Contains(out, newest[:8]) || !restored(older) {
-		t.Errorf("with the newest out of reach: %s", out)
+	outOfReach := func(into, want string, flags ...string) {
+		t.Helper()
+		out, _ := w.say(1, append([]string{"restore-hosts", "web", "--target", target, "--delete"}, flags...)...)
+		if !strings.Contains(out, "1 stale") || !strings.Contains(out, newest[:8]) || !restored(want) {
+			t.Errorf("with the newest out of reach, into %s: %s", into, out)
+		}
+	}
+	outOfReach("a target that has it", newest)
+	outOfReach("that target, going back on purpose", older, "--before", "2999-01-01")
+	target = t.TempDir()
+	outOfReach("an empty target", older)
+}
+
+func TestEachPathOfOverlappingJobsGetsItsNewestFiles(t *testing.T) {
+	t.Parallel()
+	w := startWith(t, mesh.Config{Sites: 1, Nodes: 3, Trash: "168h"})
+	site, target := w.Sites[0], t.TempDir()
+	save := func(text string, folders ...string) {
+		for i, folder := range folders {
+			folders[i] = filepath.Dir(w.write(filepath.Join(w.source, folder, "file"), text))
+		}
+		w.run(site, append([]string{"backup", "--host", "web"}, folders...)...)
+	}
+	save("first", "etc")
+	save("second", "etc", "home")
+	save("third", "home")
+	save("fourth", "home/db")
+	var gone struct{ ID string }
+	w.check(json.Unmarshal(w.run(site, "backup", w.source, "--host", "web-gone"), &gone))
+	w.run(site, "forget", gone.ID)
+	w.run(site, "host", "add", "web-new", "--out", filepath.Join(t.TempDir(), "profile"))
+
+	for range 2 {
+		out, _ := w.say(1, "restore-hosts", "web*", "--target", target, "--verify")
+		for _, want := range []string{"3 restored", "2 failed", "web-gone", "in the trash", "web-new"} {
+			if !strings.Contains(out, want) {
+				t.Errorf("the summary lacks %q: %s", want, out)
+			}
+		}
+		for folder, want := range map[string]string{"etc": "second", "home": "third", "home/db": "fourth"} {
+			if got, err := os.ReadFile(filepath.Join(target, "web/default", w.source, folder, "file")); string(got) != want {
+				t.Errorf("%s has %q (%v), want %q", folder, got, err, want)
+			}
+		}
+	}
+	if out, _ := w.say(0, "test-restore", "--host", "web"); strings.Count(out, "passed") != 3 {
+		t.Errorf("not every job was tested: %s", out)
+	}
+}
+
+func TestATestRestoreFailsForAsLongAsTheNewestIsLost(t *testing.T) {
+	w := start(t, 1, 3)
+	site := w.Sites[0]
+	w.write(filepath.Join(w.source, "small"), "text")
+	older := w.save(site)
+	w.change(16 << 20)
+	newest := w.save(site)
+	w.harm(site, func(path string) error {
+		if info, err := os.Stat(path); err != nil || info.Size() < 4<<20 {
+			return err
+		}
+		return editAt(1, slices.Repeat([]byte{1}, 2<<20)...)(path)
+	})
+	w.say(1, "test-restore", "--host", "web")
+	w.eventually("the site to hide it", func() bool { return len(w.listed(site)) == 1 })
+	w.say(0, "ls", older)
+	if out, _ := w.say(1, "test-restore", "--host", "web"); !strings.Contains(out, newest[:8]) {
+		t.Errorf("the second test says: %s", out)
+	}
+	if out, _ := w.say(0, "report", "--json"); !strings.Contains(out, `"test_failed":1`) {
+		t.Errorf("the report has forgotten the failure: %s", out)
 	}
 }

@@ -172,3 +172,20 @@ func TestStolenNodeCanBeShutOut(t *testing.T) {
 	}
 	admin.grant("host", "add", "web").backup("life goes on", "--wait-for", "all")
 }
+
+func TestAHostThatIsLockedOutWithItsSignerIsStillExpected(t *testing.T) {
+	t.Parallel()
+	m, admin := start(t, 2)
+	signers := m.Sites[1]
+	web := admin.at(signers).grant("host", "add", "web").at(admin.site)
+	harness.Eventually(t, "the other site knows the host", func() bool { return len(ask[[]any](admin, "credential", "list", "host", "web")) == 1 })
+	expected := func() bool { return ask[api.ReportResponse](admin, "report").Counts[api.NeverSeen] == 1 }
+	for _, n := range signers.Nodes {
+		harness.Eventually(t, "the node has registered", func() bool { return len(ask[[]any](admin, "credential", "list", "node", n.Name)) == 1 })
+	}
+	for _, n := range signers.Nodes {
+		admin.exits(0, "credential", "revoke", "node", n.Name)
+	}
+	harness.Eventually(t, "the host is refused", web.denied)
+	harness.Eventually(t, "the report still waits for its backup", expected)
+}

@@ -69,9 +69,14 @@ func revocationTopic(role trust.Role) string {
 
 // revoked reports whether c was revoked by itself, with the node that signed it, or with its issuer.
 func (reg Register) revoked(r kv.Reader, c api.Credential) bool {
-	_, itself := reg.Catalog.Setting(r, revocationTopic(c.Role), string(c.Key))
 	_, signer := reg.Catalog.Setting(r, revokedNodeTopic, string(c.Issuer))
-	return itself || signer || reg.revokedWithIssuer(r, c)
+	return reg.RevokedItself(r, c) || signer || reg.revokedWithIssuer(r, c)
+}
+
+// RevokedItself reports whether somebody has revoked this very credential.
+func (reg Register) RevokedItself(r kv.Reader, c api.Credential) bool {
+	_, revoked := reg.Catalog.Setting(r, revocationTopic(c.Role), string(c.Key))
+	return revoked
 }
 
 // contested reports whether a token took a name that another site, not knowing

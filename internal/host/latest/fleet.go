@@ -9,9 +9,11 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/glob"
 	"github.com/meshvault/meshvault/internal/host/fetch"
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -63,7 +65,7 @@ func FindFleet(ctx context.Context, sites []*client.Site, among api.LatestReques
 }
 
 func listJobs(ctx context.Context, site *client.Site, among api.LatestRequest) (jobs []api.SnapshotInfo, err error) {
-	for req := (&api.JobsRequest{Among: among}); ; {
+	for req := (&api.JobsRequest{Among: among, Now: cmp.Or(among.Before, time.Now())}); ; {
 		page, err := client.Call(ctx, site, api.ListJobs, req)
 		if err != nil {
 			return jobs, err
@@ -101,9 +103,30 @@ func (f *Fleet) merge(known []api.SnapshotInfo, hosts []string) {
 	}
 	for _, name := range slices.SortedFunc(maps.Keys(byDataset), func(a, b [2]string) int { return slices.Compare(a[:], b[:]) }) {
 		slices.SortFunc(byDataset[name], func(a, b api.SnapshotInfo) int { return b.Compare(&a) })
-		f.Jobs = append(f.Jobs, api.DistinctJobs(byDataset[name])...)
+		f.Jobs = append(f.Jobs, record.DistinctJobs(byDataset[name], func(job *api.SnapshotInfo) *record.Snapshot { return &job.Snapshot })...)
 	}
 	f.Unmatched = slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return used[host] })
+}
+
+// Has reports whether a dataset has a job, or with an empty name whether the host has one.
+func (f *Fleet) Has(host, dataset string) bool {
+	_, found := slices.BinarySearchFunc(f.Jobs, dataset, func(job api.SnapshotInfo, dataset string) int {
+		return cmp.Or(cmp.Compare(job.Snapshot.Host, host), cmp.Compare(job.Snapshot.Dataset, cmp.Or(dataset, job.Snapshot.Dataset)))
+	})
+	return found
+}
+
+// Report returns the datasets that have a finding, from the first site in reach that can judge them.
+func (f *Fleet) Report(ctx context.Context) (rows []api.DatasetReport, err error) {
+	for _, site := range f.sites {
+		var report *api.ReportResponse
+		if report, err = client.Call(ctx, site, api.Report, &api.ReportRequest{}); err == nil && report.Incomplete == "" {
+			return report.Datasets, nil
+		} else if err == nil {
+			err = errors.New(report.Incomplete)
+		}
+	}
+	return nil, err
 }
 
 // Datasets yields where each dataset's jobs begin and end.
@@ -126,7 +149,18 @@ func (f *Fleet) Datasets() iter.Seq2[int, int] {
 // order in which to ask them, and any newer one that can't be had.
 func (f *Fleet) Locate(ctx context.Context, job *api.SnapshotInfo) (found *api.SnapshotInfo, sites []*client.Site, missed *api.SnapshotInfo, err error) {
 	req := f.among
-	req.Host, req.Dataset, req.Sharing = job.Snapshot.Host, job.Snapshot.Dataset, job.Snapshot.Paths
+	req.Host, req.Dataset, req.Job = job.Snapshot.Host, job.Snapshot.Dataset, job.Snapshot.Job()
+	found, sites, missed, err = f.locate(ctx, job, req)
+	if err != nil && ctx.Err() == nil { // Its paths may be new, and an earlier job have had some of them.
+		req.Job, req.Sharing = record.Job{}, job.Snapshot.Paths
+		if other, sites, _, err := f.locate(ctx, job, req); err == nil && other.Compare(job) < 0 {
+			return other, sites, job, nil
+		}
+	}
+	return found, sites, missed, err
+}
+
+func (f *Fleet) locate(ctx context.Context, job *api.SnapshotInfo, req api.LatestRequest) (found *api.SnapshotInfo, sites []*client.Site, missed *api.SnapshotInfo, err error) {
 	f.mu.Lock()
 	sites = slices.Clone(f.sites)
 	f.mu.Unlock()

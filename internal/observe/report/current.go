@@ -8,9 +8,6 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
-// lookBack bounds the unexpired snapshots of a dataset that are searched for other jobs.
-const lookBack = 256
-
 // current is what a dataset is judged by.
 type current struct {
 	// snapshots are its heads, whether or not they have reached this site, and
@@ -23,11 +20,15 @@ type current struct {
 	trashed catalog.Entry
 }
 
-// currentOf looks back over the given span before the newest snapshot.
-func currentOf(history catalog.History, span time.Duration) (c current) {
+// currentOf reads only the snapshots of the last days. A job that ran just once counts for twice the time
+// within which backups are expected, and one that ran regularly for record.JobSpan beyond that.
+func currentOf(history catalog.History, within time.Duration, now time.Time) (c current) {
+	var newest time.Time
 	recent, covered := []*catalog.Entry{}, map[record.ID]bool{}
 	for e := range history.Snapshots {
-		if len(recent) > 0 && (len(recent) == lookBack || recent[0].Snapshot.Time.Sub(e.Snapshot.Time) > span) {
+		if len(recent) == 0 {
+			newest = slices.MinFunc([]time.Time{e.Snapshot.Time, now}, time.Time.Compare)
+		} else if newest.Sub(e.Snapshot.Time) > record.JobSpan+2*within {
 			break
 		}
 		if !e.Expired || covered[e.ID] {
@@ -47,7 +48,8 @@ func currentOf(history catalog.History, span time.Duration) (c current) {
 		}
 	}
 
-	jobs := map[record.Job]*catalog.Entry{}
+	jobs, runs := map[record.Job]*catalog.Entry{}, map[record.Job]int{}
+	current := record.CurrentJobs(recent, func(e **catalog.Entry) *record.Snapshot { return &(*e).Snapshot }, now)
 	for i, e := range recent {
 		job := e.Snapshot.Job()
 		// The catalog's heads are those among the listed snapshots, so they ignore what is on its way.
@@ -55,7 +57,8 @@ func currentOf(history catalog.History, span time.Duration) (c current) {
 		if head {
 			c.heads++
 		}
-		if head || jobs[job] == nil && !e.Snapshot.Imported {
+		runs[job]++
+		if head || slices.Contains(current, e) && !e.Snapshot.Imported {
 			c.snapshots = append(c.snapshots, e)
 		}
 		if jobs[job] == nil || head && e.Snapshot.Time.After(jobs[job].Snapshot.Time) {
@@ -66,7 +69,8 @@ func currentOf(history catalog.History, span time.Duration) (c current) {
 	for job, e := range jobs {
 		first := recent[0].Snapshot.Job()
 		earlier := recent[slices.Index(recent, e):]
-		if job == first || slices.ContainsFunc(earlier, func(e *catalog.Entry) bool { return e.Snapshot.Job() == first }) {
+		counts := runs[job] > 1 || newest.Sub(e.Snapshot.Time) <= 2*within
+		if job == first || counts && slices.ContainsFunc(earlier, func(e *catalog.Entry) bool { return e.Snapshot.Job() == first }) {
 			c.due = append(c.due, e)
 		}
 	}

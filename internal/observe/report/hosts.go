@@ -42,8 +42,8 @@ type judge struct {
 	elapsed  time.Duration
 	members  []string
 	expected expectations
-	// enrolled holds the hosts that have had a credential: true if one is valid
-	// or has merely run out, and false if all were revoked.
+	// enrolled holds the hosts that have had a credential: false if each of those
+	// has been revoked by itself. One that went with its node or issuer leaves a host that should be backing up.
 	enrolled map[string]bool
 }
 
@@ -61,7 +61,7 @@ func JudgeHosts(cat *catalog.Catalog, r kv.Reader, now time.Time, sites Conditio
 	}
 	register := access.Register{Catalog: cat}
 	for c := range register.Credentials(r, trust.Host, "", "") {
-		j.enrolled[c.Name] = j.enrolled[c.Name] || register.State(r, c, now) != api.CredentialRevoked
+		j.enrolled[c.Name] = j.enrolled[c.Name] || !register.RevokedItself(r, c)
 	}
 
 	usages, grown := usage.Measure(cat, r, now, sites.Unsaved), map[string]bool{}
@@ -104,7 +104,7 @@ func (j *judge) dataset(name catalog.DatasetName, history catalog.History) api.D
 	if active, known := j.enrolled[name.Host]; known && !active {
 		expected.Never = true
 	}
-	now := currentOf(history, 2*cmp.Or(expected.Within, api.DefaultLateAfter))
+	now := currentOf(history, cmp.Or(expected.Within, api.DefaultLateAfter), j.now)
 	if len(now.snapshots) == 0 {
 		row := j.describe(&now.trashed)
 		if !expected.Never {

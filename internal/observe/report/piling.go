@@ -18,6 +18,9 @@ const (
 
 var datedPath = regexp.MustCompile(`[0-9]{4}|[0-9]{2}[-_.][0-9]{2}`)
 
+// lookBack bounds the snapshots of a dataset that are searched.
+const lookBack = 256
+
 // pilesUp reports whether a dataset's latest backups each name other paths, so that no policy can thin them.
 func pilesUp(history catalog.History, now time.Time) bool {
 	lone, seen, repeats := map[record.Job]bool{}, map[record.Job]bool{}, 0

@@ -145,6 +145,25 @@ func TestEveryHeadAndEveryJobIsJudged(t *testing.T) {
 	}
 }
 
+func TestARegularJobThatStopsStaysLateForDays(t *testing.T) {
+	s := newSite(t, "a")
+	for host, nights := range map[string]int{"once": 1, "regular": 3} {
+		var parents []record.ID
+		run := func(age time.Duration, path string) {
+			parents = []record.ID{s.commit(host, age, record.Snapshot{Paths: [][]byte{[]byte(path)}, Parents: parents})}
+		}
+		for age := 9; age >= 0; age-- {
+			if age >= 6 && age < 6+nights {
+				run(time.Duration(age)*day, "/db")
+			}
+			for range 50 { // The other job is a busy one.
+				run(time.Duration(age)*day, "/etc")
+			}
+		}
+	}
+	s.shows("regular[late] once[]")
+}
+
 func TestManyHostsWithOneFindingHideNoOther(t *testing.T) {
 	s := newSite(t, "a")
 	for i := range 10 {

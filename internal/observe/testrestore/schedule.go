@@ -69,18 +69,18 @@ func (t *Tester) testDue(ctx context.Context, every time.Duration) {
 	t.Group.Look(func(r kv.Reader) { due = t.due(r, clock.Now(), every) })
 	busy := t.Idle() < min(quietFor, every/100) // If it never is quiet, tests must go on regardless.
 	for _, name := range due {
-		var e catalog.Entry
-		var wanted bool
+		var jobs []catalog.Entry
 		t.Group.Look(func(r kv.Reader) {
-			e, wanted = t.newest(r, name)
-			wanted = wanted && t.overdue(r, name, &e, clock.Now(), every) > 0 // Another site may have taken it on.
+			if e, ok := t.newest(r, name); ok && t.overdue(r, name, &e, clock.Now(), every) > 0 { // Another site may have taken it on.
+				jobs = t.Catalog.Jobs(r, name, clock.Now(), nil)
+			}
 		})
-		if !wanted {
+		if jobs = slices.DeleteFunc(jobs, onItsWay); len(jobs) == 0 {
 			continue
 		}
 		began := time.Now()
-		if _, err := t.test(ctx, &e, scheduledBytes); err != nil && ctx.Err() == nil {
-			t.Log.Warn("a test restore could not be made", "snapshot", e.ID.Short(), "error", err)
+		if _, err := t.test(ctx, jobs, scheduledBytes); err != nil && ctx.Err() == nil {
+			t.Log.Warn("a test restore could not be made", "snapshot", jobs[0].ID.Short(), "error", err)
 		}
 		rest := restRatio * time.Since(began)
 		if !wait.Sleep(ctx, rest) || t.every() != every || !busy && t.Idle() < rest/2 {

@@ -1,13 +1,16 @@
 // Package testrestore proves that backups can be restored. The sites take turns
-// to read each dataset's newest snapshot, and record the outcome in the catalog.
+// to read the newest snapshot of each dataset's jobs, and record the outcome in the catalog.
 package testrestore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
@@ -63,7 +66,7 @@ func Record(c *catalog.Catalog, r kv.Reader, name catalog.DatasetName) (record a
 	return record
 }
 
-// newest returns the dataset's newest snapshot that this site can restore.
+// newest returns the dataset's newest snapshot that this site can restore. Its holders take turns to test the dataset.
 func (t *Tester) newest(r kv.Reader, name catalog.DatasetName) (catalog.Entry, bool) {
 	for e := range t.Catalog.Dataset(r, name.Host, name.Dataset) {
 		if e.Visible() {
@@ -74,64 +77,89 @@ func (t *Tester) newest(r kv.Reader, name catalog.DatasetName) (catalog.Entry, b
 }
 
 func (t *Tester) testNow(ctx context.Context, req *api.TestRestoreRequest) (*[]api.TestRestore, error) {
-	var chosen []catalog.Entry
+	var datasets [][]catalog.Entry
 	t.Group.Look(func(r kv.Reader) {
 		for name := range t.Catalog.Datasets(r, catalog.DatasetName{Host: req.Host}) {
 			if name.Host != req.Host {
 				break
 			}
-			if e, ok := t.newest(r, name); ok && (req.Dataset == "" || req.Dataset == name.Dataset) {
-				chosen = append(chosen, e)
+			if jobs := t.Catalog.Jobs(r, name, clock.Now(), nil); len(jobs) > 0 && (req.Dataset == "" || req.Dataset == name.Dataset) {
+				datasets = append(datasets, jobs)
 			}
 		}
 	})
-	if len(chosen) == 0 {
+	if len(datasets) == 0 {
 		return nil, rpc.Errorf(rpc.NotFound, "site %s lists no such snapshot; `meshvault snapshots` shows what it has", t.Catalog.Site)
 	}
-	var results []api.TestRestore
-	for _, e := range chosen {
-		result, err := t.test(ctx, &e, e.Snapshot.Bytes)
+	var all []api.TestRestore
+	for _, jobs := range datasets {
+		results, err := t.test(ctx, jobs, math.MaxUint64)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, results...)
+	}
+	return &all, nil
+}
+
+func onItsWay(e catalog.Entry) bool { return !e.Listed && !e.Lost() }
+
+// test reads the newest snapshot of each of a dataset's jobs, and records the outcome. One that the site
+// does not have whole is a problem, but is recorded as a failure only if no other site has it either.
+func (t *Tester) test(ctx context.Context, jobs []catalog.Entry, budget uint64) (results []api.TestRestore, err error) {
+	var failed *api.TestRestore
+	awaited := false
+	for i := range jobs {
+		e := &jobs[i]
+		result, err := t.read(ctx, e, budget)
 		if err != nil {
 			return nil, err
 		}
 		results = append(results, result)
+		if onItsWay(*e) {
+			awaited = true
+		} else if result.Problem != "" {
+			failed = cmp.Or(failed, &result)
+			t.Log.Error("a test restore failed", "snapshot", e.ID.Short(), "host", result.Host, "problem", result.Problem)
+		}
 	}
-	return &results, nil
+	name, record := catalog.DatasetName{Host: results[0].Host, Dataset: results[0].Dataset}, api.TestRecord{Passed: &results[0]}
+	if failed != nil {
+		t.Group.Look(func(r kv.Reader) { record = Record(t.Catalog, r, name) })
+		record.Failed = failed
+	} else if awaited {
+		return results, nil
+	}
+	return results, t.Gossip.Set(ctx, recordTopic, recordKey(name), kv.Encode(record))
 }
 
-// test reads a snapshot's tree and about budget bytes of its content, and records
-// the outcome. An error is no verdict: nodes were away, or the snapshot has expired.
-func (t *Tester) test(ctx context.Context, e *catalog.Entry, budget uint64) (api.TestRestore, error) {
+// read reads a snapshot's tree and about budget bytes of its content. An
+// error is no verdict: nodes were away, or the snapshot has expired.
+func (t *Tester) read(ctx context.Context, e *catalog.Entry, budget uint64) (api.TestRestore, error) {
 	s := &e.Snapshot
+	result := api.TestRestore{Host: s.Host, Dataset: s.Dataset, Snapshot: e.ID, Site: t.Catalog.Site, Time: clock.Now().UTC().Truncate(time.Second)}
+	switch {
+	case e.Lost():
+		result.Problem = "no site has the whole of it"
+		return result, nil
+	case !e.Listed:
+		result.Problem = "it is whole only at " + strings.Join(e.Sites, ", ")
+		return result, nil
+	}
 	read := reading{chunks: t.Chunks, share: float64(budget) / float64(max(s.Bytes, 1))}
 	err := read.tree(store.Expecting(ctx, s.Root), s.Root) // A miss has the site hide the snapshot and fetch it again.
-	result := api.TestRestore{
-		Host: s.Host, Dataset: s.Dataset, Snapshot: e.ID, Site: t.Catalog.Site, Time: clock.Now().UTC().Truncate(time.Second),
-		ReadBytes: read.bytes, Sampled: read.skipped,
-	}
-	if damage, found := errors.AsType[damageError](err); found {
-		result.Problem = fmt.Sprintf("%.500s", damage)
-	} else if err != nil {
+	result.ReadBytes, result.Sampled = read.bytes, read.skipped
+	damage, found := errors.AsType[damageError](err)
+	if !found {
 		return result, err
 	}
-
-	name := catalog.DatasetName{Host: s.Host, Dataset: s.Dataset}
-	var record api.TestRecord
-	var gone bool
+	result.Problem, err = fmt.Sprintf("%.500s", damage), nil
 	t.Group.Look(func(r kv.Reader) {
-		now, known := t.Catalog.Lookup(r, e.ID)
-		record, gone = Record(t.Catalog, r, name), !known || now.Expired
+		if now, known := t.Catalog.Lookup(r, e.ID); !known || now.Expired {
+			err = rpc.Errorf(rpc.Conflict, "snapshot %s expired while it was being tested", e.ID.Short())
+		}
 	})
-	switch {
-	case result.Problem == "":
-		record = api.TestRecord{Passed: &result}
-	case gone:
-		return result, rpc.Errorf(rpc.Conflict, "snapshot %s expired while it was being tested", e.ID.Short())
-	default:
-		record.Failed = &result
-		t.Log.Error("a test restore failed", "snapshot", e.ID.Short(), "host", s.Host, "problem", result.Problem)
-	}
-	return result, t.Gossip.Set(ctx, recordTopic, recordKey(name), kv.Encode(record))
+	return result, err
 }
 
 // damageError says what a restore would have missed.

@@ -1,0 +1,23 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/kv"
+)
+
+// Jobs returns the newest unexpired snapshot of each of a dataset's current jobs, the newest first, whether
+// or not this site has it. Only those count that match, unless that is nil. It reads the whole dataset.
+func (c *Catalog) Jobs(r kv.Reader, name DatasetName, now time.Time, match func(*record.Snapshot) bool) []Entry {
+	var all []Entry
+	for e := range c.Dataset(r, name.Host, name.Dataset) {
+		if !e.Expired && (match == nil || match(&e.Snapshot)) {
+			all = append(all, e)
+		}
+	}
+	slices.SortStableFunc(all, func(a, b Entry) int { return cmp.Or(b.Snapshot.Compare(&a.Snapshot), b.ID.Compare(a.ID)) })
+	return record.CurrentJobs(all, func(e *Entry) *record.Snapshot { return &e.Snapshot }, now)
+}
