@@ -45,7 +45,7 @@ func (n *node) wire() error {
 	register := access.Register{Catalog: cat}
 	group, err := consensus.Open(datapath.WithRules(consensus.Config{
 		Self: consensus.Peer{Name: cfg.Name, Addr: cfg.Addr}, Rack: cfg.Rack, Founders: peersOf(cfg.Nodes), LastMembers: peersOf(cfg.LastRun().Members),
-		FS: n.spare.FS(headroom.Compactions), Dir: filepath.Join(n.dir, consensusDir), Stalled: n.spare.Err,
+		FS: n.spare.FS(headroom.Compactions), Dir: filepath.Join(n.dir, consensusDir), Stalled: n.spare.Err, Damaged: n.spare.Fail,
 		Mux: mux, Client: n.client, Log: log, WhyNotForm: func() string { return whyNotForm(cfg) },
 		Commands: slices.Concat(
 			collect.Commands(),

@@ -16,6 +16,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/backoff"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/vfsutil"
 )
 
 // One Pebble database holds the log and the state, so one write-ahead log orders
@@ -43,7 +44,7 @@ type disk struct {
 	hot     hotRows
 }
 
-func openDisk(fs vfs.FS, dir string, log *slog.Logger) (*disk, error) {
+func openDisk(fs vfs.FS, dir string, log *slog.Logger, damaged func(error)) (*disk, error) {
 	paced := backoff.Wrap(fs, func(err error) { log.Error("can't compact the site's state yet", "error", err) })
 	options := &pebble.Options{
 		FS: paced, Logger: libraryLog{log}, FormatMajorVersion: pebble.FormatValueSeparation,
@@ -51,8 +52,14 @@ func openDisk(fs vfs.FS, dir string, log *slog.Logger) (*disk, error) {
 		EventListener: &pebble.EventListener{BackgroundError: paced.Failed},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	if damaged != nil {
+		reportDamage(options, damaged)
+	}
 	options.EnsureDefaults()
 	db, err := pebble.Open(dir, options)
+	if damaged != nil && (pebble.IsCorruptionError(err) || vfsutil.IsDiskFault(err)) {
+		damaged(fmt.Errorf("%s is damaged: %w", dir, err))
+	}
 	if err != nil {
 		return nil, err
 	}

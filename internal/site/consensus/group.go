@@ -53,6 +53,8 @@ type Config struct {
 	Dir        string
 	Mux        *rpc.Mux
 	Client     *rpc.Client
+	// Damaged, if set, is told of rot or a bad sector in Dir, in place of a panic. It must not return.
+	Damaged func(error)
 	// Commands must be the same on every member.
 	Commands []AnyCommand
 	// OnColdStart is applied as an entry, before the site answers anything, when
@@ -117,7 +119,7 @@ func Open(cfg Config) (*Group, error) {
 		}
 		commands[c.kind()] = c
 	}
-	d, err := openDisk(cfg.FS, cfg.Dir, cfg.Log)
+	d, err := openDisk(cfg.FS, cfg.Dir, cfg.Log, cfg.Damaged)
 	if err != nil {
 		return nil, fmt.Errorf("open the site's state in %s: %w", cfg.Dir, err)
 	}

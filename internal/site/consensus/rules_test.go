@@ -172,7 +172,7 @@ func TestLogMatchesAModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		fs := vfs.NewCrashableMem()
 		open := func() *raftLog {
-			d, err := openDisk(fs, "dir", slog.New(slog.DiscardHandler))
+			d, err := openDisk(fs, "dir", slog.New(slog.DiscardHandler), nil)
 			must(err)
 			return openLog(d)
 		}
