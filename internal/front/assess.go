@@ -157,7 +157,7 @@ func (c *comparison) judgeReplacement() finding {
 		return sound
 	case first && c.last == c.good:
 		return unproven
-	case c.backups > 1 && !c.last.Rewritten && c.good.Churn.Explains(c.total.share, c.backups):
+	case (c.backups > 1 || c.total.legible) && !c.last.Rewritten && c.good.Churn.Explains(c.total.share, c.backups):
 		return sound
 	}
 	return rewritten

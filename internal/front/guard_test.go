@@ -1,10 +1,13 @@
 package front_test
 
 import (
+	"compress/gzip"
 	"encoding/hex"
 	"fmt"
+	"io"
 	"maps"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -83,6 +86,14 @@ func TestWhatEachNightIsTakenFor(t *testing.T) {
 	for path := range docs {
 		holes[path] = manifesttest.File(600)
 	}
+	logs, zipped := tree{}, tree{}
+	for i := range 20 {
+		var out strings.Builder
+		w := gzip.NewWriter(&out)
+		_, _ = io.WriteString(w, prose(9000, i))
+		_ = w.Close()
+		logs[fmt.Sprintf("/%d/log", i)], zipped[fmt.Sprintf("/%d/log.1.gz", i)] = manifesttest.File(prose(8000, i)), manifesttest.File(out.String())
+	}
 	from := func(night int, before, after tree) func(int) tree {
 		return func(n int) tree { return map[bool]tree{false: before, true: after}[n >= night] }
 	}
@@ -110,6 +121,11 @@ func TestWhatEachNightIsTakenFor(t *testing.T) {
 		"two-dumps-kept":  {"......", func(n int) tree { return folder(noise, 0, max(0, n-1)*10, (n+1)*10) }},
 		"logs-fill-up":    {"............", func(n int) tree { return folder(prose, 0, max(0, n-3)*5, (n+1)*5) }},
 		"logs-begin":      {"...??.......", func(n int) tree { return folder(prose, 0, max(0, n-2)*5, max(0, n-2)*5+20) }},
+		"logs-are-zipped": {"....", from(2, logs, zipped)},
+		"a-quiet-day": {".....", func(n int) tree {
+			days := []int{0, 20, 40, 60, 62, 82, 102}
+			return folder(prose, 0, days[n], days[n+2])
+		}},
 		"spring-cleaning": {"..?..", from(2, docs, folder(prose, 0, 0, 12))},
 	} {
 		got := ""

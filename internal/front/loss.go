@@ -26,7 +26,8 @@ type loss struct {
 	// share is of the bytes or of the files, whichever is more.
 	share float64
 	// noise means that what is lost compresses, and what the tree has in its place doesn't.
-	noise bool
+	// legible means that both do.
+	noise, legible bool
 	// hollow means that the tree has under half as much content as is lost.
 	hollow bool
 	// unknown means that the site can't read the snapshot.
@@ -100,7 +101,7 @@ func (f *front) measure(ctx context.Context, was *record.Snapshot, root, anywher
 			return l, err
 		}
 	}
-	l.noise, err = f.turnedToNoise(ctx, examples, was.Root, root)
+	l.noise, l.legible, err = f.turnedToNoise(ctx, examples, was.Root, root)
 	return l, err
 }
 
@@ -118,13 +119,20 @@ func (f *front) content(ctx context.Context, root chunk.Name, enough float64) (a
 	return all, err
 }
 
-// changes finds the chunks of target that are neither in base, as far as Diff can tell, nor in anywhere.
+// changes finds the chunks of target that are neither in base, as far as Diff can tell, nor in anywhere, even zipped.
 func (f *front) changes(ctx context.Context, base, target, anywhere chunk.Name) (*changeSample, error) {
+	var zipped map[chunk.Name]bool
+	if !anywhere.IsZero() {
+		var err error
+		if zipped, err = f.zipped(ctx, target, anywhere); err != nil {
+			return nil, err
+		}
+	}
 	moved, changed := newTreeSet(f.Store.Nodes(), anywhere, f.Scratch), &changeSample{}
 	defer moved.close()
 	return changed, f.diffChunks(ctx, base, target, func(item manifest.Item) error {
 		// A file's only chunk ends where the file does, so that it ends like the old one proves nothing.
-		if item.Edited && item.Size < item.File.Size {
+		if item.Edited && item.Size < item.File.Size || zipped[contentOf(item.File.Entry)] {
 			return nil
 		}
 		has, err := moved.has(ctx, item.Name)
@@ -147,17 +155,18 @@ func (f *front) diffChunks(ctx context.Context, base, target chunk.Name, visit f
 	})
 }
 
-// turnedToNoise reports whether the lost chunks compress, and what root has in their place doesn't.
+// turnedToNoise reports whether the lost chunks compress, and what root has in their place doesn't, or does too.
 // The two limits lie apart, so that data which barely compresses can't pass for both.
-func (f *front) turnedToNoise(ctx context.Context, lost []chunk.Chunk, old, root chunk.Name) (bool, error) {
+func (f *front) turnedToNoise(ctx context.Context, lost []chunk.Chunk, old, root chunk.Name) (noise, legible bool, err error) {
 	const compressible, incompressible = 0.8, 0.95
 	if compressedShare(lost) > compressible {
-		return false, nil
+		return false, false, nil
 	}
 	changed, err := f.changes(ctx, old, root, chunk.Name{})
 	if err != nil {
-		return false, err
+		return false, false, err
 	}
 	gained, err := changed.read(ctx, f.Store)
-	return compressedShare(gained) > incompressible, err
+	share := compressedShare(gained)
+	return share > incompressible, share > 0 && share <= compressible, err
 }
