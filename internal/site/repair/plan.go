@@ -44,8 +44,9 @@ type plan struct {
 	// data is the number of data shards afterwards. If it changes, all are new.
 	data int
 	// kept is the holders that stay, and targets the nodes to give a shard.
-	kept    []uint64
-	targets []*roster.Node
+	kept      []uint64
+	targets   []*roster.Node
+	allowance allowance
 	// limit, if not zero, is how many packs to treat before looking again.
 	limit int
 }
@@ -96,14 +97,20 @@ func (s *assessment) plan(shape packtable.Shape, size uint32) (plan, bool) {
 	p.urgency = urgency(min(max(spares, 0), pack.Spares))
 	// A node that is merely restarting keeps its shard, unless the pack can't wait.
 	p.kept = s.holders(shape, func(n *roster.Node) bool { return n.Stays() && (s.present(n) || p.urgency != exposed) })
-	room := stripe.RoomFor(s.View, size, p.urgency == exposed)
+	p.allowance = s.allowanceFor(shape, p)
+	room := stripe.RoomFor(s.View, size, p.allowance == reserveRoom)
+	cramped := func(n *roster.Node) bool { return !n.Report.Space.Spares(room.Shard) }
+	roomy := !slices.ContainsFunc(room.Now, cramped)
+	if p.allowance == spareRoom {
+		room.Now = slices.DeleteFunc(room.Now, cramped)
+	}
 	slices.SortStableFunc(room.Now, func(a, b *roster.Node) int { return cmp.Compare(s.fullness(a), s.fullness(b)) })
 	free := slices.DeleteFunc(slices.Clone(room.Now), func(n *roster.Node) bool { return slices.Contains(p.kept, n.ID) })
 
 	gaps := shape.Data + pack.Spares - len(p.kept)
 	if p.urgency == exposed {
 		p.targets = s.choose(shape, p.kept, free, gaps)
-		if len(free) == 0 && room.Data(shape.MostData) >= 1 {
+		if len(free) == 0 && room.Data(shape.MostData) >= 1 && (roomy || p.allowance != spareRoom) {
 			return p.recode(room.Data(shape.MostData), room), true
 		}
 		return p, len(free) > 0 || p.beyond
@@ -114,16 +121,19 @@ func (s *assessment) plan(shape packtable.Shape, size uint32) (plan, bool) {
 	ideal := min(stripe.DataShards(nodes), room.Widest, shape.MostData)
 	recodable := len(room.Now) >= ideal+pack.Spares
 	switch {
-	case gaps > 0 && shape.Data+pack.Spares > nodes && recodable:
+	case gaps > 0 && shape.Data+pack.Spares > nodes && recodable && (roomy || p.allowance == freeRoom):
+		p.allowance = min(p.allowance, spareRoom) // A narrower code does not give the room back.
 		return p.recode(ideal, room), true
 	case gaps > 0:
 		p.targets = s.choose(shape, p.kept, free, gaps)
 		return p, len(free) > 0
 	case spares < pack.Spares:
 		return p, false
-	case worthWidening(shape.Data, ideal):
+	case worthWidening(shape.Data, ideal) && recodable:
 		p.urgency = narrow
-		return p.recode(ideal, room), recodable
+		return p.recode(ideal, room), true
+	case worthWidening(shape.Data, ideal) && len(s.Where((*roster.Node).Expected)) > 0:
+		return p, false // It can be done when the node is back. If nodes are full instead, moving shards makes room for it.
 	case shape.Data > room.Widest:
 		// The narrower code takes more space, which a site that is filling up needs more.
 		p.urgency = bunched

@@ -25,7 +25,6 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/roster"
-	"github.com/meshvault/meshvault/internal/site/shard"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/site/stripe"
 )
@@ -118,7 +117,7 @@ func (s *assessment) backlogs() (backlogs []*backlog) {
 // pass does some of the most pressing work, and reports whether there is more.
 func (r *Repair) pass(ctx context.Context) (more bool) {
 	s := r.assess(r.store.Roster.View())
-	workers := s.Where(func(n *roster.Node) bool { return n.Counts(0) })
+	workers := s.Agreeing(s.Where(func(n *roster.Node) bool { return n.Counts(0) }))
 	self := slices.Index(workers, s.Node(s.Self))
 	if self < 0 {
 		return false
@@ -201,7 +200,7 @@ func (r *Repair) mend(ctx context.Context, old *packtable.Pack, p plan, s *asses
 
 // relay stores new shards, and only then has the table name them in place of the old.
 func (r *Repair) relay(ctx context.Context, s *assessment, p plan, old *packtable.Pack, whole []byte) error {
-	shipment := &stripe.Shipment{Pack: *old, Bytes: whole, Handling: shard.Handling{Reserve: p.urgency == exposed, Background: true}}
+	shipment := &stripe.Shipment{Pack: *old, Bytes: whole, Handling: p.allowance.handling()}
 	shipment.Pack.Shards, shipment.Nodes = p.layout(s, old)
 	if err := r.store.Stripes.Put(ctx, shipment); err != nil {
 		return err

@@ -354,3 +354,20 @@ func TestADiskThatIsSoonReplacedCostsOnlyItsOwnShards(t *testing.T) {
 	}
 	s.Expect(3, store.Durable, chunks)
 }
+
+func TestNodesThatCannotReachEachOtherRewriteNothing(t *testing.T) {
+	s := start(t, options{nodes: 6, grace: 5 * time.Second})
+	s.fill(1, 24)
+	s.awaitHealth()
+	leader := s.Leader().Index
+	a, b := (leader+1)%6, (leader+2)%6
+	other := s.Nodes[b].Group.Self().ID
+	s.Sever(a, b)
+	s.Eventually("a restart's time to pass", func() bool {
+		n := s.Store(a).Roster.View().Node(other)
+		return !n.Up && time.Since(n.Since) > 8*time.Second
+	})
+	if !s.everyPack(func(p *packtable.Pack) bool { return p.Layout <= 1 && whole(6)(p) }) || s.Store(a).Roster.View().Node(other).Gone {
+		t.Error("a node that most of the site reaches was taken for gone")
+	}
+}

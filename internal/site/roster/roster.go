@@ -57,7 +57,7 @@ func New(group *consensus.Group, client *rpc.Client, mux *rpc.Mux, grace time.Du
 	r.view.Store(&View{})
 	reportMethod.Handle(mux, func(context.Context, *rpc.Empty) (*Report, error) {
 		self, own := group.Self(), report()
-		own.Node, own.Run = self.ID, self.Run
+		own.Node, own.Run, own.Unseen = self.ID, self.Run, r.View().unseen()
 		return &own, nil
 	})
 	return r
@@ -134,12 +134,14 @@ func (r *Roster) publish() {
 		}
 		p.Member = m
 		p.setUp(p.answers && p.Report.Run == m.Run && live[m.ID])
-		p.Gone = !p.Up && time.Since(p.Since) > r.grace && inMajority
 		if p.Report.Space.Failure == "" {
 			p.worked = time.Now()
 		}
 		p.Diskless = time.Since(p.worked) > r.grace
 		nodes = append(nodes, new(p.Node))
+	}
+	for _, n := range nodes {
+		n.Gone = !n.Up && time.Since(n.Since) > r.grace && inMajority && !seenByMost(nodes, n.ID)
 	}
 	v := NewView(r.group.Self().ID, nodes)
 	for id, p := range r.peers {

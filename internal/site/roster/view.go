@@ -32,6 +32,8 @@ type Report struct {
 	Held, Whole partition.Set
 	Indexed     packtable.Number
 	Scrub       Scrub
+	// Unseen are the members that are not Up in its own view, in order of name.
+	Unseen []uint64
 }
 
 // Scrub counts a node's checks of its own shards since it started.
@@ -50,7 +52,7 @@ type Node struct {
 	Up bool
 	// Since is when Up last changed.
 	Since time.Time
-	// Gone says that the node has been down for longer than a restart takes.
+	// Gone says that the node has been down, for most of the others too, for longer than a restart takes.
 	Gone bool
 	// Diskless says that none of its disks has worked for as long.
 	Diskless bool

@@ -67,6 +67,8 @@ type Handling struct {
 	Metadata uint32
 	// Reserve lets it use the disks' reserve.
 	Reserve bool
+	// StandIn keeps it out of the last of the free room, which is for backups.
+	StandIn bool
 	// Cold keeps it out of the kernel's cache.
 	Cold bool
 	// Background says that it is upkeep, which goes straight to a disk.

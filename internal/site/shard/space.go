@@ -4,7 +4,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const unlimited, leastReserve, mostReserve = 1 << 56, 64 << 20, 4 << 30
+const unlimited, leastReserve, mostReserve, leastKept = 1 << 56, 64 << 20, 4 << 30, 256 << 20
 
 // Space is how much a node holds and how much more it will take.
 type Space struct {
@@ -21,6 +21,14 @@ type Space struct {
 // Takes reports whether a shard of the given size fits.
 func (s Space) Takes(size uint32, reserve bool) bool {
 	return s.Failure == "" && (FileSize(size) <= s.Free || reserve && FileSize(size) <= s.Reserve)
+}
+
+// Kept returns the last of some room, which is for a site's own backups. It holds many packs unless the room is tiny.
+func Kept(size uint64) uint64 { return min(size/4, max(size/20, leastKept)) }
+
+// Spares reports whether a shard of the given size fits beside what is Kept.
+func (s Space) Spares(size uint32) bool {
+	return FileSize(size) <= s.Free-int64(Kept(uint64(s.Used+s.Free)))
 }
 
 // room is one disk's share of a Space.

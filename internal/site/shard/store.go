@@ -185,7 +185,7 @@ func (s *Store) put(n Name, label Label, data []byte, how Handling) error {
 		return fmt.Errorf("shard %s is stored already, on a disk that is away", n)
 	}
 	size, rooms := uint32(len(data)), s.rooms()
-	if space := s.space(rooms); !space.Takes(size, how.Reserve) {
+	if space := s.space(rooms); !space.Takes(size, how.Reserve) || how.StandIn && !space.Spares(size) {
 		return fmt.Errorf("%w: %s", ErrFull, cmp.Or(space.Failure, "it is full"))
 	}
 	r, sums := newRecord(header{name: n, label: label, metadata: cmp.Or(how.Metadata, label.Trailer), size: size}, data)

@@ -7,6 +7,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/roster"
+	"github.com/meshvault/meshvault/internal/site/shard"
 	"github.com/meshvault/meshvault/internal/site/stripe"
 )
 
@@ -20,8 +21,7 @@ type Space struct {
 }
 
 // Kept is the last of the room, which copies from other sites may not take.
-// It is for the site's own hosts, and holds many packs unless the site is tiny.
-func (s Space) Kept() uint64 { return min(s.Size/4, max(s.Size/20, 16*PackSize)) }
+func (s Space) Kept() uint64 { return shard.Kept(s.Size) }
 
 // Low is the room below which the site is running out.
 func (s Space) Low() uint64 { return max(s.Size/5, s.Kept()) }

@@ -31,12 +31,14 @@ type Room struct {
 	Soon int
 	// Widest is the most data shards with which a pack outlasts a rack or a machine.
 	Widest int
+	// Shard is about the size of one.
+	Shard uint32
 }
 
 // RoomFor returns the room for a pack of the given size.
 func RoomFor(v *roster.View, size uint32, reserve bool) Room {
 	need := size / uint32(min(DataShards(len(v.Nodes)), v.Layout.MostData(), packtable.MostData(size)))
-	room := Room{Widest: v.Layout.MostData(), Now: v.Where(func(n *roster.Node) bool { return n.Takes(need, reserve) })}
+	room := Room{Widest: v.Layout.MostData(), Shard: need, Now: v.Where(func(n *roster.Node) bool { return n.Takes(need, reserve) })}
 	room.Soon = len(room.Now) + len(v.Where((*roster.Node).Expected))
 	return room
 }
@@ -58,7 +60,9 @@ func (s *Stripes) Place(v *roster.View, size uint32, reserve bool, refused map[u
 		room.Now = brisk
 	}
 	code := pack.Code{Size: size, Data: room.Data(packtable.MostData(size))}
-	if code.Data < 1 {
+	// A node that is away will get its shard later. One that has only its reserve left will not, so the pack would keep one spare for good.
+	full := v.Where(func(n *roster.Node) bool { return !n.Takes(room.Shard, reserve) && n.Takes(room.Shard, true) })
+	if code.Data < 1 || len(full) > 0 && room.Soon < 1+pack.Spares {
 		return code, nil, noRoom(v, room, refused)
 	}
 	first := rand.IntN(len(v.Nodes))
@@ -77,7 +81,7 @@ func (s *Stripes) Place(v *roster.View, size uint32, reserve bool, refused map[u
 	return code, nodes, nil
 }
 
-// noRoom explains why fewer than two nodes take data.
+// noRoom explains why too few nodes take data.
 func noRoom(v *roster.View, room Room, refused map[uint64]error) error {
 	var reasons []string
 	for _, n := range v.Nodes {
