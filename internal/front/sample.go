@@ -81,11 +81,11 @@ func readChunks(ctx context.Context, src chunk.Source, names []chunk.Name) (chun
 	if err != nil {
 		return nil, err
 	}
-	for i, data := range found {
-		if data == nil {
+	for i, name := range names {
+		if found[i] == nil {
 			return nil, errUnreadable
 		}
-		chunks = append(chunks, chunk.Chunk{Name: names[i], Data: data})
+		chunks = append(chunks, chunk.Chunk{Name: name, Data: found[i]})
 	}
 	return chunks, nil
 }
