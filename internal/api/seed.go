@@ -5,9 +5,20 @@ import "github.com/meshvault/meshvault/internal/rpc"
 // SeedKey gives an administrator the key with which data travels between sites on disks.
 var SeedKey = rpc.Method[SeedKeyRequest, SeedKeyResponse]{Path: "/v1/seed/key", Allow: rpc.Admins, MaxBytes: smallMessage}
 
-// BeginSeeding says that disks are about to be taken in. They may hold the last copy of
-// a snapshot, so the site then keeps the parts of those that are lost until they are forgotten.
-var BeginSeeding = rpc.Method[rpc.Empty, rpc.Empty]{Path: "/v1/seed/begin", Allow: rpc.Admins, MaxBytes: smallMessage}
+// NoteSeeding says how much of a set of disks has been taken in. They may hold the last copy
+// of a snapshot, so until all have come, the site keeps the parts of those that are lost.
+var NoteSeeding = rpc.Method[SeedSet, rpc.Empty]{Path: "/v1/seed/note", Allow: rpc.Admins, MaxBytes: smallMessage}
+
+// SeedSet is the disks of one export.
+type SeedSet struct {
+	Name string
+	// Disks is how many there are, or zero if their labels do not say. Taken has the numbers of some, each once.
+	Disks int
+	Taken []int
+}
+
+// Complete reports whether all the disks are known to be among Taken.
+func (s SeedSet) Complete() bool { return s.Disks > 0 && len(s.Taken) >= s.Disks }
 
 // SeedKeyRequest asks for the key of a set of disks. Every site of the mesh gives the same.
 type SeedKeyRequest struct {

@@ -6,9 +6,10 @@
 
 **Cause:** Collection goes on without the manifest of a lost snapshot that was never whole here, and frees what only its missing part names. An export spreads manifests and data over all its disks.
 
-**Fix:** An import first notes in the site's log which snapshots it may concern: those that are pending, and any older one of which the site hears later. Collection needs the manifests of those, lost or not.
+**Fix:** Each disk's label says how many its export has. An import of only some first notes that in the site's log. Until the rest have come, collection needs the manifests of the snapshots that were pending then, or are older, lost or not.
+My first version never ended that wait, and a drill showed snapshots that were lost for other reasons stopping all collection after any import.
 Sparing only the imported packs would not do, since an import stores no chunk that the site has already. A manifest on every disk would not help the disks that exist.
 
-**Test:** `TestDisksOfADestroyedSiteOutlastACollectionBetweenThem`.
+**Test:** `TestDisksOfADestroyedSiteOutlastACollectionBetweenThem` and `TestALostSnapshotHoldsNothingBackOnceAllDisksHaveCome`.
 
-**Cost:** After an import, a lost snapshot with part of its manifest missing holds back collection until it is forgotten.
+**Cost:** Labels have three new fields. While disks are outstanding, or for good after an import of an earlier release's disks, an older lost snapshot with part of its manifest missing holds back collection until it is forgotten.

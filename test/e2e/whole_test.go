@@ -81,23 +81,45 @@ func TestDisksOfADestroyedSiteOutlastACollectionBetweenThem(t *testing.T) {
 	a, b := w.Sites[0], w.Sites[1]
 	w.run(a, "limit", "set", a.Name+":"+b.Name, "64kbit")
 	w.change(12 << 20)
-	id, disk := w.backup(a), t.TempDir()
-	w.export(disk)
+	id, disks := w.backup(a), []string{t.TempDir(), t.TempDir()}
+	w.export(disks...)
 	w.awaitStatus(b, "word of the snapshot", func(s *api.SiteStatus) bool { return s.Snapshots.Pending == 1 })
 	w.destroy(a.Nodes...)
 	w.run(b, "site", "retire", a.Name, "--force")
 
-	// Each pack comes as a disk of its own, and one of them has the manifest.
-	packs, err := os.ReadFile(filepath.Join(disk, "000000.packs"))
-	w.check(err)
+	// Which disk has which pack is chance. So each pack comes by itself, and one of them has the manifest.
+	var volumes, packs []string
 	const magic = "MVSEED\x00\x01"
-	for _, pack := range strings.Split(string(packs), magic)[1:] {
-		w.check(os.WriteFile(filepath.Join(disk, "000000.packs"), []byte(magic+pack), 0o600))
-		w.refused(b, "packs are damaged or missing", "seed", "import", disk)
+	for _, disk := range disks {
+		if data, err := os.ReadFile(filepath.Join(disk, "000000.packs")); err == nil {
+			volumes, packs = append(volumes, filepath.Join(disk, "000000.packs")), append(packs, strings.Split(string(data), magic)[1:]...)
+		}
+	}
+	for _, pack := range packs {
+		w.check(os.WriteFile(volumes[0], []byte(magic+pack), 0o600))
+		harness.Run(t, b, nil, "seed", "import", filepath.Dir(volumes[0])) // It may miss the other packs of its label.
 		w.run(b, "gc")
 	}
 	w.eventually("the snapshot", func() bool { return slices.Contains(w.listed(b), id) })
 	w.verify(b)
+}
+
+func TestALostSnapshotHoldsNothingBackOnceAllDisksHaveCome(t *testing.T) {
+	w := start(t, 2, 3)
+	a, b := w.Sites[0], w.Sites[1]
+	w.run(a, "limit", "set", a.Name+":"+b.Name, "64kbit")
+	disks := []string{t.TempDir(), t.TempDir()}
+	w.export(disks...)
+	w.run(a, w.folder("db", 12)...)
+	w.awaitStatus(b, "word of the snapshot", func(s *api.SiteStatus) bool { return s.Snapshots.Pending == 1 })
+	w.destroy(a.Nodes...)
+	w.run(b, "site", "retire", a.Name, "--force")
+	w.run(b, "seed", "import", disks[0])
+	w.run(b, "seed", "import", disks[1])
+	var collected api.Collection
+	if w.check(b.Ask(w.ctx, &collected, "gc")); len(collected.Blocked) > 0 {
+		t.Errorf("the collection says %+v", collected)
+	}
 }
 
 func TestAnExportForASiteThatIsOutOfContactSaysWhatItLeavesOut(t *testing.T) {

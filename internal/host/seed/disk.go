@@ -43,6 +43,10 @@ type label struct {
 	For    string `json:"for"`
 	// KeyCheck tells a disk of another mesh from a damaged one.
 	KeyCheck string `json:"key_check"`
+	// Set names the last run of the export, whose Disks hold everything between them. This is number Disk of those.
+	Set   string `json:"set,omitempty"`
+	Disk  int    `json:"disk,omitempty"`
+	Disks int    `json:"disks,omitempty"`
 	// Volumes has the number of packs in each.
 	Volumes []int `json:"volumes"`
 }

@@ -145,7 +145,6 @@ func (e *Export) openDisks(ctx context.Context) (writers []*writer, err error) {
 	for _, w := range writers {
 		if w.label.Seed == "" {
 			w.label = set
-			err = w.label.write(w.dir)
 		} else if w.label.KeyCheck != set.KeyCheck {
 			err = errForeign
 		}
@@ -153,6 +152,13 @@ func (e *Export) openDisks(ctx context.Context) (writers []*writer, err error) {
 			err = e.names.addVolume(w.dir, volume, e.key)
 		}
 		if err != nil {
+			return nil, fmt.Errorf("%s: %w", w.dir, err)
+		}
+	}
+	name := rand.Text()
+	for i, w := range writers {
+		w.label.Set, w.label.Disk, w.label.Disks = name, i+1, len(writers)
+		if err := w.label.write(w.dir); err != nil {
 			return nil, fmt.Errorf("%s: %w", w.dir, err)
 		}
 	}

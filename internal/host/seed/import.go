@@ -40,7 +40,7 @@ func Import(ctx context.Context, site *client.Site, dirs []string, tally *Tally)
 		return nil, err
 	}
 	defer unpin()
-	if _, err := client.Call(ctx, site, api.BeginSeeding, &rpc.Empty{}); err != nil {
+	if err := announce(ctx, site, dirs); err != nil {
 		return nil, err
 	}
 	in := &intake{site: site, tally: tally, key: record.NewKey()}
@@ -71,12 +71,15 @@ func Import(ctx context.Context, site *client.Site, dirs []string, tally *Tally)
 		return nil, err
 	}
 	var faults []Fault
+	var whole []string
 	for i, problem := range problems {
 		if problem != nil {
 			faults = append(faults, Fault{dirs[i], problem.Error()})
+		} else {
+			whole = append(whole, dirs[i])
 		}
 	}
-	return faults, nil
+	return faults, note(ctx, site, setsOf(whole))
 }
 
 // intake is one import.

@@ -82,7 +82,7 @@ func New(cfg Config) *Collector {
 		}
 		return nil, consensus.ErrNotLeading
 	})
-	api.BeginSeeding.Handle(c.Mux, c.beginSeeding)
+	api.NoteSeeding.Handle(c.Mux, c.noteSeeding)
 	c.serveSessions()
 	return c
 }

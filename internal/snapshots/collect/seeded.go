@@ -2,8 +2,10 @@ package collect
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/clock"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
@@ -11,28 +13,31 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
-// seededKey leads to the site's seeding, once it has taken in a disk.
-const seededKey = "x1e"
+// seededPrefix and the name of a set of seed disks lead to its seeding.
+const seededPrefix = "x1e"
 
-// seeding bounds the snapshots of which seed disks may have brought parts: those that were
-// pending at the last import, and those of which the site heard later but that were older.
+// seeding is a set of disks that has come in parts. It concerns the snapshots that were
+// pending at its last import, and those of which the site heard later but that were older.
 type seeding struct {
+	api.SeedSet
 	Through uint64 // a catalog.Entry's Seq
 	Time    time.Time
 }
 
 var recordSeeding = consensus.Change("collect.seeding", func(tx kv.Tx, s *seeding) error {
-	old, _ := kv.Load[seeding](tx, []byte(seededKey))
+	key := []byte(seededPrefix + s.Name)
+	old, _ := kv.Load[seeding](tx, key)
+	s.Taken = slices.Compact(slices.Sorted(slices.Values(slices.Concat(old.Taken, s.Taken))))
 	s.Through = max(s.Through, old.Through)
 	if old.Time.After(s.Time) {
 		s.Time = old.Time
 	}
-	kv.Store(tx, []byte(seededKey), s)
+	kv.Store(tx, key, s)
 	return nil
 })
 
-func (c *Collector) beginSeeding(ctx context.Context, _ *rpc.Empty) (*rpc.Empty, error) {
-	s := &seeding{Time: clock.Now()}
+func (c *Collector) noteSeeding(ctx context.Context, set *api.SeedSet) (*rpc.Empty, error) {
+	s := &seeding{SeedSet: *set, Time: clock.Now()}
 	if err := c.Group.Read(ctx, func(r kv.Reader) error {
 		s.Through = c.Catalog.LastPending(r)
 		return nil
@@ -44,6 +49,10 @@ func (c *Collector) beginSeeding(ctx context.Context, _ *rpc.Empty) (*rpc.Empty,
 
 // mayBeSeeded reports whether the rest of a pending snapshot may be on a disk that has yet to come.
 func mayBeSeeded(r kv.Reader, e catalog.Entry) bool {
-	s, seeded := kv.Load[seeding](r, []byte(seededKey))
-	return seeded && (e.Seq <= s.Through || e.Snapshot.Time.Before(s.Time))
+	for _, value := range kv.Prefix(r, []byte(seededPrefix)) {
+		if s := kv.Decode[seeding](value); !s.Complete() && (e.Seq <= s.Through || e.Snapshot.Time.Before(s.Time)) {
+			return true
+		}
+	}
+	return false
 }
