@@ -1,22 +1,18 @@
 package cli
 
 import (
-	"bufio"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path"
-	"syscall"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/host/browse"
-	"github.com/meshvault/meshvault/internal/host/localpath"
 )
 
 type dumpRun struct {
@@ -68,60 +64,11 @@ func (r *dumpRun) run(ctx context.Context, arg, at string) error {
 	if f, ok := r.stdout.(*os.File); ok && r.target == "" && term.IsTerminal(int(f.Fd())) {
 		return errors.New("that is a folder, and an archive is not for a terminal; redirect it, or use --target")
 	}
+	if isBlockDevice(r.target) {
+		return fmt.Errorf("that is a folder, and %s is a device, so nothing was written; name the device's image in the snapshot, which ls --recursive shows", r.target)
+	}
 	archive := browse.Archive{Source: s.src, Path: at, Entry: e, LeftOut: func(path, why string) {
 		r.messages.Printf("warning: %s: %s", path, why)
 	}}
 	return r.output(0, func(w io.Writer) error { return writeArchive(archive, ctx, w) })
-}
-
-// output gives write its destination, for at least size bytes. A plain file is replaced only once the new
-// one is whole. A device, a pipe or what a symlink leads to is written in place.
-func (r *dumpRun) output(size uint64, write func(io.Writer) error) error {
-	buffered := func(w io.Writer) error {
-		buffer := bufio.NewWriterSize(w, 64<<10)
-		if err := write(buffer); err != nil {
-			return err
-		}
-		return buffer.Flush()
-	}
-	if r.target == "" {
-		return buffered(r.stdout)
-	}
-	if info, err := os.Lstat(r.target); err == nil && !info.Mode().IsRegular() {
-		if behind, err := os.Stat(r.target); err == nil && behind.Mode().Type() == os.ModeDevice {
-			return writeDevice(r.target, size, buffered)
-		}
-		f, err := os.OpenFile(r.target, os.O_WRONLY|os.O_TRUNC, 0)
-		if err != nil {
-			return err
-		}
-		return cmp.Or(buffered(f), f.Close())
-	}
-	f, err := os.CreateTemp(localpath.Beside(r.target, "."), ".meshvault-*.part")
-	if err != nil {
-		return fmt.Errorf("write %s: %w", r.target, err)
-	}
-	defer os.Remove(f.Name())
-	if err := cmp.Or(buffered(f), f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	return os.Rename(f.Name(), r.target)
-}
-
-// writeDevice writes onto a block device that is large enough and not in use, and waits until the bytes are on it.
-func writeDevice(path string, size uint64, write func(io.Writer) error) error {
-	f, err := os.OpenFile(path, os.O_WRONLY|os.O_EXCL, 0) // which Linux refuses for one that is mounted
-	if errors.Is(err, syscall.EBUSY) {
-		return fmt.Errorf("%s is mounted or otherwise in use, so nothing was written", path)
-	} else if err != nil {
-		return err
-	}
-	defer f.Close()
-	if room, err := f.Seek(0, io.SeekEnd); err == nil && room > 0 && uint64(room) < size {
-		return fmt.Errorf("%s holds %d bytes and the file has %d, so nothing was written", path, room, size)
-	}
-	if _, err := f.Seek(0, io.SeekStart); err != nil {
-		return err
-	}
-	return cmp.Or(write(f), f.Sync())
 }

@@ -1,19 +1,13 @@
-# `restore ID:/etc --target / --delete` deletes everything in `/`.
+# `restore ID:/etc --target / --delete` deleted everything in `/`
 
-**Kind** loss
+**Found by** a model that wrote none of the code, testing the host's commands.
 
-**Status** open
+**Showed as** exit 0, in a chroot whose `/` then held only the files of `/etc`.
 
-**Found by** a model that wrote none of the code, testing the host's commands
+**Cause.** Only the snapshot's own root was spared, whatever the target was.
 
-**Promise** `--delete` deletes nothing directly inside `/`.
+**Fix.** `--delete` of a folder onto the machine's `/` is refused, with the right command.
 
-**Showed as** In a chroot, the command exits 0 and has removed /home, /bin and /etc. `/` then holds the files of /etc. Without `:/etc` the same command deletes nothing in `/`.
+**Test.** `TestAsAnAdministratorWould/overwriting`.
 
-**Cause** `prune` in `internal/host/restore/prune.go` spares the snapshot's root, and does not look at what the target is.
-
-**Right result** Delete nothing directly inside a target that is `/`, or refuse the command.
-
-**How to avoid it** Give the folder's own path as the target, and run `--dry-run` first.
-
-**Test** `test/known/host/delete-empties-the-root-folder.sh`
+**Cost.** None.

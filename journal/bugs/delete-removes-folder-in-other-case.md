@@ -1,19 +1,13 @@
-# Where names ignore case, `restore --delete` removes files that the backup had excluded.
+# Where names ignore case, `restore --delete` removed files that the backup had excluded
 
-**Kind** loss
+**Found by** a model that wrote none of the code, testing the host's commands.
 
-**Status** open
+**Showed as** a folder that was removed with its excluded files on exFAT, after a rename from `Photos` to `photos`.
 
-**Found by** a model that wrote none of the code, testing the host's commands
+**Cause.** The folder was opened under the snapshot's spelling, and only that spelling was spared.
 
-**Promise** `--delete` deletes nothing inside a folder that had something excluded.
+**Fix.** If a name that must stay is found and not listed, nothing is deleted beside it, and a warning says so. Comparing inodes was not relied on, since a FUSE file system may number each spelling anew.
 
-**Showed as** On exFAT, `Photos` is backed up without `*.raw` and later renamed to `photos`. `restore --delete` removes the folder with the raw files, and then fails to restore the others, with exit 1.
+**Test.** `TestAsAnAdministratorWould/overwriting`.
 
-**Cause** `prune` in `internal/host/restore/prune.go` opens the folder under the snapshot's spelling, but spares only that spelling. The listed name then counts as extraneous, and is removed with all in it.
-
-**Right result** Spare an entry that is the same file as one that the snapshot has.
-
-**How to avoid it** Run `--delete --dry-run` first on such file systems.
-
-**Test** `test/known/host/delete-removes-folder-in-other-case.sh`
+**Cost.** None.

@@ -51,10 +51,10 @@ func (r *restorer) prune(ctx context.Context) error {
 			stack = append(stack, r.findExtraneous(top, ev))
 			return err
 		case ev.Kind == manifest.Enter && ev.Entry.Type == manifest.Dir:
-			stack[last].extraneous.spare(ev.Entry.Name)
+			r.keep(&stack[last], ev.Path)
 			stack = append(stack, r.findExtraneous(r.enterPruned(stack[last], ev), ev))
 		case ev.Kind == manifest.Enter:
-			r.account(stack[last], ev)
+			r.account(&stack[last], ev)
 		case ev.Kind == manifest.Fault:
 			stack[last].extraneous = nil
 		case ev.Kind == manifest.Leave && ev.Entry.Type == manifest.Dir:
@@ -126,7 +126,7 @@ func (r *restorer) failedToLook(path *manifest.Path, err error) {
 }
 
 // account spares the names of an entry that is no folder, unless a folder is in its way.
-func (r *restorer) account(s prunedFolder, ev manifest.Event) {
+func (r *restorer) account(s *prunedFolder, ev manifest.Event) {
 	if s.extraneous.none() {
 		return
 	}
@@ -137,6 +137,19 @@ func (r *restorer) account(s prunedFolder, ev manifest.Event) {
 		if err != nil || info.Type != manifest.Dir || e.Omitted != "" || r.keeps(e, info) {
 			s.extraneous.spare(e.Name)
 		}
+	} else if r.Overwrite == Never || r.Overwrite == IfNewer || e.Omitted != "" {
+		r.keep(s, ev.Path) // Any other file may go under its old spelling, since it is restored afterwards.
+	}
+}
+
+// keep spares a name. If the folder finds it and does not list it, as where case is
+// ignored, any of the listed names may be that one, so all are spared.
+func (r *restorer) keep(s *prunedFolder, path *manifest.Path) {
+	if _, listed := s.extraneous.find(path.Name()); listed || s.extraneous.none() {
+		s.extraneous.spare(path.Name())
+	} else if info, err := s.dir.Lstat(path.Name()); err == nil {
+		s.extraneous = nil
+		r.report(path, info.Type, Noted, errors.New("the target spells this name differently, so --delete leaves the folder around it alone"))
 	}
 }
 

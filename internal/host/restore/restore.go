@@ -154,6 +154,8 @@ func (r *restorer) openTarget() (*folder, error) {
 		err = os.MkdirAll(r.Target, 0o777) //nolint:gosec // as mkdir would, under the umask
 	case err == nil && !info.IsDir():
 		err = fmt.Errorf("%s is not a folder", r.Target)
+	case err == nil && r.Delete && r.Path != "/" && r.Entry.Type == manifest.Dir && isRoot(info):
+		err = fmt.Errorf("--delete would leave nothing in / but the contents of %[1]s; to restore that folder in place, give %[1]s as the target", r.Path)
 	}
 	if err == nil {
 		top.dir, err = dirfs.Open(r.Target)
@@ -178,6 +180,11 @@ func (r *restorer) openTarget() (*folder, error) {
 		top.relock = r.unlock(top.dir.Self())
 	}
 	return top, nil
+}
+
+func isRoot(folder fs.FileInfo) bool {
+	root, err := os.Stat("/")
+	return err == nil && os.SameFile(root, folder)
 }
 
 // local returns where a snapshot path lies on this machine.

@@ -25,4 +25,6 @@ exits 1 "nothing was written" dump latest "$here/dev/disk" --target "$spare"
 truncate -s 320M small
 losetup -c "$spare"
 dump latest "$here/dev/disk" --target "$spare"
+exits 1 "nothing was written" dump latest --target "$spare"
+dump latest "$here/dev/disk" | cmp - "$spare"
 dump latest "$here/dev/disk" | cmp - small

@@ -1,0 +1,127 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/meshvault/meshvault/internal/host/acl"
+	"github.com/meshvault/meshvault/internal/host/localpath"
+	"github.com/meshvault/meshvault/internal/host/restore/dirfs"
+)
+
+// output gives write its destination, for at least size bytes. A plain file, also one behind a
+// symlink, is replaced only once the new one is whole. A device or a pipe is written in place.
+func (r *dumpRun) output(size uint64, write func(io.Writer) error) error {
+	buffered := func(w io.Writer) error {
+		buffer := bufio.NewWriterSize(w, 64<<10)
+		if err := write(buffer); err != nil {
+			return err
+		}
+		return buffer.Flush()
+	}
+	if r.target == "" {
+		return buffered(r.stdout)
+	}
+	old, err := os.Stat(r.target)
+	switch {
+	case err != nil:
+		if _, linkErr := os.Lstat(r.target); linkErr == nil {
+			return err
+		}
+		return replaceFile(r.target, buffered)
+	case isBlockDevice(r.target):
+		return writeDevice(r.target, size, buffered)
+	case r.isStdout(old):
+		return buffered(r.stdout)
+	case old.Mode().IsRegular():
+		behind, err := filepath.EvalSymlinks(r.target)
+		if err != nil {
+			return err
+		}
+		return replaceFile(behind, buffered)
+	}
+	f, err := os.OpenFile(r.target, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(buffered(f), f.Close())
+}
+
+func (r *dumpRun) isStdout(file fs.FileInfo) bool {
+	out, ok := r.stdout.(*os.File)
+	if !ok {
+		return false
+	}
+	info, err := out.Stat()
+	return err == nil && os.SameFile(info, file)
+}
+
+func isBlockDevice(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.Mode().Type() == os.ModeDevice
+}
+
+// replaceFile writes a file under another name, and gives it its own once it is whole.
+func replaceFile(path string, write func(io.Writer) error) error {
+	folder := localpath.Beside(path, ".")
+	f, err := os.CreateTemp(folder, ".meshvault-*.part")
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	defer os.Remove(f.Name())
+	if err = write(f); err == nil {
+		keepAccess(folder, filepath.Base(path), f)
+	}
+	if err := cmp.Or(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	return os.Rename(f.Name(), path)
+}
+
+// keepAccess gives f the owner, ACL and mode of the file that it replaces. It stops at the first that it can't, and f then stays private.
+func keepAccess(folder, name string, f *os.File) {
+	dir, err := dirfs.Open(folder)
+	if err != nil {
+		return
+	}
+	defer dir.Close()
+	old, err := dir.Lstat(name)
+	if err != nil || dir.Opened(f).Chown(int(old.UID), int(old.GID)) != nil {
+		return
+	}
+	xattrs, err := dir.Named(name).Xattrs()
+	_ = dir.Opened(f).RemoveXattr(acl.Access) // It has one only if the folder has passed one on.
+	for _, x := range xattrs {
+		if x.Name == acl.Access && err == nil {
+			err = dir.Opened(f).SetXattr(x)
+		}
+	}
+	if err == nil {
+		_ = dir.Opened(f).Chmod(old.Mode & 0o777)
+	}
+}
+
+// writeDevice writes onto a block device that is large enough and not in use, and waits until the bytes are on it.
+func writeDevice(path string, size uint64, write func(io.Writer) error) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_EXCL, 0) // which Linux refuses for one that is mounted
+	if errors.Is(err, syscall.EBUSY) {
+		return fmt.Errorf("%s is mounted or otherwise in use, so nothing was written", path)
+	} else if err != nil {
+		return err
+	}
+	defer f.Close()
+	if room, err := f.Seek(0, io.SeekEnd); err == nil && room > 0 && uint64(room) < size {
+		return fmt.Errorf("%s holds %d bytes and the file has %d, so nothing was written", path, room, size)
+	}
+	if _, err := f.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
+	return cmp.Or(write(f), f.Sync())
+}
