@@ -56,6 +56,8 @@ type BeginRequest struct {
 	// OnePass says that the host can't read its source again, so it would rather
 	// send everything than build on a base that may be damaged.
 	OnePass bool
+	// Afresh says that the commit will have no receipts from an earlier try.
+	Afresh bool
 	// Time is that of the commit, so that a refusal comes before the work.
 	Time time.Time
 }

@@ -58,7 +58,7 @@ func (f *front) upload(ctx context.Context, req *api.UploadRequest) (*api.Upload
 		return nil, err
 	}
 	began := time.Now()
-	lacking, err := f.Store.Lacking(ctx, blocks)
+	lacking, err := f.Store.LackingFor(ctx, req.Key, blocks)
 	if err != nil {
 		return nil, err
 	}

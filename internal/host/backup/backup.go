@@ -134,6 +134,7 @@ func (b *Backup) attempt(ctx context.Context, site *client.Site, last *cache.Sta
 	commit.Key = cmp.Or(b.committing, commit.Key)
 	begun, err := client.Call(ctx, site, api.Begin, &api.BeginRequest{
 		Host: b.Host, Dataset: b.Dataset, Key: commit.Key, Prefer: last.Snapshot, Job: commit.Job, OnePass: b.sources.streams, Time: b.Time,
+		Afresh: !b.resumes(),
 	})
 	if err != nil {
 		return nil, nil, err
@@ -221,6 +222,14 @@ func (b *Backup) newPass(ctx context.Context, site *client.Site, begun *api.Begi
 		b.Progress.Store(p.counts)
 	}
 	return p
+}
+
+// resumes reports whether a pass would inherit any uploads.
+func (b *Backup) resumes() bool {
+	for range b.Cache.Receipts() {
+		return !b.sources.streams
+	}
+	return false
 }
 
 // inherit resumes from the uploads of earlier passes and runs, and reports

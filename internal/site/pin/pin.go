@@ -1,10 +1,10 @@
 // Package pin keeps collection away from work in progress. A pin is a lease in
 // the site's replicated state, taken by a backup, a restore or a transfer.
 //
-// While a pin lasts, no pack that was condemned after its start is dropped, and
-// the site does not release its snapshot. Safety never rests on a pin, because
-// the gate checks every listing afresh. Losing one, to a timeout or a wrong
-// clock, can only make its holder send data again.
+// While a pin lasts, no pack that was condemned after its start is dropped, unless
+// its holder is known not to rely on it, and the site does not release its snapshot.
+// Safety never rests on a pin, because the gate checks every listing afresh. Losing
+// one, to a timeout or a wrong clock, can only make its holder send data again.
 package pin
 
 import (
@@ -36,6 +36,9 @@ type Pin struct {
 	Snapshot record.ID
 	// Since is where the pin began. A renewal moves Renewed, and Since only if it asks to.
 	Since, Renewed consensus.Position
+	// Nodes is set for a backup that relies only on its base and its own uploads. It is how many nodes the site had
+	// at its start. As long as those can say which packs it relies on, it keeps no others.
+	Nodes int `cbor:",omitempty"`
 }
 
 func pinKey(key record.Key) []byte { return slices.Concat([]byte(byKey), key[:]) }
@@ -47,10 +50,21 @@ func Set(tx kv.Tx, at consensus.Position, key record.Key, snapshot record.ID) {
 	renew(tx, at, &Pin{Key: key, Snapshot: snapshot})
 }
 
+// SetAccounted is Set for a pin that has Nodes, unless it is open already.
+func SetAccounted(tx kv.Tx, at consensus.Position, key record.Key, snapshot record.ID) {
+	renew(tx, at, &Pin{Key: key, Snapshot: snapshot, Nodes: len(consensus.MembersOf(tx))})
+}
+
+// IsOpen reports whether the pin is open.
+func IsOpen(r kv.Reader, key record.Key) bool {
+	_, open := r.Get(pinKey(key))
+	return open
+}
+
 func renew(tx kv.Tx, at consensus.Position, asked *Pin) {
 	p, open := kv.Load[Pin](tx, pinKey(asked.Key))
 	if !open {
-		p = Pin{Key: asked.Key, Since: at}
+		p = Pin{Key: asked.Key, Since: at, Nodes: asked.Nodes}
 	}
 	if !asked.Snapshot.IsZero() {
 		tx.Delete(p.snapshotKey())

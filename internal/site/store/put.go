@@ -13,12 +13,15 @@ const spareShare = 16
 // Lacking returns blocks with the chunks that the site does not hold durably, each once. It may
 // keep one that the site has just stored, and a few small ones among those that it lacks.
 func (s *Store) Lacking(ctx context.Context, blocks []block.Block) ([]block.Block, error) {
-	names := block.Names(blocks)
-	presence, err := s.Have(ctx, names, 0)
+	presence, err := s.Have(ctx, block.Names(blocks), 0)
 	if err != nil {
 		return nil, err
 	}
-	seen, keep := make(map[chunk.Name]bool, len(names)), make([]bool, 0, len(names))
+	return lacking(blocks, presence), nil
+}
+
+func lacking(blocks []block.Block, presence []Presence) []block.Block {
+	seen, keep := make(map[chunk.Name]bool, len(presence)), make([]bool, 0, len(presence))
 	for _, b := range blocks {
 		first, spare := len(keep), 0
 		for _, c := range b.Chunks {
@@ -35,5 +38,5 @@ func (s *Store) Lacking(ctx context.Context, blocks []block.Block) ([]block.Bloc
 			}
 		}
 	}
-	return block.Keep(blocks, func(i int) bool { return keep[i] }), nil
+	return block.Keep(blocks, func(i int) bool { return keep[i] })
 }

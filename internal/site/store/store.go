@@ -65,10 +65,11 @@ type Store struct {
 	// Scheduler is shared by all that computes on the store's chunks.
 	*cpu.Scheduler
 
-	writer writer
-	nodes  nodeCache
-	places places
-	shapes atomic.Pointer[shapeList]
+	writer   writer
+	nodes    nodeCache
+	places   places
+	shapes   atomic.Pointer[shapeList]
+	reliance reliance
 	// Patient reviews wait for every node.
 	quickReviews, patientReviews reviews
 	// busy is when a caller last wrote or read, in Unix nanoseconds.
@@ -134,6 +135,7 @@ func Open(cfg Config) (*Store, error) {
 		OrphanAge: cmp.Or(cfg.OrphanAge, 30*time.Second), Log: cfg.Log,
 	})
 	s.life, s.end = context.WithCancel(context.Background())
+	askReliance.Handle(cfg.Mux, s.reportReliance)
 	opened.Store(true)
 	return s, nil
 }

@@ -73,13 +73,14 @@ func (u *run) collect(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	sentence := condemned
+	sentence, relied := condemned, map[packtable.Number]bool(nil)
 	if !u.refusesData(ctx) { // On a full site the pins' holders are themselves waiting for room.
 		u.enter(ctx, stepAwait)
-		sentence = u.awaitPins(ctx, condemned)
+		u.awaitPins(ctx, condemned)
+		sentence, relied = u.passPins(ctx, condemned)
 	}
 	chosen = slices.DeleteFunc(chosen, func(w weight) bool {
-		pinned := sentence < condemned && (w.Condemned == 0 || w.Condemned > sentence)
+		pinned := relied[w.Pack] || sentence < condemned && (w.Condemned == 0 || w.Condemned > sentence)
 		if pinned {
 			u.deferred, u.more = u.deferred+w.garbage(), true
 		}
@@ -163,13 +164,25 @@ func oldestPin(r kv.Reader, limit consensus.Position) consensus.Position {
 	return limit
 }
 
-// awaitPins gives the pins that began before a position a moment to end, and
-// returns oldestPin.
-func (c *Collector) awaitPins(ctx context.Context, before consensus.Position) (oldest consensus.Position) {
+// passPins returns the position up to which the pins let condemned packs go, apart from those that are relied on.
+func (c *Collector) passPins(ctx context.Context, condemned consensus.Position) (sentence consensus.Position, relied map[packtable.Number]bool) {
+	var pins []pin.Pin
+	c.Group.Look(func(r kv.Reader) { pins = pin.All(r) })
+	relied, pins = c.Store.Reliance(ctx, condemned, slices.DeleteFunc(pins, func(p pin.Pin) bool { return p.Since >= condemned }))
+	sentence = condemned
+	for _, p := range pins {
+		sentence = min(sentence, p.Since)
+	}
+	return sentence, relied
+}
+
+// awaitPins gives the pins that began before a position a moment to end.
+func (c *Collector) awaitPins(ctx context.Context, before consensus.Position) {
+	var oldest consensus.Position
 	for deadline := time.Now().Add(c.Timing.Patience); ; {
 		c.Group.Look(func(r kv.Reader) { oldest = oldestPin(r, before) })
 		if oldest == before || time.Now().After(deadline) || !wait.Sleep(ctx, tick/10) {
-			return oldest
+			return
 		}
 	}
 }

@@ -29,6 +29,8 @@ type Opening struct {
 	Prefer record.ID
 	// Overtake is the time, if the host's last snapshot is one of which this site has not heard. See catalog.Overtake.
 	Overtake time.Time `cbor:",omitzero"`
+	// Afresh says that the backup brings no receipts from an earlier try.
+	Afresh bool `cbor:",omitempty"`
 }
 
 // Opened names a backup's pinned base, which may be zero, and its parents.
@@ -77,7 +79,11 @@ func (u Rules) begin() consensus.Command[Opening, Opened] {
 		if e, _ := u.Catalog.Lookup(tx, o.Prefer); e.Listed && !e.Expired && e.Snapshot.Host == o.Host && e.Snapshot.Dataset == o.Dataset {
 			opened.Base = o.Prefer
 		}
-		pin.Set(tx, at, o.Key, opened.Base)
+		if o.Afresh {
+			pin.SetAccounted(tx, at, o.Key, opened.Base)
+		} else {
+			pin.Set(tx, at, o.Key, opened.Base)
+		}
 		return &opened, nil
 	}}
 }
