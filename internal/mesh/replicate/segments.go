@@ -40,6 +40,7 @@ func (d *director) startFetch(f schedule.Fetch) {
 	} else if f.From.Node == "" && !f.Offered {
 		order.Snapshot = new(t.ID)
 	}
+	d.effort.noteWork(time.Now()) // The work may have come since the last tick.
 	order.Effort = d.effort.level
 	order.From.Ticket, order.From.PushRate = ticket(f.Ticket), d.pushRate(f.From.Site)
 	lookUp := d.joinLookup(f, order)
