@@ -293,6 +293,8 @@ type Loss struct {
 	Lost   uint32
 	// Keep has the pack's remains kept. Only the first release's entries lack it when chunks are lost.
 	Keep bool
+	// SalvagedAfter, if set, says that what was salvaged is in packs with higher numbers.
+	SalvagedAfter Number `cbor:",omitempty"`
 }
 
 func (e *edit) declare(req *Loss) (*rpc.Empty, error) {
@@ -310,7 +312,7 @@ func (e *edit) declare(req *Loss) (*rpc.Empty, error) {
 		e.discardAll(p)
 	}
 	e.Disturbed = e.at
-	tracked := e.disinherit(p.Number)
+	tracked := e.disinherit(req)
 	if req.Lost > 0 {
 		e.Unaudited++
 		kv.Store(e.tx, key(kindDamage, p.Number), Damage{Pack: p.ID, At: e.at, Lost: req.Lost, Tracked: tracked})

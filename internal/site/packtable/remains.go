@@ -52,6 +52,7 @@ func (e *edit) abandon(ids *[]pack.ID) (*rpc.Empty, error) {
 			e.discardAll(p)
 		}
 	}
+	e.loseTraces()
 	return &rpc.Empty{}, nil
 }
 

@@ -107,28 +107,72 @@ func (e *edit) takeUsers(n Number) (users []Host) {
 }
 
 // moveUsers hands the users of a pack that is being dropped on to its replacements.
-func (e *edit) moveUsers(n Number, replacements []Number) {
-	users := e.takeUsers(n)
-	if len(users)*len(replacements) > mostInherited {
+func (e *edit) moveUsers(n Number, replacements []Number) { e.bequeath(e.takeUsers(n), replacements) }
+
+func (e *edit) bequeath(users []Host, heirs []Number) {
+	if len(users)*len(heirs) > mostInherited {
 		users = []Host{everyHost}
 	}
 	for _, host := range users {
-		RecordUse(e.tx, &Use{Host: host, Packs: replacements})
+		RecordUse(e.tx, &Use{Host: host, Packs: heirs})
 	}
 }
 
 // disinherit is for a pack that is lost. Nobody knows where else its users' chunks
 // are. It reports whether it could name those users.
-func (e *edit) disinherit(n Number) (tracked bool) {
-	users := e.takeUsers(n)
+func (e *edit) disinherit(loss *Loss) (tracked bool) {
+	users := e.takeUsers(loss.Number)
 	if slices.Contains(users, everyHost) {
 		if Tracking(e.tx) {
 			StartTracking(e.tx, true)
 		}
 		return false
 	}
+	if loss.SalvagedAfter != 0 {
+		var heirs []Number
+		for p := range After(e.tx, loss.SalvagedAfter) {
+			heirs = append(heirs, p.Number)
+		}
+		e.bequeath(users, heirs)
+	}
 	for _, host := range users {
-		RecordUse(e.tx, &Use{Host: host, Anywhere: true})
+		if loss.SalvagedAfter != 0 && Traceable(e.tx, host) {
+			e.tx.Set(key(kindUser, everyPack, host), traceable)
+		} else {
+			RecordUse(e.tx, &Use{Host: host, Anywhere: true})
+		}
 	}
 	return true
+}
+
+// traceable marks a host that UsesAny only because packs were lost whose remains are all still kept.
+var traceable = []byte{1}
+
+// Traceable reports whether each chunk that a host's snapshots had when they were listed is still in
+// a pack for which MayHoldChunksOf holds, or else in the remains of a pack. That outlasts their listing.
+func Traceable(r kv.Reader, host Host) bool {
+	value, anywhere := r.Get(key(kindUser, everyPack, host))
+	untracked, _ := kv.Load[Number](r, key(kindUntracked)) // Nobody knows whose chunks such packs have lost.
+	return untracked == 0 && (!anywhere || len(value) > 0)
+}
+
+// loseTraces is for when remains are abandoned. Their chunks may then be in any pack.
+func (e *edit) loseTraces() {
+	for k, value := range kv.Prefix(e.tx, key(kindUser, everyPack)) {
+		if len(value) > 0 {
+			e.tx.Set(k, nil)
+		}
+	}
+}
+
+// MayHoldChunksOf is Uses for Traceable hosts. It includes a pack that has no users,
+// which may hold what was fetched to mend a snapshot.
+func MayHoldChunksOf(r kv.Reader, hosts map[Host]bool, n Number) bool {
+	used := false
+	for k := range kv.Prefix(r, key(kindUser, n)) {
+		if used = true; hosts[lastNumber(k)] {
+			return true
+		}
+	}
+	return !used || usedByAll(r, n)
 }

@@ -38,7 +38,7 @@ func (s *Store) Salvage(ctx context.Context, p *packtable.Pack, remains []byte) 
 		}
 	}
 
-	loss := packtable.Loss{Number: p.Number, Layout: p.Layout, Lost: p.Chunks}
+	loss := packtable.Loss{Number: p.Number, Layout: p.Layout, Lost: p.Chunks, SalvagedAfter: s.Summary().Last}
 	w := rewriter{store: s}
 	for frames := range slices.Chunk(slices.Collect(s.Stripes.Cipher(p.ID).Salvage(remains)), applyBatch) {
 		blocks, err := s.revive(frames, func(bases []chunk.Name) ([]*patch.Chunk, error) { return s.basesIn(ctx, p.Dependencies, bases) })

@@ -10,6 +10,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/clock"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -222,8 +223,11 @@ func (u *run) describe(report *api.Collection, held []api.Holdback) {
 	}
 	report.WaitingFor = slices.AppendSeq([]string{}, maps.Keys(sites))
 	slices.Sort(report.WaitingFor)
+	remedy := "it is damaged and no site has it whole: back up its files again, or forget it"
+	if ids := slices.SortedFunc(maps.Keys(u.shielded), record.ID.Compare); len(ids) > 0 {
+		report.Problem = fmt.Sprintf("no data of its host can be freed until the manifest of snapshot %s is here (%d are missing); %s", ids[0].Short(), len(ids), remedy)
+	}
 	if len(u.blocked) > 0 {
-		remedy := "it is damaged and no site has it whole: back up its files again, or forget it"
 		if len(u.holders) > 0 {
 			remedy = fmt.Sprintf("restore contact with %v, or retire a site that is gone for good", slices.Sorted(maps.Keys(u.holders)))
 		}

@@ -20,6 +20,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
@@ -44,6 +45,8 @@ type marker struct {
 	asked map[record.ID]bool
 	// blocked are the snapshots whose chunks must be kept, and can't be told.
 	blocked []record.ID
+	// shielded are those of which at least the packs can be told, with their hosts.
+	shielded map[record.ID]packtable.Host
 	// holders are the sites that have their manifests.
 	holders map[string]bool
 	// behind says that they are so many that they were not asked for.
@@ -51,7 +54,7 @@ type marker struct {
 }
 
 func newMarker(k *coordinator, w *stopwatch) *marker {
-	return &marker{coordinator: k, stopwatch: w, progress: newProgress(), asked: map[record.ID]bool{}, holders: map[string]bool{}}
+	return &marker{coordinator: k, stopwatch: w, progress: newProgress(), asked: map[record.ID]bool{}, holders: map[string]bool{}, shielded: map[record.ID]packtable.Host{}}
 }
 
 // resumeMarks goes on with the marks of an unfinished collection, or else begins anew.
@@ -147,7 +150,7 @@ func (m *marker) markCohort(ctx context.Context, c *cohort) error {
 			if e.Listed {
 				root.Listed = true
 				arrived = append(arrived, root)
-			} else if known && needsManifest(r, e) {
+			} else if known && needsManifest(r, e) && !m.shield(r, e) {
 				m.block(e)
 			}
 		}

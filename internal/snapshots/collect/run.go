@@ -94,6 +94,7 @@ func (u *run) collect(ctx context.Context) error {
 	if err := u.mark(ctx, func(kv.Reader, consensus.Position) {}); err != nil || len(u.blocked) > 0 {
 		return err
 	}
+	chosen, _ = u.partShielded(chosen)
 	return u.sweep(ctx, chosen, sentence)
 }
 
@@ -120,6 +121,8 @@ func (u *run) choose(ctx context.Context, last packtable.Number) ([]weight, erro
 	chosen, pardoned := l.choose()
 	u.more = u.more || l.cramped || l.overflowed && len(chosen) == mostCandidates
 	u.Group.Look(func(r kv.Reader) { chosen = withDependents(r, chosen) })
+	chosen, shielded := u.partShielded(chosen)
+	pardoned = append(pardoned, slices.DeleteFunc(shielded, func(w weight) bool { return w.Condemned == 0 })...)
 	if err := u.Store.Pardon(ctx, numbersOf(pardoned), u.Group.Applied()); err != nil {
 		return nil, err
 	}
