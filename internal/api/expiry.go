@@ -12,9 +12,9 @@ import (
 var (
 	Identify = rpc.Method[IdentifyRequest, IDs]{Path: "/v1/expiry/identify", Allow: rpc.Operators}
 	Forget   = rpc.Method[IDs, rpc.Empty]{Path: "/v1/expiry/forget", Allow: rpc.Admins}
-	Undelete = rpc.Method[IDs, rpc.Empty]{Path: "/v1/expiry/undelete", Allow: rpc.Admins}
-	Hold     = rpc.Method[IDs, rpc.Empty]{Path: "/v1/expiry/hold", Allow: rpc.Admins}
-	Unhold   = rpc.Method[IDs, rpc.Empty]{Path: "/v1/expiry/unhold", Allow: rpc.Admins}
+	Undelete = rpc.Method[IDs, Kept]{Path: "/v1/expiry/undelete", Allow: rpc.Admins}
+	Hold     = rpc.Method[IDs, Kept]{Path: "/v1/expiry/hold", Allow: rpc.Admins}
+	Unhold   = rpc.Method[IDs, Unheld]{Path: "/v1/expiry/unhold", Allow: rpc.Admins}
 	Trash    = rpc.Method[SnapshotsRequest, TrashResponse]{Path: "/v1/expiry/trash", Allow: rpc.Operators, MaxBytes: smallMessage}
 )
 
@@ -45,7 +45,20 @@ const MaxIDs = 10_000
 // IDs names snapshots.
 type IDs struct {
 	IDs []record.ID `json:"ids"`
+	// Lives, unless empty, are their commits, undeletes and holds as Identify found them. Forget and Unhold are refused if there is a later one.
+	Lives []record.Dot `json:"-" cbor:"Lives,omitempty"`
 }
+
+// Kept says how far an undelete or a hold, which has taken effect at the site, can be relied on.
+type Kept struct {
+	// Alone says that no other site is known to have heard of it.
+	Alone bool
+	// Lost are the snapshots that came out of the trash, and that no member has the whole of.
+	Lost []record.ID
+}
+
+// Unheld names the snapshots on which the site knew of no hold.
+type Unheld struct{ NotHeld []record.ID }
 
 // IdentifyRequest holds IDs or unique prefixes of snapshots in any state:
 // listed, still on their way, or in the trash.

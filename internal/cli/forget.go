@@ -10,6 +10,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/cli/ui"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/text"
 )
@@ -31,7 +32,11 @@ snapshots by age, see "meshvault policy".`,
 		if *dryRun {
 			return previewForget(cmd.Context(), a, pick, args)
 		}
-		return pick.change(cmd.Context(), a, args, api.Forget, "Put %s in the trash")
+		changed, _, err := change(cmd.Context(), a, pick, args, api.Forget)
+		if err != nil {
+			return err
+		}
+		return a.changed(changed, "Put %s in the trash.")
 	}
 	return cmd
 }
@@ -77,20 +82,38 @@ func addPickFlags(cmd *cobra.Command) *picker {
 }
 
 // change finds the snapshots and then applies a method to their IDs, at the first site that knows of them.
-func (p *picker) change(ctx context.Context, a *app, specs []string, method rpc.Method[api.IDs, rpc.Empty], done string) error {
-	var found *api.IDs
-	err := p.withIDs(ctx, a, specs, func(site *client.Site, ids *api.IDs) (err error) {
-		found = ids
-		_, err = client.Call(ctx, site, method, ids)
-		return err
+func change[Resp any](ctx context.Context, a *app, p *picker, specs []string, method rpc.Method[api.IDs, Resp]) (ids []record.ID, resp *Resp, err error) {
+	err = p.withIDs(ctx, a, specs, func(site *client.Site, found *api.IDs) error {
+		// An undelete or hold may come between the two steps. Only a command that is still running may overrule that.
+		for ids = found.IDs; ; {
+			var err error
+			if resp, err = client.Call(ctx, site, method, found); rpc.CodeOf(err) != rpc.Conflict {
+				return err
+			}
+			again := &api.IdentifyRequest{}
+			for _, id := range ids {
+				again.Prefixes = append(again.Prefixes, id.String())
+			}
+			now, unknown := client.Call(ctx, site, api.Identify, again)
+			if unknown != nil || slices.Equal(now.Lives, found.Lives) {
+				return err
+			}
+			found = now
+		}
 	})
-	if err != nil {
-		return err
+	return ids, resp, err
+}
+
+// changed says what has been done to some snapshots.
+func (a *app) changed(ids []record.ID, done string) error {
+	return a.result(api.IDs{IDs: ids}, done, nameSnapshots(ids))
+}
+
+func nameSnapshots(ids []record.ID) string {
+	if len(ids) == 1 {
+		return "snapshot " + ids[0].Short()
 	}
-	if len(found.IDs) == 1 {
-		return a.result(found, done+".", "snapshot "+found.IDs[0].Short())
-	}
-	return a.result(found, done+".", text.Count(len(found.IDs), "snapshot"))
+	return text.Count(len(ids), "snapshot")
 }
 
 // withIDs calls do at the first site that knows of the snapshots. It decides

@@ -1,10 +1,18 @@
 package cli
 
 import (
+	"context"
+	"errors"
+	"fmt"
+
 	"github.com/spf13/cobra"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/rpc"
 )
+
+const aloneHelp = `The exit code is 4 if no other site has heard of it within some seconds. It is in force all
+the same, but would be lost with this site: repeat it at another.`
 
 func undeleteCommand(a *app) *cobra.Command {
 	return &cobra.Command{
@@ -14,10 +22,29 @@ func undeleteCommand(a *app) *cobra.Command {
 not run out, also while it is cut off, and wins at every site.
 
 Retention policies leave the snapshots alone for 7 days. "meshvault hold" keeps
-them for longer.`,
+them for longer.
+
+` + aloneHelp,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return new(picker).change(cmd.Context(), a, args, api.Undelete, "Undeleted %s")
+			return keep(cmd.Context(), a, new(picker), args, api.Undelete, "Undeleted %s.")
 		},
 	}
+}
+
+// keep undeletes or holds, and succeeds only if that can be relied on.
+func keep(ctx context.Context, a *app, pick *picker, specs []string, method rpc.Method[api.IDs, api.Kept], done string) error {
+	ids, kept, err := change(ctx, a, pick, specs, method)
+	if err == nil {
+		err = a.changed(ids, done)
+	}
+	switch {
+	case err != nil:
+		return err
+	case len(kept.Lost) > 0:
+		return fmt.Errorf("no site is known to have the whole of %s, so it can't be restored; see `meshvault site lost`", nameSnapshots(kept.Lost))
+	case kept.Alone:
+		return withExit(exitWaitRanOut, errors.New("no other site has heard of that yet, and it is lost if this one is rolled back or retired first; repeat it at another site"))
+	}
+	return nil
 }

@@ -167,7 +167,7 @@ type Snapshot struct {
 // OK reports whether the request did its work. A backup that ran out of time
 // waiting for other sites is saved all the same.
 func (e *Event) OK() bool {
-	return e.Exit == 0 || e.Kind == Backup && e.Exit == ExitWaitRanOut
+	return e.Exit == 0 || e.Exit == ExitWaitRanOut
 }
 
 func (e *Event) overlaps(o *Event) bool { return e.Start <= o.End && o.Start <= e.End }

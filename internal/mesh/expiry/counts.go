@@ -76,3 +76,8 @@ func (e *Expiry) Shortfall(r kv.Reader) Shortfall {
 	counts.Lost = min(counts.Lost, pending)
 	return counts
 }
+
+// Refetched counts the snapshots in the trash that the site has lost, and has yet to fetch again.
+func (e *Expiry) Refetched(r kv.Reader) int {
+	return e.refetched.get(e.config.Catalog.Counts(r).Trashed, func() int { return len(slices.Collect(e.config.Catalog.LostFromTrash(r))) })
+}

@@ -7,6 +7,7 @@ package expiry
 import (
 	"cmp"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
@@ -36,6 +37,9 @@ type Expiry struct {
 	commands  commands
 	holdbacks recount[[]api.Holdback]
 	shortfall recount[Shortfall]
+	refetched recount[int]
+	// examined is the time.Duration from which expiries have yet to be searched for orphans.
+	examined atomic.Int64
 }
 
 // New serves operators on config.Mux. Run does the leader's work.
@@ -85,11 +89,19 @@ func newCommands(c *catalog.Catalog) commands {
 	byID := func(kind string, apply func(kv.Tx, ...record.ID) error) consensus.Command[api.IDs, rpc.Empty] {
 		return consensus.Change(kind, func(tx kv.Tx, req *api.IDs) error { return apply(tx, req.IDs...) })
 	}
+	unlessOvertaken := func(kind string, apply func(kv.Tx, ...record.ID) error) consensus.Command[api.IDs, rpc.Empty] {
+		return consensus.Change(kind, func(tx kv.Tx, req *api.IDs) error {
+			if err := c.CheckLives(tx, req.IDs, req.Lives); err != nil && len(req.Lives) > 0 {
+				return err
+			}
+			return apply(tx, req.IDs...)
+		})
+	}
 	return commands{
-		forget:   byID("catalog.forget", c.Forget),
+		forget:   unlessOvertaken("catalog.forget", c.Forget),
 		undelete: byID("catalog.undelete", c.Undelete),
 		hold:     byID("catalog.hold", c.Hold),
-		unhold:   byID("catalog.unhold", c.Unhold),
+		unhold:   unlessOvertaken("catalog.unhold", c.Unhold),
 		tick: consensus.Change("catalog.tick", func(tx kv.Tx, now *time.Duration) error {
 			c.Tick(tx, *now)
 			return nil

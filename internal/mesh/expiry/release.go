@@ -78,16 +78,23 @@ func (e *Expiry) step(ctx context.Context, now time.Duration) (time.Duration, er
 func (e *Expiry) releaseDue(ctx context.Context) (bool, error) {
 	var due []record.Dot
 	var successors []record.Expiry
+	var orphans []record.ID
 	var untidy bool
 	c := e.config.Catalog
 	e.config.Group.Look(func(r kv.Reader) {
 		due, untidy = c.Due(r, e.config.Trash), c.Untidy(r)
+		var next time.Duration
+		orphans, next = c.Orphaned(r, due, time.Duration(e.examined.Load()))
+		e.examined.Store(int64(next))
 		if len(due) == 0 {
 			successors = c.NewSuccessors(r, e.config.Trash)
 		}
 	})
 	var err error
 	switch {
+	case len(orphans) > 0:
+		e.config.Log.Warn("undeleting snapshots that a policy expired while their successors were being forgotten", "snapshots", len(orphans), "first", orphans[0].Short())
+		_, err = e.commands.undelete.Propose(ctx, e.config.Group, &api.IDs{IDs: orphans})
 	case len(due) > 0:
 		_, err = e.commands.release.Propose(ctx, e.config.Group, &releaseRequest{Lives: due, Trash: e.config.Trash})
 	case len(successors) > 0:
@@ -96,7 +103,7 @@ func (e *Expiry) releaseDue(ctx context.Context) (bool, error) {
 	if untidy && err == nil { // Steady expiry must not hold up a checkpoint, or the end of a rebuild.
 		_, err = e.commands.tidy.Propose(ctx, e.config.Group, &rpc.Empty{})
 	}
-	return untidy || len(due)+len(successors) > 0, err
+	return untidy || len(orphans)+len(due)+len(successors) > 0, err
 }
 
 // ReleaseNow fetches the latest from the sites that can be reached, releases

@@ -26,9 +26,9 @@ func (e *Expiry) serveSnapshots() {
 	api.Identify.Handle(mux, e.identify)
 	api.Forget.Handle(mux, e.proposer(e.commands.forget, false))
 	api.PreviewForget.Handle(mux, e.previewForget)
-	api.Undelete.Handle(mux, e.proposer(e.commands.undelete, true))
-	api.Hold.Handle(mux, e.proposer(e.commands.hold, true))
-	api.Unhold.Handle(mux, e.proposer(e.commands.unhold, false))
+	api.Undelete.Handle(mux, e.undelete)
+	api.Hold.Handle(mux, e.hold)
+	api.Unhold.Handle(mux, e.unhold)
 	api.Trash.Handle(mux, e.trash)
 	api.EmptyTrash.Handle(mux, e.emptyTrash)
 }
@@ -80,6 +80,7 @@ func (e *Expiry) identify(ctx context.Context, req *api.IdentifyRequest) (*api.I
 		for i := 0; i < len(req.Prefixes) && err == nil; i++ {
 			found.IDs[i], err = e.identifyOne(r, req.Prefixes[i])
 		}
+		found.Lives = e.config.Catalog.LivesOf(r, found.IDs)
 		return err
 	})
 }

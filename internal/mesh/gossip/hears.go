@@ -21,7 +21,13 @@ func (g *Gossip) StillHeard(ctx context.Context, sites, witnesses []string) ([]s
 	told := make([][]string, len(witnesses))
 	var calls sync.WaitGroup
 	for i, witness := range witnesses {
-		calls.Go(func() { told[i] = newPeer(g, witness).askHears(ctx, sites) })
+		calls.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, hearsTime+2*dialTimeout)
+			defer cancel()
+			if heard, err := Ask(ctx, g, witness, hearsMethod, &sites); err == nil {
+				told[i] = *heard
+			}
+		})
 	}
 	own, err := g.hears(ctx, &sites)
 	calls.Wait()
@@ -30,24 +36,6 @@ func (g *Gossip) StillHeard(ctx context.Context, sites, witnesses []string) ([]s
 	}
 	heard := slices.Concat(*own, slices.Concat(told...))
 	return slices.DeleteFunc(slices.Clone(sites), func(site string) bool { return !slices.Contains(heard, site) }), nil
-}
-
-// askHears returns nothing if the peer can't be asked.
-func (p *peer) askHears(ctx context.Context, sites []string) []string {
-	dialing, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	opened, ok := p.connect(dialing)
-	if !ok {
-		return nil
-	}
-	defer opened.route.close()
-	ctx, cancel = context.WithTimeout(ctx, hearsTime+dialTimeout)
-	defer cancel()
-	heard, err := hearsMethod.Call(ctx, opened.route.client, opened.route.addr, &sites)
-	if err != nil {
-		return nil
-	}
-	return *heard
 }
 
 // hears waits until each of the sites has either answered the leader again, or is out of contact.

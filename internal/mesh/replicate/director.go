@@ -71,6 +71,7 @@ func (r *Replicator) direct(ctx context.Context) {
 	defer r.director.Store(nil)
 	d.flushInherited()
 	d.wg.Go(d.followPending)
+	d.wg.Go(d.followTrash)
 	d.wg.Go(d.followHolders)
 	d.wg.Go(d.followRemains)
 	d.wg.Go(d.keepPinned)

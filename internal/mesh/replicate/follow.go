@@ -16,6 +16,8 @@ const (
 	leastRest, restFactor = 20 * time.Millisecond, 20
 	// longestPark bounds the time between the checks of a snapshot that no site can supply, while chunks arrive.
 	longestPark = 10 * time.Minute
+	// trashRest is the least time between two looks at the trash.
+	trashRest = time.Second
 )
 
 // followPending tells the scheduler of each snapshot that becomes pending.
@@ -26,15 +28,12 @@ func (d *director) followPending() {
 		d.Group.View(func(r kv.Reader, _ consensus.Position) {
 			newest := map[schedule.Dataset]catalog.Entry{}
 			for e := range d.Catalog.Pending(r, seq) {
-				s, dataset := &e.Snapshot, schedule.Dataset{Host: e.Snapshot.Host, Name: e.Snapshot.Dataset}
-				if _, known := newest[dataset]; !known {
-					newest[dataset] = d.newest(r, dataset)
+				s := toFetch(&e)
+				if _, known := newest[s.Dataset]; !known {
+					newest[s.Dataset] = d.newest(r, s.Dataset)
 				}
-				seq = e.Seq
-				pending = append(pending, schedule.Snapshot{
-					ID: e.ID, Backup: s.Key, Root: s.Root, Dataset: dataset, Parents: s.Parents, Order: s.Order, Time: s.Time,
-					Newest: newest[dataset].ID == e.ID, Bytes: int64(min(s.Bytes, 1<<60)),
-				})
+				seq, s.Newest = e.Seq, newest[s.Dataset].ID == e.ID
+				pending = append(pending, s)
 			}
 		})
 		d.followLimits() // A site that was away learns of a cap together with its backlog.
@@ -55,6 +54,42 @@ func (d *director) followPending() {
 	}
 }
 
+func toFetch(e *catalog.Entry) schedule.Snapshot {
+	s := &e.Snapshot
+	return schedule.Snapshot{
+		ID: e.ID, Backup: s.Key, Root: s.Root, Dataset: schedule.Dataset{Host: s.Host, Name: s.Dataset}, Parents: s.Parents,
+		Order: s.Order, Time: s.Time, Bytes: int64(min(s.Bytes, 1<<60)),
+	}
+}
+
+// followTrash has the site fetch again, as history, what it has lost of the snapshots that can still be undeleted.
+func (d *director) followTrash() {
+	for version := uint64(0); ; {
+		changed, began := d.Group.Changed(), time.Now()
+		var lost []schedule.Snapshot
+		d.Group.View(func(r kv.Reader, _ consensus.Position) {
+			if now := d.Catalog.Version(r); now != version || d.Catalog.Replaying(r) {
+				version = now
+				for e := range d.Catalog.LostFromTrash(r) {
+					lost = append(lost, toFetch(&e))
+				}
+			}
+		})
+		if len(lost) > 0 {
+			d.mu.Lock()
+			d.queue.Pending(time.Now(), slices.DeleteFunc(lost, func(s schedule.Snapshot) bool { return d.queue.Has(s.ID) })...)
+			d.mu.Unlock()
+			wait.Wake(d.wake)
+		}
+		wait.Sleep(d.ctx, trashRest+wait.Times(5*restFactor, began, 5*time.Minute))
+		select {
+		case <-d.ctx.Done():
+			return
+		case <-changed:
+		}
+	}
+}
+
 // newest returns the dataset's latest snapshot that is kept.
 func (d *director) newest(r kv.Reader, dataset schedule.Dataset) catalog.Entry {
 	for e := range d.Catalog.Dataset(r, dataset.Host, dataset.Name) {
@@ -66,7 +101,7 @@ func (d *director) newest(r kv.Reader, dataset schedule.Dataset) catalog.Entry {
 }
 
 // wanted reports whether the site should still fetch a snapshot that it has looked up.
-func wanted(e *catalog.Entry) bool { return !e.ID.IsZero() && !e.Listed && !e.Expired }
+func wanted(e *catalog.Entry) bool { return !e.ID.IsZero() && !e.Listed && (!e.Expired || e.Refetched) }
 
 // followHolders tells the scheduler which sites list the snapshots that it is fetching or has
 // parked, whenever the catalog changes or a site comes into reach.

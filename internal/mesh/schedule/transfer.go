@@ -215,6 +215,9 @@ func (s *Scheduler) Pending(now time.Time, snapshots ...Snapshot) {
 	s.enqueue(now, added...)
 }
 
+// Has reports whether a snapshot is pending.
+func (s *Scheduler) Has(id record.ID) bool { return s.byID[id] != nil }
+
 // Hurry puts a pending snapshot before all others.
 func (s *Scheduler) Hurry(id record.ID) {
 	if t := s.byID[id]; t != nil && t.class != urgent {

@@ -56,6 +56,9 @@ func Catalog(group *consensus.Group, cat *catalog.Catalog, links *gossip.Gossip,
 				s.Warn("site %s has the last copy of %s, but not whole; if its disks are away, a rebuild waits until you bring them back or forget the snapshots",
 					site, text.Count(short.Damaged[site], "snapshot"))
 			}
+			if lost := trash.Refetched(r); lost > 0 {
+				s.Problem("%s in the trash must be fetched again from other sites", text.Count(lost, "snapshot"))
+			}
 			s.Holdbacks = trash.Holdbacks(r)
 			describeStanding(s, cat, r, contacts)
 			describePeers(s, contacts, cat, r, short.OnlyAt)

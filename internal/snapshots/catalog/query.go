@@ -30,6 +30,8 @@ type Entry struct {
 	// for good, so that no new work may pin it.
 	Expired, Released bool
 	Held              bool
+	// Refetched means that it can still be undeleted here, that this site had it and lost it, and that another has it.
+	Refetched bool
 	// Head means listed and unexpired, with no descendant that is both.
 	Head bool
 	// Seq is the snapshot's place in Pending, or zero if it is not pending.
@@ -120,6 +122,7 @@ func (v *viewer) entry(s *stored) Entry {
 		Arrived: duration(s.Arrived), Undeleted: duration(s.Undeleted),
 	}
 	e.Sites, e.Holders = v.holders(s)
+	e.Refetched = e.Expired && !e.Listed && !e.Released && s.claim(v.Site).Site != "" && len(e.Sites) > 0
 	if e.Lost() {
 		e.Damaged = v.damaged(s)
 	}

@@ -1,0 +1,62 @@
+package expiry_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/rpc"
+)
+
+func TestAHoldOrUndeleteSaysWhetherASecondSiteHasIt(t *testing.T) {
+	m := start(t, map[string]time.Duration{"c": time.Hour})
+	id := m.snapshot()
+	m.c.Eventually("another site to hear of a hold in time", func() bool { return !ask(m, m.c, api.Hold, ids(id), "").Alone })
+	m.Cut(m.c, m.a, m.b)
+	for _, method := range []rpc.Method[api.IDs, api.Kept]{api.Hold, api.Undelete} {
+		if !ask(m, m.c, method, ids(id), "").Alone {
+			t.Errorf("%s at a site that is cut off passes for safe", method.Path)
+		}
+	}
+}
+
+func TestARequestThatComesLateUndoesNothing(t *testing.T) {
+	m := start(t, map[string]time.Duration{"a": time.Hour})
+	id := m.snapshot()
+	identify := func() *api.IDs {
+		return ask(m, m.a, api.Identify, &api.IdentifyRequest{Prefixes: []string{id.String()}}, "")
+	}
+	late := identify()
+	ask(m, m.a, api.Undelete, ids(id), "")
+	ask(m, m.a, api.Forget, late, rpc.Conflict)
+	late = identify()
+	ask(m, m.a, api.Hold, ids(id), "")
+	ask(m, m.a, api.Unhold, late, rpc.Conflict)
+	if entry, _ := m.a.Lookup(id); !entry.Held {
+		t.Fatalf("the late requests left %+v", entry)
+	}
+	for want := range 2 {
+		if got := ask(m, m.a, api.Unhold, identify(), "").NotHeld; len(got) != want {
+			t.Errorf("removal %d found no hold on %v", want+1, got)
+		}
+	}
+}
+
+func TestAHoldThatUndeletesCountsAsAnUndelete(t *testing.T) {
+	m := start(t, map[string]time.Duration{"a": time.Hour})
+	id := m.snapshot()
+	ask(m, m.a, api.Forget, ids(id), "")
+	ask(m, m.a, api.Hold, ids(id), "")
+	if entry, _ := m.a.Lookup(id); entry.Undeleted == 0 || !entry.Held {
+		t.Errorf("the hold left %+v", entry)
+	}
+}
+
+func TestTheSiteWithTheLongestTrashIsNotRetiredWhileItRuns(t *testing.T) {
+	m := start(t, map[string]time.Duration{"c": time.Hour})
+	m.snapshot()
+	retire := &api.RetireRequest{Sites: []string{"c"}, Force: true}
+	ask(m, m.a, api.RetireSites, retire, rpc.Conflict)
+	m.Cut(m.c, m.a, m.b)
+	ask(m, m.a, api.RetireSites, retire, "")
+}

@@ -1,0 +1,68 @@
+package gossip
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/wait"
+)
+
+// askEvery spaces out the questions whether a site has a record.
+const askEvery = 20 * time.Millisecond
+
+// Ask makes one call at a node of another site.
+func Ask[Req, Resp any](ctx context.Context, g *Gossip, site string, m rpc.Method[Req, Resp], req *Req) (*Resp, error) {
+	dialing, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	opened, ok := newPeer(g, site).connect(dialing)
+	if !ok {
+		return nil, rpc.Errorf(rpc.Unavailable, "site %s does not answer", site)
+	}
+	defer opened.route.close()
+	return m.Call(ctx, opened.route.client, opened.route.addr, req)
+}
+
+// AwaitWitness reports whether one of the given sites has all that this one has written so far, before ctx ends.
+func (g *Gossip) AwaitWitness(ctx context.Context, sites []string) bool {
+	var last record.Dot
+	g.config.Group.Look(func(r kv.Reader) {
+		last.Log = g.config.Catalog.Cursor(r).Log
+		last.Seq = g.config.Catalog.Vector(r)[last.Log]
+	})
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var witnessed atomic.Bool
+	var calls sync.WaitGroup
+	for _, site := range sites {
+		calls.Go(func() {
+			for p := newPeer(g, site); ctx.Err() == nil; wait.Sleep(ctx, 10*askEvery) {
+				if p.awaitRecord(ctx, last) {
+					witnessed.Store(true)
+					cancel()
+				}
+			}
+		})
+	}
+	calls.Wait()
+	return witnessed.Load()
+}
+
+// awaitRecord returns false when the connection fails.
+func (p *peer) awaitRecord(ctx context.Context, at record.Dot) bool {
+	opened, ok := p.connect(ctx)
+	if !ok {
+		return false
+	}
+	defer opened.route.close()
+	for {
+		done := call(ctx, opened.route, &Exchange{}, replyTimeout)
+		if done.err != nil || done.reply.Progress.Have.Has(at) || !wait.Sleep(ctx, askEvery) {
+			return done.err == nil && done.reply.Progress.Have.Has(at)
+		}
+	}
+}

@@ -1,0 +1,92 @@
+package catalog
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
+)
+
+// LostFromTrash yields the snapshots that are Refetched. It reads all of the trash that this site has not released.
+func (c *Catalog) LostFromTrash(r kv.Reader) iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		if c.halfway(r) {
+			return
+		}
+		seen := map[record.ID]bool{}
+		for e := range c.entries(r, trashIndex.key().all(r), idInValue) {
+			if e.Refetched && !seen[e.ID] {
+				if seen[e.ID] = true; !yield(e) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Orphaned returns the snapshots that a policy has expired for a successor which an operator had forgotten here before
+// this site heard of that. Neither knew of the other, and each counted on what the other took away. It looks at
+// some lives, and at those whose trash period has begun since a value of Elapsed. It returns the value for the next call.
+func (c *Catalog) Orphaned(r kv.Reader, lives []record.Dot, since time.Duration) (ids []record.ID, next time.Duration) {
+	u := &update{Catalog: c, tx: readOnly{r}, state: loadState(r)}
+	if !u.Synced || u.mayPromise(nil) != nil {
+		return nil, since
+	}
+	lives = slices.Clone(lives)
+	for k := range r.Scan(trashIndex.key().number(max(nanos(since), 1)), kv.PrefixEnd(trashIndex.key())) {
+		lives = append(lives, lastDot(k))
+	}
+	for _, born := range lives {
+		s := loadLife(r, born)
+		l := s.life(born)
+		mayBeCountedOn := func(id record.ID) bool {
+			successor := load(r, id)
+			return successor == nil || slices.ContainsFunc(successor.Lives, func(other life) bool {
+				return !slices.Contains(other.Successors, record.ID{}) || other.Since == 0 || l.Since != 0 && other.Since >= l.Since
+			})
+		}
+		if s.expired() && !slices.ContainsFunc(l.Successors, mayBeCountedOn) && u.mayRevive(s) {
+			ids = append(ids, s.id)
+		}
+	}
+	if len(ids) > 0 {
+		return ids[:min(len(ids), c.limits.batch)], since
+	}
+	return nil, duration(u.state.Elapsed)
+}
+
+// readOnly lets the rules of an update answer a question.
+type readOnly struct{ kv.Reader }
+
+func (readOnly) Set(_, _ []byte) { panic("catalog: a question has written") }
+func (readOnly) Delete([]byte)   { panic("catalog: a question has written") }
+
+// LivesOf returns what keeps some snapshots now: their commits, undeletes and holds.
+func (c *Catalog) LivesOf(r kv.Reader, ids []record.ID) (lives []record.Dot) {
+	for _, id := range ids {
+		if s := load(r, id); s != nil {
+			for _, l := range s.Lives {
+				lives = append(lives, l.Born)
+			}
+		}
+	}
+	return lives
+}
+
+// CheckLives refuses if one of the snapshots has been undeleted or held since LivesOf returned these.
+// So a request that has waited at a paused node can't undo a later one.
+func (c *Catalog) CheckLives(r kv.Reader, ids []record.ID, lives []record.Dot) error {
+	known := make(map[record.Dot]bool, len(lives))
+	for _, born := range lives {
+		known[born] = true
+	}
+	for _, id := range ids {
+		if s := load(r, id); s != nil && slices.ContainsFunc(s.Lives, func(l life) bool { return !l.expired() && !known[l.Born] }) {
+			return rpc.Errorf(rpc.Conflict, "snapshot %s has been undeleted or held since this command began", id.Short())
+		}
+	}
+	return nil
+}

@@ -1,0 +1,79 @@
+//go:build linux
+
+package e2e
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
+)
+
+// withTrash returns two sites, and a snapshot that both have in their trash.
+func withTrash(t *testing.T) (w *world, id string) {
+	t.Parallel()
+	w = startWith(t, mesh.Config{Sites: 2, Nodes: 3, Trash: "168h"})
+	id = w.backup(w.Sites[0], "--wait-for", "all")
+	w.run(w.Sites[0], "forget", id)
+	w.awaitStatus(w.Sites[1], "the expiry", func(s *api.SiteStatus) bool { return s.Snapshots.Trashed == 1 })
+	return w, id
+}
+
+// undelete demands that the snapshot comes back whole at every site.
+func (w *world) undelete(id string) {
+	w.t.Helper()
+	w.eventually("the undelete to be confirmed", func() bool { return w.Sites[0].Ask(w.ctx, nil, "undelete", id) == nil })
+	w.awaitAll(w.Sites...)
+}
+
+func TestTheTrashOutlastsTheRebuildOfEachSiteInTurn(t *testing.T) {
+	w, id := withTrash(t)
+	for _, site := range w.Sites {
+		w.destroy(site.Nodes...)
+		w.heal(site)
+	}
+	w.undelete(id)
+}
+
+func TestDamageToTheTrashIsMended(t *testing.T) {
+	w, id := withTrash(t)
+	for _, site := range w.Sites {
+		w.harm(site, editAt(1, slices.Repeat([]byte{1}, 8<<10)...))
+		w.run(site, "check", "--read-data")
+		w.heal(site)
+	}
+	w.undelete(id)
+}
+
+func TestAnUndeleteOfWhatNoSiteHasFails(t *testing.T) {
+	w, id := withTrash(t)
+	kill(w.Sites[1].Nodes...)
+	site := w.Sites[0]
+	w.run(site, "site", "retire", w.Sites[1].Name, "--force")
+	w.harm(site, editAt(1, slices.Repeat([]byte{1}, 8<<10)...))
+	w.run(site, "check", "--read-data")
+	w.refused(site, "can't be restored", "undelete", id)
+}
+
+func TestASnapshotComesBackIfItsSuccessorWasForgottenMeanwhile(t *testing.T) {
+	w, network := cutOff(t, 0, 1000)
+	first, second := w.Sites[0], w.Sites[1]
+	network.Heal()
+	old := w.backup(first, "--wait-for", "all")
+	bad := w.backup(first, "--wait-for", "all")
+	network.Partition(1)
+	w.run(second, "forget", bad)
+	w.run(first, "policy", "set", "all", "--host", "*", "--keep-last", "1")
+	w.eventually("the policy to expire the older one", func() bool {
+		return first.Ask(w.ctx, nil, "policy", "apply") == nil && strings.Contains(string(w.run(first, "trash")), old)
+	})
+	network.Heal()
+	for _, site := range w.Sites {
+		w.eventually("it to be listed again", func() bool {
+			listed := string(w.run(site, "snapshots"))
+			return strings.Contains(listed, `"id":"`+old) && !strings.Contains(listed, `"id":"`+bad)
+		})
+	}
+}
