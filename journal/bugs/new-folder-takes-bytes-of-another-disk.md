@@ -1,19 +1,14 @@
-# Files in a newly mounted image are saved with the bytes of another image's files, without being read.
+# Files in a newly mounted image were saved with the bytes of another image's files
 
-**Kind** loss
+**Found by** a model that wrote none of the code, testing the host's commands.
 
-**Status** open
+**Showed as** exit 0 and a passed `restore --verify`, with the files of `app/1.0` under `app/1.1`. Both were squashfs images with one fixed time.
 
-**Found by** a model that wrote none of the code, testing the host's commands
+**Cause.** A file's identity is its inode and birth time, without the device, whose number changes at a reboot. squashfs has no birth time, so the new image passed for the old one, moved or renamed.
 
-**Promise** A snapshot restores the bytes that were backed up, and only a file that was read before and has not changed is passed over.
+**Fix.** A folder without a birth time takes only the cache's record of its own path. Its old neighbour still serves as the base of deltas.
+Another image that is mounted at the same path, with the same inodes, sizes and times, still passes for unchanged. That is the manual's limit on edits that change none of those.
 
-**Showed as** `app/1.0` is a squashfs image with one fixed time for all files, as reproducible builds make. After a backup, `app/1.1` is mounted beside it. The next backup exits 0 and `restore --verify` passes, but each file of 1.1 that has the name and size of one in 1.0 comes back with the bytes of 1.0. Later backups keep the wrong bytes.
+**Test.** `TestAsAnAdministratorWould/images`.
 
-**Cause** `Info.ID` in `internal/host/scan/scan.go` leaves the device out, and squashfs has no birth time, so both roots have one ID. `oldFolder` in `internal/host/backup/past.go` takes 1.1 for a moved 1.0, although 1.0 is still there, and `reuse` finds the same inode, size and times. `likeFolder` lends a record in the same way to a folder with a like name.
-
-**Right result** A file at a path that was never read is read, unless its identity is sure: the same file system, or a birth time.
-
-**How to avoid it** Back up mounted images with `--force`.
-
-**Test** `test/known/host/new-folder-takes-bytes-of-another-disk.sh`
+**Cost.** On a file system without birth times, a folder that was moved is read again.

@@ -88,7 +88,7 @@ func (t *task) saveChild(at *target, dir *scan.File) error {
 	if at.source() != nil {
 		child.device = at.info.Device
 	}
-	old := t.oldFolder(t.stretch, at.index, at.out.id)
+	old := t.oldFolder(t.stretch, at.index, &at.info)
 	if old.entry != nil && old.entry.Name != "" && t.oldPath != nil {
 		child.oldPath = t.oldPath.Child(old.entry.Name)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/host/cache"
+	"github.com/meshvault/meshvault/internal/host/scan"
 )
 
 // origin is the old version of a folder: its entry in the base, and its record
@@ -204,15 +205,17 @@ func (p *pass) moved(item *cache.Item, id uint64) *cache.Item {
 // oldFolder chooses the old version of the folder names[i]: the same folder
 // wherever it was, else the one with its name or a like name, else the only one
 // that has gone.
-func (p *pass) oldFolder(s *stretch, i int, id uint64) origin {
-	if it := p.moved(s.item[i], id); it != nil && it.Folder != 0 {
+func (p *pass) oldFolder(s *stretch, i int, info *scan.Info) origin {
+	// Without a birth time, an ID may as well be that of a file on another file system.
+	sure := info.BirthTime != manifest.Time{}
+	if it := p.moved(s.item[i], info.ID()); it != nil && it.Folder != 0 && sure {
 		return origin{entry: manifest.Root(it.Tree), record: it.Folder}
 	}
 	if was := s.was[i]; was != nil && was.Type == manifest.Dir {
 		return origin{entry: was, record: folderOf(s.item[i]), top: s.tops[was.Tree]}
 	}
 	old := s.likeFolder(i)
-	if p.IgnoreInode {
+	if p.IgnoreInode || !sure {
 		old.record = 0 // Nothing would tell its files from these, so none may pass for unchanged.
 	}
 	return old
