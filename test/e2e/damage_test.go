@@ -3,13 +3,17 @@
 package e2e
 
 import (
+	"encoding/json"
 	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
+	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/test/harness"
 )
 
 // A harm damages the shard file at a path.
@@ -152,10 +156,14 @@ func TestAReceivingSiteDoesNotInheritDamage(t *testing.T) {
 }
 
 // Each site has lost two places of three, so none has all that another lacks.
-func TestSitesWithDifferentDamageMendEachOther(t *testing.T) {
-	w := start(t, 3, 3)
-	w.change(3 << 20)
-	id := w.save(w.Sites[0], "--wait-for", "all")
+// damageEverySite returns three stopped sites, and a snapshot that each has found damaged in two places. The harm goes by
+// offsets, and a site's layout varies. So it returns false if the harm has missed a site's chunks, or hit one file at all three.
+func damageEverySite(t *testing.T) (w *world, id string, mendable bool) {
+	w = startWith(t, mesh.Config{Sites: 3, Nodes: 3, Trash: "0s"})
+	for range 24 {
+		w.change(128 << 10)
+	}
+	id = w.save(w.Sites[0], "--wait-for", "all")
 	for _, site := range w.Sites {
 		w.heal(site) // so that no shard lands later, unharmed
 	}
@@ -164,14 +172,34 @@ func TestSitesWithDifferentDamageMendEachOther(t *testing.T) {
 		w.harm(site, editAt(1+i, 0xff))
 		w.harm(site, editAt(1+(i+1)%3, 0xff))
 	}
+	hits, mendable := map[string]int{}, true
 	for _, site := range w.Sites {
 		w.restart(site)
-		w.eventually(site.Name+" to hide the snapshot", func() bool {
-			_ = site.Ask(w.ctx, new(any), "check", "--read-data") // It fails once it has found the damage.
-			var listed []any
-			return site.Ask(w.ctx, &listed, "snapshots") == nil && len(listed) == 0
+		var found api.CheckResponse
+		w.eventually(site.Name+" to be checked", func() bool {
+			return json.Unmarshal(harness.Run(t, site, nil, "check", "--read-data").LastLine(), &found) == nil
 		})
 		kill(site.Nodes...)
+		if len(found.Damaged) == 0 || found.Damaged[0].MoreFiles {
+			return w, id, false
+		}
+		for _, file := range found.Damaged[0].Files {
+			hits[file]++
+			mendable = mendable && hits[file] < len(w.Sites) && strings.HasSuffix(file, ".bin")
+		}
+	}
+	t.Logf("the damage is to %v", hits)
+	return w, id, mendable
+}
+
+func TestSitesWithDifferentDamageMendEachOther(t *testing.T) {
+	t.Parallel()
+	w, id, mendable := damageEverySite(t)
+	for tries := 1; !mendable; tries++ {
+		if tries == 8 {
+			t.Fatal("the sites never found damage that they could mend")
+		}
+		w, id, mendable = damageEverySite(t)
 	}
 	for _, site := range w.Sites {
 		w.restart(site)
