@@ -8,6 +8,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 |---|---|
 | [main-job](main-job.md) | The main job, its number, the size to design for, and the baseline |
 | [prior-work](prior-work.md) | How others negotiate chunks and collect across sites |
+| [bugs](bugs/) | One file for each bug: how it showed, its cause, the fix and its test |
 | **On a host** | |
 | [chunker](chunker.md) | Where to cut files, and how large |
 | [manifest-shape](manifest-shape.md) | The shape of a snapshot's tree |
