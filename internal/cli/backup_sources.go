@@ -119,7 +119,7 @@ func (f *sourceFlags) mapPaths(sources []backup.Source) error {
 		used := false
 		for i, s := range sources {
 			if below, err := filepath.Rel(from, s.Path); err == nil && filepath.IsLocal(below) && s.As == "" {
-				sources[i].As, used = filepath.Join(to, below), true
+				sources[i].As, sources[i].MappedFrom, used = filepath.Join(to, below), from, true
 			}
 		}
 		if !used {
@@ -198,7 +198,8 @@ func (f *excludeFlags) exclusions(a *app, sources []backup.Source) (backup.Exclu
 	e := backup.Exclusions{LargerThan: f.largerThan.bytes, OtherFileSystems: f.oneFileSystem}
 	e.Patterns.LeavesOut = true
 	if f.patterns.given() {
-		e.Patterns.Aliases, e.Patterns.Relative = otherNames(sources), func(pattern string) (string, error) { return fromHere(pattern, sources) }
+		e.Patterns.Aliases = append(otherNames(sources), backup.BypassAliases(sources)...)
+		e.Patterns.Relative = func(pattern string) (string, error) { return fromHere(pattern, sources) }
 	}
 	if err := f.patterns.addTo(a, &e.Patterns); err != nil {
 		return e, err

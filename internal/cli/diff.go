@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 
@@ -9,6 +11,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/host/browse"
 	"github.com/meshvault/meshvault/internal/text"
 )
 
@@ -16,6 +19,9 @@ type diffRun struct {
 	*chooser
 	metadata bool
 	stats    diffJSON
+	sides    [2]*chosen
+	// unread says, by depth, whether each backup failed to read the latest path or the folder that would hold it.
+	unread map[int][2]bool
 }
 
 type diffJSON struct {
@@ -47,7 +53,7 @@ func (s *sideJSON) count(e *manifest.Entry) {
 }
 
 func diffCommand(a *app) *cobra.Command {
-	r := &diffRun{stats: diffJSON{MessageType: "statistics"}}
+	r := &diffRun{stats: diffJSON{MessageType: "statistics"}, unread: map[int][2]bool{}}
 	cmd := &cobra.Command{
 		Use:   "diff SNAPSHOT[:PATH] SNAPSHOT[:PATH]",
 		Short: "Show which files differ between two snapshots",
@@ -73,7 +79,7 @@ func byID(arg string) bool {
 }
 
 func (r *diffRun) run(ctx context.Context, args []string) error {
-	var sides [2]*chosen
+	sides := &r.sides
 	var tops [2]*manifest.Entry
 	order := []int{0, 1}
 	if !byID(args[0]) {
@@ -97,7 +103,7 @@ func (r *diffRun) run(ctx context.Context, args []string) error {
 	if top.New.Type != manifest.Dir {
 		top.Path = top.Path.Child(top.New.Name)
 	}
-	if err := manifest.Compare(ctx, sides[0].src, sides[1].src, top, nil, r.show); err != nil {
+	if err := manifest.Compare(ctx, sides[0].src, sides[1].src, top, nil, func(c manifest.Change) error { return r.show(ctx, c) }); err != nil {
 		return err
 	}
 	s := &r.stats
@@ -106,22 +112,51 @@ func (r *diffRun) run(ctx context.Context, args []string) error {
 		text.Count(s.Added.Files, "file"), text.Bytes(s.Added.Bytes), text.Count(s.Removed.Files, "file"), text.Bytes(s.Removed.Bytes))
 }
 
-func (r *diffRun) show(c manifest.Change) error {
+// isUnread reports whether it is unknown what one side has, because its backup could not read that.
+func (r *diffRun) isUnread(c manifest.Change) bool {
+	unread := r.unread[c.Path.Depth()-1]
+	for side, e := range []*manifest.Entry{c.Old, c.New} {
+		if e != nil {
+			unread[side] = e.Omitted != ""
+		}
+	}
+	r.unread[c.Path.Depth()] = unread
+	if c.Old == nil || c.New == nil {
+		return c.Old == nil && unread[0] || c.New == nil && unread[1]
+	}
+	return unread[0] != unread[1]
+}
+
+func (r *diffRun) sameData(ctx context.Context, c manifest.Change) (bool, error) {
+	if c.Old == nil || c.New == nil {
+		return false, nil
+	}
+	if c.Old.Type != manifest.File || c.New.Type != manifest.File {
+		return c.Old.SameData(c.New), nil
+	}
+	return browse.SameBytes(ctx, r.sides[0].src, r.sides[1].src, c.Old, c.New)
+}
+
+func (r *diffRun) show(ctx context.Context, c manifest.Change) error {
 	var modifier string
-	e := c.New
+	e := cmp.Or(c.New, c.Old)
+	same, err := r.sameData(ctx, c)
+	_, lost := errors.AsType[*manifest.MissingError](err)
 	switch {
+	case r.isUnread(c) || lost:
+		modifier = "?"
+	case err != nil:
+		return err
 	case c.Old == nil:
 		modifier = "+"
 		r.stats.Added.count(e)
 	case c.New == nil:
-		modifier, e = "-", c.Old
+		modifier = "-"
 		r.stats.Removed.count(e)
-	case (c.Old.Omitted == "") != (c.New.Omitted == ""):
-		modifier = "?"
 	case c.Old.Type != c.New.Type:
 		modifier = "T"
 		r.stats.ChangedFiles++
-	case e.Type != manifest.Dir && !c.Old.SameData(c.New):
+	case e.Type != manifest.Dir && !same:
 		modifier = "M"
 		r.stats.ChangedFiles++
 	case r.metadata && !c.Old.SameMetadata(c.New):

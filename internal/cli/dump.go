@@ -61,6 +61,9 @@ func (r *dumpRun) run(ctx context.Context, arg, at string) error {
 		}
 		return r.output(e.Size, func(w io.Writer) error { return browse.WriteFile(ctx, w, s.src, path.Join(s.folder, at), e) })
 	}
+	if e.Omitted != "" && e.IsEmptyDir() {
+		return fmt.Errorf("the backup could not read that folder: %s", e.Omitted)
+	}
 	if f, ok := r.stdout.(*os.File); ok && r.target == "" && term.IsTerminal(int(f.Fd())) {
 		return errors.New("that is a folder, and an archive is not for a terminal; redirect it, or use --target")
 	}

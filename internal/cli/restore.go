@@ -120,12 +120,35 @@ func (r *restoreRun) run(ctx context.Context, arg string) error {
 	if err != nil {
 		return err
 	}
+	if err := r.settlePatterns(ctx, s, e); err != nil {
+		return err
+	}
 	out, err := r.restore(ctx, s, e)
 	if err != nil {
 		return err
 	}
 	out.Seconds = time.Since(began).Seconds()
 	return r.conclude(out)
+}
+
+// settlePatterns decides for each pattern whether it spells out a path in the snapshot or in the target.
+func (r *restoreRun) settlePatterns(ctx context.Context, s *chosen, e *manifest.Entry) error {
+	for _, patterns := range []*filter.Patterns{&r.opts.Filter.Include, &r.opts.Filter.Exclude} {
+		settled, err := patterns.Settle(ctx, s.src, e)
+		if err != nil {
+			return err
+		}
+		if len(settled) > 0 && r.opts.Delete { // It may be meant to protect the other one.
+			return fmt.Errorf("pattern %.300q names one path in the snapshot and another in the target, and --delete must know which is meant; "+
+				"write it as it is below the target, or with the target in front", settled[0])
+		}
+	}
+	return nil
+}
+
+// missedAskedFor reports whether the backup could not read something that was asked for by name.
+func (r *restoreRun) missedAskedFor(sum restore.Summary) bool {
+	return sum.Omitted > 0 && (r.opts.Entry.Omitted != "" || r.include.given())
 }
 
 // restore writes the entry e of a snapshot into the target.
@@ -151,7 +174,7 @@ func (r *restoreRun) restore(ctx context.Context, s *chosen, e *manifest.Entry) 
 		if err != nil {
 			return out, err
 		}
-		sum.Failed, verified = check.Failed, check.Failed == 0
+		sum.Failed, verified = check.Failed, check.Failed == 0 && !r.missedAskedFor(sum)
 	}
 	return restoreJSON{ID: s.ID, Site: s.site.Name, DryRun: r.opts.DryRun, Summary: sum, Verified: verified, Casualties: r.casualties}, nil
 }
@@ -238,6 +261,9 @@ func (r *restoreRun) conclude(out restoreJSON) error {
 	var failures []error
 	if out.Failed > 0 {
 		failures = append(failures, fmt.Errorf("%s could not be restored", text.Count(out.Failed, "path")))
+	}
+	if r.missedAskedFor(out.Summary) {
+		failures = append(failures, fmt.Errorf("the backup could not read %s of those asked for; try another snapshot", text.Count(out.Omitted, "path")))
 	}
 	for _, pattern := range r.opts.Filter.Include.Unused() {
 		failures = append(failures, fmt.Errorf("nothing in the snapshot matches %.300q", pattern))

@@ -1,19 +1,13 @@
-# An `--exclude` is ignored for a source that lies behind a symlink in another source.
+# An `--exclude` was ignored for a source behind a symlink in another source
 
-**Kind** broken promise
+**Found by** a model that wrote none of the code, testing the host's commands.
 
-**Status** open
+**Showed as** the excluded file in the snapshot, with exit 0.
 
-**Found by** a model that wrote none of the code, testing the host's commands
+**Cause.** The source moved to its real path, and the patterns did not.
 
-**Promise** A pattern that is a path from the root leaves that path out.
+**Fix.** A pattern below the named folder applies below the real one too.
 
-**Showed as** `backup /srv /srv/data/shop --exclude /srv/data/shop/key`, where /srv/data is a symlink out of /srv, exits 0 with the key in the snapshot. It says where the source is stored, and nothing of the pattern. Without /srv the key is left out.
+**Test.** `test/e2e/testdata/host/exclude-behind-link.sh`.
 
-**Cause** `bypassSavedLinks` in `internal/host/backup/sources.go` moves the source to its real path after `otherNames` in `internal/cli/backup_sources.go` has made the aliases, which lead only from the real path to the named one.
-
-**Right result** A pattern also applies below the path by which the source was named.
-
-**How to avoid it** Write the pattern with the real path.
-
-**Test** `test/known/host/exclude-lost-behind-saved-link.sh`
+**Cost.** None.

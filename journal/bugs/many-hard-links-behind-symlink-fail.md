@@ -1,19 +1,13 @@
-# Behind a symlink, a restore of over 50,000 hard-linked files fails to make most of their second names.
+# Behind a symlink, a restore of over 50,000 hard-linked files failed
 
-**Kind** broken promise
+**Found by** a model that wrote none of the code, testing the host's commands.
 
-**Status** open
+**Showed as** "not a directory" for most second names.
 
-**Found by** a model that wrote none of the code, testing the host's commands
+**Cause.** Kept symlinks were found by pointer, and paths that come back from disk are new values.
 
-**Promise** Hard links come back, and a symlink that the backup went through is followed.
+**Fix.** They are found by their paths.
 
-**Showed as** `store/` is a symlink to two generations of 60,000 files that share their inodes. A restore in place exits 1 with "not a directory", and about 50,000 second names are missing. With 40,000 files all come back.
+**Test.** `TestManyHardLinksBehindASymlink`.
 
-**Cause** `links.Table` moves first names to disk beyond 50,000, and reads them back as new `manifest.Path` values. `openParent` in `internal/host/restore/symlink.go` finds kept symlinks by pointer, so it misses them. Each name is then to be a copy, which for a small file fails as well (`test/known/access/small-hard-link-not-copied.py`).
-
-**Right result** Find kept symlinks by their paths.
-
-**How to avoid it** Restore `ID:/store` with the real folder as the target.
-
-**Test** `test/known/host/many-hard-links-behind-symlink-fail.sh`
+**Cost.** None.

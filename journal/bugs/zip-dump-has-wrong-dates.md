@@ -1,19 +1,13 @@
-# `dump --archive zip` dates a file of 1970 in 2098, without a warning.
+# `dump --archive zip` dated a file of 1970 in 2098
 
-**Kind** wrong answer
+**Found by** a model that wrote none of the code, testing the host's commands.
 
-**Status** open
+**Showed as** that year in readers that use the MS-DOS date.
 
-**Found by** a model that wrote none of the code, testing the host's commands
+**Cause.** The field wraps around before 1980.
 
-**Promise** `dump` writes a folder as a zip archive, and warns of what an archive cannot hold.
+**Fix.** It gets the nearest date, and the extended field keeps the exact time. Outside 1970 to 2106 both get the nearest, with a warning.
 
-**Showed as** A file of June 1970 has the year 2098 in the archive's date field, which Python's zipfile and other readers use. Files of reproducible builds often have such dates.
+**Test.** `test/e2e/testdata/host/zip-dates.sh`.
 
-**Cause** `WriteZip` in `internal/host/browse/archive.go` passes the time to archive/zip, whose MS-DOS date wraps outside 1980 to 2107.
-
-**Right result** Write the nearest date that the field can hold, as zip does, or warn.
-
-**How to avoid it** Use tar.
-
-**Test** `test/known/host/zip-dump-has-wrong-dates.sh`
+**Cost.** None.

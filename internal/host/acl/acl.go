@@ -2,6 +2,7 @@
 package acl
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -59,14 +60,63 @@ func decode(value string) (rules []rule) {
 func Text(value string) string {
 	var text strings.Builder
 	for _, r := range decode(value) {
-		id := ""
-		if r.tag == namedUser || r.tag == namedGroup {
-			id = strconv.FormatUint(uint64(r.id), 10)
-		}
-		letters := []string{"---", "--x", "-w-", "-wx", "r--", "r-x", "rw-", "rwx"}[r.permissions]
-		fmt.Fprintf(&text, "%s:%s:%s\n", tagNames[r.tag], id, letters)
+		text.WriteString(r.text() + "\n")
 	}
 	return text.String()
+}
+
+func (r rule) text() string {
+	id := ""
+	if r.tag == namedUser || r.tag == namedGroup {
+		id = strconv.FormatUint(uint64(r.id), 10)
+	}
+	return tagNames[r.tag] + ":" + id + ":" + []string{"---", "--x", "-w-", "-wx", "r--", "r-x", "rw-", "rwx"}[r.permissions]
+}
+
+// granted returns the permissions of the rule with a tag, or all if there is none.
+func granted(rules []rule, tag uint16) uint32 {
+	if at := slices.IndexFunc(rules, func(r rule) bool { return r.tag == tag }); at >= 0 {
+		return rules[at].permissions
+	}
+	return 7
+}
+
+// Others returns what an ACL allows those whom it doesn't name.
+func Others(value string) uint32 { return granted(decode(value), others) }
+
+// Renumber gives the users and groups that an ACL names new numbers. It drops the rules
+// of those that have none, and narrows the rules that they then fall under, so that nobody gains.
+func Renumber(value string, users, groups map[uint32]uint32) (renumbered string, dropped []string) {
+	rules := decode(value)
+	var kept []rule
+	forGroups, forOthers := uint32(7), uint32(7)
+	for _, r := range rules {
+		if numbers, named := map[uint16]map[uint32]uint32{namedUser: users, namedGroup: groups}[r.tag]; named {
+			id, known := numbers[r.id]
+			if !known {
+				dropped = append(dropped, r.text())
+				forOthers &= r.permissions & granted(rules, mask)
+				if r.tag == namedUser {
+					forGroups &= r.permissions
+				}
+				continue
+			}
+			r.id = id
+		}
+		kept = append(kept, r)
+	}
+	slices.SortStableFunc(kept, func(a, b rule) int { return cmp.Or(cmp.Compare(a.tag, b.tag), cmp.Compare(a.id, b.id)) })
+	le, b := binary.LittleEndian, []byte(value[:min(4, len(value))])
+	for _, r := range kept {
+		switch r.tag {
+		case owningGroup, namedGroup:
+			r.permissions &= forGroups
+		case others:
+			r.permissions &= forOthers
+		}
+		b = le.AppendUint32(le.AppendUint16(le.AppendUint16(b, r.tag), uint16(r.permissions)), r.id)
+	}
+	return string(b), dropped
 }
 
 // Rules returns the part of the access ACL among attrs that the mode doesn't tell, as text.

@@ -103,6 +103,7 @@ func (t *task) readFile(at *target) error {
 // readDevice saves the bytes of a block device as a file.
 func (t *task) readDevice(c *content, file *scan.File, at *target) error {
 	at.out.Type, at.out.Major, at.out.Minor = manifest.File, 0, 0
+	at.out.ModTime = manifest.TimeOf(clock.Now()) // Writing to a device does not move the time of its node.
 	device, err := file.ReadDevice()
 	if err != nil {
 		return err

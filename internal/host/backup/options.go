@@ -47,6 +47,8 @@ type Source struct {
 	Path string
 	// As is its absolute path in the snapshot, if that is not Path.
 	As string
+	// MappedFrom is the folder at or above Path that was said to stand for another, if As comes from that.
+	MappedFrom string
 	// Follow saves what a symlink at Path points to, in place of the link.
 	Follow bool
 	// ReadDevice saves a block device at Path, or behind a symlink there, as a

@@ -126,7 +126,7 @@ func (t *task) saveWay(at *target) {
 	_ = t.saveChild(at, nil) // there is no listing to fail
 
 	// What happens beside the sources, in /tmp say, must not make the snapshot differ.
-	if was := t.stretch.was[at.index]; was != nil && was.Partial && was.Tree == at.out.Tree {
+	if was := t.stretch.was[at.index]; was != nil && was.Partial && was.Tree == at.out.Tree && was.IsMadeUp() == at.out.IsMadeUp() {
 		at.out.ModTime = was.ModTime
 	}
 }

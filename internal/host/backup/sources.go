@@ -75,6 +75,18 @@ func bypassSavedLinks(sources []Source, notify func(Event)) []Source {
 	return sources
 }
 
+// BypassAliases lets patterns follow the sources that are saved under their real paths.
+func BypassAliases(sources []Source) (aliases []filter.Alias) {
+	known := map[filter.Alias]bool{}
+	for i, s := range bypassSavedLinks(sources, func(Event) {}) {
+		alias := filter.Alias{From: filepath.Dir(sources[i].Path), To: filepath.Dir(s.Path)}
+		if alias.From != alias.To && !known[alias] {
+			known[alias], aliases = true, append(aliases, alias)
+		}
+	}
+	return aliases
+}
+
 func arrange(sources []Source) (*sourceTree, error) {
 	if len(sources) == 0 {
 		return nil, errors.New("nothing to back up: name at least one path")
@@ -87,7 +99,7 @@ func arrange(sources []Source) (*sourceTree, error) {
 		if slices.Contains(names, "..") || s.Stream != nil && len(names) == 0 {
 			return nil, fmt.Errorf("%q can't be a path in a snapshot", s.As)
 		}
-		at := t.root.grow(names, s.Path)
+		at := t.root.grow(names, s.Path, s)
 		if at.source != nil && at.path != s.Path {
 			return nil, fmt.Errorf("both %q and %q would be stored as %q", at.path, s.Path, stored)
 		}
@@ -105,21 +117,24 @@ func arrange(sources []Source) (*sourceTree, error) {
 
 // grow adds the places down to a source that is at path on this host. A folder
 // on the way takes its metadata from the matching folder above path, for as
-// long as their names agree.
-func (p *place) grow(names []string, path string) *place {
+// long as that has the same name, or was said to stand for it.
+func (p *place) grow(names []string, path string, s *Source) *place {
 	if len(names) == 0 {
 		return p
 	}
 	name, above := names[len(names)-1], ""
-	if filepath.Base(path) == name {
-		above = filepath.Dir(path)
+	if dir := filepath.Dir(path); filepath.Base(path) == name &&
+		(s.As == "" || dir == s.MappedFrom || len(names) > 1 && filepath.Base(dir) == names[len(names)-2]) {
+		above = dir
 	}
-	parent := p.grow(names[:len(names)-1], above)
+	parent := p.grow(names[:len(names)-1], above, s)
 	if parent.children == nil {
 		parent.children = map[string]*place{}
 	}
 	if parent.children[name] == nil {
 		parent.children[name] = &place{path: path}
+	} else if at := parent.children[name]; at.source == nil && at.path == "" {
+		at.path = path // A real folder is better than a made-up one.
 	}
 	return parent.children[name]
 }

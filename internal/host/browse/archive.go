@@ -4,9 +4,12 @@ import (
 	"archive/tar"
 	"archive/zip"
 	"context"
+	"encoding/binary"
 	"io"
 	"io/fs"
+	"math"
 	"strings"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
@@ -132,7 +135,10 @@ func (a Archive) WriteZip(ctx context.Context, w io.Writer) error {
 			a.LeftOut("/"+name, "zip has no "+e.Type.String())
 			return nil, nil
 		}
-		h := &zip.FileHeader{Name: name, Method: zip.Deflate, Modified: e.ModTime.Time()}
+		h := &zip.FileHeader{Name: name, Method: zip.Deflate}
+		if !setZipTime(h, e.ModTime) {
+			a.LeftOut("/"+name, "zip can't hold its time of modification, and has the nearest")
+		}
 		h.SetMode(e.FileMode()&^fs.ModePerm | fs.FileMode(acl.ModeWithout(e)).Perm())
 		content, err := out.CreateHeader(h)
 		if err == nil && e.Type == manifest.Symlink {
@@ -144,4 +150,16 @@ func (a Archive) WriteZip(ctx context.Context, w io.Writer) error {
 		return err
 	}
 	return out.Close()
+}
+
+// setZipTime reports whether t fits. Zip has a date that begins in 1980, and for
+// the readers that know it a count of seconds since 1970. Both wrap around.
+func setZipTime(h *zip.FileHeader, t manifest.Time) bool {
+	sec := min(max(t.Sec, 0), math.MaxUint32)
+	if h.Modified = (manifest.Time{Sec: sec}).Time(); h.Modified.Year() < 1980 {
+		const firstOfJanuary = 1<<5 | 1
+		h.Modified, h.ModifiedDate = time.Time{}, firstOfJanuary //nolint:staticcheck // Modified would set both fields
+		h.Extra = binary.LittleEndian.AppendUint32([]byte("UT\x05\x00\x01"), uint32(sec))
+	}
+	return sec == t.Sec
 }

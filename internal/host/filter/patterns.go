@@ -41,6 +41,8 @@ type Patterns struct {
 	// starts indexes the first step of each pattern.
 	starts []int
 	given  []*given
+	// viaTarget has the starts that come from reading a pattern as a path in Target.
+	viaTarget map[int]bool
 }
 
 // given is a pattern as it was written.

@@ -32,7 +32,14 @@ func (p *Patterns) addBelowRoot(steps []step) {
 	// A name on the way to the target is there by chance, unless the pattern spells out the way from it.
 	spans := steps[0].kind == anyDepth && slices.ContainsFunc(steps, func(s step) bool { return s.kind == anyDepth && s.begun })
 	if len(Components(p.Target)) > 0 && p.Target != p.Folder && !spans {
+		before := len(p.starts)
 		p.addRests(steps, p.Target)
+		if p.viaTarget == nil {
+			p.viaTarget = map[int]bool{}
+		}
+		for _, start := range p.starts[before:] {
+			p.viaTarget[start] = true
+		}
 	}
 }
 

@@ -20,8 +20,6 @@ type First struct {
 	outcome string
 
 	print manifest.Fingerprint
-	// unseen counts the names that are yet to come.
-	unseen uint32
 }
 
 // Finish says what became of the first name, in words that hold no NUL.
@@ -45,8 +43,9 @@ func (f *First) finished() bool {
 	}
 }
 
-// Table holds the files of which some names are yet to come. The zero value is
-// ready. It is not safe for concurrent use, but a First is.
+// Table holds every file that has several names, since a folder that is in a snapshot
+// twice gives one more names than it had links. The zero value is ready.
+// It is not safe for concurrent use, but a First is.
 type Table struct {
 	recent map[uint64]*First
 	// added counts the files since the last spill.
@@ -64,12 +63,10 @@ func (t *Table) Join(path *manifest.Path, e *manifest.Entry) (first *First, earl
 		if first, err = t.older.find(e.Link); err != nil {
 			return nil, false, fmt.Errorf("read the list of hard links: %w", err)
 		}
-	} else if first.unseen--; first.unseen == 0 {
-		delete(t.recent, e.Link)
 	}
 	switch {
 	case first == nil:
-		first = &First{Path: path, done: make(chan struct{}), print: e.Fingerprint(), unseen: e.Links - 1}
+		first = &First{Path: path, done: make(chan struct{}), print: e.Fingerprint()}
 		t.add(e.Link, first)
 		return first, false, nil
 	case first.print != e.Fingerprint():

@@ -49,8 +49,13 @@ func TestNamesThatAreFarApartFindEachOther(t *testing.T) {
 				t.Fatalf("a later name of %d: %+v, %v", i, first, err)
 			}
 		}
+		for i := 1; i <= files; i++ { // A bind mount gives a file more names than it has links.
+			if _, earlier, err := table.Join(manifest.NewPath("/d"), name(i)); err != nil || !earlier {
+				t.Fatalf("a fourth name of %d: %v, %v", i, earlier, err)
+			}
+		}
 		table.Close()
-		if left, _ := os.ReadDir(c.temp); len(left)+len(table.recent) > 0 {
+		if left, _ := os.ReadDir(c.temp); len(left) > 0 || c.spilled && len(table.recent) > 2*inMemory {
 			t.Errorf("it leaves %v, and %d files in memory", left, len(table.recent))
 		}
 	}

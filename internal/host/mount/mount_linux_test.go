@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -20,7 +21,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 )
 
-func serve(t *testing.T, f *inodeEvictor, store chunk.Map, snapshots ...record.Snapshot) string {
+func serve(t *testing.T, f *inodeEvictor, store chunk.Source, snapshots ...record.Snapshot) string {
 	ctx, stop := context.WithCancel(t.Context())
 	ready, ended, dir := make(chan struct{}), make(chan error, 1), t.TempDir()
 	go func() {
@@ -63,6 +64,8 @@ func TestOrdinaryToolsOnAMount(t *testing.T) {
 	tree := mt.Tree{
 		"/a": hard, "/d/b": hard, "/link": mt.Symlink("d/b"), "/lost": mt.File("lost"), "/broken/f": mt.File("broken"),
 		"/omitted": mt.File().With(func(e *manifest.Entry) { e.Omitted = "locked" }),
+		"/unread":  mt.Dir().With(func(e *manifest.Entry) { e.Omitted = "locked" }), "/unread/some": mt.File(),
+		"/missing": mt.File().With(func(e *manifest.Entry) { e.Type, e.Omitted = manifest.Unknown, "gone" }),
 	}
 	for i := range 3000 {
 		tree[fmt.Sprint("/many/", i)] = mt.File(fmt.Sprint(i))
@@ -76,13 +79,15 @@ func TestOrdinaryToolsOnAMount(t *testing.T) {
 	dir := serve(t, newInodeEvictor(keptNodes), store, newer, older)
 
 	for script, want := range map[string]string{
-		"tr '\\0' _ < link":                            "one two___",
-		"stat -c '%a %u %h %s %Y' a":                   "4640 77 2 10 1000000000",
-		"test a -ef d/b && echo same":                  "same",
-		"ls -l many | wc -l; cat many/2999":            "3001\n2999",
-		"cat lost omitted 2>&1 | grep -c Input/output": "2",
-		"ls broken 2>&1 | grep -c Input/output":        "1",
-		"touch new 2>&1 | grep -c Read-only":           "1",
+		"tr '\\0' _ < link":                                                                    "one two___",
+		"stat -c '%a %u %h %s %Y' a":                                                           "4640 77 2 10 1000000000",
+		"test a -ef d/b && echo same":                                                          "same",
+		"ls -l many | wc -l; cat many/2999":                                                    "3001\n2999",
+		"cat lost omitted 2>&1 | grep -c Input/output":                                         "2",
+		"ls broken 2>&1 | grep -c Input/output":                                                "1",
+		"ls unread 2>&1 | grep -cE 'Input/output|some'":                                        "2",
+		"cat missing unread/x 2>&1 | grep -c Input/output":                                     "2",
+		"touch new 2>&1 | grep -c Read-only":                                                   "1",
 		"cd $M; ls hosts/web | wc -l; cat tags/t/latest/many/5 datasets/web/a_b/latest/many/6": "3\n56",
 		"cat $M/ids/" + older.ID().String() + "/a $M/ids/" + older.ID().Short() + "/a":         "oldold",
 	} {
@@ -152,4 +157,47 @@ func TestReadersOfTheSameFilesAllGetThem(t *testing.T) {
 		})
 	}
 	group.Wait()
+}
+
+// gated answers only once open is closed, and says on asked that it waits.
+type gated struct {
+	chunk.Map
+	asked, open chan struct{}
+}
+
+func (g gated) Get(ctx context.Context, names []chunk.Name) ([][]byte, error) {
+	select {
+	case g.asked <- struct{}{}:
+	default:
+	}
+	select {
+	case <-g.open:
+	case <-ctx.Done():
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	return g.Map.Get(ctx, names)
+}
+
+func TestOnlyAFatalSignalEndsAWait(t *testing.T) {
+	for _, signal := range []syscall.Signal{syscall.SIGUSR1, syscall.SIGTERM} {
+		src := gated{chunk.Map{}, make(chan struct{}, 1), make(chan struct{})}
+		dir := serve(t, newInodeEvictor(keptNodes), src, record.Snapshot{Host: "web", Root: mt.Tree{"/f": mt.File("f")}.Build(src.Map)})
+		cmd := exec.Command("sh", "-c", `trap : USR1; test -f "$0"/snapshots/latest/f`, dir)
+		if err := cmd.Start(); err != nil {
+			t.Fatal(err)
+		}
+		<-src.asked
+		if err := cmd.Process.Signal(signal); err != nil {
+			t.Fatal(err)
+		}
+		if signal == syscall.SIGUSR1 {
+			time.Sleep(300 * time.Millisecond) // for the interrupt to arrive, which must change nothing
+			close(src.open)
+		}
+		if err := cmd.Wait(); (err == nil) != (signal == syscall.SIGUSR1) {
+			t.Errorf("after %v: %v", signal, err)
+		}
+	}
 }

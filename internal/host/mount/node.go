@@ -5,6 +5,7 @@ package mount
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -88,7 +89,7 @@ func (n *node) newInode(ctx context.Context, parent *fs.Inode, ino uint64, out *
 
 func attr(e *manifest.Entry) fuse.Attr {
 	size, sec := e.Size+uint64(len(e.Target)), uint64(e.ModTime.Sec)
-	if e.Type == manifest.File && e.Omitted != "" {
+	if (e.Type == manifest.File || e.Type == manifest.Unknown) && e.Omitted != "" {
 		size = 1 // The kernel asks for no bytes of an empty file, and reading this one must fail.
 	}
 	return fuse.Attr{
@@ -118,15 +119,28 @@ func (n *node) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.AttrOut) sy
 }
 
 func (n *node) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
-	e, err := n.finger.Find(ctx, n.src, n.entry, name)
+	wait, done := n.fsys.untilKilled(ctx)
+	defer done()
+	e, err := n.finger.Find(wait, n.src, n.entry, name)
+	if errors.Is(err, manifest.ErrNotFound) && n.entry.Omitted != "" {
+		err = n.omission()
+	}
 	if err != nil {
-		return nil, n.fsys.errno(ctx, err)
+		return nil, n.fsys.errno(wait, err)
 	}
 	return n.child(ctx, e, out), fs.OK
 }
 
+// omission returns an error if the backup could not read the node, or not all of it.
+func (n *node) omission() error {
+	if n.entry.Omitted == "" {
+		return nil
+	}
+	return fmt.Errorf("%s was not backed up: %s", n.Path(nil), n.entry.Omitted)
+}
+
 func (n *node) Readlink(context.Context) ([]byte, syscall.Errno) {
-	return []byte(n.entry.Target), fs.OK
+	return []byte(n.entry.Target), n.fsys.errno(n.fsys.lifetime, n.omission())
 }
 
 func (n *node) Getxattr(_ context.Context, name string, dest []byte) (uint32, syscall.Errno) {
@@ -169,7 +183,7 @@ type openDir struct {
 	err error
 }
 
-func (d *openDir) Readdirent(ctx context.Context) (*fuse.DirEntry, syscall.Errno) {
+func (d *openDir) Readdirent(context.Context) (*fuse.DirEntry, syscall.Errno) {
 	n := d.node
 	if d.next == nil {
 		n.announce(&n.folders)
@@ -179,8 +193,11 @@ func (d *openDir) Readdirent(ctx context.Context) (*fuse.DirEntry, syscall.Errno
 	if d.err == nil {
 		d.last, d.err, more = d.next()
 	}
+	if d.err == nil && !more {
+		d.err = n.omission()
+	}
 	if d.err != nil || !more {
-		return nil, n.fsys.errno(ctx, d.err)
+		return nil, n.fsys.errno(n.fsys.lifetime, d.err)
 	}
 	d.offset++
 	return &fuse.DirEntry{Name: d.last.Name, Mode: d.last.UnixMode(), Ino: n.inodeOf(d.last), Off: d.offset}, fs.OK

@@ -31,8 +31,10 @@ func (n *node) Open(context.Context, uint32) (fs.FileHandle, uint32, syscall.Err
 func (n *node) Flush(context.Context, fs.FileHandle) syscall.Errno { return syscall.ENOSYS }
 
 func (n *node) Read(ctx context.Context, _ fs.FileHandle, dest []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
-	if n.entry.Omitted != "" {
-		return nil, n.fsys.errno(ctx, fmt.Errorf("%s was not backed up: %s", n.Path(nil), n.entry.Omitted))
+	ctx, done := n.fsys.untilKilled(ctx)
+	defer done()
+	if err := n.omission(); err != nil {
+		return nil, n.fsys.errno(ctx, err)
 	}
 	foreseen := n.announce(&n.files)
 	size, err := n.reader().ReadAt(ctx, dest, uint64(offset))

@@ -124,6 +124,9 @@ func (it *item) openTemp() (*os.File, error) {
 	}
 	info, err := dir.Opened(f).Stat()
 	it.tempID = info.ID
+	if info.Mode&0o600 != 0o600 {
+		_ = dir.Opened(f).Chmod(0o600) // A default ACL took that away. If this fails, so does opening it again.
+	}
 	if err == nil {
 		err = f.Truncate(int64(it.Size))
 	}
@@ -190,6 +193,7 @@ func (r *restorer) placeFile(it *item, f *os.File) (Action, error) {
 	dir := it.in.dir
 	switch {
 	case !it.differs && r.DryRun:
+		r.foretellMetadata(it.path, dir.Named(it.Name), it.Entry)
 		return Unchanged, nil
 	case !it.differs:
 		return Unchanged, r.setMetadata(dir.Named(it.Name), it.Entry)

@@ -1,9 +1,11 @@
 package restore
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"sync"
 	"sync/atomic"
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
@@ -31,14 +33,17 @@ type folder struct {
 	turns chan struct{}
 	// refs counts the walk and the unfinished items directly inside.
 	refs atomic.Int64
+	// unfinished counts only those items.
+	unfinished sync.WaitGroup
+	names      nameSet
 }
 
 // openFolder makes or opens f, replacing whatever else has its name.
-func (r *restorer) openFolder(parent, f *folder) bool {
+func (r *restorer) openFolder(ctx context.Context, parent, f *folder) error {
 	name := f.entry.Name
 	old, exists, err := parent.lookup(name)
 	if exists && old.Type == manifest.Symlink {
-		f.dir, f.behindLink, err = r.follow(parent.dir, f.path, f.entry, old)
+		f.dir, f.behindLink, err = r.follow(ctx, parent.dir, f.path, f.entry, old)
 	}
 	switch {
 	case err != nil:
@@ -49,7 +54,7 @@ func (r *restorer) openFolder(parent, f *folder) bool {
 		r.liftLocks(parent.dir.Named(name), f.entry)
 		f.dir, f.relock, err = r.enterDir(parent.dir, name)
 		// The snapshot may describe no real folder, or the bare mount point and not what now covers it.
-		if err == nil && (f.entry.IsMadeUp() || f.entry.IsEmptyDir() && f.dir.IsMount(parent.dir)) {
+		if err == nil && (!isKnown(f.entry) || f.entry.IsEmptyDir() && f.dir.IsMount(parent.dir)) {
 			f.entry = nil
 		}
 	case exists && r.keeps(f.entry, old):
@@ -57,13 +62,11 @@ func (r *restorer) openFolder(parent, f *folder) bool {
 	default:
 		f.action, f.fresh = created(exists), true
 		if !r.DryRun {
-			f.dir, err = r.makeDir(parent.dir, name, exists)
+			f.dir, err = r.makeDir(parent.dir, f.entry, exists)
 		}
 	}
-	if err != nil {
-		r.conclude(f.path, manifest.Dir, Failed, fmt.Errorf("nothing in this folder is restored: %w", err))
-	}
-	return err == nil
+	r.flush(f)
+	return err
 }
 
 func created(existed bool) Action {
@@ -73,16 +76,36 @@ func created(existed bool) Action {
 	return Restored
 }
 
-func (r *restorer) makeDir(parent *dirfs.Dir, name string, replace bool) (*dirfs.Dir, error) {
+func (r *restorer) makeDir(parent *dirfs.Dir, e *manifest.Entry, replace bool) (dir *dirfs.Dir, err error) {
 	if replace {
-		if err := parent.Remove(name); err != nil {
+		if err := parent.Remove(e.Name); err != nil {
 			return nil, err
 		}
 	}
-	if err := parent.Mkdir(name); err != nil {
-		return nil, err
+	if isKnown(e) {
+		err = parent.Mkdir(e.Name)
+	} else {
+		err = r.makeWithMetadata(parent, e)
 	}
-	return parent.OpenDir(name)
+	if err == nil {
+		dir, _, err = r.enterDir(parent, e.Name) // A default ACL may lock a new folder.
+	}
+	return dir, err
+}
+
+// makeWithMetadata is for a folder that a resumed restore would leave as it finds it.
+func (r *restorer) makeWithMetadata(parent *dirfs.Dir, e *manifest.Entry) error {
+	temp := tempName(e)
+	_ = parent.RemoveDir(temp) // It is rarely there.
+	if err := parent.Mkdir(temp); err != nil {
+		return err
+	}
+	_ = r.setMetadata(parent.Named(temp), e) // A failure is reported when the folder is finished.
+	err := parent.Rename(temp, e.Name)
+	if err != nil {
+		_ = parent.RemoveDir(temp)
+	}
+	return err
 }
 
 // lookup describes what has the name, if anything does.
@@ -138,6 +161,8 @@ func (r *restorer) release(f *folder) {
 	if f.entry != nil && !r.DryRun {
 		err = r.setMetadata(f.dir.Self(), f.entry)
 		err = firstFailure(err, setFlags(f.dir.Self(), f.entry.Flags))
+	} else if f.entry != nil && f.dir != nil {
+		r.foretellMetadata(f.path, f.dir.Self(), f.entry)
 	}
 	if f.dir != nil && !f.behindLink {
 		f.dir.Close()

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -71,7 +72,13 @@ func tempName(e *manifest.Entry) string {
 		key = binary.AppendUvarint(append(key, x.Name[:]...), x.Size)
 	}
 	sum := chunk.Sum(key)
-	return ".meshvault-" + hex.EncodeToString(sum[:12]) + ".part"
+	return tempPrefix + hex.EncodeToString(sum[:12]) + tempSuffix
+}
+
+const tempPrefix, tempSuffix = ".meshvault-", ".part"
+
+func isTempName(name string) bool {
+	return strings.HasPrefix(name, tempPrefix) && strings.HasSuffix(name, tempSuffix)
 }
 
 func (it *item) fail(err error) {
@@ -87,7 +94,9 @@ func (it *item) fail(err error) {
 func (r *restorer) examine(it *item) bool {
 	it.examined.Do(func() {
 		var err error
-		it.temp = tempName(it.Entry)
+		if it.temp == "" {
+			it.temp = tempName(it.Entry)
+		}
 		if it.old, it.exists, err = it.in.lookup(it.Name); err != nil {
 			it.fail(err)
 			it.kept = true
@@ -108,13 +117,15 @@ func (r *restorer) examine(it *item) bool {
 		same := it.exists && it.old.Type == it.Type && it.old.Links <= uint64(max(1, it.Links)) &&
 			(it.Type != manifest.File || it.old.Size == it.Size) &&
 			(it.old.Links <= 1 || it.link != nil || r.claims.take(it.old.ID))
-		it.trusted = same && r.Overwrite == IfChanged && !r.verifying && it.old.ModTime == it.ModTime
+		it.trusted = same && r.Overwrite == IfChanged && !r.verifying && it.old.ModTime == it.ModTime && !r.isImage(it)
 		it.differs = !same
 		if r.verifying && it.kept && it.old.ModTime == it.ModTime {
 			it.kept = false // it is one that the restore wrote, or ought to be the same
 		}
 		if !r.verifying {
 			r.examineTemp(it)
+		} else if same && it.Type == manifest.File {
+			it.in.dir.Uncache(it.Name)
 		}
 	})
 	return !it.kept && !it.trusted && it.Type == manifest.File && it.link == nil
@@ -181,6 +192,7 @@ func (r *restorer) placeSpecial(it *item) (Action, error) {
 	isDevice := it.Type == manifest.CharDevice || it.Type == manifest.BlockDevice
 	switch {
 	case same && r.DryRun:
+		r.foretellMetadata(it.path, dir.Named(it.Name), it.Entry)
 		return Unchanged, nil
 	case same:
 		return Unchanged, r.setMetadata(dir.Named(it.Name), it.Entry)

@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 	"hash/maphash"
-	"math"
+	"os"
 	"sync"
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
@@ -25,7 +25,7 @@ var claimSeed = maphash.MakeSeed()
 func (c *claims) take(id dirfs.FileID) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	first, taken, err := c.table.Join(manifest.NewPath("/"), &manifest.Entry{Link: maphash.Comparable(claimSeed, id) | 1, Links: math.MaxUint32})
+	first, taken, err := c.table.Join(manifest.NewPath("/"), &manifest.Entry{Link: maphash.Comparable(claimSeed, id) | 1})
 	if err != nil || taken {
 		return false
 	}
@@ -89,20 +89,25 @@ func (r *restorer) link(it *item) (Action, error) {
 
 // placeAlone restores a later name from its own content, one batch after another.
 func (w *worker) placeAlone(ctx context.Context, name *item) (Action, error) {
-	it := &item{Entry: name.Entry, path: name.path, in: name.in}
+	it := &item{Entry: name.Entry, path: name.path, in: name.in, temp: name.temp}
 	w.examine(it)
 	p, size := piece{item: it}, uint64(0)
+	var open *os.File // A file of one write can't be opened again.
 	write := func() {
 		for _, got := range w.gather(ctx, []piece{p}) {
 			if f := w.write(it, got); f != nil {
-				it.close(f)
+				if open != nil {
+					it.close(open)
+				}
+				open = f
 			}
 		}
 		p, size = piece{item: it, start: p.end, end: p.end}, 0
 	}
 	for span, err := range manifest.Extents(ctx, w.src, it.Entry, 0, it.Size) {
 		if err != nil {
-			return Failed, err
+			it.fail(err)
+			break
 		}
 		p.extents = append(p.extents, span.Extent)
 		p.end = span.Offset + span.Size
@@ -112,5 +117,5 @@ func (w *worker) placeAlone(ctx context.Context, name *item) (Action, error) {
 		}
 	}
 	write()
-	return w.place(ctx, it, nil)
+	return w.place(ctx, it, open)
 }

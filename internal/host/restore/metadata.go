@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/host/acl"
@@ -18,6 +19,37 @@ const (
 	setgid = 0o2000
 )
 
+// isKnown reports whether the snapshot has the real metadata of the folder e, and so may give it to one
+// that exists. A backup that could not open a folder did not learn of its ACL.
+func isKnown(e *manifest.Entry) bool {
+	return !e.IsMadeUp() && (e.Omitted == "" || len(e.Xattrs) > 0)
+}
+
+// wanted returns the metadata that e is to get in place of the attributes had, and what that falls short by.
+func (r *restorer) wanted(e *manifest.Entry, had []manifest.Xattr) (*manifest.Entry, error) {
+	if e.Omitted != "" && !isKnown(e) { // The group's bits may be only the mask of an ACL.
+		narrowed := *e
+		narrowed.Mode &^= 0o70 &^ (e.Mode << 3)
+		return &narrowed, nil
+	}
+	return r.owners.translateACLs(e, had)
+}
+
+// foretellMetadata reports it in a dry run if setMetadata would change more than the time.
+func (r *restorer) foretellMetadata(path *manifest.Path, n dirfs.Node, e *manifest.Entry) {
+	if r.verifying || !dirfs.HasOwners {
+		return
+	}
+	info, err := n.Stat()
+	had, _ := n.Xattrs()
+	e, _ = r.wanted(e, had)
+	uid, gid := r.owners.of(e)
+	if err == nil && (info.GID != gid || r.owners.root && info.UID != uid ||
+		e.Type != manifest.Symlink && info.Mode != e.Mode || !sameXattrs(had, acl.WithoutAliases(e.Xattrs))) {
+		r.report(path, e.Type, Metadata, nil)
+	}
+}
+
 // setMetadata changes what differs between n and e. The order matters: a new
 // owner clears setuid and capabilities, an ACL changes the mode, and a
 // read-only mode forbids setting attributes.
@@ -26,11 +58,16 @@ func (r *restorer) setMetadata(n dirfs.Node, e *manifest.Entry) error {
 	if err != nil {
 		return err
 	}
-	mode, disturbed := e.Mode, false
-	var errs []error
+	had, err := n.Xattrs()
+	e, shortfall := r.wanted(e, had)
+	mode, disturbed, errs := e.Mode, false, []error{shortfall, err}
 	if uid, gid := r.owners.of(e); dirfs.HasOwners && (info.UID != uid || info.GID != gid) {
 		disturbed = true
 		if err := n.Chown(int(uid), int(gid)); err != nil {
+			// Even root may lack the right, or be in a namespace that lacks the number.
+			if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EINVAL) {
+				err = inexactError{err}
+			}
 			errs = append(errs, err)
 			// No bit may end up granting the rights of somebody else, or to somebody else.
 			if info.UID != uid {
@@ -40,9 +77,10 @@ func (r *restorer) setMetadata(n dirfs.Node, e *manifest.Entry) error {
 				mode = forAnyGroup(mode, e.Type)
 			}
 		}
+		if len(had) > 0 {
+			had, _ = n.Xattrs() // It has lost its capabilities.
+		}
 	}
-	had, err := n.Xattrs()
-	errs = append(errs, err)
 	if want := acl.WithoutAliases(e.Xattrs); !sameXattrs(had, want) {
 		disturbed = true
 		failure := setXattrs(n, e.Type, had, want)
@@ -99,7 +137,7 @@ func (r *restorer) verdict(errs ...error) (verdict error) {
 	for _, err := range errs {
 		switch _, inexact := errors.AsType[inexactError](err); {
 		case err == nil:
-		case !inexact && !errors.Is(err, errors.ErrUnsupported) && (r.owners.root || !errors.Is(err, fs.ErrPermission)):
+		case !inexact && !errors.Is(err, errors.ErrUnsupported) && !errors.Is(err, syscall.EROFS) && (r.owners.root || !errors.Is(err, fs.ErrPermission)):
 			return err
 		case verdict == nil:
 			verdict = inexactError{err}

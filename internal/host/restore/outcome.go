@@ -27,6 +27,8 @@ const (
 	Inexact Action = "inexact"
 	// Unsteady means that the file changed while it was backed up.
 	Unsteady Action = "unsteady"
+	// Metadata means, in a dry run, that its mode, owner or attributes would change.
+	Metadata Action = "metadata"
 	// Noted is anything else that the user should hear of.
 	Noted Action = "noted"
 )
@@ -97,7 +99,7 @@ func (s *Summary) count(action Action, typ manifest.Type) {
 		s.Inexact++
 	case Failed:
 		s.Failed++
-	case Unsteady, Noted:
+	case Unsteady, Metadata, Noted:
 	}
 }
 

@@ -4,10 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
+	"strings"
 	"sync"
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/host/accounts"
+	"github.com/meshvault/meshvault/internal/host/acl"
 )
 
 // owners maps recorded owners to local ones.
@@ -44,4 +47,37 @@ func (o *owners) number(kind, name string, recorded uint32, lookup func(string) 
 		o.warn(errors.New(why))
 	}
 	return recorded
+}
+
+// translateACLs returns e with this machine's numbers in its ACLs, if owners go by name. A snapshot
+// has names only for a file's own user and group, and another number may be somebody else's here.
+// So the rules for those are left out, unless the file had that very ACL already.
+func (o *owners) translateACLs(e *manifest.Entry, had []manifest.Xattr) (*manifest.Entry, error) {
+	if !o.byName || len(e.Xattrs) == 0 {
+		return e, nil
+	}
+	uid, gid := o.of(e)
+	local := *e
+	local.Xattrs = slices.Clone(e.Xattrs)
+	var left []string
+	for i, x := range e.Xattrs {
+		if x.Name != acl.Access && x.Name != acl.Default || slices.Contains(had, x) {
+			continue
+		}
+		value, dropped := acl.Renumber(x.Value, map[uint32]uint32{0: 0, e.UID: uid}, map[uint32]uint32{0: 0, e.GID: gid})
+		local.Xattrs[i].Value = value
+		for _, rule := range dropped {
+			if x.Name == acl.Default {
+				rule = "default:" + rule
+			}
+			left = append(left, rule)
+		}
+		if x.Name == acl.Access {
+			local.Mode &^= 7 &^ acl.Others(value)
+		}
+	}
+	if len(left) == 0 {
+		return &local, nil
+	}
+	return &local, inexactError{fmt.Errorf("its ACL is without %s, since the snapshot has no names for those numbers", strings.Join(left, ","))}
 }

@@ -73,7 +73,7 @@ func (r *restorer) plan(ctx context.Context, top *folder, out chan<- *batch) err
 	}
 	defer p.links.Close()
 	err := manifest.Walk(ctx, r.src, r.Path, r.Entry, r.choose, func(ev manifest.Event) error {
-		p.visit(ev)
+		p.visit(ctx, ev)
 		return ctx.Err()
 	})
 	if err != nil {
@@ -89,12 +89,12 @@ func (r *restorer) plan(ctx context.Context, top *folder, out chan<- *batch) err
 	return err
 }
 
-func (p *planner) visit(ev manifest.Event) {
+func (p *planner) visit(ctx context.Context, ev manifest.Event) {
 	switch {
 	case ev.Entry.Type == manifest.Dir:
-		p.visitFolder(ev)
+		p.visitFolder(ctx, ev)
 	case ev.Kind == manifest.Enter:
-		p.enter(ev)
+		p.enter(ctx, ev)
 	case p.current == nil:
 	case ev.Kind == manifest.Data && p.current.link == nil:
 		p.addExtents(ev.Offset, ev.Extents)
@@ -108,7 +108,7 @@ func (p *planner) visit(ev manifest.Event) {
 	}
 }
 
-func (p *planner) visitFolder(ev manifest.Event) {
+func (p *planner) visitFolder(ctx context.Context, ev manifest.Event) {
 	last := len(p.stack) - 1
 	isTop := ev.Entry == p.Entry
 	switch {
@@ -124,7 +124,7 @@ func (p *planner) visitFolder(ev manifest.Event) {
 			f.refs.Store(1)
 			p.stack = append(p.stack, f)
 			if selected {
-				p.openUpTo(last + 1)
+				p.openUpTo(ctx, last+1)
 			}
 		}
 	case !isTop:
@@ -135,28 +135,45 @@ func (p *planner) visitFolder(ev manifest.Event) {
 
 // openUpTo opens stack[i] and the folders above it, which wait until something
 // in them is selected, and reports whether that worked.
-func (p *planner) openUpTo(i int) bool {
+func (p *planner) openUpTo(ctx context.Context, i int) bool {
 	f := p.stack[i]
 	if !f.opened {
 		f.opened = true
 		p.open.bytes += uint64(f.entry.XattrSize())
-		f.broken = !p.openUpTo(i-1) || !p.openFolder(p.stack[i-1], f)
+		f.broken = !p.openUpTo(ctx, i-1) || !p.openIn(ctx, p.stack[i-1], f)
 		p.open.folders++
 	}
 	return !f.broken
 }
 
-func (p *planner) enter(ev manifest.Event) {
+func (p *planner) openIn(ctx context.Context, parent, f *folder) bool {
+	err := p.admit(parent, f.entry.Name)
+	if err == nil {
+		err = p.openFolder(ctx, parent, f)
+	}
+	if err != nil {
+		p.conclude(f.path, manifest.Dir, Failed, fmt.Errorf("nothing in this folder is restored: %w", err))
+	}
+	return err == nil
+}
+
+func (p *planner) enter(ctx context.Context, ev manifest.Event) {
 	e, last := ev.Entry, len(p.stack)-1
 	if e.Omitted != "" {
 		p.report(ev.Path, e.Type, Omitted, errors.New(e.Omitted))
 		return
 	}
-	if !p.openUpTo(last) {
+	if !p.openUpTo(ctx, last) {
+		return
+	}
+	if err := p.admit(p.stack[last], e.Name); err != nil {
+		p.report(ev.Path, e.Type, Failed, err)
 		return
 	}
 	it := &item{Entry: e, path: ev.Path, in: p.stack[last]}
+	it.temp = it.in.names.spareTemp(e)
 	it.in.refs.Add(1)
+	it.in.unfinished.Add(1)
 	it.in.items++
 	if it.crowded = it.in.items > batchItems; it.crowded && it.in.turns == nil {
 		it.in.turns = make(chan struct{}, folderWriters)

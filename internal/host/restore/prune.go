@@ -52,7 +52,7 @@ func (r *restorer) prune(ctx context.Context) error {
 			return err
 		case ev.Kind == manifest.Enter && ev.Entry.Type == manifest.Dir:
 			r.keep(&stack[last], ev.Path)
-			stack = append(stack, r.findExtraneous(r.enterPruned(stack[last], ev), ev))
+			stack = append(stack, r.findExtraneous(r.enterPruned(ctx, stack[last], ev), ev))
 		case ev.Kind == manifest.Enter:
 			r.account(&stack[last], ev)
 		case ev.Kind == manifest.Fault:
@@ -71,7 +71,7 @@ func (r *restorer) prune(ctx context.Context) error {
 }
 
 // enterPruned opens the target's folder for a directory of the snapshot. The restore reports any failure.
-func (r *restorer) enterPruned(parent prunedFolder, ev manifest.Event) (s prunedFolder) {
+func (r *restorer) enterPruned(ctx context.Context, parent prunedFolder, ev manifest.Event) (s prunedFolder) {
 	if parent.dir == nil || r.choose(ev.Path, ev.Entry) != manifest.Open {
 		return s
 	}
@@ -82,7 +82,7 @@ func (r *restorer) enterPruned(parent prunedFolder, ev manifest.Event) (s pruned
 		s.lifted = r.liftLocks(parent.dir.Named(ev.Entry.Name), ev.Entry)
 		s.dir, s.relock, _ = r.enterDir(parent.dir, ev.Entry.Name)
 	case manifest.Symlink:
-		s.dir, _, _ = r.follow(parent.dir, ev.Path, ev.Entry, info)
+		s.dir, _, _ = r.follow(ctx, parent.dir, ev.Path, ev.Entry, info)
 	default:
 	}
 	// A disk that was named as a source is meant, unless the snapshot has only its bare mount point.

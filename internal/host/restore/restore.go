@@ -18,6 +18,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
@@ -69,11 +70,11 @@ func Run(ctx context.Context, src chunk.Source, opts Options, tally *Tally) erro
 	return (&restorer{Options: opts, src: src, tally: tally}).run(ctx)
 }
 
-// Verify reads the target back after a Run with the same options, and reports
+// Verify reads the target back from its disk after a Run with the same options, and reports
 // as Failed every entry whose type or content is not the snapshot's.
 func Verify(ctx context.Context, src chunk.Source, opts Options, tally *Tally) error {
 	opts.DryRun, opts.Delete = true, false
-	return (&restorer{Options: opts, src: src, tally: tally, verifying: true}).run(ctx)
+	return (&restorer{Options: opts, src: src, tally: tally, verifying: true, flushed: map[uint64]bool{}}).run(ctx)
 }
 
 // restorer makes one pass over the snapshot and the target.
@@ -93,8 +94,13 @@ type restorer struct {
 	// selector belongs to the goroutine that walks.
 	selector *filter.Selector
 	sources  sourceSet
-	// followed has the open folder behind each symlink that was kept, by its *manifest.Path.
-	followed sync.Map
+	// followed has the open folder behind each symlink that was kept, by its snapshot path.
+	// None lies deeper than followedDepth.
+	followed      sync.Map
+	followedDepth atomic.Int64
+	// landings and flushed, which has the devices, belong to the goroutine that walks.
+	landings []landing
+	flushed  map[uint64]bool
 	locks    lockQueue
 	abort    context.CancelCauseFunc
 }
@@ -167,7 +173,10 @@ func (r *restorer) openTarget() (*folder, error) {
 	if original, err := os.Stat(r.base.String()); err == nil && info != nil {
 		r.inPlace = os.SameFile(original, info)
 	}
-	if r.Entry.Type == manifest.Dir && r.Path != "/" && (top.fresh || r.Delete && !r.coversEmptyTop()) && (info == nil || !r.Entry.IsMadeUp()) {
+	r.flush(top)
+	switch {
+	case r.Entry.Type != manifest.Dir || r.Path == "/":
+	case (top.fresh || isNewDisk(top.dir) || r.Delete && !r.coversEmptyTop()) && (info == nil || isKnown(r.Entry)):
 		top.entry = r.Entry
 		if !r.DryRun {
 			r.liftLocks(top.dir.Self(), r.Entry)
@@ -175,11 +184,36 @@ func (r *restorer) openTarget() (*folder, error) {
 			// Whatever fails here is reported when the folder is finished.
 			_ = r.setMetadata(top.dir.Self(), r.Entry)
 		}
+	case dirfs.HasOwners && !r.inPlace && info != nil && info.Mode()&0o001 != 0 && r.Entry.Mode&0o001 == 0:
+		r.report(r.base, manifest.Dir, Noted, fmt.Errorf("all users can enter this folder, unlike %s; a new folder as the target would get its mode", r.Path))
 	}
 	if !r.DryRun {
 		top.relock = r.unlock(top.dir.Self())
 	}
 	return top, nil
+}
+
+// isNewDisk reports whether dir holds only what mkfs puts there.
+func isNewDisk(dir *dirfs.Dir) bool {
+	const made = "lost+found"
+	_, err := dir.Lstat(made)
+	alone := err == nil
+	return alone && dir.EachName(func(name string) { alone = alone && name == made }) == nil && alone
+}
+
+// flush has the file system of f write out what it holds, before that is verified.
+func (r *restorer) flush(f *folder) {
+	if !r.verifying || f.dir == nil {
+		return
+	}
+	info, err := f.dir.Self().Stat()
+	if err == nil && !r.flushed[info.ID.Device] {
+		r.flushed[info.ID.Device] = true
+		err = f.dir.Flush()
+	}
+	if err != nil {
+		r.report(f.path, manifest.Dir, Failed, fmt.Errorf("verify: not all that was written has reached the disk: %w", err))
+	}
 }
 
 func isRoot(folder fs.FileInfo) bool {

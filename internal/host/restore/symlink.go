@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -23,8 +24,10 @@ var errOutside = errors.New("it leads out of the target")
 // The link stays if the backup went through the same one. So does one that the snapshot doesn't know,
 // above a source, if root or this user made it: all else that lies behind it is none of the restore's business.
 // Only a link that the backup went through may lead out of the target, and only in a restore in place.
-func (r *restorer) follow(parent *dirfs.Dir, path *manifest.Path, e *manifest.Entry, link dirfs.Info) (dir *dirfs.Dir, stays bool, err error) {
-	if e.Via == "" && !r.sources.leadsTo(path) || !dirfs.HasOwners {
+// There a link in place of a source stays as well: the first release did not record that it went through one.
+func (r *restorer) follow(ctx context.Context, parent *dirfs.Dir, path *manifest.Path, e *manifest.Entry, link dirfs.Info) (dir *dirfs.Dir, stays bool, err error) {
+	unknownAtSource := e.Via == "" && r.inPlace && r.sources.has(path) && !r.sources.covers(path.Dir())
+	if e.Via == "" && !r.sources.leadsTo(path) && !unknownAtSource || !dirfs.HasOwners {
 		return nil, false, nil
 	}
 	text, err := parent.Readlink(e.Name)
@@ -36,13 +39,21 @@ func (r *restorer) follow(parent *dirfs.Dir, path *manifest.Path, e *manifest.En
 	if err == nil && !recorded && link.UID != 0 && link.UID != r.owners.self {
 		err = errors.New("another user made it")
 	}
+	if err == nil && unknownAtSource {
+		err = errors.New("the snapshot does not say that the backup went through it")
+	}
 	if err == nil {
 		dir, err = openBelow(root, names, recorded && !r.DryRun)
 	}
+	if stays = err == nil || recorded && r.DryRun && errors.Is(err, fs.ErrNotExist); stays {
+		if err = r.land(ctx, landing{path, e, names, recorded}); err != nil && dir != nil {
+			dir.Close()
+		}
+	}
 	switch {
-	case err == nil, recorded && r.DryRun && errors.Is(err, fs.ErrNotExist):
+	case err == nil:
 		return dir, true, nil
-	case r.inPlace:
+	case r.inPlace || stays:
 		return nil, false, fmt.Errorf("it is a symlink to %s, which is neither followed nor replaced, because %w; "+
 			"remove it, or restore what lies below with SNAPSHOT:PATH and --target", text, err)
 	}
@@ -129,12 +140,13 @@ func (r *restorer) enterBehindLink(f *folder) {
 		f.action, f.fresh = Restored, true
 		return
 	}
-	r.followed.Store(f.path, f.dir)
+	r.followed.Store(f.path.String(), f.dir)
+	r.followedDepth.Store(max(r.followedDepth.Load(), int64(f.path.Depth())))
 	if !r.DryRun {
 		r.liftLocks(f.dir.Self(), f.entry)
 		f.relock = r.unlock(f.dir.Self())
 	}
-	if f.entry.IsMadeUp() {
+	if !isKnown(f.entry) {
 		f.entry = nil
 	}
 }
@@ -142,7 +154,10 @@ func (r *restorer) enterBehindLink(f *folder) {
 // openParent opens the folder that holds a restored path.
 func (r *restorer) openParent(path *manifest.Path) (*dirfs.Dir, error) {
 	for at := path.Dir(); at.Depth() > r.base.Depth(); at = at.Dir() {
-		if dir, ok := r.followed.Load(at); ok {
+		if int64(at.Depth()) > r.followedDepth.Load() {
+			continue
+		}
+		if dir, ok := r.followed.Load(at.String()); ok {
 			return descend(dir.(*dirfs.Dir), path.Dir().Names(at.Depth()), false)
 		}
 	}
@@ -163,4 +178,10 @@ func (r *restorer) isDevice(it *item) bool {
 		return err == nil && behind.Mode().Type() == fs.ModeDevice
 	}
 	return it.old.Type == manifest.BlockDevice || it.old.Type == manifest.CharDevice
+}
+
+// isImage reports whether the item may be the bytes of a device. Earlier releases gave
+// those the time of the device's node, which writing to it does not move.
+func (r *restorer) isImage(it *item) bool {
+	return r.sources.has(it.path) && isAtOrBelow(it.path.String(), "/dev")
 }

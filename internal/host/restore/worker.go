@@ -90,6 +90,7 @@ func (w *worker) finish(ctx context.Context, it *item, f *os.File) {
 	if it.leads != nil {
 		it.leads.Finish(string(action))
 	}
+	it.in.unfinished.Done()
 	w.release(it.in)
 }
 

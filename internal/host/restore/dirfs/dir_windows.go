@@ -182,3 +182,6 @@ func (n Node) Flags() uint32 { return 0 }
 
 // ChangeFlags fails, as there are none.
 func (n Node) ChangeFlags(_, _ uint32) error { return errors.ErrUnsupported }
+
+// Flush does nothing, since only an administrator may flush a volume.
+func (d *Dir) Flush() error { return nil }

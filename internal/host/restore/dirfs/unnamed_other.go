@@ -12,3 +12,6 @@ func (d *Dir) CreateUnnamed() *os.File { return nil }
 
 // Adopt fails, as there is nothing to adopt.
 func (d *Dir) Adopt(*os.File, string) error { return errors.ErrUnsupported }
+
+// Uncache does nothing: only Linux can be told to forget a file's content.
+func (d *Dir) Uncache(string) {}

@@ -1,0 +1,15 @@
+# Needs: root setpriv
+# What a backup could not read is neither restored nor removed.
+mkdir -p src/payroll
+touch src/a src/b src/c src/secret src/payroll/list
+backup src
+first=$(snapshots | grep -oE '"id":"[0-9a-f]+' | cut -d'"' -f4)
+chown 4001 src/secret src/payroll
+chmod 700 src/secret src/payroll
+exits 3 "" setpriv --bounding-set -dac_override,-dac_read_search meshvault backup --host "$HOST" src
+exits 1 "of those asked for" restore "latest:$here/src/secret" --target out --verify
+exits 1 "of those asked for" restore "latest:$here/src" --target out --include secret
+exits 1 "could not read that folder" dump "latest:$here/src/payroll"
+exits 0 "could not read it" restore "latest:$here/src" --target out
+meshvault diff "$first" latest | grep -F "?    $here/src/payroll/list"
+meshvault diff latest "$first" | grep -F "?    $here/src/payroll/list"
