@@ -6,7 +6,7 @@ saved() { meshvault ls "latest:$here/$1" --host "$HOST" | xargs; }
 printf '%s\n' 'r[0-9]' '!audit.log' >rules
 backup src --exclude '*.log' --exclude-file rules
 same "$(saved src)" "/a /audit.log /r[0-9]"
-backup src --exclude 'r*' --iexclude '*.LOG' --exclude '!audit.log'
+backup src --exclude 'r[^a-z]*' --iexclude '*.LOG' --exclude '!audit.log'
 same "$(saved src)" "/a /audit.log"
 
 # In a config file that is the order of the keys: the shared ones, the job's, and then the command line.
