@@ -34,6 +34,10 @@ type LatestRequest struct {
 	HostPattern, DatasetPattern string
 	// Holding prefers the snapshots that have a source above or below this path, if there are any.
 	Holding string
+	// Whole narrows Holding to the snapshots that have a source at or above the path.
+	Whole bool
+	// ExceptJobs are jobs to pass over, since they have left out some of what is at Holding.
+	ExceptJobs []DatasetJob
 	// Sharing keeps to the snapshots that have a source at, above or below one of these paths.
 	Sharing [][]byte
 	// Job, unless zero, keeps to the snapshots of that job.
@@ -49,6 +53,15 @@ type LatestRequest struct {
 	// Except are snapshots that another site has in its trash.
 	Except []record.ID
 }
+
+// DatasetJob names one job of a host.
+type DatasetJob struct {
+	Dataset string
+	Job     record.Job
+}
+
+// SecondLook reports whether the caller has a snapshot already, and wants only one that has more of Holding.
+func (r *LatestRequest) SecondLook() bool { return len(r.ExceptJobs) > 0 }
 
 // Matches reports whether a snapshot has the time, the tags and the paths.
 func (r *LatestRequest) Matches(s *record.Snapshot) bool {
@@ -73,9 +86,19 @@ func Overlaps(s *record.Snapshot, path string) bool {
 	})
 }
 
+// Encloses reports whether a path is a source of s, or lies below one.
+func Encloses(s *record.Snapshot, path string) bool {
+	return slices.ContainsFunc(s.Paths, func(source []byte) bool {
+		return strings.HasPrefix(path+"/", strings.TrimSuffix(string(source), "/")+"/")
+	})
+}
+
 // Labels reports whether a snapshot is of such a dataset, and has the tags and the paths, by restic's rules.
 func (r *LatestRequest) Labels(s *record.Snapshot) bool {
 	if !r.Covers(s.Host, s.Dataset) || r.Holding != "" && !Overlaps(s, r.Holding) {
+		return false
+	}
+	if r.Whole && !Encloses(s, r.Holding) || r.SecondLook() && slices.Contains(r.ExceptJobs, DatasetJob{s.Dataset, s.Job()}) {
 		return false
 	}
 	if r.Job != (record.Job{}) && r.Job != s.Job() || len(r.Sharing) > 0 && !SharesSources(&record.Snapshot{Paths: r.Sharing}, s) {
@@ -101,6 +124,10 @@ type LatestResponse struct {
 	Revived bool
 	// Pending is the newest that the site knows of, if it can't restore that.
 	Pending *SnapshotInfo
+	// PendingRevived is to Pending what Revived is to Listed.
+	PendingRevived bool
+	// Astray means that the site knows no snapshot for Holding, and has answered as if that were empty.
+	Astray bool
 	// Trashed are some that are newer than Listed, and in the site's trash.
 	Trashed []record.ID
 	Caveat

@@ -118,12 +118,12 @@ func (a *app) atSite(do func(*client.Site) error) error {
 }
 
 // findLatest returns the newest snapshot at any site, and the sites with one that has it first.
-func (a *app) findLatest(ctx context.Context, req api.LatestRequest) (*api.SnapshotInfo, []*client.Site, error) {
+func (a *app) findLatest(ctx context.Context, req api.LatestRequest, notify func(string, ...any)) (*api.SnapshotInfo, []*client.Site, error) {
 	sites, err := a.sites()
 	if err != nil {
 		return nil, nil, err
 	}
-	return latest.Find(ctx, sites, req, a.siteName != "", a.messages.Printf)
+	return latest.Find(ctx, sites, req, a.siteName != "", notify)
 }
 
 // call makes one call at the first site that answers.

@@ -1,11 +1,11 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"path"
+	"sort"
 	"strings"
 	"time"
 
@@ -16,7 +16,6 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
-	"github.com/meshvault/meshvault/internal/glob"
 	"github.com/meshvault/meshvault/internal/host/fetch"
 	"github.com/meshvault/meshvault/internal/rpc"
 )
@@ -50,8 +49,12 @@ type chosen struct {
 // parseTime reads a date or a time. A date, or a minute, stands for its first
 // instant, or with end for its last.
 func parseTime(text string, end bool) (time.Time, error) {
+	if day, err := time.Parse(time.DateOnly, text); err == nil && end {
+		return dawn(day.AddDate(0, 0, 1)).Add(-time.Nanosecond), nil
+	} else if err == nil {
+		return dawn(day), nil
+	}
 	for layout, next := range map[string]func(time.Time) time.Time{
-		time.DateOnly:               func(t time.Time) time.Time { return t.AddDate(0, 0, 1) },
 		"2006-01-02 15:04":          func(t time.Time) time.Time { return t.Add(time.Minute) },
 		time.DateTime:               func(t time.Time) time.Time { return t.Add(time.Second) },
 		"2006-01-02 15:04:05Z07:00": func(t time.Time) time.Time { return t.Add(time.Second) },
@@ -67,37 +70,26 @@ func parseTime(text string, end bool) (time.Time, error) {
 	return time.Time{}, fmt.Errorf(`%q is no time; write 2027-01-31, "2027-01-31 18:00" or 2027-01-31T18:00:00Z`, text)
 }
 
-// choose finds the snapshot that arg means, and a site that has it.
-func (c *chooser) choose(ctx context.Context, arg string) (*chosen, error) {
-	return c.chooseHolding(ctx, arg, "", nil)
+// dawn returns the first local instant of a day that is given in UTC. Where clocks
+// change at midnight, that time of day may come twice or never.
+func dawn(day time.Time) time.Time {
+	const reach = 24 * 60 * 60
+	at := func(i int) time.Time { return time.Unix(day.Unix()-reach+int64(i), 0) }
+	return at(sort.Search(2*reach, func(i int) bool {
+		_, offset := at(i).Zone()
+		return i+offset >= reach
+	}))
 }
 
-// chooseEntry returns the entry at a path below what arg means. Where "latest" could be of several
-// datasets, it is that of the newest which has the path. It is never an older snapshot of the same sources.
-func (c *chooser) chooseEntry(ctx context.Context, arg, below string, depth manifest.Depth) (*chosen, *manifest.Entry, error) {
-	const maxDatasets = 16
-	var tried [][2]string
-	var first error
-	for len(tried) < maxDatasets {
-		s, err := c.chooseHolding(ctx, arg, below, tried)
-		if err != nil {
-			return nil, nil, cmp.Or(first, err)
-		}
-		e, err := s.lookup(ctx, below, depth)
-		if _, lacking := errors.AsType[noSuchPathError](err); !lacking || byID(arg) || c.dataset != "" && !glob.HasMeta(c.dataset) {
-			return s, e, err
-		}
-		first = cmp.Or(first, err)
-		tried = append(tried, [2]string{s.Snapshot.Host, s.Snapshot.Dataset})
-	}
-	return nil, nil, first
+// choose finds the snapshot that arg means, and a site that has it.
+func (c *chooser) choose(ctx context.Context, arg string) (*chosen, error) {
+	return c.chooseAmong(ctx, arg, func(*api.LatestRequest) {}, c.messages.Printf)
 }
 
 type noSuchPathError struct{ error }
 
-// chooseHolding is choose for a command that will read a path below the snapshot's folder.
-// If some datasets have been tried, it chooses among the same host's others.
-func (c *chooser) chooseHolding(ctx context.Context, arg, below string, tried [][2]string) (*chosen, error) {
+// chooseAmong is choose with a say in the request for the latest, and in where the remarks on it go.
+func (c *chooser) chooseAmong(ctx context.Context, arg string, narrow func(*api.LatestRequest), notify func(string, ...any)) (*chosen, error) {
 	spec, folder, _ := strings.Cut(arg, ":")
 	spec, folder = strings.ToLower(spec), path.Join("/", folder)
 	req, err := c.latestRequest()
@@ -107,19 +99,21 @@ func (c *chooser) chooseHolding(ctx context.Context, arg, below string, tried []
 	case spec == "":
 		return nil, errors.New(`name a snapshot: its ID, "latest" or a date`)
 	case strings.Contains(spec, "-"):
-		if req.Before, err = parseTime(spec, true); err != nil || len(spec) != len(time.DateOnly) {
+		end, err := parseTime(spec, true)
+		if err != nil || len(spec) != len(time.DateOnly) {
 			return nil, fmt.Errorf(`%q is no ID or date; for a time of day, use latest with --before`, arg)
+		}
+		if req.Before.IsZero() || end.Before(req.Before) {
+			req.Before = end
 		}
 	case spec != api.Latest:
 		return c.chooseByID(ctx, spec, folder, req)
 	}
-	if full := path.Join(folder, below); full != "/" {
-		req.Holding = full
+	if folder != "/" {
+		req.Holding = folder
 	}
-	if len(tried) > 0 {
-		req.Host, req.ExceptDatasets = tried[0][0], tried
-	}
-	info, sites, err := c.findLatest(ctx, req)
+	narrow(&req)
+	info, sites, err := c.findLatest(ctx, req, notify)
 	if err != nil {
 		return nil, err
 	}

@@ -88,15 +88,12 @@ func (r *diffRun) run(ctx context.Context, args []string) error {
 	for _, i := range order {
 		var err error
 		arg := args[i]
-		if sides[i], err = r.choose(ctx, arg); err != nil {
+		if sides[i], tops[i], err = r.chooseEntry(ctx, arg, "", manifest.DepthEntry); err != nil {
 			return err
 		}
 		// Beside a snapshot, "latest" is of the same dataset unless the flags say otherwise.
-		if s := &sides[i].Snapshot; r.hostName+r.dataset == "" && byID(arg) && !byID(args[1-i]) {
-			r.hostName, r.dataset = s.Host, s.Dataset
-		}
-		if tops[i], err = sides[i].lookup(ctx, "", manifest.DepthEntry); err != nil {
-			return err
+		if s := &sides[i].Snapshot; byID(arg) && !byID(args[1-i]) {
+			r.hostName, r.dataset = cmp.Or(r.hostName, s.Host), cmp.Or(r.dataset, s.Dataset)
 		}
 	}
 	top := manifest.Change{Path: manifest.NewPath("/"), Old: tops[0], New: tops[1]}

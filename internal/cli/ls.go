@@ -41,7 +41,11 @@ func (r *lsRun) run(ctx context.Context, arg string, folders []string) error {
 	if len(folders) == 0 {
 		folders, r.recursive = []string{"/"}, true
 	}
-	s, err := r.chooseHolding(ctx, arg, folders[0], nil)
+	depth := manifest.DepthEntry
+	if r.recursive {
+		depth = manifest.DepthFolders
+	}
+	s, top, err := r.chooseEntry(ctx, arg, path.Join("/", folders[0]), depth)
 	if err != nil {
 		return err
 	}
@@ -53,23 +57,21 @@ func (r *lsRun) run(ctx context.Context, arg string, folders []string) error {
 			return err
 		}
 	}
-	for _, folder := range folders {
-		if err := r.list(ctx, s, path.Join("/", folder)); err != nil {
+	for i, folder := range folders {
+		at := path.Join("/", folder)
+		if i > 0 {
+			if top, err = s.lookup(ctx, at, depth); err != nil {
+				return err
+			}
+		}
+		if err := r.list(ctx, s, at, top); err != nil {
 			return err
 		}
 	}
 	return unreadable(r.faults)
 }
 
-func (r *lsRun) list(ctx context.Context, s *chosen, at string) error {
-	depth := manifest.DepthEntry
-	if r.recursive {
-		depth = manifest.DepthFolders
-	}
-	top, err := s.lookup(ctx, at, depth)
-	if err != nil {
-		return err
-	}
+func (r *lsRun) list(ctx context.Context, s *chosen, at string, top *manifest.Entry) error {
 	if at == "/" && top.Type != manifest.Dir {
 		at += top.Name
 	}

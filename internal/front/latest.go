@@ -53,12 +53,12 @@ func (f *front) findLatestExcept(ctx context.Context, req api.LatestRequest, oth
 		resp.Rebuilding = rebuild.String()
 		resp.Stale = rebuild.Stage == catalog.Replaying && (rebuild.RolledBack || rebuild.Records > 0)
 		found.search(f.Catalog, r)
-		if found.listed == nil && found.pending == nil && req.Holding != "" {
-			req.Holding = ""
+		if found.listed == nil && found.pending == nil && req.Holding != "" && !req.SecondLook() {
+			req.Holding, resp.Astray = "", true
 			found.search(f.Catalog, r)
 		}
 		if e := found.listed; e != nil {
-			resp.Listed, resp.Revived = new(f.describe(r, *e)), e.Held || e.Undeleted > 0
+			resp.Listed, resp.Revived = new(f.describe(r, *e)), revived(e)
 			for _, head := range f.Catalog.Heads(r, e.Snapshot.Host, e.Snapshot.Dataset) {
 				if e.Head && head.ID != e.ID {
 					resp.Siblings = append(resp.Siblings, head.ID)
@@ -66,7 +66,7 @@ func (f *front) findLatestExcept(ctx context.Context, req api.LatestRequest, oth
 			}
 		}
 		if e := found.pending; e != nil && later(e, found.listed) && !resp.Stale {
-			resp.Pending = new(f.describe(r, *e))
+			resp.Pending, resp.PendingRevived = new(f.describe(r, *e)), revived(e)
 		}
 		for _, e := range found.trashed {
 			if later(e, found.listed) && !resp.Stale {
@@ -76,6 +76,8 @@ func (f *front) findLatestExcept(ctx context.Context, req api.LatestRequest, oth
 		return nil
 	})
 }
+
+func revived(e *catalog.Entry) bool { return e.Held || e.Undeleted > 0 }
 
 // latest holds the newest snapshots that match a request, by their state.
 type latest struct {

@@ -78,21 +78,23 @@ func (f *front) resolve(ctx context.Context, req *api.ResolveRequest) (*api.Reso
 }
 
 func (f *front) byPrefix(r kv.Reader, req *api.ResolveRequest) (found catalog.Entry, err error) {
-	why := "does not list"
+	why, matched := "does not list", false
 	for e := range f.Catalog.ByPrefix(r, req.Spec) {
 		switch s := e.Snapshot; {
 		case req.Spec == "":
 			return found, rpc.Errorf(rpc.Invalid, "name a snapshot by its ID, or as %q", api.Latest)
 		case req.Host != "" && s.Host != req.Host, req.Dataset != "" && s.Dataset != req.Dataset:
+			continue
+		case matched: // The one that is meant may be in the trash, or on its way.
+			return found, rpc.Errorf(rpc.Invalid, "several snapshots start with %q; give more digits", req.Spec)
 		case e.Expired:
 			why = "has in its trash, from which `meshvault undelete` takes it,"
 		case !e.Listed:
 			why = "does not yet hold all of"
-		case found.Listed:
-			return found, rpc.Errorf(rpc.Invalid, "several snapshots start with %q; give more digits", req.Spec)
 		default:
 			found = e
 		}
+		matched = true
 	}
 	if !found.Listed {
 		return found, rpc.Errorf(rpc.NotFound, "site %s %s snapshot %.80q", f.Catalog.Site, why, req.Spec)

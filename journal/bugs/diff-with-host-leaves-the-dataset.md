@@ -1,19 +1,13 @@
-# `diff ID latest --host NAME` compares with another dataset, and shows every file as removed.
-
-**Kind** wrong answer
-
-**Status** open
+# `diff ID latest --host NAME` compared with another dataset
 
 **Found by** a model that wrote none of the code, testing the host's commands
 
-**Promise** Beside an ID, `latest` or a date chooses from that snapshot's dataset.
+**Showed as** Every file was shown as removed, with exit 0.
 
-**Showed as** A host has the datasets home and etc, and etc was saved last. `diff HOME-ID latest --host web` exits 0, shows both files of home as removed, and misses the one that changed. Without `--host` it is right.
+**Cause** The host and the dataset were taken from the ID only if both options were absent.
 
-**Cause** `diffRun.run` in `internal/cli/diff.go` takes the host and dataset from the ID only if both options are absent. With `--dataset` alone, `latest` is likewise of any host.
+**Fix** Each is taken from the ID unless its own option is given.
 
-**Right result** Take from the ID whichever of the two was not given.
+**Test** `test/e2e/testdata/host/choosing-beside-id.sh`
 
-**How to avoid it** Give both options, or neither.
-
-**Test** `test/known/host/diff-with-host-leaves-the-dataset.sh`
+**Cost** None.

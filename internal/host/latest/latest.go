@@ -26,6 +26,9 @@ const stragglerPatience = 3 * time.Second
 // overtakenRetries bounds the polls that are repeated, since a site that others count on may really have lost the snapshot.
 const overtakenRetries = 3
 
+// ErrNone is wrapped by the error for a request that no snapshot matches.
+var ErrNone = errors.New("no such snapshot")
+
 // reply is one site's answer to the question which snapshot is the latest.
 type reply struct {
 	site *client.Site
@@ -90,7 +93,7 @@ func poll(ctx context.Context, sites []*client.Site, req *api.LatestRequest) rep
 		})
 	}
 	var patience <-chan time.Time
-	for waiting, late := len(sites), false; waiting > 0 && (!late || all.awaitsBetter()); {
+	for waiting, late := len(sites), false; waiting > 0 && (!late || all.awaitsBetter(req)); {
 		select {
 		case r := <-arrived:
 			all[slices.Index(sites, r.site)] = r
@@ -106,14 +109,14 @@ func poll(ctx context.Context, sites []*client.Site, req *api.LatestRequest) rep
 }
 
 // awaitsBetter reports whether the answers so far can't settle the question, and one to come may.
-func (all replies) awaitsBetter() bool {
+func (all replies) awaitsBetter(req *api.LatestRequest) bool {
 	best, pending := all.newest()
 	if pending != nil {
 		return slices.ContainsFunc(all, func(r *reply) bool {
 			return r.LatestResponse == nil && r.err == nil && slices.Contains(pending.Sites, r.site.Name)
 		})
 	}
-	return best == nil || !slices.ContainsFunc(all.answered(), func(r *reply) bool { return r.Rebuilding == "" })
+	return best == nil && !req.SecondLook() || !slices.ContainsFunc(all.answered(), func(r *reply) bool { return r.Rebuilding == "" })
 }
 
 func (all replies) answered() replies {
@@ -123,7 +126,11 @@ func (all replies) answered() replies {
 // newest returns the first site that lists the newest snapshot that can be had,
 // and any newer one that a site knows of. Either may be nil.
 func (all replies) newest() (best *reply, pending *api.SnapshotInfo) {
+	onTrack := slices.ContainsFunc(all.answered(), func(r *reply) bool { return !r.Astray && (r.Listed != nil || r.Pending != nil) })
 	for _, r := range all.answered() {
+		if r.Astray && onTrack {
+			continue
+		}
 		if r.Listed != nil && (best == nil || r.Listed.Compare(best.Listed) > 0) {
 			best = r
 		}
@@ -146,8 +153,9 @@ func (all replies) overtaken() bool {
 // forgotten returns the snapshots in one site's trash, if another has yet to hear of that and offers one.
 func (all replies) forgotten() []record.ID {
 	best, pending := all.newest()
+	revived := pending != nil && slices.ContainsFunc(all.answered(), func(r *reply) bool { return r.PendingRevived && r.Pending.ID == pending.ID })
 	for _, r := range all.answered() {
-		if pending != nil && slices.Contains(r.Trashed, pending.ID) {
+		if pending != nil && !revived && slices.Contains(r.Trashed, pending.ID) {
 			return []record.ID{pending.ID}
 		}
 		if best != nil && !best.Revived && slices.Contains(r.Trashed, best.Listed.ID) {
@@ -180,9 +188,9 @@ func (all replies) decide(chosenSite bool) (*reply, error) {
 	case pending != nil && (best == nil || !chosenSite || best.Rebuilding != ""):
 		return nil, outOfReach(pending, best)
 	case best == nil && first.Rebuilding != "":
-		return nil, fmt.Errorf("%s, and lists no such snapshot yet", first.Rebuilding)
+		return nil, fmt.Errorf("%s, and lists %w yet", first.Rebuilding, ErrNone)
 	case best == nil:
-		return nil, fmt.Errorf("site %s lists no such snapshot; `meshvault snapshots` shows what it has", first.site.Name)
+		return nil, fmt.Errorf("site %s lists %w; `meshvault snapshots` shows what it has", first.site.Name, ErrNone)
 	}
 	return best, nil
 }

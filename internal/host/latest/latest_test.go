@@ -30,3 +30,29 @@ func TestLatestAsksAgainASiteThatAnsweredJustBeforeACommit(t *testing.T) {
 		t.Errorf("with a site that has lost the newer, it found %+v, %v", best, err)
 	}
 }
+
+func TestAnUndeleteOutweighsAnExpiryWhileTheSnapshotIsOnItsWay(t *testing.T) {
+	older := &api.SnapshotInfo{ID: record.ID{1}, Snapshot: record.Snapshot{Order: 1}}
+	newer := &api.SnapshotInfo{ID: record.ID{2}, Snapshot: record.Snapshot{Order: 2}}
+	for _, revived := range []bool{false, true} {
+		all := replies{
+			{site: &client.Site{Name: "a"}, LatestResponse: &api.LatestResponse{Listed: older, Trashed: []record.ID{newer.ID}}},
+			{site: &client.Site{Name: "b"}, LatestResponse: &api.LatestResponse{Listed: older, Pending: newer, PendingRevived: revived}},
+		}
+		if got := all.forgotten(); (len(got) == 0) != revived {
+			t.Errorf("undeleted: %v, and passed over: %v", revived, got)
+		}
+	}
+}
+
+func TestAnAnswerWithThePathBeatsANewerOneWithout(t *testing.T) {
+	with := &api.SnapshotInfo{ID: record.ID{1}, Snapshot: record.Snapshot{Order: 1}}
+	without := &api.SnapshotInfo{ID: record.ID{2}, Snapshot: record.Snapshot{Order: 2}}
+	best, err := replies{
+		{site: &client.Site{Name: "a"}, LatestResponse: &api.LatestResponse{Listed: without, Astray: true}},
+		{site: &client.Site{Name: "b"}, LatestResponse: &api.LatestResponse{Listed: with}},
+	}.decide(false)
+	if err != nil || best.Listed != with {
+		t.Errorf("it found %+v, %v", best, err)
+	}
+}
