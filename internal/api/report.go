@@ -44,7 +44,7 @@ const (
 	OneSite Finding = "one_site"
 	// MissingCopies means that a site lacks one, and is out of contact, full, or hours late with it.
 	MissingCopies Finding = "missing_copies"
-	// Grown means that the host has added far more in the last night than it usually does.
+	// Grown means that the host has added far more in the last night than it usually does, to this dataset or in an unfinished backup.
 	Grown Finding = "grown"
 	// Siblings means that the dataset has several heads.
 	Siblings Finding = "siblings"
@@ -100,6 +100,10 @@ type DatasetReport struct {
 	Findings []Finding `json:"findings"`
 	Snapshot record.ID `json:"snapshot,omitzero"`
 	Time     time.Time `json:"time,omitzero"`
+	// LastBackup is the time of the newest snapshot, which need not be that one.
+	LastBackup time.Time `json:"last_backup,omitzero"`
+	// Revoked means that each of the host's credentials has been, so that no backup is expected.
+	Revoked bool `json:"revoked,omitempty"`
 	// Sites list the snapshot and are in contact. Away listed it when they last were.
 	Sites       []string   `json:"sites,omitempty"`
 	Away        []string   `json:"sites_out_of_contact,omitempty"`

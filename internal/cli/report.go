@@ -114,7 +114,11 @@ func reportLinks(out *bytes.Buffer, links []report.Link) {
 		if link.Limit > 0 {
 			rate += " (cap " + text.Bytes(link.Limit) + "/s)"
 		}
-		table.Row(link.From, link.To, trip, rate, text.Bytes(link.Backlog), eta)
+		backlog := "unknown"
+		if link.Measured {
+			backlog = text.Bytes(link.Backlog)
+		}
+		table.Row(link.From, link.To, trip, rate, backlog, eta)
 	}
 	_ = table.Flush()
 }

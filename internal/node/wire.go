@@ -119,9 +119,13 @@ func (n *node) wire() error {
 		StoredBytes: func() uint64 { return chunks.Summary().Bytes },
 	})
 	n.run(morning.Run)
-	n.run(console.Serve(console.Config{
-		Catalog: cat, Group: group, Store: chunks, Report: morning, Audit: trail, Check: guard.Check, Mux: mux, Client: n.client, Log: log,
-	}))
+	recordSignOuts, err := console.Serve(console.Config{
+		Catalog: cat, Group: group, Store: chunks, Report: morning, Audit: trail, Check: guard.Check, Mux: mux, Client: n.client, Dir: n.dir, Log: log,
+	})
+	if err != nil {
+		return err
+	}
+	n.run(recordSignOuts)
 	metrics.Serve(metrics.Config{Site: cfg.Site, Mux: mux, Status: reporter.Report, Hosts: morning.Hosts})
 	mux.HandlePage("GET /healthz", http.HandlerFunc(n.serveHealth))
 	return nil

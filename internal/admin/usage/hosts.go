@@ -74,7 +74,7 @@ func Measure(c *catalog.Catalog, r kv.Reader, now time.Time, unsaved map[string]
 	slices.Sort(names)
 	all, limits, copies, total := []api.HostUsage{}, loadQuotas(c, r), max(len(c.Members(r)), 1)-1, uint64(0)
 	for _, host := range slices.Compact(names) {
-		u := measureHost(c.Costs(r, host), now, unsaved[host])
+		u, _ := measureHost(c.Costs(r, host), now, unsaved[host])
 		u.Host, u.WANBytes = host, u.WANBytes*uint64(copies)
 		if quota := limits.of(host); quota != nil {
 			u.Quota, u.QuotaBytes = quota.Name, quota.NightlyBytes
@@ -91,8 +91,21 @@ func Measure(c *catalog.Catalog, r kv.Reader, now time.Time, unsaved map[string]
 	return all
 }
 
-func measureHost(costs iter.Seq[catalog.Cost], now time.Time, unsaved record.Added) api.HostUsage {
-	u := api.HostUsage{AddedBytes: unsaved.Stored, UnsavedBytes: unsaved.Stored, WANBytes: unsaved.Wire}
+// GrownIn returns a test for the datasets in which a grown host has grown. If
+// an unfinished backup is the cause, that may be any of them.
+func GrownIn(c *catalog.Catalog, r kv.Reader, host string, now time.Time, unsaved record.Added) func(dataset string) bool {
+	_, snapshots := measureHost(c.Costs(r, host), now, unsaved)
+	datasets := map[string]bool{}
+	for _, id := range snapshots {
+		e, _ := c.Lookup(r, id)
+		datasets[e.Snapshot.Dataset] = true
+	}
+	return func(dataset string) bool { return len(datasets) == 0 || datasets[dataset] }
+}
+
+// measureHost also returns the last night's snapshots that added far more than usual.
+func measureHost(costs iter.Seq[catalog.Cost], now time.Time, unsaved record.Added) (u api.HostUsage, grown []record.ID) {
+	u = api.HostUsage{AddedBytes: unsaved.Stored, UnsavedBytes: unsaved.Stored, WANBytes: unsaved.Wire}
 	// The last night ends with the newest backup, if that is not late.
 	var recent []catalog.Cost
 	end, tonight := now, 0
@@ -119,9 +132,13 @@ func measureHost(costs iter.Seq[catalog.Cost], now time.Time, unsaved record.Add
 	}
 	u.Grown = dwarfs(unsaved.Stored, recent)
 	for i, cost := range recent[:tonight] {
-		u.Grown = u.Grown || dwarfs(cost.Bytes, recent[i+1:])
+		sudden := dwarfs(cost.Bytes, recent[i+1:])
+		u.Grown = u.Grown || sudden
+		if sudden || dwarfs(cost.Bytes, recent[tonight:]) { // One that grew must not hide the next.
+			grown = append(grown, cost.Snapshot)
+		}
 	}
-	return u
+	return u, grown
 }
 
 // dwarfs reports whether a backup added far more than any of the earlier ones. A first backup says nothing of what is usual.

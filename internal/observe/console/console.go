@@ -41,14 +41,16 @@ type Config struct {
 	Mux   *rpc.Mux
 	// Client reaches the site's other nodes.
 	Client *rpc.Client
-	Log    *slog.Logger
+	// Dir is the node's data folder.
+	Dir string
+	Log *slog.Logger
 }
 
 type console struct {
 	Config
 	pages     templates
 	downloads chan struct{} // holds an element for each that is running
-	ended     endedSessions
+	ended     *endedSessions
 }
 
 // visit is one request for a page.
@@ -62,9 +64,11 @@ type visit struct {
 }
 
 // Serve adds the console to config.Mux, and returns its background work.
-func Serve(config Config) (run func(context.Context)) {
+func Serve(config Config) (run func(context.Context), err error) {
 	c := &console{Config: config, pages: parseTemplates(), downloads: make(chan struct{}, maxDownloads)}
-	c.ended.added = make(chan struct{}, 1)
+	if c.ended, err = loadEnded(c.Dir); err != nil {
+		return nil, fmt.Errorf("reading the console's sign-outs: %w", err)
+	}
 	api.ConsoleLink.Handle(c.Mux, c.link)
 	endMethod.Handle(c.Mux, c.serveEnd)
 
@@ -82,7 +86,7 @@ func Serve(config Config) (run func(context.Context)) {
 	} {
 		c.Mux.HandlePage(pattern, sameOrigin.Handler(c.handler(page)))
 	}
-	return c.recordEnds
+	return c.recordEnds, nil
 }
 
 func (c *console) handler(page func(*visit) error) http.HandlerFunc {

@@ -3,7 +3,6 @@ package console
 import (
 	"context"
 	"fmt"
-	"io/fs"
 	"mime"
 	"net/http"
 	"path"
@@ -79,12 +78,28 @@ type folderPage struct {
 // Unread says why the backup could not list the folder, if it could not.
 func (p folderPage) Unread() string { return p.entry.Omitted }
 
+// Partial reports whether the backup did not mean to take all that was in the folder.
+func (p folderPage) Partial() bool { return p.entry.Partial && !p.entry.IsMadeUp() }
+
 type item struct {
 	*manifest.Entry
 	Path string
 }
 
-func (i item) Permissions() string { return fs.FileMode(i.Mode).Perm().String()[1:] }
+// Permissions returns the mode as ls writes it, without the type.
+func (i item) Permissions() string {
+	letters := []byte(i.FileMode().Perm().String()[1:])
+	for n, special := range []string{"sS", "sS", "tT"} {
+		switch execute := &letters[3*n+2]; {
+		case i.Mode&(0o4000>>n) == 0:
+		case *execute == 'x':
+			*execute = special[0]
+		default:
+			*execute = special[1]
+		}
+	}
+	return string(letters)
+}
 
 func (i item) Owner() string {
 	if i.User == "" {
@@ -99,6 +114,9 @@ func (c *console) browse(v *visit) (err error) {
 	var p folderPage
 	if p.place, err = c.find(ctx, v); err != nil {
 		return err
+	}
+	if p.entry.Type != manifest.Dir {
+		return rpc.Errorf(rpc.Invalid, "%q is not a folder; it is listed in %q", p.Path, path.Dir(p.Path))
 	}
 	entries, err := manifest.Page(p.expecting(ctx), c.Store.Nodes(), p.entry, v.FormValue("after"), folderRows+1)
 	if err != nil {

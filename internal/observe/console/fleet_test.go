@@ -66,10 +66,12 @@ func BenchmarkFleet(b *testing.B) {
 			meter := usage.New(usage.Config{Catalog: s.Catalog, Group: n.Group, Gossip: g, Mux: n.Mux, Client: n.Client})
 			n.Go(meter.Run)
 			morning = report.New(report.Config{Unsaved: meter.Unsaved, Catalog: s.Catalog, Group: n.Group, Gossip: g, Status: reporter, Mux: n.Mux})
-			Serve(Config{
+			if _, err := Serve(Config{
 				Catalog: s.Catalog, Group: n.Group, Report: morning, Audit: audit.New(n.Group, s.Catalog, n.Mux, log),
-				Check: access.New(n.Group, access.Register{Catalog: s.Catalog}, n.Creds, n.Mux).Check, Mux: n.Mux, Log: log,
-			})
+				Check: access.New(n.Group, access.Register{Catalog: s.Catalog}, n.Creds, n.Mux).Check, Mux: n.Mux, Dir: b.TempDir(), Log: log,
+			}); err != nil {
+				b.Error(err)
+			}
 		},
 	})
 	site, node := mesh.Sites[0], mesh.Sites[0].Nodes[0]

@@ -39,20 +39,24 @@ func (p *pager) shows(i int) bool {
 
 type hostsPage struct {
 	pager
-	Hosts   *api.HostReport
-	Query   string
-	Finding api.Finding
-	Matches int
-	Rows    []api.DatasetReport
+	Hosts *api.HostReport
+	// Query matches any part of a name, and Host only the whole.
+	Query, Host string
+	Finding     api.Finding
+	Matches     int
+	Rows        []api.DatasetReport
 }
 
 func (c *console) hosts(v *visit) error {
 	p := hostsPage{
 		pager: pagerOf(v), Hosts: c.Report.Hosts(v.Context(), maxAge),
-		Query: strings.TrimSpace(v.FormValue("q")), Finding: api.Finding(v.FormValue("finding")),
+		Host: v.FormValue("host"), Query: strings.TrimSpace(v.FormValue("q")), Finding: api.Finding(v.FormValue("finding")),
 	}
 	query := strings.ToLower(p.Query)
 	for _, row := range p.Hosts.Datasets {
+		if p.Host != "" && row.Host != p.Host {
+			continue
+		}
 		if p.Finding != "" && !slices.Contains(row.Findings, p.Finding) || !strings.Contains(strings.ToLower(row.Host+"/"+row.Dataset), query) {
 			continue
 		}
@@ -80,7 +84,7 @@ func (c *console) dataset(v *visit) error {
 	if p.Host == "" || p.Dataset == "" || strings.ContainsRune(p.Host+p.Dataset, 0) {
 		return rpc.Errorf(rpc.Invalid, "name a host and a dataset")
 	}
-	p.Away = c.Report.Away(v.Context())
+	p.Away = c.Report.Conditions(v.Context(), maxAge).Away
 	var lines lanes
 	known := 0
 	c.Group.Look(func(r kv.Reader) {

@@ -4,9 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
-	"maps"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -81,16 +79,21 @@ func (c *console) justOpened(session string) (recent bool) {
 }
 
 // logout ends the session in the site's state. Without a majority it ends it at
-// every node in reach, and those record that as soon as they can.
+// every node in reach, and those keep that on disk until they can record it.
 func (c *console) logout(v *visit) error {
-	session := digestOf(c.session(v))
+	session, outcome := digestOf(c.session(v)), "your session has ended"
 	if v.stale || c.recordEnd(v.Context(), session) != nil {
-		c.ended.add(session)
+		err := c.ended.add(session)
 		c.tellOthers(v.Context(), session)
+		if err != nil {
+			outcome = fmt.Sprintf("the sign-out could not be stored (%v), so a copy of your cookie may work again if this node restarts", err)
+		} else {
+			outcome += " at this node, but the site could not record that yet; nodes that are out of reach learn of it once this one is with a majority"
+		}
 	}
 	http.SetCookie(v.w, c.cookie("", -time.Second))
 	v.user, v.stale = trust.Identity{}, false
-	return c.render(v, http.StatusOK, "notice", "Signed out", "your session has ended")
+	return c.render(v, http.StatusOK, "notice", "Signed out", outcome)
 }
 
 func (c *console) recordEnd(ctx context.Context, session digest) error {
@@ -103,8 +106,7 @@ func (c *console) recordEnd(ctx context.Context, session digest) error {
 var endMethod = rpc.Method[digest, rpc.Empty]{Path: "/console/end", Allow: rpc.SiteNodes, MaxBytes: 64}
 
 func (c *console) serveEnd(_ context.Context, session *digest) (*rpc.Empty, error) {
-	c.ended.add(*session)
-	return &rpc.Empty{}, nil
+	return &rpc.Empty{}, c.ended.add(*session)
 }
 
 func (c *console) tellOthers(ctx context.Context, session digest) {
@@ -134,39 +136,4 @@ func (c *console) recordEnds(ctx context.Context) {
 			c.ended.remove(session)
 		}
 	}
-}
-
-// endedSessions have been signed out of, but are still in the site's state.
-type endedSessions struct {
-	mu       sync.Mutex
-	sessions map[digest]bool
-	added    chan struct{}
-}
-
-func (e *endedSessions) add(session digest) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if e.sessions == nil {
-		e.sessions = map[digest]bool{}
-	}
-	e.sessions[session] = true
-	wait.Wake(e.added)
-}
-
-func (e *endedSessions) remove(session digest) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	delete(e.sessions, session)
-}
-
-func (e *endedSessions) has(session digest) bool {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	return e.sessions[session]
-}
-
-func (e *endedSessions) all() []digest {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	return slices.Collect(maps.Keys(e.sessions))
 }

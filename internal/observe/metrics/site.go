@@ -2,6 +2,7 @@ package metrics
 
 import (
 	"context"
+	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -18,7 +19,12 @@ func (siteCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c siteCollector) Collect(out chan<- prometheus.Metric) {
 	ctx, cancel := context.WithTimeout(context.Background(), scrapePatience)
+	// The hosts are judged meanwhile, since that too may wait for nodes that are down.
+	var hosts *api.HostReport
+	var judging sync.WaitGroup
+	defer judging.Wait()
 	defer cancel()
+	judging.Go(func() { hosts = c.Hosts(ctx, maxAge) })
 	g, s := gauges{out: out}, c.Status(ctx)
 
 	running, waiting := c.Mux.Load()
@@ -40,7 +46,7 @@ func (c siteCollector) Collect(out chan<- prometheus.Metric) {
 	g.storage(s)
 	g.replication(s)
 
-	hosts := c.Hosts(ctx, maxAge)
+	judging.Wait()
 	if hosts.Incomplete != "" {
 		return
 	}
@@ -88,7 +94,9 @@ func (g gauges) replication(s *api.SiteStatus) {
 		peer := g.with("peer", link.From)
 		peer.flag("link_up", "Whether the site is in contact with the peer.", link.Up)
 		peer.set("link_receive_bytes_per_second", "What arrived from the peer in the last seconds.", float64(link.Rate))
-		peer.set("link_backlog_bytes", "What is missing here that the peer can serve.", float64(link.Backlog))
+		if link.Measured {
+			peer.set("link_backlog_bytes", "What is missing here that the peer can serve.", float64(link.Backlog))
+		}
 		if link.Up {
 			peer.set("link_round_trip_seconds", "The round trip to the peer.", link.RoundTrip.Seconds())
 		}

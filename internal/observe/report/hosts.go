@@ -64,10 +64,12 @@ func JudgeHosts(cat *catalog.Catalog, r kv.Reader, now time.Time, sites Conditio
 		j.enrolled[c.Name] = j.enrolled[c.Name] || !register.RevokedItself(r, c)
 	}
 
-	usages, grown := usage.Measure(cat, r, now, sites.Unsaved), map[string]bool{}
+	usages, grown := usage.Measure(cat, r, now, sites.Unsaved), map[string]func(dataset string) bool{}
 	largest := []api.HostUsage{}
 	for i, u := range usages {
-		grown[u.Host] = u.Grown
+		if u.Grown {
+			grown[u.Host] = usage.GrownIn(cat, r, u.Host, now, sites.Unsaved[u.Host])
+		}
 		if u.AddedBytes > 0 && (i < largestHosts || u.Grown && len(largest) < 2*largestHosts) {
 			largest = append(largest, u)
 		}
@@ -80,7 +82,7 @@ func JudgeHosts(cat *catalog.Catalog, r kv.Reader, now time.Time, sites Conditio
 		if row.TestRestore.Failed != nil && !row.Trashed {
 			row.Findings = gravestFirst(append(row.Findings, api.Unrestorable))
 		}
-		if grown[name.Host] {
+		if in := grown[name.Host]; in != nil && in(name.Dataset) {
 			row.Findings = gravestFirst(append(row.Findings, api.Grown))
 		}
 		if covered(name) && pilesUp(history, now) {
@@ -101,7 +103,7 @@ func JudgeHosts(cat *catalog.Catalog, r kv.Reader, now time.Time, sites Conditio
 
 func (j *judge) dataset(name catalog.DatasetName, history catalog.History) api.DatasetReport {
 	expected := j.expected.of(name.Host, name.Dataset)
-	if active, known := j.enrolled[name.Host]; known && !active {
+	if j.revoked(name.Host) {
 		expected.Never = true
 	}
 	now := currentOf(history, cmp.Or(expected.Within, api.DefaultLateAfter), j.now)
@@ -115,7 +117,11 @@ func (j *judge) dataset(name catalog.DatasetName, history catalog.History) api.D
 
 	var shown api.DatasetReport
 	var all []api.Finding
+	last := now.snapshots[0].Snapshot.Time
 	for i, e := range now.snapshots {
+		if made := e.Snapshot.Time; made.After(last) && !made.After(j.now) {
+			last = made
+		}
 		row := j.describe(e)
 		row.Findings = j.findings(e, &row)
 		if !expected.Never && slices.Contains(now.due, e) && j.age(e) > expected.Within {
@@ -129,15 +135,20 @@ func (j *judge) dataset(name catalog.DatasetName, history catalog.History) api.D
 	if now.heads > 1 {
 		all = append(all, api.Siblings)
 	}
-	shown.Findings = gravestFirst(all)
+	shown.Findings, shown.LastBackup = gravestFirst(all), last
 	return shown
+}
+
+func (j *judge) revoked(host string) bool {
+	active, known := j.enrolled[host]
+	return known && !active
 }
 
 func (j *judge) describe(e *catalog.Entry) api.DatasetReport {
 	s := &e.Snapshot
 	row := api.DatasetReport{
 		Host: s.Host, Dataset: s.Dataset, Snapshot: e.ID, Time: s.Time, Findings: []api.Finding{},
-		Files: s.Files, Bytes: s.Bytes, Omitted: s.Omitted, Trashed: e.Expired,
+		Files: s.Files, Bytes: s.Bytes, Omitted: s.Omitted, Trashed: e.Expired, LastBackup: s.Time, Revoked: j.revoked(s.Host),
 	}
 	for _, site := range e.Sites {
 		if slices.Contains(j.Away, site) {

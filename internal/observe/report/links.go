@@ -16,6 +16,8 @@ type Link struct {
 	RoundTrip, ETA time.Duration
 	// Rate and Limit are in bytes a second.
 	Rate, Limit, Backlog int64
+	// Measured is false if the receiving site has not said what it lacks.
+	Measured bool
 }
 
 // Links returns the links into each site. Those into a site that can't report count as down.
@@ -41,7 +43,7 @@ func LinksInto(s *api.SiteStatus) (links []Link) {
 		inbound = s.Replication.Links
 	}
 	for _, peer := range s.Peers {
-		link := Link{From: peer.Site, To: s.Site, Up: peer.InContact}
+		link := Link{From: peer.Site, To: s.Site, Up: peer.InContact, Measured: s.Replication != nil}
 		if link.Up {
 			link.RoundTrip = time.Duration(peer.RoundTripMS * float64(time.Millisecond))
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
@@ -43,7 +44,19 @@ type Service struct {
 	// judged is when hosts' state was read, and sites is what was known of the sites then.
 	judged time.Time
 	sites  Conditions
+
+	// survey is the last that was finished.
+	survey atomic.Pointer[survey]
 }
+
+// survey is what the sites said of themselves, when asked at a time.
+type survey struct {
+	Conditions
+	asked time.Time
+}
+
+// surveyLife is the longest that the sites' answers are used again.
+const surveyLife = 10 * time.Second
 
 // Commands returns what the Raft group must know to apply.
 func Commands(cat *catalog.Catalog) []consensus.AnyCommand {
@@ -67,32 +80,37 @@ func New(config Config) *Service {
 	return s
 }
 
-// Hosts judges the hosts by this node's state as it was at most maxAge before the
-// call. It asks no other site. Callers share the result, and must not change it.
+// Hosts judges the hosts as Report does, by this node's state as it was at most
+// maxAge before the call. Callers share the result, and must not change it.
 func (s *Service) Hosts(ctx context.Context, maxAge time.Duration) *api.HostReport {
-	return s.judge(ctx, Conditions{Away: s.Away(ctx), Full: s.lastConditions().Full}, maxAge)
+	return s.judge(ctx, s.Conditions(ctx, maxAge), maxAge)
 }
 
-// Away returns the sites that are out of contact or, without a leader to ask, those that last were.
-func (s *Service) Away(ctx context.Context) (away []string) {
-	ctx, cancel := context.WithTimeout(ctx, nextNodeAfter)
-	defer cancel()
-	contacts, err := s.Gossip.LeaderContacts(ctx)
-	if err != nil {
-		return s.lastConditions().Away
+// Conditions returns which sites are away or full. It asks them, unless they have just been asked.
+func (s *Service) Conditions(ctx context.Context, maxAge time.Duration) Conditions {
+	if last := s.survey.Load(); last != nil && time.Since(last.asked) < min(maxAge, surveyLife) {
+		return last.Conditions
 	}
-	for _, contact := range contacts {
-		if !contact.Up {
-			away = append(away, contact.Site)
+	_, sites := s.surveySites(ctx)
+	return sites
+}
+
+// surveySites asks the sites how they are. It alone decides whose copies count.
+func (s *Service) surveySites(ctx context.Context) ([]api.SiteReport, Conditions) {
+	found := survey{asked: time.Now()}
+	reports := s.askSites(ctx)
+	for _, site := range reports {
+		switch {
+		case site.Status == nil || site.Status.Leader == "":
+			found.Away = append(found.Away, site.Name)
+		case site.Status.Storage.RefusesCopies:
+			found.Full = append(found.Full, site.Name)
 		}
 	}
-	return away
-}
-
-func (s *Service) lastConditions() Conditions {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.sites
+	if ctx.Err() == nil { // A caller that gave up has not heard the sites out.
+		s.survey.Store(&found)
+	}
+	return reports, found.Conditions
 }
 
 func (s *Service) judge(ctx context.Context, sites Conditions, maxAge time.Duration) *api.HostReport {
@@ -117,20 +135,14 @@ func (s *Service) report(ctx context.Context, req *api.ReportRequest) (*api.Repo
 	return resp, nil
 }
 
-// Report asks the sites how they are, and then judges the hosts, as Hosts does.
+// Report asks the sites how they are, and then judges the hosts.
 func (s *Service) Report(ctx context.Context, maxAge time.Duration) *api.ReportResponse {
-	resp := &api.ReportResponse{Site: s.Catalog.Site, Sites: s.askSites(ctx)}
-	var sites Conditions
+	reports, sites := s.surveySites(ctx)
+	resp := &api.ReportResponse{Site: s.Catalog.Site, Sites: reports}
 	for i := range resp.Sites {
 		site := &resp.Sites[i]
 		if site.State = stateOf(site.Status); site.State != api.SiteHealthy {
 			resp.TroubledSites++
-		}
-		switch {
-		case site.Status == nil || site.Status.Leader == "":
-			sites.Away = append(sites.Away, site.Name)
-		case site.Status.Storage.RefusesCopies:
-			sites.Full = append(sites.Full, site.Name)
 		}
 	}
 	resp.HostReport = *s.judge(ctx, sites, maxAge)

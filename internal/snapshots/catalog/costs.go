@@ -12,8 +12,9 @@ import (
 // Cost is what a backup added to the site that took it. It is not part of the
 // snapshot, which its host can read: it would tell what other hosts have stored.
 type Cost struct {
-	_    struct{}  `cbor:",toarray"`
-	Time time.Time `cbor:"-"`
+	_        struct{}  `cbor:",toarray"`
+	Time     time.Time `cbor:"-"`
+	Snapshot record.ID `cbor:"-"`
 	// Bytes were stored, and WireBytes offered to each other site.
 	Bytes, WireBytes uint64
 	// First means that the snapshot had no parent.
@@ -33,6 +34,7 @@ func (c *Catalog) Costs(r kv.Reader, host string) iter.Seq[Cost] {
 		for k, v := range r.ScanBack(rows, kv.PrefixEnd(rows)) {
 			cost := kv.Decode[Cost](v)
 			cost.Time = time.UnixMicro(int64(binary.BigEndian.Uint64(k[len(rows):])))
+			cost.Snapshot = lastID(k)
 			if !yield(cost) {
 				return
 			}

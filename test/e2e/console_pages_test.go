@@ -1,0 +1,57 @@
+//go:build linux
+
+package e2e
+
+import (
+	"net/http"
+	"net/url"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/meshvault/meshvault/internal/lab/mesh"
+)
+
+func TestASignOutWithoutAMajorityOutlastsARestart(t *testing.T) {
+	w := start(t, 1, 3)
+	site, nodes := w.Sites[0], w.Sites[0].Nodes
+	admin, stranger := w.signIn(w.Profile), w.visitor(w.Profile, false)
+	admin.ask(http.StatusOK, http.MethodGet, at(nodes[0], "/hosts"))
+	cookie := admin.client.Jar.Cookies(&url.URL{Scheme: "https", Host: nodes[0].Address})[0].String()
+	kill(nodes[1:]...)
+	page := admin.ask(http.StatusOK, http.MethodPost, at(nodes[0], "/logout"))
+	kill(nodes[0])
+	w.heal(site)
+	stranger.ask(http.StatusUnauthorized, http.MethodGet, at(nodes[0], "/hosts"), "Cookie", cookie)
+	w.eventually("the session to end everywhere", func() bool {
+		status, _ := stranger.send(http.MethodGet, at(nodes[1], "/hosts"), nil, "Cookie", cookie)
+		return status == http.StatusUnauthorized
+	})
+	w.contains(page, "could not record")
+}
+
+func TestTheConsoleDescribesFilesAndHostsAsTheyAre(t *testing.T) {
+	t.Parallel()
+	w := startWith(t, mesh.Config{Sites: 1, Nodes: 3})
+	site := w.Sites[0]
+	w.shell("mkdir logs && touch logs/app.log sudo && chmod 4755 sudo")
+	w.grant("host", "add", "old-web")
+	w.say(0, "backup", w.source, "--host", "old-web")
+	w.say(0, "credential", "revoke", "host", "old-web")
+	folder := "/browse?id=" + w.backup(site, "--exclude", "*.log") + "&path=" + url.QueryEscape(w.source)
+	admin := w.signIn(w.Profile) // only now, since the pages reuse their findings for some seconds
+	link := regexp.MustCompile(`<h1><a href="([^"]*)"`).FindStringSubmatch(
+		admin.ask(http.StatusOK, http.MethodGet, at(site.Nodes[0], "/dataset?host=web&name=default")))[1]
+
+	for _, c := range []struct{ page, says, never string }{
+		{folder, "rwsr-xr-x", "is empty"},
+		{folder + "/logs", "left out", "is empty"},
+		{folder + "/sudo", "is not a folder", "does not exist"},
+		{link, "host=web&amp;name=default", "old-web"},
+		{"/hosts?q=old-web", ">revoked<", ">fine<"},
+	} {
+		if _, body := admin.send(http.MethodGet, at(site.Nodes[0], c.page), nil); !strings.Contains(body, c.says) || strings.Contains(body, c.never) {
+			t.Errorf("%s must say %q, and not %q:\n%s", c.page, c.says, c.never, body)
+		}
+	}
+}
