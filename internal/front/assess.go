@@ -37,6 +37,30 @@ const (
 // assess flags a snapshot that is suddenly far smaller than the last good ones, or has suddenly lost nearly all
 // of their content, as after ransomware. If it can't tell yet, the snapshot is unproven. Retention then keeps those.
 func (f *front) assess(ctx context.Context, s *record.Snapshot, p past) error {
+	if err := f.assessInLine(ctx, s, p); err != nil {
+		return err
+	}
+	if kin := f.kin(ctx, s, p); kin != nil {
+		shrunken, err := f.assessApart(ctx, s, kin)
+		s.Shrunken = s.Shrunken || shrunken
+		return err
+	}
+	return nil
+}
+
+// assessApart flags s if it has rewritten a snapshot outside its line of descent, and reports whether it is far smaller.
+// It leaves no doubt on s, since no later backup would clear it.
+func (f *front) assessApart(ctx context.Context, s *record.Snapshot, e *catalog.Entry) (shrunken bool, err error) {
+	next := *s
+	err = f.assessInLine(ctx, &next, past{recent: []*catalog.Entry{e}, good: []*catalog.Entry{e}, apart: true})
+	if next.Rewritten && !s.Rewritten {
+		s.Rewritten, s.Unproven = true, false
+	}
+	return next.Shrunken, err
+}
+
+// assessInLine compares s with the snapshots that it follows.
+func (f *front) assessInLine(ctx context.Context, s *record.Snapshot, p past) error {
 	unflagged := p.newest(func(was *record.Snapshot) bool { return !was.Suspect() })
 	s.Turnover, s.Shrunken = record.FirstBackup, isShrunken(s, slices.Concat(p.good, []*catalog.Entry{unflagged, p.stranger}))
 	if len(p.recent) == 0 {
@@ -122,7 +146,7 @@ func (f *front) compare(ctx context.Context, s *record.Snapshot, p past, good, l
 		good: &good.Snapshot, last: &last.Snapshot, total: step, step: step,
 		backups: slices.Index(p.recent, good) + 1, distant: good.Snapshot.Imported && days >= ages,
 	}
-	if c.backups > 1 && !last.Snapshot.Unsettled() { // A policy may have thinned those between.
+	if p.apart || c.backups > 1 && !last.Snapshot.Unsettled() { // A policy may have thinned those between.
 		c.backups = max(c.backups, days)
 	}
 	if good != last {

@@ -18,6 +18,10 @@ type past struct {
 	good []*catalog.Entry
 	// stranger, if it has no ancestors, is the newest unflagged snapshot that the site has heard of.
 	stranger *catalog.Entry
+	// others, while its own job has no unflagged snapshot, are the newest unflagged ones of other jobs.
+	others []*catalog.Entry
+	// apart means that recent are no ancestors, so that any number of backups may lie between.
+	apart bool
 }
 
 func (f *front) past(r kv.Reader, s *record.Snapshot) (p past) {
@@ -52,6 +56,9 @@ func (f *front) past(r kv.Reader, s *record.Snapshot) (p past) {
 	}
 	if len(p.recent) == 0 && !s.Imported {
 		p.stranger = f.newestOfJob(r, s, func(e *catalog.Entry) bool { return !e.Snapshot.Suspect() })
+	}
+	if !s.Imported && p.stranger == nil && p.newest(func(was *record.Snapshot) bool { return !was.Suspect() }) == nil {
+		p.others = f.otherJobs(r, s)
 	}
 	return p
 }

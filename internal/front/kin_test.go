@@ -1,0 +1,47 @@
+package front_test
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
+	"github.com/meshvault/meshvault/internal/format/record"
+)
+
+func TestANewNameUnderAWildcardHidesNoRewrite(t *testing.T) {
+	_, h := start(t)
+	docs, ruined := folder(prose, 0, 0, 20), folder(noise, 9, 0, 20)
+	for name, c := range map[string]struct {
+		want   string
+		nights []tree
+	}{
+		"notes":    {"..rrr.", []tree{docs, docs, folder(noise, 9, 0, 21), folder(noise, 9, 0, 21), folder(noise, 9, 0, 22), folder(prose, 0, 0, 22)}},
+		"newcomer": {"...r", []tree{docs, docs, folder(prose, 0, 0, 21), join(ruined, folder(prose, 0, 20, 21))}},
+		"another":  {"...", []tree{docs, docs, folder(noise, 9, 20, 40)}},
+		"a-part":   {"...", []tree{docs, docs, folder(prose, 0, 0, 2)}},
+	} {
+		for _, padding := range []int{0, 220} { // The longer names make a list that is abridged.
+			got := ""
+			for _, night := range c.nights {
+				files := tree{}
+				for path, file := range night {
+					files[path+strings.Repeat("x", padding)] = file
+				}
+				paths := slices.Sorted(maps.Keys(files))
+				files["/d"] = manifesttest.Dir().With(func(e *manifest.Entry) { e.Partial = true })
+				made, _ := h.saveWith(fmt.Sprint(name, padding), "/d", files, func(req *api.CommitRequest) {
+					req.Paths, req.Job = record.Abridge(paths), record.JobOf(paths)
+				})
+				got += mark(&made.Snapshot)
+			}
+			if got != c.want {
+				t.Errorf("%s, padded by %d: the nights are taken for %s, want %s", name, padding, got, c.want)
+			}
+		}
+	}
+}
