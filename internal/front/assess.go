@@ -68,12 +68,13 @@ func (f *front) assessInLine(ctx context.Context, s *record.Snapshot, p past) er
 	}
 	// An unmounted disk says nothing of what is usual, so shrunken snapshots are compared only with each other.
 	s.Turnover, s.Churn = max(p.recent[0].Snapshot.Turnover, record.FirstBackup), p.recent[0].Snapshot.Churn
-	last := p.newest(func(was *record.Snapshot) bool { return was.Shrunken == s.Shrunken })
-	if last == nil || s.Shrunken && (last != p.recent[0] || s.FarSmaller(&last.Snapshot)) {
-		return nil
-	}
+	last := p.newest(func(was *record.Snapshot) bool { return !was.Shrunken })
 	if s.Shrunken {
-		p.good, unflagged = nil, p.newest(func(was *record.Snapshot) bool { return was.Shrunken && !was.Rewritten })
+		last, p.good = p.shrunken(s)
+		unflagged = p.newest(func(was *record.Snapshot) bool { return was.Shrunken && !was.Rewritten && !s.FarSmaller(was) })
+	}
+	if last == nil {
+		return nil
 	}
 	if len(p.good) == 0 && unflagged != nil {
 		p.good = []*catalog.Entry{unflagged}
@@ -103,7 +104,9 @@ func (f *front) assessContent(ctx context.Context, s *record.Snapshot, p past, l
 		if err != nil {
 			return err
 		}
-		if i == 0 && step.share >= nearlyAll && c.total.share < nearlyAll && !c.total.unknown {
+		// An empty night before it has nothing to lose, and so shows no undoing.
+		empty := s.Shrunken && good.Snapshot.FarSmaller(&last.Snapshot)
+		if i == 0 && !empty && step.share >= nearlyAll && c.total.share < nearlyAll && !c.total.unknown {
 			s.Turnover, step = good.Snapshot.Turnover.Then(false), c.total // An attack and its undoing make no habit.
 		}
 		worst = max(worst, c.judge())

@@ -116,6 +116,15 @@ func TestWhatEachNightIsTakenFor(t *testing.T) {
 		}},
 		"replaced-then-encrypted": {"..rrRR", func(n int) tree { return []tree{docs, folder(prose, 1, 0, 20), ruined(20)}[n/2] }},
 		"shrunken-then-encrypted": {".ssb", func(n int) tree { return []tree{folder(prose, 0, 0, 50), docs, docs, ruined(20)}[n] }},
+		"shrunken-empty-encrypted": {".sssbb", func(n int) tree {
+			return []tree{folder(prose, 0, 0, 50), docs, docs, folder(prose, 0, 0, 1), ruined(20), ruined(20)}[n]
+		}},
+		"shrunken-photos-empty-encrypted": {".ssssb", func(n int) tree {
+			return []tree{folder(noise, 0, 0, 50), photos, photos, folder(noise, 0, 0, 1), folder(noise, 0, 0, 1), ruined(20)}[n]
+		}},
+		"shrunken-empty-back": {".sssss", func(n int) tree {
+			return []tree{folder(prose, 0, 0, 50), docs, docs, folder(prose, 0, 0, 1), docs, docs}[n]
+		}},
 
 		"nightly-dumps":   {".?....", func(n int) tree { return folder(noise, n, 0, 20) }},
 		"two-dumps-kept":  {"......", func(n int) tree { return folder(noise, 0, max(0, n-1)*10, (n+1)*10) }},

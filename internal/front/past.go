@@ -81,6 +81,24 @@ func (p *past) add(s *record.Snapshot, e *catalog.Entry) bool {
 	return enough && e.Listed
 }
 
+// shrunken returns the last shrunken snapshot that is about as large as s, or failing that smaller, and the
+// good ones among those that s could displace. One that is far smaller than an earlier one can't answer for it.
+func (p *past) shrunken(s *record.Snapshot) (last *catalog.Entry, good []*catalog.Entry) {
+	for _, e := range p.recent {
+		was := &e.Snapshot
+		if !was.Shrunken || s.FarSmaller(was) {
+			continue
+		}
+		if last == nil || last.Snapshot.FarSmaller(s) && !was.FarSmaller(s) {
+			last = e
+		}
+		if !was.Rewritten && !was.Unsettled() && (len(good) == 0 || good[len(good)-1].Snapshot.FarSmaller(was)) {
+			good = append(good, e)
+		}
+	}
+	return last, good
+}
+
 // newest returns the newest of the recent snapshots that fits, or nil.
 func (p *past) newest(fits func(*record.Snapshot) bool) *catalog.Entry {
 	if i := slices.IndexFunc(p.recent, func(e *catalog.Entry) bool { return fits(&e.Snapshot) }); i >= 0 {

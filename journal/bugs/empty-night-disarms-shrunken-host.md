@@ -2,8 +2,6 @@
 
 **Kind** loss
 
-**Status** open
-
 **Found by** a model that wrote none of the code, testing a fix
 
 **Promise** A backup that has suddenly lost its content is flagged `rewritten`, and a worse snapshot displaces no better one.
@@ -12,8 +10,8 @@
 
 **Cause** `assess` in `internal/front/assess.go` compares a shrunken backup only with the newest shrunken one that is not rewritten, here the empty one, of which nothing can be lost. `mayReplace` then lets it displace the earlier shrunken ones. 81cd221 has it too; the fix for a doubled night left it.
 
-**Right result** A shrunken backup is compared with each shrunken one that it could displace.
+**Fix** `past.shrunken` returns each good shrunken snapshot that the backup could displace and that no later one answers for. The first try still failed: having lost nothing of the empty snapshot passed for the undoing of an attack.
 
-**How to avoid it** After an intended shrinking, forget the old snapshots, so that new ones count as good.
+**Test** The cases `shrunken-empty-encrypted` and `shrunken-photos-empty-encrypted` of `TestWhatEachNightIsTakenFor`
 
-**Test** `test/known/retention/empty-night-disarms-shrunken-host.py`
+**Cost** One more comparison after an empty night.
