@@ -40,6 +40,11 @@ func (f *front) assess(ctx context.Context, s *record.Snapshot, p past) error {
 	if err := f.assessInLine(ctx, s, p); err != nil {
 		return err
 	}
+	if p.late != nil { // Retention compares the sizes.
+		if _, err := f.assessApart(ctx, s, p.late); err != nil {
+			return err
+		}
+	}
 	if kin := f.kin(ctx, s, p); kin != nil {
 		shrunken, err := f.assessApart(ctx, s, kin)
 		s.Shrunken = s.Shrunken || shrunken

@@ -170,6 +170,8 @@ func TestABackupIsComparedWithAllThatItCouldDisplace(t *testing.T) {
 		"after-partial": {"...s", []night{{docs, nil}, {folder(prose, 0, 0, 11), partial}, {folder(prose, 0, 0, 11), partial}, {folder(prose, 0, 0, 6), nil}}},
 		"empty-import":  {".s", []night{{docs, daysAgo(3)}, {folder(prose, 0, 0, 1), daysAgo(2)}}},
 		"ruined-import": {".r", []night{{docs, daysAgo(3)}, {ruined, daysAgo(2)}}},
+		"late-import":   {"..rr", []night{{ruined, nil}, {docs, daysAgo(2)}, {ruined, nil}, {ruined, nil}}},
+		"late-and-same": {"....", []night{{docs, nil}, {docs, daysAgo(2)}, {docs, nil}, {docs, nil}}},
 		"one-import":    {"...", []night{{folder(prose, 1, 0, 20), daysAgo(900)}, {docs, nil}, {docs, nil}}},
 		"imported-years": {"......r", []night{
 			{folder(noise, 1, 0, 20), daysAgo(1600)}, {folder(noise, 2, 0, 20), daysAgo(1200)}, {folder(noise, 3, 0, 20), daysAgo(800)},

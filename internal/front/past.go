@@ -18,6 +18,8 @@ type past struct {
 	good []*catalog.Entry
 	// stranger, if it has no ancestors, is the newest unflagged snapshot that the site has heard of.
 	stranger *catalog.Entry
+	// late is an import with which the good ones may not have been compared.
+	late *catalog.Entry
 	// others, while its own job has no unflagged snapshot, are the newest unflagged ones of other jobs.
 	others []*catalog.Entry
 	// apart means that recent are no ancestors, so that any number of backups may lie between.
@@ -47,12 +49,10 @@ func (f *front) past(r kv.Reader, s *record.Snapshot) (p past) {
 			}
 		}
 	}
-	if len(p.good) == 0 { // Imported history comes before whatever is dated after it.
-		for e := range f.Catalog.Imports(r, catalog.DatasetName{Host: s.Host, Dataset: s.Dataset}) {
-			if !e.Snapshot.Time.After(s.Time) && p.add(s, &e) {
-				break
-			}
-		}
+	if len(p.good) == 0 {
+		f.addImports(r, s, &p)
+	} else {
+		p.late = f.lateImport(r, s, p.good)
 	}
 	if len(p.recent) == 0 && !s.Imported {
 		p.stranger = f.newestOfJob(r, s, func(e *catalog.Entry) bool { return !e.Snapshot.Suspect() })
@@ -61,6 +61,25 @@ func (f *front) past(r kv.Reader, s *record.Snapshot) (p past) {
 		p.others = f.otherJobs(r, s)
 	}
 	return p
+}
+
+// addImports adds imported history, which comes before whatever is dated after it.
+func (f *front) addImports(r kv.Reader, s *record.Snapshot, p *past) {
+	for e := range f.Catalog.Imports(r, catalog.DatasetName{Host: s.Host, Dataset: s.Dataset}) {
+		if !e.Snapshot.Time.After(s.Time) && p.add(s, &e) {
+			break
+		}
+	}
+}
+
+// lateImport returns the newest good import before s, unless a good ancestor came after it and so answers for it.
+func (f *front) lateImport(r kv.Reader, s *record.Snapshot, good []*catalog.Entry) *catalog.Entry {
+	var history past
+	f.addImports(r, s, &history)
+	if len(history.good) == 0 || slices.ContainsFunc(good, func(e *catalog.Entry) bool { return e.Arrived > history.good[0].Arrived }) {
+		return nil
+	}
+	return history.good[0]
 }
 
 // add takes in an ancestor of s, and reports whether comparing s with it makes older ones needless.

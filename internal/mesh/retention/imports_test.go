@@ -17,8 +17,8 @@ func TestImportedHistoryIsKeptByItsDates(t *testing.T) {
 		want := kept(nights(70).judged(time.UTC, 0, policy))
 		for _, imported := range []int{1, 40, 69, 70} {
 			h := nights(70)
-			for i := range h[:imported] { // They arrived last of all.
-				h[i].Snapshot.Imported, h[i].Snapshot.Order, h[i].Ancestors, h[i].Arrived = true, 0, nil, 70*day
+			for i := range h[:imported] { // They arrived just before the last night.
+				h[i].Snapshot.Imported, h[i].Snapshot.Order, h[i].Ancestors, h[i].Arrived = true, 0, nil, 69*day-time.Hour
 			}
 			if imported < len(h) {
 				h[imported].Ancestors = nil
@@ -26,6 +26,18 @@ func TestImportedHistoryIsKeptByItsDates(t *testing.T) {
 			if got := kept(h.judged(time.UTC, 0, policy)); !slices.Equal(got, want) {
 				t.Errorf("with %d nights imported, %+v keeps %v, want %v", imported, policy, got, want)
 			}
+		}
+	}
+}
+
+func TestAnImportGivesWayToNoBackupThatCameBeforeIt(t *testing.T) {
+	for arrived, want := range map[time.Duration][]int{day: {2}, 2 * day: {2}, 3 * day: {1, 2}} {
+		h := nights(3)
+		for i := range h[:2] {
+			h[i].Snapshot.Imported, h[i].Snapshot.Order, h[i].Arrived, h[i+1].Ancestors = true, 0, arrived, nil
+		}
+		if got := kept(h.judged(time.UTC, 0, api.Policy{Keep: counts{api.Last: 1}})); !slices.Equal(got, want) {
+			t.Errorf("with imports that arrived after %s, kept %v, want %v", arrived, got, want)
 		}
 	}
 }
