@@ -118,7 +118,11 @@ func (f *front) assessContent(ctx context.Context, s *record.Snapshot, p past, l
 	}
 	s.Rewritten, s.Unproven = worst == rewritten, worst == unproven
 	if worst == sound && !step.unknown {
-		s.Churn = s.Churn.Then(step.share + s.GrowthOver(&last.Snapshot))
+		growth := s.GrowthOver(&last.Snapshot)
+		if s.Churn != 0 && !s.Churn.Explains(growth, 1) { // One night's growth makes no habit, and excuses no large loss.
+			growth = min(growth, notable)
+		}
+		s.Churn = s.Churn.Then(step.share + growth)
 	}
 	// The flagged ones before it may show an intended change, which a real attack must not displace.
 	if flagged := p.newest(func(was *record.Snapshot) bool { return was.Rewritten && !was.Unproven }); s.Rewritten && flagged != nil {
@@ -171,9 +175,10 @@ func (c *comparison) judge() finding {
 		return unproven
 	case c.total.share >= nearlyAll:
 		return c.judgeReplacement()
-	case c.step.noise && c.total.share >= notable*float64(c.backups):
+	case (c.step.noise || c.total.noise) && c.total.share >= notable*float64(c.backups):
 		return unproven
-	case c.backups < patience && c.total.share >= much && c.good.Churn != 0 && c.step.isSudden(c.good.Churn):
+	case c.backups < patience && c.total.share >= much && c.good.Churn != 0 &&
+		(c.step.isSudden(c.good.Churn) || c.last.Unsettled() && !c.good.Churn.Explains(c.total.share, c.backups)):
 		return unproven
 	}
 	return sound

@@ -101,13 +101,19 @@ func TestWhatEachNightIsTakenFor(t *testing.T) {
 		want  string
 		night func(n int) tree
 	}{
-		"small-files":  {"..rr", from(2, docs, ruined(20))},
-		"small-photos": {"..rr", from(2, photos, ruined(20))},
-		"copies":       {"..r", from(2, tree{"/a": large(noise, 0), "/b": large(noise, 0)}, tree{"/a": large(noise, 1), "/b": large(noise, 2)})},
-		"sparse":       {"..r", from(2, tree{"/vm": large(noise, 0, 900_000)}, tree{"/vm": large(noise, 1)})},
-		"hollowed":     {"..r", from(2, docs, holes)},
-		"half-way":     {"..?rr", func(n int) tree { return join(photos, ruined(min(20, max(0, n-1)*10))) }},
-		"slowly":       {"..?????r", func(n int) tree { return join(docs, ruined(max(0, n-1)*3)) }},
+		"small-files":     {"..rr", from(2, docs, ruined(20))},
+		"small-photos":    {"..rr", from(2, photos, ruined(20))},
+		"copies":          {"..r", from(2, tree{"/a": large(noise, 0), "/b": large(noise, 0)}, tree{"/a": large(noise, 1), "/b": large(noise, 2)})},
+		"sparse":          {"..r", from(2, tree{"/vm": large(noise, 0, 900_000)}, tree{"/vm": large(noise, 1)})},
+		"hollowed":        {"..r", from(2, docs, holes)},
+		"half-way":        {"..?rr", func(n int) tree { return join(photos, ruined(min(20, max(0, n-1)*10))) }},
+		"slowly":          {"..?????r", func(n int) tree { return join(docs, ruined(max(0, n-1)*3)) }},
+		"paused":          {"..??rr", func(n int) tree { return join(docs, ruined(n/2*10)) }},
+		"paused-photos":   {"..??rr", func(n int) tree { return join(photos, ruined(n/2*10)) }},
+		"paused-for-long": {"..?????r", func(n int) tree { return join(docs, ruined([]int{0, 0, 10, 10, 10, 10, 10, 20}[n])) }},
+		"grown-then-half-way": {"...?rr", func(n int) tree {
+			return join(folder(noise, 0, 0, []int{20, 20, 28}[min(n, 2)]), ruined(min(2, max(0, n-2))*14))
+		}},
 		"twice": {"..r..r", func(n int) tree {
 			return map[bool]tree{false: photos, true: folder(noise, n, 0, 20)}[n%3 == 2]
 		}},
@@ -135,7 +141,8 @@ func TestWhatEachNightIsTakenFor(t *testing.T) {
 			days := []int{0, 20, 40, 60, 62, 82, 102}
 			return folder(prose, 0, days[n], days[n+2])
 		}},
-		"spring-cleaning": {"..?..", from(2, docs, folder(prose, 0, 0, 12))},
+		"spring-cleaning": {"..??..", from(2, docs, folder(prose, 0, 0, 12))},
+		"some-are-packed": {"..????..", from(2, docs, join(docs, ruined(6)))},
 	} {
 		got := ""
 		for n := range len(c.want) {

@@ -2,8 +2,6 @@
 
 **Kind** loss
 
-**Status** open
-
 **Found by** a model that wrote none of the code, testing a fix
 
 **Promise** A backup that has lost four fifths of the content within three backups is flagged `rewritten`, and a policy keeps the last good snapshot. The exception is a job that replaces its data regularly.
@@ -12,8 +10,8 @@
 
 **Cause** `assessContent` in `internal/front/assess.go` adds growth to `Churn`, which explains a loss of twice its size. The first half of the attack is then sound, and raises `Churn` enough for the second. 81cd221 has it too; the fix for half-way ransomware left it.
 
-**Right result** One night of growth, or the first step of an attack, does not excuse the loss of everything within three backups.
+**Fix** Growth that the job's churn does not explain adds at most a sixteenth to it. Not fixed: incompressible data that is lost in rising steps of which the first is under a fifth, such as 18, 34 and 48 percent, still raises `Churn` as it goes.
 
-**How to avoid it** Keep weekly and monthly snapshots as well, and a long trash period.
+**Test** The case `grown-then-half-way` of `TestWhatEachNightIsTakenFor`
 
-**Test** `test/known/retention/growth-hides-ransomware.py`
+**Cost** A job that suddenly grows and then rotates its data may be unproven for two backups.

@@ -2,8 +2,6 @@
 
 **Kind** loss
 
-**Status** open
-
 **Found by** a model that wrote none of the code, testing a fix
 
 **Promise** A backup that has lost four fifths of the content within three backups is flagged `rewritten`, and a policy keeps the last good snapshot. So is one that has incompressible data in place of compressible, however slowly.
@@ -12,8 +10,8 @@
 
 **Cause** `comparison.judge` in `internal/front/assess.go` keeps a run unproven only while each step loses more. After a quiet step the half-ruined snapshot is sound, although `total.noise` holds, and it becomes the one that later backups are compared with. 81cd221 has it too; the fix for half-way ransomware left it.
 
-**Right result** A backup stays unproven while a large share of the last good one has turned to noise, and for at least three backups after a sudden loss.
+**Fix** A backup stays unproven while the noise since the last good one amounts to a sixteenth for each backup between, and until the third backup after any sudden loss. The doubt must end, since unproven snapshots displace none, so half of the content in noise is accepted after eight backups.
 
-**How to avoid it** Keep weekly and monthly snapshots as well, and a long trash period.
+**Test** The cases `paused`, `paused-photos` and `paused-for-long` of `TestWhatEachNightIsTakenFor`. `spring-cleaning` asserted that the doubt ends after one quiet backup, and now expects two. Someone else should check that change.
 
-**Test** `test/known/retention/paused-ransomware-unflagged.py`
+**Cost** After a large deletion a policy waits one backup longer, and up to 16 if noise took the place of text.

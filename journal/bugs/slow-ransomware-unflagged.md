@@ -12,6 +12,8 @@
 
 **Cause** `measure` in `internal/front/loss.go` looks for noise only from a loss of `notable`, a sixteenth. A smaller step is sound and becomes the next base, so the losses never add up. 81cd221 has it too, but did not promise this.
 
+A lower threshold would only move the limit. Adding small losses up needs a base that outlives the policy, or a sum in the record.
+
 **Right result** Small losses to noise add up, or the manual gives the limit.
 
 **How to avoid it** Keep weekly and monthly snapshots as well, and a long trash period.
