@@ -51,6 +51,8 @@ type BeginRequest struct {
 	// Prefer is the snapshot that the host's cache describes, or zero. The site
 	// makes it the base if it is a listed snapshot of this dataset.
 	Prefer record.ID
+	// LastOrder is the Order of the host's last snapshot of the dataset, at any site, or zero.
+	LastOrder uint64
 	// Job is as in the commit. Without Prefer, the base is its newest snapshot.
 	Job record.Job
 	// OnePass says that the host can't read its source again, so it would rather

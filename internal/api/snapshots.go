@@ -21,7 +21,7 @@ type SnapshotInfo struct {
 	// Sites are those known to list it.
 	Sites []string
 	// Head means that no listed snapshot descends from it, and Sibling that it
-	// is one of several heads.
+	// was made apart from another head.
 	Head, Sibling bool
 	Held          bool
 }

@@ -57,6 +57,7 @@ func (f *front) begin(ctx context.Context, req *api.BeginRequest) (*api.BeginRes
 		if _, known := f.Catalog.Lookup(r, req.Prefer); !known && !req.Prefer.IsZero() {
 			opening.Overtake = clock.Now()
 		}
+		opening.Follow = f.Catalog.Credible(r, req.LastOrder, clock.Now())
 	})
 	opened, err := f.Gate.Begin(ctx, opening)
 	if err != nil {

@@ -59,11 +59,7 @@ func (f *front) findLatestExcept(ctx context.Context, req api.LatestRequest, oth
 		}
 		if e := found.listed; e != nil {
 			resp.Listed, resp.Revived = new(f.describe(r, *e)), revived(e)
-			for _, head := range f.Catalog.Heads(r, e.Snapshot.Host, e.Snapshot.Dataset) {
-				if e.Head && head.ID != e.ID {
-					resp.Siblings = append(resp.Siblings, head.ID)
-				}
-			}
+			resp.Siblings = f.Catalog.Siblings(r, e)
 		}
 		if e := found.pending; e != nil && later(e, found.listed) && !resp.Stale {
 			resp.Pending, resp.PendingRevived = new(f.describe(r, *e)), revived(e)

@@ -21,7 +21,7 @@ const pageSize, pageBytes = 5000, 4 << 20
 func (f *front) describe(r kv.Reader, e catalog.Entry) api.SnapshotInfo {
 	return api.SnapshotInfo{
 		ID: e.ID, Snapshot: e.Snapshot, Sites: e.Sites, Held: e.Held, Head: e.Head,
-		Sibling: e.Head && f.Catalog.Forked(r, e.Snapshot.Host, e.Snapshot.Dataset),
+		Sibling: len(f.Catalog.Siblings(r, &e)) > 0,
 	}
 }
 

@@ -1,19 +1,13 @@
-# A snapshot that is undeleted after the next backup is called its sibling, "made while sites were apart", in a mesh of one site
-
-**Kind** wrong answer
-
-**Status** open
+# A snapshot that was undeleted after the next backup was called its sibling
 
 **Found by** a model that wrote none of the code, testing the core
 
-**Promise** Siblings are snapshots of a dataset that were made at two sites which could not reach each other.
+**Showed as** In a mesh of one site, `snapshots` marked two siblings and `latest` warned that sites had been apart.
 
-**Showed as** A host backs up twice, the second snapshot is forgotten, the host backs up again, and the second is undeleted. `snapshots` marks the last two as siblings, and `latest` warns that they were "made while sites were apart". `latest` itself is right.
+**Cause** A backup builds only on visible snapshots, and any two heads counted as siblings.
 
-**Cause** A backup takes only visible heads for its parents (`begin` in `internal/snapshots/gate/rules.go`), so the third does not descend from the second. By the code, the same follows if the second is hidden for damage, or is still on its way from another site.
+**Fix** `catalog.Apart` says which heads are siblings, for `snapshots`, `latest`, `report` and the console: two backups, made at two sites, of which neither names the other among its ancestors. Both snapshots stay heads until a backup builds on both, and a policy keeps them that long. If the next backup was made at another site, the two still count as siblings.
 
-**Right result** A backup descends from every snapshot of its dataset that its site knows of, or the mark and the warning are kept for snapshots that were made apart.
+**Test** `TestOnlyBackupsThatWereMadeApartAreSiblings` and `test/e2e/testdata/host/no-siblings.sh`
 
-**How to avoid it** The next backup ends it.
-
-**Test** `test/known/record/undelete-invents-siblings.py`
+**Cost** None.

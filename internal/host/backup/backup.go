@@ -134,7 +134,7 @@ func (b *Backup) attempt(ctx context.Context, site *client.Site, last *cache.Sta
 	commit.Key = cmp.Or(b.committing, commit.Key)
 	begun, err := client.Call(ctx, site, api.Begin, &api.BeginRequest{
 		Host: b.Host, Dataset: b.Dataset, Key: commit.Key, Prefer: last.Snapshot, Job: commit.Job, OnePass: b.sources.streams, Time: b.Time,
-		Afresh: !b.resumes(),
+		Afresh: !b.resumes(), LastOrder: b.Cache.LastOrder(),
 	})
 	if err != nil {
 		return nil, nil, err
@@ -182,6 +182,7 @@ func (b *Backup) attempt(ctx context.Context, site *client.Site, last *cache.Sta
 	committed = true
 	b.Cache.ForgetReceipts()
 	saved := &resp.Snapshot.Snapshot
+	b.Cache.SetLastOrder(saved.Order)
 	result := &Result{Snapshot: resp.Snapshot, Counts: cmp.Or(b.sent[saved.Root], p.counts)}
 	result.Omitted.Store(saved.Omitted) // Two tries may differ in this alone.
 	if saved.Root != commit.Root {      // The draft doesn't describe it.

@@ -71,7 +71,7 @@ func (c *console) hosts(v *visit) error {
 type datasetPage struct {
 	pager
 	catalog.DatasetName
-	// Heads are siblings if there are several.
+	// Heads are those that have a sibling.
 	Heads []catalog.Entry
 	Rows  []historyRow
 	// Away are the sites that are out of contact.
@@ -88,7 +88,11 @@ func (c *console) dataset(v *visit) error {
 	var lines lanes
 	known := 0
 	c.Group.Look(func(r kv.Reader) {
-		p.Heads = c.Catalog.Heads(r, p.Host, p.Dataset)
+		for _, head := range c.Catalog.Heads(r, p.Host, p.Dataset) {
+			if len(c.Catalog.Siblings(r, &head)) > 0 {
+				p.Heads = append(p.Heads, head)
+			}
+		}
 		for e := range c.Catalog.Dataset(r, p.Host, p.Dataset) {
 			row := lines.place(e.ID, e.Ancestors)
 			if p.shows(known) {

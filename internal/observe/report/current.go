@@ -13,7 +13,8 @@ type current struct {
 	// snapshots are its heads, whether or not they have reached this site, and
 	// the newest of each job that has shared it lately. The newest comes first.
 	snapshots []*catalog.Entry
-	heads     int
+	// heads counts the first head, and those that are siblings of a newer one.
+	heads int
 	// due are those whose age makes the dataset late: of each job that still runs, the one with the last date.
 	due []*catalog.Entry
 	// trashed is the newest snapshot, if all have expired.
@@ -48,6 +49,7 @@ func currentOf(history catalog.History, within time.Duration, now time.Time) (c 
 		}
 	}
 
+	var heads []*catalog.Entry
 	jobs, runs := map[record.Job]*catalog.Entry{}, map[record.Job]int{}
 	current := record.CurrentJobs(recent, func(e **catalog.Entry) *record.Snapshot { return &(*e).Snapshot }, now)
 	for i, e := range recent {
@@ -55,7 +57,10 @@ func currentOf(history catalog.History, within time.Duration, now time.Time) (c 
 		// The catalog's heads are those among the listed snapshots, so they ignore what is on its way.
 		head := i == 0 || !covered[e.ID] && !e.Snapshot.Imported && (e.Head || !e.Listed)
 		if head {
-			c.heads++
+			if i == 0 || slices.ContainsFunc(heads, func(newer *catalog.Entry) bool { return catalog.Apart(newer, e, history.Lookup) }) {
+				c.heads++
+			}
+			heads = append(heads, e)
 		}
 		runs[job]++
 		if head || slices.Contains(current, e) && !e.Snapshot.Imported {

@@ -40,6 +40,10 @@ func (s *site) commit(host string, age time.Duration, snapshot record.Snapshot) 
 	if snapshot.Dataset == "" {
 		snapshot.Dataset = "default"
 	}
+	if own := s.Site; snapshot.Origin != "" { // as if it had been made there
+		s.Site = snapshot.Origin
+		defer func() { s.Site = own }()
+	}
 	id, err := s.Commit(s.tx, snapshot)
 	if err != nil {
 		s.t.Fatal(err)
@@ -71,7 +75,7 @@ func TestFindings(t *testing.T) {
 	s.commit("late", 27*time.Hour, record.Snapshot{})
 	s.commit("late", 27*time.Hour, record.Snapshot{Dataset: "second", Omitted: 1})
 	s.commit("shrunken", 0, record.Snapshot{Shrunken: true})
-	s.commit("forked", time.Hour, record.Snapshot{})
+	s.commit("forked", time.Hour, record.Snapshot{Origin: "b"})
 	s.commit("forked", 0, record.Snapshot{})
 	s.Unlist(s.tx, s.commit("damaged", 0, record.Snapshot{}))
 	old := s.commit("forgot-newest", 3*day, record.Snapshot{})
@@ -134,7 +138,7 @@ func TestEveryHeadAndEveryJobIsJudged(t *testing.T) {
 			parents = []record.ID{s.commit(host, time.Duration(ages[i])*time.Hour, snapshot)}
 		}
 	}
-	empty := s.commit("apart", 0, record.Snapshot{Shrunken: true})
+	empty := s.commit("apart", 0, record.Snapshot{Shrunken: true, Origin: "b"})
 	s.commit("apart", 30*time.Hour, record.Snapshot{}) // older by the clock, and later in order
 	chain("hidden", []int{2, 1}, record.Snapshot{Paths: srv, Rewritten: true, Turnover: record.FirstBackup}, record.Snapshot{Paths: etc})
 	chain("stopped", []int{49, 30, 1}, record.Snapshot{Paths: etc}, record.Snapshot{Paths: srv}, record.Snapshot{Paths: etc})

@@ -12,7 +12,7 @@ type History struct {
 	// Snapshots yields them in any state, newest first.
 	Snapshots iter.Seq[Entry]
 	Heads     []record.ID
-	// Lookup loads one of the Heads.
+	// Lookup loads a snapshot, and gives the zero Entry for one that is unknown.
 	Lookup func(record.ID) Entry
 }
 
@@ -25,7 +25,12 @@ func (c *Catalog) Histories(r kv.Reader) iter.Seq2[DatasetName, History] {
 			heads[name] = append(heads[name], lastID(k))
 		}
 		view := c.viewer(r)
-		lookup := func(id record.ID) Entry { return view.entry(load(r, id)) }
+		lookup := func(id record.ID) Entry {
+			if s := load(r, id); s != nil {
+				return view.entry(s)
+			}
+			return Entry{}
+		}
 		for name := range c.Datasets(r, DatasetName{}) {
 			snapshots := func(yield func(Entry) bool) {
 				for k := range (selection{name.Host, name.Dataset}).backwards(r, datasetIndex) {

@@ -60,10 +60,25 @@ func (c *Catalog) CommitAdding(tx kv.Tx, snapshot record.Snapshot, added record.
 // Overtake makes this site's next commits later in Order than those of which it
 // has not heard, as after a partition or a rollback. It raises the Lamport clock
 // to the time. If that is wrong, siblings are only as arbitrary in order as without it.
-func (c *Catalog) Overtake(tx kv.Tx, now time.Time) {
+func (c *Catalog) Overtake(tx kv.Tx, now time.Time) { c.Follow(tx, orderAt(now)) }
+
+// Follow makes this site's next commits later than one of the given Order.
+func (c *Catalog) Follow(tx kv.Tx, order uint64) {
 	u := c.begin(tx)
-	u.Clock = max(u.Clock, orderAt(now))
+	u.Clock = max(u.Clock, order)
 	u.finish()
+}
+
+// maxLead is how far a host's word can take the Lamport clock beyond itself and the time, so that none can exhaust it.
+const maxLead = 1 << 32
+
+// Credible returns as much of an Order that a host names as the site may follow, or zero if it is past that already.
+func (c *Catalog) Credible(r kv.Reader, order uint64, now time.Time) uint64 {
+	own := loadState(r).Clock
+	if order <= own {
+		return 0
+	}
+	return min(order, max(own, orderAt(now))+maxLead)
 }
 
 // orderAt is beyond every Order given before that time, since no mesh writes a record each microsecond.

@@ -269,7 +269,7 @@ func datasetOf(k []byte) DatasetName {
 }
 
 // Heads returns a dataset's visible snapshots that have no visible descendant,
-// newest first. Two or more are siblings. An empty host or dataset matches all.
+// newest first. Apart says which are siblings. An empty host or dataset matches all.
 func (c *Catalog) Heads(r kv.Reader, host, dataset string) []Entry {
 	s := selection{host, dataset}
 	return slices.Collect(c.entries(r, s.backwards(r, headIndex), s.pick))

@@ -29,6 +29,8 @@ type Opening struct {
 	Prefer record.ID
 	// Overtake is the time, if the host's last snapshot is one of which this site has not heard. See catalog.Overtake.
 	Overtake time.Time `cbor:",omitzero"`
+	// Follow is an Order that the backup must come after.
+	Follow uint64 `cbor:",omitempty"`
 	// Afresh says that the backup brings no receipts from an earlier try.
 	Afresh bool `cbor:",omitempty"`
 }
@@ -62,6 +64,9 @@ func (u Rules) begin() consensus.Command[Opening, Opened] {
 	return consensus.Command[Opening, Opened]{Kind: "gate.begin", Apply: func(tx kv.Tx, at consensus.Position, o *Opening) (*Opened, error) {
 		if !o.Overtake.IsZero() {
 			u.Catalog.Overtake(tx, o.Overtake)
+		}
+		if o.Follow > 0 {
+			u.Catalog.Follow(tx, o.Follow)
 		}
 		var opened Opened
 		var newest uint64
