@@ -194,12 +194,12 @@ func (r *fleetRestore) restoreDataset(ctx context.Context, jobs []api.SnapshotIn
 	}
 	slices.SortStableFunc(plan, func(a, b locatedJob) int { return a.info.Compare(b.info) })
 	for i := 0; i < len(plan) && ctx.Err() == nil; i++ {
-		r.restoreJob(ctx, plan[i], plan[i+1:], note)
+		r.restoreJob(ctx, plan[i], plan[:i], plan[i+1:], note)
 	}
 	return outcomes
 }
 
-func (r *fleetRestore) restoreJob(ctx context.Context, job locatedJob, following []locatedJob, note *targetNote) {
+func (r *fleetRestore) restoreJob(ctx context.Context, job locatedJob, earlier, following []locatedJob, note *targetNote) {
 	info, missed, out := job.info, job.missed, job.out
 	out.Time, out.restoreJSON = info.Snapshot.Time, &restoreJSON{ID: info.ID, Site: job.sites[0].Name, DryRun: true, Casualties: []casualtyJSON{}}
 	out.Target = strings.Join([]string{r.target, out.Host, out.Dataset}, string(filepath.Separator))
@@ -212,10 +212,21 @@ func (r *fleetRestore) restoreJob(ctx context.Context, job locatedJob, following
 	switch s := r.ready(*info, "/", job.sites); {
 	case r.dryRun || onlyHere >= 0 && newer[onlyHere].Whole && newer[onlyHere].Job == jobOf(info):
 	case onlyHere >= 0 || len(newer) > 0 && note.holdsWhole(info.ID):
-		err = r.write(ctx, s, restore.Never, out)
+		// Where a newer job lies, only what is missing is added. The rest is this job's alone.
+		err = r.write(ctx, s, nil, restore.Options{Overwrite: restore.Never}, out)
+		if err == nil {
+			var theirs []string
+			for _, held := range newer {
+				theirs = append(theirs, sourcePaths(&held.info().Snapshot)...)
+			}
+			added := out.restoreJSON
+			if err = r.write(ctx, s, earlier, restore.Options{Overwrite: restore.Always, Spare: theirs}, out); out.restoreJSON != added {
+				out.Files, out.Bytes, out.Unchanged = out.Files+added.Files, out.Bytes+added.Bytes, out.Unchanged-min(out.Unchanged, added.Files)
+			}
+		}
 	default:
 		if err = note.add(info, false); err == nil {
-			err = r.write(ctx, s, restore.Always, out)
+			err = r.write(ctx, s, earlier, restore.Options{Overwrite: restore.Always}, out)
 		}
 		if err == nil {
 			err = note.add(info, true)
@@ -246,18 +257,25 @@ func (r *fleetRestore) restoreJob(ctx context.Context, job locatedJob, following
 	}
 }
 
-// write with restore.Never only adds the files that are missing.
-func (r *fleetRestore) write(ctx context.Context, s *chosen, overwrite restore.Overwrite, out *hostOutcome) error {
-	began, exact := time.Now(), overwrite == restore.Always
-	one := &restoreRun{
-		chooser: &chooser{snapshotFilter: r.snapshotFilter}, opts: restore.Options{Target: out.Target, Overwrite: overwrite, Delete: r.delete && exact},
-		verify: r.verify && exact, quiet: true, casualties: []casualtyJSON{},
-	}
+// write with restore.Never only adds the files that are missing. It deletes no source of an earlier job.
+func (r *fleetRestore) write(ctx context.Context, s *chosen, earlier []locatedJob, opts restore.Options, out *hostOutcome) error {
+	began, exact := time.Now(), opts.Overwrite == restore.Always
+	opts.Target, opts.Delete = out.Target, r.delete && exact
 	r.fleet.Widen(ctx, s.site)
 	root, err := s.lookup(ctx, "", manifest.DepthExtents)
 	if err != nil {
 		return err
 	}
+	for i := 0; opts.Delete && i < len(earlier); i++ {
+		for _, path := range sourcePaths(&earlier[i].info.Snapshot) {
+			if _, err := manifest.Lookup(ctx, s.src, s.Snapshot.Root, path); errors.Is(err, manifest.ErrNotFound) {
+				opts.Spare = append(opts.Spare, path)
+			} else if err != nil {
+				return err
+			}
+		}
+	}
+	one := &restoreRun{chooser: &chooser{snapshotFilter: r.snapshotFilter}, opts: opts, verify: r.verify && exact, quiet: true, casualties: []casualtyJSON{}}
 	result, err := one.restore(ctx, s, root)
 	if err != nil {
 		return err

@@ -1,19 +1,13 @@
-# A second `restore-hosts --verify --delete` says `restored` of a job whose files it neither mends nor verifies.
+# A second `restore-hosts --verify --delete` neither mended nor verified a job that held a newer one
 
-**Kind** wrong answer
+**Found by** a model that wrote none of the code, testing a fix.
 
-**Status** open
+**Showed as** "2 restored" and exit 0, with an emptied file still empty and a stray one there.
 
-**Found by** a model that wrote none of the code, testing a fix
+**Cause.** The fix for reruns only added missing files to such a job, and dropped both options.
 
-**Promise** `--verify` reads each host's files back and checks them, `--delete` deletes what the snapshot lacks, and `restored` means that the newest snapshot is back.
+**Fix.** A second pass restores, prunes and verifies all that lies outside the newer job's sources. What lies inside them is verified by the newer job only, so a dump that only the older one has there is added if it is missing, but not verified on a rerun.
 
-**Showed as** A host saved `/srv`, and then `/srv/db`. After one run, a file in the target's `/srv` was emptied, as a power cut can leave it, and a stray one was added. A run with `--verify --delete` said "2 restored" and exited 0, with the file still empty and the stray one there. With jobs side by side, both are put right.
+**Test.** `TestJobsThatOverlapAreEachVerifiedAndNoneIsDeleted`.
 
-**Cause** Once the note holds a job whole and a newer one overlaps it, `restoreJob` in `internal/cli/restore_hosts.go` writes it with `restore.Never`, and `write` then drops `--verify` and `--delete` in silence. The fix for reruns brought this path; 81cd221 left the outer job out altogether.
-
-**Right result** What the newer job does not cover is restored and verified, or the summary says that it was not.
-
-**How to avoid it** Delete `TARGET/.meshvault` first if every site is in reach, or use `restore --verify`.
-
-**Test** `test/known/retention/restore-hosts-again-skips-outer-job.py`
+**Cost.** Such a job is walked twice.

@@ -147,3 +147,29 @@ func TestATestRestoreFailsForAsLongAsTheNewestIsLost(t *testing.T) {
 		t.Errorf("the report has forgotten the failure: %s", out)
 	}
 }
+
+func TestJobsThatOverlapAreEachVerifiedAndNoneIsDeleted(t *testing.T) {
+	w := start(t, 1, 3)
+	site, target := w.Sites[0], t.TempDir()
+	back := func(name string) string { return filepath.Join(target, "web/default", w.source, name) }
+	w.run(site, "backup", "--host", "web", "--stdin-from-command", "--stdin-filename", filepath.Join(w.source, "srv/shop.sql"), "--", "printf", "dump")
+	w.write(filepath.Join(w.source, "srv/page"), "page")
+	w.write(filepath.Join(w.source, "srv/db[1]/table"), "old")
+	w.run(site, "backup", "--host", "web", filepath.Join(w.source, "srv"))
+	w.write(filepath.Join(w.source, "srv/db[1]/table"), "newer")
+	w.run(site, "backup", "--host", "web", filepath.Join(w.source, "srv/db[1]"))
+
+	for range 2 {
+		w.say(0, "restore-hosts", "web", "--target", target, "--verify", "--delete")
+		for name, want := range map[string]string{"srv/shop.sql": "dump", "srv/page": "page", "srv/db[1]/table": "newer"} {
+			if got, err := os.ReadFile(back(name)); string(got) != want {
+				t.Errorf("%s has %q (%v), want %q", name, got, err, want)
+			}
+		}
+		if _, err := os.Stat(back("srv/stray")); err == nil {
+			t.Error("a stray file stays")
+		}
+		w.write(back("srv/page"), "")
+		w.write(back("srv/stray"), "")
+	}
+}

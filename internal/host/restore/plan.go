@@ -115,7 +115,7 @@ func (p *planner) visitFolder(ctx context.Context, ev manifest.Event) {
 	case ev.Kind == manifest.Fault:
 		p.report(ev.Path, manifest.Dir, Failed, fmt.Errorf("some of its entries can't be read: %w", ev.Err))
 	case ev.Kind == manifest.Enter:
-		selected, _ := p.selector.Select(ev.Path, true)
+		selected, _ := p.selects(ev.Path, true)
 		if selected && ev.Entry.Omitted != "" {
 			p.report(ev.Path, manifest.Dir, Omitted, errors.New(ev.Entry.Omitted))
 		}

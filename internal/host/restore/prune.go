@@ -168,7 +168,7 @@ func (s prunedFolder) close() {
 func (r *restorer) remove(ctx context.Context, dir *dirfs.Dir, path *manifest.Path) (gone bool) {
 	name := path.Name()
 	info, err := dir.Lstat(name)
-	selected, below := r.selector.Select(path, info.Type == manifest.Dir)
+	selected, below := r.selects(path, info.Type == manifest.Dir)
 	if err == nil && info.Type == manifest.Dir && (selected || below) {
 		var emptied bool
 		emptied, err = r.removeInside(ctx, dir, path)

@@ -55,6 +55,8 @@ type Options struct {
 	// the paths that were backed up.
 	Delete  bool
 	Sources []string
+	// Spare are paths at and below which nothing is written or deleted.
+	Spare []string
 	// OwnersByName prefers the local numbers of the recorded owners' names.
 	OwnersByName bool
 	// DryRun reports what would happen, and changes nothing.
@@ -93,6 +95,7 @@ type restorer struct {
 	inPlace bool
 	// selector belongs to the goroutine that walks.
 	selector *filter.Selector
+	spared   sourceSet
 	sources  sourceSet
 	// followed has the open folder behind each symlink that was kept, by its snapshot path.
 	// None lies deeper than followedDepth.
@@ -115,7 +118,7 @@ func (r *restorer) run(ctx context.Context) error {
 	if r.Entry.Type != manifest.Dir {
 		r.base = r.base.Dir()
 	}
-	r.selector, r.sources = r.Filter.Below(r.base.Depth()), newSourceSet(r.Sources)
+	r.selector, r.sources, r.spared = r.Filter.Below(r.base.Depth()), newSourceSet(r.Sources), newSourceSet(r.Spare)
 	top, err := r.openTarget()
 	if err != nil {
 		return err
@@ -230,9 +233,17 @@ func (r *restorer) local(path *manifest.Path) string {
 	return strings.TrimRight(r.Target, string(filepath.Separator)) + below
 }
 
+// selects reports whether a path is chosen, and whether anything below it could be.
+func (r *restorer) selects(path *manifest.Path, isFolder bool) (selected, below bool) {
+	if len(r.Spare) > 0 && r.spared.covers(path) {
+		return false, false
+	}
+	return r.selector.Select(path, isFolder)
+}
+
 // choose steers both walks: it opens what is selected or may lead to something that is.
 func (r *restorer) choose(path *manifest.Path, e *manifest.Entry) manifest.Choice {
-	selected, below := r.selector.Select(path, e.Type == manifest.Dir)
+	selected, below := r.selects(path, e.Type == manifest.Dir)
 	if selected || below && e.Type == manifest.Dir {
 		return manifest.Open
 	}
