@@ -84,6 +84,8 @@ type Credential struct {
 type Issuer struct {
 	Who string            `json:"who"`
 	Key trust.Fingerprint `json:"key"`
+	// Signer is the authority that had signed the issuer's own credential, if that is known.
+	Signer trust.Fingerprint `json:"signer,omitempty"`
 }
 
 // CredentialState says whether a credential is accepted, or why not.

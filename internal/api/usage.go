@@ -9,8 +9,8 @@ import (
 // The calls that show and limit what hosts add.
 var (
 	Usage       = rpc.Method[UsageRequest, []HostUsage]{Path: "/v1/usage", Allow: rpc.Operators, MaxBytes: smallMessage, Reserve: 32 << 20}
-	SetQuota    = rpc.Method[Quota, rpc.Empty]{Path: "/v1/quota/set", Allow: rpc.Admins, MaxBytes: smallMessage}
-	RemoveQuota = rpc.Method[QuotaName, rpc.Empty]{Path: "/v1/quota/remove", Allow: rpc.Admins, MaxBytes: smallMessage}
+	SetQuota    = rpc.Method[Quota, rpc.Empty]{Path: "/v1/quota/set", Allow: rpc.MeshAdmins, MaxBytes: smallMessage}
+	RemoveQuota = rpc.Method[QuotaName, rpc.Empty]{Path: "/v1/quota/remove", Allow: rpc.MeshAdmins, MaxBytes: smallMessage}
 	ListQuotas  = rpc.Method[rpc.Empty, []Quota]{Path: "/v1/quota/list", Allow: rpc.Operators, MaxBytes: smallMessage}
 )
 

@@ -78,7 +78,7 @@ func (s *session) receive() {
 		if f.kind == messageFrame && f.size <= recordBytes && len(batch) < maxBatch {
 			continue
 		}
-		if s.mux.vet(s.conn.peer) != nil || s.receiver.Take(batch) != nil {
+		if s.mux.Vet(s.conn.peer) != nil || s.receiver.Take(batch) != nil {
 			return
 		}
 		batch = nil

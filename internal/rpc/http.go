@@ -35,7 +35,7 @@ func (m *Mux) serveHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (m *Mux) servePage(w http.ResponseWriter, r *http.Request, caller trust.Identity) {
-	if m.vet(caller) != nil {
+	if m.Vet(caller) != nil {
 		caller = trust.Identity{}
 	}
 	if r.ContentLength != 0 {

@@ -146,8 +146,8 @@ func (m *Mux) Observe(observer func(Outcome)) {
 	m.observers = append(m.observers, observer)
 }
 
-// vet refuses a credential that is absent, expired or revoked.
-func (m *Mux) vet(id trust.Identity) error {
+// Vet refuses a credential that is absent, expired or revoked.
+func (m *Mux) Vet(id trust.Identity) error {
 	if id.Role == "" {
 		return Errorf(Denied, "this call needs a credential")
 	}
@@ -173,7 +173,7 @@ func (m *Mux) vet(id trust.Identity) error {
 
 // vetServer refuses a node that this one is about to tell something.
 func (m *Mux) vetServer(id trust.Identity) error {
-	if err := m.vet(id); err != nil {
+	if err := m.Vet(id); err != nil {
 		return Errorf(Unavailable, "%v", err)
 	}
 	return nil
@@ -219,7 +219,7 @@ func (m *Mux) dispatch(ctx context.Context, c call) error {
 }
 
 func (m *Mux) run(ctx context.Context, r *route, c call, outcome *Outcome) error {
-	if err := m.vet(c.caller); err != nil {
+	if err := m.Vet(c.caller); err != nil {
 		return err
 	}
 	switch {

@@ -60,13 +60,15 @@ type Identity struct {
 	Scope string
 	// Issued and Expires are by the issuer's clock.
 	Issued, Expires time.Time
+	// Visiting marks a site's administrator whom At has made a restore operator.
+	Visiting bool `json:",omitempty"`
 }
 
 // At returns the identity as the given site sees it: one site's administrator
 // is only a restore operator at the others.
 func (id Identity) At(site string) Identity {
 	if id.Role == Admin && id.Site != "" && id.Site != site {
-		id.Role = Restorer
+		id.Role, id.Visiting = Restorer, true
 	}
 	return id
 }
@@ -83,7 +85,7 @@ func (id Identity) String() string {
 	switch {
 	case id.Role == "":
 		return "anonymous"
-	case id.Role == Admin && id.Site != "":
+	case id.Role == Admin && id.Site != "", id.Visiting:
 		return fmt.Sprintf("admin %s of %s", id.Name, id.Site)
 	}
 	return string(id.Role) + " " + id.Name

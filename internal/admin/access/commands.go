@@ -22,6 +22,8 @@ type entering struct {
 	Event *audit.Event
 	// By is nil unless a caller asked for a new credential.
 	By *api.Issuer
+	// Sole refuses a key that was issued under another role or name, since revocations go by the key's first issuer.
+	Sole bool
 }
 
 // enter records a credential, or a later expiry of one.
@@ -35,12 +37,16 @@ func (reg Register) enter() consensus.Command[entering, rpc.Empty] {
 		if c.Token != "" && reg.revoked(tx, api.Credential{Role: trust.Token, Key: c.Token}) {
 			return rpc.Errorf(rpc.Denied, "the token is revoked")
 		}
+		known, registered := reg.lookup(tx, c)
+		if _, issued := reg.issuerOf(tx, c.Key); req.Sole && issued && !registered {
+			return rpc.Errorf(rpc.Conflict, "the key %s belongs to another credential; delete the .key file beside the new profile, and try again", c.Key)
+		}
 		if req.By != nil {
 			if err := reg.recordIssuer(tx, c.Key, *req.By); err != nil {
 				return err
 			}
 		}
-		if known, ok := reg.lookup(tx, c); ok {
+		if registered {
 			if !c.Expires.After(known.Expires) {
 				return nil
 			}

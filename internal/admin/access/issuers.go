@@ -18,9 +18,6 @@ const (
 	// may know of credentials that the revoking one did not, so they are rules and not lists.
 	revokedOperatorsTopic = "access/1/revoked-operators-of"
 	revokedHostsTopic     = "access/1/revoked-hosts-of"
-
-	// maxGenerations bounds a line of administrators who issued each other. A longer one is refused.
-	maxGenerations = 100
 )
 
 // inheritedTopic returns the topic in which an issuer's key revokes the credentials of a role.
@@ -38,18 +35,18 @@ func (reg Register) issuerOf(r kv.Reader, key trust.Fingerprint) (issuer api.Iss
 
 // revokedWithIssuer reports whether c was revoked together with its issuer, or with one of theirs.
 func (reg Register) revokedWithIssuer(r kv.Reader, c api.Credential) bool {
-	key := c.Key
-	for range maxGenerations {
+	// Sites that are apart can record a circle of issuers.
+	for key, seen := c.Key, map[trust.Fingerprint]bool{}; !seen[key]; {
 		issuer, known := reg.issuerOf(r, key)
 		if !known {
 			return false
 		}
-		if _, revoked := reg.Catalog.Setting(r, inheritedTopic(c.Role), string(issuer.Key)); revoked {
+		if reg.has(r, inheritedTopic(c.Role), issuer.Key) || reg.has(r, inheritedTopic(c.Role), issuer.Signer) {
 			return true
 		}
-		key = issuer.Key
+		seen[key], key = true, issuer.Key
 	}
-	return true
+	return false
 }
 
 // issuers finds out who issued each credential. For those from before the register

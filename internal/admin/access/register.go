@@ -19,6 +19,8 @@ const (
 	credentialsTopic = "access/1/credentials"   // role/name/key -> api.Credential
 	revokedTopic     = "access/1/revoked"       // key
 	revokedNodeTopic = "access/1/revoked-nodes" // key of a node's authority
+	// revokedWithSignerTopic has the keys that a node had signed when it was revoked, so that no renewal saves them.
+	revokedWithSignerTopic = "access/1/revoked-with-signer"
 )
 
 // Register reads and changes the credentials in a catalog. It does no I/O.
@@ -69,14 +71,17 @@ func revocationTopic(role trust.Role) string {
 
 // revoked reports whether c was revoked by itself, with the node that signed it, or with its issuer.
 func (reg Register) revoked(r kv.Reader, c api.Credential) bool {
-	_, signer := reg.Catalog.Setting(r, revokedNodeTopic, string(c.Issuer))
-	return reg.RevokedItself(r, c) || signer || reg.revokedWithIssuer(r, c)
+	return reg.RevokedItself(r, c) || reg.has(r, revokedNodeTopic, c.Issuer) || reg.has(r, revokedWithSignerTopic, c.Key) || reg.revokedWithIssuer(r, c)
+}
+
+func (reg Register) has(r kv.Reader, topic string, key trust.Fingerprint) bool {
+	_, ok := reg.Catalog.Setting(r, topic, string(key))
+	return ok
 }
 
 // RevokedItself reports whether somebody has revoked this very credential.
 func (reg Register) RevokedItself(r kv.Reader, c api.Credential) bool {
-	_, revoked := reg.Catalog.Setting(r, revocationTopic(c.Role), string(c.Key))
-	return revoked
+	return reg.has(r, revocationTopic(c.Role), c.Key)
 }
 
 // contested reports whether a token took a name that another site, not knowing

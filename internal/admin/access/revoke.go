@@ -20,15 +20,21 @@ type revoking struct {
 	Event   audit.Event
 	// Operators and Hosts extend the revocation to what the targets have issued of that kind.
 	Operators, Hosts bool
+	// Signers says that a node counts as the issuer of what it signed, and that a bare key may be a node's.
+	Signers bool
 }
 
 // topics returns those in which the request enters the key of c.
 func (req *revoking) topics(c api.Credential) []string {
 	topics := []string{revocationTopic(c.Role)}
-	if req.Operators && mayIssue(c) {
+	if req.Signers && c.Role == "" {
+		topics = append(topics, revokedNodeTopic)
+	}
+	issues := mayIssue(c) || req.Signers && c.Role == trust.Node
+	if req.Operators && issues {
 		topics = append(topics, revokedOperatorsTopic)
 	}
-	if req.Hosts && mayIssue(c) {
+	if req.Hosts && issues {
 		topics = append(topics, revokedHostsTopic)
 	}
 	return topics
@@ -42,10 +48,7 @@ func mayIssue(c api.Credential) bool {
 func (reg Register) revoke() consensus.Command[revoking, rpc.Empty] {
 	return consensus.Change("access.revoke", func(tx kv.Tx, req *revoking) error {
 		for _, c := range req.Targets {
-			topics := slices.DeleteFunc(req.topics(c), func(topic string) bool {
-				_, done := reg.Catalog.Setting(tx, topic, string(c.Key))
-				return done
-			})
+			topics := slices.DeleteFunc(req.topics(c), func(topic string) bool { return reg.has(tx, topic, c.Key) })
 			if len(topics) == 0 {
 				continue
 			}
@@ -59,9 +62,36 @@ func (reg Register) revoke() consensus.Command[revoking, rpc.Empty] {
 					return err
 				}
 			}
+			if req.Signers && slices.Contains(topics, revokedNodeTopic) {
+				if err := reg.revokeSigned(tx, c.Key); err != nil {
+					return err
+				}
+			}
 		}
 		return nil
 	})
+}
+
+func (reg Register) signedBy(r kv.Reader, node trust.Fingerprint) (signed []api.Credential) {
+	for c := range reg.Credentials(r, "", "", "") {
+		if c.Issuer == node && c.Role != trust.Node {
+			signed = append(signed, c)
+		}
+	}
+	return signed
+}
+
+// revokeSigned covers the hosts of a node, which alone can renew their credentials.
+func (reg Register) revokeSigned(tx kv.Tx, node trust.Fingerprint) error {
+	for _, c := range reg.signedBy(tx, node) {
+		if c.Role != trust.Host {
+			continue
+		}
+		if err := reg.Catalog.Set(tx, revokedWithSignerTopic, string(c.Key), []byte{1}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *Service) revoke(ctx context.Context, req *api.RevokeRequest) (*api.RevokeResponse, error) {
@@ -83,7 +113,7 @@ func (s *Service) revoke(ctx context.Context, req *api.RevokeRequest) (*api.Revo
 	}
 	// The holder comes first, so that it can issue nothing more.
 	for batch := range slices.Chunk(resp.Revoked, revocationsAtOnce) {
-		change := &revoking{Targets: batch, Event: audit.NewEvent(ctx, "access/revoke", ""), Operators: !req.Only, Hosts: req.Enrolled}
+		change := &revoking{Targets: batch, Event: audit.NewEvent(ctx, "access/revoke", ""), Operators: !req.Only, Hosts: req.Enrolled, Signers: true}
 		if _, err := s.register.revoke().Propose(ctx, s.group, change); err != nil {
 			return nil, err
 		}
@@ -108,8 +138,14 @@ func (reg Register) planRevocation(r kv.Reader, caller trust.Identity, req *api.
 		named[i].IssuedBy = is.of(c)
 	}
 	plan := &api.RevokeResponse{Revoked: named}
-	if slices.ContainsFunc(named, mayIssue) {
-		for _, c := range is.descendants(named) {
+	roots := slices.Clone(named)
+	for _, c := range named {
+		if c.Role == trust.Node || c.Role == "" {
+			roots = append(roots, reg.signedBy(r, c.Key)...)
+		}
+	}
+	if slices.ContainsFunc(roots, mayIssue) {
+		for _, c := range is.descendants(roots) {
 			switch {
 			case req.Only || c.Role == trust.Host && !req.Enrolled:
 				if reg.State(r, c, time.Now()) == api.CredentialValid {

@@ -70,7 +70,8 @@ func (s *Service) issue(ctx context.Context, req *api.IssueRequest) (*api.IssueR
 	if caller.Role == trust.Token {
 		c.Token = caller.Key
 	}
-	return s.sign(ctx, issueAction, &entering{Credential: c, By: &api.Issuer{Who: caller.String(), Key: caller.Key}}, req.PublicKey)
+	by := &api.Issuer{Who: caller.String(), Key: caller.Key, Signer: caller.Issuer}
+	return s.sign(ctx, issueAction, &entering{Credential: c, By: by, Sole: true}, req.PublicKey)
 }
 
 // hostExpiry is to the day, so that a host that asks again and again adds no records.

@@ -42,12 +42,16 @@ type Event struct {
 	Topic string
 	// Run is set for a read. It tells one run of a command from the next.
 	Run string
+	// Call is the run of a command that makes a change. Only its own retries count as repeats.
+	Call string `json:",omitempty"`
+	// AtCommas says that a long detail is split between the items of its lists.
+	AtCommas bool `json:",omitempty"`
 }
 
 // NewEvent describes what the caller in ctx is doing now.
 func NewEvent(ctx context.Context, action, detail string) Event {
 	caller := rpc.Caller(ctx)
-	e := Event{Topic: operatorsTopic, Entry: api.AuditEntry{
+	e := Event{Topic: operatorsTopic, Call: rpc.PurposeOf(ctx).Run, AtCommas: true, Entry: api.AuditEntry{
 		Time: clock.Now().UTC(), Who: caller.String(), Key: caller.Key, Action: action, Detail: detail,
 	}}
 	if caller.Role == trust.Host || caller.Role == trust.Token {
@@ -65,7 +69,7 @@ type lastEntry struct {
 func (e Event) lastKey() []byte { return append([]byte{'a'}, e.Entry.Key...) }
 
 func (e Event) digest() [32]byte {
-	return sha256.Sum256(kv.Encode([]string{e.Entry.Action, e.Entry.Detail, e.Entry.Error}))
+	return sha256.Sum256(kv.Encode([]string{e.Call + e.Entry.Action, e.Entry.Detail, e.Entry.Error}))
 }
 
 // repeats reports whether an entry at this site stands for the event already.
@@ -90,6 +94,9 @@ func (e Event) Write(tx kv.Tx, cat *catalog.Catalog) error {
 	entry := e.Entry
 	for rest := entry.Detail; ; {
 		n := min(len(rest), maxDetail)
+		if comma := strings.LastIndexByte(rest[:n], ','); e.AtCommas && n < len(rest) && comma > n/2 {
+			n = comma + 1
+		}
 		entry.Detail, rest = strings.ToValidUTF8(rest[:n], "?"), rest[n:]
 		if err := cat.Note(tx, e.Topic, kv.Encode(entry)); err != nil || rest == "" {
 			return err
@@ -106,6 +113,7 @@ func Command(cat *catalog.Catalog) consensus.Command[Event, rpc.Empty] {
 type Log struct {
 	group   *consensus.Group
 	catalog *catalog.Catalog
+	mux     *rpc.Mux
 	log     *slog.Logger
 	reads   seenReads
 	denials rate.Sometimes
@@ -113,7 +121,7 @@ type Log struct {
 
 // New serves the log on mux, and records the calls that mux serves.
 func New(group *consensus.Group, cat *catalog.Catalog, mux *rpc.Mux, log *slog.Logger) *Log {
-	l := &Log{group: group, catalog: cat, log: log, denials: rate.Sometimes{First: 100, Interval: time.Second}}
+	l := &Log{group: group, catalog: cat, mux: mux, log: log, denials: rate.Sometimes{First: 100, Interval: time.Second}}
 	api.Audit.Handle(mux, l.List)
 	mux.Intercept(l.intercept)
 	mux.Observe(l.logDenial)

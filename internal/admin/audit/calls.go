@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -21,6 +22,18 @@ func (l *Log) intercept(ctx context.Context, call rpc.Request, handle func() err
 		return l.RecordRead(ctx, id)
 	}
 	role := rpc.Caller(ctx).Role
+	if commit, ok := call.Body.(*api.CommitRequest); ok && role == trust.Admin {
+		detail := fmt.Sprintf("a backup of %.300s/%.300s", commit.Host, commit.Dataset)
+		if !commit.Time.IsZero() {
+			detail += ", dated " + commit.Time.UTC().Format(time.RFC3339)
+		}
+		if err := l.vetAfresh(ctx); err != nil {
+			return err
+		}
+		if err := l.Record(ctx, NewEvent(ctx, "snapshots/commit", detail)); err != nil {
+			return err
+		}
+	}
 	privileged := (role == trust.Admin || role == trust.Restorer) && call.Allow&(rpc.Hosts|rpc.Viewers) == 0
 	if !privileged && call.Path != api.EmptyTrash.Path {
 		return handle()
@@ -28,6 +41,11 @@ func (l *Log) intercept(ctx context.Context, call rpc.Request, handle func() err
 	detail, err := json.Marshal(call.Body)
 	if err != nil {
 		return fmt.Errorf("describe the call for the audit log: %w", err)
+	}
+	if _, recovers := call.Body.(*api.RecoverRequest); !recovers {
+		if err := l.vetAfresh(ctx); err != nil {
+			return err
+		}
 	}
 	e := NewEvent(ctx, strings.TrimPrefix(call.Path, "/v1/"), string(detail))
 	switch call.Body.(type) {
@@ -56,6 +74,14 @@ func (l *Log) intercept(ctx context.Context, call rpc.Request, handle func() err
 		}
 	}
 	return err
+}
+
+// vetAfresh refuses a caller whose revocation this node had missed when the call came in.
+func (l *Log) vetAfresh(ctx context.Context) error {
+	if _, err := l.group.Barrier(ctx); err != nil {
+		return err
+	}
+	return l.mux.Vet(rpc.Caller(ctx))
 }
 
 func describeCheck(c *api.CheckResponse) string {

@@ -1,0 +1,162 @@
+//go:build linux
+
+package security_test
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/trust"
+	"github.com/meshvault/meshvault/test/harness"
+)
+
+func (u user) identity() trust.Identity { return u.load().Credentials.Identity() }
+
+// through returns the user with a profile that has one node of the site only.
+func (u user) through(node *mesh.Node) user {
+	u.t.Helper()
+	profile := u.load()
+	sites, err := profile.Choose(u.site.Name)
+	harness.Check(u.t, err)
+	profile.Sites = sites
+	profile.Sites[0].Nodes = []string{node.Address}
+	u.profile = u.newPath()
+	harness.Check(u.t, profile.Save(u.profile))
+	return u
+}
+
+// everywhere returns the user with a profile that has all the addresses of another's.
+func (u user) everywhere(other user) user {
+	u.t.Helper()
+	profile := u.load()
+	profile.Sites = other.load().Sites
+	harness.Check(u.t, os.Remove(u.profile))
+	harness.Check(u.t, profile.Save(u.profile))
+	return u
+}
+
+func (u user) awaitRegistered(node *mesh.Node) {
+	harness.Eventually(u.t, "the node has registered", func() bool { return len(ask[[]any](u, "credential", "list", "node", node.Name)) == 1 })
+}
+
+func TestAKeyServesOneCredential(t *testing.T) {
+	t.Parallel()
+	_, admin := start(t, 1)
+	public, err := admin.grant("host", "add", "laptop").load().Credentials.Key().Public()
+	harness.Check(t, err)
+	site := admin.grant("operator", "add", "ada", "--role", "admin").connect()
+	request := &api.IssueRequest{Role: trust.Admin, Name: "spare", PublicKey: public, Lifetime: time.Hour}
+	if _, err := client.Call(t.Context(), site, api.Issue, request); rpc.CodeOf(err) != rpc.Conflict {
+		t.Errorf("a host's key as an administrator's: %v", err)
+	}
+	request.Role, request.Name = trust.Host, "laptop"
+	if _, err := client.Call(t.Context(), site, api.Issue, request); err != nil {
+		t.Errorf("a retry: %v", err)
+	}
+}
+
+func TestANodeIsRevokedByItsKeyWhereItIsUnknown(t *testing.T) {
+	t.Parallel()
+	m, admin := start(t, 1)
+	signed := admin.through(m.Sites[0].Nodes[0]).grant("operator", "add", "rita", "--role", "restorer").everywhere(admin)
+	admin.awaitRegistered(m.Sites[0].Nodes[0])
+	// Under another role the site finds no record of the key, like one that has never heard of the node.
+	_, err := client.Call(t.Context(), admin.connect(), api.Revoke, &api.RevokeRequest{Role: trust.Viewer, Key: signed.identity().Issuer})
+	harness.Check(t, err)
+	harness.Eventually(t, "what it signed is refused", signed.denied)
+}
+
+func TestRevokingANodeEndsWhatItsAdministratorsIssued(t *testing.T) {
+	t.Parallel()
+	m, admin := start(t, 1)
+	stolen, sound := m.Sites[0].Nodes[0], m.Sites[0].Nodes[1]
+	admin.awaitRegistered(stolen)
+	ada := admin.through(stolen).grant("operator", "add", "ada", "--role", "admin").everywhere(admin)
+	forged := forge(admin, loadNode(t, m, stolen), trust.Identity{Role: trust.Admin, Name: "thief", Expires: time.Now().Add(time.Hour)})
+	var issued []user
+	for _, by := range []user{ada, forged} {
+		issued = append(issued, by.through(sound).grant("operator", "add", "of-"+by.identity().Name, "--role", "restorer").everywhere(admin))
+	}
+	host := ada.through(sound).grant("host", "add", "web").everywhere(admin)
+	bystander := admin.through(sound).grant("operator", "add", "vera", "--role", "viewer").everywhere(admin)
+
+	admin.through(sound).exits(0, "credential", "revoke", "node", stolen.Name)
+	harness.Eventually(t, "the operators are refused", func() bool { return issued[0].denied() && issued[1].denied() })
+	if !host.accepted() || !bystander.accepted() {
+		t.Error("more was revoked than was asked")
+	}
+	admin.through(sound).exits(0, "credential", "revoke", "node", stolen.Name, "--enrolled")
+	harness.Eventually(t, "the host is refused", host.denied)
+}
+
+func TestARenewalDoesNotOutliveTheRevocationOfItsSigner(t *testing.T) {
+	t.Parallel()
+	m, admin := start(t, 2)
+	here, there := m.Sites[0], m.Sites[1]
+	admin.awaitRegistered(here.Nodes[0])
+	harness.Kill(there.Nodes...)
+	host := admin.through(here.Nodes[0]).grant("host", "add", "db").everywhere(admin)
+	here.Nodes[0].Kill()
+	admin.exits(0, "credential", "revoke", "node", here.Nodes[0].Name)
+	for _, node := range here.Nodes[1:] {
+		node.Pause()
+	}
+	harness.Heal(t, there)
+	host.at(there).exits(0, "credential", "renew")
+	for _, node := range here.Nodes[1:] {
+		node.Resume()
+	}
+	harness.Eventually(t, "it is refused at both", func() bool { return host.at(there).denied() && host.at(here).denied() })
+}
+
+func TestALongLineOfAdministratorsIsAccepted(t *testing.T) {
+	t.Parallel()
+	_, admin := start(t, 1)
+	first := admin.grant("operator", "add", "ada", "--role", "admin")
+	last := first
+	for range 101 {
+		last = last.grant("operator", "add", "ada", "--role", "admin")
+	}
+	if !last.accepted() {
+		t.Fatal("the last is refused")
+	}
+	admin.exits(0, "credential", "revoke", "--key", string(first.identity().Key))
+	harness.Eventually(t, "it ends with the first", last.denied)
+}
+
+func TestANodeThatMissedARevocationLetsNoChangeThrough(t *testing.T) {
+	t.Parallel()
+	_, admin := start(t, 1)
+	for round := range 8 {
+		ada := admin.grant("operator", "add", fmt.Sprint("ada", round), "--role", "admin")
+		leader := harness.Leader(t, admin.site)
+		behind := admin.site.Nodes[slices.IndexFunc(admin.site.Nodes, func(n *mesh.Node) bool { return n != leader })]
+		site := ada.through(behind).connect()
+		_, err := client.Call(t.Context(), site, api.Credentials, &api.CredentialsRequest{})
+		harness.Check(t, err)
+
+		behind.Pause()
+		admin.through(leader).exits(0, "credential", "revoke", "admin", ada.identity().Name)
+		time.AfterFunc(100*time.Millisecond, behind.Resume)
+		_, err = client.Call(t.Context(), site, api.Revoke, &api.RevokeRequest{Role: trust.Host, Name: "nobody"})
+		if rpc.CodeOf(err) != rpc.Denied {
+			t.Fatalf("in round %d the call got as far as: %v", round, err)
+		}
+	}
+}
+
+func TestASitesAdministratorSetsNoQuota(t *testing.T) {
+	t.Parallel()
+	_, admin := start(t, 1)
+	ada := admin.grant("operator", "add", "ada", "--role", "admin")
+	admin.exits(0, "quota", "set", "fleet", "--host", "*", "--nightly", "20GiB")
+	ada.exits(exitDenied, "quota", "set", "fleet", "--host", "*", "--nightly", "1KiB")
+	ada.exits(exitDenied, "quota", "remove", "fleet")
+}
