@@ -2,8 +2,6 @@
 
 **Kind** loss
 
-**Status** open
-
 **Found by** a model that wrote none of the code, testing a fix
 
 **Promise** A policy applies separately to each job. The changelog says that the last snapshots of a long list from before the upgrade stay until they are forgotten.
@@ -12,8 +10,8 @@
 
 **Cause** A list that names its folders is whole from those folders down, so `manifest.Sources` returns two short paths. `oldJobs.read` in `internal/mesh/retention/oldjobs.go` takes whatever is under 4 KiB for a backup of the common folder, and so both for one job. 81cd221 has it too; the fix for long lists left it.
 
-**Right result** Old snapshots that hold different entries of a partial common folder do not displace each other.
+**Fix** An old snapshot gives way to another old one only if that has all that it holds whole. They still count as one job, since a folder with something excluded looks the same, so they share a policy's slots.
 
-**How to avoid it** Hold the last old snapshot of each such job before a policy runs.
+**Test** `TestJobsOfOldRecordsAreReadFromTheirManifests`. Its case `one with something left out` had different entries in its two halves, and so asserted the bug. It now has the same entries throughout, and the former tree is the case `two lists of a few folders`. Someone else should check that change.
 
-**Test** `test/known/retention/old-find-lists-displace-each-other.py`
+**Cost** Of the old snapshots of a folder with something excluded at its top, a few more may stay until a new backup builds on them.

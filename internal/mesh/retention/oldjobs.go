@@ -2,6 +2,8 @@ package retention
 
 import (
 	"context"
+	"path"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -18,6 +20,9 @@ const readsAtOnce = 16
 // oldJobs remembers the jobs of snapshots whose records leave that in doubt. No new snapshot is such.
 type oldJobs struct {
 	byID sync.Map
+	// sources has what each holds whole, if that is a short list. It may be a folder with something
+	// left out, or a long list that named its folders too, so such snapshots are taken for one job.
+	sources sync.Map
 }
 
 // jobOf returns a snapshot's job. While that is in doubt, it has one to itself, and so stays.
@@ -34,6 +39,28 @@ func (p *planner) jobOf(e *catalog.Entry) record.Job {
 	return record.Job(e.ID)
 }
 
+// sourcesOf returns what an old snapshot holds whole, or nil if its job says all.
+func (j *oldJobs) sourcesOf(id record.ID) []string {
+	stored, _ := j.sources.Load(id)
+	sources, _ := stored.([]string)
+	return sources
+}
+
+// covers reports whether c has all the sources of an older snapshot, as far as their job leaves that in doubt.
+func (c *candidate) covers(old *candidate) bool {
+	if c.sources == nil || slices.Equal(c.sources, old.sources) {
+		return true
+	}
+	return !slices.ContainsFunc(old.sources, func(source string) bool {
+		for ; !slices.Contains(c.sources, source); source = path.Dir(source) {
+			if source == path.Dir(source) {
+				return true
+			}
+		}
+		return false
+	})
+}
+
 // read learns the jobs of snapshots from their manifests. One that can't be read stays in doubt.
 func (j *oldJobs) read(ctx context.Context, nodes chunk.Source, entries []catalog.Entry) {
 	var reads errgroup.Group
@@ -47,6 +74,8 @@ func (j *oldJobs) read(ctx context.Context, nodes chunk.Source, entries []catalo
 			job := e.Snapshot.Job()
 			if len(record.Abridge(sources)) < len(sources) {
 				job = record.JobOf(append(sources, "")) // No new snapshot was compared with these, so none is of this job.
+			} else {
+				j.sources.Store(e.ID, sources)
 			}
 			j.byID.Store(e.ID, job)
 			return nil

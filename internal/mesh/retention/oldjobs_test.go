@@ -16,17 +16,19 @@ func TestJobsOfOldRecordsAreReadFromTheirManifests(t *testing.T) {
 	for name, c := range map[string]struct {
 		partial bool
 		files   int
+		jobs    int
 		want    []int
 	}{
-		"two long lists":              {true, 400, []int{2, 5}},
-		"one folder":                  {false, 400, []int{5}},
-		"one with something left out": {true, 4, []int{5}},
+		"two long lists":              {true, 400, 2, []int{2, 5}},
+		"one folder":                  {false, 400, 2, []int{5}},
+		"one with something left out": {true, 4, 1, []int{5}},
+		"two lists of a few folders":  {true, 4, 2, []int{2, 5}},
 	} {
 		h, store := nights(6), chunk.Map{}
 		for i := range h {
 			tree := manifesttest.Tree{"/data": manifesttest.Dir().With(func(e *manifest.Entry) { e.Partial = c.partial })}
 			for file := range c.files {
-				tree[fmt.Sprintf("/data/job%d-%d", i/3, file)] = manifesttest.File(fmt.Sprint(i))
+				tree[fmt.Sprintf("/data/job%d-%d", i/3%c.jobs, file)] = manifesttest.File(fmt.Sprint(i))
 			}
 			h[i].Snapshot.Paths, h[i].Snapshot.Root = [][]byte{[]byte("/data")}, tree.Build(store)
 		}
