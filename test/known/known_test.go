@@ -1,0 +1,34 @@
+// Package known holds a script for each open bug. The program run, beside this file, runs them.
+package known
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestTheREADMEListsEachOpenBug(t *testing.T) {
+	readme, err := os.ReadFile("../../README.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var listed []string
+	for _, row := range regexp.MustCompile("(?m)`([a-z]+/[a-z0-9-]+)` \\|$").FindAllSubmatch(readme, -1) {
+		listed = append(listed, string(row[1]))
+	}
+	scripts, _ := filepath.Glob("*/*-*") // The pattern is valid.
+	for _, script := range scripts {
+		name := strings.TrimSuffix(filepath.ToSlash(script), filepath.Ext(script))
+		if at := slices.Index(listed, name); at >= 0 {
+			listed = slices.Delete(listed, at, at+1)
+		} else {
+			t.Errorf("the known issues lack %s", name)
+		}
+	}
+	if len(listed) > 0 {
+		t.Errorf("these known issues have no script: %s", listed)
+	}
+}
