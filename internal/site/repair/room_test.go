@@ -80,3 +80,13 @@ func TestNoPackIsWrittenThatRoomWouldKeepAtOneSpare(t *testing.T) {
 		t.Errorf("with that node down: %q", code)
 	}
 }
+
+func TestANodeThatStaysDownBesideAFullOneStopsNoWrite(t *testing.T) {
+	p := filled(4, nodeSize/2, 1, 3)
+	p.nodes[0].Report.Space = spaceWith(0)
+	p.nodes[1].Up, p.nodes[1].Gone = false, true
+	code, _, err := new(stripe.Stripes).Place(roster.NewView(0, p.nodes), packSize, false, nil)
+	if err != nil || code.Data != 1 {
+		t.Errorf("the pack gets %+v, %v", code, err)
+	}
+}
