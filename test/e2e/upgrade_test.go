@@ -180,9 +180,7 @@ func TestASeedDiskFromBeforeAnUpgradeIsImported(t *testing.T) {
 	kill(from.Nodes...)
 
 	install("")
-	for _, n := range to.Nodes {
-		w.check(n.Start())
-	}
+	w.restart(to)
 	var imported seedReply
 	w.check(json.Unmarshal(w.run(to, "seed", "import", disk), &imported))
 	if exported.Bytes < 4<<20 || imported.Bytes < 4<<20 {
