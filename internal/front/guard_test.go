@@ -195,3 +195,63 @@ func TestABackupIsComparedWithAllThatItCouldDisplace(t *testing.T) {
 		}
 	}
 }
+
+func TestSmallLossesToNoiseAddUp(t *testing.T) {
+	s, _ := start(t)
+	admin := host{client.New("a", s.Mesh.Client(s.Mesh.Admin(), rpc.Options{Site: "a"}), []string{s.Nodes[0].Addr}), t}
+	const files, step = 50, 2
+	docs := folder(prose, 0, 0, files)
+	log := func(n int) tree { return tree{"/d/log": manifesttest.File(prose(900, 7, n))} }
+	replaced := func(count int, suffix string, by func(i int) string) tree {
+		all := folder(prose, 0, count, files)
+		for i := range count {
+			all[fmt.Sprintf("/d/file%d%s", i, suffix)] = manifesttest.File(by(i))
+		}
+		return all
+	}
+	encrypted := func(i int) string { return noise(600, 9, i) }
+	// A + is a snapshot that takes the place of none of those marked with a dot.
+	attack := ".." + strings.Repeat("+", 19) + "rr"
+	for name, c := range map[string]struct {
+		want  string
+		night func(n int) tree
+	}{
+		"in-place":     {attack, func(n int) tree { return replaced(max(0, n-1)*step, "", encrypted) }},
+		"renamed":      {attack, func(n int) tree { return replaced(max(0, n-1)*step, ".locked", encrypted) }},
+		"beside-a-log": {attack, func(n int) tree { return join(log(n), replaced(max(0, n-1)*step, "", encrypted)) }},
+		"renamed-too":  {attack, func(n int) tree { return join(log(n), replaced(max(0, n-1)*step, ".locked", encrypted)) }},
+		"with-pauses":  {"...+++++++++", func(n int) tree { return replaced(n/3*step, "", encrypted) }},
+		"undone":       {"..++..", func(n int) tree { return replaced([]int{0, 0, 1, 2, 0, 0}[n], "", encrypted) }},
+
+		"photos-are-added": {"......", func(n int) tree { return join(docs, log(n), folder(noise, 0, files, files+n)) }},
+		"a-folder-moves": {"....", func(n int) tree {
+			return replaced(min(n, 1)*20, ".old", func(i int) string { return prose(600, 0, i) })
+		}},
+		"dumps-with-notes": {".?....", func(n int) tree {
+			return join(folder(prose, n, 20*n, 20*n+20), tree{fmt.Sprint("/d/dump", n): manifesttest.File(noise(50_000, n))})
+		}},
+		"files-are-edited": {"......", func(n int) tree { return replaced(n, "", func(i int) string { return prose(600, 1, i) }) }},
+		"files-are-packed": {"......", func(n int) tree { return replaced(n, ".xz", func(i int) string { return noise(200, i) }) }},
+	} {
+		got := ""
+		for n := range len(c.want) {
+			made, _ := admin.save(name, "/d", c.night(n))
+			if m := mark(&made.Snapshot); m != "r" && made.Snapshot.Spoiling > 0 {
+				got += "+"
+			} else {
+				got += m
+			}
+		}
+		if got != c.want {
+			t.Errorf("%s: the nights are taken for %s, want %s", name, got, c.want)
+		}
+	}
+
+	// One file of fifty is a year's pace for nine days.
+	for n := range 13 {
+		made, _ := admin.saveWith("once", "/d", replaced(min(n, 1), "", encrypted), func(req *api.CommitRequest) { req.Time = time.Now().AddDate(0, 0, n-20) })
+		if got, want := made.Snapshot.Spoiling > 0, n >= 1 && n <= 9; got != want {
+			t.Errorf("on day %d, one encrypted file keeps the snapshot before it: %t", n, got)
+		}
+	}
+}

@@ -16,6 +16,8 @@ const (
 	fewBytes = 1 << 20
 )
 
+func isSlight(s *record.Snapshot) bool { return s.Files < fewFiles && s.Bytes < fewBytes }
+
 var (
 	errUnreadable = errors.New("the site lacks part of a snapshot")
 	errEnough     = errors.New("enough has been counted")
@@ -60,7 +62,7 @@ func (a *amount) shareOf(all amount) float64 {
 // lossOf compares the tree at root with old. Unless much has changed, its work grows with the change alone.
 func (f *front) lossOf(ctx context.Context, old *catalog.Entry, root chunk.Name) (loss, error) {
 	was := &old.Snapshot
-	if was.Files < fewFiles && was.Bytes < fewBytes {
+	if isSlight(was) {
 		return loss{}, nil
 	}
 	if !old.Listed {
@@ -156,9 +158,7 @@ func (f *front) diffChunks(ctx context.Context, base, target chunk.Name, visit f
 }
 
 // turnedToNoise reports whether the lost chunks compress, and what root has in their place doesn't, or does too.
-// The two limits lie apart, so that data which barely compresses can't pass for both.
 func (f *front) turnedToNoise(ctx context.Context, lost []chunk.Chunk, old, root chunk.Name) (noise, legible bool, err error) {
-	const compressible, incompressible = 0.8, 0.95
 	if compressedShare(lost) > compressible {
 		return false, false, nil
 	}

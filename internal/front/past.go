@@ -22,6 +22,8 @@ type past struct {
 	late *catalog.Entry
 	// others, while its own job has no unflagged snapshot, are the newest unflagged ones of other jobs.
 	others []*catalog.Entry
+	// intact is the newest sound snapshot from before any file began to turn to noise, by whether it is shrunken.
+	intact map[bool]*catalog.Entry
 	// apart means that recent are no ancestors, so that any number of backups may lie between.
 	apart bool
 }
@@ -54,6 +56,7 @@ func (f *front) past(r kv.Reader, s *record.Snapshot) (p past) {
 	} else {
 		p.late = f.lateImport(r, s, p.good)
 	}
+	p.intact = map[bool]*catalog.Entry{false: f.intact(r, s, &p, false), true: f.intact(r, s, &p, true)}
 	if len(p.recent) == 0 && !s.Imported {
 		p.stranger = f.newestOfJob(r, s, func(e *catalog.Entry) bool { return !e.Snapshot.Suspect() })
 	}
@@ -61,6 +64,17 @@ func (f *front) past(r kv.Reader, s *record.Snapshot) (p past) {
 		p.others = f.otherJobs(r, s)
 	}
 	return p
+}
+
+// intact looks beyond the recent snapshots only if they say that files are turning to noise.
+func (f *front) intact(r kv.Reader, s *record.Snapshot, p *past, shrunken bool) *catalog.Entry {
+	sound := func(was *record.Snapshot) bool { return was.Shrunken == shrunken && !was.Rewritten && !was.Unsettled() }
+	if e := p.newest(sound); e == nil || e.Snapshot.Spoiling == 0 {
+		return e
+	}
+	return f.newestOfJob(r, s, func(e *catalog.Entry) bool {
+		return !e.Lost() && sound(&e.Snapshot) && e.Snapshot.Spoiling == 0 && !(s.Imported && e.Snapshot.Compare(s) > 0)
+	})
 }
 
 // addImports adds imported history, which comes before whatever is dated after it.

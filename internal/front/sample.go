@@ -50,27 +50,43 @@ func (c *changeSample) read(ctx context.Context, src chunk.Source) ([]chunk.Chun
 // lost estimates how much of the change is no mere edit, and returns examples of that.
 func (c *changeSample) lost(ctx context.Context, src chunk.Source) (lost amount, examples []chunk.Chunk, err error) {
 	for _, s := range []*sample{&c.firsts, &c.rest} {
-		var names []chunk.Name
-		for _, item := range s.items {
-			names = append(append(names, item.Name), item.Like...)
-		}
-		chunks, err := readChunks(ctx, src, names)
+		fates, err := s.fates(ctx, src)
 		if err != nil {
 			return lost, nil, err
 		}
 		var seen, gone amount
-		for _, item := range s.items {
-			old, successors := chunks[0], chunks[1:1+len(item.Like)]
-			chunks = chunks[1+len(item.Like):]
-			if seen.add(item); !survives(old.Data, successors) {
-				gone.add(item)
-				examples = append(examples, old)
+		for _, fate := range fates {
+			if seen.add(fate.Item); !fate.survives() {
+				gone.add(fate.Item)
+				examples = append(examples, fate.old)
 			}
 		}
 		lost.files += s.files * gone.files / max(1, seen.files)
 		lost.bytes += s.bytes * gone.bytes / max(1, seen.bytes)
 	}
 	return lost, examples, nil
+}
+
+// fate is a chunk that has changed, and those that have taken its place in its file.
+type fate struct {
+	manifest.Item
+	old        chunk.Chunk
+	successors []chunk.Chunk
+}
+
+func (s *sample) fates(ctx context.Context, src chunk.Source) (fates []fate, err error) {
+	var names []chunk.Name
+	for _, item := range s.items {
+		names = append(append(names, item.Name), item.Like...)
+	}
+	chunks, err := readChunks(ctx, src, names)
+	if err != nil {
+		return nil, err
+	}
+	for _, item := range s.items {
+		fates, chunks = append(fates, fate{item, chunks[0], chunks[1 : 1+len(item.Like)]}), chunks[1+len(item.Like):]
+	}
+	return fates, nil
 }
 
 func readChunks(ctx context.Context, src chunk.Source, names []chunk.Name) (chunks []chunk.Chunk, err error) {
@@ -90,9 +106,10 @@ func readChunks(ctx context.Context, src chunk.Source, names []chunk.Name) (chun
 	return chunks, nil
 }
 
-// survives reports whether a quarter of old can be found in the chunks that have taken its place.
-func survives(old []byte, successors []chunk.Chunk) bool {
+// survives reports whether a quarter of the old chunk can be found in its successors.
+func (f *fate) survives() bool {
 	const probeSize, probes = 24, 16
+	old, successors := f.old.Data, f.successors
 	if len(old) < 2*probeSize { // Any edit changes most of it, but leaves text as text.
 		return slices.ContainsFunc(successors, func(c chunk.Chunk) bool { return utf8.Valid(c.Data) == utf8.Valid(old) })
 	}
@@ -109,6 +126,9 @@ func survives(old []byte, successors []chunk.Chunk) bool {
 	}
 	return found > 0 && 4*found >= tried
 }
+
+// These limits of compressedShare lie apart, so that data which barely compresses can't pass for both.
+const compressible, incompressible = 0.8, 0.95
 
 // compressedShare returns what compression leaves of some chunks, or zero if there are none.
 func compressedShare(chunks []chunk.Chunk) float64 {

@@ -50,10 +50,10 @@ func TestLaterVersionsAreStable(t *testing.T) {
 	second := snapshot
 	second.Rewritten, second.Turnover = true, 0b101
 	third := second
-	third.MadeBy, third.Unproven, third.Churn = record.Job{8}, true, 9
+	third.MadeBy, third.Unproven, third.Churn, third.Spoiling = record.Job{8}, true, 9, 4
 	for want, s := range map[string]record.Snapshot{
 		"738a6549b36e8f439b6583d8b767599fb9963696d99b58c8a9a2b9d45069dca0": second,
-		"6b3f936b6dde1ebe4b3b18e4adc30b7cda1063263c80817ba80edf81abe91061": third,
+		"24f1cb8fb67edc87c89feb1788d853ac517d0ebb422917062def05debaf04995": third,
 	} {
 		if decoded, err := record.DecodeSnapshot(s.Encode()); err != nil || !reflect.DeepEqual(decoded, s) || decoded.ID().String() != want {
 			t.Errorf("decoded %+v with ID %s, %v", decoded, decoded.ID(), err)

@@ -121,6 +121,8 @@ type Snapshot struct {
 	Unproven bool `json:"unproven"`
 	// Churn is how much of its content a backup of this job usually renews.
 	Churn Churn `json:"churn"`
+	// Spoiling counts the backups since files began to turn to noise. Above zero, it takes the place of none from before.
+	Spoiling uint32 `json:"spoiling"`
 }
 
 // Compare returns a positive number if s is later than other, which decides "latest".
@@ -157,17 +159,18 @@ type snapshotBytes2 struct {
 	Turnover  Turnover
 }
 
-// snapshotBytes3 is version 3, which adds three more.
+// snapshotBytes3 is version 3, which adds four more.
 type snapshotBytes3 struct {
 	_ struct{} `cbor:",toarray"`
 	snapshotBytes2
 	MadeBy   Job
 	Unproven bool
 	Churn    Churn
+	Spoiling uint32
 }
 
 // The later versions begin as an array of so many items, of which the first is the version.
-var headOf2, headOf3 = []byte{0x80 + 19, 2}, []byte{0x80 + 22, 3}
+var headOf2, headOf3 = []byte{0x80 + 19, 2}, []byte{0x80 + 23, 3}
 
 // Encode returns the snapshot's canonical bytes.
 func (s *Snapshot) Encode() []byte {
@@ -181,7 +184,7 @@ func (s *Snapshot) Encode() []byte {
 	switch {
 	case s.MadeBy != Job{}:
 		second.Version = 3
-		return encode(&snapshotBytes3{snapshotBytes2: second, MadeBy: s.MadeBy, Unproven: s.Unproven, Churn: s.Churn})
+		return encode(&snapshotBytes3{snapshotBytes2: second, MadeBy: s.MadeBy, Unproven: s.Unproven, Churn: s.Churn, Spoiling: s.Spoiling})
 	case s.Turnover != 0:
 		second.Version = 2
 		return encode(&second)
@@ -212,6 +215,6 @@ func DecodeSnapshot(data []byte) (Snapshot, error) {
 		Time:  time.Unix(b.Seconds, int64(b.Nanos)).UTC(),
 		Order: b.Order, Imported: b.Order == 0, Parents: b.Parents, Root: b.Root, Key: b.Key, Paths: b.Paths, Tags: b.Tags,
 		Files: b.Files, Bytes: b.Bytes, Omitted: b.Omitted, Changed: b.Changed, Shrunken: b.Shrunken,
-		Rewritten: b.Rewritten, Turnover: b.Turnover, MadeBy: b.MadeBy, Unproven: b.Unproven, Churn: b.Churn,
+		Rewritten: b.Rewritten, Turnover: b.Turnover, MadeBy: b.MadeBy, Unproven: b.Unproven, Churn: b.Churn, Spoiling: b.Spoiling,
 	}, nil
 }

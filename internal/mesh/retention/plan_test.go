@@ -123,6 +123,18 @@ func TestWhatIsKept(t *testing.T) {
 				}
 			},
 		},
+		"files turn to noise bit by bit": {
+			nights: 20, policy: daily3, want: []int{4, 17, 18, 19},
+			change: func(h history) {
+				for i := 5; i < len(h); i++ {
+					h[i].Snapshot.Spoiling = uint32(i - 4)
+				}
+			},
+		},
+		"and that comes to an end": {
+			nights: 20, policy: daily3, want: []int{17, 18, 19},
+			change: func(h history) { h[5].Snapshot.Spoiling, h[6].Snapshot.Spoiling = 1, 2 },
+		},
 		"partial nights take no slot from whole ones": {
 			nights: 8, policy: daily3, want: []int{3, 4, 5, 6, 7},
 			change: func(h history) { h[5].Snapshot.Omitted, h[6].Snapshot.Omitted = 1, 1 },
@@ -132,6 +144,16 @@ func TestWhatIsKept(t *testing.T) {
 			change: func(h history) {
 				for _, i := range []int{0, 2, 4} {
 					h[i].Snapshot.Paths = [][]byte{[]byte("/etc"), []byte("/home")}
+				}
+			},
+		},
+		"two jobs of one path each": {
+			nights: 10, policy: api.Policy{Keep: counts{api.Last: 2}}, want: []int{2, 4, 8, 9},
+			change: func(h history) {
+				for i := range h {
+					s := &h[i].Snapshot
+					s.Paths = [][]byte{[]byte(map[bool]string{false: "/home", true: "/etc"}[i <= 4 && i%2 == 0])}
+					s.MadeBy = record.JobOf(s.Paths)
 				}
 			},
 		},

@@ -1,0 +1,94 @@
+package front
+
+import (
+	"context"
+
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/record"
+)
+
+// slowest is the most days, and backups, over which files can turn to noise and still add up to a rewrite.
+const slowest = 365
+
+// assessSpoiling adds up losses that are each too small to doubt. From the first backup in which a file has turned
+// to noise, it compares each with the last one before that, which retention keeps for as long as they say so.
+func (f *front) assessSpoiling(ctx context.Context, s *record.Snapshot, p past) error {
+	intact := p.intact[s.Shrunken]
+	if intact == nil || isSlight(&intact.Snapshot) {
+		return nil
+	}
+	was, backups := &intact.Snapshot, p.recent[0].Snapshot.Spoiling+1
+	least := nearlyAll * max(0, min(s.Time.Sub(was.Time).Hours()/24, float64(backups))) / slowest
+
+	share, err := f.spoilt(ctx, was, s.Root, false)
+	if err == nil && share > least {
+		share, err = f.spoilt(ctx, was, s.Root, true)
+	}
+	if err != nil || share > least { // Trouble with an old snapshot must cost neither it nor the new one.
+		s.Spoiling = backups
+	}
+	if err != nil || share < much || s.Rewritten || backups == 1 {
+		return context.Cause(ctx)
+	}
+	total, err := f.lossOf(ctx, intact, s.Root)
+	if share >= nearlyAll || total.share >= nearlyAll && total.noise {
+		s.Rewritten, s.Unproven = true, false
+	}
+	return err
+}
+
+// spoilt estimates the share of was that compressed, and has noise in its place in the tree at root.
+// If thorough, it reads both trees whole to leave out what was moved or zipped.
+func (f *front) spoilt(ctx context.Context, was *record.Snapshot, root chunk.Name, thorough bool) (float64, error) {
+	all := amount{float64(was.Files), float64(was.Bytes)}
+	gone, err := f.census(ctx, root, was.Root, thorough)
+	if err != nil || gone.legible == gone.overwritten {
+		return gone.overwritten.shareOf(all), err
+	}
+	// The others may be noise under other names. What is renewed in the ordinary way is on both sides.
+	come, err := f.census(ctx, was.Root, root, thorough)
+	part := min(gone.legible.files-come.legible.files, come.noise.files-gone.noise.files) / gone.legible.files
+	turned := amount{part * gone.legible.files, part * gone.legible.bytes}
+	// A small part may be the samples' error, and files that were merely compressed would be far smaller.
+	if part < much || 2*(come.noise.bytes-gone.noise.bytes) < turned.bytes {
+		turned = amount{}
+	}
+	return max(turned.shareOf(all), gone.overwritten.shareOf(all)), err
+}
+
+// census sorts files by how they begin, since the inside of a database or an image turns to noise in the ordinary way.
+type census struct {
+	legible, noise amount
+	// overwritten are those of the legible that have noise of about their size under their name.
+	overwritten amount
+}
+
+// census estimates the files of target that base lacks, even edited.
+func (f *front) census(ctx context.Context, base, target chunk.Name, thorough bool) (c census, err error) {
+	var anywhere chunk.Name
+	if thorough {
+		anywhere = base
+	}
+	changed, err := f.changes(ctx, base, target, anywhere)
+	if err != nil {
+		return c, err
+	}
+	fates, err := changed.firsts.fates(ctx, f.Store)
+	for _, fate := range fates {
+		count := func(a *amount) {
+			each := changed.firsts.files / float64(len(fates))
+			a.files, a.bytes = a.files+each, a.bytes+each*float64(fate.File.Size)
+		}
+		switch share := compressedShare([]chunk.Chunk{fate.old}); {
+		case fate.survives():
+		case share > incompressible:
+			count(&c.noise)
+		case share <= compressible:
+			count(&c.legible)
+			if len(fate.File.Old) > 0 && 2*fate.File.Old[0].Size >= fate.File.Size && compressedShare(fate.successors) > incompressible {
+				count(&c.overwritten)
+			}
+		}
+	}
+	return c, err
+}
