@@ -28,7 +28,7 @@ var errEmptyPath = errors.New("one of the paths is empty; is a variable not set?
 // sourceFlags say what to back up, beside the arguments.
 type sourceFlags struct {
 	globbed, verbatim, raw []string
-	mappings               []string
+	mappings, madeUp       []string
 	fromStdin, fromCommand bool
 	streamName             string
 }
@@ -38,6 +38,7 @@ func (f *sourceFlags) register(set *pflag.FlagSet) {
 	set.StringArrayVar(&f.verbatim, "files-from-verbatim", nil, "also save the paths in this `file`, each line exactly as it is")
 	set.StringArrayVar(&f.raw, "files-from-raw", nil, "also save the paths in this `file`, each ending in a NUL byte")
 	set.StringArrayVar(&f.mappings, "map-path", nil, "given `FROM=TO`, store sources under FROM as if they were under TO, as for an LVM or ZFS snapshot")
+	set.StringArrayVar(&f.madeUp, "made-up", nil, "this source `folder` was made only to hold its contents, so that a restore gives its mode and owner to none that exists")
 	set.BoolVar(&f.fromCommand, "stdin-from-command", false, "run the arguments as a command and save its output, or nothing if it fails")
 	set.BoolVar(&f.fromStdin, "stdin", false, "save standard input, which can't tell if its writer fails")
 	set.StringVar(&f.streamName, "stdin-filename", defaultStreamName, "the `name` of that output or input in the snapshot")
@@ -79,7 +80,22 @@ func (f *sourceFlags) sources(a *app, args []string) ([]backup.Source, error) {
 		sources[i] = backup.Source{Path: absolute, Follow: namesFolder(given), ReadDevice: true}
 	}
 	spareFoundDevices(sources[len(args):])
-	return sources, f.mapPaths(sources)
+	return sources, errors.Join(f.markMadeUp(sources), f.mapPaths(sources))
+}
+
+func (f *sourceFlags) markMadeUp(sources []backup.Source) error {
+	for _, given := range f.madeUp {
+		path, err := localpath.Abs(given)
+		if err != nil {
+			return err
+		}
+		i := slices.IndexFunc(sources, func(s backup.Source) bool { return s.Path == path })
+		if i < 0 {
+			return fmt.Errorf("--made-up %q: that is not one of the sources", given)
+		}
+		sources[i].MadeUp = true
+	}
+	return nil
 }
 
 // spareFoundDevices keeps a list that comes from find from reading every disk: what it

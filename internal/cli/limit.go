@@ -44,6 +44,8 @@ func changeLimitCommand(a *app, cmd *cobra.Command) *cobra.Command {
 				return err
 			}
 			done = "set"
+		} else if !cmd.Flags().Changed("zone") {
+			limit.Zone = "" // in any zone
 		}
 		if _, err := call(cmd.Context(), a, api.SetLimit, &limit); err != nil {
 			return err

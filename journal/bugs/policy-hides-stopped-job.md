@@ -1,9 +1,5 @@
 # A job that has stopped is no longer `late` once a policy has thinned the other job of its dataset.
 
-**Kind** wrong answer
-
-**Status** open
-
 **Found by** a model that wrote none of the code, testing a fix
 
 **Promise** `report` says `late` when the newest backup is over 26 hours old, for days if the job ran regularly.
@@ -12,8 +8,8 @@
 
 **Cause** `currentOf` in `internal/observe/report/current.go` takes a job for given up unless an unexpired snapshot of the newest job is older than its last one. A policy expires exactly those. 81cd221 has it too; the fix for stopped jobs left it.
 
-**Right result** Expired snapshots also show that two jobs ran side by side.
+**Fix** A job now counts as running beside the newest unless that one is seen to have begun after it, or has taken in its paths. Expired snapshots count as evidence, and the records' own count of earlier backups stands in for those that are freed. Looking only at the trash, my first idea, would have failed again with a short trash period.
 
-**How to avoid it** Give each job a dataset of its own.
+**Test** `TestAJobThatStopsStaysLateWhenAPolicyThinsTheOther`.
 
-**Test** `test/known/retention/policy-hides-stopped-job.py`
+**Cost** A host that changes to other paths, and whose first new snapshots are freed within ten days, is `late` for the rest of those days.

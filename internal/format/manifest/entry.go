@@ -211,7 +211,7 @@ func (e *Entry) XattrSize() (size int) {
 }
 
 // IsMadeUp reports whether e is a directory that stands for none on the host. It only leads to
-// a stream, or to a source that is stored under another path.
+// a stream or to a source that is stored under another path, or holds imported files.
 func (e *Entry) IsMadeUp() bool { return e.Type == Dir && e.Partial && e.ModTime == Time{} }
 
 // IsEmptyDir reports whether e is a directory with no entries.

@@ -85,8 +85,12 @@ func (t *task) saveChild(at *target, dir *scan.File) error {
 		pass: t.pass, dir: dir, path: t.path.Child(at.out.Name),
 		place: at.place, cursor: at.cursor, device: t.device,
 	}
-	if at.source() != nil {
+	if source := at.source(); source != nil {
 		child.device = at.info.Device
+		if source.MadeUp {
+			child.partial.Store(true)
+			at.out.ModTime = manifest.Time{}
+		}
 	}
 	old := t.oldFolder(t.stretch, at.index, &at.info)
 	if old.entry != nil && old.entry.Name != "" && t.oldPath != nil {

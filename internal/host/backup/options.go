@@ -49,6 +49,8 @@ type Source struct {
 	As string
 	// MappedFrom is the folder at or above Path that was said to stand for another, if As comes from that.
 	MappedFrom string
+	// MadeUp means that the folder at Path only holds the data, and that its own metadata says nothing.
+	MadeUp bool
 	// Follow saves what a symlink at Path points to, in place of the link.
 	Follow bool
 	// ReadDevice saves a block device at Path, or behind a symlink there, as a

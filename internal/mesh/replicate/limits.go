@@ -82,15 +82,27 @@ func inForce(l api.Limit, now time.Time) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	first, last, _ := strings.Cut(l.During, "-")
+	span, err := spanOf(l.During)
+	const day = 24 * 60
+	return (minute(now.In(zone))-span.from+day)%day < (span.to-span.from+day)%day, err
+}
+
+// daySpan is in minutes since midnight, and zero for the whole day.
+type daySpan struct{ from, to int }
+
+func minute(t time.Time) int { return t.Hour()*60 + t.Minute() }
+
+func spanOf(during string) (daySpan, error) {
+	if during == "" {
+		return daySpan{}, nil
+	}
+	first, last, _ := strings.Cut(during, "-")
 	from, errFrom := time.Parse("15:04", first)
 	to, errTo := time.Parse("15:04", last)
 	if errFrom != nil || errTo != nil || from.Equal(to) {
-		return false, fmt.Errorf("%q is not a span of the day such as 08:00-18:00", l.During)
+		return daySpan{}, fmt.Errorf("%q is not a span of the day such as 08:00-18:00", during)
 	}
-	minute := func(t time.Time) int { return t.Hour()*60 + t.Minute() }
-	const day = 24 * 60
-	return (minute(now.In(zone))-minute(from)+day)%day < (minute(to)-minute(from)+day)%day, nil
+	return daySpan{minute(from), minute(to)}, nil
 }
 
 // tightest returns the lowest of the rates that are not zero, in bytes a second.
@@ -146,18 +158,20 @@ func (r *Replicator) setLimit(ctx context.Context, l *api.Limit) (*rpc.Empty, er
 	if l.Peer != "" && l.Peer < l.Site {
 		l.Site, l.Peer = l.Peer, l.Site
 	}
-	key := strings.Join([]string{l.Site, l.Peer, l.During}, " ")
+	span, err := spanOf(l.During)
+	if err != nil {
+		return nil, rpc.Errorf(rpc.Invalid, "%w", err)
+	}
 	var members []catalog.Member
-	var exists bool
+	var keys []string
 	r.Group.View(func(state kv.Reader, _ consensus.Position) {
-		members = r.Catalog.Members(state)
-		_, exists = r.Catalog.Setting(state, limitTopic, key)
+		members, keys = r.Catalog.Members(state), r.keysOf(state, l, span)
 	})
 	if l.BitsPerSecond == 0 {
-		if !exists {
+		if len(keys) == 0 {
 			return nil, rpc.Errorf(rpc.NotFound, "there is no such limit; `meshvault limit list` shows them")
 		}
-		return &rpc.Empty{}, r.Gossip.Set(ctx, limitTopic, key, nil)
+		return &rpc.Empty{}, r.assign(ctx, keys, nil)
 	}
 	for i, site := range []string{l.Site, l.Peer} {
 		if (i == 0 || site != "") && !slices.ContainsFunc(members, func(m catalog.Member) bool { return m.Name == site }) {
@@ -170,5 +184,38 @@ func (r *Replicator) setLimit(ctx context.Context, l *api.Limit) (*rpc.Empty, er
 	if l.Site == l.Peer || l.BitsPerSecond < leastLimit {
 		return nil, rpc.Errorf(rpc.Invalid, "a limit needs a site or two different ones, and a rate of at least 64kbit")
 	}
-	return &rpc.Empty{}, r.Gossip.Set(ctx, limitTopic, key, kv.Encode(l))
+	if len(keys) == 0 {
+		key := strings.Join([]string{l.Site, l.Peer, ""}, " ")
+		if l.During != "" {
+			key += fmt.Sprint(span.from, span.to, " ", l.Zone)
+		}
+		keys = []string{key}
+	}
+	return &rpc.Empty{}, r.assign(ctx, keys, kv.Encode(l))
+}
+
+// keysOf finds the limits for the link, span and zone of l. To remove a limit, the zone may be left open.
+func (r *Replicator) keysOf(state kv.Reader, l *api.Limit, span daySpan) (keys []string) {
+	anyZone := l.During == "" || l.Zone == "" && l.BitsPerSecond == 0
+	for setting := range r.Catalog.Settings(state, limitTopic) {
+		var old api.Limit
+		if kv.Unmarshal(setting.Value, &old) != nil || old.Site != l.Site || old.Peer != l.Peer {
+			continue
+		}
+		if was, _ := spanOf(old.During); was == span && (anyZone || old.Zone == l.Zone) {
+			keys = append(keys, setting.Key)
+		}
+	}
+	return keys
+}
+
+// assign gives the first key the value, and removes the others.
+func (r *Replicator) assign(ctx context.Context, keys []string, value []byte) error {
+	for _, key := range keys {
+		if err := r.Gossip.Set(ctx, limitTopic, key, value); err != nil {
+			return err
+		}
+		value = nil
+	}
+	return nil
 }

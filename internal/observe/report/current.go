@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
@@ -26,12 +27,14 @@ type current struct {
 func currentOf(history catalog.History, within time.Duration, now time.Time) (c current) {
 	var newest time.Time
 	recent, covered := []*catalog.Entry{}, map[record.ID]bool{}
+	oldest := map[record.Job]debut{}
 	for e := range history.Snapshots {
 		if len(recent) == 0 {
 			newest = slices.MinFunc([]time.Time{e.Snapshot.Time, now}, time.Time.Compare)
 		} else if newest.Sub(e.Snapshot.Time) > record.JobSpan+2*within {
 			break
 		}
+		oldest[e.Snapshot.Job()] = debut{e.Snapshot.Turnover, len(recent)}
 		if !e.Expired || covered[e.ID] {
 			for _, id := range e.Ancestors {
 				covered[id] = true
@@ -70,14 +73,30 @@ func currentOf(history catalog.History, within time.Duration, now time.Time) (c 
 			jobs[job] = e
 		}
 	}
-	// A job runs beside the newest if that one also ran before it. Otherwise the host has changed its paths.
+	// A job runs beside the newest, unless that one is seen to have begun after it. Then the host has changed its paths.
 	for job, e := range jobs {
 		first := recent[0].Snapshot.Job()
-		earlier := recent[slices.Index(recent, e):]
-		counts := runs[job] > 1 || newest.Sub(e.Snapshot.Time) <= 2*within
-		if job == first || counts && slices.ContainsFunc(earlier, func(e *catalog.Entry) bool { return e.Snapshot.Job() == first }) {
+		counts := runs[job] > 1 || e.Snapshot.Turnover.Backups() > 0 || newest.Sub(e.Snapshot.Time) <= 2*within
+		if job == first || counts && oldest[first].mayPrecede(recent, e) {
 			c.due = append(c.due, e)
 		}
 	}
 	return c
+}
+
+// debut is the oldest snapshot of a job that is still known, even if it has expired.
+type debut struct {
+	turnover record.Turnover
+	// newer counts the unexpired snapshots after it.
+	newer int
+}
+
+// mayPrecede reports whether the job, which made the first of recent, may have run before e.
+func (d debut) mayPrecede(recent []*catalog.Entry, e *catalog.Entry) bool {
+	return d.newer > slices.Index(recent, e) || d.turnover.Backups() > 0 && !takesIn(&recent[0].Snapshot, &e.Snapshot)
+}
+
+// takesIn reports whether s has all the paths of old, as when a wildcard has come to match one more name.
+func takesIn(s, old *record.Snapshot) bool {
+	return !s.Abridged() && !slices.ContainsFunc(old.Paths, func(path []byte) bool { return !api.Encloses(s, string(path)) })
 }

@@ -168,6 +168,24 @@ func TestARegularJobThatStopsStaysLateForDays(t *testing.T) {
 	s.shows("regular[late] once[]")
 }
 
+func TestAJobThatStopsStaysLateWhenAPolicyThinsTheOther(t *testing.T) {
+	s := newSite(t, "a")
+	run := func(host string, age time.Duration, path string, earlier int, parents ...record.ID) record.ID {
+		paths := [][]byte{[]byte(path)}
+		return s.commit(host, age, record.Snapshot{Paths: paths, MadeBy: record.JobOf(paths), Turnover: record.FirstBackup << earlier, Parents: parents})
+	}
+	// Only the last snapshot of each job is left, and the others have been freed.
+	run("stopped", 0, "/etc", 9, run("stopped", 4*day, "/db", 5))
+	// Here the trash shows that the new job began after the old one's end.
+	first := run("moved", 3*day, "/etc", 0, run("moved", 4*day, "/db", 5))
+	run("moved", 0, "/etc", 1, first)
+	if err := s.Forget(s.tx, first); err != nil {
+		t.Fatal(err)
+	}
+	run("widened", 0, "/srv", 9, run("widened", 4*day, "/srv/db", 5))
+	s.shows("stopped[late] moved[] widened[]")
+}
+
 func TestManyHostsWithOneFindingHideNoOther(t *testing.T) {
 	s := newSite(t, "a")
 	for i := range 10 {

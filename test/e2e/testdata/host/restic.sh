@@ -42,6 +42,12 @@ echo live | tee srv/cache/c srv/mail/m
 # A folder that holds one of its own name, a source that was left out, and sources that were named in different ways.
 import dot srv/shop .
 same "$(files dot)" "srv/shop/db srv/shop/shop/settings"
+# restic does not record the folder "." itself, so a restore leaves that as it is.
+chown 4001 srv/shop
+chmod 750 srv/shop
+rm srv/shop/db
+meshvault restore "latest:$here/srv" --host "$HOST-dot" --target srv
+same "$(stat -c '%a %u' srv/shop) $(cat srv/shop/db)" "750 4001 orders"
 import excluded . "$here"/srv/* --exclude cache
 same "$(files excluded)" "srv/mail/m srv/shop/db srv/shop/shop/settings"
 import mixed srv shop "$here/srv/mail"
