@@ -186,10 +186,8 @@ func (s *Store) noteEvent(file string, certain bool) (relist bool) {
 	case d == nil:
 	case certain:
 		s.distrust(v)
-	case v.changing.TryLock():
-		s.verifyStamp(v, d)
-		v.changing.Unlock()
-	default: // The writer has just compared the stamp itself.
+	default:
+		s.verifyStamp(v, d, v.changing.TryLock) // A writer has just compared the stamp itself.
 	}
 	return certain
 }

@@ -52,6 +52,7 @@ type disk struct {
 	// dir holds the volumes. Load sets it.
 	dir   string
 	flash bool
+	fs    folders
 
 	condition atomic.Pointer[condition]
 	draining  atomic.Bool
@@ -64,7 +65,7 @@ type disk struct {
 	unread   atomic.Pointer[unread]
 	// refusal is why an Empty folder could not be adopted.
 	refusal atomic.Pointer[error]
-	// reads watches only tryReading, which holds reading, as tryWriting holds probing.
+	// reads watches only looks at folders and tryReading, which holds reading, as tryWriting holds probing.
 	reads, writes    *watchdog
 	reading, probing sync.Mutex
 	// live is the bytes of shards, and writing those that are on their way.
@@ -93,6 +94,7 @@ type failure struct {
 
 func (s *Store) newDisk(path string) *disk {
 	d := &disk{s: s, path: path, reads: newWatchdog(hungRead), writes: newWatchdog(hungWrite)}
+	d.fs = folders{s.fs, d.reads, d.writes}
 	d.queue.reads, d.queue.writes = d.reads, d.writes
 	d.condition.Store(&condition{state: Missing})
 	d.queue.read, d.queue.wake = d.read, make(chan struct{}, 1)
@@ -152,7 +154,7 @@ func (d *disk) examine(mount string) (c condition) {
 	if d.reads.hangs() {
 		return condition{state: Failed, problem: hungReads}
 	}
-	files := d.s.fs
+	files := d.fs
 	if info, err := files.Stat(d.path); err == nil {
 		defer func() { c.root = inode(info) }()
 	}

@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/meshvault/meshvault/internal/buffer"
 	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/site/vfsutil"
@@ -86,8 +88,8 @@ func (s *Store) legacyPath(d *disk, n Name) string {
 }
 
 // hasLegacy reports whether a folder has such files, or may have.
-func (s *Store) hasLegacy(path string) bool {
-	names, err := s.fs.List(path)
+func hasLegacy(files vfs.FS, path string) bool {
+	names, err := files.List(path)
 	return err != nil && !errors.Is(err, fs.ErrNotExist) || slices.ContainsFunc(names, isLegacyFolder)
 }
 
@@ -95,7 +97,7 @@ func isLegacyFolder(name string) bool { return len(name) == 2 && name >= "00" &&
 
 // findLegacy notices that a disk has such files, and watches them.
 func (s *Store) findLegacy(d *disk, there bool) {
-	exist := there && !d.flash && s.hasLegacy(d.path)
+	exist := there && !d.flash && hasLegacy(d.fs, d.path)
 	if d.legacy.exist.Swap(exist) == exist {
 		return
 	} else if exist {
@@ -107,7 +109,7 @@ func (s *Store) findLegacy(d *disk, there bool) {
 		seconds = 0
 	}
 	for bucket := 0; bucket < Buckets && exist; bucket++ {
-		if _, err := s.fs.Stat(s.legacyFolder(d.path, bucket)); err == nil {
+		if _, err := d.fs.Stat(s.legacyFolder(d.path, bucket)); err == nil {
 			s.warnIfUnwatched(s.watch.add(s.legacyFolder(d.path, bucket)))
 		}
 		_ = s.eachLegacyFile(d, bucket, func(n Name, info fs.FileInfo) { // List reports the error.
@@ -122,17 +124,17 @@ func (s *Store) findLegacy(d *disk, there bool) {
 }
 
 func (s *Store) eachLegacyFile(d *disk, bucket int, each func(Name, fs.FileInfo)) error {
-	files, err := s.fs.List(s.legacyFolder(d.path, bucket))
+	files, err := d.fs.List(s.legacyFolder(d.path, bucket))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	var bytes int64
 	for _, file := range files {
 		if n, ok := parseName(file); ok && BucketOf(n.Pack) == bucket {
-			if info, err := s.fs.Stat(s.legacyPath(d, n)); err == nil {
+			if info, err := d.fs.Stat(s.legacyPath(d, n)); err == nil {
 				bytes += info.Size()
 				each(n, info)
-			} else if vfsutil.IsShortage(err) {
+			} else if vfsutil.IsShortage(err) || errors.Is(err, errHung) {
 				return err
 			} else {
 				d.noteUnread(s.legacyPath(d, n), err)
@@ -152,7 +154,7 @@ func (s *Store) hasLegacyFile(n Name) bool {
 }
 
 func (s *Store) hasLegacyFileOn(d *disk, n Name) bool {
-	_, err := s.fs.Stat(s.legacyPath(d, n))
+	_, err := d.fs.Stat(s.legacyPath(d, n))
 	return err == nil
 }
 
@@ -239,7 +241,7 @@ func (s *Store) eachLegacy(d *disk, take func(load) bool) (found bool) {
 			})
 			slices.SortFunc(l.left, func(a, b load) int { return int(int64(a.name.Stamp - b.name.Stamp)) })
 		}
-		if len(l.left) == 0 && s.fs.Remove(s.legacyFolder(d.path, l.bucket)) == nil && !s.hasLegacy(d.path) {
+		if len(l.left) == 0 && s.fs.Remove(s.legacyFolder(d.path, l.bucket)) == nil && !hasLegacy(d.fs, d.path) {
 			l.exist.Store(false)
 			_ = s.fs.Remove(s.fs.PathJoin(s.cfg.Dir, reviewedFile)) // It does no harm if it stays.
 			s.log.Info("all shard files of the first release are in volumes now", "disk", d.path)

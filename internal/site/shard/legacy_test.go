@@ -61,7 +61,7 @@ func TestTheFirstReleasesFilesSurviveAPowerCutAtAnyPointOfTheirMove(t *testing.T
 			n.expectAll()
 			check(t, n.settle())
 			n.expectAll()
-			expect(t, "files are left", n.hasLegacy("/data/shards"), false)
+			expect(t, "files are left", hasLegacy(n.fs, "/data/shards"), false)
 			check(t, n.Close())
 		}
 	}
@@ -77,7 +77,7 @@ func TestARottenFileOfTheFirstReleaseStaysUntilItIsDropped(t *testing.T) {
 	}
 	n.drop(rotten)
 	check(t, errors.Join(n.settle(), n.settle()))
-	expect(t, "files are left", n.hasLegacy("/data/shards"), false)
+	expect(t, "files are left", hasLegacy(n.fs, "/data/shards"), false)
 }
 
 func TestAnUpgradeNoticesThatTheShardsAreNotMounted(t *testing.T) {
@@ -108,7 +108,7 @@ func TestTheFirstReleasesFolderCanBecomeADisk(t *testing.T) {
 	n.expectAll()
 	check(t, n.settle())
 	n.expectAll()
-	expect(t, "files are left", n.hasLegacy("/disks/old"), false)
+	expect(t, "files are left", hasLegacy(n.fs, "/disks/old"), false)
 	expect(t, "the default disk", n.stateOf("/data/shards"), "")
 }
 
@@ -187,10 +187,10 @@ func TestAnEmptyNodeLeavesTheFirstReleasesFilesAloneUntilItsSiteNamesOne(t *test
 	n.restartOn(n.config.FS)
 	n.Recognize([]Name{{Stamp: 1}})
 	check(t, errors.Join(n.Drop(names), n.settle()))
-	expect(t, "files are left", n.hasLegacy("/disks/old"), true)
+	expect(t, "files are left", hasLegacy(n.fs, "/disks/old"), true)
 	n.expectAll()
 	n.Recognize(names[:1])
 	check(t, n.settle())
-	expect(t, "files are left in the end", n.hasLegacy("/disks/old"), false)
+	expect(t, "files are left in the end", hasLegacy(n.fs, "/disks/old"), false)
 	n.expectAll()
 }

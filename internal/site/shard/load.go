@@ -105,15 +105,15 @@ func (s *Store) probe(d *disk) bool {
 	}
 	// If the folder is the same, nothing was unmounted: someone has deleted its contents.
 	if now.unlabelled || now.state == Empty && was.state == Working && now.root == was.root && now.root != [2]uint64{} {
-		if refusal := vfsutil.MakeDir(s.fs, d.label()); refusal != nil {
+		if refusal := vfsutil.MakeDir(d.fs, d.label()); refusal != nil {
 			d.refusal.Store(&refusal)
 		}
 		now = d.examine("")
 	}
 	if now.state == Working && (!d.flash || s.flashLimit.Load() > 0) {
-		_ = vfsutil.MakeDir(s.fs, d.dir) // A disk that can't do this fails its first write, and can still be read.
+		_ = vfsutil.MakeDir(d.fs, d.dir) // A disk that can't do this fails its first write, and can still be read.
 	}
-	if info, err := s.fs.Stat(d.dir); err == nil {
+	if info, err := d.fs.Stat(d.dir); err == nil {
 		now.folder = inode(info)
 	}
 	if now.state == Working && !d.flash && d.unreadable() {
@@ -142,7 +142,7 @@ func (s *Store) look(d *disk, thorough bool) error {
 	}
 	if was.state != Working && there && !d.flash {
 		known := s.registry[d.path]
-		known.Mount = vfsutil.MountPoint(s.fs, d.path)
+		known.Mount = vfsutil.MountPoint(d.fs, d.path)
 		s.registry[d.path] = known
 	}
 	return s.relist(d, there)(context.Background())
@@ -156,9 +156,9 @@ func (s *Store) relist(d *disk, there bool) func(context.Context) error {
 	var files []string
 	if there {
 		var err error
-		if _, err = s.fs.Stat(d.dir); err == nil {
+		if _, err = d.fs.Stat(d.dir); err == nil {
 			s.warnIfUnwatched(s.watch.add(d.dir))
-			files, err = s.fs.List(d.dir)
+			files, err = d.fs.List(d.dir)
 		}
 		if vfsutil.IsShortage(err) {
 			s.watch.miss()
@@ -192,7 +192,7 @@ func (s *Store) relist(d *disk, there bool) func(context.Context) error {
 			} else if err != nil {
 				s.log.Error("can't read a volume, whose shards count as lost for now", "file", d.volumePath(v.id), "error", err)
 				s.detach(v, d)
-				if vfsutil.IsShortage(err) {
+				if vfsutil.IsShortage(err) || errors.Is(err, errHung) {
 					s.watch.miss()
 				}
 			}
@@ -202,7 +202,7 @@ func (s *Store) relist(d *disk, there bool) func(context.Context) error {
 }
 
 func (s *Store) noteEarlier(d *disk) {
-	found := otherLineage(s.fs, s.fs.PathDir(d.dir), d.dir)
+	found := otherLineage(d.fs, s.fs.PathDir(d.dir), d.dir)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.earlier[d] = found
@@ -228,9 +228,10 @@ func (s *Store) attach(d *disk, id uint64) *volume {
 		return nil // Someone has copied the file, and one is enough.
 	}
 	if arrived || !d.writes.hangs() { // A writer has just compared the stamp itself.
-		v.changing.Lock()
-		s.verifyStamp(v, d)
-		v.changing.Unlock()
+		if !s.verifyStamp(v, d, func() bool { v.changing.Lock(); return true }) {
+			s.detach(v, d) // It may have records that the map lacks.
+			return nil
+		}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -240,14 +241,26 @@ func (s *Store) attach(d *disk, id uint64) *volume {
 	return v
 }
 
-// verifyStamp is compare for a volume that this process may be making or deleting.
-func (s *Store) verifyStamp(v *volume, d *disk) {
-	s.mu.Lock()
-	settled := s.volumes[v.id] == v && !v.deleting && (!v.appending || v.Length > 0)
-	s.mu.Unlock()
-	if settled {
-		_ = s.compare(v, d) // It has distrusted the volume.
+// verifyStamp is compare for a volume that this process may be making or deleting. It does nothing unless
+// lock takes v.changing. It reports whether the disk answered, and otherwise has all files looked at again.
+func (s *Store) verifyStamp(v *volume, d *disk, lock func() bool) (answered bool) {
+	_, err := unlessHung(d.reads, func() (none struct{}, _ error) {
+		if !lock() {
+			return none, nil
+		}
+		defer v.changing.Unlock()
+		s.mu.Lock()
+		settled := s.volumes[v.id] == v && !v.deleting && (!v.appending || v.Length > 0)
+		s.mu.Unlock()
+		if settled {
+			_ = s.compare(v, d) // It has distrusted the volume.
+		}
+		return none, nil
+	})
+	if err != nil {
+		s.watch.miss()
 	}
+	return err == nil
 }
 
 // detach notes that a volume's file is not on d any more.

@@ -124,9 +124,9 @@ func (d *disk) unreadable() bool {
 	buf, whole := alignedBuffer(PageSize)
 	defer buffer.Put(whole)
 	for _, at := range samples {
-		if bad, err := d.read(&request{at: at, buf: buf, direct: true}); err == nil && len(bad) == 0 {
+		if bad, err := d.readUnlessHung(&request{at: at, buf: buf, direct: true}); err == nil && len(bad) == 0 {
 			return false
-		} else if vfsutil.IsShortage(err) {
+		} else if vfsutil.IsShortage(err) || errors.Is(err, errHung) {
 			return d.condition.Load().state == Failed
 		}
 	}
@@ -141,7 +141,7 @@ func (d *disk) unreadable() bool {
 // file, since what lies in a hole or past the end says nothing of the disk.
 func (d *disk) samples(v *volume, count int) (samples []place) {
 	size := int64(math.MaxInt64)
-	if info, err := d.s.fs.Stat(d.volumePath(v.id)); errors.Is(err, fs.ErrNotExist) {
+	if info, err := d.fs.Stat(d.volumePath(v.id)); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err == nil {
 		size = info.Size()

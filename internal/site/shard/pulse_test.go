@@ -2,8 +2,10 @@ package shard
 
 import (
 	"errors"
+	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -185,6 +187,57 @@ func TestADiskWithDamageDrainsOnceThatIsRebuilt(t *testing.T) {
 		n.drop(name)
 		n.moveWith(m)
 		expect(t, "left after the repair", n.diskAt("/disks/a").used(), 0)
+		n.expectAll()
+	}
+}
+
+// On a mount that has stalled, every operation hangs, whichever of them the node meets first.
+func TestADiskWhoseMountHasStalledStopsCounting(t *testing.T) {
+	for _, first := range []errorfs.OpKind{errorfs.OpStat, errorfs.OpList, errorfs.OpGetDiskUsage} {
+		var armed, stalled atomic.Bool
+		met, released := make(chan struct{}), make(chan struct{})
+		n := start(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if !strings.HasPrefix(op.Path, "/disks/a") {
+				return nil
+			}
+			if op.Kind == first && armed.CompareAndSwap(true, false) {
+				stalled.Store(true)
+				close(met)
+			}
+			if stalled.Load() {
+				<-released
+			}
+			return nil
+		})), "/disks/a", "/disks/b")
+		for range 6 {
+			n.put(10_000)
+			check(t, n.settle())
+		}
+		n.touched()
+		a := n.diskAt("/disks/a")
+		armed.Store(true)
+		var work sync.WaitGroup
+		work.Go(func() {
+			n.Space()
+			_, _, _ = n.Touched(true)
+		})
+		<-met
+		work.Go(a.tryReading)
+		for !a.reads.hangs() {
+			a.reads.beat()
+		}
+		n.touched()
+		expect(t, "state", n.stateOf("/disks/a"), Failed)
+		expect(t, "listed", len(n.listed()), 3)
+		n.put(10_000)
+		check(t, n.RemoveDisk("/disks/a"))
+		expect(t, "adding it fails", errors.Is(n.AddDisk("/disks/a"), errHung), true)
+		close(released)
+		work.Wait()
+		for a.reads.hangs() {
+			runtime.Gosched()
+		}
+		n.touched()
 		n.expectAll()
 	}
 }

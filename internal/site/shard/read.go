@@ -161,6 +161,9 @@ func (s span) size() int64 { return s.to - s.from }
 
 // fetchCheaply reads pages if they are on flash or in memory, and reports whether they were.
 func (s *Store) fetchCheaply(d *disk, volume uint64, need span) (x extent, ok bool, err error) {
+	if d.reads.hangs() {
+		return x, true, errHung
+	}
 	f, err := s.fs.Open(d.volumePath(volume))
 	if err != nil {
 		return x, errors.Is(err, fs.ErrNotExist), err // Any other fault is judged when it is met in turn.

@@ -115,21 +115,21 @@ func (s *Store) addDisk(path string) error {
 	} else {
 		was.Data = s.cfg.Dir
 	}
-	was.Unclaimed = was.Unclaimed || !known && !s.cfg.Used && s.hasLegacy(path)
+	was.Unclaimed = was.Unclaimed || !known && !s.cfg.Used && hasLegacy(d.fs, path)
 	d.legacy.unclaimed.Store(was.Unclaimed)
 	c := d.examine(was.Mount)
 	if c.state == Foreign || c.state == Failed && !known {
 		return fmt.Errorf("disk %s: %s", path, c.problem)
 	}
 	if !known && c.state != Working {
-		if err := vfsutil.MakeDir(s.fs, d.label()); err != nil {
+		if err := vfsutil.MakeDir(d.fs, d.label()); err != nil {
 			return fmt.Errorf("disk %s: %w", path, err)
 		}
 		c = d.examine("")
 	}
 	if info, err := s.fs.Stat(d.label()); err == nil && c.state == Working {
 		for _, other := range s.diskList() {
-			if twin, err := s.fs.Stat(other.label()); err == nil && inode(info) != [2]uint64{} && inode(info) == inode(twin) {
+			if twin, err := other.fs.Stat(other.label()); err == nil && inode(info) != [2]uint64{} && inode(info) == inode(twin) {
 				if known && !slices.Contains(s.given, path) {
 					delete(s.registry, path) // It is an earlier name of that disk.
 					return nil
@@ -166,6 +166,9 @@ func (s *Store) saveRegistry() error {
 // AddDisk puts a folder to use while the node runs, and for good. It also calls
 // off the removal of a disk, and takes an empty folder in place of a missing one.
 func (s *Store) AddDisk(path string) error {
+	if s.diskAt(path) == nil {
+		_, _ = s.fs.GetDiskUsage(path) // Nothing watches it yet, so if it hangs, it must do so without the lock.
+	}
 	s.looking.Lock()
 	defer s.looking.Unlock()
 	if !s.isLoaded() {
@@ -180,12 +183,12 @@ func (s *Store) AddDisk(path string) error {
 		s.place(d)
 	} else if d.disowned.Store(false); d.examine("").state == Foreign {
 		return fmt.Errorf("disk %s: %s", path, d.examine("").problem)
-	} else if err := vfsutil.MakeDir(s.fs, d.label()); err != nil {
+	} else if err := vfsutil.MakeDir(d.fs, d.label()); err != nil {
 		return fmt.Errorf("disk %s: %w", path, err)
 	}
 	d.draining.Store(false)
 	was := s.registry[path]
-	was.Data, was.Mount, was.Draining = s.cfg.Dir, vfsutil.MountPoint(s.fs, path), false
+	was.Data, was.Mount, was.Draining = s.cfg.Dir, vfsutil.MountPoint(d.fs, path), false
 	was.Added = was.Added || !slices.Contains(s.given, path)
 	s.registry[path] = was
 	return errors.Join(s.saveRegistry(), s.look(d, true))
@@ -225,7 +228,7 @@ func (s *Store) Adopt() (err error) {
 		if d.condition.Load().state != Empty || d.draining.Load() && !slices.Contains(s.given, d.path) || d.examine(was.Mount).state != Empty {
 			continue
 		}
-		if refusal := vfsutil.MakeDir(s.fs, d.label()); refusal != nil {
+		if refusal := vfsutil.MakeDir(d.fs, d.label()); refusal != nil {
 			if d.refusal.Swap(&refusal) == nil { // Its state says so from now on.
 				err = errors.Join(err, refusal)
 			}
@@ -263,9 +266,9 @@ func (s *Store) forgetSpentDisks() error {
 		}
 		if d.present() {
 			// Only empty folders go, so anything else stays.
-			_, _ = s.fs.Remove(d.dir), s.fs.Remove(d.label())
+			_, _ = d.fs.Remove(d.dir), d.fs.Remove(d.label())
 			if d.path == s.defaultDisk() {
-				_ = s.fs.Remove(d.path)
+				_ = d.fs.Remove(d.path)
 			}
 		}
 		s.log.Info("a disk holds nothing that the node needs, and is forgotten", "disk", d.path)

@@ -23,7 +23,7 @@ func (s *Store) scan(ctx context.Context, v *volume, d *disk) error {
 	complete := true
 	for at := start; at < end; {
 		from, buf := at, window[:min(scanWindow, end-at)]
-		bad, err := d.read(&request{at: place{Volume: v.id, Offset: from}, buf: buf})
+		bad, err := d.readUnlessHung(&request{at: place{Volume: v.id, Offset: from}, buf: buf})
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return err
 		}

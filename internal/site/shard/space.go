@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"errors"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -53,7 +55,9 @@ func (s *Store) rooms() map[*disk]room {
 		}
 		for _, d := range disks {
 			r := room{unlimited, unlimited, unlimited}
-			if usage, err := s.fs.GetDiskUsage(d.path); err == nil {
+			if usage, err := d.fs.GetDiskUsage(d.path); errors.Is(err, errHung) {
+				continue
+			} else if err == nil {
 				total, left := int64(usage.TotalBytes), int64(usage.AvailBytes)-sharing*d.writing.Load()
 				reserve := min(max(total/100, min(leastReserve, total/4)), mostReserve)
 				r = room{total / sharing, max(left-reserve, 0) / sharing, max(left-reserve/2, 0) / sharing}

@@ -13,12 +13,12 @@ import (
 // awaitLegacy is for the first start on that release's data folder. Its shards were in the default
 // folder, and may have become any disk since. Until they are seen, no disk can be taken for new.
 func (s *Store) awaitLegacy() {
-	if s.hasLegacy(s.defaultDisk()) {
+	if hasLegacy(s.fs, s.defaultDisk()) {
 		return
 	}
 	found := slices.ContainsFunc(s.cfg.Disks, func(path string) bool {
 		_, unlabelled := s.fs.Stat(s.newDisk(path).label()) // With a label, this is no first start.
-		return unlabelled == nil || s.hasLegacy(path)
+		return unlabelled == nil || hasLegacy(s.fs, path)
 	})
 	s.registry[s.defaultDisk()] = registered{Data: s.cfg.Dir, Legacy: !found, Awaited: !found}
 	if !found {
@@ -35,7 +35,7 @@ func (s *Store) noteLegacy() (err error) {
 	for _, d := range s.diskList() {
 		was := s.registry[d.path]
 		if was.Awaited && found && !d.present() && slices.Contains(s.given, d.path) && d.condition.Load().state != Foreign {
-			if failure := vfsutil.MakeDir(s.fs, d.label()); failure != nil {
+			if failure := vfsutil.MakeDir(d.fs, d.label()); failure != nil {
 				d.refusal.Store(&failure)
 			}
 			err = errors.Join(err, s.look(d, true))
