@@ -37,6 +37,20 @@ func TestTheTrashOutlastsTheRebuildOfEachSiteInTurn(t *testing.T) {
 	w.undelete(id)
 }
 
+func TestALongTrashOutlastsTheRebuildOfASiteThatHasReleasedIt(t *testing.T) {
+	w, id := withTrash(t)
+	w.run(w.Sites[1], "trash", "empty", id, "--kit", w.Kit)
+	w.eventually("the first site to hear of the release", func() bool {
+		var trash []api.Trashed
+		return w.Sites[0].Ask(w.ctx, &trash, "trash") == nil && len(trash) == 1 && slices.Equal(trash[0].WaitingFor, []string{w.Sites[0].Name})
+	})
+	for _, site := range []*mesh.Site{w.Sites[1], w.Sites[0]} {
+		w.destroy(site.Nodes...)
+		w.heal(site)
+	}
+	w.undelete(id)
+}
+
 func TestDamageToTheTrashIsMended(t *testing.T) {
 	w, id := withTrash(t)
 	for _, site := range w.Sites {

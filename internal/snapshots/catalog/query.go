@@ -30,7 +30,7 @@ type Entry struct {
 	// for good, so that no new work may pin it.
 	Expired, Released bool
 	Held              bool
-	// Refetched means that it can still be undeleted here, that this site had it and lost it, and that another has it.
+	// Refetched means that some member can still undelete it, that this site had it and lost it, and that another has it.
 	Refetched bool
 	// Head means listed and unexpired, with no descendant that is both.
 	Head bool
@@ -56,8 +56,9 @@ func (e *Entry) Cursor() []byte { return place(datasetIndex, &e.Snapshot, e.ID)[
 type viewer struct {
 	*Catalog
 	r kv.Reader
-	// retired is nil until it and unsynced have been read.
+	// retired is nil until it, members and unsynced have been read.
 	retired map[string]bool
+	members []string
 	// unsynced are the acknowledgements of the logs that may have been opened on old or empty disks.
 	unsynced []ack
 }
@@ -66,8 +67,14 @@ func (c *Catalog) viewer(r kv.Reader) *viewer { return &viewer{Catalog: c, r: r}
 
 func (v *viewer) readMembers() {
 	if v.retired == nil {
-		v.retired, v.unsynced = v.Retired(v.r), unsyncedAcks(v.r)
+		v.retired, v.members, v.unsynced = v.Retired(v.r), unretired(v.presentMembers(v.r)), unsyncedAcks(v.r)
 	}
+}
+
+// inSomeTrash reports whether this site or another member has yet to release a snapshot.
+func (v *viewer) inSomeTrash(s *stored) bool {
+	v.readMembers()
+	return !s.releasedBy(v.Site) || slices.ContainsFunc(v.members, func(site string) bool { return !s.releasedBy(site) })
 }
 
 // damaged returns the other members whose last word is that a snapshot is damaged there.
@@ -122,7 +129,7 @@ func (v *viewer) entry(s *stored) Entry {
 		Arrived: duration(s.Arrived), Undeleted: duration(s.Undeleted),
 	}
 	e.Sites, e.Holders = v.holders(s)
-	e.Refetched = e.Expired && !e.Listed && !e.Released && s.claim(v.Site).Site != "" && len(e.Sites) > 0
+	e.Refetched = e.Expired && !e.Listed && s.claim(v.Site).Site != "" && len(e.Sites) > 0 && v.inSomeTrash(s)
 	if e.Lost() {
 		e.Damaged = v.damaged(s)
 	}

@@ -10,17 +10,19 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
-// LostFromTrash yields the snapshots that are Refetched. It reads all of the trash that this site has not released.
+// LostFromTrash yields the snapshots that are Refetched. It reads all of the trash.
 func (c *Catalog) LostFromTrash(r kv.Reader) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
 		if c.halfway(r) {
 			return
 		}
 		seen := map[record.ID]bool{}
-		for e := range c.entries(r, trashIndex.key().all(r), idInValue) {
-			if e.Refetched && !seen[e.ID] {
-				if seen[e.ID] = true; !yield(e) {
-					return
+		for _, index := range []table{trashIndex, releasedIndex} {
+			for e := range c.entries(r, index.key().all(r), idInValue) {
+				if e.Refetched && !seen[e.ID] {
+					if seen[e.ID] = true; !yield(e) {
+						return
+					}
 				}
 			}
 		}
