@@ -97,4 +97,4 @@ With no descendant left the expiry becomes a plain `forget`: only an operator ca
 
 A second reader found two ways in which that released a snapshot too early: a forgotten child counted as an heir, and a checkpoint that is written in steps can leave
 a snapshot without the link to its descendants. So the heirs are now the nearest descendants *that are kept*, and with none the expiry waits while the dataset keeps
-anything later. That can keep a snapshot in the trash until someone forgets it, which is the safe side. The second way has no test.
+anything later. That could keep a snapshot in the trash for ever, which [has since been mended](bugs/expiry-waits-for-ever.md).

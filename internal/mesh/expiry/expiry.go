@@ -74,6 +74,10 @@ func Commands(c *catalog.Catalog) []consensus.AnyCommand {
 	all := newCommands(c)
 	return []consensus.AnyCommand{
 		all.forget, all.undelete, all.hold, all.unhold, all.tick, all.release, all.restate, all.tidy, all.fresh, all.join, all.retire,
+		consensus.Change("catalog.tick", func(tx kv.Tx, now *time.Duration) error {
+			c.TickAsSecondRelease(tx, *now)
+			return nil
+		}),
 		consensus.Change("catalog.tidy", func(tx kv.Tx, _ *rpc.Empty) error {
 			c.TidyAsFirstRelease(tx)
 			return nil
@@ -102,7 +106,7 @@ func newCommands(c *catalog.Catalog) commands {
 		undelete: byID("catalog.undelete", c.Undelete),
 		hold:     byID("catalog.hold", c.Hold),
 		unhold:   unlessOvertaken("catalog.unhold", c.Unhold),
-		tick: consensus.Change("catalog.tick", func(tx kv.Tx, now *time.Duration) error {
+		tick: consensus.Change("catalog.tick.2", func(tx kv.Tx, now *time.Duration) error {
 			c.Tick(tx, *now)
 			return nil
 		}),

@@ -14,8 +14,10 @@ import (
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/mesh/gossip/gossiptest"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
 	"github.com/meshvault/meshvault/internal/site/pin"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
 type mesh struct {
@@ -30,7 +32,8 @@ func start(t *testing.T, trash map[string]time.Duration) *mesh {
 	t.Parallel()
 	m := &mesh{t: t}
 	m.Mesh = gossiptest.Start(t, gossiptest.Options{
-		Sites: []string{"a", "b", "c"}, Nodes: 1, Commands: expiry.Commands,
+		Sites: []string{"a", "b", "c"}, Nodes: 1,
+		Commands: func(c *catalog.Catalog) []consensus.AnyCommand { return append(expiry.Commands(c), displace(c)) },
 		Setup: func(s *gossiptest.Site, n *consensustest.Node, g *gossip.Gossip) {
 			e := expiry.New(expiry.Config{Catalog: s.Catalog, Group: n.Group, Gossip: g, Mux: n.Mux, Trash: trash[s.Catalog.Site]})
 			m.expiries.Store(s, e)

@@ -6,6 +6,9 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
 func TestAHoldOrUndeleteSaysWhetherASecondSiteHasIt(t *testing.T) {
@@ -59,4 +62,31 @@ func TestTheSiteWithTheLongestTrashIsNotRetiredWhileItRuns(t *testing.T) {
 	ask(m, m.a, api.RetireSites, retire, rpc.Conflict)
 	m.Cut(m.c, m.a, m.b)
 	ask(m, m.a, api.RetireSites, retire, "")
+}
+
+func TestASnapshotComesBackIfItsSuccessorIsLost(t *testing.T) {
+	m := start(t, map[string]time.Duration{"a": time.Hour})
+	old := m.snapshot()
+	next := m.c.Commit("web", time.Now(), old)
+	if _, err := displace(m.c.Catalog).Propose(t.Context(), m.c.Leader().Group, &catalog.Displacement{ID: old, Successor: next}); err != nil {
+		t.Fatal(err)
+	}
+	m.a.Eventually("the expiry", func() bool {
+		entry, _ := m.a.Lookup(old)
+		return entry.Expired
+	})
+	m.c.Kill(0)
+	ask(m, m.a, api.RetireSites, &api.RetireRequest{Sites: []string{"c"}}, "")
+	m.b.Eventually("the snapshot to be listed again", func() bool {
+		entry, _ := m.b.Lookup(old)
+		return entry.Visible()
+	})
+}
+
+// displace stands in for a policy.
+func displace(c *catalog.Catalog) consensus.Command[catalog.Displacement, rpc.Empty] {
+	return consensus.Change("test.displace", func(tx kv.Tx, d *catalog.Displacement) error {
+		c.Displace(tx, []catalog.Displacement{*d})
+		return nil
+	})
 }

@@ -3,6 +3,7 @@ package expiry
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
@@ -34,6 +35,10 @@ func (e *Expiry) lead(ctx context.Context) {
 			return
 		}
 	}
+	var rescue sync.WaitGroup
+	defer rescue.Wait()
+	rescue.Go(func() { e.rescueStranded(ctx) })
+
 	var base time.Duration
 	e.config.Group.Look(func(r kv.Reader) { base = e.config.Catalog.Elapsed(r) })
 	for began := time.Now(); ; {

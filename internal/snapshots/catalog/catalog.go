@@ -52,6 +52,8 @@ type limits struct {
 	events uint64
 	// hasty ends a rebuild after leastExtensions, whatever it then lacks.
 	hasty bool
+	// unordered starts trash periods in the order of the lives alone.
+	unordered bool
 }
 
 // New returns the catalog of a site that signs with key, and whose

@@ -20,10 +20,47 @@ func (c *Catalog) Elapsed(r kv.Reader) time.Duration { return duration(loadState
 func (c *Catalog) Tick(tx kv.Tx, now time.Duration) {
 	u := c.begin(tx)
 	u.state.Elapsed = max(u.state.Elapsed, nanos(now), 1)
-	for _, fresh := range take(trashIndex.key().number(0).all(tx), c.limits.batch) {
-		u.changeLife(lastDot(fresh.key), func(_ *stored, l *life) { l.Since = u.state.Elapsed })
+	for _, born := range c.toStart(tx) {
+		u.changeLife(born, func(_ *stored, l *life) { l.Since = u.state.Elapsed })
 	}
 	u.finish()
+}
+
+// TickAsSecondRelease is Tick for the entries that the first two releases left in a site's log.
+func (c *Catalog) TickAsSecondRelease(tx kv.Tx, now time.Duration) {
+	old := *c
+	old.limits.unordered = true
+	old.Tick(tx, now)
+}
+
+// toStart returns a batch of the lives whose trash period has yet to start. None comes before a life
+// that it has displaced, so a successor's period is the older only if its expiry arrived first. Orphaned goes by that.
+func (c *Catalog) toStart(r kv.Reader) (lives []record.Dot) {
+	seen := map[record.Dot]bool{}
+	var visit func(id record.ID, born record.Dot)
+	visit = func(id record.ID, born record.Dot) {
+		if seen[born] {
+			return
+		}
+		seen[born] = true
+		for old := range displacedBy(r, id) {
+			if c.limits.unordered || len(lives) == c.limits.batch {
+				break
+			}
+			for _, l := range old.Lives {
+				if l.Since == 0 && l.expired() && !l.releasedBy(c.Site) {
+					visit(old.id, l.Born)
+				}
+			}
+		}
+		if len(lives) < c.limits.batch {
+			lives = append(lives, born)
+		}
+	}
+	for _, fresh := range take(trashIndex.key().number(0).all(r), c.limits.batch) {
+		visit(record.ID(fresh.value), lastDot(fresh.key))
+	}
+	return lives
 }
 
 // NextTick returns the value of Elapsed at which a Tick will next matter, given

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -8,12 +9,22 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
+// displacedBy yields the snapshots of which a policy has expired a life in favour of the given one.
+func displacedBy(r kv.Reader, successor record.ID) iter.Seq[*stored] {
+	return func(yield func(*stored) bool) {
+		for k := range displaceIndex.key().id(successor).all(r) {
+			if !yield(load(r, lastID(k))) {
+				return
+			}
+		}
+	}
+}
+
 // NewSuccessors returns new successors for a batch of the expiries that wait for freed ones alone.
 //
 // A freed successor passes its place on, but only at sites that have the expiry by then.
 // A site that catches up after a checkpoint, or hears late from a retired one, would wait for
-// ever. The snapshot's nearest descendants that are kept take that place. If its dataset keeps
-// nothing later, an operator has forgotten the last of them, since no policy does that.
+// ever. The snapshot's nearest descendants that are kept take that place.
 func (c *Catalog) NewSuccessors(r kv.Reader, trash time.Duration) (expiries []record.Expiry) {
 	if !loadState(r).Synced {
 		return nil
@@ -27,8 +38,8 @@ func (c *Catalog) NewSuccessors(r kv.Reader, trash time.Duration) (expiries []re
 		if s.snapshot.Imported {
 			successors = keptAfterImport(r, s)
 		}
-		if len(successors) == 0 && !c.keepsLater(r, s) { // A checkpoint may have cut the link to a descendant.
-			successors = []record.ID{{}}
+		if len(successors) == 0 {
+			successors = c.unlinkedSuccessor(r, s)
 		}
 		for _, successor := range successors {
 			expiries = append(expiries, record.Expiry{Life: l.Born, Successor: successor})
@@ -57,14 +68,30 @@ func keptBelow(r kv.Reader, s *stored) (kept []record.ID) {
 	return kept
 }
 
-// keepsLater reports whether a later snapshot of the same dataset has not expired.
-func (c *Catalog) keepsLater(r kv.Reader, s *stored) bool {
+// unlinkedSuccessor returns the successor of a snapshot that has no known descendant, or nothing if it must wait.
+//
+// If its dataset keeps nothing later, an operator has forgotten the last descendant, since no policy does that.
+// Otherwise a checkpoint may have cut the link to any of the later ones. So every member must list them all,
+// and the successor is then the newest, if possible of the same job.
+func (c *Catalog) unlinkedSuccessor(r kv.Reader, s *stored) []record.ID {
+	var successor record.ID
+	var sameJob bool
+	members := unretired(loadMembers(r))
 	for e := range c.Dataset(r, s.snapshot.Host, s.snapshot.Dataset) { // newest first
-		if !e.Expired {
-			return e.Snapshot.Order > s.snapshot.Order
+		if e.Snapshot.Order <= s.snapshot.Order {
+			break
+		}
+		if e.Expired {
+			continue
+		}
+		if slices.ContainsFunc(members, func(site string) bool { return !slices.Contains(e.Sites, site) }) {
+			return nil
+		}
+		if same := e.Snapshot.Job() == s.snapshot.Job(); successor.IsZero() || same && !sameJob {
+			successor, sameJob = e.ID, same
 		}
 	}
-	return false
+	return []record.ID{successor}
 }
 
 // Restate writes those of the expiries, as NewSuccessors returned them, whose lives still exist.

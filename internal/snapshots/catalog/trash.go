@@ -33,8 +33,8 @@ func (c *Catalog) LostFromTrash(r kv.Reader) iter.Seq[Entry] {
 // this site heard of that. Neither knew of the other, and each counted on what the other took away. It looks at
 // some lives, and at those whose trash period has begun since a value of Elapsed. It returns the value for the next call.
 func (c *Catalog) Orphaned(r kv.Reader, lives []record.Dot, since time.Duration) (ids []record.ID, next time.Duration) {
-	u := &update{Catalog: c, tx: readOnly{r}, state: loadState(r)}
-	if !u.Synced || u.mayPromise(nil) != nil {
+	u, fit := c.rescuer(r)
+	if !fit {
 		return nil, since
 	}
 	lives = slices.Clone(lives)
@@ -58,6 +58,12 @@ func (c *Catalog) Orphaned(r kv.Reader, lives []record.Dot, since time.Duration)
 		return ids[:min(len(ids), c.limits.batch)], since
 	}
 	return nil, duration(u.state.Elapsed)
+}
+
+// rescuer returns an update that only reads, and whether the site knows enough to undelete of its own accord.
+func (c *Catalog) rescuer(r kv.Reader) (u *update, fit bool) {
+	u = &update{Catalog: c, tx: readOnly{r}, state: loadState(r)}
+	return u, u.Synced && u.mayPromise(nil) == nil
 }
 
 // readOnly lets the rules of an update answer a question.

@@ -1,0 +1,127 @@
+package catalog_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/kv"
+)
+
+// spread makes a snapshot of the policy's host that every site lists.
+func (s *story) spread(at *site) record.ID {
+	id := s.backUp(at, policyHost)
+	s.settle(func(at *site) { s.fetch(at, 1) }, s.sites...)
+	return id
+}
+
+// lose has every site lose a snapshot, and hear of that.
+func (s *story) lose(id record.ID) {
+	for _, at := range s.sites {
+		s.apply(at, func(tx kv.Tx) { at.GiveUp(tx, id) })
+	}
+	s.talk(s.sites...)
+}
+
+// orphans starts every trash period at a site, and returns what it would then undelete.
+func orphans(at *site) []record.ID {
+	for next, waiting := at.NextTick(at.disk, time.Hour); waiting && next == 0; next, waiting = at.NextTick(at.disk, time.Hour) {
+		at.Tick(at.disk, at.Elapsed(at.disk)+time.Second)
+	}
+	ids, _ := at.Orphaned(at.disk, nil, 0)
+	return ids
+}
+
+func TestAReturningSiteTakesNoLaterForgetForAnEarlierOne(t *testing.T) {
+	for first := range 2 { // Either site's log may sort first.
+		s := newStory(0, manualHost)
+		var older []record.ID
+		for range 7 { // That is several batches.
+			older = append(older, s.spread(s.sites[first]))
+		}
+		last := s.spread(s.sites[1-first])
+		for _, id := range older {
+			s.displace(s.a, id, last)
+		}
+		s.forget(s.a, last)
+		s.talk(s.sites...)
+		if got := orphans(s.c); len(got) > 0 {
+			t.Errorf("site c undeletes %d snapshots that had expired before their successor was forgotten", len(got))
+		}
+	}
+}
+
+func TestAForgetThatCameFirstOrphansTheExpiry(t *testing.T) {
+	s := newStory(0, policyHost)
+	next := s.spread(s.b)
+	s.forget(s.c, next)
+	orphans(s.c)
+	s.displace(s.a, s.id, next)
+	s.talk(s.sites...)
+	if got := orphans(s.c); !slices.Equal(got, []record.ID{s.id}) {
+		t.Errorf("site c undeletes %v", got)
+	}
+}
+
+func TestASnapshotIsStrandedOnlyIfNothingStandsInItsPlace(t *testing.T) {
+	// The policy has expired the first for the second, and that for the third.
+	for name, c := range map[string]struct {
+		tell func(s *story, ids []record.ID)
+		want []int
+	}{
+		"nothing is lost":       {func(*story, []record.ID) {}, nil},
+		"the last is lost":      {func(s *story, ids []record.ID) { s.lose(ids[2]) }, []int{1}},
+		"the middle is lost":    {func(s *story, ids []record.ID) { s.lose(ids[1]) }, nil},
+		"the last two are lost": {func(s *story, ids []record.ID) { s.lose(ids[1]); s.lose(ids[2]) }, []int{0}},
+		"one site has the last": {func(s *story, ids []record.ID) { s.lose(ids[2]); s.b.List(s.b.disk, ids[2]) }, nil},
+		"a later one is whole":  {func(s *story, ids []record.ID) { s.spread(s.a); s.lose(ids[2]) }, nil},
+		"the last is forgotten": {func(s *story, ids []record.ID) { s.lose(ids[2]); s.forget(s.a, ids[2]) }, nil},
+		"it is forgotten":       {func(s *story, ids []record.ID) { s.lose(ids[2]); s.forget(s.a, ids[1]) }, nil},
+		"it is undeleted":       {func(s *story, ids []record.ID) { s.lose(ids[2]); _ = s.revive(s.b, ids[1], false) }, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newStory(0, policyHost)
+			ids := []record.ID{s.id, s.spread(s.a), s.spread(s.a)}
+			s.displace(s.a, ids[0], ids[1])
+			s.displace(s.a, ids[1], ids[2])
+			s.talk(s.sites...)
+			c.tell(s, ids)
+			s.talk(s.sites...)
+			var want []record.ID
+			for _, i := range c.want {
+				want = append(want, ids[i])
+			}
+			if got := s.a.Stranded(s.a.disk); !slices.Equal(got, want) {
+				t.Errorf("of %v, %v are stranded", ids, got)
+			}
+		})
+	}
+}
+
+func TestAnExpiryEndsThoughNoLinkLeadsToWhatIsKept(t *testing.T) {
+	s := newStory(0, policyHost)
+	freed := s.spread(s.a)
+	s.displace(s.c, s.id, freed) // The others hear of this only when they have freed it.
+	if err := s.retire(s.a, s.c); err != nil {
+		t.Fatal(err)
+	}
+	s.forget(s.a, freed)
+	s.reclaiming = true
+	s.letGo(s.a, s.b)
+	s.reclaiming = false
+	last := mustCommit(t, s.a, record.Snapshot{Host: policyHost, Dataset: "d", Parents: []record.ID{freed}})
+	s.join(s.a, s.c.Site)
+	s.talk(s.sites...)
+	if successors := s.a.NewSuccessors(s.a.disk, 0); len(successors) > 0 {
+		t.Errorf("the successors are %v while only one site has anything later", successors)
+	}
+	s.parents[last] = []record.ID{freed}
+	if err := s.try(s.heal); err != nil {
+		t.Fatal(err)
+	}
+	for _, at := range s.sites {
+		expectIDs(t, "at "+at.Site, slices.Collect(at.Roots(at.disk)), last)
+	}
+}
