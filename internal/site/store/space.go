@@ -48,6 +48,18 @@ func (s *Store) spaceIn(v *roster.View) Space {
 // RoomForCopies refuses if the site keeps the rest of its room for its own hosts.
 func (s *Store) RoomForCopies(ctx context.Context) error { return s.Space(ctx).TakesCopies(PackSize) }
 
+// DownToKept reports whether the site had no room for copies as of its nodes' last reports.
+// One whose nodes are all starting, or have no working disk, is not full.
+func (s *Store) DownToKept() bool {
+	v := s.Roster.View()
+	return s.spaceIn(v).TakesCopies(PackSize) != nil && len(v.Where(reportsRoom)) > 0
+}
+
+// reportsRoom says whether a node's free space tells how full it is.
+func reportsRoom(n *roster.Node) bool {
+	return n.Up && !n.Draining && n.Report.Booted != 0 && n.Report.Space.Failure == ""
+}
+
 // TakesCopies refuses so many bytes of copies if they would cut into the room that is Kept.
 func (s Space) TakesCopies(bytes uint64) error {
 	if s.Size > 0 && s.Free < s.Kept()+bytes {

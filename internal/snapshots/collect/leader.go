@@ -137,6 +137,17 @@ func (c *Collector) nearlyFull() bool {
 	return len(c.Store.Roster.View().Where(store.Crowded)) > 0
 }
 
+// starved reports whether the site lacks snapshots for which it has no room. Only a collection lets it catch up.
+func (c *Collector) starved(r kv.Reader) bool {
+	return c.Store.DownToKept() && c.Catalog.Counts(r).Pending > 0
+}
+
+// needsRoom reports whether backups or copies wait for a collection.
+func (c *Collector) needsRoom() (needs bool) {
+	c.Group.Look(func(r kv.Reader) { needs = c.nearlyFull() || c.starved(r) })
+	return needs
+}
+
 // refusesData reports whether the site stores nothing more for lack of room.
 func (c *Collector) refusesData(ctx context.Context) bool {
 	return c.nearlyFull() && rpc.CodeOf(c.Store.Room(ctx)) == rpc.Full
@@ -150,7 +161,7 @@ func (t *term) collect(ctx context.Context, plan *schedule, asked bool) outcome 
 	var watch stopwatch
 	var held []api.Holdback
 	released := false // That and the wait for pins can take seconds, so a further attempt does without.
-	exact := asked || t.nearlyFull()
+	exact := asked || t.needsRoom()
 	err := treewalk.Retry(ctx, func() (err error) {
 		watch.turnTo(stepRelease)
 		if !released {

@@ -162,7 +162,7 @@ func (m *marker) markCohort(ctx context.Context, c *cohort) error {
 // yieldToBacklog blocks the collection, and says so, if the site is far behind
 // and has room. Fetching so many manifests would only repeat the work of catching up.
 func (m *marker) yieldToBacklog(partial []treewalk.Root) bool {
-	if len(partial) < m.backlog || m.nearlyFull() {
+	if len(partial) < m.backlog || m.needsRoom() {
 		return false
 	}
 	var coming []catalog.Entry
@@ -276,7 +276,7 @@ func (t *task) walk(ctx context.Context, o walkOrder) (result *walkResult, err e
 
 func (m *marker) fetchManifests(ctx context.Context, roots []treewalk.Root) {
 	defer m.turnTo(m.turnTo(stepFetch))
-	if !m.nearlyFull() {
+	if !m.needsRoom() {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, max(fetchPatience, m.spent[stepMark])-m.spent[stepFetch])
 		defer cancel()

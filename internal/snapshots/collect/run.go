@@ -51,9 +51,10 @@ type run struct {
 func (u *run) collect(ctx context.Context) error {
 	u.enter(ctx, stepMark)
 	var last packtable.Number
+	spares := !u.forOperator && !u.needsRoom()
 	err := u.mark(ctx, func(r kv.Reader, at consensus.Position) {
 		last, u.horizon = packtable.Summarize(r).Last, oldestPin(r, at)
-		if !u.forOperator && !u.nearlyFull() {
+		if spares {
 			u.horizon = min(u.horizon, u.sparedIn(r).horizon())
 		}
 	})

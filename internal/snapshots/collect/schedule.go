@@ -16,7 +16,7 @@ import (
 const (
 	// mostDoublings bounds how far the wait for a retry grows.
 	mostDoublings = 6
-	// backlog is the number of pending snapshots from which a site catches up first.
+	// backlog is the number of pending snapshots from which a site catches up first, if it has the room.
 	backlog = 1000
 )
 
@@ -45,6 +45,8 @@ func DefaultTiming() Timing {
 // observation is what the schedule sees of a site.
 type observation struct {
 	snapshots, pending int64
+	// starved says that there is no room for those that are pending.
+	starved bool
 	// version grows with the catalog and with the pack table.
 	version uint64
 	at      consensus.Position
@@ -55,7 +57,7 @@ func (c *Collector) look(r kv.Reader) observation {
 	n := c.Catalog.Counts(r)
 	return observation{
 		snapshots: n.Visible + n.Pending + n.Trashed, pending: n.Pending, version: c.Catalog.Version(r) + packtable.Summarize(r).Last,
-		at: c.Group.Applied(), pins: pin.All(r),
+		at: c.Group.Applied(), pins: pin.All(r), starved: c.starved(r),
 	}
 }
 
@@ -120,7 +122,11 @@ func (s *schedule) due(now time.Time, nearlyFull bool) bool {
 	if nearlyFull {
 		return (s.more || changed && now.Sub(s.changed) >= s.Retry) && rested >= max(s.Retry, s.took)
 	}
-	if rested < time.Duration(s.Rest)*s.took || s.last.pending >= backlog {
+	rest, afterFree := time.Duration(s.Rest)*s.took, s.AfterFree
+	if s.last.starved { // Not at any change, as above: each run stores manifests in the room of the site's own hosts.
+		rest, afterFree = s.took, s.Retry
+	}
+	if rested < rest || s.last.pending >= backlog && !s.last.starved {
 		return false
 	}
 	// What an earlier run left is worth a new one once the pins of that time have ended.
@@ -129,7 +135,7 @@ func (s *schedule) due(now time.Time, nearlyFull bool) bool {
 		unpinned = unpinned && p.Since > s.start.at
 	}
 	return s.more && unpinned && rested >= s.Retry<<min(s.repeats, mostDoublings) ||
-		!s.freed.IsZero() && now.Sub(s.freed) >= s.AfterFree || changed && rested >= s.Period
+		!s.freed.IsZero() && now.Sub(s.freed) >= afterFree || changed && rested >= s.Period
 }
 
 // begin notes that a collection is about to read the catalog.

@@ -224,6 +224,36 @@ func TestAFullSiteFetchesManifestsIntoItsReserve(t *testing.T) {
 	a.AwaitListed(snap, 2)
 }
 
+// The site has room for many packs, but not for copies, so it can't catch up before it collects.
+func TestASiteThatTakesNoCopiesCollectsHoweverFarBehind(t *testing.T) {
+	t.Parallel()
+	_, sites := start(t, options{sites: 2, backlog: 3, capacity: 100 << 20})
+	a, b := sites[0], sites[1]
+	shared := fresh(8)
+	meshtest.Must(t, a.leader().Store.Write(t.Context(), block.Build(shared)))
+	for a.leader().Store.Space(t.Context()).TakesCopies(chunkSize) == nil {
+		meshtest.Must(t, a.leader().Store.Write(t.Context(), block.Build(fresh(64))))
+	}
+	a.Intercept(meshtest.Refuse(settlePath))
+	var missed []*snapshot
+	for range 3 {
+		missed = append(missed, b.backup(shared, fresh(2)))
+		a.awaitPending(missed[len(missed)-1])
+	}
+	if a.leader().nearlyFull() {
+		t.Fatal("a node is full")
+	}
+	a.gcUntil("there is room", func(c *api.Collection) bool { return c.FreedBytes > 0 })
+	if a.stored(shared) != len(shared) {
+		t.Error("the pending snapshots' chunks were freed")
+	}
+	a.Intercept(nil)
+	for _, snap := range missed {
+		everywhere(sites, snap)
+	}
+	a.Restore(missed...)
+}
+
 // A snapshot of another site comes to use garbage, and is listed, while a collection runs.
 func TestATransferRevivesGarbageAtEveryStep(t *testing.T) {
 	t.Parallel()
