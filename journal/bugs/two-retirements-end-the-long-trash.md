@@ -1,19 +1,14 @@
-# Two `site retire --force` commands that run at once retire both running sites with the long trash period, and their trash can no longer be undeleted.
+# Two retirements at once ended the long trash period
 
-**Kind** security
+**Found by** a model that wrote none of the code, testing a fix.
 
-**Status** open
+**Showed as** exit 0 for two `site retire --force` commands, one for each running site with a trash of 90 days. The third site then freed a forgotten snapshot.
 
-**Found by** a model that wrote none of the code, testing a fix
+**Cause.** Each command checked that another site had as long a period, and counted on the one that the other command retired.
 
-**Promise** The site with the longest trash period must be stopped before it is retired. No administrator can empty the trash early without the recovery kit.
+**Fix.** A site that is to retire a running site first stores that intent in its Raft log. It then asks every site, retired or not, whom it has retired or intends to, and counts on none of those. Of two commands, at least one so learns of the other. A site has one intent at a time, and a retirement applies only while its own stands.
+Checking the members again when the command applies would have covered only two commands at one site.
 
-**Showed as** s1 and s2 keep their trash for 90 days and s0 for 2 s. Two commands at s0, one for each, both exited 0. s0 then freed a forgotten snapshot, and `undelete` exited 1 at all three sites. One after the other, the second command is refused.
+**Test.** `TestTwoRetirementsAtOnceLeaveASiteWithTheLongestTrash` and `TestOnlyTheLatestIntentRetiresAndNotForEver`.
 
-**Cause** `retire` in `internal/mesh/expiry/sites.go` reads the members and runs `spareLongestTrash` before it proposes, and nothing checks that again when the retirement is applied. Each command counts on the site that the other retires. 81cd221 has no such guard at all, so the fix is incomplete.
-
-**Right result** One of the two is refused. The same should hold if they are sent to different sites.
-
-**How to avoid it** Give the long trash period to one site only, and watch `audit` for `site retire`.
-
-**Test** `test/known/retention/two-retirements-end-the-long-trash.py`
+**Cost.** Of two forced retirements at once, both may be refused. One can take 5 s longer if a site does not answer. If its node dies meanwhile, the intent stands for five minutes. A site that can't be reached within 5 s is still not protected, nor asked.

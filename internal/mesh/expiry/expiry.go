@@ -61,6 +61,9 @@ type commands struct {
 	fresh   consensus.Command[rpc.Empty, rpc.Empty]
 	join    consensus.Command[record.Site, rpc.Empty]
 	retire  consensus.Command[[]string, rpc.Empty]
+
+	intend                     consensus.Command[catalog.Intent, rpc.Empty]
+	dropIntent, retireIntended consensus.Command[record.Key, rpc.Empty]
 }
 
 // releaseRequest carries the trash period, since nodes' configurations may differ.
@@ -74,6 +77,7 @@ func Commands(c *catalog.Catalog) []consensus.AnyCommand {
 	all := newCommands(c)
 	return []consensus.AnyCommand{
 		all.forget, all.undelete, all.hold, all.unhold, all.tick, all.release, all.restate, all.tidy, all.fresh, all.join, all.retire,
+		all.intend, all.dropIntent, all.retireIntended,
 		consensus.Change("catalog.tick", func(tx kv.Tx, now *time.Duration) error {
 			c.TickAsSecondRelease(tx, *now)
 			return nil
@@ -125,5 +129,14 @@ func newCommands(c *catalog.Catalog) commands {
 		fresh:  consensus.Change("catalog.new", func(tx kv.Tx, _ *rpc.Empty) error { return c.DeclareNew(tx) }),
 		join:   consensus.Change("catalog.join", func(tx kv.Tx, site *record.Site) error { return c.Join(tx, *site) }),
 		retire: consensus.Change("catalog.retire", func(tx kv.Tx, sites *[]string) error { return c.Retire(tx, *sites...) }),
+		intend: consensus.Change("catalog.intend", func(tx kv.Tx, intent *catalog.Intent) error {
+			c.Intend(tx, *intent)
+			return nil
+		}),
+		dropIntent: consensus.Change("catalog.drop-intent", func(tx kv.Tx, key *record.Key) error {
+			c.DropIntent(tx, *key)
+			return nil
+		}),
+		retireIntended: consensus.Change("catalog.retire-intended", func(tx kv.Tx, key *record.Key) error { return c.RetireAsIntended(tx, *key) }),
 	}
 }

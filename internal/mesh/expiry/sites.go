@@ -4,17 +4,13 @@ import (
 	"context"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
-	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 )
-
-var trashPeriod = rpc.Method[rpc.Empty, time.Duration]{Path: "/v1/expiry/period", Allow: rpc.MeshNodes}
 
 func (e *Expiry) serveSites() {
 	mux := e.config.Mux
@@ -24,6 +20,7 @@ func (e *Expiry) serveSites() {
 	api.DeclareNew.Handle(mux, e.declareNew)
 	api.Lost.Handle(mux, e.lost)
 	trashPeriod.Handle(mux, func(context.Context, *rpc.Empty) (*time.Duration, error) { return &e.config.Trash, nil })
+	askOutlook.Handle(mux, e.outlook)
 }
 
 func (e *Expiry) listSites(ctx context.Context, _ *rpc.Empty) (*api.SitesResponse, error) {
@@ -64,6 +61,18 @@ func (e *Expiry) members(ctx context.Context) (names []string, err error) {
 		return nil
 	})
 	return names, err
+}
+
+// others returns the names of all other sites, retired or not.
+func (e *Expiry) others() (names []string) {
+	e.config.Group.Look(func(r kv.Reader) {
+		for _, m := range e.config.Catalog.Sites(r) {
+			if m.Name != e.config.Catalog.Site {
+				names = append(names, m.Name)
+			}
+		}
+	})
+	return names
 }
 
 // declareNew refuses until a site that was added has the catalog of another, since its sponsor has run.
@@ -109,36 +118,14 @@ func (e *Expiry) retire(ctx context.Context, req *api.RetireRequest) error {
 		return rpc.Errorf(rpc.Conflict, "%s still answers, so it is not gone: "+
 			"let the other sites copy its snapshots and stop it, or add --force", strings.Join(alive, ", "))
 	}
-	if err := e.spareLongestTrash(ctx, members, witnesses); err != nil {
+	e.awaitSync(ctx, len(members))
+	running := askEach(ctx, e, members, trashPeriod)
+	if err := ctx.Err(); err != nil { // Then silence says nothing of the sites.
 		return err
 	}
-	e.awaitSync(ctx, len(members))
+	if len(running) > 0 && !named(e.config.Catalog.Site) {
+		return e.retireRunning(ctx, req.Sites, running)
+	}
 	_, err = e.commands.retire.Propose(ctx, e.config.Group, &req.Sites)
 	return err
-}
-
-// spareLongestTrash refuses to retire a running site that keeps its trash longer than any that stays. That period
-// is the defence against a stolen administrator's profile, so ending it takes someone who can stop the site's nodes.
-func (e *Expiry) spareLongestTrash(ctx context.Context, retiring, others []string) error {
-	sites := slices.Concat(retiring, others)
-	periods := make([]time.Duration, len(sites))
-	var calls sync.WaitGroup
-	for i, site := range sites {
-		calls.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, syncTime)
-			defer cancel()
-			if period, err := gossip.Ask(ctx, e.config.Gossip, site, trashPeriod, nil); err == nil {
-				periods[i] = *period
-			}
-		})
-	}
-	calls.Wait()
-	kept := slices.Max(append(periods[len(retiring):], e.config.Trash))
-	for i, site := range retiring {
-		if periods[i] > kept {
-			return rpc.Errorf(rpc.Conflict, "%s is running, and keeps its trash longer than any other site that answers; "+
-				"stop its nodes before you retire it, or give another site that trash period", site)
-		}
-	}
-	return ctx.Err()
 }

@@ -17,6 +17,7 @@ const (
 	stateRow   table = '0' //                           -> state
 	rebuildRow table = '1' //                         -> rebuild, while there is one
 	assumedRow table = '2' //  -> nothing, if only the mark of a first start has ended a rebuild
+	intentRow  table = '3' //  -> intent, while this site is about to retire running ones
 
 	logTable       table = 'v' // log                    -> logHead
 	recordTable    table = 'j' // dot                    -> arrival count, signed record
