@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -19,16 +20,13 @@ import (
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
-const (
-	// relayTime is how long after its commit other sites usually list a snapshot.
-	relayTime = 3 * time.Second
-	// warnEvery spaces out the warnings of failed tries.
-	warnEvery = time.Minute
-)
+// warnEvery spaces out the warnings of failed tries.
+const warnEvery = time.Minute
 
 var (
-	errNoHolder = errors.New("no site in reach has the snapshot")
-	errStuck    = errors.New("the chunks that were fetched did not complete the snapshot")
+	errNoHolder   = errors.New("no site in reach has the snapshot")
+	errNoManifest = errors.New("no site in reach has supplied the manifest")
+	errStuck      = errors.New("the chunks that were fetched did not complete the snapshot")
 )
 
 // checkers bound the checks at the site's nodes, so that a backlog does not crowd out tonight's.
@@ -38,7 +36,7 @@ func newCheckers(nodes int) checkers {
 	return checkers{semaphore.NewWeighted(int64(24 * max(nodes, 1))), semaphore.NewWeighted(int64(8 * max(nodes, 1)))}
 }
 
-// check is one step of a transfer: the snapshot is put before the gate, after its plan if that is missing.
+// check is one step of a transfer: the snapshot is put before the gate, which says what it lacks.
 type check struct {
 	*director
 	// Transfer is a copy, as it was at the start.
@@ -97,18 +95,9 @@ func (c *check) run(ctx context.Context) (schedule.Result, error) {
 	c.chooseBases(&c.view)
 	c.keepBases()
 	found, err := c.settle()
-	if err == nil && found.Proof == nil && len(c.view.holders) > 0 {
-		if c.Offered() { // A commit can overtake its last offers, since they travel on other connections.
-			wait.Sleep(ctx, time.Until(c.Arrived.Add(c.view.holders[0].RoundTrip()/2+2*newsSpacing)))
-		}
-		if found.NeedsPlan {
-			c.awaitFastHolder(ctx)
-		}
-		if found.NeedsPlan && ctx.Err() == nil {
-			if err = c.plan(ctx, &c.view, false); err == nil {
-				found, err = c.settle()
-			}
-		}
+	if err == nil && found.Proof == nil && len(c.view.holders) > 0 && c.Offered() {
+		// A commit can overtake its last offers, since they travel on other connections.
+		wait.Sleep(ctx, time.Until(c.Arrived.Add(c.view.holders[0].RoundTrip()/2+2*newsSpacing)))
 	}
 	if err == nil && found.Proof != nil {
 		err = c.Gate.List(c.ctx, c.ID, found.Proof) // Listings made at one node share their entries.
@@ -116,7 +105,7 @@ func (c *check) run(ctx context.Context) (schedule.Result, error) {
 	switch {
 	case err == nil && found.Proof != nil:
 		return schedule.Result{Outcome: schedule.Over}, nil
-	case ctx.Err() != nil || rpc.CodeOf(err) == rpc.Busy || err == nil && found.NeedsPlan && len(c.view.holders) > 0:
+	case ctx.Err() != nil || rpc.CodeOf(err) == rpc.Busy:
 		return schedule.Result{Outcome: schedule.Again}, err
 	case err != nil:
 		return schedule.Result{Outcome: schedule.Failed}, err
@@ -124,19 +113,6 @@ func (c *check) run(ctx context.Context) (schedule.Result, error) {
 		return schedule.Result{Outcome: schedule.NoHolder}, errNoHolder
 	}
 	return c.lacking(found), nil
-}
-
-// awaitFastHolder gives other sites a moment to list a new snapshot, if only a very slow link leads to it.
-func (c *check) awaitFastHolder(ctx context.Context) {
-	ctx, cancel := context.WithDeadline(ctx, c.Arrived.Add(relayTime))
-	defer cancel()
-	for changed := c.Group.Changed(); c.view.slow && wait.Nap(ctx, relayTime, changed); {
-		changed = c.Group.Changed()
-		if v := c.look(c.ID, c.Failures); len(v.holders) > 0 {
-			v.base, v.beside = c.view.base, c.view.beside
-			c.view = v
-		}
-	}
 }
 
 // keepBases has a check that continues a diff take that diff's bases.
@@ -150,20 +126,26 @@ func (c *check) keepBases() {
 }
 
 func (c *check) lacking(found *settleResult) schedule.Result {
-	// runSegments is how many segments in a row are fetched together, to fill a pack.
-	const runSegments = 16
-	var now catalog.Entry // A plan can take long.
+	var now catalog.Entry // A check can take long.
 	c.Group.Look(func(r kv.Reader) { now, _ = c.Catalog.Lookup(r, c.ID) })
-	result := schedule.Result{Outcome: schedule.Lacking, Holders: now.Holders}
+	result := schedule.Result{Outcome: schedule.Lacking, Holders: now.Holders, Wants: scheduled(found.Wants, c.Resume.Skip)}
+	if !found.Absent.IsZero() {
+		result.Plan = new(c.view.planOf(found.Absent))
+	}
 	if found.Next > 0 {
 		result.Resume = schedule.Resume{Skip: found.Next, Base: c.view.base.ID, Beside: c.view.beside.ID}
 	}
-	for i, w := range found.Wants {
-		result.Wants = append(result.Wants, schedule.Want{
-			ID: w.Segment.ID(), Segment: w.Segment, Size: w.Size, Run: uint64(c.Resume.Skip + i/runSegments), Part: i % runSegments,
-		})
-	}
 	return result
+}
+
+// scheduled returns the wants of a page, which begins after skip items of its diff, as the scheduler takes them.
+func scheduled(wants []want, skip int) (all []schedule.Want) {
+	// runSegments is how many segments in a row are fetched together, to fill a pack.
+	const runSegments = 16
+	for i, w := range wants {
+		all = append(all, schedule.Want{ID: w.Segment.ID(), Segment: w.Segment, Size: w.Size, Run: uint64(skip + i/runSegments), Part: i % runSegments})
+	}
+	return all
 }
 
 // settle has a node put the snapshot before the gate.
@@ -192,48 +174,6 @@ func (c *check) settle() (*settleResult, error) {
 	return consensus.CallMember(c.ctx, c.Group, c.Client, c.node, doSettle, order)
 }
 
-// plan fetches the snapshot's manifest. If reserved, it may use the disks' reserve.
-func (d *director) plan(ctx context.Context, v *view, reserved bool) error {
-	from, worker := source{Site: v.holders[0].site, Turn: v.turn}, d.anyNode(v.spread)
-	order := &planOrder{Snapshot: v.ID, Root: v.Snapshot.Root, Base: v.base.Snapshot.Root, From: from, Reserved: reserved}
-	began := time.Now()
-	result, err := consensus.CallMember(ctx, d.Group, d.Client, worker, doPlan, order)
-	if err != nil {
-		return err
-	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if result.Failure != nil {
-		d.queue.Link(from.Site).Failed(began, time.Now())
-		return result.Failure
-	}
-	d.meter(from.Site).total += int64(result.Moved)
-	return nil
-}
-
-// FetchManifest stores the manifest of a snapshot that the site does not list,
-// even one in the trash, so that collection can tell which chunks to keep. It
-// tries each site in reach that has it, may use the disks' reserve, and works
-// only on the leader.
-func (r *Replicator) FetchManifest(ctx context.Context, id record.ID) error {
-	d, err := r.director.Load(), errNoHolder
-	if d == nil {
-		return err
-	}
-	for turn, again := 0, true; again; turn++ {
-		began := time.Now()
-		for v := d.look(id, 0); len(v.holders) > 0 && err != nil && ctx.Err() == nil; v.holders = v.holders[1:] {
-			v.turn = turn
-			d.chooseBases(&v)
-			err = d.plan(ctx, &v, true)
-		}
-		// A holder may only have needed longer to begin.
-		stall := schedule.StallTime(turn)
-		again = err != nil && time.Since(began) >= stall && stall < planTimeout
-	}
-	return err
-}
-
 // failures sums up the tries that failed with a holder in reach. One cause fails thousands.
 type failures struct {
 	count    int
@@ -244,7 +184,7 @@ type failures struct {
 
 func (f *failures) add(snapshot record.ID, err error) {
 	if err == nil {
-		err = errStuck
+		err = cmp.Or(f.err, errStuck) // What went wrong on the way says more.
 	}
 	f.count, f.snapshot, f.err = f.count+1, snapshot, err
 }

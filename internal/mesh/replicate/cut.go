@@ -146,11 +146,14 @@ func (c *diffCutter) add(item manifest.Item, held bool) []want {
 	if !held {
 		add(&c.missing)
 	}
-	if c.all.Size < segmentSize && c.all.Len() < segment.MaxNames/2 {
+	if !isCut(&c.all) {
 		return nil
 	}
 	return c.end()
 }
+
+// isCut reports whether a segment of a diff is large enough to end.
+func isCut(b *segment.Builder) bool { return b.Size >= segmentSize || b.Len() >= segment.MaxNames/2 }
 
 // end returns the segment that is being gathered, unless the site lacks none of it.
 func (c *diffCutter) end() []want {

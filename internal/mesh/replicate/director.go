@@ -133,10 +133,18 @@ func (d *director) dispatch() (idle bool) {
 	for t := d.queue.NextCheck(); t != nil; t = d.queue.NextCheck() {
 		d.startCheck(t)
 	}
-	for d.unpacking < limit && (!d.full || d.unpacking+len(d.fetches) == 0) {
-		f, ok := d.queue.NextFetch(time.Now())
+	for d.unpacking < limit {
+		next := d.queue.NextFetch
+		if d.full && d.unpacking+len(d.fetches) > 0 {
+			next = d.queue.NextErrand
+		}
+		f, ok := next(time.Now())
 		if !ok {
 			break
+		}
+		if f.Plan != nil {
+			d.startPlan(f)
+			continue
 		}
 		d.startFetch(f)
 		if !f.Inline {

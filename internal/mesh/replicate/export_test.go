@@ -40,7 +40,7 @@ func Cut(items []manifest.Item) (segments []segment.Segment) {
 
 // ServePlan answers as if another site had asked for the manifest of a snapshot with that root.
 func (r *Replicator) ServePlan(ctx context.Context, id record.ID, root chunk.Name) error {
-	_, err := r.servePlan(ctx, &planRequest{Snapshot: id, Root: root})
+	_, err := r.servePlan(ctx, &planRequest{Snapshot: id, Root: root, From: root})
 	return err
 }
 

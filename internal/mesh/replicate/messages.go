@@ -20,7 +20,7 @@ const maxMessage = 16 << 20
 var (
 	tellNews   = rpc.Method[news, newsReply]{Path: "/v1/mesh/news", Allow: rpc.MeshNodes, MaxBytes: maxMessage}
 	getSegment = rpc.Method[segmentRequest, segmentReply]{Path: "/v1/mesh/segment", Allow: rpc.MeshNodes, MaxBytes: maxMessage, Reserve: 2 << 20, Serial: true, Lends: true}
-	getPlan    = rpc.Method[planRequest, planReply]{Path: "/v1/mesh/plan", Allow: rpc.MeshNodes, Reserve: planPage}
+	getPlan    = rpc.Method[planRequest, planReply]{Path: "/v1/mesh/plan", Allow: rpc.MeshNodes, Reserve: 8 << 20}
 	getRemains = rpc.Method[[]chunk.Name, remainsReply]{Path: "/v1/mesh/remains", Allow: rpc.MeshNodes, Reserve: 8 << 20}
 )
 
@@ -45,7 +45,7 @@ var (
 	doUnpack = rpc.Method[unpackOrder, rpc.Empty]{Path: "/v1/replicate/unpack", Allow: rpc.SiteNodes, Reserve: 8 << 20}
 	doFlush  = rpc.Method[flushOrder, rpc.Empty]{Path: "/v1/replicate/flush", Allow: rpc.SiteNodes}
 	doSettle = rpc.Method[settleOrder, settleResult]{Path: "/v1/replicate/settle", Allow: rpc.SiteNodes, Reserve: 8 << 20}
-	doPlan   = rpc.Method[planOrder, fetchResult]{Path: "/v1/replicate/plan", Allow: rpc.SiteNodes, Reserve: planPage}
+	doPlan   = rpc.Method[planOrder, planResult]{Path: "/v1/replicate/plan", Allow: rpc.SiteNodes, Reserve: segmentSize}
 )
 
 // news is what one site tells another about segments.
@@ -98,9 +98,9 @@ type offer struct {
 }
 
 // weight is roughly the offer's size, in memory and on the wire.
-func (o *offer) weight() int {
-	return 128 + (len(o.Segment.Names)+len(o.Segment.Bases))*(chunk.NameSize+2) + len(o.Body)
-}
+func (o *offer) weight() int { return 128 + namesWeight(o.Segment) + len(o.Body) }
+
+func namesWeight(s segment.Segment) int { return (len(s.Names) + len(s.Bases)) * (chunk.NameSize + 2) }
 
 type holding struct {
 	_    struct{} `cbor:",toarray"`
@@ -147,26 +147,29 @@ type importOrder struct {
 	Patience time.Duration
 }
 
-// planRequest asks for the manifest nodes by which Root differs from Base, after the first Skip.
+// planRequest asks for a page of the manifest nodes by which Root differs from Base, which begins with the node From.
 type planRequest struct {
 	Root chunk.Name `cbor:"1,keyasint"`
 	Base chunk.Name `cbor:"2,keyasint"`
-	Skip int        `cbor:"3,keyasint,omitempty"`
+	// Skip is that of the last page's reply, by which the holder finds the walk that it has kept.
+	Skip int `cbor:"3,keyasint,omitempty"`
 	// Snapshot is the one that has Root.
-	Snapshot record.ID `cbor:"4,keyasint"`
+	Snapshot record.ID  `cbor:"4,keyasint"`
+	From     chunk.Name `cbor:"5,keyasint"`
 }
 
-// planReply has the parts' bodies back to back in its bulk.
+// planReply names the segments in which to ask for those nodes.
 type planReply struct {
-	Parts []planPart `cbor:"1,keyasint"`
-	// Next is the Skip of the following page, or zero after the last.
-	Next int `cbor:"2,keyasint,omitempty"`
-	rpc.Bulk
-}
-
-type planPart struct {
-	Bases []chunk.Name `cbor:"1,keyasint,omitempty"`
-	Size  int          `cbor:"2,keyasint"`
+	Wants []want `cbor:"1,keyasint"`
+	// Skip and Next are the Skip and From of the following page. Skip is zero after the last.
+	Skip int        `cbor:"2,keyasint,omitempty"`
+	Next chunk.Name `cbor:"3,keyasint"`
+	// Body is that of the only segment, if it is too small to be worth a round trip.
+	Body []byte `cbor:"4,keyasint,omitempty"`
+	// Data is the expected bytes of the chunks that the nodes add to the files.
+	Data int64 `cbor:"5,keyasint,omitempty"`
+	// Work is how long the sender took to have the page ready.
+	Work time.Duration `cbor:"6,keyasint,omitempty"`
 }
 
 // source is a node of another site.
@@ -234,6 +237,8 @@ type unpackOrder struct {
 	Run     store.Run
 	// Flush has it written at once, to find out whether a full site has room again.
 	Flush bool
+	// Reserved has it written at once, if need be to the disks' reserve, without which a full site could not be collected.
+	Reserved bool
 }
 
 type failure struct{ Message string }
@@ -243,11 +248,16 @@ func (f *failure) Error() string { return f.Message }
 func failed(err error) *fetchResult { return &fetchResult{Failure: &failure{err.Error()}} }
 
 type planOrder struct {
-	Snapshot   record.ID
-	Root, Base chunk.Name
-	From       source
-	// Reserved lets the plan use the disks' reserve, without which a full site could not be collected.
-	Reserved bool
+	Request  planRequest
+	From     source
+	Patience time.Duration
+}
+
+// planResult has a Page unless it has a Failure. The other fields are those of a fetchResult.
+type planResult struct {
+	Page    planReply
+	OnLink  time.Duration
+	Failure *failure
 }
 
 // diff is the comparison of a tree with a listed snapshot, from after its first Skip items.
@@ -268,9 +278,10 @@ type settleOrder struct {
 
 // settleResult says that the snapshot is whole, or what it needs next.
 type settleResult struct {
-	Proof     *gate.Proof
-	NeedsPlan bool
-	Wants     []want
+	Proof *gate.Proof
+	// Absent, unless zero, is the first node of the manifest that the site lacks.
+	Absent chunk.Name
+	Wants  []want
 	// Next is the Skip of the following page of wants, or zero after the last.
 	Next int
 }

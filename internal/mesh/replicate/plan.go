@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/archive"
@@ -10,8 +11,6 @@ import (
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/format/segment"
-	"github.com/meshvault/meshvault/internal/mesh/schedule"
-	"github.com/meshvault/meshvault/internal/mesh/wan"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
@@ -22,68 +21,171 @@ const (
 	storeWait = 2 * time.Second
 	// busyWaits is how many times that a plan waits for a busy site.
 	busyWaits = 5
-	// planPage is the encoded size at which a plan is continued in another
-	// reply. It describes some 30 GB of changed data.
-	planPage = 16 << 20
-	// planTimeout allows a full page over a slow link.
-	planTimeout = 5 * time.Minute
+	// A page of a plan has about that many names. The first is short, since it is
+	// fetched before the snapshot has its place in the order. The others weigh half a segment.
+	firstPageNames, laterPageNames = 2048, segmentSize / 2 / chunk.NameSize
+	// maxPlanBody is the size up to which the nodes come with their plan, to save a round trip.
+	maxPlanBody = 32 << 10
 	// planBatch is how many manifest nodes are read for a plan at once.
-	planBatch = 512
+	planBatch = 256
 )
 
-// planner gathers one page of a plan.
+var errNotInDiff = errors.New("the first node that is wanted is not among those that differ")
+
+// planner makes the pages of one plan.
 type planner struct {
 	*Replicator
-	reply *planReply
-	size  int
+	req  *planRequest
+	emit func(*planReply, int) error
+
+	page *planReply
+	// room is the names that the page may still take.
+	room  int
 	batch []manifest.Item
+	cut   segment.Builder
 }
 
-// servePlan sends a page of the manifest nodes by which two trees differ, as deltas against those they replace.
+// servePlan sends a page of the manifest nodes by which two trees differ, cut into segments of deltas against those they replace.
 func (r *Replicator) servePlan(ctx context.Context, req *planRequest) (*planReply, error) {
 	if err := r.confirmState(ctx); err != nil {
 		return nil, rpc.Errorf(rpc.Unavailable, "site %s can't confirm its state: %w", r.site, err)
 	}
-	key := planRequest{Root: req.Root, Base: req.Base}
+	began, key := time.Now(), planRequest{Root: req.Root, Base: req.Base}
 	reply, next, err := r.plans.page(ctx, key, req.Skip, func(ctx context.Context, emit func(*planReply, int) error) (*planReply, error) {
-		return r.makePlan(ctx, req, emit)
+		p := &planner{Replicator: r, req: req, emit: emit}
+		err := p.walk(ctx, req.Base)
+		if errors.Is(err, errNotInDiff) && !req.Base.IsZero() { // The other site has lost part of the base.
+			err = p.walk(ctx, chunk.Name{})
+		}
+		return p.page, err
 	})
+	if err == nil && req.Skip == 0 && next == 0 && len(reply.Wants) == 1 {
+		reply.Body, err = r.smallBody(ctx, reply.Wants[0])
+	}
+	if errors.Is(err, errNotInDiff) {
+		return nil, rpc.Errorf(rpc.NotFound, "%w", err)
+	}
 	if err != nil {
 		return nil, err
 	}
-	reply.Next = next
+	reply.Skip, reply.Work = next, time.Since(began)
 	return reply, nil
 }
 
-func (r *Replicator) makePlan(ctx context.Context, req *planRequest, emit func(*planReply, int) error) (*planReply, error) {
-	p, seen := planner{Replicator: r, reply: &planReply{}}, 0
-	err := manifest.Diff(ctx, r.Store.Nodes(), req.Base, req.Root, func(item manifest.Item) error {
-		switch {
-		case !item.Node:
-			return nil
-		case item.Absent:
-			r.reportMiss(ctx, req.Snapshot)
-			return rpc.Errorf(rpc.NotFound, "site %s lacks part of the manifest", r.site)
-		case p.size >= planPage:
-			if err := emit(p.reply, seen); err != nil {
-				return err
-			}
-			p.reply, p.size = &planReply{}, 0
-		}
-		seen++
-		if seen <= req.Skip {
-			return nil
-		}
-		p.batch = append(p.batch, item)
-		if len(p.batch) < planBatch {
-			return nil
-		}
-		return p.flush(ctx)
-	})
-	if err == nil {
-		err = p.flush(ctx)
+// walk emits all pages but the last. It names each node once, so that a name says where a page starts.
+func (p *planner) walk(ctx context.Context, base chunk.Name) error {
+	p.page, p.room = &planReply{}, firstPageNames
+	if p.req.Skip > 0 {
+		p.room = laterPageNames
 	}
-	return p.reply, err
+	var data diffCutter
+	seen, begun := map[chunk.Name]bool{}, false
+	err := manifest.Diff(ctx, p.Store.Nodes(), base, p.req.Root, func(item manifest.Item) error {
+		switch {
+		case item.Absent:
+			p.reportMiss(ctx, p.req.Snapshot)
+			return p.errIncomplete()
+		case !item.Node && begun:
+			p.page.Data += int64(data.expected(item))
+		case item.Node && !seen[item.Name]:
+			seen[item.Name] = true
+			if begun = begun || item.Name == p.req.From; begun {
+				return p.add(ctx, item, len(seen))
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if !begun {
+		return errNotInDiff
+	}
+	return p.flush(ctx, true)
+}
+
+// add takes the node at that place in the diff.
+func (p *planner) add(ctx context.Context, node manifest.Item, place int) error {
+	if p.room <= 0 {
+		if err := p.flush(ctx, true); err != nil {
+			return err
+		}
+		p.page.Next = node.Name
+		if err := p.emit(p.page, place); err != nil {
+			return err
+		}
+		p.page, p.room = &planReply{}, laterPageNames
+	}
+	p.batch, p.room = append(p.batch, node), p.room-1-len(node.Like)
+	if len(p.batch) < planBatch {
+		return nil
+	}
+	return p.flush(ctx, false)
+}
+
+// flush cuts the batch into segments, for which it must read the nodes' sizes.
+func (p *planner) flush(ctx context.Context, endsPage bool) error {
+	names := make([]chunk.Name, len(p.batch))
+	for i, item := range p.batch {
+		names[i] = item.Name
+	}
+	nodes, err := p.readNodes(ctx, names)
+	if err != nil {
+		return err
+	}
+	take := func() {
+		if size := p.cut.Size; size > 0 {
+			p.page.Wants = append(p.page.Wants, want{p.cut.Take(), size})
+		}
+	}
+	for i, item := range p.batch {
+		p.cut.Add(item.Name, expectedSize(len(nodes[i].Data), item.Like), item.Like)
+		if isCut(&p.cut) {
+			take()
+		}
+	}
+	if endsPage {
+		take()
+	}
+	p.batch = p.batch[:0]
+	return nil
+}
+
+// smallBody returns the body of a segment of manifest nodes, unless that has more than maxPlanBody bytes.
+func (r *Replicator) smallBody(ctx context.Context, w want) ([]byte, error) {
+	const bestCompression = 8
+	if len(w.Segment.Bases) == 0 && w.Size > bestCompression*maxPlanBody {
+		return nil, nil
+	}
+	nodes, err := r.readNodes(ctx, w.Segment.Names)
+	if err != nil {
+		return nil, err
+	}
+	b, err := r.encode(ctx, w.Segment, block.Build(nodes), archive.Opened{}, segment.Quick, false)
+	if err != nil || len(b.data) > maxPlanBody {
+		return nil, err
+	}
+	return b.data, nil
+}
+
+// readNodes returns all of the named manifest nodes, or an error.
+func (r *Replicator) readNodes(ctx context.Context, names []chunk.Name) ([]chunk.Chunk, error) {
+	found, err := r.Store.Nodes().Get(ctx, names)
+	if err != nil {
+		return nil, err
+	}
+	nodes := make([]chunk.Chunk, len(names))
+	for i, data := range found {
+		if data == nil {
+			return nil, r.errIncomplete()
+		}
+		nodes[i] = chunk.Chunk{Name: names[i], Data: data}
+	}
+	return nodes, nil
+}
+
+func (r *Replicator) errIncomplete() error {
+	return rpc.Errorf(rpc.NotFound, "site %s lacks part of the manifest", r.site)
 }
 
 // reportMiss has a snapshot audited that another site asked for in vain, if this site lists it.
@@ -109,107 +211,4 @@ func (r *Replicator) confirmState(ctx context.Context) (err error) {
 		}
 	}
 	return err
-}
-
-func (p *planner) flush(ctx context.Context) error {
-	names := make([]chunk.Name, len(p.batch))
-	for i, item := range p.batch {
-		names[i] = item.Name
-	}
-	nodes, err := p.Store.Nodes().Get(ctx, names)
-	if err != nil {
-		return err
-	}
-	var cut segment.Builder
-	var chunks []chunk.Chunk
-	for i, item := range p.batch {
-		if nodes[i] == nil {
-			return rpc.Errorf(rpc.NotFound, "site %s lacks part of the manifest", p.site)
-		}
-		cut.Add(item.Name, len(nodes[i]), item.Like)
-		chunks = append(chunks, chunk.Chunk{Name: item.Name, Data: nodes[i]})
-		if cut.Size < segment.MaxPlain-chunk.MaxSize && i < len(p.batch)-1 {
-			continue
-		}
-		b, err := p.encode(ctx, cut.Take(), block.Build(chunks), archive.Opened{}, segment.Quick, false)
-		if err != nil {
-			return err
-		}
-		p.reply.Parts = append(p.reply.Parts, planPart{b.segment.Bases, len(b.data)})
-		p.reply.Bulk.Parts = append(p.reply.Bulk.Parts, b.data)
-		p.size, chunks = p.size+len(b.data), nil
-	}
-	p.batch = p.batch[:0]
-	return nil
-}
-
-// fetchPlan stores the manifest nodes by which a snapshot differs from a base.
-func (r *Replicator) fetchPlan(ctx context.Context, o *planOrder) (*fetchResult, error) {
-	p, err := r.peers.named(o.From.Site)
-	if err != nil {
-		return nil, err
-	}
-	result := &fetchResult{}
-	for req := (planRequest{Snapshot: o.Snapshot, Root: o.Root, Base: o.Base}); ; {
-		page, err := wan.Watch(ctx, p.Link, schedule.StallTime(o.From.Turn), func(ctx context.Context) (*planReply, error) {
-			return wan.Fetch(ctx, p.Link, wan.Transfer{Turn: o.From.Turn, Patience: planTimeout}, getPlan, &req)
-		})
-		if err != nil {
-			return failed(err), nil
-		}
-		result.Moved += len(page.Bytes())
-		if err := r.storePlan(ctx, page, o.Reserved); err != nil {
-			return nil, err
-		}
-		if page.Next <= req.Skip {
-			return result, nil
-		}
-		req.Skip = page.Next
-	}
-}
-
-func (r *Replicator) storePlan(ctx context.Context, page *planReply, reserved bool) error {
-	write := r.Store.Write
-	if reserved {
-		write = r.Store.WriteReserved
-	}
-	parts, err := splitPlan(page.Parts, page.Bytes())
-	if err != nil {
-		return err
-	}
-	var nodes []block.Block
-	plain := 0
-	for i, part := range parts {
-		blocks, err := r.decode(ctx, part, nil)
-		if err != nil {
-			return err
-		}
-		nodes = append(nodes, blocks...)
-		for _, b := range blocks {
-			plain += b.Size()
-		}
-		if plain >= segment.MaxPlain || i == len(parts)-1 {
-			nodes, err = r.Store.Lacking(ctx, nodes)
-			if err != nil {
-				return err
-			}
-			if err := write(ctx, nodes); err != nil {
-				return err
-			}
-			nodes, plain = nil, 0
-		}
-	}
-	return nil
-}
-
-// splitPlan returns the bodies that lie back to back in a page of a plan.
-func splitPlan(parts []planPart, rest []byte) (bodies []*body, err error) {
-	for _, part := range parts {
-		if part.Size < 0 || part.Size > len(rest) || len(part.Bases) > segment.MaxBases {
-			return nil, rpc.Errorf(rpc.Invalid, "a plan's parts don't fit its bytes")
-		}
-		bodies = append(bodies, &body{segment: segment.Segment{Bases: part.Bases}, data: rest[:part.Size]})
-		rest = rest[part.Size:]
-	}
-	return bodies, nil
 }

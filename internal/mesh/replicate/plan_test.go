@@ -15,6 +15,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/patch"
 	"github.com/meshvault/meshvault/internal/format/segment"
+	"github.com/meshvault/meshvault/internal/mesh/schedule"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
 )
@@ -26,27 +27,29 @@ func FuzzPlan(f *testing.F) {
 	node := chunk.New(slices.Concat(base.Data[:100], []byte("edit"), base.Data[100:]))
 	patched, _ := segment.Encode(block.Build([]chunk.Chunk{node}), [][]byte{base.Data}, archive.Opened{}, segment.Quick)
 	plain, _ := segment.Encode(block.Build([]chunk.Chunk{node, base}), nil, archive.Opened{}, segment.Quick)
-	seed := func(bulk []byte, parts ...planPart) {
-		head, err := cbor.Marshal(parts)
+	seed := func(body []byte, bases ...chunk.Name) {
+		page, err := cbor.Marshal(planReply{Wants: []want{{segment.Segment{Names: []chunk.Name{node.Name}, Bases: bases}, len(body)}}, Body: body})
 		if err != nil {
 			f.Fatal(err)
 		}
-		f.Add(head, bulk)
+		f.Add(page)
 	}
-	seed(slices.Concat(patched, plain), planPart{[]chunk.Name{base.Name}, len(patched)}, planPart{nil, len(plain)})
-	seed(patched, planPart{[]chunk.Name{node.Name}, len(patched)})
-	seed(plain, planPart{nil, len(plain) + 1})
-	seed([]byte{1, 1, 0, 0, 0, 0, 0}, planPart{nil, 7}) // one patched chunk of no bytes
+	seed(patched, base.Name)
+	seed(patched, node.Name)
+	seed(plain)
+	seed(plain[:len(plain)-1])
+	seed([]byte{1, 1, 0, 0, 0, 0, 0}) // one patched chunk of no bytes
 
-	f.Fuzz(func(t *testing.T, head, bulk []byte) {
-		var parts []planPart
-		if cbor.Unmarshal(head, &parts) != nil {
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		var page planReply
+		if cbor.Unmarshal(encoded, &page) != nil {
 			return
 		}
-		bodies, err := splitPlan(parts, bulk)
-		for i := 0; i < len(bodies) && err == nil; i++ {
+		err := page.validate()
+		if err == nil {
+			w := page.answerTo(schedule.Plan{}).Wants[0]
 			var blocks []block.Block
-			blocks, err = bodies[i].decode(t.Context(), stored, nil)
+			blocks, err = (&body{segment: w.Segment, data: w.Body}).decode(t.Context(), stored, nil)
 			for _, b := range blocks {
 				again, err := block.Decode(b.Encoded)
 				if err != nil || !slices.EqualFunc(again.Chunks, b.Chunks, func(x, y chunk.Chunk) bool {

@@ -21,6 +21,8 @@ import (
 const (
 	// remainsBatch is how many chunks one request for remains names.
 	remainsBatch = 64
+	// remainsTimeout allows those over a slow link.
+	remainsTimeout = 5 * time.Minute
 	// Remains that did not complete a snapshot are asked for again after gleanEvery, and then ever more seldom.
 	gleanEvery, gleanAtLeast = 2 * time.Second, time.Hour
 )
@@ -130,7 +132,7 @@ func (d *director) fetchRemains(site string, turn int, names []chunk.Name) (rest
 	if err != nil || len(names) == 0 {
 		return names, err
 	}
-	reply, err := wan.Fetch(d.ctx, p.Link, wan.Transfer{Turn: turn, Patience: planTimeout}, getRemains, &names)
+	reply, err := wan.Fetch(d.ctx, p.Link, wan.Transfer{Turn: turn, Patience: remainsTimeout}, getRemains, &names)
 	if err != nil {
 		return names, err
 	}

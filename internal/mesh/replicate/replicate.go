@@ -2,15 +2,16 @@
 //
 // While a backup runs, the node that takes each upload cuts its new chunks into segments and
 // offers them to the other sites. Whatever a known snapshot still lacks is found by the gate's
-// check: the site fetches the manifest nodes that differ from a base, which are the plan, and
-// then wants the missing chunks. That is two round trips, whatever the snapshot's depth.
+// check: the site asks for a plan, which names the manifest nodes that differ from a base, fetches
+// those in segments, and then wants the missing chunks. A small plan brings its nodes along.
+// That is two round trips or three, whatever the snapshot's depth.
 //
 // The package has three parts, and leaves every choice of order and link to package schedule:
 //
 //   - The sender, on every node: offer.go, offerlog.go, news.go, push.go, cut.go, encode.go and plan.go.
 //   - The receiver, on every node: settle.go finds what is missing, and fetch.go and decode.go store it.
 //   - The director, on the leader, which does what the scheduler decides through the receivers:
-//     director.go, follow.go, check.go, segments.go and claims.go. A new leader recomputes its state.
+//     director.go, follow.go, check.go, manifests.go, segments.go and claims.go. A new leader recomputes its state.
 //
 // Each link's bytes pass through one node at each end (forward.go).
 package replicate

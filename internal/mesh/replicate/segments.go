@@ -32,7 +32,9 @@ func (d *director) startFetch(f schedule.Fetch) {
 	}
 	a.doubtful = d.queue.Link(f.From.Site).Stalled(time.Now())
 	order.Unneeded, order.Drop = d.claims.claim(a, t, order.Segment.Names), d.holders.takeUnwanted(a.node.ID)
-	if !d.full {
+	if t.IsErrand() {
+		order.Unneeded = nil // The others may find no room.
+	} else if !d.full {
 		order.Run = new(runOf(f))
 	}
 	if f.Inline {
@@ -44,14 +46,21 @@ func (d *director) startFetch(f schedule.Fetch) {
 	order.Effort = d.effort.level
 	order.From.Ticket, order.From.PushRate = ticket(f.Ticket), d.pushRate(f.From.Site)
 	lookUp := d.joinLookup(f, order)
+	d.carry(f, func(ctx context.Context) {
+		began := time.Now()
+		lookUp(ctx)
+		d.fetchSegment(ctx, f, a, order, began)
+	})
+}
+
+// carry runs a fetch, with a context that ends if it is recalled. It needs the director's mutex.
+func (d *director) carry(f schedule.Fetch, fetch func(context.Context)) {
 	ctx, recall := context.WithCancel(d.ctx)
 	d.fetches[f.Segment] = recall
 	d.wg.Go(func() {
 		defer wait.Wake(d.wake)
 		defer recall()
-		began := time.Now()
-		lookUp(ctx)
-		d.fetchSegment(ctx, f, a, order, began)
+		fetch(ctx)
 	})
 }
 
@@ -81,7 +90,8 @@ func (d *director) fetchSegment(ctx context.Context, f schedule.Fetch, a *attemp
 	d.mu.Lock()
 	delete(d.fetches, f.Segment)
 	d.unpacking++
-	wasFull, origin, run := d.full, f.Transfer.Origin(), runOf(f)
+	reserved := f.Transfer.IsErrand()
+	wasFull, origin, run := d.full && !reserved, f.Transfer.Origin(), runOf(f)
 	if fetched {
 		note := d.queue.Fetched
 		if result.Opened {
@@ -105,7 +115,7 @@ func (d *director) fetchSegment(ctx context.Context, f schedule.Fetch, a *attemp
 		}
 	}
 	if brought && !result.Unpacked {
-		result.Unpack.Run, result.Unpack.Flush = run, wasFull
+		result.Unpack.Run, result.Unpack.Flush, result.Unpack.Reserved = run, wasFull, reserved
 		_, err = consensus.CallMember(d.ctx, d.Group, d.Client, a.node, doUnpack, result.Unpack)
 	}
 	if err != nil {
@@ -118,14 +128,14 @@ func (d *director) fetchSegment(ctx context.Context, f schedule.Fetch, a *attemp
 	if full || brought && !result.Unpacked && wasFull && err == nil {
 		d.setFull(full)
 	}
-	if full {
+	if full && !reserved {
 		wait.Sleep(d.ctx, fullPause)
 	}
 
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.unpacking--
-	if brought && err == nil {
+	if brought && err == nil && !reserved {
 		d.claims.staged(a)
 		if result.Relayable {
 			d.holders.note(time.Now(), f.ID, f.From.Site, a.node.ID)

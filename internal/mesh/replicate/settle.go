@@ -32,9 +32,11 @@ func (r *Replicator) findMissing(ctx context.Context, o *settleOrder, emit func(
 	likeBeside, stop := r.likeBeside(ctx, o)
 	defer stop()
 	var cut diffCutter
+	var absent chunk.Name
 	page, names, seen := &settleResult{}, 0, 0
 	proof, err := r.Gate.Check(ctx, gate.Check{Root: o.Root, Base: o.Base, After: o.After, Found: func(item manifest.Item, held bool) error {
 		if item.Absent {
+			absent = item.Name
 			return errNeedsPlan
 		}
 		seen++
@@ -64,7 +66,7 @@ func (r *Replicator) findMissing(ctx context.Context, o *settleOrder, emit func(
 		return emit(full, seen)
 	}})
 	if errors.Is(err, errNeedsPlan) {
-		return &settleResult{NeedsPlan: true}, nil
+		return &settleResult{Absent: absent}, nil
 	}
 	page.Proof, page.Wants = proof, append(page.Wants, cut.end()...)
 	return page, err

@@ -21,12 +21,10 @@ const (
 // view is a snapshot's state in the catalog, and how best to fetch it.
 type view struct {
 	catalog.Entry
-	// holders are those in reach, the one to ask first.
+	// holders are those in reach, the likeliest sender first.
 	holders []*peer
-	// slow says that even the best has a very slow link.
-	slow bool
-	// spread chooses the nodes that check it and fetch its plan, and turn the holder's node.
-	spread, turn int
+	// spread chooses the node that checks it.
+	spread int
 	// base is the listed snapshot that is likely to differ least, and beside the nearest on its other side. Either may be zero.
 	base, beside catalog.Entry
 }
@@ -45,7 +43,6 @@ func (d *director) look(id record.ID, failures int) (v view) {
 	slices.SortFunc(v.holders, func(a, b *peer) int {
 		return cmp.Compare(d.queue.Link(a.site).Soonest(now, usualPlan), d.queue.Link(b.site).Soonest(now, usualPlan))
 	})
-	v.slow = len(v.holders) > 0 && d.queue.VerySlow(now, d.queue.Link(v.holders[0].site), usualPlan)
 	if n := len(v.holders); n > 0 {
 		v.holders = slices.Concat(v.holders[failures%n:], v.holders[:failures%n])
 	}
@@ -53,8 +50,7 @@ func (d *director) look(id record.ID, failures int) (v view) {
 		v.holders = slices.Concat(v.holders[i:], v.holders[:i])
 	}
 	d.mu.Unlock()
-	v.turn = failures / max(len(v.holders), 1)
-	v.spread = spreadOf(id) + v.turn
+	v.spread = spreadOf(id) + failures/max(len(v.holders), 1)
 	return v
 }
 

@@ -16,9 +16,20 @@ func awake(t *Transfer) bool { return !t.asleep }
 
 func (b *budget) firstAsleep() (*Transfer, bool) { return b.asleep.first(awake) }
 
+// budgetOf returns the one for the segments that a transfer's checks and plans ask for.
+func (s *Scheduler) budgetOf(t *Transfer) *budget {
+	switch {
+	case t.errand != nil:
+		return &s.memory.errands
+	case t.class == history:
+		return &s.memory.history
+	}
+	return &s.memory.newest
+}
+
 // fit makes room for the segments that t has just got.
 func (s *Scheduler) fit(b *budget, t *Transfer) {
-	if first, ok := b.firstAsleep(); ok && first.before(t) && t.page == 1 && b.used > b.limit/2 {
+	if first, ok := b.firstAsleep(); ok && first.before(t) && t.dataPages <= 1 && b.used > b.limit/2 {
 		s.sleep(b, t)
 	}
 	for b.used > b.limit {

@@ -15,7 +15,7 @@ const (
 	smallNeed = 1 << 20
 )
 
-// Checks wait in separate queues, so that thousands of long plans hold up no snapshot that is nearly there.
+// Checks wait in separate queues, so that thousands of long diffs hold up no snapshot that is nearly there.
 const (
 	urgentCheck = iota
 	laterCheck  // of a lead whose need is known
@@ -50,7 +50,7 @@ type Outcome uint8
 // The outcomes.
 const (
 	Over     Outcome = iota // the snapshot is listed, or no longer wanted
-	Lacking                 // it needs the Wants
+	Lacking                 // it needs the Wants, or the Plan
 	Again                   // the check was overtaken or interrupted
 	Failed                  // this site or a holder has failed
 	NoHolder                // it is not whole, and no site in reach has it
@@ -60,6 +60,8 @@ const (
 type Result struct {
 	Outcome Outcome
 	Wants   []Want
+	// Plan is set if part of the manifest is missing.
+	Plan *Plan
 	// Holders are the sites that list the snapshot.
 	Holders []string
 	// Resume is set if Wants are only the next page of what is missing.
@@ -72,13 +74,18 @@ func (s *Scheduler) advance(t *Transfer) {
 	if t.checking || !t.due() {
 		return
 	}
+	if t.errand != nil {
+		t.stage = gone
+		close(t.errand)
+		return
+	}
 	kind := firstCheck
 	switch {
 	case t.class == urgent:
 		kind = urgentCheck
 	case t.class == history:
 		kind = historyCheck
-	case t.sized:
+	case t.sized || t.planning:
 		kind = laterCheck
 	}
 	if t.check != &s.checks[kind] {
@@ -141,36 +148,49 @@ func (s *Scheduler) Checked(now time.Time, t *Transfer, r Result) Outcome {
 	return r.Outcome
 }
 
-// want queues the segments that a check has asked for.
+// want queues what a check has asked for.
 func (s *Scheduler) want(now time.Time, t *Transfer, r Result) {
+	if r.Plan != nil {
+		t.planning, t.planned, t.Resume = true, false, Resume{}
+		s.Holders(t, r.Holders)
+		s.askPlan(t, *r.Plan)
+		return
+	}
+	if t.planning {
+		t.planning, t.described, t.yield = false, 0, yield{} // Manifest nodes tell nothing of how files shrink.
+	}
 	var page int64
 	for _, w := range r.Wants {
 		page += int64(w.Size)
 	}
 	if !t.planned {
-		need := page
-		if r.Resume.Skip > 0 {
-			need = max(need, t.Bytes)
-		}
-		d := t.of
-		if t.class < running && t.class > urgent && d.newest != nil && d.newest != t && !d.switched && need > smallNeed && d.hardlyBegun(need) {
-			d.switched = true
-			s.makeWay(t)
-			s.steer(now, d)
+		if !s.place(now, t, page, r.Resume.Skip > 0) {
 			return
 		}
-		s.size(t, need)
-		s.sized, s.sizedBytes = s.sized+1, s.sizedBytes+need
+		s.sized, s.sizedBytes = s.sized+1, s.sizedBytes+t.need
 	}
 	t.planned, t.found, t.Resume = true, t.found+page, r.Resume
-	t.page++
+	t.page, t.dataPages = t.page+1, t.dataPages+1
 	s.Holders(t, r.Holders)
-	b := &s.memory.newest
-	if t.class == history {
-		b = &s.memory.history
-	}
 	for _, w := range r.Wants {
-		s.add(t, w, b)
+		s.add(t, w, s.budgetOf(t))
 	}
-	s.fit(b, t)
+	s.fit(s.budgetOf(t), t)
+}
+
+// place gives a transfer its place by the need that a first page has shown, of which there
+// may be more. It reports false if the transfer has made way for a newer snapshot instead.
+func (s *Scheduler) place(now time.Time, t *Transfer, need int64, more bool) bool {
+	if more {
+		need = max(need, t.Bytes)
+	}
+	d := t.of
+	if t.class < running && t.class > urgent && d.newest != nil && d.newest != t && !d.switched && need > smallNeed && d.hardlyBegun(need) {
+		d.switched = true
+		s.makeWay(t)
+		s.steer(now, d)
+		return false
+	}
+	s.size(t, need)
+	return true
 }

@@ -156,7 +156,7 @@ func (s *Scheduler) steer(now time.Time, d *dataset) {
 		d.newestSince = now
 	}
 	for _, lead := range slices.Clone(d.leads) {
-		if !lead.checking && (!lead.sized || d.hardlyBegun(lead.need) || next.Bytes < lead.waiting) {
+		if !lead.sizing() && (!lead.sized || d.hardlyBegun(lead.need) || next.Bytes < lead.waiting) {
 			s.makeWay(lead)
 		}
 	}
@@ -180,6 +180,9 @@ func (s *Scheduler) steer(now time.Time, d *dataset) {
 		s.at(start, func(now time.Time) { s.steer(now, d) })
 	}
 }
+
+// sizing reports whether the transfer's need is about to be known.
+func (t *Transfer) sizing() bool { return t.checking || t.planning && !t.sized }
 
 func (d *dataset) hardlyBegun(need int64) bool { return d.spent*4 < need }
 

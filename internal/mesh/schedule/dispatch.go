@@ -60,9 +60,14 @@ func (s *Scheduler) drain(c class) time.Duration {
 }
 
 // NextFetch starts one segment. It returns false when no link has both room and work.
-// Fetched or Retry must follow.
+// Fetched, Planned or Retry must follow.
 func (s *Scheduler) NextFetch(now time.Time) (Fetch, bool) {
-	if f, ok := s.nextUnasked(now); ok {
+	return s.next(now, func(*Transfer) bool { return true })
+}
+
+// next starts a segment that is next in line, if it is of a transfer that is allowed.
+func (s *Scheduler) next(now time.Time, allowed func(*Transfer) bool) (Fetch, bool) {
+	if f, ok := s.nextUnasked(now, allowed); ok {
 		return f, true
 	}
 	s.turnRound()
@@ -75,7 +80,7 @@ func (s *Scheduler) NextFetch(now time.Time) (Fetch, bool) {
 		if !l.room(now, s.Drain()) {
 			continue
 		}
-		if seg := s.choose(now, l); seg != nil && !s.pastItsShare(now, seg, l) {
+		if seg := s.choose(now, l); seg != nil && allowed(seg.Transfer) && !s.pastItsShare(now, seg, l) {
 			return s.start(now, seg, l), true
 		}
 	}
@@ -83,14 +88,19 @@ func (s *Scheduler) NextFetch(now time.Time) (Fetch, bool) {
 }
 
 // nextUnasked starts a segment that needs no room on a link, since it has been sent already.
-func (s *Scheduler) nextUnasked(now time.Time) (Fetch, bool) {
-	for len(s.unasked) > 0 {
-		seg := s.unasked[0]
+func (s *Scheduler) nextUnasked(now time.Time, allowed func(*Transfer) bool) (Fetch, bool) {
+	for {
+		i := slices.IndexFunc(s.unasked, func(seg *Segment) bool { return seg.state != waiting || allowed(seg.Transfer) })
+		if i < 0 {
+			return Fetch{}, false
+		}
+		seg := s.unasked[i]
+		s.unasked[i] = s.unasked[0]
 		s.unasked[0], s.unasked = nil, s.unasked[1:]
 		if seg.state != waiting {
 			continue
 		}
-		l := s.Link(seg.Transfer.origin)
+		l := s.Link(cmp.Or(seg.sender, seg.Transfer.origin))
 		if seg.Body != nil {
 			s.unqueue(seg)
 			seg.state, seg.flight = moving, flight{}
@@ -102,7 +112,6 @@ func (s *Scheduler) nextUnasked(now time.Time) (Fetch, bool) {
 			return f, true
 		}
 	}
-	return Fetch{}, false
 }
 
 func (s *Scheduler) start(now time.Time, seg *Segment, l *Link) Fetch {
@@ -116,7 +125,7 @@ func (s *Scheduler) start(now time.Time, seg *Segment, l *Link) Fetch {
 	case seg.class != urgent && l.waiting[history] > 0:
 		l.credit += float64(size) * historyShare / (1 - historyShare)
 	}
-	if seg.class == thisRound || seg.class == nextRound {
+	if seg.Plan == nil && (seg.class == thisRound || seg.class == nextRound) {
 		t.of.spent += int64(seg.Size)
 	}
 	if len(l.flying) == 0 && now.Sub(l.started) > backlogAfter/2 {
@@ -137,7 +146,7 @@ func (s *Scheduler) start(now time.Time, seg *Segment, l *Link) Fetch {
 // known until it is made, and may be a hundredth of what was expected or four times it.
 func (s *Scheduler) likely(seg *Segment) int {
 	switch y := &seg.Transfer.yield; {
-	case seg.Exact:
+	case seg.Exact || seg.Plan != nil:
 		return seg.Size
 	case y.known():
 		return y.of(seg.Size)

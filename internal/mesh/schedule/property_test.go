@@ -16,12 +16,12 @@ import (
 // chaos plays every event in any order against one scheduler.
 type chaos struct {
 	*Scheduler
-	luck           *rand.Rand
-	now            time.Time
-	checks         []*Transfer
-	moving, landed []*Segment
-	orders         int
-	names          []chunk.Name
+	luck            *rand.Rand
+	now             time.Time
+	checks, started []*Transfer
+	moving, landed  []*Segment
+	orders          int
+	names           []chunk.Name
 }
 
 func takeAny[T any](luck *rand.Rand, items *[]T, do func(T)) {
@@ -60,17 +60,44 @@ func (c *chaos) endCheck(t *Transfer) {
 		r.Wants = append(r.Wants, c.want())
 	}
 	r.Resume.Skip = c.luck.IntN(3) / 2
+	if c.luck.IntN(4) == 0 {
+		r.Plan = c.plan()
+	}
 	c.Checked(c.now, t, r)
 }
 
+func (c *chaos) plan() *Plan { return &Plan{From: c.want().ID, Skip: c.luck.IntN(2)} }
+
+func (c *chaos) page() (page Page) {
+	for range 1 + c.luck.IntN(3) {
+		page.Wants = append(page.Wants, c.want())
+	}
+	switch c.luck.IntN(3) {
+	case 0:
+		page.Next = c.plan()
+	case 1:
+		page.Wants[0].Body = []byte{1}
+	}
+	return page
+}
+
+func (c *chaos) startErrand() {
+	t, _ := c.Errand(record.ID{byte(c.luck.IntN(100)), 1}, []string{c.site()}, *c.plan())
+	c.started = append(c.started, t)
+}
+
 func (c *chaos) arrive(seg *Segment) {
+	if seg.Plan != nil {
+		c.Planned(c.now, seg, c.luck.IntN(mib), 0, c.page())
+		return
+	}
 	c.Fetched(c.now, seg, c.luck.IntN(4*mib), 0)
 	c.landed = append(c.landed, seg)
 }
 
 func (c *chaos) step() {
 	retry := func(seg *Segment) { c.Retry(c.now, seg) }
-	switch c.luck.IntN(20) {
+	switch c.luck.IntN(21) {
 	case 0, 1, 2:
 		w := c.want()
 		if c.luck.IntN(5) == 0 {
@@ -96,6 +123,15 @@ func (c *chaos) step() {
 			func(t *Transfer) { c.Hurry(t.ID) }, func(t *Transfer) { c.Drop(c.now, t) }, func(t *Transfer) { c.Wake(c.now, t) },
 			func(t *Transfer) { c.Holders(t, []string{c.site()}) }, func(*Transfer) { c.Recheck(c.now) },
 		}[c.luck.IntN(5)])
+	case 17:
+		if c.luck.IntN(2) == 0 {
+			c.startErrand()
+		} else {
+			takeAny(c.luck, &c.started, c.EndErrand)
+		}
+		if f, ok := c.NextErrand(c.now); ok {
+			c.moving = append(c.moving, f.Segment)
+		}
 	default:
 		c.pass(time.Duration(c.luck.IntN(1500)) * time.Millisecond)
 	}
@@ -138,7 +174,15 @@ func TestAfterAnyHistoryEverySnapshotArrivesAndNothingIsLeft(t *testing.T) {
 		for range 300 {
 			c.calm()
 		}
+		for _, errand := range c.started {
+			select {
+			case <-errand.errand:
+				c.EndErrand(errand)
+			default:
+			}
+		}
 		left := []int{
+			len(c.errands), c.memory.errands.used,
 			len(c.byID), len(c.byBackup), len(c.datasets), len(c.busy), len(c.parked), len(c.uncommitted), len(c.segments), len(c.gaps), c.filling,
 			c.memory.offered.used, c.memory.newest.used, c.memory.history.used, int(c.waiting.upTo(history)), len(c.round.next),
 		}

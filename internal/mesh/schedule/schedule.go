@@ -9,10 +9,13 @@
 //   - A link with room takes the first segment that its site holds, unless another
 //     link would bring that sooner (dispatch.go).
 //
+// A manifest travels in the same way, in segments that its plan names (plan.go).
+//
 // The caller reports what it hears, and asks NextCheck and NextFetch for work.
 package schedule
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -67,12 +70,13 @@ type Scheduler struct {
 	datasets    map[Dataset]*dataset
 	// busy are the transfers that have segments, and parked those that no site in reach has.
 	busy, parked set[*Transfer]
+	errands      set[*Transfer]
 	// gaps are the stretches of history that wait for a start. filling counts those that have one.
 	gaps    [][]*Transfer
 	filling int
 	round   round
 	checks  [checkKinds]checkQueue
-	memory  struct{ offered, newest, history budget }
+	memory  struct{ offered, newest, history, errands budget }
 	// sized and sizedBytes count the transfers whose need has been found, and its sum.
 	sized, sizedBytes int64
 
@@ -101,10 +105,11 @@ func New(seed uint64) *Scheduler {
 	s := &Scheduler{
 		random: rand.New(rand.NewPCG(seed, 0)), byID: map[record.ID]*Transfer{}, byBackup: map[record.Key]*Transfer{},
 		datasets: map[Dataset]*dataset{}, busy: set[*Transfer]{}, parked: set[*Transfer]{}, round: round{served: set[Dataset]{}},
-		uncommitted: set[*Transfer]{}, segments: map[segment.ID][]*Segment{}, checks: newCheckQueues(),
+		uncommitted: set[*Transfer]{}, errands: set[*Transfer]{}, segments: map[segment.ID][]*Segment{}, checks: newCheckQueues(),
 	}
 	s.timers.less = func(a, b timer) bool { return a.at.Before(b.at) }
 	s.memory.offered, s.memory.newest, s.memory.history = newBudget(offeredNames), newBudget(newestNames), newBudget(historyNames)
+	s.memory.errands = newBudget(math.MaxInt) // They are few, and each has about a page.
 	s.announced.Limit = maxAnnounced
 	return s
 }
@@ -157,9 +162,11 @@ func (s *Scheduler) Status() (st Status) {
 		switch {
 		case t.asleep:
 			st.Queued += t.need
+		case t.described > 0:
+			st.Queued += t.described
 		case t.Resume.Skip > 0:
 			st.Unknown += max(t.need-t.found, 0)
-		case !t.sized && len(t.segments) == 0 && t.stage != parked:
+		case !t.sized && (len(t.segments) == 0 || t.planning) && t.stage != parked:
 			st.Unknown += s.sizedBytes / max(s.sized, 1)
 		}
 	}

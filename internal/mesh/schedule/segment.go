@@ -26,6 +26,8 @@ type Want struct {
 	Body []byte
 	// Ticket, unless zero, says that the offering site has pushed the body, and is how the caller finds that.
 	Ticket uint64
+	// Plan, unless nil, takes the place of Segment.
+	Plan *Plan
 }
 
 // Source is a site that has a segment, or soon will.
@@ -64,6 +66,8 @@ type Segment struct {
 	page    int
 	budget  *budget
 	sources []source
+	// sender is the site whose plan named it, if one did.
+	sender string
 	// class is the one in whose tallies it counts while it waits.
 	class class
 	// version invalidates the links' entries: one counts only while it equals this.
@@ -237,7 +241,7 @@ func (s *Scheduler) remove(seg *Segment) {
 // was spent on work at the two ends. Stored or Retry must follow.
 func (s *Scheduler) Fetched(now time.Time, seg *Segment, moved int, overhead time.Duration) {
 	if l := seg.flight.link; l != nil {
-		if t := seg.Transfer; !seg.Exact {
+		if t := seg.Transfer; !seg.Exact && seg.Plan == nil {
 			if !t.yield.known() {
 				s.yield.add(seg.Size, moved)
 			}

@@ -89,8 +89,13 @@ type Transfer struct {
 	hasTurn bool
 	// planned says that a check has asked for segments, so that offers add nothing.
 	planned bool
-	// page counts the checks that have asked for segments.
-	page int
+	// planning says that the last check asked for a plan instead. described is the bytes of files that its pages have told of.
+	planning  bool
+	described int64
+	// page counts the checks and the pages of plans that have asked for segments, and dataPages only the checks.
+	page, dataPages int
+	// errand is nil unless Errand made it.
+	errand chan struct{}
 	// passes counts the checks in a row that have started over and found chunks missing.
 	passes int
 	// check is the queue in which it waits for a check, or has one if checking. outdated
@@ -132,6 +137,9 @@ func (t *Transfer) Origin() string { return t.origin }
 // rank orders the transfers of a class. Each site blurs it differently, or all would ask
 // a slow origin for the same small snapshot at once, and have nothing to trade.
 func (t *Transfer) rank() int64 {
+	if t.errand != nil {
+		return -1
+	}
 	switch t.class {
 	case thisRound, nextRound:
 		return t.need + int64(float64(t.need)*t.jitter/5)
@@ -184,7 +192,12 @@ func (s *Scheduler) StillRunning(now time.Time, backup record.Key) {
 // Receiving reports whether chunks are arriving. If some have that no snapshot in the
 // catalog may refer to, since is the least that was given with their offers, and else limit.
 func (s *Scheduler) Receiving(now time.Time, limit uint64) (since uint64, receiving bool) {
-	since, receiving = limit, len(s.busy) > 0
+	since = limit
+	for t := range s.busy {
+		if receiving = t.errand == nil; receiving {
+			break
+		}
+	}
 	for t := range s.uncommitted {
 		if now.Sub(t.heard) < quietAfter {
 			since, receiving = min(since, t.Since), true
@@ -253,7 +266,7 @@ func (s *Scheduler) Holders(t *Transfer, sites []string) {
 func (s *Scheduler) Fetching() iter.Seq[*Transfer] {
 	return func(yield func(*Transfer) bool) {
 		for t := range s.busy {
-			if t.stage != offered && t.stage != gone && !yield(t) {
+			if t.stage != offered && t.stage != gone && t.errand == nil && !yield(t) {
 				return
 			}
 		}
@@ -290,6 +303,7 @@ func (s *Scheduler) activate(t *Transfer) {
 func (s *Scheduler) stop(t *Transfer, next stage) {
 	s.leave(t)
 	t.stage, t.sized, t.planned, t.passes, t.Resume = next, false, false, 0, Resume{}
+	t.planning, t.described = false, 0
 	s.dropWaiting(t)
 }
 

@@ -1,0 +1,137 @@
+package replicate_test
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/site/store/storetest"
+)
+
+// listBytes is about the size of the manifest of a longList.
+const listBytes = 8 << 20
+
+// longList returns a snapshot of empty files, whose plan has two pages.
+func longList(host string) *meshtest.Snapshot {
+	const folders = 2500
+	tree := manifesttest.Tree{}
+	for i, c := range storetest.Chunks(1, folders, listBytes/folders) {
+		tree[fmt.Sprint("/", i, "/file")] = manifesttest.File().With(func(e *manifest.Entry) {
+			e.Xattrs = []manifest.Xattr{{Name: "user.note", Value: string(c.Data)}}
+		})
+	}
+	snap := meshtest.Build(tree)
+	snap.Host = host
+	return snap
+}
+
+// stored returns the bytes of the snapshot's chunks that are in the site's packs.
+func stored(t *testing.T, s *meshtest.Site, snap *meshtest.Snapshot) (size int) {
+	t.Helper()
+	names := slices.Collect(maps.Keys(snap.Chunks))
+	presence, err := s.Lead().Store.Have(t.Context(), names, 0)
+	meshtest.Must(t, err)
+	for i, p := range presence {
+		if p.State != store.Absent {
+			size += len(snap.Chunks[names[i]])
+		}
+	}
+	return size
+}
+
+func TestAFileListIsKeptAsFarAsItHasCome(t *testing.T) {
+	_, sites := start(t, 2)
+	a, b := sites[0], sites[1]
+	var segments atomic.Int64
+	a.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
+		if call.Path == segmentPath && segments.Add(1) > 5 {
+			return rpc.Errorf(rpc.NotFound, "the test has broken the link")
+		}
+		return handle()
+	})
+	snap := a.Save(longList("h"))
+	b.Eventually("part of the list to be stored", func() bool { return stored(t, b, snap) > listBytes/4 })
+	kept := stored(t, b, snap)
+	if kept >= listBytes {
+		t.Fatal("the list came in one piece")
+	}
+	var rest atomic.Int64
+	a.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
+		err := handle()
+		if err == nil && call.Path == segmentPath {
+			rest.Add(int64(len(call.Reply().(interface{ Bytes() []byte }).Bytes())))
+		}
+		return err
+	})
+	arrives(b, snap)
+	if n := int(rest.Load()); n > listBytes-kept*3/4 {
+		t.Errorf("%d bytes of %d had been kept, and yet %d more were sent", kept, listBytes, n)
+	}
+}
+
+func TestAFileListKeepsToTheCapEvenIfCollectionAsksForIt(t *testing.T) {
+	_, sites := start(t, 2)
+	a, b := sites[0], sites[1]
+	meshtest.Ask(b, api.SetLimit, api.Limit{Site: "a", Peer: "b", BitsPerSecond: 256_000})
+	b.Eventually("the cap", func() bool { r := report(t, b); return len(r.Links) > 0 && r.Links[0].Limit > 0 })
+	snap := a.Save(longList("h"))
+	hears(b, snap, 1)
+	fetched := make(chan error, 1)
+	go func() { fetched <- b.Lead().Replicator.FetchManifest(t.Context(), snap.ID) }()
+	b.Eventually("a first segment", func() bool { return received(t, b) > 256<<10 })
+	if moved := received(t, b); moved > listBytes/2 {
+		t.Errorf("%d bytes crossed the link ahead of its cap", moved)
+	}
+	meshtest.Ask(b, api.SetLimit, api.Limit{Site: "a", Peer: "b"})
+	arrives(b, snap)
+	<-fetched
+}
+
+func TestAFileListThatHostsShareCrossesOnce(t *testing.T) {
+	m, sites := start(t, 2)
+	a, b := sites[0], sites[1]
+	m.Cut(a.Site, b.Site)
+	image := a.Upload(longList(""))
+	var clones []*meshtest.Snapshot
+	for i := range 6 {
+		clones = append(clones, a.Admit(&meshtest.Snapshot{Host: fmt.Sprint("clone", i), Root: image.Root, Chunks: image.Chunks}, record.ID{}))
+	}
+	m.Heal()
+	arrives(b, clones...)
+	if moved := received(t, b); moved > 2*listBytes {
+		t.Errorf("%d bytes crossed the link for a list of %d", moved, listBytes)
+	}
+}
+
+func TestAFullSiteStoresAFileListOnlyForCollection(t *testing.T) {
+	t.Parallel()
+	_, sites := meshtest.Start(t, meshtest.Options{Sites: 2, Capacity: 64 << 20})
+	a, b := sites[0], sites[1]
+	for seed := uint64(10); b.Lead().Store.Space(t.Context()).TakesCopies(chunkSize) == nil; seed++ {
+		meshtest.Must(t, b.Lead().Store.Write(t.Context(), block.Build(storetest.Chunks(seed, 32, chunkSize))))
+	}
+	var refused atomic.Bool
+	b.Intercept(func(_ context.Context, _ rpc.Request, handle func() error) error {
+		err := handle()
+		refused.CompareAndSwap(false, rpc.CodeOf(err) == rpc.Full)
+		return err
+	})
+	snap := a.Save(longList("h"))
+	b.Eventually("the list to be refused or stored", func() bool { return refused.Load() || stored(t, b, snap) >= listBytes })
+	if n := stored(t, b, snap); n > 0 {
+		t.Fatalf("the list took %d bytes of the room that is kept for the site's hosts", n)
+	}
+	b.Eventually("the manifest", func() bool { return b.Lead().Replicator.FetchManifest(t.Context(), snap.ID) == nil })
+	b.Restore(snap)
+}

@@ -1,0 +1,36 @@
+package schedule
+
+import (
+	"time"
+
+	"github.com/meshvault/meshvault/internal/format/record"
+)
+
+// Errand fetches a manifest that collection needs, whether or not its snapshot is wanted. It goes first
+// in history's share of the links. done is closed when each segment has arrived or been given up. EndErrand must follow.
+func (s *Scheduler) Errand(id record.ID, holders []string, p Plan) (t *Transfer, done <-chan struct{}) {
+	s.sequence++
+	t = &Transfer{Snapshot: Snapshot{ID: id}, stage: active, class: history, sequence: s.sequence, holders: holders, errand: make(chan struct{})}
+	s.errands[t] = struct{}{}
+	s.askPlan(t, p)
+	return t, t.errand
+}
+
+// EndErrand gives up what is left of one, but for the segments that are under way.
+func (s *Scheduler) EndErrand(t *Transfer) {
+	delete(s.errands, t)
+	s.stop(t, gone)
+}
+
+// IsErrand reports whether Errand made the transfer.
+func (t *Transfer) IsErrand() bool { return t.errand != nil }
+
+// NextErrand is NextFetch for a site that has no room for copies. It starts only errands, which then go before all else.
+func (s *Scheduler) NextErrand(now time.Time) (Fetch, bool) {
+	for t := range s.errands {
+		if t.class != urgent {
+			s.reclass(t, urgent, 0)
+		}
+	}
+	return s.next(now, (*Transfer).IsErrand)
+}
