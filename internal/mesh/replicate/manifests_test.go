@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -87,15 +88,16 @@ func TestAFileListKeepsToTheCapEvenIfCollectionAsksForIt(t *testing.T) {
 	b.Eventually("the cap", func() bool { r := report(t, b); return len(r.Links) > 0 && r.Links[0].Limit > 0 })
 	snap := a.Save(longList("h"))
 	hears(b, snap, 1)
-	fetched := make(chan error, 1)
-	go func() { fetched <- b.Lead().Replicator.FetchManifest(t.Context(), snap.ID) }()
+	var collection sync.WaitGroup
+	leader := b.Lead()
+	collection.Go(func() { _ = leader.Replicator.FetchManifest(t.Context(), snap.ID) }) // It fails if the lead moves.
 	b.Eventually("a first segment", func() bool { return received(t, b) > 256<<10 })
 	if moved := received(t, b); moved > listBytes/2 {
 		t.Errorf("%d bytes crossed the link ahead of its cap", moved)
 	}
 	meshtest.Ask(b, api.SetLimit, api.Limit{Site: "a", Peer: "b"})
 	arrives(b, snap)
-	<-fetched
+	collection.Wait()
 }
 
 func TestAFileListThatHostsShareCrossesOnce(t *testing.T) {
