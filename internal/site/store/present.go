@@ -4,11 +4,30 @@ import (
 	"context"
 	"slices"
 
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/roster"
 )
 
-// AllPresent asks the nodes, and reports whether each is up, has all its disks and has checked them.
+// AllPresent asks the nodes, and reports whether each is up, has all its disks and has checked
+// them, and whether all that they have found of lost packs is in use again.
 func (s *Store) AllPresent(ctx context.Context) bool {
 	v := s.Roster.Refresh(ctx)
-	return len(disksAway(v)) == 0 && !slices.ContainsFunc(v.Nodes, func(n *roster.Node) bool { return !n.Up || !n.Report.Counted })
+	if len(disksAway(v)) > 0 || slices.ContainsFunc(v.Nodes, func(n *roster.Node) bool { return !n.Up || !n.Report.Counted || n.Report.Readmitting }) {
+		return false
+	}
+	_, err := s.Group.Barrier(ctx) // It brings what they have just told the table.
+	returning := false
+	s.Group.Look(func(r kv.Reader) { returning = RemainsReturn(r, v) })
+	return err == nil && !returning
+}
+
+// RemainsReturn reports whether a pack that was given up has enough shards again, so that repair is about to store its chunks.
+func RemainsReturn(r kv.Reader, v *roster.View) bool {
+	for p := range packtable.Remains(r) {
+		if v.Spares(p) >= 0 {
+			return true
+		}
+	}
+	return false
 }

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"slices"
+
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
 )
@@ -9,4 +11,18 @@ import (
 func (c *Catalog) KeepsRemains(r kv.Reader, id record.ID) bool {
 	_, said := r.Get(damageKey(id, c.viewer(r).Site))
 	return said
+}
+
+// AwaitsRest reports whether this site has withdrawn a snapshot, and has not said that the rest won't return.
+func (c *Catalog) AwaitsRest(r kv.Reader, id record.ID) bool {
+	forGood, said := r.Get(damageKey(id, c.Site))
+	return said && len(forGood) == 0
+}
+
+// StopAwaiting says what GiveUp does of those of the snapshots for which AwaitsRest holds.
+func (c *Catalog) StopAwaiting(tx kv.Tx, ids ...record.ID) {
+	u := c.begin(tx)
+	ids = slices.DeleteFunc(changing(tx, ids, true), func(id record.ID) bool { return !c.AwaitsRest(tx, id) })
+	appendBatches(u, ids, func(batch []record.ID) record.Body { return record.Body{Unlisted: batch, Damaged: true, ForGood: true} })
+	u.finish()
 }

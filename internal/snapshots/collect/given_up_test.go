@@ -1,6 +1,7 @@
 package collect
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/api"
@@ -37,4 +38,42 @@ func TestNoRebuildWaitsForWhatItsHolderHasLostWithAllDisksPresent(t *testing.T) 
 	if e, _ := a.Lookup(snap.ID); !e.Lost() {
 		t.Errorf("the snapshot is %+v", e)
 	}
+}
+
+func TestARebuildStopsWaitingOnceTheHoldersNodeIsBackWithoutTheSnapshot(t *testing.T) {
+	t.Parallel()
+	_, sites := start(t, options{sites: 2})
+	a, b := sites[0], sites[1]
+	a.Intercept(meshtest.Refuse(settlePath))
+	snap := b.backup(fresh(2))
+	a.awaitPending(snap)
+	b.awaitHealth()
+	chunks, manifest := b.leader().Store, b.packOf(snap.Root).Number
+	at, err := chunks.Condemn(t.Context(), []packtable.Number{manifest})
+	meshtest.Must(t, err)
+	away := slices.Index(b.Nodes, b.Follower().Node)
+	b.Kill(away)
+	b.Eventually("the node to count as down", func() bool { return !b.leader().Store.AllPresent(t.Context()) })
+	_, err = chunks.Drop(t.Context(), []store.Emptied{{Pack: manifest}}, at)
+	meshtest.Must(t, err)
+	b.leader().Store.Purge(t.Context())
+	meshtest.Must(t, b.leader().Store.ReportMiss(t.Context(), snap.Root))
+	for i := range a.Nodes {
+		a.Wipe(i)
+	}
+	a.Restart(0, 1, 2)
+	stage := func() (stage catalog.Stage) {
+		a.View(func(r kv.Reader) { stage = a.Catalog.Rebuild(r).Stage })
+		return stage
+	}
+	a.Eventually("the rebuild to hear of the damage", func() bool {
+		e, _ := a.Lookup(snap.ID)
+		return len(e.Damaged) == 1 && stage() != catalog.Replaying && stage() != catalog.Syncing
+	})
+	if stage() != catalog.Fetching {
+		t.Fatal("the rebuild did not wait for the node that is away")
+	}
+	b.Wipe(away)
+	b.Restart(away)
+	a.Eventually("the rebuild to end", func() bool { return stage() == catalog.Whole })
 }

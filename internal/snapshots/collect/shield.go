@@ -5,6 +5,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/verify"
 )
@@ -18,11 +19,8 @@ func (m *marker) shield(r kv.Reader, e catalog.Entry) bool {
 	if !e.Lost() || !verify.WasDamaged(r, e.ID) || mayBeSeeded(r, e) || !packtable.Traceable(r, host) {
 		return false
 	}
-	v := m.Store.Roster.View()
-	for p := range packtable.Remains(r) {
-		if v.Spares(p) >= 0 { // Repair is storing it again, or relies on copies in any pack.
-			return false
-		}
+	if store.RemainsReturn(r, m.Store.Roster.View()) { // Repair is storing them again, or relies on copies in any pack.
+		return false
 	}
 	m.shielded[e.ID] = host
 	return true

@@ -24,12 +24,15 @@ const (
 
 // watchDamage audits the snapshots whenever a pack has been declared damaged, or a read has missed a chunk.
 func (v *Verifier) watchDamage(ctx context.Context) {
-	for tidied := time.Now(); v.Group.Rest(ctx, lookEvery); {
+	for tidied, hoped := time.Now(), time.Now(); v.Group.Rest(ctx, lookEvery); {
 		var err error
-		if v.Store.Summary().Unaudited > 0 {
+		switch {
+		case v.Store.Summary().Unaudited > 0:
 			err = v.audit(ctx)
-		} else if time.Since(tidied) > tidyEvery {
+		case time.Since(tidied) > tidyEvery:
 			tidied, err = time.Now(), v.tidy(ctx)
+		case time.Since(hoped) > retryAfter:
+			err, hoped = v.giveUpHope(ctx), time.Now()
 		}
 		if err != nil && ctx.Err() == nil {
 			v.Log.Warn("the audit of damage will try again", "error", err)

@@ -1,0 +1,57 @@
+package verify
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
+)
+
+// Other sites' rebuilds wait for a snapshot that was hidden while a node or disk was away.
+// Once those are back, or have been removed, the site knows whether there is anything to wait for.
+
+func stopAwaiting(cat *catalog.Catalog) consensus.Command[[]record.ID, rpc.Empty] {
+	return consensus.Change("verify.stop-awaiting", func(tx kv.Tx, ids *[]record.ID) error {
+		cat.StopAwaiting(tx, *ids...)
+		return nil
+	})
+}
+
+// giveUpHope tells the other sites of the snapshots that no site lists, and that are still broken with nothing away.
+func (v *Verifier) giveUpHope(ctx context.Context) error {
+	var roots []treewalk.Root
+	v.Group.Look(func(r kv.Reader) {
+		for _, l := range losses(r) {
+			if e, known := v.Catalog.Lookup(r, l.ID); known && e.Lost() && v.Catalog.AwaitsRest(r, l.ID) {
+				roots = append(roots, treewalk.Root{ID: e.ID, Tree: e.Snapshot.Root})
+			}
+		}
+	})
+	if len(roots) == 0 || !v.Store.AllPresent(ctx) {
+		return nil
+	}
+	order := walkOrder{Session: rand.Uint64(), Depth: readWeak, Pass: 1}
+	defer v.forgetAll(ctx, order.Session)
+	result, err := v.walkAll(ctx, roots, order)
+	if err != nil || !v.Store.AllPresent(ctx) {
+		return err
+	}
+	var ids []record.ID
+	for _, root := range roots {
+		if _, broken := result.Broken[root.Tree]; broken {
+			ids = append(ids, root.ID)
+		}
+	}
+	for batch := range slices.Chunk(ids, lossBatch) {
+		if _, err := stopAwaiting(v.Catalog).Propose(ctx, v.Group, &batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
