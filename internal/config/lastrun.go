@@ -14,6 +14,8 @@ type LastRun struct {
 	// Data is the data folder, and Mount where its file system was mounted.
 	Data  string `json:"data"`
 	Mount string `json:"mount"`
+	// DiskMounts has the same for each --disk.
+	DiskMounts map[string]string `json:"disk_mounts,omitempty"`
 	// Alone says that the mesh had no other site to rebuild this one from.
 	Alone bool `json:"alone"`
 	// Stored says that the site had stored something.

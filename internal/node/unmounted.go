@@ -63,7 +63,7 @@ func (n *node) noteRuns(ctx context.Context, cat *catalog.Catalog) {
 	if n.group.WaitReady(ctx) != nil {
 		return
 	}
-	run := config.LastRun{Data: n.dir, Mount: vfsutil.MountPoint(vfs.Default, n.dir)}
+	run := config.LastRun{Data: n.dir, Mount: vfsutil.MountPoint(vfs.Default, n.dir), DiskMounts: diskMounts(n.cfg)}
 	hadPeers := n.cfg.LastRun().HadPeers() // An empty site may have yet to hear from them.
 	var changed <-chan struct{}
 	for first := true; first || n.awaitNews(ctx, run, changed); first = false {
@@ -89,6 +89,20 @@ func (n *node) noteRuns(ctx context.Context, cat *catalog.Catalog) {
 			return
 		}
 	}
+}
+
+// diskMounts returns where each disk is mounted, or where it last was if it is away.
+func diskMounts(cfg *config.Node) (mounts map[string]string) {
+	last := cfg.LastRun().DiskMounts
+	for _, path := range cfg.Disks {
+		if mounts == nil {
+			mounts = map[string]string{}
+		}
+		if mounts[path] = last[path]; shard.IsLabelled(vfs.Default, path, ownerOf(cfg).label()) {
+			mounts[path] = vfsutil.MountPoint(vfs.Default, path)
+		}
+	}
+	return mounts
 }
 
 func (n *node) members() (members []config.Member) {

@@ -175,10 +175,21 @@ func (d *disk) examine(mount string) (c condition) {
 		return condition{state: Empty, problem: "it has shards of the first release, and is about to be used", unlabelled: true}
 	case d.s.registry[d.path].Legacy && !slices.Contains(d.s.given, d.path):
 		return condition{state: Missing, problem: "the first release's shards should be here; mount their disk, or run disk remove if it is gone for good"}
-	case mount != "" && len(vfsutil.MountPoint(files, d.path)) < len(mount):
+	case isUnmounted(files, d.path, mount):
 		return condition{state: Missing, problem: "nothing is mounted at " + mount + "; mount the disk or a new one, or run disk add if the folder is where it should be"}
 	}
 	return condition{state: Empty, problem: "the folder is empty; it is used as a new disk as soon as no data depends on the old one"}
+}
+
+// isUnmounted reports whether nothing is mounted at mount, which held path.
+func isUnmounted(files vfs.FS, path, mount string) bool {
+	return mount != "" && len(vfsutil.MountPoint(files, path)) < len(mount)
+}
+
+// IsLabelled reports whether the folder at path is a disk of that owner.
+func IsLabelled(files vfs.FS, path, owner string) bool {
+	_, err := files.Stat(files.PathJoin(path, labelPrefix+owner))
+	return err == nil
 }
 
 // FindVolumes returns a folder on one of the disks that holds volumes or files of the first release, or "".

@@ -66,6 +66,12 @@ func (s *Store) openDisks() error {
 		// None can be taken for new, and only a mount point for one that is mounted.
 		s.registry[s.cfg.Disks[i]] = registered{Data: s.cfg.Dir, Mount: s.cfg.Disks[i]}
 	}
+	for _, path := range s.cfg.Disks {
+		// The list has gone with the data folder. A disk that is not mounted is no new one.
+		if _, known := s.registry[path]; !known && isUnmounted(s.fs, path, s.cfg.Mounts[path]) {
+			s.registry[path] = registered{Data: s.cfg.Dir, Mount: s.cfg.Mounts[path], Unclaimed: !s.cfg.Used}
+		}
+	}
 	for path, was := range maps.Clone(s.registry) {
 		if was.Data != s.cfg.Dir && path == s.fs.PathJoin(was.Data, defaultDir) { // It has moved with the data folder.
 			delete(s.registry, path)

@@ -227,3 +227,20 @@ func TestADiskThatWasAddedStaysAnAdditionOnceItIsGiven(t *testing.T) {
 	n.restartOn(n.config.FS)
 	expect(t, "the first disk", n.stateOf("/data/shards"), Working)
 }
+
+func TestWithTheDataFolderLostADiskThatIsNotMountedIsNotMade(t *testing.T) {
+	n, fs := filled(t)
+	check(t, errors.Join(n.Close(), fs.RemoveAll("/data"), fs.MkdirAll("/data", 0o700), fs.Rename("/disks/a", "/away")))
+	n.config.Disks = append(n.config.Disks, "/disks/new")
+	n.config.Mounts = map[string]string{"/disks/a": "/disks/a", "/disks/new": "/"}
+	n.open()
+	check(t, n.Adopt())
+	expect(t, "the disk that is not mounted", n.stateOf("/disks/a"), Missing)
+	expect(t, "a new one where the last was mounted", n.stateOf("/disks/new"), Working)
+	if _, err := fs.Stat("/disks/a"); err == nil {
+		t.Fatal("the folder was made")
+	}
+	check(t, fs.Rename("/away", "/disks/a"))
+	n.touched()
+	n.expectAll()
+}

@@ -30,6 +30,8 @@ type Config struct {
 	// Dir is the node's data folder. Without Disks, the shards are under it too.
 	Dir   string
 	Disks []string
+	// Mounts says where disks were last mounted, by a note that outlasts Dir.
+	Mounts map[string]string
 	// Owner names the node and its mesh, in a form that suits a folder's name.
 	Owner string
 	// Used says that the node has run on Dir before.

@@ -41,6 +41,8 @@ type Config struct {
 	Dir string
 	// Disks are the folders for shards, if those are not to be under Dir.
 	Disks []string
+	// Mounts says where those were last mounted, by a note that outlasts Dir.
+	Mounts map[string]string
 	// Owner names the node and its mesh on those disks.
 	Owner string
 	// IndexFS and MapFS, if set, are the views of FS that the index and the map of the shards use.
@@ -104,7 +106,8 @@ func Open(cfg Config) (*Store, error) {
 	cfg.CacheSize = cmp.Or(cfg.CacheSize, 256<<20)
 	_, unused := cfg.FS.Stat(cfg.FS.PathJoin(cfg.Dir, "index"))
 	shards, err := shard.Open(shard.Config{
-		FS: cfg.FS, MapFS: cfg.MapFS, Dir: cfg.Dir, Disks: cfg.Disks, Owner: cfg.Owner, Used: unused == nil, Capacity: cfg.Capacity, Log: cfg.Log,
+		FS: cfg.FS, MapFS: cfg.MapFS, Dir: cfg.Dir, Disks: cfg.Disks, Mounts: cfg.Mounts,
+		Owner: cfg.Owner, Used: unused == nil, Capacity: cfg.Capacity, Log: cfg.Log,
 	})
 	if err != nil {
 		return nil, err
