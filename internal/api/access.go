@@ -13,6 +13,8 @@ var (
 	// Issue is for administrators, and for tokens, which may ask only for a host
 	// that the site has never heard of.
 	Issue = rpc.Method[IssueRequest, IssueResponse]{Path: "/v1/access/issue", Allow: rpc.Admins | rpc.Tokens, MaxBytes: smallMessage}
+	// EnterNode registers a node that the recovery kit has made, so that it can be revoked before it has run.
+	EnterNode = rpc.Method[EnterNodeRequest, rpc.Empty]{Path: "/v1/access/node", Allow: rpc.Admins, MaxBytes: smallMessage}
 	// Extend renews the calling host's own credential, for the same key.
 	Extend      = rpc.Method[ExtendRequest, IssueResponse]{Path: "/v1/access/extend", Allow: rpc.Hosts, MaxBytes: smallMessage}
 	Revoke      = rpc.Method[RevokeRequest, RevokeResponse]{Path: "/v1/access/revoke", Allow: rpc.Admins, MaxBytes: smallMessage}
@@ -38,6 +40,12 @@ type IssueRequest struct {
 	PublicKey []byte `cbor:"PublicKey" json:"-"`
 	// Now is the caller's time. A node whose clock is far behind it issues nothing.
 	Now time.Time `cbor:"Now" json:"-"`
+}
+
+// EnterNodeRequest shows a node's certificates.
+type EnterNodeRequest struct {
+	Name  string
+	Chain trust.Chain `cbor:"Chain" json:"-"`
 }
 
 // ExtendRequest repeats the key of the connection, which the site checks.
@@ -74,7 +82,7 @@ type Credential struct {
 	Token trust.Fingerprint `json:"token,omitempty"`
 	// IssuedBy is who asked for it, unless the recovery kit made it. It is looked up when the record is read.
 	IssuedBy *Issuer `json:"issued_by,omitempty"`
-	// First means that the issuing site knew of no other credential by this name.
+	// First means that the issuing site knew of no other credential by this name. It counts only for a host that has made no claim on its name.
 	First bool `json:"-" cbor:"First"`
 	// State is worked out when the record is read.
 	State CredentialState `json:"state"`
@@ -97,7 +105,7 @@ const (
 	CredentialExpired CredentialState = "expired"
 	CredentialRevoked CredentialState = "revoked"
 	// CredentialContested is that of a host that a token enrolled while, at a
-	// site that was cut off, another key was given the same name.
+	// site that was cut off, another key or an administrator's backup was given the same name.
 	CredentialContested CredentialState = "contested"
 )
 

@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"strings"
 
@@ -107,6 +108,12 @@ Without addresses, this adds a site that the kit already has, such as a retired 
 			nodes := map[string]string{}
 			for _, node := range (config.MeshSite{Name: added.Name, Nodes: added.Nodes}).Members() {
 				nodes[node.Name] = k.NodeConfig(node.Name)
+				if len(site.Nodes) == 0 {
+					continue // Its folders are not new.
+				}
+				if err := registerNode(cmd.Context(), a, nodes[node.Name]); err != nil && !errors.Is(err, fs.ErrNotExist) {
+					return err
+				}
 			}
 			return a.result(map[string]any{"site": site.Name, "nodes": nodes},
 				"Added site %s. Start its nodes with the folders %s.", site.Name, filepath.Join(dir, "nodes", site.Name+"-*"))

@@ -180,6 +180,9 @@ func (f *front) tryCommit(ctx context.Context, req *api.CommitRequest) (*api.Com
 	if err := f.readBack(ctx, snapshot, req.LastPack); err != nil { // The next try allows for the damage that it met.
 		return nil, err
 	}
+	if err := f.ClaimName(ctx, req.Host); err != nil {
+		return nil, err
+	}
 	id, err := f.Gate.Commit(ctx, snapshot, proof, added)
 	if err != nil {
 		return nil, err

@@ -30,6 +30,8 @@ type Config struct {
 	Meter       Meter
 	Mux         *rpc.Mux
 	Credentials *trust.Credentials
+	// ClaimName is access.Service.ClaimName.
+	ClaimName func(ctx context.Context, host string) error
 	// Outage is repair.Repair.Outage.
 	Outage func() (why string, total bool)
 	// Scratch is a folder on the node's disk, for files that have no name.

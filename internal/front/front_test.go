@@ -30,7 +30,8 @@ func start(t *testing.T) (*meshtest.Site, host) { return startOneOf(t, 1) }
 func startOneOf(t *testing.T, sitesInAll int) (*meshtest.Site, host) {
 	m, sites := meshtest.Start(t, meshtest.Options{Sites: sitesInAll, Setup: func(s *meshtest.Site, n *meshtest.Node) {
 		front.Serve(front.Config{
-			Meter: unmetered{}, Outage: func() (string, bool) { return "", false },
+			ClaimName: func(context.Context, string) error { return nil },
+			Meter:     unmetered{}, Outage: func() (string, bool) { return "", false },
 			Group: n.Group, Store: n.Store, Catalog: s.Catalog, Gate: n.Gate, Replicator: n.Replicator, Mux: n.Mux, Credentials: n.Creds,
 		})
 	}})

@@ -101,7 +101,7 @@ func (n *node) wire() error {
 	n.run(testrestore.New(testrestore.Config{Catalog: cat, Group: group, Gossip: links, Chunks: chunks, Idle: chunks.Idle, Mux: mux, Log: log}).Run)
 	front.Serve(front.Config{
 		Group: group, Store: chunks, Catalog: cat, Gate: parts.Gate, Replicator: replicator, Meter: meter,
-		Mux: mux, Credentials: creds, Scratch: n.dir, Outage: upkeep.Outage,
+		Mux: mux, Credentials: creds, Scratch: n.dir, Outage: upkeep.Outage, ClaimName: guard.ClaimName,
 	})
 	members := &membership.Service{Group: group, Repair: upkeep, Catalog: cat}
 	members.Serve(mux)

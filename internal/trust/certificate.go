@@ -19,6 +19,7 @@ import (
 //	OU  the role, or "root" or "site" for an authority
 //	CN  the name
 //	L   a token's scope
+//	serialNumber  the key of the token that enrolled a host
 const (
 	certificateFormat = "meshvault 1"
 	rootUnit          = "root"
@@ -90,6 +91,7 @@ func leafTemplate(id Identity) *x509.Certificate {
 		ExtKeyUsage:           []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 		BasicConstraintsValid: true,
 	}
+	c.Subject.SerialNumber = string(id.Token)
 	if id.Scope != "" {
 		c.Subject.Locality = []string{id.Scope}
 	}
@@ -109,6 +111,9 @@ func unitOf(c *x509.Certificate) string {
 // verify checks a chain (a leaf, then its site's authority if it has one)
 // against the root. Dates are left to Identity.Expired.
 func verify(root *x509.Certificate, chain []*x509.Certificate) (Identity, error) {
+	if last := len(chain) - 1; last > 0 && chain[last].Equal(root) { // OpenSSL adds it to a chain that it can complete.
+		chain = chain[:last]
+	}
 	if len(chain) == 0 || len(chain) > 2 {
 		return Identity{}, ErrForeign
 	}
@@ -124,7 +129,7 @@ func verify(root *x509.Certificate, chain []*x509.Certificate) (Identity, error)
 	}
 	id := Identity{
 		Role: Role(unitOf(leaf)), Site: site, Name: leaf.Subject.CommonName,
-		Key: fingerprint(leaf), Issuer: fingerprint(issuer),
+		Key: fingerprint(leaf), Issuer: fingerprint(issuer), Token: Fingerprint(leaf.Subject.SerialNumber),
 		Issued: leaf.NotBefore, Expires: leaf.NotAfter,
 	}
 	if len(leaf.Subject.Locality) == 1 {

@@ -47,6 +47,14 @@ func (c *Credentials) Key() Key {
 
 // Adopt joins a key and the chain that a site of this mesh issued for it.
 func (c *Credentials) Adopt(key Key, chain Chain) (*Credentials, error) {
+	certs, err := chain.parse()
+	if err != nil {
+		return nil, err
+	}
+	return newCredentials(c.root, certs, key)
+}
+
+func (chain Chain) parse() ([]*x509.Certificate, error) {
 	certs := make([]*x509.Certificate, len(chain))
 	for i, der := range chain {
 		var err error
@@ -54,7 +62,30 @@ func (c *Credentials) Adopt(key Key, chain Chain) (*Credentials, error) {
 			return nil, err
 		}
 	}
-	return newCredentials(c.root, certs, key)
+	return certs, nil
+}
+
+// Chain returns the certificates, which are no secret.
+func (c *Credentials) Chain() Chain {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.rawChain()
+}
+
+func (c *Credentials) rawChain() (chain Chain) {
+	for _, link := range c.chain {
+		chain = append(chain, link.Raw)
+	}
+	return chain
+}
+
+// VerifyChain is Verify for certificates that came in a message.
+func (c *Credentials) VerifyChain(chain Chain) (Identity, error) {
+	certs, err := chain.parse()
+	if err != nil {
+		return Identity{}, err
+	}
+	return c.Verify(certs)
 }
 
 // Verify returns the identity behind a peer's certificates, without judging
@@ -69,11 +100,7 @@ func (c *Credentials) certificate() (*tls.Certificate, error) {
 	if err := c.renewNode(); err != nil {
 		return nil, err
 	}
-	cert := &tls.Certificate{PrivateKey: c.key.private, Leaf: c.chain[0]}
-	for _, link := range c.chain {
-		cert.Certificate = append(cert.Certificate, link.Raw)
-	}
-	return cert, nil
+	return &tls.Certificate{Certificate: c.rawChain(), PrivateKey: c.key.private, Leaf: c.chain[0]}, nil
 }
 
 // ServerTLS configures a node's port. It asks for a certificate and proves

@@ -58,6 +58,8 @@ type Identity struct {
 	Issuer Fingerprint
 	// Scope is the pattern of host names that a Token may enrol.
 	Scope string
+	// Token is the key of the token that enrolled a Host, if one did and the certificate says so.
+	Token Fingerprint `json:",omitempty"`
 	// Issued and Expires are by the issuer's clock.
 	Issued, Expires time.Time
 	// Visiting marks a site's administrator whom At has made a restore operator.

@@ -57,6 +57,24 @@ func TestOnlyAuthoritiesSign(t *testing.T) {
 	}
 }
 
+func TestTheRootAtTheEndOfAChainIsIgnored(t *testing.T) {
+	kit, other := must(NewKit()), must(NewKit())
+	node := must(kit.Node("a", "a-1"))
+	for _, holder := range []*Credentials{must(kit.Admin("bo")), issue(node, Identity{Role: Admin, Name: "ada"})} {
+		if id, err := node.VerifyChain(append(holder.Chain(), node.root.Raw)); err != nil || id != holder.Identity() {
+			t.Errorf("%s is taken for %+v, %v", holder.Identity(), id, err)
+		}
+		if _, err := node.VerifyChain(append(holder.Chain(), other.root.cert.Raw)); !errors.Is(err, ErrForeign) {
+			t.Errorf("%s with the root of another mesh gave %v", holder.Identity(), err)
+		}
+	}
+	for _, chain := range []Chain{{node.root.Raw}, {node.root.Raw, node.root.Raw}, {node.Chain()[1], node.root.Raw}, {node.Chain()[0], node.root.Raw}} {
+		if id, err := node.VerifyChain(chain); err == nil {
+			t.Errorf("a chain that has no holder, or lacks its authority, is taken for %+v", id)
+		}
+	}
+}
+
 func TestNodeRenewsItsCertificate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := must(must(NewKit()).Node("a", "a-1", "backup.example"))

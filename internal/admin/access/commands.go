@@ -2,6 +2,7 @@ package access
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/meshvault/meshvault/internal/admin/audit"
 	"github.com/meshvault/meshvault/internal/api"
@@ -13,12 +14,12 @@ import (
 
 // Commands returns the changes that the register makes to a site's state.
 func (reg Register) Commands() []consensus.AnyCommand {
-	return []consensus.AnyCommand{reg.enter(), reg.revoke()}
+	return []consensus.AnyCommand{reg.enter(), reg.issue(), reg.renew(), reg.use(), reg.revoke()}
 }
 
 type entering struct {
 	Credential api.Credential
-	// Event is nil when a node enters its own authority.
+	// Event is nil for what the recovery kit has made.
 	Event *audit.Event
 	// By is nil unless a caller asked for a new credential.
 	By *api.Issuer
@@ -26,42 +27,105 @@ type entering struct {
 	Sole bool
 }
 
-// enter records a credential, or a later expiry of one.
+// admit refuses a credential that may not be entered, and records its issuer. It returns its entry, if it has one.
+func (reg Register) admit(tx kv.Tx, req *entering) (known api.Credential, registered bool, err error) {
+	c := req.Credential
+	if reg.revoked(tx, c) {
+		return known, false, errRevoked(c)
+	}
+	// The node that let the token in may not have heard of its revocation yet.
+	if c.Token != "" && reg.revoked(tx, api.Credential{Role: trust.Token, Key: c.Token}) {
+		return known, false, rpc.Errorf(rpc.Denied, "the token is revoked")
+	}
+	known, registered = reg.lookup(tx, c)
+	if _, issued := reg.issuerOf(tx, c.Key); req.Sole && issued && !registered {
+		return known, false, rpc.Errorf(rpc.Conflict, "the key %s belongs to another credential; delete the .key file beside the new profile, and try again", c.Key)
+	}
+	if req.By != nil {
+		err = reg.recordIssuer(tx, c.Key, *req.By)
+	}
+	return known, registered, err
+}
+
+func errRevoked(c api.Credential) error {
+	return rpc.Errorf(rpc.Denied, "the key of %s %s, or the node that was asked, is revoked", c.Role, c.Name)
+}
+
+// enter records a credential that the recovery kit has made. In the logs of earlier releases it also issues and renews.
 func (reg Register) enter() consensus.Command[entering, rpc.Empty] {
 	return consensus.Change("access.enter", func(tx kv.Tx, req *entering) error {
 		c := req.Credential
-		if reg.revoked(tx, c) {
-			return rpc.Errorf(rpc.Denied, "the key of %s %s, or the node that was asked, is revoked", c.Role, c.Name)
-		}
-		// The node that let the token in may not have heard of its revocation yet.
-		if c.Token != "" && reg.revoked(tx, api.Credential{Role: trust.Token, Key: c.Token}) {
-			return rpc.Errorf(rpc.Denied, "the token is revoked")
-		}
-		known, registered := reg.lookup(tx, c)
-		if _, issued := reg.issuerOf(tx, c.Key); req.Sole && issued && !registered {
-			return rpc.Errorf(rpc.Conflict, "the key %s belongs to another credential; delete the .key file beside the new profile, and try again", c.Key)
-		}
-		if req.By != nil {
-			if err := reg.recordIssuer(tx, c.Key, *req.By); err != nil {
-				return err
-			}
-		}
-		if registered {
-			if !c.Expires.After(known.Expires) {
-				return nil
-			}
+		known, registered, err := reg.admit(tx, req)
+		switch {
+		case err != nil, registered && !c.Expires.After(known.Expires):
+			return err
+		case registered:
 			known.Issuer, known.Expires = c.Issuer, c.Expires
 			c = known
-		} else if err := reg.claimName(tx, &c); err != nil {
+		default:
+			c.First = isEmpty(reg.Credentials(tx, c.Role, c.Name, ""))
+			if c.Token != "" {
+				err = reg.checkUnused(tx, c.Name)
+			}
+		}
+		if err == nil && req.Event != nil {
+			err = req.Event.Write(tx, reg.Catalog)
+		}
+		if err != nil {
 			return err
 		}
-		if req.Event != nil {
-			if err := req.Event.Write(tx, reg.Catalog); err != nil {
+		return reg.store(tx, keyOf(c), c)
+	})
+}
+
+// issue records a credential that a node has signed for an administrator or a token.
+func (reg Register) issue() consensus.Command[entering, rpc.Empty] {
+	return consensus.Change("access.issue", func(tx kv.Tx, req *entering) error {
+		c := req.Credential
+		known, registered, err := reg.admit(tx, req)
+		switch {
+		case err != nil:
+		case registered && c.Token != "" && known.Token == "":
+			err = errNameUsed(c.Name)
+		case !registered && c.Role == trust.Host:
+			err = reg.claim(tx, c)
+		}
+		if err == nil && !registered {
+			err = reg.store(tx, keyOf(c), c)
+		}
+		if err != nil {
+			return err
+		}
+		return reg.handOut(tx, c, req.Event)
+	})
+}
+
+// renewing replaces the certificate that a host has shown with a new one.
+type renewing struct {
+	Shown, New api.Credential
+	Event      audit.Event
+}
+
+func (reg Register) renew() consensus.Command[renewing, rpc.Empty] {
+	return consensus.Change("access.renew", func(tx kv.Tx, req *renewing) error {
+		if reg.revoked(tx, req.Shown) || reg.revoked(tx, req.New) {
+			return errRevoked(req.New)
+		}
+		if !reg.entered(tx, req.Shown) && !slices.Contains(reg.vouchers(tx, req.Shown), req.Shown.Issuer) {
+			if err := reg.store(tx, shownKey(req.Shown), req.Shown); err != nil {
 				return err
 			}
 		}
-		return reg.store(tx, c)
+		return reg.handOut(tx, req.New, &req.Event)
 	})
+}
+
+// handOut has the register and the audit log follow a certificate.
+func (reg Register) handOut(tx kv.Tx, c api.Credential, event *audit.Event) error {
+	if err := event.Write(tx, reg.Catalog); err != nil {
+		return err
+	}
+	return reg.storeCertificate(tx, c)
 }
 
 // recordIssuer refuses an issuer whose revocation overtook its call. A key keeps its first issuer.
@@ -73,26 +137,6 @@ func (reg Register) recordIssuer(tx kv.Tx, key trust.Fingerprint, by api.Issuer)
 		return nil
 	}
 	return reg.Catalog.Set(tx, issuersTopic, string(key), kv.Encode(by))
-}
-
-// claimName keeps a token from taking over a host. The name is taken if it has
-// ever had a credential, even a revoked one, or if it has a snapshot.
-func (reg Register) claimName(r kv.Reader, c *api.Credential) error {
-	if c.Token != "" && reg.Catalog.Replaying(r) {
-		return reg.Catalog.Rebuild(r).Refusal()
-	}
-	c.First = isEmpty(reg.Credentials(r, c.Role, c.Name, ""))
-	if c.Token != "" && (!c.First || !isEmpty(reg.Catalog.Dataset(r, c.Name, ""))) {
-		return rpc.Errorf(rpc.Denied, "there is a host called %[1]s already, and a token enrols only new ones; an administrator can run: meshvault host add %[1]s", c.Name)
-	}
-	return nil
-}
-
-func isEmpty[T any](seq func(func(T) bool)) bool {
-	for range seq {
-		return false
-	}
-	return true
 }
 
 func describe(c api.Credential) string {

@@ -17,11 +17,14 @@ const nodeRefresh = 500 * time.Millisecond
 // Check refuses a credential that this node knows to be revoked or contested.
 // It runs on every call, so a connection that is open gives no respite.
 func (s *Service) Check(id trust.Identity) error {
-	state := api.CredentialValid
+	state, rival := api.CredentialValid, claim{}
 	if id.Role != trust.Node {
 		s.group.Look(func(r kv.Reader) {
-			c, registered := s.register.recordOf(r, id)
+			c, registered := s.register.recordOf(r, credentialOf(id))
 			state = s.register.State(r, c, time.Now())
+			if state == api.CredentialContested {
+				rival, _ = s.register.rival(r, c)
+			}
 			if id.Site == "" && !registered && state == api.CredentialValid {
 				s.noteSeen(c)
 			}
@@ -33,7 +36,12 @@ func (s *Service) Check(id trust.Identity) error {
 	case api.CredentialValid:
 		return nil
 	case api.CredentialContested:
-		return rpc.Errorf(rpc.Denied, "two machines were enrolled as %s while their sites were apart; an administrator must revoke the wrong one (this one's key is %s)", id.Name, id.Key)
+		if rival.Key == "" {
+			return rpc.Errorf(rpc.Denied, "this machine was enrolled as %[1]s while, at a site that was apart, an administrator backed up under that name; "+
+				"if it is that host, an administrator can run: meshvault host add %[1]s", id.Name)
+		}
+		return rpc.Errorf(rpc.Denied, "two machines were enrolled as %s while their sites were apart; an administrator must revoke the wrong one, "+
+			"even if it was revoked before the sites met (this one's key is %s, and the other's %s)", id.Name, id.Key, rival.Key)
 	default:
 		return rpc.Errorf(rpc.Denied, "the credential of %s is %s; ask an administrator for a new one", id, state)
 	}

@@ -10,8 +10,7 @@ import (
 )
 
 const (
-	// issuersTopic is apart from the credentials' records, which a renewal at a site
-	// that has not heard of them yet overwrites.
+	// issuersTopic goes by the key alone, whatever role and name its holder shows.
 	issuersTopic = "access/1/issuers" // key -> api.Issuer
 
 	// These name the revoked keys whose issue is revoked with them. A site that was cut off

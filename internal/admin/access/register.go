@@ -4,7 +4,7 @@
 package access
 
 import (
-	"iter"
+	"slices"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
@@ -13,10 +13,9 @@ import (
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
-// The register's topics. A revocation has a key of its own and is never unset,
+// The topics of revocations. A revocation has a key of its own and is never unset,
 // so no order of arrival can undo it.
 const (
-	credentialsTopic = "access/1/credentials"   // role/name/key -> api.Credential
 	revokedTopic     = "access/1/revoked"       // key
 	revokedNodeTopic = "access/1/revoked-nodes" // key of a node's authority
 	// revokedWithSignerTopic has the keys that a node had signed when it was revoked, so that no renewal saves them.
@@ -25,42 +24,6 @@ const (
 
 // Register reads and changes the credentials in a catalog. It does no I/O.
 type Register struct{ Catalog *catalog.Catalog }
-
-func prefixOf(role trust.Role, name string) string {
-	switch {
-	case role == "":
-		return ""
-	case name == "":
-		return string(role) + "/"
-	}
-	return string(role) + "/" + name + "/"
-}
-
-func keyOf(c api.Credential) string { return prefixOf(c.Role, c.Name) + string(c.Key) }
-
-// Credentials yields the records of a role and name, in order, after the one
-// with the given cursor. An empty role, name or cursor matches all.
-func (reg Register) Credentials(r kv.Reader, role trust.Role, name, cursor string) iter.Seq[api.Credential] {
-	return func(yield func(api.Credential) bool) {
-		for setting := range reg.Catalog.SettingsUnder(r, credentialsTopic, prefixOf(role, name), cursor) {
-			var c api.Credential
-			if kv.Unmarshal(setting.Value, &c) == nil && !yield(c) {
-				return
-			}
-		}
-	}
-}
-
-// lookup returns the record that has the same role, name and key as c.
-func (reg Register) lookup(r kv.Reader, c api.Credential) (api.Credential, bool) {
-	var found api.Credential
-	setting, ok := reg.Catalog.Setting(r, credentialsTopic, keyOf(c))
-	return found, ok && kv.Unmarshal(setting.Value, &found) == nil
-}
-
-func (reg Register) store(tx kv.Tx, c api.Credential) error {
-	return reg.Catalog.Set(tx, credentialsTopic, keyOf(c), kv.Encode(c))
-}
 
 func revocationTopic(role trust.Role) string {
 	if role == trust.Node {
@@ -71,7 +34,9 @@ func revocationTopic(role trust.Role) string {
 
 // revoked reports whether c was revoked by itself, with the node that signed it, or with its issuer.
 func (reg Register) revoked(r kv.Reader, c api.Credential) bool {
-	return reg.RevokedItself(r, c) || reg.has(r, revokedNodeTopic, c.Issuer) || reg.has(r, revokedWithSignerTopic, c.Key) || reg.revokedWithIssuer(r, c)
+	stolen := func(node trust.Fingerprint) bool { return reg.has(r, revokedNodeTopic, node) }
+	return reg.RevokedItself(r, c) || reg.revokedWithIssuer(r, c) ||
+		stolen(c.Issuer) || reg.has(r, revokedWithSignerTopic, c.Key) || slices.ContainsFunc(reg.vouchers(r, c), stolen)
 }
 
 func (reg Register) has(r kv.Reader, topic string, key trust.Fingerprint) bool {
@@ -84,42 +49,15 @@ func (reg Register) RevokedItself(r kv.Reader, c api.Credential) bool {
 	return reg.has(r, revocationTopic(c.Role), c.Key)
 }
 
-// contested reports whether a token took a name that another site, not knowing
-// of it, gave to another key. Until an administrator has revoked one of the two,
-// nobody can say that this one is the real host.
-func (reg Register) contested(r kv.Reader, c api.Credential) bool {
-	if c.Token == "" {
-		return false
-	}
-	for other := range reg.Credentials(r, c.Role, c.Name, "") {
-		if other.Key != c.Key && other.First && !reg.revoked(r, other) {
-			return true
-		}
-	}
-	return false
-}
-
 // State says whether a credential is accepted.
 func (reg Register) State(r kv.Reader, c api.Credential, now time.Time) api.CredentialState {
-	switch {
+	switch _, contested := reg.rival(r, c); {
 	case reg.revoked(r, c):
 		return api.CredentialRevoked
-	case reg.contested(r, c):
+	case contested:
 		return api.CredentialContested
 	case c.Role != trust.Node && now.After(c.Expires):
 		return api.CredentialExpired
 	}
 	return api.CredentialValid
-}
-
-// recordOf returns the record of a verified identity, and whether the register has
-// it. The certificate is what counts, since the register may not have arrived yet.
-func (reg Register) recordOf(r kv.Reader, id trust.Identity) (api.Credential, bool) {
-	c := api.Credential{Role: id.Role, Name: id.Name, Key: id.Key, Site: id.Site, Issued: id.Issued}
-	known, registered := reg.lookup(r, c)
-	if registered {
-		c = known
-	}
-	c.Issuer, c.Expires = id.Issuer, id.Expires
-	return c, registered
 }

@@ -22,6 +22,8 @@ type revoking struct {
 	Operators, Hosts bool
 	// Signers says that a node counts as the issuer of what it signed, and that a bare key may be a node's.
 	Signers bool
+	// Overrules says that the targets no longer contest the enrolments that the site knows.
+	Overrules bool
 }
 
 // topics returns those in which the request enters the key of c.
@@ -49,7 +51,11 @@ func (reg Register) revoke() consensus.Command[revoking, rpc.Empty] {
 	return consensus.Change("access.revoke", func(tx kv.Tx, req *revoking) error {
 		for _, c := range req.Targets {
 			topics := slices.DeleteFunc(req.topics(c), func(topic string) bool { return reg.has(tx, topic, c.Key) })
-			if len(topics) == 0 {
+			var overruled []trust.Fingerprint
+			if req.Overrules {
+				overruled = reg.overruled(tx, c)
+			}
+			if len(topics)+len(overruled) == 0 {
 				continue
 			}
 			event := req.Event
@@ -59,6 +65,11 @@ func (reg Register) revoke() consensus.Command[revoking, rpc.Empty] {
 			}
 			for _, topic := range topics {
 				if err := reg.Catalog.Set(tx, topic, string(c.Key), []byte{1}); err != nil {
+					return err
+				}
+			}
+			for _, pair := range overruled {
+				if err := reg.Catalog.Set(tx, overruledTopic, string(pair), []byte{1}); err != nil {
 					return err
 				}
 			}
@@ -74,7 +85,7 @@ func (reg Register) revoke() consensus.Command[revoking, rpc.Empty] {
 
 func (reg Register) signedBy(r kv.Reader, node trust.Fingerprint) (signed []api.Credential) {
 	for c := range reg.Credentials(r, "", "", "") {
-		if c.Issuer == node && c.Role != trust.Node {
+		if c.Issuer == node && c.Role != trust.Node || slices.Contains(reg.vouchers(r, c), node) {
 			signed = append(signed, c)
 		}
 	}
@@ -113,7 +124,7 @@ func (s *Service) revoke(ctx context.Context, req *api.RevokeRequest) (*api.Revo
 	}
 	// The holder comes first, so that it can issue nothing more.
 	for batch := range slices.Chunk(resp.Revoked, revocationsAtOnce) {
-		change := &revoking{Targets: batch, Event: audit.NewEvent(ctx, "access/revoke", ""), Operators: !req.Only, Hosts: req.Enrolled, Signers: true}
+		change := &revoking{Targets: batch, Event: audit.NewEvent(ctx, "access/revoke", ""), Operators: !req.Only, Hosts: req.Enrolled, Signers: true, Overrules: true}
 		if _, err := s.register.revoke().Propose(ctx, s.group, change); err != nil {
 			return nil, err
 		}

@@ -12,7 +12,7 @@ import (
 )
 
 // The recovery kit makes nodes and mesh administrators offline, so no site enters them
-// in the register as it signs. A node enters them when it first sees them instead.
+// in the register as it signs. A node enters them when it is shown them, or first sees them, instead.
 
 const registerTimeout = 5 * time.Second
 
@@ -27,7 +27,7 @@ func (s *Service) registerSeen(ctx context.Context) (err error) {
 	s.seen.Range(func(key, value any) bool {
 		c := value.(api.Credential)
 		var known bool
-		s.group.Look(func(r kv.Reader) { _, known = s.register.lookup(r, c) })
+		s.group.Look(func(r kv.Reader) { known = s.register.entered(r, c) })
 		if !known {
 			_, err = s.register.enter().Propose(ctx, s.group, &entering{Credential: c})
 		}
@@ -40,10 +40,28 @@ func (s *Service) registerSeen(ctx context.Context) (err error) {
 	return err
 }
 
+// nodeCredential goes by the node's authority, since the key of its certificate changes daily.
+func nodeCredential(id trust.Identity) api.Credential {
+	return api.Credential{Role: trust.Node, Name: id.Name, Key: id.Issuer, Site: id.Site, Issued: time.Now().UTC()}
+}
+
+// enterNode registers a node that has yet to start, so that it can be revoked.
+func (s *Service) enterNode(ctx context.Context, req *api.EnterNodeRequest) (*rpc.Empty, error) {
+	id, err := s.creds.VerifyChain(req.Chain)
+	switch caller := rpc.Caller(ctx); {
+	case err != nil:
+		return nil, rpc.Errorf(rpc.Invalid, "node %s: %w", req.Name, err)
+	case id.Role != trust.Node || id.Name != req.Name:
+		return nil, rpc.Errorf(rpc.Invalid, "the certificate is that of %s, not of node %s", id, req.Name)
+	case caller.Site != "" && caller.Site != id.Site:
+		return nil, rpc.Errorf(rpc.Denied, "%s may not add a node to site %s", caller, id.Site)
+	}
+	return s.register.enter().Propose(ctx, s.group, &entering{Credential: nodeCredential(id)})
+}
+
 // keepRegistering runs until ctx ends.
 func (s *Service) keepRegistering(ctx context.Context) {
-	self := s.creds.Identity()
-	s.noteSeen(api.Credential{Role: trust.Node, Name: self.Name, Key: self.Issuer, Site: self.Site, Issued: time.Now().UTC()})
+	s.noteSeen(nodeCredential(s.creds.Identity()))
 	for rest := time.Hour; wait.Nap(ctx, rest, s.wake); {
 		attempt, cancel := context.WithTimeout(ctx, registerTimeout)
 		rest = nodeRefresh

@@ -46,6 +46,7 @@ func New(group *consensus.Group, register Register, creds *trust.Credentials, mu
 	s.copyRevokedNodes()
 	mux.Guard(s.Check)
 	api.Issue.Handle(mux, s.issue)
+	api.EnterNode.Handle(mux, s.enterNode)
 	api.Extend.Handle(mux, s.extend)
 	api.Revoke.Handle(mux, s.revoke)
 	api.Credentials.Handle(mux, s.list)
@@ -71,10 +72,12 @@ func (s *Service) issue(ctx context.Context, req *api.IssueRequest) (*api.IssueR
 		c.Token = caller.Key
 	}
 	by := &api.Issuer{Who: caller.String(), Key: caller.Key, Signer: caller.Issuer}
-	return s.sign(ctx, issueAction, &entering{Credential: c, By: by, Sole: true}, req.PublicKey)
+	return s.sign(ctx, issueAction, c, req.PublicKey, func(c api.Credential, event audit.Event) (*rpc.Empty, error) {
+		return s.register.issue().Propose(ctx, s.group, &entering{Credential: c, Event: &event, By: by, Sole: true})
+	})
 }
 
-// hostExpiry is to the day, so that a host that asks again and again adds no records.
+// hostExpiry is to the day, so that the nodes agree on it.
 func hostExpiry(now time.Time) time.Time { return now.Add(api.HostLifetime).Truncate(24 * time.Hour) }
 
 func checkIssue(caller trust.Identity, req *api.IssueRequest) error {
@@ -104,23 +107,29 @@ func (s *Service) extend(ctx context.Context, req *api.ExtendRequest) (*api.Issu
 		return nil, rpc.Errorf(rpc.Denied, "a credential is renewed only for its own key")
 	}
 	now := time.Now().UTC().Truncate(time.Second)
-	c := api.Credential{Role: caller.Role, Name: caller.Name, Issued: now, Expires: hostExpiry(now)}
+	c := api.Credential{Role: caller.Role, Name: caller.Name, Token: caller.Token, Issued: now, Expires: hostExpiry(now)}
 	if c.Expires.Before(caller.Expires) { // This node's clock is behind.
-		c.Issued, c.Expires = caller.Issued, caller.Expires
+		c.Expires = caller.Expires
 	}
-	return s.sign(ctx, "access/extend", &entering{Credential: c}, req.PublicKey)
+	if !c.Issued.After(caller.Issued) { // The register tells by this which certificate is the last.
+		c.Issued = caller.Issued.Add(time.Second)
+	}
+	return s.sign(ctx, "access/extend", c, req.PublicKey, func(c api.Credential, event audit.Event) (*rpc.Empty, error) {
+		return s.register.renew().Propose(ctx, s.group, &renewing{Shown: credentialOf(caller), New: c, Event: event})
+	})
 }
 
-// sign issues a credential, which leaves the node only once it is registered.
-func (s *Service) sign(ctx context.Context, action string, change *entering, publicKey []byte) (*api.IssueResponse, error) {
-	self, c := s.creds.Identity(), &change.Credential
+// sign makes a certificate, which leaves the node only once it is recorded.
+func (s *Service) sign(ctx context.Context, action string, c api.Credential, publicKey []byte,
+	record func(api.Credential, audit.Event) (*rpc.Empty, error),
+) (*api.IssueResponse, error) {
+	self := s.creds.Identity()
 	c.Key, c.Site, c.Issuer = trust.FingerprintOf(publicKey), self.Site, self.Issuer
-	chain, err := s.creds.Issue(trust.Identity{Role: c.Role, Name: c.Name, Scope: c.Scope, Issued: c.Issued, Expires: c.Expires}, publicKey)
+	chain, err := s.creds.Issue(trust.Identity{Role: c.Role, Name: c.Name, Scope: c.Scope, Token: c.Token, Issued: c.Issued, Expires: c.Expires}, publicKey)
 	if err != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "%w", err)
 	}
-	change.Event = new(audit.NewEvent(ctx, action, fmt.Sprintf("%s, until %s", describe(*c), c.Expires.Format(time.RFC3339))))
-	if _, err := s.register.enter().Propose(ctx, s.group, change); err != nil {
+	if _, err := record(c, audit.NewEvent(ctx, action, fmt.Sprintf("%s, until %s", describe(c), c.Expires.Format(time.RFC3339)))); err != nil {
 		return nil, err
 	}
 	resp := &api.IssueResponse{Chain: chain}
