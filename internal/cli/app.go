@@ -85,6 +85,11 @@ func (a *app) host(flag string) (string, error) {
 
 // sites returns the sites to try, in order. None has been dialled.
 func (a *app) sites() ([]*client.Site, error) {
+	return a.sitesBut(func(config.Site) bool { return false })
+}
+
+// sitesBut is sites with some of them put last.
+func (a *app) sitesBut(later func(config.Site) bool) ([]*client.Site, error) {
 	profile, err := a.profile()
 	if err != nil {
 		return nil, err
@@ -93,6 +98,15 @@ func (a *app) sites() ([]*client.Site, error) {
 	if err != nil {
 		return nil, err
 	}
+	var first, rest []config.Site
+	for _, site := range chosen {
+		if later(site) {
+			rest = append(rest, site)
+		} else {
+			first = append(first, site)
+		}
+	}
+	chosen = slices.Concat(first, rest)
 	sites := make([]*client.Site, len(chosen))
 	for i, site := range chosen {
 		c := rpc.NewClient(profile.Credentials, rpc.Options{Site: site.Name, Purpose: a.purpose})

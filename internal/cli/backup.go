@@ -13,6 +13,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/host/backup"
 	"github.com/meshvault/meshvault/internal/host/failover"
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -54,8 +55,9 @@ is read and sent, and a backup that was interrupted resumes when it is run again
 // savedBackup is a backup that a site has confirmed, or a dry run.
 type savedBackup struct {
 	*backup.Result
-	site *client.Site
-	took time.Duration
+	// sites has the one that confirmed it first.
+	sites []*client.Site
+	took  time.Duration
 }
 
 func (a *app) backup(ctx context.Context, flags *backupFlags, args []string) (*savedBackup, error) {
@@ -70,6 +72,10 @@ func (a *app) backup(ctx context.Context, flags *backupFlags, args []string) (*s
 	if err != nil {
 		return nil, err
 	}
+	profile, err := a.profile()
+	if err != nil {
+		return nil, err
+	}
 	boundMemory()
 	job.Cores = backup.RationCores()
 	defer job.Cores.Restore()
@@ -79,14 +85,23 @@ func (a *app) backup(ctx context.Context, flags *backupFlags, args []string) (*s
 		stop = a.messages.Progress(func() string { return backupProgress(options.Progress.Load(), started) })
 	}
 	var result *backup.Result
-	var site *client.Site
+	var tried []*client.Site
 	runner := a.failover(rpc.Full)
+	if job.Streams() {
+		runner.Sites = func() ([]*client.Site, error) {
+			return a.sitesBut(func(site config.Site) bool { return failover.HadNoRoom(profile, site.Name) })
+		}
+	}
 	runner.RetryFor = time.Duration(flags.retryFor)
 	err = runner.Run(ctx, func(sites []*client.Site) (err error) {
-		site = sites[0]
+		site := sites[0]
+		tried = sites
 		result, err = job.Run(ctx, site)
 		if rpc.CodeOf(err) == rpc.Full {
 			err = fmt.Errorf("%s: %w", site.Name, err)
+			if job.Spent() {
+				failover.RememberNoRoom(profile, site.Name)
+			}
 		}
 		if job.Spent() && (errors.Is(err, client.ErrUnreachable) || rpc.CodeOf(err) == rpc.Full || rpc.CodeOf(err) == rpc.Retired) {
 			return failover.FinalError{Err: fmt.Errorf("%w; a stream can't be read twice, so run the backup again", err)}
@@ -97,7 +112,7 @@ func (a *app) backup(ctx context.Context, flags *backupFlags, args []string) (*s
 	if err != nil {
 		return nil, err
 	}
-	return &savedBackup{result, site, time.Since(started)}, nil
+	return &savedBackup{result, tried, time.Since(started)}, nil
 }
 
 // concludeBackup waits for other sites if it is asked to, and tells the outcome.
@@ -109,7 +124,7 @@ func (a *app) concludeBackup(ctx context.Context, result *savedBackup, flags *ba
 	summary := summarize(result.Result, result.took)
 	var outcome error
 	if info := result.Snapshot; info != nil && flags.waitFor.set {
-		outcome = a.awaitSites(ctx, result.site, info, flags)
+		outcome = a.awaitSites(ctx, result.sites, info, flags)
 		summary.Sites = info.Sites
 	}
 	if err := unlessReaderLeft(a.printBackup(summary, result.Snapshot, flags.quiet)); err != nil {
@@ -123,14 +138,14 @@ func (a *app) concludeBackup(ctx context.Context, result *savedBackup, flags *ba
 }
 
 // awaitSites waits for --wait-for, and updates info.Sites.
-func (a *app) awaitSites(ctx context.Context, site *client.Site, info *api.SnapshotInfo, flags *backupFlags) error {
+func (a *app) awaitSites(ctx context.Context, sites []*client.Site, info *api.SnapshotInfo, flags *backupFlags) error {
 	if limit := time.Duration(flags.waitTimeout); limit > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeoutCause(ctx, limit, fmt.Errorf("%s has passed", limit))
 		defer cancel()
 	}
 	defer a.messages.Progress(func() string { return "saved as " + info.ID.Short() + "; waiting for other sites" })()
-	listed, err := site.Await(ctx, info.ID, flags.waitFor.sites)
+	listed, err := sites[0].Await(ctx, info.ID, flags.waitFor.sites, sites[1:]...)
 	if len(listed) > 0 {
 		info.Sites = listed
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/host/fetch"
 	"github.com/meshvault/meshvault/internal/host/mount"
 )
 
@@ -27,7 +28,9 @@ They are under ids/, snapshots/, hosts/, datasets/ and tags/. Only what is read 
 			}
 			boundMemory()
 			return a.listAt(cmd.Context(), func(site *client.Site) error {
-				cfg.Dir, cfg.Source = args[0], site.Source
+				pins := &fetch.Pins{Site: site}
+				defer pins.Close()
+				cfg.Dir, cfg.Source = args[0], pins.Source
 				cfg.Snapshots = func(ctx context.Context) iter.Seq2[api.SnapshotInfo, error] {
 					return among.list(ctx, site, req, false)
 				}

@@ -1,9 +1,5 @@
 # A backup or restore waits without end at a site whose storage has stalled, although another site is healthy.
 
-**Kind** hang
-
-**Status** open
-
 **Found by** a model that wrote none of the code, testing the host's commands
 
 **Promise** If a site is down, a backup moves to the next one, and users can restore from any surviving site.
@@ -12,8 +8,8 @@
 
 **Cause** The nodes go on sending heartbeats that say ready, and `call.run` in `internal/api/client/call.go` waits for as long as those come. Nothing bounds a call that makes no progress.
 
-**Right result** A node that cannot write its log says that it is not ready, so that the host moves on.
+**Fix** A node whose write to its log has taken 15 seconds says in its heartbeats that it cannot serve, and why, so hosts move on as they do from a site without a leader. Elections are left alone, since no other node of the site would do better.
 
-**How to avoid it** Pass `--site` with a healthy site, or stop the stalled site's nodes.
+**Test** `TestASiteWhoseDisksAllHangSaysThatItCannotServe`.
 
-**Test** `test/known/host/stalled-site-is-never-left.py`
+**Cost** A host gives up on a site at which every node's log takes that long to sync, where it used to wait.

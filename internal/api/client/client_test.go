@@ -219,3 +219,25 @@ func TestConcurrentCallsSpreadOverNodes(t *testing.T) {
 		}
 	}
 }
+
+func TestAWaitForOtherSitesOutlastsItsOwn(t *testing.T) {
+	mesh := rpctest.NewMesh(t)
+	site := func(name string, await func() (*api.AwaitResponse, error)) *client.Site {
+		server := mesh.Serve(name, name+"-1")
+		api.Await.Handle(server.Mux, func(context.Context, *api.AwaitRequest) (*api.AwaitResponse, error) { return await() })
+		s := client.New(name, mesh.Client(mesh.Host("h"), rpc.Options{Site: name}), []string{server.Addr})
+		s.Timing.Patience = 0
+		return s
+	}
+	var asked atomic.Int32
+	away := site("a", func() (*api.AwaitResponse, error) { return nil, rpc.Errorf(rpc.Unavailable, "it is stopping") })
+	other := site("b", func() (*api.AwaitResponse, error) {
+		if asked.Add(1) == 1 {
+			return nil, rpc.Errorf(rpc.NotFound, "it has not arrived")
+		}
+		return &api.AwaitResponse{Done: true, Sites: []string{"a", "b"}}, nil
+	})
+	if listed, err := away.Await(t.Context(), [32]byte{1}, 2, other); err != nil || len(listed) != 2 {
+		t.Errorf("the wait ends with %v, %v", listed, err)
+	}
+}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/block"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // Snapshots yields, page by page, the snapshots that the site can restore.
@@ -63,17 +65,28 @@ func (s *Site) verify(info *api.SnapshotInfo) error {
 	return nil
 }
 
-// Await returns once the given number of sites (0 for all) list a snapshot, or
-// when ctx ends. Either way it names those known to list it.
-func (s *Site) Await(ctx context.Context, id record.ID, sites int) (listed []string, err error) {
+// Await returns once the given number of sites (0 for all) list a snapshot, or when ctx ends.
+// Either way it names those known to list it. While s is away, it asks the others too.
+func (s *Site) Await(ctx context.Context, id record.ID, sites int, others ...*Site) (listed []string, err error) {
+	const rest = time.Second
+	req := &api.AwaitRequest{ID: id, Sites: sites}
 	for {
-		resp, err := Call(ctx, s, api.Await, &api.AwaitRequest{ID: id, Sites: sites})
-		if err != nil {
+		resp, err := Call(ctx, s, api.Await, req)
+		if err != nil && !errors.Is(err, ErrUnreachable) {
 			return listed, err
 		}
-		listed = resp.Sites
-		if resp.Done {
-			return listed, nil
+		for _, other := range others {
+			if err != nil && (resp == nil || !resp.Done) {
+				resp, _ = Call(ctx, other, api.Await, req) // It may not have the snapshot yet.
+			}
+		}
+		if resp != nil {
+			if listed = resp.Sites; resp.Done {
+				return listed, nil
+			}
+		}
+		if err != nil && !wait.Sleep(ctx, rest) {
+			return listed, fmt.Errorf("%w, and %w", context.Cause(ctx), err)
 		}
 	}
 }

@@ -80,6 +80,9 @@ type doubt struct {
 // Spent reports whether a stream has been opened, so that the backup can't be run again.
 func (b *Backup) Spent() bool { return b.consumed.Load() }
 
+// Streams reports whether the backup has a source that can be read only once.
+func (b *Backup) Streams() bool { return b.sources.streams }
+
 // Run makes the backup at a site. If that fails and it is not Spent, it may be
 // run again, there or at another, and resumes.
 func (b *Backup) Run(ctx context.Context, site *client.Site) (*Result, error) {

@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// A site that failed more than staleAfter ago may well be back.
-	staleAfter = 3 * time.Second
+	// StaleAfter is how long after its failure a site may well be back.
+	StaleAfter = 3 * time.Second
 	// A site that served for fruitfulAfter before it failed shows that going round is worth it.
 	fruitfulAfter = time.Minute
 	// The pause between rounds grows from firstRest to longestRest.
@@ -127,5 +127,5 @@ func (a *attempts) round(do func([]*client.Site) error, chosen func(failure) boo
 
 // worthAnother reports whether the site may have come back, or was only serving a crowd.
 func (f failure) worthAnother() bool {
-	return errors.Is(f.err, client.ErrUnreachable) && time.Since(f.ended) > staleAfter || errors.Is(f.err, client.ErrCrowded)
+	return errors.Is(f.err, client.ErrUnreachable) && time.Since(f.ended) > StaleAfter || errors.Is(f.err, client.ErrCrowded)
 }

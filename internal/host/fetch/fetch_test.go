@@ -58,6 +58,26 @@ func TestSites(t *testing.T) {
 	}
 }
 
+func TestASiteThatWasAwayIsAskedAgainWhenTheOtherFails(t *testing.T) {
+	store, names := chunks(3)
+	var away [2]bool
+	site := func(i int) chunk.Source {
+		return sourceFunc(func(ctx context.Context, asked []chunk.Name) ([][]byte, error) {
+			if away[i] {
+				return nil, client.ErrUnreachable
+			}
+			return store.Get(ctx, asked)
+		})
+	}
+	sites := NewSites([]chunk.Source{site(0), site(1)}, func(error) {})
+	for _, away = range [][2]bool{{true, false}, {false, true}, {true, false}, {true, true}, {false, true}} {
+		data, err := sites.Get(t.Context(), names)
+		if none := away[0] && away[1]; none != (err != nil) || !none && chunk.Sum(data[2]) != names[2] {
+			t.Errorf("with %v away: %v", away, err)
+		}
+	}
+}
+
 func TestCacheFetchesOnceAndStaysWithinItsLimit(t *testing.T) {
 	store, names := chunks(20)
 	counter := &manifesttest.Counter{Source: store}

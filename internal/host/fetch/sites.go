@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/host/failover"
 	"github.com/meshvault/meshvault/internal/rpc"
 )
 
@@ -19,37 +21,54 @@ type Sites struct {
 	warn    func(error)
 
 	mu sync.Mutex
-	// given holds why each source was given up, if it was.
-	given []error
+	// outcomes has each source's last. One that failed is given up.
+	outcomes []outcome
 	// warned says that the source's first failed read has been reported.
 	warned []bool
 }
 
 // NewSites reads from sources, the first of which is known to list the
-// snapshot. warn hears once of each that is given up, or fails a read.
+// snapshot. warn hears of each that is given up, or fails a read.
 func NewSites(sources []chunk.Source, warn func(error)) *Sites {
-	return &Sites{sources: sources, warn: warn, given: make([]error, len(sources)), warned: make([]bool, len(sources))}
+	return &Sites{sources: sources, warn: warn, outcomes: make([]outcome, len(sources)), warned: make([]bool, len(sources))}
 }
 
 // Get implements chunk.Source. It fails only if no site is left that answers.
 func (s *Sites) Get(ctx context.Context, names []chunk.Name) ([][]byte, error) {
-	answered := false
-	data, err := gather(ctx, len(s.sources), names, func(i int, names []chunk.Name) ([][]byte, error) {
-		if s.givenUp(i) != nil {
+	n, answered := len(s.sources), false
+	own := make([]outcome, n)
+	// The second time round is for the sites that were given up, and may have come back.
+	data, err := gather(ctx, 2*n, names, func(turn int, names []chunk.Name) ([][]byte, error) {
+		i := turn % n
+		if last := s.last(i); turn < n && last.err != nil || turn >= n && !worthAnother(own[i], last, answered) {
 			return nil, nil
 		}
 		data, err := s.ask(ctx, i, names)
-		if err != nil && ctx.Err() == nil {
-			s.giveUp(i, err)
-			return nil, nil
+		if ctx.Err() != nil {
+			return data, err
 		}
-		answered = true
-		return data, err
+		own[i], answered = outcome{err, time.Now()}, answered || err == nil
+		s.note(i, own[i])
+		return data, nil
 	})
 	if err == nil && !answered && len(names) > 0 {
-		err = s.givenUp(0)
+		err = own[0].err
 	}
 	return data, err
+}
+
+// outcome is how and when a request to a source ended. It is zero if there was none.
+type outcome struct {
+	err error
+	at  time.Time
+}
+
+// worthAnother reports whether to ask a site after all, given how that went for this request and for the last of any.
+func worthAnother(own, last outcome, answered bool) bool {
+	if answered { // Waiting for a dead site must not be the price of each bad chunk.
+		return own.at.IsZero() && (last.err == nil || time.Since(last.at) > time.Minute)
+	}
+	return time.Since(own.at) > failover.StaleAfter
 }
 
 // ask halves a request that the site fails to serve, so that one bad chunk
@@ -75,21 +94,19 @@ func (s *Sites) ask(ctx context.Context, i int, names []chunk.Name) ([][]byte, e
 	return append(data, rest...), err
 }
 
-func (s *Sites) givenUp(i int) error {
+func (s *Sites) last(i int) outcome {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.given[i]
+	return s.outcomes[i]
 }
 
-func (s *Sites) giveUp(i int, err error) {
+func (s *Sites) note(i int, o outcome) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.given[i] == nil {
-		s.given[i] = err
-		if i+1 < len(s.sources) {
-			s.warn(fmt.Errorf("%w; trying the next site", err))
-		}
+	if o.err != nil && s.outcomes[i].err == nil && i+1 < len(s.sources) {
+		s.warn(fmt.Errorf("%w; trying the next site", o.err))
 	}
+	s.outcomes[i] = o
 }
 
 // Chain is a source that asks each of its sources for what those before it lack.

@@ -5,6 +5,8 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
@@ -30,6 +32,8 @@ func (id entryID) compare(other entryID) int {
 // raftLog is the durable log. One goroutine at a time appends, and one truncates.
 type raftLog struct {
 	disk *disk
+	// writing is when the append under way began, or nil.
+	writing atomic.Pointer[time.Time]
 
 	mu sync.RWMutex // never held across a sync
 	// terms[0] is the last entry truncated away. The rest are the first entries
@@ -75,6 +79,15 @@ func (l *raftLog) note(id entryID) {
 	l.last = id
 }
 
+// hungAfter is how long a write to the log may take before hosts are better off at another site.
+const hungAfter = 15 * time.Second
+
+// hangs reports whether the disk has stopped answering. Where all of a site's disks do, no node falls behind the others.
+func (l *raftLog) hangs() bool {
+	began := l.writing.Load()
+	return began != nil && time.Since(*began) > hungAfter
+}
+
 // append writes entries in order, with one sync. Each replaces whatever the log
 // holds from its index on.
 func (l *raftLog) append(entries []*pb.Entry) {
@@ -91,7 +104,9 @@ func (l *raftLog) append(entries []*pb.Entry) {
 		must(batch.Set(key, marshal(e), nil))
 		last = e.GetIndex()
 	}
+	l.writing.Store(new(time.Now()))
 	commit(batch, pebble.Sync)
+	l.writing.Store(nil)
 
 	l.mu.Lock()
 	defer l.mu.Unlock()

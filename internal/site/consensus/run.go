@@ -278,6 +278,8 @@ func (g *Group) Blocked() string {
 	switch stalled := g.cfg.Stalled(); {
 	case stalled != nil:
 		return stalled.Error()
+	case g.entries.hangs():
+		return "the disk with its data folder does not answer"
 	case r == nil:
 		if why := g.blocked.Load(); why != nil && *why != "" {
 			return *why
