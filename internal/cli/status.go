@@ -182,7 +182,9 @@ func statusPeers(out *bytes.Buffer, s *api.SiteStatus) {
 			statusLine(out, "%s: %s", p.Site, p.Problem)
 		}
 	}
-	if r := s.Replication; r != nil && r.Fresh+r.Backlog > 0 {
+	if r := s.Replication; r != nil && r.Fresh+r.Backlog > 0 && s.Storage.RefusesCopies {
+		statusLine(out, "Waiting for room for %d fresh and %d older snapshots.", r.Fresh, r.Backlog)
+	} else if r != nil && r.Fresh+r.Backlog > 0 {
 		eta := ""
 		if r.ETASeconds > 0 {
 			eta = ", for about " + seconds(r.ETASeconds) + " more"

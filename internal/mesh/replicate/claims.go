@@ -157,7 +157,9 @@ func (d *director) flush(due []*attempt, order *flushOrder) {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.full = d.full || rpc.CodeOf(err) == rpc.Full
+	if rpc.CodeOf(err) == rpc.Full {
+		d.noteFull(false)
+	}
 	delete(d.claims.flushing, node.ID)
 	for _, a := range due {
 		d.claims.end(a)

@@ -29,9 +29,9 @@ type director struct {
 	ctx context.Context //nolint:containedctx // the term, which bounds work that calls start
 	wg  sync.WaitGroup
 	// wake has the scheduler asked for work, and healed has the parked snapshots looked at.
-	// begun has the pin taken.
-	wake, healed, begun chan struct{}
-	checkers            checkers
+	// begun has the pin taken, and filled the site's room looked at.
+	wake, healed, begun, filled chan struct{}
+	checkers                    checkers
 	// noting orders the changes to the list of hurried snapshots.
 	noting sync.Mutex
 
@@ -47,8 +47,7 @@ type director struct {
 	holders   holders
 	// lookup is the one that fetches may still join, or nil.
 	lookup *sharedLookup
-	// full says that the last segment found no room. Until one does, they are fetched one at a time.
-	full bool
+	fullness
 	// pushWasted is when a push last brought little that was needed, as when hosts of several sites take one update.
 	pushWasted time.Time
 	meters     map[string]*meter
@@ -61,8 +60,8 @@ type director struct {
 func (r *Replicator) direct(ctx context.Context) {
 	d := &director{
 		Replicator: r, ctx: ctx, wake: make(chan struct{}, 1), healed: make(chan struct{}, 1), begun: make(chan struct{}, 1),
-		checkers: newCheckers(len(r.Group.Members())),
-		queue:    schedule.New(rand.Uint64()), claims: newClaims(), meters: map[string]*meter{}, told: map[string]toldCap{},
+		filled: make(chan struct{}, 1), checkers: newCheckers(len(r.Group.Members())),
+		queue: schedule.New(rand.Uint64()), claims: newClaims(), meters: map[string]*meter{}, told: map[string]toldCap{},
 		checks: map[*schedule.Transfer]context.CancelFunc{}, fetches: map[*schedule.Segment]context.CancelFunc{},
 	}
 	d.tune()
@@ -75,6 +74,7 @@ func (r *Replicator) direct(ctx context.Context) {
 	d.wg.Go(d.followHolders)
 	d.wg.Go(d.followRemains)
 	d.wg.Go(d.keepPinned)
+	d.wg.Go(d.tendRoom)
 
 	var tuned time.Time
 	var capped *[]api.Limit
@@ -135,7 +135,7 @@ func (d *director) dispatch() (idle bool) {
 	}
 	for d.unpacking < limit {
 		next := d.queue.NextFetch
-		if d.full && d.unpacking+len(d.fetches) > 0 {
+		if d.closed || d.full && d.unpacking+len(d.fetches) > 0 {
 			next = d.queue.NextErrand
 		}
 		f, ok := next(time.Now())

@@ -60,6 +60,9 @@ type Config struct {
 // Replicator is one node's part in replication.
 type Replicator struct {
 	Config
+	// Replacements, if set, returns the snapshots that a policy would let go for successors that the site lacks. Set it before Run.
+	Replacements func(context.Context) ([]catalog.Displacement, error)
+
 	site   string
 	peers  peers
 	bodies *bodies

@@ -63,14 +63,16 @@ func (d *director) report(*rpc.Empty) (*api.Replication, error) {
 	defer d.mu.Unlock()
 	status := d.queue.Status()
 	report.Fresh, report.Backlog, report.QueuedBytes = status.Fresh, status.Backlog, status.Queued
-	report.ETASeconds = schedule.TimeFor(status.Queued+status.Unknown, d.queue.Capacity()).Seconds()
+	if !d.full { // Otherwise the links are not what it waits for.
+		report.ETASeconds = schedule.TimeFor(status.Queued+status.Unknown, d.queue.Capacity()).Seconds()
+	}
 	for _, p := range peers {
 		s, m := d.queue.Link(p.site).Stats(), d.meter(p.site)
 		link := api.InboundLink{
 			Site: p.site, Reachable: p.Reachable(), RoundTrip: s.Trip, Rate: m.rate(), Capacity: int64(s.Rate), Limit: int64(schedule.Tighter(s.Cap, siteCap(*d.limits.Load(), d.site))),
 			ReceivedBytes: m.total, BacklogBytes: s.Owed,
 		}
-		if link.Reachable {
+		if link.Reachable && !d.full {
 			link.ETASeconds = schedule.TimeFor(s.Owed, s.Speed).Seconds()
 		}
 		report.Links = append(report.Links, link)

@@ -45,11 +45,11 @@ func (d *director) startFetch(f schedule.Fetch) {
 	d.effort.noteWork(time.Now()) // The work may have come since the last tick.
 	order.Effort = d.effort.level
 	order.From.Ticket, order.From.PushRate = ticket(f.Ticket), d.pushRate(f.From.Site)
-	lookUp := d.joinLookup(f, order)
+	lookUp, alone := d.joinLookup(f, order), d.full
 	d.carry(f, func(ctx context.Context) {
 		began := time.Now()
 		lookUp(ctx)
-		d.fetchSegment(ctx, f, a, order, began)
+		d.fetchSegment(ctx, f, a, order, began, alone)
 	})
 }
 
@@ -66,7 +66,7 @@ func (d *director) carry(f schedule.Fetch, fetch func(context.Context)) {
 
 // runOf needs the director's mutex.
 func runOf(f schedule.Fetch) store.Run {
-	return store.Run{ID: store.RunID(f.Transfer.Backup), Position: f.Run<<8 + uint64(f.Part)}
+	return store.Run{ID: store.RunID(f.Transfer.Backup), Position: f.Run<<8 + uint64(f.Part), Admitted: f.Transfer.IsAdmitted()}
 }
 
 // unpacker returns the node that should store a segment. Whole chunks are many bytes and little work, so
@@ -80,8 +80,8 @@ func (d *director) unpacker(f schedule.Fetch) consensus.Member {
 }
 
 // fetchSegment has a node fetch the segment and add it to an open pack. The link is free,
-// and other sites may ask for the segment, as soon as its bytes have arrived.
-func (d *director) fetchSegment(ctx context.Context, f schedule.Fetch, a *attempt, order *fetchOrder, began time.Time) {
+// and other sites may ask for the segment, as soon as its bytes have arrived. alone says that the site was full when it began.
+func (d *director) fetchSegment(ctx context.Context, f schedule.Fetch, a *attempt, order *fetchOrder, began time.Time, alone bool) {
 	result, err := consensus.CallMember(ctx, d.Group, d.Client, a.node, doFetch, order)
 	if err == nil && result.Failure != nil {
 		err = result.Failure
@@ -91,7 +91,7 @@ func (d *director) fetchSegment(ctx context.Context, f schedule.Fetch, a *attemp
 	delete(d.fetches, f.Segment)
 	d.unpacking++
 	reserved := f.Transfer.IsErrand()
-	wasFull, origin, run := d.full && !reserved, f.Transfer.Origin(), runOf(f)
+	wasFull, origin, run := d.full && !reserved && !f.Transfer.IsAdmitted(), f.Transfer.Origin(), runOf(f)
 	if fetched {
 		note := d.queue.Fetched
 		if result.Opened {
@@ -125,9 +125,13 @@ func (d *director) fetchSegment(ctx context.Context, f schedule.Fetch, a *attemp
 			"expected", f.Size, "moved", result.Moved, "fetch", took, "on_link", result.OnLink, "unpack", time.Since(began)-took)
 	}
 	full := rpc.CodeOf(err) == rpc.Full
-	if full || brought && !result.Unpacked && wasFull && err == nil {
-		d.setFull(full)
+	d.mu.Lock()
+	if full {
+		d.noteFull(alone)
+	} else if brought && !result.Unpacked && wasFull && err == nil {
+		d.fullness = fullness{}
 	}
+	d.mu.Unlock()
 	if full && !reserved {
 		wait.Sleep(d.ctx, fullPause)
 	}
@@ -151,10 +155,4 @@ func (d *director) fetchSegment(ctx context.Context, f schedule.Fetch, a *attemp
 	} else {
 		d.queue.Retry(time.Now(), f.Segment)
 	}
-}
-
-func (d *director) setFull(full bool) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.full = full
 }

@@ -225,7 +225,7 @@ func TestASiteWhoseDisksAreFullStopsFetching(t *testing.T) {
 	a.Save(ofHost("small", noise(1, 8)))
 	b.Eventually("a segment to find no room", func() bool { return refused.Load() > 0 })
 	a.Save(ofHost("large", noise(2, 256)))
-	b.Eventually("the large snapshot to be queued", func() bool { return report(t, b).QueuedBytes > 4<<20 })
+	b.Eventually("the large snapshot to be queued", func() bool { r := report(t, b); return r.Fresh+r.Backlog == 2 })
 	time.Sleep(500 * time.Millisecond)
 	if moved := received(t, b); moved > 3<<20 {
 		t.Errorf("the full site fetched %d bytes, to drop them", moved)

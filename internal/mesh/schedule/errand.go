@@ -32,5 +32,31 @@ func (s *Scheduler) NextErrand(now time.Time) (Fetch, bool) {
 			s.reclass(t, urgent, 0)
 		}
 	}
-	return s.next(now, (*Transfer).IsErrand)
+	return s.next(now, func(t *Transfer) bool { return t.IsErrand() || t.admitted })
 }
+
+// Admit has NextErrand also start the segments of one pending snapshot, in place of any earlier one. That is then hurried.
+func (s *Scheduler) Admit(id record.ID) {
+	if t := s.admitted; t != nil {
+		t.admitted = false
+		s.reclass(t, t.class, t.need)
+	}
+	if s.admitted = s.byID[id]; s.admitted != nil {
+		t := s.admitted
+		s.leave(t)
+		t.admitted = true
+		s.reclass(t, urgent, t.need)
+		s.activate(t)
+	}
+}
+
+// Admitted returns that snapshot while it is pending, and otherwise zero.
+func (s *Scheduler) Admitted() record.ID {
+	if s.admitted == nil || s.admitted.stage == gone {
+		return record.ID{}
+	}
+	return s.admitted.ID
+}
+
+// IsAdmitted reports whether the transfer is that snapshot's.
+func (t *Transfer) IsAdmitted() bool { return t.admitted }

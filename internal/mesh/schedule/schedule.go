@@ -71,6 +71,7 @@ type Scheduler struct {
 	// busy are the transfers that have segments, and parked those that no site in reach has.
 	busy, parked set[*Transfer]
 	errands      set[*Transfer]
+	admitted     *Transfer
 	// gaps are the stretches of history that wait for a start. filling counts those that have one.
 	gaps    [][]*Transfer
 	filling int

@@ -96,6 +96,8 @@ type Transfer struct {
 	page, dataPages int
 	// errand is nil unless Errand made it.
 	errand chan struct{}
+	// admitted says that it goes on while the site has no room for copies.
+	admitted bool
 	// passes counts the checks in a row that have started over and found chunks missing.
 	passes int
 	// check is the queue in which it waits for a check, or has one if checking. outdated
@@ -137,7 +139,7 @@ func (t *Transfer) Origin() string { return t.origin }
 // rank orders the transfers of a class. Each site blurs it differently, or all would ask
 // a slow origin for the same small snapshot at once, and have nothing to trade.
 func (t *Transfer) rank() int64 {
-	if t.errand != nil {
+	if t.errand != nil || t.admitted {
 		return -1
 	}
 	switch t.class {

@@ -13,7 +13,7 @@ func Room(chunks *store.Store) Section {
 	return func(ctx context.Context, s *api.SiteStatus) error {
 		st := &s.Storage
 		st.Full = rpc.CodeOf(chunks.Room(ctx)) == rpc.Full
-		st.RefusesCopies = len(s.Peers) > 0 && (st.Full || chunks.RoomForCopies(ctx) != nil)
+		st.RefusesCopies = len(s.Peers) > 0 && chunks.RoomForCopies(ctx) != nil
 		switch {
 		case st.Full:
 			s.Warn("the site is full, and refuses backups; `meshvault usage` shows who filled it")

@@ -45,8 +45,13 @@ func (s *Store) spaceIn(v *roster.View) Space {
 	return Space{Stored: s.Summary().Bytes, Free: free / (data + pack.Spares) * data, Size: (used + free) / (data + pack.Spares) * data}
 }
 
-// RoomForCopies refuses if the site keeps the rest of its room for its own hosts.
-func (s *Store) RoomForCopies(ctx context.Context) error { return s.Space(ctx).TakesCopies(PackSize) }
+// RoomForCopies refuses if the site is full, or keeps the rest of its room for its own hosts.
+func (s *Store) RoomForCopies(ctx context.Context) error {
+	if err := s.Room(ctx); rpc.CodeOf(err) == rpc.Full {
+		return err
+	}
+	return s.Space(ctx).TakesCopies(PackSize)
+}
 
 // DownToKept reports whether the site had no room for copies as of its nodes' last reports.
 // One whose nodes are all starting, or have no working disk, is not full.

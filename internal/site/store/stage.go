@@ -38,6 +38,8 @@ type RunID [16]byte
 type Run struct {
 	ID       RunID
 	Position uint64
+	// Admitted lets them use the room that the site keeps for its own hosts.
+	Admitted bool
 }
 
 // Staged is blocks on their way into packs.
@@ -118,8 +120,10 @@ func (s *Store) Stage(ctx context.Context, run Run, blocks []block.Block, shared
 	if err := s.Index.Pace(ctx); err != nil {
 		return nil, err
 	}
-	if err := s.admitCopies(ctx, blocks); err != nil {
-		return nil, err
+	if !run.Admitted {
+		if err := s.admitCopies(ctx, blocks); err != nil {
+			return nil, err
+		}
 	}
 	return s.stage(ctx, blocks, shared, func(p *part) {
 		p.position, p.counted = run.Position, int64(p.size)

@@ -1,0 +1,125 @@
+package retention
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+)
+
+// replacement is a snapshot that the site lacks, and one of those that a policy would let go for it.
+type replacement struct {
+	catalog.Displacement
+	// gain estimates the bytes that go, less those that come.
+	gain int64
+}
+
+// Replacements returns the ways in which a full site can make room. If it fetches a Successor, a policy
+// lets go of that ID and of at least as many bytes as came, by estimate. Those that gain most come first.
+func (t *Retention) Replacements(ctx context.Context) (best []catalog.Displacement, err error) {
+	now, err := t.meshTime(ctx)
+	if err != nil {
+		return nil, err
+	}
+	c, lacking := t.config.Catalog, map[catalog.DatasetName]bool{}
+	var p *planner
+	err = t.config.Group.Read(ctx, func(r kv.Reader) (err error) {
+		if t.mayApply(r) != nil {
+			return nil
+		}
+		for e := range c.Pending(r, 0) {
+			lacking[catalog.DatasetName{Host: e.Snapshot.Host, Dataset: e.Snapshot.Dataset}] = true
+		}
+		p, err = t.planner(r, &api.PlanRequest{}, now)
+		return err
+	})
+	if err != nil || p == nil {
+		return nil, err
+	}
+	p.jobs, p.members = &t.jobs, []string{c.Site} // Any other site that lacks a replacement comes to the same choice.
+	var all []replacement
+	for name := range lacking {
+		covering := p.covering(name)
+		if len(covering) == 0 || ctx.Err() != nil {
+			continue
+		}
+		var entries []catalog.Entry
+		added := map[record.ID]uint64{}
+		t.config.Group.Look(func(r kv.Reader) {
+			entries = slices.Collect(c.Dataset(r, name.Host, name.Dataset))
+			for cost := range c.Costs(r, name.Host) {
+				added[cost.Snapshot] = cost.Bytes
+			}
+		})
+		for _, series := range p.byJob(entries) {
+			all = append(all, p.replacements(covering, series, added)...)
+		}
+	}
+	slices.SortFunc(all, func(a, b replacement) int {
+		return cmp.Or(cmp.Compare(b.gain, a.gain), a.Successor.Compare(b.Successor))
+	})
+	for _, r := range all {
+		best = append(best, r.Displacement)
+	}
+	return best, ctx.Err()
+}
+
+// replacements tries two of a job's snapshots that the site lacks: the newest, which takes
+// the place of most, and the oldest, which brings least. added has what each backup stored.
+func (p *planner) replacements(policies []*policy, series []catalog.Entry, added map[record.ID]uint64) (found []replacement) {
+	var lacking []int
+	for i, e := range series {
+		if !e.Listed && !e.Expired && !e.Lost() {
+			lacking = append(lacking, i)
+		}
+	}
+	if len(lacking) == 0 {
+		return nil
+	}
+	anyway := p.displaced(policies, series)
+	for _, i := range slices.Compact([]int{lacking[0], lacking[len(lacking)-1]}) {
+		with := slices.Clone(series)
+		with[i].Listed, with[i].Sites = true, p.members
+		displaced := p.displaced(policies, with)
+		r := replacement{catalog.Displacement{Successor: series[i].ID}, -brings(series[i:], added)}
+		for j := 1; j < len(series); j++ {
+			if e := &series[j]; displaced[e.ID] && !anyway[e.ID] {
+				r.ID, r.gain = e.ID, r.gain+holdsAlone(e, &series[j-1], added)
+			}
+		}
+		if !r.ID.IsZero() && r.gain >= 0 {
+			found = append(found, r)
+		}
+	}
+	return found
+}
+
+func (p *planner) displaced(policies []*policy, series []catalog.Entry) map[record.ID]bool {
+	ids := map[record.ID]bool{}
+	for _, v := range p.planSeries(policies, series) {
+		ids[v.ID] = !v.Keep
+	}
+	return ids
+}
+
+// brings estimates what the first of a series adds to the nearest earlier one that the site lists.
+func brings(series []catalog.Entry, added map[record.ID]uint64) int64 {
+	var sum uint64
+	for i := 0; i < len(series) && !series[i].Listed; i++ {
+		sum += added[series[i].ID]
+	}
+	return bytesOf(min(sum, series[0].Snapshot.Bytes))
+}
+
+// holdsAlone estimates what a snapshot has that the next one does not: all but what that one took over.
+func holdsAlone(e, next *catalog.Entry, added map[record.ID]uint64) int64 {
+	inherited := next.Snapshot.Bytes - min(added[next.ID], next.Snapshot.Bytes)
+	return bytesOf(e.Snapshot.Bytes - min(inherited, e.Snapshot.Bytes))
+}
+
+// bytesOf bounds a size, which a sparse file can make absurd, so that sums of them don't overflow.
+func bytesOf(size uint64) int64 { return int64(min(size, 1<<48)) }

@@ -1,0 +1,56 @@
+package retention
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/record"
+)
+
+func TestAReplacementFreesAtLeastWhatItBrings(t *testing.T) {
+	type nightOf = map[int]int
+	for name, c := range map[string]struct {
+		// The site lists the first two nights.
+		sizes, added []uint64
+		keep         int
+		change       func(history)
+		// want has, for each replacement, a night that goes for it.
+		want nightOf
+	}{
+		"dumps that have shrunk":    {sizes: []uint64{65, 65, 35, 35, 35}, added: []uint64{65, 65, 35, 35, 35}, keep: 2, want: nightOf{2: 0, 4: 0}},
+		"dumps that have grown":     {sizes: []uint64{35, 35, 65}, added: []uint64{35, 35, 65}, keep: 2},
+		"files that change evenly":  {sizes: []uint64{90, 90, 90, 90}, added: []uint64{90, 5, 5, 5}, keep: 2, want: nightOf{2: 0}},
+		"files that are only added": {sizes: []uint64{90, 95, 100}, added: []uint64{90, 5, 5}, keep: 2},
+		"a policy that keeps more":  {sizes: []uint64{65, 65, 35}, added: []uint64{65, 65, 35}, keep: 3},
+		"the old one is held": {
+			sizes: []uint64{65, 65, 35}, added: []uint64{65, 65, 35}, keep: 2, change: func(h history) { h[0].Held = true },
+		},
+		"the new one is partial": {
+			sizes: []uint64{65, 65, 35}, added: []uint64{65, 65, 35}, keep: 2, change: func(h history) { h[2].Snapshot.Omitted = 1 },
+		},
+	} {
+		h, added := nights(len(c.sizes)), map[record.ID]uint64{}
+		for i := range h {
+			h[i].Snapshot.Bytes, added[h[i].ID] = c.sizes[i], c.added[i]
+			if i >= 2 {
+				h[i].Listed, h[i].Sites = false, []string{"b"}
+			}
+		}
+		if c.change != nil {
+			c.change(h)
+		}
+		p := h.planner(time.UTC, 0, api.Policy{Keep: counts{api.Last: c.keep}})
+		p.members = []string{"a"}
+		slices.Reverse(h)
+		got := nightOf{}
+		for _, r := range p.replacements(p.policies, h, added) {
+			got[night(r.Successor)] = night(r.ID)
+		}
+		if !maps.Equal(got, c.want) {
+			t.Errorf("%s: got %v, want %v", name, got, c.want)
+		}
+	}
+}
