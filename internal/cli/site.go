@@ -44,7 +44,7 @@ func siteListCommand(a *app) *cobra.Command {
 				table.Row(site.Name, len(site.Nodes), siteState(mesh.Site, &site), held)
 			}
 			if len(mesh.Unsynced) > 0 {
-				defer a.messages.Printf("%s has not heard from %s since it started, so it cannot release, undelete or hold yet",
+				defer a.messages.Printf("%s has not heard from %s since it started, so it cannot release snapshots yet",
 					mesh.Site, strings.Join(mesh.Unsynced, ", "))
 			}
 			return table.Flush()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/test/harness"
 )
 
 // withTrash returns two sites, and a snapshot that both have in their trash.
@@ -90,4 +91,20 @@ func TestASnapshotComesBackIfItsSuccessorWasForgottenMeanwhile(t *testing.T) {
 			return strings.Contains(listed, `"id":"`+old) && !strings.Contains(listed, `"id":"`+bad)
 		})
 	}
+}
+
+func TestASiteThatRestartedAloneTakesAHold(t *testing.T) {
+	w, id := withTrash(t)
+	site, away := w.Sites[0], w.Sites[1]
+	kill(away.Nodes...)
+	kill(site.Nodes...)
+	harness.Heal(t, site)
+	w.eventually("the hold to take effect", func() bool {
+		_ = site.Ask(w.ctx, nil, "hold", id) // It exits 4, since no second site hears of it.
+		var snapshots []struct{ ID string }
+		return site.Ask(w.ctx, &snapshots, "snapshots") == nil && len(snapshots) == 1
+	})
+	w.heal(away)
+	w.awaitAll(w.Sites...)
+	w.refused(away, "is held", "forget", id)
 }

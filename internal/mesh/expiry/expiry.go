@@ -78,6 +78,8 @@ func Commands(c *catalog.Catalog) []consensus.AnyCommand {
 	return []consensus.AnyCommand{
 		all.forget, all.undelete, all.hold, all.unhold, all.tick, all.release, all.restate, all.tidy, all.fresh, all.join, all.retire,
 		all.intend, all.dropIntent, all.retireIntended,
+		consensus.Change("catalog.undelete", func(tx kv.Tx, req *api.IDs) error { return c.ReviveAsSecondRelease(tx, req.IDs, false) }),
+		consensus.Change("catalog.hold", func(tx kv.Tx, req *api.IDs) error { return c.ReviveAsSecondRelease(tx, req.IDs, true) }),
 		consensus.Change("catalog.tick", func(tx kv.Tx, now *time.Duration) error {
 			c.TickAsSecondRelease(tx, *now)
 			return nil
@@ -107,8 +109,8 @@ func newCommands(c *catalog.Catalog) commands {
 	}
 	return commands{
 		forget:   unlessOvertaken("catalog.forget", c.Forget),
-		undelete: byID("catalog.undelete", c.Undelete),
-		hold:     byID("catalog.hold", c.Hold),
+		undelete: byID("catalog.undelete.2", c.Undelete),
+		hold:     byID("catalog.hold.2", c.Hold),
 		unhold:   unlessOvertaken("catalog.unhold", c.Unhold),
 		tick: consensus.Change("catalog.tick.2", func(tx kv.Tx, now *time.Duration) error {
 			c.Tick(tx, *now)

@@ -125,7 +125,9 @@ func (w *Watcher) knowsOfChange(s, of *site, after int) bool {
 // judgeRevival demands that no member has freed a snapshot that a site undeletes or holds.
 func (w *Watcher) judgeRevival(s *site, id record.ID, at record.Dot) {
 	r := &revival{at: at, author: s, era: s.era, members: s.members, changes: len(w.changes[s.name()]), witnesses: map[*site]witness{}}
-	r.binding = w.inGoodStanding(s) && !w.forgetful() && !slices.ContainsFunc(w.revivals[id], func(earlier *revival) bool {
+	// A site that has forgotten its release can't bind the others. It must have the snapshot for them to fetch.
+	supplies := !s.synced && s.forgotten[id] && s.snapshots[id] != nil && s.snapshots[id].Listed
+	r.binding = !supplies && w.inGoodStanding(s) && !w.forgetful() && !slices.ContainsFunc(w.revivals[id], func(earlier *revival) bool {
 		return !earlier.binding || earlier.author.era != earlier.era || len(w.changes[earlier.author.name()]) > 0
 	})
 	w.revivals[id] = append(w.revivals[id], r)

@@ -90,6 +90,8 @@ type listing struct {
 	vector    record.Vector
 	// members holds the sites that are known, with false for the retired.
 	members map[string]bool
+	// synced means that every member has acknowledged the site's log.
+	synced bool
 }
 
 // New returns a watcher of the named sites.
@@ -170,6 +172,7 @@ func (w *Watcher) rollBack(s *site, position uint64) {
 
 func (s *site) readCatalog(r kv.Reader) *listing {
 	l := &listing{cursor: s.catalog.Cursor(r), counts: s.catalog.Counts(r), vector: s.catalog.Vector(r), snapshots: map[record.ID]*catalog.Entry{}, members: map[string]bool{}}
+	l.synced = len(s.catalog.Unsynced(r)) == 0
 	for e := range s.catalog.Roots(r) {
 		l.snapshots[e.ID] = &e
 	}

@@ -90,17 +90,26 @@ func (w *world) revive(s *site, id record.ID, hold bool) (err error) {
 	}
 	next, abandoned := lastRecord(s), catalog.Abandoned(s.disk, id)
 	next.Seq++
+	// A site that may have forgotten its release can't bind the others. It must have the snapshot for them to fetch.
+	before, _ := s.Lookup(s.disk, id)
+	supplies := before.Listed && !catalog.Synced(s.disk) && w.mayBeBound(s, id)
 	w.apply(s, func(tx kv.Tx) { err = do(tx, id) })
 	if err != nil {
 		w.reached["refused revival"]++
 		return err
 	}
 	w.note(s, what, id.Short())
-	if abandoned || !w.inGoodStanding(s) {
+	if abandoned || supplies || !w.inGoodStanding(s) {
 		w.needs = append(w.needs, &need{snapshot: id})
 	}
 	w.promise(s, what, id, next)
 	return nil
+}
+
+// mayBeBound reports whether a site has released a snapshot, or may have inherited a release from its sponsor.
+func (w *world) mayBeBound(s *site, id record.ID) bool {
+	_, joined := w.stray[s.Site]
+	return joined || w.released[siteAndID{s, id}]
 }
 
 // release lets time pass in a site's trash, and releases what is due.

@@ -92,21 +92,34 @@ func (u *update) applyExpire(expiries []record.Expiry) {
 
 // Undelete takes snapshots out of the trash, at every site. It wins over every
 // expiry that was made without knowing of it.
-func (c *Catalog) Undelete(tx kv.Tx, ids ...record.ID) error { return c.revive(tx, ids, false) }
+func (c *Catalog) Undelete(tx kv.Tx, ids ...record.ID) error { return c.revive(tx, ids, false, true) }
 
 // Hold keeps snapshots from expiring until Unhold, and undeletes them if need be.
-func (c *Catalog) Hold(tx kv.Tx, ids ...record.ID) error { return c.revive(tx, ids, true) }
+func (c *Catalog) Hold(tx kv.Tx, ids ...record.ID) error { return c.revive(tx, ids, true, true) }
+
+// ReviveAsSecondRelease is Undelete or Hold for the entries that the first two releases left in a site's log.
+// They refused both until the site was synced.
+func (c *Catalog) ReviveAsSecondRelease(tx kv.Tx, ids []record.ID, hold bool) error {
+	return c.revive(tx, ids, hold, false)
+}
 
 // revive gives each snapshot a new life. That is safe only on the strength of a
 // life that this site has not released: no site can free that one before it
 // has this site's release, which will come after the new life in the log.
-func (c *Catalog) revive(tx kv.Tx, ids []record.ID, hold bool) error {
+//
+// A site that is not synced may have forgotten a release, so it must hear from every member first.
+// With ownCopies it need not, for snapshots that it can supply.
+func (c *Catalog) revive(tx kv.Tx, ids []record.ID, hold, ownCopies bool) error {
 	all, err := loadAll(tx, ids)
 	if err != nil {
 		return err
 	}
 	u := c.begin(tx)
-	if err := u.mayPromise(nil); err != nil {
+	var excused []string
+	if ownCopies && canSupply(tx, all) {
+		excused = u.agreement().members()
+	}
+	if err := u.mayPromise(excused); err != nil {
 		return err
 	}
 	for _, s := range all {
@@ -121,6 +134,13 @@ func (c *Catalog) revive(tx kv.Tx, ids []record.ID, hold bool) error {
 	}
 	u.finish()
 	return nil
+}
+
+// canSupply reports whether this site knows of no gap in its catalog, and has the whole of the snapshots.
+// A new life is then as good as a commit: a site that has freed the snapshot fetches it from here.
+func canSupply(r kv.Reader, all []*stored) bool {
+	b := loadRebuild(r)
+	return (b == nil || b.Stage == Fetching) && !slices.ContainsFunc(all, func(s *stored) bool { return !s.Listed })
 }
 
 func (u *update) whereToRevive(s *stored) string {

@@ -58,7 +58,8 @@ var stories = map[string]struct {
 	"sync first": {manualHost, func(s *story) {
 		s.forget(s.a, s.id)
 		s.letGo(s.a, s.b, s.c)
-		s.rollBack(s.a, 1) // Site a has forgotten that it released the snapshot.
+		s.rollBack(s.a, 1) // Site a has forgotten that it released the snapshot, and finds its copy damaged.
+		s.apply(s.a, func(tx kv.Tx) { s.a.Withdraw(tx, s.id) })
 		_ = s.revive(s.a, s.id, true)
 	}},
 

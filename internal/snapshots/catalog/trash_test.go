@@ -142,3 +142,36 @@ func TestOnlyTheLatestIntentRetiresAndNotForEver(t *testing.T) {
 		t.Errorf("an hour later the intent gave %v, and %v are leaving", err, a.Leaving(a.disk))
 	}
 }
+
+func TestASiteThatHasNotHeardFromAllKeepsWhatItHasWhole(t *testing.T) {
+	for name, before := range map[string]func(*story){
+		"after a power cut": func(s *story) {
+			s.forget(s.a, s.id)
+			s.coldStart(s.a)
+			s.talk(s.a, s.b)
+		},
+		"after a rollback, when the others have freed it": func(s *story) {
+			s.forget(s.a, s.id)
+			s.letGo(s.sites...)
+			s.rollBack(s.a, 1)
+		},
+	} {
+		for _, hold := range []bool{true, false} {
+			s := newStory(0, manualHost)
+			if err := s.try(func() {
+				before(s)
+				if s.a.ReviveAsSecondRelease(s.a.disk, []record.ID{s.id}, hold) == nil {
+					s.violate("an entry of the second release has a new effect")
+				}
+				if err := s.revive(s.a, s.id, hold); err != nil {
+					s.violate("%v", err)
+				}
+				s.heal()
+				s.judgeAgreement()
+				s.judgeKept([]record.ID{s.id})
+			}); err != nil {
+				t.Errorf("%s, with hold = %v: %v", name, hold, err)
+			}
+		}
+	}
+}
