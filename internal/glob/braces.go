@@ -8,14 +8,16 @@ import (
 	"strings"
 )
 
-// maxChoices bounds what the braces of one pattern stand for, and maxBraced the length of such a pattern.
+// maxChoices and maxExpanded bound what the braces of one pattern stand for, and maxBraced the length of such a pattern.
 const (
-	maxChoices = 1000
-	maxBraced  = 4096
+	maxChoices  = 1000
+	maxExpanded = 256 << 10
+	maxBraced   = 4096
 )
 
 var (
 	errTooMany = fmt.Errorf("its braces stand for more than %d patterns", maxChoices)
+	errTooLong = fmt.Errorf("its braces stand for more than %d KiB", maxExpanded>>10)
 	sequence   = regexp.MustCompile(`^(?:(-?\d+)\.\.(-?\d+)|([A-Za-z])\.\.([A-Za-z]))(\.\.-?\d+)?$`)
 )
 
@@ -54,6 +56,9 @@ func expand(done []string, text string, from int) ([]string, error) {
 	}
 	if len(done) == maxChoices {
 		return nil, errTooMany
+	}
+	if len(done) > 0 && (len(done)+1)*len(text) > maxExpanded {
+		return nil, errTooLong
 	}
 	return append(done, text), nil
 }

@@ -12,7 +12,10 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"unicode/utf8"
+
+	"github.com/meshvault/meshvault/internal/recent"
 )
 
 // Pattern is a compiled pattern. The zero value matches nothing.
@@ -28,12 +31,39 @@ type term struct {
 	literal string
 }
 
+var anyCharacter = &set{negated: true}
+
 // extended finds the patterns of ksh, and of bash with extglob. Since "*(1).txt" is
 // more likely meant plainly, only those that can't be anything else count.
 var extended = regexp.MustCompile(`(^|[^\\])([@!]\(.*\)|[*?+]\(.*\|.*\))`)
 
+// compiled has the patterns that were used lately, by roughly their bytes. Most are matched against every host in turn.
+var compiled = struct {
+	sync.Mutex
+	recent.Map[string, Pattern]
+}{Map: recent.Map[string, Pattern]{Limit: 64 << 20}}
+
 // Compile checks a pattern.
 func Compile(text string) (Pattern, error) {
+	compiled.Lock() // This also keeps many calls from each expanding a large pattern at once.
+	defer compiled.Unlock()
+	p, known := compiled.Get(text)
+	if known {
+		return p, nil
+	}
+	p, err := compile(text)
+	if err == nil {
+		const termSize = 100
+		size := termSize + 2*len(text)
+		for _, terms := range p.choices {
+			size += termSize * len(terms)
+		}
+		compiled.Put(text, p, int64(size))
+	}
+	return p, err
+}
+
+func compile(text string) (Pattern, error) {
 	choices, err := Expand(text)
 	if err != nil {
 		return Pattern{}, err
@@ -93,7 +123,7 @@ func parse(text string) (terms []term, err error) {
 		case '*':
 			t.star = true
 		case '?':
-			t.set = &set{negated: true}
+			t.set = anyCharacter
 		case '[':
 			if t.set, text, err = parseSet(text); err != nil {
 				return nil, err

@@ -87,3 +87,16 @@ func TestFiles(t *testing.T) {
 		}
 	}
 }
+
+func TestAPatternCostsLittleHoweverItIsWritten(t *testing.T) {
+	if err := Check("{0..999}" + strings.Repeat("?", 4000)); err == nil {
+		t.Error("a pattern that stands for four million terms is accepted")
+	}
+	const ranged = "depot-{000..999}"
+	if !Match(ranged, "depot-417") {
+		t.Error("the range does not match")
+	}
+	if n := testing.AllocsPerRun(10, func() { Match(ranged, "web") }); n > 100 {
+		t.Errorf("each match allocates %v times", n)
+	}
+}

@@ -27,7 +27,7 @@ type Item struct {
 	Offset uint64
 }
 
-// Versions is a file, and those of the base from which it may derive, the likeliest first.
+// Versions is a file, and those of the base from which it may derive, the likeliest first. They lack their attributes.
 type Versions struct {
 	*Entry
 	Old []*Entry
@@ -106,9 +106,12 @@ func (d *differ) entry(steps []step[Item], old, e *Entry, unzipped []*Entry, dep
 	}
 	var file *Versions
 	if e.Type == File {
-		file = &Versions{Entry: e, Old: unzipped}
+		file = &Versions{Entry: withoutXattrs(e)}
 		if old != nil {
-			file.Old = append([]*Entry{old}, unzipped...)
+			file.Old = append(file.Old, withoutXattrs(old))
+		}
+		for _, from := range unzipped {
+			file.Old = append(file.Old, withoutXattrs(from))
 		}
 	}
 	if e.Tree.IsZero() && (old == nil || old.Tree.IsZero()) {
@@ -132,6 +135,13 @@ func (d *differ) entry(steps []step[Item], old, e *Entry, unzipped []*Entry, dep
 		}
 	}
 	return append(steps, d.comparing(old.parts(), now, depth))
+}
+
+// withoutXattrs returns a copy of e for a step, which may wait for a whole subtree. A pointer would keep all of e's node.
+func withoutXattrs(e *Entry) *Entry {
+	bare := *e
+	bare.Xattrs = nil
+	return &bare
 }
 
 func (d *differ) enter(c child, depth int16) bool {

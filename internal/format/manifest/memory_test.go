@@ -72,3 +72,28 @@ func TestLongAttributesMakeRoundsShorter(t *testing.T) {
 		}
 	}
 }
+
+func TestFilesThatWaitInADiffHoldNoAttributes(t *testing.T) {
+	tree, store := mt.Tree{}, chunk.Map{}
+	attrs := []manifest.Xattr{{Name: "user.long", Value: strings.Repeat("x", 512<<10)}}
+	for depth := range 200 { // The files make 100 MB, and each waits for all below it.
+		tree[strings.Repeat("/a", depth)+"/z"] = mt.File("x").With(func(e *manifest.Entry) { e.Xattrs = attrs })
+	}
+	heap := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	root := tree.Build(store)
+	before, held := heap(), int64(0)
+	err := manifest.Diff(background, store, chunk.Name{}, root, func(item manifest.Item) error {
+		if !item.Node && held == 0 {
+			held = heap() - before
+		}
+		return nil
+	})
+	if err != nil || held == 0 || held > 40<<20 {
+		t.Errorf("at the deepest file, the diff holds %d bytes (%v)", held, err)
+	}
+}
