@@ -4,10 +4,13 @@ package rpctest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -21,6 +24,8 @@ type Mesh struct {
 	tb  testing.TB
 	// ip is the mesh's own, so that no other test takes a port while its server is stopped.
 	ip string
+	// ports counts those that it has tried.
+	ports atomic.Int32
 }
 
 // NewMesh founds a mesh.
@@ -97,13 +102,27 @@ type Server struct {
 	stop func()
 }
 
-// Serve starts a server on a port that the kernel chooses.
+// Serve starts a server on a free port.
 func (m *Mesh) Serve(site, name string) *Server {
 	m.tb.Helper()
-	s := &Server{Addr: m.ip + ":0", Creds: m.Node(site, name), mesh: m, stop: func() {}}
-	s.Restart()
+	s := &Server{Creds: m.Node(site, name), mesh: m, stop: func() {}}
+	s.start(m.listen())
 	m.tb.Cleanup(s.Stop)
 	return s
+}
+
+// listen opens an address that the mesh has not had. Its port is below those that
+// the kernel hands out, so that no other socket is given it while its server is stopped.
+func (m *Mesh) listen() net.Listener {
+	m.tb.Helper()
+	const firstPort = 20_000
+	for {
+		listener, err := rpc.Listen(context.Background(), fmt.Sprint(m.ip, ":", firstPort+m.ports.Add(1)))
+		if !errors.Is(err, syscall.EADDRINUSE) {
+			check(m.tb, err)
+			return listener
+		}
+	}
 }
 
 // Stop closes the port and its connections, and waits for the handlers.
@@ -116,10 +135,15 @@ func (s *Server) Restart() {
 	s.Stop()
 	listener, err := rpc.Listen(context.Background(), s.Addr)
 	check(tb, err)
+	s.start(listener)
+}
+
+func (s *Server) start(listener net.Listener) {
+	s.mesh.tb.Helper()
 	s.Addr = listener.Addr().String()
 	s.Mux = rpc.NewMux(s.Creds, s.Addr, nil)
 	s.Client = s.mesh.Client(s.Creds, rpc.Options{Site: s.Creds.Identity().Site, Local: s.Mux})
-	s.stop = serve(tb, s.Mux, listener)
+	s.stop = serve(s.mesh.tb, s.Mux, listener)
 }
 
 func serve(tb testing.TB, mux *rpc.Mux, listener net.Listener) (stop func()) {
