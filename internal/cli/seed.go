@@ -2,8 +2,10 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -32,6 +34,8 @@ type seedSummary struct {
 	Chunks    uint64       `json:"chunks"`
 	Bytes     uint64       `json:"bytes"`
 	Faults    []seed.Fault `json:"faults,omitempty"`
+	// BacklogOnly means that the disks are enough only if a site that is out of contact has kept its data.
+	BacklogOnly bool `json:"backlog_only,omitempty"`
 }
 
 // seeding runs work at the first site that answers, and shows its progress.
@@ -48,28 +52,41 @@ func (a *app) seeding(ctx context.Context, doing string, work func(*client.Site,
 
 func seedExportCommand(a *app) *cobra.Command {
 	var export seed.Export
+	var backlog bool
 	cmd := &cobra.Command{
 		Use:   "export --for SITE --to DIR...",
 		Short: "Write what a site lacks onto disks",
 		Long: `Export writes the data of every snapshot that a site doesn't list, encrypted, onto one or
 more disks at once. Run again with the same folders, it writes only what they don't hold yet.
-A site that is rebuilding can't tell what another lacks, so it is passed over.`,
+A site that is rebuilding can't tell what another lacks, so it is passed over.
+
+A site that is out of contact may have lost its data. Its backlog is written first, and
+then, as far as the disks have room, all that it last said that it had.`,
 		RunE: func(cmd *cobra.Command, more []string) error {
 			export.Dirs, export.Scratch = append(export.Dirs, more...), os.TempDir()
+			var whole bool
 			summary, err := a.seeding(cmd.Context(), "exporting", func(site *client.Site, tally *seed.Tally) error {
 				if site.Name != export.For { // Run refuses that one.
 					if err := checkComplete(cmd.Context(), site); err != nil {
 						return err
 					}
 				}
-				if err := a.warnOfOldWord(cmd.Context(), site, &export); err != nil {
+				unheard, err := outOfContact(cmd.Context(), site, export.For)
+				if err != nil {
 					return err
 				}
-				export.From, export.Tally = site, tally
-				return export.Run(cmd.Context())
+				export.From, export.Tally, whole = site, tally, export.All || !unheard
+				if err = export.Run(cmd.Context()); err == nil && !whole && !backlog {
+					whole, err = a.exportTheRest(cmd.Context(), export)
+				}
+				return err
 			})
 			if err != nil {
 				return err
+			}
+			if summary.BacklogOnly = !whole; !whole {
+				return a.result(summary, "the disks hold the backlog of %s, %s at %s; this run wrote %s; if that site has lost its data, repeat this with --all and enough disks",
+					export.For, text.Count(summary.Snapshots, "snapshot"), summary.Site, text.Bytes(summary.Bytes))
 			}
 			return a.result(summary, "the disks hold what %s lacks of %s at %s; this run wrote %s",
 				export.For, text.Count(summary.Snapshots, "snapshot"), summary.Site, text.Bytes(summary.Bytes))
@@ -78,23 +95,32 @@ A site that is rebuilding can't tell what another lacks, so it is passed over.`,
 	cmd.Flags().StringVar(&export.For, "for", "", "the `site` that the disks will go to")
 	cmd.Flags().StringArrayVar(&export.Dirs, "to", nil, "a `folder` on a disk; more may follow it")
 	cmd.Flags().BoolVar(&export.All, "all", false, "write every snapshot, for a site that has lost its data and has yet to say so")
+	cmd.Flags().BoolVar(&backlog, "backlog", false, "write only the backlog, for a site that is out of contact and has kept its data")
+	cmd.MarkFlagsMutuallyExclusive("all", "backlog")
 	_ = cmd.MarkFlagRequired("for") // The flags exist.
 	_ = cmd.MarkFlagRequired("to")
 	return cmd
 }
 
-// warnOfOldWord says so if the source can't know what the other site lacks today.
-func (a *app) warnOfOldWord(ctx context.Context, from *client.Site, export *seed.Export) error {
+// outOfContact reports whether a site can't know what another lacks today.
+func outOfContact(ctx context.Context, from *client.Site, other string) (bool, error) {
 	mesh, err := client.Call(ctx, from, api.ListSites, nil)
 	if err != nil {
-		return err
+		return false, err
 	}
-	for _, site := range mesh.Sites {
-		if site.Name == export.For && !site.InContact && !export.All {
-			a.messages.Printf("warning: %s is out of contact, so the disks leave out what it last said that it had; if it has lost its data since, repeat this with --all", site.Name)
-		}
+	return slices.ContainsFunc(mesh.Sites, func(site api.MeshSite) bool { return site.Name == other && !site.InContact }), nil
+}
+
+// exportTheRest adds to an export what the site last said that it had, and reports whether there was room.
+func (a *app) exportTheRest(ctx context.Context, export seed.Export) (whole bool, err error) {
+	a.messages.Printf("The disks hold the backlog of %s. It is out of contact and may have lost its data, so the rest follows; --backlog leaves that out.", export.For)
+	backlog := export.Tally.Snapshots.Swap(0)
+	export.All = true
+	if err = export.Run(ctx); errors.Is(err, seed.ErrDisksFull) {
+		export.Tally.Snapshots.Store(backlog)
+		return false, nil
 	}
-	return nil
+	return err == nil, err
 }
 
 func seedImportCommand(a *app) *cobra.Command {

@@ -8,8 +8,8 @@
 
 **Cause** `planDataset` (`internal/host/seed/export.go`) skips each snapshot that the site last claimed to list. Those claims stand until the rebuilt site has made contact, and the export does not look at whether the site is in contact.
 
-**Fix** The export warns when the site is out of contact, and `--all` writes every snapshot. The source cannot tell a destroyed site from one that is cut off. Writing everything by default would turn a backlog's disks into the whole store's.
+**Fix** The source cannot tell a destroyed site from one that is cut off, so it keeps the data. For a site that is out of contact, the export writes the backlog, and then everything else as far as the disks have room. The result says if only the backlog is whole. `--backlog` stops there. A first fix only warned, and added `--all`.
 
-**Test** `TestAnExportForASiteThatIsOutOfContactSaysWhatItLeavesOut`.
+**Test** `TestAnExportForASiteThatIsOutOfContactLeavesNothingOut`. No test fills the disks between the two parts.
 
-**Cost** None.
+**Cost** Without `--backlog`, the export and the import for a site that is merely cut off take as long as those of the whole store, or of full disks.

@@ -51,7 +51,7 @@ func TestShippedDisksLeaveTheLinkAlmostNothing(t *testing.T) {
 	const size = 12 << 20
 	w, network := cutOff(t, 2, size)
 	a, b, c := t.TempDir(), t.TempDir(), t.TempDir()
-	first := w.export(a, b)
+	first := w.export(a, b, "--backlog")
 	if first.Snapshots != 2 || first.Bytes < 2*size || first.Bytes > 3*size {
 		t.Fatalf("exported %+v, of two nights of %d bytes and one that the site has", first, size)
 	}
@@ -60,7 +60,7 @@ func TestShippedDisksLeaveTheLinkAlmostNothing(t *testing.T) {
 	w.check(os.WriteFile(filepath.Join(c, "000000.packs"), []byte("half a volume"), 0o600))
 	w.write("secret.txt", "a sentence that no disk may show")
 	w.backup(w.Sites[0])
-	second := w.export(c, b, a)
+	second := w.export(c, b, a, "--backlog")
 	if second.Snapshots != 3 || second.Bytes > size/4 {
 		t.Fatalf("the second export wrote %+v, and one small night was new", second)
 	}
@@ -87,7 +87,7 @@ func TestADamagedOrForeignDiskIsNamedAndTheRestTaken(t *testing.T) {
 	const size = 12 << 20
 	w, network := cutOff(t, 1, size)
 	disk, foreign, empty := t.TempDir(), t.TempDir(), t.TempDir()
-	w.export(disk)
+	w.export(disk, "--backlog")
 	other := startWith(t, mesh.Config{Sites: 2})
 	other.export(foreign)
 	w.refused(w.Sites[0], "another mesh", "seed", "export", "--for", w.Sites[1].Name, "--to", foreign)

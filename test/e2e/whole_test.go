@@ -122,18 +122,20 @@ func TestALostSnapshotHoldsNothingBackOnceAllDisksHaveCome(t *testing.T) {
 	}
 }
 
-func TestAnExportForASiteThatIsOutOfContactSaysWhatItLeavesOut(t *testing.T) {
+func TestAnExportForASiteThatIsOutOfContactLeavesNothingOut(t *testing.T) {
 	w := start(t, 2, 3)
 	a, b := w.Sites[0], w.Sites[1]
 	w.backup(a, "--wait-for", "all")
 	w.destroy(b.Nodes...)
 	w.awaitStatus(a, "the loss of contact", func(s *api.SiteStatus) bool { return !s.Peers[0].InContact })
 	disk := t.TempDir()
-	if said := harness.Exits(t, 0, a, nil, "seed", "export", "--for", b.Name, "--to", disk).Stderr; !strings.Contains(string(said), "--all") {
-		t.Errorf("the export said %q", said)
+	if said := harness.Exits(t, 0, a, nil, "seed", "export", "--for", b.Name, "--to", disk, "--backlog").Stdout; !strings.Contains(string(said), `"backlog_only"`) {
+		t.Errorf("the export of the backlog said %q", said)
 	}
-	if all := w.export(disk, "--all"); all.Snapshots != 1 || all.Bytes < 1<<20 {
-		t.Errorf("with --all it wrote %+v", all)
+	for _, args := range [][]string{{disk}, {t.TempDir(), "--all"}} {
+		if all := w.export(args...); all.Snapshots != 1 || all.Bytes < 1<<20 {
+			t.Errorf("with %v it wrote %+v", args, all)
+		}
 	}
 }
 

@@ -31,7 +31,8 @@ const (
 	nodeSize = 16 << 10
 )
 
-var errDisksFull = errors.New("the disks are full; run the same command with another --to beside them, and it goes on")
+// ErrDisksFull ends an export that has more to write.
+var ErrDisksFull = errors.New("the disks are full; run the same command with another --to beside them, and it goes on")
 
 // Tally counts an export's or an import's work. It may be read meanwhile.
 type Tally struct {
@@ -102,8 +103,8 @@ func (e *Export) Run(ctx context.Context) (err error) {
 	}
 	// The writers have stopped either because there is no more, or because they have no room.
 	if _, more := <-packs; more {
-		cancel(errDisksFull)
-		return cmp.Or(errDisksFull, <-produced)
+		cancel(ErrDisksFull)
+		return cmp.Or(ErrDisksFull, <-produced)
 	}
 	return <-produced
 }
