@@ -84,12 +84,25 @@ The cold start's rules did not change. An old disk can't hide that the vote was 
 | Option | Verdict |
 |---|---|
 | Trust a survivor that has led without a break | It would have to know that no election fitted between its last heartbeat and the restart, which rests on a clock. |
-| A stopping node hands over the end of its log | Sound, but it covers SIGTERM and neither a crash nor a power cut. |
+| A stopping node hands over the end of its log | Sound, but it covers SIGTERM and neither a crash nor a power cut. It was [added later](#a-cold-start-without-some-voters). |
 | Take the vote away | Chosen. |
 
 These were reasoned, not measured. The price is one rarer case: a node that was cut off for over 15 s without restarting,
 and returns after another has died for good, used to form a majority with the third and now waits for `node recover`. Within the
 first 15 s the old limit stands, and there it is inherent.
+
+## A cold start without some voters
+
+The site must lose nothing if any one disk is an old copy. A cold start may go without a voter in two cases.
+
+- **Each commit is on two disks that answer.** A leader may have had one voter more or fewer than the founder has applied, so of n voters a commit is on at least n/2, rounded up. That allows one silent voter of five, and two of seven. An empty disk counts as silent.
+- **The best log reaches the endings of enough runs** that every majority includes one. An ending lives in the memory of one process, so it cannot be an old copy.
+
+Any two such cold starts share a node that remembers its pledge to the first: two disks in the first case, and the holder of an ending in the second. So the later one outranks the earlier, and waits for its voters by the same rules.
+
+**Two of three after a crash have no safe rule.** Let A be silent, and let B and C have the same log. In one history that is all there ever was. In another, C was cut off, A and B confirmed a backup, and B came back on a copy of its disk from before.
+B and C have the same bytes and hear the same in both. A rule that serves in the first loses the backup in the second, where only one disk is old. The same holds if C never stopped, or if both stopped cleanly, since their endings went with them.
+It holds for three of five too, with two nodes in the place of each of A and C. The site waits, and `status` names `node recover`.
 
 ## A hundred nodes
 

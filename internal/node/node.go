@@ -20,8 +20,12 @@ import (
 	"github.com/meshvault/meshvault/internal/site/headroom"
 )
 
-// resignTimeout bounds how long a stopping leader looks for a successor.
-const resignTimeout = 300 * time.Millisecond
+const (
+	// resignTimeout bounds how long a stopping leader looks for a successor.
+	resignTimeout = 300 * time.Millisecond
+	// leaveTimeout bounds how long a stopping node tries to tell another where its log ends.
+	leaveTimeout = 3 * time.Second
+)
 
 // Run serves a node from a data folder until ctx ends, and then returns nil.
 func Run(ctx context.Context, cfg *config.Node, dir string, log *slog.Logger) error {
@@ -99,6 +103,12 @@ func (n *node) close() (err error) {
 	return err
 }
 
+func (n *node) leave(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveTimeout)
+	defer cancel()
+	n.group.Leave(ctx)
+}
+
 func serve(ctx context.Context, cfg *config.Node, dir string, spare *headroom.Headroom, log *slog.Logger) (err error) {
 	listener, err := rpc.Listen(ctx, cfg.Listen)
 	if err != nil {
@@ -116,6 +126,7 @@ func serve(ctx context.Context, cfg *config.Node, dir string, spare *headroom.He
 	// The parts outlive ctx by a moment, so that a leader can hand over first.
 	life, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	var parts sync.WaitGroup
+	defer n.leave(ctx)
 	defer parts.Wait()
 	defer stop(nil)
 	parts.Go(func() { stop(n.mux.Serve(life, listener)) })

@@ -75,6 +75,36 @@ func TestTwoNodesOutliveAPowerCutWithoutADeadThird(t *testing.T) {
 	w.heal(site)
 }
 
+func TestFourNodesOfFiveComeBackFromAPowerCut(t *testing.T) {
+	w := start(t, 1, 5)
+	site := w.Sites[0]
+	w.backup(site)
+	for _, n := range site.Nodes {
+		n.Pause()
+	}
+	kill(site.Nodes...)
+	w.startAll(site.Nodes[1:]...)
+	w.awaitStatus(site, "a leader", func(s *api.SiteStatus) bool { return s.Leader != "" })
+	w.backup(site)
+	w.verify(site)
+	w.heal(site)
+}
+
+func TestANodeIsRestartedWhileAnotherHasJustDied(t *testing.T) {
+	w := start(t, 1, 3)
+	site := w.Sites[0]
+	w.backup(site)
+	kill(site.Nodes[0])
+	w.awaitProblem(site, site.Nodes[0].Name+" is down")
+	w.backup(site)
+	site.Nodes[1].Stop()
+	w.startAll(site.Nodes[1])
+	w.awaitStatus(site, "the dead node to lose its vote", func(s *api.SiteStatus) bool { return s.Leader != "" && !s.Nodes[0].Voter })
+	w.backup(site)
+	w.verify(site)
+	w.heal(site)
+}
+
 // Each node in turn loses its disk, so in the end every byte has been rebuilt.
 func TestEveryNodeComesBackEmptyOrOld(t *testing.T) {
 	w := start(t, 1, 3)

@@ -13,6 +13,9 @@ import (
 // of them may hold the best log, if the voters are all on old disks.
 const stragglerWait = 2 * time.Second
 
+// coldPatience is the same for voters that are not needed.
+const coldPatience = 10 * time.Second
+
 // coldStartState is what a waiting run knows when it has found no leader.
 type coldStartState struct {
 	self        string
@@ -20,6 +23,8 @@ type coldStartState struct {
 	heard       map[string]hello // by name, self included
 	waited      time.Duration
 	probeGap    time.Duration
+	// patience is how long to wait for a voter that is not needed.
+	patience time.Duration
 }
 
 // plan is an epoch to found.
@@ -47,9 +52,12 @@ func planEpoch(s coldStartState) (plan, string) {
 func (s coldStartState) planColdStart() (plan, string) {
 	excused := excusedBy(s.heard)
 	latest := s.memberships[len(s.memberships)-1]
-	var needed, running []string
-	for _, members := range s.memberships {
+	var needed, awaited, running []string
+	for _, members := range s.inForce() {
 		needed = append(needed, s.missingVoters(members)...)
+		if !s.endingsSuffice(members) { // They would matter if several disks were old.
+			awaited = append(awaited, s.silentVoters(members)...)
+		}
 		for _, m := range members.voters() {
 			if s.heard[m.Name].Stage.Running {
 				running = append(running, m.Name)
@@ -69,15 +77,11 @@ func (s coldStartState) planColdStart() (plan, string) {
 		needed = append(needed, absent...)
 	}
 	p.forced = len(needed) > 0
-	needed = slices.DeleteFunc(needed, func(name string) bool { return slices.Contains(excused, name) })
-
-	best := s.heard[s.self]
-	for _, h := range s.heard {
-		if h.Lineage == latest.Lineage && cmp.Or(h.Last.compare(best.Last), strings.Compare(best.Name, h.Name)) > 0 {
-			best = h
-		}
+	unexcused := func(names []string) []string {
+		return slices.DeleteFunc(names, func(name string) bool { return slices.Contains(excused, name) })
 	}
-	rivals := slices.DeleteFunc(s.rivals(latest), func(name string) bool { return slices.Contains(excused, name) })
+	needed, awaited = unexcused(needed), unexcused(awaited)
+	best, rivals := s.best(latest.Lineage), unexcused(s.rivals(latest))
 	switch {
 	case len(rivals) > 0:
 		return plan{}, fmt.Sprintf("the disks of %s are from another life of the site, and may hold backups that this node's lacks; "+
@@ -90,10 +94,37 @@ func (s coldStartState) planColdStart() (plan, string) {
 		return plan{}, "waiting for " + listOf(running) + " to elect a leader or to compare logs"
 	case best.Name != s.self:
 		return plan{}, "waiting for " + best.Name + ", which has the best log, to restart the site" + best.says()
+	case s.waited >= s.patience:
+	case len(awaited) > 0:
+		return plan{}, "waiting a few seconds for " + listOf(awaited) + ", before the site restarts with the voters that it has"
 	case len(absent) > 0 && s.waited < stragglerWait:
 		return plan{}, "waiting a moment for " + listOf(absent)
 	}
 	return p, ""
+}
+
+// best returns the node with the best log of a lineage.
+func (s coldStartState) best(lineage uint64) hello {
+	best := s.heard[s.self]
+	for _, h := range s.heard {
+		if h.Lineage == lineage && cmp.Or(h.Last.compare(best.Last), strings.Compare(best.Name, h.Name)) > 0 {
+			best = h
+		}
+	}
+	return best
+}
+
+// inForce returns every membership under which something may have been committed that this node's log lacks.
+func (s coldStartState) inForce() []membership {
+	all, own := slices.Clone(s.memberships), s.heard[s.self]
+	for _, h := range s.heard {
+		for _, p := range h.Pledges {
+			if p.Roster.Lineage == own.Lineage && p.Epoch > epochOf(s.best(own.Lineage).Last.Term) {
+				all = append(all, p.Roster)
+			}
+		}
+	}
+	return all
 }
 
 // missingVoters returns the voters without whose logs a commit may be lost. One
@@ -101,18 +132,68 @@ func (s coldStartState) planColdStart() (plan, string) {
 // every majority includes a voter that has.
 func (s coldStartState) missingVoters(members membership) []string {
 	voters := members.voters()
-	var silent, replaced []string
+	silent := s.silentVoters(members)
+	var replaced []string
 	for _, m := range voters {
-		if h, ok := s.heard[m.Name]; !ok {
-			silent = append(silent, m.Name)
-		} else if h.Disk != m.ID {
+		if h, ok := s.heard[m.Name]; ok && h.Disk != m.ID {
 			replaced = append(replaced, m.Name)
 		}
+	}
+	// Of the disks that answer and have a commit, one may be an old copy.
+	if len(silent)+len(replaced)+1 < leastCopies(len(voters)) || s.endingsSuffice(members) {
+		return nil
 	}
 	if len(silent)+len(replaced) >= quorum(len(voters)) {
 		return append(silent, replaced...)
 	}
 	return silent
+}
+
+// leastCopies is how many of so many voters have each commit, even if its leader had one voter more or fewer.
+func leastCopies(voters int) int { return (voters + 1) / 2 }
+
+// endingsSuffice reports whether a majority answers, and endings show that the best log has every commit.
+func (s coldStartState) endingsSuffice(members membership) bool {
+	voters, unknown := members.voters(), 0
+	for _, m := range voters {
+		if !s.accountsFor(m.Run, members.Lineage) {
+			unknown++
+		}
+	}
+	return unknown < leastCopies(len(voters)) && len(voters)-len(s.silentVoters(members)) >= quorum(len(voters))
+}
+
+func (s coldStartState) silentVoters(members membership) (names []string) {
+	for _, m := range members.voters() {
+		if _, ok := s.heard[m.Name]; !ok {
+			names = append(names, m.Name)
+		}
+	}
+	return names
+}
+
+// accountsFor reports whether a node that will pledge knows the best log to hold all that a run has acknowledged.
+func (s coldStartState) accountsFor(run, lineage uint64) bool {
+	for _, m := range s.memberships[len(s.memberships)-1].Members {
+		if h := s.heard[m.Name]; !h.Stage.Running && slices.ContainsFunc(h.Endings, func(e ending) bool {
+			return e.Run == run && e.Last.compare(s.best(lineage).Last) <= 0
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
+// needsNoSilentVoter reports whether a cold start could go ahead, if the nodes that answer ended their runs now.
+func needsNoSilentVoter(self string, members membership, heard map[string]hello) bool {
+	s := coldStartState{self: self, memberships: []membership{members}, heard: map[string]hello{}}
+	for name, h := range heard {
+		if h.Stage.Running {
+			h.Stage, h.Endings = stage{}, append(slices.Clip(h.Endings), ending{h.Run, h.Last})
+		}
+		s.heard[name] = h
+	}
+	return len(s.missingVoters(members)) == 0
 }
 
 // staff returns the plan in which the members that are waiting take part, with
@@ -143,6 +224,9 @@ func (s coldStartState) staff(members membership) plan {
 			m.Voter, m.Draining, m.Joined = len(p.pledgers) < members.wantedVoters(), old.Draining, s.heard[s.self].Last.Index+1
 			p.pledgers = append(p.pledgers, h)
 			p.after = max(p.after, epochOf(h.Last.Term))
+			for _, pledge := range h.Pledges {
+				p.after = max(p.after, pledge.Epoch)
+			}
 		}
 		p.membership = p.membership.with(m)
 	}

@@ -23,11 +23,13 @@ import (
 // them. Only appends to the Raft log are synced. A crash may lose applied entries
 // and truncations, but never one without what came after it.
 //
+//	00 'e'         the epochs to which this node is pledged
 //	00 'i'         this disk's ID
 //	00 'l' index   a log entry                     \
 //	00 't'         the last entry truncated away    | replaced as a whole
 //	01 … fe        the replicated state            /  by a state transfer
 const (
+	pledgesKey   = "\x00e"
 	identityKey  = "\x00i"
 	entryPrefix  = "\x00l"
 	truncatedKey = "\x00t"

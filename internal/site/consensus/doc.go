@@ -15,8 +15,9 @@
 //
 // Once a majority of the voting runs has ended, as after a power cut, the group is
 // dead for good. The nodes then compare logs, and the one with the best log founds
-// a new group on top of it: an epoch. That needs an answer from every voter,
-// because any one of them may be the only one to remember the last commit.
+// a new group on top of it: an epoch. Any one disk may be an old copy, so that needs
+// two voters out of every majority: all of three, four of five, or five of seven.
+// One is enough if it is known where its run's log ended: see ending.
 //
 // The epoch is the high part of Raft's term, and is partly random. So an index and
 // a term name one entry even across histories that have forked, as when a whole

@@ -45,9 +45,11 @@ type pledge struct {
 	To address
 	// Diverged tells the run instead that the founder's log contradicts its state.
 	Diverged bool
+	// Roster is that of pledged.
+	Roster membership
 }
 
-var pledgeMethod = rpc.Method[pledge, rpc.Empty]{Path: "/consensus/pledge", Allow: rpc.SiteNodes, MaxBytes: 1 << 10}
+var pledgeMethod = rpc.Method[pledge, rpc.Empty]{Path: "/consensus/pledge", Allow: rpc.SiteNodes, MaxBytes: 16 << 10}
 
 func (g *Group) servePledge(_ context.Context, p *pledge) (*rpc.Empty, error) {
 	if p.Diverged {
@@ -56,7 +58,7 @@ func (g *Group) servePledge(_ context.Context, p *pledge) (*rpc.Empty, error) {
 		}
 		return &rpc.Empty{}, nil
 	}
-	_, err := g.admit(p.To.Run, p.To.Epoch, func() {})
+	_, err := g.admit(p.To.Run, p.To.Epoch, func() { g.notePledge(pledged{p.To.Epoch, p.Roster}) })
 	return &rpc.Empty{}, err
 }
 
@@ -66,15 +68,16 @@ func (g *Group) found(self *run, p plan) error {
 	e := p.epoch()
 	for _, h := range p.pledgers {
 		if !g.inHistory(h.Applied) {
-			_, _ = call(g.ctx, g.cfg.Client, pledgeMethod, h.Addr, &pledge{address{e, h.Run}, true}) // The next attempt repeats it.
+			_, _ = call(g.ctx, g.cfg.Client, pledgeMethod, h.Addr, &pledge{To: address{e, h.Run}, Diverged: true}) // The next attempt repeats it.
 			return fmt.Errorf("node %s: %w", h.Name, ErrDiverged)
 		}
 	}
+	voters := membership{Lineage: p.membership.Lineage, Members: p.membership.voters()}
 	var pledges errgroup.Group
 	for _, h := range p.pledgers {
 		if h.Run != self.id {
 			pledges.Go(func() error {
-				_, err := call(g.ctx, g.cfg.Client, pledgeMethod, h.Addr, &pledge{To: address{e, h.Run}})
+				_, err := call(g.ctx, g.cfg.Client, pledgeMethod, h.Addr, &pledge{To: address{e, h.Run}, Roster: voters})
 				return err
 			})
 		}

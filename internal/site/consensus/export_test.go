@@ -1,6 +1,10 @@
 package consensus
 
-import pb "go.etcd.io/raft/v3/raftpb"
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
 
 // AddrAfterForwarding has g take a read of origin's that a follower has passed on,
 // and returns where g then sends its messages for origin.
@@ -13,4 +17,9 @@ func (g *Group) AddrAfterForwarding(origin, follower Member) (addr string, err e
 	}
 	r.do(func() { addr = r.link(origin.Run).addr })
 	return addr, err
+}
+
+// HoldsEnding reports whether this node knows where the log of a run ended.
+func (g *Group) HoldsEnding(run uint64) bool {
+	return slices.ContainsFunc(g.endings.all(), func(e ending) bool { return e.Run == run })
 }

@@ -69,6 +69,8 @@ type Config struct {
 	LogEntries int
 	// VoterAbsence is how long a voter may be down before it is replaced. Zero means 5 s.
 	VoterAbsence time.Duration
+	// ColdPatience is how long a site without a leader waits for voters that it can do without. Zero means 10 s.
+	ColdPatience time.Duration
 	// LateAfter is how long a probe may go unanswered before its node counts as down. Zero means 1 s.
 	LateAfter time.Duration
 	// CompareEvery is the least time between two comparisons of the members' states. Zero means a minute.
@@ -86,6 +88,7 @@ type Group struct {
 	state    *machine
 	peers    *peers
 	sums     checksums
+	endings  endings
 	activity activity
 
 	ctx     context.Context // ends when the member stops, with the reason as its cause
@@ -98,6 +101,7 @@ type Group struct {
 	changing chan struct{}             // holds a token while this node changes the membership
 	excused  atomic.Pointer[exemption] // what an operator last said to Recover
 	blocked  atomic.Pointer[string]    // why no epoch can be founded
+	pledges  atomic.Pointer[[]pledged] // as on the disk
 }
 
 // Open starts a member. It returns at once, and the member becomes Ready when it
@@ -109,6 +113,7 @@ func Open(cfg Config) (*Group, error) {
 	if cfg.LogEntries == 0 {
 		cfg.LogEntries = 10_000
 	}
+	cfg.ColdPatience = cmp.Or(cfg.ColdPatience, coldPatience)
 	if cfg.Stalled == nil {
 		cfg.Stalled = func() error { return nil }
 	}
@@ -131,12 +136,14 @@ func Open(cfg Config) (*Group, error) {
 		onChecksum: g.startChecksum, halt: g.stop, activity: &g.activity,
 	}
 	g.state.load()
+	g.loadPledges()
 	g.peers = newPeers(cfg.Client, g.hello, &g.activity, cmp.Or(cfg.LateAfter, time.Second))
 	g.current.Store(g.newRun())
 
 	helloMethod.Handle(cfg.Mux, g.peers.serveHello)
 	joinMethod.Handle(cfg.Mux, g.serveJoin)
 	pledgeMethod.Handle(cfg.Mux, g.servePledge)
+	leaveMethod.Handle(cfg.Mux, g.serveLeave)
 	raftFeed.Handle(cfg.Mux, g.acceptFeed)
 	pageMethod.Handle(cfg.Mux, g.servePage)
 	rpc.EndRun.Handle(cfg.Mux, g.serveEndRun)

@@ -41,6 +41,9 @@ type hello struct {
 	Waits string `cbor:",omitempty"`
 	// Expects, if it is waiting and empty, are the nodes that it takes the site to have.
 	Expects []Peer `cbor:",omitempty"`
+	// Endings are those that it holds, and Pledges its open ones, if it has no leader.
+	Endings []ending  `cbor:",omitempty"`
+	Pledges []pledged `cbor:",omitempty"`
 	// Down are the addresses that don't answer the leader, in order.
 	Down []string
 	// Leader is the address of its leader, which a newcomer may know under another.

@@ -41,6 +41,21 @@ func TestWhoMayFoundAnEpoch(t *testing.T) {
 		return set(name, func(h *hello) { h.Disk, h.Lineage, h.Last = 99, 0, entryID{} })
 	}
 	excuse := func(names ...string) edit { return set("a", func(h *hello) { h.Excused = names }) }
+	// ended has a node hold the ending of another's run, some entries past the logs.
+	ended := func(holder, name string, beyond uint64) edit {
+		return set(holder, func(h *hello) {
+			h.Endings = append(h.Endings, ending{uint64(name[0]-'a') + 101, entryID{epoch(1).firstTerm() + 1, 10 + beyond}})
+		})
+	}
+	pledgedTo := func(name string, voters ...string) edit {
+		return set(name, func(h *hello) {
+			p := pledged{Epoch: 2, Roster: membership{Lineage: 1}}
+			for _, voter := range voters {
+				p.Roster = p.Roster.with(Member{Name: voter, ID: uint64(voter[0]-'a') + 1, Voter: true})
+			}
+			h.Pledges = []pledged{p}
+		})
+	}
 	for name, c := range map[string]struct {
 		nodes int
 		edits []edit
@@ -50,7 +65,18 @@ func TestWhoMayFoundAnEpoch(t *testing.T) {
 		"another has a longer log":      {3, []edit{ahead("c")}, "c, which has the best log"},
 		"a learner has a longer log":    {4, []edit{ahead("d")}, "d, which has the best log"},
 		"a later term beats length":     {3, []edit{ahead("a"), set("b", func(h *hello) { h.Last.Term++ })}, "b, which"},
-		"a voter is silent":             {5, []edit{silent("e")}, "--without e"},
+		"a voter is silent":             {3, []edit{silent("c")}, "--without c"},
+		"one of five is silent":         {5, []edit{silent("e")}, ""},
+		"two of five are silent":        {5, []edit{silent("d"), silent("e")}, "--without d,e"},
+		"of five, silent and empty":     {5, []edit{empty("d"), silent("e")}, "--without e"},
+		"two of seven are silent":       {9, []edit{silent("f"), silent("g")}, ""},
+		"three of seven are silent":     {9, []edit{silent("e"), silent("f"), silent("g")}, "--without e,f,g"},
+		"two endings of three":          {3, []edit{silent("c"), ended("a", "a", 0), ended("a", "b", 0)}, ""},
+		"one ending of three":           {3, []edit{silent("c"), ended("a", "a", 0)}, "--without c"},
+		"an ending is past the logs":    {3, []edit{silent("c"), ended("a", "a", 0), ended("a", "b", 1)}, "--without c"},
+		"endings, but no majority":      {5, []edit{silent("c"), silent("d"), silent("e"), ended("a", "a", 0), ended("a", "b", 0), ended("a", "c", 0)}, "--without c,d,e"},
+		"a pledge to those present":     {5, []edit{silent("e"), pledgedTo("b", "a", "b", "c", "d")}, ""},
+		"a pledge to those away":        {7, []edit{silent("e"), silent("f"), silent("g"), pledgedTo("b", "b", "c", "e", "f", "g")}, "--without e,f,g"},
 		"a learner is silent":           {4, []edit{silent("d")}, ""},
 		"one disk of three is empty":    {3, []edit{empty("b")}, ""},
 		"two disks of three are empty":  {3, []edit{empty("b"), empty("c")}, "--without b,c"},
@@ -75,6 +101,23 @@ func TestWhoMayFoundAnEpoch(t *testing.T) {
 				t.Errorf("%s: %s votes without having pledged", name, m.Name)
 			}
 		}
+	}
+}
+
+// The silent voter may have written the founding entry of the epoch to which the others pledged.
+func TestAnEpochOutranksThoseThatASilentVoterMayHaveFounded(t *testing.T) {
+	members, heard := site(5)
+	delete(heard, "e")
+	b, failed := heard["b"], plan{after: 1, forced: true}.epoch()
+	b.Pledges = []pledged{{Epoch: failed, Roster: members}}
+	heard["b"] = b
+	s := coldStartState{self: "a", memberships: []membership{members}, heard: heard, waited: time.Minute, patience: time.Hour}
+	if _, why := planEpoch(s); !strings.Contains(why, "a few seconds for e") {
+		t.Errorf("at first it waits for %q", why)
+	}
+	s.waited = s.patience
+	if p, why := planEpoch(s); why != "" || p.epoch() <= failed {
+		t.Errorf("it founds %d after %d, or waits for %q", p.epoch(), failed, why)
 	}
 }
 

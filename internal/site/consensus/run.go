@@ -84,6 +84,9 @@ func (g *Group) hello() hello {
 	} else if len(run.memberships) == 0 {
 		h.Expects = g.cfg.expects()
 	}
+	if !h.Stage.Led {
+		h.Endings, h.Pledges = g.endings.all(), g.openPledges()
+	}
 	if why := g.blocked.Load(); why != nil && !h.Stage.Running {
 		h.Waits = *why
 	}
@@ -169,7 +172,8 @@ func (g *Group) addresses(r *run) map[string]bool {
 }
 
 // groupIsDead reports whether a run without a leader will never have one again:
-// the site has gone on without it, or too many of the voting runs have ended.
+// the site has gone on without it, or too many of the voting runs have ended. It is
+// as good as dead if it waits for silent voters that a cold start does not need.
 // A wrong yes costs no more than a restart.
 func (g *Group) groupIsDead(r *replica) bool {
 	if r.silence() < 2*g.peers.probeGap() {
@@ -184,13 +188,18 @@ func (g *Group) groupIsDead(r *replica) bool {
 		return err == nil && reply.Epoch != r.epoch
 	}
 	voters, excused := g.membership().voters(), excusedBy(heard)
-	left := 0
+	left, silent := 0, 0
 	for _, m := range voters {
-		if h, answers := heard[m.Name]; h.Run == m.Run || !answers && !slices.Contains(excused, m.Name) {
+		if h, answers := heard[m.Name]; h.Run == m.Run {
 			left++
+		} else if !answers && !slices.Contains(excused, m.Name) {
+			silent++
 		}
 	}
-	return left < quorum(len(voters))
+	if left >= quorum(len(voters)) {
+		return false
+	}
+	return left+silent < quorum(len(voters)) || r.silence() > g.cfg.ColdPatience && needsNoSilentVoter(g.cfg.Self.Name, g.membership(), heard)
 }
 
 func leaderAmong(heard map[string]hello) (hello, bool) {
@@ -230,6 +239,7 @@ func (g *Group) endRun() {
 	defer g.life.Unlock()
 	if r := g.replica(); r != nil {
 		r.stop()
+		g.endings.add(ending{r.id, g.entries.lastID()})
 	}
 	g.current.Store(g.newRun())
 	g.role.fire()
@@ -255,7 +265,7 @@ func (g *Group) seekEpoch(r *run) {
 	}
 	plan, why := planEpoch(coldStartState{
 		self: g.cfg.Self.Name, memberships: r.memberships, heard: heard,
-		waited: time.Since(r.started), probeGap: g.peers.probeGap(),
+		waited: time.Since(r.started), probeGap: g.peers.probeGap(), patience: g.cfg.ColdPatience,
 	})
 	if why == "" && len(r.memberships) == 0 && g.cfg.WhyNotForm != nil {
 		why = g.cfg.WhyNotForm()

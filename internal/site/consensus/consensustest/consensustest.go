@@ -38,6 +38,8 @@ type Options struct {
 	WhyNotForm   func() string
 	LogEntries   int
 	VoterAbsence time.Duration
+	// ColdPatience is as in consensus.Config.
+	ColdPatience time.Duration
 	CompareEvery time.Duration
 	// WrapFS, if set, stands between node i's member and its disk.
 	WrapFS func(i int, fs vfs.FS) vfs.FS
@@ -155,7 +157,7 @@ func (s *Site) Boot(i int) {
 		Self: consensus.Peer{Name: n.Name, Addr: n.Addr}, Founders: s.founders, WhyNotForm: s.options.WhyNotForm,
 		FS: n.FS, Dir: "consensus", Mux: n.Mux, Client: n.Client,
 		Commands: s.options.Commands, OnColdStart: s.options.OnColdStart, OnNewLeader: s.options.OnNewLeader,
-		VoterAbsence: s.options.VoterAbsence, LogEntries: s.options.LogEntries, CompareEvery: s.options.CompareEvery,
+		VoterAbsence: s.options.VoterAbsence, ColdPatience: s.options.ColdPatience, LogEntries: s.options.LogEntries, CompareEvery: s.options.CompareEvery,
 		LateAfter: patience, // A node that is killed or cut off fails its probes at once, so a late one is only short of CPU.
 	}
 	if s.options.Dir != "" {
