@@ -80,12 +80,18 @@ func kitCommand(a *app) *cobra.Command {
 	require(admin, "out")
 
 	rebuild := &cobra.Command{
-		Use:   "rebuild-site SITE [ADDRESS...] --kit KIT",
+		Use:   "rebuild-site SITE [[NAME=]ADDRESS...] --kit KIT",
 		Short: "Write new node folders for a site that was destroyed",
 		Long: `Write new folders under KIT/nodes for a site that was destroyed, for its old addresses
 or for the new ones given. Start each node on its own old data folder and disks if
 those survive, and otherwise on empty ones. The site keeps its name and all that the
-disks hold, and fetches the rest from the other sites.
+disks hold, and fetches the rest from the other sites. Should the old machines come
+back, they take no more backups, and the sites copy what only they have.
+
+A data folder serves only the node of its name. Addresses go to the nodes in the order
+of their names, as the kit last knew them. If they do not fit those nodes, as when
+their number differs, they go to SITE-1, SITE-2 and so on. To choose the names, write
+each as NAME=ADDRESS.
 
 Where KIT/nodes has a node's node.toml already, its cache and capacity are kept, and so
 is listen if the address stays. All the nodes get the longest trash period of any of

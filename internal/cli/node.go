@@ -15,6 +15,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/kit"
 	"github.com/meshvault/meshvault/internal/text"
 	"github.com/meshvault/meshvault/internal/trust"
 	"github.com/meshvault/meshvault/internal/wait"
@@ -108,14 +109,15 @@ func writeNode(ctx context.Context, a *app, dir, rack string, req *api.AdmitRequ
 	cfg.Rack = cmp.Or(rack, admitted.Rack, cfg.Rack)
 	// The kit names only the founders, which may all have gone. The node is not
 	// on its own list, so that it forms a site only with nodes that know of it.
-	addrs := []string{admitted.Addr}
+	present := []config.Member{{Name: req.Name, Addr: admitted.Addr}}
 	if len(admitted.Others) > 0 {
 		cfg.Nodes = nil
 		for _, other := range admitted.Others {
-			cfg.Nodes, addrs = append(cfg.Nodes, config.Member(other)), append(addrs, other.Addr)
+			cfg.Nodes = append(cfg.Nodes, config.Member(other))
 		}
+		present = append(present, cfg.Nodes...)
 	}
-	if err := k.NoteNodes(a.siteName, addrs); err != nil {
+	if err := k.NoteNodes(a.siteName, present); err != nil {
 		return "", err
 	}
 	return path, cfg.Save(filepath.Dir(path))
@@ -181,6 +183,7 @@ func awaitDrained(ctx context.Context, a *app, load *api.NodeLoad) (_ *api.NodeL
 
 func nodeRemoveCommand(a *app) *cobra.Command {
 	var force bool
+	var dir string
 	cmd := &cobra.Command{
 		Use:   "remove NAME",
 		Short: "Take a drained or dead node out of its site",
@@ -189,14 +192,35 @@ func nodeRemoveCommand(a *app) *cobra.Command {
 			if err := a.chooseSiteOf(args[0]); err != nil {
 				return err
 			}
+			k, err := a.kitAtHand(dir)
+			if err != nil {
+				return err
+			}
 			if _, err := call(cmd.Context(), a, api.RemoveNode, &api.RemoveRequest{Name: args[0], Force: force}); err != nil {
 				return err
+			}
+			if k != nil {
+				if err := k.NoteRemoval(a.siteName, args[0]); err != nil {
+					a.messages.Printf("The kit still lists the node: %v", err)
+				}
 			}
 			return a.result(map[string]string{"removed": args[0]}, "%s has left site %s. If it is running, it will stop.", args[0], a.siteName)
 		},
 	}
 	cmd.Flags().BoolVar(&force, "force", false, "remove it although it holds data, if the others can rebuild that")
+	cmd.Flags().StringVar(&dir, "kit", "", "a kit's `folder` in which to note it; the default is the profile's folder, if that is one")
 	return cmd
+}
+
+// kitAtHand opens the kit in dir. Without a dir it returns the kit in which the profile lies, or nil.
+func (a *app) kitAtHand(dir string) (*kit.Kit, error) {
+	if dir != "" {
+		return a.openKit(dir)
+	}
+	if k, err := a.openKit(filepath.Dir(a.profilePath)); err == nil {
+		return k, nil
+	}
+	return nil, nil //nolint:nilnil // The kit belongs offline.
 }
 
 func nodeRecoverCommand(a *app) *cobra.Command {

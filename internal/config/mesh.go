@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -18,7 +19,8 @@ import (
 // The limits of a mesh.
 const (
 	MaxSites = 32
-	MaxNodes = 100 // in one site
+	MinNodes = 3 // in one site
+	MaxNodes = 100
 )
 
 // DefaultTrash is how long an expired snapshot can be undeleted.
@@ -41,6 +43,12 @@ type MeshSite struct {
 	Joined []string `toml:"joined,omitempty"`
 	// Added marks, in the recovery kit, a site that joined a running mesh.
 	Added bool `toml:"added,omitempty"`
+	// Names has, in the recovery kit, the name of each of Nodes, unless they are numbered in order.
+	Names []string `toml:"names,omitempty"`
+	// Present has, in the recovery kit, the site's nodes as of the last time that one was added, replaced or removed.
+	Present []Member `toml:"present,omitempty"`
+	// Rebuilt is, in the recovery kit, when the site was last rebuilt, in Unix seconds. It only ever grows.
+	Rebuilt int64 `toml:"rebuilt,omitempty"`
 }
 
 // Members names the site's nodes.
@@ -48,6 +56,9 @@ func (s MeshSite) Members() []Member {
 	members := make([]Member, len(s.Nodes))
 	for i, addr := range s.Nodes {
 		members[i] = Member{Name: fmt.Sprintf("%s-%d", s.Name, i+1), Addr: addr}
+		if i < len(s.Names) {
+			members[i].Name = s.Names[i]
+		}
 	}
 	return members
 }
@@ -80,6 +91,18 @@ func (s MeshSite) checkRacks() error {
 	}
 	for _, rack := range s.Racks {
 		if err := CheckRack(rack); err != nil {
+			return fmt.Errorf("site %s: %w", s.Name, err)
+		}
+	}
+	return nil
+}
+
+func (s MeshSite) checkNames() error {
+	if len(s.Names) > 0 && len(s.Names) != len(s.Nodes) {
+		return fmt.Errorf("site %s has %d nodes and %d names for them", s.Name, len(s.Nodes), len(s.Names))
+	}
+	for _, node := range slices.Concat(s.Members(), s.Present) {
+		if err := errors.Join(trust.CheckName(node.Name), CheckAddr(node.Addr)); err != nil {
 			return fmt.Errorf("site %s: %w", s.Name, err)
 		}
 	}
@@ -121,15 +144,15 @@ func (m *Mesh) Check() error {
 	if err := checkSites(sites); err != nil {
 		return err
 	}
-	owners := map[string]string{}
+	owners, names := map[string]string{}, map[string]bool{}
 	for _, site := range m.Sites {
-		if len(site.Nodes) < 3 {
+		if len(site.Nodes) < MinNodes {
 			return fmt.Errorf("site %s has %d nodes, and needs 3 to survive the loss of one; nodes may share a machine and differ by port", site.Name, len(site.Nodes))
 		}
 		if _, err := site.TrashPeriod(); err != nil {
 			return err
 		}
-		if err := site.checkRacks(); err != nil {
+		if err := cmp.Or(site.checkRacks(), site.checkNames()); err != nil {
 			return err
 		}
 		for _, addr := range site.Joined {
@@ -142,7 +165,10 @@ func (m *Mesh) Check() error {
 			if other, taken := owners[canonical]; taken {
 				return fmt.Errorf("nodes %s and %s both have the address %s", other, node.Name, node.Addr)
 			}
-			owners[canonical] = node.Name
+			if names[node.Name] {
+				return fmt.Errorf("two nodes are called %s", node.Name)
+			}
+			owners[canonical], names[node.Name] = node.Name, true
 		}
 	}
 	return nil

@@ -34,6 +34,8 @@ type Node struct {
 	Nodes []Member
 	// Added means that this site joined a running mesh.
 	Added bool
+	// Rebuilt is the site's MeshSite.Rebuilt when this was written.
+	Rebuilt int64
 	// Peers are the other sites.
 	Peers []Peer
 	Trash time.Duration
@@ -80,6 +82,7 @@ type nodeFile struct {
 	Cache    string     `comment:"Memory for caches. Add capacity = \"8TB\" to use less than the whole disk." toml:"cache"`
 	Capacity string     `toml:"capacity,omitempty"`
 	Added    bool       `toml:"added,omitempty"`
+	Rebuilt  int64      `toml:"rebuilt,omitempty"`
 	Nodes    []Member   `toml:"node"`
 	Peers    []peerFile `toml:"peer,omitempty"`
 }
@@ -100,7 +103,7 @@ func (n *Node) Save(dir string) error {
 		return err
 	}
 	file := nodeFile{
-		Format: format, Site: n.Site, Name: n.Name, Addr: n.Addr, Rack: n.Rack, Added: n.Added, Nodes: n.Nodes,
+		Format: format, Site: n.Site, Name: n.Name, Addr: n.Addr, Rack: n.Rack, Added: n.Added, Rebuilt: n.Rebuilt, Nodes: n.Nodes,
 		Trash: Duration(n.Trash).String(), Cache: Size(cmp.Or(n.CacheSize, DefaultCache)).String(),
 	}
 	if n.Listen != n.Addr {
@@ -164,7 +167,7 @@ func (f *nodeFile) parse() (*Node, error) {
 		}
 	}
 	n := &Node{
-		Site: f.Site, Name: f.Name, Addr: f.Addr, Listen: cmp.Or(f.Listen, f.Addr), Rack: f.Rack, Nodes: f.Nodes, Added: f.Added,
+		Site: f.Site, Name: f.Name, Addr: f.Addr, Listen: cmp.Or(f.Listen, f.Addr), Rack: f.Rack, Nodes: f.Nodes, Added: f.Added, Rebuilt: f.Rebuilt,
 		Trash: time.Duration(trash), CacheSize: int64(cache), Capacity: int64(capacity),
 	}
 	sites := []Site{{Name: f.Site}}

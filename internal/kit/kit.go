@@ -212,21 +212,6 @@ func (k *Kit) AddNode(site, name, addr string) error {
 	return k.writeNode(k.Mesh.Sites[i], config.Member{Name: name, Addr: addr}, config.Node{})
 }
 
-// NoteNodes records where a site's nodes are now, since its founders may all go.
-func (k *Kit) NoteNodes(site string, addrs []string) error {
-	i, err := k.find(site)
-	if err != nil {
-		return err
-	}
-	s := &k.Mesh.Sites[i]
-	joined := slices.DeleteFunc(slices.Clone(addrs), func(addr string) bool { return slices.Contains(s.Nodes, addr) })
-	if slices.Equal(joined, s.Joined) {
-		return nil
-	}
-	s.Joined = joined
-	return k.saveMesh()
-}
-
 // AddSite records a site that joins a running mesh, and writes its nodes'
 // folders. Repeating it is harmless.
 func (k *Kit) AddSite(site config.MeshSite) error {
@@ -255,23 +240,6 @@ func (k *Kit) markFirstStart(site config.MeshSite) error {
 		}
 	}
 	return nil
-}
-
-// RebuildSite writes new folders for a site's nodes, at new addresses if any
-// are given. The site keeps its name and its signing key.
-func (k *Kit) RebuildSite(name string, addrs []string) (config.MeshSite, error) {
-	i, err := k.find(name)
-	if err != nil {
-		return config.MeshSite{}, err
-	}
-	sites := slices.Clone(k.Mesh.Sites)
-	if len(addrs) > 0 {
-		sites[i].Nodes, sites[i].Joined = addrs, nil
-	}
-	if len(sites[i].Racks) != len(sites[i].Nodes) {
-		sites[i].Racks = nil
-	}
-	return sites[i], k.update(sites, sites[i])
 }
 
 // update writes the folders of the site that changed, and then the list of sites.
@@ -331,7 +299,7 @@ func (k *Kit) writeSite(site config.MeshSite) error {
 // writeNode writes a node's folder, with those of kept's settings that still apply.
 func (k *Kit) writeNode(site config.MeshSite, member config.Member, kept config.Node) error {
 	node := config.Node{
-		Site: site.Name, Name: member.Name, Addr: member.Addr, Nodes: site.Members(), Added: site.Added,
+		Site: site.Name, Name: member.Name, Addr: member.Addr, Nodes: site.Members(), Added: site.Added, Rebuilt: site.Rebuilt,
 		Rack: cmp.Or(site.Rack(member.Name), kept.Rack), CacheSize: kept.CacheSize, Capacity: kept.Capacity,
 	}
 	if kept.Addr == member.Addr {

@@ -112,7 +112,7 @@ func checkOwner(dir string, self owner) error {
 	case found.Mesh != self.Mesh:
 		return fmt.Errorf("it belongs to node %q of another mesh; check --config and --data", found.Node)
 	case found.Site != self.Site || found.Node != self.Node:
-		return fmt.Errorf("it belongs to node %q of site %q, not to %s; check --config and --data", found.Node, found.Site, self.Node)
+		return fmt.Errorf("it belongs to node %q of site %q, not to %s; check --config and --data, or give kit rebuild-site each node as NAME=ADDRESS", found.Node, found.Site, self.Node)
 	case found != self:
 		// Its space may be all that there is for the new file.
 		if err := vfs.Default.RemoveAll(filepath.Join(dir, firstHeadroomDir)); err != nil {

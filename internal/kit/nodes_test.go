@@ -1,0 +1,56 @@
+package kit_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/kit"
+)
+
+func TestARebuiltSiteKeepsItsNodesNames(t *testing.T) {
+	for given, want := range map[string]string{
+		"":                          "[{b-2 b:2} {b-3 b:3} {b-10 b:10}]",
+		"x:1 x:2 x:3":               "[{b-2 x:1} {b-3 x:2} {b-10 x:3}]",
+		"b-7=x:1 b-2=x:2 other=x:3": "[{b-7 x:1} {b-2 x:2} {other x:3}]",
+		"x:1 x:2 x:3 x:4":           "[{b-1 x:1} {b-2 x:2} {b-3 x:3} {b-4 x:4}]",
+		"b:10 b:2 b:3":              "[{b-1 b:10} {b-2 b:2} {b-3 b:3}]",
+		"b-7=x:1 x:2 x:3":           "every node",
+		"b-7=x:1 b-7=x:2 b-8=x:3":   "two nodes are called b-7",
+		"a-1=x:1 b-7=x:2 b-8=x:3":   "two nodes are called a-1",
+		"../b=x:1 b-7=x:2 b-8=x:3":  "../b",
+	} {
+		k := create(t)
+		check(t, k.AddNode("b", "b-10", "b:10"))
+		check(t, k.NoteNodes("b", append(site("b").Members(), config.Member{Name: "b-10", Addr: "b:10"})))
+		check(t, k.NoteRemoval("b", "b-1"))
+		k, err := kit.Open(k.Dir)
+		check(t, err)
+		rebuilt, err := k.RebuildSite("b", strings.Fields(given))
+		if err != nil {
+			if !strings.Contains(err.Error(), want) {
+				t.Errorf("with %q: %v, want %s", given, err, want)
+			}
+			continue
+		}
+		for _, node := range rebuilt.Members() {
+			if got := load(t, k, node.Name); fmt.Sprint(got.Nodes) != want || got.Addr != node.Addr {
+				t.Errorf("with %q, %s is at %s among %v, want %s", given, node.Name, got.Addr, got.Nodes, want)
+			}
+		}
+	}
+}
+
+func TestEachRebuildIsLaterThanTheLast(t *testing.T) {
+	k := create(t)
+	for range 3 {
+		before := load(t, k, "b-1").Rebuilt
+		_, err := k.RebuildSite("b", nil)
+		check(t, err)
+		check(t, k.AddNode("b", "b-4", "b:4"))
+		if after := load(t, k, "b-1").Rebuilt; after <= before || load(t, k, "b-4").Rebuilt != after {
+			t.Errorf("after %d comes %d, and %d for a node that is added", before, after, load(t, k, "b-4").Rebuilt)
+		}
+	}
+}
