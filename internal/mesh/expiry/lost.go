@@ -36,12 +36,23 @@ func (e *Expiry) lost(ctx context.Context, req *api.LostRequest) (*api.LostRespo
 		if c.LeftBehind(r) { // It counts its own copies, and the members do not.
 			return rpc.Errorf(rpc.Retired, "site %s is retired, so it can't tell what the members lack: ask one of those", c.Site)
 		}
+		if err := c.MaySpeak(r); err != nil {
+			return err
+		}
 		switch rebuild := c.Rebuild(r); rebuild.Stage {
 		case catalog.Whole:
 		case catalog.Replaying:
 			return rebuild.Refusal()
 		default:
 			resp.Doubt = rebuild.String()
+		}
+		for _, f := range c.Formers(r) {
+			for entry := range c.Pending(r, 0) {
+				if entry.Lost() && c.Offers(r, f, entry.ID) {
+					resp.Doubt = fmt.Sprintf("the old machines of site %s have some of these snapshots; keep them running until those are copied", f.Name())
+					break
+				}
+			}
 		}
 		for entry := range c.Pending(r, req.After) {
 			if !entry.Lost() {

@@ -34,6 +34,7 @@ type commands struct {
 	alone   consensus.Command[rpc.Empty, rpc.Empty]
 	hasRun  consensus.Command[time.Time, rpc.Empty]
 	set     consensus.Command[record.Setting, rpc.Empty]
+	succeed consensus.Command[catalog.Succession, rpc.Empty]
 	// introduce is no longer proposed, but older sites have it in their logs.
 	introduce consensus.Command[[]record.Site, rpc.Empty]
 }
@@ -41,7 +42,7 @@ type commands struct {
 // Commands returns what the site's Raft group must know to apply.
 func Commands(c *catalog.Catalog) []consensus.AnyCommand {
 	all := newCommands(c)
-	return []consensus.AnyCommand{all.receive, all.start, all.learn, all.alone, all.hasRun, all.set, all.introduce}
+	return []consensus.AnyCommand{all.receive, all.start, all.learn, all.alone, all.hasRun, all.set, all.succeed, all.introduce}
 }
 
 func newCommands(c *catalog.Catalog) commands {
@@ -74,6 +75,13 @@ func newCommands(c *catalog.Catalog) commands {
 			c.HasRunBefore(tx, *now)
 			return nil
 		}),
+		succeed: consensus.Command[catalog.Succession, rpc.Empty]{
+			Kind: "catalog.succeed",
+			Apply: func(tx kv.Tx, at consensus.Position, s *catalog.Succession) (*rpc.Empty, error) {
+				c.Succeed(tx, s, at)
+				return &rpc.Empty{}, nil
+			},
+		},
 		introduce: consensus.Change("catalog.introduce", func(tx kv.Tx, sites *[]record.Site) error {
 			c.Introduce(tx, *sites)
 			return nil
@@ -93,9 +101,9 @@ func (g *Gossip) Set(ctx context.Context, topic, key string, value []byte) error
 // HasRunBefore proposes catalog.Catalog.HasRunBefore, unless that can have no effect.
 func (g *Gossip) HasRunBefore(ctx context.Context) error {
 	// A site that has yet to start its catalog is waited for, since it may be about to take itself for new.
-	for g.mayAnswer() != nil {
+	for g.caughtUp() != nil {
 		if !wait.Sleep(ctx, lookEvery) {
-			return g.mayAnswer()
+			return g.caughtUp()
 		}
 	}
 	assumes := false

@@ -8,7 +8,6 @@ import (
 	"context"
 	"log/slog"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,6 +37,8 @@ type Config struct {
 	FirstStart func() bool
 	// HadPeers means that this node is known to have run in a mesh of several sites.
 	HadPeers bool
+	// Rebuilt numbers the rebuild of the site from which this node has its configuration, if any.
+	Rebuilt int64
 }
 
 // Gossip is one node's part in the exchange.
@@ -91,6 +92,7 @@ func (g *Gossip) lead(ctx context.Context) {
 	defer g.setContacts(nil)
 	var peers sync.WaitGroup
 	defer peers.Wait()
+	peers.Go(func() { g.offerLeftovers(ctx) })
 
 	linked := map[string]bool{g.config.Catalog.Site: true}
 	for began := time.Now(); ; {
@@ -133,21 +135,6 @@ func (g *Gossip) start(ctx context.Context, waited bool) (err error) {
 func (g *Gossip) mayBeFirst(r kv.Reader) bool {
 	c := g.config.Catalog
 	return !c.WasAdded() && (g.reached.Load() || len(c.Sites(r)) <= 1)
-}
-
-// announce tells the other sites where this one's nodes are, whenever that changes.
-func (g *Gossip) announce(ctx context.Context) error {
-	c := g.config.Catalog
-	var announced catalog.Setting
-	g.config.Group.Look(func(r kv.Reader) { announced, _ = c.Setting(r, catalog.NodesTopic, c.Site) })
-	var addrs []string
-	for _, node := range g.config.Group.Members() {
-		addrs = append(addrs, node.Addr)
-	}
-	if nodes := strings.Join(addrs, " "); nodes != string(announced.Value) {
-		return g.Set(ctx, catalog.NodesTopic, c.Site, []byte(nodes))
-	}
-	return nil
 }
 
 // CatchUp fetches the newest records from each of the given sites, at any node,

@@ -45,8 +45,16 @@ func (g *Gossip) serveGreeting(ctx context.Context, request *Greeting) (*Greetin
 	return reply, nil
 }
 
-// mayAnswer refuses until the node has caught up with its site, and that has started.
-func (g *Gossip) mayAnswer() error {
+// mayAnswer refuses unless the node can speak for its site. Superseded machines only make calls.
+func (g *Gossip) mayAnswer() (err error) {
+	if err = g.caughtUp(); err == nil {
+		g.config.Group.Look(func(r kv.Reader) { err = g.config.Catalog.MaySpeak(r) })
+	}
+	return err
+}
+
+// caughtUp refuses until the node has caught up with its site, and that has started.
+func (g *Gossip) caughtUp() error {
 	started := false
 	g.config.Group.Look(func(r kv.Reader) { started = g.config.Catalog.Founders(r) == nil })
 	if !started || !g.config.Group.Ready() {

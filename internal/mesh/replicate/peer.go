@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -58,10 +59,17 @@ type peer struct {
 }
 
 // followMembers keeps peers in step with the catalog's member sites, and with
-// the retired ones that have returned.
+// the retired ones that have returned. Superseded machines count as a retired site while they are needed.
 func (r *Replicator) followMembers(ctx context.Context, wg *sync.WaitGroup) {
 	sites, returned := map[string]catalog.Member{}, *r.returned.Load()
+	certified := map[string]string{} // the site whose certificates superseded machines have
 	r.Group.View(func(state kv.Reader, _ consensus.Position) {
+		if r.Catalog.Superseded(state) {
+			return // These fetch nothing more.
+		}
+		for _, f := range r.Catalog.Formers(state) {
+			sites[f.Name()], certified[f.Name()] = catalog.Member{Nodes: f.Nodes, Retired: true}, f.Site
+		}
 		for _, m := range r.Catalog.Sites(state) {
 			if m.Name != r.site && len(m.Nodes) > 0 && (!m.Retired || returned[m.Name]) {
 				sites[m.Name] = m
@@ -79,7 +87,7 @@ func (r *Replicator) followMembers(ctx context.Context, wg *sync.WaitGroup) {
 	for site, m := range sites {
 		p := r.peers.bySite[site]
 		if p == nil {
-			p = r.connect(ctx, wg, site, m.Nodes, rank)
+			p = r.connect(ctx, wg, site, cmp.Or(certified[site], site), m.Nodes, rank)
 		}
 		p.SetNodes(m.Nodes, rank)
 		p.retired.Store(m.Retired)
@@ -94,8 +102,8 @@ func (r *Replicator) followMembers(ctx context.Context, wg *sync.WaitGroup) {
 	r.peers.bySite = next
 }
 
-func (r *Replicator) connect(ctx context.Context, wg *sync.WaitGroup, site string, nodes []string, rank int) *peer {
-	p := &peer{Link: wan.New(r.Credentials, r.Mux, site), site: site, outbox: outbox{wake: make(chan struct{}, 1)}}
+func (r *Replicator) connect(ctx context.Context, wg *sync.WaitGroup, site, certified string, nodes []string, rank int) *peer {
+	p := &peer{Link: wan.New(r.Credentials, r.Mux, certified), site: site, outbox: outbox{wake: make(chan struct{}, 1)}}
 	p.pushReceiver.wanted = make(chan struct{}, 1)
 	p.SetNodes(nodes, rank)
 	ctx, p.stop = context.WithCancel(ctx)

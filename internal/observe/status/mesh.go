@@ -77,9 +77,13 @@ func describeStanding(s *api.SiteStatus, cat *catalog.Catalog, r kv.Reader, cont
 	}
 	inContact := slices.ContainsFunc(contacts, func(c gossip.Contact) bool { return c.Up })
 	switch {
+	case cat.Superseded(r) && cat.StillNeeded(r):
+		s.Problem("%v; keep them running, since they may have snapshots that no other site has copied", cat.MaySpeak(r))
+	case cat.Superseded(r):
+		s.Problem("%v; other sites have all their snapshots, so stop them for good", cat.MaySpeak(r))
 	case cat.HasTwin(r):
-		s.Problem("other machines have been running as this site too, as when its old ones return after a rebuild, and the other sites may miss the backups of either; " +
-			"send the hosts to the new machines, restore from the old ones what only they list, stop those for good, and then restart this site's leader")
+		s.Problem("other machines have been running as this site too, as when copies of its disks are started elsewhere, and the other sites may miss the backups of either; " +
+			"run `meshvault kit rebuild-site` with the addresses of those that are to stay, and restart them with the new folders")
 	case inContact && !slices.Contains(cat.MemberNames(r), s.Site):
 		s.Problem("no other site has heard that this one was added; at one of them, run `meshvault site add %s --kit KIT`", s.Site)
 	case s.Rebuilding && !rebuild.Returned && rebuild.Records == 0 && rebuild.Stage != catalog.Fetching && (!cat.WasAdded() || rebuild.Stage != catalog.Replaying):

@@ -177,6 +177,9 @@ func (a *agreement) released(site string, l *life) bool {
 // mayPromise refuses an undelete, hold or change of membership that this site
 // could not stand by, since it may have forgotten a release.
 func (u *update) mayPromise(retiring []string) error {
+	if err := u.MaySpeak(u.tx); err != nil {
+		return err
+	}
 	a := u.agreement()
 	if members := a.members(); len(members) > 0 && !slices.Contains(members, u.Site) {
 		return rpc.Errorf(rpc.Retired, "site %s is not a member of the mesh: use another site, or add this one there with `meshvault site add`", u.Site)

@@ -158,7 +158,7 @@ func (c *Catalog) begin(tx kv.Tx) *update {
 func (u *update) finish() {
 	u.restateListings()
 	u.noteReplay()
-	if !u.Synced && u.agreement().admits(u.Site, u.Log, nil) {
+	if !u.Synced && !u.Superseded(u.tx) && u.agreement().admits(u.Site, u.Log, nil) {
 		u.Synced, u.acknowledge = true, true
 	}
 	u.noteSync()

@@ -209,6 +209,9 @@ func (u *update) noteClaim(s *stored, r *record.Record, listed bool) {
 }
 
 func (u *update) restateListings() {
+	if len(u.restate) == 0 || u.Superseded(u.tx) {
+		return
+	}
 	var listed, unlisted []record.ID
 	for _, id := range with(u.restate) {
 		if s := load(u.tx, id); s != nil && s.Listed {

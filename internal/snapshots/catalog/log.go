@@ -84,6 +84,9 @@ func appendBatches[T any](u *update, items []T, body func([]T) record.Body) {
 }
 
 func (u *update) appendSeen() {
+	if u.Superseded(u.tx) {
+		return // It would close the log of the site's present machines.
+	}
 	u.append(record.Body{Seen: &record.Seen{Vector: u.Vector(u.tx), Synced: u.Synced}})
 	u.acknowledge = false
 }

@@ -20,6 +20,7 @@ type Entry struct {
 	// Sites are the members that list the snapshot, as far as this site has heard.
 	Sites []string
 	// Holders are Sites and the retired sites that listed it. One of those may return.
+	// If this site lacks the snapshot, they include the name of each Former that offers it.
 	Holders []string
 	// Damaged, if no member lists the snapshot, are the other members that have had it
 	// and keep what is left. One of those may get the rest back, as when its disks were away.
@@ -61,6 +62,8 @@ type viewer struct {
 	members []string
 	// unsynced are the acknowledgements of the logs that may have been opened on old or empty disks.
 	unsynced []ack
+	// former is nil until it has been read.
+	former []Former
 }
 
 func (c *Catalog) viewer(r kv.Reader) *viewer { return &viewer{Catalog: c, r: r} }
@@ -118,6 +121,14 @@ func (v *viewer) holders(s *stored) (sites, holders []string) {
 	}
 	if len(holders) == 0 {
 		holders = doubted // Of two logs that are both unsynced, the older one casts doubt too.
+	}
+	if !s.Listed && v.former == nil {
+		v.former = v.Formers(v.r)
+	}
+	for _, f := range v.former {
+		if !s.Listed && v.Offers(v.r, f, s.id) {
+			holders = append(holders, f.Name())
+		}
 	}
 	return sites, holders
 }

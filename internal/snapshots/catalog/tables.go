@@ -14,10 +14,11 @@ import (
 type table byte
 
 const (
-	stateRow   table = '0' //                           -> state
-	rebuildRow table = '1' //                         -> rebuild, while there is one
-	assumedRow table = '2' //  -> nothing, if only the mark of a first start has ended a rebuild
-	intentRow  table = '3' //  -> intent, while this site is about to retire running ones
+	stateRow      table = '0' //                           -> state
+	rebuildRow    table = '1' //                         -> rebuild, while there is one
+	assumedRow    table = '2' //  -> nothing, if only the mark of a first start has ended a rebuild
+	intentRow     table = '3' //  -> intent, while this site is about to retire running ones
+	supersededRow table = '8' // -> Former, while a rebuild has superseded these machines
 
 	logTable       table = 'v' // log                    -> logHead
 	recordTable    table = 'j' // dot                    -> arrival count, signed record

@@ -55,6 +55,8 @@ func (g *Gate) mayTakeBackups() (err error) {
 	g.group.View(func(r kv.Reader, _ consensus.Position) {
 		if c := g.rules.Catalog; c.LeftBehind(r) {
 			err = rpc.Errorf(rpc.Retired, "site %s is retired, and takes no backups: use another site, or run `meshvault site add %[1]s --kit KIT` at one", c.Site)
+		} else {
+			err = c.MaySpeak(r)
 		}
 	})
 	return err

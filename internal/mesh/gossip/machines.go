@@ -1,0 +1,62 @@
+package gossip
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/wait"
+)
+
+// Superseded machines rest for leftoverRest, and restFactor times as long as a look at all their snapshots took.
+const leftoverRest, restFactor = time.Second, 20
+
+// announce tells the other sites where this one's nodes are, whenever that changes.
+// Machines that a rebuild has superseded stand down instead.
+func (g *Gossip) announce(ctx context.Context) error {
+	c := g.config.Catalog
+	var addrs []string
+	for _, node := range g.config.Group.Members() {
+		addrs = append(addrs, node.Addr)
+	}
+	var announced catalog.Setting
+	var superseded bool
+	if err := g.record(ctx, func(r kv.Reader) *catalog.Succession {
+		announced, _ = c.Setting(r, catalog.NodesTopic, c.Site)
+		superseded = c.Superseded(r)
+		return c.Succession(r, g.config.Rebuilt, addrs)
+	}); err != nil {
+		return err
+	}
+	if nodes := strings.Join(addrs, " "); nodes != string(announced.Value) && !superseded {
+		return g.Set(ctx, catalog.NodesTopic, c.Site, []byte(nodes))
+	}
+	return nil
+}
+
+// offerLeftovers tells the other sites what they should fetch from these machines, if those are superseded.
+func (g *Gossip) offerLeftovers(ctx context.Context) {
+	for g.config.Group.Rest(ctx, leftoverRest) {
+		began := time.Now()
+		if err := g.record(ctx, g.config.Catalog.Leftovers); err != nil && ctx.Err() == nil {
+			g.config.Log.Warn("cannot offer these machines' snapshots yet", "error", err)
+		}
+		wait.Sleep(ctx, wait.Times(restFactor, began, time.Minute))
+	}
+}
+
+// record proposes what next returns, until that is nil.
+func (g *Gossip) record(ctx context.Context, next func(kv.Reader) *catalog.Succession) error {
+	for {
+		var step *catalog.Succession
+		g.config.Group.Look(func(r kv.Reader) { step = next(r) })
+		if step == nil {
+			return nil
+		}
+		if _, err := g.commands.succeed.Propose(ctx, g.config.Group, step); err != nil {
+			return err
+		}
+	}
+}

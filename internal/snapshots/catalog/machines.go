@@ -1,0 +1,195 @@
+package catalog
+
+import (
+	"cmp"
+	"encoding/hex"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
+)
+
+// A site that is rebuilt keeps its name and its key, so its old machines can still
+// sign for it. Each rebuild has a number that only grows. Machines that hear of a
+// later one at other addresses are superseded. They then say nothing more of what
+// the site holds, has seen or has released, and only offer the snapshots that they have.
+const (
+	// rebuiltTopic holds, under SITE/NUMBER, the addresses that the site has had since that rebuild.
+	rebuiltTopic = "machines/rebuilt"
+	// formerTopic holds each Former under its Name.
+	formerTopic = "machines/former"
+	// leftoverTopic has the key NAME/ID for each snapshot that a Former has offered.
+	leftoverTopic = "machines/leftover"
+
+	// maxClosed bounds Former.Closed. Only the newest logs can still be in use.
+	maxClosed = 16
+)
+
+// Former is a set of machines that a rebuild has superseded.
+type Former struct {
+	Site  string
+	Nodes []string
+	// Closed are logs of the site that it acknowledged before it knew.
+	Closed []record.Log
+	// Needed means that it has snapshots which no other site lists.
+	Needed bool
+}
+
+// Name stands for the machines among an Entry's Holders. No site can have it.
+func (f Former) Name() string {
+	return f.Site + " at " + strings.Join(f.Nodes[:min(1, len(f.Nodes))], "")
+}
+
+func rebuiltKey(site string, number int64) string { return fmt.Sprintf("%s/%020d", site, number) }
+
+func leftoverKey(former string, id record.ID) string { return former + "/" + hex.EncodeToString(id[:]) }
+
+// Succession is what the machines of a site have to record of their place among its others.
+type Succession struct {
+	// StandDown, if not nil, makes these machines that Former. Resume undoes that.
+	StandDown *Former `cbor:",omitempty"`
+	Resume    bool    `cbor:",omitempty"`
+	// Reopen begins a new log, since a Former has closed the present one.
+	Reopen   bool             `cbor:",omitempty"`
+	Settings []record.Setting `cbor:",omitempty"`
+}
+
+// Succession returns what machines at those addresses must record, or nil.
+// Their configuration is from the rebuild of that number, or zero.
+func (c *Catalog) Succession(r kv.Reader, rebuilt int64, nodes []string) *Succession {
+	latest, there := c.latestRebuild(r)
+	// Machines that share an address are one set, of which some have an older configuration.
+	replaced := latest > rebuilt && !slices.ContainsFunc(nodes, func(addr string) bool { return slices.Contains(there, addr) })
+	switch rebuilt = max(rebuilt, latest); {
+	case replaced && !c.Superseded(r):
+		return &Succession{StandDown: &Former{Site: c.Site, Nodes: nodes}}
+	case replaced:
+		return nil
+	case c.Superseded(r):
+		return &Succession{Resume: true}
+	case rebuilt > latest || rebuilt > 0 && !slices.Equal(there, nodes):
+		return &Succession{Settings: []record.Setting{{Topic: rebuiltTopic, Key: rebuiltKey(c.Site, rebuilt), Value: []byte(strings.Join(nodes, " "))}}}
+	case c.HasTwin(r) && slices.ContainsFunc(c.formers(r), func(f Former) bool { return slices.Contains(f.Closed, loadState(r).Log) }):
+		return &Succession{Reopen: true}
+	}
+	return nil
+}
+
+func (c *Catalog) latestRebuild(r kv.Reader) (number int64, nodes []string) {
+	for s := range c.SettingsUnder(r, rebuiltTopic, c.Site+"/", "") {
+		if n, err := strconv.ParseInt(s.Key[len(c.Site)+1:], 10, 64); err == nil && s.Site == c.Site {
+			number, nodes = n, strings.Fields(string(s.Value))
+		}
+	}
+	return number, nodes
+}
+
+// Leftovers returns what superseded machines must record of the snapshots that no
+// other site lists, or nil. It reads every snapshot.
+func (c *Catalog) Leftovers(r kv.Reader) *Succession {
+	self, superseded := loadFormer(r)
+	if !superseded {
+		return nil
+	}
+	var next Succession
+	for e := range c.Roots(r) {
+		if !e.Visible() || slices.ContainsFunc(e.Sites, func(site string) bool { return site != c.Site }) {
+			continue
+		}
+		self.Needed = true
+		key := leftoverKey(self.Name(), e.ID)
+		if _, offered := c.Setting(r, leftoverTopic, key); !offered && len(next.Settings) < c.limits.batch {
+			next.Settings = append(next.Settings, record.Setting{Topic: leftoverTopic, Key: key, Value: []byte{1}})
+		}
+	}
+	if said, _ := c.Setting(r, formerTopic, self.Name()); !slices.Equal(said.Value, kv.Encode(self)) {
+		next.Settings = append(next.Settings, record.Setting{Topic: formerTopic, Key: self.Name(), Value: kv.Encode(self)})
+	}
+	if len(next.Settings) == 0 {
+		return nil
+	}
+	return &next
+}
+
+// Succeed records a Succession, as the command at that position.
+func (c *Catalog) Succeed(tx kv.Tx, s *Succession, position uint64) {
+	if s.Reopen {
+		c.ContinueLog(tx, position)
+	}
+	u := c.begin(tx)
+	if s.StandDown != nil {
+		self := *s.StandDown
+		self.Closed, u.Synced = u.newestLogs(), false
+		kv.Store(tx, supersededRow.key(), &self)
+	}
+	if self, superseded := loadFormer(tx); superseded && s.Resume {
+		u.resume(self)
+	}
+	for _, setting := range s.Settings {
+		u.append(record.Body{Setting: &setting})
+	}
+	u.finish()
+}
+
+// newestLogs returns the logs of this site that have grown last.
+func (u *update) newestLogs() []record.Log {
+	heads := loadHeads(u.tx)
+	maps.DeleteFunc(heads, func(_ record.Log, head logHead) bool { return head.Site != u.Site })
+	logs := slices.SortedFunc(maps.Keys(heads), func(a, b record.Log) int { return cmp.Compare(heads[b].Arrival, heads[a].Arrival) })
+	return logs[:min(len(logs), maxClosed)]
+}
+
+// resume has the machines speak for the site again. They correct what others have said meanwhile.
+func (u *update) resume(self Former) {
+	u.tx.Delete(supersededRow.key())
+	for k, v := range snapshotTable.key().all(u.tx) {
+		if s := decodeStored(lastID(k), v); s.claim(u.Site).Listed != s.Listed {
+			u.restate = append(u.restate, s.id)
+		}
+	}
+	u.append(record.Body{Setting: &record.Setting{Topic: formerTopic, Key: self.Name(), Value: kv.Encode(self)}})
+	u.acknowledge = true
+}
+
+func loadFormer(r kv.Reader) (Former, bool) { return kv.Load[Former](r, supersededRow.key()) }
+
+// Superseded reports whether the site has been rebuilt on other machines than these.
+func (c *Catalog) Superseded(r kv.Reader) bool {
+	_, superseded := r.Get(supersededRow.key())
+	return superseded
+}
+
+// MaySpeak refuses a request that only the site's present machines can serve.
+func (c *Catalog) MaySpeak(r kv.Reader) error {
+	if !c.Superseded(r) {
+		return nil
+	}
+	_, nodes := c.latestRebuild(r)
+	return rpc.Errorf(rpc.Retired, "site %s has been rebuilt at %s, and these are its old machines: use another site, and run `meshvault credential renew`",
+		c.Site, strings.Join(nodes, " "))
+}
+
+// StillNeeded reports whether superseded machines may have snapshots that no other site lists.
+func (c *Catalog) StillNeeded(r kv.Reader) bool {
+	self, _ := loadFormer(r)
+	said, _ := c.Setting(r, formerTopic, self.Name())
+	return c.Replaying(r) || !slices.Equal(said.Value, kv.Encode(self))
+}
+
+func (c *Catalog) formers(r kv.Reader) []Former { return Decoded[Former](c, r, formerTopic) }
+
+// Formers returns the superseded machines, of any site, that have snapshots which no other site lists.
+func (c *Catalog) Formers(r kv.Reader) []Former {
+	return slices.DeleteFunc(c.formers(r), func(f Former) bool { return !f.Needed || len(f.Nodes) == 0 })
+}
+
+// Offers reports whether superseded machines have said that they hold a snapshot.
+func (c *Catalog) Offers(r kv.Reader, f Former, id record.ID) bool {
+	s, offered := c.Setting(r, leftoverTopic, leftoverKey(f.Name(), id))
+	return offered && s.Site == f.Site
+}
