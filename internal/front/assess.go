@@ -43,28 +43,30 @@ func (f *front) assess(ctx context.Context, s *record.Snapshot, p past) error {
 	if err := f.assessSpoiling(ctx, s, p); err != nil {
 		return err
 	}
-	if p.late != nil { // Retention compares the sizes.
-		if _, err := f.assessApart(ctx, s, p.late); err != nil {
+	// No later backup is compared with a late import if this one is good, so it can't wait for them to show what is usual.
+	if p.late != nil && !s.Unsettled() {
+		if err := f.assessApart(ctx, s, p.recent[0], p.late); err != nil {
 			return err
 		}
 	}
-	if kin := f.kin(ctx, s, p); kin != nil {
-		shrunken, err := f.assessApart(ctx, s, kin)
-		s.Shrunken = s.Shrunken || shrunken
-		return err
+	for _, kin := range f.kin(ctx, s, p) {
+		if err := f.assessApart(ctx, s, kin); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
-// assessApart flags s if it has rewritten a snapshot outside its line of descent, and reports whether it is far smaller.
+// assessApart compares s with the last of recent, which is outside its line of descent.
 // It leaves no doubt on s, since no later backup would clear it.
-func (f *front) assessApart(ctx context.Context, s *record.Snapshot, e *catalog.Entry) (shrunken bool, err error) {
+func (f *front) assessApart(ctx context.Context, s *record.Snapshot, recent ...*catalog.Entry) error {
 	next := *s
-	err = f.assessInLine(ctx, &next, past{recent: []*catalog.Entry{e}, good: []*catalog.Entry{e}, apart: true})
+	err := f.assessInLine(ctx, &next, past{recent: recent, good: recent[len(recent)-1:], apart: true})
 	if next.Rewritten && !s.Rewritten {
 		s.Rewritten, s.Unproven = true, false
 	}
-	return next.Shrunken, err
+	s.Shrunken = s.Shrunken || next.Shrunken
+	return err
 }
 
 // assessInLine compares s with the snapshots that it follows.

@@ -178,6 +178,11 @@ func TestABackupIsComparedWithAllThatItCouldDisplace(t *testing.T) {
 		"empty-import":  {".s", []night{{docs, daysAgo(3)}, {folder(prose, 0, 0, 1), daysAgo(2)}}},
 		"ruined-import": {".r", []night{{docs, daysAgo(3)}, {ruined, daysAgo(2)}}},
 		"late-import":   {"..rr", []night{{ruined, nil}, {docs, daysAgo(2)}, {ruined, nil}, {ruined, nil}}},
+		"late-photos":   {"..rr", []night{{ruined, nil}, {folder(noise, 0, 0, 20), daysAgo(2)}, {ruined, nil}, {ruined, nil}}},
+		"late-and-full": {"..ss", []night{{folder(prose, 0, 0, 3), nil}, {docs, daysAgo(2)}, {folder(prose, 0, 0, 3), nil}, {folder(prose, 0, 0, 3), nil}}},
+		"late-dumps": {"..?..", []night{
+			{folder(noise, 1, 0, 20), nil}, {folder(noise, 0, 0, 20), daysAgo(2)}, {folder(noise, 2, 0, 20), nil}, {folder(noise, 3, 0, 20), nil}, {folder(noise, 4, 0, 20), nil},
+		}},
 		"late-and-same": {"....", []night{{docs, nil}, {docs, daysAgo(2)}, {docs, nil}, {docs, nil}}},
 		"one-import":    {"...", []night{{folder(prose, 1, 0, 20), daysAgo(900)}, {docs, nil}, {docs, nil}}},
 		"imported-years": {"......r", []night{

@@ -26,9 +26,9 @@ func (f *front) otherJobs(r kv.Reader, s *record.Snapshot) (others []*catalog.En
 	return others
 }
 
-// kin returns the newest snapshot of another job of whose sources s has nearly all, or nil.
+// kin returns the newest snapshot of each other job of whose sources s has nearly all.
 // One new name under a wildcard, such as that of a ransom note, is enough to make a new job.
-func (f *front) kin(ctx context.Context, s *record.Snapshot, p past) *catalog.Entry {
+func (f *front) kin(ctx context.Context, s *record.Snapshot, p past) (kin []*catalog.Entry) {
 	if len(p.others) == 0 {
 		return nil
 	}
@@ -47,10 +47,10 @@ func (f *front) kin(ctx context.Context, s *record.Snapshot, p past) *catalog.En
 			}
 		}
 		if shared > 0 && shared >= nearlyAll*float64(len(theirs)) {
-			return e
+			kin = append(kin, e)
 		}
 	}
-	return nil
+	return kin
 }
 
 // sources returns the paths that a backup named, or none if they can't be read.

@@ -45,3 +45,16 @@ func TestANewNameUnderAWildcardHidesNoRewrite(t *testing.T) {
 		}
 	}
 }
+
+func TestASmallJobHidesNoRewriteOfALargeOne(t *testing.T) {
+	_, h := start(t)
+	docs, small, got := folder(prose, 0, 0, 20), folder(prose, 0, 0, 1), ""
+	for _, files := range []tree{docs, small, docs, small, folder(noise, 9, 0, 21)} {
+		paths := slices.Sorted(maps.Keys(files))
+		made, _ := h.saveWith("d", "/d", files, func(req *api.CommitRequest) { req.Paths, req.Job = record.Abridge(paths), record.JobOf(paths) })
+		got += mark(&made.Snapshot)
+	}
+	if got != "....r" {
+		t.Errorf("the backups are taken for %s", got)
+	}
+}

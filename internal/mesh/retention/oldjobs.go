@@ -14,72 +14,122 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
-// readsAtOnce is how many manifests are asked for their sources at a time.
-const readsAtOnce = 16
+const (
+	// readsAtOnce is how many datasets have their manifests read at a time.
+	readsAtOnce = 16
+	// maxRivals is how many of a dataset's jobs an old snapshot is tried against.
+	maxRivals = 16
+)
 
-// oldJobs remembers the jobs of snapshots whose records leave that in doubt. No new snapshot is such.
-type oldJobs struct {
-	byID sync.Map
-	// sources has what each holds whole, if that is a short list. It may be a folder with something
-	// left out, or a long list that named its folders too, so such snapshots are taken for one job.
-	sources sync.Map
+// An old record with one path may stand for that folder, or for a long list of what lies in it. If its manifest
+// holds the folder whole, it is the first. Otherwise nothing tells a list from a folder with something left out, and
+// the snapshot is taken for the job of a later one only if that has all that it has, and little more.
+
+// question asks a manifest whether old is of the job of later, or if that is zero, whether it holds its folder whole.
+type question struct{ old, later record.ID }
+
+// oldJobs remembers the answers. No new snapshot is in doubt.
+type oldJobs struct{ answers sync.Map }
+
+// jobsOf returns the job of each of a dataset's snapshots, and notes the dataset if the manifests could tell more.
+func (p *planner) jobsOf(entries []catalog.Entry) []record.Job {
+	open := false
+	jobs := sortIntoJobs(entries, func(old, later *catalog.Entry) (yes, known bool) {
+		answer, known := p.jobs.answers.Load(questionOf(old, later))
+		open = open || !known
+		return answer == true, known
+	})
+	if open {
+		p.unread = append(p.unread, entries)
+	}
+	return jobs
 }
 
-// jobOf returns a snapshot's job. While that is in doubt, it has one to itself, and so stays.
-func (p *planner) jobOf(e *catalog.Entry) record.Job {
-	if !e.Snapshot.JobInDoubt() {
-		return e.Snapshot.Job()
+func questionOf(old, later *catalog.Entry) question {
+	if later == nil {
+		return question{old: old.ID}
 	}
-	if job, known := p.jobs.byID.Load(e.ID); known {
-		return job.(record.Job)
-	}
-	if e.Visible() {
-		p.unread = append(p.unread, *e)
-	}
-	return record.Job(e.ID)
+	return question{old.ID, later.ID}
 }
 
-// sourcesOf returns what an old snapshot holds whole, or nil if its job says all.
-func (j *oldJobs) sourcesOf(id record.ID) []string {
-	stored, _ := j.sources.Load(id)
-	sources, _ := stored.([]string)
-	return sources
-}
-
-// covers reports whether c has all the sources of an older snapshot, as far as their job leaves that in doubt.
-func (c *candidate) covers(old *candidate) bool {
-	if c.sources == nil || slices.Equal(c.sources, old.sources) {
-		return true
-	}
-	return !slices.ContainsFunc(old.sources, func(source string) bool {
-		for ; !slices.Contains(c.sources, source); source = path.Dir(source) {
-			if source == path.Dir(source) {
-				return true
+// sortIntoJobs takes the snapshots newest first. While one is in doubt it has a job to itself, and so stays.
+func sortIntoJobs(entries []catalog.Entry, ask func(old, later *catalog.Entry) (yes, known bool)) []record.Job {
+	jobs := make([]record.Job, len(entries))
+	// rivals has the place of each job's oldest snapshot so far, the nearest first.
+	var rivals []int
+	for i := range entries {
+		e := &entries[i]
+		if jobs[i] = e.Snapshot.Job(); e.Snapshot.JobInDoubt() {
+			whole, known := false, false
+			if e.Visible() {
+				whole, known = ask(e, nil)
+			}
+			if whole {
+				continue
+			}
+			if jobs[i] = record.Job(e.ID); !known {
+				continue
+			}
+			for _, at := range rivals {
+				if later := &entries[at]; later.Snapshot.Job() == e.Snapshot.Job() {
+					if same, _ := ask(e, later); same {
+						jobs[i] = jobs[at]
+						break
+					}
+				}
 			}
 		}
-		return false
-	})
+		if e.Visible() {
+			rivals = slices.Insert(slices.DeleteFunc(rivals, func(at int) bool { return jobs[at] == jobs[i] }), 0, i)
+			rivals = rivals[:min(len(rivals), maxRivals)]
+		}
+	}
+	return jobs
 }
 
-// read learns the jobs of snapshots from their manifests. One that can't be read stays in doubt.
-func (j *oldJobs) read(ctx context.Context, nodes chunk.Source, entries []catalog.Entry) {
+// read answers the questions about these datasets, as far as their manifests can be read.
+func (j *oldJobs) read(ctx context.Context, nodes chunk.Source, datasets [][]catalog.Entry) {
 	var reads errgroup.Group
 	reads.SetLimit(readsAtOnce)
-	for _, e := range entries {
+	for _, entries := range datasets {
 		reads.Go(func() error {
-			sources, err := manifest.Sources(ctx, nodes, e.Snapshot.Root, string(e.Snapshot.Paths[0]))
-			if err != nil {
-				return err
-			}
-			job := e.Snapshot.Job()
-			if len(record.Abridge(sources)) < len(sources) {
-				job = record.JobOf(append(sources, "")) // No new snapshot was compared with these, so none is of this job.
-			} else {
-				j.sources.Store(e.ID, sources)
-			}
-			j.byID.Store(e.ID, job)
+			sortIntoJobs(entries, func(old, later *catalog.Entry) (yes, known bool) {
+				if answer, known := j.answers.Load(questionOf(old, later)); known {
+					return answer == true, true
+				}
+				yes, err := answer(ctx, nodes, old, later)
+				if err == nil {
+					j.answers.Store(questionOf(old, later), yes)
+				}
+				return yes && err == nil, err == nil
+			})
 			return nil
 		})
 	}
 	_ = reads.Wait()
+}
+
+func answer(ctx context.Context, nodes chunk.Source, old, later *catalog.Entry) (bool, error) {
+	top := string(old.Snapshot.Paths[0])
+	if later == nil {
+		e, err := manifest.Lookup(ctx, nodes, old.Snapshot.Root, top)
+		return err == nil && (!e.Partial || e.IsEmptyDir()), err
+	}
+	theirs, err := manifest.Sources(ctx, nodes, later.Snapshot.Root, top)
+	if err != nil || slices.Contains(theirs, top) { // That would hold any list.
+		return false, err
+	}
+	own, err := manifest.Sources(ctx, nodes, old.Snapshot.Root, top)
+	slices.Sort(theirs)
+	return 5*len(own) >= 4*len(theirs) && !slices.ContainsFunc(own, func(source string) bool { return !holds(theirs, source) }), err
+}
+
+// holds reports whether a path is one of the sorted sources, or lies below one.
+func holds(sources []string, source string) bool {
+	for ; source != path.Dir(source); source = path.Dir(source) {
+		if _, found := slices.BinarySearch(sources, source); found {
+			return true
+		}
+	}
+	return false
 }

@@ -27,16 +27,14 @@ type planner struct {
 	elapsed time.Duration
 	// jobs are those of the snapshots whose records leave that in doubt, as far as their manifests have been read.
 	jobs *oldJobs
-	// unread are the snapshots that jobs lacked.
-	unread []catalog.Entry
+	// unread are the datasets that jobs could not answer for.
+	unread [][]catalog.Entry
 }
 
 // candidate is a snapshot under judgement.
 type candidate struct {
 	catalog.Entry
 	ancestors []*candidate
-	// sources are set if its record leaves them in doubt.
-	sources []string
 
 	dating
 	flaws flaws
@@ -103,7 +101,7 @@ func (p *planner) planSeries(policies []*policy, entries []catalog.Entry) []verd
 func (p *planner) examine(entries []catalog.Entry) []*candidate {
 	all, byID := make([]*candidate, len(entries)), map[record.ID]*candidate{}
 	for i, e := range slices.Backward(entries) {
-		c := &candidate{Entry: e, sources: p.jobs.sourcesOf(e.ID), counts: !e.Expired && len(p.missing(&e)) == 0}
+		c := &candidate{Entry: e, counts: !e.Expired && len(p.missing(&e)) == 0}
 		all[i], byID[e.ID] = c, c
 		for _, id := range e.Ancestors {
 			if a := byID[id]; a != nil {
@@ -198,7 +196,7 @@ func (p *planner) judge(c *candidate) verdict {
 	case !c.counts:
 		c.reasons = append(c.reasons, "not yet at "+strings.Join(p.missing(&c.Entry), ", "))
 	case len(c.reasons) > 0:
-	case len(c.heirs) == 0, successor == nil && !slices.ContainsFunc(c.heirs, func(heir *candidate) bool { return heir.covers(c) }):
+	case len(c.heirs) == 0:
 		c.reasons = []string{"no later snapshot builds on it with the same paths"}
 	case successor == nil:
 		c.reasons = []string{"every later snapshot is partial, shrunken, rewritten or not yet known to be good"}

@@ -181,7 +181,7 @@ func (t *Retention) plan(ctx context.Context, req *api.PlanRequest) (*api.PlanRe
 }
 
 func (t *Retention) planAt(ctx context.Context, req *api.PlanRequest, now time.Time) (
-	resp *api.PlanResponse, displaced []catalog.Displacement, unread []catalog.Entry, err error,
+	resp *api.PlanResponse, displaced []catalog.Displacement, unread [][]catalog.Entry, err error,
 ) {
 	c, resp := t.config.Catalog, &api.PlanResponse{}
 	err = t.config.Group.Read(ctx, func(r kv.Reader) error {

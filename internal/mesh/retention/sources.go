@@ -11,8 +11,8 @@ import (
 // given order. In a series, each snapshot's ancestors are its nearest ones of that series.
 func (p *planner) byJob(entries []catalog.Entry) (all [][]catalog.Entry) {
 	seriesOf, places, byJob := map[record.ID]int{}, map[record.ID]int{}, map[record.Job]int{}
-	for i, e := range entries {
-		job := p.jobOf(&e)
+	for i, job := range p.jobsOf(entries) {
+		e := entries[i]
 		n, ok := byJob[job]
 		if !ok {
 			n, byJob[job] = len(all), len(all)
