@@ -154,6 +154,8 @@ type AuditEntry struct {
 	Key    trust.Fingerprint `json:"key"`
 	Action string            `json:"action"`
 	Detail string            `json:"detail"`
+	// SealedPath is the file that was downloaded, as the log stores it. A reader who may see it gets it in Detail.
+	SealedPath []byte `json:"-" cbor:"SealedPath,omitempty"`
 	// Command is what the caller says that a read was for, such as restore or find.
 	Command string `json:"command,omitempty"`
 	// Error is set on an entry that says that an attempt failed.

@@ -82,7 +82,9 @@ func describeDamage(out *bytes.Buffer, damage api.Damage) {
 		for _, path := range d.Files {
 			statusLine(out, "  %s", path)
 		}
-		if d.MoreFiles {
+		if d.MoreFiles && len(d.Files) == 0 {
+			statusLine(out, "  its files are not named here")
+		} else if d.MoreFiles {
 			statusLine(out, "  and more")
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/browse"
+	"github.com/meshvault/meshvault/internal/host/fetch"
 	"github.com/meshvault/meshvault/internal/text"
 )
 
@@ -90,6 +91,12 @@ func (r *diffRun) run(ctx context.Context, args []string) error {
 		arg := args[i]
 		if sides[i], tops[i], err = r.chooseEntry(ctx, arg, "", manifest.DepthEntry); err != nil {
 			return err
+		}
+		if other := sides[1-i]; other != nil && other.Snapshot.Root == sides[i].Snapshot.Root { // Nothing else will be read.
+			root := other.Snapshot.Root
+			if err := cmp.Or(fetch.Announce(ctx, other.src, root), fetch.Announce(ctx, sides[i].src, root)); err != nil {
+				return err
+			}
 		}
 		// Beside a snapshot, "latest" is of the same dataset unless the flags say otherwise.
 		if s := &sides[i].Snapshot; byID(arg) && !byID(args[1-i]) {

@@ -72,6 +72,11 @@ func (r *findRun) run(ctx context.Context, patterns []string) error {
 	hits := 0
 	for i, s := range snapshots {
 		src := s.src
+		if i > 0 && s.Snapshot.Root == snapshots[i-1].Snapshot.Root {
+			if err := fetch.Announce(ctx, src, s.Snapshot.Root); err != nil {
+				return fmt.Errorf("snapshot %s: %w", s.ID.Short(), err)
+			}
+		}
 		// Unless the patterns say where to look, a dataset's first snapshot is read
 		// whole, and so is one that turns out to differ much from the one before.
 		if anywhere {

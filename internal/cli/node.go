@@ -120,7 +120,10 @@ func writeNode(ctx context.Context, a *app, dir, rack string, req *api.AdmitRequ
 	if err := k.NoteNodes(a.siteName, present); err != nil {
 		return "", err
 	}
-	return path, cfg.Save(filepath.Dir(path))
+	if err := cfg.Save(filepath.Dir(path)); err != nil {
+		return "", err
+	}
+	return path, registerNode(ctx, a, path)
 }
 
 func nodeDrainCommand(a *app) *cobra.Command {

@@ -33,6 +33,9 @@ import (
 	"github.com/meshvault/meshvault/internal/version"
 )
 
+// revocationsFile is beside node.toml.
+const revocationsFile = "revoked.txt"
+
 // wire builds the node's parts, from the bottom up. None waits for the site to
 // form, and the port serves nothing until all are in place.
 func (n *node) wire() error {
@@ -89,15 +92,18 @@ func (n *node) wire() error {
 	})
 	n.run(collector.Run)
 	verifier := verify.New(verify.Config{
-		Group: group, Store: chunks, Repair: upkeep, Catalog: cat, Mux: mux, Client: n.client, Log: log,
+		Group: group, Store: chunks, Repair: upkeep, Catalog: cat, Mux: mux, Client: n.client, Sealer: creds.Sealer(), Log: log,
 	})
 	n.run(verifier.Run)
 	n.run(retention.New(retention.Config{Catalog: cat, Group: group, Gossip: links, Nodes: chunks.Nodes(), Mux: mux, Log: log}).Run)
 
 	// Hosts and operators.
 	guard := access.New(group, register, creds, mux)
+	if err := guard.Remember(filepath.Join(cfg.Dir, revocationsFile), log); err != nil {
+		return err
+	}
 	n.run(guard.Run)
-	trail := audit.New(group, cat, mux, log)
+	trail := audit.New(group, cat, mux, creds.Sealer(), log)
 	n.run(testrestore.New(testrestore.Config{Catalog: cat, Group: group, Gossip: links, Chunks: chunks, Idle: chunks.Idle, Mux: mux, Log: log}).Run)
 	front.Serve(front.Config{
 		Group: group, Store: chunks, Catalog: cat, Gate: parts.Gate, Replicator: replicator, Meter: meter,
@@ -126,7 +132,7 @@ func (n *node) wire() error {
 		return err
 	}
 	n.run(recordSignOuts)
-	metrics.Serve(metrics.Config{Site: cfg.Site, Mux: mux, Status: reporter.Report, Hosts: morning.Hosts})
+	metrics.Serve(metrics.Config{Site: cfg.Site, Mux: mux, CatchUp: group.CatchUp, Status: reporter.Report, Hosts: morning.Hosts})
 	mux.HandlePage("GET /healthz", http.HandlerFunc(n.serveHealth))
 	return nil
 }

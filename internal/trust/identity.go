@@ -75,6 +75,9 @@ func (id Identity) At(site string) Identity {
 	return id
 }
 
+// MayReadFiles reports whether the holder may see the names and the content of every host's files.
+func (id Identity) MayReadFiles() bool { return id.Role == Admin || id.Role == Restorer }
+
 // Expired reports whether the credential has run out. A node's never does: the
 // node holds the authority that signs it, so a date would protect nothing, and
 // would let one wrong clock cut a site off.

@@ -115,6 +115,23 @@ func TestStoredKitRebuildsTheSameSite(t *testing.T) {
 	}
 }
 
+func TestOnlyItsMeshOpensWhatANodeSeals(t *testing.T) {
+	kit, name := must(NewKit()), []byte("/home/ada/letter")
+	sealed := must(kit.Node("a", "a-1")).Sealer().Seal(name)
+	other := must(kit.Node("b", "b-1")).Sealer()
+	if got, err := other.Open(sealed); err != nil || !bytes.Equal(got, name) || bytes.Contains(sealed, name[:5]) {
+		t.Errorf("%q opens as %q, %v", sealed, got, err)
+	}
+	if got, err := must(must(NewKit()).Node("a", "a-1")).Sealer().Open(sealed); err == nil {
+		t.Errorf("another mesh reads %q", got)
+	}
+	for n := range sealed {
+		if got, err := other.Open(sealed[:n]); err == nil {
+			t.Errorf("the first %d bytes open as %q", n, got)
+		}
+	}
+}
+
 func TestDamagedSecretsAreRefused(t *testing.T) {
 	text := must(must(must(NewKit()).Node("a", "a-1")).Marshal())
 	at := bytes.Index(text, []byte(secretsBlock)) + len(secretsBlock) + 10

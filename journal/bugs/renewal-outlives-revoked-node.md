@@ -6,7 +6,7 @@
 
 **Cause.** Only the present signer was looked up, and a renewal changes it.
 
-**Fix.** The revocation lists the hosts that the node has signed. A host that the stolen node forged is on no list, and can still renew at a site that has not heard.
+**Fix.** The revocation lists the hosts that the node has signed. For one that the stolen node forged, see `forged-host-outlives-stolen-node`.
 
 **Test.** `TestARenewalDoesNotOutliveTheRevocationOfItsSigner`. Its first two versions restarted the site without the revoked node, which a site refuses.
 

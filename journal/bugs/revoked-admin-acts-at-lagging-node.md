@@ -6,7 +6,7 @@
 
 **Cause.** The caller was checked against the node's own state, and the change then went to the leader.
 
-**Fix.** Before a privileged call the node catches up, and checks the caller again. Reads are still checked against the node's own state.
+**Fix.** Before a privileged call the node catches up, and checks the caller again. For reads, see `revoked-reader-at-lagging-node`.
 
 **Test.** `TestANodeThatMissedARevocationLetsNoChangeThrough`.
 

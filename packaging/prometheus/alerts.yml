@@ -44,7 +44,7 @@ groups:
         for: 15m
         labels: {severity: critical}
         annotations:
-          summary: "Snapshots have lost data at {{ $labels.site }}. meshvault status names the files."
+          summary: "Snapshots have lost data at {{ $labels.site }}. meshvault status names the files to an administrator."
       - alert: MeshvaultDiskRotting
         expr: max by (site, node) (increase(meshvault_node_bad_shards_total[1h])) > 0
         labels: {severity: warning}

@@ -87,7 +87,7 @@ tests:
         alertname: MeshvaultSnapshotsDamaged
         exp_alerts:
           - exp_labels: {site: a, severity: critical}
-            exp_annotations: {summary: "Snapshots have lost data at a. meshvault status names the files."}
+            exp_annotations: {summary: "Snapshots have lost data at a. meshvault status names the files to an administrator."}
   - name: DiskRotting
     interval: 1m
     input_series:

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/lab/mesh"
 	"github.com/meshvault/meshvault/internal/trust"
 	"github.com/meshvault/meshvault/test/harness"
 )
@@ -76,5 +77,20 @@ func TestAForgedHostDoesNotOutliveTheStolenNodeByRenewing(t *testing.T) {
 	admin.exits(0, "credential", "revoke", "node", stolen.Name)
 	for _, site := range m.Sites {
 		harness.Eventually(t, "it is refused", forged.at(site).denied)
+	}
+}
+
+func TestANodeThatHasNeverRunCanBeRevoked(t *testing.T) {
+	t.Parallel()
+	m, admin := start(t, 1)
+	admin.exits(0, "site", "add", "far", "127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3", "--kit", m.Kit)
+	admin.exits(0, "node", "add", "spare", "127.0.0.1:4", "--kit", m.Kit, "--site", admin.site.Name)
+	admin.exits(0, "node", "replace", admin.site.Nodes[2].Name, "--kit", m.Kit, "--site", admin.site.Name)
+	for _, name := range []string{"far-2", "spare", admin.site.Nodes[2].Name} {
+		keys := loadNode(t, m, &mesh.Node{Name: name})
+		signed := forge(admin, keys, trust.Identity{Role: trust.Restorer, Name: "thief", Expires: time.Now().Add(time.Hour)})
+		signed.exits(0, "credential", "list")
+		admin.exits(0, "credential", "revoke", "node", name)
+		harness.Eventually(t, "what it signs is refused", signed.denied)
 	}
 }

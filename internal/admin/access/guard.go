@@ -32,6 +32,9 @@ func (s *Service) Check(id trust.Identity) error {
 	} else if (*s.revokedNodes.Load())[id.Issuer] {
 		state = api.CredentialRevoked
 	}
+	if state == api.CredentialRevoked && id.Role != trust.Node {
+		s.remember() // What this node has once refused, it refuses on any data disk.
+	}
 	switch state {
 	case api.CredentialValid:
 		return nil
@@ -47,18 +50,24 @@ func (s *Service) Check(id trust.Identity) error {
 	}
 }
 
-// Run follows the revocations of nodes, and registers what the kit has made, until ctx ends.
+// Run follows the revocations, and registers what the kit has made, until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	var registering sync.WaitGroup
 	defer registering.Wait()
 	registering.Go(func() { s.keepRegistering(ctx) })
 	for s.group.Rest(ctx, nodeRefresh) {
 		s.copyRevokedNodes()
+		s.remember()
 	}
 }
 
 func (s *Service) copyRevokedNodes() {
 	revoked := map[trust.Fingerprint]bool{}
+	for rev := range s.register.remembered {
+		if rev.Topic == revokedNodeTopic {
+			revoked[rev.Key] = true
+		}
+	}
 	s.group.Look(func(r kv.Reader) {
 		for setting := range s.register.Catalog.Settings(r, revokedNodeTopic) {
 			revoked[trust.Fingerprint(setting.Key)] = true

@@ -23,7 +23,11 @@ const (
 )
 
 // Register reads and changes the credentials in a catalog. It does no I/O.
-type Register struct{ Catalog *catalog.Catalog }
+type Register struct {
+	Catalog *catalog.Catalog
+	// remembered count as if the catalog had them. They differ among nodes, so the Register whose Commands run has none.
+	remembered map[revocation]bool
+}
 
 func revocationTopic(role trust.Role) string {
 	if role == trust.Node {
@@ -40,7 +44,11 @@ func (reg Register) revoked(r kv.Reader, c api.Credential) bool {
 }
 
 func (reg Register) has(r kv.Reader, topic string, key trust.Fingerprint) bool {
-	_, ok := reg.Catalog.Setting(r, topic, string(key))
+	return reg.remembered[revocation{topic, key}] || reg.recorded(r, revocation{topic, key})
+}
+
+func (reg Register) recorded(r kv.Reader, rev revocation) bool {
+	_, ok := reg.Catalog.Setting(r, rev.Topic, string(rev.Key))
 	return ok
 }
 

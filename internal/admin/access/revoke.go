@@ -129,6 +129,7 @@ func (s *Service) revoke(ctx context.Context, req *api.RevokeRequest) (*api.Revo
 			return nil, err
 		}
 	}
+	s.remember()
 	for i := range resp.Revoked {
 		resp.Revoked[i].State = api.CredentialRevoked
 	}

@@ -65,7 +65,7 @@ func (s *Service) keepRegistering(ctx context.Context) {
 	for rest := time.Hour; wait.Nap(ctx, rest, s.wake); {
 		attempt, cancel := context.WithTimeout(ctx, registerTimeout)
 		rest = nodeRefresh
-		if s.group.Ready() && s.registerSeen(attempt) == nil {
+		if s.group.Ready() && s.restoreRevocations(attempt) == nil && s.registerSeen(attempt) == nil {
 			rest = time.Hour
 		}
 		cancel()

@@ -38,6 +38,8 @@ type Service struct {
 	// seen holds, by key, the api.Credentials that the register may lack. wake says that there are some.
 	seen sync.Map
 	wake chan struct{}
+
+	memory memory
 }
 
 // New serves the register on mux, and makes mux refuse revoked credentials.

@@ -69,7 +69,7 @@ type lastEntry struct {
 func (e Event) lastKey() []byte { return append([]byte{'a'}, e.Entry.Key...) }
 
 func (e Event) digest() [32]byte {
-	return sha256.Sum256(kv.Encode([]string{e.Call + e.Entry.Action, e.Entry.Detail, e.Entry.Error}))
+	return sha256.Sum256(kv.Encode([]string{e.Call + e.Entry.Action, e.Entry.Detail + string(e.Entry.SealedPath), e.Entry.Error}))
 }
 
 // repeats reports whether an entry at this site stands for the event already.
@@ -114,14 +114,15 @@ type Log struct {
 	group   *consensus.Group
 	catalog *catalog.Catalog
 	mux     *rpc.Mux
+	sealer  trust.Sealer
 	log     *slog.Logger
 	reads   seenReads
 	denials rate.Sometimes
 }
 
 // New serves the log on mux, and records the calls that mux serves.
-func New(group *consensus.Group, cat *catalog.Catalog, mux *rpc.Mux, log *slog.Logger) *Log {
-	l := &Log{group: group, catalog: cat, mux: mux, log: log, denials: rate.Sometimes{First: 100, Interval: time.Second}}
+func New(group *consensus.Group, cat *catalog.Catalog, mux *rpc.Mux, sealer trust.Sealer, log *slog.Logger) *Log {
+	l := &Log{group: group, catalog: cat, mux: mux, sealer: sealer, log: log, denials: rate.Sometimes{First: 100, Interval: time.Second}}
 	api.Audit.Handle(mux, l.List)
 	mux.Intercept(l.intercept)
 	mux.Observe(l.logDenial)
@@ -152,7 +153,7 @@ func (l *Log) List(ctx context.Context, req *api.AuditRequest) (*api.AuditRespon
 	l.group.Look(func(r kv.Reader) {
 		size := 0
 		for event := range l.catalog.Events(r, topic, req.After) {
-			resp.Entries = append(resp.Entries, entryOf(event))
+			resp.Entries = append(resp.Entries, l.shownTo(rpc.Caller(ctx), entryOf(event)))
 			size += len(event.Data)
 			if size > pageBytes || len(resp.Entries) == pageEntries {
 				resp.Next = event.Cursor

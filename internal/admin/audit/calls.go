@@ -1,9 +1,11 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -12,30 +14,38 @@ import (
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
-// intercept records reads of a snapshot's content or names, and every call of an operator
-// that a viewer may not make, so that a new one is covered without asking.
+// tellNothing are the calls that show and commit nothing, so that the node's own state is enough to admit their callers.
+var tellNothing = []string{rpc.Ping.Path, rpc.EndRun.Path, api.Ping.Path, api.Upload.Path}
+
+// intercept checks each caller against the site's latest state. It records reads of a snapshot's content
+// or names, and every call of an operator that a viewer may not make, so that a new one is covered without asking.
 func (l *Log) intercept(ctx context.Context, call rpc.Request, handle func() error) error {
+	if call.Path == api.Status.Path { // It catches up if it can, and must also answer if it can't.
+		return cmp.Or(handle(), l.mux.Vet(rpc.Caller(ctx)))
+	}
+	role := rpc.Caller(ctx).Role
+	privileged := (role == trust.Admin || role == trust.Restorer) && call.Allow&(rpc.Hosts|rpc.Viewers) == 0 || call.Path == api.EmptyTrash.Path
+	if !privileged && role != trust.Node && !slices.Contains(tellNothing, call.Path) {
+		if err := l.vetSoon(ctx); err != nil {
+			return err
+		}
+	}
 	if id, reads := snapshotRead(call.Body); reads {
 		if err := handle(); err != nil {
 			return err
 		}
 		return l.RecordRead(ctx, id)
 	}
-	role := rpc.Caller(ctx).Role
 	if commit, ok := call.Body.(*api.CommitRequest); ok && role == trust.Admin {
 		detail := fmt.Sprintf("a backup of %.300s/%.300s", commit.Host, commit.Dataset)
 		if !commit.Time.IsZero() {
 			detail += ", dated " + commit.Time.UTC().Format(time.RFC3339)
 		}
-		if err := l.vetAfresh(ctx); err != nil {
-			return err
-		}
 		if err := l.Record(ctx, NewEvent(ctx, "snapshots/commit", detail)); err != nil {
 			return err
 		}
 	}
-	privileged := (role == trust.Admin || role == trust.Restorer) && call.Allow&(rpc.Hosts|rpc.Viewers) == 0
-	if !privileged && call.Path != api.EmptyTrash.Path {
+	if !privileged {
 		return handle()
 	}
 	detail, err := json.Marshal(call.Body)
@@ -80,6 +90,14 @@ func (l *Log) intercept(ctx context.Context, call rpc.Request, handle func() err
 func (l *Log) vetAfresh(ctx context.Context) error {
 	if _, err := l.group.Barrier(ctx); err != nil {
 		return err
+	}
+	return l.mux.Vet(rpc.Caller(ctx))
+}
+
+// vetSoon is vetAfresh for a call that another node should get if this one can't serve.
+func (l *Log) vetSoon(ctx context.Context) error {
+	if !l.group.Ready() || l.group.CatchUp(ctx) != nil {
+		return rpc.Errorf(rpc.Unavailable, "%s cannot serve: %s", l.group.Self().Name, cmp.Or(l.group.Blocked(), "it has not caught up with its leader"))
 	}
 	return l.mux.Vet(rpc.Caller(ctx))
 }

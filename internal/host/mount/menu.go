@@ -18,6 +18,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/host/fetch"
 )
 
 // snapshot is the little that a mount keeps of each snapshot.
@@ -176,7 +177,8 @@ func (m *menu) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs
 	}
 	root := manifest.Root(c.root)
 	root.ModTime, root.UID, root.GID = manifest.TimeOf(c.time), m.fsys.owner.Uid, m.fsys.owner.Gid
-	src := m.fsys.cache.Over(m.fsys.lifetime, m.fsys.Source(c.id))
+	own := m.fsys.Source(c.id)
+	src := fetch.Announcing(own, c.root, m.fsys.cache.Over(m.fsys.lifetime, own))
 	top := &node{tree: newTree(m.fsys, src, root, inode(0, where+"/"+c.id.String())), entry: root}
 	return top.newInode(ctx, &m.Inode, top.ino, out), fs.OK
 }

@@ -2,14 +2,12 @@ package console
 
 import (
 	"context"
-	"fmt"
 	"mime"
 	"net/http"
 	"path"
 	"strconv"
 	"strings"
 
-	"github.com/meshvault/meshvault/internal/admin/audit"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/browse"
@@ -18,7 +16,6 @@ import (
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/text"
-	"github.com/meshvault/meshvault/internal/trust"
 )
 
 const (
@@ -26,11 +23,6 @@ const (
 	maxDownloads = 8
 	folderRows   = 500
 )
-
-// mayRead reports whether an operator may see the names and the content of files.
-func mayRead(user trust.Identity) bool {
-	return user.Role == trust.Admin || user.Role == trust.Restorer
-}
 
 // place is a path in a snapshot.
 type place struct {
@@ -41,7 +33,7 @@ type place struct {
 
 // find returns the place that a request names, once the audit log has the visit.
 func (c *console) find(ctx context.Context, v *visit) (p place, err error) {
-	if !mayRead(v.user) {
+	if !v.user.MayReadFiles() {
 		return p, rpc.Errorf(rpc.Denied, "%s may not look inside snapshots", v.user)
 	}
 	if v.stale {
@@ -159,9 +151,7 @@ func (c *console) download(v *visit) error {
 	case p.entry.Type != manifest.File:
 		return rpc.Errorf(rpc.Invalid, "%q is not a file; `meshvault dump` writes a folder as an archive", p.Path)
 	}
-	s := &p.Snapshot.Snapshot
-	detail := fmt.Sprintf("%q in %s of %s/%s", p.Path, p.Snapshot.ID, s.Host, s.Dataset)
-	if err := c.Audit.Record(ctx, audit.NewEvent(ctx, "console/download", detail)); err != nil {
+	if err := c.Audit.RecordDownload(ctx, &p.Snapshot, p.Path); err != nil {
 		return err
 	}
 
@@ -174,7 +164,7 @@ func (c *console) download(v *visit) error {
 		return nil
 	}
 	if err := browse.WriteFile(p.expecting(v.Context()), sessionWriter{c, v}, c.Store, p.Path, p.entry); err != nil {
-		c.Log.Warn("download cut short", "file", detail, "user", v.user.String(), "error", err)
+		c.Log.Warn("download cut short", "snapshot", p.Snapshot.ID.Short(), "user", v.user.String(), "error", err)
 		panic(http.ErrAbortHandler) // A broken connection, so that no browser takes a part for the whole.
 	}
 	return nil

@@ -67,7 +67,7 @@ func BenchmarkFleet(b *testing.B) {
 			n.Go(meter.Run)
 			morning = report.New(report.Config{Unsaved: meter.Unsaved, Catalog: s.Catalog, Group: n.Group, Gossip: g, Status: reporter, Mux: n.Mux})
 			if _, err := Serve(Config{
-				Catalog: s.Catalog, Group: n.Group, Report: morning, Audit: audit.New(n.Group, s.Catalog, n.Mux, log),
+				Catalog: s.Catalog, Group: n.Group, Report: morning, Audit: audit.New(n.Group, s.Catalog, n.Mux, n.Creds.Sealer(), log),
 				Check: access.New(n.Group, access.Register{Catalog: s.Catalog}, n.Creds, n.Mux).Check, Mux: n.Mux, Dir: b.TempDir(), Log: log,
 			}); err != nil {
 				b.Error(err)

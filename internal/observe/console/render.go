@@ -71,7 +71,7 @@ func (c *console) render(v *visit, code int, page, title string, data any) error
 	}
 	if err := c.pages[page].Execute(&html, frame{
 		Page: page, Title: title, Site: c.Catalog.Site, Node: c.Group.Self().Name,
-		User: v.user, Stale: v.stale, MayRead: mayRead(v.user), Rebuilding: rebuilding, Data: data,
+		User: v.user, Stale: v.stale, MayRead: v.user.MayReadFiles(), Rebuilding: rebuilding, Data: data,
 	}); err != nil {
 		return err
 	}

@@ -32,8 +32,13 @@ type Config struct {
 	Site   string
 	Mux    *rpc.Mux
 	Status func(context.Context) *api.SiteStatus
-	Hosts  func(ctx context.Context, maxAge time.Duration) *api.HostReport
+	// CatchUp is consensus.Group.CatchUp.
+	CatchUp func(context.Context) error
+	Hosts   func(ctx context.Context, maxAge time.Duration) *api.HostReport
 }
+
+// catchUpPatience is short beside scrapePatience.
+const catchUpPatience = time.Second
 
 // Serve adds /metrics to config.Mux, for any operator's credential.
 func Serve(config Config) {
@@ -45,14 +50,26 @@ func Serve(config Config) {
 
 	handler := promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes})
 	config.Mux.HandlePage("GET /metrics", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch rpc.Caller(r.Context()).Role {
-		case trust.Admin, trust.Restorer, trust.Viewer:
-			_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(2 * scrapePatience)) // Writing reports a closed connection.
-			handler.ServeHTTP(w, r)
-		default:
+		if !config.admits(r.Context()) {
 			http.Error(w, "metrics need an operator's certificate; see `meshvault credential export --help`", http.StatusForbidden)
+			return
 		}
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(2 * scrapePatience)) // Writing reports a closed connection.
+		handler.ServeHTTP(w, r)
 	}))
+}
+
+// admits reports whether the caller is an operator. A node that can't catch
+// up soon goes by what it last knew, since that is when its metrics are most wanted.
+func (c Config) admits(ctx context.Context) bool {
+	caller := rpc.Caller(ctx)
+	if !caller.MayReadFiles() && caller.Role != trust.Viewer {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, catchUpPatience)
+	defer cancel()
+	_ = c.CatchUp(ctx)
+	return c.Mux.Vet(caller) == nil
 }
 
 // observeCalls counts the calls that mux serves. No label takes a value that a

@@ -10,14 +10,12 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
-	"github.com/meshvault/meshvault/internal/wait"
 )
 
 const (
 	// patience outlasts an election. It is what a call to another node is given.
-	patience = 2 * time.Second
-	// busyPatience is how long a node that hears its leader is given to apply what the site has committed.
-	busyPatience = 20 * time.Second
+	patience     = 2 * time.Second
+	busyPatience = consensus.BusyPatience
 	// lagLimit is how many log entries a node may be behind and count as caught up.
 	// It covers what a busy site commits between two probes.
 	lagLimit = 20_000
@@ -91,20 +89,7 @@ func (r *Reporter) findLeader(ctx context.Context, s *api.SiteStatus) error {
 	return fmt.Errorf("%s: it hears its leader, but has not caught up in %v; it is overloaded, or cut off one way", s.AnsweredBy, busyPatience)
 }
 
-// catchUp returns once this node has applied all that was committed when it was called. It gives
-// up soon if the site can't serve. A node that is only busy, as while it reads a long history, is waited for.
-func catchUp(ctx context.Context, group *consensus.Group) error {
-	ctx, cancel := context.WithTimeout(ctx, busyPatience)
-	defer cancel()
-	go func() {
-		for pause := patience; wait.Sleep(ctx, pause) && group.Blocked() == ""; {
-			pause = patience / 8
-		}
-		cancel()
-	}()
-	_, err := group.Barrier(ctx)
-	return err
-}
+func catchUp(ctx context.Context, group *consensus.Group) error { return group.CatchUp(ctx) }
 
 func (r *Reporter) describeNodes(s *api.SiteStatus) {
 	for _, m := range r.Group.Members() {

@@ -63,7 +63,21 @@ func Record(c *catalog.Catalog, r kv.Reader, name catalog.DatasetName) (record a
 	if setting, ok := c.Setting(r, recordTopic, recordKey(name)); ok && kv.Unmarshal(setting.Value, &record) != nil {
 		return api.TestRecord{}
 	}
+	if record.Failed != nil { // Earlier releases stored the path.
+		record.Failed = withoutPath(*record.Failed)
+	}
 	return record
+}
+
+// withoutPath returns a result that is fit for the catalog and the node's log, which viewers and data disks show.
+func withoutPath(result api.TestRestore) *api.TestRestore {
+	switch quote := strings.IndexByte(result.Problem, '"'); {
+	case quote == 0:
+		result.Problem = "a folder can't be listed"
+	case quote > 0:
+		result.Problem = "part of a file is lost"
+	}
+	return &result
 }
 
 // newest returns the dataset's newest snapshot that this site can restore. Its holders take turns to test the dataset.
@@ -119,8 +133,9 @@ func (t *Tester) test(ctx context.Context, jobs []catalog.Entry, budget uint64) 
 		if onItsWay(*e) {
 			awaited = true
 		} else if result.Problem != "" {
-			failed = cmp.Or(failed, &result)
-			t.Log.Error("a test restore failed", "snapshot", e.ID.Short(), "host", result.Host, "problem", result.Problem)
+			recorded := withoutPath(result)
+			failed = cmp.Or(failed, recorded)
+			t.Log.Error("a test restore failed", "snapshot", e.ID.Short(), "host", result.Host, "problem", recorded.Problem)
 		}
 	}
 	name, record := catalog.DatasetName{Host: results[0].Host, Dataset: results[0].Dataset}, api.TestRecord{Passed: &results[0]}
@@ -162,7 +177,7 @@ func (t *Tester) read(ctx context.Context, e *catalog.Entry, budget uint64) (api
 	return result, err
 }
 
-// damageError says what a restore would have missed.
+// damageError says what a restore would have missed. It quotes the path, which withoutPath goes by.
 type damageError string
 
 func (e damageError) Error() string { return string(e) }

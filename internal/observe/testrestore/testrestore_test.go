@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
 )
@@ -29,6 +30,9 @@ func TestATestNamesWhatARestoreWouldMiss(t *testing.T) {
 		damage, _ := errors.AsType[damageError](err)
 		if !strings.Contains(string(damage), c.want) || c.want == "" && (err != nil || read.bytes != 14 || read.skipped) {
 			t.Errorf("%s: read %d bytes, and %v", name, read.bytes, err)
+		}
+		if kept := withoutPath(api.TestRestore{Problem: string(damage)}).Problem; strings.Contains(kept, "/") || (kept == "") != (c.want == "") {
+			t.Errorf("%s: the catalog gets %q", name, kept)
 		}
 	}
 }

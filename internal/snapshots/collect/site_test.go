@@ -96,7 +96,7 @@ func (s *site) wire(n *meshtest.Node, o options) {
 		Release: n.Expiry.ReleaseNow, FetchManifest: n.Replicator.FetchManifest, Timing: o.timing,
 	})
 	c.reached, c.backlog = s.hold, cmp.Or(o.backlog, backlog)
-	v := verify.New(verify.Config{Group: n.Group, Store: n.Store, Repair: n.Repair, Catalog: s.Catalog, Mux: n.Mux, Client: n.Client})
+	v := verify.New(verify.Config{Group: n.Group, Store: n.Store, Repair: n.Repair, Catalog: s.Catalog, Mux: n.Mux, Client: n.Client, Sealer: n.Creds.Sealer()})
 	s.parts.Store(n.Node, &node{c, n.Gate, n.Repair, v})
 	n.Run(c.Run, v.Run)
 }

@@ -296,7 +296,7 @@ func TestDamageBeyondParityIsRepairedFromAnotherSite(t *testing.T) {
 	meshtest.Must(t, err)
 
 	a.Eventually("the audit", func() bool { return a.leader().Store.Sound() })
-	damage := a.leader().verifier.Damage()
+	damage := a.leader().verifier.Damage(true)
 	if damage.DamagedSnapshots != 2 || !slices.Equal(damage.Damaged[1].Files, []string{"/d/1"}) || !slices.Equal(damage.Damaged[1].Sites, []string{"b"}) {
 		t.Fatalf("status has %+v", damage)
 	}

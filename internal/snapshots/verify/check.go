@@ -82,7 +82,7 @@ func (v *Verifier) hide(ctx context.Context, in *inspection, roots []treewalk.Ro
 	var lost []loss
 	for _, root := range roots {
 		if files, broken := result.Broken[root.Tree]; broken {
-			lost = append(lost, loss{root.ID, files})
+			lost = append(lost, loss{root.ID, files.seal(v.Sealer)})
 			in.found[root.ID] = files
 		}
 	}

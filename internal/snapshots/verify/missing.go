@@ -9,8 +9,10 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 type nameSet = map[chunk.Name]bool
@@ -74,6 +76,21 @@ func (t *task) missing(ctx context.Context, refs []manifest.Ref) (nameSet, error
 type casualties struct {
 	Paths []string
 	More  bool
+	// Sealed takes the place of Paths in the site's state, except in what earlier releases have stored.
+	Sealed []byte `cbor:",omitempty"`
+}
+
+func (c casualties) seal(sealer trust.Sealer) casualties {
+	return casualties{More: c.More, Sealed: sealer.Seal(kv.Encode(c.Paths))}
+}
+
+func (c casualties) open(sealer trust.Sealer) casualties {
+	if c.Sealed != nil {
+		if text, err := sealer.Open(c.Sealed); err != nil || kv.Unmarshal(text, &c.Paths) != nil {
+			return casualties{More: true}
+		}
+	}
+	return c
 }
 
 var errEnough = errors.New("enough files are named")

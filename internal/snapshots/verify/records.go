@@ -106,8 +106,9 @@ func (v *Verifier) describeLosses(r kv.Reader, found map[record.ID]casualties) (
 		}
 		damage.DamagedSnapshots++
 		if len(damage.Damaged) < mostShown {
+			files := l.Files.open(v.Sealer)
 			damage.Damaged = append(damage.Damaged, api.Damaged{
-				Brief: api.BriefOf(l.ID, &e.Snapshot), Files: append([]string{}, l.Files.Paths...), MoreFiles: l.Files.More,
+				Brief: api.BriefOf(l.ID, &e.Snapshot), Files: append([]string{}, files.Paths...), MoreFiles: files.More,
 				Sites: append([]string{}, e.Sites...),
 			})
 		}
@@ -115,8 +116,13 @@ func (v *Verifier) describeLosses(r kv.Reader, found map[record.ID]casualties) (
 	return damage
 }
 
-// Damage returns the site's damaged snapshots. It works at any node.
-func (v *Verifier) Damage() (damage api.Damage) {
+// Damage returns the site's damaged snapshots, with or without the names of their files. It works at any node.
+func (v *Verifier) Damage(withNames bool) (damage api.Damage) {
 	v.Group.Look(func(r kv.Reader) { damage = v.describeLosses(r, nil) })
+	for i := range damage.Damaged {
+		if d := &damage.Damaged[i]; !withNames {
+			d.Files, d.MoreFiles = []string{}, true
+		}
+	}
 	return damage
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/repair"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 // Config is what a node gives its Verifier.
@@ -26,6 +27,7 @@ type Config struct {
 	Catalog *catalog.Catalog
 	Mux     *rpc.Mux
 	Client  *rpc.Client // for calls inside the site
+	Sealer  trust.Sealer
 	Log     *slog.Logger
 }
 
