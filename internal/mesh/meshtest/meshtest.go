@@ -173,6 +173,8 @@ type Snapshot struct {
 	Chunks chunk.Map
 	// Key is that of its backup, and a new one for each commit if zero.
 	Key record.Key
+	// Paths are the sources that its job names.
+	Paths [][]byte
 }
 
 // Build returns a snapshot of host "h" that no site has yet.
@@ -211,7 +213,7 @@ func (s *Site) Prove(snap *Snapshot, base record.ID) *gate.Proof {
 
 // Present asks the gate to commit a proven snapshot.
 func (s *Site) Present(snap *Snapshot, proof *gate.Proof) (err error) {
-	snap.ID, err = s.Lead().Gate.Commit(s.tb.Context(), record.Snapshot{Host: snap.Host, Dataset: "d", Key: cmp.Or(snap.Key, record.NewKey())}, proof, record.Added{})
+	snap.ID, err = s.Lead().Gate.Commit(s.tb.Context(), record.Snapshot{Host: snap.Host, Dataset: "d", Paths: snap.Paths, Key: cmp.Or(snap.Key, record.NewKey())}, proof, record.Added{})
 	return err
 }
 

@@ -52,7 +52,7 @@ func (d *director) startCheck(t *schedule.Transfer) {
 	ctx, interrupt := context.WithCancel(d.ctx)
 	d.checks[t] = interrupt
 	var arriving []*attempt
-	if t.Resume.Skip == 0 {
+	if t.Resume.Skip == 0 && !t.Early {
 		arriving = d.claims.demand(t)
 	}
 	d.wg.Go(func() {

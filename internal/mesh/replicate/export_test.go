@@ -44,6 +44,17 @@ func (r *Replicator) ServePlan(ctx context.Context, id record.ID, root chunk.Nam
 	return err
 }
 
+// Ahead returns the pending snapshots that a new leader would let go before history.
+func (r *Replicator) Ahead() (ids []record.ID) {
+	pending, _ := (&director{Replicator: r}).pendingAfter(0)
+	for _, s := range pending {
+		if s.Ahead {
+			ids = append(ids, s.ID)
+		}
+	}
+	return ids
+}
+
 // LeaveToUnpack keeps a call that is a fetch from staging its segment itself.
 func LeaveToUnpack(call rpc.Request) {
 	if order, ok := call.Body.(*fetchOrder); ok {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/schedule"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -16,6 +17,8 @@ const (
 	leastRest, restFactor = 20 * time.Millisecond, 20
 	// longestPark bounds the time between the checks of a snapshot that no site can supply, while chunks arrive.
 	longestPark = 10 * time.Minute
+	// aheadSearch bounds the snapshots of a dataset among which its jobs' newest are sought: eight days of one a minute.
+	aheadSearch = 12_000
 	// trashRest is the least time between two looks at the trash.
 	trashRest = time.Second
 )
@@ -25,17 +28,7 @@ func (d *director) followPending() {
 	for seq := uint64(0); ; {
 		changed := d.Group.Changed()
 		var pending []schedule.Snapshot
-		d.Group.View(func(r kv.Reader, _ consensus.Position) {
-			newest := map[schedule.Dataset]catalog.Entry{}
-			for e := range d.Catalog.Pending(r, seq) {
-				s := toFetch(&e)
-				if _, known := newest[s.Dataset]; !known {
-					newest[s.Dataset] = d.newest(r, s.Dataset)
-				}
-				seq, s.Newest = e.Seq, newest[s.Dataset].ID == e.ID
-				pending = append(pending, s)
-			}
-		})
+		pending, seq = d.pendingAfter(seq)
 		d.followLimits() // A site that was away learns of a cap together with its backlog.
 		if len(pending) > 0 {
 			d.mu.Lock()
@@ -54,11 +47,23 @@ func (d *director) followPending() {
 	}
 }
 
+// pendingAfter returns the snapshots that have become pending after the one with that Seq, and the Seq of the last.
+func (d *director) pendingAfter(seq uint64) (pending []schedule.Snapshot, last uint64) {
+	last = seq
+	d.Group.View(func(r kv.Reader, _ consensus.Position) {
+		for e := range d.Catalog.Pending(r, seq) {
+			last, pending = e.Seq, append(pending, toFetch(&e))
+		}
+		d.markAhead(r, pending)
+	})
+	return pending, last
+}
+
 func toFetch(e *catalog.Entry) schedule.Snapshot {
 	s := &e.Snapshot
 	return schedule.Snapshot{
-		ID: e.ID, Backup: s.Key, Root: s.Root, Dataset: schedule.Dataset{Host: s.Host, Name: s.Dataset}, Parents: s.Parents,
-		Order: s.Order, Time: s.Time, Bytes: int64(min(s.Bytes, 1<<60)),
+		ID: e.ID, Backup: s.Key, Root: s.Root, Dataset: schedule.Dataset{Host: s.Host, Name: s.Dataset}, Job: s.Job(),
+		Parents: s.Parents, Sites: e.Holders, Order: s.Order, Time: s.Time, Bytes: int64(min(s.Bytes, 1<<60)),
 	}
 }
 
@@ -90,14 +95,46 @@ func (d *director) followTrash() {
 	}
 }
 
-// newest returns the dataset's latest snapshot that is kept.
-func (d *director) newest(r kv.Reader, dataset schedule.Dataset) catalog.Entry {
-	for e := range d.Catalog.Dataset(r, dataset.Host, dataset.Name) {
-		if !e.Expired {
-			return e
+// markAhead marks the snapshots of current jobs that are later than all that the site lists of those.
+func (d *director) markAhead(r kv.Reader, pending []schedule.Snapshot) {
+	datasets := map[schedule.Dataset]map[record.ID]*schedule.Snapshot{}
+	for i, s := range pending {
+		if datasets[s.Dataset] == nil {
+			datasets[s.Dataset] = map[record.ID]*schedule.Snapshot{}
+		}
+		datasets[s.Dataset][s.ID] = &pending[i]
+	}
+	for dataset, byID := range datasets {
+		kept := d.keptSince(r, dataset, byID)
+		lacked := map[record.Job]bool{}
+		for _, e := range record.CurrentJobs(kept, func(e *catalog.Entry) *record.Snapshot { return &e.Snapshot }, time.Now()) {
+			lacked[e.Snapshot.Job()] = true
+		}
+		for _, e := range kept {
+			if e.Listed {
+				delete(lacked, e.Snapshot.Job())
+			} else if s := byID[e.ID]; s != nil {
+				s.Ahead = lacked[s.Job]
+			}
 		}
 	}
-	return catalog.Entry{}
+}
+
+// keptSince returns a dataset's unexpired snapshots, newest first, back to the earliest of some.
+func (d *director) keptSince(r kv.Reader, dataset schedule.Dataset, some map[record.ID]*schedule.Snapshot) (kept []catalog.Entry) {
+	left := len(some)
+	for e := range d.Catalog.Dataset(r, dataset.Host, dataset.Name) {
+		if some[e.ID] != nil {
+			left--
+		}
+		if !e.Expired {
+			kept = append(kept, e)
+		}
+		if left == 0 || len(kept) == aheadSearch {
+			break
+		}
+	}
+	return kept
 }
 
 // wanted reports whether the site should still fetch a snapshot that it has looked up.

@@ -64,7 +64,7 @@ func (d *director) report(*rpc.Empty) (*api.Replication, error) {
 	status := d.queue.Status()
 	report.Fresh, report.Backlog, report.QueuedBytes = status.Fresh, status.Backlog, status.Queued
 	if !d.full { // Otherwise the links are not what it waits for.
-		report.ETASeconds = schedule.TimeFor(status.Queued+status.Unknown, d.queue.Capacity()).Seconds()
+		report.ETASeconds = d.queue.ETA().Seconds()
 	}
 	for _, p := range peers {
 		s, m := d.queue.Link(p.site).Stats(), d.meter(p.site)

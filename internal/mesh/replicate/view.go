@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// baseSearch bounds the neighbours on each side that are considered as a base.
-	baseSearch = 32
+	// baseSearch bounds the neighbours on each side that are passed over as a base. Another job counts once, however often it has run.
+	baseSearch = 1024
 	// usualPlan is the size by which the holders of a plan are compared.
 	usualPlan = 256 << 10
 )
@@ -86,7 +86,8 @@ func (v *view) shares(e *catalog.Entry) bool {
 
 // nearest returns the first that suits, or else the first that is shared, as when each backup names a new folder.
 func (v *view) nearest(entries iter.Seq[catalog.Entry]) (shared catalog.Entry) {
-	seen := 0
+	seen, jobs := 0, map[record.Job]bool{}
+	own := v.Snapshot.Job()
 	for e := range entries {
 		if v.suits(&e) {
 			return e
@@ -94,7 +95,9 @@ func (v *view) nearest(entries iter.Seq[catalog.Entry]) (shared catalog.Entry) {
 		if !shared.Listed && v.shares(&e) {
 			shared = e
 		}
-		seen++
+		if job := e.Snapshot.Job(); !jobs[job] {
+			seen, jobs[job] = seen+1, job != own
+		}
 		if seen == baseSearch {
 			break
 		}

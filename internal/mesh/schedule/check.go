@@ -95,7 +95,7 @@ func (s *Scheduler) advance(t *Transfer) {
 }
 
 func (t *Transfer) due() bool {
-	return t.stage == active && !t.asleep && (len(t.segments) == 0 || t.Resume.Skip > 0 && t.names < PageNames)
+	return t.stage == active && !t.asleep && (len(t.segments) == 0 || t.recheck || t.Resume.Skip > 0 && t.names < PageNames)
 }
 
 // Patient reports whether the transfer's checks should make way for those of others.
@@ -117,7 +117,7 @@ func (s *Scheduler) NextCheck() *Transfer {
 				continue
 			}
 			q.room--
-			t.checking, t.outdated = true, false
+			t.checking, t.outdated, t.Early, t.recheck = true, false, t.recheck, false
 			return t
 		}
 	}
@@ -184,11 +184,11 @@ func (s *Scheduler) place(now time.Time, t *Transfer, need int64, more bool) boo
 	if more {
 		need = max(need, t.Bytes)
 	}
-	d := t.of
-	if t.class < running && t.class > urgent && d.newest != nil && d.newest != t && !d.switched && need > smallNeed && d.hardlyBegun(need) {
-		d.switched = true
+	j := t.of
+	if t.class < running && t.class > urgent && j.newest != nil && j.newest != t && !j.switched && need > smallNeed && j.hardlyBegun(need) {
+		j.switched = true
 		s.makeWay(t)
-		s.steer(now, d)
+		s.steer(now, j)
 		return false
 	}
 	s.size(t, need)

@@ -39,13 +39,8 @@ type Fetch struct {
 func (s *Scheduler) Cap(rate float64) { s.inbound.rate = rate }
 
 // Capacity returns what the links in reach can carry together, in bytes a second.
-func (s *Scheduler) Capacity() (rate float64) {
-	for _, l := range s.links {
-		if l.reachable {
-			rate += l.speed()
-		}
-	}
-	return min(rate, cmp.Or(s.inbound.rate, rate))
+func (s *Scheduler) Capacity() float64 {
+	return s.capacityOf(s.linksWhere(func(*Link) bool { return true }))
 }
 
 // Drain returns how long the queue would take if nothing were added.
@@ -226,19 +221,19 @@ func (s *Scheduler) soonerElsewhere(now time.Time, seg *Segment, l *Link) bool {
 			return false
 		}
 		return recalled || other.arrival(now, int64(float64(other.waiting.upTo(seg.class))*float64(size)/float64(seg.Size))) < own
-	}) || farSooner(now, seg, l, l.load+size, size)
+	}) || farSooner(now, seg, l, l.load+size, size, (*Link).shown)
 }
 
 // farSooner reports whether another link that has the segment would beat l by far, going by what is
 // arriving on it now: links often slow together, and one that only seems fast is no help. The segment
 // ends that many bytes into l's line. Only an idle link is a reason to doubt l before it is late.
-func farSooner(now time.Time, seg *Segment, l *Link, ahead, size int64) bool {
+func farSooner(now time.Time, seg *Segment, l *Link, ahead, size int64, rateOf func(*Link) float64) bool {
 	return slices.ContainsFunc(seg.sources, func(from source) bool {
 		other := from.link
 		if other == l || from.Coming || from.recalled || !other.flows(now) {
 			return false
 		}
-		theirRate := min(other.progress(now), cmp.Or(other.rate, other.best))
+		theirRate := min(other.progress(now), rateOf(other))
 		rate, theirs := l.pace(now), other.roundTrip()+TimeFor(other.load+size, theirRate)
 		if other.waiting.upTo(seg.Transfer.class) > 0 {
 			theirs = max(theirs, other.span())
@@ -259,19 +254,24 @@ func (s *Scheduler) pastItsShare(now time.Time, seg *Segment, l *Link) bool {
 	return seg.Exact && l.arrival(now, 0) > max(l.roundTrip()*3/2+l.overhead, s.Drain()/2)
 }
 
-// Recall returns segments that another link would now bring far sooner, as when theirs has slowed.
-// The caller should end their fetches. It takes one of each link at a time, the one that was
-// asked for last, which has cost nothing yet.
+// Recall returns segments whose snapshots no longer need them, and those that another link would now bring
+// far sooner, as when theirs has slowed. The caller should end their fetches. Of the latter it takes one of
+// each link at a time, the one that was asked for last, which has cost nothing yet.
 func (s *Scheduler) Recall(now time.Time) (late []*Segment) {
 	for _, l := range s.links {
 		ahead := l.load
 		for _, seg := range slices.Backward(l.flying) {
 			f := &seg.flight
-			if !f.recalled && (!f.probe || now.Sub(f.at) > probeTime) && farSooner(now, seg, l, ahead, int64(f.size)) {
-				f.recalled = true
-				late = append(late, seg)
+			switch t := seg.Transfer; {
+			case f.recalled:
+			case t.stage == gone && t.errand == nil:
+				f.recalled, late = true, append(late, seg)
+			case ahead < 0 || f.probe && now.Sub(f.at) <= probeTime:
+			case farSooner(now, seg, l, ahead, int64(f.size), (*Link).shown):
+				f.recalled, late, ahead = true, append(late, seg), -1
 				l.recall(now, seg)
-				break
+			case farSooner(now, seg, l, ahead, int64(f.size), (*Link).hopedFor):
+				f.recalled, late, ahead = true, append(late, seg), -1 // It may come back, if the other is slower still.
 			}
 			ahead -= int64(f.size)
 		}

@@ -55,7 +55,9 @@ type Link struct {
 	trip      time.Duration
 	rate      float64 // bytes a second
 	// best is the highest sample.
-	best      float64
+	best float64
+	// tried is the bytes that it has delivered by its present route.
+	tried     int64
 	overhead  time.Duration
 	delivered int64
 	recent    []reading // oldest first
@@ -104,7 +106,7 @@ func (s *Scheduler) Link(site string) *Link {
 // and its cap in bytes a second, of which zero is none.
 func (l *Link) Tune(reachable bool, trip time.Duration, limit float64) {
 	if l.trip > 0 && trip > 2*l.trip+serviceTime { // It has taken another route, whose rate is unknown.
-		l.rate, l.best, l.recent = 0, 0, nil
+		l.rate, l.best, l.tried, l.recent = 0, 0, 0, nil
 	}
 	l.reachable, l.trip, l.limit.rate = reachable, trip, limit
 }
@@ -128,7 +130,7 @@ type Stats struct {
 
 // Stats returns the link's present figures.
 func (l *Link) Stats() Stats {
-	return Stats{l.trip, cmp.Or(l.rate, l.best), l.speed(), l.limit.rate, l.waiting.upTo(history) + l.load, l.load}
+	return Stats{l.trip, l.shown(), l.speed(), l.limit.rate, l.waiting.upTo(history) + l.load, l.load}
 }
 
 // Crossed notes how long a segment and its request were on the link. Its rate is
@@ -176,6 +178,17 @@ func Tighter(a, b float64) float64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
 // speed is the rate that the link is taken to have.
 func (l *Link) speed() float64 { return Tighter(cmp.Or(l.rate, firstRate), l.limit.rate) }
+
+// shown is the rate that the link has shown, or zero.
+func (l *Link) shown() float64 { return cmp.Or(l.rate, l.best) }
+
+// hopedFor is the rate for which a link is given one segment to try, if it is idle and has carried too little to show its own.
+func (l *Link) hopedFor() float64 {
+	if l.rate > 0 || l.tried >= minWindow || len(l.flying) > 0 {
+		return 0
+	}
+	return firstRate
+}
 
 // progress is the link's speed, or less if what is in flight has been arriving more slowly.
 func (l *Link) progress(now time.Time) float64 { return min(l.speed(), l.ceiling(now)) }
@@ -280,6 +293,7 @@ func (l *Link) deliver(now time.Time, f flight, moved int, overhead time.Duratio
 		return
 	}
 	l.delivered += int64(moved)
+	l.tried += int64(moved)
 	l.failing, l.stalled = false, time.Time{}
 	l.overhead += (overhead - l.overhead) / 8
 	l.recent = append(l.recent, reading{now, l.delivered})

@@ -90,6 +90,8 @@ type snapshot struct {
 	Snapshot
 	origin int
 	parts  []part
+	// list are the segments of its manifest, if that is too long to come with its plan.
+	list []part
 	// listed is when each site did, since the epoch, or zero.
 	listed [4]time.Duration
 }
@@ -185,7 +187,7 @@ func named(parts []part, names int) []part {
 // save makes a snapshot at a site, which no other hears of yet.
 func (m *mesh) save(origin int, host string, parts []part) *snapshot {
 	m.count++
-	snap := &snapshot{Snapshot: Snapshot{Dataset: Dataset{Host: host}, Order: m.count, Time: m.now}, origin: origin, parts: parts}
+	snap := &snapshot{Snapshot: Snapshot{Dataset: Dataset{Host: host}, Order: m.count, Time: m.now, Ahead: true}, origin: origin, parts: parts}
 	binary.BigEndian.PutUint64(snap.ID[:], m.count)
 	binary.BigEndian.PutUint64(snap.Backup[:], m.count)
 	for _, earlier := range m.snapshots {
@@ -199,6 +201,23 @@ func (m *mesh) save(origin int, host string, parts []part) *snapshot {
 	}
 	snap.listed[origin], m.snapshots = m.since()+1, append(m.snapshots, snap)
 	return snap
+}
+
+// withList gives a snapshot a manifest of that many bytes.
+func (m *mesh) withList(snap *snapshot, bytes int) *snapshot {
+	snap.list = m.data(bytes)
+	for _, p := range snap.list {
+		m.parts[p.ID] = p
+	}
+	return snap
+}
+
+func (snap *snapshot) plan() Page {
+	page := Page{Data: snap.Bytes}
+	for _, p := range snap.list {
+		page.Wants = append(page.Wants, p.Want)
+	}
+	return page
 }
 
 // backUp makes a snapshot, offers its segments, and tells the other sites of it.
@@ -231,15 +250,11 @@ func (m *mesh) publish(snapshots ...*snapshot) {
 	for _, s := range m.sites {
 		m.after(trip(snapshots[0].origin, s.index)/2+tick, func() {
 			var pending []Snapshot
-			newest := map[Dataset]record.ID{}
-			for _, snap := range snapshots {
-				newest[snap.Dataset] = snap.ID
-			}
 			for _, snap := range snapshots {
 				s.known[snap.ID] = snap
 				if snap.origin != s.index {
 					pending = append(pending, snap.Snapshot)
-					pending[len(pending)-1].Newest = newest[snap.Dataset] == snap.ID
+					pending[len(pending)-1].Sites, _ = m.holders(snap, s.index)
 				}
 			}
 			s.Pending(m.now, pending...)
@@ -277,6 +292,9 @@ func (m *mesh) check(s *site, t *Transfer) {
 	}
 	if t.Resume.Skip > 0 {
 		result.Outcome = Lacking
+	}
+	if slices.ContainsFunc(snap.list, func(p part) bool { _, held := s.held[p.ID]; return !held }) {
+		result = Result{Outcome: Lacking, Plan: &Plan{Root: snap.list[0].ID}}
 	}
 	var reachable bool
 	result.Holders, reachable = m.holders(snap, s.index)
@@ -318,6 +336,11 @@ func (m *mesh) fetch(s *site, f Fetch) {
 	}
 	began := m.now
 	r.arrive = func() {
+		if f.Plan != nil {
+			delete(s.flying, f.Segment)
+			s.Planned(m.now, f.Segment, 1000, m.service, s.known[f.Transfer.ID].plan())
+			return
+		}
 		s.Link(f.From.Site).Crossed(r.size, m.now.Sub(began)-m.service)
 		delete(s.flying, f.Segment)
 		s.held[id] = struct{}{}

@@ -20,7 +20,7 @@ type chaos struct {
 	now             time.Time
 	checks, started []*Transfer
 	moving, landed  []*Segment
-	orders          int
+	jobs, orders    int
 	names           []chunk.Name
 }
 
@@ -50,7 +50,8 @@ func (c *chaos) commit() {
 	c.orders++
 	c.Pending(c.now, Snapshot{
 		ID: record.ID{byte(c.luck.IntN(100)), 1}, Backup: record.Key{byte(c.luck.IntN(30))}, Dataset: Dataset{Host: c.site()},
-		Parents: []record.ID{{byte(c.luck.IntN(100)), 1}}, Order: uint64(c.orders), Newest: c.luck.IntN(4) > 0, Bytes: c.luck.Int64N(100 * mib),
+		Job: record.Job{byte(c.luck.IntN(c.jobs))}, Sites: []string{c.site()},
+		Parents: []record.ID{{byte(c.luck.IntN(100)), 1}}, Order: uint64(c.orders), Ahead: c.luck.IntN(4) > 0, Bytes: c.luck.Int64N(100 * mib),
 	})
 }
 
@@ -166,7 +167,7 @@ func (c *chaos) calm() {
 func TestAfterAnyHistoryEverySnapshotArrivesAndNothingIsLeft(t *testing.T) {
 	names := make([]chunk.Name, 1000)
 	for seed := range uint64(400) {
-		c := &chaos{Scheduler: New(seed), luck: rand.New(rand.NewPCG(seed, 1)), now: epoch, names: names}
+		c := &chaos{Scheduler: New(seed), luck: rand.New(rand.NewPCG(seed, 1)), now: epoch, names: names, jobs: []int{1, 1, 3, 40}[seed%4]}
 		c.memory.newest.limit, c.memory.history.limit = 6000, 3000
 		for range 600 {
 			c.step()

@@ -4,7 +4,7 @@
 // It aims first at keeping every link busy until the last byte, and then at keeping
 // each dataset's newest copy young. It has three levels:
 //
-//   - Of each dataset, the newest snapshot is fetched first, and then its history (dataset.go).
+//   - Of each dataset, each job's newest snapshot is fetched first (job.go), and then its history (dataset.go).
 //   - Among datasets each gets one turn a round, the smallest need first (round.go).
 //   - A link with room takes the first segment that its site holds, unless another
 //     link would bring that sooner (dispatch.go).
@@ -137,7 +137,7 @@ func (s *Scheduler) Idle() bool { return len(s.busy) == 0 && len(s.timers.items)
 
 // Status describes what a site lacks.
 type Status struct {
-	// Fresh are the pending snapshots that are hurried, or are their dataset's newest and
+	// Fresh are the pending snapshots that are hurried, or are their job's newest and
 	// were heard to be made. Backlog are the others.
 	Fresh, Backlog int
 	// Queued is the expected bytes of all that is known to be missing.
@@ -155,23 +155,30 @@ func (s *Scheduler) Status() (st Status) {
 		if t.lost && t.stage == parked {
 			continue
 		}
-		if t.class == urgent || t.of.newest == t && t.Offered() {
+		if t.class == urgent || t.of.latest() == t && t.Offered() {
 			st.Fresh++
 		} else {
 			st.Backlog++
 		}
-		switch {
-		case t.asleep:
-			st.Queued += t.need
-		case t.described > 0:
-			st.Queued += t.described
-		case t.Resume.Skip > 0:
-			st.Unknown += max(t.need-t.found, 0)
-		case !t.sized && (len(t.segments) == 0 || t.planning) && t.stage != parked:
-			st.Unknown += s.sizedBytes / max(s.sized, 1)
-		}
+		known, guessed := s.unqueued(t)
+		st.Queued, st.Unknown = st.Queued+known, st.Unknown+guessed
 	}
 	return st
+}
+
+// unqueued returns the bytes that a transfer lacks beyond its segments.
+func (s *Scheduler) unqueued(t *Transfer) (known, guessed int64) {
+	switch {
+	case t.asleep:
+		return t.need, 0
+	case t.described > 0:
+		return t.described, 0
+	case t.Resume.Skip > 0:
+		return 0, max(t.need-t.found, 0)
+	case !t.sized && (len(t.segments) == 0 || t.planning) && t.stage != parked:
+		return 0, s.sizedBytes / max(s.sized, 1)
+	}
+	return 0, 0
 }
 
 // TimeFor returns how long that many bytes take at a rate, and zero if that is unknown.

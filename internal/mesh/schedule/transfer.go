@@ -28,12 +28,15 @@ type Snapshot struct {
 	Backup  record.Key
 	Root    chunk.Name
 	Dataset Dataset
+	Job     record.Job
 	Parents []record.ID
 	// Order and then Time place it in its dataset.
 	Order uint64
 	Time  time.Time
-	// Newest says that the catalog knows of no later one of its dataset.
-	Newest bool
+	// Ahead says that its job still runs, and that the site lists no later snapshot of it.
+	Ahead bool
+	// Sites are those that listed it when it became pending.
+	Sites []string
 	// Bytes is the size of its files.
 	Bytes int64
 }
@@ -65,8 +68,10 @@ type Transfer struct {
 	Node uint64
 	// Resume is where its next check continues.
 	Resume Resume
+	// Early says that its check should not wait for chunks that are on their way.
+	Early bool
 
-	of       *dataset
+	of       *job
 	stage    stage
 	class    class
 	sequence uint64
@@ -104,6 +109,8 @@ type Transfer struct {
 	// says that offers have come since that began.
 	check              *checkQueue
 	checking, outdated bool
+	// recheck says that a check is due although segments are under way.
+	recheck bool
 	// asleep says that its segments were dropped for lack of memory.
 	asleep bool
 	// reserve is the names that it had then. From its waking until its check they count against reserved.
@@ -135,6 +142,14 @@ func (t *Transfer) Offered() bool { return t.origin != "" }
 
 // Origin returns the site that offered it, or "".
 func (t *Transfer) Origin() string { return t.origin }
+
+// isAt reports whether a site is thought to have the snapshot.
+func (t *Transfer) isAt(site string) bool {
+	if t.holders != nil {
+		return slices.Contains(t.holders, site)
+	}
+	return site == t.origin || slices.Contains(t.Sites, site)
+}
 
 // rank orders the transfers of a class. Each site blurs it differently, or all would ask
 // a slow origin for the same small snapshot at once, and have nothing to trade.
@@ -168,7 +183,7 @@ func (s *Scheduler) Offer(now time.Time, backup record.Key, since uint64, w Want
 		t.Since, s.uncommitted[t] = since, struct{}{}
 	}
 	t.origin, t.heard = from.Site, now
-	if t.stage != offered && (t.planned || s.trickles(now, t, from) || t.of.newest != t && t.stage != active) {
+	if t.stage != offered && (t.planned || s.trickles(now, t, from) || t.of.latest() != t && t.stage != active) {
 		return nil
 	}
 	s.hold(s.add(t, w, &s.memory.offered), from)
@@ -224,7 +239,7 @@ func (s *Scheduler) Pending(now time.Time, snapshots ...Snapshot) {
 		if !t.Offered() {
 			s.lastMissed = now
 		}
-		s.join(t)
+		s.join(now, t)
 		added = append(added, t)
 	}
 	s.enqueue(now, added...)
@@ -283,12 +298,13 @@ func (s *Scheduler) Wake(now time.Time, transfers ...*Transfer) {
 	s.enqueue(now, slices.DeleteFunc(slices.Clone(transfers), func(t *Transfer) bool { return t.stage != parked })...)
 }
 
-// Recheck has all that waits for a link, or for a holder, checked again.
+// Recheck has all that waits for a link, or for a holder, checked again at once.
 func (s *Scheduler) Recheck(now time.Time) {
 	s.Wake(now, slices.Collect(s.Parked())...)
 	for _, t := range s.byID {
 		if t.stage == active {
 			t.asleep, t.outdated, t.planned, t.passes, t.Resume = false, t.checking, false, 0, Resume{}
+			t.recheck = true
 			s.dropWaiting(t)
 			s.advance(t)
 		}

@@ -13,7 +13,7 @@ func TestTwoSnapshotsOfOneBackupAreBothFetched(t *testing.T) {
 	key, dataset := record.Key{1}, Dataset{Host: "h", Name: "d"}
 	s.Pending(now,
 		Snapshot{ID: record.ID{1}, Backup: key, Dataset: dataset, Order: 1},
-		Snapshot{ID: record.ID{2}, Backup: key, Dataset: dataset, Order: 2, Newest: true})
+		Snapshot{ID: record.ID{2}, Backup: key, Dataset: dataset, Order: 2, Ahead: true})
 	checked := map[record.ID]bool{}
 	for range 10 {
 		now = now.Add(time.Second)

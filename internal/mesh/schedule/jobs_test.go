@@ -1,0 +1,135 @@
+package schedule
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/format/record"
+)
+
+func TestTonightDoesNotWaitForTheFileListsOfABacklog(t *testing.T) {
+	t.Parallel()
+	m := pair(t)
+	for host := range 24 { // Their lists are shorter than tonight's snapshot, and their files are longer.
+		m.publish(m.withList(m.save(0, fmt.Sprint(host), m.data(40*mib)), 10*mib))
+	}
+	m.runFor(3 * time.Second)
+	tonight := m.backUp(0, "h", m.data(30*mib))
+	within(t, "tonight's", m.finish(tonight), m.bound(tonight), 1.6)
+	m.finish()
+}
+
+// slowBesideFast has site 2 fetch a snapshot from site 0 at 1.5 Mbit/s for a while, until site 1 lists it too.
+func slowBesideFast(m *mesh, snap *snapshot) time.Duration {
+	m.setRate(0, 2, 1.5)
+	m.setRate(0, 1, 0)
+	m.publish(snap)
+	m.runFor(8 * time.Second)
+	snap.listed[1] = m.since()
+	m.refresh(m.sites[2], snap)
+	return m.finish(snap)
+}
+
+func TestAFileListMovesToAFastLink(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t, 3)
+	m.warm()
+	within(t, "the list", slowBesideFast(m, m.withList(m.save(0, "h", nil), 15*mib)), time.Second, 10)
+}
+
+func TestALinkThatHasCarriedNothingIsTriedBesideAVerySlowOne(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t, 3)
+	within(t, "over a fast link", slowBesideFast(m, m.save(0, "h", m.data(6*mib))), time.Second, 10)
+	m = newMesh(t, 3)
+	m.setRate(1, 2, 0.01)
+	within(t, "beside a slower one", slowBesideFast(m, m.save(0, "h", m.data(6*mib))), TimeFor(6*mib, 1.5e6/8), 2) // That would take 800 s over one segment.
+}
+
+func TestEachJobsNewestGoesBeforeHistory(t *testing.T) {
+	t.Parallel()
+	m := pair(t)
+	for host := range 12 {
+		m.publish(m.save(0, fmt.Sprint(host), m.data(50*mib)), m.save(0, fmt.Sprint(host), nil))
+	}
+	m.runFor(3 * time.Second)
+	database, settings := m.save(0, "shop", m.data(50*mib)), m.save(0, "shop", m.data(1000))
+	settings.Job = record.Job{1}
+	m.publish(database, settings)
+	within(t, "the first job", m.finish(database, settings), m.bound(database), 1.5)
+}
+
+func TestOfManyJobsThatRanOnceOnlyTheLastGoBeforeHistory(t *testing.T) {
+	t.Parallel()
+	m := pair(t)
+	for folder := range 100 {
+		m.save(0, "h", m.data(5*mib+folder*mib/20)).Job = record.Job{byte(folder)}
+	}
+	m.publish(m.snapshots...)
+	last := m.snapshots[100-maxLeading:]
+	within(t, "the last", m.finish(last...), m.bound(last...), 1.3)
+	m.finish()
+}
+
+func TestTheNewestInReachLeads(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t, 3)
+	m.setRate(1, 2, 80)
+	m.warm()
+	m.setRate(0, 1, 0)
+	m.setRate(0, 2, 0)
+	for range 16 {
+		m.save(1, "h", m.data(30*mib))
+	}
+	inReach := m.snapshots[15]
+	m.save(0, "h", m.data(30*mib))
+	m.save(0, "h", m.data(30*mib))
+	m.publish(m.snapshots...)
+	began := m.since()
+	within(t, "the newest in reach", m.runUntil(func() bool { return inReach.listed[2] > 0 })-began, TimeFor(30*mib, 10e6), 1.6)
+}
+
+func TestANewestThatHasItsOwnLinkDoesNotWaitForAnOlderOne(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t, 3)
+	m.setRate(0, 2, 4)
+	m.warm()
+	m.setRate(0, 1, 0)
+	m.backUp(0, "h", m.data(60*mib))
+	m.runFor(time.Minute)
+	newest := m.backUp(1, "h", m.data(60*mib))
+	began := m.since()
+	within(t, "the newest", m.runUntil(func() bool { return newest.listed[2] > 0 })-began, time.Second, 3)
+}
+
+func TestARecheckDoesNotWaitForSegmentsAndCallsThemOff(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t, 2)
+	m.setRate(0, 1, 1)
+	snap, s := m.backUp(0, "h", m.data(20*mib)), m.sites[1]
+	m.runFor(10 * time.Second)
+	for _, p := range snap.parts {
+		s.held[p.ID] = struct{}{}
+	}
+	s.Recheck(m.now)
+	within(t, "the listing", m.finish(), time.Second, 1)
+	m.runFor(time.Second)
+	if len(s.flying) > 0 {
+		t.Errorf("%d segments are still asked for", len(s.flying))
+	}
+}
+
+func TestTheEstimateCountsOnlyLinksWhoseSitesHaveTheData(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t, 3)
+	m.setRate(0, 2, 8)
+	m.warm()
+	m.setRate(0, 1, 0)
+	snap := m.backUp(0, "h", m.data(100*mib))
+	m.runFor(20 * time.Second)
+	eta, began := m.sites[2].ETA(), m.since()
+	took := m.runUntil(func() bool { return snap.listed[2] > 0 }) - began
+	within(t, "the rest", took, eta, 1.2)
+	within(t, "the estimate", eta, took, 1.2)
+}
