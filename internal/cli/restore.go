@@ -159,10 +159,8 @@ func (r *restoreRun) restore(ctx context.Context, s *chosen, e *manifest.Entry) 
 		r.opts.Delete = false
 	}
 	defer s.pin(ctx, r.opts.Entry)()
-	r.opts.Path, r.opts.Sources, r.opts.Report = s.folder, sourcePaths(&s.Snapshot), r.report
-	if s.Snapshot.Abridged() { // An error leaves some out, and the restore then names what is damaged.
-		r.opts.Sources, _ = manifest.Sources(ctx, s.src, s.Snapshot.Root, r.opts.Sources[0])
-	}
+	r.opts.Path, r.opts.Report = s.folder, r.report
+	r.opts.Sources, _ = s.sources(ctx) // An error leaves some out, and the restore then names what is damaged.
 	sum, err := r.pass(s, "restoring", func(t *restore.Tally) error { return restore.Run(ctx, s.src, r.opts, t) })
 	if err != nil {
 		return out, err
@@ -177,6 +175,15 @@ func (r *restoreRun) restore(ctx context.Context, s *chosen, e *manifest.Entry) 
 		sum.Failed, verified = check.Failed, check.Failed == 0 && !r.missedAskedFor(sum)
 	}
 	return restoreJSON{ID: s.ID, Site: s.site.Name, DryRun: r.opts.DryRun, Summary: sum, Verified: verified, Casualties: r.casualties}, nil
+}
+
+// sources returns the paths that were backed up, from the manifest if the record is too short for them.
+func (s *chosen) sources(ctx context.Context) ([]string, error) {
+	paths := sourcePaths(&s.Snapshot)
+	if !s.Snapshot.Abridged() {
+		return paths, nil
+	}
+	return manifest.Sources(ctx, s.src, s.Snapshot.Root, paths[0])
 }
 
 // pass runs do with a line of progress.

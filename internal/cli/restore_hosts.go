@@ -5,9 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -15,15 +13,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/meshvault/meshvault/internal/api"
-	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/cli/ui"
 	"github.com/meshvault/meshvault/internal/config"
-	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/glob"
 	"github.com/meshvault/meshvault/internal/host/latest"
-	"github.com/meshvault/meshvault/internal/host/restore"
 	"github.com/meshvault/meshvault/internal/text"
-	"github.com/meshvault/meshvault/internal/trust"
 )
 
 // The states of a restored job, from the gravest down.
@@ -139,6 +133,15 @@ func (r *fleetRestore) unrestorable(ctx context.Context, among api.LatestRequest
 		r.warn(fmt.Errorf("hosts that have no snapshot may go unnamed: %w", err))
 	}
 	named := map[string]bool{}
+	for _, job := range r.fleet.Later {
+		s, when := &job.Snapshot, text.Time(among.Before)
+		if r.fleet.Has(s.Host, s.Dataset) {
+			r.warn(fmt.Errorf("host %s, dataset %s: the job that saves %q has no snapshot from before %s", s.Host, s.Dataset, s.Paths, when))
+			continue
+		}
+		reason := fmt.Sprintf("it has no snapshot from before %s, unless undelete brings one back from the trash", when)
+		outcomes, named[s.Host] = append(outcomes, hostOutcome{Host: s.Host, Dataset: s.Dataset, State: stateFailed, Reason: reason}), true
+	}
 	for _, row := range report {
 		out := hostOutcome{Host: row.Host, Dataset: row.Dataset, State: stateFailed}
 		switch {
@@ -161,130 +164,6 @@ func (r *fleetRestore) unrestorable(ctx context.Context, among api.LatestRequest
 		}
 	}
 	return outcomes
-}
-
-// locatedJob is the newest snapshot of a job that can be had, and any newer one that can't.
-type locatedJob struct {
-	info, missed *api.SnapshotInfo
-	sites        []*client.Site
-	out          *hostOutcome
-}
-
-// restoreDataset writes the oldest job first, so that where two overlap the newer files stay.
-func (r *fleetRestore) restoreDataset(ctx context.Context, jobs []api.SnapshotInfo) []hostOutcome {
-	host, dataset := jobs[0].Snapshot.Host, jobs[0].Snapshot.Dataset
-	var note *targetNote
-	failure := cmp.Or(trust.CheckName(host), trust.CheckName(dataset)) // Such a name could lead out of the target.
-	if failure == nil {
-		note, failure = readNote(r.target, host, dataset, r.goesBack)
-	}
-	outcomes := make([]hostOutcome, len(jobs))
-	var plan []locatedJob
-	for i := range jobs {
-		outcomes[i] = hostOutcome{Host: host, Dataset: dataset, State: stateFailed}
-		job, err := locatedJob{out: &outcomes[i]}, failure
-		if err == nil {
-			job.info, job.sites, job.missed, err = r.fleet.Locate(ctx, &jobs[i])
-		}
-		if err != nil {
-			job.out.Reason = err.Error()
-			continue
-		}
-		plan = append(plan, job)
-	}
-	slices.SortStableFunc(plan, func(a, b locatedJob) int { return a.info.Compare(b.info) })
-	for i := 0; i < len(plan) && ctx.Err() == nil; i++ {
-		r.restoreJob(ctx, plan[i], plan[:i], plan[i+1:], note)
-	}
-	return outcomes
-}
-
-func (r *fleetRestore) restoreJob(ctx context.Context, job locatedJob, earlier, following []locatedJob, note *targetNote) {
-	info, missed, out := job.info, job.missed, job.out
-	out.Time, out.restoreJSON = info.Snapshot.Time, &restoreJSON{ID: info.ID, Site: job.sites[0].Name, DryRun: true, Casualties: []casualtyJSON{}}
-	out.Target = strings.Join([]string{r.target, out.Host, out.Dataset}, string(filepath.Separator))
-	newer := note.newer(info)
-	// onlyHere is one that the target holds, and that this run will not write again.
-	onlyHere := slices.IndexFunc(newer, func(h heldSnapshot) bool {
-		return !slices.ContainsFunc(following, func(next locatedJob) bool { return h.givesWayTo(next.info) })
-	})
-	var err error
-	switch s := r.ready(*info, "/", job.sites); {
-	case r.dryRun || onlyHere >= 0 && newer[onlyHere].Whole && newer[onlyHere].Job == jobOf(info):
-	case onlyHere >= 0 || len(newer) > 0 && note.holdsWhole(info.ID):
-		// Where a newer job lies, only what is missing is added. The rest is this job's alone.
-		err = r.write(ctx, s, nil, restore.Options{Overwrite: restore.Never}, out)
-		if err == nil {
-			var theirs []string
-			for _, held := range newer {
-				theirs = append(theirs, sourcePaths(&held.info().Snapshot)...)
-			}
-			added := out.restoreJSON
-			if err = r.write(ctx, s, earlier, restore.Options{Overwrite: restore.Always, Spare: theirs}, out); out.restoreJSON != added {
-				out.Files, out.Bytes, out.Unchanged = out.Files+added.Files, out.Bytes+added.Bytes, out.Unchanged-min(out.Unchanged, added.Files)
-			}
-		}
-	default:
-		if err = note.add(info, false); err == nil {
-			err = r.write(ctx, s, earlier, restore.Options{Overwrite: restore.Always}, out)
-		}
-		if err == nil {
-			err = note.add(info, true)
-		}
-	}
-	s := &info.Snapshot
-	switch age := r.asOf.Sub(s.Time); {
-	case err != nil:
-		out.Reason = err.Error()
-	case onlyHere >= 0:
-		r.missedNewer.Store(true)
-		held := newer[onlyHere]
-		out.State, out.Reason = stateStale, fmt.Sprintf("the target keeps the files of %s of %s, which is newer and can't be had now; --before overwrites them",
-			held.ID.Short(), text.Time(held.Time))
-	case missed != nil:
-		r.missedNewer.Store(true)
-		out.State, out.Reason = stateStale, fmt.Sprintf("%s of %s is newer, but no reachable site has it", missed.ID.Short(), text.Time(missed.Snapshot.Time))
-	case age > time.Duration(r.within):
-		out.State, out.Reason = stateStale, fmt.Sprintf("it is %.1f days old", age.Hours()/24)
-	case s.Rewritten:
-		out.State, out.Reason = stateDoubtful, "nearly all of it was suddenly rewritten; --before chooses an earlier one"
-	case s.Shrunken:
-		out.State, out.Reason = stateDoubtful, "it is empty, or far smaller than the one before; --before chooses an earlier one"
-	case s.Omitted > 0:
-		out.State, out.Reason = stateDoubtful, "the backup could not read "+text.Count(s.Omitted, "item")
-	default:
-		out.State = stateRestored
-	}
-}
-
-// write with restore.Never only adds the files that are missing. It deletes no source of an earlier job.
-func (r *fleetRestore) write(ctx context.Context, s *chosen, earlier []locatedJob, opts restore.Options, out *hostOutcome) error {
-	began, exact := time.Now(), opts.Overwrite == restore.Always
-	opts.Target, opts.Delete = out.Target, r.delete && exact
-	r.fleet.Widen(ctx, s.site)
-	root, err := s.lookup(ctx, "", manifest.DepthExtents)
-	if err != nil {
-		return err
-	}
-	for i := 0; opts.Delete && i < len(earlier); i++ {
-		for _, path := range sourcePaths(&earlier[i].info.Snapshot) {
-			if _, err := manifest.Lookup(ctx, s.src, s.Snapshot.Root, path); errors.Is(err, manifest.ErrNotFound) {
-				opts.Spare = append(opts.Spare, path)
-			} else if err != nil {
-				return err
-			}
-		}
-	}
-	one := &restoreRun{chooser: &chooser{snapshotFilter: r.snapshotFilter}, opts: opts, verify: r.verify && exact, quiet: true, casualties: []casualtyJSON{}}
-	result, err := one.restore(ctx, s, root)
-	if err != nil {
-		return err
-	}
-	result.Seconds, out.restoreJSON = time.Since(began).Seconds(), &result
-	if result.Failed > 0 {
-		return fmt.Errorf("%s could not be restored", text.Count(result.Failed, "path"))
-	}
-	return nil
 }
 
 func (r *fleetRestore) summarize(outcomes []hostOutcome) error {

@@ -12,7 +12,9 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/host/restore"
 )
 
 // notesFolder lies in the target of restore-hosts. No host can have that name.
@@ -21,7 +23,7 @@ const notesFolder = ".meshvault"
 // targetNote says which snapshots have been restored into a dataset's folder. That may by now be the only copy of them.
 type targetNote struct {
 	path string
-	held []heldSnapshot
+	held []*heldSnapshot
 }
 
 type heldSnapshot struct {
@@ -30,9 +32,12 @@ type heldSnapshot struct {
 	Order    uint64    `json:"order"`
 	Imported bool      `json:"imported"`
 	Time     time.Time `json:"time"`
-	Paths    [][]byte  `json:"paths"`
-	// Whole says that its restore has succeeded.
+	// Paths are its sources, even those that its record is too short to list.
+	Paths [][]byte `json:"paths"`
+	// Whole says that its restore has succeeded, and that no older job has been let at its files since.
 	Whole bool `json:"whole"`
+
+	layer *restore.Layer
 }
 
 func jobOf(info *api.SnapshotInfo) string { return fmt.Sprintf("%x", info.Snapshot.Job()) }
@@ -41,45 +46,87 @@ func (h *heldSnapshot) info() *api.SnapshotInfo {
 	return &api.SnapshotInfo{ID: h.ID, Snapshot: record.Snapshot{Order: h.Order, Imported: h.Imported, Time: h.Time, Paths: h.Paths}}
 }
 
-// givesWayTo reports whether a snapshot is this one, or takes its place.
-func (h *heldSnapshot) givesWayTo(next *api.SnapshotInfo) bool {
-	both := []record.Snapshot{next.Snapshot, h.info().Snapshot}
-	return next.Compare(h.info()) >= 0 &&
-		(h.Job == jobOf(next) || len(record.DistinctJobs(both, func(s *record.Snapshot) *record.Snapshot { return s })) == 1)
+// hides reports whether a restore of the job could replace its files by older ones.
+func (h *heldSnapshot) hides(job *locatedJob) bool {
+	return h.info().Compare(job.info) > 0 && job.layer.Overlaps(h.layer)
 }
 
-// readNote returns an empty note if it is to be ignored, or the folder has gone.
-func readNote(target, host, dataset string, ignore bool) (*targetNote, error) {
+// givesWayTo reports whether the jobs take its place: one that is no older is of the same job, or such ones name all of its paths.
+func (h *heldSnapshot) givesWayTo(jobs ...*locatedJob) bool {
+	jobs = slices.DeleteFunc(slices.Clone(jobs), func(job *locatedJob) bool { return h.info().Compare(job.info) > 0 })
+	unnamed := func(path string) bool {
+		return !slices.ContainsFunc(jobs, func(job *locatedJob) bool { return job.layer.Names(path) })
+	}
+	return slices.ContainsFunc(jobs, func(job *locatedJob) bool { return h.Job == jobOf(job.info) }) || !slices.ContainsFunc(h.layer.Sources(), unnamed)
+}
+
+// readNote returns an empty note if the folder has gone, or if the note is damaged and may be ignored.
+func readNote(target, host, dataset string, mayIgnore bool) (*targetNote, error) {
 	n := &targetNote{path: filepath.Join(target, notesFolder, host, dataset)}
 	text, err := os.ReadFile(n.path)
-	if files, _ := os.ReadDir(filepath.Join(target, host, dataset)); ignore || len(files) == 0 || errors.Is(err, fs.ErrNotExist) {
+	if files, _ := os.ReadDir(filepath.Join(target, host, dataset)); len(files) == 0 || errors.Is(err, fs.ErrNotExist) {
 		return n, nil
 	}
+	var held []heldSnapshot
 	if err == nil {
-		err = json.Unmarshal(text, &n.held)
+		err = json.Unmarshal(text, &held)
 	}
-	if err != nil {
+	switch {
+	case err != nil && mayIgnore:
+		return n, nil
+	case err != nil:
 		return nil, fmt.Errorf("can't tell what the target holds: %w; delete %s to restore over it", err, n.path)
+	}
+	for _, h := range held {
+		h.layer = restore.NewLayer(sourcePaths(&h.info().Snapshot), nil, chunk.Name{})
+		n.held = append(n.held, &h)
 	}
 	return n, nil
 }
 
-// newer returns the held snapshots whose files a restore of this one could replace by older ones.
-func (n *targetNote) newer(info *api.SnapshotInfo) []heldSnapshot {
-	return slices.DeleteFunc(slices.Clone(n.held), func(h heldSnapshot) bool {
-		return h.info().Compare(info) <= 0 || !api.SharesSources(&h.info().Snapshot, &info.Snapshot)
-	})
+// onlyHere returns the held snapshots that the plan will not write again: those before the job, and the newer ones that overlap it.
+func (n *targetNote) onlyHere(job *locatedJob, plan []*locatedJob) (older, newer []*heldSnapshot) {
+	for _, h := range n.held {
+		switch {
+		case !job.layer.Overlaps(h.layer) || h.givesWayTo(plan...):
+		case h.hides(job):
+			newer = append(newer, h)
+		default:
+			older = append(older, h)
+		}
+	}
+	return older, newer
 }
 
-func (n *targetNote) holdsWhole(id record.ID) bool {
-	return slices.ContainsFunc(n.held, func(h heldSnapshot) bool { return h.ID == id && h.Whole })
+// dropNewer gives up the snapshots that would keep their files from a job.
+func (n *targetNote) dropNewer(job *locatedJob) {
+	n.held = slices.DeleteFunc(n.held, func(h *heldSnapshot) bool { return h.hides(job) })
 }
 
-// add notes a snapshot in the place of its job's earlier one.
-func (n *targetNote) add(info *api.SnapshotInfo, whole bool) error {
-	s := &info.Snapshot
-	n.held = slices.DeleteFunc(n.held, func(h heldSnapshot) bool { return h.Job == jobOf(info) })
-	n.held = append(n.held, heldSnapshot{info.ID, jobOf(info), s.Order, s.Imported, s.Time, s.Paths, whole})
+// begin notes a job's snapshot in the place of its earlier one. The newer jobs
+// that the plan will write again are not whole until it has.
+func (n *targetNote) begin(job *locatedJob, plan []*locatedJob) error {
+	info, s := job.info, &job.info.Snapshot
+	n.held = slices.DeleteFunc(n.held, func(h *heldSnapshot) bool { return h.Job == jobOf(info) && h.givesWayTo(job) })
+	for _, h := range n.held {
+		h.Whole = h.Whole && (!h.hides(job) || !h.givesWayTo(plan...))
+	}
+	h := &heldSnapshot{ID: info.ID, Job: jobOf(info), Order: s.Order, Imported: s.Imported, Time: s.Time, layer: job.layer}
+	for _, source := range job.layer.Sources() {
+		h.Paths = append(h.Paths, []byte(source))
+	}
+	n.held = append(n.held, h)
+	return n.save()
+}
+
+// finish notes that the job which has just begun is whole.
+func (n *targetNote) finish(job *locatedJob) error {
+	n.held[len(n.held)-1].Whole = true
+	n.held = slices.DeleteFunc(n.held, func(h *heldSnapshot) bool { return h.ID != job.info.ID && h.givesWayTo(job) })
+	return n.save()
+}
+
+func (n *targetNote) save() error {
 	text, err := json.Marshal(n.held)
 	if err == nil {
 		err = os.MkdirAll(filepath.Dir(n.path), 0o755) //nolint:gosec // It makes the target too. The notes themselves are private.

@@ -10,6 +10,8 @@
 
 **Cause:** `Patterns.Settle` in `internal/host/filter/settle.go` reports each pattern that can be read through the target and also matches in the snapshot, without asking whether the two readings differ.
 
-**How to avoid it:** Write the pattern as it is below the target, such as `/cache`.
+**Fix:** A reading through the target that leaves the same rest of the pattern as the reading through the snapshot is not a second meaning (`addBelowRoot`).
 
-**Fix:** None yet.
+**Test:** `TestAsAnAdministratorWould/restore-two-meanings`.
+
+**Cost:** None.

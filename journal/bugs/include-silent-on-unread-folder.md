@@ -10,6 +10,8 @@
 
 **Cause:** `visitFolder` in `internal/host/restore/plan.go` reports an unread folder only if the pattern selects the folder itself, and not if it could select something below.
 
-**How to avoid it:** Look for the note `partial` in `snapshots`.
+**Fix:** A folder that the backup could not read is named in a warning if the patterns could select anything below it. The exit code stays 0, since a pattern such as `*.pdf` could match in any folder.
 
-**Fix:** None yet.
+**Test:** `TestAsAnAdministratorWould/restore-unread`.
+
+**Cost:** None.

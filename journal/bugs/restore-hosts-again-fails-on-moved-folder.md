@@ -10,6 +10,8 @@
 
 **Cause:** `restoreJob` in `internal/cli/restore_hosts.go` writes the older job with `restore.Never` also inside the newer job's sources, and `openFolder` takes what is kept in a folder's place for a failure.
 
-**How to avoid it:** Give each job a dataset of its own.
+**Fix:** An older job is compared with each newer one that overlaps it (`Layer.Under`), and is written in one pass. It skips a folder where the newer one has something else, so a first run without `--delete` works too.
 
-**Fix:** None yet.
+**Test:** `TestAsAnAdministratorWould/restore-hosts-links`.
+
+**Cost:** Overlapping jobs are compared by their manifests, and the paths that differ are held in memory.

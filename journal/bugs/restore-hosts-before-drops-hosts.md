@@ -10,6 +10,8 @@
 
 **Cause:** `unrestorable` in `internal/cli/restore_hosts.go` names a dataset without a job only if today's report calls it `InTrash` or `NeverSeen`. One with later snapshots is neither.
 
-**How to avoid it:** Compare the summary with that of `--dry-run` without `--before`.
+**Fix:** With `--before`, the sites are also asked for today's jobs. A dataset that has one, and none from before that time, is `failed`. A job without a snapshot from then, in a dataset that has others, is named in a warning: a dump with the date in its name is a new job each night.
 
-**Fix:** None yet.
+**Test:** `TestAsAnAdministratorWould/restore-hosts-before`.
+
+**Cost:** One more listing of jobs. A host whose first backup came after that time makes the exit code 1.

@@ -10,6 +10,8 @@
 
 **Cause:** `fleetRestore.write` in `internal/cli/restore_hosts.go` spares an earlier job's source only if the newer snapshot has nothing at that path. Here it has the link, so the folder is pruned to make way for it.
 
-**How to avoid it:** Give each job a dataset of its own.
+**Fix:** A newer job's symlink at or above an older job's source gives way to the folder in its place, with or without `--delete` (`Layer.Over`). If the older backup went through that very link, there is a warning. If not, the folder may be out of date, and the job is `doubtful`. Making the link and restoring behind it was rejected: the link may lead out of the target.
 
-**Fix:** None yet.
+**Test:** `TestAsAnAdministratorWould/restore-hosts-links`.
+
+**Cost:** The link is not made.

@@ -10,6 +10,8 @@
 
 **Cause:** `restoreJob` in `internal/cli/restore_hosts.go` spares the older jobs of this run's plan, and the newer ones in `TARGET/.meshvault`. An older job that the note holds, but that can't be had now, is in neither list.
 
-**How to avoid it:** Leave out `--delete` when you run it again.
+**Fix:** The jobs of a dataset are layers (`restore.Layer`), whether they come from this run's plan or only from the note. No layer removes a source of an older one that it does not have itself. `--before` used to ignore the whole note, and so had the same loss. It now gives up only the newer snapshots that it overwrites.
 
-**Fix:** None yet.
+**Test:** `TestAsAnAdministratorWould/restore-hosts-again`.
+
+**Cost:** The files of a job that was given up stay in the target until they are removed by hand.

@@ -26,6 +26,8 @@ type Fleet struct {
 	Jobs []api.SnapshotInfo
 	// Unmatched are the hosts and patterns that have none.
 	Unmatched []string
+	// Later has a job of each dataset in which a time in the request leaves today's jobs with no snapshot.
+	Later []api.SnapshotInfo
 
 	mu sync.Mutex
 	// sites leaves out those that were unreachable, or each host would wait for them again.
@@ -46,6 +48,35 @@ func FindFleet(ctx context.Context, sites []*client.Site, among api.LatestReques
 	if len(hosts) == 1 {
 		among.HostPattern = hosts[0]
 	}
+	var err error
+	if f.Jobs, f.Unmatched, err = f.list(ctx, among, hosts); err != nil || among.Before.IsZero() {
+		return f, err
+	}
+	among.Before = time.Time{}
+	today, _, err := f.list(ctx, among, hosts)
+	f.Later = slices.CompactFunc(slices.DeleteFunc(today, f.hasLike), func(a, b api.SnapshotInfo) bool {
+		return a.Snapshot.Host == b.Snapshot.Host && a.Snapshot.Dataset == b.Snapshot.Dataset
+	})
+	return f, err
+}
+
+// hasLike reports whether a job of the same dataset shares a source with this one.
+func (f *Fleet) hasLike(job api.SnapshotInfo) bool {
+	s := &job.Snapshot
+	first, _ := f.search(s.Host, s.Dataset)
+	for _, other := range f.Jobs[first:] {
+		if other.Snapshot.Host != s.Host || other.Snapshot.Dataset != s.Dataset {
+			break
+		}
+		if other.ID == job.ID || api.SharesSources(&other.Snapshot, s) {
+			return true
+		}
+	}
+	return false
+}
+
+func (f *Fleet) list(ctx context.Context, among api.LatestRequest, hosts []string) (jobs []api.SnapshotInfo, unmatched []string, err error) {
+	sites := f.sites
 	lists, errs := make([][]api.SnapshotInfo, len(sites)), make([]error, len(sites))
 	var asking sync.WaitGroup
 	for i, site := range sites {
@@ -54,14 +85,14 @@ func FindFleet(ctx context.Context, sites []*client.Site, among api.LatestReques
 	asking.Wait()
 	for i, err := range errs {
 		if rpc.CodeOf(err) == rpc.Denied || !slices.Contains(errs, nil) {
-			return nil, err
+			return nil, nil, err
 		}
 		if err != nil {
 			f.drop(sites[i], err)
 		}
 	}
-	f.merge(slices.Concat(lists...), hosts)
-	return f, nil
+	jobs, unmatched = merge(slices.Concat(lists...), hosts)
+	return jobs, unmatched, nil
 }
 
 func listJobs(ctx context.Context, site *client.Site, among api.LatestRequest) (jobs []api.SnapshotInfo, err error) {
@@ -79,7 +110,7 @@ func listJobs(ctx context.Context, site *client.Site, among api.LatestRequest) (
 }
 
 // merge keeps the jobs of the hosts that match, each once.
-func (f *Fleet) merge(known []api.SnapshotInfo, hosts []string) {
+func merge(known []api.SnapshotInfo, hosts []string) (jobs []api.SnapshotInfo, unmatched []string) {
 	used := map[string]bool{}
 	patterns := slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return !glob.HasMeta(host) })
 	for _, host := range hosts {
@@ -103,17 +134,21 @@ func (f *Fleet) merge(known []api.SnapshotInfo, hosts []string) {
 	}
 	for _, name := range slices.SortedFunc(maps.Keys(byDataset), func(a, b [2]string) int { return slices.Compare(a[:], b[:]) }) {
 		slices.SortFunc(byDataset[name], func(a, b api.SnapshotInfo) int { return b.Compare(&a) })
-		f.Jobs = append(f.Jobs, record.DistinctJobs(byDataset[name], func(job *api.SnapshotInfo) *record.Snapshot { return &job.Snapshot })...)
+		jobs = append(jobs, record.DistinctJobs(byDataset[name], func(job *api.SnapshotInfo) *record.Snapshot { return &job.Snapshot })...)
 	}
-	f.Unmatched = slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return used[host] })
+	return jobs, slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return used[host] })
 }
 
 // Has reports whether a dataset has a job, or with an empty name whether the host has one.
 func (f *Fleet) Has(host, dataset string) bool {
-	_, found := slices.BinarySearchFunc(f.Jobs, dataset, func(job api.SnapshotInfo, dataset string) int {
+	_, found := f.search(host, dataset)
+	return found
+}
+
+func (f *Fleet) search(host, dataset string) (first int, found bool) {
+	return slices.BinarySearchFunc(f.Jobs, dataset, func(job api.SnapshotInfo, dataset string) int {
 		return cmp.Or(cmp.Compare(job.Snapshot.Host, host), cmp.Compare(job.Snapshot.Dataset, cmp.Or(dataset, job.Snapshot.Dataset)))
 	})
-	return found
 }
 
 // Report returns the datasets that have a finding, from the first site in reach that can judge them.

@@ -38,6 +38,8 @@ type folder struct {
 	names      nameSet
 }
 
+var errYields = errors.New("something else is kept in its place")
+
 // openFolder makes or opens f, replacing whatever else has its name.
 func (r *restorer) openFolder(ctx context.Context, parent, f *folder) error {
 	name := f.entry.Name
@@ -57,6 +59,8 @@ func (r *restorer) openFolder(ctx context.Context, parent, f *folder) error {
 		if err == nil && (!isKnown(f.entry) || f.entry.IsEmptyDir() && f.dir.IsMount(parent.dir)) {
 			f.entry = nil
 		}
+	case exists && r.yields(f.path):
+		err = errYields
 	case exists && r.keeps(f.entry, old):
 		err = fmt.Errorf("a %s is in the way, and --overwrite %s keeps it", old.Type, r.Overwrite)
 	default:

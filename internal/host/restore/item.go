@@ -102,7 +102,8 @@ func (r *restorer) examine(it *item) bool {
 			it.kept = true
 			return
 		}
-		it.kept = it.exists && r.keeps(it.Entry, it.old)
+		yields := it.exists && r.yields(it.path)
+		it.kept = yields || it.exists && r.keeps(it.Entry, it.old)
 		if it.exists && !it.kept && it.Type == manifest.File && r.isDevice(it) {
 			it.fail(errors.New("a device is in the way, and is left as it is; `meshvault dump SNAPSHOT PATH --target DEVICE` writes onto it"))
 			it.kept = true
@@ -119,7 +120,7 @@ func (r *restorer) examine(it *item) bool {
 			(it.old.Links <= 1 || it.link != nil || r.claims.take(it.old.ID))
 		it.trusted = same && r.Overwrite == IfChanged && !r.verifying && it.old.ModTime == it.ModTime && !r.isImage(it)
 		it.differs = !same
-		if r.verifying && it.kept && it.old.ModTime == it.ModTime {
+		if r.verifying && it.kept && !yields && it.old.ModTime == it.ModTime {
 			it.kept = false // it is one that the restore wrote, or ought to be the same
 		}
 		if !r.verifying {

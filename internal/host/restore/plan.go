@@ -115,9 +115,11 @@ func (p *planner) visitFolder(ctx context.Context, ev manifest.Event) {
 	case ev.Kind == manifest.Fault:
 		p.report(ev.Path, manifest.Dir, Failed, fmt.Errorf("some of its entries can't be read: %w", ev.Err))
 	case ev.Kind == manifest.Enter:
-		selected, _ := p.selects(ev.Path, true)
+		selected, below := p.selects(ev.Path, true)
 		if selected && ev.Entry.Omitted != "" {
 			p.report(ev.Path, manifest.Dir, Omitted, errors.New(ev.Entry.Omitted))
+		} else if below && ev.Entry.Omitted != "" {
+			p.report(ev.Path, manifest.Dir, Noted, fmt.Errorf("the backup could not read it, and it may have had files that match: %s", ev.Entry.Omitted))
 		}
 		if !isTop {
 			f := &folder{path: ev.Path, entry: ev.Entry}
@@ -151,7 +153,9 @@ func (p *planner) openIn(ctx context.Context, parent, f *folder) bool {
 	if err == nil {
 		err = p.openFolder(ctx, parent, f)
 	}
-	if err != nil {
+	if errors.Is(err, errYields) {
+		p.report(f.path, manifest.Dir, Kept, nil)
+	} else if err != nil {
 		p.conclude(f.path, manifest.Dir, Failed, fmt.Errorf("nothing in this folder is restored: %w", err))
 	}
 	return err == nil

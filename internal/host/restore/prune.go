@@ -166,6 +166,9 @@ func (s prunedFolder) close() {
 // remove deletes what the filter selects at and below a path, which lies in
 // dir, and reports whether the name is gone. It enters nothing that is mounted.
 func (r *restorer) remove(ctx context.Context, dir *dirfs.Dir, path *manifest.Path) (gone bool) {
+	if r.yields(path) {
+		return false
+	}
 	name := path.Name()
 	info, err := dir.Lstat(name)
 	selected, below := r.selects(path, info.Type == manifest.Dir)

@@ -57,6 +57,8 @@ type Options struct {
 	Sources []string
 	// Spare are paths at and below which nothing is written or deleted.
 	Spare []string
+	// Keep are paths at and below which what the target has stays, unchecked. Only what is missing is added.
+	Keep []string
 	// OwnersByName prefers the local numbers of the recorded owners' names.
 	OwnersByName bool
 	// DryRun reports what would happen, and changes nothing.
@@ -96,6 +98,7 @@ type restorer struct {
 	// selector belongs to the goroutine that walks.
 	selector *filter.Selector
 	spared   sourceSet
+	kept     sourceSet
 	sources  sourceSet
 	// followed has the open folder behind each symlink that was kept, by its snapshot path.
 	// None lies deeper than followedDepth.
@@ -119,6 +122,7 @@ func (r *restorer) run(ctx context.Context) error {
 		r.base = r.base.Dir()
 	}
 	r.selector, r.sources, r.spared = r.Filter.Below(r.base.Depth()), newSourceSet(r.Sources), newSourceSet(r.Spare)
+	r.kept = newSourceSet(r.Keep)
 	top, err := r.openTarget()
 	if err != nil {
 		return err
@@ -249,6 +253,9 @@ func (r *restorer) choose(path *manifest.Path, e *manifest.Entry) manifest.Choic
 	}
 	return manifest.Skip
 }
+
+// yields reports whether what the target has at a path is not this restore's to judge.
+func (r *restorer) yields(path *manifest.Path) bool { return len(r.Keep) > 0 && r.kept.covers(path) }
 
 // keeps reports whether the policy protects what is in e's place.
 func (r *restorer) keeps(e *manifest.Entry, old dirfs.Info) bool {

@@ -7,3 +7,10 @@ test -e mnt/data/orders
 absent "mnt$here/mnt/data"
 absent mnt/other
 exits 1 "which is meant" restore latest --target mnt --exclude "$here/mnt/data" --delete
+
+# Two readings that come to the same folder are one meaning.
+mkdir -p srv/app/{cache,lib} new/srv/app/cache
+touch srv/app/{cache/page,lib/code} new/srv/app/{cache/kept,stray}
+backup srv --dataset app
+restore "latest:$here/srv/app" --dataset app --target new/srv/app --exclude app/cache --delete
+same "$(cd new/srv/app && echo */* s*)" "cache/kept lib/code s*"

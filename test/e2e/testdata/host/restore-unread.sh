@@ -11,5 +11,8 @@ exits 1 "of those asked for" restore "latest:$here/src/secret" --target out --ve
 exits 1 "of those asked for" restore "latest:$here/src" --target out --include secret
 exits 1 "could not read that folder" dump "latest:$here/src/payroll"
 exits 0 "could not read it" restore "latest:$here/src" --target out
+exits 0 "payroll: the backup could not read it" restore "latest:$here/src" --target found --include '[al]*'
+exits 0 "" restore "latest:$here/src" --target found --include /a
+same "$(grep -c payroll .said)" 0
 meshvault diff "$first" latest | grep -F "?    $here/src/payroll/list"
 meshvault diff latest "$first" | grep -F "?    $here/src/payroll/list"

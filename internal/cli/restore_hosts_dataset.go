@@ -1,0 +1,176 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/restore"
+	"github.com/meshvault/meshvault/internal/text"
+	"github.com/meshvault/meshvault/internal/trust"
+)
+
+// locatedJob is the newest snapshot of a job that can be had, and any newer one that can't.
+type locatedJob struct {
+	info, missed *api.SnapshotInfo
+	sites        []*client.Site
+	layer        *restore.Layer
+	out          *hostOutcome
+	// doubt says why the target may not be as the snapshot is, although nothing failed.
+	doubt string
+}
+
+// datasetRestore puts the jobs of one dataset into its folder, as layers.
+type datasetRestore struct {
+	*fleetRestore
+	// plan has the oldest job first.
+	plan []*locatedJob
+	note *targetNote
+}
+
+func (r *fleetRestore) restoreDataset(ctx context.Context, jobs []api.SnapshotInfo) []hostOutcome {
+	host, dataset := jobs[0].Snapshot.Host, jobs[0].Snapshot.Dataset
+	d := datasetRestore{fleetRestore: r}
+	failure := cmp.Or(trust.CheckName(host), trust.CheckName(dataset)) // Such a name could lead out of the target.
+	if failure == nil {
+		d.note, failure = readNote(r.target, host, dataset, r.goesBack)
+	}
+	outcomes := make([]hostOutcome, len(jobs))
+	for i := range jobs {
+		outcomes[i] = hostOutcome{Host: host, Dataset: dataset, State: stateFailed}
+		job, err := &locatedJob{out: &outcomes[i]}, failure
+		if err == nil {
+			job.info, job.sites, job.missed, err = r.fleet.Locate(ctx, &jobs[i])
+		}
+		if err != nil {
+			job.out.Reason = err.Error()
+			continue
+		}
+		s := r.ready(*job.info, "/", job.sites)
+		sources, err := s.sources(ctx)
+		if err != nil { // The restore names what is damaged.
+			sources = sourcePaths(&s.Snapshot)
+		}
+		job.layer = restore.NewLayer(sources, s.src, s.Snapshot.Root)
+		d.plan = append(d.plan, job)
+	}
+	slices.SortStableFunc(d.plan, func(a, b *locatedJob) int { return a.info.Compare(b.info) })
+	for i := 0; i < len(d.plan) && ctx.Err() == nil; i++ {
+		d.restoreJob(ctx, i)
+	}
+	return outcomes
+}
+
+func (d *datasetRestore) restoreJob(ctx context.Context, i int) {
+	job := d.plan[i]
+	info, missed, out := job.info, job.missed, job.out
+	out.Time, out.restoreJSON = info.Snapshot.Time, &restoreJSON{ID: info.ID, Site: job.sites[0].Name, DryRun: true, Casualties: []casualtyJSON{}}
+	out.Target = strings.Join([]string{d.target, out.Host, out.Dataset}, string(filepath.Separator))
+	if d.goesBack {
+		d.note.dropNewer(job)
+	}
+	older, newer := d.note.onlyHere(job, d.plan)
+	var err error
+	if !d.dryRun && !slices.ContainsFunc(newer, func(h *heldSnapshot) bool { return h.Whole && h.Job == jobOf(info) }) {
+		if err = d.note.begin(job, d.plan); err == nil {
+			err = d.write(ctx, job, layers(d.plan[:i], older), layers(d.plan[i+1:], newer))
+		}
+		if err == nil {
+			err = d.note.finish(job)
+		}
+	}
+	s := &info.Snapshot
+	switch age := d.asOf.Sub(s.Time); {
+	case err != nil:
+		out.Reason = err.Error()
+	case len(newer) > 0:
+		d.missedNewer.Store(true)
+		out.State, out.Reason = stateStale, fmt.Sprintf("the target keeps the files of %s of %s, which is newer and can't be had now; --before overwrites them",
+			newer[0].ID.Short(), text.Time(newer[0].Time))
+	case missed != nil:
+		d.missedNewer.Store(true)
+		out.State, out.Reason = stateStale, fmt.Sprintf("%s of %s is newer, but no reachable site has it", missed.ID.Short(), text.Time(missed.Snapshot.Time))
+	case age > time.Duration(d.within):
+		out.State, out.Reason = stateStale, fmt.Sprintf("it is %.1f days old", age.Hours()/24)
+	case s.Rewritten:
+		out.State, out.Reason = stateDoubtful, "nearly all of it was suddenly rewritten; --before chooses an earlier one"
+	case s.Shrunken:
+		out.State, out.Reason = stateDoubtful, "it is empty, or far smaller than the one before; --before chooses an earlier one"
+	case s.Omitted > 0:
+		out.State, out.Reason = stateDoubtful, "the backup could not read "+text.Count(s.Omitted, "item")
+	case job.doubt != "":
+		out.State, out.Reason = stateDoubtful, job.doubt
+	default:
+		out.State = stateRestored
+	}
+}
+
+func layers(jobs []*locatedJob, held []*heldSnapshot) (all []*restore.Layer) {
+	for _, job := range jobs {
+		all = append(all, job.layer)
+	}
+	for _, h := range held {
+		all = append(all, h.layer)
+	}
+	return all
+}
+
+// write restores a job between the older and the newer ones that share its folder.
+func (d *datasetRestore) write(ctx context.Context, job *locatedJob, older, newer []*restore.Layer) error {
+	began, s := time.Now(), d.ready(*job.info, "/", job.sites)
+	opts := restore.Options{Target: job.out.Target, Overwrite: restore.Always, Delete: d.delete}
+	d.fleet.Widen(ctx, s.site)
+	root, err := s.lookup(ctx, "", manifest.DepthExtents)
+	if err != nil {
+		return err
+	}
+	for _, layer := range older {
+		links, err := job.layer.Over(ctx, layer, &opts)
+		if err != nil {
+			return err
+		}
+		for _, link := range links {
+			d.spareFolderAt(link, job, &opts)
+		}
+	}
+	exact := true
+	for _, layer := range newer {
+		exact = job.layer.Under(ctx, layer, &opts) && exact
+	}
+	one := &restoreRun{chooser: &chooser{snapshotFilter: d.snapshotFilter}, opts: opts, verify: d.verify, quiet: true, casualties: []casualtyJSON{}}
+	result, err := one.restore(ctx, s, root)
+	if err != nil {
+		return err
+	}
+	if !exact && result.Kept > 0 {
+		result.Verified, job.doubt = false, "a newer job can't be read, so the files that may be its own were left unchecked"
+	}
+	result.Seconds, job.out.restoreJSON = time.Since(began).Seconds(), &result
+	if result.Failed > 0 {
+		return fmt.Errorf("%s could not be restored", text.Count(result.Failed, "path"))
+	}
+	return nil
+}
+
+// spareFolderAt leaves a symlink out if the files of an older job are in its place.
+func (d *datasetRestore) spareFolderAt(link restore.Link, job *locatedJob, opts *restore.Options) {
+	local := opts.Target + filepath.FromSlash(link.Path)
+	if info, err := os.Lstat(local); err != nil || !info.IsDir() {
+		return
+	}
+	opts.Spare = append(opts.Spare, link.Path)
+	remark := fmt.Sprintf("%s is the folder that an earlier job saved, and not the link to %s that was there later", local, link.Target)
+	if link.Crossed {
+		d.messages.Printf("warning: %s", remark)
+	} else {
+		job.doubt = remark
+	}
+}

@@ -1,0 +1,136 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"path"
+	"slices"
+
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+)
+
+// Layer is one of several snapshots that are restored into one target, the oldest first.
+// Each path there belongs to the newest layer that has it, and no layer removes
+// a source of an older one that it has not seen for itself.
+type Layer struct {
+	sources []string
+	set     sourceSet
+	// above has the folders that lead to the sources.
+	above map[string]bool
+	// src is nil if the snapshot can't be read, so that only its sources are known.
+	src  chunk.Source
+	root chunk.Name
+}
+
+// NewLayer describes a snapshot. src is nil for one that can't be had.
+func NewLayer(sources []string, src chunk.Source, root chunk.Name) *Layer {
+	l := &Layer{sources: sources, set: newSourceSet(sources), above: map[string]bool{}, src: src, root: root}
+	for _, source := range sources {
+		for dir := path.Dir(source); !l.above[dir]; dir = path.Dir(dir) {
+			l.above[dir] = true
+		}
+	}
+	return l
+}
+
+// Sources returns the paths that were backed up.
+func (l *Layer) Sources() []string { return l.sources }
+
+// Names reports whether a path is one of the sources.
+func (l *Layer) Names(path string) bool { return l.set.paths[path] }
+
+func (l *Layer) touches(path *manifest.Path) bool {
+	return l.set.covers(path) || l.above[path.String()]
+}
+
+// Overlaps reports whether a source of one layer is, or lies in, a source of the other.
+func (l *Layer) Overlaps(other *Layer) bool {
+	return slices.ContainsFunc(other.sources, func(source string) bool { return l.touches(manifest.NewPath(source)) })
+}
+
+// Under makes a restore of l leave alone what belongs to a newer layer. If that can't be
+// read, it is whatever the target has in its sources, and Under reports that it is not exact.
+func (l *Layer) Under(ctx context.Context, newer *Layer, opts *Options) (exact bool) {
+	if !l.Overlaps(newer) {
+		return true
+	}
+	if newer.src == nil || l.compare(ctx, newer, opts) != nil {
+		opts.Keep = append(opts.Keep, newer.sources...)
+		return false
+	}
+	return true
+}
+
+func (l *Layer) compare(ctx context.Context, newer *Layer, opts *Options) error {
+	top := manifest.Change{Path: manifest.NewPath("/"), Old: manifest.Root(l.root), New: manifest.Root(newer.root)}
+	shared := func(dir *manifest.Path) bool { return l.touches(dir) && newer.touches(dir) }
+	var settled *manifest.Path // All that is below it goes the same way.
+	return manifest.Compare(ctx, l.src, newer.src, top, shared, func(c manifest.Change) error {
+		if settled != nil && c.Path.Depth() > settled.Depth() {
+			return nil
+		}
+		settled = c.Path
+		switch at, wasFolder := c.Path.String(), c.Old != nil && c.Old.Type == manifest.Dir; {
+		case c.New == nil || c.New.Type != manifest.Dir && c.New.Omitted != "":
+		case !wasFolder:
+			opts.Keep = append(opts.Keep, at)
+		case c.New.Type == manifest.Dir:
+			settled = nil
+		case c.New.Type == manifest.Symlink && (l.Names(at) || l.above[at]): // See Over.
+		default:
+			opts.Spare = append(opts.Spare, at)
+		}
+		return nil
+	})
+}
+
+// Link is a symlink of one layer, at or above a source of an older one.
+type Link struct {
+	Path, Target string
+	// Crossed says that the older backup is known to have gone through that very link.
+	Crossed bool
+}
+
+// Over makes a restore of l spare the sources of an older layer that l does not have.
+// It returns the symlinks at which l stops short of the others. A folder in
+// the place of such a link has the older layer's files, and must be spared too.
+func (l *Layer) Over(ctx context.Context, older *Layer, opts *Options) (links []Link, err error) {
+	var finger manifest.Finger
+	// seen has what l holds on the way to the sources, and nil where it holds nothing.
+	seen := map[string]*manifest.Entry{}
+	for _, source := range older.sources {
+		whole := manifest.NewPath(source)
+		if !l.touches(whole) {
+			continue
+		}
+		e, at := manifest.Root(l.root), "/"
+		for _, name := range whole.Names(0) {
+			if at = manifest.Join(at, name); e == nil {
+				break
+			}
+			next, known := seen[at]
+			if !known {
+				if next, err = finger.Find(ctx, l.src, e, name); err != nil && !errors.Is(err, manifest.ErrNotFound) {
+					return nil, err
+				}
+				if seen[at] = next; next != nil && next.Type == manifest.Symlink {
+					links = append(links, Link{at, next.Target, older.crossed(ctx, at, next.Target)})
+				}
+			}
+			e = next
+		}
+		if e == nil {
+			opts.Spare = append(opts.Spare, source)
+		}
+	}
+	return links, nil
+}
+
+func (l *Layer) crossed(ctx context.Context, path, target string) bool {
+	if l.src == nil {
+		return false
+	}
+	e, err := manifest.Lookup(ctx, l.src, l.root, path)
+	return err == nil && e.Via == target
+}
