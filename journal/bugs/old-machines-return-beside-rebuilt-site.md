@@ -1,22 +1,22 @@
-# When the old machines of a rebuilt site come back on, backups that are confirmed there are not copied, while every site says healthy
+# When the old machines of a rebuilt site came back on, backups that were confirmed there were not copied, while every site said healthy
 
 **Kind** wrong answer
 
-**Status** open
+**Status** fixed
 
 **Found by** a model that wrote none of the code, testing the operator's tools
 
 **Promise** Sites copy every snapshot among themselves with no command, and list the same snapshots within ten minutes once links work.
 
-**Showed as** A site is given up and rebuilt at new addresses with `kit rebuild-site`. Then power returns to its old machines. Hosts that have yet to run `credential renew` back up there with exit 0. Some of their snapshots reach the other sites and some do not, which differs from run to run. `status` says healthy at the old machines, at the new ones and at the other site. `site lost` is empty, or lists those snapshots although they are whole, so the operator is led to forget them or to wipe the only copy. The guide to disaster day does not say to keep the old machines off or to revoke them.
+**Showed as** A site is given up and rebuilt at new addresses with `kit rebuild-site`. Then power returns to its old machines. Hosts that have yet to run `credential renew` backed up there with exit 0. Some of their snapshots reached the other sites and some did not. `status` said healthy at the old machines, at the new ones and at the other site.
 
-**Cause** `kit rebuild-site` keeps the site's name and key and ends nothing, so both sets of machines are accepted as that site. Their records merge, but a site has one list of addresses (`NodesTopic` in `internal/snapshots/catalog/members.go`) and one claim for each snapshot. Each set announces its own addresses over the other's (`announce` in `internal/mesh/gossip/gossip.go`), so the others may ask the wrong one for data. Nothing notices that two logs of one site grow at the same time.
+**Cause** `kit rebuild-site` keeps the site's name and key and ended nothing, so both sets of machines were accepted as that site. Their records merge, but a site has one list of addresses and one claim for each snapshot. Each set announced its addresses over the other's and corrected the other's claims, so the others asked the wrong one for data.
 
-**Right result** The superseded machines refuse backups and say why, as a retired site does, and the others fetch what only they have. At the least, `status` names the two as a problem.
+**Fix** Each rebuild has a number that only grows, which the new machines announce with their addresses. Machines that hear of a later number at none of their own addresses stand down (`internal/snapshots/catalog/machines.go`). They refuse backups, holds and other sites' calls, and write no more acknowledgements, claims or releases. They offer each snapshot that no other site lists, and the others fetch it from them as from a retired site. Their `status` says when they can be stopped. The new machines open a fresh log if the old ones had closed theirs. A further `kit rebuild-site` makes either set the site again.
 
-**Tried** Only the least is done. A site whose present log has been closed by another log of its own name has a twin, and `status` calls that a problem (`TestASiteNoticesOtherMachinesThatRunUnderItsName`).
-Both sets of machines still take backups, and the others may not copy them. A fix needs a rule for which set is the old one, and claims and addresses for each set.
+A first attempt only named the two sets as a problem in `status`. That remains for sets with the same number, such as copies of one site's disks, or a site that an earlier release rebuilt.
+The catalog alone cannot say which set is the old one: from the old machines, a rebuild looks the same as their own rollback past a change of nodes.
 
-**How to avoid it** Keep the old machines off the network once the site is rebuilt, and run `credential renew` on its hosts.
+**Test** `TestTheOldMachinesOfARebuiltSiteHandOverAndStandDown` in `test/e2e`, and `TestEachRebuildIsLaterThanTheLast` in `internal/kit`.
 
-**Test** `test/known/operator/old-machines-return-beside-rebuilt-site.py`
+**Cost** `node.toml` and the kit gain `rebuilt`, which earlier releases do not read. The catalog keeps a small setting for good for each snapshot that was offered. The new machines say for a moment that they were rolled back whenever the old ones write a record. A limit for one link does not apply to what is fetched from old machines, though one for the whole site does. Old machines that reach no other site cannot know, and take backups until they do.
