@@ -82,11 +82,16 @@ func TestNoPackIsWrittenThatRoomWouldKeepAtOneSpare(t *testing.T) {
 }
 
 func TestANodeThatStaysDownBesideAFullOneStopsNoWrite(t *testing.T) {
-	p := filled(4, nodeSize/2, 1, 3)
-	p.nodes[0].Report.Space = spaceWith(0)
-	p.nodes[1].Up, p.nodes[1].Gone = false, true
-	code, _, err := new(stripe.Stripes).Place(roster.NewView(0, p.nodes), packSize, false, nil)
-	if err != nil || code.Data != 1 {
-		t.Errorf("the pack gets %+v, %v", code, err)
+	for name, fail := range map[string]func(*roster.Node){
+		"down":     func(n *roster.Node) { n.Up, n.Gone = false, true },
+		"diskless": func(n *roster.Node) { n.Report.Space.Failure, n.Diskless = "its disk is missing", true },
+	} {
+		p := filled(4, nodeSize/2, 1, 3)
+		p.nodes[0].Report.Space = spaceWith(0)
+		fail(p.nodes[1])
+		code, _, err := new(stripe.Stripes).Place(roster.NewView(0, p.nodes), packSize, false, nil)
+		if err != nil || code.Data != 1 {
+			t.Errorf("with a node %s, the pack gets %+v, %v", name, code, err)
+		}
 	}
 }

@@ -60,9 +60,9 @@ func (s *Stripes) Place(v *roster.View, size uint32, reserve bool, refused map[u
 		room.Now = brisk
 	}
 	code := pack.Code{Size: size, Data: room.Data(packtable.MostData(size))}
-	// A node that is away will get its shard later. One that has only its reserve left will not, so the pack would keep one spare for good.
+	// A node that is away, or has no disk, will get its shard later. One that has only its reserve left will not, so the pack would keep one spare for good.
 	full := v.Where(func(n *roster.Node) bool { return !n.Takes(room.Shard, reserve) && n.Takes(room.Shard, true) })
-	gone := v.Where(func(n *roster.Node) bool { return n.Gone && !n.Draining })
+	gone := v.Where(func(n *roster.Node) bool { return (n.Gone || n.Diskless) && !n.Draining })
 	if code.Data < 1 || len(full) > 0 && room.Soon+len(gone) < 1+pack.Spares {
 		return code, nil, noRoom(v, room, refused)
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/block"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/site/store/storetest"
 	"github.com/meshvault/meshvault/internal/snapshots/gate"
 )
 
@@ -37,4 +38,24 @@ func TestABackupThatHangsKeepsOnlyTheGarbageThatItReliesOn(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARunningBackupKeepsThePatchesThatItWroteJustAsTheirBasesWereCondemned(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, options{})
+	file, first := s.original(20)
+	edited, blocks := storetest.Deltas(t, s.leader().Store, file)
+	s.forget(first)
+	s.awaitHealth()
+	_, err := s.gcAround(stepCondemn, func() {
+		_, err := s.Follower().Gate.Begin(t.Context(), gate.Opening{Host: "db", Dataset: "d", Key: record.NewKey(), Afresh: true})
+		meshtest.Must(t, err)
+		meshtest.Must(t, s.leader().Store.Write(t.Context(), blocks))
+	})
+	meshtest.Must(t, err)
+	s.gc()
+	if left := s.stored(edited); left < len(edited) {
+		t.Errorf("%d of its %d chunks are left", left, len(edited))
+	}
+	s.Restore(s.backup(edited))
 }

@@ -74,14 +74,16 @@ func (u *run) collect(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	sentence, relied := condemned, map[packtable.Number]bool(nil)
+	sentence, inUse := condemned, map[packtable.Number]bool(nil)
 	if !u.refusesData(ctx) { // On a full site the pins' holders are themselves waiting for room.
 		u.enter(ctx, stepAwait)
 		u.awaitPins(ctx, condemned)
+		var relied map[packtable.Number]bool
 		sentence, relied = u.passPins(ctx, condemned)
+		u.Group.Look(func(r kv.Reader) { inUse = usedByPins(r, chosen, relied, condemned) })
 	}
 	chosen = slices.DeleteFunc(chosen, func(w weight) bool {
-		pinned := relied[w.Pack] || sentence < condemned && (w.Condemned == 0 || w.Condemned > sentence)
+		pinned := inUse[w.Pack] || sentence < condemned && (w.Condemned == 0 || w.Condemned > sentence)
 		if pinned {
 			u.deferred, u.more = u.deferred+w.garbage(), true
 		}
@@ -178,6 +180,20 @@ func (c *Collector) passPins(ctx context.Context, condemned consensus.Position) 
 		sentence = min(sentence, p.Since)
 	}
 	return sentence, relied
+}
+
+// usedByPins returns the chosen packs that the holder of a pin relies on or may have written, and their bases.
+// The horizon leaves out most of those, but a pack of patches can come until its bases are condemned.
+func usedByPins(r kv.Reader, chosen []weight, relied map[packtable.Number]bool, condemned consensus.Position) map[packtable.Number]bool {
+	since, used := oldestPin(r, condemned), map[packtable.Number]bool{}
+	direct := func(n packtable.Number) bool {
+		p := packtable.Get(r, n)
+		return relied[n] || p != nil && p.Added > since
+	}
+	for _, w := range chosen {
+		used[w.Pack] = direct(w.Pack) || slices.ContainsFunc(slices.Collect(packtable.Dependents(r, w.Pack)), direct)
+	}
+	return used
 }
 
 // awaitPins gives the pins that began before a position a moment to end.
