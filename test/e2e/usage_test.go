@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"slices"
@@ -150,4 +151,32 @@ func TestSitesProveThatBackupsRestore(t *testing.T) {
 	w.run(w.Sites[1], "check", "--read-data")
 	log, _ := w.say(0, "audit", "--site", w.Sites[1].Name)
 	w.contains(log, "check/result")
+}
+
+func TestAQuotaIsNotForgotten(t *testing.T) {
+	w := start(t, 2, 3)
+	a, b := w.Sites[0], w.Sites[1]
+	w.run(a, "quota", "set", "web", "--host", "web-*", "--nightly", "20MiB")
+	// A snapshot that is made now reaches the other site after all that came before it.
+	passOn := func() { w.run(a, append(w.folder("db", 1), "--wait-for", "all")...) }
+
+	large := append(w.folder("web-1", 30), "--limit-upload", "20MiB")
+	w.refused(a, `quota "web"`, large...)
+	w.leader(a).Stop()
+	w.heal(a)
+	passOn()
+	w.refused(b, `quota "web"`, large...)
+	w.refused(a, `quota "web"`, large...)
+
+	var saved struct{ ID string }
+	w.check(json.Unmarshal(w.run(a, append(w.folder("web-2", 12), "--wait-for", "all")...), &saved))
+	w.usage(a)
+	w.run(a, "forget", saved.ID)
+	for _, site := range w.Sites {
+		w.eventually("the snapshot to be freed", func() bool { return string(w.run(site, "trash")) == "[]" && !slices.Contains(w.listed(site), saved.ID) })
+	}
+	for _, site := range w.Sites {
+		w.refused(site, `quota "web"`, w.folder("web-2", 12)...)
+	}
+	w.run(a, w.folder("web-2", 4)...)
 }

@@ -17,47 +17,33 @@ import (
 )
 
 const (
-	// maxAttempts bounds a host's unsaved backups in the ledger. The oldest are joined.
+	// maxAttempts bounds a host's backups in the ledger.
 	maxAttempts = 64
 	// abandonedQuotas is how many times its quota a host may leave behind in backups that never finish.
 	abandonedQuotas = 3
 	sweepEvery      = 10 * time.Minute
 )
 
-// attempt is a backup that has not been saved.
-type attempt struct {
-	key                      record.Key
-	sent, plain, added, wire uint64
-	last                     time.Time
-	// settled means that it was let through to the gate, so that the catalog may have it by now.
-	settled bool
-}
-
-// takeOver moves up to so many bytes from another attempt to this one, and returns how many.
-func (a *attempt) takeOver(other *attempt, most uint64) uint64 {
-	added := min(most, other.added)
-	wire := min(added, other.wire)
-	a.added, other.added = a.added+added, other.added-added
-	a.wire, other.wire = a.wire+wire, other.wire-wire
-	return added
-}
-
 // ledger holds each host's attempts, the oldest first.
 type ledger struct {
 	Config
 
+	// telling keeps what is told in order.
+	telling sync.Mutex
+
 	mu       sync.Mutex
-	attempts map[string][]*attempt
+	attempts map[string]account
 	fairness fairness
 }
 
 func newLedger(config Config) *ledger {
-	return &ledger{Config: config, attempts: map[string][]*attempt{}}
+	return &ledger{Config: config, attempts: map[string]account{}}
 }
 
 func (l *ledger) run(ctx context.Context) {
 	for wait.Sleep(ctx, sweepEvery) {
 		_, _ = l.unsaved(ctx, nil) // It can't fail, and drops what is over.
+		l.retract(ctx)
 	}
 }
 
@@ -69,67 +55,86 @@ func (l *ledger) look(read func(kv.Reader) error) (err error) {
 	return err
 }
 
-// open returns a host's attempts, after dropping those that are saved or a night old.
-func (l *ledger) open(r kv.Reader, host string) []*attempt {
-	open := slices.DeleteFunc(l.attempts[host], func(a *attempt) bool {
-		if a.settled {
-			if _, saved := l.Catalog.ByKey(r, a.key); saved {
-				return true
-			}
+// own returns a host's attempts at this site, after dropping those that no longer count.
+func (l *ledger) own(r kv.Reader, host string) account {
+	attempts, known := l.attempts[host]
+	if !known {
+		attempts = l.told(r, host, true)
+	}
+	attempts = slices.DeleteFunc(attempts, func(a *attempt) bool {
+		if a.Settled && !a.Saved {
+			_, a.Saved = l.Catalog.ByKey(r, a.ID.Key)
 		}
-		return time.Since(a.last) > api.Night
+		return a.isOver() || a.Saved && a.total() == 0
 	})
-	l.attempts[host] = open
-	if len(open) == 0 {
+	l.attempts[host] = attempts
+	if len(attempts) == 0 {
 		delete(l.attempts, host)
 	}
-	return open
+	return attempts
+}
+
+// account returns a host's attempts at all sites.
+func (l *ledger) account(r kv.Reader, host string) account {
+	return slices.Concat(l.own(r, host), l.told(r, host, false))
 }
 
 // attempt returns a backup's entry, and all of its host's.
-func (l *ledger) attempt(r kv.Reader, b Backup) (*attempt, []*attempt) {
-	open := l.open(r, b.Host)
-	if i := slices.IndexFunc(open, func(a *attempt) bool { return a.key == b.Key }); i >= 0 {
-		open[i].last = time.Now()
-		return open[i], open
+func (l *ledger) attempt(r kv.Reader, b Backup) (*attempt, account) {
+	id, attempts := attemptID{l.Catalog.Site, b.Key}, l.own(r, b.Host)
+	own := &attempt{ID: id}
+	if i := slices.IndexFunc(attempts, func(a *attempt) bool { return a.ID == id }); i >= 0 {
+		own = attempts[i]
+	} else {
+		l.attempts[b.Host] = append(attempts, own).shorten()
 	}
-	if len(open) == maxAttempts {
-		open[1].takeOver(open[0], open[0].added)
-		open = open[1:]
-	}
-	own := &attempt{key: b.Key, last: time.Now()}
-	l.attempts[b.Host] = append(open, own)
-	return own, l.attempts[b.Host]
+	own.Last = clock.Now()
+	all := slices.Concat(l.attempts[b.Host], l.told(r, b.Host, false))
+	own.watch(all)
+	return own, all
 }
 
-func addedBy(attempts []*attempt) (bytes uint64) {
-	for _, a := range attempts {
-		bytes += a.added
-	}
-	return bytes
-}
+func (l *ledger) isUnsavedHere(a *attempt) bool { return !a.Saved && a.ID.Site == l.Catalog.Site }
 
 // charge judges an upload by its size as it came. If it went by what the site
 // lacked, a host at its limit could test at will for what others have stored.
 func (l *ledger) charge(ctx context.Context, u *Upload) (*rpc.Empty, error) {
 	space := l.Space(ctx)
-	return nil, l.look(func(r kv.Reader) error {
-		if u.Host == "" {
-			return l.fairness.admitCopy(space, u)
-		}
-		own, all := l.attempt(r, u.Backup)
-		if quota := loadQuotas(l.Catalog, r).of(u.Host); quota != nil {
-			saved := addedSince(l.Catalog, r, u.Host, clock.Now(), api.Night)
-			if saved+own.added+u.Sent > quota.NightlyBytes || (saved+addedBy(all)+u.Sent)/abandonedQuotas > quota.NightlyBytes {
+	if u.Host == "" {
+		return nil, l.look(func(kv.Reader) error { return l.fairness.admitCopy(space, u) })
+	}
+	return nil, l.judge(ctx, u.Backup, func(r kv.Reader, own *attempt, all account, quota *api.Quota) error {
+		unsaved := all.sum(l.isUnsavedHere)
+		if quota != nil {
+			saved := all.spent(l.Catalog, r, u.Host, own, func(a *attempt) bool { return a.Saved })
+			if saved+all.left(own)+u.Sent > quota.NightlyBytes || (saved+unsaved+u.Sent)/abandonedQuotas > quota.NightlyBytes {
 				return errOverQuota(u.Host, quota)
 			}
 		}
-		if err := l.checkShare(r, space, u, addedBy(all)-own.added+own.sent); err != nil {
+		if err := l.checkShare(r, space, u, unsaved-min(unsaved, all.left(own))+own.sent); err != nil {
 			return err
 		}
-		own.sent, own.plain, own.added = own.sent+u.Sent, own.plain+u.Plain, own.added+u.Added
+		own.sent, own.plain, own.Added = own.sent+u.Sent, own.plain+u.Plain, own.Added+u.Added
 		return nil
 	})
+}
+
+// judge calls decide with the ledger locked, and then tells the catalog what a quota needs it to know.
+func (l *ledger) judge(ctx context.Context, b Backup, decide func(r kv.Reader, own *attempt, all account, quota *api.Quota) error) error {
+	news := false
+	err := l.look(func(r kv.Reader) error {
+		own, all := l.attempt(r, b)
+		quota, settled := loadQuotas(l.Catalog, r).of(b.Host), own.Settled
+		err := decide(r, own, all, quota)
+		if bytes := untold(all); quota != nil {
+			news = bytes >= quota.NightlyBytes/steps || bytes > 0 && err != nil || own.Settled != settled && (own.told > 0 || len(own.Took) > 0)
+		}
+		return err
+	})
+	if news {
+		l.tell(ctx, b.Host)
+	}
+	return err
 }
 
 func (l *ledger) offer(_ context.Context, o *offer) (*rpc.Empty, error) {
@@ -141,37 +146,39 @@ func (l *ledger) offer(_ context.Context, o *offer) (*rpc.Empty, error) {
 }
 
 // settle charges a backup also for what it may have taken over from earlier
-// attempts. Otherwise a host could get past its quota by trying again.
-func (l *ledger) settle(_ context.Context, e *Ending) (added *record.Added, err error) {
-	err = l.look(func(r kv.Reader) error {
-		own, all := l.attempt(r, e.Backup)
-		if !own.settled {
-			reused := own.sent - min(own.sent, own.added) + e.Changed - min(e.Changed, own.plain)
+// attempts, at any site. Otherwise a host could get past its quota by trying again.
+func (l *ledger) settle(ctx context.Context, e *Ending) (added *record.Added, err error) {
+	err = l.judge(ctx, e.Backup, func(r kv.Reader, own *attempt, all account, quota *api.Quota) error {
+		if !own.Settled {
+			reused := own.sent - min(own.sent, own.Added) + e.Changed - min(e.Changed, own.plain)
+			reused -= min(reused, own.total()-own.Added) // A commit that was refused may be repeated.
 			for _, other := range all {
-				if other != own && !other.settled {
-					reused -= own.takeOver(other, reused)
+				if other != own && (!other.Settled || other.ID.Key == e.Key) {
+					reused -= all.takeOver(own, other, reused)
 				}
 			}
 		}
-		if quota := loadQuotas(l.Catalog, r).of(e.Host); quota != nil && own.added > 0 {
-			rivals := slices.DeleteFunc(slices.Clone(all), func(a *attempt) bool { return a == own || !a.settled })
-			if addedSince(l.Catalog, r, e.Host, clock.Now(), api.Night)+addedBy(rivals)+own.added > quota.NightlyBytes {
+		if bytes := all.left(own); quota != nil && bytes > 0 {
+			if all.spent(l.Catalog, r, e.Host, own, func(a *attempt) bool { return a.Settled || own.yieldsTo(a) })+bytes > quota.NightlyBytes {
 				return errOverQuota(e.Host, quota)
 			}
 		}
-		own.settled, added = true, &record.Added{Stored: own.added, Wire: own.wire}
+		own.Settled, added = true, &record.Added{Stored: all.left(own), Wire: own.wire}
 		return nil
 	})
 	return added, err
 }
 
-// unsaved returns what each host's attempts have added.
+// unsaved returns what each host's unsaved attempts have added here.
 func (l *ledger) unsaved(context.Context, *rpc.Empty) (*map[string]record.Added, error) {
 	byHost := map[string]record.Added{}
 	return &byHost, l.look(func(r kv.Reader) error {
 		for _, host := range slices.Collect(maps.Keys(l.attempts)) {
-			for _, a := range l.open(r, host) {
-				byHost[host] = record.Added{Stored: byHost[host].Stored + a.added, Wire: byHost[host].Wire + a.wire}
+			all := l.account(r, host)
+			for _, a := range all {
+				if l.isUnsavedHere(a) {
+					byHost[host] = record.Added{Stored: byHost[host].Stored + all.left(a), Wire: byHost[host].Wire + a.wire}
+				}
 			}
 		}
 		return nil

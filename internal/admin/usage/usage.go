@@ -3,7 +3,8 @@
 // that is running out.
 //
 // What a saved backup added is in the catalog, so every site has it. What running
-// and abandoned backups have added is in the memory of their site's leader.
+// and abandoned backups have added is in the memory of their site's leader, and for
+// a host with a quota in the catalog too.
 package usage
 
 import (

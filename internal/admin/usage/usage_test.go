@@ -86,3 +86,21 @@ func TestNightsAreMeasured(t *testing.T) {
 		}
 	}
 }
+
+func TestOfTwoBackupsAtTwoSitesOneYieldsUnlessTheOtherIsItsOwnEarlierTry(t *testing.T) {
+	first, second := &attempt{ID: attemptID{"a", record.Key{1}}}, &attempt{ID: attemptID{"b", record.Key{2}}}
+	all := account{first, second}
+	for step := range 3 {
+		if second.yieldsTo(first) {
+			t.Errorf("after %d steps, which late news of a try that has ended explains, it yields", step)
+		}
+		first.Added, second.Added = first.Added+10, second.Added+10
+		for range 5 {
+			first.watch(all)
+			second.watch(all)
+		}
+	}
+	if !second.yieldsTo(first) || first.yieldsTo(second) {
+		t.Errorf("the first yields: %t, and the second: %t", first.yieldsTo(second), second.yieldsTo(first))
+	}
+}

@@ -12,7 +12,7 @@ func (j *judge) checkQuotas() {
 			if b.Start <= e.Start {
 				tried += b.Bytes
 			}
-			// A change of leader makes a site forget what an unfinished backup has added.
+			// A change of leader makes a site forget up to a sixteenth of a quota.
 			if (b == e || b.Site == e.Site && j.firm(b, e.Start, e.End)) && j.serving(b.Site, b) && !j.degraded(b) {
 				saved += b.Bytes
 			}

@@ -1,0 +1,135 @@
+package usage
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/clock"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+)
+
+// attemptID names a backup at one site. A commit that fails over keeps its key.
+type attemptID struct {
+	Site string
+	Key  record.Key
+}
+
+// attempt is one of a host's backups of the last night. Sites tell each other of the exported fields.
+type attempt struct {
+	ID attemptID
+	// Added is what its own uploads have added, and Took what it uses of other attempts' uploads.
+	Added uint64
+	Took  []taking
+	Last  time.Time
+	// Settled means that it was let through to the gate, and Saved that the catalog has had it.
+	Settled, Saved bool
+
+	sent, plain, wire uint64
+	// told is how much of its total the other sites know of.
+	told uint64
+	// watched has, for other sites' attempts, how they have grown while this one ran.
+	watched map[attemptID]growth
+}
+
+type taking struct {
+	From  attemptID
+	Bytes uint64
+}
+
+type growth struct {
+	added uint64
+	times int
+}
+
+func (a *attempt) total() uint64 {
+	total := a.Added
+	for _, t := range a.Took {
+		total += t.Bytes
+	}
+	return total
+}
+
+func (a *attempt) isOver() bool { return clock.Now().Sub(a.Last).Abs() > api.Night }
+
+// watch notes which attempts at other sites are still growing.
+func (a *attempt) watch(others []*attempt) {
+	for _, other := range others {
+		if other.ID.Site == a.ID.Site {
+			continue
+		}
+		if a.watched == nil {
+			a.watched = map[attemptID]growth{}
+		}
+		if was := a.watched[other.ID]; other.Added > was.added {
+			a.watched[other.ID] = growth{other.Added, was.times + 1}
+		}
+	}
+}
+
+// yieldsTo reports whether other runs beside a at another site, and is the one of the two to be saved if only one can be.
+// One that has grown just once since it was first seen may be the try that a repeats, of which the news came late.
+func (a *attempt) yieldsTo(other *attempt) bool {
+	return a.watched[other.ID].times > 2 && bytes.Compare(other.ID.Key[:], a.ID.Key[:]) < 0
+}
+
+// account is all that is known of a host's attempts, at any site.
+type account []*attempt
+
+// left returns what of an attempt's total no other has taken over.
+func (all account) left(a *attempt) uint64 {
+	left := a.total()
+	for _, other := range all {
+		for _, t := range other.Took {
+			if t.From == a.ID {
+				left -= min(left, t.Bytes)
+			}
+		}
+	}
+	return left
+}
+
+func (all account) sum(match func(*attempt) bool) (total uint64) {
+	for _, a := range all {
+		if match(a) {
+			total += all.left(a)
+		}
+	}
+	return total
+}
+
+// takeOver moves up to so many bytes from another attempt to own, and returns how many.
+func (all account) takeOver(own, other *attempt, most uint64) uint64 {
+	taken := min(most, all.left(other))
+	if taken > 0 {
+		wire := min(taken, other.wire)
+		own.Took, own.wire, other.wire = append(own.Took, taking{other.ID, taken}), own.wire+wire, other.wire-wire
+	}
+	return taken
+}
+
+// spent returns what a host's night has cost apart from own: by the catalog, and by the matching attempts that are not in that.
+func (all account) spent(c *catalog.Catalog, r kv.Reader, host string, own *attempt, match func(*attempt) bool) uint64 {
+	return addedSince(c, r, host, clock.Now(), api.Night) + all.sum(func(a *attempt) bool {
+		if a.ID.Key == own.ID.Key || !match(a) {
+			return false
+		}
+		_, listed := c.ByKey(r, a.ID.Key)
+		return !listed
+	})
+}
+
+// shorten drops the oldest of a site's attempts if they are too many. The next takes what it has left unsaved.
+func (all account) shorten() account {
+	if len(all) <= maxAttempts {
+		return all
+	}
+	if oldest := all[0]; !oldest.Saved {
+		heir := all[1+slices.IndexFunc(all[1:], func(a *attempt) bool { return !a.Saved })] // The newest is not saved.
+		heir.Added, heir.wire = heir.Added+all.left(oldest), heir.wire+oldest.wire
+	}
+	return all[1:]
+}

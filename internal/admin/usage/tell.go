@@ -1,0 +1,72 @@
+package usage
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/meshvault/meshvault/internal/site/kv"
+)
+
+// What a host with a quota has added tonight must outlast a leader, and the snapshot too, and other sites must know of it
+// before it is saved. So each site keeps its attempts in the catalog, which it updates whenever they have grown by a step.
+const (
+	attemptsTopic = "usage/1/attempts" // host/site -> []attempt
+	// steps is how many of those make a quota.
+	steps = 16
+)
+
+// told returns the attempts of a host that the catalog has: those of this site, or else those of the others.
+func (l *ledger) told(r kv.Reader, host string, own bool) (all account) {
+	for setting := range l.Catalog.SettingsUnder(r, attemptsTopic, host+"/", "") {
+		var attempts account
+		if (setting.Key == host+"/"+l.Catalog.Site) == own && kv.Unmarshal(setting.Value, &attempts) == nil {
+			all = append(all, slices.DeleteFunc(attempts, func(a *attempt) bool { return a == nil || a.isOver() })...)
+		}
+	}
+	for _, a := range all {
+		a.told = a.total()
+	}
+	return all
+}
+
+// untold returns how much of a host's attempts the catalog lacks.
+func untold(attempts account) (bytes uint64) {
+	for _, a := range attempts {
+		bytes += a.total() - a.told
+	}
+	return bytes
+}
+
+// tell puts this site's attempts of a host in the catalog. If that fails, the next step makes up for it.
+func (l *ledger) tell(ctx context.Context, host string) {
+	l.telling.Lock()
+	defer l.telling.Unlock()
+	var value []byte
+	_ = l.look(func(r kv.Reader) error {
+		attempts := l.own(r, host)
+		for _, a := range attempts {
+			a.told = a.total()
+		}
+		if len(attempts) > 0 {
+			value = kv.Encode(attempts)
+		}
+		return nil
+	})
+	_ = l.Gossip.Set(ctx, attemptsTopic, host+"/"+l.Catalog.Site, value)
+}
+
+// retract takes this site's attempts out of the catalog once they are a night old.
+func (l *ledger) retract(ctx context.Context) {
+	var over []string
+	l.Group.Look(func(r kv.Reader) {
+		for setting := range l.Catalog.Settings(r, attemptsTopic) {
+			if host, own := strings.CutSuffix(setting.Key, "/"+l.Catalog.Site); own && len(l.told(r, host, true)) == 0 {
+				over = append(over, host)
+			}
+		}
+	})
+	for _, host := range over {
+		l.tell(ctx, host)
+	}
+}
