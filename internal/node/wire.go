@@ -72,7 +72,7 @@ func (n *node) wire() error {
 	parts, err := datapath.Open(datapath.Config{
 		Store: store.Config{
 			Group: group, Client: n.client, Mux: mux, FS: vfs.Default, Dir: n.dir, Capacity: cfg.Capacity, CacheSize: cfg.CacheSize,
-			Disks: cfg.Disks, Owner: ownerOf(cfg).label(), MapFS: n.spare.FS(headroom.Compactions),
+			Disks: cfg.Disks, Mounts: cfg.LastRun().DiskMounts, Owner: ownerOf(cfg).label(), MapFS: n.spare.FS(headroom.Compactions),
 			IndexFS: n.spare.FS(headroom.Flushes, headroom.Compactions),
 		},
 		Catalog: cat, Credentials: creds, Trash: cfg.Trash, Log: log,
@@ -95,7 +95,9 @@ func (n *node) wire() error {
 		Group: group, Store: chunks, Repair: upkeep, Catalog: cat, Mux: mux, Client: n.client, Sealer: creds.Sealer(), Log: log,
 	})
 	n.run(verifier.Run)
-	n.run(retention.New(retention.Config{Catalog: cat, Group: group, Gossip: links, Nodes: chunks.Nodes(), Mux: mux, Log: log}).Run)
+	policies := retention.New(retention.Config{Catalog: cat, Group: group, Gossip: links, Nodes: chunks.Nodes(), Mux: mux, Log: log})
+	replicator.Replacements = policies.Replacements
+	n.run(policies.Run)
 
 	// Hosts and operators.
 	guard := access.New(group, register, creds, mux)

@@ -17,8 +17,12 @@ import (
 // A site that has no room for copies fetches none until it has. But some snapshots are its way out of that state, or
 // of damage. It admits those to the room that it keeps for its own hosts, one at a time, and only if they fit.
 
-// roomEvery is how often a site that takes no copies looks at its room.
-const roomEvery = 500 * time.Millisecond
+const (
+	// roomEvery is how often a site that takes no copies looks at its room.
+	roomEvery = 500 * time.Millisecond
+	// After a search for applicants it rests for leastSearchRest, and searchRestFactor times as long as that took.
+	leastSearchRest, searchRestFactor = 2 * time.Second, 4
+)
 
 // fullness is what the director knows of the site's room. Its mutex guards it.
 type fullness struct {
@@ -59,7 +63,7 @@ func (d *director) tendRoom() {
 			}
 			began := time.Now()
 			applicants := d.applicants(space)
-			rest := fullPause + wait.Times(5*restFactor, began, time.Hour)
+			rest := leastSearchRest + wait.Times(searchRestFactor, began, time.Hour)
 			for i := 0; i < len(applicants) && !d.hasRoom() && d.ctx.Err() == nil; i++ {
 				owed = d.stillKnown(owed)
 				if a := applicants[i]; d.admit(a, len(owed) == 0) && !a.repaidBy.IsZero() {

@@ -49,14 +49,16 @@ func startFull(t *testing.T) (a *meshtest.Site, b *fullSite) {
 
 // awaitRound waits until the site has looked for ways out from start to end. It looks only while it fetches nothing else.
 func (s *fullSite) awaitRound() {
-	before := s.asked.Load()
-	s.Eventually("a whole look for replacements", func() bool { return s.asked.Load() >= before+2 })
+	for range 2 {
+		before := s.asked.Load()
+		s.Eventually("a look for replacements", func() bool { return s.asked.Load() > before })
+	}
 }
 
 func TestASiteThatTakesNoCopiesDownloadsNoneAndGivesNoEstimate(t *testing.T) {
 	a, b := startFull(t)
 	fillToKept(t, b.Site)
-	hears(b.Site, a.Save(ofHost("large", noise(1, 256))), 1)
+	hears(b.Site, a.Save(ofHost("large", noise(1, 64))), 1)
 	b.awaitRound()
 	var fetched atomic.Int64
 	a.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
@@ -66,6 +68,7 @@ func TestASiteThatTakesNoCopiesDownloadsNoneAndGivesNoEstimate(t *testing.T) {
 		return handle()
 	})
 	b.awaitRound()
+	b.awaitRound() // That is longer than fullPause.
 	if r := report(t, b.Site); fetched.Load() > 0 || r.ETASeconds != 0 || r.Links[0].ETASeconds != 0 || r.Fresh+r.Backlog != 1 {
 		t.Errorf("it fetched %d segments, and reports %+v", fetched.Load(), r)
 	}
@@ -78,9 +81,10 @@ func TestAFullSiteTakesOnlyTheReplacementsThatFit(t *testing.T) {
 	third := a.Save(ofHost("third", noise(3, 4)))
 	arrives(b.Site, old, other, third)
 	fillToKept(t, b.Site)
-	plain, tooLarge := a.Save(ofHost("plain", noise(4, 4))), a.Save(ofHost("third", noise(5, 160)))
+	plain, tooLarge := a.Save(ofHost("plain", noise(4, 4))), a.Save(ofHost("third", noise(5, 120)))
 	first, second := a.Save(ofHost("old", noise(6, 64))), a.Save(ofHost("other", noise(7, 16)))
 	hears(b.Site, second, 1)
+	b.awaitRound()
 	b.replacements.Store(&[]catalog.Displacement{{ID: third.ID, Successor: tooLarge.ID}, {ID: old.ID, Successor: first.ID}, {ID: other.ID, Successor: second.ID}})
 	arrives(b.Site, first)
 	b.awaitRound()
@@ -91,25 +95,28 @@ func TestAFullSiteTakesOnlyTheReplacementsThatFit(t *testing.T) {
 		}
 	}
 	meshtest.Ask(a, api.Forget, api.IDs{IDs: []record.ID{old.ID}})
+	b.Eventually("the old snapshot to be freed", func() bool { _, known := b.Lookup(old.ID); return !known })
 	arrives(b.Site, second)
 }
 
 func TestARebuiltSiteTakesAllThatFits(t *testing.T) {
 	a, b := startFull(t)
-	var all []*meshtest.Snapshot
-	for seed := range uint64(12) {
-		all = append(all, a.Save(ofHost("h", noise(seed+1, 32))))
-	}
-	if a.Lead().Store.Space(t.Context()).TakesCopies(0) == nil {
-		t.Fatal("they fit without the room that a site keeps")
-	}
+	b.Intercept(meshtest.Refuse(settlePath))
+	snap := a.Save(ofHost("h", noise(1, 8)))
 	for i := range b.Nodes {
 		b.Wipe(i)
 	}
 	b.Restart(0, 1, 2)
-	arrives(b.Site, all...)
-	b.Eventually("the rebuild to end", func() (whole bool) {
-		b.View(func(r kv.Reader) { whole = b.Catalog.Rebuild(r).Stage == catalog.Whole })
-		return whole
-	})
+	awaitStage := func(want catalog.Stage) {
+		b.Eventually("the rebuild to move on", func() (reached bool) {
+			b.View(func(r kv.Reader) { reached = b.Catalog.Rebuild(r).Stage == want })
+			return reached
+		})
+	}
+	awaitStage(catalog.Fetching)
+	b.Eventually("the nodes to take data", func() bool { return b.Lead().Repair.Health(t.Context()).Healthy })
+	fillToKept(t, b.Site) // as the snapshots that came first would
+	b.Intercept(nil)
+	arrives(b.Site, snap)
+	awaitStage(catalog.Whole)
 }

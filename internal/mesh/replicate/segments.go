@@ -132,7 +132,7 @@ func (d *director) fetchSegment(ctx context.Context, f schedule.Fetch, a *attemp
 		d.fullness = fullness{}
 	}
 	d.mu.Unlock()
-	if full && !reserved {
+	if full && !reserved && (!alone || d.hasRoom()) { // Otherwise the site is closed until it has room.
 		wait.Sleep(d.ctx, fullPause)
 	}
 

@@ -125,7 +125,7 @@ func describePeers(s *api.SiteStatus, contacts []gossip.Contact, cat *catalog.Ca
 	}
 }
 
-// Replication is the Section on what the site is fetching. It must follow Catalog.
+// Replication is the Section on what the site is fetching. It must follow Catalog and Room.
 func Replication(replicator *replicate.Replicator) Section {
 	return func(ctx context.Context, s *api.SiteStatus) error {
 		ctx, cancel := context.WithTimeout(ctx, patience)
@@ -139,7 +139,7 @@ func Replication(replicator *replicate.Replicator) Section {
 			expectNothing(report)
 		}
 		for i, link := range report.Links {
-			if link.Limit > 0 { // The link's own estimate leaves out a cap on the whole site.
+			if link.Limit > 0 && !s.Storage.RefusesCopies { // The link's own estimate leaves out a cap on the whole site.
 				report.Links[i].ETASeconds = max(link.ETASeconds, float64(link.BacklogBytes)/float64(link.Limit))
 			}
 		}
