@@ -70,15 +70,7 @@ func (e *Expiry) lost(ctx context.Context, req *api.LostRequest) (*api.LostRespo
 
 // survey fetches the other sites' records, and notes in resp what that has left open.
 func (e *Expiry) survey(ctx context.Context, resp *api.LostResponse) error {
-	c := e.config.Catalog
-	var others []string
-	e.config.Group.Look(func(r kv.Reader) {
-		for _, m := range c.Sites(r) {
-			if m.Name != c.Site {
-				others = append(others, m.Name)
-			}
-		}
-	})
+	c, others := e.config.Catalog, e.others()
 	heard, err := e.level(ctx, others)
 	if err != nil {
 		return err
