@@ -95,7 +95,7 @@ func describeStanding(s *api.SiteStatus, cat *catalog.Catalog, r kv.Reader, cont
 	case len(unsynced) > 0 && cat.AssumesNew(r):
 		s.Warn("the site only assumes that it is new: if it has run before, it has lost all that it held, and learns so from %s", strings.Join(unsynced, " or "))
 	case len(unsynced) > 0:
-		s.Warn("since its last cold start the site has not heard from %s, so it cannot apply policies, undelete, hold or free snapshots yet",
+		s.Warn("since its last cold start the site has not heard from %s, so it cannot apply policies or free snapshots yet",
 			strings.Join(unsynced, ", "))
 	case cat.Retired(r)[s.Site]:
 		s.Problem("this site has been retired from the mesh; to take it back, run `meshvault site add %s --kit KIT` at another site", s.Site)
