@@ -6,37 +6,20 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/manifest"
-	"github.com/meshvault/meshvault/internal/glob"
 	"github.com/meshvault/meshvault/internal/host/latest"
 	"github.com/meshvault/meshvault/internal/text"
 )
 
-// maxCandidates bounds the snapshots in which one path is looked for.
-const maxCandidates = 16
-
-// share is how much of a path a snapshot has.
-type share int
-
+// One path is looked for in at most maxCandidates jobs, and in maxOfDataset of any one dataset.
 const (
-	// hollow is a folder without its content, such as a mount point that was not crossed.
-	hollow share = iota + 1
-	// corner is a folder that only leads to sources.
-	corner
-	entire
+	maxCandidates = 256
+	maxOfDataset  = 16
 )
-
-// candidate is the newest snapshot of a job, with what it has at a path.
-type candidate struct {
-	*chosen
-	entry *manifest.Entry
-	share share
-	// remarks are about its choice, and are shown only if that stands.
-	remarks []string
-}
 
 // chooseEntry returns the entry at a path below what arg means. Where "latest" could be of several
 // jobs, it is that of the newest which has the most of the path. It is never an older snapshot of the same job.
@@ -55,66 +38,68 @@ func (c *chooser) chooseEntry(ctx context.Context, arg, below string, depth mani
 	return search.best.chosen, search.best.entry, search.weigh()
 }
 
-// pathSearch goes through a host's jobs, newest first, until one has all of a path.
+// pathSearch goes through a host's jobs, newest first, for the one that has the most of a path.
 type pathSearch struct {
 	*chooser
 	arg, below, full string
 	depth            manifest.Depth
 
-	// first is the newest snapshot, newest the newest with any of the path, and best the newest with the most.
-	first, newest, best *candidate
-	datasets            [][2]string
-	jobs                []api.DatasetJob
+	// seen has the newest snapshot of each job so far. first is the newest of all, and best the newest with the most.
+	seen        []*candidate
+	first, best *candidate
+	// crowded are the datasets that have too many jobs to look at all.
+	crowded [][2]string
 }
 
 func (p *pathSearch) narrow(req *api.LatestRequest) {
 	if p.full != "/" {
 		req.Holding = p.full
 	}
-	if p.first != nil {
-		req.Host, req.ExceptDatasets, req.ExceptJobs = p.first.Snapshot.Host, p.datasets, p.jobs
-		req.Whole = p.best != nil && p.best.share == corner
+	if p.first == nil {
+		return
+	}
+	req.Host, req.ExceptDatasets, req.Whole = p.first.Snapshot.Host, p.crowded, p.best != nil && p.best.share >= corner
+	for _, c := range p.seen {
+		req.ExceptJobs = append(req.ExceptJobs, api.DatasetJob{Dataset: c.Snapshot.Dataset, Job: c.Snapshot.Job()})
 	}
 }
 
 // run sets best, unless it fails.
 func (p *pathSearch) run(ctx context.Context) error {
-	var absent error
 	for range maxCandidates {
 		next, err := p.next(ctx)
-		_, lacking := errors.AsType[noSuchPathError](err)
+		if err == nil {
+			err = p.consider(ctx, next)
+		}
 		switch {
-		case lacking && p.best == nil && (byID(p.arg) || p.dataset != "" && !glob.HasMeta(p.dataset)):
+		case err != nil && (p.first == nil || ctx.Err() != nil):
 			return err
-		case lacking:
-			absent = cmp.Or(absent, err)
-			p.datasets = append(p.datasets, [2]string{next.Snapshot.Host, next.Snapshot.Dataset})
-			continue
-		case p.best != nil && errors.Is(err, latest.ErrNone):
+		case errors.Is(err, latest.ErrNone):
+			return p.absence()
+		case err != nil && p.best != nil && (p.best.share == covered || p.best.isLink()):
+			p.best.warn("another job may have more of %s: %v", p.full, err)
 			return nil
-		case err != nil && next == nil && p.best == nil:
-			return cmp.Or(absent, err)
 		case err != nil:
-			return err
+			return errors.Join(p.absence(), err)
+		case byID(p.arg) || p.full == "/" || p.best != nil && p.best.share == entire:
+			return p.absence()
 		}
-		p.newest = cmp.Or(p.newest, next)
-		if p.best == nil || next.share > p.best.share {
-			p.best = next
-		}
-		if next.share == entire {
-			return nil
-		}
-		p.jobs = append(p.jobs, api.DatasetJob{Dataset: next.Snapshot.Dataset, Job: next.Snapshot.Job()})
 	}
-	if p.best == nil {
-		return absent
-	}
-	return nil
+	cmp.Or(p.best, p.first).warn("only %d of the host's jobs were searched for %s", maxCandidates, p.full)
+	return p.absence()
 }
 
-// next returns the newest snapshot that has not been passed over, even if the path can't be read in it.
+// absence is the error for a path that no job has had so far.
+func (p *pathSearch) absence() error {
+	if p.best != nil {
+		return nil
+	}
+	return p.first.lacks
+}
+
+// next returns the newest snapshot of a job that has not been seen.
 func (p *pathSearch) next(ctx context.Context) (*candidate, error) {
-	next := &candidate{share: entire}
+	next := &candidate{path: p.full}
 	var err error
 	next.chosen, err = p.chooseAmong(ctx, p.arg, p.narrow, func(format string, args ...any) {
 		next.remarks = append(next.remarks, fmt.Sprintf(format, args...))
@@ -123,44 +108,61 @@ func (p *pathSearch) next(ctx context.Context) (*candidate, error) {
 		return nil, err
 	}
 	p.first = cmp.Or(p.first, next)
-	next.entry, err = next.lookup(ctx, p.below, p.depth)
-	switch e := next.entry; {
-	case err != nil || byID(p.arg) || p.full == "/" || e.Type != manifest.Dir:
-	case (e.Partial || p.best != nil) && isEmpty(ctx, next.chosen, e):
-		next.share = hollow
-	case e.Partial && !api.Encloses(&next.Snapshot, p.full):
-		next.share = corner
+	depth := p.depth
+	if p.best != nil { // It is unlikely to be read.
+		depth = manifest.DepthEntry
+	}
+	next.entry, err = next.lookup(ctx, p.below, depth)
+	if _, lacking := errors.AsType[noSuchPathError](err); lacking {
+		next.lacks = err
+		return next, nil
+	}
+	if err == nil {
+		next.share = next.measure(ctx, p.best != nil)
 	}
 	return next, err
 }
 
-// weigh deals with a newer snapshot that was passed over. Within one dataset
-// there is no telling a second job from one whose sources have been narrowed.
-func (p *pathSearch) weigh() error {
-	best, newest := p.best, p.newest
-	switch {
-	case best == newest:
-	case best.Snapshot.Dataset == newest.Snapshot.Dataset:
-		return fmt.Errorf("the latest snapshot, %s, has left out some or all of %s, and %s of %s has more of it; name one by its ID, or its job with --path",
-			newest.ID.Short(), p.full, best.ID.Short(), text.Time(best.Snapshot.Time))
-	case newest.share == corner:
-		p.messages.Printf("warning: %s of dataset %s is newer, but has only a part of %s", newest.ID.Short(), newest.Snapshot.Dataset, p.full)
+func (p *pathSearch) consider(ctx context.Context, next *candidate) (err error) {
+	p.seen = append(p.seen, next)
+	better := next.share > absent
+	if better && p.best != nil {
+		better, err = next.beats(ctx, p.best)
 	}
-	return nil
+	if better && p.best != nil {
+		next.src = next.ahead(ctx, p.full, p.depth)
+	}
+	if better {
+		p.best = next
+	}
+	s := &next.Snapshot
+	if alike := slices.DeleteFunc(slices.Clone(p.seen), func(c *candidate) bool { return c.Snapshot.Dataset != s.Dataset }); len(alike) == maxOfDataset {
+		p.crowded = append(p.crowded, [2]string{s.Host, s.Dataset})
+	}
+	return err
 }
 
-// isEmpty reports whether a folder is known to have no entries.
-func isEmpty(ctx context.Context, s *chosen, dir *manifest.Entry) bool {
-	open := func(_ *manifest.Path, e *manifest.Entry) manifest.Choice {
-		if e == dir {
-			return manifest.Open
+// weigh deals with the newer snapshots that were passed over. Within one dataset
+// there is no telling a second job from one whose sources have been narrowed.
+func (p *pathSearch) weigh() error {
+	best := p.best
+	var warning string
+	for _, newer := range p.seen[:slices.Index(p.seen, best)] {
+		switch {
+		case !api.Overlaps(&newer.Snapshot, p.full):
+		case newer.Snapshot.Dataset == best.Snapshot.Dataset || !best.plainlyReplaces(newer):
+			return fmt.Errorf("snapshot %s of dataset %s lacks some or all of %s, and the older %s of dataset %s, made on %s, has more of it; "+
+				"name one by its ID, or its job with --dataset or --path", newer.ID.Short(), newer.Snapshot.Dataset, p.full,
+				best.ID.Short(), best.Snapshot.Dataset, text.Time(best.Snapshot.Time))
+		case newer.share != absent || !best.isCloser(newer):
+			warning = cmp.Or(warning, fmt.Sprintf("%s of dataset %s is newer, but has %s %s", newer.ID.Short(), newer.Snapshot.Dataset, newer.describe(), p.full))
 		}
-		return manifest.Show
 	}
-	return manifest.Walk(ctx, s.src, "/", dir, open, func(ev manifest.Event) error {
-		if ev.Kind == manifest.Fault || ev.Path.Depth() > 0 {
-			return errors.New("not empty")
-		}
-		return nil
-	}) == nil
+	if warning != "" {
+		p.messages.Printf("warning: %s", warning)
+	}
+	if len(p.crowded) > 0 && best.share < covered {
+		p.messages.Printf("warning: dataset %s has too many jobs to search them all for the rest of %s; name one with --path", p.crowded[0][1], p.full)
+	}
+	return nil
 }

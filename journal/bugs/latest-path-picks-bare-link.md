@@ -10,6 +10,8 @@
 
 **Cause:** `pathSearch.next` in `internal/cli/choose_path.go` counts whatever is no folder as `entire`, and so never looks for a job that went through the link.
 
-**How to avoid it:** Pass `--dataset`.
+**Fix:** A symlink counts as hollow, like a mount point that was not crossed. An older job beats it if that went through the link or names that path. A job that only had a folder there, since replaced by the link, does not.
 
-**Fix:** None yet.
+**Test:** `TestAsAnAdministratorWould/choosing-jobs`.
+
+**Cost:** One more question to the sites when the path is a symlink.

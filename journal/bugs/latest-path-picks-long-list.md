@@ -10,6 +10,8 @@
 
 **Cause:** With over 4 KiB of paths the record names only the folder above them all. `api.Encloses` takes that for a source without asking `Abridged`, so `pathSearch.next` counts a corner as `entire`.
 
-**How to avoid it:** Pass `--dataset`.
+**Fix:** Of an abridged snapshot, a folder counts as in a source only if the manifest has it, or a folder above it, whole (`candidate.inSource`).
 
-**Fix:** None yet.
+**Test:** `TestAsAnAdministratorWould/choosing-jobs`.
+
+**Cost:** A folder that a long list names, and from which something is excluded, can't be told from a corner. Another job that has it then wins with a warning, or the command asks if that job has stopped.

@@ -10,6 +10,8 @@
 
 **Cause:** `pathSearch.next` in `internal/cli/choose_path.go` takes an empty `Partial` folder for a mount point that was not crossed, and `weigh` warns only if it has passed over a corner.
 
-**How to avoid it:** Pass `--dataset`.
+**Fix:** The manifest can't tell such a folder from a mount point, so an older job stands in for a hollow one only if it names the path more closely and ran within eight days, and then with a warning (`plainlyReplaces`). Otherwise the command names both and fails.
 
-**Fix:** None yet.
+**Test:** `TestAsAnAdministratorWould/choosing-gaps`.
+
+**Cost:** Where one job saves `/` with `-x` and another without, `latest:/home` now asks.

@@ -10,6 +10,8 @@
 
 **Cause:** If the newest snapshot lacks the path, `pathSearch.run` in `internal/cli/choose_path.go` passes over its whole dataset (`ExceptDatasets`), and not only its job.
 
-**How to avoid it:** Give each job a dataset of its own, or pass `--path`.
+**Fix:** The search passes over one job at a time, whatever that lacks. If the job that has the path shares a dataset with a newer one that lacks it, the command names both and fails. Only after 16 jobs is the rest of a dataset passed over.
 
-**Fix:** None yet.
+**Test:** `TestAsAnAdministratorWould/choosing-jobs`.
+
+**Cost:** One more question to the sites for each job that lacks the path.

@@ -1,0 +1,169 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/text"
+)
+
+// share is how much of a path a snapshot has.
+type share int
+
+const (
+	absent share = iota
+	// hollow is a name without what is behind it, such as a symlink or a mount point that was not crossed.
+	hollow
+	// corner is a folder that only leads to sources.
+	corner
+	// covered is a folder in a source. The job may have left some of it out.
+	covered
+	// entire is a file.
+	entire
+)
+
+// candidate is the newest snapshot of a job, with what it has at a path.
+type candidate struct {
+	*chosen
+	path  string
+	entry *manifest.Entry
+	share share
+	// lacks is the error for an absent path.
+	lacks error
+	// gapped says that it has left out something which the one that it beat has.
+	gapped bool
+	// remarks are about its choice, and are shown only if that stands.
+	remarks []string
+}
+
+func (c *candidate) warn(format string, args ...any) {
+	c.remarks = append(c.remarks, "warning: "+fmt.Sprintf(format, args...))
+}
+
+func (c *candidate) isLink() bool { return c.entry != nil && c.entry.Type == manifest.Symlink }
+
+func (c *candidate) describe() string {
+	switch {
+	case c.isLink():
+		return "only the symlink at"
+	case c.share <= hollow:
+		return "nothing of"
+	}
+	return "only a part of"
+}
+
+// measure returns the share of an entry that is there. An empty folder is no rival to a newer job's.
+func (c *candidate) measure(ctx context.Context, rival bool) share {
+	switch e := c.entry; {
+	case c.isLink() || (e.Partial || rival) && e.IsEmptyDir():
+		return hollow
+	case e.Type != manifest.Dir:
+		return entire
+	case !e.Partial || c.inSource(ctx):
+		return covered
+	}
+	return corner
+}
+
+// inSource reports whether the path is known to be, or lie in, a source.
+func (c *candidate) inSource(ctx context.Context) bool {
+	if !c.Snapshot.Abridged() {
+		return api.Encloses(&c.Snapshot, c.path)
+	}
+	for dir := path.Dir(c.path); dir != "/"; dir = path.Dir(dir) {
+		if e, err := manifest.Lookup(ctx, c.src, c.Snapshot.Root, dir); err == nil && !e.Partial {
+			return true
+		}
+	}
+	return false
+}
+
+// reach is the length of the longest source that lies above or below the path.
+func (c *candidate) reach() (longest int) {
+	for i, source := range c.Snapshot.Paths {
+		if api.Overlaps(&record.Snapshot{Paths: c.Snapshot.Paths[i : i+1]}, c.path) {
+			longest = max(longest, len(source))
+		}
+	}
+	return longest
+}
+
+// isCloser reports whether c's job names the path more closely than another does.
+func (c *candidate) isCloser(other *candidate) bool { return c.reach() > other.reach() }
+
+// mayHaveStopped reports whether c's job has not run for long before a newer one did.
+func (c *candidate) mayHaveStopped(newer *candidate) bool {
+	return newer.Snapshot.Time.Sub(c.Snapshot.Time) > record.JobSpan
+}
+
+// beats reports whether c has more of the path than a newer snapshot.
+func (c *candidate) beats(ctx context.Context, newer *candidate) (bool, error) {
+	switch {
+	case newer.isLink(): // Either the job went through the link, or the link has replaced what it saved.
+		return c.entry.Type == manifest.Dir && c.share > hollow && (c.entry.Via != "" || c.reach() >= len(c.path)), nil
+	case newer.share < covered:
+		return c.share > newer.share, nil
+	}
+	jobs := record.DistinctJobs([]*candidate{newer, c}, func(c **candidate) *record.Snapshot { return &(*c).Snapshot })
+	together := c.Snapshot.Dataset == newer.Snapshot.Dataset
+	if c.share != covered || together && len(jobs) == 1 {
+		return false, nil
+	}
+	gap, sure, err := newer.leftOut(ctx, c)
+	switch {
+	case err != nil || gap == "":
+		return false, err
+	case !sure || c.mayHaveStopped(newer) || together && !c.isCloser(newer): // The last is likely one job, since edited.
+		newer.warn("it may have left out %s, which the older %s of dataset %s, made on %s, has", gap, c.ID.Short(), c.Snapshot.Dataset, text.Time(c.Snapshot.Time))
+		return false, nil
+	}
+	_, c.gapped, err = c.leftOut(ctx, newer)
+	return err == nil, err
+}
+
+// plainlyReplaces reports whether c is the one that is meant, and not a newer snapshot that has less.
+// A snapshot does not say which names it left out, so what one lacks inside its sources may
+// have been deleted instead. Then only a job that still runs and is made for that path can stand in.
+func (c *candidate) plainlyReplaces(newer *candidate) bool {
+	switch {
+	case newer.share == absent:
+		return true
+	case newer.share == corner: // A long list may have named the folder after all.
+		return !newer.Snapshot.Abridged() || !c.mayHaveStopped(newer)
+	}
+	return c.isCloser(newer) && !c.mayHaveStopped(newer) && !c.gapped
+}
+
+var errGapFound = errors.New("a gap is found")
+
+// leftOut returns a path that other has, in a folder from which c has left something out. It is sure if other
+// has all of that folder. If not, the two may exclude the same, and then only a whole folder is worth a word.
+func (c *candidate) leftOut(ctx context.Context, other *candidate) (gap string, sure bool, err error) {
+	top := manifest.Change{Path: manifest.NewPath(c.path), Old: other.entry, New: c.entry}
+	var above []manifest.Change
+	err = manifest.Compare(ctx, other.src, c.src, top, nil, func(at manifest.Change) error {
+		above = append(above[:at.Path.Depth()-top.Path.Depth()], at)
+		if len(above) == 1 || at.Old == nil {
+			return nil
+		}
+		in := above[len(above)-2]
+		missing := at.New == nil && in.New != nil && in.New.Partial
+		if missing && !in.Old.Partial || at.New != nil && at.New.Type == manifest.Symlink && at.Old.Via == at.New.Target {
+			gap = at.Path.String()
+			return errGapFound
+		}
+		if missing && gap == "" && (at.Old.Type == manifest.Dir || in.New.IsEmptyDir()) {
+			gap = at.Path.String()
+		}
+		return nil
+	})
+	if errors.Is(err, errGapFound) {
+		return gap, true, nil
+	}
+	return gap, false, err
+}

@@ -1,0 +1,39 @@
+# A job that is made for a path beats a newer one that has left some of it out.
+mkdir -p root/{etc,srv/{data,www}}
+echo text | tee root/etc/conf root/srv/data/shop.db >root/srv/www/index
+srv=$here/root/srv
+backup --dataset srv "$srv"
+backup --dataset system root --exclude "$srv/data"
+exits 0 "has only a part of $srv" restore "latest:$srv" --target all
+diff -r all "$srv"
+exits 0 "dataset system" restore "latest:$srv/www" --target www
+same "$(grep -c warning .said)" 0
+
+# If each has left out something that the other has, the user must say.
+backup --dataset srv "$srv" --exclude index
+backup --dataset system root --exclude "$srv/data"
+exits 1 "name one by its ID" restore "latest:$srv" --target split
+
+# A job that stopped long ago is only named.
+mkdir old
+echo text | tee old/page >old/scratch.tmp
+backup --dataset once old --time 2021-01-01
+backup --dataset nightly old --exclude '*.tmp'
+exits 0 "may have left out $here/old/scratch.tmp" restore "latest:$here/old" --target new
+same "$(ls new)" page
+
+# Two datasets with the same patterns are no rivals.
+backup --dataset once old --exclude '*.tmp'
+mv old/page old/renamed
+backup --dataset nightly old --exclude '*.tmp'
+exits 0 "dataset nightly" restore "latest:$here/old" --target alike
+same "$(grep -c warning .said)" 0
+
+# What is missing beside an excluded file may have been deleted.
+mkdir -p spool/outbox
+echo text | tee spool/conf >spool/outbox/order
+backup --dataset before spool
+mv spool/outbox/{order,lock.tmp}
+backup --dataset spool spool --exclude '*.tmp'
+exits 1 "name one by its ID" restore "latest:$here/spool/outbox" --target outbox
+absent outbox
