@@ -43,14 +43,17 @@ func (f *front) assess(ctx context.Context, s *record.Snapshot, p past) error {
 	if err := f.assessSpoiling(ctx, s, p); err != nil {
 		return err
 	}
-	// No later backup is compared with a late import if this one is good, so it can't wait for them to show what is usual.
-	if p.late != nil && !s.Unsettled() {
-		if err := f.assessApart(ctx, s, p.recent[0], p.late); err != nil {
+	if s.Follows = p.follows; p.late != nil && !s.Unsettled() {
+		settled, err := f.assessApart(ctx, s, p.recent[0], p.late) // The backup before shows what is usual.
+		if err != nil {
 			return err
+		}
+		if settled {
+			s.Follows = p.late.Snapshot.Time.Unix()
 		}
 	}
 	for _, kin := range f.kin(ctx, s, p) {
-		if err := f.assessApart(ctx, s, kin); err != nil {
+		if _, err := f.assessApart(ctx, s, kin); err != nil {
 			return err
 		}
 	}
@@ -58,15 +61,15 @@ func (f *front) assess(ctx context.Context, s *record.Snapshot, p past) error {
 }
 
 // assessApart compares s with the last of recent, which is outside its line of descent.
-// It leaves no doubt on s, since no later backup would clear it.
-func (f *front) assessApart(ctx context.Context, s *record.Snapshot, recent ...*catalog.Entry) error {
+// It leaves no doubt on s, since no later backup would clear it, but reports whether there is none.
+func (f *front) assessApart(ctx context.Context, s *record.Snapshot, recent ...*catalog.Entry) (settled bool, err error) {
 	next := *s
-	err := f.assessInLine(ctx, &next, past{recent: recent, good: recent[len(recent)-1:], apart: true})
+	err = f.assessInLine(ctx, &next, past{recent: recent, good: recent[len(recent)-1:], apart: true})
 	if next.Rewritten && !s.Rewritten {
 		s.Rewritten, s.Unproven = true, false
 	}
 	s.Shrunken = s.Shrunken || next.Shrunken
-	return err
+	return !next.Unsettled(), err
 }
 
 // assessInLine compares s with the snapshots that it follows.

@@ -190,10 +190,15 @@ func TestABackupIsComparedWithAllThatItCouldDisplace(t *testing.T) {
 			{folder(noise, 4, 0, 20), daysAgo(400)}, {folder(noise, 5, 0, 20), nil}, {folder(noise, 5, 0, 20), nil}, {ruined, nil},
 		}},
 	} {
-		got := ""
+		got, imported := "", int64(0)
 		for _, n := range c.nights {
 			made, _ := admin.saveWith(name, "/d", n.files, n.edit)
-			got += mark(&made.Snapshot)
+			s := &made.Snapshot
+			if got += mark(s); s.Imported && mark(s) == "." {
+				imported = s.Time.Unix()
+			} else if !s.Imported && mark(s) == "." && s.Follows != imported {
+				t.Errorf("%s: the good backup %s follows the import of %d, not %d", name, got, s.Follows, imported)
+			}
 		}
 		if got != c.want {
 			t.Errorf("%s: the nights are taken for %s, want %s", name, got, c.want)
@@ -225,8 +230,17 @@ func TestSmallLossesToNoiseAddUp(t *testing.T) {
 		"renamed":      {attack, func(n int) tree { return replaced(max(0, n-1)*step, ".locked", encrypted) }},
 		"beside-a-log": {attack, func(n int) tree { return join(log(n), replaced(max(0, n-1)*step, "", encrypted)) }},
 		"renamed-too":  {attack, func(n int) tree { return join(log(n), replaced(max(0, n-1)*step, ".locked", encrypted)) }},
-		"with-pauses":  {"...+++++++++", func(n int) tree { return replaced(n/3*step, "", encrypted) }},
-		"undone":       {"..++..", func(n int) tree { return replaced([]int{0, 0, 1, 2, 0, 0}[n], "", encrypted) }},
+		"amid-growth": {attack, func(n int) tree {
+			return join(folder(prose, 0, files, files+max(0, n-1)*step), replaced(max(0, n-1)*step, ".locked", encrypted))
+		}},
+		"shrunken-and-once-empty": {".ss++s++", func(n int) tree {
+			if size, other := map[int]int{0: 3 * files, 5: 1}[n]; other {
+				return folder(prose, 0, 0, size)
+			}
+			return replaced(max(0, n-2), "", encrypted)
+		}},
+		"with-pauses": {"...+++++++++", func(n int) tree { return replaced(n/3*step, "", encrypted) }},
+		"undone":      {"..++..", func(n int) tree { return replaced([]int{0, 0, 1, 2, 0, 0}[n], "", encrypted) }},
 
 		"photos-are-added": {"......", func(n int) tree { return join(docs, log(n), folder(noise, 0, files, files+n)) }},
 		"a-folder-moves": {"....", func(n int) tree {
@@ -234,6 +248,9 @@ func TestSmallLossesToNoiseAddUp(t *testing.T) {
 		}},
 		"dumps-with-notes": {".?....", func(n int) tree {
 			return join(folder(prose, n, 20*n, 20*n+20), tree{fmt.Sprint("/d/dump", n): manifesttest.File(noise(50_000, n))})
+		}},
+		"reports-and-photos": {".++++++++++++", func(n int) tree {
+			return join(folder(prose, 0, 5*n, 5*n+files), folder(noise, 0, 1000, 1000+10*n))
 		}},
 		"files-are-edited": {"......", func(n int) tree { return replaced(n, "", func(i int) string { return prose(600, 1, i) }) }},
 		"files-are-packed": {"......", func(n int) tree { return replaced(n, ".xz", func(i int) string { return noise(200, i) }) }},

@@ -18,8 +18,9 @@ type past struct {
 	good []*catalog.Entry
 	// stranger, if it has no ancestors, is the newest unflagged snapshot that the site has heard of.
 	stranger *catalog.Entry
-	// late is an import with which the good ones may not have been compared.
-	late *catalog.Entry
+	// late is an import with which the good ones were not compared, and follows the Follows of s apart from that.
+	late    *catalog.Entry
+	follows int64
 	// others, while its own job has no unflagged snapshot, are the newest unflagged ones of other jobs.
 	others []*catalog.Entry
 	// intact is the newest sound snapshot from before any file began to turn to noise, by whether it is shrunken.
@@ -52,9 +53,11 @@ func (f *front) past(r kv.Reader, s *record.Snapshot) (p past) {
 		}
 	}
 	if len(p.good) == 0 {
-		f.addImports(r, s, &p)
+		if f.addImports(r, s, &p); len(p.good) > 0 {
+			p.follows = p.good[0].Snapshot.Time.Unix()
+		}
 	} else {
-		p.late = f.lateImport(r, s, p.good)
+		f.findLateImport(r, s, &p)
 	}
 	p.intact = map[bool]*catalog.Entry{false: f.intact(r, s, &p, false), true: f.intact(r, s, &p, true)}
 	if len(p.recent) == 0 && !s.Imported {
@@ -68,7 +71,9 @@ func (f *front) past(r kv.Reader, s *record.Snapshot) (p past) {
 
 // intact looks beyond the recent snapshots only if they say that files are turning to noise.
 func (f *front) intact(r kv.Reader, s *record.Snapshot, p *past, shrunken bool) *catalog.Entry {
-	sound := func(was *record.Snapshot) bool { return was.Shrunken == shrunken && !was.Rewritten && !was.Unsettled() }
+	sound := func(was *record.Snapshot) bool {
+		return was.Shrunken == shrunken && !(shrunken && was.FarSmaller(s)) && !was.Rewritten && !was.Unsettled()
+	}
 	if e := p.newest(sound); e == nil || e.Snapshot.Spoiling == 0 {
 		return e
 	}
@@ -86,14 +91,20 @@ func (f *front) addImports(r kv.Reader, s *record.Snapshot, p *past) {
 	}
 }
 
-// lateImport returns the newest good import before s, unless a good ancestor came after it and so answers for it.
-func (f *front) lateImport(r kv.Reader, s *record.Snapshot, good []*catalog.Entry) *catalog.Entry {
+// findLateImport looks for a good import before s that no good ancestor answers for.
+func (f *front) findLateImport(r kv.Reader, s *record.Snapshot, p *past) {
 	var history past
 	f.addImports(r, s, &history)
-	if len(history.good) == 0 || slices.ContainsFunc(good, func(e *catalog.Entry) bool { return e.Arrived > history.good[0].Arrived }) {
-		return nil
+	for _, e := range p.good {
+		p.follows = max(p.follows, e.Snapshot.Follows)
+		// Before version 3, only the order of arrival tells.
+		if len(history.good) > 0 && e.Snapshot.MadeBy == (record.Job{}) && e.Arrived > history.good[0].Arrived {
+			p.follows = max(p.follows, history.good[0].Snapshot.Time.Unix())
+		}
 	}
-	return history.good[0]
+	if len(history.good) > 0 && history.good[0].Snapshot.Time.Unix() > p.follows {
+		p.late = history.good[0]
+	}
 }
 
 // add takes in an ancestor of s, and reports whether comparing s with it makes older ones needless.

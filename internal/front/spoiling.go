@@ -20,44 +20,56 @@ func (f *front) assessSpoiling(ctx context.Context, s *record.Snapshot, p past) 
 	was, backups := &intact.Snapshot, p.recent[0].Snapshot.Spoiling+1
 	least := nearlyAll * max(0, min(s.Time.Sub(was.Time).Hours()/24, float64(backups))) / slowest
 
-	share, err := f.spoilt(ctx, was, s.Root, false)
-	if err == nil && share > least {
-		share, err = f.spoilt(ctx, was, s.Root, true)
+	surely, perhaps, err := f.spoilt(ctx, was, s.Root, false)
+	if err == nil && perhaps > least {
+		surely, perhaps, err = f.spoilt(ctx, was, s.Root, true)
 	}
-	if err != nil || share > least { // Trouble with an old snapshot must cost neither it nor the new one.
+	if err != nil || perhaps > least { // Trouble with an old snapshot must cost neither it nor the new one.
 		s.Spoiling = backups
 	}
-	if err != nil || share < much || s.Rewritten || backups == 1 {
+	if err != nil || 2*surely < 1 || s.Rewritten || backups == 1 {
 		return context.Cause(ctx)
 	}
 	total, err := f.lossOf(ctx, intact, s.Root)
-	if share >= nearlyAll || total.share >= nearlyAll && total.noise {
+	if surely >= nearlyAll || total.share >= nearlyAll && total.noise {
 		s.Rewritten, s.Unproven = true, false
 	}
 	return err
 }
 
-// spoilt estimates the share of was that compressed, and has noise in its place in the tree at root.
-// If thorough, it reads both trees whole to leave out what was moved or zipped.
-func (f *front) spoilt(ctx context.Context, was *record.Snapshot, root chunk.Name, thorough bool) (float64, error) {
+// spoilt estimates the share of was that compressed, and has noise in its place in the tree at root. It may be as
+// much as perhaps. If thorough, it reads both trees whole to leave out what was moved or zipped.
+func (f *front) spoilt(ctx context.Context, was *record.Snapshot, root chunk.Name, thorough bool) (surely, perhaps float64, err error) {
 	all := amount{float64(was.Files), float64(was.Bytes)}
 	gone, err := f.census(ctx, root, was.Root, thorough)
-	if err != nil || gone.legible == gone.overwritten {
-		return gone.overwritten.shareOf(all), err
+	if surely = gone.overwritten.shareOf(all); err != nil || gone.legible == gone.overwritten {
+		return surely, surely, err
 	}
-	// The others may be noise under other names. What is renewed in the ordinary way is on both sides.
+	// The others may be noise under other names.
 	come, err := f.census(ctx, was.Root, root, thorough)
-	part := min(gone.legible.files-come.legible.files, come.noise.files-gone.noise.files) / gone.legible.files
-	turned := amount{part * gone.legible.files, part * gone.legible.bytes}
-	// A small part may be the samples' error, and files that were merely compressed would be far smaller.
-	if part < much || 2*(come.noise.bytes-gone.noise.bytes) < turned.bytes {
-		turned = amount{}
+	noise := amount{come.noise.files - gone.noise.files, come.noise.bytes - gone.noise.bytes}
+	share := func(files float64) float64 {
+		part := min(files, noise.files) / gone.legible.files
+		turned := amount{part * gone.legible.files, part * gone.legible.bytes}
+		// A small part may be the samples' error, and files that were merely compressed would be far smaller.
+		if part < much || 2*noise.bytes < turned.bytes {
+			return surely
+		}
+		return max(surely, turned.shareOf(all))
 	}
-	return max(turned.shareOf(all), gone.overwritten.shareOf(all)), err
+	perhaps = share(gone.legible.files)
+	if alike(noise.files, gone.legible.files) && alike(noise.bytes, gone.legible.bytes) {
+		return perhaps, perhaps, err
+	}
+	// New files that compress may have taken their place instead, beside photos that were added.
+	return share(gone.legible.files - come.legible.files), perhaps, err
 }
+
+func alike(a, b float64) bool { return min(a, b) >= nearlyAll*max(a, b) }
 
 // census sorts files by how they begin, since the inside of a database or an image turns to noise in the ordinary way.
 type census struct {
+	// legible leaves out the files that were only written anew.
 	legible, noise amount
 	// overwritten are those of the legible that have noise of about their size under their name.
 	overwritten amount
@@ -83,11 +95,12 @@ func (f *front) census(ctx context.Context, base, target chunk.Name, thorough bo
 		case fate.survives():
 		case share > incompressible:
 			count(&c.noise)
-		case share <= compressible:
+		case share > compressible:
+		case len(fate.File.Old) == 0 || fate.File.Old[0].Name != fate.File.Name:
 			count(&c.legible)
-			if len(fate.File.Old) > 0 && 2*fate.File.Old[0].Size >= fate.File.Size && compressedShare(fate.successors) > incompressible {
-				count(&c.overwritten)
-			}
+		case 2*fate.File.Old[0].Size >= fate.File.Size && compressedShare(fate.successors) > incompressible:
+			count(&c.legible)
+			count(&c.overwritten)
 		}
 	}
 	return c, err

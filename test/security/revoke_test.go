@@ -65,6 +65,12 @@ func TestRevokingAnAdministratorEndsWhatTheyIssued(t *testing.T) {
 	host.backup("still backing up")
 	admin.exits(0, "credential", "revoke", "admin", "rogue", "--enrolled")
 	harness.Eventually(t, "the host is refused", host.denied)
+	// The host is expected to back up until it is revoked by name.
+	admin.exits(0, "expect", "web", "--within", "1s")
+	late := func() bool { return ask[api.ReportResponse](admin, "report").Counts[api.Late] == 1 }
+	harness.Eventually(t, "the host is late", late)
+	admin.exits(0, "credential", "revoke", "host", "web")
+	harness.Eventually(t, "the host is no longer expected", func() bool { return !late() })
 
 	leaver := meshAdmin(m, admin, "leaver")
 	colleague := leaver.grant("operator", "add", "remo", "--role", "restorer")

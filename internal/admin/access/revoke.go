@@ -24,10 +24,15 @@ type revoking struct {
 	Signers bool
 	// Overrules says that the targets no longer contest the enrolments that the site knows.
 	Overrules bool
+	// Swept says that the hosts among the targets go only with their issuer, and so are still expected to back up.
+	Swept bool `cbor:",omitempty"`
 }
 
 // topics returns those in which the request enters the key of c.
 func (req *revoking) topics(c api.Credential) []string {
+	if req.Swept && c.Role == trust.Host {
+		return []string{revokedWithSignerTopic}
+	}
 	topics := []string{revocationTopic(c.Role)}
 	if req.Signers && c.Role == "" {
 		topics = append(topics, revokedNodeTopic)
@@ -125,6 +130,7 @@ func (s *Service) revoke(ctx context.Context, req *api.RevokeRequest) (*api.Revo
 	// The holder comes first, so that it can issue nothing more.
 	for batch := range slices.Chunk(resp.Revoked, revocationsAtOnce) {
 		change := &revoking{Targets: batch, Event: audit.NewEvent(ctx, "access/revoke", ""), Operators: !req.Only, Hosts: req.Enrolled, Signers: true, Overrules: true}
+		change.Swept = resp.Revoked[0].Role != trust.Host
 		if _, err := s.register.revoke().Propose(ctx, s.group, change); err != nil {
 			return nil, err
 		}

@@ -50,10 +50,10 @@ func TestLaterVersionsAreStable(t *testing.T) {
 	second := snapshot
 	second.Rewritten, second.Turnover = true, 0b101
 	third := second
-	third.MadeBy, third.Unproven, third.Churn, third.Spoiling = record.Job{8}, true, 9, 4
+	third.MadeBy, third.Unproven, third.Churn, third.Spoiling, third.Follows = record.Job{8}, true, 9, 4, 1e9
 	for want, s := range map[string]record.Snapshot{
 		"738a6549b36e8f439b6583d8b767599fb9963696d99b58c8a9a2b9d45069dca0": second,
-		"24f1cb8fb67edc87c89feb1788d853ac517d0ebb422917062def05debaf04995": third,
+		"2f33569ea00681da195d95668052550f74d9c1f5c1bcabc1c54550861271dfe3": third,
 	} {
 		if decoded, err := record.DecodeSnapshot(s.Encode()); err != nil || !reflect.DeepEqual(decoded, s) || decoded.ID().String() != want {
 			t.Errorf("decoded %+v with ID %s, %v", decoded, decoded.ID(), err)

@@ -123,6 +123,8 @@ type Snapshot struct {
 	Churn Churn `json:"churn"`
 	// Spoiling counts the backups since files began to turn to noise. Above zero, it takes the place of none from before.
 	Spoiling uint32 `json:"spoiling"`
+	// Follows is the date, in Unix seconds, of the newest good import that it or a good ancestor was compared with.
+	Follows int64 `json:"follows"`
 }
 
 // Compare returns a positive number if s is later than other, which decides "latest".
@@ -159,7 +161,7 @@ type snapshotBytes2 struct {
 	Turnover  Turnover
 }
 
-// snapshotBytes3 is version 3, which adds four more.
+// snapshotBytes3 is version 3, which adds five more.
 type snapshotBytes3 struct {
 	_ struct{} `cbor:",toarray"`
 	snapshotBytes2
@@ -167,10 +169,11 @@ type snapshotBytes3 struct {
 	Unproven bool
 	Churn    Churn
 	Spoiling uint32
+	Follows  int64
 }
 
 // The later versions begin as an array of so many items, of which the first is the version.
-var headOf2, headOf3 = []byte{0x80 + 19, 2}, []byte{0x80 + 23, 3}
+var headOf2, headOf3 = []byte{0x80 + 19, 2}, []byte{0x98, 24, 3}
 
 // Encode returns the snapshot's canonical bytes.
 func (s *Snapshot) Encode() []byte {
@@ -184,7 +187,7 @@ func (s *Snapshot) Encode() []byte {
 	switch {
 	case s.MadeBy != Job{}:
 		second.Version = 3
-		return encode(&snapshotBytes3{snapshotBytes2: second, MadeBy: s.MadeBy, Unproven: s.Unproven, Churn: s.Churn, Spoiling: s.Spoiling})
+		return encode(&snapshotBytes3{snapshotBytes2: second, MadeBy: s.MadeBy, Unproven: s.Unproven, Churn: s.Churn, Spoiling: s.Spoiling, Follows: s.Follows})
 	case s.Turnover != 0:
 		second.Version = 2
 		return encode(&second)
@@ -215,6 +218,6 @@ func DecodeSnapshot(data []byte) (Snapshot, error) {
 		Time:  time.Unix(b.Seconds, int64(b.Nanos)).UTC(),
 		Order: b.Order, Imported: b.Order == 0, Parents: b.Parents, Root: b.Root, Key: b.Key, Paths: b.Paths, Tags: b.Tags,
 		Files: b.Files, Bytes: b.Bytes, Omitted: b.Omitted, Changed: b.Changed, Shrunken: b.Shrunken,
-		Rewritten: b.Rewritten, Turnover: b.Turnover, MadeBy: b.MadeBy, Unproven: b.Unproven, Churn: b.Churn, Spoiling: b.Spoiling,
+		Rewritten: b.Rewritten, Turnover: b.Turnover, MadeBy: b.MadeBy, Unproven: b.Unproven, Churn: b.Churn, Spoiling: b.Spoiling, Follows: b.Follows,
 	}, nil
 }

@@ -21,6 +21,7 @@ func TestImportedHistoryIsKeptByItsDates(t *testing.T) {
 				h[i].Snapshot.Imported, h[i].Snapshot.Order, h[i].Ancestors, h[i].Arrived = true, 0, nil, 69*day-time.Hour
 			}
 			if imported < len(h) {
+				h[69].Snapshot.Follows = h[imported-1].Snapshot.Time.Unix()
 				h[imported].Ancestors = nil
 			}
 			if got := kept(h.judged(time.UTC, 0, policy)); !slices.Equal(got, want) {
@@ -31,13 +32,18 @@ func TestImportedHistoryIsKeptByItsDates(t *testing.T) {
 }
 
 func TestAnImportGivesWayToNoBackupThatCameBeforeIt(t *testing.T) {
-	for arrived, want := range map[time.Duration][]int{day: {2}, 2 * day: {2}, 3 * day: {1, 2}} {
-		h := nights(3)
-		for i := range h[:2] {
-			h[i].Snapshot.Imported, h[i].Snapshot.Order, h[i].Arrived, h[i+1].Ancestors = true, 0, arrived, nil
-		}
-		if got := kept(h.judged(time.UTC, 0, api.Policy{Keep: counts{api.Last: 1}})); !slices.Equal(got, want) {
-			t.Errorf("with imports that arrived after %s, kept %v, want %v", arrived, got, want)
+	for _, arrived := range []time.Duration{day, 2 * day, 3 * day} { // A rebuilt site hears of them in any order.
+		for known, want := range [][]int{{1, 2}, {1, 2}, {2}} {
+			h := nights(3)
+			for i := range h[:2] {
+				h[i].Snapshot.Imported, h[i].Snapshot.Order, h[i].Arrived, h[i+1].Ancestors = true, 0, arrived, nil
+			}
+			if known > 0 {
+				h[2].Snapshot.Follows = h[known-1].Snapshot.Time.Unix()
+			}
+			if got := kept(h.judged(time.UTC, 0, api.Policy{Keep: counts{api.Last: 1}})); !slices.Equal(got, want) {
+				t.Errorf("with %d imports known to the backup, which arrived after %s, kept %v, want %v", known, arrived, got, want)
+			}
 		}
 	}
 }

@@ -198,6 +198,8 @@ func (p *planner) judge(c *candidate) verdict {
 	case len(c.reasons) > 0:
 	case len(c.heirs) == 0:
 		c.reasons = []string{"no later snapshot builds on it with the same paths"}
+	case successor == nil && !slices.ContainsFunc(c.heirs, func(heir *candidate) bool { return !heir.ignores(c) }):
+		c.reasons = []string{"no backup has been compared with it since it was imported"}
 	case successor == nil:
 		c.reasons = []string{"every later snapshot is partial, shrunken, rewritten or not yet known to be good"}
 	}
