@@ -51,8 +51,10 @@ type BeginRequest struct {
 	// Prefer is the snapshot that the host's cache describes, or zero. The site
 	// makes it the base if it is a listed snapshot of this dataset.
 	Prefer record.ID
-	// LastOrder is the Order of the host's last snapshot of the dataset, at any site, or zero.
+	// LastOrder is the Order of the host's last snapshot, of any dataset and at any site, or zero.
 	LastOrder uint64
+	// Unconfirmed says that some site may have saved a later one, from a commit whose answer the host has missed.
+	Unconfirmed bool
 	// Job is as in the commit. Without Prefer, the base is its newest snapshot.
 	Job record.Job
 	// OnePass says that the host can't read its source again, so it would rather

@@ -105,6 +105,10 @@ func (r *findRun) run(ctx context.Context, patterns []string) error {
 			return fmt.Errorf("snapshot %s: %w", s.ID.Short(), err)
 		}
 	}
+	if partial := slices.DeleteFunc(slices.Clone(snapshots), func(s *chosen) bool { return s.Snapshot.Omitted == 0 }); len(partial) > 0 {
+		r.messages.Printf("warning: the backup could not read everything in %s, such as %s, so there may have been more",
+			text.Count(len(partial), "snapshot"), partial[len(partial)-1].ID.Short())
+	}
 	switch {
 	case r.json && hits == 0:
 		_, err = io.WriteString(r.stdout, "[]\n")

@@ -82,6 +82,9 @@ func (r *lsRun) list(ctx context.Context, s *chosen, at string, top *manifest.En
 		return manifest.Show
 	}
 	return manifest.Walk(ctx, s.src, at, top, choose, func(ev manifest.Event) error {
+		if e := ev.Entry; ev.Kind == manifest.Enter && e.Omitted != "" && choose(ev.Path, e) == manifest.Open {
+			r.messages.Printf("warning: %s: the backup could not read it: %s", ev.Path, e.Omitted)
+		}
 		switch {
 		case ev.Kind == manifest.Fault:
 			r.faults++

@@ -54,7 +54,7 @@ func (f *front) begin(ctx context.Context, req *api.BeginRequest) (*api.BeginRes
 	opening := gate.Opening{Host: req.Host, Dataset: req.Dataset, Key: req.Key, Afresh: req.Afresh}
 	f.Group.Look(func(r kv.Reader) {
 		opening.Prefer = cmp.Or(f.sameJob(r, &record.Snapshot{Host: req.Host, Dataset: req.Dataset, MadeBy: req.Job}, req.Prefer), req.Prefer)
-		if _, known := f.Catalog.Lookup(r, req.Prefer); !known && !req.Prefer.IsZero() {
+		if _, known := f.Catalog.Lookup(r, req.Prefer); req.Unconfirmed || !known && !req.Prefer.IsZero() {
 			opening.Overtake = clock.Now()
 		}
 		opening.Follow = f.Catalog.Credible(r, req.LastOrder, clock.Now())

@@ -26,3 +26,12 @@ func TestABackupComesAfterTheHostsLastOneAtAnotherSite(t *testing.T) {
 		t.Errorf("a host moved the order to %d", got)
 	}
 }
+
+func TestABackupComesAfterATryThatAnotherSiteMayHaveSaved(t *testing.T) {
+	_, h := start(t)
+	elsewhere := uint64(time.Now().UnixMicro()) // No Order that has been given is greater.
+	call(h, api.Begin, &api.BeginRequest{Host: "web", Dataset: "d", Key: record.NewKey(), Unconfirmed: true})
+	if got := h.backup("content", 1).Snapshot.Order; got <= elsewhere {
+		t.Errorf("after a try of up to %d came %d", elsewhere, got)
+	}
+}

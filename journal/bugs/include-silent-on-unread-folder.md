@@ -10,7 +10,7 @@
 
 **Cause:** `visitFolder` in `internal/host/restore/plan.go` reports an unread folder only if the pattern selects the folder itself, and not if it could select something below.
 
-**Fix:** A folder that the backup could not read is named in a warning if the patterns could select anything below it. The exit code stays 0, since a pattern such as `*.pdf` could match in any folder.
+**Fix:** A folder that the backup could not read is named in a warning if the patterns could select anything below it. The exit code stays 0, since a pattern such as `*.pdf` could match in any folder. `ls` warns of each such folder that it lists, and `find` of the partial snapshots that it has searched.
 
 **Test:** `TestAsAnAdministratorWould/restore-unread`.
 

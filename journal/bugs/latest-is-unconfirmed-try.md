@@ -10,6 +10,8 @@
 
 **Cause:** The host notes an `Order` only from a confirmation, and the second site knew the host's last confirmed snapshot, so it neither followed nor overtook. `Apart` in `internal/snapshots/catalog/siblings.go` then hides the fork, because both tries have one `Key`, although their trees differ.
 
-**How to avoid it:** After a backup has moved to another site, restore by the ID that it printed.
+**Fix:** The host notes in its cache, before each commit, that the answer is outstanding, and clears that when it comes. While such a note exists, or the run has sent a commit, `BeginRequest.Unconfirmed` makes the site overtake by its clock. `Apart` is unchanged: two tries of one backup are no siblings, even if a file changed between them.
 
-**Fix:** None yet.
+**Test:** `TestASiteIsToldOfACommitWhoseAnswerWasMissed` and `TestABackupComesAfterATryThatAnotherSiteMayHaveSaved`.
+
+**Cost:** An empty file is made and removed for each backup. Like all order between sites that are apart, this needs right clocks.

@@ -10,6 +10,8 @@
 
 **Cause:** `latest` compares `Order` across datasets, but the host notes its last `Order` in each dataset's own cache (`internal/host/cache/order.go`). The second site knew the last `weekly` snapshot, so it neither followed nor overtook, and gave the new one a lower `Order`.
 
-**How to avoid it:** Pass `--dataset`.
+**Fix:** The datasets of a host note their last `Order` in one folder of the cache, and a backup follows the greatest.
 
-**Fix:** None yet.
+**Test:** `TestTheLaterBackupIsLatestWhateverItsDataset` and `TestTheDatasetsOfAHostShareItsLastOrder`.
+
+**Cost:** None. Jobs that run with different cache folders still do not know of each other.

@@ -6,8 +6,17 @@ import (
 )
 
 func TestTheLaterSiblingIsLatestWhateverItsPaths(t *testing.T) {
+	latestIsTheLaterOf(t, t.TempDir())
+}
+
+func TestTheLaterBackupIsLatestWhateverItsDataset(t *testing.T) {
+	latestIsTheLaterOf(t, "--dataset=daily")
+}
+
+// latestIsTheLaterOf makes backups with an extra argument at one site, and then one without at another that has not heard of them.
+func latestIsTheLaterOf(t *testing.T, extra string) {
 	w := start(t, 2, 3)
-	here, there, extra := w.Sites[0], w.Sites[1], t.TempDir()
+	here, there := w.Sites[0], w.Sites[1]
 	w.backup(here, "--wait-for", "all")
 	kill(there.Nodes...)
 	for range 10 { // More records than the other site writes as it starts.

@@ -135,9 +135,10 @@ func (b *Backup) attempt(ctx context.Context, site *client.Site, last *cache.Sta
 		Paths: record.Abridge(b.sources.paths), Job: record.JobOf(b.sources.paths),
 	}
 	commit.Key = cmp.Or(b.committing, commit.Key)
+	lastOrder, unconfirmed := b.Cache.LastOrder()
 	begun, err := client.Call(ctx, site, api.Begin, &api.BeginRequest{
 		Host: b.Host, Dataset: b.Dataset, Key: commit.Key, Prefer: last.Snapshot, Job: commit.Job, OnePass: b.sources.streams, Time: b.Time,
-		Afresh: !b.resumes(), LastOrder: b.Cache.LastOrder(),
+		Afresh: !b.resumes(), LastOrder: lastOrder, Unconfirmed: unconfirmed || !b.committing.IsZero(),
 	})
 	if err != nil {
 		return nil, nil, err
@@ -171,6 +172,7 @@ func (b *Backup) attempt(ctx context.Context, site *client.Site, last *cache.Sta
 	}
 
 	b.committing, b.sent[commit.Root] = commit.Key, p.counts
+	b.Cache.SetUnconfirmed()
 	resp, err := client.Call(ctx, site, api.Commit, commit)
 	switch code := rpc.CodeOf(err); {
 	case inherited && (code == rpc.Invalid || code == rpc.Denied):

@@ -30,6 +30,8 @@ const (
 // Backups that share one at the same time may lose each other's updates, and nothing more.
 type Cache struct {
 	dir string
+	// hostDir is shared with the other datasets of the host.
+	hostDir string
 }
 
 // DefaultRoot returns $XDG_CACHE_HOME/meshvault, or the system's usual place.
@@ -43,10 +45,11 @@ func DefaultRoot() (string, error) {
 
 // Open returns the cache of a dataset under root, creating it if need be.
 func Open(root, host, dataset string) (*Cache, error) {
-	c := &Cache{dir: filepath.Join(root, fileName(host, dataset))}
+	c := &Cache{dir: filepath.Join(root, fileName(host, dataset)), hostDir: filepath.Join(root, fileName(host))}
 	if err := os.MkdirAll(c.dir, 0o700); err != nil {
 		return nil, err
 	}
+	_ = os.MkdirAll(c.hostDir, 0o700)
 	tag := filepath.Join(root, TagFile)
 	if _, err := os.Lstat(tag); err != nil {
 		_ = os.WriteFile(tag, []byte(TagSignature+"\n"), 0o600)

@@ -6,24 +6,51 @@ import (
 	"path/filepath"
 )
 
-const orderFile = "order"
+// "latest" compares all the datasets of a host, so each has these files in a folder that they share.
+const (
+	orderExtension       = ".order"
+	unconfirmedExtension = ".unconfirmed"
+)
 
-// LastOrder returns the Order of the dataset's last snapshot, whatever its paths, or zero.
-func (c *Cache) LastOrder() uint64 {
+// LastOrder returns the Order of the host's last snapshot, whatever its dataset and paths, or zero.
+// unconfirmed says that a site may have saved a later one, of which the host was not told.
+func (c *Cache) LastOrder() (order uint64, unconfirmed bool) {
 	if c == nil {
-		return 0
+		return 0, false
 	}
-	frame, _ := os.ReadFile(filepath.Join(c.dir, orderFile))
-	if payload := checked(frame); len(payload) == 8 {
-		return le.Uint64(payload)
+	entries, _ := os.ReadDir(c.hostDir)
+	for _, entry := range entries {
+		switch filepath.Ext(entry.Name()) {
+		case unconfirmedExtension:
+			unconfirmed = true
+		case orderExtension:
+			frame, _ := os.ReadFile(filepath.Join(c.hostDir, entry.Name()))
+			if payload := checked(frame); len(payload) == 8 {
+				order = max(order, le.Uint64(payload))
+			}
+		}
 	}
-	return 0
+	return order, unconfirmed
+}
+
+// SetUnconfirmed notes that a commit is about to be sent. That lasts until SetLastOrder.
+func (c *Cache) SetUnconfirmed() {
+	if c != nil {
+		_ = os.WriteFile(c.orderFile(unconfirmedExtension), nil, 0o600)
+	}
 }
 
 // SetLastOrder notes the Order of a snapshot that has just been saved. An imported one has none.
 func (c *Cache) SetLastOrder(order uint64) {
-	if c != nil && order > 0 {
-		payload := le.AppendUint64(nil, order)
-		_ = os.WriteFile(filepath.Join(c.dir, orderFile), le.AppendUint32(payload, crc32.ChecksumIEEE(payload)), 0o600)
+	if c == nil || order == 0 {
+		return
 	}
+	payload := le.AppendUint64(nil, order)
+	if os.WriteFile(c.orderFile(orderExtension), le.AppendUint32(payload, crc32.ChecksumIEEE(payload)), 0o600) == nil {
+		_ = os.Remove(c.orderFile(unconfirmedExtension))
+	}
+}
+
+func (c *Cache) orderFile(extension string) string {
+	return filepath.Join(c.hostDir, filepath.Base(c.dir)+extension)
 }

@@ -14,5 +14,7 @@ exits 0 "could not read it" restore "latest:$here/src" --target out
 exits 0 "payroll: the backup could not read it" restore "latest:$here/src" --target found --include '[al]*'
 exits 0 "" restore "latest:$here/src" --target found --include /a
 same "$(grep -c payroll .said)" 0
+exits 0 "payroll: the backup could not read it" meshvault ls latest "$here/src/payroll" --host "$HOST"
+exits 0 "could not read everything in 1 snapshot" meshvault find list --snapshot latest --host "$HOST"
 meshvault diff "$first" latest | grep -F "?    $here/src/payroll/list"
 meshvault diff latest "$first" | grep -F "?    $here/src/payroll/list"
