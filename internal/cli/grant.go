@@ -45,7 +45,8 @@ func operatorCommand(a *app) *cobra.Command {
 
   viewer     sees snapshots, status and the audit log, but no file or file name
   restorer   also restores any host's files, at any site
-  admin      also changes things, at the site named by --site only
+  admin      also changes things, at the site named by --site only; what it forgets
+             there, and its policies, take effect at every site
 
 "meshvault kit admin" makes an administrator of every site.`
 	add.Flags().StringVar((*string)(&req.Role), "role", "", "viewer, restorer or admin")

@@ -233,8 +233,9 @@ func nodeRecoverCommand(a *app) *cobra.Command {
 		Short: "Restart a site that waits for nodes whose disks are gone for good",
 		Long: `Restart a site that waits for nodes whose disks are gone for good. status names them.
 
-Commits that only their disks held are lost. Be sure that those nodes are not merely
-cut off: a majority that is still running elsewhere would go on as a second site.
+That loses no confirmed backup, unless another disk is an old copy or most voters are
+gone. Be sure that those nodes are not merely cut off: a majority that is still
+running elsewhere would go on as a second site.
 A site that has a leader is left as it is.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

@@ -21,7 +21,8 @@ func testRestoreCommand(a *app) *cobra.Command {
 		Use:   "test-restore --host NAME | --every TIME",
 		Short: "Prove that a host's newest snapshots can be restored, or say how often sites do",
 		Long: `Have a site read a host's newest snapshots as a restore does, and check every hash.
-The sites do that for every dataset by themselves, every 30 days unless --every says otherwise.
+The sites do that for every dataset by themselves, every 30 days unless --every says otherwise,
+and then read only a sample of a large snapshot.
 "meshvault report --all" shows when each last passed, and where.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

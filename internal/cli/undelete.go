@@ -19,7 +19,7 @@ func undeleteCommand(a *app) *cobra.Command {
 		Use:   "undelete ID...",
 		Short: "Take snapshots out of the trash, at every site",
 		Long: `Take snapshots out of the trash. This works at any site whose own trash period has
-not run out, also while it is cut off, and wins at every site.
+not run out, also while it is cut off, and wins at every site that hears of it.
 
 Retention policies leave the snapshots alone for 7 days. "meshvault hold" keeps
 them for longer.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"time"
-	_ "time/tzdata" // Nodes must agree on a zone, whatever their systems have.
+	_ "time/tzdata" // for systems that have no zone files
 )
 
 // Zone returns a time zone by its name. It refuses those that mean each machine's own.

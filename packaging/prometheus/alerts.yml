@@ -9,7 +9,10 @@ groups:
         annotations:
           summary: "Prometheus can't scrape {{ $labels.instance }}. Is the node down, or has the scraping credential expired?"
       - alert: MeshvaultSiteSilent
-        expr: max by (site) (max_over_time(meshvault_site_has_leader[1d])) unless max by (site) (meshvault_site_has_leader)
+        # Prometheus remembers a site for a day, and the other sites do until it is retired.
+        expr: >-
+          max by (site) (max_over_time(meshvault_site_has_leader[1d]) or label_replace(max by (peer) (meshvault_link_up) == 0, "site", "$1", "peer", "(.*)"))
+          unless max by (site) (meshvault_site_has_leader)
         for: 5m
         labels: {severity: critical}
         annotations:
@@ -105,3 +108,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "For twelve hours, some backups have been held at one site only. Run meshvault report."
+      - alert: MeshvaultCopiesMissing
+        expr: max(meshvault_hosts_with_finding{finding="missing_copies"}) > 0
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: "A site lacks the newest snapshots of {{ $value }} hosts. Is it full or away? Run meshvault report."

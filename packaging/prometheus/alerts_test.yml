@@ -212,3 +212,27 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "For twelve hours, some backups have been held at one site only. Run meshvault report."}
+  - name: SiteSilentForDays
+    interval: 1m
+    input_series:
+      - {series: 'meshvault_site_has_leader{site="a"}', values: 1 1 stale}
+      - {series: 'meshvault_site_has_leader{site="b"}', values: 1x3100}
+      - {series: 'meshvault_link_up{site="b",peer="a"}', values: 1 1 0x3000 stale} # until it is retired
+    alert_rule_test:
+      - eval_time: 49h
+        alertname: MeshvaultSiteSilent
+        exp_alerts:
+          - exp_labels: {site: a, severity: critical}
+            exp_annotations: {summary: "No node of a answers Prometheus."}
+      - {eval_time: 51h, alertname: MeshvaultSiteSilent}
+  - name: CopiesMissing
+    interval: 1m
+    input_series:
+      - {series: 'meshvault_hosts_with_finding{finding="missing_copies",site="a"}', values: 2x200}
+    alert_rule_test:
+      - {eval_time: 1h, alertname: MeshvaultCopiesMissing}
+      - eval_time: 3h
+        alertname: MeshvaultCopiesMissing
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "A site lacks the newest snapshots of 2 hosts. Is it full or away? Run meshvault report."}
