@@ -6,8 +6,8 @@
 
 **Cause:** A link without a sample counted as having no rate, so nothing was recalled for it.
 
-**Fix:** An idle link that has carried under 128 KiB is given one segment to try. That may be recalled in turn.
+**Fix:** An idle link that has carried under 128 KiB is given one segment to try. That may be recalled in turn. At first the link that lost the segment could take it again at once, so a request that hung went round for ever. A segment now goes to another link, and is tried only once.
 
-**Test:** `TestALinkThatHasCarriedNothingIsTriedBesideAVerySlowOne` in `internal/mesh/schedule`.
+**Test:** `TestALinkThatHasCarriedNothingIsTriedBesideAVerySlowOne` and `TestASegmentThatIsRecalledForAnUntriedLinkGoesToThat` in `internal/mesh/schedule`.
 
 **Cost:** If the unknown link is slower still, the segment comes back only after eight times as long as the first link would have taken.

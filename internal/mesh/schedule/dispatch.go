@@ -128,6 +128,11 @@ func (s *Scheduler) start(now time.Time, seg *Segment, l *Link) Fetch {
 	}
 	long := s.Drain() > backlogAfter || now.Sub(l.busySince) > backlogAfter
 	backlog := seg.class != urgent && (seg.class == history || !t.Offered() || long)
+	for i := range seg.sources {
+		if other := &seg.sources[i]; other.onTrial {
+			other.recalled, other.onTrial = false, false
+		}
+	}
 	s.unqueue(seg)
 	t.moved = now
 	probe := len(l.flying) == 0 && now.Sub(l.started) >= probeEvery
@@ -270,8 +275,12 @@ func (s *Scheduler) Recall(now time.Time) (late []*Segment) {
 			case farSooner(now, seg, l, ahead, int64(f.size), (*Link).shown):
 				f.recalled, late, ahead = true, append(late, seg), -1
 				l.recall(now, seg)
-			case farSooner(now, seg, l, ahead, int64(f.size), (*Link).hopedFor):
-				f.recalled, late, ahead = true, append(late, seg), -1 // It may come back, if the other is slower still.
+			case !seg.tried && farSooner(now, seg, l, ahead, int64(f.size), (*Link).hopedFor):
+				seg.tried = true
+				f.recalled, late, ahead = true, append(late, seg), -1
+				if from := seg.source(l); from != nil && !from.recalled {
+					from.recalled, from.onTrial = true, true
+				}
 			}
 			ahead -= int64(f.size)
 		}

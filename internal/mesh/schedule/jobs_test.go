@@ -133,3 +133,23 @@ func TestTheEstimateCountsOnlyLinksWhoseSitesHaveTheData(t *testing.T) {
 	within(t, "the rest", took, eta, 1.2)
 	within(t, "the estimate", eta, took, 1.2)
 }
+
+func TestASegmentThatIsRecalledForAnUntriedLinkGoesToThat(t *testing.T) {
+	s, now := New(1), epoch
+	s.Link("near").Tune(true, time.Millisecond, 0)
+	s.Link("far").Tune(true, 100*time.Millisecond, 0)
+	s.Pending(now, Snapshot{ID: record.ID{1}, Ahead: true})
+	s.Checked(now, s.NextCheck(), Result{Outcome: Lacking, Plan: &Plan{}, Holders: []string{"near", "far"}})
+	hanging, _ := s.NextFetch(now)
+	now = now.Add(probeTime + time.Second)
+	if late := s.Recall(now); hanging.From.Site != "near" || len(late) != 1 {
+		t.Fatalf("it went to %q, and %d were recalled", hanging.From.Site, len(late))
+	}
+	s.Retry(now, hanging.Segment)
+	if f, _ := s.NextFetch(now); f.From.Site != "far" {
+		t.Errorf("it went to %q next", f.From.Site)
+	}
+	if late := s.Recall(now.Add(time.Minute)); len(late) > 0 {
+		t.Error("it is passed back, although that link has shown nothing either")
+	}
+}

@@ -68,6 +68,8 @@ type Segment struct {
 	sources []source
 	// sender is the site whose plan named it, if one did.
 	sender string
+	// tried says that it has been recalled to try a link. Twice would pass it to and fro between holders that are slow to begin.
+	tried bool
 	// class is the one in whose tallies it counts while it waits.
 	class class
 	// version invalidates the links' entries: one counts only while it equals this.
@@ -80,6 +82,8 @@ type source struct {
 	link *Link
 	// left says that the link has left the segment to another once, and recalled that it was too slow with it.
 	left, recalled bool
+	// onTrial says that the recall lasts only until the segment starts again, since the link that is to be tried may be slower still.
+	onTrial bool
 }
 
 func (w *Want) weight() int {
