@@ -47,12 +47,15 @@ func (c *Client) Heard(addr string) time.Time {
 	return time.Time{}
 }
 
-// Received returns when a WAN client's connections last received anything, or zero. Unlike
-// Heard, it counts what the kernel keeps back from a Quiet client until it has a whole batch.
-func (c *Client) Received() (last time.Time) {
+// Received returns when a WAN client last received anything from those addresses, or from any if none are given, or zero.
+// Unlike Heard, it counts what the kernel keeps back from a Quiet client until it has a whole batch.
+func (c *Client) Received(from ...string) (last time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for addr, m := range c.multiplexed {
+		if len(from) > 0 && !slices.Contains(from, addr) {
+			continue
+		}
 		m.mu.Lock()
 		socket := m.socket
 		m.mu.Unlock()
@@ -61,7 +64,7 @@ func (c *Client) Received() (last time.Time) {
 	return last
 }
 
-// Trace follows one call that is not between sites. Its functions must not block.
+// Trace follows one call. Its functions must not block.
 type Trace struct {
 	// Received is called when the node has the whole of a large request, with how long its
 	// bytes took. On a quick line that leaves out the time for which the node kept the call waiting.
@@ -69,6 +72,8 @@ type Trace struct {
 	Received func(took time.Duration, rate uint64)
 	// Heartbeat is called for each, with whether the node said that it can serve.
 	Heartbeat func(ready bool)
+	// Piece is called as each piece of a reply from another site begins to arrive. Such a call uses none of the others.
+	Piece func()
 }
 
 type traceKey struct{}

@@ -56,6 +56,11 @@ type sending struct {
 
 func (s sending) queued() bool { return !s.idle && float64(s.lately-jitter) > queueing*float64(s.trip) }
 
+// rateSince returns the bytes a second that have arrived since an earlier reading.
+func (s sending) rateSince(from sending) float64 {
+	return float64(s.packets-from.packets) * float64(s.packetSize) / s.at.Sub(from.at).Seconds()
+}
+
 // governor decides when a connection's BBR starts up again, and how fast it may send. It does no I/O.
 type governor struct {
 	// restartsOnly is for a connection that carries no bulk, and so would take its share of a busy link for all of it.
@@ -75,10 +80,14 @@ type governor struct {
 	restarted time.Time
 	best      float64
 	drained   bool
+	narrow    narrow
 }
 
 // limit returns the cap in bytes a second, or zero for none.
 func (g *governor) limit() uint64 {
+	if g.narrow.limit > 0 {
+		return uint64(g.narrow.limit)
+	}
 	if g.holding && g.confirmed {
 		return uint64(queuedHeadroom * g.rate)
 	}
@@ -105,6 +114,11 @@ func (g *governor) review(now sending) (restart bool) {
 	faster := g.measure(now)
 	if g.restartsOnly {
 		g.rate = 0
+	} else if g.narrow.review(now) {
+		g.rate, faster = 0, true
+	}
+	if g.narrow.limit > 0 {
+		return false
 	}
 
 	// If the queue never empties, others are using the link or the route has changed, and BBR must measure.
@@ -125,7 +139,7 @@ func (g *governor) measure(now sending) (faster bool) {
 	if took < max(spanTrips*now.trip, leastTime) || sent < leastBytes {
 		return false
 	}
-	rate := float64(now.packets-from.packets) * float64(now.packetSize) / took.Seconds()
+	rate := now.rateSince(from)
 	overflowed := (now.resent-from.resent)*lossLimit > sent && rate < growth*g.last
 	full := from.backlogged && from.queued() && now.backlogged && now.queued()
 	atCap := reachedCap * headroom * g.rate

@@ -48,6 +48,7 @@ type unsentFrame struct {
 // pendingCall belongs to the connection's reader until done is closed.
 type pendingCall struct {
 	room   room
+	trace  *Trace
 	reply  []byte
 	filled int
 	err    error
@@ -60,7 +61,7 @@ func (c *Client) exchangeMultiplexed(ctx context.Context, addr, path string, req
 	}
 	body := bytes.Join(request, nil) // The writer may outlast a cancelled call. Requests between sites are small.
 	for retried := false; ; retried = true {
-		call, heard := &pendingCall{room: room, done: make(chan struct{})}, c.Heard(addr)
+		call, heard := &pendingCall{room: room, trace: traceOf(ctx), done: make(chan struct{})}, c.Heard(addr)
 		m, number, wasOpen := c.beginCall(addr, call, path, body)
 		select {
 		case <-call.done:
@@ -234,6 +235,9 @@ func (call *pendingCall) read(conn *conn, f frame) (err error) {
 	rest := call.reply[call.filled:]
 	if f.size > int64(len(rest)) {
 		return errFrame
+	}
+	if call.trace != nil && call.trace.Piece != nil {
+		call.trace.Piece()
 	}
 	call.filled += int(f.size)
 	return conn.readFull(rest[:f.size])

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -18,9 +19,16 @@ const (
 
 // Pacer holds back a reply on its way to another site.
 type Pacer interface {
-	// Admit waits until some of the next size bytes may leave, and returns how many. roundTrip is the
-	// connection's of late, or zero. The kernel measures it, so a busy process can't distort it.
-	Admit(ctx context.Context, size int, roundTrip time.Duration) (int, error)
+	// Admit waits until some of the next size bytes may leave, and returns how many.
+	Admit(ctx context.Context, size int, conn Sending) (int, error)
+}
+
+// Sending is what the kernel says of a connection, so a busy process can't distort it. It is zero where that is unknown.
+type Sending struct {
+	// RoundTrip is the connection's of late.
+	RoundTrip time.Duration
+	// Resent is the bytes that it has sent again since a Pacer was last told.
+	Resent int64
 }
 
 type multiplexedKey struct{}
@@ -39,6 +47,8 @@ type multiplexedSession struct {
 	writing, serial turn
 	// cancels has what ends each call that is under way, by its number.
 	cancels sync.Map
+	// resent is the bytes that pacers have been told were sent again.
+	resent atomic.Int64
 }
 
 // turn is a lock that is given in order of arrival.
@@ -127,8 +137,9 @@ func (s *multiplexedStream) writeReply(ctx context.Context, m message, serial bo
 	for left > 0 && err == nil {
 		size := min(left, maxPiece)
 		if s.pacer != nil {
-			_, lately := roundTrips(s.session.conn.socket.Conn)
-			if size, err = s.pacer.Admit(ctx, size, lately); err != nil {
+			conn := sendingOf(s.session.conn.socket.Conn)
+			conn.Resent -= s.session.resent.Swap(conn.Resent)
+			if size, err = s.pacer.Admit(ctx, size, conn); err != nil {
 				return err
 			}
 		}

@@ -24,7 +24,7 @@ func (n pipeNode) wanClient(t *testing.T, conn net.Conn) *Client {
 // stepPacer admits ten bytes for each element.
 type stepPacer chan struct{}
 
-func (p stepPacer) Admit(ctx context.Context, size int, _ time.Duration) (int, error) {
+func (p stepPacer) Admit(ctx context.Context, size int, _ Sending) (int, error) {
 	select {
 	case <-p:
 		return min(size, 10), nil

@@ -44,6 +44,16 @@ func roundTrips(c net.Conn) (least, lately time.Duration) {
 	return least, lately
 }
 
+// sendingOf counts all that a connection has ever sent again.
+func sendingOf(c net.Conn) (s Sending) {
+	control(c, func(socket uintptr) {
+		if info, ok := tcpOption[unix.TCPInfo](socket, unix.TCP_INFO); ok {
+			s = Sending{RoundTrip: time.Duration(info.Rtt) * time.Microsecond, Resent: int64(info.Bytes_retrans)}
+		}
+	})
+	return s
+}
+
 // lastReceived returns when the kernel last took data of a connection in, or zero.
 func lastReceived(c net.Conn) (last time.Time) {
 	control(c, func(socket uintptr) {

@@ -11,6 +11,7 @@ import (
 func tuneForWAN(uintptr)                                {}
 func dropWhenSilent(uintptr)                            {}
 func roundTrips(net.Conn) (least, lately time.Duration) { return 0, 0 }
+func sendingOf(net.Conn) Sending                        { return Sending{} }
 func lastReceived(net.Conn) time.Time                   { return time.Time{} }
 func descriptorLimit() int                              { return math.MaxInt32 }
 func direct(c net.Conn) net.Conn                        { return c }

@@ -22,7 +22,8 @@ func (r *Replicator) download(ctx context.Context, o *fetchOrder, s segment.Segm
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, o.Patience+wan.ProbeTimeout) // The gateway should be the first to give up.
+	// The gateway should be the first to give up, and its patience begins anew with each piece of the reply.
+	ctx, cancel := context.WithTimeout(ctx, 4*o.Patience)
 	defer cancel()
 	// The first retry is made by the same gateway, which has turned from a node that failed it.
 	turn := o.From.Turn / 2

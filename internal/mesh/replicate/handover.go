@@ -36,13 +36,26 @@ func (r *Replicator) handOverIfCutOff(term context.Context) {
 		checks++
 		if len(candidates) == 0 {
 			checks = 0
-		} else if checks >= handOverChecks {
+		} else if checks >= handOverChecks && !r.fetchesFromLostSite() {
 			r.Log.Warn("passing the lead on, since other nodes reach a site that this one can't")
 			r.Group.ResignTo(ctx, candidates)
 			checks = 0
 		}
 		cancel()
 	}
+}
+
+// fetchesFromLostSite reports whether other nodes are still fetching from a site that this leader can't reach. The link may then
+// only be full, and a new leader would have all that sent again. No more is asked of such a site, so this ends.
+func (r *Replicator) fetchesFromLostSite() bool {
+	d := r.director.Load()
+	if d == nil {
+		return false
+	}
+	peers := r.peers.all()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.ContainsFunc(peers, func(p *peer) bool { return !p.Reachable() && d.queue.Link(p.site).Stats().Asked > 0 })
 }
 
 // betterConnected returns the voters that reach all the sites that this node does, and more.

@@ -3,6 +3,7 @@ package wan
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -29,7 +30,8 @@ type Transfer struct {
 	Turn int
 	// Size is an estimate of the reply.
 	Size int
-	// Patience is a backstop. A node that is dead or paused fails the call long before.
+	// Patience is a backstop, on the wait for each piece of the reply, or of one that may be ahead of it.
+	// A node that is dead or paused fails the call long before.
 	Patience time.Duration
 }
 
@@ -41,8 +43,18 @@ func Fetch[Req, Resp any](ctx context.Context, l *Link, t Transfer, m rpc.Method
 		l.gateway.Store(true)
 	}
 	to := l.partner(t.Turn)
-	call, cancel := context.WithTimeout(ctx, t.Patience)
+	call, cancel := context.WithCancel(ctx)
 	defer cancel()
+	began := time.Now()
+	var own arrivals
+	call = rpc.WithTrace(call, &rpc.Trace{Piece: func() { own.note(began); l.arrivals.note(began) }})
+	defer time.AfterFunc(t.Patience, func() {
+		for wait.Sleep(call, t.Patience-min(own.quiet(began), l.arrivals.quiet(began))) {
+			if min(own.quiet(began), l.arrivals.quiet(began)) >= t.Patience {
+				cancel()
+			}
+		}
+	}).Stop()
 	defer context.AfterFunc(to.answering, cancel)()
 	defer time.AfterFunc(ProbeTimeout, func() { l.awaitSilence(call, to.addr); cancel() }).Stop()
 	for {
@@ -60,12 +72,35 @@ func Fetch[Req, Resp any](ctx context.Context, l *Link, t Transfer, m rpc.Method
 	}
 }
 
+// arrivals notes when a piece of a reply last began to arrive, and when that reply was asked for.
+type arrivals struct {
+	mu        sync.Mutex
+	at, asked time.Time
+}
+
+func (a *arrivals) note(asked time.Time) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.at, a.asked = time.Now(), asked
+}
+
+// quiet returns how long a call that began at that time has waited in vain. Replies leave in the order in which they
+// are ready, so those of about its own time count for it. Later ones do not, or a call that hangs would never end.
+func (a *arrivals) quiet(began time.Time) time.Duration {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.at.After(began) && a.asked.Sub(began) < ProbeTimeout {
+		return time.Since(a.at)
+	}
+	return time.Since(began)
+}
+
 // awaitSilence returns when ctx ends or the node at addr is silent. The
 // regular probes speak only for the partner at a site that is in reach.
 func (l *Link) awaitSilence(ctx context.Context, addr string) {
 	for ; ctx.Err() == nil; wait.Sleep(ctx, ProbeTimeout) {
 		if addr != l.partner(0).addr || !l.Reachable() {
-			if _, err := ping(ctx, l.probes, addr); err != nil {
+			if _, alive, _ := l.probe(ctx, addr); !alive {
 				return
 			}
 		}

@@ -23,19 +23,21 @@ type Link struct {
 	// probeSoon says that the link is in use, and probeNow that a call has failed.
 	probeSoon, probeNow chan struct{}
 	// gateway says that this node has fetched bulk over the link.
-	gateway atomic.Bool
+	gateway  atomic.Bool
+	arrivals arrivals
 
 	mu    sync.Mutex
 	nodes []string
 	// rank is this node's among its own site's members. Its partner is the other
 	// site's node of that rank, or as many further on as have been passed over.
 	rank, passed int
-	// answering lasts until a probe goes unanswered for ProbeTimeout, or is refused.
+	// answering lasts until a probe goes unanswered, or is refused.
 	answering context.Context //nolint:containedctx // it ends the calls that wait on a silent node
 	silenced  context.CancelFunc
 	// lost is since when no probe has been answered. It is zero while the site is in reach.
-	lost time.Time
-	path path
+	lost     time.Time
+	path     path
+	patience patience
 }
 
 // New returns the link to a site, which needs SetNodes and Run. The Mux is the node's own.

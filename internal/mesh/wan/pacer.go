@@ -8,12 +8,15 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
 const (
 	// While a backlog is being sent, and for pacerLife after, the queue is probed every queueProbeEvery.
 	queueProbeEvery, pacerLife = 75 * time.Millisecond, 10 * time.Second
+	// On a link whose probes are slow, so many would take a good part of it.
+	slowProbeEvery = time.Second
 	// A paced reply leaves in slices of sliceTime, and may catch up on burstTime after a pause.
 	sliceTime, burstTime = 5 * time.Millisecond, 50 * time.Millisecond
 	leastSlice           = 16 << 10
@@ -21,8 +24,8 @@ const (
 
 // pacer is the rpc.Pacer of the backlog that one node sends to one site.
 type pacer struct {
-	limiter *rate.Limiter
-	sent    atomic.Int64
+	limiter      *rate.Limiter
+	sent, resent atomic.Int64
 	// roundTrip is the latest that Admit was given.
 	roundTrip atomic.Int64
 	// used says that a backlog is being sent.
@@ -34,7 +37,7 @@ func newPacer() *pacer {
 }
 
 // Admit implements rpc.Pacer.
-func (p *pacer) Admit(ctx context.Context, size int, roundTrip time.Duration) (int, error) {
+func (p *pacer) Admit(ctx context.Context, size int, conn rpc.Sending) (int, error) {
 	wait.Wake(p.used)
 	if limit := p.limiter.Limit(); limit != rate.Inf {
 		size = min(size, max(leastSlice, int(float64(limit)*sliceTime.Seconds())))
@@ -43,7 +46,7 @@ func (p *pacer) Admit(ctx context.Context, size int, roundTrip time.Duration) (i
 			return 0, ctx.Err()
 		}
 	}
-	return counter{p}.Admit(ctx, size, roundTrip)
+	return counter{p}.Admit(ctx, size, conn)
 }
 
 // counter is an rpc.Pacer that holds nothing back. The limit is found from all that is
@@ -51,8 +54,9 @@ func (p *pacer) Admit(ctx context.Context, size int, roundTrip time.Duration) (i
 type counter struct{ pacer *pacer }
 
 // Admit implements rpc.Pacer.
-func (c counter) Admit(_ context.Context, size int, roundTrip time.Duration) (int, error) {
-	c.pacer.roundTrip.Store(int64(roundTrip))
+func (c counter) Admit(_ context.Context, size int, conn rpc.Sending) (int, error) {
+	c.pacer.roundTrip.Store(int64(conn.RoundTrip))
+	c.pacer.resent.Add(conn.Resent)
 	c.pacer.sent.Add(int64(size))
 	return size, nil
 }
@@ -86,6 +90,7 @@ func (l *Link) yieldWhileUsed(ctx context.Context, wg *sync.WaitGroup) {
 	tick := time.NewTicker(queueProbeEvery)
 	defer tick.Stop()
 	var y yielder
+	var probed time.Time
 	samples := make(chan sample)
 	for used := time.Now(); time.Since(used) < pacerLife; {
 		select {
@@ -97,7 +102,10 @@ func (l *Link) yieldWhileUsed(ctx context.Context, wg *sync.WaitGroup) {
 				used = time.Now()
 			default:
 			}
-			wg.Go(func() { l.probeQueue(ctx, samples) })
+			if time.Since(probed) >= slowProbeEvery || l.slowness() < 2 {
+				probed = time.Now()
+				wg.Go(func() { l.probeQueue(ctx, samples) })
+			}
 		case s := <-samples:
 			l.mu.Lock()
 			l.path.add(s)
@@ -106,14 +114,14 @@ func (l *Link) yieldWhileUsed(ctx context.Context, wg *sync.WaitGroup) {
 			if kernels := time.Duration(l.pacer.roundTrip.Load()); kernels > 0 {
 				queueing = min(queueing, max(0, kernels-roundTrip))
 			}
-			limit := y.update(reading{time.Now(), queueing, l.pacer.sent.Load()}, roundTrip)
+			limit := y.update(reading{time.Now(), queueing, l.pacer.sent.Load(), l.pacer.resent.Load()}, roundTrip)
 			l.pacer.setLimit(limit)
 		}
 	}
 }
 
 func (l *Link) probeQueue(ctx context.Context, samples chan<- sample) {
-	if s, err := ping(ctx, l.probes, l.partner(0).addr); err == nil {
+	if s, err := ping(ctx, l.probes, l.partner(0).addr, ProbeTimeout); err == nil {
 		select {
 		case samples <- s:
 		case <-ctx.Done():

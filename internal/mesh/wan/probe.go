@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// ProbeTimeout is how long a node of another site may be silent before its calls fail.
+	// ProbeTimeout is how long a node of another site may be silent before its calls fail, unless its answers have lately been slow.
 	ProbeTimeout = 3 * time.Second
 	// A site is probed every probeIdle, or every probeBusy while the link is in use.
 	probeIdle, probeBusy = 4 * time.Second, 500 * time.Millisecond
@@ -33,7 +33,10 @@ func (l *Link) keepProbing(ctx context.Context, wg *sync.WaitGroup, answered fun
 			l.open(ctx, wg, addr, l.control, l.bulk.clients(1)[0])
 		}
 		wasReachable := l.Reachable()
-		s, err := ping(ctx, l.probes, addr)
+		s, alive, err := l.probe(ctx, addr)
+		if err != nil && alive {
+			continue
+		}
 		if err != nil {
 			l.missed(addr, wasReachable)
 			open = ""
@@ -58,7 +61,7 @@ func (l *Link) keepProbing(ctx context.Context, wg *sync.WaitGroup, answered fun
 // open connects clients in the background. A call dials again if this fails.
 func (l *Link) open(ctx context.Context, wg *sync.WaitGroup, addr string, clients ...*rpc.Client) {
 	for _, c := range clients {
-		wg.Go(func() { _, _ = ping(ctx, c, addr) })
+		wg.Go(func() { _, _ = ping(ctx, c, addr, ProbeTimeout) })
 	}
 }
 
@@ -141,8 +144,27 @@ func (l *Link) accepts(ctx context.Context, addr string, patience time.Duration)
 	return l.probes.Accepts(ctx, addr)
 }
 
-func ping(ctx context.Context, c *rpc.Client, addr string) (sample, error) {
-	ctx, cancel := context.WithTimeout(ctx, ProbeTimeout)
+// probe pings a node. One that does not answer in time is alive all the same if its bulk is still arriving.
+func (l *Link) probe(ctx context.Context, addr string) (s sample, alive bool, err error) {
+	began := time.Now()
+	l.mu.Lock()
+	timeout := l.patience.timeout(began)
+	l.mu.Unlock()
+	s, err = ping(ctx, l.probes, addr, timeout)
+	took := time.Since(began)
+	if alive = err == nil || took >= timeout && l.bulk.quiet(addr) < timeout/2; alive {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.patience.note(time.Now(), took)
+		if addr == l.nodeAt(l.passed) {
+			l.lost = time.Time{}
+		}
+	}
+	return s, alive, err
+}
+
+func ping(ctx context.Context, c *rpc.Client, addr string, timeout time.Duration) (sample, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	began := time.Now()
 	pong, err := rpc.Ping.Call(ctx, c, addr, nil)

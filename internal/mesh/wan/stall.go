@@ -18,8 +18,8 @@ func Watch[Reply any](ctx context.Context, l *Link, stall time.Duration, transfe
 	watched, end := context.WithCancelCause(ctx)
 	defer end(nil)
 	defer time.AfterFunc(stall, func() {
-		for quiet := l.bulk.quiet(); quiet < stall && wait.Sleep(watched, stall-quiet); {
-			quiet = l.bulk.quiet()
+		for left := l.untilStalled(stall); left > 0 && wait.Sleep(watched, left); {
+			left = l.untilStalled(stall)
 		}
 		end(ErrStalled)
 	}).Stop()
@@ -30,11 +30,16 @@ func Watch[Reply any](ctx context.Context, l *Link, stall time.Duration, transfe
 	return reply, err
 }
 
-// quiet returns how long ago any of the connections last received anything.
-func (cs *bulkConns) quiet() time.Duration {
+// untilStalled allows for a link whose probes are slow, since its bulk waits as long for lost packets.
+func (l *Link) untilStalled(stall time.Duration) time.Duration {
+	return time.Duration(float64(stall)*l.slowness()) - l.bulk.quiet()
+}
+
+// quiet returns how long ago any of the connections last received anything, from those addresses if some are given.
+func (cs *bulkConns) quiet(from ...string) time.Duration {
 	var last time.Time
 	for _, client := range cs.clients(maxConns) {
-		if received := client.Received(); received.After(last) {
+		if received := client.Received(from...); received.After(last) {
 			last = received
 		}
 	}

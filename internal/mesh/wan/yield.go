@@ -32,14 +32,20 @@ const (
 	unusedShare = 0.8
 	// filterProbes probes in a row must see a queue, since a lost packet or a busy node delays some.
 	filterProbes = 3
+
+	// A buffer that is too shallow for the onset shows by overflowing: a part in lossShare of what is sent
+	// is lost, beside a mean queue of leastQueue. Loss alone may be the line's, which sending less would not cure.
+	lossShare, leastQueue = 500, 6 * time.Millisecond
+	// The aim is then a part in depthShare of the buffer, and the limit rises by only shallowGain a step, or it would overflow again.
+	depthShare, shallowGain = 3, 0.004
 )
 
 // reading is the state of the link when a probe came back.
 type reading struct {
 	at       time.Time
 	queueing time.Duration
-	// sent counts the bytes of all large replies.
-	sent int64
+	// sent counts the bytes of all large replies, and resent those that were lost on the way.
+	sent, resent int64
 }
 
 // yielder sets a backlog's rate from the delays of probes. It does no I/O.
@@ -50,6 +56,8 @@ type yielder struct {
 	// peak is the highest rate so far, and is halved when the limit is lifted. grew is when it last rose by much.
 	peak float64
 	grew time.Time
+	// depth is that of the link's buffer, if the limit is in force because that has overflowed.
+	depth time.Duration
 }
 
 // update returns the limit in bytes a second, or zero for none.
@@ -69,16 +77,26 @@ func (y *yielder) update(now reading, roundTrip time.Duration) float64 {
 	}
 	steps := min(1, now.at.Sub(y.recent[len(y.recent)-2].at).Seconds()/step.Seconds())
 	queue := shortest(y.recent[len(y.recent)-filterProbes:])
+	standing, steady := shortest(y.recent) > max(target, roundTrip/onsetShare), now.at.Sub(y.grew) > onsetSteps*step/2
+	if deepest := longest(y.recent); standing || deepest > max(roundTrip/2, 2*leastTarget) {
+		y.depth = 0
+	} else if y.level == 0 && steady && overflows(y.recent) {
+		y.depth = max(deepest, 2*leastQueue)
+	}
+	gain := idleGain
+	if y.depth > 0 {
+		target, gain = min(target, y.depth/depthShare), shallowGain
+	}
 	excess := min(1, (queue-target).Seconds()/step.Seconds())
 
 	switch {
-	case y.level == 0 && shortest(y.recent) > max(target, roundTrip/onsetShare) && now.at.Sub(y.grew) > onsetSteps*step/2:
+	case y.level == 0 && steady && (standing || y.depth > 0):
 		y.level = max(rate, y.peak/2)
 	case y.level == 0:
 	case rate < unusedShare*y.level && longest(y.recent) < target:
-		y.level, y.peak = 0, max(rate, y.peak/2)
+		y.level, y.peak, y.depth = 0, max(rate, y.peak/2), 0
 	case longest(y.recent) < target/2:
-		y.level *= 1 + idleGain*steps
+		y.level *= 1 + gain*steps
 	default:
 		y.level *= 1 - integralGain*excess*steps
 	}
@@ -88,6 +106,16 @@ func (y *yielder) update(now reading, roundTrip time.Duration) float64 {
 	floor := floorShare * y.peak
 	y.level = max(y.level, floor, trailShare*rate)
 	return max(y.level*(1-proportionalGain*excess), floor)
+}
+
+// overflows reports whether packets were lost while the link had a queue.
+func overflows(rs []reading) bool {
+	var queues time.Duration
+	for _, r := range rs {
+		queues += r.queueing
+	}
+	first, last := rs[0], rs[len(rs)-1]
+	return (last.resent-first.resent)*lossShare > last.sent-first.sent && queues >= leastQueue*time.Duration(len(rs))
 }
 
 func byQueueing(a, b reading) int { return int(a.queueing - b.queueing) }
