@@ -1,19 +1,14 @@
-# A backup of symlinks with long targets takes over 256 MB.
+# A backup of symlinks with long targets took over 256 MB
 
-**Kind** broken promise
+**Found by** a model that wrote none of the code, testing the host's commands.
 
-**Status** open
+**Showed as** 322 and 503 MB for two backups of 90,000 symlinks with targets of 4,000 bytes.
 
-**Found by** a model that wrote none of the code, testing the host's commands
+**Cause.** Only attributes counted as what makes an entry large. New entries kept their targets while they waited, and so did the old ones, whose targets nothing reads.
 
-**Promise** A backup stays under 256 MB of memory.
+**Fix.** `Entry.Bulk` counts both. A long target waits in the temporary file, as long attributes do, and an old entry drops its target. The batches of restore and dump count targets too.
+The same backups now take 243 and 241 MB, most of it garbage that the collector leaves until it nears its limit.
 
-**Showed as** 90,000 symlinks with targets of 4,000 bytes, in 30 folders, took 322 MB at the first backup and 503 MB at the second. With targets of 40 bytes they took 106 and 143 MB.
+**Test.** `TestOpenFoldersHoldNoLongTargets`, which measures the live heap while every folder is open.
 
-**Cause** Stretches and decoded batches in `internal/host/backup` are bounded by their number of entries and the bytes of their attributes. The targets of links are not counted.
-
-**Right result** Count a link's target as attributes are counted.
-
-**How to avoid it** Back up fewer such folders at once.
-
-**Test** `test/known/host/memory-of-long-symlinks.sh`
+**Cost.** A write and a read of a temporary file for each target of over 1 KiB.

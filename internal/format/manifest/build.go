@@ -95,7 +95,7 @@ func (b *treeBuilder) seal(level int) (child, error) {
 	n := b.level(level)
 	c, data := n.sum, bytes.Clone(n.buf)
 	c.Name, c.kind, c.level = chunk.Sum(data), b.kind, int8(level)
-	*n = openNode{room: n.room, buf: n.buf[:headerSize]}
+	*n = openNode{room: n.room, buf: append(n.room[:0], n.buf[:headerSize]...)} // A long entry has outgrown the room.
 	like, held := b.old.like(c)
 	return c, b.emit(Node{Chunk: chunk.Chunk{Name: c.Name, Data: data}, Held: held, Like: like})
 }

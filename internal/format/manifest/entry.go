@@ -210,6 +210,9 @@ func (e *Entry) XattrSize() (size int) {
 	return size
 }
 
+// Bulk returns the bytes that e's attributes and its symlink's target take. Its other parts are short.
+func (e *Entry) Bulk() int { return e.XattrSize() + len(e.Target) }
+
 // IsMadeUp reports whether e is a directory that stands for none on the host. It only leads to
 // a stream or to a source that is stored under another path, or holds imported files.
 func (e *Entry) IsMadeUp() bool { return e.Type == Dir && e.Partial && e.ModTime == Time{} }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
@@ -73,17 +74,57 @@ func TestLongAttributesMakeRoundsShorter(t *testing.T) {
 	}
 }
 
+func heap() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
+}
+
+func TestEntriesThatWaitInAWalkHoldFewAttributes(t *testing.T) {
+	tree, store := mt.Tree{}, chunk.Map{}
+	attrs := []manifest.Xattr{{Name: "user.long", Value: strings.Repeat("x", 512<<10)}}
+	long := func(e *manifest.Entry) { e.Xattrs = attrs }
+	for depth := 1; depth <= 100; depth++ { // They make 100 MB.
+		tree[strings.Repeat("/a", depth)] = mt.Dir().With(long)
+		tree[strings.Repeat("/a", depth)+"/z"] = mt.File("x").With(long)
+	}
+	root := tree.Build(store)
+	before, held, events := heap(), int64(0), 0
+	err := manifest.Walk(background, store, "/", manifest.Root(root), manifest.OpenAll, func(ev manifest.Event) error {
+		if ev.Entry.Type == manifest.File && held == 0 {
+			held = heap() - before
+		}
+		if slices.Equal(ev.Entry.Xattrs, attrs) {
+			events++
+		}
+		return nil
+	})
+	if err != nil || events != 500 || held > 60<<20 {
+		t.Errorf("at the deepest file the walk holds %d bytes, and %d events had their attributes (%v)", held, events, err)
+	}
+}
+
+func TestABuilderLetsGoOfALongEntry(t *testing.T) {
+	e := &manifest.Entry{Name: "a", Type: manifest.FIFO, Xattrs: []manifest.Xattr{{Name: "user.long", Value: strings.Repeat("x", 512<<10)}}}
+	builders, before := make([]*manifest.DirBuilder, 100), heap()
+	for i := range builders {
+		builders[i] = manifest.NewDirBuilder(nil, func(manifest.Node) error { return nil })
+		if err := builders[i].Add(e); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if held := heap() - before; held > 20<<20 {
+		t.Errorf("%d builders hold %d bytes", len(builders), held)
+	}
+	runtime.KeepAlive(builders)
+}
+
 func TestFilesThatWaitInADiffHoldNoAttributes(t *testing.T) {
 	tree, store := mt.Tree{}, chunk.Map{}
 	attrs := []manifest.Xattr{{Name: "user.long", Value: strings.Repeat("x", 512<<10)}}
 	for depth := range 200 { // The files make 100 MB, and each waits for all below it.
 		tree[strings.Repeat("/a", depth)+"/z"] = mt.File("x").With(func(e *manifest.Entry) { e.Xattrs = attrs })
-	}
-	heap := func() int64 {
-		var stats runtime.MemStats
-		runtime.GC()
-		runtime.ReadMemStats(&stats)
-		return int64(stats.HeapAlloc)
 	}
 	root := tree.Build(store)
 	before, held := heap(), int64(0)

@@ -26,9 +26,15 @@ const (
 
 // Narrow returns src for one of many traversals at once. Each then holds an
 // eighth of the usual memory, and takes more round trips.
-func Narrow(src chunk.Source) chunk.Source { return narrow{src} }
+func Narrow(src chunk.Source) chunk.Source { return narrow{src, 8} }
 
-type narrow struct{ chunk.Source }
+// Narrowest is Narrow for any number of traversals, each of which holds only a few nodes.
+func Narrowest(src chunk.Source) chunk.Source { return narrow{src, 128} }
+
+type narrow struct {
+	chunk.Source
+	share int
+}
 
 // step is either a result or, if it has a task, work that turns into more steps.
 type step[T any] struct {
@@ -121,8 +127,8 @@ func nextRound[T any](src chunk.Source, stack []step[T], usual int) (need []chun
 
 // shareOf returns what the limits of a traversal of src are divided by.
 func shareOf(src chunk.Source) int {
-	if _, ok := src.(narrow); ok {
-		return 8
+	if n, ok := src.(narrow); ok {
+		return n.share
 	}
 	return 1
 }

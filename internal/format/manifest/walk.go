@@ -29,6 +29,9 @@ type Event struct {
 	Offset  uint64
 	// Err is the reason for a Fault.
 	Err error
+
+	// leaf names the node that has the attributes of Entry, if the walk has let go of them.
+	leaf *chunk.Name
 }
 
 // Choice is what a walk does with an entry.
@@ -49,33 +52,79 @@ type Chooser func(path *Path, e *Entry) Choice
 // OpenAll is the Chooser that leaves nothing out.
 func OpenAll(*Path, *Entry) Choice { return Open }
 
+// An entry waits for all that is below the folders before it, and a folder for all that is below itself. A walk keeps
+// up to maxWaiting bytes of the attributes that are longer than a node, and reads the others again when they are due.
+const maxWaiting = 2 * roundBytes
+
+type walker struct {
+	choose  Chooser
+	waiting int
+}
+
+func longXattrs(e *Entry) int {
+	if size := e.XattrSize(); size > maxNodeSize {
+		return size
+	}
+	return 0
+}
+
 // Walk visits the entry e, which is at path, and what choose opens below it,
 // depth first and in order of name. It carries on past missing and invalid
 // nodes, and stops at an error from the source or from visit.
 func Walk(ctx context.Context, src chunk.Source, path string, e *Entry, choose Chooser, visit func(Event) error) error {
-	return traverse(ctx, src, choose.entry(nil, NewPath(path), e, 0), visit)
+	w := &walker{choose: choose}
+	// whole is the last entry that was read again, for bare.
+	var bare, whole *Entry
+	return traverse(ctx, src, w.entry(nil, NewPath(path), e, nil, 0), func(ev Event) error {
+		if ev.Kind == Leave {
+			w.waiting -= longXattrs(ev.Entry)
+		}
+		if ev.leaf != nil {
+			if ev.Entry != bare {
+				var err error
+				if whole, err = Find(ctx, src, Root(*ev.leaf), ev.Entry.Name); err != nil {
+					return err
+				}
+			}
+			bare, ev.Entry, ev.leaf = ev.Entry, whole, nil
+		}
+		return visit(ev)
+	})
 }
 
-func (choose Chooser) entry(steps []step[Event], path *Path, e *Entry, depth int) []step[Event] {
-	choice := choose(path, e)
+// entry appends the steps for e, which is in leaf unless it is the first of the walk.
+func (w *walker) entry(steps []step[Event], path *Path, e *Entry, leaf *node, depth int) []step[Event] {
+	at, long := Event{Path: path, Entry: e}, longXattrs(e)
+	if long > 0 && leaf != nil {
+		// Its neighbours keep the leaf alive.
+		whole := *e
+		e.Xattrs = nil
+		if w.waiting < maxWaiting {
+			at.Entry = &whole
+		} else {
+			at.leaf, long = new(leaf.Name), 0
+		}
+		e = &whole
+	}
+	choice := w.choose(path, e)
 	if choice == Skip {
 		return steps
 	}
-	at := Event{Path: path, Entry: e}
+	w.waiting += long
 	steps = append(steps, at.as(Enter))
 	switch {
 	case choice != Open:
 	case e.Type == Dir && depth > MaxDepth:
 		steps = append(steps, at.fault(errTooDeep()))
 	case !e.Tree.IsZero():
-		steps = append(steps, choose.node(at, e.top(), depth))
+		steps = append(steps, w.node(at, e.top(), depth))
 	case len(e.Extents) > 0:
 		steps = append(steps, at.data(e.Extents))
 	}
 	return append(steps, at.as(Leave))
 }
 
-func (choose Chooser) node(at Event, c child, depth int) step[Event] {
+func (w *walker) node(at Event, c child, depth int) step[Event] {
 	return loading(c, func(n *node, err error) (steps []step[Event], _ error) {
 		switch {
 		case err != nil:
@@ -84,11 +133,11 @@ func (choose Chooser) node(at Event, c child, depth int) step[Event] {
 			return []step[Event]{at.data(n.extents)}, nil
 		}
 		for _, below := range n.children {
-			steps = append(steps, choose.node(at, below, depth))
+			steps = append(steps, w.node(at, below, depth))
 			at.Offset += below.Size
 		}
 		for i := range n.entries {
-			steps = choose.entry(steps, at.Path.Child(n.entries[i].Name), &n.entries[i], depth+1)
+			steps = w.entry(steps, at.Path.Child(n.entries[i].Name), &n.entries[i], n, depth+1)
 		}
 		return steps, nil
 	}).patiently()

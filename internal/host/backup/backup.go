@@ -50,6 +50,8 @@ type Backup struct {
 	sent map[chunk.Name]*Counts
 	// opaqueFiles counts those that noteOpaque has met.
 	opaqueFiles atomic.Int64
+	// now tells when a file is opened.
+	now func() time.Time
 }
 
 // Prepare checks the options. It reads no file, and touches no site.
@@ -64,7 +66,7 @@ func Prepare(options Options) (*Backup, error) {
 	if all := strings.Join(options.Tags, ","); len(all) > maxTagBytes || !utf8.ValidString(all) {
 		return nil, fmt.Errorf("tags must be UTF-8 text, of at most %d bytes in all", maxTagBytes)
 	}
-	return &Backup{Options: options, sources: sources, sent: map[chunk.Name]*Counts{}}, nil
+	return &Backup{Options: options, sources: sources, sent: map[chunk.Name]*Counts{}, now: time.Now}, nil
 }
 
 // doubt is what a pass must not take for granted, after commits were refused.

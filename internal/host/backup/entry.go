@@ -92,6 +92,7 @@ func (t *task) saveChild(at *target, dir *scan.File) error {
 			at.out.ModTime = manifest.Time{}
 		}
 	}
+	t.spill.store(at.out)
 	old := t.oldFolder(t.stretch, at.index, &at.info)
 	if old.entry != nil && old.entry.Name != "" && t.oldPath != nil {
 		child.oldPath = t.oldPath.Child(old.entry.Name)
@@ -188,7 +189,6 @@ func (t *task) saveFolder(at *target) error {
 		attrs, err := dir.Xattrs()
 		t.setXattrs(at, attrs, err)
 		at.out.Flags = dir.Flags()
-		t.spill.store(at.out)
 	} else if err == nil && at.place != nil { // A restore sets this mount point's mode, which is wrong without its ACL.
 		attrs, err := at.dir.XattrsOf(at.name)
 		t.setXattrs(at, attrs, err)

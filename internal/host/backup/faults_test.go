@@ -10,7 +10,6 @@ import (
 	"os"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,6 +20,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/backup"
+	"github.com/meshvault/meshvault/internal/host/scan"
 	"github.com/meshvault/meshvault/internal/rpc"
 )
 
@@ -92,30 +92,19 @@ func TestEditWithTheTimePutBack(t *testing.T) {
 func TestFileReadRightAfterAnEditIsNotTrusted(t *testing.T) {
 	h := newHost(t)
 	h.write("file", noise(1, 1000))
-	for range 50 {
-		var written atomic.Pointer[time.Time]
-		h.site.after = func(req any) error {
-			if _, ok := req.(*api.BeginRequest); ok {
-				written.Store(new(time.Now()))
-				h.write("file", noise(2, 1000))
-			}
-			return nil
-		}
-		var gap time.Duration
-		h.options.Notify = func(backup.Event) { gap = time.Since(*written.Load()) }
-		h.write("file", noise(3, 1000))
-		h.site.snapshots = nil
-		_, err := h.try()
+	info, err := scan.Top().Look(h.path("file"), false)
+	h.must(err)
+	for gap, again := range map[time.Duration]uint64{9 * time.Millisecond: 1000, time.Minute: 0} {
+		h.loseCache()
+		job, err := backup.Prepare(h.options)
 		h.must(err)
-		h.site.after = nil
-		if gap < 10*time.Millisecond {
-			if h.backup().Read.Load() != 1000 {
-				t.Error("it was not read again")
-			}
-			return
+		job.OpenFilesAt(info.ChangeTime.Time().Add(gap))
+		_, err = h.site.run(t.Context(), job)
+		h.must(err)
+		if read := h.backup().Read.Load(); read != again {
+			t.Errorf("it was read %v after an edit, and the next backup read %d bytes", gap, read)
 		}
 	}
-	t.Skip("this machine is too busy to read a file within a tick")
 }
 
 // whileReading runs change when the first upload arrives. The file must be

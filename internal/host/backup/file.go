@@ -6,7 +6,6 @@ import (
 	"io"
 	"math"
 	"os"
-	"time"
 
 	"github.com/meshvault/meshvault/internal/clock"
 	"github.com/meshvault/meshvault/internal/format/chunk"
@@ -57,7 +56,7 @@ func (t *task) readFile(at *target) error {
 		}
 		defer t.aligning.Release(weight)
 	}
-	opened := time.Now()
+	opened := t.now()
 	file, err := at.dir.Open(at.name, at.follow, &at.info)
 	if err != nil {
 		return err

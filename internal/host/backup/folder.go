@@ -19,8 +19,6 @@ const (
 	// stretchLength is how many of a folder's entries are handled at once.
 	stretchLength = 1 << stretchBits
 	stretchBits   = 10
-	// stretchXattrs ends a stretch early, once its old entries have so many bytes of attributes.
-	stretchXattrs = 1 << 20
 	// wideOverlap stretches may be open in one large folder at a time, and two in any other.
 	wideOverlap = 8
 	// taskLength is how many of them one worker takes in a row. Neighbours
@@ -56,7 +54,7 @@ type saved struct {
 	manifest.Entry
 	id, stamp uint64
 	record    cache.Ref
-	// spilled is set while the values of its attributes are on disk.
+	// spilled is set while its target and attributes are on disk.
 	spilled *spilled
 }
 
@@ -90,8 +88,7 @@ func (f *folder) save(out *saved, old origin) error {
 	f.counts.Folders.Add(1)
 	f.past, f.record = f.openPast(old), f.draft.Folder()
 	defer f.past.close()
-	outline, _ := manifest.ReadOutline(f.ctx, f.past.nodes, old.entry) // without one, every node is sent
-	builder := manifest.NewDirBuilder(outline, f.emit)
+	builder := manifest.NewDirBuilder(f.past.outline, f.emit)
 
 	list := f.list()
 	f.saveEntries(list, builder)
@@ -132,7 +129,7 @@ func (f *folder) saveEntries(list *scan.Listing, builder *manifest.DirBuilder) {
 	var names []string
 	for more := list.More(); more && f.ctx.Err() == nil; {
 		if len(names) == 0 {
-			names = list.Next(stretchLength)
+			names = list.Next(f.nextLength())
 		}
 		s := f.past.stretch(names, !list.More())
 		names = names[len(s.names):]
@@ -159,6 +156,7 @@ func (f *folder) saveEntries(list *scan.Listing, builder *manifest.DirBuilder) {
 				f.add(builder, &s.entries[i])
 			}
 			f.spare.put(s.entries)
+			s.loan.Return()
 		}
 		open = append(open[1:], done)
 		if more {
@@ -185,7 +183,7 @@ func (f *folder) add(builder *manifest.DirBuilder, e *saved) {
 	if err := f.spill.load(e); err != nil {
 		f.fail(fmt.Errorf("read back a temporary file: %w", err))
 	}
-	defer func() { e.Xattrs = nil }()
+	defer func() { e.Xattrs, e.Target = nil, "" }()
 	err := builder.Add(&e.Entry)
 	if errors.Is(err, manifest.ErrTooLarge) {
 		f.report(Omitted, f.path, e.Name, "its extended attributes take more than 1008 KiB, and were left out")

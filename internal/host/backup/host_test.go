@@ -33,6 +33,11 @@ type host struct {
 
 func newHost(t *testing.T) *host {
 	t.Parallel()
+	return newHostAlone(t)
+}
+
+// newHostAlone is newHost for a test that no other may run beside.
+func newHostAlone(t *testing.T) *host {
 	h := &host{T: t, dir: t.TempDir(), site: newSite(t, "hamburg")}
 	h.options = backup.Options{Host: "h", Dataset: "d", Verbose: true, Sources: []backup.Source{{Path: h.dir}}, Notify: func(e backup.Event) {
 		h.mu.Lock()

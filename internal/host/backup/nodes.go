@@ -18,7 +18,7 @@ const maxPrefetch = 128
 type oldNodes struct {
 	pass   *pass
 	record *cache.Folder
-	// top is the folder's top node, which is needed twice.
+	// top is the folder's top node, while the folder is being opened.
 	top chunk.Chunk
 }
 
@@ -64,7 +64,9 @@ func (o oldNodes) prefetch(s *stretch) {
 	if found, err := o.Get(o.pass.ctx, names); err == nil && len(found) > 0 {
 		s.tops = make(chunk.Map, len(names))
 		for i, name := range names {
-			s.tops[name] = bytes.Clone(found[i]) // so as not to hold on to the whole reply
+			if s.loan.Take(len(found[i])) {
+				s.tops[name] = bytes.Clone(found[i]) // so as not to hold on to the whole reply
+			}
 		}
 	}
 }

@@ -22,6 +22,10 @@ import (
 // maxWorkers bounds the goroutines that walk and read, and so the folders that are open.
 const maxWorkers = 24
 
+// All open folders together have so many bytes for their listings, for their stretches, and for
+// old entries that are decoded ahead. A folder that finds none left goes on in smaller steps.
+const listingRoom, stretchRoom, decodingRoom = 16 << 20, 40 << 20, 24 << 20
+
 // pass is one walk over the sources, against one base at one site.
 type pass struct {
 	*Backup
@@ -50,11 +54,13 @@ type pass struct {
 	aligning *semaphore.Weighted
 	lister   scan.Lister
 	owners   scan.Owners
+	// stretches and decoding have stretchRoom and decodingRoom.
+	stretches, decoding pool.Budget
 	// widest is held by the folder that has wideOverlap.
 	widest sync.Mutex
 	spare  spareEntries
 	linked linkTable
-	spill  xattrSpill
+	spill  bulkSpill
 	moves  moves
 	// readSource is set once some source has turned out to be readable.
 	readSource atomic.Bool
@@ -67,6 +73,7 @@ func (p *pass) init(ctx context.Context) {
 	p.bundles = pool.New(cap(p.workers)+1, bundleSize)
 	p.windows = pool.New(maxWindows, chunk.Lookahead+windowSize)
 	p.aligning = semaphore.NewWeighted(maxAligning)
+	p.lister.Room.Limit, p.stretches.Limit, p.decoding.Limit = listingRoom, stretchRoom, decodingRoom
 	p.lister.TempDir, p.spill.dir, p.moves.met.temp.dir = p.Cache.Dir(), p.Cache.Dir(), p.Cache.Dir()
 }
 

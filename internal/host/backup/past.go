@@ -9,6 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/host/cache"
+	"github.com/meshvault/meshvault/internal/host/pool"
 	"github.com/meshvault/meshvault/internal/host/scan"
 )
 
@@ -22,18 +23,25 @@ type origin struct {
 }
 
 const (
-	// The old entries of a large folder are decoded ahead, in up to oldBatches batches
-	// of oldBatch entries or oldBatchXattrs bytes of attributes.
-	oldBatches, oldBatch, oldBatchXattrs = 16, 256, 32 << 10
+	// The old entries of a large folder are decoded ahead, in up to oldBatches
+	// batches of oldBatch bytes. With the nodes behind them, they take decodingCost.
+	oldBatches, oldBatch, decodingCost = 16, 64 << 10, 6 << 20
+	// entryCost is about what an entry takes in memory, besides its name and its Bulk.
+	entryCost = 300
+	// Any stretch may take shortStretch bytes, which is enough for some twenty names.
+	shortStretch = 48 << 10
 )
 
 // past reads the old version of a folder, in step with its listing.
 type past struct {
 	nodes oldNodes
+	// outline is nil if it is unknown, and then every node is sent.
+	outline *manifest.Outline
 	// ahead are the base's next entries, and more has the rest unless it is nil.
 	ahead []*manifest.Entry
 	more  chan []*manifest.Entry
 	stop  context.CancelFunc
+	loan  pool.Loan
 	leaf  *oldLeaf
 }
 
@@ -55,11 +63,14 @@ func (p *pass) openPast(old origin) *past {
 			old.top = found[0]
 		}
 	}
-	h.nodes.top = chunk.Chunk{Name: old.entry.Tree, Data: old.top}
+	nodes := h.nodes
+	nodes.top = chunk.Chunk{Name: old.entry.Tree, Data: old.top}
+	h.outline, _ = manifest.ReadOutline(p.ctx, nodes, old.entry)
 	h.leaf = oldLeaves.Get().(*oldLeaf)
 	if entries, ok := manifest.OnlyLeaf(old.top, h.leaf.entries); ok {
 		h.ahead = h.leaf.pointers[:0]
 		for i := range entries {
+			lighten(&entries[i])
 			h.ahead = append(h.ahead, &entries[i])
 		}
 		*h.leaf = oldLeaf{entries, h.ahead}
@@ -67,25 +78,44 @@ func (p *pass) openPast(old origin) *past {
 	}
 	var ctx context.Context
 	ctx, h.stop = context.WithCancel(p.ctx)
-	h.more = make(chan []*manifest.Entry, oldBatches)
-	go h.decode(ctx)
+	if h.loan.From = &p.decoding; h.loan.Take(decodingCost) {
+		h.more = make(chan []*manifest.Entry, oldBatches)
+		go h.decode(ctx, manifest.Narrow(nodes), old.entry.Tree)
+	} else {
+		h.more = make(chan []*manifest.Entry)
+		go h.decode(ctx, manifest.Narrowest(nodes), old.entry.Tree)
+	}
 	return h
 }
 
+// lighten drops what may be long in an old entry. Only a file's attributes are of
+// any use, and long ones can be read from the file again.
+func lighten(e *manifest.Entry) {
+	if e.Target = ""; e.Type != manifest.File || e.Bulk() > maxHeldBulk {
+		e.Xattrs = []manifest.Xattr{}
+	}
+}
+
+// isLightened reports whether an old file may have had attributes that are not at hand.
+func isLightened(e *manifest.Entry) bool { return e.Xattrs != nil && len(e.Xattrs) == 0 }
+
+func costOf(e *manifest.Entry) int { return entryCost + len(e.Name) + e.Bulk() }
+
 // decode fills h.more, as far as the base can be read.
-func (h *past) decode(ctx context.Context) {
+func (h *past) decode(ctx context.Context, src chunk.Source, tree chunk.Name) {
 	defer close(h.more)
+	defer h.loan.Return()
 	var batch []*manifest.Entry
-	xattrs := 0
-	for e, err := range manifest.Entries(ctx, manifest.Narrow(h.nodes), h.nodes.top.Name) {
+	size := 0
+	for e, err := range manifest.Entries(ctx, src, tree) {
 		if err != nil {
 			break
 		}
+		lighten(e)
 		batch = append(batch, e)
-		xattrs += e.XattrSize()
-		if len(batch) == oldBatch || xattrs > oldBatchXattrs {
+		if size += costOf(e); size > oldBatch {
 			h.more <- batch
-			batch, xattrs = make([]*manifest.Entry, 0, len(batch)), 0
+			batch, size = make([]*manifest.Entry, 0, len(batch)), 0
 		}
 	}
 	h.more <- batch
@@ -131,23 +161,36 @@ type stretch struct {
 	// entries[i] is what becomes of names[i], once work is done.
 	entries []saved
 	work    sync.WaitGroup
+	// loan covers all of this.
+	loan pool.Loan
 
 	mu       sync.Mutex
 	likeness *manifest.Likeness
+}
+
+// nameCost is the most that a name takes in a stretch: its new entry, and its item in the cache.
+func nameCost(name string) int { return 2*(entryCost+len(name)) + maxHeldBulk }
+
+// nextLength returns how many names are worth taking from a listing for the next stretch.
+func (p *pass) nextLength() int {
+	if p.stretches.Has(stretchLength * nameCost("")) {
+		return stretchLength
+	}
+	return taskLength
 }
 
 // stretch joins names with the old entries up to the last of them, or with all
 // that are left if these are the folder's final names. It may take only the first names.
 func (h *past) stretch(names []string, final bool) *stretch {
 	s := &stretch{names: names, was: make([]*manifest.Entry, len(names)), item: make([]*cache.Item, len(names))}
-	s.entries = h.nodes.pass.spare.get(len(names))
+	s.loan = pool.Loan{From: &h.nodes.pass.stretches, Free: shortStretch}
 	old := make([]*manifest.Entry, 0, len(names))
-	gone, xattrs := 0, 0
+	gone := 0
 	// skip passes over the old entries before a name. A bounded number are kept as bases.
 	skip := func(before func(*manifest.Entry) bool) {
 		for e := h.peek(); e != nil && before(e); e = h.peek() {
 			h.ahead = h.ahead[1:]
-			if gone == stretchLength {
+			if gone == stretchLength || !s.loan.Take(entryCost+len(e.Name)) {
 				continue
 			}
 			e = &manifest.Entry{Name: e.Name, Type: e.Type, Content: e.Content} // so as not to keep its attributes
@@ -159,8 +202,12 @@ func (h *past) stretch(names []string, final bool) *stretch {
 		}
 	}
 	for i, name := range names {
-		if xattrs > stretchXattrs {
-			s.names, s.was, s.item, s.entries, final = names[:i], s.was[:i], s.item[:i], s.entries[:i], false
+		cost := nameCost(name)
+		if e := h.peek(); e != nil { // That is the old entry with this name, or one much like it.
+			cost += costOf(e)
+		}
+		if !s.loan.Take(cost) && i > 0 {
+			s.names, s.was, s.item, final = names[:i], s.was[:i], s.item[:i], false
 			break
 		}
 		skip(func(e *manifest.Entry) bool { return e.Name < name })
@@ -168,13 +215,13 @@ func (h *past) stretch(names []string, final bool) *stretch {
 			s.was[i] = e
 			old = append(old, e)
 			h.ahead = h.ahead[1:]
-			xattrs += e.XattrSize()
 		}
 		s.item[i] = h.nodes.record.Seek(name)
 	}
 	if final {
 		skip(func(*manifest.Entry) bool { return gone < stretchLength })
 	}
+	s.entries = h.nodes.pass.spare.get(len(s.names))
 	s.likeness = manifest.NewLikeness(old)
 	h.nodes.prefetch(s)
 	return s

@@ -1,15 +1,17 @@
 package backup
 
 import (
+	"encoding/binary"
 	"os"
 	"sync"
 	"sync/atomic"
 
+	"github.com/meshvault/meshvault/internal/format/fields"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 )
 
-// maxHeldXattrs is the most bytes of attributes that an entry keeps in memory while it waits for its neighbours.
-const maxHeldXattrs = 1 << 10
+// maxHeldBulk is the most bytes of attributes and target that an entry, new or old, keeps in memory while it waits for its neighbours.
+const maxHeldBulk = 1 << 10
 
 // tempFile is made in dir when it is first needed.
 type tempFile struct {
@@ -36,47 +38,45 @@ func (t *tempFile) close() {
 	}
 }
 
-// xattrSpill holds long attributes in a temporary file. If it can't, memory does.
-type xattrSpill struct {
+// bulkSpill holds long attributes and targets in a temporary file. If it can't, memory does.
+type bulkSpill struct {
 	tempFile
 	size atomic.Int64
 }
 
-// spilled says where the values of an entry's attributes are, back to back.
+// spilled says where an entry's target and attributes are: the target, and then each name and value, all after their lengths.
 type spilled struct {
-	offset  int64
-	lengths []int
+	offset int64
+	size   int
 }
 
-func (s *xattrSpill) store(e *saved) {
-	if e.spilled != nil || e.XattrSize() <= maxHeldXattrs || s.open() == nil {
+func (s *bulkSpill) store(e *saved) {
+	if e.Bulk() <= maxHeldBulk || s.open() == nil {
 		return
 	}
-	at, names := &spilled{}, make([]manifest.Xattr, len(e.Xattrs))
-	values := make([]byte, 0, e.XattrSize())
-	for i, x := range e.Xattrs {
-		names[i].Name = x.Name
-		values = append(values, x.Value...)
-		at.lengths = append(at.lengths, len(x.Value))
+	data := make([]byte, 0, e.Bulk()+8*len(e.Xattrs)+4)
+	add := func(text string) { data = append(binary.AppendUvarint(data, uint64(len(text))), text...) }
+	add(e.Target)
+	for _, x := range e.Xattrs {
+		add(x.Name)
+		add(x.Value)
 	}
-	at.offset = s.size.Add(int64(len(values))) - int64(len(values))
-	if _, err := s.file.WriteAt(values, at.offset); err == nil {
-		e.Xattrs, e.spilled = names, at
+	at := &spilled{offset: s.size.Add(int64(len(data))) - int64(len(data)), size: len(data)}
+	if _, err := s.file.WriteAt(data, at.offset); err == nil {
+		e.Xattrs, e.Target, e.spilled = nil, "", at
 	}
 }
 
-func (s *xattrSpill) load(e *saved) error {
+func (s *bulkSpill) load(e *saved) error {
 	if e.spilled == nil {
 		return nil
 	}
-	offset := e.spilled.offset
-	for i, length := range e.spilled.lengths {
-		value := make([]byte, length)
-		if _, err := s.file.ReadAt(value, offset); err != nil {
-			return err
-		}
-		e.Xattrs[i].Value = string(value)
-		offset += int64(length)
+	r := fields.Reader{Rest: make([]byte, e.spilled.size)}
+	if _, err := s.file.ReadAt(r.Rest, e.spilled.offset); err != nil {
+		return err
+	}
+	for e.Target = string(r.Counted()); r.More(); {
+		e.Xattrs = append(e.Xattrs, manifest.Xattr{Name: string(r.Counted()), Value: string(r.Counted())})
 	}
 	return nil
 }

@@ -45,6 +45,14 @@ func (t *task) reuse(at *target) bool {
 		!was.Equal(item.Content) || was.Flags&scan.StatFlags != at.info.Flags {
 		return false
 	}
+	if isLightened(was) { // The stamp tells whether the file still has those.
+		whole := *was
+		var err error
+		if whole.Xattrs, err = at.dir.XattrsOf(at.name); err != nil {
+			return false
+		}
+		was = &whole
+	}
 	attrs := was.Xattrs
 	if item.Stamp != stamp(&at.info, was) {
 		if !t.ignoresChangeTime() || !t.IgnoreInode && item.ID != at.info.ID() ||

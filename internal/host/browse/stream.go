@@ -102,7 +102,7 @@ func plan(ctx context.Context, src chunk.Source, path string, e *manifest.Entry,
 			if wanted != nil {
 				fetching, err = wanted(ev)
 			}
-			b.bytes += uint64(ev.Entry.XattrSize())
+			b.bytes += uint64(ev.Entry.Bulk())
 			return cmp.Or(err, add(ev))
 		case ev.Kind == manifest.Fault:
 			return add(ev)

@@ -104,7 +104,7 @@ func (p *planner) visit(ctx context.Context, ev manifest.Event) {
 		p.current.pending.Add(-1) // never the last: a piece is still in p.open
 		p.current = nil
 		// Only now, because a file of one chunk must stay one piece.
-		p.open.bytes += uint64(ev.Entry.XattrSize())
+		p.open.bytes += uint64(ev.Entry.Bulk())
 	}
 }
 
@@ -128,10 +128,24 @@ func (p *planner) visitFolder(ctx context.Context, ev manifest.Event) {
 			if selected {
 				p.openUpTo(ctx, last+1)
 			}
+			if e := f.entry; e != nil && len(e.Xattrs) > 0 && e.Omitted == "" && isKnown(e) {
+				f.entry = new(*e)
+				f.entry.Xattrs = nil // They are set last, and the walk brings them again.
+			}
 		}
 	case !isTop:
-		p.release(p.stack[last])
-		p.stack = p.stack[:last]
+		f := p.stack[last]
+		if f.entry != nil {
+			f.entry = ev.Entry
+		}
+		if f.refs.Load() > 1 { // Its items keep it.
+			p.open.bytes += uint64(ev.Entry.Bulk())
+		}
+		p.release(f)
+		p.stack[last], p.stack = nil, p.stack[:last]
+		if p.open.bytes >= batchBytes {
+			p.send()
+		}
 	}
 }
 
@@ -141,7 +155,6 @@ func (p *planner) openUpTo(ctx context.Context, i int) bool {
 	f := p.stack[i]
 	if !f.opened {
 		f.opened = true
-		p.open.bytes += uint64(f.entry.XattrSize())
 		f.broken = !p.openUpTo(ctx, i-1) || !p.openIn(ctx, p.stack[i-1], f)
 		p.open.folders++
 	}

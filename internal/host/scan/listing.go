@@ -8,14 +8,18 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
+
+	"github.com/meshvault/meshvault/internal/host/pool"
 )
 
+// These are bytes of memory.
 const (
-	// Any Listing may keep a run of smallFolder names in memory, and all together extraRuns more.
-	smallFolder, extraRuns = 16 << 10, 8
-	// runLength is how many of the names beyond those are sorted at once.
-	runLength = 64 << 10
+	// Any Listing may keep smallFolder of names, and others a run of shortRun at a time while the Lister has room.
+	smallFolder, shortRun = 16 << 10, 512 << 10
+	// longRun of the names beyond those are sorted at once.
+	longRun = 4 << 20
+	// nameCost is what a name takes besides its bytes.
+	nameCost = 32
 )
 
 // Lister lists folders in order of name. Large ones are sorted through a
@@ -24,8 +28,8 @@ type Lister struct {
 	// TempDir holds those files. If it can't, memory does.
 	TempDir string
 	sorting sync.Mutex
-	// extra counts the runs that are held of extraRuns.
-	extra atomic.Int32
+	// Room is for the names that all open Listings keep in memory.
+	Room pool.Budget
 }
 
 // Listing yields a folder's names in increasing byte order, each once.
@@ -36,9 +40,7 @@ type Listing struct {
 	spill *os.File
 	size  int64 // of spill
 	err   error
-	// extra is its share of lister.extra.
-	extra  int32
-	lister *Lister
+	loan  pool.Loan
 }
 
 // run is a sorted run of names, in memory or as NUL-terminated strings on disk.
@@ -50,57 +52,53 @@ type run struct {
 
 // List reads the folder dir. After an error the Listing has the names read so far.
 func (l *Lister) List(dir *File) *Listing {
-	list := &Listing{lister: l}
-	names := list.read(dir, nil, smallFolder)
+	list := &Listing{loan: pool.Loan{From: &l.Room, Free: smallFolder}}
 	// One run is sorted while the next is read.
 	var sorter sync.WaitGroup
-	for list.err == nil && l.lendRun() {
-		list.extra++
-		full := names
+	keep := func(names []string, inMemory bool) {
 		sorter.Wait()
-		sorter.Go(func() {
-			slices.Sort(full)
-			list.Add(full)
-		})
-		names = list.read(dir, make([]string, 0, len(full)+len(full)/8), smallFolder)
-	}
-	if list.err == nil {
-		l.sorting.Lock()
-		defer l.sorting.Unlock()
-		for list.err == nil {
-			full := list.read(dir, names, runLength)
-			names = nil
-			sorter.Wait()
-			sorter.Go(func() {
-				slices.Sort(full)
-				if !list.spillRun(l.TempDir, full) {
-					list.Add(full)
-				}
-			})
+		sortRun := func() {
+			slices.Sort(names)
+			if inMemory || !list.spillRun(l.TempDir, names) {
+				list.Add(names)
+			}
 		}
+		if list.err == nil {
+			sorter.Go(sortRun)
+		} else {
+			sortRun()
+		}
+	}
+	for list.err == nil {
+		names, size := list.read(dir, nil, shortRun)
+		if list.loan.Take(size) {
+			keep(names, true)
+			continue
+		}
+		l.sorting.Lock()
+		for more := true; more; more = list.err == nil {
+			names, _ = list.read(dir, names, longRun)
+			keep(names, false)
+			names = nil
+		}
+		l.sorting.Unlock()
 	}
 	if errors.Is(list.err, io.EOF) {
 		list.err = nil
 	}
-	slices.Sort(names)
-	sorter.Wait()
-	list.Add(names)
 	return list
 }
 
-func (l *Lister) lendRun() bool {
-	if l.extra.Add(1) > extraRuns {
-		l.extra.Add(-1)
-		return false
-	}
-	return true
-}
-
-func (l *Listing) read(dir *File, names []string, limit int) []string {
-	for l.err == nil && len(names) < limit {
+// read appends names until they take limit bytes, and returns how many they take.
+func (l *Listing) read(dir *File, names []string, limit int) (_ []string, size int) {
+	for l.err == nil && size < limit {
+		had := len(names)
 		names, l.err = dir.readNames(names)
+		for _, name := range names[had:] {
+			size += len(name) + nameCost
+		}
 	}
-	return names
+	return names, size
 }
 
 // Add merges sorted names into a Listing that has not been read from.
@@ -181,9 +179,7 @@ func (l *Listing) More() bool { return len(l.runs) > 0 }
 
 // Close releases the Listing, and returns the error that cut it short, if any.
 func (l *Listing) Close() error {
-	if l.extra > 0 {
-		l.lister.extra.Add(-l.extra)
-	}
+	l.loan.Return()
 	if l.spill != nil {
 		_ = l.spill.Close()
 		_ = os.Remove(l.spill.Name())

@@ -17,7 +17,7 @@ func TestLargeListingIsSortedThroughDiskOrMemory(t *testing.T) {
 	if err := os.WriteFile(filepath.Join(path, "0"), nil, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	for i := 1; i < smallFolder+2000; i++ {
+	for i := 1; i < 18_000; i++ {
 		want = append(want, strconv.Itoa(i))
 		if err := os.Link(filepath.Join(path, "0"), filepath.Join(path, want[i])); err != nil {
 			t.Fatal(err)
@@ -27,22 +27,22 @@ func TestLargeListingIsSortedThroughDiskOrMemory(t *testing.T) {
 	slices.Sort(want)
 	for _, c := range []struct {
 		temp   string
-		taken  int32
+		room   int64
 		spills bool
-	}{{t.TempDir(), extraRuns, true}, {filepath.Join(path, "absent"), extraRuns, false}, {t.TempDir(), 0, false}} {
+	}{{t.TempDir(), 0, true}, {t.TempDir(), shortRun + 100<<10, true}, {filepath.Join(path, "absent"), 0, false}, {t.TempDir(), 1 << 20, false}} {
 		dir, err := Top().Open(path, false, &Info{Type: manifest.Dir})
 		if err != nil {
 			t.Fatal(err)
 		}
 		lister := &Lister{TempDir: c.temp}
-		lister.extra.Store(c.taken)
+		lister.Room.Limit = c.room
 		list := lister.List(dir)
 		list.Add([]string{"5", "extra"})
 		var got []string
 		for list.More() {
 			got = append(got, list.Next(1000)...)
 		}
-		if err := list.Close(); err != nil || !slices.Equal(got, want) || c.spills != (list.spill != nil) || lister.extra.Load() != c.taken {
+		if err := list.Close(); err != nil || !slices.Equal(got, want) || c.spills != (list.spill != nil) || !lister.Room.Has(int(c.room)) {
 			t.Errorf("%d names, %v, spilled %v", len(got), err, list.spill != nil)
 		}
 		dir.Close()
