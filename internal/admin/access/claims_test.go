@@ -83,3 +83,15 @@ func TestAPageEndsAfterAllRowsOfItsLastCredential(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEnrolmentThatIsRepeatedAmidOthersIsAuditedOnce(t *testing.T) {
+	a := newSites(t, "a")[0]
+	for _, n := range []int{1, 2, 1} {
+		c, event := enrolled(n), someEvent()
+		c.Name, event.Entry.Detail = string(c.Key), string(c.Key)
+		a.must(apply(a, a.issue(), entering{Credential: a.signs(c, 0, 1), Event: &event, Sole: true}))
+	}
+	if entries := slices.Collect(a.Catalog.Events(a.disk, someEvent().Topic, nil)); len(entries) != 2 {
+		t.Errorf("two enrolments have %d entries", len(entries))
+	}
+}

@@ -87,6 +87,8 @@ func (reg Register) issue() consensus.Command[entering, rpc.Empty] {
 		case err != nil:
 		case registered && c.Token != "" && known.Token == "":
 			err = errNameUsed(c.Name)
+		case registered && c.Token != "": // The audit log knows a repeat only as its caller's last entry, and many hosts share a token.
+			return reg.storeCertificate(tx, c)
 		case !registered && c.Role == trust.Host:
 			err = reg.claim(tx, c)
 		}
