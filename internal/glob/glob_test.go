@@ -1,6 +1,7 @@
 package glob
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -81,8 +82,14 @@ func TestFiles(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	for pattern, want := range map[string]string{"./a[!1]": "./a2", "?*1*": "a1 b[1]", "?[[]1]": "b[1]"} {
-		if got, err := Files(filepath.FromSlash(pattern)); err != nil || strings.Join(got, " ") != filepath.FromSlash(want) {
+	for pattern, want := range map[string]string{"./a[!1]": "./a2", "?*1*": "a1 b[1]", "{a1,b*}": "a1 b[1]", "?[[]1]": "b[1]"} {
+		var got []string
+		choices, err := Expand(pattern)
+		for _, choice := range choices {
+			found, failed := Files(filepath.FromSlash(choice))
+			got, err = append(got, found...), errors.Join(err, failed)
+		}
+		if err != nil || strings.Join(got, " ") != filepath.FromSlash(want) {
 			t.Errorf("%q finds %q, %v", pattern, got, err)
 		}
 	}

@@ -3,13 +3,19 @@
 package e2e
 
 import (
+	"bytes"
 	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/lab/mesh"
@@ -69,8 +75,32 @@ func (w *world) harm(site *mesh.Site, h harm) {
 	}
 }
 
-// hugeHole is the size of a file that is only a hole, and that a listing doesn't read.
+// hugeHole is the size of a file that is only a hole, and that a listing reads with dataIn.
 const hugeHole = 1<<30 + 1
+
+// dataIn returns those blocks of a sparse file that are not all zeros, each after its offset.
+func dataIn(path string) (data []byte, err error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	block, zeros := make([]byte, 1<<20), make([]byte, 1<<20)
+	for at := int64(0); ; at += int64(len(block)) {
+		if at, err = f.Seek(at, unix.SEEK_DATA); errors.Is(err, unix.ENXIO) { // The rest is a hole.
+			return data, nil
+		} else if err != nil {
+			return nil, err
+		}
+		n, err := f.ReadAt(block, at)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return nil, err
+		}
+		if !bytes.Equal(block[:n], zeros[:n]) {
+			data = append(fmt.Append(data, at), block[:n]...)
+		}
+	}
+}
 
 // enlarge makes the source too large for a commit to look under it for rot.
 func (w *world) enlarge() {
@@ -179,6 +209,12 @@ func damageEverySite(t *testing.T) (w *world, id string, mendable bool) {
 		w.eventually(site.Name+" to be checked", func() bool {
 			return json.Unmarshal(harness.Run(t, site, nil, "check", "--read-data").LastLine(), &found) == nil
 		})
+		if len(found.Damaged) > 0 {
+			w.eventually(site.Name+" to hide the snapshot", func() bool {
+				var listed []any
+				return site.Ask(w.ctx, &listed, "snapshots") == nil && len(listed) == 0
+			})
+		}
 		kill(site.Nodes...)
 		if len(found.Damaged) == 0 || found.Damaged[0].MoreFiles {
 			return w, id, false

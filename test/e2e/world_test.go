@@ -224,7 +224,7 @@ func (w *world) list(dir string) listing {
 		}
 		var content []byte
 		if info.Size() == hugeHole {
-			content = []byte("a huge hole")
+			content, err = dataIn(filepath.Join(dir, path))
 		} else if d.Type().IsRegular() {
 			content, err = os.ReadFile(filepath.Join(dir, path))
 		}
