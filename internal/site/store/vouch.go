@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/roster"
@@ -18,6 +19,8 @@ const mostPairs = 1 << 16
 func Vouch(r kv.Reader, v *roster.View, hosts []string) error {
 	groups := packtable.Groups(r)
 	checking := slices.ContainsFunc(v.Nodes, func(n *roster.Node) bool { return n.Up && !n.Report.Counted })
+	// The picture of a node that has just started lacks members, which says nothing of their disks.
+	checking = checking || slices.ContainsFunc(consensus.MembersOf(r), func(m consensus.Member) bool { return v.Node(m.ID) == nil })
 	doubtful, packs := inDoubt(v, groups)
 	for _, host := range hosts {
 		user := packtable.HostOf(host)

@@ -26,6 +26,11 @@ func TestASiteVouchesOnlyForWhatItsNodesHaveFound(t *testing.T) {
 	if err := vouch(0, true); rpc.CodeOf(err) != rpc.Unavailable {
 		t.Errorf("before any node has checked its disks: %v", err)
 	}
+	st.Group.Look(func(r kv.Reader) {
+		if err := store.Vouch(r, &roster.View{}, []string{"web"}); rpc.CodeOf(err) != rpc.Unavailable {
+			t.Errorf("at a node that has no picture of the others yet: %v", err)
+		}
+	})
 	if one, down := vouch(1, true), vouch(3, false); one != nil || down != nil {
 		t.Errorf("once one has found its copy: %v; with nodes out of sight: %v", one, down)
 	}
