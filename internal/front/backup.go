@@ -117,9 +117,7 @@ func (f *front) tryCommit(ctx context.Context, req *api.CommitRequest) (*api.Com
 	var baseRoot chunk.Name
 	var before past
 	err := f.Group.Read(ctx, func(r kv.Reader) error {
-		e, _ := f.Catalog.ByKey(r, req.Key)
-		if s := e.Snapshot; e.Listed && s.Host == req.Host && s.Dataset == req.Dataset && s.Root == req.Root {
-			resp.Snapshot = new(f.describe(r, e))
+		if resp.Snapshot = f.committed(r, req); resp.Snapshot != nil {
 			return nil
 		}
 		base, _ := f.Catalog.Lookup(r, req.Base)
@@ -172,7 +170,15 @@ func (f *front) tryCommit(ctx context.Context, req *api.CommitRequest) (*api.Com
 	snapshot.Root = req.Root
 	added, err := f.Meter.Settle(ctx, usage.Ending{Backup: usage.Backup{Host: req.Host, Key: req.Key}, Changed: changed})
 	if err != nil {
-		return nil, err
+		// Another try of this commit may have got through meanwhile, and be what has used up the quota.
+		unread := f.Group.Read(ctx, func(r kv.Reader) error {
+			resp.Snapshot = f.committed(r, req)
+			return nil
+		})
+		if resp.Snapshot != nil {
+			return resp, nil
+		}
+		return nil, cmp.Or(unread, err)
 	}
 	if err := f.assess(ctx, &snapshot, before); err != nil {
 		return nil, err
@@ -188,6 +194,15 @@ func (f *front) tryCommit(ctx context.Context, req *api.CommitRequest) (*api.Com
 		return nil, err
 	}
 	return &api.CommitResponse{Snapshot: f.describeID(id)}, nil
+}
+
+// committed returns the snapshot that an earlier try of a commit has made, or nil.
+func (f *front) committed(r kv.Reader, req *api.CommitRequest) *api.SnapshotInfo {
+	e, _ := f.Catalog.ByKey(r, req.Key)
+	if s := e.Snapshot; e.Listed && s.Host == req.Host && s.Dataset == req.Dataset && s.Root == req.Root {
+		return new(f.describe(r, e))
+	}
+	return nil
 }
 
 // draft makes the record of a commit, all but what the catalog fills in.

@@ -28,10 +28,14 @@ type host struct {
 func start(t *testing.T) (*meshtest.Site, host) { return startOneOf(t, 1) }
 
 func startOneOf(t *testing.T, sitesInAll int) (*meshtest.Site, host) {
+	return startMetered(t, sitesInAll, unmetered{})
+}
+
+func startMetered(t *testing.T, sitesInAll int, meter front.Meter) (*meshtest.Site, host) {
 	m, sites := meshtest.Start(t, meshtest.Options{Sites: sitesInAll, Setup: func(s *meshtest.Site, n *meshtest.Node) {
 		front.Serve(front.Config{
 			ClaimName: func(context.Context, string) error { return nil },
-			Meter:     unmetered{}, Outage: func() (string, bool) { return "", false },
+			Meter:     meter, Outage: func() (string, bool) { return "", false },
 			Group: n.Group, Store: n.Store, Catalog: s.Catalog, Gate: n.Gate, Replicator: n.Replicator, Mux: n.Mux, Credentials: n.Creds,
 		})
 	}})
@@ -106,6 +110,40 @@ func TestCommitsThatRaceGiveOneSnapshot(t *testing.T) {
 	retries.Wait()
 	if len(h.listed()) != 1 {
 		t.Errorf("the site lists %v", h.listed())
+	}
+}
+
+// overtaken refuses the first commit that it is asked about, after it has let something else happen.
+type overtaken struct {
+	unmetered
+	meanwhile chan func()
+}
+
+func (m overtaken) Settle(context.Context, usage.Ending) (record.Added, error) {
+	select {
+	case happen := <-m.meanwhile:
+		happen()
+		return record.Added{}, rpc.Errorf(rpc.Conflict, "past its quota")
+	default:
+		return record.Added{}, nil
+	}
+}
+
+func TestACommitIsNotRefusedForWhatItsOwnOtherTryHasAdded(t *testing.T) {
+	meter := overtaken{meanwhile: make(chan func(), 1)}
+	_, h := startMetered(t, 1, meter)
+	req := h.prepare("content", 1)
+	meter.meanwhile <- func() {}
+	if _, err := client.Call(t.Context(), h.Site, api.Commit, req); rpc.CodeOf(err) != rpc.Conflict || len(h.listed()) > 0 {
+		t.Fatalf("a commit that is past its quota gives %v, and the site lists %v", err, h.listed())
+	}
+	meter.meanwhile <- func() {
+		if _, err := client.Call(t.Context(), h.Site, api.Commit, req); err != nil {
+			t.Error(err)
+		}
+	}
+	if made := call(h, api.Commit, req).Snapshot; !slices.Equal(h.listed(), []record.ID{made.ID}) {
+		t.Errorf("the commit gave %s, and the site lists %v", made.ID, h.listed())
 	}
 }
 
