@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/lab/checker"
 	"github.com/meshvault/meshvault/internal/lab/drill"
 	"github.com/meshvault/meshvault/internal/sim/network"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -16,29 +17,47 @@ import (
 // allDisturbances lists the faults that may cost time, but never data.
 func (h *hardware) allDisturbances() []drill.Disturbance {
 	return []drill.Disturbance{
-		{Name: "freeze", Run: h.freeze},
-		{Name: "overtake", Run: h.overtake},
-		{Name: "lag", Run: h.lag},
-		{Name: "starve", Run: h.starve},
-		{Name: "hang", Run: h.hang},
-		{Name: "pause-host", Run: h.pauseHost},
-		{Name: "crash", Run: h.crash},
-		{Name: "revoke-pins", Run: h.revokePins},
-		{Name: "cut-site", Run: h.cutSite},
-		{Name: "late-messages", Run: h.lateMessages},
-		{Name: "flaky-network", Run: h.flakyNetwork},
-		{Name: "cut-node", Run: h.cutNode},
-		{Name: "slow-disk", Run: h.slowDisk},
+		{Name: "freeze", Effect: checker.NodeDown, Run: h.atNode(h.freeze)},
+		{Name: "overtake", Effect: checker.Stalled, Run: atSite(h.overtake)},
+		{Name: "lag", Effect: checker.Stalled, Run: atSite(h.lag)},
+		{Name: "starve", Effect: checker.Stalled, Run: atSite(h.starve)},
+		{Name: "hang", Effect: checker.Stalled, Lasting: true, Run: atSite(h.hang)},
+		{Name: "pause-host", Effect: checker.Stalled, Run: atSite(h.pauseHost)},
+		{Name: "crash", Effect: checker.NodeDown, Run: h.atNode(h.crash)},
+		{Name: "revoke-pins", Effect: checker.Stalled, Run: atSite(h.revokePins)},
+		{Name: "cut-site", Effect: checker.LinkCut, Run: atSite(h.cutSite)},
+		{Name: "late-messages", Effect: checker.NodeHurt, Run: h.atNode(h.lateMessages)},
+		{Name: "flaky-network", Effect: checker.Stalled, Run: atSite(h.flakyNetwork)},
+		{Name: "cut-node", Effect: checker.NodeHurt, Run: h.atNode(h.cutNode)},
+		{Name: "slow-disk", Effect: checker.NodeHurt, Run: h.atNode(h.slowDisk)},
+	}
+}
+
+// atSite returns the Run of a disturbance that concerns a whole site.
+func atSite(disturb func(ctx context.Context, site int)) func(context.Context, int) (string, bool) {
+	return func(ctx context.Context, site int) (string, bool) {
+		disturb(ctx, site)
+		return "", true
+	}
+}
+
+// atNode returns the Run of a disturbance that strikes one node, just before that acts.
+func (h *hardware) atNode(disturb func(context.Context, *program)) func(context.Context, int) (string, bool) {
+	return func(ctx context.Context, site int) (string, bool) {
+		node := h.aim(ctx, site)
+		if node == nil {
+			return "", false
+		}
+		disturb(ctx, node)
+		return node.host.Address, true
 	}
 }
 
 // crash cuts a node's power, whatever else is wrong with its site, and has it start again by itself.
-func (h *hardware) crash(ctx context.Context, site int) {
-	if node := h.aim(ctx, site); node != nil {
-		start := node.service.crash()
-		wait.Sleep(ctx, []time.Duration{0, rand.N(time.Second), aWhile()}[rand.N(3)])
-		start()
-	}
+func (h *hardware) crash(ctx context.Context, node *program) {
+	start := node.service.crash()
+	wait.Sleep(ctx, []time.Duration{0, rand.N(time.Second), aWhile()}[rand.N(3)])
+	start()
 }
 
 // revokePins ends all of a site's pins a few times, as a leader whose clock runs fast would.
@@ -70,11 +89,7 @@ func (h *hardware) cutSite(ctx context.Context, site int) {
 
 // lateMessages holds what a node sends in the moment after a decision. It arrives in
 // the end, even if the node has long given up on it and said it again.
-func (h *hardware) lateMessages(ctx context.Context, site int) {
-	node := h.aim(ctx, site)
-	if node == nil {
-		return
-	}
+func (h *hardware) lateMessages(ctx context.Context, node *program) {
 	delay := aWhile()
 	end := h.network.Trouble(func(from, _ *network.Host) (time.Duration, bool) {
 		if from == node.host && rand.N(4) > 0 {
@@ -100,13 +115,9 @@ func (h *hardware) flakyNetwork(ctx context.Context, site int) {
 }
 
 // cutNode cuts a node off from some or all of its site's others, one way or both. Hosts still reach it.
-func (h *hardware) cutNode(ctx context.Context, site int) {
-	node := h.aim(ctx, site)
-	if node == nil {
-		return
-	}
+func (h *hardware) cutNode(ctx context.Context, node *program) {
 	var others []string
-	for _, other := range h.sites[site].nodes {
+	for _, other := range node.site.nodes {
 		if other != node && rand.N(5) > 0 {
 			others = append(others, other.host.Address)
 		}
@@ -120,11 +131,7 @@ func (h *hardware) cutNode(ctx context.Context, site int) {
 }
 
 // slowDisk has one of a node's disks take seconds for a read or a sync.
-func (h *hardware) slowDisk(ctx context.Context, site int) {
-	node := h.aim(ctx, site)
-	if node == nil {
-		return
-	}
+func (h *hardware) slowDisk(ctx context.Context, node *program) {
 	volume, slow := h.Volume(node.folders[rand.N(len(node.folders))]), 200*time.Millisecond+rand.N(4*time.Second)
 	volume.ReadTime, volume.SyncTime = slow, slow
 	wait.Sleep(ctx, aWhile())

@@ -92,6 +92,9 @@ func choose(seed uint64, o Options) Plan {
 	if p.Nodes != 6 {
 		p.Racks = 0
 	}
+	if p.Sites > 1 { // In any world that has transfers, they may hang.
+		p.Disturbances = append(p.Disturbances, d.some(25, "hang")...)
+	}
 	if len(o.Only) > 0 {
 		p.Faults, p.Disturbances = slices.Clone(o.Only), slices.Clone(o.Only)
 	}

@@ -79,8 +79,8 @@ func everything(d dice, p *Plan) {
 	// Without forget and gc nothing is ever freed.
 	p.Operations = slices.Concat(d.some(80, drill.Operations()...), d.some(30, drill.OptInOperations()...), []string{"forget", "gc"})
 	p.Faults = d.some(pick(d, 10, 20, 35), p.possibleFaults()...)
-	// A disturbance excuses failed requests, so some runs have none. A site that hangs would keep others from healing.
-	p.Disturbances = slices.DeleteFunc(d.some(pick(d, 0, 20, 20, 50), disturbanceNames()...), func(name string) bool { return name == "hang" })
+	// A disturbance excuses failed requests, so some runs have none.
+	p.Disturbances = d.some(pick(d, 0, 20, 20, 50), disturbanceNames()...)
 }
 
 // small starts a plan with little data, and few checks but the invariants.

@@ -15,12 +15,10 @@ func aWhile() time.Duration {
 	return time.Second + rand.N(time.Duration([]int{2, 2, 4, 4, 8, 8, 20, 45}[rand.N(8)])*time.Second)
 }
 
-// freeze stops a node just before it acts.
-func (h *hardware) freeze(ctx context.Context, site int) {
-	if node := h.aim(ctx, site); node != nil {
-		defer node.stop()()
-		wait.Sleep(ctx, aWhile())
-	}
+// freeze stops a node.
+func (h *hardware) freeze(ctx context.Context, node *program) {
+	defer node.stop()()
+	wait.Sleep(ctx, aWhile())
 }
 
 // overtake holds one step back until others have got ahead of it, and has it land in the middle of theirs.
@@ -110,15 +108,18 @@ func (h *hardware) starve(ctx context.Context, site int) {
 	wait.Sleep(ctx, aWhile()+aWhile())
 }
 
-// hang has the transfers of one site in three stand still, with every connection open, until
-// the load is over and the other two have each other's snapshots. They must not need it for that.
+// hang has the transfers of one site stand still, with every connection open, until the load
+// is over. In a mesh of three it lasts until the other two have each other's snapshots.
 func (h *hardware) hang(ctx context.Context, site int) {
-	if len(h.sites) != 3 || h.hung {
-		return
-	}
-	h.hung = true
 	defer h.suspend(site, "replicate")()
 	wait.Sleep(ctx, time.Until(h.loadEnds.Add(5*time.Second)))
+	if len(h.sites) == 3 {
+		h.awaitOthers(ctx, site)
+	}
+}
+
+// awaitOthers demands that two sites of three get each other's snapshots without the third.
+func (h *hardware) awaitOthers(ctx context.Context, site int) {
 	for deadline := time.Now().Add(2 * settle); wait.Sleep(ctx, time.Second); {
 		id, lacks := h.watcher.Lacking((site+1)%3, (site+2)%3)
 		if !lacks {

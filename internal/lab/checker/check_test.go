@@ -241,8 +241,8 @@ func TestWhatIsAllowedIsNoViolation(t *testing.T) {
 			s.add("", Event{Kind: Fault, Site: "a", Effect: SiteWiped, Since: since})
 			agree(s, all...)
 		},
-		"a site hides a snapshot while its disks are away": func(s *story) {
-			s.during("away", Event{Kind: Fault, Site: "b", Effect: DisksAway}, func() { s.list("", "b", "first") })
+		"a site refuses to list while its disks are away": func(s *story) {
+			s.during("away", Event{Kind: Fault, Site: "b", Effect: DisksAway}, func() { s.add("", Event{Kind: List, Site: "b", Exit: 1}) })
 		},
 		"a rolled-back site loses a forget": func(s *story) {
 			since := s.now

@@ -46,9 +46,10 @@ func (f *facts) fateAt(s *snapshot, site string, start, end time.Duration) fate 
 }
 
 // bindsAll reports whether a request can take effect at every site. The others do not wait
-// for one that they have retired, so that one can save only a snapshot that it has itself.
+// for one that they have retired, so if that one says that no other has heard of the request,
+// it can save only a snapshot that it has itself.
 func (f *facts) bindsAll(s *snapshot, e *Event) bool {
-	return e.Kind == Forget || s.heldAt(e.Site, e.Start, e.End) || len(f.faults(e.Site, &Event{Start: e.Start, End: Forever}, Retired)) == 0
+	return e.Kind == Forget || e.Exit == 0 || s.heldAt(e.Site, e.Start, e.End) || len(f.faults(e.Site, &Event{Start: e.Start, End: Forever}, Retired)) == 0
 }
 
 // firm reports whether e was confirmed before start, and its site still knew of it at end.
@@ -71,7 +72,7 @@ func (f *facts) follows(s *snapshot, e *Event, earlier []*Event) bool {
 func (f *facts) hid(s *snapshot, e *Event) bool {
 	for _, l := range slices.Backward(f.byKind[List]) {
 		if l.Site == e.Site && (l.Host == "" || l.Host == s.Host) && f.firm(l, e.Start, e.End) {
-			return s.heldAt(l.Site, l.Start, e.End) && len(f.faults(l.Site, l, DisksAway)) == 0 && !slices.Contains(l.Listed, s.ID)
+			return s.heldAt(l.Site, l.Start, e.End) && !slices.Contains(l.Listed, s.ID)
 		}
 	}
 	return false
@@ -80,7 +81,7 @@ func (f *facts) hid(s *snapshot, e *Event) bool {
 // owes reports whether a site must list and restore the snapshot throughout e,
 // and under which promise.
 func (f *facts) owes(site string, s *snapshot, e *Event) (Promise, bool) {
-	if !s.heldAt(site, e.Start, e.End) || slices.ContainsFunc(f.away, func(w *Event) bool { return w.Site == site && w.overlaps(e) }) {
+	if !s.heldAt(site, e.Start, e.End) {
 		return "", false
 	}
 	switch f.fateAt(s, site, e.Start, e.End) {
@@ -94,12 +95,10 @@ func (f *facts) owes(site string, s *snapshot, e *Event) (Promise, bool) {
 }
 
 // inTrash reports whether an undelete must succeed: it is the first attempt to
-// undo the snapshot's only forget, at the same site and within the trash
-// period, and that site has met no fault that could make it distrust its log
-// or its clock.
+// undo the snapshot's only forget, at the same site and within the trash period.
 func (f *facts) inTrash(e *Event) bool {
 	s := f.snapshots[e.ID]
-	if s == nil || f.Trash == nil || len(f.faults(e.Site, upTo(e))) > 0 {
+	if s == nil || f.Trash == nil {
 		return false
 	}
 	forgets := s.begun(Forget, e.End)
@@ -109,11 +108,11 @@ func (f *facts) inTrash(e *Event) bool {
 
 // checkCollections demands that collection waits for nobody by the end of a quiet time.
 func (j *judge) checkCollections(quiet *Event) {
-	if j.Trash == nil || len(j.faults(anywhere, quiet, Skewed)) > 0 {
+	if j.Trash == nil {
 		return // The trash may rightly outlast the drill.
 	}
-	if len(j.policies) > 0 && len(j.wipes) > 0 {
-		return // So may what a policy expired, if its successor was lost.
+	if len(j.policies) > 0 && j.lastWipeBesideNewcomer(quiet) > 0 {
+		return // So may what a policy expired, until someone forgets its lost successor.
 	}
 	for _, site := range j.Sites {
 		if e := j.last(GC, site, quiet); e != nil {

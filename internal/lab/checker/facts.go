@@ -9,14 +9,14 @@ import (
 // facts is a history indexed by the questions that the rules ask.
 type facts struct {
 	Header
-	byKind      map[Kind][]*Event // In order of End.
-	byHost      map[string][]*snapshot
-	snapshots   map[string]*snapshot
-	byDigest    map[string]*Event    // Every backup, confirmed or not.
-	backups     map[dataset][]*Event // The same, in order of End.
-	policies    map[string]*Event    // By host, the first to start.
-	wipes, away []*Event
-	forgotten   map[string]time.Duration // By ID, when the first forget began.
+	byKind    map[Kind][]*Event // In order of End.
+	byHost    map[string][]*snapshot
+	snapshots map[string]*snapshot
+	byDigest  map[string]*Event    // Every backup, confirmed or not.
+	backups   map[dataset][]*Event // The same, in order of End.
+	policies  map[string]*Event    // By host, the first to start.
+	wipes     []*Event
+	forgotten map[string]time.Duration // By ID, when the first forget began.
 }
 
 // snapshot is all that is known of one ID.
@@ -58,8 +58,6 @@ func gather(h History) *facts {
 		f.byKind[e.Kind] = append(f.byKind[e.Kind], e)
 		if e.Effect == SiteWiped {
 			f.wipes = append(f.wipes, e)
-		} else if e.Effect == DisksAway {
-			f.away = append(f.away, e)
 		}
 		if first := f.policies[e.Host]; e.Kind == Policy && (first == nil || e.Start < first.Start) {
 			f.policies[e.Host] = e
@@ -130,14 +128,15 @@ func (f *facts) witness(e *Event) {
 }
 
 // rebuilt notes that a site which started empty has called itself healthy. It then has
-// again all that the other sites held meanwhile, and an operator may rebuild one of those.
+// again all that the other members held meanwhile, and an operator may rebuild one of those.
 func (f *facts) rebuilt(wipe *Event) {
-	if wipe.Error != "" || wipe.End == Forever || len(f.faults(anywhere, wipe, Retired)) > 0 {
+	if wipe.Error != "" || wipe.End == Forever || len(f.faults(wipe.Site, wipe, Retired)) > 0 {
 		return
 	}
 	end := &Event{Start: wipe.End + 1, End: wipe.End + 1}
+	members := slices.DeleteFunc(slices.Clone(f.Sites), func(site string) bool { return len(f.faults(site, wipe, Retired)) > 0 })
 	for _, s := range f.byHost[""] {
-		held := slices.ContainsFunc(f.Sites, func(site string) bool { return s.heldAt(site, wipe.Start, wipe.End) })
+		held := slices.ContainsFunc(members, func(site string) bool { return s.heldAt(site, wipe.Start, wipe.End) })
 		if at, ok := f.forgotten[s.ID]; held && (!ok || at > wipe.End) {
 			f.seen(s, wipe.Site, end)
 		}
@@ -183,12 +182,12 @@ func (s *snapshot) begun(k Kind, t time.Duration) []*Event {
 }
 
 // faults returns the faults with one of the effects that overlap e, at a site
-// or, if that is empty, anywhere. With no effect given it returns all.
+// or, if that is empty, anywhere.
 func (f *facts) faults(site string, e *Event, effects ...Effect) []*Event {
 	var es []*Event
 	for _, fault := range f.byKind[Fault] {
 		here := site == "" || fault.Site == "" || fault.Site == site
-		if here && fault.overlaps(e) && (len(effects) == 0 || slices.Contains(effects, fault.Effect)) {
+		if here && fault.overlaps(e) && slices.Contains(effects, fault.Effect) {
 			es = append(es, fault)
 		}
 	}
@@ -200,7 +199,7 @@ func upTo(e *Event) *Event { return &Event{End: e.End} }
 
 // serving reports whether at most one node of the site was out at any instant of e.
 func (f *facts) serving(site string, e *Event) bool {
-	if len(f.faults(site, e, SiteDown, DisksAway, SiteWiped, Retired)) > 0 {
+	if len(f.faults(site, e, SiteDown, Stalled, DisksAway, SiteWiped, Retired)) > 0 {
 		return false
 	}
 	out := f.faults(site, e, NodeDown, NodeHurt)

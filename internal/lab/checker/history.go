@@ -82,13 +82,14 @@ const (
 	NodeDown  Effect = "node-down"  // One node is stopped. It excuses nothing.
 	NodeHurt  Effect = "node-hurt"  // One node runs, but is damaged, full, joining or leaving. It excuses nothing.
 	SiteDown  Effect = "site-down"  // Requests may fail. With no Site, at every site.
+	Stalled   Effect = "stalled"    // SiteDown, but it may still answer in part, so a host may wait for it in place of moving on.
 	SiteWiped Effect = "site-wiped" // SiteDown, and the site loses what it learned after Since.
-	DisksAway Effect = "disks-away" // SiteDown, and the site may hide snapshots until it has healed.
+	DisksAway Effect = "disks-away" // SiteDown, but a listing that it gives must be complete.
 	SiteFull  Effect = "site-full"  // Writes may be refused.
 	LinkCut   Effect = "link-cut"   // It excuses only the wait for other sites.
 	Isolated  Effect = "isolated"   // Every link of the site is cut, both ways.
 	Retired   Effect = "retired"    // SiteDown, and no backup waits for the site, which may be cut off.
-	Skewed    Effect = "skewed"     // Until clocks agree and are past all they have shown. It excuses only the timing of the trash.
+	Skewed    Effect = "skewed"     // Until clocks agree and are past all they have shown. It excuses only the timing of a quota.
 )
 
 // Exit codes with a meaning to the checker.

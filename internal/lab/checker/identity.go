@@ -76,7 +76,7 @@ func (f *facts) mayHaveMade(b *Event, s *snapshot) bool {
 
 // mayHaveLost reports whether a site may have lost or freed a snapshot while a backup still waited for its reply.
 func (f *facts) mayHaveLost(site string, s *snapshot, b *Event) bool {
-	return len(f.faults(site, b, SiteWiped)) > 0 || f.outlastsTrash(b) && (len(s.begun(Forget, b.End)) > 0 || f.policies[s.Host] != nil)
+	return len(f.faults(site, b, SiteWiped)) > 0 || f.outlastsTrash(b) && (len(s.begun(Forget, b.End)) > 0 || f.mayBeDisplaced(s, b.End))
 }
 
 // outlastsTrash reports whether a snapshot can be expired and freed during a request.

@@ -24,8 +24,8 @@ func (j *judge) checkListings() {
 // checkAudits demands that a site's disks hold all that it owes, whole, after a power cut and the loss of one node.
 func (j *judge) checkAudits() {
 	for _, e := range j.byKind[Audit] {
-		// A site that has lost its disks may refuse to answer without the others.
-		if e.End == Forever || e.Abandoned || !e.OK() && len(j.faults(e.Site, upTo(e), SiteWiped)) > 0 {
+		// A site that is still being rebuilt may refuse to answer without the others.
+		if e.End == Forever || e.Abandoned || !e.OK() && len(j.faults(e.Site, &Event{Start: e.Start, End: e.Start}, SiteWiped)) > 0 {
 			continue
 		}
 		j.expect(Saved, e.OK(), e, "the disks of %s, without those of %q, don't serve after a power cut: %q", e.Site, e.Target, e.Error)

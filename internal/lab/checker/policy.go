@@ -22,12 +22,9 @@ func (f *facts) mayBeDisplaced(s *snapshot, t time.Duration) bool {
 }
 
 // checkPolicies demands that each policy has left as many snapshots as it keeps,
-// of those that reached the quiet time. Wrong clocks make sites count differently.
+// of those that reached the quiet time.
 func (j *judge) checkPolicies(quiet *Event) {
-	if len(j.faults(anywhere, upTo(quiet), Skewed)) > 0 {
-		return
-	}
-	lost := j.lastTotalWipe(quiet)
+	lost := j.lastWipeBesideNewcomer(quiet)
 	for host, policy := range j.policies {
 		snapshots := j.byHost[host]
 		if slices.ContainsFunc(snapshots, func(s *snapshot) bool { return len(s.begun(Forget, quiet.End)) > 0 }) {
@@ -46,12 +43,14 @@ func (j *judge) checkPolicies(quiet *Event) {
 	}
 }
 
-// lastTotalWipe returns when the sites had healed from the last time, before e, at which all were wiped at once, or
-// else zero. Every site may then have lost the successors of what a policy had expired, which stays in the trash.
-func (f *facts) lastTotalWipe(e *Event) (healed time.Duration) {
+// lastWipeBesideNewcomer returns when the sites had healed from the last time, before e, at which all were wiped at once
+// but for one that was being added, or else zero. That one then tells the others that they have released what a policy
+// had expired. Its successors may be lost, and no site can undelete it.
+func (f *facts) lastWipeBesideNewcomer(e *Event) (healed time.Duration) {
 	for _, w := range f.wipes {
 		struck := &Event{Start: w.Start, End: w.Start}
-		if w.Start < e.Start && !slices.ContainsFunc(f.Sites, func(site string) bool { return len(f.faults(site, struck, SiteWiped)) == 0 }) {
+		spared := func(site string) bool { return len(f.faults(site, struck, SiteWiped, Retired)) == 0 }
+		if w.Start < e.Start && len(f.faults(anywhere, struck, Retired)) > 0 && !slices.ContainsFunc(f.Sites, spared) {
 			healed = max(healed, w.End)
 		}
 	}

@@ -10,10 +10,9 @@ func (j *judge) checkQuotas() {
 		var tried, saved int64
 		for _, b := range j.backups[e.dataset()] {
 			if b.Start <= e.Start {
-				tried += b.Bytes
+				tried += j.mayCost(b)
 			}
-			// A change of leader makes a site forget up to a sixteenth of a quota.
-			if (b == e || b.Site == e.Site && j.firm(b, e.Start, e.End)) && j.serving(b.Site, b) && !j.degraded(b) {
+			if b == e || b.Site == e.Site && j.firm(b, e.Start, e.End) {
 				saved += b.Bytes
 			}
 		}
@@ -22,13 +21,21 @@ func (j *judge) checkQuotas() {
 			if q.Host != e.Host || q.Start > e.End {
 				continue
 			}
-			due = due || 2*tried > q.Limit // Manifests and repeated uploads count too.
+			due = due || tried > q.Limit
 			if e.OK() && q.Site == e.Site && j.firm(q, e.Start, e.End) && len(j.faults(anywhere, upTo(e), Skewed)) == 0 {
 				j.expect(Rationed, saved <= q.Limit, e, "%s has let %s add %d bytes, past its quota of %d", e.Site, e.Host, saved, q.Limit)
 			}
 		}
 		if e.OverQuota {
-			j.expect(Available, due, e, "%s refuses %s for a quota that it is far from", e.Site, e.Host)
+			j.expect(Available, due, e, "%s refuses %s for its quota, though it can have added only %d bytes", e.Site, e.Host, tried)
 		}
 	}
+}
+
+// mayCost returns the most that a backup counts for. Its manifest counts too, and so does what a fault makes it send again.
+func (f *facts) mayCost(b *Event) int64 {
+	if !f.serving(b.Site, b) || f.degraded(b) || len(f.faults(b.Site, b, SiteFull)) > 0 {
+		return 2 * b.Bytes
+	}
+	return b.Bytes + b.Bytes/4
 }

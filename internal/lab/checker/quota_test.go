@@ -14,6 +14,7 @@ func TestAQuotaRefusesNeitherTooLateNorTooSoon(t *testing.T) {
 	}{
 		"in time":  {saved: 10, refused: 2},
 		"too late": {saved: 11, want: []Promise{Rationed}},
+		"at 70%":   {saved: 6, refused: 1, want: []Promise{Available}},
 		"too soon": {saved: 2, refused: 1, want: []Promise{Available}},
 	} {
 		h := History{Header: Header{Sites: []string{"a"}}, Events: []Event{{Seq: 1, Kind: Quota, Site: "a", Host: "h", Limit: 1000, End: 1}}}

@@ -57,15 +57,11 @@ func (f *facts) mustSucceed(e *Event) (Promise, bool) {
 	case Policy:
 		// A site that has restarted applies no policy until it has heard from all others.
 		lately := &Event{Start: e.Start - meetWithin, End: e.End}
-		return answer, e.Exit != 1 || len(f.faults(anywhere, lately, SiteDown, DisksAway, SiteWiped, Retired, LinkCut, Isolated)) == 0
+		return answer, e.Exit != 1 || len(f.faults(anywhere, lately, SiteDown, Stalled, DisksAway, SiteWiped, Retired, LinkCut, Isolated)) == 0
 	case Undelete:
 		return Kept, f.inTrash(e)
-	case GC, Check:
-		// These may be long, and may end with the node that runs them.
-		if f.degraded(e) {
-			return "", false
-		}
-		if e.Kind == Check && !e.unanswered() {
+	case Check:
+		if !e.unanswered() {
 			return Whole, true
 		}
 		return answer, true
@@ -88,7 +84,7 @@ func (f *facts) mustRestore(e *Event, answer Promise) (Promise, bool) {
 	switch {
 	case !owed:
 		// An expiry may refuse a restore, but not break off one that is under way.
-		return Kept, e.Files > 0 && !f.degraded(e)
+		return Kept, e.Files > 0
 	case e.unanswered():
 		return answer, true
 	case promise == Kept || f.collected(e.Site, s, e):
@@ -106,32 +102,35 @@ func (f *facts) collected(site string, s *snapshot, e *Event) bool {
 	})
 }
 
-// hasLatest reports whether the site lists a snapshot of the dataset, and none
-// can have expired between being chosen and being read.
+// hasLatest reports whether the site owes a snapshot of the dataset, and none that it
+// may take for the latest can expire there between being chosen and being read.
 func (f *facts) hasLatest(e *Event) bool {
+	var owed snapshot // with the parents of all that are
+	var doubtful []*snapshot
 	some := false
 	for _, s := range f.byHost[e.Host] {
-		if s.Dataset == e.Dataset {
-			if len(s.begun(Forget, e.End)) > 0 {
-				return false
-			}
-			some = some || s.heldAt(e.Site, e.Start, e.End)
+		if s.Dataset != e.Dataset {
+			continue
+		}
+		if _, owes := f.owes(e.Site, s, e); owes {
+			some, owed.Parents = true, append(owed.Parents, s.Parents...)
+		} else if len(s.begun(Forget, e.End)) > 0 && f.fateAt(s, e.Site, e.Start, e.End) == undecided {
+			doubtful = append(doubtful, s)
 		}
 	}
-	return some
+	superseded, _ := f.ancestors(&owed)
+	return some && !slices.ContainsFunc(doubtful, func(s *snapshot) bool { return !superseded[s] })
 }
 
-// couldFailOver reports whether a backup that chooses its own site had one to
-// choose. It need not move on from a site that refuses it or dies under it, and
-// can't if the way to the others is cut.
+// couldFailOver reports whether a backup that chooses its own site had one to choose. It need
+// not move on from a site that still answers, and can't if the way to the others is cut.
 func (f *facts) couldFailOver(e *Event) bool {
 	cut := len(f.faults(anywhere, e, LinkCut, Isolated, Retired)) > 0
-	for _, fault := range f.faults(anywhere, e, SiteDown, DisksAway, SiteWiped, SiteFull, Retired) {
-		if cut || fault.Effect == SiteFull || !fault.during(e.Start, e.End) {
-			return false
-		}
+	unfit := func(site string) bool { return !f.serving(site, e) || len(f.faults(site, e, SiteFull)) > 0 }
+	if len(f.faults(anywhere, e, Stalled)) > 0 || cut && slices.ContainsFunc(f.Sites, unfit) {
+		return false
 	}
-	return slices.ContainsFunc(f.Sites, func(site string) bool { return f.serving(site, e) })
+	return slices.ContainsFunc(f.Sites, func(site string) bool { return !unfit(site) })
 }
 
 // checkRecovery demands that sites heal, that their status is honest, and that nodes don't crash.

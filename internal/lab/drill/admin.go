@@ -55,7 +55,7 @@ func (l *lane) retire(ctx context.Context) error {
 			if unaware && apart == judge && judge.Ask(ctx, nil, args...) != nil {
 				l.network.Heal() // It may first have to hear from a third.
 			}
-			return l.insist(ctx, judge, args...)
+			return l.insistOnRetiring(ctx, judge, args)
 		},
 		undo: func() error {
 			if unaware {
@@ -67,6 +67,25 @@ func (l *lane) retire(ctx context.Context) error {
 			return errors.Join(l.insist(ctx, sponsor, "site", "add", l.site.Name, "--kit", l.mesh.Kit), l.awaitStanding(ctx, false))
 		},
 	})
+}
+
+// insistOnRetiring has a site retire this lane's. The one with the longest trash period
+// can't be retired while it answers, so if the refusal says so, its nodes stop meanwhile.
+func (l *lane) insistOnRetiring(ctx context.Context, judge *mesh.Site, args []string) (err error) {
+	mustStop := false
+	l.eventually(ctx, func() bool {
+		err = judge.Ask(ctx, nil, args...)
+		mustStop = err != nil && strings.Contains(err.Error(), "stop its nodes before you retire it")
+		return err == nil || mustStop
+	})
+	if !mustStop {
+		return err
+	}
+	if err := l.checkAlive(l.site.Nodes...); err != nil {
+		return err
+	}
+	each(l.site.Nodes, (*mesh.Node).Kill)
+	return errors.Join(l.insist(ctx, judge, args...), l.start(l.site.Nodes...))
 }
 
 // awaitStanding waits until known.

@@ -34,10 +34,10 @@ type client struct {
 	history *checker.Recorder
 	abort   context.CancelCauseFunc // ends the drill when it can't go on
 
-	// forgetsAgain would hide a snapshot that was freed despite an undelete, so it is only for a simulation, which sees that itself.
-	forgetsAgain bool
 	// calm counts the rebuilds for which no new fault may begin.
 	calm atomic.Int32
+	// heldUntil is when a lasting disturbance ended, by the history's clock. It is Forever during one, and zero before.
+	heldUntil atomic.Int64
 
 	fullIDs   sync.Map // by the short form that the history holds
 	described sync.Map // short ID → the checker.Snapshot last recorded
@@ -253,30 +253,9 @@ func advised(reply string) (commands [][]string) {
 
 // heed does what a status says. It never gives a node up, since all of a drill's come back.
 func (c *client) heed(ctx context.Context, site, reply string) {
-	if c.forgetsAgain && strings.Contains(reply, "meshvault site lost") {
-		c.forgetAgain(ctx, site)
-	}
 	for _, args := range advised(reply) {
 		if args[0] != "node" && args[0] != "site" {
 			c.do(ctx, request{Event: checker.Event{Kind: checker.Advice, Site: site, Target: strings.Join(args, " ")}, args: args})
-		}
-	}
-}
-
-// forgetAgain gives up those lost snapshots that had been forgotten before. The trash is not
-// repaired, so an undelete can bring back one that is whole nowhere. Any other loss must show.
-func (c *client) forgetAgain(ctx context.Context, site string) {
-	var lost []struct{ ID string }
-	c.do(ctx, request{
-		Event: checker.Event{Kind: checker.Advice, Site: site, Target: "site lost"}, args: []string{"site", "lost"},
-		parse: func(_ *checker.Event, out proc.Result) error { return decode(out, &lost) },
-	})
-	events := c.history.History().Events
-	for _, s := range lost {
-		id := c.shorten(s.ID)
-		if slices.ContainsFunc(events, func(e checker.Event) bool { return e.Kind == checker.Forget && e.ID == id }) {
-			c.mark(ctx, checker.Unhold, site, id)
-			c.mark(ctx, checker.Forget, site, id)
 		}
 	}
 }
@@ -286,7 +265,14 @@ func (c *client) forgetAgain(ctx context.Context, site string) {
 func (c *client) endFault(ctx context.Context, fault *checker.Event, within time.Duration, sites ...string) error {
 	for _, site := range sites {
 		healthy, last := c.awaitHealth(ctx, site, within)
-		if !healthy && onlyRebuilding(last) {
+		for !healthy && ctx.Err() == nil { // The time to heal counts from the end of a lasting disturbance.
+			left := within - max(0, c.history.Now()-time.Duration(c.heldUntil.Load()))
+			if left <= 0 {
+				break
+			}
+			healthy, last = c.awaitHealth(ctx, site, left)
+		}
+		if !healthy && onlyRebuilding(last) && c.metOthers(fault) {
 			// A rebuild needs every other site, which their own faults may have kept out of reach.
 			c.calm.Add(1)
 			healthy, last = c.awaitHealth(ctx, site, within)
@@ -304,6 +290,13 @@ func (c *client) endFault(ctx context.Context, fault *checker.Event, within time
 	}
 	c.history.End(fault)
 	return nil
+}
+
+// metOthers reports whether another fault has been in force since this one began.
+func (c *client) metOthers(fault *checker.Event) bool {
+	return slices.ContainsFunc(c.history.History().Events, func(e checker.Event) bool {
+		return e.Kind == checker.Fault && e.Seq != fault.Seq && e.End >= fault.Start
+	})
 }
 
 // awaitHealth reports whether a site calls itself healthy in time, and returns its last status.

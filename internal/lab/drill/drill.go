@@ -83,7 +83,7 @@ func Run(ctx context.Context, cfg Config, lab mesh.Config) (Result, error) {
 		return Result{}, err
 	}
 	defer m.Close()
-	c := &client{command: m.Sites[0].Command, prefix: "host", forgetsAgain: cfg.Simulator != nil}
+	c := &client{command: m.Sites[0].Command, prefix: "host"}
 	for _, site := range m.Sites {
 		c.sites = append(c.sites, site.Name)
 		c.places = append(c.places, site.Place)

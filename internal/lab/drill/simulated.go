@@ -38,8 +38,12 @@ type Simulator interface {
 // meets. So it strikes whether or not the site has healed from those.
 type Disturbance struct {
 	Name string
-	// Run returns when the disturbance is over.
-	Run func(ctx context.Context, site int)
+	// Effect is what it excuses at the site.
+	Effect checker.Effect
+	// Lasting marks one that happens once in a run, and goes on after the load. No site need heal meanwhile.
+	Lasting bool
+	// Run returns when the disturbance is over. It reports whether it struck, and the address of the node if it struck only one.
+	Run func(ctx context.Context, site int) (address string, struck bool)
 }
 
 // disturbers returns the actors that disturb this lane's site.
@@ -59,10 +63,21 @@ func (l *lane) disturber(rng *rand.Rand) actor {
 			return nil
 		}
 		d := pick(rng, l.Simulator.Disturbances())
-		e := checker.Event{Kind: checker.Fault, Fault: d.Name, Site: l.site.Name, Effect: checker.SiteDown}
+		if d.Lasting {
+			if !l.heldUntil.CompareAndSwap(0, int64(checker.Forever)) {
+				return nil
+			}
+			defer func() { l.heldUntil.Store(int64(l.history.Now())) }()
+		}
+		e := checker.Event{Kind: checker.Fault, Fault: d.Name, Site: l.site.Name, Effect: d.Effect}
 		l.say("%s %s", d.Name, l.site.Name)
 		l.history.Begin(&e)
-		d.Run(ctx, l.site.Index)
+		address, struck := d.Run(ctx, l.site.Index)
+		if e.Target = address; !struck {
+			e.Effect = ""
+		} else if node := l.nodeAt(address); node != nil {
+			e.Target = node.Name
+		}
 		// The next needn't wait for the site to heal.
 		l.background.Go(func() { _ = l.endFault(ctx, &e, l.Duration+l.Settle, l.site.Name) }) // It aborts the drill if it fails.
 		return nil
@@ -74,7 +89,11 @@ func (l *lane) aim(ctx context.Context) *mesh.Node {
 	if l.Simulator == nil {
 		return nil
 	}
-	address := l.Simulator.Aim(ctx, l.site.Index)
+	return l.nodeAt(l.Simulator.Aim(ctx, l.site.Index))
+}
+
+// nodeAt returns the node of this lane's site that has an address, or nil.
+func (l *lane) nodeAt(address string) *mesh.Node {
 	if i := slices.IndexFunc(l.site.Nodes, func(n *mesh.Node) bool { return n.Address == address }); i >= 0 {
 		return l.site.Nodes[i]
 	}

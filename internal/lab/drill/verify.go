@@ -101,22 +101,12 @@ func (s *saboteur) reclaim(ctx context.Context) error {
 	}
 	s.say("expiring everything")
 	held := map[string]bool{}
-	wiped := false
 	for _, e := range s.history.History().Events {
 		held[e.ID] = held[e.ID] || e.Kind == checker.Hold
-		wiped = wiped || e.Effect == checker.SiteWiped
-	}
-	if wiped && s.Simulator != nil {
-		return nil // With so little data, what lost commits keep may be nearly all of it.
 	}
 	limits := map[*mesh.Site]int64{}
 	for _, site := range s.mesh.Sites {
 		limits[site] = s.shardBytes(site) / 20
-		if wiped {
-			// Commits whose data was lost with a site can't be listed or
-			// forgotten, and keep the older chunks that they refer to.
-			limits[site] *= 15
-		}
 	}
 	first := s.sites[0]
 	inParallel(s.list(ctx, first, ""), func(snapshot checker.Snapshot) {

@@ -15,8 +15,9 @@ type expiry struct {
 	// manual holds the datasets in which an operator has forgotten a snapshot.
 	manual map[catalog.DatasetName]bool
 	// changes holds, for each site, the records that retire or add it.
-	changes    map[string][]record.Dot
-	rolledBack bool
+	changes map[string][]record.Dot
+	// forgetful means that a site may have been rolled back past one of those. The promise then has exceptions.
+	forgetful bool
 }
 
 func newExpiry() expiry {
@@ -127,7 +128,7 @@ func (w *Watcher) judgeRevival(s *site, id record.ID, at record.Dot) {
 	r := &revival{at: at, author: s, era: s.era, members: s.members, changes: len(w.changes[s.name()]), witnesses: map[*site]witness{}}
 	// A site that has forgotten its release can't bind the others. It must have the snapshot for them to fetch.
 	supplies := !s.synced && s.forgotten[id] && s.snapshots[id] != nil && s.snapshots[id].Listed
-	r.binding = !supplies && w.inGoodStanding(s) && !w.forgetful() && !slices.ContainsFunc(w.revivals[id], func(earlier *revival) bool {
+	r.binding = !supplies && w.inGoodStanding(s) && !w.forgetful && !slices.ContainsFunc(w.revivals[id], func(earlier *revival) bool {
 		return !earlier.binding || earlier.author.era != earlier.era || len(w.changes[earlier.author.name()]) > 0
 	})
 	w.revivals[id] = append(w.revivals[id], r)
@@ -137,9 +138,6 @@ func (w *Watcher) judgeRevival(s *site, id record.ID, at record.Dot) {
 		}
 	}
 }
-
-// forgetful reports whether a site may have been rolled back past a change of membership. The promise then has exceptions.
-func (w *Watcher) forgetful() bool { return w.rolledBack && len(w.changes) > 0 }
 
 // boundElsewhere reports whether a site may be bound by a release that it has not decided on in this era.
 func (w *Watcher) boundElsewhere(s *site, id record.ID) bool {
@@ -167,7 +165,7 @@ func (w *Watcher) judgeFree(s *site, id record.ID) {
 		}
 	}
 	for _, r := range w.revivals[id] {
-		if !r.binding || w.forgetful() || s.vector.Has(r.at) || !r.members[s.name()] || !w.inGoodStanding(s) {
+		if !r.binding || w.forgetful || s.vector.Has(r.at) || !r.members[s.name()] || !w.inGoodStanding(s) {
 			continue
 		}
 		for other, was := range r.witnesses {

@@ -167,7 +167,7 @@ func (w *Watcher) rollBack(s *site, position uint64) {
 		w.Violate(checker.Saved, "nodes of %s have applied different entries at position %d", s.name(), position)
 	}
 	maps.DeleteFunc(s.entries, func(at, _ uint64) bool { return at >= position })
-	s.era, s.forgotten, w.rolledBack = newEra(), maps.Clone(s.released), true
+	s.era, s.forgotten, w.forgetful = newEra(), maps.Clone(s.released), w.forgetful || len(w.changes) > 0
 }
 
 func (s *site) readCatalog(r kv.Reader) *listing {

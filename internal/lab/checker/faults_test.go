@@ -1,0 +1,85 @@
+package checker
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestAFaultExcusesOnlyWhatItExplains(t *testing.T) {
+	fault := func(site string, effect Effect) Event {
+		return Event{Kind: Fault, Site: site, Target: site + "-1", Effect: effect}
+	}
+	amid := func(f Event, events ...Event) func(*story) {
+		return func(s *story) {
+			s.during("fault", f, func() {
+				for _, e := range events {
+					s.add("", e)
+				}
+			})
+		}
+	}
+	after := func(f Event, events ...Event) func(*story) {
+		return func(s *story) {
+			f.Since = s.now
+			s.add("", f)
+			for _, e := range events {
+				s.add("", e)
+			}
+		}
+	}
+	var (
+		lostBackup = Event{Kind: Backup, Host: "h", Dataset: "d", Exit: ExitUnreachable}
+		noLatest   = Event{Kind: Latest, Site: "a", Host: "h", Dataset: "d", Exit: 1}
+		badAudit   = Event{Kind: Audit, Site: "a", Exit: 1}
+		forget     = Event{Kind: Forget, Site: "a", ID: "left"}
+	)
+	for name, c := range map[string]struct {
+		broken Promise // or none
+		tell   func(*story)
+	}{
+		"a listing is short while disks are away": {Saved, amid(fault("b", DisksAway), Event{Kind: List, Site: "b", Listed: []string{"first"}})},
+		"an audit fails during a rebuild":         {"", amid(fault("a", SiteWiped), badAudit)},
+		"an audit fails after a rebuild":          {Saved, after(fault("a", SiteWiped), badAudit)},
+		"gc fails while a node is down":           {Available, amid(fault("a", NodeDown), Event{Kind: GC, Site: "a", Exit: 1})},
+		"check hangs while a node is down":        {Available, amid(fault("a", NodeDown), Event{Kind: Check, Site: "a", Exit: ExitUnknown})},
+		"a restore is broken off meanwhile":       {Kept, amid(fault("b", NodeDown), Event{Kind: Restore, Site: "b", ID: "base", Exit: 1, Files: 3})},
+		"an undelete fails after a fault":         {Kept, after(fault("a", SiteDown), forget, Event{Kind: Undelete, Site: "a", ID: "left", Exit: 1})},
+		"a host stays with a full site":           {Available, amid(fault("a", SiteFull), lostBackup)},
+		"a host stays with a stalled site":        {"", amid(fault("a", Stalled), lostBackup)},
+		"a host stays with a site that dies": {Available, func(s *story) {
+			amid(fault("a", SiteDown), lostBackup)(s)
+			s.at("fault").Struck = s.Events[len(s.Events)-1].Start + 1
+		}},
+		"latest fails after an ancestor was forgotten": {Available, func(s *story) { s.add("", noLatest) }},
+		"latest fails while a forget is on its way": {"", func(s *story) {
+			s.add("", Event{Kind: Forget, Site: "b", ID: "left"})
+			s.add("", noLatest)
+		}},
+		"collection waits under a wrong clock": {Expires, func(s *story) {
+			s.Events = append(s.Events, Event{Kind: Fault, Effect: Skewed, End: Forever})
+			s.at("gc").WaitingFor = []string{"a"}
+		}},
+		"collection waits after a policy and a wipe": {Expires, func(s *story) {
+			after(fault("a", SiteWiped), Event{Kind: Policy, Site: "a", Host: "other"})(s)
+			s.at("gc").WaitingFor = []string{"a"}
+		}},
+	} {
+		s := honest()
+		c.tell(s)
+		got := Judge(s.History).Violations
+		if (len(got) == 0) != (c.broken == "") || slices.ContainsFunc(got, func(v Violation) bool { return v.Promise != c.broken }) {
+			t.Errorf("%s: got %v, want violations of %q", name, got, c.broken)
+		}
+	}
+}
+
+func TestNeitherAWrongClockNorARollbackExcusesAPolicy(t *testing.T) {
+	for _, effect := range []Effect{Skewed, SiteWiped} {
+		s := thinned("4")
+		before := s.at("span").Start - 1
+		s.Events = append(s.Events, Event{Kind: Fault, Site: "a", Effect: effect, Since: before - 1, Start: before, End: before})
+		if got := Judge(s.History).Violations; len(got) != 1 || got[0].Promise != Kept {
+			t.Errorf("%s: %v", effect, got)
+		}
+	}
+}
