@@ -8,6 +8,8 @@
 
 **Fix.** Once a single segment has found no room, the site fetches none until its nodes report more. It gives no estimate meanwhile, and `status` says that it is waiting for room.
 
+My first version took that one refusal as final, and stalled in one run of ten. A segment is also refused while others wait in open packs. So a site with any room left for copies tries again, after pauses that grow while its room stays the same.
+
 **Test.** `TestASiteThatTakesNoCopiesDownloadsNoneAndGivesNoEstimate`.
 
-**Cost.** The backlog in bytes leaves out the snapshots whose file lists the site has yet to ask for. A small snapshot that would just fit waits too.
+**Cost.** The backlog in bytes leaves out the snapshots whose file lists the site has yet to ask for.

@@ -2,7 +2,6 @@ package replicate
 
 import (
 	"context"
-	"math"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
@@ -50,11 +49,12 @@ type applicant struct {
 // tendRoom looks after a site for as long as it is closed.
 func (d *director) tendRoom() {
 	var owed []record.ID
+	var tries retries
 	for wait.Nap(d.ctx, time.Hour, d.filled) {
-		least, next := uint64(math.MaxUint64), time.Time{}
-		for d.isClosed() && wait.Sleep(d.ctx, roomEvery) {
+		tries.last = time.Now()
+		for next := (time.Time{}); d.isClosed() && wait.Sleep(d.ctx, roomEvery); {
 			space := d.Store.Space(d.ctx)
-			if least = min(least, space.Free); d.hasRoom() || space.Free > least && space.TakesCopies(0) == nil {
+			if d.hasRoom() || space.TakesCopies(0) == nil && tries.due(time.Now(), space.Free) {
 				d.reopen()
 				break
 			}
@@ -73,6 +73,26 @@ func (d *director) tendRoom() {
 			next = time.Now().Add(rest)
 		}
 	}
+}
+
+// retries spaces out the tries of a site that has a little room left for copies. A segment
+// that it has refused may fit after all, since what was on its way then counted several times.
+type retries struct {
+	last  time.Time
+	pause time.Duration
+	// free is the site's room at the last try. The pause grows while that stays the same.
+	free uint64
+}
+
+func (r *retries) due(now time.Time, free uint64) bool {
+	if free != r.free {
+		r.pause = fullPause
+	}
+	if now.Sub(r.last) < r.pause {
+		return false
+	}
+	r.pause, r.free = min(2*r.pause, longestPark), free
+	return true
 }
 
 func (d *director) hasRoom() bool { return d.Store.RoomForCopies(d.ctx) == nil }
