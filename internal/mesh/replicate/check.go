@@ -65,7 +65,7 @@ func (d *director) startCheck(t *schedule.Transfer) {
 			case <-d.ctx.Done():
 			}
 		}
-		flushed := time.Since(began)
+		flushed, gains := time.Since(began), d.gains()
 		result, err := c.run(ctx)
 		d.Log.Debug("checked a snapshot", "snapshot", c.ID.Short(), "host", c.Dataset.Host, "backup", store.RunID(c.Backup), "outcome", result.Outcome, "wants", len(result.Wants),
 			"since", time.Since(c.Arrived), "flush", flushed, "took", time.Since(began)-flushed, "error", err)
@@ -74,6 +74,9 @@ func (d *director) startCheck(t *schedule.Transfer) {
 		defer d.mu.Unlock()
 		delete(d.checks, t)
 		t.Node = c.node.ID
+		if result.Outcome == schedule.NoHolder { // The others may have been checked again meanwhile, for chunks that this has not seen.
+			d.rechecks.packs = min(d.rechecks.packs, gains)
+		}
 		switch d.queue.Checked(time.Now(), t, result) {
 		case schedule.Failed:
 			d.failures.add(c.ID, err)

@@ -53,6 +53,7 @@ type director struct {
 	meters     map[string]*meter
 	told       map[string]toldCap
 	failures   failures
+	rechecks   recheckTimer
 	effort     effortState
 }
 

@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"context"
+	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
@@ -53,6 +54,17 @@ func (r *Replicator) Ahead() (ids []record.ID) {
 		}
 	}
 	return ids
+}
+
+// Parked returns how many snapshots the leader has found no holder for.
+func (r *Replicator) Parked() int {
+	d := r.director.Load()
+	if d == nil {
+		return 0
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return len(slices.Collect(d.queue.Parked()))
 }
 
 // LeaveToUnpack keeps a call that is a fetch from staging its segment itself.

@@ -144,14 +144,12 @@ func wanted(e *catalog.Entry) bool { return !e.ID.IsZero() && !e.Listed && (!e.E
 // parked, whenever the catalog changes or a site comes into reach.
 func (d *director) followHolders() {
 	var version uint64
-	var rechecks recheckTimer
 	for healed := false; ; {
 		changed, began, last := d.Group.Changed(), time.Now(), version
 		d.Group.Look(func(r kv.Reader) { version = d.Catalog.Version(r) })
 		d.mu.Lock()
 		transfers := slices.Collect(d.queue.Parked())
-		table := d.Store.Summary()
-		recheck := rechecks.due(began, len(transfers) > 0, table.Last+table.Regrouped)
+		recheck := d.rechecks.due(began, len(transfers) > 0, d.gains())
 		transfers = slices.AppendSeq(transfers, d.queue.Fetching())
 		d.mu.Unlock()
 		if version != last || healed || recheck {
@@ -163,7 +161,7 @@ func (d *director) followHolders() {
 			return
 		case <-changed:
 			healed = false
-		case <-rechecks.alarm:
+		case <-d.rechecks.alarm:
 			healed = false
 		case <-d.healed:
 			healed = true
@@ -197,12 +195,18 @@ func (d *director) refresh(transfers []*schedule.Transfer, recheck bool) {
 	d.queue.Wake(time.Now(), woken...)
 }
 
+// gains returns a number that grows when the site gains a pack or shards return.
+func (d *director) gains() uint64 {
+	table := d.Store.Summary()
+	return table.Last + table.Regrouped
+}
+
 // recheckTimer spaces out the checks of parked snapshots. Only chunks that come some other
 // way, as from a host or with a disk that returns, can complete those, and thousands may wait for days.
 type recheckTimer struct {
 	// since is since when some have been parked, and next when they may be checked again.
 	since, next time.Time
-	// packs is a number that grows when the site gains a pack or shards return, as of their last check.
+	// packs is the site's gains as of the earliest of their last checks.
 	packs uint64
 	// alarm, unless nil, says when a check that had to wait is due.
 	alarm <-chan time.Time
