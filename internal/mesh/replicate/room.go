@@ -25,7 +25,7 @@ const (
 
 // fullness is what the director knows of the site's room. Its mutex guards it.
 type fullness struct {
-	// full says that the last segment found no room. Until one does, they are fetched one at a time.
+	// full says that a segment has found no room. Until one does, with more to spare, they are fetched one at a time.
 	full bool
 	// closed says that such a single one found none either, so that no more are fetched for now.
 	closed bool

@@ -125,10 +125,11 @@ func (d *director) fetchSegment(ctx context.Context, f schedule.Fetch, a *attemp
 			"expected", f.Size, "moved", result.Moved, "fetch", took, "on_link", result.OnLink, "unpack", time.Since(began)-took)
 	}
 	full := rpc.CodeOf(err) == rpc.Full
+	relieved := brought && !result.Unpacked && wasFull && err == nil && d.hasRoom()
 	d.mu.Lock()
 	if full {
 		d.noteFull(alone)
-	} else if brought && !result.Unpacked && wasFull && err == nil {
+	} else if relieved {
 		d.fullness = fullness{}
 	}
 	d.mu.Unlock()
