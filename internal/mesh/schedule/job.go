@@ -149,7 +149,7 @@ func (s *Scheduler) hasOwnLink(t, lead *Transfer) bool {
 }
 
 // sizing reports whether the transfer's need is about to be known.
-func (t *Transfer) sizing() bool { return t.checking || t.planning && !t.sized }
+func (t *Transfer) sizing() bool { return t.checking || t.planning && !t.sized && !t.planFailed }
 
 func (j *job) hardlyBegun(need int64) bool { return j.spent*4 < need }
 

@@ -153,3 +153,16 @@ func TestASegmentThatIsRecalledForAnUntriedLinkGoesToThat(t *testing.T) {
 		t.Error("it is passed back, although that link has shown nothing either")
 	}
 }
+
+func TestANewestDoesNotWaitForAnOlderOneWhosePlanHasFailed(t *testing.T) {
+	s := New(1)
+	s.Link("a").Tune(true, time.Millisecond, 0)
+	s.Pending(epoch, Snapshot{ID: record.ID{1}, Backup: record.Key{1}, Order: 1, Ahead: true})
+	s.Checked(epoch, s.NextCheck(), Result{Outcome: Lacking, Plan: &Plan{}, Holders: []string{"a"}})
+	plan, _ := s.NextFetch(epoch)
+	s.Pending(epoch, Snapshot{ID: record.ID{2}, Backup: record.Key{2}, Order: 2, Ahead: true})
+	s.Retry(epoch.Add(time.Second), plan.Segment)
+	if next := s.NextCheck(); next == nil || next.Order != 2 {
+		t.Error("the newest has not started")
+	}
+}

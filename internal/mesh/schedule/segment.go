@@ -283,6 +283,10 @@ func (s *Scheduler) Retry(now time.Time, seg *Segment) {
 		}
 	}
 	t := seg.Transfer
+	if seg.Plan != nil && seg.Failures > 0 && t.of != nil && t.stage == active {
+		t.planFailed = true
+		defer s.steer(now, t.of) // A newer snapshot need wait for it no longer.
+	}
 	if seg.Failures >= maxFailures || t.asleep || t.stage != active && t.stage != offered {
 		s.remove(seg)
 		return

@@ -97,6 +97,8 @@ type Transfer struct {
 	// planning says that the last check asked for a plan instead. described is the bytes of files that its pages have told of.
 	planning  bool
 	described int64
+	// planFailed says that a page has failed since it started.
+	planFailed bool
 	// page counts the checks and the pages of plans that have asked for segments, and dataPages only the checks.
 	page, dataPages int
 	// errand is nil unless Errand made it.
@@ -321,7 +323,7 @@ func (s *Scheduler) activate(t *Transfer) {
 func (s *Scheduler) stop(t *Transfer, next stage) {
 	s.leave(t)
 	t.stage, t.sized, t.planned, t.passes, t.Resume = next, false, false, 0, Resume{}
-	t.planning, t.described = false, 0
+	t.planning, t.planFailed, t.described = false, false, 0
 	s.dropWaiting(t)
 }
 
