@@ -54,6 +54,7 @@ type pass struct {
 	aligning *semaphore.Weighted
 	lister   scan.Lister
 	owners   scan.Owners
+	images   scan.Images
 	// stretches and decoding have stretchRoom and decodingRoom.
 	stretches, decoding pool.Budget
 	// widest is held by the folder that has wideOverlap.

@@ -15,8 +15,8 @@ const looseStamp = 1
 // stamp digests all that must be unchanged for a file to keep its old entry e.
 // The attributes and flags are in it because they come from the base, unread,
 // and the base may be older than the cache.
-func stamp(info *scan.Info, e *manifest.Entry) uint64 {
-	sum := info.Version() ^ uint64(e.Flags)<<16
+func (p *pass) stamp(at *target, e *manifest.Entry) uint64 {
+	sum := at.info.Version() ^ p.images.Edition(at.dir, at.name, &at.info) ^ uint64(e.Flags)<<16
 	for _, x := range e.Xattrs {
 		sum ^= xxhash.Sum64String(x.Name + "\x00" + x.Value)
 	}
@@ -30,7 +30,7 @@ func (p *pass) ignoresChangeTime() bool { return p.IgnoreChangeTime || p.IgnoreI
 func (p *pass) stampAfterReading(at *target, opened time.Time) uint64 {
 	switch modified := (scan.Info{ChangeTime: at.info.ModTime}); {
 	case at.info.Settled(opened):
-		return stamp(&at.info, &at.out.Entry)
+		return p.stamp(at, &at.out.Entry)
 	case p.ignoresChangeTime() && modified.Settled(opened):
 		return looseStamp
 	}
@@ -54,7 +54,7 @@ func (t *task) reuse(at *target) bool {
 		was = &whole
 	}
 	attrs := was.Xattrs
-	if item.Stamp != stamp(&at.info, was) {
+	if item.Stamp != t.stamp(at, was) {
 		if !t.ignoresChangeTime() || !t.IgnoreInode && item.ID != at.info.ID() ||
 			was.ModTime != at.info.ModTime || was.Size != uint64(at.info.Size) {
 			return false

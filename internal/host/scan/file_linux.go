@@ -15,12 +15,15 @@ const errNoAttribute = unix.ENODATA
 // stat uses statx, for the birth time, unless the kernel or a sandbox refuses it.
 func stat(fd int, name string, flags int) (Info, error) {
 	var st unix.Statx_t
-	err := unix.Statx(fd, name, flags|unix.AT_EMPTY_PATH|unix.AT_NO_AUTOMOUNT, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &st)
+	err := unix.Statx(fd, name, flags|unix.AT_EMPTY_PATH|unix.AT_NO_AUTOMOUNT, unix.STATX_BASIC_STATS|unix.STATX_BTIME|unix.STATX_MNT_ID_UNIQUE, &st)
 	if errors.Is(err, unix.ENOSYS) || errors.Is(err, unix.EPERM) {
 		return portableStat(fd, name, flags)
 	}
 	if st.Mask&unix.STATX_BTIME == 0 {
 		st.Btime = unix.StatxTimestamp{}
+	}
+	if st.Mask&unix.STATX_MNT_ID_UNIQUE == 0 {
+		st.Mnt_id = 0
 	}
 	instant := func(t unix.StatxTimestamp) manifest.Time { return manifest.Time{Sec: t.Sec, Nsec: t.Nsec} }
 	return Info{
@@ -29,7 +32,7 @@ func stat(fd int, name string, flags int) (Info, error) {
 		ModTime: instant(st.Mtime), ChangeTime: instant(st.Ctime), BirthTime: instant(st.Btime),
 		Device: unix.Mkdev(st.Dev_major, st.Dev_minor), Inode: st.Ino, Links: st.Nlink,
 		Major: st.Rdev_major, Minor: st.Rdev_minor,
-		Flags: uint32(st.Attributes) & StatFlags, MountRoot: st.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0,
+		Flags: uint32(st.Attributes) & StatFlags, MountRoot: st.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0, mount: st.Mnt_id,
 	}, err
 }
 

@@ -41,6 +41,8 @@ type Info struct {
 	Flags uint32
 	// MountRoot says that something is mounted here. Linux tells since 5.8.
 	MountRoot bool
+	// mount is a number that no other mount has until the next boot, or zero. Linux tells since 6.8.
+	mount uint64
 }
 
 // StatFlags are the flags of chattr that are known without opening a file.
