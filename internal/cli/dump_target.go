@@ -17,7 +17,7 @@ import (
 )
 
 // output gives write its destination, for at least size bytes. A plain file, also one behind a
-// symlink, is replaced only once the new one is whole. A device or a pipe is written in place.
+// symlink, is replaced only once the new one is whole. A device, a pipe or an open descriptor is written in place.
 func (r *dumpRun) output(size uint64, write func(io.Writer) error) error {
 	buffered := func(w io.Writer) error {
 		buffer := bufio.NewWriterSize(w, 64<<10)
@@ -28,6 +28,14 @@ func (r *dumpRun) output(size uint64, write func(io.Writer) error) error {
 	}
 	if r.target == "" {
 		return buffered(r.stdout)
+	}
+	if f, err := openDescriptor(r.target); err != nil {
+		return err
+	} else if f != nil {
+		if !isBlockDevice(r.target) {
+			return cmp.Or(buffered(f), f.Close())
+		}
+		_ = f.Close() // A device is opened anew, to learn whether it is in use.
 	}
 	old, err := os.Stat(r.target)
 	switch {

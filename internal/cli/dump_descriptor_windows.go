@@ -1,0 +1,6 @@
+package cli
+
+import "os"
+
+// openDescriptor returns nil, since no path stands for a descriptor here.
+func openDescriptor(string) (*os.File, error) { return nil, nil }
