@@ -159,6 +159,7 @@ func (r *restorer) release(f *folder) {
 		return
 	}
 	var err error
+	r.modes.RLock()
 	if f.relock != nil {
 		f.relock()
 	}
@@ -168,6 +169,7 @@ func (r *restorer) release(f *folder) {
 	} else if f.entry != nil && f.dir != nil {
 		r.foretellMetadata(f.path, f.dir.Self(), f.entry)
 	}
+	r.modes.RUnlock()
 	if f.dir != nil && !f.behindLink {
 		f.dir.Close()
 	}

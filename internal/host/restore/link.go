@@ -2,9 +2,12 @@ package restore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"hash/maphash"
+	"io/fs"
 	"os"
+	"slices"
 	"sync"
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
@@ -60,7 +63,36 @@ func (w *worker) placeLink(ctx context.Context, it *item) (Action, error) {
 	return w.placeAlone(ctx, it)
 }
 
+// link is linkOnce, also where a finished folder above the first name keeps its owner out.
 func (r *restorer) link(it *item) (Action, error) {
+	r.modes.RLock()
+	action, err := r.linkOnce(it)
+	r.modes.RUnlock()
+	if !errors.Is(err, fs.ErrPermission) || r.owners.root || r.DryRun {
+		return action, err
+	}
+	r.modes.Lock()
+	defer r.modes.Unlock()
+	var way []*manifest.Path
+	for at := it.link.Path.Dir(); at.Depth() > r.base.Depth(); at = at.Dir() {
+		way = append(way, at)
+	}
+	for _, at := range slices.Backward(way) {
+		parent, err := r.openParent(at)
+		if err != nil {
+			return Failed, err
+		}
+		if relock := r.unlock(parent.Named(at.Name())); relock != nil {
+			defer parent.Close()
+			defer relock()
+		} else {
+			parent.Close()
+		}
+	}
+	return r.linkOnce(it)
+}
+
+func (r *restorer) linkOnce(it *item) (Action, error) {
 	if r.DryRun && Action(it.link.Outcome()) != Unchanged {
 		return created(it.exists), nil
 	}

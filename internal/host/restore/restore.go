@@ -90,6 +90,8 @@ type restorer struct {
 
 	owners *owners
 	claims claims
+	// modes is held to unlock finished folders for a moment, and shared to finish one or to go through them.
+	modes sync.RWMutex
 	// target is nil in a dry run if Target doesn't exist.
 	target *dirfs.Dir
 	// base is the snapshot path that Target stands for. inPlace says that it is that very folder.
@@ -171,7 +173,7 @@ func (r *restorer) openTarget() (*folder, error) {
 		err = fmt.Errorf("--delete would leave nothing in / but the contents of %[1]s; to restore that folder in place, give %[1]s as the target", r.Path)
 	}
 	if err == nil {
-		top.dir, err = dirfs.Open(r.Target)
+		top.dir, top.relock, err = r.enterTarget(info)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("target: %w", err)
@@ -195,9 +197,24 @@ func (r *restorer) openTarget() (*folder, error) {
 		r.report(r.base, manifest.Dir, Noted, fmt.Errorf("all users can enter this folder, unlike %s; a new folder as the target would get its mode", r.Path))
 	}
 	if !r.DryRun {
-		top.relock = r.unlock(top.dir.Self())
+		if relock := r.unlock(top.dir.Self()); relock != nil {
+			top.relock = relock
+		}
 	}
 	return top, nil
+}
+
+// enterTarget opens Target, which info describes if it was there. An earlier
+// restore may have given it a mode that keeps its owner out.
+func (r *restorer) enterTarget(info fs.FileInfo) (dir *dirfs.Dir, relock func(), err error) {
+	locked := info != nil && info.Mode()&0o700 != 0o700 && !r.DryRun && !r.owners.root && os.Chmod(r.Target, info.Mode()|0o700) == nil
+	if locked {
+		relock = func() { _ = os.Chmod(r.Target, info.Mode()) }
+	}
+	if dir, err = dirfs.Open(r.Target); err != nil && locked {
+		relock()
+	}
+	return dir, relock, err
 }
 
 // isNewDisk reports whether dir holds only what mkfs puts there.
