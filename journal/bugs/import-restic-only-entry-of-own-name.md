@@ -1,0 +1,15 @@
+# import-restic puts files one level too high if the only entry of "." has the folder's own name
+
+**Kind:** wrong answer
+
+**Found by** a model that wrote none of the code, testing the host's commands.
+
+**Showed as** `shop/shop/settings` copied as `shop/settings`, after `restic backup .` in a folder `shop` that held only `shop`. No content is lost.
+
+**Cause.** restic records the source's whole path, and neither its working folder nor its arguments. `restic backup .` in `/srv/shop` and `restic backup shop` in `/srv`
+both give the path `/srv/shop` and a tree whose only entry is `shop`. So nothing in the repository tells them apart. The script takes the second, which is far more common.
+To refuse both would stop the import of every snapshot of one relative name, which works today.
+
+**How to avoid it:** Restore such a snapshot with restic, and copy it with `meshvault backup --map-path` and `--time`.
+
+**Test.** `test/known/host/import-restic-only-entry-of-own-name.sh`
