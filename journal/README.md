@@ -74,6 +74,8 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [separate-machines](separate-machines.md) | Halvard's nights, and growth, on separate machines |
 | [simulation](simulation.md) | A simulation that runs the real program |
 | [checker](checker.md) | Judging a history without a model of the system |
+| [excuses](excuses.md) | What the checkers still excuse, and why |
+| [changed-tests](changed-tests.md) | Tests that changed with the fixes, judged by someone else |
 | [drill-findings](drill-findings.md) | What the drill found |
 | [replication-review](replication-review.md) | What a second reading of the gate and of replication found |
 | [long-drill](long-drill.md) | What only a long drill finds |

@@ -83,3 +83,19 @@ func TestNeitherAWrongClockNorARollbackExcusesAPolicy(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyARollbackIntoABackupExplainsItsSecondSnapshot(t *testing.T) {
+	for _, into := range []bool{true, false} {
+		s := honest()
+		since := s.at("backup left").End + 1
+		if into {
+			since = s.at("backup left").Start + 1
+		}
+		s.add("", Event{Kind: Fault, Site: "a", Effect: SiteWiped, Since: since})
+		s.add("", Event{Kind: List, Site: "a", Host: "other", Described: []Snapshot{{ID: "twin", Host: "h", Dataset: "d", Origin: "a"}}})
+		s.add("", Event{Kind: Restore, Site: "a", ID: "twin", Digest: "tree-left", Files: 9})
+		if got := Judge(s.History).Violations; into != (len(got) == 0) {
+			t.Errorf("into the backup: %t, and %v", into, got)
+		}
+	}
+}

@@ -65,7 +65,7 @@ func (f *facts) mayHaveMade(b *Event, s *snapshot) bool {
 		return b == s.backup
 	case b.dataset() != s.dataset(), b.OverQuota:
 		return false
-	case f.mayHaveLost(s.Origin, s, b):
+	case f.mayHaveLost(s.Origin, s, b), f.wentBackInto(s.Origin, b):
 		return b.Site == "" || b.Site == s.Origin
 	case b.Site != "":
 		return b.Site == s.Origin && !b.OK()
@@ -77,6 +77,12 @@ func (f *facts) mayHaveMade(b *Event, s *snapshot) bool {
 // mayHaveLost reports whether a site may have lost or freed a snapshot while a backup still waited for its reply.
 func (f *facts) mayHaveLost(site string, s *snapshot, b *Event) bool {
 	return len(f.faults(site, b, SiteWiped)) > 0 || f.outlastsTrash(b) && (len(s.begun(Forget, b.End)) > 0 || f.mayBeDisplaced(s, b.End))
+}
+
+// wentBackInto reports whether a site was put back on disks that were copied during a backup.
+// They may hold a try of its commit that was dropped the first time, and is not the second.
+func (f *facts) wentBackInto(site string, b *Event) bool {
+	return slices.ContainsFunc(f.wipes, func(w *Event) bool { return w.Site == site && b.Start <= w.Since && w.Since <= b.End })
 }
 
 // outlastsTrash reports whether a snapshot can be expired and freed during a request.
@@ -101,7 +107,8 @@ func (j *judge) checkContents() {
 		digests[e.ID] = e.Digest
 		key := commit{e.Digest, s.Origin}
 		twin, twice := ids[key]
-		j.expect(Once, !twice || j.mayHaveLost(s.Origin, s, b) || j.mayHaveLost(s.Origin, j.snapshots[twin], b), e, "backup %d made both %s and %s at %s", b.Seq, twin, e.ID, s.Origin)
+		j.expect(Once, !twice || j.wentBackInto(s.Origin, b) || j.mayHaveLost(s.Origin, s, b) || j.mayHaveLost(s.Origin, j.snapshots[twin], b), e,
+			"backup %d made both %s and %s at %s", b.Seq, twin, e.ID, s.Origin)
 		ids[key] = e.ID
 	}
 }

@@ -118,6 +118,12 @@ func (l *lane) newcomer() actor {
 	l.history.Begin(absence)
 	l.unborn.Store(absence)
 	rng := l.stream(newcomerStream)
+	l.addAgain = func(ctx context.Context, site string) {
+		l.kit.Lock()
+		defer l.kit.Unlock()
+		// If it fails, the site asks again.
+		_ = pick(rng, l.mesh.Sites[:l.site.Index]).Ask(ctx, nil, "site", "add", site, "--kit", l.mesh.Kit)
+	}
 	return actor{rng, l.Duration / 3, l.Duration/3 + time.Millisecond, func(ctx context.Context) error {
 		if l.unborn.Load() == nil {
 			return nil

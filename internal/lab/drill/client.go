@@ -34,6 +34,8 @@ type client struct {
 	history *checker.Recorder
 	abort   context.CancelCauseFunc // ends the drill when it can't go on
 
+	// addAgain, if set, adds a site anew, after all that knew of it were rolled back.
+	addAgain func(ctx context.Context, site string)
 	// calm counts the rebuilds for which no new fault may begin.
 	calm atomic.Int32
 	// heldUntil is when a lasting disturbance ended, by the history's clock. It is Forever during one, and zero before.
@@ -155,6 +157,19 @@ func (c *client) list(ctx context.Context, site, host string) (listed []checker.
 	return listed
 }
 
+// lost returns the snapshots of which a site has the record, and no site the data. Only their IDs are set.
+func (c *client) lost(ctx context.Context, site string) (lost []checker.Snapshot) {
+	var reply []struct{ ID string }
+	c.do(ctx, request{
+		Event: checker.Event{Kind: checker.Advice, Site: site, Target: "site lost"}, args: []string{"site", "lost"},
+		parse: func(_ *checker.Event, out proc.Result) error { return decode(out, &reply) },
+	})
+	for _, s := range reply {
+		lost = append(lost, checker.Snapshot{ID: c.shorten(s.ID)})
+	}
+	return lost
+}
+
 // restore restores a snapshot of a tree, or with no ID the latest, and records what came back.
 func (c *client) restore(ctx context.Context, site, id string, t *tree) {
 	target, err := os.MkdirTemp(c.scratch, "")
@@ -253,9 +268,30 @@ func advised(reply string) (commands [][]string) {
 
 // heed does what a status says. It never gives a node up, since all of a drill's come back.
 func (c *client) heed(ctx context.Context, site, reply string) {
+	if strings.Contains(reply, "meshvault site lost") {
+		c.forgetAgain(ctx, site)
+	}
 	for _, args := range advised(reply) {
-		if args[0] != "node" && args[0] != "site" {
+		if c.addAgain != nil && slices.Equal(args, []string{"site", "add", site, "--kit", "KIT"}) {
+			c.addAgain(ctx, site)
+		} else if args[0] != "node" && args[0] != "site" {
 			c.do(ctx, request{Event: checker.Event{Kind: checker.Advice, Site: site, Target: strings.Join(args, " ")}, args: args})
+		}
+	}
+}
+
+// forgetAgain gives up those lost snapshots that had been forgotten, and whose undelete or hold said that they
+// were whole nowhere. A site does not fetch what expired before it had it, so the only copy may have rotted.
+func (c *client) forgetAgain(ctx context.Context, site string) {
+	lost := c.lost(ctx, site)
+	events := c.history.History().Events
+	for _, s := range lost {
+		forgotten := slices.ContainsFunc(events, func(e checker.Event) bool { return e.ID == s.ID && e.Kind == checker.Forget })
+		if forgotten && slices.ContainsFunc(events, func(e checker.Event) bool {
+			return e.ID == s.ID && (e.Kind == checker.Undelete || e.Kind == checker.Hold) && strings.Contains(e.Error, "no site is known to have the whole")
+		}) {
+			c.mark(ctx, checker.Unhold, site, s.ID)
+			c.mark(ctx, checker.Forget, site, s.ID)
 		}
 	}
 }

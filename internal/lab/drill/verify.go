@@ -94,7 +94,7 @@ func inParallel[T any](items []T, f func(T)) {
 	wg.Wait()
 }
 
-// reclaim expires everything, and records how much of each site's space stays in use.
+// reclaim expires everything, also what was lost with a site, and records how much of each site's space stays in use.
 func (s *saboteur) reclaim(ctx context.Context) error {
 	if !s.does("reclaim") || !s.does("forget") || !s.does("gc") {
 		return nil
@@ -109,7 +109,7 @@ func (s *saboteur) reclaim(ctx context.Context) error {
 		limits[site] = s.shardBytes(site) / 20
 	}
 	first := s.sites[0]
-	inParallel(s.list(ctx, first, ""), func(snapshot checker.Snapshot) {
+	inParallel(append(s.list(ctx, first, ""), s.lost(ctx, first)...), func(snapshot checker.Snapshot) {
 		if held[snapshot.ID] {
 			s.mark(ctx, checker.Unhold, first, snapshot.ID)
 		}
