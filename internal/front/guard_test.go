@@ -239,6 +239,9 @@ func TestSmallLossesToNoiseAddUp(t *testing.T) {
 			}
 			return replaced(max(0, n-2), "", encrypted)
 		}},
+		"photos": {".." + strings.Repeat("+", 24), func(n int) tree {
+			return join(folder(noise, 0, 0, files), folder(noise, 9, 0, max(0, n-1)*step))
+		}},
 		"with-pauses": {"...+++++++++", func(n int) tree { return replaced(n/3*step, "", encrypted) }},
 		"undone":      {"..++..", func(n int) tree { return replaced([]int{0, 0, 1, 2, 0, 0}[n], "", encrypted) }},
 
@@ -251,6 +254,9 @@ func TestSmallLossesToNoiseAddUp(t *testing.T) {
 		}},
 		"reports-and-photos": {".++++++++++++", func(n int) tree {
 			return join(folder(prose, 0, 5*n, 5*n+files), folder(noise, 0, 1000, 1000+10*n))
+		}},
+		"archives-are-renewed": {"......", func(n int) tree {
+			return join(docs, tree{"/d/archive": manifesttest.File(noise(20_000*(1+n%2), n))})
 		}},
 		"files-are-edited": {"......", func(n int) tree { return replaced(n, "", func(i int) string { return prose(600, 1, i) }) }},
 		"files-are-packed": {"......", func(n int) tree { return replaced(n, ".xz", func(i int) string { return noise(200, i) }) }},

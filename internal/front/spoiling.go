@@ -4,11 +4,15 @@ import (
 	"context"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
 )
 
 // slowest is the most days, and backups, over which files can turn to noise and still add up to a rewrite.
 const slowest = 365
+
+// cipherOverhead allows for the padding and the key that ransomware adds to a file.
+const cipherOverhead = 1024
 
 // assessSpoiling adds up losses that are each too small to doubt. From the first backup in which a file has turned
 // to noise, it compares each with the last one before that, which retention keeps for as long as they say so.
@@ -42,8 +46,12 @@ func (f *front) assessSpoiling(ctx context.Context, s *record.Snapshot, p past) 
 func (f *front) spoilt(ctx context.Context, was *record.Snapshot, root chunk.Name, thorough bool) (surely, perhaps float64, err error) {
 	all := amount{float64(was.Files), float64(was.Bytes)}
 	gone, err := f.census(ctx, root, was.Root, thorough)
-	if surely = gone.overwritten.shareOf(all); err != nil || gone.legible == gone.overwritten {
-		return surely, surely, err
+	surely = gone.overwritten.shareOf(all)
+	if perhaps = surely; !was.Turnover.Usual() {
+		perhaps += gone.scrambled.shareOf(all)
+	}
+	if err != nil || gone.legible == gone.overwritten {
+		return surely, perhaps, err
 	}
 	// The others may be noise under other names.
 	come, err := f.census(ctx, was.Root, root, thorough)
@@ -57,9 +65,9 @@ func (f *front) spoilt(ctx context.Context, was *record.Snapshot, root chunk.Nam
 		}
 		return max(surely, turned.shareOf(all))
 	}
-	perhaps = share(gone.legible.files)
-	if alike(noise.files, gone.legible.files) && alike(noise.bytes, gone.legible.bytes) {
-		return perhaps, perhaps, err
+	most := share(gone.legible.files)
+	if perhaps += most - surely; alike(noise.files, gone.legible.files) && alike(noise.bytes, gone.legible.bytes) {
+		return most, perhaps, err
 	}
 	// New files that compress may have taken their place instead, beside photos that were added.
 	return share(gone.legible.files - come.legible.files), perhaps, err
@@ -73,6 +81,8 @@ type census struct {
 	legible, noise amount
 	// overwritten are those of the legible that have noise of about their size under their name.
 	overwritten amount
+	// scrambled are those of the noise that have other noise under their name, of the size that encryption would give.
+	scrambled amount
 }
 
 // census estimates the files of target that base lacks, even edited.
@@ -91,14 +101,20 @@ func (f *front) census(ctx context.Context, base, target chunk.Name, thorough bo
 			each := changed.firsts.files / float64(len(fates))
 			a.files, a.bytes = a.files+each, a.bytes+each*float64(fate.File.Size)
 		}
+		var now *manifest.Entry
+		if old := fate.File.Old; len(old) > 0 && old[0].Name == fate.File.Name {
+			now = old[0]
+		}
 		switch share := compressedShare([]chunk.Chunk{fate.old}); {
 		case fate.survives():
 		case share > incompressible:
-			count(&c.noise)
+			if count(&c.noise); now != nil && now.Size >= fate.File.Size && now.Size <= fate.File.Size+cipherOverhead {
+				count(&c.scrambled)
+			}
 		case share > compressible:
-		case len(fate.File.Old) == 0 || fate.File.Old[0].Name != fate.File.Name:
+		case now == nil:
 			count(&c.legible)
-		case 2*fate.File.Old[0].Size >= fate.File.Size && compressedShare(fate.successors) > incompressible:
+		case 2*now.Size >= fate.File.Size && compressedShare(fate.successors) > incompressible:
 			count(&c.legible)
 			count(&c.overwritten)
 		}

@@ -215,7 +215,7 @@ func (p *planner) judge(c *candidate) verdict {
 func (c *candidate) remarks(zone *time.Location) []string {
 	remarks := c.flaws.names()
 	if c.Snapshot.Spoiling > 0 {
-		remarks = append(remarks, "has incompressible files in place of compressible ones")
+		remarks = append(remarks, "has files that may have been encrypted")
 	}
 	if c.future {
 		remarks = append(remarks, "dated in the future")
