@@ -2,14 +2,12 @@
 
 **Found by:** Reading the code.
 
-**Kind:** loss
-
 **Showed as:** The second backup had the file as it was before the edit.
 
 **Cause:** tmpfs writes no page back, so a page that is mapped and dirty never faults again, and the file's times stay.
 
-**Tried:** Nothing yet. Reading every file on tmpfs each time would end it.
+**Fix** Files on tmpfs are read at every backup. Looking for mappings instead would not do, since one may come and go between two backups.
 
-**How to avoid it:** Back tmpfs up with `--force`.
+**Test** `test/e2e/testdata/host/mapped-tmpfs.sh`.
 
-**Test:** `test/known/host/mapped-edit-on-tmpfs-is-missed.sh`
+**Cost** Those reads, which are from memory. A benchmark whose hosts' files are in `/dev/shm` no longer shows what an unchanged file costs, and the tests of unchanged files need a temporary folder on a disk.

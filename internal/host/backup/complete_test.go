@@ -87,10 +87,6 @@ func TestChangesThatHideNothingCostNoSecondPass(t *testing.T) {
 
 func TestEditThroughAMappingThatStaysOpen(t *testing.T) {
 	h := newHost(t)
-	var fs unix.Statfs_t
-	if h.must(unix.Statfs(h.dir, &fs)); fs.Type == unix.TMPFS_MAGIC {
-		t.Skip("tmpfs keeps no track of such edits")
-	}
 	h.write("db", make([]byte, 8192))
 	file, err := os.OpenFile(h.path("db"), os.O_RDWR, 0)
 	h.must(err)

@@ -19,11 +19,14 @@ type Images struct {
 	types sync.Map
 }
 
-// Edition returns zero unless the file name in dir, which info describes, may lie in an image.
-// Otherwise it returns the same number again only while that image is known to have stayed mounted.
+// Edition returns zero if the times of the file name in dir, which info describes, show every change. For one that may lie
+// in an image, it returns the same number again only while that is known to have stayed mounted. On tmpfs, where an edit
+// through a mapping leaves no trace, it never does.
 func (m *Images) Edition(dir *File, name string, info *Info) uint64 {
-	switch {
-	case !m.hold(dir, name, info):
+	switch kind, known := m.typeOf(dir, name, info); {
+	case known && kind == unix.TMPFS_MAGIC:
+		return rand.Uint64()
+	case info.BirthTime != (manifest.Time{}), known && !isImage(kind, info): // No image has birth times.
 		return 0
 	case info.mount == 0 || boot() == 0:
 		return rand.Uint64()
@@ -40,20 +43,20 @@ var boot = sync.OnceValue(func() uint64 {
 	return xxhash.Sum64(id)
 })
 
-func (m *Images) hold(dir *File, name string, info *Info) bool {
-	if info.BirthTime != (manifest.Time{}) { // No image has those.
-		return false
+func (m *Images) typeOf(dir *File, name string, info *Info) (kind uint32, known bool) {
+	if kind, known := m.types.Load(info.Device); known {
+		return kind.(uint32), true
 	}
-	kind, known := m.types.Load(info.Device)
-	if !known {
-		var fs unix.Statfs_t
-		if unix.Statfs(dir.anchored(name), &fs) != nil {
-			return true
-		}
-		kind = uint32(fs.Type)
-		m.types.Store(info.Device, kind)
+	var fs unix.Statfs_t
+	if unix.Statfs(dir.anchored(name), &fs) != nil {
+		return 0, false
 	}
-	switch kind.(uint32) {
+	m.types.Store(info.Device, uint32(fs.Type))
+	return uint32(fs.Type), true
+}
+
+func isImage(kind uint32, info *Info) bool {
+	switch kind {
 	case unix.SQUASHFS_MAGIC, unix.EROFS_SUPER_MAGIC_V1, unix.ISOFS_SUPER_MAGIC, unix.CRAMFS_MAGIC:
 		return true
 	case unix.OVERLAYFS_SUPER_MAGIC: // It doesn't say what is beneath it.
