@@ -44,3 +44,5 @@ The seeds ran on commits between 21c5551 and 3c17993, with these rules as they s
 | 55 (21c5551) | `site retire` was refused | The site had the longest trash period, and was running. | The drill stops its nodes, as the refusal says |
 | 41020 (`membership`, 8a9d5ec) | An added site never got healthy | All others were rolled back to before it joined. | The drill adds it again, as `status` says |
 | 20115 (`expiry`, 21c5551), 1114, 1129 (8a9d5ec) | A site did not heal while its transfers hung | The hang outlasted the time to heal, and `status` gave no answer during it. Whether a real hang can stop `status` is not known. | See 2 |
+
+The last run had 1,212 general seeds from 100001, just after 3c17993. Only 100069 and 100214 failed, and both pass by the rules above. `TestShortDrill` passed 20 times of 20. No long drill on real processes has met these rules yet.
