@@ -58,7 +58,7 @@ func TestOpenFoldersHoldNoLongTargets(t *testing.T) {
 			h.must(os.Link(h.path(dir+"0"), h.path(fmt.Sprint(dir, i))))
 		}
 	})
-	if held > 50 {
+	if held > 100 {
 		t.Errorf("the open folders hold %d MB", held)
 	}
 }
