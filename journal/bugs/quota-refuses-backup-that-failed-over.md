@@ -2,8 +2,6 @@
 
 **Found by:** A model that wrote none of the code, testing quotas.
 
-**Kind:** broken promise
-
 **Promise:** A host that fails over may back up to another site, and a quota counts sizes after deduplication (docs/monitoring.md).
 
 **Showed as:** Under a quota of 100 MB, a host has 70 MB of new files and 60 MB that another host has saved. Its backup is broken off after about 45 MB, and the site dies. The other site takes
@@ -12,6 +10,8 @@ all 70 MB and then refuses the commit, also when it is run again. It is saved wi
 **Cause:** `ledger.settle` takes all that a backup reuses for data of its host's unfinished attempts, now also of those at other sites. That data never reached this site, and the backup has sent it
 again, so it is charged twice.
 
-**How to avoid it:** Set quotas to twice what a host adds in a night.
+**Fix** A backup takes over from an attempt at another site only if that was refused for the quota, or has its own key. The fault came from sharing attempts between sites.
 
-**Fix:** None yet.
+**Test** `TestABackupThatFailsOverIsNotChargedForWhatItLeftBehind`.
+
+**Cost** A host that breaks a backup off and goes on at another site is not charged for what had crossed by then.

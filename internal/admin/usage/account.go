@@ -27,6 +27,8 @@ type attempt struct {
 	Last  time.Time
 	// Settled means that it was let through to the gate, and Saved that the catalog has had it.
 	Settled, Saved bool
+	// Refused means that it has met the quota.
+	Refused bool
 
 	sent, plain, wire uint64
 	// told is how much of its total the other sites know of.
@@ -76,6 +78,12 @@ func (a *attempt) yieldsTo(other *attempt) bool {
 	return a.watched[other.ID].times > 2 && bytes.Compare(other.ID.Key[:], a.ID.Key[:]) < 0
 }
 
+// inherits reports whether a is charged for what it may reuse of another attempt. One that merely broke
+// off at another site may have passed on nothing, so that a has sent all of that again and paid for it.
+func (a *attempt) inherits(other *attempt) bool {
+	return other != a && (other.ID.Key == a.ID.Key || !other.Settled && (other.ID.Site == a.ID.Site || other.Refused))
+}
+
 // account is all that is known of a host's attempts, at any site.
 type account []*attempt
 
@@ -122,14 +130,15 @@ func (all account) spent(c *catalog.Catalog, r kv.Reader, host string, own *atte
 	})
 }
 
-// shorten drops the oldest of a site's attempts if they are too many. The next takes what it has left unsaved.
+// shorten drops one of a site's attempts if they are too many: the oldest that is saved, and so
+// is in the catalog unless it has been freed, or else the oldest of all, which the next takes over.
 func (all account) shorten() account {
 	if len(all) <= maxAttempts {
 		return all
 	}
-	if oldest := all[0]; !oldest.Saved {
-		heir := all[1+slices.IndexFunc(all[1:], func(a *attempt) bool { return !a.Saved })] // The newest is not saved.
-		heir.Added, heir.wire = heir.Added+all.left(oldest), heir.wire+oldest.wire
+	if i := slices.IndexFunc(all, func(a *attempt) bool { return a.Saved }); i >= 0 {
+		return slices.Delete(all, i, i+1)
 	}
+	all[1].Added, all[1].wire = all[1].Added+all.left(all[0]), all[1].wire+all[0].wire
 	return all[1:]
 }

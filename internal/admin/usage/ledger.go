@@ -124,10 +124,11 @@ func (l *ledger) judge(ctx context.Context, b Backup, decide func(r kv.Reader, o
 	news := false
 	err := l.look(func(r kv.Reader) error {
 		own, all := l.attempt(r, b)
-		quota, settled := loadQuotas(l.Catalog, r).of(b.Host), own.Settled
+		quota, was := loadQuotas(l.Catalog, r).of(b.Host), *own
 		err := decide(r, own, all, quota)
+		own.Refused = own.Refused || rpc.CodeOf(err) == rpc.Conflict
 		if bytes := untold(all); quota != nil {
-			news = bytes >= quota.NightlyBytes/steps || bytes > 0 && err != nil || own.Settled != settled && (own.told > 0 || len(own.Took) > 0)
+			news = bytes >= quota.NightlyBytes/steps || bytes > 0 && err != nil || (own.Settled != was.Settled || own.Refused != was.Refused) && (own.told > 0 || len(own.Took) > 0)
 		}
 		return err
 	})
@@ -153,7 +154,7 @@ func (l *ledger) settle(ctx context.Context, e *Ending) (added *record.Added, er
 			reused := own.sent - min(own.sent, own.Added) + e.Changed - min(e.Changed, own.plain)
 			reused -= min(reused, own.total()-own.Added) // A commit that was refused may be repeated.
 			for _, other := range all {
-				if other != own && (!other.Settled || other.ID.Key == e.Key) {
+				if own.inherits(other) {
 					reused -= all.takeOver(own, other, reused)
 				}
 			}

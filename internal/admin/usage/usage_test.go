@@ -104,3 +104,30 @@ func TestOfTwoBackupsAtTwoSitesOneYieldsUnlessTheOtherIsItsOwnEarlierTry(t *test
 		t.Errorf("the first yields: %t, and the second: %t", first.yieldsTo(second), second.yieldsTo(first))
 	}
 }
+
+func TestNoBackupInheritsAnAbandonedOneBecauseManyWereSaved(t *testing.T) {
+	all := account{{Added: 100}}
+	for n := range 3 * maxAttempts {
+		own := &attempt{ID: attemptID{Key: record.Key{1, byte(n)}}}
+		if all = append(all, own).shorten(); own.Added != 0 || len(all) > maxAttempts {
+			t.Fatalf("backup %d begins with %d bytes, among %d attempts", n, own.Added, len(all))
+		}
+		own.Added, own.Saved = 1, true
+	}
+}
+
+func TestABackupThatFailsOverIsNotChargedForWhatItLeftBehind(t *testing.T) {
+	own := &attempt{ID: attemptID{"b", record.Key{1}}}
+	for other, want := range map[*attempt]bool{
+		{ID: attemptID{"a", record.Key{2}}}:                false,
+		{ID: attemptID{"a", record.Key{2}}, Refused: true}: true,
+		{ID: attemptID{"a", record.Key{1}}, Settled: true}: true,
+		{ID: attemptID{"b", record.Key{2}}}:                true,
+		{ID: attemptID{"b", record.Key{2}}, Settled: true}: false,
+		own: false,
+	} {
+		if own.inherits(other) != want {
+			t.Errorf("it inherits from %+v: %t", other, !want)
+		}
+	}
+}
