@@ -14,3 +14,5 @@
 **How to avoid it:** Keep the old machines' disks until the trash period is over.
 
 **Fix:** None yet.
+
+**Considered:** Counting such a snapshot as needed is one line, but old machines release nothing, so it might keep them needed for ever. It was not tried. `status` now says that it leaves the trash out, which is no fix.

@@ -80,7 +80,7 @@ func describeStanding(s *api.SiteStatus, cat *catalog.Catalog, r kv.Reader, cont
 	case cat.Superseded(r) && cat.StillNeeded(r):
 		s.Problem("%v; keep them running, since they may have snapshots that no other site has copied", cat.MaySpeak(r))
 	case cat.Superseded(r):
-		s.Problem("%v; other sites have all their snapshots, so stop them for good, or run `meshvault kit rebuild-site` with their addresses to go back to them", cat.MaySpeak(r))
+		s.Problem("%v; other sites have all their snapshots but those in the trash, so stop them for good, or run `meshvault kit rebuild-site` with their addresses to go back to them", cat.MaySpeak(r))
 	case cat.HasTwin(r):
 		s.Problem("other machines have been running as this site too, as when copies of its disks are started elsewhere, and the other sites may miss the backups of either; " +
 			"run `meshvault kit rebuild-site` with the addresses of those that are to stay, and restart them with the new folders")
