@@ -9,6 +9,7 @@ import (
 	"os"
 	"runtime"
 	"strings"
+	"sync"
 
 	"github.com/meshvault/meshvault/internal/lab/links"
 )
@@ -58,13 +59,15 @@ func (p Place) FreeAddresses(n int) (addresses []string, err error) {
 		return addresses, nil
 	}
 	err = p.Do(func() error {
-		for range n {
+		for len(addresses) < n {
 			l, err := net.Listen("tcp", net.JoinHostPort(p.ip, "0"))
 			if err != nil {
 				return err
 			}
 			defer l.Close() // held until all are chosen
-			addresses = append(addresses, l.Addr().String())
+			if _, again := given.LoadOrStore(l.Addr().String(), true); !again {
+				addresses = append(addresses, l.Addr().String())
+			}
 		}
 		// Keep outgoing connections from taking these ports before their servers do.
 		return p.reserve(addresses)
@@ -88,3 +91,6 @@ func (p Place) reserve(addresses []string) error {
 	}
 	return os.WriteFile(file, []byte(strings.Join(ports, ",")), 0)
 }
+
+// given has the addresses that FreeAddresses has returned. One whose server has yet to start, or is stopped, looks free.
+var given sync.Map
