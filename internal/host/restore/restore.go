@@ -135,6 +135,9 @@ func (r *restorer) run(ctx context.Context) error {
 			return err
 		}
 	}
+	if top.entry != nil && !r.DryRun {
+		defer r.markUnfinished(ctx)()
+	}
 
 	batches := make(chan *batch, workers)
 	var wg sync.WaitGroup
@@ -156,7 +159,7 @@ func (r *restorer) run(ctx context.Context) error {
 }
 
 // openTarget opens Target, making it if need be. It stands for the restored
-// folder, and takes its metadata, only if it is empty or is to mirror it.
+// folder, and takes its metadata, only if it is or was empty, or is to mirror it.
 func (r *restorer) openTarget() (*folder, error) {
 	top := &folder{path: r.base, opened: true}
 	top.refs.Store(1)
@@ -185,7 +188,7 @@ func (r *restorer) openTarget() (*folder, error) {
 	r.flush(top)
 	switch {
 	case r.Entry.Type != manifest.Dir || r.Path == "/":
-	case (top.fresh || isNewDisk(top.dir) || r.Delete && !r.coversEmptyTop()) && (info == nil || isKnown(r.Entry)):
+	case (top.fresh || isNewDisk(top.dir) || r.isUnfinished() || r.Delete && !r.coversEmptyTop()) && (info == nil || isKnown(r.Entry)):
 		top.entry = r.Entry
 		if !r.DryRun {
 			r.liftLocks(top.dir.Self(), r.Entry)

@@ -139,3 +139,31 @@ func TestDeleteInAFolderOfManyNames(t *testing.T) {
 	}
 	f.holds(some)
 }
+
+func TestAResumedRestoreStillGivesTheTargetTheFoldersMetadata(t *testing.T) {
+	f := newFixture(t)
+	f.opts.Path = "/shop"
+	f.load(mt.Tree{
+		"/shop":      mt.Dir().With(func(e *manifest.Entry) { e.Mode = 0o555 }),
+		"/shop/big":  mt.File(big("a")...),
+		"/shop/also": mt.Dir(),
+	})
+	cut := errors.New("the link is down")
+	src := &failing{Source: f.store, stop: func() error { return cut }}
+	src.left.Store(70)
+	f.src = src
+	if _, err := f.pass(t.Context(), Run); !errors.Is(err, cut) {
+		t.Fatalf("got %v", err)
+	}
+	f.must(os.Chmod(f.opts.Target, 0o755)) // as it is if the restore was killed
+	f.src = f.store
+	f.run()
+	info, err := os.Stat(f.opts.Target)
+	f.must(err)
+	if info.Mode().Perm() != 0o555 || !info.ModTime().Equal(f.opts.Entry.ModTime.Time()) {
+		t.Errorf("the target has mode %v and time %v", info.Mode(), info.ModTime())
+	}
+	if names, err := os.ReadDir(f.opts.Target); err != nil || len(names) != 2 {
+		t.Errorf("the target holds %v: %v", names, err)
+	}
+}
