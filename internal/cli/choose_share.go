@@ -142,7 +142,7 @@ func (c *candidate) plainlyReplaces(newer *candidate) bool {
 var errGapFound = errors.New("a gap is found")
 
 // leftOut returns a path that other has, in a folder from which c has left something out. It is sure if other
-// has all of that folder. If not, the two may exclude the same, and then only a whole folder is worth a word.
+// has all of that folder, or if the folder's time shows that nothing was deleted from it between the two.
 func (c *candidate) leftOut(ctx context.Context, other *candidate) (gap string, sure bool, err error) {
 	top := manifest.Change{Path: manifest.NewPath(c.path), Old: other.entry, New: c.entry}
 	var above []manifest.Change
@@ -153,11 +153,11 @@ func (c *candidate) leftOut(ctx context.Context, other *candidate) (gap string, 
 		}
 		in := above[len(above)-2]
 		missing := at.New == nil && in.New != nil && in.New.Partial
-		if missing && !in.Old.Partial || at.New != nil && at.New.Type == manifest.Symlink && at.Old.Via == at.New.Target {
+		if missing && (!in.Old.Partial || in.Old.ModTime == in.New.ModTime) || at.New != nil && at.New.Type == manifest.Symlink && at.Old.Via == at.New.Target {
 			gap = at.Path.String()
 			return errGapFound
 		}
-		if missing && gap == "" && (at.Old.Type == manifest.Dir || in.New.IsEmptyDir()) {
+		if missing && gap == "" {
 			gap = at.Path.String()
 		}
 		return nil

@@ -24,10 +24,24 @@ same "$(ls new)" page
 
 # Two datasets with the same patterns are no rivals.
 backup --dataset once old --exclude '*.tmp'
-mv old/page old/renamed
+echo more >old/added
 backup --dataset nightly old --exclude '*.tmp'
 exits 0 "dataset nightly" restore "latest:$here/old" --target alike
 same "$(grep -c warning .said)" 0
+
+# If both exclude something in a folder that has changed, a missing file may have been excluded too.
+mv old/page old/renamed
+backup --dataset nightly old --exclude '*.tmp'
+exits 0 "may have left out $here/old/page" restore "latest:$here/old" --target moved
+same "$(echo moved/*)" "moved/added moved/renamed"
+
+# In a folder that has not changed, it was.
+mkdir -p box/shop
+echo text | tee box/shop/{orders.db,notes} >box/shop/lock.tmp
+backup --dataset shop box/shop --exclude '*.tmp'
+backup --dataset box box --exclude '*.db' --exclude '*.tmp'
+exits 0 "has only a part of $here/box/shop" restore "latest:$here/box/shop" --target shop
+same "$(echo shop/*)" "shop/notes shop/orders.db"
 
 # What is missing beside an excluded file may have been deleted.
 mkdir -p spool/outbox
