@@ -6,7 +6,7 @@ import sys
 
 sys.dont_write_bytecode = True
 sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent / "lib"))
-from case import *  # noqa: E402,F403
+from case import *  # noqa: E402,F401,F403
 
 MB = 1_000_000
 
