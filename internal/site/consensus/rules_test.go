@@ -61,32 +61,43 @@ func TestWhoMayFoundAnEpoch(t *testing.T) {
 		edits []edit
 		want  string // in what node a is waiting for; empty if it founds
 	}{
-		"all are back":                  {3, nil, ""},
-		"another has a longer log":      {3, []edit{ahead("c")}, "c, which has the best log"},
-		"a learner has a longer log":    {4, []edit{ahead("d")}, "d, which has the best log"},
-		"a later term beats length":     {3, []edit{ahead("a"), set("b", func(h *hello) { h.Last.Term++ })}, "b, which"},
-		"a voter is silent":             {3, []edit{silent("c")}, "--without c"},
-		"one of five is silent":         {5, []edit{silent("e")}, ""},
-		"two of five are silent":        {5, []edit{silent("d"), silent("e")}, "--without d,e"},
-		"of five, silent and empty":     {5, []edit{empty("d"), silent("e")}, "--without e"},
-		"two of seven are silent":       {9, []edit{silent("f"), silent("g")}, ""},
-		"three of seven are silent":     {9, []edit{silent("e"), silent("f"), silent("g")}, "--without e,f,g"},
-		"two endings of three":          {3, []edit{silent("c"), ended("a", "a", 0), ended("a", "b", 0)}, ""},
-		"one ending of three":           {3, []edit{silent("c"), ended("a", "a", 0)}, "--without c"},
-		"an ending is past the logs":    {3, []edit{silent("c"), ended("a", "a", 0), ended("a", "b", 1)}, "--without c"},
-		"endings, but no majority":      {5, []edit{silent("c"), silent("d"), silent("e"), ended("a", "a", 0), ended("a", "b", 0), ended("a", "c", 0)}, "--without c,d,e"},
-		"a pledge to those present":     {5, []edit{silent("e"), pledgedTo("b", "a", "b", "c", "d")}, ""},
-		"a pledge to those away":        {7, []edit{silent("e"), silent("f"), silent("g"), pledgedTo("b", "b", "c", "e", "f", "g")}, "--without e,f,g"},
-		"a learner is silent":           {4, []edit{silent("d")}, ""},
-		"one disk of three is empty":    {3, []edit{empty("b")}, ""},
-		"two disks of three are empty":  {3, []edit{empty("b"), empty("c")}, "--without b,c"},
-		"two disks of five are empty":   {5, []edit{empty("b"), empty("c")}, ""},
-		"one is excused, one is empty":  {3, []edit{empty("b"), silent("c"), excuse("c")}, "--without b"},
-		"both are excused":              {3, []edit{empty("b"), silent("c"), excuse("b", "c")}, ""},
-		"a voter is still running":      {3, []edit{set("b", func(h *hello) { h.Stage.Running = true })}, "b to elect"},
-		"a learner has a leader":        {4, []edit{set("d", func(h *hello) { h.Stage.Led = true })}, "the leader that d has"},
-		"a disk is of an earlier life":  {3, []edit{set("b", func(h *hello) { h.Disk, h.Lineage, h.Last.Term = 99, 2, math.MaxUint32 })}, ""},
-		"half the site is out of reach": {10, []edit{silent("f"), silent("g"), silent("h"), silent("i"), silent("j")}, "--without f,g,h,i,j"},
+		"all are back":                    {3, nil, ""},
+		"another has a longer log":        {3, []edit{ahead("c")}, "c, which has the best log"},
+		"a learner has a longer log":      {4, []edit{ahead("d")}, "d, which has the best log"},
+		"a later term beats length":       {3, []edit{ahead("a"), set("b", func(h *hello) { h.Last.Term++ })}, "b, which"},
+		"a voter is silent":               {3, []edit{silent("c")}, "--without c"},
+		"one of five is silent":           {5, []edit{silent("e")}, ""},
+		"two of five are silent":          {5, []edit{silent("d"), silent("e")}, "--without d,e"},
+		"of five, silent and empty":       {5, []edit{empty("d"), silent("e")}, "--without e"},
+		"two of seven are silent":         {9, []edit{silent("f"), silent("g")}, ""},
+		"three of seven are silent":       {9, []edit{silent("e"), silent("f"), silent("g")}, "--without e,f,g"},
+		"two endings of three":            {3, []edit{silent("c"), ended("a", "a", 0), ended("a", "b", 0)}, ""},
+		"one ending of three":             {3, []edit{silent("c"), ended("a", "a", 0)}, "--without c"},
+		"an ending is past the logs":      {3, []edit{silent("c"), ended("a", "a", 0), ended("a", "b", 1)}, "--without c"},
+		"endings, but no majority":        {5, []edit{silent("c"), silent("d"), silent("e"), ended("a", "a", 0), ended("a", "b", 0), ended("a", "c", 0)}, "--without c,d,e"},
+		"a pledge to those present":       {5, []edit{silent("e"), pledgedTo("b", "a", "b", "c", "d")}, ""},
+		"a pledge to those away":          {7, []edit{silent("e"), silent("f"), silent("g"), pledgedTo("b", "b", "c", "e", "f", "g")}, "--without e,f,g"},
+		"a pledge names a silent voter":   {4, []edit{silent("d"), pledgedTo("b", "a", "b", "d")}, "--without d"},
+		"a pledge that was overtaken":     {4, []edit{silent("d"), pledgedTo("b", "a", "b", "d"), set("a", func(h *hello) { h.Last.Term = epoch(2).firstTerm() })}, ""},
+		"a pledge of another life":        {4, []edit{silent("d"), pledgedTo("b", "a", "b", "d"), set("b", func(h *hello) { h.Pledges[0].Roster.Lineage = 2 })}, ""},
+		"two endings, but three of five":  {5, []edit{silent("d"), silent("e"), ended("a", "a", 0), ended("a", "b", 0)}, "--without d,e"},
+		"three endings of five":           {5, []edit{silent("d"), silent("e"), ended("a", "a", 0), ended("a", "b", 0), ended("a", "c", 0)}, ""},
+		"a running learner has an ending": {4, []edit{silent("c"), ended("a", "a", 0), ended("d", "b", 0), set("d", func(h *hello) { h.Stage.Running = true })}, "--without c"},
+		"one of that half is excused":     {10, []edit{silent("f"), silent("g"), silent("h"), silent("i"), silent("j"), excuse("f")}, ""},
+		"a silent voter is excused":       {3, []edit{silent("c"), excuse("c")}, ""},
+		"an excuse is not needed":         {5, []edit{silent("e"), excuse("e")}, ""},
+		"a pledge to four voters":         {4, []edit{silent("d"), pledgedTo("b", "a", "b", "c", "d")}, "--without d"},
+		"endings, and learners only":      {9, []edit{silent("d"), silent("e"), silent("f"), silent("g"), ended("a", "a", 0), ended("a", "b", 0), ended("a", "c", 0), ended("a", "d", 0)}, "--without d,e,f,g"},
+		"a learner is silent":             {4, []edit{silent("d")}, ""},
+		"one disk of three is empty":      {3, []edit{empty("b")}, ""},
+		"two disks of three are empty":    {3, []edit{empty("b"), empty("c")}, "--without b,c"},
+		"two disks of five are empty":     {5, []edit{empty("b"), empty("c")}, ""},
+		"one is excused, one is empty":    {3, []edit{empty("b"), silent("c"), excuse("c")}, "--without b"},
+		"both are excused":                {3, []edit{empty("b"), silent("c"), excuse("b", "c")}, ""},
+		"a voter is still running":        {3, []edit{set("b", func(h *hello) { h.Stage.Running = true })}, "b to elect"},
+		"a learner has a leader":          {4, []edit{set("d", func(h *hello) { h.Stage.Led = true })}, "the leader that d has"},
+		"a disk is of an earlier life":    {3, []edit{set("b", func(h *hello) { h.Disk, h.Lineage, h.Last.Term = 99, 2, math.MaxUint32 })}, ""},
+		"half the site is out of reach":   {10, []edit{silent("f"), silent("g"), silent("h"), silent("i"), silent("j")}, "--without f,g,h,i,j"},
 	} {
 		members, heard := site(c.nodes)
 		for _, e := range c.edits {
@@ -95,6 +106,10 @@ func TestWhoMayFoundAnEpoch(t *testing.T) {
 		p, why := planEpoch(coldStartState{self: "a", memberships: []membership{members}, heard: heard, waited: time.Hour})
 		if !strings.Contains(why, c.want) || (why == "") != (c.want == "") {
 			t.Errorf("%s: waits for %q, want %q", name, why, c.want)
+		}
+		// Only an operator's word lets a site go on without a log that may be the best.
+		if want := name == "both are excused" || name == "a silent voter is excused"; p.forced != want {
+			t.Errorf("%s: forced is %v", name, p.forced)
 		}
 		for _, m := range p.membership.voters() {
 			if heard[m.Name].Run != m.Run {
