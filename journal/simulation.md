@@ -115,13 +115,14 @@ A campaign played 40,849 seeds of dccff2f in 50.5 hours of CPU. No restore gave 
 |---|---|
 | 35 | The hung site |
 | 2037100106 | Two shards on one node |
-| 2416500026 | Not explained. A site confirmed a hold during the retirement of another, and then left the snapshot out of a listing. It was listed again once the sites were in contact, so its data probably had to be fetched |
-| 2417900037 | Not explained. On a flaky network, a host was refused for a quota of which it had used about half |
+| 2416500026 | No data was lost. Newark had retired Hamburg and freed a forgotten snapshot, which Hamburg held meanwhile. Newark heard of that hold before a cut kept it from fetching the data. A second `hold` at Newark exited 0, and the checker took that to mean that Newark had the snapshot. It had listed it at no time since the `forget`, and listed and restored it once the link was back |
+| 2417900037 | A bug: [an upload was charged each time that it was tried](bugs/repeated-upload-is-charged-again.md). Mended |
 | 2037000187, 2417700029 | False alarms. A rollback undid `site add`, and the operator did not repeat it as `status` said to |
 | 2015800157 | A false alarm. A site was rolled back into the middle of a commit, and listed that backup under the ID of its first attempt |
 
 With the shards mended, ea4aaea played 19,374 seeds in 20.4 hours, with a quarter of the cores on `--world storage`. Eleven failed on the hung site. In 3094600051, a site that had been added and retired
-kept 2.4 MB for two minutes after every snapshot had expired, which is not explained.
+kept 2.4 MB for two minutes after every listed snapshot had expired. A log of its roots showed one: a snapshot that had expired before the site joined, which it then undeleted while cut off, without having the data.
+The other site retired it and freed the snapshot. So it stayed unexpired and was listed nowhere, the drill never forgot it, and the site rightly kept the parts that it had. The fault was that `undelete` had exited 0, which it no longer does unless a second site has heard and some site has the snapshot.
 
 ## Nights
 

@@ -63,7 +63,7 @@ func (f *front) upload(ctx context.Context, req *api.UploadRequest) (*api.Upload
 		return nil, err
 	}
 	sent := len(req.Bytes())
-	size := usage.Upload{Backup: usage.Backup{Host: host, Key: req.Key}, Sent: uint64(sent), Plain: uint64(sent + growth)}
+	size := usage.Upload{Backup: usage.Backup{Host: host, Key: req.Key}, Sent: uint64(sent), Plain: uint64(sent + growth), Names: sumOf(req.Names)}
 	staged, err := f.store(ctx, req, size, blocks, lacking)
 	if err != nil {
 		return nil, err
@@ -96,11 +96,19 @@ func (f *front) store(ctx context.Context, req *api.UploadRequest, size usage.Up
 	var edits []block.Block
 	if len(raw) > 0 {
 		edits = f.Replicator.Offer(ctx, req.Key, raw, f.provenHints(ctx, req))
-		if err := f.Meter.Charge(ctx, usage.Upload{Backup: size.Backup, Added: uint64(encodedSize(edits))}); err != nil {
+		if err := f.Meter.Charge(ctx, usage.Upload{Backup: size.Backup, Added: uint64(encodedSize(edits)), Names: size.Names}); err != nil {
 			return nil, err
 		}
 	}
 	return f.Store.Submit(ctx, slices.Concat(ready, edits), req.Memory())
+}
+
+func sumOf(names []chunk.Name) chunk.Name {
+	all := make([]byte, 0, len(names)*len(chunk.Name{}))
+	for _, name := range names {
+		all = append(all, name[:]...)
+	}
+	return chunk.Sum(all)
 }
 
 func encodedSize(blocks []block.Block) (size int) {

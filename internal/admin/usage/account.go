@@ -31,6 +31,7 @@ type attempt struct {
 	Refused bool
 
 	sent, plain, wire uint64
+	uploads           uploads
 	// told is how much of its total the other sites know of.
 	told uint64
 	// watched has, for other sites' attempts, how they have grown while this one ran.

@@ -104,17 +104,18 @@ func (l *ledger) charge(ctx context.Context, u *Upload) (*rpc.Empty, error) {
 		return nil, l.look(func(kv.Reader) error { return l.fairness.admitCopy(space, u) })
 	}
 	return nil, l.judge(ctx, u.Backup, func(r kv.Reader, own *attempt, all account, quota *api.Quota) error {
-		unsaved := all.sum(l.isUnsavedHere)
+		unsaved, fresh := all.sum(l.isUnsavedHere)+own.uploads.repeated, own.uploads.newPart(u)
 		if quota != nil {
 			saved := all.spent(l.Catalog, r, u.Host, own, func(a *attempt) bool { return a.Saved })
-			if saved+all.left(own)+u.Sent > quota.NightlyBytes || (saved+unsaved+u.Sent)/abandonedQuotas > quota.NightlyBytes {
+			if saved+all.left(own)+fresh.Sent > quota.NightlyBytes || (saved+unsaved+u.Sent)/abandonedQuotas > quota.NightlyBytes {
 				return errOverQuota(u.Host, quota)
 			}
 		}
 		if err := l.checkShare(r, space, u, unsaved-min(unsaved, all.left(own))+own.sent); err != nil {
 			return err
 		}
-		own.sent, own.plain, own.Added = own.sent+u.Sent, own.plain+u.Plain, own.Added+u.Added
+		own.sent, own.plain, own.Added = own.sent+fresh.Sent, own.plain+fresh.Plain, own.Added+fresh.Added
+		own.uploads.note(u)
 		return nil
 	})
 }
@@ -164,6 +165,7 @@ func (l *ledger) settle(ctx context.Context, e *Ending) (added *record.Added, er
 				return errOverQuota(e.Host, quota)
 			}
 		}
+		own.uploads.recent = nil
 		own.Settled, added = true, &record.Added{Stored: all.left(own), Wire: own.wire}
 		return nil
 	})

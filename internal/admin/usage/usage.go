@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -54,6 +55,8 @@ type Upload struct {
 	Backup
 	// Sent is its size as it came, Plain its size expanded, and Added the part of Sent that the site lacked.
 	Sent, Plain, Added uint64
+	// Names is the hash of the names of its chunks.
+	Names chunk.Name
 }
 
 // offer is the size of uploads on their way to another site.

@@ -1,0 +1,3 @@
+package usage
+
+const QuotaTopic = quotaTopic

@@ -1,0 +1,46 @@
+package usage_test
+
+import (
+	"testing"
+
+	"github.com/meshvault/meshvault/internal/admin/usage"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
+)
+
+func TestAnUploadThatIsSentAgainIsChargedOnce(t *testing.T) {
+	const size, quota = 1 << 20, 3 << 20
+	_, sites := meshtest.Start(t, meshtest.Options{Sites: 1})
+	n := sites[0].Parts(sites[0].Leader())
+	meshtest.Must(t, n.Gossip.Set(t.Context(), usage.QuotaTopic, "web", kv.Encode(api.Quota{Name: "web", Hosts: []string{"*"}, NightlyBytes: quota})))
+	charge := func(b usage.Backup, names byte) error {
+		return n.Meter.Charge(t.Context(), usage.Upload{Backup: b, Sent: size, Plain: size, Added: size, Names: chunk.Name{names}})
+	}
+
+	flaky := usage.Backup{Host: "flaky", Key: record.Key{1}}
+	for range 5 {
+		meshtest.Must(t, charge(flaky, 1))
+	}
+	meshtest.Must(t, charge(flaky, 2))
+	if added, err := n.Meter.Settle(t.Context(), usage.Ending{Backup: flaky, Changed: 2 * size}); err != nil || added.Stored != 2*size {
+		t.Errorf("two uploads cost %+v: %v", added, err)
+	}
+
+	// Neither new uploads nor repeats go on for ever.
+	for _, c := range []struct{ step, want byte }{{1, quota / size}, {0, 3 * quota / size}} {
+		b, passed := usage.Backup{Host: string('a' + c.step), Key: record.Key{2, c.step}}, byte(0)
+		var err error
+		for ; passed < 100; passed++ {
+			if err = charge(b, passed*c.step); err != nil {
+				break
+			}
+		}
+		if passed != c.want || rpc.CodeOf(err) != rpc.Conflict {
+			t.Errorf("%d uploads passed, want %d: %v", passed, c.want, err)
+		}
+	}
+}
