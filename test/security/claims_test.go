@@ -94,3 +94,28 @@ func TestANodeThatHasNeverRunCanBeRevoked(t *testing.T) {
 		harness.Eventually(t, "what it signs is refused", signed.denied)
 	}
 }
+
+func TestAHostWhoseEnrolmentWasLostWithItsSiteIsJudgedLikeAnyOther(t *testing.T) {
+	t.Parallel()
+	m, admin := start(t, 2)
+	a, b := m.Sites[0], m.Sites[1]
+	harness.Kill(a.Nodes...)
+	token := admin.at(b).grant("token", "add", "rollout")
+	early, late := token.grant("enrol", "early").at(a), token.grant("enrol", "late").at(a)
+	harness.Kill(b.Nodes...)
+	harness.Heal(t, a)
+	listed := func(name string, n int) {
+		harness.Eventually(t, name+" is listed", func() bool { return len(ask[[]any](admin, "credential", "list", "host", name)) == n })
+	}
+
+	early.backup(secret)
+	listed("early", 1)
+	admin.grant("host", "add", "early")
+	early.exits(0, "snapshots")
+
+	spare := admin.grant("host", "add", "late")
+	late.exits(exitDenied, "snapshots")
+	listed("late", 2)
+	admin.exits(0, "credential", "revoke", "--key", spare.key())
+	harness.Eventually(t, "the host is accepted", late.accepted)
+}

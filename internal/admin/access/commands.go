@@ -2,7 +2,6 @@ package access
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/meshvault/meshvault/internal/admin/audit"
 	"github.com/meshvault/meshvault/internal/api"
@@ -14,7 +13,7 @@ import (
 
 // Commands returns the changes that the register makes to a site's state.
 func (reg Register) Commands() []consensus.AnyCommand {
-	return []consensus.AnyCommand{reg.enter(), reg.issue(), reg.renew(), reg.use(), reg.revoke(), reg.revokeAgain()}
+	return []consensus.AnyCommand{reg.enter(), reg.issue(), reg.renew(), reg.see(), reg.use(), reg.revoke(), reg.revokeAgain()}
 }
 
 type entering struct {
@@ -113,13 +112,16 @@ func (reg Register) renew() consensus.Command[renewing, rpc.Empty] {
 		if reg.revoked(tx, req.Shown) || reg.revoked(tx, req.New) {
 			return errRevoked(req.New)
 		}
-		if !reg.entered(tx, req.Shown) && !slices.Contains(reg.vouchers(tx, req.Shown), req.Shown.Issuer) {
-			if err := reg.store(tx, shownKey(req.Shown), req.Shown); err != nil {
-				return err
-			}
+		if err := reg.storeShown(tx, req.Shown); err != nil {
+			return err
 		}
 		return reg.handOut(tx, req.New, &req.Event)
 	})
+}
+
+// see records the certificate that a host has shown, if the register lacks its entry.
+func (reg Register) see() consensus.Command[api.Credential, rpc.Empty] {
+	return consensus.Change("access.see", func(tx kv.Tx, shown *api.Credential) error { return reg.storeShown(tx, *shown) })
 }
 
 // handOut has the register and the audit log follow a certificate.

@@ -25,7 +25,7 @@ func (s *Service) Check(id trust.Identity) error {
 			if state == api.CredentialContested {
 				rival, _ = s.register.rival(r, c)
 			}
-			if id.Site == "" && !registered && state == api.CredentialValid {
+			if !registered && s.register.wantsToKnow(r, c, state) {
 				s.noteSeen(c)
 			}
 		})
@@ -55,6 +55,7 @@ func (s *Service) Run(ctx context.Context) {
 	var registering sync.WaitGroup
 	defer registering.Wait()
 	registering.Go(func() { s.keepRegistering(ctx) })
+	registering.Go(func() { s.group.WhileLeader(ctx, s.keepCompleting) })
 	for s.group.Rest(ctx, nodeRefresh) {
 		s.copyRevokedNodes()
 		s.remember()

@@ -2,10 +2,12 @@ package access
 
 import (
 	"regexp"
+	"strings"
 
 	"github.com/meshvault/meshvault/internal/admin/audit"
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
@@ -46,6 +48,22 @@ func (reg Register) revokedWithIssuer(r kv.Reader, c api.Credential) bool {
 		seen[key], key = true, issuer.Key
 	}
 	return false
+}
+
+// unaccountedAdmins returns the administrators of a site who issued credentials before the register recorded who had signed
+// an issuer, and of whose own issue it knows nothing. The thief of any of that site's nodes may have made them up.
+func (reg Register) unaccountedAdmins(r kv.Reader, site string) (found []api.Credential) {
+	known := map[trust.Fingerprint]bool{}
+	for c := range reg.Credentials(r, trust.Admin, "", "") {
+		known[c.Key] = true
+	}
+	for _, issuer := range catalog.Decoded[api.Issuer](reg.Catalog, r, issuersTopic) {
+		if issuer.Signer == "" && !known[issuer.Key] && strings.HasSuffix(issuer.Who, " of "+site) {
+			known[issuer.Key] = true
+			found = append(found, api.Credential{Role: trust.Admin, Key: issuer.Key, Site: site})
+		}
+	}
+	return found
 }
 
 // issuers finds out who issued each credential. For those from before the register

@@ -15,7 +15,7 @@ import (
 //
 //	role/name/key               its entry, written where it was issued
 //	role/name/key/signer        the last certificate that this node has signed for it
-//	role/name/key/signer/time   one that it renewed at a site that lacked the entry
+//	role/name/key/signer/time   one that it showed at a site that lacked the entry
 const credentialsTopic = "access/1/credentials"
 
 func prefixOf(role trust.Role, name string) string {
@@ -116,6 +116,18 @@ func (reg Register) storeCertificate(tx kv.Tx, c api.Credential) error {
 		}
 	}
 	return reg.store(tx, certificateKey(c), c)
+}
+
+// accountsFor reports whether the register has the entry of a host, or else a certificate of it by the same node.
+func (reg Register) accountsFor(r kv.Reader, shown api.Credential) bool {
+	return reg.entered(r, shown) || slices.Contains(reg.vouchers(r, shown), shown.Issuer)
+}
+
+func (reg Register) storeShown(tx kv.Tx, shown api.Credential) error {
+	if reg.accountsFor(tx, shown) {
+		return nil
+	}
+	return reg.store(tx, shownKey(shown), shown)
 }
 
 // vouchers returns the nodes that have signed a host of whose issue the register knows nothing.

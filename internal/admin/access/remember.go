@@ -23,7 +23,7 @@ import (
 // heard of in a file beside its credentials. It obeys them from its start, and enters again those that
 // its site has lost. Nothing undoes a revocation, so the file cannot be wrong, only incomplete.
 
-var revocationTopics = []string{revokedTopic, revokedNodeTopic, revokedWithSignerTopic, revokedOperatorsTopic, revokedHostsTopic}
+var revocationTopics = []string{revokedTopic, revokedNodeTopic, revokedWithSignerTopic, revokedOperatorsTopic, revokedHostsTopic, completeTopic}
 
 // revocation is a key of one of the revocationTopics, and a line of the file.
 type revocation struct {

@@ -26,6 +26,8 @@ type revoking struct {
 	Overrules bool
 	// Swept says that the hosts among the targets go only with their issuer, and so are still expected to back up.
 	Swept bool `cbor:",omitempty"`
+	// Complete says that nothing is left for completeRevocations to add.
+	Complete bool `cbor:",omitempty"`
 }
 
 // topics returns those in which the request enters the key of c.
@@ -33,7 +35,11 @@ func (req *revoking) topics(c api.Credential) []string {
 	if req.Swept && c.Role == trust.Host {
 		return []string{revokedWithSignerTopic}
 	}
-	topics := []string{revocationTopic(c.Role)}
+	var topics []string
+	if req.Complete && mayBeNode(c) {
+		topics = append(topics, completeTopic) // It goes first, so that no site has the others without it.
+	}
+	topics = append(topics, revocationTopic(c.Role))
 	if req.Signers && c.Role == "" {
 		topics = append(topics, revokedNodeTopic)
 	}
@@ -51,6 +57,8 @@ func (req *revoking) topics(c api.Credential) []string {
 func mayIssue(c api.Credential) bool {
 	return c.Role == trust.Admin || c.Role == trust.Token || c.Role == ""
 }
+
+func mayBeNode(c api.Credential) bool { return c.Role == trust.Node || c.Role == "" }
 
 func (reg Register) revoke() consensus.Command[revoking, rpc.Empty] {
 	return consensus.Change("access.revoke", func(tx kv.Tx, req *revoking) error {
@@ -78,7 +86,7 @@ func (reg Register) revoke() consensus.Command[revoking, rpc.Empty] {
 					return err
 				}
 			}
-			if req.Signers && slices.Contains(topics, revokedNodeTopic) {
+			if req.Signers && slices.Contains(topics, revokedNodeTopic) || slices.Contains(topics, completeTopic) {
 				if err := reg.revokeSigned(tx, c.Key); err != nil {
 					return err
 				}
@@ -120,6 +128,11 @@ func (s *Service) revoke(ctx context.Context, req *api.RevokeRequest) (*api.Revo
 	if err := s.registerSeen(ctx); err != nil {
 		return nil, err
 	}
+	return s.carryOut(ctx, req)
+}
+
+// carryOut revokes what a request means, in the name of the caller in ctx.
+func (s *Service) carryOut(ctx context.Context, req *api.RevokeRequest) (*api.RevokeResponse, error) {
 	var resp *api.RevokeResponse
 	if err := s.group.Read(ctx, func(r kv.Reader) (err error) {
 		resp, err = s.register.planRevocation(r, rpc.Caller(ctx), req)
@@ -129,8 +142,7 @@ func (s *Service) revoke(ctx context.Context, req *api.RevokeRequest) (*api.Revo
 	}
 	// The holder comes first, so that it can issue nothing more.
 	for batch := range slices.Chunk(resp.Revoked, revocationsAtOnce) {
-		change := &revoking{Targets: batch, Event: audit.NewEvent(ctx, "access/revoke", ""), Operators: !req.Only, Hosts: req.Enrolled, Signers: true, Overrules: true}
-		change.Swept = resp.Revoked[0].Role != trust.Host
+		change := revokingOf(req, resp, batch, audit.NewEvent(ctx, "access/revoke", ""))
 		if _, err := s.register.revoke().Propose(ctx, s.group, change); err != nil {
 			return nil, err
 		}
@@ -140,6 +152,14 @@ func (s *Service) revoke(ctx context.Context, req *api.RevokeRequest) (*api.Revo
 		resp.Revoked[i].State = api.CredentialRevoked
 	}
 	return resp, nil
+}
+
+// revokingOf returns the change that carries out a part of a request's plan.
+func revokingOf(req *api.RevokeRequest, plan *api.RevokeResponse, part []api.Credential, event audit.Event) *revoking {
+	return &revoking{
+		Targets: part, Event: event, Operators: !req.Only, Hosts: req.Enrolled,
+		Signers: true, Overrules: true, Complete: true, Swept: plan.Revoked[0].Role != trust.Host,
+	}
 }
 
 // planRevocation returns the credentials that a request means, if caller may revoke them.
@@ -158,8 +178,8 @@ func (reg Register) planRevocation(r kv.Reader, caller trust.Identity, req *api.
 	plan := &api.RevokeResponse{Revoked: named}
 	roots := slices.Clone(named)
 	for _, c := range named {
-		if c.Role == trust.Node || c.Role == "" {
-			roots = append(roots, reg.signedBy(r, c.Key)...)
+		if mayBeNode(c) {
+			roots = slices.Concat(roots, reg.signedBy(r, c.Key), reg.unaccountedAdmins(r, c.Site))
 		}
 	}
 	if slices.ContainsFunc(roots, mayIssue) {

@@ -16,6 +16,15 @@ import (
 
 const registerTimeout = 5 * time.Second
 
+// wantsToKnow reports whether to note a certificate that has no entry. Besides the kit's, that is one of an enrolled host, whose
+// entry may have been lost with its site: the claims on its name judge it, so later claims and revocations must know of it.
+func (reg Register) wantsToKnow(r kv.Reader, shown api.Credential, state api.CredentialState) bool {
+	if shown.Token != "" {
+		return (state == api.CredentialValid || state == api.CredentialContested) && !reg.accountsFor(r, shown)
+	}
+	return shown.Site == "" && state == api.CredentialValid
+}
+
 // noteSeen notes a credential for registerSeen.
 func (s *Service) noteSeen(c api.Credential) {
 	s.seen.Store(c.Key, c)
@@ -27,8 +36,12 @@ func (s *Service) registerSeen(ctx context.Context) (err error) {
 	s.seen.Range(func(key, value any) bool {
 		c := value.(api.Credential)
 		var known bool
-		s.group.Look(func(r kv.Reader) { known = s.register.entered(r, c) })
-		if !known {
+		s.group.Look(func(r kv.Reader) { known = s.register.accountsFor(r, c) })
+		switch {
+		case known:
+		case c.Role == trust.Host:
+			_, err = s.register.see().Propose(ctx, s.group, &c)
+		default:
 			_, err = s.register.enter().Propose(ctx, s.group, &entering{Credential: c})
 		}
 		if err == nil || rpc.CodeOf(err) == rpc.Denied { // It has been revoked by its key.
