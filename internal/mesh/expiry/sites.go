@@ -123,9 +123,27 @@ func (e *Expiry) retire(ctx context.Context, req *api.RetireRequest) error {
 	if err := ctx.Err(); err != nil { // Then silence says nothing of the sites.
 		return err
 	}
+	if req.Force && !named(e.config.Catalog.Site) {
+		if err := e.requireSilence(ctx, slices.DeleteFunc(members, func(site string) bool { _, answered := running[site]; return answered }), witnesses); err != nil {
+			return err
+		}
+	}
 	if len(running) > 0 && !named(e.config.Catalog.Site) {
 		return e.retireRunning(ctx, req.Sites, running)
 	}
 	_, err = e.commands.retire.Propose(ctx, e.config.Group, &req.Sites)
+	return err
+}
+
+// requireSilence refuses sites that have not told this one their trash periods, and yet are running.
+func (e *Expiry) requireSilence(ctx context.Context, sites, witnesses []string) error {
+	if len(sites) == 0 {
+		return nil
+	}
+	alive, err := e.config.Gossip.StillHeard(ctx, sites, witnesses)
+	if err == nil && len(alive) > 0 {
+		err = rpc.Errorf(rpc.Conflict, "%s is running, but has not told %s whether it keeps its trash the longest; "+
+			"stop its nodes, or use --site with a site that reaches it", strings.Join(alive, ", "), e.config.Catalog.Site)
+	}
 	return err
 }
