@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -82,7 +83,10 @@ already, nothing changes, so a provisioning script can run this every time.`
 		}
 		out := cmd.Flag("out").Value.String()
 		if old, ok := profileOf(out, trust.Host, args[0]); ok {
-			return reportGrant(a, old, out, "Kept")
+			// A script may have deleted the token after its first run.
+			if token, err := a.profile(); err != nil || sameMesh(token, old) {
+				return reportGrant(a, old, out, "Kept")
+			}
 		}
 		return grant(cmd, args)
 	}
@@ -129,6 +133,9 @@ func grant(ctx context.Context, a *app, req *api.IssueRequest, out string) (*con
 	if err := errors.Join(trust.CheckName(req.Name), checkReplaceable(out, req.Role, req.Name)); err != nil {
 		return nil, err
 	}
+	if old, err := config.LoadProfile(out); err == nil && !sameMesh(own, old) {
+		return nil, fmt.Errorf("%s is a profile of another mesh; choose another name for --out, or remove it", out)
+	}
 	// A token gives out a name once. So the key is on disk before it is sent, and
 	// an attempt that was cut short can be repeated.
 	keyPath := out + ".key"
@@ -168,6 +175,10 @@ func profileOf(path string, role trust.Role, name string) (*config.Profile, bool
 	}
 	id := profile.Credentials.Identity()
 	return profile, id.Role == role && id.Name == name && id.Site != ""
+}
+
+func sameMesh(a, b *config.Profile) bool {
+	return bytes.Equal(a.Credentials.RootPEM(), b.Credentials.RootPEM())
 }
 
 // checkReplaceable keeps a slip of the finger from destroying another profile.

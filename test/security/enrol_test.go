@@ -189,3 +189,15 @@ func TestAHostThatIsLockedOutWithItsSignerIsStillExpected(t *testing.T) {
 	harness.Eventually(t, "the host is refused", web.denied)
 	harness.Eventually(t, "the report still waits for its backup", expected)
 }
+
+func TestAProfileOfAnotherMeshIsNeitherKeptNorReplaced(t *testing.T) {
+	t.Parallel()
+	_, trial := start(t, 1)
+	_, admin := start(t, 1)
+	old := trial.grant("host", "add", "web-1")
+	admin.grant("token", "add", "rollout").exits(1, "enrol", "web-1", "--out", old.profile)
+	admin.exits(1, "host", "add", "web-1", "--out", old.profile)
+	if !old.accepted() {
+		t.Error("the other mesh's profile is gone")
+	}
+}
