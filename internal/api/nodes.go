@@ -38,6 +38,8 @@ type AdmitResponse struct {
 	// Rack is that of the member of the same name, if there is one.
 	Rack   string
 	Others []NodeAddress
+	// Removed names the nodes that have left the site.
+	Removed []string
 }
 
 // DrainRequest marks a node as leaving or, with Undo, as staying.

@@ -16,6 +16,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/kit"
+	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/text"
 	"github.com/meshvault/meshvault/internal/trust"
 	"github.com/meshvault/meshvault/internal/wait"
@@ -117,7 +118,7 @@ func writeNode(ctx context.Context, a *app, dir, rack string, req *api.AdmitRequ
 		}
 		present = append(present, cfg.Nodes...)
 	}
-	if err := k.NoteNodes(a.siteName, present); err != nil {
+	if err := k.NoteNodes(a.siteName, present, admitted.Removed); err != nil {
 		return "", err
 	}
 	if err := cfg.Save(filepath.Dir(path)); err != nil {
@@ -199,7 +200,14 @@ func nodeRemoveCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if _, err := call(cmd.Context(), a, api.RemoveNode, &api.RemoveRequest{Name: args[0], Force: force}); err != nil {
+			_, err = call(cmd.Context(), a, api.RemoveNode, &api.RemoveRequest{Name: args[0], Force: force})
+			if rpc.CodeOf(err) == rpc.NotFound && k != nil && k.HasNode(a.siteName, args[0]) {
+				if err := k.NoteRemoval(a.siteName, args[0]); err != nil {
+					return err
+				}
+				return a.result(map[string]string{"removed": args[0]}, "%s had not joined site %s, and the kit no longer lists it.", args[0], a.siteName)
+			}
+			if err != nil {
 				return err
 			}
 			if k != nil {

@@ -10,13 +10,17 @@ import (
 	"github.com/meshvault/meshvault/internal/config"
 )
 
-// NoteNodes records which nodes a site has now, since its founders may all go.
-func (k *Kit) NoteNodes(site string, present []config.Member) error {
+// NoteNodes records which nodes a site has now, since its founders may all go. One that was noted
+// before stays, unless it has been removed or another has its address: it may have yet to start.
+func (k *Kit) NoteNodes(site string, present []config.Member, removed []string) error {
 	i, err := k.find(site)
 	if err != nil {
 		return err
 	}
 	s := &k.Mesh.Sites[i]
+	present = slices.Concat(present, slices.DeleteFunc(s.Present, func(old config.Member) bool {
+		return slices.Contains(removed, old.Name) || slices.ContainsFunc(present, func(m config.Member) bool { return m.Name == old.Name || m.Addr == old.Addr })
+	}))
 	s.Present, s.Joined = slices.SortedFunc(slices.Values(present), byName), nil
 	for _, node := range present {
 		if !slices.Contains(s.Nodes, node.Addr) {
@@ -24,6 +28,12 @@ func (k *Kit) NoteNodes(site string, present []config.Member) error {
 		}
 	}
 	return k.saveMesh()
+}
+
+// HasNode reports whether the kit takes a node to be part of a site.
+func (k *Kit) HasNode(site, name string) bool {
+	i, err := k.find(site)
+	return err == nil && slices.ContainsFunc(lastKnown(k.Mesh.Sites[i]), func(m config.Member) bool { return m.Name == name })
 }
 
 // NoteRemoval records that a node has left its site.

@@ -23,7 +23,7 @@ func TestARebuiltSiteKeepsItsNodesNames(t *testing.T) {
 	} {
 		k := create(t)
 		check(t, k.AddNode("b", "b-10", "b:10"))
-		check(t, k.NoteNodes("b", append(site("b").Members(), config.Member{Name: "b-10", Addr: "b:10"})))
+		check(t, k.NoteNodes("b", append(site("b").Members(), config.Member{Name: "b-10", Addr: "b:10"}), nil))
 		check(t, k.NoteRemoval("b", "b-1"))
 		k, err := kit.Open(k.Dir)
 		check(t, err)
@@ -52,5 +52,18 @@ func TestEachRebuildIsLaterThanTheLast(t *testing.T) {
 		if after := load(t, k, "b-1").Rebuilt; after <= before || load(t, k, "b-4").Rebuilt != after {
 			t.Errorf("after %d comes %d, and %d for a node that is added", before, after, load(t, k, "b-4").Rebuilt)
 		}
+	}
+}
+
+func TestNodesThatHaveYetToStartStayInTheKit(t *testing.T) {
+	k := create(t)
+	for _, node := range []config.Member{{Name: "b-4", Addr: "b:4"}, {Name: "b-5", Addr: "b:5"}, {Name: "typo", Addr: "b:6"}, {Name: "b-6", Addr: "b:6"}} {
+		check(t, k.NoteNodes("b", append(site("b").Members(), node), nil))
+	}
+	check(t, k.NoteNodes("b", site("b").Members()[1:], []string{"b-1"}))
+	check(t, k.NoteRemoval("b", "b-2"))
+	rebuilt, err := k.RebuildSite("b", nil)
+	if got := fmt.Sprint(rebuilt.Members()); err != nil || got != "[{b-3 b:3} {b-4 b:4} {b-5 b:5} {b-6 b:6}]" {
+		t.Errorf("the site is rebuilt as %s: %v", got, err)
 	}
 }

@@ -72,7 +72,7 @@ func (s *Service) member(name string) (consensus.Member, error) {
 }
 
 func (s *Service) admit(ctx context.Context, req *api.AdmitRequest) (*api.AdmitResponse, error) {
-	resp := &api.AdmitResponse{Addr: req.Addr}
+	resp := &api.AdmitResponse{Addr: req.Addr, Removed: s.Group.Removed()}
 	switch old, err := s.member(req.Name); {
 	case req.Replace && err != nil:
 		return nil, err

@@ -167,8 +167,8 @@ func (r membership) apply(c change, at Position) (membership, error) {
 	case c.Op == opDrain:
 		old.Draining = c.Member.Draining
 		next = r.with(old)
-	case c.Op == opRemove && len(r.Members) <= c.Least:
-		return r, rpc.Errorf(rpc.Conflict, "a site needs %d nodes, and %d would stay; add a node first, or use node replace", c.Least, len(r.Members)-1)
+	case c.Op == opRemove && r.without(name).staying() < c.Least:
+		return r, rpc.Errorf(rpc.Conflict, "a site needs %d nodes, and %d would stay; add a node first, undo a drain, or use node replace", c.Least, r.without(name).staying())
 	case c.Op == opRemove:
 		next = r.without(name)
 		next.Removed = append(slices.Clone(r.Removed), name)

@@ -25,6 +25,9 @@ func (e *exemption) current() []string {
 	return e.names
 }
 
+// Removed returns the names that may not join.
+func (g *Group) Removed() []string { return slices.Clone(g.membership().Removed) }
+
 // Recover restarts a site that is waiting for nodes whose disks are gone for
 // good, and returns once this node is ready. Commits that only those disks held
 // are lost. The nodes stay members, and join again if they come back. On a site

@@ -298,3 +298,12 @@ func TestAnEntryOfVersionOneHasNoMandate(t *testing.T) {
 		t.Errorf("got %+v, %v", e, err)
 	}
 }
+
+func TestANodeThatIsDrainingDoesNotCountAsStaying(t *testing.T) {
+	members, _ := site(4)
+	members, err := members.apply(change{Op: opDrain, Member: Member{Name: "d", Draining: true}, Least: 3}, 10)
+	_, other := members.apply(change{Op: opRemove, Member: Member{Name: "c"}, Least: 3}, 11)
+	if _, itself := members.apply(change{Op: opRemove, Member: Member{Name: "d"}, Least: 3}, 11); err != nil || other == nil || itself != nil {
+		t.Errorf("the drain gave %v, the removal of another node %v, and its own %v", err, other, itself)
+	}
+}
