@@ -38,6 +38,8 @@ type AdmitResponse struct {
 	// Rack is that of the member of the same name, if there is one.
 	Rack   string
 	Others []NodeAddress
+	// Racks has those of the others that have one, by name.
+	Racks map[string]string
 	// Removed names the nodes that have left the site.
 	Removed []string
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -91,7 +92,7 @@ back, they take no more backups, and the sites copy what only they have.
 A data folder serves only the node of its name. Addresses go to the nodes in the order
 of their names, as the kit last knew them. If they do not fit those nodes, as when
 their number differs, they go to SITE-1, SITE-2 and so on. To choose the names, write
-each as NAME=ADDRESS.
+each as NAME=ADDRESS. A node gets the rack that its name had.
 
 Where KIT/nodes has a node's node.toml already, its cache and capacity are kept, and so
 is listen if the address stays. All the nodes get the longest trash period of any of
@@ -106,10 +107,16 @@ those files and KIT/recovery/mesh.toml.`,
 			if err != nil {
 				return err
 			}
-			configs := map[string]string{}
+			configs, rackless := map[string]string{}, []string{}
 			for _, node := range site.Members() {
 				configs[node.Name] = k.NodeConfig(node.Name)
 				a.messages.Printf("%s: %s", node.Addr, configs[node.Name])
+				if written, err := config.LoadNode(configs[node.Name]); err == nil && written.Rack == "" {
+					rackless = append(rackless, node.Name)
+				}
+			}
+			if len(rackless) > 0 && len(rackless) < len(configs) {
+				a.messages.Printf("warning: the kit knows no rack for %s; set rack in each one's node.toml before you start it", strings.Join(rackless, ", "))
 			}
 			return a.result(map[string]any{"nodes": configs}, "Copy each folder to its node, and start them all: on their old data if it survives, and otherwise on empty disks.")
 		},

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -118,7 +119,9 @@ func writeNode(ctx context.Context, a *app, dir, rack string, req *api.AdmitRequ
 		}
 		present = append(present, cfg.Nodes...)
 	}
-	if err := k.NoteNodes(a.siteName, present, admitted.Removed); err != nil {
+	racks := map[string]string{req.Name: cfg.Rack}
+	maps.Copy(racks, admitted.Racks)
+	if err := k.NoteNodes(a.siteName, present, admitted.Removed, racks); err != nil {
 		return "", err
 	}
 	if err := cfg.Save(filepath.Dir(path)); err != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"net/netip"
 	"slices"
@@ -47,6 +48,8 @@ type MeshSite struct {
 	Names []string `toml:"names,omitempty"`
 	// Present has, in the recovery kit, the site's nodes as of the last time that one was added, replaced or removed.
 	Present []Member `toml:"present,omitempty"`
+	// RackOf has, in the recovery kit, the racks of nodes by name, where Racks does not say.
+	RackOf map[string]string `toml:"rack_of,omitempty"`
 	// Rebuilt is, in the recovery kit, when the site was last rebuilt, in Unix seconds. It only ever grows.
 	Rebuilt int64 `toml:"rebuilt,omitempty"`
 }
@@ -71,6 +74,9 @@ func (s MeshSite) Addresses() []string {
 
 // Rack returns the rack of one of the nodes that the site lists, or "".
 func (s MeshSite) Rack(node string) string {
+	if rack, ok := s.RackOf[node]; ok {
+		return rack
+	}
 	if i := slices.IndexFunc(s.Members(), func(m Member) bool { return m.Name == node }); i >= 0 && i < len(s.Racks) {
 		return s.Racks[i]
 	}
@@ -89,7 +95,7 @@ func (s MeshSite) checkRacks() error {
 	if len(s.Racks) > 0 && len(s.Racks) != len(s.Nodes) {
 		return fmt.Errorf("site %s has %d nodes and %d racks: name one rack for each node, in the same order", s.Name, len(s.Nodes), len(s.Racks))
 	}
-	for _, rack := range s.Racks {
+	for _, rack := range slices.AppendSeq(slices.Clone(s.Racks), maps.Values(s.RackOf)) {
 		if err := CheckRack(rack); err != nil {
 			return fmt.Errorf("site %s: %w", s.Name, err)
 		}

@@ -12,7 +12,7 @@ import (
 
 // NoteNodes records which nodes a site has now, since its founders may all go. One that was noted
 // before stays, unless it has been removed or another has its address: it may have yet to start.
-func (k *Kit) NoteNodes(site string, present []config.Member, removed []string) error {
+func (k *Kit) NoteNodes(site string, present []config.Member, removed []string, racks map[string]string) error {
 	i, err := k.find(site)
 	if err != nil {
 		return err
@@ -27,7 +27,20 @@ func (k *Kit) NoteNodes(site string, present []config.Member, removed []string) 
 			s.Joined = append(s.Joined, node.Addr)
 		}
 	}
+	for node, rack := range racks {
+		noteRack(s, node, rack)
+	}
 	return k.saveMesh()
+}
+
+func noteRack(site *config.MeshSite, node, rack string) {
+	if rack == "" || rack == site.Rack(node) {
+		return
+	}
+	if site.RackOf == nil {
+		site.RackOf = map[string]string{}
+	}
+	site.RackOf[node] = rack
 }
 
 // HasNode reports whether the kit takes a node to be part of a site.
@@ -85,15 +98,12 @@ func (k *Kit) RebuildSite(name string, nodes []string) (config.MeshSite, error) 
 }
 
 func rebuiltNodes(site config.MeshSite, nodes []string) ([]config.Member, error) {
-	known, founders := lastKnown(site), site.Members()
-	left := func(founder config.Member) bool {
-		return !slices.ContainsFunc(known, func(m config.Member) bool { return m.Name == founder.Name })
-	}
+	known := lastKnown(site)
 	switch {
-	case len(nodes) == 0 && len(known) >= config.MinNodes && slices.ContainsFunc(founders, left):
+	case len(nodes) == 0 && len(known) >= config.MinNodes:
 		return known, nil
 	case len(nodes) == 0:
-		return founders, nil // A node that was added keeps its folder, and may never have started.
+		return site.Members(), nil
 	}
 	members, named := config.MeshSite{Name: site.Name, Nodes: nodes}.Members(), 0
 	for i, node := range nodes {
@@ -123,7 +133,7 @@ func fits(known []config.Member, addrs []string) bool {
 // withNodes returns the site as if those nodes had founded it.
 func withNodes(old config.MeshSite, members []config.Member) config.MeshSite {
 	site := old
-	site.Nodes, site.Names, site.Racks, site.Joined, site.Present = nil, nil, nil, nil, nil
+	site.Nodes, site.Names, site.Racks, site.Joined, site.Present, site.RackOf = nil, nil, nil, nil, nil, nil
 	var names []string
 	for _, m := range members {
 		names, site.Nodes, site.Racks = append(names, m.Name), append(site.Nodes, m.Addr), append(site.Racks, old.Rack(m.Name))
@@ -131,8 +141,11 @@ func withNodes(old config.MeshSite, members []config.Member) config.MeshSite {
 	if !slices.Equal(site.Members(), members) {
 		site.Names = names
 	}
-	if slices.Contains(site.Racks, "") || len(members) != len(old.Nodes) {
+	if slices.Contains(site.Racks, "") {
 		site.Racks = nil
+		for _, m := range members {
+			noteRack(&site, m.Name, old.Rack(m.Name))
+		}
 	}
 	return site
 }

@@ -1,7 +1,10 @@
 package kit_test
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -23,7 +26,7 @@ func TestARebuiltSiteKeepsItsNodesNames(t *testing.T) {
 	} {
 		k := create(t)
 		check(t, k.AddNode("b", "b-10", "b:10"))
-		check(t, k.NoteNodes("b", append(site("b").Members(), config.Member{Name: "b-10", Addr: "b:10"}), nil))
+		check(t, k.NoteNodes("b", append(site("b").Members(), config.Member{Name: "b-10", Addr: "b:10"}), nil, nil))
 		check(t, k.NoteRemoval("b", "b-1"))
 		k, err := kit.Open(k.Dir)
 		check(t, err)
@@ -58,12 +61,33 @@ func TestEachRebuildIsLaterThanTheLast(t *testing.T) {
 func TestNodesThatHaveYetToStartStayInTheKit(t *testing.T) {
 	k := create(t)
 	for _, node := range []config.Member{{Name: "b-4", Addr: "b:4"}, {Name: "b-5", Addr: "b:5"}, {Name: "typo", Addr: "b:6"}, {Name: "b-6", Addr: "b:6"}} {
-		check(t, k.NoteNodes("b", append(site("b").Members(), node), nil))
+		check(t, k.NoteNodes("b", append(site("b").Members(), node), nil, nil))
 	}
-	check(t, k.NoteNodes("b", site("b").Members()[1:], []string{"b-1"}))
+	check(t, k.NoteNodes("b", site("b").Members()[1:], []string{"b-1"}, nil))
 	check(t, k.NoteRemoval("b", "b-2"))
 	rebuilt, err := k.RebuildSite("b", nil)
 	if got := fmt.Sprint(rebuilt.Members()); err != nil || got != "[{b-3 b:3} {b-4 b:4} {b-5 b:5} {b-6 b:6}]" {
 		t.Errorf("the site is rebuilt as %s: %v", got, err)
+	}
+}
+
+func TestARebuiltSiteKeepsItsAddedNodesAndItsRacks(t *testing.T) {
+	for given, want := range map[string]string{"": "xyzw", "n:1 n:2 n:3 n:4": "xyzw", "n:1 n:2 n:3 n:4 n:5": "xyzw", "b-1=n:1 b-2=n:2 b-4=n:3": "xyw"} {
+		k := create(t)
+		k.Mesh.Sites[1].Racks = []string{"x", "y", "old"}
+		check(t, k.NoteNodes("b", append(site("b").Members(), config.Member{Name: "b-4", Addr: "b:4"}), nil, map[string]string{"b-3": "z", "b-4": "w"}))
+		for _, nodes := range []string{given, ""} {
+			k, err := kit.Open(k.Dir)
+			check(t, errors.Join(err, os.RemoveAll(filepath.Join(k.Dir, "nodes"))))
+			rebuilt, err := k.RebuildSite("b", strings.Fields(nodes))
+			check(t, err)
+			got := ""
+			for _, node := range rebuilt.Members() {
+				got += load(t, k, node.Name).Rack
+			}
+			if got != want {
+				t.Errorf("with %q and then %q the racks are %q, want %q", given, nodes, got, want)
+			}
+		}
 	}
 }

@@ -72,7 +72,7 @@ func (s *Service) member(name string) (consensus.Member, error) {
 }
 
 func (s *Service) admit(ctx context.Context, req *api.AdmitRequest) (*api.AdmitResponse, error) {
-	resp := &api.AdmitResponse{Addr: req.Addr, Removed: s.Group.Removed()}
+	resp := &api.AdmitResponse{Addr: req.Addr, Removed: s.Group.Removed(), Racks: map[string]string{}}
 	switch old, err := s.member(req.Name); {
 	case req.Replace && err != nil:
 		return nil, err
@@ -90,6 +90,9 @@ func (s *Service) admit(ctx context.Context, req *api.AdmitRequest) (*api.AdmitR
 			return nil, rpc.Errorf(rpc.Conflict, "%s is the address of node %s", m.Addr, m.Name)
 		}
 		resp.Others = append(resp.Others, api.NodeAddress{Name: m.Name, Addr: m.Addr})
+		if m.Rack != "" {
+			resp.Racks[m.Name] = m.Rack
+		}
 	}
 	if len(resp.Others) >= consensus.MaxMembers {
 		return nil, rpc.Errorf(rpc.Full, "a site has at most %d nodes", consensus.MaxMembers)
