@@ -126,12 +126,13 @@ func (c *chooser) chooseByID(ctx context.Context, prefix, folder string, among a
 	err = c.failover(rpc.NotFound).Run(ctx, func(sites []*client.Site) error {
 		c.widen(ctx, sites[0])
 		resp, err := sites[0].Resolve(ctx, api.ResolveRequest{Spec: prefix, Host: among.Host, Dataset: among.Dataset})
+		among.Before = time.Time{}
 		switch {
 		case err != nil:
 			return err
 		case !strings.HasPrefix(resp.Snapshot.ID.String(), prefix):
 			return fmt.Errorf("site %s answered with another snapshot, %s", sites[0].Name, resp.Snapshot.ID.Short())
-		case !among.Labels(&resp.Snapshot.Snapshot):
+		case !c.matches(ctx, &api.Lists{LatestRequest: &among}, sites[0], resp.Snapshot):
 			return fmt.Errorf("snapshot %s doesn't have those tags and paths", resp.Snapshot.ID.Short())
 		}
 		found = c.ready(resp.Snapshot, folder, sites)

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/manifest"
@@ -37,6 +39,8 @@ type candidate struct {
 	lacks error
 	// gapped says that it has left out something which the one that it beat has.
 	gapped bool
+	// doubted says that a remark names another corner. A job whose paths have dates has many.
+	doubted bool
 	// remarks are about its choice, and are shown only if that stands.
 	remarks []string
 }
@@ -93,6 +97,10 @@ func (c *candidate) reach() (longest int) {
 	return longest
 }
 
+func (c *candidate) names(source *manifest.Path) bool {
+	return slices.Contains(sourcePaths(&c.Snapshot), source.String())
+}
+
 // isCloser reports whether c's job names the path more closely than another does.
 func (c *candidate) isCloser(other *candidate) bool { return c.reach() > other.reach() }
 
@@ -106,20 +114,28 @@ func (c *candidate) beats(ctx context.Context, newer *candidate) (bool, error) {
 	switch {
 	case newer.isLink(): // Either the job went through the link, or the link has replaced what it saved.
 		return c.entry.Type == manifest.Dir && c.share > hollow && (c.entry.Via != "" || c.reach() >= len(c.path)), nil
-	case newer.share < covered:
+	case newer.share < covered && (newer.share != corner || c.share != corner):
 		return c.share > newer.share, nil
 	}
 	jobs := record.DistinctJobs([]*candidate{newer, c}, func(c **candidate) *record.Snapshot { return &(*c).Snapshot })
 	together := c.Snapshot.Dataset == newer.Snapshot.Dataset
-	if c.share != covered || together && len(jobs) == 1 {
+	if c.share != newer.share || together && len(jobs) == 1 {
 		return false, nil
 	}
 	gap, sure, err := newer.leftOut(ctx, c)
 	switch {
 	case err != nil || gap == "":
 		return false, err
-	case !sure || c.mayHaveStopped(newer) || together && !c.isCloser(newer): // The last is likely one job, since edited.
-		newer.warn("it may have left out %s, which the older %s of dataset %s, made on %s, has", gap, c.ID.Short(), c.Snapshot.Dataset, text.Time(c.Snapshot.Time))
+	case c.share == corner && !together && !c.mayHaveStopped(newer):
+		if own, _, err := c.leftOut(ctx, newer); own == "" || err != nil {
+			return err == nil, err
+		}
+		fallthrough
+	case c.share == corner || !sure || c.mayHaveStopped(newer) || together && !c.isCloser(newer): // The last is likely one job, since edited.
+		if !newer.doubted {
+			newer.warn("it may have left out %s, which the older %s of dataset %s, made on %s, has", gap, c.ID.Short(), c.Snapshot.Dataset, text.Time(c.Snapshot.Time))
+		}
+		newer.doubted = newer.share == corner
 		return false, nil
 	}
 	_, c.gapped, err = c.leftOut(ctx, newer)
@@ -139,6 +155,9 @@ func (c *candidate) plainlyReplaces(newer *candidate) bool {
 	return c.isCloser(newer) && !c.mayHaveStopped(newer) && !c.gapped
 }
 
+// clockSlack is how far a host's clock may be behind its site's.
+const clockSlack = time.Minute
+
 var errGapFound = errors.New("a gap is found")
 
 // leftOut returns a path that other has, in a folder from which c has left something out. It is sure if other
@@ -148,6 +167,13 @@ func (c *candidate) leftOut(ctx context.Context, other *candidate) (gap string, 
 	var above []manifest.Change
 	err = manifest.Compare(ctx, other.src, c.src, top, nil, func(at manifest.Change) error {
 		above = append(above[:at.Path.Depth()-top.Path.Depth()], at)
+		// An empty folder may be the mount point of a disk that is there only for the other job.
+		// It is, if it has been empty since before that job ran.
+		if at.Old != nil && at.New != nil && at.New.IsEmptyDir() && !at.Old.IsEmptyDir() && other.names(at.Path) && !c.names(at.Path) {
+			if gap = at.Path.String(); other.Snapshot.Time.Sub(at.New.ModTime.Time()) > clockSlack {
+				return errGapFound
+			}
+		}
 		if len(above) == 1 || at.Old == nil {
 			return nil
 		}

@@ -68,10 +68,20 @@ func (n *snapshotFilter) latestRequest() (req api.LatestRequest, err error) {
 // list yields the snapshots at a site that match req.
 func (n *snapshotFilter) list(ctx context.Context, site *client.Site, req api.LatestRequest, complete bool) iter.Seq2[api.SnapshotInfo, error] {
 	return func(yield func(api.SnapshotInfo, error) bool) {
+		lists := api.Lists{LatestRequest: &req}
 		for info, err := range site.Snapshots(ctx, api.SnapshotsRequest{Host: req.Host, Dataset: req.Dataset, Complete: complete}) {
-			if (err != nil || req.Matches(&info.Snapshot)) && !yield(info, err) {
+			if (err != nil || n.matches(ctx, &lists, site, info)) && !yield(info, err) {
 				return
 			}
 		}
 	}
+}
+
+// matches takes a snapshot to have the paths if only its manifest could say, and that can't be read, as by a viewer.
+func (n *snapshotFilter) matches(ctx context.Context, lists *api.Lists, site *client.Site, info api.SnapshotInfo) bool {
+	if matches := lists.Matches(&info.Snapshot); !matches || !info.Snapshot.Abridged() {
+		return matches
+	}
+	named, err := lists.Check(ctx, n.ready(info, "/", []*client.Site{site}).src, &info.Snapshot)
+	return named || err != nil
 }

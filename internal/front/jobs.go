@@ -3,6 +3,7 @@ package front
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -18,7 +19,29 @@ func (f *front) listJobs(ctx context.Context, req *api.JobsRequest) (*api.JobsRe
 		return nil, err
 	}
 	req.Among.Host = host
-	resp, datasets := &api.JobsResponse{}, 0
+	for lists := (api.Lists{LatestRequest: &req.Among}); ; {
+		resp, err := f.listJobsOf(ctx, req, &lists)
+		if err != nil {
+			return nil, err
+		}
+		settled := true
+		for _, job := range resp.Jobs {
+			if slices.Contains(job.Sites, f.Catalog.Site) {
+				named, err := lists.Check(ctx, f.Store.Nodes(), &job.Snapshot)
+				if err != nil {
+					return nil, err
+				}
+				settled = settled && named
+			}
+		}
+		if settled {
+			return resp, nil
+		}
+	}
+}
+
+func (f *front) listJobsOf(ctx context.Context, req *api.JobsRequest, lists *api.Lists) (*api.JobsResponse, error) {
+	resp, datasets, host := &api.JobsResponse{}, 0, req.Among.Host
 	return resp, f.Group.Read(ctx, func(r kv.Reader) error {
 		for name := range f.Catalog.Datasets(r, catalog.DatasetName{Host: cmp.Or(req.After[0], host), Dataset: req.After[1]}) {
 			if host != "" && name.Host != host {
@@ -27,7 +50,7 @@ func (f *front) listJobs(ctx context.Context, req *api.JobsRequest) (*api.JobsRe
 			if !req.Among.Covers(name.Host, name.Dataset) {
 				continue
 			}
-			for _, e := range f.Catalog.Jobs(r, name, req.Now, req.Among.Matches) {
+			for _, e := range f.Catalog.Jobs(r, name, req.Now, lists.Matches) {
 				resp.Jobs = append(resp.Jobs, api.SnapshotInfo{ID: e.ID, Snapshot: e.Snapshot, Sites: e.Sites})
 			}
 			datasets++

@@ -1,12 +1,7 @@
 package front
 
 import (
-	"context"
-	"errors"
-	"path"
-
 	"github.com/meshvault/meshvault/internal/api"
-	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 )
@@ -27,21 +22,4 @@ func checkLabels(req *api.CommitRequest) error {
 		return rpc.Errorf(rpc.Invalid, "the snapshot's paths and tags take %d bytes, and the limit is %d", size, maxLabelBytes)
 	}
 	return nil
-}
-
-// names reports whether an abridged snapshot has these sources: its manifest holds each, in a folder that it does not hold whole.
-func (f *front) names(ctx context.Context, s *record.Snapshot, sources []string) (bool, error) {
-	for _, source := range sources {
-		dir, err := manifest.Lookup(ctx, f.Store.Nodes(), s.Root, path.Dir(source))
-		if err == nil {
-			_, err = manifest.Find(ctx, f.Store.Nodes(), dir, path.Base(source))
-		}
-		if err != nil && !errors.Is(err, manifest.ErrNotFound) {
-			return false, err
-		}
-		if err != nil || !dir.Partial || len(source) < totalLength(s.Paths) {
-			return false, nil
-		}
-	}
-	return true, nil
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/api"
-	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
@@ -29,27 +28,23 @@ func (f *front) findLatest(ctx context.Context, req *api.LatestRequest) (*api.La
 		return nil, err
 	}
 	req.Host = host
-	for others := map[record.Job]bool{}; ; {
-		resp, err := f.findLatestExcept(ctx, *req, others)
+	for lists := (api.Lists{LatestRequest: req}); ; {
+		resp, err := f.findLatestOf(ctx, lists)
 		if err != nil || resp.Listed == nil {
 			return resp, err
 		}
-		s := &resp.Listed.Snapshot
-		if !s.Abridged() || others[s.Job()] {
-			return resp, nil
-		}
-		if named, err := f.names(ctx, s, req.Paths); named || err != nil {
+		if named, err := lists.Check(ctx, f.Store.Nodes(), &resp.Listed.Snapshot); named || err != nil {
 			return resp, err
 		}
-		others[s.Job()] = true
 	}
 }
 
-// findLatestExcept takes an abridged snapshot to name any path in its folder, unless it is of one of the other jobs.
-func (f *front) findLatestExcept(ctx context.Context, req api.LatestRequest, others map[record.Job]bool) (*api.LatestResponse, error) {
+func (f *front) findLatestOf(ctx context.Context, lists api.Lists) (*api.LatestResponse, error) {
+	req := *lists.LatestRequest
+	lists.LatestRequest = &req
 	resp := &api.LatestResponse{}
 	return resp, f.Group.Read(ctx, func(r kv.Reader) error {
-		rebuild, found := f.Catalog.Rebuild(r), latest{req: &req, others: others}
+		rebuild, found := f.Catalog.Rebuild(r), latest{req: &lists}
 		resp.Rebuilding = rebuild.String()
 		resp.Stale = rebuild.Stage == catalog.Replaying && (rebuild.RolledBack || rebuild.Records > 0)
 		found.search(f.Catalog, r)
@@ -77,8 +72,7 @@ func revived(e *catalog.Entry) bool { return e.Held || e.Undeleted > 0 }
 
 // latest holds the newest snapshots that match a request, by their state.
 type latest struct {
-	req             *api.LatestRequest
-	others          map[record.Job]bool
+	req             *api.Lists
 	listed, pending *catalog.Entry
 	trashed         []*catalog.Entry
 }
@@ -109,18 +103,10 @@ func (l *latest) search(c *catalog.Catalog, r kv.Reader) {
 	}
 }
 
-func (l *latest) matches(s *record.Snapshot) bool {
-	req := *l.req
-	if len(req.Paths) > 0 && s.Abridged() && !l.others[s.Job()] {
-		req.Paths = slices.DeleteFunc(slices.Clone(req.Paths), func(path string) bool { return api.Overlaps(s, path) })
-	}
-	return req.Matches(s)
-}
-
 // consider reports whether the snapshot matches and is visible, so that none older can win.
 func (l *latest) consider(e *catalog.Entry) bool {
 	switch {
-	case !l.matches(&e.Snapshot) || slices.Contains(l.req.Except, e.ID):
+	case !l.req.Matches(&e.Snapshot) || slices.Contains(l.req.Except, e.ID):
 	case e.Expired:
 		if later(e, l.listed) && len(l.trashed) < maxTrashed {
 			l.trashed = append(l.trashed, e)

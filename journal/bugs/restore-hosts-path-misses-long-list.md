@@ -2,14 +2,14 @@
 
 **Found by:** A model that wrote none of the code, testing `restore-hosts`.
 
-**Kind:** wrong answer
-
 **Promise:** `restored` means "The newest snapshot is back" (docs/disaster.md), and `--path` keeps to the "snapshots for which this path was a source" (its help).
 
 **Showed as:** The wildcard `/home/*` came to match 200 more folders. `dump latest --path /home/ann` gave the file of that night, but `restore-hosts web --path /home/ann` gave the one of the night before, and said "1 restored".
 
 **Cause:** Only `findLatest` in `internal/front/latest.go` looks a path up in the manifest of an abridged snapshot. `listJobs` in `internal/front/jobs.go` filters with `LatestRequest.Matches`, which goes by the record alone, and `Fleet.Locate` then keeps to the old job. `find --path` and `mount --path` use the same filter.
 
-**How to avoid it:** Choose with `--dataset` in place of `--path`.
+**Fix** `api.Lists` is the one place that decides whether a snapshot has a path. `latest`, the list of jobs, `snapshots`, `find`, `mount` and a choice by ID use it. A viewer, who can't read manifests, is shown a long list that may have the path.
 
-**Fix:** None yet.
+**Test** `TestAsAnAdministratorWould/restore-hosts-sources`.
+
+**Cost** With `--path`, one manifest is read for each job with a long list.

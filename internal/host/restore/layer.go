@@ -49,8 +49,8 @@ func (l *Layer) Overlaps(other *Layer) bool {
 	return slices.ContainsFunc(other.sources, func(source string) bool { return l.touches(manifest.NewPath(source)) })
 }
 
-// Under makes a restore of l leave alone what belongs to a newer layer. If that can't be
-// read, it is whatever the target has in its sources, and Under reports that it is not exact.
+// Under makes a restore of l leave alone what belongs to a newer layer, as all of a source does that both name. If
+// that can't be read, it is whatever the target has in its sources, and Under reports that it is not exact.
 func (l *Layer) Under(ctx context.Context, newer *Layer, opts *Options) (exact bool) {
 	if !l.Overlaps(newer) {
 		return true
@@ -66,17 +66,23 @@ func (l *Layer) compare(ctx context.Context, newer *Layer, opts *Options) error 
 	top := manifest.Change{Path: manifest.NewPath("/"), Old: manifest.Root(l.root), New: manifest.Root(newer.root)}
 	shared := func(dir *manifest.Path) bool { return l.touches(dir) && newer.touches(dir) }
 	var settled *manifest.Path // All that is below it goes the same way.
+	// ruled says, for each open folder, whether newer has the last word on what it holds.
+	var ruled []bool
 	return manifest.Compare(ctx, l.src, newer.src, top, shared, func(c manifest.Change) error {
 		if settled != nil && c.Path.Depth() > settled.Depth() {
 			return nil
 		}
 		settled = c.Path
 		switch at, wasFolder := c.Path.String(), c.Old != nil && c.Old.Type == manifest.Dir; {
+		case c.New == nil && ruled[c.Path.Depth()-1] && !l.Names(at) && !l.above[at]:
+			opts.Spare = append(opts.Spare, at)
 		case c.New == nil || c.New.Type != manifest.Dir && c.New.Omitted != "":
 		case !wasFolder:
 			opts.Keep = append(opts.Keep, at)
 		case c.New.Type == manifest.Dir:
-			settled = nil
+			depth := c.Path.Depth()
+			rules := depth > 0 && ruled[depth-1] && !l.Names(at) || l.Names(at) && newer.Names(at)
+			settled, ruled = nil, append(ruled[:depth], rules && c.New.Omitted == "")
 		case c.New.Type == manifest.Symlink && (l.Names(at) || l.above[at]): // See Over.
 		default:
 			opts.Spare = append(opts.Spare, at)
@@ -92,7 +98,7 @@ type Link struct {
 	Crossed bool
 }
 
-// Over makes a restore of l spare the sources of an older layer that l does not have.
+// Over makes a restore of l spare the sources of an older layer that l does not have, or not for sure.
 // It returns the symlinks at which l stops short of the others. A folder in
 // the place of such a link has the older layer's files, and must be spared too.
 func (l *Layer) Over(ctx context.Context, older *Layer, opts *Options) (links []Link, err error) {
@@ -120,11 +126,35 @@ func (l *Layer) Over(ctx context.Context, older *Layer, opts *Options) (links []
 			}
 			e = next
 		}
-		if e == nil {
+		switch {
+		case e == nil || e.IsEmptyDir() && !l.Names(source):
 			opts.Spare = append(opts.Spare, source)
+		case e.Type == manifest.Dir && !l.Names(source) && !l.isSameFolder(ctx, e, older, source):
+			opts.Keep = append(opts.Keep, source)
 		}
 	}
 	return links, nil
+}
+
+// isSameFolder reports whether dir shares a name with a source of an older layer. If not, it may be only the mount point of that.
+func (l *Layer) isSameFolder(ctx context.Context, dir *manifest.Entry, older *Layer, source string) bool {
+	if older.src == nil {
+		return false
+	}
+	was, err := manifest.Lookup(ctx, older.src, older.root, source)
+	if err != nil || was.Type != manifest.Dir || was.IsEmptyDir() {
+		return err == nil
+	}
+	var finger manifest.Finger
+	for e, err := range manifest.Entries(ctx, l.src, dir.Tree) {
+		if err != nil {
+			break
+		}
+		if _, err := finger.Find(ctx, older.src, was, e.Name); !errors.Is(err, manifest.ErrNotFound) {
+			return err == nil
+		}
+	}
+	return false
 }
 
 func (l *Layer) crossed(ctx context.Context, path, target string) bool {

@@ -51,3 +51,28 @@ mv spool/outbox/{order,lock.tmp}
 backup --dataset spool spool --exclude '*.tmp'
 exits 1 "name one by its ID" restore "latest:$here/spool/outbox" --target outbox
 absent outbox
+
+# A job of all the folders in a path beats a later one of a corner, and a corner beside it is named.
+mkdir -p home/{ann/mail,bob} pair/{left,right}
+echo text | tee home/ann/{mail/inbox,thesis} home/bob/ledger pair/left/a >pair/right/b
+backup --dataset home home/*
+backup --dataset mail home/ann/mail
+exits 0 "has only a part of $here/home" restore "latest:$here/home" --target homes
+diff -r homes home
+backup --dataset left pair/left
+backup --dataset right pair/right
+exits 0 "may have left out $here/pair/left" restore "latest:$here/pair" --target half
+
+# An empty folder may be the bare mount point of a disk that has its own job.
+mkdir -p top/archive
+echo text | tee top/index >top/archive/contracts
+backup --dataset archive top/archive
+rm top/archive/contracts
+backup --dataset top top
+exits 0 "may have left out $here/top/archive" restore "latest:$here/top/archive" --target emptied
+same "$(ls emptied)" ""
+touch -d yesterday top/archive
+backup --dataset top top
+exits 0 "has only a part of $here/top/archive" restore "latest:$here/top/archive" --target archive
+same "$(ls archive)" contracts
+exits 0 "dataset top" restore "latest:$here/top" --target tops

@@ -1,0 +1,36 @@
+# A source that a newer snapshot names too is as that one has it.
+mkdir -p home/{ann/outbox,bob}
+echo text | tee home/ann/outbox/order-1 >home/bob/ledger
+backup --dataset home home/*
+mv home/ann/outbox/order-{1,2}
+rm -r home/bob
+backup --dataset home home/*
+meshvault restore-hosts "$HOST" --dataset home --target out --verify
+diff -r home/ann "out/$HOST/home$here/home/ann"
+same "$(cat "out/$HOST/home$here/home/bob/ledger")" text
+
+# A later job may have seen only the mount point of a source, bare or with a stray file.
+mkdir -p srv/{bare,stray,live}
+echo text | tee srv/{bare,stray}/contracts srv/live/{kept,deleted} >srv/index
+chmod 700 srv/bare
+backup --dataset srv srv/{bare,stray,live}
+rm srv/{bare,stray}/contracts srv/live/deleted
+chmod 755 srv/bare
+echo text >srv/stray/note
+backup --dataset srv srv
+for _ in first again; do
+	meshvault restore-hosts "$HOST" --dataset srv --target out --verify --delete
+	same "$(cd "out/$HOST/srv$here/srv" && echo */* "$(stat -c %a bare)")" "bare/contracts live/kept stray/contracts stray/note 700"
+done
+
+# --path finds a source in a list that is too long for the record, and only a source.
+mkdir -p users/ann
+echo monday >users/ann/ledger
+backup --dataset users users/*
+mkdir users/a-new-colleague-{100..250}
+echo tuesday >users/ann/ledger
+backup --dataset users users/*
+backup --dataset users users/a-new*
+meshvault restore-hosts "$HOST" --dataset users --path "$here/users/ann" --target out
+same "$(cat "out/$HOST/users$here/users/ann/ledger")" tuesday
+same "$(meshvault snapshots --host "$HOST" --path "$here/users/ann" --json | jq length)" 2
