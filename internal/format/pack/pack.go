@@ -115,12 +115,17 @@ func (c *Cipher) appendFrame(s *scratch, buf []byte, kind uint32, contents []byt
 // header returns the whole length of the frame that buf, found at
 // offset, starts with, or false if no frame starts there.
 func (c *Cipher) header(s *scratch, buf []byte, offset int) (length int, ok bool) {
-	if len(buf) < overhead {
+	return c.unmask(s, buf, offset, len(buf))
+}
+
+// unmask is header for a frame of which only the head is at hand, and which may be as long as most.
+func (c *Cipher) unmask(s *scratch, head []byte, offset, most int) (length int, ok bool) {
+	if most < overhead {
 		return 0, false
 	}
-	h := binary.BigEndian.Uint64(buf) ^ c.mask(s, offset)
+	h := binary.BigEndian.Uint64(head) ^ c.mask(s, offset)
 	kind, length := uint32(h), int(h>>32)+overhead
-	return length, (kind == kindBlock || kind == kindTrailer) && length <= len(buf)
+	return length, (kind == kindBlock || kind == kindTrailer) && length <= most
 }
 
 // open decrypts frame into dst's memory.

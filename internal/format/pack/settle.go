@@ -1,90 +1,100 @@
 package pack
 
-// mostGuesses bounds the mixtures of versions that Settle tries for one frame.
-const mostGuesses = 256
+import "slices"
 
 // Doubt is a stretch of a pack whose bytes may be any of several versions, or none.
 type Doubt struct {
 	Offset int
 	// Versions are of one length, and have the likeliest first.
 	Versions [][]byte
+	// Agreed says that two sources gave the first, which is then almost surely right.
+	Agreed bool
 }
 
 func (d Doubt) end() int { return d.Offset + len(d.Versions[0]) }
 
 // Settle puts into buf, frame by frame, the versions with which the frame opens. The doubts
-// ascend and do not overlap. A frame that no guess opens is left as a hole, for Salvage.
+// ascend and do not overlap. A frame for which it finds none is left as a hole, for Salvage.
 func (c *Cipher) Settle(buf []byte, doubts []Doubt) {
-	g := guesser{Cipher: c, buf: buf}
+	s := settler{Cipher: c, buf: buf}
 	for _, d := range doubts {
-		copy(buf[d.Offset:], d.Versions[0])
+		s.take(d, 0)
 	}
-	for g.offset < len(buf) && len(doubts) > 0 {
-		if doubts[0].end() <= g.offset {
+	for s.offset < len(buf) && len(doubts) > 0 {
+		if doubts[0].end() <= s.offset {
 			doubts = doubts[1:]
 			continue
 		}
-		g.length = 0
-		g.settle(doubts)
-		g.offset += g.length
-		for found := g.length > 0; !found && g.offset < len(buf); {
-			g.offset++
-			_, found = c.header(&g.scratch, buf[g.offset:], g.offset)
+		s.length = 0
+		s.settle(doubts)
+		s.offset += s.length
+		for found := s.length > 0; !found && s.offset < len(buf); {
+			s.offset++
+			found = s.startsFrame(doubts)
 		}
 	}
 }
 
-// guesser works on the frame at offset.
-type guesser struct {
+// settler works on the frame at offset.
+type settler struct {
 	*Cipher
 	scratch   scratch
 	buf, room []byte
-	// length is the frame's, once some guess has shown its header.
+	// length is the frame's, once some version has shown its header.
 	offset, length int
-	guesses        int
 }
 
-// settle first takes the same version of every doubt, as suits a shard that is wrong throughout. Then it mixes them.
-func (g *guesser) settle(doubts []Doubt) {
-	for version := range MaxData + Spares {
-		g.guesses = 1
-		if g.guess(doubts, func(d Doubt) [][]byte { return d.Versions[min(version, len(d.Versions)-1):][:1] }) {
-			return
-		}
-	}
-	g.guesses = mostGuesses
-	g.guess(doubts, func(d Doubt) [][]byte { return d.Versions })
+// take puts a version in place. What lies before the frame is settled, and stays.
+func (s *settler) take(d Doubt, version int) {
+	from := max(d.Offset, s.offset)
+	copy(s.buf[from:], d.Versions[version][from-d.Offset:])
 }
 
-// guess reports whether the frame opens with some choice of the doubts that lie in it.
-func (g *guesser) guess(doubts []Doubt, choices func(Doubt) [][]byte) bool {
-	end := g.offset + headerSize
-	if len(doubts) == 0 || doubts[0].Offset >= end {
-		length, ok := g.header(&g.scratch, g.buf[g.offset:], g.offset)
-		if !ok {
-			return false
-		}
-		g.length, end = length, g.offset+length
+// startsFrame reports whether there is a header at offset, as the bytes are or by another version of one doubt.
+func (s *settler) startsFrame(doubts []Doubt) bool {
+	if _, ok := s.header(&s.scratch, s.buf[s.offset:], s.offset); ok {
+		return true
 	}
-	if len(doubts) == 0 || doubts[0].Offset >= end {
-		g.guesses--
-		contents, length := g.next(&g.scratch, g.room, g.buf, g.offset)
-		if length > 0 {
-			g.room = contents
-		}
-		return length > 0
+	i, _ := slices.BinarySearchFunc(doubts, s.offset+1, func(d Doubt, at int) int { return d.end() - at })
+	if i == len(doubts) || doubts[i].Offset > s.offset {
+		return false
 	}
-	d := doubts[0]
-	from := max(d.Offset, g.offset) // What lies before belongs to a frame that is settled.
-	for _, version := range choices(d) {
-		if g.guesses == 0 {
-			break
+	return slices.ContainsFunc(doubts[i].Versions[1:], func(version []byte) bool {
+		var head [headerSize]byte
+		copy(head[:], s.buf[s.offset:])
+		copy(head[:], version[s.offset-doubts[i].Offset:])
+		_, ok := s.unmask(&s.scratch, head[:], s.offset, len(s.buf)-s.offset)
+		return ok
+	})
+}
+
+// settle tries each version of the doubts that lie in the header, and reports whether the frame opens.
+func (s *settler) settle(doubts []Doubt) bool {
+	if len(doubts) > 0 && doubts[0].Offset < s.offset+headerSize {
+		for version := range doubts[0].Versions {
+			if s.take(doubts[0], version); s.settle(doubts[1:]) {
+				return true
+			}
 		}
-		copy(g.buf[from:], version[from-d.Offset:])
-		if g.guess(doubts[1:], choices) {
-			return true
-		}
+		s.take(doubts[0], 0)
+		return false
 	}
-	copy(g.buf[from:], d.Versions[0][from-d.Offset:])
-	return false
+	length, ok := s.header(&s.scratch, s.buf[s.offset:], s.offset)
+	if !ok {
+		return false
+	}
+	s.length = length
+	if beyond := slices.IndexFunc(doubts, func(d Doubt) bool { return d.Offset >= s.offset+length }); beyond >= 0 {
+		doubts = doubts[:beyond]
+	}
+	disputed := slices.DeleteFunc(slices.Clone(doubts), func(d Doubt) bool { return d.Agreed })
+	return s.opens() || s.solve(disputed) || len(disputed) < len(doubts) && s.solve(doubts)
+}
+
+func (s *settler) opens() bool {
+	contents, length := s.next(&s.scratch, s.room, s.buf, s.offset)
+	if length > 0 {
+		s.room = contents
+	}
+	return length > 0
 }

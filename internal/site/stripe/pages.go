@@ -9,8 +9,11 @@ import (
 	"github.com/meshvault/meshvault/internal/site/shard"
 )
 
-// mostDoubted bounds the memory for the versions of pages in doubt, as a multiple of the pack's size.
+// mostDoubted bounds the memory for the versions of pages on which two ways agree, as a multiple of the pack's size.
 const mostDoubted = 4
+
+// unreadable is how a page comes that its disk can't read. No cipher text looks so.
+var unreadable [shard.PageSize]byte
 
 // restorePages puts a pack together from the pages that pass their checks. Where those are too few it goes
 // by the others, since most of a rotten page is right, and all of it if the rot is in its sum. It then
@@ -26,9 +29,10 @@ func restorePages(code pack.Code, remains []fetched) (whole []byte, doubts []pac
 			if f.data == nil {
 				continue
 			}
-			all[i] = f.data[at:end]
 			if _, rotten := slices.BinarySearch(f.rotten, uint32(at/shard.PageSize)); !rotten {
-				good[i] = all[i]
+				good[i], all[i] = f.data[at:end], f.data[at:end]
+			} else if !bytes.Equal(f.data[at:end], unreadable[:]) {
+				all[i] = f.data[at:end]
 			}
 		}
 		for i := range code.Data {
@@ -37,13 +41,13 @@ func restorePages(code pack.Code, remains []fetched) (whole []byte, doubts []pac
 				copy(whole[offset:], good[i])
 				continue
 			}
-			versions := versionsOf(code, i, good, all, min(end-at, max(int(code.Size)-offset, 0)))
+			versions, agreed := versionsOf(code, i, good, all, min(end-at, max(int(code.Size)-offset, 0)))
 			if len(versions) > 0 {
 				copy(whole[offset:], versions[0])
 			}
-			if len(versions) > 1 && room > 0 {
+			if len(versions) > 1 && (!agreed || room > 0) {
 				room -= len(versions) * len(versions[0])
-				doubts = append(doubts, pack.Doubt{Offset: offset, Versions: versions})
+				doubts = append(doubts, pack.Doubt{Offset: offset, Versions: versions, Agreed: agreed})
 			}
 		}
 	}
@@ -53,7 +57,7 @@ func restorePages(code pack.Code, remains []fetched) (whole []byte, doubts []pac
 
 // versionsOf returns what the first bytes of shard i's page may be: as they are, or as the
 // other shards have them, short of one that is in doubt. One on which two ways agree comes first.
-func versionsOf(code pack.Code, i int, good, all [][]byte, length int) (versions [][]byte) {
+func versionsOf(code pack.Code, i int, good, all [][]byte, length int) (versions [][]byte, agreed bool) {
 	if all[i] != nil {
 		versions = append(versions, all[i][:length])
 	}
@@ -65,10 +69,10 @@ func versionsOf(code pack.Code, i int, good, all [][]byte, length int) (versions
 		}
 		version := others[i][:length]
 		if twin := slices.IndexFunc(versions, func(v []byte) bool { return bytes.Equal(v, version) }); twin >= 0 {
-			versions[0], versions[twin] = versions[twin], versions[0]
+			versions[0], versions[twin], agreed = versions[twin], versions[0], true
 		} else {
 			versions = append(versions, version)
 		}
 	}
-	return versions
+	return versions, agreed
 }
