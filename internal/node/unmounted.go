@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,6 +24,9 @@ import (
 // noteEvery is the least time between two looks at whether the mesh has other sites.
 const noteEvery = time.Second
 
+// mountPatience is how long the first note waits for a disk. A mount that has stalled never answers.
+const mountPatience = 5 * time.Second
+
 // checkMounted refuses an empty data folder whose file system has gone.
 func checkMounted(dir string, cfg *config.Node) error {
 	last := cfg.LastRun()
@@ -40,7 +44,10 @@ func whyNotForm(cfg *config.Node) string {
 	if last.Alone && last.Stored {
 		return lead + cfg.LastRunFile() + " on " + cfg.Name
 	}
-	if volumes := shard.FindVolumes(vfs.Default, cfg.Disks); volumes != "" && len(cfg.Peers) == 0 && !last.HadPeers() {
+	if len(cfg.Peers) > 0 || last.HadPeers() {
+		return ""
+	}
+	if volumes := shard.FindVolumes(vfs.Default, cfg.Disks); volumes != "" {
 		return lead + volumes + " on " + cfg.Name
 	}
 	return ""
@@ -63,7 +70,8 @@ func (n *node) noteRuns(ctx context.Context, cat *catalog.Catalog) {
 	if n.group.WaitReady(ctx) != nil {
 		return
 	}
-	run := config.LastRun{Data: n.dir, Mount: vfsutil.MountPoint(vfs.Default, n.dir), DiskMounts: diskMounts(n.cfg)}
+	run := config.LastRun{Data: n.dir, Mount: vfsutil.MountPoint(vfs.Default, n.dir)}
+	mounts := diskMounts(vfs.Default, n.cfg)
 	hadPeers := n.cfg.LastRun().HadPeers() // An empty site may have yet to hear from them.
 	var changed <-chan struct{}
 	for first := true; first || n.awaitNews(ctx, run, changed); first = false {
@@ -80,7 +88,7 @@ func (n *node) noteRuns(ctx context.Context, cat *catalog.Catalog) {
 			}
 			run.Stored = packtable.Summarize(r).Last > 0
 		})
-		run.Members = n.members()
+		run.Members, run.DiskMounts = n.members(), mounts()
 		if !first && run.Equal(was) {
 			continue
 		}
@@ -91,18 +99,33 @@ func (n *node) noteRuns(ctx context.Context, cat *catalog.Catalog) {
 	}
 }
 
-// diskMounts returns where each disk is mounted, or where it last was if it is away.
-func diskMounts(cfg *config.Node) (mounts map[string]string) {
-	last := cfg.LastRun().DiskMounts
+// diskMounts returns what says where each disk is mounted, or where it last was if it is away or has yet to answer.
+func diskMounts(files vfs.FS, cfg *config.Node) func() map[string]string {
+	var found sync.Map
+	var looks sync.WaitGroup
 	for _, path := range cfg.Disks {
-		if mounts == nil {
-			mounts = map[string]string{}
-		}
-		if mounts[path] = last[path]; shard.IsLabelled(vfs.Default, path, ownerOf(cfg).label()) {
-			mounts[path] = vfsutil.MountPoint(vfs.Default, path)
-		}
+		looks.Go(func() {
+			if shard.IsLabelled(files, path, ownerOf(cfg).label()) {
+				found.Store(path, vfsutil.MountPoint(files, path))
+			}
+		})
 	}
-	return mounts
+	answered := make(chan struct{})
+	go func() { looks.Wait(); close(answered) }()
+	wait.Nap(context.Background(), mountPatience, answered)
+	last := cfg.LastRun().DiskMounts
+	return func() (mounts map[string]string) {
+		for _, path := range cfg.Disks {
+			if mounts == nil {
+				mounts = map[string]string{}
+			}
+			mounts[path] = last[path]
+			if mount, ok := found.Load(path); ok {
+				mounts[path], _ = mount.(string)
+			}
+		}
+		return mounts
+	}
 }
 
 func (n *node) members() (members []config.Member) {

@@ -95,3 +95,17 @@ func TestANodeThatStaysDownBesideAFullOneStopsNoWrite(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeIsFullHoweverLittleRepairHasLeftOfItsReserve(t *testing.T) {
+	for _, left := range []int64{0, packSize / 2, nodeReserve} {
+		for _, size := range []uint32{1000, packSize} {
+			for overrun, want := range map[bool]rpc.Code{false: rpc.Full, true: ""} {
+				p := filled(3, nodeSize/2, 1, 3)
+				p.nodes[0].Report.Space = shard.Space{Used: nodeSize, Reserve: left, Overrun: overrun}
+				if _, _, err := new(stripe.Stripes).Place(roster.NewView(0, p.nodes), size, false, nil); rpc.CodeOf(err) != want {
+					t.Errorf("with a reserve of %d, and overrun %v, a pack of %d gets %v", left, overrun, size, err)
+				}
+			}
+		}
+	}
+}

@@ -80,6 +80,11 @@ func (n *Node) Takes(size uint32, reserve bool) bool {
 	return n.Up && !n.Draining && n.Report.Booted != 0 && n.Report.Space.Takes(size, reserve)
 }
 
+// ReportsRoom says whether the node's free space tells how full it is.
+func (n *Node) ReportsRoom() bool {
+	return n.Up && !n.Draining && n.Report.Booted != 0 && n.Report.Space.Failure == ""
+}
+
 // HasSpindles reports whether some of the node's disks are slow to seek.
 func (n *Node) HasSpindles() bool {
 	return slices.ContainsFunc(n.Report.Disks, func(d shard.DiskStatus) bool { return d.Spindle })

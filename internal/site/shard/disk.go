@@ -56,6 +56,10 @@ type disk struct {
 
 	condition atomic.Pointer[condition]
 	draining  atomic.Bool
+	// overrun is as in Space, and unneeded as in DiskStatus.
+	overrun, unneeded atomic.Bool
+	// largest is the greatest size that its file system has had.
+	largest atomic.Int64
 	// disowned says that the data folder has moved since it was used with this disk. If it
 	// was copied, the disk is still the original's.
 	disowned atomic.Bool
@@ -266,6 +270,8 @@ type DiskStatus struct {
 	Flash bool
 	// Spindle says that the disk is taken to be slow to seek.
 	Spindle bool
+	// Unneeded says of a disk that is away that no pack has a shard on it any more, so that its return would mend nothing.
+	Unneeded bool
 }
 
 // Disks describes each disk.
@@ -282,7 +288,7 @@ func (s *Store) Disks() (status []DiskStatus) {
 		if others := s.otherLineages(d); problem == "" && others != "" {
 			problem = fmt.Sprintf("%s holds shards from an earlier life of the site, which are kept but not used", others)
 		}
-		status = append(status, DiskStatus{Path: d.path, State: state, Problem: problem, Used: d.used(), Free: rooms[d].free, Spindle: d.queue.slow()})
+		status = append(status, DiskStatus{Path: d.path, State: state, Problem: problem, Used: d.used(), Free: rooms[d].free, Spindle: d.queue.slow(), Unneeded: d.unneeded.Load()})
 	}
 	if s.flashLimit.Load() > 0 {
 		state, problem := s.flash.state()

@@ -64,8 +64,11 @@ func (s *Store) sizeFlash() {
 
 // sizeOf returns the bytes of the files under a path, but for those under some others.
 func (s *Store) sizeOf(path string, except ...string) (size int64) {
+	if slices.Contains(except, path) {
+		return 0
+	}
 	info, err := s.fs.Stat(path)
-	if err != nil || slices.Contains(except, path) {
+	if err != nil {
 		return 0
 	} else if !info.IsDir() {
 		return info.Size()

@@ -33,6 +33,7 @@ func (s *Store) Load(ctx context.Context, lineage uint64) error {
 	for _, d := range all {
 		s.place(d)
 	}
+	defer meanwhile(ctx, s.pulseForever)()
 	s.sizeFlash()
 	// Every volume is found before any is scanned, so that a second copy of a shard is known for one.
 	scans := make([]func(context.Context) error, len(all))
@@ -118,6 +119,13 @@ func (s *Store) probe(d *disk) bool {
 	}
 	if now.state == Working && !d.flash && d.unreadable() {
 		now = condition{state: Failed, problem: "every read fails with an I/O error"}
+	}
+	if now.state == Working {
+		d.unneeded.Store(false)
+	}
+	if now.device != was.device { // It may be another disk.
+		d.largest.Store(0)
+		d.overrun.Store(false)
 	}
 	if now.state != Empty {
 		d.refusal.Store(nil)

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"math"
 	"math/rand/v2"
+	"sync"
 	"syscall"
 	"time"
 
@@ -32,14 +33,48 @@ type unread struct {
 func (s *Store) pulseForever(ctx context.Context) {
 	for beats := 0; wait.Sleep(ctx, beatEvery); beats++ {
 		for _, d := range s.diskList() {
-			d.reads.beat()
-			d.writes.beat()
+			d.beat()
 			if state := d.condition.Load().state; s.native && beats%beatsPerPulse == 0 && (state == Working || state == Failed) {
 				go d.tryReading()
 				go d.tryWriting()
 			}
 		}
 	}
+}
+
+func (d *disk) beat() {
+	d.reads.beat()
+	d.writes.beat()
+}
+
+// meanwhile runs a loop until stop is called, which waits for it.
+func meanwhile(ctx context.Context, loop func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() { loop(ctx) })
+	return func() { cancel(); running.Wait() }
+}
+
+// sound returns a disk for each path, once each has answered or counts as hung, so that
+// stalled mounts are waited for together. They are watched until stop is called.
+func (s *Store) sound(paths []string) (disks map[string]*disk, stop func()) {
+	disks = map[string]*disk{}
+	for _, path := range paths {
+		disks[path] = s.newDisk(path)
+	}
+	stop = meanwhile(context.Background(), func(ctx context.Context) {
+		for wait.Sleep(ctx, beatEvery) {
+			for _, d := range disks {
+				d.beat()
+			}
+		}
+	})
+	var looks sync.WaitGroup
+	for _, d := range disks {
+		looks.Go(func() { _, _ = d.fs.GetDiskUsage(d.path) }) // No cache answers this.
+	}
+	looks.Wait()
+	return disks, stop
 }
 
 // tryReading reads a page of some shard from the disk itself, and once more the file that last failed.

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -239,5 +240,38 @@ func TestADiskWhoseMountHasStalledStopsCounting(t *testing.T) {
 		}
 		n.touched()
 		n.expectAll()
+	}
+}
+
+func TestANodeStartsBesideAMountThatHasStalled(t *testing.T) {
+	for _, beforeOpen := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			var stalled atomic.Bool
+			released := make(chan struct{})
+			n := start(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if stalled.Load() && strings.HasPrefix(op.Path, "/disks/a") {
+					<-released
+				}
+				return nil
+			})), "/disks/a", "/disks/b")
+			for range 6 {
+				n.put(10_000)
+				check(t, n.settle())
+			}
+			check(t, n.Close())
+			stalled.Store(beforeOpen)
+			n.Store = must(Open(n.config))(t)
+			stalled.Store(true)
+			check(t, n.Load(t.Context(), lineage))
+			n.touched()
+			expect(t, "state", n.stateOf("/disks/a"), Failed)
+			expect(t, "listed", len(n.listed()), 3)
+			n.put(10_000)
+			close(released)
+			synctest.Wait()
+			n.touched()
+			expect(t, "state afterwards", n.stateOf("/disks/a"), Working)
+			n.expectAll()
+		})
 	}
 }

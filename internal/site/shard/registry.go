@@ -54,10 +54,12 @@ func (s *Store) openDisks() error {
 	if lost {
 		s.log.Warn("can't read which disks this node had, and goes by those that it is given", "error", err)
 	}
+	disks, stop := s.sound(slices.Concat([]string{s.defaultDisk()}, s.cfg.Disks, slices.Collect(maps.Keys(s.registry))))
+	defer stop()
 	if err != nil || s.registry == nil {
 		s.registry = map[string]registered{}
 		if s.cfg.Used && !lost {
-			s.awaitLegacy()
+			s.awaitLegacy(disks)
 		} else if s.cfg.Used {
 			s.registry[s.defaultDisk()] = registered{Data: s.cfg.Dir} // It may be unmounted.
 		}
@@ -68,7 +70,7 @@ func (s *Store) openDisks() error {
 	}
 	for _, path := range s.cfg.Disks {
 		// The list has gone with the data folder. A disk that is not mounted is no new one.
-		if _, known := s.registry[path]; !known && isUnmounted(s.fs, path, s.cfg.Mounts[path]) {
+		if _, known := s.registry[path]; !known && isUnmounted(disks[path].fs, path, s.cfg.Mounts[path]) {
 			s.registry[path] = registered{Data: s.cfg.Dir, Mount: s.cfg.Mounts[path], Unclaimed: !s.cfg.Used}
 		}
 	}
@@ -78,14 +80,14 @@ func (s *Store) openDisks() error {
 			s.registry[s.defaultDisk()] = registered{Data: s.cfg.Dir, Legacy: was.Legacy, Unclaimed: was.Unclaimed, Awaited: was.Awaited}
 		}
 	}
-	if _, err := s.fs.Stat(s.defaultDisk()); err == nil || len(s.cfg.Disks) == 0 && len(s.registry) == 0 {
+	if _, err := disks[s.defaultDisk()].fs.Stat(s.defaultDisk()); err == nil || errors.Is(err, errHung) || len(s.cfg.Disks) == 0 && len(s.registry) == 0 {
 		s.given = append(s.given, s.defaultDisk())
 	}
 	s.given = append(s.given, s.cfg.Disks...)
 	s.disks.Store(new([]*disk))
 	for _, path := range slices.Concat(s.given, slices.Sorted(maps.Keys(s.registry))) {
 		if s.diskAt(path) == nil {
-			if err := s.addDisk(path); err != nil {
+			if err := s.addDisk(disks[path]); err != nil {
 				return err
 			}
 		}
@@ -112,8 +114,8 @@ func (s *Store) diskAt(path string) *disk {
 
 // addDisk puts a folder to use. It makes and labels one that the node has never
 // had, and changes nothing in any other. The caller holds s.looking.
-func (s *Store) addDisk(path string) error {
-	d := s.newDisk(path)
+func (s *Store) addDisk(d *disk) error {
+	path := d.path
 	was, known := s.registry[path]
 	if known && was.Data != s.cfg.Dir && !slices.Contains(s.given, path) {
 		d.disowned.Store(true)
@@ -133,7 +135,7 @@ func (s *Store) addDisk(path string) error {
 		}
 		c = d.examine("")
 	}
-	if info, err := s.fs.Stat(d.label()); err == nil && c.state == Working {
+	if info, err := d.fs.Stat(d.label()); err == nil && c.state == Working {
 		for _, other := range s.diskList() {
 			if twin, err := other.fs.Stat(other.label()); err == nil && inode(info) != [2]uint64{} && inode(info) == inode(twin) {
 				if known && !slices.Contains(s.given, path) {
@@ -143,7 +145,9 @@ func (s *Store) addDisk(path string) error {
 				return fmt.Errorf("disks %s and %s are the same folder", other.path, path)
 			}
 		}
-		was.Mount = vfsutil.MountPoint(s.fs, path)
+		if mount := vfsutil.MountPoint(d.fs, path); !d.reads.hangs() {
+			was.Mount = mount
+		}
 	} else {
 		s.log.Error("a disk is out of use", "disk", path, "state", c.state, "reason", c.problem)
 	}
@@ -182,7 +186,7 @@ func (s *Store) AddDisk(path string) error {
 	}
 	d := s.diskAt(path)
 	if d == nil {
-		if err := s.addDisk(path); err != nil {
+		if err := s.addDisk(s.newDisk(path)); err != nil {
 			return err
 		}
 		d = s.diskAt(path)

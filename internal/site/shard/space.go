@@ -18,6 +18,8 @@ type Space struct {
 	Reserve int64
 	// Failure says why no disk takes anything, if that is not for lack of room.
 	Failure string
+	// Overrun says that something other than shards has filled a disk, which has had little room ever since.
+	Overrun bool
 }
 
 // Takes reports whether a shard of the given size fits.
@@ -59,13 +61,28 @@ func (s *Store) rooms() map[*disk]room {
 				continue
 			} else if err == nil {
 				total, left := int64(usage.TotalBytes), int64(usage.AvailBytes)-sharing*d.writing.Load()
-				reserve := min(max(total/100, min(leastReserve, total/4)), mostReserve)
+				reserve := reserveOf(total)
 				r = room{total / sharing, max(left-reserve, 0) / sharing, max(left-reserve/2, 0) / sharing}
+				d.noteOverrun(usage, r.free)
 			}
 			rooms[d] = r
 		}
 	}
 	return rooms
+}
+
+func reserveOf(total int64) int64 {
+	return min(max(total/100, min(leastReserve, total/4)), mostReserve)
+}
+
+// noteOverrun goes by the second half of the reserve, which shards never take. A file system
+// that shares a pool shrinks as others fill that, so it is the reserve of its largest size.
+func (d *disk) noteOverrun(usage vfs.DiskUsage, free int64) {
+	largest := max(d.largest.Load(), int64(usage.TotalBytes))
+	d.largest.Store(largest)
+	if invaded := int64(usage.AvailBytes) < reserveOf(largest)/4; invaded || free >= leastKept {
+		d.overrun.Store(invaded)
+	}
 }
 
 // Space measures the node's disks together.
@@ -78,6 +95,9 @@ func (s *Store) space(rooms map[*disk]room) Space {
 	for _, d := range s.diskList() {
 		space.Used, writing = space.Used+d.used(), writing+d.writing.Load()
 		space.Free, space.Reserve = space.Free+rooms[d].free, space.Reserve+rooms[d].reserve
+		if _, takes := rooms[d]; takes && d.overrun.Load() {
+			space.Overrun = true
+		}
 		if state, problem := d.state(); len(rooms) == 0 && state.Away() {
 			space.Failure = d.path + ": " + problem
 		} else if len(rooms) == 0 && problem != "" {

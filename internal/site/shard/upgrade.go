@@ -12,13 +12,14 @@ import (
 
 // awaitLegacy is for the first start on that release's data folder. Its shards were in the default
 // folder, and may have become any disk since. Until they are seen, no disk can be taken for new.
-func (s *Store) awaitLegacy() {
-	if hasLegacy(s.fs, s.defaultDisk()) {
+func (s *Store) awaitLegacy(disks map[string]*disk) {
+	if hasLegacy(disks[s.defaultDisk()].fs, s.defaultDisk()) {
 		return
 	}
 	found := slices.ContainsFunc(s.cfg.Disks, func(path string) bool {
-		_, unlabelled := s.fs.Stat(s.newDisk(path).label()) // With a label, this is no first start.
-		return unlabelled == nil || hasLegacy(s.fs, path)
+		d := disks[path]
+		_, unlabelled := d.fs.Stat(d.label()) // With a label, this is no first start.
+		return unlabelled == nil || hasLegacy(d.fs, path)
 	})
 	s.registry[s.defaultDisk()] = registered{Data: s.cfg.Dir, Legacy: !found, Awaited: !found}
 	if !found {

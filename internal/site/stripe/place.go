@@ -60,8 +60,10 @@ func (s *Stripes) Place(v *roster.View, size uint32, reserve bool, refused map[u
 		room.Now = brisk
 	}
 	code := pack.Code{Size: size, Data: room.Data(packtable.MostData(size))}
-	// A node that is away, or has no disk, will get its shard later. One that has only its reserve left will not, so the pack would keep one spare for good.
-	full := v.Where(func(n *roster.Node) bool { return !n.Takes(room.Shard, reserve) && n.Takes(room.Shard, true) })
+	// A node that is away, has no disk or is overrun will get its shard later. One that is full of shards will not, so the pack would keep one spare for good.
+	full := v.Where(func(n *roster.Node) bool {
+		return !reserve && n.ReportsRoom() && !n.Takes(room.Shard, false) && !n.Report.Space.Overrun
+	})
 	gone := v.Where(func(n *roster.Node) bool { return (n.Gone || n.Diskless) && !n.Draining })
 	if code.Data < 1 || len(full) > 0 && room.Soon+len(gone) < 1+pack.Spares {
 		return code, nil, noRoom(v, room, refused)
