@@ -15,6 +15,9 @@ and now use one of just over 1 GiB.
 **Cost** The commit of such a snapshot walks its whole manifest, and waits for up to 1 GiB to be read from each of three copies, or 1.25 GiB from twelve nodes
 together.
 
+A second model did the sums below again, and corrected one: the scrub reads 35 TB a day, not 33. It found no way to close the gap. Counting a snapshot's stored bytes and not its files'
+sizes would cover sparse and very compressible snapshots, and so make the script pass, but would do nothing for the average host. It was not built.
+
 ## Why not all
 
 These figures are computed, not measured. A site of Halvard has 24 disks of 12 TB, which read 4.8 GB/s together if they never seek, and it takes the backups of 3,000 hosts.
@@ -25,7 +28,7 @@ I assume that such disks are rated for 550 TB of reads and writes a year.
 | All of each snapshot: 500 TB | 625 TB | 36 hours | 9,500 TB |
 | Each stored byte of those once: a quarter of 180 TB, or more | 56 TB | 3.3 hours | 850 TB |
 | **Snapshots of up to 1 GiB, if all 3,000 were of that size** | 4 TB | 14 minutes | 61 TB |
-| The scrub, as it is | 33 TB a day | | 530 TB |
+| The scrub, as it is | 35 TB a day | | 530 TB |
 
 The first row does not fit in a day. The second is a scrub of a quarter of the site each night, and more than doubles the wear of disks that the scrub already takes to their rating.
 It also needs hours between the look and the commit, so it would narrow the gap and not close it. Spending 1 GiB on a part of each larger snapshot was not built either: for

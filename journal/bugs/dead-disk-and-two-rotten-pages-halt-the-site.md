@@ -1,4 +1,4 @@
-# After one disk has died, two bad pages at different places on other nodes stop repair and make `snapshots` and `gc` fail until an operator runs `disk accept-loss`, although every byte is there.
+# A dead disk and two bad pages at different places halted a site that had every byte
 
 **Found by:** A model that wrote none of the code, testing storage and repair.
 
@@ -10,6 +10,9 @@
 
 **Cause:** Read from the code. One bad page marks a whole shard as bad, so `Beyond` in `internal/site/roster/beyond.go` holds for the pack. `Halt` in `internal/site/store/absence.go` then blames any disk that is away, anywhere in the site, even one whose shards have all been rebuilt. While that lasts, `plan` in `internal/site/repair/plan.go` does not even try to read the pack page by page, which would succeed and give nothing up. `Vouch` fails the listing for the same reason. With 81cd221 repair halts too, but `snapshots` and `gc` work.
 
-**How to avoid it:** If the disk is dead for good, run the `disk accept-loss` that `status` names.
+**Fix:** A halt now only keeps packs from being given up. Repair asks the holders of a pack's bad shards for one byte each, and if enough shards are there, it reads the pack page by page and stores new ones.
+A shape whose packs can't be mended rests for 30 s, or until the halt ends. The blame on a disk that no pack needs is [a bug of its own](dead-disk-kept-damage-from-being-fetched.md).
 
-**Fix:** None yet.
+**Test:** `TestAPackIsMendedFromItsGoodPagesWhileADiskIsAway`.
+
+**Cost:** A halted site reads a batch of its damaged packs twice a minute, and `check --read-data` waits 10 s there for repair before it fails.

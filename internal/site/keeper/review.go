@@ -89,6 +89,7 @@ func (k *Keeper) review(ctx context.Context, self uint64, thorough bool) error {
 	if err := k.gatherDoubts(ctx, self, thorough); err != nil {
 		return err
 	}
+	defer k.noteNeed(self)
 	if len(r.doubts) == 0 {
 		return k.Shards.Reviewed()
 	}

@@ -91,8 +91,8 @@ func (s *assessment) holders(shape packtable.Shape, match func(*roster.Node) boo
 func (s *assessment) plan(shape packtable.Shape, size uint32) (plan, bool) {
 	p := plan{data: shape.Data, beyond: s.Beyond(shape)}
 	spares := len(s.holders(shape, s.present)) - shape.Data
-	if spares < 0 && (!p.beyond || s.halt != "") {
-		return p, false // Only the return of a node or a disk can help.
+	if spares < 0 && !p.beyond {
+		return p, false // Only the return of a node can help.
 	}
 	p.urgency = urgency(min(max(spares, 0), pack.Spares))
 	// A node that is merely restarting keeps its shard, unless the pack can't wait.

@@ -32,9 +32,14 @@ import (
 const (
 	lookEvery  = 250 * time.Millisecond
 	retryAfter = 2 * time.Second
+	// haltedRetry is retryAfter for packs that wait for what is away.
+	haltedRetry = 30 * time.Second
 	// A node assesses the site again after passPacks packs, or after passTime.
 	passPacks, passTime = 256, time.Second
 )
+
+// errHalted says that a pack can neither be mended with what is there, nor be given up.
+var errHalted = errors.New("it is beyond parity, and waits for what is away")
 
 // Repair is one node's share of the site's upkeep.
 type Repair struct {
@@ -125,8 +130,12 @@ func (r *Repair) pass(ctx context.Context) (more bool) {
 	backlogs, before := s.backlogs(), r.progress
 	r.progress = map[string]*progress{}
 	for _, c := range backlogs {
-		c.progress = cmp.Or(before[c.shape.String()], new(progress))
-		r.progress[c.shape.String()] = c.progress
+		key := c.shape.String()
+		if c.beyond && s.halt != "" {
+			key += " halted" // Its wait ends with the halt.
+		}
+		c.progress = cmp.Or(before[key], new(progress))
+		r.progress[key] = c.progress
 	}
 	backlogs = slices.DeleteFunc(backlogs, func(c *backlog) bool { return time.Now().Before(c.retryAt) })
 	// Loads are stale after any move, and a lesser urgency waits for a new look.
@@ -177,9 +186,16 @@ func (r *Repair) consider(ctx context.Context, s *assessment, old *packtable.Pac
 }
 
 func (r *Repair) mend(ctx context.Context, old *packtable.Pack, p plan, s *assessment) (bool, error) {
+	// A halt keeps packs from being given up, but not from being put together from their good pages.
+	halted := p.beyond && s.halt != ""
+	if halted && (len(p.targets) == 0 || !r.store.Stripes.EnoughRemains(ctx, old)) {
+		return false, errHalted
+	}
 	var loan buffer.Loan
 	whole, err := r.store.Stripes.ReadPack(ctx, &loan, old)
 	switch {
+	case errors.Is(err, stripe.ErrLost) && halted:
+		err = errHalted
 	case errors.Is(err, stripe.ErrLost) && p.beyond:
 		err = r.giveUp(ctx, old)
 	case err == nil && len(p.targets) > 0:

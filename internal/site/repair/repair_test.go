@@ -1,15 +1,18 @@
 package repair_test
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/repair"
+	"github.com/meshvault/meshvault/internal/site/shard"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
 )
@@ -369,5 +372,82 @@ func TestNodesThatCannotReachEachOtherRewriteNothing(t *testing.T) {
 	})
 	if !s.everyPack(func(p *packtable.Pack) bool { return p.Layout <= 1 && whole(6)(p) }) || s.Store(a).Roster.View().Node(other).Gone {
 		t.Error("a node that most of the site reaches was taken for gone")
+	}
+}
+
+// rotAtOnce flips a byte in each of some shards of a pack, so that none is mended before all have their fault.
+func (s *site) rotAtOnce(p *packtable.Pack, offsets map[int]int) {
+	for _, n := range s.Nodes {
+		s.Disk(n.Index).Hang.Store(true)
+	}
+	for i, offset := range offsets {
+		s.Rot(p, i, offset)
+	}
+	for _, n := range s.Nodes {
+		s.Disk(n.Index).Hang.Store(false)
+	}
+}
+
+func TestAPackIsMendedFromItsGoodPagesWhileADiskIsAway(t *testing.T) {
+	s := start(t, options{nodes: 3})
+	chunks := s.fill(1, 1)
+	s.awaitHealth()
+	p := s.Whole(1)
+	dead := s.Holder(p, 2)
+	if err := s.Nodes[dead].FS.RemoveAll("/shards"); err != nil {
+		t.Fatal(err)
+	}
+	s.await("the shard to be missed", func(h repair.Health) bool { return h.DegradedPacks == 1 })
+	s.rotAtOnce(p, map[int]int{0: 5000, 1: 50_000})
+	// A scrub might find one before the other, which repair would mend as usual.
+	if _, err := packtable.MarkBad.Propose(t.Context(), s.Store(0).Group, &[]shard.Name{p.Name(0), p.Name(1)}); err != nil {
+		t.Fatal(err)
+	}
+	s.Eventually("two good copies", func() bool { return len(s.Store(0).Pack(1).Shape().Holders) == 2 })
+	if err := s.Nodes[dead].FS.MkdirAll("/shards", 0o700); err != nil {
+		t.Fatal(err)
+	}
+	s.awaitHealth()
+	s.Expect(0, store.Durable, chunks)
+}
+
+func TestADeadDiskHaltsRepairOnlyWhileAPackHasAShardOnIt(t *testing.T) {
+	for _, rebuilt := range []bool{false, true} {
+		t.Run(fmt.Sprint("rebuilt=", rebuilt), func(t *testing.T) {
+			s := start(t, options{nodes: 3})
+			chunks := s.fill(1, 1)
+			s.awaitHealth()
+			p := s.Whole(1)
+			if rebuilt {
+				if err := s.Store(0).Keeper.Shards.AddDisk("/b/shards"); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if err := s.Nodes[0].FS.RemoveAll("/shards"); err != nil {
+				t.Fatal(err)
+			}
+			s.Eventually("the shard to be missed, and rebuilt if it can be", func() bool {
+				now := s.Store(0).Pack(1)
+				return !slices.Equal(now.Shards, p.Shards) && whole(3)(now) == rebuilt
+			})
+			offsets := map[int]int{}
+			p = s.Store(0).Pack(1)
+			for i, held := range p.Shards {
+				if !held.Bad {
+					offsets[i] = big / 2
+				}
+			}
+			s.rotAtOnce(p, offsets)
+			s.scrub()
+			if rebuilt {
+				s.Eventually("the pack to be given up", func() bool { return len(s.Store(0).Damage()) == 1 })
+				s.Expect(0, store.Absent, chunks[:1])
+				return
+			}
+			s.await("a halt", func(h repair.Health) bool { return h.Halted })
+			if err := s.Store(0).ConfirmLoss(t.Context()); rpc.CodeOf(err) != rpc.DisksAway || s.Store(0).Pack(1) == nil {
+				t.Errorf("the pack may be whole on the disk that is away, but confirming its loss gives %v", err)
+			}
+		})
 	}
 }

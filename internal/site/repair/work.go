@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/site/packtable"
@@ -120,9 +121,12 @@ func (f *flight) awaitOne() {
 		f.window = min(f.window+t.weight, mostWindow)
 	}
 	// A shape is put off only while its last word is a failure.
-	if t.mended {
+	switch {
+	case t.mended:
 		f.mended, t.retryAt = true, time.Time{}
-	} else if t.err != nil {
+	case errors.Is(t.err, errHalted):
+		t.retryAt = time.Now().Add(haltedRetry)
+	case t.err != nil:
 		f.failure, t.retryAt = t.err, time.Now().Add(retryAfter)
 	}
 }

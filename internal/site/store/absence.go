@@ -10,6 +10,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/roster"
+	"github.com/meshvault/meshvault/internal/site/shard"
 )
 
 // A chunk is present, or absent with proof, or else nobody knows: its disks may only be unmounted.
@@ -63,17 +64,20 @@ func whyAway(v *roster.View, groups []packtable.Group) (packs uint64, causes []s
 			causes = append(causes, n.Name+" has yet to check its disks")
 		}
 	}
-	causes = append(causes, disksAway(v)...)
+	causes = append(causes, disksMissed(v)...)
 	if len(causes) == 0 && bytes >= massBytes {
 		causes = append(causes, "far more is damaged than rot explains")
 	}
 	return packs, causes
 }
 
-func disksAway(v *roster.View) (described []string) {
+func isAway(d shard.DiskStatus) bool { return d.State.Away() && !d.Flash }
+
+// disksMissed describes the disks that are away, and may have a shard of some pack.
+func disksMissed(v *roster.View) (described []string) {
 	for _, n := range v.Nodes {
 		for _, d := range n.Report.Disks {
-			if d.State.Away() && !d.Flash {
+			if isAway(d) && !d.Unneeded {
 				described = append(described, fmt.Sprintf("disk %s of %s is %s", d.Path, n.Name, d.State))
 			}
 		}

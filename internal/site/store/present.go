@@ -13,7 +13,10 @@ import (
 // them, and whether all that they have found of lost packs is in use again.
 func (s *Store) AllPresent(ctx context.Context) bool {
 	v := s.Roster.Refresh(ctx)
-	if len(disksAway(v)) > 0 || slices.ContainsFunc(v.Nodes, func(n *roster.Node) bool { return !n.Up || !n.Report.Counted || n.Report.Readmitting }) {
+	// A disk that no pack needs may still have the remains of a lost one.
+	if slices.ContainsFunc(v.Nodes, func(n *roster.Node) bool {
+		return !n.Up || !n.Report.Counted || n.Report.Readmitting || slices.ContainsFunc(n.Report.Disks, isAway)
+	}) {
 		return false
 	}
 	_, err := s.Group.Barrier(ctx) // It brings what they have just told the table.

@@ -41,7 +41,7 @@ func Vouch(r kv.Reader, v *roster.View, hosts []string) error {
 // inDoubt returns the shapes of which the nodes have not found enough shards, and counts their packs.
 func inDoubt(v *roster.View, groups []packtable.Group) (shapes []packtable.Shape, packs uint64) {
 	// The shards of disks that are back can be read long before the table counts them again.
-	returned := slices.ContainsFunc(v.Nodes, func(n *roster.Node) bool { return n.Report.Readmitting }) && len(disksAway(v)) == 0
+	returned := slices.ContainsFunc(v.Nodes, func(n *roster.Node) bool { return n.Report.Readmitting }) && len(disksMissed(v)) == 0
 	for _, g := range groups {
 		found := 0
 		for _, id := range g.Shape.Holders {

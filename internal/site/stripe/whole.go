@@ -55,6 +55,24 @@ func join(loan *buffer.Loan, code pack.Code, shards [][]byte) ([]byte, bool) {
 	return whole[:code.Size], true
 }
 
+// EnoughRemains reports whether as many of a pack's shards may be there as it has data shards, however
+// rotten they are. It reads next to nothing, and only of those that the table has as bad.
+func (s *Stripes) EnoughRemains(ctx context.Context, p *packtable.Pack) bool {
+	v, there := s.roster.View(), 0
+	for i, held := range p.Shards {
+		n := v.Node(held.Node)
+		if n == nil {
+			continue
+		}
+		if !held.Bad || !n.Up {
+			there++
+		} else if f := s.fetch(ctx, nil, n, piece{pack: p, shard: i, ranges: []pack.Range{{Length: 1}}})[0]; f.data != nil || f.err != nil {
+			there++
+		}
+	}
+	return there >= p.Code().Data
+}
+
 // readRemains reads every shard that is left and restores the pack page by page,
 // so that rot in more shards than there are spares loses nothing unless it is in
 // the same pages. If nodes are merely out of reach it may return no bytes at all.
