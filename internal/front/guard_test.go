@@ -222,10 +222,65 @@ func TestSmallLossesToNoiseAddUp(t *testing.T) {
 	encrypted := func(i int) string { return noise(600, 9, i) }
 	// A + is a snapshot that takes the place of none of those marked with a dot.
 	attack := ".." + strings.Repeat("+", 19) + "rr"
+	kept := ".." + strings.Repeat("+", 24)
+	// named returns files that never compressed, each of its own size, with a signature and some bytes more.
+	named := func(pattern, signature string, more, from, to int) tree {
+		all := tree{}
+		for i := from; i < to; i++ {
+			all[fmt.Sprintf(pattern, i)] = manifesttest.File(signature + noise(3000+i%files*37+more-len(signature), i, more))
+		}
+		return all
+	}
+	const jpeg, gz = "\xff\xd8\xff", "\x1f\x8b\x08"
+	locked := func(signature, pattern string, more int) func(int) tree {
+		return func(n int) tree {
+			done := max(0, n-1) * step
+			return join(named("/d/a/img%d.jpg", signature, 0, done, files), named(pattern, "", more, 0, done))
+		}
+	}
+	// regrowing has a host shrink, renew two fifths of its files each night, and grow again while the rest is encrypted.
+	regrowing := func(first, growth int) func(int) tree {
+		return func(n int) tree {
+			if n <= 1 {
+				return folder(prose, 5, 1000+n*first*2/5, 1000+n*first*2/5+first)
+			}
+			done := min(files, max(0, n-4)*5)
+			return join(replaced(done, "", encrypted), folder(prose, 0, 2000+100*n, 2033+100*n), folder(prose, 0, 500, 500+done*growth))
+		}
+	}
 	for name, c := range map[string]struct {
 		want  string
 		night func(n int) tree
 	}{
+		"regrown":                {"..sss+++++++++", regrowing(200, 1)},
+		"regrown-but-shrunken":   {"..sss++++++", regrowing(600, 3)},
+		"jpegs-in-place":         {attack, locked(jpeg, "/d/a/img%d.jpg", 16)},
+		"jpegs-renamed":          {attack, locked(jpeg, "/d/a/img%d.jpg.locked", 2000)},
+		"jpegs-in-disguise":      {attack, locked(jpeg, "/d/a/x%dy.jpg", 16)},
+		"unknown-format-renamed": {kept, locked("", "/d/a/x%dy.crypt", 512)},
+		"jpegs-amid-imports": {attack, func(n int) tree {
+			return join(locked(jpeg, "/d/a/x%dy.crypt", 16)(n), named("/d/a/img%d.jpg", jpeg, 0, files, files+max(0, n-1)*step))
+		}},
+		"jpegs-after-a-trial": {".." + strings.Repeat("+", 20) + "r", func(n int) tree {
+			return join(locked(jpeg, "/d/a/x%dy.crypt", 16)(n), named("/d/a/x%dy.crypt", "", 16, files, files+1))
+		}},
+		"a-disk-is-back": {"..ss..", func(n int) tree {
+			if n == 2 || n == 3 {
+				return folder(prose, 1, 500, 512)
+			}
+			return docs
+		}},
+		"jpegs-come-and-go": {"............", func(n int) tree { return named("/d/img%d.jpg", jpeg, 0, 3*n, 3*n+files) }},
+		"zipped-logs-rotate-beside-a-cache": {"............", func(n int) tree {
+			return join(named("/d/log/%d.gz", gz, 0, 3*n, 3*n+files), named("/d/cache/%d.blob", "", 1, 0, 1+3*n))
+		}},
+		"sealed-archives-rotate": {"............", func(n int) tree {
+			return join(named("/d/%d.gpg", "", 0, 3*n, 3*n+files), named("/d/archive.%03d", "", 1, 3*n, 3*n+files))
+		}},
+		"zips-give-way-to-jpegs": {"......", func(n int) tree {
+			return join(named("/d/%d.gz", gz, 0, 3*n, files), named("/d/%d.jpg", jpeg, 1, 0, 3*n))
+		}},
+
 		"in-place":     {attack, func(n int) tree { return replaced(max(0, n-1)*step, "", encrypted) }},
 		"renamed":      {attack, func(n int) tree { return replaced(max(0, n-1)*step, ".locked", encrypted) }},
 		"beside-a-log": {attack, func(n int) tree { return join(log(n), replaced(max(0, n-1)*step, "", encrypted)) }},
@@ -239,7 +294,7 @@ func TestSmallLossesToNoiseAddUp(t *testing.T) {
 			}
 			return replaced(max(0, n-2), "", encrypted)
 		}},
-		"photos": {".." + strings.Repeat("+", 24), func(n int) tree {
+		"photos": {kept, func(n int) tree {
 			return join(folder(noise, 0, 0, files), folder(noise, 9, 0, max(0, n-1)*step))
 		}},
 		"with-pauses": {"...+++++++++", func(n int) tree { return replaced(n/3*step, "", encrypted) }},

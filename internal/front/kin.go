@@ -2,7 +2,10 @@ package front
 
 import (
 	"context"
+	"path"
+	"slices"
 
+	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -26,31 +29,68 @@ func (f *front) otherJobs(r kv.Reader, s *record.Snapshot) (others []*catalog.En
 	return others
 }
 
-// kin returns the newest snapshot of each other job of whose sources s has nearly all.
+// kin returns the newest snapshot of each other job of whose sources s has nearly all, if only encrypted and renamed.
 // One new name under a wildcard, such as that of a ransom note, is enough to make a new job.
 func (f *front) kin(ctx context.Context, s *record.Snapshot, p past) (kin []*catalog.Entry) {
 	if len(p.others) == 0 {
 		return nil
 	}
-	own := map[string]bool{}
-	for _, path := range f.sources(ctx, s) {
-		own[path] = true
-	}
+	own := f.sources(ctx, s)
 	for _, e := range p.others {
 		if len(p.recent) == 0 && daysBetween(&e.Snapshot, s) >= ages {
 			continue
 		}
-		theirs, shared := f.sources(ctx, &e.Snapshot), 0.0
-		for _, path := range theirs {
-			if own[path] {
-				shared++
-			}
+		theirs := f.sources(ctx, &e.Snapshot)
+		gone := without(theirs, own)
+		shared, enough := float64(len(theirs)-len(gone)), nearlyAll*float64(len(theirs))
+		if renamed := float64(renamings(gone, without(own, theirs))); shared < enough && shared+renamed >= enough {
+			shared += min(renamed, float64(len(gone))*f.encryptedShare(ctx, e.Snapshot.Root, s.Root))
 		}
-		if shared > 0 && shared >= nearlyAll*float64(len(theirs)) {
+		if shared > 0 && shared >= enough {
 			kin = append(kin, e)
 		}
 	}
 	return kin
+}
+
+func without(paths, others []string) []string {
+	drop := map[string]bool{}
+	for _, other := range others {
+		drop[other] = true
+	}
+	return slices.DeleteFunc(slices.Clone(paths), func(name string) bool { return drop[name] })
+}
+
+// renamings returns how many of the paths that are gone can be paired with one that has come, in the same
+// folder, and ends like none of them. A path with a date in it ends the same each night.
+func renamings(gone, come []string) (pairs int) {
+	going, unpaired := map[manifest.Ending]bool{}, map[string]int{}
+	for _, name := range gone {
+		going[manifest.EndingOf(name)] = true
+		unpaired[path.Dir(name)]++
+	}
+	for _, name := range come {
+		if dir := path.Dir(name); unpaired[dir] > 0 && !going[manifest.EndingOf(name)] {
+			unpaired[dir]--
+			pairs++
+		}
+	}
+	return pairs
+}
+
+// encryptedShare estimates for how many of the files that have left the tree old
+// there is what may be their encrypted form in root. It is zero if either can't be read.
+func (f *front) encryptedShare(ctx context.Context, old, root chunk.Name) float64 {
+	var vanished sample
+	if f.newFiles(ctx, root, old, func(item manifest.Item) { vanished.keep(item, sampleSize) }) != nil {
+		return 0
+	}
+	firsts, err := vanished.fates(ctx, f.Store)
+	if err != nil {
+		return 0
+	}
+	found, _ := f.ciphers(ctx, old, root, firsts) // Trouble with an old snapshot must not cost the new one.
+	return float64(len(slices.DeleteFunc(found, func(is bool) bool { return !is }))) / float64(max(1, len(firsts)))
 }
 
 // sources returns the paths that a backup named, or none if they can't be read.
@@ -62,8 +102,8 @@ func (f *front) sources(ctx context.Context, s *record.Snapshot) (paths []string
 		}
 		return paths
 	}
-	for _, path := range s.Paths {
-		paths = append(paths, string(path))
+	for _, name := range s.Paths {
+		paths = append(paths, string(name))
 	}
 	return paths
 }

@@ -58,3 +58,39 @@ func TestASmallJobHidesNoRewriteOfALargeOne(t *testing.T) {
 		t.Errorf("the backups are taken for %s", got)
 	}
 }
+
+func TestRenamedSourcesHideNoRewrite(t *testing.T) {
+	_, h := start(t)
+	named := func(pattern string, kind content, size, from, to int) tree {
+		files := tree{}
+		for i := from; i < to; i++ {
+			files[fmt.Sprintf(pattern, i)] = manifesttest.File(kind(size, i, len(pattern)))
+		}
+		return files
+	}
+	docs, locked := named("/d/%d.txt", prose, 600, 0, 20), named("/d/%d.txt.locked", noise, 2000, 0, 20)
+	for name, c := range map[string]struct {
+		want   string
+		nights []tree
+	}{
+		"suffix":       {"..rr", []tree{docs, docs, locked, locked}},
+		"other-names":  {"..r", []tree{docs, docs, named("/d/x%d.crypt", noise, 616, 0, 20)}},
+		"photos":       {"..r", []tree{named("/d/%d.jpg", noise, 600, 0, 20), named("/d/%d.jpg", noise, 600, 0, 20), named("/d/%d.crypt", noise, 616, 0, 20)}},
+		"in-two-steps": {"...r", []tree{docs, docs, join(named("/d/%d.txt", prose, 600, 10, 20), named("/d/%d.txt.locked", noise, 2000, 0, 10)), locked}},
+
+		"dated":          {"...", []tree{named("/d/%d.gpg", noise, 600, 0, 20), named("/d/%d.gpg", noise, 600, 20, 40), named("/d/%d.gpg", noise, 600, 40, 60)}},
+		"another-type":   {"...", []tree{docs, docs, named("/d/%d.raw", noise, 9000, 0, 20)}},
+		"another-folder": {"...", []tree{docs, docs, named("/d/e/%d.raw", noise, 600, 0, 20)}},
+		"other-texts":    {"...", []tree{docs, docs, named("/d/%d.html", prose, 600, 0, 20)}},
+	} {
+		got := ""
+		for _, files := range c.nights {
+			paths := slices.Sorted(maps.Keys(files))
+			made, _ := h.saveWith(name, "/d", files, func(req *api.CommitRequest) { req.Paths, req.Job = record.Abridge(paths), record.JobOf(paths) })
+			got += mark(&made.Snapshot)
+		}
+		if got != c.want {
+			t.Errorf("%s: the nights are taken for %s, want %s", name, got, c.want)
+		}
+	}
+}

@@ -23,8 +23,8 @@ type past struct {
 	follows int64
 	// others, while its own job has no unflagged snapshot, are the newest unflagged ones of other jobs.
 	others []*catalog.Entry
-	// intact is the newest sound snapshot from before any file began to turn to noise, by whether it is shrunken.
-	intact map[bool]*catalog.Entry
+	// intact are the newest sound snapshots from before any file began to turn to noise.
+	intact []*catalog.Entry
 	// apart means that recent are no ancestors, so that any number of backups may lie between.
 	apart bool
 }
@@ -59,7 +59,7 @@ func (f *front) past(r kv.Reader, s *record.Snapshot) (p past) {
 	} else {
 		f.findLateImport(r, s, &p)
 	}
-	p.intact = map[bool]*catalog.Entry{false: f.intact(r, s, &p, false), true: f.intact(r, s, &p, true)}
+	p.intact = f.intact(r, s, &p)
 	if len(p.recent) == 0 && !s.Imported {
 		p.stranger = f.newestOfJob(r, s, func(e *catalog.Entry) bool { return !e.Snapshot.Suspect() })
 	}
@@ -69,17 +69,31 @@ func (f *front) past(r kv.Reader, s *record.Snapshot) (p past) {
 	return p
 }
 
-// intact looks beyond the recent snapshots only if they say that files are turning to noise.
-func (f *front) intact(r kv.Reader, s *record.Snapshot, p *past, shrunken bool) *catalog.Entry {
-	sound := func(was *record.Snapshot) bool {
-		return was.Shrunken == shrunken && !(shrunken && was.FarSmaller(s)) && !was.Rewritten && !was.Unsettled()
+// intact returns the newest sound snapshot from before any file began to turn to noise. If that is shrunken,
+// it can't answer for those before it that are far larger or not shrunken, which follow.
+// It looks beyond the recent snapshots only if they say that files are turning to noise.
+func (f *front) intact(r kv.Reader, s *record.Snapshot, p *past) (found []*catalog.Entry) {
+	sound := func(was *record.Snapshot) bool { return !was.Rewritten && !was.Unsettled() }
+	add := func(e *catalog.Entry) (enough bool) {
+		was := &e.Snapshot
+		if !sound(was) || was.Spoiling > 0 {
+			return false
+		}
+		if len(found) == 0 || !was.Shrunken || found[len(found)-1].Snapshot.FarSmaller(was) {
+			found = append(found, e)
+		}
+		return !was.Shrunken
 	}
-	if e := p.newest(sound); e == nil || e.Snapshot.Spoiling == 0 {
-		return e
+	if p.newest(func(was *record.Snapshot) bool { return sound(was) && was.Spoiling > 0 }) == nil {
+		for _, e := range p.recent {
+			if add(e) {
+				break
+			}
+		}
+		return found
 	}
-	return f.newestOfJob(r, s, func(e *catalog.Entry) bool {
-		return !e.Lost() && sound(&e.Snapshot) && e.Snapshot.Spoiling == 0 && !(s.Imported && e.Snapshot.Compare(s) > 0)
-	})
+	f.newestOfJob(r, s, func(e *catalog.Entry) bool { return !e.Lost() && !(s.Imported && e.Snapshot.Compare(s) > 0) && add(e) })
+	return found
 }
 
 // addImports adds imported history, which comes before whatever is dated after it.

@@ -30,9 +30,13 @@ func (c *changeSample) add(item manifest.Item) {
 		s = &c.firsts
 	}
 	s.amount.add(item)
+	s.keep(item, sampleSize)
+}
+
+func (s *sample) keep(item manifest.Item, most int) {
 	at, _ := slices.BinarySearchFunc(s.items, item, func(a, b manifest.Item) int { return bytes.Compare(a.Name[:], b.Name[:]) })
-	if at < sampleSize && !(at < len(s.items) && s.items[at].Name == item.Name) {
-		s.items = slices.Insert(s.items[:min(len(s.items), sampleSize-1)], at, item)
+	if at < most && !(at < len(s.items) && s.items[at].Name == item.Name) {
+		s.items = slices.Insert(s.items[:min(len(s.items), most-1)], at, item)
 	}
 }
 

@@ -4,24 +4,30 @@ import (
 	"context"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
-	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
 // slowest is the most days, and backups, over which files can turn to noise and still add up to a rewrite.
 const slowest = 365
 
-// cipherOverhead allows for the padding and the key that ransomware adds to a file.
-const cipherOverhead = 1024
-
 // assessSpoiling adds up losses that are each too small to doubt. From the first backup in which a file has turned
 // to noise, it compares each with the last one before that, which retention keeps for as long as they say so.
 func (f *front) assessSpoiling(ctx context.Context, s *record.Snapshot, p past) error {
-	intact := p.intact[s.Shrunken]
-	if intact == nil || isSlight(&intact.Snapshot) {
+	for _, intact := range p.intact {
+		if err := f.assessSince(ctx, s, intact, p.recent[0].Snapshot.Spoiling+1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// assessSince compares s with an intact snapshot from so many backups before.
+func (f *front) assessSince(ctx context.Context, s *record.Snapshot, intact *catalog.Entry, backups uint32) error {
+	was := &intact.Snapshot
+	if isSlight(was) || s.Shrunken && (!was.Shrunken || s.FarSmaller(was)) { // s can't take the place of the latter.
 		return nil
 	}
-	was, backups := &intact.Snapshot, p.recent[0].Snapshot.Spoiling+1
 	least := nearlyAll * max(0, min(s.Time.Sub(was.Time).Hours()/24, float64(backups))) / slowest
 
 	surely, perhaps, err := f.spoilt(ctx, was, s.Root, false)
@@ -31,7 +37,8 @@ func (f *front) assessSpoiling(ctx context.Context, s *record.Snapshot, p past) 
 	if err != nil || perhaps > least { // Trouble with an old snapshot must cost neither it nor the new one.
 		s.Spoiling = backups
 	}
-	if err != nil || 2*surely < 1 || s.Rewritten || backups == 1 {
+	// The few files below a mount point vanish when the disk is back, so a far smaller shrunken snapshot flags nothing.
+	if err != nil || 2*surely < 1 || s.Rewritten || backups == 1 || was.Shrunken && was.FarSmaller(s) {
 		return context.Cause(ctx)
 	}
 	total, err := f.lossOf(ctx, intact, s.Root)
@@ -41,17 +48,57 @@ func (f *front) assessSpoiling(ctx context.Context, s *record.Snapshot, p past) 
 	return err
 }
 
-// spoilt estimates the share of was that compressed, and has noise in its place in the tree at root. It may be as
-// much as perhaps. If thorough, it reads both trees whole to leave out what was moved or zipped.
+// spoilt estimates the share of was that compressed or had a signature, and has mere noise in its place in the tree
+// at root. It may be as much as perhaps. If thorough, it reads both trees whole to leave out what was moved or zipped.
 func (f *front) spoilt(ctx context.Context, was *record.Snapshot, root chunk.Name, thorough bool) (surely, perhaps float64, err error) {
 	all := amount{float64(was.Files), float64(was.Bytes)}
 	gone, err := f.census(ctx, root, was.Root, thorough)
-	surely = gone.overwritten.shareOf(all)
-	if perhaps = surely; !was.Turnover.Usual() {
-		perhaps += gone.scrambled.shareOf(all)
+	if err != nil {
+		return 0, 0, err
 	}
-	if err != nil || gone.legible == gone.overwritten {
+	surely, perhaps, err = f.obscured(ctx, was, root, gone, thorough)
+	if err != nil || was.Turnover.Usual() {
 		return surely, perhaps, err
+	}
+	scrambled, defaced, err := f.scrambled(ctx, was.Root, root, gone)
+	return surely + defaced.shareOf(all), perhaps + scrambled.shareOf(all), err
+}
+
+// scrambled returns those of the dense files that have noise in their place, of the size that
+// encryption would give. The defaced among them had a signature, which the noise lacks.
+func (f *front) scrambled(ctx context.Context, old, root chunk.Name, gone census) (scrambled, defaced amount, err error) {
+	renamed, err := f.ciphers(ctx, old, root, gone.dense)
+	if err != nil {
+		return scrambled, defaced, err
+	}
+	for i, first := range gone.dense {
+		now := namesake(first.File)
+		inPlace := now != nil && fitsCipher(first.File.Entry, now) && compressedShare(first.successors) > incompressible
+		if renamed[i] || inPlace {
+			scrambled.addFiles(gone.each, first)
+		}
+		if !hasSignature(first.old) || !renamed[i] && !inPlace {
+			continue
+		}
+		if inPlace {
+			head, err := f.head(ctx, now)
+			if err != nil {
+				return scrambled, defaced, err
+			}
+			if hasSignature(chunk.Chunk{Data: head}) {
+				continue
+			}
+		}
+		defaced.addFiles(gone.each, first)
+	}
+	return scrambled, defaced, nil
+}
+
+// obscured is the part of spoilt that concerns files which compressed.
+func (f *front) obscured(ctx context.Context, was *record.Snapshot, root chunk.Name, gone census, thorough bool) (surely, perhaps float64, err error) {
+	all := amount{float64(was.Files), float64(was.Bytes)}
+	if surely = gone.overwritten.shareOf(all); gone.legible == gone.overwritten {
+		return surely, surely, nil
 	}
 	// The others may be noise under other names.
 	come, err := f.census(ctx, was.Root, root, thorough)
@@ -65,9 +112,8 @@ func (f *front) spoilt(ctx context.Context, was *record.Snapshot, root chunk.Nam
 		}
 		return max(surely, turned.shareOf(all))
 	}
-	most := share(gone.legible.files)
-	if perhaps += most - surely; alike(noise.files, gone.legible.files) && alike(noise.bytes, gone.legible.bytes) {
-		return most, perhaps, err
+	if perhaps = share(gone.legible.files); alike(noise.files, gone.legible.files) && alike(noise.bytes, gone.legible.bytes) {
+		return perhaps, perhaps, err
 	}
 	// New files that compress may have taken their place instead, beside photos that were added.
 	return share(gone.legible.files - come.legible.files), perhaps, err
@@ -81,8 +127,14 @@ type census struct {
 	legible, noise amount
 	// overwritten are those of the legible that have noise of about their size under their name.
 	overwritten amount
-	// scrambled are those of the noise that have other noise under their name, of the size that encryption would give.
-	scrambled amount
+	// dense is a sample of the files that compress little or not at all, and each how many files one stands for.
+	dense []fate
+	each  float64
+}
+
+// addFiles counts so many files like one.
+func (a *amount) addFiles(files float64, like fate) {
+	a.files, a.bytes = a.files+files, a.bytes+files*float64(like.File.Size)
 }
 
 // census estimates the files of target that base lacks, even edited.
@@ -96,27 +148,19 @@ func (f *front) census(ctx context.Context, base, target chunk.Name, thorough bo
 		return c, err
 	}
 	fates, err := changed.firsts.fates(ctx, f.Store)
+	c.each = changed.firsts.files / float64(max(1, len(fates)))
 	for _, fate := range fates {
-		count := func(a *amount) {
-			each := changed.firsts.files / float64(len(fates))
-			a.files, a.bytes = a.files+each, a.bytes+each*float64(fate.File.Size)
-		}
-		var now *manifest.Entry
-		if old := fate.File.Old; len(old) > 0 && old[0].Name == fate.File.Name {
-			now = old[0]
-		}
-		switch share := compressedShare([]chunk.Chunk{fate.old}); {
+		switch share, now := compressedShare([]chunk.Chunk{fate.old}), namesake(fate.File); {
 		case fate.survives():
-		case share > incompressible:
-			if count(&c.noise); now != nil && now.Size >= fate.File.Size && now.Size <= fate.File.Size+cipherOverhead {
-				count(&c.scrambled)
-			}
 		case share > compressible:
+			if c.dense = append(c.dense, fate); share > incompressible {
+				c.noise.addFiles(c.each, fate)
+			}
 		case now == nil:
-			count(&c.legible)
+			c.legible.addFiles(c.each, fate)
 		case 2*now.Size >= fate.File.Size && compressedShare(fate.successors) > incompressible:
-			count(&c.legible)
-			count(&c.overwritten)
+			c.legible.addFiles(c.each, fate)
+			c.overwritten.addFiles(c.each, fate)
 		}
 	}
 	return c, err

@@ -1,15 +1,15 @@
-# Ransomware that renames over a fifth of the names that a job's wildcard matches is not flagged, although the good snapshots stay.
+# Ransomware that renamed over a fifth of the names under a job's wildcard was not flagged
 
 **Found by:** Reading the code.
 
-**Kind:** wrong answer
+**Showed as:** All files under `docs/*` were encrypted and renamed, and `report` had no finding. The good snapshots stayed.
 
-**Showed as:** All files under `docs/*` were encrypted and renamed, and `report` had no finding.
+**Cause:** The new names make a new job, and `kin` in `internal/front/kin.go` compared a new job only with those of whose sources it had four fifths.
 
-**Cause:** The new names make a new job, and `kin` in `internal/front/kin.go` compares a new job only with those of whose sources it has four fifths.
+**Fix:** A source also counts if its folder has a new one with another ending, which [may be its encrypted form](slow-attack-renames-photos.md). Comparing with any job of the same folder was rejected: it would flag each job whose path has a date in it.
 
-**Tried:** Nothing yet. Comparing with any job of the same parent folder would flag each job whose path has a date in it.
+**Not covered:** Unrelated names that keep the old ending, which a dated path has too.
 
-**How to avoid it:** Name the folder, and not a wildcard in it.
+**Test:** `TestRenamedSourcesHideNoRewrite`.
 
-**Test:** `test/known/retention/renamed-sources-hide-ransomware.py`
+**Cost:** None unless a new job has paths with new endings in the folders of another.

@@ -31,6 +31,8 @@ type Item struct {
 type Versions struct {
 	*Entry
 	Old []*Entry
+	// Folder is the same for the directory that holds it.
+	Folder *Versions
 }
 
 // Diff visits each node and chunk of the tree target that the tree base, which
@@ -60,7 +62,7 @@ func (d *differ) run(ctx context.Context, src chunk.Source, base, target chunk.N
 	if !base.IsZero() {
 		old = Root(base)
 	}
-	return traverse(ctx, src, d.entry(nil, old, Root(target), nil, 0), visit)
+	return traverse(ctx, src, d.entry(nil, nil, old, Root(target), nil, 0), visit)
 }
 
 type differ struct {
@@ -82,7 +84,7 @@ type part struct {
 	// node is nil until loaded. Inline extents are a node with no name.
 	node *node
 	like []chunk.Name
-	// file is the new one to which the node belongs, if any, and offset where in it the node begins.
+	// file is the new file or directory to which the node belongs, and offset where in a file the node begins.
 	file   *Versions
 	offset uint64
 }
@@ -100,19 +102,16 @@ func (e *Entry) parts() []part {
 
 // entry appends the steps for e, given the old entry of its type, if any, that it derives from.
 // unzipped are old files that e may be the compressed form of.
-func (d *differ) entry(steps []step[Item], old, e *Entry, unzipped []*Entry, depth int16) []step[Item] {
+func (d *differ) entry(steps []step[Item], folder *Versions, old, e *Entry, unzipped []*Entry, depth int16) []step[Item] {
 	if old != nil && old.Equal(e.Content) {
 		return steps
 	}
-	var file *Versions
-	if e.Type == File {
-		file = &Versions{Entry: withoutXattrs(e)}
-		if old != nil {
-			file.Old = append(file.Old, withoutXattrs(old))
-		}
-		for _, from := range unzipped {
-			file.Old = append(file.Old, withoutXattrs(from))
-		}
+	file := &Versions{Entry: withoutXattrs(e), Folder: folder}
+	if old != nil {
+		file.Old = append(file.Old, withoutXattrs(old))
+	}
+	for _, from := range unzipped {
+		file.Old = append(file.Old, withoutXattrs(from))
 	}
 	if e.Tree.IsZero() && (old == nil || old.Tree.IsZero()) {
 		var was []Extent
@@ -160,7 +159,7 @@ func (d *differ) comparing(was, now []part, depth int16) step[Item] {
 				for _, p := range now {
 					steps = append(steps, step[Item]{result: Item{Ref: Ref{Name: p.Name, Node: true}, Like: p.like}})
 				}
-				return d.entries(steps, old, fresh, depth)
+				return d.entries(steps, now[0].file, old, fresh, depth)
 			}
 		}
 		now, data, err := loadParts(now, data, func(p part, err error) error {
@@ -183,7 +182,7 @@ func (d *differ) comparing(was, now []part, depth int16) step[Item] {
 		case now[0].kind == kindExtents:
 			return diffExtents(steps, extentsOf(was), now), nil
 		}
-		return d.entries(steps, entriesOf(was), entriesOf(now), depth)
+		return d.entries(steps, now[0].file, entriesOf(was), entriesOf(now), depth)
 	}}}
 }
 
@@ -219,7 +218,7 @@ func (d *differ) windows(steps []step[Item], was, now []part, depth int16) []ste
 	return steps
 }
 
-func (d *differ) entries(steps []step[Item], was, now []*Entry, depth int16) ([]step[Item], error) {
+func (d *differ) entries(steps []step[Item], folder *Versions, was, now []*Entry, depth int16) ([]step[Item], error) {
 	if len(was) == 0 { // Most entries will take one.
 		steps = slices.Grow(steps, len(now))
 	}
@@ -236,7 +235,7 @@ func (d *differ) entries(steps []step[Item], was, now []*Entry, depth int16) ([]
 		if old == nil && e.Type == Dir {
 			old = renamed
 		}
-		steps = d.entry(steps, old, e, likeness.unzipped(e), depth+1)
+		steps = d.entry(steps, folder, old, e, likeness.unzipped(e), depth+1)
 	}
 	return steps, nil
 }

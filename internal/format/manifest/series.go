@@ -1,6 +1,9 @@
 package manifest
 
-import "strings"
+import (
+	"path"
+	"strings"
+)
 
 // series is a hash of what names such as dump-2027-01-05.sql and dump-2027-01-06.sql share, and of their type.
 type series uint64
@@ -15,6 +18,12 @@ func seriesOf(name string, typ Type) series {
 	})
 	return h
 }
+
+// Ending is a hash of the extension of a name, without the numbers and dates that vary along a series.
+type Ending series
+
+// EndingOf returns the Ending of a name or a path.
+func EndingOf(name string) Ending { return Ending(seriesOf(path.Ext(name), File)) }
 
 // fieldsOf returns the parts of a name that vary along its series.
 func fieldsOf(name string) (fields []string) {
