@@ -10,4 +10,4 @@
 
 **Test.** `TestAnExpiryEndsThoughNoLinkLeadsToWhatIsKept`.
 
-**Cost.** None. The expiry still waits while a later snapshot of its dataset is lost, until someone forgets that one.
+**Cost.** None. A later snapshot that is lost was [another bug](expiry-waits-for-a-lost-snapshot.md).

@@ -45,7 +45,7 @@ func (j *judge) checkPolicies(quiet *Event) {
 
 // lastWipeBesideNewcomer returns when the sites had healed from the last time, before e, at which all were wiped at once
 // but for one that was being added, or else zero. That one then tells the others that they have released what a policy
-// had expired. Its successors may be lost, and no site can undelete it.
+// had expired. If its successors are lost, only the newest that is whole comes back.
 func (f *facts) lastWipeBesideNewcomer(e *Event) (healed time.Duration) {
 	for _, w := range f.wipes {
 		struck := &Event{Start: w.Start, End: w.Start}

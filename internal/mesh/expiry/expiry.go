@@ -52,7 +52,7 @@ func New(config Config) *Expiry {
 }
 
 type commands struct {
-	forget, undelete, hold, unhold consensus.Command[api.IDs, rpc.Empty]
+	forget, undelete, hold, unhold, rescue consensus.Command[api.IDs, rpc.Empty]
 
 	tick    consensus.Command[time.Duration, rpc.Empty]
 	release consensus.Command[releaseRequest, rpc.Empty]
@@ -76,7 +76,7 @@ type releaseRequest struct {
 func Commands(c *catalog.Catalog) []consensus.AnyCommand {
 	all := newCommands(c)
 	return []consensus.AnyCommand{
-		all.forget, all.undelete, all.hold, all.unhold, all.tick, all.release, all.restate, all.tidy, all.fresh, all.join, all.retire,
+		all.forget, all.undelete, all.hold, all.unhold, all.rescue, all.tick, all.release, all.restate, all.tidy, all.fresh, all.join, all.retire,
 		all.intend, all.dropIntent, all.retireIntended,
 		consensus.Change("catalog.undelete", func(tx kv.Tx, req *api.IDs) error { return c.ReviveAsSecondRelease(tx, req.IDs, false) }),
 		consensus.Change("catalog.hold", func(tx kv.Tx, req *api.IDs) error { return c.ReviveAsSecondRelease(tx, req.IDs, true) }),
@@ -112,6 +112,7 @@ func newCommands(c *catalog.Catalog) commands {
 		undelete: byID("catalog.undelete.2", c.Undelete),
 		hold:     byID("catalog.hold.2", c.Hold),
 		unhold:   unlessOvertaken("catalog.unhold", c.Unhold),
+		rescue:   byID("catalog.rescue", c.Rescue),
 		tick: consensus.Change("catalog.tick.2", func(tx kv.Tx, now *time.Duration) error {
 			c.Tick(tx, *now)
 			return nil

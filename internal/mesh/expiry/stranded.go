@@ -22,7 +22,7 @@ func (e *Expiry) rescueStranded(ctx context.Context) {
 		rest, idle := searchRest+wait.Times(searchFactor, began, maxTick), maxTick
 		if len(stranded) > 0 {
 			e.config.Log.Warn("undeleting snapshots that a policy expired for successors which are now lost", "snapshots", len(stranded), "first", stranded[0].Short())
-			if _, err := e.commands.undelete.Propose(ctx, e.config.Group, &api.IDs{IDs: stranded}); err != nil && ctx.Err() == nil {
+			if _, err := e.commands.rescue.Propose(ctx, e.config.Group, &api.IDs{IDs: stranded}); err != nil && ctx.Err() == nil {
 				e.config.Log.Warn("expiry will try again", "error", err)
 			}
 			rest, idle = searchRest, 0

@@ -127,7 +127,9 @@ func (w *Watcher) knowsOfChange(s, of *site, after int) bool {
 func (w *Watcher) judgeRevival(s *site, id record.ID, at record.Dot) {
 	r := &revival{at: at, author: s, era: s.era, members: s.members, changes: len(w.changes[s.name()]), witnesses: map[*site]witness{}}
 	// A site that has forgotten its release can't bind the others. It must have the snapshot for them to fetch.
-	supplies := !s.synced && s.forgotten[id] && s.snapshots[id] != nil && s.snapshots[id].Listed
+	// So must one that takes back a release because a later snapshot is lost.
+	e := s.snapshots[id]
+	supplies := e != nil && e.Listed && (!s.synced && s.forgotten[id] || (s.released[id] || w.boundElsewhere(s, id)) && s.hasLostLater(e))
 	r.binding = !supplies && w.inGoodStanding(s) && !w.forgetful && !slices.ContainsFunc(w.revivals[id], func(earlier *revival) bool {
 		return !earlier.binding || earlier.author.era != earlier.era || len(w.changes[earlier.author.name()]) > 0
 	})
@@ -137,6 +139,16 @@ func (w *Watcher) judgeRevival(s *site, id record.ID, at record.Dot) {
 			w.Violate(checker.Kept, "%s confirmed an undelete or a hold of snapshot %.16s, which %s has freed", s.name(), id, other.name())
 		}
 	}
+}
+
+// hasLostLater reports whether no site has some snapshot that comes after e in its dataset.
+func (s *site) hasLostLater(e *catalog.Entry) bool {
+	for _, later := range s.snapshots {
+		if later.Lost() && datasetOf(&later.Snapshot) == datasetOf(&e.Snapshot) && later.Snapshot.Compare(&e.Snapshot) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // boundElsewhere reports whether a site may be bound by a release that it has not decided on in this era.

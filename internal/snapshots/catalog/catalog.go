@@ -52,6 +52,8 @@ type limits struct {
 	events uint64
 	// hasty ends a rebuild after leastExtensions, whatever it then lacks.
 	hasty bool
+	// heedless frees what every site has released, even if nothing stands in its place any more.
+	heedless bool
 	// unordered starts trash periods in the order of the lives alone.
 	unordered bool
 }

@@ -69,10 +69,10 @@ func (c *Catalog) TidyAsFirstRelease(tx kv.Tx) {
 	old.TidyAsSecondRelease(tx)
 }
 
-// TidyAsSecondRelease is the same for the second release, which ended a rebuild sooner.
+// TidyAsSecondRelease is the same for the second release, which ended a rebuild sooner and rescued nothing.
 func (c *Catalog) TidyAsSecondRelease(tx kv.Tx) {
 	old := *c
-	old.limits.hasty = true
+	old.limits.hasty, old.limits.heedless = true, true
 	old.Tidy(tx)
 }
 

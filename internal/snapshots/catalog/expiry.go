@@ -130,10 +130,14 @@ func (c *Catalog) revive(tx kv.Tx, ids []record.ID, hold, ownCopies bool) error 
 	for _, s := range all {
 		// A snapshot that looks safe gets a new life all the same, since another
 		// site may be expiring it, or removing its hold.
-		u.append(record.Body{Revive: &record.Revive{Snapshot: s.Encoded, Hold: hold}})
+		u.giveLife(s, hold)
 	}
 	u.finish()
 	return nil
+}
+
+func (u *update) giveLife(s *stored, hold bool) {
+	u.append(record.Body{Revive: &record.Revive{Snapshot: s.Encoded, Hold: hold}})
 }
 
 // canSupply reports whether this site knows of no gap in its catalog, and has the whole of the snapshots.

@@ -253,8 +253,12 @@ func (u *update) reap() {
 	if len(rows) == u.limits.batch {
 		u.Reap = after(rows[len(rows)-1].key)
 	}
+	view := u.viewer(u.tx)
 	for _, released := range rows {
 		s, born := u.edit(load(u.tx, record.ID(released.value))), lastDot(released.key)
+		if !u.limits.heedless && s.Listed && s.expired() && !view.replaced(s) {
+			continue // Its releases may date from before a rollback that took its successors. It is Stranded.
+		}
 		lives := len(s.Lives)
 		u.endIfReleased(s, s.life(born))
 		if len(s.Lives) < lives {

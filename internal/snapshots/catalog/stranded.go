@@ -8,7 +8,7 @@ import (
 )
 
 // Stranded returns a batch of the snapshots that a policy has expired for successors which are now lost,
-// that some member has whole, and that this site can undelete. It looks at every pending snapshot.
+// and that this site has whole, or can undelete while another member has. It looks at every pending snapshot.
 func (c *Catalog) Stranded(r kv.Reader) (ids []record.ID) {
 	u, fit := c.rescuer(r)
 	if !fit {
@@ -16,9 +16,18 @@ func (c *Catalog) Stranded(r kv.Reader) (ids []record.ID) {
 	}
 	view, seen := c.viewer(r), map[record.ID]bool{}
 	var todo []*stored
+	asked := map[jobOfDataset]bool{}
 	for _, id := range pendingIndex.key().all(r) {
-		if displaced := slices.Collect(displacedBy(r, record.ID(id))); len(displaced) > 0 && !view.offers(load(r, record.ID(id))) {
-			todo = append(todo, displaced...)
+		lost := load(r, record.ID(id))
+		if view.offers(lost) {
+			continue
+		}
+		todo = slices.AppendSeq(todo, displacedBy(r, lost.id))
+		if job := jobOf(lost); !asked[job] && len(ids) < c.limits.batch {
+			asked[job] = true
+			if last := view.lastAbandoned(job); last != nil {
+				ids, seen[last.id] = append(ids, last.id), true
+			}
 		}
 	}
 	for ; len(todo) > 0 && len(ids) < c.limits.batch; todo = todo[1:] {
@@ -27,13 +36,71 @@ func (c *Catalog) Stranded(r kv.Reader) (ids []record.ID) {
 			continue
 		}
 		seen[s.id] = true
-		if !view.offers(s) {
+		if !s.Listed && !view.offers(s) {
 			todo = slices.AppendSeq(todo, displacedBy(r, s.id))
-		} else if u.mayRevive(s) && !view.replaced(s) {
+		} else if u.mayRescue(s) && !view.replaced(s) {
 			ids = append(ids, s.id)
 		}
 	}
 	return ids
+}
+
+// Rescue undeletes those of the snapshots, as Stranded returned them, that it still can.
+func (c *Catalog) Rescue(tx kv.Tx, ids ...record.ID) error {
+	u := c.begin(tx)
+	if err := u.mayPromise(nil); err != nil {
+		return err
+	}
+	for _, id := range with(ids) {
+		if s := load(tx, id); s != nil && s.expired() && u.mayRescue(s) {
+			u.giveLife(s, false)
+		}
+	}
+	u.reconsider() // The old lives may end now.
+	u.finish()
+	return nil
+}
+
+// mayRescue allows a new life even after a release, if this site has the whole snapshot.
+// That is as good as a commit: a site that has freed the snapshot fetches it from here.
+func (u *update) mayRescue(s *stored) bool { return s.Listed || u.mayRevive(s) }
+
+type jobOfDataset struct {
+	DatasetName
+	job record.Job
+}
+
+func jobOf(s *stored) jobOfDataset {
+	return jobOfDataset{DatasetName{s.snapshot.Host, s.snapshot.Dataset}, s.snapshot.Job()}
+}
+
+// lastAbandoned returns a job's newest snapshot that this site has whole, if a checkpoint has called it gone, and
+// nothing later is on offer. A checkpoint does not say who expired it. A policy can have, if a later one
+// that is lost had reached all the sites that had this one.
+func (v *viewer) lastAbandoned(job jobOfDataset) *stored {
+	var lost []*stored
+	for e := range v.Dataset(v.r, job.Host, job.Dataset) { // newest first
+		if e.Snapshot.Job() != job.job {
+			continue
+		}
+		s := load(v.r, e.ID)
+		mayHaveDisplaced := func(later *stored) bool {
+			return !slices.ContainsFunc(s.Claims, func(c claim) bool { return !v.retired[c.Site] && later.claim(c.Site).Site == "" })
+		}
+		switch {
+		case e.Lost():
+			lost = append(lost, s)
+		case !e.Expired:
+			return nil
+		case s.Listed:
+			v.readMembers()
+			if slices.ContainsFunc(s.Lives, func(l life) bool { return !l.Abandoned }) || !slices.ContainsFunc(lost, mayHaveDisplaced) {
+				return nil
+			}
+			return s
+		}
+	}
+	return nil
 }
 
 // offers reports whether some member has the whole of a snapshot, and it is kept or can be undeleted.
@@ -53,14 +120,19 @@ func (v *viewer) replaced(s *stored) bool {
 		} else if len(heirs) == 0 {
 			return true
 		}
+		freed := 0
 		for _, id := range heirs {
-			heir := load(v.r, id)
-			if heir == nil || v.offers(heir) {
+			switch heir := load(v.r, id); {
+			case heir == nil:
+				freed++
+			case v.offers(heir):
 				return true
-			}
-			if !seen[id] {
+			case !seen[id]:
 				seen[id], todo = true, append(todo, heir)
 			}
+		}
+		if freed > 0 && freed == len(heirs) { // NewSuccessors looks for what has taken their place.
+			return true
 		}
 	}
 	return false

@@ -72,7 +72,8 @@ func keptBelow(r kv.Reader, s *stored) (kept []record.ID) {
 //
 // If its dataset keeps nothing later, an operator has forgotten the last descendant, since no policy does that.
 // Otherwise a checkpoint may have cut the link to any of the later ones. So every member must list them all,
-// and the successor is then the newest, if possible of the same job.
+// and the successor is then the newest, if possible of the same job. One that is lost, with nothing
+// that builds on it, may be the only descendant. It becomes the successor, and so the snapshot is Stranded.
 func (c *Catalog) unlinkedSuccessor(r kv.Reader, s *stored) []record.ID {
 	var successor record.ID
 	var sameJob bool
@@ -81,7 +82,10 @@ func (c *Catalog) unlinkedSuccessor(r kv.Reader, s *stored) []record.ID {
 		if e.Snapshot.Order <= s.snapshot.Order {
 			break
 		}
-		if e.Expired {
+		if e.Lost() && !load(r, e.ID).Covered {
+			return []record.ID{e.ID}
+		}
+		if e.Expired || e.Lost() {
 			continue
 		}
 		if slices.ContainsFunc(members, func(site string) bool { return !slices.Contains(e.Sites, site) }) {

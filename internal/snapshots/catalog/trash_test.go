@@ -79,6 +79,7 @@ func TestASnapshotIsStrandedOnlyIfNothingStandsInItsPlace(t *testing.T) {
 		"a later one is whole":  {func(s *story, ids []record.ID) { s.spread(s.a); s.lose(ids[2]) }, nil},
 		"the last is forgotten": {func(s *story, ids []record.ID) { s.lose(ids[2]); s.forget(s.a, ids[2]) }, nil},
 		"it is forgotten":       {func(s *story, ids []record.ID) { s.lose(ids[2]); s.forget(s.a, ids[1]) }, nil},
+		"it is released here":   {func(s *story, ids []record.ID) { s.release(s.a, time.Second); s.lose(ids[2]) }, []int{1}},
 		"it is undeleted":       {func(s *story, ids []record.ID) { s.lose(ids[2]); _ = s.revive(s.b, ids[1], false) }, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -101,8 +102,9 @@ func TestASnapshotIsStrandedOnlyIfNothingStandsInItsPlace(t *testing.T) {
 	}
 }
 
-func TestAnExpiryEndsThoughNoLinkLeadsToWhatIsKept(t *testing.T) {
-	s := newStory(0, policyHost)
+// unlinkedStory has the snapshot expired for a successor that is freed, and a descendant to which no link leads.
+func unlinkedStory(t *testing.T) (s *story, last record.ID) {
+	s = newStory(0, policyHost)
 	freed := s.spread(s.a)
 	s.displace(s.c, s.id, freed) // The others hear of this only when they have freed it.
 	if err := s.retire(s.a, s.c); err != nil {
@@ -112,13 +114,18 @@ func TestAnExpiryEndsThoughNoLinkLeadsToWhatIsKept(t *testing.T) {
 	s.reclaiming = true
 	s.letGo(s.a, s.b)
 	s.reclaiming = false
-	last := mustCommit(t, s.a, record.Snapshot{Host: policyHost, Dataset: "d", Parents: []record.ID{freed}})
+	last = mustCommit(t, s.a, record.Snapshot{Host: policyHost, Dataset: "d", Parents: []record.ID{freed}})
+	s.parents[last] = []record.ID{freed}
 	s.join(s.a, s.c.Site)
 	s.talk(s.sites...)
+	return s, last
+}
+
+func TestAnExpiryEndsThoughNoLinkLeadsToWhatIsKept(t *testing.T) {
+	s, last := unlinkedStory(t)
 	if successors := s.a.NewSuccessors(s.a.disk, 0); len(successors) > 0 {
 		t.Errorf("the successors are %v while only one site has anything later", successors)
 	}
-	s.parents[last] = []record.ID{freed}
 	if err := s.try(s.heal); err != nil {
 		t.Fatal(err)
 	}
@@ -173,5 +180,121 @@ func TestASiteThatHasNotHeardFromAllKeepsWhatItHasWhole(t *testing.T) {
 				t.Errorf("%s, with hold = %v: %v", name, hold, err)
 			}
 		}
+	}
+}
+
+// rest lets the sites do all that their leaders would, until they fall quiet.
+func (s *story) rest() {
+	s.heal()
+	for range 3 {
+		for _, at := range s.sites {
+			if ids := at.Stranded(at.disk); len(ids) > 0 {
+				s.apply(at, func(tx kv.Tx) { _ = at.Rescue(tx, ids...) })
+			}
+		}
+		s.heal()
+	}
+}
+
+func TestANewcomersRecordsTakeNoLastSnapshotFromSitesThatWereRolledBack(t *testing.T) {
+	// Each site has released the snapshot, and then forgets that and loses the successor. Only site d, which has neither, remembers.
+	for name, tell := range map[string]func(s *story){
+		"its sponsor releases after adding it": func(s *story) {
+			s.release(s.b, time.Second)
+			s.release(s.c, time.Second)
+			s.talk(s.sites...)
+			s.join(s.a, "d")
+			s.talk(s.sites...)
+			s.release(s.a, time.Second)
+		},
+		"it inherits its sponsor's release": func(s *story) {
+			s.release(s.a, time.Second)
+			s.join(s.a, "d")
+			s.talk(s.sites...)
+			s.release(s.b, time.Second)
+			s.release(s.c, time.Second)
+		},
+		"all have freed it": func(s *story) {
+			s.letGo(s.sites...)
+			s.join(s.a, "d")
+		},
+		"a checkpoint has dropped it": func(s *story) {
+			for range 8 {
+				s.forget(s.a, s.backUp(s.a, manualHost))
+			}
+			s.heal()
+			for _, at := range s.sites {
+				at.trash = time.Hour
+			}
+			s.join(s.a, "d")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newStory(0, policyHost)
+			if err := s.try(func() {
+				s.displace(s.a, s.id, s.spread(s.a))
+				s.talk(s.sites...)
+				tell(s)
+				s.talk(s.sites...)
+				for _, at := range s.sites[:3] {
+					s.rollBack(at, 1)
+				}
+				s.rest()
+				s.judgeAgreement()
+				s.judgeKept([]record.ID{s.id})
+				for _, at := range s.sites {
+					at.trash = 0
+				}
+				s.judgeReclaim()
+			}); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestNoExpiryWaitsForALostSnapshotToWhichNoLinkLeads(t *testing.T) {
+	for name, c := range map[string]struct {
+		lost int
+		back bool
+	}{"a later one builds on that": {0, false}, "it is the last": {1, true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, later := unlinkedStory(t)
+			ids := []record.ID{later, s.spread(s.a)}
+			if err := s.try(func() {
+				s.lose(ids[c.lost])
+				s.rest()
+			}); err != nil {
+				t.Fatal(err)
+			}
+			for _, at := range s.sites {
+				if e, known := at.Lookup(at.disk, s.id); known != c.back || e.Visible() != c.back {
+					t.Errorf("at %s the snapshot is known: %t, and visible: %t", at.Site, known, e.Visible())
+				}
+			}
+		})
+	}
+}
+
+func TestARollbackThatLosesAnUnsentBackupUndoesNoForget(t *testing.T) {
+	s := newStory(0, manualHost)
+	if err := s.try(func() {
+		s.backUp(s.a, manualHost)
+		s.talk(s.sites...) // The others hear of it, and fetch nothing.
+		s.forget(s.b, s.id)
+		for range 8 {
+			s.forget(s.b, mustCommit(t, s.b, record.Snapshot{Host: "other", Dataset: "d", Bytes: s.Uint64N(1 << 40)}))
+		}
+		s.settle(func(at *site) { s.release(at, time.Second); s.tidy(at) }, s.sites...)
+		s.a.trash = time.Hour
+		s.rollBack(s.a, 1)
+		s.talk(s.sites...)
+	}); err != nil {
+		t.Fatal(err)
+	}
+	if abandoned, ids := catalog.Abandoned(s.a.disk, s.id), s.a.Stranded(s.a.disk); !abandoned || len(ids) > 0 {
+		t.Errorf("a checkpoint has dropped the snapshot: %t, and %v are stranded", abandoned, ids)
 	}
 }
