@@ -34,6 +34,8 @@ type app struct {
 	stdin          io.Reader
 	stdout, stderr io.Writer
 	stdinTaken     bool
+	// piped has the lists that were read from inherited descriptors.
+	piped map[string][]byte
 	// messages is standard error, for warnings and progress.
 	messages *ui.Messages
 

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -182,7 +183,21 @@ func (a *app) openList(name string) (io.ReadCloser, error) {
 	if name == "-" || name == "/dev/stdin" {
 		return a.takeStdin()
 	}
-	return os.Open(name)
+	if dir := filepath.Dir(name); dir != "/dev/fd" && dir != "/proc/self/fd" {
+		return os.Open(name)
+	}
+	// The shell's <(command) is a pipe, which a second job would find empty.
+	if _, read := a.piped[name]; !read {
+		list, err := os.ReadFile(name)
+		if err != nil {
+			return nil, err
+		}
+		if a.piped == nil {
+			a.piped = map[string][]byte{}
+		}
+		a.piped[name] = list
+	}
+	return io.NopCloser(bytes.NewReader(a.piped[name])), nil
 }
 
 // takeStdin gives standard input to one reader. A second would find it empty.

@@ -3,8 +3,11 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -15,6 +18,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/glob"
 	"github.com/meshvault/meshvault/internal/host/browse"
 	"github.com/meshvault/meshvault/internal/host/fetch"
 	"github.com/meshvault/meshvault/internal/text"
@@ -65,7 +69,7 @@ func (r *findRun) run(ctx context.Context, patterns []string) error {
 	}
 	anywhere := slices.ContainsFunc(patterns, func(pattern string) bool { return !strings.HasPrefix(pattern, "/") })
 	r.much = anywhere
-	snapshots, err := r.candidates(ctx)
+	snapshots, err := r.candidates(ctx, patterns)
 	if err != nil {
 		return err
 	}
@@ -139,17 +143,42 @@ func (r *findRun) period() (outside func(browse.Match) bool, err error) {
 	}, err
 }
 
-// candidates returns the snapshots to search, each dataset's together and oldest first.
-func (r *findRun) candidates(ctx context.Context) (list []*chosen, err error) {
-	for _, arg := range r.snapshots {
-		s, err := r.choose(ctx, arg)
+// appendMeant adds the snapshots that arg means for the folders with which the patterns begin.
+func (r *findRun) appendMeant(ctx context.Context, list []*chosen, arg string, patterns []string) ([]*chosen, error) {
+	folders := map[string]bool{}
+	for _, pattern := range patterns {
+		folder := "/"
+		if strings.HasPrefix(pattern, "/") && !byID(arg) {
+			for folder = path.Clean(pattern); glob.HasMeta(folder); {
+				folder = path.Dir(folder)
+			}
+		}
+		folders[folder] = true
+	}
+	for _, folder := range slices.Sorted(maps.Keys(folders)) {
+		s, _, err := r.chooseEntry(ctx, arg, folder, manifest.DepthEntry)
+		if _, lacking := errors.AsType[noSuchPathError](err); lacking {
+			s, err = r.choose(ctx, arg)
+		}
 		if err != nil {
 			return nil, err
 		}
-		if s.folder != "/" {
-			return nil, fmt.Errorf("--snapshot takes no path; begin the pattern with %s/**/ instead", s.folder)
+		if !slices.ContainsFunc(list, func(other *chosen) bool { return other.ID == s.ID }) {
+			list = append(list, s)
 		}
-		list = append(list, s)
+	}
+	return list, nil
+}
+
+// candidates returns the snapshots to search, each dataset's together and oldest first.
+func (r *findRun) candidates(ctx context.Context, patterns []string) (list []*chosen, err error) {
+	for _, arg := range r.snapshots {
+		if _, folder, _ := strings.Cut(arg, ":"); path.Join("/", folder) != "/" {
+			return nil, fmt.Errorf("--snapshot takes no path; begin the pattern with %s/**/ instead", path.Join("/", folder))
+		}
+		if list, err = r.appendMeant(ctx, list, arg, patterns); err != nil {
+			return nil, err
+		}
 	}
 	if len(list) > 0 {
 		return list, nil

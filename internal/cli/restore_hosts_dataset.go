@@ -13,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/restore"
 	"github.com/meshvault/meshvault/internal/text"
 	"github.com/meshvault/meshvault/internal/trust"
@@ -100,17 +101,28 @@ func (d *datasetRestore) restoreJob(ctx context.Context, i int) {
 		out.State, out.Reason = stateStale, fmt.Sprintf("%s of %s is newer, but no reachable site has it", missed.ID.Short(), text.Time(missed.Snapshot.Time))
 	case age > time.Duration(d.within):
 		out.State, out.Reason = stateStale, fmt.Sprintf("it is %.1f days old", age.Hours()/24)
-	case s.Rewritten:
-		out.State, out.Reason = stateDoubtful, "nearly all of it was suddenly rewritten; --before chooses an earlier one"
-	case s.Shrunken:
-		out.State, out.Reason = stateDoubtful, "it is empty, or far smaller than the one before; --before chooses an earlier one"
-	case s.Omitted > 0:
-		out.State, out.Reason = stateDoubtful, "the backup could not read "+text.Count(s.Omitted, "item")
-	case job.doubt != "":
-		out.State, out.Reason = stateDoubtful, job.doubt
 	default:
 		out.State = stateRestored
 	}
+	switch doubt := cmp.Or(doubtOf(s), job.doubt); {
+	case doubt == "":
+	case out.State == stateRestored:
+		out.State, out.Reason = stateDoubtful, doubt
+	case out.State == stateStale:
+		out.Reason += "; besides, " + doubt
+	}
+}
+
+func doubtOf(s *record.Snapshot) string {
+	switch {
+	case s.Rewritten:
+		return "nearly all of it was suddenly rewritten; --before chooses an earlier one"
+	case s.Shrunken:
+		return "it is empty, or far smaller than the one before; --before chooses an earlier one"
+	case s.Omitted > 0:
+		return "the backup could not read " + text.Count(s.Omitted, "item")
+	}
+	return ""
 }
 
 func layers(jobs []*locatedJob, held []*heldSnapshot) (all []*restore.Layer) {

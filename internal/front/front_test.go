@@ -15,6 +15,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/front"
+	"github.com/meshvault/meshvault/internal/mesh/gossip/gossiptest"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/rpc"
 )
@@ -32,18 +33,27 @@ func startOneOf(t *testing.T, sitesInAll int) (*meshtest.Site, host) {
 }
 
 func startMetered(t *testing.T, sitesInAll int, meter front.Meter) (*meshtest.Site, host) {
-	m, sites := meshtest.Start(t, meshtest.Options{Sites: sitesInAll, Setup: func(s *meshtest.Site, n *meshtest.Node) {
+	m, sites := startMesh(t, sitesInAll, meter)
+	return sites[0], hostAt(t, m, sites[0])
+}
+
+func startMesh(t *testing.T, sitesInAll int, meter front.Meter) (*gossiptest.Mesh, []*meshtest.Site) {
+	return meshtest.Start(t, meshtest.Options{Sites: sitesInAll, Setup: func(s *meshtest.Site, n *meshtest.Node) {
 		front.Serve(front.Config{
 			ClaimName: func(context.Context, string) error { return nil },
 			Meter:     meter, Outage: func() (string, bool) { return "", false },
 			Group: n.Group, Store: n.Store, Catalog: s.Catalog, Gate: n.Gate, Replicator: n.Replicator, Mux: n.Mux, Credentials: n.Creds,
 		})
 	}})
+}
+
+func hostAt(t *testing.T, m *gossiptest.Mesh, site *meshtest.Site) host {
 	var addrs []string
-	for _, n := range sites[0].Nodes {
+	for _, n := range site.Nodes {
 		addrs = append(addrs, n.Addr)
 	}
-	return sites[0], host{client.New("a", m.Client(m.Host("web"), rpc.Options{Site: "a"}), addrs), t}
+	name := site.Catalog.Site
+	return host{client.New(name, m.Client(m.Host("web"), rpc.Options{Site: name}), addrs), t}
 }
 
 func call[Req, Resp any](h host, m rpc.Method[Req, Resp], req *Req) *Resp {

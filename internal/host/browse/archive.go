@@ -40,6 +40,11 @@ func (a Archive) write(ctx context.Context, wanted func(manifest.Event) (bool, e
 		switch {
 		case name == "", e.Omitted != "" && e.Type != manifest.Dir:
 			return nil, nil
+		case e.IsMadeUp() && !e.IsEmptyDir(): // It would be unpacked over a real one's owner and mode.
+			if e.Mode&0o001 == 0 {
+				a.LeftOut(path, "its mode and owner are not known, so it is unpacked as any new folder")
+			}
+			return nil, nil
 		case e.Type == manifest.Dir:
 			name += "/"
 		}

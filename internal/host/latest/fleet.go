@@ -199,7 +199,9 @@ func (f *Fleet) locate(ctx context.Context, job *api.SnapshotInfo, req api.Lates
 	f.mu.Lock()
 	sites = slices.Clone(f.sites)
 	f.mu.Unlock()
-	all := pollUntilAgreed(ctx, sites, req)
+	all := askUntilAgreed(ctx, req, func(req *api.LatestRequest) replies {
+		return pollFor(ctx, sites, req, job)
+	})
 	for _, r := range all {
 		if len(all.answered()) > 0 && errors.Is(r.err, client.ErrUnreachable) {
 			f.drop(r.site, r.err)
@@ -210,7 +212,7 @@ func (f *Fleet) locate(ctx context.Context, job *api.SnapshotInfo, req api.Lates
 		_, err := all.decide(false)
 		return nil, nil, nil, err
 	}
-	if missed == nil && job.Compare(best.Listed) > 0 && len(f.Unreachable()) > 0 {
+	if missed == nil && job.Compare(best.Listed) > 0 && (len(f.Unreachable()) > 0 || all.lackHolderOf(job)) {
 		missed = job // The site that knew of it has gone since.
 	}
 	if missed == nil && best.Rebuilding != "" {

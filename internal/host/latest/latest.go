@@ -54,7 +54,7 @@ func Find(ctx context.Context, sites []*client.Site, req api.LatestRequest, chos
 }
 
 func pollUntilAgreed(ctx context.Context, sites []*client.Site, req api.LatestRequest) replies {
-	return askUntilAgreed(ctx, req, func(req *api.LatestRequest) replies { return poll(ctx, sites, req) })
+	return askUntilAgreed(ctx, req, func(req *api.LatestRequest) replies { return pollFor(ctx, sites, req, nil) })
 }
 
 // askUntilAgreed asks again for as long as one site offers what another has in its trash,
@@ -79,7 +79,8 @@ func askUntilAgreed(ctx context.Context, req api.LatestRequest, ask func(*api.La
 // replies are in the order of the profile's sites.
 type replies []*reply
 
-func poll(ctx context.Context, sites []*client.Site, req *api.LatestRequest) replies {
+// pollFor asks the sites. known, unless it is nil, is a snapshot that the caller has heard of.
+func pollFor(ctx context.Context, sites []*client.Site, req *api.LatestRequest, known *api.SnapshotInfo) replies {
 	ctx, cancel := context.WithCancel(ctx)
 	var calls sync.WaitGroup
 	defer calls.Wait()
@@ -93,7 +94,7 @@ func poll(ctx context.Context, sites []*client.Site, req *api.LatestRequest) rep
 		})
 	}
 	var patience <-chan time.Time
-	for waiting, late := len(sites), false; waiting > 0 && (!late || all.awaitsBetter(req)); {
+	for waiting, late := len(sites), false; waiting > 0 && (!late || all.awaitsBetter(req, known)); {
 		select {
 		case r := <-arrived:
 			all[slices.Index(sites, r.site)] = r
@@ -109,14 +110,22 @@ func poll(ctx context.Context, sites []*client.Site, req *api.LatestRequest) rep
 }
 
 // awaitsBetter reports whether the answers so far can't settle the question, and one to come may.
-func (all replies) awaitsBetter(req *api.LatestRequest) bool {
+func (all replies) awaitsBetter(req *api.LatestRequest, known *api.SnapshotInfo) bool {
 	best, pending := all.newest()
+	if known != nil && best != nil && pending == nil && known.Compare(best.Listed) > 0 {
+		pending = known
+	}
 	if pending != nil {
 		return slices.ContainsFunc(all, func(r *reply) bool {
 			return r.LatestResponse == nil && r.err == nil && slices.Contains(pending.Sites, r.site.Name)
 		})
 	}
 	return best == nil && !req.SecondLook() || !slices.ContainsFunc(all.answered(), func(r *reply) bool { return r.Rebuilding == "" })
+}
+
+// lackHolderOf reports whether a site that had a snapshot has given no answer.
+func (all replies) lackHolderOf(s *api.SnapshotInfo) bool {
+	return slices.ContainsFunc(all, func(r *reply) bool { return r.LatestResponse == nil && slices.Contains(s.Sites, r.site.Name) })
 }
 
 func (all replies) answered() replies {

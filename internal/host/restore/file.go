@@ -26,7 +26,7 @@ func (w *worker) compare(p piece) (lacking []patch) {
 		defer temp.Close()
 	}
 	if it.exists && it.old.Type == manifest.File {
-		old, _ = it.in.dir.OpenFile(it.Name, os.O_RDONLY)
+		old = w.openOld(it)
 		defer old.Close()
 	}
 	var reusable []span
@@ -50,6 +50,19 @@ func (w *worker) compare(p piece) (lacking []patch) {
 	it.differs = it.differs || differs
 	it.reusable = append(it.reusable, reusable...)
 	return lacking
+}
+
+// openOld returns nil if the file can't be read. To verify one that its owner may not read, it allows that for a moment.
+func (r *restorer) openOld(it *item) *os.File {
+	if n := it.in.dir.Named(it.Name); r.verifying && it.old.Mode&0o400 == 0 && !r.owners.root {
+		it.mu.Lock()
+		defer it.mu.Unlock()
+		if n.Chmod(it.old.Mode|0o400) == nil {
+			defer func() { _ = n.Chmod(it.old.Mode) }()
+		}
+	}
+	old, _ := it.in.dir.OpenFile(it.Name, os.O_RDONLY)
+	return old
 }
 
 func appendSpan(spans []span, s span) []span {

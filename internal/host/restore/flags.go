@@ -30,6 +30,13 @@ func setFlags(n dirfs.Node, flags uint32) error {
 	return nil
 }
 
+func (r *restorer) flagsOf(path *manifest.Path, e *manifest.Entry) uint32 {
+	if e.Flags&chattr.Locks != 0 && r.unlocked.has(path) {
+		return e.Flags &^ chattr.Locks
+	}
+	return e.Flags
+}
+
 // liftLocks unlocks what the restore will lock again, because its entry e is locked,
 // and returns the locks that it had. Any other lock is respected.
 func (r *restorer) liftLocks(n dirfs.Node, e *manifest.Entry) (lifted uint32) {
@@ -54,8 +61,8 @@ type lockedFile struct {
 
 // flagFile sets the flags of a file that has taken its place.
 func (r *restorer) flagFile(it *item) error {
-	if it.Flags&chattr.Locks == 0 || it.Link == 0 {
-		return setFlags(it.in.dir.Named(it.Name), it.Flags)
+	if flags := r.flagsOf(it.path, it.Entry); flags&chattr.Locks == 0 || it.Link == 0 {
+		return setFlags(it.in.dir.Named(it.Name), flags)
 	}
 	r.locks.mu.Lock()
 	defer r.locks.mu.Unlock()

@@ -127,7 +127,7 @@ func (f *folder) lookup(name string) (info dirfs.Info, exists bool, err error) {
 func (r *restorer) enterDir(parent *dirfs.Dir, name string) (dir *dirfs.Dir, relock func(), err error) {
 	var mode uint32
 	locked := false
-	if !r.DryRun {
+	if r.mayUnlock() {
 		mode, locked = r.unlockNode(parent.Named(name))
 	}
 	if dir, err = parent.OpenDir(name); err != nil || !locked {
@@ -165,7 +165,7 @@ func (r *restorer) release(f *folder) {
 	}
 	if f.entry != nil && !r.DryRun {
 		err = r.setMetadata(f.dir.Self(), f.entry)
-		err = firstFailure(err, setFlags(f.dir.Self(), f.entry.Flags))
+		err = firstFailure(err, setFlags(f.dir.Self(), r.flagsOf(f.path, f.entry)))
 	} else if f.entry != nil && f.dir != nil {
 		r.foretellMetadata(f.path, f.dir.Self(), f.entry)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/chattr"
 )
 
 // Layer is one of several snapshots that are restored into one target, the oldest first.
@@ -73,6 +74,9 @@ func (l *Layer) compare(ctx context.Context, newer *Layer, opts *Options) error 
 			return nil
 		}
 		settled = c.Path
+		if c.Old != nil && c.New != nil && c.Old.Flags&^c.New.Flags&chattr.Locks != 0 {
+			opts.Unlocked = append(opts.Unlocked, c.Path.String())
+		}
 		switch at, wasFolder := c.Path.String(), c.Old != nil && c.Old.Type == manifest.Dir; {
 		case c.New == nil && ruled[c.Path.Depth()-1] && !l.Names(at) && !l.above[at]:
 			opts.Spare = append(opts.Spare, at)

@@ -68,7 +68,7 @@ func (r *restorer) link(it *item) (Action, error) {
 	r.modes.RLock()
 	action, err := r.linkOnce(it)
 	r.modes.RUnlock()
-	if !errors.Is(err, fs.ErrPermission) || r.owners.root || r.DryRun {
+	if !errors.Is(err, fs.ErrPermission) || r.owners.root || !r.mayUnlock() {
 		return action, err
 	}
 	r.modes.Lock()

@@ -59,6 +59,8 @@ type Options struct {
 	Spare []string
 	// Keep are paths at and below which what the target has stays, unchecked. Only what is missing is added.
 	Keep []string
+	// Unlocked are paths that get none of chattr's locks, because another restore will write there.
+	Unlocked []string
 	// OwnersByName prefers the local numbers of the recorded owners' names.
 	OwnersByName bool
 	// DryRun reports what would happen, and changes nothing.
@@ -101,6 +103,7 @@ type restorer struct {
 	selector *filter.Selector
 	spared   sourceSet
 	kept     sourceSet
+	unlocked sourceSet
 	sources  sourceSet
 	// followed has the open folder behind each symlink that was kept, by its snapshot path.
 	// None lies deeper than followedDepth.
@@ -124,7 +127,7 @@ func (r *restorer) run(ctx context.Context) error {
 		r.base = r.base.Dir()
 	}
 	r.selector, r.sources, r.spared = r.Filter.Below(r.base.Depth()), newSourceSet(r.Sources), newSourceSet(r.Spare)
-	r.kept = newSourceSet(r.Keep)
+	r.kept, r.unlocked = newSourceSet(r.Keep), newSourceSet(r.Unlocked)
 	top, err := r.openTarget()
 	if err != nil {
 		return err
@@ -199,7 +202,7 @@ func (r *restorer) openTarget() (*folder, error) {
 	case dirfs.HasOwners && !r.inPlace && info != nil && info.Mode()&0o001 != 0 && r.Entry.Mode&0o001 == 0:
 		r.report(r.base, manifest.Dir, Noted, fmt.Errorf("all users can enter this folder, unlike %s; a new folder as the target would get its mode", r.Path))
 	}
-	if !r.DryRun {
+	if r.mayUnlock() {
 		if relock := r.unlock(top.dir.Self()); relock != nil {
 			top.relock = relock
 		}
@@ -210,7 +213,7 @@ func (r *restorer) openTarget() (*folder, error) {
 // enterTarget opens Target, which info describes if it was there. An earlier
 // restore may have given it a mode that keeps its owner out.
 func (r *restorer) enterTarget(info fs.FileInfo) (dir *dirfs.Dir, relock func(), err error) {
-	locked := info != nil && info.Mode()&0o700 != 0o700 && !r.DryRun && !r.owners.root && os.Chmod(r.Target, info.Mode()|0o700) == nil
+	locked := info != nil && info.Mode()&0o700 != 0o700 && r.mayUnlock() && !r.owners.root && os.Chmod(r.Target, info.Mode()|0o700) == nil
 	if locked {
 		relock = func() { _ = os.Chmod(r.Target, info.Mode()) }
 	}
@@ -219,6 +222,9 @@ func (r *restorer) enterTarget(info fs.FileInfo) (dir *dirfs.Dir, relock func(),
 	}
 	return dir, relock, err
 }
+
+// mayUnlock reports whether modes that keep the user out may be lifted for a while. A dry run changes nothing.
+func (r *restorer) mayUnlock() bool { return !r.DryRun || r.verifying }
 
 // isNewDisk reports whether dir holds only what mkfs puts there.
 func isNewDisk(dir *dirfs.Dir) bool {

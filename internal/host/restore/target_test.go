@@ -167,3 +167,17 @@ func TestAResumedRestoreStillGivesTheTargetTheFoldersMetadata(t *testing.T) {
 		t.Errorf("the target holds %v: %v", names, err)
 	}
 }
+
+func TestVerifyReadsWhatItsOwnerMayNot(t *testing.T) {
+	f, closed := newFixture(t), func(e *manifest.Entry) { e.Mode = 0 }
+	twin := mt.File("hashes").With(func(e *manifest.Entry) { e.Mode, e.Link, e.Links = 0, 1, 2 })
+	f.restore(mt.Tree{"/closed": mt.Dir().With(closed), "/closed/first": twin, "/second": twin, "/shadow": mt.File(big("a")...).With(closed)})
+	_, err := f.pass(t.Context(), Verify)
+	f.must(err)
+	f.expect(Failed)
+	for _, name := range []string{"closed", "second", "shadow"} {
+		if info, err := os.Stat(f.path(name)); err != nil || info.Mode().Perm() != 0 {
+			t.Errorf("%s is left as %v: %v", name, info, err)
+		}
+	}
+}

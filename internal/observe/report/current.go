@@ -1,6 +1,7 @@
 package report
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -28,6 +29,7 @@ func currentOf(history catalog.History, within time.Duration, now time.Time) (c 
 	var newest time.Time
 	recent, covered := []*catalog.Entry{}, map[record.ID]bool{}
 	oldest := map[record.Job]debut{}
+	var turns []record.Job // the job of each snapshot, the newest first
 	for e := range history.Snapshots {
 		if len(recent) == 0 {
 			newest = slices.MinFunc([]time.Time{e.Snapshot.Time, now}, time.Time.Compare)
@@ -35,6 +37,7 @@ func currentOf(history catalog.History, within time.Duration, now time.Time) (c 
 			break
 		}
 		oldest[e.Snapshot.Job()] = debut{e.Snapshot.Turnover, len(recent)}
+		turns = append(turns, e.Snapshot.Job())
 		if !e.Expired || covered[e.ID] {
 			for _, id := range e.Ancestors {
 				covered[id] = true
@@ -73,15 +76,30 @@ func currentOf(history catalog.History, within time.Duration, now time.Time) (c 
 			jobs[job] = e
 		}
 	}
+	turns = slices.Compact(turns)
 	// A job runs beside the newest, unless that one is seen to have begun after it. Then the host has changed its paths.
 	for job, e := range jobs {
 		first := recent[0].Snapshot.Job()
 		counts := runs[job] > 1 || e.Snapshot.Turnover.Backups() > 0 || newest.Sub(e.Snapshot.Time) <= 2*within
-		if job == first || counts && oldest[first].mayPrecede(recent, e) {
+		if job == first || counts && oldest[first].mayPrecede(recent, e) && !stoodIn(turns, &e.Snapshot, &recent[0].Snapshot) {
 			c.due = append(c.due, e)
 		}
 	}
 	return c
+}
+
+// stoodIn reports whether a job only took the place of the present one for a while, with
+// a few paths more or fewer. That is what a wildcard does when a name comes and goes.
+func stoodIn(turns []record.Job, job, present *record.Snapshot) bool {
+	at := slices.Index(turns, job.Job())
+	after := turns[at+1:]
+	return slices.Contains(after, present.Job()) && !slices.Contains(after, job.Job()) && (namesAllOf(job, present) || namesAllOf(present, job))
+}
+
+func namesAllOf(s, other *record.Snapshot) bool {
+	return !slices.ContainsFunc(other.Paths, func(path []byte) bool {
+		return !slices.ContainsFunc(s.Paths, func(own []byte) bool { return bytes.Equal(own, path) })
+	})
 }
 
 // debut is the oldest snapshot of a job that is still known, even if it has expired.

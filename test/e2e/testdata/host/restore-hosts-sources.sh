@@ -34,3 +34,8 @@ backup --dataset users users/a-new*
 meshvault restore-hosts "$HOST" --dataset users --path "$here/users/ann" --target out
 same "$(cat "out/$HOST/users$here/users/ann/ledger")" tuesday
 same "$(meshvault snapshots --host "$HOST" --path "$here/users/ann" --json | jq length)" 2
+
+# Its age does not hide what else is wrong with a snapshot.
+exits 3 "" backup --dataset partial users/ann users/missing
+exits 3 "" meshvault restore-hosts "$HOST" --dataset partial --target out --within 0s
+grep 'stale.*days old.*could not read' .out

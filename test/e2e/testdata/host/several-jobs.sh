@@ -1,0 +1,19 @@
+# A list from a pipe holds for every job.
+mkdir etc srv
+touch etc/{settings.conf,a.key} srv/{page,b.key}
+printf '[[job]]\nname = "%s"\npaths = ["%s"]\n' etc etc srv srv >backup.toml
+backup --config backup.toml --exclude-file <(echo '*.key')
+restore "latest:$here/srv" --target out
+same "$(ls out)" page
+
+# find takes latest for the folder with which a pattern begins.
+meshvault find --host "$HOST" -s latest "$here/etc/**/*.conf" "$here/srv/p*" "$here/nowhere/*" >found
+grep -q settings.conf found
+grep -q page found
+
+# An archive has no made-up folder, whose owner and mode tar would apply.
+mkdir -p root/var/db
+chmod 700 root/var/db
+backup --dataset shop --stdin-from-command --stdin-filename /var/db/shop.sql -- echo rows
+dump latest --dataset shop | tar -xp -C root
+same "$(stat -c %a root/var/db) $(cat root/var/db/shop.sql)" "700 rows"
