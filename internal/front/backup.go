@@ -168,6 +168,16 @@ func (f *front) tryCommit(ctx context.Context, req *api.CommitRequest) (*api.Com
 		return resp, nil
 	}
 	snapshot.Root = req.Root
+	if err := f.assess(ctx, &snapshot, before); err != nil {
+		return nil, err
+	}
+	if err := f.readBack(ctx, snapshot, req.LastPack); err != nil { // The next try allows for the damage that it met.
+		return nil, err
+	}
+	if err := f.ClaimName(ctx, req.Host); err != nil {
+		return nil, err
+	}
+	// Last before the gate, since from here on the quota takes the backup for saved, even if it fails.
 	added, err := f.Meter.Settle(ctx, usage.Ending{Backup: usage.Backup{Host: req.Host, Key: req.Key}, Changed: changed})
 	if err != nil {
 		// Another try of this commit may have got through meanwhile, and be what has used up the quota.
@@ -179,15 +189,6 @@ func (f *front) tryCommit(ctx context.Context, req *api.CommitRequest) (*api.Com
 			return resp, nil
 		}
 		return nil, cmp.Or(unread, err)
-	}
-	if err := f.assess(ctx, &snapshot, before); err != nil {
-		return nil, err
-	}
-	if err := f.readBack(ctx, snapshot, req.LastPack); err != nil { // The next try allows for the damage that it met.
-		return nil, err
-	}
-	if err := f.ClaimName(ctx, req.Host); err != nil {
-		return nil, err
 	}
 	id, err := f.Gate.Commit(ctx, snapshot, proof, added)
 	if err != nil {
