@@ -51,8 +51,10 @@ type Policy struct {
 // Policies is everything that decides retention.
 type Policies struct {
 	// Zone is the IANA time zone in which hours, days and weeks begin.
-	Zone     string   `json:"zone"`
-	Policies []Policy `json:"policies"`
+	Zone string `json:"zone"`
+	// OtherZones were set too, at sites that were apart. A snapshot stays if it would in any of them.
+	OtherZones []string `json:"other_zones,omitempty"`
+	Policies   []Policy `json:"policies"`
 	// Disputed names those that were changed at several sites while these were apart. Policies has each
 	// version, and a snapshot stays if any keeps it. AlsoRemoved names those for which one change was a removal.
 	Disputed    []string `json:"disputed,omitempty"`

@@ -103,6 +103,10 @@ func policyListCommand(a *app) *cobra.Command {
 				a.messages.Printf("warning: policy %s was changed or removed at sites that were apart; "+
 					"what any of its versions would keep stays until you set or remove it again", name)
 			}
+			if len(all.OtherZones) > 0 {
+				a.messages.Printf("warning: the zone was set to %s and to %s at sites that were apart; "+
+					"what any of them would keep stays until you set it again", all.Zone, strings.Join(all.OtherZones, " and to "))
+			}
 			if a.json || len(all.Policies) == 0 {
 				return a.result(all, "There is no policy, so nothing expires by itself.")
 			}

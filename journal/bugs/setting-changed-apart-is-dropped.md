@@ -1,15 +1,13 @@
-# Of two changes to one quota, link limit or zone that are made while sites are apart, one is dropped without a word.
+# Of two changes to one quota, link limit or zone that were made while sites were apart, one was dropped without a word
 
 **Found by:** Reading the code.
 
-**Kind:** broken promise
+**Showed as:** Two `quota set fleet` commands exited 0, and only one was left when the sites met. Expectations and the schedule of test restores had the same fault.
 
-**Showed as:** Two `quota set fleet` commands exited 0, and only one was left when the sites met.
+**Cause:** The catalog keeps one value for each setting. Only policies kept every version.
 
-**Cause:** The catalog keeps one value for each setting. Only policies keep every version.
+**Fix:** The policies' versions have moved into the catalog (`Assign`), and every setting that an operator makes uses them. All versions apply, the stricter where they clash, and `status` warns of each such setting.
 
-**Tried:** Nothing yet.
+**Test:** `TestSettingsThatWereChangedApartAreAllKept` and `TestOfZonesThatWereSetApartEachKeepsItsOwn`.
 
-**How to avoid it:** Check such settings after the sites meet.
-
-**Test:** `test/known/record/setting-changed-apart-is-dropped.py`
+**Cost:** Two catalog records for a change in place of one, and a small row that stays for each version that was replaced.

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/glob"
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -24,11 +25,11 @@ const (
 	leastQuota = 1000
 )
 
-// quotas are by name.
+// quotas are by name. One that was changed at sites that were apart is there in each version.
 type quotas []api.Quota
 
 func loadQuotas(c *catalog.Catalog, r kv.Reader) quotas {
-	return catalog.Decoded[api.Quota](c, r, quotaTopic)
+	return catalog.InForce[api.Quota](c, r, quotaTopic)
 }
 
 // of returns the quota that applies to a host, or nil.
@@ -79,13 +80,25 @@ func checkQuota(q *api.Quota, others quotas) error {
 	return nil
 }
 
-func setCommand(c *catalog.Catalog) consensus.Command[api.Quota, rpc.Empty] {
-	return consensus.Change("usage.quota", func(tx kv.Tx, q *api.Quota) error {
+// quotaChange sets a quota. Key is that of a catalog.Assignment.
+type quotaChange struct {
+	api.Quota
+	Key record.Key
+}
+
+func assignment(name string) catalog.Assignment {
+	return catalog.Assignment{Topic: quotaTopic, Name: name, Label: "quota " + name}
+}
+
+func setCommand(c *catalog.Catalog) consensus.Command[quotaChange, rpc.Empty] {
+	return consensus.Change("usage.quota", func(tx kv.Tx, q *quotaChange) error {
 		others := slices.DeleteFunc(loadQuotas(c, tx), func(other api.Quota) bool { return other.Name == q.Name })
-		if err := checkQuota(q, others); err != nil {
+		if err := checkQuota(&q.Quota, others); err != nil {
 			return err
 		}
-		return c.Set(tx, quotaTopic, q.Name, kv.Encode(q))
+		a := assignment(q.Name)
+		a.Value, a.Key = kv.Encode(q.Quota), q.Key
+		return c.Assign(tx, a)
 	})
 }
 
@@ -96,7 +109,7 @@ func Commands(c *catalog.Catalog) []consensus.AnyCommand {
 
 func (s *Service) serveQuotas() {
 	api.SetQuota.Handle(s.Mux, gossip.WithCatalog(s.Gossip, func(ctx context.Context, q *api.Quota) (*rpc.Empty, error) {
-		return setCommand(s.Catalog).Propose(ctx, s.Group, q)
+		return setCommand(s.Catalog).Propose(ctx, s.Group, &quotaChange{*q, record.NewKey()})
 	}))
 	api.RemoveQuota.Handle(s.Mux, gossip.WithCatalog(s.Gossip, s.removeQuota))
 	api.ListQuotas.Handle(s.Mux, func(ctx context.Context, _ *rpc.Empty) (*[]api.Quota, error) {
@@ -110,9 +123,9 @@ func (s *Service) serveQuotas() {
 
 func (s *Service) removeQuota(ctx context.Context, req *api.QuotaName) (*rpc.Empty, error) {
 	var exists bool
-	s.Group.Look(func(r kv.Reader) { _, exists = s.Catalog.Setting(r, quotaTopic, req.Name) })
+	s.Group.Look(func(r kv.Reader) { exists = s.Catalog.IsAssigned(r, quotaTopic, req.Name) })
 	if !exists {
 		return nil, rpc.Errorf(rpc.NotFound, "there is no quota %.80q: see `meshvault quota list`", req.Name)
 	}
-	return nil, s.Gossip.Set(ctx, quotaTopic, req.Name, nil)
+	return nil, s.Gossip.Assign(ctx, assignment(req.Name))
 }

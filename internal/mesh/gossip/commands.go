@@ -34,6 +34,7 @@ type commands struct {
 	alone   consensus.Command[rpc.Empty, rpc.Empty]
 	hasRun  consensus.Command[time.Time, rpc.Empty]
 	set     consensus.Command[record.Setting, rpc.Empty]
+	assign  consensus.Command[catalog.Assignment, rpc.Empty]
 	succeed consensus.Command[catalog.Succession, rpc.Empty]
 	// introduce is no longer proposed, but older sites have it in their logs.
 	introduce consensus.Command[[]record.Site, rpc.Empty]
@@ -42,7 +43,7 @@ type commands struct {
 // Commands returns what the site's Raft group must know to apply.
 func Commands(c *catalog.Catalog) []consensus.AnyCommand {
 	all := newCommands(c)
-	return []consensus.AnyCommand{all.receive, all.start, all.learn, all.alone, all.hasRun, all.set, all.succeed, all.introduce}
+	return []consensus.AnyCommand{all.receive, all.start, all.learn, all.alone, all.hasRun, all.set, all.assign, all.succeed, all.introduce}
 }
 
 func newCommands(c *catalog.Catalog) commands {
@@ -86,6 +87,7 @@ func newCommands(c *catalog.Catalog) commands {
 			c.Introduce(tx, *sites)
 			return nil
 		}),
+		assign: consensus.Change("catalog.assign", func(tx kv.Tx, a *catalog.Assignment) error { return c.Assign(tx, *a) }),
 		set: consensus.Change("catalog.set", func(tx kv.Tx, s *record.Setting) error {
 			return c.Set(tx, s.Topic, s.Key, s.Value)
 		}),
@@ -95,6 +97,13 @@ func newCommands(c *catalog.Catalog) commands {
 // Set proposes catalog.Catalog.Set, and returns once this node has applied it.
 func (g *Gossip) Set(ctx context.Context, topic, key string, value []byte) error {
 	_, err := g.commands.set.Propose(ctx, g.config.Group, &record.Setting{Topic: topic, Key: key, Value: value})
+	return err
+}
+
+// Assign proposes catalog.Catalog.Assign with a new Key, and returns once this node has applied it.
+func (g *Gossip) Assign(ctx context.Context, a catalog.Assignment) error {
+	a.Key = record.NewKey()
+	_, err := g.commands.assign.Propose(ctx, g.config.Group, &a)
 	return err
 }
 

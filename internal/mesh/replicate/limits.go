@@ -25,15 +25,8 @@ const (
 )
 
 func (r *Replicator) allLimits() (limits []api.Limit) {
-	r.Group.View(func(state kv.Reader, _ consensus.Position) {
-		for setting := range r.Catalog.Settings(state, limitTopic) {
-			var l api.Limit
-			if kv.Unmarshal(setting.Value, &l) == nil && l.BitsPerSecond >= leastLimit {
-				limits = append(limits, l)
-			}
-		}
-	})
-	return limits
+	r.Group.Look(func(state kv.Reader) { limits = catalog.InForce[api.Limit](r.Catalog, state, limitTopic) })
+	return slices.DeleteFunc(limits, func(l api.Limit) bool { return l.BitsPerSecond < leastLimit })
 }
 
 // followLimits replaces r.limits if other caps are in force now.
@@ -171,7 +164,7 @@ func (r *Replicator) setLimit(ctx context.Context, l *api.Limit) (*rpc.Empty, er
 		if len(keys) == 0 {
 			return nil, rpc.Errorf(rpc.NotFound, "there is no such limit; `meshvault limit list` shows them")
 		}
-		return &rpc.Empty{}, r.assign(ctx, keys, nil)
+		return &rpc.Empty{}, r.assign(ctx, l, keys, nil)
 	}
 	for i, site := range []string{l.Site, l.Peer} {
 		if (i == 0 || site != "") && !slices.ContainsFunc(members, func(m catalog.Member) bool { return m.Name == site }) {
@@ -191,28 +184,29 @@ func (r *Replicator) setLimit(ctx context.Context, l *api.Limit) (*rpc.Empty, er
 		}
 		keys = []string{key}
 	}
-	return &rpc.Empty{}, r.assign(ctx, keys, kv.Encode(l))
+	return &rpc.Empty{}, r.assign(ctx, l, keys, kv.Encode(l))
 }
 
 // keysOf finds the limits for the link, span and zone of l. To remove a limit, the zone may be left open.
 func (r *Replicator) keysOf(state kv.Reader, l *api.Limit, span daySpan) (keys []string) {
 	anyZone := l.During == "" || l.Zone == "" && l.BitsPerSecond == 0
-	for setting := range r.Catalog.Settings(state, limitTopic) {
+	for _, setting := range r.Catalog.Assigned(state, limitTopic) {
 		var old api.Limit
-		if kv.Unmarshal(setting.Value, &old) != nil || old.Site != l.Site || old.Peer != l.Peer {
+		if kv.Unmarshal(setting.Values[0], &old) != nil || old.Site != l.Site || old.Peer != l.Peer {
 			continue
 		}
 		if was, _ := spanOf(old.During); was == span && (anyZone || old.Zone == l.Zone) {
-			keys = append(keys, setting.Key)
+			keys = append(keys, setting.Name)
 		}
 	}
 	return keys
 }
 
 // assign gives the first key the value, and removes the others.
-func (r *Replicator) assign(ctx context.Context, keys []string, value []byte) error {
+func (r *Replicator) assign(ctx context.Context, l *api.Limit, keys []string, value []byte) error {
+	label := strings.Join(strings.Fields(fmt.Sprintln("the limit for", l.Site, l.Peer, l.During)), " ")
 	for _, key := range keys {
-		if err := r.Gossip.Set(ctx, limitTopic, key, value); err != nil {
+		if err := r.Gossip.Assign(ctx, catalog.Assignment{Topic: limitTopic, Name: key, Value: value, Label: label}); err != nil {
 			return err
 		}
 		value = nil

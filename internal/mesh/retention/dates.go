@@ -73,18 +73,20 @@ type dated struct {
 // contradict the lineage nobody can tell which are wrong, so a snapshot stays if any reading keeps it.
 func (p *planner) timelines(all []*candidate) (lines [][]dated) {
 	read := func(corrected bool, takes func(*candidate) bool) {
-		var line []dated
-		for _, c := range all {
-			date := c.Snapshot.Time
-			if corrected {
-				date = c.corrected
+		for _, zone := range p.zones {
+			var line []dated
+			for _, c := range all {
+				date := c.Snapshot.Time
+				if corrected {
+					date = c.corrected
+				}
+				if c.counts && takes(c) {
+					line = append(line, dated{c, date.In(zone)})
+				}
 			}
-			if c.counts && takes(c) {
-				line = append(line, dated{c, date.In(p.zone)})
-			}
+			slices.SortStableFunc(line, func(a, b dated) int { return b.date.Compare(a.date) })
+			lines = append(lines, line)
 		}
-		slices.SortStableFunc(line, func(a, b dated) int { return b.date.Compare(a.date) })
-		lines = append(lines, line)
 	}
 	read(false, func(c *candidate) bool { return c.future })
 	read(false, func(c *candidate) bool { return !c.future })

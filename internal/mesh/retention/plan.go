@@ -20,7 +20,8 @@ type planner struct {
 	policies []*policy
 	// removed are those of them that another site has removed meanwhile.
 	removed []string
-	zone    *time.Location
+	// zones has several if they were set at sites that were apart.
+	zones   []*time.Location
 	members []string
 	// now is the date by most sites' clocks, and elapsed the catalog's Elapsed.
 	now     time.Time
@@ -208,7 +209,7 @@ func (p *planner) judge(c *candidate) verdict {
 	if !v.Keep {
 		v.successor, v.Reasons = successor.ID, []string{"gives way to " + successor.ID.Short()}
 	}
-	v.Reasons = slices.Concat(v.Reasons, c.remarks(p.zone))
+	v.Reasons = slices.Concat(v.Reasons, c.remarks(p.zones[0]))
 	return v
 }
 

@@ -42,7 +42,7 @@ func (h history) judged(zone *time.Location, ahead time.Duration, policies ...ap
 
 func (h history) planner(zone *time.Location, ahead time.Duration, policies ...api.Policy) *planner {
 	elapsed := time.Duration(len(h)) * day
-	p := &planner{zone: zone, members: []string{"a", "b"}, now: monday.Add(elapsed + ahead), elapsed: elapsed, jobs: &oldJobs{}}
+	p := &planner{zones: []*time.Location{zone}, members: []string{"a", "b"}, now: monday.Add(elapsed + ahead), elapsed: elapsed, jobs: &oldJobs{}}
 	for _, source := range policies {
 		source.Name, source.Hosts = "p", []string{"*"}
 		compiled, err := compile(source)
@@ -375,4 +375,17 @@ func TestWrongDatesCostNoRightlyDatedSnapshot(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestOfZonesThatWereSetApartEachKeepsItsOwn(t *testing.T) {
+	zone, err := time.LoadLocation("America/Sao_Paulo")
+	if err != nil {
+		t.Fatal(err)
+	}
+	h := nights(20)
+	p := h.planner(time.UTC, 0, api.Policy{Keep: counts{api.Weekly: 2}})
+	p.zones = append(p.zones, zone)
+	if got := kept(h.judgedBy(p)); !slices.Equal(got, []int{13, 14, 19}) {
+		t.Errorf("kept nights %v", got)
+	}
 }

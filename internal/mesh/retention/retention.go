@@ -58,7 +58,7 @@ func New(config Config) *Retention {
 
 // Commands returns what the site's Raft group must know to apply.
 func Commands(c *catalog.Catalog) []consensus.AnyCommand {
-	return []consensus.AnyCommand{displaceCommand(c), assignCommand(c)}
+	return []consensus.AnyCommand{displaceCommand(c)}
 }
 
 func displaceCommand(c *catalog.Catalog) consensus.Command[[]catalog.Displacement, rpc.Empty] {

@@ -26,25 +26,25 @@ const (
 // version doesn't know is an error, since that field may keep snapshots.
 func stored(c *catalog.Catalog, r kv.Reader) (*api.Policies, error) {
 	all := &api.Policies{Zone: "UTC", Policies: []api.Policy{}}
-	if zone, ok := c.Setting(r, zoneTopic, ""); ok {
-		all.Zone = string(zone.Value)
-	}
-	for _, v := range storedVersions(c, r) {
-		if len(v.values) > 1 {
-			all.Disputed = append(all.Disputed, v.name)
+	for _, zone := range c.Assigned(r, zoneTopic) {
+		all.Zone = string(zone.Values[0])
+		for _, other := range zone.Values[1:] {
+			all.OtherZones = append(all.OtherZones, string(other))
 		}
-		for _, value := range v.values {
-			if string(value) == removal {
-				if len(v.values) > 1 {
-					all.AlsoRemoved = append(all.AlsoRemoved, v.name)
-				}
-				continue
-			}
+	}
+	for _, v := range c.Assigned(r, policyTopic) {
+		if v.Disputed() {
+			all.Disputed = append(all.Disputed, v.Name)
+		}
+		if v.Removed {
+			all.AlsoRemoved = append(all.AlsoRemoved, v.Name)
+		}
+		for _, value := range v.Values {
 			var p api.Policy
 			decoder := json.NewDecoder(bytes.NewReader(value))
 			decoder.DisallowUnknownFields()
 			if err := decoder.Decode(&p); err != nil {
-				return nil, rpc.Errorf(rpc.Conflict, "policy %q is from a newer version: upgrade this site, or remove it: %w", v.name, err)
+				return nil, rpc.Errorf(rpc.Conflict, "policy %q is from a newer version: upgrade this site, or remove it: %w", v.Name, err)
 			}
 			all.Policies = append(all.Policies, p)
 		}
@@ -67,8 +67,12 @@ func (t *Retention) planner(r kv.Reader, req *api.PlanRequest, now time.Time) (*
 		return nil, err
 	}
 	p := &planner{members: t.config.Catalog.MemberNames(r), now: now, elapsed: t.config.Catalog.Elapsed(r)}
-	if p.zone, err = clock.Zone(all.Zone); err != nil {
-		return nil, err
+	for _, name := range append([]string{all.Zone}, all.OtherZones...) {
+		zone, err := clock.Zone(name)
+		if err != nil {
+			return nil, err
+		}
+		p.zones = append(p.zones, zone)
 	}
 	if req.Without != "" {
 		if err := t.exists(r, req.Without); err != nil {
@@ -131,9 +135,7 @@ func (t *Retention) vet(r kv.Reader, req *api.SetPolicyRequest) error {
 }
 
 func (t *Retention) exists(r kv.Reader, name string) error {
-	if !slices.ContainsFunc(storedVersions(t.config.Catalog, r), func(v versions) bool {
-		return v.name == name && (len(v.values) > 1 || string(v.values[0]) != removal)
-	}) {
+	if !t.config.Catalog.IsAssigned(r, policyTopic, name) {
 		return rpc.Errorf(rpc.NotFound, "there is no policy %.80q: see `meshvault policy list`", name)
 	}
 	return nil
@@ -165,9 +167,13 @@ func (t *Retention) remove(ctx context.Context, req *api.PolicyName) (*rpc.Empty
 	return t.assign(ctx, req.Name, nil)
 }
 
+func (t *Retention) assign(ctx context.Context, name string, value []byte) (*rpc.Empty, error) {
+	return &rpc.Empty{}, t.config.Gossip.Assign(ctx, catalog.Assignment{Topic: policyTopic, Name: name, Value: value, Label: "policy " + name})
+}
+
 func (t *Retention) setZone(ctx context.Context, req *api.PolicyName) (*rpc.Empty, error) {
 	if _, err := clock.Zone(req.Name); err != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "%w", err)
 	}
-	return &rpc.Empty{}, t.config.Gossip.Set(ctx, zoneTopic, "", []byte(req.Name))
+	return &rpc.Empty{}, t.config.Gossip.Assign(ctx, catalog.Assignment{Topic: zoneTopic, Value: []byte(req.Name), Label: "the policies' time zone"})
 }

@@ -2,10 +2,13 @@ package report
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/glob"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
@@ -24,11 +27,22 @@ const (
 type expectations []api.Expectation
 
 func loadExpectations(cat *catalog.Catalog, r kv.Reader) expectations {
-	all := catalog.Decoded[api.Expectation](cat, r, expectTopic)
+	all := catalog.InForce[api.Expectation](cat, r, expectTopic)
 	slices.SortStableFunc(all, func(a, b api.Expectation) int {
-		return cmp.Or(cmp.Compare(weight(b.Hosts), weight(a.Hosts)), cmp.Compare(weight(b.Datasets), weight(a.Datasets)))
+		return cmp.Or(cmp.Compare(weight(b.Hosts), weight(a.Hosts)), cmp.Compare(weight(b.Datasets), weight(a.Datasets)),
+			cmp.Compare(nameOf(a), nameOf(b)), cmp.Compare(leeway(a), leeway(b)))
 	})
 	return all
+}
+
+func nameOf(e api.Expectation) string { return e.Hosts + "/" + e.Datasets }
+
+// leeway puts the strictest first, of the versions that sites gave an expectation while they were apart.
+func leeway(e api.Expectation) time.Duration {
+	if e.Never {
+		return math.MaxInt64
+	}
+	return e.Within
 }
 
 // weight is the length of the shortest name that a pattern matches. It puts db-1 before db-1* and db-[!2].
@@ -47,23 +61,30 @@ func (all expectations) of(host, dataset string) api.Expectation {
 	return api.Expectation{Within: api.DefaultLateAfter}
 }
 
-func expectCommand(cat *catalog.Catalog) consensus.Command[api.Expectation, rpc.Empty] {
-	return consensus.Change("report.expect", func(tx kv.Tx, e *api.Expectation) error {
+// expecting sets or removes an expectation. Key is that of a catalog.Assignment.
+type expecting struct {
+	api.Expectation
+	Key record.Key
+}
+
+func expectCommand(cat *catalog.Catalog) consensus.Command[expecting, rpc.Empty] {
+	return consensus.Change("report.expect", func(tx kv.Tx, e *expecting) error {
 		for _, pattern := range []string{e.Hosts, e.Datasets} {
 			if len(pattern) > maxPattern || glob.Check(pattern) != nil || strings.Contains(pattern, "/") {
 				return rpc.Errorf(rpc.Invalid, "%.300q is not a name, or a pattern such as 'web-*'", pattern)
 			}
 		}
-		key := e.Hosts + "/" + e.Datasets
-		_, exists := cat.Setting(tx, expectTopic, key)
+		name := nameOf(e.Expectation)
+		a := catalog.Assignment{Topic: expectTopic, Name: name, Label: "the expectation for " + name, Key: e.Key}
 		switch {
 		case e.Within < 0 || e.Within > 0 && e.Never:
 			return rpc.Errorf(rpc.Invalid, "expect backups either within a time, or never")
 		case e.Within == 0 && !e.Never:
-			return cat.Set(tx, expectTopic, key, nil)
-		case !exists && len(loadExpectations(cat, tx)) >= maxExpectations:
+			return cat.Assign(tx, a)
+		case !cat.IsAssigned(tx, expectTopic, name) && len(loadExpectations(cat, tx)) >= maxExpectations:
 			return rpc.Errorf(rpc.Invalid, "there are %d expectations already; replace some with a pattern", maxExpectations)
 		}
-		return cat.Set(tx, expectTopic, key, kv.Encode(e))
+		a.Value = kv.Encode(e.Expectation)
+		return cat.Assign(tx, a)
 	})
 }

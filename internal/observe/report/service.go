@@ -68,7 +68,7 @@ func New(config Config) *Service {
 	s := &Service{Config: config}
 	api.Report.Handle(s.Mux, gossip.WithCatalog(s.Gossip, s.report))
 	api.Expect.Handle(s.Mux, func(ctx context.Context, e *api.Expectation) (*rpc.Empty, error) {
-		return expectCommand(s.Catalog).Propose(ctx, s.Group, e)
+		return expectCommand(s.Catalog).Propose(ctx, s.Group, &expecting{*e, record.NewKey()})
 	})
 	api.Expectations.Handle(s.Mux, func(ctx context.Context, _ *rpc.Empty) (all *[]api.Expectation, err error) {
 		if _, err = s.Group.Barrier(ctx); err == nil {

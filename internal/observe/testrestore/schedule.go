@@ -35,18 +35,22 @@ func (t *Tester) setSchedule(ctx context.Context, schedule *api.TestSchedule) (*
 	if schedule.Every != 0 && schedule.Every < leastEvery {
 		return nil, rpc.Errorf(rpc.Invalid, "tests can't be less than %v apart", leastEvery)
 	}
-	return nil, t.Gossip.Set(ctx, scheduleTopic, "", kv.Encode(schedule))
+	return nil, t.Gossip.Assign(ctx, catalog.Assignment{Topic: scheduleTopic, Value: kv.Encode(schedule), Label: "the schedule of test restores"})
 }
 
-// every returns how often each dataset is to be tested, or zero.
-func (t *Tester) every() time.Duration {
-	schedule := api.TestSchedule{Every: defaultEvery}
-	t.Group.Look(func(r kv.Reader) {
-		if setting, ok := t.Catalog.Setting(r, scheduleTopic, ""); ok && kv.Unmarshal(setting.Value, &schedule) != nil {
-			schedule.Every = defaultEvery
+// every returns how often each dataset is to be tested, or zero. Of schedules that were set apart, the most frequent counts.
+func (t *Tester) every() (every time.Duration) {
+	var schedules []api.TestSchedule
+	t.Group.Look(func(r kv.Reader) { schedules = catalog.InForce[api.TestSchedule](t.Catalog, r, scheduleTopic) })
+	if len(schedules) == 0 {
+		return defaultEvery
+	}
+	for _, s := range schedules {
+		if every == 0 || s.Every != 0 && s.Every < every {
+			every = s.Every
 		}
-	})
-	return schedule.Every
+	}
+	return every
 }
 
 // Run makes the tests that are due whenever this node leads, until ctx ends.

@@ -1,0 +1,165 @@
+package catalog
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/kv"
+)
+
+// Of two values that were Set apart, the catalog drops one. So each change that an operator makes is
+// a version under a key of its own, which stays until a change that knows of it removes it.
+//
+// Earlier releases did Set such values, and a site that is upgraded later may bring one that nobody here has seen.
+// So no version overwrites it. It counts as one more, until a change that knows of it has named it as replaced.
+const (
+	versionsTopic = "catalog/1/versions" // topic, name, key -> version
+	replacedTopic = "catalog/1/replaced" // topic, name, stamp of the plain setting
+	// versionSeparator is in no topic, and in no last part of a key.
+	versionSeparator = "\n"
+)
+
+// Assignment is an operator's change to a setting.
+type Assignment struct {
+	Topic, Name string
+	// Value is empty for a removal.
+	Value []byte
+	// Label names the setting to an operator, as in "quota fleet".
+	Label string
+	// Key tells this change from every other. It is zero in the logs of earlier releases, where the change is a Set.
+	Key record.Key
+}
+
+type version struct {
+	Value []byte
+	Label string
+}
+
+// Versions are the changes to a setting of which none has replaced another.
+type Versions struct {
+	Name string
+	// Values are different, sorted and not empty.
+	Values [][]byte
+	// Removed says that one of the changes is a removal.
+	Removed bool
+	label   string
+}
+
+// Disputed reports whether the changes disagree, and so were made at sites that were apart.
+func (v Versions) Disputed() bool { return len(v.Values) > 1 || len(v.Values) > 0 && v.Removed }
+
+func versionKey(parts ...string) string { return strings.Join(parts, versionSeparator) }
+
+func splitVersionKey(key string) (topic, name string) {
+	topic, rest, _ := strings.Cut(key, versionSeparator)
+	return topic, rest[:max(0, strings.LastIndex(rest, versionSeparator))]
+}
+
+// unreplaced reports whether a plain setting still counts, and returns the key that would end that.
+func (c *Catalog) unreplaced(r kv.Reader, topic string, s storedSetting) (key string, counts bool) {
+	key = versionKey(topic, s.Key, fmt.Sprintf("%d %x", s.Stamp.Clock, kv.Encode(s.Stamp.At.Log)))
+	_, replaced := c.Setting(r, replacedTopic, key)
+	return key, !replaced
+}
+
+// Assign replaces every version of a setting that this site has heard of.
+func (c *Catalog) Assign(tx kv.Tx, a Assignment) error {
+	if a.Key == (record.Key{}) {
+		return c.Set(tx, a.Topic, a.Name, a.Value)
+	}
+	key := versionKey(a.Topic, a.Name, a.Key.String())
+	// The new version goes first, so that no site is ever without one.
+	if err := c.Set(tx, versionsTopic, key, kv.Encode(version{a.Value, a.Label})); err != nil {
+		return err
+	}
+	for _, old := range slices.Collect(c.SettingsUnder(tx, versionsTopic, versionKey(a.Topic, a.Name, ""), "")) {
+		if _, name := splitVersionKey(old.Key); name != a.Name || old.Key == key {
+			continue
+		}
+		if err := c.Set(tx, versionsTopic, old.Key, nil); err != nil {
+			return err
+		}
+	}
+	if plain, exists := kv.Load[storedSetting](tx, settingKey(a.Topic, a.Name)); exists {
+		if key, counts := c.unreplaced(tx, a.Topic, plain); counts {
+			return c.Set(tx, replacedTopic, key, []byte{1})
+		}
+	}
+	return nil
+}
+
+// Assigned returns the settings of a topic that have a value, in order of name.
+func (c *Catalog) Assigned(r kv.Reader, topic string) (all []Versions) {
+	byName := map[string]Versions{}
+	add := func(name string, one version) {
+		v := byName[name]
+		v.Name, v.label = name, max(v.label, one.Label)
+		if len(one.Value) == 0 {
+			v.Removed = true
+		} else {
+			v.Values = append(v.Values, one.Value)
+		}
+		byName[name] = v
+	}
+	for _, value := range kv.Prefix(r, settingKey(topic, "")) {
+		plain := kv.Decode[storedSetting](value)
+		if _, counts := c.unreplaced(r, topic, plain); counts {
+			add(plain.Key, version{Value: plain.Value})
+		}
+	}
+	for setting := range c.SettingsUnder(r, versionsTopic, versionKey(topic, ""), "") {
+		var one version
+		if _, name := splitVersionKey(setting.Key); kv.Unmarshal(setting.Value, &one) == nil {
+			add(name, one)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(byName)) {
+		if v := byName[name]; len(v.Values) > 0 {
+			slices.SortFunc(v.Values, bytes.Compare)
+			v.Values = slices.CompactFunc(v.Values, bytes.Equal)
+			all = append(all, v)
+		}
+	}
+	return all
+}
+
+// IsAssigned reports whether a setting has a value.
+func (c *Catalog) IsAssigned(r kv.Reader, topic, name string) bool {
+	return slices.ContainsFunc(c.Assigned(r, topic), func(v Versions) bool { return v.Name == name })
+}
+
+// InForce returns every value of Assigned that decodes as a T. It is never nil.
+func InForce[T any](c *Catalog, r kv.Reader, topic string) []T {
+	all := []T{}
+	for _, v := range c.Assigned(r, topic) {
+		for _, encoded := range v.Values {
+			var value T
+			if kv.Unmarshal(encoded, &value) == nil {
+				all = append(all, value)
+			}
+		}
+	}
+	return all
+}
+
+// Disputes returns the labels of the settings that are Disputed.
+func (c *Catalog) Disputes(r kv.Reader) (labels []string) {
+	topics := map[string]bool{}
+	for setting := range c.Settings(r, versionsTopic) {
+		topic, _ := splitVersionKey(setting.Key)
+		topics[topic] = true
+	}
+	for topic := range topics {
+		for _, v := range c.Assigned(r, topic) {
+			if v.Disputed() {
+				labels = append(labels, v.label)
+			}
+		}
+	}
+	slices.Sort(labels)
+	return labels
+}
