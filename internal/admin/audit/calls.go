@@ -20,8 +20,8 @@ var tellNothing = []string{rpc.Ping.Path, rpc.EndRun.Path, api.Ping.Path, api.Up
 // intercept checks each caller against the site's latest state. It records reads of a snapshot's content
 // or names, and every call of an operator that a viewer may not make, so that a new one is covered without asking.
 func (l *Log) intercept(ctx context.Context, call rpc.Request, handle func() error) error {
-	if call.Path == api.Status.Path { // It catches up if it can, and must also answer if it can't.
-		return cmp.Or(handle(), l.mux.Vet(rpc.Caller(ctx)))
+	if call.Path == api.Status.Path { // It checks its caller itself, since it must also answer at a node that can't catch up.
+		return l.recordNames(ctx, call, handle)
 	}
 	role := rpc.Caller(ctx).Role
 	privileged := (role == trust.Admin || role == trust.Restorer) && call.Allow&(rpc.Hosts|rpc.Viewers) == 0 || call.Path == api.EmptyTrash.Path
@@ -29,6 +29,9 @@ func (l *Log) intercept(ctx context.Context, call rpc.Request, handle func() err
 		if err := l.vetSoon(ctx); err != nil {
 			return err
 		}
+	}
+	if call.Path == api.Report.Path {
+		return l.recordNames(ctx, call, handle)
 	}
 	if id, reads := snapshotRead(call.Body); reads {
 		if err := handle(); err != nil {

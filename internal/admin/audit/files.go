@@ -4,8 +4,11 @@ import (
 	"context"
 	"fmt"
 	"regexp"
+	"strings"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/trust"
 )
@@ -14,6 +17,8 @@ const (
 	downloadAction = "console/download"
 	// maxPath, in characters, keeps an entry within a catalog record.
 	maxPath = 4096
+	// namesPatience is how long a status waits for the entries that let it name files.
+	namesPatience = 5 * time.Second
 )
 
 // snapshotInDetail is all of a download's detail but the path, which earlier releases did not seal.
@@ -24,6 +29,36 @@ func (l *Log) RecordDownload(ctx context.Context, from *catalog.Entry, path stri
 	e := NewEvent(ctx, downloadAction, fmt.Sprintf("%s of %s/%s", from.ID, from.Snapshot.Host, from.Snapshot.Dataset))
 	e.Entry.SealedPath = l.sealer.Seal(fmt.Appendf(nil, "%.*q", maxPath, path))
 	return l.Record(ctx, e)
+}
+
+// recordNames serves a call whose reply has a status, and records a read of each damaged snapshot whose files that names.
+// A status is needed most when the log can't be written, so then it goes without the names.
+func (l *Log) recordNames(ctx context.Context, call rpc.Request, handle func() error) error {
+	if err := handle(); err != nil {
+		return err
+	}
+	var damaged [][]api.Damaged
+	switch reply := call.Reply().(type) {
+	case *api.SiteStatus:
+		damaged = append(damaged, reply.Damaged)
+	case *api.ReportResponse:
+		for _, site := range reply.Sites {
+			if site.Status != nil {
+				damaged = append(damaged, site.Status.Damaged)
+			}
+		}
+	}
+	// All runs count as one, so that a script that polls gets an entry an hour.
+	ctx, cancel := context.WithTimeout(rpc.WithPurpose(ctx, rpc.Purpose{Command: strings.TrimPrefix(call.Path, "/v1/")}), namesPatience)
+	defer cancel()
+	for _, snapshots := range damaged {
+		for i := range snapshots {
+			if d := &snapshots[i]; len(d.Files) > 0 && l.RecordRead(ctx, d.ID) != nil {
+				d.Files, d.MoreFiles = []string{}, true
+			}
+		}
+	}
+	return nil
 }
 
 // shownTo returns an entry that names its file only if the reader may see that.

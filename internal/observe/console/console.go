@@ -79,10 +79,10 @@ func Serve(config Config) (run func(context.Context), err error) {
 		"POST /login":        c.login,
 		"POST /logout":       c.signedIn(c.logout),
 		"GET /{$}":           c.signedIn(c.overview),
-		"GET /hosts":         c.signedIn(c.hosts),
-		"GET /dataset":       c.signedIn(c.dataset),
-		"GET /browse":        c.signedIn(c.browse),
-		"GET /download":      c.signedIn(c.download),
+		"GET /hosts":         c.signedIn(upToDate(c.hosts)),
+		"GET /dataset":       c.signedIn(upToDate(c.dataset)),
+		"GET /browse":        c.signedIn(upToDate(c.browse)),
+		"GET /download":      c.signedIn(upToDate(c.download)),
 	} {
 		c.Mux.HandlePage(pattern, sameOrigin.Handler(c.handler(page)))
 	}
@@ -138,8 +138,17 @@ func errNoQuorum() error {
 	return rpc.Errorf(rpc.Unavailable, "this node is out of touch with a majority of its site")
 }
 
-// signedIn admits only a browser with a session. A node without a majority goes
-// by what it last knew, since that is when its status is most wanted.
+// upToDate is for a page that shows what the site holds, and so must not go by a session that may have been revoked.
+func upToDate(page func(*visit) error) func(*visit) error {
+	return func(v *visit) error {
+		if v.stale {
+			return errNoQuorum()
+		}
+		return page(v)
+	}
+}
+
+// signedIn admits only a browser with a session. A node without a majority goes by what it last knew.
 func (c *console) signedIn(page func(*visit) error) func(*visit) error {
 	return func(v *visit) error {
 		session := c.session(v)

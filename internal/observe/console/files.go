@@ -13,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/host/browse"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/pin"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/text"
@@ -36,16 +37,12 @@ func (c *console) find(ctx context.Context, v *visit) (p place, err error) {
 	if !v.user.MayReadFiles() {
 		return p, rpc.Errorf(rpc.Denied, "%s may not look inside snapshots", v.user)
 	}
-	if v.stale {
-		return p, errNoQuorum()
-	}
 	id, err := record.ParseID(v.FormValue("id"))
 	if err != nil {
 		return p, rpc.Errorf(rpc.Invalid, "%w", err)
 	}
-	c.Group.Look(func(r kv.Reader) { p.Snapshot, _ = c.Catalog.Lookup(r, id) })
-	if !p.Snapshot.Visible() {
-		return p, rpc.Errorf(rpc.NotFound, "site %s does not list snapshot %s", c.Catalog.Site, id.Short())
+	if p.Snapshot, err = c.listed(id); err != nil {
+		return p, err
 	}
 	if err := c.Audit.RecordRead(rpc.WithPurpose(ctx, rpc.Purpose{Command: "console"}), id); err != nil {
 		return p, err
@@ -53,6 +50,14 @@ func (c *console) find(ctx context.Context, v *visit) (p place, err error) {
 	p.Path = path.Clean("/" + v.FormValue("path"))
 	p.entry, err = manifest.Lookup(p.expecting(ctx), c.Store.Nodes(), p.Snapshot.Snapshot.Root, p.Path)
 	return p, err
+}
+
+func (c *console) listed(id record.ID) (e catalog.Entry, err error) {
+	c.Group.Look(func(r kv.Reader) { e, _ = c.Catalog.Lookup(r, id) })
+	if !e.Visible() {
+		return e, rpc.Errorf(rpc.NotFound, "site %s does not list snapshot %s", c.Catalog.Site, id.Short())
+	}
+	return e, nil
 }
 
 // expecting returns the context for reads of the snapshot.
@@ -150,6 +155,14 @@ func (c *console) download(v *visit) error {
 		return rpc.Errorf(rpc.NotFound, "the backup could not read %q: %s", p.Path, p.entry.Omitted)
 	case p.entry.Type != manifest.File:
 		return rpc.Errorf(rpc.Invalid, "%q is not a file; `meshvault dump` writes a folder as an archive", p.Path)
+	}
+	release, err := pin.Keep(ctx, c.Group, p.Snapshot.ID)
+	if err != nil {
+		return err
+	}
+	defer release()
+	if _, err := c.listed(p.Snapshot.ID); err != nil {
+		return err
 	}
 	if err := c.Audit.RecordDownload(ctx, &p.Snapshot, p.Path); err != nil {
 		return err

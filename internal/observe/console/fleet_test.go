@@ -1,31 +1,17 @@
 package console
 
 import (
-	"crypto/tls"
 	"flag"
 	"fmt"
-	"io"
-	"log/slog"
-	"net/http"
-	"net/http/cookiejar"
-	"slices"
 	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/meshvault/meshvault/internal/admin/access"
-	"github.com/meshvault/meshvault/internal/admin/audit"
-	"github.com/meshvault/meshvault/internal/admin/usage"
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
-	"github.com/meshvault/meshvault/internal/mesh/gossip"
-	"github.com/meshvault/meshvault/internal/mesh/gossip/gossiptest"
-	"github.com/meshvault/meshvault/internal/observe/report"
-	"github.com/meshvault/meshvault/internal/observe/status"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
-	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/trust"
@@ -55,31 +41,8 @@ func commitSome(cat *catalog.Catalog) consensus.Command[int, rpc.Empty] {
 // BenchmarkFleet times a site of one node, with 12,000 enrolled hosts and a million
 // snapshots in its real catalog. Its database is on a file system in memory.
 func BenchmarkFleet(b *testing.B) {
-	var morning *report.Service
-	mesh := gossiptest.Start(b, gossiptest.Options{
-		Sites: []string{"hamburg"}, Nodes: 1,
-		Commands: func(cat *catalog.Catalog) []consensus.AnyCommand {
-			return slices.Concat(Commands(), access.Register{Catalog: cat}.Commands(), []consensus.AnyCommand{audit.Command(cat), commitSome(cat)})
-		},
-		Setup: func(s *gossiptest.Site, n *consensustest.Node, g *gossip.Gossip) {
-			reporter, log := &status.Reporter{Site: "hamburg", Group: n.Group}, slog.New(slog.DiscardHandler)
-			meter := usage.New(usage.Config{Catalog: s.Catalog, Group: n.Group, Gossip: g, Mux: n.Mux, Client: n.Client})
-			n.Go(meter.Run)
-			morning = report.New(report.Config{Unsaved: meter.Unsaved, Catalog: s.Catalog, Group: n.Group, Gossip: g, Status: reporter, Mux: n.Mux})
-			if _, err := Serve(Config{
-				Catalog: s.Catalog, Group: n.Group, Report: morning, Audit: audit.New(n.Group, s.Catalog, n.Mux, n.Creds.Sealer(), log),
-				Check: access.New(n.Group, access.Register{Catalog: s.Catalog}, n.Creds, n.Mux).Check, Mux: n.Mux, Dir: b.TempDir(), Log: log,
-			}); err != nil {
-				b.Error(err)
-			}
-		},
-	})
-	site, node := mesh.Sites[0], mesh.Sites[0].Nodes[0]
-	check := func(err error) {
-		if err != nil {
-			b.Fatal(err)
-		}
-	}
+	mesh := serve(b, func(cat *catalog.Catalog) consensus.AnyCommand { return commitSome(cat) }, "hamburg")
+	site, node, morning, check := mesh.Sites[0], mesh.Sites[0].Nodes[0], mesh.morning, mesh.check
 	for i := range *nights * 12 {
 		_, err := commitSome(site.Catalog).Propose(b.Context(), node.Group, new(i*1000))
 		check(err)
@@ -97,20 +60,7 @@ func BenchmarkFleet(b *testing.B) {
 		})
 	}
 	check(enrolling.Wait())
-	links, err := api.ConsoleLink.Call(b.Context(), admin, node.Addr, nil)
-	check(err)
-	jar, _ := cookiejar.New(nil)
-	browser := http.Client{Jar: jar, Transport: &http.Transport{
-		TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, //nolint:gosec // The node is the test's own.
-	}}
-	read := func(resp *http.Response, err error) {
-		check(err)
-		defer resp.Body.Close()
-		if body, _ := io.ReadAll(resp.Body); resp.StatusCode != http.StatusOK {
-			b.Fatalf("%s: %s", resp.Status, body)
-		}
-	}
-	read(browser.PostForm(links.URLs[0], nil)) //nolint:bodyclose // read closes it.
+	get := mesh.signIn()
 
 	run := func(name string, f func()) {
 		b.Run(name, func(b *testing.B) {
@@ -142,6 +92,6 @@ func BenchmarkFleet(b *testing.B) {
 	for name, page := range map[string]string{
 		"overview": "/", "last page of hosts": "/hosts?page=120", "search": "/hosts?q=host-119", "history": "/dataset?host=host-06000&name=default",
 	} {
-		run(name, func() { read(browser.Get("https://" + node.Addr + page)) }) //nolint:bodyclose // read closes it.
+		run(name, func() { get(page) })
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/observe/report"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 // overviewRows is how many troubled datasets the first page names.
@@ -21,12 +22,25 @@ type overviewPage struct {
 }
 
 func (c *console) overview(v *visit) error {
+	if v.stale {
+		return c.outline(v)
+	}
 	p := overviewPage{ReportResponse: c.Report.Report(v.Context(), maxAge)}
 	p.Worst = report.Gravest(&p.HostReport, overviewRows)
 	p.More = len(report.Troubled(&p.HostReport)) - len(p.Worst)
 	p.Links = report.Links(p.Sites)
 	p.Map = drawMap(p.Sites, p.Links)
 	return c.render(v, http.StatusOK, "overview", "Overview", p)
+}
+
+// outline shows what the status says at a node that can't catch up.
+func (c *console) outline(v *visit) error {
+	s, err := c.Report.Status.ForCaller(v.Context())
+	if err != nil {
+		v.user = trust.Identity{}
+		return err
+	}
+	return c.render(v, http.StatusOK, "outline", "Overview", s)
 }
 
 // siteMap places the sites on an ellipse, in a picture of 560 by 340.

@@ -46,7 +46,7 @@ func parseTemplates() templates {
 		"sentence": func(s string) string { return strings.ToUpper(s[:min(1, len(s))]) + s[min(1, len(s)):] },
 	}).ParseFS(assets, "pages/layout.html"))
 	pages := templates{}
-	for _, name := range []string{"login", "notice", "overview", "hosts", "dataset", "browse"} {
+	for _, name := range []string{"login", "notice", "overview", "outline", "hosts", "dataset", "browse"} {
 		pages[name] = template.Must(template.Must(layout.Clone()).ParseFS(assets, "pages/"+name+".html"))
 	}
 	return pages
@@ -66,7 +66,7 @@ type frame struct {
 func (c *console) render(v *visit, code int, page, title string, data any) error {
 	var html bytes.Buffer
 	var rebuilding string
-	if v.user.Role != "" {
+	if v.user.Role != "" && !v.stale {
 		c.Group.Look(func(r kv.Reader) { rebuilding = c.Catalog.Rebuild(r).String() })
 	}
 	if err := c.pages[page].Execute(&html, frame{

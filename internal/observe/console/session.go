@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/clock"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -119,7 +120,7 @@ func Commands() []consensus.AnyCommand {
 
 // link issues a ticket for the caller.
 func (c *console) link(ctx context.Context, _ *rpc.Empty) (*api.ConsoleLinks, error) {
-	ticket, now := rand.Text(), time.Now()
+	ticket, now := rand.Text(), clock.Now()
 	if _, err := issueCommand.Propose(ctx, c.Group, &issuing{digestOf(ticket), rpc.Caller(ctx), now}); err != nil {
 		return nil, err
 	}
@@ -142,14 +143,14 @@ func (c *console) link(ctx context.Context, _ *rpc.Empty) (*api.ConsoleLinks, er
 func (c *console) holder(secret string, ticket bool) (trust.Identity, error) {
 	var p pass
 	var ok bool
-	now := time.Now()
+	now := clock.Now()
 	c.Group.Look(func(r kv.Reader) { p, ok = loadPass(r, digestOf(secret), ticket, now) })
 	switch {
 	case !ok && ticket:
 		return trust.Identity{}, errSpent()
 	case !ok || c.ended.has(digestOf(secret)):
 		return trust.Identity{}, rpc.Errorf(rpc.Denied, "your session has ended")
-	case p.Holder.Expired(now):
+	case p.Holder.Expired(time.Now()):
 		return trust.Identity{}, rpc.Errorf(rpc.Denied, "the credential of %s has expired", p.Holder)
 	}
 	return p.Holder, c.Check(p.Holder)

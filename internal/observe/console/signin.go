@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/admin/audit"
+	"github.com/meshvault/meshvault/internal/clock"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/trust"
@@ -66,14 +67,14 @@ func (c *console) redeem(v *visit, holder trust.Identity, ticket, session string
 	if err := c.Audit.Record(ctx, audit.NewEvent(ctx, "console/login", "from "+v.RemoteAddr)); err != nil {
 		return err
 	}
-	_, err := redeemCommand.Propose(ctx, c.Group, &redeeming{digestOf(ticket), digestOf(session), time.Now()})
+	_, err := redeemCommand.Propose(ctx, c.Group, &redeeming{digestOf(ticket), digestOf(session), clock.Now()})
 	return err
 }
 
 func (c *console) justOpened(session string) (recent bool) {
 	c.Group.Look(func(r kv.Reader) {
-		p, ok := loadPass(r, digestOf(session), false, time.Now())
-		recent = ok && time.Since(p.Issued) < resendWindow
+		p, ok := loadPass(r, digestOf(session), false, clock.Now())
+		recent = ok && clock.Now().Sub(p.Issued) < resendWindow
 	})
 	return recent
 }

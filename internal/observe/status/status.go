@@ -3,6 +3,7 @@
 package status
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -33,21 +34,36 @@ type Reporter struct {
 	Group    *consensus.Group
 	Client   *rpc.Client
 	Sections []Section
+
+	mux *rpc.Mux
 }
 
 // Serve answers api.Status on mux.
 func (r *Reporter) Serve(mux *rpc.Mux) {
 	askVersion.Handle(mux, func(context.Context, *rpc.Empty) (*string, error) { return &r.Version, nil })
-	api.Status.Handle(mux, func(ctx context.Context, req *api.StatusRequest) (*api.SiteStatus, error) {
-		if leader, ok := r.Group.LeaderElsewhere(); ok && !req.Local && r.Group.Blocked() != "" {
-			ctx, cancel := context.WithTimeout(ctx, 2*patience)
-			defer cancel()
-			if s, err := api.Status.Call(ctx, r.Client, leader, &api.StatusRequest{Local: true, Lineage: req.Lineage}); err == nil {
-				return s, nil
+	r.mux = mux
+	askRefusal.Handle(mux, r.refusal)
+	api.Status.Handle(mux, r.answer)
+}
+
+func (r *Reporter) answer(ctx context.Context, req *api.StatusRequest) (*api.SiteStatus, error) {
+	if leader, ok := r.Group.LeaderElsewhere(); ok && !req.Local && r.Group.Blocked() != "" {
+		ctx, cancel := context.WithTimeout(ctx, 2*patience)
+		defer cancel()
+		if s, err := api.Status.Call(ctx, r.Client, leader, &api.StatusRequest{Local: true, Lineage: req.Lineage}); err == nil {
+			if judged, err := r.vetAt(ctx, leader); judged {
+				return s, cmp.Or(err, r.mux.Vet(rpc.Caller(ctx)))
 			}
 		}
-		return r.report(ctx, req.Lineage), nil
-	})
+	}
+	s := r.report(ctx, req.Lineage)
+	return s, r.vet(ctx, s)
+}
+
+// ForCaller is Report for the operator in ctx, whose credential it checks. It needs Serve.
+func (r *Reporter) ForCaller(ctx context.Context) (*api.SiteStatus, error) {
+	s := r.Report(ctx)
+	return s, r.vet(ctx, s)
 }
 
 // Report describes the site as this node sees it. Whatever it cannot find out
@@ -78,7 +94,7 @@ func (r *Reporter) report(ctx context.Context, knownLineage uint64) *api.SiteSta
 }
 
 func (r *Reporter) findLeader(ctx context.Context, s *api.SiteStatus) error {
-	err := catchUp(ctx, r.Group)
+	err := r.Group.CatchUp(ctx)
 	if leader, ok := r.Group.Leader(); ok && err == nil {
 		s.Leader = leader.Name
 		return nil
@@ -86,7 +102,7 @@ func (r *Reporter) findLeader(ctx context.Context, s *api.SiteStatus) error {
 	if why := r.Group.Blocked(); why != "" {
 		return fmt.Errorf("%s: %s", s.AnsweredBy, why)
 	}
-	return fmt.Errorf("%s: it hears its leader, but has not caught up in %v; it is overloaded, or cut off one way", s.AnsweredBy, busyPatience)
+	return fmt.Errorf("%s: it hears its leader, but has not caught up in %v; it is overloaded, or cut off one way", s.AnsweredBy, consensus.BusyPatience)
 }
 
 func catchUp(ctx context.Context, group *consensus.Group) error { return group.CatchUp(ctx) }
