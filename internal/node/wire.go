@@ -47,7 +47,7 @@ func (n *node) wire() error {
 	cat.Pinned, cat.Added = pin.Holds, added
 	register := access.Register{Catalog: cat}
 	group, err := consensus.Open(datapath.WithRules(consensus.Config{
-		Self: consensus.Peer{Name: cfg.Name, Addr: cfg.Addr}, Rack: cfg.Rack, Founders: peersOf(cfg.Nodes), LastMembers: peersOf(cfg.LastRun().Members),
+		Self: consensus.Peer{Name: cfg.Name, Addr: cfg.Addr}, Rack: cfg.Rack, Founders: peersOf(cfg.Nodes), LastMembers: peersOf(cfg.LastRun().Members), Rebuilt: cfg.Rebuilt,
 		FS: n.spare.FS(headroom.Compactions), Dir: filepath.Join(n.dir, consensusDir), Stalled: n.spare.Err, Damaged: n.spare.Fail,
 		Mux: mux, Client: n.client, Log: log, WhyNotForm: func() string { return whyNotForm(cfg) },
 		Commands: slices.Concat(

@@ -25,6 +25,8 @@ type coldStartState struct {
 	probeGap    time.Duration
 	// patience is how long to wait for a voter that is not needed.
 	patience time.Duration
+	// successors are the addresses that a rebuild has given to other machines.
+	successors []string
 }
 
 // plan is an epoch to found.
@@ -128,14 +130,14 @@ func (s coldStartState) inForce() []membership {
 }
 
 // missingVoters returns the voters without whose logs a commit may be lost. One
-// that is back on another disk has no log to give, and that is no loss as long as
-// every majority includes a voter that has.
+// that is back on another disk, or as one of the site's new machines, has no log to give,
+// and that is no loss as long as every majority includes a voter that has.
 func (s coldStartState) missingVoters(members membership) []string {
 	voters := members.voters()
 	silent := s.silentVoters(members)
 	var replaced []string
 	for _, m := range voters {
-		if h, ok := s.heard[m.Name]; ok && h.Disk != m.ID {
+		if h, ok := s.heard[m.Name]; ok && h.Disk != m.ID || !ok && slices.Contains(s.successors, m.Addr) {
 			replaced = append(replaced, m.Name)
 		}
 	}
@@ -165,7 +167,7 @@ func (s coldStartState) endingsSuffice(members membership) bool {
 
 func (s coldStartState) silentVoters(members membership) (names []string) {
 	for _, m := range members.voters() {
-		if _, ok := s.heard[m.Name]; !ok {
+		if _, ok := s.heard[m.Name]; !ok && !slices.Contains(s.successors, m.Addr) {
 			names = append(names, m.Name)
 		}
 	}
@@ -185,8 +187,8 @@ func (s coldStartState) accountsFor(run, lineage uint64) bool {
 }
 
 // needsNoSilentVoter reports whether a cold start could go ahead, if the nodes that answer ended their runs now.
-func needsNoSilentVoter(self string, members membership, heard map[string]hello) bool {
-	s := coldStartState{self: self, memberships: []membership{members}, heard: map[string]hello{}}
+func needsNoSilentVoter(self string, members membership, heard map[string]hello, successors []string) bool {
+	s := coldStartState{self: self, memberships: []membership{members}, heard: map[string]hello{}, successors: successors}
 	for name, h := range heard {
 		if h.Stage.Running {
 			h.Stage, h.Endings = stage{}, append(slices.Clip(h.Endings), ending{h.Run, h.Last})

@@ -45,6 +45,8 @@ type Config struct {
 	// Founders are the nodes that form the site if all of them are empty. They
 	// are also where an empty node looks for a site to join.
 	Founders []Peer
+	// Rebuilt numbers the rebuild of the site from which the Founders are, if any.
+	Rebuilt int64
 	// LastMembers, if a note of this node's last run has outlasted its disk, take the place of the Founders in forming the site.
 	LastMembers []Peer
 	// WhyNotForm, if set, may give a reason why the founders must not form the site.
@@ -83,6 +85,7 @@ type Config struct {
 // Group is this node's part in the site's Raft group. It is safe for concurrent use.
 type Group struct {
 	cfg      Config
+	origin   origin
 	disk     *disk
 	entries  *raftLog
 	state    *machine
@@ -128,7 +131,7 @@ func Open(cfg Config) (*Group, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the site's state in %s: %w", cfg.Dir, err)
 	}
-	g := &Group{cfg: cfg, disk: d, entries: openLog(d), changing: make(chan struct{}, 1)}
+	g := &Group{cfg: cfg, origin: cfg.origin(), disk: d, entries: openLog(d), changing: make(chan struct{}, 1)}
 	g.activity.began = time.Now()
 	g.ctx, g.stop = context.WithCancelCause(context.Background())
 	g.state = &machine{
@@ -137,7 +140,7 @@ func Open(cfg Config) (*Group, error) {
 	}
 	g.state.load()
 	g.loadPledges()
-	g.peers = newPeers(cfg.Client, g.hello, &g.activity, cmp.Or(cfg.LateAfter, time.Second))
+	g.peers = newPeers(&g.cfg, g.hello, &g.activity)
 	g.current.Store(g.newRun())
 
 	helloMethod.Handle(cfg.Mux, g.peers.serveHello)

@@ -48,7 +48,11 @@ func (g *Group) serveJoin(ctx context.Context, h *hello) (*joinReply, error) {
 	}
 	members := g.membership()
 	old, known := members.byName(h.Name)
+	twin, answers := g.peers.at(old.Addr)
+	moved := known && old.Addr != h.Addr
 	switch {
+	case g.cfg.disowns(new(g.hello()), h):
+		return nil, errOtherMachines
 	case slices.Contains(members.Removed, h.Name):
 		return &joinReply{Removed: true}, nil
 	case old.Run == h.Run:
@@ -57,11 +61,14 @@ func (g *Group) serveJoin(ctx context.Context, h *hello) (*joinReply, error) {
 		return &joinReply{}, nil
 	case h.leftOut(members):
 		return nil, rpc.Errorf(rpc.Conflict, "%s keeps its data, since the site formed afresh without it; see meshvault status", h.Name)
-	case !g.inHistory(h.Applied):
-		return &joinReply{Diverged: true}, nil
-	}
-	if twin, ok := g.peers.at(old.Addr); known && ok && old.Addr != h.Addr && twin.Name == h.Name || h.Name == g.cfg.Self.Name {
+	case moved && answers && twin.Name == h.Name || h.Name == g.cfg.Self.Name:
 		return nil, rpc.Errorf(rpc.Conflict, "another node named %s is running at %s; stop one of the two", h.Name, old.Addr)
+	case g.inHistory(h.Applied):
+	case moved && !slices.Contains(g.cfg.Founders, h.Peer):
+		return nil, rpc.Errorf(rpc.Conflict, "%s keeps its data, which is not the site's, since the site's node of that name is at %s; "+
+			"to take its place, start this one on an empty data folder", h.Name, old.Addr)
+	default:
+		return &joinReply{Diverged: true}, nil
 	}
 	// This also refuses a request that has outlived its run.
 	if there, err := call(ctx, g.cfg.Client, helloMethod, h.Addr, new(g.hello())); err != nil {

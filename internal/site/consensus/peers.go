@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -51,6 +52,9 @@ type hello struct {
 	// Checksum is its latest, and Outvoted says that its state must be replaced.
 	Checksum checksum
 	Outvoted bool
+	Origin   origin
+	// Disowns, in an answer, says that the caller is one of the site's old machines.
+	Disowns bool `cbor:",omitempty"`
 }
 
 // stage is how far a run has come.
@@ -71,6 +75,8 @@ type peers struct {
 	news   signal // fires when a node appears, vanishes or changes its stage
 	gap    atomic.Int64
 
+	disowns func(self, other *hello) bool
+
 	lateAfter time.Duration
 	activity  *activity
 
@@ -89,13 +95,18 @@ type watch struct {
 	failed   bool      // the latest probe did
 	due      time.Time // when the probe that is outstanding, if any, is late
 	noticed  bool      // that it is late
+	// successor says that the latest probe failed because the node there disowns this one.
+	successor bool
 }
 
 func (w *watch) late() bool { return !w.due.IsZero() && time.Now().After(w.due) }
 func (w *watch) up() bool   { return w.last.Run != 0 && !w.failed && !w.late() }
 
-func newPeers(client *rpc.Client, self func() hello, a *activity, lateAfter time.Duration) *peers {
-	return &peers{client: client, self: self, activity: a, lateAfter: lateAfter, watches: map[string]*watch{}, visits: map[string]time.Time{}}
+func newPeers(cfg *Config, self func() hello, a *activity) *peers {
+	return &peers{
+		client: cfg.Client, self: self, disowns: cfg.disowns, activity: a, lateAfter: cmp.Or(cfg.LateAfter, time.Second),
+		watches: map[string]*watch{}, visits: map[string]time.Time{},
+	}
 }
 
 // watch probes the given addresses and recent callers. Until this node is ready it also probes their leaders.
@@ -143,8 +154,13 @@ func (p *peers) probe(ctx context.Context, addr string, w *watch) {
 		timed, cancel := context.WithTimeout(ctx, max(callTimeout, p.lateAfter))
 		h, err := helloMethod.Call(timed, p.client, addr, &self)
 		cancel()
+		successor := err == nil && h.Disowns
+		if successor || err == nil && p.disowns(&self, h) {
+			err = errOtherMachines
+		}
 
 		p.mu.Lock()
+		w.successor = successor
 		news := w.failed != (err != nil) || err == nil && (w.noticed || w.last.differs(h))
 		w.due, w.failed, w.noticed = time.Time{}, err != nil, w.noticed && err != nil
 		if err == nil {
@@ -260,9 +276,10 @@ func (p *peers) announce() {
 // it can be reached. It probes back at once if the caller has news.
 func (p *peers) serveHello(_ context.Context, h *hello) (*hello, error) {
 	self := p.self()
+	self.Disowns = p.disowns(&self, h)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if h.Addr == self.Addr {
+	if h.Addr == self.Addr || self.Disowns {
 		return &self, nil
 	}
 	// A ready node is in the membership of every node that has caught up.

@@ -73,7 +73,7 @@ func (g *Group) hello() hello {
 	h := hello{
 		Peer: g.cfg.Self, Rack: g.cfg.Rack, Disk: g.disk.id, Run: run.id, Lineage: run.latest().Lineage,
 		Last: g.entries.lastID(), Applied: head.applied, Excused: g.excused.Load().current(),
-		Checksum: g.sums.current(), Outvoted: g.sums.outvoted.Load(),
+		Checksum: g.sums.current(), Outvoted: g.sums.outvoted.Load(), Origin: g.origin,
 	}
 	if err := g.cfg.Stalled(); err != nil {
 		h.Stalled = err.Error()
@@ -199,7 +199,7 @@ func (g *Group) groupIsDead(r *replica) bool {
 	if left >= quorum(len(voters)) {
 		return false
 	}
-	return left+silent < quorum(len(voters)) || r.silence() > g.cfg.ColdPatience && needsNoSilentVoter(g.cfg.Self.Name, g.membership(), heard)
+	return left+silent < quorum(len(voters)) || r.silence() > g.cfg.ColdPatience && needsNoSilentVoter(g.cfg.Self.Name, g.membership(), heard, g.peers.successors())
 }
 
 func leaderAmong(heard map[string]hello) (hello, bool) {
@@ -263,12 +263,16 @@ func (g *Group) seekEpoch(r *run) {
 		}
 		return
 	}
+	successors := g.peers.successors()
 	plan, why := planEpoch(coldStartState{
-		self: g.cfg.Self.Name, memberships: r.memberships, heard: heard,
+		self: g.cfg.Self.Name, memberships: r.memberships, heard: heard, successors: successors,
 		waited: time.Since(r.started), probeGap: g.peers.probeGap(), patience: g.cfg.ColdPatience,
 	})
 	if why == "" && len(r.memberships) == 0 && g.cfg.WhyNotForm != nil {
 		why = g.cfg.WhyNotForm()
+	}
+	if why != "" {
+		why += leftBehind(successors)
 	}
 	g.blocked.Store(&why)
 	if why == "" {

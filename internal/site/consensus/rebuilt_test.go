@@ -1,0 +1,30 @@
+package consensus
+
+import "testing"
+
+func TestWhichNodesARebuildLeavesBehind(t *testing.T) {
+	before := Config{Founders: []Peer{{"s-1", "a"}, {"s-2", "b"}, {"s-3", "c"}}}
+	inPlace := Config{Founders: before.Founders, Rebuilt: 7}
+	moved := Config{Founders: []Peer{{"s-1", "x"}, {"s-2", "y"}, {"s-3", "c"}}, Rebuilt: 7}
+	const ownLife, otherLife = 1, 2
+	for name, c := range map[string]struct {
+		self, other Config
+		peer        Peer
+		lineage     uint64
+		want        bool
+	}{
+		"its name has moved":                     {moved, before, Peer{"s-1", "a"}, ownLife, true},
+		"the rebuild does not name it":           {moved, before, Peer{"s-4", "d"}, ownLife, true},
+		"it stays, with the site's data":         {moved, before, Peer{"s-3", "c"}, ownLife, false},
+		"it stays, with the old machines' data":  {moved, before, Peer{"s-3", "c"}, otherLife, true},
+		"it was added, and the rebuild is alike": {inPlace, before, Peer{"s-4", "d"}, ownLife, false},
+		"it was added since":                     {moved, moved, Peer{"s-4", "d"}, ownLife, false},
+		"it is of the later rebuild":             {before, moved, Peer{"s-1", "x"}, otherLife, false},
+	} {
+		self := hello{Origin: c.self.origin(), Lineage: ownLife}
+		other := hello{Peer: c.peer, Origin: c.other.origin(), Lineage: c.lineage, Applied: entryID{Index: 1}}
+		if got := c.self.disowns(&self, &other); got != c.want {
+			t.Errorf("%s: disowned: %v", name, got)
+		}
+	}
+}
