@@ -55,6 +55,8 @@ type Kept struct {
 	Alone bool
 	// Lost are the snapshots that came out of the trash, and that no member has the whole of.
 	Lost []record.ID
+	// Coming are the same, if a site's old machines or a retired site that is running have them. They are not among Lost.
+	Coming []record.ID
 }
 
 // Unheld names the snapshots on which the site knew of no hold.

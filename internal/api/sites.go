@@ -60,4 +60,6 @@ type LostResponse struct {
 	// Doubt says why the list may be incomplete. Running are the retired sites that answered. Both are on the first page.
 	Doubt   string
 	Running []string
+	// InTrash counts the further snapshots that can be undeleted, but that no member has the whole of. It is on the first page.
+	InTrash int64
 }

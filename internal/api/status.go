@@ -136,6 +136,8 @@ type SnapshotCounts struct {
 	Pending int64 `json:"pending"`
 	Lost    int64 `json:"lost"`
 	Trashed int64 `json:"trashed"`
+	// TrashLost are those of Trashed that can be undeleted, but that no member has the whole of.
+	TrashLost int64 `json:"lost_in_trash,omitempty"`
 }
 
 // PeerStatus describes the catalog's link to another site. A site that is out of
@@ -149,6 +151,8 @@ type PeerStatus struct {
 	Problem     string  `json:"problem,omitempty"`
 	// OnlyThere counts the snapshots that no other member has yet, and that would be lost with that site.
 	// It includes Unread, the records of that site which have yet to arrive, since each may be of such a snapshot.
+	// It also includes InTrash, those that have expired and can still be undeleted. No site copies those.
 	OnlyThere int64 `json:"only_there"`
 	Unread    int64 `json:"unread_records,omitempty"`
+	InTrash   int64 `json:"only_there_in_trash,omitempty"`
 }

@@ -150,6 +150,7 @@ If a retired site returns after all, its snapshots are imported, and
 			if len(lost.Snapshots) > 0 {
 				a.messages.Printf("no remaining site has the whole of %s: see `meshvault site lost`", text.Count(len(lost.Snapshots), "snapshot"))
 			}
+			a.noteLostTrash(lost)
 			for _, site := range lost.Running {
 				a.messages.Printf("%s is running, and may yet confirm the backups that it has begun: stop it only once those have ended and `meshvault site lost` is empty", site)
 			}

@@ -9,6 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/text"
 )
 
 func siteLostCommand(a *app) *cobra.Command {
@@ -17,7 +18,8 @@ func siteLostCommand(a *app) *cobra.Command {
 		Short: "List the snapshots that no remaining site has the whole of",
 		Long: `List the snapshots that were confirmed, but that no member has the whole of: their
 site was retired, rebuilt or damaged before another had copied them.
-"meshvault forget" gives them up, and frees the parts that did arrive.
+"meshvault forget" gives them up, and frees the parts that did arrive. Of the trash,
+it lists what a retired site that is running has yet to hand over, and counts the rest.
 
 A member answers, once it has asked all the other sites. It warns if one of them was out of reach.`,
 		Args: cobra.NoArgs,
@@ -26,11 +28,18 @@ A member answers, once it has asked all the other sites. It warns if one of them
 			if err != nil {
 				return err
 			}
+			a.noteLostTrash(lost)
 			if a.json || len(lost.Snapshots) == 0 {
 				return a.result(lost.Snapshots, "No snapshot is lost.")
 			}
 			return printBriefs(a, lost.Snapshots)
 		},
+	}
+}
+
+func (a *app) noteLostTrash(lost *api.LostResponse) {
+	if lost.InTrash > 0 {
+		a.messages.Printf("no remaining site has the whole of %s in the trash, so `meshvault undelete` can't bring that back", text.Count(lost.InTrash, "snapshot"))
 	}
 }
 
@@ -46,6 +55,7 @@ func (a *app) findLost(ctx context.Context) (sure *api.LostResponse, err error) 
 			return err
 		}
 		doubts, doubtful.Running = append(doubts, lost.Doubt), lost.Running
+		doubtful.InTrash = max(doubtful.InTrash, lost.InTrash)
 		for _, s := range lost.Snapshots {
 			if id := s.ID.String(); !seen[id] {
 				seen[id], doubtful.Snapshots = true, append(doubtful.Snapshots, s)

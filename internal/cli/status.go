@@ -174,6 +174,9 @@ func statusPeers(out *bytes.Buffer, s *api.SiteStatus) {
 		if p.Unread > 0 {
 			only = "up to " + only
 		}
+		if p.InTrash > 0 {
+			only += fmt.Sprintf(" (%d in the trash)", p.InTrash)
+		}
 		table.Row(p.Site, contact, trip, rate, text.Bytes(link.BacklogBytes), eta, only)
 	}
 	_ = table.Flush()

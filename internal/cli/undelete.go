@@ -12,7 +12,8 @@ import (
 )
 
 const aloneHelp = `The exit code is 4 if no other site has heard of it within some seconds. It is in force all
-the same, but would be lost with this site: repeat it at another.`
+the same, but would be lost with this site: repeat it at another. It is also 4 if a snapshot
+has yet to be copied from a retired site, or from the old machines of a rebuilt one.`
 
 func undeleteCommand(a *app) *cobra.Command {
 	return &cobra.Command{
@@ -43,6 +44,9 @@ func keep(ctx context.Context, a *app, pick *picker, specs []string, method rpc.
 		return err
 	case len(kept.Lost) > 0:
 		return fmt.Errorf("no site is known to have the whole of %s, so it can't be restored; see `meshvault site lost`", nameSnapshots(kept.Lost))
+	case len(kept.Coming) > 0:
+		return withExit(exitWaitRanOut, fmt.Errorf("only a retired site, or the old machines of a rebuilt one, have the whole of %s; "+
+			"keep those running until `meshvault site lost` is empty", nameSnapshots(kept.Coming)))
 	case kept.Alone:
 		return withExit(exitWaitRanOut, errors.New("no other site has heard of that yet, and it is lost if this one is rolled back or retired first; repeat it at another site"))
 	}

@@ -11,8 +11,13 @@
 
 **Cause:** `Leftovers` in `internal/snapshots/catalog/machines.go` skips every snapshot that is not `Visible`, so the trash never sets `Needed`. That sites do not fetch trash which they never had is documented, but `status` does not allow for it.
 
-**How to avoid it:** Keep the old machines' disks until the trash period is over.
+**Fix:** Old machines offer a snapshot in the trash for as long as some member can undelete it. They go by the members' releases and not by their own, and pass over a life that a checkpoint has called gone, so they are not needed for ever.
+The sites fetch such a snapshot at once, so the old machines need not run for the whole trash period. The same holds for a retired site that is running, and `site lost` lists its trash until that is copied.
 
-**Fix:** None yet.
+At first they fetched it only while no member had it. When the site's new machines came first, the old ones were never dismissed, since they count only other sites' copies.
 
-**Considered:** Counting such a snapshot as needed is one line, but old machines release nothing, so it might keep them needed for ever. It was not tried. `status` now says that it leaves the trash out, which is no fix.
+`ONLY THERE` had the same gap, and now counts the trash. `site retire` and `site lost` say how much of the trash no member has. They do not list it, since `forget` is how an operator takes a snapshot off that list.
+
+**Test:** `TestOldMachinesHandOverTheirTrash` and `TestTheTrashCountsAsOnlyThereAndARetiredSiteHandsItOver` in `test/e2e`, `TestOtherSitesFetchTheTrashOfOldMachinesAlthoughTheNewOnesHaveIt` and `TestOldMachinesAreNeededForTheirTrashUntilTheMembersHaveReleasedIt`.
+
+**Cost:** `status` makes one more pass over the trash. Members still do not copy each other's trash, so `ONLY THERE` can stay above zero until a trash period ends. A snapshot that was given up as lost is copied if its machines return within that period.

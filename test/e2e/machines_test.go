@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -29,26 +30,14 @@ func TestTheOldMachinesOfARebuiltSiteHandOverAndStandDown(t *testing.T) {
 	w.backup(a) // Only the old machines have this one.
 	first := a.Nodes
 	kill(first...)
-	oldKit := filepath.Join(t.TempDir(), "kit")
-	old, err := a.Twin(a.Place, oldKit)
-	w.check(err)
-	t.Cleanup(func() { kill(old.Nodes...) })
-	atOld := []string{"MESHVAULT_PROFILE=" + filepath.Join(oldKit, "admin.profile"), "XDG_CACHE_HOME=" + t.TempDir()}
-
-	var second []*mesh.Node
-	for _, n := range first {
-		second = append(second, w.newNode(a, n.Name))
-	}
-	w.rebuildOn(a, second)
+	old, atOld := w.replace(a, 0)
+	second := a.Nodes
 	w.launch(b)
 	w.heal(a)
 	w.backup(a, "--wait-for", "all")
 
 	w.launch(old)
-	w.eventually("the old machines to say that they are no longer needed", func() bool {
-		said, err := old.Run(w.ctx, atOld, "status")
-		return err == nil && strings.Contains(string(said.Stdout), "stop them for good")
-	})
+	w.awaitDismissal(old, atOld)
 	if said := harness.Exits(t, 1, old, atOld, "backup", w.source, "--host", "web").Stderr; !strings.Contains(string(said), "has been rebuilt") {
 		t.Errorf("the old machines said %s", said)
 	}
@@ -64,6 +53,128 @@ func TestTheOldMachinesOfARebuiltSiteHandOverAndStandDown(t *testing.T) {
 	w.backup(a, "--wait-for", "all")
 	w.awaitAll(a, b)
 	w.awaitStatus(b, "nothing to be lost", func(s *api.SiteStatus) bool { return s.Healthy && s.Snapshots.Lost == 0 })
+}
+
+// replace rebuilds a site whose nodes are down on new machines, of which the last few have the old addresses.
+// It returns the old machines that remain, still down, and the environment for a command that is meant for them.
+func (w *world) replace(site *mesh.Site, reused int) (old *mesh.Site, atOld []string) {
+	w.t.Helper()
+	oldKit := filepath.Join(w.t.TempDir(), "kit")
+	old, err := site.Twin(site.Place, oldKit)
+	w.check(err)
+	old.Nodes = old.Nodes[:len(old.Nodes)-reused]
+	w.t.Cleanup(func() { kill(old.Nodes...) })
+	var nodes []*mesh.Node
+	for i, n := range site.Nodes {
+		nodes = append(nodes, w.newNode(site, n.Name))
+		if i >= len(old.Nodes) {
+			nodes[i].Address = n.Address
+		}
+	}
+	w.rebuildOn(site, nodes)
+	return old, []string{"MESHVAULT_PROFILE=" + filepath.Join(oldKit, "admin.profile"), "XDG_CACHE_HOME=" + w.t.TempDir()}
+}
+
+func (w *world) awaitDismissal(old *mesh.Site, atOld []string) {
+	w.t.Helper()
+	var last []byte
+	defer func() {
+		if w.t.Failed() {
+			w.t.Logf("the last status: %s", last)
+		}
+	}()
+	w.eventually("the old machines to say that they are no longer needed", func() bool {
+		said, err := old.Run(w.ctx, atOld, "status")
+		last = said.Stdout
+		return err == nil && strings.Contains(string(last), "stop them for good")
+	})
+}
+
+func TestOldMachinesHandOverAlthoughTheNewOnesHaveOneOfTheirAddresses(t *testing.T) {
+	t.Parallel()
+	for _, nodes := range []int{3, 5} {
+		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
+			w := start(t, 2, nodes)
+			a, b := w.Sites[0], w.Sites[1]
+			w.backup(a, "--wait-for", "all")
+			kill(b.Nodes...)
+			w.backup(a) // Only the old machines have this one.
+			kill(a.Nodes...)
+			old, atOld := w.replace(a, 1)
+			w.launch(b)
+			w.heal(a)
+
+			kill(a.Nodes[0]) // Its name is not for an old machine to take.
+			w.launch(old)
+			w.awaitAll(b)
+			w.launch(a)
+			kill(a.Nodes[nodes-1]) // The old profile has its address.
+			w.awaitDismissal(old, atOld)
+			kill(old.Nodes...)
+			w.heal(a)
+			w.backup(a, "--wait-for", "all")
+			w.awaitAll(a)
+			w.verify(a)
+		})
+	}
+}
+
+// withLoneTrash returns two sites, and a snapshot that only the first has, in its trash. Both are down.
+func withLoneTrash(t *testing.T) (w *world, id string) {
+	t.Parallel()
+	w = startWith(t, mesh.Config{Sites: 2, Nodes: 3, Trash: "168h"})
+	w.backup(w.Sites[0], "--wait-for", "all")
+	kill(w.Sites[1].Nodes...)
+	id = w.backup(w.Sites[0])
+	w.run(w.Sites[0], "forget", id)
+	kill(w.Sites[0].Nodes...)
+	return w, id
+}
+
+func TestOldMachinesHandOverTheirTrash(t *testing.T) {
+	w, id := withLoneTrash(t)
+	a, b := w.Sites[0], w.Sites[1]
+	old, atOld := w.replace(a, 0)
+	w.launch(b)
+	w.heal(a)
+
+	w.launch(old)
+	w.awaitDismissal(old, atOld)
+	for _, command := range [][]string{{"forget"}, {"hold", "--remove"}} {
+		if said := harness.Exits(t, 1, old, atOld, append(command, w.listed(b)[0])...).Stderr; !strings.Contains(string(said), "has been rebuilt") {
+			t.Errorf("to %v the old machines said %s", command, said)
+		}
+	}
+	kill(old.Nodes...)
+	w.undelete(id)
+}
+
+func TestTheTrashCountsAsOnlyThereAndARetiredSiteHandsItOver(t *testing.T) {
+	w, id := withLoneTrash(t)
+	a, b := w.Sites[0], w.Sites[1]
+	w.launch(a)
+	w.heal(b)
+	w.awaitStatus(b, "the trash to count", func(s *api.SiteStatus) bool {
+		return len(s.Peers) == 1 && s.Peers[0].OnlyThere == 1 && s.Peers[0].InTrash == 1 && s.Peers[0].Unread == 0
+	})
+	kill(a.Nodes...)
+	w.eventually("the retirement", func() bool { return b.Ask(w.ctx, nil, "site", "retire", a.Name) == nil })
+	if said := harness.Exits(t, 0, b, nil, "site", "lost").Stderr; !strings.Contains(string(said), "1 snapshot in the trash") {
+		t.Errorf("site lost said %q", said)
+	}
+	w.awaitStatus(b, "nothing to be awaited", func(s *api.SiteStatus) bool {
+		return s.Healthy && s.Snapshots.TrashLost == 1 && s.Replication != nil && s.Replication.Fresh+s.Replication.Backlog == 0
+	})
+
+	w.launch(a)
+	w.awaitStatus(b, "the retired site to be heard", func(s *api.SiteStatus) bool { return len(s.Peers) == 1 && s.Peers[0].InContact })
+	w.eventually("the list to be empty", func() bool {
+		said := harness.Run(t, b, nil, "site", "lost")
+		return said.Exit == 0 && string(said.LastLine()) == "[]" && len(said.Stderr) == 0
+	})
+	kill(a.Nodes...)
+	w.run(b, "undelete", id)
+	w.verify(b)
 }
 
 func TestASiteThatLostAFounderMovesWithItsData(t *testing.T) {

@@ -46,20 +46,23 @@ func (e *Expiry) countHoldbacks(r kv.Reader) []api.Holdback {
 	return slices.SortedFunc(maps.Values(held), func(a, b api.Holdback) int { return cmp.Compare(a.Site, b.Site) })
 }
 
-// Shortfall counts the pending snapshots that have one copy or none.
+// Shortfall counts the snapshots that this site lacks, and that have one copy or none.
 type Shortfall struct {
-	// Lost are those that no member has the whole of. Damaged counts, by site, those of them that may come back there.
+	// Lost are the pending ones that no member has the whole of. Damaged counts, by site, those of them that may come back there.
 	Lost    int64
 	Damaged map[string]int64
 	// OnlyAt counts those that one member has, by site.
 	OnlyAt map[string]int64
+	// TrashLost and TrashOnlyAt are the same for those that can still be undeleted.
+	TrashLost   int64
+	TrashOnlyAt map[string]int64
 }
 
 // Shortfall returns counts that the caller must not change.
 func (e *Expiry) Shortfall(r kv.Reader) Shortfall {
-	pending := e.config.Catalog.Counts(r).Pending
-	counts := e.shortfall.get(pending, func() Shortfall {
-		counts := Shortfall{Damaged: map[string]int64{}, OnlyAt: map[string]int64{}}
+	all := e.config.Catalog.Counts(r)
+	counts := e.shortfall.get(all.Pending+all.Trashed, func() Shortfall {
+		counts := Shortfall{Damaged: map[string]int64{}, OnlyAt: map[string]int64{}, TrashOnlyAt: map[string]int64{}}
 		for entry := range e.config.Catalog.Pending(r, 0) {
 			switch len(entry.Sites) {
 			case 0:
@@ -71,13 +74,28 @@ func (e *Expiry) Shortfall(r kv.Reader) Shortfall {
 				counts.Damaged[site]++
 			}
 		}
+		for entry := range e.config.Catalog.TrashElsewhere(r) {
+			switch len(entry.Sites) {
+			case 0:
+				counts.TrashLost++
+			case 1:
+				counts.TrashOnlyAt[entry.Sites[0]]++
+			}
+		}
 		return counts
 	})
-	counts.Lost = min(counts.Lost, pending)
+	counts.Lost, counts.TrashLost = min(counts.Lost, all.Pending), min(counts.TrashLost, all.Trashed)
 	return counts
 }
 
-// Refetched counts the snapshots in the trash that the site has lost, and has yet to fetch again.
+// Refetched counts the snapshots in the trash that the site has lost, and has yet to fetch again from a member.
 func (e *Expiry) Refetched(r kv.Reader) int {
-	return e.refetched.get(e.config.Catalog.Counts(r).Trashed, func() int { return len(slices.Collect(e.config.Catalog.LostFromTrash(r))) })
+	return e.refetched.get(e.config.Catalog.Counts(r).Trashed, func() (n int) {
+		for entry := range e.config.Catalog.LostFromTrash(r) {
+			if !entry.Salvaged {
+				n++
+			}
+		}
+		return n
+	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // witnessTime is how long an undelete or a hold waits for a second site to hear of it.
@@ -56,8 +57,44 @@ func (e *Expiry) confirm(ctx context.Context, undeleted []record.ID) (*api.Kept,
 		defer cancel()
 		kept.Alone = !e.config.Gossip.AwaitWitness(waiting, others)
 	}
-	kept.Lost, err = e.those(ctx, undeleted, (*catalog.Entry).Lost)
+	if kept.Lost, err = e.awaitCopies(ctx, undeleted); err != nil || len(kept.Lost) == 0 {
+		return kept, err
+	}
+	outsiders, err := e.outsiders(ctx)
+	if err != nil {
+		return nil, err
+	}
+	kept.Coming, err = e.those(ctx, kept.Lost, func(entry *catalog.Entry) bool { return heldByAny(entry, outsiders) })
+	kept.Lost = slices.DeleteFunc(kept.Lost, func(id record.ID) bool { return slices.Contains(kept.Coming, id) })
 	return kept, err
+}
+
+// awaitCopies returns those of the snapshots that no member has. It waits a little, since machines that have just returned may be about to offer them.
+func (e *Expiry) awaitCopies(ctx context.Context, ids []record.ID) (lost []record.ID, err error) {
+	for deadline := time.Now().Add(syncTime); ; {
+		changed := e.config.Group.Changed()
+		lost, err = e.those(ctx, ids, (*catalog.Entry).Lost)
+		if err != nil || len(lost) == 0 || time.Now().After(deadline) || !wait.Nap(ctx, time.Until(deadline), changed) {
+			return lost, err
+		}
+	}
+}
+
+// outsiders returns the holders that are no members, and from which the sites fetch.
+func (e *Expiry) outsiders(ctx context.Context) (names []string, err error) {
+	contacts, err := e.config.Gossip.LeaderContacts(ctx)
+	e.config.Group.Look(func(r kv.Reader) {
+		for _, f := range e.config.Catalog.Formers(r) {
+			names = append(names, f.Name())
+		}
+		retired := e.config.Catalog.Retired(r)
+		for _, contact := range contacts {
+			if contact.Up && retired[contact.Site] {
+				names = append(names, contact.Site)
+			}
+		}
+	})
+	return names, err
 }
 
 // those returns the known snapshots among some that match.

@@ -46,26 +46,58 @@ func (e *Expiry) lost(ctx context.Context, req *api.LostRequest) (*api.LostRespo
 		default:
 			resp.Doubt = rebuild.String()
 		}
-		for _, f := range c.Formers(r) {
-			for entry := range c.Pending(r, 0) {
-				if entry.Lost() && c.Offers(r, f, entry.ID) {
-					resp.Doubt = fmt.Sprintf("the old machines of site %s have some of these snapshots; keep them running until those are copied", f.Name())
-					break
-				}
-			}
+		if req.After == 0 {
+			e.noteHandovers(r, resp)
 		}
 		for entry := range c.Pending(r, req.After) {
 			if !entry.Lost() {
 				continue
 			}
 			resp.Snapshots = append(resp.Snapshots, api.BriefOf(entry.ID, &entry.Snapshot))
-			if len(resp.Snapshots) == page {
+			if len(resp.Snapshots) >= page {
 				resp.Next = entry.Seq
 				return nil
 			}
 		}
 		return nil
 	})
+}
+
+// noteHandovers adds the trash that no member has, and what old machines have yet to hand over. The trash
+// of a retired site that is running is listed, since an empty list means that the site can be stopped.
+func (e *Expiry) noteHandovers(r kv.Reader, resp *api.LostResponse) {
+	c := e.config.Catalog
+	formers := c.Formers(r)
+	noteFormers := func(entry *catalog.Entry) {
+		for _, f := range formers {
+			if slices.Contains(entry.Holders, f.Name()) {
+				resp.Doubt = fmt.Sprintf("the old machines of site %s have snapshots that no site has; keep them running until those are copied", f.Name())
+			}
+		}
+	}
+	for entry := range c.TrashElsewhere(r) {
+		if !entry.LostInTrash() {
+			continue
+		}
+		noteFormers(&entry)
+		if heldByAny(&entry, resp.Running) && len(resp.Snapshots) < page {
+			resp.Snapshots = append(resp.Snapshots, api.BriefOf(entry.ID, &entry.Snapshot))
+		} else {
+			resp.InTrash++
+		}
+	}
+	for entry := range c.Pending(r, 0) {
+		if len(formers) == 0 {
+			break
+		}
+		if entry.Lost() {
+			noteFormers(&entry)
+		}
+	}
+}
+
+func heldByAny(entry *catalog.Entry, holders []string) bool {
+	return slices.ContainsFunc(entry.Holders, func(holder string) bool { return slices.Contains(holders, holder) })
 }
 
 // survey fetches the other sites' records, and notes in resp what that has left open.

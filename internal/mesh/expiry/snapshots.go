@@ -41,11 +41,19 @@ func (e *Expiry) proposer(command consensus.Command[api.IDs, rpc.Empty], needsSy
 		if err := e.config.Gossip.AwaitCatalog(ctx); err != nil {
 			return nil, err
 		}
+		if err := e.mayDecide(ctx); err != nil {
+			return nil, err
+		}
 		if needsSync {
 			e.awaitSync(ctx, 0)
 		}
 		return command.Propose(ctx, e.config.Group, req)
 	}
+}
+
+// mayDecide refuses at a site's old machines. They could not take back what they had let go.
+func (e *Expiry) mayDecide(ctx context.Context) error {
+	return e.config.Group.Read(ctx, e.config.Catalog.MaySpeak)
 }
 
 func checkCount(n int) error {
@@ -137,6 +145,9 @@ func describe(t catalog.Trashed) api.Trashed {
 // other obstacle stands, and so does every other site's period.
 func (e *Expiry) emptyTrash(ctx context.Context, req *api.IDs) (*api.EmptyTrashResponse, error) {
 	if err := checkCount(len(req.IDs)); err != nil {
+		return nil, err
+	}
+	if err := e.mayDecide(ctx); err != nil {
 		return nil, err
 	}
 	c := e.config.Catalog

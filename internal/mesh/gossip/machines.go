@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/wait"
@@ -17,16 +18,13 @@ const leftoverRest, restFactor = time.Second, 20
 // Machines that a rebuild has superseded stand down instead.
 func (g *Gossip) announce(ctx context.Context) error {
 	c := g.config.Catalog
-	var addrs []string
-	for _, node := range g.config.Group.Members() {
-		addrs = append(addrs, node.Addr)
-	}
+	addrs, up := addresses(g.config.Group.Members()), addresses(g.config.Group.Live())
 	var announced catalog.Setting
 	var superseded bool
 	if err := g.record(ctx, func(r kv.Reader) *catalog.Succession {
 		announced, _ = c.Setting(r, catalog.NodesTopic, c.Site)
 		superseded = c.Superseded(r)
-		return c.Succession(r, g.config.Rebuilt, addrs)
+		return c.Succession(r, g.config.Rebuilt, addrs, up)
 	}); err != nil {
 		return err
 	}
@@ -34,6 +32,13 @@ func (g *Gossip) announce(ctx context.Context) error {
 		return g.Set(ctx, catalog.NodesTopic, c.Site, []byte(nodes))
 	}
 	return nil
+}
+
+func addresses(nodes []consensus.Member) (addrs []string) {
+	for _, node := range nodes {
+		addrs = append(addrs, node.Addr)
+	}
+	return addrs
 }
 
 // offerLeftovers tells the other sites what they should fetch from these machines, if those are superseded.

@@ -48,7 +48,7 @@ func Catalog(group *consensus.Group, cat *catalog.Catalog, links *gossip.Gossip,
 		}
 		group.Look(func(r kv.Reader) {
 			counts, short := cat.Counts(r), trash.Shortfall(r)
-			s.Snapshots = api.SnapshotCounts{Listed: counts.Visible, Pending: counts.Pending - short.Lost, Lost: short.Lost, Trashed: counts.Trashed}
+			s.Snapshots = api.SnapshotCounts{Listed: counts.Visible, Pending: counts.Pending - short.Lost, Lost: short.Lost, Trashed: counts.Trashed, TrashLost: short.TrashLost}
 			if short.Lost > 0 {
 				s.Warn("snapshots that no site has the whole of: %d; see `meshvault site lost`", short.Lost)
 			}
@@ -61,7 +61,7 @@ func Catalog(group *consensus.Group, cat *catalog.Catalog, links *gossip.Gossip,
 			}
 			s.Holdbacks = trash.Holdbacks(r)
 			describeStanding(s, cat, r, contacts)
-			describePeers(s, contacts, cat, r, short.OnlyAt)
+			describePeers(s, contacts, cat, r, short)
 		})
 		return nil
 	}
@@ -80,7 +80,7 @@ func describeStanding(s *api.SiteStatus, cat *catalog.Catalog, r kv.Reader, cont
 	case cat.Superseded(r) && cat.StillNeeded(r):
 		s.Problem("%v; keep them running, since they may have snapshots that no other site has copied", cat.MaySpeak(r))
 	case cat.Superseded(r):
-		s.Problem("%v; other sites have all their snapshots but those in the trash, so stop them for good, or run `meshvault kit rebuild-site` with their addresses to go back to them", cat.MaySpeak(r))
+		s.Problem("%v; other sites have all their snapshots, so stop them for good, or run `meshvault kit rebuild-site` with their addresses to go back to them", cat.MaySpeak(r))
 	case cat.HasTwin(r):
 		s.Problem("other machines have been running as this site too, as when copies of its disks are started elsewhere, and the other sites may miss the backups of either; " +
 			"run `meshvault kit rebuild-site` with the addresses of those that are to stay, and restart them with the new folders")
@@ -102,7 +102,7 @@ func describeStanding(s *api.SiteStatus, cat *catalog.Catalog, r kv.Reader, cont
 	}
 }
 
-func describePeers(s *api.SiteStatus, contacts []gossip.Contact, cat *catalog.Catalog, r kv.Reader, onlyAt map[string]int64) {
+func describePeers(s *api.SiteStatus, contacts []gossip.Contact, cat *catalog.Catalog, r kv.Reader, short expiry.Shortfall) {
 	retired := cat.Retired(r)
 	for _, c := range contacts {
 		if retired[c.Site] {
@@ -114,7 +114,8 @@ func describePeers(s *api.SiteStatus, contacts []gossip.Contact, cat *catalog.Ca
 		unread := int64(cat.Short(r, c.Ahead))
 		s.Peers = append(s.Peers, api.PeerStatus{
 			Site: c.Site, InContact: c.Up, Seconds: time.Since(c.Since).Round(time.Second).Seconds(),
-			RoundTripMS: float64(c.RTT.Microseconds()) / 1000, Problem: c.Problem, OnlyThere: onlyAt[c.Site] + unread, Unread: unread,
+			RoundTripMS: float64(c.RTT.Microseconds()) / 1000, Problem: c.Problem,
+			OnlyThere: short.OnlyAt[c.Site] + short.TrashOnlyAt[c.Site] + unread, Unread: unread, InTrash: short.TrashOnlyAt[c.Site],
 		})
 		if !c.Up {
 			s.Warn("site %s is out of contact", c.Site)
@@ -135,7 +136,7 @@ func Replication(replicator *replicate.Replicator) Section {
 			s.Warn("the state of replication is unknown: %v", err)
 			return nil
 		}
-		if s.Snapshots.Pending == 0 && s.Snapshots.Lost > 0 {
+		if s.Snapshots.Pending == 0 && s.Snapshots.Lost+s.Snapshots.TrashLost > 0 {
 			expectNothing(report)
 		}
 		for i, link := range report.Links {

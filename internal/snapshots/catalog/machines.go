@@ -32,7 +32,8 @@ const (
 
 // Former is a set of machines that a rebuild has superseded.
 type Former struct {
-	Site  string
+	Site string
+	// Nodes are its addresses, without those that the rebuild has kept.
 	Nodes []string
 	// Closed are logs of the site that it acknowledged before it knew.
 	Closed []record.Log
@@ -59,15 +60,18 @@ type Succession struct {
 	Settings []record.Setting `cbor:",omitempty"`
 }
 
-// Succession returns what machines at those addresses must record, or nil.
+// Succession returns what machines at those addresses, of which some are up, must record, or nil.
 // Their configuration is from the rebuild of that number, or zero.
-func (c *Catalog) Succession(r kv.Reader, rebuilt int64, nodes []string) *Succession {
+func (c *Catalog) Succession(r kv.Reader, rebuilt int64, nodes, up []string) *Succession {
 	latest, there := c.latestRebuild(r)
-	// Machines that share an address are one set, of which some have an older configuration.
-	replaced := latest > rebuilt && !slices.ContainsFunc(nodes, func(addr string) bool { return slices.Contains(there, addr) })
+	taken := func(addr string) bool { return slices.Contains(there, addr) }
+	own := slices.DeleteFunc(slices.Clone(nodes), taken)
+	// Some of the rebuild's machines may have an older configuration. Its old ones may have had
+	// some of its addresses, but at those they are not up.
+	replaced := latest > rebuilt && len(own) > 0 && (2*len(own) > len(nodes) || !slices.ContainsFunc(up, taken))
 	switch rebuilt = max(rebuilt, latest); {
 	case replaced && !c.Superseded(r):
-		return &Succession{StandDown: &Former{Site: c.Site, Nodes: nodes}}
+		return &Succession{StandDown: &Former{Site: c.Site, Nodes: own}}
 	case replaced:
 		return nil
 	case c.Superseded(r):
@@ -90,7 +94,7 @@ func (c *Catalog) latestRebuild(r kv.Reader) (number int64, nodes []string) {
 }
 
 // Leftovers returns what superseded machines must record of the snapshots that no
-// other site lists, or nil. It reads every snapshot.
+// other site lists, or nil. Those in the trash count until the members have released them. It reads every snapshot.
 func (c *Catalog) Leftovers(r kv.Reader) *Succession {
 	self, superseded := loadFormer(r)
 	if !superseded {
@@ -98,7 +102,7 @@ func (c *Catalog) Leftovers(r kv.Reader) *Succession {
 	}
 	var next Succession
 	for e := range c.Roots(r) {
-		if !e.Visible() || slices.ContainsFunc(e.Sites, func(site string) bool { return site != c.Site }) {
+		if !e.Listed || e.Expired && !e.Undeletable || slices.ContainsFunc(e.Sites, func(site string) bool { return site != c.Site }) {
 			continue
 		}
 		self.Needed = true

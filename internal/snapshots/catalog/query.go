@@ -31,8 +31,11 @@ type Entry struct {
 	// for good, so that no new work may pin it.
 	Expired, Released bool
 	Held              bool
-	// Refetched means that some member can still undelete it, that this site had it and lost it, and that another has it.
-	Refetched bool
+	// Undeletable means in the trash, where some member can still undelete it.
+	Undeletable bool
+	// Refetched means that this site fetches it although it has expired, since it can still be undeleted. Either this
+	// site had it and lost it, and another has it, or it is Salvaged: a Former offers it, or only retired sites have it.
+	Refetched, Salvaged bool
 	// Head means listed and unexpired, with no descendant that is both.
 	Head bool
 	// Seq is the snapshot's place in Pending, or zero if it is not pending.
@@ -49,6 +52,9 @@ func (e *Entry) Visible() bool { return e.Listed && !e.Expired }
 
 // Lost reports whether the snapshot should exist, but no member has the whole of it.
 func (e *Entry) Lost() bool { return !e.Expired && len(e.Sites) == 0 }
+
+// LostInTrash reports whether the snapshot can be undeleted, but no member has the whole of it.
+func (e *Entry) LostInTrash() bool { return e.Undeletable && !e.Listed && len(e.Sites) == 0 }
 
 // Cursor returns the position from which Visible continues after this entry.
 func (e *Entry) Cursor() []byte { return place(datasetIndex, &e.Snapshot, e.ID)[2:] }
@@ -78,6 +84,14 @@ func (v *viewer) readMembers() {
 func (v *viewer) inSomeTrash(s *stored) bool {
 	v.readMembers()
 	return !s.releasedBy(v.Site) || slices.ContainsFunc(v.members, func(site string) bool { return !s.releasedBy(site) })
+}
+
+// undeletable reports whether a snapshot has a life that some member has yet to release, and that no checkpoint has called gone.
+func (v *viewer) undeletable(s *stored) bool {
+	v.readMembers()
+	return slices.ContainsFunc(s.Lives, func(l life) bool {
+		return !l.Abandoned && slices.ContainsFunc(v.members, func(site string) bool { return !l.releasedBy(site) })
+	})
 }
 
 // damaged returns the other members whose last word is that a snapshot is damaged there.
@@ -140,7 +154,14 @@ func (v *viewer) entry(s *stored) Entry {
 		Arrived: duration(s.Arrived), Undeleted: duration(s.Undeleted),
 	}
 	e.Sites, e.Holders = v.holders(s)
+	e.Undeletable = e.Expired && v.undeletable(s)
 	e.Refetched = e.Expired && !e.Listed && s.claim(v.Site).Site != "" && len(e.Sites) > 0 && v.inSomeTrash(s)
+	if !e.Refetched && e.Undeletable && !e.Listed {
+		// A Former can't tell its own site's new copy from its old one, so it waits for another site's.
+		offered := slices.ContainsFunc(v.former, func(f Former) bool { return slices.Contains(e.Holders, f.Name()) })
+		e.Salvaged = offered || len(e.Sites) == 0 && len(e.Holders) > 0
+		e.Refetched = e.Salvaged
+	}
 	if e.Lost() {
 		e.Damaged = v.damaged(s)
 	}

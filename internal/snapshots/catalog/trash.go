@@ -12,6 +12,15 @@ import (
 
 // LostFromTrash yields the snapshots that are Refetched. It reads all of the trash.
 func (c *Catalog) LostFromTrash(r kv.Reader) iter.Seq[Entry] {
+	return c.trashWhere(r, func(e *Entry) bool { return e.Refetched })
+}
+
+// TrashElsewhere yields the snapshots that are Undeletable, and not Listed. It reads all of the trash.
+func (c *Catalog) TrashElsewhere(r kv.Reader) iter.Seq[Entry] {
+	return c.trashWhere(r, func(e *Entry) bool { return e.Undeletable && !e.Listed })
+}
+
+func (c *Catalog) trashWhere(r kv.Reader, match func(*Entry) bool) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
 		if c.halfway(r) {
 			return
@@ -19,7 +28,7 @@ func (c *Catalog) LostFromTrash(r kv.Reader) iter.Seq[Entry] {
 		seen := map[record.ID]bool{}
 		for _, index := range []table{trashIndex, releasedIndex} {
 			for e := range c.entries(r, index.key().all(r), idInValue) {
-				if e.Refetched && !seen[e.ID] {
+				if match(&e) && !seen[e.ID] {
 					if seen[e.ID] = true; !yield(e) {
 						return
 					}

@@ -1,0 +1,64 @@
+package catalog_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+)
+
+func TestMachinesAreSupersededUnlessTheyRunAtTheRebuildsAddresses(t *testing.T) {
+	s := newStory(0, manualHost)
+	there := []string{"n1", "n2", "n3"}
+	s.apply(s.a, func(tx kv.Tx) { s.a.Succeed(tx, s.a.Succession(tx, 7, there, there), 1) })
+	for name, c := range map[string]struct{ nodes, up, former []string }{
+		"the same machines":         {there, there[:1], nil},
+		"the same, and one more":    {[]string{"n1", "n2", "n3", "x"}, there, nil},
+		"others":                    {[]string{"o1", "o2", "o3"}, []string{"o1"}, []string{"o1", "o2", "o3"}},
+		"one address was kept":      {[]string{"n1", "o2", "o3"}, []string{"o2", "o3"}, []string{"o2", "o3"}},
+		"and its old node is back":  {[]string{"n1", "o2", "o3"}, []string{"n1", "o2", "o3"}, []string{"o2", "o3"}},
+		"most addresses were kept ": {[]string{"n1", "n2", "o3"}, []string{"o3"}, []string{"o3"}},
+	} {
+		var former []string
+		if next := s.a.Succession(s.a.disk, 0, c.nodes, c.up); next != nil && next.StandDown != nil {
+			former = next.StandDown.Nodes
+		}
+		if !slices.Equal(former, c.former) {
+			t.Errorf("%s: %v stand down, want %v", name, former, c.former)
+		}
+	}
+}
+
+func TestOldMachinesAreNeededForTheirTrashUntilTheMembersHaveReleasedIt(t *testing.T) {
+	s := newStory(0, manualHost)
+	id := s.backUp(s.a, manualHost)
+	s.forget(s.a, id)
+	old := s.a.disk.Clone()
+	s.a.Succeed(old, &catalog.Succession{StandDown: &catalog.Former{Site: s.a.Site, Nodes: []string{"old"}}}, 1)
+	s.a.OpenLog(old, [16]byte{1, 2, 3})
+	needed := func() bool {
+		for next := s.a.Leftovers(old); next != nil; next = s.a.Leftovers(old) {
+			s.a.Succeed(old, next, 2)
+		}
+		return s.a.StillNeeded(old)
+	}
+	if !needed() {
+		t.Fatal("the old machines are dismissed with the only copy")
+	}
+
+	s.letGo(s.sites...)
+	for {
+		have := s.a.Vector(old)
+		batch, _ := s.b.Missing(s.b.disk, catalog.Peer{Log: s.a.Cursor(old).Log, Confirmed: have, Expected: have})
+		if batch.Steps == nil {
+			break
+		}
+		if err := s.a.Receive(old, batch); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if e, _ := s.a.Lookup(old, id); !e.Listed || needed() {
+		t.Fatalf("the old machines, which never free anything, are needed: %v; they have %+v", needed(), e)
+	}
+}
