@@ -12,7 +12,7 @@ Giving the snapshot up unasked was rejected, since it may still return. Collecti
 
 - The host has a snapshot that was listed on another host's base, or lost a pack under an earlier release.
 - Remains have been abandoned since the host lost a pack, or are being stored again.
-- The site has packs from before it tracked their users, or has lost one that counted as used by all.
+- The site has lost a pack that counted as used by all, and that damage has not healed.
 
 **Test.** `TestALostManifestKeepsOnlyWhatItsHostMayNeed`.
 

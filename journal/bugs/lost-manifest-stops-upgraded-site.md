@@ -1,4 +1,4 @@
-# A site that can't tell which hosts use its packs frees nothing while one snapshot's file list is lost at every site.
+# While one snapshot's file list is lost at every site, a site frees none of the packs whose users it can't tell.
 
 **Kind:** hang
 
@@ -6,15 +6,20 @@
 
 **Showed as:** A site with data of the first release was rolled back to copies from different moments. `gc` then freed none of another host's forgotten 40 MB, and named a damaged snapshot.
 
-**Cause:** The snapshot may become whole again from the remains of its packs, so its chunks must stay. Only its manifest and the pack table's rows of users say where those are. The first is lost, and the second can't tell in these cases:
+**Cause:** The snapshot may become whole again from the remains of its packs, so its chunks must stay. Only its manifest and the pack table's rows of users say where those are. The first is lost, and the second can't always tell.
 
-- The site has packs from before it tracked their users, or has lost one that counted as used by all.
+**Fixed in part:** One pack with unknown users, from the first release or after a loss, used to make a site free nothing in this state, for good. Now the leader makes a fresh start (`verify.retrace`) once no snapshot is hidden for damage or awaits an audit.
+All present packs then count as used by every host, and later ones can be freed. The script's first form, which wrote the 40 MB after the upgrade, says RIGHT. So does `TestALossOfUnknownUsersStopsCollectionOnlyUntilItHasHealed`.
+The cost falls on a site that the second release has run on data of the first: the loss of a pack from before the fresh start makes it audit all hosts.
+
+**Why the rest is not fixed:** The packs from before the fresh start stay, which the script now shows. A snapshot inherits chunks from its base, and nothing recorded where those are. The site frees nothing at all in these cases:
+
+- It has lost a pack that counted as used by all, and that damage has not healed.
 - The host has a snapshot that was listed on another host's base, or lost a pack under an earlier release.
 - Remains have been abandoned since the host lost a pack.
 
-**Why it is not fixed:** In the last two cases, any chunk that the site held when the snapshot was hidden may be one that only the lost list names. Two sites that differ only in the lost bytes look the same, so no rule can free such a chunk at one and keep it at the other.
-The first case, which the script shows, may have a fix. It would need a record of every loss since tracking began, because a loss can leave a chunk's only copy in another host's pack. No release has kept one.
-Packs written after the loss could be freed in all three cases, behind a new mark in the log. That was not built, and would not help a full site, which writes none.
+Any chunk that the site held when the snapshot was hidden may then be one that only the lost list names. Two sites that differ only in the lost bytes look the same, so no rule can free such a chunk at one and keep it at the other.
+A walk of all snapshots after the upgrade could find the users of the old packs, and packs written after the loss could be freed behind a new mark in the log. Neither was built.
 
 **How to avoid it:** Forget the snapshot that `gc` names, or back up its files again.
 

@@ -126,6 +126,7 @@ func (e *edit) disinherit(loss *Loss) (tracked bool) {
 		if Tracking(e.tx) {
 			StartTracking(e.tx, true)
 		}
+		e.tx.Delete(key(kindRetraced))
 		return false
 	}
 	if loss.SalvagedAfter != 0 {
@@ -152,8 +153,21 @@ var traceable = []byte{1}
 // a pack for which MayHoldChunksOf holds, or else in the remains of a pack. That outlasts their listing.
 func Traceable(r kv.Reader, host Host) bool {
 	value, anywhere := r.Get(key(kindUser, everyPack, host))
-	untracked, _ := kv.Load[Number](r, key(kindUntracked)) // Nobody knows whose chunks such packs have lost.
-	return untracked == 0 && (!anywhere || len(value) > 0)
+	return !Untraced(r) && (!anywhere || len(value) > 0)
+}
+
+// Untraced reports whether the site may have lost a pack whose users it did not know.
+// A chunk that was in that may since have been stored again, in any host's pack.
+func Untraced(r kv.Reader) bool {
+	untracked, _ := kv.Load[Number](r, key(kindUntracked))
+	return untracked != 0 && !has(r, key(kindRetraced))
+}
+
+// Retrace makes a fresh start, at which all present packs count as used by
+// every host. No snapshot may be hidden for damage, or awaiting an audit.
+func Retrace(tx kv.Tx) {
+	StartTracking(tx, true)
+	tx.Set(key(kindRetraced), nil)
 }
 
 // loseTraces is for when remains are abandoned. Their chunks may then be in any pack.

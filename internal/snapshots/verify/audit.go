@@ -8,6 +8,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
@@ -24,11 +25,15 @@ const (
 
 // watchDamage audits the snapshots whenever a pack has been declared damaged, or a read has missed a chunk.
 func (v *Verifier) watchDamage(ctx context.Context) {
-	for tidied, hoped := time.Now(), time.Now(); v.Group.Rest(ctx, lookEvery); {
+	for tidied, hoped, traced := time.Now(), time.Now(), (time.Time{}); v.Group.Rest(ctx, lookEvery); {
 		var err error
 		switch {
 		case v.Store.Summary().Unaudited > 0:
 			err = v.audit(ctx)
+		case time.Since(traced) > retryAfter && v.looks(needsRetracing):
+			if traced = time.Now(); v.looks(mayRetrace) {
+				_, err = retrace(v.Catalog).Propose(ctx, v.Group, &rpc.Empty{})
+			}
 		case time.Since(tidied) > tidyEvery:
 			tidied, err = time.Now(), v.tidy(ctx)
 		case time.Since(hoped) > retryAfter:

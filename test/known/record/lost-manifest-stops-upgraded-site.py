@@ -1,15 +1,15 @@
-"""A site that holds data of the first release loses the file lists of some snapshots. In the control it has only ever run this release."""
+"""A site that holds forgotten data of the first release loses the file lists of some snapshots. In the control it has only ever run this release."""
 
 import sys; sys.dont_write_bytecode = True
 from common import *
 
 with cluster(sites=2, nodes=6, program=PROGRAM if CONTROL else PREVIOUS) as c:
     c.wait_listed([c.backup(0, random_tree(c.work / "first", 2, 1000), "first")])
+    old = c.backup(0, random_tree(c.work / "old", 40, MB), "other", "--wait-for", "all")
     for site in c.sites:
         c.kill_site(site, sig=signal.SIGTERM)
     c.program = PROGRAM
     c.start()
-    old = c.backup(0, random_tree(c.work / "old", 40, MB), "other", "--wait-for", "all")
 
     # Site 0 goes back to copies of which only the leader's is from after five backups.
     c.isolate(0)
