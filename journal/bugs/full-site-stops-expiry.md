@@ -13,5 +13,5 @@ Letting the policy count snapshots that the full site lacks was rejected. It nee
 
 **Test.** `TestAReplacementFreesAtLeastWhatItBrings`, `TestAFullSiteTakesOnlyTheReplacementsThatFit` and `TestAFullSiteTakesTheSnapshotThatLetsAPolicyMakeRoom`.
 
-**Cost.** The site's own hosts lack that room until the trash period is over. A new leader forgets what is owed, so one more snapshot may then go past the half.
+**Cost.** The site's own hosts lack that room until the trash period is over.
 A site stays full if no replacement fits or would free as much as it brings. What the policy keeps is then more than the site holds.

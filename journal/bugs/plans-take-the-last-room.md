@@ -6,8 +6,8 @@
 
 **Cause:** Plans were stored as a host's uploads are.
 
-**Fix:** That of [plan-never-arrives](plan-never-arrives.md): manifest nodes are admitted as copies. Only those that collection asks for may use the reserve.
+**Fix:** That of [plan-never-arrives](plan-never-arrives.md): manifest nodes are admitted as copies. Those that collection asked for could use the reserve, until [that proved a trap](file-lists-wedge-a-full-site.md).
 
-**Test:** `TestAFullSiteStoresAFileListOnlyForCollection` in `internal/mesh/replicate`.
+**Test:** `TestAFullSiteReadsAFileListAndStoresNone` in `internal/mesh/replicate`.
 
 **Cost:** A full site does not list a snapshot of which it lacks only the manifest.

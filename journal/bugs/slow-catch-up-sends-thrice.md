@@ -10,4 +10,4 @@
 
 **Test:** `TestAReplyThatIsArrivingOutlastsLostProbesAndItsPatience`, `TestASlowProbeGivesTheNextMoreTimeForAWhile` and `TestOnlyRepliesThatMayBeAheadOfACallRenewItsPatience` in `internal/mesh/wan`, and `TestAVerySlowLinkIsLeftRoomAndUsedAgainOnceItIsFast` in `internal/rpc`.
 
-**Cost:** For a minute after a probe has taken over 0.75 s, a cut is noticed after up to 15 s and not 3. A link below 64 KB/s is used to about nine tenths, and takes about a minute to be used fully once it is fast again. On such a link the exchange of catalogs still reports a few short losses of contact.
+**Cost:** For a minute after a probe has taken over 0.75 s, a cut is noticed after up to 15 s and not 3. A link below 64 KB/s is used to about nine tenths, and takes about a minute to be used fully once it is fast again.

@@ -13,7 +13,8 @@ import (
 )
 
 // lostAfter is how long a site must be silent, despite attempts, to be out of contact.
-const lostAfter = 2 * heartbeat
+// Over a link that is Strained, answers take strainFactor times as long, and it has until lostAfterStrain.
+const lostAfter, lostAfterStrain, strainFactor = 2 * heartbeat, time.Minute, 5
 
 // Contact is the state of this site's link to another. A site that is out of
 // contact may still be in step, through a third.

@@ -43,6 +43,9 @@ type Config struct {
 
 // Gossip is one node's part in the exchange.
 type Gossip struct {
+	// Strained reports whether a site answers other calls, but slowly, as over a very slow link that is full. Set it before Run.
+	Strained func(site string) bool
+
 	// receiving counts the batches that this node is committing.
 	receiving atomic.Int32
 	// reached means that a machine of another site has answered this node, if only to refuse the connection.
@@ -59,7 +62,7 @@ type Gossip struct {
 // New serves the other sites on config.Mux. Run sends to them.
 func New(config Config) *Gossip {
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
-	g := &Gossip{config: config, commands: newCommands(config.Catalog)}
+	g := &Gossip{config: config, commands: newCommands(config.Catalog), Strained: func(string) bool { return false }}
 	g.firstStart = sync.OnceValue(func() bool { return config.FirstStart != nil && config.FirstStart() })
 	greetMethod.Handle(config.Mux, g.serveGreeting)
 	exchangeMethod.Handle(config.Mux, g.serve)

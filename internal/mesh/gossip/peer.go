@@ -94,7 +94,11 @@ func (p *peer) run(ctx context.Context) {
 
 // timeout returns the time for a request that has so many bytes to wait for.
 func (p *peer) timeout(bytes int) time.Duration {
-	return replyTimeout + 4*p.rtt + (time.Duration(bytes)*time.Second/slowRate)<<p.doublings
+	reply := replyTimeout
+	if p.Strained(p.name) {
+		reply *= strainFactor
+	}
+	return reply + 4*p.rtt + (time.Duration(bytes)*time.Second/slowRate)<<p.doublings
 }
 
 // pull fetches one batch of what this site lacks, and reports whether the peer answered.
@@ -332,8 +336,12 @@ func (p *peer) missed(ctx context.Context, err error) {
 	if ctx.Err() != nil || errors.Is(err, context.Canceled) {
 		return
 	}
+	patience := lostAfter
+	if p.Strained(p.name) {
+		patience = lostAfterStrain
+	}
 	p.updateContact(p.name, func(c *Contact, now time.Time) {
-		if c.Up && now.Sub(c.LastHeard) > lostAfter {
+		if c.Up && now.Sub(c.LastHeard) > patience {
 			c.Up, c.Since = false, c.LastHeard
 			p.config.Log.Warn("site out of contact", "peer", p.name, "error", err)
 		}

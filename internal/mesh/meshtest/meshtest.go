@@ -196,10 +196,17 @@ func (snap *Snapshot) Blocks() []block.Block {
 // Upload stores what the site lacks of a snapshot, and offers none of it to other sites.
 func (s *Site) Upload(snap *Snapshot) *Snapshot {
 	s.tb.Helper()
-	n, blocks := s.Lead(), snap.Blocks()
-	presence, err := n.Store.Have(s.tb.Context(), block.Names(blocks), n.Group.Applied())
+	blocks := snap.Blocks()
+	var err error
+	s.Eventually("the site to take an upload", func() bool { // On a busy machine its nodes may seem down for a moment.
+		n := s.Lead()
+		var presence []store.Presence
+		if presence, err = n.Store.Have(s.tb.Context(), block.Names(blocks), n.Group.Applied()); err == nil {
+			err = n.Store.Write(s.tb.Context(), block.Keep(blocks, func(i int) bool { return presence[i].State != store.Durable }))
+		}
+		return rpc.CodeOf(err) != rpc.Unavailable && rpc.CodeOf(err) != rpc.Busy
+	})
 	Must(s.tb, err)
-	Must(s.tb, n.Store.Write(s.tb.Context(), block.Keep(blocks, func(i int) bool { return presence[i].State != store.Durable })))
 	return snap
 }
 

@@ -65,6 +65,7 @@ func (r *Replicator) direct(ctx context.Context) {
 		queue: schedule.New(rand.Uint64()), claims: newClaims(), meters: map[string]*meter{}, told: map[string]toldCap{},
 		checks: map[*schedule.Transfer]context.CancelFunc{}, fetches: map[*schedule.Segment]context.CancelFunc{},
 	}
+	d.full = d.Store.DownToKept() && d.Store.Space(ctx).TakesCopies(segmentSize) != nil // or it would learn that by dropping a window of segments
 	d.tune()
 	r.director.Store(d)
 	defer d.wg.Wait()
@@ -72,6 +73,7 @@ func (r *Replicator) direct(ctx context.Context) {
 	d.flushInherited()
 	d.wg.Go(d.followPending)
 	d.wg.Go(d.followTrash)
+	d.wg.Go(d.followAhead)
 	d.wg.Go(d.followHolders)
 	d.wg.Go(d.followRemains)
 	d.wg.Go(d.keepPinned)
@@ -137,7 +139,7 @@ func (d *director) dispatch() (idle bool) {
 	for d.unpacking < limit {
 		next := d.queue.NextFetch
 		if d.closed || d.full && d.unpacking+len(d.fetches) > 0 {
-			next = d.queue.NextErrand
+			next = d.queue.NextAdmitted
 		}
 		f, ok := next(time.Now())
 		if !ok {

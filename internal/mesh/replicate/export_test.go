@@ -85,3 +85,28 @@ func AllowPushes(request any) {
 		o.From.PushRate, o.Effort = 1e9, segment.Quick
 	}
 }
+
+// Glean has the leader fetch a tree as it does the remains of a damaged snapshot.
+func (r *Replicator) Glean(root chunk.Name, site string) error {
+	_, err := r.director.Load().glean(root, []string{site}, 0)
+	return err
+}
+
+// Meter returns what tells the bytes that this node has received in its present term as leader, even after that. It is nil if there is none.
+func (r *Replicator) Meter(site string) func() int64 {
+	d := r.director.Load()
+	if d == nil {
+		return nil
+	}
+	return func() int64 {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		return d.meter(site).total
+	}
+}
+
+// FullPause is how often a site tries a segment that has been refused although there seems to be room.
+const FullPause = fullPause
+
+// PinPrefix begins the keys of the leaders' pins.
+const PinPrefix = pinPrefix

@@ -125,9 +125,6 @@ func (r *Replicator) stage(ctx context.Context, b *body, p *unpackOrder) error {
 	if err != nil {
 		return err
 	}
-	if p.Reserved {
-		return r.Store.WriteReserved(ctx, blocks)
-	}
 	staged, err := r.Store.Stage(ctx, p.Run, blocks, b.memory)
 	if err == nil {
 		r.open.add(p.Run.ID, staged)

@@ -67,24 +67,16 @@ func toFetch(e *catalog.Entry) schedule.Snapshot {
 	}
 }
 
-// followTrash has the site fetch again, as history, what it has lost of the snapshots that can still be undeleted.
-func (d *director) followTrash() {
+// followCatalog calls look whenever the catalog has changed, but spends only a small part of the time on that.
+func (d *director) followCatalog(look func()) {
 	for version := uint64(0); ; {
-		changed, began := d.Group.Changed(), time.Now()
-		var lost []schedule.Snapshot
-		d.Group.View(func(r kv.Reader, _ consensus.Position) {
-			if now := d.Catalog.Version(r); now != version || d.Catalog.Replaying(r) {
-				version = now
-				for e := range d.Catalog.LostFromTrash(r) {
-					lost = append(lost, toFetch(&e))
-				}
-			}
+		changed, began, due := d.Group.Changed(), time.Now(), false
+		d.Group.Look(func(r kv.Reader) {
+			now := d.Catalog.Version(r)
+			version, due = now, now != version || d.Catalog.Replaying(r)
 		})
-		if len(lost) > 0 {
-			d.mu.Lock()
-			d.queue.Pending(time.Now(), slices.DeleteFunc(lost, func(s schedule.Snapshot) bool { return d.queue.Has(s.ID) })...)
-			d.mu.Unlock()
-			wait.Wake(d.wake)
+		if due {
+			look()
 		}
 		wait.Sleep(d.ctx, trashRest+wait.Times(5*restFactor, began, 5*time.Minute))
 		select {
@@ -93,6 +85,48 @@ func (d *director) followTrash() {
 		case <-changed:
 		}
 	}
+}
+
+// followTrash has the site fetch again, as history, what it has lost of the snapshots that can still be undeleted.
+func (d *director) followTrash() {
+	d.followCatalog(func() {
+		var lost []schedule.Snapshot
+		d.Group.View(func(r kv.Reader, _ consensus.Position) {
+			for e := range d.Catalog.LostFromTrash(r) {
+				lost = append(lost, toFetch(&e))
+			}
+		})
+		if len(lost) > 0 {
+			d.mu.Lock()
+			d.queue.Pending(time.Now(), slices.DeleteFunc(lost, func(s schedule.Snapshot) bool { return d.queue.Has(s.ID) })...)
+			d.mu.Unlock()
+			wait.Wake(d.wake)
+		}
+	})
+}
+
+// followAhead finds the history that has become its job's newest, because a later snapshot was forgotten after it had arrived.
+func (d *director) followAhead() {
+	d.followCatalog(func() {
+		pending, _ := d.pendingAfter(0)
+		newest := map[jobOf]schedule.Snapshot{}
+		for _, s := range pending {
+			if job := (jobOf{s.Dataset, s.Job}); s.Ahead && s.Order >= newest[job].Order {
+				newest[job] = s
+			}
+		}
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		for _, s := range newest {
+			d.queue.Promote(time.Now(), s.ID)
+			wait.Wake(d.wake)
+		}
+	})
+}
+
+type jobOf struct {
+	dataset schedule.Dataset
+	job     record.Job
 }
 
 // markAhead marks the snapshots of current jobs that are later than all that the site lists of those.
@@ -171,11 +205,11 @@ func (d *director) followHolders() {
 
 // refresh looks transfers up. It wakes those that are parked if a holder is in reach, or if recheck is set.
 func (d *director) refresh(transfers []*schedule.Transfer, recheck bool) {
-	holders, unwanted := make([][]string, len(transfers)), make([]bool, len(transfers))
+	holders, unwanted, listed := make([][]string, len(transfers)), make([]bool, len(transfers)), make([]bool, len(transfers))
 	d.Group.Look(func(r kv.Reader) {
 		for i, t := range transfers {
 			e, _ := d.Catalog.Lookup(r, t.ID)
-			holders[i], unwanted[i] = e.Holders, !wanted(&e)
+			holders[i], unwanted[i], listed[i] = e.Holders, !wanted(&e), e.Listed
 		}
 	})
 	d.mu.Lock()
@@ -184,7 +218,7 @@ func (d *director) refresh(transfers []*schedule.Transfer, recheck bool) {
 	var woken []*schedule.Transfer
 	for i, t := range transfers {
 		if unwanted[i] {
-			d.queue.Drop(time.Now(), t)
+			d.queue.Drop(time.Now(), t, listed[i])
 			continue
 		}
 		d.queue.Holders(t, holders[i])

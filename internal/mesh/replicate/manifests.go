@@ -109,9 +109,8 @@ func (p *planReply) answerTo(plan schedule.Plan) schedule.Page {
 	return page
 }
 
-// FetchManifest stores the manifest of a snapshot that the site does not list,
-// even one in the trash, so that collection can tell which chunks to keep. It
-// keeps to the links' caps, may use the disks' reserve, and works only on the leader.
+// FetchManifest stores the manifest of a snapshot that the site does not list, so that collection can tell which
+// chunks to keep. As any copy does, that keeps to the links' caps and out of the kept room. It works only on the leader.
 func (r *Replicator) FetchManifest(ctx context.Context, id record.ID) error {
 	d := r.director.Load()
 	if d == nil {

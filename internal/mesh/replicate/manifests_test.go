@@ -3,14 +3,17 @@ package replicate_test
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
 	"github.com/meshvault/meshvault/internal/format/record"
@@ -18,6 +21,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
+	"github.com/meshvault/meshvault/internal/snapshots/elsewhere"
 )
 
 // listBytes is about the size of the manifest of a longList.
@@ -120,7 +124,7 @@ func TestAFileListThatHostsShareCrossesOnce(t *testing.T) {
 	}
 }
 
-func TestAFullSiteStoresAFileListOnlyForCollection(t *testing.T) {
+func TestAFullSiteReadsAFileListAndStoresNone(t *testing.T) {
 	t.Parallel()
 	_, sites := meshtest.Start(t, meshtest.Options{Sites: 2, Capacity: 64 << 20})
 	a, b := sites[0], sites[1]
@@ -135,9 +139,29 @@ func TestAFullSiteStoresAFileListOnlyForCollection(t *testing.T) {
 	})
 	snap := a.Save(longList("h"))
 	b.Eventually("the list to be refused or stored", func() bool { return refused.Load() || received(t, b) >= listBytes })
-	if n := stored(t, b, snap); n > 0 {
-		t.Fatalf("the list took %d bytes of the room that is kept for the site's hosts", n)
+	seen := 0
+	meshtest.Must(t, manifest.Diff(t.Context(), elsewhere.NodesWith(b.Follower().Store, []string{"a"}, slog.Default()), chunk.Name{}, snap.Root, func(item manifest.Item) error {
+		if !item.Absent {
+			seen += len(snap.Chunks[item.Name])
+		}
+		return nil
+	}))
+	if n := stored(t, b, snap); n > 0 || seen < listBytes {
+		t.Fatalf("%d bytes of the list were read, and %d took the room that is kept for the site's hosts", seen, n)
 	}
-	b.Eventually("the manifest", func() bool { return b.Lead().Replicator.FetchManifest(t.Context(), snap.ID) == nil })
+}
+
+func TestChunksThatAreAskedForByNameKeepToTheCap(t *testing.T) {
+	_, sites := start(t, 2)
+	a, b := sites[0], sites[1]
+	const rate = 128 << 10
+	meshtest.Ask(b, api.SetLimit, api.Limit{Site: "a", Peer: "b", BitsPerSecond: 8 * rate})
+	b.Eventually("the cap", func() bool { r := report(t, b); return len(r.Links) > 0 && r.Links[0].Limit > 0 })
+	snap := a.Upload(ofHost("h", noise(1, 16*rate/chunkSize/2)))
+	began := time.Now()
+	meshtest.Must(t, b.Lead().Replicator.Glean(snap.Root, "a"))
+	if took := time.Since(began); took < 5*time.Second {
+		t.Errorf("eight seconds' worth came in %v", took)
+	}
 	b.Restore(snap)
 }

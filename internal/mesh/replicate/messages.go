@@ -235,10 +235,8 @@ type unpackOrder struct {
 	// Surplus says that the site has some of its chunks already.
 	Surplus bool
 	Run     store.Run
-	// Flush has it written at once, to find out whether a full site has room again.
+	// Flush has it written at once, for an errand or to find out whether a full site has room again.
 	Flush bool
-	// Reserved has it written at once, if need be to the disks' reserve, without which a full site could not be collected.
-	Reserved bool
 }
 
 type failure struct{ Message string }

@@ -1,16 +1,21 @@
 package replicate
 
 import (
+	"slices"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/pin"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // pinStep is how often the pin moves on, past the backups that have arrived.
 const pinStep = 500 * time.Millisecond
+
+// pinPrefix begins the keys of the leaders' pins, so that a later leader can tell them.
+const pinPrefix = "copy"
 
 // receiving reports whether chunks are arriving, and since where in the log
 // some have that no snapshot in the catalog may refer to. Only offers bring
@@ -38,7 +43,11 @@ func (d *director) packsChanged() consensus.Position {
 func (d *director) keepPinned() {
 	var held pin.Pin
 	var renewed time.Time
+	inherited := true
 	for pause := time.Duration(0); wait.Nap(d.ctx, pause, d.begun); {
+		if inherited && d.isFull() {
+			inherited = d.endPinsBut(held.Key) != nil
+		}
 		since, receiving := d.receiving()
 		switch age := time.Since(renewed); {
 		case !receiving && held.Key.IsZero():
@@ -49,6 +58,7 @@ func (d *director) keepPinned() {
 			held = pin.Pin{}
 		case held.Key.IsZero():
 			held.Key, renewed = record.NewKey(), time.Time{}
+			copy(held.Key[:], pinPrefix)
 			fallthrough
 		case age > pin.Lease/3 || min(since, d.packsChanged()) > held.Since:
 			if _, err := pin.Renew.Propose(d.ctx, d.Group, &pin.Pin{Key: held.Key, Since: since}); err == nil {
@@ -58,4 +68,17 @@ func (d *director) keepPinned() {
 		pause = 0
 		wait.Sleep(d.ctx, pinStep)
 	}
+}
+
+// endPinsBut ends the pins of earlier leaders. A full site holds none, and would wait for theirs to lapse.
+func (d *director) endPinsBut(own record.Key) error {
+	var pins []pin.Pin
+	err := d.Group.Read(d.ctx, func(r kv.Reader) error {
+		pins = slices.DeleteFunc(pin.All(r), func(p pin.Pin) bool { return p.Key == own || string(p.Key[:len(pinPrefix)]) != pinPrefix })
+		return nil
+	})
+	if err == nil && len(pins) > 0 {
+		_, err = pin.End.Propose(d.ctx, d.Group, &pins)
+	}
+	return err
 }

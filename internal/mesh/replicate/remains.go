@@ -2,7 +2,6 @@ package replicate
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"time"
 
@@ -10,33 +9,17 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
-	"github.com/meshvault/meshvault/internal/mesh/wan"
-	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/elsewhere"
 	"github.com/meshvault/meshvault/internal/snapshots/gate"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
 const (
-	// remainsBatch is how many chunks one request for remains names.
-	remainsBatch = 64
-	// remainsTimeout allows those over a slow link.
-	remainsTimeout = 5 * time.Minute
 	// Remains that did not complete a snapshot are asked for again after gleanEvery, and then ever more seldom.
 	gleanEvery, gleanAtLeast = 2 * time.Second, time.Hour
 )
-
-// remainsReply has as its bulk the blocks of those of the chunks that the site has.
-type remainsReply struct{ rpc.Bulk }
-
-func (r *Replicator) serveRemains(ctx context.Context, names *[]chunk.Name) (*remainsReply, error) {
-	if len(*names) > remainsBatch {
-		return nil, rpc.Errorf(rpc.Invalid, "ask for at most %d chunks at a time", remainsBatch)
-	}
-	encoded, err := r.Store.GetBlocks(ctx, *names)
-	return &remainsReply{rpc.Bulk{Parts: encoded}}, err
-}
 
 // gleaning is where the search for one snapshot's remains stands.
 type gleaning struct {
@@ -112,7 +95,7 @@ func (d *director) glean(root chunk.Name, sites []string, turn int) (whole bool,
 		}
 		proof, err := d.Gate.Check(d.ctx, gate.Check{Root: root, Found: func(item manifest.Item, held bool) error {
 			if !held {
-				if lacking = append(lacking, item.Name); len(lacking) == remainsBatch {
+				if lacking = append(lacking, item.Name); len(lacking) == elsewhere.NamesAtOnce {
 					ask()
 				}
 			}
@@ -128,18 +111,11 @@ func (d *director) glean(root chunk.Name, sites []string, turn int) (whole bool,
 
 // fetchRemains stores those of the chunks that a site has and this one lacks, and returns the others.
 func (d *director) fetchRemains(site string, turn int, names []chunk.Name) (rest []chunk.Name, err error) {
-	p, err := d.peers.named(site)
-	if err != nil || len(names) == 0 {
-		return names, err
-	}
-	reply, err := wan.Fetch(d.ctx, p.Link, wan.Transfer{Turn: turn, Patience: remainsTimeout}, getRemains, &names)
+	encoded, err := d.fetchNamed(d.ctx, site, turn, names)
 	if err != nil {
 		return names, err
 	}
-	if _, plain, err := block.Measure(reply.Bytes()); err != nil || plain > len(names)*chunk.MaxSize {
-		return names, cmp.Or(err, rpc.Errorf(rpc.Invalid, "site %s sent more than it was asked for", site))
-	}
-	blocks, err := block.DecodeAll(reply.Bytes())
+	blocks, err := block.DecodeAll(slices.Concat(encoded...))
 	if err == nil {
 		blocks, err = d.Store.Lacking(d.ctx, blocks)
 	}

@@ -35,6 +35,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/elsewhere"
 	"github.com/meshvault/meshvault/internal/snapshots/gate"
 	"github.com/meshvault/meshvault/internal/trust"
 )
@@ -61,7 +62,7 @@ type Config struct {
 type Replicator struct {
 	Config
 	// Replacements, if set, returns the snapshots that a policy would let go for successors that the site lacks. Set it before Run.
-	Replacements func(context.Context) ([]catalog.Displacement, error)
+	Replacements func(context.Context) ([]catalog.Replacement, error)
 
 	site   string
 	peers  peers
@@ -105,6 +106,10 @@ func New(c Config) *Replicator {
 	}
 	r.limits.Store(new([]api.Limit))
 	r.returned.Store(new(map[string]bool))
+	c.Gossip.Strained = func(site string) bool {
+		p := r.peers.get(site)
+		return p != nil && p.Strained()
+	}
 	tellNews.Handle(c.Mux, r.receiveNews)
 	doTell.Handle(c.Mux, r.tellFor)
 	getSegment.Handle(c.Mux, r.export)
@@ -119,6 +124,7 @@ func New(c Config) *Replicator {
 	askReport.Handle(c.Mux, directed(r, (*director).report))
 	askHurry.Handle(c.Mux, directed(r, (*director).hurry))
 	askRecheck.Handle(c.Mux, directed(r, (*director).recheck))
+	consensus.ServeAtLeader(c.Group, elsewhere.Ask, r.chunksFor)
 	askReachable.Handle(c.Mux, r.reachableSites)
 	doFetch.Handle(c.Mux, r.fetch)
 	doUnpack.Handle(c.Mux, r.unpack)

@@ -4,12 +4,10 @@ import (
 	"context"
 	"time"
 
-	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
-	"github.com/meshvault/meshvault/internal/snapshots/gate"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -29,6 +27,8 @@ type fullness struct {
 	full bool
 	// closed says that such a single one found none either, so that no more are fetched for now.
 	closed bool
+	// leave is the room that the admitted snapshot may not take.
+	leave uint64
 }
 
 // noteFull needs the director's mutex.
@@ -41,14 +41,14 @@ func (d *director) noteFull(alone bool) {
 // applicant is a snapshot that may use the kept room.
 type applicant struct {
 	id record.ID
-	// repaidBy is one that will be freed for it, if any. entitled says that it may use even the last of the room.
-	repaidBy record.ID
+	// replaces names one that will be freed for it, unless it is entitled to even the last of the room.
+	replaces catalog.Replacement
 	entitled bool
 }
 
 // tendRoom looks after a site for as long as it is closed.
 func (d *director) tendRoom() {
-	var owed []record.ID
+	needs := map[record.ID]need{}
 	var tries retries
 	for wait.Nap(d.ctx, time.Hour, d.filled) {
 		tries.last = time.Now()
@@ -64,12 +64,7 @@ func (d *director) tendRoom() {
 			began := time.Now()
 			applicants := d.applicants(space)
 			rest := leastSearchRest + wait.Times(searchRestFactor, began, time.Hour)
-			for i := 0; i < len(applicants) && !d.hasRoom() && d.ctx.Err() == nil; i++ {
-				owed = d.stillKnown(owed)
-				if a := applicants[i]; d.admit(a, len(owed) == 0) && !a.repaidBy.IsZero() {
-					owed = append(owed, a.repaidBy)
-				}
-			}
+			needs = d.admitAll(applicants, needs)
 			next = time.Now().Add(rest)
 		}
 	}
@@ -97,6 +92,12 @@ func (r *retries) due(now time.Time, free uint64) bool {
 
 func (d *director) hasRoom() bool { return d.Store.RoomForCopies(d.ctx) == nil }
 
+func (d *director) isFull() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.full
+}
+
 func (d *director) isClosed() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -109,17 +110,6 @@ func (d *director) reopen() {
 	defer d.mu.Unlock()
 	d.closed = false
 	wait.Wake(d.wake)
-}
-
-func (d *director) stillKnown(ids []record.ID) (known []record.ID) {
-	d.Group.Look(func(r kv.Reader) {
-		for _, id := range ids {
-			if _, ok := d.Catalog.Lookup(r, id); ok {
-				known = append(known, id)
-			}
-		}
-	})
-	return known
 }
 
 // applicants returns the snapshots that the site has had, and then the replacements of what its policies keep.
@@ -143,7 +133,7 @@ func (d *director) applicants(space store.Space) (all []applicant) {
 	jobs := map[record.ID]bool{} // Each is known by a snapshot that goes, and one replacement is enough.
 	for _, r := range replacements {
 		if !jobs[r.ID] {
-			all, jobs[r.ID] = append(all, applicant{id: r.Successor, repaidBy: r.ID}), true
+			all, jobs[r.ID] = append(all, applicant{id: r.Successor, replaces: r}), true
 		}
 	}
 	return all
@@ -165,29 +155,63 @@ func (d *director) addedByPending(r kv.Reader) (bytes uint64) {
 	return bytes
 }
 
-// admit fetches a snapshot into the kept room if it fits, and reports whether it has begun to.
-// It leaves half of that room, unless the snapshot is entitled to it or all earlier ones have been repaid.
-func (d *director) admit(a applicant, repaid bool) bool {
-	fits := func(bytes uint64) bool {
-		space := d.Store.Space(d.ctx)
-		if !a.entitled && !repaid {
-			bytes += space.Kept() / 2
+// admitAll gives each applicant its turn, until the site has room. It is given what earlier ones were found to need, and returns that of these.
+func (d *director) admitAll(applicants []applicant, before map[record.ID]need) map[record.ID]need {
+	ctx, end := context.WithCancel(d.ctx)
+	defer end()
+	d.wg.Go(func() {
+		defer end()
+		for wait.Sleep(ctx, roomEvery) && !d.hasRoom() {
+			continue
 		}
-		return bytes < space.Free
+	})
+	needs := map[record.ID]need{}
+	for _, a := range applicants {
+		n := before[a.id]
+		if err := d.admit(ctx, a, &n); ctx.Err() != nil {
+			break
+		} else if err != nil {
+			d.Log.Warn("can't fetch a snapshot into the room that is kept for the site's own hosts yet", "snapshot", a.id.Short(), "error", err)
+		}
+		needs[a.id] = n
 	}
-	if !fits(0) || !d.obtainable(a.id) {
-		return false
+	return needs
+}
+
+// admit fetches a snapshot into the kept room if it fits, and keeps n up to date.
+// It leaves half of that room, unless the snapshot is entitled to it or all earlier ones have been repaid.
+func (d *director) admit(ctx context.Context, a applicant, n *need) error {
+	if !d.obtainable(a.id) {
+		return nil
 	}
-	if bytes, err := d.lacks(a.id); err != nil || !fits(bytes) {
-		return false
+	var leave uint64
+	if !a.entitled {
+		if owed, err := d.owedBeside(ctx, a); err != nil {
+			return err
+		} else if owed {
+			leave = d.Store.Space(ctx).Kept() / 2
+		}
 	}
-	d.Log.Info("fetching a snapshot into the room that is kept for the site's own hosts", "snapshot", a.id.Short(), "makes_room", !a.entitled)
-	d.setAdmitted(a.id)
-	defer d.setAdmitted(record.ID{})
-	for d.admitting(a.id) && d.obtainable(a.id) && !d.hasRoom() && wait.Sleep(d.ctx, roomEvery/5) {
+	fits := func(bytes uint64) bool { return bytes+leave < d.Store.Space(ctx).Free }
+	if !fits(0) {
+		return nil
+	}
+	if err := d.update(ctx, n, a, fits); err != nil || !n.known || !fits(n.bytes) {
+		return err
+	}
+	if !a.entitled {
+		if err := d.lend(ctx, a); err != nil {
+			return err
+		}
+	}
+	d.Log.Info("fetching a snapshot into the room that is kept for the site's own hosts", "snapshot", a.id.Short(), "bytes", n.bytes, "makes_room", !a.entitled)
+	*n = need{}
+	d.setAdmitted(a.id, leave)
+	defer d.setAdmitted(record.ID{}, 0)
+	for d.admitting(a.id) && d.obtainable(a.id) && wait.Sleep(ctx, roomEvery/5) {
 		continue
 	}
-	return true
+	return nil
 }
 
 func (d *director) obtainable(id record.ID) bool {
@@ -195,9 +219,10 @@ func (d *director) obtainable(id record.ID) bool {
 	return wanted(&v.Entry) && len(v.holders) > 0
 }
 
-func (d *director) setAdmitted(id record.ID) {
+func (d *director) setAdmitted(id record.ID, leave uint64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.leave = leave
 	d.queue.Admit(id)
 	wait.Wake(d.wake)
 }
@@ -206,25 +231,4 @@ func (d *director) admitting(id record.ID) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.queue.Admitted() == id
-}
-
-// lacks fetches a snapshot's manifest, and returns the plain bytes of the chunks that are then still missing.
-func (d *director) lacks(id record.ID) (bytes uint64, err error) {
-	ctx, cancel := context.WithTimeout(d.ctx, longestPark) // What has come by then is kept.
-	defer cancel()
-	if err := d.FetchManifest(ctx, id); err != nil {
-		return 0, err
-	}
-	v := d.look(id, 0)
-	d.chooseBases(&v)
-	_, err = d.Gate.Check(d.ctx, gate.Check{Root: v.Snapshot.Root, Base: v.base.ID, Found: func(item manifest.Item, held bool) error {
-		if item.Absent {
-			return errNeedsPlan
-		}
-		if !held {
-			bytes += item.Size
-		}
-		return nil
-	}})
-	return bytes, err
 }

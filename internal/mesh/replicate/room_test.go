@@ -2,15 +2,22 @@ package replicate_test
 
 import (
 	"context"
+	"maps"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/mesh/replicate"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/pin"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
@@ -29,16 +36,16 @@ func fillToKept(t *testing.T, s *meshtest.Site) {
 // fullSite is the second of two sites. Its policies would have it fetch what replacements holds.
 type fullSite struct {
 	*meshtest.Site
-	replacements atomic.Pointer[[]catalog.Displacement]
+	replacements atomic.Pointer[[]catalog.Replacement]
 	asked        atomic.Int64
 }
 
 func startFull(t *testing.T) (a *meshtest.Site, b *fullSite) {
 	t.Parallel()
 	b = &fullSite{}
-	b.replacements.Store(new([]catalog.Displacement))
+	b.replacements.Store(new([]catalog.Replacement))
 	_, sites := meshtest.Start(t, meshtest.Options{Sites: 2, Capacity: smallCapacity, Setup: func(_ *meshtest.Site, n *meshtest.Node) {
-		n.Replicator.Replacements = func(context.Context) ([]catalog.Displacement, error) {
+		n.Replicator.Replacements = func(context.Context) ([]catalog.Replacement, error) {
 			defer b.asked.Add(1)
 			return *b.replacements.Load(), nil
 		}
@@ -74,6 +81,44 @@ func TestASiteThatTakesNoCopiesDownloadsNoneAndGivesNoEstimate(t *testing.T) {
 	}
 }
 
+// withManifestAt stores the manifest of a snapshot of noise, so that the site can ask for all its segments at once.
+func withManifestAt(s *meshtest.Site, snap *meshtest.Snapshot) *meshtest.Snapshot {
+	nodes := maps.Clone(snap.Chunks)
+	maps.DeleteFunc(nodes, func(_ chunk.Name, data []byte) bool { return len(data) == chunkSize })
+	s.Upload(&meshtest.Snapshot{Chunks: nodes})
+	return snap
+}
+
+func TestTheNewLeaderOfAFullSiteDownloadsNoBacklog(t *testing.T) {
+	a, b := startFull(t)
+	fillToKept(t, b.Site)
+	large := withManifestAt(b.Site, ofHost("large", noise(1, 256)))
+	hears(b.Site, a.Save(large), 1)
+	b.awaitRound()
+	b.Kill(slices.Index(b.Nodes, b.Leader()))
+	b.awaitRound()
+	if moved := received(t, b.Site); moved > 3<<20 {
+		t.Errorf("it fetched %d bytes, to drop them", moved)
+	}
+}
+
+func TestAFullSiteEndsThePinOfAnEarlierLeader(t *testing.T) {
+	t.Parallel()
+	_, sites := meshtest.Start(t, meshtest.Options{Sites: 2, Capacity: smallCapacity, Idle: []string{"pins"}}) // So none lapses.
+	a, b := sites[0], sites[1]
+	held := pin.Pin{Key: record.NewKey()}
+	copy(held.Key[:], replicate.PinPrefix)
+	isOpen := func() (open bool) {
+		b.View(func(r kv.Reader) { open = pin.IsOpen(r, held.Key) })
+		return open
+	}
+	_, err := pin.Renew.Propose(t.Context(), b.Lead().Group, &held)
+	meshtest.Must(t, err)
+	fillToKept(t, b)
+	a.Save(ofHost("h", noise(1, 8)))
+	b.Eventually("the pin to end", func() bool { return !isOpen() })
+}
+
 func TestAFullSiteTakesOnlyTheReplacementsThatFit(t *testing.T) {
 	a, b := startFull(t)
 	old := a.Save(ofHost("old", noise(1, 4)))
@@ -85,7 +130,7 @@ func TestAFullSiteTakesOnlyTheReplacementsThatFit(t *testing.T) {
 	first, second := a.Save(ofHost("old", noise(6, 64))), a.Save(ofHost("other", noise(7, 16)))
 	hears(b.Site, second, 1)
 	b.awaitRound()
-	b.replacements.Store(&[]catalog.Displacement{{ID: third.ID, Successor: tooLarge.ID}, {ID: old.ID, Successor: first.ID}, {ID: other.ID, Successor: second.ID}})
+	b.replacements.Store(&[]catalog.Replacement{{ID: third.ID, Successor: tooLarge.ID}, {ID: old.ID, Successor: first.ID}, {ID: other.ID, Successor: second.ID}})
 	arrives(b.Site, first)
 	b.awaitRound()
 	// The first has taken over half of the kept room, so the second must wait until that is repaid.
@@ -97,6 +142,102 @@ func TestAFullSiteTakesOnlyTheReplacementsThatFit(t *testing.T) {
 	meshtest.Ask(a, api.Forget, api.IDs{IDs: []record.ID{old.ID}})
 	b.Eventually("the old snapshot to be freed", func() bool { _, known := b.Lookup(old.ID); return !known })
 	arrives(b.Site, second)
+}
+
+func TestAFullSiteCountsAReplacementInStoredBytes(t *testing.T) {
+	var padded []any
+	for _, c := range storetest.Chunks(2, 200, chunkSize/16) {
+		padded = append(padded, string(c.Data)+strings.Repeat(" ", chunkSize-len(c.Data)))
+	}
+	large := noise(1, 160)
+	for name, files := range map[string]manifesttest.Item{
+		"compressible": manifesttest.File(padded...),
+		"repetitive":   manifesttest.File(slices.Repeat(noise(3, 4).Parts, 50)...),
+		"edited":       edited(large),
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b := startFull(t)
+			old := a.Save(ofHost("h", large))
+			arrives(b.Site, old)
+			fillToKept(t, b.Site)
+			next := a.Save(ofHost("h", files))
+			b.replacements.Store(&[]catalog.Replacement{{ID: old.ID, Successor: next.ID}})
+			arrives(b.Site, next)
+		})
+	}
+}
+
+func TestAReplacementInDoubtIsTakenOnlyIfTheManifestsShowAGain(t *testing.T) {
+	a, b := startFull(t)
+	grows, changes := a.Save(ofHost("grows", noise(1, 8))), a.Save(ofHost("changes", noise(2, 8)))
+	arrives(b.Site, grows, changes)
+	fillToKept(t, b.Site)
+	grown := a.Save(ofHost("grows", manifesttest.File(slices.Concat(noise(1, 8).Parts, noise(3, 4).Parts)...)))
+	changed := a.Save(ofHost("changes", noise(4, 4)))
+	hears(b.Site, changed, 1)
+	b.replacements.Store(&[]catalog.Replacement{
+		{ID: grows.ID, Successor: grown.ID, Beside: grown.ID, Alone: 4 * chunkSize},
+		{ID: changes.ID, Successor: changed.ID, Beside: changed.ID, Alone: 4 * chunkSize},
+	})
+	arrives(b.Site, changed)
+	if n := stored(t, b.Site, grown); n > 8*chunkSize {
+		t.Errorf("the site has %d bytes of a snapshot for which nothing would be freed", n)
+	}
+}
+
+func TestAFileListThatDoesNotFitTakesNoneOfTheKeptRoom(t *testing.T) {
+	a, b := startFull(t)
+	old := a.Save(ofHost("h", noise(1, 4)))
+	arrives(b.Site, old)
+	fillToKept(t, b.Site)
+	next := a.Save(longList("h"))
+	hears(b.Site, next, 1)
+	b.replacements.Store(&[]catalog.Replacement{{ID: old.ID, Successor: next.ID}})
+	b.awaitRound()
+	if n := stored(t, b.Site, next); n > 0 {
+		t.Errorf("it has taken %d bytes", n)
+	}
+}
+
+func TestANewLeaderKnowsWhatIsOwedToTheKeptRoom(t *testing.T) {
+	a, b := startFull(t)
+	old, other := a.Save(ofHost("old", noise(1, 4))), a.Save(ofHost("other", noise(2, 4)))
+	arrives(b.Site, old, other)
+	fillToKept(t, b.Site)
+	first, second := a.Save(ofHost("old", noise(3, 64))), a.Save(ofHost("other", noise(4, 16)))
+	hears(b.Site, second, 1)
+	b.replacements.Store(&[]catalog.Replacement{{ID: old.ID, Successor: first.ID}})
+	arrives(b.Site, first)
+	leader := slices.Index(b.Nodes, b.Leader())
+	b.Kill(leader)
+	b.Restart(leader)
+	b.Eventually("the nodes to take data", func() bool { return b.Lead().Repair.Health(t.Context()).Healthy })
+	b.replacements.Store(&[]catalog.Replacement{{ID: other.ID, Successor: second.ID}})
+	b.awaitRound()
+	if n := stored(t, b.Site, second); n >= chunkSize {
+		t.Errorf("%d more bytes have taken the kept room", n)
+	}
+	meshtest.Ask(a, api.Hold, api.IDs{IDs: []record.ID{old.ID}}) // So the first loan will never be repaid.
+	arrives(b.Site, second)
+}
+
+func TestAReplacementThatWasInterruptedDoesNotWaitForItsOwnRoom(t *testing.T) {
+	a, b := startFull(t)
+	old := a.Save(ofHost("h", noise(1, 4)))
+	arrives(b.Site, old)
+	fillToKept(t, b.Site)
+	next := a.Save(withManifestAt(b.Site, ofHost("h", noise(2, 64))))
+	hears(b.Site, next, 1)
+	b.awaitRound()
+	var refused atomic.Bool
+	b.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
+		if call.Path == unpackPath && !refused.Swap(true) {
+			return rpc.Errorf(rpc.Full, "no room")
+		}
+		return handle()
+	})
+	b.replacements.Store(&[]catalog.Replacement{{ID: old.ID, Successor: next.ID}})
+	arrives(b.Site, next)
 }
 
 func TestARebuiltSiteTakesAllThatFits(t *testing.T) {

@@ -35,7 +35,7 @@ func (d *director) startFetch(f schedule.Fetch) {
 	if t.IsErrand() {
 		order.Unneeded = nil // The others may find no room.
 	} else if !d.full {
-		order.Run = new(runOf(f))
+		order.Run = new(d.runOf(f))
 	}
 	if f.Inline {
 		order.Body = f.Body
@@ -65,8 +65,11 @@ func (d *director) carry(f schedule.Fetch, fetch func(context.Context)) {
 }
 
 // runOf needs the director's mutex.
-func runOf(f schedule.Fetch) store.Run {
-	return store.Run{ID: store.RunID(f.Transfer.Backup), Position: f.Run<<8 + uint64(f.Part), Admitted: f.Transfer.IsAdmitted()}
+func (d *director) runOf(f schedule.Fetch) store.Run {
+	if f.Transfer.IsErrand() { // It belongs to no backup, and each segment is flushed by itself.
+		return store.Run{ID: store.RunID(f.ID[:])}
+	}
+	return store.Run{ID: store.RunID(f.Transfer.Backup), Position: f.Run<<8 + uint64(f.Part), Admitted: f.Transfer.IsAdmitted(), Leave: d.leave}
 }
 
 // unpacker returns the node that should store a segment. Whole chunks are many bytes and little work, so
@@ -90,8 +93,8 @@ func (d *director) fetchSegment(ctx context.Context, f schedule.Fetch, a *attemp
 	d.mu.Lock()
 	delete(d.fetches, f.Segment)
 	d.unpacking++
-	reserved := f.Transfer.IsErrand()
-	wasFull, origin, run := d.full && !reserved && !f.Transfer.IsAdmitted(), f.Transfer.Origin(), runOf(f)
+	errand := f.Transfer.IsErrand()
+	wasFull, origin, run := d.full && !f.Transfer.IsAdmitted(), f.Transfer.Origin(), d.runOf(f)
 	if fetched {
 		note := d.queue.Fetched
 		if result.Opened {
@@ -115,7 +118,7 @@ func (d *director) fetchSegment(ctx context.Context, f schedule.Fetch, a *attemp
 		}
 	}
 	if brought && !result.Unpacked {
-		result.Unpack.Run, result.Unpack.Flush, result.Unpack.Reserved = run, wasFull, reserved
+		result.Unpack.Run, result.Unpack.Flush = run, wasFull || errand
 		_, err = consensus.CallMember(d.ctx, d.Group, d.Client, a.node, doUnpack, result.Unpack)
 	}
 	if err != nil {
@@ -133,14 +136,14 @@ func (d *director) fetchSegment(ctx context.Context, f schedule.Fetch, a *attemp
 		d.fullness = fullness{}
 	}
 	d.mu.Unlock()
-	if full && !reserved && (!alone || d.hasRoom()) { // Otherwise the site is closed until it has room.
+	if full && (!alone || d.hasRoom()) { // Otherwise the site is closed until it has room.
 		wait.Sleep(d.ctx, fullPause)
 	}
 
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.unpacking--
-	if brought && err == nil && !reserved {
+	if brought && err == nil && !errand {
 		d.claims.staged(a)
 		if result.Relayable {
 			d.holders.note(time.Now(), f.ID, f.From.Site, a.node.ID)

@@ -195,12 +195,16 @@ func TestAFullSiteDoesNotFetchWhatItCannotKeep(t *testing.T) {
 		refused.Add(1)
 		return rpc.Errorf(rpc.Full, "no room")
 	})
+	// Only the leader that meets the refusal can know of it, since the disks have room.
+	var received func() int64
+	b.Eventually("a leader", func() bool { received = b.Lead().Replicator.Meter("a"); return received != nil })
+	began := time.Now()
 	small := a.Save(ofHost("small", noise(1, 1)))
 	b.Eventually("a segment to find no room", func() bool { return refused.Load() > 0 })
-	large := a.Save(ofHost("large", noise(2, 256)))
+	large := a.Save(withManifestAt(b, ofHost("large", noise(2, 256))))
 	b.Eventually("the large snapshot to be queued", func() bool { return report(t, b).QueuedBytes > 4<<20 })
 	time.Sleep(500 * time.Millisecond)
-	if moved := received(t, b); moved > 3<<20 {
+	if moved := received(); moved > max(3, 1+int64(time.Since(began)/replicate.FullPause))<<20 {
 		t.Errorf("the full site fetched %d bytes, to drop them", moved)
 	}
 	b.Intercept(nil)

@@ -13,14 +13,15 @@ import (
 
 // replacement is a snapshot that the site lacks, and one of those that a policy would let go for it.
 type replacement struct {
-	catalog.Displacement
+	catalog.Replacement
 	// gain estimates the bytes that go, less those that come.
 	gain int64
 }
 
 // Replacements returns the ways in which a full site can make room. If it fetches a Successor, a policy
-// lets go of that ID and of at least as many bytes as came, by estimate. Those that gain most come first.
-func (t *Retention) Replacements(ctx context.Context) (best []catalog.Displacement, err error) {
+// lets go of that ID and of at least as many bytes as came, by estimate. Those that gain most
+// come first, and those that the catalog leaves in doubt last.
+func (t *Retention) Replacements(ctx context.Context) (best []catalog.Replacement, err error) {
 	now, err := t.meshTime(ctx)
 	if err != nil {
 		return nil, err
@@ -63,7 +64,7 @@ func (t *Retention) Replacements(ctx context.Context) (best []catalog.Displaceme
 		return cmp.Or(cmp.Compare(b.gain, a.gain), a.Successor.Compare(b.Successor))
 	})
 	for _, r := range all {
-		best = append(best, r.Displacement)
+		best = append(best, r.Replacement)
 	}
 	return best, ctx.Err()
 }
@@ -85,17 +86,44 @@ func (p *planner) replacements(policies []*policy, series []catalog.Entry, added
 		with := slices.Clone(series)
 		with[i].Listed, with[i].Sites = true, p.members
 		displaced := p.displaced(policies, with)
-		r := replacement{catalog.Displacement{Successor: series[i].ID}, -brings(series[i:], added)}
+		r := replacement{catalog.Replacement{Successor: series[i].ID}, -brings(series[i:], added)}
+		brought, largest := uint64(-r.gain), 0
 		for j := 1; j < len(series); j++ {
 			if e := &series[j]; displaced[e.ID] && !anyway[e.ID] {
 				r.ID, r.gain = e.ID, r.gain+holdsAlone(e, &series[j-1], added)
+				if largest == 0 || added[e.ID] >= added[series[largest].ID] {
+					largest = j
+				}
 			}
 		}
-		if !r.ID.IsZero() && r.gain >= 0 {
-			found = append(found, r)
+		if largest == 0 {
+			continue
 		}
+		if r.gain < 0 {
+			// A snapshot that added little may have taken over much, or may only compress well. Its manifest tells which.
+			e := &series[largest]
+			if added[e.ID] < brought {
+				continue
+			}
+			r.ID, r.Beside = e.ID, series[nextKept(series, largest, i, displaced)].ID
+			r.Alone = uint64(float64(bytesOf(e.Snapshot.Bytes)) * float64(brought) / float64(added[e.ID]))
+		}
+		found = append(found, r)
+	}
+	if inDoubt := func(r replacement) bool { return r.gain < 0 }; len(found) > 1 && inDoubt(found[0]) != inDoubt(found[1]) {
+		return slices.DeleteFunc(found, inDoubt)
 	}
 	return found
+}
+
+// nextKept returns the place of the nearest later snapshot than that at from which the site will have, once it has that at fetched.
+func nextKept(series []catalog.Entry, from, fetched int, displaced map[record.ID]bool) int {
+	for j := from - 1; j > fetched; j-- {
+		if e := &series[j]; e.Visible() && !displaced[e.ID] {
+			return j
+		}
+	}
+	return fetched
 }
 
 func (p *planner) displaced(policies []*policy, series []catalog.Entry) map[record.ID]bool {

@@ -19,11 +19,14 @@ func TestAReplacementFreesAtLeastWhatItBrings(t *testing.T) {
 		change       func(history)
 		// want has, for each replacement, a night that goes for it.
 		want nightOf
+		// alone is the bytes that this must prove to hold alone, if it is in doubt.
+		alone uint64
 	}{
 		"dumps that have shrunk":    {sizes: []uint64{65, 65, 35, 35, 35}, added: []uint64{65, 65, 35, 35, 35}, keep: 2, want: nightOf{2: 0, 4: 0}},
 		"dumps that have grown":     {sizes: []uint64{35, 35, 65}, added: []uint64{35, 35, 65}, keep: 2},
 		"files that change evenly":  {sizes: []uint64{90, 90, 90, 90}, added: []uint64{90, 5, 5, 5}, keep: 2, want: nightOf{2: 0}},
-		"files that are only added": {sizes: []uint64{90, 95, 100}, added: []uint64{90, 5, 5}, keep: 2},
+		"files that are only added": {sizes: []uint64{90, 95, 100}, added: []uint64{90, 5, 5}, keep: 2, want: nightOf{2: 0}, alone: 5},
+		"dumps that now compress":   {sizes: []uint64{65, 96, 96}, added: []uint64{65, 8, 8}, keep: 2, want: nightOf{2: 0}, alone: 8},
 		"a policy that keeps more":  {sizes: []uint64{65, 65, 35}, added: []uint64{65, 65, 35}, keep: 3},
 		"the old one is held": {
 			sizes: []uint64{65, 65, 35}, added: []uint64{65, 65, 35}, keep: 2, change: func(h history) { h[0].Held = true },
@@ -48,6 +51,9 @@ func TestAReplacementFreesAtLeastWhatItBrings(t *testing.T) {
 		got := nightOf{}
 		for _, r := range p.replacements(p.policies, h, added) {
 			got[night(r.Successor)] = night(r.ID)
+			if r.Alone != c.alone || (c.alone > 0) != !r.Beside.IsZero() || c.alone > 0 && night(r.Beside) != 1 {
+				t.Errorf("%s: got %+v", name, r)
+			}
 		}
 		if !maps.Equal(got, c.want) {
 			t.Errorf("%s: got %v, want %v", name, got, c.want)

@@ -49,11 +49,12 @@ type Outcome uint8
 
 // The outcomes.
 const (
-	Over     Outcome = iota // the snapshot is listed, or no longer wanted
+	Over     Outcome = iota // the snapshot is listed
 	Lacking                 // it needs the Wants, or the Plan
 	Again                   // the check was overtaken or interrupted
 	Failed                  // this site or a holder has failed
 	NoHolder                // it is not whole, and no site in reach has it
+	Unwanted                // it has been forgotten
 )
 
 // Result is what a check found.
@@ -133,8 +134,8 @@ func (s *Scheduler) Checked(now time.Time, t *Transfer, r Result) Outcome {
 		t.passes++
 	}
 	switch {
-	case r.Outcome == Over:
-		s.finish(now, t)
+	case r.Outcome == Over || r.Outcome == Unwanted:
+		s.finish(now, t, r.Outcome == Over)
 	case t.stage != active:
 	case r.Outcome == NoHolder:
 		s.fail(now, t, parked)

@@ -55,8 +55,8 @@ func (s *Scheduler) join(now time.Time, t *Transfer) {
 	}
 }
 
-// part takes a transfer that has arrived, or is not wanted, out of its dataset.
-func (s *Scheduler) part(t *Transfer) {
+// part takes a transfer that is over out of its dataset. Only one that is listed makes history of those before it.
+func (s *Scheduler) part(t *Transfer, listed bool) {
 	j, d := t.of, t.of.in
 	j.pending--
 	if j.pending == 0 {
@@ -65,14 +65,22 @@ func (s *Scheduler) part(t *Transfer) {
 	if len(d.jobs) == 0 {
 		delete(s.datasets, d.name)
 	}
-	if i := slices.Index(j.ahead, t); i >= 0 {
+	if i := slices.Index(j.ahead, t); i >= 0 && listed {
+		for _, earlier := range j.ahead[:i] {
+			earlier.Ahead = false
+		}
 		j.keepAhead(j.ahead[i+1:])
+	} else if i >= 0 {
+		j.keepAhead(slices.Delete(j.ahead, i, i+1))
 	}
 	if !slices.Contains(j.leads, t) {
 		return
 	}
 	j.spent, j.switched = 0, false
 	s.leave(t)
+	if !listed {
+		return
+	}
 	for _, earlier := range slices.Clone(j.leads) {
 		if byAge(earlier, t) < 0 {
 			s.supersede(earlier)

@@ -38,6 +38,16 @@ type Fetch struct {
 // Cap limits what all links together carry, in bytes a second. Zero lifts the limit.
 func (s *Scheduler) Cap(rate float64) { s.inbound.rate = rate }
 
+// Charge counts bytes against the caps that come from a site outside the queue, or returns them if negative.
+// It reports how long they must wait for what has been counted before them.
+func (s *Scheduler) Charge(now time.Time, site string, bytes int) (wait time.Duration) {
+	for _, a := range []*allowance{&s.inbound, &s.Link(site).limit} {
+		wait = max(wait, a.debt(now))
+		a.spend(bytes)
+	}
+	return wait
+}
+
 // Capacity returns what the links in reach can carry together, in bytes a second.
 func (s *Scheduler) Capacity() float64 {
 	return s.capacityOf(s.linksWhere(func(*Link) bool { return true }))

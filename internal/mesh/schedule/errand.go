@@ -25,17 +25,12 @@ func (s *Scheduler) EndErrand(t *Transfer) {
 // IsErrand reports whether Errand made the transfer.
 func (t *Transfer) IsErrand() bool { return t.errand != nil }
 
-// NextErrand is NextFetch for a site that has no room for copies. It starts only errands, which then go before all else.
-func (s *Scheduler) NextErrand(now time.Time) (Fetch, bool) {
-	for t := range s.errands {
-		if t.class != urgent {
-			s.reclass(t, urgent, 0)
-		}
-	}
-	return s.next(now, func(t *Transfer) bool { return t.IsErrand() || t.admitted })
+// NextAdmitted is NextFetch for a site that has no room for copies.
+func (s *Scheduler) NextAdmitted(now time.Time) (Fetch, bool) {
+	return s.next(now, (*Transfer).IsAdmitted)
 }
 
-// Admit has NextErrand also start the segments of one pending snapshot, in place of any earlier one. That is then hurried.
+// Admit has NextAdmitted start the segments of one pending snapshot, in place of any earlier one. That is then hurried.
 func (s *Scheduler) Admit(id record.ID) {
 	if t := s.admitted; t != nil {
 		t.admitted = false

@@ -64,6 +64,15 @@ func (s *Scheduler) putAhead(now time.Time, t *Transfer) {
 	}
 }
 
+// Promote puts a pending snapshot ahead after all, as when the later one that the site lists has been forgotten.
+func (s *Scheduler) Promote(now time.Time, id record.ID) {
+	if t := s.byID[id]; t != nil && !t.Ahead && len(t.of.ahead) == 0 {
+		t.Ahead = true
+		s.putAhead(now, t)
+		s.steer(now, t.of)
+	}
+}
+
 func (j *job) keepAhead(ahead []*Transfer) {
 	j.ahead, j.in.current[j] = ahead, struct{}{}
 	if len(ahead) == 0 {

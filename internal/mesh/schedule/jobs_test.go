@@ -90,6 +90,47 @@ func TestTheNewestInReachLeads(t *testing.T) {
 	within(t, "the newest in reach", m.runUntil(func() bool { return inReach.listed[2] > 0 })-began, TimeFor(30*mib, 10e6), 1.6)
 }
 
+func TestTheNewestThatIsKeptLeadsOnceALaterOneIsForgotten(t *testing.T) {
+	t.Parallel()
+	for name, forget := range map[string]func(*mesh, *snapshot){
+		"on its way": func(m *mesh, mistake *snapshot) {
+			m.runFor(5 * time.Second)
+			m.sites[1].Drop(m.now, m.sites[1].byID[mistake.ID], false)
+		},
+		"after it has arrived": func(m *mesh, mistake *snapshot) {
+			m.finish(mistake)
+			m.sites[1].Promote(m.now, mistake.Parents[0])
+		},
+	} {
+		m := newMesh(t, 2)
+		m.setRate(0, 1, 80)
+		m.warm()
+		var kept *snapshot
+		for range 16 {
+			kept = m.save(0, "h", m.data(30*mib))
+		}
+		mistake := m.save(0, "h", m.data(300*mib))
+		m.publish(m.snapshots...)
+		forget(m, mistake)
+		within(t, name, m.finish(kept), m.bound(kept), 1.6)
+	}
+}
+
+func TestChargesKeepToTheCaps(t *testing.T) {
+	s := New(1)
+	s.Link("a").Tune(true, 0, 1000)
+	s.Cap(2000)
+	for _, c := range []struct {
+		site  string
+		bytes int
+		wait  time.Duration
+	}{{"a", 2250, 0}, {"a", -1000, 2 * time.Second}, {"a", 1250, time.Second}, {"b", 0, time.Second}} {
+		if got := s.Charge(epoch, c.site, c.bytes); got != c.wait {
+			t.Errorf("%+v waits %v", c, got)
+		}
+	}
+}
+
 func TestANewestThatHasItsOwnLinkDoesNotWaitForAnOlderOne(t *testing.T) {
 	t.Parallel()
 	m := newMesh(t, 3)

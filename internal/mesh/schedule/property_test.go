@@ -56,7 +56,7 @@ func (c *chaos) commit() {
 }
 
 func (c *chaos) endCheck(t *Transfer) {
-	r := Result{Outcome: []Outcome{Over, Lacking, Lacking, Lacking, Again, Failed, NoHolder}[c.luck.IntN(7)], Holders: []string{c.site()}}
+	r := Result{Outcome: []Outcome{Over, Unwanted, Lacking, Lacking, Lacking, Again, Failed, NoHolder}[c.luck.IntN(8)], Holders: []string{c.site()}}
 	for range c.luck.IntN(8) {
 		r.Wants = append(r.Wants, c.want())
 	}
@@ -121,7 +121,8 @@ func (c *chaos) step() {
 		c.Link(c.site()).Tune(c.luck.IntN(4) > 0, time.Duration(c.luck.IntN(300))*time.Millisecond, 0)
 	case 16:
 		c.withPending([]func(*Transfer){
-			func(t *Transfer) { c.Hurry(t.ID) }, func(t *Transfer) { c.Drop(c.now, t) }, func(t *Transfer) { c.Wake(c.now, t) },
+			func(t *Transfer) { c.Hurry(t.ID) }, func(t *Transfer) { c.Promote(c.now, t.ID) },
+			func(t *Transfer) { c.Drop(c.now, t, c.luck.IntN(2) == 0) }, func(t *Transfer) { c.Wake(c.now, t) },
 			func(t *Transfer) { c.Holders(t, []string{c.site()}) }, func(*Transfer) { c.Recheck(c.now) },
 		}[c.luck.IntN(5)])
 	case 17:
@@ -130,7 +131,7 @@ func (c *chaos) step() {
 		} else {
 			takeAny(c.luck, &c.started, c.EndErrand)
 		}
-		if f, ok := c.NextErrand(c.now); ok {
+		if f, ok := c.NextAdmitted(c.now); ok {
 			c.moving = append(c.moving, f.Segment)
 		}
 	default:

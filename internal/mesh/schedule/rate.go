@@ -45,3 +45,11 @@ func (a *allowance) open(now time.Time, depth float64) bool {
 }
 
 func (a *allowance) spend(n int) { a.tokens -= float64(n) }
+
+// debt returns how long it takes until there is none.
+func (a *allowance) debt(now time.Time) time.Duration {
+	if a.open(now, a.rate/4) {
+		return 0
+	}
+	return TimeFor(int64(-a.tokens), a.rate)
+}

@@ -230,7 +230,7 @@ func (s *Scheduler) Pending(now time.Time, snapshots ...Snapshot) {
 	var added []*Transfer
 	for _, snapshot := range snapshots {
 		if old := s.byID[snapshot.ID]; old != nil { // It has been listed and lost again, or undeleted.
-			s.finish(now, old)
+			s.finish(now, old, false)
 		}
 		t := s.byBackup[snapshot.Backup]
 		if _, unclaimed := s.uncommitted[t]; !unclaimed { // One backup may have been committed at two sites.
@@ -259,8 +259,8 @@ func (s *Scheduler) Hurry(id record.ID) {
 	}
 }
 
-// Drop forgets a snapshot that is no longer wanted.
-func (s *Scheduler) Drop(now time.Time, t *Transfer) { s.finish(now, t) }
+// Drop forgets a snapshot that the site has come to list, or else no longer wants.
+func (s *Scheduler) Drop(now time.Time, t *Transfer, listed bool) { s.finish(now, t, listed) }
 
 // Holders notes the sites that list a snapshot.
 func (s *Scheduler) Holders(t *Transfer, sites []string) {
@@ -345,12 +345,12 @@ func (s *Scheduler) fail(now time.Time, t *Transfer, next stage) {
 }
 
 // finish forgets a transfer.
-func (s *Scheduler) finish(now time.Time, t *Transfer) {
+func (s *Scheduler) finish(now time.Time, t *Transfer, listed bool) {
 	if t.stage == gone {
 		return
 	}
 	if t.of != nil {
-		s.part(t)
+		s.part(t, listed)
 		defer s.steer(now, t.of)
 	}
 	s.stop(t, gone)
@@ -378,7 +378,7 @@ func (s *Scheduler) sweep(now time.Time) {
 		if len(t.segments) > 0 {
 			s.Link(t.origin).epoch++
 		}
-		s.finish(now, t)
+		s.finish(now, t, false)
 	}
 	for _, l := range s.links {
 		l.compact()

@@ -36,6 +36,9 @@ func (l *Link) slowness() float64 {
 	return float64(l.patience.timeout(time.Now())) / float64(ProbeTimeout)
 }
 
+// Strained reports whether the site is in reach, but its answers have lately been slow.
+func (l *Link) Strained() bool { return l.Reachable() && l.slowness() > 1 }
+
 func (p *patience) timeout(now time.Time) time.Duration {
 	p.age(now)
 	return min(max(ProbeTimeout, slowFactor*max(p.slowest, p.before)), longestProbe)

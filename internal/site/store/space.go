@@ -74,15 +74,18 @@ func (s Space) TakesCopies(bytes uint64) error {
 }
 
 // admitCopies refuses blocks from another site for which there is no room.
-func (s *Store) admitCopies(ctx context.Context, blocks []block.Block) error {
+func (s *Store) admitCopies(ctx context.Context, run Run, blocks []block.Block) error {
 	var size int64
 	for _, b := range blocks {
 		size += int64(len(b.Encoded))
 	}
-	// The other nodes have about as much on its way as this one.
-	coming := s.copying.Load()*int64(len(s.Roster.View().Nodes)) + size
-	if err := s.Space(ctx).TakesCopies(uint64(coming)); err != nil && size > 0 {
-		return err
+	if size == 0 || run.Admitted && run.Leave == 0 {
+		return nil
 	}
-	return nil
+	// The other nodes have about as much on its way as this one.
+	coming, space := uint64(s.copying.Load()*int64(len(s.Roster.View().Nodes))+size), s.Space(ctx)
+	if run.Admitted && space.Free >= run.Leave+coming {
+		return nil
+	}
+	return space.TakesCopies(coming)
 }

@@ -38,8 +38,9 @@ type RunID [16]byte
 type Run struct {
 	ID       RunID
 	Position uint64
-	// Admitted lets them use the room that the site keeps for its own hosts.
+	// Admitted lets them use the room that the site keeps for its own hosts, but for Leave bytes.
 	Admitted bool
+	Leave    uint64
 }
 
 // Staged is blocks on their way into packs.
@@ -120,10 +121,8 @@ func (s *Store) Stage(ctx context.Context, run Run, blocks []block.Block, shared
 	if err := s.Index.Pace(ctx); err != nil {
 		return nil, err
 	}
-	if !run.Admitted {
-		if err := s.admitCopies(ctx, blocks); err != nil {
-			return nil, err
-		}
+	if err := s.admitCopies(ctx, run, blocks); err != nil {
+		return nil, err
 	}
 	return s.stage(ctx, blocks, shared, func(p *part) {
 		p.position, p.counted = run.Position, int64(p.size)

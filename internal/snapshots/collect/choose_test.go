@@ -110,7 +110,8 @@ func TestSchedule(t *testing.T) {
 		"the site is full":          {site: grown, nearlyFull: true, want: timing.Retry},
 		"full, and nothing changes": {site: quiet, nearlyFull: true},
 		"no room to catch up":       {site: with(func(s *observation) { s.snapshots, s.pending, s.starved = s.snapshots-1, backlog, true }), want: timing.Retry},
-		"no room, and none to make": {site: with(func(s *observation) { s.version, s.pending, s.starved = 1, backlog, true }), want: timing.Period},
+		"no room, and a change":     {site: with(func(s *observation) { s.version, s.pending, s.starved = 1, backlog, true }), took: time.Minute, want: 10 * time.Minute},
+		"no room, and no change":    {site: with(func(s *observation) { s.pending, s.starved = backlog, true })},
 		"catching up":               {site: with(func(s *observation) { s.version, s.pending = 1, backlog })},
 	} {
 		s := newSchedule(timing, begin)

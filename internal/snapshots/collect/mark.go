@@ -23,6 +23,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/elsewhere"
 	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
 	"github.com/meshvault/meshvault/internal/snapshots/verify"
 )
@@ -31,7 +32,7 @@ import (
 const manifestFetches = 32
 
 // fetchPatience is how long a collection waits for manifests in all, or else as long as the
-// marking that it would have to repeat. Replication goes on to fetch them, unless the site is full.
+// marking that it would have to repeat. Replication goes on to fetch them.
 const fetchPatience = 10 * time.Second
 
 // marker marks the roots of one collection.
@@ -132,15 +133,14 @@ func (m *marker) cohorts(r kv.Reader) []*cohort {
 }
 
 func (m *marker) markCohort(ctx context.Context, c *cohort) error {
-	partial, err := m.markRoots(ctx, c, c.roots)
+	partial, err := m.markRoots(ctx, c, c.roots, nil)
 	if err != nil || len(partial) == 0 {
 		return err
 	}
 	if m.yieldToBacklog(partial) {
 		return nil
 	}
-	m.fetchManifests(ctx, partial)
-	if partial, err = m.markRoots(ctx, c, partial); err != nil {
+	if partial, err = m.markLacking(ctx, c, partial); err != nil {
 		return err
 	}
 	var arrived []treewalk.Root // since the walk passed them
@@ -155,8 +155,40 @@ func (m *marker) markCohort(ctx context.Context, c *cohort) error {
 			}
 		}
 	})
-	_, err = m.markRoots(ctx, c, arrived)
+	_, err = m.markRoots(ctx, c, arrived, nil)
 	return err
+}
+
+// markLacking marks roots whose manifests are at other sites, and returns those that it could not. A site that has room stores
+// the manifests, as it soon would anyway. One that has none only reads them, since it may need this collection to get any.
+// Neither asks for those of the trash.
+func (m *marker) markLacking(ctx context.Context, c *cohort, partial []treewalk.Root) ([]treewalk.Root, error) {
+	var ids []record.ID
+	holders := map[string]bool{}
+	var trash []treewalk.Root
+	m.Group.Look(func(r kv.Reader) {
+		partial = slices.DeleteFunc(partial, func(root treewalk.Root) bool {
+			e, known := m.Catalog.Lookup(r, root.ID)
+			if !known || e.Expired {
+				trash = append(trash, root)
+				return true
+			}
+			ids = append(ids, e.ID)
+			for _, site := range e.Holders {
+				holders[site] = true
+			}
+			return false
+		})
+	})
+	if !m.needsRoom() {
+		m.fetchManifests(ctx, ids)
+	}
+	var sites []string
+	if m.needsRoom() { // The manifests may have taken the last of it.
+		sites = slices.Sorted(maps.Keys(holders))
+	}
+	partial, err := m.markRoots(ctx, c, partial, sites)
+	return append(partial, trash...), err
 }
 
 // yieldToBacklog blocks the collection, and says so, if the site is far behind
@@ -183,11 +215,12 @@ func (m *marker) yieldToBacklog(partial []treewalk.Root) bool {
 }
 
 // markRoots marks some of a cohort's roots, and returns those that lack part of their manifest. None is listed.
-func (m *marker) markRoots(ctx context.Context, c *cohort, roots []treewalk.Root) ([]treewalk.Root, error) {
+// It reads the nodes that are not here from those sites.
+func (m *marker) markRoots(ctx context.Context, c *cohort, roots []treewalk.Root, sites []string) ([]treewalk.Root, error) {
 	var mu sync.Mutex
 	workers, pass := m.active(), rand.Uint32()|1
 	err := treewalk.Spread(ctx, workers, treewalk.Batches(roots, len(workers)), func(ctx context.Context, w worker, batch []treewalk.Root) error {
-		done, err := m.markBatch(ctx, w, c, batch, pass)
+		done, err := m.markBatch(ctx, w, c, batch, pass, sites)
 		mu.Lock()
 		defer mu.Unlock()
 		m.add(&done)
@@ -207,7 +240,7 @@ func (m *marker) markRoots(ctx context.Context, c *cohort, roots []treewalk.Root
 }
 
 // markBatch has one worker walk a batch. It tells all workers before, and after.
-func (m *marker) markBatch(ctx context.Context, w worker, c *cohort, batch []treewalk.Root, pass treewalk.Pass) (progress, error) {
+func (m *marker) markBatch(ctx context.Context, w worker, c *cohort, batch []treewalk.Root, pass treewalk.Pass, sites []string) (progress, error) {
 	p := newProgress()
 	for _, root := range batch {
 		p.Snapshots[root.ID] = false
@@ -215,7 +248,7 @@ func (m *marker) markBatch(ctx context.Context, w worker, c *cohort, batch []tre
 	if err := m.tellAll(ctx, p); err != nil {
 		return p, err
 	}
-	result, err := send(ctx, m.coordinator, w, doWalk, walkOrder{treewalk.Trees(batch), c.mark, pass})
+	result, err := send(ctx, m.coordinator, w, doWalk, walkOrder{treewalk.Trees(batch), c.mark, pass, sites})
 	if err != nil {
 		return p, err
 	}
@@ -246,6 +279,8 @@ type walkOrder struct {
 	Trees []chunk.Name
 	Mark  mark
 	Pass  treewalk.Pass
+	// Sites are asked for the nodes that this one lacks.
+	Sites []string
 }
 
 type walkResult struct {
@@ -260,7 +295,7 @@ var doWalk = orderMethod[walkOrder, walkResult]("walk")
 // walk reads past the cache of nodes, so that it notices one that is lost.
 func (t *task) walk(ctx context.Context, o walkOrder) (result *walkResult, err error) {
 	result = &walkResult{}
-	w := &treewalk.Walker{Source: t.Store.FreshNodes(), Memo: t.session.memo, Pass: o.Pass, Pacer: t.session.pacer}
+	w := &treewalk.Walker{Source: elsewhere.NodesWith(t.Store, o.Sites, t.Log), Memo: t.session.memo, Pass: o.Pass, Pacer: t.session.pacer}
 	w.Visit = func(ctx context.Context, refs []manifest.Ref) (map[chunk.Name]bool, error) {
 		was, err := t.raise(ctx, treewalk.Names(refs), o.Mark)
 		for i, m := range was {
@@ -274,19 +309,16 @@ func (t *task) walk(ctx context.Context, o walkOrder) (result *walkResult, err e
 	return result, err
 }
 
-func (m *marker) fetchManifests(ctx context.Context, roots []treewalk.Root) {
+func (m *marker) fetchManifests(ctx context.Context, ids []record.ID) {
 	defer m.turnTo(m.turnTo(stepFetch))
-	if !m.needsRoom() {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, max(fetchPatience, m.spent[stepMark])-m.spent[stepFetch])
-		defer cancel()
-	}
+	ctx, cancel := context.WithTimeout(ctx, max(fetchPatience, m.spent[stepMark])-m.spent[stepFetch])
+	defer cancel()
 	var g errgroup.Group
 	g.SetLimit(manifestFetches)
-	for _, root := range roots {
-		if !m.asked[root.ID] {
-			m.asked[root.ID] = true
-			g.Go(func() error { return m.FetchManifest(ctx, root.ID) })
+	for _, id := range ids {
+		if !m.asked[id] {
+			m.asked[id] = true
+			g.Go(func() error { return m.FetchManifest(ctx, id) })
 		}
 	}
 	if err := g.Wait(); err != nil { // The next walk finds which are still missing.

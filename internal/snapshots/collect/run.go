@@ -33,11 +33,11 @@ const (
 // run is one attempt at a collection.
 type run struct {
 	*marker
-	// forOperator says that an operator has asked for it.
-	forOperator bool
+	// spares says that it leaves what interrupted work has stored.
+	spares bool
 	// horizon is the position after which packs are left alone, because work
-	// that no snapshot shows yet may have written them.
-	horizon consensus.Position
+	// that no snapshot shows yet may have written them. pinned is that of the work that still runs.
+	horizon, pinned consensus.Position
 
 	freed, deferred, copied uint64
 	// growth is, for a pack that patches depend on, what those take on all disks once they are stored whole.
@@ -51,10 +51,10 @@ type run struct {
 func (u *run) collect(ctx context.Context) error {
 	u.enter(ctx, stepMark)
 	var last packtable.Number
-	spares := !u.forOperator && !u.needsRoom()
 	err := u.mark(ctx, func(r kv.Reader, at consensus.Position) {
 		last, u.horizon = packtable.Summarize(r).Last, oldestPin(r, at)
-		if spares {
+		u.pinned = u.horizon
+		if u.spares {
 			u.horizon = min(u.horizon, u.sparedIn(r).horizon())
 		}
 	})
@@ -149,13 +149,14 @@ func (u *run) room() uint64 {
 }
 
 // account puts a weight in the ledger, unless the pack, or one that depends on it, is past the horizon.
+// Interrupted work has no use for duplicates.
 func (u *run) account(r kv.Reader, l *ledger, w weight) {
 	l.claim(w)
 	w = l.discount(w)
 	if w.lastDependent != 0 {
 		w.Added = packtable.Get(r, w.lastDependent).Added
 	}
-	if w.Added <= u.horizon || w.Condemned != 0 {
+	if w.Added <= u.horizon || w.Condemned != 0 || w.referenced && w.Dead > 0 && w.lastDependent == 0 && w.Added <= u.pinned {
 		l.add(w)
 	} else if w.Dead > 0 {
 		u.deferred, u.more = u.deferred+w.garbage(), true

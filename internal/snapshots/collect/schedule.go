@@ -31,7 +31,7 @@ type Timing struct {
 	// Period is the wait after any other change.
 	Period time.Duration
 	// Resume is how long what an interrupted backup or transfer has stored is spared,
-	// unless the site is full or an operator collects.
+	// unless the site needs the room or an operator collects.
 	Resume time.Duration
 	// Rest is how many times as long a site rests as its last collection took.
 	Rest int
@@ -82,6 +82,8 @@ type schedule struct {
 	// before it that did too. Each doubles the wait.
 	more    bool
 	repeats int
+	// afterFree says that a freed snapshot is among the reasons for the last collection.
+	afterFree bool
 	// waived is where an operator last collected.
 	waived atomic.Uint64
 }
@@ -100,6 +102,7 @@ func (s *schedule) resume(now time.Time, last *api.Collection, unfinished bool) 
 			s.since = now.Add(-min(max(clock.Now().Sub(last.Time), 0), s.Period-s.AfterFree))
 		}
 	}
+	s.afterFree = s.more
 }
 
 func (s *schedule) observe(now time.Time, site observation) {
@@ -123,7 +126,11 @@ func (s *schedule) due(now time.Time, nearlyFull bool) bool {
 		return (s.more || changed && now.Sub(s.changed) >= s.Retry) && rested >= max(s.Retry, s.took)
 	}
 	rest, afterFree := time.Duration(s.Rest)*s.took, s.AfterFree
-	if s.last.starved { // Not at any change, as above: each run stores manifests in the room of the site's own hosts.
+	if s.last.starved {
+		// Any change may have left duplicates. But each run reads the manifests that it lacks at other sites, so it rests as usual.
+		if changed && now.Sub(s.changed) >= s.Retry && rested >= max(s.Retry, rest) {
+			return true
+		}
 		rest, afterFree = s.took, s.Retry
 	}
 	if rested < rest || s.last.pending >= backlog && !s.last.starved {
@@ -142,6 +149,7 @@ func (s *schedule) due(now time.Time, nearlyFull bool) bool {
 func (s *schedule) begin(site observation, asked bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.afterFree = s.afterFree || !s.freed.IsZero()
 	s.start, s.last, s.changed, s.freed = site, site, time.Time{}, time.Time{}
 	if asked {
 		s.waived.Store(site.at)
@@ -156,5 +164,12 @@ func (s *schedule) end(now time.Time, took time.Duration, more bool) {
 	if !more || !s.more {
 		s.repeats = 0
 	}
-	s.since, s.took, s.more = now, took, more
+	s.since, s.took, s.more, s.afterFree = now, took, more, s.afterFree && more
+}
+
+// makesRoom reports whether the collection that has begun is to let the site catch up in the room of freed snapshots.
+func (s *schedule) makesRoom() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.start.starved && s.afterFree
 }

@@ -1,6 +1,7 @@
 package collect
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +10,8 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/block"
 	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/gossip/gossiptest"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
@@ -204,7 +207,7 @@ func TestASnapshotThatNoOneCanSupplyBlocksUntilAnOperatorDecides(t *testing.T) {
 }
 
 // A full site can't take snapshots in, so it always has some whose manifests it lacks.
-func TestAFullSiteFetchesManifestsIntoItsReserve(t *testing.T) {
+func TestAFullSiteReadsTheManifestsThatItLacks(t *testing.T) {
 	t.Parallel()
 	_, sites := start(t, options{sites: 2, capacity: 4 << 20})
 	a, b := sites[0], sites[1]
@@ -222,6 +225,76 @@ func TestAFullSiteFetchesManifestsIntoItsReserve(t *testing.T) {
 		t.Error("the pending snapshot's chunks were freed")
 	}
 	a.AwaitListed(snap, 2)
+}
+
+// listOf returns a snapshot of one file, and of empty ones whose manifest has about that many bytes.
+func listOf(file []chunk.Chunk, bytes int) *snapshot {
+	var parts []any
+	for _, c := range file {
+		parts = append(parts, string(c.Data))
+	}
+	tree := manifesttest.Tree{"/file": manifesttest.File(parts...)}
+	for i, c := range storetest.Chunks(seeds.Add(1), bytes/2500, 2500) {
+		tree[fmt.Sprint("/", i/100, "/", i)] = manifesttest.File().With(func(e *manifest.Entry) {
+			e.Xattrs = []manifest.Xattr{{Name: "user.note", Value: string(c.Data)}}
+		})
+	}
+	return meshtest.Build(tree)
+}
+
+// fillToKept stores garbage until the site takes no copies.
+func (s *site) fillToKept() {
+	for s.leader().Store.Space(s.tb.Context()).TakesCopies(0) == nil {
+		meshtest.Must(s.tb, s.leader().Store.Write(s.tb.Context(), block.Build(fresh(8))))
+	}
+}
+
+func TestAFullSiteCollectsAlthoughTheManifestsThatItLacksDoNotFit(t *testing.T) {
+	t.Parallel()
+	_, sites := start(t, options{sites: 2, capacity: 8 << 20})
+	a, b := sites[0], sites[1]
+	shared := fresh(8)
+	meshtest.Must(t, a.leader().Store.Write(t.Context(), block.Build(shared)))
+	a.fillToKept()
+	snap := b.Save(listOf(shared, 4<<20))
+	a.awaitPending(snap)
+	a.gcUntil("there is room", func(c *api.Collection) bool { return c.FreedBytes > 0 })
+	if a.stored(shared) != len(shared) {
+		t.Error("the pending snapshot's chunks were freed")
+	}
+	a.AwaitListed(snap, 2)
+}
+
+func TestASiteThatTakesNoCopiesDropsDuplicatesUnaskedAndSparesAnInterruptedBackup(t *testing.T) {
+	t.Parallel()
+	timing := Timing{Retry: 100 * time.Millisecond, AfterFree: time.Hour, Period: 2 * time.Hour, Resume: time.Hour}
+	_, sites := start(t, options{sites: 2, capacity: 100 << 20, timing: timing})
+	a, b := sites[0], sites[1]
+	end := a.pin(record.ID{})
+	sent := a.Upload(treeOf(fresh(5)))
+	file := fresh(2 * smallPack / chunkSize)
+	kept := a.backup(file)
+	for a.leader().Store.Space(t.Context()).TakesCopies(0) == nil { // as when a node stalls, and writes what has since been fetched again
+		meshtest.Must(t, a.leader().Store.Write(t.Context(), block.Build(file)))
+	}
+	end()
+	a.AwaitListed(b.backup(fresh(8)), 2)
+	a.Restore(kept, a.Admit(sent, record.ID{}))
+}
+
+func TestCollectionAsksForNoManifestOfTheTrash(t *testing.T) {
+	t.Parallel()
+	_, sites := start(t, options{sites: 2})
+	a, b := sites[0], sites[1]
+	a.Intercept(meshtest.Refuse(settlePath))
+	mistake := b.backup(fresh(2))
+	a.awaitPending(mistake)
+	b.pin(mistake.ID) // That keeps it in the trash.
+	b.forget(mistake)
+	a.Eventually("the expiry is heard of", func() bool { e, _ := a.Lookup(mistake.ID); return e.Expired })
+	if got := a.gc(); got.Problem != "" || a.stored(nodesOf(mistake)) > 0 {
+		t.Errorf("%d of its nodes were stored, and got %+v", a.stored(nodesOf(mistake)), got)
+	}
 }
 
 // The site has room for many packs, but not for copies, so it can't catch up before it collects.

@@ -47,6 +47,8 @@ type weight struct {
 	// trash is the bytes that only the trash needs, and onlyTrash says that nothing else needs the pack.
 	trash     uint32
 	onlyTrash bool
+	// referenced says that snapshots refer to all its chunks, so that its only garbage is duplicates.
+	referenced bool
 	// lastDependent is the newest pack that depends on it.
 	lastDependent packtable.Number
 	// growth is what emptying it would add to the patches that depend on it.
@@ -140,16 +142,20 @@ type tally struct {
 	Chunks        uint32
 	// Highest is the highest mark of any chunk, duplicates included.
 	Highest mark
+	// Unmarked says that some chunk has no mark.
+	Unmarked bool
 }
 
 func (t *tally) add(more *tally) {
 	t.Alone.add(more.Alone)
 	t.Shared.add(more.Shared)
 	t.Plain, t.Chunks, t.Highest = t.Plain+more.Plain, t.Chunks+more.Chunks, max(t.Highest, more.Highest)
+	t.Unmarked = t.Unmarked || more.Unmarked
 }
 
 func (t *tally) count(c index.Location, m mark, isDuplicate bool) {
 	t.Plain, t.Chunks, t.Highest = t.Plain+uint64(c.Size), t.Chunks+1, max(t.Highest, m)
+	t.Unmarked = t.Unmarked || m == unmarked
 	if isDuplicate {
 		m = unmarked
 	}
@@ -175,6 +181,7 @@ func (t *tally) weigh(p *packtable.Pack) weight {
 	w := weight{
 		Pack: p.Number, Size: p.Size, Stored: uint32(p.Stored()), Chunks: p.Chunks, Added: p.Added, Condemned: p.Condemned,
 		Plain: max(t.Plain, 1), Dependencies: p.Dependencies, Unused: t.Highest == unmarked, onlyTrash: t.Highest != kept,
+		referenced: !t.Unmarked,
 	}
 	gone := bytesOf(t.Alone.Dead, t.Shared.Dead)
 	if distinct < 1 {

@@ -1,0 +1,12 @@
+package catalog
+
+import "github.com/meshvault/meshvault/internal/format/record"
+
+// Replacement is a way in which a full site can make room: if it fetches Successor, a policy lets ID go.
+type Replacement struct {
+	ID, Successor record.ID
+	// Beside is set if the catalog can't tell whether that frees as much as it brings.
+	// It does if ID has at least Alone bytes of files that Beside lacks.
+	Beside record.ID
+	Alone  uint64
+}

@@ -1,0 +1,130 @@
+// Package elsewhere reads the manifest nodes that a site lacks at other sites, for a site that has no room to store them.
+package elsewhere
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/wait"
+)
+
+const (
+	// NamesAtOnce is the most chunks that one request to another site names.
+	NamesAtOnce = 64
+	// A site is asked for the same nodes that many times, after pauses that grow by tryPause.
+	tries, tryPause = 3, 250 * time.Millisecond
+)
+
+// Ask has this site's leader fetch chunks from another site, since only it keeps account of the links. Replication serves it.
+var Ask = rpc.Method[ChunksOrder, ChunksResult]{Path: "/v1/replicate/chunks", Allow: rpc.SiteNodes, Reserve: 8 << 20}
+
+// ChunksOrder names chunks, and the site to ask. Turn counts the earlier tries.
+type ChunksOrder struct {
+	Site  string
+	Turn  int
+	Names []chunk.Name
+}
+
+// ChunksResult has as its bulk the blocks of those that the site has, unless it has a Failure.
+type ChunksResult struct {
+	rpc.Bulk
+	Failure string
+}
+
+// Nodes is the store's FreshNodes, but reads the manifest nodes that are not here from other
+// sites. It stores none, and so needs no room. A node that none of them supplies is absent.
+type Nodes struct {
+	here   chunk.Source
+	group  *consensus.Group
+	client *rpc.Client
+	log    *slog.Logger
+
+	mu sync.Mutex
+	// sites are those that have not failed.
+	sites []string
+	moved uint64
+}
+
+// NodesWith returns the nodes of this site and of those others. It works at any node.
+func NodesWith(st *store.Store, sites []string, log *slog.Logger) *Nodes {
+	return &Nodes{here: st.FreshNodes(), group: st.Group, client: st.Client, log: log, sites: slices.Clone(sites)}
+}
+
+// Moved returns the bytes that have come from other sites, as they are stored.
+func (m *Nodes) Moved() uint64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.moved
+}
+
+// Get implements chunk.Source.
+func (m *Nodes) Get(ctx context.Context, names []chunk.Name) ([][]byte, error) {
+	nodes, err := m.here.Get(ctx, names)
+	if err != nil {
+		return nil, err
+	}
+	var lacking []chunk.Name
+	for i, data := range nodes {
+		if data == nil {
+			lacking = append(lacking, names[i])
+		}
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	came := chunk.Map{}
+	for batch := range slices.Chunk(lacking, NamesAtOnce) {
+		for _, site := range slices.Clone(m.sites) {
+			if err := m.ask(ctx, site, batch, came); err != nil {
+				return nil, err
+			}
+			if batch = slices.DeleteFunc(batch, func(name chunk.Name) bool { return came[name] != nil }); len(batch) == 0 {
+				break
+			}
+		}
+	}
+	for i, data := range nodes {
+		if data == nil {
+			nodes[i] = came[names[i]]
+		}
+	}
+	return nodes, nil
+}
+
+// ask adds what a site has of some nodes to came. It returns an error only if the fault is this site's.
+func (m *Nodes) ask(ctx context.Context, site string, names []chunk.Name, came chunk.Map) error {
+	var why error
+	for turn := range tries {
+		result, err := consensus.CallLeader(ctx, m.group, m.client, Ask, &ChunksOrder{site, turn, names})
+		if err != nil {
+			return err
+		}
+		if result.Failure != "" {
+			why = errors.New(result.Failure)
+			wait.Sleep(ctx, time.Duration(turn)*tryPause)
+			continue
+		}
+		var blocks []block.Block
+		if blocks, why = block.DecodeAll(result.Bytes()); why != nil {
+			continue
+		}
+		for _, b := range blocks {
+			for _, c := range b.Chunks {
+				came[c.Name] = c.Data
+			}
+		}
+		m.moved += uint64(len(result.Bytes()))
+		return nil
+	}
+	m.log.Info("can't read a manifest at another site", "site", site, "error", why)
+	m.sites = slices.DeleteFunc(m.sites, func(other string) bool { return other == site })
+	return ctx.Err()
+}
