@@ -118,8 +118,9 @@ func (n *node) wire() error {
 		report.Growth(group),
 		status.Catalog(group, cat, links, trash),
 		status.Room(chunks),
-		status.Replication(replicator),
+		status.Replication(replicator.Report),
 		status.Collection(collector, verifier),
+		status.Settings(group, cat),
 	}}
 	reporter.Serve(mux)
 	morning := report.New(report.Config{
@@ -134,7 +135,7 @@ func (n *node) wire() error {
 		return err
 	}
 	n.run(recordSignOuts)
-	metrics.Serve(metrics.Config{Site: cfg.Site, Mux: mux, CatchUp: group.CatchUp, Status: reporter.Report, Hosts: morning.Hosts})
+	metrics.Serve(metrics.Config{Site: cfg.Site, Mux: mux, Status: reporter.ForCaller, Hosts: morning.Hosts})
 	mux.HandlePage("GET /healthz", http.HandlerFunc(n.serveHealth))
 	return nil
 }

@@ -3,7 +3,9 @@
 package e2e
 
 import (
+	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/api"
@@ -50,4 +52,43 @@ func TestANodesRevocationFromBeforeAnUpgradeEndsWhatItsAdministratorsIssued(t *t
 	}
 	log, _ := w.say(0, "audit", "access/revoke")
 	w.contains(log, "admin bo", "restorer remo")
+}
+
+func TestChangesAtAnOldAndAnUpgradedSiteAreBothKept(t *testing.T) {
+	w, install := startPrevious(t, 2, 3, "0s")
+	early, late := w.Sites[0], w.Sites[1]
+	set := func(site *mesh.Site, name, days string) {
+		w.run(site, "policy", "set", name, "--host", "*", "--keep-daily", days)
+	}
+	shows := func(want string) {
+		for _, site := range w.Sites {
+			w.eventually(site.Name+" to list "+want, func() bool {
+				var all api.Policies
+				got := ""
+				if site.Ask(w.ctx, &all, "policy", "list") == nil {
+					for _, p := range all.Policies {
+						got += fmt.Sprint(p.Name, "=", p.Keep[api.Daily], " ")
+					}
+				}
+				return got == want+" "
+			})
+		}
+	}
+	set(early, "both", "5")
+	set(early, "one", "5")
+	shows("both=5 one=5")
+	kill(early.Nodes...)
+	set(late, "both", "9")
+
+	install("")
+	w.heal(early)
+	for range 20 { // so that its clock is the higher
+		set(early, "both", "1")
+	}
+	set(early, "one", "1")
+	w.upgrade(late.Nodes...)
+	shows("both=1 both=9 one=1")
+	w.contains(strings.Join(w.heal(late).Warnings, "\n"), "policy both was changed")
+	set(late, "both", "7")
+	shows("both=7 one=1")
 }

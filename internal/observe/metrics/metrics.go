@@ -29,47 +29,48 @@ const (
 
 // Config is where a node's figures come from.
 type Config struct {
-	Site   string
-	Mux    *rpc.Mux
-	Status func(context.Context) *api.SiteStatus
-	// CatchUp is consensus.Group.CatchUp.
-	CatchUp func(context.Context) error
-	Hosts   func(ctx context.Context, maxAge time.Duration) *api.HostReport
+	Site string
+	Mux  *rpc.Mux
+	// Status refuses a caller who has been revoked.
+	Status func(context.Context) (*api.SiteStatus, error)
+	Hosts  func(ctx context.Context, maxAge time.Duration) *api.HostReport
 }
-
-// catchUpPatience is short beside scrapePatience.
-const catchUpPatience = time.Second
 
 // Serve adds /metrics to config.Mux, for any operator's credential.
 func Serve(config Config) {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	own := prometheus.WrapRegistererWith(prometheus.Labels{"site": config.Site}, registry)
-	own.MustRegister(siteCollector{config})
-	observeCalls(config.Mux, own)
+	labels := prometheus.Labels{"site": config.Site}
+	node := prometheus.NewRegistry()
+	node.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	observeCalls(config.Mux, prometheus.WrapRegistererWith(labels, node))
 
-	handler := promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes})
+	scrapes := make(chan struct{}, maxScrapes)
 	config.Mux.HandlePage("GET /metrics", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !config.admits(r.Context()) {
-			http.Error(w, "metrics need an operator's certificate; see `meshvault credential export --help`", http.StatusForbidden)
+		const refusal = "metrics need an operator's certificate; see `meshvault credential export --help`"
+		if caller := rpc.Caller(r.Context()); !caller.MayReadFiles() && caller.Role != trust.Viewer {
+			http.Error(w, refusal, http.StatusForbidden)
+			return
+		}
+		select {
+		case scrapes <- struct{}{}:
+			defer func() { <-scrapes }()
+		default:
+			http.Error(w, "too many scrapes at once", http.StatusServiceUnavailable)
 			return
 		}
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(2 * scrapePatience)) // Writing reports a closed connection.
-		handler.ServeHTTP(w, r)
+		found, err := config.survey(r.Context())
+		if err != nil {
+			http.Error(w, refusal, http.StatusForbidden)
+			return
+		}
+		site := prometheus.NewRegistry()
+		prometheus.WrapRegistererWith(labels, site).MustRegister(found)
+		all := prometheus.Gatherers{site}
+		if found.status.Leader != "" { // Or else nobody who is up to date has checked the caller.
+			all = append(all, node)
+		}
+		promhttp.HandlerFor(all, promhttp.HandlerOpts{}).ServeHTTP(w, r)
 	}))
-}
-
-// admits reports whether the caller is an operator. A node that can't catch
-// up soon goes by what it last knew, since that is when its metrics are most wanted.
-func (c Config) admits(ctx context.Context) bool {
-	caller := rpc.Caller(ctx)
-	if !caller.MayReadFiles() && caller.Role != trust.Viewer {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, catchUpPatience)
-	defer cancel()
-	_ = c.CatchUp(ctx)
-	return c.Mux.Vet(caller) == nil
 }
 
 // observeCalls counts the calls that mux serves. No label takes a value that a

@@ -8,28 +8,39 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/observe/report"
+	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 // siteCollector turns a fresh status into gauges. Every node reports its whole
 // site, so that no figure goes missing with a node.
-type siteCollector struct{ Config }
+type siteCollector struct {
+	mux    *rpc.Mux
+	status *api.SiteStatus
+	hosts  *api.HostReport
+}
+
+// survey finds out how the site is, for the caller in ctx.
+func (c Config) survey(ctx context.Context) (siteCollector, error) {
+	ctx, cancel := context.WithTimeout(ctx, scrapePatience)
+	defer cancel()
+	// The hosts are judged meanwhile, since that too may wait for nodes that are down.
+	found := siteCollector{mux: c.Mux}
+	var judging sync.WaitGroup
+	judging.Go(func() { found.hosts = c.Hosts(ctx, maxAge) })
+	s, err := c.Status(ctx)
+	if err != nil || s.Leader == "" {
+		cancel()
+	}
+	judging.Wait()
+	found.status = s
+	return found, err
+}
 
 // Describe describes nothing, since the gauges depend on what the node can find out.
 func (siteCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c siteCollector) Collect(out chan<- prometheus.Metric) {
-	ctx, cancel := context.WithTimeout(context.Background(), scrapePatience)
-	// The hosts are judged meanwhile, since that too may wait for nodes that are down.
-	var hosts *api.HostReport
-	var judging sync.WaitGroup
-	defer judging.Wait()
-	defer cancel()
-	judging.Go(func() { hosts = c.Hosts(ctx, maxAge) })
-	g, s := gauges{out: out}, c.Status(ctx)
-
-	running, waiting := c.Mux.Load()
-	g.set("calls_running", "Calls of hosts and operators that this node is working on.", float64(running))
-	g.set("calls_waiting", "Calls of hosts and operators that wait for their turn at this node.", float64(waiting))
+	g, s, hosts := gauges{out: out}, c.status, c.hosts
 	g.flag("site_has_leader", "Whether this node is in touch with a leader.", s.Leader != "")
 	g.flag("site_healthy", "Whether all nodes are up and all data has its full redundancy.", s.Healthy)
 	g.flag("site_rebuilding", "Whether the site started empty or was rolled back, and has yet to get everything again.", s.Rebuilding)
@@ -43,10 +54,12 @@ func (c siteCollector) Collect(out chan<- prometheus.Metric) {
 	if s.Leader == "" {
 		return // The rest is unknown, which is not zero.
 	}
+	running, waiting := c.mux.Load()
+	g.set("calls_running", "Calls of hosts and operators that this node is working on.", float64(running))
+	g.set("calls_waiting", "Calls of hosts and operators that wait for their turn at this node.", float64(waiting))
 	g.storage(s)
 	g.replication(s)
 
-	judging.Wait()
 	if hosts.Incomplete != "" {
 		return
 	}

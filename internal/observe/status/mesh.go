@@ -10,7 +10,6 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/mesh/expiry"
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
-	"github.com/meshvault/meshvault/internal/mesh/replicate"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
@@ -29,7 +28,7 @@ const greetingTime = 4 * time.Second
 func Catalog(group *consensus.Group, cat *catalog.Catalog, links *gossip.Gossip, trash *expiry.Expiry) Section {
 	return func(ctx context.Context, s *api.SiteStatus) error {
 		if s.Lineage != 0 && s.Lineage != group.Lineage() {
-			telling, cancel := context.WithTimeout(ctx, busyPatience)
+			telling, cancel := context.WithTimeout(ctx, consensus.BusyPatience)
 			defer cancel()
 			if err := links.HasRunBefore(telling); err != nil {
 				return err
@@ -43,7 +42,7 @@ func Catalog(group *consensus.Group, cat *catalog.Catalog, links *gossip.Gossip,
 		if err != nil {
 			s.Warn("the links to the other sites are unknown: %v", err)
 		}
-		if err := catchUp(ctx, group); err != nil {
+		if err := group.CatchUp(ctx); err != nil {
 			return err
 		}
 		group.Look(func(r kv.Reader) {
@@ -127,11 +126,9 @@ func describePeers(s *api.SiteStatus, contacts []gossip.Contact, cat *catalog.Ca
 }
 
 // Replication is the Section on what the site is fetching. It must follow Catalog and Room.
-func Replication(replicator *replicate.Replicator) Section {
+func Replication(ask func(context.Context) (*api.Replication, error)) Section {
 	return func(ctx context.Context, s *api.SiteStatus) error {
-		ctx, cancel := context.WithTimeout(ctx, patience)
-		defer cancel()
-		report, err := replicator.Report(ctx)
+		report, err := promptly(ctx, ask)
 		if err != nil {
 			s.Warn("the state of replication is unknown: %v", err)
 			return nil
@@ -149,6 +146,25 @@ func Replication(replicator *replicate.Replicator) Section {
 			s.Warn("%s", report.Warning)
 		}
 		return nil
+	}
+}
+
+// promptly gives up on an answer in time. A call that this node makes to itself would wait for its handler, and that for its locks.
+func promptly[T any](ctx context.Context, ask func(context.Context) (*T, error)) (*T, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var answer *T
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		answer, err = ask(ctx)
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return answer, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
 }
 

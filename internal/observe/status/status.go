@@ -15,8 +15,7 @@ import (
 
 const (
 	// patience outlasts an election. It is what a call to another node is given.
-	patience     = 2 * time.Second
-	busyPatience = consensus.BusyPatience
+	patience = 2 * time.Second
 	// lagLimit is how many log entries a node may be behind and count as caught up.
 	// It covers what a busy site commits between two probes.
 	lagLimit = 20_000
@@ -104,8 +103,6 @@ func (r *Reporter) findLeader(ctx context.Context, s *api.SiteStatus) error {
 	}
 	return fmt.Errorf("%s: it hears its leader, but has not caught up in %v; it is overloaded, or cut off one way", s.AnsweredBy, consensus.BusyPatience)
 }
-
-func catchUp(ctx context.Context, group *consensus.Group) error { return group.CatchUp(ctx) }
 
 func (r *Reporter) describeNodes(s *api.SiteStatus) {
 	for _, m := range r.Group.Members() {
