@@ -11,3 +11,5 @@
 **Test:** `TestChunksThatArriveDuringTheCheckOfAParkedSnapshotAreNotMissed` in `internal/mesh/replicate`.
 
 **Cost:** None.
+
+**Shown later:** With `GOMAXPROCS=32` and 36 processes on eight cores, that test waited in vain in 11 of 1,136 runs with this fix taken out, and in none of 1,426 with it. Pausing whole processes, in over 3,000 runs with the fix, broke nothing either.

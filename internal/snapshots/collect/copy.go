@@ -120,6 +120,11 @@ var doCopy = orderMethod[copyOrder, copyResult]("copy")
 
 // copyLive makes the live chunks of condemned packs durable in other packs.
 func (t *task) copyLive(ctx context.Context, o copyOrder) (*copyResult, error) {
+	if o.Duplicates { // Another node may have just copied them, into a pack that this one has yet to apply.
+		if _, err := t.Group.Barrier(ctx); err != nil {
+			return nil, err
+		}
+	}
 	packs, err := t.inspect(ctx, o.Packs)
 	if err != nil {
 		return nil, err
