@@ -38,7 +38,7 @@ The seeds ran on commits between 21c5551 and 3c17993, with these rules as they s
 | 10038, 10064, 30013 (`everything`) | `snapshots` failed as a node was added | [A bug](bugs/new-node-calls-data-lost.md) | Fixed |
 | 50149 (`leadership`) | A backup was refused for its quota, and listed | [A bug](bugs/saved-backup-refused-for-its-quota.md) | Fixed |
 | 40060 (`membership`, 21c5551) | A policy left no snapshot of a dataset, and collection waited for ever | Both members were rolled back at once, seconds after a third site was added. As far as the logs show, that one gave them back their expiries and releases, and the successors were lost. No site can undelete then, and the newcomer releases nothing without a successor. | [Fixed](bugs/newcomer-takes-last-snapshot.md). Excuses 4 and 7 stay, since only the newest whole snapshot comes back. |
-| 31028, 31038 (`everything`, 8a9d5ec) | A site of three refused backups while one node was full | A collection left that node with just its reserve. `Stripes.Place` then refuses on purpose, so that no pack keeps one spare for good, although it carries on if the node has no room at all. | **Open**, and not excused. It fails about one seed of `everything` in 150. |
+| 31028, 31038 (`everything`, 8a9d5ec) | A site of three refused backups while one node was full | A collection left that node with just its reserve. `Stripes.Place` then refuses on purpose, so that no pack keeps one spare for good, although it carries on if the node has no room at all. | [Fixed](bugs/stranger-on-one-disk-stopped-backups.md) |
 | 70057 (`membership` with `--faults roll-back,add-site,cut-site`, 3c17993) | `seed export` was refused at a site that had healed | It had been rolled back to before a site was added, and learnt that only after it had called itself healthy. The manual allows that. | A false alarm that is not excused. It needs three rare things. |
 | 100214 (3c17993) | One backup had two snapshots at one site | The site went back to disks that were copied during the commit. The try that had been dropped then seems to have won. | Excused by 19 |
 | 55 (21c5551) | `site retire` was refused | The site had the longest trash period, and was running. | The drill stops its nodes, as the refusal says |
