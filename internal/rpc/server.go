@@ -53,7 +53,8 @@ func (m *Mux) Serve(ctx context.Context, listener net.Listener) error {
 	pages := m.httpServer(ctx, listener.Addr(), handler)
 	var serving sync.WaitGroup
 	serving.Go(pages.run)
-	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	closeListener := sync.OnceValue(listener.Close) // A second Close would return before the first has freed the port.
+	context.AfterFunc(ctx, func() { _ = closeListener() })
 	err := newAcceptor(m, func(c *acceptedConn) {
 		control(c.socket.Conn, dropWhenSilent)
 		switch {
@@ -72,7 +73,7 @@ func (m *Mux) Serve(ctx context.Context, listener net.Listener) error {
 
 	cancel()
 	serving.Wait()
-	_, _ = listener.Close(), pages.Close()
+	_, _ = closeListener(), pages.Close()
 	handlers.Lock()
 	defer handlers.Unlock()
 	return err
