@@ -136,7 +136,11 @@ func (k *Keeper) Report(r *roster.Report) {
 	if s := k.standing.Load(); s != nil && s.node == k.Group.Self().ID {
 		r.Booted, r.Counted, r.CountedAt = s.booted, s.counted, s.countedAt
 	}
+	last := k.reviews.recount.Load()
 	r.Space, r.Disks, r.Scrub = k.Shards.Space(), k.Shards.Disks(), k.scrubbed()
+	if last != nil {
+		r.Recounting, r.RecountedAt = last.misses(r.Disks), last.at
+	}
 }
 
 func (k *Keeper) put(_ context.Context, req *PutRequest) (*rpc.Empty, error) {

@@ -3,9 +3,12 @@ package keeper
 import (
 	"context"
 	"errors"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/shard"
 	"github.com/meshvault/meshvault/internal/wait"
@@ -34,6 +37,21 @@ type reviews struct {
 	// behind is since when there have been doubts, if there are any.
 	behind       time.Time
 	inventoryDue bool
+	// recount may be read without the turn.
+	recount atomic.Pointer[recount]
+}
+
+// recount is an inventory that has ended: the disks as they were before it, and the position after it.
+type recount struct {
+	disks []shard.DiskStatus
+	at    consensus.Position
+}
+
+// misses reports whether a disk has gone since.
+func (c *recount) misses(now []shard.DiskStatus) bool {
+	return slices.ContainsFunc(now, func(d shard.DiskStatus) bool {
+		return d.State.Away() && slices.ContainsFunc(c.disks, func(was shard.DiskStatus) bool { return was.Path == d.Path && !was.State.Away() })
+	})
 }
 
 func (k *Keeper) serveReview() {
@@ -77,9 +95,14 @@ func (k *Keeper) gatherDoubts(ctx context.Context, self uint64, thorough bool) e
 		}
 	}
 	r.doubts = append(r.doubts, touched[:min(len(touched), maxDoubts-len(r.doubts))]...)
-	if r.inventoryDue = r.inventoryDue || regrouped; r.inventoryDue {
+	disks, last := k.Shards.Disks(), r.recount.Load()
+	if r.inventoryDue = r.inventoryDue || regrouped || last != nil && last.misses(disks); r.inventoryDue {
 		err = k.inventory(ctx, self)
-		r.inventoryDue = err != nil
+		if r.inventoryDue = err != nil; err == nil {
+			r.recount.Store(&recount{disks, k.Group.Applied()})
+		}
+	} else if last != nil {
+		r.recount.Store(&recount{disks, last.at}) // One may have been added.
 	}
 	return err
 }

@@ -111,6 +111,11 @@ func (s *assessment) health(summary packtable.Summary) Health {
 	}
 	for _, g := range s.groups {
 		spares := s.ShapeSpares(g.Shape)
+		for _, id := range g.Shape.Holders {
+			if n := s.Node(id); n.Counts(0) && n.Report.Recounting {
+				spares--
+			}
+		}
 		switch h.Spares = min(h.Spares, spares); {
 		case spares < 0:
 			h.UnreadablePacks += g.Packs

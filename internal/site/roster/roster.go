@@ -105,6 +105,7 @@ func (r *Roster) poll(ctx context.Context, m consensus.Member) {
 	if p.answers {
 		// Until then this node's table may name shards that the disk has lost.
 		report.Counted = report.Counted && r.group.Applied() >= report.CountedAt
+		report.Recounting = report.Recounting || r.group.Applied() < report.RecountedAt
 		p.Report = *report
 	}
 	r.publish()

@@ -23,6 +23,10 @@ type Report struct {
 	Counted bool
 	// CountedAt is the position from which the table has what that check found.
 	CountedAt consensus.Position
+	// Recounting says that a disk has gone, and that the table may still name its shards.
+	// From RecountedAt on, the table has what the last look after such a loss found.
+	Recounting  bool
+	RecountedAt consensus.Position
 	// Readmitting says that it has found shards which the table has as bad, and is reading them.
 	Readmitting bool
 	Space       shard.Space

@@ -1,0 +1,23 @@
+package repair
+
+import (
+	"testing"
+
+	"github.com/meshvault/meshvault/internal/site/index/partition"
+	"github.com/meshvault/meshvault/internal/site/packtable"
+)
+
+func TestANodeIsNoSpareUntilTheTableKnowsWhatItsLostDiskHeld(t *testing.T) {
+	p := filled(6, nodeSize/2, 4, 6)
+	for _, n := range p.nodes {
+		for part := range partition.Count {
+			n.Report.Whole.Add(part)
+		}
+	}
+	for i, want := range []int{2, 1, 0} {
+		if h := p.assess().health(packtable.Summary{}); h.Spares != want || h.Healthy != (i == 0) {
+			t.Errorf("with %d such nodes: %d spares, and problems %q", i, h.Spares, h.Problems)
+		}
+		p.nodes[i].Report.Recounting = true
+	}
+}
