@@ -2,8 +2,6 @@
 
 **Found by:** A model that wrote none of the code, testing the core.
 
-**Kind:** loss
-
 **Promise:** An expired snapshot can be undeleted for the trash period (docs/retention.md). "A long trash period at one site outlasts the rebuild of each site" (CHANGELOG.md).
 
 **Showed as:** s1 was added with `--trash 90d` to a mesh with a short period. A snapshot was forgotten, and s0 released it. s1 lost its disks, rebuilt, and was healthy.
@@ -14,6 +12,8 @@ An undelete worked before the rebuild, and works after it if s1 is a founder. `t
 `Admitted` is only in the site's own state, so a rebuilt site is admitted anew, long after its Join. A founder has no Join, and is spared.
 A site that was retired and taken back has a Join too. `Catalog.Trash` does not look at `Barred`, so it shows the full period.
 
-**How to avoid it:** Give the long trash period to a founding site that has never been retired.
+**Fix** A site that is barred from a life, and has not released it, may still undelete or hold the snapshot if it has all of it. That is as good as a commit: a site that has freed it fetches it again. Until it has the data, it says so. Recording the admission in the log would have needed a new kind of record, and would not have helped a site that is taken back.
 
-**Fix:** None yet.
+**Test** `TestAnAddedSiteThatWasRebuiltUndeletesWhatItHasFetchedAgain`. The catalog's model now lets others free such a snapshot, provided that this site supplies it, as it did for a site that is not synced.
+
+**Cost** None.

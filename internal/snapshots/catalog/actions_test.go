@@ -90,9 +90,9 @@ func (w *world) revive(s *site, id record.ID, hold bool) (err error) {
 	}
 	next, abandoned := lastRecord(s), catalog.Abandoned(s.disk, id)
 	next.Seq++
-	// A site that may have forgotten its release can't bind the others. It must have the snapshot for them to fetch.
+	// A site that may have forgotten its release, or was admitted after another's, can't bind the others. It must have the snapshot for them to fetch.
 	before, _ := s.Lookup(s.disk, id)
-	supplies := before.Listed && !catalog.Synced(s.disk) && w.mayBeBound(s, id)
+	supplies := before.Listed && (!catalog.Synced(s.disk) || s.Barred(s.disk, id)) && w.mayBeBound(s, id)
 	w.apply(s, func(tx kv.Tx) { err = do(tx, id) })
 	if err != nil {
 		w.reached["refused revival"]++

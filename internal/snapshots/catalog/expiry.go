@@ -108,7 +108,7 @@ func (c *Catalog) ReviveAsSecondRelease(tx kv.Tx, ids []record.ID, hold bool) er
 // has this site's release, which will come after the new life in the log.
 //
 // A site that is not synced may have forgotten a release, so it must hear from every member first.
-// With ownCopies it need not, for snapshots that it can supply.
+// With ownCopies it need not, for snapshots that it can supply. For those it may also use a life from which it is barred.
 func (c *Catalog) revive(tx kv.Tx, ids []record.ID, hold, ownCopies bool) error {
 	all, err := loadAll(tx, ids)
 	if err != nil {
@@ -123,7 +123,13 @@ func (c *Catalog) revive(tx kv.Tx, ids []record.ID, hold, ownCopies bool) error 
 		return err
 	}
 	for _, s := range all {
-		if !u.mayRevive(s) && c.obeys(ruleNoRevivalAfterRelease) {
+		switch onlyBarred := ownCopies && !s.releasedBy(c.Site); {
+		case u.mayRevive(s) || !c.obeys(ruleNoRevivalAfterRelease):
+		case onlyBarred && canSupply(tx, []*stored{s}):
+		case onlyBarred:
+			return rpc.Errorf(rpc.Conflict, "site %s was added or rebuilt after another site had let snapshot %s go, "+
+				"and can undelete it only once it has all of it; a site that is rebuilding fetches its trash again", c.Site, s.id.Short())
+		default:
 			return rpc.Errorf(rpc.Conflict, "site %s has released snapshot %s for good: %s", c.Site, s.id.Short(), u.whereToRevive(s))
 		}
 	}

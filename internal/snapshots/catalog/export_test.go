@@ -57,6 +57,13 @@ func Abandoned(r kv.Reader, id record.ID) bool {
 	return s != nil && slices.ContainsFunc(s.Lives, func(l life) bool { return l.Abandoned })
 }
 
+// Barred reports whether the site may not bind the others by any life of the snapshot.
+func (c *Catalog) Barred(r kv.Reader, id record.ID) bool {
+	u, _ := c.rescuer(r)
+	s := load(r, id)
+	return s != nil && !s.releasedBy(c.Site) && !u.mayRevive(s)
+}
+
 // Audit recomputes the indexes, totals and lineage from the snapshots alone,
 // and compares them with what has been kept up step by step.
 func (c *Catalog) Audit(r kv.Reader) error {

@@ -2,6 +2,7 @@ package catalog_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -234,5 +235,26 @@ func TestACommitAtACutOffSiteIsARootBeforeItsBaseIsFreed(t *testing.T) {
 	s.letGo(s.sites...)
 	if roots := slices.Collect(s.a.Roots(s.a.disk)); len(roots) != 1 || roots[0].ID != next || roots[0].Listed {
 		t.Fatalf("site a has the roots %+v", roots)
+	}
+}
+
+func TestAnAddedSiteThatWasRebuiltUndeletesWhatItHasFetchedAgain(t *testing.T) {
+	s := newStory(0, manualHost)
+	d := s.join(s.a, "d")
+	d.trash = time.Hour
+	s.settle(func(at *site) { s.fetch(at, 1) }, s.sites...)
+	s.forget(s.a, s.id)
+	s.letGo(s.sites...)
+	s.rollBack(d, 0)
+	s.talk(s.sites...)
+	if err := s.revive(d, s.id, false); err == nil || !strings.Contains(err.Error(), "only once it has") {
+		t.Errorf("without the data it answers %v", err)
+	}
+	s.apply(d, func(tx kv.Tx) { d.List(tx, s.id) })
+	if err := s.revive(d, s.id, false); err != nil {
+		t.Error(err)
+	}
+	if err := s.try(func() { s.heal(); s.judgeAgreement() }); err != nil {
+		t.Error(err)
 	}
 }

@@ -57,7 +57,7 @@ type life struct {
 	// the snapshot and knows of no release of its own. Only that is waited for.
 	Abandoned bool
 	// Barred means that another site had released the life when this one was
-	// admitted, so that this one may not revive the snapshot on the strength of it.
+	// admitted, so that this one may not revive the snapshot on the strength of it, but only by supplying the data.
 	Barred bool
 }
 
