@@ -57,12 +57,7 @@ func (s *Store) RoomForCopies(ctx context.Context) error {
 // One whose nodes are all starting, or have no working disk, is not full.
 func (s *Store) DownToKept() bool {
 	v := s.Roster.View()
-	return s.spaceIn(v).TakesCopies(PackSize) != nil && len(v.Where(reportsRoom)) > 0
-}
-
-// reportsRoom says whether a node's free space tells how full it is.
-func reportsRoom(n *roster.Node) bool {
-	return n.Up && !n.Draining && n.Report.Booted != 0 && n.Report.Space.Failure == ""
+	return s.spaceIn(v).TakesCopies(PackSize) != nil && len(v.Where((*roster.Node).ReportsRoom)) > 0
 }
 
 // TakesCopies refuses so many bytes of copies if they would cut into the room that is Kept.

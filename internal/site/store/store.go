@@ -183,5 +183,5 @@ func Disturbed(r kv.Reader) consensus.Position { return packtable.Summarize(r).D
 // Crowded reports whether a node may have to refuse the next pack for lack of room. Its free space seldom
 // reaches zero, since a shard must fit whole. One that is starting, drains or has no working disk is not full.
 func Crowded(n *roster.Node) bool {
-	return reportsRoom(n) && !n.Takes(PackSize, false)
+	return n.ReportsRoom() && !n.Takes(PackSize, false)
 }
