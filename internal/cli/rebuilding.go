@@ -8,13 +8,17 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 )
 
-// listAt runs do, which reads the catalog, at the first site that is not
-// rebuilding. If there is none, it uses one that is, and says so.
+// listAt runs do, which reads the catalog, at the first site that has no
+// Caveat. If there is none, it uses one that has, and says so.
 func (a *app) listAt(ctx context.Context, do func(*client.Site) error) error {
 	return a.preferComplete(func(site *client.Site, complete bool) error {
 		if complete {
-			if err := checkComplete(ctx, site); err != nil {
+			caveat, err := client.Call(ctx, site, api.Completeness, nil)
+			if err != nil {
 				return err
+			}
+			if caveat.Why() != "" {
+				return rpc.Errorf(rpc.Rebuilding, "%s", caveat.Why())
 			}
 		}
 		return do(site)
@@ -67,8 +71,8 @@ func callWarning[Req, Resp any](ctx context.Context, a *app, method rpc.Method[R
 		if err != nil {
 			return err
 		}
-		if caveat.Rebuilding != "" {
-			a.warnIncomplete(caveat.Rebuilding)
+		if caveat.Why() != "" {
+			a.warnIncomplete(caveat.Why())
 		}
 		name = site.Name
 		resp, err = client.Call(ctx, site, method, req)

@@ -222,6 +222,7 @@ func (f *front) draft(r kv.Reader, req *api.CommitRequest) record.Snapshot {
 			s.Parents = append(s.Parents, id)
 		}
 	}
+	s.Passed = f.Catalog.Passed(r, &s)
 	return s
 }
 

@@ -17,9 +17,13 @@ const maxTrashed = 256
 func (f *front) completeness(ctx context.Context, _ *rpc.Empty) (*api.Caveat, error) {
 	caveat := &api.Caveat{}
 	return caveat, f.Group.Read(ctx, func(r kv.Reader) error {
-		caveat.Rebuilding = f.Catalog.Rebuild(r).String()
+		*caveat = f.caveat(r)
 		return nil
 	})
+}
+
+func (f *front) caveat(r kv.Reader) api.Caveat {
+	return api.Caveat{Rebuilding: f.Catalog.Rebuild(r).String(), Doubt: f.Catalog.Doubt(r)}
 }
 
 func (f *front) findLatest(ctx context.Context, req *api.LatestRequest) (*api.LatestResponse, error) {
@@ -45,7 +49,7 @@ func (f *front) findLatestOf(ctx context.Context, lists api.Lists) (*api.LatestR
 	resp := &api.LatestResponse{}
 	return resp, f.Group.Read(ctx, func(r kv.Reader) error {
 		rebuild, found := f.Catalog.Rebuild(r), latest{req: &lists}
-		resp.Rebuilding = rebuild.String()
+		resp.Caveat = f.caveat(r)
 		resp.Stale = rebuild.Stage == catalog.Replaying && (rebuild.RolledBack || rebuild.Records > 0)
 		found.search(f.Catalog, r)
 		if found.listed == nil && found.pending == nil && req.Holding != "" && !req.SecondLook() {

@@ -42,7 +42,7 @@ func (f *front) snapshots(ctx context.Context, req *api.SnapshotsRequest) (*api.
 	}
 	resp, size := &api.SnapshotsResponse{}, 0
 	return resp, f.Group.Read(ctx, func(r kv.Reader) error {
-		if caveat := f.Catalog.Rebuild(r).String(); req.Complete && caveat != "" {
+		if caveat := f.caveat(r).Why(); req.Complete && caveat != "" {
 			return rpc.Errorf(rpc.Rebuilding, "%s", caveat)
 		}
 		for e := range f.Catalog.Visible(r, host, req.Dataset, req.After) {
@@ -69,8 +69,8 @@ func (f *front) resolve(ctx context.Context, req *api.ResolveRequest) (*api.Reso
 	resp := &api.ResolveResponse{}
 	return resp, f.Group.Read(ctx, func(r kv.Reader) error {
 		chosen, err := f.byPrefix(r, req)
-		if rebuild := f.Catalog.Rebuild(r); rebuild.Stage != catalog.Whole && rpc.CodeOf(err) == rpc.NotFound {
-			return rpc.Errorf(rpc.NotFound, "%w; %s", err, rebuild)
+		if caveat := f.caveat(r).Why(); caveat != "" && rpc.CodeOf(err) == rpc.NotFound {
+			return rpc.Errorf(rpc.NotFound, "%w; %s", err, caveat)
 		}
 		resp.Snapshot = f.describe(r, chosen)
 		return err

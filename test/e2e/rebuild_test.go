@@ -151,6 +151,27 @@ func TestAWipedSiteIsNotNewForHavingTheKitsMark(t *testing.T) {
 	}
 }
 
+func TestASiteThatOnlyAssumesThatItIsNewSaysSoWithItsAnswers(t *testing.T) {
+	w := start(t, 2, 3)
+	a, b := w.Sites[0], w.Sites[1]
+	id := w.backup(a, "--wait-for", "all")
+	kill(b.Nodes...)
+	w.destroy(a.Nodes...)
+	for _, n := range a.Nodes {
+		w.check(config.MarkFirstStart(filepath.Join(w.Kit, "nodes", n.Name)))
+	}
+	w.launch(a)
+	// No status is asked for, since that would tell the site that it has run before.
+	w.eventually("the site to take itself for new", func() bool { return harness.Run(t, a, nil, "site", "lost").Exit == 0 })
+	for exit, commands := range [][][]string{{{"snapshots"}, {"trash"}}, {{"ls", "latest", "--host", "web"}, {"ls", id}}} {
+		for _, command := range commands {
+			if said := harness.Exits(t, exit, a, nil, command...).Stderr; !strings.Contains(string(said), "only assumes that it is new") {
+				t.Errorf("%v said %q", command, said)
+			}
+		}
+	}
+}
+
 func TestTheFirstSiteIsRebuiltAfterASecondWasAdded(t *testing.T) {
 	t.Parallel()
 	for _, folders := range []string{"as they were", "from the kit"} {

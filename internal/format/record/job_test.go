@@ -51,9 +51,10 @@ func TestLaterVersionsAreStable(t *testing.T) {
 	second.Rewritten, second.Turnover = true, 0b101
 	third := second
 	third.MadeBy, third.Unproven, third.Churn, third.Spoiling, third.Follows = record.Job{8}, true, 9, 4, 1e9
+	third.Passed = []record.ID{{5}}
 	for want, s := range map[string]record.Snapshot{
 		"738a6549b36e8f439b6583d8b767599fb9963696d99b58c8a9a2b9d45069dca0": second,
-		"2f33569ea00681da195d95668052550f74d9c1f5c1bcabc1c54550861271dfe3": third,
+		"56b1cfe1d4ae3aacbfecf83b0e56f8e12ddd0427191cd1a788d756a3cd4e7f68": third,
 	} {
 		if decoded, err := record.DecodeSnapshot(s.Encode()); err != nil || !reflect.DeepEqual(decoded, s) || decoded.ID().String() != want {
 			t.Errorf("decoded %+v with ID %s, %v", decoded, decoded.ID(), err)

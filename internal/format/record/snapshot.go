@@ -96,6 +96,9 @@ type Snapshot struct {
 	Imported bool `json:"imported"`
 	// Parents are the dataset's heads that the origin listed when the backup began.
 	Parents []ID `json:"parents"`
+	// Passed are the last of the later snapshots that the origin had in its trash. It does not build
+	// on them, but is no sibling of one that is undeleted. It is empty before version 3.
+	Passed []ID `json:"passed,omitempty"`
 	// Root is the top node of the manifest tree, the directory "/".
 	Root chunk.Name `json:"root"`
 	Key  Key        `json:"key"`
@@ -161,7 +164,7 @@ type snapshotBytes2 struct {
 	Turnover  Turnover
 }
 
-// snapshotBytes3 is version 3, which adds five more.
+// snapshotBytes3 is version 3, which adds six more.
 type snapshotBytes3 struct {
 	_ struct{} `cbor:",toarray"`
 	snapshotBytes2
@@ -170,10 +173,11 @@ type snapshotBytes3 struct {
 	Churn    Churn
 	Spoiling uint32
 	Follows  int64
+	Passed   []ID
 }
 
 // The later versions begin as an array of so many items, of which the first is the version.
-var headOf2, headOf3 = []byte{0x80 + 19, 2}, []byte{0x98, 24, 3}
+var headOf2, headOf3 = []byte{0x80 + 19, 2}, []byte{0x98, 25, 3}
 
 // Encode returns the snapshot's canonical bytes.
 func (s *Snapshot) Encode() []byte {
@@ -187,7 +191,7 @@ func (s *Snapshot) Encode() []byte {
 	switch {
 	case s.MadeBy != Job{}:
 		second.Version = 3
-		return encode(&snapshotBytes3{snapshotBytes2: second, MadeBy: s.MadeBy, Unproven: s.Unproven, Churn: s.Churn, Spoiling: s.Spoiling, Follows: s.Follows})
+		return encode(&snapshotBytes3{snapshotBytes2: second, MadeBy: s.MadeBy, Unproven: s.Unproven, Churn: s.Churn, Spoiling: s.Spoiling, Follows: s.Follows, Passed: s.Passed})
 	case s.Turnover != 0:
 		second.Version = 2
 		return encode(&second)
@@ -219,5 +223,6 @@ func DecodeSnapshot(data []byte) (Snapshot, error) {
 		Order: b.Order, Imported: b.Order == 0, Parents: b.Parents, Root: b.Root, Key: b.Key, Paths: b.Paths, Tags: b.Tags,
 		Files: b.Files, Bytes: b.Bytes, Omitted: b.Omitted, Changed: b.Changed, Shrunken: b.Shrunken,
 		Rewritten: b.Rewritten, Turnover: b.Turnover, MadeBy: b.MadeBy, Unproven: b.Unproven, Churn: b.Churn, Spoiling: b.Spoiling, Follows: b.Follows,
+		Passed: append([]ID(nil), b.Passed...),
 	}, nil
 }

@@ -1,8 +1,6 @@
 package retention
 
 import (
-	"slices"
-
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
@@ -27,7 +25,7 @@ func (p *planner) byJob(entries []catalog.Entry) (all [][]catalog.Entry) {
 		for i := range series {
 			var nearest []record.ID
 			seen := map[record.ID]bool{}
-			for todo := slices.Clone(series[i].Ancestors); len(todo) > 0; todo = todo[1:] {
+			for todo := series[i].Lineage(); len(todo) > 0; todo = todo[1:] {
 				place, known := places[todo[0]]
 				if !known || seen[todo[0]] || place > oldest {
 					continue
@@ -36,7 +34,7 @@ func (p *planner) byJob(entries []catalog.Entry) (all [][]catalog.Entry) {
 				if seriesOf[todo[0]] == n {
 					nearest = append(nearest, todo[0])
 				} else {
-					todo = append(todo, entries[place].Ancestors...)
+					todo = append(todo, entries[place].Lineage()...)
 				}
 			}
 			series[i].Ancestors = nearest

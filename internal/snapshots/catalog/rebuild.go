@@ -215,6 +215,15 @@ func (c *Catalog) AssumesNew(r kv.Reader) bool {
 	return !slices.ContainsFunc(slices.Collect(maps.Values(c.Authors(r))), func(site string) bool { return site != c.Site })
 }
 
+// Doubt says why the answers of a site that AssumesNew may be incomplete. At any other it is empty.
+func (c *Catalog) Doubt(r kv.Reader) string {
+	if !c.AssumesNew(r) {
+		return ""
+	}
+	return fmt.Sprintf("site %s only assumes that it is new: if it has run before, it has lost all that it held, and learns so from %s",
+		c.Site, strings.Join(c.Unsynced(r), " or "))
+}
+
 // HasRunBefore begins a rebuild at a site that AssumesNew, on the word of someone who knew it with other disks.
 func (c *Catalog) HasRunBefore(tx kv.Tx, now time.Time) {
 	if c.AssumesNew(tx) {

@@ -7,6 +7,33 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
+// Lineage returns the Ancestors and the Parents, perhaps twice. A parent that arrived after
+// this snapshot, as an undeleted one may at a rebuilt site, is not among the Ancestors.
+func (e *Entry) Lineage() []record.ID { return slices.Concat(e.Ancestors, e.Snapshot.Parents) }
+
+// Passed looks at no more than passedSearch snapshots, and names at most maxPassed.
+const passedSearch, maxPassed = 1000, 16
+
+// Passed returns the Passed of a backup that is being committed.
+func (c *Catalog) Passed(r kv.Reader, s *record.Snapshot) (ids []record.ID) {
+	left, looked, covered := len(s.Parents), 0, map[record.ID]bool{}
+	for e := range c.Dataset(r, s.Host, s.Dataset) { // newest first
+		switch {
+		case slices.Contains(s.Parents, e.ID):
+			left, covered[e.ID] = left-1, true
+		case e.Expired && !covered[e.ID] && !e.Snapshot.Imported:
+			ids, covered[e.ID] = append(ids, e.ID), true
+		}
+		if looked++; left == 0 && len(s.Parents) > 0 || looked == passedSearch || len(ids) == maxPassed {
+			break
+		}
+		for _, id := range e.Ancestors {
+			covered[id] = covered[id] || covered[e.ID]
+		}
+	}
+	return ids
+}
+
 // Siblings returns the heads that were made apart from e, which has none unless it is a head itself.
 func (c *Catalog) Siblings(r kv.Reader, e *Entry) (ids []record.ID) {
 	if !e.Head || !c.Forked(r, e.Snapshot.Host, e.Snapshot.Dataset) {
@@ -25,7 +52,7 @@ func (c *Catalog) Siblings(r kv.Reader, e *Entry) (ids []record.ID) {
 }
 
 // Apart reports whether two heads of a dataset are siblings: two backups, at two sites, of which
-// neither builds on the other. One site has several heads after backups that overlap, or an undelete.
+// neither builds on the other or has passed it by. One site has several heads after backups that overlap, or an undelete.
 // lookup gives the zero Entry for a snapshot that is unknown.
 func Apart(a, b *Entry, lookup func(record.ID) Entry) bool {
 	if a.Snapshot.Origin == b.Snapshot.Origin || a.Snapshot.Key == b.Snapshot.Key && !a.Snapshot.Key.IsZero() {
@@ -34,15 +61,14 @@ func Apart(a, b *Entry, lookup func(record.ID) Entry) bool {
 	if a.Snapshot.Order > b.Snapshot.Order {
 		a, b = b, a
 	}
-	// A snapshot that arrived after its descendants is a head, although they name it.
 	seen := map[record.ID]bool{}
-	for todo := slices.Concat(b.Snapshot.Parents, b.Ancestors); len(todo) > 0; todo = todo[1:] {
+	for todo := append(b.Lineage(), b.Snapshot.Passed...); len(todo) > 0; todo = todo[1:] {
 		if id := todo[0]; id == a.ID {
 			return false
 		} else if !seen[id] {
 			seen[id] = true
 			if e := lookup(id); e.Snapshot.Order > a.Snapshot.Order {
-				todo = append(append(todo, e.Snapshot.Parents...), e.Ancestors...)
+				todo = append(append(todo, e.Lineage()...), e.Snapshot.Passed...)
 			}
 		}
 	}
