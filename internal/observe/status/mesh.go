@@ -92,7 +92,7 @@ func describeStanding(s *api.SiteStatus, cat *catalog.Catalog, r kv.Reader, cont
 	case slices.ContainsFunc(unsynced, mayYetAnswer):
 		s.Problem("the site has just started, and is asking the others whether it has lost anything")
 	case len(unsynced) > 0 && cat.AssumesNew(r):
-		s.Warn("the site only assumes that it is new: if it has run before, it has lost all that it held, and learns so from %s", strings.Join(unsynced, " or "))
+		s.Warn("%s", cat.Doubt(r))
 	case len(unsynced) > 0:
 		s.Warn("since its last cold start the site has not heard from %s, so it cannot apply policies or free snapshots yet",
 			strings.Join(unsynced, ", "))
