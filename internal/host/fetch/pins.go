@@ -9,6 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 // A pin holds back the site's collection, so only the last few snapshots that were read keep theirs, and not for ever.
@@ -72,6 +73,10 @@ func (p *Pins) take(ctx context.Context, id record.ID) *heldPin {
 	held := &heldPin{id: id, tried: make(chan struct{}), idle: time.AfterFunc(pinIdle, release), release: release}
 	p.holders.Go(func() {
 		unpin, err := p.Site.Pin(ctx, id)
+		if code := rpc.CodeOf(err); err != nil && code != rpc.Denied && code != rpc.NotFound {
+			held.idle.Stop() // So the next read tries again.
+			release()
+		}
 		close(held.tried)
 		if err == nil {
 			<-ctx.Done()

@@ -169,6 +169,9 @@ func (r *restorer) clearPlace(it *item) error {
 		return nil
 	}
 	if err := it.in.dir.RemoveDir(it.Name); err != nil {
+		if r.Delete {
+			return fmt.Errorf("a folder is in the way, which --delete spares since the backup may have left some of it out; remove it (%w)", err)
+		}
 		return fmt.Errorf("a folder is in the way; remove it, or restore with --delete (%w)", err)
 	}
 	return nil

@@ -44,11 +44,26 @@ func (e *Expiry) proposer(command consensus.Command[api.IDs, rpc.Empty], needsSy
 		if err := e.mayDecide(ctx); err != nil {
 			return nil, err
 		}
+		if err := e.requireKnown(req.IDs); err != nil {
+			return nil, err
+		}
 		if needsSync {
 			e.awaitSync(ctx, 0)
 		}
 		return command.Propose(ctx, e.config.Group, req)
 	}
+}
+
+// requireKnown is for a command that has found its snapshots at another site.
+func (e *Expiry) requireKnown(ids []record.ID) (err error) {
+	e.config.Group.Look(func(r kv.Reader) {
+		for _, id := range ids {
+			if _, known := e.config.Catalog.Lookup(r, id); !known {
+				err = rpc.Errorf(rpc.NotFound, "site %s has not heard of snapshot %s, or has freed it", e.config.Catalog.Site, id.Short())
+			}
+		}
+	})
+	return err
 }
 
 // mayDecide refuses at a site's old machines. They could not take back what they had let go.
