@@ -10,6 +10,8 @@
 both give the path `/srv/shop` and a tree whose only entry is `shop`. So nothing in the repository tells them apart. The script takes the second, which is far more common.
 To refuse both would stop the import of every snapshot of one relative name, which works today.
 
+**Why no fix is possible.** The two repositories differ only in inode numbers and times, which mean nothing away from the machine. Other snapshots of the same path can't decide it, since the same path may be saved in both ways. So any importer gives both the same answer, and is wrong for one. The script now says which reading it took (`TestAsAnAdministratorWould/restic`), and the known script still shows the wrong case.
+
 **How to avoid it:** Restore such a snapshot with restic, and copy it with `meshvault backup --map-path` and `--time`.
 
 **Test.** `test/known/host/import-restic-only-entry-of-own-name.sh`

@@ -48,6 +48,8 @@ chmod 750 srv/shop
 rm srv/shop/db
 meshvault restore "latest:$here/srv" --host "$HOST-dot" --target srv
 same "$(stat -c '%a %u' srv/shop) $(cat srv/shop/db)" "750 4001 orders"
+exits 0 "is taken to be of $here/srv/shop itself" import named srv shop
+same "$(files named)" "srv/shop/db srv/shop/shop/settings"
 import excluded . "$here"/srv/* --exclude cache
 same "$(files excluded)" "srv/mail/m srv/shop/db srv/shop/shop/settings"
 import mixed srv shop "$here/srv/mail"
