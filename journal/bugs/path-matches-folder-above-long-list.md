@@ -1,0 +1,15 @@
+# `--path` chooses a job that saves only a corner of that path, if the job names over 4 KiB of paths.
+
+**Found by:** A model that wrote none of the code, testing `--path`.
+
+**Kind:** wrong answer
+
+**Promise:** `--path` keeps to "snapshots for which this path was a source" (`restore --help`).
+
+**Showed as:** One job saves `data/ann`, and a later one `data/*/pub` for 150 users. `restore latest --path data/ann` takes the later one and exits 0 with no warning, without `data/ann/private`. `snapshots --path` and `restore-hosts --path` take it too. With few users they do not.
+
+**Cause:** `hasSources` in `internal/api/abridged.go` takes any entry in a `Partial` folder for a source. A folder that only leads to sources is one too.
+
+**How to avoid it:** Give such a job its own dataset, and pass `--dataset`.
+
+**Fix:** None yet.
