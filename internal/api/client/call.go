@@ -1,10 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -79,6 +81,10 @@ type call struct {
 	// answered says that a node has had the last word, and unanswered counts the attempts whose outcome is unknown.
 	answered   bool
 	unanswered int
+	// retired is a node's word that the site is not to be used. That may be one of the site's old
+	// machines, so each other address is asked once too. asked has those that have had their turn.
+	retired error
+	asked   []*node
 }
 
 func (c *call) run(ctx context.Context) (any, error) {
@@ -90,9 +96,15 @@ func (c *call) run(ctx context.Context) (any, error) {
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
 		case <-bypassed:
-			return nil, c.site.unreachable(errBypassed)
+			return nil, cmp.Or(c.retired, c.site.unreachable(errBypassed))
 		case <-next.C:
 			if c.hopeful() {
+				continue
+			}
+			if c.retired != nil {
+				if !c.start(ctx) {
+					return nil, c.retired
+				}
 				continue
 			}
 			if !c.trouble.IsZero() {
@@ -112,6 +124,12 @@ func (c *call) run(ctx context.Context) (any, error) {
 			case ctx.Err() != nil:
 				return nil, context.Cause(ctx)
 			case c.running[e.attempt.node] != e.attempt: // It was withdrawn.
+			case e.ended && code == rpc.Retired:
+				c.retired, c.asked = e.err, append(c.asked, e.attempt.node)
+				delete(c.running, e.attempt.node)
+				c.lineFree(0)
+				c.site.served(e.attempt.node)
+				next.Reset(0)
 			case e.ended && code != rpc.Unavailable && code != rpc.Busy:
 				c.answered = true
 				c.site.served(e.attempt.node)
@@ -141,9 +159,12 @@ func (c *call) hopeful() bool {
 
 // start makes an attempt at one more node, if any is left.
 func (c *call) start(ctx context.Context) bool {
-	n := c.site.pick(func(n *node) bool { return c.running[n] != nil })
+	n := c.site.pick(func(n *node) bool { return c.running[n] != nil || slices.Contains(c.asked, n) })
 	if n == nil {
 		return false
+	}
+	if c.retired != nil {
+		c.asked = append(c.asked, n)
 	}
 	ctx, withdraw := context.WithCancel(ctx)
 	a := &attempt{call: c, node: n, began: time.Now(), withdraw: withdraw}
