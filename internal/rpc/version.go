@@ -1,7 +1,10 @@
 package rpc
 
 import (
+	"context"
 	"errors"
+	"sync"
+	"sync/atomic"
 
 	"github.com/meshvault/meshvault/internal/trust"
 )
@@ -28,4 +31,25 @@ func (m *Mux) refuseVersion(caller trust.Identity, theirs string) error {
 
 func (m *Mux) warnOfVersion(err error) {
 	m.versionWarnings.Do(func() { m.log.Warn("another version of meshvault is in the mesh", "error", err) })
+}
+
+// OtherVersion reports whether a node at one of the addresses proves, before ctx ends, that
+// it runs another version. It is for whoever is about to take a failed call for a node that is gone.
+func (c *Client) OtherVersion(ctx context.Context, addrs ...string) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var found atomic.Bool
+	var dials sync.WaitGroup
+	for _, addr := range addrs {
+		dials.Go(func() {
+			if conn, err := c.dial(ctx, addr); err == nil {
+				_ = conn.Close()
+			} else if errors.Is(err, ErrVersion) {
+				found.Store(true)
+				cancel()
+			}
+		})
+	}
+	dials.Wait()
+	return found.Load()
 }

@@ -103,7 +103,7 @@ func heldByAny(entry *catalog.Entry, holders []string) bool {
 // survey fetches the other sites' records, and notes in resp what that has left open.
 func (e *Expiry) survey(ctx context.Context, resp *api.LostResponse) error {
 	c, others := e.config.Catalog, e.others()
-	heard, err := e.level(ctx, others)
+	heard, otherVersion, err := e.level(ctx, others)
 	if err != nil {
 		return err
 	}
@@ -128,6 +128,8 @@ func (e *Expiry) survey(ctx context.Context, resp *api.LostResponse) error {
 			heard[i] = gossip.Partly
 		}
 		switch {
+		case slices.Contains(otherVersion, site):
+			unheard = append(unheard, site)
 		case retired[site] && heard[i] == gossip.Partly:
 			return rpc.Errorf(rpc.Rebuilding, "site %s has yet to read all the records of %s, which is retired; keep that running if it is, and ask again", c.Site, site)
 		case retired[site] && heard[i] == gossip.Wholly:
@@ -139,22 +141,27 @@ func (e *Expiry) survey(ctx context.Context, resp *api.LostResponse) error {
 	if len(unheard) > 0 {
 		resp.Doubt = fmt.Sprintf("site %s could not get the newest records of %s", c.Site, strings.Join(unheard, ", "))
 	}
+	if len(otherVersion) > 0 {
+		resp.Doubt += fmt.Sprintf("; %s is running another version of meshvault, and can't pass on its backups until the upgrade is finished", strings.Join(otherVersion, ", "))
+	}
 	return nil
 }
 
 // level fetches the sites' records. One that answers over its link is never Silent,
 // although that may be too slow and busy for a new connection to open at once.
-func (e *Expiry) level(ctx context.Context, sites []string) ([]gossip.Hearing, error) {
+func (e *Expiry) level(ctx context.Context, sites []string) (heard []gossip.Hearing, otherVersion []string, err error) {
 	fetch := func(sites []string, patience time.Duration) []gossip.Hearing {
 		ctx, cancel := context.WithTimeout(ctx, levelTime)
 		defer cancel()
 		return e.config.Gossip.Level(ctx, sites, patience)
 	}
-	heard := fetch(sites, catchUpTime)
+	heard = fetch(sites, catchUpTime)
 	silent := slices.DeleteFunc(slices.Clone(sites), func(site string) bool { return heard[slices.Index(sites, site)] != gossip.Silent })
 	slow, err := e.config.Gossip.StillHeard(ctx, silent, nil)
+	otherVersion = e.config.Gossip.OtherVersion(ctx, slow)
+	slow = slices.DeleteFunc(slow, func(site string) bool { return slices.Contains(otherVersion, site) })
 	for i, again := range fetch(slow, levelTime) {
 		heard[slices.Index(sites, slow[i])] = max(again, gossip.Partly)
 	}
-	return heard, err
+	return heard, otherVersion, err
 }

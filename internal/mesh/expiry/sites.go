@@ -1,6 +1,7 @@
 package expiry
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -115,8 +116,14 @@ func (e *Expiry) retire(ctx context.Context, req *api.RetireRequest) error {
 		}
 	}
 	if len(alive) > 0 && !req.Force {
-		return rpc.Errorf(rpc.Conflict, "%s still answers, so it is not gone: "+
-			"let the other sites copy its snapshots and stop it, or add --force", strings.Join(alive, ", "))
+		return cmp.Or(e.requireSameVersion(ctx, alive), rpc.Errorf(rpc.Conflict, "%s still answers, so it is not gone: "+
+			"let the other sites copy its snapshots and stop it, or add --force", strings.Join(alive, ", ")))
+	}
+	if len(members) > 0 && !req.Force {
+		if unasked := e.config.Gossip.OtherVersion(ctx, witnesses); len(unasked) > 0 {
+			return rpc.Errorf(rpc.Conflict, "%s runs another version of meshvault, so it can't be asked whether it still hears %s: "+
+				"finish the upgrade, or add --force", strings.Join(unasked, ", "), strings.Join(members, ", "))
+		}
 	}
 	e.awaitSync(ctx, len(members))
 	running := askEach(ctx, e, members, trashPeriod)
@@ -142,8 +149,17 @@ func (e *Expiry) requireSilence(ctx context.Context, sites, witnesses []string) 
 	}
 	alive, err := e.config.Gossip.StillHeard(ctx, sites, witnesses)
 	if err == nil && len(alive) > 0 {
-		err = rpc.Errorf(rpc.Conflict, "%s is running, but has not told %s whether it keeps its trash the longest; "+
-			"stop its nodes, or use --site with a site that reaches it", strings.Join(alive, ", "), e.config.Catalog.Site)
+		err = cmp.Or(e.requireSameVersion(ctx, alive), rpc.Errorf(rpc.Conflict, "%s is running, but has not told %s whether it keeps its trash the longest; "+
+			"stop its nodes, or use --site with a site that reaches it", strings.Join(alive, ", "), e.config.Catalog.Site))
 	}
 	return err
+}
+
+// requireSameVersion refuses to retire running sites from which nothing can be fetched.
+func (e *Expiry) requireSameVersion(ctx context.Context, sites []string) error {
+	if others := e.config.Gossip.OtherVersion(ctx, sites); len(others) > 0 {
+		return rpc.Errorf(rpc.Conflict, "%s is running another version of meshvault, and may have backups that no other site has heard of: "+
+			"finish the upgrade, and let the other sites copy its snapshots", strings.Join(others, ", "))
+	}
+	return nil
 }

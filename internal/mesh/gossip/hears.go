@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -17,6 +18,7 @@ var hearsMethod = rpc.Method[[]string, []string]{Path: "/gossip/hears", Allow: r
 
 // StillHeard returns those of the given sites that go on answering this site, or one of the
 // witnesses. It goes by the links that are in use, on which a new connection may take too long.
+// A refusal for the protocol version is an answer too.
 func (g *Gossip) StillHeard(ctx context.Context, sites, witnesses []string) ([]string, error) {
 	told := make([][]string, len(witnesses))
 	var calls sync.WaitGroup
@@ -38,8 +40,33 @@ func (g *Gossip) StillHeard(ctx context.Context, sites, witnesses []string) ([]s
 	return slices.DeleteFunc(slices.Clone(sites), func(site string) bool { return !slices.Contains(heard, site) }), nil
 }
 
-// hears waits until each of the sites has either answered the leader again, or is out of contact.
+// OtherVersion returns those of the given sites that have a node running another version, and so can be asked nothing.
+func (g *Gossip) OtherVersion(ctx context.Context, sites []string) []string {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	found := slices.Clone(sites)
+	var dials sync.WaitGroup
+	for i, site := range sites {
+		dials.Go(func() {
+			client := rpc.NewClient(g.config.Creds, rpc.Options{Site: site, WAN: true, Local: g.config.Mux})
+			if !client.OtherVersion(ctx, g.config.Catalog.WithConfigured(g.site(site))...) {
+				found[i] = ""
+			}
+		})
+	}
+	dials.Wait()
+	return slices.DeleteFunc(found, func(site string) bool { return site == "" })
+}
+
 func (g *Gossip) hears(ctx context.Context, sites *[]string) (*[]string, error) {
+	refusing := make(chan []string, 1)
+	go func() { refusing <- g.OtherVersion(ctx, *sites) }()
+	up, err := g.stayInContact(ctx, *sites)
+	return new(append(up, <-refusing...)), cmp.Or(err, ctx.Err())
+}
+
+// stayInContact waits until each of the sites has either answered the leader again, or is out of contact.
+func (g *Gossip) stayInContact(ctx context.Context, sites []string) ([]string, error) {
 	first := map[string]time.Time{}
 	for deadline := time.Now().Add(hearsTime); ; {
 		contacts, err := g.LeaderContacts(ctx)
@@ -48,7 +75,7 @@ func (g *Gossip) hears(ctx context.Context, sites *[]string) (*[]string, error) 
 		}
 		up, open := []string{}, false
 		for _, c := range contacts {
-			if c.Up && slices.Contains(*sites, c.Site) {
+			if c.Up && slices.Contains(sites, c.Site) {
 				if first[c.Site].IsZero() {
 					first[c.Site] = c.LastHeard
 				}
@@ -56,7 +83,7 @@ func (g *Gossip) hears(ctx context.Context, sites *[]string) (*[]string, error) 
 			}
 		}
 		if !open || time.Now().After(deadline) || !wait.Sleep(ctx, lookEvery) {
-			return &up, ctx.Err()
+			return up, ctx.Err()
 		}
 	}
 }

@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -11,6 +12,9 @@ import (
 // exemptionLife is how long an operator's word holds. A recovery that hasn't
 // happened by then must be asked for again, so that it never fires by surprise.
 const exemptionLife = time.Minute
+
+// versionTime is how long a node of the site is given to show that it runs another version.
+const versionTime = 2 * time.Second
 
 // exemption names the nodes that a cold start may go without.
 type exemption struct {
@@ -55,6 +59,9 @@ func (g *Group) Recover(ctx context.Context, names []string) error {
 			return rpc.Errorf(rpc.Conflict, "node %s is running on its own disk; name only nodes that are gone", name)
 		}
 	}
+	if name, found := g.otherVersion(ctx, members.Members); found {
+		return rpc.Errorf(rpc.Conflict, "node %s is not gone, but runs another version of meshvault; finish the upgrade", name)
+	}
 	g.cfg.Log.Warn("an operator asked to restart the site without some nodes", "nodes", names)
 	g.excused.Store(&exemption{slices.Clone(names), time.Now()})
 	defer g.excused.Store(nil)
@@ -62,6 +69,22 @@ func (g *Group) Recover(ctx context.Context, names []string) error {
 		return rpc.Errorf(rpc.Conflict, "the site has not restarted: %s", g.Blocked())
 	}
 	return nil
+}
+
+// otherVersion looks for a member that is running, and is not heard only because of its version. It may be part of a majority.
+func (g *Group) otherVersion(ctx context.Context, members []Member) (name string, found bool) {
+	ctx, cancel := context.WithTimeout(ctx, versionTime)
+	defer cancel()
+	refuses := make([]bool, len(members))
+	var dials sync.WaitGroup
+	for i, m := range members {
+		dials.Go(func() { refuses[i] = g.cfg.Client.OtherVersion(ctx, m.Addr) })
+	}
+	dials.Wait()
+	if i := slices.Index(refuses, true); i >= 0 {
+		return members[i].Name, true
+	}
+	return "", false
 }
 
 // Drain marks a member as leaving, or no longer so. It then votes only if no
