@@ -7,7 +7,7 @@ var (
 	ListPolicies  = rpc.Method[rpc.Empty, Policies]{Path: "/v1/policy/list", Allow: rpc.Operators, MaxBytes: smallMessage}
 	SetPolicy     = rpc.Method[SetPolicyRequest, rpc.Empty]{Path: "/v1/policy/set", Allow: rpc.Admins, MaxBytes: smallMessage}
 	RemovePolicy  = rpc.Method[PolicyName, rpc.Empty]{Path: "/v1/policy/remove", Allow: rpc.Admins, MaxBytes: smallMessage}
-	SetPolicyZone = rpc.Method[PolicyName, rpc.Empty]{Path: "/v1/policy/zone", Allow: rpc.Admins, MaxBytes: smallMessage}
+	SetPolicyZone = rpc.Method[PolicyName, rpc.Empty]{Path: "/v1/policy/zone", Allow: rpc.MeshAdmins, MaxBytes: smallMessage}
 	// PlanPolicies says what ApplyPolicies would do, and why.
 	PlanPolicies  = rpc.Method[PlanRequest, PlanResponse]{Path: "/v1/policy/plan", Allow: rpc.Operators, MaxBytes: smallMessage}
 	ApplyPolicies = rpc.Method[PlanRequest, PlanResponse]{Path: "/v1/policy/apply", Allow: rpc.Admins, MaxBytes: smallMessage}

@@ -12,7 +12,7 @@ import (
 // The calls behind the morning check.
 var (
 	Report       = rpc.Method[ReportRequest, ReportResponse]{Path: "/v1/report", Allow: rpc.Operators, MaxBytes: smallMessage, Reserve: 32 << 20}
-	Expect       = rpc.Method[Expectation, rpc.Empty]{Path: "/v1/report/expect", Allow: rpc.Admins, MaxBytes: smallMessage}
+	Expect       = rpc.Method[Expectation, rpc.Empty]{Path: "/v1/report/expect", Allow: rpc.MeshAdmins, MaxBytes: smallMessage}
 	Expectations = rpc.Method[rpc.Empty, []Expectation]{Path: "/v1/report/expectations", Allow: rpc.Operators, MaxBytes: smallMessage}
 	// ConsoleLink makes a link that signs one browser in as the caller.
 	ConsoleLink = rpc.Method[rpc.Empty, ConsoleLinks]{Path: "/v1/console/link", Allow: rpc.Operators, MaxBytes: smallMessage}

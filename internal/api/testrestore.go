@@ -12,7 +12,7 @@ var (
 	// TestRestoreNow tests the newest snapshot of each of a host's datasets at the site that answers.
 	TestRestoreNow = rpc.Method[TestRestoreRequest, []TestRestore]{Path: "/v1/test-restore/now", Allow: rpc.Admins, MaxBytes: smallMessage, Reserve: 16 << 20}
 	// ScheduleTestRestores sets how often each dataset is tested. Zero is never.
-	ScheduleTestRestores = rpc.Method[TestSchedule, rpc.Empty]{Path: "/v1/test-restore/schedule", Allow: rpc.Admins, MaxBytes: smallMessage}
+	ScheduleTestRestores = rpc.Method[TestSchedule, rpc.Empty]{Path: "/v1/test-restore/schedule", Allow: rpc.MeshAdmins, MaxBytes: smallMessage}
 )
 
 // TestRestoreRequest names a host, and one of its datasets unless that is empty.

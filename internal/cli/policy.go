@@ -168,6 +168,7 @@ func policyZoneCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:     "zone ZONE",
 		Short:   "Set the time zone in which every policy's days begin (UTC at first)",
+		Long:    "Set the time zone in which every policy's days begin (UTC at first). It takes a mesh's administrator.",
 		Example: "  meshvault policy zone Europe/Berlin",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

@@ -22,7 +22,7 @@ func testRestoreCommand(a *app) *cobra.Command {
 		Short: "Prove that a host's newest snapshots can be restored, or say how often sites do",
 		Long: `Have a site read a host's newest snapshots as a restore does, and check every hash.
 The sites do that for every dataset by themselves, every 30 days unless --every says otherwise,
-and then read only a sample of a large snapshot.
+and then read only a sample of a large snapshot. --every is for a mesh's administrator.
 "meshvault report --all" shows when each last passed, and where.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

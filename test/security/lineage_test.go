@@ -160,3 +160,16 @@ func TestASitesAdministratorSetsNoQuota(t *testing.T) {
 	ada.exits(exitDenied, "quota", "set", "fleet", "--host", "*", "--nightly", "1KiB")
 	ada.exits(exitDenied, "quota", "remove", "fleet")
 }
+
+func TestASitesAdministratorChangesNoSettingOfTheMesh(t *testing.T) {
+	t.Parallel()
+	_, admin := start(t, 1)
+	ada := admin.grant("operator", "add", "ada", "--role", "admin")
+	for _, args := range [][]string{
+		{"test-restore", "--every", "0s"}, {"expect", "*", "--never"}, {"expect", "*", "--remove"}, {"policy", "zone", "Asia/Tokyo"},
+	} {
+		ada.exits(exitDenied, args...)
+		admin.exits(0, args...)
+	}
+	ada.exits(0, "expect")
+}
