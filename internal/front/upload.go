@@ -84,7 +84,7 @@ func (f *front) upload(ctx context.Context, req *api.UploadRequest) (*api.Upload
 // store charges for those of an upload's blocks that the site lacks, offers them, and starts to write them.
 func (f *front) store(ctx context.Context, req *api.UploadRequest, size usage.Upload, all, lacking []block.Block) (*store.Staged, error) {
 	raw, ready := splitRaw(req, lacking)
-	size.Added = uint64(encodedSize(ready))
+	size.Added, size.Lacking = uint64(encodedSize(ready)), ready
 	if err := f.Meter.Charge(ctx, size); err != nil {
 		return nil, err
 	}

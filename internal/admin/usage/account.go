@@ -32,6 +32,10 @@ type attempt struct {
 
 	sent, plain, wire uint64
 	uploads           uploads
+	// presumed is what it has brought that other sites were taken to have, since none could be asked.
+	presumed uint64
+	// claims counts the calls that are about to settle it.
+	claims int
 	// told is how much of its total the other sites know of.
 	told uint64
 	// watched has, for other sites' attempts, how they have grown while this one ran.
@@ -108,6 +112,21 @@ func (all account) sum(match func(*attempt) bool) (total uint64) {
 		}
 	}
 	return total
+}
+
+// inherit charges a backup also for what it may have taken over from earlier attempts, at any site. Otherwise a
+// host could get past its quota by trying again. changed is the plain size of what differs from its base.
+func (all account) inherit(own *attempt, changed uint64) {
+	if own.Settled {
+		return
+	}
+	reused := own.sent - min(own.sent, own.Added) + changed - min(changed, own.plain)
+	reused -= min(reused, own.total()-own.Added) // A commit that was refused may be repeated.
+	for _, other := range all {
+		if own.inherits(other) {
+			reused -= all.takeOver(own, other, reused)
+		}
+	}
 }
 
 // takeOver moves up to so many bytes from another attempt to own, and returns how many.

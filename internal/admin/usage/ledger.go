@@ -10,6 +10,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/clock"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/text"
@@ -27,6 +28,7 @@ const (
 // ledger holds each host's attempts, the oldest first.
 type ledger struct {
 	Config
+	panel *gossip.Panel
 
 	// telling keeps what is told in order.
 	telling sync.Mutex
@@ -36,8 +38,8 @@ type ledger struct {
 	fairness fairness
 }
 
-func newLedger(config Config) *ledger {
-	return &ledger{Config: config, attempts: map[string]account{}}
+func newLedger(config Config, panel *gossip.Panel) *ledger {
+	return &ledger{Config: config, panel: panel, attempts: map[string]account{}}
 }
 
 func (l *ledger) run(ctx context.Context) {
@@ -98,24 +100,33 @@ func (l *ledger) isUnsavedHere(a *attempt) bool { return !a.Saved && a.ID.Site =
 
 // charge judges an upload by its size as it came. If it went by what the site
 // lacked, a host at its limit could test at will for what others have stored.
+// Only a rebuilding site goes by that, since its hosts have no choice but to send everything.
 func (l *ledger) charge(ctx context.Context, u *Upload) (*rpc.Empty, error) {
 	space := l.Space(ctx)
 	if u.Host == "" {
 		return nil, l.look(func(kv.Reader) error { return l.fairness.admitCopy(space, u) })
 	}
 	return nil, l.judge(ctx, u.Backup, func(r kv.Reader, own *attempt, all account, quota *api.Quota) error {
-		unsaved, fresh := all.sum(l.isUnsavedHere)+own.uploads.repeated, own.uploads.newPart(u)
+		net := *u
+		net.Added -= u.Elsewhere
+		unsaved, fresh := all.sum(l.isUnsavedHere)+own.uploads.repeated, own.uploads.newPart(&net)
+		presumed := min(fresh.Added, u.Presume-min(u.Presume, own.presumed))
+		fresh.Added -= presumed
 		if quota != nil {
+			size, freshSize := u.Sent, fresh.Sent
+			if u.Rebuilding {
+				size, freshSize = net.Added-presumed, fresh.Added
+			}
 			saved := all.spent(l.Catalog, r, u.Host, own, func(a *attempt) bool { return a.Saved })
-			if saved+all.left(own)+fresh.Sent > quota.NightlyBytes || (saved+unsaved+u.Sent)/abandonedQuotas > quota.NightlyBytes {
+			if saved+all.left(own)+freshSize > quota.NightlyBytes || (saved+unsaved+size)/abandonedQuotas > quota.NightlyBytes {
 				return errOverQuota(u.Host, quota)
 			}
 		}
 		if err := l.checkShare(r, space, u, unsaved-min(unsaved, all.left(own))+own.sent); err != nil {
 			return err
 		}
-		own.sent, own.plain, own.Added = own.sent+fresh.Sent, own.plain+fresh.Plain, own.Added+fresh.Added
-		own.uploads.note(u)
+		own.sent, own.plain, own.Added, own.presumed = own.sent+fresh.Sent, own.plain+fresh.Plain, own.Added+fresh.Added, own.presumed+presumed
+		own.uploads.note(&net)
 		return nil
 	})
 }
@@ -145,31 +156,6 @@ func (l *ledger) offer(_ context.Context, o *offer) (*rpc.Empty, error) {
 		own.wire += o.Bytes
 		return nil
 	})
-}
-
-// settle charges a backup also for what it may have taken over from earlier
-// attempts, at any site. Otherwise a host could get past its quota by trying again.
-func (l *ledger) settle(ctx context.Context, e *Ending) (added *record.Added, err error) {
-	err = l.judge(ctx, e.Backup, func(r kv.Reader, own *attempt, all account, quota *api.Quota) error {
-		if !own.Settled {
-			reused := own.sent - min(own.sent, own.Added) + e.Changed - min(e.Changed, own.plain)
-			reused -= min(reused, own.total()-own.Added) // A commit that was refused may be repeated.
-			for _, other := range all {
-				if own.inherits(other) {
-					reused -= all.takeOver(own, other, reused)
-				}
-			}
-		}
-		if bytes := all.left(own); quota != nil && bytes > 0 {
-			if all.spent(l.Catalog, r, e.Host, own, func(a *attempt) bool { return a.Settled || own.yieldsTo(a) })+bytes > quota.NightlyBytes {
-				return errOverQuota(e.Host, quota)
-			}
-		}
-		own.uploads.recent = nil
-		own.Settled, added = true, &record.Added{Stored: all.left(own), Wire: own.wire}
-		return nil
-	})
-	return added, err
 }
 
 // unsaved returns what each host's unsaved attempts have added here.

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/block"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
@@ -29,7 +30,9 @@ type Config struct {
 	Group  *consensus.Group
 	Gossip *gossip.Gossip
 	Space  func(context.Context) store.Space
-	Mux    *rpc.Mux
+	// Have is store.Store.Have.
+	Have func(context.Context, []chunk.Name, consensus.Position) ([]store.Presence, error)
+	Mux  *rpc.Mux
 	// Client reaches the nodes of this site.
 	Client *rpc.Client
 }
@@ -37,6 +40,7 @@ type Config struct {
 // Service is one node's part.
 type Service struct {
 	Config
+	panel *gossip.Panel
 	// ledger is nil unless this node leads.
 	ledger atomic.Pointer[ledger]
 
@@ -57,6 +61,13 @@ type Upload struct {
 	Sent, Plain, Added uint64
 	// Names is the hash of the names of its chunks.
 	Names chunk.Name
+	// Lacking is what Added measures. It stays at the node that took the upload.
+	Lacking []block.Block `cbor:"-"`
+	// Charge sets these. Elsewhere is the part of Added that other sites have, and Presume
+	// how much of the whole backup they are taken to have if they can't be asked.
+	Elsewhere, Presume uint64
+	// Rebuilding means that the site is, and has yet to get some of the host's snapshots back.
+	Rebuilding bool
 }
 
 // offer is the size of uploads on their way to another site.
@@ -81,11 +92,16 @@ var (
 
 // New serves operators and the site's nodes on config.Mux. Run keeps the ledger.
 func New(config Config) *Service {
-	s := &Service{Config: config, offered: map[record.Key]uint64{}}
+	s := &Service{Config: config, panel: config.Gossip.NewPanel(), offered: map[record.Key]uint64{}}
 	atLeader(s, chargeMethod, (*ledger).charge)
 	atLeader(s, offerMethod, (*ledger).offer)
 	atLeader(s, settleMethod, (*ledger).settle)
 	atLeader(s, unsavedMethod, (*ledger).unsaved)
+	atLeader(s, leaderPageMethod, (*ledger).page)
+	pageMethod.Handle(s.Mux, func(ctx context.Context, host *string) (*page, error) {
+		return consensus.CallLeader(ctx, s.Group, s.Client, leaderPageMethod, host)
+	})
+	holdsMethod.Handle(s.Mux, s.holds)
 	api.Usage.Handle(s.Mux, gossip.WithCatalog(s.Gossip, s.usage))
 	s.serveQuotas()
 	return s
@@ -102,8 +118,9 @@ func atLeader[Req, Resp any](s *Service, m rpc.Method[Req, Resp], do func(*ledge
 
 // Run keeps the ledger whenever this node leads, until ctx ends.
 func (s *Service) Run(ctx context.Context) {
+	defer s.panel.Close()
 	s.Group.WhileLeader(ctx, func(ctx context.Context) {
-		l := newLedger(s.Config)
+		l := newLedger(s.Config, s.panel)
 		s.ledger.Store(l)
 		defer s.ledger.Store(nil)
 		l.run(ctx)
@@ -112,6 +129,7 @@ func (s *Service) Run(ctx context.Context) {
 
 // Charge counts an upload before it is stored, or says why the host may not make it.
 func (s *Service) Charge(ctx context.Context, upload Upload) error {
+	s.discount(ctx, &upload)
 	_, err := consensus.CallLeader(ctx, s.Group, s.Client, chargeMethod, &upload)
 	return err
 }

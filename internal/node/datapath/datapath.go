@@ -77,7 +77,7 @@ func Open(cfg Config) (*Parts, error) {
 		Catalog: cat, Group: group, Mux: mux, Client: client, Creds: cfg.Credentials, Log: log,
 		FirstStart: cfg.FirstStart, HadPeers: cfg.HadPeers, Rebuilt: cfg.Rebuilt,
 	})
-	p.Meter = usage.New(usage.Config{Catalog: cat, Group: group, Gossip: p.Gossip, Space: chunks.Space, Mux: mux, Client: client})
+	p.Meter = usage.New(usage.Config{Catalog: cat, Group: group, Gossip: p.Gossip, Space: chunks.Space, Have: chunks.Have, Mux: mux, Client: client})
 	p.Replicator = replicate.New(replicate.Config{
 		Group: group, Store: chunks, Catalog: cat, Gate: p.Gate, Gossip: p.Gossip, Offered: p.Meter.Offered,
 		Mux: mux, Client: client, Credentials: cfg.Credentials, Log: log,

@@ -1,0 +1,139 @@
+package usage
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/gossip"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/wait"
+)
+
+// A backup that ends under a quota first claims its bytes in its own site's ledger, and then reads the ledgers of the
+// sites in contact. So of two that end together, at least one sees the other. If they don't both fit, the one with
+// the higher key stands back until the other has been settled or refused.
+const (
+	claimEvery = 50 * time.Millisecond
+	// claimRounds is how long a backup waits for others, in the times that a site has to answer. After that only those that are settled count.
+	claimRounds = 3
+)
+
+// page is what a site's ledger has of one host.
+type page struct {
+	Attempts account
+	Claiming []attemptID
+}
+
+var (
+	pageMethod       = rpc.Method[string, page]{Path: "/usage/page", Allow: rpc.MeshNodes, MaxBytes: 4 << 10}
+	leaderPageMethod = rpc.Method[string, page]{Path: "/usage/page/leader", Allow: rpc.SiteNodes}
+)
+
+func (l *ledger) page(_ context.Context, host *string) (*page, error) {
+	p := &page{}
+	return p, l.look(func(r kv.Reader) error {
+		for _, a := range l.own(r, *host) {
+			copied := *a
+			copied.Took = slices.Clone(a.Took)
+			p.Attempts = append(p.Attempts, &copied)
+			if a.claims > 0 {
+				p.Claiming = append(p.Claiming, a.ID)
+			}
+		}
+		return nil
+	})
+}
+
+// with returns the account, with the attempts that other sites have just shown in place of what they had told.
+func (all account) with(pages map[string]*page) account {
+	all = slices.DeleteFunc(slices.Clone(all), func(a *attempt) bool {
+		p := pages[a.ID.Site]
+		return p != nil && slices.ContainsFunc(p.Attempts, func(shown *attempt) bool { return shown != nil && shown.ID == a.ID })
+	})
+	for site, p := range pages {
+		for _, a := range p.Attempts {
+			if a != nil && a.ID.Site == site && !a.isOver() {
+				if slices.Contains(p.Claiming, a.ID) {
+					a.claims = 1
+				}
+				all = append(all, a)
+			}
+		}
+	}
+	return all
+}
+
+// claim is one call's attempt to settle a backup. A commit that is repeated may make several at once.
+type claim struct {
+	*ledger
+	*Ending
+	// own has the claim while it stands, and is nil otherwise.
+	own *attempt
+	// pages were read after own last changed. They are nil at first.
+	pages    map[string]*page
+	deadline time.Time
+}
+
+// settle returns what a backup has added, if that fits into its host's quota.
+func (l *ledger) settle(ctx context.Context, e *Ending) (added *record.Added, err error) {
+	c := &claim{ledger: l, Ending: e, deadline: time.Now().Add(claimRounds * l.panel.Patience)}
+	defer func() { _ = l.look(func(kv.Reader) error { c.stand(nil); return nil }) }()
+	for {
+		err = l.judge(ctx, e.Backup, func(r kv.Reader, own *attempt, all account, quota *api.Quota) (err error) {
+			added, err = c.decide(r, own, all, quota)
+			return err
+		})
+		if added != nil || err != nil {
+			return added, err
+		}
+		if c.pages != nil {
+			wait.Sleep(ctx, claimEvery)
+		}
+		c.pages = gossip.Poll(ctx, l.panel, func(string) bool { return true }, pageMethod, &e.Host)
+		if err := ctx.Err(); err != nil { // Then silence says nothing of the sites.
+			return nil, err
+		}
+	}
+}
+
+// stand puts the claim on an attempt, or takes it back. The ledger must be locked.
+func (c *claim) stand(on *attempt) {
+	if c.own != nil {
+		c.own.claims--
+	}
+	if c.own = on; on != nil {
+		on.claims++
+	}
+}
+
+// decide settles the backup or refuses it. It returns neither if the other sites must be asked.
+func (c *claim) decide(r kv.Reader, own *attempt, all account, quota *api.Quota) (*record.Added, error) {
+	all = all.with(c.pages)
+	all.inherit(own, c.Changed)
+	if size := all.left(own); quota != nil && size > 0 {
+		fits := func(beside func(*attempt) bool) bool {
+			return all.spent(c.Catalog, r, c.Host, own, func(a *attempt) bool { return a.Settled || own.yieldsTo(a) || beside(a) })+size <= quota.NightlyBytes
+		}
+		claiming := func(a *attempt) bool { return a.claims > 0 }
+		ahead := func(a *attempt) bool { return claiming(a) && bytes.Compare(a.ID.Key[:], own.ID.Key[:]) < 0 }
+		switch {
+		case !fits(func(*attempt) bool { return false }):
+			c.stand(nil)
+			return nil, errOverQuota(c.Host, quota)
+		case own.Settled, time.Now().After(c.deadline):
+		case !fits(claiming) && slices.ContainsFunc(all, ahead):
+			c.stand(nil)
+			return nil, nil
+		case !fits(claiming) || c.own != own:
+			c.stand(own)
+			return nil, nil
+		}
+	}
+	own.uploads.recent, own.Settled = nil, true
+	return &record.Added{Stored: all.left(own), Wire: own.wire}, nil
+}

@@ -1,0 +1,96 @@
+package usage
+
+import (
+	"context"
+	"slices"
+
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/mesh/gossip"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+)
+
+// A site that lacks some of a host's snapshots is sent what the mesh already has, and
+// would have fetched anyway. So it asks the other sites before it holds that against a quota.
+var holdsMethod = rpc.Method[[]chunk.Name, []bool]{Path: "/usage/holds", Allow: rpc.MeshNodes}
+
+func (s *Service) holds(ctx context.Context, names *[]chunk.Name) (*[]bool, error) {
+	if !s.Group.Ready() {
+		return nil, rpc.Errorf(rpc.Unavailable, "the node is catching up with site %s", s.Catalog.Site)
+	}
+	presence, err := s.Have(ctx, *names, 0)
+	held := make([]bool, len(presence))
+	for i, p := range presence {
+		held[i] = p.State != store.Absent
+	}
+	return &held, err
+}
+
+// arrears is what a site has yet to fetch of a host's snapshots.
+type arrears struct {
+	// sites have some of them, and largest is the size of the largest.
+	sites   []string
+	largest uint64
+	stage   catalog.Stage
+}
+
+func (s *Service) arrears(host string) (a arrears) {
+	s.Group.Look(func(r kv.Reader) {
+		a.stage = s.Catalog.Rebuild(r).Stage
+		if a.stage == catalog.Whole && s.Catalog.Counts(r).Pending == 0 || loadQuotas(s.Catalog, r).of(host) == nil {
+			return
+		}
+		for e := range s.Catalog.Dataset(r, host, "") {
+			if !e.Listed && !e.Expired && len(e.Sites) > 0 {
+				a.sites, a.largest = append(a.sites, e.Sites...), max(a.largest, e.Snapshot.Bytes)
+			}
+		}
+		if a.stage == catalog.Replaying { // It has yet to hear of them all.
+			a.sites = s.Catalog.MemberNames(r)
+		}
+	})
+	return a
+}
+
+// discount notes how much of an upload is not new to the mesh. If no site can say, one that is rebuilding
+// presumes that the host has not changed. No other does, since a host can choose its site, and the size that it reports.
+func (s *Service) discount(ctx context.Context, u *Upload) {
+	if u.Host == "" {
+		return
+	}
+	owed := s.arrears(u.Host)
+	u.Rebuilding = owed.stage != catalog.Whole && len(owed.sites) > 0
+	if len(owed.sites) == 0 || len(u.Lacking) == 0 {
+		return
+	}
+	names := block.Names(u.Lacking)
+	answers := gossip.Poll(ctx, s.panel, func(site string) bool { return slices.Contains(owed.sites, site) }, holdsMethod, &names)
+	held := make([]bool, len(names))
+	for _, answer := range answers {
+		for i := range min(len(*answer), len(held)) {
+			held[i] = held[i] || (*answer)[i]
+		}
+	}
+	u.Elsewhere = min(encodedPart(u.Lacking, held), u.Added)
+	if u.Rebuilding && len(answers) == 0 {
+		u.Presume = owed.largest
+	}
+}
+
+// encodedPart returns the share of the blocks' encoded size that falls to the chosen chunks.
+func encodedPart(blocks []block.Block, chosen []bool) (bytes uint64) {
+	for _, b := range blocks {
+		var plain uint64
+		for i, c := range b.Chunks {
+			if chosen[i] {
+				plain += uint64(len(c.Data))
+			}
+		}
+		chosen = chosen[len(b.Chunks):]
+		bytes += uint64(len(b.Encoded)) * plain / uint64(max(b.Size(), 1))
+	}
+	return bytes
+}

@@ -1,0 +1,122 @@
+package usage_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/meshvault/meshvault/internal/admin/usage"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/gossip"
+	"github.com/meshvault/meshvault/internal/mesh/gossip/gossiptest"
+	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
+)
+
+const mib = 1 << 20
+
+// underQuota starts sites that are in contact, and at which every host may add 5 MiB.
+func underQuota(t *testing.T, options meshtest.Options) (*gossiptest.Mesh, []*meshtest.Site) {
+	t.Parallel()
+	m, sites := meshtest.Start(t, options)
+	quota := api.Quota{Name: "all", Hosts: []string{"*"}, NightlyBytes: 5 * mib}
+	meshtest.Must(t, sites[0].Lead().Gossip.Set(t.Context(), usage.QuotaTopic, quota.Name, kv.Encode(quota)))
+	for _, s := range sites {
+		s.Eventually("the quota and contact", func() bool {
+			contacts := s.Lead().Gossip.Contacts()
+			return s.Lead().Meter.HasQuota("h") && len(contacts) == len(sites)-1 && !slices.ContainsFunc(contacts, func(c gossip.Contact) bool { return !c.Up })
+		})
+	}
+	return m, sites
+}
+
+func patient(_ *meshtest.Site, n *meshtest.Node) { n.Meter.BePatient() }
+
+// endTogether makes a backup of each size at the sites in turn, ends them at once, and returns how many were let through.
+func endTogether(t *testing.T, sites []*meshtest.Site, host string, sizes ...uint64) (saved int) {
+	t.Helper()
+	endings, errs := make([]usage.Ending, len(sizes)), make([]error, len(sizes))
+	for i, size := range sizes {
+		endings[i] = usage.Ending{Backup: usage.Backup{Host: host, Key: record.NewKey()}, Changed: size}
+		meshtest.Must(t, sites[i%len(sites)].Lead().Meter.Charge(t.Context(), usage.Upload{Backup: endings[i].Backup, Sent: size, Plain: size, Added: size}))
+	}
+	var calls sync.WaitGroup
+	for i, ending := range endings {
+		meter := sites[i%len(sites)].Lead().Meter
+		calls.Go(func() { _, errs[i] = meter.Settle(t.Context(), ending) })
+	}
+	calls.Wait()
+	for _, err := range errs {
+		if err == nil {
+			saved++
+		} else if rpc.CodeOf(err) != rpc.Conflict {
+			t.Fatal(err)
+		}
+	}
+	return saved
+}
+
+func TestBackupsThatEndTogetherAtSeveralSitesShareOneQuota(t *testing.T) {
+	_, sites := underQuota(t, meshtest.Options{Sites: 3, Nodes: 1, Setup: patient})
+	for host, c := range map[string]struct {
+		sizes []uint64
+		saved int
+	}{
+		"one-fits":  {slices.Repeat([]uint64{4 * mib}, 3), 1},
+		"two-fit":   {slices.Repeat([]uint64{2 * mib}, 6), 2},
+		"all-fit":   {slices.Repeat([]uint64{mib}, 5), 5},
+		"small-one": {[]uint64{4 * mib, 4 * mib, mib / 2}, 2},
+	} {
+		if saved := endTogether(t, sites, host, c.sizes...); saved != c.saved {
+			t.Errorf("%s: %d were let through, want %d", host, saved, c.saved)
+		}
+	}
+}
+
+func TestASiteThatIsCutOffKeepsAQuotaByItself(t *testing.T) {
+	m, sites := underQuota(t, meshtest.Options{Sites: 2, Nodes: 1})
+	m.Cut(sites[0].Site, sites[1].Site)
+	if saved := endTogether(t, sites[:1], "h", 4*mib, 4*mib); saved != 1 {
+		t.Errorf("%d were let through", saved)
+	}
+}
+
+// noise returns a snapshot's worth of chunks, of 64 KiB each.
+func noise(seed byte, size int) *meshtest.Snapshot {
+	snap := meshtest.Build(nil)
+	for random := rand.NewChaCha8([32]byte{seed}); size > 0; size -= 64 << 10 {
+		data := make([]byte, 64<<10)
+		_, _ = random.Read(data) // It never fails.
+		snap.Chunks[chunk.Sum(data)] = data
+	}
+	return snap
+}
+
+func TestAHostIsNotChargedForWhatItsSiteHasYetToFetch(t *testing.T) {
+	_, sites := underQuota(t, meshtest.Options{Sites: 2, Idle: []string{"replicate"}, Setup: patient})
+	old := sites[0].Save(noise(1, 8*mib))
+	behind := sites[1]
+	behind.Eventually("news of the snapshot", func() bool { e, _ := behind.Lookup(old.ID); return len(e.Sites) > 0 })
+	backUp := func(blocks []block.Block) (record.Added, error) {
+		meter, b := behind.Lead().Meter, usage.Backup{Host: old.Host, Key: record.NewKey()}
+		for _, one := range blocks {
+			size := uint64(len(one.Encoded))
+			upload := usage.Upload{Backup: b, Sent: size, Plain: size, Added: size, Names: one.Chunks[0].Name, Lacking: []block.Block{one}}
+			if err := meter.Charge(t.Context(), upload); err != nil {
+				return record.Added{}, err
+			}
+		}
+		return meter.Settle(t.Context(), usage.Ending{Backup: b})
+	}
+	if added, err := backUp(append(old.Blocks(), noise(2, mib).Blocks()...)); err != nil || added.Stored/mib != 1 {
+		t.Errorf("1 MiB that is new to the mesh cost %+v: %v", added, err)
+	}
+	if _, err := backUp(noise(3, 8*mib).Blocks()); rpc.CodeOf(err) != rpc.Conflict {
+		t.Errorf("8 MiB that are new to the mesh: %v", err)
+	}
+}
