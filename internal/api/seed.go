@@ -9,6 +9,15 @@ var SeedKey = rpc.Method[SeedKeyRequest, SeedKeyResponse]{Path: "/v1/seed/key", 
 // of a snapshot, so until all have come, the site keeps the parts of those that are lost.
 var NoteSeeding = rpc.Method[SeedSet, rpc.Empty]{Path: "/v1/seed/note", Allow: rpc.Admins, MaxBytes: smallMessage}
 
+// SeedTrash lists what of the trash another site must fetch again if it has lost its data.
+var SeedTrash = rpc.Method[SeedTrashRequest, SnapshotsResponse]{Path: "/v1/seed/trash", Allow: rpc.Admins, MaxBytes: smallMessage}
+
+// SeedTrashRequest names that site. After is empty, or the Next of the page before.
+type SeedTrashRequest struct {
+	For   string
+	After []byte
+}
+
 // SeedSet is the disks of one export.
 type SeedSet struct {
 	Name string

@@ -80,6 +80,7 @@ func Serve(c Config) {
 	handle(f, api.Read, explainOutage(f, f.read))
 	handle(f, api.Ahead, explainOutage(f, f.ahead))
 	handle(f, api.SeedKey, f.seedKey)
+	handle(f, api.SeedTrash, f.seedTrash)
 }
 
 // handle serves a method only once the node has caught up with its site.

@@ -17,3 +17,16 @@ func (f *front) seedKey(ctx context.Context, req *api.SeedKeyRequest) (*api.Seed
 		return nil
 	})
 }
+
+func (f *front) seedTrash(ctx context.Context, req *api.SeedTrashRequest) (*api.SnapshotsResponse, error) {
+	page := snapshotPage{}
+	return &page.SnapshotsResponse, f.Group.Read(ctx, func(r kv.Reader) error {
+		for t := range f.Catalog.TrashHadBy(r, req.For, req.After) {
+			if full := page.add(f.describe(r, t.Entry)); full {
+				page.Next = t.Position
+				break
+			}
+		}
+		return nil
+	})
+}

@@ -35,13 +35,25 @@ func (f *front) describeID(id record.ID) (info *api.SnapshotInfo) {
 	return info
 }
 
+// snapshotPage is a reply that is being filled.
+type snapshotPage struct {
+	api.SnapshotsResponse
+	size int
+}
+
+func (p *snapshotPage) add(info api.SnapshotInfo) (full bool) {
+	p.Snapshots = append(p.Snapshots, info)
+	p.size += totalLength(info.Snapshot.Paths) + totalLength(info.Snapshot.Tags)
+	return len(p.Snapshots) == pageSize || p.size >= pageBytes
+}
+
 func (f *front) snapshots(ctx context.Context, req *api.SnapshotsRequest) (*api.SnapshotsResponse, error) {
 	host, err := ownHost(ctx, req.Host)
 	if err != nil {
 		return nil, err
 	}
-	resp, size := &api.SnapshotsResponse{}, 0
-	return resp, f.Group.Read(ctx, func(r kv.Reader) error {
+	page := snapshotPage{}
+	return &page.SnapshotsResponse, f.Group.Read(ctx, func(r kv.Reader) error {
 		if caveat := f.caveat(r).Why(); req.Complete && caveat != "" {
 			return rpc.Errorf(rpc.Rebuilding, "%s", caveat)
 		}
@@ -49,10 +61,8 @@ func (f *front) snapshots(ctx context.Context, req *api.SnapshotsRequest) (*api.
 			if !mayKnow(ctx, e) {
 				continue // the cursor is the caller's to choose
 			}
-			resp.Snapshots = append(resp.Snapshots, f.describe(r, e))
-			size += totalLength(e.Snapshot.Paths) + totalLength(e.Snapshot.Tags)
-			if len(resp.Snapshots) == pageSize || size >= pageBytes {
-				resp.Next = e.Cursor()
+			if full := page.add(f.describe(r, e)); full {
+				page.Next = e.Cursor()
 				break
 			}
 		}

@@ -148,3 +148,25 @@ func TestALimitSetWhileASiteIsDownHoldsFromItsStart(t *testing.T) {
 		return s.Replication != nil && s.Replication.QueuedBytes > 20<<20 && s.Replication.Links[0].Limit > 0
 	})
 }
+
+func TestShippedDisksHoldTheTrashOfADestroyedSite(t *testing.T) {
+	t.Parallel()
+	const size = 4 << 20
+	w := startWith(t, mesh.Config{Sites: 2, Trash: "7d"})
+	a, b := w.Sites[0], w.Sites[1]
+	var ids []string
+	for range 3 {
+		w.source = t.TempDir()
+		w.change(size)
+		ids = append(ids, w.backup(a, "--wait-for", "all"))
+	}
+	w.destroy(b.Nodes...)
+	w.source = t.TempDir()
+	w.change(size)
+	neverHad := w.backup(a)
+	w.run(a, "forget", ids[0], ids[1], neverHad)
+	disk := t.TempDir()
+	if wrote := w.export(disk, "--all"); wrote.Snapshots != 3 || wrote.Bytes < 3*size || wrote.Bytes >= 4*size {
+		t.Fatalf("exported %+v, for a site that had one snapshot of %d bytes and two that are now in the trash", wrote, size)
+	}
+}

@@ -54,6 +54,14 @@ type Export struct {
 
 	key   [32]byte
 	names *nameSet
+	// bases has, for each dataset, a tree that the site has or the disks will.
+	bases map[datasetName]chunk.Name
+}
+
+type datasetName struct{ host, dataset string }
+
+func datasetOf(info api.SnapshotInfo) datasetName {
+	return datasetName{info.Snapshot.Host, info.Snapshot.Dataset}
 }
 
 // read is chunks of one snapshot.
@@ -187,14 +195,15 @@ func (e *Export) produce(ctx context.Context, packs chan<- sealedPack) error {
 	return cmp.Or(group.Wait(), err)
 }
 
-// plan takes one dataset at a time, as the site lists them.
+// plan takes one dataset at a time, as the site lists them. The trash comes last, since the disks may not hold all.
 func (e *Export) plan(ctx context.Context, start func(read)) error {
+	e.bases = map[datasetName]chunk.Name{}
 	var dataset []api.SnapshotInfo
 	for info, err := range e.From.Snapshots(ctx, api.SnapshotsRequest{}) {
 		if err != nil {
 			return err
 		}
-		if s := info.Snapshot; len(dataset) > 0 && (s.Host != dataset[0].Snapshot.Host || s.Dataset != dataset[0].Snapshot.Dataset) {
+		if len(dataset) > 0 && datasetOf(info) != datasetOf(dataset[0]) {
 			if err := e.planDataset(ctx, dataset, start); err != nil {
 				return err
 			}
@@ -202,25 +211,49 @@ func (e *Export) plan(ctx context.Context, start func(read)) error {
 		}
 		dataset = append(dataset, info)
 	}
-	return e.planDataset(ctx, dataset, start)
+	if err := e.planDataset(ctx, dataset, start); err != nil {
+		return err
+	}
+	return e.planTrash(ctx, start)
+}
+
+// planTrash takes the snapshots in the trash that the site has had, since it is not whole again without them.
+func (e *Export) planTrash(ctx context.Context, start func(read)) error {
+	for req := (api.SeedTrashRequest{For: e.For}); ; {
+		page, err := client.Call(ctx, e.From, api.SeedTrash, new(req))
+		if err != nil {
+			return err
+		}
+		for _, info := range page.Snapshots {
+			if err := e.planDataset(ctx, []api.SnapshotInfo{info}, start); err != nil {
+				return err
+			}
+		}
+		if req.After = page.Next; len(req.After) == 0 {
+			return nil
+		}
+	}
 }
 
 // planDataset goes from the newest snapshot back, each against the one before, so the newest lies in the longest runs.
 func (e *Export) planDataset(ctx context.Context, dataset []api.SnapshotInfo, start func(read)) error {
+	if len(dataset) == 0 {
+		return nil
+	}
 	slices.SortFunc(dataset, func(a, b api.SnapshotInfo) int { return b.Snapshot.Compare(&a.Snapshot) })
 	held := func(info api.SnapshotInfo) bool { return !e.All && slices.Contains(info.Sites, e.For) }
-	var base chunk.Name
+	name := datasetOf(dataset[0])
 	if newest := slices.IndexFunc(dataset, held); newest >= 0 {
-		base = dataset[newest].Snapshot.Root
+		e.bases[name] = dataset[newest].Snapshot.Root
 	}
 	for _, info := range dataset {
 		if !held(info) {
-			if err := e.planSnapshot(ctx, info, base, start); err != nil {
+			if err := e.planSnapshot(ctx, info, e.bases[name], start); err != nil {
 				return fmt.Errorf("snapshot %s of %s: %w", info.ID.Short(), info.Snapshot.Host, err)
 			}
 			e.Tally.Snapshots.Add(1)
 		}
-		base = info.Snapshot.Root
+		e.bases[name] = info.Snapshot.Root
 	}
 	return nil
 }
