@@ -15,6 +15,7 @@ package catalog
 
 import (
 	"crypto/ed25519"
+	"sync/atomic"
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -38,6 +39,8 @@ type Catalog struct {
 	// site may differ in it, so no method that writes may read it.
 	configured []record.Site
 	limits     limits
+	// freed is for Freed. It is no part of the state, and no rule may read it.
+	freed *atomic.Uint64
 	// without is empty, except in the tests that prove each rule necessary.
 	without rule
 }
@@ -62,7 +65,8 @@ type limits struct {
 // configuration names the given sites as the founders of the mesh.
 func New(site string, key ed25519.PrivateKey, configured []record.Site) *Catalog {
 	return &Catalog{
-		Site: site, key: key, configured: configured,
+		freed: new(atomic.Uint64),
+		Site:  site, key: key, configured: configured,
 		limits: limits{batch: 1000, slack: 1000, events: 1_000_000},
 	}
 }
@@ -134,6 +138,9 @@ func loadState(r kv.Reader) state {
 
 // Counts returns the catalog's totals, without a scan.
 func (c *Catalog) Counts(r kv.Reader) Counts { return loadState(r).Counts }
+
+// Freed returns a number that grows whenever this process applies the freeing of a snapshot.
+func (c *Catalog) Freed() uint64 { return c.freed.Load() }
 
 // Version returns a number that grows whenever a record is stored. It means
 // nothing to another site.

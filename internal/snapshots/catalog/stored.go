@@ -205,6 +205,9 @@ func (u *update) write(s *stored) {
 	totals.Pending += counted.Pending - s.counted.Pending
 	totals.Trashed += counted.Trashed - s.counted.Trashed
 	totals.PendingBytes += counted.PendingBytes - s.counted.PendingBytes
+	if len(s.Lives) == 0 && s.counted != counted {
+		u.freed.Add(1)
+	}
 	s.indexed, s.counted = indexed, counted
 
 	if len(s.Lives) == 0 {

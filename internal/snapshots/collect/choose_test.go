@@ -104,15 +104,16 @@ func TestSchedule(t *testing.T) {
 		"nothing changes":           {site: quiet},
 		"data arrives":              {site: grown, want: timing.Period},
 		"a snapshot is freed":       {site: freed, want: timing.AfterFree},
+		"one comes as one is freed": {site: with(func(s *observation) { s.freed++ }), want: timing.AfterFree},
 		"the last run was long":     {site: freed, took: time.Hour, want: 10 * time.Hour},
 		"work was left":             {site: quiet, more: true, want: timing.Retry},
 		"its pin is still open":     {site: pinned, more: true},
 		"the site is full":          {site: grown, nearlyFull: true, want: timing.Retry},
 		"full, and nothing changes": {site: quiet, nearlyFull: true},
-		"no room to catch up":       {site: with(func(s *observation) { s.snapshots, s.pending, s.starved = s.snapshots-1, backlog, true }), want: timing.Retry},
-		"no room, and a change":     {site: with(func(s *observation) { s.version, s.pending, s.starved = 1, backlog, true }), took: time.Minute, want: 10 * time.Minute},
-		"no room, and no change":    {site: with(func(s *observation) { s.pending, s.starved = backlog, true })},
-		"catching up":               {site: with(func(s *observation) { s.version, s.pending = 1, backlog })},
+		"no room to catch up":       {site: with(func(s *observation) { s.snapshots, s.behind, s.starved = s.snapshots-1, true, true }), want: timing.Retry},
+		"no room, and a change":     {site: with(func(s *observation) { s.version, s.behind, s.starved = 1, true, true }), took: time.Minute, want: 10 * time.Minute},
+		"no room, and no change":    {site: with(func(s *observation) { s.behind, s.starved = true, true })},
+		"catching up":               {site: with(func(s *observation) { s.version, s.behind = 1, true })},
 	} {
 		s := newSchedule(timing, begin)
 		s.begin(quiet, false)

@@ -63,6 +63,7 @@ type Collector struct {
 	sweeping atomic.Bool
 	// backlog is the constant of that name, except in tests.
 	backlog int
+	lagging verdict
 	// reached is told of each step that a collection is about to take.
 	reached func(context.Context, step)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/pin"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 const (
@@ -44,9 +45,11 @@ func DefaultTiming() Timing {
 
 // observation is what the schedule sees of a site.
 type observation struct {
-	snapshots, pending int64
-	// starved says that there is no room for those that are pending.
-	starved bool
+	// snapshots falls when one is freed, unless another comes in the same moment. freed grows even then, but may run ahead of the state.
+	snapshots int64
+	freed     uint64
+	// behind says that the site has a backlog to catch up on, and starved that there is no room for what is pending.
+	behind, starved bool
 	// version grows with the catalog and with the pack table.
 	version uint64
 	at      consensus.Position
@@ -56,9 +59,38 @@ type observation struct {
 func (c *Collector) look(r kv.Reader) observation {
 	n := c.Catalog.Counts(r)
 	return observation{
-		snapshots: n.Visible + n.Pending + n.Trashed, pending: n.Pending, version: c.Catalog.Version(r) + packtable.Summarize(r).Last,
-		at: c.Group.Applied(), pins: pin.All(r), starved: c.starved(r),
+		snapshots: n.Visible + n.Pending + n.Trashed, freed: c.Catalog.Freed(), version: c.Catalog.Version(r) + packtable.Summarize(r).Last,
+		at: c.Group.Applied(), pins: pin.All(r), behind: c.behind(r), starved: c.starved(r),
 	}
+}
+
+// verdict is an answer that stands for a while, since it takes a scan.
+type verdict struct {
+	mu    sync.Mutex
+	yes   bool
+	until time.Time
+}
+
+// behind reports whether a backlog of snapshots is on its way. Those that are lost are pending too, but never arrive.
+func (c *Collector) behind(r kv.Reader) bool {
+	if c.Catalog.Counts(r).Pending < int64(c.backlog) {
+		return false
+	}
+	v := &c.lagging
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if began := time.Now(); began.After(v.until) {
+		coming := 0
+		for e := range c.Catalog.Pending(r, 0) {
+			if needsManifest(r, e) {
+				if coming++; coming == c.backlog {
+					break
+				}
+			}
+		}
+		v.yes, v.until = coming == c.backlog || c.Catalog.Replaying(r), time.Now().Add(wait.Times(100, began, time.Minute))
+	}
+	return v.yes
 }
 
 // unfinished reports whether a collection has left packs condemned.
@@ -108,7 +140,8 @@ func (s *schedule) resume(now time.Time, last *api.Collection, unfinished bool) 
 func (s *schedule) observe(now time.Time, site observation) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if site.snapshots < s.last.snapshots && s.freed.IsZero() {
+	looked := s.last.at > 0
+	if looked && (site.snapshots < s.last.snapshots || site.freed > s.last.freed) && s.freed.IsZero() {
 		s.freed = now
 	}
 	if s.changed.IsZero() && (site.version != s.start.version || !s.freed.IsZero()) {
@@ -133,7 +166,7 @@ func (s *schedule) due(now time.Time, nearlyFull bool) bool {
 		}
 		rest, afterFree = s.took, s.Retry
 	}
-	if rested < rest || s.last.pending >= backlog && !s.last.starved {
+	if rested < rest || s.last.behind && !s.last.starved {
 		return false
 	}
 	// What an earlier run left is worth a new one once the pins of that time have ended.

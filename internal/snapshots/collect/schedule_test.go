@@ -1,0 +1,47 @@
+package collect
+
+import (
+	"testing"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/site/kv"
+)
+
+func (s *site) observe() (o observation) {
+	n := s.leader()
+	n.Group.Look(func(r kv.Reader) { o = n.look(r) })
+	return o
+}
+
+func TestLostSnapshotsAreNoBacklog(t *testing.T) {
+	t.Parallel()
+	m, sites := start(t, options{sites: 2, backlog: 2})
+	a, b := sites[0], sites[1]
+	everywhere(sites, a.backup(fresh(2)))
+	a.Intercept(meshtest.Refuse(settlePath))
+	for range 2 {
+		a.awaitPending(b.backup(fresh(2)))
+	}
+	a.Eventually("the site to be behind", func() bool { return a.observe().behind })
+	m.Cut(a.Site.Site, b.Site.Site)
+	meshtest.Ask(a.Site, api.RetireSites, api.RetireRequest{Sites: []string{"b"}})
+	a.Eventually("the site to wait for nothing", func() bool { return !a.observe().behind })
+}
+
+func TestAFreedSnapshotIsNoticedAlthoughAnotherTookItsPlace(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, options{})
+	old := s.backup(fresh(2))
+	before := s.observe()
+	s.backup(fresh(2))
+	if now := s.observe(); now.freed != before.freed {
+		t.Errorf("a commit counts as a freed snapshot: %+v, then %+v", before, now)
+	}
+	s.forget(old)
+	s.Eventually("the snapshot to be freed", func() bool { _, known := s.Lookup(old.ID); return !known })
+	s.Eventually("the leader to have freed it", func() bool { return s.observe().snapshots == before.snapshots })
+	if now := s.observe(); now.freed == before.freed {
+		t.Errorf("nothing shows that a snapshot was freed: %+v", now)
+	}
+}
