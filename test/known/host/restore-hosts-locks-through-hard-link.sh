@@ -2,7 +2,7 @@
 # A file that was immutable has a second name in a folder that only the older job saves. Control: that is a copy.
 . "$(dirname "$0")/host.bash"
 
-disk top
+disk "$W/top"
 mkdir top/{etc,srv}
 echo old >top/etc/resolv.conf
 if control; then cp top/{etc,srv}/resolv.conf; else ln top/{etc,srv}/resolv.conf; fi

@@ -2,7 +2,7 @@
 # A job saves a locked folder, and a later one a folder inside it. Control: the later one saves a folder elsewhere.
 . "$(dirname "$0")/host.bash"
 
-disk top
+disk "$W/top"
 mkdir -p top/vault/inbox top/other
 echo text | tee top/vault/deed top/vault/inbox/letter >top/other/note
 chattr +i top/vault || setup "no chattr"
