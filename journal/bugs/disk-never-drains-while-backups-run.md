@@ -10,8 +10,8 @@
 
 **Cause:** `mover.plan` in `internal/site/shard/move.go` moves less than a full run of 32 MiB only after two seconds without a write, or when flash has not been empty for a minute. Without a flash buffer nothing ever waits there, so `sources` resets that minute at every look. A node has no buffer if its data folder shares a device with a disk, or `shards/` is in use.
 
-**How to avoid it:** Remove a disk when the site is quiet.
+**Fix:** The minute runs while anything waits to be moved, also on a draining disk or in a sparse volume.
 
-**Fix:** None yet.
+**Test:** `TestADiskDrainsAlthoughWritesNeverPause`
 
-**Test:** `test/known/operator/disk-never-drains-while-backups-run.py`
+**Cost:** The last 32 MiB of a disk take up to a minute on a busy node.

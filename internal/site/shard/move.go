@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// Less than a full run leaves flash once writes have paused for lull, or it has waited for lingering.
+	// Less than a full run is moved once writes have paused for lull, or it has waited for lingering.
 	lull, lingering = 2 * time.Second, time.Minute
 	// A volume is emptied once it is this sparse, which frees its file, and keeps its
 	// neighbours in reach of one seek. Where dead records take space, it is done sooner.
@@ -32,7 +32,7 @@ const (
 // files into the volumes that are being written.
 type mover struct {
 	s *Store
-	// emptied is when flash last had nothing to move.
+	// emptied is when there was last nothing to move.
 	emptied time.Time
 	// damaged has the shards that must stay where they are, as evidence, until repair replaces
 	// them, and when to try each again, in case its fault has passed.
@@ -144,7 +144,7 @@ func (m *mover) sources() (volumes []*volume, urgent, whole bool) {
 		}
 	}
 	urgent = len(volumes) > 0 && pinned > limit/2
-	if waiting == 0 {
+	if waiting == 0 && len(others) == 0 {
 		m.emptied = time.Now()
 	}
 	whole = urgent || time.Since(time.Unix(0, s.lastPut.Load())) > lull || time.Since(m.emptied) > lingering

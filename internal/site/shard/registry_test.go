@@ -5,6 +5,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -243,4 +244,16 @@ func TestWithTheDataFolderLostADiskThatIsNotMountedIsNotMade(t *testing.T) {
 	check(t, fs.Rename("/away", "/disks/a"))
 	n.touched()
 	n.expectAll()
+}
+
+func TestADiskDrainsAlthoughWritesNeverPause(t *testing.T) {
+	n := start(t, vfs.NewMem(), "/disks/a")
+	n.put(10_000)
+	check(t, n.settle())
+	check(t, errors.Join(n.AddDisk("/disks/b"), n.RemoveDisk("/disks/a")))
+	n.lastPut.Store(time.Now().Add(time.Hour).UnixNano())
+	m := &mover{s: n.Store, emptied: time.Now().Add(-2 * lingering)}
+	runs, _, err := m.plan()
+	check(t, err)
+	expect(t, "runs that are due", len(runs), 1)
 }
