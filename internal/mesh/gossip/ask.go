@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,8 +49,25 @@ func (g *Gossip) AwaitWitness(ctx context.Context, sites []string) bool {
 			}
 		})
 	}
+	calls.Go(func() {
+		if g.awaitLeadersWitness(ctx, sites, last) {
+			witnessed.Store(true)
+			cancel()
+		}
+	})
 	calls.Wait()
 	return witnessed.Load()
+}
+
+// awaitLeadersWitness goes by the leader's links, since this node may have no route to the sites.
+func (g *Gossip) awaitLeadersWitness(ctx context.Context, sites []string, at record.Dot) bool {
+	for wait.Sleep(ctx, 10*askEvery) {
+		contacts, _ := g.LeaderContacts(ctx) // There may be a leader at the next try.
+		if slices.ContainsFunc(contacts, func(c Contact) bool { return c.Up && c.Has.Has(at) && slices.Contains(sites, c.Site) }) {
+			return true
+		}
+	}
+	return false
 }
 
 // awaitRecord returns false when the connection fails.

@@ -29,6 +29,8 @@ type Contact struct {
 	ClockAhead time.Duration
 	// Ahead is how far the site had got, at its last answer, in the logs where this one had not.
 	Ahead record.Vector
+	// Has is how far it had then got in every log.
+	Has record.Vector
 	// Problem is why the site is out of contact, or why records are being refused.
 	Problem string
 }

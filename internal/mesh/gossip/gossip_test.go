@@ -13,8 +13,10 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/mesh/gossip/gossiptest"
+	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 func start(t *testing.T, nodes int) (m *gossiptest.Mesh, a, b, c *gossiptest.Site) {
@@ -139,5 +141,28 @@ func TestContactIsLostAndRegained(t *testing.T) {
 	m.Heal()
 	if again := contact(true); again.Since.Before(healed) || again.Problem != "" {
 		t.Errorf("regained contact is %+v, healed at %v", again, healed)
+	}
+}
+
+func TestANodeWithNoRouteToAnotherSiteLearnsOfAWitnessFromItsLeader(t *testing.T) {
+	m, a, b, _ := start(t, 3)
+	m.Spread(a.Commit("web", time.Now()))
+	apart := a.Nodes[(a.Leader().Index+1)%3]
+	for _, n := range b.Nodes {
+		n.Mux.Guard(func(caller trust.Identity) error {
+			if caller.Name == apart.Name {
+				return rpc.Errorf(rpc.Unavailable, "no route")
+			}
+			return nil
+		})
+	}
+	a.Commit("web", time.Now())
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	if _, err := apart.Group.Barrier(ctx); err != nil {
+		t.Fatal(err)
+	}
+	if !a.Gossip(apart).AwaitWitness(ctx, []string{"b"}) {
+		t.Error("it found no witness")
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/clock"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/wait"
@@ -306,9 +307,10 @@ func (p *peer) heard(done result) {
 		p.rtt = done.took
 	}
 	p.relax(done)
-	ahead := maps.Clone(p.link.confirmed)
-	ahead.Merge(done.reply.Progress.Have)
-	p.config.Group.Look(func(r kv.Reader) { ahead = ahead.Beyond(p.config.Catalog.Vector(r)) })
+	has := maps.Clone(p.link.confirmed)
+	has.Merge(done.reply.Progress.Have)
+	var ahead record.Vector
+	p.config.Group.Look(func(r kv.Reader) { ahead = has.Beyond(p.config.Catalog.Vector(r)) })
 	p.updateContact(p.name, func(c *Contact, now time.Time) {
 		if !c.Up {
 			c.Up, c.Since = true, now
@@ -318,6 +320,7 @@ func (p *peer) heard(done result) {
 			p.config.Log.Error("catalog records refused", "peer", p.name, "problem", done.reply.Problem)
 		}
 		c.LastHeard, c.RTT, c.Ahead, c.Problem = now, p.rtt, ahead, done.reply.Problem
+		c.Has = has
 		c.ClockAhead = time.Unix(done.reply.Now, 0).Sub(clock.Now()).Truncate(2 * time.Second)
 	})
 }
