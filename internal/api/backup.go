@@ -75,6 +75,8 @@ type BeginResponse struct {
 	Parents []record.ID
 	// Nodes are the addresses of the site's live nodes.
 	Nodes []string
+	// Sites are the members of the mesh.
+	Sites []SiteNodes
 	// Lease is how long the pin lasts unless it is renewed.
 	Lease time.Duration
 	// LastPack is the newest pack that the site had, for the commit.
@@ -95,6 +97,8 @@ type RenewResponse struct {
 	Lease time.Duration
 	// Nodes are the addresses of the site's live nodes.
 	Nodes []string
+	// Sites are the members of the mesh.
+	Sites []SiteNodes
 }
 
 // EndRequest gives up the pin Key.

@@ -32,6 +32,8 @@ type SiteStatus struct {
 	Leader     string `json:"leader"`
 	// Lineage changes when the site forms anew on empty disks. If part of the status is missing, it may repeat the request's.
 	Lineage uint64 `json:"-" cbor:"lineage"`
+	// Sites are the members of the mesh, for a caller whose profile lacks some.
+	Sites []SiteNodes `json:"-" cbor:"sites"`
 	// SafeToStop means that there are no StopRisks: with any one more node
 	// stopped, the site would still take backups and serve every restore.
 	SafeToStop bool     `json:"safe_to_stop_a_node"`

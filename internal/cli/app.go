@@ -68,6 +68,7 @@ func (a *app) profile() (*config.Profile, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read profile: %w", err)
 	}
+	failover.RecallSites(profile)
 	a.loaded = profile
 	return profile, nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/cli/ui"
+	"github.com/meshvault/meshvault/internal/host/failover"
 	"github.com/meshvault/meshvault/internal/text"
 	"github.com/meshvault/meshvault/internal/trust"
 )
@@ -201,15 +202,20 @@ func (a *app) renew(ctx context.Context) error {
 }
 
 // renewIfDue follows a command that reached a site. It can't change its result.
+// A host that has heard of a new site renews early, so that its profile has that site whatever becomes of its cache.
 func (a *app) renewIfDue(ctx context.Context, result error) {
+	grown := false
+	for _, site := range a.opened {
+		grown = failover.RememberSites(a.loaded, site.Mesh()) || grown
+	}
 	if len(a.clients) == 0 || a.loaded == nil || ctx.Err() != nil || errors.Is(result, client.ErrUnreachable) || exitCode(ctx, result) == exitDenied {
 		return
 	}
 	id := a.loaded.Credentials.Identity()
-	if id.Role == trust.Host && time.Until(id.Expires) < api.HostLifetime-api.HostRenewal {
+	if due := time.Until(id.Expires) < api.HostLifetime-api.HostRenewal; id.Role == trust.Host && (due || grown) {
 		ctx, cancel := context.WithTimeout(ctx, renewTimeout)
 		defer cancel()
-		if err := a.renew(ctx); err != nil {
+		if err := a.renew(ctx); err != nil && due {
 			a.messages.Printf("warning: this host's credential expires on %s, and renewing it failed: %v", text.Time(id.Expires), err)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/cli/ui"
 	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/host/failover"
 	"github.com/meshvault/meshvault/internal/text"
 )
 
@@ -105,6 +106,7 @@ Without addresses, this adds a site that the kit already has, such as a retired 
 			if _, err := call(cmd.Context(), a, api.AddSite, &record.Site{Name: added.Name, Nodes: added.Nodes, Key: added.Key}); err != nil {
 				return fmt.Errorf("the kit has site %s, but the mesh has not taken it; repeat this command: %w", site.Name, err)
 			}
+			failover.RememberSites(a.loaded, []api.SiteNodes{{Name: added.Name, Nodes: added.Nodes}})
 			nodes := map[string]string{}
 			for _, node := range (config.MeshSite{Name: added.Name, Nodes: added.Nodes}).Members() {
 				nodes[node.Name] = k.NodeConfig(node.Name)

@@ -34,6 +34,7 @@ site can lose now.`,
 			err := a.atSite(func(site *client.Site) (err error) {
 				if s, err = failover.Status(cmd.Context(), a.loaded, site); err == nil {
 					site.SetLive(liveNodes(s))
+					site.SetMesh(s.Sites)
 				}
 				return err
 			})

@@ -76,7 +76,7 @@ func (f *front) begin(ctx context.Context, req *api.BeginRequest) (*api.BeginRes
 		})
 	}
 	return &api.BeginResponse{
-		Base: base, Parents: opened.Parents, Nodes: f.liveNodes(), Lease: pin.Lease, LastPack: f.Store.Summary().Last,
+		Base: base, Parents: opened.Parents, Nodes: f.liveNodes(), Sites: f.sites(), Lease: pin.Lease, LastPack: f.Store.Summary().Last,
 		// A lone site searches for no deltas, and a quota goes by the bytes as they come.
 		TakesRaw: f.Replicator.HasPeers() && !f.Meter.HasQuota(req.Host),
 	}, nil
@@ -89,7 +89,12 @@ func (f *front) renew(ctx context.Context, req *api.RenewRequest) (*api.RenewRes
 		}
 	}
 	_, err := pin.Renew.Propose(ctx, f.Group, &pin.Pin{Key: req.Key, Snapshot: req.Snapshot})
-	return &api.RenewResponse{Lease: pin.Lease, Nodes: f.liveNodes()}, err
+	return &api.RenewResponse{Lease: pin.Lease, Nodes: f.liveNodes(), Sites: f.sites()}, err
+}
+
+func (f *front) sites() (sites []api.SiteNodes) {
+	f.Group.Look(func(r kv.Reader) { sites = f.Catalog.Addresses(r) })
+	return sites
 }
 
 func (f *front) end(ctx context.Context, req *api.EndRequest) (*rpc.Empty, error) {

@@ -10,8 +10,9 @@
 
 **Cause:** A profile learns of sites only in `adopt` in `internal/cli/grant.go`, when it is issued or renewed. A host renews once a month, and only through a site that it knows. The profile of an operator never does.
 
-**How to avoid it:** After `site add`, run `credential renew` on every host and give operators new profiles.
+**Fix:** The answers to the start of a backup or a restore, and to `status`, list the mesh's sites. Those that a profile lacks are kept in the cache, as new nodes are, and tried after its own. `site add` notes its site there too.
+A host that hears of a new site also renews at once, which puts the site in its profile. A host that has run nothing since `site add` cannot know of the site.
 
-**Fix:** None yet.
+**Test:** `TestProfilesThatAreOlderThanASiteLearnOfIt` in test/e2e
 
-**Test:** `test/known/operator/hosts-never-try-an-added-site.py`
+**Cost:** Each host renews once more after `site add`.

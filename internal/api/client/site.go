@@ -81,6 +81,8 @@ type Site struct {
 	nodes []*node
 	// live is what SetLive was last given.
 	live []string
+	// mesh is what SetMesh was last given.
+	mesh []api.SiteNodes
 	// turn is the node at which the next choice starts looking.
 	turn int
 	// answered is set once any node has replied to anything.
@@ -137,6 +139,22 @@ func (s *Site) Live() []string {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.live
+}
+
+// Mesh returns the site's own list of the mesh's sites, if it has given one.
+func (s *Site) Mesh() []api.SiteNodes {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.mesh
+}
+
+// SetMesh takes note of the site's own list of the mesh's sites, which may have grown since the profile was written.
+func (s *Site) SetMesh(sites []api.SiteNodes) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(sites) > 0 {
+		s.mesh = sites
+	}
 }
 
 // SetLive takes note of the site's own list of its live nodes, which may have

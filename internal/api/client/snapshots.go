@@ -140,6 +140,7 @@ func (s *Site) Pin(ctx context.Context, snapshot record.ID) (release func(), err
 		return nil, err
 	}
 	s.SetLive(resp.Nodes)
+	s.SetMesh(resp.Sites)
 	stop := s.KeepAlive(ctx, req, resp.Lease)
 	return func() {
 		stop()
@@ -161,6 +162,7 @@ func (s *Site) KeepAlive(ctx context.Context, req api.RenewRequest, lease time.D
 			case <-tick.C:
 				if resp, err := Call(ctx, s, api.Renew, &req); err == nil {
 					s.SetLive(resp.Nodes)
+					s.SetMesh(resp.Sites)
 				}
 			}
 		}

@@ -146,6 +146,7 @@ func (b *Backup) attempt(ctx context.Context, site *client.Site, last *cache.Sta
 		return nil, nil, err
 	}
 	site.SetLive(begun.Nodes)
+	site.SetMesh(begun.Sites)
 	commit.LastPack = begun.LastPack
 	var base chunk.Name
 	commit.Parents = begun.Parents

@@ -46,6 +46,7 @@ func Catalog(group *consensus.Group, cat *catalog.Catalog, links *gossip.Gossip,
 			return err
 		}
 		group.Look(func(r kv.Reader) {
+			s.Sites = cat.Addresses(r)
 			counts, short := cat.Counts(r), trash.Shortfall(r)
 			s.Snapshots = api.SnapshotCounts{Listed: counts.Visible, Pending: counts.Pending - short.Lost, Lost: short.Lost, Trashed: counts.Trashed, TrashLost: short.TrashLost}
 			if short.Lost > 0 {

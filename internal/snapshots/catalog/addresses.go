@@ -1,0 +1,14 @@
+package catalog
+
+import (
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/site/kv"
+)
+
+// Addresses returns the Members as hosts and operators are told of them.
+func (c *Catalog) Addresses(r kv.Reader) (sites []api.SiteNodes) {
+	for _, m := range c.Members(r) {
+		sites = append(sites, api.SiteNodes{Name: m.Name, Nodes: m.Nodes})
+	}
+	return sites
+}
