@@ -1,6 +1,10 @@
 package api
 
-import "github.com/meshvault/meshvault/internal/rpc"
+import (
+	"fmt"
+
+	"github.com/meshvault/meshvault/internal/rpc"
+)
 
 // The calls with which administrators change a site's nodes.
 var (
@@ -70,4 +74,13 @@ type RemoveRequest struct {
 }
 
 // RecoverRequest names the nodes that are gone.
-type RecoverRequest struct{ Without []string }
+type RecoverRequest struct {
+	Without []string
+	// Endorsement is the kit's, for the caller and the request's Purpose. It is needed to go on without most voters.
+	Endorsement []byte `json:"-" cbor:"Endorsement,omitempty"`
+}
+
+// Purpose describes the request, made at the given site, for its Endorsement.
+func (r *RecoverRequest) Purpose(site string) string {
+	return fmt.Sprintf("recover %q without %q", site, r.Without)
+}

@@ -239,6 +239,7 @@ func (a *app) kitAtHand(dir string) (*kit.Kit, error) {
 
 func nodeRecoverCommand(a *app) *cobra.Command {
 	var without []string
+	var dir string
 	cmd := &cobra.Command{
 		Use:   "recover --without NAME[,NAME...]",
 		Short: "Restart a site that waits for nodes whose disks are gone for good",
@@ -247,6 +248,7 @@ func nodeRecoverCommand(a *app) *cobra.Command {
 That loses no confirmed backup, unless another disk is an old copy or most voters are
 gone. Be sure that those nodes are not merely cut off: a majority that is still
 running elsewhere would go on as a second site.
+Without most voters it needs the kit, since the rest may have missed a revocation.
 A site that has a leader is left as it is.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -256,7 +258,15 @@ A site that has a leader is left as it is.`,
 			if err := a.chooseSiteOf(without[0]); err != nil {
 				return err
 			}
-			if _, err := call(cmd.Context(), a, api.RecoverSite, &api.RecoverRequest{Without: without}); err != nil {
+			req := &api.RecoverRequest{Without: without}
+			k, err := a.kitAtHand(dir)
+			if k != nil {
+				req.Endorsement, err = k.Endorse(a.loaded.Credentials.Identity(), req.Purpose(a.siteName))
+			}
+			if err != nil {
+				return err
+			}
+			if _, err := call(cmd.Context(), a, api.RecoverSite, req); err != nil {
 				return err
 			}
 			return a.result(map[string]any{"site": a.siteName, "running": true},
@@ -264,6 +274,7 @@ A site that has a leader is left as it is.`,
 		},
 	}
 	cmd.Flags().StringSliceVar(&without, "without", nil, "the `names` of the nodes that are gone")
+	cmd.Flags().StringVar(&dir, "kit", "", "the kit's `folder`, if most voters are gone; the default is the profile's folder, if that is one")
 	require(cmd, "without")
 	return cmd
 }

@@ -141,6 +141,11 @@ func OpenFor(dir string, profile *config.Profile) (*Kit, error) {
 	return k, err
 }
 
+// Endorse is that of trust.Kit.
+func (k *Kit) Endorse(holder trust.Identity, what string) ([]byte, error) {
+	return k.keys.Endorse(holder, what)
+}
+
 // AdminProfile returns the path of the first administrator's profile.
 func (k *Kit) AdminProfile() string { return filepath.Join(k.Dir, adminProfile) }
 

@@ -111,8 +111,6 @@ func (n *node) wire() error {
 		Group: group, Store: chunks, Catalog: cat, Gate: parts.Gate, Replicator: replicator, Meter: meter,
 		Mux: mux, Credentials: creds, Scratch: n.dir, Outage: upkeep.Outage, ClaimName: guard.ClaimName,
 	})
-	members := &membership.Service{Group: group, Repair: upkeep, Catalog: cat}
-	members.Serve(mux)
 	reporter := &status.Reporter{Site: cfg.Site, Version: version.Current().Version, Group: group, Client: n.client, Sections: []status.Section{
 		status.Storage(upkeep),
 		report.Growth(group),
@@ -123,6 +121,8 @@ func (n *node) wire() error {
 		status.Settings(group, cat),
 	}}
 	reporter.Serve(mux)
+	members := &membership.Service{Group: group, Repair: upkeep, Catalog: cat, Credentials: creds, VetAround: reporter.VetAround}
+	members.Serve(mux)
 	morning := report.New(report.Config{
 		Catalog: cat, Group: group, Gossip: links, Unsaved: meter.Unsaved, Status: reporter, Mux: mux, Credentials: creds,
 		StoredBytes: func() uint64 { return chunks.Summary().Bytes },

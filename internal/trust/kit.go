@@ -1,8 +1,10 @@
 package trust
 
 import (
+	"crypto/ecdsa"
 	"crypto/ed25519"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/x509"
 	"time"
 )
@@ -33,6 +35,23 @@ func NewKit() (*Kit, error) {
 
 // SameMesh reports whether c belongs to the mesh that k founded.
 func (k *Kit) SameMesh(c *Credentials) bool { return k.root.cert.Equal(c.root) }
+
+// Endorse shows that whoever holds the given credential also has the kit, and wants to do what is described.
+func (k *Kit) Endorse(holder Identity, what string) ([]byte, error) {
+	return ecdsa.SignASN1(rand.Reader, k.root.key.private, endorsed(holder, what))
+}
+
+// Endorses reports whether proof is what this mesh's kit gives from Endorse.
+func (c *Credentials) Endorses(proof []byte, holder Identity, what string) bool {
+	root, ok := c.root.PublicKey.(*ecdsa.PublicKey)
+	return ok && ecdsa.VerifyASN1(root, endorsed(holder, what), proof)
+}
+
+// endorsed hashes a text that no certificate begins with.
+func endorsed(holder Identity, what string) []byte {
+	sum := sha256.Sum256([]byte("meshvault endorsement " + string(holder.Key) + " " + what))
+	return sum[:]
+}
 
 func (k *Kit) siteSeed(site string) [32]byte { return derive(k.seed, "site key "+site) }
 

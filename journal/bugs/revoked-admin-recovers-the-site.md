@@ -10,8 +10,11 @@
 
 **Cause:** `Log.intercept` in `internal/admin/audit/calls.go` leaves out `vetAfresh` for a `RecoverRequest`, so the caller is judged by the old state of one node. That state then becomes the state of the site. Recovery from a minority asks for nothing more, such as the kit.
 
-**How to avoid it:** Bring back a node that is down as soon as you have revoked an administrator.
+**Fix:** A minority cannot know of every revocation, so no check of the profile alone can be right. If the missing voters could have committed something by themselves (`needsKit`),
+the request must carry a signature of the kit's root key over the caller's key, the site and the names. The node that founds the epoch applies that rule to every membership that may be in force, not only the one that takes the request.
+Any recovery first asks every node in reach whether it refuses the caller, and checks the caller again once the site runs.
+A revocation that is only in the unapplied log of a survivor is seen too late: the site restarts, from a majority's best log, and the caller is refused from then on.
 
-**Fix:** None yet.
+**Test:** `TestARevokedAdministratorCannotRecoverASiteFromANodeThatMissedIt` and `TestALoneNodeIsRecoveredWithTheKit` in test/security, `TestOnlyARecoveryWithoutMostVotersNeedsTheKit`, and a case of `TestWhoMayFoundAnEpoch`.
 
-**Test:** `test/known/operator/revoked-admin-recovers-the-site.py`
+**Cost:** A recovery without most voters needs `--kit`, unless the profile lies in the kit's folder.

@@ -69,7 +69,10 @@ func (l *Log) intercept(ctx context.Context, call rpc.Request, handle func() err
 		if err := handle(); err != nil {
 			return err
 		}
-		return l.Record(ctx, e)
+		if err := l.Record(ctx, e); err != nil {
+			return err
+		}
+		return l.vetAfresh(ctx)
 	default:
 		// The entry comes first, so that no crash leaves a change without one.
 		if err := l.Record(ctx, e); err != nil {

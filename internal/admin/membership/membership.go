@@ -14,6 +14,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/repair"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 const (
@@ -28,6 +29,10 @@ type Service struct {
 	Group   *consensus.Group
 	Repair  *repair.Repair
 	Catalog *catalog.Catalog
+	// Credentials are the node's own.
+	Credentials *trust.Credentials
+	// VetAround refuses the caller if any node in reach does.
+	VetAround func(context.Context) error
 }
 
 // Serve answers the calls of api/nodes.go on mux.
@@ -40,11 +45,21 @@ func (s *Service) Serve(mux *rpc.Mux) {
 	}))
 	api.ChangeDisk.Handle(mux, current(s, s.changeDisk))
 	api.AcceptLoss.Handle(mux, current(s, s.acceptLoss))
-	api.RecoverSite.Handle(mux, func(ctx context.Context, req *api.RecoverRequest) (*rpc.Empty, error) {
-		ctx, cancel := context.WithTimeout(ctx, patience)
-		defer cancel()
+	api.RecoverSite.Handle(mux, s.recoverSite)
+}
+
+// recoverSite cannot catch up before it judges its caller, as other calls do. So it asks the nodes in
+// reach, and if they are too few to have heard of every revocation, it takes only the kit's word.
+func (s *Service) recoverSite(ctx context.Context, req *api.RecoverRequest) (*rpc.Empty, error) {
+	if err := s.VetAround(ctx); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if s.Credentials.Endorses(req.Endorsement, rpc.Caller(ctx), req.Purpose(s.Catalog.Site)) {
 		return nil, s.Group.Recover(ctx, req.Without)
-	})
+	}
+	return nil, s.Group.RecoverWithoutKit(ctx, req.Without)
 }
 
 // current runs a handler on an up-to-date node.

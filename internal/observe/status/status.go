@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
@@ -123,6 +124,9 @@ func (r *Reporter) describeNodes(s *api.SiteStatus) {
 			s.Problem("%s cannot serve: %s", n.Name, why)
 		} else if n.State != api.NodeUp && n.State != api.NodeWaiting {
 			s.Problem("%s is %s", n.Name, n.State)
+		}
+		if names := r.Group.Unreached(m); len(names) > 0 {
+			s.Problem("%s cannot call %s; check the firewalls and routes between them", n.Name, strings.Join(names, ", "))
 		}
 		s.Nodes = append(s.Nodes, n)
 	}

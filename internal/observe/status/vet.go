@@ -2,7 +2,6 @@ package status
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
@@ -44,11 +43,16 @@ func (r *Reporter) vet(ctx context.Context, s *api.SiteStatus) error {
 	if err := r.mux.Vet(rpc.Caller(ctx)); err != nil || s.Leader != "" {
 		return err
 	}
-	others := slices.DeleteFunc(slices.Clone(s.Nodes), func(n api.NodeStatus) bool { return n.Name == s.AnsweredBy || n.State == api.NodeDown })
+	return r.VetAround(ctx)
+}
+
+// VetAround refuses the caller in ctx if any other node that answers does. It needs Serve.
+func (r *Reporter) VetAround(ctx context.Context) error {
+	others := r.Group.InReach()
 	verdicts := make(chan error, len(others))
-	for _, n := range others {
+	for _, addr := range others {
 		go func() {
-			_, err := r.vetAt(ctx, n.Addr)
+			_, err := r.vetAt(ctx, addr)
 			verdicts <- err
 		}()
 	}

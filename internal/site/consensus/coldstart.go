@@ -35,6 +35,8 @@ type plan struct {
 	pledgers   []hello // every node in the membership that answers
 	after      epoch   // the highest that any of them has seen
 	forced     bool    // a node that may hold a better log is excused
+	// replaced, if there is no epoch to found, are the nodes that answer, and whose earlier disks are needed.
+	replaced []string
 }
 
 // planEpoch decides whether this node should found an epoch now. If not, it
@@ -52,7 +54,11 @@ func planEpoch(s coldStartState) (plan, string) {
 }
 
 func (s coldStartState) planColdStart() (plan, string) {
-	excused := excusedBy(s.heard)
+	needsKit := s.needsKit()
+	excused, flag := excusedBy(s.heard, needsKit), ""
+	if needsKit {
+		flag = " --kit KIT"
+	}
 	latest := s.memberships[len(s.memberships)-1]
 	var needed, awaited, running []string
 	for _, members := range s.inForce() {
@@ -87,11 +93,12 @@ func (s coldStartState) planColdStart() (plan, string) {
 	switch {
 	case len(rivals) > 0:
 		return plan{}, fmt.Sprintf("the disks of %s are from another life of the site, and may hold backups that this node's lacks; "+
-			"to go on with this node's, run: meshvault node recover --without %s", listOf(rivals), strings.Join(distinct(slices.Concat(rivals, needed)), ","))
+			"to go on with this node's, run: meshvault node recover --without %s%s", listOf(rivals), strings.Join(distinct(slices.Concat(rivals, needed)), ","), flag)
 	case len(needed) > 0:
-		return plan{}, fmt.Sprintf("the site has no leader, and its last commits may be only on the disk of %s; "+
-			"bring that back, or if it is gone for good, run: meshvault node recover --without %s",
-			listOf(needed), strings.Join(distinct(needed), ","))
+		replaced := slices.DeleteFunc(distinct(needed), func(name string) bool { return s.heard[name].Name == "" })
+		return plan{replaced: replaced}, fmt.Sprintf("the site has no leader, and its last commits may be only on the disk of %s; "+
+			"bring that back, or if it is gone for good, run: meshvault node recover --without %s%s",
+			listOf(needed), strings.Join(distinct(needed), ","), flag)
 	case len(running) > 0:
 		return plan{}, "waiting for " + listOf(running) + " to elect a leader or to compare logs"
 	case best.Name != s.self:
@@ -103,6 +110,12 @@ func (s coldStartState) planColdStart() (plan, string) {
 		return plan{}, "waiting a moment for " + listOf(absent)
 	}
 	return p, ""
+}
+
+// needsKit reports whether the voters that are missing could have committed something alone.
+// That may be the revocation of the operator who asks to go on without them.
+func (s coldStartState) needsKit() bool {
+	return slices.ContainsFunc(s.inForce(), func(members membership) bool { return len(s.missingVoters(members)) >= quorum(len(members.voters())) })
 }
 
 // best returns the node with the best log of a lineage.
@@ -235,10 +248,12 @@ func (s coldStartState) staff(members membership) plan {
 	return p
 }
 
-func excusedBy(heard map[string]hello) []string {
+func excusedBy(heard map[string]hello, needsKit bool) []string {
 	var names []string
 	for _, h := range heard {
-		names = append(names, h.Excused...)
+		if !needsKit || !h.Kitless {
+			names = append(names, h.Excused...)
+		}
 	}
 	return names
 }

@@ -23,3 +23,6 @@ func (g *Group) AddrAfterForwarding(origin, follower Member) (addr string, err e
 func (g *Group) HoldsEnding(run uint64) bool {
 	return slices.ContainsFunc(g.endings.all(), func(e ending) bool { return e.Run == run })
 }
+
+// LastIndex returns the position at which this node's log ends.
+func (g *Group) LastIndex() Position { return g.entries.lastID().Index }

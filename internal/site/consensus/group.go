@@ -104,6 +104,7 @@ type Group struct {
 	changing chan struct{}             // holds a token while this node changes the membership
 	excused  atomic.Pointer[exemption] // what an operator last said to Recover
 	blocked  atomic.Pointer[string]    // why no epoch can be founded
+	replaced atomic.Pointer[[]string]  // as in the last plan
 	pledges  atomic.Pointer[[]pledged] // as on the disk
 }
 
@@ -229,7 +230,7 @@ func (g *Group) Barrier(ctx context.Context) (Position, error) {
 
 // Ready reports whether this run has joined the site, and holds everything that
 // was committed before it started. A node whose disk lags the others by seconds
-// is not ready. One that is cut off is, so reads that must be current take a Barrier.
+// is not ready, nor is one that hears its leader and cannot call it. One that is cut off is, so reads that must be current take a Barrier.
 func (g *Group) Ready() bool {
 	r := g.replica()
 	return r != nil && r.ready.Load()

@@ -20,13 +20,15 @@ const versionTime = 2 * time.Second
 type exemption struct {
 	names []string
 	given time.Time
+	// kitless is as in hello.
+	kitless bool
 }
 
-func (e *exemption) current() []string {
+func (e *exemption) current() (names []string, kitless bool) {
 	if e == nil || time.Since(e.given) > exemptionLife {
-		return nil
+		return nil, false
 	}
-	return e.names
+	return e.names, e.kitless
 }
 
 // Removed returns the names that may not join.
@@ -37,11 +39,22 @@ func (g *Group) Removed() []string { return slices.Clone(g.membership().Removed)
 // are lost. The nodes stay members, and join again if they come back. On a site
 // that has a leader, it does nothing.
 func (g *Group) Recover(ctx context.Context, names []string) error {
+	return g.excuse(ctx, names, false)
+}
+
+// RecoverWithoutKit is Recover for an operator who has only a credential. It refuses to go without most voters.
+func (g *Group) RecoverWithoutKit(ctx context.Context, names []string) error {
+	return g.excuse(ctx, names, true)
+}
+
+func (g *Group) excuse(ctx context.Context, names []string, kitless bool) error {
 	heard := g.peers.heard()
+	var replaced []string
 	for _, h := range heard {
 		if h.Stage.Led {
 			return nil
 		}
+		replaced = append(replaced, h.Replaced...)
 	}
 	members := g.membership()
 	if r := g.current.Load(); r.replica.Load() == nil {
@@ -55,15 +68,20 @@ func (g *Group) Recover(ctx context.Context, names []string) error {
 		if !known && !slices.Contains(members.Removed, name) {
 			return rpc.Errorf(rpc.Invalid, "the site has no node named %q", name)
 		}
-		if known && heard[name].Disk == m.ID {
+		if known && heard[name].Disk == m.ID && !slices.Contains(replaced, name) {
 			return rpc.Errorf(rpc.Conflict, "node %s is running on its own disk; name only nodes that are gone", name)
 		}
 	}
 	if name, found := g.otherVersion(ctx, members.Members); found {
 		return rpc.Errorf(rpc.Conflict, "node %s is not gone, but runs another version of meshvault; finish the upgrade", name)
 	}
+	site := coldStartState{self: g.cfg.Self.Name, memberships: []membership{members}, heard: heard, successors: g.peers.successors()}
+	if kitless && site.needsKit() {
+		return rpc.Errorf(rpc.Denied, "most of the site's voters are missing, so node %s cannot tell whether your credential has been revoked; "+
+			"bring one back, or repeat the command with --kit KIT", g.cfg.Self.Name)
+	}
 	g.cfg.Log.Warn("an operator asked to restart the site without some nodes", "nodes", names)
-	g.excused.Store(&exemption{slices.Clone(names), time.Now()})
+	g.excused.Store(&exemption{slices.Clone(names), time.Now(), kitless})
 	defer g.excused.Store(nil)
 	if _, err := g.Barrier(ctx); err != nil {
 		return rpc.Errorf(rpc.Conflict, "the site has not restarted: %s", g.Blocked())
@@ -132,11 +150,11 @@ func (g *Group) countUp(members []Member) int {
 }
 
 // Margin returns how many more voters can stop before the site has no majority,
-// and whether it has all the voters that it should, all of them up.
+// and whether it has all the voters that it should, all of them up. One that cannot call all the others does not count.
 func (g *Group) Margin() (spare int, full bool) {
 	members := g.membership()
 	voters := members.voters()
-	up := g.countUp(voters)
+	up := g.countUp(slices.DeleteFunc(slices.Clone(voters), func(m Member) bool { return len(g.Unreached(m)) > 0 }))
 	return up - quorum(len(voters)), up == len(voters) && up >= members.wantedVoters()
 }
 

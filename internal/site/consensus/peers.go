@@ -36,10 +36,16 @@ type hello struct {
 	Last, Applied entryID
 	// Excused are the nodes that an operator has said will not come back.
 	Excused []string
-	// Stalled says why its writes are waiting, if they are.
+	// Kitless says that this operator did not show the kit.
+	Kitless bool `cbor:",omitempty"`
+	// Stalled says why its writes are waiting, if they are, or that it cannot call its leader.
 	Stalled string
+	// Unreached, if it votes, are the names of the voters that it cannot call.
+	Unreached []string `cbor:",omitempty"`
 	// Waits is why a waiting run founds no epoch.
 	Waits string `cbor:",omitempty"`
+	// Replaced are the nodes whose earlier disks it then waits for.
+	Replaced []string `cbor:",omitempty"`
 	// Expects, if it is waiting and empty, are the nodes that it takes the site to have.
 	Expects []Peer `cbor:",omitempty"`
 	// Endings are those that it holds, and Pledges its open ones, if it has no leader.
@@ -93,6 +99,7 @@ type watch struct {
 	last     hello
 	answered time.Time // when last arrived, or when the watch began
 	failed   bool      // the latest probe did
+	failing  time.Time // when the probes began to, if so
 	due      time.Time // when the probe that is outstanding, if any, is late
 	noticed  bool      // that it is late
 	// successor says that the latest probe failed because the node there disowns this one.
@@ -162,6 +169,9 @@ func (p *peers) probe(ctx context.Context, addr string, w *watch) {
 		p.mu.Lock()
 		w.successor = successor
 		news := w.failed != (err != nil) || err == nil && (w.noticed || w.last.differs(h))
+		if !w.failed {
+			w.failing = time.Now()
+		}
 		w.due, w.failed, w.noticed = time.Time{}, err != nil, w.noticed && err != nil
 		if err == nil {
 			w.last, w.answered = *h, time.Now()
@@ -260,7 +270,7 @@ func (s stage) serves() bool  { return s.Ready && s.Led }
 func (s stage) follows() bool { return s.serves() && !s.Leads }
 
 func (h *hello) differs(other *hello) bool {
-	return h.Run != other.Run || h.Stage != other.Stage || !slices.Equal(h.Down, other.Down)
+	return h.Run != other.Run || h.Stage != other.Stage || !slices.Equal(h.Down, other.Down) || !slices.Equal(h.Unreached, other.Unreached)
 }
 
 // announce probes every node now, which tells them of a change here.

@@ -46,6 +46,7 @@ type replica struct {
 	termLed atomic.Uint64 // nonzero while this run leads, and has applied an entry of its term
 	lead    atomic.Uint64
 	heard   atomic.Pointer[time.Time] // when the leader last spoke, or else when the replica started
+	beat    atomic.Pointer[heartbeat] // the last to arrive
 
 	mu       sync.Mutex
 	raft     *raft.RawNode
@@ -192,7 +193,7 @@ func (r *replica) updateRole() {
 		// it ready may stop the next node.
 		ready = len(head.membership.voters()) >= head.membership.wantedVoters()
 	}
-	ready = ready && !r.diskLags()
+	ready = ready && !r.diskLags() && r.oneWay() == nil
 	var term uint64
 	if status := r.raft.BasicStatus(); ready && status.RaftState == raft.StateLeader && status.GetTerm() == head.applied.Term {
 		term = head.applied.Term

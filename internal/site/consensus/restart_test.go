@@ -272,3 +272,18 @@ func TestEveryNodeSaysWhyTheFirstWillNotFormTheSite(t *testing.T) {
 		expectBlocked(s, i, "the data may be unmounted")
 	}
 }
+
+func TestOnlyARecoveryWithoutMostVotersNeedsTheKit(t *testing.T) {
+	s, a, b, c := hardCase(t, false)
+	s.Kill(b)
+	g, both := s.Nodes[c].Group, []string{s.Nodes[a].Name, s.Nodes[b].Name}
+	expectBlocked(s, c, "--kit")
+	s.Eventually("the node to be alone", func() bool { return len(g.InReach()) == 0 })
+	if err := g.RecoverWithoutKit(patiently(t), both); rpc.CodeOf(err) != rpc.Denied {
+		t.Fatalf("a lone node was recovered: %v", err)
+	}
+	s.Boot(b)
+	s.Eventually("the survivors to meet", func() bool { return len(g.InReach()) == 1 })
+	check(t, g.RecoverWithoutKit(patiently(t), both[:1]))
+	expectEverywhere(t, s, "k", "old")
+}

@@ -35,6 +35,9 @@ type run struct {
 
 func (g *Group) newRun() *run {
 	must(g.disk.fs.RemoveAll(g.disk.incomingDir()))
+	if g.ctx.Err() == nil {
+		g.state.apply(surelyCommitted(g.unapplied()))
+	}
 	r := &run{id: randomID(), started: time.Now()}
 	members := g.membership()
 	if len(members.Members) > 0 {
@@ -51,6 +54,22 @@ func (g *Group) newRun() *run {
 		}
 	}
 	return r
+}
+
+// surelyCommitted returns those of a log's entries that its changes of the membership show to be committed.
+// A leader proposes a change only once it has applied the one before. A founder gives no such proof.
+// A run applies them before it waits, so that a cold start asks for no voters whose time is long past.
+func surelyCommitted(entries []*pb.Entry) []*pb.Entry {
+	committed, previous := 0, 0
+	for i, entry := range entries {
+		if entry.GetType() == pb.EntryConfChange {
+			if !isFounding(idOf(entry)) {
+				committed = previous
+			}
+			previous = i + 1
+		}
+	}
+	return entries[:committed]
 }
 
 // latest returns the last membership in the run's log.
@@ -72,15 +91,17 @@ func (g *Group) hello() hello {
 	head := g.state.head.Load()
 	h := hello{
 		Peer: g.cfg.Self, Rack: g.cfg.Rack, Disk: g.disk.id, Run: run.id, Lineage: run.latest().Lineage,
-		Last: g.entries.lastID(), Applied: head.applied, Excused: g.excused.Load().current(),
+		Last: g.entries.lastID(), Applied: head.applied,
 		Checksum: g.sums.current(), Outvoted: g.sums.outvoted.Load(), Origin: g.origin,
 	}
-	if err := g.cfg.Stalled(); err != nil {
+	h.Excused, h.Kitless = g.excused.Load().current()
+	if err := g.hindrance(run.replica.Load()); err != nil {
 		h.Stalled = err.Error()
 	}
 	if r := run.replica.Load(); r != nil {
 		h.Lineage = head.membership.Lineage
 		h.Stage = stage{Running: true, Led: r.leader() != 0, Ready: r.ready.Load(), Leads: r.termLed.Load() != 0}
+		h.Unreached = g.unreachedVoters(head.membership, run.id)
 	} else if len(run.memberships) == 0 {
 		h.Expects = g.cfg.expects()
 	}
@@ -89,6 +110,9 @@ func (g *Group) hello() hello {
 	}
 	if why := g.blocked.Load(); why != nil && !h.Stage.Running {
 		h.Waits = *why
+	}
+	if names := g.replaced.Load(); names != nil && !h.Stage.Running {
+		h.Replaced = *names
 	}
 	if leader, ok := g.Leader(); ok {
 		h.Leader = leader.Addr
@@ -187,7 +211,7 @@ func (g *Group) groupIsDead(r *replica) bool {
 		reply, err := g.askToJoin(leader)
 		return err == nil && reply.Epoch != r.epoch
 	}
-	voters, excused := g.membership().voters(), excusedBy(heard)
+	voters, excused := g.membership().voters(), excusedBy(heard, false)
 	left, silent := 0, 0
 	for _, m := range voters {
 		if h, answers := heard[m.Name]; h.Run == m.Run {
@@ -274,6 +298,7 @@ func (g *Group) seekEpoch(r *run) {
 	if why != "" {
 		why += leftBehind(successors)
 	}
+	g.replaced.Store(&plan.replaced)
 	g.blocked.Store(&why)
 	if why == "" {
 		if err := g.found(r, plan); err != nil {
@@ -283,13 +308,13 @@ func (g *Group) seekEpoch(r *run) {
 	}
 }
 
-// Stalled says why a member's writes are waiting, or returns "" if they aren't.
+// Stalled says why a member that runs cannot do its part, or returns "" if it knows of no reason.
 func (g *Group) Stalled(m Member) string { return g.peers.heard()[m.Name].Stalled }
 
 // Blocked says why this node cannot serve, or returns "" if it is ready and has a leader.
 func (g *Group) Blocked() string {
 	r := g.replica()
-	switch stalled := g.cfg.Stalled(); {
+	switch stalled := g.hindrance(r); {
 	case stalled != nil:
 		return stalled.Error()
 	case g.entries.hangs():

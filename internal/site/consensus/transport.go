@@ -186,6 +186,9 @@ func (r *replica) take(encoded [][]byte) error {
 			if messages[i].GetFrom() == r.lead.Load() {
 				r.heard.Store(new(time.Now()))
 			}
+			if messages[i].GetType() == pb.MsgHeartbeat {
+				r.beat.Store(&heartbeat{messages[i].GetFrom(), time.Now()})
+			}
 			_ = r.raft.Step(&messages[i]) // It refuses strangers, and proposals that it cannot take now.
 		}
 	})

@@ -1,0 +1,82 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Raft's messages travel on their sender's connections. So a node that answers the others, and
+// cannot call them, acknowledges nothing and casts no vote. Only it can tell, and so it says so.
+
+// unreachedAfter is how long all probes of a node must fail before it counts as one that this node cannot call.
+const unreachedAfter = 2 * time.Second
+
+// heartbeat is a sign of life from the run that leads.
+type heartbeat struct {
+	from uint64
+	at   time.Time
+}
+
+// unreached reports whether the probes of an address fail, and had long been failing at that time.
+func (p *peers) unreached(addr string, at time.Time) bool {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	w := p.watches[addr]
+	return w != nil && w.failed && at.Sub(w.failing) > unreachedAfter
+}
+
+// oneWay returns an error if this run hears a leader that it cannot call.
+func (r *replica) oneWay() error {
+	beat := r.beat.Load()
+	if beat == nil || time.Since(beat.at) > leaderSilence {
+		return nil
+	}
+	if m, ok := r.g.membership().byRun(beat.from); ok && r.g.peers.unreached(m.Addr, beat.at) {
+		return fmt.Errorf("it hears its leader, but cannot call %s at %s; check its firewall and routes", m.Name, m.Addr)
+	}
+	return nil
+}
+
+// hindrance says what keeps this node from its part in the group, if it knows. r is nil while its run waits.
+func (g *Group) hindrance(r *replica) error {
+	if err := g.cfg.Stalled(); err != nil || r == nil {
+		return err
+	}
+	return r.oneWay()
+}
+
+// unreachedVoters returns the voters that this node cannot call, if its run is one of them.
+func (g *Group) unreachedVoters(members membership, run uint64) (names []string) {
+	if self, _ := members.byRun(run); !self.Voter {
+		return nil
+	}
+	for _, m := range members.Members {
+		if m.Voter && g.peers.unreached(m.Addr, time.Now()) {
+			names = append(names, m.Name)
+		}
+	}
+	return names
+}
+
+// Unreached returns the voters that are Up, and that m says it cannot call although it is an Up voter too.
+func (g *Group) Unreached(m Member) []string {
+	if !m.Voter || !g.up(m) {
+		return nil
+	}
+	members := g.membership()
+	return slices.DeleteFunc(slices.Clone(g.peers.heard()[m.Name].Unreached), func(name string) bool {
+		other, _ := members.byName(name)
+		return !other.Voter || !g.up(other)
+	})
+}
+
+// InReach returns the addresses of the other nodes that answer, whether or not this one knows them as members.
+func (g *Group) InReach() (addrs []string) {
+	for name, h := range g.peers.heard() {
+		if name != g.cfg.Self.Name {
+			addrs = append(addrs, h.Addr)
+		}
+	}
+	return addrs
+}

@@ -1,0 +1,58 @@
+package consensus_test
+
+import (
+	"context"
+	"testing"
+
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
+)
+
+// mute makes the calls of node i to node j fail, and not the other way round, until undo is called.
+func mute(s *consensustest.Site, i, j int) (undo func()) {
+	name, mux := s.Nodes[i].Name, s.Nodes[j].Mux
+	mux.Intercept(func(ctx context.Context, _ rpc.Request, handle func() error) error {
+		if rpc.Caller(ctx).Name == name {
+			return rpc.Errorf(rpc.Unavailable, "no route")
+		}
+		return handle()
+	})
+	return func() { mux.Intercept(nil) }
+}
+
+func expectSpare(s *consensustest.Site, want int, nodes ...int) {
+	for _, i := range nodes {
+		s.Eventually("the margin to follow", func() bool {
+			spare, full := s.Nodes[i].Group.Margin()
+			return spare == want && full == (want > 0)
+		})
+	}
+}
+
+func TestANodeThatHearsItsLeaderButCannotCallItIsNotUp(t *testing.T) {
+	s := start(t, 3)
+	a, b, c := roles(s)
+	undo := []func(){mute(s, b, a), mute(s, b, c)}
+	id := s.Nodes[b].Group.Self().ID
+	s.Eventually("the others to go around it", func() bool { return !s.Nodes[a].Group.Up(id) && !s.Nodes[c].Group.Up(id) })
+	expectBlocked(s, b, "cannot call")
+	expectSpare(s, 0, a, c)
+	write(t, s.Nodes[c], "k", "v")
+
+	for _, heal := range undo {
+		heal()
+	}
+	s.Settle()
+	expectSpare(s, 1, a, b, c)
+	expectEverywhere(t, s, "k", "v")
+}
+
+// Without the third they could not agree on anything.
+func TestTwoVotersThatCannotTalkLeaveNoneToSpare(t *testing.T) {
+	s := start(t, 3)
+	a, b, c := roles(s)
+	heal := mute(s, b, c)
+	expectSpare(s, 0, a, b, c)
+	heal()
+	expectSpare(s, 1, a, b, c)
+}
