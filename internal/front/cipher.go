@@ -1,8 +1,10 @@
 package front
 
 import (
+	"cmp"
 	"context"
-	"net/http"
+	"path"
+	"slices"
 	"strings"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
@@ -10,42 +12,59 @@ import (
 )
 
 const (
-	// cipherOverhead allows for the padding and the key that ransomware adds to a file.
-	cipherOverhead = 1024
-	// namedOverhead does so, with a sixteenth of its size, for a file whose name shows where it came from.
-	namedOverhead = 16 << 10
+	// cipherOverhead allows, with a sixteenth of its size, for the padding and the key that ransomware adds to a file that is no smaller.
+	cipherOverhead = 16 << 10
+	// slightOverhead does so for any file, even one that keeps its name and its format as if written anew.
+	slightOverhead = 1024
 	// maxEndings is how many kinds of name are remembered.
 	maxEndings = 1 << 12
 	// tries is how many new files of each kind are read for one that has vanished.
 	tries = 2
 )
 
-// hasSignature reports whether a file begins like a photo, an archive or another well-known binary format.
-func hasSignature(first chunk.Chunk) bool {
-	kind := http.DetectContentType(first.Data)
-	// The signature of a bitmap is so short that noise has it now and then.
-	return kind != "application/octet-stream" && kind != "image/bmp" && !strings.HasPrefix(kind, "text/")
-}
+// harm is what may have become of a file that never compressed.
+type harm uint8
 
-// namesake returns the file that has the same name in the other tree, or nil.
-func namesake(file *manifest.Versions) *manifest.Entry {
-	if len(file.Old) > 0 && file.Old[0].Name == file.Name {
-		return file.Old[0]
+const (
+	unharmed harm = iota
+	// scrambled means that what has taken its place may be its encrypted form.
+	scrambled
+	// defaced means that too, and that it was of a well-known format and no longer is.
+	defaced
+)
+
+// harmTo returns the harm to a file whose place one of no such format has taken.
+func harmTo(first fate) harm {
+	if hasSignature(first.old.Data) {
+		return defaced
 	}
-	return nil
+	return scrambled
 }
 
-// extendsName reports whether now has the whole name of was within its own, and another ending.
-func extendsName(was, now *manifest.Entry) bool {
-	return strings.Contains(now.Name, was.Name) && manifest.EndingOf(now.Name) != manifest.EndingOf(was.Name)
-}
+// couldHold reports whether now is large enough to have the content of was.
+func couldHold(was, now *manifest.Entry) bool { return now.Size >= was.Size/2 }
 
 // fitsCipher reports whether now has the size that encryption would give was.
 func fitsCipher(was, now *manifest.Entry) bool {
-	if extendsName(was, now) {
-		return now.Size >= was.Size-was.Size/16 && now.Size <= was.Size+was.Size/16+namedOverhead
+	return now.Size >= was.Size-was.Size/16 && now.Size <= was.Size+was.Size/16+min(max(was.Size, slightOverhead), cipherOverhead)
+}
+
+// harmInPlace judges a file that has other content under its name.
+func (f *front) harmInPlace(ctx context.Context, first fate, now *manifest.Entry) (harm, error) {
+	was := first.File.Entry
+	if !couldHold(was, now) {
+		return unharmed, nil
 	}
-	return now.Size >= was.Size && now.Size-was.Size <= cipherOverhead
+	head, err := f.head(ctx, now)
+	switch {
+	case err != nil || compressedShare(first.successors) <= incompressible:
+		return unharmed, err
+	case hasSignature(first.old.Data) && !hasSignature(head):
+		return defaced, nil
+	case formatOf(head) != formatOf(first.old.Data) && fitsCipher(was, now), now.Size >= was.Size && now.Size-was.Size <= slightOverhead:
+		return scrambled, nil
+	}
+	return unharmed, nil
 }
 
 // sameFolder reports whether a file of an old tree and one of a new tree lie in one folder,
@@ -57,65 +76,153 @@ func sameFolder(was, now *manifest.Versions) bool {
 	return now.Folder.Old[0].Tree == was.Folder.Tree
 }
 
-// ciphers reports, for the first chunk of each of some files of the tree old,
-// whether the file has left its folder, and root has there what may be its encrypted form.
-//
-// Archives that give way to new ones leave noise of their size too, but that is of a kind that also goes.
-// So the new file must have no signature. Its name must extend the old one or end like none of the vanished,
-// unless the old file had a signature.
-func (f *front) ciphers(ctx context.Context, old, root chunk.Name, firsts []fate) ([]bool, error) {
-	found, vanished := make([]bool, len(firsts)), map[int]bool{} // by whether each has a signature
-	for i, first := range firsts {
-		if namesake(first.File) == nil && !first.survives() {
-			vanished[i] = hasSignature(first.old)
-		}
+// extendsName reports whether now has the whole name of was within its own, not as part of a longer number, and
+// another ending. In another folder, only a name with an extension is telling, and only at the start.
+func extendsName(was, now *manifest.Versions) bool {
+	const digits = "0123456789"
+	before, after, found := strings.Cut(now.Name, was.Name)
+	if !found || manifest.EndingOf(now.Name) == manifest.EndingOf(was.Name) {
+		return false
 	}
-	if len(vanished) == 0 {
-		return found, nil
+	meet := func(a, b string) bool { return strings.TrimRight(a, digits) != a && strings.TrimLeft(b, digits) != b }
+	return !meet(before, was.Name) && !meet(was.Name, after) && (sameFolder(was, now) || path.Ext(was.Name) != "" && before == "")
+}
+
+// suspects are the new files that may be the encrypted form of one that has vanished.
+type suspects struct {
+	// named means that one extends its name.
+	named bool
+	// foreign end like none of the vanished, and alike as it does. They are tried apart, so that new photos hide neither.
+	foreign, alike []manifest.Item
+}
+
+// nearest adds item to the few whose size is nearest to the given one, the larger before the smaller.
+func nearest(few []manifest.Item, item manifest.Item, size uint64) []manifest.Item {
+	at, _ := slices.BinarySearchFunc(few, item, func(a, b manifest.Item) int { return cmp.Compare(a.File.Size-size, b.File.Size-size) })
+	if at < tries {
+		few = slices.Insert(few[:min(len(few), tries-1)], at, item)
 	}
+	return few
+}
+
+// suspectsOf returns those in root for each of the files of old that have vanished, and how many new files are foreign in all.
+func (f *front) suspectsOf(ctx context.Context, old, root chunk.Name, vanished []fate) (all []suspects, foreign float64, err error) {
 	going := map[manifest.Ending]bool{}
-	err := f.newFiles(ctx, root, old, func(item manifest.Item) {
+	for _, first := range vanished {
+		going[manifest.EndingOf(first.File.Name)] = true
+	}
+	err = f.newFiles(ctx, root, old, func(item manifest.Item) {
 		if len(going) < maxEndings {
 			going[manifest.EndingOf(item.File.Name)] = true
 		}
 	})
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-
-	// Files of a foreign kind and of the same kind are tried apart, so that new photos hide neither.
-	candidates := make([][2]sample, len(firsts))
+	all = make([]suspects, len(vanished))
 	err = f.newFiles(ctx, old, root, func(item manifest.Item) {
-		for i, signed := range vanished {
-			switch was, now := firsts[i].File, item.File; {
+		ending := manifest.EndingOf(item.File.Name)
+		if !going[ending] {
+			foreign++
+		}
+		for i, first := range vanished {
+			switch was, now := first.File, item.File; {
+			case extendsName(was, now) && couldHold(was.Entry, now.Entry):
+				all[i].named = true
 			case !sameFolder(was, now) || !fitsCipher(was.Entry, now.Entry):
-			case !going[manifest.EndingOf(now.Name)], extendsName(was.Entry, now.Entry):
-				candidates[i][0].keep(item, tries)
-			case signed && manifest.EndingOf(now.Name) == manifest.EndingOf(was.Name):
-				candidates[i][1].keep(item, tries)
+			case !going[ending]:
+				all[i].foreign = nearest(all[i].foreign, item, was.Size)
+			case ending == manifest.EndingOf(was.Name):
+				all[i].alike = nearest(all[i].alike, item, was.Size)
 			}
 		}
 	})
-	if err != nil {
-		return nil, err
+	return all, foreign, err
+}
+
+// harmElsewhere adds to found the harm to files of old that have left their place, each of which stands for so many.
+//
+// A new file that extends the name of one is its encrypted form, whatever it holds. Otherwise noise of its size
+// in its folder may be. Archives and photos that give way to new ones leave that too, but of a kind that also goes.
+func (f *front) harmElsewhere(ctx context.Context, old, root chunk.Name, vanished []fate, each float64, found *harms) error {
+	if len(vanished) == 0 {
+		return nil
 	}
+	all, foreign, err := f.suspectsOf(ctx, old, root, vanished)
+	if err != nil {
+		return err
+	}
+	going := map[string]bool{}
 	var names []chunk.Name
-	var owners []int
-	for i, kinds := range candidates {
-		for _, item := range append(kinds[0].items, kinds[1].items...) {
-			names, owners = append(names, item.Name), append(owners, i)
+	for i, s := range all {
+		if going[formatOf(vanished[i].old.Data)] = true; s.named || !hasSignature(vanished[i].old.Data) {
+			all[i].alike = nil
+		}
+		for _, item := range slices.Concat(s.foreign, all[i].alike) {
+			names = append(names, item.Name)
 		}
 	}
 	chunks, err := readChunks(ctx, f.Store, names)
-	for i, first := range chunks {
-		found[owners[i]] = found[owners[i]] || isCipher(first)
+	if err != nil {
+		return err
 	}
-	return found, err
+	byForeign := make([]harm, len(all))
+	claims := 0.0
+	for i, s := range all {
+		first, sure := vanished[i], s.named
+		for j, now := range chunks[:len(s.foreign)+len(s.alike)] {
+			switch {
+			case compressedShare([]chunk.Chunk{now}) <= incompressible:
+			case j >= len(s.foreign):
+				sure = sure || !hasSignature(now.Data) && !going[formatOf(now.Data)]
+			case !hasSignature(now.Data):
+				byForeign[i] = harmTo(first)
+			case takesPassword(now.Data), signature(now.Data) == signature(first.old.Data):
+				byForeign[i] = max(byForeign[i], scrambled)
+			}
+		}
+		if chunks = chunks[len(s.foreign)+len(s.alike):]; sure {
+			found.add(harmTo(first), each, first)
+			byForeign[i] = unharmed
+		} else if byForeign[i] != unharmed {
+			claims++
+		}
+	}
+	for i, h := range byForeign { // One odd file has the size of many, but can hold only one.
+		found.add(h, min(each, foreign/max(1, claims)), vanished[i])
+	}
+	return nil
 }
 
-// isCipher reports whether the first chunk of a file is noise from its first byte.
-func isCipher(first chunk.Chunk) bool {
-	return !hasSignature(first) && compressedShare([]chunk.Chunk{first}) > incompressible
+// harms adds up files by their harm. The scrambled include the defaced.
+type harms struct{ scrambled, defaced amount }
+
+func (all *harms) add(h harm, files float64, like fate) {
+	if h >= scrambled {
+		all.scrambled.addFiles(files, like)
+	}
+	if h == defaced {
+		all.defaced.addFiles(files, like)
+	}
+}
+
+// harmOf estimates what has become, in the tree at root, of the dense files that are gone from old.
+func (f *front) harmOf(ctx context.Context, old, root chunk.Name, gone census) (found harms, err error) {
+	var vanished []fate
+	for _, first := range gone.dense {
+		now := namesake(first.File)
+		if now == nil {
+			vanished = append(vanished, first)
+			continue
+		}
+		h, err := f.harmInPlace(ctx, first, now)
+		if err != nil {
+			return found, err
+		}
+		found.add(h, gone.each, first)
+	}
+	err = f.harmElsewhere(ctx, old, root, vanished, gone.each, &found)
+	return found, err
 }
 
 // newFiles visits the first chunk of each file that has a name and a beginning in target which it lacks in base.

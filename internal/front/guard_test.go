@@ -45,6 +45,15 @@ func folder(kind content, version, from, to int) tree {
 	return files
 }
 
+// letters returns numbered files that share most of their text.
+func letters(pattern string, from, to int) tree {
+	files := tree{}
+	for i := from; i < to; i++ {
+		files[fmt.Sprintf(pattern, i)] = manifesttest.File(prose(800) + prose(200, i))
+	}
+	return files
+}
+
 func join(trees ...tree) tree {
 	all := tree{}
 	for _, t := range trees {
@@ -94,6 +103,10 @@ func TestWhatEachNightIsTakenFor(t *testing.T) {
 		_ = w.Close()
 		logs[fmt.Sprintf("/%d/log", i)], zipped[fmt.Sprintf("/%d/log.1.gz", i)] = manifesttest.File(prose(8000, i)), manifesttest.File(out.String())
 	}
+	invoices, lockedInvoices := letters("/d/invoice-%d.xml", 0, 30), letters("/d/invoice-%d.xml", 29, 30)
+	for i := range 29 {
+		lockedInvoices[fmt.Sprintf("/d/invoice-%d.xml.locked", i)] = manifesttest.File(noise(1016, i))
+	}
 	from := func(night int, before, after tree) func(int) tree {
 		return func(n int) tree { return map[bool]tree{false: before, true: after}[n >= night] }
 	}
@@ -101,11 +114,25 @@ func TestWhatEachNightIsTakenFor(t *testing.T) {
 		want  string
 		night func(n int) tree
 	}{
-		"small-files":     {"..rr", from(2, docs, ruined(20))},
-		"small-photos":    {"..rr", from(2, photos, ruined(20))},
-		"copies":          {"..r", from(2, tree{"/a": large(noise, 0), "/b": large(noise, 0)}, tree{"/a": large(noise, 1), "/b": large(noise, 2)})},
-		"sparse":          {"..r", from(2, tree{"/vm": large(noise, 0, 900_000)}, tree{"/vm": large(noise, 1)})},
-		"hollowed":        {"..r", from(2, docs, holes)},
+		"small-files":        {"..rr", from(2, docs, ruined(20))},
+		"small-photos":       {"..rr", from(2, photos, ruined(20))},
+		"copies":             {"..r", from(2, tree{"/a": large(noise, 0), "/b": large(noise, 0)}, tree{"/a": large(noise, 1), "/b": large(noise, 2)})},
+		"sparse":             {"..r", from(2, tree{"/vm": large(noise, 0, 900_000)}, tree{"/vm": large(noise, 1)})},
+		"hollowed":           {"..r", from(2, docs, holes)},
+		"one-is-left":        {"..rr", from(2, invoices, lockedInvoices)},
+		"one-is-new":         {"..rr", from(2, invoices, join(lockedInvoices, letters("/d/invoice-%d.xml", 30, 31)))},
+		"one-folder-is-left": {"..rr", from(2, letters("/d/%d/invoice", 0, 20), join(ruined(19), letters("/d/%d/invoice", 19, 20)))},
+		"long-letterheads": {"..rr", func(n int) tree {
+			all := tree{}
+			for i := range 20 {
+				if n < 2 || i == 19 {
+					all[fmt.Sprint("/d/letter", i)] = manifesttest.File(prose(4000), prose(3000, i))
+				} else {
+					all[fmt.Sprint("/d/letter", i, ".locked")] = manifesttest.File(noise(7000, i))
+				}
+			}
+			return all
+		}},
 		"half-way":        {"..?rr", func(n int) tree { return join(photos, ruined(min(20, max(0, n-1)*10))) }},
 		"slowly":          {"..?????r", func(n int) tree { return join(docs, ruined(max(0, n-1)*3)) }},
 		"paused":          {"..??rr", func(n int) tree { return join(docs, ruined(n/2*10)) }},
@@ -132,11 +159,19 @@ func TestWhatEachNightIsTakenFor(t *testing.T) {
 			return []tree{folder(prose, 0, 0, 50), docs, docs, folder(prose, 0, 0, 1), docs, docs}[n]
 		}},
 
-		"nightly-dumps":   {".?....", func(n int) tree { return folder(noise, n, 0, 20) }},
-		"two-dumps-kept":  {"......", func(n int) tree { return folder(noise, 0, max(0, n-1)*10, (n+1)*10) }},
-		"logs-fill-up":    {"............", func(n int) tree { return folder(prose, 0, max(0, n-3)*5, (n+1)*5) }},
-		"logs-begin":      {"...??.......", func(n int) tree { return folder(prose, 0, max(0, n-2)*5, max(0, n-2)*5+20) }},
-		"logs-are-zipped": {"....", from(2, logs, zipped)},
+		"nightly-dumps":       {".?....", func(n int) tree { return folder(noise, n, 0, 20) }},
+		"two-dumps-kept":      {"......", func(n int) tree { return folder(noise, 0, max(0, n-1)*10, (n+1)*10) }},
+		"logs-fill-up":        {"............", func(n int) tree { return folder(prose, 0, max(0, n-3)*5, (n+1)*5) }},
+		"logs-begin":          {"...??.......", func(n int) tree { return folder(prose, 0, max(0, n-2)*5, max(0, n-2)*5+20) }},
+		"logs-are-zipped":     {"....", from(2, logs, zipped)},
+		"letters-come-and-go": {"............", func(n int) tree { return letters("/d/invoice-%d.xml", 5*n, 5*n+20) }},
+		"renamed-and-edited": {"....", func(n int) tree {
+			all := tree{}
+			for i := range 20 {
+				all[fmt.Sprintf("/d/table%d-%d.csv", i, n/2)] = manifesttest.File(prose(600, i) + prose(100, i, n/2))
+			}
+			return all
+		}},
 		"a-quiet-day": {".....", func(n int) tree {
 			days := []int{0, 20, 40, 60, 62, 82, 102}
 			return folder(prose, 0, days[n], days[n+2])
@@ -232,10 +267,25 @@ func TestSmallLossesToNoiseAddUp(t *testing.T) {
 		return all
 	}
 	const jpeg, gz = "\xff\xd8\xff", "\x1f\x8b\x08"
-	locked := func(signature, pattern string, more int) func(int) tree {
+	lockedAs := func(signature, pattern, header string, more int) func(int) tree {
 		return func(n int) tree {
 			done := max(0, n-1) * step
-			return join(named("/d/a/img%d.jpg", signature, 0, done, files), named(pattern, "", more, 0, done))
+			return join(named("/d/a/img%d.jpg", signature, 0, done, files), named(pattern, header, more, 0, done))
+		}
+	}
+	locked := func(signature, pattern string, more int) func(int) tree {
+		return lockedAs(signature, pattern, "", more)
+	}
+	// uploads returns JPEGs that come and go, of which every so many are of another format.
+	uploads := func(every int, header string) func(int) tree {
+		return func(n int) tree {
+			all := named("/d/%d", jpeg, 0, 10*n, 10*n+200)
+			for i := 10 * n; i < 10*n+200; i++ {
+				if i%every == 5 {
+					all = join(all, named("/d/%d", header, 0, i, i+1))
+				}
+			}
+			return all
 		}
 	}
 	// regrowing has a host shrink, renew two fifths of its files each night, and grow again while the rest is encrypted.
@@ -252,12 +302,35 @@ func TestSmallLossesToNoiseAddUp(t *testing.T) {
 		want  string
 		night func(n int) tree
 	}{
-		"regrown":                {"..sss+++++++++", regrowing(200, 1)},
-		"regrown-but-shrunken":   {"..sss++++++", regrowing(600, 3)},
-		"jpegs-in-place":         {attack, locked(jpeg, "/d/a/img%d.jpg", 16)},
-		"jpegs-renamed":          {attack, locked(jpeg, "/d/a/img%d.jpg.locked", 2000)},
-		"jpegs-in-disguise":      {attack, locked(jpeg, "/d/a/x%dy.jpg", 16)},
-		"unknown-format-renamed": {kept, locked("", "/d/a/x%dy.crypt", 512)},
+		"regrown":                    {"..sss+++++++++", regrowing(200, 1)},
+		"regrown-but-shrunken":       {"..sss++++++", regrowing(600, 3)},
+		"jpegs-in-place":             {attack, locked(jpeg, "/d/a/img%d.jpg", 16)},
+		"jpegs-renamed":              {attack, locked(jpeg, "/d/a/img%d.jpg.locked", 2000)},
+		"jpegs-in-disguise":          {attack, locked(jpeg, "/d/a/x%dy.jpg", 16)},
+		"unknown-format-renamed":     {kept, locked("", "/d/a/x%dy.crypt", 512)},
+		"long-footer":                {attack, locked(jpeg, "/d/a/img%d.jpg", 30_000)},
+		"long-footer-renamed":        {attack, locked(jpeg, "/d/a/x%dy.locked", 2500)},
+		"long-footer-unknown-format": {kept, locked("RAW1", "/d/a/img%d.jpg", 2500)},
+		"kept-header":                {attack, lockedAs(jpeg, "/d/a/img%d.jpg.locked", jpeg, 256)},
+		"kept-header-renamed":        {kept, lockedAs(jpeg, "/d/a/x%dy.locked", jpeg, 256)},
+		"zipped-with-a-password":     {kept, lockedAs(jpeg, "/d/a/img%d.zip", "PK\x03\x04", 256)},
+		"jpegs-moved-away":           {attack, locked(jpeg, "/d/img%d.jpg.locked", 16)},
+		"letters-renamed": {attack, func(n int) tree {
+			done := max(0, n-1) * step
+			all := letters("/d/invoice-%d.xml", done, files)
+			for i := range done {
+				all[fmt.Sprintf("/d/invoice-%d.xml.locked", i)] = manifesttest.File(noise(1016, i))
+			}
+			return all
+		}},
+		"uploads-with-heic":            {"............", uploads(70, "\x00\x00\x00\x18ftypheic")},
+		"uploads-of-an-unknown-format": {"............", uploads(10, "RAW1")},
+		"jpegs-rotate-with-previews": {"............", func(n int) tree {
+			return join(named("/d/%d.jpg", jpeg, 0, 3*n, 3*n+files), named("/d/%d.jpg.png", "\x89PNG\r\n\x1a\n", 1, 3*n, 3*n+files))
+		}},
+		"a-sealed-archive-grows": {"......", func(n int) tree {
+			return join(docs, tree{"/d/archive": manifesttest.File("Salted__" + noise(20_000+2000*n, n))})
+		}},
 		"jpegs-amid-imports": {attack, func(n int) tree {
 			return join(locked(jpeg, "/d/a/x%dy.crypt", 16)(n), named("/d/a/img%d.jpg", jpeg, 0, files, files+max(0, n-1)*step))
 		}},
@@ -335,6 +408,15 @@ func TestSmallLossesToNoiseAddUp(t *testing.T) {
 		made, _ := admin.saveWith("once", "/d", replaced(min(n, 1), "", encrypted), func(req *api.CommitRequest) { req.Time = time.Now().AddDate(0, 0, n-20) })
 		if got, want := made.Snapshot.Spoiling > 0, n >= 1 && n <= 9; got != want {
 			t.Errorf("on day %d, one encrypted file keeps the snapshot before it: %t", n, got)
+		}
+	}
+
+	// One odd file among 200 can hold no more than one of those that have gone.
+	for n := range 8 {
+		files := join(uploads(1, "")(n), named("/d/%d.bin", "", 1900, 5000, 5000+min(n, 1)))
+		made, _ := admin.saveWith("odd", "/d", files, func(req *api.CommitRequest) { req.Time = time.Now().AddDate(0, 0, n-20) })
+		if n > 3 && made.Snapshot.Spoiling > 0 {
+			t.Errorf("on day %d, one odd file keeps the snapshot before it", n)
 		}
 	}
 }

@@ -82,15 +82,25 @@ func renamings(gone, come []string) (pairs int) {
 // there is what may be their encrypted form in root. It is zero if either can't be read.
 func (f *front) encryptedShare(ctx context.Context, old, root chunk.Name) float64 {
 	var vanished sample
-	if f.newFiles(ctx, root, old, func(item manifest.Item) { vanished.keep(item, sampleSize) }) != nil {
+	err := f.diffHeirs(ctx, root, old, func(item manifest.Item) error {
+		if item.Offset == 0 && namesake(item.File) == nil {
+			vanished.keep(item, sampleSize)
+		}
+		return nil
+	})
+	if err != nil {
 		return 0
 	}
 	firsts, err := vanished.fates(ctx, f.Store)
 	if err != nil {
 		return 0
 	}
-	found, _ := f.ciphers(ctx, old, root, firsts) // Trouble with an old snapshot must not cost the new one.
-	return float64(len(slices.DeleteFunc(found, func(is bool) bool { return !is }))) / float64(max(1, len(firsts)))
+	var found harms
+	all := float64(max(1, len(firsts)))
+	if f.harmElsewhere(ctx, old, root, slices.DeleteFunc(firsts, func(first fate) bool { return first.survives() }), 1, &found) != nil {
+		return 0 // Trouble with an old snapshot must not cost the new one.
+	}
+	return found.scrambled.files / all
 }
 
 // sources returns the paths that a backup named, or none if they can't be read.

@@ -132,7 +132,7 @@ func (f *front) changes(ctx context.Context, base, target, anywhere chunk.Name) 
 	}
 	moved, changed := newTreeSet(f.Store.Nodes(), anywhere, f.Scratch), &changeSample{}
 	defer moved.close()
-	return changed, f.diffChunks(ctx, base, target, func(item manifest.Item) error {
+	return changed, f.diffHeirs(ctx, base, target, func(item manifest.Item) error {
 		// A file's only chunk ends where the file does, so that it ends like the old one proves nothing.
 		if item.Edited && item.Size < item.File.Size || zipped[contentOf(item.File.Entry)] {
 			return nil

@@ -60,38 +60,8 @@ func (f *front) spoilt(ctx context.Context, was *record.Snapshot, root chunk.Nam
 	if err != nil || was.Turnover.Usual() {
 		return surely, perhaps, err
 	}
-	scrambled, defaced, err := f.scrambled(ctx, was.Root, root, gone)
-	return surely + defaced.shareOf(all), perhaps + scrambled.shareOf(all), err
-}
-
-// scrambled returns those of the dense files that have noise in their place, of the size that
-// encryption would give. The defaced among them had a signature, which the noise lacks.
-func (f *front) scrambled(ctx context.Context, old, root chunk.Name, gone census) (scrambled, defaced amount, err error) {
-	renamed, err := f.ciphers(ctx, old, root, gone.dense)
-	if err != nil {
-		return scrambled, defaced, err
-	}
-	for i, first := range gone.dense {
-		now := namesake(first.File)
-		inPlace := now != nil && fitsCipher(first.File.Entry, now) && compressedShare(first.successors) > incompressible
-		if renamed[i] || inPlace {
-			scrambled.addFiles(gone.each, first)
-		}
-		if !hasSignature(first.old) || !renamed[i] && !inPlace {
-			continue
-		}
-		if inPlace {
-			head, err := f.head(ctx, now)
-			if err != nil {
-				return scrambled, defaced, err
-			}
-			if hasSignature(chunk.Chunk{Data: head}) {
-				continue
-			}
-		}
-		defaced.addFiles(gone.each, first)
-	}
-	return scrambled, defaced, nil
+	dense, err := f.harmOf(ctx, was.Root, root, gone)
+	return surely + dense.defaced.shareOf(all), perhaps + dense.scrambled.shareOf(all), err
 }
 
 // obscured is the part of spoilt that concerns files which compressed.

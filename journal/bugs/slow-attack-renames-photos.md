@@ -6,12 +6,12 @@
 
 **Cause:** The site saw incompressible files go and others of their size come, just as where old archives give way to new ones. It paired them only by name. Files that compress a little, as photos with metadata do, were not paired at all.
 
-**Fix:** `ciphers` in `internal/front/cipher.go` pairs a vanished file with a new one in its folder that has the size which encryption would give, and is noise with no signature. The new name must extend the old one, or end like none of the vanished files, unless the old file had a signature.
+**Fix:** `harmElsewhere` in `internal/front/cipher.go` pairs a vanished file with a new one in its folder that has the size which encryption would give, and is noise with no signature. The new name must extend the old one, or end like none of the vanished files, unless the old file had a signature.
 A policy then keeps the last snapshot from before. Files that have lost their signature, in place or renamed, also count towards the flag `rewritten`.
 
 Sizes alone were rejected, since archives of one size rotate. So was pairing across folders, since a growing cache has a file of every size.
 
-**Not covered:** Files of a format without a well-known signature keep the good snapshot for up to 456 backups, but raise no flag. Nothing pairs files that move to another existing folder, or that get an unrelated name and over 1 KiB more.
+**Not covered:** Files of a format without a well-known signature keep the good snapshot for up to 456 backups, but raise no flag. Nothing pairs files that get an unrelated name in another existing folder.
 
 **Test:** `jpegs-*` and `unknown-format-renamed` in `TestSmallLossesToNoiseAddUp`, beside the ordinary hosts there.
 
