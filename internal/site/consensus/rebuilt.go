@@ -1,9 +1,7 @@
 package consensus
 
 import (
-	"cmp"
-	"fmt"
-	"hash/fnv"
+	"hash/crc32"
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -19,25 +17,34 @@ var errOtherMachines = rpc.Errorf(rpc.Conflict, "the site has been rebuilt on ot
 // origin tells which rebuild of the site a node's configuration is from.
 type origin struct {
 	Rebuilt int64
-	// Founders is a hash of those.
-	Founders uint64
+	// Founders has a hash of each of those, in order. For a node that was added, they are the members of that day.
+	Founders []uint32
 }
 
 func (c *Config) origin() origin {
-	sum := fnv.New64a()
-	for _, p := range slices.SortedFunc(slices.Values(c.Founders), func(a, b Peer) int { return cmp.Compare(a.Name, b.Name) }) {
-		_, _ = fmt.Fprintln(sum, p.Name, p.Addr) // It never fails.
+	o := origin{Rebuilt: c.Rebuilt}
+	for _, p := range c.Founders {
+		o.Founders = append(o.Founders, sumOf(p))
 	}
-	return origin{c.Rebuilt, sum.Sum64()}
+	slices.Sort(o.Founders)
+	return o
 }
+
+func sumOf(p Peer) uint32 { return crc32.ChecksumIEEE([]byte(p.Name + " " + p.Addr)) }
+
+// Rebuilt returns the number of the site's rebuild that this node's configuration is from.
+func (g *Group) Rebuilt() int64 { return g.cfg.Rebuilt }
 
 // disowns reports whether other is one of the machines that the rebuild of self has left behind. A node may
 // keep its earlier configuration if the rebuild moved no node, or left that one in place with the site's data.
 func (c *Config) disowns(self, other *hello) bool {
-	if other.Origin.Rebuilt >= self.Origin.Rebuilt || other.Origin.Founders == self.Origin.Founders {
+	if other.Origin.Rebuilt >= self.Origin.Rebuilt || slices.Equal(other.Origin.Founders, self.Origin.Founders) {
 		return false
 	}
-	return !slices.Contains(c.Founders, other.Peer) || self.Lineage != 0 && other.ofAnotherLife(membership{Lineage: self.Lineage})
+	moved := slices.ContainsFunc(self.Origin.Founders, func(p uint32) bool { return !slices.Contains(other.Origin.Founders, p) })
+	// A founder that a rebuild leaves out is left behind, even if the others stay where they were.
+	added := !slices.Contains(other.Origin.Founders, sumOf(other.Peer))
+	return (moved || !added) && !slices.Contains(c.Founders, other.Peer) || self.Lineage != 0 && other.ofAnotherLife(membership{Lineage: self.Lineage})
 }
 
 // successors returns the addresses that answer as machines of a rebuild which has left this node behind.

@@ -6,6 +6,7 @@ func TestWhichNodesARebuildLeavesBehind(t *testing.T) {
 	before := Config{Founders: []Peer{{"s-1", "a"}, {"s-2", "b"}, {"s-3", "c"}}}
 	inPlace := Config{Founders: before.Founders, Rebuilt: 7}
 	moved := Config{Founders: []Peer{{"s-1", "x"}, {"s-2", "y"}, {"s-3", "c"}}, Rebuilt: 7}
+	grown := Config{Founders: append([]Peer{{"s-4", "d"}}, before.Founders...)}
 	const ownLife, otherLife = 1, 2
 	for name, c := range map[string]struct {
 		self, other Config
@@ -18,6 +19,9 @@ func TestWhichNodesARebuildLeavesBehind(t *testing.T) {
 		"it stays, with the site's data":         {moved, before, Peer{"s-3", "c"}, ownLife, false},
 		"it stays, with the old machines' data":  {moved, before, Peer{"s-3", "c"}, otherLife, true},
 		"it was added, and the rebuild is alike": {inPlace, before, Peer{"s-4", "d"}, ownLife, false},
+		"it was added second, and nothing moved": {inPlace, grown, Peer{"s-5", "e"}, ownLife, false},
+		"it was added second, and some moved":    {moved, grown, Peer{"s-5", "e"}, ownLife, true},
+		"it is a founder that is left out":       {inPlace, grown, Peer{"s-4", "d"}, ownLife, true},
 		"it was added since":                     {moved, moved, Peer{"s-4", "d"}, ownLife, false},
 		"it is of the later rebuild":             {before, moved, Peer{"s-1", "x"}, otherLife, false},
 	} {
