@@ -53,8 +53,9 @@ func (l *Lists) Check(ctx context.Context, src chunk.Source, s *record.Snapshot)
 func hasSources(ctx context.Context, src chunk.Source, s *record.Snapshot, sources []string) (bool, error) {
 	for _, source := range sources {
 		dir, err := manifest.Lookup(ctx, src, s.Root, path.Dir(source))
+		var e *manifest.Entry
 		if err == nil {
-			_, err = manifest.Find(ctx, src, dir, path.Base(source))
+			e, err = manifest.Find(ctx, src, dir, path.Base(source))
 		}
 		if err != nil && !errors.Is(err, manifest.ErrNotFound) {
 			return false, err
@@ -62,6 +63,18 @@ func hasSources(ctx context.Context, src chunk.Source, s *record.Snapshot, sourc
 		if err != nil || !dir.Partial || len(source) < len(s.Paths[0]) {
 			return false, nil
 		}
+		if e.Partial && !e.IsEmptyDir() {
+			if leads, err := onlyLeads(ctx, src, s); leads || err != nil {
+				return false, err
+			}
+		}
 	}
 	return true, nil
+}
+
+// onlyLeads reports whether the Partial folders of s are known to lie above its sources. They may instead
+// be sources from which something was left out, but then what s holds whole is not the job's list.
+func onlyLeads(ctx context.Context, src chunk.Source, s *record.Snapshot) (bool, error) {
+	whole, err := manifest.Sources(ctx, src, s.Root, string(s.Paths[0]))
+	return record.JobOf(whole) == s.Job(), err
 }

@@ -58,7 +58,7 @@ func (p *pathSearch) narrow(req *api.LatestRequest) {
 	if p.first == nil {
 		return
 	}
-	req.Host, req.ExceptDatasets, req.Whole = p.first.Snapshot.Host, p.crowded, p.best != nil && p.best.share >= covered
+	req.Host, req.ExceptDatasets, req.Whole = p.first.Snapshot.Host, p.crowded, p.best != nil && p.best.share >= covered && !p.best.entry.IsEmptyDir()
 	for _, c := range p.seen {
 		req.ExceptJobs = append(req.ExceptJobs, api.DatasetJob{Dataset: c.Snapshot.Dataset, Job: c.Snapshot.Job()})
 	}

@@ -97,8 +97,10 @@ func (c *candidate) reach() (longest int) {
 	return longest
 }
 
-func (c *candidate) names(source *manifest.Path) bool {
-	return slices.Contains(sourcePaths(&c.Snapshot), source.String())
+// names reports whether a source is the folder, or lies in it.
+func (c *candidate) names(folder *manifest.Path) bool {
+	at := &record.Snapshot{Paths: [][]byte{[]byte(folder.String())}}
+	return slices.ContainsFunc(sourcePaths(&c.Snapshot), func(source string) bool { return api.Encloses(at, source) })
 }
 
 // isCloser reports whether c's job names the path more closely than another does.
@@ -119,19 +121,19 @@ func (c *candidate) beats(ctx context.Context, newer *candidate) (bool, error) {
 	}
 	jobs := record.DistinctJobs([]*candidate{newer, c}, func(c **candidate) *record.Snapshot { return &(*c).Snapshot })
 	together := c.Snapshot.Dataset == newer.Snapshot.Dataset
-	if c.share != newer.share || together && len(jobs) == 1 {
+	if c.share != newer.share && (c.share != corner || !newer.entry.IsEmptyDir()) || together && len(jobs) == 1 {
 		return false, nil
 	}
 	gap, sure, err := newer.leftOut(ctx, c)
 	switch {
 	case err != nil || gap == "":
 		return false, err
-	case c.share == corner && !together && !c.mayHaveStopped(newer):
+	case newer.share == corner && !together && !c.mayHaveStopped(newer):
 		if own, _, err := c.leftOut(ctx, newer); own == "" || err != nil {
 			return err == nil, err
 		}
 		fallthrough
-	case c.share == corner || !sure || c.mayHaveStopped(newer) || together && !c.isCloser(newer): // The last is likely one job, since edited.
+	case newer.share == corner || !sure || c.mayHaveStopped(newer) || together && !c.isCloser(newer): // The last is likely one job, since edited.
 		if !newer.doubted {
 			newer.warn("it may have left out %s, which the older %s of dataset %s, made on %s, has", gap, c.ID.Short(), c.Snapshot.Dataset, text.Time(c.Snapshot.Time))
 		}

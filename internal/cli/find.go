@@ -157,8 +157,11 @@ func (r *findRun) appendMeant(ctx context.Context, list []*chosen, arg string, p
 	}
 	for _, folder := range slices.Sorted(maps.Keys(folders)) {
 		s, _, err := r.chooseEntry(ctx, arg, folder, manifest.DepthEntry)
-		if _, lacking := errors.AsType[noSuchPathError](err); lacking {
-			s, err = r.choose(ctx, arg)
+		for errors.As(err, new(noSuchPathError)) && folder != "/" {
+			if folder = path.Dir(folder); !r.ignoreCase { // Otherwise the name may only be spelt differently.
+				folder = "/"
+			}
+			s, _, err = r.chooseEntry(ctx, arg, folder, manifest.DepthEntry)
 		}
 		if err != nil {
 			return nil, err

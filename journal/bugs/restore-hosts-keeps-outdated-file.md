@@ -2,14 +2,14 @@
 
 **Found by:** A model that wrote none of the code, testing `restore-hosts`.
 
-**Kind:** wrong answer
-
 **Promise:** "Run the command again to resume, or to catch up", and "Where two jobs overlap, the newer files stay" (docs/disaster.md).
 
 **Showed as:** One job saves `srv/dumps` with `monday.sql`. That gives way to `tuesday.sql`, and another job saves `srv`. After a first `restore-hosts`, `tuesday.sql` changes and `srv` is saved again. The second `restore-hosts --verify` names the new snapshot as `restored` and exits 0, but the file has its old content. 90620ca replaced it.
 
 **Cause:** If the two folders share no name, `Layer.Over` in `internal/host/restore/layer.go` puts the folder in the newer job's `Keep`, to stop `--delete`. But `Keep` also leaves every file that is there unwritten and unchecked, even the newer job's own, and also without `--delete`.
 
-**How to avoid it:** Catch up into an empty folder.
+**Fix** Such a folder is only kept from being pruned (`Unpruned`).
 
-**Fix:** None yet.
+**Test** `TestAsAnAdministratorWould/restore-hosts-sources`.
+
+**Cost** None.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
@@ -31,7 +32,7 @@ func setFlags(n dirfs.Node, flags uint32) error {
 }
 
 func (r *restorer) flagsOf(path *manifest.Path, e *manifest.Entry) uint32 {
-	if e.Flags&chattr.Locks != 0 && r.unlocked.has(path) {
+	if e.Flags&chattr.Locks != 0 && (r.unlocked.has(path) || slices.Contains(r.UnlockedLinks, e.Link)) {
 		return e.Flags &^ chattr.Locks
 	}
 	return e.Flags

@@ -117,7 +117,7 @@ func (r *restorer) examine(it *item) bool {
 		// Giving metadata to a file with other names would change those too.
 		same := it.exists && it.old.Type == it.Type && it.old.Links <= uint64(max(1, it.Links)) &&
 			(it.Type != manifest.File || it.old.Size == it.Size) &&
-			(it.old.Links <= 1 || it.link != nil || r.claims.take(it.old.ID))
+			(it.old.Links <= 1 || it.link != nil || yields || r.claims.take(it.old.ID))
 		it.trusted = same && r.Overwrite == IfChanged && !r.verifying && it.old.ModTime == it.ModTime && !r.isImage(it)
 		it.differs = !same
 		if r.verifying && it.kept && !yields && it.old.ModTime == it.ModTime {

@@ -67,26 +67,29 @@ func (l *Layer) compare(ctx context.Context, newer *Layer, opts *Options) error 
 	top := manifest.Change{Path: manifest.NewPath("/"), Old: manifest.Root(l.root), New: manifest.Root(newer.root)}
 	shared := func(dir *manifest.Path) bool { return l.touches(dir) && newer.touches(dir) }
 	var settled *manifest.Path // All that is below it goes the same way.
-	// ruled says, for each open folder, whether newer has the last word on what it holds.
-	var ruled []bool
+	// Of each open folder, named says that it lies in a source of both, and whole that newer also has all of it.
+	var named, whole []bool
 	return manifest.Compare(ctx, l.src, newer.src, top, shared, func(c manifest.Change) error {
 		if settled != nil && c.Path.Depth() > settled.Depth() {
 			return nil
 		}
 		settled = c.Path
-		if c.Old != nil && c.New != nil && c.Old.Flags&^c.New.Flags&chattr.Locks != 0 {
+		if c.Old != nil && c.New != nil && c.Old.Flags&^c.New.Flags&chattr.Locks != 0 && newer.set.covers(c.Path) {
 			opts.Unlocked = append(opts.Unlocked, c.Path.String())
+			if c.Old.Link != 0 {
+				opts.UnlockedLinks = append(opts.UnlockedLinks, c.Old.Link)
+			}
 		}
 		switch at, wasFolder := c.Path.String(), c.Old != nil && c.Old.Type == manifest.Dir; {
-		case c.New == nil && ruled[c.Path.Depth()-1] && !l.Names(at) && !l.above[at]:
+		case c.New == nil && whole[c.Path.Depth()-1] && !l.Names(at) && !l.above[at]:
 			opts.Spare = append(opts.Spare, at)
 		case c.New == nil || c.New.Type != manifest.Dir && c.New.Omitted != "":
 		case !wasFolder:
 			opts.Keep = append(opts.Keep, at)
 		case c.New.Type == manifest.Dir:
 			depth := c.Path.Depth()
-			rules := depth > 0 && ruled[depth-1] && !l.Names(at) || l.Names(at) && newer.Names(at)
-			settled, ruled = nil, append(ruled[:depth], rules && c.New.Omitted == "")
+			named = append(named[:depth], depth > 0 && named[depth-1] && !l.Names(at) || l.Names(at) && newer.Names(at))
+			settled, whole = nil, append(whole[:depth], named[depth] && !c.New.Partial && c.New.Omitted == "")
 		case c.New.Type == manifest.Symlink && (l.Names(at) || l.above[at]): // See Over.
 		default:
 			opts.Spare = append(opts.Spare, at)
@@ -134,7 +137,7 @@ func (l *Layer) Over(ctx context.Context, older *Layer, opts *Options) (links []
 		case e == nil || e.IsEmptyDir() && !l.Names(source):
 			opts.Spare = append(opts.Spare, source)
 		case e.Type == manifest.Dir && !l.Names(source) && !l.isSameFolder(ctx, e, older, source):
-			opts.Keep = append(opts.Keep, source)
+			opts.Unpruned = append(opts.Unpruned, source)
 		}
 	}
 	return links, nil

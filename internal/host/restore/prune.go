@@ -166,7 +166,7 @@ func (s prunedFolder) close() {
 // remove deletes what the filter selects at and below a path, which lies in
 // dir, and reports whether the name is gone. It enters nothing that is mounted.
 func (r *restorer) remove(ctx context.Context, dir *dirfs.Dir, path *manifest.Path) (gone bool) {
-	if r.yields(path) {
+	if r.yields(path) || len(r.Unpruned) > 0 && r.unpruned.covers(path) {
 		return false
 	}
 	name := path.Name()

@@ -59,8 +59,12 @@ type Options struct {
 	Spare []string
 	// Keep are paths at and below which what the target has stays, unchecked. Only what is missing is added.
 	Keep []string
+	// Unpruned are paths at and below which Delete removes nothing.
+	Unpruned []string
 	// Unlocked are paths that get none of chattr's locks, because another restore will write there.
 	Unlocked []string
+	// UnlockedLinks has the Link of each such file that has other names.
+	UnlockedLinks []uint64
 	// OwnersByName prefers the local numbers of the recorded owners' names.
 	OwnersByName bool
 	// DryRun reports what would happen, and changes nothing.
@@ -104,6 +108,7 @@ type restorer struct {
 	spared   sourceSet
 	kept     sourceSet
 	unlocked sourceSet
+	unpruned sourceSet
 	sources  sourceSet
 	// followed has the open folder behind each symlink that was kept, by its snapshot path.
 	// None lies deeper than followedDepth.
@@ -127,7 +132,7 @@ func (r *restorer) run(ctx context.Context) error {
 		r.base = r.base.Dir()
 	}
 	r.selector, r.sources, r.spared = r.Filter.Below(r.base.Depth()), newSourceSet(r.Sources), newSourceSet(r.Spare)
-	r.kept, r.unlocked = newSourceSet(r.Keep), newSourceSet(r.Unlocked)
+	r.kept, r.unlocked, r.unpruned = newSourceSet(r.Keep), newSourceSet(r.Unlocked), newSourceSet(r.Unpruned)
 	top, err := r.openTarget()
 	if err != nil {
 		return err

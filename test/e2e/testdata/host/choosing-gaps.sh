@@ -76,3 +76,18 @@ backup --dataset top top
 exits 0 "has only a part of $here/top/archive" restore "latest:$here/top/archive" --target archive
 same "$(ls archive)" contracts
 exits 0 "dataset top" restore "latest:$here/top" --target tops
+mkdir -p bay/disk/{2025,2026}
+echo text | tee bay/index bay/disk/2025/a >bay/disk/2026/b
+backup --dataset years bay/disk/*
+rm -r bay/disk/*
+touch -d yesterday bay/disk
+backup --dataset bay bay
+exits 0 "dataset years" restore "latest:$here/bay/disk" --target years
+same "$(echo years/*/*)" "years/2025/a years/2026/b"
+
+# With the same patterns and a folder that keeps its time, a deleted file can't be told from an excluded one.
+touch -r old stamp
+rm old/added
+touch -r stamp old
+backup --dataset once old --exclude '*.tmp'
+exits 1 "name one by its ID" restore "latest:$here/old" --target untold

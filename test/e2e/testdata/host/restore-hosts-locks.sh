@@ -4,6 +4,7 @@ disk ext4 work
 cd work || exit
 mkdir -p etc/keys srv
 echo monday | tee etc/{resolv.conf,keys/host} >srv/index
+ln etc/resolv.conf srv/twin
 chattr +i etc/{resolv.conf,keys} srv/index
 backup etc srv
 chattr -i etc/{resolv.conf,keys}
@@ -14,3 +15,12 @@ for _ in first again; do
 	diff -r etc "out/$HOST/default$PWD/etc"
 	lsattr "out/$HOST/default$PWD/srv/index" | grep '^-*i'
 done
+
+# A folder that only leads to the later job's source keeps its lock.
+mkdir -p vault/inbox
+echo text >vault/inbox/letter
+chattr +i vault
+backup --dataset vault vault
+backup --dataset vault vault/inbox
+meshvault restore-hosts "$HOST" --dataset vault --target out
+lsattr -d "out/$HOST/vault$PWD/vault" | grep '^-*i'

@@ -39,3 +39,21 @@ same "$(meshvault snapshots --host "$HOST" --path "$here/users/ann" --json | jq 
 exits 3 "" backup --dataset partial users/ann users/missing
 exits 3 "" meshvault restore-hosts "$HOST" --dataset partial --target out --within 0s
 grep 'stale.*days old.*could not read' .out
+backup --dataset corners users/ann
+mkdir users/{ann,a-new-colleague-{100..250}}/public
+backup --dataset corners users/*/public
+same "$(count --dataset corners --path "$here/users/ann")" 1
+
+# What a later job excludes from a source that both name is restored.
+mkdir etc www
+echo text | tee etc/{conf,site.key} >www/index
+backup --dataset keys etc www
+backup --dataset keys etc users/ann --exclude '*.key'
+meshvault restore-hosts "$HOST" --dataset keys --target out --verify --delete
+diff -r etc "out/$HOST/keys$here/etc"
+
+# A later job's own files are brought up to date in a folder that it does not prune.
+echo newer >srv/stray/note
+backup --dataset srv srv
+meshvault restore-hosts "$HOST" --dataset srv --target out --verify
+same "$(cat "out/$HOST/srv$here/srv/stray/note")" newer

@@ -10,6 +10,7 @@ same "$(ls out)" page
 meshvault find --host "$HOST" -s latest "$here/etc/**/*.conf" "$here/srv/p*" "$here/nowhere/*" >found
 grep -q settings.conf found
 grep -q page found
+meshvault find --host "$HOST" -s latest -i "$here/etc/SETTINGS.conf" | grep settings.conf
 
 # An archive has no made-up folder, whose owner and mode tar would apply.
 mkdir -p root/var/db
