@@ -81,14 +81,9 @@ func dawn(day time.Time) time.Time {
 	}))
 }
 
-// choose finds the snapshot that arg means, and a site that has it.
-func (c *chooser) choose(ctx context.Context, arg string) (*chosen, error) {
-	return c.chooseAmong(ctx, arg, func(*api.LatestRequest) {}, c.messages.Printf)
-}
-
 type noSuchPathError struct{ error }
 
-// chooseAmong is choose with a say in the request for the latest, and in where the remarks on it go.
+// chooseAmong finds the snapshot that arg means, and a site that has it. narrow has a say in the request for the latest, and notify gets the remarks on it.
 func (c *chooser) chooseAmong(ctx context.Context, arg string, narrow func(*api.LatestRequest), notify func(string, ...any)) (*chosen, error) {
 	spec, folder, _ := strings.Cut(arg, ":")
 	spec, folder = strings.ToLower(spec), path.Join("/", folder)

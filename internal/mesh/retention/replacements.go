@@ -102,11 +102,16 @@ func (p *planner) replacements(policies []*policy, series []catalog.Entry, added
 		if r.gain < 0 {
 			// A snapshot that added little may have taken over much, or may only compress well. Its manifest tells which.
 			e := &series[largest]
-			if added[e.ID] < brought {
+			r.ID, r.Beside = e.ID, series[nextKept(series, largest, i, displaced)].ID
+			switch size := uint64(bytesOf(e.Snapshot.Bytes)); {
+			case added[e.ID] >= brought:
+				r.Alone = uint64(float64(size) * float64(brought) / float64(added[e.ID]))
+			case len(e.Snapshot.Parents) > 0 && size >= brought:
+				// What it took over was paid for by a snapshot that may be gone. It is worth the risk only if most of it goes.
+				r.Alone = max(brought, size/2)
+			default:
 				continue
 			}
-			r.ID, r.Beside = e.ID, series[nextKept(series, largest, i, displaced)].ID
-			r.Alone = uint64(float64(bytesOf(e.Snapshot.Bytes)) * float64(brought) / float64(added[e.ID]))
 		}
 		found = append(found, r)
 	}

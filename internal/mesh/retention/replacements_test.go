@@ -27,6 +27,11 @@ func TestAReplacementFreesAtLeastWhatItBrings(t *testing.T) {
 		"files that change evenly":  {sizes: []uint64{90, 90, 90, 90}, added: []uint64{90, 5, 5, 5}, keep: 2, want: nightOf{2: 0}},
 		"files that are only added": {sizes: []uint64{90, 95, 100}, added: []uint64{90, 5, 5}, keep: 2, want: nightOf{2: 0}, alone: 5},
 		"dumps that now compress":   {sizes: []uint64{65, 96, 96}, added: []uint64{65, 8, 8}, keep: 2, want: nightOf{2: 0}, alone: 8},
+		"a dump after a quiet night": {
+			sizes: []uint64{64, 66, 66}, added: []uint64{0, 8, 8}, keep: 2, want: nightOf{2: 0}, alone: 32,
+			change: func(h history) { h[0].Snapshot.Parents = []record.ID{{0xff}} },
+		},
+		"a first dump that is tiny": {sizes: []uint64{64, 66, 66}, added: []uint64{1, 8, 8}, keep: 2},
 		"a policy that keeps more":  {sizes: []uint64{65, 65, 35}, added: []uint64{65, 65, 35}, keep: 3},
 		"the old one is held": {
 			sizes: []uint64{65, 65, 35}, added: []uint64{65, 65, 35}, keep: 2, change: func(h history) { h[0].Held = true },
