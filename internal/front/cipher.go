@@ -22,20 +22,20 @@ const (
 	tries = 2
 )
 
-// harm is what may have become of a file that never compressed.
+// harm is what may have become of a file.
 type harm uint8
 
 const (
 	unharmed harm = iota
 	// scrambled means that what has taken its place may be its encrypted form.
 	scrambled
-	// defaced means that too, and that it was of a well-known format and no longer is.
+	// defaced means that too, and that it compressed or was of a well-known format, unlike that.
 	defaced
 )
 
 // harmTo returns the harm to a file whose place one of no such format has taken.
 func harmTo(first fate) harm {
-	if hasSignature(first.old.Data) {
+	if hasSignature(first.old.Data) || first.packed <= compressible {
 		return defaced
 	}
 	return scrambled
@@ -90,9 +90,9 @@ func extendsName(was, now *manifest.Versions) bool {
 
 // suspects are the new files that may be the encrypted form of one that has vanished.
 type suspects struct {
-	// named means that one extends its name.
+	// named means that one extends its name, which is all that can show for a file that never compressed.
 	named bool
-	// foreign end like none of the vanished, and alike as it does. They are tried apart, so that new photos hide neither.
+	// foreign extend its name or end like none of the vanished, and alike as it does. They are tried apart, so that new photos hide neither.
 	foreign, alike []manifest.Item
 }
 
@@ -122,32 +122,35 @@ func (f *front) suspectsOf(ctx context.Context, old, root chunk.Name, vanished [
 	all = make([]suspects, len(vanished))
 	err = f.newFiles(ctx, old, root, func(item manifest.Item) {
 		ending := manifest.EndingOf(item.File.Name)
-		if !going[ending] {
-			foreign++
-		}
+		isForeign := !going[ending]
 		for i, first := range vanished {
-			switch was, now := first.File, item.File; {
-			case extendsName(was, now) && couldHold(was.Entry, now.Entry):
+			was, now := first.File, item.File
+			switch named := couldHold(was.Entry, now.Entry) && extendsName(was, now); {
+			case named && first.packed > compressible:
 				all[i].named = true
-			case !sameFolder(was, now) || !fitsCipher(was.Entry, now.Entry):
-			case !going[ending]:
-				all[i].foreign = nearest(all[i].foreign, item, was.Size)
+			case !named && !(sameFolder(was, now) && fitsCipher(was.Entry, now.Entry)):
+			case named, !going[ending]:
+				all[i].foreign, isForeign = nearest(all[i].foreign, item, was.Size), true
 			case ending == manifest.EndingOf(was.Name):
 				all[i].alike = nearest(all[i].alike, item, was.Size)
 			}
+		}
+		if isForeign {
+			foreign++
 		}
 	})
 	return all, foreign, err
 }
 
-// harmElsewhere adds to found the harm to files of old that have left their place, each of which stands for so many.
+// harmElsewhere tells found of the harm to files of old that have left their place, and for how many each counts.
 //
 // A new file that extends the name of one is its encrypted form, whatever it holds. Otherwise noise of its size
 // in its folder may be. Archives and photos that give way to new ones leave that too, but of a kind that also goes.
-func (f *front) harmElsewhere(ctx context.Context, old, root chunk.Name, vanished []fate, each float64, found *harms) error {
+func (f *front) harmElsewhere(ctx context.Context, old, root chunk.Name, vanished []fate, found func(h harm, files float64, like fate)) error {
 	if len(vanished) == 0 {
 		return nil
 	}
+	slices.SortStableFunc(vanished, func(a, b fate) int { return cmp.Compare(b.File.Size, a.File.Size) })
 	all, foreign, err := f.suspectsOf(ctx, old, root, vanished)
 	if err != nil {
 		return err
@@ -166,30 +169,26 @@ func (f *front) harmElsewhere(ctx context.Context, old, root chunk.Name, vanishe
 	if err != nil {
 		return err
 	}
-	byForeign := make([]harm, len(all))
-	claims := 0.0
 	for i, s := range all {
-		first, sure := vanished[i], s.named
+		first, sure, byForeign := vanished[i], s.named, unharmed
 		for j, now := range chunks[:len(s.foreign)+len(s.alike)] {
 			switch {
 			case compressedShare([]chunk.Chunk{now}) <= incompressible:
 			case j >= len(s.foreign):
 				sure = sure || !hasSignature(now.Data) && !going[formatOf(now.Data)]
 			case !hasSignature(now.Data):
-				byForeign[i] = harmTo(first)
+				byForeign = harmTo(first)
 			case takesPassword(now.Data), signature(now.Data) == signature(first.old.Data):
-				byForeign[i] = max(byForeign[i], scrambled)
+				byForeign = max(byForeign, scrambled)
 			}
 		}
 		if chunks = chunks[len(s.foreign)+len(s.alike):]; sure {
-			found.add(harmTo(first), each, first)
-			byForeign[i] = unharmed
-		} else if byForeign[i] != unharmed {
-			claims++
+			found(harmTo(first), first.files, first)
+		} else if byForeign != unharmed { // One odd file has the size of many, but can hold only one: the largest, for all we know.
+			files := min(first.files, foreign)
+			found(byForeign, files, first)
+			foreign -= files
 		}
-	}
-	for i, h := range byForeign { // One odd file has the size of many, but can hold only one.
-		found.add(h, min(each, foreign/max(1, claims)), vanished[i])
 	}
 	return nil
 }
@@ -206,10 +205,10 @@ func (all *harms) add(h harm, files float64, like fate) {
 	}
 }
 
-// harmOf estimates what has become, in the tree at root, of the dense files that are gone from old.
-func (f *front) harmOf(ctx context.Context, old, root chunk.Name, gone census) (found harms, err error) {
+// harmOf estimates what has become, in the tree at root, of the files of old that a census has sampled.
+func (f *front) harmOf(ctx context.Context, old, root chunk.Name, firsts []fate) (dense, legible harms, err error) {
 	var vanished []fate
-	for _, first := range gone.dense {
+	for _, first := range firsts {
 		now := namesake(first.File)
 		if now == nil {
 			vanished = append(vanished, first)
@@ -217,12 +216,18 @@ func (f *front) harmOf(ctx context.Context, old, root chunk.Name, gone census) (
 		}
 		h, err := f.harmInPlace(ctx, first, now)
 		if err != nil {
-			return found, err
+			return dense, legible, err
 		}
-		found.add(h, gone.each, first)
+		dense.add(h, first.files, first)
 	}
-	err = f.harmElsewhere(ctx, old, root, vanished, gone.each, &found)
-	return found, err
+	err = f.harmElsewhere(ctx, old, root, vanished, func(h harm, files float64, like fate) {
+		if like.packed > compressible {
+			dense.add(h, files, like)
+		} else {
+			legible.add(h, files, like)
+		}
+	})
+	return dense, legible, err
 }
 
 // newFiles visits the first chunk of each file that has a name and a beginning in target which it lacks in base.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"math/rand/v2"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -417,6 +418,64 @@ func TestSmallLossesToNoiseAddUp(t *testing.T) {
 		made, _ := admin.saveWith("odd", "/d", files, func(req *api.CommitRequest) { req.Time = time.Now().AddDate(0, 0, n-20) })
 		if n > 3 && made.Snapshot.Spoiling > 0 {
 			t.Errorf("on day %d, one odd file keeps the snapshot before it", n)
+		}
+	}
+}
+
+func TestACrowdOfSmallFilesHidesNoRansomware(t *testing.T) {
+	_, h := start(t)
+	const files, crowd = 10, 600
+	edited := func(n int) tree {
+		all := tree{}
+		for i := range crowd {
+			all[fmt.Sprint("/d/notes/", i)] = manifesttest.File(strings.Repeat(fmt.Sprintf("note %d is as it was\n", i), 3) + fmt.Sprint(n))
+		}
+		return all
+	}
+	queued := func(nightly int) func(int) tree {
+		return func(n int) tree {
+			all := tree{}
+			for i := n * nightly; i < n*nightly+crowd; i++ {
+				all[fmt.Sprint("/d/queue/", i)] = manifesttest.File(strings.Repeat(fmt.Sprintln(i), 20))
+			}
+			return all
+		}
+	}
+	photo := func(size int, seed ...int) string { return "\xff\xd8\xff" + noise(size, seed...) }
+	// The flag may come from half way on, since the crowd is lost as well.
+	const attack = `\+{5}[+r]{3}rr`
+	for name, c := range map[string]struct {
+		before string
+		others func(n int) tree
+		kind   content
+		suffix string
+	}{
+		"photos-renamed":      {"..", edited, photo, ".locked"},
+		"photos-in-place":     {"..", edited, photo, ""},
+		"documents-renamed":   {"..", edited, prose, ".locked"},
+		"documents-in-place":  {"..", edited, prose, ""},
+		"beside-a-queue":      {"..", queued(crowd / 2), prose, ".locked"},
+		"beside-a-fast-queue": {".?.", queued(crowd), photo, ".locked"},
+	} {
+		got := ""
+		for n := range len(c.before) + files {
+			all := c.others(n)
+			for i := range files {
+				if path := fmt.Sprintf("/d/%d.x", i); i <= n-len(c.before) {
+					all[path+c.suffix] = manifesttest.File(noise(300_016, 9, i))
+				} else {
+					all[path] = manifesttest.File(c.kind(300_000, i))
+				}
+			}
+			made, _ := h.save(name, "/d", all)
+			if m := mark(&made.Snapshot); m != "r" && made.Snapshot.Spoiling > 0 {
+				got += "+"
+			} else {
+				got += m
+			}
+		}
+		if !regexp.MustCompile("^" + regexp.QuoteMeta(c.before) + attack + "$").MatchString(got) {
+			t.Errorf("%s: the nights are taken for %s, want %s", name, got, c.before+attack)
 		}
 	}
 }

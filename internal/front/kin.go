@@ -84,6 +84,7 @@ func (f *front) encryptedShare(ctx context.Context, old, root chunk.Name) float6
 	var vanished sample
 	err := f.diffHeirs(ctx, root, old, func(item manifest.Item) error {
 		if item.Offset == 0 && namesake(item.File) == nil {
+			vanished.add(item)
 			vanished.keep(item, sampleSize)
 		}
 		return nil
@@ -96,11 +97,10 @@ func (f *front) encryptedShare(ctx context.Context, old, root chunk.Name) float6
 		return 0
 	}
 	var found harms
-	all := float64(max(1, len(firsts)))
-	if f.harmElsewhere(ctx, old, root, slices.DeleteFunc(firsts, func(first fate) bool { return first.survives() }), 1, &found) != nil {
+	if f.harmElsewhere(ctx, old, root, slices.DeleteFunc(firsts, func(first fate) bool { return first.survives() }), found.add) != nil {
 		return 0 // Trouble with an old snapshot must not cost the new one.
 	}
-	return found.scrambled.files / all
+	return found.scrambled.files / max(1, vanished.files)
 }
 
 // sources returns the paths that a backup named, or none if they can't be read.

@@ -3,6 +3,7 @@ package front
 import (
 	"bytes"
 	"context"
+	"math/bits"
 	"slices"
 	"unicode/utf8"
 
@@ -14,9 +15,23 @@ import (
 // sampleSize is how many chunks stand for any number.
 const sampleSize = 32
 
-// changeSample counts chunks that have changed, and keeps a few. Those that begin a file are
-// sampled apart from the rest, so that neither one large file nor many small ones hide the others.
-type changeSample struct{ firsts, rest sample }
+// magnitudes sort files by size: under 4 KiB, and each further class up to eight times the last.
+const magnitudes = 6
+
+// changeSample counts chunks that have changed, and keeps a few. Those that begin a file are sampled apart from the rest,
+// and by the file's size and whether it has kept its name, so that no crowd of files hides those that are unlike it.
+type changeSample struct {
+	firsts [2 * magnitudes]sample
+	rest   sample
+}
+
+func classOf(file *manifest.Versions) int {
+	class := min((bits.Len64(file.Size>>12)+2)/3, magnitudes-1)
+	if namesake(file) == nil {
+		class += magnitudes
+	}
+	return class
+}
 
 // sample keeps the items with the lowest names, which are a fair choice, and the same each night.
 type sample struct {
@@ -27,7 +42,7 @@ type sample struct {
 func (c *changeSample) add(item manifest.Item) {
 	s := &c.rest
 	if item.Offset == 0 {
-		s = &c.firsts
+		s = &c.firsts[classOf(item.File)]
 	}
 	s.amount.add(item)
 	s.keep(item, sampleSize)
@@ -40,12 +55,24 @@ func (s *sample) keep(item manifest.Item, most int) {
 	}
 }
 
-func (c *changeSample) amount() amount { return amount{c.firsts.files, c.firsts.bytes + c.rest.bytes} }
+func (c *changeSample) amount() amount {
+	all := c.rest.amount
+	for _, s := range c.firsts {
+		all.files, all.bytes = all.files+s.files, all.bytes+s.bytes
+	}
+	return all
+}
 
-// read returns the sampled chunks.
+// read returns a fair choice of the chunks that begin a file, and of the rest.
 func (c *changeSample) read(ctx context.Context, src chunk.Source) ([]chunk.Chunk, error) {
+	var firsts sample
+	for _, s := range c.firsts {
+		for _, item := range s.items {
+			firsts.keep(item, sampleSize)
+		}
+	}
 	var names []chunk.Name
-	for _, item := range slices.Concat(c.firsts.items, c.rest.items) {
+	for _, item := range slices.Concat(firsts.items, c.rest.items) {
 		names = append(names, item.Name)
 	}
 	return readChunks(ctx, src, names)
@@ -53,7 +80,8 @@ func (c *changeSample) read(ctx context.Context, src chunk.Source) ([]chunk.Chun
 
 // lost estimates how much of the change is no mere edit, and returns examples of that.
 func (c *changeSample) lost(ctx context.Context, src chunk.Source) (lost amount, examples []chunk.Chunk, err error) {
-	for _, s := range []*sample{&c.firsts, &c.rest} {
+	var found changeSample
+	for _, s := range append(c.firsts[:], c.rest) {
 		fates, err := s.fates(ctx, src)
 		if err != nil {
 			return lost, nil, err
@@ -62,13 +90,14 @@ func (c *changeSample) lost(ctx context.Context, src chunk.Source) (lost amount,
 		for _, fate := range fates {
 			if seen.add(fate.Item); !fate.survives() {
 				gone.add(fate.Item)
-				examples = append(examples, fate.old)
+				found.add(fate.Item)
 			}
 		}
 		lost.files += s.files * gone.files / max(1, seen.files)
 		lost.bytes += s.bytes * gone.bytes / max(1, seen.bytes)
 	}
-	return lost, examples, nil
+	examples, err = found.read(ctx, src)
+	return lost, examples, err
 }
 
 // fate is a chunk that has changed, and those that have taken its place in its file.
@@ -76,6 +105,8 @@ type fate struct {
 	manifest.Item
 	old        chunk.Chunk
 	successors []chunk.Chunk
+	// files is how many a chunk that begins one stands for, and packed what compression leaves of it.
+	files, packed float64
 }
 
 func (s *sample) fates(ctx context.Context, src chunk.Source) (fates []fate, err error) {
@@ -88,7 +119,11 @@ func (s *sample) fates(ctx context.Context, src chunk.Source) (fates []fate, err
 		return nil, err
 	}
 	for _, item := range s.items {
-		fates, chunks = append(fates, fate{item, chunks[0], chunks[1 : 1+len(item.Like)]}), chunks[1+len(item.Like):]
+		fates = append(fates, fate{
+			Item: item, old: chunks[0], successors: chunks[1 : 1+len(item.Like)],
+			files: s.files / float64(len(s.items)), packed: compressedShare(chunks[:1]),
+		})
+		chunks = chunks[1+len(item.Like):]
 	}
 	return fates, nil
 }

@@ -57,10 +57,16 @@ func (f *front) spoilt(ctx context.Context, was *record.Snapshot, root chunk.Nam
 		return 0, 0, err
 	}
 	surely, perhaps, err = f.obscured(ctx, was, root, gone, thorough)
-	if err != nil || was.Turnover.Usual() {
+	if err != nil {
 		return surely, perhaps, err
 	}
-	dense, err := f.harmOf(ctx, was.Root, root, gone)
+	dense, legible, err := f.harmOf(ctx, was.Root, root, gone.firsts)
+	if was.Turnover.Usual() { // Noise takes the place of noise each night, if only in a crowd of small files.
+		dense.scrambled = dense.defaced
+	}
+	// Files that compressed are found both by their numbers and one by one, which works amid any number of others.
+	inPlace := gone.overwritten.shareOf(all)
+	surely, perhaps = max(surely, inPlace+legible.defaced.shareOf(all)), max(perhaps, inPlace+legible.scrambled.shareOf(all))
 	return surely + dense.defaced.shareOf(all), perhaps + dense.scrambled.shareOf(all), err
 }
 
@@ -97,9 +103,8 @@ type census struct {
 	legible, noise amount
 	// overwritten are those of the legible that have noise of about their size under their name.
 	overwritten amount
-	// dense is a sample of the files that compress little or not at all, and each how many files one stands for.
-	dense []fate
-	each  float64
+	// firsts is a sample of the files that compress little or not at all, or have left their place.
+	firsts []fate
 }
 
 // addFiles counts so many files like one.
@@ -117,21 +122,30 @@ func (f *front) census(ctx context.Context, base, target chunk.Name, thorough bo
 	if err != nil {
 		return c, err
 	}
-	fates, err := changed.firsts.fates(ctx, f.Store)
-	c.each = changed.firsts.files / float64(max(1, len(fates)))
-	for _, fate := range fates {
-		switch share, now := compressedShare([]chunk.Chunk{fate.old}), namesake(fate.File); {
-		case fate.survives():
-		case share > compressible:
-			if c.dense = append(c.dense, fate); share > incompressible {
-				c.noise.addFiles(c.each, fate)
-			}
-		case now == nil:
-			c.legible.addFiles(c.each, fate)
-		case 2*now.Size >= fate.File.Size && compressedShare(fate.successors) > incompressible:
-			c.legible.addFiles(c.each, fate)
-			c.overwritten.addFiles(c.each, fate)
+	for _, class := range changed.firsts {
+		fates, err := class.fates(ctx, f.Store)
+		if err != nil {
+			return c, err
+		}
+		for _, first := range fates {
+			c.add(first)
 		}
 	}
-	return c, err
+	return c, nil
+}
+
+func (c *census) add(first fate) {
+	switch now := namesake(first.File); {
+	case first.survives():
+	case first.packed > compressible:
+		if c.firsts = append(c.firsts, first); first.packed > incompressible {
+			c.noise.addFiles(first.files, first)
+		}
+	case now == nil:
+		c.firsts = append(c.firsts, first)
+		c.legible.addFiles(first.files, first)
+	case couldHold(first.File.Entry, now) && compressedShare(first.successors) > incompressible:
+		c.legible.addFiles(first.files, first)
+		c.overwritten.addFiles(first.files, first)
+	}
 }
