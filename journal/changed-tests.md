@@ -21,3 +21,25 @@ A model that wrote none of the code read each change since 81cd221, and asked wh
 | `enlarge` in test/e2e | A listing did not read the file of 1 GiB | **Was weaker**: any bytes of that length passed. A listing now reads all that the file system does not report as a hole, and sums up whatever is not zero. |
 | Mutation `bad-sector` | It made `IsDiskFault` false everywhere | **Was broader**, so a seed could find it by harm to the log or to a disk's health. It now changes only the two cases in `readAt`, as it did before. |
 | Mutation `no-spare` | It also takes out the gate's second look | **Was broader**: the second look then passed unreadable packs too. Now both edits pass only a readable pack without a spare. Both are needed, since each check covers for the other. Taken out alone, the first fails `TestAChunkIsDurableOnlyWhileItHasASpare`, and the second `TestNodesThatFailTheReviewAreNoSpare`. |
+| The seed tests' `--backlog` | Two tests pass it, since an export for a site that is out of contact now writes everything | As strict: the same bounds hold for the same bytes, and `TestAnExportForASiteThatIsOutOfContactLeavesNothingOut` has the new default. No test has disks that fill up between the backlog and the rest. |
+| The scheduler's harness | It marks every snapshot `Ahead`, where it chose the newest itself | Stricter: the scheduler must now find the newest, and no test's bound changed. |
+| `TestAfterAnyHistoryEverySnapshotArrivesAndNothingIsLeft` | It plays plans, errands, jobs and `Promote` | **Was weaker.** A sixth event was added to a choice of five, so `Recheck` was never played. The choice now follows the length of the list. |
+| `FuzzPlan` | It decodes one body, not several parts | As strict: a page now has at most one body. Two of its seeds are accepted and read back, and three are refused. |
+| `TestASiteWhoseDisksAreFullStopsFetching` | It waited until the site had heard of the large snapshot, not until that was queued | **Was weaker**: half a second later, a site that wrongly fetches might not have begun. The site now has the manifest, and the test waits for a whole round of it. |
+| `TestAnImportGivesWayToNoBackupThatCameBeforeIt` | What the backup was compared with decides, not when the imports arrived | Stricter: nine exact answers for three. The import goes in no case in which it was not compared. |
+| `TestFileReadRightAfterAnEditIsNotTrusted` | It sets the time of the reading | Stricter: it never skips, and also demands that a later reading is trusted. |
+| `TestLargeListingIsSortedThroughDiskOrMemory` | Room is counted in bytes | As strict: the same three cases, and a fourth in which the room runs out midway. |
+| `TestOpenFoldersHoldNoLongTargets` | Its limit went from 50 to 100 MB | **Was weaker.** The code holds 17 MB, and 92 to 96 if new entries keep their targets, which passed. The limit is now 80, the sum of the budgets. Old entries that keep theirs give 49 MB, which passed either limit. `TestAWaitingEntryHoldsNoLongTarget` fails for both. |
+| `TestAFullSiteDoesNotFetchWhatItCannotKeep` | It counts one leader's bytes, and allows a megabyte for each `fullPause` | Right: the site tries one segment after each pause, so the fixed limit depended on the machine's speed. It is the same 3 MiB for the first 15 s, and the manifest is there beforehand. |
+| `meshtest.Upload` | It tries again after `Unavailable` or `Busy` | Right: it only sets tests up, and a host tries again too. Any other error fails at once. The store's own tests do not use it. |
+| `TestSchedule` | A site with no room collects after a change and its usual rest, not after six hours | Right: the wait was the bug. The time is still exact, and a new case demands no collection without a change. |
+| `TestAReplacementFreesAtLeastWhatItBrings` | "Files that are only added" gives a replacement in doubt, where it gave none | As strict together with `TestAReplacementInDoubtIsTakenOnlyIfTheManifestsShowAGain`, in which such a snapshot is not fetched. The bytes to be proven are exact. |
+| `TestAFullSiteReadsAFileListAndStoresNone` | It reads the list at the other site, where it had to store it | **Was weaker.** It no longer called `FetchManifest`, which collection still does at a full site. That must now fail, and store nothing. |
+| `TestAFullSiteReadsTheManifestsThatItLacks` | Renamed | The body is the same. |
+| `mayBeBound` in the catalog's model | An added site might be bound by a release of any snapshot | **Was weaker**, the more so since `Barred` asks the code under test. Some site must now have released that snapshot. |
+| [Excuses](excuses.md) 4 and 7 | After all sites were wiped beside a newcomer, collection could wait and a policy could leave nothing | **Were too wide** once that bug was fixed, since they passed its own history. Excuse 4 went, and 7 demands one snapshot. |
+| Excuse 9 | The drill forgets a lost snapshot whose `undelete` or `hold` said that no site has it | Right: it must have been forgotten before, and the operator was told. The drill takes the sites' word that it is whole nowhere. |
+| Excuse 19, for seed 100214 | A rollback to disks from during a backup explains a second snapshot | Sound, but **a little wide**: it also passed two that were both restored before the rollback. It no longer does. |
+| `TestWhoMayFoundAnEpoch` | Eleven new cases | Stricter: every old case is still there. |
+| `TestLaterVersionsAreStable`, again | Version 3 gained `Passed` | Right for the same reason as above. |
+| `TestTheOldMachinesOfARebuiltSiteHandOverAndStandDown`, `TestAnExpiryEndsThoughNoLinkLeadsToWhatIsKept`, `TestSmallLossesToNoiseAddUp`, `BenchmarkFleet`, and tests of the front, the kit, gossip, the report and the planner | Shared set-up, new cases or new signatures | As strict: no demand changed. |

@@ -8,10 +8,10 @@ At 81cd221 the checkers of the drill and the simulation had 23 excuses that coul
 | 1 | Every disturbance counted as the site being down | Narrowed | `crash`, `freeze`, `cut-node`, `slow-disk` and `late-messages` count as one node out, `cut-site` as a cut link, and one that finds no victim as nothing. The other seven hold up steps or connections anywhere in a site, or the host itself, which no promise covers. |
 | 2 | `hang` was only in `transfers` | Went | It is in a quarter of all worlds with two sites or more, besides those that choose it. One site has no transfers. The time to heal counts from its end, since a rebuild needs the hung site. |
 | 3 | `Lacking` passed over some datasets | Went | Already in a2045b9. |
-| 4 | With a policy and any wipe, collection could wait for ever | Narrowed | Only after all members were wiped at once while another site was being added, or was retired. See seed 40060. |
+| 4 | With a policy and any wipe, collection could wait for ever | Went | With the fix for seed 40060. |
 | 5 | A wrong clock turned off the checks of policies and of collection | Went | |
 | 6 | `undelete` need not work after any fault | Went | It must, whenever the site serves. |
-| 7 | A policy could empty a dataset after all sites were rolled back | Narrowed | As 4. That case itself is newly excused: the old rule asked for every site to be wiped. |
+| 7 | A policy could empty a dataset after all sites were rolled back | Narrowed | Only after all members were wiped at once while another site was being added, or was retired, and one snapshot must be left even then. Of 150 seeds of `membership` with `--sites 2 --faults roll-back,add-site`, 58 reach that case, and all pass. |
 | 8 | After a wipe 25% of the space was enough, and the simulation measured nothing | Went | Both demand 95%. The drill now also forgets what `site lost` lists, as the manual says; without that, seed 31056 kept its space. |
 | 9 | The simulation gave up any lost snapshot that had ever been forgotten | Narrowed | Only if its `undelete` or `hold` exited 1 to say that it is whole nowhere. In seed 100069 it expired before a second site had it, and then rotted. The real drill now does the same. |
 | 10 | A rebuild got twice the time, with new faults held off | Narrowed, barely | Only if another fault met it, which in a long drill is nearly always. A rebuild needs every site, so steady faults can rightly hold it up. A rebuild that never ends under them is still not seen. |
@@ -37,7 +37,7 @@ The seeds ran on commits between 21c5551 and 3c17993, with these rules as they s
 |---|---|---|---|
 | 10038, 10064, 30013 (`everything`) | `snapshots` failed as a node was added | [A bug](bugs/new-node-calls-data-lost.md) | Fixed |
 | 50149 (`leadership`) | A backup was refused for its quota, and listed | [A bug](bugs/saved-backup-refused-for-its-quota.md) | Fixed |
-| 40060 (`membership`, 21c5551) | A policy left no snapshot of a dataset, and collection waited for ever | Both members were rolled back at once, seconds after a third site was added. As far as the logs show, that one gave them back their expiries and releases, and the successors were lost. No site can undelete then, and the newcomer releases nothing without a successor. | [Fixed](bugs/newcomer-takes-last-snapshot.md). Excuses 4 and 7 stay, since only the newest whole snapshot comes back. |
+| 40060 (`membership`, 21c5551) | A policy left no snapshot of a dataset, and collection waited for ever | Both members were rolled back at once, seconds after a third site was added. As far as the logs show, that one gave them back their expiries and releases, and the successors were lost. No site can undelete then, and the newcomer releases nothing without a successor. | [Fixed](bugs/newcomer-takes-last-snapshot.md). Excuse 7 stays, since only the newest whole snapshot comes back. |
 | 31028, 31038 (`everything`, 8a9d5ec) | A site of three refused backups while one node was full | A collection left that node with just its reserve. `Stripes.Place` then refuses on purpose, so that no pack keeps one spare for good, although it carries on if the node has no room at all. | [Fixed](bugs/stranger-on-one-disk-stopped-backups.md) |
 | 70057 (`membership` with `--faults roll-back,add-site,cut-site`, 3c17993) | `seed export` was refused at a site that had healed | It had been rolled back to before a site was added, and learnt that only after it had called itself healthy. The manual allows that. | A false alarm that is not excused. It needs three rare things. |
 | 100214 (3c17993) | One backup had two snapshots at one site | The site went back to disks that were copied during the commit. The try that had been dropped then seems to have won. | Excused by 19 |

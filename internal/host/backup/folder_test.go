@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
@@ -22,5 +23,20 @@ func TestAFolderIsPartialIfItsTreeRefusesAnEntry(t *testing.T) {
 	f.add(builder, link)
 	if !f.partial.Load() || len(events) != 1 || events[0].Kind != Omitted {
 		t.Errorf("partial is %v, after %+v; a restore with --delete would remove the entry", f.partial.Load(), events)
+	}
+}
+
+func TestAWaitingEntryHoldsNoLongTarget(t *testing.T) {
+	link := manifest.Entry{Name: "a", Type: manifest.Symlink, Target: strings.Repeat("x", 4000)}
+	old, fresh := link, saved{Entry: link}
+	lighten(&old)
+	spill := bulkSpill{tempFile: tempFile{dir: t.TempDir()}}
+	defer spill.close()
+	spill.store(&fresh)
+	if old.Bulk() > 0 || fresh.Bulk() > 0 {
+		t.Errorf("the old entry holds %d bytes, and the new one %d", old.Bulk(), fresh.Bulk())
+	}
+	if err := spill.load(&fresh); err != nil || fresh.Target != link.Target {
+		t.Errorf("%d bytes of the target came back, %v", len(fresh.Target), err)
 	}
 }

@@ -58,7 +58,7 @@ func TestOpenFoldersHoldNoLongTargets(t *testing.T) {
 			h.must(os.Link(h.path(dir+"0"), h.path(fmt.Sprint(dir, i))))
 		}
 	})
-	if held > 100 {
+	if held > 80 { // the budgets of the open folders together
 		t.Errorf("the open folders hold %d MB", held)
 	}
 }

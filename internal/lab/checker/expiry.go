@@ -111,9 +111,6 @@ func (j *judge) checkCollections(quiet *Event) {
 	if j.Trash == nil {
 		return // The trash may rightly outlast the drill.
 	}
-	if len(j.policies) > 0 && j.lastWipeBesideNewcomer(quiet) > 0 {
-		return // So may what a policy expired, until someone forgets its lost successor.
-	}
 	for _, site := range j.Sites {
 		if e := j.last(GC, site, quiet); e != nil {
 			j.expect(Expires, len(e.WaitingFor) == 0, e, "collection at %s still waits for %v, though all is healed", site, e.WaitingFor)

@@ -99,3 +99,27 @@ func TestOnlyARollbackIntoABackupExplainsItsSecondSnapshot(t *testing.T) {
 		}
 	}
 }
+
+func TestARollbackExplainsNoSecondSnapshotThatWasThereBeforeIt(t *testing.T) {
+	s := honest()
+	s.add("", Event{Kind: List, Site: "a", Host: "other", Described: []Snapshot{{ID: "twin", Host: "h", Dataset: "d", Origin: "a"}}})
+	for _, id := range []string{"left", "twin"} {
+		s.add("", Event{Kind: Restore, Site: "a", ID: id, Digest: "tree-left", Files: 9})
+	}
+	s.add("", Event{Kind: Fault, Site: "a", Effect: SiteWiped, Since: s.at("backup left").Start + 1})
+	if got := Judge(s.History).Violations; len(got) != 1 || got[0].Promise != Once {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestARollbackBesideANewcomerExcusesAPolicyAllButItsLastSnapshot(t *testing.T) {
+	for _, left := range [][]string{{"3"}, {}} {
+		s := thinned(left...)
+		before := s.at("span").Start - 1
+		s.Events = append(s.Events, Event{Kind: Fault, Site: "a", Effect: SiteWiped, Since: s.at("backup 4").Start - 1, Start: before, End: before},
+			Event{Kind: Fault, Site: "new", Effect: Retired, Start: before - 1, End: before})
+		if got := Judge(s.History).Violations; len(got) != 1-len(left) || len(got) > 0 && got[0].Promise != Kept {
+			t.Errorf("with %v left: %v", left, got)
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"time"
 )
 
 // checkIdentities demands that an ID has one record everywhere, that this fits
@@ -65,7 +66,7 @@ func (f *facts) mayHaveMade(b *Event, s *snapshot) bool {
 		return b == s.backup
 	case b.dataset() != s.dataset(), b.OverQuota:
 		return false
-	case f.mayHaveLost(s.Origin, s, b), f.wentBackInto(s.Origin, b):
+	case f.mayHaveLost(s.Origin, s, b), f.wentBackInto(s.Origin, b, Forever):
 		return b.Site == "" || b.Site == s.Origin
 	case b.Site != "":
 		return b.Site == s.Origin && !b.OK()
@@ -79,10 +80,12 @@ func (f *facts) mayHaveLost(site string, s *snapshot, b *Event) bool {
 	return len(f.faults(site, b, SiteWiped)) > 0 || f.outlastsTrash(b) && (len(s.begun(Forget, b.End)) > 0 || f.mayBeDisplaced(s, b.End))
 }
 
-// wentBackInto reports whether a site was put back on disks that were copied during a backup.
+// wentBackInto reports whether a site was put back, by t, on disks that were copied during a backup.
 // They may hold a try of its commit that was dropped the first time, and is not the second.
-func (f *facts) wentBackInto(site string, b *Event) bool {
-	return slices.ContainsFunc(f.wipes, func(w *Event) bool { return w.Site == site && b.Start <= w.Since && w.Since <= b.End })
+func (f *facts) wentBackInto(site string, b *Event, t time.Duration) bool {
+	return slices.ContainsFunc(f.wipes, func(w *Event) bool {
+		return w.Site == site && w.Start <= t && b.Start <= w.Since && w.Since <= b.End
+	})
 }
 
 // outlastsTrash reports whether a snapshot can be expired and freed during a request.
@@ -107,7 +110,7 @@ func (j *judge) checkContents() {
 		digests[e.ID] = e.Digest
 		key := commit{e.Digest, s.Origin}
 		twin, twice := ids[key]
-		j.expect(Once, !twice || j.wentBackInto(s.Origin, b) || j.mayHaveLost(s.Origin, s, b) || j.mayHaveLost(s.Origin, j.snapshots[twin], b), e,
+		j.expect(Once, !twice || j.wentBackInto(s.Origin, b, e.End) || j.mayHaveLost(s.Origin, s, b) || j.mayHaveLost(s.Origin, j.snapshots[twin], b), e,
 			"backup %d made both %s and %s at %s", b.Seq, twin, e.ID, s.Origin)
 		ids[key] = e.ID
 	}

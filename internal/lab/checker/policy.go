@@ -33,6 +33,9 @@ func (j *judge) checkPolicies(quiet *Event) {
 		due := min(policy.Keep, count(snapshots, func(s *snapshot) bool {
 			return j.survives(s, quiet) && (lost == 0 || s.backup != nil && s.backup.Start > lost)
 		}))
+		if due == 0 && policy.Keep > 0 && slices.ContainsFunc(snapshots, func(s *snapshot) bool { return j.survives(s, quiet) }) {
+			due = 1
+		}
 		for _, site := range j.Sites {
 			if e := j.last(List, site, quiet); e != nil {
 				listed := set(e.Listed)

@@ -18,6 +18,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/mesh/replicate"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
@@ -139,6 +140,12 @@ func TestAFullSiteReadsAFileListAndStoresNone(t *testing.T) {
 	})
 	snap := a.Save(longList("h"))
 	b.Eventually("the list to be refused or stored", func() bool { return refused.Load() || received(t, b) >= listBytes })
+	hears(b, snap, 1)
+	ctx, cancel := context.WithTimeout(t.Context(), replicate.FullPause)
+	defer cancel()
+	if b.Lead().Replicator.FetchManifest(ctx, snap.ID) == nil {
+		t.Error("the site says that it has stored the list")
+	}
 	seen := 0
 	meshtest.Must(t, manifest.Diff(t.Context(), elsewhere.NodesWith(b.Follower().Store, []string{"a"}, slog.Default()), chunk.Name{}, snap.Root, func(item manifest.Item) error {
 		if !item.Absent {

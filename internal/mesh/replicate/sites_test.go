@@ -212,12 +212,8 @@ func TestAFullSiteDoesNotFetchWhatItCannotKeep(t *testing.T) {
 }
 
 func TestASiteWhoseDisksAreFullStopsFetching(t *testing.T) {
-	t.Parallel()
-	_, sites := meshtest.Start(t, meshtest.Options{Sites: 2, Capacity: 64 << 20})
-	a, b := sites[0], sites[1]
-	for seed := uint64(10); b.Lead().Store.Space(t.Context()).TakesCopies(chunkSize) == nil; seed++ {
-		meshtest.Must(t, b.Lead().Store.Write(t.Context(), block.Build(storetest.Chunks(seed, 32, chunkSize))))
-	}
+	a, b := startFull(t)
+	fillToKept(t, b.Site)
 	var refused atomic.Int64
 	b.Intercept(func(_ context.Context, _ rpc.Request, handle func() error) error {
 		err := handle()
@@ -228,10 +224,10 @@ func TestASiteWhoseDisksAreFullStopsFetching(t *testing.T) {
 	})
 	a.Save(ofHost("small", noise(1, 8)))
 	b.Eventually("a segment to find no room", func() bool { return refused.Load() > 0 })
-	a.Save(ofHost("large", noise(2, 256)))
-	b.Eventually("the large snapshot to be queued", func() bool { r := report(t, b); return r.Fresh+r.Backlog == 2 })
-	time.Sleep(500 * time.Millisecond)
-	if moved := received(t, b); moved > 3<<20 {
+	a.Save(withManifestAt(b.Site, ofHost("large", noise(2, 256))))
+	b.Eventually("the large snapshot to be queued", func() bool { r := report(t, b.Site); return r.Fresh+r.Backlog == 2 })
+	b.awaitRound()
+	if moved := received(t, b.Site); moved > 3<<20 {
 		t.Errorf("the full site fetched %d bytes, to drop them", moved)
 	}
 }

@@ -120,11 +120,12 @@ func (c *chaos) step() {
 	case 15:
 		c.Link(c.site()).Tune(c.luck.IntN(4) > 0, time.Duration(c.luck.IntN(300))*time.Millisecond, 0)
 	case 16:
-		c.withPending([]func(*Transfer){
+		events := []func(*Transfer){
 			func(t *Transfer) { c.Hurry(t.ID) }, func(t *Transfer) { c.Promote(c.now, t.ID) },
 			func(t *Transfer) { c.Drop(c.now, t, c.luck.IntN(2) == 0) }, func(t *Transfer) { c.Wake(c.now, t) },
 			func(t *Transfer) { c.Holders(t, []string{c.site()}) }, func(*Transfer) { c.Recheck(c.now) },
-		}[c.luck.IntN(5)])
+		}
+		c.withPending(events[c.luck.IntN(len(events))])
 	case 17:
 		if c.luck.IntN(2) == 0 {
 			c.startErrand()

@@ -106,10 +106,15 @@ func (w *world) revive(s *site, id record.ID, hold bool) (err error) {
 	return nil
 }
 
-// mayBeBound reports whether a site has released a snapshot, or may have inherited a release from its sponsor.
+// mayBeBound reports whether a site has released a snapshot, or was added and may have inherited another's release.
 func (w *world) mayBeBound(s *site, id record.ID) bool {
 	_, joined := w.stray[s.Site]
-	return joined || w.released[siteAndID{s, id}]
+	for release := range w.released {
+		if release.id == id && (joined || release.site == s) {
+			return true
+		}
+	}
+	return false
 }
 
 // release lets time pass in a site's trash, and releases what is due.
