@@ -24,8 +24,9 @@ func hostCommand(a *app) *cobra.Command {
 	add.Long = `Write a profile with which a host can back up, and restore its own snapshots, at
 every site. It renews itself as long as it is used. With --site, that site comes first.
 
-A new profile for an old name gives access to that host's snapshots. The old
-profile stays valid until you run "meshvault credential revoke host NAME".`
+A new profile for an old name gives access to that host's snapshots. The old profile
+stays valid. To end it, run "meshvault credential revoke host NAME" first, or revoke it
+afterwards with --key, since the name then covers the new profile too.`
 	return groupCommand("host", "Give a host its credential", add)
 }
 

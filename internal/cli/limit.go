@@ -21,21 +21,24 @@ func limitCommand(a *app) *cobra.Command {
 direction, always or during part of the day. Where several apply, the lowest counts.`,
 	}
 	cmd.AddCommand(
-		changeLimitCommand(a, &cobra.Command{
+		changeLimitCommand(a, "UTC", &cobra.Command{
 			Use: "set SITE[:SITE] RATE", Short: "Set a limit", Args: cobra.ExactArgs(2),
 			Example: "  meshvault limit set hamburg:santos 50Mbit --during 08:00-18:00 --zone Europe/Berlin",
 		}),
-		changeLimitCommand(a, &cobra.Command{Use: "remove SITE[:SITE]", Short: "Remove a limit", Args: cobra.ExactArgs(1)}),
+		changeLimitCommand(a, "", &cobra.Command{
+			Use: "remove SITE[:SITE]", Short: "Remove a limit", Args: cobra.ExactArgs(1),
+			Long: "Remove a limit. Without --zone, the limits for those hours go in every zone.",
+		}),
 		listLimitsCommand(a),
 	)
 	return cmd
 }
 
-// changeLimitCommand sets a limit when it is given a rate, and otherwise removes one.
-func changeLimitCommand(a *app, cmd *cobra.Command) *cobra.Command {
+// changeLimitCommand sets a limit when it is given a rate, and otherwise removes one. An empty zone is any zone.
+func changeLimitCommand(a *app, defaultZone string, cmd *cobra.Command) *cobra.Command {
 	var limit api.Limit
 	cmd.Flags().StringVar(&limit.During, "during", "", "the `span` of the day, such as 08:00-18:00 (default: always)")
-	cmd.Flags().StringVar(&limit.Zone, "zone", "UTC", "the time `zone` of --during")
+	cmd.Flags().StringVar(&limit.Zone, "zone", defaultZone, "the time `zone` of --during")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		limit.Site, limit.Peer, _ = strings.Cut(args[0], ":")
 		done := "removed"
@@ -44,8 +47,6 @@ func changeLimitCommand(a *app, cmd *cobra.Command) *cobra.Command {
 				return err
 			}
 			done = "set"
-		} else if !cmd.Flags().Changed("zone") {
-			limit.Zone = "" // in any zone
 		}
 		if _, err := call(cmd.Context(), a, api.SetLimit, &limit); err != nil {
 			return err

@@ -27,7 +27,8 @@ func reportCommand(a *app) *cobra.Command {
 those never seen, and the state of every site and link.
 
 A backup is late after 26 hours, unless "meshvault expect" says otherwise. The exit
-code is 0 whenever a site answers: scripts should read "counts" and "sites_with_findings" from --json.`,
+code is 0 whatever the report says: scripts should read "counts" and "sites_with_findings" from --json.
+A site that is rebuilding refuses it until it has the catalog of another.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			r, err := ask(cmd.Context(), a, api.Report, &req)

@@ -126,7 +126,7 @@ func rootCommand(a *app) *cobra.Command {
 		Short: "Back up at any site, restore at every site",
 		Long: `Meshvault is a deduplicating backup store that runs at several sites as equal peers.
 
-Exit codes: 0 done; 1 failed; 3 saved, but some files could not be read; 4 saved, but
+Exit codes: 0 done; 1 failed; 3 saved, but something is missing from it; 4 saved, but
 the wait for other sites ran out; 10 no site reachable; 12 not allowed; 130 interrupted.`,
 		Version:       version.Current().Version,
 		SilenceErrors: true,

@@ -13,14 +13,16 @@ import (
 
 const aloneHelp = `The exit code is 4 if no other site has heard of it within some seconds. It is in force all
 the same, but would be lost with this site: repeat it at another. It is also 4 if a snapshot
-has yet to be copied from a retired site, or from the old machines of a rebuilt one.`
+has yet to be copied from a retired site, or from the old machines of a rebuilt one.
+It is 1 if no site has the whole snapshot.`
 
 func undeleteCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:   "undelete ID...",
 		Short: "Take snapshots out of the trash, at every site",
 		Long: `Take snapshots out of the trash. This works at any site whose own trash period has
-not run out, also while it is cut off, and wins at every site that hears of it.
+not run out, also while it is cut off, and wins at every site that hears of it. A site
+that was added or rebuilt, or has restarted while cut off, may need to have all of the snapshot.
 
 Retention policies leave the snapshots alone for 7 days. "meshvault hold" keeps
 them for longer.
