@@ -32,7 +32,7 @@ A model that wrote none of the code read each change since 81cd221, and asked wh
 | `TestOpenFoldersHoldNoLongTargets` | Its limit went from 50 to 100 MB | **Was weaker.** The code holds 17 MB, and 92 to 96 if new entries keep their targets, which passed. The limit is now 80, the sum of the budgets. Old entries that keep theirs give 49 MB, which passed either limit. `TestAWaitingEntryHoldsNoLongTarget` fails for both. |
 | `TestAFullSiteDoesNotFetchWhatItCannotKeep` | It counts one leader's bytes, and allows a megabyte for each `fullPause` | Right: the site tries one segment after each pause, so the fixed limit depended on the machine's speed. It is the same 3 MiB for the first 15 s, and the manifest is there beforehand. |
 | `meshtest.Upload` | It tries again after `Unavailable` or `Busy` | Right: it only sets tests up, and a host tries again too. Any other error fails at once. The store's own tests do not use it. |
-| `TestSchedule` | A site with no room collects after a change and its usual rest, not after six hours | Right: the wait was the bug. The time is still exact, and a new case demands no collection without a change. |
+| `TestSchedule` | A site with no room collects after a change and its usual rest, not after six hours | Right: the wait was the bug. The time is still exact, and a new case demands no collection without a change. What counts as a backlog has since moved to a test of real sites, in `schedule_test.go`. |
 | `TestAReplacementFreesAtLeastWhatItBrings` | "Files that are only added" gives a replacement in doubt, where it gave none | As strict together with `TestAReplacementInDoubtIsTakenOnlyIfTheManifestsShowAGain`, in which such a snapshot is not fetched. The bytes to be proven are exact. |
 | `TestAFullSiteReadsAFileListAndStoresNone` | It reads the list at the other site, where it had to store it | **Was weaker.** It no longer called `FetchManifest`, which collection still does at a full site. That must now fail, and store nothing. |
 | `TestAFullSiteReadsTheManifestsThatItLacks` | Renamed | The body is the same. |
@@ -40,6 +40,6 @@ A model that wrote none of the code read each change since 81cd221, and asked wh
 | [Excuses](excuses.md) 4 and 7 | After all sites were wiped beside a newcomer, collection could wait and a policy could leave nothing | **Were too wide** once that bug was fixed, since they passed its own history. Excuse 4 went, and 7 demands one snapshot. |
 | Excuse 9 | The drill forgets a lost snapshot whose `undelete` or `hold` said that no site has it | Right: it must have been forgotten before, and the operator was told. The drill takes the sites' word that it is whole nowhere. |
 | Excuse 19, for seed 100214 | A rollback to disks from during a backup explains a second snapshot | Sound, but **a little wide**: it also passed two that were both restored before the rollback. It no longer does. |
-| `TestWhoMayFoundAnEpoch` | Eleven new cases | Stricter: every old case is still there. |
+| `TestWhoMayFoundAnEpoch` | Twelve new cases | Stricter: every old case is still there. |
 | `TestLaterVersionsAreStable`, again | Version 3 gained `Passed` | Right for the same reason as above. |
 | `TestTheOldMachinesOfARebuiltSiteHandOverAndStandDown`, `TestAnExpiryEndsThoughNoLinkLeadsToWhatIsKept`, `TestSmallLossesToNoiseAddUp`, `BenchmarkFleet`, and tests of the front, the kit, gossip, the report and the planner | Shared set-up, new cases or new signatures | As strict: no demand changed. |
