@@ -10,6 +10,14 @@
 
 **Cause:** `Expiry.retire` in `internal/mesh/expiry/sites.go` takes as witnesses only members that stay. `requireSilence` so never asks s1, although s1 has just answered the question about its own trash period.
 
-**How to avoid it:** Check that `status` shows every running site in contact before you use `--force`.
+**Fix:** One rule, in `Gossip.Survey`: every site that is heard is a witness, member or not, and silence counts only once all of them have answered. `requireStopped` applies it with and without `--force`. That closes three more ways, found by reading the code:
 
-**Fix:** None yet.
+- The site was heard only by one that the retiring site could not reach. A witness is now asked through the site that hears it.
+- With `--force`, a witness that could not be asked, as one of another version, counted as hearing nothing. The command now refuses.
+- A witness whose leader was new had no links yet. It now also greets each node. No test shows this one.
+
+**Test:** `TestASiteThatIsRetiredIsStillAWitness`, `TestAWitnessIsAskedThroughTheSiteThatHearsIt` and `TestASiteOfAnotherVersionIsNotTakenForGone`.
+
+**Cost:** A dead site can't be retired while a running one, even a retired one, can't be asked: that one must be upgraded or stopped first. Each step from witness to witness takes up to ten seconds more where addresses drop packets.
+
+**Still so:** A site that no chain of calls from the retiring site reaches counts as stopped, even if its own calls get through.

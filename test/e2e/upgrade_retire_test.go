@@ -21,6 +21,7 @@ func TestASiteOfAnotherVersionIsNotTakenForGone(t *testing.T) {
 	w.refused(early, "is running another version", "site", "retire", late.Name, dead.Name)
 	w.refused(early, "is running another version", "site", "retire", late.Name, dead.Name, "--force")
 	w.refused(early, "can't be asked", "site", "retire", dead.Name)
+	w.refused(early, "can't be asked", "site", "retire", dead.Name, "--force")
 
 	// A site that was stopped to be retired comes back as it was.
 	kill(late.Nodes...)

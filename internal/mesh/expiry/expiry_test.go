@@ -29,10 +29,14 @@ type mesh struct {
 
 // start runs three sites, whose trash period is zero unless given.
 func start(t *testing.T, trash map[string]time.Duration) *mesh {
+	return startSites(t, trash, "a", "b", "c")
+}
+
+func startSites(t *testing.T, trash map[string]time.Duration, names ...string) *mesh {
 	t.Parallel()
 	m := &mesh{t: t}
 	m.Mesh = gossiptest.Start(t, gossiptest.Options{
-		Sites: []string{"a", "b", "c"}, Nodes: 1,
+		Sites: names, Nodes: 1,
 		Commands: func(c *catalog.Catalog) []consensus.AnyCommand { return append(expiry.Commands(c), displace(c)) },
 		Setup: func(s *gossiptest.Site, n *consensustest.Node, g *gossip.Gossip) {
 			e := expiry.New(expiry.Config{Catalog: s.Catalog, Group: n.Group, Gossip: g, Mux: n.Mux, Trash: trash[s.Catalog.Site]})

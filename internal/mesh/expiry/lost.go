@@ -157,7 +157,7 @@ func (e *Expiry) level(ctx context.Context, sites []string) (heard []gossip.Hear
 	}
 	heard = fetch(sites, catchUpTime)
 	silent := slices.DeleteFunc(slices.Clone(sites), func(site string) bool { return heard[slices.Index(sites, site)] != gossip.Silent })
-	slow, err := e.config.Gossip.StillHeard(ctx, silent, nil)
+	slow, err := e.config.Gossip.StillHeard(ctx, silent)
 	otherVersion = e.config.Gossip.OtherVersion(ctx, slow)
 	slow = slices.DeleteFunc(slow, func(site string) bool { return slices.Contains(otherVersion, site) })
 	for i, again := range fetch(slow, levelTime) {

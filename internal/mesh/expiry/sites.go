@@ -3,6 +3,7 @@ package expiry
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -106,53 +107,57 @@ func (e *Expiry) retire(ctx context.Context, req *api.RetireRequest) error {
 	if err != nil {
 		return err
 	}
-	named := func(name string) bool { return slices.Contains(req.Sites, name) }
-	witnesses := slices.DeleteFunc(slices.Clone(members), func(name string) bool { return named(name) || name == e.config.Catalog.Site })
-	members = slices.DeleteFunc(members, func(name string) bool { return !named(name) })
-	alive := e.catchUp(ctx, members)
-	if len(alive) == 0 && len(members) > 0 && !req.Force && !named(e.config.Catalog.Site) {
-		if alive, err = e.config.Gossip.StillHeard(ctx, members, witnesses); err != nil {
-			return err
-		}
+	if slices.Contains(req.Sites, e.config.Catalog.Site) {
+		members = nil // The command refuses that.
 	}
-	if len(alive) > 0 && !req.Force {
-		return cmp.Or(e.requireSameVersion(ctx, alive), rpc.Errorf(rpc.Conflict, "%s still answers, so it is not gone: "+
-			"let the other sites copy its snapshots and stop it, or add --force", strings.Join(alive, ", ")))
-	}
-	if len(members) > 0 && !req.Force {
-		if unasked := e.config.Gossip.OtherVersion(ctx, witnesses); len(unasked) > 0 {
-			return rpc.Errorf(rpc.Conflict, "%s runs another version of meshvault, so it can't be asked whether it still hears %s: "+
-				"finish the upgrade, or add --force", strings.Join(unasked, ", "), strings.Join(members, ", "))
-		}
+	members = slices.DeleteFunc(members, func(name string) bool { return !slices.Contains(req.Sites, name) })
+	if alive := e.catchUp(ctx, members); len(alive) > 0 && !req.Force {
+		return errStillAnswers(alive)
 	}
 	e.awaitSync(ctx, len(members))
 	running := askEach(ctx, e, members, trashPeriod)
 	if err := ctx.Err(); err != nil { // Then silence says nothing of the sites.
 		return err
 	}
-	if req.Force && !named(e.config.Catalog.Site) {
-		if err := e.requireSilence(ctx, slices.DeleteFunc(members, func(site string) bool { _, answered := running[site]; return answered }), witnesses); err != nil {
-			return err
-		}
+	if len(running) > 0 && !req.Force {
+		return errStillAnswers(slices.Sorted(maps.Keys(running)))
 	}
-	if len(running) > 0 && !named(e.config.Catalog.Site) {
+	silent := slices.DeleteFunc(members, func(site string) bool { _, answered := running[site]; return answered })
+	if err := e.requireStopped(ctx, silent, req.Force); err != nil {
+		return err
+	}
+	if len(running) > 0 {
 		return e.retireRunning(ctx, req.Sites, running)
 	}
 	_, err = e.commands.retire.Propose(ctx, e.config.Group, &req.Sites)
 	return err
 }
 
-// requireSilence refuses sites that have not told this one their trash periods, and yet are running.
-func (e *Expiry) requireSilence(ctx context.Context, sites, witnesses []string) error {
+func errStillAnswers(sites []string) error {
+	return rpc.Errorf(rpc.Conflict, "%s still answers, so it is not gone: "+
+		"let the other sites copy its snapshots and stop it, or add --force", strings.Join(sites, ", "))
+}
+
+// requireStopped refuses sites that have not told this one their trash periods, unless every site
+// that answers says that it does not hear them. Force changes only the advice.
+func (e *Expiry) requireStopped(ctx context.Context, sites []string, force bool) error {
 	if len(sites) == 0 {
 		return nil
 	}
-	alive, err := e.config.Gossip.StillHeard(ctx, sites, witnesses)
-	if err == nil && len(alive) > 0 {
-		err = cmp.Or(e.requireSameVersion(ctx, alive), rpc.Errorf(rpc.Conflict, "%s is running, but has not told %s whether it keeps its trash the longest; "+
-			"stop its nodes, or use --site with a site that reaches it", strings.Join(alive, ", "), e.config.Catalog.Site))
+	survey, err := e.config.Gossip.Survey(ctx, sites)
+	switch {
+	case err != nil:
+		return err
+	case len(survey.Running) > 0 && !force:
+		return cmp.Or(e.requireSameVersion(ctx, survey.Running), errStillAnswers(survey.Running))
+	case len(survey.Running) > 0:
+		return cmp.Or(e.requireSameVersion(ctx, survey.Running), rpc.Errorf(rpc.Conflict, "%s is running, but has not told %s whether it keeps its trash the longest; "+
+			"stop its nodes, or use --site with a site that reaches it", strings.Join(survey.Running, ", "), e.config.Catalog.Site))
+	case len(survey.Unasked) > 0:
+		return rpc.Errorf(rpc.Conflict, "%s is running, but can't be asked whether it still hears %s: "+
+			"finish any upgrade, use --site with a site that reaches it, or stop its nodes for the moment", strings.Join(survey.Unasked, ", "), strings.Join(sites, ", "))
 	}
-	return err
+	return nil
 }
 
 // requireSameVersion refuses to retire running sites from which nothing can be fetched.

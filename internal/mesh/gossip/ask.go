@@ -18,7 +18,12 @@ const askEvery = 20 * time.Millisecond
 
 // Ask makes one call at a node of another site.
 func Ask[Req, Resp any](ctx context.Context, g *Gossip, site string, m rpc.Method[Req, Resp], req *Req) (*Resp, error) {
-	dialing, cancel := context.WithTimeout(ctx, dialTimeout)
+	return askWithin(ctx, g, site, dialTimeout, m, req)
+}
+
+// askWithin is Ask with the given time to connect.
+func askWithin[Req, Resp any](ctx context.Context, g *Gossip, site string, patience time.Duration, m rpc.Method[Req, Resp], req *Req) (*Resp, error) {
+	dialing, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	opened, ok := newPeer(g, site).connect(dialing)
 	if !ok {

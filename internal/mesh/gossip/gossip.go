@@ -67,7 +67,7 @@ func New(config Config) *Gossip {
 	greetMethod.Handle(config.Mux, g.serveGreeting)
 	exchangeMethod.Handle(config.Mux, g.serve)
 	contactsMethod.Handle(config.Mux, g.serveContacts)
-	hearsMethod.Handle(config.Mux, g.hears)
+	hearsMethod.Handle(config.Mux, g.testify)
 	return g
 }
 

@@ -3,6 +3,7 @@ package gossip
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -14,55 +15,70 @@ import (
 // hearsTime is the longest that a link is given to show whether it is alive.
 const hearsTime = 30 * time.Second
 
-var hearsMethod = rpc.Method[[]string, []string]{Path: "/gossip/hears", Allow: rpc.MeshNodes, MaxBytes: 64 << 10}
+// StillHeard returns those of the given sites that go on answering this site. It goes by the links that
+// are in use, on which a new connection may take too long. A refusal for the protocol version is an answer too.
+func (g *Gossip) StillHeard(ctx context.Context, sites []string) ([]string, error) {
+	return g.addLinked(ctx, g.OtherVersion(ctx, sites), sites)
+}
 
-// StillHeard returns those of the given sites that go on answering this site, or one of the
-// witnesses. It goes by the links that are in use, on which a new connection may take too long.
-// A refusal for the protocol version is an answer too.
-func (g *Gossip) StillHeard(ctx context.Context, sites, witnesses []string) ([]string, error) {
-	told := make([][]string, len(witnesses))
-	var calls sync.WaitGroup
-	for i, witness := range witnesses {
-		calls.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, hearsTime+2*dialTimeout)
-			defer cancel()
-			if heard, err := Ask(ctx, g, witness, hearsMethod, &sites); err == nil {
-				told[i] = *heard
-			}
-		})
-	}
-	own, err := g.hears(ctx, &sites)
-	calls.Wait()
-	if err != nil {
-		return nil, err
-	}
-	heard := slices.Concat(*own, slices.Concat(told...))
-	return slices.DeleteFunc(slices.Clone(sites), func(site string) bool { return !slices.Contains(heard, site) }), nil
+// hears also counts a site that answers a new connection, since a new leader has no links yet.
+// It returns such sites even with an error.
+func (g *Gossip) hears(ctx context.Context, sites []string) ([]string, error) {
+	return g.addLinked(ctx, those(ctx, sites, g.greets), sites)
+}
+
+// addLinked adds to heard those of the sites whose links go on working.
+func (g *Gossip) addLinked(ctx context.Context, heard, sites []string) ([]string, error) {
+	linked, err := g.stayInContact(ctx, without(sites, heard))
+	return append(heard, linked...), cmp.Or(err, ctx.Err())
+}
+
+// greets tries each of a site's nodes once.
+func (g *Gossip) greets(ctx context.Context, site string) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	return len(those(ctx, g.config.Catalog.WithConfigured(g.site(site)), func(ctx context.Context, addr string) bool {
+		way := route{g.clientOf(site), addr}
+		defer way.close()
+		err := newPeer(g, site).greet(ctx, way, dialTimeout).err
+		answered := err == nil || errors.Is(err, rpc.ErrVersion)
+		if answered {
+			cancel()
+		}
+		return answered
+	})) > 0
 }
 
 // OtherVersion returns those of the given sites that have a node running another version, and so can be asked nothing.
 func (g *Gossip) OtherVersion(ctx context.Context, sites []string) []string {
+	return those(ctx, sites, func(ctx context.Context, site string) bool {
+		return g.clientOf(site).OtherVersion(ctx, g.config.Catalog.WithConfigured(g.site(site))...)
+	})
+}
+
+func (g *Gossip) clientOf(site string) *rpc.Client {
+	return rpc.NewClient(g.config.Creds, rpc.Options{Site: site, WAN: true, Local: g.config.Mux})
+}
+
+// those tests all the names at once, for up to dialTimeout, and returns the ones that pass.
+func those(ctx context.Context, names []string, test func(context.Context, string) bool) []string {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	found := slices.Clone(sites)
-	var dials sync.WaitGroup
-	for i, site := range sites {
-		dials.Go(func() {
-			client := rpc.NewClient(g.config.Creds, rpc.Options{Site: site, WAN: true, Local: g.config.Mux})
-			if !client.OtherVersion(ctx, g.config.Catalog.WithConfigured(g.site(site))...) {
-				found[i] = ""
+	passed := slices.Clone(names)
+	var tests sync.WaitGroup
+	for i, name := range names {
+		tests.Go(func() {
+			if !test(ctx, name) {
+				passed[i] = ""
 			}
 		})
 	}
-	dials.Wait()
-	return slices.DeleteFunc(found, func(site string) bool { return site == "" })
+	tests.Wait()
+	return without(passed, []string{""})
 }
 
-func (g *Gossip) hears(ctx context.Context, sites *[]string) (*[]string, error) {
-	refusing := make(chan []string, 1)
-	go func() { refusing <- g.OtherVersion(ctx, *sites) }()
-	up, err := g.stayInContact(ctx, *sites)
-	return new(append(up, <-refusing...)), cmp.Or(err, ctx.Err())
+func without(names, these []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(these, name) })
 }
 
 // stayInContact waits until each of the sites has either answered the leader again, or is out of contact.
