@@ -10,6 +10,12 @@
 
 **Cause:** `restoreRevocations` enters the keys before the site has the register. `incomplete` in `internal/admin/access/complete.go` then finds no role for them, takes each for a bare key that an earlier release revoked, and has it revoked again.
 
-**How to avoid it:** Ignore `access/revoke` entries that a node has made.
+**Fix:** Every revocation now carries the mark that it is complete, whatever the role, and `revoked.txt` keeps the mark. The leader adds it to earlier releases' revocations of hosts and operators, without an audit entry.
+Waiting for the register would not have been enough: on older disks, or in a mesh of one site, the credential's entry never comes back.
+The leader also completes nothing while its site replays history, where an old revocation comes long before its mark.
 
-**Fix:** None yet.
+**Test:** `TestARevocationThatIsEnteredAgainIsNotAuditedAgain`, `TestRevocationsThatAreEnteredAgainStayAsTheyWere` and `TestASiteCompletesNothingWhileItReplaysHistory`.
+
+**Cost:** One more record, and one more line in `revoked.txt`, for each revoked credential.
+
+**Still so:** A site that loses its disks between hearing of an earlier release's revocation and marking it, about half a second, takes that key for a bare one.

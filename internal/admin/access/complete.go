@@ -12,17 +12,17 @@ import (
 // Earlier releases revoked a node without what its administrators had issued, and took no bare key for a node's.
 // Such a revocation can arrive at any time, from a site that is upgraded later. The leader makes it again in full.
 
-// completeTopic has the keys of nodes, and the bare keys, whose revocation needs nothing added.
+// completeTopic has the keys whose revocation needs nothing added. Every revoked key gets there, whatever
+// its role, since a revocation can outlive the entry that tells the role, and would then pass for a bare key's.
 const completeTopic = "access/1/revoked-in-full"
 
-// incomplete returns the requests that would complete the revocations. It skips the keys in
-// ordinary, and adds to that those which it finds to be no node's.
-func (reg Register) incomplete(r kv.Reader, ordinary map[trust.Fingerprint]bool) (requests []*api.RevokeRequest) {
+// incomplete returns the requests that would complete the revocations, and the marks for those that lack nothing else.
+func (reg Register) incomplete(r kv.Reader) (requests []*api.RevokeRequest, marks []revocation) {
 	var roles map[trust.Fingerprint]trust.Role
 	for _, topic := range []string{revokedNodeTopic, revokedTopic} {
 		for setting := range reg.Catalog.Settings(r, topic) {
 			key := trust.Fingerprint(setting.Key)
-			if ordinary[key] || reg.has(r, completeTopic, key) {
+			if reg.has(r, completeTopic, key) {
 				continue
 			}
 			if roles == nil {
@@ -34,33 +34,44 @@ func (reg Register) incomplete(r kv.Reader, ordinary map[trust.Fingerprint]bool)
 				}
 			}
 			if !mayBeNode(api.Credential{Role: roles[key]}) {
-				ordinary[key] = true
+				marks = append(marks, revocation{completeTopic, key})
 				continue
 			}
 			only := topic == revokedTopic && !reg.has(r, revokedOperatorsTopic, key) // For a node, that had no meaning.
 			requests = append(requests, &api.RevokeRequest{Key: key, Only: only, Enrolled: !only && reg.has(r, revokedHostsTopic, key)})
 		}
 	}
-	return requests
+	return requests, marks
+}
+
+// settledVersion is that of the catalog, or zero while the site replays history, in which a mark may come long after its revocation.
+func (reg Register) settledVersion(r kv.Reader) uint64 {
+	if reg.Catalog.Replaying(r) {
+		return 0
+	}
+	return reg.Catalog.Version(r)
 }
 
 // keepCompleting runs until ctx ends.
 func (s *Service) keepCompleting(ctx context.Context) {
 	// No key, since the revocation may be of this very node.
 	ctx = rpc.WithCaller(ctx, trust.Identity{Role: trust.Node, Name: s.creds.Identity().Name})
-	ordinary := map[trust.Fingerprint]bool{}
 	for done := uint64(0); ctx.Err() == nil; s.group.Rest(ctx, nodeRefresh) {
 		var version uint64
 		var requests []*api.RevokeRequest
+		var marks []revocation
 		s.group.Look(func(r kv.Reader) {
-			if version = s.register.Catalog.Version(r); version != done {
-				requests = s.register.incomplete(r, ordinary)
+			if version = s.register.settledVersion(r); version != 0 && version != done {
+				requests, marks = s.register.incomplete(r)
 			}
 		})
 		for _, req := range requests {
 			if _, err := s.carryOut(ctx, req); err != nil {
 				version = 0 // The next turn tries again.
 			}
+		}
+		if s.enterRevocations(ctx, marks) != nil {
+			version = 0
 		}
 		done = version
 	}

@@ -1,6 +1,7 @@
 package access
 
 import (
+	"maps"
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/api"
@@ -9,12 +10,13 @@ import (
 
 // completes does what a site's leader does, and returns how many revocations were incomplete.
 func (s *site) completes() int {
-	requests := s.incomplete(s.disk, map[trust.Fingerprint]bool{})
+	requests, marks := s.incomplete(s.disk)
 	for _, req := range requests {
 		plan, err := s.planRevocation(s.disk, trust.Identity{}, req)
 		s.must(err)
 		s.must(apply(s, s.revoke(), *revokingOf(req, plan, plan.Revoked, someEvent())))
 	}
+	s.must(apply(s, s.revokeAgain(), marks))
 	return len(requests)
 }
 
@@ -57,5 +59,57 @@ func TestRevocationsOfEarlierReleasesAreCompleted(t *testing.T) {
 				s.expects(api.CredentialValid, bystander)
 			}
 		})
+	}
+}
+
+// file returns what a node of the site keeps beside its credentials.
+func (s *site) file() map[revocation]bool {
+	all := map[revocation]bool{}
+	for _, topic := range revocationTopics {
+		for setting := range s.Catalog.Settings(s.disk, topic) {
+			all[revocation{topic, trust.Fingerprint(setting.Key)}] = true
+		}
+	}
+	return all
+}
+
+// The leader has no file of its own, and looks after every line that another node enters.
+func TestRevocationsThatAreEnteredAgainStayAsTheyWere(t *testing.T) {
+	a := newSites(t, "a")[0]
+	for i := range 40 {
+		c := api.Credential{Role: []trust.Role{trust.Host, trust.Admin, trust.Node, ""}[i%4], Name: "n", Key: fingerprint(i + 1), Site: "a"}
+		if c.Role != "" {
+			a.must(apply(a, a.enter(), entering{Credential: c}))
+		}
+		change := revokingOf(&api.RevokeRequest{Only: true}, &api.RevokeResponse{Revoked: []api.Credential{c}}, []api.Credential{c}, someEvent())
+		if i < 4 { // by an earlier release
+			change = &revoking{Targets: change.Targets, Event: someEvent()}
+		}
+		a.must(apply(a, a.revoke(), *change))
+		if i == 3 {
+			a.completes()
+		}
+	}
+	file := a.file()
+	a.wipe()
+	for _, line := range (Register{Catalog: a.Catalog, remembered: file}).lost(a.disk) {
+		a.must(apply(a, a.revokeAgain(), []revocation{line}))
+		if a.completes() != 0 {
+			t.Fatalf("after %v, a revocation was made again", line)
+		}
+	}
+	if !maps.Equal(a.file(), file) {
+		t.Errorf("the revocations were %v, and are %v", file, a.file())
+	}
+}
+
+func TestASiteCompletesNothingWhileItReplaysHistory(t *testing.T) {
+	sites := newSites(t, "a", "b")
+	a, b := sites[0], sites[1]
+	a.must(apply(a, a.revoke(), revoking{Targets: []api.Credential{{Key: fingerprint(1)}}, Event: someEvent()}))
+	b.wipe()
+	b.hear(a)
+	if whole, replaying := a.settledVersion(a.disk), b.settledVersion(b.disk); whole == 0 || replaying != 0 {
+		t.Errorf("the leaders go by versions %d and %d", whole, replaying)
 	}
 }

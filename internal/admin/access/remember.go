@@ -1,6 +1,7 @@
 package access
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,7 +24,9 @@ import (
 // heard of in a file beside its credentials. It obeys them from its start, and enters again those that
 // its site has lost. Nothing undoes a revocation, so the file cannot be wrong, only incomplete.
 
-var revocationTopics = []string{revokedTopic, revokedNodeTopic, revokedWithSignerTopic, revokedOperatorsTopic, revokedHostsTopic, completeTopic}
+// revocationTopics is in the order in which a key is entered again: what qualifies a revocation comes before
+// it, so that no site sees one without the other, wherever a batch or an exchange ends.
+var revocationTopics = []string{completeTopic, revokedOperatorsTopic, revokedHostsTopic, revokedWithSignerTopic, revokedNodeTopic, revokedTopic}
 
 // revocation is a key of one of the revocationTopics, and a line of the file.
 type revocation struct {
@@ -100,7 +103,7 @@ func (m *memory) save() {
 	}
 }
 
-// revokeAgain enters revocations that the catalog has lost.
+// revokeAgain enters lines as they are, and audits nothing.
 func (reg Register) revokeAgain() consensus.Command[[]revocation, rpc.Empty] {
 	return consensus.Change("access.revoke-again", func(tx kv.Tx, all *[]revocation) error {
 		for _, rev := range *all {
@@ -115,13 +118,23 @@ func (reg Register) revokeAgain() consensus.Command[[]revocation, rpc.Empty] {
 	})
 }
 
-// restoreRevocations gives the site what this node remembered at its start, and the site lacks.
-func (s *Service) restoreRevocations(ctx context.Context) error {
-	lost := slices.Collect(maps.Keys(s.register.remembered))
-	s.group.Look(func(r kv.Reader) {
-		lost = slices.DeleteFunc(lost, func(rev revocation) bool { return s.register.recorded(r, rev) })
+// lost returns what this node remembered at its start and the site lacks, in the order in which to enter it.
+func (reg Register) lost(r kv.Reader) []revocation {
+	all := slices.SortedFunc(maps.Keys(reg.remembered), func(a, b revocation) int {
+		return cmp.Or(cmp.Compare(a.Key, b.Key), slices.Index(revocationTopics, a.Topic)-slices.Index(revocationTopics, b.Topic))
 	})
-	for batch := range slices.Chunk(lost, revocationsAtOnce) {
+	return slices.DeleteFunc(all, func(rev revocation) bool { return reg.recorded(r, rev) })
+}
+
+// restoreRevocations gives the site what it has lost.
+func (s *Service) restoreRevocations(ctx context.Context) error {
+	var lost []revocation
+	s.group.Look(func(r kv.Reader) { lost = s.register.lost(r) })
+	return s.enterRevocations(ctx, lost)
+}
+
+func (s *Service) enterRevocations(ctx context.Context, all []revocation) error {
+	for batch := range slices.Chunk(all, revocationsAtOnce) {
 		if _, err := s.register.revokeAgain().Propose(ctx, s.group, &batch); err != nil {
 			return err
 		}

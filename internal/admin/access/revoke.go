@@ -26,7 +26,7 @@ type revoking struct {
 	Overrules bool
 	// Swept says that the hosts among the targets go only with their issuer, and so are still expected to back up.
 	Swept bool `cbor:",omitempty"`
-	// Complete says that nothing is left for completeRevocations to add.
+	// Complete says that nothing is left for keepCompleting to add.
 	Complete bool `cbor:",omitempty"`
 }
 
@@ -36,7 +36,7 @@ func (req *revoking) topics(c api.Credential) []string {
 		return []string{revokedWithSignerTopic}
 	}
 	var topics []string
-	if req.Complete && mayBeNode(c) {
+	if req.Complete {
 		topics = append(topics, completeTopic) // It goes first, so that no site has the others without it.
 	}
 	topics = append(topics, revocationTopic(c.Role))
@@ -86,7 +86,7 @@ func (reg Register) revoke() consensus.Command[revoking, rpc.Empty] {
 					return err
 				}
 			}
-			if req.Signers && slices.Contains(topics, revokedNodeTopic) || slices.Contains(topics, completeTopic) {
+			if req.Signers && slices.Contains(topics, revokedNodeTopic) || mayBeNode(c) && slices.Contains(topics, completeTopic) {
 				if err := reg.revokeSigned(tx, c.Key); err != nil {
 					return err
 				}
