@@ -12,7 +12,7 @@ A snapshot that a checkpoint has dropped comes back if all later ones of its job
 
 With the fix applied to 21c5551, seed 40060 ends with one snapshot, and collection ends. Only the newest comes back, so the checker still [excuses](../excuses.md) that the policy has fewer than it keeps.
 
-**Not covered:** A snapshot that a checkpoint has dropped is freed at once if the trash period is zero, or if the site has also heard of its own release.
+At first this [did not cover](checkpoint-frees-last-snapshot.md) a trash period of zero, or a site that had also heard of its own release.
 
 **Test:** `TestANewcomersRecordsTakeNoLastSnapshotFromSitesThatWereRolledBack` and `TestARollbackThatLosesAnUnsentBackupUndoesNoForget`.
 

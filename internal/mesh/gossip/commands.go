@@ -43,23 +43,30 @@ type commands struct {
 // Commands returns what the site's Raft group must know to apply.
 func Commands(c *catalog.Catalog) []consensus.AnyCommand {
 	all := newCommands(c)
-	return []consensus.AnyCommand{all.receive, all.start, all.learn, all.alone, all.hasRun, all.set, all.assign, all.succeed, all.introduce}
+	return []consensus.AnyCommand{
+		all.receive, all.start, all.learn, all.alone, all.hasRun, all.set, all.assign, all.succeed, all.introduce,
+		receiveCommand(c, "catalog.receive", c.ReceiveAsSecondRelease),
+	}
+}
+
+func receiveCommand(c *catalog.Catalog, kind string, receive func(kv.Tx, catalog.Batch) error) consensus.Command[receipt, received] {
+	return consensus.Command[receipt, received]{
+		Kind: kind,
+		Apply: func(tx kv.Tx, _ consensus.Position, r *receipt) (*received, error) {
+			r.Batch.Verified = r.Verified
+			before, result := c.Version(tx), &received{}
+			if err := receive(tx, r.Batch); err != nil {
+				result.problem = err.Error()
+			}
+			result.stored = int(c.Version(tx) - before)
+			return result, nil
+		},
+	}
 }
 
 func newCommands(c *catalog.Catalog) commands {
 	return commands{
-		receive: consensus.Command[receipt, received]{
-			Kind: "catalog.receive",
-			Apply: func(tx kv.Tx, _ consensus.Position, r *receipt) (*received, error) {
-				r.Batch.Verified = r.Verified
-				before, result := c.Version(tx), &received{}
-				if err := c.Receive(tx, r.Batch); err != nil {
-					result.problem = err.Error()
-				}
-				result.stored = int(c.Version(tx) - before)
-				return result, nil
-			},
-		},
+		receive: receiveCommand(c, "catalog.receive.2", c.Receive),
 		start: consensus.Change("catalog.start", func(tx kv.Tx, b *catalog.Beginning) error {
 			c.Start(tx, *b)
 			return nil

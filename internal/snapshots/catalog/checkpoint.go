@@ -163,11 +163,15 @@ func (u *update) applySurvivors(r *record.Record) {
 
 // abandon deals with a life that another site calls gone. No site's word frees
 // another's copy: if this site lists the snapshot and knows of no release of
-// its own, the snapshot goes through its trash like any other.
+// its own, the snapshot goes through its trash like any other. So it does if it
+// was released for a successor that the site no longer has, as after a rollback.
 func (u *update) abandon(s *stored, l *life) {
 	l.Abandoned, l.Held = true, false
 	if !l.expired() {
 		l.Successors = []record.ID{{}}
+	}
+	if !u.limits.heedless && s.Listed && s.expired() && !s.Covered && !succeeded(u.tx, l.Successors) {
+		l.Releases = slices.DeleteFunc(l.Releases, func(r release) bool { return r.Site == u.Site })
 	}
 	if !s.Listed || l.releasedBy(u.Site) {
 		u.end(s, l)

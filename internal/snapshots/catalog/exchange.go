@@ -250,6 +250,13 @@ func (c *Catalog) Receive(tx kv.Tx, batch Batch) error {
 	return nil
 }
 
+// ReceiveAsSecondRelease is Receive for the entries that the first two releases left in a site's log. They rescued nothing.
+func (c *Catalog) ReceiveAsSecondRelease(tx kv.Tx, batch Batch) error {
+	old := *c
+	old.limits.heedless = true
+	return old.Receive(tx, batch)
+}
+
 func (u *update) receive(signed record.Signed, verified bool) error {
 	if len(signed) == 0 {
 		return nil

@@ -105,3 +105,6 @@ func (c *Catalog) Audit(r kv.Reader) error {
 	}
 	return nil
 }
+
+// Checkpointed reports whether the site has a complete checkpoint.
+func Checkpointed(r kv.Reader) bool { return len(loadState(r).History.Spanned) > 0 }

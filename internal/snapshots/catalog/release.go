@@ -100,7 +100,7 @@ func (c *Catalog) Due(r kv.Reader, trash time.Duration) []record.Dot {
 	}
 	var due []record.Dot
 	for s, l := range served(r, trash) {
-		if c.obstacle(r, &now, s, l, trash) == "" {
+		if c.holdback(r, &now, s, l, trash) == "" {
 			due = append(due, l.Born)
 			if len(due) == c.limits.batch {
 				break
@@ -134,6 +134,30 @@ func (c *Catalog) obstacle(r kv.Reader, now *state, s *stored, l *life, trash ti
 		return NoSuccessor
 	}
 	return ""
+}
+
+// holdback returns why this site does not release an expired life of its own accord, or "". Beyond the obstacles,
+// it keeps a snapshot whose expiry a checkpoint has dropped, for as long as that may have to be rescued.
+func (c *Catalog) holdback(r kv.Reader, now *state, s *stored, l *life, trash time.Duration) Obstacle {
+	obstacle := c.obstacle(r, now, s, l, trash)
+	if obstacle == "" && l.Abandoned {
+		agreed := c.loadAgreement(r)
+		mayBeLost := func(e *Entry) bool {
+			return !e.Expired && !slices.ContainsFunc(load(r, e.ID).Claims, func(c claim) bool {
+				return slices.Contains(e.Sites, c.Site) && agreed.standsBy(c)
+			})
+		}
+		if last := c.viewer(r).lastAbandoned(jobOf(s), mayBeLost); last != nil && last.id == s.id {
+			return NoSuccessor
+		}
+	}
+	return obstacle
+}
+
+// standsBy reports whether a site's present log has seen its claim. Until then the claim
+// may be from before a rollback, even if the site is synced with all the members that it knows of.
+func (a *agreement) standsBy(c claim) bool {
+	return len(a.lackingAmong([]string{c.Site}, c.Stamp.At)) == 0
 }
 
 func trashLeft(now *state, l *life, trash time.Duration) time.Duration {
@@ -297,7 +321,7 @@ func (c *Catalog) Trash(r kv.Reader, trash time.Duration, position []byte) iter.
 					t.WaitingFor = append(t.WaitingFor, agreed.waitingFor(l)...)
 					if !l.releasedBy(c.Site) {
 						t.Left = max(t.Left, trashLeft(&now, l, trash))
-						t.Obstacle = cmp.Or(t.Obstacle, c.obstacle(r, &now, s, l, trash))
+						t.Obstacle = cmp.Or(t.Obstacle, c.holdback(r, &now, s, l, trash))
 					}
 				}
 				if !now.Synced {

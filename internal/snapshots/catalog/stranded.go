@@ -25,7 +25,7 @@ func (c *Catalog) Stranded(r kv.Reader) (ids []record.ID) {
 		todo = slices.AppendSeq(todo, displacedBy(r, lost.id))
 		if job := jobOf(lost); !asked[job] && len(ids) < c.limits.batch {
 			asked[job] = true
-			if last := view.lastAbandoned(job); last != nil {
+			if last := view.lastAbandoned(job, (*Entry).Lost); last != nil {
 				ids, seen[last.id] = append(ids, last.id), true
 			}
 		}
@@ -75,9 +75,9 @@ func jobOf(s *stored) jobOfDataset {
 }
 
 // lastAbandoned returns a job's newest snapshot that this site has whole, if a checkpoint has called it gone, and
-// nothing later is on offer. A checkpoint does not say who expired it. A policy can have, if a later one
-// that is lost had reached all the sites that had this one.
-func (v *viewer) lastAbandoned(job jobOfDataset) *stored {
+// all later ones that are kept are missing. A checkpoint does not say who expired it. A policy can have, if one
+// of those had reached all the sites that had this one.
+func (v *viewer) lastAbandoned(job jobOfDataset, missing func(*Entry) bool) *stored {
 	var lost []*stored
 	for e := range v.Dataset(v.r, job.Host, job.Dataset) { // newest first
 		if e.Snapshot.Job() != job.job {
@@ -88,7 +88,7 @@ func (v *viewer) lastAbandoned(job jobOfDataset) *stored {
 			return !slices.ContainsFunc(s.Claims, func(c claim) bool { return !v.retired[c.Site] && later.claim(c.Site).Site == "" })
 		}
 		switch {
-		case e.Lost():
+		case missing(&e):
 			lost = append(lost, s)
 		case !e.Expired:
 			return nil

@@ -228,6 +228,27 @@ func TestANewcomersRecordsTakeNoLastSnapshotFromSitesThatWereRolledBack(t *testi
 			}
 			s.join(s.a, "d")
 		},
+		"a checkpoint has dropped it, and the trash period is zero": func(s *story) {
+			for range 8 {
+				s.forget(s.a, s.backUp(s.a, manualHost))
+			}
+			s.heal()
+			for _, at := range s.sites {
+				at.trash = 0
+			}
+			s.join(s.a, "d")
+		},
+		"a checkpoint has dropped it, and the releases are still on record": func(s *story) {
+			for range 8 {
+				s.forget(s.a, s.backUp(s.a, manualHost))
+			}
+			s.talk(s.sites...)
+			s.letGo(s.sites...)
+			for !catalog.Checkpointed(s.a.disk) {
+				s.tidy(s.a)
+			}
+			s.join(s.a, "d")
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
