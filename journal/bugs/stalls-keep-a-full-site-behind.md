@@ -15,7 +15,7 @@ I first took the third for the test's cause, but its site is too small for that.
 
 **Fix:** A replacement takes over its own earlier loan. A full site ends the pins of earlier leaders. One that takes no copies collects after any change, with the usual rest, and spares interrupted work unless a snapshot has been freed. Sparing no longer covers packs whose only garbage is duplicates.
 
-The fourth remains, and stopped one of 20 runs with pauses. It takes a reserve that is smaller than a pack, and so a `capacity` below 160 MiB.
+The fourth stopped one of 20 runs with pauses. It took a `capacity` below 160 MiB, and has [a fix of its own](pack-outgrows-the-reserve.md).
 
 **Test:** `TestAReplacementThatWasInterruptedDoesNotWaitForItsOwnRoom` and `TestAFullSiteEndsThePinOfAnEarlierLeader` in `internal/mesh/replicate`, and `TestASiteThatTakesNoCopiesDropsDuplicatesUnaskedAndSparesAnInterruptedBackup` in `internal/snapshots/collect`.
 

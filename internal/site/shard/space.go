@@ -75,6 +75,9 @@ func reserveOf(total int64) int64 {
 	return min(max(total/100, min(leastReserve, total/4)), mostReserve)
 }
 
+// ReserveWithin returns the part of a node's capacity that only collection and repair may use.
+func ReserveWithin(capacity int64) int64 { return min(capacity/10, mostReserve) }
+
 // noteOverrun goes by the second half of the reserve, which shards never take. A file system
 // that shares a pool shrinks as others fill that, so it is the reserve of its largest size.
 func (d *disk) noteOverrun(usage vfs.DiskUsage, free int64) {
@@ -106,7 +109,7 @@ func (s *Store) space(rooms map[*disk]room) Space {
 	}
 	if limit := s.cfg.Capacity; limit > 0 {
 		left := limit - space.Used - writing
-		space.Free, space.Reserve = min(space.Free, left-min(limit/10, mostReserve)), min(space.Reserve, left)
+		space.Free, space.Reserve = min(space.Free, left-ReserveWithin(limit)), min(space.Reserve, left)
 	}
 	space.Free, space.Reserve = max(space.Free, 0), max(space.Reserve, 0)
 	if s.isLoaded() && s.locations.corrupt.Load() {

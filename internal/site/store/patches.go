@@ -207,7 +207,7 @@ func (s *Store) writeApplied(ctx context.Context, patches [][]byte, how shard.Ha
 		}
 		chunks = append(chunks, c.Chunk)
 	}
-	for _, run := range split(block.BuildQuick(chunks)) {
+	for _, run := range s.writer.split(block.BuildQuick(chunks)) {
 		if err := s.writePack(ctx, pack.DescribeAll(run), how); err != nil {
 			return err
 		}

@@ -199,7 +199,7 @@ func (r *rewriter) addInOrder(ctx context.Context, blocks []block.Block, names [
 }
 
 func (r *rewriter) add(ctx context.Context, b block.Block) error {
-	if r.size+pack.MaxSealedSize(b) > PackSize || r.plain > mostPlain {
+	if r.size+pack.MaxSealedSize(b) > r.store.writer.packSize || r.plain > mostPlain {
 		if err := r.flush(ctx); err != nil {
 			return err
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/format/patch"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/shard"
 )
 
 const (
@@ -73,9 +74,18 @@ func loadOf(b block.Block) load {
 	return load{size: pack.MaxSealedSize(b)}
 }
 
-// add adds more to l, if a pack has room for both.
-func (l *load) add(more load) bool {
-	if l.size+more.size > PackSize || l.patches+more.patches > packPatches {
+// packSizeWithin returns how large a node with that capacity lets its packs grow. Each must
+// fit into the reserve with some to spare, or a full site could not copy what is live in it.
+func packSizeWithin(capacity int64) int {
+	if capacity == 0 {
+		return PackSize
+	}
+	return int(min(PackSize, shard.ReserveWithin(capacity)/8*7))
+}
+
+// add adds more to l, if that is empty or a pack of that size has room for both.
+func (l *load) add(more load, packSize int) bool {
+	if l.size > 0 && (l.size+more.size > packSize || l.patches+more.patches > packPatches) {
 		return false
 	}
 	l.size += more.size
@@ -101,7 +111,8 @@ type openKey struct {
 
 // writer holds the blocks that wait for a pack.
 type writer struct {
-	memory *semaphore.Weighted
+	memory   *semaphore.Weighted
+	packSize int
 
 	mu sync.Mutex
 	// open is the batches that may grow yet, and openSize their bytes.
@@ -212,7 +223,7 @@ func (s *Store) stage(ctx context.Context, blocks []block.Block, shared *buffer.
 		blocks = slices.Concat(support.whole, support.patches)
 	}
 	staged := &Staged{store: s}
-	for _, run := range split(blocks) {
+	for _, run := range s.writer.split(blocks) {
 		size := pack.MaxSealedSize(run...)
 		if err := s.writer.memory.Acquire(ctx, int64(size)); err != nil {
 			return nil, err
@@ -265,7 +276,7 @@ func (s *Store) finish(p *part, err error) {
 }
 
 // split cuts blocks and patches into runs that each fit in a pack.
-func split(blocks []block.Block) (runs [][]block.Block) {
+func (w *writer) split(blocks []block.Block) (runs [][]block.Block) {
 	var open [2]struct { // by the patches in a block's load
 		index int
 		load
@@ -273,7 +284,7 @@ func split(blocks []block.Block) (runs [][]block.Block) {
 	for _, b := range blocks {
 		more := loadOf(b)
 		run := &open[more.patches]
-		if run.size == 0 || !run.add(more) {
+		if run.size == 0 || !run.add(more, w.packSize) {
 			run.index, run.load = len(runs), more
 			runs = append(runs, nil)
 		}
@@ -286,7 +297,7 @@ func split(blocks []block.Block) (runs [][]block.Block) {
 func (s *Store) addToRun(key openKey, p *part) {
 	w := &s.writer
 	b := w.open[key]
-	if b == nil || !b.add(p.load) {
+	if b == nil || !b.add(p.load, w.packSize) {
 		s.closeRun(key)
 		b = &batch{load: p.load, from: cpu.Remote}
 		b.expiry = time.AfterFunc(openFor, func() { s.Flush(key.run) })

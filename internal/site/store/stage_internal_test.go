@@ -8,7 +8,7 @@ import (
 )
 
 func TestAHostsWritePassesABacklogAndSmallWritesShareAPack(t *testing.T) {
-	w := &writer{inFlight: eagerPacks}
+	w := &writer{inFlight: eagerPacks, packSize: PackSize}
 	add := func(from cpu.Origin, size int) *part {
 		p := &part{load: load{size: size}}
 		w.enqueue(&batch{parts: []*part{p}, load: p.load, from: from})

@@ -115,6 +115,7 @@ func Open(cfg Config) (*Store, error) {
 	s := &Store{Parts: Parts{Group: cfg.Group, Client: cfg.Client, Log: cfg.Log}, Scheduler: cpu.NewScheduler()}
 	s.nodes.store, s.nodes.held.Limit = s, cfg.CacheSize/4
 	s.writer.memory, s.writer.open = semaphore.NewWeighted(maxStaged), map[openKey]*batch{}
+	s.writer.packSize = packSizeWithin(cfg.Capacity)
 	s.places.known.Limit = maxPlaces
 	var opened atomic.Bool // The mux may be serving already.
 	s.Roster = roster.New(cfg.Group, cfg.Client, cfg.Mux, cmp.Or(cfg.Grace, time.Minute), func() (r roster.Report) {

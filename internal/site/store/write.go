@@ -72,7 +72,7 @@ func (w *writer) nextPack() (parts []*part, size int, reserve bool) {
 			switch {
 			case kindOf(b) != kindOf(first):
 				left = append(left, b)
-			case total.add(b.load):
+			case total.add(b.load, w.packSize):
 				taken = append(taken, b)
 			default:
 				left = append(left, b)

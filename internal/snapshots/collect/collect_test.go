@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -103,6 +104,32 @@ func TestAFullSiteCanBeCollected(t *testing.T) {
 	}
 	s.expectOnly(live...)
 	s.Restore(s.backup(fresh(100)))
+}
+
+func TestAFullSiteWithASmallReserveCollectsWhatWasWrittenAtOnce(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, options{capacity: 12 << 20})
+	// Two thirds of it are live, which is several times the reserve.
+	var kept, all []chunk.Chunk
+	for range 6 << 20 / (3 * chunkSize) {
+		three := fresh(3)
+		kept, all = append(kept, three[:2]...), append(all, three...)
+	}
+	snap := treeOf(kept)
+	meshtest.Must(t, s.leader().Store.Write(t.Context(), block.Build(slices.Concat(all, nodesOf(snap)))))
+	live := []*snapshot{s.Admit(snap, record.ID{})}
+	for {
+		file := fresh(12)
+		snap := treeOf(file)
+		err := s.leader().Store.Write(t.Context(), block.Build(slices.Concat(file, nodesOf(snap))))
+		if rpc.CodeOf(err) == rpc.Full {
+			break
+		}
+		meshtest.Must(t, err)
+		live = append(live, s.Admit(snap, record.ID{}))
+	}
+	s.gc()
+	s.expectOnly(live...)
 }
 
 func TestAPinDefersSpaceWhichThenGoesByItself(t *testing.T) {

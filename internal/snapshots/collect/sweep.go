@@ -41,11 +41,30 @@ func (u *run) sweep(ctx context.Context, packs []weight, sentence consensus.Posi
 				return err
 			} else if err != nil {
 				u.Log.Info("collection goes on one pack at a time", "reason", err)
+				if rpc.CodeOf(err) == rpc.Full {
+					u.dropCopied(ctx, wave, kind, sentence)
+				}
 				return u.sweepSingly(ctx, packs, sentence)
 			}
 		}
 	}
 	return nil
+}
+
+// dropCopied drops the packs that a wave had emptied when it ran out of room. Their copies
+// have taken the reserve, so no other pack could be copied until they go.
+func (u *run) dropCopied(ctx context.Context, batches [][]packtable.Number, packs []weight, sentence consensus.Position) {
+	garbage := map[packtable.Number]uint64{}
+	for _, w := range packs {
+		garbage[w.Pack] = w.garbage()
+	}
+	for _, batch := range batches {
+		for _, n := range batch { // They were copied in this order.
+			if u.drop(ctx, map[packtable.Number]uint64{n: garbage[n]}, sentence) != nil {
+				break
+			}
+		}
+	}
 }
 
 // intact reports whether the coordinator can go on after an error. Otherwise the next attempt takes it over.
