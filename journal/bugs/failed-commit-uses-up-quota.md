@@ -1,6 +1,6 @@
 # A commit that fails inside the gate counts against the host's quota, and twice if its data is sent again.
 
-**Found by:** The author of the fixes to quotas, as what those left.
+**Found by:** A model that tried, on real processes, the leads that earlier fixes had left.
 
 **Kind:** wrong answer
 

@@ -1,6 +1,6 @@
 # A site of five that is down to four voters needs all four after a power cut.
 
-**Found by:** A model that wrote none of the code, testing restarts.
+**Found by:** A model that tried, on real processes, the leads that earlier fixes had left.
 
 **Kind:** hang
 

@@ -112,7 +112,7 @@ func (s *Service) admit(ctx context.Context, req *api.AdmitRequest) (*api.AdmitR
 	if len(resp.Others) >= consensus.MaxMembers {
 		return nil, rpc.Errorf(rpc.Full, "a site has at most %d nodes", consensus.MaxMembers)
 	}
-	return resp, s.Group.Allow(ctx, req.Name)
+	return resp, s.Group.Allow(ctx, req.Name, resp.Addr)
 }
 
 func (s *Service) drain(ctx context.Context, req *api.DrainRequest) (*api.NodeLoad, error) {

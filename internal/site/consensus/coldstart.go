@@ -243,7 +243,7 @@ func (s coldStartState) staff(members membership) plan {
 				p.after = max(p.after, pledge.Epoch)
 			}
 		}
-		p.membership = p.membership.with(m)
+		p.membership = p.membership.ousting(m).with(m)
 	}
 	return p
 }

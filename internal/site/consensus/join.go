@@ -59,6 +59,9 @@ func (g *Group) serveJoin(ctx context.Context, h *hello) (*joinReply, error) {
 		return g.welcome(r, h), nil
 	case h.Stage.Running:
 		return &joinReply{}, nil
+	case members.ousts(*h):
+		return nil, rpc.Errorf(rpc.Conflict, "this machine has been replaced as node %s; switch it off, "+
+			"or to take it back, stop the other and run: meshvault node replace %[1]s %s --kit KIT", h.Name, h.Addr)
 	case h.leftOut(members):
 		return nil, rpc.Errorf(rpc.Conflict, "%s keeps its data, since the site formed afresh without it; see meshvault status", h.Name)
 	case moved && answers && twin.Name == h.Name || h.Name == g.cfg.Self.Name:
@@ -76,7 +79,7 @@ func (g *Group) serveJoin(ctx context.Context, h *hello) (*joinReply, error) {
 	} else if there.Run != h.Run {
 		return nil, rpc.Errorf(rpc.Conflict, "%s is the address of another run of node %s", h.Addr, there.Name)
 	}
-	if err := g.change(led.grant(ctx), change{Op: opJoin, Member: h.member()}); err != nil {
+	if err := g.change(led.grant(ctx), change{Op: opJoin, Member: h.member(), Ousts: true}); err != nil {
 		return nil, err
 	}
 	g.cfg.Log.Info("a node joined", "node", h.Name, "new_disk", old.ID != h.Disk)

@@ -77,7 +77,7 @@ func TestARemovedNodeStopsAndStaysOutUntilAllowed(t *testing.T) {
 	s.Wipe(3)
 	s.Boot(3)
 	s.Eventually("the empty node to stop", removed)
-	check(t, s.Nodes[0].Group.Allow(patiently(t), "site-4"))
+	check(t, s.Nodes[0].Group.Allow(patiently(t), "site-4", ""))
 	s.Restart(3)
 }
 

@@ -57,8 +57,27 @@ type membership struct {
 	Lineage uint64
 	Members []Member // ordered by name, with distinct names
 	Removed []string // names that may not join
+	// Ousted are the machines whose names have gone to other disks at other addresses.
+	Ousted []machineID `cbor:",omitempty"`
 	// NotesLeaders is unset in the epochs of the first release, whose entries are applied without Config.OnNewLeader.
 	NotesLeaders bool `cbor:",omitempty"`
+}
+
+// machineID tells a node's machine from one that has replaced it.
+type machineID struct {
+	Peer
+	Disk uint64
+}
+
+// ousts reports whether a node is a machine that has been replaced.
+func (r membership) ousts(h hello) bool { return slices.Contains(r.Ousted, machineID{h.Peer, h.Disk}) }
+
+// ousting notes the present member of m's name, if m is another machine.
+func (r membership) ousting(m Member) membership {
+	if old, known := r.byName(m.Name); known && old.Addr != m.Addr && old.ID != m.ID {
+		r.Ousted = append(slices.Clone(r.Ousted), machineID{Peer{Name: old.Name, Addr: old.Addr}, old.ID})
+	}
+	return r
 }
 
 func (r membership) find(match func(Member) bool) (Member, bool) {
@@ -124,6 +143,8 @@ type change struct {
 	Nonce  [16]byte
 	// Least belongs to opRemove and opDrain, which are refused if fewer members would stay.
 	Least int `cbor:",omitempty"`
+	// Ousts belongs to opJoin. It is unset in the entries of the first two releases, which noted no replaced machine.
+	Ousts bool `cbor:",omitempty"`
 }
 
 type op uint8
@@ -149,6 +170,7 @@ func (r membership) apply(c change, at Position) (membership, error) {
 		return c.Roster, nil
 	case c.Op == opAllow:
 		r.Removed = slices.DeleteFunc(slices.Clone(r.Removed), func(n string) bool { return n == name })
+		r.Ousted = slices.DeleteFunc(slices.Clone(r.Ousted), func(m machineID) bool { return m.Name == name && m.Addr == c.Member.Addr })
 		return r, nil
 	case c.Op == opJoin && slices.Contains(r.Removed, name):
 		return r, rpc.Errorf(rpc.Denied, "%w", ErrRemoved)
@@ -159,6 +181,9 @@ func (r membership) apply(c change, at Position) (membership, error) {
 	case c.Op == opJoin:
 		m := c.Member
 		m.Joined, m.Voter, m.Draining = at, false, old.Draining
+		if c.Ousts {
+			r = r.ousting(m)
+		}
 		next = r.with(m)
 	case !known:
 		return r, rpc.Errorf(rpc.NotFound, "the site has no node named %q", name)

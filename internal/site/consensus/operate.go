@@ -132,10 +132,10 @@ func (g *Group) RemoveLeaving(ctx context.Context, name string, least int) error
 	})
 }
 
-// Allow lets a name that was removed join again.
-func (g *Group) Allow(ctx context.Context, name string) error {
+// Allow lets a name that was removed join again, and so too a machine at that address that was replaced.
+func (g *Group) Allow(ctx context.Context, name, addr string) error {
 	return g.Decide(ctx, func(ctx context.Context) error {
-		return g.change(ctx, change{Op: opAllow, Member: Member{Name: name}})
+		return g.change(ctx, change{Op: opAllow, Member: Member{Name: name, Addr: addr}})
 	})
 }
 

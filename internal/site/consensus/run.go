@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -287,6 +288,7 @@ func (g *Group) seekEpoch(r *run) {
 		}
 		return
 	}
+	maps.DeleteFunc(heard, func(name string, h hello) bool { return name != g.cfg.Self.Name && r.latest().ousts(h) })
 	successors := g.peers.successors()
 	plan, why := planEpoch(coldStartState{
 		self: g.cfg.Self.Name, memberships: r.memberships, heard: heard, successors: successors,
