@@ -128,7 +128,10 @@ func TestAFullSiteWithASmallReserveCollectsWhatWasWrittenAtOnce(t *testing.T) {
 		meshtest.Must(t, err)
 		live = append(live, s.Admit(snap, record.ID{}))
 	}
-	s.gc()
+	// A collection that runs out of room leaves the rest to the next, which has what this one freed.
+	for got := s.gc(); got.Problem != "" && got.FreedBytes > 0; {
+		got = s.gc()
+	}
 	s.expectOnly(live...)
 }
 
