@@ -8,7 +8,7 @@
 
 **Showed as:** s0 is rebuilt at new addresses, a host renews, and the old machines return and stand down. With both sites healthy, about half of the host's dumps that take over a few seconds exit 1:
 "nothing was saved, because site s0 lacks 299 of the backup's chunks: run the backup again". They do not move on to s1. `restore ID --site s0` also says now and then that s0 does not list a snapshot that it has just confirmed.
-While the old machines are off, every dump is saved.
+A backup of 100 MB of files over a line of 80 Mbit/s sent its data again and again, and one of two failed in the same way after a minute. While the old machines are off, every dump is saved.
 
 **Cause:** The renewed profile has both sets of addresses, as in `old-machines-take-operators-commands`, but a host has no other profile to use. Of a backup's calls, the old machines refuse only the first (`Gate.Begin`),
 and `call.run` in `internal/api/client/call.go` then asks the new ones. `SetLive` marks the old addresses as failed, but after two seconds `pick` pings them, they say that they are ready, and they count as healthy again.
