@@ -62,8 +62,8 @@ func (s *Service) discount(ctx context.Context, u *Upload) {
 		return
 	}
 	owed := s.arrears(u.Host)
-	u.Rebuilding = owed.stage != catalog.Whole && len(owed.sites) > 0
-	if len(owed.sites) == 0 || len(u.Lacking) == 0 {
+	u.Behind = len(owed.sites) > 0
+	if !u.Behind || len(u.Lacking) == 0 {
 		return
 	}
 	names := block.Names(u.Lacking)
@@ -75,7 +75,7 @@ func (s *Service) discount(ctx context.Context, u *Upload) {
 		}
 	}
 	u.Elsewhere = min(encodedPart(u.Lacking, held), u.Added)
-	if u.Rebuilding && len(answers) == 0 {
+	if owed.stage != catalog.Whole && len(answers) == 0 {
 		u.Presume = owed.largest
 	}
 }

@@ -100,7 +100,7 @@ func (l *ledger) isUnsavedHere(a *attempt) bool { return !a.Saved && a.ID.Site =
 
 // charge judges an upload by its size as it came. If it went by what the site
 // lacked, a host at its limit could test at will for what others have stored.
-// Only a rebuilding site goes by that, since its hosts have no choice but to send everything.
+// Only a site that lacks the host's snapshots goes by that, since the host has no choice but to send everything.
 func (l *ledger) charge(ctx context.Context, u *Upload) (*rpc.Empty, error) {
 	space := l.Space(ctx)
 	if u.Host == "" {
@@ -114,7 +114,7 @@ func (l *ledger) charge(ctx context.Context, u *Upload) (*rpc.Empty, error) {
 		fresh.Added -= presumed
 		if quota != nil {
 			size, freshSize := u.Sent, fresh.Sent
-			if u.Rebuilding {
+			if u.Behind {
 				size, freshSize = net.Added-presumed, fresh.Added
 			}
 			saved := all.spent(l.Catalog, r, u.Host, own, func(a *attempt) bool { return a.Saved })

@@ -116,6 +116,14 @@ func TestAHostIsNotChargedForWhatItsSiteHasYetToFetch(t *testing.T) {
 	if added, err := backUp(append(old.Blocks(), noise(2, mib).Blocks()...)); err != nil || added.Stored/mib != 1 {
 		t.Errorf("1 MiB that is new to the mesh cost %+v: %v", added, err)
 	}
+	whole := usage.Upload{Backup: usage.Backup{Host: old.Host, Key: record.NewKey()}, Lacking: old.Blocks()}
+	for _, one := range whole.Lacking {
+		whole.Sent += uint64(len(one.Encoded))
+	}
+	whole.Plain, whole.Added = whole.Sent, whole.Sent
+	if err := behind.Lead().Meter.Charge(t.Context(), whole); err != nil {
+		t.Errorf("one upload that is larger than the quota, and all old: %v", err)
+	}
 	if _, err := backUp(noise(3, 8*mib).Blocks()); rpc.CodeOf(err) != rpc.Conflict {
 		t.Errorf("8 MiB that are new to the mesh: %v", err)
 	}

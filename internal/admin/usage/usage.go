@@ -66,8 +66,8 @@ type Upload struct {
 	// Charge sets these. Elsewhere is the part of Added that other sites have, and Presume
 	// how much of the whole backup they are taken to have if they can't be asked.
 	Elsewhere, Presume uint64
-	// Rebuilding means that the site is, and has yet to get some of the host's snapshots back.
-	Rebuilding bool
+	// Behind means that the site has yet to fetch some of the host's snapshots.
+	Behind bool
 }
 
 // offer is the size of uploads on their way to another site.
