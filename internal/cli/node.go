@@ -108,7 +108,7 @@ func writeNode(ctx context.Context, a *app, dir, rack string, req *api.AdmitRequ
 	if err != nil {
 		return "", err
 	}
-	cfg.Rack = cmp.Or(rack, admitted.Rack, cfg.Rack)
+	cfg.Rack, cfg.Rebuilt = cmp.Or(rack, admitted.Rack, cfg.Rack), max(cfg.Rebuilt, admitted.Rebuilt)
 	// The kit names only the founders, which may all have gone. The node is not
 	// on its own list, so that it forms a site only with nodes that know of it.
 	present := []config.Member{{Name: req.Name, Addr: admitted.Addr}}

@@ -3,6 +3,7 @@
 package front
 
 import (
+	"cmp"
 	"context"
 
 	"golang.org/x/sync/semaphore"
@@ -66,9 +67,9 @@ func Serve(c Config) {
 	})
 	c.Mux.Readiness(func() bool { return f.Group.Blocked() == "" })
 	handle(f, api.Begin, f.begin)
-	handle(f, api.Upload, f.upload)
-	handle(f, api.Signatures, f.signatures)
-	handle(f, api.Commit, f.commit)
+	handle(f, api.Upload, ofPresentMachines(f, f.upload))
+	handle(f, api.Signatures, ofPresentMachines(f, f.signatures))
+	handle(f, api.Commit, ofPresentMachines(f, f.commit))
 	handle(f, api.Await, f.await)
 	handle(f, api.Renew, f.renew)
 	handle(f, api.End, f.end)
@@ -89,8 +90,27 @@ func handle[Req, Resp any](f *front, m rpc.Method[Req, Resp], handler func(conte
 		if !f.Group.Ready() {
 			return nil, rpc.Errorf(rpc.Unavailable, "%s cannot serve: %s", f.Group.Self().Name, f.Group.Blocked())
 		}
-		return handler(ctx, req)
+		resp, err := handler(ctx, req)
+		if rpc.CodeOf(err) == rpc.NotFound { // A site's old machines lack what the new ones have.
+			err = cmp.Or(f.maySpeak(), err)
+		}
+		return resp, err
 	})
+}
+
+// ofPresentMachines is for the steps of a backup, whose host may have the addresses of a site's old machines too.
+func ofPresentMachines[Req, Resp any](f *front, handler func(context.Context, *Req) (*Resp, error)) func(context.Context, *Req) (*Resp, error) {
+	return func(ctx context.Context, req *Req) (*Resp, error) {
+		if err := f.maySpeak(); err != nil {
+			return nil, err
+		}
+		return handler(ctx, req)
+	}
+}
+
+func (f *front) maySpeak() (err error) {
+	f.Group.Look(func(r kv.Reader) { err = f.Catalog.MaySpeak(r) })
+	return err
 }
 
 // ownHost returns the host that a call is about. A host may name only itself,

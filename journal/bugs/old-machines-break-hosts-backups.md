@@ -2,8 +2,6 @@
 
 **Found by:** A model that wrote none of the code, testing clients that meet retired nodes.
 
-**Kind:** broken promise
-
 **Promise:** Old machines that come back refuse backups, and are kept running until their `status` says otherwise. A host uses the rebuilt site once it has run `credential renew` (docs/disaster.md). No request fails at a healthy site (docs/dev/drill.md).
 
 **Showed as:** s0 is rebuilt at new addresses, a host renews, and the old machines return and stand down. With both sites healthy, about half of the host's dumps that take over a few seconds exit 1:
@@ -14,8 +12,8 @@ A backup of 100 MB of files over a line of 80 Mbit/s sent its data again and aga
 and `call.run` in `internal/api/client/call.go` then asks the new ones. `SetLive` marks the old addresses as failed, but after two seconds `pick` pings them, they say that they are ready, and they count as healthy again.
 So uploads and the commit are spread over two stores. A stream can't be read again.
 
-**How to avoid it:** After a rebuild, delete the old addresses from the hosts' profiles, or keep the old machines out of the hosts' reach.
+**Fix** Old machines refuse every step of a backup, and say what they are in place of "not found". The client then takes such an address last.
 
-**Fix:** None yet.
+**Test** `TestTheOldMachinesOfARebuiltSiteHandOverAndStandDown`.
 
-**Test:** `test/known/operator/old-machines-break-hosts-backups.py`
+**Cost** None.

@@ -2,16 +2,14 @@
 
 **Found by:** A model that wrote none of the code, testing the operator's tools.
 
-**Kind:** wrong answer
-
 **Promise:** `disk add` gives the named node of the site a disk. Old machines stand down once they hear of the new ones (docs/disaster.md).
 
 **Showed as:** s0 is rebuilt at new addresses, and its old machines return and stand down. With `KIT/admin.profile`, about half of 16 `disk add s0-1` commands say "s0-1 now uses" with no warning, and are carried out on the old machine. `status --site s0` answers now for one set and now for the other. A host that has run `credential renew`, as the message asks, is still turned away by the old machines now and then.
 
 **Cause:** `Profile.Learn` drops no address, so the profile in the kit and every profile that is issued or renewed from an old one have both sets, and the client takes any that answers. The handlers in `internal/admin/membership` do not ask `Catalog.MaySpeak`.
 
-**How to avoid it:** After a rebuild, use only a profile that `kit admin` has written since.
+**Fix** Old machines refuse changes of nodes and disks. A call that gets such a refusal asks each of the site's other addresses once before it gives up. `status` still answers at either set, and the old one says what it is.
 
-**Fix:** None yet.
+**Test** `TestTheOldMachinesOfARebuiltSiteHandOverAndStandDown`.
 
-**Test:** `test/known/operator/old-machines-take-operators-commands.py`
+**Cost** A call to a site that really is retired asks all its nodes.

@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -34,13 +36,23 @@ func TestTheOldMachinesOfARebuiltSiteHandOverAndStandDown(t *testing.T) {
 	second := a.Nodes
 	w.launch(b)
 	w.heal(a)
-	w.backup(a, "--wait-for", "all")
+	onNew := w.backup(a, "--wait-for", "all")
 
 	w.launch(old)
 	w.awaitDismissal(old, atOld)
 	if said := harness.Exits(t, 1, old, atOld, "backup", w.source, "--host", "web").Stderr; !strings.Contains(string(said), "has been rebuilt") {
 		t.Errorf("the old machines said %s", said)
 	}
+	harness.Exits(t, 1, old, atOld, "disk", "add", old.Nodes[0].Name, filepath.Join(t.TempDir(), "disk"))
+	for range 12 { // The kit's profile has the addresses of both sets of machines.
+		w.run(a, "node", "drain", a.Nodes[0].Name, "--undo")
+		w.run(a, "ls", onNew)
+	}
+	// This lasts long enough for the host to look at the addresses that the site has not named.
+	dump := "for i in 1 2 3 4 5 6 7 8; do head -c 6000000 /dev/urandom; sleep 0.6; done"
+	var saved struct{ ID string }
+	w.check(a.Ask(w.ctx, &saved, "backup", "--host", "db", "--stdin-from-command", "--", "sh", "-c", dump))
+	w.run(a, "forget", saved.ID)
 	w.verify(b)
 	kill(old.Nodes...)
 	w.awaitAll(a)
@@ -194,6 +206,28 @@ func TestASiteThatLostAFounderMovesWithItsData(t *testing.T) {
 		n.Address = w.newNode(site, n.Name).Address
 	}
 	w.rebuildOn(site, site.Nodes)
+	w.heal(site)
+	w.verify(site)
+}
+
+func TestANodeFromAnOlderCopyOfTheKitJoinsARebuiltSite(t *testing.T) {
+	w := start(t, 1, 3)
+	site, spare := w.Sites[0], t.TempDir()
+	w.backup(site)
+	w.check(os.CopyFS(filepath.Join(spare, "recovery"), os.DirFS(filepath.Join(w.Kit, "recovery"))))
+	stop(site.Nodes...)
+	w.run(site, "kit", "rebuild-site", site.Name, "--kit", w.Kit)
+	w.heal(site)
+
+	old := site.Nodes[2]
+	w.destroy(old)
+	site.Nodes[2] = w.newNode(site, old.Name)
+	w.run(site, "node", "replace", old.Name, site.Nodes[2].Address, "--kit", spare)
+	folder := filepath.Join(w.Kit, "nodes", old.Name)
+	w.check(errors.Join(os.RemoveAll(folder), os.Rename(filepath.Join(spare, "nodes", old.Name), folder)))
+	if got, want := w.config(site.Nodes[2]).Rebuilt, w.config(site.Nodes[0]).Rebuilt; got != want {
+		t.Fatalf("the replacement is of rebuild %d, and the site of %d", got, want)
+	}
 	w.heal(site)
 	w.verify(site)
 }

@@ -62,7 +62,7 @@ func (s *Service) recoverSite(ctx context.Context, req *api.RecoverRequest) (*rp
 	return nil, s.Group.RecoverWithoutKit(ctx, req.Without)
 }
 
-// current runs a handler on an up-to-date node.
+// current runs a handler on an up-to-date node of the site's present machines.
 func current[Req, Resp any](s *Service, handler func(context.Context, *Req) (*Resp, error)) func(context.Context, *Req) (*Resp, error) {
 	return func(ctx context.Context, req *Req) (*Resp, error) {
 		if why := s.Group.Blocked(); why != "" {
@@ -70,7 +70,7 @@ func current[Req, Resp any](s *Service, handler func(context.Context, *Req) (*Re
 		}
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
-		if _, err := s.Group.Barrier(ctx); err != nil {
+		if err := s.Group.Read(ctx, s.Catalog.MaySpeak); err != nil {
 			return nil, err
 		}
 		return handler(ctx, req)
@@ -87,7 +87,7 @@ func (s *Service) member(name string) (consensus.Member, error) {
 }
 
 func (s *Service) admit(ctx context.Context, req *api.AdmitRequest) (*api.AdmitResponse, error) {
-	resp := &api.AdmitResponse{Addr: req.Addr, Removed: s.Group.Removed(), Racks: map[string]string{}}
+	resp := &api.AdmitResponse{Addr: req.Addr, Rebuilt: s.Group.Rebuilt(), Removed: s.Group.Removed(), Racks: map[string]string{}}
 	switch old, err := s.member(req.Name); {
 	case req.Replace && err != nil:
 		return nil, err

@@ -128,7 +128,7 @@ func (c *call) run(ctx context.Context) (any, error) {
 				c.retired, c.asked = e.err, append(c.asked, e.attempt.node)
 				delete(c.running, e.attempt.node)
 				c.lineFree(0)
-				c.site.served(e.attempt.node)
+				c.site.noteRetired(e.attempt.node)
 				next.Reset(0)
 			case e.ended && code != rpc.Unavailable && code != rpc.Busy:
 				c.answered = true

@@ -111,6 +111,8 @@ type node struct {
 	dead bool
 	// problem is set if the last ping's reply was that the node can't serve.
 	problem error
+	// retired means that it has said that it is not to be used, which a site's old machines do.
+	retired bool
 	// pinging says that a ping is in flight.
 	pinging bool
 }
@@ -192,7 +194,7 @@ func (s *Site) pick(busy func(*node) bool) *node {
 		if busy != nil && busy(n) {
 			continue
 		}
-		if best == nil || n.failed.Before(best.failed) || n.failed.Equal(best.failed) && n.calls < best.calls {
+		if best == nil || n.isBetter(best) {
 			best = n
 		}
 	}
@@ -200,6 +202,21 @@ func (s *Site) pick(busy func(*node) bool) *node {
 		best.calls++
 	}
 	return best
+}
+
+func (n *node) isBetter(other *node) bool {
+	if n.retired != other.retired {
+		return other.retired
+	}
+	return n.failed.Before(other.failed) || n.failed.Equal(other.failed) && n.calls < other.calls
+}
+
+// noteRetired makes n the last choice.
+func (s *Site) noteRetired(n *node) {
+	s.served(n)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	n.retired = true
 }
 
 // release ends a call that pick counted.
