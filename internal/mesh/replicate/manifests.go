@@ -31,16 +31,19 @@ func (d *director) startPlan(f schedule.Fetch) {
 	}
 	// The holder may need long to find where the page starts.
 	order.Patience = f.Patience + schedule.StallTime(order.From.Turn)
+	if order.From.Turn > 0 {
+		order.Shunned = d.shunned[f.From.Site]
+	}
 	// The same two nodes deal with all pages, so that the holder's continues its walk.
 	node := d.anyNode(spreadOf(t.ID) + order.From.Turn)
 	d.carry(f, func(ctx context.Context) {
 		began := time.Now()
 		result, err := consensus.CallMember(ctx, d.Group, d.Client, node, doPlan, order)
-		if err == nil && result.Failure != nil {
-			err = result.Failure
-		}
 		d.mu.Lock()
 		defer d.mu.Unlock()
+		if err == nil && result.Failure != nil {
+			err, d.shunned[f.From.Site] = result.Failure, result.Shunned
+		}
 		delete(d.fetches, f.Segment)
 		if err != nil {
 			if ctx.Err() == nil {
@@ -63,13 +66,13 @@ func (r *Replicator) fetchPlan(ctx context.Context, o *planOrder) (*planResult, 
 	}
 	began := time.Now()
 	page, err := wan.Watch(ctx, p.Link, schedule.StallTime(o.From.Turn), func(ctx context.Context) (*planReply, error) {
-		return wan.Fetch(ctx, p.Link, wan.Transfer{Turn: o.From.Turn, Patience: o.Patience}, getPlan, &o.Request)
+		return wan.Fetch(ctx, p.Link, wan.Transfer{Turn: o.From.Turn, Shunned: &o.Shunned, Patience: o.Patience}, getPlan, &o.Request)
 	})
 	if err == nil {
 		err = page.validate()
 	}
 	if err != nil {
-		return &planResult{Failure: &failure{err.Error()}}, nil
+		return &planResult{Failure: &failure{err.Error()}, Shunned: o.Shunned}, nil
 	}
 	return &planResult{Page: *page, OnLink: time.Since(began) - page.Work}, nil
 }

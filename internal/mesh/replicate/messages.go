@@ -249,12 +249,15 @@ type planOrder struct {
 	Request  planRequest
 	From     source
 	Patience time.Duration
+	// Shunned is the address of the holder's node that last failed such a call.
+	Shunned string
 }
 
-// planResult has a Page unless it has a Failure. The other fields are those of a fetchResult.
+// planResult has a Page unless it has a Failure, and then Shunned is the next order's. The other fields are those of a fetchResult.
 type planResult struct {
 	Page    planReply
 	OnLink  time.Duration
+	Shunned string
 	Failure *failure
 }
 
