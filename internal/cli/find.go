@@ -155,13 +155,19 @@ func (r *findRun) appendMeant(ctx context.Context, list []*chosen, arg string, p
 		}
 		folders[folder] = true
 	}
-	for _, folder := range slices.Sorted(maps.Keys(folders)) {
-		s, _, err := r.chooseEntry(ctx, arg, folder, manifest.DepthEntry)
-		for errors.As(err, new(noSuchPathError)) && folder != "/" {
-			if folder = path.Dir(folder); !r.ignoreCase { // Otherwise the name may only be spelt differently.
-				folder = "/"
+	for todo := slices.Sorted(maps.Keys(folders)); len(todo) > 0; todo = todo[1:] {
+		s, _, err := r.chooseEntry(ctx, arg, todo[0], manifest.DepthEntry)
+		if errors.As(err, new(noSuchPathError)) && todo[0] != "/" {
+			instead := []string{"/"}
+			if r.ignoreCase { // The name may only be spelt differently.
+				instead = append(instead, path.Dir(todo[0]))
 			}
-			s, _, err = r.chooseEntry(ctx, arg, folder, manifest.DepthEntry)
+			for _, folder := range instead {
+				if !folders[folder] {
+					folders[folder], todo = true, append(todo, folder)
+				}
+			}
+			continue
 		}
 		if err != nil {
 			return nil, err

@@ -31,6 +31,16 @@ func setFlags(n dirfs.Node, flags uint32) error {
 	return nil
 }
 
+// withLocks returns a folder's entry with what Locked adds. A made-up one gets no metadata, so its locks are respected.
+func (r *restorer) withLocks(path *manifest.Path, e *manifest.Entry) *manifest.Entry {
+	if len(r.Locked) == 0 || !isKnown(e) {
+		return e
+	}
+	locked := *e
+	locked.Flags |= r.Locked[path.String()]
+	return &locked
+}
+
 func (r *restorer) flagsOf(path *manifest.Path, e *manifest.Entry) uint32 {
 	if e.Flags&chattr.Locks != 0 && (r.unlocked.has(path) || slices.Contains(r.UnlockedLinks, e.Link)) {
 		return e.Flags &^ chattr.Locks

@@ -89,7 +89,8 @@ func (l *Layer) compare(ctx context.Context, newer *Layer, opts *Options) error 
 		case c.New.Type == manifest.Dir:
 			depth := c.Path.Depth()
 			named = append(named[:depth], depth > 0 && named[depth-1] && !l.Names(at) || l.Names(at) && newer.Names(at))
-			settled, whole = nil, append(whole[:depth], named[depth] && !c.New.Partial && c.New.Omitted == "")
+			// An empty one may be the mount point of a disk that only l has seen.
+			settled, whole = nil, append(whole[:depth], named[depth] && !c.New.Partial && c.New.Omitted == "" && !c.New.IsEmptyDir())
 		case c.New.Type == manifest.Symlink && (l.Names(at) || l.above[at]): // See Over.
 		default:
 			opts.Spare = append(opts.Spare, at)
@@ -137,20 +138,60 @@ func (l *Layer) Over(ctx context.Context, older *Layer, opts *Options) (links []
 		case e == nil || e.IsEmptyDir() && !l.Names(source):
 			opts.Spare = append(opts.Spare, source)
 		case e.Type == manifest.Dir && !l.Names(source) && !l.isSameFolder(ctx, e, older, source):
-			opts.Unpruned = append(opts.Unpruned, source)
+			opts.Unpruned = append(opts.Unpruned, older.pathsIn(ctx, source)...)
 		}
 	}
+	l.passLocks(ctx, older, opts)
 	return links, nil
+}
+
+// pathsIn returns the paths of what l has directly in a folder, or the folder's own if that can't be read.
+func (l *Layer) pathsIn(ctx context.Context, folder string) (paths []string) {
+	dir := l.lookup(ctx, folder)
+	if dir == nil {
+		return []string{folder}
+	}
+	for e, err := range manifest.Entries(ctx, l.src, dir.Tree) {
+		if err != nil {
+			return []string{folder}
+		}
+		paths = append(paths, manifest.Join(folder, e.Name))
+	}
+	return paths
+}
+
+// passLocks lets a restore of l through the folders above its sources that an older layer has locked.
+func (l *Layer) passLocks(ctx context.Context, older *Layer, opts *Options) {
+	for folder := range l.above {
+		if at := manifest.NewPath(folder); !older.set.covers(at) || l.set.covers(at) {
+			continue
+		}
+		if e := older.lookup(ctx, folder); e != nil && e.Flags&chattr.Locks != 0 {
+			if opts.Locked == nil {
+				opts.Locked = map[string]uint32{}
+			}
+			opts.Locked[folder] = e.Flags & chattr.Locks
+		}
+	}
+}
+
+// lookup returns nil if l has no such entry, or can't be read.
+func (l *Layer) lookup(ctx context.Context, path string) *manifest.Entry {
+	if l.src == nil {
+		return nil
+	}
+	e, err := manifest.Lookup(ctx, l.src, l.root, path)
+	if err != nil {
+		return nil
+	}
+	return e
 }
 
 // isSameFolder reports whether dir shares a name with a source of an older layer. If not, it may be only the mount point of that.
 func (l *Layer) isSameFolder(ctx context.Context, dir *manifest.Entry, older *Layer, source string) bool {
-	if older.src == nil {
-		return false
-	}
-	was, err := manifest.Lookup(ctx, older.src, older.root, source)
-	if err != nil || was.Type != manifest.Dir || was.IsEmptyDir() {
-		return err == nil
+	was := older.lookup(ctx, source)
+	if was == nil || was.Type != manifest.Dir || was.IsEmptyDir() {
+		return was != nil
 	}
 	var finger manifest.Finger
 	for e, err := range manifest.Entries(ctx, l.src, dir.Tree) {
@@ -165,9 +206,6 @@ func (l *Layer) isSameFolder(ctx context.Context, dir *manifest.Entry, older *La
 }
 
 func (l *Layer) crossed(ctx context.Context, path, target string) bool {
-	if l.src == nil {
-		return false
-	}
-	e, err := manifest.Lookup(ctx, l.src, l.root, path)
-	return err == nil && e.Via == target
+	e := l.lookup(ctx, path)
+	return e != nil && e.Via == target
 }

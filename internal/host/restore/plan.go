@@ -122,7 +122,7 @@ func (p *planner) visitFolder(ctx context.Context, ev manifest.Event) {
 			p.report(ev.Path, manifest.Dir, Noted, fmt.Errorf("the backup could not read it, and it may have had files that match: %s", ev.Entry.Omitted))
 		}
 		if !isTop {
-			f := &folder{path: ev.Path, entry: ev.Entry}
+			f := &folder{path: ev.Path, entry: p.withLocks(ev.Path, ev.Entry)}
 			f.refs.Store(1)
 			p.stack = append(p.stack, f)
 			if selected {
@@ -136,7 +136,7 @@ func (p *planner) visitFolder(ctx context.Context, ev manifest.Event) {
 	case !isTop:
 		f := p.stack[last]
 		if f.entry != nil {
-			f.entry = ev.Entry
+			f.entry = p.withLocks(ev.Path, ev.Entry)
 		}
 		if f.refs.Load() > 1 { // Its items keep it.
 			p.open.bytes += uint64(ev.Entry.Bulk())

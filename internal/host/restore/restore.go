@@ -61,6 +61,8 @@ type Options struct {
 	Keep []string
 	// Unpruned are paths at and below which Delete removes nothing.
 	Unpruned []string
+	// Locked has the locks of folders whose entries do not know of them. They are lifted for the restore, and set again.
+	Locked map[string]uint32
 	// Unlocked are paths that get none of chattr's locks, because another restore will write there.
 	Unlocked []string
 	// UnlockedLinks has the Link of each such file that has other names.

@@ -24,3 +24,12 @@ backup --dataset vault vault
 backup --dataset vault vault/inbox
 meshvault restore-hosts "$HOST" --dataset vault --target out
 lsattr -d "out/$HOST/vault$PWD/vault" | grep '^-*i'
+mkdir logs
+echo monday >logs/monday
+chattr +a logs
+backup --dataset logs logs
+echo tuesday >logs/tuesday
+backup --dataset logs logs/tuesday
+meshvault restore-hosts "$HOST" --dataset logs --target out
+diff -r logs "out/$HOST/logs$PWD/logs"
+lsattr -d "out/$HOST/logs$PWD/logs" | grep '^-*a'

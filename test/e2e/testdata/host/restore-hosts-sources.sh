@@ -57,3 +57,22 @@ echo newer >srv/stray/note
 backup --dataset srv srv
 meshvault restore-hosts "$HOST" --dataset srv --target out --verify
 same "$(cat "out/$HOST/srv$here/srv/stray/note")" newer
+mkdir srv/stray/current
+echo text >srv/stray/current/toc
+backup --dataset srv srv
+meshvault restore-hosts "$HOST" --dataset srv --target out
+rm -r srv/stray/current
+echo file >srv/stray/current
+backup --dataset srv srv
+meshvault restore-hosts "$HOST" --dataset srv --target out --delete
+same "$(cd "out/$HOST/srv$here/srv/stray" && cat current contracts | xargs)" "file text"
+
+# An empty folder in a source that both name may be the mount point of a disk that only one has seen.
+mkdir -p both/disk
+echo text | tee both/index >both/disk/contracts
+backup --dataset both both www
+rm both/disk/contracts
+touch -d yesterday both/disk
+backup --dataset both both etc
+meshvault restore-hosts "$HOST" --dataset both --target out --verify
+same "$(cat "out/$HOST/both$here/both/disk/contracts")" text

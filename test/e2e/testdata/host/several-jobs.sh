@@ -18,3 +18,10 @@ chmod 700 root/var/db
 backup --dataset shop --stdin-from-command --stdin-filename /var/db/shop.sql -- echo rows
 dump latest --dataset shop | tar -xp -C root
 same "$(stat -c %a root/var/db) $(cat root/var/db/shop.sql)" "700 rows"
+
+# With -i, a job's source may be spelt otherwise too.
+mkdir -p top/shop
+touch top/{index,shop/orders.db}
+backup --dataset top top --exclude shop
+backup --dataset orders top/shop
+meshvault find --host "$HOST" -s latest -i "$here/top/Shop/orders.db" | grep orders.db
