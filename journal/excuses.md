@@ -46,3 +46,5 @@ The seeds ran on commits between 21c5551 and 3c17993, with these rules as they s
 | 20115 (`expiry`, 21c5551), 1114, 1129 (8a9d5ec) | A site did not heal while its transfers hung | The hang outlasted the time to heal, and `status` gave no answer during it. Whether a real hang can stop `status` is not known. | See 2 |
 
 The last run had 1,212 general seeds from 100001, just after 3c17993. Only 100069 and 100214 failed, and both pass by the rules above. `TestShortDrill` passed 20 times of 20. No long drill on real processes has met these rules yet.
+
+An added site may undelete what it was barred from, if it has all of the snapshot. The simulation has no allowance for that: one was tried, and a reader found that it also excused every ordinary undelete at an added site. None of 220 seeds needed it. A seed that reaches the case will fail, and must then be read.

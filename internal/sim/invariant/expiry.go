@@ -127,10 +127,9 @@ func (w *Watcher) knowsOfChange(s, of *site, after int) bool {
 func (w *Watcher) judgeRevival(s *site, id record.ID, at record.Dot) {
 	r := &revival{at: at, author: s, era: s.era, members: s.members, changes: len(w.changes[s.name()]), witnesses: map[*site]witness{}}
 	// A site that has forgotten its release can't bind the others. It must have the snapshot for them to fetch.
-	// So must one that takes back a release because a later snapshot is lost, or that was added and finds another's release.
+	// So must one that takes back a release because a later snapshot is lost.
 	e := s.snapshots[id]
-	barred := !s.released[id] && len(w.changes[s.name()]) > 0 && slices.ContainsFunc(w.sites, func(other *site) bool { return other.released[id] })
-	supplies := e != nil && e.Listed && (!s.synced && s.forgotten[id] || barred || (s.released[id] || s.forgotten[id]) && s.hasLostLater(e))
+	supplies := e != nil && e.Listed && (!s.synced && s.forgotten[id] || (s.released[id] || w.boundElsewhere(s, id)) && s.hasLostLater(e))
 	r.binding = !supplies && w.inGoodStanding(s) && !w.forgetful && !slices.ContainsFunc(w.revivals[id], func(earlier *revival) bool {
 		return !earlier.binding || earlier.author.era != earlier.era || len(w.changes[earlier.author.name()]) > 0
 	})
