@@ -49,7 +49,7 @@ func fitsCipher(was, now *manifest.Entry) bool {
 	return now.Size >= was.Size-was.Size/16 && now.Size <= was.Size+was.Size/16+min(max(was.Size, slightOverhead), cipherOverhead)
 }
 
-// harmInPlace judges a file that has other content under its name.
+// harmInPlace judges a file that has other content under its name. Text or zeros of its size ruin it as noise does.
 func (f *front) harmInPlace(ctx context.Context, first fate, now *manifest.Entry) (harm, error) {
 	was := first.File.Entry
 	if !couldHold(was, now) {
@@ -57,9 +57,9 @@ func (f *front) harmInPlace(ctx context.Context, first fate, now *manifest.Entry
 	}
 	head, err := f.head(ctx, now)
 	switch {
-	case err != nil || compressedShare(first.successors) <= incompressible:
+	case err != nil:
 		return unharmed, err
-	case hasSignature(first.old.Data) && !hasSignature(head):
+	case hasSignature(first.old.Data) && !hasSignature(head) && (fitsCipher(was, now) || compressedShare(first.successors) > incompressible):
 		return defaced, nil
 	case formatOf(head) != formatOf(first.old.Data) && fitsCipher(was, now), now.Size >= was.Size && now.Size-was.Size <= slightOverhead:
 		return scrambled, nil
@@ -92,7 +92,8 @@ func extendsName(was, now *manifest.Versions) bool {
 type suspects struct {
 	// named means that one extends its name, which is all that can show for a file that never compressed.
 	named bool
-	// foreign extend its name or end like none of the vanished, and alike as it does. They are tried apart, so that new photos hide neither.
+	// foreign extend its name, or end like none of the vanished and join no pile. Alike end as it does.
+	// They are tried apart, so that new photos hide neither.
 	foreign, alike []manifest.Item
 }
 
@@ -111,8 +112,9 @@ func (f *front) suspectsOf(ctx context.Context, old, root chunk.Name, vanished [
 	for _, first := range vanished {
 		going[manifest.EndingOf(first.File.Name)] = true
 	}
+	piles := newPiles(f.Store.Nodes(), vanished)
 	err = f.newFiles(ctx, root, old, func(item manifest.Item) {
-		if len(going) < maxEndings {
+		if piles.addGone(item.File); len(going) < maxEndings {
 			going[manifest.EndingOf(item.File.Name)] = true
 		}
 	})
@@ -129,7 +131,7 @@ func (f *front) suspectsOf(ctx context.Context, old, root chunk.Name, vanished [
 			case named && first.packed > compressible:
 				all[i].named = true
 			case !named && !(sameFolder(was, now) && fitsCipher(was.Entry, now.Entry)):
-			case named, !going[ending]:
+			case named, !going[ending] && !piles.beside(ctx, was, now):
 				all[i].foreign, isForeign = nearest(all[i].foreign, item, was.Size), true
 			case ending == manifest.EndingOf(was.Name):
 				all[i].alike = nearest(all[i].alike, item, was.Size)
@@ -139,7 +141,7 @@ func (f *front) suspectsOf(ctx context.Context, old, root chunk.Name, vanished [
 			foreign++
 		}
 	})
-	return all, foreign, err
+	return all, foreign, cmp.Or(err, piles.err)
 }
 
 // harmElsewhere tells found of the harm to files of old that have left their place, and for how many each counts.

@@ -289,6 +289,15 @@ func TestSmallLossesToNoiseAddUp(t *testing.T) {
 			return all
 		}
 	}
+	filled := func(signature, filler string) func(int) tree {
+		return func(n int) tree {
+			all := named("/d/img%d.jpg", signature, 0, 0, files)
+			for i := range max(0, n-1) * step {
+				all[fmt.Sprintf("/d/img%d.jpg", i)] = manifesttest.File(strings.Repeat(filler, 5000)[:3000+i*37])
+			}
+			return all
+		}
+	}
 	// regrowing has a host shrink, renew two fifths of its files each night, and grow again while the rest is encrypted.
 	regrowing := func(first, growth int) func(int) tree {
 		return func(n int) tree {
@@ -315,6 +324,9 @@ func TestSmallLossesToNoiseAddUp(t *testing.T) {
 		"kept-header":                {attack, lockedAs(jpeg, "/d/a/img%d.jpg.locked", jpeg, 256)},
 		"kept-header-renamed":        {kept, lockedAs(jpeg, "/d/a/x%dy.locked", jpeg, 256)},
 		"zipped-with-a-password":     {kept, lockedAs(jpeg, "/d/a/img%d.zip", "PK\x03\x04", 256)},
+		"jpegs-filled-with-text":     {attack, filled(jpeg, "Your files are gone. ")},
+		"jpegs-filled-with-zeros":    {attack, filled(jpeg, "\x00")},
+		"unknown-format-filled":      {kept, filled("RAW1", "Your files are gone. ")},
 		"jpegs-moved-away":           {attack, locked(jpeg, "/d/img%d.jpg.locked", 16)},
 		"letters-renamed": {attack, func(n int) tree {
 			done := max(0, n-1) * step
@@ -337,6 +349,22 @@ func TestSmallLossesToNoiseAddUp(t *testing.T) {
 		}},
 		"jpegs-after-a-trial": {".." + strings.Repeat("+", 20) + "r", func(n int) tree {
 			return join(locked(jpeg, "/d/a/x%dy.crypt", 16)(n), named("/d/a/x%dy.crypt", "", 16, files, files+1))
+		}},
+		"jpegs-amid-imports-after-a-trial": {".." + strings.Repeat("+", 12), func(n int) tree {
+			return join(locked(jpeg, "/d/a/x%dy.crypt", 16)(n), named("/d/a/x%dy.crypt", "", 16, files, files+5), named("/d/a/img%d.jpg", jpeg, 0, files, files+max(0, n-1)*step))
+		}},
+		"archives-pile-up-beside-orders": {"............", func(n int) tree {
+			all := folder(prose, 0, 10*n, 10*n+files)
+			for day := range n + 1 {
+				all[fmt.Sprintf("/d/receipts-%d.7z", day)] = manifesttest.File("7z\xbc\xaf\x27\x1c" + noise(700, day))
+			}
+			return all
+		}},
+		"reports-pile-up-beside-scans": {"............", func(n int) tree {
+			return join(named("/d/%d.jpg", jpeg, 0, 10*n, 10*n+100), named("/d/%d.xlsx", "PK\x03\x04", 1900, 0, n+1))
+		}},
+		"a-new-kind-beside-scans": {"..++++", func(n int) tree {
+			return join(named("/d/%d.jpg", jpeg, 0, 10*n, 10*n+100), named("/d/%d.crypt", "", 1900, 0, max(0, n-1)), named("/d/a/%d.crypt", "", 1, 0, 5))
 		}},
 		"a-disk-is-back": {"..ss..", func(n int) tree {
 			if n == 2 || n == 3 {
