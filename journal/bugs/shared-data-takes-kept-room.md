@@ -12,6 +12,6 @@
 
 **How to avoid it:** Add room as soon as `status` says that a site takes no copies.
 
-**Fix:** None yet.
+**Fix:** None yet. The fix of `quiet-night-wedges-a-full-site` widened this fault, and stays: without it a full site stays behind after any quiet night, and expiry stops at every site. A fix needs to know which of a snapshot's chunks no other snapshot uses, which only a collection finds out.
 
 **Test:** `test/known/storage/shared-data-takes-kept-room.py`

@@ -81,7 +81,7 @@ type claim struct {
 
 // settle returns what a backup has added, if that fits into its host's quota.
 func (l *ledger) settle(ctx context.Context, e *Ending) (added *record.Added, err error) {
-	c := &claim{ledger: l, Ending: e, deadline: time.Now().Add(claimRounds * l.panel.Patience)}
+	c := &claim{ledger: l, Ending: e}
 	defer func() { _ = l.look(func(kv.Reader) error { c.stand(nil); return nil }) }()
 	for {
 		err = l.judge(ctx, e.Backup, func(r kv.Reader, own *attempt, all account, quota *api.Quota) (err error) {
@@ -94,7 +94,12 @@ func (l *ledger) settle(ctx context.Context, e *Ending) (added *record.Added, er
 		if c.pages != nil {
 			wait.Sleep(ctx, claimEvery)
 		}
-		c.pages = gossip.Poll(ctx, l.panel, func(string) bool { return true }, pageMethod, &e.Host)
+		// A site that has been silent once is not waited for again.
+		first := c.pages == nil
+		c.pages = gossip.Poll(ctx, l.panel, func(site string) bool { return first || c.pages[site] != nil }, pageMethod, &e.Host)
+		if first {
+			c.deadline = time.Now().Add(claimRounds * l.panel.Patience)
+		}
 		if err := ctx.Err(); err != nil { // Then silence says nothing of the sites.
 			return nil, err
 		}
@@ -125,7 +130,7 @@ func (c *claim) decide(r kv.Reader, own *attempt, all account, quota *api.Quota)
 		case !fits(func(*attempt) bool { return false }):
 			c.stand(nil)
 			return nil, errOverQuota(c.Host, quota)
-		case own.Settled, time.Now().After(c.deadline):
+		case own.Settled, c.pages != nil && time.Now().After(c.deadline):
 		case !fits(claiming) && slices.ContainsFunc(all, ahead):
 			c.stand(nil)
 			return nil, nil

@@ -1,10 +1,13 @@
 package usage_test
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/admin/usage"
 	"github.com/meshvault/meshvault/internal/api"
@@ -126,5 +129,23 @@ func TestAHostIsNotChargedForWhatItsSiteHasYetToFetch(t *testing.T) {
 	}
 	if _, err := backUp(noise(3, 8*mib).Blocks()); rpc.CodeOf(err) != rpc.Conflict {
 		t.Errorf("8 MiB that are new to the mesh: %v", err)
+	}
+}
+
+// Each wait for it would use up the time in which the others' claims are heard.
+func TestABackupAsksASilentSiteOnlyOnce(t *testing.T) {
+	_, sites := underQuota(t, meshtest.Options{Sites: 3, Nodes: 1, Setup: patient})
+	var asked atomic.Int64
+	sites[2].Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
+		if call.Path != "/usage/page" {
+			return handle()
+		}
+		asked.Add(1)
+		time.Sleep(100 * time.Millisecond) // so that the claims meet
+		return rpc.Errorf(rpc.Internal, "it gives no answer")
+	})
+	sizes := slices.Repeat([]uint64{4 * mib}, 4)
+	if saved := endTogether(t, sites[:2], "h", sizes...); saved != 1 || asked.Load() > int64(len(sizes)) {
+		t.Errorf("%d were let through, and the silent site was asked %d times", saved, asked.Load())
 	}
 }
