@@ -55,12 +55,16 @@ func (f *front) harmInPlace(ctx context.Context, first fate, now *manifest.Entry
 	if !couldHold(was, now) {
 		return unharmed, nil
 	}
+	left := compressedShare(first.successors)
+	// Short text does not compress either, and a file that barely does may do so a little better the next night.
+	isNoise, isFiller := left > incompressible, was.Size >= slightOverhead && first.packed-left > incompressible-compressible
 	head, err := f.head(ctx, now)
 	switch {
 	case err != nil:
 		return unharmed, err
-	case hasSignature(first.old.Data) && !hasSignature(head) && (fitsCipher(was, now) || compressedShare(first.successors) > incompressible):
+	case hasSignature(first.old.Data) && !hasSignature(head) && (isNoise || fitsCipher(was, now)):
 		return defaced, nil
+	case !isNoise && !isFiller:
 	case formatOf(head) != formatOf(first.old.Data) && fitsCipher(was, now), now.Size >= was.Size && now.Size-was.Size <= slightOverhead:
 		return scrambled, nil
 	}

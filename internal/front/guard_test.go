@@ -108,6 +108,15 @@ func TestWhatEachNightIsTakenFor(t *testing.T) {
 	for i := range 29 {
 		lockedInvoices[fmt.Sprintf("/d/invoice-%d.xml.locked", i)] = manifesttest.File(noise(1016, i))
 	}
+	// exports returns 30 files that share half of their text, and have a date in their first and last line.
+	exports := func(pattern, date string, from int) tree {
+		all := tree{}
+		for i := range 30 {
+			all[fmt.Sprintf(pattern, from+i)] = manifesttest.File(date + prose(2000) + prose(2000, from/1000, i) + date)
+		}
+		return all
+	}
+	january := exports("/d/2027-01-01-%d.csv", "January", 0)
 	from := func(night int, before, after tree) func(int) tree {
 		return func(n int) tree { return map[bool]tree{false: before, true: after}[n >= night] }
 	}
@@ -170,6 +179,19 @@ func TestWhatEachNightIsTakenFor(t *testing.T) {
 			all := tree{}
 			for i := range 20 {
 				all[fmt.Sprintf("/d/table%d-%d.csv", i, n/2)] = manifesttest.File(prose(600, i) + prose(100, i, n/2))
+			}
+			return all
+		}},
+		"dated-anew":              {"....", from(2, january, exports("/d/2027-02-01-%d.csv", "February", 0))},
+		"renumbered":              {"....", from(2, exports("/d/page-%04d.html", "January", 1), exports("/d/page-%04d.html", "February", 101))},
+		"dated-anew-and-replaced": {"..rr", from(2, january, exports("/d/2027-02-01-%d.csv", "February", 1000))},
+		"dated-anew-and-encrypted": {"..rr", func(n int) tree {
+			if n < 2 {
+				return january
+			}
+			all := exports("/d/2027-02-01-%d.csv", "February", 0)
+			for i := 1; i < 30; i++ {
+				all[fmt.Sprintf("/d/2027-02-01-%d.csv", i)] = manifesttest.File(noise(4032, i))
 			}
 			return all
 		}},
@@ -242,6 +264,36 @@ func TestABackupIsComparedWithAllThatItCouldDisplace(t *testing.T) {
 	}
 }
 
+// lockedForms are nearly alike. From the third night on, two are encrypted and two are added.
+func lockedForms(n int) tree {
+	all, done := tree{}, max(0, n-1)*2
+	for i := range 20 + done {
+		if i < done {
+			all[fmt.Sprintf("/d/form-%02d.xml.locked", i)] = manifesttest.File(noise(4116, i))
+		} else {
+			all[fmt.Sprintf("/d/form-%02d.xml", i)] = manifesttest.File(prose(4000) + prose(100, i))
+		}
+	}
+	return all
+}
+
+// ordersAndReceipts are five days of documents, and an archive of their size for every day so far.
+func ordersAndReceipts(n int) tree {
+	all := folder(prose, 0, 10*n, 10*n+50)
+	for day := range n + 1 {
+		all[fmt.Sprintf("/d/receipts-%d.7z", day)] = manifesttest.File("7z\xbc\xaf\x27\x1c" + noise(700, day))
+	}
+	return all
+}
+
+// overwritten fills so many of the numbered photos with as many bytes of filler.
+func overwritten(all tree, count int, filler string) tree {
+	for i := range count {
+		all[fmt.Sprintf("/d/img%d.jpg", i)] = manifesttest.File(strings.Repeat(filler, 5000)[:3000+i*37])
+	}
+	return all
+}
+
 func TestSmallLossesToNoiseAddUp(t *testing.T) {
 	s, _ := start(t)
 	admin := host{client.New("a", s.Mesh.Client(s.Mesh.Admin(), rpc.Options{Site: "a"}), []string{s.Nodes[0].Addr}), t}
@@ -291,11 +343,7 @@ func TestSmallLossesToNoiseAddUp(t *testing.T) {
 	}
 	filled := func(signature, filler string) func(int) tree {
 		return func(n int) tree {
-			all := named("/d/img%d.jpg", signature, 0, 0, files)
-			for i := range max(0, n-1) * step {
-				all[fmt.Sprintf("/d/img%d.jpg", i)] = manifesttest.File(strings.Repeat(filler, 5000)[:3000+i*37])
-			}
-			return all
+			return overwritten(named("/d/img%d.jpg", signature, 0, 0, files), max(0, n-1)*step, filler)
 		}
 	}
 	// regrowing has a host shrink, renew two fifths of its files each night, and grow again while the rest is encrypted.
@@ -336,6 +384,7 @@ func TestSmallLossesToNoiseAddUp(t *testing.T) {
 			}
 			return all
 		}},
+		"forms-renamed-amid-new-ones":  {"..+++++++r", lockedForms},
 		"uploads-with-heic":            {"............", uploads(70, "\x00\x00\x00\x18ftypheic")},
 		"uploads-of-an-unknown-format": {"............", uploads(10, "RAW1")},
 		"jpegs-rotate-with-previews": {"............", func(n int) tree {
@@ -353,13 +402,7 @@ func TestSmallLossesToNoiseAddUp(t *testing.T) {
 		"jpegs-amid-imports-after-a-trial": {".." + strings.Repeat("+", 12), func(n int) tree {
 			return join(locked(jpeg, "/d/a/x%dy.crypt", 16)(n), named("/d/a/x%dy.crypt", "", 16, files, files+5), named("/d/a/img%d.jpg", jpeg, 0, files, files+max(0, n-1)*step))
 		}},
-		"archives-pile-up-beside-orders": {"............", func(n int) tree {
-			all := folder(prose, 0, 10*n, 10*n+files)
-			for day := range n + 1 {
-				all[fmt.Sprintf("/d/receipts-%d.7z", day)] = manifesttest.File("7z\xbc\xaf\x27\x1c" + noise(700, day))
-			}
-			return all
-		}},
+		"archives-pile-up-beside-orders": {"............", ordersAndReceipts},
 		"reports-pile-up-beside-scans": {"............", func(n int) tree {
 			return join(named("/d/%d.jpg", jpeg, 0, 10*n, 10*n+100), named("/d/%d.xlsx", "PK\x03\x04", 1900, 0, n+1))
 		}},
@@ -414,6 +457,12 @@ func TestSmallLossesToNoiseAddUp(t *testing.T) {
 		}},
 		"archives-are-renewed": {"......", func(n int) tree {
 			return join(docs, tree{"/d/archive": manifesttest.File(noise(20_000*(1+n%2), n))})
+		}},
+		"half-packed-files-are-renewed": {"......", func(n int) tree {
+			return join(docs, tree{"/d/state": manifesttest.File(noise(7000, n) + strings.Repeat("-", 1000))})
+		}},
+		"short-notes-grow": {"......", func(n int) tree {
+			return join(docs, tree{"/d/note": manifesttest.File(prose(60+n%2*600, n))})
 		}},
 		"files-are-edited": {"......", func(n int) tree { return replaced(n, "", func(i int) string { return prose(600, 1, i) }) }},
 		"files-are-packed": {"......", func(n int) tree { return replaced(n, ".xz", func(i int) string { return noise(200, i) }) }},

@@ -78,10 +78,32 @@ func (h *heirs) mistaken(ctx context.Context, file *manifest.Versions) (bool, er
 	return !h.pairs[pairOf(file.Old[0], file.Entry)], nil
 }
 
+// follower finds the chunks of another file that lie where some of one file do.
+type follower struct {
+	aligner *manifest.Aligner
+	offset  uint64
+}
+
+// like must be given the chunks in order.
+func (f *follower) like(item manifest.Item) []chunk.Name {
+	if item.Offset > f.offset {
+		f.aligner.Align(manifest.Extent{Size: item.Offset - f.offset})
+	}
+	f.offset = item.Offset + item.Size
+	like, held := f.aligner.Align(manifest.Extent{Name: item.Name, Size: item.Size})
+	if held {
+		return []chunk.Name{item.Name}
+	}
+	return like
+}
+
 // diffHeirs is diffChunks without the mistaken matches. A file that had one begins where it first differs from its neighbour.
+// It has no old version, but its chunks are Like those of its counterpart if it is one of a renamed series.
 func (f *front) diffHeirs(ctx context.Context, base, target chunk.Name, visit func(manifest.Item) error) error {
 	h := heirs{front: f, base: base, target: target}
+	series := renamedSeries{nodes: f.Store.Nodes(), pairs: map[[2]chunk.Name]map[string]*manifest.Entry{}}
 	var last *manifest.Versions
+	var along follower
 	return f.diffChunks(ctx, base, target, func(item manifest.Item) error {
 		file := item.File
 		mistaken, err := h.mistaken(ctx, file)
@@ -89,7 +111,14 @@ func (f *front) diffHeirs(ctx context.Context, base, target chunk.Name, visit fu
 			return err
 		}
 		if mistaken {
-			item.File, item.Like, item.Edited = &manifest.Versions{Entry: file.Entry, Folder: file.Folder}, nil, false
+			if file != last {
+				other, err := series.counterpart(ctx, file)
+				if err != nil {
+					return err
+				}
+				along = follower{aligner: manifest.AlignWith(ctx, series.nodes, other)}
+			}
+			item.File, item.Like, item.Edited = &manifest.Versions{Entry: file.Entry, Folder: file.Folder}, along.like(item), false
 			if file != last {
 				item.Offset = 0
 			}

@@ -146,6 +146,7 @@ func readChunks(ctx context.Context, src chunk.Source, names []chunk.Name) (chun
 }
 
 // survives reports whether a quarter of the old chunk can be found in its successors.
+// It takes nearly all if they come from a file that only has its place in a renamed series, and may merely resemble it.
 func (f *fate) survives() bool {
 	const probeSize, probes = 24, 16
 	old, successors := f.old.Data, f.successors
@@ -162,6 +163,9 @@ func (f *fate) survives() bool {
 		if slices.ContainsFunc(successors, func(c chunk.Chunk) bool { return bytes.Contains(c.Data, probe) }) {
 			found++
 		}
+	}
+	if len(f.File.Old) == 0 {
+		return found > 0 && 8*found >= 7*tried
 	}
 	return found > 0 && 4*found >= tried
 }

@@ -10,8 +10,8 @@
 
 **Cause:** Read from the code. `suspectsOf` in `internal/front/cipher.go` calls an ending foreign if no file with it has vanished, although the old snapshot already had such files. `takesPassword` holds for every ZIP, and so for Word and Excel files. Each new one makes a vanished scan `scrambled`, which keeps `Spoiling` above zero for over a year.
 
-**How to avoid it:** Forget the old snapshot by hand now and then.
+**Fix:** That of `growing-archive-called-ransomware`, with the same limits.
 
-**Fix:** None yet.
+**Test:** `TestSmallLossesToNoiseAddUp`, case `reports-pile-up-beside-scans`.
 
-**Test:** `test/known/retention/kept-reports-hold-back-expiry.py`
+**Cost:** The site lists a folder in both snapshots when it gains files of the size of vanished ones and of an ending that does not vanish.

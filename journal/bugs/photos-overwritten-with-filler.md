@@ -10,8 +10,8 @@
 
 **Cause:** `harmInPlace` in `internal/front/cipher.go` returns `unharmed` if the new content compresses, before it looks at the lost signature or the equal size. 90620ca went by the size alone. So `Spoiling` stays zero.
 
-**How to avoid it:** Keep weekly and monthly snapshots as well, and a long trash period.
+**Fix:** A file that loses its signature and keeps about its size is `defaced`, whatever it now holds. One of an unknown format and at least 1 KiB is `scrambled` if what replaces it compresses clearly better. The first attempt went by size alone, which also counts short notes and files that barely compress each time that they are written anew.
 
-**Fix:** None yet.
+**Test:** `TestSmallLossesToNoiseAddUp`, cases `jpegs-filled-with-text`, `jpegs-filled-with-zeros` and `unknown-format-filled`. `short-notes-grow` and `half-packed-files-are-renewed` hold the other side.
 
-**Test:** `test/known/retention/photos-overwritten-with-filler.py`
+**Cost:** None measured.

@@ -10,8 +10,8 @@
 
 **Cause:** Read from the code. `Diff` matches each old file with the nearest name of its series, which is one and the same new file for all of them. `heirs.mistaken` in `internal/front/heirs.go` rejects all but one of these matches and looks for no other, so a file counts as lost although its own heir is in the folder.
 
-**How to avoid it:** Forget the old snapshots after such a change.
+**Fix:** When a match is rejected, `renamedSeries` in `internal/front/renamed.go` looks for the file's own counterpart. It pairs the vanished and the new files of one folder and ending whose names agree but for what all on their side share. A chunk survives only if seven eighths of it are found there, and nothing is paired if the folder gained half as many files of a new kind. Keeping the match of `Diff` would let one remaining file excuse all the encrypted ones again. Files that find no counterpart, as when two series of one ending are renamed differently, or in a folder of over 65,536 files, still count as lost.
 
-**Fix:** None yet.
+**Test:** `TestWhatEachNightIsTakenFor`, cases `dated-anew` and `renumbered`. `dated-anew-and-replaced`, `dated-anew-and-encrypted` and, in `TestSmallLossesToNoiseAddUp`, `forms-renamed-amid-new-ones` hold the other side.
 
-**Test:** `test/known/retention/renamed-exports-called-rewritten.py`
+**Cost:** The site lists, in both snapshots, each folder in which a match was rejected.
