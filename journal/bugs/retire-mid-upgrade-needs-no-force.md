@@ -10,7 +10,7 @@
 
 **Fix:** `rpc.Client.OtherVersion` dials nodes and reports a refusal for the version, which comes after the node has proved who it is. `Gossip.StillHeard` counts that as an answer, also at the witnesses. So `site retire` refuses such a site, even with `--force`, since its trash period can't be asked for. Without `--force` it also refuses while a remaining site runs another version, and so can't say whom it hears. `site lost` warns and names the site, retired or not. `node recover` had the same fault: at the first node to be upgraded it took the running majority for gone. It now refuses.
 
-**Test:** `TestASiteOfAnotherVersionIsNotTakenForGone` and `TestASiteIsNotRecoveredWithoutNodesOfAnotherVersion` in `test/e2e`.
+**Test:** `TestASiteThatAwaitsItsUpgradeIsNotTakenForGone` and `TestASiteIsNotRecoveredWithoutNodesThatAwaitTheirUpgrade` in `test/e2e`.
 
 **Cost:** `site retire` and `site lost` take up to five seconds longer for a site whose addresses drop packets, and `node recover` up to two.
 

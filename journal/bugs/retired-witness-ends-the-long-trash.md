@@ -16,7 +16,7 @@
 - With `--force`, a witness that could not be asked, as one of another version, counted as hearing nothing. The command now refuses.
 - A witness whose leader was new had no links yet. It now also greets each node. No test shows this one.
 
-**Test:** `TestASiteThatIsRetiredIsStillAWitness`, `TestAWitnessIsAskedThroughTheSiteThatHearsIt` and `TestASiteOfAnotherVersionIsNotTakenForGone`.
+**Test:** `TestASiteThatIsRetiredIsStillAWitness`, `TestAWitnessIsAskedThroughTheSiteThatHearsIt` and `TestASiteThatAwaitsItsUpgradeIsNotTakenForGone`.
 
 **Cost:** A dead site can't be retired while a running one, even a retired one, can't be asked: that one must be upgraded or stopped first. Each step from witness to witness takes up to ten seconds more where addresses drop packets.
 

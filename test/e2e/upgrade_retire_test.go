@@ -9,7 +9,7 @@ import (
 	"github.com/meshvault/meshvault/test/harness"
 )
 
-func TestASiteOfAnotherVersionIsNotTakenForGone(t *testing.T) {
+func TestASiteThatAwaitsItsUpgradeIsNotTakenForGone(t *testing.T) {
 	w, install := startPrevious(t, 3, 3, "0s")
 	early, late, dead := w.Sites[0], w.Sites[1], w.Sites[2]
 	w.backup(early, "--wait-for", "all")
@@ -36,7 +36,7 @@ func TestASiteOfAnotherVersionIsNotTakenForGone(t *testing.T) {
 	w.contains(string(said), late.Name, "another version")
 }
 
-func TestASiteIsNotRecoveredWithoutNodesOfAnotherVersion(t *testing.T) {
+func TestASiteIsNotRecoveredWithoutNodesThatAwaitTheirUpgrade(t *testing.T) {
 	w, install := startPrevious(t, 1, 3, "0s")
 	site := w.Sites[0]
 	w.backup(site)
