@@ -5,6 +5,7 @@ package front
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"golang.org/x/sync/semaphore"
 
@@ -66,10 +67,11 @@ func Serve(c Config) {
 		return &api.PingResponse{Ready: problem == "", Problem: problem}, nil
 	})
 	c.Mux.Readiness(func() bool { return f.Group.Blocked() == "" })
+	c.Mux.Screen(f.screen)
 	handle(f, api.Begin, f.begin)
-	handle(f, api.Upload, ofPresentMachines(f, f.upload))
-	handle(f, api.Signatures, ofPresentMachines(f, f.signatures))
-	handle(f, api.Commit, ofPresentMachines(f, f.commit))
+	handle(f, api.Upload, f.upload)
+	handle(f, api.Signatures, f.signatures)
+	handle(f, api.Commit, f.commit)
 	handle(f, api.Await, f.await)
 	handle(f, api.Renew, f.renew)
 	handle(f, api.End, f.end)
@@ -98,14 +100,19 @@ func handle[Req, Resp any](f *front, m rpc.Method[Req, Resp], handler func(conte
 	})
 }
 
-// ofPresentMachines is for the steps of a backup, whose host may have the addresses of a site's old machines too.
-func ofPresentMachines[Req, Resp any](f *front, handler func(context.Context, *Req) (*Resp, error)) func(context.Context, *Req) (*Resp, error) {
-	return func(ctx context.Context, req *Req) (*Resp, error) {
-		if err := f.maySpeak(); err != nil {
-			return nil, err
-		}
-		return handler(ctx, req)
+// ofAnyMachines are the calls that a site's old machines still serve: those about the machines
+// themselves, and those that read a snapshot by its ID, to which there is only one answer.
+var ofAnyMachines = []string{
+	rpc.Ping.Path, api.Ping.Path, api.Status.Path, api.RecoverSite.Path, rpc.EndRun.Path,
+	api.Resolve.Path, api.Renew.Path, api.End.Path, api.Read.Path, api.Ahead.Path,
+}
+
+// screen sends every other call on from a site's old machines, since a caller may have the addresses of both sets.
+func (f *front) screen(path string) error {
+	if slices.Contains(ofAnyMachines, path) {
+		return nil
 	}
+	return f.maySpeak()
 }
 
 func (f *front) maySpeak() (err error) {

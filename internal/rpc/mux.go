@@ -31,6 +31,7 @@ type Mux struct {
 	mu        sync.RWMutex
 	routes    map[string]*route
 	guard     func(trust.Identity) error
+	screen    func(path string) error
 	readiness func() bool
 	intercept Interceptor
 	observers []func(Outcome)
@@ -96,6 +97,13 @@ func (m *Mux) Guard(check func(trust.Identity) error) {
 	m.guard = check
 }
 
+// Screen sets a check that every call of a host or an operator must pass before its handler runs.
+func (m *Mux) Screen(check func(path string) error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.screen = check
+}
+
 // Readiness sets what the heartbeats to hosts and operators say: whether the node can serve.
 func (m *Mux) Readiness(ready func() bool) {
 	m.mu.Lock()
@@ -131,8 +139,13 @@ func (m *Mux) Intercept(intercept Interceptor) {
 
 func (m *Mux) intercepted(ctx context.Context, call Request, handle func() error) error {
 	m.mu.RLock()
-	intercept := m.intercept
+	screen, intercept := m.screen, m.intercept
 	m.mu.RUnlock()
+	if screen != nil && Caller(ctx).Role != trust.Node {
+		if err := screen(call.Path); err != nil {
+			return err
+		}
+	}
 	if intercept == nil {
 		return handle()
 	}

@@ -8,7 +8,7 @@
 
 **Cause:** `Profile.Learn` drops no address, so the profile in the kit and every profile that is issued or renewed from an old one have both sets, and the client takes any that answers. The handlers in `internal/admin/membership` do not ask `Catalog.MaySpeak`.
 
-**Fix** Old machines refuse changes of nodes and disks. A call that gets such a refusal asks each of the site's other addresses once before it gives up. `status` still answers at either set, and the old one says what it is.
+**Fix** Old machines refuse changes of nodes and disks. A call that gets such a refusal asks each of the site's other addresses once before it gives up. `status` still answers at either set, and the old one says what it is. This was not enough: see old-machines-answer-for-the-site.md.
 
 **Test** `TestTheOldMachinesOfARebuiltSiteHandOverAndStandDown`.
 

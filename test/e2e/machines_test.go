@@ -29,7 +29,7 @@ func TestTheOldMachinesOfARebuiltSiteHandOverAndStandDown(t *testing.T) {
 	a, b := w.Sites[0], w.Sites[1]
 	w.backup(a, "--wait-for", "all")
 	kill(b.Nodes...)
-	w.backup(a) // Only the old machines have this one.
+	leftover := w.backup(a) // Only the old machines have this one.
 	first := a.Nodes
 	kill(first...)
 	old, atOld := w.replace(a, 0)
@@ -40,9 +40,15 @@ func TestTheOldMachinesOfARebuiltSiteHandOverAndStandDown(t *testing.T) {
 
 	w.launch(old)
 	w.awaitDismissal(old, atOld)
-	if said := harness.Exits(t, 1, old, atOld, "backup", w.source, "--host", "web").Stderr; !strings.Contains(string(said), "has been rebuilt") {
-		t.Errorf("the old machines said %s", said)
+	for _, command := range [][]string{
+		{"backup", w.source, "--host", "web"}, {"forget", onNew}, {"hold", onNew}, {"ls", onNew}, {"ls", "latest", "--host", "web"},
+		{"snapshots"}, {"trash"}, {"gc"}, {"check"}, {"usage"}, {"policy", "list"}, {"credential", "list"},
+	} {
+		if said := harness.Run(t, old, atOld, command...); said.Exit != 1 || !strings.Contains(string(said.Stderr), "has been rebuilt") {
+			t.Errorf("to %v the old machines said %s%s, with exit %d", command, said.Stdout, said.Stderr, said.Exit)
+		}
 	}
+	harness.Exits(t, 0, old, atOld, "restore", leftover+":"+w.source, "--target", t.TempDir())
 	harness.Exits(t, 1, old, atOld, "disk", "add", old.Nodes[0].Name, filepath.Join(t.TempDir(), "disk"))
 	for range 12 { // The kit's profile has the addresses of both sets of machines.
 		w.run(a, "node", "drain", a.Nodes[0].Name, "--undo")

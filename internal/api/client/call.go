@@ -82,9 +82,10 @@ type call struct {
 	answered   bool
 	unanswered int
 	// retired is a node's word that the site is not to be used. That may be one of the site's old
-	// machines, so each other address is asked once too. asked has those that have had their turn.
+	// machines, so the other addresses are tried for as long as an election takes.
 	retired error
-	asked   []*node
+	// passed has the nodes that have said so, and those that have refused the connection since.
+	passed []*node
 }
 
 func (c *call) run(ctx context.Context) (any, error) {
@@ -101,18 +102,13 @@ func (c *call) run(ctx context.Context) (any, error) {
 			if c.hopeful() {
 				continue
 			}
-			if c.retired != nil {
-				if !c.start(ctx) {
-					return nil, c.retired
-				}
-				continue
-			}
-			if !c.trouble.IsZero() {
-				if end, problem := c.site.hopeless(time.Since(c.trouble), c.lastErr); end {
-					return nil, c.site.unreachable(problem)
-				}
+			if err := c.verdict(); err != nil {
+				return nil, err
 			}
 			if !c.start(ctx) {
+				if len(c.running) == 0 {
+					return nil, c.retired // Every node has been passed.
+				}
 				next.Reset(longestPause)
 			}
 		case e := <-c.events:
@@ -125,7 +121,7 @@ func (c *call) run(ctx context.Context) (any, error) {
 				return nil, context.Cause(ctx)
 			case c.running[e.attempt.node] != e.attempt: // It was withdrawn.
 			case e.ended && code == rpc.Retired:
-				c.retired, c.asked = e.err, append(c.asked, e.attempt.node)
+				c.retired, c.passed = e.err, append(c.passed, e.attempt.node)
 				delete(c.running, e.attempt.node)
 				c.lineFree(0)
 				c.site.noteRetired(e.attempt.node)
@@ -141,6 +137,20 @@ func (c *call) run(ctx context.Context) (any, error) {
 			}
 		}
 	}
+}
+
+// verdict returns the call's error, once it has been in trouble for too long.
+func (c *call) verdict() error {
+	if c.trouble.IsZero() {
+		return nil
+	}
+	if c.retired != nil && time.Since(c.trouble) > c.site.Timing.Outage {
+		return c.retired
+	}
+	if end, problem := c.site.hopeless(time.Since(c.trouble), c.lastErr); end {
+		return cmp.Or(c.retired, c.site.unreachable(problem))
+	}
+	return nil
 }
 
 func (s *Site) unreachable(why error) error {
@@ -159,12 +169,9 @@ func (c *call) hopeful() bool {
 
 // start makes an attempt at one more node, if any is left.
 func (c *call) start(ctx context.Context) bool {
-	n := c.site.pick(func(n *node) bool { return c.running[n] != nil || slices.Contains(c.asked, n) })
+	n := c.site.pick(func(n *node) bool { return c.running[n] != nil || slices.Contains(c.passed, n) })
 	if n == nil {
 		return false
-	}
-	if c.retired != nil {
-		c.asked = append(c.asked, n)
 	}
 	ctx, withdraw := context.WithCancel(ctx)
 	a := &attempt{call: c, node: n, began: time.Now(), withdraw: withdraw}
@@ -198,6 +205,9 @@ func (c *call) setback(e event) time.Duration {
 	if e.ended {
 		delete(c.running, n)
 		c.lastErr, c.failure = e.err, time.Now()
+		if c.retired != nil && refusesConnections(e.err) {
+			c.passed = append(c.passed, n)
+		}
 	}
 	if rpc.CodeOf(e.err) == rpc.Busy {
 		c.site.served(n)

@@ -104,6 +104,35 @@ func TestElectionAndBusySiteAreWaitedOut(t *testing.T) {
 	}
 }
 
+func TestAnOldMachinesRefusalDoesNotEndTheWaitForTheOthers(t *testing.T) {
+	retired := func() error { return rpc.Errorf(rpc.Retired, "these are the old machines") }
+	for _, code := range []rpc.Code{rpc.Busy, rpc.Unavailable} {
+		t.Run(string(code), func(t *testing.T) {
+			site, nodes := start(t, retired)
+			site.Timing = site.Timing.LastResort()
+			nodes[1].Stop()
+			nodes[2].behaviour = func() error {
+				if nodes[0].calls.Load() == 0 || nodes[2].calls.Load() < 5 {
+					return rpc.Errorf(code, "not yet")
+				}
+				return nil
+			}
+			site.SetLive([]string{nodes[0].Addr})
+			if got, err := client.Call(t.Context(), site, which, nil); err != nil || *got != 2 {
+				t.Fatal(got, err)
+			}
+		})
+	}
+	t.Run("a retired site is left once each node has said so or is gone", func(t *testing.T) {
+		site, nodes := start(t, retired)
+		site.Timing.Outage, site.Timing.Patience = time.Hour, time.Hour
+		nodes[1].Stop()
+		if _, err := client.Call(t.Context(), site, which, nil); rpc.CodeOf(err) != rpc.Retired || nodes[0].calls.Load()+nodes[2].calls.Load() != 2 {
+			t.Fatal(err, nodes[0].calls.Load(), nodes[2].calls.Load())
+		}
+	})
+}
+
 func TestRefusalIsFinal(t *testing.T) {
 	var calls atomic.Int32
 	site, _ := start(t, func() error { calls.Add(1); return rpc.Errorf(rpc.Denied, "no") })

@@ -324,14 +324,12 @@ func (s *Site) ping(n *node) {
 		defer cancel()
 		resp, err := api.Ping.Call(ctx, s.rpc, n.addr, &rpc.Empty{})
 		replied := err == nil || rpc.CodeOf(err) != rpc.Unavailable && ctx.Err() == nil
-		dial, isNet := errors.AsType[*net.OpError](err)
-		closed := isNet && dial.Op == "dial" && !dial.Timeout()
 
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		n.pinging, n.failed, n.problem = false, time.Now(), nil
 		n.refused = !replied && (ctx.Err() == nil || !s.rpc.Connected())
-		n.dead = !replied && (closed || s.rpc.RoundTrip(n.addr) == 0 || errors.Is(err, rpc.ErrVersion))
+		n.dead = !replied && (refusesConnections(err) || s.rpc.RoundTrip(n.addr) == 0 || errors.Is(err, rpc.ErrVersion))
 		if replied && (err != nil || resp.Ready) {
 			n.failed, s.lastReady = time.Time{}, time.Now()
 		} else if replied {
@@ -339,4 +337,10 @@ func (s *Site) ping(n *node) {
 		}
 		s.answered = s.answered || replied
 	}()
+}
+
+// refusesConnections reports whether a call failed because nothing listens at the address.
+func refusesConnections(err error) bool {
+	dial, isNet := errors.AsType[*net.OpError](err)
+	return isNet && dial.Op == "dial" && !dial.Timeout()
 }
