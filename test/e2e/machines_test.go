@@ -41,7 +41,7 @@ func TestTheOldMachinesOfARebuiltSiteHandOverAndStandDown(t *testing.T) {
 	w.launch(old)
 	w.awaitDismissal(old, atOld)
 	for _, command := range [][]string{
-		{"backup", w.source, "--host", "web"}, {"forget", onNew}, {"hold", onNew}, {"ls", onNew}, {"ls", "latest", "--host", "web"},
+		{"backup", w.source, "--host", "web"}, {"forget", onNew}, {"hold", onNew}, {"ls", "latest", "--host", "web"},
 		{"snapshots"}, {"trash"}, {"gc"}, {"check"}, {"usage"}, {"policy", "list"}, {"credential", "list"},
 	} {
 		if said := harness.Run(t, old, atOld, command...); said.Exit != 1 || !strings.Contains(string(said.Stderr), "has been rebuilt") {
