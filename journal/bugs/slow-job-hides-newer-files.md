@@ -6,7 +6,7 @@
 
 **Promise:** "Where two jobs overlap, the newer files stay, and `--delete` spares the sources of both" (docs/disaster.md), and "`latest` follows which snapshot was built on which, and not the clocks" (docs/promises.md).
 
-**Showed as:** A job that saves `srv` reads `srv/db`, and then spends ten seconds on a large file. Meanwhile `srv/db/orders` changes, `srv/db/invoice` is made, and a job that saves `srv/db` is confirmed. `restore-hosts --delete --verify` into an empty folder says "2 restored". The target has the old `orders`, and the `invoice` that it had just restored is deleted. `restore latest:/srv/db` gives the same. So the nightly job takes the folder back by as long as it ran, until the next hourly backup, which a host that has died never makes.
+**Showed as:** A job that saves `srv` reads `srv/db`, and then spends ten seconds on a large file. Meanwhile `srv/db/orders` changes, `srv/db/invoice` is made, and a job that saves `srv/db` is confirmed. `restore-hosts --delete` into an empty folder says "2 restored". The target has the old `orders`, and the `invoice` that it had just restored is deleted. `restore latest:/srv/db` gives the same. So the nightly job takes the folder back by as long as it ran, until the next hourly backup, which a host that has died never makes.
 
 **Cause:** A snapshot's `Order` and `Time` are those of its commit (`internal/front/backup.go`), and nothing records when it began to read. `restoreDataset` in `internal/cli/restore_hosts_dataset.go` and `pathSearch` in `internal/cli/choose_path.go` take the one that ended last for the one with the newer files, although it does not build on the other, and the files' own times say otherwise. As both were made at one site, they get no warning as siblings.
 

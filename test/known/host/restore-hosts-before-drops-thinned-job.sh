@@ -14,7 +14,7 @@ if ! control; then
 fi
 meshvault snapshots --before 2025-08-11 | tail
 
-meshvault restore-hosts web --target all --verify --before 2025-08-11 2>restore.log
+meshvault restore-hosts web --target all --before 2025-08-11 2>restore.log
 code=$?
 cat restore.log
 [ -e "all/web/default$W/srv/orders" ] && right "the nightly job is restored"

@@ -10,7 +10,7 @@ for _ in 1 2; do
 	save "${nightly[@]}" >/dev/null && save "$W/etc" "$W/srv" --exclude scans >/dev/null || setup "no backup"
 done
 
-meshvault restore-hosts web --target all --verify || right "restore-hosts is in doubt"
+meshvault restore-hosts web --target all || right "restore-hosts is in doubt"
 meshvault restore "latest:$W/srv" --host web --target one 2>restore.log
 refused=$?
 cat restore.log

@@ -15,7 +15,7 @@ echo "invoice 2" >srv/db/invoice
 save "$W/srv/db" >/dev/null || setup "no hourly backup"
 control || { kill -0 $nightly && wait $nightly; } || setup "the nightly job ended too soon, or failed"
 
-meshvault restore-hosts web --target all --delete --verify || right "restore-hosts is in doubt"
+meshvault restore-hosts web --target all --delete || right "restore-hosts is in doubt"
 meshvault restore "latest:$W/srv/db" --host web --target one 2>restore.log || right "latest is in doubt"
 cat restore.log
 seen=
