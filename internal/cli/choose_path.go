@@ -127,7 +127,7 @@ func (p *pathSearch) consider(ctx context.Context, next *candidate) (err error) 
 	p.seen = append(p.seen, next)
 	better := next.share > absent
 	if better && p.best != nil {
-		better, err = next.beats(ctx, p.best)
+		better, err = next.beats(ctx, p.best, p.seen[:len(p.seen)-1])
 	}
 	if better && p.best != nil {
 		next.src = next.ahead(ctx, p.full, p.depth)

@@ -39,6 +39,8 @@ type candidate struct {
 	lacks error
 	// gapped says that it has left out something which the one that it beat has.
 	gapped bool
+	// undecided says that it was beaten for lack of something that may have been deleted.
+	undecided bool
 	// doubted says that a remark names another corner. A job whose paths have dates has many.
 	doubted bool
 	// remarks are about its choice, and are shown only if that stands.
@@ -111,8 +113,8 @@ func (c *candidate) mayHaveStopped(newer *candidate) bool {
 	return newer.Snapshot.Time.Sub(c.Snapshot.Time) > record.JobSpan
 }
 
-// beats reports whether c has more of the path than a newer snapshot.
-func (c *candidate) beats(ctx context.Context, newer *candidate) (bool, error) {
+// beats reports whether c has more of the path than newer, which is the best of all those that were made since.
+func (c *candidate) beats(ctx context.Context, newer *candidate, since []*candidate) (bool, error) {
 	switch {
 	case newer.isLink(): // Either the job went through the link, or the link has replaced what it saved.
 		return c.entry.Type == manifest.Dir && c.share > hollow && (c.entry.Via != "" || c.reach() >= len(c.path)), nil
@@ -124,23 +126,30 @@ func (c *candidate) beats(ctx context.Context, newer *candidate) (bool, error) {
 	if c.share != newer.share && (c.share != corner || !newer.entry.IsEmptyDir()) || together && len(jobs) == 1 {
 		return false, nil
 	}
-	gap, sure, err := newer.leftOut(ctx, c)
+	gap, proof, err := newer.leftOut(ctx, c)
+	// If c's own dataset has gone on without the gap, that is no reason to go back.
+	outdated := proof == unproven && slices.ContainsFunc(since, func(o *candidate) bool {
+		return o.Snapshot.Dataset == c.Snapshot.Dataset && o.share == corner
+	})
 	switch {
 	case err != nil || gap == "":
 		return false, err
-	case newer.share == corner && !together && !c.mayHaveStopped(newer):
+	case newer.share == corner && !together && !outdated && !c.mayHaveStopped(newer):
 		if own, _, err := c.leftOut(ctx, newer); own == "" || err != nil {
+			newer.undecided = proof != proven
 			return err == nil, err
 		}
 		fallthrough
-	case newer.share == corner || !sure || c.mayHaveStopped(newer) || together && !c.isCloser(newer): // The last is likely one job, since edited.
+	case newer.share == corner || proof == unproven || c.mayHaveStopped(newer) || together && !c.isCloser(newer): // The last is likely one job, since edited.
 		if !newer.doubted {
 			newer.warn("it may have left out %s, which the older %s of dataset %s, made on %s, has", gap, c.ID.Short(), c.Snapshot.Dataset, text.Time(c.Snapshot.Time))
 		}
 		newer.doubted = newer.share == corner
 		return false, nil
 	}
-	_, c.gapped, err = c.leftOut(ctx, newer)
+	newer.undecided = proof == backdated
+	_, proof, err = c.leftOut(ctx, newer)
+	c.gapped = proof != unproven
 	return err == nil, err
 }
 
@@ -151,6 +160,8 @@ func (c *candidate) plainlyReplaces(newer *candidate) bool {
 	switch {
 	case newer.share == absent:
 		return true
+	case newer.undecided && c.share <= newer.share:
+		return false
 	case newer.share == corner: // A long list may have named the folder after all.
 		return !newer.Snapshot.Abridged() || !c.mayHaveStopped(newer)
 	}
@@ -162,17 +173,31 @@ const clockSlack = time.Minute
 
 var errGapFound = errors.New("a gap is found")
 
-// leftOut returns a path that other has, in a folder from which c has left something out. It is sure if other
+// evidence is how much speaks for a path having been left out of a snapshot, and not deleted before it.
+type evidence int
+
+const (
+	unproven evidence = iota
+	// backdated is an empty folder whose time lies before it was seen with entries. A bare mount point
+	// looks so, and so does a folder that was emptied by a program that sets times.
+	backdated
+	proven
+)
+
+// leftOut returns a path that other has, in a folder from which c has left something out. That is proven if other
 // has all of that folder, or if the folder's time shows that nothing was deleted from it between the two.
-func (c *candidate) leftOut(ctx context.Context, other *candidate) (gap string, sure bool, err error) {
+// Where c has only parts of the path, it is proven only outside those parts.
+func (c *candidate) leftOut(ctx context.Context, other *candidate) (gap string, proof evidence, err error) {
 	top := manifest.Change{Path: manifest.NewPath(c.path), Old: other.entry, New: c.entry}
 	var above []manifest.Change
 	err = manifest.Compare(ctx, other.src, c.src, top, nil, func(at manifest.Change) error {
 		above = append(above[:at.Path.Depth()-top.Path.Depth()], at)
 		// An empty folder may be the mount point of a disk that is there only for the other job.
-		// It is, if it has been empty since before that job ran.
 		if at.Old != nil && at.New != nil && at.New.IsEmptyDir() && !at.Old.IsEmptyDir() && other.names(at.Path) && !c.names(at.Path) {
 			if gap = at.Path.String(); other.Snapshot.Time.Sub(at.New.ModTime.Time()) > clockSlack {
+				if proof = backdated; at.New.Partial {
+					proof = proven
+				}
 				return errGapFound
 			}
 		}
@@ -181,8 +206,9 @@ func (c *candidate) leftOut(ctx context.Context, other *candidate) (gap string, 
 		}
 		in := above[len(above)-2]
 		missing := at.New == nil && in.New != nil && in.New.Partial
-		if missing && (!in.Old.Partial || in.Old.ModTime == in.New.ModTime) || at.New != nil && at.New.Type == manifest.Symlink && at.Old.Via == at.New.Target {
-			gap = at.Path.String()
+		sure := missing && (!in.Old.Partial || in.Old.ModTime == in.New.ModTime) && (c.share != corner || !api.Encloses(&c.Snapshot, at.Path.String()))
+		if sure || at.New != nil && at.New.Type == manifest.Symlink && at.Old.Via == at.New.Target {
+			gap, proof = at.Path.String(), proven
 			return errGapFound
 		}
 		if missing && gap == "" {
@@ -191,7 +217,7 @@ func (c *candidate) leftOut(ctx context.Context, other *candidate) (gap string, 
 		return nil
 	})
 	if errors.Is(err, errGapFound) {
-		return gap, true, nil
+		err = nil
 	}
-	return gap, false, err
+	return gap, proof, err
 }

@@ -71,9 +71,12 @@ rm top/archive/contracts
 backup --dataset top top
 exits 0 "may have left out $here/top/archive" restore "latest:$here/top/archive" --target emptied
 same "$(ls emptied)" ""
+# With an old time it may be either, as after `rsync -a --delete` from an empty folder.
 touch -d yesterday top/archive
 backup --dataset top top
-exits 0 "has only a part of $here/top/archive" restore "latest:$here/top/archive" --target archive
+exits 1 "of dataset archive" restore "latest:$here/top/archive" --target archive
+absent archive
+restore "latest:$here/top/archive" --dataset archive --target archive
 same "$(ls archive)" contracts
 exits 0 "dataset top" restore "latest:$here/top" --target tops
 mkdir -p bay/disk/{2025,2026}
@@ -82,7 +85,9 @@ backup --dataset years bay/disk/*
 rm -r bay/disk/*
 touch -d yesterday bay/disk
 backup --dataset bay bay
-exits 0 "dataset years" restore "latest:$here/bay/disk" --target years
+exits 1 "of dataset years" restore "latest:$here/bay/disk" --target years
+absent years
+restore "latest:$here/bay/disk" --dataset years --target years
 same "$(echo years/*/*)" "years/2025/a years/2026/b"
 
 # With the same patterns and a folder that keeps its time, a deleted file can't be told from an excluded one.
