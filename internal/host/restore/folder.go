@@ -59,6 +59,9 @@ func (r *restorer) openFolder(ctx context.Context, parent, f *folder) error {
 		if err == nil && (!isKnown(f.entry) || f.entry.IsEmptyDir() && f.dir.IsMount(parent.dir)) {
 			f.entry = nil
 		}
+		if err == nil {
+			r.takeOver(ctx, f)
+		}
 	case exists && r.yields(f.path):
 		err = errYields
 	case exists && r.keeps(f.entry, old):

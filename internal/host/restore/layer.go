@@ -75,10 +75,7 @@ func (l *Layer) compare(ctx context.Context, newer *Layer, opts *Options) error 
 		}
 		settled = c.Path
 		if c.Old != nil && c.New != nil && c.Old.Flags&^c.New.Flags&chattr.Locks != 0 && newer.set.covers(c.Path) {
-			opts.Unlocked = append(opts.Unlocked, c.Path.String())
-			if c.Old.Link != 0 {
-				opts.UnlockedLinks = append(opts.UnlockedLinks, c.Old.Link)
-			}
+			opts.leaveUnlocked(c)
 		}
 		switch at, wasFolder := c.Path.String(), c.Old != nil && c.Old.Type == manifest.Dir; {
 		case c.New == nil && whole[c.Path.Depth()-1] && !l.Names(at) && !l.above[at]:
@@ -97,6 +94,21 @@ func (l *Layer) compare(ctx context.Context, newer *Layer, opts *Options) error 
 		}
 		return nil
 	})
+}
+
+// leaveUnlocked makes way for a newer layer at a path that has lost a lock.
+func (o *Options) leaveUnlocked(c manifest.Change) {
+	o.Unlocked = append(o.Unlocked, c.Path.String())
+	switch link := c.Old.Link; {
+	case link == 0:
+	case c.New.Link == link && c.Old.SameData(c.New):
+		o.UnlockedLinks = append(o.UnlockedLinks, link)
+	default:
+		if o.Parted == nil {
+			o.Parted = map[uint64][]string{}
+		}
+		o.Parted[link] = append(o.Parted[link], c.Path.String())
+	}
 }
 
 // Link is a symlink of one layer, at or above a source of an older one.

@@ -36,6 +36,21 @@ func (c *claims) take(id dirfs.FileID) bool {
 	return true
 }
 
+// withoutParted returns a file's entry as it is once the Parted names are files of their own.
+func (r *restorer) withoutParted(path *manifest.Path, e *manifest.Entry) *manifest.Entry {
+	parted := r.Parted[e.Link]
+	if len(parted) == 0 {
+		return e
+	}
+	e = new(*e)
+	if slices.Contains(parted, path.String()) {
+		e.Link, e.Links = 0, 0
+	} else {
+		e.Links -= min(uint32(len(parted)), e.Links-1)
+	}
+	return e
+}
+
 // joinLinks finds the first name of the item's file. Later names wait for it,
 // which can't deadlock: its pieces all come before theirs.
 func (p *planner) joinLinks(it *item) {

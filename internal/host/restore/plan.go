@@ -187,7 +187,7 @@ func (p *planner) enter(ctx context.Context, ev manifest.Event) {
 		p.report(ev.Path, e.Type, Failed, err)
 		return
 	}
-	it := &item{Entry: e, path: ev.Path, in: p.stack[last]}
+	it := &item{Entry: p.withoutParted(ev.Path, e), path: ev.Path, in: p.stack[last]}
 	it.temp = it.in.names.spareTemp(e)
 	it.in.refs.Add(1)
 	it.in.unfinished.Add(1)

@@ -65,8 +65,10 @@ type Options struct {
 	Locked map[string]uint32
 	// Unlocked are paths that get none of chattr's locks, because another restore will write there.
 	Unlocked []string
-	// UnlockedLinks has the Link of each such file that has other names.
+	// UnlockedLinks has the Link of each such file that has other names, and that the other restore leaves in place.
 	UnlockedLinks []uint64
+	// Parted has, by Link, the names that it replaces. Each is written as a file of its own, so that the rest keep their lock.
+	Parted map[uint64][]string
 	// OwnersByName prefers the local numbers of the recorded owners' names.
 	OwnersByName bool
 	// DryRun reports what would happen, and changes nothing.
@@ -120,6 +122,7 @@ type restorer struct {
 	landings []landing
 	flushed  map[uint64]bool
 	locks    lockQueue
+	replaced replacedFiles
 	abort    context.CancelCauseFunc
 }
 
@@ -165,6 +168,7 @@ func (r *restorer) run(ctx context.Context) error {
 	close(batches)
 	wg.Wait()
 	r.lockLinkedFiles()
+	r.relockReplaced()
 	return context.Cause(ctx)
 }
 

@@ -33,3 +33,33 @@ backup --dataset logs logs/tuesday
 meshvault restore-hosts "$HOST" --dataset logs --target out
 diff -r logs "out/$HOST/logs$PWD/logs"
 lsattr -d "out/$HOST/logs$PWD/logs" | grep '^-*a'
+
+# A file keeps its lock under the names that a later job has not replaced, whether or not the new file is locked.
+mkdir -p conf jail
+echo monday | tee conf/{hosts,passwd} >conf/group
+ln conf/* jail
+chattr +i conf/*
+backup --dataset linked conf jail
+meshvault restore-hosts "$HOST" --dataset linked --target early
+chattr -i conf/*
+rm conf/{hosts,passwd}
+echo tuesday | tee conf/hosts >conf/passwd
+chattr +i conf/passwd jail/{hosts,passwd}
+backup --dataset linked conf
+locked() { (cd "$1" && lsattr conf/* jail/* | awk '$1 ~ /i/ { print $2 }' | xargs); }
+for target in out out early; do
+	meshvault restore-hosts "$HOST" --dataset linked --target $target --verify
+	copy=$target/$HOST/linked$PWD
+	diff -r conf "$copy/conf"
+	diff -r jail "$copy/jail"
+	same "$(locked "$copy")" "conf/passwd jail/hosts jail/passwd"
+	[ "$copy/conf/group" -ef "$copy/jail/group" ]
+done
+
+# So it does after a plain restore.
+chattr -i conf/passwd
+echo wednesday >conf/passwd
+ln conf/passwd jail/spare
+chattr +i conf/passwd
+restore "latest:$PWD/conf" --dataset linked --target conf
+same "$(cat conf/passwd jail/spare | xargs), $(locked .)" "tuesday wednesday, conf/passwd jail/hosts jail/passwd jail/spare"
