@@ -227,11 +227,16 @@ func (s *Site) Present(snap *Snapshot, proof *gate.Proof) (err error) {
 // Admit commits a snapshot whose chunks must be there.
 func (s *Site) Admit(snap *Snapshot, base record.ID) *Snapshot {
 	s.tb.Helper()
-	proof := s.Prove(snap, base)
-	if proof == nil {
-		s.tb.Fatal("the gate misses a chunk")
-	}
-	Must(s.tb, s.Present(snap, proof))
+	var err error
+	s.Eventually("the gate to decide", func() bool { // A host tries again too, if nodes seem down for a moment.
+		proof := s.Prove(snap, base)
+		if proof == nil {
+			s.tb.Fatal("the gate misses a chunk")
+		}
+		err = s.Present(snap, proof)
+		return rpc.CodeOf(err) != rpc.Busy
+	})
+	Must(s.tb, err)
 	return snap
 }
 
