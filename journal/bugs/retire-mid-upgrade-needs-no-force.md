@@ -14,4 +14,4 @@
 
 **Cost:** `site retire` and `site lost` take up to five seconds longer for a site whose addresses drop packets, and `node recover` up to two.
 
-**Still so:** A new site with the mark of a first start goes on alone when the others refuse its version, as it does when they refuse the connection.
+A new site with the mark of a first start [had the same fault](first-start-takes-other-version-for-down.md).

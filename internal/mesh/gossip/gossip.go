@@ -50,10 +50,13 @@ type Gossip struct {
 	receiving atomic.Int32
 	// reached means that a machine of another site has answered this node, if only to refuse the connection.
 	reached atomic.Bool
+	// metOtherVersion means that a node of another site has refused this one for its version.
+	metOtherVersion atomic.Bool
 
 	config     Config
 	commands   commands
 	firstStart func() bool
+	callers    *rpc.Callers
 
 	mu       sync.Mutex
 	contacts map[string]Contact // nil unless this node leads
@@ -64,6 +67,8 @@ func New(config Config) *Gossip {
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	g := &Gossip{config: config, commands: newCommands(config.Catalog), Strained: func(string) bool { return false }}
 	g.firstStart = sync.OnceValue(func() bool { return config.FirstStart != nil && config.FirstStart() })
+	g.callers = rpc.WatchCallers(config.Mux)
+	callersMethod.Handle(config.Mux, g.serveCallers)
 	greetMethod.Handle(config.Mux, g.serveGreeting)
 	exchangeMethod.Handle(config.Mux, g.serve)
 	contactsMethod.Handle(config.Mux, g.serveContacts)
@@ -135,9 +140,10 @@ func (g *Gossip) start(ctx context.Context, waited bool) (err error) {
 
 // mayBeFirst reports whether the mesh may have no history for an empty site to get. One that was added
 // has a sponsor that has run. One that is cut off has only the mark of a first start, which may be a copy.
+// A site that runs another version has started, and can't say what it has.
 func (g *Gossip) mayBeFirst(r kv.Reader) bool {
 	c := g.config.Catalog
-	return !c.WasAdded() && (g.reached.Load() || len(c.Sites(r)) <= 1)
+	return !c.WasAdded() && !g.metOtherVersion.Load() && (g.reached.Load() || len(c.Sites(r)) <= 1)
 }
 
 // CatchUp fetches the newest records from each of the given sites, at any node,

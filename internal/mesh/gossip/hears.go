@@ -15,7 +15,7 @@ import (
 // hearsTime is the longest that a link is given to show whether it is alive.
 const hearsTime = 30 * time.Second
 
-// StillHeard returns those of the given sites that go on answering this site. It goes by the links that
+// StillHeard returns those of the given sites that go on answering or calling this site. It goes by the links that
 // are in use, on which a new connection may take too long. A refusal for the protocol version is an answer too.
 func (g *Gossip) StillHeard(ctx context.Context, sites []string) ([]string, error) {
 	return g.addLinked(ctx, g.OtherVersion(ctx, sites), sites)
@@ -27,10 +27,11 @@ func (g *Gossip) hears(ctx context.Context, sites []string) ([]string, error) {
 	return g.addLinked(ctx, those(ctx, sites, g.greets), sites)
 }
 
-// addLinked adds to heard those of the sites whose links go on working.
+// addLinked adds to heard those of the sites whose links go on working, in either direction.
 func (g *Gossip) addLinked(ctx context.Context, heard, sites []string) ([]string, error) {
 	linked, err := g.stayInContact(ctx, without(sites, heard))
-	return append(heard, linked...), cmp.Or(err, ctx.Err())
+	heard = append(heard, linked...)
+	return append(heard, g.callAgain(ctx, without(sites, heard))...), cmp.Or(err, ctx.Err())
 }
 
 // greets tries each of a site's nodes once.

@@ -141,6 +141,9 @@ func (p *peer) connect(ctx context.Context) (greeting, bool) {
 				patience = min(2*patience, dialTimeout<<maxDoublings) // The link works, and may be very slow.
 			}
 			p.missed(ctx, opened.err)
+			if errors.Is(opened.err, rpc.ErrVersion) {
+				p.metOtherVersion.Store(true)
+			}
 			if opened.route.client.Connected() || errors.Is(opened.err, syscall.ECONNREFUSED) {
 				p.reached.Store(true)
 			}

@@ -50,7 +50,11 @@ func (r *Replicator) Report(ctx context.Context) (*api.Replication, error) {
 	return consensus.CallLeader(ctx, r.Group, r.Client, askReport, &rpc.Empty{})
 }
 
-func (d *director) report(*rpc.Empty) (*api.Replication, error) {
+func (r *Replicator) serveReport(ctx context.Context, req *rpc.Empty) (*api.Replication, error) {
+	return directed(r, func(d *director, _ *rpc.Empty) (*api.Replication, error) { return d.report(ctx), nil })(ctx, req)
+}
+
+func (d *director) report(ctx context.Context) *api.Replication {
 	report := &api.Replication{Congestion: rpc.Congestion(), Links: []api.InboundLink{}}
 	if report.Congestion != "bbr" {
 		report.Warning = "the kernel does not offer BBR, so packet loss slows the links; " +
@@ -58,6 +62,7 @@ func (d *director) report(*rpc.Empty) (*api.Replication, error) {
 	}
 	peers := d.peers.all()
 	slices.SortFunc(peers, func(a, b *peer) int { return cmp.Compare(a.site, b.site) })
+	alive := d.alive(ctx, peers)
 
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -69,7 +74,7 @@ func (d *director) report(*rpc.Empty) (*api.Replication, error) {
 	for _, p := range peers {
 		s, m := d.queue.Link(p.site).Stats(), d.meter(p.site)
 		link := api.InboundLink{
-			Site: p.site, Reachable: p.Reachable(), RoundTrip: s.Trip, Rate: m.rate(), Capacity: int64(s.Rate), Limit: int64(schedule.Tighter(s.Cap, siteCap(*d.limits.Load(), d.site))),
+			Site: p.site, Reachable: alive[p.site], RoundTrip: s.Trip, Rate: m.rate(), Capacity: int64(s.Rate), Limit: int64(schedule.Tighter(s.Cap, siteCap(*d.limits.Load(), d.site))),
 			ReceivedBytes: m.total, BacklogBytes: s.Owed,
 		}
 		if link.Reachable && !d.full {
@@ -77,5 +82,5 @@ func (d *director) report(*rpc.Empty) (*api.Replication, error) {
 		}
 		report.Links = append(report.Links, link)
 	}
-	return report, nil
+	return report
 }

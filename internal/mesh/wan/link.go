@@ -35,7 +35,9 @@ type Link struct {
 	answering context.Context //nolint:containedctx // it ends the calls that wait on a silent node
 	silenced  context.CancelFunc
 	// lost is since when no probe has been answered. It is zero while the site is in reach.
-	lost     time.Time
+	lost time.Time
+	// refused says that the last probe to fail did so for another reason than lost packets.
+	refused  bool
 	path     path
 	patience patience
 }
@@ -80,6 +82,22 @@ func (l *Link) Reachable() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.lost.IsZero() || time.Since(l.lost) < ProbeTimeout/2
+}
+
+// Alive is Reachable for a link on which this node's site last received anything so long ago. While
+// traffic arrives, probes that were not refused were lost to it, unless that lasts for lostToTraffic.
+func (l *Link) Alive(silence time.Duration) bool {
+	if l.Reachable() {
+		return true
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.lost.IsZero() || !l.refused && time.Since(l.lost) < lostToTraffic && silence < l.patience.timeout(time.Now())+ProbeTimeout/2
+}
+
+// Silence returns how long ago anything last arrived on the link's connections, from those addresses if some are given.
+func (l *Link) Silence(from ...string) time.Duration {
+	return min(l.bulk.quiet(from...), time.Since(l.control.Received(from...)), time.Since(l.probes.Received(from...)))
 }
 
 // RoundTrip returns that of the present route without its queues, or zero if it is unknown.

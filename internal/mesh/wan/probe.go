@@ -2,7 +2,11 @@ package wan
 
 import (
 	"context"
+	"errors"
+	"io"
+	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -12,6 +16,8 @@ import (
 const (
 	// ProbeTimeout is how long a node of another site may be silent before its calls fail, unless its answers have lately been slow.
 	ProbeTimeout = 3 * time.Second
+	// lostToTraffic is how long a link's own traffic may explain that no probe gets through. After that it works only one way, or for other nodes.
+	lostToTraffic = time.Minute
 	// A site is probed every probeIdle, or every probeBusy while the link is in use.
 	probeIdle, probeBusy = 4 * time.Second, 500 * time.Millisecond
 	// A gateway probes every probeGateway, so that it has connections for a new route before they are needed.
@@ -38,7 +44,7 @@ func (l *Link) keepProbing(ctx context.Context, wg *sync.WaitGroup, answered fun
 			continue
 		}
 		if err != nil {
-			l.missed(addr, wasReachable)
+			l.missed(addr, wasReachable, err)
 			open = ""
 			wait.Sleep(ctx, redialEvery/2)
 			continue
@@ -96,10 +102,11 @@ func (l *Link) heard(s sample, timed bool) verdict {
 	return l.path.judge(s)
 }
 
-func (l *Link) missed(addr string, wasReachable bool) {
+func (l *Link) missed(addr string, wasReachable bool, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.pass(addr)
+	l.refused = !mayBeLoss(err)
 	if wasReachable { // Otherwise it may have begun before a heal, and says nothing of calls begun since.
 		l.silenced()
 		l.answering, l.silenced = context.WithCancel(context.Background())
@@ -107,6 +114,11 @@ func (l *Link) missed(addr string, wasReachable bool) {
 	if l.lost.IsZero() {
 		l.lost = time.Now()
 	}
+}
+
+// mayBeLoss reports whether lost packets can explain an error: the call ran out of time, or one end gave up the connection.
+func mayBeLoss(err error) bool {
+	return slices.ContainsFunc([]error{context.DeadlineExceeded, syscall.ETIMEDOUT, syscall.ECONNRESET, io.EOF}, func(loss error) bool { return errors.Is(err, loss) })
 }
 
 // redial returns once one of the site's nodes accepts connections, and makes that
@@ -159,6 +171,11 @@ func (l *Link) probe(ctx context.Context, addr string) (s sample, alive bool, er
 		if addr == l.nodeAt(l.passed) {
 			l.lost = time.Time{}
 		}
+	} else if took >= timeout && !l.Reachable() && l.Silence(addr) < took {
+		// Its handshake had begun. Without more time, each further node's would be cut short too.
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.patience.note(time.Now(), took)
 	}
 	return s, alive, err
 }
