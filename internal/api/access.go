@@ -65,6 +65,8 @@ type IssueResponse struct {
 type SiteNodes struct {
 	Name  string
 	Nodes []string
+	// Retired says that the site has left the mesh. It is then named without nodes.
+	Retired bool `cbor:",omitempty"`
 }
 
 // Credential is the mesh's record of a credential.

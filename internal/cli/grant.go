@@ -209,7 +209,9 @@ func adopt(old *config.Profile, key trust.Key, resp *api.IssueResponse, first st
 	}
 	profile := &config.Profile{Credentials: credentials, Sites: slices.Clone(old.Sites)}
 	for _, site := range resp.Sites {
-		profile.Learn(config.Site(site))
+		if !site.Retired {
+			profile.Learn(config.Site{Name: site.Name, Nodes: site.Nodes})
+		}
 	}
 	profile.Prefer(first)
 	return profile, nil

@@ -46,7 +46,10 @@ func Send[Req, Resp any](ctx context.Context, s *Site, m rpc.Method[Req, Resp], 
 }
 
 func newCall(s *Site, lineFree func(time.Duration)) *call {
-	return &call{site: s, lineFree: lineFree, events: make(chan event), running: map[*node]*attempt{}, lastErr: errStalled, pause: firstPause}
+	return &call{
+		site: s, lineFree: lineFree, events: make(chan event), lastErr: errStalled, pause: firstPause,
+		running: map[*node]*attempt{}, unanswered: map[*node]int{},
+	}
 }
 
 func invoke[Req, Resp any](ctx context.Context, c *call, m rpc.Method[Req, Resp], req *Req) (*Resp, error) {
@@ -55,8 +58,10 @@ func invoke[Req, Resp any](ctx context.Context, c *call, m rpc.Method[Req, Resp]
 	s := c.site
 	c.invoke = func(ctx context.Context, addr string) (any, error) { return m.Call(ctx, s.rpc, addr, req) }
 	resp, err := c.run(ctx)
-	if c.answered && c.unanswered > 0 && changesSite(m) {
-		s.unsettled.Store(true)
+	for n, attempts := range c.unanswered {
+		if c.answered && attempts > 0 && changesSite(m) {
+			s.unsettled.Store(n.addr, true)
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -80,7 +85,7 @@ type call struct {
 	pause   time.Duration
 	// answered says that a node has had the last word, and unanswered counts the attempts whose outcome is unknown.
 	answered   bool
-	unanswered int
+	unanswered map[*node]int
 	// retired is a node's word that the site is not to be used. That may be one of the site's old
 	// machines, so the other addresses are tried for as long as an election takes.
 	retired error
@@ -114,7 +119,7 @@ func (c *call) run(ctx context.Context) (any, error) {
 		case e := <-c.events:
 			code := rpc.CodeOf(e.err)
 			if e.ended && code != rpc.Unavailable {
-				c.unanswered--
+				c.unanswered[e.attempt.node]--
 			}
 			switch {
 			case ctx.Err() != nil:
@@ -176,7 +181,7 @@ func (c *call) start(ctx context.Context) bool {
 	ctx, withdraw := context.WithCancel(ctx)
 	a := &attempt{call: c, node: n, began: time.Now(), withdraw: withdraw}
 	c.running[n] = a
-	c.unanswered++
+	c.unanswered[n]++
 	c.invoking.Add(1)
 	go a.run(ctx)
 	return true

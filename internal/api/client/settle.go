@@ -8,7 +8,11 @@ import (
 )
 
 // changesSite reports whether it matters if a copy of the call takes effect late.
+// A recovery does nothing once the site runs, and until then no run can be ended.
 func changesSite[Req, Resp any](m rpc.Method[Req, Resp]) bool {
+	if m.Path == api.RecoverSite.Path {
+		return false
+	}
 	return m.Allow&^(rpc.Admins|rpc.MeshAdmins|rpc.Tokens) == 0 || m.Path == api.Commit.Path
 }
 
@@ -16,9 +20,11 @@ func changesSite[Req, Resp any](m rpc.Method[Req, Resp]) bool {
 // no answer, that node may have been paused, and would make the change again when it
 // wakes: it might forget a snapshot that has since been undeleted. Settle prevents that.
 func (s *Site) Settle(ctx context.Context) error {
-	if !s.unsettled.Load() {
-		return nil
+	for addr := range s.unsettled.Range {
+		if !s.rpc.Heard(addr.(string)).IsZero() { // No request is sent before the node's part of the handshake.
+			_, err := Call(ctx, s, rpc.EndRun, &rpc.Empty{})
+			return err
+		}
 	}
-	_, err := Call(ctx, s, rpc.EndRun, &rpc.Empty{})
-	return err
+	return nil
 }

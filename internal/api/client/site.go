@@ -10,7 +10,6 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
@@ -74,8 +73,8 @@ type Site struct {
 	Fallbacks []*Site
 
 	rpc *rpc.Client
-	// unsettled says that a node may still hold a copy of a change that another has made.
-	unsettled atomic.Bool
+	// unsettled has the addresses that gave no answer to a change which another node has answered.
+	unsettled sync.Map
 
 	mu    sync.Mutex
 	nodes []*node

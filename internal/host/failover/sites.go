@@ -10,7 +10,7 @@ import (
 )
 
 // Sites that were added after a profile was written are kept in the cache as nodes are, one a line
-// with its addresses. None is dropped, since the site that fails to name it may only be behind.
+// with its addresses. One is dropped only when it is called retired, since a site that fails to name it may only be behind.
 
 func sitesFile(profile *config.Profile) string { return memoryFile(profile, "sites", "added") }
 
@@ -47,9 +47,11 @@ func RememberSites(profile *config.Profile, mesh []api.SiteNodes) (news bool) {
 	for _, site := range mesh {
 		i := slices.IndexFunc(added, func(s config.Site) bool { return s.Name == site.Name })
 		switch {
+		case site.Retired && i >= 0:
+			added, changed = slices.Delete(added, i, i+1), true
 		case len(site.Nodes) == 0:
 		case i < 0 && lacks(profile, site.Name):
-			added, changed, news = append(added, config.Site(site)), true, true
+			added, changed, news = append(added, config.Site{Name: site.Name, Nodes: site.Nodes}), true, true
 		case i >= 0 && !slices.Equal(added[i].Nodes, site.Nodes):
 			added[i].Nodes, changed = site.Nodes, true
 		}
