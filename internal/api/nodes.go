@@ -73,6 +73,8 @@ type RemoveRequest struct {
 	Name string
 	// Force removes a node that still holds data, if the others can rebuild it.
 	Force bool
+	// Unjoined bars the name even if it is no member's, since a folder has been written for such a node.
+	Unjoined bool `json:",omitempty"`
 }
 
 // RecoverRequest names the nodes that are gone.

@@ -205,10 +205,13 @@ func nodeRemoveCommand(a *app) *cobra.Command {
 			}
 			_, err = call(cmd.Context(), a, api.RemoveNode, &api.RemoveRequest{Name: args[0], Force: force})
 			if rpc.CodeOf(err) == rpc.NotFound && k != nil && k.HasNode(a.siteName, args[0]) {
+				if _, err := call(cmd.Context(), a, api.RemoveNode, &api.RemoveRequest{Name: args[0], Force: force, Unjoined: true}); err != nil {
+					return err
+				}
 				if err := k.NoteRemoval(a.siteName, args[0]); err != nil {
 					return err
 				}
-				return a.result(map[string]string{"removed": args[0]}, "%s had not joined site %s, and the kit no longer lists it.", args[0], a.siteName)
+				return a.result(map[string]string{"removed": args[0]}, "%s had not joined site %s, and now cannot. The kit no longer lists it.", args[0], a.siteName)
 			}
 			if err != nil {
 				return err
@@ -249,6 +252,7 @@ That loses no confirmed backup, unless another disk is an old copy or most voter
 gone. Be sure that those nodes are not merely cut off: a majority that is still
 running elsewhere would go on as a second site.
 Without most voters it needs the kit, since the rest may have missed a revocation.
+So it does if the site stopped just after a revocation.
 A site that has a leader is left as it is.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

@@ -13,7 +13,7 @@
 **Fix:** A minority cannot know of every revocation, so no check of the profile alone can be right. If the missing voters could have committed something by themselves (`needsKit`),
 the request must carry a signature of the kit's root key over the caller's key, the site and the names. The node that founds the epoch applies that rule to every membership that may be in force, not only the one that takes the request.
 Any recovery first asks every node in reach whether it refuses the caller, and checks the caller again once the site runs.
-A revocation that is only in the unapplied log of a survivor is seen too late: the site restarts, from a majority's best log, and the caller is refused from then on.
+A revocation that is only in the unapplied log of a survivor [needs the kit too](revocation-in-unapplied-log-at-recover.md).
 
 **Test:** `TestARevokedAdministratorCannotRecoverASiteFromANodeThatMissedIt` and `TestALoneNodeIsRecoveredWithTheKit` in test/security, `TestOnlyARecoveryWithoutMostVotersNeedsTheKit`, and a case of `TestWhoMayFoundAnEpoch`.
 

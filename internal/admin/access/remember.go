@@ -105,7 +105,7 @@ func (m *memory) save() {
 
 // revokeAgain enters lines as they are, and audits nothing.
 func (reg Register) revokeAgain() consensus.Command[[]revocation, rpc.Empty] {
-	return consensus.Change("access.revoke-again", func(tx kv.Tx, all *[]revocation) error {
+	return consensus.Revocation("access.revoke-again", func(tx kv.Tx, all *[]revocation) error {
 		for _, rev := range *all {
 			if reg.recorded(tx, rev) {
 				continue

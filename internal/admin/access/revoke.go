@@ -61,7 +61,7 @@ func mayIssue(c api.Credential) bool {
 func mayBeNode(c api.Credential) bool { return c.Role == trust.Node || c.Role == "" }
 
 func (reg Register) revoke() consensus.Command[revoking, rpc.Empty] {
-	return consensus.Change("access.revoke", func(tx kv.Tx, req *revoking) error {
+	return consensus.Revocation("access.revoke", func(tx kv.Tx, req *revoking) error {
 		for _, c := range req.Targets {
 			topics := slices.DeleteFunc(req.topics(c), func(topic string) bool { return reg.has(tx, topic, c.Key) })
 			var overruled []trust.Fingerprint

@@ -112,6 +112,9 @@ func (s *Service) admit(ctx context.Context, req *api.AdmitRequest) (*api.AdmitR
 	if len(resp.Others) >= consensus.MaxMembers {
 		return nil, rpc.Errorf(rpc.Full, "a site has at most %d nodes", consensus.MaxMembers)
 	}
+	if req.Replace {
+		return resp, s.Group.AllowReplacement(ctx, req.Name, resp.Addr)
+	}
 	return resp, s.Group.Allow(ctx, req.Name, resp.Addr)
 }
 
@@ -166,6 +169,9 @@ func (s *Service) remove(ctx context.Context, req *api.RemoveRequest) error {
 		case health.Spares < 1:
 			return rpc.Errorf(rpc.Conflict, "some data has no spare, and may need %s; bring nodes back, or wait for the repair", m.Name)
 		}
+	}
+	if req.Unjoined {
+		return s.Group.Bar(ctx, req.Name, fullRedundancy)
 	}
 	return s.Group.RemoveLeaving(ctx, req.Name, fullRedundancy)
 }

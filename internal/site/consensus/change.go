@@ -14,3 +14,10 @@ func Change[Req any](kind string, apply func(tx kv.Tx, req *Req) error) Command[
 		return &rpc.Empty{}, nil
 	}}
 }
+
+// Revocation is Change for a command that Revokes.
+func Revocation[Req any](kind string, apply func(tx kv.Tx, req *Req) error) Command[Req, rpc.Empty] {
+	c := Change(kind, apply)
+	c.Revokes = true
+	return c
+}

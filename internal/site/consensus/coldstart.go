@@ -112,9 +112,16 @@ func (s coldStartState) planColdStart() (plan, string) {
 	return p, ""
 }
 
-// needsKit reports whether the voters that are missing could have committed something alone.
-// That may be the revocation of the operator who asks to go on without them.
-func (s coldStartState) needsKit() bool {
+// needsKit reports whether the operator who asks to go on without some nodes may have been revoked unseen.
+func (s coldStartState) needsKit() bool { return s.lacksMostVoters() || s.revoking() }
+
+// revoking reports whether a node has a revocation that it can't apply until the site runs.
+func (s coldStartState) revoking() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(s.heard)), func(h hello) bool { return h.Revoking })
+}
+
+// lacksMostVoters reports whether the voters that are missing could have committed something alone.
+func (s coldStartState) lacksMostVoters() bool {
 	return slices.ContainsFunc(s.inForce(), func(members membership) bool { return len(s.missingVoters(members)) >= quorum(len(members.voters())) })
 }
 
@@ -235,8 +242,8 @@ func (s coldStartState) staff(members membership) plan {
 		m := old
 		m.Voter = false
 		if h, ok := s.heard[m.Name]; ok && !h.Stage.Running {
-			m = h.member()
-			m.Voter, m.Draining, m.Joined = len(p.pledgers) < members.wantedVoters(), old.Draining, s.heard[s.self].Last.Index+1
+			m = h.member().succeeding(old)
+			m.Voter, m.Joined = len(p.pledgers) < members.wantedVoters(), s.heard[s.self].Last.Index+1
 			p.pledgers = append(p.pledgers, h)
 			p.after = max(p.after, epochOf(h.Last.Term))
 			for _, pledge := range h.Pledges {

@@ -27,15 +27,20 @@ type Command[Req, Resp any] struct {
 	// a cold start, makes it again. No copy is applied after the one whose result
 	// Propose returns.
 	Apply func(tx kv.Tx, at Position, req *Req) (*Resp, error)
+	// Revokes says that it may end an operator's access. A node that has yet to apply it can't judge who may recover the site.
+	Revokes bool
 }
 
 // AnyCommand is a Command of any type.
 type AnyCommand interface {
 	kind() string
+	revokes() bool
 	run(tx kv.Tx, at Position, body []byte) (any, error)
 }
 
 func (c Command[Req, Resp]) kind() string { return c.Kind }
+
+func (c Command[Req, Resp]) revokes() bool { return c.Revokes }
 
 func (c Command[Req, Resp]) run(tx kv.Tx, at Position, body []byte) (any, error) {
 	req := new(Req)

@@ -51,8 +51,13 @@ func TestNodesWithDataOutlastASiteThatFormedWithoutThem(t *testing.T) {
 	s.Kill(0, 1)
 	for i := range 3 {
 		s.SetDisk(i, vfs.NewCrashableMem())
-		s.Boot(i)
 	}
+	// The founders listen only briefly for others, so the last starts once the first has heard them.
+	s.Boot(0)
+	s.Boot(1)
+	s.Eventually("the first to hear the others", func() bool { return len(s.Nodes[0].Group.InReach()) == len(later)+1 })
+	s.Boot(2)
+	s.Eventually("the founders to meet", func() bool { return len(s.Nodes[0].Group.InReach()) == len(later)+2 })
 	expectBlocked(s, 0, "waits for")
 	s.Eventually("the earlier life to go on", func() bool {
 		return s.Nodes[later[0]].Group.Recover(patiently(t), []string{"site-1", "site-2", "site-3"}) == nil

@@ -99,3 +99,41 @@ func TestANewNodeFindsALeaderThatItKnowsUnderAnOldAddress(t *testing.T) {
 		t.Error("the node did not join")
 	}
 }
+
+func TestANodeThatIsRemovedBeforeItJoinsStaysOut(t *testing.T) {
+	s := start(t, 3)
+	g, late := s.Nodes[0].Group, s.Grow()
+	if err := g.Remove(patiently(t), "site-4"); rpc.CodeOf(err) != rpc.NotFound {
+		t.Fatalf("removing a name that nothing vouches for: %v", err)
+	}
+	check(t, g.Bar(patiently(t), "site-4", 3))
+	s.Boot(late)
+	s.Eventually("the node to stop", func() bool { return errors.Is(s.Nodes[late].Group.Err(), consensus.ErrRemoved) })
+	check(t, g.Allow(patiently(t), "site-4", ""))
+	s.Restart(late)
+}
+
+func TestADrainEndsOnlyWithTheMachineThatIsReplaced(t *testing.T) {
+	for name, restart := range map[string][]int{"it joins": {3}, "in a cold start": {0, 1, 2, 3}} {
+		t.Run(name, func(t *testing.T) {
+			s := start(t, 4)
+			expect := func(when string, empty, draining bool) {
+				s.Kill(restart...)
+				if empty {
+					s.Wipe(3)
+				}
+				s.Restart(restart...)
+				if self := s.Nodes[3].Group.Self(); self.Draining != draining {
+					t.Fatalf("%s: %+v", when, self)
+				}
+			}
+			check(t, s.Nodes[0].Group.Drain(patiently(t), "site-4", true))
+			expect("after a lost disk", true, true)
+			check(t, s.Nodes[0].Group.AllowReplacement(patiently(t), "site-4", ""))
+			expect("after a restart of the old machine", false, true)
+			expect("on the new machine", true, false)
+			check(t, s.Nodes[0].Group.Drain(patiently(t), "site-4", true))
+			expect("after that has lost its disk", true, true)
+		})
+	}
+}

@@ -30,6 +30,17 @@ type Member struct {
 	Draining bool
 	// Rack names what may fail together with it, if anything is known to.
 	Rack string `cbor:",omitempty"`
+	// ToBeReplaced says that an operator has announced another machine for its name.
+	ToBeReplaced bool `cbor:",omitempty"`
+}
+
+// succeeding returns m with what it keeps of the earlier member of its name. A drain outlasts
+// restarts and lost disks, but a replacement is there to hold data.
+func (m Member) succeeding(old Member) Member {
+	if !old.ToBeReplaced || old.ID == m.ID {
+		m.Draining, m.ToBeReplaced = old.Draining, old.ToBeReplaced
+	}
+	return m
 }
 
 // Place returns the member's failure domains.
@@ -145,6 +156,8 @@ type change struct {
 	Least int `cbor:",omitempty"`
 	// Ousts belongs to opJoin. It is unset in the entries of the first two releases, which noted no replaced machine.
 	Ousts bool `cbor:",omitempty"`
+	// Unjoined belongs to opRemove, which then also bars a name that is no member's.
+	Unjoined bool `cbor:",omitempty"`
 }
 
 type op uint8
@@ -171,6 +184,10 @@ func (r membership) apply(c change, at Position) (membership, error) {
 	case c.Op == opAllow:
 		r.Removed = slices.DeleteFunc(slices.Clone(r.Removed), func(n string) bool { return n == name })
 		r.Ousted = slices.DeleteFunc(slices.Clone(r.Ousted), func(m machineID) bool { return m.Name == name && m.Addr == c.Member.Addr })
+		if known && c.Member.ToBeReplaced {
+			old.ToBeReplaced = true
+			r = r.with(old)
+		}
 		return r, nil
 	case c.Op == opJoin && slices.Contains(r.Removed, name):
 		return r, rpc.Errorf(rpc.Denied, "%w", ErrRemoved)
@@ -179,12 +196,15 @@ func (r membership) apply(c change, at Position) (membership, error) {
 	case c.Op == opJoin && old.Run == c.Member.Run, c.Op == opRemove && slices.Contains(r.Removed, name):
 		return r, nil
 	case c.Op == opJoin:
-		m := c.Member
-		m.Joined, m.Voter, m.Draining = at, false, old.Draining
+		m := c.Member.succeeding(old)
+		m.Joined, m.Voter = at, false
 		if c.Ousts {
 			r = r.ousting(m)
 		}
 		next = r.with(m)
+	case c.Op == opRemove && !known && c.Unjoined:
+		r.Removed = append(slices.Clone(r.Removed), name)
+		return r, nil
 	case !known:
 		return r, rpc.Errorf(rpc.NotFound, "the site has no node named %q", name)
 	case c.Op == opDrain && c.Member.Draining && r.without(name).staying() < c.Least:

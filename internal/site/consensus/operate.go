@@ -42,7 +42,7 @@ func (g *Group) Recover(ctx context.Context, names []string) error {
 	return g.excuse(ctx, names, false)
 }
 
-// RecoverWithoutKit is Recover for an operator who has only a credential. It refuses to go without most voters.
+// RecoverWithoutKit is Recover for an operator who has only a credential. It refuses if that may have been revoked unseen.
 func (g *Group) RecoverWithoutKit(ctx context.Context, names []string) error {
 	return g.excuse(ctx, names, true)
 }
@@ -77,8 +77,12 @@ func (g *Group) excuse(ctx context.Context, names []string, kitless bool) error 
 	}
 	site := coldStartState{self: g.cfg.Self.Name, memberships: []membership{members}, heard: heard, successors: g.peers.successors()}
 	if kitless && site.needsKit() {
-		return rpc.Errorf(rpc.Denied, "most of the site's voters are missing, so node %s cannot tell whether your credential has been revoked; "+
-			"bring one back, or repeat the command with --kit KIT", g.cfg.Self.Name)
+		why := "the site stopped just after a revocation"
+		if site.lacksMostVoters() {
+			why = "most of the site's voters are missing"
+		}
+		return rpc.Errorf(rpc.Denied, "%s, so node %s cannot tell whether your credential has been revoked; "+
+			"bring the missing nodes back, or repeat the command with --kit KIT", why, g.cfg.Self.Name)
 	}
 	g.cfg.Log.Warn("an operator asked to restart the site without some nodes", "nodes", names)
 	g.excused.Store(&exemption{slices.Clone(names), time.Now(), kitless})
@@ -124,19 +128,36 @@ func (g *Group) Remove(ctx context.Context, name string) error { return g.Remove
 
 // RemoveLeaving is Remove that also refuses to leave fewer than least members, whatever else is being removed.
 func (g *Group) RemoveLeaving(ctx context.Context, name string, least int) error {
+	return g.remove(ctx, change{Op: opRemove, Member: Member{Name: name}, Least: least})
+}
+
+// Bar is RemoveLeaving for a node that may have yet to join.
+func (g *Group) Bar(ctx context.Context, name string, least int) error {
+	return g.remove(ctx, change{Op: opRemove, Member: Member{Name: name}, Least: least, Unjoined: true})
+}
+
+func (g *Group) remove(ctx context.Context, c change) error {
+	name := c.Member.Name
 	return g.Decide(ctx, func(ctx context.Context) error {
 		if voters := g.membership().without(name).voters(); g.countUp(voters) < quorum(len(voters)) {
 			return rpc.Errorf(rpc.Conflict, "without %s, too few of the site's voters would be up; bring the others back first", name)
 		}
-		return g.change(ctx, change{Op: opRemove, Member: Member{Name: name}, Least: least})
+		return g.change(ctx, c)
 	})
 }
 
 // Allow lets a name that was removed join again, and so too a machine at that address that was replaced.
 func (g *Group) Allow(ctx context.Context, name, addr string) error {
-	return g.Decide(ctx, func(ctx context.Context) error {
-		return g.change(ctx, change{Op: opAllow, Member: Member{Name: name, Addr: addr}})
-	})
+	return g.allow(ctx, Member{Name: name, Addr: addr})
+}
+
+// AllowReplacement is Allow for a machine that is to take a member's place. A drain of that member ends when it does.
+func (g *Group) AllowReplacement(ctx context.Context, name, addr string) error {
+	return g.allow(ctx, Member{Name: name, Addr: addr, ToBeReplaced: true})
+}
+
+func (g *Group) allow(ctx context.Context, m Member) error {
+	return g.Decide(ctx, func(ctx context.Context) error { return g.change(ctx, change{Op: opAllow, Member: m}) })
 }
 
 func (g *Group) countUp(members []Member) int {
@@ -154,7 +175,10 @@ func (g *Group) countUp(members []Member) int {
 func (g *Group) Margin() (spare int, full bool) {
 	members := g.membership()
 	voters := members.voters()
-	up := g.countUp(slices.DeleteFunc(slices.Clone(voters), func(m Member) bool { return len(g.Unreached(m)) > 0 }))
+	up := g.countUp(slices.DeleteFunc(slices.Clone(voters), func(m Member) bool {
+		unreached := g.Unreached(m)
+		return slices.ContainsFunc(voters, func(other Member) bool { return slices.Contains(unreached, other.Name) })
+	}))
 	return up - quorum(len(voters)), up == len(voters) && up >= members.wantedVoters()
 }
 

@@ -38,9 +38,11 @@ type hello struct {
 	Excused []string
 	// Kitless says that this operator did not show the kit.
 	Kitless bool `cbor:",omitempty"`
+	// Revoking says that a waiting run has a revocation in its log that it has not applied.
+	Revoking bool `cbor:",omitempty"`
 	// Stalled says why its writes are waiting, if they are, or that it cannot call its leader.
 	Stalled string
-	// Unreached, if it votes, are the names of the voters that it cannot call.
+	// Unreached are the names of the members that it cannot call.
 	Unreached []string `cbor:",omitempty"`
 	// Waits is why a waiting run founds no epoch.
 	Waits string `cbor:",omitempty"`

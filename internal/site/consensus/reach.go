@@ -46,28 +46,25 @@ func (g *Group) hindrance(r *replica) error {
 	return r.oneWay()
 }
 
-// unreachedVoters returns the voters that this node cannot call, if its run is one of them.
-func (g *Group) unreachedVoters(members membership, run uint64) (names []string) {
-	if self, _ := members.byRun(run); !self.Voter {
-		return nil
-	}
+// unreachedMembers returns the members that this node cannot call.
+func (g *Group) unreachedMembers(members membership) (names []string) {
 	for _, m := range members.Members {
-		if m.Voter && g.peers.unreached(m.Addr, time.Now()) {
+		if g.peers.unreached(m.Addr, time.Now()) {
 			names = append(names, m.Name)
 		}
 	}
 	return names
 }
 
-// Unreached returns the voters that are Up, and that m says it cannot call although it is an Up voter too.
+// Unreached returns the members that are Up, and that m says it cannot call although it is Up too.
 func (g *Group) Unreached(m Member) []string {
-	if !m.Voter || !g.up(m) {
+	if !g.up(m) {
 		return nil
 	}
 	members := g.membership()
 	return slices.DeleteFunc(slices.Clone(g.peers.heard()[m.Name].Unreached), func(name string) bool {
-		other, _ := members.byName(name)
-		return !other.Voter || !g.up(other)
+		other, known := members.byName(name)
+		return !known || !g.up(other)
 	})
 }
 

@@ -2,7 +2,9 @@ package consensus_test
 
 import (
 	"context"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
@@ -55,4 +57,20 @@ func TestTwoVotersThatCannotTalkLeaveNoneToSpare(t *testing.T) {
 	expectSpare(s, 0, a, b, c)
 	heal()
 	expectSpare(s, 1, a, b, c)
+}
+
+func TestANodeWithoutAVoteNamesThoseThatItCannotCall(t *testing.T) {
+	t.Parallel()
+	o := options(t, 4)
+	o.VoterAbsence = time.Hour
+	s := consensustest.Start(t, o)
+	leader := s.Leader()
+	learner := slices.IndexFunc(s.Nodes, func(n *consensustest.Node) bool { return !slices.Contains(votersOf(leader), n.Name) })
+	other := slices.IndexFunc(s.Nodes, func(n *consensustest.Node) bool { return n != leader && n.Index != learner })
+	mute(s, learner, other)
+	s.Eventually("the leader to know, and to count all the voters", func() bool {
+		unreached := leader.Group.Unreached(s.Nodes[learner].Group.Self())
+		spare, full := leader.Group.Margin()
+		return slices.Equal(unreached, []string{s.Nodes[other].Name}) && spare == 1 && full
+	})
 }

@@ -44,7 +44,10 @@ func (c *Config) disowns(self, other *hello) bool {
 	moved := slices.ContainsFunc(self.Origin.Founders, func(p uint32) bool { return !slices.Contains(other.Origin.Founders, p) })
 	// A founder that a rebuild leaves out is left behind, even if the others stay where they were.
 	added := !slices.Contains(other.Origin.Founders, sumOf(other.Peer))
-	return (moved || !added) && !slices.Contains(c.Founders, other.Peer) || self.Lineage != 0 && other.ofAnotherLife(membership{Lineage: self.Lineage})
+	if added && !moved {
+		return false // If the site has formed afresh without it, it waits with its data: see leftOut.
+	}
+	return !slices.Contains(c.Founders, other.Peer) || self.Lineage != 0 && other.ofAnotherLife(membership{Lineage: self.Lineage})
 }
 
 // successors returns the addresses that answer as machines of a rebuild which has left this node behind.

@@ -19,6 +19,8 @@ func TestWhichNodesARebuildLeavesBehind(t *testing.T) {
 		"it stays, with the site's data":         {moved, before, Peer{"s-3", "c"}, ownLife, false},
 		"it stays, with the old machines' data":  {moved, before, Peer{"s-3", "c"}, otherLife, true},
 		"it was added, and the rebuild is alike": {inPlace, before, Peer{"s-4", "d"}, ownLife, false},
+		"it was added, and has the old data":     {inPlace, before, Peer{"s-4", "d"}, otherLife, false},
+		"it was added second, with the old data": {inPlace, grown, Peer{"s-5", "e"}, otherLife, false},
 		"it was added second, and nothing moved": {inPlace, grown, Peer{"s-5", "e"}, ownLife, false},
 		"it was added second, and some moved":    {moved, grown, Peer{"s-5", "e"}, ownLife, true},
 		"it is a founder that is left out":       {inPlace, grown, Peer{"s-4", "d"}, ownLife, true},

@@ -31,7 +31,9 @@ type run struct {
 	// memberships are the applied membership, and those in the unapplied part of the log,
 	// when the run started. Any of them may be the one in force.
 	memberships []membership
-	replica     atomic.Pointer[replica] // nil while waiting
+	// revoking says that the unapplied part then had a command that Revokes.
+	revoking bool
+	replica  atomic.Pointer[replica] // nil while waiting
 }
 
 func (g *Group) newRun() *run {
@@ -45,6 +47,7 @@ func (g *Group) newRun() *run {
 		r.memberships = append(r.memberships, members)
 	}
 	for _, entry := range g.unapplied() {
+		r.revoking = r.revoking || g.revokes(entry)
 		if entry.GetType() == pb.EntryConfChange {
 			e, err := openEnvelope(entry)
 			must(err)
@@ -55,6 +58,14 @@ func (g *Group) newRun() *run {
 		}
 	}
 	return r
+}
+
+func (g *Group) revokes(entry *pb.Entry) bool {
+	if len(entry.GetData()) == 0 {
+		return false
+	}
+	e, err := openEnvelope(entry)
+	return err == nil && g.state.commands[e.kind] != nil && g.state.commands[e.kind].revokes()
 }
 
 // surelyCommitted returns those of a log's entries that its changes of the membership show to be committed.
@@ -102,10 +113,11 @@ func (g *Group) hello() hello {
 	if r := run.replica.Load(); r != nil {
 		h.Lineage = head.membership.Lineage
 		h.Stage = stage{Running: true, Led: r.leader() != 0, Ready: r.ready.Load(), Leads: r.termLed.Load() != 0}
-		h.Unreached = g.unreachedVoters(head.membership, run.id)
+		h.Unreached = g.unreachedMembers(head.membership)
 	} else if len(run.memberships) == 0 {
 		h.Expects = g.cfg.expects()
 	}
+	h.Revoking = run.revoking && !h.Stage.Running
 	if !h.Stage.Led {
 		h.Endings, h.Pledges = g.endings.all(), g.openPledges()
 	}
