@@ -1,0 +1,17 @@
+# A policy, and a `forget` at a cut-off site that is retired before it returns, together empty a dataset, and all of its snapshots are freed.
+
+**Found by:** A model that wrote none of the code, testing policies and `forget` while sites are cut off.
+
+**Kind:** loss
+
+**Promise:** "If a policy expires a snapshot while its successor is forgotten at a site that is cut off, the snapshot comes back when the sites meet", and a policy never empties a dataset (docs/retention.md).
+
+**Showed as:** During a cut, an operator at s1 forgot the newest of three snapshots, and s1 listed the other two. At s0 a policy expired those two for the newest, and s1 was retired. The link returned within the trash period.
+Then neither site listed any snapshot, and s0 freed all three. Without the retirement, or with `site add` just after the return, the two older ones come back.
+
+**Cause:** The fix of [policy-and-forget-empty-dataset](policy-and-forget-empty-dataset.md) leaves the rescue to a site that had the `forget` before the expiry. At a retired one, `Catalog.rescuer` in `internal/snapshots/catalog/trash.go` is unfit,
+since `mayPromise` refuses. The members obey the retired site's `forget` all the same, and had the expiry first, so `Orphaned` takes the `forget` for one that knew of it.
+
+**How to avoid it:** When a retired site returns, look for `in_trash` in `report`, and undelete what must stay.
+
+**Fix:** None yet.
