@@ -95,7 +95,7 @@ first 15 s the old limit stands, and there it is inherent.
 
 The site must lose nothing if any one disk is an old copy. A cold start may go without a voter in two cases.
 
-- **Each commit is on two disks that answer.** A leader may have had one voter more or fewer than the founder has applied, so of n voters a commit is on at least n/2, rounded up. That allows one silent voter of five, and two of seven. An empty disk counts as silent.
+- **Each commit is on two disks that answer.** A leader may have had one voter more or fewer than the founder has applied, so of n voters a commit is on at least n/2, rounded up. That allows one silent voter of five, and two of seven. An empty disk counts as silent. The member that last lost its vote [counts too](bugs/four-voters-need-all-four.md).
 - **The best log reaches the endings of enough runs** that every majority includes one. An ending lives in the memory of one process, so it cannot be an old copy.
 
 Any two such cold starts share a node that remembers its pledge to the first: two disks in the first case, and the holder of an ending in the second. So the later one outranks the earlier, and waits for its voters by the same rules.

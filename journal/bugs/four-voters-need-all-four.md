@@ -1,4 +1,4 @@
-# A site of five that is down to four voters needs all four after a power cut.
+# A site of five that has restarted with four voters needs all four after another power cut.
 
 **Found by:** A model that tried, on real processes, the leads that earlier fixes had left.
 
@@ -8,6 +8,17 @@
 
 **Cause:** `leastCopies` in `internal/site/consensus/coldstart.go` allows for a leader that had one voter fewer than the founder has applied. With four voters a commit may then be on only two disks: the silent one, and one that is an old copy. See [restarts](../restarts.md#a-cold-start-without-some-voters).
 
+**Fixed in part:** The membership notes the node that was demoted, until the voters next change. If that node waits on the disk that it had then, a cold start goes by the rule for five voters, or for seven.
+
+**Why that is safe:** Take the first commit that the best log lacks. The founder has every change of the membership before it, and a leader is at most one change behind its own log.
+So that commit's leader had the four voters, or those and the demoted node, and the commit is on three of the five disks. One is silent and one may be an old copy, so a third answers with it, and the best log has it after all.
+Two such cold starts share three nodes. One that goes by endings has three of the four voters, and shares two. So one of those remembers its pledge.
+
+**What remains:** The script now shows four voters that came from a cold start without the fifth node. All four are also needed if the fourth has just been promoted, if a fifth has just restarted, or if the demoted node is away too.
+After a promotion or with the demoted node away, a commit may really be on only the silent disk and an old copy. After a cold start no leader can have had three voters, so three of four may well be safe. But the founder applies its entry before that is committed, and I have no proof for the cold starts that overlap it.
+
 **How to avoid it:** Bring the node back, or start it on an empty disk, or run the `node recover` that `status` gives.
 
-**Fix:** None yet, and the runbook now says that four voters are all needed. Counting three copies of four would lose a commit when the fourth voter has only just been promoted. It is not shown to be unavoidable: a founder that could prove that no leader still had three voters might go ahead.
+**Test:** `TestFourNodesOfFiveRestartASiteAlthoughOneHadLostItsVote` and `TestADemotedMemberCountsInAColdStartOnlyWhileNoLeaderCanHaveHadFewerVoters`, and `test/known/core/four-voters-need-all-four.py` for the rest.
+
+**Cost:** None.

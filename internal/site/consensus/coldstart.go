@@ -162,13 +162,28 @@ func (s coldStartState) missingVoters(members membership) []string {
 		}
 	}
 	// Of the disks that answer and have a commit, one may be an old copy.
-	if len(silent)+len(replaced)+1 < leastCopies(len(voters)) || s.endingsSuffice(members) {
+	holders := len(voters)
+	if s.hasDemoted(members) {
+		holders++
+	}
+	if len(silent)+len(replaced)+1 < leastCopies(holders) || s.endingsSuffice(members) {
 		return nil
 	}
 	if len(silent)+len(replaced) >= quorum(len(voters)) {
 		return append(silent, replaced...)
 	}
 	return silent
+}
+
+// hasDemoted reports whether the member that last lost its vote waits here, on the disk that it had then. With the voters, it makes
+// up all that a leader can have counted, and no leader had fewer than those. So the rule for one voter more holds.
+func (s coldStartState) hasDemoted(members membership) bool {
+	if members.Demoted == nil {
+		return false
+	}
+	h, answers := s.heard[members.Demoted.Name]
+	_, stays := s.memberships[len(s.memberships)-1].byName(h.Name)
+	return answers && stays && h.Disk == members.Demoted.Disk && !h.Stage.Running
 }
 
 // leastCopies is how many of so many voters have each commit, even if its leader had one voter more or fewer.
@@ -222,6 +237,7 @@ func needsNoSilentVoter(self string, members membership, heard map[string]hello,
 // their present disks and runs. Only they vote, those that voted before first.
 func (s coldStartState) staff(members membership) plan {
 	p := plan{membership: members}
+	p.membership.Demoted = nil
 	rank := func(m Member) int {
 		switch {
 		case m.Name == s.self:

@@ -192,3 +192,18 @@ func bringBack(s *consensustest.Site) (serving bool) {
 	}
 	return serving
 }
+
+func TestFourNodesOfFiveRestartASiteAlthoughOneHadLostItsVote(t *testing.T) {
+	t.Parallel()
+	o := options(t, 5)
+	o.ColdPatience, o.VoterAbsence = 100*time.Millisecond, 300*time.Millisecond
+	s := consensustest.Start(t, o)
+	old := s.CopyDisk(1)
+	s.Kill(4)
+	awaitVoters(s, 4, s.Nodes[4].Name)
+	write(t, s.Nodes[0], "k", "last")
+	s.Kill(0, 1, 2, 3)
+	s.SetDisk(1, old)
+	s.Restart(1, 2, 3, 4)
+	expectEverywhere(t, s, "k", "last")
+}

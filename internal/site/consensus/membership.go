@@ -70,6 +70,9 @@ type membership struct {
 	Removed []string // names that may not join
 	// Ousted are the machines whose names have gone to other disks at other addresses.
 	Ousted []machineID `cbor:",omitempty"`
+	// Demoted, if it is set, is the member whose loss of its vote was the last change among the voters.
+	// A leader that lags has then had these voters and that one, and no others.
+	Demoted *machineID `cbor:",omitempty"`
 	// NotesLeaders is unset in the epochs of the first release, whose entries are applied without Config.OnNewLeader.
 	NotesLeaders bool `cbor:",omitempty"`
 }
@@ -156,6 +159,8 @@ type change struct {
 	Least int `cbor:",omitempty"`
 	// Ousts belongs to opJoin. It is unset in the entries of the first two releases, which noted no replaced machine.
 	Ousts bool `cbor:",omitempty"`
+	// Noted belongs to opDemote. It is unset in the entries of the first two releases, which noted no demoted member.
+	Noted bool `cbor:",omitempty"`
 	// Unjoined belongs to opRemove, which then also bars a name that is no member's.
 	Unjoined bool `cbor:",omitempty"`
 }
@@ -226,6 +231,12 @@ func (r membership) apply(c change, at Position) (membership, error) {
 	// A lone voter would confirm commits that only its own disk holds.
 	if n := len(next.voters()); n < len(r.voters()) && (n == 0 || n == 1 && len(next.Members) > 1) {
 		return r, rpc.Errorf(rpc.Conflict, "without %s, too few of the site's nodes would vote", name)
+	}
+	if !slices.EqualFunc(r.voters(), next.voters(), func(a, b Member) bool { return a.Run == b.Run }) {
+		next.Demoted = nil
+		if c.Op == opDemote && c.Noted {
+			next.Demoted = &machineID{Peer{Name: old.Name, Addr: old.Addr}, old.ID}
+		}
 	}
 	return next, nil
 }

@@ -308,3 +308,43 @@ func TestANodeThatIsDrainingDoesNotCountAsStaying(t *testing.T) {
 		t.Errorf("the drain gave %v, the removal of another node %v, and its own %v", err, other, itself)
 	}
 }
+
+func TestADemotedMemberCountsInAColdStartOnlyWhileNoLeaderCanHaveHadFewerVoters(t *testing.T) {
+	demote := func(name string, noted bool) change {
+		return change{Op: opDemote, Member: Member{Name: name, Run: uint64(name[0]-'a') + 101}, Noted: noted}
+	}
+	promote := func(name string) change { c := demote(name, false); c.Op = opPromote; return c }
+	asItWas := func(*hello) {}
+	for name, c := range map[string]struct {
+		changes []change
+		e       func(*hello) // nil if it is silent
+		founds  bool
+	}{
+		"it is back":                      {[]change{demote("e", true)}, asItWas, true},
+		"it had rejoined without a vote":  {[]change{demote("e", true), {Op: opJoin, Member: Member{Name: "e", ID: 5, Run: 999}}}, asItWas, true},
+		"it is silent":                    {[]change{demote("e", true)}, nil, false},
+		"it is on another disk":           {[]change{demote("e", true)}, func(h *hello) { h.Disk = 99 }, false},
+		"it is still running":             {[]change{demote("e", true)}, func(h *hello) { h.Stage.Running = true }, false},
+		"it has been removed":             {[]change{demote("e", true), {Op: opRemove, Member: Member{Name: "e"}}}, asItWas, false},
+		"an earlier release demoted it":   {[]change{demote("e", false)}, asItWas, false},
+		"the fourth voter has come since": {[]change{demote("c", true), demote("e", true), promote("c")}, asItWas, false},
+	} {
+		members, heard := site(5)
+		for _, step := range c.changes {
+			var err error
+			if members, err = members.apply(step, 5); err != nil {
+				t.Fatal(err)
+			}
+		}
+		e := heard["e"]
+		delete(heard, "d")
+		if delete(heard, "e"); c.e != nil {
+			c.e(&e)
+			heard["e"] = e
+		}
+		p, why := planEpoch(coldStartState{self: "a", memberships: []membership{members}, heard: heard, waited: time.Hour})
+		if (why == "") != c.founds || p.forced || p.membership.Demoted != nil {
+			t.Errorf("%s: %q, %+v", name, why, p)
+		}
+	}
+}

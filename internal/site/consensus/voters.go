@@ -116,14 +116,14 @@ func nextVoterChange(members membership, ranks map[uint64]fitness, leader uint64
 	wanted := members.wantedVoters()
 	switch c, ok := learner(fit); {
 	case len(voters) > wanted:
-		return change{Op: opDemote, Member: worst}, true
+		return change{Op: opDemote, Member: worst, Noted: true}, true
 	case ok && (len(voters) < wanted || ranks[worst.Run] >= draining || ranks[worst.Run] == fit && crowd(c.Member)+1 < crowd(worst)):
 		return c, true
 	}
 	if c, ok := learner(draining); ok && (len(voters) < wanted || ranks[worst.Run] >= absent) {
 		return c, true
 	}
-	return change{Op: opDemote, Member: worst}, ranks[worst.Run] == gone && len(voters) > 2 && quorum(len(voters)-1) == quorum(len(voters))
+	return change{Op: opDemote, Member: worst, Noted: true}, ranks[worst.Run] == gone && len(voters) > 2 && quorum(len(voters)-1) == quorum(len(voters))
 }
 
 // handOver passes the leadership to a fit voter, if there is one.

@@ -1,19 +1,22 @@
 import sys; sys.dont_write_bytecode = True
 from core import *
 
-# One node of five is away until it has lost its vote. After a power cut it is back, and another is not.
-# In the control all five vote when the power fails.
+# One node of five does not return from a power cut, so the site restarts with four voters. After a second
+# power cut it is back, and another is not. In the control all five return from the first.
 with cluster(sites=1, nodes=5) as c:
+    def power_cut(then_start):
+        for process in c.running.values():
+            process.kill()
+        c.kill_site(0)
+        for node in then_start:
+            c.start_node(0, node)
+
     files = random_tree(c.work / "web", 4, 100_000)
     snapshot = c.backup(0, files, "web")
-    if not CONTROL:
-        c.kill(0, 4)
-        until("s0-5 has lost its vote", lambda: sum(bool(node.get("voter")) for node in c.status(0).get("nodes", [])) == 4)
-        time.sleep(2)
-    for process in c.running.values():
-        process.kill()
-    c.kill_site(0)
-    for node in c.nodes[1:]:
-        c.start_node(0, node)
+    first = c.nodes if CONTROL else c.nodes[:4]
+    power_cut(first)
+    until("they all vote", lambda: (s := c.status(0)).get("leader") and sum(bool(node.get("voter")) for node in s["nodes"]) == len(first))
+    c.backup(0, files, "web")
+    power_cut(c.nodes[1:])
     back = within(45, lambda: c.status(0).get("leader")) and c.restores(0, snapshot, files)
     verdict(back, f"with four of five nodes up, the site serves within 45 s: {back}; {c.status(0).get('problems')}")
