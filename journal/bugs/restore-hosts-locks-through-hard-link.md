@@ -8,7 +8,7 @@
 
 **Cause:** `Unlocked` in `internal/host/restore/layer.go` has only the name that the newer job has too. The older job locks the same file through its other name.
 
-**Fix** All names of the file go without the lock. The test also showed that `--verify` called the second name different, since the first had claimed the file although it was the newer job's.
+**Fix** All names of the file go without the lock, which [restore-unlocks-other-names](restore-unlocks-other-names.md) has since narrowed. The test also showed that `--verify` called the second name different, since the first had claimed the file although it was the newer job's.
 
 **Test** `TestAsAnAdministratorWould/restore-hosts-locks`.
 
