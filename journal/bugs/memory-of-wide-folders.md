@@ -12,4 +12,4 @@ A folder that is refused sorts its names through a file, takes short stretches, 
 **Test.** `TestWideFoldersShareTheirMemory`.
 
 **Cost.** Beyond four wide folders at once, a host that has lost its cache needs more round trips for the others. A short stretch sees fewer old neighbours, and so may miss the base of a renamed file.
-A folder that is refused still takes some hundreds of kilobytes, so hundreds of wide folders nested in each other can pass the bound.
+A folder that is refused still takes some hundreds of kilobytes, which [memory-of-nested-wide-folders](memory-of-nested-wide-folders.md) deals with.

@@ -34,6 +34,8 @@ type target struct {
 	cursor filter.Cursor
 	// via is the text of the symlink that name is, if that is followed.
 	via string
+	// old is a folder's origin, if that was chosen beforehand.
+	old *origin
 }
 
 func (at *target) source() *Source {
@@ -47,6 +49,9 @@ func (t *task) run(start, end int) {
 	defer t.flush()
 	at := new(target)
 	for i := start; i < end && t.ctx.Err() == nil; i++ {
+		if t.stretch.filled != nil && t.stretch.filled[i] {
+			continue
+		}
 		name := t.stretch.names[i]
 		*at = target{index: i, out: &t.stretch.entries[i], dir: t.dir, name: name, place: t.place.child(name), cursor: t.cursor.Child(name)}
 		if at.place != nil {
@@ -93,7 +98,12 @@ func (t *task) saveChild(at *target, dir *scan.File) error {
 		}
 	}
 	t.spill.store(at.out)
-	old := t.oldFolder(t.stretch, at.index, &at.info)
+	var old origin
+	if at.old != nil {
+		old = *at.old
+	} else {
+		old = t.oldFolder(t.stretch, at.index, &at.info)
+	}
 	if old.entry != nil && old.entry.Name != "" && t.oldPath != nil {
 		child.oldPath = t.oldPath.Child(old.entry.Name)
 	}

@@ -1,8 +1,8 @@
 package backup
 
 import (
+	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -11,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/host/cache"
 	"github.com/meshvault/meshvault/internal/host/filter"
+	"github.com/meshvault/meshvault/internal/host/pool"
 	"github.com/meshvault/meshvault/internal/host/scan"
 	"github.com/meshvault/meshvault/internal/host/upload"
 )
@@ -44,6 +45,8 @@ type folder struct {
 
 	past   *past
 	record *cache.FolderDraft
+	// inner is nil unless its subfolders were saved first.
+	inner *innerFirst
 	// partial is set once an entry has been left out, without a trace in the tree.
 	partial  atomic.Bool
 	notFound notFound
@@ -86,12 +89,23 @@ func (f *folder) saveRoot(old origin) (root saved) {
 // listing was cut short, and the tree then holds what came before.
 func (f *folder) save(out *saved, old origin) error {
 	f.counts.Folders.Add(1)
-	f.past, f.record = f.openPast(old), f.draft.Folder()
+	f.past = f.openPast(old)
+	list := f.list()
+	var names nameSource = list
+	var cut error
+	loan := pool.Loan{From: &f.nesting}
+	defer loan.Return()
+	if (f.past.more != nil || f.path.Depth() > usualDepth) && f.dir != nil && !loan.Take(nestedCost) {
+		f.inner = f.planInner(list)
+		cut, list, names = list.Close(), &scan.Listing{}, f.inner
+		f.saveInner(f.inner)
+		f.past = f.openPast(origin{entry: old.entry, record: old.record})
+	}
 	defer f.past.close()
+	f.record = f.draft.Folder()
 	builder := manifest.NewDirBuilder(f.past.outline, f.emit)
 
-	list := f.list()
-	f.saveEntries(list, builder)
+	f.saveEntries(names, builder)
 	if omitted := f.accountForNotFound(); omitted != "" {
 		out.Omitted = omitted
 	}
@@ -101,7 +115,7 @@ func (f *folder) save(out *saved, old origin) error {
 		f.fail(err)
 	}
 	out.record, out.Partial = f.record.Finish(), f.dir == nil || f.partial.Load()
-	return list.Close()
+	return cmp.Or(cut, list.Close())
 }
 
 // list returns the names to look at.
@@ -123,7 +137,7 @@ func (f *folder) list() *scan.Listing {
 // saveEntries saves what is listed, on as many workers as are idle. In a large
 // folder stretches overlap: while one is joined with its past, those
 // before are being saved, and the oldest is added to the tree.
-func (f *folder) saveEntries(list *scan.Listing, builder *manifest.DirBuilder) {
+func (f *folder) saveEntries(list nameSource, builder *manifest.DirBuilder) {
 	// open has a channel for each of the last stretches, which is closed once that is in the tree.
 	open := []chan struct{}{finished(), finished()}
 	var names []string
@@ -132,6 +146,7 @@ func (f *folder) saveEntries(list *scan.Listing, builder *manifest.DirBuilder) {
 			names = list.Next(f.nextLength())
 		}
 		s := f.past.stretch(names, !list.More())
+		f.inner.fill(s)
 		names = names[len(s.names):]
 		more = len(names) > 0 || list.More()
 		if more && len(open) < wideOverlap && f.widest.TryLock() {
@@ -180,9 +195,7 @@ func (f *folder) add(builder *manifest.DirBuilder, e *saved) {
 	if e.Name == "" || f.ctx.Err() != nil {
 		return
 	}
-	if err := f.spill.load(e); err != nil {
-		f.fail(fmt.Errorf("read back a temporary file: %w", err))
-	}
+	f.readBack(f.spill.load(e))
 	defer func() { e.Xattrs, e.Target = nil, "" }()
 	err := builder.Add(&e.Entry)
 	if errors.Is(err, manifest.ErrTooLarge) {

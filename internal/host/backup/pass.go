@@ -55,8 +55,8 @@ type pass struct {
 	lister   scan.Lister
 	owners   scan.Owners
 	images   scan.Images
-	// stretches and decoding have stretchRoom and decodingRoom.
-	stretches, decoding pool.Budget
+	// These have stretchRoom, decodingRoom and nestingRoom.
+	stretches, decoding, nesting pool.Budget
 	// widest is held by the folder that has wideOverlap.
 	widest sync.Mutex
 	spare  spareEntries
@@ -75,6 +75,7 @@ func (p *pass) init(ctx context.Context) {
 	p.windows = pool.New(maxWindows, chunk.Lookahead+windowSize)
 	p.aligning = semaphore.NewWeighted(maxAligning)
 	p.lister.Room.Limit, p.stretches.Limit, p.decoding.Limit = listingRoom, stretchRoom, decodingRoom
+	p.nesting.Limit = nestingRoom
 	p.lister.TempDir, p.spill.dir, p.moves.met.temp.dir = p.Cache.Dir(), p.Cache.Dir(), p.Cache.Dir()
 }
 

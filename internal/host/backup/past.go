@@ -161,6 +161,8 @@ type stretch struct {
 	// entries[i] is what becomes of names[i], once work is done.
 	entries []saved
 	work    sync.WaitGroup
+	// filled[i] says that entries[i] is there already. It may be nil.
+	filled []bool
 	// loan covers all of this.
 	loan pool.Loan
 

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"encoding/binary"
+	"fmt"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -46,8 +47,8 @@ type bulkSpill struct {
 
 // spilled says where an entry's target and attributes are: the target, and then each name and value, all after their lengths.
 type spilled struct {
-	offset int64
-	size   int
+	Offset int64
+	Size   int
 }
 
 func (s *bulkSpill) store(e *saved) {
@@ -61,18 +62,32 @@ func (s *bulkSpill) store(e *saved) {
 		add(x.Name)
 		add(x.Value)
 	}
-	at := &spilled{offset: s.size.Add(int64(len(data))) - int64(len(data)), size: len(data)}
-	if _, err := s.file.WriteAt(data, at.offset); err == nil {
-		e.Xattrs, e.Target, e.spilled = nil, "", at
+	if offset, err := s.append(data); err == nil {
+		e.Xattrs, e.Target, e.spilled = nil, "", &spilled{offset, len(data)}
 	}
+}
+
+// append writes to the file, which is open.
+func (s *bulkSpill) append(data []byte) (offset int64, err error) {
+	offset = s.size.Add(int64(len(data))) - int64(len(data))
+	_, err = s.file.WriteAt(data, offset)
+	return offset, err
+}
+
+// readBack fails the pass if a temporary file could not be read, and reports whether it could.
+func (p *pass) readBack(err error) bool {
+	if err != nil {
+		p.fail(fmt.Errorf("read back a temporary file: %w", err))
+	}
+	return err == nil
 }
 
 func (s *bulkSpill) load(e *saved) error {
 	if e.spilled == nil {
 		return nil
 	}
-	r := fields.Reader{Rest: make([]byte, e.spilled.size)}
-	if _, err := s.file.ReadAt(r.Rest, e.spilled.offset); err != nil {
+	r := fields.Reader{Rest: make([]byte, e.spilled.Size)}
+	if _, err := s.file.ReadAt(r.Rest, e.spilled.Offset); err != nil {
 		return err
 	}
 	for e.Target = string(r.Counted()); r.More(); {
