@@ -16,6 +16,10 @@ type expiry struct {
 	manual map[catalog.DatasetName]bool
 	// changes holds, for each site, the records that retire or add it.
 	changes map[string][]record.Dot
+	// joins holds those that add it.
+	joins map[string][]record.Dot
+	// releases holds, for each snapshot, what each site had heard when it released that.
+	releases map[record.ID][]record.Vector
 	// forgetful means that a site may have been rolled back past one of those. The promise then has exceptions.
 	forgetful bool
 }
@@ -24,6 +28,7 @@ func newExpiry() expiry {
 	return expiry{
 		revivals: map[record.ID][]*revival{}, lives: map[record.Dot]life{},
 		manual: map[catalog.DatasetName]bool{}, changes: map[string][]record.Dot{},
+		joins: map[string][]record.Dot{}, releases: map[record.ID][]record.Vector{},
 	}
 }
 
@@ -104,9 +109,14 @@ func (w *Watcher) noteRecord(s *site, r *record.Record) {
 			w.manual[w.lives[e.Life].dataset] = true
 		}
 	}
+	for _, born := range r.Body.Release {
+		id := w.lives[born].id
+		w.releases[id] = append(w.releases[id], s.vector)
+	}
 	changed := r.Body.Retire
 	if r.Body.Join != nil {
 		changed = []string{r.Body.Join.Site.Name}
+		w.joins[changed[0]] = append(w.joins[changed[0]], r.At)
 	}
 	for _, name := range changed {
 		w.changes[name] = append(w.changes[name], r.At)
@@ -127,9 +137,9 @@ func (w *Watcher) knowsOfChange(s, of *site, after int) bool {
 func (w *Watcher) judgeRevival(s *site, id record.ID, at record.Dot) {
 	r := &revival{at: at, author: s, era: s.era, members: s.members, changes: len(w.changes[s.name()]), witnesses: map[*site]witness{}}
 	// A site that has forgotten its release can't bind the others. It must have the snapshot for them to fetch.
-	// So must one that takes back a release because a later snapshot is lost.
+	// So must one that takes back a release because a later snapshot is lost, and one that joined after a release.
 	e := s.snapshots[id]
-	supplies := e != nil && e.Listed && (!s.synced && s.forgotten[id] || (s.released[id] || w.boundElsewhere(s, id)) && s.hasLostLater(e))
+	supplies := e != nil && e.Listed && (!s.synced && s.forgotten[id] || (s.released[id] || w.boundElsewhere(s, id)) && s.hasLostLater(e) || w.joinedAfterRelease(s, id))
 	r.binding = !supplies && w.inGoodStanding(s) && !w.forgetful && !slices.ContainsFunc(w.revivals[id], func(earlier *revival) bool {
 		return !earlier.binding || earlier.author.era != earlier.era || len(w.changes[earlier.author.name()]) > 0
 	})
@@ -139,6 +149,13 @@ func (w *Watcher) judgeRevival(s *site, id record.ID, at record.Dot) {
 			w.Violate(checker.Kept, "%s confirmed an undelete or a hold of snapshot %.16s, which %s has freed", s.name(), id, other.name())
 		}
 	}
+}
+
+// joinedAfterRelease reports whether some site released a snapshot before it had heard that s was added, or taken back.
+func (w *Watcher) joinedAfterRelease(s *site, id record.ID) bool {
+	return slices.ContainsFunc(w.joins[s.name()], func(join record.Dot) bool {
+		return slices.ContainsFunc(w.releases[id], func(heard record.Vector) bool { return !heard.Has(join) })
+	})
 }
 
 // hasLostLater reports whether no site has some snapshot that comes after e in its job.

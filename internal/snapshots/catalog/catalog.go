@@ -57,6 +57,8 @@ type limits struct {
 	hasty bool
 	// heedless frees what every site has released, even if nothing stands in its place any more.
 	heedless bool
+	// yielding lets its sponsor's releases end the trash period of a site that is taken back.
+	yielding bool
 	// unordered starts trash periods in the order of the lives alone.
 	unordered bool
 }

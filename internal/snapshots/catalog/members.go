@@ -175,6 +175,9 @@ func (c *Catalog) Join(tx kv.Tx, site record.Site) error {
 // applyJoin admits a site, and binds it to its sponsor's releases. A site that
 // has not heard of the newcomer may free a life without waiting for it, but
 // only if the sponsor had released that life before the Join.
+//
+// No site's word frees another's copy, though. One that is taken back keeps what it has whole
+// for its own trash period, and is only barred from counting on the others to keep it too.
 func (u *update) applyJoin(r *record.Record) {
 	join := r.Body.Join
 	m, known := loadMember(u.tx, join.Site.Name)
@@ -184,8 +187,12 @@ func (u *update) applyJoin(r *record.Record) {
 	if u.obeys(ruleInherit) {
 		inherited := func(old release) bool { return old.Site == r.Site && join.Inherits.Has(old.At) }
 		for _, expired := range slices.Concat(take(trashIndex.key().all(u.tx), -1), take(releasedIndex.key().all(u.tx), -1)) {
-			u.changeLife(lastDot(expired.key), func(_ *stored, l *life) {
-				if slices.ContainsFunc(l.Releases, inherited) {
+			u.changeLife(lastDot(expired.key), func(s *stored, l *life) {
+				switch {
+				case !slices.ContainsFunc(l.Releases, inherited):
+				case join.Site.Name == u.Site && s.Listed && !l.releasedBy(u.Site) && !u.limits.yielding:
+					l.Barred = true
+				default:
 					l.Releases = append(l.Releases, release{Site: join.Site.Name, At: r.At})
 				}
 			})

@@ -319,3 +319,46 @@ func TestARollbackThatLosesAnUnsentBackupUndoesNoForget(t *testing.T) {
 		t.Errorf("a checkpoint has dropped the snapshot: %t, and %v are stranded", abandoned, ids)
 	}
 }
+
+// takenBack has the others free the snapshot while site c, which keeps its trash for an hour, is retired.
+func takenBack(t *testing.T) *story {
+	s := newStory(0, manualHost)
+	s.c.trash = time.Hour
+	s.forget(s.a, s.id)
+	s.talk(s.sites...)
+	if err := s.retire(s.a, s.c); err != nil {
+		t.Fatal(err)
+	}
+	s.letGo(s.a, s.b)
+	if _, known := s.a.Lookup(s.a.disk, s.id); known {
+		t.Fatal("site a has not freed the snapshot")
+	}
+	s.join(s.a, s.c.Site)
+	s.letGo(s.sites...)
+	return s
+}
+
+func TestASiteThatIsTakenBackUndeletesFromItsTrash(t *testing.T) {
+	s := takenBack(t)
+	if err := s.try(func() {
+		if err := s.revive(s.c, s.id, false); err != nil {
+			s.violate("%v", err)
+		}
+		s.heal()
+		s.judgeAgreement()
+		s.judgeKept([]record.ID{s.id})
+	}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestASiteThatIsTakenBackFreesItsTrashInTime(t *testing.T) {
+	s := takenBack(t)
+	for _, kept := range []bool{true, false} {
+		if _, known := s.c.Lookup(s.c.disk, s.id); known != kept {
+			t.Errorf("after %v, site c has the snapshot: %t", s.c.Elapsed(s.c.disk), known)
+		}
+		s.release(s.c, time.Hour)
+		s.letGo(s.sites...)
+	}
+}
