@@ -9,6 +9,6 @@
 **Fix.** It says that it found no hold, and warns that one which the site has yet to hear of will stay.
 The script that showed it demanded exit 0 of a hold at a cut-off site in its set-up, which is now exit 4. With that allowed, it says RIGHT.
 
-**Test.** `TestARequestThatComesLateUndoesNothing`.
+**Test.** `TestARequestThatComesLateUndoesNothing`, and `TestAForgetYieldsToAHoldAndWaitsForEverySite` for the messages.
 
 **Cost.** None.

@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/api"
@@ -16,7 +17,12 @@ func TestAForgetYieldsToAHoldAndWaitsForEverySite(t *testing.T) {
 	id := w.backup(a, "--wait-for", "all")
 	w.run(a, "hold", "latest", "--host", "web")
 	w.refused(a, "is held", "forget", id)
-	w.run(a, "hold", "--remove", id)
+	if out, warning := w.say(0, "hold", "--remove", id); !strings.Contains(out, "Removed the hold on") || strings.Contains(warning, "knows of no hold") {
+		t.Errorf("the removal of a hold says %q, and warns %q", out, warning)
+	}
+	out, warning := w.say(0, "hold", "--remove", id)
+	w.contains(out, "Found no hold on", id[:8])
+	w.contains(warning, "warning: this site knows of no hold on", id[:8], "one that it has yet to hear of will stay")
 	w.refused(a, "no snapshot", "forget", id, "feedbeef")
 
 	kill(b.Nodes...)
