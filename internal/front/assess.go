@@ -40,6 +40,9 @@ func (f *front) assess(ctx context.Context, s *record.Snapshot, p past) error {
 	if err := f.assessInLine(ctx, s, p); err != nil {
 		return err
 	}
+	if err := f.assessRenewal(ctx, s, p); err != nil {
+		return err
+	}
 	if err := f.assessSpoiling(ctx, s, p); err != nil {
 		return err
 	}

@@ -99,6 +99,8 @@ type suspects struct {
 	// foreign extend its name, or end like none of the vanished and join no pile. Alike end as it does.
 	// They are tried apart, so that new photos hide neither.
 	foreign, alike []manifest.Item
+	// rotated means that a file of its own kind has taken its place, as usual, so that a foreign one proves nothing.
+	rotated bool
 }
 
 // nearest adds item to the few whose size is nearest to the given one, the larger before the smaller.
@@ -111,7 +113,7 @@ func nearest(few []manifest.Item, item manifest.Item, size uint64) []manifest.It
 }
 
 // suspectsOf returns those in root for each of the files of old that have vanished, and how many new files are foreign in all.
-func (f *front) suspectsOf(ctx context.Context, old, root chunk.Name, vanished []fate) (all []suspects, foreign float64, err error) {
+func (f *front) suspectsOf(ctx context.Context, old, root chunk.Name, vanished []fate, usual routine) (all []suspects, foreign float64, err error) {
 	going := map[manifest.Ending]bool{}
 	for _, first := range vanished {
 		going[manifest.EndingOf(first.File.Name)] = true
@@ -135,7 +137,8 @@ func (f *front) suspectsOf(ctx context.Context, old, root chunk.Name, vanished [
 			case named && first.packed > compressible:
 				all[i].named = true
 			case !named && !(sameFolder(was, now) && fitsCipher(was.Entry, now.Entry)):
-			case named, !going[ending] && !piles.beside(ctx, was, now):
+			case named, !going[ending] && !piles.beside(ctx, was, now, usual.covers(first)):
+				all[i].rotated = !named && usual.covers(first) && piles.dwindled(ctx, was, now) <= 0
 				all[i].foreign, isForeign = nearest(all[i].foreign, item, was.Size), true
 			case ending == manifest.EndingOf(was.Name):
 				all[i].alike = nearest(all[i].alike, item, was.Size)
@@ -152,12 +155,12 @@ func (f *front) suspectsOf(ctx context.Context, old, root chunk.Name, vanished [
 //
 // A new file that extends the name of one is its encrypted form, whatever it holds. Otherwise noise of its size
 // in its folder may be. Archives and photos that give way to new ones leave that too, but of a kind that also goes.
-func (f *front) harmElsewhere(ctx context.Context, old, root chunk.Name, vanished []fate, found func(h harm, files float64, like fate)) error {
+func (f *front) harmElsewhere(ctx context.Context, old, root chunk.Name, vanished []fate, usual routine, found func(h harm, files float64, like fate)) error {
 	if len(vanished) == 0 {
 		return nil
 	}
 	slices.SortStableFunc(vanished, func(a, b fate) int { return cmp.Compare(b.File.Size, a.File.Size) })
-	all, foreign, err := f.suspectsOf(ctx, old, root, vanished)
+	all, foreign, err := f.suspectsOf(ctx, old, root, vanished, usual)
 	if err != nil {
 		return err
 	}
@@ -182,9 +185,9 @@ func (f *front) harmElsewhere(ctx context.Context, old, root chunk.Name, vanishe
 			case compressedShare([]chunk.Chunk{now}) <= incompressible:
 			case j >= len(s.foreign):
 				sure = sure || !hasSignature(now.Data) && !going[formatOf(now.Data)]
-			case !hasSignature(now.Data):
+			case !hasSignature(now.Data) && !s.rotated:
 				byForeign = harmTo(first)
-			case takesPassword(now.Data), signature(now.Data) == signature(first.old.Data):
+			case !hasSignature(now.Data), takesPassword(now.Data), signature(now.Data) == signature(first.old.Data):
 				byForeign = max(byForeign, scrambled)
 			}
 		}
@@ -212,7 +215,7 @@ func (all *harms) add(h harm, files float64, like fate) {
 }
 
 // harmOf estimates what has become, in the tree at root, of the files of old that a census has sampled.
-func (f *front) harmOf(ctx context.Context, old, root chunk.Name, firsts []fate) (dense, legible harms, err error) {
+func (f *front) harmOf(ctx context.Context, old, root chunk.Name, firsts []fate, usual routine) (dense, legible harms, err error) {
 	var vanished []fate
 	for _, first := range firsts {
 		now := namesake(first.File)
@@ -224,9 +227,11 @@ func (f *front) harmOf(ctx context.Context, old, root chunk.Name, firsts []fate)
 		if err != nil {
 			return dense, legible, err
 		}
-		dense.add(h, first.files, first)
+		if h != scrambled || !f.isRenewed(ctx, first.File, now, usual.third) {
+			dense.add(h, first.files, first)
+		}
 	}
-	err = f.harmElsewhere(ctx, old, root, vanished, func(h harm, files float64, like fate) {
+	err = f.harmElsewhere(ctx, old, root, vanished, usual, func(h harm, files float64, like fate) {
 		if like.packed > compressible {
 			dense.add(h, files, like)
 		} else {

@@ -97,7 +97,7 @@ func (f *front) encryptedShare(ctx context.Context, old, root chunk.Name) float6
 		return 0
 	}
 	var found harms
-	if f.harmElsewhere(ctx, old, root, slices.DeleteFunc(firsts, func(first fate) bool { return first.survives() }), found.add) != nil {
+	if f.harmElsewhere(ctx, old, root, slices.DeleteFunc(firsts, func(first fate) bool { return first.survives() }), routine{}, found.add) != nil {
 		return 0 // Trouble with an old snapshot must not cost the new one.
 	}
 	return found.scrambled.files / max(1, vanished.files)

@@ -41,24 +41,6 @@ func (l loss) isSudden(usual record.Churn) bool {
 	return l.share >= much && !usual.Explains(l.share, 1)
 }
 
-// amount is some content. Holes are none, and a repeated subtree counts once, as Diff has it.
-type amount struct{ files, bytes float64 }
-
-func (a *amount) add(item manifest.Item) {
-	a.bytes += float64(item.Size)
-	if item.Offset == 0 {
-		a.files++
-	}
-}
-
-func (a *amount) shareOf(all amount) float64 {
-	share := a.bytes / max(1, all.bytes)
-	if all.files >= fewFiles {
-		share = max(share, a.files/all.files)
-	}
-	return min(1, share)
-}
-
 // lossOf compares the tree at root with old. Unless much has changed, its work grows with the change alone.
 func (f *front) lossOf(ctx context.Context, old *catalog.Entry, root chunk.Name) (loss, error) {
 	was := &old.Snapshot
@@ -123,16 +105,21 @@ func (f *front) content(ctx context.Context, root chunk.Name, enough float64) (a
 
 // changes finds the chunks of target that are neither in base, as far as Diff can tell, nor in anywhere, even zipped.
 func (f *front) changes(ctx context.Context, base, target, anywhere chunk.Name) (*changeSample, error) {
+	changed := &changeSample{}
+	return changed, f.addChanges(ctx, changed, base, target, anywhere)
+}
+
+func (f *front) addChanges(ctx context.Context, changed *changeSample, base, target, anywhere chunk.Name) error {
 	var zipped map[chunk.Name]bool
 	if !anywhere.IsZero() {
 		var err error
 		if zipped, err = f.zipped(ctx, target, anywhere); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	moved, changed := newTreeSet(f.Store.Nodes(), anywhere, f.Scratch), &changeSample{}
+	moved := newTreeSet(f.Store.Nodes(), anywhere, f.Scratch)
 	defer moved.close()
-	return changed, f.diffHeirs(ctx, base, target, func(item manifest.Item) error {
+	return f.diffHeirs(ctx, base, target, func(item manifest.Item) error {
 		// A file's only chunk ends where the file does, so that it ends like the old one proves nothing.
 		if item.Edited && item.Size < item.File.Size || zipped[contentOf(item.File.Entry)] {
 			return nil

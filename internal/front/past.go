@@ -25,6 +25,10 @@ type past struct {
 	others []*catalog.Entry
 	// intact are the newest sound snapshots from before any file began to turn to noise.
 	intact []*catalog.Entry
+	// steady are those from before the job began to replace unusually much that does not compress.
+	steady []*catalog.Entry
+	// earlier is a parent of the newest of the recent, even one in the trash, or nil.
+	earlier *catalog.Entry
 	// apart means that recent are no ancestors, so that any number of backups may lie between.
 	apart bool
 }
@@ -59,7 +63,11 @@ func (f *front) past(r kv.Reader, s *record.Snapshot) (p past) {
 	} else {
 		f.findLateImport(r, s, &p)
 	}
-	p.intact = f.intact(r, s, &p)
+	if len(p.recent) > 0 {
+		p.earlier = f.parentOf(r, &p.recent[0].Snapshot)
+	}
+	p.intact = f.before(r, s, &p, func(was *record.Snapshot) bool { return was.Spoiling > 0 })
+	p.steady = f.before(r, s, &p, func(was *record.Snapshot) bool { return was.Renewal.Unusual > 0 })
 	if len(p.recent) == 0 && !s.Imported {
 		p.stranger = f.newestOfJob(r, s, func(e *catalog.Entry) bool { return !e.Snapshot.Suspect() })
 	}
@@ -69,14 +77,14 @@ func (f *front) past(r kv.Reader, s *record.Snapshot) (p past) {
 	return p
 }
 
-// intact returns the newest sound snapshot from before any file began to turn to noise. If that is shrunken,
+// before returns the newest sound snapshot from before some doubt began. If that is shrunken,
 // it can't answer for those before it that are far larger or not shrunken, which follow.
-// It looks beyond the recent snapshots only if they say that files are turning to noise.
-func (f *front) intact(r kv.Reader, s *record.Snapshot, p *past) (found []*catalog.Entry) {
+// It looks beyond the recent snapshots only if they are in that doubt.
+func (f *front) before(r kv.Reader, s *record.Snapshot, p *past, doubted func(*record.Snapshot) bool) (found []*catalog.Entry) {
 	sound := func(was *record.Snapshot) bool { return !was.Rewritten && !was.Unsettled() }
 	add := func(e *catalog.Entry) (enough bool) {
 		was := &e.Snapshot
-		if !sound(was) || was.Spoiling > 0 {
+		if !sound(was) || doubted(was) {
 			return false
 		}
 		if len(found) == 0 || !was.Shrunken || found[len(found)-1].Snapshot.FarSmaller(was) {
@@ -84,7 +92,7 @@ func (f *front) intact(r kv.Reader, s *record.Snapshot, p *past) (found []*catal
 		}
 		return !was.Shrunken
 	}
-	if p.newest(func(was *record.Snapshot) bool { return sound(was) && was.Spoiling > 0 }) == nil {
+	if p.newest(func(was *record.Snapshot) bool { return sound(was) && doubted(was) }) == nil {
 		for _, e := range p.recent {
 			if add(e) {
 				break
@@ -94,6 +102,16 @@ func (f *front) intact(r kv.Reader, s *record.Snapshot, p *past) (found []*catal
 	}
 	f.newestOfJob(r, s, func(e *catalog.Entry) bool { return !e.Lost() && !(s.Imported && e.Snapshot.Compare(s) > 0) && add(e) })
 	return found
+}
+
+// parentOf returns a snapshot of its job on which s builds and that the site can read, or nil.
+func (f *front) parentOf(r kv.Reader, s *record.Snapshot) *catalog.Entry {
+	for _, id := range s.Parents {
+		if e, _ := f.Catalog.Lookup(r, id); e.Listed && !e.Released && e.Snapshot.Job() == s.Job() {
+			return &e
+		}
+	}
+	return nil
 }
 
 // addImports adds imported history, which comes before whatever is dated after it.

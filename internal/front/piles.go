@@ -54,15 +54,21 @@ func (p *piles) list(ctx context.Context, folder chunk.Name) endings {
 	return p.listed[folder]
 }
 
+// dwindled returns how many fewer files end like was in the folder of now than did in its own.
+func (p *piles) dwindled(ctx context.Context, was, now *manifest.Versions) int {
+	leaving := manifest.EndingOf(was.Name)
+	return p.list(ctx, was.Folder.Tree)[leaving] - p.list(ctx, now.Folder.Tree)[leaving]
+}
+
 // beside reports whether now has merely joined its kind in the folder that was has left. Ransomware may use an ending
-// that is there already, so the files like was must also have been mostly renewed, and at least twice as many have left.
-func (p *piles) beside(ctx context.Context, was, now *manifest.Versions) bool {
-	leaving, staying := manifest.EndingOf(was.Name), manifest.EndingOf(now.Name)
-	before := p.list(ctx, was.Folder.Tree)
-	if before[staying] == 0 || len(now.Folder.Old) == 0 {
+// that is there already, so the files like was must also have been renewed: all of them, if it is usual for
+// the job that they go, or else most, and then at least twice as many must have left.
+func (p *piles) beside(ctx context.Context, was, now *manifest.Versions, usual bool) bool {
+	staying := manifest.EndingOf(now.Name)
+	before := p.list(ctx, was.Folder.Tree)[staying]
+	if before == 0 || len(now.Folder.Old) == 0 {
 		return false
 	}
-	after, gone := p.list(ctx, now.Folder.Tree), p.gone[was.Folder.Tree][leaving]
-	grown, dwindled := after[staying]-before[staying], before[leaving]-after[leaving]
-	return grown > 0 && 2*max(grown, dwindled) <= gone
+	grown, dwindled := p.list(ctx, now.Folder.Tree)[staying]-before, p.dwindled(ctx, was, now)
+	return grown > 0 && (usual && dwindled <= 0 || 2*max(grown, dwindled) <= p.gone[was.Folder.Tree][manifest.EndingOf(was.Name)])
 }

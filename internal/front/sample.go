@@ -23,6 +23,8 @@ const magnitudes = 6
 type changeSample struct {
 	firsts [2 * magnitudes]sample
 	rest   sample
+	// more is how many are kept of each class of firsts, beyond sampleSize.
+	more int
 }
 
 func classOf(file *manifest.Versions) int {
@@ -40,12 +42,12 @@ type sample struct {
 }
 
 func (c *changeSample) add(item manifest.Item) {
-	s := &c.rest
+	s, most := &c.rest, sampleSize
 	if item.Offset == 0 {
-		s = &c.firsts[classOf(item.File)]
+		s, most = &c.firsts[classOf(item.File)], sampleSize+c.more
 	}
 	s.amount.add(item)
-	s.keep(item, sampleSize)
+	s.keep(item, most)
 }
 
 func (s *sample) keep(item manifest.Item, most int) {
@@ -53,6 +55,11 @@ func (s *sample) keep(item manifest.Item, most int) {
 	if at < most && !(at < len(s.items) && s.items[at].Name == item.Name) {
 		s.items = slices.Insert(s.items[:min(len(s.items), most-1)], at, item)
 	}
+}
+
+// part returns what some of the items stand for, given the amount of them all.
+func (s *sample) part(some, all amount) amount {
+	return amount{s.files * some.files / max(1, all.files), s.bytes * some.bytes / max(1, all.bytes)}
 }
 
 func (c *changeSample) amount() amount {
@@ -93,8 +100,7 @@ func (c *changeSample) lost(ctx context.Context, src chunk.Source) (lost amount,
 				found.add(fate.Item)
 			}
 		}
-		lost.files += s.files * gone.files / max(1, seen.files)
-		lost.bytes += s.bytes * gone.bytes / max(1, seen.bytes)
+		lost = lost.plus(s.part(gone, seen))
 	}
 	examples, err = found.read(ctx, src)
 	return lost, examples, err

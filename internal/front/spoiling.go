@@ -11,11 +11,21 @@ import (
 // slowest is the most days, and backups, over which files can turn to noise and still add up to a rewrite.
 const slowest = 365
 
+// leastLoss returns the share of was that a rewrite at the slowest pace has taken by s, so many backups later.
+func leastLoss(s, was *record.Snapshot, backups uint32) float64 {
+	return nearlyAll * max(0, min(s.Time.Sub(was.Time).Hours()/24, float64(backups))) / slowest
+}
+
+// endangers reports whether s could take the place of was, and that has enough content to compare.
+func endangers(s, was *record.Snapshot) bool {
+	return !isSlight(was) && (!s.Shrunken || was.Shrunken && !s.FarSmaller(was))
+}
+
 // assessSpoiling adds up losses that are each too small to doubt. From the first backup in which a file has turned
 // to noise, it compares each with the last one before that, which retention keeps for as long as they say so.
 func (f *front) assessSpoiling(ctx context.Context, s *record.Snapshot, p past) error {
 	for _, intact := range p.intact {
-		if err := f.assessSince(ctx, s, intact, p.recent[0].Snapshot.Spoiling+1); err != nil {
+		if err := f.assessSince(ctx, s, intact, p.recent[0].Snapshot.Spoiling+1, routineOf(s, p, intact)); err != nil {
 			return err
 		}
 	}
@@ -23,16 +33,16 @@ func (f *front) assessSpoiling(ctx context.Context, s *record.Snapshot, p past) 
 }
 
 // assessSince compares s with an intact snapshot from so many backups before.
-func (f *front) assessSince(ctx context.Context, s *record.Snapshot, intact *catalog.Entry, backups uint32) error {
+func (f *front) assessSince(ctx context.Context, s *record.Snapshot, intact *catalog.Entry, backups uint32, usual routine) error {
 	was := &intact.Snapshot
-	if isSlight(was) || s.Shrunken && (!was.Shrunken || s.FarSmaller(was)) { // s can't take the place of the latter.
+	if !endangers(s, was) {
 		return nil
 	}
-	least := nearlyAll * max(0, min(s.Time.Sub(was.Time).Hours()/24, float64(backups))) / slowest
+	least := leastLoss(s, was, backups)
 
-	surely, perhaps, err := f.spoilt(ctx, was, s.Root, false)
+	surely, perhaps, err := f.spoilt(ctx, was, s.Root, usual, false)
 	if err == nil && perhaps > least {
-		surely, perhaps, err = f.spoilt(ctx, was, s.Root, true)
+		surely, perhaps, err = f.spoilt(ctx, was, s.Root, usual, true)
 	}
 	if err != nil || perhaps > least { // Trouble with an old snapshot must cost neither it nor the new one.
 		s.Spoiling = backups
@@ -50,7 +60,7 @@ func (f *front) assessSince(ctx context.Context, s *record.Snapshot, intact *cat
 
 // spoilt estimates the share of was that compressed or had a signature, and has mere noise in its place in the tree
 // at root. It may be as much as perhaps. If thorough, it reads both trees whole to leave out what was moved or zipped.
-func (f *front) spoilt(ctx context.Context, was *record.Snapshot, root chunk.Name, thorough bool) (surely, perhaps float64, err error) {
+func (f *front) spoilt(ctx context.Context, was *record.Snapshot, root chunk.Name, usual routine, thorough bool) (surely, perhaps float64, err error) {
 	all := amount{float64(was.Files), float64(was.Bytes)}
 	gone, err := f.census(ctx, root, was.Root, thorough)
 	if err != nil {
@@ -60,7 +70,7 @@ func (f *front) spoilt(ctx context.Context, was *record.Snapshot, root chunk.Nam
 	if err != nil {
 		return surely, perhaps, err
 	}
-	dense, legible, err := f.harmOf(ctx, was.Root, root, gone.firsts)
+	dense, legible, err := f.harmOf(ctx, was.Root, root, gone.firsts, usual)
 	if was.Turnover.Usual() { // Noise takes the place of noise each night, if only in a crowd of small files.
 		dense.scrambled = dense.defaced
 	}

@@ -71,3 +71,18 @@ func (c Churn) Then(share float64) Churn {
 
 // Explains reports whether so many ordinary backups may well lose such a share.
 func (c Churn) Explains(lost float64, backups int) bool { return lost <= 2*c.share()*float64(backups) }
+
+// Renewal is how a job replaces content that does not compress. Nothing in such content tells an edit from encryption.
+type Renewal struct {
+	// Unusual counts the backups since it began to replace more than is usual. Above zero, the snapshot takes the place of none from before.
+	Unusual uint32 `json:"unusual"`
+	// Usual is how much one backup replaces, and Excess how much the unusual ones have replaced beyond that in all.
+	Usual  Volume `json:"usual"`
+	Excess Volume `json:"excess"`
+}
+
+// Volume is some content. It counts files in thousandths, since it may be an average.
+type Volume struct {
+	MilliFiles uint64 `json:"milli_files"`
+	Bytes      uint64 `json:"bytes"`
+}

@@ -52,9 +52,12 @@ func TestLaterVersionsAreStable(t *testing.T) {
 	third := second
 	third.MadeBy, third.Unproven, third.Churn, third.Spoiling, third.Follows = record.Job{8}, true, 9, 4, 1e9
 	third.Passed = []record.ID{{5}}
+	renewing := third
+	renewing.Renewal = record.Renewal{Unusual: 1, Usual: record.Volume{MilliFiles: 2, Bytes: 3}, Excess: record.Volume{MilliFiles: 4, Bytes: 5}}
 	for want, s := range map[string]record.Snapshot{
 		"738a6549b36e8f439b6583d8b767599fb9963696d99b58c8a9a2b9d45069dca0": second,
 		"56b1cfe1d4ae3aacbfecf83b0e56f8e12ddd0427191cd1a788d756a3cd4e7f68": third,
+		"12698df5e7b59e4dbc7b20f24aa9ddc253c50306171415f75d3316611b6849b8": renewing,
 	} {
 		if decoded, err := record.DecodeSnapshot(s.Encode()); err != nil || !reflect.DeepEqual(decoded, s) || decoded.ID().String() != want {
 			t.Errorf("decoded %+v with ID %s, %v", decoded, decoded.ID(), err)

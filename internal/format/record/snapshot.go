@@ -128,6 +128,8 @@ type Snapshot struct {
 	Spoiling uint32 `json:"spoiling"`
 	// Follows is the date, in Unix seconds, of the newest good import that it or a good ancestor was compared with.
 	Follows int64 `json:"follows"`
+	// Renewal is how the job replaces content that does not compress.
+	Renewal Renewal `json:"renewal,omitzero"`
 }
 
 // Compare returns a positive number if s is later than other, which decides "latest".
@@ -176,8 +178,16 @@ type snapshotBytes3 struct {
 	Passed   []ID
 }
 
+// renewingBytes is version 3 with a Renewal that is not zero.
+type renewingBytes struct {
+	_ struct{} `cbor:",toarray"`
+	snapshotBytes3
+	Unusual                                          uint32
+	UsualFiles, UsualBytes, ExcessFiles, ExcessBytes uint64
+}
+
 // The later versions begin as an array of so many items, of which the first is the version.
-var headOf2, headOf3 = []byte{0x80 + 19, 2}, []byte{0x98, 25, 3}
+var headOf2, headOf3, headOfRenewing = []byte{0x80 + 19, 2}, []byte{0x98, 25, 3}, []byte{0x98, 30, 3}
 
 // Encode returns the snapshot's canonical bytes.
 func (s *Snapshot) Encode() []byte {
@@ -191,7 +201,14 @@ func (s *Snapshot) Encode() []byte {
 	switch {
 	case s.MadeBy != Job{}:
 		second.Version = 3
-		return encode(&snapshotBytes3{snapshotBytes2: second, MadeBy: s.MadeBy, Unproven: s.Unproven, Churn: s.Churn, Spoiling: s.Spoiling, Follows: s.Follows, Passed: s.Passed})
+		third := snapshotBytes3{snapshotBytes2: second, MadeBy: s.MadeBy, Unproven: s.Unproven, Churn: s.Churn, Spoiling: s.Spoiling, Follows: s.Follows, Passed: s.Passed}
+		if r := s.Renewal; r != (Renewal{}) {
+			return encode(&renewingBytes{
+				snapshotBytes3: third, Unusual: r.Unusual,
+				UsualFiles: r.Usual.MilliFiles, UsualBytes: r.Usual.Bytes, ExcessFiles: r.Excess.MilliFiles, ExcessBytes: r.Excess.Bytes,
+			})
+		}
+		return encode(&third)
 	case s.Turnover != 0:
 		second.Version = 2
 		return encode(&second)
@@ -204,11 +221,14 @@ func (s *Snapshot) ID() ID { return hash(snapshotDomain, s.Encode()) }
 
 // DecodeSnapshot reads what Encode wrote.
 func DecodeSnapshot(data []byte) (Snapshot, error) {
-	var b snapshotBytes3
+	var b renewingBytes
 	into, version := any(&b.snapshotBytes), uint8(Version)
-	if bytes.HasPrefix(data, headOf2) {
+	switch {
+	case bytes.HasPrefix(data, headOf2):
 		into, version = &b.snapshotBytes2, 2
-	} else if bytes.HasPrefix(data, headOf3) {
+	case bytes.HasPrefix(data, headOf3):
+		into, version = &b.snapshotBytes3, 3
+	case bytes.HasPrefix(data, headOfRenewing):
 		into, version = &b, 3
 	}
 	if err := decoding.Unmarshal(data, into); err != nil {
@@ -223,6 +243,7 @@ func DecodeSnapshot(data []byte) (Snapshot, error) {
 		Order: b.Order, Imported: b.Order == 0, Parents: b.Parents, Root: b.Root, Key: b.Key, Paths: b.Paths, Tags: b.Tags,
 		Files: b.Files, Bytes: b.Bytes, Omitted: b.Omitted, Changed: b.Changed, Shrunken: b.Shrunken,
 		Rewritten: b.Rewritten, Turnover: b.Turnover, MadeBy: b.MadeBy, Unproven: b.Unproven, Churn: b.Churn, Spoiling: b.Spoiling, Follows: b.Follows,
-		Passed: append([]ID(nil), b.Passed...),
+		Passed:  append([]ID(nil), b.Passed...),
+		Renewal: Renewal{Unusual: b.Unusual, Usual: Volume{b.UsualFiles, b.UsualBytes}, Excess: Volume{b.ExcessFiles, b.ExcessBytes}},
 	}, nil
 }

@@ -217,6 +217,8 @@ func (c *candidate) remarks(zone *time.Location) []string {
 	remarks := c.flaws.names()
 	if c.Snapshot.Spoiling > 0 {
 		remarks = append(remarks, "has files that may have been encrypted")
+	} else if c.Snapshot.Renewal.Unusual > 0 {
+		remarks = append(remarks, "has replaced unusually many files that don't compress")
 	}
 	if c.future {
 		remarks = append(remarks, "dated in the future")

@@ -131,6 +131,14 @@ func TestWhatIsKept(t *testing.T) {
 				}
 			},
 		},
+		"files that can't be judged are replaced, and later others turn to noise": {
+			nights: 20, policy: daily3, want: []int{4, 9, 17, 18, 19},
+			change: func(h history) {
+				for i := 5; i < len(h); i++ {
+					h[i].Snapshot.Renewal.Unusual, h[i].Snapshot.Spoiling = uint32(i-4), uint32(max(0, i-9))
+				}
+			},
+		},
 		"and that comes to an end": {
 			nights: 20, policy: daily3, want: []int{17, 18, 19},
 			change: func(h history) { h[5].Snapshot.Spoiling, h[6].Snapshot.Spoiling = 1, 2 },

@@ -1,0 +1,184 @@
+package front_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
+)
+
+// dense returns numbered files of about one size that begin with a header and don't compress, in some version.
+func dense(pattern, header string, size, version, from, to int) tree {
+	files := tree{}
+	for i := from; i < to; i++ {
+		files[fmt.Sprintf(pattern, i)] = manifesttest.File(inChunks(header + noise(size+i%20*7, version, i))...)
+	}
+	return files
+}
+
+func inChunks(data string) (parts []any) {
+	for part := range slices.Chunk([]byte(data), 100_000) {
+		parts = append(parts, string(part))
+	}
+	return parts
+}
+
+func jpegs(pattern string, version, from, to int) tree {
+	return dense(pattern, "\xff\xd8\xff", 3000+version*2000, version, from, to)
+}
+
+// keeping marks with a + a snapshot that is not flagged, yet takes the place of none of those marked with a dot.
+func keeping(s *record.Snapshot) string {
+	if m := mark(s); m != "." || s.Spoiling == 0 && s.Renewal.Unusual == 0 {
+		return m
+	}
+	return "+"
+}
+
+type nightsCase struct {
+	want  string
+	night func(n int) tree
+}
+
+func expectNights(t *testing.T, cases map[string]nightsCase) {
+	t.Helper()
+	_, h := start(t)
+	for name, c := range cases {
+		got := ""
+		for n := range len(c.want) {
+			made, _ := h.save(name, "/d", c.night(n))
+			got += keeping(&made.Snapshot)
+		}
+		if got != c.want {
+			t.Errorf("%s: the nights are taken for %s, want %s", name, got, c.want)
+		}
+	}
+}
+
+// attacked has 30 photos, of which three a night give way to files of some name from the third night on.
+func attacked(pattern string) func(int) tree {
+	return func(n int) tree {
+		done := min(30, max(0, n-1)*3)
+		return join(jpegs("/d/a/img%d.jpg", 0, done, 30), jpegs(pattern, 1, 0, done), folder(prose, 0, 0, 1))
+	}
+}
+
+func TestWhatCannotBeJudgedKeepsTheSnapshotBefore(t *testing.T) {
+	inPlace, kept := attacked("/d/a/img%d.jpg"), ".."+strings.Repeat("+", 12)
+	expectNights(t, map[string]nightsCase{
+		"in-place":       {kept, inPlace},
+		"another-name":   {kept, attacked("/d/a/x%dy.jpg")},
+		"another-folder": {kept, attacked("/d/x%dy.crypt")},
+	})
+}
+
+func TestOtherChangesHideNoReplacement(t *testing.T) {
+	inPlace, kept := attacked("/d/a/img%d.jpg"), ".."+strings.Repeat("+", 12)
+	dump := func(n int) tree { return dense(fmt.Sprint("/d/dump-", n, "-%d.gz"), "\x1f\x8b\x08", 15_000, n+2, 0, 1) }
+	expectNights(t, map[string]nightsCase{
+		"beside-a-dump":         {kept + strings.Repeat("+", 10), func(n int) tree { return join(attacked("/d/a/x%dy.jpg")(n), dump(n)) }},
+		"from-the-second-night": {kept[1:], func(n int) tree { return inPlace(n + 1) }},
+		"beside-uploads":        {kept, func(n int) tree { return join(inPlace(n), jpegs("/d/b/%d.jpg", 2, 5*n, 5*n+30)) }},
+		"after-an-early-edit": {".+++++", func(n int) tree {
+			edited := map[bool]int{false: 0, true: 1}[n == 1 || n == 2]
+			return join(attacked("/d/a/x%dy.jpg")(2*n-1), jpegs("/d/b/%d.jpg", edited, 50, 51))
+		}},
+		"undone-and-again": {"..++..++", func(n int) tree {
+			return inPlace([]int{0, 0, 2, 3, 0, 0, 2, 3}[n])
+		}},
+		"an-empty-night": {"..++s++", func(n int) tree {
+			return map[bool]tree{false: inPlace(n), true: folder(prose, 0, 0, 1)}[n == 4]
+		}},
+		"behind-a-long-header": {"..++", func(n int) tree {
+			all := tree{}
+			for i := range 12 {
+				all[fmt.Sprint("/d/film", i)] = manifesttest.File(noise(2000, i), noise(9000, i, min(1, max(0, n-1-i))))
+			}
+			return all
+		}},
+	})
+}
+
+func TestACrowdOfEditedFilesOfTheSameSizeHidesNoReplacement(t *testing.T) {
+	expectNights(t, map[string]nightsCase{"crowd": {"..++", func(n int) tree {
+		all := join(jpegs("/d/img%d.jpg", 0, 0, 10), dense("/d/img%d.jpg", "", 3016, 1, 0, max(0, n-1)))
+		for i := range 800 {
+			all[fmt.Sprint("/d/log", i)] = manifesttest.File(strings.Repeat(fmt.Sprintf("log %4d is as it was\n", i), 140) + fmt.Sprint(n))
+		}
+		return all
+	}}})
+}
+
+func TestContentThatRotatesKeepsNoSnapshot(t *testing.T) {
+	const gz = "\x1f\x8b\x08"
+	docs := folder(prose, 0, 0, 50)
+	expectNights(t, map[string]nightsCase{
+		"uploads": {"............", func(n int) tree { return jpegs("/d/%d.jpg", 0, 3*n, 3*n+30) }},
+		"uploads-vary": {"............", func(n int) tree {
+			first := []int{0, 3, 7, 7, 7, 12, 14, 18, 21, 21, 21, 25}[n]
+			return jpegs("/d/%d.jpg", 0, first, first+30)
+		}},
+		"logs-are-renumbered": {".+......", func(n int) tree {
+			all := tree{}
+			for age := range 12 {
+				all[fmt.Sprintf("/d/log.%d.gz", age)] = manifesttest.File(gz + noise(3000+(n+12-age)%5*400, n-age))
+			}
+			return all
+		}},
+		"dumps-begin-to-rotate": {"....+++++++++++...", func(n int) tree {
+			return join(docs, dense("/d/dump-%d.gz", gz, 3000, 0, max(0, n-3), n+1))
+		}},
+		"a-dump-grows":       {"............", func(n int) tree { return join(docs, dense("/d/dump-%d.gz", gz, 9000+500*n, 0, n, n+1)) }},
+		"photos-are-added":   {".....", func(n int) tree { return jpegs("/d/%d.jpg", 0, 0, 30+3*n) }},
+		"photos-are-deleted": {".....", func(n int) tree { return jpegs("/d/%d.jpg", 0, max(0, n-1)*2, 30) }},
+		"photos-are-moved": {".....", func(n int) tree {
+			return join(docs, jpegs("/d/a/%d.jpg", 0, max(0, n-1)*3, 30), jpegs("/d/x%dy.jpg", 0, 0, max(0, n-1)*3))
+		}},
+	})
+}
+
+func TestADumpIsNotTakenForRansomware(t *testing.T) {
+	docs := folder(prose, 0, 0, 50)
+	// besideMail has so many days of gzip dumps, and one more encrypted file of their size each night.
+	besideMail := func(days, mails int) func(int) tree {
+		return func(n int) tree {
+			return join(dense("/d/dump-%d.gz", "\x1f\x8b\x08", 3000, 0, 10*n, 10*(n+days)), dense("/d/mail-%d.gpg", "", 3100, 1, 0, 10*max(0, n+mails)))
+		}
+	}
+	expectNights(t, map[string]nightsCase{
+		"of-one-size":      {".?...", func(n int) tree { return tree{"/d/dump": large(noise, n)} }},
+		"beside-documents": {".+......", func(n int) tree { return join(docs, dense("/d/dump%d", "", 9000, n, 0, 1)) }},
+		"beside-mail":      {"........", besideMail(4, 1)},
+		"beside-new-mail":  {".?.....", besideMail(1, -2)},
+		"turned-into-mail": {".?.+r", func(n int) tree {
+			if n < 3 {
+				return dense("/d/dump-%d.gz", "\x1f\x8b\x08", 3000, 0, 10*n, 10*n+10)
+			}
+			return dense("/d/mail-%d.gpg", "", 3100, 1, 0, 10)
+		}},
+		"beside-an-attack": {".+.+++++", func(n int) tree {
+			return join(dense("/d/%d.raw", "", 600, 0, 0, 30), dense("/d/%d.raw", "", 600, 1, 0, max(0, n-2)), dense("/d/dump%d", "", 9000, n, 0, 1))
+		}},
+	})
+}
+
+func TestOneEditedPhotoKeepsASnapshotForDays(t *testing.T) {
+	s, _ := start(t)
+	admin := host{client.New("a", s.Mesh.Client(s.Mesh.Admin(), rpc.Options{Site: "a"}), []string{s.Nodes[0].Addr}), t}
+	got := ""
+	for n := range 13 {
+		files := join(jpegs("/d/%d.jpg", 0, 0, 50), jpegs("/d/%d.jpg", 1, 0, min(1, n/2)))
+		made, _ := admin.saveWith("photos", "/d", files, func(req *api.CommitRequest) { req.Time = time.Now().AddDate(0, 0, n-20) })
+		got += keeping(&made.Snapshot)
+	}
+	if want := "..+++++++++.."; got != want {
+		t.Errorf("the nights are taken for %s, want %s", got, want)
+	}
+}
