@@ -199,8 +199,17 @@ func TestRecoverGoesOnWithoutAVoter(t *testing.T) {
 	check(t, g.Recover(patiently(t), []string{s.Nodes[a].Name}))
 	expectColdStarts(t, s, 2)
 
-	// The lost voter's unapplied commit gives way to the site's history.
-	s.Restart(a)
+	// The lost voter's last commit gives way to the site's history. Whether its disk
+	// has that as applied depends on when it last synced. If so, the disk is refused.
+	last := s.Nodes[a].Group.Applied()
+	s.Boot(a)
+	back := s.Nodes[a].Group
+	s.Eventually("a verdict on the lost voter", func() bool { return back.Ready() || back.Err() != nil })
+	if errors.Is(back.Err(), consensus.ErrDiverged) && back.Applied() >= last {
+		s.Wipe(a)
+		s.Boot(a)
+	}
+	s.Settle()
 	expectEverywhere(t, s, "k", "old")
 }
 
