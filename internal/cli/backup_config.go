@@ -132,7 +132,7 @@ func (a *app) readJob(own, shared section, args []string) (*backupJob, error) {
 	return job, nil
 }
 
-// setOwn takes one of jobKeys. Arguments on the command line take the place of paths and command.
+// setOwn takes one of jobKeys. Paths on the command line add to its paths, and anything else there takes the place of paths and command.
 func (j *backupJob) setOwn(key string, value any) error {
 	values, err := configValues(value)
 	switch _, isList := value.([]any); {
@@ -147,7 +147,7 @@ func (j *backupJob) setOwn(key string, value any) error {
 		j.before = newHook(values, isList, true)
 	case key == "after":
 		j.after = newHook(values, isList, false)
-	case len(j.args) > 0:
+	case len(j.args) > 0 && (key == "command" || j.fromCommand):
 	case key == "command":
 		j.args, j.fromCommand = values, true
 	default:

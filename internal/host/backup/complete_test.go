@@ -4,6 +4,7 @@ package backup_test
 
 import (
 	"os"
+	"os/exec"
 	"slices"
 	"sync"
 	"testing"
@@ -37,6 +38,10 @@ func TestWhatIsMovedDuringABackupIsSaved(t *testing.T) {
 		"rotated file":          func(h *host) { h.rename("log", "log.1"); h.write("log", nil) },
 		"out of a later folder": func(h *host) { h.rename("z/deep/thesis", "thesis") },
 		"into a new folder":     func(h *host) { h.write("new/file", nil); h.rename("z/deep", "new/deep") },
+		"as between disks": func(h *host) {
+			h.must(exec.CommandContext(h.Context(), "cp", "-a", h.path("z/deep"), h.path("deep")).Run())
+			h.must(os.RemoveAll(h.path("z/deep")))
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHost(t)

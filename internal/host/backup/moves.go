@@ -112,7 +112,7 @@ func (s *search) examine(f *folder, name string) *folder {
 	if excluded, err := f.lookAtListed(at); err != nil || excluded || f.leavesOut(at) {
 		return nil
 	}
-	if at.info.OlderThan(s.began) && !at.info.Settled(s.began) {
+	if s.mayHaveMoved(&at.info) {
 		if s.suspects[keyOf(&at.info)] = f.path.Child(name); len(s.suspects) == maxSuspects {
 			s.settle()
 		}
@@ -121,6 +121,13 @@ func (s *search) examine(f *folder, name string) *folder {
 		return nil
 	}
 	return &folder{pass: f.pass, path: f.path.Child(name), place: at.place, cursor: at.cursor, device: f.device}
+}
+
+// mayHaveMoved reports whether an entry is older than the pass and has been touched since. A move between disks makes
+// a copy, which is old only by its last edit. So is whatever rsync brings, so that is worth a second pass but no report.
+func (s *search) mayHaveMoved(info *scan.Info) bool {
+	copied := !s.repeated && info.ModTime.Time().Before(s.began)
+	return (info.OlderThan(s.began) || copied) && !info.Settled(s.began)
 }
 
 // settle clears the suspects that the pass has met, and deals with the others.

@@ -47,3 +47,11 @@ exits 130 "" backup --config etc/stopped.toml
 [ -e etc/cleaned ]
 printf 'paths = ["../live"]\nafter = "false"\n' >etc/unclean.toml
 exits 1 "is saved, but the command after failed" backup --config etc/unclean.toml
+
+# A path on the command line is saved with the file's.
+mkdir listed named
+touch listed/a named/b
+echo 'paths = ["../listed"]' >etc/plain.toml
+backup --config etc/plain.toml --dataset joined named
+dump --dataset joined latest "$here/listed/a"
+dump --dataset joined latest "$here/named/b"
