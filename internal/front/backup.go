@@ -110,6 +110,9 @@ func (f *front) commit(ctx context.Context, req *api.CommitRequest) (*api.Commit
 		if errors.Is(err, gate.ErrBaseGone) || rpc.CodeOf(err) == rpc.Unavailable && !req.Base.IsZero() && !f.Store.ReadableFor(ctx, req.Host) {
 			return &api.CommitResponse{BaseGone: true}, nil
 		}
+		if err == nil && len(resp.Missing) > 0 {
+			return resp, f.Meter.Doubt(ctx, usage.Backup{Host: req.Host, Key: req.Key})
+		}
 		if rpc.CodeOf(err) != rpc.Busy || tries == commitTries {
 			return resp, err
 		}
@@ -182,10 +185,22 @@ func (f *front) tryCommit(ctx context.Context, req *api.CommitRequest) (*api.Com
 	if err := f.ClaimName(ctx, req.Host); err != nil {
 		return nil, err
 	}
-	// Last before the gate, since from here on the quota takes the backup for saved, even if it fails.
-	added, err := f.Meter.Settle(ctx, usage.Ending{Backup: usage.Backup{Host: req.Host, Key: req.Key}, Changed: changed})
+	return f.save(ctx, req, snapshot, proof, usage.Ending{
+		Backup: usage.Backup{Host: req.Host, Key: req.Key}, Changed: changed, Receipted: uint64(sent.size()), Try: record.NewKey(),
+	})
+}
+
+// save takes a proven snapshot past the quota and through the gate. In between, the quota takes it for saved.
+func (f *front) save(ctx context.Context, req *api.CommitRequest, snapshot record.Snapshot, proof *gate.Proof, ending usage.Ending) (_ *api.CommitResponse, err error) {
+	defer func() {
+		if err != nil {
+			f.Meter.Withdraw(ctx, ending)
+		}
+	}()
+	added, err := f.Meter.Settle(ctx, ending)
 	if err != nil {
 		// Another try of this commit may have got through meanwhile, and be what has used up the quota.
+		resp := &api.CommitResponse{}
 		unread := f.Group.Read(ctx, func(r kv.Reader) error {
 			resp.Snapshot = f.committed(r, req)
 			return nil

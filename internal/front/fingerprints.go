@@ -115,6 +115,7 @@ func (s *fingerprintSet) load(from, to int) error {
 func (s *fingerprintSet) seal() error {
 	if s.file == nil {
 		slices.Sort(s.fingerprints)
+		s.fingerprints = slices.Compact(s.fingerprints)
 		return nil
 	}
 	if err := s.spill(); err != nil {
@@ -128,6 +129,7 @@ func (s *fingerprintSet) seal() error {
 			}
 		}
 		slices.Sort(s.fingerprints)
+		s.fingerprints = slices.Compact(s.fingerprints)
 		for next := s.pages + len(s.fences)*fingerprintsPerPage; next < s.written+len(s.fingerprints); next += fingerprintsPerPage {
 			s.fences = append(s.fences, s.fingerprints[next-s.written])
 		}
@@ -136,6 +138,14 @@ func (s *fingerprintSet) seal() error {
 		}
 	}
 	return nil
+}
+
+// size returns how many different names a sealed set has.
+func (s *fingerprintSet) size() int {
+	if s.file == nil {
+		return len(s.fingerprints)
+	}
+	return s.written - s.pages
 }
 
 func (s *fingerprintSet) has(name chunk.Name) (bool, error) {

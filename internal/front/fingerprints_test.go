@@ -36,6 +36,9 @@ func TestAFingerprintSetHasWhatWasAddedWhereverItKeepsIt(t *testing.T) {
 		if err := s.seal(); err != nil {
 			t.Fatal(err)
 		}
+		if s.size() != len(added) {
+			t.Fatalf("it counts %d of %d names", s.size(), len(added))
+		}
 		for n := range universe {
 			if has, err := s.has(numbered(n)); err != nil || has != added[n] {
 				t.Fatalf("name %d: %v, %v", n, has, err)

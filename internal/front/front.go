@@ -46,6 +46,8 @@ type Meter interface {
 	Charge(context.Context, usage.Upload) error
 	ChargeOffers(context.Context, usage.Backup)
 	Settle(context.Context, usage.Ending) (record.Added, error)
+	Withdraw(context.Context, usage.Ending)
+	Doubt(context.Context, usage.Backup) error
 }
 
 type front struct {

@@ -64,6 +64,7 @@ func (f *front) upload(ctx context.Context, req *api.UploadRequest) (*api.Upload
 	}
 	sent := len(req.Bytes())
 	size := usage.Upload{Backup: usage.Backup{Host: host, Key: req.Key}, Sent: uint64(sent), Plain: uint64(sent + growth), Names: sumOf(req.Names)}
+	size.Chunks, size.NewChunks = uint64(len(req.Names)), uint64(len(block.Names(lacking)))
 	staged, err := f.store(ctx, req, size, blocks, lacking)
 	if err != nil {
 		return nil, err

@@ -27,8 +27,12 @@ type attempt struct {
 	Last  time.Time
 	// Settled means that it was let through to the gate, and Saved that the catalog has had it.
 	Settled, Saved bool
+	// Tries are those of its commit that were let through and have not failed, until it is saved. Withdrawn means that one has failed.
+	Tries     []record.Key `cbor:",omitempty"`
+	Withdrawn bool         `cbor:",omitempty"`
 	// Refused means that it has met the quota.
-	Refused bool
+	Refused   bool
+	Resending resending
 
 	sent, plain, wire uint64
 	uploads           uploads

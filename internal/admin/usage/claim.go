@@ -119,6 +119,7 @@ func (c *claim) stand(on *attempt) {
 // decide settles the backup or refuses it. It returns neither if the other sites must be asked.
 func (c *claim) decide(r kv.Reader, own *attempt, all account, quota *api.Quota) (*record.Added, error) {
 	all = all.with(c.pages)
+	own.refund(c.Receipted)
 	all.inherit(own, c.Changed)
 	if size := all.left(own); quota != nil && size > 0 {
 		fits := func(beside func(*attempt) bool) bool {
@@ -139,6 +140,6 @@ func (c *claim) decide(r kv.Reader, own *attempt, all account, quota *api.Quota)
 			return nil, nil
 		}
 	}
-	own.uploads.recent, own.Settled = nil, true
+	own.letThrough(c.Try)
 	return &record.Added{Stored: all.left(own), Wire: own.wire}, nil
 }

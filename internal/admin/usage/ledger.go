@@ -64,8 +64,10 @@ func (l *ledger) own(r kv.Reader, host string) account {
 		attempts = l.told(r, host, true)
 	}
 	attempts = slices.DeleteFunc(attempts, func(a *attempt) bool {
-		if a.Settled && !a.Saved {
-			_, a.Saved = l.Catalog.ByKey(r, a.ID.Key)
+		if (a.Settled || a.Withdrawn) && !a.Saved {
+			if _, a.Saved = l.Catalog.ByKey(r, a.ID.Key); a.Saved {
+				a.Settled, a.Tries = true, nil
+			}
 		}
 		return a.isOver() || a.Saved && a.total() == 0
 	})
@@ -118,7 +120,8 @@ func (l *ledger) charge(ctx context.Context, u *Upload) (*rpc.Empty, error) {
 				size, freshSize = net.Added-presumed, fresh.Added
 			}
 			saved := all.spent(l.Catalog, r, u.Host, own, func(a *attempt) bool { return a.Saved })
-			if saved+all.left(own)+freshSize > quota.NightlyBytes || (saved+unsaved+size)/abandonedQuotas > quota.NightlyBytes {
+			sure := all.left(own) - min(all.left(own), own.Resending.Doubted)
+			if saved+sure+freshSize > quota.NightlyBytes || (saved+unsaved+size)/abandonedQuotas > quota.NightlyBytes {
 				return errOverQuota(u.Host, quota)
 			}
 		}
@@ -127,6 +130,7 @@ func (l *ledger) charge(ctx context.Context, u *Upload) (*rpc.Empty, error) {
 		}
 		own.sent, own.plain, own.Added, own.presumed = own.sent+fresh.Sent, own.plain+fresh.Plain, own.Added+fresh.Added, own.presumed+presumed
 		own.uploads.note(&net)
+		own.Resending.note(&fresh)
 		return nil
 	})
 }
@@ -140,7 +144,8 @@ func (l *ledger) judge(ctx context.Context, b Backup, decide func(r kv.Reader, o
 		err := decide(r, own, all, quota)
 		own.Refused = own.Refused || rpc.CodeOf(err) == rpc.Conflict
 		if bytes := untold(all); quota != nil {
-			news = bytes >= quota.NightlyBytes/steps || bytes > 0 && err != nil || (own.Settled != was.Settled || own.Refused != was.Refused) && (own.told > 0 || len(own.Took) > 0)
+			changed := own.Settled != was.Settled || own.Refused != was.Refused || own.Resending.Doubted != was.Resending.Doubted
+			news = bytes >= quota.NightlyBytes/steps || bytes > 0 && err != nil || changed && (own.told > 0 || len(own.Took) > 0)
 		}
 		return err
 	})

@@ -44,3 +44,22 @@ func TestAnUploadThatIsSentAgainIsChargedOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestABackupCountsAsSavedWhileAnyTryOfItsCommitIsInTheGate(t *testing.T) {
+	_, sites := underQuota(t, meshtest.Options{Sites: 1, Nodes: 1})
+	meter := sites[0].Lead().Meter
+	first := usage.Ending{Backup: usage.Backup{Host: "h", Key: record.Key{1}}, Changed: 4 * mib, Try: record.Key{1}}
+	second := first
+	second.Try = record.Key{2}
+	meshtest.Must(t, meter.Charge(t.Context(), usage.Upload{Backup: first.Backup, Sent: 4 * mib, Plain: 4 * mib, Added: 4 * mib}))
+	for _, try := range []usage.Ending{first, second} {
+		_, err := meter.Settle(t.Context(), try)
+		meshtest.Must(t, err)
+	}
+	for i, try := range []usage.Ending{first, first, second} {
+		meter.Withdraw(t.Context(), try)
+		if saved := endTogether(t, sites, "h", 2*mib); saved != i/2 {
+			t.Errorf("after %d withdrawals, %d other backups are let through", i+1, saved)
+		}
+	}
+}

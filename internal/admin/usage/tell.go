@@ -33,7 +33,7 @@ func (l *ledger) told(r kv.Reader, host string, own bool) (all account) {
 // untold returns how much of a host's attempts the catalog lacks.
 func untold(attempts account) (bytes uint64) {
 	for _, a := range attempts {
-		bytes += a.total() - a.told
+		bytes += a.total() - min(a.total(), a.told)
 	}
 	return bytes
 }

@@ -11,6 +11,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/block"
@@ -22,6 +23,9 @@ import (
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
+
+// withdrawWithin bounds how long a commit that has failed waits to tell the ledger.
+const withdrawWithin = 5 * time.Second
 
 // Config is what a node's part is built from.
 type Config struct {
@@ -59,6 +63,8 @@ type Upload struct {
 	Backup
 	// Sent is its size as it came, Plain its size expanded, and Added the part of Sent that the site lacked.
 	Sent, Plain, Added uint64
+	// Chunks counts its chunks, and NewChunks those that the site lacked.
+	Chunks, NewChunks uint64
 	// Names is the hash of the names of its chunks.
 	Names chunk.Name
 	// Lacking is what Added measures. It stays at the node that took the upload.
@@ -81,13 +87,19 @@ type Ending struct {
 	Backup
 	// Changed is the plain size of the chunks in which it differs from its base.
 	Changed uint64
+	// Receipted counts the different chunks for which it has receipts.
+	Receipted uint64
+	// Try tells this try of the commit from others.
+	Try record.Key
 }
 
 var (
-	chargeMethod  = rpc.Method[Upload, rpc.Empty]{Path: "/usage/charge", Allow: rpc.SiteNodes}
-	offerMethod   = rpc.Method[offer, rpc.Empty]{Path: "/usage/offer", Allow: rpc.SiteNodes}
-	settleMethod  = rpc.Method[Ending, record.Added]{Path: "/usage/settle", Allow: rpc.SiteNodes}
-	unsavedMethod = rpc.Method[rpc.Empty, map[string]record.Added]{Path: "/usage/unsaved", Allow: rpc.SiteNodes}
+	chargeMethod   = rpc.Method[Upload, rpc.Empty]{Path: "/usage/charge", Allow: rpc.SiteNodes}
+	offerMethod    = rpc.Method[offer, rpc.Empty]{Path: "/usage/offer", Allow: rpc.SiteNodes}
+	settleMethod   = rpc.Method[Ending, record.Added]{Path: "/usage/settle", Allow: rpc.SiteNodes}
+	doubtMethod    = rpc.Method[Backup, rpc.Empty]{Path: "/usage/doubt", Allow: rpc.SiteNodes}
+	withdrawMethod = rpc.Method[Ending, rpc.Empty]{Path: "/usage/withdraw", Allow: rpc.SiteNodes}
+	unsavedMethod  = rpc.Method[rpc.Empty, map[string]record.Added]{Path: "/usage/unsaved", Allow: rpc.SiteNodes}
 )
 
 // New serves operators and the site's nodes on config.Mux. Run keeps the ledger.
@@ -96,6 +108,8 @@ func New(config Config) *Service {
 	atLeader(s, chargeMethod, (*ledger).charge)
 	atLeader(s, offerMethod, (*ledger).offer)
 	atLeader(s, settleMethod, (*ledger).settle)
+	atLeader(s, doubtMethod, (*ledger).doubt)
+	atLeader(s, withdrawMethod, (*ledger).withdraw)
 	atLeader(s, unsavedMethod, (*ledger).unsaved)
 	atLeader(s, leaderPageMethod, (*ledger).page)
 	pageMethod.Handle(s.Mux, func(ctx context.Context, host *string) (*page, error) {
@@ -159,4 +173,18 @@ func (s *Service) Settle(ctx context.Context, ending Ending) (record.Added, erro
 		return record.Added{}, err
 	}
 	return *added, nil
+}
+
+// Withdraw must follow Settle if the commit is not known to have been made, even if ctx has ended.
+// Where that fails too, the backup goes on counting as if it were saved.
+func (s *Service) Withdraw(ctx context.Context, ending Ending) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), withdrawWithin)
+	defer cancel()
+	_, _ = consensus.CallLeader(ctx, s.Group, s.Client, withdrawMethod, &ending)
+}
+
+// Doubt must be called before a host is asked for missing chunks, so that it does not pay twice for any that the site has lost.
+func (s *Service) Doubt(ctx context.Context, b Backup) error {
+	_, err := consensus.CallLeader(ctx, s.Group, s.Client, doubtMethod, &b)
+	return err
 }
