@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/format/segment"
 )
 
 func TestTonightDoesNotWaitForTheFileListsOfABacklog(t *testing.T) {
@@ -158,6 +159,30 @@ func TestARecheckDoesNotWaitForSegmentsAndCallsThemOff(t *testing.T) {
 	m.runFor(time.Second)
 	if len(s.flying) > 0 {
 		t.Errorf("%d segments are still asked for", len(s.flying))
+	}
+}
+
+func TestARecheckReachesASnapshotThatHasMadeWay(t *testing.T) {
+	s, now := New(1), epoch
+	s.Link("far").Tune(true, time.Millisecond, 0)
+	s.Pending(now, Snapshot{ID: record.ID{1}, Backup: record.Key{1}, Order: 1, Ahead: true})
+	old := s.NextCheck()
+	s.Checked(now, old, Result{Outcome: Lacking, Wants: []Want{{ID: segment.ID{1}, Size: mib}, {ID: segment.ID{2}, Size: 99 * mib, Part: 1}}, Holders: []string{"far"}})
+	if _, ok := s.NextFetch(now); !ok {
+		t.Fatal("nothing is fetched")
+	}
+	s.Pending(now, Snapshot{ID: record.ID{2}, Backup: record.Key{2}, Order: 2, Ahead: true})
+	now = now.Add(formingTime)
+	s.Tick(now)
+	if old.stage != queued {
+		t.Fatalf("it has not made way: stage %d", old.stage)
+	}
+	s.Recheck(now)
+	for next := s.NextCheck(); next != nil; next = s.NextCheck() {
+		s.Checked(now, next, Result{Outcome: Over})
+	}
+	if late := s.Recall(now); s.Has(old.ID) || len(late) != 1 {
+		t.Errorf("it is pending: %t, and %d segments are called off", s.Has(old.ID), len(late))
 	}
 }
 

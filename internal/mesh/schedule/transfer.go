@@ -300,13 +300,14 @@ func (s *Scheduler) Wake(now time.Time, transfers ...*Transfer) {
 	s.enqueue(now, slices.DeleteFunc(slices.Clone(transfers), func(t *Transfer) bool { return t.stage != parked })...)
 }
 
-// Recheck has all that waits for a link, or for a holder, checked again at once.
+// Recheck has all that waits for a link, or for a holder, checked again at once. One that waits for its turn
+// is checked when that comes, even if segments that it asked for earlier are still under way.
 func (s *Scheduler) Recheck(now time.Time) {
 	s.Wake(now, slices.Collect(s.Parked())...)
 	for _, t := range s.byID {
+		t.recheck, t.outdated = t.stage == active || len(t.segments) > 0, t.checking
 		if t.stage == active {
-			t.asleep, t.outdated, t.planned, t.passes, t.Resume = false, t.checking, false, 0, Resume{}
-			t.recheck = true
+			t.asleep, t.planned, t.passes, t.Resume = false, false, 0, Resume{}
 			s.dropWaiting(t)
 			s.advance(t)
 		}
