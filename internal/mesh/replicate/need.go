@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"math"
+	"reflect"
 	"slices"
 	"time"
 
@@ -45,14 +46,19 @@ type need struct {
 // update measures a need, unless that would only repeat the last time.
 func (d *director) update(ctx context.Context, n *need, a applicant, fits func(uint64) bool) error {
 	began, gains := time.Now(), d.gains()
-	if began.Before(n.next) || n.known && gains == n.gains || !a.entitled && n.vain == a.replaces {
+	if began.Before(n.next) || n.known && gains == n.gains || !a.entitled && reflect.DeepEqual(n.vain, a.replaces) {
 		return nil
 	}
 	pays, err := d.pays(ctx, a.replaces)
 	if pays {
-		n.bytes, err = d.measure(ctx, a.id, fits)
+		var shared bool // That may end, so it is not in vain.
+		shared, err = d.usedByOthers(ctx, a)
+		pays = !shared && err == nil
 	} else if err == nil {
 		n.vain = a.replaces
+	}
+	if pays {
+		n.bytes, err = d.measure(ctx, a.id, fits)
 	}
 	n.known, n.gains = pays && err == nil, gains
 	n.pause = min(max(2*n.pause, leastSearchRest, searchRestFactor*time.Since(began)), max(longestPark, restFactor*time.Since(began)))

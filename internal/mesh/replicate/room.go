@@ -44,6 +44,7 @@ type applicant struct {
 	// replaces names one that will be freed for it, unless it is entitled to even the last of the room.
 	replaces catalog.Replacement
 	entitled bool
+	outlook  *outlook
 }
 
 // tendRoom looks after a site for as long as it is closed.
@@ -130,10 +131,11 @@ func (d *director) applicants(space store.Space) (all []applicant) {
 	if err != nil && d.ctx.Err() == nil {
 		d.Log.Warn("can't tell which snapshots would make room", "error", err)
 	}
+	outlook := outlookOf(replacements)
 	jobs := map[record.ID]bool{} // Each is known by a snapshot that goes, and one replacement is enough.
 	for _, r := range replacements {
 		if !jobs[r.ID] {
-			all, jobs[r.ID] = append(all, applicant{id: r.Successor, replaces: r}), true
+			all, jobs[r.ID] = append(all, applicant{id: r.Successor, replaces: r, outlook: outlook}), true
 		}
 	}
 	return all

@@ -185,6 +185,31 @@ func TestAReplacementInDoubtIsTakenOnlyIfTheManifestsShowAGain(t *testing.T) {
 	}
 }
 
+func TestAReplacementIsTakenOnlyIfNoOtherSnapshotKeepsWhatGoes(t *testing.T) {
+	a, b := startFull(t)
+	archive, copied := a.Save(ofHost("archive", noise(1, 16))), a.Save(ofHost("copies", noise(1, 8)))
+	left, right := a.Save(ofHost("left", noise(2, 4))), a.Save(ofHost("right", noise(2, 4)))
+	arrives(b.Site, archive, copied, left, right)
+	fillToKept(t, b.Site)
+	var all []catalog.Replacement
+	replace := func(old *meshtest.Snapshot, file manifesttest.Item) *meshtest.Snapshot {
+		next := a.Save(ofHost(old.Host, file))
+		hears(b.Site, next, 1)
+		all = append(all, catalog.Replacement{ID: old.ID, Successor: next.ID, Goes: []record.ID{old.ID}, Brings: 4 * chunkSize})
+		return next
+	}
+	own := replace(copied, noise(3, 4))
+	twins := []*meshtest.Snapshot{replace(left, noise(4, 4)), replace(right, noise(4, 4))}
+	kept := replace(archive, noise(1, 15)) // Its successor has the copied data too.
+	b.replacements.Store(&all)
+	arrives(b.Site, twins...)
+	if n := stored(t, b.Site, own); n > 0 {
+		t.Errorf("the site has %d bytes of a snapshot for which nothing would be freed", n)
+	}
+	meshtest.Ask(a, api.Forget, api.IDs{IDs: []record.ID{archive.ID, kept.ID}})
+	arrives(b.Site, own)
+}
+
 func TestAFileListThatDoesNotFitTakesNoneOfTheKeptRoom(t *testing.T) {
 	a, b := startFull(t)
 	old := a.Save(ofHost("h", noise(1, 4)))

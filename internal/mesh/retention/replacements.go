@@ -88,9 +88,11 @@ func (p *planner) replacements(policies []*policy, series []catalog.Entry, added
 		displaced := p.displaced(policies, with)
 		r := replacement{catalog.Replacement{Successor: series[i].ID}, -brings(series[i:], added)}
 		brought, largest := uint64(-r.gain), 0
+		r.Brings = brought
 		for j := 1; j < len(series); j++ {
 			if e := &series[j]; displaced[e.ID] && !anyway[e.ID] {
 				r.ID, r.gain = e.ID, r.gain+holdsAlone(e, &series[j-1], added)
+				r.Goes = append(r.Goes, e.ID)
 				if largest == 0 || added[e.ID] >= added[series[largest].ID] {
 					largest = j
 				}

@@ -56,7 +56,7 @@ func TestAReplacementFreesAtLeastWhatItBrings(t *testing.T) {
 		got := nightOf{}
 		for _, r := range p.replacements(p.policies, h, added) {
 			got[night(r.Successor)] = night(r.ID)
-			if r.Alone != c.alone || (c.alone > 0) != !r.Beside.IsZero() || c.alone > 0 && night(r.Beside) != 1 {
+			if !slices.Contains(r.Goes, r.ID) || r.Brings == 0 || r.Alone != c.alone || (c.alone > 0) != !r.Beside.IsZero() || c.alone > 0 && night(r.Beside) != 1 {
 				t.Errorf("%s: got %+v", name, r)
 			}
 		}

@@ -2,6 +2,7 @@ package packtable
 
 import (
 	"encoding/binary"
+	"iter"
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
@@ -86,6 +87,18 @@ func UsesAny(r kv.Reader, host Host) bool { return has(r, key(kindUser, everyPac
 // Uses reports whether a host's snapshots may refer to a chunk in pack n.
 func Uses(r kv.Reader, host Host, n Number) bool {
 	return usedByAll(r, n) || has(r, key(kindUser, n, host)) || UsesAny(r, host)
+}
+
+// UsersOf returns the test for whether a host Uses any of the packs. It is valid as long as r.
+func UsersOf(r kv.Reader, packs iter.Seq[Number]) func(Host) bool {
+	users := map[Host]bool{}
+	for n := range packs {
+		users[everyHost] = users[everyHost] || usedByAll(r, n)
+		for k := range kv.Prefix(r, key(kindUser, n)) {
+			users[lastNumber(k)] = true
+		}
+	}
+	return func(host Host) bool { return users[everyHost] || users[host] || UsesAny(r, host) }
 }
 
 func usedByAll(r kv.Reader, n Number) bool {
