@@ -50,15 +50,18 @@ type limited struct {
 func startLimited(t *testing.T) limited {
 	t.Parallel()
 	meanwhile := make(chan func(), 1)
+	// The ledger is that of a lone node, which no election can take from it.
+	_, lone := meshtest.Start(t, meshtest.Options{Sites: 1, Nodes: 1})
+	books := lone[0].Lead()
 	m, sites := meshtest.Start(t, meshtest.Options{Sites: 1, Setup: func(s *meshtest.Site, n *meshtest.Node) {
 		front.Serve(front.Config{
 			ClaimName: func(context.Context, string) error { return nil },
-			Meter:     consenting{n.Meter, meanwhile}, Outage: func() (string, bool) { return "", false },
+			Meter:     consenting{books.Meter, meanwhile}, Outage: func() (string, bool) { return "", false },
 			Group: n.Group, Store: n.Store, Catalog: s.Catalog, Gate: n.Gate, Replicator: n.Replicator, Mux: n.Mux, Credentials: n.Creds,
 		})
 	}})
 	quota := api.Quota{Name: "web", Hosts: []string{"web"}, NightlyBytes: 10 * piece}
-	meshtest.Must(t, sites[0].Lead().Gossip.Set(t.Context(), "usage/1/quota", quota.Name, kv.Encode(quota)))
+	meshtest.Must(t, books.Gossip.Set(t.Context(), "usage/1/quota", quota.Name, kv.Encode(quota)))
 	return limited{hostAt(t, m, sites[0]), sites[0], meanwhile}
 }
 

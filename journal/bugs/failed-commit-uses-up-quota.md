@@ -15,4 +15,4 @@ That also covers data that is lost before the first commit, which was charged tw
 
 **Test:** `TestAHostPaysOnceForWhatItsSiteLosesDuringTheBackup`, `TestACommitThatFailsInTheGateLeavesTheQuotaToTheNext` and `TestChunksThatAreAskedForAndWereNeverSentArePaidFor` in `internal/front`, and `TestABackupCountsAsSavedWhileAnyTryOfItsCommitIsInTheGate`.
 
-**Cost:** One more call to the leader for a commit that fails or finds chunks missing. A failing one waits up to five seconds for it. If that call fails too, or the node dies inside the gate, the ledger can't know the outcome, and goes on counting the backup.
+**Cost:** One more call to the leader for a commit that fails or finds chunks missing. A failing one waits up to 20 seconds for it. If that call fails too, or the node dies inside the gate, the ledger can't know the outcome, and goes on counting the backup.

@@ -25,7 +25,7 @@ import (
 )
 
 // withdrawWithin bounds how long a commit that has failed waits to tell the ledger.
-const withdrawWithin = 5 * time.Second
+const withdrawWithin = 20 * time.Second
 
 // Config is what a node's part is built from.
 type Config struct {
