@@ -27,12 +27,16 @@ const (
 )
 
 // outlook is what would change at the site if it made all its replacements. Hosts that have the same data free it together.
-type outlook struct{ goes, comes map[record.ID]bool }
+type outlook struct {
+	goes map[record.ID]bool
+	// comes has, for each successor, what goes for it.
+	comes map[record.ID][]record.ID
+}
 
 func outlookOf(all []catalog.Replacement) *outlook {
-	o := &outlook{map[record.ID]bool{}, map[record.ID]bool{}}
+	o := &outlook{map[record.ID]bool{}, map[record.ID][]record.ID{}}
 	for _, r := range all {
-		o.comes[r.Successor] = true
+		o.comes[r.Successor] = r.Goes
 		for _, id := range r.Goes {
 			o.goes[id] = true
 		}
@@ -41,10 +45,13 @@ func outlookOf(all []catalog.Replacement) *outlook {
 }
 
 func (o *outlook) stays(e *catalog.Entry) bool {
-	return !e.Expired && (e.Listed && !o.goes[e.ID] || o.comes[e.ID])
+	return !e.Expired && (e.Listed && !o.goes[e.ID] || o.comes[e.ID] != nil)
 }
 
-var errSearched = errors.New("the search has gone far enough")
+var (
+	errSearched = errors.New("the search has gone far enough")
+	errAway     = errors.New("part of the snapshot that it replaces is out of reach")
+)
 
 // usedByOthers reports whether snapshots that stay use so much of what a replacement is to free that it would not pay.
 func (d *director) usedByOthers(ctx context.Context, a applicant) (bool, error) {
@@ -79,14 +86,23 @@ func (d *director) usedByOthers(ctx context.Context, a applicant) (bool, error) 
 		return nil
 	}
 	for _, host := range hosts {
-		for _, e := range d.staying(host, a.outlook) {
-			// What it shares with the one before has been looked at. What can't be read is passed over.
-			nodes := elsewhere.NodesWith(d.Store, slices.Compact(slices.Sorted(slices.Values(slices.Concat(baseHolders, e.Holders)))), d.Log)
-			switch err := manifest.Diff(ctx, nodes, base, e.Snapshot.Root, search); {
-			case errors.Is(err, errSearched) || ctx.Err() != nil:
-				return left < least, ctx.Err()
+		for next := d.staying(host, a.outlook); len(next) > 0; next = next[1:] {
+			e := next[0]
+			sites := slices.Compact(slices.Sorted(slices.Values(slices.Concat(baseHolders, e.Holders))))
+			// What it shares with the one before has been looked at.
+			switch err := manifest.Diff(ctx, &allNodes{elsewhere.NodesWith(d.Store, sites, d.Log)}, base, e.Snapshot.Root, search); {
 			case err == nil:
 				base, baseHolders = e.Snapshot.Root, e.Holders
+			case errors.Is(err, errSearched):
+				return left < least, nil
+			case e.Listed || ctx.Err() != nil:
+				return false, err
+			default: // A successor that can't be read replaces nothing.
+				for _, id := range a.outlook.comes[e.ID] {
+					if old := d.look(id, 0); old.Listed && !slices.Contains(r.Goes, id) {
+						next = append(next, old.Entry)
+					}
+				}
 			}
 		}
 	}
@@ -123,9 +139,10 @@ func (d *director) usersOf(ctx context.Context, names []chunk.Name) (hosts []str
 	}
 	packs := map[packtable.Number]bool{}
 	for _, p := range presence {
-		if p.State != store.Absent {
-			packs[p.Pack] = true
+		if p.State == store.Absent {
+			return nil, errAway
 		}
+		packs[p.Pack] = true
 	}
 	d.Group.Look(func(r kv.Reader) {
 		uses := packtable.UsersOf(r, maps.Keys(packs))
