@@ -60,6 +60,7 @@ type disk struct {
 	overrun, unneeded atomic.Bool
 	// largest is the greatest size that its file system has had.
 	largest atomic.Int64
+	spell   spell
 	// disowned says that the data folder has moved since it was used with this disk. If it
 	// was copied, the disk is still the original's.
 	disowned atomic.Bool

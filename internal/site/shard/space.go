@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -36,7 +38,10 @@ func (s Space) Spares(size uint32) bool {
 }
 
 // room is one disk's share of a Space.
-type room struct{ total, free, reserve int64 }
+type room struct {
+	total, free, reserve int64
+	squeezed             bool
+}
 
 // rooms measures the disks that take new shards. New data stops short of a reserve,
 // without which a full site could not be collected. The reserve in turn leaves
@@ -56,14 +61,17 @@ func (s *Store) rooms() map[*disk]room {
 			sharing = 1 // The file system doesn't say.
 		}
 		for _, d := range disks {
-			r := room{unlimited, unlimited, unlimited}
+			r := room{total: unlimited, free: unlimited, reserve: unlimited}
 			if usage, err := d.fs.GetDiskUsage(d.path); errors.Is(err, errHung) {
 				continue
 			} else if err == nil {
 				total, left := int64(usage.TotalBytes), int64(usage.AvailBytes)-sharing*d.writing.Load()
 				reserve := reserveOf(total)
-				r = room{total / sharing, max(left-reserve, 0) / sharing, max(left-reserve/2, 0) / sharing}
+				r = room{total: total / sharing, free: max(left-reserve, 0) / sharing, reserve: max(left-reserve/2, 0) / sharing}
 				d.noteOverrun(usage, r.free)
+				if s.isLoaded() {
+					r.squeezed = d.spell.squeezed(r, d.used())
+				}
 			}
 			rooms[d] = r
 		}
@@ -88,6 +96,25 @@ func (d *disk) noteOverrun(usage vfs.DiskUsage, free int64) {
 	}
 }
 
+// spell is the time since a disk last had plenty of room. Before it is seen to, that is since it was empty.
+type spell struct {
+	mu sync.Mutex
+	// free is the room that it had then, used its shards, and mostUsed the most that those have been since.
+	free, used, mostUsed int64
+}
+
+// squeezed reports whether a disk has little room, and shards have taken hardly any of what has gone.
+func (p *spell) squeezed(r room, used int64) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	plenty := min(leastKept, r.total/4)
+	if r.free >= plenty {
+		p.free, p.used, p.mostUsed = r.free, used, used
+	}
+	p.mostUsed = max(p.mostUsed, used)
+	return r.free < plenty/2 && p.mostUsed-p.used < cmp.Or(p.free, r.total)/8
+}
+
 // Space measures the node's disks together.
 func (s *Store) Space() Space { return s.space(s.rooms()) }
 
@@ -98,7 +125,7 @@ func (s *Store) space(rooms map[*disk]room) Space {
 	for _, d := range s.diskList() {
 		space.Used, writing = space.Used+d.used(), writing+d.writing.Load()
 		space.Free, space.Reserve = space.Free+rooms[d].free, space.Reserve+rooms[d].reserve
-		if _, takes := rooms[d]; takes && d.overrun.Load() {
+		if r, takes := rooms[d]; takes && (r.squeezed || d.overrun.Load()) {
 			space.Overrun = true
 		}
 		if state, problem := d.state(); len(rooms) == 0 && state.Away() {

@@ -28,11 +28,38 @@ func TestADiskThatSomethingElseFilledIsOverrunUntilItHasRoomAgain(t *testing.T) 
 		{64 << 10, true}, {reserve * 3 / 4, true}, {reserve + 1<<20, true}, // A collection frees a little.
 		{2 * reserve, false}, {reserve, false},
 	} {
+		if !step.overrun { // Shards have taken what has gone.
+			n.diskList()[0].live.Add(int64(fs.left) - int64(step.left))
+		}
 		if fs.left = step.left; n.Space().Overrun != step.overrun {
 			t.Errorf("step %d: the space is %+v", i, n.Space())
 		}
 	}
 	if fs.total, fs.left = 200<<10, 64<<10; !n.Space().Overrun {
 		t.Errorf("once others have filled its pool, the space is %+v", n.Space())
+	}
+}
+
+func TestADiskIsOverrunIfOtherFilesHaveTakenItsRoomAndLeftItsReserve(t *testing.T) {
+	const total, reserve = 100 << 30, 1 << 30
+	type step struct {
+		left, shards int64
+		overrun      bool
+	}
+	for name, steps := range map[string][]step{
+		"other files":                {{total / 2, total / 2, false}, {reserve * 3 / 4, total / 2, true}, {total / 2, total / 2, false}, {reserve, total - reserve, false}},
+		"shards, beside other files": {{total / 20, 0, false}, {reserve, total/20 - reserve, false}},
+		"shards that are collected":  {{total / 2, 0, false}, {reserve, total/2 - reserve, false}, {reserve, 0, false}},
+		"other files before a start": {{reserve * 3 / 4, total / 10, true}},
+		"shards before a start":      {{reserve * 3 / 4, total / 2, false}},
+	} {
+		fs := &measured{FS: vfs.NewMem(), total: total, left: uint64(steps[0].left)}
+		n := start(t, fs)
+		for i, step := range steps {
+			n.diskList()[0].live.Store(step.shards)
+			if fs.left = uint64(step.left); n.Space().Overrun != step.overrun {
+				t.Errorf("%s, step %d: the space is %+v", name, i, n.Space())
+			}
+		}
 	}
 }
