@@ -31,10 +31,20 @@ func (s *Service) holds(ctx context.Context, names *[]chunk.Name) (*[]bool, erro
 
 // arrears is what a site has yet to fetch of a host's snapshots.
 type arrears struct {
-	// sites have some of them, and largest is the size of the largest.
-	sites   []string
-	largest uint64
-	stage   catalog.Stage
+	// sites have some of the snapshots.
+	sites     []string
+	snapshots []catalog.Entry
+	stage     catalog.Stage
+}
+
+// largestUnheard returns the size of the largest snapshot that no site which has answered has.
+func (a *arrears) largestUnheard(answers map[string]*[]bool) (bytes uint64) {
+	for _, e := range a.snapshots {
+		if !slices.ContainsFunc(e.Sites, func(site string) bool { return answers[site] != nil }) {
+			bytes = max(bytes, e.Snapshot.Bytes)
+		}
+	}
+	return bytes
 }
 
 func (s *Service) arrears(host string) (a arrears) {
@@ -45,7 +55,7 @@ func (s *Service) arrears(host string) (a arrears) {
 		}
 		for e := range s.Catalog.Dataset(r, host, "") {
 			if !e.Listed && !e.Expired && len(e.Sites) > 0 {
-				a.sites, a.largest = append(a.sites, e.Sites...), max(a.largest, e.Snapshot.Bytes)
+				a.sites, a.snapshots = append(a.sites, e.Sites...), append(a.snapshots, e)
 			}
 		}
 		if a.stage == catalog.Replaying { // It has yet to hear of them all.
@@ -55,7 +65,7 @@ func (s *Service) arrears(host string) (a arrears) {
 	return a
 }
 
-// discount notes how much of an upload is not new to the mesh. If no site can say, one that is rebuilding
+// discount notes how much of an upload is not new to the mesh. If no holder of a snapshot can say, a site that is rebuilding
 // presumes that the host has not changed. No other does, since a host can choose its site, and the size that it reports.
 func (s *Service) discount(ctx context.Context, u *Upload) {
 	if u.Host == "" {
@@ -75,8 +85,8 @@ func (s *Service) discount(ctx context.Context, u *Upload) {
 		}
 	}
 	u.Elsewhere = min(encodedPart(u.Lacking, held), u.Added)
-	if owed.stage != catalog.Whole && len(answers) == 0 {
-		u.Presume = owed.largest
+	if owed.stage != catalog.Whole {
+		u.Presume = owed.largestUnheard(answers)
 	}
 }
 

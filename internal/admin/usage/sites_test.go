@@ -19,6 +19,7 @@ import (
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
 const mib = 1 << 20
@@ -147,5 +148,41 @@ func TestABackupAsksASilentSiteOnlyOnce(t *testing.T) {
 	sizes := slices.Repeat([]uint64{4 * mib}, 4)
 	if saved := endTogether(t, sites[:2], "h", sizes...); saved != 1 || asked.Load() > int64(len(sizes)) {
 		t.Errorf("%d were let through, and the silent site was asked %d times", saved, asked.Load())
+	}
+}
+
+func TestARebuildingSiteAllowsForASnapshotWhoseOnlyHolderIsSilent(t *testing.T) {
+	_, sites := underQuota(t, meshtest.Options{Sites: 3, Idle: []string{"replicate"}, Setup: patient})
+	silent, rebuilt := sites[0], sites[2]
+	large, small := silent.Upload(noise(1, 64<<10)), sites[1].Save(noise(2, 64<<10))
+	silent.Eventually("a commit", func() bool {
+		proof := silent.Prove(large, record.ID{})
+		if proof == nil {
+			return false
+		}
+		var err error
+		large.ID, err = silent.Lead().Gate.Commit(t.Context(), record.Snapshot{Host: large.Host, Dataset: "large", Key: record.Key{1}, Bytes: 8 * mib}, proof, record.Added{})
+		return err == nil
+	})
+	silent.Intercept(meshtest.Refuse("/usage/holds"))
+	for i := range rebuilt.Nodes {
+		rebuilt.Wipe(i)
+	}
+	rebuilt.Restart(0, 1, 2)
+	rebuilt.Eventually("the catalog", func() bool {
+		var stage catalog.Stage
+		rebuilt.View(func(r kv.Reader) { stage = rebuilt.Catalog.Rebuild(r).Stage })
+		one, _ := rebuilt.Lookup(large.ID)
+		other, _ := rebuilt.Lookup(small.ID)
+		return stage == catalog.Fetching && len(one.Sites) > 0 && len(other.Sites) > 0 && rebuilt.Lead().Meter.HasQuota(large.Host)
+	})
+	for _, c := range []struct {
+		size uint64
+		want rpc.Code
+	}{{14 * mib, rpc.Conflict}, {12 * mib, ""}} {
+		upload := usage.Upload{Backup: usage.Backup{Host: large.Host, Key: record.NewKey()}, Sent: c.size, Plain: c.size, Added: c.size, Lacking: large.Blocks()}
+		if err := rebuilt.Lead().Meter.Charge(t.Context(), upload); rpc.CodeOf(err) != c.want {
+			t.Errorf("%d MiB give %v", c.size/mib, err)
+		}
 	}
 }
