@@ -45,7 +45,7 @@ type Replication struct {
 	Fresh   int `json:"fresh_snapshots"`
 	Backlog int `json:"backlog_snapshots"`
 	// QueuedBytes is the expected size on the wire of what is known to be missing.
-	// Snapshots whose plans have not been fetched yet are not in it.
+	// Snapshots whose plans have not been fetched yet are not in it. A site without room fetches none, and goes by what the backups added.
 	QueuedBytes int64 `json:"queued_bytes"`
 	// ETASeconds extends QueuedBytes to those snapshots, and divides by the links' rates.
 	ETASeconds float64 `json:"eta_s"`

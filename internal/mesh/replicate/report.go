@@ -10,6 +10,7 @@ import (
 	"github.com/meshvault/meshvault/internal/mesh/schedule"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // meter counts the bytes from one site.
@@ -64,10 +65,15 @@ func (d *director) report(ctx context.Context) *api.Replication {
 	slices.SortFunc(peers, func(a, b *peer) int { return cmp.Compare(a.site, b.site) })
 	alive := d.alive(ctx, peers)
 
+	var unplanned arrears
+	if d.isFull() { // It asks for no file lists, so its queue says little of what it lacks.
+		d.Group.Look(func(r kv.Reader) { unplanned = d.addedByPending(r) })
+	}
+
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	status := d.queue.Status()
-	report.Fresh, report.Backlog, report.QueuedBytes = status.Fresh, status.Backlog, status.Queued
+	report.Fresh, report.Backlog, report.QueuedBytes = status.Fresh, status.Backlog, max(status.Queued, int64(unplanned.all))
 	if !d.full { // Otherwise the links are not what it waits for.
 		report.ETASeconds = d.queue.ETA().Seconds()
 	}
@@ -75,7 +81,7 @@ func (d *director) report(ctx context.Context) *api.Replication {
 		s, m := d.queue.Link(p.site).Stats(), d.meter(p.site)
 		link := api.InboundLink{
 			Site: p.site, Reachable: alive[p.site], RoundTrip: s.Trip, Rate: m.rate(), Capacity: int64(s.Rate), Limit: int64(schedule.Tighter(s.Cap, siteCap(*d.limits.Load(), d.site))),
-			ReceivedBytes: m.total, BacklogBytes: s.Owed,
+			ReceivedBytes: m.total, BacklogBytes: max(s.Owed, int64(unplanned.at[p.site])),
 		}
 		if link.Reachable && !d.full {
 			link.ETASeconds = schedule.TimeFor(s.Owed, s.Speed).Seconds()

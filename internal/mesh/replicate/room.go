@@ -117,7 +117,7 @@ func (d *director) reopen() {
 // A site that is being rebuilt may have been this full before, so it takes all that it lacks if that seems to fit.
 func (d *director) applicants(space store.Space) (all []applicant) {
 	d.Group.Look(func(r kv.Reader) {
-		whole := d.Catalog.Rebuild(r).Stage == catalog.Fetching && d.addedByPending(r) <= space.Free
+		whole := d.Catalog.Rebuild(r).Stage == catalog.Fetching && d.addedByPending(r).all <= space.Free
 		for e := range d.Catalog.Pending(r, 0) {
 			if !e.Lost() && (whole || d.Catalog.KeepsRemains(r, e.ID)) {
 				all = append(all, applicant{id: e.ID, entitled: true})
@@ -141,20 +141,33 @@ func (d *director) applicants(space store.Space) (all []applicant) {
 	return all
 }
 
+// arrears is some bytes, and how many of them each site has.
+type arrears struct {
+	all uint64
+	at  map[string]uint64
+}
+
 // addedByPending returns what the snapshots that the site lacks have added to the sites that took them.
-func (d *director) addedByPending(r kv.Reader) (bytes uint64) {
-	pending, hosts := map[record.ID]bool{}, map[string]bool{}
+func (d *director) addedByPending(r kv.Reader) arrears {
+	holders, hosts := map[record.ID][]string{}, map[string]bool{}
 	for e := range d.Catalog.Pending(r, 0) {
-		pending[e.ID], hosts[e.Snapshot.Host] = !e.Lost(), true
+		if !e.Lost() {
+			holders[e.ID], hosts[e.Snapshot.Host] = e.Sites, true
+		}
 	}
+	added := arrears{at: map[string]uint64{}}
 	for host := range hosts {
 		for cost := range d.Catalog.Costs(r, host) {
-			if pending[cost.Snapshot] {
-				bytes += cost.Bytes
+			sites, pending := holders[cost.Snapshot]
+			if pending {
+				added.all += cost.Bytes
+			}
+			for _, site := range sites {
+				added.at[site] += cost.Bytes
 			}
 		}
 	}
-	return bytes
+	return added
 }
 
 // admitAll gives each applicant its turn, until the site has room. It is given what earlier ones were found to need, and returns that of these.

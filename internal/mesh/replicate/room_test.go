@@ -81,6 +81,27 @@ func TestASiteThatTakesNoCopiesDownloadsNoneAndGivesNoEstimate(t *testing.T) {
 	}
 }
 
+func TestAFullSiteCountsAllOfItsBacklog(t *testing.T) {
+	a, b := startFull(t)
+	fillToKept(t, b.Site)
+	const added = 64 * chunkSize
+	for i, host := range []string{"one", "two"} {
+		snap := a.Upload(ofHost(host, noise(uint64(i), 64)))
+		a.Eventually("a commit", func() bool {
+			proof := a.Prove(snap, record.ID{})
+			if proof == nil {
+				return false
+			}
+			_, err := a.Lead().Gate.Commit(t.Context(), record.Snapshot{Host: host, Dataset: "d", Key: record.Key{1, byte(i)}}, proof, record.Added{Stored: added})
+			return err == nil
+		})
+	}
+	b.Eventually("the whole backlog", func() bool {
+		r, err := b.Lead().Replicator.Report(t.Context())
+		return err == nil && r.QueuedBytes >= 2*added && r.Links[0].BacklogBytes >= 2*added
+	})
+}
+
 // withManifestAt stores the manifest of a snapshot of noise, so that the site can ask for all its segments at once.
 func withManifestAt(s *meshtest.Site, snap *meshtest.Snapshot) *meshtest.Snapshot {
 	nodes := maps.Clone(snap.Chunks)
