@@ -2,6 +2,8 @@ package seed
 
 import (
 	"bytes"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -29,4 +31,17 @@ func FuzzPiecesAreFoundAfterAnyDamage(f *testing.F) {
 			t.Error("the piece after the damage was not found")
 		}
 	})
+}
+
+func TestDisksWhoseLabelsDoNotCountThemAreNeverACompleteSet(t *testing.T) {
+	dirs := []string{t.TempDir(), t.TempDir()}
+	for i, dir := range dirs {
+		earlier := `{"format":1,"seed":"QKBBGUY2IF7OSRZBXKYUH7ZDYX","from":"s0","for":"s1","key_check":"f298","volumes":[5]}`
+		if err := os.WriteFile(filepath.Join(dir, labelFile), []byte(earlier), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if sets := setsOf(dirs[:i+1]); len(sets) != 1 || sets[0].Complete() {
+			t.Errorf("%d disks give %+v", i+1, sets)
+		}
+	}
 }
