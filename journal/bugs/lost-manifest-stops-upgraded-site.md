@@ -10,16 +10,20 @@
 
 **Fixed in part:** One pack with unknown users, from the first release or after a loss, used to make a site free nothing in this state, for good. Now the leader makes a fresh start (`verify.retrace`) once no snapshot is hidden for damage or awaits an audit.
 All present packs then count as used by every host, and later ones can be freed. The script's first form, which wrote the 40 MB after the upgrade, says RIGHT. So does `TestALossOfUnknownUsersStopsCollectionOnlyUntilItHasHealed`.
-The cost falls on a site that the second release has run on data of the first: the loss of a pack from before the fresh start makes it audit all hosts.
 
-**Why the rest is not fixed:** The packs from before the fresh start stay, which the script now shows. A snapshot inherits chunks from its base, and nothing recorded where those are. The site frees nothing at all in these cases:
+The leader then surveys the packs from before the fresh start (`verify/survey.go`). It looks up the chunks of every listed snapshot and records their users, after which those packs can be freed too, and a loss is audited for their users alone.
+A host is surveyed again if one of its packs is condemned or lost meanwhile, and the loss of a pack with unknown users voids the whole survey. The script's second form, in which the file lists were lost after the upgrade, says RIGHT.
+So do `TestOldPacksAreFreedBesideALostManifestOnceTheirUsersAreKnown` and `TestASurveyIsVoidedByWhatItCannotFollow`.
+That costs three new commands in the log, and one paced pass over the manifests and the index, which a new leader starts afresh. A pack that collection has written from old ones before the survey ends stays used by all.
+
+**Why the rest is not fixed:** A survey can't read a list that was lost before it, which the script now shows. A snapshot inherits chunks from its base, and nothing recorded where those are. If it is lost during the survey, the old packs stay. The site frees nothing at all in these cases:
 
 - It has lost a pack that counted as used by all, and that damage has not healed.
 - The host has a snapshot that was listed on another host's base, or lost a pack under an earlier release.
 - Remains have been abandoned since the host lost a pack.
 
 Any chunk that the site held when the snapshot was hidden may then be one that only the lost list names. Two sites that differ only in the lost bytes look the same, so no rule can free such a chunk at one and keep it at the other.
-A walk of all snapshots after the upgrade could find the users of the old packs, and packs written after the loss could be freed behind a new mark in the log. Neither was built.
+Packs written after the loss could be freed behind a new mark in the log, which was not built.
 
 **How to avoid it:** Forget the snapshot that `gc` names, or back up its files again.
 

@@ -34,7 +34,7 @@ const (
 	kindMiss      = 'r' // root of a tree → Damage, with only its position
 	kindUser      = 'u' // number, Host
 	kindUntracked = 'w' // → the last Number whose users are not known
-	kindRetraced  = 't' // present if no pack with unknown users has been lost since Retrace
+	kindRetraced  = 't' // present if no pack with unknown users has been lost since Retrace; → the last survey's name
 	kindRemains   = 'k' // pack ID → Pack
 	kindAccepted  = 'a'
 	kindFence     = 'f' // node → position

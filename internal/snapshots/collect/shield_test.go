@@ -6,6 +6,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
@@ -97,4 +98,62 @@ func TestALossOfUnknownUsersStopsCollectionOnlyUntilItHasHealed(t *testing.T) {
 	}
 	s.write(nodesOf(second)) // The manifest returns.
 	s.Restore(second)
+}
+
+func TestOldPacksAreFreedBesideALostManifestOnceTheirUsersAreKnown(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, options{})
+	// A proof that names no pack leaves no rows of users, like a listing by the first release.
+	untracked := func(host string, files ...[]chunk.Chunk) *snapshot {
+		for _, file := range files {
+			s.write(file)
+		}
+		snap := treeOf(files...)
+		snap.Host = host
+		s.Upload(snap)
+		s.Eventually("a commit", func() bool {
+			proof := s.Prove(snap, record.ID{})
+			if proof != nil {
+				proof.Packs = nil
+			}
+			return proof != nil && s.Present(snap, proof) == nil
+		})
+		return snap
+	}
+	inherited, apart, garbage := fresh(5), fresh(5), fresh(5)
+	base := untracked("h", inherited)
+	others := []*snapshot{untracked("other", garbage), untracked("other", inherited, apart)}
+
+	// The loss of a pack that counts as used by all has every present pack count so.
+	unused := fresh(1)
+	s.write(unused)
+	p := s.packOf(unused[0].Name)
+	_, err := packtable.AddUse.Propose(t.Context(), s.Leader().Group, &packtable.Use{Packs: []packtable.Number{p.Number}})
+	meshtest.Must(t, err)
+	s.Eventually("the loss", func() (gone bool) {
+		group := s.Leader().Group
+		_ = group.Read(t.Context(), func(r kv.Reader) error { p = packtable.Get(r, p.Number); gone = p == nil; return nil })
+		if !gone {
+			_, _ = packtable.Declare.Propose(t.Context(), group, &packtable.Loss{Number: p.Number, Layout: p.Layout, Lost: p.Chunks})
+		}
+		return gone
+	})
+	s.Eventually("the survey", func() bool { return !s.uses("h", garbage[0]) })
+	if !s.uses("h", inherited[0]) || !s.uses("other", inherited[0]) || !s.uses("other", apart[0]) {
+		t.Fatal("the survey has missed a user")
+	}
+
+	added := fresh(5)
+	s.write(added)
+	snap := s.Admit(s.Upload(treeOf(inherited, added)), base.ID)
+	s.destroy(snap.Root, 3)
+	s.check(false)
+	s.Eventually("the pack to be given up", func() bool { return s.stored([]chunk.Chunk{{Name: snap.Root}}) == 0 })
+	s.awaitAudit()
+	s.forget(append(others, base)...)
+	if got := s.gc(); s.stored(garbage) > 0 {
+		t.Errorf("%d chunks of garbage are left: %+v", s.stored(garbage), got)
+	}
+	s.write(nodesOf(snap)) // The manifest returns.
+	s.Restore(snap)
 }

@@ -20,7 +20,7 @@ const (
 
 // Commands returns what the site's Raft group must know to apply.
 func Commands(cat *catalog.Catalog) []consensus.AnyCommand {
-	return []consensus.AnyCommand{unlist(cat), giveUp(cat), stopAwaiting(cat), forgetDamage(cat), retrace(cat), hide("collect.unlist", cat.Unlist)} // The last is in logs of the first release.
+	return []consensus.AnyCommand{unlist(cat), giveUp(cat), stopAwaiting(cat), forgetDamage(cat), retrace(cat), endSurvey(cat), hide("collect.unlist", cat.Unlist)} // The last is in logs of the first release.
 }
 
 // loss is a snapshot that is no longer whole.

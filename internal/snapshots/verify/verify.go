@@ -56,5 +56,12 @@ func New(cfg Config) *Verifier {
 	return v
 }
 
-// Run audits damage whenever this node leads, until ctx ends.
-func (v *Verifier) Run(ctx context.Context) { v.Group.WhileLeader(ctx, v.watchDamage) }
+// Run audits damage, and surveys the packs' users, whenever this node leads, until ctx ends.
+func (v *Verifier) Run(ctx context.Context) {
+	v.Group.WhileLeader(ctx, func(ctx context.Context) {
+		var surveys sync.WaitGroup
+		defer surveys.Wait()
+		surveys.Go(func() { v.watchUsers(ctx) })
+		v.watchDamage(ctx)
+	})
+}

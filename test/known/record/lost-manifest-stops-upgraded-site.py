@@ -1,4 +1,4 @@
-"""A site that holds forgotten data of the first release loses the file lists of some snapshots. In the control it has only ever run this release."""
+"""A site loses the file lists of some snapshots under the first release, and is then upgraded. In the control it has only ever run this release."""
 
 import sys; sys.dont_write_bytecode = True
 from common import *
@@ -6,10 +6,6 @@ from common import *
 with cluster(sites=2, nodes=6, program=PROGRAM if CONTROL else PREVIOUS) as c:
     c.wait_listed([c.backup(0, random_tree(c.work / "first", 2, 1000), "first")])
     old = c.backup(0, random_tree(c.work / "old", 40, MB), "other", "--wait-for", "all")
-    for site in c.sites:
-        c.kill_site(site, sig=signal.SIGTERM)
-    c.program = PROGRAM
-    c.start()
 
     # Site 0 goes back to copies of which only the leader's is from after five backups.
     c.isolate(0)
@@ -22,6 +18,12 @@ with cluster(sites=2, nodes=6, program=PROGRAM if CONTROL else PREVIOUS) as c:
     c.isolate(0, cut=False)
     until("s0 answers", lambda: c.ask(0, "snapshots") is not None)
     time.sleep(15)
+    for site in c.sites:
+        c.kill_site(site, sig=signal.SIGTERM)
+    c.program = PROGRAM
+    for site in c.sites:
+        c.start_site(site)
+    until("both sites answer", lambda: all(c.ask(site, "snapshots") is not None for site in c.sites))
 
     c.must(0, "forget", old)
     until("both sites release it", lambda: not trashed(c, 0))
