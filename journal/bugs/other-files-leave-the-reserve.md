@@ -14,4 +14,4 @@
 
 **Cost:** None.
 
-**Still so:** The note is in memory. After a restart the node compares with an empty disk, so one whose shards take over an eighth of it counts as full of them. `status` then says that the site is full, and its hosts use their next site.
+**Still so:** The note is in memory, so [a restart can lose it](restart-forgets-who-filled-the-disk.md).
