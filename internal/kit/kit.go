@@ -206,6 +206,10 @@ func (k *Kit) AddNode(site, name, addr string) error {
 	founders := k.Mesh.Sites[i].Members()
 	if j := slices.IndexFunc(founders, func(m config.Member) bool { return m.Name == name }); j >= 0 && founders[j].Addr != addr {
 		// Profiles and nodes that are written later must find the founder where it is now.
+		// One that has left the site gives up its address.
+		if left := slices.Index(k.Mesh.Sites[i].Nodes, addr); left >= 0 && !k.HasNode(site, founders[left].Name) {
+			k.Mesh.Sites[i].Nodes[left] = founders[j].Addr
+		}
 		k.Mesh.Sites[i].Nodes[j] = addr
 		if err := k.Mesh.Check(); err != nil {
 			return err

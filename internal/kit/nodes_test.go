@@ -91,3 +91,17 @@ func TestARebuiltSiteKeepsItsAddedNodesAndItsRacks(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplacementMayHaveTheAddressOfAFounderThatWasRemoved(t *testing.T) {
+	k := create(t)
+	if err := k.AddNode("b", "b-2", "b:1"); err == nil {
+		t.Fatal("it took the address of a node that is still there")
+	}
+	k, err := kit.Open(k.Dir)
+	check(t, err)
+	check(t, k.NoteRemoval("b", "b-1"))
+	check(t, k.AddNode("b", "b-2", "b:1"))
+	if got := load(t, k, "b-2"); got.Addr != "b:1" {
+		t.Errorf("it is at %s", got.Addr)
+	}
+}

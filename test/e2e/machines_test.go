@@ -73,8 +73,21 @@ func TestTheOldMachinesOfARebuiltSiteHandOverAndStandDown(t *testing.T) {
 	w.awaitStatus(b, "nothing to be lost", func(s *api.SiteStatus) bool { return s.Healthy && s.Snapshots.Lost == 0 })
 }
 
-// replace rebuilds a site whose nodes are down on new machines, of which the last few have the old addresses.
-// It returns the old machines that remain, still down, and the environment for a command that is meant for them.
+func TestOldMachinesThatNeverStoppedAreDismissed(t *testing.T) {
+	w := start(t, 2, 3)
+	a := w.Sites[0]
+	w.backup(a, "--wait-for", "all")
+	running := a.Nodes
+	t.Cleanup(func() { kill(running...) })
+	old, atOld := w.replace(a, 0)
+	w.launch(a)
+	w.awaitDismissal(old, atOld)
+	kill(running...)
+	w.awaitAll(w.Sites...)
+}
+
+// replace rebuilds a site on new machines, of which the last few have the old addresses.
+// It returns the old machines that remain, and the environment for a command that is meant for them.
 func (w *world) replace(site *mesh.Site, reused int) (old *mesh.Site, atOld []string) {
 	w.t.Helper()
 	oldKit := filepath.Join(w.t.TempDir(), "kit")
@@ -214,6 +227,27 @@ func TestASiteThatLostAFounderMovesWithItsData(t *testing.T) {
 	w.rebuildOn(site, site.Nodes)
 	w.heal(site)
 	w.verify(site)
+}
+
+func TestNodesThatHaveMovedAreNotCalledDownWhileTheyWait(t *testing.T) {
+	w := start(t, 1, 5)
+	site := w.Sites[0]
+	kill(site.Nodes...)
+	survivors := site.Nodes[:3]
+	for _, n := range survivors {
+		n.Address = w.newNode(site, n.Name).Address
+	}
+	w.rebuildOn(site, survivors)
+	w.launch(site)
+	w.awaitStatus(site, "the survivors to be shown where they are", func(s *api.SiteStatus) bool {
+		shown := 0
+		for i, n := range s.Nodes {
+			if i < len(survivors) && n.State == api.NodeWaiting && n.Addr == survivors[i].Address || i >= len(survivors) && n.State == api.NodeDown {
+				shown++
+			}
+		}
+		return shown == 5
+	})
 }
 
 func TestANodeFromAnOlderCopyOfTheKitJoinsARebuiltSite(t *testing.T) {

@@ -37,11 +37,16 @@ func TestAReplacedMachineStaysOutUntilItIsAskedBack(t *testing.T) {
 	w.check(os.CopyFS(folders[replacement], os.DirFS(folder)))
 
 	use(old)
-	w.check(old.Start())
-	w.eventually("the old machine to be refused", func() bool {
-		log, _ := os.ReadFile(old.LogFile)
-		return strings.Contains(string(log), "has been replaced")
-	})
+	emptied := w.newNode(site, old.Name)
+	emptied.Address = old.Address
+	for _, machine := range []*mesh.Node{emptied, old} {
+		emptied.Kill()
+		w.check(machine.Start())
+		w.eventually("the old machine to be refused", func() bool {
+			log, _ := os.ReadFile(machine.LogFile)
+			return strings.Contains(string(log), "has been replaced")
+		})
+	}
 	use(replacement)
 	w.startAll(replacement)
 	w.awaitStatus(site, "the replacement", servesAt(replacement))

@@ -50,4 +50,7 @@ func TestAnUndeleteSaysWhatOldMachinesHaveYetToHandOver(t *testing.T) {
 	if kept := ask(m, m.a, api.Undelete, ids(id), ""); len(kept.Lost) > 0 || !slices.Equal(kept.Coming, []record.ID{id}) {
 		t.Errorf("the undelete says %+v", kept)
 	}
+	if kept := ask(m, m.a, api.Hold, ids(id), ""); len(kept.Lost) > 0 || !slices.Equal(kept.Coming, []record.ID{id}) {
+		t.Errorf("out of the trash, a hold says %+v", kept)
+	}
 }

@@ -34,7 +34,7 @@ func (e *Expiry) hold(ctx context.Context, req *api.IDs) (*api.Kept, error) {
 	if err != nil {
 		return nil, err
 	}
-	return e.confirm(ctx, trashed)
+	return e.confirm(ctx, req.IDs)
 }
 
 func (e *Expiry) unhold(ctx context.Context, req *api.IDs) (*api.Unheld, error) {
@@ -46,7 +46,7 @@ func (e *Expiry) unhold(ctx context.Context, req *api.IDs) (*api.Unheld, error) 
 }
 
 // confirm waits for a second site, without which the change would be lost with this one.
-func (e *Expiry) confirm(ctx context.Context, undeleted []record.ID) (*api.Kept, error) {
+func (e *Expiry) confirm(ctx context.Context, ids []record.ID) (*api.Kept, error) {
 	members, err := e.members(ctx)
 	if err != nil {
 		return nil, err
@@ -57,7 +57,7 @@ func (e *Expiry) confirm(ctx context.Context, undeleted []record.ID) (*api.Kept,
 		defer cancel()
 		kept.Alone = !e.config.Gossip.AwaitWitness(waiting, others)
 	}
-	if kept.Lost, err = e.awaitCopies(ctx, undeleted); err != nil || len(kept.Lost) == 0 {
+	if kept.Lost, err = e.awaitCopies(ctx, ids); err != nil || len(kept.Lost) == 0 {
 		return kept, err
 	}
 	outsiders, err := e.outsiders(ctx)

@@ -234,7 +234,13 @@ func (p *peer) converse(ctx context.Context, way route, opening handshake) error
 		changed := p.config.Group.Changed()
 		var x *Exchange
 		var wait time.Duration
-		p.config.Group.Look(func(r kv.Reader) { x, wait = p.link.Next(r, time.Now()) })
+		p.config.Group.Look(func(r kv.Reader) {
+			x, wait = p.link.Next(r, time.Now())
+			// Nobody calls superseded machines, so nobody else would see that they need a summary.
+			if c := p.config.Catalog; c.Superseded(r) && c.Replaying(r) && len(stale) == 0 {
+				stale <- struct{}{}
+			}
+		})
 		if x != nil {
 			outstanding++
 			timeout := p.timeout(x.Bytes)

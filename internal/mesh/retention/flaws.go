@@ -79,7 +79,8 @@ func settle(series []*candidate) {
 // mayReplace reports whether c is known to be no worse than an older snapshot.
 func (c *candidate) mayReplace(old *candidate) bool {
 	s, was := &c.Snapshot, &old.Snapshot
-	lacksMore := s.Omitted > was.Omitted && (s.Files < was.Files-was.Files/10 || s.Bytes < was.Bytes-was.Bytes/10)
+	// A whole source that is missing counts as one omission, so the counts tell nothing.
+	lacksMore := s.Omitted > 0 && (s.Files < was.Files-was.Files/10 || s.Bytes < was.Bytes-was.Bytes/10)
 	spoils := s.Spoiling > 0 && was.Spoiling == 0 || s.Renewal.Unusual > 0 && was.Renewal.Unusual == 0
 	return c.flaws.within(old.flaws&^unproven) && !lacksMore && !spoils && !c.ignores(old) && (c.flaws&shrunken == 0 || !s.FarSmaller(was))
 }

@@ -198,6 +198,15 @@ func TestWhatIsKept(t *testing.T) {
 				h[0].Snapshot.Omitted, h[0].Snapshot.Files = 1, 99
 			},
 		},
+		"and then can't find the source that had the unreadable files": {
+			nights: 4, policy: api.Policy{Keep: counts{api.Last: 1}}, want: []int{0, 3},
+			change: func(h history) {
+				for i := range h {
+					h[i].Snapshot.Omitted, h[i].Snapshot.Files = 1, 60
+				}
+				h[0].Snapshot.Omitted, h[0].Snapshot.Files = 2, 99
+			},
+		},
 		"shrunken, and then empty": {
 			nights: 4, policy: api.Policy{Keep: counts{api.Last: 1}}, want: []int{0, 1, 3},
 			change: func(h history) {

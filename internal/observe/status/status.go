@@ -107,6 +107,9 @@ func (r *Reporter) findLeader(ctx context.Context, s *api.SiteStatus) error {
 
 func (r *Reporter) describeNodes(s *api.SiteStatus) {
 	for _, m := range r.Group.Members() {
+		if s.Leader == "" {
+			m.Addr = r.Group.Whereabouts(m)
+		}
 		applied, answers := r.Group.Progress(m)
 		n := api.NodeStatus{
 			Name: m.Name, Addr: m.Addr, State: api.NodeUp, Voter: m.Voter, Draining: m.Draining,

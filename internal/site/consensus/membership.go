@@ -69,7 +69,7 @@ type membership struct {
 	Members []Member // ordered by name, with distinct names
 	Removed []string // names that may not join
 	// Ousted are the machines whose names have gone to other disks at other addresses.
-	Ousted []machineID `cbor:",omitempty"`
+	Ousted []Peer `cbor:",omitempty"`
 	// Demoted, if it is set, is the member whose loss of its vote was the last change among the voters.
 	// A leader that lags has then had these voters and that one, and no others.
 	Demoted *machineID `cbor:",omitempty"`
@@ -83,13 +83,16 @@ type machineID struct {
 	Disk uint64
 }
 
-// ousts reports whether a node is a machine that has been replaced.
-func (r membership) ousts(h hello) bool { return slices.Contains(r.Ousted, machineID{h.Peer, h.Disk}) }
+// ousts reports whether a node is a machine that has been replaced, whatever disk it has now, unless that is the member's own.
+func (r membership) ousts(h hello) bool {
+	member, _ := r.byName(h.Name)
+	return slices.Contains(r.Ousted, h.Peer) && member.ID != h.Disk && member.Addr != h.Addr
+}
 
 // ousting notes the present member of m's name, if m is another machine.
 func (r membership) ousting(m Member) membership {
 	if old, known := r.byName(m.Name); known && old.Addr != m.Addr && old.ID != m.ID {
-		r.Ousted = append(slices.Clone(r.Ousted), machineID{Peer{Name: old.Name, Addr: old.Addr}, old.ID})
+		r.Ousted = append(slices.Clone(r.Ousted), Peer{Name: old.Name, Addr: old.Addr})
 	}
 	return r
 }
@@ -188,7 +191,7 @@ func (r membership) apply(c change, at Position) (membership, error) {
 		return c.Roster, nil
 	case c.Op == opAllow:
 		r.Removed = slices.DeleteFunc(slices.Clone(r.Removed), func(n string) bool { return n == name })
-		r.Ousted = slices.DeleteFunc(slices.Clone(r.Ousted), func(m machineID) bool { return m.Name == name && m.Addr == c.Member.Addr })
+		r.Ousted = slices.DeleteFunc(slices.Clone(r.Ousted), func(m Peer) bool { return m.Name == name && m.Addr == c.Member.Addr })
 		if known && c.Member.ToBeReplaced {
 			old.ToBeReplaced = true
 			r = r.with(old)

@@ -192,6 +192,15 @@ func (g *Group) Progress(m Member) (applied Position, answers bool) {
 	return h.Applied.Index, ok
 }
 
+// Whereabouts returns the address at which a member runs on its own disk. The site
+// records a new one only once it has restarted.
+func (g *Group) Whereabouts(m Member) string {
+	if h, heard := g.peers.heard()[m.Name]; heard && h.Disk == m.ID {
+		return h.Addr
+	}
+	return m.Addr
+}
+
 // LeaderElsewhere returns the address of another node that says it leads. This
 // node may not have joined it yet.
 func (g *Group) LeaderElsewhere() (addr string, ok bool) {
