@@ -147,13 +147,19 @@ func (r *findRun) period() (outside func(browse.Match) bool, err error) {
 func (r *findRun) appendMeant(ctx context.Context, list []*chosen, arg string, patterns []string) ([]*chosen, error) {
 	folders := map[string]bool{}
 	for _, pattern := range patterns {
-		folder := "/"
-		if strings.HasPrefix(pattern, "/") && !byID(arg) {
-			for folder = path.Clean(pattern); glob.HasMeta(folder); {
-				folder = path.Dir(folder)
-			}
+		choices, err := glob.Expand(pattern)
+		if err != nil {
+			return nil, err
 		}
-		folders[folder] = true
+		for _, choice := range choices {
+			folder := "/"
+			if strings.HasPrefix(choice, "/") && !byID(arg) {
+				for folder = path.Clean(choice); glob.HasMeta(folder); {
+					folder = path.Dir(folder)
+				}
+			}
+			folders[folder] = true
+		}
 	}
 	for todo := slices.Sorted(maps.Keys(folders)); len(todo) > 0; todo = todo[1:] {
 		s, _, err := r.chooseEntry(ctx, arg, todo[0], manifest.DepthEntry)

@@ -21,7 +21,8 @@ func lsCommand(a *app) *cobra.Command {
 		Use:   "ls SNAPSHOT[:PATH] [FOLDER...]",
 		Short: "List the files in a snapshot",
 		Long: `List all the files in a snapshot, or those directly in the folders that are named.
-With --json, the first line is the snapshot and each further line an entry.
+With --json, the first line is the snapshot and each further line an entry. If the latest
+of a further folder is in another job's snapshot, a line for that one comes before its entries.
 
 ` + snapshotHelp,
 		Args: cobra.MinimumNArgs(1),
@@ -45,22 +46,25 @@ func (r *lsRun) run(ctx context.Context, arg string, folders []string) error {
 	if r.recursive {
 		depth = manifest.DepthFolders
 	}
-	s, top, err := r.chooseEntry(ctx, arg, path.Join("/", folders[0]), depth)
-	if err != nil {
-		return err
-	}
-	if r.json {
-		if err := r.printJSON(struct {
-			MessageType string `json:"message_type"`
-			*snapshotJSON
-		}{"snapshot", describeSnapshot(&s.SnapshotInfo)}); err != nil {
+	var s *chosen
+	for _, folder := range folders {
+		at, last := path.Join("/", folder), s
+		var top *manifest.Entry
+		var err error
+		if last != nil && byID(arg) {
+			top, err = s.lookup(ctx, at, depth)
+		} else {
+			s, top, err = r.chooseEntry(ctx, arg, at, depth)
+		}
+		if err != nil {
 			return err
 		}
-	}
-	for i, folder := range folders {
-		at := path.Join("/", folder)
-		if i > 0 {
-			if top, err = s.lookup(ctx, at, depth); err != nil {
+		r.hostName = s.Snapshot.Host // The other folders may be of other jobs, but not of other hosts.
+		if r.json && (last == nil || last.ID != s.ID) {
+			if err := r.printJSON(struct {
+				MessageType string `json:"message_type"`
+				*snapshotJSON
+			}{"snapshot", describeSnapshot(&s.SnapshotInfo)}); err != nil {
 				return err
 			}
 		}
