@@ -8,6 +8,6 @@
 
 **Fix.** A bare key goes into both. The script's set-up needed `site is-new`, since a site that starts cut off now waits; with that it says RIGHT.
 
-**Test.** `TestANodeIsRevokedByItsKeyWhereItIsUnknown`.
+**Test.** `TestANodeIsRevokedByItsKeyWhereItIsUnknown`, and `TestANodeIsRevokedByItsKeyAtASiteThatIsCutOffFromIt`. Both demand that the node is listed as revoked, and is not up.
 
 **Cost.** None.

@@ -12,6 +12,6 @@ With smaller packs `TestAFullSiteCanBeCollected` failed, for a fault that any fu
 
 **Not covered:** Packs from before `capacity` was lowered, packs that a node with a larger capacity wrote, and a file system below 128 MiB with no `capacity`. Raising `capacity` for one `gc` gets such a site going, as `gc` says.
 
-**Test:** `TestAFullSiteWithASmallReserveCollectsWhatWasWrittenAtOnce` in `internal/snapshots/collect`. In two of 26 runs under `-race` on a crowded machine, one collection left some garbage. In the one that I looked into, it had run out of room and the next finished the work. I did not find out why. The test repeats a collection for as long as that frees something.
+**Test:** `TestAFullSiteWithASmallReserveCollectsWhatWasWrittenAtOnce` in `internal/snapshots/collect`. It repeats a collection [after a stalled write](late-shard-takes-a-tiny-reserve.md).
 
 **Cost:** Smaller packs on a node with a `capacity` below 183 MiB.

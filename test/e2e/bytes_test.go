@@ -38,14 +38,28 @@ func TestACompressedDumpCostsWhatThePlainOneDoes(t *testing.T) {
 	pg.sql("postgres", `create table orders as select i id, md5(i::text) tracking, i * 7919 % 100000 cents from generate_series(1, 200000) i`)
 	forms := []struct{ name, script string }{{"plain", `"$@"`}, {"gzip", `"$@" | gzip`}, {"zip", `"$@" | zip -q`}, {"custom", `"$@" -Fc`}}
 	cost := map[string]int64{}
-	for night := range 2 {
+	night := func() {
 		for _, form := range forms {
 			dump, err := exec.Command("sh", append([]string{"-c", form.script, "sh"}, pg.client("pg_dump", "postgres").Args...)...).Output()
 			w.check(err)
 			w.check(os.WriteFile(filepath.Join(w.source, "dump"), dump, 0o600))
 			cost[form.name], _ = w.costs("--host", "db", "--dataset", form.name)
 		}
-		pg.sql("postgres", fmt.Sprintf(`update orders set tracking = md5(tracking) where id * 7919 %% 100 < %d`, 3-3*night))
+	}
+	night()
+	// A starved node gives up on opening a file, and a new leader counts bytes afresh. Such a night measures the machine.
+	upsets := func() (count int) {
+		for _, n := range w.Nodes() {
+			log, err := os.ReadFile(n.LogFile)
+			w.check(err)
+			count += strings.Count(string(log), "too busy to open it") + strings.Count(string(log), "the site has a leader")
+		}
+		return count
+	}
+	for rows, before := 0, -1; before != upsets(); rows++ {
+		before = upsets()
+		pg.sql("postgres", fmt.Sprintf(`update orders set tracking = md5(tracking) where id * 7919 %% 100 / 3 = %d`, rows%33))
+		night()
 	}
 	t.Log(cost)
 	for _, form := range forms {

@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"bytes"
+	"crypto/subtle"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -28,8 +29,16 @@ type harm func(path string) error
 // edit returns the harm that changes a file's middle in place, and puts its mtime back.
 func edit(mask ...byte) harm { return editAt(2, mask...) }
 
-// editAt is edit for the place some quarters into the file.
+// editAt is edit for the place some quarters into the file. A file that has only just been made may end before the mask does.
 func editAt(quarters int, mask ...byte) harm {
+	return rewrite(func(data []byte) {
+		rest := data[len(data)*quarters/4&^7:]
+		subtle.XORBytes(rest, rest, mask)
+	})
+}
+
+// rewrite returns the harm that changes a file's bytes in place, and puts its mtime back.
+func rewrite(change func(data []byte)) harm {
 	return func(path string) error {
 		info, err := os.Stat(path)
 		if err != nil {
@@ -39,9 +48,7 @@ func editAt(quarters int, mask ...byte) harm {
 		if err != nil {
 			return err
 		}
-		for i, bits := range mask {
-			data[len(data)*quarters/4&^7+i] ^= bits
-		}
+		change(data)
 		if err := os.WriteFile(path, data, 0o600); err != nil {
 			return err
 		}

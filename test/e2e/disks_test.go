@@ -167,7 +167,7 @@ func TestANodeThatLosesItsDataFolderKeepsWhatItsDisksHold(t *testing.T) {
 	w.unmount(false, shardFolders(site.Nodes[1:3]...)...)
 	w.startAll(site.Nodes[0])
 	w.awaitStatus(site, "the shards to be claimed", func(s *api.SiteStatus) bool {
-		return s.Nodes[0].UsedBytes > 0 && diskOf(s, site.Nodes[1].Disks[0]).State == "missing" && s.Storage.Spares >= 1
+		return s.Leader != "" && s.Nodes[0].UsedBytes > 0 && diskOf(s, site.Nodes[1].Disks[0]).State == "missing" && s.Storage.Spares >= 1
 	})
 	w.verify(site)
 }

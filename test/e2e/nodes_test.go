@@ -161,6 +161,7 @@ func TestADiskFromASitesEarlierLifeIsSetAside(t *testing.T) {
 	w := start(t, 1, 3)
 	site := w.Sites[0]
 	w.backup(site)
+	w.eventually("the note", func() bool { return w.config(site.Nodes[0]).LastRun().Stored })
 	node := site.Nodes[2]
 	rollBack := w.copyDisks(node)
 	w.destroy(site.Nodes...)

@@ -181,6 +181,9 @@ func TestTheFirstSiteIsRebuiltAfterASecondWasAdded(t *testing.T) {
 			w.backup(first)
 			second := w.addSite("lagos")
 			w.verify(second)
+			for _, n := range first.Nodes {
+				w.eventually("the note of "+n.Name, func() bool { return len(w.config(n).LastRun().Peers) == 1 })
+			}
 
 			w.destroy(first.Nodes...)
 			if folders == "from the kit" {
@@ -245,8 +248,8 @@ func TestLatestFollowsAHostThatFailsOverInAPartition(t *testing.T) {
 func TestLatestComesFromWhicheverSiteHasIt(t *testing.T) {
 	w := start(t, 2, 3)
 	a, b := w.Sites[0], w.Sites[1]
-	w.check(a.Ask(w.ctx, nil, "limit", "set", a.Name, "20Mbit"))
 	older := w.backup(a, "--wait-for", "all")
+	w.run(a, "limit", "set", a.Name, "64kbit")
 	w.change(64 << 20)
 	newest := w.backup(b)
 	w.restoresLatest(a, newest)
@@ -259,8 +262,9 @@ func TestLatestComesFromWhicheverSiteHasIt(t *testing.T) {
 	}
 
 	w.destroy(b.Nodes...)
+	w.run(a, "limit", "set", a.Name, "20Mbit")
 	w.heal(b)
-	s := w.awaitStatus(a, "word of the loss", func(s *api.SiteStatus) bool { return s.Snapshots.Lost == 1 })
+	s := w.awaitStatus(a, "word of the loss", func(s *api.SiteStatus) bool { return s.Snapshots.Lost == 1 && s.Replication != nil })
 	if r := s.Replication; s.Snapshots.Pending != 0 || r.ETASeconds > 0 {
 		t.Errorf("the site still expects what nobody has: %+v, %+v", s.Snapshots, r)
 	}

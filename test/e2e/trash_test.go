@@ -64,8 +64,9 @@ func TestDamageToTheTrashIsMended(t *testing.T) {
 
 func TestAnUndeleteOfWhatNoSiteHasFails(t *testing.T) {
 	w, id := withTrash(t)
-	kill(w.Sites[1].Nodes...)
 	site := w.Sites[0]
+	w.heal(site) // so that no shard lands later, unharmed
+	kill(w.Sites[1].Nodes...)
 	w.run(site, "site", "retire", w.Sites[1].Name, "--force")
 	w.harm(site, editAt(1, slices.Repeat([]byte{1}, 8<<10)...))
 	w.run(site, "check", "--read-data")

@@ -127,7 +127,7 @@ func TestAnExportForASiteThatIsOutOfContactLeavesNothingOut(t *testing.T) {
 	a, b := w.Sites[0], w.Sites[1]
 	w.backup(a, "--wait-for", "all")
 	w.destroy(b.Nodes...)
-	w.awaitStatus(a, "the loss of contact", func(s *api.SiteStatus) bool { return !s.Peers[0].InContact })
+	w.awaitStatus(a, "the loss of contact", func(s *api.SiteStatus) bool { return len(s.Peers) == 1 && !s.Peers[0].InContact })
 	disk := t.TempDir()
 	if said := harness.Exits(t, 0, a, nil, "seed", "export", "--for", b.Name, "--to", disk, "--backlog").Stdout; !strings.Contains(string(said), `"backlog_only"`) {
 		t.Errorf("the export of the backlog said %q", said)

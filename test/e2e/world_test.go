@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/lab/mesh"
@@ -38,19 +39,28 @@ func start(t testing.TB, sites, nodes int) *world {
 	if t, ok := t.(*testing.T); ok {
 		t.Parallel()
 	}
-	w := startWith(t, mesh.Config{Sites: sites, Nodes: nodes, Trash: "0s"})
-	ctx, cancel := context.WithTimeout(w.ctx, harness.Patience)
-	t.Cleanup(cancel)
-	w.ctx = ctx
-	return w
+	return startWith(t, mesh.Config{Sites: sites, Nodes: nodes, Trash: "0s"})
 }
 
 func startWith(t testing.TB, config mesh.Config) *world {
 	t.Helper()
 	return &world{
-		Mesh: harness.Start(t, config), t: t, ctx: t.Context(),
+		Mesh: harness.Start(t, config), t: t, ctx: untilTimeout(t),
 		source: t.TempDir(), random: rand.NewChaCha8([32]byte{}), saved: map[string]listing{},
 	}
+}
+
+// untilTimeout ends shortly before go test gives up, so that a test that hangs still shows its logs.
+// How long a whole test takes depends on the machine.
+func untilTimeout(tb testing.TB) context.Context {
+	if t, ok := tb.(*testing.T); ok {
+		if deadline, ok := t.Deadline(); ok {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Until(deadline)*9/10)
+			t.Cleanup(cancel)
+			return ctx
+		}
+	}
+	return tb.Context()
 }
 
 func (w *world) check(err error) {

@@ -71,6 +71,60 @@ func TestANodeIsRevokedByItsKeyWhereItIsUnknown(t *testing.T) {
 	_, err := client.Call(t.Context(), admin.connect(), api.Revoke, &api.RevokeRequest{Role: trust.Viewer, Key: signed.identity().Issuer})
 	harness.Check(t, err)
 	harness.Eventually(t, "what it signed is refused", signed.denied)
+	admin.awaitShutOut(m.Sites[0].Nodes[0], m.Sites...)
+}
+
+// awaitShutOut waits until the sites list a running node as revoked, and its own site does without it.
+func (u user) awaitShutOut(node *mesh.Node, sites ...*mesh.Site) {
+	u.t.Helper()
+	for _, site := range sites {
+		harness.Eventually(u.t, site.Name+" lists the node as revoked", func() bool {
+			var listed []api.Credential
+			return site.Ask(u.t.Context(), &listed, "credential", "list", "node", node.Name) == nil &&
+				len(listed) == 1 && listed[0].State == api.CredentialRevoked
+		})
+	}
+	harness.Eventually(u.t, "its site serves, and does not call it up", func() bool {
+		var s api.SiteStatus
+		return node.Site.Ask(u.t.Context(), &s, "status") == nil && s.Leader != "" && s.Leader != node.Name &&
+			slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Name == node.Name && n.State != api.NodeUp })
+	})
+	if !node.Running() {
+		u.t.Error("the node has stopped, so its state shows nothing")
+	}
+}
+
+func TestANodeIsRevokedByItsKeyAtASiteThatIsCutOffFromIt(t *testing.T) {
+	t.Parallel()
+	m, admin := start(t, 2)
+	here, there := m.Sites[0], m.Sites[1]
+	harness.Kill(here.Nodes...)
+	addrs, err := there.Place.FreeAddresses(1)
+	harness.Check(t, err)
+	added := there.NewNode(len(there.Nodes)+1, addrs[0])
+	admin.at(there).exits(0, "node", "add", added.Name, added.Address, "--kit", m.Kit)
+	there.Nodes = append(there.Nodes, added)
+	harness.Heal(t, there)
+	admin.at(there).awaitRegistered(added)
+	signed := admin.at(there).through(added).grant("operator", "add", "rita", "--role", "restorer").everywhere(admin)
+
+	// The sites have not run together since the node was added.
+	for _, n := range there.Nodes {
+		n.Pause()
+	}
+	harness.Heal(t, here)
+	if known := ask[[]any](admin, "credential", "list", "node", added.Name); len(known) > 0 {
+		t.Fatalf("the site has heard of the node: %v", known)
+	}
+	signed.at(here).exits(0, "snapshots")
+	admin.exits(0, "credential", "revoke", "--key", string(signed.identity().Issuer))
+	for _, n := range there.Nodes {
+		n.Resume()
+	}
+	admin.awaitShutOut(added, m.Sites...)
+	for _, site := range m.Sites {
+		harness.Eventually(t, "what it signed is refused at "+site.Name, signed.at(site).denied)
+	}
 }
 
 func TestRevokingANodeEndsWhatItsAdministratorsIssued(t *testing.T) {

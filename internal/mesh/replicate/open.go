@@ -57,6 +57,11 @@ func (r *Replicator) serveSegment(ctx context.Context, req *segmentRequest) (*se
 func (r *Replicator) openFiles(ctx context.Context, s segment.Segment, effort segment.Effort) (opened archive.Opened, rest []chunk.Name) {
 	ctx, cancel := context.WithTimeout(ctx, openTimeout)
 	defer cancel()
+	defer func() {
+		if len(s.Spans) > 0 && len(rest) > 0 && ctx.Err() != nil {
+			r.Log.Info("part of a compressed file is sent whole, since the node was too busy to open it in time", "chunks", len(rest))
+		}
+	}()
 	cost := buffer.Cost(1)
 	if len(s.Spans) == 0 || r.openers.Acquire(ctx, cost) != nil {
 		return opened, s.Names

@@ -11,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
 )
@@ -99,11 +100,31 @@ func TestAFullSiteCanBeCollected(t *testing.T) {
 		live = append(live, s.Admit(snap, record.ID{}))
 	}
 	s.pin(record.ID{}) // as a transfer does, which waits for room
-	if got := s.gc(); got.FreedBytes < 3*4<<20 {
-		t.Errorf("got %+v", got)
+	if freed := s.gcWhenFull(); freed < 3*4<<20 {
+		t.Errorf("it freed %d bytes", freed)
 	}
 	s.expectOnly(live...)
 	s.Restore(s.backup(fresh(100)))
+}
+
+// gcWhenFull collects a full site of three nodes, and returns the bytes freed. A write that stalls leaves a shard
+// that no pack claims, which takes much of a tiny reserve for half a minute. Only then may a collection free nothing.
+func (s *site) gcWhenFull() (freed uint64) {
+	s.tb.Helper()
+	even := func() bool {
+		nodes := s.leader().Store.Roster.Refresh(s.tb.Context()).Nodes
+		return s.leader().Repair.Health(s.tb.Context()).Healthy &&
+			!slices.ContainsFunc(nodes, func(n *roster.Node) bool { return n.Report.Space != nodes[0].Report.Space })
+	}
+	for deadline := time.Now().Add(5 * time.Minute); ; time.Sleep(100 * time.Millisecond) {
+		before := even()
+		got := s.gc()
+		if freed += got.FreedBytes; got.Problem == "" {
+			return freed
+		} else if got.FreedBytes == 0 && before && even() || time.Now().After(deadline) {
+			s.tb.Fatalf("got %+v", got)
+		}
+	}
 }
 
 func TestAFullSiteWithASmallReserveCollectsWhatWasWrittenAtOnce(t *testing.T) {
@@ -128,10 +149,7 @@ func TestAFullSiteWithASmallReserveCollectsWhatWasWrittenAtOnce(t *testing.T) {
 		meshtest.Must(t, err)
 		live = append(live, s.Admit(snap, record.ID{}))
 	}
-	// A collection that runs out of room leaves the rest to the next, which has what this one freed.
-	for got := s.gc(); got.Problem != "" && got.FreedBytes > 0; {
-		got = s.gc()
-	}
+	s.gcWhenFull()
 	s.expectOnly(live...)
 }
 
