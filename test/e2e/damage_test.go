@@ -37,6 +37,14 @@ func editAt(quarters int, mask ...byte) harm {
 	})
 }
 
+// ruin damages nearly all of a large file. A small harm may miss a pack on one node, since each
+// has the packs in the order in which they came, and one whose write stalled has that shard twice.
+var ruin = rewrite(func(data []byte) {
+	if len(data) >= 1<<20 {
+		clear(data[len(data)/16 : len(data)*15/16])
+	}
+})
+
 // rewrite returns the harm that changes a file's bytes in place, and puts its mtime back.
 func rewrite(change func(data []byte)) harm {
 	return func(path string) error {

@@ -132,12 +132,7 @@ func TestATestRestoreFailsForAsLongAsTheNewestIsLost(t *testing.T) {
 	w.change(16 << 20)
 	newest := w.save(site)
 	w.heal(site) // so that no shard lands later, unharmed
-	// Each node has the packs in the order in which they came, so the same offsets may be of different packs.
-	w.harm(site, rewrite(func(data []byte) {
-		if len(data) > 1<<20 {
-			clear(data[len(data)/16 : len(data)*15/16])
-		}
-	}))
+	w.harm(site, ruin)
 	w.say(1, "test-restore", "--host", "web")
 	w.eventually("the site to hide it", func() bool { return len(w.listed(site)) == 1 })
 	w.say(0, "ls", older)

@@ -138,7 +138,7 @@ func TestDisksFailAndAreReplacedAddedAndRemovedWhileTheNodeRuns(t *testing.T) {
 	failed, kept, added := node.Disks[0], node.Disks[1], filepath.Join(t.TempDir(), "added")
 	w.unmount(false, failed)
 	s := w.awaitStatus(site, "the rebuild", func(s *api.SiteStatus) bool {
-		return s.Healthy && diskOf(s, failed).State == "missing" && diskOf(s, kept).UsedBytes >= before.Nodes[0].UsedBytes
+		return s.Healthy && diskOf(s, failed).State == "missing" && diskOf(s, kept).UsedBytes >= int64(before.Storage.Bytes)
 	})
 	if bad := s.Nodes[0].BadShards; bad == 0 || bad >= s.Storage.Packs || !strings.Contains(strings.Join(s.Warnings, "\n"), failed) {
 		t.Fatalf("%d shards of %d packs were rebuilt, with the warnings %q", bad, s.Storage.Packs, s.Warnings)

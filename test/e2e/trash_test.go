@@ -68,7 +68,7 @@ func TestAnUndeleteOfWhatNoSiteHasFails(t *testing.T) {
 	w.heal(site) // so that no shard lands later, unharmed
 	kill(w.Sites[1].Nodes...)
 	w.run(site, "site", "retire", w.Sites[1].Name, "--force")
-	w.harm(site, editAt(1, slices.Repeat([]byte{1}, 8<<10)...))
+	w.harm(site, ruin)
 	w.run(site, "check", "--read-data")
 	w.refused(site, "can't be restored", "undelete", id)
 }
