@@ -81,6 +81,8 @@ type BeginResponse struct {
 	Lease time.Duration
 	// LastPack is the newest pack that the site had, for the commit.
 	LastPack uint64
+	// Began is the Order that the site would give a snapshot now, for the commit.
+	Began uint64
 	// TakesRaw says that chunks with a Like may come uncompressed. The site then stores them as patches.
 	TakesRaw bool
 }
@@ -190,6 +192,8 @@ type CommitRequest struct {
 	Files, Bytes, Omitted, Changed uint64
 	// LastPack is that of Begin, or zero. Later packs have had no time to rot, and are not read back.
 	LastPack uint64
+	// Began is that of Begin, from a host that marks mount points in its manifests, or zero.
+	Began uint64
 
 	// Receipts hold at most MaxInlineNames names in all.
 	Receipts []Receipt

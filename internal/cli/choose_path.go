@@ -58,7 +58,9 @@ func (p *pathSearch) narrow(req *api.LatestRequest) {
 	if p.first == nil {
 		return
 	}
-	req.Host, req.ExceptDatasets, req.Whole = p.first.Snapshot.Host, p.crowded, p.best != nil && p.best.share >= covered && !p.best.entry.IsEmptyDir()
+	req.Host, req.ExceptDatasets = p.first.Snapshot.Host, p.crowded
+	// A job that saves only parts of a folder may have seen a disk there, or have newer files.
+	req.Whole = p.best != nil && (p.best.share == entire || p.best.share == covered && !p.best.entry.IsEmptyDir() && !p.best.Snapshot.KnowsMounts())
 	for _, c := range p.seen {
 		req.ExceptJobs = append(req.ExceptJobs, api.DatasetJob{Dataset: c.Snapshot.Dataset, Job: c.Snapshot.Job()})
 	}
@@ -76,12 +78,12 @@ func (p *pathSearch) run(ctx context.Context) error {
 			return err
 		case errors.Is(err, latest.ErrNone):
 			return p.absence()
-		case err != nil && p.best != nil && (p.best.share == covered || p.best.isLink()):
+		case err != nil && p.best != nil && (p.best.share >= covered || p.best.isLink()):
 			p.best.warn("another job may have more of %s: %v", p.full, err)
 			return nil
 		case err != nil:
 			return errors.Join(p.absence(), err)
-		case byID(p.arg) || p.full == "/" || p.best != nil && p.best.share == entire:
+		case byID(p.arg) || p.full == "/" || p.best != nil && p.best.share == entire && next.Snapshot.Order <= cmp.Or(p.best.Snapshot.Began, next.Snapshot.Order):
 			return p.absence()
 		}
 	}
@@ -149,7 +151,7 @@ func (p *pathSearch) weigh() error {
 	var warning string
 	for _, newer := range p.seen[:slices.Index(p.seen, best)] {
 		switch {
-		case !api.Overlaps(&newer.Snapshot, p.full):
+		case !api.Overlaps(&newer.Snapshot, p.full) || newer.overtaken:
 		case newer.Snapshot.Dataset == best.Snapshot.Dataset || !best.plainlyReplaces(newer):
 			return fmt.Errorf("snapshot %s of dataset %s lacks some or all of %s, and the older %s of dataset %s, made on %s, has more of it; "+
 				"name one by its ID, or its job with --dataset or --path", newer.ID.Short(), newer.Snapshot.Dataset, p.full,

@@ -11,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/host/restore"
 	"github.com/meshvault/meshvault/internal/text"
 )
 
@@ -43,6 +44,8 @@ type candidate struct {
 	undecided bool
 	// doubted says that a remark names another corner. A job whose paths have dates has many.
 	doubted bool
+	// overtaken says that a backup which ended before it has read the path after it.
+	overtaken bool
 	// remarks are about its choice, and are shown only if that stands.
 	remarks []string
 }
@@ -115,6 +118,9 @@ func (c *candidate) mayHaveStopped(newer *candidate) bool {
 
 // beats reports whether c has more of the path than newer, which is the best of all those that were made since.
 func (c *candidate) beats(ctx context.Context, newer *candidate, since []*candidate) (bool, error) {
+	if fresher, err := c.isFresher(ctx, newer); fresher || err != nil || newer.share == entire {
+		return fresher, err
+	}
 	switch {
 	case newer.isLink(): // Either the job went through the link, or the link has replaced what it saved.
 		return c.entry.Type == manifest.Dir && c.share > hollow && (c.entry.Via != "" || c.reach() >= len(c.path)), nil
@@ -123,8 +129,13 @@ func (c *candidate) beats(ctx context.Context, newer *candidate, since []*candid
 	}
 	jobs := record.DistinctJobs([]*candidate{newer, c}, func(c **candidate) *record.Snapshot { return &(*c).Snapshot })
 	together := c.Snapshot.Dataset == newer.Snapshot.Dataset
-	if c.share != newer.share && (c.share != corner || !newer.entry.IsEmptyDir()) || together && len(jobs) == 1 {
+	if c.share != newer.share && c.share != corner || together && len(jobs) == 1 {
 		return false, nil
+	}
+	if c.share != newer.share && !newer.entry.IsEmptyDir() {
+		if _, proof, err := newer.unseenAbove(ctx, c); proof != proven {
+			return false, err
+		}
 	}
 	gap, proof, err := newer.leftOut(ctx, c)
 	// If c's own dataset has gone on without the gap, that is no reason to go back.
@@ -184,14 +195,71 @@ const (
 	proven
 )
 
+func (c *candidate) layer() *restore.Layer {
+	return restore.NewLayer(&c.Snapshot, sourcePaths(&c.Snapshot), c.src)
+}
+
+// unseenAbove returns the path if, there or above, other has a file system of which c has, or may have, only the mount point.
+func (c *candidate) unseenAbove(ctx context.Context, other *candidate) (gap string, proof evidence, err error) {
+	own, others := c.layer(), other.layer()
+	at := manifest.Change{Path: manifest.NewPath("/"), Old: manifest.Root(other.Snapshot.Root), New: manifest.Root(c.Snapshot.Root)}
+	for _, name := range manifest.NewPath(c.path).Names(0) {
+		at.Path = at.Path.Child(name)
+		if at.Old, err = manifest.Find(ctx, other.src, at.Old, name); err == nil {
+			at.New, err = manifest.Find(ctx, c.src, at.New, name)
+		}
+		if err != nil {
+			return "", unproven, err
+		}
+		switch own.Sees(ctx, others, at) {
+		case restore.Unseen:
+			return c.path, proven, nil
+		case restore.Unsure:
+			if !other.entry.SameData(c.entry) && others.Names(at.Path.String()) {
+				gap = c.path
+			}
+		case restore.Seen:
+		}
+	}
+	return gap, unproven, nil
+}
+
+// isFresher reports whether c was committed while the backup of newer ran, has newer files at the path, and can take its place.
+// If it has some newer files and can't, newer gets a warning.
+func (c *candidate) isFresher(ctx context.Context, newer *candidate) (bool, error) {
+	if !newer.Snapshot.RanPast(&c.Snapshot) || c.share < corner || newer.share < corner {
+		return false, nil
+	}
+	ahead, behind, err := newer.layer().Fresher(ctx, c.layer(), c.path)
+	if err != nil || !behind {
+		return false, err
+	}
+	if !ahead && c.share >= covered {
+		if gap, _, err := c.leftOut(ctx, newer); gap == "" || err != nil {
+			newer.overtaken = err == nil
+			return err == nil, err
+		}
+	}
+	newer.warn("%s of dataset %s was saved while this backup ran, and has newer files in %s", c.ID.Short(), c.Snapshot.Dataset, c.path)
+	return false, nil
+}
+
 // leftOut returns a path that other has, in a folder from which c has left something out. That is proven if other
 // has all of that folder, or if the folder's time shows that nothing was deleted from it between the two.
 // Where c has only parts of the path, it is proven only outside those parts.
 func (c *candidate) leftOut(ctx context.Context, other *candidate) (gap string, proof evidence, err error) {
 	top := manifest.Change{Path: manifest.NewPath(c.path), Old: other.entry, New: c.entry}
+	if gap, proof, err = c.unseenAbove(ctx, other); proof == proven || err != nil {
+		return gap, proof, err
+	}
+	own, others := c.layer(), other.layer()
 	var above []manifest.Change
 	err = manifest.Compare(ctx, other.src, c.src, top, nil, func(at manifest.Change) error {
 		above = append(above[:at.Path.Depth()-top.Path.Depth()], at)
+		if own.Sees(ctx, others, at) == restore.Unseen {
+			gap, proof = at.Path.String(), proven
+			return errGapFound
+		}
 		// An empty folder may be the mount point of a disk that is there only for the other job.
 		if at.Old != nil && at.New != nil && at.New.IsEmptyDir() && !at.Old.IsEmptyDir() && other.names(at.Path) && !c.names(at.Path) {
 			if gap = at.Path.String(); other.Snapshot.Time.Sub(at.New.ModTime.Time()) > clockSlack {
@@ -205,8 +273,8 @@ func (c *candidate) leftOut(ctx context.Context, other *candidate) (gap string, 
 			return nil
 		}
 		in := above[len(above)-2]
-		missing := at.New == nil && in.New != nil && in.New.Partial
-		sure := missing && (!in.Old.Partial || in.Old.ModTime == in.New.ModTime) && (c.share != corner || !api.Encloses(&c.Snapshot, at.Path.String()))
+		missing := at.New == nil && in.New != nil && (in.New.Partial || c.Snapshot.Imported)
+		sure := missing && in.New.Partial && (!in.Old.Partial || in.Old.ModTime == in.New.ModTime) && (c.share != corner || !api.Encloses(&c.Snapshot, at.Path.String()))
 		if sure || at.New != nil && at.New.Type == manifest.Symlink && at.Old.Via == at.New.Target {
 			gap, proof = at.Path.String(), proven
 			return errGapFound

@@ -60,10 +60,11 @@ func (r *fleetRestore) restoreDataset(ctx context.Context, jobs []api.SnapshotIn
 		if err != nil { // The restore names what is damaged.
 			sources = sourcePaths(&s.Snapshot)
 		}
-		job.layer = restore.NewLayer(sources, s.src, s.Snapshot.Root)
+		job.layer = restore.NewLayer(&s.Snapshot, sources, s.src)
 		d.plan = append(d.plan, job)
 	}
 	slices.SortStableFunc(d.plan, func(a, b *locatedJob) int { return a.info.Compare(b.info) })
+	d.plan = byFreshness(ctx, d.plan)
 	for i := 0; i < len(d.plan) && ctx.Err() == nil; i++ {
 		d.restoreJob(ctx, i)
 	}
@@ -145,12 +146,22 @@ func (d *datasetRestore) write(ctx context.Context, job *locatedJob, older, newe
 		return err
 	}
 	for _, layer := range older {
-		links, err := job.layer.Over(ctx, layer, &opts)
+		links, blind, err := job.layer.Over(ctx, layer, &opts)
 		if err != nil {
 			return err
 		}
 		for _, link := range links {
 			d.spareFolderAt(link, job, &opts)
+		}
+		for _, folder := range blind {
+			if remark := folder.Explain(opts.Target + filepath.FromSlash(folder.Path)); folder.Replaces && folder.Sight == restore.Unseen {
+				job.doubt = remark + ", which has replaced some of them"
+			} else {
+				d.messages.Printf("warning: %s", remark)
+			}
+		}
+		if s.Snapshot.Imported && job.layer.Overlaps(layer) {
+			d.messages.Printf("warning: %s keeps the files of an earlier job that %s lacks, since an import does not record whether they were deleted or left out", opts.Target, s.ID.Short())
 		}
 	}
 	exact := true

@@ -12,7 +12,6 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/config"
-	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/restore"
 )
@@ -78,7 +77,8 @@ func readNote(target, host, dataset string, mayIgnore bool) (*targetNote, error)
 		return nil, fmt.Errorf("can't tell what the target holds: %w; delete %s to restore over it", err, n.path)
 	}
 	for _, h := range held {
-		h.layer = restore.NewLayer(sourcePaths(&h.info().Snapshot), nil, chunk.Name{})
+		s := &h.info().Snapshot
+		h.layer = restore.NewLayer(s, sourcePaths(s), nil)
 		n.held = append(n.held, &h)
 	}
 	return n, nil

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/api"
-	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/restore"
 )
@@ -21,7 +20,7 @@ func TestANewerJobIsNotWholeOnceAnOlderOneHasBegunUnderIt(t *testing.T) {
 	}
 	job := func(order uint64, source string) *locatedJob {
 		s := record.Snapshot{Order: order, Paths: [][]byte{[]byte(source)}}
-		return &locatedJob{info: &api.SnapshotInfo{ID: s.ID(), Snapshot: s}, layer: restore.NewLayer([]string{source}, nil, chunk.Name{})}
+		return &locatedJob{info: &api.SnapshotInfo{ID: s.ID(), Snapshot: s}, layer: restore.NewLayer(&s, []string{source}, nil)}
 	}
 	check(os.MkdirAll(filepath.Join(target, "web/default/srv"), 0o755))
 	read := func() *targetNote {

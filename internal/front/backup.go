@@ -75,8 +75,10 @@ func (f *front) begin(ctx context.Context, req *api.BeginRequest) (*api.BeginRes
 			}
 		})
 	}
+	var began uint64
+	f.Group.Look(func(r kv.Reader) { began = f.Catalog.NextOrder(r) })
 	return &api.BeginResponse{
-		Base: base, Parents: opened.Parents, Nodes: f.liveNodes(), Sites: f.sites(), Lease: pin.Lease, LastPack: f.Store.Summary().Last,
+		Base: base, Parents: opened.Parents, Began: began, Nodes: f.liveNodes(), Sites: f.sites(), Lease: pin.Lease, LastPack: f.Store.Summary().Last,
 		// A lone site searches for no deltas, and a quota goes by the bytes as they come.
 		TakesRaw: f.Replicator.HasPeers() && !f.Meter.HasQuota(req.Host),
 	}, nil
@@ -242,7 +244,7 @@ func (f *front) draft(r kv.Reader, req *api.CommitRequest) record.Snapshot {
 			s.Parents = append(s.Parents, id)
 		}
 	}
-	s.Passed = f.Catalog.Passed(r, &s)
+	s.Began, s.Passed = req.Began, f.Catalog.Passed(r, &s)
 	return s
 }
 

@@ -10,6 +10,6 @@
 
 **Fix** Only the names that the older job has in that folder are kept from pruning.
 
-**Test** `TestAsAnAdministratorWould/restore-hosts-sources`.
+**Test** `TestAsAnAdministratorWould/restore-hosts-mounts`.
 
 **Cost** None.

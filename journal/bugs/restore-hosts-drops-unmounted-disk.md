@@ -10,6 +10,6 @@
 
 **Fix** An empty folder does not count as whole.
 
-**Test** `TestAsAnAdministratorWould/restore-hosts-sources`.
+**Test** `TestAsAnAdministratorWould/restore-hosts-mounts`.
 
 **Cost** A folder that really was emptied gets its files back while the older job counts, unless `--delete` is given.

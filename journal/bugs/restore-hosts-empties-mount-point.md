@@ -10,6 +10,6 @@
 
 **Fix** A newer job leaves an older one's source alone if it has an empty folder there, and deletes nothing in it if the two folders share no name (`Layer.Over`). That does not hold for a source that it names itself.
 
-**Test** `TestAsAnAdministratorWould/restore-hosts-sources`.
+**Test** `TestAsAnAdministratorWould/restore-hosts-mounts`.
 
 **Cost** If such a folder really was emptied, or all its names changed, the older job's files stay.

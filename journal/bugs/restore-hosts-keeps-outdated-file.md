@@ -10,6 +10,6 @@
 
 **Fix** Such a folder is only kept from being pruned (`Unpruned`).
 
-**Test** `TestAsAnAdministratorWould/restore-hosts-sources`.
+**Test** `TestAsAnAdministratorWould/restore-hosts-mounts`.
 
 **Cost** None.

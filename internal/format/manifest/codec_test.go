@@ -49,7 +49,7 @@ func (n *node) encode() []byte {
 }
 
 func TestEntriesRoundTrip(t *testing.T) {
-	all := append(slices.Clone(samples), Entry{Name: "l", Type: Dir, Flags: 0x800010, Via: "../disk", Content: Content{Tree: named("l")}})
+	all := append(slices.Clone(samples), Entry{Name: "l", Type: Dir, Flags: 0x800010, Via: "../disk", Mount: true, Content: Content{Tree: named("l")}})
 	n, err := decodeNode(rawDir(all...))
 	if err != nil || !reflect.DeepEqual(n.entries, all) {
 		t.Fatalf("got %+v, %v", n, err)

@@ -82,7 +82,7 @@ func (d *decoder) entry(e, previous *Entry) {
 	if flags&flagVia != 0 {
 		e.Via = d.string()
 	}
-	e.Changed, e.Partial = flags&flagChanged != 0, flags&flagPartial != 0
+	e.Changed, e.Partial, e.Mount = flags&flagChanged != 0, flags&flagPartial != 0, flags&flagMount != 0
 	d.Require(flags == e.flags())
 
 	switch e.Type {

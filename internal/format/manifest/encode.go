@@ -47,6 +47,7 @@ const (
 	flagPartial
 	flagChattr
 	flagVia
+	flagMount
 )
 
 // The first byte of a file's body. Above bodyTree it counts inline extents.
@@ -83,7 +84,7 @@ func appendChild(b []byte, k kind, c child) []byte {
 }
 
 func (e *Entry) flags() (flags byte) {
-	for bit, set := range [...]bool{e.Link != 0, len(e.Xattrs) > 0, e.Omitted != "", e.Changed, e.Partial, e.Flags != 0, e.Via != ""} {
+	for bit, set := range [...]bool{e.Link != 0, len(e.Xattrs) > 0, e.Omitted != "", e.Changed, e.Partial, e.Flags != 0, e.Via != "", e.Mount} {
 		if set {
 			flags |= 1 << bit
 		}

@@ -159,6 +159,9 @@ type Entry struct {
 	// only leads to a source, is a mount point that was not crossed, or holds
 	// something excluded. A restore deletes nothing directly inside it.
 	Partial bool
+	// Mount marks a Dir that was the top of a file system, and so not the folder that lies under that.
+	// Its absence says something only in a snapshot that KnowsMounts.
+	Mount bool
 }
 
 // Root returns the entry that stands for "/" in the tree whose top node is root.
@@ -253,6 +256,8 @@ func (e *Entry) fault() string {
 		return "is an impossible hard link"
 	case e.Type == Symlink && e.Target == "" && e.Omitted == "", strings.Contains(e.Target, "\x00"):
 		return "has an impossible symlink target"
+	case e.Mount && e.Type != Dir:
+		return "is marked as a file system, and is no directory"
 	case e.Via != "" && e.Type != Dir, strings.Contains(e.Via, "\x00"):
 		return "is reached through an impossible symlink"
 	}
@@ -302,7 +307,7 @@ type Fingerprint [16]byte
 // Fingerprint is equal for two entries that have the SameData and the SameMetadata, and else all but certainly not.
 func (e *Entry) Fingerprint() Fingerprint {
 	bare := *e
-	bare.Name, bare.Link, bare.Links, bare.Omitted, bare.Changed, bare.Partial, bare.Head = "", 0, 0, "", false, false, 0
+	bare.Name, bare.Link, bare.Links, bare.Omitted, bare.Changed, bare.Partial, bare.Mount, bare.Head = "", 0, 0, "", false, false, false, 0
 	sum := chunk.Sum(appendEntry(nil, &bare))
 	return Fingerprint(sum[:])
 }

@@ -130,6 +130,16 @@ type Snapshot struct {
 	Follows int64 `json:"follows"`
 	// Renewal is how the job replaces content that does not compress.
 	Renewal Renewal `json:"renewal,omitzero"`
+	// Began is the Order that it would have had if it had been committed as the backup began. It is zero in imports and before version 3.
+	Began uint64 `json:"began,omitzero"`
+}
+
+// KnowsMounts reports whether the manifest marks every folder at which a file system was mounted.
+func (s *Snapshot) KnowsMounts() bool { return s.Began != 0 }
+
+// RanPast reports whether an earlier snapshot was committed while the backup of s ran, so that either may have the newer files.
+func (s *Snapshot) RanPast(earlier *Snapshot) bool {
+	return s.Began != 0 && s.Began <= earlier.Order && earlier.Order < s.Order
 }
 
 // Compare returns a positive number if s is later than other, which decides "latest".
@@ -186,8 +196,15 @@ type renewingBytes struct {
 	UsualFiles, UsualBytes, ExcessFiles, ExcessBytes uint64
 }
 
+// begunBytes is version 3 with a Began that is not zero.
+type begunBytes struct {
+	_ struct{} `cbor:",toarray"`
+	renewingBytes
+	Began uint64
+}
+
 // The later versions begin as an array of so many items, of which the first is the version.
-var headOf2, headOf3, headOfRenewing = []byte{0x80 + 19, 2}, []byte{0x98, 25, 3}, []byte{0x98, 30, 3}
+var headOf2, headOf3, headOfRenewing, headOfBegun = []byte{0x80 + 19, 2}, []byte{0x98, 25, 3}, []byte{0x98, 30, 3}, []byte{0x98, 31, 3}
 
 // Encode returns the snapshot's canonical bytes.
 func (s *Snapshot) Encode() []byte {
@@ -202,11 +219,16 @@ func (s *Snapshot) Encode() []byte {
 	case s.MadeBy != Job{}:
 		second.Version = 3
 		third := snapshotBytes3{snapshotBytes2: second, MadeBy: s.MadeBy, Unproven: s.Unproven, Churn: s.Churn, Spoiling: s.Spoiling, Follows: s.Follows, Passed: s.Passed}
-		if r := s.Renewal; r != (Renewal{}) {
-			return encode(&renewingBytes{
-				snapshotBytes3: third, Unusual: r.Unusual,
-				UsualFiles: r.Usual.MilliFiles, UsualBytes: r.Usual.Bytes, ExcessFiles: r.Excess.MilliFiles, ExcessBytes: r.Excess.Bytes,
-			})
+		r := s.Renewal
+		renewing := renewingBytes{
+			snapshotBytes3: third, Unusual: r.Unusual,
+			UsualFiles: r.Usual.MilliFiles, UsualBytes: r.Usual.Bytes, ExcessFiles: r.Excess.MilliFiles, ExcessBytes: r.Excess.Bytes,
+		}
+		if s.Began != 0 {
+			return encode(&begunBytes{renewingBytes: renewing, Began: s.Began})
+		}
+		if r != (Renewal{}) {
+			return encode(&renewing)
 		}
 		return encode(&third)
 	case s.Turnover != 0:
@@ -221,7 +243,7 @@ func (s *Snapshot) ID() ID { return hash(snapshotDomain, s.Encode()) }
 
 // DecodeSnapshot reads what Encode wrote.
 func DecodeSnapshot(data []byte) (Snapshot, error) {
-	var b renewingBytes
+	var b begunBytes
 	into, version := any(&b.snapshotBytes), uint8(Version)
 	switch {
 	case bytes.HasPrefix(data, headOf2):
@@ -229,6 +251,8 @@ func DecodeSnapshot(data []byte) (Snapshot, error) {
 	case bytes.HasPrefix(data, headOf3):
 		into, version = &b.snapshotBytes3, 3
 	case bytes.HasPrefix(data, headOfRenewing):
+		into, version = &b.renewingBytes, 3
+	case bytes.HasPrefix(data, headOfBegun):
 		into, version = &b, 3
 	}
 	if err := decoding.Unmarshal(data, into); err != nil {
@@ -243,6 +267,7 @@ func DecodeSnapshot(data []byte) (Snapshot, error) {
 		Order: b.Order, Imported: b.Order == 0, Parents: b.Parents, Root: b.Root, Key: b.Key, Paths: b.Paths, Tags: b.Tags,
 		Files: b.Files, Bytes: b.Bytes, Omitted: b.Omitted, Changed: b.Changed, Shrunken: b.Shrunken,
 		Rewritten: b.Rewritten, Turnover: b.Turnover, MadeBy: b.MadeBy, Unproven: b.Unproven, Churn: b.Churn, Spoiling: b.Spoiling, Follows: b.Follows,
+		Began:   b.Began,
 		Passed:  append([]ID(nil), b.Passed...),
 		Renewal: Renewal{Unusual: b.Unusual, Usual: Volume{b.UsualFiles, b.UsualBytes}, Excess: Volume{b.ExcessFiles, b.ExcessBytes}},
 	}, nil

@@ -147,7 +147,7 @@ func (b *Backup) attempt(ctx context.Context, site *client.Site, last *cache.Sta
 	}
 	site.SetLive(begun.Nodes)
 	site.SetMesh(begun.Sites)
-	commit.LastPack = begun.LastPack
+	commit.LastPack, commit.Began = begun.LastPack, begun.Began
 	var base chunk.Name
 	commit.Parents = begun.Parents
 	if begun.Base != nil && !d.rebuild {

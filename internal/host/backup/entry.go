@@ -145,7 +145,7 @@ func (t *task) describe(at *target) {
 		at.out.User, at.out.Group = "", ""
 	}
 	if at.info.Type == manifest.Dir {
-		at.out.Via = at.via
+		at.out.Via, at.out.Mount = at.via, t.Time.IsZero() && t.isMount(at)
 	}
 }
 
@@ -240,7 +240,7 @@ func (t *task) finish(at *target, err error) {
 	case at.out.Type != manifest.Dir: // a folder keeps what it has
 		t.describe(at)
 		if at.info.Type == manifest.Dir {
-			at.out.Type, at.out.Via = manifest.Unknown, ""
+			at.out.Type, at.out.Via, at.out.Mount = manifest.Unknown, "", false
 		}
 	}
 	at.out.Omitted = err.Error()

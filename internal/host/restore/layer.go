@@ -8,6 +8,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/chattr"
 )
 
@@ -20,13 +21,13 @@ type Layer struct {
 	// above has the folders that lead to the sources.
 	above map[string]bool
 	// src is nil if the snapshot can't be read, so that only its sources are known.
-	src  chunk.Source
-	root chunk.Name
+	src      chunk.Source
+	snapshot *record.Snapshot
 }
 
 // NewLayer describes a snapshot. src is nil for one that can't be had.
-func NewLayer(sources []string, src chunk.Source, root chunk.Name) *Layer {
-	l := &Layer{sources: sources, set: newSourceSet(sources), above: map[string]bool{}, src: src, root: root}
+func NewLayer(snapshot *record.Snapshot, sources []string, src chunk.Source) *Layer {
+	l := &Layer{sources: sources, set: newSourceSet(sources), above: map[string]bool{}, src: src, snapshot: snapshot}
 	for _, source := range sources {
 		for dir := path.Dir(source); !l.above[dir]; dir = path.Dir(dir) {
 			l.above[dir] = true
@@ -50,7 +51,7 @@ func (l *Layer) Overlaps(other *Layer) bool {
 	return slices.ContainsFunc(other.sources, func(source string) bool { return l.touches(manifest.NewPath(source)) })
 }
 
-// Under makes a restore of l leave alone what belongs to a newer layer, as all of a source does that both name. If
+// Under makes a restore of l leave alone what belongs to a newer layer, as all of a folder does that it has whole. If
 // that can't be read, it is whatever the target has in its sources, and Under reports that it is not exact.
 func (l *Layer) Under(ctx context.Context, newer *Layer, opts *Options) (exact bool) {
 	if !l.Overlaps(newer) {
@@ -64,12 +65,9 @@ func (l *Layer) Under(ctx context.Context, newer *Layer, opts *Options) (exact b
 }
 
 func (l *Layer) compare(ctx context.Context, newer *Layer, opts *Options) error {
-	top := manifest.Change{Path: manifest.NewPath("/"), Old: manifest.Root(l.root), New: manifest.Root(newer.root)}
-	shared := func(dir *manifest.Path) bool { return l.touches(dir) && newer.touches(dir) }
 	var settled *manifest.Path // All that is below it goes the same way.
-	// Of each open folder, named says that it lies in a source of both, and whole that newer also has all of it.
-	var named, whole []bool
-	return manifest.Compare(ctx, l.src, newer.src, top, shared, func(c manifest.Change) error {
+	var whole []bool           // It says of each open folder that newer has all of it.
+	return newer.overlap(ctx, l, func(c manifest.Change, sight Sight) error {
 		if settled != nil && c.Path.Depth() > settled.Depth() {
 			return nil
 		}
@@ -85,9 +83,7 @@ func (l *Layer) compare(ctx context.Context, newer *Layer, opts *Options) error 
 			opts.Keep = append(opts.Keep, at)
 		case c.New.Type == manifest.Dir:
 			depth := c.Path.Depth()
-			named = append(named[:depth], depth > 0 && named[depth-1] && !l.Names(at) || l.Names(at) && newer.Names(at))
-			// An empty one may be the mount point of a disk that only l has seen.
-			settled, whole = nil, append(whole[:depth], named[depth] && !c.New.Partial && c.New.Omitted == "" && !c.New.IsEmptyDir())
+			settled, whole = nil, append(whole[:depth], sight == Seen && newer.set.covers(c.Path) && newer.HasAllOf(c.New))
 		case c.New.Type == manifest.Symlink && (l.Names(at) || l.above[at]): // See Over.
 		default:
 			opts.Spare = append(opts.Spare, at)
@@ -119,9 +115,13 @@ type Link struct {
 }
 
 // Over makes a restore of l spare the sources of an older layer that l does not have, or not for sure.
-// It returns the symlinks at which l stops short of the others. A folder in
-// the place of such a link has the older layer's files, and must be spared too.
-func (l *Layer) Over(ctx context.Context, older *Layer, opts *Options) (links []Link, err error) {
+// It returns the folders that l has not seen, and the symlinks at which it stops short of the sources.
+// A folder in the place of such a link has the older layer's files, and must be spared too.
+func (l *Layer) Over(ctx context.Context, older *Layer, opts *Options) (links []Link, blind []Blind, err error) {
+	if !l.Overlaps(older) {
+		return nil, nil, nil
+	}
+	blind, unread := l.spareUnseen(ctx, older, opts)
 	var finger manifest.Finger
 	// seen has what l holds on the way to the sources, and nil where it holds nothing.
 	seen := map[string]*manifest.Entry{}
@@ -130,7 +130,7 @@ func (l *Layer) Over(ctx context.Context, older *Layer, opts *Options) (links []
 		if !l.touches(whole) {
 			continue
 		}
-		e, at := manifest.Root(l.root), "/"
+		e, at := manifest.Root(l.snapshot.Root), "/"
 		for _, name := range whole.Names(0) {
 			if at = manifest.Join(at, name); e == nil {
 				break
@@ -138,7 +138,7 @@ func (l *Layer) Over(ctx context.Context, older *Layer, opts *Options) (links []
 			next, known := seen[at]
 			if !known {
 				if next, err = finger.Find(ctx, l.src, e, name); err != nil && !errors.Is(err, manifest.ErrNotFound) {
-					return nil, err
+					return nil, nil, err
 				}
 				if seen[at] = next; next != nil && next.Type == manifest.Symlink {
 					links = append(links, Link{at, next.Target, older.crossed(ctx, at, next.Target)})
@@ -147,14 +147,14 @@ func (l *Layer) Over(ctx context.Context, older *Layer, opts *Options) (links []
 			e = next
 		}
 		switch {
-		case e == nil || e.IsEmptyDir() && !l.Names(source):
+		case e == nil || (unread != nil || e.Partial) && e.IsEmptyDir() && !l.Names(source):
 			opts.Spare = append(opts.Spare, source)
-		case e.Type == manifest.Dir && !l.Names(source) && !l.isSameFolder(ctx, e, older, source):
-			opts.Unpruned = append(opts.Unpruned, older.pathsIn(ctx, source)...)
+		case e.Type == manifest.Dir && unread != nil && !l.Names(source):
+			opts.Unpruned = append(opts.Unpruned, source)
 		}
 	}
 	l.passLocks(ctx, older, opts)
-	return links, nil
+	return links, blind, nil
 }
 
 // pathsIn returns the paths of what l has directly in a folder, or the folder's own if that can't be read.
@@ -192,29 +192,11 @@ func (l *Layer) lookup(ctx context.Context, path string) *manifest.Entry {
 	if l.src == nil {
 		return nil
 	}
-	e, err := manifest.Lookup(ctx, l.src, l.root, path)
+	e, err := manifest.Lookup(ctx, l.src, l.snapshot.Root, path)
 	if err != nil {
 		return nil
 	}
 	return e
-}
-
-// isSameFolder reports whether dir shares a name with a source of an older layer. If not, it may be only the mount point of that.
-func (l *Layer) isSameFolder(ctx context.Context, dir *manifest.Entry, older *Layer, source string) bool {
-	was := older.lookup(ctx, source)
-	if was == nil || was.Type != manifest.Dir || was.IsEmptyDir() {
-		return was != nil
-	}
-	var finger manifest.Finger
-	for e, err := range manifest.Entries(ctx, l.src, dir.Tree) {
-		if err != nil {
-			break
-		}
-		if _, err := finger.Find(ctx, older.src, was, e.Name); !errors.Is(err, manifest.ErrNotFound) {
-			return err == nil
-		}
-	}
-	return false
 }
 
 func (l *Layer) crossed(ctx context.Context, path, target string) bool {

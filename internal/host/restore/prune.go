@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/host/restore/dirfs"
+	"github.com/meshvault/meshvault/internal/host/scan"
 )
 
 // prunedFolder is an existing directory that the walk is in.
@@ -45,7 +48,7 @@ func (r *restorer) prune(ctx context.Context) error {
 		case ev.Kind == manifest.Enter && last < 0:
 			dir, err := r.target.OpenDir(".")
 			top := prunedFolder{dir: dir, backedUp: r.sources.covers(ev.Path)}
-			if top.backedUp && r.coversEmptyTop() {
+			if top.backedUp && r.otherDisk {
 				r.stopAtMount(&top, ev.Path)
 			}
 			stack = append(stack, r.findExtraneous(top, ev))
@@ -85,24 +88,49 @@ func (r *restorer) enterPruned(ctx context.Context, parent prunedFolder, ev mani
 		s.dir, _, _ = r.follow(ctx, parent.dir, ev.Path, ev.Entry, info)
 	default:
 	}
-	// A disk that was named as a source is meant, unless the snapshot has only its bare mount point.
-	if s.dir != nil && s.backedUp && (!isSource || ev.Entry.IsEmptyDir()) && s.dir.IsMount(parent.dir) {
+	if s.dir != nil && s.backedUp && (!isSource || !r.hasDisk(ev.Path, ev.Entry)) && s.dir.IsMount(parent.dir) {
 		r.stopAtMount(&s, ev.Path)
 	}
 	return s
 }
 
-// coversEmptyTop reports whether something is mounted at the target, for which the snapshot has an empty folder.
-func (r *restorer) coversEmptyTop() bool {
-	if !r.Entry.IsEmptyDir() {
-		return false
-	}
-	parent, err := r.target.OpenDir("..")
+// hasDisk reports whether a folder of the snapshot holds a file system, and not what lay under its mount point.
+// Where that is not recorded, a source is taken to.
+func (r *restorer) hasDisk(path *manifest.Path, e *manifest.Entry) bool {
+	return !e.IsEmptyDir() && (e.Mount || r.Root.IsZero() && r.sources.has(path))
+}
+
+// isOnOtherDisk reports whether something is mounted at the target or above it, where the snapshot has no file system.
+// A disk that goes by another name than the folder was chosen to hold a copy of it.
+func (r *restorer) isOnOtherDisk(ctx context.Context) bool {
+	local, err := filepath.Abs(r.Target)
 	if err != nil {
-		return false
+		return true
 	}
-	defer parent.Close()
-	return r.target.IsMount(parent)
+	if r.inPlace {
+		local = filepath.FromSlash(r.base.String())
+	}
+	if r.base.Depth() == 0 || !strings.EqualFold(filepath.Base(local), r.base.Name()) {
+		return r.Entry.IsEmptyDir() && isMount(local)
+	}
+	if isMount(local) {
+		return !r.hasDisk(r.base, r.Entry)
+	}
+	for at := r.base.Dir(); !r.Root.IsZero() && at.Depth() > 0; at = at.Dir() {
+		if local = filepath.Dir(local); filepath.Base(local) != at.Name() {
+			break
+		}
+		if isMount(local) {
+			e, err := manifest.Lookup(ctx, r.src, r.Root, at.String())
+			return err != nil || !e.Mount && r.sources.covers(at)
+		}
+	}
+	return false
+}
+
+func isMount(folder string) bool {
+	info, err := scan.Top().Look(folder, true)
+	return err == nil && scan.Top().IsMount(folder, &info)
 }
 
 func (r *restorer) stopAtMount(s *prunedFolder, path *manifest.Path) {

@@ -55,6 +55,8 @@ type Options struct {
 	// the paths that were backed up.
 	Delete  bool
 	Sources []string
+	// Root is the top node of the snapshot, if that KnowsMounts. Otherwise it is zero.
+	Root chunk.Name
 	// Spare are paths at and below which nothing is written or deleted.
 	Spare []string
 	// Keep are paths at and below which what the target has stays, unchecked. Only what is missing is added.
@@ -107,6 +109,8 @@ type restorer struct {
 	// base is the snapshot path that Target stands for. inPlace says that it is that very folder.
 	base    *manifest.Path
 	inPlace bool
+	// otherDisk says that Target is on a file system which the snapshot may not have seen there.
+	otherDisk bool
 	// selector belongs to the goroutine that walks.
 	selector *filter.Selector
 	spared   sourceSet
@@ -138,7 +142,7 @@ func (r *restorer) run(ctx context.Context) error {
 	}
 	r.selector, r.sources, r.spared = r.Filter.Below(r.base.Depth()), newSourceSet(r.Sources), newSourceSet(r.Spare)
 	r.kept, r.unlocked, r.unpruned = newSourceSet(r.Keep), newSourceSet(r.Unlocked), newSourceSet(r.Unpruned)
-	top, err := r.openTarget()
+	top, err := r.openTarget(ctx)
 	if err != nil {
 		return err
 	}
@@ -174,7 +178,7 @@ func (r *restorer) run(ctx context.Context) error {
 
 // openTarget opens Target, making it if need be. It stands for the restored
 // folder, and takes its metadata, only if it is or was empty, or is to mirror it.
-func (r *restorer) openTarget() (*folder, error) {
+func (r *restorer) openTarget(ctx context.Context) (*folder, error) {
 	top := &folder{path: r.base, opened: true}
 	top.refs.Store(1)
 	info, err := os.Stat(r.Target)
@@ -199,10 +203,11 @@ func (r *restorer) openTarget() (*folder, error) {
 	if original, err := os.Stat(r.base.String()); err == nil && info != nil {
 		r.inPlace = os.SameFile(original, info)
 	}
+	r.otherDisk = r.Delete && r.Entry.Type == manifest.Dir && r.isOnOtherDisk(ctx)
 	r.flush(top)
 	switch {
 	case r.Entry.Type != manifest.Dir || r.Path == "/":
-	case (top.fresh || isNewDisk(top.dir) || r.isUnfinished() || r.Delete && !r.coversEmptyTop()) && (info == nil || isKnown(r.Entry)):
+	case (top.fresh || isNewDisk(top.dir) || r.isUnfinished() || r.Delete && !r.otherDisk) && (info == nil || isKnown(r.Entry)):
 		top.entry = r.Entry
 		if !r.DryRun {
 			r.liftLocks(top.dir.Self(), r.Entry)

@@ -122,6 +122,15 @@ func (o *Owners) Describe(name string, i *Info) manifest.Entry {
 	return e
 }
 
+// IsMount reports whether a folder in f, which info describes, is the top of a file system.
+func (f *File) IsMount(name string, info *Info) bool {
+	if info.MountRoot {
+		return true
+	}
+	above, err := f.Look(name+"/..", true)
+	return err == nil && above.Device != info.Device
+}
+
 // confirm updates info from the file that was just opened, or closes it if it
 // is not of the type that info expects.
 func (f *File) confirm(info *Info) (*File, error) {

@@ -81,6 +81,9 @@ func (c *Catalog) Credible(r kv.Reader, order uint64, now time.Time) uint64 {
 	return min(order, max(own, orderAt(now))+maxLead)
 }
 
+// NextOrder returns the Order that a snapshot would get if it were committed now.
+func (c *Catalog) NextOrder(r kv.Reader) uint64 { return loadState(r).Clock + 1 }
+
 // orderAt is beyond every Order given before that time, since no mesh writes a record each microsecond.
 func orderAt(t time.Time) uint64 { return uint64(max(0, t.UnixMicro())) }
 

@@ -9,20 +9,6 @@ meshvault restore-hosts "$HOST" --dataset home --target out --verify
 diff -r home/ann "out/$HOST/home$here/home/ann"
 same "$(cat "out/$HOST/home$here/home/bob/ledger")" text
 
-# A later job may have seen only the mount point of a source, bare or with a stray file.
-mkdir -p srv/{bare,stray,live}
-echo text | tee srv/{bare,stray}/contracts srv/live/{kept,deleted} >srv/index
-chmod 700 srv/bare
-backup --dataset srv srv/{bare,stray,live}
-rm srv/{bare,stray}/contracts srv/live/deleted
-chmod 755 srv/bare
-echo text >srv/stray/note
-backup --dataset srv srv
-for _ in first again; do
-	meshvault restore-hosts "$HOST" --dataset srv --target out --verify --delete
-	same "$(cd "out/$HOST/srv$here/srv" && echo */* "$(stat -c %a bare)")" "bare/contracts live/kept stray/contracts stray/note 700"
-done
-
 # --path finds a source in a list that is too long for the record, and only a source.
 mkdir -p users/ann
 echo monday >users/ann/ledger
@@ -52,27 +38,27 @@ backup --dataset keys etc users/ann --exclude '*.key'
 meshvault restore-hosts "$HOST" --dataset keys --target out --verify --delete
 diff -r etc "out/$HOST/keys$here/etc"
 
-# A later job's own files are brought up to date in a folder that it does not prune.
-echo newer >srv/stray/note
-backup --dataset srv srv
-meshvault restore-hosts "$HOST" --dataset srv --target out --verify
-same "$(cat "out/$HOST/srv$here/srv/stray/note")" newer
-mkdir srv/stray/current
-echo text >srv/stray/current/toc
-backup --dataset srv srv
-meshvault restore-hosts "$HOST" --dataset srv --target out
-rm -r srv/stray/current
-echo file >srv/stray/current
-backup --dataset srv srv
-meshvault restore-hosts "$HOST" --dataset srv --target out --delete
-same "$(cd "out/$HOST/srv$here/srv/stray" && cat current contracts | xargs)" "file text"
+# A later job of an inner folder says what was deleted there, also if that is everything.
+mkdir -p shop/{outbox,spool}
+echo text | tee shop/index shop/outbox/order-1 >shop/spool/job
+backup --dataset shop shop
+mv shop/outbox/order-{1,2}
+rm shop/spool/job
+backup --dataset shop shop/{outbox,spool}
+meshvault restore-hosts "$HOST" --dataset shop --target out --verify
+diff -r shop "out/$HOST/shop$here/shop"
+# So does a later job of the folder around it.
+mv shop/outbox/order-{2,3}
+backup --dataset shop shop
+meshvault restore-hosts "$HOST" --dataset shop --target later --verify
+diff -r shop "later/$HOST/shop$here/shop"
 
-# An empty folder in a source that both name may be the mount point of a disk that only one has seen.
-mkdir -p both/disk
-echo text | tee both/index >both/disk/contracts
-backup --dataset both both www
-rm both/disk/contracts
-touch -d yesterday both/disk
-backup --dataset both both etc
-meshvault restore-hosts "$HOST" --dataset both --target out --verify
-same "$(cat "out/$HOST/both$here/both/disk/contracts")" text
+# An import does not say what it left out.
+backup --dataset imports etc www --time 2024-01-01
+backup --dataset imports etc users/ann --exclude '*.key' --time 2024-01-02
+rm etc/site.key
+touch -d 2024-01-03 etc
+backup --dataset imports etc shop --time 2024-01-03
+exits 3 "an import does not record" meshvault restore-hosts "$HOST" --dataset imports --target out --verify
+same "$(ls "out/$HOST/imports$here/etc" | xargs)" "conf site.key"
+exits 0 "may have left out $here/etc/site.key" restore "latest:$here/etc" --dataset imports --target imported

@@ -1,0 +1,37 @@
+package restore_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	mt "github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/host/restore"
+)
+
+func TestWithoutRecordedMountsOnlyASharedFileShowsThatAFolderWasSeen(t *testing.T) {
+	layer := func(source string, tree mt.Tree) *restore.Layer {
+		store := chunk.Map{}
+		return restore.NewLayer(&record.Snapshot{Root: tree.Build(store)}, []string{source}, store)
+	}
+	older := layer("/home", mt.Tree{"/home/ann/thesis": mt.File("text"), "/home/bob/ledger": mt.File("text")})
+	for name, c := range map[string]struct {
+		newer mt.Tree
+		seen  bool
+	}{
+		"bare":          {mt.Tree{"/home": mt.Dir()}, false},
+		"stray file":    {mt.Tree{"/home/README": mt.File("text")}, false},
+		"stray folder":  {mt.Tree{"/home/ann": mt.Dir()}, false},
+		"a shared file": {mt.Tree{"/home/ann/thesis": mt.File("text")}, true},
+	} {
+		var over, under restore.Options
+		newer := layer("/", c.newer)
+		_, blind, err := newer.Over(t.Context(), older, &over)
+		kept := slices.Contains(over.Spare, "/home") || slices.Contains(over.Unpruned, "/home/bob")
+		restored := older.Under(t.Context(), newer, &under) && len(under.Spare) == 0
+		if told := len(blind) == 1; err != nil || kept == c.seen || restored == c.seen || told == c.seen {
+			t.Errorf("%s: bob's files are restored: %v, and kept: %v, with %v, %v", name, restored, kept, blind, err)
+		}
+	}
+}
