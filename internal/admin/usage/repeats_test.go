@@ -63,3 +63,23 @@ func TestABackupCountsAsSavedWhileAnyTryOfItsCommitIsInTheGate(t *testing.T) {
 		}
 	}
 }
+
+func TestANewLeaderChargesOnceForAnUploadThatWasUnderWay(t *testing.T) {
+	_, sites := underQuota(t, meshtest.Options{Sites: 1, Nodes: 1})
+	meter := sites[0].Lead().Meter
+	// Each sends 4 MiB in 64 chunks twice. For one they are the same chunks.
+	for host, c := range map[string]struct {
+		receipted uint64
+		want      rpc.Code
+	}{"same": {64, ""}, "others": {128, rpc.Conflict}} {
+		b := usage.Backup{Host: host, Key: record.NewKey()}
+		for range 2 {
+			meshtest.Must(t, meter.Charge(t.Context(), usage.Upload{Backup: b, Sent: 4 * mib, Plain: 4 * mib, Added: 4 * mib, Chunks: 64, NewChunks: 64}))
+			meter.Forget()
+		}
+		added, err := meter.Settle(t.Context(), usage.Ending{Backup: b, Changed: c.receipted << 16, Receipted: c.receipted})
+		if rpc.CodeOf(err) != c.want || err == nil && added.Stored != 4*mib {
+			t.Errorf("%s: %+v, %v", host, added, err)
+		}
+	}
+}
