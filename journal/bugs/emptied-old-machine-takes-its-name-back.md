@@ -2,8 +2,6 @@
 
 **Found by:** A model that wrote none of the code, testing the replacement of machines.
 
-**Kind:** broken promise
-
 **Promise:** Once a replacement has joined at a new address, the old machine is refused until you run `node replace` with the old address (docs/runbook.md).
 
 **Showed as:** s0-2 was replaced at a new address, and its old machine was switched on again with an empty data folder, as after a repair of its flash. When the replacement was stopped for ten seconds, the old machine joined as s0-2.
@@ -11,8 +9,8 @@ The replacement, which has the shards, was then told "this machine has been repl
 
 **Cause:** `membership.ousts` (`internal/site/consensus/membership.go`) matches the old address together with the old disk's ID. An empty folder has a new ID, so `serveJoin` takes the machine for a further replacement, and `ousting` notes the real one.
 
-**How to avoid it:** Delete the node's folder from a machine that has been replaced.
+**Fix** A replaced machine is known by its name and address, whatever its disk. Only the member's own disk may come back there unasked.
 
-**Fix:** None yet.
+**Test** `TestAReplacedMachineStaysOutUntilItIsAskedBack`.
 
-**Test:** `test/known/operator/emptied-old-machine-takes-its-name-back.py`
+**Cost** An empty node that a rebuild puts at an address from which it was once replaced needs `node replace`, as its log says.

@@ -2,8 +2,6 @@
 
 **Found by:** A model that wrote none of the code, testing the kit after changes of nodes.
 
-**Kind:** broken promise
-
 **Promise:** `node replace` writes the folder of a machine that takes a node's place, at the same address or a new one (docs/runbook.md, help: node replace).
 
 **Showed as:** s0-1 was drained, and removed with `--kit`. When s0-2 died, `node replace s0-2` with the spare machine's address exited 1 with "nodes s0-1 and s0-2 both have the address", although the site has no s0-1.
@@ -11,8 +9,8 @@
 
 **Cause:** `NoteRemoval` (`internal/kit/nodes.go`) changes only `Present`, so the removed founder stays in `Nodes`. `Kit.AddNode` puts the new address of a founder there too, and `Mesh.Check` finds it twice. The kit does not hear of retirements at all.
 
-**How to avoid it:** Give the machine another port, or use `node add` with a new name and then `node remove`.
+**Fix** A founder that has left gives its address up to the replacement. `site add` still refuses the addresses of a retired site, with a clear error: that site may be taken back, and the kit must then still find it.
 
-**Fix:** None yet.
+**Test** `TestAReplacementMayHaveTheAddressOfAFounderThatWasRemoved`.
 
-**Test:** `test/known/operator/kit-keeps-a-removed-nodes-address.py`
+**Cost** None.

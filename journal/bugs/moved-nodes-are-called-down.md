@@ -2,8 +2,6 @@
 
 **Found by:** A model that wrote none of the code, testing the rebuild of a site with fewer nodes.
 
-**Kind:** wrong answer
-
 **Promise:** A node without a majority says which nodes answer and what it waits for (docs/security.md). After a rebuild, `status` says what to run (docs/disaster.md).
 
 **Showed as:** Three machines of five survived with their data, and got new addresses from `kit rebuild-site`. All three ran and heard each other, yet `status` named the two that did not answer the command as down, at their old addresses.
@@ -11,8 +9,8 @@ So it showed four of five voters down, beside the advice to recover without two.
 
 **Cause:** `describeNodes` (`internal/observe/status/status.go`) lists the stored members, whose addresses change only when the site restarts, and `Group.Progress` looks for each at that address. The cold start goes by names.
 
-**How to avoid it:** Go by the `node recover` that `status` gives, and not by its list of nodes.
+**Fix** While the site has no leader, `status` looks for each member where its name and disk are heard.
 
-**Fix:** None yet.
+**Test** `TestNodesThatHaveMovedAreNotCalledDownWhileTheyWait`.
 
-**Test:** `test/known/operator/moved-nodes-are-called-down.py`
+**Cost** None.

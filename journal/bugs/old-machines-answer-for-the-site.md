@@ -10,6 +10,6 @@ A twin was in the client. After one refusal it gave each other address one try, 
 
 **Fix** One rule at the node's door (`Mux.Screen`): old machines refuse every call of a host or an operator, but for a short list about the machines themselves and reads by snapshot ID. The client goes on trying the other addresses for as long as an election takes.
 
-**Test** `TestTheOldMachinesOfARebuiltSiteHandOverAndStandDown` now puts eleven commands to the old machines alone, so it fails every time without the fix. `TestAnOldMachinesRefusalDoesNotEndTheWaitForTheOthers`.
+**Test** `TestTheOldMachinesOfARebuiltSiteHandOverAndStandDown` now puts twelve commands to the old machines alone, so it fails every time without the fix. `TestAnOldMachinesRefusalDoesNotEndTheWaitForTheOthers`.
 
 **Cost** Snapshots can no longer be listed at old machines. A call to a retired site with a paused node takes four seconds to move on, not one.

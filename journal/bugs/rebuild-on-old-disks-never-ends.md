@@ -2,8 +2,6 @@
 
 **Found by:** A model that wrote none of the code, testing the steps of disaster day.
 
-**Kind:** hang
-
 **Promise:** Give each node its own old data folder and disks if they survive, and empty ones otherwise. A site that starts empty fetches its snapshots from the other sites, and in any other case `status` says what to run (docs/disaster.md).
 
 **Showed as:** The disks of s0 were 53% full when it lost its data folders. Rebuilt on those disks, it fetched two snapshots of ten, and then stayed rebuilding and waited for room. With smaller disks it refused backups too.
@@ -12,8 +10,8 @@
 **Cause:** A site that forms afresh has a new lineage, and a node never uses or deletes the volumes of an earlier one (`internal/site/shard`). So the disks must hold everything twice, where docs/hardware.md allows 15% to spare.
 No command frees those volumes, and neither `status` nor the runbooks say that they must be deleted, or when that is safe.
 
-**How to avoid it:** Once `site lost` is empty, delete the folders that `status` says are from an earlier life.
+**Fix** `status` and docs/disaster.md say when the old shards are of use, and to delete them otherwise. A node must not do that by itself: it cannot know that the old data folders are gone, and with them the shards may be the only copy of a backup. I followed the advice on the running nodes of the script, and the rebuild then ended with all ten snapshots.
 
-**Fix:** None yet.
+**Test** `TestASiteThatFormsAfreshLeavesTheOldVolumesAlone`.
 
-**Test:** `test/known/operator/rebuild-on-old-disks-never-ends.py`
+**Cost** The rebuild waits for the operator.

@@ -2,8 +2,6 @@
 
 **Found by:** A model that wrote none of the code, testing a record of clients' requests under faults.
 
-**Kind:** wrong answer
-
 **Promise:** What a site shows depends on which records it has, and not on their order of arrival (docs/dev/architecture.md). Siblings are backups made at sites that were apart (docs/promises.md).
 A policy keeps a snapshot for want of a successor only if no later one builds on it (docs/retention.md).
 
@@ -13,6 +11,8 @@ A policy keeps a snapshot for want of a successor only if no later one builds on
 **Cause:** A rebuilt site hears of an undeleted snapshot only after its child, and never links the two. The fixes of [rebuilt-site-invents-siblings](rebuilt-site-invents-siblings.md) and [policy-keeps-late-parent](policy-keeps-late-parent.md)
 go by the child's `Parents` instead, which works only while the parent exists. When that is freed, `bypass` in `internal/snapshots/catalog/lineage.go` finds no child in `Down`, so nothing leads from the child to the grandparent any more.
 
-**How to avoid it:** Back the dataset up once at the rebuilt site, or forget the older snapshot.
+**Fix** When a snapshot with no linked child is freed, the catalog looks among the later ones for those that name it, and links them past it. It does not for snapshots of versions 1 and 2, so that stored Raft entries apply as before, nor for imports, of which thousands have no child. For those, and for a snapshot that has a linked child as well, the effect stays: one snapshot too many is kept until the next backup at that site.
 
-**Fix:** None yet.
+**Test** `TestAParentThatArrivedLateStillLeadsToTheGrandparentOnceItIsFreed`.
+
+**Cost** Freeing such a snapshot reads the later ones of its dataset.

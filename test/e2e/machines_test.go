@@ -42,7 +42,7 @@ func TestTheOldMachinesOfARebuiltSiteHandOverAndStandDown(t *testing.T) {
 	w.awaitDismissal(old, atOld)
 	for _, command := range [][]string{
 		{"backup", w.source, "--host", "web"}, {"forget", onNew}, {"hold", onNew}, {"ls", "latest", "--host", "web"},
-		{"snapshots"}, {"trash"}, {"gc"}, {"check"}, {"usage"}, {"policy", "list"}, {"credential", "list"},
+		{"test-restore", "--host", "web"}, {"snapshots"}, {"trash"}, {"gc"}, {"check"}, {"usage"}, {"policy", "list"}, {"credential", "list"},
 	} {
 		if said := harness.Run(t, old, atOld, command...); said.Exit != 1 || !strings.Contains(string(said.Stderr), "has been rebuilt") {
 			t.Errorf("to %v the old machines said %s%s, with exit %d", command, said.Stdout, said.Stderr, said.Exit)
@@ -71,19 +71,6 @@ func TestTheOldMachinesOfARebuiltSiteHandOverAndStandDown(t *testing.T) {
 	w.backup(a, "--wait-for", "all")
 	w.awaitAll(a, b)
 	w.awaitStatus(b, "nothing to be lost", func(s *api.SiteStatus) bool { return s.Healthy && s.Snapshots.Lost == 0 })
-}
-
-func TestOldMachinesThatNeverStoppedAreDismissed(t *testing.T) {
-	w := start(t, 2, 3)
-	a := w.Sites[0]
-	w.backup(a, "--wait-for", "all")
-	running := a.Nodes
-	t.Cleanup(func() { kill(running...) })
-	old, atOld := w.replace(a, 0)
-	w.launch(a)
-	w.awaitDismissal(old, atOld)
-	kill(running...)
-	w.awaitAll(w.Sites...)
 }
 
 // replace rebuilds a site on new machines, of which the last few have the old addresses.

@@ -287,7 +287,8 @@ func (s *Store) Disks() (status []DiskStatus) {
 			problem = "it holds shards of the first release that the site does not know, which are kept but not used; if no data is missing, delete its folders 00 to 3f"
 		}
 		if others := s.otherLineages(d); problem == "" && others != "" {
-			problem = fmt.Sprintf("%s holds shards from an earlier life of the site, which are kept but not used", others)
+			problem = fmt.Sprintf("%s holds shards from an earlier life of the site, which are kept but not used; "+
+				"only that life's data folders can read them, so if those are gone for good, delete it to get the room back", others)
 		}
 		status = append(status, DiskStatus{Path: d.path, State: state, Problem: problem, Used: d.used(), Free: rooms[d].free, Spindle: d.queue.slow(), Unneeded: d.unneeded.Load()})
 	}

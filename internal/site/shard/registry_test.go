@@ -114,7 +114,7 @@ func TestASiteThatFormsAfreshLeavesTheOldVolumesAlone(t *testing.T) {
 	afresh := must(Open(Config{FS: fs, Dir: "/empty", Disks: n.config.Disks, Owner: "me"}))(t)
 	check(t, afresh.Load(t.Context(), lineage+1))
 	check(t, afresh.Reclaim(t.Context(), true))
-	if d := afresh.Disks()[0]; d.Used != 0 || !strings.Contains(d.Problem, "earlier life") {
+	if d := afresh.Disks()[0]; d.Used != 0 || !strings.Contains(d.Problem, "earlier life") || !strings.Contains(d.Problem, "delete it") {
 		t.Fatalf("got %+v", d)
 	}
 	check(t, afresh.Close())

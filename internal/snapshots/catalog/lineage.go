@@ -53,6 +53,9 @@ func (u *update) carries(id record.ID) bool {
 // bypass makes whatever referred to a freed snapshot refer past it: children
 // to its ancestors, and the expiries that it succeeded to its own successors.
 func (u *update) bypass(freed *stored) {
+	for _, id := range u.unlinkedChildren(freed) {
+		u.change(id, func(s *stored) { u.link(s, freed.Up) })
+	}
 	for _, id := range freed.Up {
 		u.change(id, func(s *stored) { s.Down = with(without(s.Down, freed.id), freed.Down...) })
 	}
@@ -68,4 +71,19 @@ func (u *update) bypass(freed *stored) {
 			}
 		})
 	}
+}
+
+// unlinkedChildren returns those that build on a snapshot with no links to any, since they arrived before
+// it. Snapshots from before version 3 have none, so that the entries of earlier releases apply as they did.
+func (u *update) unlinkedChildren(s *stored) (children []record.ID) {
+	if len(s.Down) > 0 || s.snapshot.Imported || s.snapshot.MadeBy == (record.Job{}) {
+		return nil
+	}
+	dataset := datasetIndex.key().name(s.snapshot.Host).name(s.snapshot.Dataset)
+	for k := range dataset.allAfter(u.tx, place(datasetIndex, &s.snapshot, s.id)) {
+		if later := load(u.tx, lastID(k)); later != nil && slices.Contains(later.snapshot.Parents, s.id) {
+			children = append(children, later.id)
+		}
+	}
+	return children
 }

@@ -1,9 +1,11 @@
 package catalog_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
@@ -28,6 +30,30 @@ func TestOnlyBackupsThatWereMadeApartAreSiblings(t *testing.T) {
 		lookup := func(id record.ID) catalog.Entry { return known[id] }
 		if catalog.Apart(first, c.other, lookup) != c.want || catalog.Apart(c.other, first, lookup) != c.want {
 			t.Errorf("%s: want %v", name, c.want)
+		}
+	}
+}
+
+func TestAParentThatArrivedLateStillLeadsToTheGrandparentOnceItIsFreed(t *testing.T) {
+	s := newStory(0, manualHost)
+	commit := func(at *site, parent record.ID) (id record.ID) {
+		snapshot := record.Snapshot{Host: manualHost, Dataset: "d", Parents: []record.ID{parent}, MadeBy: record.Job{1}, Key: record.NewKey()}
+		var err error
+		if s.apply(at, func(tx kv.Tx) { id, err = at.Commit(tx, snapshot) }); err != nil {
+			t.Fatal(err)
+		}
+		return id
+	}
+	second := commit(s.a, s.id)
+	aside := commit(s.c, s.id) // It gives the third a later place than the second.
+	third := commit(s.c, second)
+	s.talk(s.sites...)
+	s.forget(s.a, second)
+	s.forget(s.a, aside)
+	s.letGo(s.sites...)
+	for _, at := range s.sites {
+		if e, _ := at.Lookup(at.disk, third); !slices.Equal(e.Ancestors, []record.ID{s.id}) || len(at.Heads(at.disk, manualHost, "d")) != 1 {
+			t.Errorf("at %s the third builds on %v, and there are %d heads", at.Site, e.Ancestors, len(at.Heads(at.disk, manualHost, "d")))
 		}
 	}
 }
