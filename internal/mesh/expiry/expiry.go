@@ -78,6 +78,7 @@ func Commands(c *catalog.Catalog) []consensus.AnyCommand {
 	return []consensus.AnyCommand{
 		all.forget, all.undelete, all.hold, all.unhold, all.rescue, all.tick, all.release, all.restate, all.tidy, all.fresh, all.join, all.retire,
 		all.intend, all.dropIntent, all.retireIntended,
+		unlessOvertaken(c, "catalog.forget", c.ForgetAsSecondRelease),
 		consensus.Change("catalog.undelete", func(tx kv.Tx, req *api.IDs) error { return c.ReviveAsSecondRelease(tx, req.IDs, false) }),
 		consensus.Change("catalog.hold", func(tx kv.Tx, req *api.IDs) error { return c.ReviveAsSecondRelease(tx, req.IDs, true) }),
 		consensus.Change("catalog.tick", func(tx kv.Tx, now *time.Duration) error {
@@ -95,23 +96,24 @@ func Commands(c *catalog.Catalog) []consensus.AnyCommand {
 	}
 }
 
+func unlessOvertaken(c *catalog.Catalog, kind string, apply func(kv.Tx, ...record.ID) error) consensus.Command[api.IDs, rpc.Empty] {
+	return consensus.Change(kind, func(tx kv.Tx, req *api.IDs) error {
+		if err := c.CheckLives(tx, req.IDs, req.Lives); err != nil && len(req.Lives) > 0 {
+			return err
+		}
+		return apply(tx, req.IDs...)
+	})
+}
+
 func newCommands(c *catalog.Catalog) commands {
 	byID := func(kind string, apply func(kv.Tx, ...record.ID) error) consensus.Command[api.IDs, rpc.Empty] {
 		return consensus.Change(kind, func(tx kv.Tx, req *api.IDs) error { return apply(tx, req.IDs...) })
 	}
-	unlessOvertaken := func(kind string, apply func(kv.Tx, ...record.ID) error) consensus.Command[api.IDs, rpc.Empty] {
-		return consensus.Change(kind, func(tx kv.Tx, req *api.IDs) error {
-			if err := c.CheckLives(tx, req.IDs, req.Lives); err != nil && len(req.Lives) > 0 {
-				return err
-			}
-			return apply(tx, req.IDs...)
-		})
-	}
 	return commands{
-		forget:   unlessOvertaken("catalog.forget", c.Forget),
+		forget:   unlessOvertaken(c, "catalog.forget.2", c.Forget),
 		undelete: byID("catalog.undelete.2", c.Undelete),
 		hold:     byID("catalog.hold.2", c.Hold),
-		unhold:   unlessOvertaken("catalog.unhold", c.Unhold),
+		unhold:   unlessOvertaken(c, "catalog.unhold", c.Unhold),
 		rescue:   byID("catalog.rescue", c.Rescue),
 		tick: consensus.Change("catalog.tick.2", func(tx kv.Tx, now *time.Duration) error {
 			c.Tick(tx, *now)

@@ -12,11 +12,13 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/clock"
 	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
@@ -58,12 +60,24 @@ func New(config Config) *Retention {
 
 // Commands returns what the site's Raft group must know to apply.
 func Commands(c *catalog.Catalog) []consensus.AnyCommand {
-	return []consensus.AnyCommand{displaceCommand(c)}
+	return []consensus.AnyCommand{
+		displaceCommand(c), resolveCommand(c),
+		consensus.Change("catalog.displace", func(tx kv.Tx, verdicts *[]catalog.Displacement) error {
+			c.Displace(tx, *verdicts)
+			return nil
+		}),
+	}
 }
 
-func displaceCommand(c *catalog.Catalog) consensus.Command[[]catalog.Displacement, rpc.Empty] {
-	return consensus.Change("catalog.displace", func(tx kv.Tx, verdicts *[]catalog.Displacement) error {
-		c.Displace(tx, *verdicts)
+// judgement is what the policies expire, and the records that they have gone by.
+type judgement struct {
+	Knew      record.Vector
+	Displaced []catalog.Displacement
+}
+
+func displaceCommand(c *catalog.Catalog) consensus.Command[judgement, rpc.Empty] {
+	return consensus.Change("catalog.displace.2", func(tx kv.Tx, j *judgement) error {
+		c.DisplaceKnowing(tx, j.Knew, j.Displaced)
 		return nil
 	})
 }
@@ -79,9 +93,14 @@ const (
 
 // Run applies the policies whenever this node leads the first site by name,
 // until ctx ends. One site is enough: a snapshot counts only once all have it.
+// Every site's leader judges again the expiries that its catalog doubts.
 func (t *Retention) Run(ctx context.Context) { t.config.Group.WhileLeader(ctx, t.lead) }
 
 func (t *Retention) lead(ctx context.Context) {
+	var doubts sync.WaitGroup
+	defer doubts.Wait()
+	doubts.Go(func() { t.resolveDoubts(ctx) })
+
 	c := t.config.Catalog
 	for pause, done := minPause, uint64(0); ; {
 		if !wait.Sleep(ctx, pause) {
@@ -140,14 +159,16 @@ func (t *Retention) apply(ctx context.Context, req *api.PlanRequest) (*api.PlanR
 		if err := t.config.Group.Read(ctx, t.mayApply); err != nil {
 			return err
 		}
-		var displaced []catalog.Displacement
-		resp, displaced, err = t.plan(ctx, req)
-		for batch := range slices.Chunk(displaced, page) {
-			if _, err := displaceCommand(t.config.Catalog).Propose(ctx, t.config.Group, &batch); err != nil {
+		var judged judgement
+		if resp, judged, err = t.plan(ctx, req); err != nil {
+			return err
+		}
+		for batch := range slices.Chunk(judged.Displaced, page) {
+			if _, err := displaceCommand(t.config.Catalog).Propose(ctx, t.config.Group, &judgement{judged.Knew, batch}); err != nil {
 				return err
 			}
 		}
-		return err
+		return nil
 	})
 	return resp, err
 }
@@ -167,29 +188,13 @@ func (t *Retention) mayApply(r kv.Reader) error {
 }
 
 // plan judges the next page of datasets.
-func (t *Retention) plan(ctx context.Context, req *api.PlanRequest) (*api.PlanResponse, []catalog.Displacement, error) {
-	now, err := t.meshTime(ctx)
-	if err != nil {
-		return nil, nil, err
-	}
-	resp, displaced, unread, err := t.planAt(ctx, req, now)
-	if err == nil && len(unread) > 0 {
-		t.jobs.read(ctx, t.config.Nodes, unread)
-		resp, displaced, _, err = t.planAt(ctx, req, now)
-	}
-	return resp, displaced, err
-}
-
-func (t *Retention) planAt(ctx context.Context, req *api.PlanRequest, now time.Time) (
-	resp *api.PlanResponse, displaced []catalog.Displacement, unread [][]catalog.Entry, err error,
-) {
-	c, resp := t.config.Catalog, &api.PlanResponse{}
-	err = t.config.Group.Read(ctx, func(r kv.Reader) error {
-		p, err := t.planner(r, req, now)
-		if err != nil || len(p.policies) == 0 {
-			return err
+func (t *Retention) plan(ctx context.Context, req *api.PlanRequest) (resp *api.PlanResponse, judged judgement, err error) {
+	c := t.config.Catalog
+	err = t.withPlanner(ctx, req, func(r kv.Reader, p *planner) {
+		resp, judged = &api.PlanResponse{}, judgement{Knew: c.Vector(r)}
+		if len(p.policies) == 0 {
+			return
 		}
-		p.jobs = &t.jobs
 		after := catalog.DatasetName{Host: cmp.Or(req.After[0], req.Host), Dataset: req.After[1]}
 		for name := range c.Datasets(r, after) {
 			if req.Host != "" && name.Host != req.Host {
@@ -202,7 +207,7 @@ func (t *Retention) planAt(ctx context.Context, req *api.PlanRequest, now time.T
 			for _, v := range p.plan(covering, slices.Collect(c.Dataset(r, name.Host, name.Dataset))) {
 				resp.Verdicts = append(resp.Verdicts, v.Verdict)
 				if !v.Keep {
-					displaced = append(displaced, catalog.Displacement{ID: v.ID, Successor: v.successor})
+					judged.Displaced = append(judged.Displaced, catalog.Displacement{ID: v.ID, Successor: v.successor})
 				}
 			}
 			if len(resp.Verdicts) >= page {
@@ -210,10 +215,31 @@ func (t *Retention) planAt(ctx context.Context, req *api.PlanRequest, now time.T
 				break
 			}
 		}
-		unread = p.unread
-		return nil
 	})
-	return resp, displaced, unread, err
+	return resp, judged, err
+}
+
+// withPlanner calls judge, and calls it again if the manifests had more to tell.
+func (t *Retention) withPlanner(ctx context.Context, req *api.PlanRequest, judge func(kv.Reader, *planner)) error {
+	now, err := t.meshTime(ctx)
+	if err != nil {
+		return err
+	}
+	var unread [][]catalog.Entry
+	try := func(r kv.Reader) error {
+		p, err := t.planner(r, req, now)
+		if err == nil {
+			p.jobs = &t.jobs
+			judge(r, p)
+			unread = p.unread
+		}
+		return err
+	}
+	if err := t.config.Group.Read(ctx, try); err != nil || len(unread) == 0 {
+		return err
+	}
+	t.jobs.read(ctx, t.config.Nodes, unread)
+	return t.config.Group.Read(ctx, try)
 }
 
 // meshTime returns the date by the middle one of the clocks of the sites in

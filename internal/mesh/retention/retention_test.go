@@ -18,7 +18,10 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
-func start(t *testing.T) *gossiptest.Mesh {
+func start(t *testing.T) *gossiptest.Mesh { return startSites(t, false) }
+
+// startSites starts two sites whose trash period is zero. With run, their leaders do retention's background work.
+func startSites(t *testing.T, run bool) *gossiptest.Mesh {
 	return gossiptest.Start(t, gossiptest.Options{
 		Sites: []string{"a", "b"}, Nodes: 1,
 		Commands: func(c *catalog.Catalog) []consensus.AnyCommand {
@@ -26,7 +29,10 @@ func start(t *testing.T) *gossiptest.Mesh {
 		},
 		Setup: func(s *gossiptest.Site, n *consensustest.Node, g *gossip.Gossip) {
 			n.Go(expiry.New(expiry.Config{Catalog: s.Catalog, Group: n.Group, Gossip: g, Mux: n.Mux}).Run)
-			retention.New(retention.Config{Catalog: s.Catalog, Group: n.Group, Gossip: g, Mux: n.Mux})
+			policies := retention.New(retention.Config{Catalog: s.Catalog, Group: n.Group, Gossip: g, Mux: n.Mux})
+			if run {
+				n.Go(policies.Run)
+			}
 		},
 	})
 }

@@ -168,12 +168,12 @@ func (t *Retention) remove(ctx context.Context, req *api.PolicyName) (*rpc.Empty
 }
 
 func (t *Retention) assign(ctx context.Context, name string, value []byte) (*rpc.Empty, error) {
-	return &rpc.Empty{}, t.config.Gossip.Assign(ctx, catalog.Assignment{Topic: policyTopic, Name: name, Value: value, Label: "policy " + name})
+	return &rpc.Empty{}, t.config.Gossip.Assign(ctx, catalog.Assignment{Topic: policyTopic, Name: name, Value: value, Label: "policy " + name, Retains: true})
 }
 
 func (t *Retention) setZone(ctx context.Context, req *api.PolicyName) (*rpc.Empty, error) {
 	if _, err := clock.Zone(req.Name); err != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "%w", err)
 	}
-	return &rpc.Empty{}, t.config.Gossip.Assign(ctx, catalog.Assignment{Topic: zoneTopic, Value: []byte(req.Name), Label: "the policies' time zone"})
+	return &rpc.Empty{}, t.config.Gossip.Assign(ctx, catalog.Assignment{Topic: zoneTopic, Value: []byte(req.Name), Label: "the policies' time zone", Retains: true})
 }

@@ -29,7 +29,14 @@ func ErrHeld(id record.ID) error {
 
 // Forget puts snapshots in the trash, at every site. It refuses them all if one
 // is held, and passes over any that has been freed.
-func (c *Catalog) Forget(tx kv.Tx, ids ...record.ID) error {
+func (c *Catalog) Forget(tx kv.Tx, ids ...record.ID) error { return c.forget(tx, c.Vector(tx), ids) }
+
+// ForgetAsSecondRelease is Forget for the entries that the first two releases left in a site's log. They did not say what they knew.
+func (c *Catalog) ForgetAsSecondRelease(tx kv.Tx, ids ...record.ID) error {
+	return c.forget(tx, nil, ids)
+}
+
+func (c *Catalog) forget(tx kv.Tx, knew record.Vector, ids []record.ID) error {
 	var expiries []record.Expiry
 	for _, id := range with(ids) {
 		s := load(tx, id)
@@ -45,16 +52,21 @@ func (c *Catalog) Forget(tx kv.Tx, ids ...record.ID) error {
 			}
 		}
 	}
-	c.expire(tx, expiries)
+	c.expire(tx, knew, expiries)
 	return nil
 }
 
 // Displacement is a retention policy's verdict: a snapshot gives way to a descendant.
 type Displacement struct{ ID, Successor record.ID }
 
-// Displace expires snapshots on behalf of a policy, and returns how many. It
-// passes over any that is held or expired, or whose successor is not visible.
+// Displace is DisplaceKnowing for the entries that the first two releases left in a site's log. Their expiries are never InDoubt.
 func (c *Catalog) Displace(tx kv.Tx, displacements []Displacement) int {
+	return c.DisplaceKnowing(tx, nil, displacements)
+}
+
+// DisplaceKnowing expires snapshots on behalf of a policy that has gone by the records in a vector, and returns
+// how many. It passes over any that is held or expired, or whose successor is not visible.
+func (c *Catalog) DisplaceKnowing(tx kv.Tx, knew record.Vector, displacements []Displacement) int {
 	var expiries []record.Expiry
 	n := 0
 	for _, d := range displacements {
@@ -70,21 +82,32 @@ func (c *Catalog) Displace(tx kv.Tx, displacements []Displacement) int {
 			}
 		}
 	}
-	c.expire(tx, expiries)
+	c.expire(tx, knew, expiries)
 	return n
 }
 
-func (c *Catalog) expire(tx kv.Tx, expiries []record.Expiry) {
+func (c *Catalog) expire(tx kv.Tx, knew record.Vector, expiries []record.Expiry) {
 	u := c.begin(tx)
-	appendBatches(u, expiries, func(batch []record.Expiry) record.Body { return record.Body{Expire: batch} })
+	appendBatches(u, expiries, func(batch []record.Expiry) record.Body { return record.Body{Expire: batch, Knew: knew} })
 	u.finish()
 }
 
-func (u *update) applyExpire(expiries []record.Expiry) {
-	for _, e := range expiries {
-		u.changeLife(e.Life, func(_ *stored, l *life) {
-			if !l.Held {
-				l.Successors = with(l.Successors, e.Successor)
+func (u *update) applyExpire(r *record.Record) {
+	for _, e := range r.Body.Expire {
+		u.changeLife(e.Life, func(s *stored, l *life) {
+			if l.Held {
+				return
+			}
+			l.Successors = with(l.Successors, e.Successor)
+			if e.Successor.IsZero() {
+				u.dropVerdict(s, e.Life)
+			}
+			switch {
+			case len(r.Body.Knew) == 0:
+			case e.Successor.IsZero():
+				u.noteForget(r, s.id)
+			case !slices.Contains(l.Successors, record.ID{}):
+				u.noteVerdict(r, s, e)
 			}
 		})
 	}

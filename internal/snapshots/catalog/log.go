@@ -117,7 +117,7 @@ func (u *update) apply(r *record.Record) {
 	case b.Unlisted != nil:
 		u.applyClaims(r, b.Unlisted, false)
 	case b.Expire != nil:
-		u.applyExpire(b.Expire)
+		u.applyExpire(r)
 	case b.Revive != nil:
 		u.applyRevive(r)
 	case b.Unhold != nil:

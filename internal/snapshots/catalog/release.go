@@ -118,6 +118,7 @@ const (
 	InTrash     Obstacle = "trash period"
 	NotSynced   Obstacle = "site has not heard from every member since it restarted"
 	InUse       Obstacle = "in use by a backup, restore or transfer"
+	Doubted     Obstacle = "the policies must judge it again"
 	NoSuccessor Obstacle = "its successor is not listed here"
 )
 
@@ -130,6 +131,8 @@ func (c *Catalog) obstacle(r kv.Reader, now *state, s *stored, l *life, trash ti
 		return NotSynced
 	case c.Pinned != nil && c.obeys(rulePins) && c.Pinned(r, s.id):
 		return InUse
+	case doubted(r, s, l):
+		return Doubted
 	case c.obeys(ruleSuccessor) && s.expired() && !succeeded(r, l.Successors):
 		return NoSuccessor
 	}
@@ -259,6 +262,7 @@ func (u *update) end(s *stored, l *life) {
 		u.History.Gone++
 	}
 	u.History.Lives--
+	u.dropVerdict(s, born)
 	s.lastSuccessors = l.Successors
 	s.Lives = slices.DeleteFunc(s.Lives, func(l life) bool { return l.Born == born })
 }

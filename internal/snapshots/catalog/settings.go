@@ -45,11 +45,15 @@ func checkValue(topic, name string, value []byte) error {
 // of. Of two made apart, all sites pick the same one. So give a fact that must
 // never be overridden, such as a revocation, a key of its own.
 func (c *Catalog) Set(tx kv.Tx, topic, name string, value []byte) error {
+	return c.set(tx, topic, name, value, nil)
+}
+
+func (c *Catalog) set(tx kv.Tx, topic, name string, value []byte, knew record.Vector) error {
 	if err := checkValue(topic, name, value); err != nil {
 		return err
 	}
 	u := c.begin(tx)
-	u.append(record.Body{Setting: &record.Setting{Topic: topic, Key: name, Value: value}})
+	u.append(record.Body{Setting: &record.Setting{Topic: topic, Key: name, Value: value}, Knew: knew})
 	u.finish()
 	return nil
 }
@@ -58,6 +62,9 @@ func (u *update) applySetting(r *record.Record) {
 	s := r.Body.Setting
 	if checkValue(s.Topic, s.Key, s.Value) != nil {
 		return
+	}
+	if len(r.Body.Knew) > 0 {
+		u.noteChange(r)
 	}
 	assigned, k := &storedSetting{Setting{s.Key, s.Value, r.Site}, stampOf(r)}, settingKey(s.Topic, s.Key)
 	if old, _ := kv.Load[storedSetting](u.tx, k); assigned.Stamp.beats(old.Stamp) {

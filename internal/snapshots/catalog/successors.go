@@ -31,7 +31,7 @@ func (c *Catalog) NewSuccessors(r kv.Reader, trash time.Duration) (expiries []re
 	}
 	exists := func(id record.ID) bool { return id.IsZero() || load(r, id) != nil }
 	for s, l := range served(r, trash) {
-		if slices.ContainsFunc(l.Successors, exists) {
+		if slices.ContainsFunc(l.Successors, exists) || doubted(r, s, l) {
 			continue
 		}
 		successors := keptBelow(r, s)
@@ -100,5 +100,5 @@ func (c *Catalog) unlinkedSuccessor(r kv.Reader, s *stored) []record.ID {
 
 // Restate writes those of the expiries, as NewSuccessors returned them, whose lives still exist.
 func (c *Catalog) Restate(tx kv.Tx, expiries []record.Expiry) {
-	c.expire(tx, slices.DeleteFunc(slices.Clone(expiries), func(e record.Expiry) bool { return loadLife(tx, e.Life) == nil }))
+	c.expire(tx, nil, slices.DeleteFunc(slices.Clone(expiries), func(e record.Expiry) bool { return loadLife(tx, e.Life) == nil }))
 }

@@ -39,6 +39,10 @@ const (
 	damageTable   table = 'g' // ID site, while that site's claim is that it is damaged there
 	goneTable     table = 't' // dot, from then until a checkpoint says so
 
+	verdictTable table = 'y' // ID dot -> the position of a policy's expiry of that life
+	doubtTable   table = 'z' // ID dot -> state.Arrived, from when that expiry was put in doubt until it is judged again
+	changeTable  table = 'i' // log    -> the position of its last change of the policies
+
 	settingTable  table = 'o' // topic key             -> Setting
 	recordedTable table = 'q' // topic key             -> Setting, by the records, where a summary has overridden it
 	eventTable    table = 'e' // topic clock log       -> Event

@@ -32,6 +32,8 @@ type Assignment struct {
 	Label string
 	// Key tells this change from every other. It is zero in the logs of earlier releases, where the change is a Set.
 	Key record.Key
+	// Retains says that policies go by the setting, so that the expiries which this change has not heard of are InDoubt.
+	Retains bool `cbor:",omitempty"`
 }
 
 type version struct {
@@ -72,8 +74,12 @@ func (c *Catalog) Assign(tx kv.Tx, a Assignment) error {
 		return c.Set(tx, a.Topic, a.Name, a.Value)
 	}
 	key := versionKey(a.Topic, a.Name, a.Key.String())
+	var knew record.Vector
+	if a.Retains {
+		knew = c.Vector(tx)
+	}
 	// The new version goes first, so that no site is ever without one.
-	if err := c.Set(tx, versionsTopic, key, kv.Encode(version{a.Value, a.Label})); err != nil {
+	if err := c.set(tx, versionsTopic, key, kv.Encode(version{a.Value, a.Label}), knew); err != nil {
 		return err
 	}
 	for _, old := range slices.Collect(c.SettingsUnder(tx, versionsTopic, versionKey(a.Topic, a.Name, ""), "")) {

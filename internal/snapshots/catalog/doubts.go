@@ -1,0 +1,136 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/kv"
+)
+
+// A policy's expiry rests on the policies, and on its successor. If another site changed either, and neither
+// site knew what the other did, the expiry is in doubt. A site does not release it until it has judged it again.
+// Each such record says what its author knew, so a site finds the doubt whichever of the two arrives first.
+
+// lifeKey returns the key of a life in verdictTable or doubtTable.
+func lifeKey(t table, s *stored, born record.Dot) key { return t.key().id(s.id).dot(born) }
+
+func idOfLifeKey(k []byte) record.ID { return record.ID(k[2:]) }
+
+func doubted(r kv.Reader, s *stored, l *life) bool {
+	_, is := r.Get(lifeKey(doubtTable, s, l.Born))
+	return is
+}
+
+func (u *update) doubt(life []byte) {
+	kv.Store(u.tx, doubtTable.rekey(life), &u.Arrived)
+}
+
+// noteVerdict keeps the position of a policy's expiry, and doubts it if this site has what its author had not heard of.
+func (u *update) noteVerdict(r *record.Record, s *stored, e record.Expiry) {
+	life := lifeKey(verdictTable, s, e.Life)
+	if _, earlier := u.tx.Get(life); !earlier {
+		kv.Store(u.tx, life, &r.At)
+	}
+	successor := load(u.tx, e.Successor)
+	author, _ := loadMember(u.tx, r.Site)
+	// Only a retired site is not waited for before a successor is freed.
+	if successor == nil && author.Retired || successor != nil && successor.expired() || missesChange(u.tx, r.Body.Knew) {
+		u.doubt(life)
+	}
+}
+
+// missesChange reports whether this site has a change of the policies that a vector lacks.
+func missesChange(r kv.Reader, knew record.Vector) bool {
+	for _, last := range changeTable.key().all(r) {
+		if !knew.Has(kv.Decode[record.Dot](last)) {
+			return true
+		}
+	}
+	return false
+}
+
+// noteChange keeps the position of a change of the policies, and doubts the expiries that its author had not heard of.
+func (u *update) noteChange(r *record.Record) {
+	kv.Store(u.tx, changeTable.key().log(r.At.Log), &r.At)
+	u.doubtUnheard(verdictTable.key(), r.Body.Knew)
+}
+
+// noteForget doubts the expiries that count on a snapshot, if the operator who forgot it had not heard of them.
+func (u *update) noteForget(r *record.Record, successor record.ID) {
+	for _, displaced := range take(displaceIndex.key().id(successor).all(u.tx), -1) {
+		u.doubtUnheard(verdictTable.key().id(lastID(displaced.key)), r.Body.Knew)
+	}
+}
+
+func (u *update) doubtUnheard(verdicts key, knew record.Vector) {
+	for _, verdict := range take(verdicts.all(u.tx), -1) {
+		if !knew.Has(kv.Decode[record.Dot](verdict.value)) {
+			u.doubt(verdict.key)
+		}
+	}
+}
+
+// dropVerdict is for a life that has gone, or that an operator has forgotten.
+func (u *update) dropVerdict(s *stored, born record.Dot) {
+	life := lifeKey(verdictTable, s, born)
+	if _, exists := u.tx.Get(life); exists {
+		u.tx.Delete(life)
+		u.tx.Delete(doubtTable.rekey(life))
+	}
+}
+
+// InDoubt reports whether an expiry of a snapshot must be judged again.
+func (c *Catalog) InDoubt(r kv.Reader, id record.ID) bool {
+	return len(take(doubtTable.key().id(id).all(r), 1)) > 0
+}
+
+// HasSuccessor reports whether a known snapshot has given way to one that is neither forgotten nor freed.
+func (c *Catalog) HasSuccessor(r kv.Reader, id record.ID) bool {
+	return slices.ContainsFunc(load(r, id).policySuccessors(), func(id record.ID) bool {
+		successor := load(r, id)
+		return successor != nil && (!successor.expired() || len(successor.policySuccessors()) > 0)
+	})
+}
+
+// Doubts returns the datasets of a batch of the snapshots that are InDoubt.
+func (c *Catalog) Doubts(r kv.Reader) (datasets []DatasetName) {
+	for _, doubt := range take(doubtTable.key().all(r), c.limits.batch) {
+		s := load(r, idOfLifeKey(doubt.key))
+		if name := jobOf(s).DatasetName; !slices.Contains(datasets, name) {
+			datasets = append(datasets, name)
+		}
+	}
+	return datasets
+}
+
+// Retrial is a new judgement of snapshots that were InDoubt.
+type Retrial struct {
+	// Version is that of the catalog on which it rests.
+	Version uint64
+	// Kept should not have expired, and Upheld should.
+	Kept, Upheld []record.ID
+}
+
+// Resolve ends the doubts that a Retrial knew of, and undeletes what it keeps. Even a retired
+// site does that, if it has the whole snapshot, since the members may have freed theirs.
+func (c *Catalog) Resolve(tx kv.Tx, retrial Retrial) error {
+	if err := c.MaySpeak(tx); err != nil {
+		return err
+	}
+	u, view := c.begin(tx), c.viewer(tx)
+	fit := u.mayPromise(nil) == nil
+	for _, id := range retrial.Kept {
+		if s := load(tx, id); c.InDoubt(tx, id) && s.expired() && (s.Listed || fit && u.mayRevive(s) && view.offers(s)) {
+			u.giveLife(s, false)
+		}
+	}
+	for _, id := range slices.Concat(retrial.Kept, retrial.Upheld) {
+		for _, doubt := range take(doubtTable.key().id(id).all(tx), -1) {
+			if kv.Decode[uint64](doubt.value) <= retrial.Version {
+				tx.Delete(doubt.key)
+			}
+		}
+	}
+	u.finish()
+	return nil
+}
