@@ -12,6 +12,11 @@ Then neither site listed any snapshot, and s0 freed all three. Without the retir
 **Cause:** The fix of [policy-and-forget-empty-dataset](policy-and-forget-empty-dataset.md) leaves the rescue to a site that had the `forget` before the expiry. At a retired one, `Catalog.rescuer` in `internal/snapshots/catalog/trash.go` is unfit,
 since `mayPromise` refuses. The members obey the retired site's `forget` all the same, and had the expiry first, so `Orphaned` takes the `forget` for one that knew of it.
 
-**How to avoid it:** When a retired site returns, look for `in_trash` in `report`, and undelete what must stay.
+**Fix:** [The rule for policies that were changed apart](policy-changed-apart-expires-during-cut.md). The `forget` says what it knew, so the members doubt the expiry too, and undelete what has no successor left.
+A retired site also does that for what it has whole, since the members may have freed their copies. The same rule mends the mirror image, where the retired site ran the policy and a member took the `forget`.
 
-**Fix:** None yet.
+**Test:** `TestAForgetAndAPolicyEmptyNoDatasetThoughASiteWasRetired`.
+
+**Cost:** None further.
+
+**Still so:** If the members have freed the snapshots, and a checkpoint has dropped their expiry before the retired site returns, nothing says that a policy made it. That site takes them for forgotten, and keeps them only for its trash period. This was found by reading the code.

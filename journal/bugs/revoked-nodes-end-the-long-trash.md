@@ -12,8 +12,9 @@ The owner then gave s1 new credentials on its own disks. Its trash still showed 
 **Cause:** `requireStopped` (`internal/mesh/expiry/sites.go`) takes a site that nobody hears for stopped. A revoked node is refused at the handshake, so `trashPeriod` and `Gossip.Survey` get no answer from it.
 Revoking needs only a profile. Once s0 has freed the snapshot, the `Join` binds s1 to that release.
 
-**How to avoid it:** Keep the profiles of the mesh's administrators offline with the kit, and work with those of a site's administrators.
+**Fix:** [A site that is taken back keeps its trash](taken-back-site-loses-its-trash.md). The retirement still works, as it must for a site whose machines were stolen, but it ends no trash period at that site.
+With that fix alone the script that showed this bug restores the snapshot, after `site add` and `undelete` at s1.
 
-**Fix:** None yet.
+**Test:** `TestASiteThatIsTakenBackUndeletesFromItsTrash`.
 
-**Test:** `test/known/operator/revoked-nodes-end-the-long-trash.py`
+**Cost:** None further. Until the site is taken back it has the only copy, and refuses `undelete`.
