@@ -22,9 +22,11 @@ type JobsRequest struct {
 
 // JobsResponse is one page. Next is zero on the last.
 type JobsResponse struct {
-	// Jobs has the newest snapshot of each: see record.CurrentJobs.
+	// Jobs has the newest snapshot of each: see record.JobsAt.
 	Jobs []SnapshotInfo
-	Next [2]string
+	// Replaced and Idle are as in record.Jobs.
+	Replaced, Idle []SnapshotInfo `cbor:",omitempty"`
+	Next           [2]string
 }
 
 // SharesSources reports whether a source of one snapshot is, or lies in, a source of the other.

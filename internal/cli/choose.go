@@ -30,6 +30,8 @@ type chooser struct {
 	much bool
 	// widened is the site to which connections were last opened for that.
 	widened string
+	// said has the remarks on its choices so far, since several paths may lead to one snapshot.
+	said []string
 }
 
 func newChooser(a *app, cmd *cobra.Command) *chooser {

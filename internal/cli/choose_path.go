@@ -29,7 +29,10 @@ func (c *chooser) chooseEntry(ctx context.Context, arg, below string, depth mani
 	err := search.run(ctx)
 	if shown := cmp.Or(search.best, search.first); shown != nil {
 		for _, remark := range shown.remarks {
-			c.messages.Printf("%s", remark)
+			if !slices.Contains(c.said, remark) {
+				c.said = append(c.said, remark)
+				c.messages.Printf("%s", remark)
+			}
 		}
 	}
 	if err != nil {

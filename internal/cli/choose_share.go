@@ -127,9 +127,9 @@ func (c *candidate) beats(ctx context.Context, newer *candidate, since []*candid
 	case newer.share < covered && (newer.share != corner || c.share != corner):
 		return c.share > newer.share, nil
 	}
-	jobs := record.DistinctJobs([]*candidate{newer, c}, func(c **candidate) *record.Snapshot { return &(*c).Snapshot })
 	together := c.Snapshot.Dataset == newer.Snapshot.Dataset
-	if c.share != newer.share && c.share != corner || together && len(jobs) == 1 {
+	replaced := together && newer.Snapshot.NamesAllOf(&c.Snapshot) && c.mayHaveStopped(newer)
+	if c.share != newer.share && c.share != corner || replaced {
 		return false, nil
 	}
 	if c.share != newer.share && !newer.entry.IsEmptyDir() {
@@ -170,7 +170,7 @@ func (c *candidate) beats(ctx context.Context, newer *candidate, since []*candid
 func (c *candidate) plainlyReplaces(newer *candidate) bool {
 	switch {
 	case newer.share == absent:
-		return true
+		return !c.mayHaveStopped(newer)
 	case newer.undecided && c.share <= newer.share:
 		return false
 	case newer.share == corner: // A long list may have named the folder after all.

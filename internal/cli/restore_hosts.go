@@ -105,7 +105,7 @@ func (r *fleetRestore) run(ctx context.Context, hosts []string) error {
 	if r.fleet, err = latest.FindFleet(ctx, sites, among, hosts, r.warn); err != nil {
 		return err
 	}
-	outcomes := make([]hostOutcome, len(r.fleet.Jobs))
+	outcomes := make([][]hostOutcome, len(r.fleet.Jobs))
 	var done atomic.Int64
 	stop := r.messages.Progress(func() string { return fmt.Sprintf("restoring: %d of %d done", done.Load(), len(r.fleet.Jobs)) })
 	var group errgroup.Group
@@ -113,7 +113,7 @@ func (r *fleetRestore) run(ctx context.Context, hosts []string) error {
 	// The jobs of one dataset share the folders above their sources, and so take turns.
 	for first, end := range r.fleet.Datasets() {
 		group.Go(func() error {
-			copy(outcomes[first:], r.restoreDataset(ctx, r.fleet.Jobs[first:end]))
+			outcomes[first] = r.restoreDataset(ctx, r.fleet.Jobs[first:end])
 			done.Add(int64(end - first))
 			return context.Cause(ctx)
 		})
@@ -123,7 +123,7 @@ func (r *fleetRestore) run(ctx context.Context, hosts []string) error {
 	if err != nil {
 		return err
 	}
-	return r.summarize(slices.Concat(outcomes, r.unrestorable(ctx, among, hosts)))
+	return r.summarize(append(slices.Concat(outcomes...), r.unrestorable(ctx, among, hosts)...))
 }
 
 // unrestorable names what was asked for and has no snapshot. Of a pattern's hosts, those are the ones that the morning check misses.
@@ -132,11 +132,19 @@ func (r *fleetRestore) unrestorable(ctx context.Context, among api.LatestRequest
 	if err != nil {
 		r.warn(fmt.Errorf("hosts that have no snapshot may go unnamed: %w", err))
 	}
+	for _, job := range r.fleet.Idle {
+		s := &job.Snapshot
+		r.warn(fmt.Errorf("host %s, dataset %s: the job that saves %q seems to have stopped, and is not restored; its newest snapshot is %s of %s",
+			s.Host, s.Dataset, s.Paths, job.ID.Short(), text.Time(s.Time)))
+	}
 	named := map[string]bool{}
-	for _, job := range r.fleet.Later {
+	for i, job := range r.fleet.Later {
 		s, when := &job.Snapshot, text.Time(among.Before)
 		if r.fleet.Has(s.Host, s.Dataset) {
 			r.warn(fmt.Errorf("host %s, dataset %s: the job that saves %q has no snapshot from before %s", s.Host, s.Dataset, s.Paths, when))
+			continue
+		}
+		if last := &r.fleet.Later[max(i-1, 0)].Snapshot; i > 0 && last.Host == s.Host && last.Dataset == s.Dataset {
 			continue
 		}
 		reason := fmt.Sprintf("it has no snapshot from before %s, unless undelete brings one back from the trash", when)

@@ -35,6 +35,8 @@ type datasetRestore struct {
 	// plan has the oldest job first.
 	plan []*locatedJob
 	note *targetNote
+	// outcomes also has those of the jobs that can't be had.
+	outcomes []*hostOutcome
 }
 
 func (r *fleetRestore) restoreDataset(ctx context.Context, jobs []api.SnapshotInfo) []hostOutcome {
@@ -44,31 +46,38 @@ func (r *fleetRestore) restoreDataset(ctx context.Context, jobs []api.SnapshotIn
 	if failure == nil {
 		d.note, failure = readNote(r.target, host, dataset, r.goesBack)
 	}
-	outcomes := make([]hostOutcome, len(jobs))
-	for i := range jobs {
-		outcomes[i] = hostOutcome{Host: host, Dataset: dataset, State: stateFailed}
-		job, err := &locatedJob{out: &outcomes[i]}, failure
-		if err == nil {
-			job.info, job.sites, job.missed, err = r.fleet.Locate(ctx, &jobs[i])
-		}
-		if err != nil {
-			job.out.Reason = err.Error()
-			continue
-		}
-		s := r.ready(*job.info, "/", job.sites)
-		sources, err := s.sources(ctx)
-		if err != nil { // The restore names what is damaged.
-			sources = sourcePaths(&s.Snapshot)
-		}
-		job.layer = restore.NewLayer(&s.Snapshot, sources, s.src)
-		d.plan = append(d.plan, job)
+	if failure != nil {
+		return slices.Repeat([]hostOutcome{{Host: host, Dataset: dataset, State: stateFailed, Reason: failure.Error()}}, len(jobs))
 	}
+	d.planJobs(ctx, jobs)
 	slices.SortStableFunc(d.plan, func(a, b *locatedJob) int { return a.info.Compare(b.info) })
 	d.plan = byFreshness(ctx, d.plan)
 	for i := 0; i < len(d.plan) && ctx.Err() == nil; i++ {
 		d.restoreJob(ctx, i)
 	}
+	outcomes := make([]hostOutcome, len(d.outcomes))
+	for i, out := range d.outcomes {
+		outcomes[i] = *out
+	}
 	return outcomes
+}
+
+// planJob gives a job an outcome, and adds its snapshot to the plan if one can be had.
+func (d *datasetRestore) planJob(ctx context.Context, newest *api.SnapshotInfo) {
+	job := &locatedJob{out: &hostOutcome{Host: newest.Snapshot.Host, Dataset: newest.Snapshot.Dataset, State: stateFailed}}
+	d.outcomes = append(d.outcomes, job.out)
+	var err error
+	if job.info, job.sites, job.missed, err = d.fleet.Locate(ctx, newest); err != nil {
+		job.out.Reason = err.Error()
+		return
+	}
+	s := d.ready(*job.info, "/", job.sites)
+	sources, err := s.sources(ctx)
+	if err != nil { // The restore names what is damaged.
+		sources = sourcePaths(&s.Snapshot)
+	}
+	job.layer = restore.NewLayer(&s.Snapshot, sources, s.src)
+	d.plan = append(d.plan, job)
 }
 
 func (d *datasetRestore) restoreJob(ctx context.Context, i int) {

@@ -35,6 +35,8 @@ type heldSnapshot struct {
 	Paths [][]byte `json:"paths"`
 	// Whole says that its restore has succeeded, and that no older job has been let at its files since.
 	Whole bool `json:"whole"`
+	// Beside says that it was needed although newer jobs name all of its paths.
+	Beside bool `json:"beside,omitempty"`
 
 	layer *restore.Layer
 }
@@ -50,13 +52,13 @@ func (h *heldSnapshot) hides(job *locatedJob) bool {
 	return h.info().Compare(job.info) > 0 && job.layer.Overlaps(h.layer)
 }
 
-// givesWayTo reports whether the jobs take its place: one that is no older is of the same job, or such ones name all of its paths.
+// givesWayTo reports whether the jobs take its place: one that is no older is of the same job, or such ones have come to name all of its paths.
 func (h *heldSnapshot) givesWayTo(jobs ...*locatedJob) bool {
 	jobs = slices.DeleteFunc(slices.Clone(jobs), func(job *locatedJob) bool { return h.info().Compare(job.info) > 0 })
 	unnamed := func(path string) bool {
 		return !slices.ContainsFunc(jobs, func(job *locatedJob) bool { return job.layer.Names(path) })
 	}
-	return slices.ContainsFunc(jobs, func(job *locatedJob) bool { return h.Job == jobOf(job.info) }) || !slices.ContainsFunc(h.layer.Sources(), unnamed)
+	return slices.ContainsFunc(jobs, func(job *locatedJob) bool { return h.Job == jobOf(job.info) }) || !h.Beside && !slices.ContainsFunc(h.layer.Sources(), unnamed)
 }
 
 // readNote returns an empty note if the folder has gone, or if the note is damaged and may be ignored.
@@ -115,6 +117,7 @@ func (n *targetNote) begin(job *locatedJob, plan []*locatedJob) error {
 	for _, source := range job.layer.Sources() {
 		h.Paths = append(h.Paths, []byte(source))
 	}
+	h.Beside = h.givesWayTo(slices.DeleteFunc(slices.Clone(plan), func(other *locatedJob) bool { return other.info.ID == info.ID })...)
 	n.held = append(n.held, h)
 	return n.save()
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -19,7 +20,9 @@ func (f *front) listJobs(ctx context.Context, req *api.JobsRequest) (*api.JobsRe
 		return nil, err
 	}
 	req.Among.Host = host
-	for lists := (api.Lists{LatestRequest: &req.Among}); ; {
+	anyTime := req.Among
+	anyTime.Before = time.Time{} // Later snapshots show which jobs went on.
+	for lists := (api.Lists{LatestRequest: &anyTime}); ; {
 		resp, err := f.listJobsOf(ctx, req, &lists)
 		if err != nil {
 			return nil, err
@@ -50,15 +53,21 @@ func (f *front) listJobsOf(ctx context.Context, req *api.JobsRequest, lists *api
 			if !req.Among.Covers(name.Host, name.Dataset) {
 				continue
 			}
-			for _, e := range f.Catalog.Jobs(r, name, req.Now, lists.Matches) {
-				resp.Jobs = append(resp.Jobs, api.SnapshotInfo{ID: e.ID, Snapshot: e.Snapshot, Sites: e.Sites})
-			}
+			jobs := f.Catalog.JobsAt(r, name, req.Now, req.Among.Before, lists.Matches)
+			resp.Jobs, resp.Replaced, resp.Idle = appendJobs(resp.Jobs, jobs.Current), appendJobs(resp.Replaced, jobs.Replaced), appendJobs(resp.Idle, jobs.Idle)
 			datasets++
-			if datasets == jobsPage || len(resp.Jobs) >= 10*jobsPage {
+			if datasets == jobsPage || len(resp.Jobs)+len(resp.Replaced)+len(resp.Idle) >= 10*jobsPage {
 				resp.Next = [2]string{name.Host, name.Dataset}
 				break
 			}
 		}
 		return nil
 	})
+}
+
+func appendJobs(list []api.SnapshotInfo, jobs []catalog.Entry) []api.SnapshotInfo {
+	for _, e := range jobs {
+		list = append(list, api.SnapshotInfo{ID: e.ID, Snapshot: e.Snapshot, Sites: e.Sites})
+	}
+	return list
 }

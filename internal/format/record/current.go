@@ -9,43 +9,104 @@ import (
 const JobSpan = 8 * 24 * time.Hour
 
 // CurrentJobs picks from the snapshots of a dataset, given newest first, those that make up its
-// latest state: the newest of each job that has run lately. A wrong date can only add to them.
+// latest state: the newest of each job that has run lately, and has not been replaced.
 func CurrentJobs[T any](newestFirst []T, snapshot func(*T) *Snapshot, now time.Time) []T {
-	if len(newestFirst) == 0 {
-		return nil
-	}
-	since := slices.MinFunc([]time.Time{snapshot(&newestFirst[0]).Time, now}, time.Time.Compare).Add(-JobSpan)
-	var recent []T
-	lately := false // Whatever came after a recent snapshot is recent too.
-	for i := range slices.Backward(newestFirst) {
-		at := snapshot(&newestFirst[i]).Time
-		lately = lately || at.After(since) && !at.After(now)
-		if lately || at.After(since) {
-			recent = append(recent, newestFirst[i])
-		}
-	}
-	slices.Reverse(recent)
-	return DistinctJobs(recent, snapshot)
+	return JobsAt(newestFirst, snapshot, now, time.Time{}).Current
 }
 
-// DistinctJobs keeps the newest snapshot of each job, unless newer ones name every one of its paths, as after a path
-// was added. A newer one of a folder further up does not count, since it may have left this job's part out.
-func DistinctJobs[T any](newestFirst []T, snapshot func(*T) *Snapshot) (jobs []T) {
-	seen, named := map[Job]bool{}, map[string]bool{}
+// Jobs has the newest snapshot of each of a dataset's jobs, the newest first.
+type Jobs[T any] struct {
+	// Current have run lately.
+	Current []T
+	// Replaced have too, but newer ones name every one of their paths, as after a path was added, and have neither taken turns with them nor run at the same time.
+	// A newer one of a folder further up does not count, since it may have left this job's part out. Only
+	// the manifests can tell whether one of these has something that the newer ones exclude.
+	Replaced []T
+	// Idle have not run lately, but used to take turns with a current job, and have not been replaced.
+	Idle []T
+}
+
+// JobsAt sorts out the jobs of a dataset's snapshots, which are given newest first. A wrong date can only add to the current ones.
+// Unless before is zero, it takes only snapshots up to that time, and also counts each job that has run again since:
+// a policy may have thinned that one more than the others.
+func JobsAt[T any](newestFirst []T, snapshot func(*T) *Snapshot, now, before time.Time) (found Jobs[T]) {
+	jobs, runs, goesOn := make([]Job, len(newestFirst)), map[Job][]int{}, map[Job]bool{}
+	var eligible []int
 	for i := range newestFirst {
 		s := snapshot(&newestFirst[i])
-		if seen[s.Job()] {
-			continue
-		}
-		seen[s.Job()] = true
-		replaced := len(s.Paths) > 0 && !s.Abridged()
-		for _, path := range s.Paths {
-			replaced = replaced && named[string(path)]
-			named[string(path)] = named[string(path)] || !s.Abridged()
-		}
-		if !replaced {
-			jobs = append(jobs, newestFirst[i])
+		jobs[i] = s.Job()
+		runs[jobs[i]] = append(runs[jobs[i]], i)
+		if !before.IsZero() && s.Time.After(before) {
+			goesOn[jobs[i]] = true
+		} else {
+			eligible = append(eligible, i)
 		}
 	}
-	return jobs
+	if len(eligible) == 0 {
+		return found
+	}
+	since := slices.MinFunc([]time.Time{snapshot(&newestFirst[eligible[0]]).Time, now}, time.Time.Compare).Add(-JobSpan)
+	recent := map[Job]bool{}
+	lately := false // Whatever came after a recent snapshot is recent too.
+	for _, i := range slices.Backward(eligible) {
+		at := snapshot(&newestFirst[i]).Time
+		lately = lately || at.After(since) && !at.After(now)
+		recent[jobs[i]] = recent[jobs[i]] || lately || at.After(since) || goesOn[jobs[i]]
+	}
+	seen, namers := map[Job]bool{}, map[string][]int{}
+	var current []Job
+	for _, i := range eligible {
+		s, job := snapshot(&newestFirst[i]), jobs[i]
+		if seen[job] || !recent[job] && len(runs[job]) == 1 {
+			continue
+		}
+		seen[job] = true
+		sources := s.listed()
+		named := len(sources) > 0
+		for _, path := range sources {
+			named = named && slices.ContainsFunc(namers[string(path)], func(newer int) bool {
+				return newer != i && !takeTurns(runs[job], runs[jobs[newer]]) && !snapshot(&newestFirst[newer]).RanPast(s)
+			})
+			if recent[job] {
+				namers[string(path)] = append(namers[string(path)], i)
+			}
+		}
+		switch {
+		case recent[job] && named:
+			found.Replaced = append(found.Replaced, newestFirst[i])
+		case recent[job]:
+			found.Current, current = append(found.Current, newestFirst[i]), append(current, job)
+		case !named && slices.ContainsFunc(current, func(other Job) bool { return takeTurns(runs[job], runs[other]) }):
+			found.Idle = append(found.Idle, newestFirst[i])
+		}
+	}
+	return found
+}
+
+// takeTurns reports whether each of two jobs has run between two runs of the other. It gets their places in the history, in order.
+// If only one has, that has stood in for a while, as when a name that a wildcard matches comes and goes.
+func takeTurns(a, b []int) bool {
+	within := func(inner, outer []int) bool {
+		next, _ := slices.BinarySearch(inner, outer[0])
+		return next < len(inner) && inner[next] < outer[len(outer)-1]
+	}
+	return within(a, b) && within(b, a)
+}
+
+// listed returns the sources, or none if they were too many to list.
+func (s *Snapshot) listed() [][]byte {
+	if s.Abridged() {
+		return nil
+	}
+	return s.Paths
+}
+
+// NamesAllOf reports whether each source of other is known to be a source of s too.
+func (s *Snapshot) NamesAllOf(other *Snapshot) bool {
+	own := map[string]bool{}
+	for _, path := range s.listed() {
+		own[string(path)] = true
+	}
+	others := other.listed()
+	return len(others) > 0 && !slices.ContainsFunc(others, func(path []byte) bool { return !own[string(path)] })
 }

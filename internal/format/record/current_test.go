@@ -25,6 +25,8 @@ func TestCurrentJobs(t *testing.T) {
 		"a path that was taken out": {[]run{{"/home", 0}, {"/etc /home", 1}, {"/etc", 2}}, "/home, /etc /home"},
 		"a job inside an older one": {[]run{{"/srv/db", 0}, {"/srv", 0}}, "/srv/db, /srv"},
 		"a job around an older one": {[]run{{"/", 0}, {"/home", 0}}, "/, /home"},
+		"two jobs that take turns":  {[]run{{"/etc /srv", 0}, {"/srv", 1}, {"/etc /srv", 2}, {"/srv", 30}}, "/etc /srv, /srv"},
+		"a path that was away":      {[]run{{"/etc /srv", 0}, {"/srv", 1}, {"/srv", 2}, {"/etc /srv", 3}}, "/etc /srv"},
 		"a busy job":                {append(slices.Repeat([]run{{"/db", 0}}, 1000), run{"/home", 1}), "/db, /home"},
 		"the newest is dated ahead": {[]run{{"/etc", -30}, {"/home", 0}, {"/old", 9}}, "/etc, /home"},
 		"a job is dated behind":     {[]run{{"/etc", 0}, {"/home", 30}, {"/etc", 1}, {"/old", 9}}, "/etc, /home"},
@@ -40,6 +42,19 @@ func TestCurrentJobs(t *testing.T) {
 		}
 		if got := strings.Join(got, ", "); got != c.want {
 			t.Errorf("%s: the jobs are %s, want %s", name, got, c.want)
+		}
+	}
+}
+
+func TestAJobThatRanDuringAnotherIsNotReplacedByIt(t *testing.T) {
+	now := time.Date(2027, 1, 5, 0, 0, 0, 0, time.UTC)
+	for began, want := range map[uint64]int{4: 2, 6: 1} {
+		snapshots := []record.Snapshot{
+			{Paths: record.Abridge([]string{"/etc", "/srv"}), Time: now, Order: 6, Began: began},
+			{Paths: record.Abridge([]string{"/srv"}), Time: now, Order: 5},
+		}
+		if got := record.CurrentJobs(snapshots, func(s *record.Snapshot) *record.Snapshot { return s }, now); len(got) != want {
+			t.Errorf("if the later one began at %d, there are %d jobs, want %d", began, len(got), want)
 		}
 	}
 }

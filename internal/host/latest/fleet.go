@@ -26,8 +26,12 @@ type Fleet struct {
 	Jobs []api.SnapshotInfo
 	// Unmatched are the hosts and patterns that have none.
 	Unmatched []string
-	// Later has a job of each dataset in which a time in the request leaves today's jobs with no snapshot.
+	// Later has those of today's jobs that a time in the request leaves with no snapshot.
 	Later []api.SnapshotInfo
+	// Idle has the jobs that used to run beside those in Jobs, and are left out since they have not run lately.
+	Idle []api.SnapshotInfo
+	// replaced is sorted like Jobs.
+	replaced []api.SnapshotInfo
 
 	mu sync.Mutex
 	// sites leaves out those that were unreachable, or each host would wait for them again.
@@ -48,36 +52,41 @@ func FindFleet(ctx context.Context, sites []*client.Site, among api.LatestReques
 	if len(hosts) == 1 {
 		among.HostPattern = hosts[0]
 	}
-	var err error
-	if f.Jobs, f.Unmatched, err = f.list(ctx, among, hosts); err != nil || among.Before.IsZero() {
-		return f, err
+	known, err := f.list(ctx, among)
+	if err != nil {
+		return nil, err
+	}
+	jobs, unmatched := merge(known, hosts)
+	f.Jobs, f.replaced, f.Idle, f.Unmatched = jobs.Current, jobs.Replaced, jobs.Idle, unmatched
+	if among.Before.IsZero() {
+		return f, nil
 	}
 	among.Before = time.Time{}
-	today, _, err := f.list(ctx, among, hosts)
-	f.Later = slices.CompactFunc(slices.DeleteFunc(today, f.hasLike), func(a, b api.SnapshotInfo) bool {
-		return a.Snapshot.Host == b.Snapshot.Host && a.Snapshot.Dataset == b.Snapshot.Dataset
-	})
-	return f, err
-}
-
-// hasLike reports whether a job of the same dataset shares a source with this one.
-func (f *Fleet) hasLike(job api.SnapshotInfo) bool {
-	s := &job.Snapshot
-	first, _ := f.search(s.Host, s.Dataset)
-	for _, other := range f.Jobs[first:] {
-		if other.Snapshot.Host != s.Host || other.Snapshot.Dataset != s.Dataset {
-			break
-		}
-		if other.ID == job.ID || api.SharesSources(&other.Snapshot, s) {
-			return true
+	if known, err = f.list(ctx, among); err != nil {
+		return nil, err
+	}
+	today, _ := merge(known, hosts)
+	for _, job := range today.Current {
+		if !f.hadAlready(&job.Snapshot, today.Current) {
+			f.Later = append(f.Later, job)
 		}
 	}
-	return false
+	return f, nil
 }
 
-func (f *Fleet) list(ctx context.Context, among api.LatestRequest, hosts []string) (jobs []api.SnapshotInfo, unmatched []string, err error) {
+// hadAlready reports whether one of today's jobs is among those of the past, or may have come from one whose paths have changed since.
+func (f *Fleet) hadAlready(s *record.Snapshot, today []api.SnapshotInfo) bool {
+	return slices.ContainsFunc(slices.Concat(ofDataset(f.Jobs, s.Host, s.Dataset), f.Replaced(s.Host, s.Dataset)), func(past api.SnapshotInfo) bool {
+		job := past.Snapshot.Job()
+		goesOn := slices.ContainsFunc(ofDataset(today, s.Host, s.Dataset), func(other api.SnapshotInfo) bool { return other.Snapshot.Job() == job })
+		return job == s.Job() || !goesOn && api.SharesSources(&past.Snapshot, s)
+	})
+}
+
+// list returns what all sites say, one after the other.
+func (f *Fleet) list(ctx context.Context, among api.LatestRequest) (known api.JobsResponse, err error) {
 	sites := f.sites
-	lists, errs := make([][]api.SnapshotInfo, len(sites)), make([]error, len(sites))
+	lists, errs := make([]api.JobsResponse, len(sites)), make([]error, len(sites))
 	var asking sync.WaitGroup
 	for i, site := range sites {
 		asking.Go(func() { lists[i], errs[i] = listJobs(ctx, site, among) })
@@ -85,39 +94,50 @@ func (f *Fleet) list(ctx context.Context, among api.LatestRequest, hosts []strin
 	asking.Wait()
 	for i, err := range errs {
 		if rpc.CodeOf(err) == rpc.Denied || !slices.Contains(errs, nil) {
-			return nil, nil, err
+			return known, err
 		}
 		if err != nil {
 			f.drop(sites[i], err)
 		}
+		addJobs(&known, &lists[i])
 	}
-	jobs, unmatched = merge(slices.Concat(lists...), hosts)
-	return jobs, unmatched, nil
+	return known, nil
 }
 
-func listJobs(ctx context.Context, site *client.Site, among api.LatestRequest) (jobs []api.SnapshotInfo, err error) {
+func listJobs(ctx context.Context, site *client.Site, among api.LatestRequest) (all api.JobsResponse, err error) {
 	for req := (&api.JobsRequest{Among: among, Now: cmp.Or(among.Before, time.Now())}); ; {
 		page, err := client.Call(ctx, site, api.ListJobs, req)
 		if err != nil {
-			return jobs, err
+			return all, err
 		}
-		jobs = append(jobs, page.Jobs...)
+		addJobs(&all, page)
 		req.After = page.Next
 		if page.Next == [2]string{} {
-			return jobs, nil
+			return all, nil
 		}
 	}
 }
 
-// merge keeps the jobs of the hosts that match, each once.
-func merge(known []api.SnapshotInfo, hosts []string) (jobs []api.SnapshotInfo, unmatched []string) {
+func addJobs(to, more *api.JobsResponse) {
+	to.Jobs, to.Replaced, to.Idle = append(to.Jobs, more.Jobs...), append(to.Replaced, more.Replaced...), append(to.Idle, more.Idle...)
+}
+
+// merge keeps the jobs of the hosts that match, each once. A job is replaced if a site that knows its newest snapshot says so, and idle if all of those do.
+func merge(known api.JobsResponse, hosts []string) (jobs record.Jobs[api.SnapshotInfo], unmatched []string) {
+	isCurrent, isReplaced := map[record.ID]bool{}, map[record.ID]bool{}
+	for _, job := range known.Jobs {
+		isCurrent[job.ID] = true
+	}
+	for _, job := range known.Replaced {
+		isReplaced[job.ID] = true
+	}
 	used := map[string]bool{}
 	patterns := slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return !glob.HasMeta(host) })
 	for _, host := range hosts {
 		used[host] = false
 	}
 	byDataset := map[[2]string][]api.SnapshotInfo{}
-	for _, job := range known {
+	for _, job := range slices.Concat(known.Jobs, known.Replaced, known.Idle) {
 		host := job.Snapshot.Host
 		_, wanted := used[host]
 		if wanted {
@@ -134,21 +154,44 @@ func merge(known []api.SnapshotInfo, hosts []string) (jobs []api.SnapshotInfo, u
 	}
 	for _, name := range slices.SortedFunc(maps.Keys(byDataset), func(a, b [2]string) int { return slices.Compare(a[:], b[:]) }) {
 		slices.SortFunc(byDataset[name], func(a, b api.SnapshotInfo) int { return b.Compare(&a) })
-		jobs = append(jobs, record.DistinctJobs(byDataset[name], func(job *api.SnapshotInfo) *record.Snapshot { return &job.Snapshot })...)
+		seen := map[record.Job]bool{}
+		for i, job := range byDataset[name] {
+			switch {
+			case seen[job.Snapshot.Job()]:
+			case i > 0 && isReplaced[job.ID]:
+				jobs.Replaced = append(jobs.Replaced, job)
+			case i > 0 && !isCurrent[job.ID]:
+				jobs.Idle = append(jobs.Idle, job)
+			default:
+				jobs.Current = append(jobs.Current, job)
+			}
+			seen[job.Snapshot.Job()] = true
+		}
 	}
 	return jobs, slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return used[host] })
 }
 
 // Has reports whether a dataset has a job, or with an empty name whether the host has one.
 func (f *Fleet) Has(host, dataset string) bool {
-	_, found := f.search(host, dataset)
-	return found
+	return len(ofDataset(f.Jobs, host, dataset)) > 0
 }
 
-func (f *Fleet) search(host, dataset string) (first int, found bool) {
-	return slices.BinarySearchFunc(f.Jobs, dataset, func(job api.SnapshotInfo, dataset string) int {
+// Replaced returns the jobs of a dataset whose place those in Jobs seem to have taken, the newest first.
+func (f *Fleet) Replaced(host, dataset string) []api.SnapshotInfo {
+	return ofDataset(f.replaced, host, dataset)
+}
+
+// ofDataset returns the part of a sorted list that is of a dataset, or with an empty name of a host.
+func ofDataset(jobs []api.SnapshotInfo, host, dataset string) []api.SnapshotInfo {
+	compare := func(job api.SnapshotInfo, dataset string) int {
 		return cmp.Or(cmp.Compare(job.Snapshot.Host, host), cmp.Compare(job.Snapshot.Dataset, cmp.Or(dataset, job.Snapshot.Dataset)))
-	})
+	}
+	first, _ := slices.BinarySearchFunc(jobs, dataset, compare)
+	end := first
+	for end < len(jobs) && compare(jobs[end], dataset) == 0 {
+		end++
+	}
+	return jobs[first:end]
 }
 
 // Report returns the datasets that have a finding, from the first site in reach that can judge them.
@@ -193,6 +236,35 @@ func (f *Fleet) Locate(ctx context.Context, job *api.SnapshotInfo) (found *api.S
 		}
 	}
 	return found, sites, missed, err
+}
+
+// maxStandIns bounds the jobs in which the sources of one that can't be had are looked for.
+const maxStandIns = 16
+
+// StandIns is for a job of which nothing can be had. It returns the newest snapshots of other jobs that have those of its sources which are not at hand.
+func (f *Fleet) StandIns(ctx context.Context, job *api.SnapshotInfo, atHand []*api.SnapshotInfo) (more []api.SnapshotInfo) {
+	req := f.among
+	req.Host, req.Dataset, req.Sharing = job.Snapshot.Host, job.Snapshot.Dataset, job.Snapshot.Paths
+	take := func(s *record.Snapshot) (helps bool) {
+		rest := slices.DeleteFunc(slices.Clone(req.Sharing), func(path []byte) bool { return api.Encloses(s, string(path)) })
+		helps, req.Sharing = len(rest) < len(req.Sharing), rest
+		req.ExceptJobs = append(req.ExceptJobs, api.DatasetJob{Dataset: s.Dataset, Job: s.Job()})
+		return helps
+	}
+	req.ExceptJobs = []api.DatasetJob{{Dataset: req.Dataset, Job: job.Snapshot.Job()}}
+	for _, info := range atHand {
+		take(&info.Snapshot)
+	}
+	for i := 0; i < maxStandIns && len(req.Sharing) > 0; i++ {
+		found, _, _, err := f.locate(ctx, job, req)
+		if err != nil {
+			break // The job counts as stale or failed anyway.
+		}
+		if take(&found.Snapshot) {
+			more = append(more, *found)
+		}
+	}
+	return more
 }
 
 func (f *Fleet) locate(ctx context.Context, job *api.SnapshotInfo, req api.LatestRequest) (found *api.SnapshotInfo, sites []*client.Site, missed *api.SnapshotInfo, err error) {

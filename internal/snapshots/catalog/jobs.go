@@ -12,6 +12,11 @@ import (
 // Jobs returns the newest unexpired snapshot of each of a dataset's current jobs, the newest first, whether
 // or not this site has it. Only those count that match, unless that is nil. It reads the whole dataset.
 func (c *Catalog) Jobs(r kv.Reader, name DatasetName, now time.Time, match func(*record.Snapshot) bool) []Entry {
+	return c.JobsAt(r, name, now, time.Time{}, match).Current
+}
+
+// JobsAt is record.JobsAt of a dataset's unexpired snapshots. Only those count that match, unless that is nil.
+func (c *Catalog) JobsAt(r kv.Reader, name DatasetName, now, before time.Time, match func(*record.Snapshot) bool) record.Jobs[Entry] {
 	var all []Entry
 	for e := range c.Dataset(r, name.Host, name.Dataset) {
 		if !e.Expired && (match == nil || match(&e.Snapshot)) {
@@ -19,5 +24,5 @@ func (c *Catalog) Jobs(r kv.Reader, name DatasetName, now time.Time, match func(
 		}
 	}
 	slices.SortStableFunc(all, func(a, b Entry) int { return cmp.Or(b.Snapshot.Compare(&a.Snapshot), b.ID.Compare(a.ID)) })
-	return record.CurrentJobs(all, func(e *Entry) *record.Snapshot { return &e.Snapshot }, now)
+	return record.JobsAt(all, func(e *Entry) *record.Snapshot { return &e.Snapshot }, now, before)
 }

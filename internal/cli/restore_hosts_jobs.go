@@ -1,0 +1,113 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/text"
+)
+
+// planJobs plans a dataset's current jobs, and then the older ones that have something which those don't bring back.
+func (d *datasetRestore) planJobs(ctx context.Context, jobs []api.SnapshotInfo) {
+	for i := range jobs {
+		d.planJob(ctx, &jobs[i])
+	}
+	replaced := d.fleet.Replaced(jobs[0].Snapshot.Host, jobs[0].Snapshot.Dataset)
+	for i := range replaced {
+		if job := &replaced[i]; !d.plans(job) && d.needs(ctx, job) {
+			d.planJob(ctx, job)
+		}
+	}
+	for i := range jobs {
+		if d.plans(&jobs[i]) {
+			continue
+		}
+		var atHand []*api.SnapshotInfo
+		for _, planned := range d.plan {
+			atHand = append(atHand, planned.info)
+		}
+		for _, other := range d.fleet.StandIns(ctx, &jobs[i], atHand) {
+			d.planJob(ctx, &other)
+		}
+	}
+}
+
+// plans reports whether the plan has a snapshot of the same job.
+func (d *datasetRestore) plans(job *api.SnapshotInfo) bool {
+	return slices.ContainsFunc(d.plan, func(planned *locatedJob) bool { return planned.info.Snapshot.Job() == job.Snapshot.Job() })
+}
+
+// needs reports whether a job that seems replaced has to be restored all the same: the plan has no newer
+// snapshot of one of its sources, or that leaves out some of it. It warns if that may be so.
+func (d *datasetRestore) needs(ctx context.Context, job *api.SnapshotInfo) bool {
+	heirs, found := d.heirsOf(job)
+	if !found {
+		return true
+	}
+	s := &job.Snapshot
+	gap, proof, err := d.leftOutOf(ctx, job, heirs)
+	warn := func(format string, args ...any) {
+		d.messages.Printf("warning: host %s, dataset %s: %s of %s, from an earlier job, "+format,
+			append([]any{s.Host, s.Dataset, job.ID.Short(), text.Time(s.Time)}, args...)...)
+	}
+	switch {
+	case err != nil:
+		warn("is not restored, and may have files that the later one leaves out: %v", err)
+	case proof == proven:
+		warn("is restored too, since the later one seems to leave out %s", gap)
+		return true
+	case gap != "":
+		warn("has %s, which may have been deleted since, or left out; it is not restored", gap)
+	}
+	return false
+}
+
+// heirsOf returns for each source of a job the next snapshot in the plan that names it, or for "/" one that names them all.
+func (d *datasetRestore) heirsOf(job *api.SnapshotInfo) (heirs map[string]*locatedJob, found bool) {
+	newer := slices.DeleteFunc(slices.Clone(d.plan), func(planned *locatedJob) bool { return planned.info.Compare(job) < 0 })
+	slices.SortFunc(newer, func(a, b *locatedJob) int { return a.info.Compare(b.info) })
+	if at := slices.IndexFunc(newer, func(heir *locatedJob) bool { return heir.info.Snapshot.NamesAllOf(&job.Snapshot) }); at >= 0 {
+		return map[string]*locatedJob{"/": newer[at]}, true
+	}
+	heirs = map[string]*locatedJob{}
+	for _, source := range sourcePaths(&job.Snapshot) {
+		at := slices.IndexFunc(newer, func(heir *locatedJob) bool { return heir.layer.Names(source) })
+		if at < 0 {
+			return nil, false
+		}
+		heirs[source] = newer[at]
+	}
+	return heirs, true
+}
+
+// leftOutOf returns the path of a job that its heirs are the likeliest to have left out, if there is any.
+func (d *datasetRestore) leftOutOf(ctx context.Context, job *api.SnapshotInfo, heirs map[string]*locatedJob) (gap string, proof evidence, err error) {
+	info, sites, missed, err := d.fleet.Locate(ctx, job)
+	if err != nil {
+		return "", unproven, err
+	}
+	if missed != nil && info.Snapshot.Job() != job.Snapshot.Job() {
+		return "", unproven, errors.New("no reachable site has it")
+	}
+	for source, heir := range heirs {
+		older := &candidate{chosen: d.ready(*info, "/", sites), path: source, share: covered}
+		newer := &candidate{chosen: d.ready(*heir.info, "/", heir.sites), path: source, share: covered}
+		if older.entry, err = older.lookup(ctx, source, manifest.DepthEntry); err == nil {
+			newer.entry, err = newer.lookup(ctx, source, manifest.DepthEntry)
+		}
+		if err != nil {
+			return "", unproven, err
+		}
+		at, sure, err := newer.leftOut(ctx, older)
+		if err != nil || sure == proven {
+			return at, sure, err
+		}
+		if at != "" && (gap == "" || at < gap) {
+			gap, proof = at, sure
+		}
+	}
+	return gap, proof, nil
+}
