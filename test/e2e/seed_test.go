@@ -117,6 +117,7 @@ func TestShippedDisksCountAgainstNoHost(t *testing.T) {
 	w.run(a, w.folder("db", 12)...)
 	disk := t.TempDir()
 	w.export(disk)
+	w.awaitStatus(b, "word of the snapshot", func(s *api.SiteStatus) bool { return s.Snapshots.Pending == 1 })
 	w.run(b, "quota", "set", "fleet", "--host", "*", "--nightly", "1MiB")
 	w.run(b, "seed", "import", disk)
 	w.eventually("the snapshot to be listed", func() bool { return len(w.listed(b)) == 1 })

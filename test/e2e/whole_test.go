@@ -30,7 +30,10 @@ func TestARetiredSiteLeavesItToAMemberToSayWhatIsLost(t *testing.T) {
 	if err := json.Unmarshal(result.Stdout, &lost); err != nil || len(lost) != 1 {
 		t.Errorf("site lost said %s%s", result.Stdout, result.Stderr)
 	}
-	w.check(w.anywhere(gone, "hold", lost[0].ID.String()).Err())
+	if held := w.anywhere(gone, "hold", lost[0].ID.String()); held.Exit != 4 || !strings.Contains(string(held.Stderr), "only a retired site") {
+		t.Errorf("the hold ended with %d: %s", held.Exit, held.Stderr)
+	}
+	w.refused(stays, "is held", "forget", lost[0].ID.String())
 	w.check(w.anywhere(gone, "site", "add", gone.Name, "--kit", w.Kit).Err())
 }
 
