@@ -31,6 +31,24 @@ func (h *host) reported(kind backup.EventKind, name string) bool {
 	return slices.ContainsFunc(h.events, func(e backup.Event) bool { return e.Kind == kind && e.Path == h.path(name) })
 }
 
+// tick is longer than one of the clock by which files are dated.
+const tick = 30 * time.Millisecond
+
+// moveByCopy does what mv does between disks.
+func (h *host) moveByCopy(from, to string) {
+	h.must(exec.CommandContext(h.Context(), "cp", "-a", h.path(from), h.path(to)).Run())
+	h.must(os.RemoveAll(h.path(from)))
+}
+
+func TestAMoveThatWasUnderWayIsSavedWhole(t *testing.T) {
+	h := newHost(t)
+	h.write("z/image", noise(1, 1000))
+	time.Sleep(tick)
+	h.write("a", noise(1, 1000)[:10])
+	h.afterReading("a", sync.OnceFunc(func() { h.moveByCopy("z/image", "a") }))
+	h.backup()
+}
+
 func TestWhatIsMovedDuringABackupIsSaved(t *testing.T) {
 	for name, move := range map[string]func(h *host){
 		"renamed folder":        func(h *host) { h.rename("z", "y") },
@@ -38,9 +56,12 @@ func TestWhatIsMovedDuringABackupIsSaved(t *testing.T) {
 		"rotated file":          func(h *host) { h.rename("log", "log.1"); h.write("log", nil) },
 		"out of a later folder": func(h *host) { h.rename("z/deep/thesis", "thesis") },
 		"into a new folder":     func(h *host) { h.write("new/file", nil); h.rename("z/deep", "new/deep") },
-		"as between disks": func(h *host) {
-			h.must(exec.CommandContext(h.Context(), "cp", "-a", h.path("z/deep"), h.path("deep")).Run())
-			h.must(os.RemoveAll(h.path("z/deep")))
+		"as between disks":      func(h *host) { h.moveByCopy("z/deep", "deep") },
+		"edited, and then as between disks": func(h *host) {
+			time.Sleep(tick)
+			h.write("z/deep/thesis", noise(4, 10))
+			time.Sleep(tick)
+			h.moveByCopy("z/deep/thesis", "thesis")
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -227,6 +227,7 @@ func (t *task) finish(at *target, err error) {
 		return
 	}
 	t.met = append(t.met, keyOf(&at.info))
+	t.noteWritten(&at.info)
 	switch {
 	case err == nil:
 		t.spill.store(at.out)

@@ -24,6 +24,19 @@ func liveHeap() int64 {
 	return int64(stats.HeapAlloc)
 }
 
+// heapAtRest waits for the other workers to stop, since what they allocate during a collection counts as live.
+func heapAtRest() int64 {
+	last := liveHeap()
+	for steady := 0; steady < 3; steady++ {
+		now := liveHeap()
+		if max(now-last, last-now) > 1<<20 {
+			steady = 0
+		}
+		last = now
+	}
+	return last
+}
+
 // heldAtTheBottom nests folders, which fill has filled, and returns the megabytes that
 // a second backup holds when it has come to the innermost, so that all are open.
 func heldAtTheBottom(t *testing.T, depth int, fill func(h *host, dir string)) (held int64) {
@@ -39,7 +52,7 @@ func heldAtTheBottom(t *testing.T, depth int, fill func(h *host, dir string)) (h
 	before := liveHeap()
 	h.options.Notify = func(e backup.Event) {
 		if strings.HasSuffix(e.Path, "/bottom") {
-			held = liveHeap() - before
+			held = heapAtRest() - before
 		}
 	}
 	h.backup()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/host/scan"
@@ -30,6 +31,30 @@ type moves struct {
 	mu sync.Mutex
 	// tops are the sources that are folders. They have no dir.
 	tops []*folder
+	// written has the last edit of each file that may have been half copied when it was met, and writtenIn their folders.
+	written   map[fileKey]time.Time
+	writtenIn map[fileKey]bool
+}
+
+// copyPause is how long a copy that is under way may go without a write.
+const copyPause = time.Minute
+
+// noteWritten remembers an entry of f if something may still be writing it.
+func (f *folder) noteWritten(info *scan.Info) {
+	edited := info.ModTime.Time()
+	if f.dir == nil || f.repeated || info.Type != manifest.File || edited.Before(f.began.Add(-copyPause)) {
+		return
+	}
+	dir, err := f.dir.Stat()
+	m := &f.moves
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.written == nil {
+		m.written, m.writtenIn = map[fileKey]time.Time{}, map[fileKey]bool{}
+	}
+	if err == nil && len(m.written) < maxSuspects {
+		m.written[keyOf(info)], m.writtenIn[keyOf(&dir)] = edited, true
+	}
 }
 
 func keyOf(info *scan.Info) fileKey { return fileKey{info.Device, info.ID()} }
@@ -84,7 +109,7 @@ func (s *search) enter(f *folder, parent *scan.File, name string, follow bool) {
 	if f.marker() != nil {
 		return
 	}
-	changed := !info.Settled(s.began)
+	changed := !info.Settled(s.began) || s.moves.writtenIn[keyOf(&info)]
 	var below []*folder
 	_ = f.dir.EachEntry(func(name string, isFolder bool) bool {
 		if isFolder || changed {
@@ -112,7 +137,9 @@ func (s *search) examine(f *folder, name string) *folder {
 	if excluded, err := f.lookAtListed(at); err != nil || excluded || f.leavesOut(at) {
 		return nil
 	}
-	if s.mayHaveMoved(&at.info) {
+	if then, written := s.moves.written[keyOf(&at.info)]; written && at.info.ModTime.Time().Before(then) {
+		s.err = errMoved // A copy gets the original's time when it is done.
+	} else if s.mayHaveMoved(&at.info) {
 		if s.suspects[keyOf(&at.info)] = f.path.Child(name); len(s.suspects) == maxSuspects {
 			s.settle()
 		}
@@ -124,9 +151,9 @@ func (s *search) examine(f *folder, name string) *folder {
 }
 
 // mayHaveMoved reports whether an entry is older than the pass and has been touched since. A move between disks makes
-// a copy, which is old only by its last edit. So is whatever rsync brings, so that is worth a second pass but no report.
+// a copy, whose last edit is before its birth. So is whatever rsync brings, so that is worth a second pass but no report.
 func (s *search) mayHaveMoved(info *scan.Info) bool {
-	copied := !s.repeated && info.ModTime.Time().Before(s.began)
+	copied := !s.repeated && info.ModTime.Time().Before(info.BirthTime.Time())
 	return (info.OlderThan(s.began) || copied) && !info.Settled(s.began)
 }
 
