@@ -12,4 +12,4 @@
 
 **How to avoid it:** Exclude what can never be read, so that an ordinary night is not partial.
 
-**Fix:** None yet.
+**Fix:** None yet. The last snapshot with the source [does stay](lost-source-passes-for-no-worse.md). I weighed a flaw of its own for a partial snapshot that is a tenth smaller, and did not build it: a record does not say what was omitted, so any always-partial host that deleted a tenth of its files would keep a whole second set of snapshots for good. The way out is a digest of the omitted paths in the record. That would also keep the last such snapshot once the rest of the host has grown by as much, which now ends its protection.

@@ -139,7 +139,7 @@ func (w *Watcher) judgeRevival(s *site, id record.ID, at record.Dot) {
 	// A site that has forgotten its release can't bind the others. It must have the snapshot for them to fetch.
 	// So must one that takes back a release because a later snapshot is lost, and one that joined after a release.
 	e := s.snapshots[id]
-	supplies := e != nil && e.Listed && (!s.synced && s.forgotten[id] || (s.released[id] || w.boundElsewhere(s, id)) && s.hasLostLater(e) || w.joinedAfterRelease(s, id))
+	supplies := e != nil && e.Listed && (!s.synced && s.forgotten[id] || (s.released[id] || w.boundElsewhere(s, id)) && s.hasLostLater(e) || !s.released[id] && w.joinedAfterRelease(s, id))
 	r.binding = !supplies && w.inGoodStanding(s) && !w.forgetful && !slices.ContainsFunc(w.revivals[id], func(earlier *revival) bool {
 		return !earlier.binding || earlier.author.era != earlier.era || len(w.changes[earlier.author.name()]) > 0
 	})
