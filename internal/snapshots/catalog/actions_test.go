@@ -140,6 +140,13 @@ func (w *world) release(s *site, passed time.Duration) {
 }
 
 func (w *world) tidy(s *site) {
+	for _, name := range s.Doubts(s.disk) { // This world's policy upholds every expiry.
+		retrial := catalog.Retrial{Version: s.Version(s.disk)}
+		for e := range s.Dataset(s.disk, name.Host, name.Dataset) {
+			retrial.Upheld = append(retrial.Upheld, e.ID)
+		}
+		w.apply(s, func(tx kv.Tx) { _ = s.Resolve(tx, retrial) })
+	}
 	if successors := s.NewSuccessors(s.disk, s.trash); len(successors) > 0 {
 		w.apply(s, func(tx kv.Tx) { s.Restate(tx, successors) })
 		w.reached["restate"]++

@@ -169,6 +169,7 @@ func (u *update) abandon(s *stored, l *life) {
 	l.Abandoned, l.Held = true, false
 	if !l.expired() {
 		l.Successors = []record.ID{{}}
+		u.noteDroppedExpiry(s, l)
 	}
 	if !u.limits.heedless && s.Listed && s.expired() && !s.Covered && !succeeded(u.tx, l.Successors) {
 		l.Releases = slices.DeleteFunc(l.Releases, func(r release) bool { return r.Site == u.Site })
@@ -181,6 +182,7 @@ func (u *update) abandon(s *stored, l *life) {
 func (u *update) applyCheckpoint(r *record.Record) {
 	u.notePage(r)
 	u.History.Spanned.Merge(r.Body.Checkpoint)
+	u.doubtDroppedExpiries(r.Body.Checkpoint)
 	u.History.Trim, u.acknowledge = recordTable.key(), true
 }
 

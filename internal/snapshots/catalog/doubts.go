@@ -11,7 +11,7 @@ import (
 // site knew what the other did, the expiry is in doubt. A site does not release it until it has judged it again.
 // Each such record says what its author knew, so a site finds the doubt whichever of the two arrives first.
 
-// lifeKey returns the key of a life in verdictTable or doubtTable.
+// lifeKey returns the key of a life in verdictTable, doubtTable or forgetTable.
 func lifeKey(t table, s *stored, born record.Dot) key { return t.key().id(s.id).dot(born) }
 
 func idOfLifeKey(k []byte) record.ID { return record.ID(k[2:]) }
@@ -56,9 +56,44 @@ func (u *update) noteChange(r *record.Record) {
 }
 
 // noteForget doubts the expiries that count on a snapshot, if the operator who forgot it had not heard of them.
-func (u *update) noteForget(r *record.Record, successor record.ID) {
-	for _, displaced := range take(displaceIndex.key().id(successor).all(u.tx), -1) {
+func (u *update) noteForget(r *record.Record, successor *stored, born record.Dot) {
+	if r.Site == u.Site {
+		kv.Store(u.tx, lifeKey(forgetTable, successor, born), &r.At)
+	}
+	for _, displaced := range take(displaceIndex.key().id(successor.id).all(u.tx), -1) {
 		u.doubtUnheard(verdictTable.key().id(lastID(displaced.key)), r.Body.Knew)
+	}
+}
+
+// noteDroppedExpiry is for a retired site that learns from a checkpoint that a life has expired, but not who expired it.
+// A policy may have, for a successor that was forgotten here. The life's own position stands in for that of the expiry.
+func (u *update) noteDroppedExpiry(s *stored, l *life) {
+	forgotten := func(id record.ID) bool { return len(take(forgetTable.key().id(id).all(u.tx), 1)) > 0 }
+	if self, _ := loadMember(u.tx, u.Site); self.Retired && s.Listed && slices.ContainsFunc(s.Down, forgotten) {
+		kv.Store(u.tx, lifeKey(verdictTable, s, l.Born), &l.Born)
+	}
+}
+
+// doubtDroppedExpiries doubts those expiries if a checkpoint had not heard of the forget, and nothing builds on their snapshots.
+func (u *update) doubtDroppedExpiries(spanned record.Vector) {
+	for _, forget := range take(forgetTable.key().all(u.tx), -1) {
+		if spanned.Has(kv.Decode[record.Dot](forget.value)) {
+			continue
+		}
+		for _, parent := range load(u.tx, idOfLifeKey(forget.key)).Up {
+			for _, verdict := range take(verdictTable.key().id(parent).all(u.tx), -1) {
+				if kv.Decode[record.Dot](verdict.value) == lastDot(verdict.key) && !u.carries(parent) {
+					u.doubt(verdict.key)
+				}
+			}
+		}
+	}
+}
+
+func (u *update) dropForget(s *stored, born record.Dot) {
+	life := lifeKey(forgetTable, s, born)
+	if _, exists := u.tx.Get(life); exists {
+		u.tx.Delete(life)
 	}
 }
 

@@ -78,3 +78,40 @@ func TestAnExpiryIsReleasedOnlyOnceJudgedByEveryChangeThatWasHeard(t *testing.T)
 		}
 	}
 }
+
+func TestARetiredSiteDoubtsAnExpiryThatACheckpointHasDropped(t *testing.T) {
+	for host, heard := range map[string]bool{policyHost: false, manualHost: true} {
+		s := newStory(0, host)
+		next := s.backUp(s.a, host)
+		s.settle(func(at *site) { s.fetch(at, 1) }, s.sites...)
+		s.c.trash = time.Hour
+		s.forget(s.c, next)
+		if heard {
+			s.talk(s.sites...)
+			s.forget(s.a, s.id)
+		} else {
+			s.displace(s.a, s.id, next)
+		}
+		if err := s.retire(s.a, s.c); err != nil {
+			t.Fatal(err)
+		}
+		for range 16 {
+			s.forget(s.a, s.backUp(s.a, manualHost))
+		}
+		s.letGo(s.a, s.b)
+		for s.a.Untidy(s.a.disk) || s.b.Untidy(s.b.disk) {
+			s.settle(s.tidy, s.a, s.b)
+		}
+		s.talk(s.sites...)
+		if abandoned, doubted := catalog.Abandoned(s.c.disk, s.id), s.c.InDoubt(s.c.disk, s.id); !abandoned || doubted == heard {
+			t.Errorf("with the forget heard = %t, a checkpoint has dropped the expiry: %t, and it is in doubt: %t", heard, abandoned, doubted)
+		}
+		if err := s.c.Resolve(s.c.disk, catalog.Retrial{Version: s.c.Version(s.c.disk), Kept: []record.ID{s.id}}); err != nil {
+			t.Fatal(err)
+		}
+		s.talk(s.sites...)
+		if e, known := s.a.Lookup(s.a.disk, s.id); known == heard || e.Expired {
+			t.Errorf("with the forget heard = %t, site a knows the snapshot: %t, and it has expired: %t", heard, known, e.Expired)
+		}
+	}
+}

@@ -105,7 +105,7 @@ func (u *update) applyExpire(r *record.Record) {
 			switch {
 			case len(r.Body.Knew) == 0:
 			case e.Successor.IsZero():
-				u.noteForget(r, s.id)
+				u.noteForget(r, s, e.Life)
 			case !slices.Contains(l.Successors, record.ID{}):
 				u.noteVerdict(r, s, e)
 			}

@@ -41,6 +41,7 @@ const (
 
 	verdictTable table = 'y' // ID dot -> the position of a policy's expiry of that life
 	doubtTable   table = 'z' // ID dot -> state.Arrived, from when that expiry was put in doubt until it is judged again
+	forgetTable  table = 'f' // ID dot -> the position of this site's forget of that life
 	changeTable  table = 'i' // log    -> the position of its last change of the policies
 
 	settingTable  table = 'o' // topic key             -> Setting
