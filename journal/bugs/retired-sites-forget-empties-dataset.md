@@ -14,9 +14,9 @@ since `mayPromise` refuses. The members obey the retired site's `forget` all the
 
 **Fix:** [The rule for policies that were changed apart](policy-changed-apart-expires-during-cut.md). The `forget` says what it knew, so the members doubt the expiry too, and undelete what has no successor left.
 A retired site also does that for what it has whole, since the members may have freed their copies. The same rule mends the mirror image, where the retired site ran the policy and a member took the `forget`.
+If a checkpoint has dropped the expiry by then, nothing says who made it. The retired site then brings back the parent of what it forgot, if the checkpoint had not heard of the `forget` and nothing else builds on that parent.
+A first try went by the members' acknowledgements, but they do not send one for each record.
 
-**Test:** `TestAForgetAndAPolicyEmptyNoDatasetThoughASiteWasRetired`.
+**Test:** `TestAForgetAndAPolicyEmptyNoDatasetThoughASiteWasRetired` and `TestARetiredSiteDoubtsAnExpiryThatACheckpointHasDropped`.
 
-**Cost:** None further.
-
-**Still so:** If the members have freed the snapshots, and a checkpoint has dropped their expiry before the retired site returns, nothing says that a policy made it. That site takes them for forgotten, and keeps them only for its trash period. This was found by reading the code.
+**Cost:** In that last case the parent comes back even if an operator at a member had forgotten it.
