@@ -76,6 +76,16 @@ type (
 	spans  = map[api.Period]string
 )
 
+// readsLess has all nights but the first save far fewer files, with those counts of omissions.
+func readsLess(first, later uint64) func(history) {
+	return func(h history) {
+		for i := range h {
+			h[i].Snapshot.Omitted, h[i].Snapshot.Files = later, 60
+		}
+		h[0].Snapshot.Omitted, h[0].Snapshot.Files = first, 99
+	}
+}
+
 func TestWhatIsKept(t *testing.T) {
 	daily3 := api.Policy{Keep: counts{api.Daily: 3}}
 	redate := func(by time.Duration, nights ...int) func(history) {
@@ -191,21 +201,11 @@ func TestWhatIsKept(t *testing.T) {
 		},
 		"and then can read far less": {
 			nights: 4, policy: api.Policy{Keep: counts{api.Last: 1}}, want: []int{0, 3},
-			change: func(h history) {
-				for i := range h {
-					h[i].Snapshot.Omitted, h[i].Snapshot.Files = 40, 60
-				}
-				h[0].Snapshot.Omitted, h[0].Snapshot.Files = 1, 99
-			},
+			change: readsLess(1, 40),
 		},
 		"and then can't find the source that had the unreadable files": {
 			nights: 4, policy: api.Policy{Keep: counts{api.Last: 1}}, want: []int{0, 3},
-			change: func(h history) {
-				for i := range h {
-					h[i].Snapshot.Omitted, h[i].Snapshot.Files = 1, 60
-				}
-				h[0].Snapshot.Omitted, h[0].Snapshot.Files = 2, 99
-			},
+			change: readsLess(2, 1),
 		},
 		"shrunken, and then empty": {
 			nights: 4, policy: api.Policy{Keep: counts{api.Last: 1}}, want: []int{0, 1, 3},

@@ -31,7 +31,9 @@ func startApart(t *testing.T) *apart {
 	m.Spread(m.line...)
 	for _, s := range m.Sites {
 		s.Eventually("the site may apply policies", func() (synced bool) {
-			s.View(func(r kv.Reader) { synced = len(s.Catalog.Unsynced(r)) == 0 && s.Catalog.Rebuild(r).Stage == catalog.Whole })
+			s.View(func(r kv.Reader) {
+				synced = len(s.Catalog.Unsynced(r)) == 0 && s.Catalog.Rebuild(r).Stage == catalog.Whole
+			})
 			return synced
 		})
 	}
