@@ -66,8 +66,8 @@ func (f *front) past(r kv.Reader, s *record.Snapshot) (p past) {
 	if len(p.recent) > 0 {
 		p.earlier = f.parentOf(r, &p.recent[0].Snapshot)
 	}
-	p.intact = f.before(r, s, &p, func(was *record.Snapshot) bool { return was.Spoiling > 0 })
-	p.steady = f.before(r, s, &p, func(was *record.Snapshot) bool { return was.Renewal.Unusual > 0 })
+	p.intact = f.before(r, s, &p, isSpoiling)
+	p.steady = f.before(r, s, &p, isUnusual)
 	if len(p.recent) == 0 && !s.Imported {
 		p.stranger = f.newestOfJob(r, s, func(e *catalog.Entry) bool { return !e.Snapshot.Suspect() })
 	}
@@ -76,6 +76,9 @@ func (f *front) past(r kv.Reader, s *record.Snapshot) (p past) {
 	}
 	return p
 }
+
+func isSpoiling(s *record.Snapshot) bool { return s.Spoiling > 0 }
+func isUnusual(s *record.Snapshot) bool  { return s.Renewal.Unusual > 0 }
 
 // before returns the newest sound snapshot from before some doubt began. If that is shrunken,
 // it can't answer for those before it that are far larger or not shrunken, which follow.

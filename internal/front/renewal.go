@@ -38,7 +38,9 @@ func (f *front) assessRenewal(ctx context.Context, s *record.Snapshot, p past) e
 			continue
 		}
 		renewal, err := f.renewalSince(ctx, s, p, steady, last)
-		if err != nil { // Trouble with an old snapshot must cost neither it nor the new one.
+		ends := renewal.Unusual == 0 && p.newest(isUnusual) != nil
+		// Trouble with an old snapshot must cost neither it nor the new one.
+		if err != nil || ends && f.isAway(ctx, s, &steady.Snapshot, last.Snapshot.Renewal.Unusual+1) {
 			renewal = last.Snapshot.Renewal
 			renewal.Unusual++
 		}

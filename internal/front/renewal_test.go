@@ -106,6 +106,44 @@ func TestOtherChangesHideNoReplacement(t *testing.T) {
 	})
 }
 
+func TestFilesThatAreAwayEndNoDoubt(t *testing.T) {
+	docs := folder(prose, 0, 0, 300)
+	photos := func(pattern string) func(int) tree {
+		return func(n int) tree {
+			done := max(0, n-1) * 2
+			return join(jpegs("/d/a/img%d.jpg", 0, done, 12), jpegs(pattern, 1, 0, done))
+		}
+	}
+	letters := func(n int) tree {
+		all := tree{}
+		for i := range 12 {
+			all[fmt.Sprint("/d/a/letter", i)] = manifesttest.File(map[bool]string{false: prose(3000, 7, i), true: noise(3000, 7, i)}[i < n-1])
+		}
+		return all
+	}
+	// away has some files on all nights but the fifth and sixth.
+	away := func(files, beside func(int) tree) nightsCase {
+		return nightsCase{"..++++++", func(n int) tree {
+			return join(docs, beside(n), map[bool]tree{false: files(n)}[n == 4 || n == 5])
+		}}
+	}
+	inPlace, nothing := photos("/d/a/img%d.jpg"), func(int) tree { return nil }
+	busy := func(n int) tree {
+		return join(jpegs("/d/b/%d.jpg", 2, 5*n, 10*n+10), dense("/d/dump-%d.gz", "\x1f\x8b\x08", 60_000, 0, n, n+1))
+	}
+	expectNights(t, map[string]nightsCase{
+		"in-place":      away(inPlace, nothing),
+		"renamed":       away(photos("/d/a/x%dy.jpg"), nothing),
+		"letters":       away(letters, nothing),
+		"a-file-stays":  away(inPlace, func(int) tree { return jpegs("/d/a/stray%d.jpg", 0, 50, 51) }),
+		"beside-a-twin": away(inPlace, func(int) tree { return jpegs("/d/a2/img%d.jpg", 2, 0, 12) }),
+		"in-a-busy-job": away(inPlace, busy),
+		"mended-and-moved": {"..++..", func(n int) tree {
+			return join(docs, map[bool]tree{false: inPlace(n), true: jpegs("/d/b/c/x%d.jpg", 0, 0, 12)}[n >= 4])
+		}},
+	})
+}
+
 func TestACrowdOfEditedFilesOfTheSameSizeHidesNoReplacement(t *testing.T) {
 	expectNights(t, map[string]nightsCase{"crowd": {"..++", func(n int) tree {
 		all := join(jpegs("/d/img%d.jpg", 0, 0, 10), dense("/d/img%d.jpg", "", 3016, 1, 0, max(0, n-1)))

@@ -25,19 +25,23 @@ func endangers(s, was *record.Snapshot) bool {
 // to noise, it compares each with the last one before that, which retention keeps for as long as they say so.
 func (f *front) assessSpoiling(ctx context.Context, s *record.Snapshot, p past) error {
 	for _, intact := range p.intact {
-		if err := f.assessSince(ctx, s, intact, p.recent[0].Snapshot.Spoiling+1, routineOf(s, p, intact)); err != nil {
+		was, backups := &intact.Snapshot, p.recent[0].Snapshot.Spoiling+1
+		if !endangers(s, was) {
+			continue
+		}
+		if err := f.assessSince(ctx, s, intact, backups, routineOf(s, p, intact)); err != nil {
 			return err
 		}
+		if s.Spoiling == 0 && p.newest(isSpoiling) != nil && f.isAway(ctx, s, was, backups) {
+			s.Spoiling = backups
+		}
 	}
-	return nil
+	return context.Cause(ctx)
 }
 
 // assessSince compares s with an intact snapshot from so many backups before.
 func (f *front) assessSince(ctx context.Context, s *record.Snapshot, intact *catalog.Entry, backups uint32, usual routine) error {
 	was := &intact.Snapshot
-	if !endangers(s, was) {
-		return nil
-	}
 	least := leastLoss(s, was, backups)
 
 	surely, perhaps, err := f.spoilt(ctx, was, s.Root, usual, false)
