@@ -1,4 +1,4 @@
-# A restore over very many immutable files with hard links leaves copies in place of links, and takes the lock from their other names.
+# A restore over very many immutable files with hard links left copies in place of links, and took the lock from their other names
 
 **Found by:** A model that wrote none of the code, testing recent changes to restores.
 
@@ -10,6 +10,8 @@
 
 **Cause:** `relockLater` in `internal/host/restore/relock.go` locks the replaced files again as soon as it holds an eighth of the limit on open files. A second name that was examined while its file was unlocked then can't be replaced by a link. `placeAlone` lifts the lock once more to write a copy, and does not set it again.
 
-**How to avoid it:** Restore into an empty folder, or raise the limit on open files.
+**Fix:** `replace` in `internal/host/restore/relock.go` lifts the lock again just before the rename, and holds the old file to lock it later. No file is locked again between those steps. Links and copies both go through it.
 
-**Fix:** None yet.
+**Test:** `TestAsAnAdministratorWould/restore-many-locks`.
+
+**Cost:** Locked files are renamed into place one at a time.

@@ -41,7 +41,8 @@ type item struct {
 	trusted bool
 	// resumed means that an earlier restore left the temporary file.
 	resumed bool
-	// lifted are the locks that were taken off old.
+
+	// lifted are the locks that were taken off old, when it was examined or replaced.
 	lifted uint32
 
 	// writing is held while a piece is written. The kernel admits one writer to a
@@ -151,7 +152,7 @@ func (r *restorer) install(it *item) error {
 	dir := it.in.dir
 	err := r.clearPlace(it)
 	if err == nil {
-		err = dir.Rename(it.temp, it.Name)
+		err = r.replace(it)
 	}
 	if err != nil {
 		_ = dir.Remove(it.temp)

@@ -138,6 +138,8 @@ func (r *restorer) linkOnce(it *item) (Action, error) {
 func (w *worker) placeAlone(ctx context.Context, name *item) (Action, error) {
 	it := &item{Entry: name.Entry, path: name.path, in: name.in, temp: name.temp}
 	w.examine(it)
+	it.lifted |= name.lifted
+	defer func() { name.lifted = it.lifted }()
 	p, size := piece{item: it}, uint64(0)
 	var open *os.File // A file of one write can't be opened again.
 	write := func() {

@@ -7,12 +7,14 @@ import (
 	"sync"
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/chattr"
 	"github.com/meshvault/meshvault/internal/host/restore/dirfs"
 )
 
 // replacedFiles holds the files that were unlocked so that one of their names could be replaced. The
 // other names get the lock back, but as late as can be, since the restore may replace those too.
 type replacedFiles struct {
+	// mu also keeps a file from being locked while one of its names is replaced.
 	mu    sync.Mutex
 	files []*unlockedFile
 }
@@ -37,27 +39,29 @@ func (r *restorer) holdUnlocked(it *item) *unlockedFile {
 	return &unlockedFile{it.path, file, it.in.dir.Opened(file), it.lifted}
 }
 
-// relockLater takes what holdUnlocked returned, once the item has been placed.
-func (r *restorer) relockLater(old *unlockedFile, action Action) {
-	if old == nil {
-		return
+// replace renames the item's temporary file over whatever is in its place.
+func (r *restorer) replace(it *item) error {
+	dir := it.in.dir
+	if !it.exists || it.old.Type != manifest.File || it.Flags&chattr.Locks == 0 {
+		return dir.Rename(it.temp, it.Name)
 	}
-	if action != Updated {
-		_ = old.file.Close()
-		return
-	}
-	r.replaced.mu.Lock()
-	r.replaced.files = append(r.replaced.files, old)
-	full := len(r.replaced.files) > dirfs.MaxOpen()/8
-	r.replaced.mu.Unlock()
-	if full {
-		r.relockReplaced()
-	}
-}
-
-func (r *restorer) relockReplaced() {
 	r.replaced.mu.Lock()
 	defer r.replaced.mu.Unlock()
+	// Since it was examined, the old file may have been locked again for another of its names.
+	it.lifted |= r.liftLocks(dir.Named(it.Name), it.Entry)
+	old := r.holdUnlocked(it)
+	err := dir.Rename(it.temp, it.Name)
+	if old != nil {
+		r.replaced.files = append(r.replaced.files, old)
+	}
+	if len(r.replaced.files) > dirfs.MaxOpen()/8 {
+		r.relockReplaced()
+	}
+	return err
+}
+
+// relockReplaced needs r.replaced.mu while there are workers.
+func (r *restorer) relockReplaced() {
 	for _, old := range r.replaced.files {
 		if info, err := old.node.Stat(); err != nil || info.Links > 0 {
 			r.reportUnlocked(old.path, setFlags(old.node, old.lifted))

@@ -75,9 +75,7 @@ func (w *worker) gather(ctx context.Context, pieces []piece) [][]patch {
 
 // finish places an item whose pieces are all done. f is its temporary file, or nil.
 func (w *worker) finish(ctx context.Context, it *item, f *os.File) {
-	old := w.holdUnlocked(it)
 	action, err := w.place(ctx, it, f)
-	w.relockLater(old, action)
 	if action == Failed {
 		_ = setFlags(it.in.dir.Named(it.Name), it.lifted) // The failure is what matters.
 	} else if it.Flags != 0 && it.Type == manifest.File && action != Kept && !w.DryRun {
