@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -157,10 +158,14 @@ func (s *Site) Follower() *Node {
 	return s.Parts(slices.DeleteFunc(s.Running(), func(n *consensustest.Node) bool { return n == leader })[0])
 }
 
-// Ask calls a method as an administrator, and ends the test if that fails.
-func Ask[Req, Resp any](s *Site, m rpc.Method[Req, Resp], req Req) *Resp {
+// Ask calls a method as an administrator, and ends the test if that fails. Like a real client, it waits out an election.
+func Ask[Req, Resp any](s *Site, m rpc.Method[Req, Resp], req Req) (resp *Resp) {
 	s.tb.Helper()
-	resp, err := m.Call(s.tb.Context(), s.Admin, s.Follower().Addr, &req)
+	var err error
+	s.Eventually("a leader to answer "+m.Path, func() bool {
+		resp, err = m.Call(s.tb.Context(), s.Admin, s.Follower().Addr, &req)
+		return rpc.CodeOf(err) != rpc.Unavailable || !strings.Contains(err.Error(), "has no leader")
+	})
 	Must(s.tb, err)
 	return resp
 }

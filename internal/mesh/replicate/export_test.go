@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
@@ -77,6 +78,28 @@ func LeaveToUnpack(call rpc.Request) {
 // HasStaged reports whether a call that has succeeded has added a segment to an open pack.
 func HasStaged(call rpc.Request) bool {
 	return call.Path == doUnpack.Path || call.Path == doFetch.Path && call.Reply().(*fetchResult).Unpacked
+}
+
+// Asked returns what a call from another site asks for, if it is for a plan or a segment. It is the same if the call is sent again.
+func Asked(call rpc.Request) (what string, ok bool) {
+	switch req := call.Body.(type) {
+	case *planRequest:
+		return fmt.Sprint(*req), true
+	case *segmentRequest:
+		return fmt.Sprint(req.ID, req.Segment), true
+	}
+	return "", false
+}
+
+// Brought reports whether a call within a site, which has succeeded, has brought a plan or a segment over a link.
+func Brought(call rpc.Request) (plan, segment bool) {
+	switch result := call.Reply().(type) {
+	case *planResult:
+		plan = result.Failure == nil
+	case *fetchResult:
+		segment = result.Moved > 0
+	}
+	return plan, segment
 }
 
 // AllowPushes overrules a leader that takes its links for slow, if the request is its order to fetch.

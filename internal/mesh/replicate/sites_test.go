@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -95,12 +96,28 @@ func hears(s *meshtest.Site, snap *meshtest.Snapshot, holders int) {
 func TestAfterACutOnePlanAndOneWantBringDeltasAtAnyDepth(t *testing.T) {
 	m, sites := start(t, 2)
 	a, b := sites[0], sites[1]
-	var plans, segments atomic.Int64
+	// A link whose round trip leaps, as on a busy machine, replaces its connections and sends their calls again.
+	// So what counts is the different requests that a gets, and the answers that b takes.
+	var asked sync.Map
+	var requests, plans, segments atomic.Int64
 	a.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
-		if counter := map[string]*atomic.Int64{planPath: &plans, segmentPath: &segments}[call.Path]; counter != nil {
-			counter.Add(1)
+		if what, ok := replicate.Asked(call); ok {
+			if _, again := asked.LoadOrStore(what, true); !again {
+				requests.Add(1)
+			}
 		}
 		return handle()
+	})
+	b.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
+		if err := handle(); err != nil {
+			return err
+		}
+		if plan, segment := replicate.Brought(call); plan {
+			plans.Add(1)
+		} else if segment {
+			segments.Add(1)
+		}
+		return nil
 	})
 	for _, depth := range []int{1, 60} {
 		path, file := strings.Repeat("/deep", depth)+"/file", noise(uint64(depth), 32)
@@ -108,13 +125,14 @@ func TestAfterACutOnePlanAndOneWantBringDeltasAtAnyDepth(t *testing.T) {
 		arrives(b, a.Save(old))
 		m.Cut(a.Site, b.Site)
 		before := received(t, b)
+		requests.Store(0)
 		plans.Store(0)
 		segments.Store(0)
 		a.Save(now)
 		m.Heal()
 		arrives(b, now)
-		if plans.Load() != 1 || segments.Load() != 1 {
-			t.Errorf("at depth %d it took %d plans and %d segments, want one of each", depth, plans.Load(), segments.Load())
+		if requests.Load() != 2 || plans.Load() != 1 || segments.Load() != 1 {
+			t.Errorf("at depth %d it took %d requests for %d plans and %d segments, want one of each", depth, requests.Load(), plans.Load(), segments.Load())
 		}
 		if moved := received(t, b) - before; moved == 0 || moved > chunkSize {
 			t.Errorf("at depth %d, %d bytes crossed the link for an edit of 128", depth, moved)

@@ -47,7 +47,7 @@ func (c *checksums) current() checksum { return *cmp.Or(c.latest.Load(), &checks
 
 // requestChecksums has the leader ask for one whenever that is due and the log has grown.
 func (g *Group) requestChecksums(ctx context.Context) {
-	for wait.Sleep(ctx, max(cmp.Or(g.cfg.CompareEvery, compareEvery), compareRest*time.Duration(g.sums.took.Load()))) {
+	for wait.Sleep(ctx, cmp.Or(g.cfg.CompareEvery, max(compareEvery, compareRest*time.Duration(g.sums.took.Load())))) {
 		if g.Applied() > g.sums.current().At && !g.sums.running.Load() {
 			_, _ = requestChecksum.Propose(ctx, g, &rpc.Empty{}) // The next turn tries again.
 		}

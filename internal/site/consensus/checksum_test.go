@@ -55,8 +55,16 @@ func TestAMemberWhoseStateDiffersIsGivenTheOthers(t *testing.T) {
 	s := consensustest.Start(t, o)
 	_, err := command.Propose(patiently(t), s.Nodes[0].Group, nil)
 	check(t, err)
+	grown := time.Now()
 	for _, n := range s.Nodes {
-		s.Eventually(n.Name+" to hold the right state", func() bool { return maps.Equal(read(t, n, "t"), map[string]string{"k": "right"}) })
+		s.Eventually(n.Name+" to hold the right state", func() bool {
+			// A member that is still at one checksum skips the next, and another comes only once the log has grown.
+			if time.Since(grown) > 5*time.Second {
+				_, _ = count.Propose(patiently(t), n.Group, nil) // The next turn tries again.
+				grown = time.Now()
+			}
+			return maps.Equal(read(t, n, "t"), map[string]string{"k": "right"})
+		})
 	}
 	s.Settle()
 	expectColdStarts(t, s, 1)

@@ -75,7 +75,7 @@ type Config struct {
 	ColdPatience time.Duration
 	// LateAfter is how long a probe may go unanswered before its node counts as down. Zero means 1 s.
 	LateAfter time.Duration
-	// CompareEvery is the least time between two comparisons of the members' states. Zero means a minute.
+	// CompareEvery is the time between two comparisons of the members' states. Zero means a minute, or longer if they are slow.
 	CompareEvery time.Duration
 	// Stalled, if set, says why writes to FS are waiting. The member is not Ready meanwhile.
 	Stalled func() error

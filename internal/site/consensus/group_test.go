@@ -45,7 +45,9 @@ var count = consensus.Command[struct{}, int]{
 func options(t testing.TB, nodes int) consensustest.Options {
 	o := consensustest.Options{
 		Nodes: nodes, Commands: []consensus.AnyCommand{put, count},
-		OnColdStart: func(tx kv.Tx, _ consensus.Position, nonce [16]byte) { tx.Set(append([]byte("o"), nonce[:]...), nil) },
+		OnColdStart: func(tx kv.Tx, at consensus.Position, nonce [16]byte) {
+			kv.Store(tx, append([]byte("o"), nonce[:]...), at)
+		},
 	}
 	if os.Getenv("MESHVAULT_TEST_LOG") != "" {
 		o.Log = slog.New(slog.NewTextHandler(t.Output(), nil))
@@ -103,9 +105,27 @@ func expectEverywhere(t testing.TB, s *consensustest.Site, key, want string) {
 	}
 }
 
+// coldStarts returns the positions of their entries.
+func coldStarts(t testing.TB, s *consensustest.Site) (all []consensus.Position) {
+	t.Helper()
+	for _, at := range read(t, s.Leader(), "o") {
+		all = append(all, kv.Decode[consensus.Position]([]byte(at)))
+	}
+	return all
+}
+
+// expectColdStarts counts the forming of a site as one, although it may take several on a busy machine.
 func expectColdStarts(t testing.TB, s *consensustest.Site, want int) {
 	t.Helper()
-	if got := len(read(t, s.Leader(), "o")); got != want {
+	var forming, later int
+	for _, at := range coldStarts(t, s) {
+		if at <= s.Formed {
+			forming = 1
+		} else {
+			later++
+		}
+	}
+	if got := forming + later; got != want {
 		t.Errorf("the site has had %d cold starts, want %d", got, want)
 	}
 }

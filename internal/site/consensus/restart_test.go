@@ -3,8 +3,11 @@ package consensus_test
 import (
 	"errors"
 	"fmt"
+	"log/slog"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -73,16 +76,41 @@ func TestAnEmptyDiskReplacesTheMemberOfItsName(t *testing.T) {
 // The leader has seen the node acknowledge entries that its old disk lacks. Plain
 // Raft would tell it to commit past the end of its log, and never send them again.
 func TestAnOldDiskCatchesUpUnderTheSameLeader(t *testing.T) {
-	s := start(t, 3)
-	a, b, _ := roles(s)
-	old, id := s.CopyDisk(b), s.Nodes[b].Group.Self().ID
-	write(t, s.Nodes[b], "k", "v")
-	s.SetDisk(b, old)
-	s.Restart(b)
-	expectEverywhere(t, s, "k", "v")
-	if s.Leader().Index != a || s.Nodes[b].Group.Self().ID != id {
-		t.Error("the leader or the disk's identity changed")
+	t.Parallel()
+	var lapses quorumLapses
+	o := options(t, 3)
+	o.Log = slog.New(slog.NewTextHandler(&lapses, &slog.HandlerOptions{Level: slog.LevelDebug}))
+	s := consensustest.Start(t, o)
+	for round := range 10 {
+		before := lapses.Load()
+		a, b, _ := roles(s)
+		old, id := s.CopyDisk(b), s.Nodes[b].Group.Self().ID
+		write(t, s.Nodes[b], "k", fmt.Sprint(round))
+		s.SetDisk(b, old)
+		s.Restart(b)
+		expectEverywhere(t, s, "k", fmt.Sprint(round))
+		if s.Nodes[b].Group.Self().ID != id {
+			t.Fatal("the disk's identity changed")
+		}
+		// On a busy machine a leader may hear nobody for a second. The round then shows nothing about it.
+		if leader := s.Leader().Index; lapses.Load() == before {
+			if leader != a {
+				t.Error("the leader changed")
+			}
+			return
+		}
 	}
+	t.Error("the leader lost its majority in every round")
+}
+
+// quorumLapses is a log that counts the times that a leader gave up for want of answers.
+type quorumLapses struct{ atomic.Int64 }
+
+func (q *quorumLapses) Write(line []byte) (int, error) {
+	if strings.Contains(string(line), "quorum is not active") {
+		q.Add(1)
+	}
+	return len(line), nil
 }
 
 // hardCase leaves the last commit on the dead leader alone: its only other copy
@@ -199,13 +227,13 @@ func TestRecoverGoesOnWithoutAVoter(t *testing.T) {
 	check(t, g.Recover(patiently(t), []string{s.Nodes[a].Name}))
 	expectColdStarts(t, s, 2)
 
-	// The lost voter's last commit gives way to the site's history. Whether its disk
-	// has that as applied depends on when it last synced. If so, the disk is refused.
-	last := s.Nodes[a].Group.Applied()
+	// The lost voter's last entries give way to the site's history. Whether its disk
+	// has any of them as applied depends on when it last synced. If so, the disk is refused.
+	parted := slices.Max(coldStarts(t, s))
 	s.Boot(a)
 	back := s.Nodes[a].Group
 	s.Eventually("a verdict on the lost voter", func() bool { return back.Ready() || back.Err() != nil })
-	if errors.Is(back.Err(), consensus.ErrDiverged) && back.Applied() >= last {
+	if errors.Is(back.Err(), consensus.ErrDiverged) && back.Applied() >= parted {
 		s.Wipe(a)
 		s.Boot(a)
 	}

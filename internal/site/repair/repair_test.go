@@ -116,6 +116,22 @@ func (s *site) scrub() repair.Scrubbed {
 	return done
 }
 
+// scrubAndSalvage returns once no pack is beyond parity. A scrub may return sooner
+// only after ten seconds without progress, and on a busy machine one pack can take longer.
+func (s *site) scrubAndSalvage() repair.Scrubbed {
+	s.tb.Helper()
+	salvaged := func() bool {
+		return s.everyPack(func(p *packtable.Pack) bool { return len(p.Shape().Holders) >= p.Shape().Data })
+	}
+	began := time.Now()
+	done := s.scrub()
+	if took := time.Since(began); took < 10*time.Second && !salvaged() {
+		s.tb.Fatalf("the scrub returned after %v, with a pack beyond parity", took)
+	}
+	s.Eventually("the salvage", salvaged)
+	return done
+}
+
 func TestARestartCostsOnlyTheShardsThatTheNodeMissed(t *testing.T) {
 	s := start(t, options{nodes: 7})
 	chunks := s.fill(1, 10)
@@ -264,7 +280,7 @@ func TestRotInThreeShardsLosesOnlyWhatItOverlaps(t *testing.T) {
 	for _, n := range s.Nodes {
 		s.Disk(n.Index).Hang.Store(false)
 	}
-	if done := s.scrub(); done.Bad == 0 {
+	if done := s.scrubAndSalvage(); done.Bad == 0 {
 		t.Fatalf("the scrub found %+v", done)
 	}
 	s.Expect(1, store.Durable, scattered)
@@ -290,7 +306,7 @@ func TestChunksAreSalvagedWithoutTheTrailer(t *testing.T) {
 	for _, i := range []int{0, 3, 4} {
 		s.Lose(p, i)
 	}
-	s.scrub()
+	s.scrubAndSalvage()
 	s.Expect(1, store.Durable, chunks[5:12])
 	s.Expect(1, store.Absent, slices.Concat(chunks[:4], chunks[13:]))
 }

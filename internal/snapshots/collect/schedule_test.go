@@ -2,6 +2,7 @@ package collect
 
 import (
 	"testing"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
@@ -14,6 +15,19 @@ func (s *site) observe() (o observation) {
 	return o
 }
 
+// isBehind looks as the leader will a minute from now. Its last verdict may stand that long, if the machine stalled during the scan.
+func (s *site) isBehind() bool {
+	v := &s.leader().lagging
+	v.mu.Lock()
+	stands := time.Until(v.until)
+	v.until = v.until.Add(-time.Minute)
+	v.mu.Unlock()
+	if stands > time.Minute {
+		s.tb.Fatalf("the verdict stands for %v", stands)
+	}
+	return s.observe().behind
+}
+
 func TestLostSnapshotsAreNoBacklog(t *testing.T) {
 	t.Parallel()
 	m, sites := start(t, options{sites: 2, backlog: 2})
@@ -23,10 +37,10 @@ func TestLostSnapshotsAreNoBacklog(t *testing.T) {
 	for range 2 {
 		a.awaitPending(b.backup(fresh(2)))
 	}
-	a.Eventually("the site to be behind", func() bool { return a.observe().behind })
+	a.Eventually("the site to be behind", a.isBehind)
 	m.Cut(a.Site.Site, b.Site.Site)
 	meshtest.Ask(a.Site, api.RetireSites, api.RetireRequest{Sites: []string{"b"}})
-	a.Eventually("the site to wait for nothing", func() bool { return !a.observe().behind })
+	a.Eventually("the site to wait for nothing", func() bool { return !a.isBehind() })
 }
 
 func TestAFreedSnapshotIsNoticedAlthoughAnotherTookItsPlace(t *testing.T) {

@@ -57,6 +57,8 @@ type Site struct {
 	// Nodes[i] is replaced whenever node i starts.
 	Nodes []*Node
 	Mesh  *rpctest.Mesh
+	// Formed is how far the log had come when Start returned.
+	Formed consensus.Position
 
 	tb       testing.TB
 	options  Options
@@ -101,6 +103,7 @@ func Start(tb testing.TB, options Options) *Site {
 		s.Boot(i)
 	}
 	s.Settle()
+	s.Formed = s.Nodes[0].Group.Applied()
 	return s
 }
 
