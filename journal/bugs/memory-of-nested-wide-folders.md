@@ -15,4 +15,4 @@ The same backup now takes 207 MB, and 4,000 nested folders of 200 files take 204
 
 **Test:** `TestDeepFoldersHoldLittle`. `TestSubfoldersThatAreSavedFirstAreSavedAlike` and `TestChangesAroundSubfoldersThatAreSavedFirst` guard the new order. The package's other tests were run once with every folder in that order: four failed because they count on files being read in order of name, and one for the round trips below.
 
-**Cost:** Such a folder looks at each name twice and saves its subfolders one at a time. After a lost cache it needs a round trip for each. Folders that lead to another named source are not saved ahead.
+**Cost:** Such a folder looks at each name twice and saves its subfolders one at a time. After a lost cache it needs a round trip for each. Folders that are named as sources are not saved ahead.

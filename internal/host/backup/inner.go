@@ -76,13 +76,17 @@ func (f *folder) planInner(list *scan.Listing) *innerFirst {
 	return in
 }
 
-// subfolder returns nil unless the name is a plain folder that is to be saved.
+// subfolder returns nil unless the name is a plain folder that is to be saved, and is no source itself.
 func (f *folder) subfolder(name string) *target {
-	if f.place.child(name) != nil {
+	at := &target{dir: f.dir, name: name, place: f.place.child(name), cursor: f.cursor.Child(name)}
+	if at.place != nil {
+		if !at.isInsideSource() {
+			return nil
+		}
+	} else if excluded, err := f.lookAtListed(at); err != nil || excluded {
 		return nil
 	}
-	at := &target{dir: f.dir, name: name, cursor: f.cursor.Child(name)}
-	if excluded, err := f.lookAtListed(at); err != nil || excluded || at.info.Type != manifest.Dir {
+	if at.info.Type != manifest.Dir {
 		return nil
 	}
 	return at

@@ -14,15 +14,23 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/backup"
 )
 
 // deep leads to where there is no room for more open folders.
 var deep = strings.Repeat("d/", 140)
 
-func TestDeepFoldersHoldLittle(t *testing.T) {
+func TestDeepFoldersHoldLittle(t *testing.T) { expectLittleHeld(t, false) }
+
+func TestDeepFoldersOnTheWayToASourceHoldLittle(t *testing.T) { expectLittleHeld(t, true) }
+
+func expectLittleHeld(t *testing.T, namesDeepest bool) {
 	held := heldAtTheBottom(t, 450, func(h *host, dir string) {
 		for i := range 40 {
 			h.must(os.Link(h.path(dir+"seed"), h.path(fmt.Sprintf("%s%0240d", dir, i))))
+		}
+		if namesDeepest {
+			h.options.Sources = append(h.options.Sources[:1], backup.Source{Path: h.path(dir + "seed")})
 		}
 	})
 	if held > 28 {
@@ -56,6 +64,24 @@ func TestSubfoldersThatAreSavedFirstAreSavedAlike(t *testing.T) {
 				t.Errorf("with a folder excluded, %d files are in %+v", result.Files.Load(), h.entry(deep))
 			}
 		})
+	}
+}
+
+func TestSourcesBelowSubfoldersThatAreSavedFirst(t *testing.T) {
+	h := newHost(t)
+	for i, file := range []string{"a/f", "a/skip/f", "a/skip/named", "b/inner/f"} {
+		h.write(deep+file, noise(i, 10))
+	}
+	h.must(h.options.Exclude.Patterns.Add("f", false))
+	h.must(os.Symlink("b", h.path(deep+"link")))
+	h.options.Sources = append(h.options.Sources,
+		backup.Source{Path: h.path(deep + "b/inner")}, backup.Source{Path: h.path(deep + "a/skip/named"), As: h.path(deep + "a/other/name")})
+	for range 2 {
+		omitted := h.save().Omitted.Load()
+		got := slices.Sorted(maps.Keys(h.walk(h.entry(deep), "", map[string]*manifest.Entry{})))
+		if want := "a a/other a/other/name a/skip a/skip/named b b/inner link"; omitted != 0 || strings.Join(got, " ") != want {
+			t.Errorf("the snapshot has %v, and omits %d", got, omitted)
+		}
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 // savePlace saves an entry that is a source, or leads to one.
 func (t *task) savePlace(at *target) {
 	source, leads := at.source(), len(at.place.children) > 0
-	if source == nil && t.dir != nil && at.look() == nil && !at.excluded() {
+	if at.isInsideSource() {
 		// It is inside one source and leads to another, so it is saved whole, as its neighbours are.
 		if behind, err := at.dir.Look(at.name, true); err != nil || at.info.Type != manifest.Symlink || behind.Type != manifest.Dir {
 			t.saveWhole(at)
@@ -45,6 +45,11 @@ func (t *task) savePlace(at *target) {
 	if leads {
 		t.saveWay(at)
 	}
+}
+
+// isInsideSource looks at a place, and reports whether it is no source itself, but is saved as part of one.
+func (at *target) isInsideSource() bool {
+	return at.source() == nil && at.dir != nil && at.look() == nil && !at.excluded()
 }
 
 // noteHidden reports what a source takes the place of, if that is stored under another's path. An empty
