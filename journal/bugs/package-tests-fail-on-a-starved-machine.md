@@ -1,4 +1,4 @@
-# Six package tests fail by chance on a machine that is short of CPU
+# Package tests fail by chance on a machine that is short of CPU
 
 **Found by:** A model that was asked why four tests had each failed once. It ran 20 to 300 sites at once on two cores, with `GOMAXPROCS=32`.
 
@@ -17,6 +17,8 @@
 The fourth repeats a round in which Raft logged the loss of its majority. The fifth compares the disk with the position at which the histories part. For the sixth, `Config.CompareEvery`, which only that test sets, is now the whole period,
 and the test adds an entry every five seconds.
 
+`TestStalledDisksCauseNoElectionAndConfirmNothing` failed like the fourth, and repeats its round in the same way. Three tests gave one `Resign` all of their patience, although Raft may drop a handover. They now try again.
+
 **Wrong guesses:** That the first site was still replaying, that the background scrub mended a shard between two of the test's edits, and that the leader handed over because its disk lagged.
 
 **Test:** Those above.
@@ -24,3 +26,7 @@ and the test adds an entry every five seconds.
 **Cost:** None.
 
 **Still so:** The rest between two checksums has no upper bound, so a leader that is paused for a minute during one asks for the next after eight hours.
+
+With eight runs of the whole of `internal/site/consensus` on two cores, some tests still fail. A cold start in the middle of a test can take two, and 30 s can be too short.
+`TestANodeThatHearsItsLeaderButCannotCallItIsNotUp` refuses only new calls, so the muted node's open Raft connection still works. If the leader steps down just then, that node can be elected.
+It takes the vote from a node that it cannot probe, and the site commits nothing while the fault lasts. A firewall that drops only new connections might do the same.

@@ -204,6 +204,9 @@ func TestProposalsApplyOnceAcrossLeaderChanges(t *testing.T) {
 	expectColdStarts(t, s, 1)
 }
 
+// resign makes one try, which waits in vain if Raft drops the handover for taking too long.
+func resign(t *testing.T, n *consensustest.Node) { n.Group.Resign(within(t, 2*time.Second)) }
+
 func TestWhileLeaderFollowsTheLeadership(t *testing.T) {
 	t.Parallel()
 	var leading [3]atomic.Bool
@@ -220,8 +223,10 @@ func TestWhileLeaderFollowsTheLeadership(t *testing.T) {
 	s := consensustest.Start(t, o)
 	a, b, c := roles(s)
 	s.Eventually("the leader's work", leading[a].Load)
-	s.Nodes[a].Group.Resign(patiently(t))
-	s.Eventually("the work to move", func() bool { return !leading[a].Load() && leading[b].Load() != leading[c].Load() })
+	s.Eventually("the work to move", func() bool {
+		resign(t, s.Nodes[a])
+		return !leading[a].Load() && leading[b].Load() != leading[c].Load()
+	})
 }
 
 // stall blocks a disk's syncs while it is locked.
@@ -240,24 +245,42 @@ func (s *stall) wrap(fs vfs.FS) vfs.FS {
 func TestStalledDisksCauseNoElectionAndConfirmNothing(t *testing.T) {
 	t.Parallel()
 	var disks stall
-	var terms atomic.Int32
+	var terms, leading atomic.Int32
 	o := options(t, 3)
 	o.WrapFS = func(_ int, fs vfs.FS) vfs.FS { return disks.wrap(fs) }
 	o.Setup = func(n *consensustest.Node) {
-		n.Go(func(ctx context.Context) { n.Group.WhileLeader(ctx, func(context.Context) { terms.Add(1) }) })
+		n.Go(func(ctx context.Context) {
+			n.Group.WhileLeader(ctx, func(ctx context.Context) {
+				terms.Add(1)
+				leading.Add(1)
+				<-ctx.Done()
+				leading.Add(-1)
+			})
+		})
 	}
+	lapses := countLapses(&o)
 	s := consensustest.Start(t, o)
-	disks.Lock()
-	_, err := put.Propose(within(t, 3*time.Second), s.Nodes[1].Group, &pair{"k", "unsynced"})
-	disks.Unlock()
-	if rpc.CodeOf(err) != rpc.Unavailable {
-		t.Errorf("with no disk syncing, a proposal returned %v", err)
+	for range 5 {
+		lapsed := lapses.Load()
+		s.Eventually("the leader's work", func() bool { return leading.Load() == 1 })
+		before := terms.Load()
+		disks.Lock()
+		_, err := put.Propose(within(t, 3*time.Second), s.Nodes[1].Group, &pair{"k", "unsynced"})
+		disks.Unlock()
+		if rpc.CodeOf(err) != rpc.Unavailable {
+			t.Errorf("with no disk syncing, a proposal returned %v", err)
+		}
+		write(t, s.Nodes[1], "k", "synced")
+		expectEverywhere(t, s, "k", "synced")
+		// On a busy machine a leader may hear nobody for a second. If the disks were the cause, that would happen in every round.
+		if more := terms.Load() - before; lapses.Load() == lapsed {
+			if more > 0 {
+				t.Errorf("the site had %d more leaders", more)
+			}
+			return
+		}
 	}
-	write(t, s.Nodes[1], "k", "synced")
-	expectEverywhere(t, s, "k", "synced")
-	if terms.Load() != 1 {
-		t.Errorf("the site had %d leaders", terms.Load())
-	}
+	t.Error("the leader lost its majority in every round")
 }
 
 func TestTheSiteGoesAroundALeaderWhoseDiskHangs(t *testing.T) {

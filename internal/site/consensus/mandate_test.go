@@ -33,7 +33,7 @@ func TestADeposedLeadersCommandsDoNotApply(t *testing.T) {
 	check(t, err)
 
 	s.Eventually("another leader", func() bool {
-		old.Group.Resign(patiently(t))
+		resign(t, old)
 		return s.Leader() != old
 	})
 	if _, err := put.Propose(led, old.Group, &pair{"k", "late"}); !errors.Is(err, consensus.ErrStale) {
@@ -51,7 +51,7 @@ func TestADecisionIsMadeAgainWhenTheNodesChange(t *testing.T) {
 		"the leader resigns": func(t *testing.T, s *consensustest.Site) {
 			old := s.Leader()
 			s.Eventually("another leader", func() bool {
-				old.Group.Resign(patiently(t))
+				resign(t, old)
 				return s.Leader() != old
 			})
 		},

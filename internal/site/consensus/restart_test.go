@@ -77,9 +77,8 @@ func TestAnEmptyDiskReplacesTheMemberOfItsName(t *testing.T) {
 // Raft would tell it to commit past the end of its log, and never send them again.
 func TestAnOldDiskCatchesUpUnderTheSameLeader(t *testing.T) {
 	t.Parallel()
-	var lapses quorumLapses
 	o := options(t, 3)
-	o.Log = slog.New(slog.NewTextHandler(&lapses, &slog.HandlerOptions{Level: slog.LevelDebug}))
+	lapses := countLapses(&o)
 	s := consensustest.Start(t, o)
 	for round := range 10 {
 		before := lapses.Load()
@@ -105,6 +104,12 @@ func TestAnOldDiskCatchesUpUnderTheSameLeader(t *testing.T) {
 
 // quorumLapses is a log that counts the times that a leader gave up for want of answers.
 type quorumLapses struct{ atomic.Int64 }
+
+func countLapses(o *consensustest.Options) *quorumLapses {
+	q := new(quorumLapses)
+	o.Log = slog.New(slog.NewTextHandler(q, &slog.HandlerOptions{Level: slog.LevelDebug}))
+	return q
+}
 
 func (q *quorumLapses) Write(line []byte) (int, error) {
 	if strings.Contains(string(line), "quorum is not active") {
