@@ -16,3 +16,5 @@ So the new leader starts from the told `Added`, and charges again for every uplo
 **Test:** `TestANewLeaderChargesOnceForAnUploadThatWasUnderWay`.
 
 **Cost:** After a change of leader, a backup that is past its quota may be refused only at its commit. The refund goes by counts of chunks, so it falls short if the backup then also sends chunks that the site already had.
+
+That estimate erred [both](leader-crash-refunds-too-little.md) [ways](leader-crash-refunds-too-much.md), and has been replaced.

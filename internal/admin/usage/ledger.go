@@ -62,11 +62,6 @@ func (l *ledger) own(r kv.Reader, host string) account {
 	attempts, known := l.attempts[host]
 	if !known {
 		attempts = l.told(r, host, true)
-		for _, a := range attempts {
-			if !a.Settled { // An earlier leader has charged for uploads that may have failed with it, and will come again.
-				a.Resending.Doubted = a.Added
-			}
-		}
 	}
 	attempts = slices.DeleteFunc(attempts, func(a *attempt) bool {
 		if (a.Settled || a.Withdrawn) && !a.Saved {

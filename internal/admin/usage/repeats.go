@@ -1,10 +1,6 @@
 package usage
 
-import (
-	"slices"
-
-	"github.com/meshvault/meshvault/internal/format/chunk"
-)
+import "slices"
 
 // recentUploads is more than a host has under way at once.
 const recentUploads = 128
@@ -18,30 +14,47 @@ type uploads struct {
 }
 
 type charged struct {
-	names       chunk.Name
-	sent, added uint64
+	_           struct{} `cbor:",toarray"`
+	Names       [16]byte
+	Sent, Added uint64
 }
 
 func (all *uploads) find(u *Upload) int {
-	return slices.IndexFunc(all.recent, func(c charged) bool { return c.names == u.Names && c.sent == u.Sent })
+	return slices.IndexFunc(all.recent, func(c charged) bool { return c.Names == [16]byte(u.Names[:]) && c.Sent == u.Sent })
 }
 
 // newPart returns what of an upload has not been charged yet.
 func (all *uploads) newPart(u *Upload) Upload {
 	if i := all.find(u); i >= 0 {
-		return Upload{Added: u.Added - min(u.Added, all.recent[i].added)}
+		return Upload{Added: u.Added - min(u.Added, all.recent[i].Added)}
 	}
 	return *u
 }
 
 func (all *uploads) note(u *Upload) {
 	if i := all.find(u); i >= 0 {
-		all.repeated += min(u.Added, all.recent[i].added)
-		all.recent[i].added = max(u.Added, all.recent[i].added)
+		all.repeated += min(u.Added, all.recent[i].Added)
+		all.recent[i].Added = max(u.Added, all.recent[i].Added)
 		return
 	}
 	if len(all.recent) == recentUploads {
 		all.recent = slices.Delete(all.recent, 0, 1)
 	}
-	all.recent = append(all.recent, charged{u.Names, u.Sent, u.Added})
+	all.recent = append(all.recent, charged{Names: [16]byte(u.Names[:]), Sent: u.Sent, Added: u.Added})
+}
+
+// withUploads returns copies of the attempts for the catalog, which name their recent uploads, since
+// those may fail with the leader and come again. The attempts that were active last share the room for that.
+func (all account) withUploads() account {
+	copies := make(account, len(all))
+	for i, a := range all {
+		copies[i] = new(*a)
+	}
+	room := 2 * recentUploads
+	for _, a := range slices.SortedFunc(slices.Values(copies), func(a, b *attempt) int { return b.Last.Compare(a.Last) }) {
+		recent := a.uploads.recent
+		a.UnderWay = recent[max(0, len(recent)-room):]
+		room -= len(a.UnderWay)
+	}
+	return copies
 }

@@ -1,6 +1,7 @@
 package usage_test
 
 import (
+	"cmp"
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/admin/usage"
@@ -67,18 +68,32 @@ func TestABackupCountsAsSavedWhileAnyTryOfItsCommitIsInTheGate(t *testing.T) {
 func TestANewLeaderChargesOnceForAnUploadThatWasUnderWay(t *testing.T) {
 	_, sites := underQuota(t, meshtest.Options{Sites: 1, Nodes: 1})
 	meter := sites[0].Lead().Meter
-	// Each sends 4 MiB in 64 chunks twice. For one they are the same chunks.
+	// A step is an upload of 4 MiB in a few chunks, one of 1 MiB in thousands, or a change of leader.
+	const large, other, small, crash = 1, 2, 3, 0
 	for host, c := range map[string]struct {
-		receipted uint64
-		want      rpc.Code
-	}{"same": {64, ""}, "others": {128, rpc.Conflict}} {
-		b := usage.Backup{Host: host, Key: record.NewKey()}
-		for range 2 {
-			meshtest.Must(t, meter.Charge(t.Context(), usage.Upload{Backup: b, Sent: 4 * mib, Plain: 4 * mib, Added: 4 * mib, Chunks: 64, NewChunks: 64}))
-			meter.Forget()
+		steps           []byte
+		receipted, want uint64
+	}{
+		"same":                  {[]byte{large, crash, large, crash}, 64, 4 * mib},
+		"others":                {[]byte{large, crash, other, crash}, 128, 0},
+		"large, and then small": {[]byte{large, crash, large, small}, 5064, 5 * mib},
+		"small, and then large": {[]byte{small, crash, small, large}, 5064, 5 * mib},
+	} {
+		b, changed := usage.Backup{Host: host, Key: record.NewKey()}, cmp.Or(c.want, 8*mib)
+		var err error
+		for _, step := range c.steps {
+			u := usage.Upload{Backup: b, Sent: 4 * mib, Chunks: 64, Names: chunk.Name{step}}
+			if step == crash {
+				meter.Forget()
+				continue
+			} else if step == small {
+				u.Sent, u.Chunks = mib, 5000
+			}
+			u.Plain, u.Added, u.NewChunks = u.Sent, u.Sent, u.Chunks
+			err = cmp.Or(err, meter.Charge(t.Context(), u))
 		}
-		added, err := meter.Settle(t.Context(), usage.Ending{Backup: b, Changed: c.receipted << 16, Receipted: c.receipted})
-		if rpc.CodeOf(err) != c.want || err == nil && added.Stored != 4*mib {
+		added, refusal := meter.Settle(t.Context(), usage.Ending{Backup: b, Changed: changed, Receipted: c.receipted})
+		if err = cmp.Or(err, refusal); c.want == 0 && rpc.CodeOf(err) != rpc.Conflict || c.want > 0 && (err != nil || added.Stored != c.want) {
 			t.Errorf("%s: %+v, %v", host, added, err)
 		}
 	}

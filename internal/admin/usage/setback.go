@@ -15,7 +15,7 @@ import (
 type resending struct {
 	// Brought counts its chunks: all until a commit finds some missing, and from then on those that the site lacks.
 	Brought uint64
-	// Doubted is what it had added when a commit last found some missing. A change of leader counts as such a commit.
+	// Doubted is what it had added when a commit last found some missing.
 	Doubted uint64
 	// Chunks and Added are what it has added since the first such commit.
 	Chunks, Added uint64

@@ -25,7 +25,7 @@ func (l *ledger) told(r kv.Reader, host string, own bool) (all account) {
 		}
 	}
 	for _, a := range all {
-		a.told = a.total()
+		a.told, a.uploads.recent, a.UnderWay = a.total(), a.UnderWay, nil
 	}
 	return all
 }
@@ -49,7 +49,7 @@ func (l *ledger) tell(ctx context.Context, host string) {
 			a.told = a.total()
 		}
 		if len(attempts) > 0 {
-			value = kv.Encode(attempts)
+			value = kv.Encode(attempts.withUploads())
 		}
 		return nil
 	})
