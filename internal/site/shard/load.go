@@ -101,6 +101,8 @@ func (s *Store) place(d *disk) {
 // probe examines a disk, and reports whether it is there.
 func (s *Store) probe(d *disk) bool {
 	was, now := d.condition.Load(), condition{state: Working}
+	// This comes first, so that a disk which goes just after it was examined is not made again.
+	_, noFolder := d.fs.Stat(d.dir)
 	if !d.flash {
 		now = d.examine(s.registry[d.path].Mount)
 	}
@@ -111,7 +113,7 @@ func (s *Store) probe(d *disk) bool {
 		}
 		now = d.examine("")
 	}
-	if now.state == Working && (!d.flash || s.flashLimit.Load() > 0) {
+	if noFolder != nil && now.state == Working && (!d.flash || s.flashLimit.Load() > 0) {
 		_ = vfsutil.MakeDir(d.fs, d.dir) // A disk that can't do this fails its first write, and can still be read.
 	}
 	if info, err := d.fs.Stat(d.dir); err == nil {

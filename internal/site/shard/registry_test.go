@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 	"syscall"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -43,6 +44,34 @@ func TestAMissingDiskIsNeitherMadeAgainNorForgotten(t *testing.T) {
 		names, regrouped := n.touched()
 		expect(t, "regrouped on its return", regrouped && len(names) == 0, true)
 		n.expectAll()
+	}
+}
+
+// vanishing loses disk a just after its label has been seen, once that is armed.
+type vanishing struct {
+	vfs.FS
+	armed atomic.Bool
+}
+
+func (v *vanishing) Stat(name string) (vfs.FileInfo, error) {
+	info, err := v.FS.Stat(name)
+	if v.PathDir(name) == "/disks/a" && v.armed.CompareAndSwap(true, false) {
+		err = v.Rename("/disks/a", "/away")
+	}
+	return info, err
+}
+
+func TestADiskThatGoesWhileItIsLookedAtIsNotMadeAgain(t *testing.T) {
+	n, files := filled(t)
+	fs := &vanishing{FS: files}
+	n.restartOn(fs)
+	n.touched()
+	fs.armed.Store(true)
+	n.touched()
+	n.touched()
+	expect(t, "state", n.stateOf("/disks/a"), Missing)
+	if _, err := files.Stat("/disks/a"); err == nil {
+		t.Fatal("the folder was made again")
 	}
 }
 
