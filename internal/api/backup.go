@@ -64,6 +64,8 @@ type BeginRequest struct {
 	Afresh bool
 	// Time is that of the commit, so that a refusal comes before the work.
 	Time time.Time
+	// Elapsed is how long the job has run, in a command before it or in earlier tries. Its files may be that old.
+	Elapsed time.Duration
 }
 
 // BeginResponse tells a host what to build on and where to send.
@@ -81,7 +83,7 @@ type BeginResponse struct {
 	Lease time.Duration
 	// LastPack is the newest pack that the site had, for the commit.
 	LastPack uint64
-	// Began is the Order that the site would give a snapshot now, for the commit.
+	// Began is the Order that the site would have given a snapshot as the job started, for the commit.
 	Began uint64
 	// TakesRaw says that chunks with a Like may come uncompressed. The site then stores them as patches.
 	TakesRaw bool

@@ -25,6 +25,9 @@ type backupFlags struct {
 	sourceFlags
 	excludeFlags
 
+	// started is when the job's command before began, if it has one.
+	started time.Time
+
 	jobs []string
 
 	ignoreInode, ignoreChangeTime          bool
@@ -61,7 +64,7 @@ func (f *backupFlags) register(set *pflag.FlagSet) {
 
 // options turns the flags into those of a backup, reading the lists that they name.
 func (f *backupFlags) options(a *app, args []string) (o backup.Options, err error) {
-	o = backup.Options{Dataset: f.dataset, Time: f.date.time, Force: f.force, DryRun: f.dryRun, Limit: int(f.limitUpload.bytes)}
+	o = backup.Options{Dataset: f.dataset, Time: f.date.time, Started: f.started, Force: f.force, DryRun: f.dryRun, Limit: int(f.limitUpload.bytes)}
 	o.IgnoreInode, o.IgnoreChangeTime, o.Verbose = f.ignoreInode, f.ignoreChangeTime, f.verbose
 	for tag := range strings.SplitSeq(strings.Join(f.tags, ","), ",") {
 		if tag = strings.TrimSpace(tag); tag != "" && !slices.Contains(o.Tags, tag) {

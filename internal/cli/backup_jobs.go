@@ -79,6 +79,9 @@ func (a *app) runJob(ctx context.Context, job *backupJob) error {
 		a.messages.Printf("a dry run leaves out the commands before and after")
 		job.before, job.after = nil, nil
 	}
+	if len(job.before) > 0 {
+		job.started = time.Now()
+	}
 	var saved *savedBackup
 	err := a.runHook(ctx, job, job.before, "")
 	if err != nil {

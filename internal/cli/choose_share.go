@@ -269,13 +269,17 @@ func (c *candidate) leftOut(ctx context.Context, other *candidate) (gap string, 
 				return errGapFound
 			}
 		}
+		if at.Old != nil && at.New != nil && at.New.Type == manifest.Symlink && at.Old.Via == at.New.Target {
+			gap, proof = at.Path.String(), proven
+			return errGapFound
+		}
 		if len(above) == 1 || at.Old == nil {
 			return nil
 		}
 		in := above[len(above)-2]
 		missing := at.New == nil && in.New != nil && (in.New.Partial || c.Snapshot.Imported)
 		sure := missing && in.New.Partial && (!in.Old.Partial || in.Old.ModTime == in.New.ModTime) && (c.share != corner || !api.Encloses(&c.Snapshot, at.Path.String()))
-		if sure || at.New != nil && at.New.Type == manifest.Symlink && at.Old.Via == at.New.Target {
+		if sure {
 			gap, proof = at.Path.String(), proven
 			return errGapFound
 		}

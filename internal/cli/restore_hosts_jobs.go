@@ -7,6 +7,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/restore"
 	"github.com/meshvault/meshvault/internal/text"
 )
 
@@ -104,6 +105,13 @@ func (d *datasetRestore) leftOutOf(ctx context.Context, job *api.SnapshotInfo, h
 		at, sure, err := newer.leftOut(ctx, older)
 		if err != nil || sure == proven {
 			return at, sure, err
+		}
+		// The job is also needed for a folder that its heir is not shown to have seen.
+		switch _, blind, err := newer.layer().Over(ctx, older.layer(), &restore.Options{}); {
+		case err != nil:
+			return "", unproven, err
+		case len(blind) > 0:
+			return blind[0].Path, proven, nil
 		}
 		if at != "" && (gap == "" || at < gap) {
 			gap, proof = at, sure

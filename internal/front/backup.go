@@ -43,6 +43,7 @@ func checkBackup(ctx context.Context, host, dataset string, key record.Key) erro
 }
 
 func (f *front) begin(ctx context.Context, req *api.BeginRequest) (*api.BeginResponse, error) {
+	started := clock.Now().Add(-req.Elapsed)
 	if err := cmp.Or(checkBackup(ctx, req.Host, req.Dataset, req.Key), checkDate(ctx, req.Time)); err != nil {
 		return nil, err
 	}
@@ -76,7 +77,11 @@ func (f *front) begin(ctx context.Context, req *api.BeginRequest) (*api.BeginRes
 		})
 	}
 	var began uint64
-	f.Group.Look(func(r kv.Reader) { began = f.Catalog.NextOrder(r) })
+	f.Group.Look(func(r kv.Reader) {
+		if began = f.Catalog.NextOrder(r); req.Elapsed > 0 {
+			began = f.Catalog.FirstOrder(r, req.Host, started, clock.Now())
+		}
+	})
 	return &api.BeginResponse{
 		Base: base, Parents: opened.Parents, Began: began, Nodes: f.liveNodes(), Sites: f.sites(), Lease: pin.Lease, LastPack: f.Store.Summary().Last,
 		// A lone site searches for no deltas, and a quota goes by the bytes as they come.

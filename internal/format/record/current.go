@@ -22,7 +22,8 @@ type Jobs[T any] struct {
 	// A newer one of a folder further up does not count, since it may have left this job's part out. Only
 	// the manifests can tell whether one of these has something that the newer ones exclude.
 	Replaced []T
-	// Idle have not run lately, but used to take turns with a current job, and have not been replaced.
+	// Idle have not run lately, and have not been replaced. They used to take turns with a current job, or they run so
+	// seldom that a policy may have expired the snapshots that would show it.
 	Idle []T
 }
 
@@ -55,6 +56,11 @@ func JobsAt[T any](newestFirst []T, snapshot func(*T) *Snapshot, now, before tim
 	}
 	seen, namers := map[Job]bool{}, map[string][]int{}
 	var current []Job
+	seldom := func(i int) bool {
+		own := runs[jobs[i]]
+		previous := slices.Index(own, i) + 1
+		return previous < len(own) && snapshot(&newestFirst[i]).Time.Sub(snapshot(&newestFirst[own[previous]]).Time) > JobSpan
+	}
 	for _, i := range eligible {
 		s, job := snapshot(&newestFirst[i]), jobs[i]
 		if seen[job] || !recent[job] && len(runs[job]) == 1 {
@@ -76,7 +82,8 @@ func JobsAt[T any](newestFirst []T, snapshot func(*T) *Snapshot, now, before tim
 			found.Replaced = append(found.Replaced, newestFirst[i])
 		case recent[job]:
 			found.Current, current = append(found.Current, newestFirst[i]), append(current, job)
-		case !named && slices.ContainsFunc(current, func(other Job) bool { return takeTurns(runs[job], runs[other]) }):
+		case named:
+		case seldom(i), slices.ContainsFunc(current, func(other Job) bool { return takeTurns(runs[job], runs[other]) }):
 			found.Idle = append(found.Idle, newestFirst[i])
 		}
 	}

@@ -58,3 +58,16 @@ func TestAJobThatRanDuringAnotherIsNotReplacedByIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAMonthlyJobIsIdleThoughTheNightlyOneWasThinned(t *testing.T) {
+	now := time.Date(2027, 1, 5, 0, 0, 0, 0, time.UTC)
+	run := func(path string, daysAgo int) record.Snapshot {
+		return record.Snapshot{Paths: record.Abridge([]string{path}), Time: now.AddDate(0, 0, -daysAgo)}
+	}
+	for daysBetween, want := range map[int]int{30: 1, 1: 0} {
+		snapshots := []record.Snapshot{run("/srv", 0), run("/srv", 1), run("/archive", 20), run("/archive", 20+daysBetween)}
+		if got := record.JobsAt(snapshots, func(s *record.Snapshot) *record.Snapshot { return s }, now, time.Time{}).Idle; len(got) != want {
+			t.Errorf("with runs %d days apart, %d jobs are idle, want %d", daysBetween, len(got), want)
+		}
+	}
+}

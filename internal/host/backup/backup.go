@@ -132,6 +132,9 @@ func (b *Backup) Run(ctx context.Context, site *client.Site) (*Result, error) {
 // attempt begins, makes one pass, and commits. It returns one of its three results.
 func (b *Backup) attempt(ctx context.Context, site *client.Site, last *cache.State, d doubt) (*Result, *api.CommitResponse, error) {
 	began := time.Now()
+	if b.Started.IsZero() {
+		b.Started = began
+	}
 	commit := &api.CommitRequest{
 		Host: b.Host, Dataset: b.Dataset, Key: record.NewKey(), Tags: b.Tags, Time: b.Time,
 		Paths: record.Abridge(b.sources.paths), Job: record.JobOf(b.sources.paths),
@@ -141,13 +144,14 @@ func (b *Backup) attempt(ctx context.Context, site *client.Site, last *cache.Sta
 	begun, err := client.Call(ctx, site, api.Begin, &api.BeginRequest{
 		Host: b.Host, Dataset: b.Dataset, Key: commit.Key, Prefer: last.Snapshot, Job: commit.Job, OnePass: b.sources.streams, Time: b.Time,
 		Afresh: !b.resumes(), LastOrder: lastOrder, Unconfirmed: unconfirmed || !b.committing.IsZero(),
+		Elapsed: began.Sub(b.Started),
 	})
 	if err != nil {
 		return nil, nil, err
 	}
 	site.SetLive(begun.Nodes)
 	site.SetMesh(begun.Sites)
-	commit.LastPack, commit.Began = begun.LastPack, begun.Began
+	commit.LastPack, commit.Began = begun.LastPack, b.Cache.FirstOrder(b.Started, begun.Began)
 	var base chunk.Name
 	commit.Parents = begun.Parents
 	if begun.Base != nil && !d.rebuild {

@@ -20,6 +20,8 @@ type Options struct {
 	Exclude       Exclusions
 	// Time, unless zero, imports the snapshot as history of that date.
 	Time time.Time
+	// Started is when a command began that may have frozen the files. If it is zero, the backup starts with its first try.
+	Started time.Time
 	// Force reads every file, whatever the cache says.
 	Force bool
 	// IgnoreChangeTime takes a file for unchanged if its inode, size and time of

@@ -1,9 +1,11 @@
 package cache
 
 import (
+	"cmp"
 	"hash/crc32"
 	"os"
 	"path/filepath"
+	"time"
 )
 
 // "latest" compares all the datasets of a host, so each has these files in a folder that they share.
@@ -24,13 +26,35 @@ func (c *Cache) LastOrder() (order uint64, unconfirmed bool) {
 		case unconfirmedExtension:
 			unconfirmed = true
 		case orderExtension:
-			frame, _ := os.ReadFile(filepath.Join(c.hostDir, entry.Name()))
-			if payload := checked(frame); len(payload) == 8 {
-				order = max(order, le.Uint64(payload))
-			}
+			order = max(order, c.readOrder(entry.Name()))
 		}
 	}
 	return order, unconfirmed
+}
+
+// FirstOrder returns the lowest Order that a dataset of the host has noted since a time, or next if that is lower.
+// It covers what was saved at one site, of which another has not heard.
+func (c *Cache) FirstOrder(since time.Time, next uint64) uint64 {
+	if c == nil {
+		return next
+	}
+	entries, _ := os.ReadDir(c.hostDir)
+	for _, entry := range entries {
+		info, err := entry.Info()
+		if err == nil && filepath.Ext(entry.Name()) == orderExtension && info.ModTime().After(since) && !info.ModTime().After(time.Now()) {
+			next = min(next, cmp.Or(c.readOrder(entry.Name()), next))
+		}
+	}
+	return next
+}
+
+// readOrder returns zero if the file can't be read.
+func (c *Cache) readOrder(name string) uint64 {
+	frame, _ := os.ReadFile(filepath.Join(c.hostDir, name))
+	if payload := checked(frame); len(payload) == 8 {
+		return le.Uint64(payload)
+	}
+	return 0
 }
 
 // SetUnconfirmed notes that a commit is about to be sent. That lasts until SetLastOrder.

@@ -2,6 +2,7 @@ package cache_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/host/cache"
 )
@@ -29,4 +30,17 @@ func TestTheDatasetsOfAHostShareItsLastOrder(t *testing.T) {
 	expect(other, 0, false)
 	daily.SetLastOrder(9)
 	expect(weekly, 9, false)
+}
+
+func TestAJobLearnsWhatWasSavedSinceItStarted(t *testing.T) {
+	c, err := cache.Open(t.TempDir(), "web", "daily")
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.SetLastOrder(7)
+	for ago, want := range map[time.Duration]uint64{time.Hour: 7, -time.Hour: 9} {
+		if got := c.FirstOrder(time.Now().Add(-ago), 9); got != want {
+			t.Errorf("a job that started %v ago began at %d, want %d", ago, got, want)
+		}
+	}
 }

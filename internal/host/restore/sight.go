@@ -15,7 +15,7 @@ type Sight int
 // What holds for a folder holds for all below it.
 const (
 	Seen Sight = iota
-	// Unsure is for snapshots that do not record mount points, and have no file to show that it is one folder.
+	// Unsure is for a folder that is, or may be, a mount point, and has no file to show that it is the same in both.
 	Unsure
 	// Unseen says that the older has a file system, and the newer what lies under its mount point.
 	Unseen
@@ -28,19 +28,32 @@ func (l *Layer) HasAllOf(dir *manifest.Entry) bool {
 
 // Sees judges two folders at one path, leaving aside those above them. l has the New one.
 func (l *Layer) Sees(ctx context.Context, older *Layer, c manifest.Change) Sight {
+	marked := l.snapshot.KnowsMounts() && older.snapshot.KnowsMounts()
 	switch {
 	case c.Old == nil || c.New == nil || c.Old.Type != manifest.Dir || c.New.Type != manifest.Dir || c.Old.IsEmptyDir():
 		return Seen
 	case l.snapshot.KnowsMounts() && c.Old.Mount && !c.New.Mount && !c.New.IsMadeUp():
 		return Unseen
-	case l.snapshot.KnowsMounts() && older.snapshot.KnowsMounts(), c.New.Mount && !c.New.IsEmptyDir():
+	case marked && (c.New.IsMadeUp() || !c.Old.Mount && !c.New.Mount):
 		return Seen
 	case !l.set.covers(c.Path):
 		return Seen // It only leads to sources, which are judged themselves.
-	case c.New.IsEmptyDir(), older.set.has(c.Path) != l.set.has(c.Path) && !l.sharesFile(ctx, older, c.Old, c.New):
+	case l.sharesFile(ctx, older, c.Old, c.New):
+		return Seen // A mark alone does not say what was mounted.
+	case !marked && !c.New.Mount && older.set.has(c.Path) != l.set.has(c.Path), l.lacksAny(ctx, older, c):
 		return Unsure
 	}
 	return Seen
+}
+
+// lacksAny reports whether the older of two folders has a name that the newer lacks, at any depth, or whether that can't be told.
+func (l *Layer) lacksAny(ctx context.Context, older *Layer, folder manifest.Change) bool {
+	return manifest.Compare(ctx, older.src, l.src, folder, nil, func(c manifest.Change) error {
+		if c.New == nil {
+			return manifest.ErrNotFound
+		}
+		return nil
+	}) != nil
 }
 
 // sharesFile reports whether two folders have a file of the same name and time, at any depth.

@@ -35,3 +35,22 @@ func TestWithoutRecordedMountsOnlyASharedFileShowsThatAFolderWasSeen(t *testing.
 		}
 	}
 }
+
+func TestWithoutRecordedMountsAnyFolderMayBeAMountPoint(t *testing.T) {
+	layer := func(source string, tree mt.Tree) *restore.Layer {
+		store := chunk.Map{}
+		tree["/var/index"] = mt.File("text")
+		return restore.NewLayer(&record.Snapshot{Root: tree.Build(store)}, []string{source}, store)
+	}
+	for _, source := range []string{"/", "/var"} {
+		older, newer := layer(source, mt.Tree{"/var/disk/contracts": mt.File("text")}), layer("/var", mt.Tree{"/var/disk/stray": mt.File("text")})
+		var over, under restore.Options
+		_, blind, err := newer.Over(t.Context(), older, &over)
+		if err != nil || len(blind) != 1 || blind[0].Path != "/var/disk" || !slices.Contains(over.Unpruned, "/var/disk/contracts") {
+			t.Errorf("over %s: %v are kept, with %v, %v", source, over.Unpruned, blind, err)
+		}
+		if !older.Under(t.Context(), newer, &under) || len(under.Spare) > 0 {
+			t.Errorf("%v of %s are not restored", under.Spare, source)
+		}
+	}
+}

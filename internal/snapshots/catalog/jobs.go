@@ -26,3 +26,15 @@ func (c *Catalog) JobsAt(r kv.Reader, name DatasetName, now, before time.Time, m
 	slices.SortStableFunc(all, func(a, b Entry) int { return cmp.Or(b.Snapshot.Compare(&a.Snapshot), b.ID.Compare(a.ID)) })
 	return record.JobsAt(all, func(e *Entry) *record.Snapshot { return &e.Snapshot }, now, before)
 }
+
+// FirstOrder returns the lowest Order of the backups that a host made between two times, or the NextOrder if it made none.
+// It reads all the host's snapshots.
+func (c *Catalog) FirstOrder(r kv.Reader, host string, from, to time.Time) uint64 {
+	first := c.NextOrder(r)
+	for e := range c.Dataset(r, host, "") {
+		if s := &e.Snapshot; !s.Imported && s.Order != 0 && !s.Time.Before(from) && !s.Time.After(to) {
+			first = min(first, s.Order)
+		}
+	}
+	return first
+}

@@ -75,6 +75,7 @@ same "$(ls emptied)" ""
 touch -d yesterday top/archive
 backup --dataset top top
 exits 1 "name one by its ID" restore "latest:$here/top/archive" --target archive
+exits 1 "of dataset archive" restore "latest:$here/top/archive" --target archive
 absent archive
 restore "latest:$here/top/archive" --dataset archive --target archive
 same "$(ls archive)" contracts
@@ -86,6 +87,7 @@ rm -r bay/disk/*
 touch -d yesterday bay/disk
 backup --dataset bay bay
 exits 1 "name one by its ID" restore "latest:$here/bay/disk" --target years
+exits 1 "of dataset years" restore "latest:$here/bay/disk" --target years
 absent years
 restore "latest:$here/bay/disk" --dataset years --target years
 same "$(echo years/*/*)" "years/2025/a years/2026/b"
