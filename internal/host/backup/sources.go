@@ -26,7 +26,9 @@ type place struct {
 	// source is nil if the place only leads to others.
 	source *Source
 	// path is where the place is on this host, or empty if it is nowhere.
-	path     string
+	path string
+	// inCopy says that path lies below a folder that was said to stand for another.
+	inCopy   bool
 	children map[string]*place
 }
 
@@ -106,7 +108,8 @@ func arrange(sources []Source) (*sourceTree, error) {
 		if earlier := at.source; earlier != nil { // The data behind it is saved if any mention asks for that.
 			s.Follow, s.ReadDevice = s.Follow || earlier.Follow, s.ReadDevice || earlier.ReadDevice
 		}
-		at.source, at.path = s, s.Path
+		at.source = s
+		at.locate(s.Path, s)
 		t.paths = append(t.paths, stored)
 		t.streams = t.streams || s.Stream != nil
 	}
@@ -132,11 +135,17 @@ func (p *place) grow(names []string, path string, s *Source) *place {
 		parent.children = map[string]*place{}
 	}
 	if parent.children[name] == nil {
-		parent.children[name] = &place{path: path}
-	} else if at := parent.children[name]; at.source == nil && at.path == "" {
-		at.path = path // A real folder is better than a made-up one.
+		parent.children[name] = &place{}
+	}
+	if at := parent.children[name]; at.source == nil && at.path == "" {
+		at.locate(path, s) // A real folder is better than a made-up one.
 	}
 	return parent.children[name]
+}
+
+// locate says where the place is on this host, which is at or above s.
+func (p *place) locate(path string, s *Source) {
+	p.path, p.inCopy = path, s.MappedFrom != "" && len(path) > len(s.MappedFrom)
 }
 
 func (p *place) child(name string) *place {

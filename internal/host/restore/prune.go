@@ -21,6 +21,8 @@ type prunedFolder struct {
 	lifted uint32
 	// backedUp says that it lies at or below a source, with nothing mounted in between.
 	backedUp bool
+	// otherDisk says that it is on a file system which the snapshot does not show there.
+	otherDisk bool
 	// extraneous holds the names in it that the walk has not come to. It is nil
 	// where the snapshot doesn't say all that was in the folder.
 	extraneous *extraneous
@@ -47,10 +49,8 @@ func (r *restorer) prune(ctx context.Context) error {
 		switch {
 		case ev.Kind == manifest.Enter && last < 0:
 			dir, err := r.target.OpenDir(".")
-			top := prunedFolder{dir: dir, backedUp: r.sources.covers(ev.Path)}
-			if top.backedUp && r.otherDisk {
-				r.stopAtMount(&top, ev.Path)
-			}
+			top := prunedFolder{dir: dir, backedUp: r.sources.covers(ev.Path), otherDisk: r.otherDisk}
+			r.stopOnOtherDisk(&top, ev.Path)
 			stack = append(stack, r.findExtraneous(top, ev))
 			return err
 		case ev.Kind == manifest.Enter && ev.Entry.Type == manifest.Dir:
@@ -80,27 +80,57 @@ func (r *restorer) enterPruned(ctx context.Context, parent prunedFolder, ev mani
 	}
 	isSource := r.sources.has(ev.Path)
 	s.backedUp = parent.backedUp || isSource
+	mounts := 0
+	var err error
 	switch info, _ := parent.dir.Lstat(ev.Entry.Name); info.Type {
 	case manifest.Dir:
 		s.lifted = r.liftLocks(parent.dir.Named(ev.Entry.Name), ev.Entry)
 		s.dir, s.relock, _ = r.enterDir(parent.dir, ev.Entry.Name)
+		if s.dir != nil && s.dir.IsMount(parent.dir) {
+			mounts = 1
+		}
 	case manifest.Symlink:
-		s.dir, _, _ = r.follow(ctx, parent.dir, ev.Path, ev.Entry, info)
+		if s.dir, _, _ = r.follow(ctx, parent.dir, ev.Path, ev.Entry, info); s.dir != nil {
+			mounts, err = r.mountsBehindLink(ev.Path)
+		}
 	default:
 	}
-	if s.dir != nil && s.backedUp && (!isSource || !r.hasDisk(ev.Path, ev.Entry)) && s.dir.IsMount(parent.dir) {
-		r.stopAtMount(&s, ev.Path)
+	s.otherDisk = parent.otherDisk || err != nil
+	if mounts > 0 {
+		s.otherDisk = !r.showsDisk(ev.Path, ev.Entry, mounts)
+	}
+	r.stopOnOtherDisk(&s, ev.Path)
+	if mounts > 0 && s.backedUp && !isSource {
+		s.backedUp = false
+		r.report(ev.Path, manifest.Dir, Noted, errors.New("a file system is mounted here, so --delete leaves it alone"))
 	}
 	return s
 }
 
-// hasDisk reports whether a folder of the snapshot holds a file system, and not what lay under its mount point.
-// Where that is not recorded, a source is taken to.
-func (r *restorer) hasDisk(path *manifest.Path, e *manifest.Entry) bool {
-	return !e.IsEmptyDir() && (e.Mount || r.Root.IsZero() && r.sources.has(path))
+// mountsBehindLink is scan.MountsAt for a symlink that the restore follows.
+func (r *restorer) mountsBehindLink(path *manifest.Path) (int, error) {
+	var ends [2]string
+	for i, at := range []*manifest.Path{path.Dir(), path} {
+		root, names, err := r.resolve(at, true)
+		if err == nil {
+			root, err = filepath.Abs(root)
+		}
+		if err != nil {
+			return 0, err
+		}
+		ends[i] = filepath.Join(root, filepath.Join(names...))
+	}
+	return scan.MountsBetween(ends[0], ends[1])
 }
 
-// isOnOtherDisk reports whether something is mounted at the target or above it, where the snapshot has no file system.
+// showsDisk judges the step into a folder, which in the target passes some mount points. It reports whether the snapshot
+// has a file system there too, and not what lay under a mount point. The last such step on a path decides for all below it.
+// A mark does not say which of several disks was there. Where marks are not recorded, only a source counts as marked.
+func (r *restorer) showsDisk(path *manifest.Path, e *manifest.Entry, mounts int) bool {
+	return mounts == 1 && !e.IsEmptyDir() && (e.Mount || r.Root.IsZero() && r.sources.has(path))
+}
+
+// isOnOtherDisk reports whether something is mounted at the target or above it, where the snapshot shows no file system.
 // A disk that goes by another name than the folder was chosen to hold a copy of it.
 func (r *restorer) isOnOtherDisk(ctx context.Context) bool {
 	local, err := filepath.Abs(r.Target)
@@ -113,17 +143,20 @@ func (r *restorer) isOnOtherDisk(ctx context.Context) bool {
 	if r.base.Depth() == 0 || !strings.EqualFold(filepath.Base(local), r.base.Name()) {
 		return r.Entry.IsEmptyDir() && isMount(local)
 	}
-	if isMount(local) {
-		return !r.hasDisk(r.base, r.Entry)
-	}
-	for at := r.base.Dir(); !r.Root.IsZero() && at.Depth() > 0; at = at.Dir() {
-		if local = filepath.Dir(local); filepath.Base(local) != at.Name() {
-			break
+	for at := r.base; at.Depth() > 0 && strings.EqualFold(filepath.Base(local), at.Name()); at, local = at.Dir(), filepath.Dir(local) {
+		mounts, err := scan.MountsAt(local)
+		if err == nil && mounts == 0 {
+			continue
 		}
-		if isMount(local) {
-			e, err := manifest.Lookup(ctx, r.src, r.Root, at.String())
-			return err != nil || !e.Mount && r.sources.covers(at)
+		e := r.Entry
+		switch {
+		case err != nil || at == r.base:
+		case r.Root.IsZero():
+			e = &manifest.Entry{Type: manifest.Dir} // It has no mark, and is not empty.
+		default:
+			e, err = manifest.Lookup(ctx, r.src, r.Root, at.String())
 		}
+		return err != nil || !r.showsDisk(at, e, mounts)
 	}
 	return false
 }
@@ -133,9 +166,11 @@ func isMount(folder string) bool {
 	return err == nil && scan.Top().IsMount(folder, &info)
 }
 
-func (r *restorer) stopAtMount(s *prunedFolder, path *manifest.Path) {
-	s.backedUp = false
-	r.report(path, manifest.Dir, Noted, errors.New("a file system is mounted here, so --delete leaves it alone"))
+func (r *restorer) stopOnOtherDisk(s *prunedFolder, path *manifest.Path) {
+	if s.dir != nil && s.backedUp && s.otherDisk {
+		s.backedUp = false
+		r.report(path, manifest.Dir, Noted, errors.New("the snapshot does not show that its backup saw the file system that is mounted here or above, so --delete leaves this folder alone"))
+	}
 }
 
 func (r *restorer) findExtraneous(s prunedFolder, ev manifest.Event) prunedFolder {

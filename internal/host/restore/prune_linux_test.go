@@ -1,0 +1,30 @@
+package restore
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	mt "github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
+)
+
+func TestWithoutMarksDeleteEntersOnlyADiskThatIsASource(t *testing.T) {
+	f, disk := newFixture(t), t.TempDir()
+	if err := unix.Mount("tmpfs", disk, "tmpfs", 0, "size=1m"); err != nil {
+		t.Skip("a file system needs privileges:", err)
+	}
+	defer func() { f.must(unix.Unmount(disk, unix.MNT_DETACH)) }()
+	home := filepath.Join(disk, "ann")
+	f.opts.Path, f.opts.Target, f.opts.Delete = home, home, true
+	f.must(os.Mkdir(home, 0o755))
+	for _, source := range []string{"/", home, disk} {
+		f.must(os.WriteFile(f.path("thesis"), nil, 0o644))
+		f.opts.Sources = []string{source}
+		sum := f.restore(mt.Tree{home + "/README": mt.File("stray")})
+		if named := source == disk; (sum.Deleted == 1) != named || (len(f.outcomes[Noted]) == 0) != named {
+			t.Errorf("with the source %s: %v", source, f.outcomes)
+		}
+	}
+}
