@@ -12,4 +12,4 @@
 
 **How to avoid it:** Back up a file system snapshot, or move nothing between disks while a backup runs.
 
-**Fix:** None yet.
+**Fix:** None yet. Two rounds of rules about the copy's times ([one](move-to-another-disk-is-missed.md), [two](edited-file-moved-to-another-disk.md)) each left a case, and here the copy has no trace of its past at all: it is a new file, and the original a deleted one. What is left to try is a second pass whenever a folder on one disk has changed and a new file on another was not met. That is true of most servers each night, and a second pass now reads all changed files again, so it should first learn to reuse what the first has read.

@@ -25,4 +25,4 @@ Judging every expiry again before its release would have needed no new field. Bu
 A retrial keeps what some member does not list, so one during a rebuild may bring back more than it must.
 
 **Still so:** An expiry or a change that an earlier release made says nothing of what it knew, and raises no doubt.
-Nor does a retired site's change of policy, if the members have freed the snapshots and a checkpoint has dropped their expiry before it returns. It can't tell those from forgotten ones, and keeps them only for its trash period.
+A retired site's change of policy raised none after a checkpoint either, which [has been fixed](checkpoint-hides-expiry-from-changed-policy.md).

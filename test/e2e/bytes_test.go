@@ -56,9 +56,9 @@ func TestACompressedDumpCostsWhatThePlainOneDoes(t *testing.T) {
 		}
 		return count
 	}
-	for rows, before := 0, -1; before != upsets(); rows++ {
+	for rows, before := 0, -1; before != upsets() && rows < 4; rows++ {
 		before = upsets()
-		pg.sql("postgres", fmt.Sprintf(`update orders set tracking = md5(tracking) where id * 7919 %% 100 / 3 = %d`, rows%33))
+		pg.sql("postgres", fmt.Sprintf(`update orders set tracking = md5(tracking) where id * 7919 %% 100 / 3 = %d`, rows))
 		night()
 	}
 	t.Log(cost)

@@ -66,23 +66,32 @@ func (u *update) noteForget(r *record.Record, successor *stored, born record.Dot
 }
 
 // noteDroppedExpiry is for a retired site that learns from a checkpoint that a life has expired, but not who expired it.
-// A policy may have, for a successor that was forgotten here. The life's own position stands in for that of the expiry.
+// A policy may have that was changed here, or for a successor that was forgotten here. The life's own position stands in for that of the expiry.
 func (u *update) noteDroppedExpiry(s *stored, l *life) {
 	forgotten := func(id record.ID) bool { return len(take(forgetTable.key().id(id).all(u.tx), 1)) > 0 }
-	if self, _ := loadMember(u.tx, u.Site); self.Retired && s.Listed && slices.ContainsFunc(s.Down, forgotten) {
+	if self, _ := loadMember(u.tx, u.Site); self.Retired && s.Listed && (missesChange(u.tx, nil) || slices.ContainsFunc(s.Down, forgotten)) {
 		kv.Store(u.tx, lifeKey(verdictTable, s, l.Born), &l.Born)
 	}
 }
 
-// doubtDroppedExpiries doubts those expiries if a checkpoint had not heard of the forget, and nothing builds on their snapshots.
+// doubtDroppedExpiries doubts those expiries if a checkpoint had not heard of a change of the policies,
+// or if it had not heard of the forget and nothing builds on their snapshots.
 func (u *update) doubtDroppedExpiries(spanned record.Vector) {
+	dropped := func(verdict row) bool { return kv.Decode[record.Dot](verdict.value) == lastDot(verdict.key) }
+	if self, _ := loadMember(u.tx, u.Site); self.Retired && missesChange(u.tx, spanned) {
+		for _, verdict := range take(verdictTable.key().all(u.tx), -1) {
+			if dropped(verdict) {
+				u.doubt(verdict.key)
+			}
+		}
+	}
 	for _, forget := range take(forgetTable.key().all(u.tx), -1) {
 		if spanned.Has(kv.Decode[record.Dot](forget.value)) {
 			continue
 		}
 		for _, parent := range load(u.tx, idOfLifeKey(forget.key)).Up {
 			for _, verdict := range take(verdictTable.key().id(parent).all(u.tx), -1) {
-				if kv.Decode[record.Dot](verdict.value) == lastDot(verdict.key) && !u.carries(parent) {
+				if dropped(verdict) && !u.carries(parent) {
 					u.doubt(verdict.key)
 				}
 			}

@@ -79,6 +79,38 @@ func TestAnExpiryIsReleasedOnlyOnceJudgedByEveryChangeThatWasHeard(t *testing.T)
 	}
 }
 
+// returnAfterACheckpoint has site c retired, and meet the others once they have dropped their expiries.
+func (s *story) returnAfterACheckpoint(t *testing.T) {
+	if err := s.retire(s.a, s.c); err != nil {
+		t.Fatal(err)
+	}
+	for range 16 {
+		s.forget(s.a, s.backUp(s.a, manualHost))
+	}
+	s.letGo(s.a, s.b)
+	for s.a.Untidy(s.a.disk) || s.b.Untidy(s.b.disk) {
+		s.settle(s.tidy, s.a, s.b)
+	}
+	s.talk(s.sites...)
+}
+
+func TestARetiredSiteDoubtsADroppedExpiryThatMissedItsPolicy(t *testing.T) {
+	for _, heard := range []bool{false, true} {
+		s := newStory(0, policyHost)
+		next := s.backUp(s.a, policyHost)
+		s.settle(func(at *site) { s.fetch(at, 1) }, s.sites...)
+		s.c.trash = time.Hour
+		if changePolicy(t, s.c); heard {
+			s.talk(s.sites...)
+		}
+		s.displace(s.a, s.id, next)
+		s.returnAfterACheckpoint(t)
+		if abandoned, doubted := catalog.Abandoned(s.c.disk, s.id), s.c.InDoubt(s.c.disk, s.id); !abandoned || doubted == heard {
+			t.Errorf("with the policy heard = %t, a checkpoint has dropped the expiry: %t, and it is in doubt: %t", heard, abandoned, doubted)
+		}
+	}
+}
+
 func TestARetiredSiteDoubtsAnExpiryThatACheckpointHasDropped(t *testing.T) {
 	for host, heard := range map[string]bool{policyHost: false, manualHost: true} {
 		s := newStory(0, host)
@@ -92,17 +124,7 @@ func TestARetiredSiteDoubtsAnExpiryThatACheckpointHasDropped(t *testing.T) {
 		} else {
 			s.displace(s.a, s.id, next)
 		}
-		if err := s.retire(s.a, s.c); err != nil {
-			t.Fatal(err)
-		}
-		for range 16 {
-			s.forget(s.a, s.backUp(s.a, manualHost))
-		}
-		s.letGo(s.a, s.b)
-		for s.a.Untidy(s.a.disk) || s.b.Untidy(s.b.disk) {
-			s.settle(s.tidy, s.a, s.b)
-		}
-		s.talk(s.sites...)
+		s.returnAfterACheckpoint(t)
 		if abandoned, doubted := catalog.Abandoned(s.c.disk, s.id), s.c.InDoubt(s.c.disk, s.id); !abandoned || doubted == heard {
 			t.Errorf("with the forget heard = %t, a checkpoint has dropped the expiry: %t, and it is in doubt: %t", heard, abandoned, doubted)
 		}

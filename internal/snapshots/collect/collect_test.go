@@ -100,7 +100,7 @@ func TestAFullSiteCanBeCollected(t *testing.T) {
 		live = append(live, s.Admit(snap, record.ID{}))
 	}
 	s.pin(record.ID{}) // as a transfer does, which waits for room
-	if freed := s.gcWhenFull(); freed < 3*4<<20 {
+	if freed := s.gcWhenFull(false); freed < 3*4<<20 {
 		t.Errorf("it freed %d bytes", freed)
 	}
 	s.expectOnly(live...)
@@ -108,8 +108,9 @@ func TestAFullSiteCanBeCollected(t *testing.T) {
 }
 
 // gcWhenFull collects a full site of three nodes, and returns the bytes freed. A write that stalls leaves a shard
-// that no pack claims, which takes much of a tiny reserve for half a minute. Only then may a collection free nothing.
-func (s *site) gcWhenFull() (freed uint64) {
+// that no pack claims, which takes much of a tiny reserve for half a minute. Only then may a collection free nothing,
+// or, unless it is to go stepwise, leave anything to the next.
+func (s *site) gcWhenFull(stepwise bool) (freed uint64) {
 	s.tb.Helper()
 	even := func() bool {
 		nodes := s.leader().Store.Roster.Refresh(s.tb.Context()).Nodes
@@ -121,7 +122,7 @@ func (s *site) gcWhenFull() (freed uint64) {
 		got := s.gc()
 		if freed += got.FreedBytes; got.Problem == "" {
 			return freed
-		} else if got.FreedBytes == 0 && before && even() || time.Now().After(deadline) {
+		} else if (got.FreedBytes == 0 || !stepwise) && before && even() || time.Now().After(deadline) {
 			s.tb.Fatalf("got %+v", got)
 		}
 	}
@@ -149,7 +150,7 @@ func TestAFullSiteWithASmallReserveCollectsWhatWasWrittenAtOnce(t *testing.T) {
 		meshtest.Must(t, err)
 		live = append(live, s.Admit(snap, record.ID{}))
 	}
-	s.gcWhenFull()
+	s.gcWhenFull(true)
 	s.expectOnly(live...)
 }
 
