@@ -38,16 +38,17 @@ func (g *Group) Rebuilt() int64 { return g.cfg.Rebuilt }
 // disowns reports whether other is one of the machines that the rebuild of self has left behind. A node may
 // keep its earlier configuration if the rebuild moved no node, or left that one in place with the site's data.
 func (c *Config) disowns(self, other *hello) bool {
-	if other.Origin.Rebuilt >= self.Origin.Rebuilt || slices.Equal(other.Origin.Founders, self.Origin.Founders) {
+	if other.Origin.Rebuilt >= self.Origin.Rebuilt {
 		return false
 	}
+	otherLife := self.Lineage != 0 && other.ofAnotherLife(membership{Lineage: self.Lineage})
 	moved := slices.ContainsFunc(self.Origin.Founders, func(p uint32) bool { return !slices.Contains(other.Origin.Founders, p) })
 	// A founder that a rebuild leaves out is left behind, even if the others stay where they were.
 	added := !slices.Contains(other.Origin.Founders, sumOf(other.Peer))
-	if added && !moved {
-		return false // If the site has formed afresh without it, it waits with its data: see leftOut.
+	if added && !moved { // If the site has formed afresh without it, it waits with its data (see leftOut), unless the old site runs again.
+		return otherLife && other.Stage.Running
 	}
-	return !slices.Contains(c.Founders, other.Peer) || self.Lineage != 0 && other.ofAnotherLife(membership{Lineage: self.Lineage})
+	return !slices.Equal(other.Origin.Founders, self.Origin.Founders) && (otherLife || !slices.Contains(c.Founders, other.Peer))
 }
 
 // successors returns the addresses that answer as machines of a rebuild which has left this node behind.

@@ -34,3 +34,17 @@ func TestWhichNodesARebuildLeavesBehind(t *testing.T) {
 		}
 	}
 }
+
+func TestARebuiltNodeWithDataJoinsNoSiteThatAddedNodesHaveRestartedFromTheOldData(t *testing.T) {
+	before := Config{Founders: []Peer{{"s-1", "a"}, {"s-2", "b"}, {"s-3", "c"}}}
+	inPlace, grown := Config{Founders: before.Founders, Rebuilt: 7}, Config{Founders: append([]Peer{{"s-4", "d"}}, before.Founders...)}
+	const empty, oldLife, newLife = 0, 1, 2
+	for _, added := range []Config{before, grown} {
+		leader := hello{Peer: Peer{"s-5", "e"}, Origin: added.origin(), Lineage: oldLife, Applied: entryID{Index: 1}, Stage: stage{Running: true}}
+		for lineage, want := range map[uint64]bool{empty: false, oldLife: false, newLife: true} {
+			if got := inPlace.disowns(&hello{Origin: inPlace.origin(), Lineage: lineage}, &leader); got != want {
+				t.Errorf("with a disk of life %d, and %d founders at the other: disowned: %v", lineage, len(added.Founders), got)
+			}
+		}
+	}
+}

@@ -3,8 +3,8 @@ package shard
 import (
 	"errors"
 	"strings"
-	"syscall"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 

@@ -67,8 +67,9 @@ func (c *Catalog) Succession(r kv.Reader, rebuilt int64, nodes, up []string) *Su
 	taken := func(addr string) bool { return slices.Contains(there, addr) }
 	own := slices.DeleteFunc(slices.Clone(nodes), taken)
 	// Some of the rebuild's machines may have an older configuration. Its old ones may have had
-	// some of its addresses, but at those they are not up.
-	replaced := latest > rebuilt && len(own) > 0 && (2*len(own) > len(nodes) || !slices.ContainsFunc(up, taken))
+	// some of its addresses, but at those they are not up. If all are, there are no others.
+	elsewhere := slices.ContainsFunc(there, func(addr string) bool { return !slices.Contains(up, addr) })
+	replaced := latest > rebuilt && elsewhere && len(own) > 0 && (2*len(own) > len(nodes) || !slices.ContainsFunc(up, taken))
 	switch rebuilt = max(rebuilt, latest); {
 	case replaced && !c.Superseded(r):
 		return &Succession{StandDown: &Former{Site: c.Site, Nodes: own}}
