@@ -106,6 +106,10 @@ func TestANodeIsRevokedByItsKeyAtASiteThatIsCutOffFromIt(t *testing.T) {
 	there.Nodes = append(there.Nodes, added)
 	harness.Heal(t, there)
 	admin.at(there).awaitRegistered(added)
+	harness.Eventually(t, "the node has joined", func() bool { // The site is healthy before that too.
+		var s api.SiteStatus
+		return there.Ask(t.Context(), &s, "status") == nil && s.Healthy && len(s.Nodes) == len(there.Nodes)
+	})
 	signed := admin.at(there).through(added).grant("operator", "add", "rita", "--role", "restorer").everywhere(admin)
 
 	// The sites have not run together since the node was added.
