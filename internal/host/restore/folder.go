@@ -24,9 +24,11 @@ type folder struct {
 	// behindLink means that its name is a symlink, which stays. The restorer then closes dir.
 	behindLink bool
 	// fresh means that it was empty, so that nothing in it need be looked for.
-	fresh  bool
-	action Action
-	relock func()
+	fresh bool
+	// guarded means that it shuts somebody out from files that the policy keeps.
+	guarded bool
+	action  Action
+	relock  func()
 	// items counts those that the planner has put directly inside.
 	items int
 	// turns has an element for each worker that is filling it, once it is crowded.
@@ -52,6 +54,9 @@ func (r *restorer) openFolder(ctx context.Context, parent, f *folder) error {
 	case f.behindLink:
 		r.enterBehindLink(f)
 	case exists && old.Type == manifest.Dir:
+		if err := r.mayMerge(parent.dir, f.entry, old); err != nil {
+			return err
+		}
 		f.action = Unchanged
 		r.liftLocks(parent.dir.Named(name), f.entry)
 		f.dir, f.relock, err = r.enterDir(parent.dir, name)
@@ -61,6 +66,7 @@ func (r *restorer) openFolder(ctx context.Context, parent, f *folder) error {
 		}
 		if err == nil {
 			r.takeOver(ctx, f)
+			f.guarded = f.entry != nil && r.guards(f.entry, old) && !f.dir.Empty()
 		}
 	case exists && r.yields(f.path):
 		err = errYields
@@ -166,15 +172,27 @@ func (r *restorer) release(f *folder) {
 	if f.relock != nil {
 		f.relock()
 	}
-	if f.entry != nil && !r.DryRun {
-		err = r.setMetadata(f.dir.Self(), f.entry)
-		err = firstFailure(err, setFlags(f.dir.Self(), r.flagsOf(f.path, f.entry)))
-	} else if f.entry != nil && f.dir != nil {
-		r.foretellMetadata(f.path, f.dir.Self(), f.entry)
+	if f.entry != nil && f.dir != nil {
+		err = r.dress(f)
+		if !r.DryRun {
+			err = firstFailure(err, setFlags(f.dir.Self(), r.flagsOf(f.path, f.entry)))
+		}
 	}
 	r.modes.RUnlock()
 	if f.dir != nil && !f.behindLink {
 		f.dir.Close()
 	}
 	r.conclude(f.path, manifest.Dir, f.action, err)
+}
+
+// dress gives a folder its metadata, or in a dry run says what that would change.
+func (r *restorer) dress(f *folder) error {
+	if mode, closed := r.staysClosed(f); closed {
+		return r.finishClosed(f, mode)
+	}
+	if r.DryRun {
+		r.foretellMetadata(f.path, f.dir.Self(), f.entry)
+		return nil
+	}
+	return r.setMetadata(f.dir.Self(), f.entry)
 }

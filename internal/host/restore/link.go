@@ -54,6 +54,9 @@ func (r *restorer) withoutParted(path *manifest.Path, e *manifest.Entry) *manife
 // joinLinks finds the first name of the item's file. Later names wait for it,
 // which can't deadlock: its pieces all come before theirs.
 func (p *planner) joinLinks(it *item) {
+	if p.isKeptApart(it) {
+		return
+	}
 	switch first, earlier, err := p.links.Join(it.path, it.Entry); {
 	case err != nil:
 		p.abort(err)
@@ -67,8 +70,15 @@ func (p *planner) joinLinks(it *item) {
 // placeLink makes the item another name of its first name's file, or else a file of its own.
 func (w *worker) placeLink(ctx context.Context, it *item) (Action, error) {
 	first := Action(it.link.Outcome())
-	if first == Restored || first == Updated || first == Unchanged {
-		action, err := w.link(it)
+	if first == Restored || first == Updated || first == Unchanged || first == Kept && it.Type == manifest.File {
+		var action Action
+		var err error
+		if first == Kept {
+			err = w.checkKept(ctx, it)
+		}
+		if err == nil {
+			action, err = w.link(it)
+		}
 		if err == nil && (!w.verifying || action == Unchanged) {
 			w.tally.bytes.Add(it.Size)
 			return action, nil

@@ -74,7 +74,7 @@ func (d *Dir) OpenFile(name string, flags int) (*os.File, error) {
 
 // Mkdir makes a directory that only its owner can use.
 func (d *Dir) Mkdir(name string) error {
-	return call("mkdir", func() error { return unix.Mkdirat(d.fd, name, 0o700) })
+	return call("mkdir", func() error { return unix.Mkdirat(d.fd, name, NewDirMode) })
 }
 
 // MakeSpecial makes the symlink, device, FIFO or socket that e describes.

@@ -14,6 +14,10 @@ import (
 	"github.com/meshvault/meshvault/internal/format/manifest"
 )
 
+// NewDirMode is what Mkdir gives. The sticky bit, which means nothing in a private
+// folder, tells one that was never finished from one that somebody has closed.
+const NewDirMode = 0o1700
+
 // Info is what the system says about a name.
 type Info struct {
 	Type     manifest.Type
