@@ -13,6 +13,9 @@ When the sites met for good, s1 gave up the last copies of the three, and with a
 **Cause:** [The fix](checkpoint-hides-expiry-from-changed-policy.md) in `doubtDroppedExpiries` (`internal/snapshots/catalog/doubts.go`) asks whether the checkpoint had heard of the change, but what matters is whether the expiry had.
 Members that hear of a change after they have freed the snapshots have nothing left to doubt, and their next checkpoint spans the change all the same. The test of an unheard `forget` has the same form.
 
-**How to avoid it:** At a site that is cut off, `hold` the snapshots as well as changing the policy.
+**Fix:** A retirement says what its author knew, and the retired site goes by that (`exposure.go`). Members free nothing without that site until they all have the retirement, so they judge by every change that it knew. Its record is never dropped.
+Doubting every dropped expiry at any retired site with a policy would have brought back forgotten snapshots after each ordinary return.
 
-**Fix:** None yet.
+**Test:** `TestABriefContactHidesNoDroppedExpiryFromARetiredSite`, for a policy and for a `forget`.
+
+**Cost:** A new command, `catalog.retire.2`. A site whose retirement once missed a change of policy also brings back what checkpoints drop during any later retirement.

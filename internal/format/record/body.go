@@ -38,7 +38,7 @@ type Body struct {
 	Damaged bool `cbor:"17,keyasint,omitempty"`
 	// ForGood may accompany Damaged. None of the site's nodes or disks was away, so the rest will not return there.
 	ForGood bool `cbor:"18,keyasint,omitempty"`
-	// Knew may accompany Expire, or a Setting that changes the retention policies. It is what the author held when it decided.
+	// Knew may accompany Expire, Retire, or a Setting that changes the retention policies. It is what the author held when it decided.
 	Knew Vector `cbor:"19,keyasint,omitempty"`
 }
 

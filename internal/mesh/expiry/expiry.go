@@ -81,6 +81,7 @@ func Commands(c *catalog.Catalog) []consensus.AnyCommand {
 		unlessOvertaken(c, "catalog.forget", c.ForgetAsSecondRelease),
 		consensus.Change("catalog.undelete", func(tx kv.Tx, req *api.IDs) error { return c.ReviveAsSecondRelease(tx, req.IDs, false) }),
 		consensus.Change("catalog.hold", func(tx kv.Tx, req *api.IDs) error { return c.ReviveAsSecondRelease(tx, req.IDs, true) }),
+		consensus.Change("catalog.retire", func(tx kv.Tx, sites *[]string) error { return c.RetireAsSecondRelease(tx, *sites...) }),
 		consensus.Change("catalog.tick", func(tx kv.Tx, now *time.Duration) error {
 			c.TickAsSecondRelease(tx, *now)
 			return nil
@@ -133,7 +134,7 @@ func newCommands(c *catalog.Catalog) commands {
 		}),
 		fresh:  consensus.Change("catalog.new", func(tx kv.Tx, _ *rpc.Empty) error { return c.DeclareNew(tx) }),
 		join:   consensus.Change("catalog.join", func(tx kv.Tx, site *record.Site) error { return c.Join(tx, *site) }),
-		retire: consensus.Change("catalog.retire", func(tx kv.Tx, sites *[]string) error { return c.Retire(tx, *sites...) }),
+		retire: consensus.Change("catalog.retire.2", func(tx kv.Tx, sites *[]string) error { return c.Retire(tx, *sites...) }),
 		intend: consensus.Change("catalog.intend", func(tx kv.Tx, intent *catalog.Intent) error {
 			c.Intend(tx, *intent)
 			return nil

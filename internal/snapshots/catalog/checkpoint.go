@@ -182,7 +182,7 @@ func (u *update) abandon(s *stored, l *life) {
 func (u *update) applyCheckpoint(r *record.Record) {
 	u.notePage(r)
 	u.History.Spanned.Merge(r.Body.Checkpoint)
-	u.doubtDroppedExpiries(r.Body.Checkpoint)
+	u.doubtDroppedExpiries(r.At)
 	u.History.Trim, u.acknowledge = recordTable.key(), true
 }
 

@@ -32,9 +32,8 @@ func (u *update) noteVerdict(r *record.Record, s *stored, e record.Expiry) {
 		kv.Store(u.tx, life, &r.At)
 	}
 	successor := load(u.tx, e.Successor)
-	author, _ := loadMember(u.tx, r.Site)
 	// Only a retired site is not waited for before a successor is freed.
-	if successor == nil && author.Retired || successor != nil && successor.expired() || missesChange(u.tx, r.Body.Knew) {
+	if successor == nil && u.retired(r.Site) || successor != nil && successor.expired() || missesChange(u.tx, r.Body.Knew) {
 		u.doubt(life)
 	}
 }
@@ -53,49 +52,19 @@ func missesChange(r kv.Reader, knew record.Vector) bool {
 func (u *update) noteChange(r *record.Record) {
 	kv.Store(u.tx, changeTable.key().log(r.At.Log), &r.At)
 	u.doubtUnheard(verdictTable.key(), r.Body.Knew)
+	if u.retired(r.Site) {
+		u.exposeAll()
+	}
 }
 
 // noteForget doubts the expiries that count on a snapshot, if the operator who forgot it had not heard of them.
 func (u *update) noteForget(r *record.Record, successor *stored, born record.Dot) {
 	if r.Site == u.Site {
 		kv.Store(u.tx, lifeKey(forgetTable, successor, born), &r.At)
+		u.exposeParents(successor)
 	}
 	for _, displaced := range take(displaceIndex.key().id(successor.id).all(u.tx), -1) {
 		u.doubtUnheard(verdictTable.key().id(lastID(displaced.key)), r.Body.Knew)
-	}
-}
-
-// noteDroppedExpiry is for a retired site that learns from a checkpoint that a life has expired, but not who expired it.
-// A policy may have that was changed here, or for a successor that was forgotten here. The life's own position stands in for that of the expiry.
-func (u *update) noteDroppedExpiry(s *stored, l *life) {
-	forgotten := func(id record.ID) bool { return len(take(forgetTable.key().id(id).all(u.tx), 1)) > 0 }
-	if self, _ := loadMember(u.tx, u.Site); self.Retired && s.Listed && (missesChange(u.tx, nil) || slices.ContainsFunc(s.Down, forgotten)) {
-		kv.Store(u.tx, lifeKey(verdictTable, s, l.Born), &l.Born)
-	}
-}
-
-// doubtDroppedExpiries doubts those expiries if a checkpoint had not heard of a change of the policies,
-// or if it had not heard of the forget and nothing builds on their snapshots.
-func (u *update) doubtDroppedExpiries(spanned record.Vector) {
-	dropped := func(verdict row) bool { return kv.Decode[record.Dot](verdict.value) == lastDot(verdict.key) }
-	if self, _ := loadMember(u.tx, u.Site); self.Retired && missesChange(u.tx, spanned) {
-		for _, verdict := range take(verdictTable.key().all(u.tx), -1) {
-			if dropped(verdict) {
-				u.doubt(verdict.key)
-			}
-		}
-	}
-	for _, forget := range take(forgetTable.key().all(u.tx), -1) {
-		if spanned.Has(kv.Decode[record.Dot](forget.value)) {
-			continue
-		}
-		for _, parent := range load(u.tx, idOfLifeKey(forget.key)).Up {
-			for _, verdict := range take(verdictTable.key().id(parent).all(u.tx), -1) {
-				if dropped(verdict) && !u.carries(parent) {
-					u.doubt(verdict.key)
-				}
-			}
-		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
@@ -80,9 +81,12 @@ func TestAnExpiryIsReleasedOnlyOnceJudgedByEveryChangeThatWasHeard(t *testing.T)
 }
 
 // returnAfterACheckpoint has site c retired, and meet the others once they have dropped their expiries.
-func (s *story) returnAfterACheckpoint(t *testing.T) {
+func (s *story) returnAfterACheckpoint(t *testing.T, meanwhile ...func()) {
 	if err := s.retire(s.a, s.c); err != nil {
 		t.Fatal(err)
+	}
+	for _, happen := range meanwhile {
+		happen()
 	}
 	for range 16 {
 		s.forget(s.a, s.backUp(s.a, manualHost))
@@ -134,6 +138,32 @@ func TestARetiredSiteDoubtsAnExpiryThatACheckpointHasDropped(t *testing.T) {
 		s.talk(s.sites...)
 		if e, known := s.a.Lookup(s.a.disk, s.id); known == heard || e.Expired {
 			t.Errorf("with the forget heard = %t, site a knows the snapshot: %t, and it has expired: %t", heard, known, e.Expired)
+		}
+	}
+}
+
+func TestABriefContactHidesNoDroppedExpiryFromARetiredSite(t *testing.T) {
+	for host, change := range map[string]func(s *story, next record.ID){
+		policyHost: func(s *story, _ record.ID) { changePolicy(t, s.c) },
+		manualHost: func(s *story, next record.ID) { s.forget(s.c, next) },
+	} {
+		s := newStory(0, host)
+		next := s.backUp(s.a, host)
+		s.settle(func(at *site) { s.fetch(at, 1) }, s.sites...)
+		s.c.trash = time.Hour
+		change(s, next)
+		s.displace(s.a, s.id, next)
+		s.returnAfterACheckpoint(t, func() {
+			s.letGo(s.a, s.b)
+			said, had := s.c.Vector(s.c.disk), s.a.Vector(s.a.disk)
+			batch, _ := s.c.Missing(s.c.disk, catalog.Peer{Log: s.a.Cursor(s.a.disk).Log, Confirmed: had, Expected: had})
+			s.receive(s.a, gossip.NewIntake(s.a.Catalog, batch))
+			if e, _ := s.c.Lookup(s.c.disk, s.id); e.Expired || !s.a.Vector(s.a.disk).Covers(said) {
+				t.Fatalf("%s: the contact did not go from c to a alone", host)
+			}
+		})
+		if abandoned, doubted := catalog.Abandoned(s.c.disk, s.id), s.c.InDoubt(s.c.disk, s.id); !abandoned || !doubted {
+			t.Errorf("%s: a checkpoint has dropped the expiry: %t, and it is in doubt: %t", host, abandoned, doubted)
 		}
 	}
 }

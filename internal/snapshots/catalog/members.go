@@ -231,7 +231,14 @@ func (u *update) mayRevive(s *stored) bool {
 
 // Retire says that sites are gone for good. They stop holding back expiry once
 // every remaining site has acknowledged it.
-func (c *Catalog) Retire(tx kv.Tx, names ...string) error {
+func (c *Catalog) Retire(tx kv.Tx, names ...string) error { return c.retire(tx, c.Vector(tx), names) }
+
+// RetireAsSecondRelease is Retire for the entries that the first two releases left in a site's log. They did not say what they knew.
+func (c *Catalog) RetireAsSecondRelease(tx kv.Tx, names ...string) error {
+	return c.retire(tx, nil, names)
+}
+
+func (c *Catalog) retire(tx kv.Tx, knew record.Vector, names []string) error {
 	var retiring, unrecorded []string
 	for _, name := range names {
 		m, known := loadMember(tx, name)
@@ -259,7 +266,7 @@ func (c *Catalog) Retire(tx kv.Tx, names ...string) error {
 		u.reconsider()
 	}
 	if len(retiring) > 0 {
-		u.append(record.Body{Retire: retiring})
+		u.append(record.Body{Retire: retiring, Knew: knew})
 	}
 	u.finish()
 	return nil
@@ -272,4 +279,5 @@ func (u *update) applyRetire(r *record.Record) {
 			u.storeMember(&m)
 		}
 	}
+	u.noteRetirement(r.Body.Knew)
 }

@@ -264,6 +264,7 @@ func (u *update) end(s *stored, l *life) {
 	u.History.Lives--
 	u.dropVerdict(s, born)
 	u.dropForget(s, born)
+	u.passExposureOn(s, born)
 	s.lastSuccessors = l.Successors
 	s.Lives = slices.DeleteFunc(s.Lives, func(l life) bool { return l.Born == born })
 }

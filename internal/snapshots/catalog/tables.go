@@ -43,6 +43,7 @@ const (
 	doubtTable   table = 'z' // ID dot -> state.Arrived, from when that expiry was put in doubt until it is judged again
 	forgetTable  table = 'f' // ID dot -> the position of this site's forget of that life
 	changeTable  table = 'i' // log    -> the position of its last change of the policies
+	exposedTable table = 'E' // ID dot -> nothing, if the members may have freed that life unjudged; no parts for all lives
 
 	settingTable  table = 'o' // topic key             -> Setting
 	recordedTable table = 'q' // topic key             -> Setting, by the records, where a summary has overridden it
