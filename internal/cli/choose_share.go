@@ -133,7 +133,7 @@ func (c *candidate) beats(ctx context.Context, newer *candidate, since []*candid
 		return false, nil
 	}
 	if c.share != newer.share && !newer.entry.IsEmptyDir() {
-		if _, proof, err := newer.unseenAbove(ctx, c); proof != proven {
+		if _, view, err := newer.viewOf(ctx, c); view.Sight != restore.Unseen {
 			return false, err
 		}
 	}
@@ -199,8 +199,8 @@ func (c *candidate) layer() *restore.Layer {
 	return restore.NewLayer(&c.Snapshot, sourcePaths(&c.Snapshot), c.src)
 }
 
-// unseenAbove returns the path if, there or above, other has a file system of which c has, or may have, only the mount point.
-func (c *candidate) unseenAbove(ctx context.Context, other *candidate) (gap string, proof evidence, err error) {
+// viewOf judges the way to the path. It returns that as a gap if, there or above, c may have only the mount point of a source of other.
+func (c *candidate) viewOf(ctx context.Context, other *candidate) (gap string, view restore.View, err error) {
 	own, others := c.layer(), other.layer()
 	at := manifest.Change{Path: manifest.NewPath("/"), Old: manifest.Root(other.Snapshot.Root), New: manifest.Root(c.Snapshot.Root)}
 	for _, name := range manifest.NewPath(c.path).Names(0) {
@@ -209,19 +209,22 @@ func (c *candidate) unseenAbove(ctx context.Context, other *candidate) (gap stri
 			at.New, err = manifest.Find(ctx, c.src, at.New, name)
 		}
 		if err != nil {
-			return "", unproven, err
+			return "", restore.View{}, err
 		}
-		switch own.Sees(ctx, others, at) {
-		case restore.Unseen:
-			return c.path, proven, nil
-		case restore.Unsure:
-			if !other.entry.SameData(c.entry) && others.Names(at.Path.String()) {
-				gap = c.path
-			}
-		case restore.Seen:
+		view = own.Sees(ctx, others, at, withoutDoubt(view))
+		if view.Sight == restore.Unsure && !other.entry.SameData(c.entry) && others.Names(at.Path.String()) {
+			gap = c.path
 		}
 	}
-	return gap, unproven, nil
+	return gap, view, nil
+}
+
+// withoutDoubt lets the folders below one that is in doubt be judged for themselves, since they may hold proof.
+func withoutDoubt(view restore.View) restore.View {
+	if view.Sight == restore.Unsure {
+		return restore.View{}
+	}
+	return view
 }
 
 // isFresher reports whether c was committed while the backup of newer ran, has newer files at the path, and can take its place.
@@ -249,14 +252,22 @@ func (c *candidate) isFresher(ctx context.Context, newer *candidate) (bool, erro
 // Where c has only parts of the path, it is proven only outside those parts.
 func (c *candidate) leftOut(ctx context.Context, other *candidate) (gap string, proof evidence, err error) {
 	top := manifest.Change{Path: manifest.NewPath(c.path), Old: other.entry, New: c.entry}
-	if gap, proof, err = c.unseenAbove(ctx, other); proof == proven || err != nil {
-		return gap, proof, err
-	}
 	own, others := c.layer(), other.layer()
+	gap, view, err := c.viewOf(ctx, other)
+	if err != nil {
+		return "", unproven, err
+	}
+	if view.Sight == restore.Unseen && !own.OnlyLeads(top) {
+		return c.path, proven, nil
+	}
 	var above []manifest.Change
+	views := []restore.View{view}
 	err = manifest.Compare(ctx, other.src, c.src, top, nil, func(at manifest.Change) error {
-		above = append(above[:at.Path.Depth()-top.Path.Depth()], at)
-		if own.Sees(ctx, others, at) == restore.Unseen {
+		depth := at.Path.Depth() - top.Path.Depth()
+		if above = append(above[:depth], at); depth > 0 {
+			views = append(views[:depth], own.Sees(ctx, others, at, withoutDoubt(views[depth-1])))
+		}
+		if views[depth].Sight == restore.Unseen && !own.OnlyLeads(at) {
 			gap, proof = at.Path.String(), proven
 			return errGapFound
 		}

@@ -10,6 +10,8 @@
 
 **Cause:** The bound folder of the root disk gets the mark too, and `showsDisk` in `internal/host/restore/prune.go` takes any mark on a folder that is not empty for the disk that is there now. `Layer.Sees` has stopped trusting a mark alone, and this has not.
 
-**How to avoid it:** Try `--delete` with `--dry-run` first.
+**Fix:** One bit could not tell, so a mark now has a subtree: the folder's path within its file system. That is `/data` with the disk, and `/pool/data` without. A mark on the top of a file system counts as before. Any other vouches only for a folder with the same subtree (`internal/host/restore/marks.go`). A shared file was rejected as the sign, since the first restore writes the stray file onto the disk.
 
-**Fix:** None yet.
+**Test:** `TestAsAnAdministratorWould/delete-on-bound-folder`.
+
+**Cost:** A new field in the manifest, which earlier builds of format 3 refuse. What they stored still opens, and its marks count as before. After a bind mount or a symlink is pointed at another folder, `--delete` from an older snapshot deletes nothing there, and says so. Two disks that have the same subtree are still not told apart, and neither is anything without `/proc`.

@@ -10,6 +10,8 @@
 
 **Cause:** The snapshot marks `data/app` and not `data`. `isOnOtherDisk` and `enterPruned` in `internal/host/restore/prune.go` ask for a mark at exactly the folder where the target has its mount point, and ignore one further down, although that shows that the backup did not read what lies under `data`.
 
-**How to avoid it:** Give the container the whole disk, or restore in the container.
+**Fix:** Below a disk that the snapshot does not mark, `--delete` goes on in a folder whose mark has the very [subtree](delete-enters-disk-behind-bind-mount.md) that the disk has there. Any mark further down, as guessed above, is not enough: the volume may have been bound from under the mount point.
 
-**Fix:** None yet.
+**Test:** `TestAsAnAdministratorWould/volumes`.
+
+**Cost:** Where the snapshot can't tell, nothing is deleted and a note says so. That is so for a plain copy of the host with nothing mounted in it, which may have been made while the disk was away; mapping the disk's copy by itself vouches for it. It is also so for a volume whose subtree ends like its path from the mount point's name on.

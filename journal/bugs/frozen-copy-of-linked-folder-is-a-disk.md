@@ -10,6 +10,8 @@
 
 **Cause:** `task.isMount` in `internal/host/backup/mounts.go` looks at the live path without following it. For a link that enters no disk, `live.info.Type != manifest.Dir` returns the copy's own mark, where a plain folder would get none. The live job has no mark, so `Layer.Sees` takes it to have missed a disk.
 
-**How to avoid it:** Map the copy to the folder's real path, and name that in every job.
+**Fix:** The live path is followed, so a link that enters no disk counts as the plain folder behind it.
 
-**Fix:** None yet.
+**Test:** `TestAsAnAdministratorWould/frozen-copy-of-link`.
+
+**Cost:** None.

@@ -10,6 +10,8 @@
 
 **Cause:** At `data`, which both mark, `Layer.Sees` in `internal/host/restore/sight.go` answers `Seen` because the folder "only leads to sources, which are judged themselves". At `data/app` it answers `Seen` because neither marks that. So no folder is asked for a shared file.
 
-**How to avoid it:** Give each job a dataset of its own.
+**Fix:** `Layer.Sees` now gets what the folders above have shown. If one on the way to a source has a mark with a [subtree](delete-enters-disk-behind-bind-mount.md), the source is asked for a shared file in its place.
 
-**Fix:** None yet.
+**Test:** `TestAsAnAdministratorWould/restore-hosts-bound-above`.
+
+**Cost:** A source below a bind mount in which no file stayed the same gets its deleted files back, with a warning, while the earlier job counts.

@@ -10,6 +10,8 @@
 
 **Cause:** The newer snapshot marks `data/app` and not `data`. `Layer.Sees` in `internal/host/restore/sight.go` answers `Unseen` at `data`, and that holds for all below it, although the source has a mark of its own and shares a file with the older one.
 
-**How to avoid it:** Give the container the whole disk.
+**Fix:** Below a missed disk, a marked folder counts as seen if its [subtree](delete-enters-disk-behind-bind-mount.md) is the one that the disk has there, or if it shares a file and was not bound from under the mount point. A folder in a mapped copy that leads only to mounted sources takes the live folder's mark. The test showed a twin, with the container first and the host later. That needs a shared file, since the host may have lacked a bind mount.
 
-**Fix:** None yet.
+**Test:** `TestAsAnAdministratorWould/volumes`.
+
+**Cost:** If the host's job is the later one and no file stayed the same, it still counts as having missed a disk.

@@ -49,7 +49,8 @@ func (n *node) encode() []byte {
 }
 
 func TestEntriesRoundTrip(t *testing.T) {
-	all := append(slices.Clone(samples), Entry{Name: "l", Type: Dir, Flags: 0x800010, Via: "../disk", Mount: true, Content: Content{Tree: named("l")}})
+	all := append(slices.Clone(samples), Entry{Name: "l", Type: Dir, Flags: 0x800010, Via: "../disk", Mount: true, Content: Content{Tree: named("l")}},
+		Entry{Name: "m", Type: Dir, Mount: true, Subtree: "/app", Content: Content{Tree: named("m")}})
 	n, err := decodeNode(rawDir(all...))
 	if err != nil || !reflect.DeepEqual(n.entries, all) {
 		t.Fatalf("got %+v, %v", n, err)

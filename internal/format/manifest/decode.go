@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"strings"
 	"unsafe"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
@@ -79,8 +80,10 @@ func (d *decoder) entry(e, previous *Entry) {
 	if flags&flagChattr != 0 {
 		e.Flags = d.Uvarint32()
 	}
-	if flags&flagVia != 0 {
-		e.Via = d.string()
+	if flags&flagWay != 0 {
+		way := d.string()
+		e.Via, e.Subtree, _ = strings.Cut(way, "\x00")
+		d.Require(way == e.way())
 	}
 	e.Changed, e.Partial, e.Mount = flags&flagChanged != 0, flags&flagPartial != 0, flags&flagMount != 0
 	d.Require(flags == e.flags())

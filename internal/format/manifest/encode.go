@@ -46,7 +46,7 @@ const (
 	flagChanged
 	flagPartial
 	flagChattr
-	flagVia
+	flagWay
 	flagMount
 )
 
@@ -83,8 +83,16 @@ func appendChild(b []byte, k kind, c child) []byte {
 	return append(appendString(appendString(b, c.first), c.last), c.Name[:]...)
 }
 
+// way is how a directory was reached: through which symlink, and which mounted folder.
+func (e *Entry) way() string {
+	if e.Subtree == "" {
+		return e.Via
+	}
+	return e.Via + "\x00" + e.Subtree
+}
+
 func (e *Entry) flags() (flags byte) {
-	for bit, set := range [...]bool{e.Link != 0, len(e.Xattrs) > 0, e.Omitted != "", e.Changed, e.Partial, e.Flags != 0, e.Via != "", e.Mount} {
+	for bit, set := range [...]bool{e.Link != 0, len(e.Xattrs) > 0, e.Omitted != "", e.Changed, e.Partial, e.Flags != 0, e.way() != "", e.Mount} {
 		if set {
 			flags |= 1 << bit
 		}
@@ -112,8 +120,8 @@ func appendEntry(b []byte, e *Entry) []byte {
 	if e.Flags != 0 {
 		b = appendUvarints(b, e.Flags)
 	}
-	if e.Via != "" {
-		b = appendString(b, e.Via)
+	if way := e.way(); way != "" {
+		b = appendString(b, way)
 	}
 	switch e.Type {
 	case File:

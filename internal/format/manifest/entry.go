@@ -159,9 +159,12 @@ type Entry struct {
 	// only leads to a source, is a mount point that was not crossed, or holds
 	// something excluded. A restore deletes nothing directly inside it.
 	Partial bool
-	// Mount marks a Dir that was the top of a file system, and so not the folder that lies under that.
+	// Mount marks a Dir at which something was mounted, and so not the folder that lies under that.
 	// Its absence says something only in a snapshot that KnowsMounts.
 	Mount bool
+	// Subtree is the path of such a Dir within its file system, after a dot if that is also the one around
+	// the mount point. It is empty for the top of a file system, and where the host does not tell.
+	Subtree string
 }
 
 // Root returns the entry that stands for "/" in the tree whose top node is root.
@@ -258,6 +261,8 @@ func (e *Entry) fault() string {
 		return "has an impossible symlink target"
 	case e.Mount && e.Type != Dir:
 		return "is marked as a file system, and is no directory"
+	case e.Subtree != "" && !e.Mount, strings.Contains(e.Subtree, "\x00"):
+		return "is mounted from an impossible folder"
 	case e.Via != "" && e.Type != Dir, strings.Contains(e.Via, "\x00"):
 		return "is reached through an impossible symlink"
 	}
@@ -308,6 +313,7 @@ type Fingerprint [16]byte
 func (e *Entry) Fingerprint() Fingerprint {
 	bare := *e
 	bare.Name, bare.Link, bare.Links, bare.Omitted, bare.Changed, bare.Partial, bare.Mount, bare.Head = "", 0, 0, "", false, false, false, 0
+	bare.Subtree = ""
 	sum := chunk.Sum(appendEntry(nil, &bare))
 	return Fingerprint(sum[:])
 }

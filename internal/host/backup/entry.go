@@ -145,7 +145,8 @@ func (t *task) describe(at *target) {
 		at.out.User, at.out.Group = "", ""
 	}
 	if at.info.Type == manifest.Dir {
-		at.out.Via, at.out.Mount = at.via, t.Time.IsZero() && t.isMount(at)
+		at.out.Via = at.via
+		t.markMount(at)
 	}
 }
 
@@ -241,7 +242,7 @@ func (t *task) finish(at *target, err error) {
 	case at.out.Type != manifest.Dir: // a folder keeps what it has
 		t.describe(at)
 		if at.info.Type == manifest.Dir {
-			at.out.Type, at.out.Via, at.out.Mount = manifest.Unknown, "", false
+			at.out.Type, at.out.Via, at.out.Mount, at.out.Subtree = manifest.Unknown, "", false, ""
 		}
 	}
 	at.out.Omitted = err.Error()

@@ -72,7 +72,7 @@ func (t *task) noteHidden(at *target) {
 }
 
 func (at *target) isEmpty() bool {
-	dir, err := at.dir.Open(at.name, false, &at.info)
+	dir, err := at.dir.Open(at.name, at.follow, &at.info)
 	if err != nil {
 		return false
 	}

@@ -21,8 +21,8 @@ type prunedFolder struct {
 	lifted uint32
 	// backedUp says that it lies at or below a source, with nothing mounted in between.
 	backedUp bool
-	// otherDisk says that it is on a file system which the snapshot does not show there.
-	otherDisk bool
+	// otherDisk is set if it is on a file system which the snapshot does not show there.
+	otherDisk *missedDisk
 	// extraneous holds the names in it that the walk has not come to. It is nil
 	// where the snapshot doesn't say all that was in the folder.
 	extraneous *extraneous
@@ -95,9 +95,13 @@ func (r *restorer) enterPruned(ctx context.Context, parent prunedFolder, ev mani
 		}
 	default:
 	}
-	s.otherDisk = parent.otherDisk || err != nil
-	if mounts > 0 {
-		s.otherDisk = !r.showsDisk(ev.Path, ev.Entry, mounts)
+	switch {
+	case err != nil:
+		s.otherDisk = &missedDisk{at: ev.Path}
+	case mounts > 0:
+		s.otherDisk = r.judgeMount(ev.Path, ev.Entry, mounts, r.Target+filepath.FromSlash(ev.Path.Below(r.base.Depth())))
+	case parent.otherDisk != nil && !parent.otherDisk.hasVolume(ev.Path, ev.Entry):
+		s.otherDisk = parent.otherDisk
 	}
 	r.stopOnOtherDisk(&s, ev.Path)
 	if mounts > 0 && s.backedUp && !isSource {
@@ -123,42 +127,59 @@ func (r *restorer) mountsBehindLink(path *manifest.Path) (int, error) {
 	return scan.MountsBetween(ends[0], ends[1])
 }
 
-// showsDisk judges the step into a folder, which in the target passes some mount points. It reports whether the snapshot
-// has a file system there too, and not what lay under a mount point. The last such step on a path decides for all below it.
+// judgeMount judges the step into a folder, which in the target passes some mount points and leads to local. It returns nil if the
+// snapshot has that file system there too, and not what lay under a mount point. The last such step on a path decides for all below it.
 // A mark does not say which of several disks was there. Where marks are not recorded, only a source counts as marked.
-func (r *restorer) showsDisk(path *manifest.Path, e *manifest.Entry, mounts int) bool {
-	return mounts == 1 && !e.IsEmptyDir() && (e.Mount || r.Root.IsZero() && r.sources.has(path))
+func (r *restorer) judgeMount(path *manifest.Path, e *manifest.Entry, mounts int, local string) *missedDisk {
+	subtree := scan.Subtree(local)
+	if mounts == 1 && !e.IsEmptyDir() && (e.Mount && vouchesFor(e.Subtree, subtree) || r.Root.IsZero() && r.sources.has(path)) {
+		return nil
+	}
+	return &missedDisk{path, subtree}
 }
 
-// isOnOtherDisk reports whether something is mounted at the target or above it, where the snapshot shows no file system.
+// findOtherDisk returns what is mounted at the target or above it, unless the snapshot shows that file system.
 // A disk that goes by another name than the folder was chosen to hold a copy of it.
-func (r *restorer) isOnOtherDisk(ctx context.Context) bool {
+func (r *restorer) findOtherDisk(ctx context.Context) *missedDisk {
+	unknown := &missedDisk{at: r.base}
 	local, err := filepath.Abs(r.Target)
 	if err != nil {
-		return true
+		return unknown
 	}
 	if r.inPlace {
 		local = filepath.FromSlash(r.base.String())
 	}
-	if r.base.Depth() == 0 || !strings.EqualFold(filepath.Base(local), r.base.Name()) {
-		return r.Entry.IsEmptyDir() && isMount(local)
+	if r.Entry.IsEmptyDir() && isMount(local) {
+		return unknown
 	}
 	for at := r.base; at.Depth() > 0 && strings.EqualFold(filepath.Base(local), at.Name()); at, local = at.Dir(), filepath.Dir(local) {
-		mounts, err := scan.MountsAt(local)
-		if err == nil && mounts == 0 {
-			continue
+		switch mounts, err := scan.MountsAt(local); {
+		case err != nil:
+			return unknown
+		case mounts > 0:
+			disk := r.judgeMount(at, r.folderAbove(ctx, at), mounts, local)
+			for below := r.base; disk != nil && below.Depth() > at.Depth(); below = below.Dir() {
+				if disk.hasVolume(below, r.folderAbove(ctx, below)) {
+					return nil
+				}
+			}
+			return disk
 		}
-		e := r.Entry
-		switch {
-		case err != nil || at == r.base:
-		case r.Root.IsZero():
-			e = &manifest.Entry{Type: manifest.Dir} // It has no mark, and is not empty.
-		default:
-			e, err = manifest.Lookup(ctx, r.src, r.Root, at.String())
-		}
-		return err != nil || !r.showsDisk(at, e, mounts)
 	}
-	return false
+	return nil
+}
+
+// folderAbove returns the entry at or above Path. One that can't be had has no mark, and is not empty.
+func (r *restorer) folderAbove(ctx context.Context, at *manifest.Path) *manifest.Entry {
+	if at == r.base {
+		return r.Entry
+	}
+	if !r.Root.IsZero() {
+		if e, err := manifest.Lookup(ctx, r.src, r.Root, at.String()); err == nil {
+			return e
+		}
+	}
+	return &manifest.Entry{Type: manifest.Dir}
 }
 
 func isMount(folder string) bool {
@@ -167,7 +188,7 @@ func isMount(folder string) bool {
 }
 
 func (r *restorer) stopOnOtherDisk(s *prunedFolder, path *manifest.Path) {
-	if s.dir != nil && s.backedUp && s.otherDisk {
+	if s.dir != nil && s.backedUp && s.otherDisk != nil {
 		s.backedUp = false
 		r.report(path, manifest.Dir, Noted, errors.New("the snapshot does not show that its backup saw the file system that is mounted here or above, so --delete leaves this folder alone"))
 	}

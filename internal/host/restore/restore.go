@@ -109,8 +109,8 @@ type restorer struct {
 	// base is the snapshot path that Target stands for. inPlace says that it is that very folder.
 	base    *manifest.Path
 	inPlace bool
-	// otherDisk says that Target is on a file system which the snapshot may not have seen there.
-	otherDisk bool
+	// otherDisk is set if Target is on a file system which the snapshot may not have seen there.
+	otherDisk *missedDisk
 	// selector belongs to the goroutine that walks.
 	selector *filter.Selector
 	spared   sourceSet
@@ -203,11 +203,13 @@ func (r *restorer) openTarget(ctx context.Context) (*folder, error) {
 	if original, err := os.Stat(r.base.String()); err == nil && info != nil {
 		r.inPlace = os.SameFile(original, info)
 	}
-	r.otherDisk = r.Delete && r.Entry.Type == manifest.Dir && r.isOnOtherDisk(ctx)
+	if r.Delete && r.Entry.Type == manifest.Dir {
+		r.otherDisk = r.findOtherDisk(ctx)
+	}
 	r.flush(top)
 	switch {
 	case r.Entry.Type != manifest.Dir || r.Path == "/":
-	case (top.fresh || isNewDisk(top.dir) || r.isUnfinished() || r.Delete && !r.otherDisk) && (info == nil || isKnown(r.Entry)):
+	case (top.fresh || isNewDisk(top.dir) || r.isUnfinished() || r.Delete && r.otherDisk == nil) && (info == nil || isKnown(r.Entry)):
 		top.entry = r.Entry
 		if !r.DryRun {
 			r.liftLocks(top.dir.Self(), r.Entry)

@@ -12,7 +12,7 @@ import (
 // Only then was what it lacks there deleted.
 type Sight int
 
-// What holds for a folder holds for all below it.
+// What holds for a folder holds for all below it, except in a volume: see Sees.
 const (
 	Seen Sight = iota
 	// Unsure is for a folder that is, or may be, a mount point, and has no file to show that it is the same in both.
@@ -26,24 +26,57 @@ func (l *Layer) HasAllOf(dir *manifest.Entry) bool {
 	return !dir.Partial && dir.Omitted == "" && !l.snapshot.Imported
 }
 
-// Sees judges two folders at one path, leaving aside those above them. l has the New one.
-func (l *Layer) Sees(ctx context.Context, older *Layer, c manifest.Change) Sight {
-	marked := l.snapshot.KnowsMounts() && older.snapshot.KnowsMounts()
-	switch {
-	case c.Old == nil || c.New == nil || c.Old.Type != manifest.Dir || c.New.Type != manifest.Dir || c.Old.IsEmptyDir():
-		return Seen
-	case l.snapshot.KnowsMounts() && c.Old.Mount && !c.New.Mount && !c.New.IsMadeUp():
-		return Unseen
-	case marked && (c.New.IsMadeUp() || !c.Old.Mount && !c.New.Mount):
-		return Seen
-	case !l.set.covers(c.Path):
-		return Seen // It only leads to sources, which are judged themselves.
-	case l.sharesFile(ctx, older, c.Old, c.New):
-		return Seen // A mark alone does not say what was mounted.
-	case !marked && !c.New.Mount && older.set.has(c.Path) != l.set.has(c.Path), l.lacksAny(ctx, older, c):
-		return Unsure
+// View is the Sight at a path, with what the folders down to it have shown. The zero value is that of "/".
+type View struct {
+	Sight Sight
+	// missed is the older snapshot's disk, if the Sight is Unseen.
+	missed *missedDisk
+	// bound says that the path leads to sources, through a mount point whose marks don't show what was there.
+	bound bool
+	// gained says that the last mount point was marked by the newer alone. The older may have had volumes of that disk.
+	gained bool
+}
+
+// OnlyLeads reports whether both have a folder at a path, and l's is only on the way to its sources.
+func (l *Layer) OnlyLeads(c manifest.Change) bool { return areFolders(c) && !l.set.covers(c.Path) }
+
+func areFolders(c manifest.Change) bool {
+	return c.Old != nil && c.New != nil && c.Old.Type == manifest.Dir && c.New.Type == manifest.Dir
+}
+
+// Sees judges two entries at one path, given the View of the folder around them. l has the New one.
+// Below a disk that l has missed, a folder is judged afresh if it was mounted from that disk.
+func (l *Layer) Sees(ctx context.Context, older *Layer, c manifest.Change, above View) View {
+	switch disk := above.missed; {
+	case !areFolders(c) || above.Sight == Unsure:
+		return above
+	case disk == nil:
+	case disk.hasVolume(c.Path, c.New) && !c.Old.Mount:
+		return View{}
+	case !c.New.Mount || disk.mayHide(c.Path, c.New) && !disk.matches(c.Path, c.New) || !l.sharesFile(ctx, older, c.Old, c.New):
+		if c.Old.Mount {
+			above.missed = &missedDisk{c.Path, c.Old.Subtree}
+		}
+		return above
+	default:
+		return View{}
 	}
-	return Seen
+	marked := l.snapshot.KnowsMounts() && older.snapshot.KnowsMounts()
+	view := View{gained: !c.Old.Mount && (c.New.Mount || above.gained)}
+	switch {
+	case c.Old.IsEmptyDir():
+	case l.snapshot.KnowsMounts() && c.Old.Mount && !c.New.Mount && !c.New.IsMadeUp():
+		if !above.gained || c.Old.Subtree == "" || !l.sharesFile(ctx, older, c.Old, c.New) {
+			view.Sight, view.missed = Unseen, &missedDisk{c.Path, c.Old.Subtree}
+		}
+	case l.OnlyLeads(c): // The sources are judged in its place.
+		view.bound = above.bound || c.Old.Mount && c.Old.Subtree+c.New.Subtree != ""
+	case marked && (c.New.IsMadeUp() || !c.Old.Mount && !c.New.Mount && !above.bound):
+	case l.sharesFile(ctx, older, c.Old, c.New): // A mark does not say which disk was mounted.
+	case !marked && !c.New.Mount && older.set.has(c.Path) != l.set.has(c.Path), l.lacksAny(ctx, older, c):
+		view.Sight = Unsure
+	}
+	return view
 }
 
 // lacksAny reports whether the older of two folders has a name that the newer lacks, at any depth, or whether that can't be told.
@@ -77,15 +110,15 @@ func (l *Layer) sharesFile(ctx context.Context, older *Layer, was, now *manifest
 func (l *Layer) overlap(ctx context.Context, older *Layer, visit func(manifest.Change, Sight) error) error {
 	top := manifest.Change{Path: manifest.NewPath("/"), Old: manifest.Root(older.snapshot.Root), New: manifest.Root(l.snapshot.Root)}
 	shared := func(dir *manifest.Path) bool { return l.touches(dir) && older.touches(dir) }
-	sights := []Sight{Seen}
+	views := []View{{}}
 	return manifest.Compare(ctx, older.src, l.src, top, shared, func(c manifest.Change) error {
 		depth := c.Path.Depth()
-		sight := sights[depth]
-		if sight == Seen && depth > 0 && shared(c.Path) {
-			sight = l.Sees(ctx, older, c)
+		view := views[depth]
+		if depth > 0 && shared(c.Path) {
+			view = l.Sees(ctx, older, c, view)
 		}
-		sights = append(sights[:depth+1], sight)
-		return visit(c, sight)
+		views = append(views[:depth+1], view)
+		return visit(c, view.Sight)
 	})
 }
 
@@ -102,22 +135,28 @@ func (l *Layer) spareUnseen(ctx context.Context, older *Layer, opts *Options) (b
 	if older.src == nil {
 		return nil, errors.New("the older snapshot can't be read")
 	}
-	var in *manifest.Path // The topmost folder of the last Blind.
+	var top manifest.Change // The topmost folder around c that was not seen.
+	listed := false         // It stays out of blind if it only leads to folders that were.
 	err = l.overlap(ctx, older, func(c manifest.Change, sight Sight) error {
-		switch at := c.Path.String(); {
-		case sight == Seen:
-			in = nil
-		case in != nil && c.Path.Depth() > in.Depth():
-			if c.Old != nil && c.New != nil && (c.Old.Type != manifest.Dir || c.New.Type != manifest.Dir) && !c.Old.SameData(c.New) {
-				blind[len(blind)-1].Replaces = true
+		if top.Path == nil || c.Path.Depth() <= top.Path.Depth() {
+			if top, listed = c, false; sight == Seen {
+				top.Path = nil
 			}
-		default:
-			in, blind = c.Path, append(blind, Blind{Path: at, Sight: sight})
-			if c.New.IsEmptyDir() { // The folder keeps the older one's owner and mode too.
+		}
+		if sight == Seen || c.New == nil || l.OnlyLeads(c) {
+			return nil
+		}
+		if !listed {
+			at := top.Path.String()
+			listed, blind = true, append(blind, Blind{Path: at, Sight: sight})
+			if top.New.IsEmptyDir() { // The folder keeps the older one's owner and mode too.
 				opts.Spare = append(opts.Spare, at)
 			} else {
 				opts.Unpruned = append(opts.Unpruned, older.pathsIn(ctx, at)...)
 			}
+		}
+		if c.Old != nil && !areFolders(c) && !c.Old.SameData(c.New) {
+			blind[len(blind)-1].Replaces = true
 		}
 		return nil
 	})

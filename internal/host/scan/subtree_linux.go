@@ -1,0 +1,68 @@
+package scan
+
+import (
+	"bufio"
+	"os"
+	"path"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+var mountEscapes = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`)
+
+// Subtree returns where a folder lies in its file system, in the form of manifest.Entry's field of that name.
+func Subtree(folder string) string {
+	fd, err := unix.Open(folder, unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return ""
+	}
+	dir := &File{fd: fd}
+	defer dir.Close()
+	info, err := dir.Stat()
+	if err != nil || dir.isSubvolume(&info) {
+		return ""
+	}
+	id := fieldsAfter("/proc/self/fdinfo/"+strconv.Itoa(fd), "mnt_id:")
+	at, err := os.Readlink("/proc/self/fd/" + strconv.Itoa(fd))
+	if err != nil || len(id) == 0 {
+		return ""
+	}
+	mount := fieldsAfter("/proc/self/mountinfo", id[0]+" ")
+	if len(mount) < 4 {
+		return ""
+	}
+	root, point := mountEscapes.Replace(mount[2]), mountEscapes.Replace(mount[3])
+	rest, below := strings.CutPrefix(at, point)
+	subtree := path.Join(root, rest)
+	if !below || subtree == "/" {
+		return ""
+	}
+	if around, err := Top().Look(path.Dir(point), true); err == nil && around.Device == info.Device {
+		return "." + subtree
+	}
+	return subtree
+}
+
+// isSubvolume reports whether f is the top of a subvolume of btrfs, which counts as a file system wherever it is kept.
+func (f *File) isSubvolume(info *Info) bool {
+	const topInode = 256
+	var fs unix.Statfs_t
+	return info.Inode == topInode && unix.Fstatfs(f.fd, &fs) == nil && uint32(fs.Type) == unix.BTRFS_SUPER_MAGIC
+}
+
+// fieldsAfter splits the rest of the first line of a file that has a prefix. It returns nil if there is none to be read.
+func fieldsAfter(name, prefix string) []string {
+	file, err := os.Open(name)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	for lines := bufio.NewScanner(file); lines.Scan(); {
+		if rest, found := strings.CutPrefix(lines.Text(), prefix); found {
+			return strings.Split(strings.TrimSpace(rest), " ")
+		}
+	}
+	return nil
+}
