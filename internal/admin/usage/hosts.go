@@ -39,8 +39,16 @@ func hosts(c *catalog.Catalog, r kv.Reader) iter.Seq[string] {
 	}
 }
 
-// Unsaved returns what each host's running and abandoned backups have added to this site.
-func (s *Service) Unsaved(ctx context.Context) (map[string]record.Added, error) {
+// Unlisted is what a host has added in the last night, and no snapshot in the catalog accounts for.
+type Unlisted struct {
+	// Stored is what its running and abandoned backups have added to this site, and Freed what those added that have been freed.
+	Stored, Freed uint64
+	// Wire is what this site has offered of both to each other site.
+	Wire uint64
+}
+
+// Unsaved returns what the catalog lacks of each host's last night.
+func (s *Service) Unsaved(ctx context.Context) (map[string]Unlisted, error) {
 	byHost, err := consensus.CallLeader(ctx, s.Group, s.Client, unsavedMethod, nil)
 	if err != nil {
 		return nil, err
@@ -69,7 +77,7 @@ func (s *Service) usage(ctx context.Context, req *api.UsageRequest) (*[]api.Host
 
 // Measure returns every host's usage, the largest first, but for what it would
 // free. It reads only the last week, so its cost does not grow with the history.
-func Measure(c *catalog.Catalog, r kv.Reader, now time.Time, unsaved map[string]record.Added) []api.HostUsage {
+func Measure(c *catalog.Catalog, r kv.Reader, now time.Time, unsaved map[string]Unlisted) []api.HostUsage {
 	names := slices.AppendSeq(slices.Collect(hosts(c, r)), maps.Keys(unsaved))
 	slices.Sort(names)
 	all, limits, copies, total := []api.HostUsage{}, loadQuotas(c, r), max(len(c.Members(r)), 1)-1, uint64(0)
@@ -93,7 +101,7 @@ func Measure(c *catalog.Catalog, r kv.Reader, now time.Time, unsaved map[string]
 
 // GrownIn returns a test for the datasets in which a grown host has grown. If
 // an unfinished backup is the cause, that may be any of them.
-func GrownIn(c *catalog.Catalog, r kv.Reader, host string, now time.Time, unsaved record.Added) func(dataset string) bool {
+func GrownIn(c *catalog.Catalog, r kv.Reader, host string, now time.Time, unsaved Unlisted) func(dataset string) bool {
 	_, snapshots := measureHost(c.Costs(r, host), now, unsaved)
 	datasets := map[string]bool{}
 	for _, id := range snapshots {
@@ -104,8 +112,8 @@ func GrownIn(c *catalog.Catalog, r kv.Reader, host string, now time.Time, unsave
 }
 
 // measureHost also returns the last night's snapshots that added far more than usual.
-func measureHost(costs iter.Seq[catalog.Cost], now time.Time, unsaved record.Added) (u api.HostUsage, grown []record.ID) {
-	u = api.HostUsage{AddedBytes: unsaved.Stored, UnsavedBytes: unsaved.Stored, WANBytes: unsaved.Wire}
+func measureHost(costs iter.Seq[catalog.Cost], now time.Time, unsaved Unlisted) (u api.HostUsage, grown []record.ID) {
+	u = api.HostUsage{AddedBytes: unsaved.Stored + unsaved.Freed, UnsavedBytes: unsaved.Stored, WANBytes: unsaved.Wire}
 	// The last night ends with the newest backup, if that is not late.
 	var recent []catalog.Cost
 	end, tonight := now, 0

@@ -163,16 +163,26 @@ func (l *ledger) offer(_ context.Context, o *offer) (*rpc.Empty, error) {
 	})
 }
 
-// unsaved returns what each host's unsaved attempts have added here.
-func (l *ledger) unsaved(context.Context, *rpc.Empty) (*map[string]record.Added, error) {
-	byHost := map[string]record.Added{}
+// unsaved returns what each host's unsaved attempts have added here, and its freed ones anywhere.
+func (l *ledger) unsaved(context.Context, *rpc.Empty) (*map[string]Unlisted, error) {
+	byHost := map[string]Unlisted{}
 	return &byHost, l.look(func(r kv.Reader) error {
 		for _, host := range slices.Collect(maps.Keys(l.attempts)) {
 			all := l.account(r, host)
+			counted := map[record.Key]uint64{} // A backup that failed over is an attempt at each site.
 			for _, a := range all {
-				if l.isUnsavedHere(a) {
-					byHost[host] = record.Added{Stored: byHost[host].Stored + all.left(a), Wire: byHost[host].Wire + a.wire}
+				sum := byHost[host]
+				switch _, listed := l.Catalog.ByKey(r, a.ID.Key); {
+				case l.isUnsavedHere(a):
+					sum.Stored += all.left(a)
+				case a.Saved && !listed && all.left(a) > counted[a.ID.Key]:
+					sum.Freed += all.left(a) - counted[a.ID.Key]
+					counted[a.ID.Key] = all.left(a)
+				default:
+					continue
 				}
+				sum.Wire += a.wire
+				byHost[host] = sum
 			}
 		}
 		return nil

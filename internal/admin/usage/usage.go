@@ -99,7 +99,7 @@ var (
 	settleMethod   = rpc.Method[Ending, record.Added]{Path: "/usage/settle", Allow: rpc.SiteNodes}
 	doubtMethod    = rpc.Method[Backup, rpc.Empty]{Path: "/usage/doubt", Allow: rpc.SiteNodes}
 	withdrawMethod = rpc.Method[Ending, rpc.Empty]{Path: "/usage/withdraw", Allow: rpc.SiteNodes}
-	unsavedMethod  = rpc.Method[rpc.Empty, map[string]record.Added]{Path: "/usage/unsaved", Allow: rpc.SiteNodes}
+	unsavedMethod  = rpc.Method[rpc.Empty, map[string]Unlisted]{Path: "/usage/unsaved", Allow: rpc.SiteNodes}
 )
 
 // New serves operators and the site's nodes on config.Mux. Run keeps the ledger.

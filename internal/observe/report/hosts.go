@@ -11,7 +11,6 @@ import (
 	"github.com/meshvault/meshvault/internal/admin/access"
 	"github.com/meshvault/meshvault/internal/admin/usage"
 	"github.com/meshvault/meshvault/internal/api"
-	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/retention"
 	"github.com/meshvault/meshvault/internal/observe/testrestore"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -29,8 +28,8 @@ const (
 type Conditions struct {
 	// Away are out of contact, so their copies don't count. Full ones can take no more.
 	Away, Full []string
-	// Unsaved is what each host's unfinished backups have added to this site.
-	Unsaved map[string]record.Added
+	// Unsaved is what each host's unfinished and freed backups have added.
+	Unsaved map[string]usage.Unlisted
 }
 
 // judge judges the datasets of one state of the catalog.

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/admin/usage"
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/clock"
 	"github.com/meshvault/meshvault/internal/format/record"
@@ -28,8 +29,8 @@ type Config struct {
 	Status      *status.Reporter
 	Mux         *rpc.Mux
 	Credentials *trust.Credentials
-	// Unsaved returns what each host's unfinished backups have added to the site.
-	Unsaved func(context.Context) (map[string]record.Added, error)
+	// Unsaved returns what each host's unfinished and freed backups have added.
+	Unsaved func(context.Context) (map[string]usage.Unlisted, error)
 	// StoredBytes returns the site's compressed data, before coding.
 	StoredBytes func() uint64
 }

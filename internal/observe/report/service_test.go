@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/admin/usage"
 	"github.com/meshvault/meshvault/internal/api"
-	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/mesh/gossip/gossiptest"
 	"github.com/meshvault/meshvault/internal/observe/status"
@@ -37,7 +37,7 @@ func TestHostsAndTheReportAgreeInEachStateOfASite(t *testing.T) {
 			reporter.Serve(n.Mux)
 			service := New(Config{
 				Catalog: site.Catalog, Group: n.Group, Gossip: g, Status: reporter, Mux: n.Mux, Credentials: n.Creds,
-				Unsaved: func(context.Context) (map[string]record.Added, error) { return map[string]record.Added{}, nil },
+				Unsaved: func(context.Context) (map[string]usage.Unlisted, error) { return map[string]usage.Unlisted{}, nil },
 			})
 			if site.Catalog.Site == "a" {
 				morning = service

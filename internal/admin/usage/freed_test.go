@@ -1,0 +1,30 @@
+package usage_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/admin/usage"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+)
+
+func TestLastNightIncludesASnapshotThatHasBeenFreed(t *testing.T) {
+	_, sites := underQuota(t, meshtest.Options{Sites: 1})
+	s, backup := sites[0], usage.Backup{Host: "h", Key: record.NewKey()}
+	meshtest.Must(t, s.Lead().Meter.Charge(t.Context(), usage.Upload{Backup: backup, Sent: mib, Plain: mib, Added: mib}))
+	added, err := s.Lead().Meter.Settle(t.Context(), usage.Ending{Backup: backup})
+	meshtest.Must(t, err)
+	saved, err := s.Lead().Gate.Commit(t.Context(), record.Snapshot{Host: "h", Dataset: "d", Key: backup.Key, Time: time.Now()}, s.Prove(s.Upload(meshtest.Build(nil)), record.ID{}), added)
+	meshtest.Must(t, err)
+	expect := func(when string) {
+		if got := *meshtest.Ask(s, api.Usage, api.UsageRequest{}); len(got) != 1 || got[0].AddedBytes != mib || got[0].UnsavedBytes != 0 {
+			t.Errorf("%s: %+v", when, got)
+		}
+	}
+	expect("listed")
+	meshtest.Ask(s, api.Forget, api.IDs{IDs: []record.ID{saved}})
+	s.Eventually("the snapshot to be freed", func() bool { _, known := s.Lookup(saved); return !known })
+	expect("freed")
+}
