@@ -88,17 +88,24 @@ func TestAHealthyReadTouchesOneShardAndTheCacheNone(t *testing.T) {
 func TestSmallWritesSharePacks(t *testing.T) {
 	s := start(t, 3, nil)
 	chunks := storetest.Chunks(1, 200, 1000)
-	var writes sync.WaitGroup
-	for i := range chunks {
-		writes.Go(func() {
-			if err := s.Store(0).Write(t.Context(), block.Build(chunks[i:i+1])); err != nil {
-				t.Error(err)
-			}
-		})
+	hang := func(on bool) {
+		for i := range s.Nodes {
+			s.Disk(i).Hang.Store(on)
+		}
 	}
-	writes.Wait()
+	hang(true) // So the writes overlap, however slowly they are begun.
+	var writes []*store.Staged
+	for i := range chunks {
+		writes = append(writes, must(s.Store(0).Submit(t.Context(), block.Build(chunks[i:i+1]), nil))(t))
+	}
+	hang(false)
+	for _, w := range writes {
+		if err := w.Wait(t.Context()); err != nil {
+			t.Error(err)
+		}
+	}
 	s.Expect(1, store.Durable, chunks)
-	if packs := s.Store(1).Summary().Packs; packs > 100 {
+	if packs := s.Store(1).Summary().Packs; packs > 10 {
 		t.Fatalf("200 writes at once made %d packs", packs)
 	}
 }
