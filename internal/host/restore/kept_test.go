@@ -113,3 +113,14 @@ func TestAKeptNameThatOnlyLooksRightGetsNoFurtherName(t *testing.T) {
 		t.Errorf("got %v", got)
 	}
 }
+
+func TestAMirroredTargetThatKeepsFilesStaysClosed(t *testing.T) {
+	f := newFixture(t)
+	f.opts.Path = "/d"
+	f.restore(mt.Tree{"/d": folderOfMode(0o700), "/d/secret": mt.File("new")})
+	f.opts.Overwrite, f.opts.Delete = Never, true
+	f.restore(mt.Tree{"/d": folderOfMode(0o755), "/d/secret": mt.File("old")})
+	if got := f.stat("").Mode().Perm(); got != 0o700 {
+		t.Errorf("its mode is %v", got)
+	}
+}

@@ -152,7 +152,7 @@ func (r *restorer) run(ctx context.Context) error {
 			return err
 		}
 	}
-	if top.entry != nil && !r.DryRun {
+	if top.entry != nil && !top.guarded && !r.DryRun {
 		defer r.markUnfinished(ctx)()
 	}
 
@@ -207,15 +207,19 @@ func (r *restorer) openTarget(ctx context.Context) (*folder, error) {
 		r.otherDisk = r.findOtherDisk(ctx)
 	}
 	r.flush(top)
+	unused := top.fresh || isNewDisk(top.dir) || r.isUnfinished()
 	switch {
 	case r.Entry.Type != manifest.Dir || r.Path == "/":
-	case (top.fresh || isNewDisk(top.dir) || r.isUnfinished() || r.Delete && r.otherDisk == nil) && (info == nil || isKnown(r.Entry)):
+	case (unused || r.Delete && r.otherDisk == nil) && (info == nil || isKnown(r.Entry)):
 		top.entry = r.Entry
+		if old, err := top.dir.Self().Stat(); err == nil {
+			top.guarded = !unused && r.guards(r.Entry, old)
+		}
 		if !r.DryRun {
 			r.liftLocks(top.dir.Self(), r.Entry)
 			// Already now, so that a private folder's files are never exposed.
 			// Whatever fails here is reported when the folder is finished.
-			_ = r.setMetadata(top.dir.Self(), r.Entry)
+			_ = r.dress(top)
 		}
 	case dirfs.HasOwners && !r.inPlace && info != nil && info.Mode()&0o001 != 0 && r.Entry.Mode&0o001 == 0:
 		r.report(r.base, manifest.Dir, Noted, fmt.Errorf("all users can enter this folder, unlike %s; a new folder as the target would get its mode", r.Path))
