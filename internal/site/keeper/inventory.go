@@ -115,7 +115,7 @@ func (k *Keeper) inventory(ctx context.Context, self uint64) error {
 		}
 		k.Group.Look(func(r kv.Reader) {
 			for _, n := range slices.DeleteFunc(away, func(n shard.Name) bool { return packtable.Names(r, n) }) {
-				k.watch(n) // A power cut has made the node forget that it deleted this.
+				k.noteStray(n) // A power cut may have made the node forget that it deleted this.
 			}
 		})
 		slices.Sort(wanted)
@@ -170,10 +170,10 @@ func (k *Keeper) placeOrphans(ctx context.Context, self uint64, orphans []shard.
 	k.Group.Look(func(r kv.Reader) {
 		for _, n := range orphans {
 			p, i, _ := packtable.Naming(r, n)
-			if p == nil || p.Shards[i].Node != self {
+			if p == nil {
+				k.noteStray(n)
+			} else if p.Shards[i].Node != self {
 				k.watch(n)
-			}
-			if p != nil && p.Shards[i].Node != self {
 				inherited = append(inherited, n)
 			}
 			if p != nil && p.Shards[i].Bad {

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/roster"
@@ -101,6 +102,9 @@ type Keeper struct {
 	// fresh is the files that may not have been recorded, oldest first. It holds
 	// OrphanAge's worth of writes.
 	fresh []freshFile
+	// strays wait for the leader's word, and those that it has released for their age.
+	strays   map[pack.ID][]freshFile
+	released []freshFile
 	// returned is shards that the table has as bad, and that an inventory has found. They have yet to be read.
 	returned []shard.Name
 	scrub    roster.Scrub
@@ -120,7 +124,7 @@ type freshFile struct {
 
 // New serves the node's shards on cfg.Mux.
 func New(cfg Config) *Keeper {
-	k := &Keeper{Config: cfg, suspects: make(chan shard.Name, 1024), wake: make(chan struct{}, 1)}
+	k := &Keeper{Config: cfg, suspects: make(chan shard.Name, 1024), wake: make(chan struct{}, 1), strays: map[pack.ID][]freshFile{}}
 	Put.Handle(cfg.Mux, k.put)
 	Read.Handle(cfg.Mux, k.read)
 	Inspect.Handle(cfg.Mux, k.inspect)
@@ -128,6 +132,7 @@ func New(cfg Config) *Keeper {
 	k.serveScrub()
 	k.serveReview()
 	k.serveSweep()
+	k.serveStrays()
 	return k
 }
 
@@ -140,7 +145,9 @@ func (k *Keeper) Report(r *roster.Report) {
 	r.Space, r.Disks, r.Scrub = k.Shards.Space(), k.Shards.Disks(), k.scrubbed()
 	if last != nil {
 		r.Recounting, r.RecountedAt = last.misses(r.Disks), last.at
+		r.Listing = last.lacks(r.Disks)
 	}
+	r.Strays = k.hasStrays()
 }
 
 func (k *Keeper) put(_ context.Context, req *PutRequest) (*rpc.Empty, error) {

@@ -54,6 +54,13 @@ func (c *recount) misses(now []shard.DiskStatus) bool {
 	})
 }
 
+// lacks reports whether a disk has come since.
+func (c *recount) lacks(now []shard.DiskStatus) bool {
+	return slices.ContainsFunc(now, func(d shard.DiskStatus) bool {
+		return !d.State.Away() && !d.Flash && !slices.ContainsFunc(c.disks, func(was shard.DiskStatus) bool { return was.Path == d.Path && !was.State.Away() })
+	})
+}
+
 func (k *Keeper) serveReview() {
 	Review.Handle(k.Mux, func(ctx context.Context, _ *rpc.Empty) (*rpc.Empty, error) {
 		s := k.standing.Load()

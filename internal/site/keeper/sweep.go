@@ -72,23 +72,23 @@ func (k *Keeper) sweep(ctx context.Context, self uint64) error {
 func (k *Keeper) reapOrphans(ctx context.Context, self uint64) error {
 	var orphans []shard.Name
 	k.mu.Lock()
-	for len(k.fresh) > 0 && time.Since(k.fresh[0].written) >= k.OrphanAge {
-		orphans = append(orphans, k.fresh[0].name)
-		k.fresh = k.fresh[1:]
+	for _, files := range []*[]freshFile{&k.fresh, &k.released} {
+		for ; len(*files) > 0 && time.Since((*files)[0].written) >= k.OrphanAge; *files = (*files)[1:] {
+			orphans = append(orphans, (*files)[0].name)
+		}
 	}
 	k.mu.Unlock()
 	if len(orphans) == 0 {
 		return nil
 	}
 	var newest consensus.Position
-	k.Group.View(func(r kv.Reader, at consensus.Position) {
+	k.Group.View(func(r kv.Reader, _ consensus.Position) {
 		orphans = slices.DeleteFunc(orphans, func(n shard.Name) bool {
 			p, i, _ := packtable.Naming(r, n)
 			if p != nil && p.Shards[i].Node != self {
 				k.watch(n) // The table won't tell this node when it stops naming it.
 			}
-			// A stamp from the future was left by a log that has since been rolled back.
-			return p != nil || n.Stamp > at
+			return p != nil
 		})
 	})
 	if len(orphans) == 0 {
@@ -110,9 +110,9 @@ func (k *Keeper) reapOrphans(ctx context.Context, self uint64) error {
 }
 
 // ListResting returns the shards in one bucket that the node has dropped and still has.
-var ListResting = rpc.Method[int, []shard.Resting]{Path: "/store/resting", Allow: rpc.SiteNodes}
+var ListResting = rpc.Method[int, []shard.Labelled]{Path: "/store/resting", Allow: rpc.SiteNodes}
 
-func (k *Keeper) listResting(ctx context.Context, bucket *int) (*[]shard.Resting, error) {
+func (k *Keeper) listResting(ctx context.Context, bucket *int) (*[]shard.Labelled, error) {
 	resting, err := k.Shards.Resting(ctx, *bucket)
 	return &resting, err
 }

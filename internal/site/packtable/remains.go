@@ -34,6 +34,9 @@ func Remains(r kv.Reader) iter.Seq[*Pack] {
 	}
 }
 
+// HasRemains reports whether the remains of any pack are kept.
+func HasRemains(r kv.Reader) bool { return len(Page(Remains(r), 1)) > 0 }
+
 // Naming returns the pack or the remains that name a shard, and its index there. The pack is nil if none does.
 func Naming(r kv.Reader, n shard.Name) (p *Pack, index int, lost bool) {
 	if p = ByID(r, n.Pack); p == nil {

@@ -143,7 +143,7 @@ func (r *Repair) SearchDropped() { r.searchDue.Store(true) }
 
 func (r *Repair) searchDropped(ctx context.Context) {
 	var explained bool
-	r.store.Group.Look(func(table kv.Reader) { explained = len(packtable.Page(packtable.Remains(table), 1)) > 0 })
+	r.store.Group.Look(func(table kv.Reader) { explained = packtable.HasRemains(table) })
 	if explained {
 		return
 	}

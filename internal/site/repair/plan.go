@@ -41,6 +41,8 @@ type plan struct {
 	// beyond says that the members have too few good shards. Unless their bad
 	// ones make up for it, the pack is damaged.
 	beyond bool
+	// short says the same of the nodes that are present.
+	short bool
 	// data is the number of data shards afterwards. If it changes, all are new.
 	data int
 	// kept is the holders that stay, and targets the nodes to give a shard.
@@ -91,7 +93,7 @@ func (s *assessment) holders(shape packtable.Shape, match func(*roster.Node) boo
 func (s *assessment) plan(shape packtable.Shape, size uint32) (plan, bool) {
 	p := plan{data: shape.Data, beyond: s.Beyond(shape)}
 	spares := len(s.holders(shape, s.present)) - shape.Data
-	if spares < 0 && !p.beyond {
+	if p.short = spares < 0; p.short && !p.beyond && !s.HasStrays() {
 		return p, false // Only the return of a node can help.
 	}
 	p.urgency = urgency(min(max(spares, 0), pack.Spares))

@@ -131,7 +131,7 @@ func (r *Repair) pass(ctx context.Context) (more bool) {
 	r.progress = map[string]*progress{}
 	for _, c := range backlogs {
 		key := c.shape.String()
-		if c.beyond && s.halt != "" {
+		if s.halts(c.plan) {
 			key += " halted" // Its wait ends with the halt.
 		}
 		c.progress = cmp.Or(before[key], new(progress))
@@ -185,14 +185,27 @@ func (r *Repair) consider(ctx context.Context, s *assessment, old *packtable.Pac
 	return r.mend(ctx, old, p, s)
 }
 
-func (r *Repair) mend(ctx context.Context, old *packtable.Pack, p plan, s *assessment) (bool, error) {
-	// A halt keeps packs from being given up, but not from being put together from their good pages.
-	halted := p.beyond && s.halt != ""
-	if halted && (len(p.targets) == 0 || !r.store.Stripes.EnoughRemains(ctx, old)) {
-		return false, errHalted
+// halts reports whether packs with that plan wait for what is away.
+func (s *assessment) halts(p plan) bool { return p.short && (!p.beyond || s.halt != "") }
+
+// read returns the whole of a pack that is to be mended.
+func (r *Repair) read(ctx context.Context, loan *buffer.Loan, old *packtable.Pack, p plan, halted bool) ([]byte, error) {
+	if p.short && len(p.targets) > 0 {
+		if whole := r.store.ReadStrays(ctx, loan, old); whole != nil {
+			return whole, nil
+		}
 	}
+	// A halt keeps packs from being given up, but not from being put together from their good pages.
+	if halted && (!p.beyond || len(p.targets) == 0 || !r.store.Stripes.EnoughRemains(ctx, old)) {
+		return nil, errHalted
+	}
+	return r.store.Stripes.ReadPack(ctx, loan, old)
+}
+
+func (r *Repair) mend(ctx context.Context, old *packtable.Pack, p plan, s *assessment) (bool, error) {
+	halted := s.halts(p)
 	var loan buffer.Loan
-	whole, err := r.store.Stripes.ReadPack(ctx, &loan, old)
+	whole, err := r.read(ctx, &loan, old, p, halted)
 	switch {
 	case errors.Is(err, stripe.ErrLost) && halted:
 		err = errHalted

@@ -29,8 +29,12 @@ type Report struct {
 	RecountedAt consensus.Position
 	// Readmitting says that it has found shards which the table has as bad, and is reading them.
 	Readmitting bool
-	Space       shard.Space
-	Disks       []shard.DiskStatus
+	// Listing says that a disk has come, and that the node has yet to compare it with the table.
+	Listing bool
+	// Strays says that it keeps shards which the table does not name, until the leader has looked at them.
+	Strays bool
+	Space  shard.Space
+	Disks  []shard.DiskStatus
 	// Held is the index partitions that the node maintains, and Whole those of
 	// them that lack no pack up to Indexed.
 	Held, Whole partition.Set
@@ -88,6 +92,9 @@ func (n *Node) Takes(size uint32, reserve bool) bool {
 func (n *Node) ReportsRoom() bool {
 	return n.Up && !n.Draining && n.Report.Booted != 0 && n.Report.Space.Failure == ""
 }
+
+// HasStrays reports whether the node can be asked for strays, and has some.
+func (n *Node) HasStrays() bool { return n.Up && n.Report.Strays }
 
 // HasSpindles reports whether some of the node's disks are slow to seek.
 func (n *Node) HasSpindles() bool {
@@ -158,6 +165,9 @@ func (v *View) ShapeSpares(shape packtable.Shape) int {
 	}
 	return spares
 }
+
+// HasStrays reports whether any node has.
+func (v *View) HasStrays() bool { return slices.ContainsFunc(v.Nodes, (*Node).HasStrays) }
 
 // Where returns the nodes that match, in order.
 func (v *View) Where(match func(*Node) bool) (nodes []*Node) {

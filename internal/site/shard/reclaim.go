@@ -52,21 +52,30 @@ func (s *Store) Drop(names []Name) error {
 	return nil
 }
 
-// Resting is a shard that was dropped, and is still there.
-type Resting struct {
+// Labelled is a shard's name and its label.
+type Labelled struct {
 	_     struct{} `cbor:",toarray"`
 	Name  Name
 	Label Label
 }
 
-// Resting returns the resting shards in one bucket.
-func (s *Store) Resting(ctx context.Context, bucket int) (resting []Resting, err error) {
+// LabelOf returns a shard's label. It is zero for a file of the first release, and for a shard that has gone.
+func (s *Store) LabelOf(n Name) (Label, error) {
+	found, err := s.locations.find(n)
+	if found == nil {
+		return Label{}, err
+	}
+	return found.Label, nil
+}
+
+// Resting returns the shards in one bucket that were dropped, and are still there.
+func (s *Store) Resting(ctx context.Context, bucket int) (resting []Labelled, err error) {
 	if err := s.awaitLoad(ctx); err != nil {
 		return nil, err
 	}
 	err = s.locations.inBucket(bucket, func(n Name, found *entry) {
 		if found.Dropped != 0 {
-			resting = append(resting, Resting{Name: n, Label: found.Label})
+			resting = append(resting, Labelled{Name: n, Label: found.Label})
 		}
 	})
 	return resting, err

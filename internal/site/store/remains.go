@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -36,6 +37,7 @@ func (s *Store) Recover(ctx context.Context, p *packtable.Pack) error {
 // RecoverDropped stores again the chunks of the dropped packs whose shards are still
 // resting, and returns how many packs those were. It undoes a drop that was a mistake.
 func (s *Store) RecoverDropped(ctx context.Context) (recovered int, err error) {
+	s.sweep(ctx, false) // A slow node has yet to put its shards to rest.
 	for bucket := range shard.Buckets {
 		packs, failure := s.restingPacks(ctx, bucket)
 		for _, p := range packs {
@@ -53,39 +55,21 @@ func (s *Store) RecoverDropped(ctx context.Context) (recovered int, err error) {
 
 // restingPacks puts together, from their shards' labels, the packs of a bucket that have left the table.
 func (s *Store) restingPacks(ctx context.Context, bucket int) (packs []*packtable.Pack, err error) {
-	type coding struct {
-		id   pack.ID
-		code pack.Code
-	}
-	found := map[coding]*packtable.Pack{}
-	for _, n := range s.Roster.View().Where(func(n *roster.Node) bool { return n.Up }) {
-		bound, cancel := n.Bind(ctx)
-		resting, failure := keeper.ListResting.Call(bound, s.Client, n.Addr, &bucket)
-		cancel()
-		if failure != nil {
-			err = cmp.Or(err, failure)
-			continue
-		}
-		for _, r := range *resting {
-			key := coding{r.Name.Pack, r.Label.Code}
-			if key.code.Data < 1 || key.code.Data > pack.MaxData || r.Label.Index >= key.code.Width() {
-				continue
-			}
-			if found[key] == nil {
-				found[key] = &packtable.Pack{ID: key.id, Size: key.code.Size, Trailer: r.Label.Trailer, Shards: make([]packtable.Shard, key.code.Width())}
-			}
-			found[key].Shards[r.Label.Index] = packtable.Shard{Node: n.ID, Stamp: r.Name.Stamp, Nonce: r.Name.Nonce}
-		}
-	}
+	v := s.Roster.View()
+	found, err := listLoose(ctx, s, v.Where(func(n *roster.Node) bool { return n.Up }), keeper.ListResting, &bucket)
 	s.Group.Look(func(r kv.Reader) {
-		for _, p := range found {
-			if packtable.ByID(r, p.ID) == nil && len(p.Shape().Holders) >= p.Code().Data {
-				packs = append(packs, p)
+		for id, resting := range found {
+			for _, p := range layouts(v, resting, nil) {
+				if packtable.ByID(r, id) == nil && shortfall(p) <= 0 {
+					packs = append(packs, p)
+				}
 			}
 		}
 	})
 	return packs, err
 }
+
+var errBaseless = errors.New("holds patches whose bases are missing")
 
 // restore makes Durable every chunk of a pack that is not in the table.
 func (s *Store) restore(ctx context.Context, p *packtable.Pack) error {
@@ -110,7 +94,7 @@ func (s *Store) restore(ctx context.Context, p *packtable.Pack) error {
 	if err := w.flush(ctx); err != nil || complete {
 		return err
 	}
-	return rpc.Errorf(rpc.Unavailable, "pack %s holds patches whose bases are missing", p.ID)
+	return rpc.Errorf(rpc.Unavailable, "pack %s %w", p.ID, errBaseless)
 }
 
 func (r *rewriter) addUnlessDurable(ctx context.Context, blocks []block.Block) error {

@@ -148,7 +148,7 @@ func Open(cfg Config) (*Store, error) {
 // nothing of the store's uses the group any more.
 func (s *Store) Run(ctx context.Context) {
 	var loops sync.WaitGroup
-	for _, loop := range []func(context.Context){s.Roster.Run, s.Keeper.Run, s.Index.Run} {
+	for _, loop := range []func(context.Context){s.Roster.Run, s.Keeper.Run, s.Index.Run, s.sortStraysForever} {
 		loops.Go(func() { loop(ctx) })
 	}
 	loops.Wait()

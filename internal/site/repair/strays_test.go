@@ -1,0 +1,136 @@
+package repair_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
+	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/shard"
+	"github.com/meshvault/meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/site/store/storetest"
+)
+
+func hasty(_ *consensustest.Node, cfg *store.Config) { cfg.OrphanAge = 3 * time.Second }
+
+func (s *site) check(err error) {
+	s.tb.Helper()
+	if err != nil {
+		s.tb.Fatal(err)
+	}
+}
+
+func (s *site) all() (nodes []int) {
+	for i := range s.Nodes {
+		nodes = append(nodes, i)
+	}
+	return nodes
+}
+
+// copyState returns what takes every node back to now, but for its shards.
+func (s *site) copyState() (rollBack func()) {
+	s.awaitHealth()
+	s.Kill(s.all()...)
+	var copies []*vfs.MemFS
+	for i := range s.Nodes {
+		copies = append(copies, s.CopyDisk(i))
+	}
+	s.Restart(s.all()...)
+	s.awaitHealth()
+	return func() {
+		s.awaitHealth()
+		s.awaitNoOrphans()
+		for i := range s.Nodes {
+			s.check(s.Store(i).Keeper.Shards.Reclaim(s.tb.Context(), true))
+		}
+		s.Kill(s.all()...)
+		for i, old := range copies {
+			s.check(old.RemoveAll("/shards"))
+			_, err := vfs.Clone(s.Nodes[i].FS, old, "/shards", "/shards", vfs.CloneSync) // A power cut would undo deletions.
+			s.check(err)
+			s.SetDisk(i, old)
+		}
+		s.Restart(s.all()...)
+	}
+}
+
+// rewrite stores the chunks in new packs, five to each, and drops the packs that there were.
+func (s *site) rewrite(chunks []chunk.Chunk) {
+	st := s.Store(0)
+	for i, p := range st.Packs(0, 1<<20) {
+		at, err := st.Condemn(s.tb.Context(), []packtable.Number{p.Number})
+		_, refusal := st.Drop(s.tb.Context(), []store.Emptied{{Pack: p.Number}}, at)
+		s.check(errors.Join(err, refusal))
+		st.Purge(s.tb.Context())
+		st.Roster.Refresh(s.tb.Context())
+		s.Write(0, chunks[5*i:5*i+5])
+	}
+}
+
+func (s *site) awaitDurable(chunks []chunk.Chunk) {
+	s.tb.Helper()
+	s.Eventually("the chunks to be back", func() bool {
+		found, err := s.Store(0).Get(s.tb.Context(), storetest.Names(chunks))
+		return err == nil && !slices.ContainsFunc(found, func(data []byte) bool { return data == nil }) && s.States(0, chunks)[store.Durable] == len(chunks)
+	})
+}
+
+func (s *site) awaitNoOrphans() {
+	s.tb.Helper()
+	s.Eventually("only the table's shards to be left", func() bool {
+		var held []string
+		for i := range s.Nodes {
+			held = append(held, s.Disk(i).Shards(s.tb)...)
+		}
+		return slices.Equal(slices.Sorted(slices.Values(held)), slices.Sorted(slices.Values(s.files())))
+	})
+}
+
+func TestPacksThatRepairMovedSurviveARollbackOfTheTable(t *testing.T) {
+	s := start(t, options{nodes: 5, configure: hasty})
+	chunks := s.fill(1, 4)
+	rollBack := s.copyState()
+	s.check(s.Nodes[0].Group.Drain(t.Context(), s.Nodes[4].Name, true))
+	s.Eventually("2+2", func() bool { return s.everyPack(whole(4)) })
+	s.check(s.Nodes[0].Group.Drain(t.Context(), s.Nodes[4].Name, false))
+	s.Eventually("3+2", func() bool { return s.everyPack(whole(5)) })
+	rollBack()
+	s.awaitDurable(chunks)
+	s.awaitNoOrphans()
+}
+
+func TestChunksThatWereRewrittenSurviveARollbackOfTheTable(t *testing.T) {
+	for name, capacity := range map[string]int64{"roomy": 0, "with no room for two copies": 4 << 20} {
+		t.Run(name, func(t *testing.T) {
+			s := start(t, options{nodes: 3, configure: func(n *consensustest.Node, cfg *store.Config) { hasty(n, cfg); cfg.Capacity = capacity }})
+			chunks := s.fill(1, 8)
+			rollBack := s.copyState()
+			s.rewrite(chunks)
+			rollBack()
+			s.awaitDurable(chunks)
+			s.awaitNoOrphans()
+		})
+	}
+}
+
+func TestASiteThatLacksNothingDropsTheShardsThatItDoesNotKnow(t *testing.T) {
+	s := start(t, options{nodes: 3, configure: hasty})
+	s.fill(1, 1)
+	p := s.Whole(1)
+	for _, id := range []pack.ID{{1}, p.ID} {
+		name := shard.Name{Pack: id, Stamp: p.Added}
+		s.check(s.Store(1).Keeper.Shards.Put(name, shard.Label{Code: p.Code()}, make([]byte, p.Code().ShardSize()), shard.Handling{}))
+	}
+	s.Restart(1)
+	s.awaitHealth()
+	s.awaitNoOrphans()
+	if last := s.Store(0).Summary().Last; last != 1 {
+		t.Errorf("the site has written %d packs", last)
+	}
+}
