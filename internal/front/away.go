@@ -7,22 +7,80 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
-// maxSpots is how many spots are counted apart. Any others count as one.
-const maxSpots = 1 << 16
+const (
+	// maxSpots is how many spots are counted apart. Any others count as one.
+	maxSpots = 1 << 16
+	// maxAwaited is how many snapshots a job keeps for files that went missing during a doubt.
+	maxAwaited = 4
+)
 
-// isAway reports whether s lacks too much of was to end a doubt that began after that, so many backups ago.
-// Files that are merely missing, as on a share that is not mounted, begin no doubt. But they may be those that
-// caused one, and come back, so they count as if they were ruined. So they do if they can't be counted.
-func (f *front) isAway(ctx context.Context, s, was *record.Snapshot, backups uint32) bool {
-	slow := allowance{of: was, share: leastLoss(s, was, backups)}
-	for _, anywhere := range []chunk.Name{{}, s.Root} {
-		if lacks, err := f.missing(ctx, was.Root, s.Root, anywhere); err == nil && slow.isSlow(lacks) {
-			return false
+// assessAway spares the snapshot from before a doubt that s ends, if s lacks too much of it. Files that are merely
+// missing, as on a share that is not mounted, begin no doubt. But they may be those that caused one, and come back.
+// The doubt itself does end, so that the next one keeps a snapshot with all that has been written since.
+func (f *front) assessAway(ctx context.Context, s *record.Snapshot, p past) error {
+	var awaited spares
+	for _, k := range p.awaited {
+		if !endangers(s, &k.Snapshot) || f.isRuined(ctx, s, p, k) {
+			k.stake = 1
+		}
+		awaited.add(k)
+	}
+	ends := func(before []*catalog.Entry, backups uint32) {
+		for _, e := range before {
+			if endangers(s, &e.Snapshot) {
+				awaited.add(spare{Entry: e, doubted: backups + 1})
+			}
 		}
 	}
-	return true
+	if last := p.newest(isSpoiling); last != nil && !isSpoiling(s) {
+		ends(p.intact, last.Snapshot.Spoiling)
+	}
+	if last := p.newest(isUnusual); last != nil && !isUnusual(s) {
+		ends(p.steady, last.Snapshot.Renewal.Unusual)
+	}
+	for i, k := range awaited {
+		if k.stake == 0 {
+			awaited[i].stake = f.awayShare(ctx, s, k)
+		}
+	}
+	s.Spares = append(s.Spares, awaited.records(maxAwaited)...)
+	return context.Cause(ctx)
+}
+
+// isRuined reports whether s would be in doubt beside a spared snapshot, as when the files have come back
+// encrypted, or if that can't be told. It flags s if they add up to a rewrite.
+func (f *front) isRuined(ctx context.Context, s *record.Snapshot, p past, k spare) bool {
+	beside := *s
+	beside.Spoiling = 0
+	allowed := allowanceOf(s, &k.Snapshot, amountOf(s.Renewal.Usual), k.doubted)
+	gone, err := f.replaced(ctx, allowed, s.Root, p.third(k.Entry))
+	if !allowed.covers(gone) {
+		beside.Renewal.Unusual = k.doubted
+	}
+	if err == nil {
+		err = f.assessSince(ctx, &beside, k.Entry, k.doubted, routineOf(&beside, p, k.Entry))
+	}
+	s.Rewritten, s.Unproven = beside.Rewritten, beside.Unproven
+	return err != nil || !allowed.covers(gone) || isSpoiling(&beside)
+}
+
+// awayShare returns the share of a snapshot that s lacks, beyond what the slowest rewrite would have taken.
+// If that can't be counted, it is all.
+func (f *front) awayShare(ctx context.Context, s *record.Snapshot, k spare) (share float64) {
+	was := &k.Snapshot
+	for _, anywhere := range []chunk.Name{{}, s.Root} {
+		lacks, err := f.missing(ctx, was.Root, s.Root, anywhere)
+		if err != nil {
+			return 1
+		}
+		if share = lacks.shareOf(amount{float64(was.Files), float64(was.Bytes)}) - leastLoss(s, was, k.doubted); share <= 0 {
+			return 0
+		}
+	}
+	return share
 }
 
 // spot is the files of a folder that two trees have, or else those in its subfolders that only one has.

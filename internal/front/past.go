@@ -27,6 +27,11 @@ type past struct {
 	intact []*catalog.Entry
 	// steady are those from before the job began to replace unusually much that does not compress.
 	steady []*catalog.Entry
+	// awaited are those from before earlier doubts, which only missing files have kept open.
+	awaited spares
+	// fuller may have files that it could not read. So may unasked, a line of snapshots whose version could spare none.
+	fuller  spares
+	unasked []*catalog.Entry
 	// earlier is a parent of the newest of the recent, even one in the trash, or nil.
 	earlier *catalog.Entry
 	// apart means that recent are no ancestors, so that any number of backups may lie between.
@@ -68,6 +73,8 @@ func (f *front) past(r kv.Reader, s *record.Snapshot) (p past) {
 	}
 	p.intact = f.before(r, s, &p, isSpoiling)
 	p.steady = f.before(r, s, &p, isUnusual)
+	f.inheritSpares(r, s, &p)
+	f.findFuller(r, s, &p)
 	if len(p.recent) == 0 && !s.Imported {
 		p.stranger = f.newestOfJob(r, s, func(e *catalog.Entry) bool { return !e.Snapshot.Suspect() })
 	}
@@ -79,15 +86,20 @@ func (f *front) past(r kv.Reader, s *record.Snapshot) (p past) {
 
 func isSpoiling(s *record.Snapshot) bool { return s.Spoiling > 0 }
 func isUnusual(s *record.Snapshot) bool  { return s.Renewal.Unusual > 0 }
+func isSound(s *record.Snapshot) bool    { return !s.Rewritten && !s.Unsettled() }
+
+// mayPrecede reports whether e is neither lost, nor later than an import s.
+func mayPrecede(e *catalog.Entry, s *record.Snapshot) bool {
+	return !e.Lost() && !(s.Imported && e.Snapshot.Compare(s) > 0)
+}
 
 // before returns the newest sound snapshot from before some doubt began. If that is shrunken,
 // it can't answer for those before it that are far larger or not shrunken, which follow.
 // It looks beyond the recent snapshots only if they are in that doubt.
 func (f *front) before(r kv.Reader, s *record.Snapshot, p *past, doubted func(*record.Snapshot) bool) (found []*catalog.Entry) {
-	sound := func(was *record.Snapshot) bool { return !was.Rewritten && !was.Unsettled() }
 	add := func(e *catalog.Entry) (enough bool) {
 		was := &e.Snapshot
-		if !sound(was) || doubted(was) {
+		if !isSound(was) || doubted(was) {
 			return false
 		}
 		if len(found) == 0 || !was.Shrunken || found[len(found)-1].Snapshot.FarSmaller(was) {
@@ -95,7 +107,7 @@ func (f *front) before(r kv.Reader, s *record.Snapshot, p *past, doubted func(*r
 		}
 		return !was.Shrunken
 	}
-	if p.newest(func(was *record.Snapshot) bool { return sound(was) && doubted(was) }) == nil {
+	if p.newest(func(was *record.Snapshot) bool { return isSound(was) && doubted(was) }) == nil {
 		for _, e := range p.recent {
 			if add(e) {
 				break
@@ -103,7 +115,7 @@ func (f *front) before(r kv.Reader, s *record.Snapshot, p *past, doubted func(*r
 		}
 		return found
 	}
-	f.newestOfJob(r, s, func(e *catalog.Entry) bool { return !e.Lost() && !(s.Imported && e.Snapshot.Compare(s) > 0) && add(e) })
+	f.newestOfJob(r, s, func(e *catalog.Entry) bool { return mayPrecede(e, s) && add(e) })
 	return found
 }
 

@@ -38,9 +38,8 @@ func (f *front) assessRenewal(ctx context.Context, s *record.Snapshot, p past) e
 			continue
 		}
 		renewal, err := f.renewalSince(ctx, s, p, steady, last)
-		ends := renewal.Unusual == 0 && p.newest(isUnusual) != nil
 		// Trouble with an old snapshot must cost neither it nor the new one.
-		if err != nil || ends && f.isAway(ctx, s, &steady.Snapshot, last.Snapshot.Renewal.Unusual+1) {
+		if err != nil {
 			renewal = last.Snapshot.Renewal
 			renewal.Unusual++
 		}
@@ -55,11 +54,11 @@ func (f *front) assessRenewal(ctx context.Context, s *record.Snapshot, p past) e
 func (f *front) renewalSince(ctx context.Context, s *record.Snapshot, p past, steady, last *catalog.Entry) (record.Renewal, error) {
 	was, before := &steady.Snapshot, last.Snapshot.Renewal
 	usual, backups := amountOf(before.Usual), before.Unusual+1
-	nightly := allowance{of: &last.Snapshot, amount: usual.times(leeway), share: leastLoss(s, &last.Snapshot, 1)}
+	nightly := allowanceOf(s, &last.Snapshot, usual, 1)
 	step, err := f.replaced(ctx, nightly, s.Root, p.third(last))
 	allowed, total := nightly, step
 	if err == nil && steady.ID != last.ID {
-		allowed = allowance{of: was, amount: nightly.times(float64(min(backups, excused))), share: leastLoss(s, was, backups)}
+		allowed = allowanceOf(s, was, usual, backups)
 		total, err = f.replaced(ctx, allowed, s.Root, p.third(steady))
 	}
 	if err != nil {
@@ -95,6 +94,11 @@ type allowance struct {
 	of *record.Snapshot
 	amount
 	share float64
+}
+
+// allowanceOf returns how much of was may have been replaced by s, so many backups later.
+func allowanceOf(s, was *record.Snapshot, usual amount, backups uint32) allowance {
+	return allowance{of: was, amount: usual.times(leeway * float64(min(backups, excused))), share: leastLoss(s, was, backups)}
 }
 
 func (a allowance) covers(r replacement) bool {

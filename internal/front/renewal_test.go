@@ -36,7 +36,7 @@ func jpegs(pattern string, version, from, to int) tree {
 
 // keeping marks with a + a snapshot that is not flagged, yet takes the place of none of those marked with a dot.
 func keeping(s *record.Snapshot) string {
-	if m := mark(s); m != "." || s.Spoiling == 0 && s.Renewal.Unusual == 0 {
+	if m := mark(s); m != "." || s.Spoiling == 0 && s.Renewal.Unusual == 0 && len(s.Spares) == 0 {
 		return m
 	}
 	return "+"
@@ -144,6 +144,28 @@ func TestFilesThatAreAwayEndNoDoubt(t *testing.T) {
 	})
 }
 
+func TestADeletionDuringOneDoubtHidesNoOther(t *testing.T) {
+	admin := startAsAdmin(t)
+	for name, kind := range map[string]content{"text": prose, "photos": noise} {
+		var ids []record.ID
+		var got string
+		for n := range 9 {
+			files := join(folder(kind, 0, 0, 450), folder(noise, 1, 0, 3*min(1, n/2)))
+			if n < 3 {
+				files = join(files, dense("/d/old/%d", "", 300, 2, 0, 50))
+			} else {
+				files = join(files, folder(kind, 0, 500, 540), folder(noise, 1, 500, 500+10*max(0, n-6)))
+			}
+			made, _ := admin.saveWith(name, "/d", files, onDay(n))
+			s := &made.Snapshot
+			ids, got = append(ids, made.ID), got+fmt.Sprint(" ", max(s.Spoiling, s.Renewal.Unusual), sparedBy(s, ids))
+		}
+		if want := " 0 0 1 2 0b 0b 0b 1b 2b"; got != want {
+			t.Errorf("%s: the doubts and the nights spared are%s, want%s", name, got, want)
+		}
+	}
+}
+
 func TestACrowdOfEditedFilesOfTheSameSizeHidesNoReplacement(t *testing.T) {
 	expectNights(t, map[string]nightsCase{"crowd": {"..++", func(n int) tree {
 		all := join(jpegs("/d/img%d.jpg", 0, 0, 10), dense("/d/img%d.jpg", "", 3016, 1, 0, max(0, n-1)))
@@ -207,13 +229,22 @@ func TestADumpIsNotTakenForRansomware(t *testing.T) {
 	})
 }
 
-func TestOneEditedPhotoKeepsASnapshotForDays(t *testing.T) {
+func startAsAdmin(t *testing.T) host {
 	s, _ := start(t)
-	admin := host{client.New("a", s.Mesh.Client(s.Mesh.Admin(), rpc.Options{Site: "a"}), []string{s.Nodes[0].Addr}), t}
+	return host{client.New("a", s.Mesh.Client(s.Mesh.Admin(), rpc.Options{Site: "a"}), []string{s.Nodes[0].Addr}), t}
+}
+
+// onDay dates a snapshot, as only an administrator may.
+func onDay(n int) func(*api.CommitRequest) {
+	return func(req *api.CommitRequest) { req.Time = time.Now().AddDate(0, 0, n-20) }
+}
+
+func TestOneEditedPhotoKeepsASnapshotForDays(t *testing.T) {
+	admin := startAsAdmin(t)
 	got := ""
 	for n := range 13 {
 		files := join(jpegs("/d/%d.jpg", 0, 0, 50), jpegs("/d/%d.jpg", 1, 0, min(1, n/2)))
-		made, _ := admin.saveWith("photos", "/d", files, func(req *api.CommitRequest) { req.Time = time.Now().AddDate(0, 0, n-20) })
+		made, _ := admin.saveWith("photos", "/d", files, onDay(n))
 		got += keeping(&made.Snapshot)
 	}
 	if want := "..+++++++++.."; got != want {

@@ -32,9 +32,6 @@ func (f *front) assessSpoiling(ctx context.Context, s *record.Snapshot, p past) 
 		if err := f.assessSince(ctx, s, intact, backups, routineOf(s, p, intact)); err != nil {
 			return err
 		}
-		if s.Spoiling == 0 && p.newest(isSpoiling) != nil && f.isAway(ctx, s, was, backups) {
-			s.Spoiling = backups
-		}
 	}
 	return context.Cause(ctx)
 }

@@ -10,6 +10,8 @@
 
 **Cause:** `isAway` in `internal/front/away.go` keeps `Spoiling` set for as long as the deleted folder is missing, which is 46 days for a tenth. Meanwhile `before` in `internal/front/past.go` offers only the snapshot from before the first doubt, and `mayReplace` in `internal/mesh/retention/flaws.go` lets any snapshot in doubt replace any other. So a real attack that begins in that time protects no snapshot of its own, and all that was written since the first doubt has no guard. By the code, `Unusual` is the same.
 
-**How to avoid it:** Keep weekly and monthly snapshots as well, and a long trash period.
+**Fix:** The doubt ends as it would without the missing files, and the record's new field `Spares` names the snapshot from before it instead. `assessAway` carries that on for as long as the files are missing, or are back and ruined, and a policy lets no snapshot replace one that it spares. A later doubt therefore has a snapshot of its own.
 
-**Fix:** None yet.
+**Test:** `TestADeletionDuringOneDoubtHidesNoOther`. `TestFilesThatAreAwayEndNoDoubt` wants the same nights as before, and now counts a spared snapshot as kept.
+
+**Cost:** Field 31 of a version 3 record. A job keeps up to four such snapshots, and each backup is compared with each of them. With a fifth, the older one that lacks least is let go.

@@ -10,6 +10,9 @@
 
 **Cause:** Only `mayReplace` in `internal/mesh/retention/flaws.go` compares the sizes, and that saves the newest of the fuller snapshots. `planSeries` gives out the slots by `flaws`, which is just `partial` for all six.
 
-**How to avoid it:** Exclude what can never be read, so that an ordinary night is not partial.
+**Fix:** A record now [says which snapshots have files that it could not read](second-unreadable-folder-expires.md). Where such files make a step of a tenth, `withFuller` runs the policy once more over the snapshots before the step. Deleted files make no such step, so they keep no second set. While a job's newest record is from before version 3, every step counts.
+The digest of omitted paths that I had planned would never let a host expire whose unreadable files change name each night.
 
-**Fix:** None yet. The last snapshot with the source [does stay](lost-source-passes-for-no-worse.md). I weighed a flaw of its own for a partial snapshot that is a tenth smaller, and did not build it: a record does not say what was omitted, so any always-partial host that deleted a tenth of its files would keep a whole second set of snapshots for good. The way out is a digest of the omitted paths in the record. That would also keep the last such snapshot once the rest of the host has grown by as much, which now ends its protection.
+**Test:** `TestWhatIsKept`, from "a large one takes no slots" to "version 2 does not say what is missing".
+
+**Cost:** An always-partial host keeps a second set of snapshots while a tenth of it is unreadable, as any other host does for one file.

@@ -132,6 +132,8 @@ type Snapshot struct {
 	Renewal Renewal `json:"renewal,omitzero"`
 	// Began is the Order that it would have had if it had been committed as the backup began. It is zero in imports and before version 3.
 	Began uint64 `json:"began,omitzero"`
+	// Spares are the snapshots that have files which it lacks. It takes neither their place nor that of an earlier one.
+	Spares []Spared `json:"spares,omitempty"`
 }
 
 // KnowsMounts reports whether the manifest marks every folder at which a file system was mounted.
@@ -203,8 +205,18 @@ type begunBytes struct {
 	Began uint64
 }
 
+// sparingBytes is version 3 with some Spares.
+type sparingBytes struct {
+	_ struct{} `cbor:",toarray"`
+	begunBytes
+	Spares []Spared
+}
+
 // The later versions begin as an array of so many items, of which the first is the version.
-var headOf2, headOf3, headOfRenewing, headOfBegun = []byte{0x80 + 19, 2}, []byte{0x98, 25, 3}, []byte{0x98, 30, 3}, []byte{0x98, 31, 3}
+var (
+	headOf2, headOf3                           = []byte{0x80 + 19, 2}, []byte{0x98, 25, 3}
+	headOfRenewing, headOfBegun, headOfSparing = []byte{0x98, 30, 3}, []byte{0x98, 31, 3}, []byte{0x98, 32, 3}
+)
 
 // Encode returns the snapshot's canonical bytes.
 func (s *Snapshot) Encode() []byte {
@@ -224,8 +236,12 @@ func (s *Snapshot) Encode() []byte {
 			snapshotBytes3: third, Unusual: r.Unusual,
 			UsualFiles: r.Usual.MilliFiles, UsualBytes: r.Usual.Bytes, ExcessFiles: r.Excess.MilliFiles, ExcessBytes: r.Excess.Bytes,
 		}
+		begun := begunBytes{renewingBytes: renewing, Began: s.Began}
+		if len(s.Spares) > 0 {
+			return encode(&sparingBytes{begunBytes: begun, Spares: s.Spares})
+		}
 		if s.Began != 0 {
-			return encode(&begunBytes{renewingBytes: renewing, Began: s.Began})
+			return encode(&begun)
 		}
 		if r != (Renewal{}) {
 			return encode(&renewing)
@@ -243,7 +259,7 @@ func (s *Snapshot) ID() ID { return hash(snapshotDomain, s.Encode()) }
 
 // DecodeSnapshot reads what Encode wrote.
 func DecodeSnapshot(data []byte) (Snapshot, error) {
-	var b begunBytes
+	var b sparingBytes
 	into, version := any(&b.snapshotBytes), uint8(Version)
 	switch {
 	case bytes.HasPrefix(data, headOf2):
@@ -253,6 +269,8 @@ func DecodeSnapshot(data []byte) (Snapshot, error) {
 	case bytes.HasPrefix(data, headOfRenewing):
 		into, version = &b.renewingBytes, 3
 	case bytes.HasPrefix(data, headOfBegun):
+		into, version = &b.begunBytes, 3
+	case bytes.HasPrefix(data, headOfSparing):
 		into, version = &b, 3
 	}
 	if err := decoding.Unmarshal(data, into); err != nil {
@@ -268,6 +286,7 @@ func DecodeSnapshot(data []byte) (Snapshot, error) {
 		Files: b.Files, Bytes: b.Bytes, Omitted: b.Omitted, Changed: b.Changed, Shrunken: b.Shrunken,
 		Rewritten: b.Rewritten, Turnover: b.Turnover, MadeBy: b.MadeBy, Unproven: b.Unproven, Churn: b.Churn, Spoiling: b.Spoiling, Follows: b.Follows,
 		Began:   b.Began,
+		Spares:  b.Spares,
 		Passed:  append([]ID(nil), b.Passed...),
 		Renewal: Renewal{Unusual: b.Unusual, Usual: Volume{b.UsualFiles, b.UsualBytes}, Excess: Volume{b.ExcessFiles, b.ExcessBytes}},
 	}, nil

@@ -79,10 +79,35 @@ func settle(series []*candidate) {
 // mayReplace reports whether c is known to be no worse than an older snapshot.
 func (c *candidate) mayReplace(old *candidate) bool {
 	s, was := &c.Snapshot, &old.Snapshot
-	// A whole source that is missing counts as one omission, so the counts tell nothing.
-	lacksMore := s.Omitted > 0 && (s.Files < was.Files-was.Files/10 || s.Bytes < was.Bytes-was.Bytes/10)
+	lacksMore := fallsShort(s, was) || s.IsSparing(old.spared())
 	spoils := s.Spoiling > 0 && was.Spoiling == 0 || s.Renewal.Unusual > 0 && was.Renewal.Unusual == 0
 	return c.flaws.within(old.flaws&^unproven) && !lacksMore && !spoils && !c.ignores(old) && (c.flaws&shrunken == 0 || !s.FarSmaller(was))
+}
+
+func (c *candidate) spared() record.Spared { return record.SparedOf(c.ID, &c.Snapshot, 0) }
+
+// fallsShort reports whether s is partial, and a tenth smaller than was.
+// A whole source that is missing counts as one omission, so the counts tell nothing.
+func fallsShort(s, was *record.Snapshot) bool {
+	return s.Omitted > 0 && (s.Files < was.Files-was.Files/10 || s.Bytes < was.Bytes-was.Bytes/10)
+}
+
+// mayOmitFrom reports whether old may have files that c could not read. Before version 3, no record rules that out.
+func (c *candidate) mayOmitFrom(old *candidate) bool {
+	return c.Snapshot.Omitted > 0 && c.Snapshot.MadeBy == record.Job{} ||
+		slices.ContainsFunc(c.Snapshot.Spares, func(k record.Spared) bool { return k.Unread() && k.Covers(old.spared()) })
+}
+
+// withFuller returns a series, given newest first, and its rest from each point after which the job could
+// read a tenth less, so that the smaller snapshots take no slots there. Files that were deleted make no such point.
+func withFuller(series []dated) [][]dated {
+	all := [][]dated{series}
+	for i := 1; i < len(series); i++ {
+		if c := series[i]; fallsShort(&series[i-1].Snapshot, &c.Snapshot) && series[0].mayOmitFrom(c.candidate) {
+			all = append(all, series[i:])
+		}
+	}
+	return all
 }
 
 // successor returns the nearest kept descendant that may replace c, or nil.

@@ -72,8 +72,10 @@ func (p *planner) planSeries(policies []*policy, entries []catalog.Entry) []verd
 				continue
 			}
 			series := slices.DeleteFunc(slices.Clone(line), func(c dated) bool { return !c.flaws.within(kind) })
-			for _, policy := range policies {
-				p.keep(policy, series, kind)
+			for _, rest := range withFuller(series) {
+				for _, policy := range policies {
+					p.keep(policy, rest, kind)
+				}
 			}
 		}
 	}
@@ -201,6 +203,8 @@ func (p *planner) judge(c *candidate) verdict {
 		c.reasons = []string{"no later snapshot builds on it with the same paths"}
 	case successor == nil && !slices.ContainsFunc(c.heirs, func(heir *candidate) bool { return !heir.ignores(c) }):
 		c.reasons = []string{"no backup has been compared with it since it was imported"}
+	case successor == nil && !slices.ContainsFunc(c.heirs, func(heir *candidate) bool { return !heir.Snapshot.IsSparing(c.spared()) }):
+		c.reasons = []string{"it has files that later backups could not read or find"}
 	case successor == nil:
 		c.reasons = []string{"every later snapshot is partial, shrunken, rewritten or not yet known to be good"}
 	}

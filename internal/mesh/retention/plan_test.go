@@ -86,6 +86,21 @@ func readsLess(first, later uint64) func(history) {
 	}
 }
 
+// sparesThird makes all nights partial. After the third they have only so many of 100 files, and spare it for these reasons.
+func sparesThird(files uint64, doubted ...uint32) func(history) {
+	return func(h history) {
+		for i := range h {
+			s := &h[i].Snapshot
+			if s.MadeBy, s.Omitted, s.Files = (record.Job{1}), 1, 100; i > 2 {
+				s.Files = files
+				for _, backups := range doubted {
+					s.Spares = append(s.Spares, record.SparedOf(h[2].ID, &h[2].Snapshot, backups))
+				}
+			}
+		}
+	}
+}
+
 func TestWhatIsKept(t *testing.T) {
 	daily3 := api.Policy{Keep: counts{api.Daily: 3}}
 	redate := func(by time.Duration, nights ...int) func(history) {
@@ -206,6 +221,27 @@ func TestWhatIsKept(t *testing.T) {
 		"and then can't find the source that had the unreadable files": {
 			nights: 4, policy: api.Policy{Keep: counts{api.Last: 1}}, want: []int{0, 3},
 			change: readsLess(2, 1),
+		},
+		"a small folder can't be read": {nights: 8, policy: daily3, want: []int{2, 5, 6, 7}, change: sparesThird(99, 0)},
+		"a large one takes no slots":   {nights: 8, policy: daily3, want: []int{0, 1, 2, 5, 6, 7}, change: sparesThird(70, 0)},
+		"unless it was deleted":        {nights: 8, policy: daily3, want: []int{2, 5, 6, 7}, change: sparesThird(70)},
+		"even during a doubt":          {nights: 8, policy: daily3, want: []int{2, 5, 6, 7}, change: sparesThird(70, 4)},
+		"the spared one is forgotten": {
+			nights: 8, policy: daily3, want: []int{1, 5, 6, 7},
+			change: func(h history) { sparesThird(99, 0)(h); h[2].Expired = true },
+		},
+		"the folder can be read again": {
+			nights: 8, policy: daily3, want: []int{5, 6, 7},
+			change: func(h history) { sparesThird(70, 0)(h); h[7].Snapshot.Spares, h[7].Snapshot.Files = nil, 100 },
+		},
+		"version 2 does not say what is missing": {
+			nights: 8, policy: daily3, want: []int{0, 1, 2, 5, 6, 7},
+			change: func(h history) {
+				sparesThird(70)(h)
+				for i := range h {
+					h[i].Snapshot.MadeBy = record.Job{}
+				}
+			},
 		},
 		"shrunken, and then empty": {
 			nights: 4, policy: api.Policy{Keep: counts{api.Last: 1}}, want: []int{0, 1, 3},

@@ -1,0 +1,75 @@
+package front_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
+	"github.com/meshvault/meshvault/internal/format/record"
+)
+
+func unreadable(path string, item manifesttest.Item) tree {
+	return tree{path: item.With(func(e *manifest.Entry) { e.Omitted = "permission denied" })}
+}
+
+func asPartial(req *api.CommitRequest) { req.Omitted = 1 }
+
+// sparedBy names with letters, from a for the first of ids, those that s spares.
+func sparedBy(s *record.Snapshot, ids []record.ID) string {
+	var nights []byte
+	for _, k := range s.Spares {
+		nights = append(nights, byte('a'+slices.Index(ids, k.ID)))
+	}
+	slices.Sort(nights)
+	return string(nights)
+}
+
+// expectSpares wants what each night spares, with commas between.
+func expectSpares(t *testing.T, edit func(*api.CommitRequest), cases map[string]nightsCase) {
+	t.Helper()
+	_, h := start(t)
+	for name, c := range cases {
+		var ids []record.ID
+		var got []string
+		for n := range strings.Count(c.want, ",") + 1 {
+			made, _ := h.saveWith(name, "/d/way/source", c.night(n), edit)
+			ids, got = append(ids, made.ID), append(got, sparedBy(&made.Snapshot, ids))
+		}
+		if got := strings.Join(got, ","); got != c.want {
+			t.Errorf("%s: the nights spare %s, want %s", name, got, c.want)
+		}
+	}
+}
+
+func TestAPartialSnapshotSparesTheLastWithWhatItCouldNotRead(t *testing.T) {
+	docs, mail, file := folder(prose, 0, 0, 100), letters("/d/mail/%d", 0, 2), manifesttest.File()
+	closed := unreadable("/d/mail", manifesttest.Dir())
+	nights := func(each ...tree) func(int) tree { return func(n int) tree { return join(docs, each[n]) } }
+	expectSpares(t, asPartial, map[string]nightsCase{
+		"a-folder":         {",,b,b,,e", nights(mail, mail, closed, closed, mail, closed)},
+		"a-source":         {",a,a", nights(mail, unreadable("/d/mail", manifesttest.Item{}), closed)},
+		"half-a-listing":   {",a", nights(mail, join(closed, letters("/d/mail/%d", 0, 1)))},
+		"one-file-first":   {",a,ab,ab", nights(mail, join(mail, unreadable("/d/mail/0", file)), closed, closed)},
+		"a-dangling-link":  {",a", nights(letters("/d/way/source/%d", 0, 2), tree{"/d/way": manifesttest.Symlink("/share")})},
+		"deleted":          {",,", nights(mail, nil, nil)},
+		"closed-then-gone": {",a,", nights(mail, closed, nil)},
+		"only-attributes":  {",", nights(mail, join(mail, closed))},
+		"a-new-name-each-night": {",,,", func(n int) tree {
+			return join(docs, unreadable(fmt.Sprint("/d/core.", n), file))
+		}},
+		"another-is-locked-each-night": {",a,b,c", func(n int) tree {
+			return join(docs, unreadable(fmt.Sprint("/d/file", n), file))
+		}},
+		"one-more-each-night": {",a,ab,abc,abcd,abcde,abcdef,abcdefg,abcdefgh,acdefghi,adefghij", func(n int) tree {
+			all := join(docs, map[bool]tree{false: mail, true: closed}[n > 0])
+			for i := range n {
+				all = join(all, unreadable(fmt.Sprint("/d/file", i), file))
+			}
+			return all
+		}},
+	})
+}
