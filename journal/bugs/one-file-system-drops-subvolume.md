@@ -1,0 +1,15 @@
+# `--one-file-system` leaves out a btrfs subvolume that is not mounted
+
+**Found by:** A model that wrote none of the code, testing the host's commands.
+
+**Kind:** loss
+
+**Promise:** `-x` does not "cross into file systems that are mounted below a source" (`backup --help`), and "nothing is left out unless you say so" (docs/backup.md).
+
+**Showed as:** `home/ann` is a subvolume of the file system at `home`, and `findmnt` lists nothing there. `backup -x home` saves it as an empty folder, says nothing, and exits 0. `find -xdev` stops there too, but neither the help nor the manual speaks of subvolumes.
+
+**Cause:** `stopsAt` in `internal/host/backup/exclude.go` stops at any folder with another device number, and each subvolume has its own.
+
+**How to avoid it:** Name each subvolume as a source.
+
+**Fix:** None yet. Where the kernel tells what is a mount point, go by that alone. Or, since that would also enter stored snapshots, name each folder at which the backup stops although nothing is mounted.
