@@ -4,14 +4,11 @@ package membership
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
-	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/repair"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/trust"
@@ -143,14 +140,7 @@ func (s *Service) weigh(_ context.Context, req *api.NodeName) (*api.NodeLoad, er
 }
 
 func (s *Service) load(m consensus.Member) *api.NodeLoad {
-	load := &api.NodeLoad{Name: m.Name, Draining: m.Draining}
-	s.Group.Look(func(r kv.Reader) {
-		for _, g := range packtable.Groups(r) {
-			if slices.Contains(g.Shape.Holders, m.ID) {
-				load.Packs += g.Packs
-			}
-		}
-	})
+	load := &api.NodeLoad{Name: m.Name, Draining: m.Draining, Packs: s.Repair.Needing(m.ID)}
 	// A node that is up also holds part of the index, until it has been drained.
 	load.Empty = load.Packs == 0 && (!s.Group.Up(m.ID) || s.Repair.Drained(m.ID))
 	return load

@@ -81,12 +81,12 @@ type NodeHealth struct {
 // Health asks the nodes how they are, which takes at most a second.
 func (r *Repair) Health(ctx context.Context) Health {
 	summary := r.store.Summary()
-	return r.assess(r.store.Roster.Refresh(ctx)).health(summary)
+	return r.health(r.store.Roster.Refresh(ctx), summary)
 }
 
 // RecentHealth is Health as of the nodes' last reports. It asks no one.
 func (r *Repair) RecentHealth() Health {
-	return r.assess(r.store.Roster.View()).health(r.store.Summary())
+	return r.health(r.store.Roster.View(), r.store.Summary())
 }
 
 // ChangeDisk has a node add a disk, or remove one.
@@ -99,9 +99,12 @@ func (r *Repair) ChangeDisk(ctx context.Context, node uint64, path string, remov
 	return err
 }
 
-// Drained reports whether a draining node can be removed without loss of redundancy.
-func (r *Repair) Drained(id uint64) bool {
-	return slices.ContainsFunc(r.RecentHealth().Nodes, func(n NodeHealth) bool { return n.ID == id && n.Drained })
+func (r *Repair) health(v *roster.View, summary packtable.Summary) Health {
+	h := r.assess(v).health(summary)
+	for i, n := range h.Nodes {
+		h.Nodes[i].Drained = n.Drained && r.Needing(n.ID) == 0
+	}
+	return h
 }
 
 func (s *assessment) health(summary packtable.Summary) Health {

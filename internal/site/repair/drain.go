@@ -1,0 +1,41 @@
+package repair
+
+import (
+	"slices"
+
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/shard"
+)
+
+// Drained reports whether a draining node can be removed without loss of redundancy.
+func (r *Repair) Drained(id uint64) bool {
+	return slices.ContainsFunc(r.RecentHealth().Nodes, func(n NodeHealth) bool { return n.ID == id && n.Drained })
+}
+
+// Needing counts the packs that have a good shard on a node, or lack one that may be
+// there: on a disk that is away, or that the node has yet to read.
+func (r *Repair) Needing(id uint64) (packs uint64) {
+	v := r.store.Roster.View()
+	r.store.Group.Look(func(table kv.Reader) {
+		var spareless, others []packtable.Group
+		for _, g := range packtable.Groups(table) {
+			switch {
+			case slices.Contains(g.Shape.Holders, id):
+				packs += g.Packs
+			case v.ShapeSpares(g.Shape) < 1:
+				spareless = append(spareless, g)
+			default:
+				others = append(others, g)
+			}
+		}
+		// Of packs that are too many to look at, only those without a spare keep the node.
+		vital, all := packtable.WrittenOff(table, spareless, id)
+		if !all {
+			packs += packtable.CountPacks(spareless)
+		}
+		useful, _ := packtable.WrittenOff(table, others, id)
+		packs += uint64(len(slices.CompactFunc(append(vital, useful...), func(a, b shard.Name) bool { return a.Pack == b.Pack })))
+	})
+	return packs
+}
