@@ -13,4 +13,8 @@ The six ran as one site, which refused backups. `status` said that they were old
 
 **How to avoid it:** Start all the emptied nodes, or run `kit rebuild-site` with the nodes that you have.
 
-**Fix:** None yet.
+**Fix:** Machines among which most of the rebuild's addresses are up are the site's present ones.
+
+**Test:** `TestMachinesAreSupersededUnlessTheyRunAtTheRebuildsAddresses`, the case with one down.
+
+**Cost:** None known.

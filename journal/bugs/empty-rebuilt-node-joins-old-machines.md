@@ -15,4 +15,8 @@ It then has the old life's data and the rebuild's configuration, so the other re
 
 **How to avoid it:** Empty the machines that a rebuild left out before they start again, or stop them before an empty node starts.
 
-**Fix:** None yet.
+**Fix:** An empty node of a rebuild keeps away from nodes with an earlier configuration and data (`shuns`), until most of the nodes that it expects answer, and none of them with another life's data. Their cold start leaves it out by the same rule. Whether they have stood down is no guide, since they may not have heard of the rebuild.
+
+**Test:** `TestAnEmptyNodeOfARebuiltSiteDoesNotJoinTheOldMachines`.
+
+**Cost:** After a rebuild in place that kept the data, an empty node joins a leader with the earlier configuration only once most of the nodes that it expects answer.

@@ -15,4 +15,8 @@ If it happens to pick the restarted node instead, the site runs on two nodes und
 
 **How to avoid it:** Let the nodes of a site open new connections to each other; removing the rule ends the stop.
 
-**Fix:** None yet.
+**Fix:** A leader that can't call a majority of its voters changes no votes. It hands the lead to a voter whose own probes say that it can call them all (`stepAside` in `reach.go`).
+
+**Test:** `TestALeaderThatCannotCallMostVotersHandsOverToOneThatCan`.
+
+**Cost:** None known.

@@ -27,6 +27,8 @@ type coldStartState struct {
 	patience time.Duration
 	// successors are the addresses that a rebuild has given to other machines.
 	successors []string
+	// apart is Group.wentItsOwnWay, if set.
+	apart func(hello) bool
 }
 
 // plan is an epoch to found.
@@ -35,7 +37,7 @@ type plan struct {
 	pledgers   []hello // every node in the membership that answers
 	after      epoch   // the highest that any of them has seen
 	forced     bool    // a node that may hold a better log is excused
-	// replaced, if there is no epoch to found, are the nodes that answer, and whose earlier disks are needed.
+	// replaced, if there is no epoch to found, are the nodes that answer, and whose earlier disks are needed, or that are rivals.
 	replaced []string
 }
 
@@ -89,13 +91,14 @@ func (s coldStartState) planColdStart() (plan, string) {
 		return slices.DeleteFunc(names, func(name string) bool { return slices.Contains(excused, name) })
 	}
 	needed, awaited = unexcused(needed), unexcused(awaited)
-	best, rivals := s.best(latest.Lineage), unexcused(s.rivals(latest))
+	replaced := slices.DeleteFunc(distinct(needed), func(name string) bool { return s.heard[name].Name == "" })
+	best := s.best(latest.Lineage)
+	rivals := latest.rivals(s.heard, excused, func(h hello) bool { return best.Name == s.self && s.apart != nil && s.apart(h) })
 	switch {
 	case len(rivals) > 0:
-		return plan{}, fmt.Sprintf("the disks of %s are from another life of the site, and may hold backups that this node's lacks; "+
-			"to go on with this node's, run: meshvault node recover --without %s%s", listOf(rivals), strings.Join(distinct(slices.Concat(rivals, needed)), ","), flag)
+		return plan{replaced: slices.Concat(rivals, replaced)}, fmt.Sprintf("%s; otherwise run: meshvault node recover --without %s%s",
+			latest.twoHistories(s.heard, rivals), strings.Join(distinct(slices.Concat(rivals, needed)), ","), flag)
 	case len(needed) > 0:
-		replaced := slices.DeleteFunc(distinct(needed), func(name string) bool { return s.heard[name].Name == "" })
 		return plan{replaced: replaced}, fmt.Sprintf("the site has no leader, and its last commits may be only on the disk of %s; "+
 			"bring that back, or if it is gone for good, run: meshvault node recover --without %s%s",
 			listOf(needed), strings.Join(distinct(needed), ","), flag)

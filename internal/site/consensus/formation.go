@@ -86,21 +86,7 @@ func (h hello) leftOut(members membership) bool {
 	return !known && h.ofAnotherLife(members) && !slices.Contains(members.Removed, h.Name)
 }
 
-// rivals returns the members that are back with the data of another life, if they are enough
-// to have confirmed something in it. Nothing tells which of the two lives is the later.
-func (s coldStartState) rivals(members membership) (names []string) {
-	for _, m := range members.Members {
-		if s.heard[m.Name].ofAnotherLife(members) {
-			names = append(names, m.Name)
-		}
-	}
-	if len(names) < 2 {
-		return nil
-	}
-	return names
-}
-
-// LeftOut says which nodes keep the site's earlier data and so do not join, and what to do. It returns "" if there are none.
+// LeftOut says which nodes keep the data of another life of the site and so do not join, and what to do. It returns "" if there are none.
 func (g *Group) LeftOut() string {
 	members := g.membership()
 	var names, present []string
@@ -110,7 +96,7 @@ func (g *Group) LeftOut() string {
 		}
 	}
 	if len(names) == 0 {
-		return ""
+		return g.rivalry()
 	}
 	for _, m := range members.Members {
 		present = append(present, m.Name)

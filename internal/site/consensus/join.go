@@ -70,6 +70,8 @@ func (g *Group) serveJoin(ctx context.Context, h *hello) (*joinReply, error) {
 	case moved && !slices.Contains(g.cfg.Founders, h.Peer):
 		return nil, rpc.Errorf(rpc.Conflict, "%s keeps its data, which is not the site's, since the site's node of that name is at %s; "+
 			"to take its place, start this one on an empty data folder", h.Name, old.Addr)
+	case g.isRival(*h):
+		return nil, rpc.Errorf(rpc.Conflict, "%s keeps its data, which is from another life of the site; see meshvault status", h.Name)
 	default:
 		return &joinReply{Diverged: true}, nil
 	}

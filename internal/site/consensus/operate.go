@@ -72,6 +72,10 @@ func (g *Group) excuse(ctx context.Context, names []string, kitless bool) error 
 			return rpc.Errorf(rpc.Conflict, "node %s is running on its own disk; name only nodes that are gone", name)
 		}
 	}
+	if slices.Contains(names, g.cfg.Self.Name) && slices.Contains(replaced, g.cfg.Self.Name) && !slices.Contains(heard[g.cfg.Self.Name].Replaced, g.cfg.Self.Name) {
+		// It may have to start again empty, and would then forget the operator's word.
+		return rpc.Errorf(rpc.Unavailable, "the disk of node %s is to be given up, so the site cannot be recovered from it", g.cfg.Self.Name)
+	}
 	if name, found := g.otherVersion(ctx, members.Members); found {
 		return rpc.Errorf(rpc.Conflict, "node %s is not gone, but runs another version of meshvault; finish the upgrade", name)
 	}

@@ -106,6 +106,9 @@ type watch struct {
 	noticed  bool      // that it is late
 	// successor says that the latest probe failed because the node there disowns this one.
 	successor bool
+	// said is that node's own latest probe, which came at called.
+	said   hello
+	called time.Time
 }
 
 func (w *watch) late() bool { return !w.due.IsZero() && time.Now().After(w.due) }
@@ -298,9 +301,13 @@ func (p *peers) serveHello(_ context.Context, h *hello) (*hello, error) {
 	if !h.Stage.Ready || !self.Stage.Ready {
 		p.visits[h.Addr] = time.Now()
 	}
-	if w := p.watches[h.Addr]; w == nil {
+	w := p.watches[h.Addr]
+	if w == nil {
 		p.news.fire()
-	} else if w.last.differs(h) {
+		return &self, nil
+	}
+	w.said, w.called = *h, time.Now()
+	if w.last.differs(h) {
 		wait.Wake(w.again)
 	}
 	return &self, nil

@@ -74,3 +74,21 @@ func TestANodeWithoutAVoteNamesThoseThatItCannotCall(t *testing.T) {
 		return slices.Equal(unreached, []string{s.Nodes[other].Name}) && spare == 1 && full
 	})
 }
+
+// Its open connections carry Raft's messages, so it keeps its majority while all its probes fail.
+func TestALeaderThatCannotCallMostVotersHandsOverToOneThatCan(t *testing.T) {
+	t.Parallel()
+	o := options(t, 3)
+	o.VoterAbsence = 500 * time.Millisecond
+	onBoot := func() {}
+	o.Setup = func(*consensustest.Node) { onBoot() }
+	s := consensustest.Start(t, o)
+	a, b, c := roles(s)
+	write(t, s.Nodes[a], "k", "before")
+	expectEverywhere(t, s, "k", "before")
+	mute(s, a, b)
+	onBoot = func() { mute(s, a, c) }
+	s.Boot(c)
+	s.Eventually("the restarted node to vote", func() bool { return s.Nodes[c].Group.Ready() && s.Nodes[c].Group.Self().Voter })
+	write(t, s.Nodes[b], "k", "after")
+}

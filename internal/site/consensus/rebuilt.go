@@ -51,6 +51,45 @@ func (c *Config) disowns(self, other *hello) bool {
 	return !slices.Equal(other.Origin.Founders, self.Origin.Founders) && (otherLife || !slices.Contains(c.Founders, other.Peer))
 }
 
+// shuns reports whether h is an empty node of a rebuilt site, and other may be of the life before that rebuild.
+// It has no data to tell by, so it goes by the nodes that it expects: most must answer, and none with another life than other's.
+func (h hello) shuns(other hello, heard map[string]hello) bool {
+	if len(h.Expects) == 0 || other.Lineage == 0 || other.Origin.Rebuilt >= h.Origin.Rebuilt {
+		return false
+	}
+	answering := 0
+	for _, p := range h.Expects {
+		if fellow, ok := heard[p.Name]; ok {
+			if fellow.Origin.Rebuilt >= h.Origin.Rebuilt && fellow.ofAnotherLife(membership{Lineage: other.Lineage}) {
+				return true
+			}
+			answering++
+		}
+	}
+	return answering < quorum(len(h.Expects))
+}
+
+// dropShunned takes out of heard the nodes that self shuns or that shun it, and returns their names.
+func dropShunned(self string, heard map[string]hello) (names []string) {
+	for name, h := range heard {
+		if heard[self].shuns(h, heard) || h.shuns(heard[self], heard) {
+			names = append(names, name)
+		}
+	}
+	for _, name := range names {
+		delete(heard, name)
+	}
+	return names
+}
+
+// keptApart returns what to add to the reason why a node waits, if some are shunned.
+func keptApart(shunned []string) string {
+	if len(shunned) == 0 {
+		return ""
+	}
+	return "; a rebuild lies between this node and " + listOf(shunned) + ", and most of the rebuilt site's nodes have yet to show that they belong together"
+}
+
 // successors returns the addresses that answer as machines of a rebuild which has left this node behind.
 func (p *peers) successors() (addrs []string) {
 	p.mu.RLock()

@@ -290,6 +290,7 @@ func (g *Group) startOver() {
 // seekEpoch takes a waiting run into the epoch that has a leader, or founds one.
 func (g *Group) seekEpoch(r *run) {
 	heard := g.peers.heard()
+	shunned := dropShunned(g.cfg.Self.Name, heard)
 	if leader, ok := leaderAmong(heard); ok {
 		reply, err := g.askToJoin(leader)
 		if err != nil {
@@ -303,14 +304,14 @@ func (g *Group) seekEpoch(r *run) {
 	maps.DeleteFunc(heard, func(name string, h hello) bool { return name != g.cfg.Self.Name && r.latest().ousts(h) })
 	successors := g.peers.successors()
 	plan, why := planEpoch(coldStartState{
-		self: g.cfg.Self.Name, memberships: r.memberships, heard: heard, successors: successors,
+		self: g.cfg.Self.Name, memberships: r.memberships, heard: heard, successors: successors, apart: g.wentItsOwnWay,
 		waited: time.Since(r.started), probeGap: g.peers.probeGap(), patience: g.cfg.ColdPatience,
 	})
 	if why == "" && len(r.memberships) == 0 && g.cfg.WhyNotForm != nil {
 		why = g.cfg.WhyNotForm()
 	}
 	if why != "" {
-		why += leftBehind(successors)
+		why += leftBehind(successors) + keptApart(shunned)
 	}
 	g.replaced.Store(&plan.replaced)
 	g.blocked.Store(&why)

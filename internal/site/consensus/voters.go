@@ -41,6 +41,9 @@ func (g *Group) keepVoters(r *replica) {
 			members := g.membership()
 			ranks := g.rank(r, members)
 			switch c, ok := nextVoterChange(members, ranks, r.id); {
+			case !g.reachesMost(members):
+				// Its probes are then no guide: it keeps its majority, so some of those that seem gone are not.
+				g.stepAside(r, members)
 			case !ok:
 			case c.Member.Run == r.id:
 				r.handOver(members, ranks)

@@ -67,8 +67,9 @@ func (c *Catalog) Succession(r kv.Reader, rebuilt int64, nodes, up []string) *Su
 	taken := func(addr string) bool { return slices.Contains(there, addr) }
 	own := slices.DeleteFunc(slices.Clone(nodes), taken)
 	// Some of the rebuild's machines may have an older configuration. Its old ones may have had
-	// some of its addresses, but at those they are not up. If all are, there are no others.
-	elsewhere := slices.ContainsFunc(there, func(addr string) bool { return !slices.Contains(up, addr) })
+	// some of its addresses, but at those they are not up. If most are, the rest cannot run as a site.
+	away := slices.DeleteFunc(slices.Clone(there), func(addr string) bool { return slices.Contains(up, addr) })
+	elsewhere := len(away) > 0 && 2*len(away) >= len(there)
 	replaced := latest > rebuilt && elsewhere && len(own) > 0 && (2*len(own) > len(nodes) || !slices.ContainsFunc(up, taken))
 	switch rebuilt = max(rebuilt, latest); {
 	case replaced && !c.Superseded(r):

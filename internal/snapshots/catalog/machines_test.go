@@ -16,6 +16,7 @@ func TestMachinesAreSupersededUnlessTheyRunAtTheRebuildsAddresses(t *testing.T) 
 		"the same machines":         {there, there[:1], nil},
 		"the same, and one more":    {[]string{"n1", "n2", "n3", "x"}, there, nil},
 		"the same, and most more":   {[]string{"n1", "n2", "n3", "w", "x", "y", "z"}, []string{"n1", "n2", "n3", "w", "x"}, nil},
+		"most more, and one down":   {[]string{"n1", "n2", "n3", "w", "x", "y", "z"}, []string{"n1", "n2", "w", "x"}, nil},
 		"others":                    {[]string{"o1", "o2", "o3"}, []string{"o1"}, []string{"o1", "o2", "o3"}},
 		"one address was kept":      {[]string{"n1", "o2", "o3"}, []string{"o2", "o3"}, []string{"o2", "o3"}},
 		"and its old node is back":  {[]string{"n1", "o2", "o3"}, []string{"n1", "o2", "o3"}, []string{"o2", "o3"}},

@@ -43,6 +43,8 @@ type Options struct {
 	CompareEvery time.Duration
 	// WrapFS, if set, stands between node i's member and its disk.
 	WrapFS func(i int, fs vfs.FS) vfs.FS
+	// Configure, if set, may change node i's configuration each time that it starts.
+	Configure func(i int, cfg *consensus.Config)
 	// Dir, if set, is a real folder that holds the members' state instead.
 	Dir string
 	// Guard, if set, is asked about every caller that Cut does not refuse.
@@ -171,6 +173,9 @@ func (s *Site) Boot(i int) {
 	}
 	if s.options.Log != nil {
 		cfg.Log = s.options.Log.With("self", n.Name)
+	}
+	if s.options.Configure != nil {
+		s.options.Configure(i, &cfg)
 	}
 	var err error
 	if n.Group, err = consensus.Open(cfg); err != nil {
