@@ -12,4 +12,8 @@
 
 **How to avoid it:** Back up a file system snapshot, or move nothing between disks while a backup runs.
 
-**Fix:** None yet. Two rounds of rules about the copy's times ([one](move-to-another-disk-is-missed.md), [two](edited-file-moved-to-another-disk.md)) each left a case, and here the copy has no trace of its past at all: it is a new file, and the original a deleted one. What is left to try is a second pass whenever a folder on one disk has changed and a new file on another was not met. That is true of most servers each night, and a second pass now reads all changed files again, so it should first learn to reuse what the first has read.
+**Fix:** In part. Two rounds of rules about the copy's times ([one](move-to-another-disk-is-missed.md), [two](edited-file-moved-to-another-disk.md)) each left a case, and here the copy has no trace of its past. But the original is removed after the copy is born. So a new entry that was not met asks for a second pass if a folder on another disk or mount changed after its birth, and before the walk was done with that folder. So does a file that was met and has grown since. At first that pass used up the one repeat, so on a busy host a plain `mv` during it was missed. Now a third may follow.
+
+**Test:** `TestAFileThatIsEditedAfterAMoveBetweenDisksIsSaved`, and `TestAPassForANewFileStillNoticesAMove`.
+
+**Cost:** A job over several disks that are busy at once will often make a second pass. That reads all changed files again. I did not measure it. A file that is moved between disks and edited during that second pass is still missed, as the manual says: repeating until no file is new would never end on such a host. `host/file-edited-after-move-between-disks` now shows that.

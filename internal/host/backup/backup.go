@@ -77,6 +77,8 @@ type doubt struct {
 	reread, rebuild bool
 	// repeated says that a pass has missed something that was moved while it ran.
 	repeated bool
+	// guessed says that a pass was given up for what may as well have been a new file.
+	guessed bool
 }
 
 // Spent reports whether a stream has been opened, so that the backup can't be run again.
@@ -97,9 +99,9 @@ func (b *Backup) Run(ctx context.Context, site *client.Site) (*Result, error) {
 	told := ""
 	for refusals, passes := 0, 1; ; passes++ {
 		result, refusal, err := b.attempt(ctx, site, last, d)
-		if errors.Is(err, errMoved) {
+		for errors.Is(err, errMoved) || errors.Is(err, errMaybeMoved) { // Each comes at most once.
 			b.Notify(Event{Kind: Notice, Text: err.Error() + "; going through the sources again"})
-			d.repeated = true
+			d.guessed, d.repeated = true, errors.Is(err, errMoved)
 			result, refusal, err = b.attempt(ctx, site, last, d)
 		}
 		if refusal == nil {

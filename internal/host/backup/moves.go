@@ -14,7 +14,8 @@ import (
 // A walk misses what is moved from a place that it has yet to come to, to one that it has passed.
 // Such a move changes the folder that it leaves before the walk is done with that. So if any folder
 // has changed since the pass began, the sources are searched for what is older than the pass, has
-// been touched since, and was met under no name.
+// been touched since, and was met under no name. What comes from another disk may look just like
+// a new file, so that is searched for too, if a folder on another disk has changed since its birth.
 
 // maxSuspects is how many such entries are looked up at once among those that were met.
 const maxSuspects = 1 << 15
@@ -22,18 +23,30 @@ const maxSuspects = 1 << 15
 // errMoved asks for another pass.
 var errMoved = errors.New("something was moved during the backup")
 
+// errMaybeMoved does too. A busy host may give it every night, so the next pass may still end in errMoved.
+var errMaybeMoved = errors.New("a new file may have come from another disk during the backup")
+
 // moves is what a pass remembers for that search.
 type moves struct {
 	met keyLog
-	// possible is set once a folder has turned out to have changed.
-	possible atomic.Bool
+	// disk is the Disk of the first folder, and spansDisks is set once one had another.
+	disk       atomic.Uint64
+	spansDisks atomic.Bool
 
 	mu sync.Mutex
 	// tops are the sources that are folders. They have no dir.
 	tops []*folder
-	// written has the last edit of each file that may have been half copied when it was met, and writtenIn their folders.
-	written   map[fileKey]time.Time
+	// written has the state of each file that may have been half copied when it was met, and writtenIn their folders.
+	written   map[fileKey]progress
 	writtenIn map[fileKey]bool
+	// changed has, by its Disk, the folder that had changed last when the walk was done with it.
+	changed map[uint64]scan.Info
+}
+
+// progress is how far a file had been written.
+type progress struct {
+	edited time.Time
+	size   int64
 }
 
 // copyPause is how long a copy that is under way may go without a write.
@@ -50,10 +63,10 @@ func (f *folder) noteWritten(info *scan.Info) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.written == nil {
-		m.written, m.writtenIn = map[fileKey]time.Time{}, map[fileKey]bool{}
+		m.written, m.writtenIn = map[fileKey]progress{}, map[fileKey]bool{}
 	}
 	if err == nil && len(m.written) < maxSuspects {
-		m.written[keyOf(info)], m.writtenIn[keyOf(&dir)] = edited, true
+		m.written[keyOf(info)], m.writtenIn[keyOf(&dir)] = progress{edited, info.Size}, true
 	}
 }
 
@@ -64,8 +77,15 @@ func (f *folder) watch() {
 	if f.dir == nil {
 		return
 	}
-	if info, err := f.dir.Stat(); err != nil || !info.Settled(f.began) {
-		f.moves.possible.Store(true)
+	info, err := f.dir.Stat()
+	if disk := info.Disk(); !f.moves.disk.CompareAndSwap(0, disk) && f.moves.disk.Load() != disk {
+		f.moves.spansDisks.Store(true)
+	}
+	if err != nil || !info.Settled(f.began) {
+		if err != nil {
+			info = scan.Info{ChangeTime: manifest.Time{Sec: time.Now().Unix()}}
+		}
+		f.moves.noteChanged(info)
 		if f.repeated { // No pass follows this one, and a restore must not delete what it misses.
 			f.partial.Store(true)
 		}
@@ -77,13 +97,42 @@ func (f *folder) watch() {
 	}
 }
 
+func (m *moves) noteChanged(dir scan.Info) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.changed == nil {
+		m.changed = map[uint64]scan.Info{}
+	}
+	if last, ok := m.changed[dir.Disk()]; !ok || dir.ChangeTime.Time().After(last.ChangeTime.Time()) {
+		m.changed[dir.Disk()] = dir
+	}
+}
+
+// changedElsewhere reports whether, since a time, something may have left another disk than dir's unseen.
+func (m *moves) changedElsewhere(dir *scan.Info, since time.Time) bool {
+	for disk, last := range m.changed {
+		if disk != dir.Disk() && !last.Settled(since) {
+			return true
+		}
+	}
+	return false
+}
+
 // checkMoves returns errMoved if a move has made the pass miss something. If an
 // earlier pass has ended so, it reports what is missing instead.
 func (p *pass) checkMoves() error {
-	if !p.moves.possible.Load() || p.DryRun {
+	if len(p.moves.changed) == 0 || p.DryRun {
 		return nil
 	}
-	s := &search{pass: p, suspects: map[fileKey]*manifest.Path{}}
+	if err := p.search(errMoved, (*search).hasMoved); err != nil || p.guessed || !p.moves.spansDisks.Load() {
+		return err
+	}
+	return p.search(errMaybeMoved, (*search).mayHaveArrived)
+}
+
+// search returns found if the pass has missed anything that judge suspects.
+func (p *pass) search(found error, judge judge) error {
+	s := &search{pass: p, found: found, judge: judge, suspects: map[fileKey]*manifest.Path{}}
 	for _, top := range p.moves.tops {
 		s.enter(top, scan.Top(), top.place.path, true)
 	}
@@ -94,9 +143,13 @@ func (p *pass) checkMoves() error {
 // search looks for what a pass has missed. It passes over what it can't read, which the pass has reported.
 type search struct {
 	*pass
-	suspects map[fileKey]*manifest.Path
-	err      error
+	judge      judge
+	suspects   map[fileKey]*manifest.Path
+	found, err error
 }
+
+// judge says of an entry in dir whether it was half copied when it was met, and whether it was missed unless it was met.
+type judge func(s *search, dir, info *scan.Info) (half, suspect bool)
 
 // enter searches f, which is name in parent.
 func (s *search) enter(f *folder, parent *scan.File, name string, follow bool) {
@@ -113,7 +166,7 @@ func (s *search) enter(f *folder, parent *scan.File, name string, follow bool) {
 	var below []*folder
 	_ = f.dir.EachEntry(func(name string, isFolder bool) bool {
 		if isFolder || changed {
-			if child := s.examine(f, name); child != nil {
+			if child := s.examine(f, &info, name); child != nil {
 				below = append(below, child)
 			}
 		}
@@ -128,8 +181,8 @@ func (s *search) enter(f *folder, parent *scan.File, name string, follow bool) {
 
 func (s *search) goesOn() bool { return s.err == nil && s.ctx.Err() == nil }
 
-// examine notes an entry of f if it is a suspect, and returns it if it is a folder to search.
-func (s *search) examine(f *folder, name string) *folder {
+// examine notes an entry of f, which dir describes, if it is a suspect, and returns it if it is a folder to search.
+func (s *search) examine(f *folder, dir *scan.Info, name string) *folder {
 	at := &target{dir: f.dir, name: name, place: f.place.child(name), cursor: f.cursor.Child(name)}
 	if at.source() != nil {
 		return nil
@@ -137,9 +190,9 @@ func (s *search) examine(f *folder, name string) *folder {
 	if excluded, err := f.lookAtListed(at); err != nil || excluded || f.leavesOut(at) {
 		return nil
 	}
-	if then, written := s.moves.written[keyOf(&at.info)]; written && at.info.ModTime.Time().Before(then) {
-		s.err = errMoved // A copy gets the original's time when it is done.
-	} else if s.mayHaveMoved(&at.info) {
+	if half, suspect := s.judge(s, dir, &at.info); half {
+		s.err = s.found
+	} else if suspect {
 		if s.suspects[keyOf(&at.info)] = f.path.Child(name); len(s.suspects) == maxSuspects {
 			s.settle()
 		}
@@ -150,11 +203,20 @@ func (s *search) examine(f *folder, name string) *folder {
 	return &folder{pass: f.pass, path: f.path.Child(name), place: at.place, cursor: at.cursor, device: f.device}
 }
 
-// mayHaveMoved reports whether an entry is older than the pass and has been touched since. A move between disks makes
-// a copy, whose last edit is before its birth. So is whatever rsync brings, so that is worth a second pass but no report.
-func (s *search) mayHaveMoved(info *scan.Info) bool {
-	copied := !s.repeated && info.ModTime.Time().Before(info.BirthTime.Time())
-	return (info.OlderThan(s.began) || copied) && !info.Settled(s.began)
+// hasMoved suspects an entry that is older than the pass and has been touched since. A move between disks makes a copy, which gets the
+// original's time when it is done, from before its birth. So does whatever rsync brings, so that is worth a second pass but no report.
+func (s *search) hasMoved(_, info *scan.Info) (half, suspect bool) {
+	then, written := s.moves.written[keyOf(info)]
+	edited := info.ModTime.Time()
+	copied := !s.repeated && edited.Before(info.BirthTime.Time())
+	return written && edited.Before(then.edited), (info.OlderThan(s.began) || copied) && !info.Settled(s.began)
+}
+
+// mayHaveArrived suspects what may be such a copy, and has been edited since. Its original was removed after it was made.
+func (s *search) mayHaveArrived(dir, info *scan.Info) (half, suspect bool) {
+	then, written := s.moves.written[keyOf(info)]
+	return written && info.Size > then.size && s.moves.changedElsewhere(dir, then.edited),
+		!info.Settled(s.began) && s.moves.changedElsewhere(dir, info.BirthTime.Time())
 }
 
 // settle clears the suspects that the pass has met, and deals with the others.
@@ -167,7 +229,7 @@ func (s *search) settle() {
 	case err != nil:
 		s.err = fmt.Errorf("read back a temporary file: %w", err)
 	case len(s.suspects) > 0 && !s.repeated:
-		s.err = errMoved
+		s.err = s.found
 	default:
 		for _, path := range s.suspects {
 			s.report(Omitted, path.Dir(), path.Name(), "it was moved here after its folder had been read")

@@ -22,6 +22,7 @@ func stat(fd int, name string, flags int) (Info, error) {
 	if st.Mask&unix.STATX_BTIME == 0 {
 		st.Btime = unix.StatxTimestamp{}
 	}
+	mountNow := st.Mnt_id
 	if st.Mask&unix.STATX_MNT_ID_UNIQUE == 0 {
 		st.Mnt_id = 0
 	}
@@ -32,7 +33,7 @@ func stat(fd int, name string, flags int) (Info, error) {
 		ModTime: instant(st.Mtime), ChangeTime: instant(st.Ctime), BirthTime: instant(st.Btime),
 		Device: unix.Mkdev(st.Dev_major, st.Dev_minor), Inode: st.Ino, Links: st.Nlink,
 		Major: st.Rdev_major, Minor: st.Rdev_minor,
-		Flags: uint32(st.Attributes) & StatFlags, MountRoot: st.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0, mount: st.Mnt_id,
+		Flags: uint32(st.Attributes) & StatFlags, MountRoot: st.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0, mount: st.Mnt_id, mountNow: mountNow,
 	}, err
 }
 

@@ -43,6 +43,8 @@ type Info struct {
 	MountRoot bool
 	// mount is a number that no other mount has until the next boot, or zero. Linux tells since 6.8.
 	mount uint64
+	// mountNow is like mount, but may be used again after an unmount. Linux tells since 5.8.
+	mountNow uint64
 }
 
 // StatFlags are the flags of chattr that are known without opening a file.
@@ -62,6 +64,9 @@ func hash(words ...uint64) uint64 {
 func (i *Info) ID() uint64 {
 	return hash(i.Inode, uint64(i.BirthTime.Sec), uint64(i.BirthTime.Nsec))
 }
+
+// Disk is equal for two folders between which a file can be renamed. Any other move is a copy.
+func (i *Info) Disk() uint64 { return hash(i.Device, i.mountNow) }
 
 // Version changes whenever the file's content or metadata does, provided that
 // the file had Settled.

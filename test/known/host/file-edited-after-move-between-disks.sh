@@ -1,17 +1,26 @@
 #!/usr/bin/env bash
 . "$(dirname "$0")/host.bash"
 
-# The backup has passed archive, and has yet to come to the end of share, when a ledger is moved to archive and gets one more line there.
-# CONTROL: both are on one disk.
-if control; then mkdir archive; else disk "$W/archive"; fi
+# New files on both disks cause a second pass. That has passed archive, and has yet to come to the end of share, when a ledger is moved to archive and gets one more line there.
+# CONTROL: there are no new files, and the move comes in the first pass.
+disk "$W/archive"
 mkdir share && echo "a year of entries" >share/zz-ledger && echo old >archive/index
-for i in $(seq 10 59); do head -c 6M /dev/urandom >"share/video$i"; done
+film() { for i in $(seq 10 59); do head -c 6M /dev/urandom >"share/$1$i"; done; }
+film video
 sleep 2
 meshvault backup -v --json --host web --limit-upload 40M "$W/archive" "$W/share" >out.json 2>err &
 backup=$!
-for _ in $(seq 3000); do grep -q archive/index err && break; sleep .01; done
-kill -STOP $backup
-if ! grep -q archive/index err || grep -q ledger err; then kill -KILL $backup; setup "the backup was not caught between the two"; fi
+# catch NAME SEEN stops the backup while it reads such a file in share, and has met the ledger SEEN times.
+catch() {
+	while [ -e /proc/$backup ] && ! ls -l /proc/$backup/fd 2>&1 | grep "share/$1" >/dev/null; do sleep .01; done
+	kill -STOP $backup && [ "$(grep -c ledger err)" = "$2" ] || { kill -KILL $backup; cat err; setup "the backup was not caught between the two"; }
+}
+catch 'video[2-5]' 0
+if ! control; then
+	touch archive/new && film upload
+	kill -CONT $backup
+	catch upload 1
+fi
 mv share/zz-ledger archive/
 echo closed >>archive/zz-ledger
 kill -CONT $backup
