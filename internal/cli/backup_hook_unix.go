@@ -5,6 +5,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"io"
 	"os"
 	"os/exec"
 	"syscall"
@@ -59,4 +60,17 @@ func ownsTerminal() bool {
 	defer terminal.Close()
 	group, err := unix.IoctlGetInt(int(terminal.Fd()), unix.TIOCGPGRP)
 	return err == nil && group == syscall.Getpgrp()
+}
+
+// mayBreak reports whether out is a pipe whose reader has left, or may be leaving because of the same interruption.
+func mayBreak(out io.Writer, interrupted bool) bool {
+	f, ok := out.(*os.File)
+	if !ok {
+		return false
+	}
+	if info, err := f.Stat(); err != nil || info.Mode().Type() != os.ModeNamedPipe {
+		return false
+	}
+	broken, _ := unix.Poll([]unix.PollFd{{Fd: int32(f.Fd())}}, 0)
+	return interrupted || broken != 0
 }

@@ -2,8 +2,12 @@ package cli
 
 import (
 	"context"
+	"io"
 	"os/exec"
 )
 
 // runToEnd runs a command, and waits for it even if ctx ends. Ctrl-C reaches all that it has started.
 func runToEnd(_ context.Context, cmd *exec.Cmd) error { return cmd.Run() }
+
+// mayBreak is false, since no program dies here of writing to a closed pipe.
+func mayBreak(io.Writer, bool) bool { return false }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -83,7 +85,7 @@ func (a *app) runJob(ctx context.Context, job *backupJob) error {
 		job.started = time.Now()
 	}
 	var saved *savedBackup
-	err := a.runHook(ctx, job, job.before, "")
+	err := runHook(ctx, job, job.before, "", a.stderr)
 	if err != nil {
 		err = fmt.Errorf("nothing was saved, because the command before failed: %w", err)
 	} else {
@@ -93,7 +95,7 @@ func (a *app) runJob(ctx context.Context, job *backupJob) error {
 	if saved != nil && saved.Snapshot != nil {
 		id = saved.Snapshot.ID.String()
 	}
-	afterwards := a.runHook(context.WithoutCancel(ctx), job, job.after, id)
+	afterwards := a.runAfter(ctx, job, id)
 	if saved != nil {
 		err = a.concludeBackup(ctx, saved, &job.backupFlags)
 	}
@@ -126,8 +128,23 @@ func (a *app) saveJob(ctx context.Context, job *backupJob) (*savedBackup, error)
 	return a.backup(ctx, &job.backupFlags, args)
 }
 
-// runHook runs a command in the config file's folder. What it writes goes to standard error.
-func (a *app) runHook(ctx context.Context, job *backupJob, command hook, snapshot string) error {
+// runAfter sees to it that the job's last command does not die of a pipe whose reader has left.
+func (a *app) runAfter(ctx context.Context, job *backupJob, snapshot string) error {
+	out := a.stderr
+	if len(job.after) > 0 && mayBreak(out, ctx.Err() != nil) {
+		out = nil
+		if held, err := os.CreateTemp("", "meshvault-after-"); err == nil {
+			_ = os.Remove(held.Name()) // It lasts while it is open.
+			defer held.Close()
+			defer func() { _, _ = io.Copy(a.stderr, io.NewSectionReader(held, 0, math.MaxInt64)) }()
+			out = held
+		}
+	}
+	return runHook(context.WithoutCancel(ctx), job, job.after, snapshot, out)
+}
+
+// runHook runs a command in the config file's folder.
+func runHook(ctx context.Context, job *backupJob, command hook, snapshot string, out io.Writer) error {
 	if len(command) == 0 {
 		return nil
 	}
@@ -137,6 +154,6 @@ func (a *app) runHook(ctx context.Context, job *backupJob, command hook, snapsho
 	cmd := exec.Command(command[0], command[1:]...)
 	cmd.Dir, _ = filepath.Split(job.config)
 	cmd.Env = append(os.Environ(), "MESHVAULT_JOB="+job.name, "MESHVAULT_SNAPSHOT="+snapshot)
-	cmd.Stdout, cmd.Stderr, cmd.WaitDelay = a.stderr, a.stderr, hookGrace
+	cmd.Stdout, cmd.Stderr, cmd.WaitDelay = out, out, hookGrace
 	return runToEnd(ctx, cmd)
 }

@@ -59,7 +59,7 @@ func diffCommand(a *app) *cobra.Command {
 		Use:   "diff SNAPSHOT[:PATH] SNAPSHOT[:PATH]",
 		Short: "Show which files differ between two snapshots",
 		Long: `Show which files differ between two snapshots: + added, - removed, M other content,
-T another type, ? unreadable in one of the backups, and with --metadata U other metadata.
+T another type, ? unreadable in either backup, and with --metadata U other metadata.
 Beside an ID, "latest" or a date chooses from that snapshot's dataset.
 
 ` + snapshotHelp,
@@ -110,6 +110,9 @@ func (r *diffRun) run(ctx context.Context, args []string) error {
 	if err := manifest.Compare(ctx, sides[0].src, sides[1].src, top, nil, func(c manifest.Change) error { return r.show(ctx, c) }); err != nil {
 		return err
 	}
+	if sides[0].ID != sides[1].ID && sides[0].Snapshot.Omitted > 0 && sides[1].Snapshot.Omitted > 0 {
+		r.messages.Printf("warning: neither backup could read everything, so more may have changed")
+	}
 	s := &r.stats
 	s.Source, s.Target = sides[0].ID, sides[1].ID
 	return r.result(s, "%s changed; %s added (%s); %s removed (%s)", text.Count(s.ChangedFiles, "file"),
@@ -128,7 +131,7 @@ func (r *diffRun) isUnread(c manifest.Change) bool {
 	if c.Old == nil || c.New == nil {
 		return c.Old == nil && unread[0] || c.New == nil && unread[1]
 	}
-	return unread[0] != unread[1]
+	return unread[0] || unread[1]
 }
 
 func (r *diffRun) sameData(ctx context.Context, c manifest.Change) (bool, error) {

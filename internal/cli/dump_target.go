@@ -11,9 +11,8 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"github.com/meshvault/meshvault/internal/host/acl"
+	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/host/localpath"
-	"github.com/meshvault/meshvault/internal/host/restore/dirfs"
 )
 
 // output gives write its destination, for at least size bytes. A plain file, also one behind a
@@ -85,35 +84,12 @@ func replaceFile(path string, write func(io.Writer) error) error {
 	}
 	defer os.Remove(f.Name())
 	if err = write(f); err == nil {
-		keepAccess(folder, filepath.Base(path), f)
+		config.KeepAccess(f, filepath.Join(folder, filepath.Base(path)), 0o777)
 	}
 	if err := cmp.Or(err, f.Sync(), f.Close()); err != nil {
 		return err
 	}
 	return os.Rename(f.Name(), path)
-}
-
-// keepAccess gives f the owner, ACL and mode of the file that it replaces. It stops at the first that it can't, and f then stays private.
-func keepAccess(folder, name string, f *os.File) {
-	dir, err := dirfs.Open(folder)
-	if err != nil {
-		return
-	}
-	defer dir.Close()
-	old, err := dir.Lstat(name)
-	if err != nil || dir.Opened(f).Chown(int(old.UID), int(old.GID)) != nil {
-		return
-	}
-	xattrs, err := dir.Named(name).Xattrs()
-	_ = dir.Opened(f).RemoveXattr(acl.Access) // It has one only if the folder has passed one on.
-	for _, x := range xattrs {
-		if x.Name == acl.Access && err == nil {
-			err = dir.Opened(f).SetXattr(x)
-		}
-	}
-	if err == nil {
-		_ = dir.Opened(f).Chmod(old.Mode & 0o777)
-	}
 }
 
 // writeDevice writes onto a block device that is large enough and not in use, and waits until the bytes are on it.

@@ -135,8 +135,11 @@ func WriteFile(path string, data []byte) error {
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, errors.Unwrap(err))
 	}
-	if old != nil {
-		keepOwner(f, old)
+	// Root can renew the profile of a service without locking that service out. An empty file's mode was not chosen for a secret.
+	if old != nil && old.Size() > 0 {
+		KeepAccess(f, path, 0o770)
+	} else {
+		KeepAccess(f, path, 0)
 	}
 	_, err = f.Write(data)
 	if err = errors.Join(err, f.Sync(), f.Close()); err == nil {

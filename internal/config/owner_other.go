@@ -2,9 +2,7 @@
 
 package config
 
-import (
-	"io/fs"
-	"os"
-)
+import "os"
 
-func keepOwner(*os.File, fs.FileInfo) {}
+// KeepAccess does nothing here, where a new file takes its access from its folder.
+func KeepAccess(*os.File, string, os.FileMode) {}

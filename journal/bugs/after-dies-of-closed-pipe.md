@@ -10,6 +10,8 @@
 
 **Cause:** `runHook` in `internal/cli/backup_jobs.go` gives the script the backup's own standard error. The backup survives a closed pipe, and the script does not.
 
-**How to avoid it:** Begin `after` with `exec >>FILE 2>&1`, or use `tee -i`.
+**Fix:** If standard error is a pipe, and its reader has left or the backup was interrupted, `after` writes to a temporary file that the backup then passes on. I did not do that always: a server that `after` starts would write into a deleted file for good.
 
-**Fix:** None yet. Pass the output of `after` through the backup, which drops it if it can't be written. A server that `after` starts may keep its output open for good, so a temporary file is safer than a pipe.
+**Left:** A reader that leaves while `after` runs can still end it.
+
+**Test:** `TestTheScriptAfterOutlastsAHangupAndItsReader`.

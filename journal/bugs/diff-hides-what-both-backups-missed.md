@@ -10,6 +10,6 @@
 
 **Cause:** `isUnread` in `internal/cli/diff.go` returns `unread[0] != unread[1]`, and the two empty contents are then equal.
 
-**How to avoid it:** Check with `snapshots` whether both are partial, and use `--metadata`.
+**Fix:** Such an entry is `?` if it differs at all. If both snapshots are partial, a warning says that more may have changed.
 
-**Fix:** None yet. Return `unread[0] || unread[1]`. Equal entries are never visited, so also warn of a partial snapshot, as `find` does.
+**Test:** `TestDiffSaysThatNeitherBackupReadEverything`, for the warning.

@@ -10,6 +10,8 @@
 
 **Cause:** `index.add` in `internal/host/mount/menu.go` gives the plain name to whichever snapshot is listed first, and `snapshots` builds the index anew every five seconds. The folders under `hosts/`, `datasets/` and `tags/` are named in the same way.
 
-**How to avoid it:** Copy from `ids/`.
+**Fix:** A mount remembers which snapshot first had each name, and any other gets the name with its ID.
 
-**Fix:** None yet. Remember which snapshot each name was given to for as long as the mount lasts, and give any other the name with its ID.
+**Cost:** A map entry for each name, while the mount lasts.
+
+**Test:** `TestAFolderNeverBecomesAnotherSnapshot`.

@@ -10,6 +10,8 @@
 
 **Cause:** `saveWay` and `savePlace` in `internal/host/backup/place.go` record the folders of the path as it was named, and not those that the symlink passes. The root of a snapshot has no mode.
 
-**How to avoid it:** Name such a source by its real path, or mount without `--allow-other`.
+**Fix:** With `--allow-other`, a folder that a symlink led to is closed to all but its owner. [A folder that is stored as `/`](mount-opens-folder-mapped-to-root.md) is still open.
 
-**Fix:** None yet. With `--allow-other`, `attr` in `internal/host/mount/node.go` could close a folder that has `Via` to all but its owner.
+**Cost:** Other users can't read a public source behind a symlink either, such as `/lib/modules`.
+
+**Test:** `TestOtherUsersStayOutOfAFolderThatASymlinkLedTo`.

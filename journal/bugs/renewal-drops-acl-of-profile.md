@@ -10,6 +10,6 @@
 
 **Cause:** `keepOwner` in `internal/config` copies the owner and the mode to the new file, but not the ACL. The group's bits of that mode are the ACL's mask.
 
-**How to avoid it:** Share a profile through its group.
+**Fix:** It now shares `config.KeepAccess` with `dump`, which already kept the ACL.
 
-**Fix:** None yet. Copy the ACL before the mode, as `keepAccess` in `internal/cli/dump_target.go` does.
+**Test:** `TestAReplacedFileKeepsItsACL`.

@@ -64,18 +64,22 @@ func (x index) folder(dir string) map[string]choice {
 	return x[dir]
 }
 
-func (x index) add(dir, name string, s *snapshot) string {
-	entries := x.folder(dir)
-	if _, taken := entries[name]; taken {
+// givenNames has the snapshot that each folder and name was first given to. A program may be reading it there, so no other gets it.
+type givenNames map[[2]string]record.ID
+
+func (x index) add(given givenNames, dir, name string, s *snapshot) string {
+	if first, taken := given[[2]string{dir, name}]; !taken {
+		given[[2]string{dir, name}] = s.id
+	} else if first != s.id {
 		name += "-" + s.id.String()
 	}
-	entries[name] = choice{snapshot: s}
+	x.folder(dir)[name] = choice{snapshot: s}
 	return name
 }
 
 // addDated adds s under its time. Which is latest never depends on that time.
-func (x index) addDated(dir string, s *snapshot) {
-	name := x.add(dir, s.time.Local().Format(time.RFC3339), s)
+func (x index) addDated(given givenNames, dir string, s *snapshot) {
+	name := x.add(given, dir, s.time.Local().Format(time.RFC3339), s)
 	if latest := x[dir]["latest"]; latest.snapshot == nil || s.compare(latest.snapshot) > 0 {
 		x[dir]["latest"] = choice{s, name}
 	}
@@ -110,12 +114,12 @@ func (fsys *filesystem) snapshots(ctx context.Context) (index, error) {
 		}
 		r := &info.Snapshot
 		s := &snapshot{r.ID(), r.Root, r.Time, r.Order}
-		x.add("/ids", s.id.Short(), s)
-		x.addDated("/snapshots", s)
-		x.addDated("/hosts"+component(r.Host), s)
-		x.addDated("/datasets"+component(r.Host)+component(r.Dataset), s)
+		x.add(fsys.given, "/ids", s.id.Short(), s)
+		x.addDated(fsys.given, "/snapshots", s)
+		x.addDated(fsys.given, "/hosts"+component(r.Host), s)
+		x.addDated(fsys.given, "/datasets"+component(r.Host)+component(r.Dataset), s)
 		for _, tag := range r.Tags {
-			x.addDated("/tags"+component(tag), s)
+			x.addDated(fsys.given, "/tags"+component(tag), s)
 		}
 	}
 	fsys.index, fsys.listed = x, time.Now()

@@ -45,6 +45,7 @@ type filesystem struct {
 
 	mu     sync.Mutex
 	index  index
+	given  givenNames
 	listed time.Time
 }
 
@@ -61,7 +62,7 @@ func serveWith(ctx context.Context, cfg Config, f *inodeEvictor) error {
 	defer cancel()
 	fsys := &filesystem{
 		Config: cfg, lifetime: ctx, cache: fetch.NewCache(cacheSize), handing: make(chan struct{}, maxHanding),
-		owner: *fuse.CurrentOwner(), inodeEvictor: f,
+		owner: *fuse.CurrentOwner(), inodeEvictor: f, given: givenNames{},
 	}
 	if _, err := fsys.snapshots(ctx); err != nil {
 		return err

@@ -83,8 +83,17 @@ func (n *node) path() string {
 func (n *node) newInode(ctx context.Context, parent *fs.Inode, ino uint64, out *fuse.EntryOut) *fs.Inode {
 	n.serial = n.fsys.inodeEvictor.admit()
 	out.SetAttrTimeout(treeTimeout)
-	out.Attr = attr(n.entry)
+	out.Attr = n.attr()
 	return parent.NewInode(ctx, n, fs.StableAttr{Mode: out.Mode & syscall.S_IFMT, Ino: ino})
+}
+
+// attr keeps other users out of a folder that was reached through a symlink, since the folders that guarded it were not recorded.
+func (n *node) attr() fuse.Attr {
+	a := attr(n.entry)
+	if n.fsys.AllowOther && n.entry.Via != "" {
+		a.Mode &^= 0o077
+	}
+	return a
 }
 
 func attr(e *manifest.Entry) fuse.Attr {
@@ -114,7 +123,7 @@ func (n *node) child(ctx context.Context, e *manifest.Entry, out *fuse.EntryOut)
 
 func (n *node) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.AttrOut) syscall.Errno {
 	out.SetTimeout(treeTimeout)
-	out.Attr = attr(n.entry)
+	out.Attr = n.attr()
 	return fs.OK
 }
 

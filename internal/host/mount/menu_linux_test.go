@@ -1,0 +1,32 @@
+package mount
+
+import (
+	"context"
+	"iter"
+	"testing"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/record"
+)
+
+func TestAFolderNeverBecomesAnotherSnapshot(t *testing.T) {
+	first, second := record.Snapshot{Host: "a", Time: time.Unix(2e9, 2)}, record.Snapshot{Host: "b", Time: time.Unix(2e9, 1)}
+	fsys := &filesystem{given: givenNames{}}
+	for _, listed := range [][]record.Snapshot{{first}, {second, first}, {second}} {
+		fsys.listed, fsys.Snapshots = time.Time{}, func(context.Context) iter.Seq2[api.SnapshotInfo, error] {
+			return func(yield func(api.SnapshotInfo, error) bool) {
+				for _, s := range listed {
+					yield(api.SnapshotInfo{Snapshot: s}, nil)
+				}
+			}
+		}
+		x, err := fsys.snapshots(t.Context())
+		if err != nil || len(x["/snapshots"]) != len(listed)+1 {
+			t.Fatalf("%d snapshots give %v, %v", len(listed), x["/snapshots"], err)
+		}
+		if c, ok := x.find("/snapshots", first.Time.Format(time.RFC3339)); ok && c.id != first.ID() {
+			t.Errorf("among %d snapshots, another has the first one's name", len(listed))
+		}
+	}
+}
