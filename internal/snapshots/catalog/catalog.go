@@ -59,6 +59,8 @@ type limits struct {
 	heedless bool
 	// yielding lets its sponsor's releases end the trash period of a site that is taken back.
 	yielding bool
+	// childless links no snapshot to the children that arrived before it.
+	childless bool
 	// unordered starts trash periods in the order of the lives alone.
 	unordered bool
 }

@@ -253,7 +253,7 @@ func (c *Catalog) Receive(tx kv.Tx, batch Batch) error {
 // ReceiveAsSecondRelease is Receive for the entries that the first two releases left in a site's log. They rescued nothing.
 func (c *Catalog) ReceiveAsSecondRelease(tx kv.Tx, batch Batch) error {
 	old := *c
-	old.limits.heedless, old.limits.yielding = true, true
+	old.limits.heedless, old.limits.yielding, old.limits.childless = true, true, true
 	return old.Receive(tx, batch)
 }
 

@@ -190,6 +190,7 @@ func (u *update) applyRevive(r *record.Record) {
 			s.Undeleted = max(u.state.Elapsed, 1)
 		}
 		u.save(s)
+		u.adopt(s)
 		// A site that has freed the snapshot, or was rebuilt since, has forgotten who lists it.
 		u.restate = append(u.restate, s.id)
 	}

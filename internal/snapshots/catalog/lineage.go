@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/record"
@@ -53,9 +54,6 @@ func (u *update) carries(id record.ID) bool {
 // bypass makes whatever referred to a freed snapshot refer past it: children
 // to its ancestors, and the expiries that it succeeded to its own successors.
 func (u *update) bypass(freed *stored) {
-	for _, id := range u.unlinkedChildren(freed) {
-		u.change(id, func(s *stored) { u.link(s, freed.Up) })
-	}
 	for _, id := range freed.Up {
 		u.change(id, func(s *stored) { s.Down = with(without(s.Down, freed.id), freed.Down...) })
 	}
@@ -73,17 +71,18 @@ func (u *update) bypass(freed *stored) {
 	}
 }
 
-// unlinkedChildren returns those that build on a snapshot with no links to any, since they arrived before
-// it. Snapshots from before version 3 have none, so that the entries of earlier releases apply as they did.
-func (u *update) unlinkedChildren(s *stored) (children []record.ID) {
-	if len(s.Down) > 0 || s.snapshot.Imported || s.snapshot.MadeBy == (record.Job{}) {
-		return nil
+// adopt links a snapshot that has just arrived to the children that came before it.
+// A site that was rebuilt, or has freed the snapshot, hears of it only from its undelete.
+func (u *update) adopt(s *stored) {
+	if len(s.Lives) > 1 || s.snapshot.Imported || u.limits.childless {
+		return
 	}
 	dataset := datasetIndex.key().name(s.snapshot.Host).name(s.snapshot.Dataset)
-	for k := range dataset.allAfter(u.tx, place(datasetIndex, &s.snapshot, s.id)) {
-		if later := load(u.tx, lastID(k)); later != nil && slices.Contains(later.snapshot.Parents, s.id) {
-			children = append(children, later.id)
+	for _, later := range take(dataset.allAfter(u.tx, place(datasetIndex, &s.snapshot, s.id)), -1) {
+		id := lastID(later.key)
+		value, _ := u.tx.Get(snapshotTable.key().id(id))
+		if bytes.Contains(value, s.id[:]) && slices.Contains(decodeStored(id, value).snapshot.Parents, s.id) { // Few need decoding.
+			u.change(id, func(child *stored) { u.link(child, []record.ID{s.id}) })
 		}
 	}
-	return children
 }

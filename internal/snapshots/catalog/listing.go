@@ -129,6 +129,7 @@ func (u *update) applyCommit(r *record.Record) {
 			kv.Store(u.tx, costKey(s), &Cost{Bytes: added.Stored, WireBytes: added.Wire, First: first})
 		}
 		u.save(s)
+		u.adopt(s)
 	}
 }
 

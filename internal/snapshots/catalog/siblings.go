@@ -7,8 +7,8 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
-// Lineage returns the Ancestors and the Parents, perhaps twice. A parent that arrived after
-// this snapshot, as an undeleted one may at a rebuilt site, is not among the Ancestors.
+// Lineage returns the Ancestors and the Parents, perhaps twice. The first two releases left a parent out
+// of the Ancestors if it arrived after this snapshot, as an undeleted one may at a rebuilt site.
 func (e *Entry) Lineage() []record.ID { return slices.Concat(e.Ancestors, e.Snapshot.Parents) }
 
 // Passed looks at no more than passedSearch snapshots, and names at most maxPassed.

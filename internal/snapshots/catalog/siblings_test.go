@@ -57,3 +57,29 @@ func TestAParentThatArrivedLateStillLeadsToTheGrandparentOnceItIsFreed(t *testin
 		}
 	}
 }
+
+func TestARebuiltSiteTakesNoUndeletedParentForAHead(t *testing.T) {
+	s := newStory(0, manualHost)
+	child := s.backUp(s.a, manualHost)
+	fetch := func(at *site) { s.fetch(at, 1) }
+	s.settle(fetch, s.sites...)
+	s.forget(s.a, s.id)
+	if err := s.revive(s.a, s.id, false); err != nil {
+		t.Fatal(err)
+	}
+	for range 16 {
+		s.forget(s.a, s.backUp(s.a, manualHost))
+	}
+	s.letGo(s.sites...)
+	for slices.ContainsFunc(s.sites, func(at *site) bool { return at.Untidy(at.disk) }) {
+		s.settle(s.tidy, s.sites...)
+	}
+	s.rollBack(s.c, 0)
+	s.settle(fetch, s.sites...)
+	for _, at := range s.sites {
+		parent, _ := at.Lookup(at.disk, s.id)
+		if heads := at.Heads(at.disk, manualHost, ""); !parent.Listed || parent.Head || len(heads) != 1 || heads[0].ID != child {
+			t.Errorf("at %s the parent is listed: %t, and a head: %t, among %d", at.Site, parent.Listed, parent.Head, len(heads))
+		}
+	}
+}
