@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -89,4 +90,20 @@ func displace(c *catalog.Catalog) consensus.Command[catalog.Displacement, rpc.Em
 		c.Displace(tx, []catalog.Displacement{*d})
 		return nil
 	})
+}
+
+func TestARepeatedForgetSucceedsOnceTheSnapshotIsFreed(t *testing.T) {
+	m := start(t, nil)
+	identify := func(id record.ID) *api.IDs {
+		return ask(m, m.a, api.Identify, &api.IdentifyRequest{Prefixes: []string{id.String()}}, "")
+	}
+	request := identify(m.snapshot())
+	ask(m, m.a, api.Forget, request, "")
+	m.freed(request.IDs[0], m.Sites...)
+	for _, s := range m.Sites {
+		ask(m, s, api.Forget, request, "")
+		ask(m, s, api.Undelete, request, rpc.NotFound)
+	}
+	m.Cut(m.c, m.a, m.b)
+	ask(m, m.c, api.Forget, identify(m.a.Commit("web", time.Now())), rpc.NotFound)
 }

@@ -2,6 +2,7 @@ package expiry
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
@@ -24,7 +25,7 @@ const (
 func (e *Expiry) serveSnapshots() {
 	mux := e.config.Mux
 	api.Identify.Handle(mux, e.identify)
-	api.Forget.Handle(mux, e.proposer(e.commands.forget, false))
+	api.Forget.Handle(mux, e.forget)
 	api.PreviewForget.Handle(mux, e.previewForget)
 	api.Undelete.Handle(mux, e.undelete)
 	api.Hold.Handle(mux, e.hold)
@@ -52,6 +53,20 @@ func (e *Expiry) proposer(command consensus.Command[api.IDs, rpc.Empty], needsSy
 		}
 		return command.Propose(ctx, e.config.Group, req)
 	}
+}
+
+// forget passes over snapshots that this site has freed since the command found them, as it may have for an earlier copy of the call.
+func (e *Expiry) forget(ctx context.Context, req *api.IDs) (*rpc.Empty, error) {
+	resp, err := e.proposer(e.commands.forget, false)(ctx, req)
+	if rpc.CodeOf(err) != rpc.NotFound || len(req.Lives) == 0 {
+		return resp, err
+	}
+	var heard record.Vector
+	e.config.Group.Look(func(r kv.Reader) { heard = e.config.Catalog.Vector(r) })
+	if slices.ContainsFunc(req.Lives, func(born record.Dot) bool { return !heard.Has(born) }) {
+		return nil, err
+	}
+	return e.commands.forget.Propose(ctx, e.config.Group, req)
 }
 
 // requireKnown is for a command that has found its snapshots at another site.
