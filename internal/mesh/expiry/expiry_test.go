@@ -33,10 +33,14 @@ func start(t *testing.T, trash map[string]time.Duration) *mesh {
 }
 
 func startSites(t *testing.T, trash map[string]time.Duration, names ...string) *mesh {
+	return startNodes(t, 1, trash, names...)
+}
+
+func startNodes(t *testing.T, nodes int, trash map[string]time.Duration, names ...string) *mesh {
 	t.Parallel()
 	m := &mesh{t: t}
 	m.Mesh = gossiptest.Start(t, gossiptest.Options{
-		Sites: names, Nodes: 1,
+		Sites: names, Nodes: nodes,
 		Commands: func(c *catalog.Catalog) []consensus.AnyCommand { return append(expiry.Commands(c), displace(c)) },
 		Setup: func(s *gossiptest.Site, n *consensustest.Node, g *gossip.Gossip) {
 			e := expiry.New(expiry.Config{Catalog: s.Catalog, Group: n.Group, Gossip: g, Mux: n.Mux, Trash: trash[s.Catalog.Site]})

@@ -22,9 +22,18 @@ func (g *Gossip) StillHeard(ctx context.Context, sites []string) ([]string, erro
 }
 
 // hears also counts a site that answers a new connection, since a new leader has no links yet.
-// It returns such sites even with an error.
-func (g *Gossip) hears(ctx context.Context, sites []string) ([]string, error) {
-	return g.addLinked(ctx, those(ctx, sites, g.greets), sites)
+// It returns such sites even with an error. For those that are sought, any running node counts:
+// a site that waits for a leader or for its operator can be no witness, but is not gone.
+func (g *Gossip) hears(ctx context.Context, sites, sought []string) ([]string, error) {
+	return g.addLinked(ctx, those(ctx, sites, func(ctx context.Context, site string) bool {
+		return g.answers(ctx, site, func(ctx context.Context, way route) error {
+			if !slices.Contains(sought, site) {
+				return newPeer(g, site).greet(ctx, way, dialTimeout).err
+			}
+			_, err := rpc.Ping.Call(ctx, way.client, way.addr, nil)
+			return err
+		})
+	}), sites)
 }
 
 // addLinked adds to heard those of the sites whose links go on working, in either direction.
@@ -34,14 +43,14 @@ func (g *Gossip) addLinked(ctx context.Context, heard, sites []string) ([]string
 	return append(heard, g.callAgain(ctx, without(sites, heard))...), cmp.Or(err, ctx.Err())
 }
 
-// greets tries each of a site's nodes once.
-func (g *Gossip) greets(ctx context.Context, site string) bool {
+// answers makes a call once at each of a site's nodes.
+func (g *Gossip) answers(ctx context.Context, site string, call func(context.Context, route) error) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	return len(those(ctx, g.config.Catalog.WithConfigured(g.site(site)), func(ctx context.Context, addr string) bool {
 		way := route{g.clientOf(site), addr}
 		defer way.close()
-		err := newPeer(g, site).greet(ctx, way, dialTimeout).err
+		err := call(ctx, way)
 		answered := err == nil || errors.Is(err, rpc.ErrVersion)
 		if answered {
 			cancel()

@@ -14,6 +14,8 @@ var hearsMethod = rpc.Method[question, []string]{Path: "/gossip/hears", Allow: r
 // question asks which of the Sites are heard. It is passed along Via, and the last of those answers.
 type question struct {
 	Sites, Via []string
+	// Sought are the sites that the survey is about. The others are only wanted as witnesses.
+	Sought []string
 }
 
 // Survey is what the mesh knows of whether some sites are running.
@@ -46,7 +48,7 @@ func (g *Gossip) Survey(ctx context.Context, sites []string) (survey Survey, err
 		}
 		unheard = without(unheard, heard)
 	}
-	heard, err := g.hears(ctx, unheard)
+	heard, err := g.hears(ctx, unheard, sites)
 	if err != nil {
 		return survey, err
 	}
@@ -55,7 +57,7 @@ func (g *Gossip) Survey(ctx context.Context, sites []string) (survey Survey, err
 		var calls sync.WaitGroup
 		for i, way := range asked {
 			calls.Go(func() {
-				if heard, err := g.testify(ctx, &question{Sites: unheard, Via: way}); err == nil {
+				if heard, err := g.testify(ctx, &question{Sites: unheard, Via: way, Sought: sites}); err == nil {
 					told[i] = heard
 				}
 			})
@@ -76,7 +78,7 @@ func (g *Gossip) Survey(ctx context.Context, sites []string) (survey Survey, err
 // testify answers a question, or passes it on.
 func (g *Gossip) testify(ctx context.Context, q *question) (*[]string, error) {
 	if len(q.Via) == 0 {
-		heard, err := g.hears(ctx, q.Sites)
+		heard, err := g.hears(ctx, q.Sites, q.Sought)
 		if _, led := g.config.Group.Leader(); !led { // Then the site has no links.
 			err = ctx.Err()
 		}
@@ -87,5 +89,5 @@ func (g *Gossip) testify(ctx context.Context, q *question) (*[]string, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(len(q.Via)+1)*hearsTime+2*dialTimeout)
 	defer cancel()
-	return askWithin(ctx, g, q.Via[0], hearsTime, hearsMethod, &question{Sites: q.Sites, Via: q.Via[1:]})
+	return askWithin(ctx, g, q.Via[0], hearsTime, hearsMethod, &question{Sites: q.Sites, Via: q.Via[1:], Sought: q.Sought})
 }
