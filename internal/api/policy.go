@@ -63,11 +63,13 @@ type Policies struct {
 
 // PolicyName names a policy or a time zone.
 type PolicyName struct {
+	Change
 	Name string
 }
 
 // SetPolicyRequest adds a policy, or replaces the one of the same name.
 type SetPolicyRequest struct {
+	Change
 	Policy Policy
 	// Force accepts patterns and tags that match nothing yet.
 	Force bool

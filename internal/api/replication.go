@@ -29,6 +29,7 @@ type HurryResponse struct {
 
 // Limit caps the traffic of a site, or of the link between two, in each direction.
 type Limit struct {
+	Change
 	Site string `json:"site"`
 	// Peer is the link's other end. If it is empty, the cap is on all of Site's links together.
 	Peer string `json:"peer,omitempty"`

@@ -137,6 +137,7 @@ type SiteReport struct {
 // Expectation says when the datasets that match two glob patterns are late. Of
 // several that match, the one with the longest Hosts counts, and then the longest Datasets.
 type Expectation struct {
+	Change
 	Hosts    string `json:"hosts"`
 	Datasets string `json:"datasets"`
 	// Within is the greatest age that is not late. If it is zero and Never is not

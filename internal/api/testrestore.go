@@ -20,6 +20,7 @@ type TestRestoreRequest struct{ Host, Dataset string }
 
 // TestSchedule is how often each dataset is tested.
 type TestSchedule struct {
+	Change
 	Every time.Duration `json:"every_ns"`
 }
 

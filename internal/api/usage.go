@@ -47,6 +47,7 @@ type HostUsage struct {
 // Quota limits what each of some hosts may add in a Night. Of several that
 // match a host, the one with the most specific pattern counts, and then the lowest.
 type Quota struct {
+	Change
 	Name string `json:"name"`
 	// Hosts are patterns, as in a shell.
 	Hosts        []string `json:"hosts"`
@@ -54,4 +55,7 @@ type Quota struct {
 }
 
 // QuotaName names a quota.
-type QuotaName struct{ Name string }
+type QuotaName struct {
+	Change
+	Name string
+}

@@ -48,7 +48,7 @@ func changeLimitCommand(a *app, defaultZone string, cmd *cobra.Command) *cobra.C
 			}
 			done = "set"
 		}
-		if _, err := call(cmd.Context(), a, api.SetLimit, &limit); err != nil {
+		if err := changeSetting(cmd.Context(), a, api.SetLimit, limit); err != nil {
 			return err
 		}
 		return a.result(limit, "%s the limit on %s", done, args[0])

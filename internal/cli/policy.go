@@ -44,7 +44,7 @@ func policySetCommand(a *app) *cobra.Command {
 			if dryRun {
 				return runPlan(cmd.Context(), a, api.PlanPolicies, api.PlanRequest{With: &req})
 			}
-			if _, err := call(cmd.Context(), a, api.SetPolicy, &req); err != nil {
+			if err := changeSetting(cmd.Context(), a, api.SetPolicy, req); err != nil {
 				return err
 			}
 			return a.result(req.Policy, "Set policy %s. The sites apply it shortly; `meshvault policy apply` does so now.", args[0])
@@ -154,7 +154,7 @@ whatever only this policy kept will expire: --dry-run shows it.`,
 			if dryRun {
 				return runPlan(cmd.Context(), a, api.PlanPolicies, api.PlanRequest{Without: args[0]})
 			}
-			if _, err := call(cmd.Context(), a, api.RemovePolicy, &api.PolicyName{Name: args[0]}); err != nil {
+			if err := changeSetting(cmd.Context(), a, api.RemovePolicy, api.PolicyName{Name: args[0]}); err != nil {
 				return err
 			}
 			return a.result(map[string]string{"removed": args[0]}, "Removed policy %s.", args[0])
@@ -172,7 +172,7 @@ func policyZoneCommand(a *app) *cobra.Command {
 		Example: "  meshvault policy zone Europe/Berlin",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if _, err := call(cmd.Context(), a, api.SetPolicyZone, &api.PolicyName{Name: args[0]}); err != nil {
+			if err := changeSetting(cmd.Context(), a, api.SetPolicyZone, api.PolicyName{Name: args[0]}); err != nil {
 				return err
 			}
 			return a.result(map[string]string{"zone": args[0]}, "Policies now count hours, days and weeks in %s.", args[0])

@@ -30,7 +30,7 @@ func setQuotaCommand(a *app) *cobra.Command {
 		Example: "  meshvault quota set web --host 'web-*' --nightly 20GiB",
 		RunE: func(cmd *cobra.Command, args []string) error {
 			quota.Name, quota.NightlyBytes = args[0], uint64(nightly)
-			if _, err := call(cmd.Context(), a, api.SetQuota, &quota); err != nil {
+			if err := changeSetting(cmd.Context(), a, api.SetQuota, quota); err != nil {
 				return err
 			}
 			return a.result(quota, "Each host that matches %s may add %s a night.", strings.Join(quota.Hosts, " or "), text.Bytes(quota.NightlyBytes))
@@ -47,7 +47,7 @@ func removeQuotaCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use: "remove NAME", Short: "Remove a quota", Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if _, err := call(cmd.Context(), a, api.RemoveQuota, &api.QuotaName{Name: args[0]}); err != nil {
+			if err := changeSetting(cmd.Context(), a, api.RemoveQuota, api.QuotaName{Name: args[0]}); err != nil {
 				return err
 			}
 			return a.result(map[string]string{"removed": args[0]}, "Removed quota %s.", args[0])

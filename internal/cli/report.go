@@ -196,7 +196,7 @@ The pattern with the most letters wins. Without one, backups are late after 26 h
 				return errors.New("give a pattern of hosts with one of --within, --never and --remove, or nothing to list them")
 			} else if changes {
 				e.Hosts = args[0]
-				if _, err := call(cmd.Context(), a, api.Expect, &e); err != nil {
+				if err := changeSetting(cmd.Context(), a, api.Expect, e); err != nil {
 					return err
 				}
 			}

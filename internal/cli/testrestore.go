@@ -51,7 +51,7 @@ and then read only a sample of a large snapshot. --every is for a mesh's adminis
 
 func scheduleTestRestores(cmd *cobra.Command, a *app, every config.Duration) error {
 	schedule := api.TestSchedule{Every: time.Duration(every)}
-	if _, err := call(cmd.Context(), a, api.ScheduleTestRestores, &schedule); err != nil {
+	if err := changeSetting(cmd.Context(), a, api.ScheduleTestRestores, schedule); err != nil {
 		return err
 	}
 	if every == 0 {

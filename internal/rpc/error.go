@@ -15,6 +15,7 @@ const (
 	Denied      Code = "denied"      // the caller may not do this
 	NotFound    Code = "not-found"   // what the request names doesn't exist
 	Conflict    Code = "conflict"    // the state doesn't allow it
+	Overtaken   Code = "overtaken"   // what the request would replace has changed: look again
 	Full        Code = "full"        // there is no room to store it
 	Busy        Code = "busy"        // try again shortly
 	Unavailable Code = "unavailable" // try another node; the call may have taken effect

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/meshvault/meshvault/internal/api"
-	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/glob"
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -80,10 +79,10 @@ func checkQuota(q *api.Quota, others quotas) error {
 	return nil
 }
 
-// quotaChange sets a quota. Key is that of a catalog.Assignment.
+// quotaChange sets a quota.
 type quotaChange struct {
 	api.Quota
-	Key record.Key
+	catalog.Try
 }
 
 func assignment(name string) catalog.Assignment {
@@ -97,7 +96,7 @@ func setCommand(c *catalog.Catalog) consensus.Command[quotaChange, rpc.Empty] {
 			return err
 		}
 		a := assignment(q.Name)
-		a.Value, a.Key = kv.Encode(q.Quota), q.Key
+		a.Value, a.Try = kv.Encode(q.Quota), q.Try
 		return c.Assign(tx, a)
 	})
 }
@@ -108,10 +107,10 @@ func Commands(c *catalog.Catalog) []consensus.AnyCommand {
 }
 
 func (s *Service) serveQuotas() {
-	api.SetQuota.Handle(s.Mux, gossip.WithCatalog(s.Gossip, func(ctx context.Context, q *api.Quota) (*rpc.Empty, error) {
-		return setCommand(s.Catalog).Propose(ctx, s.Group, &quotaChange{*q, record.NewKey()})
-	}))
-	api.RemoveQuota.Handle(s.Mux, gossip.WithCatalog(s.Gossip, s.removeQuota))
+	api.SetQuota.Handle(s.Mux, gossip.Changing(s.Gossip, gossip.WithCatalog(s.Gossip, func(ctx context.Context, q *api.Quota) (*rpc.Empty, error) {
+		return setCommand(s.Catalog).Propose(ctx, s.Group, &quotaChange{*q, gossip.TryOf(ctx)})
+	})))
+	api.RemoveQuota.Handle(s.Mux, gossip.Changing(s.Gossip, gossip.WithCatalog(s.Gossip, s.removeQuota)))
 	api.ListQuotas.Handle(s.Mux, func(ctx context.Context, _ *rpc.Empty) (*[]api.Quota, error) {
 		all := new([]api.Quota)
 		return all, s.Group.Read(ctx, func(r kv.Reader) error {

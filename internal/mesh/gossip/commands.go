@@ -107,9 +107,9 @@ func (g *Gossip) Set(ctx context.Context, topic, key string, value []byte) error
 	return err
 }
 
-// Assign proposes catalog.Catalog.Assign with a new Key, and returns once this node has applied it.
+// Assign proposes catalog.Catalog.Assign for the TryOf ctx, and returns once this node has applied it.
 func (g *Gossip) Assign(ctx context.Context, a catalog.Assignment) error {
-	a.Key = record.NewKey()
+	a.Try = TryOf(ctx)
 	_, err := g.commands.assign.Propose(ctx, g.config.Group, &a)
 	return err
 }

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/clock"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -73,6 +74,7 @@ func New(config Config) *Gossip {
 	exchangeMethod.Handle(config.Mux, g.serve)
 	contactsMethod.Handle(config.Mux, g.serveContacts)
 	hearsMethod.Handle(config.Mux, g.testify)
+	api.BeginChange.Handle(config.Mux, g.beginChange)
 	return g
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/clock"
+	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -134,7 +135,7 @@ func linkCap(limits []api.Limit, site, peer string, receivers int) float64 {
 }
 
 func (r *Replicator) handleLimits() {
-	api.SetLimit.Handle(r.Mux, r.setLimit)
+	api.SetLimit.Handle(r.Mux, gossip.Changing(r.Gossip, r.setLimit))
 	api.ListLimits.Handle(r.Mux, func(ctx context.Context, _ *rpc.Empty) (*[]api.Limit, error) {
 		_, err := r.Group.Barrier(ctx)
 		return new(r.allLimits()), err

@@ -50,9 +50,9 @@ func New(config Config) *Retention {
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	t := &Retention{config: config}
 	api.ListPolicies.Handle(config.Mux, t.list)
-	api.SetPolicy.Handle(config.Mux, gossip.WithCatalog(config.Gossip, t.set))
-	api.RemovePolicy.Handle(config.Mux, gossip.WithCatalog(config.Gossip, t.remove))
-	api.SetPolicyZone.Handle(config.Mux, gossip.WithCatalog(config.Gossip, t.setZone))
+	api.SetPolicy.Handle(config.Mux, gossip.Changing(config.Gossip, gossip.WithCatalog(config.Gossip, t.set)))
+	api.RemovePolicy.Handle(config.Mux, gossip.Changing(config.Gossip, gossip.WithCatalog(config.Gossip, t.remove)))
+	api.SetPolicyZone.Handle(config.Mux, gossip.Changing(config.Gossip, gossip.WithCatalog(config.Gossip, t.setZone)))
 	api.PlanPolicies.Handle(config.Mux, gossip.WithCatalog(config.Gossip, t.preview))
 	api.ApplyPolicies.Handle(config.Mux, gossip.WithCatalog(config.Gossip, t.apply))
 	return t

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
-	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/glob"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
@@ -61,10 +60,10 @@ func (all expectations) of(host, dataset string) api.Expectation {
 	return api.Expectation{Within: api.DefaultLateAfter}
 }
 
-// expecting sets or removes an expectation. Key is that of a catalog.Assignment.
+// expecting sets or removes an expectation.
 type expecting struct {
 	api.Expectation
-	Key record.Key
+	catalog.Try
 }
 
 func expectCommand(cat *catalog.Catalog) consensus.Command[expecting, rpc.Empty] {
@@ -75,7 +74,7 @@ func expectCommand(cat *catalog.Catalog) consensus.Command[expecting, rpc.Empty]
 			}
 		}
 		name := nameOf(e.Expectation)
-		a := catalog.Assignment{Topic: expectTopic, Name: name, Label: "the expectation for " + name, Key: e.Key}
+		a := catalog.Assignment{Topic: expectTopic, Name: name, Label: "the expectation for " + name, Try: e.Try}
 		switch {
 		case e.Within < 0 || e.Within > 0 && e.Never:
 			return rpc.Errorf(rpc.Invalid, "expect backups either within a time, or never")

@@ -52,7 +52,7 @@ func (s *site) commit(host string, age time.Duration, snapshot record.Snapshot) 
 }
 
 func (s *site) expect(e api.Expectation) error {
-	_, err := expectCommand(s.Catalog).Apply(s.tx, 0, &expecting{e, record.NewKey()})
+	_, err := expectCommand(s.Catalog).Apply(s.tx, 0, &expecting{e, catalog.Try{Key: record.NewKey()}})
 	return err
 }
 

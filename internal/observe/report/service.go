@@ -10,7 +10,6 @@ import (
 	"github.com/meshvault/meshvault/internal/admin/usage"
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/clock"
-	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/observe/status"
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -68,9 +67,9 @@ func Commands(cat *catalog.Catalog) []consensus.AnyCommand {
 func New(config Config) *Service {
 	s := &Service{Config: config}
 	api.Report.Handle(s.Mux, gossip.WithCatalog(s.Gossip, s.report))
-	api.Expect.Handle(s.Mux, func(ctx context.Context, e *api.Expectation) (*rpc.Empty, error) {
-		return expectCommand(s.Catalog).Propose(ctx, s.Group, &expecting{*e, record.NewKey()})
-	})
+	api.Expect.Handle(s.Mux, gossip.Changing(s.Gossip, func(ctx context.Context, e *api.Expectation) (*rpc.Empty, error) {
+		return expectCommand(s.Catalog).Propose(ctx, s.Group, &expecting{*e, gossip.TryOf(ctx)})
+	}))
 	api.Expectations.Handle(s.Mux, func(ctx context.Context, _ *rpc.Empty) (all *[]api.Expectation, err error) {
 		if _, err = s.Group.Barrier(ctx); err == nil {
 			s.Group.Look(func(r kv.Reader) { all = new([]api.Expectation(loadExpectations(s.Catalog, r))) })

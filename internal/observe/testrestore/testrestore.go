@@ -52,7 +52,7 @@ type Tester struct{ Config }
 func New(config Config) *Tester {
 	t := &Tester{config}
 	api.TestRestoreNow.Handle(t.Mux, gossip.WithCatalog(t.Gossip, t.testNow))
-	api.ScheduleTestRestores.Handle(t.Mux, gossip.WithCatalog(t.Gossip, t.setSchedule))
+	api.ScheduleTestRestores.Handle(t.Mux, gossip.Changing(t.Gossip, gossip.WithCatalog(t.Gossip, t.setSchedule)))
 	return t
 }
 

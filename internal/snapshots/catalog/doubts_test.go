@@ -10,7 +10,7 @@ import (
 )
 
 func changePolicy(t *testing.T, at *site) {
-	if err := at.Assign(at.disk, catalog.Assignment{Topic: "policy", Name: "p", Value: []byte{1}, Key: record.NewKey(), Retains: true}); err != nil {
+	if err := at.Assign(at.disk, catalog.Assignment{Topic: "policy", Name: "p", Value: []byte{1}, Try: catalog.Try{Key: record.NewKey()}, Retains: true}); err != nil {
 		t.Fatal(err)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
@@ -18,7 +19,7 @@ import (
 // So no version overwrites it. It counts as one more, until a change that knows of it has named it as replaced.
 const (
 	versionsTopic = "catalog/1/versions" // topic, name, key -> version
-	replacedTopic = "catalog/1/replaced" // topic, name, stamp of the plain setting
+	replacedTopic = "catalog/1/replaced" // topic, name, stamp of the plain setting or key of a void Try
 	// versionSeparator is in no topic, and in no last part of a key.
 	versionSeparator = "\n"
 )
@@ -30,8 +31,7 @@ type Assignment struct {
 	Value []byte
 	// Label names the setting to an operator, as in "quota fleet".
 	Label string
-	// Key tells this change from every other. It is zero in the logs of earlier releases, where the change is a Set.
-	Key record.Key
+	Try
 	// Retains says that policies go by the setting, so that the expiries which this change has not heard of are InDoubt.
 	Retains bool `cbor:",omitempty"`
 }
@@ -64,16 +64,32 @@ func splitVersionKey(key string) (topic, name string) {
 // unreplaced reports whether a plain setting still counts, and returns the key that would end that.
 func (c *Catalog) unreplaced(r kv.Reader, topic string, s storedSetting) (key string, counts bool) {
 	key = versionKey(topic, s.Key, fmt.Sprintf("%d %x", s.Stamp.Clock, kv.Encode(s.Stamp.At.Log)))
-	_, replaced := c.Setting(r, replacedTopic, key)
-	return key, !replaced
+	return key, !c.replaced(r, key)
 }
 
-// Assign replaces every version of a setting that this site has heard of.
+func (c *Catalog) replaced(r kv.Reader, key string) bool {
+	_, is := c.Setting(r, replacedTopic, key)
+	return is
+}
+
+// Assign replaces every version of a setting that this site has heard of. A Try that is repeated, or void, does nothing.
 func (c *Catalog) Assign(tx kv.Tx, a Assignment) error {
 	if a.Key == (record.Key{}) {
 		return c.Set(tx, a.Topic, a.Name, a.Value)
 	}
 	key := versionKey(a.Topic, a.Name, a.Key.String())
+	if _, repeated := tx.Get(settingKey(versionsTopic, key)); repeated || c.replaced(tx, key) {
+		return nil
+	}
+	var olds []string
+	for old := range c.SettingsUnder(tx, versionsTopic, versionKey(a.Topic, a.Name, ""), "") {
+		if _, name := splitVersionKey(old.Key); name == a.Name {
+			olds = append(olds, old.Key)
+		}
+	}
+	if slices.ContainsFunc(olds, func(old string) bool { return arrivedAfter(tx, old, a.Seen) }) {
+		return rpc.Errorf(rpc.Overtaken, "%s has been changed since this command began", a.Label)
+	}
 	var knew record.Vector
 	if a.Retains {
 		knew = c.Vector(tx)
@@ -82,11 +98,16 @@ func (c *Catalog) Assign(tx kv.Tx, a Assignment) error {
 	if err := c.set(tx, versionsTopic, key, kv.Encode(version{a.Value, a.Label}), knew); err != nil {
 		return err
 	}
-	for _, old := range slices.Collect(c.SettingsUnder(tx, versionsTopic, versionKey(a.Topic, a.Name, ""), "")) {
-		if _, name := splitVersionKey(old.Key); name != a.Name || old.Key == key {
+	for _, old := range olds {
+		if err := c.Set(tx, versionsTopic, old, nil); err != nil {
+			return err
+		}
+	}
+	for _, earlier := range a.Earlier {
+		if earlier == a.Key {
 			continue
 		}
-		if err := c.Set(tx, versionsTopic, old.Key, nil); err != nil {
+		if err := c.Set(tx, replacedTopic, versionKey(a.Topic, a.Name, earlier.String()), []byte{1}); err != nil {
 			return err
 		}
 	}
@@ -119,7 +140,7 @@ func (c *Catalog) Assigned(r kv.Reader, topic string) (all []Versions) {
 	}
 	for setting := range c.SettingsUnder(r, versionsTopic, versionKey(topic, ""), "") {
 		var one version
-		if _, name := splitVersionKey(setting.Key); kv.Unmarshal(setting.Value, &one) == nil {
+		if _, name := splitVersionKey(setting.Key); kv.Unmarshal(setting.Value, &one) == nil && !c.replaced(r, setting.Key) {
 			add(name, one)
 		}
 	}
