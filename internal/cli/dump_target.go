@@ -84,7 +84,7 @@ func replaceFile(path string, write func(io.Writer) error) error {
 	}
 	defer os.Remove(f.Name())
 	if err = write(f); err == nil {
-		config.KeepAccess(f, filepath.Join(folder, filepath.Base(path)), 0o777)
+		config.KeepAccess(f, path, 0o777)
 	}
 	if err := cmp.Or(err, f.Sync(), f.Close()); err != nil {
 		return err
