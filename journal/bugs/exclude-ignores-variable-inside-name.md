@@ -10,6 +10,6 @@
 
 **Cause:** `variable` in `internal/host/filter/interpret.go` finds `$NAME` only as a whole name, to spare `$RECYCLE.BIN`. `expandDollars`, which replaces any variable that is set, is applied only to the lines of a file.
 
-**How to avoid it:** Write `${STAGE}`.
+**Fix:** A variable that is set is replaced wherever it stands, in patterns and paths. `\$` keeps the sign.
 
-**Fix:** None yet. Replace the variables that are set in `expand` too.
+**Test:** `TestAVariableThatIsSetMayBePartOfAName`.

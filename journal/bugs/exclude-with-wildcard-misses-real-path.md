@@ -10,6 +10,6 @@
 
 **Cause:** `spellings` in `internal/host/filter/places.go` compares the start of the pattern with the real path as text.
 
-**How to avoid it:** Write patterns for the paths in the snapshot.
+**Fix:** The pattern is run along the real path, and what is left of it goes behind the stored path. It must name a part of that path and something below it. Otherwise `/mnt/snap-*/*`, written to keep frozen copies out of a backup of `/`, would have emptied a job that worked.
 
-**Fix:** None yet. Run the pattern along the real path, as `addRests` does for a restore, and put what is left of it behind the stored path.
+**Test:** `TestAWildcardMatchesTheRealPathOfASource`.

@@ -10,6 +10,6 @@
 
 **Cause:** `setFlags` in `internal/host/restore/flags.go` only adds flags, and `worker.finish` does not call it for an entry that has none.
 
-**How to avoid it:** Restore into a folder without flags, or clear them with `chattr -R`.
+**Fix:** A new file or folder loses the `+d` and `+A` that it inherited. Flags such as `+C` stay on purpose: an operator sets them on the target to say how to store what is restored. A flag that somebody set on an unchanged file stays too.
 
-**Fix:** None yet. Clear the flags that the entry lacks, other than the locks, as `setXattrs` removes an inherited ACL. Spare snapshots of releases that did not record flags.
+**Test:** `TestWhatIsRestoredDoesNotInheritNoDump`.

@@ -10,6 +10,6 @@
 
 **Cause:** `isInsideSource` in `internal/host/backup/place.go` takes `mail` for part of `home`, because it asks only the patterns and not the marker of the folder around it.
 
-**How to avoid it:** Exclude the folder with a pattern, and cancel that for the source with `!`.
+**Fix:** In a folder with a marker, a place that is no source only leads to its sources.
 
-**Fix:** None yet. Have `folder.list` note that it found a marker, and then give the places in that folder no `dir`, so that they only lead to their sources.
+**Test:** `TestASourceBelowAMarkerBringsNoNeighbours`.

@@ -55,6 +55,9 @@ func (t *task) run(start, end int) {
 		name := t.stretch.names[i]
 		*at = target{index: i, out: &t.stretch.entries[i], dir: t.dir, name: name, place: t.place.child(name), cursor: t.cursor.Child(name)}
 		if at.place != nil {
+			if t.marked && at.source() == nil {
+				at.dir = nil // It only leads to sources.
+			}
 			t.savePlace(at)
 		} else {
 			t.saveListed(at)

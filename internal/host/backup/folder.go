@@ -45,6 +45,8 @@ type folder struct {
 
 	past   *past
 	record *cache.FolderDraft
+	// marked means that a marker excludes its entries.
+	marked bool
 	// inner is nil unless its subfolders were saved first.
 	inner *innerFirst
 	// partial is set once an entry has been left out, without a trace in the tree.
@@ -123,6 +125,7 @@ func (f *folder) list() *scan.Listing {
 	list := &scan.Listing{}
 	if f.dir != nil {
 		if marker := f.marker(); marker != nil {
+			f.marked = true
 			f.partial.Store(true)
 			f.report(Excluded, f.path, "*", "the folder holds "+marker.Name)
 			list.Add([]string{marker.Name})

@@ -125,3 +125,14 @@ func TestDryRun(t *testing.T) {
 	h.options.DryRun = false
 	h.backup()
 }
+
+func TestASourceBelowAMarkerBringsNoNeighbours(t *testing.T) {
+	h := newHost(t)
+	for _, name := range []string{"private/.nobackup", "private/mail/inbox", "private/mail/rules"} {
+		h.write(name, nil)
+	}
+	h.options.Exclude.Markers = []backup.Marker{{Name: ".nobackup"}}
+	h.options.Sources = []backup.Source{{Path: h.dir}, {Path: h.path("private/mail/rules")}}
+	h.save()
+	h.expect("private private/.nobackup private/mail private/mail/rules")
+}

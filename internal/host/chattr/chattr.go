@@ -8,6 +8,7 @@ const (
 	Immutable  = 0x10
 	AppendOnly = 0x20
 	NoDump     = 0x40
+	NoAtime    = 0x80
 	// Locks keep a file from being changed, renamed or linked to.
 	Locks = Immutable | AppendOnly
 )

@@ -31,8 +31,8 @@ var mistakes = []mistake{
 // windowsPath finds a backslash that parts names. In \x2d, as systemd writes, it belongs to one.
 var windowsPath = regexp.MustCompile(`^[A-Za-z]:\\|[^\\]\\([A-Za-wyz]|x[^0-9a-f])`)
 
-// variable finds what can only be meant as a variable, unlike $RECYCLE.BIN and Outer$Inner.class.
-var variable = regexp.MustCompile(`\$\{(\w+)\}|^\$([A-Za-z_]\w*)$`)
+// variable finds what may be meant as a variable, with any backslash that says otherwise.
+var variable = regexp.MustCompile(`\$\{\w+\}|\\?\$[A-Za-z_]\w*`)
 
 // systemdEscape finds the \x2d in a name, and skips other escapes.
 var systemdEscape = regexp.MustCompile(`\\x[0-9a-f]{2}|\\.`)
@@ -123,6 +123,9 @@ func expand(text string, spellHome func(string) string) (expanded string, err er
 			name := strings.Trim(written, "${}")
 			value := os.Getenv(name)
 			if value == "" {
+				if written[0] == '\\' || written[1] != '{' && written != names[i] {
+					return written // as in $RECYCLE.BIN and Outer$Inner.class
+				}
 				err = fmt.Errorf("the variable %s is not set; write [$] for a literal dollar sign", name)
 			}
 			return value

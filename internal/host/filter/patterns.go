@@ -100,7 +100,7 @@ func (p *Patterns) Add(pattern string, ignoreCase bool) error {
 		if err != nil {
 			return fmt.Errorf("pattern %.300q: %w", pattern, err)
 		}
-		for _, meaning := range meanings {
+		for i, meaning := range meanings {
 			steps, err := compile(g, meaning.text)
 			if err != nil {
 				return err
@@ -110,6 +110,9 @@ func (p *Patterns) Add(pattern string, ignoreCase bool) error {
 			} else {
 				p.push(steps)
 				p.addBelowRoot(steps)
+				if i == 0 { // The others are spelt with aliases already.
+					p.addBelowAliases(steps)
+				}
 			}
 		}
 	}

@@ -27,12 +27,12 @@ func (p *Patterns) spellings(text string) []string {
 // addBelowRoot adds what is left of a pattern once it has matched the folders that the root stands for.
 func (p *Patterns) addBelowRoot(steps []step) {
 	var inSnapshot []int
-	if len(Components(p.Folder)) > 0 {
+	if p.Folder != "" && len(Components(p.Folder)) > 0 {
 		inSnapshot = p.addRests(steps, p.Folder)
 	}
 	// A name on the way to the target is there by chance, unless the pattern spells out the way from it.
-	spans := steps[0].kind == anyDepth && slices.ContainsFunc(steps, func(s step) bool { return s.kind == anyDepth && s.begun })
-	if len(Components(p.Target)) > 0 && p.Target != p.Folder && !spans {
+	byChance := steps[0].kind == anyDepth && slices.ContainsFunc(steps, spans)
+	if p.Target != "" && len(Components(p.Target)) > 0 && p.Target != p.Folder && !byChance {
 		before := len(p.starts)
 		p.addRests(steps, p.Target, inSnapshot...)
 		if p.viaTarget == nil {
@@ -48,18 +48,50 @@ func (p *Patterns) addBelowRoot(steps []step) {
 // everything only because of where dir lies, as tmp, /mnt/** and /*/* could.
 // It returns the steps at which those rests begin, and skips the ones that are known already.
 func (p *Patterns) addRests(steps []step, dir string, known ...int) (added []int) {
-	alone := Patterns{steps: append(slices.Clone(steps), step{kind: end}), starts: []int{0}}
-	names := func(s step) bool { return s.kind != folder && strings.Trim(s.name, "*") != "" }
-	for _, i := range alone.cursor(dir).at {
+	for _, i := range stepsAfter(steps, dir) {
 		done, rest := steps[:i], steps[i:]
 		if len(rest) == 0 || rest[0].kind == folder || slices.Contains(known, i) {
 			continue
 		}
-		spelt := len(done) == len(Components(dir)) && !slices.ContainsFunc(done, func(s step) bool { return !names(s) })
-		if spelt || rest[0].begun && slices.ContainsFunc(rest, names) {
+		if spells(done, dir) || rest[0].begun && slices.ContainsFunc(rest, names) {
 			p.push(rest)
 			added = append(added, i)
 		}
 	}
 	return added
+}
+
+// addBelowAliases adds what is left of a pattern that names both a part of a real path and something below it.
+func (p *Patterns) addBelowAliases(steps []step) {
+	for _, alias := range p.Aliases {
+		for _, i := range stepsAfter(steps, alias.From) {
+			done, rest := steps[:i], steps[i:]
+			if !slices.ContainsFunc(done, names) || !slices.ContainsFunc(rest, names) || !spells(done, alias.From) && slices.ContainsFunc(steps[:i+1], spans) {
+				continue
+			}
+			var way []step
+			for _, name := range Components(alias.To) {
+				if rest[0].fold {
+					name = toLower(name)
+				}
+				way = append(way, step{given: rest[0].given, name: name, begun: way != nil})
+			}
+			p.push(append(way, rest...))
+		}
+	}
+}
+
+// stepsAfter returns the steps of a pattern that may come next below dir.
+func stepsAfter(steps []step, dir string) []int {
+	alone := Patterns{steps: append(slices.Clone(steps), step{kind: end}), starts: []int{0}}
+	return alone.cursor(dir).at
+}
+
+func names(s step) bool { return s.kind != folder && strings.Trim(s.name, "*") != "" }
+
+func spans(s step) bool { return s.kind == anyDepth && s.begun }
+
+// spells reports whether steps that have matched dir name each of its folders.
+func spells(steps []step, dir string) bool {
+	return len(steps) == len(Components(dir)) && !slices.ContainsFunc(steps, func(s step) bool { return !names(s) })
 }

@@ -71,3 +71,24 @@ func expect(t *testing.T, p *Patterns, patterns, yes, no string) {
 		}
 	}
 }
+
+func TestAWildcardMatchesTheRealPathOfASource(t *testing.T) {
+	for _, c := range []struct{ patterns, yes, no string }{
+		{"/mnt/snap-*/keys", "/home/keys", "/home/ann/keys"},
+		{"snap-0131/keys", "/home/keys", "/home/ann/keys"},
+		{"/mnt/snap-*/**/keys", "/home/keys /home/ann/keys", "/home/ann"},
+		// These are not about the source.
+		{"/mnt/snap-* /mnt/snap-*/* /mnt/**/keys mnt/**/keys /*/*/keys", "", "/home/keys"},
+	} {
+		expect(t, &Patterns{LeavesOut: true, Aliases: []Alias{{"/mnt/snap-0131", "/home"}}}, c.patterns, c.yes, c.no)
+	}
+}
+
+func TestAVariableThatIsSetMayBePartOfAName(t *testing.T) {
+	t.Setenv("STAGE", "prod")
+	expect(t, &Patterns{LeavesOut: true}, `/a/$STAGE.key /b/\$STAGE.key /$RECYCLE.BIN`, "/a/prod.key /b/$STAGE.key /$RECYCLE.BIN", "/b/prod.key")
+}
+
+func TestALeadingWildcardStandsForAFolder(t *testing.T) {
+	expect(t, &Patterns{LeavesOut: true}, "/*/*/keys /*/tmp", "/home/ann/keys /var/tmp", "/home/keys /tmp")
+}

@@ -31,6 +31,14 @@ func setFlags(n dirfs.Node, flags uint32) error {
 	return nil
 }
 
+// disinherit takes off a new entry what its folder passed on, except for flags that say how to store it.
+func (f *folder) disinherit(e *manifest.Entry) {
+	f.readHeritage.Do(func() { f.heritage = f.dir.Self().Flags() & (chattr.NoDump | chattr.NoAtime) })
+	if unwanted := f.heritage &^ e.Flags; unwanted != 0 {
+		_ = f.dir.Named(e.Name).ChangeFlags(0, unwanted) // Any owner may, who can open it.
+	}
+}
+
 // withLocks returns a folder's entry with what Locked adds. A made-up one gets no metadata, so its locks are respected.
 func (r *restorer) withLocks(path *manifest.Path, e *manifest.Entry) *manifest.Entry {
 	if len(r.Locked) == 0 || !isKnown(e) {

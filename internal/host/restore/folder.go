@@ -38,6 +38,9 @@ type folder struct {
 	// unfinished counts only those items.
 	unfinished sync.WaitGroup
 	names      nameSet
+	// heritage are the flags that it passes on, and that a restore takes off. They are read once.
+	heritage     uint32
+	readHeritage sync.Once
 }
 
 var errYields = errors.New("something else is kept in its place")
@@ -76,6 +79,7 @@ func (r *restorer) openFolder(ctx context.Context, parent, f *folder) error {
 		f.action, f.fresh = created(exists), true
 		if !r.DryRun {
 			f.dir, err = r.makeDir(parent.dir, f.entry, exists)
+			parent.disinherit(f.entry)
 		}
 	}
 	r.flush(f)

@@ -76,6 +76,9 @@ func (w *worker) gather(ctx context.Context, pieces []piece) [][]patch {
 // finish places an item whose pieces are all done. f is its temporary file, or nil.
 func (w *worker) finish(ctx context.Context, it *item, f *os.File) {
 	action, err := w.place(ctx, it, f)
+	if (action == Restored || action == Updated) && it.Type == manifest.File && !w.DryRun {
+		it.in.disinherit(it.Entry)
+	}
 	if action == Failed {
 		_ = setFlags(it.in.dir.Named(it.Name), it.lifted) // The failure is what matters.
 	} else if it.Flags != 0 && it.Type == manifest.File && action != Kept && !w.DryRun {
