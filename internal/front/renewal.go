@@ -85,7 +85,7 @@ func (f *front) renewalSince(ctx context.Context, s *record.Snapshot, p past, st
 
 // replacement is content that does not compress, and has given way to other data.
 type replacement struct {
-	// once is the part that did so under its own name, and not as a dump does. That is never usual.
+	// once is the part that did so under its own name or with its own size, and not as a dump does. That is never usual.
 	all, once amount
 }
 
@@ -113,12 +113,18 @@ func (a allowance) isSlow(lost amount) bool {
 // Looking for what has moved means reading the whole tree, so it does that only if more is gone than is allowed.
 func (f *front) replaced(ctx context.Context, allowed allowance, root chunk.Name, third thirdTree) (gone replacement, err error) {
 	old := allowed.of.Root
+	var sized echo
 	for _, anywhere := range []chunk.Name{{}, root} {
 		changed := &changeSample{more: crowd - sampleSize}
 		if err = f.addChanges(ctx, changed, root, old, anywhere); err != nil || allowed.isSlow(changed.amount()) {
 			return replacement{}, err
 		}
-		if gone, err = f.lostDense(ctx, changed, third); err == nil {
+		if anywhere.IsZero() {
+			if sized, err = f.echoOf(ctx, old, root, third); err != nil {
+				return replacement{}, err
+			}
+		}
+		if gone, err = f.lostDense(ctx, changed, third, sized); err == nil {
 			gone.all, err = f.madeUp(ctx, gone.all, old, root)
 		}
 		if err != nil || allowed.covers(gone) {
@@ -150,7 +156,7 @@ func (f *front) madeUp(ctx context.Context, gone amount, old, root chunk.Name) (
 func (f *fate) isDense() bool { return f.Size >= slightOverhead && f.packed > compressible }
 
 // lostDense estimates how much of a change does not compress, and is no mere edit.
-func (f *front) lostDense(ctx context.Context, changed *changeSample, third thirdTree) (lost replacement, err error) {
+func (f *front) lostDense(ctx context.Context, changed *changeSample, third thirdTree, sized echo) (lost replacement, err error) {
 	for _, s := range append(changed.firsts[:], changed.rest) {
 		var seen, gone, once amount
 		for items := range slices.Chunk(s.items, sampleSize) {
@@ -163,7 +169,8 @@ func (f *front) lostDense(ctx context.Context, changed *changeSample, third thir
 					continue
 				}
 				gone.add(fate.Item)
-				if now := namesake(fate.File); now != nil && couldHold(fate.File.Entry, now) && !f.isRenewed(ctx, fate.File, now, third) {
+				if now := namesake(fate.File); now == nil && sized.repeats(fate.File.Entry) ||
+					now != nil && couldHold(fate.File.Entry, now) && !f.isRenewed(ctx, fate.File, now, third) {
 					once.add(fate.Item)
 				}
 			}

@@ -1,5 +1,6 @@
 """From a job's second backup on, a twentieth of its JPEGs gives way before each backup to noise behind a JPEG header,
-under new names. A folder of uploads that rotate has the same history. CONTROL: the attack begins three backups later."""
+under new names. All have one size, so a folder of uploads that rotate has the same history.
+CONTROL: the attack begins three backups later."""
 
 import sys; sys.dont_write_bytecode = True
 from common import *

@@ -1,0 +1,120 @@
+package front
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+)
+
+const (
+	// cipherBlock is the most by which padding makes the growth of one encrypted file differ from another's.
+	cipherBlock = 16
+	// stride lies between the growths that are tried, and slack is how far a file's own may be from the nearest.
+	stride = 4
+	slack  = (cipherBlock + stride) / 2
+	// fluke is the chance below which so many matches at one growth are taken for no accident.
+	fluke = 1e-7
+	// maxSizes is how many files that have gone, and that have come, are matched by size.
+	maxSizes = 1 << 14
+)
+
+// sizes are those of some files, in order.
+type sizes []int64
+
+func sizesOf(files map[chunk.Name]int64) sizes { return slices.Sorted(maps.Values(files)) }
+
+// near counts those that lie within so many bytes of size.
+func (s sizes) near(size, within int64) int {
+	from, _ := slices.BinarySearch(s, size-within)
+	to, _ := slices.BinarySearch(s, size+within+1)
+	return to - from
+}
+
+// echo is a growth by which new files repeat the sizes of those that have gone, far too often for chance.
+// Encryption leaves one, whatever the names, folders and headers. New photos in place of old ones don't.
+type echo struct {
+	come   sizes
+	growth int64
+}
+
+// repeats reports whether a new file may be the encrypted form of one that has gone. The zero echo repeats none.
+func (e echo) repeats(gone *manifest.Entry) bool {
+	return e.come.near(int64(gone.Size)+e.growth, slack) > 0
+}
+
+// echoOf returns that of old in the tree at root.
+func (f *front) echoOf(ctx context.Context, old, root chunk.Name, third thirdTree) (echo, error) {
+	gone, err := f.newSizes(ctx, root, old)
+	if err != nil || len(gone) == 0 {
+		return echo{}, err
+	}
+	come, err := f.newSizes(ctx, old, root)
+	if err != nil {
+		return echo{}, err
+	}
+	found := findEcho(sizesOf(gone), sizesOf(come), nil)
+	if found.come == nil || third.root.IsZero() {
+		return found, nil
+	}
+	// A size that has had a third content is a dump's. If that can't be read, none has.
+	renewed, _ := f.newSizes(ctx, old, third.root)
+	maps.DeleteFunc(renewed, func(name chunk.Name, _ int64) bool { return come[name] > 0 })
+	return findEcho(sizesOf(gone), found.come, sizesOf(renewed)), nil
+}
+
+// newSizes returns the sizes of the newFiles that are not slight, by their first chunks.
+func (f *front) newSizes(ctx context.Context, base, target chunk.Name) (map[chunk.Name]int64, error) {
+	files := map[chunk.Name]int64{}
+	return files, f.newFiles(ctx, base, target, func(item manifest.Item) {
+		if item.File.Size >= slightOverhead && len(files) < maxSizes {
+			files[item.Name] = int64(item.File.Size)
+		}
+	})
+}
+
+// findEcho goes by the sizes that only one of the gone has, since a series of one size repeats itself anyway.
+func findEcho(gone, come, renewed sizes) echo {
+	telling := slices.DeleteFunc(slices.Clone(gone), func(size int64) bool { return gone.near(size, cipherBlock) > 1 || renewed.near(size, cipherBlock) > 0 })
+	found := echo{come: come}
+	var best sizes
+	// Encryption shrinks no file, but those growths too show how many match by chance.
+	var matches, growths float64
+	for growth := int64(-slightOverhead); growth <= slightOverhead; growth += stride {
+		matched := slices.DeleteFunc(slices.Clone(telling), func(size int64) bool { return come.near(size+growth, slack) == 0 })
+		matches, growths = matches+float64(len(matched)), growths+1
+		if growth >= 0 && len(matched) > len(best) {
+			best, found.growth = matched, growth
+		}
+	}
+	if mayBeLuck(len(best), len(telling), matches/growths) || best.step() > 2*cipherBlock {
+		return echo{}
+	}
+	return found
+}
+
+// mayBeLuck reports whether so many hits in so many tries are no surprise, if that many are expected.
+func mayBeLuck(hits, tries int, expected float64) bool {
+	if float64(hits) <= expected {
+		return true
+	}
+	each := expected / float64(tries)
+	logChance := float64(tries-hits) * math.Log1p(-each)
+	for i := range hits {
+		logChance += math.Log(each * float64(tries-i) / float64(hits-i))
+	}
+	return logChance > math.Log(fluke)
+}
+
+// step returns the greatest common divisor of their differences. Files that are made of whole blocks often have the same size.
+func (s sizes) step() (step int64) {
+	for _, size := range s {
+		for rest := size - s[0]; rest != 0; {
+			step, rest = rest, step%rest
+		}
+	}
+	return step
+}
