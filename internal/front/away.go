@@ -3,6 +3,7 @@ package front
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
@@ -13,7 +14,7 @@ import (
 const (
 	// maxSpots is how many spots are counted apart. Any others count as one.
 	maxSpots = 1 << 16
-	// maxAwaited is how many snapshots a job keeps for files that went missing during a doubt.
+	// maxAwaited is how many snapshots a job keeps for files that went missing during a doubt, and how many for ruined ones.
 	maxAwaited = 4
 )
 
@@ -21,12 +22,14 @@ const (
 // missing, as on a share that is not mounted, begin no doubt. But they may be those that caused one, and come back.
 // The doubt itself does end, so that the next one keeps a snapshot with all that has been written since.
 func (f *front) assessAway(ctx context.Context, s *record.Snapshot, p past) error {
-	var awaited spares
+	var awaited, ruined spares
 	for _, k := range p.awaited {
 		if !endangers(s, &k.Snapshot) || f.isRuined(ctx, s, p, k) {
-			k.stake = 1
+			k.stake = float64(k.doubted) // The start of an attack counts for more than its course.
+			ruined.add(k)
+		} else {
+			awaited.add(k)
 		}
-		awaited.add(k)
 	}
 	ends := func(before []*catalog.Entry, backups uint32) {
 		for _, e := range before {
@@ -42,12 +45,29 @@ func (f *front) assessAway(ctx context.Context, s *record.Snapshot, p past) erro
 		ends(p.steady, last.Snapshot.Renewal.Unusual)
 	}
 	for i, k := range awaited {
-		if k.stake == 0 {
-			awaited[i].stake = f.awayShare(ctx, s, k)
+		awaited[i].stake = f.awayShare(ctx, s, k)
+	}
+	if k, needed := f.guardOfNewer(ctx, s, p, slices.Concat(awaited, ruined)); needed {
+		ruined.add(k)
+	}
+	s.Spares = slices.Concat(s.Spares, awaited.records(maxAwaited), ruined.records(maxAwaited))
+	return context.Cause(ctx)
+}
+
+// guardOfNewer returns the last snapshot. Though in doubt itself, it is needed if s may have ruined files that are newer than those kept so far.
+func (f *front) guardOfNewer(ctx context.Context, s *record.Snapshot, p past, spared spares) (k spare, needed bool) {
+	last := p.newest(func(was *record.Snapshot) bool { return isSound(was) && (s.Shrunken || !was.Shrunken) })
+	if last == nil || !isSpoiling(&last.Snapshot) || !endangers(s, &last.Snapshot) || len(p.intact) == 0 {
+		return k, false
+	}
+	kept := p.intact[0]
+	for _, k := range spared {
+		if k.stake > 0 && k.Snapshot.Compare(&kept.Snapshot) > 0 {
+			kept = k.Entry
 		}
 	}
-	s.Spares = append(s.Spares, awaited.records(maxAwaited)...)
-	return context.Cause(ctx)
+	k = spare{Entry: last, doubted: 1, stake: 1}
+	return k, kept.ID != last.ID && f.spoilsNewer(ctx, s, p, last, kept) && f.isRuined(ctx, s, p, k)
 }
 
 // isRuined reports whether s would be in doubt beside a spared snapshot, as when the files have come back

@@ -27,7 +27,7 @@ type past struct {
 	intact []*catalog.Entry
 	// steady are those from before the job began to replace unusually much that does not compress.
 	steady []*catalog.Entry
-	// awaited are those from before earlier doubts, which only missing files have kept open.
+	// awaited have files that went missing during a doubt, or came during one and were ruined.
 	awaited spares
 	// fuller may have files that it could not read. So may unasked, a line of snapshots whose version could spare none.
 	fuller  spares

@@ -166,6 +166,25 @@ func TestADeletionDuringOneDoubtHidesNoOther(t *testing.T) {
 	}
 }
 
+func TestADoubtLeavesNoNewerFilesUnguarded(t *testing.T) {
+	// Ten files are encrypted on the third night. The newer files come on the fourth, and change from the sixth on.
+	amid := func(newer func(done int) tree) func(int) tree {
+		return func(n int) tree {
+			all := join(folder(prose, 0, 0, 400), folder(noise, 1, 0, 10*min(1, n/2)))
+			return join(all, map[bool]tree{true: newer(min(20, 10*max(0, n-4)))}[n >= 3])
+		}
+	}
+	expectSpares(t, nil, map[string]nightsCase{
+		"encrypted": {",,,,,e,e,e", amid(func(done int) tree { return join(folder(prose, 0, 500, 520), folder(noise, 1, 500, 500+done)) })},
+		"and-renamed": {",,,,,e,e,e", amid(func(done int) tree {
+			return join(jpegs("/d/a/%d.jpg", 0, done, 20), dense("/d/a/%d.jpg.locked", "", 3016, 1, 0, done))
+		})},
+		"replaced": {",,,,,,,", amid(func(done int) tree { return join(folder(prose, 0, 500, 520), folder(prose, 1, 500, 500+done)) })},
+		"deleted":  {",,,,,,,", amid(func(done int) tree { return folder(prose, 0, 500+done, 520) })},
+		"old-ones": {",,,,,,,", amid(func(done int) tree { return folder(noise, 1, 10, 10+done) })},
+	})
+}
+
 func TestACrowdOfEditedFilesOfTheSameSizeHidesNoReplacement(t *testing.T) {
 	expectNights(t, map[string]nightsCase{"crowd": {"..++", func(n int) tree {
 		all := join(jpegs("/d/img%d.jpg", 0, 0, 10), dense("/d/img%d.jpg", "", 3016, 1, 0, max(0, n-1)))

@@ -59,14 +59,30 @@ func (f *front) assessSince(ctx context.Context, s *record.Snapshot, intact *cat
 	return err
 }
 
+// spoilsNewer reports whether s may have ruined files of the last snapshot that an earlier one lacks, or if that can't be told.
+func (f *front) spoilsNewer(ctx context.Context, s *record.Snapshot, p past, last, earlier *catalog.Entry) bool {
+	was := &last.Snapshot
+	gone, err := f.censusBeyond(ctx, s.Root, was.Root, earlier.Snapshot.Root)
+	if err != nil {
+		return true
+	}
+	_, perhaps, err := f.spoiltOf(ctx, was, s.Root, gone, routineOf(s, p, last), false)
+	return err != nil || perhaps > leastLoss(s, was, 1)
+}
+
 // spoilt estimates the share of was that compressed or had a signature, and has mere noise in its place in the tree
 // at root. It may be as much as perhaps. If thorough, it reads both trees whole to leave out what was moved or zipped.
 func (f *front) spoilt(ctx context.Context, was *record.Snapshot, root chunk.Name, usual routine, thorough bool) (surely, perhaps float64, err error) {
-	all := amount{float64(was.Files), float64(was.Bytes)}
 	gone, err := f.census(ctx, root, was.Root, thorough)
 	if err != nil {
 		return 0, 0, err
 	}
+	return f.spoiltOf(ctx, was, root, gone, usual, thorough)
+}
+
+// spoiltOf is spoilt for those of the files that a census has found gone.
+func (f *front) spoiltOf(ctx context.Context, was *record.Snapshot, root chunk.Name, gone census, usual routine, thorough bool) (surely, perhaps float64, err error) {
+	all := amount{float64(was.Files), float64(was.Bytes)}
 	surely, perhaps, err = f.obscured(ctx, was, root, gone, thorough)
 	if err != nil {
 		return surely, perhaps, err
@@ -129,6 +145,11 @@ func (f *front) census(ctx context.Context, base, target chunk.Name, thorough bo
 	if thorough {
 		anywhere = base
 	}
+	return f.censusBeyond(ctx, base, target, anywhere)
+}
+
+// censusBeyond is a census without what the tree at anywhere has.
+func (f *front) censusBeyond(ctx context.Context, base, target, anywhere chunk.Name) (c census, err error) {
 	changed, err := f.changes(ctx, base, target, anywhere)
 	if err != nil {
 		return c, err

@@ -9,7 +9,7 @@ type Spared struct {
 	// Order and Seconds are those of that snapshot. They tell which came before it, even once it is gone.
 	Order   uint64 `json:"order"`
 	Seconds int64  `json:"seconds"`
-	// Doubted counts the backups since it, if the files went missing while they may have been under attack.
+	// Doubted counts the backups since it, if the files went missing or were ruined while the job was in doubt.
 	// It is zero if they could not be read.
 	Doubted uint32 `json:"doubted"`
 }

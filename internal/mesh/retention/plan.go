@@ -204,7 +204,7 @@ func (p *planner) judge(c *candidate) verdict {
 	case successor == nil && !slices.ContainsFunc(c.heirs, func(heir *candidate) bool { return !heir.ignores(c) }):
 		c.reasons = []string{"no backup has been compared with it since it was imported"}
 	case successor == nil && !slices.ContainsFunc(c.heirs, func(heir *candidate) bool { return !heir.Snapshot.IsSparing(c.spared()) }):
-		c.reasons = []string{"it has files that later backups could not read or find"}
+		c.reasons = []string{"it has files that later ones lack, or that may have been encrypted"}
 	case successor == nil:
 		c.reasons = []string{"every later snapshot is partial, shrunken, rewritten or not yet known to be good"}
 	}
