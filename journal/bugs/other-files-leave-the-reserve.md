@@ -14,4 +14,4 @@
 
 **Cost:** None.
 
-**Still so:** The note is in memory, so [a restart can lose it](restart-forgets-who-filled-the-disk.md).
+**Later:** The note was only in memory, so [a restart could lose it](restart-forgets-who-filled-the-disk.md).

@@ -8,10 +8,12 @@
 
 **Showed as:** A disk of 600 MB held 120 MB of shards, and another file left 49 MB free. Once its node had restarted, a backup exited 1 with "s0-1 is full". `status` says that the site is full, and hosts use their next site.
 
-**Cause:** What took the last of a disk's room is known only in memory (`spell` in `internal/site/shard/space.go`). After a restart, a disk with over an eighth of shards and over a quarter of its reserve left counts as full of shards.
+**Cause:** What took the last of a disk's room was known only in memory. After a restart, a disk with over an eighth of shards and over a quarter of its reserve left counted as full of shards.
 
-**How to avoid it:** Remove the other files, or stop that node until you can.
+**Fix:** The node notes it in its map of the shards whenever it has changed by a thirty-second of the free room (`internal/site/shard/spell.go`).
 
-**Fix:** None yet. The node would have to keep that note on a disk that is nearly full.
+**Wrong guess:** That the note would have to be written on a disk that is nearly full. What it says is known while there is still plenty of room.
 
-**Test:** `test/known/storage/restart-forgets-who-filled-the-disk.py`
+**Test:** `TestARestartRemembersWhatFilledADisk`.
+
+**Cost:** A row in the map for each disk. A node that has lost its map guesses as before.

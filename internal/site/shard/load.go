@@ -66,7 +66,7 @@ func (s *Store) openMap(lineage uint64) error {
 		volumes[v.id], malformed = v, kv.Unmarshal(value, &v.volumeRow)
 		return malformed == nil
 	})
-	err = errors.Join(err, malformed, m.scan(key(keyDropped), key(keyDropped+1), func(_, size []byte) bool {
+	err = errors.Join(err, malformed, s.loadSpells(m), m.scan(key(keyDropped), key(keyDropped+1), func(_, size []byte) bool {
 		resting += FileSize(binary.LittleEndian.Uint32(size))
 		return true
 	}))

@@ -29,6 +29,7 @@ const (
 	keyPlace   = 'p' // volume, offset → name, shard size u32; for each entry's Home
 	keyVolume  = 'v' // volume → volumeRow
 	keyDropped = 'd' // time, name → shard size u32; for each entry that is Dropped
+	keySpell   = 's' // a disk's path → spellRow
 
 	mapVersion = 1
 )

@@ -132,7 +132,7 @@ func (s *Store) tidyForever(ctx context.Context) {
 		}
 		s.expireWindows()
 		s.staging.expire(2 * lingering)
-		err := s.reclaim(ctx, s.mayRest(), true)
+		err := errors.Join(s.reclaim(ctx, s.mayRest(), true), s.noteSpells())
 		if !s.locations.unsaved.Load() {
 			saved = time.Now()
 		} else if since := time.Since(saved); min(idle, since) > saveWhenIdle || since > saveWhenBusy {

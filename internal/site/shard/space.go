@@ -1,9 +1,7 @@
 package shard
 
 import (
-	"cmp"
 	"errors"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -94,25 +92,6 @@ func (d *disk) noteOverrun(usage vfs.DiskUsage, free int64) {
 	if invaded := int64(usage.AvailBytes) < reserveOf(largest)/4; invaded || free >= leastKept {
 		d.overrun.Store(invaded)
 	}
-}
-
-// spell is the time since a disk last had plenty of room. Before it is seen to, that is since it was empty.
-type spell struct {
-	mu sync.Mutex
-	// free is the room that it had then, used its shards, and mostUsed the most that those have been since.
-	free, used, mostUsed int64
-}
-
-// squeezed reports whether a disk has little room, and shards have taken hardly any of what has gone.
-func (p *spell) squeezed(r room, used int64) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	plenty := min(leastKept, r.total/4)
-	if r.free >= plenty {
-		p.free, p.used, p.mostUsed = r.free, used, used
-	}
-	p.mostUsed = max(p.mostUsed, used)
-	return r.free < plenty/2 && p.mostUsed-p.used < cmp.Or(p.free, r.total)/8
 }
 
 // Space measures the node's disks together.

@@ -63,3 +63,28 @@ func TestADiskIsOverrunIfOtherFilesHaveTakenItsRoomAndLeftItsReserve(t *testing.
 		}
 	}
 }
+
+func TestARestartRemembersWhatFilledADisk(t *testing.T) {
+	const total, left = 100 << 30, 3 << 28
+	for name, c := range map[string]struct {
+		leftBefore, shardsBefore, shards int64
+		overrun                          bool
+	}{
+		"other files":                {total / 2, total / 2, total / 2, true},
+		"shards, beside other files": {total / 20, 0, total/20 - left, false},
+	} {
+		fs := &measured{FS: vfs.NewMem(), total: total, left: uint64(c.leftBefore)}
+		n := start(t, fs)
+		overrun := func(shards int64) bool {
+			n.diskList()[0].live.Store(shards)
+			return n.Space().Overrun
+		}
+		overrun(c.shardsBefore)
+		fs.left = left
+		before := overrun(c.shards)
+		n.restartOn(fs)
+		if after := overrun(c.shards); before != c.overrun || after != c.overrun {
+			t.Errorf("%s: overrun is %v, and %v after a restart", name, before, after)
+		}
+	}
+}

@@ -159,6 +159,7 @@ func (s *Store) Close() error {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
 	defer cancel()
+	_ = s.noteSpells() // The next start can do with an older note.
 	if s.locations.unsaved.Load() {
 		_ = s.locations.save(ctx) // It only spares the next start some reading.
 	}
