@@ -10,7 +10,6 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -29,7 +28,7 @@ import (
 //	disks.json    which disks it has
 //	shardmap/     where on them each shard is, which can be rebuilt
 //	flash/        shards on their way to the disks, and a cache of those
-//	set-aside-*/  the six above, from a history that the site abandoned
+//	set-aside-*/  the six above, from a history that the site abandoned; disks.json is a copy
 //	headroom/     space set aside for the day that something else fills the disk
 const (
 	// Format 1 has a file for each shard. Its program must refuse a folder with volumes, which it would take for empty.
@@ -45,10 +44,6 @@ const (
 	// firstHeadroomDir is what format 1 called that.
 	firstHeadroomDir = "ballast"
 )
-
-// contents lists what makes a node remember anything. The identity comes last,
-// so a disk that is set aside only in part still has it, and is set aside again.
-func contents() []string { return append(shard.Contents(), indexDir, consensusDir) }
 
 type owner struct {
 	Format int    `json:"format"`
@@ -131,21 +126,21 @@ func writeOwner(path string, self owner) error {
 	return vfsutil.WriteFile(vfs.Default, path, append(text, '\n'))
 }
 
-// setAside makes the disk look empty without deleting anything, and returns where its
-// contents went. A disk that is mounted at shards/ stays in place, as every other disk does.
+// setAside makes the disk look empty without deleting anything, and returns where its contents went.
 func setAside(files vfs.FS, dir string) (string, error) {
 	aside := filepath.Join(dir, "set-aside-"+rand.Text()[:8])
 	if err := files.MkdirAll(aside, 0o700); err != nil {
 		return "", err
 	}
-	for _, name := range contents() {
-		err := files.Rename(filepath.Join(dir, name), filepath.Join(aside, name))
-		if mounted := name == shardsDir && errors.Is(err, syscall.EBUSY); err != nil && !mounted && !errors.Is(err, fs.ErrNotExist) {
-			return "", err
+	move := func(name string) error {
+		if err := files.Rename(filepath.Join(dir, name), filepath.Join(aside, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
 		}
-		if err := errors.Join(vfsutil.SyncDir(files, aside), vfsutil.SyncDir(files, dir)); err != nil {
-			return "", err
-		}
+		return errors.Join(vfsutil.SyncDir(files, aside), vfsutil.SyncDir(files, dir))
 	}
-	return aside, nil
+	if err := errors.Join(shard.SetAside(files, dir, aside, move), move(indexDir)); err != nil {
+		return "", err
+	}
+	// The identity comes last, so a disk that is set aside only in part still has it, and is set aside again.
+	return aside, move(consensusDir)
 }

@@ -19,9 +19,6 @@ const (
 	mapDir       = "shardmap"
 )
 
-// Contents lists the store's files and folders under the data folder.
-func Contents() []string { return []string{defaultDir, flashDir, mapDir, registryFile} }
-
 // registered is what a node remembers of a disk, so that it can tell one that is
 // missing from one that is new.
 type registered struct {
@@ -37,6 +34,8 @@ type registered struct {
 	Legacy    bool `json:"legacy,omitempty"`
 	Unclaimed bool `json:"unclaimed,omitempty"`
 	Awaited   bool `json:"awaited,omitempty"`
+	// Unmapped says that it has not been seen since the map was set aside, which therefore can't say what is on it.
+	Unmapped bool `json:"unmapped,omitempty"`
 }
 
 func (s *Store) defaultDisk() string { return s.fs.PathJoin(s.cfg.Dir, defaultDir) }
@@ -266,11 +265,17 @@ func (s *Store) forgetSpentDisks() error {
 			return false
 		case d.present():
 			return d.draining.Load() && !d.legacy.exist.Load() && len(s.volumesWhere(func(v *volume) bool { return v.disk == d })) == 0
+		case s.registry[d.path].Unmapped && !d.unneeded.Load():
+			return false
 		}
 		return len(s.volumesWhere(func(v *volume) bool { return v.disk == nil && v.Live > 0 && !v.Flash })) == 0 &&
 			(d.draining.Load() || !s.registry[d.path].Added)
 	}
 	for _, d := range s.diskList() {
+		if was := s.registry[d.path]; was.Unmapped && d.present() {
+			was.Unmapped = false
+			s.registry[d.path] = was
+		}
 		if !spent(d) {
 			continue
 		}

@@ -36,7 +36,7 @@ type Config struct {
 	// Client calls the site's nodes, and Mux serves them.
 	Client *rpc.Client
 	Mux    *rpc.Mux
-	// Dir is the node's data folder on FS. The store keeps index/ and shard.Contents there.
+	// Dir is the node's data folder on FS. The store keeps index/ and the shard store's files there.
 	FS  vfs.FS
 	Dir string
 	// Disks are the folders for shards, if those are not to be under Dir.
