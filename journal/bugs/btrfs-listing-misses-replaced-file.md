@@ -10,6 +10,8 @@
 
 **Cause:** btrfs lists only the entries that a folder had when it was opened, and a rename gives the name a new entry at the end. `Lister.List` in `internal/host/scan/listing.go` reads the folder once. The search for moves passes over the file, because `mayHaveMoved` in `internal/host/backup/moves.go` takes it for new.
 
-**How to avoid it:** Back up a btrfs snapshot, with `--map-path`.
+**Fix:** A folder that has changed since the pass began is read again through a new descriptor, and the names are joined. A file that is replaced all the time would miss every reading, so inotify watches the second, and adds the names that it reports. Without inotify the folder is read up to three more times, which only narrows the gap. So does the second reading if another machine makes the renames.
 
-**Fix:** None yet. If the folder has changed between its opening and the end of its listing, `folder.list` could list it again through a new descriptor and join the names, until a listing adds none. A file that is replaced all the time could miss both, so also look up the names that the base has.
+**Test:** `TestListingHasANameThatItsFirstReadingMissed` and `TestRenamesDuringAReadingAreNoticed`. They need no btrfs, on which the script passed.
+
+**Cost:** A folder that changes during a backup is listed twice, one such folder at a time.

@@ -10,6 +10,8 @@
 
 **Cause:** `stopsAt` in `internal/host/backup/exclude.go` stops at any folder with another device number, and each subvolume has its own.
 
-**How to avoid it:** Name each subvolume as a source.
+**Fix:** A folder with another device number is entered if it lies in the same mount as its parent.
 
-**Fix:** None yet. Where the kernel tells what is a mount point, go by that alone. Or, since that would also enter stored snapshots, name each folder at which the backup stops although nothing is mounted.
+**Test:** `TestOneFileSystemEntersASubvolume`, which needs no btrfs.
+
+**Cost:** Stored btrfs snapshots below a source are read too, unless they are mounted or excluded.

@@ -10,6 +10,8 @@
 
 **Cause:** `XattrsOf` in `internal/host/scan/file_unix.go` asks by the path that the folder was opened by, and takes ENOENT for "no attributes". It also serves symlinks, devices, files with over 1 KiB of attributes, and `--ignore-ctime`.
 
-**How to avoid it:** Back up a file system snapshot.
+**Fix:** On Linux `XattrsOf` asks through the open folder, by `/proc/self/fd`, and nowhere does it take an error for "no attributes". After an error a file is opened and read. Anything else is named, unless it has gone.
 
-**Fix:** None yet. On Linux, always ask through `/proc/self/fd`, as `anchored` does for long paths. Without it, treat ENOENT as an error if the open folder still has the name.
+**Test:** `TestLinksInARenamedFolderKeepTheirAttributes`.
+
+**Cost:** A look-up through `/proc` for each symlink, device and further name of a file. It was not measured.

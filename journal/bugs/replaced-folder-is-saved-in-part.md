@@ -10,6 +10,8 @@
 
 **Cause:** `stillListed` in `internal/host/backup/vanished.go` lists the deleted folder through its open descriptor, so the files count as vanished. `mayHaveMoved` in `moves.go` passes over the folder that took its place, because that was born after the pass began.
 
-**How to avoid it:** Back up a file system snapshot, or replace no folder while a backup runs.
+**Fix:** If names have come or gone in a folder or below it during the pass, `checkReplaced` looks at the folder's name again. If that leads to something else, the backup makes its second pass, and in that one it names the folder and exits 3. Vanished names alone would not do: a subfolder may be emptied before it is listed.
 
-**Fix:** None yet. In `saveFolder`, if names have vanished or the listing has ended as that of a deleted folder, look at the name again. If it now leads to another folder, ask for the second pass, and in that one report the folder as not saved.
+**Test:** `TestAFolderThatIsReplacedIsSavedWhole`, `TestAFolderThatKeepsBeingReplacedIsReported` and `TestAReplacedFolderThatStaysWholeCostsNoSecondPass`.
+
+**Cost:** A second pass when it happens.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -110,7 +111,11 @@ func (t *task) saveChild(at *target, dir *scan.File) error {
 	if old.entry != nil && old.entry.Name != "" && t.oldPath != nil {
 		child.oldPath = t.oldPath.Child(old.entry.Name)
 	}
-	return child.save(at.out, old)
+	cut := child.save(at.out, old)
+	if child.edited.Load() {
+		t.edited.Store(true)
+	}
+	return cmp.Or(child.checkReplaced(at), cut)
 }
 
 // saveEntry saves an entry that has been looked at. What may take long goes to another worker.
@@ -181,6 +186,11 @@ func (t *task) saveSpecial(at *target) (err error) {
 		t.report(Notice, t.path, at.out.Name, "this device is listed with its folder, and is saved without its bytes; for those, name it alone")
 	}
 	attrs, err := at.dir.XattrsOf(at.name)
+	if gone(err) { // Either it has, or only the path that it was asked for by.
+		if now, again := at.dir.Look(at.name, at.follow); gone(again) || again == nil && now.Version() != at.info.Version() {
+			return err
+		}
+	}
 	t.setXattrs(at, attrs, err)
 	return nil
 }

@@ -46,7 +46,12 @@ func (f *folder) leavesOut(at *target) bool {
 // stopsAt reports whether an entry is the top of another file system, and is not to be entered.
 func (f *folder) stopsAt(at *target) bool {
 	return f.Exclude.OtherFileSystems && at.source() == nil &&
-		(at.info.MountRoot || at.info.Type == manifest.Dir && at.info.Device != f.device)
+		(at.info.MountRoot || at.info.Type == manifest.Dir && f.inOtherMount(at))
+}
+
+// inOtherMount reports whether a folder is on another device, other than as a subvolume that is not mounted.
+func (f *folder) inOtherMount(at *target) bool {
+	return at.info.Device != f.device && (f.dir == nil || !f.dir.SharesMount(at.name, &at.info))
 }
 
 // marker returns the first of the markers that f holds, or nil.

@@ -52,6 +52,8 @@ type folder struct {
 	// partial is set once an entry has been left out, without a trace in the tree.
 	partial  atomic.Bool
 	notFound notFound
+	// edited is set once names have come or gone during the pass, here or further down.
+	edited atomic.Bool
 }
 
 // saved is an entry, with what the cache keeps beside it. One without a Name is left out.
@@ -65,23 +67,25 @@ type saved struct {
 
 // saveRoot saves f, which is "/".
 func (f *folder) saveRoot(old origin) (root saved) {
+	at := &target{dir: scan.Top(), name: f.place.path, follow: true}
 	if f.place.source != nil {
-		info, err := scan.Top().Look(f.place.path, true)
-		if err == nil && info.Type != manifest.Dir {
+		err := at.look()
+		if err == nil && at.info.Type != manifest.Dir {
 			err = errors.New("only a folder can be stored as /")
 		}
 		if err == nil {
-			f.dir, err = scan.Top().Open(f.place.path, true, &info)
+			f.dir, err = at.dir.Open(at.name, at.follow, &at.info)
 		}
 		if err != nil {
 			f.report(Omitted, f.path, strings.TrimPrefix(f.place.path, "/"), err.Error())
 		} else {
 			defer f.dir.Close()
-			f.device = info.Device
+			f.device = at.info.Device
 			f.readSource.Store(true)
 		}
 	}
-	if err := f.save(&root, old); err != nil {
+	cut := f.save(&root, old)
+	if err := cmp.Or(f.checkReplaced(at), cut); err != nil {
 		f.report(Omitted, f.path, "", err.Error())
 	}
 	return root
@@ -130,7 +134,7 @@ func (f *folder) list() *scan.Listing {
 			f.report(Excluded, f.path, "*", "the folder holds "+marker.Name)
 			list.Add([]string{marker.Name})
 		} else {
-			list = f.lister.List(f.dir)
+			list = f.lister.List(f.dir, f.began)
 		}
 	}
 	list.Add(f.place.childNames())

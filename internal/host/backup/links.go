@@ -88,11 +88,12 @@ func (t *task) readOnce(at *target) error {
 	if !file.read || at.follow || !file.changed && file.version != at.info.Version() {
 		return t.readFile(at)
 	}
-	t.describe(at)
 	attrs, err := at.dir.XattrsOf(at.name)
-	if t.setXattrs(at, attrs, err) {
-		at.out.stamp = file.stamp
+	if err != nil {
+		return t.readFile(at)
 	}
+	t.describe(at)
+	at.out.Xattrs, at.out.stamp = attrs, file.stamp
 	at.out.Content, at.out.Flags, at.out.Changed = file.content, file.flags, file.changed
 	t.reportRead(at)
 	if file.changed {

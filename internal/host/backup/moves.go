@@ -32,6 +32,8 @@ type moves struct {
 	// disk is the Disk of the first folder, and spansDisks is set once one had another.
 	disk       atomic.Uint64
 	spansDisks atomic.Bool
+	// replaced is set once a folder may have been saved in part, because another took its place.
+	replaced atomic.Bool
 
 	mu sync.Mutex
 	// tops are the sources that are folders. They have no dir.
@@ -86,6 +88,9 @@ func (f *folder) watch() {
 			info = scan.Info{ChangeTime: manifest.Time{Sec: time.Now().Unix()}}
 		}
 		f.moves.noteChanged(info)
+		if modified := (scan.Info{ChangeTime: info.ModTime}); err != nil || !modified.Settled(f.began) {
+			f.edited.Store(true)
+		}
 		if f.repeated { // No pass follows this one, and a restore must not delete what it misses.
 			f.partial.Store(true)
 		}
@@ -118,6 +123,21 @@ func (m *moves) changedElsewhere(dir *scan.Info, since time.Time) bool {
 	return false
 }
 
+// checkReplaced asks for another pass if f, which was opened as at, has lost its name to something else,
+// and may have been emptied under the walk. If no pass follows, it returns an error.
+func (f *folder) checkReplaced(at *target) error {
+	if f.dir == nil || !f.edited.Load() {
+		return nil
+	}
+	if now, err := at.dir.Look(at.name, at.follow); err == nil && keyOf(&now) != keyOf(&at.info) {
+		if f.repeated {
+			return errors.New("another took its place while it was being read")
+		}
+		f.moves.replaced.Store(true)
+	}
+	return nil
+}
+
 // checkMoves returns errMoved if a move has made the pass miss something. If an
 // earlier pass has ended so, it reports what is missing instead.
 func (p *pass) checkMoves() error {
@@ -132,6 +152,9 @@ func (p *pass) checkMoves() error {
 
 // search returns found if the pass has missed anything that judge suspects.
 func (p *pass) search(found error, judge judge) error {
+	if p.moves.replaced.Load() {
+		return errMoved
+	}
 	s := &search{pass: p, found: found, judge: judge, suspects: map[fileKey]*manifest.Path{}}
 	for _, top := range p.moves.tops {
 		s.enter(top, scan.Top(), top.place.path, true)

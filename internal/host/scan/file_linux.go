@@ -3,6 +3,7 @@ package scan
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -66,10 +67,10 @@ func open(dir int, name string, flags int) (int, error) {
 	return fd, err
 }
 
-// anchored returns a path of name for calls that take no folder. One that
-// would be too long goes through the open folder, which is slower.
+// anchored returns a path of name for calls that take no folder. It goes through
+// the open folder, whose own path may be too long, or have been renamed.
 func (f *File) anchored(name string) string {
-	if f.length+len(name) < unix.PathMax || !hasProc() {
+	if f.parent == nil || filepath.IsAbs(name) || !hasProc() {
 		return f.path(name)
 	}
 	return fmt.Sprintf("/proc/self/fd/%d/%s", f.fd, name)

@@ -24,8 +24,6 @@ type File struct {
 	fd     int
 	parent *File
 	name   string
-	// length is that of its path, with a slash.
-	length int
 }
 
 // Top returns the folder in which names are whole paths. It is not to be closed.
@@ -111,7 +109,7 @@ func (f *File) Open(name string, follow bool, info *Info) (*File, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	return (&File{fd: fd, parent: f, name: name, length: f.length + len(name) + 1}).confirm(info)
+	return (&File{fd: fd, parent: f, name: name}).confirm(info)
 }
 
 // Close releases f.
@@ -196,13 +194,9 @@ func (f *File) Xattrs() ([]manifest.Xattr, error) {
 // XattrsOf returns those of an entry of the folder f that must not be opened.
 func (f *File) XattrsOf(name string) ([]manifest.Xattr, error) {
 	path := f.anchored(name)
-	attrs, err := readXattrs(
+	return readXattrs(
 		func(buf []byte) (int, error) { return unix.Llistxattr(path, buf) },
 		func(attr string, buf []byte) (int, error) { return unix.Lgetxattr(path, attr, buf) })
-	if errors.Is(err, unix.ENAMETOOLONG) || errors.Is(err, unix.ENOENT) {
-		return nil, nil // beyond the reach of any call that takes a path, or just gone
-	}
-	return attrs, err
 }
 
 func readXattrs(list func([]byte) (int, error), get func(string, []byte) (int, error)) ([]manifest.Xattr, error) {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/host/pool"
 )
@@ -50,9 +51,38 @@ type run struct {
 	disk  *bufio.Reader
 }
 
-// List reads the folder dir. After an error the Listing has the names read so far.
-func (l *Lister) List(dir *File) *Listing {
+// blindListings is how often a folder that keeps changing is read again, if it can't be watched.
+const blindListings = 3
+
+// List reads the folder dir, which was opened after since. After an error the Listing has the names read so far.
+//
+// One reading may miss a name that a file is renamed over: btrfs moves it to the end, and stops where
+// the folder ended when it was opened. So a folder that has changed is read again, and watched meanwhile.
+func (l *Lister) List(dir *File, since time.Time) *Listing {
 	list := &Listing{loan: pool.Loan{From: &l.Room, Free: smallFolder}}
+	l.readInto(list, dir)
+	for i, whole := 0, false; i < blindListings && !whole && list.err == nil; i++ {
+		info, err := dir.Stat()
+		if err != nil || info.Settled(since) {
+			break
+		}
+		since = time.Now()
+		var arrived []string
+		arrived, whole = dir.arrivals(func() {
+			var again *File
+			if again, list.err = dir.Open(".", false, &info); list.err == nil {
+				defer again.Close()
+				l.readInto(list, again)
+			}
+		})
+		slices.Sort(arrived)
+		list.Add(arrived)
+	}
+	return list
+}
+
+// readInto adds to list the names that dir has yet to yield.
+func (l *Lister) readInto(list *Listing, dir *File) {
 	// One run is sorted while the next is read.
 	var sorter sync.WaitGroup
 	keep := func(names []string, inMemory bool) {
@@ -86,7 +116,6 @@ func (l *Lister) List(dir *File) *Listing {
 	if errors.Is(list.err, io.EOF) {
 		list.err = nil
 	}
-	return list
 }
 
 // read appends names until they take limit bytes, and returns how many they take.
@@ -143,7 +172,7 @@ func (l *Listing) Next(limit int) (names []string) {
 	if l.More() {
 		names = make([]string, 0, min(limit, len(l.runs)*len(l.runs[0].names)))
 	}
-	for len(names) < limit && l.More() {
+	for l.More() && (len(names) < limit || l.runs[0].names[0] == l.last) {
 		least := l.runs[0]
 		// A folder that changes while it is read may list a name twice.
 		if name := least.names[0]; name != l.last {

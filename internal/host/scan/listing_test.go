@@ -36,7 +36,7 @@ func TestLargeListingIsSortedThroughDiskOrMemory(t *testing.T) {
 		}
 		lister := &Lister{TempDir: c.temp}
 		lister.Room.Limit = c.room
-		list := lister.List(dir)
+		list := lister.List(dir, time.Now().Add(time.Hour))
 		list.Add([]string{"5", "extra"})
 		var got []string
 		for list.More() {

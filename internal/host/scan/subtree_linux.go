@@ -24,12 +24,12 @@ func Subtree(folder string) string {
 	if err != nil || dir.isSubvolume(&info) {
 		return ""
 	}
-	id := fieldsAfter("/proc/self/fdinfo/"+strconv.Itoa(fd), "mnt_id:")
+	id := mountID(fd)
 	at, err := os.Readlink("/proc/self/fd/" + strconv.Itoa(fd))
-	if err != nil || len(id) == 0 {
+	if err != nil || id == "" {
 		return ""
 	}
-	mount := fieldsAfter("/proc/self/mountinfo", id[0]+" ")
+	mount := fieldsAfter("/proc/self/mountinfo", id+" ")
 	if len(mount) < 4 {
 		return ""
 	}
@@ -43,6 +43,27 @@ func Subtree(folder string) string {
 		return "." + subtree
 	}
 	return subtree
+}
+
+// mountID returns the number of the mount that fd was opened in, or nothing.
+func mountID(fd int) string {
+	return strings.Join(fieldsAfter("/proc/self/fdinfo/"+strconv.Itoa(fd), "mnt_id:"), "")
+}
+
+// SharesMount reports whether the entry name of f, which info describes, is known to lie in the
+// same mount as f. A subvolume of btrfs does, although it has a device number of its own.
+func (f *File) SharesMount(name string, info *Info) bool {
+	if info.mountNow != 0 {
+		own, err := f.Stat()
+		return err == nil && own.mountNow == info.mountNow
+	}
+	fd, err := unix.Openat(f.fd, name, unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return false
+	}
+	defer (&File{fd: fd}).Close()
+	id := mountID(fd)
+	return id != "" && id == mountID(f.fd)
 }
 
 // isSubvolume reports whether f is the top of a subvolume of btrfs, which counts as a file system wherever it is kept.

@@ -1,0 +1,77 @@
+//go:build linux
+
+package backup_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/meshvault/meshvault/internal/host/backup"
+)
+
+// deploy swaps a new version of the folder "site" in, and returns where the old one is.
+func (h *host) deploy() string {
+	time.Sleep(tick)
+	other := filepath.Join(h.TempDir(), "site")
+	h.must(os.MkdirAll(filepath.Join(other, "pages"), 0o755))
+	for _, name := range []string{"a", "b", "c"} {
+		h.must(os.WriteFile(filepath.Join(other, "pages", name), []byte(other), 0o644))
+	}
+	h.must(os.MkdirAll(h.path("site"), 0o755))
+	h.must(unix.Renameat2(unix.AT_FDCWD, other, unix.AT_FDCWD, h.path("site"), unix.RENAME_EXCHANGE))
+	return other
+}
+
+func TestAFolderThatIsReplacedIsSavedWhole(t *testing.T) {
+	for name, c := range map[string]struct{ source, deleted string }{
+		"inside a source":      {"", ""},
+		"a source":             {"site", ""},
+		"above a source":       {"site/pages", ""},
+		"not yet deleted much": {"", "pages/b"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHost(t)
+			h.deploy()
+			h.options.Sources = []backup.Source{{Path: h.path(c.source)}}
+			h.afterReading("site/pages/a", sync.OnceFunc(func() { h.must(os.RemoveAll(filepath.Join(h.deploy(), c.deleted))) }))
+			h.backup()
+		})
+	}
+}
+
+func TestAFolderThatKeepsBeingReplacedIsReported(t *testing.T) {
+	h := newHost(t)
+	h.deploy()
+	h.afterReading("site/pages/a", func() { h.must(os.RemoveAll(h.deploy())) })
+	if h.save(); !h.reported(backup.Omitted, "site") || h.entry("site").Omitted == "" {
+		t.Errorf("the events are %v", h.events)
+	}
+}
+
+func TestAReplacedFolderThatStaysWholeCostsNoSecondPass(t *testing.T) {
+	h, passes := newHost(t), 0
+	h.deploy()
+	h.afterReading("site/pages/a", func() { passes++; h.rename("site", "old"); h.deploy() })
+	if result := h.save(); passes != 1 || result.Omitted.Load() != 0 {
+		t.Errorf("%d passes, %d omitted", passes, result.Omitted.Load())
+	}
+	h.expect("site site/pages site/pages/a site/pages/b site/pages/c")
+}
+
+func TestLinksInARenamedFolderKeepTheirAttributes(t *testing.T) {
+	h := newHost(t)
+	h.write("current/a", noise(1, 8<<10))
+	h.must(os.Link(h.path("current/a"), h.path("current/b")))
+	h.must(unix.Setxattr(h.path("current/a"), "user.note", []byte("kept"), 0))
+	h.afterReading("current/a", sync.OnceFunc(func() { h.rename("current", "done") }))
+	h.save()
+	if a, b := h.entry("current/a").Xattrs, h.entry("current/b").Xattrs; len(a) == 0 || !slices.Equal(a, b) {
+		t.Errorf("one name has %v, and the other %v", a, b)
+	}
+}
