@@ -125,19 +125,22 @@ type LatestResponse struct {
 	Listed *SnapshotInfo
 	// Siblings are the other heads of its dataset.
 	Siblings []record.ID
-	// Revived means that it has been undeleted or is held, which outweighs an expiry elsewhere.
-	Revived bool
 	// Pending is the newest that the site knows of, if it can't restore that.
 	Pending *SnapshotInfo
-	// PendingRevived is to Pending what Revived is to Listed.
-	PendingRevived bool
 	// Astray means that the site knows no snapshot for Holding, and has answered as if that were empty.
 	Astray bool
-	// Trashed are some that are newer than Listed, and in the site's trash.
-	Trashed []record.ID
+	// Lives are those of Listed, of Pending, and of some newer snapshots in the site's trash.
+	Lives []Life
 	Caveat
 	// Stale means that the site knows its catalog to be out of date.
 	Stale bool
+}
+
+// Life is one reason to keep a snapshot: its commit, an undelete or a hold.
+type Life struct {
+	Of      record.ID
+	Born    record.Dot
+	Expired bool
 }
 
 // Compare returns a positive number if s is the later snapshot. Every site gives the same answer.

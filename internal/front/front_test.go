@@ -37,8 +37,8 @@ func startMetered(t *testing.T, sitesInAll int, meter front.Meter) (*meshtest.Si
 	return sites[0], hostAt(t, m, sites[0])
 }
 
-func startMesh(t *testing.T, sitesInAll int, meter front.Meter) (*gossiptest.Mesh, []*meshtest.Site) {
-	return meshtest.Start(t, meshtest.Options{Sites: sitesInAll, Setup: func(s *meshtest.Site, n *meshtest.Node) {
+func startMesh(t *testing.T, sitesInAll int, meter front.Meter, idle ...string) (*gossiptest.Mesh, []*meshtest.Site) {
+	return meshtest.Start(t, meshtest.Options{Sites: sitesInAll, Idle: idle, Setup: func(s *meshtest.Site, n *meshtest.Node) {
 		front.Serve(front.Config{
 			ClaimName: func(context.Context, string) error { return nil },
 			Meter:     meter, Outage: func() (string, bool) { return "", false },

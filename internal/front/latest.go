@@ -56,23 +56,28 @@ func (f *front) findLatestOf(ctx context.Context, lists api.Lists) (*api.LatestR
 			req.Holding, resp.Astray = "", true
 			found.search(f.Catalog, r)
 		}
+		addLives := func(e *catalog.Entry) {
+			for born, expired := range f.Catalog.Lives(r, e.ID) {
+				resp.Lives = append(resp.Lives, api.Life{Of: e.ID, Born: born, Expired: expired})
+			}
+		}
 		if e := found.listed; e != nil {
-			resp.Listed, resp.Revived = new(f.describe(r, *e)), revived(e)
+			resp.Listed = new(f.describe(r, *e))
+			addLives(e)
 			resp.Siblings = f.Catalog.Siblings(r, e)
 		}
 		if e := found.pending; e != nil && later(e, found.listed) && !resp.Stale {
-			resp.Pending, resp.PendingRevived = new(f.describe(r, *e)), revived(e)
+			resp.Pending = new(f.describe(r, *e))
+			addLives(e)
 		}
 		for _, e := range found.trashed {
 			if later(e, found.listed) && !resp.Stale {
-				resp.Trashed = append(resp.Trashed, e.ID)
+				addLives(e)
 			}
 		}
 		return nil
 	})
 }
-
-func revived(e *catalog.Entry) bool { return e.Held || e.Undeleted > 0 }
 
 // latest holds the newest snapshots that match a request, by their state.
 type latest struct {

@@ -10,6 +10,6 @@
 
 **Cause:** `revived` in `internal/front/latest.go` is true for ever after an undelete. `replies.forgotten` in `internal/host/latest/latest.go` lets that outweigh any site's trash, even if that site's forget came after the undelete.
 
-**How to avoid it:** While sites are apart, restore by ID, or with `--site` at the site that took the forget.
+**Fix:** Each site sends the snapshot's lives. It is forgotten if every one has expired at some site, which is the catalog's own rule.
 
-**Fix:** None yet. Send the snapshot's lives in place of `Revived`, for the listed and for the trashed. It is forgotten if every life that one site shows has expired at another. That also mends [latest-skips-what-a-lifted-hold-kept](latest-skips-what-a-lifted-hold-kept.md).
+**Test:** `TestLatestAcrossACutIsWhatTheSitesWillAgreeOn`.

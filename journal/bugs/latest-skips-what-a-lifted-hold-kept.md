@@ -10,6 +10,6 @@
 
 **Cause:** The hold gave the snapshot a life that outlasts it, but `revived` in `internal/front/latest.go` knows only of present holds and of undeletes. So `replies.forgotten` in `internal/host/latest/latest.go` believes the trash of s1.
 
-**How to avoid it:** While sites are apart, keep the hold, or restore by ID.
+**Fix:** Each site sends the snapshot's lives. It is forgotten if every one has expired at some site, which is the catalog's own rule.
 
-**Fix:** None yet. Compare lives, as for [latest-is-forgotten-after-an-undelete](latest-is-forgotten-after-an-undelete.md).
+**Test:** `TestLatestAcrossACutIsWhatTheSitesWillAgreeOn`.

@@ -162,16 +162,31 @@ func (all replies) overtaken() bool {
 // forgotten returns the snapshots in one site's trash, if another has yet to hear of that and offers one.
 func (all replies) forgotten() []record.ID {
 	best, pending := all.newest()
-	revived := pending != nil && slices.ContainsFunc(all.answered(), func(r *reply) bool { return r.PendingRevived && r.Pending.ID == pending.ID })
-	for _, r := range all.answered() {
-		if pending != nil && !revived && slices.Contains(r.Trashed, pending.ID) {
-			return []record.ID{pending.ID}
-		}
-		if best != nil && !best.Revived && slices.Contains(r.Trashed, best.Listed.ID) {
-			return []record.ID{best.Listed.ID}
-		}
+	if pending != nil && all.expired(pending.ID) {
+		return []record.ID{pending.ID}
+	}
+	if best != nil && all.expired(best.Listed.ID) {
+		return []record.ID{best.Listed.ID}
 	}
 	return nil
+}
+
+// expired reports whether each life of a snapshot has expired at some site.
+func (all replies) expired(id record.ID) bool {
+	lives := map[record.Dot]bool{}
+	for _, r := range all.answered() {
+		for _, l := range r.Lives {
+			if l.Of == id {
+				lives[l.Born] = lives[l.Born] || l.Expired
+			}
+		}
+	}
+	for _, expired := range lives {
+		if !expired {
+			return false
+		}
+	}
+	return len(lives) > 0
 }
 
 // decide returns the site whose snapshot is the latest. If the user chose the

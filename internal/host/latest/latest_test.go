@@ -35,9 +35,13 @@ func TestAnUndeleteOutweighsAnExpiryWhileTheSnapshotIsOnItsWay(t *testing.T) {
 	older := &api.SnapshotInfo{ID: record.ID{1}, Snapshot: record.Snapshot{Order: 1}}
 	newer := &api.SnapshotInfo{ID: record.ID{2}, Snapshot: record.Snapshot{Order: 2}}
 	for _, revived := range []bool{false, true} {
+		lives := []api.Life{{Of: newer.ID, Expired: revived}}
+		if revived {
+			lives = append(lives, api.Life{Of: newer.ID, Born: record.Dot{Seq: 1}})
+		}
 		all := replies{
-			{site: &client.Site{Name: "a"}, LatestResponse: &api.LatestResponse{Listed: older, Trashed: []record.ID{newer.ID}}},
-			{site: &client.Site{Name: "b"}, LatestResponse: &api.LatestResponse{Listed: older, Pending: newer, PendingRevived: revived}},
+			{site: &client.Site{Name: "a"}, LatestResponse: &api.LatestResponse{Listed: older, Lives: []api.Life{{Of: newer.ID, Expired: true}}}},
+			{site: &client.Site{Name: "b"}, LatestResponse: &api.LatestResponse{Listed: older, Pending: newer, Lives: lives}},
 		}
 		if got := all.forgotten(); (len(got) == 0) != revived {
 			t.Errorf("undeleted: %v, and passed over: %v", revived, got)

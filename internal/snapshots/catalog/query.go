@@ -343,3 +343,16 @@ func (c *Catalog) Pending(r kv.Reader, afterSeq uint64) iter.Seq[Entry] {
 
 func duration(nanos uint64) time.Duration { return time.Duration(nanos) }
 func nanos(d time.Duration) uint64        { return uint64(max(d, 0)) }
+
+// Lives yields the record that began each life of a snapshot, and whether that life has expired.
+func (c *Catalog) Lives(r kv.Reader, id record.ID) iter.Seq2[record.Dot, bool] {
+	return func(yield func(record.Dot, bool) bool) {
+		if s := load(r, id); s != nil {
+			for _, l := range s.Lives {
+				if !yield(l.Born, l.expired()) {
+					return
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,41 @@
+package front_test
+
+import (
+	"testing"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/host/latest"
+	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+)
+
+func TestLatestAcrossACutIsWhatTheSitesWillAgreeOn(t *testing.T) {
+	for name, held := range map[string]bool{"forgotten again": false, "held for a while": true} {
+		t.Run(name, func(t *testing.T) {
+			m, sites := startMesh(t, 2, unmetered{}, "expiry") // So the trash stays.
+			near, far := hostAt(t, m, sites[0]), hostAt(t, m, sites[1])
+			want, newer := near.backup("monday", 1), near.backup("tuesday", 1)
+			ids := api.IDs{IDs: []record.ID{newer.ID}}
+			await := func(n int) { sites[1].Eventually("the news", func() bool { return len(far.listed()) == n }) }
+			await(2)
+			if !held {
+				meshtest.Ask(sites[0], api.Forget, ids)
+				await(1)
+				meshtest.Ask(sites[0], api.Undelete, ids)
+				await(2)
+			}
+			m.Cut(sites[0].Site, sites[1].Site)
+			meshtest.Ask(sites[0], api.Forget, ids)
+			if held {
+				meshtest.Ask(sites[1], api.Hold, ids)
+				meshtest.Ask(sites[1], api.Unhold, ids)
+				want = newer
+			}
+			found, _, err := latest.Find(t.Context(), []*client.Site{near.Site, far.Site}, api.LatestRequest{}, false, t.Logf)
+			if err != nil || found.ID != want.ID {
+				t.Errorf("it found %v, want %v: %v", found, want.ID, err)
+			}
+		})
+	}
+}
