@@ -10,6 +10,8 @@
 
 **Cause:** `folder.add` in `internal/host/backup/folder.go` drops the attributes, and leaves no mark in the entry. `setXattrs` in `entry.go` does the same when they can't be read.
 
-**How to avoid it:** Exclude from the restore each file whose attributes the backup named.
+**Fix:** The backup keeps the ACLs, label and capabilities of an entry that is too large, and every attribute that it can read. It adds the attribute `meshvault.left-out` as a mark. A restore then warns, and removes no other attributes from a file that it need not rewrite. If the ACL itself is unknown, the group gets no more than the others, also in an archive or a mount. Older snapshots have no mark, and are restored as before.
 
-**Fix:** None yet. Keep the ACL, which is small, and narrow the mode if it could not be read. To warn and to spare the live attributes, the entry needs a mark.
+**Test:** `TestAttributesThatAreLeftOutLeaveAMark` and `TestAttributesThatTheBackupLeftOutAreSparedAndNamed`.
+
+**Cost:** An older release takes the mark for an attribute, which Linux won't let it set.

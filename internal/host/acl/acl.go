@@ -140,7 +140,9 @@ func Rules(attrs []manifest.Xattr) string {
 // names would count as the group or as others.
 func ModeWithout(e *manifest.Entry) uint32 {
 	at := slices.IndexFunc(e.Xattrs, func(x manifest.Xattr) bool { return x.Name == Access })
-	if at < 0 {
+	if at < 0 && Unknown(e.Xattrs) {
+		return ModeIfUnknown(e.Mode)
+	} else if at < 0 {
 		return e.Mode
 	}
 	limit := e.Mode >> 3 & 7

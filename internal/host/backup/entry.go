@@ -7,6 +7,7 @@ import (
 	"io/fs"
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/acl"
 	"github.com/meshvault/meshvault/internal/host/filter"
 	"github.com/meshvault/meshvault/internal/host/scan"
 )
@@ -162,6 +163,7 @@ func (t *task) describe(at *target) {
 func (t *task) setXattrs(at *target, attrs []manifest.Xattr, err error) bool {
 	at.out.Xattrs = attrs
 	if err != nil {
+		at.out.Xattrs = acl.Marked(attrs, !errors.Is(err, scan.ErrBesidesACL))
 		t.report(Omitted, t.path, at.out.Name, fmt.Sprintf("its extended attributes were left out: %v", err))
 	}
 	return err == nil

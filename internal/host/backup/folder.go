@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/acl"
 	"github.com/meshvault/meshvault/internal/host/cache"
 	"github.com/meshvault/meshvault/internal/host/filter"
 	"github.com/meshvault/meshvault/internal/host/pool"
@@ -207,7 +208,7 @@ func (f *folder) add(builder *manifest.DirBuilder, e *saved) {
 	err := builder.Add(&e.Entry)
 	if errors.Is(err, manifest.ErrTooLarge) {
 		f.report(Omitted, f.path, e.Name, "its extended attributes take more than 1008 KiB, and were left out")
-		e.Xattrs, e.stamp = nil, 0
+		e.Xattrs, e.stamp = acl.Essential(e.Xattrs), 0
 		err = builder.Add(&e.Entry)
 	}
 	if err != nil {

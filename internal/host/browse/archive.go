@@ -35,6 +35,8 @@ func (a Archive) write(ctx context.Context, wanted func(manifest.Event) (bool, e
 		path := at.String()
 		if e.Omitted != "" {
 			a.LeftOut(path, "the backup could not read it: "+e.Omitted)
+		} else if acl.Incomplete(e.Xattrs) {
+			a.LeftOut(path, "the backup left out some of its extended attributes")
 		}
 		name := strings.TrimPrefix(path, "/")
 		switch {
@@ -117,7 +119,7 @@ func earlierName(table *links.Table, at *manifest.Path, e *manifest.Entry) (*man
 // paxRecords puts e's attributes where GNU tar looks for them, with --xattrs, --acls and --selinux.
 func paxRecords(e *manifest.Entry) map[string]string {
 	records := map[string]string{}
-	for _, x := range acl.WithoutAliases(e.Xattrs) {
+	for _, x := range acl.WithoutAliases(acl.Unmarked(e.Xattrs)) {
 		// GNU tar's escapes, since a record's key ends at "=".
 		records["SCHILY.xattr."+strings.NewReplacer("%", "%25", "=", "%3D").Replace(x.Name)] = x.Value
 		switch x.Name {

@@ -20,6 +20,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/acl"
 	"github.com/meshvault/meshvault/internal/host/browse"
 )
 
@@ -90,6 +91,9 @@ func (n *node) newInode(ctx context.Context, parent *fs.Inode, ino uint64, out *
 // attr keeps other users out of a folder that was reached through a symlink, since the folders that guarded it were not recorded.
 func (n *node) attr() fuse.Attr {
 	a := attr(n.entry)
+	if acl.Unknown(n.entry.Xattrs) {
+		a.Mode = acl.ModeIfUnknown(a.Mode)
+	}
 	if n.fsys.AllowOther && n.entry.Via != "" {
 		a.Mode &^= 0o077
 	}
@@ -153,7 +157,7 @@ func (n *node) Readlink(context.Context) ([]byte, syscall.Errno) {
 }
 
 func (n *node) Getxattr(_ context.Context, name string, dest []byte) (uint32, syscall.Errno) {
-	for _, x := range n.entry.Xattrs {
+	for _, x := range acl.Unmarked(n.entry.Xattrs) {
 		if x.Name == name {
 			return reply(dest, x.Value)
 		}
@@ -163,7 +167,7 @@ func (n *node) Getxattr(_ context.Context, name string, dest []byte) (uint32, sy
 
 func (n *node) Listxattr(_ context.Context, dest []byte) (uint32, syscall.Errno) {
 	names := ""
-	for _, x := range n.entry.Xattrs {
+	for _, x := range acl.Unmarked(n.entry.Xattrs) {
 		names += x.Name + "\x00"
 	}
 	return reply(dest, names)

@@ -50,7 +50,7 @@ func (r *restorer) staysClosed(f *folder) (mode uint32, closed bool) {
 		return 0, false // Setting metadata fails in the same way.
 	}
 	had, _ := f.dir.Self().Xattrs()
-	e, _ := r.wanted(f.entry, had)
+	e, _ := r.wanted(f.entry, old.Mode, had)
 	uid, gid := r.owners.of(e)
 	allowed := e.Mode
 	closed = uid != old.UID && r.owners.root || e.Mode&^old.Mode&0o077 != 0

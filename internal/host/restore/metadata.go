@@ -25,14 +25,33 @@ func isKnown(e *manifest.Entry) bool {
 	return !e.IsMadeUp() && (e.Omitted == "" || len(e.Xattrs) > 0)
 }
 
-// wanted returns the metadata that e is to get in place of the attributes had, and what that falls short by.
-func (r *restorer) wanted(e *manifest.Entry, had []manifest.Xattr) (*manifest.Entry, error) {
-	if e.Omitted != "" && !isKnown(e) { // The group's bits may be only the mask of an ACL.
+// wanted returns the metadata that e is to get in place of a mode and the attributes had, and what that falls short by.
+func (r *restorer) wanted(e *manifest.Entry, mode uint32, had []manifest.Xattr) (*manifest.Entry, error) {
+	if e.Omitted != "" && !isKnown(e) {
 		narrowed := *e
-		narrowed.Mode &^= 0o70 &^ (e.Mode << 3)
+		narrowed.Mode = acl.ModeIfUnknown(e.Mode)
 		return &narrowed, nil
 	}
-	return r.owners.translateACLs(e, had)
+	e, shortfall := r.owners.translateACLs(e, had)
+	if acl.Incomplete(e.Xattrs) {
+		return completed(e, mode, had), inexactError{errors.Join(errors.New("the backup left out some of its extended attributes"), shortfall)}
+	}
+	return e, shortfall
+}
+
+// completed lets a file keep those of its attributes that the backup of e may have left out.
+func completed(e *manifest.Entry, mode uint32, had []manifest.Xattr) *manifest.Entry {
+	whole, unknown := *e, acl.Unknown(e.Xattrs)
+	whole.Xattrs = slices.Clone(acl.Unmarked(e.Xattrs))
+	for _, x := range had {
+		if unwanted(x, e.Xattrs) && (unknown || !acl.Holds(x.Name)) {
+			whole.Xattrs = append(whole.Xattrs, x)
+		}
+	}
+	if unknown && mode != e.Mode {
+		whole.Mode = acl.ModeIfUnknown(e.Mode)
+	}
+	return &whole
 }
 
 // foretellMetadata reports it in a dry run if setMetadata would change more than the time.
@@ -42,7 +61,7 @@ func (r *restorer) foretellMetadata(path *manifest.Path, n dirfs.Node, e *manife
 	}
 	info, err := n.Stat()
 	had, _ := n.Xattrs()
-	e, _ = r.wanted(e, had)
+	e, _ = r.wanted(e, info.Mode, had)
 	uid, gid := r.owners.of(e)
 	if err == nil && (info.GID != gid || r.owners.root && info.UID != uid ||
 		e.Type != manifest.Symlink && info.Mode != e.Mode || !sameXattrs(had, acl.WithoutAliases(e.Xattrs))) {
@@ -59,7 +78,7 @@ func (r *restorer) setMetadata(n dirfs.Node, e *manifest.Entry) error {
 		return err
 	}
 	had, err := n.Xattrs()
-	e, shortfall := r.wanted(e, had)
+	e, shortfall := r.wanted(e, info.Mode, had)
 	mode, disturbed, errs := e.Mode, false, []error{shortfall, err}
 	if uid, gid := r.owners.of(e); dirfs.HasOwners && (info.UID != uid || info.GID != gid) {
 		disturbed = true

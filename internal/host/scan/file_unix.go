@@ -3,7 +3,9 @@
 package scan
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -207,16 +209,20 @@ func readXattrs(list func([]byte) (int, error), get func(string, []byte) (int, e
 		return nil, err
 	}
 	var attrs []manifest.Xattr
+	var ofACL, ofOther error
 	for _, name := range slices.Compact(slices.Sorted(strings.SplitSeq(strings.TrimSuffix(names, "\x00"), "\x00"))) {
 		value, err := readSized(func(buf []byte) (int, error) { return get(name, buf) })
-		if errors.Is(err, errNoAttribute) {
-			continue
-		} else if err != nil {
-			return attrs, err
+		switch {
+		case err == nil:
+			attrs = append(attrs, manifest.Xattr{Name: name, Value: value})
+		case errors.Is(err, errNoAttribute):
+		case acl.Holds(name):
+			ofACL = err
+		default:
+			ofOther = fmt.Errorf("%w: %w", ErrBesidesACL, err)
 		}
-		attrs = append(attrs, manifest.Xattr{Name: name, Value: value})
 	}
-	return acl.WithoutAliases(attrs), nil
+	return acl.WithoutAliases(attrs), cmp.Or(ofACL, ofOther)
 }
 
 // readSized asks a call for its size, and then for its bytes.

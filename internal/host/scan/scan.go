@@ -23,6 +23,9 @@ import (
 // ErrReplaced says that a name changed its type between two calls.
 var ErrReplaced = errors.New("it was replaced while it was being read")
 
+// ErrBesidesACL is wrapped by an error about attributes if none of those that are missing is an ACL.
+var ErrBesidesACL = errors.New("some could not be read")
+
 // Info is what one stat call tells about a file.
 type Info struct {
 	Type     manifest.Type
