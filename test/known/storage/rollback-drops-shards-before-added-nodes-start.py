@@ -1,0 +1,44 @@
+import sys; sys.dont_write_bytecode = True
+from disks import *
+
+# The data folders of a site of three are copied. It grows to six, which recodes its packs. The three go back to the
+# copies and start, and the added nodes start 15 s later. In the control all six start together.
+with cluster(sites=1, nodes=3, start=False) as c:
+    def stop_all():
+        for process in c.running.values():
+            process.terminate()
+        for process in c.running.values():
+            process.wait()
+        c.kill_site(0)
+
+    added = range(3, 6)
+    for node in range(6):
+        c.options[0, node] += ["--disk", disk(c, node)]
+    c.start()
+    files = random_tree(c.work / "web", 24, MB)
+    snapshot = c.backup(0, files, "web")
+    stop_all()
+    for node in c.nodes:
+        sh("cp", "-a", c.data(0, node), c.work / f"copy-{node}")
+    c.start()
+    for node in added:
+        c.must(0, "node", "add", f"s0-{node + 1}", c.address(0, node), "--kit", c.kit)
+        c.start_node(0, node)
+    until("the packs are recoded", lambda: (s := brief(c))["healthy"] and len(s["used"]) == 6 and min(s["used"]) >= 5 and not s["moving_packs"], 60)
+    c.must(0, "gc")
+    print(brief(c))
+    stop_all()
+    for node in c.nodes:
+        c.put_back(0, node, c.work / f"copy-{node}")
+    c.start_site(0)
+    if not CONTROL:
+        until("the three run", lambda: c.status(0).get("leader"))
+        time.sleep(15)
+        print(brief(c))
+    for node in added:
+        c.start_node(0, node)
+    until("all six run", lambda: sum(bool(n.get("disks")) for n in c.status(0).get("nodes", [])) == 6)
+    back = within(50, lambda: snapshot in c.listed(0) and c.restores(0, snapshot, files))
+    print(c.call(0, "check", "--read-data"), brief(c))
+    back = back or c.restores(0, snapshot, files)
+    verdict(back, f"the backup from before the copies restores: {back}; {c.status(0).get('problems')}")
