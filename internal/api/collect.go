@@ -56,6 +56,8 @@ type CheckResponse struct {
 	BadShards uint64 `json:"bad_shards"`
 	// SkippedNodes were down, so their shards were not scrubbed.
 	SkippedNodes []string `json:"skipped_nodes,omitempty"`
+	// LostInTrash counts the expired snapshots that were already known to be beyond repair. They are not among the Damage.
+	LostInTrash int `json:"lost_in_trash,omitempty"`
 	Damage
 }
 
@@ -75,5 +77,6 @@ type Damaged struct {
 	Files     []string `json:"files"`
 	MoreFiles bool     `json:"more_files,omitempty"`
 	// Sites are those that still list it.
-	Sites []string `json:"sites"`
+	Sites   []string `json:"sites"`
+	InTrash bool     `json:"in_trash,omitempty"`
 }

@@ -24,7 +24,8 @@ With --read-data it first verifies every shard on every disk, parity included, a
 then reads each chunk and compares it with its hash.
 
 A snapshot that is not whole is hidden at that site, which then fetches what it lacks
-from another. The exit code is 1 if one is found, or is still waiting for that repair.`,
+from another. The exit code is 1 if one is found, or is still waiting for that repair.
+That includes the trash, except for what was already known to be whole at no site.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			stop := a.messages.Progress(elapsedSince("checking"))
@@ -65,8 +66,13 @@ func printCheck(a *app, site string, found *api.CheckResponse) error {
 		statusLine(&out, "Found %s gone or rotten. The site rebuilds them by itself.", text.Count(found.BadShards, "shard"))
 	}
 	describeDamage(&out, found.Damage)
+	every := "Every"
+	if found.LostInTrash > 0 {
+		statusLine(&out, "No site has the whole of %s in the trash.", text.Count(found.LostInTrash, "snapshot"))
+		every = "Every other"
+	}
 	if found.DamagedSnapshots == 0 {
-		statusLine(&out, "Every snapshot is whole.")
+		statusLine(&out, "%s snapshot is whole.", every)
 	}
 	_, err := out.WriteTo(a.stdout)
 	return err
@@ -78,7 +84,11 @@ func describeDamage(out *bytes.Buffer, damage api.Damage) {
 		if len(d.Sites) > 0 {
 			remedy = "it is whole at " + strings.Join(d.Sites, ", ")
 		}
-		statusLine(out, "Snapshot %s of %s/%s is damaged (%s):", d.ID.Short(), d.Host, d.Dataset, remedy)
+		where := ""
+		if d.InTrash {
+			where = ", in the trash,"
+		}
+		statusLine(out, "Snapshot %s of %s/%s%s is damaged (%s):", d.ID.Short(), d.Host, d.Dataset, where, remedy)
 		for _, path := range d.Files {
 			statusLine(out, "  %s", path)
 		}

@@ -2,8 +2,6 @@
 
 **Kind:** wrong answer
 
-**Status:** open
-
 **Found by:** A model that wrote none of the code, testing the operator's tools.
 
 **Promise:** `test-restore --host` reads "all of a host's newest snapshots", and exits 1 if one is not whole (docs/monitoring.md). "It reads each job's newest" (CHANGELOG.md).
@@ -12,8 +10,8 @@
 
 **Cause:** `testNow` and `testDue` in `internal/observe/testrestore` take `Catalog.Jobs`, which returns only `Current`. `record.JobsAt` has the job under `Idle`, by which `restore-hosts` warns of it.
 
-**Smallest fix:** Test the `Idle` jobs too.
+**Fix:** `Catalog.Jobs` returns the idle jobs too, for the command and for the schedule. A job with a single snapshot, over eight days older than its dataset's newest, can't be told from a one-off backup, and is still left to `check --read-data`.
 
-**How to avoid it:** Give the job a dataset of its own, or run `check --read-data`.
+**Test:** `TestATestRestoreReadsAJobThatRunsSeldom`.
 
-**Test:** `test/known/operator/test-restore-skips-monthly-job.py`
+**Cost:** A job that has really stopped is tested until its snapshots expire.

@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"encoding/json"
 	"slices"
 	"strings"
 	"testing"
@@ -52,12 +53,23 @@ func TestALongTrashOutlastsTheRebuildOfASiteThatHasReleasedIt(t *testing.T) {
 	w.undelete(id)
 }
 
+// checkData returns what a check finds. The site may have come upon any damage first.
+func (w *world) checkData(site *mesh.Site) (found api.CheckResponse) {
+	w.t.Helper()
+	result := harness.Run(w.t, site, nil, "check", "--read-data")
+	if err := json.Unmarshal(result.LastLine(), &found); err != nil || result.Exit != min(found.DamagedSnapshots, 1) {
+		w.t.Fatalf("the check exited with %d: %s%s", result.Exit, result.Stdout, result.Stderr)
+	}
+	return found
+}
+
 func TestDamageToTheTrashIsMended(t *testing.T) {
 	w, id := withTrash(t)
 	for _, site := range w.Sites {
 		w.harm(site, editAt(1, slices.Repeat([]byte{1}, 8<<10)...))
-		w.run(site, "check", "--read-data")
+		w.checkData(site)
 		w.heal(site)
+		w.eventually("the repair", func() bool { return w.checkData(site).DamagedSnapshots == 0 })
 	}
 	w.undelete(id)
 }
@@ -69,7 +81,9 @@ func TestAnUndeleteOfWhatNoSiteHasFails(t *testing.T) {
 	kill(w.Sites[1].Nodes...)
 	w.run(site, "site", "retire", w.Sites[1].Name, "--force")
 	w.harm(site, ruin)
-	w.run(site, "check", "--read-data")
+	if found := w.checkData(site); found.DamagedSnapshots+found.LostInTrash != 1 {
+		t.Errorf("the check found %+v", found)
+	}
 	w.refused(site, "can't be restored", "undelete", id)
 }
 

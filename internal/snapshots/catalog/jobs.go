@@ -9,10 +9,11 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
-// Jobs returns the newest unexpired snapshot of each of a dataset's current jobs, the newest first, whether
+// Jobs returns the newest unexpired snapshot of each of a dataset's current jobs, and then of its idle ones, whether
 // or not this site has it. Only those count that match, unless that is nil. It reads the whole dataset.
 func (c *Catalog) Jobs(r kv.Reader, name DatasetName, now time.Time, match func(*record.Snapshot) bool) []Entry {
-	return c.JobsAt(r, name, now, time.Time{}, match).Current
+	jobs := c.JobsAt(r, name, now, time.Time{}, match)
+	return append(jobs.Current, jobs.Idle...)
 }
 
 // JobsAt is record.JobsAt of a dataset's unexpired snapshots. Only those count that match, unless that is nil.

@@ -89,8 +89,8 @@ func losses(r kv.Reader) (all []loss) {
 	return all
 }
 
-// describeLosses reports the unexpired snapshots that are damaged, or are among those just found to be.
-func (v *Verifier) describeLosses(r kv.Reader, found map[record.ID]casualties) (damage api.Damage) {
+// describeLosses reports the snapshots that are damaged, or are among those just found to be. It leaves out those that don't count.
+func (v *Verifier) describeLosses(r kv.Reader, found map[record.ID]casualties, counts func(*catalog.Entry) bool) (damage api.Damage) {
 	all := slices.DeleteFunc(losses(r), func(l loss) bool {
 		_, again := found[l.ID]
 		return again || healed(v.Catalog, r, l.ID)
@@ -101,7 +101,7 @@ func (v *Verifier) describeLosses(r kv.Reader, found map[record.ID]casualties) (
 	slices.SortFunc(all, func(a, b loss) int { return a.ID.Compare(b.ID) })
 	for _, l := range all {
 		e, known := v.Catalog.Lookup(r, l.ID)
-		if !known || e.Expired {
+		if !known || !counts(&e) {
 			continue
 		}
 		damage.DamagedSnapshots++
@@ -109,16 +109,17 @@ func (v *Verifier) describeLosses(r kv.Reader, found map[record.ID]casualties) (
 			files := l.Files.open(v.Sealer)
 			damage.Damaged = append(damage.Damaged, api.Damaged{
 				Brief: api.BriefOf(l.ID, &e.Snapshot), Files: append([]string{}, files.Paths...), MoreFiles: files.More,
-				Sites: append([]string{}, e.Sites...),
+				Sites: append([]string{}, e.Sites...), InTrash: e.Expired,
 			})
 		}
 	}
 	return damage
 }
 
-// Damage returns the site's damaged snapshots, with or without the names of their files. It works at any node.
+// Damage returns the site's damaged snapshots that have not expired, with or without the names of their files. It works at any node.
 func (v *Verifier) Damage(withNames bool) (damage api.Damage) {
-	v.Group.Look(func(r kv.Reader) { damage = v.describeLosses(r, nil) })
+	unexpired := func(e *catalog.Entry) bool { return !e.Expired }
+	v.Group.Look(func(r kv.Reader) { damage = v.describeLosses(r, nil, unexpired) })
 	for i := range damage.Damaged {
 		if d := &damage.Damaged[i]; !withNames {
 			d.Files, d.MoreFiles = []string{}, true
