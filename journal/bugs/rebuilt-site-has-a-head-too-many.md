@@ -10,6 +10,6 @@
 
 **Cause:** The link that the fix of [rebuilt-site-invents-siblings](rebuilt-site-invents-siblings.md) left missing. `link` in `internal/snapshots/catalog/lineage.go` passes over a parent that has yet to arrive, so that is never `Covered`. `describe` in `internal/front/snapshots.go` gives out `Head` as it is.
 
-**How to avoid it:** Go by `sibling` and `latest`, not by `head`.
+**Fix:** That of [rebuilt-site-calls-undeleted-a-head](rebuilt-site-calls-undeleted-a-head.md), which is the same bug, found twice. With it this bug's script gives the same heads at both sites.
 
-**Fix:** None yet. Have `describe` clear `Head` if another head of the dataset has this one in its `Lineage`, by the walk that `Apart` makes.
+**Test:** `TestARebuiltSiteTakesNoUndeletedParentForAHead`
