@@ -28,7 +28,7 @@ import (
 //	disks.json    which disks it has
 //	shardmap/     where on them each shard is, which can be rebuilt
 //	flash/        shards on their way to the disks, and a cache of those
-//	set-aside-*/  the six above, from a history that the site abandoned; disks.json is a copy
+//	set-aside-*/  the six above, from a history that the site abandoned; disks.json is a copy, and the node has links to the shards
 //	headroom/     space set aside for the day that something else fills the disk
 const (
 	// Format 1 has a file for each shard. Its program must refuse a folder with volumes, which it would take for empty.
@@ -128,7 +128,7 @@ func writeOwner(path string, self owner) error {
 
 // setAside makes the disk look empty without deleting anything, and returns where its contents went.
 func setAside(files vfs.FS, dir string) (string, error) {
-	aside := filepath.Join(dir, "set-aside-"+rand.Text()[:8])
+	aside := filepath.Join(dir, shard.AsidePrefix+rand.Text()[:8])
 	if err := files.MkdirAll(aside, 0o700); err != nil {
 		return "", err
 	}

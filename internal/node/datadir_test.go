@@ -24,7 +24,7 @@ func TestADiskThatIsMountedAtShardsStaysWhenTheRestIsSetAside(t *testing.T) {
 		}
 	}
 	aside, err := setAside(files, dir)
-	if moved, _ := files.List(aside); err != nil || !slices.Equal(moved, []string{consensusDir}) {
+	if moved, _ := files.List(aside); err != nil || !slices.Equal(slices.Sorted(slices.Values(moved)), []string{consensusDir, "shards.unlinked"}) {
 		t.Fatalf("set aside %v (%v)", moved, err)
 	}
 }

@@ -6,10 +6,14 @@
 
 **Showed as:** A site of four was recovered from a node that had missed a repair. The other three came back, and every pack stayed unreadable.
 
-**Cause:** A node whose history the site has abandoned moves `shards/` into `set-aside-*`, where nothing reads it.
+**Cause:** A node whose history the site has abandoned moved `shards/` into `set-aside-*`, where nothing read it. The same went for the shards in `flash/` that had yet to reach a disk.
 
-**How to avoid it:** `disk add` each node's `set-aside-*/shards`, and `disk remove` it once the site is healthy.
+**Fix:** Once the node knows the site's lineage, it makes hard links to that lineage's volumes in the folder, and to any files of the first release (`shard/aside.go`). From there it goes on as a node with disks does. The abandoned history stays whole, since the node deletes only its own links, and punches no hole in a file that has another. A mark in the folder has the linking repeated after a crash or a failure.
 
-**Fix:** None yet. Leaving `shards/` in place would delete the only copy of the backups that the abandoned history had. The node would have to read that folder without changing it.
+**Test:** `TestANodeThatStartsAfreshHasTheShardsThatItSetAside`, `TestShardsThatWereSetAsideAreLinkedUntilThatSucceedsAndThenNoMore` and `TestAHistoryThatWasSetAsideKeepsTheShardsThatTheNodeDrops`.
 
-**Test:** `test/known/storage/recovery-sets-aside-shards-that-it-needs.py`
+**Cost:** The node reads through those volumes before it takes new shards. Deleting the folder changes their inodes' times, so the node checks them again once, for at most a minute. No holes are punched in a volume that an operator has hard-linked either.
+
+**Left:** Links can't be made on a file system without them, or if `shards/` was a symbolic link to another one. The node logs that, and `disk add` of `set-aside-*/shards` still brings the packs back. Folders that an earlier release set aside need that too.
+
+**Rejected:** Leaving `shards/` in place, which would delete the only copy of the abandoned history's backups. A read-only kind of disk, which would need a second map and a second way to read.

@@ -1,9 +1,11 @@
 package shard
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -11,9 +13,19 @@ import (
 	"github.com/meshvault/meshvault/internal/site/vfsutil"
 )
 
+const (
+	// AsidePrefix begins the name of each folder, in the data folder, that SetAside is given.
+	AsidePrefix = "set-aside-"
+	// unlinkedFile is in such a folder until the store has links to its shards.
+	unlinkedFile = "shards.unlinked"
+)
+
 // SetAside has move take a closed store's folders from the data folder dir to aside. A disk that is mounted
 // at shards/ stays in place, as every other disk does, and the node still knows which disks it has. It may be repeated.
 func SetAside(files vfs.FS, dir, aside string, move func(name string) error) error {
+	if err := vfsutil.WriteFile(files, files.PathJoin(aside, unlinkedFile), nil); err != nil {
+		return err
+	}
 	err := move(defaultDir)
 	mounted := errors.Is(err, syscall.EBUSY)
 	if err != nil && !mounted {
@@ -49,4 +61,61 @@ func SetAside(files vfs.FS, dir, aside string, move func(name string) error) err
 		return err
 	}
 	return vfsutil.WriteFile(files, files.PathJoin(dir, registryFile), text)
+}
+
+// linkSetAside gives the store hard links to the shards that were set aside, since the history that the site
+// goes on with may need them too. The abandoned one keeps them all: the store deletes only its own links, and
+// punches no hole in a file that has another. What fails is tried again at the next start.
+func (s *Store) linkSetAside() error {
+	names, err := s.fs.List(s.cfg.Dir)
+	for _, name := range names {
+		if !strings.HasPrefix(name, AsidePrefix) {
+			continue
+		}
+		aside := s.fs.PathJoin(s.cfg.Dir, name)
+		mark := s.fs.PathJoin(aside, unlinkedFile)
+		if _, unmarked := s.fs.Stat(mark); unmarked != nil {
+			continue
+		}
+		failure := s.linkShards(aside)
+		if failure == nil {
+			failure = errors.Join(s.fs.Remove(mark), vfsutil.SyncDir(s.fs, aside))
+		}
+		err = errors.Join(err, failure)
+	}
+	return err
+}
+
+// linkShards links the volumes of this lineage, and the files of the first release, which name none.
+func (s *Store) linkShards(aside string) error {
+	lineage, old := s.fs.PathBase(s.flash.dir), s.fs.PathJoin(aside, defaultDir)
+	volumes := s.fs.PathJoin(old, labelPrefix+s.cfg.Owner, lineage)
+	err := linkFiles(s.fs, s.fs.PathJoin(aside, flashDir, lineage), s.flash.dir)
+	first := s.diskAt(s.defaultDisk())
+	if first == nil || !first.present() { // Shards leave flash for the other disks, as they would have left that one.
+		return errors.Join(err, linkFiles(s.fs, volumes, s.flash.dir))
+	}
+	for bucket := range Buckets {
+		err = cmp.Or(err, linkFiles(s.fs, s.legacyFolder(old, bucket), s.legacyFolder(first.path, bucket)))
+	}
+	return errors.Join(err, linkFiles(s.fs, volumes, first.dir))
+}
+
+// linkFiles links the files of one folder, if there are any, into another. It may be repeated.
+func linkFiles(files vfs.FS, from, to string) error {
+	names, err := files.List(from)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil || len(names) == 0 {
+		return err
+	}
+	if err := vfsutil.MakeDir(files, to); err != nil {
+		return err
+	}
+	for _, name := range names {
+		if failure := files.Link(files.PathJoin(from, name), files.PathJoin(to, name)); !errors.Is(failure, fs.ErrExist) {
+			err = cmp.Or(err, failure)
+		}
+	}
+	return errors.Join(err, vfsutil.SyncDir(files, to))
 }

@@ -6,14 +6,17 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
+
+func (n *node) aside() string { return n.config.Dir + "/" + AsidePrefix + "1" }
 
 func (n *node) startAfresh() {
 	n.t.Helper()
-	files := n.config.FS
-	check(n.t, errors.Join(n.Close(), files.MkdirAll("/data/aside", 0o700)))
-	check(n.t, SetAside(files, "/data", "/data/aside", func(name string) error {
-		if err := files.Rename("/data/"+name, "/data/aside/"+name); !errors.Is(err, fs.ErrNotExist) {
+	files, dir := n.config.FS, n.config.Dir
+	check(n.t, errors.Join(n.Close(), files.MkdirAll(n.aside(), 0o700)))
+	check(n.t, SetAside(files, dir, n.aside(), func(name string) error {
+		if err := files.Rename(dir+"/"+name, n.aside()+"/"+name); !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 		return nil
@@ -65,4 +68,49 @@ func TestANodeThatStartsAfreshForgetsARemovedDiskOnceNoPackNeedsIt(t *testing.T)
 	n.NoteNeed(false)
 	n.touched()
 	expect(t, "the disk", n.stateOf("/disks/a"), "")
+}
+
+func TestANodeThatStartsAfreshHasTheShardsThatItSetAside(t *testing.T) {
+	for name, begin := range map[string]func(*testing.T) *node{
+		"on its first disk":             func(t *testing.T) *node { return start(t, vfs.NewMem()) },
+		"on flash":                      startTiered,
+		"in files of the first release": func(t *testing.T) *node { n, _ := upgraded(t); return n },
+		"on a first disk that is being removed": func(t *testing.T) *node {
+			n := start(t, vfs.NewMem())
+			n.put(10_000)
+			check(t, errors.Join(n.AddDisk("/disks/a"), n.RemoveDisk("/data/shards")))
+			return n
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := begin(t)
+			n.put(10_000)
+			n.startAfresh()
+			n.expectAll()
+			check(t, errors.Join(n.settle(), n.config.FS.RemoveAll(n.aside())))
+			n.restartOn(n.config.FS)
+			n.expectAll()
+			expect(t, "bytes that wait for a disk", n.flash.live.Load(), 0)
+		})
+	}
+}
+
+func TestShardsThatWereSetAsideAreLinkedUntilThatSucceedsAndThenNoMore(t *testing.T) {
+	n := start(t, vfs.NewMem())
+	name := n.put(10_000)
+	n.setFault(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpLink {
+			return errorfs.ErrInjected
+		}
+		return nil
+	})
+	n.startAfresh()
+	expect(t, "shards without links", len(n.listed()), 0)
+	n.setFault(nil)
+	n.restartOn(n.config.FS)
+	n.expectAll()
+	n.drop(name)
+	check(t, n.Reclaim(t.Context(), true))
+	n.restartOn(n.config.FS)
+	expect(t, "shards after the drop", len(n.listed()), 0)
 }

@@ -69,13 +69,19 @@ func makeNamelessFile(folder string) error {
 	return f.Close()
 }
 
-// punch frees the space of part of a file.
+// punch frees the space of part of a file, unless that has another name.
 func punch(f vfs.File, offset, size int64) error {
 	if simulated, ok := f.(interface{ Punch(_, _ int64) error }); ok {
 		return simulated.Punch(offset, size)
 	}
 	if f.Fd() == vfs.InvalidFd {
 		return errors.ErrUnsupported
+	}
+	var stat unix.Stat_t
+	if err := unix.Fstat(int(f.Fd()), &stat); err != nil {
+		return err
+	} else if stat.Nlink > 1 {
+		return errShared
 	}
 	return unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, size)
 }

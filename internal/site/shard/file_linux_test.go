@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -93,4 +94,18 @@ func TestAFolderThatHasJustGoneDoesNotEndTheWatch(t *testing.T) {
 	n := startOnDisk(t)
 	check(t, n.watch.add(filepath.Join(n.config.Dir, "gone")))
 	expect(t, "watching", n.watch.active(), true)
+}
+
+func TestAHistoryThatWasSetAsideKeepsTheShardsThatTheNodeDrops(t *testing.T) {
+	n := startWith(t, Config{FS: vfs.Default, Dir: t.TempDir()})
+	abandoned := n.put(100_000)
+	n.put(1 << 20)
+	before := maps.Clone(n.held)
+	n.startAfresh()
+	n.drop(abandoned)
+	check(t, n.Reclaim(t.Context(), true))
+	n.expectAll()
+	old := startWith(t, Config{FS: vfs.Default, Dir: n.aside()})
+	old.held = before
+	old.expectAll()
 }

@@ -33,6 +33,9 @@ func (s *Store) Load(ctx context.Context, lineage uint64) error {
 	for _, d := range all {
 		s.place(d)
 	}
+	if err := s.linkSetAside(); err != nil {
+		s.log.Warn("can't use the shards that were set aside; if packs stay unreadable, run disk add for set-aside-*/shards", "error", err)
+	}
 	defer meanwhile(ctx, s.pulseForever)()
 	s.sizeFlash()
 	// Every volume is found before any is scanned, so that a second copy of a shard is known for one.

@@ -256,6 +256,9 @@ func (s *Store) holes(v *volume) (holes []span, err error) {
 	return holes, err
 }
 
+// errShared is why a volume keeps its dead records: a history that was set aside may need them.
+var errShared = errors.New("the volume has another hard link")
+
 // free does a task. One that fails is put off, and the others go on.
 func (s *Store) free(task freeing) {
 	var err error
@@ -268,7 +271,9 @@ func (s *Store) free(task freeing) {
 		return
 	}
 	pause := tidyEvery
-	if !errors.Is(err, errTampered) && !errors.Is(err, errClosed) {
+	if errors.Is(err, errShared) {
+		pause = time.Minute
+	} else if !errors.Is(err, errTampered) && !errors.Is(err, errClosed) {
 		s.log.Warn("can't free the space of dropped shards yet", "error", err)
 		pause = time.Minute
 	}
