@@ -2,8 +2,6 @@
 
 **Kind:** lost data
 
-**Status:** open
-
 **Found by:** A model that wrote none of the code, testing the operator's tools.
 
 **Promise:** "NAT and DNS names work" (docs/deployment.md). If the old machines come back, "the sites copy what only they have", or they "wait for `node recover`" (docs/disaster.md).
@@ -14,8 +12,10 @@ The site is healthy without a warning, `site lost` is empty, and no site gets th
 
 **Cause:** `disowns` in `internal/site/consensus/rebuilt.go` tells old machines only by their addresses, which are equal here. `serveJoin` in `join.go` then answers `Diverged` before it checks that the caller is the run which answers at its address.
 
-**Smallest fix:** In `serveJoin`, make that check before any verdict of `Diverged`, and have the refusal say that the machine keeps its data and how to get that. The script asks only that no old machine gives up its data. To hand it over, they must also reach each other, and be reached, under other addresses.
+**Fix:** The leader tells a node to give up its data only once the node's address has led to that very run (`checkAddress`). The refusal says how to hand the data over. A founder's verdict needed no change, since it is sent to an address and names the run.
 
-**How to avoid it:** Give the new machines names of their own.
+**Test:** `TestOldMachinesKeepTheirDataIfTheirAddressesLeadToTheNewOnes` in `internal/site/consensus`. The steps in docs/disaster.md were run once on real processes, and the backup was copied.
 
-**Test:** `test/known/operator/old-machines-behind-moved-names-drop-data.py`
+**Cost:** One more call before the verdict. The hand-over takes an operator, since no site can reach the old machines. Only they say that they wait, and the one with the new leader's name says only that it can't reach the leader.
+
+**Wrong guess:** That entries in `/etc/hosts` on the old machines would do. The other sites then hear of the backup, but can't fetch it.

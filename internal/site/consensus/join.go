@@ -73,19 +73,32 @@ func (g *Group) serveJoin(ctx context.Context, h *hello) (*joinReply, error) {
 	case g.isRival(*h):
 		return nil, rpc.Errorf(rpc.Conflict, "%s keeps its data, which is from another life of the site; see meshvault status", h.Name)
 	default:
+		// A machine that could not join afterwards must not give up its data.
+		if err := g.checkAddress(ctx, h); err != nil {
+			return nil, err
+		}
 		return &joinReply{Diverged: true}, nil
 	}
-	// This also refuses a request that has outlived its run.
-	if there, err := call(ctx, g.cfg.Client, helloMethod, h.Addr, new(g.hello())); err != nil {
-		return nil, rpc.Errorf(rpc.Unavailable, "the leader cannot reach %s: %w", h.Name, err)
-	} else if there.Run != h.Run {
-		return nil, rpc.Errorf(rpc.Conflict, "%s is the address of another run of node %s", h.Addr, there.Name)
+	if err := g.checkAddress(ctx, h); err != nil {
+		return nil, err
 	}
 	if err := g.change(led.grant(ctx), change{Op: opJoin, Member: h.member(), Ousts: true}); err != nil {
 		return nil, err
 	}
 	g.cfg.Log.Info("a node joined", "node", h.Name, "new_disk", old.ID != h.Disk)
 	return g.welcome(r, h), nil
+}
+
+// checkAddress fails unless the caller's address leads to the caller. So it also refuses a request that has outlived its run.
+func (g *Group) checkAddress(ctx context.Context, h *hello) error {
+	there, err := call(ctx, g.cfg.Client, helloMethod, h.Addr, new(g.hello()))
+	switch {
+	case err != nil:
+		return rpc.Errorf(rpc.Unavailable, "the leader cannot reach %s: %w", h.Name, err)
+	case there.Run != h.Run:
+		return rpc.Errorf(rpc.Conflict, "%s is the address of another run of node %s%s", h.Addr, there.Name, g.handOverAdvice(h))
+	}
+	return nil
 }
 
 // welcome admits a run that is in the membership. If its state is wrong, the log is first

@@ -110,3 +110,12 @@ func leftBehind(successors []string) string {
 	return "; the site has been rebuilt without this node, and runs at " + listOf(successors) +
 		": start its other old machines, so that the sites copy what only they have, or name this node to meshvault kit rebuild-site"
 }
+
+// handOverAdvice returns what to add to the refusal of a node that has a twin, if it is an old machine whose DNS name has moved.
+func (g *Group) handOverAdvice(h *hello) string {
+	if h.Origin.Rebuilt >= g.cfg.Rebuilt || !h.ofAnotherLife(g.membership()) {
+		return ""
+	}
+	return "; this machine is from before the site's rebuild, and keeps its data: so that the sites copy what only the old machines have, " +
+		"give the new machines addresses of their own with meshvault kit rebuild-site, then point the old names at the old machines and restart those"
+}

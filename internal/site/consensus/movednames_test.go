@@ -1,0 +1,48 @@
+package consensus_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
+)
+
+func TestOldMachinesKeepTheirDataIfTheirAddressesLeadToTheNewOnes(t *testing.T) {
+	t.Parallel()
+	var rebuilt int64
+	var old []consensus.Config
+	o := options(t, 3)
+	o.Configure = func(_ int, cfg *consensus.Config) {
+		if cfg.Rebuilt = rebuilt; len(old) < 3 {
+			old = append(old, *cfg)
+		}
+	}
+	s := consensustest.Start(t, o)
+	for i := range 9 { // Each sync makes the state before it durable.
+		write(t, s.Nodes[i%3], "k", "old")
+	}
+	for i := range old {
+		old[i].FS = s.CopyDisk(i)
+		s.Wipe(i)
+	}
+	rebuilt = 1
+	s.Restart(0, 1, 2)
+
+	for _, cfg := range old {
+		elsewhere := s.Mesh.Serve("site", cfg.Self.Name)
+		cfg.Mux, cfg.Client = elsewhere.Mux, elsewhere.Client
+		g, err := consensus.Open(cfg)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = g.Close() })
+		s.Eventually("the verdict", func() bool {
+			return g.Err() != nil || strings.Contains(g.Blocked(), "keeps its data") ||
+				s.Leader().Name == cfg.Self.Name // A node never calls its own address.
+		})
+		if g.Err() != nil {
+			t.Errorf("the old %s has stopped: %v", cfg.Self.Name, g.Err())
+		}
+	}
+}
