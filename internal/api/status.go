@@ -151,7 +151,7 @@ type PeerStatus struct {
 	Seconds     float64 `json:"for_s"`
 	RoundTripMS float64 `json:"round_trip_ms"`
 	Problem     string  `json:"problem,omitempty"`
-	// OnlyThere counts the snapshots that no other member has yet, and that would be lost with that site.
+	// OnlyThere counts the snapshots that no other member in contact has, and that may be lost with that site.
 	// It includes Unread, the records of that site which have yet to arrive, since each may be of such a snapshot.
 	// It also includes InTrash, those that have expired and can still be undeleted. No site copies those.
 	OnlyThere int64 `json:"only_there"`

@@ -2,8 +2,6 @@
 
 **Kind:** wrong answer
 
-**Status:** open
-
 **Found by:** A model that wrote none of the code, testing the operator's tools.
 
 **Promise:** A site may be wiped once "`status` at another site shows that it is in contact, and has no snapshots under `ONLY THERE`" (docs/promises.md).
@@ -13,8 +11,8 @@ If s2 goes before it has the snapshot, the figure is 1. An operator who also hee
 
 **Cause:** `Shortfall` in `internal/mesh/expiry/counts.go` counts a snapshot only if exactly one member claims it, in contact or not. `report` leaves out the copies at silent sites, but `describePeers` in `internal/observe/status/mesh.go` does not.
 
-**Smallest fix:** Count by the set of holders, and in `describePeers` give a site each snapshot whose other holders are all out of contact. The trash needs the same.
+**Fix:** `Shortfall` counts by the set of holders, also for the trash. A site's figure has each of its snapshots whose other holders are all out of contact.
 
-**How to avoid it:** Wipe no site while another is out of contact and not retired.
+**Test:** `TestOnlyThereDoesNotCountOnASilentSite` in `internal/observe/status`.
 
-**Test:** `test/known/operator/only-there-counts-on-a-destroyed-site.py`
+**Cost:** While a site is merely cut off, the figures of the others may be too high. A snapshot that only two silent sites have counts for both.

@@ -46,40 +46,64 @@ func (e *Expiry) countHoldbacks(r kv.Reader) []api.Holdback {
 	return slices.SortedFunc(maps.Values(held), func(a, b api.Holdback) int { return cmp.Compare(a.Site, b.Site) })
 }
 
-// Shortfall counts the snapshots that this site lacks, and that have one copy or none.
+// Shortfall counts the snapshots that this site lacks.
 type Shortfall struct {
 	// Lost are the pending ones that no member has the whole of. Damaged counts, by site, those of them that may come back there.
 	Lost    int64
 	Damaged map[string]int64
-	// OnlyAt counts those that one member has, by site.
-	OnlyAt map[string]int64
-	// TrashLost and TrashOnlyAt are the same for those that can still be undeleted.
-	TrashLost   int64
-	TrashOnlyAt map[string]int64
+	// Elsewhere are those that other sites have.
+	Elsewhere Holdings
+	// TrashLost and TrashElsewhere are the same for those that can still be undeleted.
+	TrashLost      int64
+	TrashElsewhere Holdings
+}
+
+// Holdings counts snapshots by the set of sites that have them.
+type Holdings []holding
+
+type holding struct {
+	sites     []string
+	snapshots int64
+}
+
+func (h *Holdings) add(sites []string) {
+	if i := slices.IndexFunc(*h, func(known holding) bool { return slices.Equal(known.sites, sites) }); i >= 0 {
+		(*h)[i].snapshots++
+	} else {
+		*h = append(*h, holding{slices.Clone(sites), 1})
+	}
+}
+
+// OnlyAt counts the snapshots that a site has, and no other that is in contact. A silent site may have been destroyed.
+func (h Holdings) OnlyAt(site string, inContact map[string]bool) (n int64) {
+	for _, held := range h {
+		if slices.Contains(held.sites, site) && !slices.ContainsFunc(held.sites, func(other string) bool { return other != site && inContact[other] }) {
+			n += held.snapshots
+		}
+	}
+	return n
 }
 
 // Shortfall returns counts that the caller must not change.
 func (e *Expiry) Shortfall(r kv.Reader) Shortfall {
 	all := e.config.Catalog.Counts(r)
 	counts := e.shortfall.get(all.Pending+all.Trashed, func() Shortfall {
-		counts := Shortfall{Damaged: map[string]int64{}, OnlyAt: map[string]int64{}, TrashOnlyAt: map[string]int64{}}
+		counts := Shortfall{Damaged: map[string]int64{}}
 		for entry := range e.config.Catalog.Pending(r, 0) {
-			switch len(entry.Sites) {
-			case 0:
+			if len(entry.Sites) == 0 {
 				counts.Lost++
-			case 1:
-				counts.OnlyAt[entry.Sites[0]]++
+			} else {
+				counts.Elsewhere.add(entry.Sites)
 			}
 			for _, site := range entry.Damaged {
 				counts.Damaged[site]++
 			}
 		}
 		for entry := range e.config.Catalog.TrashElsewhere(r) {
-			switch len(entry.Sites) {
-			case 0:
+			if len(entry.Sites) == 0 {
 				counts.TrashLost++
-			case 1:
-				counts.TrashOnlyAt[entry.Sites[0]]++
+			} else {
+				counts.TrashElsewhere.add(entry.Sites)
 			}
 		}
 		return counts

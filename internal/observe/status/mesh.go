@@ -103,7 +103,10 @@ func describeStanding(s *api.SiteStatus, cat *catalog.Catalog, r kv.Reader, cont
 }
 
 func describePeers(s *api.SiteStatus, contacts []gossip.Contact, cat *catalog.Catalog, r kv.Reader, short expiry.Shortfall) {
-	retired := cat.Retired(r)
+	retired, inContact := cat.Retired(r), map[string]bool{}
+	for _, c := range contacts {
+		inContact[c.Site] = c.Up
+	}
 	for _, c := range contacts {
 		if retired[c.Site] {
 			if !c.Up {
@@ -111,11 +114,11 @@ func describePeers(s *api.SiteStatus, contacts []gossip.Contact, cat *catalog.Ca
 			}
 			s.Warn("site %s is retired, but running", c.Site)
 		}
-		unread := int64(cat.Short(r, c.Ahead))
+		unread, inTrash := int64(cat.Short(r, c.Ahead)), short.TrashElsewhere.OnlyAt(c.Site, inContact)
 		s.Peers = append(s.Peers, api.PeerStatus{
 			Site: c.Site, InContact: c.Up, Seconds: time.Since(c.Since).Round(time.Second).Seconds(),
 			RoundTripMS: float64(c.RTT.Microseconds()) / 1000, Problem: c.Problem,
-			OnlyThere: short.OnlyAt[c.Site] + short.TrashOnlyAt[c.Site] + unread, Unread: unread, InTrash: short.TrashOnlyAt[c.Site],
+			OnlyThere: short.Elsewhere.OnlyAt(c.Site, inContact) + inTrash + unread, Unread: unread, InTrash: inTrash,
 		})
 		if !c.Up {
 			s.Warn("site %s is out of contact", c.Site)

@@ -2,6 +2,7 @@ package status_test
 
 import (
 	"fmt"
+	"maps"
 	"testing"
 	"time"
 
@@ -38,4 +39,33 @@ func TestOnlyThereIsNotZeroBeforeTheRecordsHaveArrived(t *testing.T) {
 		}
 		return s.Snapshots.Pending == 1
 	})
+}
+
+func TestOnlyThereDoesNotCountOnASilentSite(t *testing.T) {
+	t.Parallel()
+	m := gossiptest.Start(t, gossiptest.Options{Sites: []string{"a", "b", "c"}, Nodes: 1})
+	a, b, c := m.Sites[0], m.Sites[1], m.Sites[2]
+	id := b.Commit("db", time.Now())
+	c.Copy(id)
+	a.Eventually("word of both copies", func() bool {
+		entry, _ := a.Lookup(id)
+		return len(entry.Sites) == 2
+	})
+	n := a.Leader()
+	section := status.Catalog(n.Group, a.Catalog, a.Gossip(n), expiry.New(expiry.Config{Catalog: a.Catalog, Group: n.Group, Gossip: a.Gossip(n), Mux: n.Mux}))
+	await := func(want map[string]int64) {
+		t.Helper()
+		a.Eventually(fmt.Sprint(want), func() bool {
+			var s api.SiteStatus
+			err := section(t.Context(), &s)
+			got := map[string]int64{}
+			for _, p := range s.Peers {
+				got[p.Site] = p.OnlyThere - p.Unread
+			}
+			return err == nil && maps.Equal(got, want)
+		})
+	}
+	await(map[string]int64{"b": 0, "c": 0})
+	c.Kill(0)
+	await(map[string]int64{"b": 1, "c": 0})
 }
