@@ -124,7 +124,9 @@ func (a *app) concludeBackup(ctx context.Context, result *savedBackup, flags *ba
 	summary := summarize(result.Result, result.took)
 	var outcome error
 	if info := result.Snapshot; info != nil && flags.waitFor.set {
-		outcome = a.awaitSites(ctx, result.sites, info, flags)
+		if outcome = a.awaitSites(ctx, result.sites, info, flags); errors.Is(outcome, client.ErrSnapshotGone) {
+			return outcome
+		}
 		summary.Sites = info.Sites
 	}
 	if err := unlessReaderLeft(a.printBackup(summary, result.Snapshot, flags.quiet)); err != nil {
@@ -146,6 +148,9 @@ func (a *app) awaitSites(ctx context.Context, sites []*client.Site, info *api.Sn
 	}
 	defer a.messages.Progress(func() string { return "saved as " + info.ID.Short() + "; waiting for other sites" })()
 	listed, err := sites[0].Await(ctx, info.ID, flags.waitFor.sites, sites[1:]...)
+	if errors.Is(err, client.ErrSnapshotGone) {
+		return withExit(exitFailed, fmt.Errorf("%w; run the backup again", err))
+	}
 	if len(listed) > 0 {
 		info.Sites = listed
 	}

@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/host/filter"
 )
 
@@ -106,7 +107,7 @@ func (a *app) runJob(ctx context.Context, job *backupJob) error {
 	if ctx.Err() != nil {
 		a.warn(afterwards) // An interrupted command says nothing else.
 	}
-	if saved == nil {
+	if saved == nil || errors.Is(err, client.ErrSnapshotGone) {
 		return errors.Join(err, afterwards)
 	}
 	return withExit(exitFailed, errors.Join(err, fmt.Errorf("snapshot %.8s is saved, but %w", id, afterwards)))

@@ -10,6 +10,8 @@
 
 **Cause:** `Site.Await` in `internal/api/client/snapshots.go` ends on `NotFound` without asking the other sites. `awaitSites` in `internal/cli` turns every error into exit 4, with the sites that it last heard of.
 
-**How to avoid it:** Run a backup again if it exits 4 and says that its site does not list the snapshot.
+**Fix:** On `NotFound`, `Await` asks the other sites, and goes on waiting while one lists the snapshot. A site that says that it lacks the snapshot no longer counts, whatever the others last heard of it. If no copy is known, the backup exits 1 without a summary, also if it was partial.
 
-**Fix:** None yet. On `NotFound`, ask the other sites, and go on waiting if one lists it. If none does, exit 1 and say that the snapshot may be lost.
+**Test:** `TestAWaitDoesNotCountOnASiteThatHasLostTheSnapshot` in `internal/api/client`.
+
+**Cost:** The backup also exits 1 if a copy exists at a site that the host has neither heard of as a holder nor can reach.

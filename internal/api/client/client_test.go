@@ -249,15 +249,36 @@ func TestConcurrentCallsSpreadOverNodes(t *testing.T) {
 	}
 }
 
-func TestAWaitForOtherSitesOutlastsItsOwn(t *testing.T) {
+// awaitingSites returns a maker of sites that answer Await.
+func awaitingSites(t *testing.T) func(string, func() (*api.AwaitResponse, error)) *client.Site {
 	mesh := rpctest.NewMesh(t)
-	site := func(name string, await func() (*api.AwaitResponse, error)) *client.Site {
+	return func(name string, await func() (*api.AwaitResponse, error)) *client.Site {
 		server := mesh.Serve(name, name+"-1")
 		api.Await.Handle(server.Mux, func(context.Context, *api.AwaitRequest) (*api.AwaitResponse, error) { return await() })
-		s := client.New(name, mesh.Client(mesh.Host("h"), rpc.Options{Site: name}), []string{server.Addr})
-		s.Timing.Patience = 0
-		return s
+		return client.New(name, mesh.Client(mesh.Host("h"), rpc.Options{Site: name}), []string{server.Addr})
 	}
+}
+
+func TestAWaitDoesNotCountOnASiteThatHasLostTheSnapshot(t *testing.T) {
+	t.Parallel()
+	site := awaitingSites(t)
+	lacks := func() (*api.AwaitResponse, error) { return nil, rpc.Errorf(rpc.NotFound, "it is not listed") }
+	wiped := site("a", lacks)
+	if listed, err := wiped.Await(t.Context(), [32]byte{1}, 2, site("c", lacks)); !errors.Is(err, client.ErrSnapshotGone) {
+		t.Errorf("with no copy left, the wait ends with %v, %v", listed, err)
+	}
+
+	var asked atomic.Int32
+	other := site("b", func() (*api.AwaitResponse, error) {
+		return &api.AwaitResponse{Done: true, Sites: []string{"a", "b", "c"}[:min(1+asked.Add(1), 3)]}, nil
+	})
+	if listed, err := wiped.Await(t.Context(), [32]byte{1}, 2, other); err != nil || strings.Join(listed, " ") != "b c" {
+		t.Errorf("with a copy elsewhere, the wait ends with %v, %v", listed, err)
+	}
+}
+
+func TestAWaitForOtherSitesOutlastsItsOwn(t *testing.T) {
+	site := awaitingSites(t)
 	var asked atomic.Int32
 	away := site("a", func() (*api.AwaitResponse, error) { return nil, rpc.Errorf(rpc.Unavailable, "it is stopping") })
 	other := site("b", func() (*api.AwaitResponse, error) {
@@ -266,6 +287,7 @@ func TestAWaitForOtherSitesOutlastsItsOwn(t *testing.T) {
 		}
 		return &api.AwaitResponse{Done: true, Sites: []string{"a", "b"}}, nil
 	})
+	away.Timing.Patience, other.Timing.Patience = 0, 0
 	if listed, err := away.Await(t.Context(), [32]byte{1}, 2, other); err != nil || len(listed) != 2 {
 		t.Errorf("the wait ends with %v, %v", listed, err)
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/block"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -65,31 +67,56 @@ func (s *Site) verify(info *api.SnapshotInfo) error {
 	return nil
 }
 
-// Await returns once the given number of sites (0 for all) list a snapshot, or when ctx ends.
-// Either way it names those known to list it. While s is away, it asks the others too.
+// Await returns once the given number of sites (0 for all) list a snapshot that s has saved, or when ctx ends.
+// Either way it names those known to list it. While s is away or has lost the snapshot, it asks the others too.
+// It fails with ErrSnapshotGone if s has lost it, and no other site is known to have it.
 func (s *Site) Await(ctx context.Context, id record.ID, sites int, others ...*Site) (listed []string, err error) {
 	const rest = time.Second
 	req := &api.AwaitRequest{ID: id, Sites: sites}
+	// A site's own word that it lacks the snapshot outweighs what others last heard of it.
+	lacks := map[string]bool{}
+	ask := func(site *Site) (done bool, err error) {
+		resp, err := Call(ctx, site, api.Await, req)
+		if err == nil {
+			lacks[site.Name], listed = false, slices.Clone(resp.Sites)
+		} else if rpc.CodeOf(err) == rpc.NotFound {
+			lacks[site.Name] = true
+		}
+		listed = slices.DeleteFunc(listed, func(name string) bool { return lacks[name] })
+		return err == nil && resp.Done && len(listed) >= cmp.Or(sites, len(resp.Sites)), err
+	}
 	for {
-		resp, err := Call(ctx, s, api.Await, req)
-		if err != nil && !errors.Is(err, ErrUnreachable) {
+		lacks = map[string]bool{s.Name: lacks[s.Name]} // The others may have fetched it since.
+		done, err := ask(s)
+		switch {
+		case done:
+			return listed, nil
+		case err == nil:
+			continue
+		case !errors.Is(err, ErrUnreachable) && rpc.CodeOf(err) != rpc.NotFound:
 			return listed, err
 		}
+		hope := errors.Is(err, ErrUnreachable)
 		for _, other := range others {
-			if err != nil && (resp == nil || !resp.Done) {
-				resp, _ = Call(ctx, other, api.Await, req) // It may not have the snapshot yet.
-			}
-		}
-		if resp != nil {
-			if listed = resp.Sites; resp.Done {
+			done, err := ask(other)
+			if done {
 				return listed, nil
 			}
+			hope = hope || err == nil
 		}
-		if err != nil && !wait.Sleep(ctx, rest) {
+		switch {
+		case lacks[s.Name] && len(listed) == 0:
+			return nil, fmt.Errorf("%w: %w", ErrSnapshotGone, err)
+		case !hope:
+			return listed, err
+		case !wait.Sleep(ctx, rest):
 			return listed, fmt.Errorf("%w, and %w", context.Cause(ctx), err)
 		}
 	}
 }
+
+// ErrSnapshotGone ends a wait for copies of a snapshot that its own site no longer has.
+var ErrSnapshotGone = errors.New("the snapshot may be lost, since no site is known to have it any more")
 
 // Source reads the chunks of a snapshot. Callers keep each Get near 8 MiB.
 func (s *Site) Source(snapshot record.ID) chunk.Source { return source{s, snapshot} }
