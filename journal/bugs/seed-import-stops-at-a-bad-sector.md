@@ -2,8 +2,6 @@
 
 **Kind:** broken promise
 
-**Status:** open
-
 **Found by:** A model that wrote none of the code, testing the operator's tools.
 
 **Promise:** "If a disk is damaged, the import takes what it can read" (docs/moving-in.md).
@@ -12,8 +10,8 @@
 
 **Cause:** `pieces` in `internal/host/seed/disk.go` and `readVolume` in `import.go` end at the first error of a read.
 
-**Smallest fix:** Read the volume through a reader that retries a failed read by pages, gives zeros for those that fail again, and keeps the first error for the message.
+**Fix:** `sectorSkipper` repeats a failed read by sectors of 4 KiB, gives zeros for those that fail again, and keeps the first error for the message.
 
-**How to avoid it:** Copy the disk with `ddrescue`, and import the copy.
+**Test:** `TestAnImportReadsPastABadSectorButGivesUpADeadDisk` in `internal/host/seed`.
 
-**Test:** `test/known/operator/seed-import-stops-at-a-bad-sector.py`
+**Cost:** Each bad sector is tried up to twice. After 256 in a row the rest of that volume is given up, since a dead disk may take seconds for each.

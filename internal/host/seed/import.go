@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 
@@ -138,7 +139,17 @@ func readVolume(ctx context.Context, path string, key [32]byte, found func(block
 		return 0, err
 	}
 	defer f.Close()
-	for p, err := range pieces(f) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return salvageVolume(ctx, f, info.Size(), key, found)
+}
+
+// salvageVolume is readVolume for one that is open. It goes on past sectors that can't be read.
+func salvageVolume(ctx context.Context, volume io.ReaderAt, size int64, key [32]byte, found func(block.Block)) (whole int, err error) {
+	readable := &sectorSkipper{file: volume, stopped: ctx.Err}
+	for p, err := range pieces(io.NewSectionReader(readable, 0, size)) {
 		cipher := pack.NewCipher(key, p.id)
 		if cipher.Intact(p.bytes) && len(p.bytes) > 0 {
 			whole++
@@ -154,7 +165,7 @@ func readVolume(ctx context.Context, path string, key [32]byte, found func(block
 			return whole, err
 		}
 	}
-	return whole, nil
+	return whole, readable.firstErr
 }
 
 // upload is a request that is being filled.
