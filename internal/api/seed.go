@@ -18,6 +18,21 @@ type SeedTrashRequest struct {
 	After []byte
 }
 
+// SeedOmitted counts the snapshots that an export here can't write, since only third sites have them.
+var SeedOmitted = rpc.Method[SeedOmittedRequest, Omitted]{Path: "/v1/seed/omitted", Allow: rpc.Admins, MaxBytes: smallMessage}
+
+// SeedOmittedRequest names the site that the export is for. All takes it to be empty.
+type SeedOmittedRequest struct {
+	For string
+	All bool
+}
+
+// Omitted is what an export leaves out. Each of Sites has some of it.
+type Omitted struct {
+	Snapshots uint64   `json:"snapshots"`
+	Sites     []string `json:"sites"`
+}
+
 // SeedSet is the disks of one export.
 type SeedSet struct {
 	Name string

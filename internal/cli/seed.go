@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -36,6 +37,8 @@ type seedSummary struct {
 	Faults    []seed.Fault `json:"faults,omitempty"`
 	// BacklogOnly means that the disks are enough only if a site that is out of contact has kept its data.
 	BacklogOnly bool `json:"backlog_only,omitempty"`
+	// Omitted is what the disks lack because the exporting site does.
+	Omitted *api.Omitted `json:"omitted,omitempty"`
 }
 
 // seeding runs work at the first site that answers, and shows its progress.
@@ -58,13 +61,15 @@ func seedExportCommand(a *app) *cobra.Command {
 		Short: "Write what a site lacks onto disks",
 		Long: `Export writes the data of every snapshot that a site doesn't list, encrypted, onto one or
 more disks at once. Run again with the same folders, it writes only what they don't hold yet.
-A site that is rebuilding can't tell what another lacks, so it is passed over.
+A site that is rebuilding can't tell what another lacks, so it is passed over. One that is
+behind can't write what it has yet to fetch: the result counts those snapshots, and says where they are.
 
 A site that is out of contact may have lost its data. Its backlog is written first, and
 then, as far as the disks have room, all that it last said that it had.`,
 		RunE: func(cmd *cobra.Command, more []string) error {
 			export.Dirs, export.Scratch = append(export.Dirs, more...), os.TempDir()
 			var whole bool
+			var omitted *api.Omitted
 			summary, err := a.seeding(cmd.Context(), "exporting", func(site *client.Site, tally *seed.Tally) error {
 				if site.Name != export.For { // Run refuses that one.
 					if err := checkComplete(cmd.Context(), site); err != nil {
@@ -72,6 +77,11 @@ then, as far as the disks have room, all that it last said that it had.`,
 					}
 				}
 				unheard, err := outOfContact(cmd.Context(), site, export.For)
+				if err != nil {
+					return err
+				}
+				// This comes first, since the export may miss a snapshot that arrives meanwhile.
+				omitted, err = client.Call(cmd.Context(), site, api.SeedOmitted, &api.SeedOmittedRequest{For: export.For, All: export.All || unheard && !backlog})
 				if err != nil {
 					return err
 				}
@@ -83,6 +93,11 @@ then, as far as the disks have room, all that it last said that it had.`,
 			})
 			if err != nil {
 				return err
+			}
+			if omitted.Snapshots > 0 {
+				summary.Omitted = omitted
+				a.messages.Printf("warning: the disks lack %s that %s had yet to fetch; repeat this with the same folders once it has, or at %s",
+					text.Count(omitted.Snapshots, "snapshot"), summary.Site, strings.Join(omitted.Sites, ", "))
 			}
 			if summary.BacklogOnly = !whole; !whole {
 				return a.result(summary, "the disks hold the backlog of %s, %s at %s; this run wrote %s; if that site has lost its data, repeat this with --all and enough disks",

@@ -86,6 +86,7 @@ func Serve(c Config) {
 	handle(f, api.Ahead, explainOutage(f, f.ahead))
 	handle(f, api.SeedKey, f.seedKey)
 	handle(f, api.SeedTrash, f.seedTrash)
+	handle(f, api.SeedOmitted, f.seedOmitted)
 }
 
 // handle serves a method only once the node has caught up with its site.

@@ -2,11 +2,14 @@ package front
 
 import (
 	"context"
+	"iter"
+	"maps"
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
 func (f *front) seedKey(ctx context.Context, req *api.SeedKeyRequest) (*api.SeedKeyResponse, error) {
@@ -27,6 +30,28 @@ func (f *front) seedTrash(ctx context.Context, req *api.SeedTrashRequest) (*api.
 				break
 			}
 		}
+		return nil
+	})
+}
+
+func (f *front) seedOmitted(ctx context.Context, req *api.SeedOmittedRequest) (*api.Omitted, error) {
+	omitted := &api.Omitted{}
+	return omitted, f.Group.Read(ctx, func(r kv.Reader) error {
+		holders := map[string]bool{}
+		for _, lacking := range []iter.Seq[catalog.Entry]{f.Catalog.Pending(r, 0), f.Catalog.TrashElsewhere(r)} {
+			for e := range lacking {
+				had := slices.Contains(e.Sites, req.For)
+				third := slices.DeleteFunc(slices.Clone(e.Sites), func(site string) bool { return site == req.For })
+				if len(third) == 0 || had && !req.All || e.Expired && !f.Catalog.HasHad(r, req.For, e.ID) {
+					continue
+				}
+				omitted.Snapshots++
+				for _, site := range third {
+					holders[site] = true
+				}
+			}
+		}
+		omitted.Sites = slices.Sorted(maps.Keys(holders))
 		return nil
 	})
 }

@@ -2,8 +2,6 @@
 
 **Kind:** wrong answer
 
-**Status:** open
-
 **Found by:** A model that wrote none of the code, testing the operator's tools.
 
 **Promise:** "Export writes the data of every snapshot that a site doesn't list" (`seed export --help`).
@@ -13,8 +11,8 @@ By the code, the same holds for a full site, and for a snapshot that `check` has
 
 **Cause:** `Export.plan` in `internal/host/seed/export.go` goes through the listed snapshots. `checkComplete` in `internal/cli/rebuilding.go` refuses only a site that is rebuilding.
 
-**Smallest fix:** Warn with the number of pending snapshots at the exporting site, also in `--json`, and advise repeating the export at a site that has them.
+**Fix:** A site can't write what it lacks, so the export first asks for the snapshots that only third sites have (`api.SeedOmitted`), also in the trash. It gives their number and those sites, and a run at one of them with the same folders adds them.
 
-**How to avoid it:** Export at a site whose `status` has no snapshots on the way.
+**Test:** `TestAnExportCountsWhatItsSiteHasYetToFetch` in `test/e2e`.
 
-**Test:** `test/known/operator/seed-export-omits-what-its-site-lacks.py`
+**Cost:** One more method. The exit code stays 0, since in a busy mesh something is always on its way.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -16,7 +17,10 @@ import (
 	"github.com/meshvault/meshvault/test/harness"
 )
 
-type seedReply struct{ Snapshots, Bytes int64 }
+type seedReply struct {
+	Snapshots, Bytes int64
+	Omitted          api.Omitted
+}
 
 func (w *world) export(dirs ...string) (reply seedReply) {
 	w.t.Helper()
@@ -169,5 +173,28 @@ func TestShippedDisksHoldTheTrashOfADestroyedSite(t *testing.T) {
 	disk := t.TempDir()
 	if wrote := w.export(disk, "--all"); wrote.Snapshots != 3 || wrote.Bytes < 3*size || wrote.Bytes >= 4*size {
 		t.Fatalf("exported %+v, for a site that had one snapshot of %d bytes and two that are now in the trash", wrote, size)
+	}
+}
+
+func TestAnExportCountsWhatItsSiteHasYetToFetch(t *testing.T) {
+	w := start(t, 3, 3)
+	from, third := w.Sites[0], w.Sites[2]
+	kill(w.Sites[1].Nodes...)
+	w.limitCapacity(from, "1MiB")
+	w.change(8 << 20)
+	w.backup(third)
+	w.awaitStatus(from, "word of the snapshot", func(s *api.SiteStatus) bool { return s.Snapshots.Pending == 1 })
+	disk := t.TempDir()
+	if got := w.export(disk).Omitted; got.Snapshots != 1 || !slices.Equal(got.Sites, []string{third.Name}) {
+		t.Errorf("the export says that it left out %+v", got)
+	}
+	var rest, own seedReply
+	w.check(third.Ask(w.ctx, &rest, "seed", "export", "--for", w.Sites[1].Name, "--to", disk))
+	if rest.Omitted.Snapshots != 0 || rest.Bytes < 8<<20 {
+		t.Errorf("at the site that has the snapshot, the export gives %+v", rest)
+	}
+	w.check(from.Ask(w.ctx, &own, "seed", "export", "--for", third.Name, "--to", t.TempDir()))
+	if own.Omitted.Snapshots != 0 {
+		t.Errorf("for the site that has the snapshot, the export gives %+v", own)
 	}
 }
