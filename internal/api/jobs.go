@@ -27,6 +27,8 @@ type JobsResponse struct {
 	// Replaced and Idle are as in record.Jobs.
 	Replaced, Idle []SnapshotInfo `cbor:",omitempty"`
 	Next           [2]string
+	// Sites are the members of the mesh.
+	Sites []SiteNodes `cbor:",omitempty"`
 }
 
 // SharesSources reports whether a source of one snapshot is, or lies in, a source of the other.

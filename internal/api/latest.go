@@ -134,6 +134,8 @@ type LatestResponse struct {
 	Caveat
 	// Stale means that the site knows its catalog to be out of date.
 	Stale bool
+	// Sites are the members of the mesh.
+	Sites []SiteNodes `cbor:",omitempty"`
 }
 
 // Life is one reason to keep a snapshot: its commit, an undelete or a hold.

@@ -112,15 +112,39 @@ func (a *app) sitesBut(later func(config.Site) bool) ([]*client.Site, error) {
 	chosen = slices.Concat(first, rest)
 	sites := make([]*client.Site, len(chosen))
 	for i, site := range chosen {
-		c := rpc.NewClient(profile.Credentials, rpc.Options{Site: site.Name, Purpose: a.purpose})
-		a.clients = append(a.clients, c)
-		sites[i] = client.New(site.Name, c, failover.KnownNodes(profile, site))
+		sites[i] = a.connect(site)
 		sites[i].Fallbacks = slices.Clip(sites[i+1:])
 	}
-	a.opened = append(a.opened, sites...)
 	last := sites[len(sites)-1]
 	last.Timing = last.Timing.LastResort()
 	return sites, nil
+}
+
+// otherSites is a latest.Others, for a profile that is older than some site. With --site there are none.
+func (a *app) otherSites(asked []*client.Site) (others []*client.Site) {
+	if a.siteName != "" {
+		return nil
+	}
+	var named config.Profile
+	for _, site := range asked {
+		for _, member := range site.Mesh() {
+			if len(member.Nodes) > 0 && !slices.ContainsFunc(asked, func(s *client.Site) bool { return s.Name == member.Name }) {
+				named.Learn(config.Site{Name: member.Name, Nodes: member.Nodes})
+			}
+		}
+	}
+	for _, site := range named.Sites {
+		others = append(others, a.connect(site))
+	}
+	return others
+}
+
+// connect needs the profile to be loaded. It dials nothing.
+func (a *app) connect(to config.Site) *client.Site {
+	c := rpc.NewClient(a.loaded.Credentials, rpc.Options{Site: to.Name, Purpose: a.purpose})
+	site := client.New(to.Name, c, failover.KnownNodes(a.loaded, to))
+	a.clients, a.opened = append(a.clients, c), append(a.opened, site)
+	return site
 }
 
 // failover returns a runner that tries the profile's sites in turn. It passes
@@ -140,7 +164,7 @@ func (a *app) findLatest(ctx context.Context, req api.LatestRequest, notify func
 	if err != nil {
 		return nil, nil, err
 	}
-	return latest.Find(ctx, sites, req, a.siteName != "", notify)
+	return latest.Find(ctx, sites, a.otherSites, req, a.siteName != "", notify)
 }
 
 // call makes one call at the first site that answers.

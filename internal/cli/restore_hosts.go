@@ -102,7 +102,7 @@ func (r *fleetRestore) run(ctx context.Context, hosts []string) error {
 	if err != nil {
 		return err
 	}
-	if r.fleet, err = latest.FindFleet(ctx, sites, among, hosts, r.warn); err != nil {
+	if r.fleet, err = latest.FindFleet(ctx, sites, r.otherSites, among, hosts, r.warn); err != nil {
 		return err
 	}
 	outcomes := make([][]hostOutcome, len(r.fleet.Jobs))

@@ -20,7 +20,7 @@ func TestAFleetsRestoreWaitsForTheSiteThatHadTheNewest(t *testing.T) {
 	sites[1].Eventually("the copy", func() bool { return len(far.listed()) == 1 })
 	m.Cut(sites[0].Site, sites[1].Site)
 	newer := far.backup("tuesday", 1)
-	fleet, err := latest.FindFleet(t.Context(), []*client.Site{near.Site, far.Site}, api.LatestRequest{}, []string{"web"}, func(error) {})
+	fleet, err := latest.FindFleet(t.Context(), []*client.Site{near.Site, far.Site}, latest.NoOthers, api.LatestRequest{}, []string{"web"}, func(error) {})
 	meshtest.Must(t, err)
 
 	var calls atomic.Int64

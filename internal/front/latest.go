@@ -49,7 +49,7 @@ func (f *front) findLatestOf(ctx context.Context, lists api.Lists) (*api.LatestR
 	resp := &api.LatestResponse{}
 	return resp, f.Group.Read(ctx, func(r kv.Reader) error {
 		rebuild, found := f.Catalog.Rebuild(r), latest{req: &lists}
-		resp.Caveat = f.caveat(r)
+		resp.Caveat, resp.Sites = f.caveat(r), f.Catalog.Addresses(r)
 		resp.Stale = rebuild.Stage == catalog.Replaying && (rebuild.RolledBack || rebuild.Records > 0)
 		found.search(f.Catalog, r)
 		if found.listed == nil && found.pending == nil && req.Holding != "" && !req.SecondLook() {

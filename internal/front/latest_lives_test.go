@@ -32,7 +32,7 @@ func TestLatestAcrossACutIsWhatTheSitesWillAgreeOn(t *testing.T) {
 				meshtest.Ask(sites[1], api.Unhold, ids)
 				want = newer
 			}
-			found, _, err := latest.Find(t.Context(), []*client.Site{near.Site, far.Site}, api.LatestRequest{}, false, t.Logf)
+			found, _, err := latest.Find(t.Context(), []*client.Site{near.Site, far.Site}, latest.NoOthers, api.LatestRequest{}, false, t.Logf)
 			if err != nil || found.ID != want.ID {
 				t.Errorf("it found %v, want %v: %v", found, want.ID, err)
 			}

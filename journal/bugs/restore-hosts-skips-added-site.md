@@ -2,8 +2,6 @@
 
 **Kind:** wrong answer
 
-**Status:** open
-
 **Found by:** A model that wrote none of the code, testing the operator's tools.
 
 **Promise:** `restored` means "The newest snapshot is back" (docs/disaster.md). For `latest`, a command asks every site (docs/restore.md).
@@ -12,8 +10,8 @@
 
 **Cause:** The sites to ask are those of the profile and the cache. Others are learnt only from the answer that begins the restore, after the snapshot has been chosen, and are noted for the next command (`RememberSites` in `internal/cli/credential.go`).
 
-**Smallest fix:** Have the answers to `Latest` and `ListJobs` name the mesh's sites, and in `internal/host/latest` ask those that are new before choosing.
+**Fix:** The answers to `Latest` and `ListJobs` name the mesh's sites. Unless `--site` is given, `internal/host/latest` asks those that are new to it before it chooses.
 
-**How to avoid it:** Run `status` first, or give out new profiles after `site add`.
+**Test:** `TestTheLatestIsAlsoSoughtAtASiteThatIsNewerThanTheProfile`.
 
-**Test:** `test/known/operator/restore-hosts-skips-added-site.py`
+**Cost:** The list of sites in each answer, and one more round of questions in the command that learns of a site. A node of an earlier release names no sites.

@@ -5,6 +5,7 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/meshvault/meshvault/test/harness"
@@ -33,4 +34,24 @@ func TestProfilesThatAreOlderThanASiteLearnOfIt(t *testing.T) {
 	}
 	harness.Exits(t, 0, added, operator, "snapshots")
 	w.run(added, "snapshots")
+}
+
+func TestTheLatestIsAlsoSoughtAtASiteThatIsNewerThanTheProfile(t *testing.T) {
+	w := start(t, 1, 3)
+	first, profile := w.Sites[0], filepath.Join(t.TempDir(), "profile")
+	w.run(first, "operator", "add", "rita", "--role", "restorer", "--out", profile)
+	added := w.sponsor("lagos")
+	w.heal(added)
+	w.backup(first, "--wait-for", "all")
+	kill(added.Nodes...)
+	for _, args := range [][]string{{"restore-hosts", "web"}, {"restore", "latest", "--host", "web"}} {
+		for _, only := range []string{"", first.Name} {
+			env := []string{"MESHVAULT_PROFILE=" + profile, "XDG_CACHE_HOME=" + t.TempDir()}
+			result, err := first.Place.Succeed(w.ctx, first.Command(env, append(args, "--site", only, "--target", t.TempDir())...))
+			w.check(err)
+			if asked := strings.Contains(string(result.Stderr), added.Name); asked != (only == "") {
+				t.Errorf("%s with --site %q said %q", args[0], only, result.Stderr)
+			}
+		}
+	}
 }

@@ -42,7 +42,7 @@ type Fleet struct {
 }
 
 // FindFleet asks all sites for the jobs of the hosts that match, since each may know of some that the others don't.
-func FindFleet(ctx context.Context, sites []*client.Site, among api.LatestRequest, hosts []string, warn func(error)) (*Fleet, error) {
+func FindFleet(ctx context.Context, sites []*client.Site, others Others, among api.LatestRequest, hosts []string, warn func(error)) (*Fleet, error) {
 	for _, pattern := range hosts {
 		if err := glob.Check(pattern); err != nil {
 			return nil, err
@@ -52,7 +52,7 @@ func FindFleet(ctx context.Context, sites []*client.Site, among api.LatestReques
 	if len(hosts) == 1 {
 		among.HostPattern = hosts[0]
 	}
-	known, err := f.list(ctx, among)
+	known, err := f.list(ctx, among, others)
 	if err != nil {
 		return nil, err
 	}
@@ -62,7 +62,7 @@ func FindFleet(ctx context.Context, sites []*client.Site, among api.LatestReques
 		return f, nil
 	}
 	among.Before = time.Time{}
-	if known, err = f.list(ctx, among); err != nil {
+	if known, err = f.list(ctx, among, NoOthers); err != nil {
 		return nil, err
 	}
 	today, _ := merge(known, hosts)
@@ -83,15 +83,20 @@ func (f *Fleet) hadAlready(s *record.Snapshot, today []api.SnapshotInfo) bool {
 	})
 }
 
-// list returns what all sites say, one after the other.
-func (f *Fleet) list(ctx context.Context, among api.LatestRequest) (known api.JobsResponse, err error) {
-	sites := f.sites
-	lists, errs := make([]api.JobsResponse, len(sites)), make([]error, len(sites))
-	var asking sync.WaitGroup
-	for i, site := range sites {
-		asking.Go(func() { lists[i], errs[i] = listJobs(ctx, site, among) })
+// list returns what all sites say, one after the other. It takes on the others that they name.
+func (f *Fleet) list(ctx context.Context, among api.LatestRequest, others Others) (known api.JobsResponse, err error) {
+	var sites []*client.Site
+	var lists []api.JobsResponse
+	var errs []error
+	for more := f.sites; len(more) > 0; more = others(sites) {
+		sites, lists, errs = append(sites, more...), append(lists, make([]api.JobsResponse, len(more))...), append(errs, make([]error, len(more))...)
+		var asking sync.WaitGroup
+		for i := len(sites) - len(more); i < len(sites); i++ {
+			asking.Go(func() { lists[i], errs[i] = listJobs(ctx, sites[i], among) })
+		}
+		asking.Wait()
 	}
-	asking.Wait()
+	f.sites = sites
 	for i, err := range errs {
 		if rpc.CodeOf(err) == rpc.Denied || !slices.Contains(errs, nil) {
 			return known, err
@@ -110,6 +115,7 @@ func listJobs(ctx context.Context, site *client.Site, among api.LatestRequest) (
 		if err != nil {
 			return all, err
 		}
+		site.SetMesh(page.Sites)
 		addJobs(&all, page)
 		req.After = page.Next
 		if page.Next == [2]string{} {

@@ -37,10 +37,20 @@ type reply struct {
 	err error
 }
 
+// Others returns connections to the sites that some have named as members of the mesh, and that are not among them.
+type Others func(asked []*client.Site) []*client.Site
+
+// NoOthers keeps to the sites that were given.
+func NoOthers([]*client.Site) []*client.Site { return nil }
+
 // Find returns the newest snapshot, and the sites with one that has it first. It tells
 // notify what it chose and any doubts. With chosenSite, the user has named the only site.
-func Find(ctx context.Context, sites []*client.Site, req api.LatestRequest, chosenSite bool, notify func(string, ...any)) (*api.SnapshotInfo, []*client.Site, error) {
+func Find(ctx context.Context, sites []*client.Site, others Others, req api.LatestRequest, chosenSite bool, notify func(string, ...any)) (*api.SnapshotInfo, []*client.Site, error) {
 	all := pollUntilAgreed(ctx, sites, req)
+	for more := others(sites); len(more) > 0; more = others(sites) {
+		sites = slices.Concat(sites, more)
+		all = pollUntilAgreed(ctx, sites, req)
+	}
 	if ctx.Err() != nil {
 		return nil, nil, context.Cause(ctx)
 	}
@@ -90,6 +100,9 @@ func pollFor(ctx context.Context, sites []*client.Site, req *api.LatestRequest, 
 		all[i] = &reply{site: site}
 		calls.Go(func() {
 			resp, err := site.Latest(ctx, req)
+			if err == nil {
+				site.SetMesh(resp.Sites)
+			}
 			arrived <- &reply{site, resp, err}
 		})
 	}
