@@ -25,3 +25,10 @@ func TestAHostsWritePassesABacklogAndSmallWritesShareAPack(t *testing.T) {
 		}
 	}
 }
+
+// Queued counts the writes that wait for a pack.
+func (s *Store) Queued() int {
+	s.writer.mu.Lock()
+	defer s.writer.mu.Unlock()
+	return len(s.writer.ready)
+}

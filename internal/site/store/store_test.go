@@ -94,16 +94,17 @@ func TestSmallWritesSharePacks(t *testing.T) {
 		}
 	}
 	hang(true) // So the writes overlap, however slowly they are begun.
-	var writes []*store.Staged
+	var writes sync.WaitGroup
 	for i := range chunks {
-		writes = append(writes, must(s.Store(0).Submit(t.Context(), block.Build(chunks[i:i+1]), nil))(t))
+		writes.Go(func() {
+			if err := s.Store(0).Write(t.Context(), block.Build(chunks[i:i+1])); err != nil {
+				t.Error(err)
+			}
+		})
 	}
+	s.Eventually("the writes to queue", func() bool { return s.Store(0).Queued() >= len(chunks)-4 })
 	hang(false)
-	for _, w := range writes {
-		if err := w.Wait(t.Context()); err != nil {
-			t.Error(err)
-		}
-	}
+	writes.Wait()
 	s.Expect(1, store.Durable, chunks)
 	if packs := s.Store(1).Summary().Packs; packs > 10 {
 		t.Fatalf("200 writes at once made %d packs", packs)
