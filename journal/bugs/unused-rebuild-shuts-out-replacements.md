@@ -10,8 +10,6 @@
 
 **Cause:** It came with [the fix for empty nodes of a rebuild](empty-rebuilt-node-joins-old-machines.md). `writeNode` in `internal/cli/node.go` gives a replacement the kit's `Rebuilt`, which is above the running site's. So `shuns` in `internal/site/consensus/rebuilt.go` keeps it from the leader until most of the nodes that it expects answer. Its list leaves out itself and has the other replacement's old address, so that never happens.
 
-**How to avoid it:** Once you have run `kit rebuild-site`, give the surviving machines their new folders too.
+**Fix:** A node that a running site admitted needs no majority to join a member on its list. It still keeps away if one of the others shows another life.
 
-**Fix:** None yet. A node whose own name is not among its `Founders` was admitted by a running site, and need not shun the members that its configuration lists.
-
-**Test:** `test/known/core/unused-rebuild-shuts-out-replacements.py`.
+**Test:** `TestAReplacementJoinsTheSiteThatAdmittedItDespiteAnUnusedRebuild`.

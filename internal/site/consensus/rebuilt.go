@@ -66,7 +66,9 @@ func (h hello) shuns(other hello, heard map[string]hello) bool {
 			answering++
 		}
 	}
-	return answering < quorum(len(h.Expects))
+	// A node that is not on its own list has that list from the running site which admitted it.
+	admitted := slices.Contains(h.Expects, other.Peer) && !slices.ContainsFunc(h.Expects, func(p Peer) bool { return p.Name == h.Name })
+	return !admitted && answering < quorum(len(h.Expects))
 }
 
 // dropShunned takes out of heard the nodes that self shuns or that shun it, and returns their names.

@@ -48,3 +48,13 @@ func TestARebuiltNodeWithDataJoinsNoSiteThatAddedNodesHaveRestartedFromTheOldDat
 		}
 	}
 }
+
+func TestAReplacementJoinsTheSiteThatAdmittedItDespiteAnUnusedRebuild(t *testing.T) {
+	leader := hello{Peer: Peer{"s-1", "a"}, Lineage: 1}
+	for want, expects := range map[bool][]Peer{false: {leader.Peer, {"s-3", "c"}}, true: {leader.Peer, {"s-2", "x"}, {"s-3", "c"}, {"s-4", "d"}}} {
+		self := hello{Peer: Peer{"s-2", "x"}, Expects: expects, Origin: (&Config{Founders: expects, Rebuilt: 7}).origin()}
+		if got := self.shuns(leader, map[string]hello{"s-1": leader, "s-2": self}); got != want {
+			t.Errorf("expecting %v, it shuns the leader: %v", expects, got)
+		}
+	}
+}
