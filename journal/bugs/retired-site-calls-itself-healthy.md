@@ -2,8 +2,6 @@
 
 **Kind:** wrong answer
 
-**Status:** open
-
 **Found by:** A model that wrote none of the code, testing the operator's tools.
 
 **Promise:** `status` "names each problem" (docs/runbook.md).
@@ -12,8 +10,8 @@
 
 **Cause:** In the `switch` of `describeStanding` in `internal/observe/status/mesh.go`, the two warnings about unheard sites come before the case of a retired site.
 
-**Smallest fix:** Move that case above the warnings.
+**Fix:** The retirement is a problem of its own, beside whatever else is said of the site's standing. Only old machines of a rebuilt site, and a site that is still replaying its catalog, leave it out.
 
-**How to avoid it:** Look at `site list`.
+**Test:** `TestARetiredSiteSaysSoWhileAThirdIsDown`.
 
-**Test:** `test/known/operator/retired-site-calls-itself-healthy.py`
+**Cost:** None.

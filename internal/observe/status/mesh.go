@@ -97,7 +97,8 @@ func describeStanding(s *api.SiteStatus, cat *catalog.Catalog, r kv.Reader, cont
 	case len(unsynced) > 0:
 		s.Warn("since its last cold start the site has not heard from %s, so it cannot apply policies or free snapshots yet",
 			strings.Join(unsynced, ", "))
-	case cat.Retired(r)[s.Site]:
+	}
+	if cat.Retired(r)[s.Site] && !cat.Replaying(r) && !cat.Superseded(r) { // A replay may yet come to its return.
 		s.Problem("this site has been retired from the mesh; to take it back, run `meshvault site add %s --kit KIT` at another site", s.Site)
 	}
 }
