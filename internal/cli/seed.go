@@ -142,12 +142,18 @@ func seedImportCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:   "import DIR...",
 		Short: "Take disks in at a site",
-		Long: `Import gives a site the data on disks that "seed export" wrote. Choose the site with --site.
+		Long: `Import gives a site the data on disks that "seed export" wrote: the site that they
+were written for, unless --site names another.
 Disks may come in any order, and twice. The site lists each snapshot once it has all of it.
 
 The exit code is 1 if a disk is damaged or from another mesh. All that can be read is taken even so.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, dirs []string) error {
+			if sites := seed.Destinations(dirs); a.siteName == "" && len(sites) > 1 {
+				return fmt.Errorf("one disk is for %s and another for %s; import them separately, or choose the site with --site", sites[0], sites[1])
+			} else if a.siteName == "" && len(sites) == 1 {
+				a.siteName = sites[0]
+			}
 			var faults []seed.Fault
 			summary, err := a.seeding(cmd.Context(), "importing", func(site *client.Site, tally *seed.Tally) (err error) {
 				faults, err = seed.Import(cmd.Context(), site, dirs, tally)

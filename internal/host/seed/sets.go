@@ -28,6 +28,16 @@ func setsOf(dirs []string) (sets []api.SeedSet) {
 	return sets
 }
 
+// Destinations returns the sites for which some disks were written. One without a label has none.
+func Destinations(dirs []string) (sites []string) {
+	for _, dir := range dirs {
+		if l, err := readLabel(dir); err == nil && !slices.Contains(sites, l.For) {
+			sites = append(sites, l.For)
+		}
+	}
+	return sites
+}
+
 // announce tells the site of the sets of which more disks are to come. One
 // that is all here can be taken in again, should this import be stopped.
 func announce(ctx context.Context, site *client.Site, dirs []string) error {
