@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"slices"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 )
@@ -22,6 +23,13 @@ func (g *Group) AddrAfterForwarding(origin, follower Member) (addr string, err e
 // HoldsEnding reports whether this node knows where the log of a run ended.
 func (g *Group) HoldsEnding(run uint64) bool {
 	return slices.ContainsFunc(g.endings.all(), func(e ending) bool { return e.Run == run })
+}
+
+// SetEchoPatience sets how long this node's large calls to another may fail.
+func (g *Group) SetEchoPatience(d time.Duration) {
+	g.peers.mu.Lock()
+	defer g.peers.mu.Unlock()
+	g.peers.echoPatience = d
 }
 
 // LastIndex returns the position at which this node's log ends.

@@ -145,6 +145,7 @@ func Open(cfg Config) (*Group, error) {
 	g.current.Store(g.newRun())
 
 	helloMethod.Handle(cfg.Mux, g.peers.serveHello)
+	echoMethod.Handle(cfg.Mux, serveEcho)
 	joinMethod.Handle(cfg.Mux, g.serveJoin)
 	pledgeMethod.Handle(cfg.Mux, g.servePledge)
 	leaveMethod.Handle(cfg.Mux, g.serveLeave)

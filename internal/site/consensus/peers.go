@@ -85,8 +85,8 @@ type peers struct {
 
 	disowns func(self, other *hello) bool
 
-	lateAfter time.Duration
-	activity  *activity
+	lateAfter, echoPatience time.Duration
+	activity                *activity
 
 	mu      sync.RWMutex
 	watches map[string]*watch    // by address
@@ -109,6 +109,8 @@ type watch struct {
 	// said is that node's own latest probe, which came at called.
 	said   hello
 	called time.Time
+	// unechoed is since when an echo has been awaited, if one is.
+	unechoed time.Time
 }
 
 func (w *watch) late() bool { return !w.due.IsZero() && time.Now().After(w.due) }
@@ -117,7 +119,7 @@ func (w *watch) up() bool   { return w.last.Run != 0 && !w.failed && !w.late() }
 func newPeers(cfg *Config, self func() hello, a *activity) *peers {
 	return &peers{
 		client: cfg.Client, self: self, disowns: cfg.disowns, activity: a, lateAfter: cmp.Or(cfg.LateAfter, time.Second),
-		watches: map[string]*watch{}, visits: map[string]time.Time{},
+		watches: map[string]*watch{}, visits: map[string]time.Time{}, echoPatience: echoPatience,
 	}
 }
 
@@ -151,6 +153,7 @@ func (p *peers) watch(ctx context.Context, addrs map[string]bool) {
 			w := &watch{cancel: cancel, again: make(chan struct{}, 1), answered: time.Now()}
 			p.watches[addr] = w
 			p.workers.Go(func() { p.probe(ctx, addr, w) })
+			p.workers.Go(func() { p.echo(ctx, addr, w) })
 		}
 	}
 }
@@ -172,7 +175,7 @@ func (p *peers) probe(ctx context.Context, addr string, w *watch) {
 		}
 
 		p.mu.Lock()
-		w.successor = successor
+		w.successor, err = successor, p.heedEchoes(w, err)
 		news := w.failed != (err != nil) || err == nil && (w.noticed || w.last.differs(h))
 		if !w.failed {
 			w.failing = time.Now()

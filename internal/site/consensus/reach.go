@@ -33,7 +33,7 @@ func (r *replica) oneWay() error {
 		return nil
 	}
 	if m, ok := r.g.membership().byRun(beat.from); ok && r.g.peers.unreached(m.Addr, beat.at) {
-		return fmt.Errorf("it hears its leader, but cannot call %s at %s; check its firewall and routes", m.Name, m.Addr)
+		return fmt.Errorf("it hears its leader, but cannot call %s at %s; check its firewall, routes and MTU", m.Name, m.Addr)
 	}
 	return nil
 }

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
 )
@@ -18,6 +20,22 @@ func mute(s *consensustest.Site, i, j int) (undo func()) {
 			return rpc.Errorf(rpc.Unavailable, "no route")
 		}
 		return handle()
+	})
+	return func() { mux.Intercept(nil) }
+}
+
+// loseJumboFrames makes a call of node i to node j fail if the chosen part of it would fill a jumbo frame.
+func loseJumboFrames(s *consensustest.Site, i, j int, part func(rpc.Request) any) (undo func()) {
+	name, mux := s.Nodes[i].Name, s.Nodes[j].Mux
+	mux.Intercept(func(ctx context.Context, call rpc.Request, handle func() error) error {
+		if err := handle(); err != nil || rpc.Caller(ctx).Name != name {
+			return err
+		}
+		encoded, err := cbor.Marshal(part(call))
+		if len(encoded) > 9216 {
+			return rpc.Errorf(rpc.Unavailable, "timed out")
+		}
+		return err
 	})
 	return func() { mux.Intercept(nil) }
 }
@@ -47,6 +65,31 @@ func TestANodeThatHearsItsLeaderButCannotCallItIsNotUp(t *testing.T) {
 	s.Settle()
 	expectSpare(s, 1, a, b, c)
 	expectEverywhere(t, s, "k", "v")
+}
+
+func TestANodeWhoseLargestPacketsAreLostIsNotUp(t *testing.T) {
+	t.Parallel()
+	for name, part := range map[string]func(rpc.Request) any{
+		"outward": func(call rpc.Request) any { return call.Body },
+		"inward":  func(call rpc.Request) any { return call.Reply() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := consensustest.Start(t, options(t, 3))
+			a, b, c := roles(s)
+			s.Nodes[b].Group.SetEchoPatience(time.Second)
+			undo := []func(){loseJumboFrames(s, b, a, part), loseJumboFrames(s, b, c, part)}
+			id := s.Nodes[b].Group.Self().ID
+			s.Eventually("the others to go around it", func() bool { return !s.Nodes[a].Group.Up(id) && !s.Nodes[c].Group.Up(id) })
+			expectBlocked(s, b, "MTU")
+
+			for _, heal := range undo {
+				heal()
+			}
+			s.Settle()
+			expectSpare(s, 1, a, b, c)
+		})
+	}
 }
 
 // Without the third they could not agree on anything.
