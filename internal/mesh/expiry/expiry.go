@@ -113,7 +113,7 @@ func newCommands(c *catalog.Catalog) commands {
 	return commands{
 		forget:   unlessOvertaken(c, "catalog.forget.2", c.Forget),
 		undelete: byID("catalog.undelete.2", c.Undelete),
-		hold:     byID("catalog.hold.2", c.Hold),
+		hold:     consensus.Change("catalog.hold.2", func(tx kv.Tx, req *api.IDs) error { return hold(c, tx, req.IDs) }),
 		unhold:   unlessOvertaken(c, "catalog.unhold", c.Unhold),
 		rescue:   byID("catalog.rescue", c.Rescue),
 		tick: consensus.Change("catalog.tick.2", func(tx kv.Tx, now *time.Duration) error {

@@ -7,6 +7,8 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/wait"
@@ -15,26 +17,24 @@ import (
 // witnessTime is how long an undelete or a hold waits for a second site to hear of it.
 const witnessTime = 8 * time.Second
 
-func (e *Expiry) undelete(ctx context.Context, req *api.IDs) (*api.Kept, error) {
-	if _, err := e.proposer(e.commands.undelete, true)(ctx, req); err != nil {
-		return nil, err
+// keeper serves an undelete or a hold.
+func (e *Expiry) keeper(command consensus.Command[api.IDs, rpc.Empty]) func(context.Context, *api.IDs) (*api.Kept, error) {
+	return func(ctx context.Context, req *api.IDs) (*api.Kept, error) {
+		if _, err := e.proposer(command, true)(ctx, req); err != nil {
+			return nil, err
+		}
+		return e.confirm(ctx, req.IDs)
 	}
-	return e.confirm(ctx, req.IDs)
 }
 
 // hold also undeletes what was in the trash, so that policies leave that alone for a while after the hold.
-func (e *Expiry) hold(ctx context.Context, req *api.IDs) (*api.Kept, error) {
-	trashed, err := e.those(ctx, req.IDs, func(entry *catalog.Entry) bool { return entry.Expired })
-	if err == nil {
-		_, err = e.proposer(e.commands.hold, true)(ctx, req)
+// Both are one change, since a call that is repeated would no longer find it in the trash.
+func hold(c *catalog.Catalog, tx kv.Tx, ids []record.ID) error {
+	trashed := matching(c, tx, ids, func(entry *catalog.Entry) bool { return entry.Expired })
+	if err := c.Hold(tx, ids...); err != nil || len(trashed) == 0 {
+		return err
 	}
-	if err == nil && len(trashed) > 0 {
-		_, err = e.commands.undelete.Propose(ctx, e.config.Group, &api.IDs{IDs: trashed})
-	}
-	if err != nil {
-		return nil, err
-	}
-	return e.confirm(ctx, req.IDs)
+	return c.Undelete(tx, trashed...)
 }
 
 func (e *Expiry) unhold(ctx context.Context, req *api.IDs) (*api.Unheld, error) {
@@ -100,11 +100,15 @@ func (e *Expiry) outsiders(ctx context.Context) (names []string, err error) {
 // those returns the known snapshots among some that match.
 func (e *Expiry) those(ctx context.Context, ids []record.ID, match func(*catalog.Entry) bool) (found []record.ID, err error) {
 	err = e.config.Group.Read(ctx, func(r kv.Reader) error {
-		found = slices.DeleteFunc(slices.Clone(ids), func(id record.ID) bool {
-			entry, known := e.config.Catalog.Lookup(r, id)
-			return !known || !match(&entry)
-		})
+		found = matching(e.config.Catalog, r, ids, match)
 		return nil
 	})
 	return found, err
+}
+
+func matching(c *catalog.Catalog, r kv.Reader, ids []record.ID, match func(*catalog.Entry) bool) []record.ID {
+	return slices.DeleteFunc(slices.Clone(ids), func(id record.ID) bool {
+		entry, known := c.Lookup(r, id)
+		return !known || !match(&entry)
+	})
 }

@@ -56,6 +56,23 @@ func TestAHoldThatUndeletesCountsAsAnUndelete(t *testing.T) {
 	}
 }
 
+func TestAHoldThatIsRepeatedAfterACrashCountsAsAnUndelete(t *testing.T) {
+	m := start(t, map[string]time.Duration{"a": time.Hour})
+	trashed, live := m.snapshot(), m.snapshot()
+	ask(m, m.a, api.Forget, ids(trashed), "")
+	// A node dies after the first entry that it writes for the call, and the command calls again.
+	first := consensus.Command[api.IDs, rpc.Empty]{Kind: "catalog.hold.2"}
+	if _, err := first.Propose(t.Context(), m.a.Leader().Group, ids(trashed, live)); err != nil {
+		t.Fatal(err)
+	}
+	ask(m, m.a, api.Hold, ids(trashed, live), "")
+	for id, undeleted := range map[record.ID]bool{trashed: true, live: false} {
+		if entry, _ := m.a.Lookup(id); (entry.Undeleted != 0) != undeleted || !entry.Held {
+			t.Errorf("from the trash: %t, but undeleted at %v, held: %t", undeleted, entry.Undeleted, entry.Held)
+		}
+	}
+}
+
 func TestTheSiteWithTheLongestTrashIsNotRetiredWhileItRuns(t *testing.T) {
 	m := start(t, map[string]time.Duration{"c": time.Hour})
 	m.snapshot()
