@@ -196,6 +196,8 @@ type CommitRequest struct {
 	LastPack uint64
 	// Began is that of Begin, from a host that marks mount points in its manifests, or zero.
 	Began uint64
+	// Private becomes the snapshot's.
+	Private bool `cbor:",omitempty"`
 
 	// Receipts hold at most MaxInlineNames names in all.
 	Receipts []Receipt

@@ -236,7 +236,7 @@ func (f *front) committed(r kv.Reader, req *api.CommitRequest) *api.SnapshotInfo
 // draft makes the record of a commit, all but what the catalog fills in.
 func (f *front) draft(r kv.Reader, req *api.CommitRequest) record.Snapshot {
 	s := record.Snapshot{
-		Host: req.Host, Dataset: req.Dataset, Time: clock.Now(), Key: req.Key, Paths: req.Paths, Tags: req.Tags,
+		Host: req.Host, Dataset: req.Dataset, Time: clock.Now(), Key: req.Key, Paths: req.Paths, Tags: req.Tags, Private: req.Private,
 		Files: req.Files, Bytes: req.Bytes, Omitted: req.Omitted, Changed: req.Changed, MadeBy: cmp.Or(req.Job, record.JobOf(req.Paths)),
 	}
 	if !req.Time.IsZero() { // Imported history follows nothing.

@@ -10,6 +10,8 @@
 
 **Cause:** The root of a snapshot has no entry, and so no owner or mode.
 
-**How to avoid it:** Map the folder to a path below `/`.
+**Fix:** The record has a new field, `private`, which is set if the folder's mode or ACL shuts anybody out. The mount then gives the snapshot's root mode 0700.
 
-**Fix:** None tried. The record would have to carry the root's owner and mode.
+**Test:** `test/e2e/testdata/host/mount-private-root.sh`.
+
+**Cost:** Field 32 in version 3 of the record. The folder's own owner is shut out too, unless they mount it. Older snapshots don't say, and stay open.

@@ -58,7 +58,10 @@ func TestLaterVersionsAreStable(t *testing.T) {
 	begun.Began = 6
 	sparing := third
 	sparing.Spares = []record.Spared{{ID: record.ID{7}, Order: 8, Seconds: 9, Doubted: 10}}
+	private := third
+	private.Private = true
 	for want, s := range map[string]record.Snapshot{
+		"9437692c909863453122806800035f8540ef5d214f3f80692ca264ef98957ab6": private,
 		"825d3182965f4d97e831f1f597695c4c765e2bebfe6b707fabeff97b8769d8ba": sparing,
 		"f2eb54891c9fa345fcab2f5e6c3e993c670028c0e0c9ccc221fc3e2e439d91c4": begun,
 		"738a6549b36e8f439b6583d8b767599fb9963696d99b58c8a9a2b9d45069dca0": second,

@@ -134,6 +134,8 @@ type Snapshot struct {
 	Began uint64 `json:"began,omitzero"`
 	// Spares are the snapshots that have files which it lacks. It takes neither their place nor that of an earlier one.
 	Spares []Spared `json:"spares,omitempty"`
+	// Private says that the folder which is stored as "/" was not open to all. The manifest has no entry for it.
+	Private bool `json:"private,omitzero"`
 }
 
 // KnowsMounts reports whether the manifest marks every folder at which a file system was mounted.
@@ -212,10 +214,18 @@ type sparingBytes struct {
 	Spares []Spared
 }
 
+// privateBytes is version 3 with Private set.
+type privateBytes struct {
+	_ struct{} `cbor:",toarray"`
+	sparingBytes
+	Private bool
+}
+
 // The later versions begin as an array of so many items, of which the first is the version.
 var (
 	headOf2, headOf3                           = []byte{0x80 + 19, 2}, []byte{0x98, 25, 3}
 	headOfRenewing, headOfBegun, headOfSparing = []byte{0x98, 30, 3}, []byte{0x98, 31, 3}, []byte{0x98, 32, 3}
+	headOfPrivate                              = []byte{0x98, 33, 3}
 )
 
 // Encode returns the snapshot's canonical bytes.
@@ -237,8 +247,12 @@ func (s *Snapshot) Encode() []byte {
 			UsualFiles: r.Usual.MilliFiles, UsualBytes: r.Usual.Bytes, ExcessFiles: r.Excess.MilliFiles, ExcessBytes: r.Excess.Bytes,
 		}
 		begun := begunBytes{renewingBytes: renewing, Began: s.Began}
+		sparing := sparingBytes{begunBytes: begun, Spares: s.Spares}
+		if s.Private {
+			return encode(&privateBytes{sparingBytes: sparing, Private: true})
+		}
 		if len(s.Spares) > 0 {
-			return encode(&sparingBytes{begunBytes: begun, Spares: s.Spares})
+			return encode(&sparing)
 		}
 		if s.Began != 0 {
 			return encode(&begun)
@@ -259,7 +273,7 @@ func (s *Snapshot) ID() ID { return hash(snapshotDomain, s.Encode()) }
 
 // DecodeSnapshot reads what Encode wrote.
 func DecodeSnapshot(data []byte) (Snapshot, error) {
-	var b sparingBytes
+	var b privateBytes
 	into, version := any(&b.snapshotBytes), uint8(Version)
 	switch {
 	case bytes.HasPrefix(data, headOf2):
@@ -271,6 +285,8 @@ func DecodeSnapshot(data []byte) (Snapshot, error) {
 	case bytes.HasPrefix(data, headOfBegun):
 		into, version = &b.begunBytes, 3
 	case bytes.HasPrefix(data, headOfSparing):
+		into, version = &b.sparingBytes, 3
+	case bytes.HasPrefix(data, headOfPrivate):
 		into, version = &b, 3
 	}
 	if err := decoding.Unmarshal(data, into); err != nil {
@@ -286,7 +302,8 @@ func DecodeSnapshot(data []byte) (Snapshot, error) {
 		Files: b.Files, Bytes: b.Bytes, Omitted: b.Omitted, Changed: b.Changed, Shrunken: b.Shrunken,
 		Rewritten: b.Rewritten, Turnover: b.Turnover, MadeBy: b.MadeBy, Unproven: b.Unproven, Churn: b.Churn, Spoiling: b.Spoiling, Follows: b.Follows,
 		Began:   b.Began,
-		Spares:  b.Spares,
+		Spares:  append([]Spared(nil), b.Spares...),
+		Private: b.Private,
 		Passed:  append([]ID(nil), b.Passed...),
 		Renewal: Renewal{Unusual: b.Unusual, Usual: Volume{b.UsualFiles, b.UsualBytes}, Excess: Volume{b.ExcessFiles, b.ExcessBytes}},
 	}, nil

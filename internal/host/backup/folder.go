@@ -66,8 +66,8 @@ type saved struct {
 	spilled *spilled
 }
 
-// saveRoot saves f, which is "/".
-func (f *folder) saveRoot(old origin) (root saved) {
+// saveRoot saves f, which is "/", and reports whether it shuts anybody out.
+func (f *folder) saveRoot(old origin) (root saved, private bool) {
 	at := &target{dir: scan.Top(), name: f.place.path, follow: true}
 	if f.place.source != nil {
 		err := at.look()
@@ -83,13 +83,15 @@ func (f *folder) saveRoot(old origin) (root saved) {
 			defer f.dir.Close()
 			f.device = at.info.Device
 			f.readSource.Store(true)
+			attrs, _ := at.dir.XattrsOf(at.name + "/")
+			private = acl.ModeWithout(&manifest.Entry{Type: manifest.Dir, Mode: at.info.Mode, Xattrs: attrs})&0o055 != 0o055
 		}
 	}
 	cut := f.save(&root, old)
 	if err := cmp.Or(f.checkReplaced(at), cut); err != nil {
 		f.report(Omitted, f.path, "", err.Error())
 	}
-	return root
+	return root, private
 }
 
 // save builds the folder's tree, and puts it in out. An error says that its

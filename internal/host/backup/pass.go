@@ -95,12 +95,12 @@ func (p *pass) run(base chunk.Name, commit *api.CommitRequest) (cache.Ref, error
 	}
 	top := &folder{pass: p, path: manifest.NewPath("/"), place: p.sources.root, cursor: p.Exclude.Patterns.Root()}
 	top.oldPath = top.path
-	root := top.saveRoot(old)
+	root, private := top.saveRoot(old)
 	if !p.readSource.Load() {
 		p.fail(errNothingRead)
 	}
 	missed := p.checkMoves()
-	commit.Root = root.Tree
+	commit.Root, commit.Private = root.Tree, private
 	commit.Files, commit.Bytes = p.counts.Files.Load(), p.counts.Bytes.Load()
 	commit.Omitted, commit.Changed = p.counts.Omitted.Load(), p.counts.Changed.Load()
 	return root.record, cmp.Or(p.uploads.Finish(commit), missed)

@@ -23,10 +23,11 @@ import (
 
 // snapshot is the little that a mount keeps of each snapshot.
 type snapshot struct {
-	id    record.ID
-	root  chunk.Name
-	time  time.Time
-	order uint64
+	id      record.ID
+	root    chunk.Name
+	time    time.Time
+	order   uint64
+	private bool
 }
 
 // compare is record.Snapshot.Compare, with ties broken by ID.
@@ -113,7 +114,7 @@ func (fsys *filesystem) snapshots(ctx context.Context) (index, error) {
 			break
 		}
 		r := &info.Snapshot
-		s := &snapshot{r.ID(), r.Root, r.Time, r.Order}
+		s := &snapshot{r.ID(), r.Root, r.Time, r.Order, r.Private}
 		x.add(fsys.given, "/ids", s.id.Short(), s)
 		x.addDated(fsys.given, "/snapshots", s)
 		x.addDated(fsys.given, "/hosts"+component(r.Host), s)
@@ -181,6 +182,9 @@ func (m *menu) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs
 	}
 	root := manifest.Root(c.root)
 	root.ModTime, root.UID, root.GID = manifest.TimeOf(c.time), m.fsys.owner.Uid, m.fsys.owner.Gid
+	if c.private {
+		root.Mode = 0o700
+	}
 	own := m.fsys.Source(c.id)
 	src := fetch.Announcing(own, c.root, m.fsys.cache.Over(m.fsys.lifetime, own))
 	top := &node{tree: newTree(m.fsys, src, root, inode(0, where+"/"+c.id.String())), entry: root}
