@@ -226,13 +226,44 @@ func (r *restorer) placeFile(it *item, f *os.File) (Action, error) {
 	inexact := r.setMetadata(dir.Opened(f), it.Entry)
 	if it.unnamed {
 		err = cmp.Or(dir.Adopt(f, it.Name), f.Close())
-	} else if err = f.Close(); err == nil {
-		err = r.install(it)
+	} else {
+		err = r.installFile(it, f)
 	}
 	if err != nil {
 		return Failed, err
 	}
 	return created(it.exists), inexact
+}
+
+// installFile closes f and installs it. Another restore into the same folder may
+// at any moment put an unfinished file of its own under the temporary name.
+func (r *restorer) installFile(it *item, f *os.File) error {
+	dir := it.in.dir
+	pin := dir.Pin(it.temp)
+	defer pin.Close()
+	if err := cmp.Or(checkNamed(dir, it.temp, f), f.Close()); err != nil {
+		return err
+	}
+	if err := r.install(it); err != nil || pin == nil {
+		return err
+	}
+	if err := checkNamed(dir, it.Name, pin); errors.Is(err, errMeddled) {
+		return err
+	}
+	return nil // A program that watches the folder may have taken the file already.
+}
+
+// checkNamed fails unless name stands for the open file.
+func checkNamed(dir *dirfs.Dir, name string, f *os.File) error {
+	named, err := dir.Lstat(name)
+	if err != nil {
+		return err
+	}
+	open, err := dir.Opened(f).Stat()
+	if err == nil && open.ID != named.ID {
+		return errMeddled
+	}
+	return err
 }
 
 // copyReusable copies from the old file, which shares blocks where the file system can.

@@ -46,6 +46,12 @@ func futimens(fd int, times *[2]unix.Timespec) error {
 	return nil
 }
 
+// Pin holds on to a file without opening it, so that no other gets its identity. It returns nil if it can't.
+func (d *Dir) Pin(name string) *os.File {
+	f, _ := d.OpenFile(name, unix.O_PATH)
+	return f
+}
+
 // CreateUnnamed makes a file that is in no directory until Adopt names it, or
 // returns nil if the system can't.
 func (d *Dir) CreateUnnamed() *os.File {

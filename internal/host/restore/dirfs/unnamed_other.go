@@ -15,3 +15,6 @@ func (d *Dir) Adopt(*os.File, string) error { return errors.ErrUnsupported }
 
 // Uncache does nothing: only Linux can be told to forget a file's content.
 func (d *Dir) Uncache(string) {}
+
+// Pin returns nil: only Linux can hold on to a file without opening it.
+func (d *Dir) Pin(string) *os.File { return nil }
