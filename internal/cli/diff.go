@@ -123,8 +123,8 @@ func (r *diffRun) run(ctx context.Context, args []string) error {
 func (r *diffRun) isUnread(c manifest.Change) bool {
 	unread := r.unread[c.Path.Depth()-1]
 	for side, e := range []*manifest.Entry{c.Old, c.New} {
-		if e != nil {
-			unread[side] = e.Omitted != ""
+		if e != nil { // A folder that was made up on the way to a source says no more than the one above it.
+			unread[side] = e.Omitted != "" || unread[side] && e.IsMadeUp()
 		}
 	}
 	r.unread[c.Path.Depth()] = unread
