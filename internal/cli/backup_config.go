@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -121,6 +122,9 @@ func (a *app) readJob(own, shared section, args []string) (*backupJob, error) {
 	if job.name != "" && !set.Changed("dataset") {
 		job.dataset = job.name
 	}
+	if len(args) == 0 && slices.ContainsFunc(job.paths, isRelative) {
+		job.pathsBeside = job.config
+	}
 	switch lists := len(job.globbed) + len(job.verbatim) + len(job.raw); {
 	case own.keys["paths"] != nil && own.keys["command"] != nil:
 		return nil, errors.New("give paths or a command, not both")
@@ -130,6 +134,11 @@ func (a *app) readJob(own, shared section, args []string) (*backupJob, error) {
 		return nil, errors.New("it has nothing to save: give it paths or a command")
 	}
 	return job, nil
+}
+
+func isRelative(path string) bool {
+	path, err := filter.ExpandPath(path)
+	return err == nil && !filepath.IsAbs(strings.TrimLeft(path, "{"))
 }
 
 // setOwn takes one of jobKeys. Paths on the command line add to its paths, and anything else there takes the place of paths and command.

@@ -215,6 +215,8 @@ type excludeFlags struct {
 	markers               []string
 	caches, oneFileSystem bool
 	largerThan            binarySize
+	// pathsBeside is the config file, if the job's paths start in its folder.
+	pathsBeside string
 }
 
 func (f *excludeFlags) register(set *pflag.FlagSet) {
@@ -230,10 +232,17 @@ func (f *excludeFlags) exclusions(a *app, sources []backup.Source) (backup.Exclu
 	e.Patterns.LeavesOut = true
 	if f.patterns.given() {
 		e.Patterns.Aliases = append(otherNames(sources), backup.BypassAliases(sources)...)
-		e.Patterns.Relative = func(pattern string) (string, error) { return fromHere(pattern, sources) }
 	}
-	if err := f.patterns.addTo(a, &e.Patterns); err != nil {
-		return e, err
+	for _, v := range f.patterns.values {
+		file := ""
+		if v.inConfig {
+			file = f.pathsBeside
+		}
+		e.Patterns.Elsewhere = file != ""
+		e.Patterns.Relative = func(pattern string) (string, error) { return anchor(file, pattern, sources) }
+		if err := v.addTo(a, &e.Patterns); err != nil {
+			return e, err
+		}
 	}
 	for _, marker := range f.markers {
 		name, header, _ := strings.Cut(marker, ":")
@@ -287,9 +296,10 @@ func upFrom(path string) iter.Seq[string] {
 	}
 }
 
-// fromHere makes a pattern such as ./cache absolute, as long as it then has to do with some source.
-func fromHere(pattern string, sources []backup.Source) (string, error) {
-	absolute, err := filter.Absolute(pattern)
+// anchor makes a pattern such as ./cache absolute, as long as it then has to do with some source.
+// It starts in the folder of file, if one is given, and failing that in the working folder.
+func anchor(file, pattern string, sources []backup.Source) (string, error) {
+	absolute, err := filter.AbsoluteBeside(file, pattern)
 	if err != nil {
 		return "", err
 	}
@@ -298,6 +308,9 @@ func fromHere(pattern string, sources []backup.Source) (string, error) {
 		return "", err
 	}
 	if !slices.ContainsFunc(sources, func(s backup.Source) bool { return candidate.MayMatchBelow(s.Path) }) {
+		if file != "" {
+			return anchor("", pattern, sources)
+		}
 		return "", fmt.Errorf("it means %s, which is in no source; write the whole path, or leave out ./ to match at any depth", absolute)
 	}
 	return absolute, nil

@@ -15,8 +15,8 @@ type patternFlags struct{ values []patternValue }
 
 // patternValue is a pattern, or the name of a file of them.
 type patternValue struct {
-	text               string
-	isFile, ignoreCase bool
+	text                         string
+	isFile, ignoreCase, inConfig bool
 }
 
 // patternFlag is one of the four.
@@ -26,15 +26,15 @@ type patternFlag struct {
 }
 
 func (f patternFlag) Set(text string) error {
-	f.list.values = append(f.list.values, patternValue{text, f.isFile, f.ignoreCase})
+	f.list.values = append(f.list.values, patternValue{text, f.isFile, f.ignoreCase, false})
 	return nil
 }
 
-// prepend puts values before all that any of the four has.
+// prepend puts a config file's values before all that any of the four has.
 func (f patternFlag) prepend(texts []string) {
 	values := make([]patternValue, len(texts))
 	for i, text := range texts {
-		values[i] = patternValue{text, f.isFile, f.ignoreCase}
+		values[i] = patternValue{text, f.isFile, f.ignoreCase, true}
 	}
 	f.list.values = slices.Concat(values, f.list.values)
 }
@@ -50,18 +50,20 @@ func (p *patternFlags) register(flags *pflag.FlagSet, name, does string) {
 	flags.Var(patternFlag{list: p, isFile: true, ignoreCase: true}, "i"+name+"-file", "read patterns for --i"+name+" from this `file`")
 }
 
-func (p *patternFlags) addTo(a *app, list *filter.Patterns) (err error) {
+func (p *patternFlags) addTo(a *app, list *filter.Patterns) error {
 	for _, v := range p.values {
-		if v.isFile {
-			err = a.readLists([]string{v.text}, func(r io.Reader) error { return list.AddList(r, v.ignoreCase, a.warn) })
-		} else {
-			err = list.Add(v.text, v.ignoreCase)
-		}
-		if err != nil {
+		if err := v.addTo(a, list); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (v patternValue) addTo(a *app, list *filter.Patterns) error {
+	if v.isFile {
+		return a.readLists([]string{v.text}, func(r io.Reader) error { return list.AddList(r, v.ignoreCase, a.warn) })
+	}
+	return list.Add(v.text, v.ignoreCase)
 }
 
 func (p *patternFlags) given() bool { return len(p.values) > 0 }

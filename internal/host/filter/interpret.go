@@ -61,8 +61,8 @@ func (p *Patterns) interpret(text string) (meanings []meaning, err error) {
 	if text, err = expandPattern(text); err != nil || text == "" {
 		return nil, err
 	}
-	switch first, _, _ := strings.Cut(filepath.ToSlash(text), "/"); {
-	case first != "." && first != "..":
+	switch first := dots(text); {
+	case first == "":
 	case p.Relative != nil:
 		if text, err = p.Relative(text); err != nil {
 			return nil, err
@@ -81,8 +81,19 @@ func (p *Patterns) interpret(text string) (meanings []meaning, err error) {
 	return meanings, nil
 }
 
+// dots returns the . or .. that a pattern begins with, if any.
+func dots(text string) string {
+	if first, _, _ := strings.Cut(filepath.ToSlash(text), "/"); first == "." || first == ".." {
+		return first
+	}
+	return ""
+}
+
 // Absolute makes a pattern that begins with . or .. absolute. The working folder's name stays plain text.
-func Absolute(pattern string) (string, error) {
+func Absolute(pattern string) (string, error) { return AbsoluteBeside("", pattern) }
+
+// AbsoluteBeside is Absolute for a pattern that starts in a file's folder.
+func AbsoluteBeside(file, pattern string) (string, error) {
 	names := strings.Split(filepath.ToSlash(pattern), "/")
 	way := 1
 	for i, name := range names {
@@ -90,7 +101,7 @@ func Absolute(pattern string) (string, error) {
 			way = i + 1
 		}
 	}
-	dir, err := localpath.Abs(strings.Join(names[:way], "/"))
+	dir, err := localpath.Abs(localpath.Beside(file, strings.Join(names[:way], "/")))
 	if err != nil || way == len(names) {
 		return glob.Quote(dir), err
 	}

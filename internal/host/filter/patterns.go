@@ -32,6 +32,8 @@ type Patterns struct {
 	// Relative returns the absolute path that a pattern such as ./x or ../x means.
 	// Without it, "." is the root.
 	Relative func(pattern string) (string, error)
+	// Elsewhere says that Relative doesn't start in the working folder. A pattern that chooses then counts from there too.
+	Elsewhere bool
 	// Aliases make a pattern that begins with one path match below another too.
 	// They apply to the patterns that are added afterwards.
 	Aliases []Alias
@@ -94,6 +96,13 @@ func (p *Patterns) Add(pattern string, ignoreCase bool) error {
 	p.given = append(p.given, g)
 	if g.chooses && !slices.Contains(choices, text) {
 		choices = append(choices, text) // for a name with braces in it
+	}
+	for _, choice := range choices {
+		if g.chooses && p.Elsewhere && dots(choice) != "" {
+			if here, err := Absolute(choice); err == nil {
+				choices = append(choices, here)
+			}
+		}
 	}
 	for _, choice := range choices {
 		meanings, err := p.interpret(choice)
