@@ -32,6 +32,7 @@ func TestARetiredSiteIsForgottenUntilItReturns(t *testing.T) {
 		t.Error("a retired site calls itself healthy")
 	}
 	w.refused(b, "is retired, and takes no backups", "backup", w.source, "--host", "web")
+	w.refused(b, "is retired", "report")
 	w.verify(b)
 
 	w.run(a, "site", "add", b.Name, "--kit", w.Kit)
@@ -39,6 +40,7 @@ func TestARetiredSiteIsForgottenUntilItReturns(t *testing.T) {
 	w.backup(a, "--wait-for", "all")
 	w.backup(b)
 	w.awaitAll(a, b)
+	w.run(b, "report")
 }
 
 func TestHostsMoveOnFromARetiredSite(t *testing.T) {

@@ -128,7 +128,11 @@ func (s *Service) judge(ctx context.Context, sites Conditions, maxAge time.Durat
 }
 
 func (s *Service) report(ctx context.Context, req *api.ReportRequest) (*api.ReportResponse, error) {
-	resp := s.Report(ctx, 0)
+	resp, retired := s.Report(ctx, 0), false
+	s.Group.Look(func(r kv.Reader) { retired = s.Catalog.LeftBehind(r) })
+	if retired { // It counts its own copies, and the members do not.
+		return nil, rpc.Errorf(rpc.Retired, "site %s is retired, so it can't report on the mesh: ask a member", s.Catalog.Site)
+	}
 	if !req.All {
 		resp.Datasets = Troubled(&resp.HostReport)
 	}
