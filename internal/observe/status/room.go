@@ -6,6 +6,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/site/stripe"
 )
 
 // Room is the Section on whether the site takes backups and copies. It must follow Storage and Catalog.
@@ -13,6 +14,11 @@ func Room(chunks *store.Store) Section {
 	return func(ctx context.Context, s *api.SiteStatus) error {
 		st := &s.Storage
 		st.Full = rpc.CodeOf(chunks.Room(ctx)) == rpc.Full
+		if st.Full && stripe.LacksDisks(chunks.Roster.View()) {
+			st.Full = false
+			s.Warn("the site refuses backups and copies, since too few of its nodes have a working disk")
+			return nil
+		}
 		st.RefusesCopies = len(s.Peers) > 0 && chunks.RoomForCopies(ctx) != nil
 		switch {
 		case st.Full:

@@ -40,3 +40,23 @@ func TestASiteThatRefusesDataWarnsThatItIsFull(t *testing.T) {
 		t.Fatalf("a full site warns: %q", got)
 	}
 }
+
+func TestASiteWithoutWorkingDisksIsNotCalledFull(t *testing.T) {
+	site := storetest.Start(t, storetest.Options{})
+	site.Disk(1).FailWrites.Store(true)
+	site.Disk(2).FailWrites.Store(true)
+	var s api.SiteStatus
+	var refusal error
+	site.Eventually("the site to know of its disks", func() bool {
+		_ = site.Store(0).Write(t.Context(), block.Build(storetest.Chunks(1, 2, 64<<10)))
+		s = api.SiteStatus{}
+		refusal = site.Store(0).Room(t.Context())
+		return status.Room(site.Store(0))(t.Context(), &s) == nil && refusal != nil && len(s.Warnings) > 0
+	})
+	if s.Storage.Full || !strings.Contains(s.Warnings[0], "working disk") {
+		t.Errorf("full: %v, with the warnings %q", s.Storage.Full, s.Warnings)
+	}
+	if rpc.CodeOf(refusal) != rpc.Full || !strings.Contains(refusal.Error(), "working disk") {
+		t.Errorf("a backup is told: %v", refusal)
+	}
+}
