@@ -10,8 +10,12 @@
 
 **Cause:** `sorting.awaited` in `internal/site/store/strays.go` counts only members, and the older state does not know the added nodes. So `restoreStrays` sees no hope for three shards of a pack that needs four, and releases them at once. Released strays are no longer listed, so the added nodes' three are too few as well, and go the same way.
 
-**How to avoid it:** After a rollback, start the nodes that were added since the copy together with the others.
+**Fix:** While the site lacks data, strays that are too few for a pack, and patches without bases, are *shelved* and not released. They stay listed, so they count when more turn up. Nothing waits for them: otherwise a site with a real loss would never tell the others that it has given up.
 
-**Fix:** None yet. The labels say how wide the code is. While the site lacks data, strays whose code is wider than the site could be kept unless they are in the way. So could all strays of a pack whose remains are kept.
+**Test:** `TestStraysThatAreTooFewWaitForMoreAndHoldNothingUp`.
 
-**Test:** `test/known/storage/rollback-drops-shards-before-added-nodes-start.py`.
+**Cost:** Those strays take room until no snapshot lacks data, and are looked at every ten minutes. The nodes have one more call, `ShelveStrays`.
+
+**Left:** A node that is short of room still drops them, so that the site can fetch what it lacks.
+
+**Rejected:** Keeping only strays whose code is wider than the site. A site of ten that grows keeps its code, and moves shards all the same.

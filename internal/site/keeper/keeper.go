@@ -105,6 +105,8 @@ type Keeper struct {
 	// strays wait for the leader's word, and those that it has released for their age.
 	strays   map[pack.ID][]freshFile
 	released []freshFile
+	// unshelved are the strays that may be of use as things are.
+	unshelved map[shard.Name]bool
 	// returned is shards that the table has as bad, and that an inventory has found. They have yet to be read.
 	returned []shard.Name
 	scrub    roster.Scrub
@@ -124,7 +126,7 @@ type freshFile struct {
 
 // New serves the node's shards on cfg.Mux.
 func New(cfg Config) *Keeper {
-	k := &Keeper{Config: cfg, suspects: make(chan shard.Name, 1024), wake: make(chan struct{}, 1), strays: map[pack.ID][]freshFile{}}
+	k := &Keeper{Config: cfg, suspects: make(chan shard.Name, 1024), wake: make(chan struct{}, 1), strays: map[pack.ID][]freshFile{}, unshelved: map[shard.Name]bool{}}
 	Put.Handle(cfg.Mux, k.put)
 	Read.Handle(cfg.Mux, k.read)
 	Inspect.Handle(cfg.Mux, k.inspect)
@@ -147,7 +149,7 @@ func (k *Keeper) Report(r *roster.Report) {
 		r.Recounting, r.RecountedAt = last.misses(r.Disks), last.at
 		r.Listing = last.lacks(r.Disks)
 	}
-	r.Strays = k.hasStrays()
+	r.Strays, r.Shelved = k.hasStrays()
 }
 
 func (k *Keeper) put(_ context.Context, req *PutRequest) (*rpc.Empty, error) {

@@ -19,6 +19,8 @@ var (
 	ListStrays = rpc.Method[StrayQuery, []shard.Labelled]{Path: "/store/strays", Allow: rpc.SiteNodes}
 	// ReleaseStrays lets the node drop them, as it does any orphan.
 	ReleaseStrays = rpc.Method[[]shard.Name, rpc.Empty]{Path: "/store/strays/release", Allow: rpc.SiteNodes}
+	// ShelveStrays says that they are of no use unless more turn up. The node keeps and lists them as before.
+	ShelveStrays = rpc.Method[[]shard.Name, rpc.Empty]{Path: "/store/strays/shelve", Allow: rpc.SiteNodes}
 )
 
 // StrayQuery asks for a bucket, or if Pack is set, for that pack in it.
@@ -30,6 +32,7 @@ type StrayQuery struct {
 func (k *Keeper) serveStrays() {
 	ListStrays.Handle(k.Mux, k.listStrays)
 	ReleaseStrays.Handle(k.Mux, k.releaseStrays)
+	ShelveStrays.Handle(k.Mux, k.shelveStrays)
 }
 
 func (k *Keeper) noteStray(n shard.Name) {
@@ -38,12 +41,13 @@ func (k *Keeper) noteStray(n shard.Name) {
 	if !slices.ContainsFunc(k.strays[n.Pack], func(f freshFile) bool { return f.name == n }) {
 		k.strays[n.Pack] = append(k.strays[n.Pack], freshFile{name: n, written: time.Now()})
 	}
+	k.unshelved[n] = true // Its disk may have been away.
 }
 
-func (k *Keeper) hasStrays() bool {
+func (k *Keeper) hasStrays() (some, allShelved bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return len(k.strays) > 0
+	return len(k.strays) > 0, len(k.unshelved) == 0
 }
 
 func (k *Keeper) listStrays(_ context.Context, q *StrayQuery) (*[]shard.Labelled, error) {
@@ -80,10 +84,20 @@ func (k *Keeper) releaseStrays(_ context.Context, names *[]shard.Name) (*rpc.Emp
 		if i < 0 {
 			continue
 		}
+		delete(k.unshelved, n)
 		k.released = append(k.released, ofPack[i])
 		if k.strays[n.Pack] = slices.Delete(ofPack, i, i+1); len(ofPack) == 1 {
 			delete(k.strays, n.Pack)
 		}
+	}
+	return nil, nil
+}
+
+func (k *Keeper) shelveStrays(_ context.Context, names *[]shard.Name) (*rpc.Empty, error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, n := range *names {
+		delete(k.unshelved, n)
 	}
 	return nil, nil
 }

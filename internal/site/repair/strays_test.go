@@ -3,6 +3,7 @@ package repair_test
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
+	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/shard"
 	"github.com/meshvault/meshvault/internal/site/store"
@@ -33,8 +35,8 @@ func (s *site) all() (nodes []int) {
 	return nodes
 }
 
-// copyState returns what takes every node back to now, but for its shards.
-func (s *site) copyState() (rollBack func()) {
+// copyState returns what takes every node back to now, but for its shards. It leaves the emptied nodes none.
+func (s *site) copyState() (rollBack func(emptied ...int)) {
 	s.awaitHealth()
 	s.Kill(s.all()...)
 	var copies []*vfs.MemFS
@@ -43,7 +45,7 @@ func (s *site) copyState() (rollBack func()) {
 	}
 	s.Restart(s.all()...)
 	s.awaitHealth()
-	return func() {
+	return func(emptied ...int) {
 		s.awaitHealth()
 		s.awaitNoOrphans()
 		for i := range s.Nodes {
@@ -52,7 +54,8 @@ func (s *site) copyState() (rollBack func()) {
 		s.Kill(s.all()...)
 		for i, old := range copies {
 			s.check(old.RemoveAll("/shards"))
-			_, err := vfs.Clone(s.Nodes[i].FS, old, "/shards", "/shards", vfs.CloneSync) // A power cut would undo deletions.
+			skip := vfs.CloneSkip(func(path string) bool { return slices.Contains(emptied, i) && strings.HasSuffix(path, ".vol") })
+			_, err := vfs.Clone(s.Nodes[i].FS, old, "/shards", "/shards", skip, vfs.CloneSync) // A power cut would undo deletions.
 			s.check(err)
 			s.SetDisk(i, old)
 		}
@@ -133,4 +136,26 @@ func TestASiteThatLacksNothingDropsTheShardsThatItDoesNotKnow(t *testing.T) {
 	if last := s.Store(0).Summary().Last; last != 1 {
 		t.Errorf("the site has written %d packs", last)
 	}
+}
+
+// The other shards are out of sight at first, as they are on nodes that the older state does not know.
+func TestStraysThatAreTooFewWaitForMoreAndHoldNothingUp(t *testing.T) {
+	s := start(t, options{nodes: 4, configure: hasty})
+	chunks := s.fill(1, 1)
+	rollBack := s.copyState()
+	s.rewrite(chunks)
+	s.Eventually("2+2", func() bool { return s.everyPack(whole(4)) })
+	p := s.Whole(2)
+	index := slices.IndexFunc(p.Shards, func(held packtable.Shard) bool { return held.Node == s.Nodes[1].Group.Self().ID })
+	bytes, err := s.Store(0).Stripes.ReadPack(t.Context(), nil, p)
+	s.check(err)
+	rollBack(1, 2, 3)
+	s.Eventually("the search to end", func() (lacks bool) {
+		s.Nodes[0].Group.Look(func(r kv.Reader) { lacks = packtable.HasRemains(r) })
+		return lacks && s.Store(0).AllPresent(t.Context())
+	})
+	label := shard.Label{Code: p.Code(), Trailer: p.Trailer, Index: index}
+	s.check(s.Store(1).Keeper.Shards.Put(p.Name(index), label, p.Code().Encode(bytes)[index], shard.Handling{}))
+	s.Restart(1)
+	s.awaitDurable(chunks)
 }

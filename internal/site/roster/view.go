@@ -33,8 +33,10 @@ type Report struct {
 	Listing bool
 	// Strays says that it keeps shards which the table does not name, until the leader has looked at them.
 	Strays bool
-	Space  shard.Space
-	Disks  []shard.DiskStatus
+	// Shelved says that the leader has looked at them all, and can use none unless more turn up.
+	Shelved bool
+	Space   shard.Space
+	Disks   []shard.DiskStatus
 	// Held is the index partitions that the node maintains, and Whole those of
 	// them that lack no pack up to Indexed.
 	Held, Whole partition.Set
@@ -164,6 +166,11 @@ func (v *View) ShapeSpares(shape packtable.Shape) int {
 		}
 	}
 	return spares
+}
+
+// HasNewStrays reports whether some node has strays that are not shelved.
+func (v *View) HasNewStrays() bool {
+	return slices.ContainsFunc(v.Nodes, func(n *Node) bool { return n.HasStrays() && !n.Report.Shelved })
 }
 
 // HasStrays reports whether any node has.

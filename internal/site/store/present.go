@@ -21,7 +21,7 @@ func (s *Store) AllPresent(ctx context.Context) bool {
 	}
 	_, err := s.Group.Barrier(ctx) // It brings what they have just told the table.
 	returning := false
-	s.Group.Look(func(r kv.Reader) { returning = RemainsReturn(r, v) || v.HasStrays() && packtable.HasRemains(r) })
+	s.Group.Look(func(r kv.Reader) { returning = RemainsReturn(r, v) || v.HasNewStrays() && packtable.HasRemains(r) })
 	return err == nil && !returning
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/keeper"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
@@ -19,6 +20,9 @@ import (
 
 // The leader looks at the strays every sortEvery. A look that settles nothing is followed by a rest of sortRest times its length.
 const sortEvery, sortRest = time.Second, 10
+
+// Strays that are shelved are looked at every sortShelvedEvery, for patches whose bases have come from elsewhere.
+const sortShelvedEvery = 10 * time.Minute
 
 // ReadStrays returns a pack of the table that it has put together with the help of
 // strays, or nil. The bytes are valid until loan ends.
@@ -39,13 +43,21 @@ func (s *Store) ReadStrays(ctx context.Context, loan *buffer.Loan, row *packtabl
 
 // sortStraysForever has the leader release the strays that the site can do without, and store again what it may need of the rest.
 func (s *Store) sortStraysForever(ctx context.Context) {
+	var fruitless time.Time // when the last look ended, if it found nothing to store
 	for s.Group.Rest(ctx, sortEvery) {
 		if leader, ok := s.Group.Leader(); !ok || leader.ID != s.Group.Self().ID || !s.Roster.View().HasStrays() {
+			fruitless = time.Time{}
 			continue
 		}
-		t, began := &sorting{Store: s}, time.Now()
+		t, began := &sorting{Store: s, view: s.Roster.View()}, time.Now()
+		if time.Since(fruitless) < sortShelvedEvery && t.allStayShelved() {
+			continue
+		}
+		fruitless = time.Time{}
 		if err := t.run(ctx); err != nil && ctx.Err() == nil {
 			s.Log.Warn("can't tell yet whether some shards that the site does not know are needed", "error", err)
+		} else if t.restored == 0 {
+			fruitless = time.Now()
 		}
 		if t.restored > 0 {
 			s.Log.Warn("data is missing, so packs that the disks have and the site did not know were stored again", "packs", t.restored)
@@ -64,6 +76,12 @@ type sorting struct {
 	restored, released int
 	// baseless are strays of patches whose bases are missing. Those may be among the other strays.
 	baseless []looseShard
+	// tooFew are strays that make no pack, with no member left to wait for.
+	tooFew []looseShard
+}
+
+func (t *sorting) allStayShelved() bool {
+	return !t.view.HasNewStrays() && t.need() == lacks && !slices.ContainsFunc(t.view.Where((*roster.Node).HasStrays), isCramped)
 }
 
 func (t *sorting) run(ctx context.Context) (err error) {
@@ -94,10 +112,19 @@ func (t *sorting) run(ctx context.Context) (err error) {
 		}
 		err = cmp.Or(err, t.release(ctx, needless))
 	}
-	if t.restored == 0 && kept == len(t.baseless) && t.awaited(t.baseless) == 0 {
-		err = cmp.Or(err, t.release(ctx, t.baseless))
+	if t.restored == 0 && kept == len(t.baseless)+len(t.tooFew) && t.awaited(t.baseless) == 0 {
+		err = cmp.Or(err, t.shelve(ctx, t.baseless))
 	}
-	return err
+	return cmp.Or(err, t.shelve(ctx, t.tooFew))
+}
+
+// shelve keeps strays that are of no use as things are, without anything waiting for them. A site that
+// was rolled back does not know the nodes that were added since, and those may yet bring the rest.
+// Only a node that is short of room drops them.
+func (t *sorting) shelve(ctx context.Context, strays []looseShard) error {
+	inTheWay := slices.DeleteFunc(slices.Clone(strays), func(l looseShard) bool { return !isInTheWay(l) })
+	_, err := t.tell(ctx, keeper.ShelveStrays, strays)
+	return cmp.Or(err, t.release(ctx, inTheWay))
 }
 
 // need says whether the site lacks data, which a pack that the table does not know may hold.
@@ -145,7 +172,7 @@ func (t *sorting) settle(ctx context.Context, strays []looseShard, n need) (done
 	return newest <= t.Group.Applied() || slices.ContainsFunc(strays, isInTheWay), nil
 }
 
-// restoreStrays stores the chunks of a pack that is not in the table. It is also done if that will never be possible.
+// restoreStrays stores the chunks of a pack that is not in the table.
 func (t *sorting) restoreStrays(ctx context.Context, strays []looseShard, remains *packtable.Pack) (done bool, err error) {
 	awaited, hope := t.awaited(strays), false
 	for _, p := range layouts(t.view, strays, remains) {
@@ -166,7 +193,10 @@ func (t *sorting) restoreStrays(ctx context.Context, strays []looseShard, remain
 			err = failure
 		}
 	}
-	return !hope && err == nil, err
+	if !hope && err == nil {
+		t.tooFew = append(t.tooFew, strays...)
+	}
+	return false, err
 }
 
 // awaited counts the nodes that may yet show more strays. What has long been away is not waited for at the cost of room.
@@ -186,7 +216,14 @@ func isCramped(n *roster.Node) bool { return n.ReportsRoom() && !n.Report.Space.
 
 func isInTheWay(l looseShard) bool { return isCramped(l.node) }
 
-func (t *sorting) release(ctx context.Context, strays []looseShard) (err error) {
+func (t *sorting) release(ctx context.Context, strays []looseShard) error {
+	told, err := t.tell(ctx, keeper.ReleaseStrays, strays)
+	t.released += told
+	return err
+}
+
+// tell passes a verdict on strays to their nodes, and returns for how many it has.
+func (t *sorting) tell(ctx context.Context, verdict rpc.Method[[]shard.Name, rpc.Empty], strays []looseShard) (told int, err error) {
 	names := map[*roster.Node][]shard.Name{}
 	for _, l := range strays {
 		names[l.node] = append(names[l.node], l.Name)
@@ -194,13 +231,13 @@ func (t *sorting) release(ctx context.Context, strays []looseShard) (err error) 
 	for n, ofNode := range names {
 		for part := range slices.Chunk(ofNode, commandBatch) {
 			bound, cancel := n.Bind(ctx)
-			_, failure := keeper.ReleaseStrays.Call(bound, t.Client, n.Addr, &part)
+			_, failure := verdict.Call(bound, t.Client, n.Addr, &part)
 			cancel()
 			if err = cmp.Or(err, failure); failure != nil {
 				break
 			}
-			t.released += len(part)
+			told += len(part)
 		}
 	}
-	return err
+	return told, err
 }
