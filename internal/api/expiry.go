@@ -45,7 +45,8 @@ const MaxIDs = 10_000
 // IDs names snapshots.
 type IDs struct {
 	IDs []record.ID `json:"ids"`
-	// Lives, unless empty, are their commits, undeletes and holds as Identify found them. Forget and Unhold are refused if there is a later one.
+	// Lives, unless empty, are their commits, undeletes and holds as Identify found them. Forget and Unhold are refused if there is a later one,
+	// and EmptyTrash keeps that snapshot.
 	Lives []record.Dot `json:"-" cbor:"Lives,omitempty"`
 }
 
@@ -101,6 +102,8 @@ type Trashed struct {
 	Obstacle string `json:"obstacle,omitempty"`
 	// WaitingFor are the sites that keep it from being freed.
 	WaitingFor []string `json:"waiting_for"`
+	// Lives are as in IDs.
+	Lives []record.Dot `json:"-" cbor:"Lives,omitempty"`
 }
 
 // Holdback is what one site keeps from being freed.

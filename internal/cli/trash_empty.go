@@ -42,7 +42,7 @@ whose successor it lacks.`,
 			if err != nil {
 				return err
 			}
-			ids, err := chooseTrash(cmd.Context(), a, *filter, args)
+			batches, err := chooseTrash(cmd.Context(), a, *filter, args)
 			if err != nil {
 				return err
 			}
@@ -53,11 +53,15 @@ whose successor it lacks.`,
 			var failures []error
 			for _, site := range mesh.Sites {
 				if site.Name == a.siteName || a.siteName == "" && !site.Retired {
-					failures = append(failures, emptyTrashAt(cmd.Context(), k, site, ids))
+					failures = append(failures, emptyTrashAt(cmd.Context(), k, site, batches))
 				}
 			}
 			if err := errors.Join(failures...); err != nil {
 				return fmt.Errorf("not every site has let go: %w", err)
+			}
+			ids := []record.ID{}
+			for _, batch := range batches {
+				ids = append(ids, batch.IDs...)
 			}
 			return a.result(api.IDs{IDs: ids}, "Gave up %s. Run `meshvault gc` at each site to free the space now.", text.Count(len(ids), "snapshot"))
 		},
@@ -68,24 +72,24 @@ whose successor it lacks.`,
 	return cmd
 }
 
-// chooseTrash returns the snapshots with the given prefixes or, with none, those in the trash.
-func chooseTrash(ctx context.Context, a *app, filter api.SnapshotsRequest, prefixes []string) ([]record.ID, error) {
+// chooseTrash returns the snapshots with the given prefixes or, with none, those in the trash, in batches of one call.
+func chooseTrash(ctx context.Context, a *app, filter api.SnapshotsRequest, prefixes []string) (batches []*api.IDs, err error) {
 	if len(prefixes) > 0 {
 		found, err := call(ctx, a, api.Identify, &api.IdentifyRequest{Prefixes: prefixes})
-		if err != nil {
-			return nil, err
-		}
-		return found.IDs, nil
+		return []*api.IDs{found}, err
 	}
 	trash, err := listTrash(ctx, a, filter)
-	ids := make([]record.ID, len(trash))
-	for i, t := range trash {
-		ids[i] = t.ID
+	for some := range slices.Chunk(trash, api.MaxIDs) {
+		batch := &api.IDs{}
+		for _, t := range some {
+			batch.IDs, batch.Lives = append(batch.IDs, t.ID), append(batch.Lives, t.Lives...)
+		}
+		batches = append(batches, batch)
 	}
-	return ids, err
+	return batches, err
 }
 
-func emptyTrashAt(ctx context.Context, k *kit.Kit, site api.MeshSite, ids []record.ID) error {
+func emptyTrashAt(ctx context.Context, k *kit.Kit, site api.MeshSite, batches []*api.IDs) error {
 	deputy, err := k.Deputy(site.Name)
 	if err != nil {
 		return err
@@ -93,8 +97,8 @@ func emptyTrashAt(ctx context.Context, k *kit.Kit, site api.MeshSite, ids []reco
 	connections := rpc.NewClient(deputy, rpc.Options{Site: site.Name})
 	defer connections.Close()
 	var kept []api.Trashed
-	for batch := range slices.Chunk(ids, api.MaxIDs) {
-		resp, err := client.Call(ctx, client.New(site.Name, connections, site.Nodes), api.EmptyTrash, &api.IDs{IDs: batch})
+	for _, batch := range batches {
+		resp, err := client.Call(ctx, client.New(site.Name, connections, site.Nodes), api.EmptyTrash, batch)
 		if errors.Is(err, client.ErrUnreachable) {
 			return fmt.Errorf("%w; repeat this later", err)
 		} else if err != nil {

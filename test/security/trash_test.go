@@ -60,3 +60,34 @@ func TestOnlyTheKitEmptiesTheTrash(t *testing.T) {
 		t.Errorf("the audit log has no entry for it: %s", log)
 	}
 }
+
+// A copy of the call may wait at a paused node until long after the command has ended.
+func TestALateCallEmptiesNothingThatWasForgottenSince(t *testing.T) {
+	t.Parallel()
+	m := harness.Start(t, mesh.Config{Sites: 1, Trash: "7d"})
+	site := m.Sites[0]
+	admin := user{t, m.Profile, site}
+	saved, path := admin.backup(secret, "--host", "web")
+	admin.exits(0, "forget", saved)
+	late, err := client.Call(t.Context(), admin.connect(), api.Identify, &api.IdentifyRequest{Prefixes: []string{saved}})
+	harness.Check(t, err)
+	admin.exits(0, "undelete", saved)
+	admin.exits(0, "forget", saved)
+
+	k, err := kit.Open(m.Kit)
+	harness.Check(t, err)
+	deputy, err := k.Deputy(site.Name)
+	harness.Check(t, err)
+	asDeputy := rpc.NewClient(deputy, rpc.Options{Site: site.Name})
+	defer asDeputy.Close()
+	resp, err := client.Call(t.Context(), client.New(site.Name, asDeputy, []string{site.Nodes[0].Address}), api.EmptyTrash, late)
+	if err != nil || len(resp.Kept) != 1 {
+		t.Errorf("the late call got %+v, %v", resp, err)
+	}
+	trash, err := client.Call(t.Context(), admin.connect(), api.Trash, &api.SnapshotsRequest{})
+	if err != nil || len(trash.Snapshots) != 1 || len(trash.Snapshots[0].Lives) == 0 {
+		t.Errorf("--all would go by %+v, %v", trash, err)
+	}
+	admin.exits(0, "undelete", saved)
+	admin.restores(saved, path, secret)
+}

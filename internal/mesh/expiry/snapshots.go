@@ -1,6 +1,7 @@
 package expiry
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -154,7 +155,9 @@ func (e *Expiry) trash(ctx context.Context, req *api.SnapshotsRequest) (*api.Tra
 			if req.Host != "" && req.Host != t.Snapshot.Host || req.Dataset != "" && req.Dataset != t.Snapshot.Dataset {
 				continue
 			}
-			resp.Snapshots = append(resp.Snapshots, describe(t))
+			item := describe(t)
+			item.Lives = e.config.Catalog.LivesOf(r, []record.ID{t.ID})
+			resp.Snapshots = append(resp.Snapshots, item)
 			if len(resp.Snapshots) == page {
 				resp.Next = t.Position
 				return nil
@@ -169,6 +172,21 @@ func describe(t catalog.Trashed) api.Trashed {
 		Brief: api.BriefOf(t.ID, &t.Snapshot), Tags: append([]string{}, t.Snapshot.Tags...), Released: t.Released, LeftSeconds: t.Left.Seconds(),
 		Obstacle: string(t.Obstacle), WaitingFor: append([]string{}, t.WaitingFor...),
 	}
+}
+
+// stillMeant leaves out the snapshots that have been undeleted or held since the command found them.
+// A call that has waited at a paused node must not end the trash period of a later forget.
+func (e *Expiry) stillMeant(r kv.Reader, req *api.IDs) []record.ID {
+	if len(req.Lives) == 0 {
+		return req.IDs
+	}
+	known := make(map[record.Dot]bool, len(req.Lives))
+	for _, born := range req.Lives {
+		known[born] = true
+	}
+	return slices.DeleteFunc(slices.Clone(req.IDs), func(id record.ID) bool {
+		return slices.ContainsFunc(e.config.Catalog.LivesOf(r, []record.ID{id}), func(born record.Dot) bool { return !known[born] })
+	})
 }
 
 // emptyTrash releases snapshots as if this site's trash period were zero. Every
@@ -187,7 +205,7 @@ func (e *Expiry) emptyTrash(ctx context.Context, req *api.IDs) (*api.EmptyTrashR
 	}
 	if err := e.config.Group.Decide(ctx, func(ctx context.Context) (err error) {
 		var lives []record.Dot
-		e.config.Group.Look(func(r kv.Reader) { lives, err = c.Expiries(r, req.IDs) })
+		e.config.Group.Look(func(r kv.Reader) { lives, err = c.Expiries(r, e.stillMeant(r, req)) })
 		if err == nil {
 			_, err = e.commands.release.Propose(ctx, e.config.Group, &releaseRequest{Lives: lives})
 		}
@@ -202,6 +220,7 @@ func (e *Expiry) emptyTrash(ctx context.Context, req *api.IDs) (*api.EmptyTrashR
 	return resp, e.config.Group.Read(ctx, func(r kv.Reader) error {
 		for t := range c.Trash(r, 0, nil) {
 			if asked[t.ID] && !t.Released {
+				t.Obstacle = cmp.Or(t.Obstacle, "its state has changed since this command began")
 				resp.Kept = append(resp.Kept, describe(t))
 			}
 		}
