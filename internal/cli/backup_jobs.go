@@ -131,8 +131,12 @@ func (a *app) saveJob(ctx context.Context, job *backupJob) (*savedBackup, error)
 
 // runAfter sees to it that the job's last command does not die of a pipe whose reader has left.
 func (a *app) runAfter(ctx context.Context, job *backupJob, snapshot string) error {
+	if len(job.after) == 0 {
+		return nil
+	}
+	awaitSettled(ctx)
 	out := a.stderr
-	if len(job.after) > 0 && mayBreak(out, ctx.Err() != nil) {
+	if mayBreak(out, ctx.Err() != nil) {
 		out = nil
 		if held, err := os.CreateTemp("", "meshvault-after-"); err == nil {
 			_ = os.Remove(held.Name()) // It lasts while it is open.

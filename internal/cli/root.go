@@ -9,7 +9,6 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -87,22 +86,17 @@ func Main() int {
 	if !signal.Ignored(syscall.SIGHUP) { // as nohup has it
 		ending = append(ending, syscall.SIGHUP)
 	}
-	ctx, stop := context.WithCancel(context.Background())
+	ctx, stop := context.WithCancelCause(context.Background())
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, ending...)
-	go func() {
-		// One hangup brings two signals, the shell's and the kernel's. Go dies of one that comes just as it begins to ignore them.
-		if <-signals == syscall.SIGHUP {
-			time.Sleep(time.Second)
-		}
-		signal.Ignore(syscall.SIGHUP) // So does the command after the backup.
+	go interruptOn(signals, stop, func() {
+		signal.Ignore(syscall.SIGHUP) // So does the command after a backup.
 		signal.Stop(signals)          // Any other second signal kills.
-		stop()
-	}()
+	})
 	// A reader that leaves, as head does, must not kill a backup or a node. Ignoring
 	// the signal would make the commands that a backup runs ignore it too.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
-	defer stop()
+	defer stop(nil)
 	return Run(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr)
 }
 

@@ -10,6 +10,6 @@
 
 **Cause:** `Main` in `internal/cli/root.go` sleeps for a second after SIGHUP before it cancels the command. The same hangup ends the writer, so the backup reads the end of its input and commits within that second.
 
-**How to avoid it:** Use `--stdin-from-command`.
+**Fix:** The command stops at once, and only `after` waits out that second.
 
-**Fix:** None tried. Cancel at once, and let only the start of `after` wait until SIGHUP is ignored.
+**Test:** `TestAHangupStopsACommandBeforeItIsWaitedOut`. A test on real processes also failed without the fix and passed with it, but depended on speed.

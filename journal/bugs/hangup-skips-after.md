@@ -10,7 +10,7 @@
 
 **Cause:** A hangup brings two signals: bash passes its own on, and the kernel sends one to the foreground group when bash ends. `Main` in `internal/cli/root.go` lets any second signal kill the program. The second also reaches `after` if that has begun, since `runToEnd` leaves it in the backup's process group.
 
-**Fix:** Once a signal has come, the backup and `after` ignore SIGHUP. My first try did that at once, and 1 of 30 hangups still skipped `after`. Go's runtime seems to die of a signal from the kernel that it is handling just then. So after a hangup it first waits a second.
+**Fix:** Once a signal has come, the backup and `after` ignore SIGHUP. My first try did that at once, and 1 of 30 hangups still skipped `after`. Go's runtime seems to die of a signal from the kernel that it is handling just then. So after a hangup, `after` waits a second. Making the whole backup wait [was a mistake](hangup-saves-half-a-piped-dump.md).
 
 **Cost:** That second.
 
