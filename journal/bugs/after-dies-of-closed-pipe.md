@@ -12,6 +12,6 @@
 
 **Fix:** If standard error is a pipe, and its reader has left or the backup was interrupted, `after` writes to a temporary file that the backup then passes on. I did not do that always: a server that `after` starts would write into a deleted file for good.
 
-**Left:** A reader that leaves while `after` runs can still end it.
+**Left:** A reader that leaves while `after` runs [can still end it](after-dies-if-its-reader-leaves.md).
 
 **Test:** `TestTheScriptAfterOutlastsAHangupAndItsReader`.

@@ -12,6 +12,6 @@
 
 **Fix:** Both now read the ledger too. A first try counted a backup that had failed over once for each site, so it goes by the backup's key.
 
-**Left:** Sites share that ledger only for hosts with a quota. For other hosts a freed snapshot counts only at the site that took it, until its leader changes.
+**Left:** Sites share that ledger only for hosts with a quota. For other hosts a freed snapshot counts only at the site that took it, until its leader changes. On real processes, [another site left it out for a host with a quota too](usage-omits-what-another-site-took.md).
 
 **Test:** `TestLastNightIncludesASnapshotThatHasBeenFreed`.

@@ -20,3 +20,5 @@ If it happens to pick the restarted node instead, the site runs on two nodes und
 **Test:** `TestALeaderThatCannotCallMostVotersHandsOverToOneThatCan`.
 
 **Cost:** None known.
+
+**Left:** A leader that still reaches a majority [keeps a restarted follower down](leader-that-cannot-call-keeps-follower-down.md).

@@ -10,7 +10,7 @@
 
 **Cause:** `saveWay` and `savePlace` in `internal/host/backup/place.go` record the folders of the path as it was named, and not those that the symlink passes. The root of a snapshot has no mode.
 
-**Fix:** With `--allow-other`, a folder that a symlink led to is closed to all but its owner. [A folder that is stored as `/`](mount-opens-folder-mapped-to-root.md) is still open.
+**Fix:** With `--allow-other`, a folder that a symlink led to is closed to all but its owner. [A folder that is stored as `/`](mount-opens-folder-mapped-to-root.md) needed a fix of its own.
 
 **Cost:** Other users can't read a public source behind a symlink either, such as `/lib/modules`.
 

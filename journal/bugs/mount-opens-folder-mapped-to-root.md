@@ -14,4 +14,4 @@
 
 **Test:** `test/e2e/testdata/host/mount-private-root.sh`.
 
-**Cost:** Field 32 in version 3 of the record. The folder's own owner is shut out too, unless they mount it. Older snapshots don't say, and stay open.
+**Cost:** Field 32 in version 3 of the record. The folder's own owner is shut out too, unless they mount it. Older snapshots don't say, and [stay open](mount-opens-root-of-older-snapshot.md).

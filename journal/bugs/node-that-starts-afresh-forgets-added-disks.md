@@ -12,4 +12,4 @@
 
 **Test:** `TestANodeThatStartsAfreshKeepsTheDisksThatWereAdded`, `TestANodeThatStartsAfreshDoesNotGoBackToItsFirstDisk`.
 
-**Cost:** None. A node whose whole data folder is lost still knows only its `--disk` options.
+**Cost:** None. A node whose whole data folder is lost still knows only its `--disk` options. The runbook says to keep those up to date. Tried on real processes with one node of three, that lost nothing: the site rebuilt the node's shards in its data folder and was healthy, and `status` no longer listed the added disk.

@@ -16,6 +16,6 @@ The site is healthy without a warning, `site lost` is empty, and no site gets th
 
 **Test:** `TestOldMachinesKeepTheirDataIfTheirAddressesLeadToTheNewOnes` in `internal/site/consensus`. The steps in docs/disaster.md were run once on real processes, and the backup was copied.
 
-**Cost:** One more call before the verdict. The hand-over takes an operator, since no site can reach the old machines. Only they say that they wait, and the one with the new leader's name says only that it can't reach the leader.
+**Cost:** One more call before the verdict. The hand-over takes an operator, since no site can reach the old machines. [Only they say that they wait](status-omits-old-machines-behind-moved-names.md), and the one with the new leader's name says only that it can't reach the leader.
 
 **Wrong guess:** That entries in `/etc/hosts` on the old machines would do. The other sites then hear of the backup, but can't fetch it.

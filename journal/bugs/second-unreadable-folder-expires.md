@@ -17,4 +17,4 @@ The first version spared every snapshot that had such a file, and so kept eight 
 
 **Cost:** Up to eight more snapshots for an always-partial job, and a comparison of manifests with each at its commits.
 
-**Not covered:** If files become unreadable for good on more than eight different nights, the older snapshots with least such content are let go. Empty files, and entries that are no files, keep no snapshot.
+**Not covered:** If files become unreadable on more than eight different nights, the older snapshots with least such content are no longer named. They stay while a later one is spared, and [then expire](ninth-unreadable-folder-expires.md). Empty files, and entries that are no files, [keep no snapshot](unreadable-folder-of-links-expires.md).

@@ -10,7 +10,7 @@
 
 **Cause:** `testNow` and `testDue` in `internal/observe/testrestore` take `Catalog.Jobs`, which returns only `Current`. `record.JobsAt` has the job under `Idle`, by which `restore-hosts` warns of it.
 
-**Fix:** `Catalog.Jobs` returns the idle jobs too, for the command and for the schedule. A job with a single snapshot, over eight days older than its dataset's newest, can't be told from a one-off backup, and is still left to `check --read-data`.
+**Fix:** `Catalog.Jobs` returns the idle jobs too, for the command and for the schedule. A job with a single snapshot, over eight days older than its dataset's newest, can't be told from a one-off backup, and [is still left](test-restore-skips-job-that-ran-once.md) to `check --read-data`.
 
 **Test:** `TestATestRestoreReadsAJobThatRunsSeldom`.
 

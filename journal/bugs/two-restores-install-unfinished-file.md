@@ -14,4 +14,4 @@
 
 **Test:** `TestAnotherRestoresUnfinishedFileIsNotInstalled`.
 
-**Cost:** Six system calls for each renamed file. The restore that loses the race fails for that file. If it loses between the check and the rename, the unfinished file has the real name until the restore is repeated. Elsewhere than on Linux, the moment between the check and the rename is not covered.
+**Cost:** Six system calls for each renamed file. The restore that loses the race fails for that file. If it loses between the check and the rename, [the unfinished file has the real name](losing-restore-leaves-unfinished-file.md) until the restore is repeated. Elsewhere than on Linux, the moment between the check and the rename is not covered.

@@ -1,0 +1,15 @@
+# A rollback loses older backups if the first nodes are short of room and the added ones start late
+
+**Found by:** A model that wrote none of the code, testing the gaps that earlier fixes left.
+
+**Kind:** lost data
+
+**Promise:** If most voters go back to old copies, the site loses only the later backups (docs/promises.md).
+
+**Showed as:** A site of three takes a backup, and its data folders are copied. It grows to six. The three go back to the copies, and start while other files fill their disks. Ten seconds later those files are deleted and the added nodes start. The backup stays hidden, and `status` says that no site has the whole of it. In a longer run the three had no shards left after 40 s. With room on the disks it restores.
+
+**Cause:** `sorting.shelve` in `internal/site/store/strays.go` releases the strays of a cramped node, to make room for what the site must fetch. It does so even if there is no site to fetch from.
+
+**Fix:** None yet. Release them only if another site has every snapshot that lacks data here.
+
+**Test:** `test/known/storage/full-node-drops-shards-after-a-rollback.py`.
