@@ -2,8 +2,6 @@
 
 **Kind:** lost data
 
-**Status:** open
-
 **Found by:** A model that wrote none of the code, testing the operator's tools.
 
 **Promise:** If the old machines come back, "the sites copy what only they have". "Stop them for good when their `status` says so" (docs/disaster.md).
@@ -11,10 +9,12 @@
 **Showed as:** s0 is behind, and lacks a snapshot that was confirmed at s1 with `--wait-for 2`. s2, which has the second copy, is destroyed, and s1 goes dark. s1 is rebuilt on other machines, and its old ones come back while s2 is neither rebuilt nor retired.
 Their `status` says "other sites have all their snapshots, so stop them for good", and no site fetches the snapshot from them. They are scrapped, s2 is retired, and `site lost` lists it. If s2 goes before it has the snapshot, it is copied first.
 
-**Cause:** `Leftovers` in `internal/snapshots/catalog/machines.go` neither offers nor waits for a snapshot that any other member claims, however long that has been silent. [`ONLY THERE`](only-there-counts-on-a-destroyed-site.md) makes the same mistake.
+**Cause:** `Leftovers` in `internal/snapshots/catalog/machines.go` neither offers nor waits for a snapshot that any other member claims, however long that has been silent. [`ONLY THERE`](only-there-counts-on-a-destroyed-site.md) made the same mistake.
 
-**Smallest fix:** Pass the sites that are in contact to `Leftovers`, and count only their claims.
+**Fix:** `Leftovers` counts only the claims of sites that are in contact, by the rule of `ONLY THERE`, which is now `HeldBesides`. Machines that reach no member say to keep them, and make their offers once they reach one.
 
-**How to avoid it:** Keep them while any other site is out of contact and not retired.
+**Test:** `TestOldMachinesDoNotCountOnASilentSite` in `internal/snapshots/catalog`.
 
-**Test:** `test/known/operator/old-machines-count-on-a-destroyed-site.py`
+**Cost:** Old machines that are cut off say to keep them, also after they have said to stop them. Their advice follows a loss of contact only at their next look at their snapshots.
+
+**Not fixed:** By the code, `site lost` too counts on a silent member, and an empty list allows stopping a retired site. It does warn that it could not ask that member. That has not been shown on real processes.

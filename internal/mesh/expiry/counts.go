@@ -9,6 +9,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -77,7 +78,7 @@ func (h *Holdings) add(sites []string) {
 // OnlyAt counts the snapshots that a site has, and no other that is in contact. A silent site may have been destroyed.
 func (h Holdings) OnlyAt(site string, inContact map[string]bool) (n int64) {
 	for _, held := range h {
-		if slices.Contains(held.sites, site) && !slices.ContainsFunc(held.sites, func(other string) bool { return other != site && inContact[other] }) {
+		if slices.Contains(held.sites, site) && !catalog.HeldBesides(site, held.sites, inContact) {
 			n += held.snapshots
 		}
 	}

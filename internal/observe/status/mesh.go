@@ -104,10 +104,7 @@ func describeStanding(s *api.SiteStatus, cat *catalog.Catalog, r kv.Reader, cont
 }
 
 func describePeers(s *api.SiteStatus, contacts []gossip.Contact, cat *catalog.Catalog, r kv.Reader, short expiry.Shortfall) {
-	retired, inContact := cat.Retired(r), map[string]bool{}
-	for _, c := range contacts {
-		inContact[c.Site] = c.Up
-	}
+	retired, inContact := cat.Retired(r), gossip.InContact(contacts)
 	for _, c := range contacts {
 		if retired[c.Site] {
 			if !c.Up {

@@ -37,7 +37,7 @@ type Former struct {
 	Nodes []string
 	// Closed are logs of the site that it acknowledged before it knew.
 	Closed []record.Log
-	// Needed means that it has snapshots which no other site lists.
+	// Needed means that it has snapshots which no other site in contact lists.
 	Needed bool
 }
 
@@ -95,19 +95,29 @@ func (c *Catalog) latestRebuild(r kv.Reader) (number int64, nodes []string) {
 	return number, nodes
 }
 
+// HeldBesides reports whether any of the holders but that site is in contact.
+func HeldBesides(site string, holders []string, inContact map[string]bool) bool {
+	return slices.ContainsFunc(holders, func(other string) bool { return other != site && inContact[other] })
+}
+
 // Leftovers returns what superseded machines must record of the snapshots that no
-// other site lists, or nil. Those in the trash count until the members have released them. It reads every snapshot.
-func (c *Catalog) Leftovers(r kv.Reader) *Succession {
+// other site in contact lists, or nil. A silent site may have been destroyed.
+// Those in the trash count until the members have released them. It reads every snapshot.
+func (c *Catalog) Leftovers(r kv.Reader, inContact map[string]bool) *Succession {
 	self, superseded := loadFormer(r)
 	if !superseded {
 		return nil
 	}
 	var next Succession
+	cutOff := !HeldBesides(c.Site, c.MemberNames(r), inContact)
 	for e := range c.Roots(r) {
-		if !e.Listed || e.Expired && !e.Undeletable || slices.ContainsFunc(e.Sites, func(site string) bool { return site != c.Site }) {
+		if !e.Listed || e.Expired && !e.Undeletable || HeldBesides(c.Site, e.Sites, inContact) {
 			continue
 		}
 		self.Needed = true
+		if cutOff { // They would offer every snapshot, and to nobody.
+			break
+		}
 		key := leftoverKey(self.Name(), e.ID)
 		if _, offered := c.Setting(r, leftoverTopic, key); !offered && len(next.Settings) < c.limits.batch {
 			next.Settings = append(next.Settings, record.Setting{Topic: leftoverTopic, Key: key, Value: []byte{1}})
@@ -180,7 +190,7 @@ func (c *Catalog) MaySpeak(r kv.Reader) error {
 		c.Site, strings.Join(nodes, " "))
 }
 
-// StillNeeded reports whether superseded machines may have snapshots that no other site lists.
+// StillNeeded reports whether superseded machines may have snapshots that no other site in contact lists.
 func (c *Catalog) StillNeeded(r kv.Reader) bool {
 	self, _ := loadFormer(r)
 	said, _ := c.Setting(r, formerTopic, self.Name())
@@ -189,7 +199,7 @@ func (c *Catalog) StillNeeded(r kv.Reader) bool {
 
 func (c *Catalog) formers(r kv.Reader) []Former { return Decoded[Former](c, r, formerTopic) }
 
-// Formers returns the superseded machines, of any site, that have snapshots which no other site lists.
+// Formers returns the superseded machines, of any site, that have snapshots which no other site in contact lists.
 func (c *Catalog) Formers(r kv.Reader) []Former {
 	return slices.DeleteFunc(c.formers(r), func(f Former) bool { return !f.Needed || len(f.Nodes) == 0 })
 }

@@ -39,8 +39,12 @@ func TestOldMachinesAreNeededForTheirTrashUntilTheMembersHaveReleasedIt(t *testi
 	old := s.a.disk.Clone()
 	s.a.Succeed(old, &catalog.Succession{StandDown: &catalog.Former{Site: s.a.Site, Nodes: []string{"old"}}}, 1)
 	s.a.OpenLog(old, [16]byte{1, 2, 3})
+	inContact := map[string]bool{}
+	for _, site := range s.sites {
+		inContact[site.Site] = true
+	}
 	needed := func() bool {
-		for next := s.a.Leftovers(old); next != nil; next = s.a.Leftovers(old) {
+		for next := s.a.Leftovers(old, inContact); next != nil; next = s.a.Leftovers(old, inContact) {
 			s.a.Succeed(old, next, 2)
 		}
 		return s.a.StillNeeded(old)
@@ -62,5 +66,31 @@ func TestOldMachinesAreNeededForTheirTrashUntilTheMembersHaveReleasedIt(t *testi
 	}
 	if e, _ := s.a.Lookup(old, id); !e.Listed || needed() {
 		t.Fatalf("the old machines, which never free anything, are needed: %v; they have %+v", needed(), e)
+	}
+}
+
+func TestOldMachinesDoNotCountOnASilentSite(t *testing.T) {
+	s := newStory(0, manualHost)
+	id := s.backUp(s.a, manualHost)
+	s.settle(func(*site) { s.fetch(s.b, 1) }, s.sites...)
+	old := s.a.disk.Clone()
+	self := catalog.Former{Site: s.a.Site, Nodes: []string{"old"}}
+	s.a.Succeed(old, &catalog.Succession{StandDown: &self}, 1)
+	s.a.OpenLog(old, [16]byte{1, 2, 3})
+	for _, step := range []struct {
+		inContact       map[string]bool
+		needed, offered bool
+	}{
+		{map[string]bool{s.b.Site: true, s.c.Site: true}, false, false},
+		{nil, true, false},
+		{map[string]bool{s.c.Site: true}, true, true},
+		{map[string]bool{s.b.Site: true}, false, true},
+	} {
+		for next := s.a.Leftovers(old, step.inContact); next != nil; next = s.a.Leftovers(old, step.inContact) {
+			s.a.Succeed(old, next, 2)
+		}
+		if needed, offered := s.a.StillNeeded(old), s.a.Offers(old, self, id); needed != step.needed || offered != step.offered {
+			t.Fatalf("needed: %v, offered: %v; want %+v", needed, offered, step)
+		}
 	}
 }
