@@ -1,0 +1,20 @@
+# `ONLY THERE` and `seed export` count on a destroyed site while one of its nodes still runs
+
+**Kind:** wrong answer
+
+**Status:** open
+
+**Found by:** A model that wrote none of the code, testing the operator's tools.
+
+**Promise:** A site may be wiped once `status` at another shows no snapshots under `ONLY THERE` (docs/promises.md).
+
+**Showed as:** s0 is behind, and lacks a snapshot that s1 and s2 have. Four of the five nodes of s2 are destroyed, and its copy with them. `status` at s0 has no warning, calls s2 in contact, and shows `0 snapshots` for s1. Both are rebuilt, and the snapshot is lost. If the fifth node goes too, the figure is 1.
+In the same state, `seed export` for such a site wrote 0 B and said that the disks hold what it lacks. `report` was right. The contact ended six seconds after the next backup at s0. 308c68d shows the same figure.
+
+**Cause:** `mayAnswer` in `internal/mesh/gossip` lets a node that has no leader speak for its site. `serve` answers an exchange without records from its own state, so `peer.heard` keeps the contact up until there is a record to send. [The earlier fix](only-there-counts-on-a-destroyed-site.md) goes by that contact.
+
+**Smallest fix:** Have `serve` refuse once its node has been without a leader for longer than an election takes. `site retire` must still hear such a node.
+
+**How to avoid it:** Wipe a site only while `report` calls all sites healthy. Export with `--all` for one that is not.
+
+**Test:** `test/known/operator/only-there-counts-on-a-site-with-one-node-left.py`
