@@ -17,4 +17,4 @@ Their `status` says "other sites have all their snapshots, so stop them for good
 
 **Cost:** Old machines that are cut off say to keep them, also after they have said to stop them. Their advice follows a loss of contact only at their next look at their snapshots.
 
-**Not fixed:** By the code, `site lost` too counts on a silent member, and an empty list allows stopping a retired site. It does warn that it could not ask that member. That has not been shown on real processes.
+**Twin:** `site lost` too counted on a silent member, with only a warning, and an empty list allows stopping a retired site. It now lists what a running retired site has if no member that answers has it, also if that member is merely cut off. Shown by `TestARetiredSiteIsNotDismissedForTheCopyOfASilentOne` in `internal/mesh/expiry`, not on real processes.

@@ -27,8 +27,9 @@ func (e *Expiry) lost(ctx context.Context, req *api.LostRequest) (*api.LostRespo
 		return nil, err
 	}
 	c, resp := e.config.Catalog, &api.LostResponse{}
+	answered := map[string]bool{}
 	if req.After == 0 {
-		if err := e.survey(ctx, resp); err != nil {
+		if err := e.survey(ctx, resp, answered); err != nil {
 			return nil, err
 		}
 	}
@@ -48,6 +49,7 @@ func (e *Expiry) lost(ctx context.Context, req *api.LostRequest) (*api.LostRespo
 		}
 		if req.After == 0 {
 			e.noteHandovers(r, resp)
+			e.noteUnconfirmed(r, resp, answered)
 		}
 		for entry := range c.Pending(r, req.After) {
 			if !entry.Lost() {
@@ -96,12 +98,32 @@ func (e *Expiry) noteHandovers(r kv.Reader, resp *api.LostResponse) {
 	}
 }
 
+// noteUnconfirmed adds what a retired site that is running has, and of the members only silent ones. Those may have been destroyed.
+func (e *Expiry) noteUnconfirmed(r kv.Reader, resp *api.LostResponse, answered map[string]bool) {
+	if len(resp.Running) == 0 {
+		return
+	}
+	c := e.config.Catalog
+	note := func(entry *catalog.Entry) {
+		unconfirmed := len(entry.Sites) > 0 && !catalog.HeldBesides(c.Site, entry.Sites, answered)
+		if unconfirmed && heldByAny(entry, resp.Running) && len(resp.Snapshots) < page {
+			resp.Snapshots = append(resp.Snapshots, api.BriefOf(entry.ID, &entry.Snapshot))
+		}
+	}
+	for entry := range c.Pending(r, 0) {
+		note(&entry)
+	}
+	for entry := range c.TrashElsewhere(r) {
+		note(&entry)
+	}
+}
+
 func heldByAny(entry *catalog.Entry, holders []string) bool {
 	return slices.ContainsFunc(entry.Holders, func(holder string) bool { return slices.Contains(holders, holder) })
 }
 
-// survey fetches the other sites' records, and notes in resp what that has left open.
-func (e *Expiry) survey(ctx context.Context, resp *api.LostResponse) error {
+// survey fetches the other sites' records, and notes in resp what that has left open, and in answered who did.
+func (e *Expiry) survey(ctx context.Context, resp *api.LostResponse, answered map[string]bool) error {
 	c, others := e.config.Catalog, e.others()
 	heard, otherVersion, err := e.level(ctx, others)
 	if err != nil {
@@ -123,6 +145,7 @@ func (e *Expiry) survey(ctx context.Context, resp *api.LostResponse) error {
 	})
 	var unheard []string
 	for i, site := range others {
+		answered[site] = heard[i] != gossip.Silent
 		last, unread := ahead[site]
 		if heard[i] == gossip.Silent && unread && time.Since(last) < lapseTime {
 			heard[i] = gossip.Partly
