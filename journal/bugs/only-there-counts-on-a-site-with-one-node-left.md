@@ -10,6 +10,7 @@
 
 **Showed as:** s0 is behind, and lacks a snapshot that s1 and s2 have. Four of the five nodes of s2 are destroyed, and its copy with them. `status` at s0 has no warning, calls s2 in contact, and shows `0 snapshots` for s1. Both are rebuilt, and the snapshot is lost. If the fifth node goes too, the figure is 1.
 In the same state, `seed export` for such a site wrote 0 B and said that the disks hold what it lacks. `report` was right. The contact ended six seconds after the next backup at s0. 308c68d shows the same figure.
+The [old machines of a rebuilt site](old-machines-count-on-a-destroyed-site.md) count on such a site too. For the first eight seconds after their start they say to stop them for good, and doing so then lost the snapshot in four runs of four.
 
 **Cause:** `mayAnswer` in `internal/mesh/gossip` lets a node that has no leader speak for its site. `serve` answers an exchange without records from its own state, so `peer.heard` keeps the contact up until there is a record to send. [The earlier fix](only-there-counts-on-a-destroyed-site.md) goes by that contact.
 
