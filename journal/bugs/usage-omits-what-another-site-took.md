@@ -10,6 +10,6 @@
 
 **Cause:** `ledger.judge` in `internal/admin/usage/ledger.go` tells other sites only of hosts with a quota. And `ledger.unsaved` goes only through the hosts that have attempts at its own site, so it misses what it was told.
 
-**Fix:** None yet. Go through the hosts under `attemptsTopic` too. For hosts without a quota, keep a freed snapshot's cost until its night is over.
+**Fix:** For hosts with a quota it now goes through what it was told too, which `TestLastNightIncludesASnapshotThatHasBeenFreed` shows. For the others the bug is open: the catalog would have to keep a freed snapshot's cost until its night is over.
 
 **Test:** `test/known/operator/usage-omits-what-another-site-took.py`.

@@ -11,7 +11,7 @@ import (
 )
 
 func TestLastNightIncludesASnapshotThatHasBeenFreed(t *testing.T) {
-	_, sites := underQuota(t, meshtest.Options{Sites: 1})
+	_, sites := underQuota(t, meshtest.Options{Sites: 2, Setup: patient})
 	s, backup := sites[0], usage.Backup{Host: "h", Key: record.NewKey()}
 	meshtest.Must(t, s.Lead().Meter.Charge(t.Context(), usage.Upload{Backup: backup, Sent: mib, Plain: mib, Added: mib}))
 	added, err := s.Lead().Meter.Settle(t.Context(), usage.Ending{Backup: backup})
@@ -27,4 +27,7 @@ func TestLastNightIncludesASnapshotThatHasBeenFreed(t *testing.T) {
 	meshtest.Ask(s, api.Forget, api.IDs{IDs: []record.ID{saved}})
 	s.Eventually("the snapshot to be freed", func() bool { _, known := s.Lookup(saved); return !known })
 	expect("freed")
+	s = sites[1]
+	s.Eventually("the other site to free it", func() bool { _, known := s.Lookup(saved); return !known })
+	expect("freed at the other site")
 }

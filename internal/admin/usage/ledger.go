@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -167,7 +168,12 @@ func (l *ledger) offer(_ context.Context, o *offer) (*rpc.Empty, error) {
 func (l *ledger) unsaved(context.Context, *rpc.Empty) (*map[string]Unlisted, error) {
 	byHost := map[string]Unlisted{}
 	return &byHost, l.look(func(r kv.Reader) error {
-		for _, host := range slices.Collect(maps.Keys(l.attempts)) {
+		hosts := slices.Collect(maps.Keys(l.attempts))
+		for setting := range l.Catalog.Settings(r, attemptsTopic) {
+			hosts = append(hosts, setting.Key[:max(0, strings.LastIndex(setting.Key, "/"))])
+		}
+		slices.Sort(hosts)
+		for _, host := range slices.Compact(hosts) {
 			all := l.account(r, host)
 			counted := map[record.Key]uint64{} // A backup that failed over is an attempt at each site.
 			for _, a := range all {
@@ -175,7 +181,7 @@ func (l *ledger) unsaved(context.Context, *rpc.Empty) (*map[string]Unlisted, err
 				switch _, listed := l.Catalog.ByKey(r, a.ID.Key); {
 				case l.isUnsavedHere(a):
 					sum.Stored += all.left(a)
-				case a.Saved && !listed && all.left(a) > counted[a.ID.Key]:
+				case a.Settled && !listed && all.left(a) > counted[a.ID.Key]:
 					sum.Freed += all.left(a) - counted[a.ID.Key]
 					counted[a.ID.Key] = all.left(a)
 				default:
