@@ -62,15 +62,16 @@ func ownsTerminal() bool {
 	return err == nil && group == syscall.Getpgrp()
 }
 
-// mayBreak reports whether out is a pipe whose reader has left, or may be leaving because of the same interruption.
+// mayBreak reports whether the reader of out has left, or is at a pipe and may be leaving because of the same interruption.
 func mayBreak(out io.Writer, interrupted bool) bool {
 	f, ok := out.(*os.File)
 	if !ok {
 		return false
 	}
-	if info, err := f.Stat(); err != nil || info.Mode().Type() != os.ModeNamedPipe {
-		return false
+	if info, err := f.Stat(); interrupted && err == nil && info.Mode().Type() == os.ModeNamedPipe {
+		return true
 	}
-	broken, _ := unix.Poll([]unix.PollFd{{Fd: int32(f.Fd())}}, 0)
-	return interrupted || broken != 0
+	state := []unix.PollFd{{Fd: int32(f.Fd())}}
+	_, err := unix.Poll(state, 0)
+	return err != nil || state[0].Revents&(unix.POLLERR|unix.POLLHUP) != 0
 }

@@ -10,6 +10,6 @@
 
 **Cause:** `mayBreak` in `internal/cli/backup_hook_unix.go` knows only pipes.
 
-**Fix:** None yet. Poll sockets and terminals too: both report a hangup.
+**Fix:** Any output that has hung up is kept from `after`, and not only a pipe.
 
-**Test:** `test/known/host/after-fails-on-a-closed-terminal.sh`.
+**Test:** `TestASocketThatHasHungUpIsKeptFromTheScriptAfter`.

@@ -10,6 +10,6 @@
 
 **Cause:** `guards` in `internal/host/restore/kept.go` asks `keeps`, which compares the two folders' times. Those say nothing about the files that stay inside.
 
-**Fix:** None yet. Under `if-newer`, guard a folder whatever its time.
+**Fix:** The folder's time no longer matters, since it says nothing of its files'.
 
-**Test:** `test/known/host/if-newer-opens-older-folder.sh`.
+**Test:** `TestKeptFilesAreNotExposedByTheirFolder`.

@@ -10,6 +10,6 @@
 
 **Cause:** `addBelowAliases` in `internal/host/filter/places.go`, from [an earlier fix](exclude-with-wildcard-misses-real-path.md), runs the pattern along the real path. `*` matches `.snap`, and `srv` counts as naming a part of that path, although the stored path has it too.
 
-**Fix:** None yet. Ask that the pattern names a folder of the real path that the stored path lacks, by more than a dot and wildcards.
+**Fix:** A pattern must name the last folder of the real path with more than `*` or `.*`.
 
-**Test:** `test/known/host/wildcard-takes-frozen-copy-for-a-folder.sh`.
+**Test:** `TestAWildcardMatchesTheRealPathOfASource`.

@@ -147,3 +147,22 @@ func expand(text string, spellHome func(string) string) (expanded string, err er
 	}
 	return localpath.ExpandHome(strings.Join(names, "/"), spellHome)
 }
+
+// withLiteralDollars adds the plain reading of each pattern with a variable inside a name, which may be that of Role$USER.class.
+func withLiteralDollars(patterns []string) []string {
+	for _, pattern := range patterns {
+		names := strings.Split(pattern, "/")
+		for i, name := range names {
+			names[i] = variable.ReplaceAllStringFunc(name, func(written string) string {
+				if written == name || os.Getenv(written[1:]) == "" {
+					return written
+				}
+				return "[$]" + written[1:]
+			})
+		}
+		if literal := strings.Join(names, "/"); literal != pattern {
+			patterns = append(patterns, literal)
+		}
+	}
+	return patterns
+}

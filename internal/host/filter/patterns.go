@@ -104,7 +104,7 @@ func (p *Patterns) Add(pattern string, ignoreCase bool) error {
 			}
 		}
 	}
-	for _, choice := range choices {
+	for _, choice := range withLiteralDollars(choices) {
 		meanings, err := p.interpret(choice)
 		if err != nil {
 			return fmt.Errorf("pattern %.300q: %w", pattern, err)

@@ -61,12 +61,13 @@ func (p *Patterns) addRests(steps []step, dir string, known ...int) (added []int
 	return added
 }
 
-// addBelowAliases adds what is left of a pattern that names both a part of a real path and something below it.
+// addBelowAliases adds what is left of a pattern that names both the end of a real path and something below it.
 func (p *Patterns) addBelowAliases(steps []step) {
 	for _, alias := range p.Aliases {
 		for _, i := range stepsAfter(steps, alias.From) {
 			done, rest := steps[:i], steps[i:]
-			if !slices.ContainsFunc(done, names) || !slices.ContainsFunc(rest, names) || !spells(done, alias.From) && slices.ContainsFunc(steps[:i+1], spans) {
+			// A bare * or .* was not written for the folder of a frozen copy.
+			if i == 0 || strings.Trim(done[i-1].name, ".*") == "" || !slices.ContainsFunc(rest, names) || !spells(done, alias.From) && slices.ContainsFunc(steps[:i+1], spans) {
 				continue
 			}
 			var way []step

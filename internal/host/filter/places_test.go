@@ -78,7 +78,7 @@ func TestAWildcardMatchesTheRealPathOfASource(t *testing.T) {
 		{"snap-0131/keys", "/home/keys", "/home/ann/keys"},
 		{"/mnt/snap-*/**/keys", "/home/keys /home/ann/keys", "/home/ann"},
 		// These are not about the source.
-		{"/mnt/snap-* /mnt/snap-*/* /mnt/**/keys mnt/**/keys /*/*/keys", "", "/home/keys"},
+		{"/mnt/snap-* /mnt/snap-*/* /mnt/**/keys mnt/**/keys /*/*/keys /mnt/*/keys mnt/*/keys", "", "/home/keys"},
 	} {
 		expect(t, &Patterns{LeavesOut: true, Aliases: []Alias{{"/mnt/snap-0131", "/home"}}}, c.patterns, c.yes, c.no)
 	}
@@ -86,7 +86,7 @@ func TestAWildcardMatchesTheRealPathOfASource(t *testing.T) {
 
 func TestAVariableThatIsSetMayBePartOfAName(t *testing.T) {
 	t.Setenv("STAGE", "prod")
-	expect(t, &Patterns{LeavesOut: true}, `/a/$STAGE.key /b/\$STAGE.key /$RECYCLE.BIN`, "/a/prod.key /b/$STAGE.key /$RECYCLE.BIN", "/b/prod.key")
+	expect(t, &Patterns{LeavesOut: true}, `/a/$STAGE.key /b/\$STAGE.key /$RECYCLE.BIN`, "/a/prod.key /a/$STAGE.key /b/$STAGE.key /$RECYCLE.BIN", "/b/prod.key")
 }
 
 func TestALeadingWildcardStandsForAFolder(t *testing.T) {

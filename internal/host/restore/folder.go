@@ -69,7 +69,7 @@ func (r *restorer) openFolder(ctx context.Context, parent, f *folder) error {
 		}
 		if err == nil {
 			r.takeOver(ctx, f)
-			f.guarded = f.entry != nil && r.guards(f.entry, old) && !f.dir.Empty()
+			f.guarded = f.entry != nil && r.guards(old) && !f.dir.Empty()
 		}
 	case exists && r.yields(f.path):
 		err = errYields

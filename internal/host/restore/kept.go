@@ -14,14 +14,14 @@ import (
 // A file that the policy keeps also bears on its folder, and on the other names that it has in the snapshot.
 
 // guards reports whether the folder old shuts anybody out from what the policy keeps in it.
-func (r *restorer) guards(e *manifest.Entry, old dirfs.Info) bool {
+func (r *restorer) guards(old dirfs.Info) bool {
 	unfinished := old.Mode&0o1077 == dirfs.NewDirMode&0o1077 && old.UID == r.owners.self
-	return dirfs.HasOwners && r.keeps(e, old) && old.Mode&0o005 != 0o005 && !unfinished
+	return dirfs.HasOwners && (r.Overwrite == Never || r.Overwrite == IfNewer) && old.Mode&0o005 != 0o005 && !unfinished
 }
 
 // mayMerge refuses to put one user's private files among those that are kept for another.
 func (r *restorer) mayMerge(parent *dirfs.Dir, e *manifest.Entry, old dirfs.Info) error {
-	if !r.owners.root || !r.guards(e, old) || !isKnown(e) || old.UID == 0 || e.Mode&0o001 != 0 {
+	if !r.owners.root || !r.guards(old) || !isKnown(e) || old.UID == 0 || e.Mode&0o001 != 0 {
 		return nil
 	}
 	uid, _ := r.owners.of(e)

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	mt "github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
@@ -39,6 +40,7 @@ func TestKeptFilesAreNotExposedByTheirFolder(t *testing.T) {
 	} {
 		f := newFixture(t)
 		f.restore(mt.Tree{"/d": folderOfMode(c.had), "/d/secret": mt.File("new")})
+		f.must(os.Chtimes(f.path("d"), time.Time{}, time.Unix(1e8, 0))) // An edit of a file does not move its folder's time.
 		f.opts.Overwrite, f.opts.DryRun = c.policy, true
 		f.restore(mt.Tree{"/d": folderOfMode(c.saved), "/d/secret": mt.File("old"), "/d/lost": mt.File("x")})
 		f.expect(Inexact, c.warned...)

@@ -213,7 +213,7 @@ func (r *restorer) openTarget(ctx context.Context) (*folder, error) {
 	case (unused || r.Delete && r.otherDisk == nil) && (info == nil || isKnown(r.Entry)):
 		top.entry = r.Entry
 		if old, err := top.dir.Self().Stat(); err == nil {
-			top.guarded = !unused && r.guards(r.Entry, old)
+			top.guarded = !unused && r.guards(old)
 		}
 		if !r.DryRun {
 			r.liftLocks(top.dir.Self(), r.Entry)
