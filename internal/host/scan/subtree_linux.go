@@ -13,6 +13,7 @@ import (
 var mountEscapes = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`)
 
 // Subtree returns where a folder lies in its file system, in the form of manifest.Entry's field of that name.
+// A subvolume of btrfs has its path like any folder, since it too may lie under the mount point of a disk.
 func Subtree(folder string) string {
 	fd, err := unix.Open(folder, unix.O_PATH|unix.O_CLOEXEC, 0)
 	if err != nil {
@@ -21,7 +22,7 @@ func Subtree(folder string) string {
 	dir := &File{fd: fd}
 	defer dir.Close()
 	info, err := dir.Stat()
-	if err != nil || dir.isSubvolume(&info) {
+	if err != nil {
 		return ""
 	}
 	id := mountID(fd)
@@ -64,13 +65,6 @@ func (f *File) SharesMount(name string, info *Info) bool {
 	defer (&File{fd: fd}).Close()
 	id := mountID(fd)
 	return id != "" && id == mountID(f.fd)
-}
-
-// isSubvolume reports whether f is the top of a subvolume of btrfs, which counts as a file system wherever it is kept.
-func (f *File) isSubvolume(info *Info) bool {
-	const topInode = 256
-	var fs unix.Statfs_t
-	return info.Inode == topInode && unix.Fstatfs(f.fd, &fs) == nil && uint32(fs.Type) == unix.BTRFS_SUPER_MAGIC
 }
 
 // fieldsAfter splits the rest of the first line of a file that has a prefix. It returns nil if there is none to be read.
