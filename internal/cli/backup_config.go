@@ -122,7 +122,7 @@ func (a *app) readJob(own, shared section, args []string) (*backupJob, error) {
 	if job.name != "" && !set.Changed("dataset") {
 		job.dataset = job.name
 	}
-	if len(args) == 0 && slices.ContainsFunc(job.paths, isRelative) {
+	if slices.ContainsFunc(job.paths, isRelative) {
 		job.pathsBeside = job.config
 	}
 	switch lists := len(job.globbed) + len(job.verbatim) + len(job.raw); {

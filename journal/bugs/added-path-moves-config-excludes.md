@@ -8,8 +8,8 @@
 
 **Showed as:** `project/backup.toml` has `paths = ["."]` and `exclude = ["./build"]`. Run from `project/ops` with one more path, the backup saves `build`, leaves out `ops/build` and exits 0. Run so from outside `project`, it refuses the pattern.
 
-**Cause:** `readJob` in `internal/cli/backup_config.go` sets `pathsBeside` only if there are no arguments, although they add to the file's paths.
+**Cause:** `readJob` in `internal/cli/backup_config.go` set `pathsBeside` only if there were no arguments, although they add to the file's paths.
 
-**Fix:** None yet. Set it whenever one of the file's own paths is relative.
+**Fix:** It is set whenever one of the file's own paths is relative.
 
-**Test:** `test/known/host/added-path-moves-config-excludes.sh`.
+**Test:** `test/e2e/testdata/host/config-relative-excludes.sh`.

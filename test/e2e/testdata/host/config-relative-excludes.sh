@@ -11,7 +11,12 @@ saved() { rm -rf out && restore "latest:$here/job" --target out >&2 && (cd out &
 backup --config job/backup.toml --exclude ./job/z
 same "$(saved)" "./also.o ./backup.toml ./keep.o ./list ./precious"
 
-# With paths from the command line, they start where those do.
+# A path on the command line adds to the file's, and moves none of its patterns.
+mkdir notes
+(cd job/job && backup --config ../backup.toml "$here/notes")
+same "$(saved)" "./backup.toml ./keep.o ./list ./precious ./z"
+
+# With only paths from the command line, they start where those do.
 echo 'exclude = "./job/[b-z]*"' >job/backup.toml
 backup --config job/backup.toml job
 same "$(saved)" "./also.o"
