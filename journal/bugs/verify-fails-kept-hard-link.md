@@ -8,8 +8,8 @@
 
 **Showed as:** `a`, `b` and `c` are one file, and `a` is deleted. `restore --overwrite never --verify` writes `a` as a file of its own, says that `c` differs from the snapshot, and exits 1. All three have the right bytes. So it is with `if-newer`.
 
-**Cause:** `joinLinks` in `internal/host/restore/link.go` takes the missing name for the first, and does not link it to the kept ones. The check then takes each of those alone. In `examine`, `b` claims the inode, so `c` counts as different and is not read.
+**Cause:** `joinLinks` in `internal/host/restore/link.go` takes the missing name for the first, and does not link it to the kept ones. The check then takes each of those alone. In `examine`, `b` claimed the inode, so `c` counted as different and was not read.
 
-**Fix:** None yet. When verifying, compare a kept name by its content, whoever has claimed its inode.
+**Fix:** A kept name is verified by its content, whoever has claimed its inode and however many names it has. A kept file that had gained a name since the backup failed in the same way. `a` is still written as a file of its own.
 
-**Test:** `test/known/host/verify-fails-kept-hard-link.sh`.
+**Test:** `TestKeptHardLinksAreVerifiedByTheirContent`.

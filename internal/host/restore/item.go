@@ -115,13 +115,14 @@ func (r *restorer) examine(it *item) bool {
 				it.old, _ = it.in.dir.Lstat(it.Name) // Its change time has moved. If it is gone, it is written anew.
 			}
 		}
-		// Giving metadata to a file with other names would change those too.
-		same := it.exists && it.old.Type == it.Type && it.old.Links <= uint64(max(1, it.Links)) &&
+		// Giving metadata to a file with other names would change those too. One that is kept gets none, and is verified whatever names it has.
+		verifiesKept := r.verifying && it.kept && !yields && it.old.ModTime == it.ModTime
+		same := it.exists && it.old.Type == it.Type && (verifiesKept || it.old.Links <= uint64(max(1, it.Links))) &&
 			(it.Type != manifest.File || it.old.Size == it.Size) &&
-			(it.old.Links <= 1 || it.link != nil || yields || r.claims.take(it.old.ID))
+			(it.old.Links <= 1 || it.link != nil || yields || verifiesKept || r.claims.take(it.old.ID))
 		it.trusted = same && r.Overwrite == IfChanged && !r.verifying && it.old.ModTime == it.ModTime && !r.isImage(it)
 		it.differs = !same
-		if r.verifying && it.kept && !yields && it.old.ModTime == it.ModTime {
+		if verifiesKept {
 			it.kept = false // it is one that the restore wrote, or ought to be the same
 		}
 		if !r.verifying {

@@ -1,0 +1,34 @@
+//go:build unix
+
+package restore
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	mt "github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
+)
+
+func TestKeptHardLinksAreVerifiedByTheirContent(t *testing.T) {
+	linked := mt.File("saved").With(func(e *manifest.Entry) { e.Link, e.Links = 7, 3 })
+	for _, policy := range []Overwrite{Never, IfNewer} {
+		f := newFixture(t)
+		f.restore(mt.Tree{"/a": linked, "/b": linked, "/c": linked, "/single": mt.File("saved")})
+		f.must(os.Remove(f.path("a")))
+		f.must(os.Link(f.path("single"), filepath.Join(t.TempDir(), "added")))
+		f.opts.Overwrite = policy
+		f.run()
+		_, err := f.pass(t.Context(), Verify)
+		f.must(err)
+		f.expect(Failed)
+
+		saved := f.stat("b").ModTime()
+		f.must(os.WriteFile(f.path("b"), []byte("wrong"), 0o600))
+		f.must(os.Chtimes(f.path("b"), saved, saved))
+		_, err = f.pass(t.Context(), Verify)
+		f.must(err)
+		f.expect(Failed, "/b", "/c")
+	}
+}
