@@ -2,8 +2,6 @@
 
 **Kind:** wrong answer
 
-**Status:** open
-
 **Found by:** A model that wrote none of the code, testing the operator's tools.
 
 **Promise:** A site may be wiped once `status` at another shows no snapshots under `ONLY THERE` (docs/promises.md).
@@ -14,8 +12,10 @@ The [old machines of a rebuilt site](old-machines-count-on-a-destroyed-site.md) 
 
 **Cause:** `mayAnswer` in `internal/mesh/gossip` lets a node that has no leader speak for its site. `serve` answers an exchange without records from its own state, so `peer.heard` keeps the contact up until there is a record to send. [The earlier fix](only-there-counts-on-a-destroyed-site.md) goes by that contact.
 
-**Smallest fix:** Have `serve` refuse once its node has been without a leader for longer than an election takes. `site retire` must still hear such a node.
+**Fix:** Each reply says whether its node has a leader. `status`, `site list`, `seed export` and old machines go by `Contact.Serving`, to which a site is out of contact until a node with a leader has answered, and again once only others have for six seconds. A link leaves a node that has no leader for the next.
 
-**How to avoid it:** Wipe a site only while `report` calls all sites healthy. Export with `--all` for one that is not.
+**Test:** `TestASiteWithOneNodeLeftIsHeardButNotCountedOn` and `TestALinkLeavesANodeThatIsCutOffFromItsSite` in `internal/mesh/gossip`. `ONLY THERE`, `seed export` and the old machines were each right in one run on real processes.
 
-**Test:** `test/known/operator/only-there-counts-on-a-site-with-one-node-left.py`
+**Cost:** A site that has no leader for six seconds is called out of contact, and the links to it reconnect after each reply. As with a site that falls silent, its copies still count for about ten seconds after the loss.
+
+**Wrong guesses:** Having `serve` refuse, which was read through and not built. `site lost` goes by the link to learn that a retired site still runs, and the last node may have records that no other site has. So the link stays up.

@@ -42,6 +42,9 @@ func (e *Expiry) listSites(ctx context.Context, _ *rpc.Empty) (*api.SitesRespons
 			}
 			for _, contact := range contacts {
 				if contact.Site == m.Name {
+					if !m.Retired { // A retired site is running while any node answers.
+						contact = contact.Serving()
+					}
 					site.InContact, site.Since, site.Problem = contact.Up, contact.Since, contact.Problem
 				}
 			}

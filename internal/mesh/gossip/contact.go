@@ -33,6 +33,22 @@ type Contact struct {
 	Has record.Vector
 	// Problem is why the site is out of contact, or why records are being refused.
 	Problem string
+	// LastLed is when a node that had a leader last answered. Leaderless means
+	// that none has yet, or that only others have for longer than lostAfter.
+	LastLed    time.Time
+	Leaderless bool
+}
+
+// Serving returns the contact for those who count on the site's copies. To them a
+// site without a leader is out of contact, since most of its nodes may be destroyed.
+func (c Contact) Serving() Contact {
+	if c.Up && c.Leaderless {
+		c.Up, c.Problem = false, "a node answers, but has no leader"
+		if !c.LastLed.IsZero() {
+			c.Since = c.LastLed
+		}
+	}
+	return c
 }
 
 var contactsMethod = rpc.Method[rpc.Empty, []Contact]{Path: "/gossip/contacts", Allow: rpc.SiteNodes, Prompt: true}

@@ -166,3 +166,52 @@ func TestANodeWithNoRouteToAnotherSiteLearnsOfAWitnessFromItsLeader(t *testing.T
 		t.Error("it found no witness")
 	}
 }
+
+func TestASiteWithOneNodeLeftIsHeardButNotCountedOn(t *testing.T) {
+	t.Parallel()
+	m := gossiptest.Start(t, gossiptest.Options{Sites: []string{"a", "b"}})
+	a, b := m.Sites[0], m.Sites[1]
+	m.Spread(b.Commit("web", time.Now()))
+	counted := func() bool { return gossip.InContact(a.Gossip(a.Leader()).Contacts())["b"] }
+	a.Eventually("site b is in contact", counted)
+
+	last := b.Leader().Index
+	others := []int{(last + 1) % 3, (last + 2) % 3}
+	b.Kill(others...)
+	a.Eventually("site b is out of contact", func() bool { return !counted() })
+	a.Eventually("site b is found running", func() bool {
+		survey, _ := a.Gossip(a.Leader()).Survey(t.Context(), []string{"b"})
+		return len(survey.Running) == 1
+	})
+
+	b.Restart(others...)
+	a.Eventually("site b is in contact again", counted)
+}
+
+func TestALinkLeavesANodeThatIsCutOffFromItsSite(t *testing.T) {
+	t.Parallel()
+	m := gossiptest.Start(t, gossiptest.Options{Sites: []string{"a", "b"}})
+	a, b := m.Sites[0], m.Sites[1]
+	m.Spread(b.Commit("web", time.Now()))
+	leaderless := func(want bool) func() bool {
+		return func() bool {
+			contacts := a.Gossip(a.Leader()).Contacts()
+			return len(contacts) == 1 && contacts[0].Up && contacts[0].Leaderless == want
+		}
+	}
+	b.Kill(1, 2)
+	a.Eventually("the link is to the last node", leaderless(true))
+	b.Restart(1, 2)
+	b.Settle()
+	b.Cut(0)
+	b.Eventually("the node misses its leader", func() bool {
+		_, led := b.Nodes[0].Group.Leader()
+		return !led
+	})
+	cut := time.Now()
+	a.Eventually("a node with a leader answers", func() bool {
+		contacts := a.Gossip(a.Leader()).Contacts()
+		return len(contacts) == 1 && contacts[0].LastLed.After(cut)
+	})
+	a.Eventually("site b counts", leaderless(false))
+}

@@ -36,6 +36,8 @@ type Reply struct {
 	Replaying bool
 	// Now is the receiver's wall clock, in Unix seconds.
 	Now int64
+	// NoLeader means that the receiver has no leader, so it may be all that is left of its site.
+	NoLeader bool
 }
 
 const (

@@ -41,11 +41,11 @@ func addresses(nodes []consensus.Member) (addrs []string) {
 	return addrs
 }
 
-// InContact says, by site, which of the contacts are up.
+// InContact says, by site, which of the contacts are up and Serving.
 func InContact(contacts []Contact) map[string]bool {
 	up := map[string]bool{}
 	for _, c := range contacts {
-		up[c.Site] = c.Up
+		up[c.Site] = c.Serving().Up
 	}
 	return up
 }

@@ -211,6 +211,9 @@ func call(ctx context.Context, way route, x *Exchange, timeout time.Duration) re
 // errNewLog ends a conversation, so that the next one begins with summaries.
 var errNewLog = errors.New("the site has restarted")
 
+// errNoLeader ends a conversation, so that the next one is with another node if there is one.
+var errNoLeader = errors.New("the node has no leader")
+
 // converse sends whatever the link has to say, until a request fails. While a
 // site is rebuilding or refuses records, it also keeps the summaries fresh, so
 // that a new revocation need not wait behind the history.
@@ -270,6 +273,9 @@ func (p *peer) converse(ctx context.Context, way route, opening handshake) error
 			}
 			p.heard(done)
 			p.config.Group.Look(func(r kv.Reader) { p.link.Done(r, time.Now(), done.exchange, done.reply) })
+			if done.reply.NoLeader && outstanding == 0 {
+				return errNoLeader
+			}
 		}
 	}
 }
@@ -330,6 +336,10 @@ func (p *peer) heard(done result) {
 		}
 		c.LastHeard, c.RTT, c.Ahead, c.Problem = now, p.rtt, ahead, done.reply.Problem
 		c.Has = has
+		if !done.reply.NoLeader {
+			c.LastLed = now
+		}
+		c.Leaderless = now.Sub(c.LastLed) > lostAfter
 		c.ClockAhead = time.Unix(done.reply.Now, 0).Sub(clock.Now()).Truncate(2 * time.Second)
 	})
 }

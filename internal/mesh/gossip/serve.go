@@ -29,7 +29,8 @@ func (g *Gossip) serve(ctx context.Context, request *Request) (*Reply, error) {
 	if err != nil {
 		return nil, err
 	}
-	reply.Now = clock.Now().Unix()
+	_, led := g.config.Group.Leader()
+	reply.Now, reply.NoLeader = clock.Now().Unix(), !led
 	g.config.Group.Look(func(r kv.Reader) { Answer(g.config.Catalog, r, request, reply) })
 	return reply, nil
 }

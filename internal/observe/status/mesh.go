@@ -112,6 +112,7 @@ func describePeers(s *api.SiteStatus, contacts []gossip.Contact, cat *catalog.Ca
 			}
 			s.Warn("site %s is retired, but running", c.Site)
 		}
+		c = c.Serving()
 		unread, inTrash := int64(cat.Short(r, c.Ahead)), short.TrashElsewhere.OnlyAt(c.Site, inContact)
 		s.Peers = append(s.Peers, api.PeerStatus{
 			Site: c.Site, InContact: c.Up, Seconds: time.Since(c.Since).Round(time.Second).Seconds(),
