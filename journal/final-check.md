@@ -139,6 +139,32 @@ Of the simulation's first rewrite (c9d7927), only the changes to the drill and p
 - The security page's promises, beyond hosts' limits and revocation.
 - The manual's figures for speed and memory, and the sizes in the promises.
 
+## A later check, after the bug fixes
+
+A model that wrote none of the code checked **0c8c7573** on 2027-01-08, on one overloaded machine. It found nothing that 308c68d does better. Later commits were not checked.
+
+| Run | Result |
+|---|---|
+| The 216 scripts of earlier bugs, which are not in the repository | 212 right. The other four are below. |
+| Simulation, seeds 810801-810860 | 2,584 backups, 714 restores, 677 faults, and no failed seed |
+| `drill --seed 8108 --faults all --with policy,churn,retire,add-site --duration 8m` | **Aborted** at 466 s by a mistake of its own, before its last checks. Until then: 4,402 backups, 1,434 restores, 89 faults, no violation. |
+| The same with `--without drain --duration 6m` | 4,382 backups, 2,307 restores, 84 faults, no violation |
+| The first drill again, with a trial change to the drill that was not kept | 5,652 backups, 2,822 restores, 95 faults, no violation. Its faults fell differently and never reached the change. |
+
+| Script | Why it was not right | On 308c68d |
+|---|---|---|
+| `record/quota-once-on-each-side` | It is a known issue. | The same |
+| `access/node-revoked-by-key-still-accepted` | Its set-up lacks `site is-new`. With that it is right. | The same |
+| `record/unhold-of-unheard-hold` | Its set-up refuses exit 4 from a hold during a cut. With that allowed it is right. | The same failure |
+| `storage/new-node-does-not-relieve-full-site` | Wrong in 10 of 82 runs. It backs up as soon as `status` stops saying full, while shards still move, and the site can lack room again. | Wrong in 3 of 24 runs |
+
+Nine of those ten refused backups were tried again. All three that waited 25 s and ran `gc` succeeded. Of six that did not wait, two failed, one of them through 22 s of tries without `gc`.
+Three times `status` also seemed to count no moving packs for a moment while some remained. That was not traced.
+
+**The drill's mistake is not fixed.** It had removed a founder, added two nodes and destroyed the site. `refound` in `internal/lab/drill/disks.go` named only three nodes to `kit rebuild-site`, one at a new address.
+So the fourth was an old machine, [as the manual says](../docs/disaster.md#bring-the-site-back). The drill went on counting it, and asked for a drain that the site rightly refused.
+A script of those steps leaves the node out on both commits, and it joins on both if the rebuild names it. The drill should name all nodes, or drop the others.
+
 ## Earlier checks
 
 ### Before the last changes for speed
