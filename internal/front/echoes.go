@@ -42,9 +42,9 @@ type echo struct {
 }
 
 // repeats reports whether a new file may be the encrypted form of one that has gone. The zero echo repeats none.
-func (e echo) repeats(gone *manifest.Entry) bool {
-	return e.come.near(int64(gone.Size)+e.growth, slack) > 0
-}
+func (e echo) repeats(gone *manifest.Entry) bool { return e.has(int64(gone.Size)) }
+
+func (e echo) has(size int64) bool { return e.come.near(size+e.growth, slack) > 0 }
 
 // echoOf returns that of old in the tree at root.
 func (f *front) echoOf(ctx context.Context, old, root chunk.Name, third thirdTree) (echo, error) {
@@ -79,6 +79,15 @@ func (f *front) newSizes(ctx context.Context, base, target chunk.Name) (map[chun
 // findEcho goes by the sizes that only one of the gone has, since a series of one size repeats itself anyway.
 func findEcho(gone, come, renewed sizes) echo {
 	telling := slices.DeleteFunc(slices.Clone(gone), func(size int64) bool { return gone.near(size, cipherBlock) > 1 || renewed.near(size, cipherBlock) > 0 })
+	// Dumps that all grow alike leave an echo in the third tree too, which may be the earlier one.
+	if len(renewed) > 0 {
+		telling = slices.DeleteFunc(telling, strongestEcho(telling, renewed, -slightOverhead).has)
+	}
+	return strongestEcho(telling, come, 0)
+}
+
+// strongestEcho returns the one that repeats most of the telling sizes, at a growth of least or more.
+func strongestEcho(telling, come sizes, least int64) echo {
 	found := echo{come: come}
 	var best sizes
 	// Encryption shrinks no file, but those growths too show how many match by chance.
@@ -86,7 +95,7 @@ func findEcho(gone, come, renewed sizes) echo {
 	for growth := int64(-slightOverhead); growth <= slightOverhead; growth += stride {
 		matched := slices.DeleteFunc(slices.Clone(telling), func(size int64) bool { return come.near(size+growth, slack) == 0 })
 		matches, growths = matches+float64(len(matched)), growths+1
-		if growth >= 0 && len(matched) > len(best) {
+		if growth >= least && len(matched) > len(best) {
 			best, found.growth = matched, growth
 		}
 	}

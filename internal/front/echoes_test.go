@@ -42,5 +42,8 @@ func TestSizesTellAnAttackFromARotation(t *testing.T) {
 		"whole-blocks":          {"..........", uploads(2048)},
 		"dumps-of-steady-sizes": {".+.....", dumps(1)},
 		"three-days-of-them":    {".+.....", dumps(3)},
+		"dumps-that-grow-evenly": {".+.....", func(n int) tree {
+			return join(attack(0), varied("/d/dumps", 1, n, 64*n, 100, 120))
+		}},
 	})
 }

@@ -10,6 +10,8 @@
 
 **Cause:** `findEcho` in `internal/front/echoes.go` takes a size for a dump's only if the third tree has it within 16 bytes. Files that all grow by the same amount therefore make an echo at every backup, which counts as `once` and is never usual. The job is `Unusual` from its second backup on, and [an unusual job has no guard for newer files](edited-photo-blinds-the-guard.md).
 
-**Fix:** None yet. Leave out a size that the third tree repeats at any one growth, also a negative one, and guard the newer files of an unusual job.
+**Fix:** `findEcho` first leaves out the sizes that the third tree repeats at any one growth. That may be a negative one, since the third tree may be the earlier.
 
-**Test:** `test/known/retention/growing-exports-blind-the-guard.py`.
+**Test:** `dumps-that-grow-evenly` in `TestSizesTellAnAttackFromARotation`.
+
+**Cost:** One more search of the sizes, and only once an echo has been found.
