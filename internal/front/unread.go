@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// maxFuller is how many partial snapshots a job keeps for files that it can no longer read.
-	maxFuller = 8
+	// maxFuller is how many snapshots that were once spared are searched for files that a job can no longer read.
+	maxFuller = 64
 	// maxUnasked is how many snapshots from before version 3 are searched for such files.
 	maxUnasked = 32
 	// plenty is the number of such files beyond which they are not counted.
@@ -32,6 +32,9 @@ func (f *front) findFuller(r kv.Reader, s *record.Snapshot, p *past) {
 			p.fuller.add(spare{Entry: e})
 		}
 	}
+	if p.newest((*record.Snapshot).MaySpareMore) != nil {
+		f.findCrowdedOut(r, s, p)
+	}
 	if p.recent[0].Snapshot.MadeBy == (record.Job{}) {
 		f.newestOfJob(r, s, func(e *catalog.Entry) bool {
 			if mayPrecede(e, s) {
@@ -40,6 +43,20 @@ func (f *front) findFuller(r kv.Reader, s *record.Snapshot, p *past) {
 			return len(p.unasked) == maxUnasked
 		})
 	}
+}
+
+// findCrowdedOut adds to p the snapshots that the job spared for unread files earlier, since a full list may have left them out.
+func (f *front) findCrowdedOut(r kv.Reader, s *record.Snapshot, p *past) {
+	named := map[record.ID]bool{}
+	f.newestOfJob(r, s, func(e *catalog.Entry) bool {
+		if named[e.ID] && mayPrecede(e, s) {
+			p.fuller.add(spare{Entry: e})
+		}
+		for _, k := range e.Snapshot.Spares {
+			named[k.ID] = named[k.ID] || k.Unread()
+		}
+		return len(p.fuller) >= maxFuller
+	})
 }
 
 // assessUnread spares the partial snapshots that are the last with files which s could not read. It displaces no whole one anyway.
@@ -61,7 +78,7 @@ func (f *front) assessUnread(ctx context.Context, s *record.Snapshot, p past) er
 			fuller[i].stake = share
 		}
 	}
-	s.Spares = append(s.Spares, fuller.records(maxFuller)...)
+	s.Spares = append(s.Spares, fuller.records(record.MaxUnread)...)
 	return context.Cause(ctx)
 }
 

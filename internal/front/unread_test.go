@@ -64,6 +64,18 @@ func TestAPartialSnapshotSparesTheLastWithWhatItCouldNotRead(t *testing.T) {
 		"another-is-locked-each-night": {",a,b,c", func(n int) tree {
 			return join(docs, unreadable(fmt.Sprint("/d/file", n), file))
 		}},
+		"a-ninth-outlasts-eight": {",a,ab,abc,abcd,abcde,abcdef,abcdefg,abcdefgh,bcdefghi,bcdefghi,acdefghi,a,a", func(n int) tree {
+			all := docs
+			for i := range 9 {
+				dir := fmt.Sprint("/d/home", i)
+				if mended := i == 1 && n > 10 || i > 1 && n > 11; i < n && !mended {
+					all = join(all, unreadable(dir, manifesttest.Dir()))
+				} else {
+					all = join(all, letters(dir+"/%d", 0, 1+min(i, 1)))
+				}
+			}
+			return all
+		}},
 		"one-more-each-night": {",a,ab,abc,abcd,abcde,abcdef,abcdefg,abcdefgh,acdefghi,adefghij", func(n int) tree {
 			all := join(docs, map[bool]tree{false: mail, true: closed}[n > 0])
 			for i := range n {

@@ -10,6 +10,10 @@
 
 **Cause:** `withFuller` in `internal/mesh/retention/flaws.go` runs the policy once more at each step of a tenth for which `mayOmitFrom` holds. That asks whether the newest snapshot spares the one before the step or any later one. So one unread file of last night makes every deletion in the job's history count as a step, each with a whole set of snapshots of its own.
 
-**Fix:** None yet. Count a step only if the snapshot just after it spares the one before it, and the newest still spares that very one, or its stand-in.
+**Fix:** A step counts only if the newest snapshot spares the one before it and not the one after. Also, a snapshot that is named for unread files now answers for the earlier ones, which used to stay with it. It must be at every site and beyond doubt, and the list that names it must not be full.
 
-**Test:** `test/known/retention/locked-files-stop-expiry.py`.
+**Test:** "another file is locked each night", "or before another file was locked" and "a full list may have left some out" in `TestWhatIsKept`.
+
+**Cost:** While a job names eight snapshots for unread files, nothing before the newest of them expires.
+
+**Wrong guesses:** At first a named snapshot answered for the earlier ones even in a full list. A second reading, by another model, showed that this would at once have expired the last copy of a [ninth unreadable folder](ninth-unreadable-folder-expires.md).

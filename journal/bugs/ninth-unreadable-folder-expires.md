@@ -10,6 +10,8 @@
 
 **Cause:** `records` in `internal/front` cuts the list to `maxFuller`, and later backups look only at what recent ones spare. The dropped snapshot stays for a time, because `Spared.Covers` also protects whatever is older than a spared one.
 
-**Fix:** None yet. Mark a list that was cut, and search the job's older snapshots again once it has room.
+**Fix:** After a full list, `findCrowdedOut` also searches the snapshots that any unexpired one of the job names for unread files. One that was left out is thus named again as soon as there is room.
 
-**Test:** `test/known/retention/ninth-unreadable-folder-expires.py`.
+**Test:** `a-ninth-outlasts-eight` in `TestAPartialSnapshotSparesTheLastWithWhatItCouldNotRead`.
+
+**Cost:** While the list is full, each backup is compared with up to 64 snapshots, the newest first. One that lies behind more than that is still not found again.

@@ -2,6 +2,9 @@ package record
 
 import "slices"
 
+// MaxUnread is how many snapshots one names for files that it could not read.
+const MaxUnread = 8
+
 // Spared names an earlier snapshot that may be the last to have some files intact.
 type Spared struct {
 	_  struct{} `cbor:",toarray"`
@@ -33,4 +36,15 @@ func (k Spared) Covers(other Spared) bool {
 // IsSparing reports whether s must not take the place of a snapshot.
 func (s *Snapshot) IsSparing(other Spared) bool {
 	return slices.ContainsFunc(s.Spares, func(k Spared) bool { return k.Covers(other) })
+}
+
+// MaySpareMore reports whether s may have had no room to name all the snapshots with files that it could not read.
+func (s *Snapshot) MaySpareMore() bool {
+	named := 0
+	for _, k := range s.Spares {
+		if k.Unread() {
+			named++
+		}
+	}
+	return named >= MaxUnread
 }

@@ -79,9 +79,23 @@ func settle(series []*candidate) {
 // mayReplace reports whether c is known to be no worse than an older snapshot.
 func (c *candidate) mayReplace(old *candidate) bool {
 	s, was := &c.Snapshot, &old.Snapshot
-	lacksMore := fallsShort(s, was) || s.IsSparing(old.spared())
+	lacksMore := fallsShort(s, was) || c.spares(old)
 	spoils := s.Spoiling > 0 && was.Spoiling == 0 || s.Renewal.Unusual > 0 && was.Renewal.Unusual == 0
 	return c.flaws.within(old.flaws&^unproven) && !lacksMore && !spoils && !c.ignores(old) && (c.flaws&shrunken == 0 || !s.FarSmaller(was))
+}
+
+// spares reports whether c must leave old its place. One that it names for unread files answers for
+// the earlier ones, as long as it is at every site and beyond doubt, and c had room to name them too.
+func (c *candidate) spares(old *candidate) bool {
+	if c.Snapshot.MaySpareMore() {
+		return c.Snapshot.IsSparing(old.spared())
+	}
+	return slices.ContainsFunc(c.Snapshot.Spares, func(k record.Spared) bool {
+		answers := func(n *candidate) bool {
+			return n.ID == k.ID && n != old && n.counts && n.flaws.within(partial) && n.Snapshot.Spoiling == 0 && n.Snapshot.Renewal.Unusual == 0
+		}
+		return k.Covers(old.spared()) && !(k.Unread() && slices.ContainsFunc(c.named, answers))
+	})
 }
 
 func (c *candidate) spared() record.Spared { return record.SparedOf(c.ID, &c.Snapshot, 0) }
@@ -92,10 +106,13 @@ func fallsShort(s, was *record.Snapshot) bool {
 	return s.Omitted > 0 && (s.Files < was.Files-was.Files/10 || s.Bytes < was.Bytes-was.Bytes/10)
 }
 
-// mayOmitFrom reports whether old may have files that c could not read. Before version 3, no record rules that out.
-func (c *candidate) mayOmitFrom(old *candidate) bool {
+// mayOmitFrom reports whether old, rather than the next or a later one, may be the last with files that c could not read.
+// Before version 3, no record rules that out.
+func (c *candidate) mayOmitFrom(old, next *candidate) bool {
 	return c.Snapshot.Omitted > 0 && c.Snapshot.MadeBy == record.Job{} ||
-		slices.ContainsFunc(c.Snapshot.Spares, func(k record.Spared) bool { return k.Unread() && k.Covers(old.spared()) })
+		slices.ContainsFunc(c.Snapshot.Spares, func(k record.Spared) bool {
+			return k.Unread() && k.Covers(old.spared()) && !k.Covers(next.spared())
+		})
 }
 
 // withFuller returns a series, given newest first, and its rest from each point after which the job could
@@ -103,7 +120,7 @@ func (c *candidate) mayOmitFrom(old *candidate) bool {
 func withFuller(series []dated) [][]dated {
 	all := [][]dated{series}
 	for i := 1; i < len(series); i++ {
-		if c := series[i]; fallsShort(&series[i-1].Snapshot, &c.Snapshot) && series[0].mayOmitFrom(c.candidate) {
+		if c := series[i]; fallsShort(&series[i-1].Snapshot, &c.Snapshot) && series[0].mayOmitFrom(c.candidate, series[i-1].candidate) {
 			all = append(all, series[i:])
 		}
 	}

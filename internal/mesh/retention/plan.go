@@ -36,6 +36,8 @@ type planner struct {
 type candidate struct {
 	catalog.Entry
 	ancestors []*candidate
+	// named are those that its Spares name.
+	named []*candidate
 
 	dating
 	flaws flaws
@@ -106,6 +108,11 @@ func (p *planner) examine(entries []catalog.Entry) []*candidate {
 	for i, e := range slices.Backward(entries) {
 		c := &candidate{Entry: e, counts: !e.Expired && len(p.missing(&e)) == 0}
 		all[i], byID[e.ID] = c, c
+		for _, k := range e.Snapshot.Spares {
+			if a := byID[k.ID]; a != nil {
+				c.named = append(c.named, a)
+			}
+		}
 		for _, id := range e.Ancestors {
 			if a := byID[id]; a != nil {
 				c.ancestors = append(c.ancestors, a)
@@ -203,7 +210,7 @@ func (p *planner) judge(c *candidate) verdict {
 		c.reasons = []string{"no later snapshot builds on it with the same paths"}
 	case successor == nil && !slices.ContainsFunc(c.heirs, func(heir *candidate) bool { return !heir.ignores(c) }):
 		c.reasons = []string{"no backup has been compared with it since it was imported"}
-	case successor == nil && !slices.ContainsFunc(c.heirs, func(heir *candidate) bool { return !heir.Snapshot.IsSparing(c.spared()) }):
+	case successor == nil && !slices.ContainsFunc(c.heirs, func(heir *candidate) bool { return !heir.spares(c) }):
 		c.reasons = []string{"it has files that later ones lack, or that may have been encrypted"}
 	case successor == nil:
 		c.reasons = []string{"every later snapshot is partial, shrunken, rewritten or not yet known to be good"}

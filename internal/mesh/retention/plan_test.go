@@ -101,6 +101,19 @@ func sparesThird(files uint64, doubted ...uint32) func(history) {
 	}
 }
 
+// sparesLast has one more file unreadable on each night up to some night, and each snapshot spare the last few for that.
+func sparesLast(few, until int) func(history) {
+	return func(h history) {
+		sparesThird(100)(h)
+		for i := range h {
+			end := min(i, until)
+			for _, e := range h[max(0, end-few):end] {
+				h[i].Snapshot.Spares = append(h[i].Snapshot.Spares, record.SparedOf(e.ID, &e.Snapshot, 0))
+			}
+		}
+	}
+}
+
 func TestWhatIsKept(t *testing.T) {
 	daily3 := api.Policy{Keep: counts{api.Daily: 3}}
 	redate := func(by time.Duration, nights ...int) func(history) {
@@ -226,6 +239,15 @@ func TestWhatIsKept(t *testing.T) {
 		"a large one takes no slots":   {nights: 8, policy: daily3, want: []int{0, 1, 2, 5, 6, 7}, change: sparesThird(70, 0)},
 		"unless it was deleted":        {nights: 8, policy: daily3, want: []int{2, 5, 6, 7}, change: sparesThird(70)},
 		"even during a doubt":          {nights: 8, policy: daily3, want: []int{2, 5, 6, 7}, change: sparesThird(70, 4)},
+		"or before another file was locked": {
+			nights: 8, policy: daily3, want: []int{2, 5, 6, 7},
+			change: func(h history) {
+				sparesThird(70)(h)
+				h[7].Snapshot.Spares = []record.Spared{record.SparedOf(h[6].ID, &h[6].Snapshot, 0)}
+			},
+		},
+		"another file is locked each night":  {nights: 8, policy: daily3, want: []int{5, 6, 7}, change: sparesLast(1, 8)},
+		"a full list may have left some out": {nights: 14, policy: daily3, want: []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 11, 12, 13}, change: sparesLast(8, 9)},
 		"the spared one is forgotten": {
 			nights: 8, policy: daily3, want: []int{1, 5, 6, 7},
 			change: func(h history) { sparesThird(99, 0)(h); h[2].Expired = true },
