@@ -34,12 +34,23 @@ func jpegs(pattern string, version, from, to int) tree {
 	return dense(pattern, "\xff\xd8\xff", 3000+version*2000, version, from, to)
 }
 
-// keeping marks with a + a snapshot that is not flagged, yet takes the place of none of those marked with a dot.
-func keeping(s *record.Snapshot) string {
-	if m := mark(s); m != "." || s.Spoiling == 0 && s.Renewal.Unusual == 0 && len(s.Spares) == 0 {
-		return m
+// keeping marks a job's nights. A + is one that is not flagged, yet leaves its place to the last one marked with a dot.
+// A ! is one that spares only others.
+func keeping(nights int, save func(n int) (record.ID, *record.Snapshot)) (marks string) {
+	var good record.ID
+	for n := range nights {
+		switch id, s := save(n); {
+		case mark(s) != ".":
+			marks += mark(s)
+		case s.Spoiling > 0 || s.Renewal.Unusual > 0 || slices.ContainsFunc(s.Spares, func(k record.Spared) bool { return k.ID == good }):
+			marks += "+"
+		case len(s.Spares) > 0:
+			marks += "!"
+		default:
+			marks, good = marks+".", id
+		}
 	}
-	return "+"
+	return marks
 }
 
 type nightsCase struct {
@@ -51,11 +62,10 @@ func expectNights(t *testing.T, cases map[string]nightsCase) {
 	t.Helper()
 	_, h := start(t)
 	for name, c := range cases {
-		got := ""
-		for n := range len(c.want) {
+		got := keeping(len(c.want), func(n int) (record.ID, *record.Snapshot) {
 			made, _ := h.save(name, "/d", c.night(n))
-			got += keeping(&made.Snapshot)
-		}
+			return made.ID, &made.Snapshot
+		})
 		if got != c.want {
 			t.Errorf("%s: the nights are taken for %s, want %s", name, got, c.want)
 		}
@@ -260,12 +270,11 @@ func onDay(n int) func(*api.CommitRequest) {
 
 func TestOneEditedPhotoKeepsASnapshotForDays(t *testing.T) {
 	admin := startAsAdmin(t)
-	got := ""
-	for n := range 13 {
+	got := keeping(13, func(n int) (record.ID, *record.Snapshot) {
 		files := join(jpegs("/d/%d.jpg", 0, 0, 50), jpegs("/d/%d.jpg", 1, 0, min(1, n/2)))
 		made, _ := admin.saveWith("photos", "/d", files, onDay(n))
-		got += keeping(&made.Snapshot)
-	}
+		return made.ID, &made.Snapshot
+	})
 	if want := "..+++++++++.."; got != want {
 		t.Errorf("the nights are taken for %s, want %s", got, want)
 	}
