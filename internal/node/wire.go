@@ -82,6 +82,7 @@ func (n *node) wire() error {
 		return err
 	}
 	chunks, upkeep, links, meter, replicator, trash := parts.Store, parts.Repair, parts.Gossip, parts.Meter, parts.Replicator, parts.Expiry
+	chunks.CanRefetch = func(ctx context.Context) bool { return verify.CanRefetch(ctx, group, cat, links.CatchUp) }
 	n.onClose(chunks.Close)
 	n.loops = slices.AppendSeq(n.loops, maps.Values(parts.Loops()))
 

@@ -10,6 +10,10 @@
 
 **Cause:** `sorting.shelve` in `internal/site/store/strays.go` releases the strays of a cramped node, to make room for what the site must fetch. It does so even if there is no site to fetch from.
 
-**Fix:** None yet. Release them only if another site has every snapshot that lacks data here.
+**Fix:** It releases them only if `Store.CanRefetch` holds: all damage has been audited, and each snapshot that it hid is past undeleting, or is listed by another site that has just answered. The catalog alone would not do, since it was rolled back too.
 
-**Test:** `test/known/storage/full-node-drops-shards-after-a-rollback.py`.
+**Test:** `TestStraysThatAreTooFewWaitForMoreAndHoldNothingUp/full`, `TestWhatOnlyOneSiteHadIsIrreplaceableUntilItIsForgotten` and `TestASiteCanRefetchOnlyFromOneThatAnswers`. On real processes the backup restores, and a full site that forgets it gets all its room back.
+
+**Cost:** Nobody knows which snapshot a stray belongs to. So one snapshot that no site has keeps all of them, and a full site may lack the room to fetch the other snapshots until that one is forgotten and has left the trash.
+
+**Rejected:** Releasing them on `disk accept-loss`. That speaks of the disks that the site misses, and not of nodes that it does not know.

@@ -16,6 +16,6 @@
 
 **Cost:** Those strays take room until no snapshot lacks data, and are looked at every ten minutes. The nodes have one more call, `ShelveStrays`.
 
-**Left:** A node that is short of room [still drops them](full-node-drops-shards-after-a-rollback.md), so that the site can fetch what it lacks.
+**Left:** A node that was short of room [still dropped them](full-node-drops-shards-after-a-rollback.md), until a later fix.
 
 **Rejected:** Keeping only strays whose code is wider than the site. A site of ten that grows keeps its code, and moves shards all the same.

@@ -138,9 +138,17 @@ func TestASiteThatLacksNothingDropsTheShardsThatItDoesNotKnow(t *testing.T) {
 	}
 }
 
-// The other shards are out of sight at first, as they are on nodes that the older state does not know.
 func TestStraysThatAreTooFewWaitForMoreAndHoldNothingUp(t *testing.T) {
-	s := start(t, options{nodes: 4, configure: hasty})
+	for name, capacity := range map[string]int64{"roomy": 0, "full": 1} {
+		t.Run(name, func(t *testing.T) { bringStraysLate(t, capacity) })
+	}
+}
+
+// bringStraysLate has most shards out of sight at first, as they are on nodes that the older state does not know.
+// Until those turn up, the nodes have the given capacity.
+func bringStraysLate(t *testing.T, capacity int64) {
+	var limit int64
+	s := start(t, options{nodes: 4, configure: func(n *consensustest.Node, cfg *store.Config) { hasty(n, cfg); cfg.Capacity = limit }})
 	chunks := s.fill(1, 1)
 	rollBack := s.copyState()
 	s.rewrite(chunks)
@@ -149,11 +157,20 @@ func TestStraysThatAreTooFewWaitForMoreAndHoldNothingUp(t *testing.T) {
 	index := slices.IndexFunc(p.Shards, func(held packtable.Shard) bool { return held.Node == s.Nodes[1].Group.Self().ID })
 	bytes, err := s.Store(0).Stripes.ReadPack(t.Context(), nil, p)
 	s.check(err)
+	limit = capacity
 	rollBack(1, 2, 3)
 	s.Eventually("the search to end", func() (lacks bool) {
 		s.Nodes[0].Group.Look(func(r kv.Reader) { lacks = packtable.HasRemains(r) })
 		return lacks && s.Store(0).AllPresent(t.Context())
 	})
+	time.Sleep(time.Second) // A release would follow the shelving.
+	if !s.Store(0).Roster.Refresh(t.Context()).HasStrays() {
+		t.Fatal("the stray was released")
+	}
+	if limit = 0; capacity > 0 {
+		s.Restart(s.all()...)
+		s.Eventually("the nodes to read their disks", func() bool { return s.Store(1).AllPresent(t.Context()) })
+	}
 	label := shard.Label{Code: p.Code(), Trailer: p.Trailer, Index: index}
 	s.check(s.Store(1).Keeper.Shards.Put(p.Name(index), label, p.Code().Encode(bytes)[index], shard.Handling{}))
 	s.Restart(1)

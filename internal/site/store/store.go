@@ -66,6 +66,8 @@ type Store struct {
 	Parts
 	// Scheduler is shared by all that computes on the store's chunks.
 	*cpu.Scheduler
+	// CanRefetch, if set before Run, reports whether other sites have all that this one has lost and still needs.
+	CanRefetch func(context.Context) bool
 
 	writer   writer
 	nodes    nodeCache

@@ -50,7 +50,7 @@ func (s *Store) sortStraysForever(ctx context.Context) {
 			continue
 		}
 		t, began := &sorting{Store: s, view: s.Roster.View()}, time.Now()
-		if time.Since(fruitless) < sortShelvedEvery && t.allStayShelved() {
+		if time.Since(fruitless) < sortShelvedEvery && t.allStayShelved(ctx) {
 			continue
 		}
 		fruitless = time.Time{}
@@ -80,8 +80,14 @@ type sorting struct {
 	tooFew []looseShard
 }
 
-func (t *sorting) allStayShelved() bool {
-	return !t.view.HasNewStrays() && t.need() == lacks && !slices.ContainsFunc(t.view.Where((*roster.Node).HasStrays), isCramped)
+func (t *sorting) allStayShelved(ctx context.Context) bool {
+	cramped := slices.ContainsFunc(t.view.Where((*roster.Node).HasStrays), isCramped)
+	return !t.view.HasNewStrays() && t.need() == lacks && (!cramped || !t.mayMakeRoom(ctx))
+}
+
+// mayMakeRoom reports whether the site knows all that it lacks, and can have that without the strays.
+func (t *sorting) mayMakeRoom(ctx context.Context) bool {
+	return t.need() != mayLack && t.CanRefetch != nil && t.CanRefetch(ctx)
 }
 
 func (t *sorting) run(ctx context.Context) (err error) {
@@ -120,10 +126,13 @@ func (t *sorting) run(ctx context.Context) (err error) {
 
 // shelve keeps strays that are of no use as things are, without anything waiting for them. A site that
 // was rolled back does not know the nodes that were added since, and those may yet bring the rest.
-// Only a node that is short of room drops them.
+// Only a node that is short of room drops them, and only for data that the site can fetch instead.
 func (t *sorting) shelve(ctx context.Context, strays []looseShard) error {
 	inTheWay := slices.DeleteFunc(slices.Clone(strays), func(l looseShard) bool { return !isInTheWay(l) })
 	_, err := t.tell(ctx, keeper.ShelveStrays, strays)
+	if len(inTheWay) == 0 || !t.mayMakeRoom(ctx) {
+		return err
+	}
 	return cmp.Or(err, t.release(ctx, inTheWay))
 }
 
