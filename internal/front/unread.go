@@ -96,20 +96,23 @@ func (f *front) unreadShare(ctx context.Context, s, was *record.Snapshot, safe p
 	if s.Omitted == 0 {
 		return 0
 	}
+	arrived, err := f.unreadArrivals(ctx, s, was)
+	if err != nil {
+		return 1
+	}
 	var lacks amount
 	// hidden says of each folder above the entry at hand whether s may lack files that are in it.
 	var hidden []bool
-	nodes, top := f.Store.Nodes(), manifest.Change{Path: manifest.NewPath("/"), Old: manifest.Root(was.Root), New: manifest.Root(s.Root)}
-	err := manifest.Compare(ctx, nodes, nodes, top, nil, func(c manifest.Change) error {
+	err = f.comparePaths(ctx, was, s, func(c manifest.Change) error {
 		depth := c.Path.Depth()
-		unread := c.New == nil && hidden[depth-1] || c.New != nil && (c.New.Omitted != "" || blocksSource(s, c))
+		unread := c.New == nil && (hidden[depth-1] || arrived[likenessOf(c.Old)]) || c.New != nil && (c.New.Omitted != "" || blocksSource(s, c))
 		hidden = append(hidden[:depth], unread)
-		if !unread || c.Old == nil || c.Old.Type != manifest.File || c.Old.Size == 0 {
+		if !unread || c.Old == nil || !isSaved(c.Old) {
 			return nil
 		}
 		if key := maphash.String(safe.seed, c.Path.String()); !safe.has[key] {
 			safe.has[key] = isSound(was)
-			if lacks = lacks.plus(amount{1, float64(c.Old.Size)}); lacks.files >= plenty {
+			if lacks = lacks.plus(amount{1, float64(max(1, c.Old.Size))}); lacks.files >= plenty {
 				return errEnough
 			}
 		}
@@ -119,6 +122,36 @@ func (f *front) unreadShare(ctx context.Context, s, was *record.Snapshot, safe p
 		return 1
 	}
 	return lacks.shareOf(amount{float64(was.Files), float64(was.Bytes)})
+}
+
+func (f *front) comparePaths(ctx context.Context, was, s *record.Snapshot, visit func(manifest.Change) error) error {
+	nodes, top := f.Store.Nodes(), manifest.Change{Path: manifest.NewPath("/"), Old: manifest.Root(was.Root), New: manifest.Root(s.Root)}
+	return manifest.Compare(ctx, nodes, nodes, top, nil, visit)
+}
+
+// isSaved reports whether e is a file or a symlink that could be read.
+func isSaved(e *manifest.Entry) bool {
+	return e.Type == manifest.File && (e.Size > 0 || e.Omitted == "") || e.Type == manifest.Symlink && e.Omitted == ""
+}
+
+// likeness is what shows of an entry that can't be read, and stays when a folder above it is renamed.
+type likeness struct {
+	name    string
+	kind    manifest.Type
+	modTime manifest.Time
+}
+
+func likenessOf(e *manifest.Entry) likeness { return likeness{e.Name, e.Type, e.ModTime} }
+
+// unreadArrivals returns the entries that s could not read at paths that was lacks. They may have been moved there.
+func (f *front) unreadArrivals(ctx context.Context, s, was *record.Snapshot) (map[likeness]bool, error) {
+	arrived := map[likeness]bool{}
+	return arrived, f.comparePaths(ctx, was, s, func(c manifest.Change) error {
+		if c.Old == nil && c.New.Omitted != "" && len(arrived) < plenty {
+			arrived[likenessOf(c.New)] = true
+		}
+		return nil
+	})
 }
 
 // blocksSource reports whether a folder on the way to a source of s has become something else, such as a dangling symlink.

@@ -47,7 +47,7 @@ func expectSpares(t *testing.T, edit func(*api.CommitRequest), cases map[string]
 
 func TestAPartialSnapshotSparesTheLastWithWhatItCouldNotRead(t *testing.T) {
 	docs, mail, file := folder(prose, 0, 0, 100), letters("/d/mail/%d", 0, 2), manifesttest.File()
-	closed := unreadable("/d/mail", manifesttest.Dir())
+	closed, moved := unreadable("/d/mail", manifesttest.Dir()), unreadable("/d/new/mail", manifesttest.Dir())
 	nights := func(each ...tree) func(int) tree { return func(n int) tree { return join(docs, each[n]) } }
 	expectSpares(t, asPartial, map[string]nightsCase{
 		"a-folder":         {",,b,b,,e", nights(mail, mail, closed, closed, mail, closed)},
@@ -57,6 +57,13 @@ func TestAPartialSnapshotSparesTheLastWithWhatItCouldNotRead(t *testing.T) {
 		"a-dangling-link":  {",a", nights(letters("/d/way/source/%d", 0, 2), tree{"/d/way": manifesttest.Symlink("/share")})},
 		"deleted":          {",,", nights(mail, nil, nil)},
 		"closed-then-gone": {",a,", nights(mail, closed, nil)},
+		"a-symlink":        {",a,a", nights(tree{"/d/mail/0": manifesttest.Symlink("1")}, closed, closed)},
+		"an-empty-file":    {",a,a", nights(tree{"/d/mail/0": file}, closed, closed)},
+		"never-read":       {",", nights(unreadable("/d/mail/0", file), closed)},
+		"moved":            {",a,a,a,", nights(mail, closed, moved, moved, letters("/d/new/mail/%d", 0, 2))},
+		"moved-at-once":    {",a,a,", nights(letters("/d/old/mail/%d", 0, 2), moved, moved, nil)},
+		"an-old-namesake":  {",", nights(join(mail, moved), moved)},
+		"a-new-namesake":   {",", nights(mail, unreadable("/d/new/mail", manifesttest.Dir().With(func(e *manifest.Entry) { e.ModTime.Sec++ })))},
 		"only-attributes":  {",", nights(mail, join(mail, closed))},
 		"a-new-name-each-night": {",,,", func(n int) tree {
 			return join(docs, unreadable(fmt.Sprint("/d/core.", n), file))

@@ -1,4 +1,4 @@
-# On a host that is always partial, a policy expires the last copy of an unreadable folder once a folder above it is renamed
+# On a host that is always partial, a policy expires the last copy of an unreadable folder once a folder above it is renamed, if its own name or time changes too
 
 **Found by:** A model that wrote none of the code, testing recent changes to what a policy keeps.
 
@@ -10,6 +10,10 @@
 
 **Cause:** `unreadShare` in `internal/front/unread.go` goes by paths. The old path is gone from a folder that could be read, so its files count as deleted. The same happens if the folder is away for one backup.
 
-**Fix:** None yet. Go on sparing a snapshot while the new one has an omitted entry at a path that the spared one lacks, and that came as an earlier omission went.
+**Fix:** In part. An entry that has gone counts as unread while the new snapshot has an omitted one of the same name, type and modification time at a path that the older one lacks. The files are still lost if that time or the folder's own name changes too, or if it is away for one backup.
 
-**Test:** `test/known/retention/renamed-unreadable-folder-expires.py`.
+**Test:** `moved`, `moved-at-once` and the two namesakes in `TestAPartialSnapshotSparesTheLastWithWhatItCouldNotRead`. `test/known/retention/renamed-unreadable-folder-expires.py` shows what is left.
+
+**Cost:** A partial backup walks its differences from each such snapshot twice.
+
+**Wrong guesses:** Going by any new omission, or by its name alone, was considered and not tried. A job with dated folders, in which today's log is locked and the oldest folder is deleted, would spare every snapshot for good.

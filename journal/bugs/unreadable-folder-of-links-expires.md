@@ -10,6 +10,8 @@
 
 **Cause:** `unreadShare` in `internal/front/unread.go` counts only regular files that are not empty.
 
-**Fix:** None yet. Count symlinks and empty files too, unless the older snapshot has them as omitted.
+**Fix:** It counts symlinks and empty files too, as one byte each, unless the older snapshot has them as omitted. Empty folders, devices, pipes and sockets still keep no snapshot.
 
-**Test:** `test/known/retention/unreadable-folder-of-links-expires.py`.
+**Test:** `a-symlink`, `an-empty-file` and `never-read` in `TestAPartialSnapshotSparesTheLastWithWhatItCouldNotRead`.
+
+**Cost:** An empty lock file that becomes unreadable keeps a snapshot.

@@ -1,6 +1,6 @@
 """A host has one folder that it never could read. A second, small one becomes unreadable, and the next day the
-folder above it is renamed. Its files are neither read again nor deleted.
-CONTROL: nothing is renamed."""
+folder above it is renamed, and its own modification time changes. Its files are neither read again nor deleted.
+CONTROL: that time stays."""
 
 import sys; sys.dont_write_bytecode = True
 from common import *
@@ -13,7 +13,8 @@ with cluster(sites=1, trash=WEEK) as c:
     contracts.chmod(0)
     nights(c, 1, tree, "web", program=program)
     if not CONTROL:
-        (tree / "sales").rename(tree / "sales-europe")
+        os.utime(contracts)
+    (tree / "sales").rename(tree / "sales-europe")
     nights(c, 3, tree, "web", program=program)
     set_policy(c, "--keep-last", "3")
     apply_policy(c)
