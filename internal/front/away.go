@@ -57,17 +57,29 @@ func (f *front) assessAway(ctx context.Context, s *record.Snapshot, p past) erro
 // guardOfNewer returns the last snapshot. Though in doubt itself, it is needed if s may have ruined files that are newer than those kept so far.
 func (f *front) guardOfNewer(ctx context.Context, s *record.Snapshot, p past, spared spares) (k spare, needed bool) {
 	last := p.newest(func(was *record.Snapshot) bool { return isSound(was) && (s.Shrunken || !was.Shrunken) })
-	if last == nil || !isSpoiling(&last.Snapshot) || !endangers(s, &last.Snapshot) || len(p.intact) == 0 {
+	if last == nil || !endangers(s, &last.Snapshot) {
 		return k, false
 	}
-	kept := p.intact[0]
+	if isSpoiling(&last.Snapshot) && len(p.intact) > 0 {
+		kept := newestKept(p.intact[0], spared)
+		needed = kept.ID != last.ID && f.spoilsNewer(ctx, s, p, last, kept)
+	}
+	if !needed && isUnusual(&last.Snapshot) && len(p.steady) > 0 {
+		kept := newestKept(p.steady[0], spared)
+		needed = kept.ID != last.ID && f.echoesNewer(ctx, last.Snapshot.Root, s.Root, kept.Snapshot.Root, p.third(last))
+	}
+	k = spare{Entry: last, doubted: 1, stake: 1}
+	return k, needed && f.isRuined(ctx, s, p, k)
+}
+
+// newestKept returns the newest of the snapshot that a doubt keeps and those that are spared.
+func newestKept(kept *catalog.Entry, spared spares) *catalog.Entry {
 	for _, k := range spared {
 		if k.stake > 0 && k.Snapshot.Compare(&kept.Snapshot) > 0 {
 			kept = k.Entry
 		}
 	}
-	k = spare{Entry: last, doubted: 1, stake: 1}
-	return k, kept.ID != last.ID && f.spoilsNewer(ctx, s, p, last, kept) && f.isRuined(ctx, s, p, k)
+	return kept
 }
 
 // isRuined reports whether s would be in doubt beside a spared snapshot, as when the files have come back

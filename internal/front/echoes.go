@@ -49,8 +49,50 @@ func (e echo) has(size int64) bool { return e.come.near(size+e.growth, slack) > 
 // echoOf returns that of old in the tree at root.
 func (f *front) echoOf(ctx context.Context, old, root chunk.Name, third thirdTree) (echo, error) {
 	gone, err := f.newSizes(ctx, root, old)
-	if err != nil || len(gone) == 0 {
+	if err != nil {
 		return echo{}, err
+	}
+	return f.echoAmong(ctx, gone, old, root, third)
+}
+
+// echoesNewer reports whether root has an echo of those files of old that an earlier tree lacks, or if that can't be told.
+func (f *front) echoesNewer(ctx context.Context, old, root, earlier chunk.Name, third thirdTree) bool {
+	gone, err := f.newSizes(ctx, root, old)
+	if err != nil {
+		return true
+	}
+	// Looking for a file reads a whole tree, so each step is taken only while there is an echo.
+	for _, anywhere := range []chunk.Name{{}, root, earlier} {
+		if f.dropFound(ctx, gone, anywhere) != nil {
+			return true
+		}
+		if found, err := f.echoAmong(ctx, gone, old, root, third); err != nil || found.come == nil {
+			return err != nil
+		}
+	}
+	// Dumps that are not made each night have their third content in the earlier tree.
+	found, err := f.echoAmong(ctx, gone, old, root, thirdTree{earlier})
+	return err != nil || found.come != nil
+}
+
+// dropFound removes the files whose first chunks are in the tree at root.
+func (f *front) dropFound(ctx context.Context, files map[chunk.Name]int64, root chunk.Name) error {
+	tree := newTreeSet(f.Store.Nodes(), root, f.Scratch)
+	defer tree.close()
+	for _, name := range slices.SortedFunc(maps.Keys(files), chunk.Name.Compare) {
+		if has, err := tree.has(ctx, name); err != nil {
+			return err
+		} else if has {
+			delete(files, name)
+		}
+	}
+	return nil
+}
+
+// echoAmong is echoOf for some of the files that have gone.
+func (f *front) echoAmong(ctx context.Context, gone map[chunk.Name]int64, old, root chunk.Name, third thirdTree) (echo, error) {
+	if len(gone) == 0 {
+		return echo{}, nil
 	}
 	come, err := f.newSizes(ctx, old, root)
 	if err != nil {

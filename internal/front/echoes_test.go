@@ -47,3 +47,21 @@ func TestSizesTellAnAttackFromARotation(t *testing.T) {
 		}},
 	})
 }
+
+func TestAnEditedPhotoLeavesNoNewerOnesUnguarded(t *testing.T) {
+	// One photo is edited on the third night. The newer files come on the fourth, and change from the sixth on.
+	amid := func(newer func(done int) tree) func(int) tree {
+		return func(n int) tree {
+			all := join(jpegs("/d/%d.jpg", 0, 0, 600), jpegs("/d/%d.jpg", 1, 0, min(1, n/2)))
+			return join(all, map[bool]tree{true: newer(10 * max(0, n-4))}[n >= 3])
+		}
+	}
+	photos := func(from, to int) tree { return varied("/d/a", 1, 0, 0, from, to) }
+	expectSpares(t, nil, map[string]nightsCase{
+		"encrypted":               {",,,,,e,e,e", amid(func(done int) tree { return join(photos(done, 30), varied("/d/a", 1, 1, 16, 0, done)) })},
+		"rotated":                 {",,,,,,,", amid(func(done int) tree { return photos(done, 30+done) })},
+		"moved":                   {",,,,,,,", amid(func(done int) tree { return join(photos(done, 30), varied("/d/b", 1, 0, 0, 0, done)) })},
+		"deleted":                 {",,,,,,,", amid(func(done int) tree { return photos(done, 30) })},
+		"dumps-every-other-night": {",,,,,e,e,e,e,e", amid(func(done int) tree { return varied("/d/a", 1, (done+10)/20, 0, 0, 30) })},
+	})
+}

@@ -10,6 +10,10 @@
 
 **Cause:** The edit makes the job `Unusual`, which keeps only the snapshot from before the edit. `guardOfNewer` in `internal/front/away.go` asks only `spoilsNewer`, which sees nothing in new names of the same kind with the same header. It is the case that [an earlier fix](doubt-leaves-newer-files-unguarded.md) left out, except that here the sizes do give the attack away.
 
-**Fix:** None yet. While the job is in either doubt, let `guardOfNewer` also spare the last snapshot if `echoOf` finds an echo among those of its files that the kept one lacks. Edits make none.
+**Fix:** While the job is `Unusual`, `guardOfNewer` also spares the last snapshot if `echoesNewer` finds an echo among those of its files that the kept one lacks, and that were not merely moved. Edits make none. So newer photos that are encrypted behind their headers under their own names, or too few at a time for an echo, still keep no snapshot of their own.
 
-**Test:** `test/known/retention/edited-photo-blinds-the-guard.py`.
+**Test:** `TestAnEditedPhotoLeavesNoNewerOnesUnguarded`.
+
+**Cost:** Once there is an echo, up to two trees are read whole. Dumps of steady sizes that begin during the doubt keep one more snapshot.
+
+**Wrong guesses:** At first only the backup before the last served as the third tree. Dumps that are not made each night then kept another snapshot at every rotation. The kept snapshot now serves too.
