@@ -10,7 +10,7 @@
 
 **Cause:** The edit makes the job `Unusual`, which keeps only the snapshot from before the edit. `guardOfNewer` in `internal/front/away.go` asks only `spoilsNewer`, which sees nothing in new names of the same kind with the same header. It is the case that [an earlier fix](doubt-leaves-newer-files-unguarded.md) left out, except that here the sizes do give the attack away.
 
-**Fix:** While the job is `Unusual`, `guardOfNewer` also spares the last snapshot if `echoesNewer` finds an echo among those of its files that the kept one lacks, and that were not merely moved. Edits make none. So newer photos that are encrypted behind their headers under their own names, or too few at a time for an echo, still keep no snapshot of their own.
+**Fix:** While the job is `Unusual`, `guardOfNewer` also spares the last snapshot if `echoesNewer` finds an echo among those of its files that the kept one lacks, and that were not merely moved. Edits make none. Newer photos that are renamed and encrypted too few at a time for an echo still keep no snapshot of their own.
 
 **Test:** `TestAnEditedPhotoLeavesNoNewerOnesUnguarded`.
 
