@@ -10,6 +10,6 @@
 
 **Cause:** `JobsAt` in `internal/format/record/current.go` takes such a job for a one-off backup, and lists it neither as current nor as idle.
 
-**Fix:** None yet. List those too, and have the command read them, or name them as not read.
+**Fix:** None built. Reading every such job would read the whole history of a host whose list of paths differs each night, and the schedule would never end. Naming them as not read needs a new field in the reply.
 
 **Test:** `test/known/operator/test-restore-skips-job-that-ran-once.py`.
