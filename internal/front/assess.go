@@ -52,6 +52,9 @@ func (f *front) assess(ctx context.Context, s *record.Snapshot, p past) error {
 	if err := f.assessUnread(ctx, s, p); err != nil {
 		return err
 	}
+	if err := f.assessReturned(ctx, s, p); err != nil {
+		return err
+	}
 	if s.Follows = p.follows; p.late != nil && !s.Unsettled() {
 		settled, err := f.assessApart(ctx, s, p.recent[0], p.late) // The backup before shows what is usual.
 		if err != nil {

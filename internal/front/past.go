@@ -29,6 +29,8 @@ type past struct {
 	steady []*catalog.Entry
 	// awaited have files that went missing during a doubt, or came during one and were ruined.
 	awaited spares
+	// returned have files that could not be read for a while, and came back ruined.
+	returned spares
 	// fuller may have files that it could not read. So may unasked, a line of snapshots whose version could spare none.
 	fuller  spares
 	unasked []*catalog.Entry

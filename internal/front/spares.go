@@ -52,19 +52,24 @@ func (all *spares) records(most int) (chosen []record.Spared) {
 // inheritSpares adds to p the snapshots that its recent ones spare.
 func (f *front) inheritSpares(r kv.Reader, s *record.Snapshot, p *past) {
 	type reason struct {
-		id     record.ID
-		unread bool
+		id               record.ID
+		unread, returned bool
 	}
 	seen := map[reason]bool{}
 	for _, heir := range p.recent {
 		for _, k := range heir.Snapshot.Spares {
-			if seen[reason{k.ID, k.Unread()}] {
+			why := reason{k.ID, k.Unread(), k.Returned}
+			if seen[why] {
 				continue
 			}
-			seen[reason{k.ID, k.Unread()}] = true
-			if e := f.standIn(r, s, k); e != nil && k.Unread() {
+			seen[why] = true
+			switch e := f.standIn(r, s, k); {
+			case e == nil:
+			case k.Unread():
 				p.fuller.add(spare{Entry: e})
-			} else if e != nil {
+			case k.Returned:
+				p.returned.add(spare{Entry: e, doubted: k.Doubted + 1})
+			default:
 				p.awaited.add(spare{Entry: e, doubted: k.Doubted + 1})
 			}
 		}

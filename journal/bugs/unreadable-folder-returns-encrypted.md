@@ -10,6 +10,10 @@
 
 **Cause:** `before` in `internal/front/past.go` stops at the partial snapshot and takes it for intact. It lacks the files, so `assessSpoiling` takes the encrypted ones for new.
 
-**Fix:** None yet. Have `before` go on past a partial snapshot, to the last whole one and to those that it spares for unread files.
+**Fix:** The first backup that could displace a snapshot kept for unread files is compared with it (`assessReturned`). If it is ruined beside that one, it and its successors spare it while the pace holds, or while files of it are unreadable again. These spares are marked `returned` in the record and have four places of their own, so they crowd out no other. They set no flag.
 
-**Test:** `test/known/retention/unreadable-folder-returns-encrypted.py`.
+**Test:** `TestTheLastCopyOfUnreadFilesStaysIfTheyComeBackRuined`.
+
+**Cost:** Up to four more snapshots for a job, each compared with every backup while it is spared. Edited photos look ruined too, so a host with those and with locked files may keep all four. A fifth displaces the older one with least at stake. A snapshot that a full list of eight unread ones had no room to name is not compared.
+
+**Wrong guesses:** Having `before` go on past partial snapshots was considered and not tried: it changes which snapshots are in doubt, and those are guarded less. The first version lost the copy if the folder became unreadable a second time.

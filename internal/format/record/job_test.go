@@ -57,12 +57,12 @@ func TestLaterVersionsAreStable(t *testing.T) {
 	begun := third
 	begun.Began = 6
 	sparing := third
-	sparing.Spares = []record.Spared{{ID: record.ID{7}, Order: 8, Seconds: 9, Doubted: 10}}
+	sparing.Spares = []record.Spared{{ID: record.ID{7}, Order: 8, Seconds: 9, Doubted: 10, Returned: true}}
 	private := third
 	private.Private = true
 	for want, s := range map[string]record.Snapshot{
 		"9437692c909863453122806800035f8540ef5d214f3f80692ca264ef98957ab6": private,
-		"825d3182965f4d97e831f1f597695c4c765e2bebfe6b707fabeff97b8769d8ba": sparing,
+		"b737d6f84bf90b1201c8b925d617f12173652a1c251ff2c5fb482fd30f816afd": sparing,
 		"f2eb54891c9fa345fcab2f5e6c3e993c670028c0e0c9ccc221fc3e2e439d91c4": begun,
 		"738a6549b36e8f439b6583d8b767599fb9963696d99b58c8a9a2b9d45069dca0": second,
 		"56b1cfe1d4ae3aacbfecf83b0e56f8e12ddd0427191cd1a788d756a3cd4e7f68": third,

@@ -15,6 +15,8 @@ type Spared struct {
 	// Doubted counts the backups since it, if the files went missing or were ruined while the job was in doubt.
 	// It is zero if they could not be read.
 	Doubted uint32 `json:"doubted"`
+	// Returned means that they could not be read for a while, and came back ruined. Doubted then counts from their return.
+	Returned bool `json:"returned,omitempty"`
 }
 
 // Unread reports whether the files are among the omissions of a partial snapshot.
