@@ -103,9 +103,11 @@ func (f *front) unreadShare(ctx context.Context, s, was *record.Snapshot, safe p
 	var lacks amount
 	// hidden says of each folder above the entry at hand whether s may lack files that are in it.
 	var hidden []bool
+	var old trail
 	err = f.comparePaths(ctx, was, s, func(c manifest.Change) error {
 		depth := c.Path.Depth()
-		unread := c.New == nil && (hidden[depth-1] || arrived[likenessOf(c.Old)]) || c.New != nil && (c.New.Omitted != "" || blocksSource(s, c))
+		old = append(old[:depth], c.Old)
+		unread := c.New == nil && (hidden[depth-1] || arrived.mayHave(old)) || c.New != nil && (c.New.Omitted != "" || blocksSource(s, c))
 		hidden = append(hidden[:depth], unread)
 		if !unread || c.Old == nil || !isSaved(c.Old) {
 			return nil
@@ -132,26 +134,6 @@ func (f *front) comparePaths(ctx context.Context, was, s *record.Snapshot, visit
 // isSaved reports whether e is a file or a symlink that could be read.
 func isSaved(e *manifest.Entry) bool {
 	return e.Type == manifest.File && (e.Size > 0 || e.Omitted == "") || e.Type == manifest.Symlink && e.Omitted == ""
-}
-
-// likeness is what shows of an entry that can't be read, and stays when a folder above it is renamed.
-type likeness struct {
-	name    string
-	kind    manifest.Type
-	modTime manifest.Time
-}
-
-func likenessOf(e *manifest.Entry) likeness { return likeness{e.Name, e.Type, e.ModTime} }
-
-// unreadArrivals returns the entries that s could not read at paths that was lacks. They may have been moved there.
-func (f *front) unreadArrivals(ctx context.Context, s, was *record.Snapshot) (map[likeness]bool, error) {
-	arrived := map[likeness]bool{}
-	return arrived, f.comparePaths(ctx, was, s, func(c manifest.Change) error {
-		if c.Old == nil && c.New.Omitted != "" && len(arrived) < plenty {
-			arrived[likenessOf(c.New)] = true
-		}
-		return nil
-	})
 }
 
 // blocksSource reports whether a folder on the way to a source of s has become something else, such as a dangling symlink.

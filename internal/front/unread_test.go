@@ -49,7 +49,19 @@ func TestAPartialSnapshotSparesTheLastWithWhatItCouldNotRead(t *testing.T) {
 	docs, mail, file := folder(prose, 0, 0, 100), letters("/d/mail/%d", 0, 2), manifesttest.File()
 	closed, moved := unreadable("/d/mail", manifesttest.Dir()), unreadable("/d/new/mail", manifesttest.Dir())
 	nights := func(each ...tree) func(int) tree { return func(n int) tree { return join(docs, each[n]) } }
+	dated := func(nsec uint32) manifesttest.Item {
+		return manifesttest.Dir().With(func(e *manifest.Entry) { e.ModTime.Nsec = nsec })
+	}
+	listed := unreadable("/d/new/mail/0", manifesttest.Item{})
+	inOld, enclosed := join(tree{"/d/old": dated(1)}, letters("/d/old/mail/%d", 0, 2)), unreadable("/d/new", dated(1))
 	expectSpares(t, asPartial, map[string]nightsCase{
+		"moved-and-only-listed": {",a,a,a,", nights(mail, unreadable("/d/mail/0", manifesttest.Item{}), listed, listed, nil)},
+		"moved-and-enclosed":    {",a,a,a,", nights(inOld, moved, enclosed, enclosed, letters("/d/new/mail/%d", 0, 2))},
+		"another-is-closed":     {",", nights(inOld, unreadable("/d/new", dated(2)))},
+		"copies-of-one-time": {",,,", func(n int) tree {
+			old := fmt.Sprint("/d/copy", n)
+			return join(docs, tree{old: dated(1)}, letters(old+"/%d", 0, 2), unreadable(fmt.Sprint("/d/copy", n+1), dated(1)))
+		}},
 		"a-folder":         {",,b,b,,e", nights(mail, mail, closed, closed, mail, closed)},
 		"a-source":         {",a,a", nights(mail, unreadable("/d/mail", manifesttest.Item{}), closed)},
 		"half-a-listing":   {",a", nights(mail, join(closed, letters("/d/mail/%d", 0, 1)))},

@@ -8,8 +8,12 @@
 
 **Showed as:** `sales/contracts` gets mode 644, and the next day `sales` is renamed. Or it gets mode 000, and the renamed folder later does too. `--keep-last 3` expires every snapshot that has the contracts. Unlike in [the other case](renamed-unreadable-folder-expires.md), the folder keeps its name and time. 308c68d loses them too, even without the rename.
 
-**Cause:** `unreadArrivals` in `internal/front/unread.go` needs an omitted entry with the old name, type and time. In a folder of mode 644 only the files' names can be read, and below an unreadable parent there is no entry at all.
+**Cause:** `unreadArrivals` in `internal/front/arrivals.go` needed an omitted entry with the old name, type and time. In a folder of mode 644 only the files' names can be read, and below an unreadable parent there is no entry at all.
 
-**Fix:** None yet. Also take a folder with omitted entries for an arrival, and go on sparing a snapshot while the new path of its files is hidden.
+**Fix:** Two more signs of a move. An entry of which only the name could be read is known by that, and by its folder's name and time. An unreadable folder at a new path is known by its time alone, if that has a fraction of a second and the older snapshot has no changed unreadable folder of that time. The trail is still lost if the time changes, as in [the other case](renamed-unreadable-folder-expires.md), or if the renamed folder is unreadable and its time is in whole seconds.
 
-**Test:** `test/known/retention/moved-unreadable-folder-loses-its-trail.py`.
+**Test:** `moved-and-only-listed`, `moved-and-enclosed`, `another-is-closed` and `copies-of-one-time` in `TestAPartialSnapshotSparesTheLastWithWhatItCouldNotRead`.
+
+**Cost:** A deleted folder keeps a snapshot while a new unreadable one has exactly its time.
+
+**Wrong guesses:** Taking any folder with omitted entries for an arrival was considered and not tried. Dated copies that keep their times, with a locked file in the newest, would spare every snapshot.

@@ -10,7 +10,7 @@
 
 **Cause:** `unreadShare` in `internal/front/unread.go` goes by paths. The old path is gone from a folder that could be read, so its files count as deleted. The same happens if the folder is away for one backup.
 
-**Fix:** In part. An entry that has gone counts as unread while the new snapshot has an omitted one of the same name, type and modification time at a path that the older one lacks. The files are still lost if that time or the folder's own name changes too, or if it is away for one backup.
+**Fix:** In part. An entry that has gone counts as unread while the new snapshot has an omitted one of the same name, type and modification time at a path that the older one lacks. The files are still lost if that time changes too, or if the folder is away for one backup. A change of its own name is followed [in most cases](moved-unreadable-folder-loses-its-trail.md).
 
 **Test:** `moved`, `moved-at-once` and the two namesakes in `TestAPartialSnapshotSparesTheLastWithWhatItCouldNotRead`. `test/known/retention/renamed-unreadable-folder-expires.py` shows what is left.
 
