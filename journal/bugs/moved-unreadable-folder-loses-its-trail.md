@@ -14,6 +14,6 @@
 
 **Test:** `moved-and-only-listed`, `moved-and-enclosed`, `another-is-closed` and `copies-of-one-time` in `TestAPartialSnapshotSparesTheLastWithWhatItCouldNotRead`.
 
-**Cost:** A deleted folder keeps a snapshot while a new unreadable one has exactly its time.
+**Cost:** A deleted folder keeps a snapshot while a new unreadable one has exactly its time. A snapshot that is now spared may have later copies of the unread files of an older one. The older one is then no longer spared for them, and those before it lose the slots that this gave them.
 
 **Wrong guesses:** Taking any folder with omitted entries for an arrival was considered and not tried. Dated copies that keep their times, with a locked file in the newest, would spare every snapshot.
