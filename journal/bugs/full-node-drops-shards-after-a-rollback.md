@@ -17,3 +17,5 @@
 **Cost:** Nobody knows which snapshot a stray belongs to. So one snapshot that no site has keeps all of them, and a full site may lack the room to fetch the other snapshots until that one is forgotten and has left the trash.
 
 **Rejected:** Releasing them on `disk accept-loss`. That speaks of the disks that the site misses, and not of nodes that it does not know.
+
+**Later:** `TestWhatOnlyOneSiteHadIsIrreplaceableUntilItIsForgotten` failed once under the race detector. `CanRefetch` read the node's own state, and a follower that lags knows of no loss. It now catches up first. The test is unchanged.

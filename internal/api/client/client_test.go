@@ -24,7 +24,7 @@ type node struct {
 	paused    atomic.Bool
 	unready   atomic.Bool
 	calls     atomic.Int32
-	behaviour func() error
+	behaviour atomic.Pointer[func() error]
 }
 
 func start(t *testing.T, behaviour func() error) (*client.Site, []*node) {
@@ -33,7 +33,8 @@ func start(t *testing.T, behaviour func() error) (*client.Site, []*node) {
 	var nodes []*node
 	var addrs []string
 	for i, name := range []string{"s-1", "s-2", "s-3"} {
-		n := &node{Server: mesh.Serve("s", name), behaviour: behaviour}
+		n := &node{Server: mesh.Serve("s", name)}
+		n.behaviour.Store(&behaviour)
 		hold := func(ctx context.Context) {
 			if n.paused.Load() {
 				<-ctx.Done()
@@ -50,7 +51,7 @@ func start(t *testing.T, behaviour func() error) (*client.Site, []*node) {
 		which.Handle(n.Mux, func(ctx context.Context, _ *rpc.Empty) (*int, error) {
 			n.calls.Add(1)
 			hold(ctx)
-			return &i, n.behaviour()
+			return &i, (*n.behaviour.Load())()
 		})
 		nodes = append(nodes, n)
 		addrs = append(addrs, n.Addr)
@@ -111,12 +112,12 @@ func TestAnOldMachinesRefusalDoesNotEndTheWaitForTheOthers(t *testing.T) {
 			site, nodes := start(t, retired)
 			site.Timing = site.Timing.LastResort()
 			nodes[1].Stop()
-			nodes[2].behaviour = func() error {
+			nodes[2].behaviour.Store(new(func() error {
 				if nodes[0].calls.Load() == 0 || nodes[2].calls.Load() < 5 {
 					return rpc.Errorf(code, "not yet")
 				}
 				return nil
-			}
+			}))
 			site.SetLive([]string{nodes[0].Addr})
 			if got, err := client.Call(t.Context(), site, which, nil); err != nil || *got != 2 {
 				t.Fatal(got, err)

@@ -17,6 +17,9 @@ const supplierPatience = 15 * time.Second
 // CanRefetch reports whether other sites have all that this one has lost and still wants. It counts
 // only on those that answer catchUp, since a catalog that was rolled back is out of date.
 func CanRefetch(ctx context.Context, group *consensus.Group, cat *catalog.Catalog, catchUp func(context.Context, []string) []string) (can bool) {
+	if _, err := group.Barrier(ctx); err != nil { // A node that lags knows of no loss.
+		return false
+	}
 	var sites []string
 	group.Look(func(r kv.Reader) {
 		for _, e := range wanted(cat, r) {
