@@ -86,15 +86,17 @@ func (c *candidate) mayReplace(old *candidate) bool {
 
 // spares reports whether c must leave old its place. One that it names for unread files answers for
 // the earlier ones, as long as it is at every site and beyond doubt, and c had room to name them too.
+// One for returned files need not be beyond doubt, since its own doubt keeps another snapshot.
 func (c *candidate) spares(old *candidate) bool {
 	if c.Snapshot.MaySpareMore() {
 		return c.Snapshot.IsSparing(old.spared())
 	}
 	return slices.ContainsFunc(c.Snapshot.Spares, func(k record.Spared) bool {
 		answers := func(n *candidate) bool {
-			return n.ID == k.ID && n != old && n.counts && n.flaws.within(partial) && n.Snapshot.Spoiling == 0 && n.Snapshot.Renewal.Unusual == 0
+			sound := n.flaws.within(partial) && n.Snapshot.Spoiling == 0 && n.Snapshot.Renewal.Unusual == 0
+			return n.ID == k.ID && n != old && n.counts && (k.Returned || k.Unread() && sound)
 		}
-		return k.Covers(old.spared()) && !(k.Unread() && slices.ContainsFunc(c.named, answers))
+		return k.Covers(old.spared()) && !slices.ContainsFunc(c.named, answers)
 	})
 }
 
