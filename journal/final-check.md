@@ -141,7 +141,7 @@ Of the simulation's first rewrite (c9d7927), only the changes to the drill and p
 
 ## A later check, after the bug fixes
 
-A model that wrote none of the code checked **0c8c7573** on 2027-01-08, on one overloaded machine. It found nothing that 308c68d does better. Later commits were not checked.
+A model that wrote none of the code checked **0c8c7573** on 2027-01-08, on one overloaded machine. It found nothing that 308c68d does better. A later commit had [a record of its own](#a-record-of-30-minutes).
 
 | Run | Result |
 |---|---|
@@ -164,6 +164,39 @@ Three times `status` also seemed to count no moving packs for a moment while som
 **The drill's mistake is not fixed.** It had removed a founder, added two nodes and destroyed the site. `refound` in `internal/lab/drill/disks.go` named only three nodes to `kit rebuild-site`, one at a new address.
 So the fourth was an old machine, [as the manual says](../docs/disaster.md#bring-the-site-back). The drill went on counting it, and asked for a drain that the site rightly refused.
 A script of those steps leaves the node out on both commits, and it joins on both if the rebuild names it. The drill should name all nodes, or drop the others.
+
+### A record of 30 minutes
+
+Another model that wrote none of the code checked **9fa79a5d** on 2027-01-08, with an earlier tester's recorder and checker, which are not in the repository. It was one run, with seed 90217: four sites of four nodes, on shaped links and five shared cores.
+**It found no new bug.** No restore gave wrong bytes, and no node crashed. The later changes to the product, from 2e570387 on, were not in this run.
+
+| What | Count |
+|---|---|
+| Backups saved | 6,196 of 6,716. The load includes backups that are killed or over a quota. |
+| Restores | 6,293 of 6,313. Of these, 4,080 came at the end, when the catalogs agreed and each site, cut off, restored all that it listed. |
+| Forgets, holds, undeletes and `gc` calls that succeeded | 906, 309, 225 and 261 |
+| Faults | 202 of nodes and sites, 12 of which wiped or rolled back a site, and 45 cuts of links |
+| Space in use once everything was forgotten | 0 bytes at each site |
+
+The checker raised 46 flags:
+
+| Flags | What | Why |
+|---|---|---|
+| 21 | A request waited while three nodes of four were up, and then succeeded. | One node stayed away after a power cut, or a second one crashed. [Three voters need all three](../docs/runbook.md#after-a-power-cut) to start again. The promises name only sites of three nodes for the second case, but sites of four stop too. |
+| 8 | A site omitted seven confirmed backups without a warning, and was healthy while it lacked five snapshots of other sites. | All its nodes were rolled back while it reached no site with a leader. **The seven were lost**, which the promises allow. It did not call itself rebuilding even once in contact, probably because no other site had heard of what it lost. |
+| 12 | Each site's audit lacked the same three reads. | The restores had failed over. Each has its entry under the second site, and the checker looked under the first. |
+| 2 | `undelete` said that a snapshot was unknown or freed. | Both had expired over 20 s before, which was the trash period. |
+| 2 | `test-restore` found no snapshot. | The hosts had yet to make their first backup. |
+| 1 | `restore-hosts` exited 0 without a backup that was 0.6 s old. | That backup's site was cut off. The command warned of newer snapshots, but the record has only the last warnings, and not whether one named that site. |
+
+The checker does not count the loss of a snapshot that a policy may have expired by then, so rollbacks may have lost more than seven.
+Of 15 errors planted in copies of the record, it noticed 14, and missed a whole snapshot that was called lost. In the real record, `site lost` never named one.
+
+Three scripts on real processes also found nothing:
+
+- 1,305 backups at two sites, with folders that became unreadable at random, and cuts. A policy always kept the last saved version of each file. 450 of them ran on dc9f273d.
+- 856 restores of random trees with hard links over other trees, with each `--overwrite` and `--verify`. With `never` and `if-newer`, `--verify` exits 1 for a kept file of the same time and other content.
+- 243 dumps ended by SIGHUP, SIGINT or SIGTERM. None was saved, and `after` ran in each job that had one.
 
 ## Earlier checks
 
