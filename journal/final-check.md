@@ -182,7 +182,7 @@ The checker raised 46 flags:
 
 | Flags | What | Why |
 |---|---|---|
-| 21 | A request waited while three nodes of four were up, and then succeeded. | One node stayed away after a power cut, or a second one crashed. [Three voters need all three](../docs/runbook.md#after-a-power-cut) to start again. The promises name only sites of three nodes for the second case, but sites of four stop too. |
+| 21 | A request waited while three nodes of four were up, and then succeeded. | One node stayed away after a power cut, or a second one crashed. [Three voters need all three](../docs/runbook.md#after-a-power-cut) to start again. The promises named only sites of three nodes for the second case, and now name those of four too. |
 | 8 | A site omitted seven confirmed backups without a warning, and was healthy while it lacked five snapshots of other sites. | All its nodes were rolled back while it reached no site with a leader. **The seven were lost**, which the promises allow. It did not call itself rebuilding even once in contact, probably because no other site had heard of what it lost. |
 | 12 | Each site's audit lacked the same three reads. | The restores had failed over. Each has its entry under the second site, and the checker looked under the first. |
 | 2 | `undelete` said that a snapshot was unknown or freed. | Both had expired over 20 s before, which was the trash period. |
