@@ -199,6 +199,10 @@ func TestALinkLeavesANodeThatIsCutOffFromItsSite(t *testing.T) {
 			return len(contacts) == 1 && contacts[0].Up && contacts[0].Leaderless == want
 		}
 	}
+	applied := b.Leader().Group.Applied()
+	b.Eventually("the node that stays to catch up", func() bool { // Otherwise it rightly refuses to answer at all.
+		return b.Nodes[0].Group.Ready() && b.Nodes[0].Group.Applied() >= applied
+	})
 	b.Kill(1, 2)
 	a.Eventually("the link is to the last node", leaderless(true))
 	b.Restart(1, 2)
