@@ -45,4 +45,4 @@ A model that wrote none of the code read each change since 81cd221, and asked wh
 | `TestTheOldMachinesOfARebuiltSiteHandOverAndStandDown`, `TestAnExpiryEndsThoughNoLinkLeadsToWhatIsKept`, `TestSmallLossesToNoiseAddUp`, `BenchmarkFleet`, and tests of the front, the kit, gossip, the report and the planner | Shared set-up, new cases or new signatures | As strict: no demand changed. |
 | `host/choosing-gaps.sh` | Two datasets with the same patterns get no warning after a file is added, where it was after a rename | **Weaker in one way,** a second reader found. A rename now gets a warning, since a snapshot does not record its patterns and so can't tell it from an exclusion. The choice of the newer snapshot is still demanded, and a deletion that keeps the folder's time has a case of its own. |
 | `TestSmallWritesSharePacks` | The disks hang while the writes are begun, since on a busy machine they did not overlap | Stricter: 10 packs at most, where 100 passed. A first version called `Submit`, and a second reader found that it no longer covered `Write`. |
-| `TestALinkLeavesANodeThatIsCutOffFromItsSite` | It waits for the surviving node to catch up before it kills the others. It had failed once, most likely because a node that has not caught up does not answer | No demand or limit changed. |
+| `TestALinkLeavesANodeThatIsCutOffFromItsSite` | It waits until the surviving node holds the other site's records. A node without a leader can't take one, and its site then shows as down, which is safe. A first guess, that the node lagged behind its leader, did not end the failures | As strict, by a second reader, who found the cause. No demand or limit changed. |

@@ -199,9 +199,15 @@ func TestALinkLeavesANodeThatIsCutOffFromItsSite(t *testing.T) {
 			return len(contacts) == 1 && contacts[0].Up && contacts[0].Leaderless == want
 		}
 	}
-	applied := b.Leader().Group.Applied()
-	b.Eventually("the node that stays to catch up", func() bool { // Otherwise it rightly refuses to answer at all.
-		return b.Nodes[0].Group.Ready() && b.Nodes[0].Group.Applied() >= applied
+	// A node without a leader does not answer a request that brings it a record.
+	b.Eventually("the node that stays to hold all of site a's records", func() (level bool) {
+		var have record.Vector
+		a.View(func(r kv.Reader) {
+			stage := a.Catalog.Rebuild(r).Stage
+			have, level = a.Catalog.Vector(r), stage == catalog.Whole || stage == catalog.Fetching
+		})
+		b.Nodes[0].Group.Look(func(r kv.Reader) { level = level && b.Catalog.Short(r, have) == 0 })
+		return level
 	})
 	b.Kill(1, 2)
 	a.Eventually("the link is to the last node", leaderless(true))
