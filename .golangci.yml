@@ -74,14 +74,14 @@ linters:
             - { pkg: github.com/meshvault/meshvault/internal/host, desc: storage does not depend on its clients }
             - { pkg: github.com/meshvault/meshvault/internal/front, desc: storage does not depend on its front }
         wiring:
-          files: ["**/internal/**", "!**/internal/cli/**", "!**/internal/node/**", "!**/internal/sim/**", "!**/meshtest/**", "!$test"]
+          files: ["**/internal/**", "!**/internal/cli/**", "!**/internal/node/**", "!**/meshtest/**", "!$test"]
           deny:
             - { pkg: github.com/meshvault/meshvault/internal/node, desc: only the command line starts a node }
             - { pkg: github.com/meshvault/meshvault/internal/cli, desc: nothing builds on the command line }
         lab:
-          files: ["**/internal/lab/**", "**/cmd/meshvault-lab/**"]
+          files: ["**/test/lab/**", "**/cmd/meshvault-lab/**"]
           list-mode: lax
-          allow: [github.com/meshvault/meshvault/internal/lab]
+          allow: [github.com/meshvault/meshvault/test/lab]
           deny:
             - { pkg: github.com/meshvault/meshvault/, desc: the lab judges the product from outside }
     gocognit:

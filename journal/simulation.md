@@ -36,7 +36,7 @@ The first version found 14 of 28. It missed `late-drop`, the first release's los
 |---|---|
 | A stall that waited for a change of leader also stopped the successor's node. When it ended, the old leader heard the news before it could propose, so no stale proposal ever arrived | A stall holds one step of one activity, and that step runs first when it ends |
 | The harm needs two stalls in the same piece of work, and each was drawn from all marked lines | The second is drawn from the steps of the activity that the first one held |
-| Other sites healed the harm before any client saw it | `internal/sim/invariant` judges every log entry as it is applied |
+| Other sites healed the harm before any client saw it | `test/sim/invariant` judges every log entry as it is applied |
 | Each seed stressed everything a little, and cost 20 s | Seven kinds of small world each stress one part. A seed costs 4.3 s |
 | No fault ended a pin early, starved one activity, or hung a site in the middle of a transfer | These are now disturbances like the others |
 | A second safeguard stood behind the first | The mutation takes out both |

@@ -12,10 +12,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/meshvault/meshvault/internal/lab/checker"
-	"github.com/meshvault/meshvault/internal/lab/drill"
-	"github.com/meshvault/meshvault/internal/lab/links"
-	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/test/lab/checker"
+	"github.com/meshvault/meshvault/test/lab/drill"
+	"github.com/meshvault/meshvault/test/lab/links"
+	"github.com/meshvault/meshvault/test/lab/mesh"
 )
 
 // drillOptions are the flags of drill.

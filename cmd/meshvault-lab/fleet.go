@@ -13,11 +13,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/meshvault/meshvault/internal/lab/fleet"
-	"github.com/meshvault/meshvault/internal/lab/links"
-	"github.com/meshvault/meshvault/internal/lab/mesh"
-	"github.com/meshvault/meshvault/internal/lab/proc"
-	"github.com/meshvault/meshvault/internal/lab/workload"
+	"github.com/meshvault/meshvault/test/lab/fleet"
+	"github.com/meshvault/meshvault/test/lab/links"
+	"github.com/meshvault/meshvault/test/lab/mesh"
+	"github.com/meshvault/meshvault/test/lab/proc"
+	"github.com/meshvault/meshvault/test/lab/workload"
 )
 
 type fleetCommand struct {

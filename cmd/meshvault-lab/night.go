@@ -10,12 +10,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/meshvault/meshvault/internal/lab/links"
-	"github.com/meshvault/meshvault/internal/lab/mesh"
-	"github.com/meshvault/meshvault/internal/lab/night"
-	"github.com/meshvault/meshvault/internal/lab/proc"
-	"github.com/meshvault/meshvault/internal/lab/tools"
-	"github.com/meshvault/meshvault/internal/lab/workload"
+	"github.com/meshvault/meshvault/test/lab/links"
+	"github.com/meshvault/meshvault/test/lab/mesh"
+	"github.com/meshvault/meshvault/test/lab/night"
+	"github.com/meshvault/meshvault/test/lab/proc"
+	"github.com/meshvault/meshvault/test/lab/tools"
+	"github.com/meshvault/meshvault/test/lab/workload"
 )
 
 type nightCommand struct {

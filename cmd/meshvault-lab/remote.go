@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/meshvault/meshvault/internal/lab/links"
-	"github.com/meshvault/meshvault/internal/lab/mesh"
-	"github.com/meshvault/meshvault/internal/lab/remote"
+	"github.com/meshvault/meshvault/test/lab/links"
+	"github.com/meshvault/meshvault/test/lab/mesh"
+	"github.com/meshvault/meshvault/test/lab/remote"
 )
 
 func newRemote(o *options) *cobra.Command {

@@ -12,10 +12,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/meshvault/meshvault/internal/sim/mutation"
-	"github.com/meshvault/meshvault/internal/sim/overlay"
-	"github.com/meshvault/meshvault/internal/sim/point"
-	"github.com/meshvault/meshvault/internal/sim/process"
+	"github.com/meshvault/meshvault/test/sim/mutation"
+	"github.com/meshvault/meshvault/test/sim/overlay"
+	"github.com/meshvault/meshvault/test/sim/point"
+	"github.com/meshvault/meshvault/test/sim/process"
 )
 
 func main() {

@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/meshvault/meshvault/internal/lab/checker"
-	"github.com/meshvault/meshvault/internal/sim/batch"
-	"github.com/meshvault/meshvault/internal/sim/mutation"
+	"github.com/meshvault/meshvault/test/lab/checker"
+	"github.com/meshvault/meshvault/test/sim/batch"
+	"github.com/meshvault/meshvault/test/sim/mutation"
 )
 
 func mutationsCommand() *cobra.Command {

@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/meshvault/meshvault/internal/sim"
-	"github.com/meshvault/meshvault/internal/sim/batch"
+	"github.com/meshvault/meshvault/test/sim"
+	"github.com/meshvault/meshvault/test/sim/batch"
 )
 
 func nightCommand() *cobra.Command {

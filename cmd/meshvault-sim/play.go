@@ -12,10 +12,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/meshvault/meshvault/internal/sim"
-	"github.com/meshvault/meshvault/internal/sim/batch"
-	"github.com/meshvault/meshvault/internal/sim/point"
-	"github.com/meshvault/meshvault/internal/sim/process"
+	"github.com/meshvault/meshvault/test/sim"
+	"github.com/meshvault/meshvault/test/sim/batch"
+	"github.com/meshvault/meshvault/test/sim/point"
+	"github.com/meshvault/meshvault/test/sim/process"
 )
 
 // playCommand is one run, in a process and a folder that batch has made for it.

@@ -16,8 +16,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/meshvault/meshvault/internal/sim"
-	"github.com/meshvault/meshvault/internal/sim/batch"
+	"github.com/meshvault/meshvault/test/sim"
+	"github.com/meshvault/meshvault/test/sim/batch"
 )
 
 // seedFlags say which seeds to run, and how.

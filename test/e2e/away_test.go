@@ -5,7 +5,7 @@ package e2e
 import (
 	"testing"
 
-	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/test/lab/mesh"
 )
 
 func TestASiteListsNothingThatIsAwayAndAllOfItOnceTheDisksReturn(t *testing.T) {

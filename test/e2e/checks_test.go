@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/meshvault/meshvault/internal/lab/mesh"
 	"github.com/meshvault/meshvault/test/harness"
+	"github.com/meshvault/meshvault/test/lab/mesh"
 )
 
 func TestATestRestoreReadsAJobThatRunsSeldom(t *testing.T) {

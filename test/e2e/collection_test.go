@@ -13,10 +13,10 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
-	"github.com/meshvault/meshvault/internal/lab/links"
-	"github.com/meshvault/meshvault/internal/lab/mesh"
 	"github.com/meshvault/meshvault/internal/sample"
 	"github.com/meshvault/meshvault/test/harness"
+	"github.com/meshvault/meshvault/test/lab/links"
+	"github.com/meshvault/meshvault/test/lab/mesh"
 )
 
 // TestTheRaceOnShapedLinks is package collect's TestExpiryRacesACutOffSite with real processes,

@@ -19,7 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
 
 	"github.com/meshvault/meshvault/internal/api"
-	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/test/lab/mesh"
 )
 
 // visitor is an HTTP client that trusts the mesh's authority, and nothing else.

@@ -13,7 +13,7 @@ import (
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/api"
-	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/test/lab/mesh"
 )
 
 func TestManyHostsAreRestoredEachFromASiteThatHasItsNewest(t *testing.T) {

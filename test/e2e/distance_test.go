@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/meshvault/meshvault/internal/lab/links"
-	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/test/lab/links"
+	"github.com/meshvault/meshvault/test/lab/mesh"
 )
 
 // BenchmarkDistantHost reads snapshots of the Go toolchain and of 256 MiB of

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/test/lab/mesh"
 )
 
 // BenchmarkLeaderLoss has four hosts make small backups back to back, stops the

@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/api"
-	"github.com/meshvault/meshvault/internal/lab/mesh"
 	"github.com/meshvault/meshvault/test/harness"
+	"github.com/meshvault/meshvault/test/lab/mesh"
 )
 
 // rebuildOn has the kit write the site's folders for those nodes, which become the site's.

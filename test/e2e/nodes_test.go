@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/api"
-	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/test/lab/mesh"
 )
 
 func without(site *mesh.Site, n *mesh.Node) []*mesh.Node {

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
-	"github.com/meshvault/meshvault/internal/lab/mesh"
-	"github.com/meshvault/meshvault/internal/lab/spindle"
+	"github.com/meshvault/meshvault/test/lab/mesh"
+	"github.com/meshvault/meshvault/test/lab/spindle"
 )
 
 // BenchmarkRebuild empties one node of six that hold b.N files of 64 MiB, and times

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
-	"github.com/meshvault/meshvault/internal/lab/links"
-	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/test/lab/links"
+	"github.com/meshvault/meshvault/test/lab/mesh"
 )
 
 func TestStatusFollowsARouteThatChanges(t *testing.T) {

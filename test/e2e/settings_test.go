@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/api"
-	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/test/lab/mesh"
 )
 
 func TestSettingsThatWereChangedApartAreAllKept(t *testing.T) {

@@ -13,8 +13,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/meshvault/meshvault/internal/lab/mesh"
 	"github.com/meshvault/meshvault/test/harness"
+	"github.com/meshvault/meshvault/test/lab/mesh"
 )
 
 // A sample is a stopped mesh as some release left it: its kit, its nodes' data and

@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/api"
-	"github.com/meshvault/meshvault/internal/lab/mesh"
 	"github.com/meshvault/meshvault/test/harness"
+	"github.com/meshvault/meshvault/test/lab/mesh"
 )
 
 // withTrash returns two sites, and a snapshot that both have in their trash.

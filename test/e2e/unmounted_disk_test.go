@@ -10,7 +10,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/config"
-	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/test/lab/mesh"
 )
 
 func TestANodeThatHasLostItsDataFolderKnowsWhereItsDisksWereMounted(t *testing.T) {

@@ -10,8 +10,8 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/config"
-	"github.com/meshvault/meshvault/internal/lab/mesh"
 	"github.com/meshvault/meshvault/test/harness"
+	"github.com/meshvault/meshvault/test/lab/mesh"
 )
 
 // through returns a copy of a profile of a mesh's only site, with the address of one node.

@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/api"
-	"github.com/meshvault/meshvault/internal/lab/mesh"
+	"github.com/meshvault/meshvault/test/lab/mesh"
 )
 
 // folder makes a new source of so many MiB of noise, and returns the arguments that back it up as a host's.

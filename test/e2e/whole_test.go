@@ -12,8 +12,8 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/config"
-	"github.com/meshvault/meshvault/internal/lab/mesh"
 	"github.com/meshvault/meshvault/test/harness"
+	"github.com/meshvault/meshvault/test/lab/mesh"
 )
 
 func TestARetiredSiteLeavesItToAMemberToSayWhatIsLost(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/cli"
-	"github.com/meshvault/meshvault/internal/lab/mesh"
-	"github.com/meshvault/meshvault/internal/lab/proc"
+	"github.com/meshvault/meshvault/test/lab/mesh"
+	"github.com/meshvault/meshvault/test/lab/proc"
 )
 
 const (

@@ -17,9 +17,9 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/meshvault/meshvault/internal/lab/mesh"
-	"github.com/meshvault/meshvault/internal/lab/proc"
 	"github.com/meshvault/meshvault/test/harness"
+	"github.com/meshvault/meshvault/test/lab/mesh"
+	"github.com/meshvault/meshvault/test/lab/proc"
 )
 
 // wanCalls finds, in a node's metrics, the calls that other sites have made. Each is one round trip.

@@ -13,10 +13,10 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/config"
-	"github.com/meshvault/meshvault/internal/lab/mesh"
-	"github.com/meshvault/meshvault/internal/lab/proc"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/test/harness"
+	"github.com/meshvault/meshvault/test/lab/mesh"
+	"github.com/meshvault/meshvault/test/lab/proc"
 )
 
 const (

@@ -10,9 +10,9 @@ import (
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/kit"
-	"github.com/meshvault/meshvault/internal/lab/mesh"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/test/harness"
+	"github.com/meshvault/meshvault/test/lab/mesh"
 )
 
 func TestOnlyTheKitEmptiesTheTrash(t *testing.T) {

@@ -10,8 +10,8 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/segment"
-	"github.com/meshvault/meshvault/internal/lab/workload"
 	"github.com/meshvault/meshvault/internal/mesh/replicate"
+	"github.com/meshvault/meshvault/test/lab/workload"
 )
 
 // step fetches one night against a base, and beside another unless that is negative.

@@ -13,7 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/segment"
-	"github.com/meshvault/meshvault/internal/lab/workload"
+	"github.com/meshvault/meshvault/test/lab/workload"
 )
 
 // BenchmarkNegotiation compares ways of finding out what a site lacks, on the

@@ -1,0 +1,216 @@
+package night
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/meshvault/meshvault/test/lab/mesh"
+	"github.com/meshvault/meshvault/test/lab/spindle"
+	"github.com/meshvault/meshvault/test/lab/tools"
+)
+
+// windowsExpire is how long it takes nodes to let go of what they have read from their spindles.
+const windowsExpire = 7 * time.Second
+
+// Disks says what the nodes store on, and what to measure of that.
+type Disks struct {
+	Spindles  string // as in mesh.Config
+	SizeMiB   int64
+	ColdFlash bool          // whether other data pushes the hosts' out of flash before each measurement
+	Settle    time.Duration // how long after the night its work is still counted
+	Restores  int           // how many of the largest hosts have their restores timed
+}
+
+// DiskReport holds the figures of the spindles.
+type DiskReport struct {
+	Night      *SpindleWork   `json:"spindles,omitempty"`
+	Settled    *SpindleWork   `json:"spindles_settled,omitempty"`
+	SettledCPU float64        `json:"node_cpu_settled_s,omitempty"`
+	Flash      int64          `json:"fullest_flash_bytes,omitempty"`
+	Timed      []TimedRestore `json:"timed_restores,omitempty"`
+}
+
+// SpindleWork is what all spindles did in some period.
+type SpindleWork struct {
+	spindle.Work
+	Kept    int64   `json:"kept_bytes"`
+	Busiest float64 `json:"busiest_s"` // how long the busiest one worked
+}
+
+// TimedRestore is one restore that had the site to itself, and began with nothing in the page cache.
+type TimedRestore struct {
+	Host     string       `json:"host"`
+	Site     string       `json:"site"`
+	Bytes    int64        `json:"bytes"`
+	Seconds  float64      `json:"seconds"`
+	Spindles *SpindleWork `json:"spindles,omitempty"`
+}
+
+// A diskMeter holds the readings from which a period is measured.
+type diskMeter struct {
+	spindles []*spindle.Spindle
+	work     []spindle.Work
+	used     []int64
+	cpu      time.Duration
+}
+
+// flushFlash backs up more noise than a site's flash holds, as the nights of many other hosts would.
+func (r *run) flushFlash(ctx context.Context) error {
+	if !r.Disks.ColdFlash {
+		return nil
+	}
+	const flashShare = 20
+	for _, node := range r.product.Nodes() {
+		node.Spindle.Pace(false)
+	}
+	site := r.product.Sites[0]
+	size := fmt.Sprint(r.Disks.SizeMiB << 20 / flashShare * int64(len(site.Nodes)))
+	err := site.Ask(ctx, nil, "backup", "--host", "filler", "--wait-for", "all", "--stdin-filename", "noise",
+		"--stdin-from-command", "--", "head", "-c", size, "/dev/urandom")
+	return cmp.Or(err, sleep(ctx, windowsExpire))
+}
+
+// startDisks empties the page cache of the data on some sites' spindles, or on all, and has them take their time.
+func (r *run) startDisks(sites ...int) (*diskMeter, error) {
+	m := &diskMeter{}
+	if r.product == nil {
+		return m, nil
+	}
+	for _, node := range r.product.Nodes() {
+		if node.Spindle == nil || sites != nil && !slices.Contains(sites, node.Site.Index) {
+			continue
+		}
+		node.Spindle.Pace(false)
+		if err := node.Spindle.Chill(); err != nil {
+			return nil, err
+		}
+		m.spindles = append(m.spindles, node.Spindle)
+	}
+	for _, s := range m.spindles {
+		s.Pace(true)
+		m.work = append(m.work, s.Work())
+		m.used = append(m.used, s.Used())
+	}
+	servers, _ := r.tool.Usage()
+	m.cpu = servers.CPU
+	return m, nil
+}
+
+// read returns the work since the start, or nil if there are no spindles.
+func (m *diskMeter) read() *SpindleWork {
+	if len(m.spindles) == 0 {
+		return nil
+	}
+	all := &SpindleWork{}
+	for i, s := range m.spindles {
+		work := s.Work().Plus(-1, m.work[i])
+		all.Work = all.Plus(1, work)
+		all.Kept += s.Used() - m.used[i]
+		all.Busiest = max(all.Busiest, seconds(work.Time()))
+	}
+	return all
+}
+
+// measureDisks is called as the night ends. It leaves the spindles fast, for checking restores and filling the store.
+func (r *run) measureDisks(ctx context.Context, m *diskMeter, race *race, report *DiskReport) error {
+	report.Night = m.read()
+	if r.Disks.Settle > 0 {
+		if err := sleep(ctx, r.Disks.Settle); err != nil {
+			return err
+		}
+		servers, _ := r.tool.Usage()
+		report.Settled, report.SettledCPU = m.read(), seconds(servers.CPU-m.cpu)
+	}
+	if r.product != nil && r.Disks.Spindles == "shards" {
+		for _, node := range r.product.Nodes() {
+			report.Flash = max(report.Flash, folderSize(node.DataDir))
+		}
+	}
+	for _, s := range largest(race.snapshots(), r.Disks.Restores) {
+		if err := r.flushFlash(ctx); err != nil {
+			return err
+		}
+		for _, site := range []int{s.Host.Site, (s.Host.Site + 1) % len(r.Links)} {
+			timed, err := r.timeRestore(ctx, s, site)
+			if err != nil {
+				return err
+			}
+			report.Timed = append(report.Timed, timed)
+		}
+	}
+	for _, s := range m.spindles {
+		s.Pace(false)
+	}
+	return nil
+}
+
+// largest returns n snapshots: the largest of each kind of host, and then the largest of the rest.
+func largest(snapshots []tools.Snapshot, n int) []tools.Snapshot {
+	if n == 0 {
+		return nil
+	}
+	sizes := map[string]int64{}
+	for _, s := range snapshots {
+		sizes[s.ID] = folderSize(s.Host.Dir)
+	}
+	slices.SortFunc(snapshots, func(a, b tools.Snapshot) int { return cmp.Compare(sizes[b.ID], sizes[a.ID]) })
+	var firsts, others []tools.Snapshot
+	seen := map[string]bool{}
+	for _, s := range snapshots {
+		if kind := strings.TrimRight(s.Host.Name, "0123456789"); seen[kind] {
+			others = append(others, s)
+		} else {
+			seen[kind] = true
+			firsts = append(firsts, s)
+		}
+	}
+	return append(firsts, others...)[:min(n, len(snapshots))]
+}
+
+func (r *run) timeRestore(ctx context.Context, s tools.Snapshot, site int) (timed TimedRestore, err error) {
+	scratch, err := os.MkdirTemp(r.HostDir, "restore-")
+	if err != nil {
+		return timed, err
+	}
+	if !r.Disks.ColdFlash { // Flushing has taken as long.
+		if err := sleep(ctx, windowsExpire); err != nil {
+			return timed, err
+		}
+	}
+	m, err := r.startDisks(site)
+	if err != nil {
+		return timed, err
+	}
+	start := time.Now()
+	if _, err := r.tool.Restore(ctx, s, site, scratch); err != nil {
+		return timed, err
+	}
+	timed = TimedRestore{Host: s.Host.Name, Site: mesh.SiteName(site), Seconds: seconds(time.Since(start)), Spindles: m.read(), Bytes: folderSize(scratch)}
+	return timed, os.RemoveAll(scratch)
+}
+
+func (d *DiskReport) print(line func(label, format string, args ...any)) {
+	work := func(label string, w *SpindleWork) {
+		if w != nil {
+			line(label, "busiest %.2f s; in all %d reads of %d MB, %d writes of %d MB, %d flushes; %d MB more kept",
+				w.Busiest, w.Reads, w.Read/1e6, w.Writes, w.Written/1e6, w.Flushes, w.Kept/1e6)
+		}
+	}
+	work("spindles", d.Night)
+	work("  settled", d.Settled)
+	if d.SettledCPU > 0 {
+		line("  settled", "nodes' CPU %.1f s", d.SettledCPU)
+	}
+	if d.Flash > 0 {
+		line("flash", "%d MB at the fullest node", d.Flash/1e6)
+	}
+	for _, t := range d.Timed {
+		line("restore", "%s at %s: %d MB in %.2f s, %.0f MB/s", t.Host, t.Site, t.Bytes/1e6, t.Seconds, float64(t.Bytes)/1e6/t.Seconds)
+		work("  spindles", t.Spindles)
+	}
+}

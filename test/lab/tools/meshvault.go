@@ -1,0 +1,164 @@
+package tools
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/meshvault/meshvault/test/lab/mesh"
+	"github.com/meshvault/meshvault/test/lab/proc"
+	"github.com/meshvault/meshvault/test/lab/workload"
+)
+
+// Meshvault is the product as a Tool.
+type Meshvault struct {
+	*mesh.Mesh
+	dir      string
+	watchers []*watcher
+	stop     context.CancelFunc
+	watching sync.WaitGroup
+}
+
+func startMeshvault(ctx context.Context, cfg mesh.Config) (Tool, error) {
+	started, err := mesh.Start(ctx, cfg)
+	if err != nil {
+		return nil, err
+	}
+	m := &Meshvault{Mesh: started, dir: cfg.Dir}
+	ctx, m.stop = context.WithCancel(ctx)
+	for _, site := range m.Sites {
+		w := &watcher{site: site, wake: make(chan struct{}, 1), awaited: map[string]*event{}}
+		m.watchers = append(m.watchers, w)
+		m.watching.Go(func() { w.run(ctx) })
+	}
+	return m, nil
+}
+
+// Backup implements Tool. Each host has a cache of its own.
+func (m *Meshvault) Backup(ctx context.Context, host workload.Host) (Snapshot, error) {
+	cache := "XDG_CACHE_HOME=" + filepath.Join(m.dir, "cache", host.Name)
+	r, err := m.Sites[host.Site].Run(ctx, []string{cache}, "backup", host.Dir, "--host", host.Name)
+	if err != nil {
+		return Snapshot{}, err
+	}
+	if err := r.Err(); err != nil {
+		return Snapshot{}, err
+	}
+	var saved struct{ ID string }
+	if err := json.Unmarshal(r.LastLine(), &saved); err != nil || saved.ID == "" {
+		return Snapshot{}, fmt.Errorf("the backup of %s printed no id: %q", host.Name, r.LastLine())
+	}
+	return Snapshot{host, saved.ID, r.Usage}, nil
+}
+
+// Await implements Tool. It asks the site itself, since the origin hears half a round trip later.
+func (m *Meshvault) Await(ctx context.Context, s Snapshot, site int) error {
+	return m.watchers[site].await(ctx, s.ID)
+}
+
+// Restore implements Tool.
+func (m *Meshvault) Restore(ctx context.Context, s Snapshot, site int, scratch string) (string, error) {
+	return scratch, m.Sites[site].Ask(ctx, nil, "restore", s.ID+":"+s.Host.Dir, "--target", scratch)
+}
+
+// Usage implements Tool.
+func (m *Meshvault) Usage() (servers proc.Usage, watching time.Duration) {
+	for _, node := range m.Nodes() {
+		servers = servers.Add(node.Usage())
+	}
+	for _, w := range m.watchers {
+		w.mu.Lock()
+		watching += w.cpu
+		w.mu.Unlock()
+	}
+	return servers, watching
+}
+
+// StoreDir implements Tool.
+func (m *Meshvault) StoreDir() string { return filepath.Join(m.dir, "data") }
+
+// Close implements Tool.
+func (m *Meshvault) Close() {
+	m.stop()
+	m.watching.Wait()
+	m.Mesh.Close()
+}
+
+// A watcher runs `snapshots` at a site, over and over while anything is awaited there.
+type watcher struct {
+	site *mesh.Site
+	wake chan struct{}
+
+	mu      sync.Mutex
+	awaited map[string]*event
+	cpu     time.Duration
+	failure error // of the latest attempt
+}
+
+const (
+	// A snapshot is seen at most one interval and one command late. The interval
+	// grows to 0.1% of the time spent waiting, which keeps the error relative.
+	pollInterval = 40 * time.Millisecond
+	pollTimeout  = 10 * time.Second
+)
+
+func (w *watcher) await(ctx context.Context, id string) error {
+	listed := newEvent()
+	w.mu.Lock()
+	w.awaited[id] = listed
+	w.mu.Unlock()
+	select {
+	case w.wake <- struct{}{}:
+	default:
+	}
+	err := listed.wait(ctx)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	delete(w.awaited, id)
+	if err != nil && w.failure != nil {
+		return fmt.Errorf("%w (asking the site: %w)", err, w.failure)
+	}
+	return err
+}
+
+func (w *watcher) run(ctx context.Context) {
+	for {
+		select {
+		case <-w.wake:
+		case <-ctx.Done():
+			return
+		}
+		for since, more := time.Now(), true; more && ctx.Err() == nil; {
+			next := time.After(max(pollInterval, time.Since(since)/1000))
+			more = w.poll(ctx)
+			<-next
+		}
+	}
+}
+
+// poll lists the site's snapshots once, and reports whether any is still awaited.
+func (w *watcher) poll(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	var listed []struct{ ID string }
+	r, err := w.site.Run(ctx, []string{"GOMAXPROCS=2"}, "snapshots") // fewer threads cost less
+	if err == nil {
+		err = r.Err()
+	}
+	if err == nil {
+		err = json.Unmarshal(r.Stdout, &listed)
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.cpu, w.failure = w.cpu+r.Usage.CPU, err
+	for _, s := range listed {
+		if e := w.awaited[s.ID]; e != nil {
+			e.fire(nil)
+			delete(w.awaited, s.ID)
+		}
+	}
+	return len(w.awaited) > 0
+}

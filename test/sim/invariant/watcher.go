@@ -1,0 +1,254 @@
+// Package invariant judges each entry of each site's log as it is first applied.
+//
+// A history shows only what a client happened to ask for, and the other sites mend
+// most losses before one does. Here a chunk that is dropped too soon is a violation
+// at that moment. Every rule is one of docs/promises.md or docs/expiry.md, and is
+// judged from the state alone, without the code that is meant to uphold it.
+package invariant
+
+import (
+	"fmt"
+	"hash/crc64"
+	"maps"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/pin"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/test/lab/checker"
+)
+
+// Machines tells what the sites' states can't.
+type Machines interface {
+	// AwaySince returns since when the node at an address has been down or stopped, and the others able to notice. Otherwise it is zero.
+	AwaySince(site int, address string) time.Time
+	// Replaced reports whether all of a site's nodes have been given other disks since a time.
+	Replaced(site int, since time.Time) bool
+}
+
+// Watcher follows the sites of one mesh.
+type Watcher struct {
+	Contents
+	// Violations holds the first of each kind.
+	Violations []checker.Violation
+
+	// Broken is called at each of them.
+	Broken func()
+
+	machines Machines
+	began    time.Time
+	sites    []*site
+	expiry
+}
+
+// site is what is known of one site. A rollback leaves only the fields above era.
+type site struct {
+	index   int
+	catalog *catalog.Catalog
+	// entries holds a checksum of each entry that has been applied, and last is the highest.
+	entries map[uint64]uint64
+	last    uint64
+	lastAt  time.Time
+	// released holds the snapshots that the site has let go of, and forgotten those from before a rollback.
+	released, forgotten map[record.ID]bool
+	*era
+}
+
+// era is a stretch of a site's log in which nothing was rolled back.
+type era struct {
+	*state
+	table
+	// pending holds, for each snapshot that the site waits for, the entry since which it has.
+	pending map[record.ID]uint64
+	// begun holds when each backup was first seen, as a pin or as a snapshot.
+	begun map[record.Key]time.Time
+	// guards holds the pins that began before their snapshots' release.
+	guards map[record.Key]record.ID
+	// freed holds the snapshots that have left the catalog, and not come back.
+	freed map[record.ID]bool
+	// left holds when each disk ceased to be a member's.
+	left map[uint64]time.Time
+}
+
+// state is a site's replicated state after an entry.
+type state struct {
+	nodes     []consensus.Member
+	pins      []pin.Pin
+	packTable packtable.Summary
+	*listing
+}
+
+// listing is a site's catalog.
+type listing struct {
+	cursor catalog.Cursor
+	// counts change also when a snapshot is freed with no new record.
+	counts    catalog.Counts
+	snapshots map[record.ID]*catalog.Entry
+	vector    record.Vector
+	// members holds the sites that are known, with false for the retired.
+	members map[string]bool
+	// synced means that every member has acknowledged the site's log.
+	synced bool
+}
+
+// New returns a watcher of the named sites.
+func New(names []string, machines Machines) *Watcher {
+	w := &Watcher{Contents: newContents(), Broken: func() {}, machines: machines, began: time.Now(), expiry: newExpiry()}
+	for index, name := range names {
+		w.sites = append(w.sites, &site{index: index, catalog: catalog.New(name, nil, nil), entries: map[uint64]uint64{}, released: map[record.ID]bool{}, era: newEra()})
+	}
+	return w
+}
+
+func newEra() *era {
+	return &era{
+		state: &state{listing: &listing{}}, table: newTable(), pending: map[record.ID]uint64{},
+		begun: map[record.Key]time.Time{}, guards: map[record.Key]record.ID{},
+		freed: map[record.ID]bool{}, left: map[uint64]time.Time{},
+	}
+}
+
+func (s *site) name() string { return s.catalog.Site }
+
+// Violate records a violation, unless one of its kind has been.
+func (w *Watcher) Violate(promise checker.Promise, format string, args ...any) {
+	for _, v := range w.Violations {
+		if v.Rule == format {
+			return
+		}
+	}
+	w.Violations = append(w.Violations, checker.Violation{Promise: promise, At: time.Since(w.began), Detail: fmt.Sprintf(format, args...), Rule: format})
+	w.Broken()
+}
+
+var ecma = crc64.MakeTable(crc64.ECMA)
+
+// Applied is told of each entry at each node, with the state that it leaves.
+func (w *Watcher) Applied(index int, r kv.Reader, position, term uint64, data []byte, kind string) {
+	s, sum := w.sites[index], crc64.Update(term, ecma, data)
+	if before, seen := s.entries[position]; seen && before == sum {
+		return
+	} else if seen {
+		w.rollBack(s, position)
+	}
+	s.entries[position], s.last, s.lastAt = sum, position, time.Now()
+
+	// Reading may wait for a disk, and let another node get ahead. So nothing changes until all is read.
+	before, era := s.state, s.era
+	after := &state{nodes: consensus.MembersOf(r), pins: pin.All(r), packTable: packtable.Summarize(r), listing: before.listing}
+	var written []*record.Record
+	if s.catalog.Cursor(r) != before.cursor || s.catalog.Counts(r) != before.counts {
+		after.listing, written = s.readCatalog(r), s.readOwnRecords(r, before.vector)
+	}
+	packs := s.packs
+	if after.packTable != before.packTable || after.listing != before.listing {
+		packs = readPacks(r)
+	}
+	if s.era != era || s.state != before {
+		return
+	}
+	s.state = after
+	w.judgePacks(s, packs, kind)
+	s.noteNodes(before)
+	if after.listing != before.listing {
+		w.judgeListings(s, before)
+		w.judgeExpiry(s, before, written)
+		s.notePending(position)
+	}
+	s.notePins()
+}
+
+// rollBack begins a new era at a site, one of whose nodes has applied another entry than was applied before.
+func (w *Watcher) rollBack(s *site, position uint64) {
+	if !w.machines.Replaced(s.index, s.lastAt) {
+		w.Violate(checker.Saved, "nodes of %s have applied different entries at position %d", s.name(), position)
+	}
+	maps.DeleteFunc(s.entries, func(at, _ uint64) bool { return at >= position })
+	s.era, s.forgotten, w.forgetful = newEra(), maps.Clone(s.released), w.forgetful || len(w.changes) > 0
+}
+
+func (s *site) readCatalog(r kv.Reader) *listing {
+	l := &listing{cursor: s.catalog.Cursor(r), counts: s.catalog.Counts(r), vector: s.catalog.Vector(r), snapshots: map[record.ID]*catalog.Entry{}, members: map[string]bool{}}
+	l.synced = len(s.catalog.Unsynced(r)) == 0
+	for e := range s.catalog.Roots(r) {
+		l.snapshots[e.ID] = &e
+	}
+	for _, m := range s.catalog.Sites(r) {
+		l.members[m.Name] = !m.Retired
+	}
+	return l
+}
+
+// readOwnRecords returns what the site has added to its present log beyond a vector, unless that is nil.
+func (s *site) readOwnRecords(r kv.Reader, known record.Vector) (written []*record.Record) {
+	others := func(site string) bool { return site != s.name() }
+	for log := s.catalog.Cursor(r).Log; known != nil; {
+		var batch catalog.Batch
+		batch, known = s.catalog.Missing(r, catalog.Peer{Expected: known, Hears: others})
+		if len(batch.Steps) == 0 {
+			break
+		}
+		for _, step := range batch.Steps {
+			if own, err := step.Record.Decode(); err == nil && own.At.Log == log {
+				written = append(written, own)
+			}
+		}
+	}
+	return written
+}
+
+func (s *site) noteNodes(before *state) {
+	for _, m := range before.nodes {
+		s.left[m.ID] = time.Now()
+	}
+	for _, m := range s.nodes {
+		delete(s.left, m.ID)
+	}
+}
+
+func (s *site) notePending(position uint64) {
+	awaited := func(e *catalog.Entry) bool { return e != nil && !e.Listed && !e.Expired && !e.Lost() }
+	maps.DeleteFunc(s.pending, func(id record.ID, _ uint64) bool { return !awaited(s.snapshots[id]) })
+	for id, e := range s.snapshots {
+		if e.Listed {
+			delete(s.begun, e.Snapshot.Key) // If it is ever listed again, that is new work.
+		} else {
+			s.noteBegun(e.Snapshot.Key)
+		}
+		if _, known := s.pending[id]; !known && awaited(e) {
+			s.pending[id] = position
+		}
+	}
+}
+
+func (s *site) noteBegun(key record.Key) {
+	if s.begun[key].IsZero() {
+		s.begun[key] = time.Now()
+	}
+}
+
+func (s *site) notePins() {
+	guards := map[record.Key]record.ID{}
+	for _, p := range s.pins {
+		s.noteBegun(p.Key)
+		if e := s.snapshots[p.Snapshot]; e != nil && (!e.Released || s.guards[p.Key] == p.Snapshot) {
+			guards[p.Key] = p.Snapshot
+		}
+	}
+	s.guards = guards
+}
+
+// Lacking returns a snapshot that one of two sites offers, and that the other has yet to list.
+func (w *Watcher) Lacking(a, b int) (id record.ID, lacks bool) {
+	for _, pair := range [][2]*site{{w.sites[a], w.sites[b]}, {w.sites[b], w.sites[a]}} {
+		for id, e := range pair[0].snapshots {
+			if there := pair[1].snapshots[id]; e.Visible() && (there == nil || !there.Listed) {
+				return id, true
+			}
+		}
+	}
+	return id, false
+}

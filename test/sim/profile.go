@@ -1,0 +1,165 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/meshvault/meshvault/test/lab/drill"
+)
+
+// profile is a family of worlds. All but the first turn one part of the system up and leave
+// out what does not bear on it, so that a rare order of events comes often and costs little.
+// Each seed takes only some of its profile's faults, since one that is always there hides
+// the others' rare outcomes.
+type profile struct {
+	name string
+	// share is how many seeds it gets, of the sum of all. Those of small worlds get more.
+	share  int
+	choose func(d dice, p *Plan)
+}
+
+func profiles() []profile {
+	return []profile{
+		{"everything", 3, everything},
+		{"collection", 20, collection},
+		{"leadership", 6, leadership},
+		{"storage", 5, storage},
+		{"expiry", 7, expiry},
+		{"membership", 5, membership},
+		{"transfers", 2, transfers},
+		{"damage", 2, damage},
+	}
+}
+
+// Profiles names the families of worlds.
+func Profiles() (names []string) {
+	for _, p := range profiles() {
+		names = append(names, p.name)
+	}
+	return names
+}
+
+// dice make a seed's choices.
+type dice struct{ *rand.Rand }
+
+func pick[T any](d dice, from ...T) T { return from[d.IntN(len(from))] }
+
+// some keeps each name with a chance. One that is kept twice is used twice as often.
+func (d dice) some(percent int, names ...string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(string) bool { return d.IntN(100) >= percent })
+}
+
+func (d dice) profile() string {
+	var deck []string
+	for _, p := range profiles() {
+		deck = append(deck, slices.Repeat([]string{p.name}, p.share)...)
+	}
+	return pick(d, deck...)
+}
+
+// trash deals three sites trash periods. Often one can still undelete what the others have long released.
+func (d dice) trash() (periods []time.Duration) {
+	for range 3 {
+		periods = append(periods, pick(d, 0, 0, time.Second, time.Second, 3*time.Second))
+	}
+	if d.IntN(2) == 0 {
+		periods[d.IntN(3)] = 20 * time.Second
+	}
+	return periods
+}
+
+func everything(d dice, p *Plan) {
+	p.Sites, p.Nodes, p.Hosts = pick(d, 1, 1, 1, 2, 2, 2, 3, 3), pick(d, 3, 3, 3, 3, 4, 6), pick(d, 1, 1, 2)
+	if p.Sites > 1 && d.IntN(4) > 0 {
+		p.Nodes = 3
+	}
+	p.Disks, p.Racks, p.Focus = pick(d, 0, 0, 1, 2, 3), pick(d, 0, 3), d.some(10, activities...)
+	p.Slowness = pick(d, 1, 2, 4) + p.Sites*p.Nodes/3 // so that a large mesh costs not much more
+	// Without forget and gc nothing is ever freed.
+	p.Operations = slices.Concat(d.some(80, drill.Operations()...), d.some(30, drill.OptInOperations()...), []string{"forget", "gc"})
+	p.Faults = d.some(pick(d, 10, 20, 35), p.possibleFaults()...)
+	// A disturbance excuses failed requests, so some runs have none.
+	p.Disturbances = d.some(pick(d, 0, 20, 20, 50), disturbanceNames()...)
+}
+
+// small starts a plan with little data, and few checks but the invariants.
+func small(d dice, p *Plan, sites int) {
+	p.Sites, p.Nodes, p.Small, p.Unaudited = sites, 3, true, true
+	p.Slowness, p.Disturbers = sites*pick(d, 1, 2), pick(d, 1, 1, 2, 3)
+	p.OldestCopy, p.KeepLast = pick(d, 5*time.Second, 15*time.Second), pick(d, 1, 1, 2)
+}
+
+// collection has packs condemned, copied and dropped all the time, under backups and changing leaders.
+func collection(d dice, p *Plan) {
+	small(d, p, pick(d, 1, 1, 1, 1, 1, 1, 1, 2))
+	p.Trash = []time.Duration{pick(d, 0, 0, time.Second)}
+	p.Focus = pick(d, []string{"collect"}, []string{"collect"}, []string{"front", "replicate"})
+	p.Operations = slices.Concat(d.some(10, "revive"), d.some(25, "restore"), []string{"rotate", "forget", "gc"})
+	p.Moves = []string{"restore", "forget", "status"}
+	p.Faults = d.some(8, "kill", "power-cut", "rot", "fill-site", "empty-disk")
+	p.Disturbances = append(d.some(25, "overtake", "lag", "revoke-pins", "revoke-pins", "pause-host", "starve", "cut-site", "late-messages"), "overtake")
+}
+
+// leadership has voters crash, lose touch and go back in time, several at once.
+func leadership(d dice, p *Plan) {
+	small(d, p, 1)
+	p.Nodes, p.Disturbers, p.Unaudited = pick(d, 3, 3, 3, 4, 5), pick(d, 2, 3), d.IntN(4) > 0
+	p.Hosts, p.Focus = 1, d.some(50, housekeeping, "expiry")
+	p.Operations = append(d.some(50, "hold", "unhold", "gc", "policy", "quota"), "forget", "undelete")
+	p.Moves = []string{"waver", "waver", "waver", "forget", "undelete", "hold", "unhold"}
+	p.Faults = d.some(35, "old-disk", "old-disk", "empty-disk", "kill-site", "power-cut-site", "add", "drain")
+	p.Disturbances = d.some(50, "crash", "cut-node", "freeze", "overtake", "late-messages", "flaky-network", "slow-disk")
+	if d.IntN(4) == 0 { // A second site shows what the first has said and then lost.
+		p.Sites, p.Nodes, p.Slowness, p.Faults = 2, 3, 2, []string{"roll-back"}
+	}
+}
+
+// storage has shards lost and nodes fail while repair is behind.
+func storage(d dice, p *Plan) {
+	small(d, p, 1)
+	p.Nodes, p.Disks, p.Racks, p.Unaudited = pick(d, 3, 3, 4, 6), pick(d, 0, 2), 3, d.IntN(2) > 0
+	p.Hosts, p.Slowness, p.Focus = 1, 3, append(d.some(30, "keeper", "index", "verify"), "repair")
+	p.Operations = d.some(60, "rotate", "restore", "check", "forget", "gc", "reclaim")
+	p.Faults = d.some(30, "kill", "empty-disk", "old-disk", "rot", "lose-disk", "lose-rack", "absent-disks", "power-cut", "bad-sectors", "broken-disk", "fill")
+	p.Disturbances = d.some(50, "starve", "starve", "freeze", "crash", "overtake", "slow-disk")
+}
+
+// expiry has snapshots forgotten, released and wanted back at sites that are apart or rolled back.
+func expiry(d dice, p *Plan) {
+	small(d, p, pick(d, 2, 2, 2, 3))
+	p.Slowness, p.Trash, p.Focus = 2, d.trash(), d.some(60, "expiry", "gossip", "replicate", "replicate")
+	p.Operations = slices.Concat(d.some(50, "policy", "gc", "restore", "undelete"), d.some(20, "seed", "quota"), []string{"rotate", "regret", "forget"})
+	p.Moves = []string{"restore", "forget", "forget"}
+	p.Faults = d.some(25, "roll-back", "roll-back", "roll-back", "destroy-site", "kill-site", "rot-site", "bad-sectors-site")
+	p.Disturbances = d.some(40, "cut-site", "cut-site", "starve", "starve", "cut-node", "cut-node", "overtake", "lag", "pause-host")
+}
+
+// membership is expiry while sites are added, retired and taken back.
+func membership(d dice, p *Plan) {
+	expiry(d, p)
+	p.Sites, p.Slowness, p.Disturbers, p.Focus = pick(d, 2, 3, 3, 3), pick(d, 2, 3), 1, []string{"gossip", "expiry"}
+	p.Faults = append(d.some(10, "roll-back", "kill-site"), pick(d, "add-site", "retire", "retire"))
+	p.Disturbances = d.some(50, "cut-site", "cut-site", "starve", "lag")
+}
+
+// transfers has data cross slow links that fail, and sites that stop in the middle.
+func transfers(d dice, p *Plan) {
+	small(d, p, 3)
+	p.Small, p.Hosts, p.Slowness, p.Disturbers, p.Focus = false, 2, 4, 1, []string{"replicate"}
+	p.LinkMbit = pick(d, 2.0, 10, 40)
+	p.Operations = d.some(60, "move", "wait", "restore", "forget", "gc", "check", "seed")
+	p.Disturbances = []string{"hang"}
+	if d.IntN(2) == 0 {
+		p.Faults = d.some(30, "kill", "throttle", "cut", "destroy-site", "rot")
+		p.Disturbances = d.some(50, "cut-site", "crash", "overtake", "lag", "revoke-pins", "flaky-network")
+	}
+}
+
+// damage has one site of two lose more than parity can mend, again and again.
+func damage(d dice, p *Plan) {
+	small(d, p, 2)
+	p.Small, p.Hosts, p.Slowness, p.Disks = false, 1, 4, pick(d, 0, 2)
+	p.Operations = append(d.some(50, "move", "restore", "check", "policy"), "forget", "gc")
+	p.Faults = []string{pick(d, "rot-site", "bad-sectors-site")}
+}
