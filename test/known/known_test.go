@@ -10,13 +10,13 @@ import (
 	"testing"
 )
 
-func TestTheREADMEListsEachOpenBug(t *testing.T) {
-	readme, err := os.ReadFile("../../README.md")
+func TestTheKnownIssuesListEachOpenBug(t *testing.T) {
+	page, err := os.ReadFile("../../docs/known-issues.md")
 	if err != nil {
 		t.Fatal(err)
 	}
 	var listed []string
-	for _, row := range regexp.MustCompile("(?m)`([a-z]+/[a-z0-9-]+)` \\|$").FindAllSubmatch(readme, -1) {
+	for _, row := range regexp.MustCompile("(?m)`([a-z]+/[a-z0-9-]+)` \\|$").FindAllSubmatch(page, -1) {
 		listed = append(listed, string(row[1]))
 	}
 	scripts, _ := filepath.Glob("*/*-*") // The pattern is valid.
