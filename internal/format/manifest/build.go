@@ -62,7 +62,7 @@ type openNode struct {
 func (b *treeBuilder) level(level int) *openNode {
 	if level == len(b.open) {
 		room := nodeRooms.Get().(*nodeRoom)
-		b.open = append(b.open, openNode{room: room, buf: append(room[:0], version, byte(b.kind), byte(level))})
+		b.open = append(b.open, openNode{room: room, buf: append(room[:0], version1, byte(b.kind), byte(level))})
 	}
 	return &b.open[level]
 }
@@ -95,7 +95,7 @@ func (b *treeBuilder) seal(level int) (child, error) {
 	n := b.level(level)
 	c, data := n.sum, bytes.Clone(n.buf)
 	c.Name, c.kind, c.level = chunk.Sum(data), b.kind, int8(level)
-	*n = openNode{room: n.room, buf: append(n.room[:0], n.buf[:headerSize]...)} // A long entry has outgrown the room.
+	*n = openNode{room: n.room, buf: append(n.room[:0], version1, byte(b.kind), byte(level))} // A long entry has outgrown the room.
 	like, held := b.old.like(c)
 	return c, b.emit(Node{Chunk: chunk.Chunk{Name: c.Name, Data: data}, Held: held, Like: like})
 }
@@ -153,8 +153,10 @@ func (b *DirBuilder) Add(e *Entry) error {
 		return invalidf("entry %q comes after %q", e.Name, b.last)
 	}
 	leaf := b.tree.level(0)
-	buf := appendEntry(leaf.buf, e)
+	version := leaf.buf[0]
+	buf := appendToLeaf(leaf.buf, e)
 	if len(buf)-len(leaf.buf) > maxEntrySize {
+		leaf.buf[0] = version
 		return fmt.Errorf("%q: %w", e.Name, ErrTooLarge)
 	}
 	leaf.buf, b.last = buf, e.Name

@@ -35,9 +35,9 @@ func rawDir(entries ...Entry) []byte {
 }
 
 func (n *node) encode() []byte {
-	b := []byte{version, byte(n.kind), byte(n.level)}
+	b := []byte{version1, byte(n.kind), byte(n.level)}
 	for i := range n.entries {
-		b = appendEntry(b, &n.entries[i])
+		b = appendToLeaf(b, &n.entries[i])
 	}
 	for _, x := range n.extents {
 		b = appendExtent(b, x)
@@ -116,7 +116,8 @@ func TestDiffRefusesWhatCannotBeRestored(t *testing.T) {
 
 	for name, root := range map[string][]byte{
 		"not a node":              []byte("plain data"),
-		"a later version":         {2, 'd', 0},
+		"a later version":         {3, 'd', 0},
+		"a needless version":      {2, 'd', 0},
 		"cut short":               rawDir(fifo("a"))[:6],
 		"dot dot":                 rawDir(fifo("..")),
 		"a slash":                 rawDir(fifo("a/b")),
@@ -158,6 +159,7 @@ func TestDiffEntersARepeatedSubtreeOnce(t *testing.T) {
 // Whatever decodes must encode to the same bytes, or one tree could have two names.
 func FuzzDecodeNode(f *testing.F) {
 	f.Add(rawDir(samples...))
+	f.Add(rawDir(taggedSamples...))
 	f.Add((&node{child: child{kind: kindExtents}, extents: samples[2].Extents}).encode())
 	f.Add((&node{child: child{kind: kindDir, level: 1}, children: []child{{Extent: Extent{Name: named("a")}, first: "a", last: "b"}}}).encode())
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -14,11 +14,25 @@ type decoder struct {
 	// scratch, if set, has room for MaxInline extents. Each entry then overwrites
 	// those of the last, and its strings share the memory of the node.
 	scratch []Extent
+	// sawTagged says that some entry had tagged fields.
+	sawTagged bool
+	// unknownTag, unless zero, is the tag of the field that made the reader Bad.
+	unknownTag uint64
 }
 
 func (d *decoder) varint() int64 {
 	v := d.Uvarint()
 	return int64(v>>1) ^ -int64(v&1)
+}
+
+func (d *decoder) time() Time { return Time{d.varint(), d.Uvarint32()} }
+
+// version returns the one that a node must have if it holds what d has read.
+func (d *decoder) version() byte {
+	if d.sawTagged {
+		return version2
+	}
+	return version1
 }
 
 func (d *decoder) string() string { return d.stringOf(d.Counted()) }
@@ -61,11 +75,12 @@ func (d *decoder) extent() Extent {
 
 // entry fills e. The previous entry only lends its strings.
 func (d *decoder) entry(e, previous *Entry) {
-	e.Name, e.Type = d.string(), Type(d.Byte())
-	flags := d.Byte()
+	e.Name = d.string()
+	typ, flags := d.Byte(), d.Byte()
+	e.Type = Type(typ &^ typeTagged)
 	e.Mode, e.UID, e.GID = d.Uvarint32(), d.Uvarint32(), d.Uvarint32()
 	e.User, e.Group = d.stringLike(previous.User), d.stringLike(previous.Group)
-	e.ModTime = Time{d.varint(), d.Uvarint32()}
+	e.ModTime = d.time()
 	if flags&flagLink != 0 {
 		e.Link, e.Links = d.Uvarint(), d.Uvarint32()
 	}
@@ -98,6 +113,10 @@ func (d *decoder) entry(e, previous *Entry) {
 	case CharDevice, BlockDevice:
 		e.Major, e.Minor = d.Uvarint32(), d.Uvarint32()
 	default:
+	}
+	if typ&typeTagged != 0 {
+		d.sawTagged = true
+		d.tagged(e)
 	}
 }
 

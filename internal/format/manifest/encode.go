@@ -17,7 +17,7 @@ import (
 //	extent:  size<<1|hole:uv [name:32 cut:4]
 //	entry:   name:str type:1 flags:1 mode:uv uid:uv gid:uv user:str group:str
 //	         sec:sv nsec:uv [link:uv links:uv] [n:uv (name:str value:str)*n]
-//	         [omitted:str] [chattr:uv] [via:str] body
+//	         [omitted:str] [chattr:uv] [via:str] body [tagged:str]
 //	body:    file       0 | 1 size:uv name:32 | 2 size:uv node:32 head:4 | 2+n extent*n
 //	         directory  node:32
 //	         symlink    target:str
@@ -26,8 +26,11 @@ import (
 // uv and sv are the shortest unsigned and zigzag varints, and str is a uv
 // length and bytes. No item depends on its neighbours and nothing counts
 // them, so an edited node differs from its old version only at the edit.
+//
+// A node has the lowest version that can hold its items, so it has one encoding, and keeps its name across upgrades.
 const (
-	version    = 1
+	version1   = 1
+	version2   = 2 // adds tagged fields
 	headerSize = 3
 	maxLevel   = 16
 )
@@ -68,6 +71,18 @@ func appendUvarints(b []byte, values ...uint32) []byte {
 	return b
 }
 
+func appendTime(b []byte, t Time) []byte {
+	return appendUvarints(binary.AppendVarint(b, t.Sec), t.Nsec)
+}
+
+// appendToLeaf appends e to an encoded leaf, and raises the leaf's version if e needs that.
+func appendToLeaf(leaf []byte, e *Entry) []byte {
+	if leaf = appendEntry(leaf, e); e.isTagged() {
+		leaf[0] = version2
+	}
+	return leaf
+}
+
 func appendExtent(b []byte, x Extent) []byte {
 	if x.Hole() {
 		return binary.AppendUvarint(b, x.Size<<1|1)
@@ -101,10 +116,17 @@ func (e *Entry) flags() (flags byte) {
 }
 
 func appendEntry(b []byte, e *Entry) []byte {
-	b = append(appendString(b, e.Name), byte(e.Type), e.flags())
+	if e.isTagged() {
+		return appendString(appendUntagged(b, e, byte(e.Type)|typeTagged), e.tagged())
+	}
+	return appendUntagged(b, e, byte(e.Type))
+}
+
+func appendUntagged(b []byte, e *Entry, typ byte) []byte {
+	b = append(appendString(b, e.Name), typ, e.flags())
 	b = appendUvarints(b, e.Mode, e.UID, e.GID)
 	b = appendString(appendString(b, e.User), e.Group)
-	b = appendUvarints(binary.AppendVarint(b, e.ModTime.Sec), e.ModTime.Nsec)
+	b = appendTime(b, e.ModTime)
 	if e.Link != 0 {
 		b = appendUvarints(binary.AppendUvarint(b, e.Link), e.Links)
 	}

@@ -165,6 +165,12 @@ type Entry struct {
 	// Subtree is the path of such a Dir within its file system, after a dot if that is also the one around
 	// the mount point. It is empty for the top of a file system, and where the host does not tell.
 	Subtree string
+
+	// Carried is set if the entry is a copy from an earlier snapshot. On a Dir it covers everything
+	// below, where a mark that was copied with the subtree has an earlier time and takes precedence.
+	Carried *Carry
+	// Extra holds, encoded, the optional fields of later releases. It is kept when an entry is copied.
+	Extra string
 }
 
 // Root returns the entry that stands for "/" in the tree whose top node is root.
@@ -225,7 +231,7 @@ func (e *Entry) IsMadeUp() bool { return e.Type == Dir && e.Partial && e.ModTime
 
 // IsEmptyDir reports whether e is a directory with no entries.
 func (e *Entry) IsEmptyDir() bool {
-	return e.Type == Dir && e.Tree == chunk.Sum([]byte{version, byte(kindDir), 0})
+	return e.Type == Dir && e.Tree == chunk.Sum([]byte{version1, byte(kindDir), 0})
 }
 
 // SameData reports whether e and o have the same type and content, target or device number.
@@ -253,7 +259,9 @@ func (e *Entry) fault() string {
 		return "has no known type"
 	case e.Mode > 0o7777:
 		return "has more than permission bits in its mode"
-	case e.ModTime.Nsec >= 1e9:
+	case !validExtra(e.Extra):
+		return "has malformed optional fields"
+	case e.ModTime.Nsec >= 1e9, e.Carried != nil && e.Carried.LastRead.Nsec >= 1e9:
 		return "has an impossible time"
 	case e.Link != 0 && e.Type == Dir, e.Link == 0 && e.Links != 0:
 		return "is an impossible hard link"
@@ -313,7 +321,7 @@ type Fingerprint [16]byte
 func (e *Entry) Fingerprint() Fingerprint {
 	bare := *e
 	bare.Name, bare.Link, bare.Links, bare.Omitted, bare.Changed, bare.Partial, bare.Mount, bare.Head = "", 0, 0, "", false, false, false, 0
-	bare.Subtree = ""
+	bare.Subtree, bare.Carried, bare.Extra = "", nil, ""
 	sum := chunk.Sum(appendEntry(nil, &bare))
 	return Fingerprint(sum[:])
 }

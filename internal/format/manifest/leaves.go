@@ -22,6 +22,7 @@ type oldEntry struct {
 	head      uint32
 	typ       Type
 	mayBeBase bool
+	tagged    bool
 	// same says that the new version has it unchanged.
 	same bool
 	// nearby says that it lies near a new entry whose series may be a multitude.
@@ -37,7 +38,9 @@ type leafReader struct {
 	series   map[series]int
 }
 
-func isDirLeaf(data []byte) bool { return bytes.HasPrefix(data, []byte{version, byte(kindDir), 0}) }
+func isDirLeaf(data []byte) bool {
+	return LooksLikeNode(data) && kind(data[1]) == kindDir && data[2] == 0
+}
 
 // changes takes the encoded nodes of now, and then those of was. It returns the entries that differ, and on both
 // sides the unchanged ones that matter to those. It fails unless all are valid leaves, of which none was loaded yet.
@@ -96,7 +99,7 @@ func (r *leafReader) skim(leaves [][]byte) bool {
 			d.entry(&e, &e)
 			r.old = append(r.old, oldEntry{
 				encoded: start[:len(start)-len(d.Rest)], name: e.Name,
-				content: startOf(e.identity()), head: e.head(), typ: e.Type, mayBeBase: e.mayBeBase(),
+				content: startOf(e.identity()), head: e.head(), typ: e.Type, mayBeBase: e.mayBeBase(), tagged: e.isTagged(),
 			})
 		}
 		if d.Bad {
@@ -121,6 +124,7 @@ func readChanged(changed []*Entry, c child, leaf []byte, old []oldEntry) (_ []*E
 		var name string
 		if len(old) > 0 && bytes.HasPrefix(d.Rest, old[0].encoded) { // No entry's encoding starts with another's.
 			name, old[0].same, d.Rest = old[0].name, true, d.Rest[len(old[0].encoded):]
+			d.sawTagged = d.sawTagged || old[0].tagged
 		} else {
 			e := &Entry{}
 			d.entry(e, last(changed))
@@ -132,7 +136,7 @@ func readChanged(changed []*Entry, c child, leaf []byte, old []oldEntry) (_ []*E
 			found.first = name
 		}
 	}
-	return changed, old, !d.Bad && c.describes(found)
+	return changed, old, !d.Bad && leaf[0] == d.version() && c.describes(found)
 }
 
 // want notes what Likeness will look for on behalf of the changed entries.

@@ -82,7 +82,9 @@ func (c child) describes(found child) bool {
 }
 
 // LooksLikeNode reports whether data starts as a node does. File data rarely does, but may.
-func LooksLikeNode(data []byte) bool { return hasHeader(data) && data[0] == version }
+func LooksLikeNode(data []byte) bool {
+	return hasHeader(data) && (data[0] == version1 || data[0] == version2)
+}
 
 func hasHeader(data []byte) bool {
 	return len(data) >= headerSize && (kind(data[1]) == kindDir || kind(data[1]) == kindExtents) && data[2] <= maxLevel
@@ -92,8 +94,8 @@ func decodeNode(data []byte) (*node, error) {
 	if !hasHeader(data) {
 		return nil, invalidf("not a node")
 	}
-	if data[0] != version {
-		return nil, invalidf("format version %d is not known to this program; upgrade it", data[0])
+	if !LooksLikeNode(data) {
+		return nil, errNewer("format version", uint64(data[0]))
 	}
 	n := &node{child: child{kind: kind(data[1]), level: int8(data[2])}}
 	d := &decoder{Reader: fields.Reader{Rest: data[headerSize:]}}
@@ -106,7 +108,10 @@ func decodeNode(data []byte) (*node, error) {
 	default:
 		n.decodeRanges(d)
 	}
-	if d.Bad {
+	switch {
+	case d.unknownTag != 0:
+		err = errNewer("an entry's field", d.unknownTag)
+	case d.Bad, err == nil && data[0] != d.version():
 		err = invalidf("malformed or out of order")
 	}
 	return n, err

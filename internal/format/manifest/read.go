@@ -100,7 +100,7 @@ func OnlyLeaf(top []byte, spare []Entry) ([]Entry, bool) {
 	}
 	n, d := node{entries: spare[:0]}, decoder{Reader: fields.Reader{Rest: top[headerSize:]}}
 	err := n.decodeEntries(&d)
-	return n.entries, err == nil && !d.Bad
+	return n.entries, err == nil && !d.Bad && top[0] == d.version()
 }
 
 func listing(c child) step[*Entry] {
