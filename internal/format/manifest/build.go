@@ -39,7 +39,8 @@ type Emit func(Node) error
 // treeBuilder turns a list of items into a tree, holding one open node per level.
 type treeBuilder struct {
 	kind kind
-	old  *Outline
+	// like names the old nodes that a new one replaces, or says that it is old itself.
+	like func(child) ([]chunk.Name, bool)
 	emit Emit
 	open []openNode
 }
@@ -60,9 +61,9 @@ type openNode struct {
 }
 
 func (b *treeBuilder) level(level int) *openNode {
-	if level == len(b.open) {
+	for level >= len(b.open) {
 		room := nodeRooms.Get().(*nodeRoom)
-		b.open = append(b.open, openNode{room: room, buf: append(room[:0], version1, byte(b.kind), byte(level))})
+		b.open = append(b.open, openNode{room: room, buf: append(room[:0], version1, byte(b.kind), byte(len(b.open)))})
 	}
 	return &b.open[level]
 }
@@ -96,7 +97,7 @@ func (b *treeBuilder) seal(level int) (child, error) {
 	c, data := n.sum, bytes.Clone(n.buf)
 	c.Name, c.kind, c.level = chunk.Sum(data), b.kind, int8(level)
 	*n = openNode{room: n.room, buf: append(n.room[:0], version1, byte(b.kind), byte(level))} // A long entry has outgrown the room.
-	like, held := b.old.like(c)
+	like, held := b.like(c)
 	return c, b.emit(Node{Chunk: chunk.Chunk{Name: c.Name, Data: data}, Held: held, Like: like})
 }
 
@@ -106,9 +107,27 @@ func (b *treeBuilder) promote(level int) error {
 	if err != nil {
 		return err
 	}
-	parent := b.level(level + 1)
+	return b.addChild(c)
+}
+
+// addChild adds a finished node to the level above it.
+func (b *treeBuilder) addChild(c child) error {
+	level := int(c.level) + 1
+	parent := b.level(level)
 	parent.buf = appendChild(parent.buf, b.kind, c)
-	return b.added(level+1, c)
+	return b.added(level, c)
+}
+
+func (b *treeBuilder) isEmpty() bool { return len(b.open) == 0 }
+
+// betweenNodes reports whether the next item will start a node at each level up to this one.
+func (b *treeBuilder) betweenNodes(level int) bool {
+	for i := range min(level+1, len(b.open)) {
+		if b.open[i].items > 0 {
+			return false
+		}
+	}
+	return true
 }
 
 func (b *treeBuilder) finish() (child, error) {
@@ -140,7 +159,7 @@ type DirBuilder struct {
 
 // NewDirBuilder starts a directory. old, which may be nil, is its earlier version.
 func NewDirBuilder(old *Outline, emit Emit) *DirBuilder {
-	return &DirBuilder{tree: treeBuilder{kind: kindDir, old: old, emit: emit}}
+	return &DirBuilder{tree: treeBuilder{kind: kindDir, like: old.like, emit: emit}}
 }
 
 // Add appends an entry, which it doesn't keep. Names must come in increasing
@@ -173,15 +192,17 @@ func (b *DirBuilder) Finish() (chunk.Name, error) {
 // FileBuilder writes one file's extents, in memory that doesn't grow with their number.
 type FileBuilder struct {
 	tree treeBuilder
-	// inline holds the first extents, up to one more than an entry can.
+	// inline holds the extents for as long as an entry could.
 	inline []Extent
+	// head is the Cut of the tree's first extent.
+	head uint32
 	// hole is the length of the holes since the last chunk, which become one.
 	hole uint64
 }
 
 // NewFileBuilder starts a file. old, which may be nil, is its earlier version.
 func NewFileBuilder(old *Outline, emit Emit) *FileBuilder {
-	return &FileBuilder{tree: treeBuilder{kind: kindExtents, old: old, emit: emit}}
+	return &FileBuilder{tree: treeBuilder{kind: kindExtents, like: old.like, emit: emit}}
 }
 
 // Add appends a chunk or a hole.
@@ -210,12 +231,11 @@ func (b *FileBuilder) endHole() error {
 
 func (b *FileBuilder) add(x Extent) error {
 	spill := []Extent{x}
-	if len(b.inline) <= MaxInline {
-		b.inline = append(b.inline, x)
-		if len(b.inline) <= MaxInline {
+	if b.tree.isEmpty() {
+		if b.inline = append(b.inline, x); len(b.inline) <= MaxInline {
 			return nil
 		}
-		spill = b.inline
+		spill, b.head, b.inline = b.inline, b.inline[0].Cut, nil
 	}
 	for _, x := range spill {
 		leaf := b.tree.level(0)
@@ -232,9 +252,9 @@ func (b *FileBuilder) Finish() (Content, error) {
 	if err := b.endHole(); err != nil {
 		return Content{}, err
 	}
-	if len(b.inline) > MaxInline {
+	if !b.tree.isEmpty() {
 		top, err := b.tree.finish()
-		return Content{Size: top.Size, Tree: top.Name, Head: b.inline[0].Cut}, err
+		return Content{Size: top.Size, Tree: top.Name, Head: b.head}, err
 	}
 	if len(b.inline) == 1 {
 		b.inline[0].Cut = 0

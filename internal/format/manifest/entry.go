@@ -5,7 +5,8 @@
 // list of extents. A long list is split at content-defined points into a
 // shallow tree, so that one change rewrites one small node per level.
 //
-// [DirBuilder] and [FileBuilder] write trees. [Lookup], [Entries], [Extents]
+// [DirBuilder] and [FileBuilder] write trees, and [EditDir], [EditTree] and
+// [EditFile] change parts of them. [Lookup], [Entries], [Extents]
 // and [Walk] read one, and [Diff] and [Compare] read two. All of them check
 // what they read, and ask for nodes in batches.
 package manifest

@@ -46,8 +46,17 @@ type leafOf struct {
 
 // Find is the function of that name.
 func (f *Finger) Find(ctx context.Context, src chunk.Source, dir *Entry, name string) (*Entry, error) {
+	e, err := f.search(ctx, src, dir, name)
+	if e == nil && err == nil {
+		err = ErrNotFound
+	}
+	return e, err
+}
+
+// search returns nil if dir has no such entry.
+func (f *Finger) search(ctx context.Context, src chunk.Source, dir *Entry, name string) (*Entry, error) {
 	if dir.Type != Dir {
-		return nil, ErrNotFound
+		return nil, nil
 	}
 	if last := f.last.Load(); last != nil && last.dir == dir.Tree {
 		if e := last.leaf.find(name); e != nil {
@@ -69,7 +78,7 @@ func (f *Finger) Find(ctx context.Context, src chunk.Source, dir *Entry, name st
 		}
 		i := sort.Search(len(n.children), func(i int) bool { return n.children[i].last >= name })
 		if i == len(n.children) || n.children[i].first > name {
-			return nil, ErrNotFound
+			return nil, nil
 		}
 		c = n.children[i]
 	}
