@@ -14,7 +14,10 @@ import (
 	"github.com/meshvault/meshvault/internal/host/restore/dirfs"
 )
 
-var errMeddled = errors.New("another program changed it during the restore")
+var (
+	errMeddled = errors.New("another program changed it during the restore")
+	errRival   = errors.New("another restore is writing it; run this one again when that has ended")
+)
 
 // compare returns the chunks of p that neither the temporary file nor the old
 // one has. An old file that can't be read simply has none.
@@ -200,8 +203,36 @@ func (r *restorer) write(it *item, patches []patch) (f *os.File) {
 	return f
 }
 
-// placeFile finishes a file all of whose chunks are in the temporary file, which
-// f may have open, or in the old one.
+// isNewFile reports whether an item whose pieces are all done puts a new file in its place.
+func (it *item) isNewFile() bool {
+	return it.Type == manifest.File && it.link == nil && it.differs && !it.kept && it.err == nil
+}
+
+// completeTemp gives the temporary file what it takes from the old one, and its metadata.
+// It returns the file open, which f may be already.
+func (r *restorer) completeTemp(it *item, f *os.File) *os.File {
+	var err error
+	if f == nil {
+		f, err = it.openTemp()
+	}
+	if err == nil {
+		err = it.copyReusable(f)
+	}
+	if err != nil {
+		it.fail(err)
+		return f
+	}
+	// A file that has its metadata can't be resumed, so a large one does its long wait for the disk first.
+	if it.Size > fetchers*batchBytes {
+		if it.unsynced = notOnDisk(dirfs.SyncFile(f)); it.unsynced != nil {
+			return f
+		}
+	}
+	it.complete, it.inexact = true, r.setMetadata(it.in.dir.Opened(f), it.Entry)
+	return f
+}
+
+// placeFile puts the metadata of the old file right, or gives its name to f, which is complete and on the disk.
 func (r *restorer) placeFile(it *item, f *os.File) (Action, error) {
 	dir := it.in.dir
 	switch {
@@ -214,16 +245,6 @@ func (r *restorer) placeFile(it *item, f *os.File) (Action, error) {
 		return created(it.exists), nil
 	}
 	var err error
-	if f == nil {
-		if f, err = it.openTemp(); err != nil {
-			return Failed, err
-		}
-	}
-	if err := it.copyReusable(f); err != nil {
-		_ = f.Close()
-		return Failed, err
-	}
-	inexact := r.setMetadata(dir.Opened(f), it.Entry)
 	if it.unnamed {
 		err = cmp.Or(dir.Adopt(f, it.Name), f.Close())
 	} else {
@@ -232,11 +253,11 @@ func (r *restorer) placeFile(it *item, f *os.File) (Action, error) {
 	if err != nil {
 		return Failed, err
 	}
-	return created(it.exists), inexact
+	return created(it.exists), it.inexact
 }
 
-// installFile closes f and installs it. Another restore into the same folder may
-// at any moment put an unfinished file of its own under the temporary name.
+// installFile closes f and installs it. A restore that can't see this one's
+// ticket, as from another machine, may have put a file of its own under the temporary name.
 func (r *restorer) installFile(it *item, f *os.File) error {
 	dir := it.in.dir
 	pin := dir.Pin(it.temp)

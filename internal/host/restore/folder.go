@@ -21,6 +21,9 @@ type folder struct {
 	// dir is nil if it is broken or not opened, and in a dry run if it is missing.
 	dir            *dirfs.Dir
 	opened, broken bool
+	// id and on, its file system, are set if it is open for writing.
+	id dirfs.FileID
+	on *fileSystem
 	// behindLink means that its name is a symlink, which stays. The restorer then closes dir.
 	behindLink bool
 	// fresh means that it was empty, so that nothing in it need be looked for.
@@ -32,7 +35,7 @@ type folder struct {
 	// items counts those that the planner has put directly inside.
 	items int
 	// turns has an element for each worker that is filling it, once it is crowded.
-	turns chan struct{}
+	turns semaphore
 	// refs counts the walk and the unfinished items directly inside.
 	refs atomic.Int64
 	// unfinished counts only those items.
@@ -82,7 +85,11 @@ func (r *restorer) openFolder(ctx context.Context, parent, f *folder) error {
 			parent.disinherit(f.entry)
 		}
 	}
-	r.flush(f)
+	if err == nil {
+		if err = r.beginWriting(f); err != nil && !f.behindLink {
+			f.dir.Close()
+		}
+	}
 	return err
 }
 
@@ -183,6 +190,10 @@ func (r *restorer) release(f *folder) {
 		}
 	}
 	r.modes.RUnlock()
+	if f.on != nil && !f.on.flushesAll {
+		err = firstFailure(err, notOnDisk(f.dir.Sync()))
+	}
+	r.filling.CompareAndDelete(f.id, f)
 	if f.dir != nil && !f.behindLink {
 		f.dir.Close()
 	}

@@ -61,6 +61,11 @@ type item struct {
 	tempID dirfs.FileID
 	// unnamed means that the open file stands in for the temporary one.
 	unnamed bool
+
+	// The worker that does the last piece has these to itself. complete means that the temporary file lacks only
+	// its name. inexact is what went wrong with its metadata, and unsynced why it is not on the disk.
+	complete          bool
+	inexact, unsynced error
 }
 
 type span struct{ start, end uint64 }
@@ -135,12 +140,15 @@ func (r *restorer) examine(it *item) bool {
 }
 
 // examineTemp adopts a temporary file that only this user can have written,
-// and clears anything else from its place.
+// and clears anything else from its place, unless a running restore may be about to rename it.
 func (r *restorer) examineTemp(it *item) {
 	info, exists, _ := it.in.lookup(it.temp)
 	private := !dirfs.HasOwners || info.UID == r.owners.self && info.Mode == 0o600 && info.Links == 1
 	switch {
 	case !exists:
+	case !r.DryRun && it.in.dir.HasOtherWriter(r.ticket):
+		it.fail(errRival)
+		it.kept = true
 	case private && info.Type == manifest.File && info.Size == it.Size && it.Type == manifest.File && !it.kept && !it.trusted && it.link == nil:
 		it.resumed, it.begun, it.tempID, it.differs = true, true, info.ID, true
 	case !r.DryRun:

@@ -153,6 +153,7 @@ func (w *worker) placeAlone(ctx context.Context, name *item) (Action, error) {
 	p, size := piece{item: it}, uint64(0)
 	var open *os.File // A file of one write can't be opened again.
 	write := func() {
+		defer w.fetching.acquire()()
 		for _, got := range w.gather(ctx, []piece{p}) {
 			if f := w.write(it, got); f != nil {
 				if open != nil {

@@ -11,10 +11,11 @@ import (
 	"github.com/meshvault/meshvault/internal/host/restore/dirfs"
 )
 
-// The workers hold at most workers × batchBytes of file data, 48 MiB, which
-// covers a round trip of 250 ms at 1 Gbit/s.
+// Only fetchers of the workers hold file data at once. That makes 48 MiB, which covers
+// a round trip of 250 ms at 1 Gbit/s. The other workers may be waiting for the disk.
 const (
-	workers    = 24
+	fetchers   = 24
+	workers    = 2 * fetchers
 	batchBytes = 2 << 20
 	batchItems = 512
 )
@@ -32,7 +33,7 @@ type batch struct {
 }
 
 // turns returns what the batch must hold while it writes, if it is many new names in one folder.
-func (b *batch) turns() chan struct{} {
+func (b *batch) turns() semaphore {
 	// A further name of a hard link waits for the first, which may be waiting for a turn.
 	if len(b.pieces) < batchItems/2 || slices.ContainsFunc(b.pieces, func(p piece) bool {
 		return p.item.link != nil || p.item.exists || !p.item.crowded || p.item.in != b.pieces[0].item.in
@@ -60,16 +61,19 @@ type planner struct {
 	// stack holds the folders that the walk is in, and one reference to each.
 	stack []*folder
 	// current is the entry that the walk is in, if it is no folder.
-	current    *item
-	links      links.Table
-	maxFolders int
+	current *item
+	links   links.Table
+	// maxOpen is how many folders and files a batch may keep open.
+	maxOpen int
+	// filled is the folder of the last item.
+	filled *folder
 }
 
 func (r *restorer) plan(ctx context.Context, top *folder, out chan<- *batch) error {
 	p := planner{
 		restorer: r, out: out, open: &batch{}, stack: []*folder{top},
-		// Running and queued batches may use half of the descriptors between them.
-		maxFolders: max(1, dirfs.MaxOpen()/(4*workers)),
+		// The batches may use half of the descriptors between them.
+		maxOpen: max(1, dirfs.MaxOpen()/(2*workers)),
 	}
 	defer p.links.Close()
 	err := manifest.Walk(ctx, r.src, r.Path, r.Entry, r.choose, func(ev manifest.Event) error {
@@ -187,21 +191,35 @@ func (p *planner) enter(ctx context.Context, ev manifest.Event) {
 		p.report(ev.Path, e.Type, Failed, err)
 		return
 	}
+	p.fill(p.stack[last])
 	it := &item{Entry: p.withoutParted(ev.Path, e), path: ev.Path, in: p.stack[last]}
 	it.temp = it.in.names.spareTemp(e)
 	it.in.refs.Add(1)
 	it.in.unfinished.Add(1)
 	it.in.items++
 	if it.crowded = it.in.items > batchItems; it.crowded && it.in.turns == nil {
-		it.in.turns = make(chan struct{}, folderWriters)
+		it.in.turns = make(semaphore, folderWriters)
 	}
 	it.pending.Store(1) // the planner's, until the walk leaves the entry
 	p.joinLinks(it)
 	p.current = it
-	if p.open.bytes >= batchBytes || len(p.open.pieces) >= batchItems || p.open.folders > p.maxFolders {
+	if p.open.bytes >= batchBytes || len(p.open.pieces) >= batchItems || p.open.folders+len(p.open.pieces) > p.maxOpen {
 		p.send()
 	}
 	p.addPiece(0)
+}
+
+// fill comes before an item is put into f. A symlink or a bind mount can make two folders of the
+// snapshot one in the target. Their items may share temporary names, so the earlier ones finish first.
+func (p *planner) fill(f *folder) {
+	if p.filled == f || f.id == (dirfs.FileID{}) {
+		return
+	}
+	p.filled = f
+	if earlier, ok := p.filling.Swap(f.id, f); ok && earlier != f {
+		p.send()
+		earlier.(*folder).unfinished.Wait()
+	}
 }
 
 func (p *planner) send() {

@@ -4,7 +4,7 @@
 //	                 makes folders
 //
 // A file is written under a temporary name and takes its own only when it is
-// whole, so an interrupted restore leaves no wrong file and the next one
+// whole and on the disk, so neither a kill nor a power cut leaves a wrong file, and the next restore
 // resumes. Nothing in the target is trusted that has not been hashed, and no
 // symlink in it is followed, but for one that lies on the way to a source.
 package restore
@@ -90,7 +90,7 @@ func Run(ctx context.Context, src chunk.Source, opts Options, tally *Tally) erro
 // as Failed every entry whose type or content is not the snapshot's.
 func Verify(ctx context.Context, src chunk.Source, opts Options, tally *Tally) error {
 	opts.DryRun, opts.Delete = true, false
-	return (&restorer{Options: opts, src: src, tally: tally, verifying: true, flushed: map[uint64]bool{}}).run(ctx)
+	return (&restorer{Options: opts, src: src, tally: tally, verifying: true}).run(ctx)
 }
 
 // restorer makes one pass over the snapshot and the target.
@@ -122,9 +122,12 @@ type restorer struct {
 	// None lies deeper than followedDepth.
 	followed      sync.Map
 	followedDepth atomic.Int64
-	// landings and flushed, which has the devices, belong to the goroutine that walks.
-	landings []landing
-	flushed  map[uint64]bool
+	// landings and fileSystems, which is by device, belong to the goroutine that walks.
+	landings    []landing
+	fileSystems map[uint64]*fileSystem
+	// filling has, by dirfs.FileID, the unfinished folder that was last given an item.
+	filling  sync.Map
+	ticket   dirfs.Ticket
 	locks    lockQueue
 	replaced replacedFiles
 	abort    context.CancelCauseFunc
@@ -133,6 +136,8 @@ type restorer struct {
 func (r *restorer) run(ctx context.Context) error {
 	ctx, r.abort = context.WithCancelCause(ctx)
 	defer r.abort(nil)
+	r.fileSystems, r.ticket = map[uint64]*fileSystem{}, dirfs.NewTicket()
+	defer r.flushAll()
 	defer r.claims.table.Close()
 	defer r.closeFollowed()
 	r.owners = newOwners(r.OwnersByName, func(err error) { r.report(r.base, manifest.Dir, Noted, err) })
@@ -156,11 +161,11 @@ func (r *restorer) run(ctx context.Context) error {
 		defer r.markUnfinished(ctx)()
 	}
 
-	batches := make(chan *batch, workers)
+	batches, fetching := make(chan *batch), make(semaphore, fetchers)
 	var wg sync.WaitGroup
 	for range workers {
 		wg.Go(func() {
-			w := worker{restorer: r}
+			w := worker{restorer: r, fetching: fetching}
 			for b := range batches {
 				w.do(ctx, b)
 			}
@@ -199,6 +204,10 @@ func (r *restorer) openTarget(ctx context.Context) (*folder, error) {
 	if err != nil {
 		return nil, fmt.Errorf("target: %w", err)
 	}
+	if err := r.beginWriting(top); err != nil {
+		r.release(top)
+		return nil, fmt.Errorf("target: %w", err)
+	}
 	r.target, top.fresh = top.dir, top.dir.Empty()
 	if original, err := os.Stat(r.base.String()); err == nil && info != nil {
 		r.inPlace = os.SameFile(original, info)
@@ -206,7 +215,6 @@ func (r *restorer) openTarget(ctx context.Context) (*folder, error) {
 	if r.Delete && r.Entry.Type == manifest.Dir {
 		r.otherDisk = r.findOtherDisk(ctx)
 	}
-	r.flush(top)
 	unused := top.fresh || isNewDisk(top.dir) || r.isUnfinished()
 	switch {
 	case r.Entry.Type != manifest.Dir || r.Path == "/":
@@ -254,21 +262,6 @@ func isNewDisk(dir *dirfs.Dir) bool {
 	_, err := dir.Lstat(made)
 	alone := err == nil
 	return alone && dir.EachName(func(name string) { alone = alone && name == made }) == nil && alone
-}
-
-// flush has the file system of f write out what it holds, before that is verified.
-func (r *restorer) flush(f *folder) {
-	if !r.verifying || f.dir == nil {
-		return
-	}
-	info, err := f.dir.Self().Stat()
-	if err == nil && !r.flushed[info.ID.Device] {
-		r.flushed[info.ID.Device] = true
-		err = f.dir.Flush()
-	}
-	if err != nil {
-		r.report(f.path, manifest.Dir, Failed, fmt.Errorf("verify: not all that was written has reached the disk: %w", err))
-	}
 }
 
 func isRoot(folder fs.FileInfo) bool {

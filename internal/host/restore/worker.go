@@ -7,11 +7,14 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/restore/dirfs"
 )
 
 // worker does one batch at a time.
 type worker struct {
 	*restorer
+	// fetching is held along with file data.
+	fetching semaphore
 	// buf holds one chunk's worth of an existing file.
 	buf []byte
 }
@@ -22,24 +25,57 @@ type patch struct {
 	data []byte
 }
 
-func (w *worker) do(ctx context.Context, b *batch) {
-	gathered := w.gather(ctx, b.pieces)
-	if turns := b.turns(); turns != nil {
-		turns <- struct{}{}
-		defer func() { <-turns }()
+// semaphore has an element for each holder. A nil one admits all.
+type semaphore chan struct{}
+
+func (s semaphore) acquire() (release func()) {
+	if s == nil {
+		return func() {}
 	}
+	s <- struct{}{}
+	return func() { <-s }
+}
+
+// openItem is an item whose pieces are all done, with its temporary file if that is open.
+type openItem struct {
+	*item
+	file *os.File
+}
+
+func (w *worker) do(ctx context.Context, b *batch) {
+	waiting := w.writeBatch(ctx, b)
+	flushComplete(waiting)
+	defer b.turns().acquire()()
+	for _, it := range waiting {
+		w.finish(ctx, it.item, it.file)
+	}
+}
+
+// writeBatch returns the items that it can't finish yet: files wait for a flush, and hard links for their first name.
+func (w *worker) writeBatch(ctx context.Context, b *batch) (waiting []openItem) {
+	defer w.fetching.acquire()()
+	gathered := w.gather(ctx, b.pieces)
+	defer b.turns().acquire()()
 	for i, patches := range gathered {
 		it := b.pieces[i].item
 		var f *os.File
 		if ctx.Err() == nil {
 			f = w.write(it, patches)
 		}
-		if it.pending.Add(-1) == 0 {
+		switch {
+		case it.pending.Add(-1) > 0:
+			if f != nil {
+				it.close(f)
+			}
+		case it.link != nil:
+			waiting = append(waiting, openItem{it, nil})
+		case ctx.Err() == nil && !w.DryRun && it.in.on.flushesAll && it.isNewFile():
+			waiting = append(waiting, openItem{it, w.completeTemp(it, f)})
+		default:
 			w.finish(ctx, it, f)
-		} else if f != nil {
-			it.close(f)
 		}
 	}
+	return waiting
 }
 
 // gather returns, for each piece, the chunks of it that the target lacks.
@@ -99,10 +135,21 @@ func (w *worker) finish(ctx context.Context, it *item, f *os.File) {
 
 func (w *worker) place(ctx context.Context, it *item, f *os.File) (Action, error) {
 	// Once the restore is aborted, some piece may have been passed over.
-	if err := ctx.Err(); err != nil {
+	if err := ctx.Err(); err != nil && !it.complete {
 		it.fail(err)
 	}
+	if !w.DryRun && it.isNewFile() && !it.complete {
+		if f = w.completeTemp(it, f); it.complete {
+			it.unsynced = notOnDisk(dirfs.SyncFile(f))
+		}
+	}
 	switch {
+	case it.unsynced != nil:
+		it.close(f)
+		if it.begun {
+			_ = it.in.dir.Remove(it.temp) // The next restore would find its content in the cache, and resume.
+		}
+		return Failed, it.unsynced
 	case it.err != nil:
 		if f != nil {
 			it.close(f)

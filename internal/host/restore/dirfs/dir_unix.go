@@ -51,6 +51,30 @@ func call(op string, f func() error) error {
 // Close releases d.
 func (d *Dir) Close() { _ = unix.Close(d.fd) }
 
+// Dup returns d once more, to be closed separately.
+func (d *Dir) Dup() (*Dir, error) {
+	fd, err := unix.FcntlInt(uintptr(d.fd), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return nil, os.NewSyscallError("dup", err)
+	}
+	return &Dir{fd, d.path}, nil
+}
+
+// Sync writes out the names in d.
+func (d *Dir) Sync() error { return fsync(d.fd) }
+
+func fsync(fd int) error {
+	if err := call("sync", func() error { return unix.Fsync(fd) }); !cannotSync(err) {
+		return err
+	}
+	return nil
+}
+
+// cannotSync reports whether err says that the file system has no such call.
+func cannotSync(err error) bool {
+	return errors.Is(err, unix.EINVAL) || errors.Is(err, unix.ENOTTY) || errors.Is(err, errors.ErrUnsupported)
+}
+
 // OpenDir opens the directory called name.
 func (d *Dir) OpenDir(name string) (*Dir, error) {
 	fd, err := openat(d.fd, name, unix.O_DIRECTORY|unix.O_NOFOLLOW, 0)

@@ -185,3 +185,27 @@ func (n Node) ChangeFlags(_, _ uint32) error { return errors.ErrUnsupported }
 
 // Flush does nothing, since only an administrator may flush a volume.
 func (d *Dir) Flush() error { return nil }
+
+// FlushesAll is false: see Flush.
+func (d *Dir) FlushesAll() bool { return false }
+
+// SyncFile writes f out.
+func SyncFile(f *os.File) error { return f.Sync() }
+
+// Sync writes out the names in d.
+func (d *Dir) Sync() error {
+	f, err := os.OpenFile(d.Path("."), os.O_WRONLY|windows.O_FILE_FLAG_BACKUP_SEMANTICS, 0)
+	if errors.Is(err, fs.ErrPermission) {
+		return nil // This user has made no name there.
+	} else if err != nil {
+		return err
+	}
+	defer f.Close()
+	if err := f.Sync(); !errors.Is(err, windows.ERROR_INVALID_FUNCTION) { // Shares have no such call.
+		return err
+	}
+	return nil
+}
+
+// Dup returns d, which needs no closing.
+func (d *Dir) Dup() (*Dir, error) { return d, nil }

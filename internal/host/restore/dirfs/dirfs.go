@@ -6,6 +6,7 @@ package dirfs
 import (
 	"errors"
 	"io"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -34,6 +35,12 @@ type Info struct {
 
 // FileID tells files apart. It is zero where the system has no such thing.
 type FileID struct{ Device, Inode uint64 }
+
+// Ticket tells one writer in a directory from another.
+type Ticket int64
+
+// NewTicket returns a positive number that no other writer is likely to have.
+func NewTicket() Ticket { return Ticket(1 + rand.Int64N(1<<62)) }
 
 // Path returns the path of name, for messages.
 func (d *Dir) Path(name string) string {

@@ -32,6 +32,3 @@ func futimens(fd int, times *[2]unix.Timespec) error {
 
 // isMountRoot has nothing to add here, where every mount has a device of its own.
 func (d *Dir) isMountRoot() bool { return false }
-
-// Flush writes out all that the file systems hold in memory.
-func (d *Dir) Flush() error { return call("sync", unix.Sync) }

@@ -82,9 +82,6 @@ func (d *Dir) isMountRoot() bool {
 	return unix.Statx(d.fd, "", unix.AT_EMPTY_PATH, 0, &st) == nil && st.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0
 }
 
-// Flush writes out all that the file system of d holds in memory, and fails if any of it was lost.
-func (d *Dir) Flush() error { return call("sync", func() error { return unix.Syncfs(d.fd) }) }
-
 // Uncache has the next read of a flushed file come from its disk.
 func (d *Dir) Uncache(name string) {
 	if f, err := d.OpenFile(name, os.O_RDONLY); err == nil {

@@ -18,3 +18,9 @@ func (d *Dir) Uncache(string) {}
 
 // Pin returns nil: only Linux can hold on to a file without opening it.
 func (d *Dir) Pin(string) *os.File { return nil }
+
+// Announce does nothing: only Linux has locks that belong to an open directory and make nobody wait.
+func (d *Dir) Announce(Ticket) {}
+
+// HasOtherWriter is false, as none is announced.
+func (d *Dir) HasOtherWriter(Ticket) bool { return false }

@@ -1,0 +1,90 @@
+package restore
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/restore/dirfs"
+)
+
+// fileSystem is one that the restore writes to. A file takes its name only when its content is on
+// the disk, and the restore ends only when the names are. See journal/durable-restores.md.
+type fileSystem struct {
+	// dir is the first folder that was opened in it, so its Flush reports every failed write since.
+	dir  *dirfs.Dir
+	path *manifest.Path
+	// flushesAll says that one flush covers every file. Otherwise each file and folder is synced by itself.
+	flushesAll bool
+
+	begun atomic.Uint64 // flushes so far
+	mu    sync.Mutex
+	// err stays, because the system reports a failed write once, and does not say whose it was.
+	err error
+}
+
+// flush returns when all that was written before the call is on the disk. Callers that wait together share one flush.
+func (s *fileSystem) flush() error {
+	before := s.begun.Load()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.err == nil && s.begun.CompareAndSwap(before, before+1) {
+		s.err = notOnDisk(s.dir.Flush())
+	}
+	return s.err
+}
+
+func notOnDisk(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("not all that was written has reached the disk: %w", err)
+}
+
+// beginWriting finds the file system of a folder that was just opened, and shows other restores that the folder is in use.
+func (r *restorer) beginWriting(f *folder) error {
+	if r.DryRun {
+		return nil
+	}
+	info, err := f.dir.Self().Stat()
+	if err != nil {
+		return err
+	}
+	f.dir.Announce(r.ticket)
+	if f.id, f.on = info.ID, r.fileSystems[info.ID.Device]; f.on != nil {
+		return nil
+	}
+	dir, err := f.dir.Dup()
+	if err != nil {
+		return err
+	}
+	f.on = &fileSystem{dir: dir, path: f.path, flushesAll: dir.FlushesAll()}
+	r.fileSystems[info.ID.Device] = f.on
+	return nil
+}
+
+// flushAll is a restore's last step.
+func (r *restorer) flushAll() {
+	for _, s := range r.fileSystems {
+		if err := s.flush(); err != nil {
+			r.report(s.path, manifest.Dir, Failed, err)
+		}
+		s.dir.Close()
+	}
+}
+
+// flushComplete puts the complete files among some items on the disk.
+func flushComplete(items []openItem) {
+	var last *fileSystem
+	var err error
+	for _, it := range items {
+		if !it.complete {
+			continue
+		}
+		if it.in.on != last {
+			last, err = it.in.on, it.in.on.flush()
+		}
+		it.unsynced = err
+	}
+}

@@ -1,0 +1,145 @@
+package restore
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	mt "github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
+)
+
+// How XFS_IOC_GOINGDOWN stops a file system. Neither way writes the content of files.
+const (
+	afterJournal  = 1
+	beforeJournal = 2
+)
+
+// onXFS puts the target on a disk of its own. cut drops what has not reached that disk, and reboot mounts it again.
+func onXFS(t *testing.T, f *fixture) (cut func(how int), reboot func()) {
+	image, disk := filepath.Join(t.TempDir(), "image"), t.TempDir()
+	f.must(os.WriteFile(image, nil, 0o600))
+	f.must(os.Truncate(image, 320<<20))
+	if out, err := exec.Command("sh", "-c", `mkfs.xfs -q "$0" && mount -o loop "$0" "$1"`, image, disk).CombinedOutput(); err != nil {
+		t.Skipf("a disk needs privileges and mkfs.xfs: %s", out)
+	}
+	t.Cleanup(func() { f.must(unix.Unmount(disk, unix.MNT_DETACH)) })
+	f.opts.Target = disk
+	return func(how int) {
+			const goingDown = 0x8004587d
+			top, err := os.Open(disk)
+			f.must(err)
+			defer top.Close()
+			f.must(unix.IoctlSetPointerInt(int(top.Fd()), goingDown, how))
+		}, func() {
+			// From a copy, since another test's mount namespace may keep the stopped file system alive.
+			f.must(unix.Unmount(disk, unix.MNT_DETACH))
+			f.must(exec.Command("sh", "-c", `cp "$0" "$0.after" && mount -o loop,nouuid "$0.after" "$1"`, image, disk).Run())
+		}
+}
+
+func version(text string, files int) mt.Tree {
+	tree := mt.Tree{}
+	for i := range files {
+		tree[fmt.Sprint("/d/", i)] = mt.File(strings.Repeat(fmt.Sprint(text, i), 100))
+	}
+	return tree
+}
+
+func TestAFinishedRestoreSurvivesAPowerCut(t *testing.T) {
+	f := newFixture(t)
+	cut, reboot := onXFS(t, f)
+	tree := version("new", 2*batchItems)
+	tree["/link"] = mt.Symlink("d")
+	f.restore(tree)
+	cut(beforeJournal)
+	reboot()
+	f.holds(tree)
+}
+
+func TestAPowerCutLeavesEachFileOldOrNew(t *testing.T) {
+	f := newFixture(t)
+	cut, reboot := onXFS(t, f)
+	before, after := version("old", batchItems), version("new", 3*batchItems)
+	f.restore(before)
+	f.must(exec.Command("sync", "-f", f.opts.Target).Run())
+	f.load(after)
+	placed := 0
+	f.opts.Report = func(Outcome) {
+		if placed++; placed == 2*batchItems {
+			cut(afterJournal)
+		}
+	}
+	var tally Tally
+	if err := Run(t.Context(), f.src, f.opts, &tally); err == nil && tally.Summary().Failed == 0 {
+		t.Error("the restore succeeded")
+	}
+	reboot()
+	got, renewed := f.contents(f.opts.Target), 0
+	for path, item := range after {
+		text, exists := got[path]
+		if old, existed := before[path]; text == item.Text() {
+			renewed++
+		} else if exists != existed || text != old.Text() {
+			t.Fatalf("%s is neither version: %.20q", path, text)
+		}
+	}
+	if renewed < batchItems {
+		t.Errorf("only %d files were new at the cut", renewed)
+	}
+}
+
+func TestASecondRestoreLeavesTheTemporaryFilesOfARunningOne(t *testing.T) {
+	first, second := newFixture(t), newFixture(t)
+	second.opts.Target = first.opts.Target
+	tree := mt.Tree{"/a": mt.File("small"), "/big": mt.File(big("a")...)}
+	first.load(tree)
+	second.load(tree)
+	var once sync.Once
+	first.src = pausing{first.store, big("a")[99].(string), func() {
+		once.Do(func() {
+			for _, err := os.Stat(first.path("a")); err != nil || len(marksIn(first, first.opts.Target)) == 0; _, err = os.Stat(first.path("a")) {
+				time.Sleep(time.Millisecond)
+			}
+			_, _ = second.pass(t.Context(), Run)
+		})
+	}}
+	first.run()
+	second.expect(Failed, "/big")
+	first.holds(tree)
+}
+
+// pausing calls pause before it gives out one chunk.
+type pausing struct {
+	chunk.Source
+	at    string
+	pause func()
+}
+
+func (s pausing) Get(ctx context.Context, names []chunk.Name) ([][]byte, error) {
+	if slices.Contains(names, chunk.Sum([]byte(s.at))) {
+		s.pause()
+	}
+	return s.Source.Get(ctx, names)
+}
+
+func TestAFolderThatTheTargetShowsTwice(t *testing.T) {
+	f := newFixture(t)
+	f.restore(mt.Tree{"/a/f": mt.File("old"), "/b": mt.Dir()})
+	if err := unix.Mount(f.path("a"), f.path("b"), "", unix.MS_BIND, ""); err != nil {
+		t.Skip("a bind mount needs privileges:", err)
+	}
+	defer func() { f.must(unix.Unmount(f.path("b"), unix.MNT_DETACH)) }()
+	tree := mt.Tree{"/a/f": mt.File("new"), "/b/f": mt.File("new")}
+	f.restore(tree)
+	f.holds(tree)
+}
