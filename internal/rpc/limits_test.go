@@ -70,7 +70,7 @@ func TestClientRefusesTheWrongServer(t *testing.T) {
 func dialFrames(t *testing.T, mesh *rpctest.Mesh, server *rpctest.Server, creds *trust.Credentials) net.Conn {
 	t.Helper()
 	config := mesh.Admin().ClientTLS("a", nil)
-	config.GetClientCertificate, config.NextProtos = nil, []string{"meshvault/3"}
+	config.GetClientCertificate, config.NextProtos = nil, []string{"meshvault/4"}
 	if creds != nil {
 		config.GetClientCertificate = creds.ClientTLS("", nil).GetClientCertificate
 	}

@@ -83,12 +83,14 @@ func encode(v any) (message, error) {
 }
 
 // decode fills v from a body. The bulk shares the body's memory.
-func decode(body []byte, v any) error {
+func decode(body []byte, v any) error { return decodeBy(decMode, body, v) }
+
+func decodeBy(mode cbor.DecMode, body []byte, v any) error {
 	carrier, ok := v.(bulkCarrier)
 	if !ok {
-		return decMode.Unmarshal(body, v)
+		return mode.Unmarshal(body, v)
 	}
-	rest, err := decMode.UnmarshalFirst(body, v)
+	rest, err := mode.UnmarshalFirst(body, v)
 	if len(rest) > 0 {
 		carrier.bulk().Parts = [][]byte{rest}
 	}

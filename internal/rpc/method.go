@@ -50,8 +50,13 @@ func (m Method[Req, Resp]) Handle(mux *Mux, handler func(context.Context, *Req) 
 		r.maxBytes = DefaultMaxBytes
 	}
 	r.serve = func(ctx context.Context, body []byte, memory *buffer.Shared, sent *Bulk) (message, error) {
-		req := new(Req)
-		if err := decode(body, req); err != nil {
+		req, decodeRequest := new(Req), decodeExactly
+		if Caller(ctx).Role == trust.Node {
+			decodeRequest = decode
+		}
+		if err := decodeRequest(body, req); CodeOf(err) == Unsupported {
+			return nil, err
+		} else if err != nil {
 			return nil, Errorf(Invalid, "malformed request: %v", err)
 		}
 		if carrier, ok := any(req).(bulkCarrier); ok {
@@ -125,12 +130,11 @@ var Ping = Method[Empty, Pong]{Path: "/ping", Allow: MeshNodes | Operators | Hos
 
 // Pong is the reply to a Ping.
 type Pong struct {
-	_ struct{} `cbor:",toarray"`
 	// Started is when the node did, in Unix nanoseconds. Uptime is steady even if its clock is set.
-	Started int64
-	Uptime  time.Duration
+	Started int64         `cbor:"1,keyasint"`
+	Uptime  time.Duration `cbor:"2,keyasint"`
 	// Window is the node's.
-	Window int
+	Window int `cbor:"3,keyasint"`
 }
 
 // Access is the set of callers that may use a method.

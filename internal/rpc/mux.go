@@ -237,7 +237,7 @@ func (m *Mux) run(ctx context.Context, r *route, c call, outcome *Outcome) error
 	}
 	switch {
 	case r == nil:
-		return Errorf(Unavailable, "node %s doesn't serve %.100q yet: it is starting", m.addr, c.path)
+		return Errorf(Unavailable, "node %s doesn't serve %.100q yet: it is starting, or runs an older meshvault", m.addr, c.path)
 	case r.allow&accessOf(c.caller, m.site) == 0:
 		return Errorf(Denied, "%s may not do this at site %s: it is for %s", outcome.Caller, m.site, r.allow)
 	case c.size < 0:

@@ -9,9 +9,9 @@ import (
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
-// protocolVersion rises with every release that changes a message. Programs of
-// different versions refuse each other's calls before decoding any of them.
-const protocolVersion = "3"
+// protocolVersion is the same for all programs that can talk to each other. Others refuse each other's calls
+// before decoding any of them, which is an outage for every host. So leave it alone, and let messages grow (growth.go).
+const protocolVersion = "4"
 
 // ErrVersion is wrapped by the error of a call to a node of another protocol version.
 var ErrVersion = errors.New("upgrade the older of the two")
