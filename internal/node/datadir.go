@@ -31,9 +31,8 @@ import (
 //	set-aside-*/  the six above, from a history that the site abandoned; disks.json is a copy, and the node has links to the shards
 //	headroom/     space set aside for the day that something else fills the disk
 const (
-	// Format 1 has a file for each shard. Its program must refuse a folder with volumes, which it would take for empty.
-	// That of format 2 must refuse a log and a catalog with entries that it does not know.
-	dataFormat, oldestFormat = 3, 1
+	// dataFormat rises whenever a release stores what an earlier one would misread, so that the earlier one refuses the folder.
+	dataFormat, oldestFormat = 4, 1
 
 	lockFile     = "lock"
 	ownerFile    = "owner.json"
