@@ -18,6 +18,8 @@ type SnapshotInfo struct {
 	ID record.ID
 	// Snapshot is the record whose hash is ID.
 	Snapshot record.Snapshot
+	// Verdict is the detector's. It may be pending.
+	Verdict record.Verdict
 	// Sites are those known to list it.
 	Sites []string
 	// Head means that no listed snapshot descends from it, and Sibling that it

@@ -68,7 +68,7 @@ func (f *front) listJobsOf(ctx context.Context, req *api.JobsRequest, lists *api
 
 func appendJobs(list []api.SnapshotInfo, jobs []catalog.Entry) []api.SnapshotInfo {
 	for _, e := range jobs {
-		list = append(list, api.SnapshotInfo{ID: e.ID, Snapshot: e.Snapshot, Sites: e.Sites})
+		list = append(list, api.SnapshotInfo{ID: e.ID, Snapshot: e.Snapshot, Verdict: e.Verdict, Sites: e.Sites})
 	}
 	return list
 }

@@ -31,6 +31,8 @@ type Body struct {
 	Survivors *Survivors `cbor:"14,keyasint,omitempty"`
 	// Checkpoint ends a series of Survivors that spans this much of the logs.
 	Checkpoint Vector `cbor:"15,keyasint,omitempty"`
+	// Verdicts are what the detector found. Any site that lists a snapshot may judge it.
+	Verdicts []Judgement `cbor:"20,keyasint,omitempty"`
 
 	// Added may accompany Commit.
 	Added *Added `cbor:"16,keyasint,omitempty"`

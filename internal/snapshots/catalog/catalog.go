@@ -159,6 +159,8 @@ type update struct {
 	acknowledge bool
 	// restate holds the snapshots of which this site must say again whether it lists them.
 	restate []record.ID
+	// revived holds those whose verdicts it must repeat.
+	revived []record.ID
 	// agreed caches what the sites have acknowledged. Records that change that clear it.
 	agreed *agreement
 }
@@ -170,6 +172,7 @@ func (c *Catalog) begin(tx kv.Tx) *update {
 // finish appends the records that the change has made necessary, and stores the counters.
 func (u *update) finish() {
 	u.restateListings()
+	u.restateVerdicts()
 	u.noteReplay()
 	if !u.Synced && !u.Superseded(u.tx) && u.agreement().admits(u.Site, u.Log, nil) {
 		u.Synced, u.acknowledge = true, true

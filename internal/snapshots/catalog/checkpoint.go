@@ -235,6 +235,8 @@ func (u *update) matters(r *record.Record) bool {
 			s := load(u.tx, id)
 			return s != nil && s.claim(r.Site).Stamp.At == r.At
 		})
+	case b.Verdicts != nil:
+		return slices.ContainsFunc(b.Verdicts, func(j record.Judgement) bool { return load(u.tx, j.ID) != nil })
 	case b.Seen != nil:
 		last, _ := kv.Load[ack](u.tx, ackTable.key().log(r.At.Log))
 		return last.At == r.At

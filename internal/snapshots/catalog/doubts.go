@@ -11,7 +11,7 @@ import (
 // site knew what the other did, the expiry is in doubt. A site does not release it until it has judged it again.
 // Each such record says what its author knew, so a site finds the doubt whichever of the two arrives first.
 
-// lifeKey returns the key of a life in verdictTable, doubtTable or forgetTable.
+// lifeKey returns the key of a life in policyExpiryTable, doubtTable or forgetTable.
 func lifeKey(t table, s *stored, born record.Dot) key { return t.key().id(s.id).dot(born) }
 
 func idOfLifeKey(k []byte) record.ID { return record.ID(k[2:]) }
@@ -25,9 +25,9 @@ func (u *update) doubt(life []byte) {
 	kv.Store(u.tx, doubtTable.rekey(life), &u.Arrived)
 }
 
-// noteVerdict keeps the position of a policy's expiry, and doubts it if this site has what its author had not heard of.
-func (u *update) noteVerdict(r *record.Record, s *stored, e record.Expiry) {
-	life := lifeKey(verdictTable, s, e.Life)
+// notePolicyExpiry keeps the position of a policy's expiry, and doubts it if this site has what its author had not heard of.
+func (u *update) notePolicyExpiry(r *record.Record, s *stored, e record.Expiry) {
+	life := lifeKey(policyExpiryTable, s, e.Life)
 	if _, earlier := u.tx.Get(life); !earlier {
 		kv.Store(u.tx, life, &r.At)
 	}
@@ -51,7 +51,7 @@ func missesChange(r kv.Reader, knew record.Vector) bool {
 // noteChange keeps the position of a change of the policies, and doubts the expiries that its author had not heard of.
 func (u *update) noteChange(r *record.Record) {
 	kv.Store(u.tx, changeTable.key().log(r.At.Log), &r.At)
-	u.doubtUnheard(verdictTable.key(), r.Body.Knew)
+	u.doubtUnheard(policyExpiryTable.key(), r.Body.Knew)
 	if u.retired(r.Site) {
 		u.exposeAll()
 	}
@@ -64,7 +64,7 @@ func (u *update) noteForget(r *record.Record, successor *stored, born record.Dot
 		u.exposeParents(successor)
 	}
 	for _, displaced := range take(displaceIndex.key().id(successor.id).all(u.tx), -1) {
-		u.doubtUnheard(verdictTable.key().id(lastID(displaced.key)), r.Body.Knew)
+		u.doubtUnheard(policyExpiryTable.key().id(lastID(displaced.key)), r.Body.Knew)
 	}
 }
 
@@ -75,17 +75,17 @@ func (u *update) dropForget(s *stored, born record.Dot) {
 	}
 }
 
-func (u *update) doubtUnheard(verdicts key, knew record.Vector) {
-	for _, verdict := range take(verdicts.all(u.tx), -1) {
-		if !knew.Has(kv.Decode[record.Dot](verdict.value)) {
-			u.doubt(verdict.key)
+func (u *update) doubtUnheard(expiries key, knew record.Vector) {
+	for _, expiry := range take(expiries.all(u.tx), -1) {
+		if !knew.Has(kv.Decode[record.Dot](expiry.value)) {
+			u.doubt(expiry.key)
 		}
 	}
 }
 
-// dropVerdict is for a life that has gone, or that an operator has forgotten.
-func (u *update) dropVerdict(s *stored, born record.Dot) {
-	life := lifeKey(verdictTable, s, born)
+// dropPolicyExpiry is for a life that has gone, or that an operator has forgotten.
+func (u *update) dropPolicyExpiry(s *stored, born record.Dot) {
+	life := lifeKey(policyExpiryTable, s, born)
 	if _, exists := u.tx.Get(life); exists {
 		u.tx.Delete(life)
 		u.tx.Delete(doubtTable.rekey(life))

@@ -56,7 +56,7 @@ func (c *Catalog) forget(tx kv.Tx, knew record.Vector, ids []record.ID) error {
 	return nil
 }
 
-// Displacement is a retention policy's verdict: a snapshot gives way to a descendant.
+// Displacement is a retention policy's decision: a snapshot gives way to a descendant.
 type Displacement struct{ ID, Successor record.ID }
 
 // Displace is DisplaceKnowing for the entries that the first two releases left in a site's log. Their expiries are never InDoubt.
@@ -100,14 +100,14 @@ func (u *update) applyExpire(r *record.Record) {
 			}
 			l.Successors = with(l.Successors, e.Successor)
 			if e.Successor.IsZero() {
-				u.dropVerdict(s, e.Life)
+				u.dropPolicyExpiry(s, e.Life)
 			}
 			switch {
 			case len(r.Body.Knew) == 0:
 			case e.Successor.IsZero():
 				u.noteForget(r, s, e.Life)
 			case !slices.Contains(l.Successors, record.ID{}):
-				u.noteVerdict(r, s, e)
+				u.notePolicyExpiry(r, s, e)
 			}
 		})
 	}
@@ -192,7 +192,7 @@ func (u *update) applyRevive(r *record.Record) {
 		u.save(s)
 		u.adopt(s)
 		// A site that has freed the snapshot, or was rebuilt since, has forgotten who lists it.
-		u.restate = append(u.restate, s.id)
+		u.restate, u.revived = append(u.restate, s.id), append(u.revived, s.id)
 	}
 }
 

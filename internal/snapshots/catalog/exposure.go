@@ -64,7 +64,7 @@ func (u *update) anyExposed() bool { return len(take(exposedTable.key().all(u.tx
 // The life's own position stands in for that of the expiry, until it is doubted.
 func (u *update) noteDroppedExpiry(s *stored, l *life) {
 	if u.retired(u.Site) && s.Listed && u.anyExposed() {
-		kv.Store(u.tx, lifeKey(verdictTable, s, l.Born), &l.Born)
+		kv.Store(u.tx, lifeKey(policyExpiryTable, s, l.Born), &l.Born)
 	}
 }
 
@@ -74,13 +74,13 @@ func (u *update) doubtDroppedExpiries(checkpoint record.Dot) {
 	if !u.anyExposed() {
 		return
 	}
-	for _, verdict := range take(verdictTable.key().all(u.tx), -1) {
-		if kv.Decode[record.Dot](verdict.value) != lastDot(verdict.key) {
+	for _, expiry := range take(policyExpiryTable.key().all(u.tx), -1) {
+		if kv.Decode[record.Dot](expiry.value) != lastDot(expiry.key) {
 			continue
 		}
-		if u.exposed(exposedTable.key()) || u.exposed(exposedTable.rekey(verdict.key)) && !u.carries(idOfLifeKey(verdict.key)) {
-			u.doubt(verdict.key)
-			kv.Store(u.tx, verdict.key, &checkpoint)
+		if u.exposed(exposedTable.key()) || u.exposed(exposedTable.rekey(expiry.key)) && !u.carries(idOfLifeKey(expiry.key)) {
+			u.doubt(expiry.key)
+			kv.Store(u.tx, expiry.key, &checkpoint)
 		}
 	}
 }

@@ -116,6 +116,8 @@ func (u *update) apply(r *record.Record) {
 		u.applyClaims(r, b.Listed, true)
 	case b.Unlisted != nil:
 		u.applyClaims(r, b.Unlisted, false)
+	case b.Verdicts != nil:
+		u.applyVerdicts(b.Verdicts)
 	case b.Expire != nil:
 		u.applyExpire(r)
 	case b.Revive != nil:

@@ -17,6 +17,8 @@ import (
 type Entry struct {
 	ID       record.ID
 	Snapshot record.Snapshot
+	// Verdict is the detector's. It may be pending.
+	Verdict record.Verdict
 	// Sites are the members that list the snapshot, as far as this site has heard.
 	Sites []string
 	// Holders are Sites and the retired sites that listed it. One of those may return.
@@ -150,7 +152,7 @@ func (v *viewer) holders(s *stored) (sites, holders []string) {
 func (v *viewer) entry(s *stored) Entry {
 	e := Entry{
 		ID: s.id, Snapshot: s.snapshot, Listed: s.Listed, Expired: s.expired(), Released: s.releasedBy(v.Site),
-		Held: s.held(), Head: s.head(), Seq: s.PendingSeq, Ancestors: s.Up,
+		Held: s.held(), Head: s.head(), Seq: s.PendingSeq, Ancestors: s.Up, Verdict: verdictOf(v.r, s),
 		Arrived: duration(s.Arrived), Undeleted: duration(s.Undeleted),
 	}
 	e.Sites, e.Holders = v.holders(s)

@@ -262,7 +262,7 @@ func (u *update) end(s *stored, l *life) {
 		u.History.Gone++
 	}
 	u.History.Lives--
-	u.dropVerdict(s, born)
+	u.dropPolicyExpiry(s, born)
 	u.dropForget(s, born)
 	u.passExposureOn(s, born)
 	s.lastSuccessors = l.Successors

@@ -208,11 +208,15 @@ func (u *update) write(s *stored) {
 	if len(s.Lives) == 0 && s.counted != counted {
 		u.freed.Add(1)
 	}
+	if counted.Visible != s.counted.Visible {
+		u.indexUnjudged(s)
+	}
 	s.indexed, s.counted = indexed, counted
 
 	if len(s.Lives) == 0 {
 		u.tx.Delete(snapshotTable.key().id(s.id))
 		u.tx.Delete(costKey(s))
+		u.tx.Delete(verdictTable.key().id(s.id))
 		for _, c := range s.Claims {
 			if c.withdrawn() {
 				u.tx.Delete(damageKey(s.id, c.Site))

@@ -39,11 +39,14 @@ const (
 	damageTable   table = 'g' // ID site, while that site's claim is that it is damaged there
 	goneTable     table = 't' // dot, from then until a checkpoint says so
 
-	verdictTable table = 'y' // ID dot -> the position of a policy's expiry of that life
-	doubtTable   table = 'z' // ID dot -> state.Arrived, from when that expiry was put in doubt until it is judged again
-	forgetTable  table = 'f' // ID dot -> the position of this site's forget of that life
-	changeTable  table = 'i' // log    -> the position of its last change of the policies
-	exposedTable table = 'E' // ID dot -> nothing, if the members may have freed that life unjudged; no parts for all lives
+	verdictTable  table = 'V' // ID -> record.Verdict, merged from all sites
+	unjudgedIndex table = 'U' // host dataset order ID, while it is visible and its verdict is pending
+
+	policyExpiryTable table = 'y' // ID dot -> the position of a policy's expiry of that life
+	doubtTable        table = 'z' // ID dot -> state.Arrived, from when that expiry was put in doubt until it is judged again
+	forgetTable       table = 'f' // ID dot -> the position of this site's forget of that life
+	changeTable       table = 'i' // log    -> the position of its last change of the policies
+	exposedTable      table = 'E' // ID dot -> nothing, if the members may have freed that life unjudged; no parts for all lives
 
 	settingTable  table = 'o' // topic key             -> Setting
 	recordedTable table = 'q' // topic key             -> Setting, by the records, where a summary has overridden it

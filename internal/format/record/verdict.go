@@ -1,0 +1,96 @@
+package record
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+)
+
+// Flaws is a set of the ways in which a snapshot is worse than an earlier one.
+// Whether it is partial or torn is in its own record.
+type Flaws uint8
+
+const (
+	// Shrunken means that it has under half of the files or bytes.
+	Shrunken Flaws = 1 << iota
+	// Rewritten means that it has suddenly lost nearly all of the content.
+	Rewritten
+)
+
+// Verdict is what the detector found when it compared a snapshot with earlier ones. It is no part of the snapshot's ID.
+type Verdict struct {
+	// Judged is false while the verdict is pending. The other fields are then zero.
+	Judged bool  `cbor:"1,keyasint,omitempty"`
+	Flaws  Flaws `cbor:"2,keyasint,omitempty"`
+	// Compared are the snapshots that came just before this one. It was compared with them, and with their Keeps.
+	Compared []ID `cbor:"3,keyasint,omitempty"`
+	// Keeps are the last good snapshots from before a sudden loss, in order of ID.
+	// No policy expires them while this snapshot is the newest judged one of its job, on any branch.
+	Keeps []Kept `cbor:"4,keyasint,omitempty"`
+	// Follows is the date, in Unix seconds, of the newest import that this snapshot or an ancestor was compared with.
+	Follows int64 `cbor:"5,keyasint,omitempty"`
+	// Backups counts the job's earlier backups.
+	Backups uint32 `cbor:"6,keyasint,omitempty"`
+	// Renewed has the percentage of the content that each of the job's latest backups changed, this one first. Zeros at its end are left out.
+	Renewed []byte `cbor:"7,keyasint,omitempty"`
+}
+
+// Kept names an earlier snapshot with content that the judged one has lost.
+type Kept struct {
+	ID ID `cbor:"1,keyasint"`
+	// Flaws are those of the judged snapshot beside this one. They are empty if the loss is too small to report.
+	Flaws Flaws `cbor:"2,keyasint,omitempty"`
+	// Unread means that the site could not read this one, so that the next verdict must make the comparison.
+	Unread bool `cbor:"3,keyasint,omitempty"`
+}
+
+// Judgement is a verdict and the snapshot that it is about.
+type Judgement struct {
+	_       struct{} `cbor:",toarray"`
+	ID      ID
+	Verdict Verdict
+}
+
+// Pending reports that no site is known to have judged the snapshot.
+func (v Verdict) Pending() bool { return !v.Judged }
+
+// Shrunken reports whether the verdict has that flaw.
+func (v Verdict) Shrunken() bool { return v.Flaws&Shrunken != 0 }
+
+// Rewritten reports whether the verdict has that flaw.
+func (v Verdict) Rewritten() bool { return v.Flaws&Rewritten != 0 }
+
+// Merge joins two verdicts on one snapshot: the result has every flaw, and keeps every snapshot, that either does.
+// Neither the order of merges nor a repeated one changes it.
+func (v Verdict) Merge(other Verdict) Verdict {
+	if cmp.Or(cmp.Compare(other.Backups, v.Backups), bytes.Compare(other.Renewed, v.Renewed)) > 0 {
+		v.Backups, v.Renewed = other.Backups, other.Renewed
+	}
+	v.Judged, v.Flaws, v.Follows = v.Judged || other.Judged, v.Flaws|other.Flaws, max(v.Follows, other.Follows)
+	v.Compared = slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(v.Compared, other.Compared)), ID.Compare))
+	both := slices.SortedFunc(slices.Values(slices.Concat(v.Keeps, other.Keeps)), func(a, b Kept) int { return a.ID.Compare(b.ID) })
+	v.Keeps = nil
+	for _, k := range both {
+		if last := len(v.Keeps) - 1; last >= 0 && v.Keeps[last].ID == k.ID {
+			v.Keeps[last] = Kept{k.ID, k.Flaws | v.Keeps[last].Flaws, k.Unread || v.Keeps[last].Unread}
+		} else {
+			v.Keeps = append(v.Keeps, k)
+		}
+	}
+	return v
+}
+
+// OwnVerdict returns the verdict that a record of versions 1 to 3 has in itself. For any other it is pending.
+func (s *Snapshot) OwnVerdict() Verdict {
+	if s.Turnover == 0 && s.MadeBy != (Job{}) {
+		return Verdict{}
+	}
+	v := Verdict{Judged: true, Follows: s.Follows}
+	if s.Shrunken {
+		v.Flaws |= Shrunken
+	}
+	if s.Rewritten {
+		v.Flaws |= Rewritten
+	}
+	return v
+}

@@ -1,0 +1,78 @@
+package catalog
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/kv"
+)
+
+// Judge records the detector's verdicts and tells the other sites. It passes over snapshots that are unknown or judged already.
+func (c *Catalog) Judge(tx kv.Tx, judgements ...record.Judgement) {
+	u := c.begin(tx)
+	u.announceVerdicts(slices.DeleteFunc(slices.Clone(judgements), func(j record.Judgement) bool {
+		s := load(tx, j.ID)
+		return s == nil || verdictOf(tx, s).Judged
+	}))
+	u.finish()
+}
+
+// Unjudged yields the visible snapshots whose verdict is pending, by host and dataset and
+// then oldest first. An empty host or dataset matches all.
+func (c *Catalog) Unjudged(r kv.Reader, host, dataset string) iter.Seq2[DatasetName, record.ID] {
+	return func(yield func(DatasetName, record.ID) bool) {
+		s := selection{host, dataset}
+		for k := range s.prefix(unjudgedIndex).all(r) {
+			if id, ok := s.pick(k, nil); ok && !yield(datasetOf(k), id) {
+				return
+			}
+		}
+	}
+}
+
+func verdictOf(r kv.Reader, s *stored) record.Verdict {
+	v := s.snapshot.OwnVerdict()
+	if v.Pending() {
+		v, _ = kv.Load[record.Verdict](r, verdictTable.key().id(s.id))
+	}
+	return v
+}
+
+func (u *update) announceVerdicts(judgements []record.Judgement) {
+	appendBatches(u, judgements, func(batch []record.Judgement) record.Body { return record.Body{Verdicts: batch} })
+}
+
+// applyVerdicts merges each verdict with those that other sites have reached meanwhile.
+func (u *update) applyVerdicts(judgements []record.Judgement) {
+	for _, j := range judgements {
+		if s := load(u.tx, j.ID); s != nil && j.Verdict.Judged {
+			kv.Store(u.tx, verdictTable.key().id(s.id), new(verdictOf(u.tx, s).Merge(j.Verdict)))
+			u.tx.Delete(place(unjudgedIndex, &s.snapshot, s.id))
+		}
+	}
+}
+
+// restateVerdicts repeats the verdicts on snapshots that have a new life. A site that has
+// freed one, or that hears of it only from that life, has no use of the earlier records.
+func (u *update) restateVerdicts() {
+	var known []record.Judgement
+	for _, id := range with(u.revived) {
+		if v, judged := kv.Load[record.Verdict](u.tx, verdictTable.key().id(id)); judged && !u.Superseded(u.tx) {
+			known = append(known, record.Judgement{ID: id, Verdict: v})
+		}
+	}
+	u.revived = nil
+	u.announceVerdicts(known)
+}
+
+// indexUnjudged is for a snapshot that has become visible, or ceased to be.
+func (u *update) indexUnjudged(s *stored) {
+	switch k := place(unjudgedIndex, &s.snapshot, s.id); {
+	case verdictOf(u.tx, s).Judged:
+	case s.visible():
+		u.tx.Set(k, nil)
+	default:
+		u.tx.Delete(k)
+	}
+}
