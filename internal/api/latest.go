@@ -25,12 +25,7 @@ var (
 type Caveat struct {
 	// Rebuilding says why they are incomplete. It is empty if they are not.
 	Rebuilding string
-	// Doubt says why the site can't know whether they are.
-	Doubt string `cbor:",omitempty"`
 }
-
-// Why returns why the answers may be incomplete, or "".
-func (c Caveat) Why() string { return cmp.Or(c.Rebuilding, c.Doubt) }
 
 // LatestRequest says among which snapshots to choose. A field that is empty matches all.
 type LatestRequest struct {

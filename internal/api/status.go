@@ -15,8 +15,6 @@ var Status = rpc.Method[StatusRequest, SiteStatus]{Path: "/v1/status", Allow: rp
 type StatusRequest struct {
 	// Local forbids a node that is not serving to pass the question to the leader.
 	Local bool
-	// Lineage is that of the last status which the caller got from this site, or zero.
-	Lineage uint64
 }
 
 // SiteStatus is a site as one of its nodes sees it. Without a Leader, only
@@ -30,8 +28,6 @@ type SiteStatus struct {
 	Site       string `json:"site"`
 	AnsweredBy string `json:"answered_by"`
 	Leader     string `json:"leader"`
-	// Lineage changes when the site forms anew on empty disks. If part of the status is missing, it may repeat the request's.
-	Lineage uint64 `json:"-" cbor:"lineage"`
 	// Sites are the members of the mesh, for a caller whose profile lacks some.
 	Sites []SiteNodes `json:"-" cbor:"sites"`
 	// SafeToStop means that there are no StopRisks: with any one more node

@@ -13,12 +13,8 @@ import (
 func (a *app) listAt(ctx context.Context, do func(*client.Site) error) error {
 	return a.preferComplete(func(site *client.Site, complete bool) error {
 		if complete {
-			caveat, err := client.Call(ctx, site, api.Completeness, nil)
-			if err != nil {
+			if err := checkComplete(ctx, site); err != nil {
 				return err
-			}
-			if caveat.Why() != "" {
-				return rpc.Errorf(rpc.Rebuilding, "%s", caveat.Why())
 			}
 		}
 		return do(site)
@@ -71,8 +67,8 @@ func callWarning[Req, Resp any](ctx context.Context, a *app, method rpc.Method[R
 		if err != nil {
 			return err
 		}
-		if caveat.Why() != "" {
-			a.warnIncomplete(caveat.Why())
+		if caveat.Rebuilding != "" {
+			a.warnIncomplete(caveat.Rebuilding)
 		}
 		name = site.Name
 		resp, err = client.Call(ctx, site, method, req)

@@ -167,10 +167,10 @@ func siteNewCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:   "is-new NAME",
 		Short: "Say that an empty site has never run, so that it stops waiting for sites that have yet to start",
-		Long: `A site that starts empty takes itself to be rebuilding until it has heard from all the others.
-A new one knows better from the file first-start beside node.toml, if that is under a week old and its nodes can remove it.
-It must also reach the machines of another site, since the file may be a copy.
-Otherwise say so with this command. It is refused once another site has shown that it is not new.`,
+		Long: `A site that starts empty can't tell whether it is new or has lost its disks. It takes backups, but it
+is not healthy until it has heard from all the other sites, or has the whole catalog of one.
+If you start one site of a new mesh well before the rest, say so with this command.
+It is refused once another site has shown that this one has run before.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			a.siteName = args[0]

@@ -13,7 +13,6 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/cli/ui"
-	"github.com/meshvault/meshvault/internal/host/failover"
 	"github.com/meshvault/meshvault/internal/text"
 )
 
@@ -32,7 +31,7 @@ scripts should read "healthy" and "safe_to_stop_a_node" from --json. "problems" 
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			var s *api.SiteStatus
 			err := a.atSite(func(site *client.Site) (err error) {
-				if s, err = failover.Status(cmd.Context(), a.loaded, site); err == nil {
+				if s, err = client.Call(cmd.Context(), site, api.Status, &api.StatusRequest{}); err == nil {
 					site.SetLive(liveNodes(s))
 					site.SetMesh(s.Sites)
 				}

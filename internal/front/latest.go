@@ -23,7 +23,7 @@ func (f *front) completeness(ctx context.Context, _ *rpc.Empty) (*api.Caveat, er
 }
 
 func (f *front) caveat(r kv.Reader) api.Caveat {
-	return api.Caveat{Rebuilding: f.Catalog.Rebuild(r).String(), Doubt: f.Catalog.Doubt(r)}
+	return api.Caveat{Rebuilding: f.Catalog.Rebuild(r).String()}
 }
 
 func (f *front) findLatest(ctx context.Context, req *api.LatestRequest) (*api.LatestResponse, error) {

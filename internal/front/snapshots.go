@@ -54,7 +54,7 @@ func (f *front) snapshots(ctx context.Context, req *api.SnapshotsRequest) (*api.
 	}
 	page := snapshotPage{}
 	return &page.SnapshotsResponse, f.Group.Read(ctx, func(r kv.Reader) error {
-		if caveat := f.caveat(r).Why(); req.Complete && caveat != "" {
+		if caveat := f.caveat(r).Rebuilding; req.Complete && caveat != "" {
 			return rpc.Errorf(rpc.Rebuilding, "%s", caveat)
 		}
 		for e := range f.Catalog.Visible(r, host, req.Dataset, req.After) {
@@ -79,7 +79,7 @@ func (f *front) resolve(ctx context.Context, req *api.ResolveRequest) (*api.Reso
 	resp := &api.ResolveResponse{}
 	return resp, f.Group.Read(ctx, func(r kv.Reader) error {
 		chosen, err := f.byPrefix(r, req)
-		if caveat := f.caveat(r).Why(); caveat != "" && rpc.CodeOf(err) == rpc.NotFound {
+		if caveat := f.caveat(r).Rebuilding; caveat != "" && rpc.CodeOf(err) == rpc.NotFound {
 			return rpc.Errorf(rpc.NotFound, "%w; %s", err, caveat)
 		}
 		resp.Snapshot = f.describe(r, chosen)

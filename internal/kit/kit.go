@@ -107,9 +107,6 @@ func (k *Kit) writeAll() error {
 		if err := k.writeSite(site); err != nil {
 			return err
 		}
-		if err := k.markFirstStart(site); err != nil {
-			return err
-		}
 	}
 	return k.WriteAdmin("admin", k.AdminProfile())
 }
@@ -236,19 +233,7 @@ func (k *Kit) AddSite(site config.MeshSite) error {
 		}
 		return nil
 	}
-	if err := k.update(append(slices.Clone(k.Mesh.Sites), site), site); err != nil {
-		return err
-	}
-	return k.markFirstStart(site)
-}
-
-func (k *Kit) markFirstStart(site config.MeshSite) error {
-	for _, member := range site.Members() {
-		if err := config.MarkFirstStart(filepath.Dir(k.NodeConfig(member.Name))); err != nil {
-			return err
-		}
-	}
-	return nil
+	return k.update(append(slices.Clone(k.Mesh.Sites), site), site)
 }
 
 // update writes the folders of the site that changed, and then the list of sites.
@@ -335,6 +320,5 @@ func (k *Kit) writeNode(site config.MeshSite, member config.Member, kept config.
 		return err
 	}
 	defer config.SyncDir(filepath.Dir(dir))
-	config.ClearFirstStart(dir) // Only a site that is being founded or added gets the mark back.
 	return node.Save(dir)
 }

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
-	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/test/harness"
 	"github.com/meshvault/meshvault/test/lab/links"
 	"github.com/meshvault/meshvault/test/lab/mesh"
@@ -91,85 +90,66 @@ func TestAnEmptySiteThatIsCutOffSaysSoAndTakesBackups(t *testing.T) {
 	w.restoresLatest(a, newest)
 }
 
-func TestANewSiteIsHealthyBeforeTheOthersStart(t *testing.T) {
+func TestAFirstSiteIsHealthyOnAnOperatorsWordAndASecondOnMeetingIt(t *testing.T) {
 	w := start(t, 1, 3)
 	dir := t.TempDir()
-	addrs, err := w.Sites[0].Place.FreeAddresses(6)
+	addrs, err := w.Sites[0].Place.FreeAddresses(9)
 	w.check(err)
-	description := fmt.Sprintf("[[site]]\nname = 'a'\nnodes = [%q, %q, %q]\n[[site]]\nname = 'b'\nnodes = [%q, %q, %q]\n",
-		addrs[0], addrs[1], addrs[2], addrs[3], addrs[4], addrs[5])
+	description := ""
+	for i, name := range []string{"a", "b", "c"} {
+		description += fmt.Sprintf("[[site]]\nname = %q\nnodes = [%q, %q, %q]\n", name, addrs[3*i], addrs[3*i+1], addrs[3*i+2])
+	}
 	w.check(os.WriteFile(filepath.Join(dir, "mesh.toml"), []byte(description), 0o600))
 	w.Kit = filepath.Join(dir, "kit")
 	w.Profile = filepath.Join(w.Kit, "admin.profile")
 	w.check(w.anywhere(w.Sites[0], "init", filepath.Join(dir, "mesh.toml"), "--out", w.Kit).Err())
 
-	first := new(*w.Sites[0])
-	first.Name, first.Nodes = "a", nil
-	for i := range 3 {
-		first.Nodes = append(first.Nodes, w.newNode(first, fmt.Sprintf("a-%d", i+1)))
+	founder := func(name string) *mesh.Site {
+		site := new(*w.Sites[0])
+		site.Name, site.Nodes = name, nil
+		for i := range 3 {
+			site.Nodes = append(site.Nodes, w.newNode(site, fmt.Sprintf("%s-%d", name, i+1)))
+		}
+		return site
 	}
-	w.heal(first)
+	first, second := founder("a"), founder("b")
+	w.launch(first)
+	w.awaitProblem(first, "site is-new")
 	w.backup(first)
+	w.run(first, "site", "is-new", first.Name)
+	w.heal(first)
 	w.run(first, "policy", "set", "all", "--host", "*", "--keep-last", "3")
 	w.verify(first)
 
-	// With the same folders a second time, only an operator can tell.
-	w.destroy(first.Nodes...)
-	w.launch(first)
-	w.awaitProblem(first, "site is-new")
-	w.run(first, "site", "is-new", first.Name)
-	w.heal(first)
+	w.heal(second) // The third has never started.
+	w.verify(second)
 }
 
-// A kit from which the nodes' folders were only copied still says that the site has never run.
-func TestAWipedSiteIsNotNewForHavingTheKitsMark(t *testing.T) {
-	t.Parallel()
-	for name, env := range map[string][]string{"its operator has seen it": nil, "the kit is old": {"MESHVAULT_CLOCK_OFFSET=720h"}} {
-		t.Run(name, func(t *testing.T) {
-			w := start(t, 2, 3)
-			a, b := w.Sites[0], w.Sites[1]
-			w.backup(a, "--wait-for", "all")
-			w.heal(a)
-			kill(b.Nodes...)
-			w.destroy(a.Nodes...)
-			for _, n := range a.Nodes {
-				w.check(config.MarkFirstStart(filepath.Join(w.Kit, "nodes", n.Name)))
-				w.check(n.Start(env...))
-			}
-			if env == nil {
-				w.eventually("the site to take itself for new", func() bool { return harness.Run(t, a, nil, "site", "lost").Exit == 0 })
-			}
-			w.awaitProblem(a, "is rebuilding")
-			w.refused(a, "is rebuilding", "site", "lost") // That waits for longer than a new site would.
-			if said := harness.Run(t, a, nil, "snapshots").Stderr; !strings.Contains(string(said), "is rebuilding") {
-				t.Errorf("the list came with %q", said)
-			}
-			w.launch(b)
-			w.heal(a)
-			w.verify(a)
-		})
-	}
-}
-
-func TestASiteThatOnlyAssumesThatItIsNewSaysSoWithItsAnswers(t *testing.T) {
+func TestAWipedSiteIsRebuildingWhileTheOthersAreStopped(t *testing.T) {
 	w := start(t, 2, 3)
 	a, b := w.Sites[0], w.Sites[1]
 	id := w.backup(a, "--wait-for", "all")
 	kill(b.Nodes...)
 	w.destroy(a.Nodes...)
-	for _, n := range a.Nodes {
-		w.check(config.MarkFirstStart(filepath.Join(w.Kit, "nodes", n.Name)))
+	for _, n := range a.Nodes { // The folders become as an earlier release's kit had them.
+		w.check(os.RemoveAll(w.config(n).LastRunFile()))
+		mark := "This node's site had never run. The node removes this file. Written " + time.Now().UTC().Format(time.RFC3339)
+		w.check(os.WriteFile(filepath.Join(w.config(n).Dir, "first-start"), []byte(mark), 0o600))
 	}
 	w.launch(a)
-	// No status is asked for, since that would tell the site that it has run before.
-	w.eventually("the site to take itself for new", func() bool { return harness.Run(t, a, nil, "site", "lost").Exit == 0 })
+	w.eventually("the site to form", func() bool { return harness.Run(t, a, nil, "snapshots").Exit == 0 })
+	w.refused(a, "is rebuilding", "site", "lost") // That waits for longer than a sole site would.
 	for exit, commands := range [][][]string{{{"snapshots"}, {"trash"}}, {{"ls", "latest", "--host", "web"}, {"ls", id}}} {
 		for _, command := range commands {
-			if said := harness.Exits(t, exit, a, nil, command...).Stderr; !strings.Contains(string(said), "only assumes that it is new") {
-				t.Errorf("%v said %q", command, said)
+			if said := harness.Run(t, a, nil, command...); said.Exit < exit || !strings.Contains(string(said.Stderr), "is rebuilding") {
+				t.Errorf("%v said %q, with exit %d", command, said.Stderr, said.Exit)
 			}
 		}
 	}
+	w.awaitProblem(a, "is rebuilding")
+	w.launch(b)
+	w.heal(a)
+	w.verify(a)
 }
 
 func TestTheFirstSiteIsRebuiltAfterASecondWasAdded(t *testing.T) {

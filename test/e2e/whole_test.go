@@ -142,15 +142,11 @@ func TestAnExportForASiteThatIsOutOfContactLeavesNothingOut(t *testing.T) {
 	}
 }
 
-func TestAWipedSiteThatIsCutOffDoesNotBelieveTheKitsMark(t *testing.T) {
+func TestAWipedSiteThatIsCutOffIsRebuilding(t *testing.T) {
 	w, _ := cutOff(t, 0, 1<<10)
 	site := w.Sites[1]
 	w.destroy(site.Nodes...)
-	for _, n := range site.Nodes {
-		w.check(config.MarkFirstStart(filepath.Join(w.Kit, "nodes", n.Name)))
-	}
 	w.launch(site)
-	// No status is asked for, since that would tell the site that it has run before.
 	w.eventually("the site to form", func() bool { return harness.Run(t, site, nil, "snapshots").Exit == 0 })
 	w.refused(site, "is rebuilding", "site", "lost") // That waits for longer than a new site would.
 }

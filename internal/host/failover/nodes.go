@@ -1,16 +1,13 @@
 package failover
 
 import (
-	"context"
 	"crypto/sha256"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 
-	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/host/cache"
@@ -59,17 +56,4 @@ func remember(path, text string) {
 		_ = os.MkdirAll(filepath.Dir(path), 0o700)
 		_ = config.WriteFile(path, []byte(text+"\n"))
 	}
-}
-
-// Status asks a site for its status. It also tells the site what it was at the last such
-// call: one that is wiped and cut off may have no other way to learn that it is not new.
-func Status(ctx context.Context, profile *config.Profile, site *client.Site) (*api.SiteStatus, error) {
-	path := memoryFile(profile, "lineage", site.Name)
-	text, _ := os.ReadFile(path)
-	known, _ := strconv.ParseUint(strings.TrimSpace(string(text)), 16, 64)
-	s, err := client.Call(ctx, site, api.Status, &api.StatusRequest{Lineage: known})
-	if err == nil && s.Lineage != 0 && s.Lineage != known {
-		remember(path, strconv.FormatUint(s.Lineage, 16))
-	}
-	return s, err
 }

@@ -224,8 +224,8 @@ func (all replies) decide(chosenSite bool) (*reply, error) {
 		return nil, fmt.Errorf("%s, so it can't tell which snapshot is the latest; wait for that, or use another site", first.Rebuilding)
 	case pending != nil && (best == nil || !chosenSite || best.Rebuilding != ""):
 		return nil, outOfReach(pending, best)
-	case best == nil && first.Why() != "":
-		return nil, fmt.Errorf("%s, and lists %w yet", first.Why(), ErrNone)
+	case best == nil && first.Rebuilding != "":
+		return nil, fmt.Errorf("%s, and lists %w yet", first.Rebuilding, ErrNone)
 	case best == nil:
 		return nil, fmt.Errorf("site %s lists %w; `meshvault snapshots` shows what it has", first.site.Name, ErrNone)
 	}
@@ -260,8 +260,8 @@ func (all replies) explain(best *reply, notify func(string, ...any)) {
 		switch {
 		case r.LatestResponse == nil:
 			notify("warning: site %s may have a newer one: %v", r.site.Name, cmp.Or(r.err, errors.New("it did not answer")))
-		case r.Why() != "" && r == best:
-			notify("warning: the answer may be incomplete, since %s", r.Why())
+		case r.Rebuilding != "" && r == best:
+			notify("warning: the answer may be incomplete, since %s", r.Rebuilding)
 		}
 	}
 	if s.Shrunken {

@@ -4,13 +4,11 @@ import (
 	"context"
 	"time"
 
-	"github.com/meshvault/meshvault/internal/clock"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
-	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // receipt is a batch in the site's own log, where what a node says of it counts.
@@ -32,7 +30,6 @@ type commands struct {
 	start   consensus.Command[catalog.Beginning, rpc.Empty]
 	learn   consensus.Command[catalog.Summary, rpc.Empty]
 	alone   consensus.Command[rpc.Empty, rpc.Empty]
-	hasRun  consensus.Command[time.Time, rpc.Empty]
 	set     consensus.Command[record.Setting, rpc.Empty]
 	assign  consensus.Command[catalog.Assignment, rpc.Empty]
 	succeed consensus.Command[catalog.Succession, rpc.Empty]
@@ -44,8 +41,16 @@ type commands struct {
 func Commands(c *catalog.Catalog) []consensus.AnyCommand {
 	all := newCommands(c)
 	return []consensus.AnyCommand{
-		all.receive, all.start, all.learn, all.alone, all.hasRun, all.set, all.assign, all.succeed, all.introduce,
+		all.receive, all.start, all.learn, all.alone, all.set, all.assign, all.succeed, all.introduce,
 		receiveCommand(c, "catalog.receive", c.ReceiveAsSecondRelease),
+		consensus.Change("catalog.alone", func(tx kv.Tx, _ *rpc.Empty) error {
+			c.GoOnAloneAsThirdRelease(tx)
+			return nil
+		}),
+		consensus.Change("catalog.has-run", func(tx kv.Tx, now *time.Time) error {
+			c.HasRunAsThirdRelease(tx, *now)
+			return nil
+		}),
 	}
 }
 
@@ -75,12 +80,8 @@ func newCommands(c *catalog.Catalog) commands {
 			c.Learn(tx, s)
 			return nil
 		}),
-		alone: consensus.Change("catalog.alone", func(tx kv.Tx, _ *rpc.Empty) error {
+		alone: consensus.Change("catalog.alone.2", func(tx kv.Tx, _ *rpc.Empty) error {
 			c.GoOnAlone(tx)
-			return nil
-		}),
-		hasRun: consensus.Change("catalog.has-run", func(tx kv.Tx, now *time.Time) error {
-			c.HasRunBefore(tx, *now)
 			return nil
 		}),
 		succeed: consensus.Command[catalog.Succession, rpc.Empty]{
@@ -111,22 +112,5 @@ func (g *Gossip) Set(ctx context.Context, topic, key string, value []byte) error
 func (g *Gossip) Assign(ctx context.Context, a catalog.Assignment) error {
 	a.Try = TryOf(ctx)
 	_, err := g.commands.assign.Propose(ctx, g.config.Group, &a)
-	return err
-}
-
-// HasRunBefore proposes catalog.Catalog.HasRunBefore, unless that can have no effect.
-func (g *Gossip) HasRunBefore(ctx context.Context) error {
-	// A site that has yet to start its catalog is waited for, since it may be about to take itself for new.
-	for g.caughtUp() != nil {
-		if !wait.Sleep(ctx, lookEvery) {
-			return g.caughtUp()
-		}
-	}
-	assumes := false
-	g.config.Group.Look(func(r kv.Reader) { assumes = g.config.Catalog.AssumesNew(r) })
-	if !assumes {
-		return nil
-	}
-	_, err := g.commands.hasRun.Propose(ctx, g.config.Group, new(clock.Now()))
 	return err
 }

@@ -33,9 +33,8 @@ type Config struct {
 	Client *rpc.Client
 	Creds  *trust.Credentials
 	Log    *slog.Logger
-	// FirstStart reports whether this node is known never to have been part of a
-	// running site. It is called once, when the site has formed. Nil means no.
-	FirstStart func() bool
+	// AlonePatience, if not zero, replaces alonePatience.
+	AlonePatience time.Duration
 	// HadPeers means that this node is known to have run in a mesh of several sites.
 	HadPeers bool
 	// Rebuilt numbers the rebuild of the site from which this node has its configuration, if any.
@@ -49,15 +48,10 @@ type Gossip struct {
 
 	// receiving counts the batches that this node is committing.
 	receiving atomic.Int32
-	// reached means that a machine of another site has answered this node, if only to refuse the connection.
-	reached atomic.Bool
-	// metOtherVersion means that a node of another site has refused this one for its version.
-	metOtherVersion atomic.Bool
 
-	config     Config
-	commands   commands
-	firstStart func() bool
-	callers    *rpc.Callers
+	config   Config
+	commands commands
+	callers  *rpc.Callers
 
 	mu       sync.Mutex
 	contacts map[string]Contact // nil unless this node leads
@@ -67,7 +61,6 @@ type Gossip struct {
 func New(config Config) *Gossip {
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	g := &Gossip{config: config, commands: newCommands(config.Catalog), Strained: func(string) bool { return false }}
-	g.firstStart = sync.OnceValue(func() bool { return config.FirstStart != nil && config.FirstStart() })
 	g.callers = rpc.WatchCallers(config.Mux)
 	callersMethod.Handle(config.Mux, g.serveCallers)
 	greetMethod.Handle(config.Mux, g.serveGreeting)
@@ -80,18 +73,11 @@ func New(config Config) *Gossip {
 
 // Run keeps a link to every other site whenever this node leads, until ctx ends.
 func (g *Gossip) Run(ctx context.Context) {
-	var formed sync.WaitGroup
-	defer formed.Wait()
-	formed.Go(func() {
-		if g.config.Group.WaitReady(ctx) == nil {
-			g.firstStart()
-		}
-	})
 	g.config.Group.WhileLeader(ctx, g.lead)
 }
 
 const (
-	// alonePatience is how long a new site waits for the others to start.
+	// alonePatience is how long an empty site that knows of no other waits for a call from one that was added later.
 	alonePatience = 4 * time.Second
 	// lookEvery is the least time between two looks for new members and addresses.
 	lookEvery = 250 * time.Millisecond
@@ -107,7 +93,7 @@ func (g *Gossip) lead(ctx context.Context) {
 	linked := map[string]bool{g.config.Catalog.Site: true}
 	for began := time.Now(); ; {
 		changed := g.config.Group.Changed()
-		if err := cmp.Or(g.start(ctx, time.Since(began) > alonePatience), g.announce(ctx)); err != nil && ctx.Err() == nil {
+		if err := cmp.Or(g.start(ctx, time.Since(began) > cmp.Or(g.config.AlonePatience, alonePatience)), g.announce(ctx)); err != nil && ctx.Err() == nil {
 			g.config.Log.Warn("cannot record the site's addresses yet", "error", err)
 		}
 		for _, site := range g.sites() {
@@ -123,29 +109,21 @@ func (g *Gossip) lead(ctx context.Context) {
 	}
 }
 
-// start records the founders of the mesh in a catalog that has none. Once the
-// others have had their time, it lets a new site go on without them.
+// start records the founders of the mesh in a catalog that has none. It also lets
+// the site go on without sites that have never run, once it has heard from another or waited for one.
 func (g *Gossip) start(ctx context.Context, waited bool) (err error) {
 	c := g.config.Catalog
 	var founders []record.Site
 	var alone bool
-	g.config.Group.Look(func(r kv.Reader) { founders, alone = c.Founders(r), c.MayGoOnAlone(r) && g.mayBeFirst(r) })
+	g.config.Group.Look(func(r kv.Reader) { founders, alone = c.Founders(r), c.MayGoOnAlone(r) && (waited || !c.Replaying(r)) })
 	switch {
 	case founders != nil:
-		beginning := &catalog.Beginning{Founders: founders, Added: c.Added, New: g.firstStart(), HadPeers: g.config.HadPeers, Now: clock.Now()}
+		beginning := &catalog.Beginning{Founders: founders, Added: c.Added, HadPeers: g.config.HadPeers, Now: clock.Now()}
 		_, err = g.commands.start.Propose(ctx, g.config.Group, beginning)
-	case alone && waited:
+	case alone:
 		_, err = g.commands.alone.Propose(ctx, g.config.Group, &rpc.Empty{})
 	}
 	return err
-}
-
-// mayBeFirst reports whether the mesh may have no history for an empty site to get. One that was added
-// has a sponsor that has run. One that is cut off has only the mark of a first start, which may be a copy.
-// A site that runs another version has started, and can't say what it has.
-func (g *Gossip) mayBeFirst(r kv.Reader) bool {
-	c := g.config.Catalog
-	return !c.WasAdded() && !g.metOtherVersion.Load() && (g.reached.Load() || len(c.Sites(r)) <= 1)
 }
 
 // CatchUp fetches the newest records from each of the given sites, at any node,

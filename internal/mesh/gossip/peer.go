@@ -7,7 +7,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/clock"
@@ -133,7 +132,6 @@ func (p *peer) connect(ctx context.Context) (greeting, bool) {
 			return greeting{}, false
 		case opened := <-results:
 			if opened.err == nil {
-				p.reached.Store(true)
 				return opened, true
 			}
 			delete(underWay, opened.route)
@@ -141,12 +139,6 @@ func (p *peer) connect(ctx context.Context) (greeting, bool) {
 				patience = min(2*patience, dialTimeout<<maxDoublings) // The link works, and may be very slow.
 			}
 			p.missed(ctx, opened.err)
-			if errors.Is(opened.err, rpc.ErrVersion) {
-				p.metOtherVersion.Store(true)
-			}
-			if opened.route.client.Connected() || errors.Is(opened.err, syscall.ECONNREFUSED) {
-				p.reached.Store(true)
-			}
 			if tried < quick {
 				pace.Reset(0) // One dead node says nothing of the next.
 			}

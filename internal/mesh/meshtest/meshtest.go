@@ -14,6 +14,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/format/block"
 	"github.com/meshvault/meshvault/internal/format/chunk"
@@ -100,7 +101,7 @@ func (s *Site) wire(n *Node, o Options) *Node {
 	var err error
 	n.Parts, err = datapath.Open(datapath.Config{
 		Store:   store.Config{Group: n.Group, Client: n.Client, Mux: n.Mux, FS: n.FS, Dir: "/", Capacity: o.Capacity},
-		Catalog: s.Catalog, Credentials: n.Creds, FirstStart: func() bool { return o.Sites <= 1 }, Log: slog.New(slog.DiscardHandler),
+		Catalog: s.Catalog, Credentials: n.Creds, AlonePatience: time.Nanosecond, Log: slog.New(slog.DiscardHandler),
 	})
 	Must(s.tb, err)
 	n.Cleanup(func() { _ = n.Store.Close() })

@@ -45,11 +45,11 @@ type Config struct {
 	Catalog     *catalog.Catalog
 	Credentials *trust.Credentials
 	Trash       time.Duration
-	// FirstStart, HadPeers and Rebuilt are as in gossip.Config.
-	FirstStart func() bool
-	HadPeers   bool
-	Rebuilt    int64
-	Log        *slog.Logger
+	// AlonePatience, HadPeers and Rebuilt are as in gossip.Config.
+	AlonePatience time.Duration
+	HadPeers      bool
+	Rebuilt       int64
+	Log           *slog.Logger
 }
 
 // Parts are one node's.
@@ -75,7 +75,7 @@ func Open(cfg Config) (*Parts, error) {
 	p.Gate.Repair = p.Repair.AddSpare
 	p.Gossip = gossip.New(gossip.Config{
 		Catalog: cat, Group: group, Mux: mux, Client: client, Creds: cfg.Credentials, Log: log,
-		FirstStart: cfg.FirstStart, HadPeers: cfg.HadPeers, Rebuilt: cfg.Rebuilt,
+		AlonePatience: cfg.AlonePatience, HadPeers: cfg.HadPeers, Rebuilt: cfg.Rebuilt,
 	})
 	p.Meter = usage.New(usage.Config{Catalog: cat, Group: group, Gossip: p.Gossip, Space: chunks.Space, Have: chunks.Have, Mux: mux, Client: client})
 	p.Replicator = replicate.New(replicate.Config{

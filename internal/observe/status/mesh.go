@@ -27,14 +27,6 @@ const greetingTime = 4 * time.Second
 // Catalog is the Section on snapshots and on contact with the other sites.
 func Catalog(group *consensus.Group, cat *catalog.Catalog, links *gossip.Gossip, trash *expiry.Expiry) Section {
 	return func(ctx context.Context, s *api.SiteStatus) error {
-		if s.Lineage != 0 && s.Lineage != group.Lineage() {
-			telling, cancel := context.WithTimeout(ctx, consensus.BusyPatience)
-			defer cancel()
-			if err := links.HasRunBefore(telling); err != nil {
-				return err
-			}
-		}
-		s.Lineage = group.Lineage()
 		// The contacts come first, so that the state has whatever a first contact has brought.
 		asking, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
@@ -87,13 +79,11 @@ func describeStanding(s *api.SiteStatus, cat *catalog.Catalog, r kv.Reader, cont
 	case inContact && !slices.Contains(cat.MemberNames(r), s.Site):
 		s.Problem("no other site has heard that this one was added; at one of them, run `meshvault site add %s --kit KIT`", s.Site)
 	case s.Rebuilding && !rebuild.Returned && rebuild.Records == 0 && rebuild.Stage != catalog.Fetching && (!cat.WasAdded() || rebuild.Stage != catalog.Replaying):
-		s.Problem("%s (for a site that has never run, see `meshvault site is-new --help`)", rebuild)
+		s.Problem("%s; if it has never run before, start the other sites, or run `meshvault site is-new %s`", rebuild, s.Site)
 	case s.Rebuilding:
 		s.Problem("%s", rebuild)
 	case slices.ContainsFunc(unsynced, mayYetAnswer):
 		s.Problem("the site has just started, and is asking the others whether it has lost anything")
-	case len(unsynced) > 0 && cat.AssumesNew(r):
-		s.Warn("%s", cat.Doubt(r))
 	case len(unsynced) > 0:
 		s.Warn("since its last cold start the site has not heard from %s, so it cannot apply policies or free snapshots yet",
 			strings.Join(unsynced, ", "))

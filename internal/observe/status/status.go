@@ -50,13 +50,13 @@ func (r *Reporter) answer(ctx context.Context, req *api.StatusRequest) (*api.Sit
 	if leader, ok := r.Group.LeaderElsewhere(); ok && !req.Local && r.Group.Blocked() != "" {
 		ctx, cancel := context.WithTimeout(ctx, 2*patience)
 		defer cancel()
-		if s, err := api.Status.Call(ctx, r.Client, leader, &api.StatusRequest{Local: true, Lineage: req.Lineage}); err == nil {
+		if s, err := api.Status.Call(ctx, r.Client, leader, &api.StatusRequest{Local: true}); err == nil {
 			if judged, err := r.vetAt(ctx, leader); judged {
 				return s, cmp.Or(err, r.mux.Vet(rpc.Caller(ctx)))
 			}
 		}
 	}
-	s := r.report(ctx, req.Lineage)
+	s := r.Report(ctx)
 	return s, r.vet(ctx, s)
 }
 
@@ -68,11 +68,9 @@ func (r *Reporter) ForCaller(ctx context.Context) (*api.SiteStatus, error) {
 
 // Report describes the site as this node sees it. Whatever it cannot find out
 // counts as a problem, so a site is never called healthy for lack of news.
-func (r *Reporter) Report(ctx context.Context) *api.SiteStatus { return r.report(ctx, 0) }
-
-func (r *Reporter) report(ctx context.Context, knownLineage uint64) *api.SiteStatus {
+func (r *Reporter) Report(ctx context.Context) *api.SiteStatus {
 	s := &api.SiteStatus{
-		Site: r.Site, AnsweredBy: r.Group.Self().Name, Lineage: knownLineage,
+		Site: r.Site, AnsweredBy: r.Group.Self().Name,
 		Problems: []string{}, StopRisks: []string{}, Warnings: []string{}, Nodes: []api.NodeStatus{}, Peers: []api.PeerStatus{},
 	}
 	sections := r.Sections

@@ -29,13 +29,12 @@ const (
 	Fetching
 )
 
-// rebuild is the row that exists while the site is rebuilding. Only Start,
-// Learn and HasRunBefore create it.
+// rebuild is the row that exists while the site is rebuilding. Start and Learn create it.
 type rebuild struct {
 	Stage      Stage
 	RolledBack bool
-	// New means that, for all anyone knows, the site has never run before. It
-	// then waits only for the members that have.
+	// New means that the site has never run before, by the word of an operator or by
+	// another site's whole catalog. It then waits only for the members that have.
 	New bool
 	// Returned means that another site has shown it to have run before.
 	Returned bool
@@ -86,9 +85,9 @@ func (b *rebuild) replaying() bool { return b != nil && b.Stage == Replaying }
 type Beginning struct {
 	// Founders founded the mesh, and Added joined it later.
 	Founders, Added []record.Site
-	// New means that the site's nodes have never run before.
+	// New is set only in the entries that the first three releases left in a site's log.
 	New bool
-	// HadPeers means that they have, and that the mesh then had another site.
+	// HadPeers means that the site's nodes have run before, in a mesh with another site.
 	HadPeers bool
 	Now      time.Time
 }
@@ -189,47 +188,28 @@ func anyGoal(r kv.Reader, test func(goal) bool) bool {
 // MayGoOnAlone reports whether GoOnAlone would have an effect.
 func (c *Catalog) MayGoOnAlone(r kv.Reader) bool {
 	b := loadRebuild(r)
-	return b.replaying() && (b.New || b.Lone && !b.HadPeers) && !c.halfway(r)
+	switch {
+	case b == nil || c.halfway(r):
+		return false
+	case b.Stage == Replaying:
+		return b.Lone && !b.HadPeers
+	}
+	return b.Stage == Syncing && !b.Returned && !b.New
 }
 
-// GoOnAlone lets a site that is new, or knows of no other, stop waiting for a first contact.
-// The leader calls it once the others have had a moment to answer.
+// GoOnAlone ends a wait for sites that have never run. That is safe for an empty site that knows of no other,
+// and for one that has another's whole catalog and finds no past of its own there. Any other needs DeclareNew.
 func (c *Catalog) GoOnAlone(tx kv.Tx) {
 	if c.MayGoOnAlone(tx) {
-		u, b := c.begin(tx), loadRebuild(tx)
-		if b.New {
-			tx.Set(assumedRow.key(), nil)
-		}
-		u.endReplay(b)
-		u.finish()
+		c.goOnAsNew(tx, loadRebuild(tx))
 	}
 }
 
-// AssumesNew reports whether the site takes itself for new on no other word than
-// the mark of a first start, which may be a copy, and has yet to hear from any of its peers.
-func (c *Catalog) AssumesNew(r kv.Reader) bool {
-	_, assumed := r.Get(assumedRow.key())
-	if b := loadRebuild(r); !assumed && (!b.replaying() || !b.New) || loadState(r).Synced {
-		return false
-	}
-	return !slices.ContainsFunc(slices.Collect(maps.Values(c.Authors(r))), func(site string) bool { return site != c.Site })
-}
-
-// Doubt says why the answers of a site that AssumesNew may be incomplete. At any other it is empty.
-func (c *Catalog) Doubt(r kv.Reader) string {
-	if !c.AssumesNew(r) {
-		return ""
-	}
-	return fmt.Sprintf("site %s only assumes that it is new: if it has run before, it has lost all that it held, and learns so from %s",
-		c.Site, strings.Join(c.Unsynced(r), " or "))
-}
-
-// HasRunBefore begins a rebuild at a site that AssumesNew, on the word of someone who knew it with other disks.
-func (c *Catalog) HasRunBefore(tx kv.Tx, now time.Time) {
-	if c.AssumesNew(tx) {
-		tx.Delete(assumedRow.key())
-		kv.Store(tx, rebuildRow.key(), &rebuild{Stage: Replaying, LeastOrder: orderAt(now)})
-	}
+func (c *Catalog) goOnAsNew(tx kv.Tx, b *rebuild) {
+	u := c.begin(tx)
+	b.New = true
+	u.endReplay(b)
+	u.finish()
 }
 
 // DeclareNew is GoOnAlone on an operator's word that the site has never run before.
@@ -241,10 +221,7 @@ func (c *Catalog) DeclareNew(tx kv.Tx) error {
 		return rpc.Errorf(rpc.Conflict, "%s, and another site has a history for it to read; wait for that, "+
 			"or `meshvault site retire` the sites that are gone for good", c.Rebuild(tx))
 	case b.Stage != Fetching:
-		u := c.begin(tx)
-		b.New = true
-		u.endReplay(b)
-		u.finish()
+		c.goOnAsNew(tx, b)
 	}
 	tx.Delete(assumedRow.key())
 	return nil

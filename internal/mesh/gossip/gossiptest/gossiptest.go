@@ -117,7 +117,7 @@ func (m *Mesh) boot(tb testing.TB, c *catalog.Catalog, options Options, founded 
 			}
 			g := gossip.New(gossip.Config{
 				Catalog: c, Group: n.Group, Mux: n.Mux, Client: n.Client, Creds: n.Creds,
-				FirstStart: func() bool { return len(options.Sites) == 1 },
+				AlonePatience: time.Nanosecond,
 			})
 			s.gossips.Store(n, g)
 			n.Go(func(ctx context.Context) {
