@@ -2,16 +2,25 @@ package record
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/fxamacker/cbor/v2"
 	"lukechampine.com/blake3"
 )
 
-// Version is the format version of records, and the first of snapshots.
+// Version is the latest version of signed records that this program reads.
+// A later release raises it only in a record that a reader must not pass over.
 const Version = 1
 
 // ErrCorrupt is wrapped by every error about bytes that are not what they claim to be.
 var ErrCorrupt = errors.New("corrupt record")
+
+// ErrNewer is wrapped by the error for what only a later release can read.
+var ErrNewer = errors.New("upgrade it")
+
+func errNewer(what string, version, latest uint64) error {
+	return fmt.Errorf("%s has format version %d, and this program reads up to %d: %w", what, version, latest, ErrNewer)
+}
 
 // Hashes of different things start differently, so that no chunk's name is
 // also a snapshot's ID or a record's hash.
@@ -23,11 +32,10 @@ const (
 var (
 	encoding = must(canonical().EncMode())
 	decoding = must(cbor.DecOptions{
-		DupMapKey:         cbor.DupMapKeyEnforcedAPF,
-		IndefLength:       cbor.IndefLengthForbidden,
-		MaxArrayElements:  MaxSize,
-		TagsMd:            cbor.TagsForbidden,
-		ExtraReturnErrors: cbor.ExtraDecErrorUnknownField,
+		DupMapKey:        cbor.DupMapKeyEnforcedAPF,
+		IndefLength:      cbor.IndefLengthForbidden,
+		MaxArrayElements: MaxSize,
+		TagsMd:           cbor.TagsForbidden,
 	}.DecMode())
 )
 

@@ -2,6 +2,7 @@ package record
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 )
 
@@ -104,6 +105,9 @@ func (s Signed) SignedBy(key ed25519.PublicKey) bool {
 
 // Decode reads the record. It does not check the signature, since the record
 // itself says whose key to check it with.
+//
+// It ignores the keys of a map that it doesn't know, so it is s that must be stored
+// and sent on. The error wraps ErrNewer if the record or its snapshot has a later version.
 func (s Signed) Decode() (*Record, error) {
 	if len(s) > MaxSize {
 		return nil, fmt.Errorf("%w: %d bytes, and the limit is %d", ErrCorrupt, len(s), MaxSize)
@@ -112,11 +116,20 @@ func (s Signed) Decode() (*Record, error) {
 	err := decoding.Unmarshal(s.content(), &r)
 	switch {
 	case r.Version > Version:
-		return nil, fmt.Errorf("record has format version %d, and this program reads %d: upgrade it", r.Version, Version)
+		return nil, errNewer("record", uint64(r.Version), Version)
 	case err != nil:
 		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	case r.Version != Version || r.Site == "" || r.At.Log == 0 || r.At.Seq == 0:
 		return nil, fmt.Errorf("%w: incomplete header", ErrCorrupt)
+	}
+	snapshot := r.Body.Commit
+	if r.Body.Revive != nil {
+		snapshot = r.Body.Revive.Snapshot
+	}
+	if len(snapshot) > 0 && !isOld(snapshot) {
+		if _, err := DecodeSnapshot(snapshot); errors.Is(err, ErrNewer) {
+			return nil, err
+		}
 	}
 	return &r, nil
 }

@@ -14,8 +14,8 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 )
 
-// ID names a snapshot. It is the hash of the snapshot's canonical encoding,
-// so it means the same bytes at every site.
+// ID names a snapshot. It is the hash of the bytes that its origin wrote,
+// so it is the same at every site and in every release.
 type ID [32]byte
 
 // ParseID reads an ID from its 64 hexadecimal digits.
@@ -78,8 +78,8 @@ func unhex(dst, text []byte, what string) error {
 
 // Snapshot describes one backup of one dataset.
 //
-// It has no CBOR methods of its own, so that other messages can embed it.
-// Encode gives the canonical bytes.
+// One that was decoded keeps its bytes, which may have fields that this program doesn't know.
+// Changing its fields changes neither those bytes nor its ID. See Reencode.
 type Snapshot struct {
 	Host    string `json:"host"`
 	Dataset string `json:"dataset"`
@@ -136,6 +136,19 @@ type Snapshot struct {
 	Spares []Spared `json:"spares,omitempty"`
 	// Private says that the folder which is stored as "/" was not open to all. The manifest has no entry for it.
 	Private bool `json:"private,omitzero"`
+	// Carries says that the host carried forward from the base what it could not read. Dropped then counts
+	// the omitted items that it could not carry, and of which the base has or may have content.
+	Carries bool   `json:"carries,omitzero"`
+	Dropped uint64 `json:"dropped,omitzero"`
+	// Kind says what the manifest holds. It is empty for files.
+	Kind string `json:"kind,omitzero"`
+	// LockedUntil is the end, in Unix seconds, of the lock that it was committed with, or zero.
+	LockedUntil int64 `json:"locked_until,omitzero"`
+	// Annotations are notes of the program that made it. See MaxAnnotations.
+	Annotations map[string]string `json:"annotations,omitempty"`
+
+	// encoded is what it was decoded from, or empty.
+	encoded string
 }
 
 // KnowsMounts reports whether the manifest marks every folder at which a file system was mounted.
@@ -153,158 +166,4 @@ func (s *Snapshot) Compare(other *Snapshot) int {
 		return s.Time.Compare(other.Time)
 	}
 	return cmp.Compare(s.Order, other.Order)
-}
-
-// snapshotBytes is the canonical form of a Snapshot: a CBOR array.
-type snapshotBytes struct {
-	_                              struct{} `cbor:",toarray"`
-	Version                        uint8
-	Host, Dataset, Origin          string
-	Seconds                        int64
-	Nanos                          uint32
-	Order                          uint64
-	Parents                        []ID
-	Root                           [32]byte
-	Key                            Key
-	Paths                          [][]byte
-	Tags                           []string
-	Files, Bytes, Omitted, Changed uint64
-	Shrunken                       bool
-}
-
-// snapshotBytes2 is version 2, which adds two fields.
-type snapshotBytes2 struct {
-	_ struct{} `cbor:",toarray"`
-	snapshotBytes
-	Rewritten bool
-	Turnover  Turnover
-}
-
-// snapshotBytes3 is version 3, which adds six more.
-type snapshotBytes3 struct {
-	_ struct{} `cbor:",toarray"`
-	snapshotBytes2
-	MadeBy   Job
-	Unproven bool
-	Churn    Churn
-	Spoiling uint32
-	Follows  int64
-	Passed   []ID
-}
-
-// renewingBytes is version 3 with a Renewal that is not zero.
-type renewingBytes struct {
-	_ struct{} `cbor:",toarray"`
-	snapshotBytes3
-	Unusual                                          uint32
-	UsualFiles, UsualBytes, ExcessFiles, ExcessBytes uint64
-}
-
-// begunBytes is version 3 with a Began that is not zero.
-type begunBytes struct {
-	_ struct{} `cbor:",toarray"`
-	renewingBytes
-	Began uint64
-}
-
-// sparingBytes is version 3 with some Spares.
-type sparingBytes struct {
-	_ struct{} `cbor:",toarray"`
-	begunBytes
-	Spares []Spared
-}
-
-// privateBytes is version 3 with Private set.
-type privateBytes struct {
-	_ struct{} `cbor:",toarray"`
-	sparingBytes
-	Private bool
-}
-
-// The later versions begin as an array of so many items, of which the first is the version.
-var (
-	headOf2, headOf3                           = []byte{0x80 + 19, 2}, []byte{0x98, 25, 3}
-	headOfRenewing, headOfBegun, headOfSparing = []byte{0x98, 30, 3}, []byte{0x98, 31, 3}, []byte{0x98, 32, 3}
-	headOfPrivate                              = []byte{0x98, 33, 3}
-)
-
-// Encode returns the snapshot's canonical bytes.
-func (s *Snapshot) Encode() []byte {
-	b := snapshotBytes{
-		Version: Version, Host: s.Host, Dataset: s.Dataset, Origin: s.Origin,
-		Seconds: s.Time.Unix(), Nanos: uint32(s.Time.Nanosecond()),
-		Order: s.Order, Parents: s.Parents, Root: s.Root, Key: s.Key, Paths: s.Paths, Tags: s.Tags,
-		Files: s.Files, Bytes: s.Bytes, Omitted: s.Omitted, Changed: s.Changed, Shrunken: s.Shrunken,
-	}
-	second := snapshotBytes2{snapshotBytes: b, Rewritten: s.Rewritten, Turnover: s.Turnover}
-	switch {
-	case s.MadeBy != Job{}:
-		second.Version = 3
-		third := snapshotBytes3{snapshotBytes2: second, MadeBy: s.MadeBy, Unproven: s.Unproven, Churn: s.Churn, Spoiling: s.Spoiling, Follows: s.Follows, Passed: s.Passed}
-		r := s.Renewal
-		renewing := renewingBytes{
-			snapshotBytes3: third, Unusual: r.Unusual,
-			UsualFiles: r.Usual.MilliFiles, UsualBytes: r.Usual.Bytes, ExcessFiles: r.Excess.MilliFiles, ExcessBytes: r.Excess.Bytes,
-		}
-		begun := begunBytes{renewingBytes: renewing, Began: s.Began}
-		sparing := sparingBytes{begunBytes: begun, Spares: s.Spares}
-		if s.Private {
-			return encode(&privateBytes{sparingBytes: sparing, Private: true})
-		}
-		if len(s.Spares) > 0 {
-			return encode(&sparing)
-		}
-		if s.Began != 0 {
-			return encode(&begun)
-		}
-		if r != (Renewal{}) {
-			return encode(&renewing)
-		}
-		return encode(&third)
-	case s.Turnover != 0:
-		second.Version = 2
-		return encode(&second)
-	}
-	return encode(&b)
-}
-
-// ID returns the hash of the snapshot's canonical bytes.
-func (s *Snapshot) ID() ID { return hash(snapshotDomain, s.Encode()) }
-
-// DecodeSnapshot reads what Encode wrote.
-func DecodeSnapshot(data []byte) (Snapshot, error) {
-	var b privateBytes
-	into, version := any(&b.snapshotBytes), uint8(Version)
-	switch {
-	case bytes.HasPrefix(data, headOf2):
-		into, version = &b.snapshotBytes2, 2
-	case bytes.HasPrefix(data, headOf3):
-		into, version = &b.snapshotBytes3, 3
-	case bytes.HasPrefix(data, headOfRenewing):
-		into, version = &b.renewingBytes, 3
-	case bytes.HasPrefix(data, headOfBegun):
-		into, version = &b.begunBytes, 3
-	case bytes.HasPrefix(data, headOfSparing):
-		into, version = &b.sparingBytes, 3
-	case bytes.HasPrefix(data, headOfPrivate):
-		into, version = &b, 3
-	}
-	if err := decoding.Unmarshal(data, into); err != nil {
-		return Snapshot{}, fmt.Errorf("%w: snapshot: %w", ErrCorrupt, err)
-	}
-	if b.Version != version {
-		return Snapshot{}, fmt.Errorf("snapshot has format version %d, and this program reads 1 to 3", b.Version)
-	}
-	return Snapshot{
-		Host: b.Host, Dataset: b.Dataset, Origin: b.Origin,
-		Time:  time.Unix(b.Seconds, int64(b.Nanos)).UTC(),
-		Order: b.Order, Imported: b.Order == 0, Parents: b.Parents, Root: b.Root, Key: b.Key, Paths: b.Paths, Tags: b.Tags,
-		Files: b.Files, Bytes: b.Bytes, Omitted: b.Omitted, Changed: b.Changed, Shrunken: b.Shrunken,
-		Rewritten: b.Rewritten, Turnover: b.Turnover, MadeBy: b.MadeBy, Unproven: b.Unproven, Churn: b.Churn, Spoiling: b.Spoiling, Follows: b.Follows,
-		Began:   b.Began,
-		Spares:  append([]Spared(nil), b.Spares...),
-		Private: b.Private,
-		Passed:  append([]ID(nil), b.Passed...),
-		Renewal: Renewal{Unusual: b.Unusual, Usual: Volume{b.UsualFiles, b.UsualBytes}, Excess: Volume{b.ExcessFiles, b.ExcessBytes}},
-	}, nil
 }

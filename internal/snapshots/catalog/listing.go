@@ -44,8 +44,9 @@ func (c *Catalog) CommitAdding(tx kv.Tx, snapshot record.Snapshot, added record.
 	if snapshot.Imported {
 		snapshot.Order, snapshot.Parents = 0, nil
 	}
-	encoded := snapshot.Encode()
-	if _, err := checkSnapshot(encoded); err != nil {
+	encoded := snapshot.Reencode()
+	snapshot, err := checkSnapshot(encoded)
+	if err != nil {
 		return record.ID{}, err
 	}
 	body := record.Body{Commit: encoded}

@@ -96,7 +96,10 @@ func (u Rules) begin() consensus.Command[Opening, Opened] {
 }
 
 type commitment struct {
-	Snapshot record.Snapshot
+	// Draft is the encoded snapshot, without its origin and order.
+	Draft []byte
+	// OldDraft takes its place in the entries that earlier releases left in the log.
+	OldDraft *record.OldSnapshot `cbor:"Snapshot,omitempty"`
 	Proof    claim
 	Added    record.Added
 }
@@ -117,7 +120,7 @@ func (g *Gate) Commit(ctx context.Context, s record.Snapshot, proof *Proof, adde
 		if !g.keepsSpares(v, proof) {
 			return errNoSpare
 		}
-		id, err = g.rules.commit().Propose(ctx, g.group, &commitment{s, c, added})
+		id, err = g.rules.commit().Propose(ctx, g.group, &commitment{Draft: s.Reencode(), Proof: c, Added: added})
 		return err
 	})
 	if err != nil {
@@ -131,9 +134,16 @@ func (u Rules) commit() consensus.Command[commitment, record.ID] {
 		if !u.stands(tx, c.Proof) {
 			return nil, errOvertaken
 		}
+		if c.OldDraft != nil {
+			c.Draft = c.OldDraft.Encode()
+		}
+		s, err := record.DecodeSnapshot(c.Draft)
+		if err != nil {
+			return nil, rpc.Errorf(rpc.Invalid, "%w", err)
+		}
 		u.recordUse(tx, c.Proof)
-		pin.Clear(tx, c.Snapshot.Key)
-		id, err := u.Catalog.CommitAdding(tx, c.Snapshot, c.Added)
+		pin.Clear(tx, s.Key)
+		id, err := u.Catalog.CommitAdding(tx, s, c.Added)
 		return &id, err
 	}}
 }

@@ -1,0 +1,130 @@
+package record
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/meshvault/meshvault/internal/format/chunk"
+)
+
+// OldSnapshot has every field of versions 1 to 3, under the names that earlier releases gave them in a site's Raft log.
+//
+// No backup makes one any more. But a node that is upgraded before it has applied such a commit
+// must sign the very bytes that the other nodes did, so the old layouts can still be written.
+type OldSnapshot struct {
+	Host     string     `cbor:"host"`
+	Dataset  string     `cbor:"dataset"`
+	Origin   string     `cbor:"origin"`
+	Time     time.Time  `cbor:"time"`
+	Order    uint64     `cbor:"order"`
+	Imported bool       `cbor:"imported"`
+	Parents  []ID       `cbor:"parents"`
+	Passed   []ID       `cbor:"passed"`
+	Root     chunk.Name `cbor:"root"`
+	Key      Key        `cbor:"key"`
+	Paths    [][]byte   `cbor:"paths"`
+	MadeBy   Job        `cbor:"made_by"`
+	Tags     []string   `cbor:"tags"`
+	Files    uint64     `cbor:"files"`
+	Bytes    uint64     `cbor:"bytes"`
+	Omitted  uint64     `cbor:"omitted"`
+	Changed  uint64     `cbor:"changed"`
+	Began    uint64     `cbor:"began"`
+	Private  bool       `cbor:"private"`
+
+	// The rest is the state of those releases' search for ransomware. See docs/formats/record.md.
+	Shrunken  bool     `cbor:"shrunken"`
+	Rewritten bool     `cbor:"rewritten"`
+	Turnover  uint64   `cbor:"turnover"`
+	Unproven  bool     `cbor:"unproven"`
+	Churn     uint16   `cbor:"churn"`
+	Spoiling  uint32   `cbor:"spoiling"`
+	Follows   int64    `cbor:"follows"`
+	Renewal   Renewal  `cbor:"renewal"`
+	Spares    []Spared `cbor:"spares"`
+}
+
+// oldVersions gives the version for each length that an old snapshot's array can have.
+var oldVersions = map[int]uint8{17: 1, 19: 2, 25: 3, 30: 3, 31: 3, 32: 3, 33: 3}
+
+// oldArray is an OldSnapshot and the items of its array that it has no field for.
+type oldArray struct {
+	OldSnapshot
+	version uint8
+	seconds int64
+	nanos   uint32
+}
+
+// items points to the items of the longest layout. Each other layout is its beginning.
+func (a *oldArray) items() []any {
+	r := &a.Renewal
+	return []any{
+		&a.version, &a.Host, &a.Dataset, &a.Origin, &a.seconds, &a.nanos, &a.Order, &a.Parents, &a.Root, &a.Key, &a.Paths, &a.Tags,
+		&a.Files, &a.Bytes, &a.Omitted, &a.Changed, &a.Shrunken, &a.Rewritten, &a.Turnover,
+		&a.MadeBy, &a.Unproven, &a.Churn, &a.Spoiling, &a.Follows, &a.Passed,
+		&r.Unusual, &r.Usual.MilliFiles, &r.Usual.Bytes, &r.Excess.MilliFiles, &r.Excess.Bytes, &a.Began, &a.Spares, &a.Private,
+	}
+}
+
+func (o *OldSnapshot) length() int {
+	switch {
+	case o.MadeBy == Job{} && o.Turnover == 0:
+		return 17
+	case o.MadeBy == Job{}:
+		return 19
+	case o.Private:
+		return 33
+	case len(o.Spares) > 0:
+		return 32
+	case o.Began != 0:
+		return 31
+	case o.Renewal != Renewal{}:
+		return 30
+	}
+	return 25
+}
+
+// Encode returns the bytes that earlier releases wrote. In those an Order of zero
+// marks an import, so a backup that has no Order yet is given the lowest.
+func (o *OldSnapshot) Encode() []byte {
+	a := oldArray{*o, oldVersions[o.length()], o.Time.Unix(), uint32(o.Time.Nanosecond())}
+	if a.Order = max(1, o.Order); o.Imported {
+		a.Order, a.Parents = 0, nil
+	}
+	return encode(a.items()[:o.length()])
+}
+
+func isOld(data []byte) bool {
+	const cborArray = 4
+	return len(data) > 0 && data[0]>>5 == cborArray
+}
+
+func decodeOld(data []byte) (*OldSnapshot, error) {
+	var raw []cbor.RawMessage
+	if err := decoding.Unmarshal(data, &raw); err != nil {
+		return nil, err
+	}
+	var a oldArray
+	items := a.items()
+	for i := range min(len(raw), len(items)) {
+		if err := decoding.Unmarshal(raw[i], items[i]); err != nil {
+			return nil, err
+		}
+	}
+	if version, ok := oldVersions[len(raw)]; !ok || version != a.version {
+		return nil, fmt.Errorf("version %d has no layout of %d items", a.version, len(raw))
+	}
+	a.Time, a.Imported = time.Unix(a.seconds, int64(a.nanos)).UTC(), a.Order == 0
+	return &a.OldSnapshot, nil
+}
+
+func (o *OldSnapshot) snapshot(encoded []byte) Snapshot {
+	return Snapshot{
+		Host: o.Host, Dataset: o.Dataset, Origin: o.Origin, Time: o.Time, Order: o.Order, Imported: o.Imported,
+		Parents: o.Parents, Passed: o.Passed, Root: o.Root, Key: o.Key, Paths: o.Paths, MadeBy: o.MadeBy, Tags: o.Tags,
+		Files: o.Files, Bytes: o.Bytes, Omitted: o.Omitted, Changed: o.Changed, Began: o.Began, Private: o.Private, encoded: string(encoded),
+		Shrunken: o.Shrunken, Rewritten: o.Rewritten, Unproven: o.Unproven, Turnover: Turnover(o.Turnover), Churn: Churn(o.Churn), Spoiling: o.Spoiling, Follows: o.Follows, Renewal: o.Renewal, Spares: o.Spares,
+	}
+}

@@ -1,0 +1,151 @@
+package record
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+// snapshotVersion is the latest version of snapshots that this program reads.
+// A later release raises it only for a field that a reader must not ignore.
+const snapshotVersion = 4
+
+// MaxAnnotations bounds the annotations of a snapshot, and MaxAnnotationBytes their names and values together.
+const (
+	MaxAnnotations     = 64
+	MaxAnnotationBytes = 4 << 10
+)
+
+// snapshotMap is a Snapshot as it is encoded. No key is ever given another meaning.
+type snapshotMap struct {
+	Version     uint64            `cbor:"0,keyasint"`
+	Host        string            `cbor:"1,keyasint,omitempty"`
+	Dataset     string            `cbor:"2,keyasint,omitempty"`
+	Origin      string            `cbor:"3,keyasint,omitempty"`
+	Seconds     int64             `cbor:"4,keyasint,omitempty"`
+	Nanos       uint32            `cbor:"5,keyasint,omitempty"`
+	Order       uint64            `cbor:"6,keyasint,omitempty"`
+	Parents     []ID              `cbor:"7,keyasint,omitempty"`
+	Root        [32]byte          `cbor:"8,keyasint,omitzero"`
+	Key         Key               `cbor:"9,keyasint,omitzero"`
+	Paths       [][]byte          `cbor:"10,keyasint,omitempty"`
+	Tags        []string          `cbor:"11,keyasint,omitempty"`
+	Files       uint64            `cbor:"12,keyasint,omitempty"`
+	Bytes       uint64            `cbor:"13,keyasint,omitempty"`
+	Omitted     uint64            `cbor:"14,keyasint,omitempty"`
+	Changed     uint64            `cbor:"15,keyasint,omitempty"`
+	MadeBy      Job               `cbor:"16,keyasint,omitzero"`
+	Passed      []ID              `cbor:"17,keyasint,omitempty"`
+	Began       uint64            `cbor:"18,keyasint,omitempty"`
+	Private     bool              `cbor:"19,keyasint,omitempty"`
+	Imported    bool              `cbor:"20,keyasint,omitempty"`
+	Carries     bool              `cbor:"21,keyasint,omitempty"`
+	Dropped     uint64            `cbor:"22,keyasint,omitempty"`
+	Kind        string            `cbor:"23,keyasint,omitempty"`
+	LockedUntil int64             `cbor:"24,keyasint,omitempty"`
+	Annotations map[string]string `cbor:"25,keyasint,omitempty"`
+
+	Heuristics heuristics `cbor:"26,keyasint,omitzero"`
+}
+
+// lastSnapshotKey is the highest key of snapshotMap.
+const lastSnapshotKey = 26
+
+// heuristics is no part of the format. It goes with the last code that sets these fields.
+type heuristics struct {
+	_                             struct{} `cbor:",toarray"`
+	Shrunken, Rewritten, Unproven bool
+	Turnover                      Turnover
+	Churn                         Churn
+	Spoiling                      uint32
+	Follows                       int64
+	Renewal                       Renewal
+	Spares                        []Spared
+}
+
+// ID returns the hash of the snapshot's bytes.
+func (s *Snapshot) ID() ID { return hash(snapshotDomain, s.Encode()) }
+
+// Encode returns the bytes that s was decoded from, or encodes a snapshot that was made here.
+func (s *Snapshot) Encode() []byte {
+	if s.encoded == "" {
+		return s.Reencode()
+	}
+	return []byte(s.encoded)
+}
+
+// Reencode encodes the fields as they are now, and any unknown ones that s was decoded with.
+// A snapshot of an old version keeps that version, and takes only a new Origin and Order.
+func (s *Snapshot) Reencode() []byte {
+	received := []byte(s.encoded)
+	if isOld(received) {
+		old := must(decodeOld(received))
+		old.Origin, old.Order = s.Origin, s.Order
+		return old.Encode()
+	}
+	known := encode(&snapshotMap{
+		Version: snapshotVersion, Host: s.Host, Dataset: s.Dataset, Origin: s.Origin, Seconds: s.Time.Unix(), Nanos: uint32(s.Time.Nanosecond()),
+		Order: s.Order, Parents: s.Parents, Root: s.Root, Key: s.Key, Paths: s.Paths, Tags: s.Tags,
+		Files: s.Files, Bytes: s.Bytes, Omitted: s.Omitted, Changed: s.Changed,
+		MadeBy: s.MadeBy, Passed: s.Passed, Began: s.Began, Private: s.Private, Imported: s.Imported, Carries: s.Carries, Dropped: s.Dropped,
+		Kind: s.Kind, LockedUntil: s.LockedUntil, Annotations: s.Annotations,
+		Heuristics: heuristics{struct{}{}, s.Shrunken, s.Rewritten, s.Unproven, s.Turnover, s.Churn, s.Spoiling, s.Follows, s.Renewal, s.Spares},
+	})
+	var was, fields map[any]cbor.RawMessage
+	if len(received) == 0 || decoding.Unmarshal(received, &was) != nil || decoding.Unmarshal(known, &fields) != nil {
+		return known
+	}
+	for key, value := range was {
+		if number, ok := key.(uint64); !ok || number > lastSnapshotKey {
+			fields[key] = value
+		}
+	}
+	return encode(fields)
+}
+
+// DecodeSnapshot reads a snapshot of any version up to this program's. The error for a later one wraps ErrNewer.
+func DecodeSnapshot(data []byte) (Snapshot, error) {
+	if isOld(data) {
+		old, err := decodeOld(data)
+		if err != nil {
+			return Snapshot{}, fmt.Errorf("%w: snapshot: %w", ErrCorrupt, err)
+		}
+		return old.snapshot(data), nil
+	}
+	var m snapshotMap
+	err := decoding.Unmarshal(data, &m)
+	annotationBytes := 0
+	for name, value := range m.Annotations {
+		annotationBytes += len(name) + len(value)
+	}
+	switch {
+	case m.Version > snapshotVersion:
+		return Snapshot{}, errNewer("snapshot", m.Version, snapshotVersion)
+	case err != nil:
+		return Snapshot{}, fmt.Errorf("%w: snapshot: %w", ErrCorrupt, err)
+	case m.Version != snapshotVersion:
+		return Snapshot{}, fmt.Errorf("%w: a snapshot of version %d is no map", ErrCorrupt, m.Version)
+	case len(m.Annotations) > MaxAnnotations || annotationBytes > MaxAnnotationBytes:
+		return Snapshot{}, fmt.Errorf("%w: a snapshot may have %d annotations of %d bytes in all, and this has %d of %d",
+			ErrCorrupt, MaxAnnotations, MaxAnnotationBytes, len(m.Annotations), annotationBytes)
+	}
+	h := m.Heuristics
+	return Snapshot{
+		Host: m.Host, Dataset: m.Dataset, Origin: m.Origin, Time: time.Unix(m.Seconds, int64(m.Nanos)).UTC(),
+		Order: m.Order, Parents: m.Parents, Root: m.Root, Key: m.Key, Paths: m.Paths, Tags: m.Tags,
+		Files: m.Files, Bytes: m.Bytes, Omitted: m.Omitted, Changed: m.Changed,
+		MadeBy: m.MadeBy, Passed: m.Passed, Began: m.Began, Private: m.Private, Imported: m.Imported, Carries: m.Carries, Dropped: m.Dropped,
+		Kind: m.Kind, LockedUntil: m.LockedUntil, Annotations: m.Annotations, encoded: string(data),
+		Shrunken: h.Shrunken, Rewritten: h.Rewritten, Unproven: h.Unproven, Turnover: h.Turnover, Churn: h.Churn, Spoiling: h.Spoiling, Follows: h.Follows, Renewal: h.Renewal, Spares: append([]Spared(nil), h.Spares...),
+	}, nil
+}
+
+// MarshalBinary is Encode. It makes a snapshot travel inside CBOR messages as its own bytes, and so keep its ID.
+func (s Snapshot) MarshalBinary() ([]byte, error) { return s.Encode(), nil }
+
+// UnmarshalBinary is DecodeSnapshot.
+func (s *Snapshot) UnmarshalBinary(data []byte) (err error) {
+	*s, err = DecodeSnapshot(data)
+	return err
+}
