@@ -33,9 +33,10 @@ func fieldsOf(s record.Snapshot) string {
 // The hash is the format.
 func TestEveryFieldIsEncoded(t *testing.T) {
 	s := snapshot
-	s.MadeBy, s.Passed, s.Began, s.Private, s.Imported, s.Carries, s.Dropped = record.Job{8}, []record.ID{{5}}, 6, true, true, true, 2
-	s.Kind, s.LockedUntil, s.Annotations = "image", 2e9, map[string]string{"bitmap": "night-7", "a": ""}
-	if got := must(record.DecodeSnapshot(s.Encode())); fieldsOf(got) != fieldsOf(s) || got.ID().String() != "68544bc4dc47ffe247617ab3abdbae37fd27bb5aadd00d072f44ddd4ffe8199e" {
+	s.MadeBy, s.Passed, s.Began, s.Private, s.Imported, s.Dropped = record.Job{8}, []record.ID{{5}}, 6, true, true, 2
+	s.ImportedAt = time.Unix(1e9, 0).UTC()
+	s.Kind, s.LockedUntil, s.Annotations = "image", time.Unix(2e9, 0).UTC(), map[string]string{"bitmap": "night-7", "a": ""}
+	if got := must(record.DecodeSnapshot(s.Encode())); fieldsOf(got) != fieldsOf(s) || got.ID().String() != "44bdb7e33409364f50a3df429e2f25591d4ad85c638ed93974e9021aee890b4e" {
 		t.Errorf("ID %s, fields %s", got.ID(), fieldsOf(got))
 	}
 	cleared := must(record.DecodeSnapshot(s.Encode()))

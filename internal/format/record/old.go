@@ -96,7 +96,7 @@ func (o *OldSnapshot) Encode() []byte {
 	return encode(a.items()[:o.length()])
 }
 
-func isOld(data []byte) bool {
+func isOld[Bytes string | []byte](data Bytes) bool {
 	const cborArray = 4
 	return len(data) > 0 && data[0]>>5 == cborArray
 }

@@ -136,20 +136,24 @@ type Snapshot struct {
 	Spares []Spared `json:"spares,omitempty"`
 	// Private says that the folder which is stored as "/" was not open to all. The manifest has no entry for it.
 	Private bool `json:"private,omitzero"`
-	// Carries says that the host carried forward from the base what it could not read. Dropped then counts
-	// the omitted items that it could not carry, and of which the base has or may have content.
-	Carries bool   `json:"carries,omitzero"`
+	// ImportedAt is what the origin's clock said at the commit of an import. It is zero before version 4.
+	ImportedAt time.Time `json:"imported_at,omitzero"`
+	// Dropped counts the omitted items that could not be carried forward, and of
+	// which the base has or may have content. It says nothing before version 4.
 	Dropped uint64 `json:"dropped,omitzero"`
 	// Kind says what the manifest holds. It is empty for files.
 	Kind string `json:"kind,omitzero"`
-	// LockedUntil is the end, in Unix seconds, of the lock that it was committed with, or zero.
-	LockedUntil int64 `json:"locked_until,omitzero"`
+	// LockedUntil is the end of the lock that it was committed with, or zero.
+	LockedUntil time.Time `json:"locked_until,omitzero"`
 	// Annotations are notes of the program that made it. See MaxAnnotations.
 	Annotations map[string]string `json:"annotations,omitempty"`
 
 	// encoded is what it was decoded from, or empty.
 	encoded string
 }
+
+// IsOld reports whether s has version 1, 2 or 3.
+func (s *Snapshot) IsOld() bool { return isOld(s.encoded) }
 
 // KnowsMounts reports whether the manifest marks every folder at which a file system was mounted.
 func (s *Snapshot) KnowsMounts() bool { return s.Began != 0 }

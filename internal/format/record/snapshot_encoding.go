@@ -40,7 +40,7 @@ type snapshotMap struct {
 	Began       uint64            `cbor:"18,keyasint,omitempty"`
 	Private     bool              `cbor:"19,keyasint,omitempty"`
 	Imported    bool              `cbor:"20,keyasint,omitempty"`
-	Carries     bool              `cbor:"21,keyasint,omitempty"`
+	ImportedAt  int64             `cbor:"21,keyasint,omitempty"`
 	Dropped     uint64            `cbor:"22,keyasint,omitempty"`
 	Kind        string            `cbor:"23,keyasint,omitempty"`
 	LockedUntil int64             `cbor:"24,keyasint,omitempty"`
@@ -88,8 +88,8 @@ func (s *Snapshot) Reencode() []byte {
 		Version: snapshotVersion, Host: s.Host, Dataset: s.Dataset, Origin: s.Origin, Seconds: s.Time.Unix(), Nanos: uint32(s.Time.Nanosecond()),
 		Order: s.Order, Parents: s.Parents, Root: s.Root, Key: s.Key, Paths: s.Paths, Tags: s.Tags,
 		Files: s.Files, Bytes: s.Bytes, Omitted: s.Omitted, Changed: s.Changed,
-		MadeBy: s.MadeBy, Passed: s.Passed, Began: s.Began, Private: s.Private, Imported: s.Imported, Carries: s.Carries, Dropped: s.Dropped,
-		Kind: s.Kind, LockedUntil: s.LockedUntil, Annotations: s.Annotations,
+		MadeBy: s.MadeBy, Passed: s.Passed, Began: s.Began, Private: s.Private, Imported: s.Imported, ImportedAt: secondsOf(s.ImportedAt), Dropped: s.Dropped,
+		Kind: s.Kind, LockedUntil: secondsOf(s.LockedUntil), Annotations: s.Annotations,
 		Heuristics: heuristics{struct{}{}, s.Shrunken, s.Rewritten, s.Unproven, s.Turnover, s.Churn, s.Spoiling, s.Follows, s.Renewal, s.Spares},
 	})
 	var was, fields map[any]cbor.RawMessage
@@ -135,10 +135,25 @@ func DecodeSnapshot(data []byte) (Snapshot, error) {
 		Host: m.Host, Dataset: m.Dataset, Origin: m.Origin, Time: time.Unix(m.Seconds, int64(m.Nanos)).UTC(),
 		Order: m.Order, Parents: m.Parents, Root: m.Root, Key: m.Key, Paths: m.Paths, Tags: m.Tags,
 		Files: m.Files, Bytes: m.Bytes, Omitted: m.Omitted, Changed: m.Changed,
-		MadeBy: m.MadeBy, Passed: m.Passed, Began: m.Began, Private: m.Private, Imported: m.Imported, Carries: m.Carries, Dropped: m.Dropped,
-		Kind: m.Kind, LockedUntil: m.LockedUntil, Annotations: m.Annotations, encoded: string(data),
+		MadeBy: m.MadeBy, Passed: m.Passed, Began: m.Began, Private: m.Private, Imported: m.Imported, ImportedAt: timeOf(m.ImportedAt), Dropped: m.Dropped,
+		Kind: m.Kind, LockedUntil: timeOf(m.LockedUntil), Annotations: m.Annotations, encoded: string(data),
 		Shrunken: h.Shrunken, Rewritten: h.Rewritten, Unproven: h.Unproven, Turnover: h.Turnover, Churn: h.Churn, Spoiling: h.Spoiling, Follows: h.Follows, Renewal: h.Renewal, Spares: append([]Spared(nil), h.Spares...),
 	}, nil
+}
+
+// secondsOf and timeOf convert an optional time, which is kept to the second.
+func secondsOf(t time.Time) int64 {
+	if t.IsZero() {
+		return 0
+	}
+	return t.Unix()
+}
+
+func timeOf(seconds int64) time.Time {
+	if seconds == 0 {
+		return time.Time{}
+	}
+	return time.Unix(seconds, 0).UTC()
 }
 
 // MarshalBinary is Encode. It makes a snapshot travel inside CBOR messages as its own bytes, and so keep its ID.
