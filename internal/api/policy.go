@@ -1,6 +1,10 @@
 package api
 
-import "github.com/meshvault/meshvault/internal/rpc"
+import (
+	"strings"
+
+	"github.com/meshvault/meshvault/internal/rpc"
+)
 
 // The calls that manage retention policies, which hold at every site.
 var (
@@ -11,7 +15,36 @@ var (
 	// PlanPolicies says what ApplyPolicies would do, and why.
 	PlanPolicies  = rpc.Method[PlanRequest, PlanResponse]{Path: "/v1/policy/plan", Allow: rpc.Operators, MaxBytes: smallMessage}
 	ApplyPolicies = rpc.Method[PlanRequest, PlanResponse]{Path: "/v1/policy/apply", Allow: rpc.Admins, MaxBytes: smallMessage}
+	TurnFloorOn   = rpc.Method[FloorRequest, rpc.Empty]{Path: "/v1/policy/floor-on", Allow: rpc.Admins, MaxBytes: smallMessage}
+	// TurnFloorOff takes the site's own credentials, which the recovery kit can make and no profile has.
+	TurnFloorOff = rpc.Method[FloorRequest, rpc.Empty]{Path: "/v1/policy/floor-off", Allow: rpc.SiteNodes, MaxBytes: smallMessage}
 )
+
+// FloorRequest turns the floor on or off for the hosts that match a pattern.
+type FloorRequest struct {
+	Change
+	Hosts string
+}
+
+// Floor says which hosts have the floor. The first rule is for all hosts, and the last that matches one decides.
+type Floor []FloorRule
+
+// FloorRule is the state of the floor for the hosts that match a pattern.
+type FloorRule struct {
+	Hosts string `json:"hosts"`
+	On    bool   `json:"on"`
+}
+
+// String returns the rules, as in "on for *, off for db-*".
+func (f Floor) String() string {
+	rules := make([]string, len(f))
+	for i, rule := range f {
+		if rules[i] = "off for " + rule.Hosts; rule.On {
+			rules[i] = "on for " + rule.Hosts
+		}
+	}
+	return strings.Join(rules, ", ")
+}
 
 // Period is a way to group snapshots by time. The newest of a group stands for it.
 type Period string
@@ -59,6 +92,7 @@ type Policies struct {
 	// version, and a snapshot stays if any keeps it. AlsoRemoved names those for which one change was a removal.
 	Disputed    []string `json:"disputed,omitempty"`
 	AlsoRemoved []string `json:"also_removed,omitempty"`
+	Floor       Floor    `json:"floor"`
 }
 
 // PolicyName names a policy or a time zone.

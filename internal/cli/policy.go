@@ -24,9 +24,10 @@ func policyCommand(a *app) *cobra.Command {
 		Short: "Expire old snapshots by retention policies",
 		Long: `Retention policies hold at every site, and the sites apply them by themselves.
 Nothing expires from a dataset that no policy covers. Where several policies
-cover a dataset, a snapshot stays if any of them keeps it.`,
+cover a dataset, a snapshot stays if any of them keeps it. No policy thins a dataset below
+the floor: see "meshvault policy floor --help".`,
 	}
-	cmd.AddCommand(policySetCommand(a), policyListCommand(a), policyRemoveCommand(a), policyApplyCommand(a), policyZoneCommand(a))
+	cmd.AddCommand(policySetCommand(a), policyListCommand(a), policyRemoveCommand(a), policyApplyCommand(a), policyZoneCommand(a), policyFloorCommand(a))
 	return cmd
 }
 
@@ -108,7 +109,7 @@ func policyListCommand(a *app) *cobra.Command {
 					"what any of them would keep stays until you set it again", all.Zone, strings.Join(all.OtherZones, " and to "))
 			}
 			if a.json || len(all.Policies) == 0 {
-				return a.result(all, "There is no policy, so nothing expires by itself.")
+				return a.result(all, "There is no policy, so nothing expires by itself. The floor is %s.", all.Floor)
 			}
 			table := ui.NewTable(a.stdout, "POLICY", "HOSTS", "DATASETS", "KEEPS (in "+all.Zone+")")
 			for _, p := range all.Policies {
@@ -118,7 +119,10 @@ func policyListCommand(a *app) *cobra.Command {
 				}
 				table.Row(p.Name, hosts, cmp.Or(strings.Join(p.Datasets, " "), "*"), describeRules(&p))
 			}
-			return table.Flush()
+			if err := table.Flush(); err != nil {
+				return err
+			}
+			return a.printf("The floor is %s.", all.Floor)
 		},
 	}
 }

@@ -21,6 +21,7 @@ func TestAnotherMeshsKitChangesNothing(t *testing.T) {
 		{"site", "add", "lagos", "127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"},
 		{"node", "add", "extra", "127.0.0.1:4"},
 		{"trash", "empty", "--all"},
+		{"policy", "floor", "--host", "*", "--off"},
 	} {
 		if said := string(admin.exits(exitFailed, append(args, "--kit", other)...).Stderr); !strings.Contains(said, "kit of another mesh") {
 			t.Errorf("%v said: %s", args, said)

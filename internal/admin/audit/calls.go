@@ -24,7 +24,8 @@ func (l *Log) intercept(ctx context.Context, call rpc.Request, handle func() err
 		return l.recordNames(ctx, call, handle)
 	}
 	role := rpc.Caller(ctx).Role
-	privileged := (role == trust.Admin || role == trust.Restorer) && call.Allow&(rpc.Hosts|rpc.Viewers) == 0 || call.Path == api.EmptyTrash.Path
+	privileged := (role == trust.Admin || role == trust.Restorer) && call.Allow&(rpc.Hosts|rpc.Viewers) == 0 ||
+		call.Path == api.EmptyTrash.Path || call.Path == api.TurnFloorOff.Path
 	if !privileged && role != trust.Node && !slices.Contains(tellNothing, call.Path) {
 		if err := l.vetSoon(ctx); err != nil {
 			return err

@@ -128,6 +128,16 @@ func New(name string, c *rpc.Client, addrs []string) *Site {
 	return s
 }
 
+// Nodes returns the addresses of the site's nodes, as far as they are known.
+func (s *Site) Nodes() (addrs []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, n := range s.nodes {
+		addrs = append(addrs, n.addr)
+	}
+	return addrs
+}
+
 // LastServed returns when a node last served a call or said that it could.
 func (s *Site) LastServed() time.Time {
 	s.mu.Lock()

@@ -53,6 +53,8 @@ func New(config Config) *Retention {
 	api.SetPolicy.Handle(config.Mux, gossip.Changing(config.Gossip, gossip.WithCatalog(config.Gossip, t.set)))
 	api.RemovePolicy.Handle(config.Mux, gossip.Changing(config.Gossip, gossip.WithCatalog(config.Gossip, t.remove)))
 	api.SetPolicyZone.Handle(config.Mux, gossip.Changing(config.Gossip, gossip.WithCatalog(config.Gossip, t.setZone)))
+	api.TurnFloorOn.Handle(config.Mux, gossip.Changing(config.Gossip, gossip.WithCatalog(config.Gossip, t.turnFloorOn)))
+	api.TurnFloorOff.Handle(config.Mux, gossip.Changing(config.Gossip, gossip.WithCatalog(config.Gossip, t.turnFloorOff)))
 	api.PlanPolicies.Handle(config.Mux, gossip.WithCatalog(config.Gossip, t.preview))
 	api.ApplyPolicies.Handle(config.Mux, gossip.WithCatalog(config.Gossip, t.apply))
 	return t

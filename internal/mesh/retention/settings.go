@@ -25,7 +25,7 @@ const (
 // stored returns the policies and their zone. A policy with a field that this
 // version doesn't know is an error, since that field may keep snapshots.
 func stored(c *catalog.Catalog, r kv.Reader) (*api.Policies, error) {
-	all := &api.Policies{Zone: "UTC", Policies: []api.Policy{}}
+	all := &api.Policies{Zone: "UTC", Policies: []api.Policy{}, Floor: storedFloor(c, r)}
 	for _, zone := range c.Assigned(r, zoneTopic) {
 		all.Zone = string(zone.Values[0])
 		for _, other := range zone.Values[1:] {
