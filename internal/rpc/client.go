@@ -30,6 +30,8 @@ type Options struct {
 	Local *Mux
 	// Purpose is told to every node. It is not for a WAN client.
 	Purpose Purpose
+	// Dial, if set, opens connections in place of TCP. The default is that of Local.
+	Dial Dialer
 }
 
 // Client makes calls with one identity. It is safe for concurrent use.
@@ -48,6 +50,9 @@ type Client struct {
 
 // NewClient returns a client, which connects when it is first used.
 func NewClient(creds *trust.Credentials, options Options) *Client {
+	if options.Dial == nil && options.Local != nil {
+		options.Dial = options.Local.Dial
+	}
 	c := &Client{creds: creds, options: options, made: time.Now(), multiplexed: map[string]*multiplexed{}}
 	c.pool = pool{dial: c.dial, dialsAtOnce: nodeDials, idle: map[string][]*pooled{}}
 	if options.Local == nil { // A host may be far away, where dials in turn would be slow.

@@ -16,6 +16,9 @@ const (
 	spareLife = time.Second
 )
 
+// Dialer opens a connection as net.Dialer's DialContext does. Tests have one for a network in memory.
+type Dialer func(ctx context.Context, network, addr string) (net.Conn, error)
+
 // Accepts reports whether addr accepts a connection, which the next call there
 // then uses. It makes no handshake, so it may be repeated often.
 func (c *Client) Accepts(ctx context.Context, addr string) bool {
@@ -110,8 +113,12 @@ func (c *Client) dialTCP(ctx context.Context, addr string) (net.Conn, error) {
 	if c.options.WAN {
 		dialer.Control = func(_, _ string, raw syscall.RawConn) error { return raw.Control(tuneForWAN) }
 	}
+	dial := c.options.Dial
+	if dial == nil {
+		dial = dialer.DialContext
+	}
 	began := time.Now()
-	tcp, err := dialer.DialContext(ctx, "tcp", addr)
+	tcp, err := dial(ctx, "tcp", addr)
 	if err == nil {
 		took := time.Since(began)
 		// The kernel's figure leaves out the wait for a processor, which would make a busy host take its site for distant.

@@ -17,6 +17,9 @@ import (
 
 // Mux routes a node's calls, and decides who may make them and when.
 type Mux struct {
+	// Dial, if set, is how the node's own clients connect. Set it before making any.
+	Dial Dialer
+
 	creds *trust.Credentials
 	self  trust.Identity
 	site  string

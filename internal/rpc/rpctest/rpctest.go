@@ -1,5 +1,5 @@
 // Package rpctest gives tests a throwaway mesh of credentials, and servers on
-// loopback. Everything is stopped when the test ends.
+// loopback or in memory. Everything is stopped when the test ends.
 package rpctest
 
 import (
@@ -26,14 +26,27 @@ type Mesh struct {
 	ip string
 	// ports counts those that it has tried.
 	ports atomic.Int32
+	// dial is nil on loopback.
+	dial rpc.Dialer
+	// Listen opens an address on the mesh's network.
+	Listen func(ctx context.Context, addr string) (net.Listener, error)
 }
 
-// NewMesh founds a mesh.
+// NewMesh founds a mesh on loopback.
 func NewMesh(tb testing.TB) *Mesh {
 	tb.Helper()
 	kit, err := trust.NewKit()
 	check(tb, err)
-	return &Mesh{Kit: kit, tb: tb, ip: fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(256), 1+rand.N(250))}
+	return &Mesh{Kit: kit, Listen: rpc.Listen, tb: tb, ip: fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(256), 1+rand.N(250))}
+}
+
+// NewMemoryMesh founds a mesh on a network in memory, which also works on virtual time.
+// Only the mesh's own clients and those of its servers can reach it.
+func NewMemoryMesh(tb testing.TB) *Mesh {
+	tb.Helper()
+	m, n := NewMesh(tb), &network{listeners: map[string]*listener{}}
+	m.Listen, m.dial = n.listen, n.dial
+	return m
 }
 
 func check(tb testing.TB, err error) {
@@ -85,6 +98,7 @@ func (m *Mesh) Issue(id trust.Identity) *trust.Credentials {
 
 // Client returns a client for the given credentials.
 func (m *Mesh) Client(creds *trust.Credentials, options rpc.Options) *rpc.Client {
+	options.Dial = m.dial
 	client := rpc.NewClient(creds, options)
 	m.tb.Cleanup(client.Close)
 	return client
@@ -117,7 +131,7 @@ func (m *Mesh) listen() net.Listener {
 	m.tb.Helper()
 	const firstPort = 20_000
 	for {
-		listener, err := rpc.Listen(context.Background(), fmt.Sprint(m.ip, ":", firstPort+m.ports.Add(1)))
+		listener, err := m.Listen(context.Background(), fmt.Sprint(m.ip, ":", firstPort+m.ports.Add(1)))
 		if !errors.Is(err, syscall.EADDRINUSE) {
 			check(m.tb, err)
 			return listener
@@ -133,7 +147,7 @@ func (s *Server) Restart() {
 	tb := s.mesh.tb
 	tb.Helper()
 	s.Stop()
-	listener, err := rpc.Listen(context.Background(), s.Addr)
+	listener, err := s.mesh.Listen(context.Background(), s.Addr)
 	check(tb, err)
 	s.start(listener)
 }
@@ -142,6 +156,7 @@ func (s *Server) start(listener net.Listener) {
 	s.mesh.tb.Helper()
 	s.Addr = listener.Addr().String()
 	s.Mux = rpc.NewMux(s.Creds, s.Addr, nil)
+	s.Mux.Dial = s.mesh.dial
 	s.Client = s.mesh.Client(s.Creds, rpc.Options{Site: s.Creds.Identity().Site, Local: s.Mux})
 	s.stop = serve(s.mesh.tb, s.Mux, listener)
 }

@@ -15,7 +15,7 @@ import (
 
 // A request's handler recovers from any panic, so the panic alone would stop nothing.
 func TestAStateThatCannotBeReadStopsTheMember(t *testing.T) {
-	mesh := rpctest.NewMesh(t)
+	mesh := rpctest.NewMemoryMesh(t)
 	server := mesh.Serve("site", "site-1")
 	g, err := Open(Config{Self: Peer{"site-1", server.Addr}, FS: vfs.NewMem(), Dir: "state", Mux: server.Mux, Client: server.Client})
 	if err != nil {

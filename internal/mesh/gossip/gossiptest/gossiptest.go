@@ -1,5 +1,5 @@
 // Package gossiptest runs a mesh of real Raft groups that exchange a catalog,
-// on loopback, for the tests of what builds on it. It stores no chunks.
+// in one process, for the tests of what builds on it. It stores no chunks.
 package gossiptest
 
 import (
@@ -62,7 +62,7 @@ type Site struct {
 // Start starts a mesh, and returns once each site has formed.
 func Start(tb testing.TB, options Options) *Mesh {
 	tb.Helper()
-	m := &Mesh{Mesh: rpctest.NewMesh(tb)}
+	m := &Mesh{Mesh: consensustest.NewMesh(tb)}
 	// The catalogs share founders, which is complete once every port is open.
 	founders, founded := make([]record.Site, len(options.Sites)), make(chan struct{})
 	for i, name := range options.Sites {

@@ -1,5 +1,6 @@
-// Package consensustest runs a site of real members for tests: on loopback, and
-// on file systems that lose unsynced writes when a node is killed.
+// Package consensustest runs a site of real members for tests: on a network in
+// memory, and on file systems that lose unsynced writes when a node is killed.
+// Package virtual puts such a test on virtual time.
 package consensustest
 
 import (
@@ -109,12 +110,21 @@ func Start(tb testing.TB, options Options) *Site {
 	return s
 }
 
+// NewMesh returns a mesh in memory for a test. A benchmark's is on loopback, since sockets are part of the cost.
+func NewMesh(tb testing.TB) *rpctest.Mesh {
+	tb.Helper()
+	if _, ok := tb.(*testing.B); ok {
+		return rpctest.NewMesh(tb)
+	}
+	return rpctest.NewMemoryMesh(tb)
+}
+
 // New returns a site whose nodes have yet to Boot.
 func New(tb testing.TB, options Options) *Site {
 	tb.Helper()
 	options.Site = cmp.Or(options.Site, "site")
 	if options.Mesh == nil {
-		options.Mesh = rpctest.NewMesh(tb)
+		options.Mesh = NewMesh(tb)
 	}
 	s := &Site{tb: tb, options: options, Mesh: options.Mesh}
 	for range cmp.Or(options.Nodes, 3) {
