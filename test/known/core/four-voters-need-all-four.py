@@ -4,7 +4,7 @@ from core import *
 # One node of five does not return from a power cut, so the site restarts with four voters. After a second
 # power cut it is back, and another is not. In the control all five return from the first.
 with cluster(sites=1, nodes=5) as c:
-    def power_cut(then_start):
+    def power_cut(then_start: range) -> None:
         for process in c.running.values():
             process.kill()
         c.kill_site(0)

@@ -1,3 +1,5 @@
+import signal
+import time
 import sys; sys.dont_write_bytecode = True
 from core import *
 
@@ -15,7 +17,7 @@ with cluster(sites=1, start=False) as c:
     c.start_node(0, follower)
     time.sleep(2)
 
-    def settled():
+    def settled() -> bool:
         status = c.status(0)
         return status.get("healthy") or status.get("leader") not in (None, "", f"s0-{led + 1}")
 

@@ -1,5 +1,7 @@
 """A site loses the file lists of some snapshots under the first release, and is then upgraded. In the control it has only ever run this release."""
 
+import signal
+import time
 import sys; sys.dont_write_bytecode = True
 from common import *
 
@@ -29,10 +31,10 @@ with cluster(sites=2, nodes=6, program=PROGRAM if CONTROL else PREVIOUS) as c:
     until("both sites release it", lambda: not trashed(c, 0))
     replies = []
 
-    def collected():
+    def collected() -> bool:
         replies.append(c.call(0, "gc", as_json=False))
         time.sleep(3)
-        return c.status(0)["storage"]["bytes"] < 30 * MB
+        return int(c.status(0)["storage"]["bytes"]) < 30 * MB
 
     freed = within(45, collected)
     verdict(freed, f"another host's 40 MB, forgotten and released, are freed: {freed}; gc: {' '.join((replies[-1].out + replies[-1].err).split())}")
