@@ -45,6 +45,7 @@ func Check(t testing.TB, err error) {
 
 // Start runs a mesh until the test ends. A node that crashes fails the test,
 // and a test that fails shows the end of each log. Config.Program and Dir may be empty.
+// It first waits until the machine has room for the nodes.
 func Start(t testing.TB, config mesh.Config) *mesh.Mesh {
 	t.Helper()
 	self, err := os.Executable()
@@ -53,6 +54,7 @@ func Start(t testing.TB, config mesh.Config) *mesh.Mesh {
 	if config.Dir == "" {
 		config.Dir = t.TempDir()
 	}
+	awaitTurn(t, config)
 	m, err := mesh.Start(t.Context(), config)
 	Check(t, err)
 	t.Cleanup(func() {
