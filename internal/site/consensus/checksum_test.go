@@ -11,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 // erratic returns a command that does something else at the first member to apply it.
@@ -26,7 +27,10 @@ func erratic(otherwise func(tx kv.Tx)) consensus.Command[rpc.Empty, rpc.Empty] {
 }
 
 func TestAMemberAtWhichACommandPanicsStops(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAMemberAtWhichACommandPanicsStops)
+}
+
+func testAMemberAtWhichACommandPanicsStops(t *testing.T) {
 	o, command := options(t, 3), erratic(func(kv.Tx) { panic("a bug") })
 	o.Commands = append(o.Commands, command)
 	s := consensustest.Start(t, o)
@@ -45,7 +49,10 @@ func TestAMemberAtWhichACommandPanicsStops(t *testing.T) {
 }
 
 func TestAMemberWhoseStateDiffersIsGivenTheOthers(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAMemberWhoseStateDiffersIsGivenTheOthers)
+}
+
+func testAMemberWhoseStateDiffersIsGivenTheOthers(t *testing.T) {
 	o, command := options(t, 3), erratic(func(tx kv.Tx) {
 		tx.Set([]byte("tk"), []byte("wrong"))
 		tx.Set([]byte("tstray"), nil)
@@ -71,6 +78,10 @@ func TestAMemberWhoseStateDiffersIsGivenTheOthers(t *testing.T) {
 }
 
 func TestAnIdleSiteGetsOverTheLossOfItsLeader(t *testing.T) {
+	virtual.Test(t, testAnIdleSiteGetsOverTheLossOfItsLeader)
+}
+
+func testAnIdleSiteGetsOverTheLossOfItsLeader(t *testing.T) {
 	s := start(t, 3)
 	a, b, c := roles(s)
 	s.Eventually("the site to be idle", func() bool { return s.Nodes[a].Group.Idle() && s.Nodes[b].Group.Idle() && s.Nodes[c].Group.Idle() })

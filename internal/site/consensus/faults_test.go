@@ -4,6 +4,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 var seeds = flag.Uint64("seeds", 1, "how many pairs of schedules of faults to try on each size of site")
@@ -26,8 +28,7 @@ func TestRandomFaultsLoseNoConfirmedWrite(t *testing.T) {
 	t.Parallel()
 	for _, nodes := range []int{3, 6} {
 		for seed := range 2 * *seeds {
-			t.Run(fmt.Sprintf("nodes=%d/seed=%d", nodes, seed), func(t *testing.T) {
-				t.Parallel()
+			virtual.Run(t, fmt.Sprintf("nodes=%d/seed=%d", nodes, seed), func(t *testing.T) {
 				l := &ledger{t: t, keys: map[consensus.Position]string{}}
 				o := options(t, nodes)
 				o.LogEntries = 50
@@ -111,10 +112,11 @@ func (l *ledger) work(ctx context.Context, n *consensustest.Node) {
 func (l *ledger) audit(s *consensustest.Site) {
 	write(l.t, s.Nodes[0], "last", "v")
 	l.mu.Lock()
-	defer l.mu.Unlock()
+	confirmed := maps.Clone(l.keys)
+	l.mu.Unlock()
 	for _, n := range s.Nodes {
 		values := read(l.t, n, "t")
-		for at, key := range l.keys {
+		for at, key := range confirmed {
 			if values[key] == "" {
 				l.t.Errorf("%s lacks the write at %d", n.Name, at)
 				break

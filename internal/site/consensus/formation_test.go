@@ -5,9 +5,15 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func TestAnEmptyNodePassesOnWhatTheSiteWaitsFor(t *testing.T) {
+	virtual.Test(t, testAnEmptyNodePassesOnWhatTheSiteWaitsFor)
+}
+
+func testAnEmptyNodePassesOnWhatTheSiteWaitsFor(t *testing.T) {
 	s := start(t, 3)
 	write(t, s.Nodes[2], "k", "v")
 	s.Kill(0, 1, 2)
@@ -22,6 +28,10 @@ func TestAnEmptyNodePassesOnWhatTheSiteWaitsFor(t *testing.T) {
 }
 
 func TestNodesWithDataOutlastASiteThatFormedWithoutThem(t *testing.T) {
+	virtual.Test(t, testNodesWithDataOutlastASiteThatFormedWithoutThem)
+}
+
+func testNodesWithDataOutlastASiteThatFormedWithoutThem(t *testing.T) {
 	s := start(t, 3)
 	later := []int{s.Add(), s.Add(), s.Add(), s.Add()}
 	write(t, s.Nodes[3], "k", "v")

@@ -17,6 +17,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 type pair struct{ Key, Value string }
@@ -57,7 +58,6 @@ func options(t testing.TB, nodes int) consensustest.Options {
 
 func start(t *testing.T, nodes int) *consensustest.Site {
 	t.Helper()
-	t.Parallel()
 	return consensustest.Start(t, options(t, nodes))
 }
 
@@ -139,7 +139,7 @@ func roles(s *consensustest.Site) (leader, b, c int) {
 func TestEverySizeOfSiteCommitsFromEveryNode(t *testing.T) {
 	t.Parallel()
 	for nodes, voters := range map[int]int{1: 1, 2: 2, 3: 3, 4: 3, 7: 5} {
-		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
+		virtual.Run(t, fmt.Sprint(nodes), func(t *testing.T) {
 			s := start(t, nodes)
 			for _, n := range s.Nodes {
 				write(t, n, "last", n.Name)
@@ -155,6 +155,10 @@ func TestEverySizeOfSiteCommitsFromEveryNode(t *testing.T) {
 }
 
 func TestAFailedCommandLeavesNoWrites(t *testing.T) {
+	virtual.Test(t, testAFailedCommandLeavesNoWrites)
+}
+
+func testAFailedCommandLeavesNoWrites(t *testing.T) {
 	s := start(t, 3)
 	if _, err := put.Propose(patiently(t), s.Nodes[1].Group, &pair{"k", "refuse"}); rpc.CodeOf(err) != rpc.Conflict {
 		t.Errorf("a refusal: %v", err)
@@ -167,6 +171,10 @@ func TestAFailedCommandLeavesNoWrites(t *testing.T) {
 }
 
 func TestProposalsApplyOnceAcrossLeaderChanges(t *testing.T) {
+	virtual.Test(t, testProposalsApplyOnceAcrossLeaderChanges)
+}
+
+func testProposalsApplyOnceAcrossLeaderChanges(t *testing.T) {
 	s := start(t, 3)
 	a, b, c := roles(s)
 	var confirmed atomic.Int64
@@ -208,7 +216,10 @@ func TestProposalsApplyOnceAcrossLeaderChanges(t *testing.T) {
 func resign(t *testing.T, n *consensustest.Node) { n.Group.Resign(within(t, 2*time.Second)) }
 
 func TestWhileLeaderFollowsTheLeadership(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testWhileLeaderFollowsTheLeadership)
+}
+
+func testWhileLeaderFollowsTheLeadership(t *testing.T) {
 	var leading [3]atomic.Bool
 	o := options(t, 3)
 	o.Setup = func(n *consensustest.Node) {
@@ -229,21 +240,26 @@ func TestWhileLeaderFollowsTheLeadership(t *testing.T) {
 	})
 }
 
-// stall blocks a disk's syncs while it is locked.
-type stall struct{ sync.RWMutex }
+// stall blocks a disk's syncs between begin and end.
+type stall struct{ ended atomic.Pointer[chan struct{}] }
+
+func (s *stall) begin() { s.ended.Store(new(make(chan struct{}))) }
+func (s *stall) end()   { close(*s.ended.Load()) }
 
 func (s *stall) wrap(fs vfs.FS) vfs.FS {
 	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if isSync(op) {
-			s.RLock()
-			defer s.RUnlock()
+		if ended := s.ended.Load(); ended != nil && isSync(op) {
+			<-*ended
 		}
 		return nil
 	}))
 }
 
 func TestStalledDisksCauseNoElectionAndConfirmNothing(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testStalledDisksCauseNoElectionAndConfirmNothing)
+}
+
+func testStalledDisksCauseNoElectionAndConfirmNothing(t *testing.T) {
 	var disks stall
 	var terms, leading atomic.Int32
 	o := options(t, 3)
@@ -258,41 +274,35 @@ func TestStalledDisksCauseNoElectionAndConfirmNothing(t *testing.T) {
 			})
 		})
 	}
-	lapses := countLapses(&o)
 	s := consensustest.Start(t, o)
-	for range 5 {
-		lapsed := lapses.Load()
-		s.Eventually("the leader's work", func() bool { return leading.Load() == 1 })
-		before := terms.Load()
-		disks.Lock()
-		_, err := put.Propose(within(t, 3*time.Second), s.Nodes[1].Group, &pair{"k", "unsynced"})
-		disks.Unlock()
-		if rpc.CodeOf(err) != rpc.Unavailable {
-			t.Errorf("with no disk syncing, a proposal returned %v", err)
-		}
-		write(t, s.Nodes[1], "k", "synced")
-		expectEverywhere(t, s, "k", "synced")
-		// On a busy machine a leader may hear nobody for a second. If the disks were the cause, that would happen in every round.
-		if more := terms.Load() - before; lapses.Load() == lapsed {
-			if more > 0 {
-				t.Errorf("the site had %d more leaders", more)
-			}
-			return
-		}
+	s.Eventually("the leader's work", func() bool { return leading.Load() == 1 })
+	before := terms.Load()
+	disks.begin()
+	_, err := put.Propose(within(t, 3*time.Second), s.Nodes[1].Group, &pair{"k", "unsynced"})
+	disks.end()
+	if rpc.CodeOf(err) != rpc.Unavailable {
+		t.Errorf("with no disk syncing, a proposal returned %v", err)
 	}
-	t.Error("the leader lost its majority in every round")
+	write(t, s.Nodes[1], "k", "synced")
+	expectEverywhere(t, s, "k", "synced")
+	if more := terms.Load() - before; more > 0 {
+		t.Errorf("the site had %d more leaders", more)
+	}
 }
 
 func TestTheSiteGoesAroundALeaderWhoseDiskHangs(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testTheSiteGoesAroundALeaderWhoseDiskHangs)
+}
+
+func testTheSiteGoesAroundALeaderWhoseDiskHangs(t *testing.T) {
 	var disks [3]stall
 	o := options(t, 3)
 	o.WrapFS = func(i int, fs vfs.FS) vfs.FS { return disks[i].wrap(fs) }
 	s := consensustest.Start(t, o)
 	a, b, _ := roles(s)
 	func() {
-		disks[a].Lock()
-		defer disks[a].Unlock()
+		disks[a].begin()
+		defer disks[a].end()
 		write(t, s.Nodes[b], "k", "v")
 		s.Eventually("the slow node to step aside", func() bool {
 			return s.Leader().Index != a && !s.Nodes[b].Group.Up(s.Nodes[a].Group.Self().ID)
@@ -303,6 +313,10 @@ func TestTheSiteGoesAroundALeaderWhoseDiskHangs(t *testing.T) {
 }
 
 func TestACutOffLeaderVouchesForNothing(t *testing.T) {
+	virtual.Test(t, testACutOffLeaderVouchesForNothing)
+}
+
+func testACutOffLeaderVouchesForNothing(t *testing.T) {
 	s := start(t, 3)
 	a, b, _ := roles(s)
 	s.Cut(a)
@@ -319,7 +333,10 @@ func TestACutOffLeaderVouchesForNothing(t *testing.T) {
 }
 
 func TestAMemberBehindTheLogIsSentTheState(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAMemberBehindTheLogIsSentTheState)
+}
+
+func testAMemberBehindTheLogIsSentTheState(t *testing.T) {
 	o := options(t, 3)
 	o.LogEntries = 8
 	s := consensustest.Start(t, o)

@@ -6,9 +6,14 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func TestAViewSeesNoLaterWrite(t *testing.T) {
+	virtual.Test(t, testAViewSeesNoLaterWrite)
+}
+
+func testAViewSeesNoLaterWrite(t *testing.T) {
 	g := consensustest.Start(t, options(t, 3)).Nodes[0].Group
 	set := func(key, value string) {
 		if _, err := put.Propose(t.Context(), g, &pair{key, value}); err != nil {

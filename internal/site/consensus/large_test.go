@@ -6,9 +6,14 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func TestEveryNodeOfALargeSiteLearnsOfADeathAndAReturn(t *testing.T) {
+	virtual.Test(t, testEveryNodeOfALargeSiteLearnsOfADeathAndAReturn)
+}
+
+func testEveryNodeOfALargeSiteLearnsOfADeathAndAReturn(t *testing.T) {
 	s := consensustest.Start(t, options(t, 22))
 	leader := slices.Index(s.Nodes, s.Leader())
 	victim := (leader + 1) % len(s.Nodes)

@@ -13,12 +13,12 @@ import (
 
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 // startFive returns a site of five voters that soon go on without a silent one, and its followers.
 func startFive(t *testing.T) (s *consensustest.Site, leader int, followers []int) {
 	t.Helper()
-	t.Parallel()
 	o := options(t, 5)
 	o.ColdPatience = 100 * time.Millisecond
 	o.VoterAbsence = time.Hour
@@ -29,6 +29,10 @@ func startFive(t *testing.T) (s *consensustest.Site, leader int, followers []int
 
 // The last commit is on the dead leader, on a disk that goes back in time, and on just one other.
 func TestFourVotersOfFiveRestartASiteWithItsLastCommit(t *testing.T) {
+	virtual.Test(t, testFourVotersOfFiveRestartASiteWithItsLastCommit)
+}
+
+func testFourVotersOfFiveRestartASiteWithItsLastCommit(t *testing.T) {
 	s, leader, f := startFive(t)
 	old := s.CopyDisk(f[0])
 	s.Kill(f[2], f[3])
@@ -47,6 +51,10 @@ func TestFourVotersOfFiveRestartASiteWithItsLastCommit(t *testing.T) {
 }
 
 func TestTwoVotersOfFiveRestartWhileAThirdIsDown(t *testing.T) {
+	virtual.Test(t, testTwoVotersOfFiveRestartWhileAThirdIsDown)
+}
+
+func testTwoVotersOfFiveRestartWhileAThirdIsDown(t *testing.T) {
 	s, leader, f := startFive(t)
 	write(t, s.Nodes[leader], "k", "v")
 	s.Kill(leader, f[0], f[1])
@@ -58,7 +66,6 @@ func TestTwoVotersOfFiveRestartWhileAThirdIsDown(t *testing.T) {
 // startThree returns a site in which a node that is down keeps its vote.
 func startThree(t *testing.T) (s *consensustest.Site, a, b, c int) {
 	t.Helper()
-	t.Parallel()
 	o := options(t, 3)
 	o.ColdPatience = 100 * time.Millisecond
 	o.VoterAbsence = time.Hour
@@ -81,7 +88,7 @@ func awaitDown(s *consensustest.Site, at, down int) {
 func TestAVoterThatLeavesRestartsWhileAnotherIsDown(t *testing.T) {
 	t.Parallel()
 	for _, leads := range []bool{false, true} {
-		t.Run(fmt.Sprint("leader=", leads), func(t *testing.T) {
+		virtual.Run(t, fmt.Sprint("leader=", leads), func(t *testing.T) {
 			s, a, b, c := startThree(t)
 			if leads {
 				b = a
@@ -98,6 +105,10 @@ func TestAVoterThatLeavesRestartsWhileAnotherIsDown(t *testing.T) {
 
 // Were both others to hold b's ending, each could restart the site with b, and the second would undo what the first confirmed.
 func TestAnEndingRestartsASiteOnlyOnce(t *testing.T) {
+	virtual.Test(t, testAnEndingRestartsASiteOnlyOnce)
+}
+
+func testAnEndingRestartsASiteOnlyOnce(t *testing.T) {
 	s, a, b, c := startThree(t)
 	run := s.Nodes[b].Group.Self().Run
 	leave(t, s, b)
@@ -122,8 +133,7 @@ func TestRestartsWithoutSomeVotersLoseNoConfirmedWrite(t *testing.T) {
 	t.Parallel()
 	for _, nodes := range []int{3, 5, 7} {
 		for seed := range *seeds {
-			t.Run(fmt.Sprintf("nodes=%d/seed=%d", nodes, seed), func(t *testing.T) {
-				t.Parallel()
+			virtual.Run(t, fmt.Sprintf("nodes=%d/seed=%d", nodes, seed), func(t *testing.T) {
 				l := &ledger{t: t, keys: map[consensus.Position]string{}}
 				o := options(t, nodes)
 				o.ColdPatience = time.Millisecond
@@ -194,7 +204,10 @@ func bringBack(s *consensustest.Site) (serving bool) {
 }
 
 func TestFourNodesOfFiveRestartASiteAlthoughOneHadLostItsVote(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testFourNodesOfFiveRestartASiteAlthoughOneHadLostItsVote)
+}
+
+func testFourNodesOfFiveRestartASiteAlthoughOneHadLostItsVote(t *testing.T) {
 	o := options(t, 5)
 	o.ColdPatience, o.VoterAbsence = 100*time.Millisecond, 300*time.Millisecond
 	s := consensustest.Start(t, o)

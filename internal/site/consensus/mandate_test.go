@@ -11,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 // leadersContext returns the context of a node's leadership as the node has it
@@ -26,6 +27,10 @@ func leadersContext(t *testing.T, n *consensustest.Node) (led context.Context) {
 }
 
 func TestADeposedLeadersCommandsDoNotApply(t *testing.T) {
+	virtual.Test(t, testADeposedLeadersCommandsDoNotApply)
+}
+
+func testADeposedLeadersCommandsDoNotApply(t *testing.T) {
 	s := start(t, 4)
 	old := s.Leader()
 	led := leadersContext(t, old)
@@ -67,7 +72,7 @@ func TestADecisionIsMadeAgainWhenTheNodesChange(t *testing.T) {
 			s.Cut()
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
+		virtual.Run(t, name, func(t *testing.T) {
 			s := start(t, 3)
 			_, b, _ := roles(s)
 			g, value := s.Nodes[b].Group, "stale"
@@ -87,7 +92,10 @@ func TestADecisionIsMadeAgainWhenTheNodesChange(t *testing.T) {
 }
 
 func TestACallThatANodeHeldBackDoesNotApplyOnceItsClientHasFinished(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testACallThatANodeHeldBackDoesNotApplyOnceItsClientHasFinished)
+}
+
+func testACallThatANodeHeldBackDoesNotApplyOnceItsClientHasFinished(t *testing.T) {
 	method := rpc.Method[pair, consensus.Position]{Path: "/test/put", Allow: rpc.Admins}
 	var first atomic.Bool
 	wake, late := make(chan struct{}), make(chan error, 1)

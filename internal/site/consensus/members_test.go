@@ -8,6 +8,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func votersOf(n *consensustest.Node) []string {
@@ -30,6 +31,10 @@ func awaitVoters(s *consensustest.Site, count int, without string) {
 }
 
 func TestVotersFollowTheSizeOfTheSite(t *testing.T) {
+	virtual.Test(t, testVotersFollowTheSizeOfTheSite)
+}
+
+func testVotersFollowTheSizeOfTheSite(t *testing.T) {
 	s := start(t, 1)
 	write(t, s.Nodes[0], "k", "v")
 	for _, voters := range []int{2, 3, 3, 5, 5} {
@@ -50,6 +55,10 @@ func TestVotersFollowTheSizeOfTheSite(t *testing.T) {
 }
 
 func TestALearnerTakesTheVoteOfADeadNode(t *testing.T) {
+	virtual.Test(t, testALearnerTakesTheVoteOfADeadNode)
+}
+
+func testALearnerTakesTheVoteOfADeadNode(t *testing.T) {
 	s := start(t, 4)
 	first := s.Leader()
 	s.Kill(first.Index)
@@ -59,6 +68,10 @@ func TestALearnerTakesTheVoteOfADeadNode(t *testing.T) {
 }
 
 func TestADrainingLeaderGivesUpItsVote(t *testing.T) {
+	virtual.Test(t, testADrainingLeaderGivesUpItsVote)
+}
+
+func testADrainingLeaderGivesUpItsVote(t *testing.T) {
 	s := start(t, 4)
 	leader := s.Leader()
 	check(t, leader.Group.Drain(patiently(t), leader.Name, true))
@@ -70,6 +83,10 @@ func TestADrainingLeaderGivesUpItsVote(t *testing.T) {
 }
 
 func TestARemovedNodeStopsAndStaysOutUntilAllowed(t *testing.T) {
+	virtual.Test(t, testARemovedNodeStopsAndStaysOutUntilAllowed)
+}
+
+func testARemovedNodeStopsAndStaysOutUntilAllowed(t *testing.T) {
 	s := start(t, 4)
 	removed := func() bool { return errors.Is(s.Nodes[3].Group.Err(), consensus.ErrRemoved) }
 	check(t, s.Nodes[0].Group.Remove(patiently(t), "site-4"))
@@ -82,6 +99,10 @@ func TestARemovedNodeStopsAndStaysOutUntilAllowed(t *testing.T) {
 }
 
 func TestRemoveKeepsALiveMajority(t *testing.T) {
+	virtual.Test(t, testRemoveKeepsALiveMajority)
+}
+
+func testRemoveKeepsALiveMajority(t *testing.T) {
 	s := start(t, 3)
 	s.Kill(2)
 	s.Settle()
@@ -92,7 +113,10 @@ func TestRemoveKeepsALiveMajority(t *testing.T) {
 }
 
 func TestANewNodeFindsALeaderThatItKnowsUnderAnOldAddress(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testANewNodeFindsALeaderThatItKnowsUnderAnOldAddress)
+}
+
+func testANewNodeFindsALeaderThatItKnowsUnderAnOldAddress(t *testing.T) {
 	site := consensustest.Start(t, consensustest.Options{})
 	site.Misdirect(site.Leader().Index)
 	if added := site.Add(); !site.Nodes[added].Group.Ready() {
@@ -101,6 +125,10 @@ func TestANewNodeFindsALeaderThatItKnowsUnderAnOldAddress(t *testing.T) {
 }
 
 func TestANodeThatIsRemovedBeforeItJoinsStaysOut(t *testing.T) {
+	virtual.Test(t, testANodeThatIsRemovedBeforeItJoinsStaysOut)
+}
+
+func testANodeThatIsRemovedBeforeItJoinsStaysOut(t *testing.T) {
 	s := start(t, 3)
 	g, late := s.Nodes[0].Group, s.Grow()
 	if err := g.Remove(patiently(t), "site-4"); rpc.CodeOf(err) != rpc.NotFound {
@@ -114,8 +142,9 @@ func TestANodeThatIsRemovedBeforeItJoinsStaysOut(t *testing.T) {
 }
 
 func TestADrainEndsOnlyWithTheMachineThatIsReplaced(t *testing.T) {
+	t.Parallel()
 	for name, restart := range map[string][]int{"it joins": {3}, "in a cold start": {0, 1, 2, 3}} {
-		t.Run(name, func(t *testing.T) {
+		virtual.Run(t, name, func(t *testing.T) {
 			s := start(t, 4)
 			expect := func(when string, empty, draining bool) {
 				s.Kill(restart...)

@@ -6,10 +6,14 @@ import (
 
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func TestOldMachinesKeepTheirDataIfTheirAddressesLeadToTheNewOnes(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testOldMachinesKeepTheirDataIfTheirAddressesLeadToTheNewOnes)
+}
+
+func testOldMachinesKeepTheirDataIfTheirAddressesLeadToTheNewOnes(t *testing.T) {
 	var rebuilt int64
 	var old []consensus.Config
 	o := options(t, 3)

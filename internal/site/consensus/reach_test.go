@@ -10,6 +10,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 // mute makes the calls of node i to node j fail, and not the other way round, until undo is called.
@@ -50,6 +51,10 @@ func expectSpare(s *consensustest.Site, want int, nodes ...int) {
 }
 
 func TestANodeThatHearsItsLeaderButCannotCallItIsNotUp(t *testing.T) {
+	virtual.Test(t, testANodeThatHearsItsLeaderButCannotCallItIsNotUp)
+}
+
+func testANodeThatHearsItsLeaderButCannotCallItIsNotUp(t *testing.T) {
 	s := start(t, 3)
 	a, b, c := roles(s)
 	undo := []func(){mute(s, b, a), mute(s, b, c)}
@@ -73,8 +78,7 @@ func TestANodeWhoseLargestPacketsAreLostIsNotUp(t *testing.T) {
 		"outward": func(call rpc.Request) any { return call.Body },
 		"inward":  func(call rpc.Request) any { return call.Reply() },
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		virtual.Run(t, name, func(t *testing.T) {
 			s := consensustest.Start(t, options(t, 3))
 			a, b, c := roles(s)
 			s.Nodes[b].Group.SetEchoPatience(time.Second)
@@ -94,6 +98,10 @@ func TestANodeWhoseLargestPacketsAreLostIsNotUp(t *testing.T) {
 
 // Without the third they could not agree on anything.
 func TestTwoVotersThatCannotTalkLeaveNoneToSpare(t *testing.T) {
+	virtual.Test(t, testTwoVotersThatCannotTalkLeaveNoneToSpare)
+}
+
+func testTwoVotersThatCannotTalkLeaveNoneToSpare(t *testing.T) {
 	s := start(t, 3)
 	a, b, c := roles(s)
 	heal := mute(s, b, c)
@@ -103,7 +111,10 @@ func TestTwoVotersThatCannotTalkLeaveNoneToSpare(t *testing.T) {
 }
 
 func TestANodeWithoutAVoteNamesThoseThatItCannotCall(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testANodeWithoutAVoteNamesThoseThatItCannotCall)
+}
+
+func testANodeWithoutAVoteNamesThoseThatItCannotCall(t *testing.T) {
 	o := options(t, 4)
 	o.VoterAbsence = time.Hour
 	s := consensustest.Start(t, o)
@@ -120,7 +131,10 @@ func TestANodeWithoutAVoteNamesThoseThatItCannotCall(t *testing.T) {
 
 // Its open connections carry Raft's messages, so it keeps its majority while all its probes fail.
 func TestALeaderThatCannotCallMostVotersHandsOverToOneThatCan(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testALeaderThatCannotCallMostVotersHandsOverToOneThatCan)
+}
+
+func testALeaderThatCannotCallMostVotersHandsOverToOneThatCan(t *testing.T) {
 	o := options(t, 3)
 	o.VoterAbsence = 500 * time.Millisecond
 	onBoot := func() {}

@@ -7,11 +7,15 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 // The empty node has the whole log, which begins with disks that were replaced since, and has applied next to none of it.
 func TestAPowerCutWhileAnEmptyNodeReplaysTheLog(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAPowerCutWhileAnEmptyNodeReplaysTheLog)
+}
+
+func testAPowerCutWhileAnEmptyNodeReplaysTheLog(t *testing.T) {
 	var hold atomic.Bool
 	resume := make(chan struct{})
 	o := options(t, 3)

@@ -3,11 +3,9 @@ package consensus_test
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,6 +14,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 // expectStuck checks that the running nodes commit and vouch for nothing, for
@@ -39,7 +38,10 @@ func expectBlocked(s *consensustest.Site, i int, text string) {
 }
 
 func TestASiteFormsOnlyWithAllItsNodes(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASiteFormsOnlyWithAllItsNodes)
+}
+
+func testASiteFormsOnlyWithAllItsNodes(t *testing.T) {
 	s := consensustest.New(t, options(t, 3))
 	s.Boot(0)
 	s.Boot(1)
@@ -50,6 +52,10 @@ func TestASiteFormsOnlyWithAllItsNodes(t *testing.T) {
 }
 
 func TestARollingRestartNeedsNoColdStart(t *testing.T) {
+	virtual.Test(t, testARollingRestartNeedsNoColdStart)
+}
+
+func testARollingRestartNeedsNoColdStart(t *testing.T) {
 	s := start(t, 3)
 	for i := range 6 {
 		write(t, s.Nodes[i%3], "k", fmt.Sprint(i))
@@ -60,6 +66,10 @@ func TestARollingRestartNeedsNoColdStart(t *testing.T) {
 }
 
 func TestAnEmptyDiskReplacesTheMemberOfItsName(t *testing.T) {
+	virtual.Test(t, testAnEmptyDiskReplacesTheMemberOfItsName)
+}
+
+func testAnEmptyDiskReplacesTheMemberOfItsName(t *testing.T) {
 	s := start(t, 3)
 	a, _, _ := roles(s)
 	write(t, s.Nodes[a], "k", "v")
@@ -76,46 +86,23 @@ func TestAnEmptyDiskReplacesTheMemberOfItsName(t *testing.T) {
 // The leader has seen the node acknowledge entries that its old disk lacks. Plain
 // Raft would tell it to commit past the end of its log, and never send them again.
 func TestAnOldDiskCatchesUpUnderTheSameLeader(t *testing.T) {
-	t.Parallel()
-	o := options(t, 3)
-	lapses := countLapses(&o)
-	s := consensustest.Start(t, o)
-	for round := range 10 {
-		before := lapses.Load()
-		a, b, _ := roles(s)
-		old, id := s.CopyDisk(b), s.Nodes[b].Group.Self().ID
-		write(t, s.Nodes[b], "k", fmt.Sprint(round))
-		s.SetDisk(b, old)
-		s.Restart(b)
-		expectEverywhere(t, s, "k", fmt.Sprint(round))
-		if s.Nodes[b].Group.Self().ID != id {
-			t.Fatal("the disk's identity changed")
-		}
-		// On a busy machine a leader may hear nobody for a second. The round then shows nothing about it.
-		if leader := s.Leader().Index; lapses.Load() == before {
-			if leader != a {
-				t.Error("the leader changed")
-			}
-			return
-		}
-	}
-	t.Error("the leader lost its majority in every round")
+	virtual.Test(t, testAnOldDiskCatchesUpUnderTheSameLeader)
 }
 
-// quorumLapses is a log that counts the times that a leader gave up for want of answers.
-type quorumLapses struct{ atomic.Int64 }
-
-func countLapses(o *consensustest.Options) *quorumLapses {
-	q := new(quorumLapses)
-	o.Log = slog.New(slog.NewTextHandler(q, &slog.HandlerOptions{Level: slog.LevelDebug}))
-	return q
-}
-
-func (q *quorumLapses) Write(line []byte) (int, error) {
-	if strings.Contains(string(line), "quorum is not active") {
-		q.Add(1)
+func testAnOldDiskCatchesUpUnderTheSameLeader(t *testing.T) {
+	s := start(t, 3)
+	a, b, _ := roles(s)
+	old, id := s.CopyDisk(b), s.Nodes[b].Group.Self().ID
+	write(t, s.Nodes[b], "k", "v")
+	s.SetDisk(b, old)
+	s.Restart(b)
+	expectEverywhere(t, s, "k", "v")
+	if s.Nodes[b].Group.Self().ID != id {
+		t.Error("the disk's identity changed")
 	}
-	return len(line), nil
+	if s.Leader().Index != a {
+		t.Error("the leader changed")
+	}
 }
 
 // hardCase leaves the last commit on the dead leader alone: its only other copy
@@ -142,7 +129,7 @@ func hardCase(t *testing.T, empty bool) (s *consensustest.Site, a, b, c int) {
 func TestTheLastCommitOutlivesAnOldDiskAndTheLeader(t *testing.T) {
 	t.Parallel()
 	for name, empty := range map[string]bool{"old": false, "empty": true} {
-		t.Run(name, func(t *testing.T) {
+		virtual.Run(t, name, func(t *testing.T) {
 			s, a, _, c := hardCase(t, empty)
 			expectStuck(t, s)
 			expectBlocked(s, c, "node recover --without "+s.Nodes[a].Name)
@@ -155,6 +142,10 @@ func TestTheLastCommitOutlivesAnOldDiskAndTheLeader(t *testing.T) {
 
 // A voter that never stopped gets no vote from one that did.
 func TestARestartedVoterHelpsElectNobody(t *testing.T) {
+	virtual.Test(t, testARestartedVoterHelpsElectNobody)
+}
+
+func testARestartedVoterHelpsElectNobody(t *testing.T) {
 	s := start(t, 3)
 	a, b, _ := roles(s)
 	old := s.CopyDisk(b)
@@ -173,7 +164,6 @@ func TestARestartedVoterHelpsElectNobody(t *testing.T) {
 // withoutOne returns a site in which a has been down long enough to lose its vote.
 func withoutOne(t *testing.T) (s *consensustest.Site, a, b, c int) {
 	t.Helper()
-	t.Parallel()
 	o := options(t, 3)
 	o.VoterAbsence = 100 * time.Millisecond
 	s = consensustest.Start(t, o)
@@ -184,6 +174,10 @@ func withoutOne(t *testing.T) (s *consensustest.Site, a, b, c int) {
 }
 
 func TestTwoNodesRestartWithoutAThirdThatHasLongBeenDown(t *testing.T) {
+	virtual.Test(t, testTwoNodesRestartWithoutAThirdThatHasLongBeenDown)
+}
+
+func testTwoNodesRestartWithoutAThirdThatHasLongBeenDown(t *testing.T) {
 	s, a, b, c := withoutOne(t)
 	old := s.CopyDisk(b)
 	for i, fault := range []func(){
@@ -202,6 +196,10 @@ func TestTwoNodesRestartWithoutAThirdThatHasLongBeenDown(t *testing.T) {
 
 // The old disk says that a has no vote. The other survivor knows better.
 func TestAnOldDiskCannotHideThatAVoterHasReturned(t *testing.T) {
+	virtual.Test(t, testAnOldDiskCannotHideThatAVoterHasReturned)
+}
+
+func testAnOldDiskCannotHideThatAVoterHasReturned(t *testing.T) {
 	s, a, b, c := withoutOne(t)
 	old := s.CopyDisk(b)
 	s.Restart(a)
@@ -218,6 +216,10 @@ func TestAnOldDiskCannotHideThatAVoterHasReturned(t *testing.T) {
 }
 
 func TestRecoverGoesOnWithoutAVoter(t *testing.T) {
+	virtual.Test(t, testRecoverGoesOnWithoutAVoter)
+}
+
+func testRecoverGoesOnWithoutAVoter(t *testing.T) {
 	s, a, b, c := hardCase(t, false)
 	expectBlocked(s, c, "--without "+s.Nodes[a].Name)
 	s.Eventually("the survivors to meet", func() bool { return !strings.Contains(s.Nodes[c].Group.Blocked(), s.Nodes[b].Name) })
@@ -247,6 +249,10 @@ func TestRecoverGoesOnWithoutAVoter(t *testing.T) {
 }
 
 func TestRecoverStopsALoneSurvivorWaitingForAnElection(t *testing.T) {
+	virtual.Test(t, testRecoverStopsALoneSurvivorWaitingForAnElection)
+}
+
+func testRecoverStopsALoneSurvivorWaitingForAnElection(t *testing.T) {
 	s := start(t, 3)
 	write(t, s.Nodes[0], "k", "v")
 	s.Kill(1, 2)
@@ -257,6 +263,10 @@ func TestRecoverStopsALoneSurvivorWaitingForAnElection(t *testing.T) {
 }
 
 func TestMostDisksEmptyNeedAnOperator(t *testing.T) {
+	virtual.Test(t, testMostDisksEmptyNeedAnOperator)
+}
+
+func testMostDisksEmptyNeedAnOperator(t *testing.T) {
 	s := start(t, 3)
 	write(t, s.Nodes[2], "k", "v")
 	s.Kill(0, 1)
@@ -274,7 +284,7 @@ func TestMostDisksEmptyNeedAnOperator(t *testing.T) {
 func TestADiskFromAnAbandonedHistoryIsRefused(t *testing.T) {
 	t.Parallel()
 	for _, site := range []string{"rolled back", "formed again"} {
-		t.Run(site, func(t *testing.T) {
+		virtual.Run(t, site, func(t *testing.T) {
 			s := start(t, 3)
 			old := []*vfs.MemFS{s.CopyDisk(0), s.CopyDisk(1), s.CopyDisk(2)}
 			for range 3 { // Each sync makes the state before it durable.
@@ -303,7 +313,10 @@ func TestADiskFromAnAbandonedHistoryIsRefused(t *testing.T) {
 }
 
 func TestEveryNodeSaysWhyTheFirstWillNotFormTheSite(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testEveryNodeSaysWhyTheFirstWillNotFormTheSite)
+}
+
+func testEveryNodeSaysWhyTheFirstWillNotFormTheSite(t *testing.T) {
 	o := options(t, 3)
 	o.WhyNotForm = func() string { return "the data may be unmounted" }
 	s := consensustest.New(t, o)
@@ -316,6 +329,10 @@ func TestEveryNodeSaysWhyTheFirstWillNotFormTheSite(t *testing.T) {
 }
 
 func TestOnlyARecoveryWithoutMostVotersNeedsTheKit(t *testing.T) {
+	virtual.Test(t, testOnlyARecoveryWithoutMostVotersNeedsTheKit)
+}
+
+func testOnlyARecoveryWithoutMostVotersNeedsTheKit(t *testing.T) {
 	s, a, b, c := hardCase(t, false)
 	s.Kill(b)
 	g, both := s.Nodes[c].Group, []string{s.Nodes[a].Name, s.Nodes[b].Name}

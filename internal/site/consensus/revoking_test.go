@@ -9,10 +9,14 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func TestARecoveryNeedsTheKitWhileARevocationIsUnapplied(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARecoveryNeedsTheKitWhileARevocationIsUnapplied)
+}
+
+func testARecoveryNeedsTheKitWhileARevocationIsUnapplied(t *testing.T) {
 	var applying atomic.Int32
 	gate := make(chan struct{})
 	revoke := consensus.Revocation("test.revoke", func(kv.Tx, *rpc.Empty) error {

@@ -12,6 +12,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 // writeDurably leaves a value in the state that every running node has on its disk.
@@ -54,7 +55,10 @@ func hasty(t *testing.T) consensustest.Options {
 }
 
 func TestAnEmptyNodeOfARebuiltSiteDoesNotJoinTheOldMachines(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAnEmptyNodeOfARebuiltSiteDoesNotJoinTheOldMachines)
+}
+
+func testAnEmptyNodeOfARebuiltSiteDoesNotJoinTheOldMachines(t *testing.T) {
 	var rebuilt int64
 	o := hasty(t)
 	o.Configure = func(i int, cfg *consensus.Config) {
@@ -89,7 +93,10 @@ func TestAnEmptyNodeOfARebuiltSiteDoesNotJoinTheOldMachines(t *testing.T) {
 }
 
 func TestALaterHistoryDoesNotUndoWhatARolledBackSiteHasCommitted(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testALaterHistoryDoesNotUndoWhatARolledBackSiteHasCommitted)
+}
+
+func testALaterHistoryDoesNotUndoWhatARolledBackSiteHasCommitted(t *testing.T) {
 	s := consensustest.Start(t, options(t, 3))
 	writeDurably(t, s, "copied")
 	copies := []*vfs.MemFS{s.CopyDisk(0), s.CopyDisk(1), s.CopyDisk(2)}
@@ -128,7 +135,10 @@ func TestALaterHistoryDoesNotUndoWhatARolledBackSiteHasCommitted(t *testing.T) {
 }
 
 func TestNodesAddedAfterTheCopyDoNotUndoWhatARolledBackSiteHasCommitted(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testNodesAddedAfterTheCopyDoNotUndoWhatARolledBackSiteHasCommitted)
+}
+
+func testNodesAddedAfterTheCopyDoNotUndoWhatARolledBackSiteHasCommitted(t *testing.T) {
 	s := consensustest.Start(t, hasty(t))
 	writeDurably(t, s, "copied")
 	copies := []*vfs.MemFS{s.CopyDisk(0), s.CopyDisk(1), s.CopyDisk(2)}

@@ -11,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func scanned(r kv.Reader, prefix string) (rows []string) {
@@ -51,6 +52,10 @@ func (m tableModel) after(writes []pair) tableModel {
 }
 
 func TestScansAgreeWithEveryWriteInOldViewsNewOnesAndCommands(t *testing.T) {
+	virtual.Test(t, testScansAgreeWithEveryWriteInOldViewsNewOnesAndCommands)
+}
+
+func testScansAgreeWithEveryWriteInOldViewsNewOnesAndCommands(t *testing.T) {
 	type step struct {
 		Before tableModel
 		Writes []pair
