@@ -17,15 +17,19 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/trust"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func start(t *testing.T, nodes int) (m *gossiptest.Mesh, a, b, c *gossiptest.Site) {
-	t.Parallel()
 	m = gossiptest.Start(t, gossiptest.Options{Sites: []string{"a", "b", "c"}, Nodes: nodes})
 	return m, m.Sites[0], m.Sites[1], m.Sites[2]
 }
 
 func TestRelaysThroughAThirdSite(t *testing.T) {
+	virtual.Test(t, testRelaysThroughAThirdSite)
+}
+
+func testRelaysThroughAThirdSite(t *testing.T) {
 	m, a, _, c := start(t, 1)
 	m.Spread(a.Commit("web", time.Now()))
 	m.Cut(a, c)
@@ -36,6 +40,10 @@ func TestRelaysThroughAThirdSite(t *testing.T) {
 }
 
 func TestBothSidesOfAPartitionAreKept(t *testing.T) {
+	virtual.Test(t, testBothSidesOfAPartitionAreKept)
+}
+
+func testBothSidesOfAPartitionAreKept(t *testing.T) {
 	m, a, b, c := start(t, 1)
 	base := a.Commit("web", time.Now())
 	m.Spread(base)
@@ -53,6 +61,10 @@ func TestBothSidesOfAPartitionAreKept(t *testing.T) {
 }
 
 func TestSurvivesLeaderChangesOnBothSides(t *testing.T) {
+	virtual.Test(t, testSurvivesLeaderChangesOnBothSides)
+}
+
+func testSurvivesLeaderChangesOnBothSides(t *testing.T) {
 	m, a, b, _ := start(t, 3)
 	m.Spread(a.Commit("web", time.Now()))
 	a.Kill(a.Leader().Index)
@@ -68,6 +80,10 @@ func TestSurvivesLeaderChangesOnBothSides(t *testing.T) {
 }
 
 func TestARolledBackSiteLearnsWhatItSaidAndCorrectsIt(t *testing.T) {
+	virtual.Test(t, testARolledBackSiteLearnsWhatItSaidAndCorrectsIt)
+}
+
+func testARolledBackSiteLearnsWhatItSaidAndCorrectsIt(t *testing.T) {
 	m, a, b, _ := start(t, 1)
 	old := a.CopyDisk(0)
 	id := a.Commit("web", time.Now())
@@ -87,6 +103,10 @@ func TestARolledBackSiteLearnsWhatItSaidAndCorrectsIt(t *testing.T) {
 
 // The copies hold an entry that was never committed, and that the next leader replaced. The cold start can't tell, and applies it.
 func TestCopiesOfRunningNodesDoNotForkTheLog(t *testing.T) {
+	virtual.Test(t, testCopiesOfRunningNodesDoNotForkTheLog)
+}
+
+func testCopiesOfRunningNodesDoNotForkTheLog(t *testing.T) {
 	m, a, b, _ := start(t, 3)
 	m.Spread(a.Commit("web", time.Now()))
 	deposed := a.Leader()
@@ -121,6 +141,10 @@ func TestCopiesOfRunningNodesDoNotForkTheLog(t *testing.T) {
 }
 
 func TestContactIsLostAndRegained(t *testing.T) {
+	virtual.Test(t, testContactIsLostAndRegained)
+}
+
+func testContactIsLostAndRegained(t *testing.T) {
 	m, a, b, _ := start(t, 1)
 	contact := func(up bool) (c gossip.Contact) {
 		a.Eventually("the contact changes", func() bool {
@@ -145,6 +169,10 @@ func TestContactIsLostAndRegained(t *testing.T) {
 }
 
 func TestANodeWithNoRouteToAnotherSiteLearnsOfAWitnessFromItsLeader(t *testing.T) {
+	virtual.Test(t, testANodeWithNoRouteToAnotherSiteLearnsOfAWitnessFromItsLeader)
+}
+
+func testANodeWithNoRouteToAnotherSiteLearnsOfAWitnessFromItsLeader(t *testing.T) {
 	m, a, b, _ := start(t, 3)
 	m.Spread(a.Commit("web", time.Now()))
 	apart := a.Nodes[(a.Leader().Index+1)%3]
@@ -168,7 +196,10 @@ func TestANodeWithNoRouteToAnotherSiteLearnsOfAWitnessFromItsLeader(t *testing.T
 }
 
 func TestASiteWithOneNodeLeftIsHeardButNotCountedOn(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASiteWithOneNodeLeftIsHeardButNotCountedOn)
+}
+
+func testASiteWithOneNodeLeftIsHeardButNotCountedOn(t *testing.T) {
 	m := gossiptest.Start(t, gossiptest.Options{Sites: []string{"a", "b"}})
 	a, b := m.Sites[0], m.Sites[1]
 	m.Spread(b.Commit("web", time.Now()))
@@ -189,7 +220,10 @@ func TestASiteWithOneNodeLeftIsHeardButNotCountedOn(t *testing.T) {
 }
 
 func TestALinkLeavesANodeThatIsCutOffFromItsSite(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testALinkLeavesANodeThatIsCutOffFromItsSite)
+}
+
+func testALinkLeavesANodeThatIsCutOffFromItsSite(t *testing.T) {
 	m := gossiptest.Start(t, gossiptest.Options{Sites: []string{"a", "b"}})
 	a, b := m.Sites[0], m.Sites[1]
 	m.Spread(b.Commit("web", time.Now()))

@@ -8,9 +8,14 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func TestSupersededMachinesAskForTheSummaryThatEndsTheirReplay(t *testing.T) {
+	virtual.Test(t, testSupersededMachinesAskForTheSummaryThatEndsTheirReplay)
+}
+
+func testSupersededMachinesAskForTheSummaryThatEndsTheirReplay(t *testing.T) {
 	m, a, _, _ := start(t, 1)
 	m.Spread(a.Commit("web", time.Now()))
 	links := a.Gossip(a.Leader())
