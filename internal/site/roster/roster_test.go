@@ -7,9 +7,14 @@ import (
 
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
 	"github.com/meshvault/meshvault/internal/site/roster"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func TestANodeCountsOnlyOnceTheTableHasWhatItsInventoryFound(t *testing.T) {
+	virtual.Test(t, testANodeCountsOnlyOnceTheTableHasWhatItsInventoryFound)
+}
+
+func testANodeCountsOnlyOnceTheTableHasWhatItsInventoryFound(t *testing.T) {
 	var countedAt atomic.Uint64
 	countedAt.Store(1 << 60)
 	rosters := map[int]*roster.Roster{}
