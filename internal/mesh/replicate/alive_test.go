@@ -5,9 +5,14 @@ import (
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func TestALinkOnWhichTrafficArrivesIsReachableWhileItsProbesAreLost(t *testing.T) {
+	virtual.Test(t, testALinkOnWhichTrafficArrivesIsReachableWhileItsProbesAreLost)
+}
+
+func testALinkOnWhichTrafficArrivesIsReachableWhileItsProbesAreLost(t *testing.T) {
 	_, sites := start(t, 2)
 	a, b := sites[0], sites[1]
 	probed := rpc.Method[rpc.Empty, []string]{Path: "/v1/replicate/reachable"}

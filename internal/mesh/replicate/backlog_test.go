@@ -17,9 +17,14 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
 	"github.com/meshvault/meshvault/internal/wait"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func TestTheBacklogStaysBacklogWhenTheSiteRestarts(t *testing.T) {
+	virtual.Test(t, testTheBacklogStaysBacklogWhenTheSiteRestarts)
+}
+
+func testTheBacklogStaysBacklogWhenTheSiteRestarts(t *testing.T) {
 	m, sites := start(t, 2)
 	a, b := sites[0], sites[1]
 	a.Intercept(meshtest.Refuse(planPath))
@@ -36,6 +41,10 @@ func TestTheBacklogStaysBacklogWhenTheSiteRestarts(t *testing.T) {
 }
 
 func TestHurryOvertakesADatasetsNewerSnapshots(t *testing.T) {
+	virtual.Test(t, testHurryOvertakesADatasetsNewerSnapshots)
+}
+
+func testHurryOvertakesADatasetsNewerSnapshots(t *testing.T) {
 	m, sites := start(t, 2)
 	a, b := sites[0], sites[1]
 	m.Cut(a.Site, b.Site)
@@ -56,6 +65,10 @@ func TestHurryOvertakesADatasetsNewerSnapshots(t *testing.T) {
 }
 
 func TestAFreshSnapshotOvertakesTheBacklog(t *testing.T) {
+	virtual.Test(t, testAFreshSnapshotOvertakesTheBacklog)
+}
+
+func testAFreshSnapshotOvertakesTheBacklog(t *testing.T) {
 	m, sites := start(t, 2)
 	a, b := sites[0], sites[1]
 	// Under a cap, segments start one after another. The backlog has 24.
@@ -103,6 +116,10 @@ func TestAFreshSnapshotOvertakesTheBacklog(t *testing.T) {
 }
 
 func TestALongLineOfOneDatasetIsFetchedSeveralAtATime(t *testing.T) {
+	virtual.Test(t, testALongLineOfOneDatasetIsFetchedSeveralAtATime)
+}
+
+func testALongLineOfOneDatasetIsFetchedSeveralAtATime(t *testing.T) {
 	m, sites := start(t, 2)
 	a, b := sites[0], sites[1]
 	m.Cut(a.Site, b.Site)
@@ -130,6 +147,10 @@ func TestALongLineOfOneDatasetIsFetchedSeveralAtATime(t *testing.T) {
 }
 
 func TestABacklogThatAThirdSiteTellsOfIsNotFresh(t *testing.T) {
+	virtual.Test(t, testABacklogThatAThirdSiteTellsOfIsNotFresh)
+}
+
+func testABacklogThatAThirdSiteTellsOfIsNotFresh(t *testing.T) {
 	m, sites := start(t, 3)
 	a, b, c := sites[0], sites[1], sites[2]
 	m.Cut(a.Site, c.Site)
@@ -145,6 +166,10 @@ func TestABacklogThatAThirdSiteTellsOfIsNotFresh(t *testing.T) {
 }
 
 func TestADatasetsNewestDoesNotWaitForAnOlderOneThatHasBegun(t *testing.T) {
+	virtual.Test(t, testADatasetsNewestDoesNotWaitForAnOlderOneThatHasBegun)
+}
+
+func testADatasetsNewestDoesNotWaitForAnOlderOneThatHasBegun(t *testing.T) {
 	_, sites := start(t, 2)
 	a, b := sites[0], sites[1]
 	hanging := storetest.Chunks(1, 2, chunkSize)[0].Name
@@ -176,6 +201,10 @@ func hang(s *meshtest.Site, names ...chunk.Name) (asked, release chan struct{}) 
 // Each night overwrites another stretch of every chunk. The newest has all that was written,
 // and the oldest all that was overwritten, so those between should cost no new bytes.
 func TestHistoryIsFetchedAgainstBothNeighbours(t *testing.T) {
+	virtual.Test(t, testHistoryIsFetchedAgainstBothNeighbours)
+}
+
+func testHistoryIsFetchedAgainstBothNeighbours(t *testing.T) {
 	const nights, chunks, edit = 8, 16, 2000
 	m, sites := start(t, 2)
 	a, b := sites[0], sites[1]
@@ -203,6 +232,10 @@ func TestHistoryIsFetchedAgainstBothNeighbours(t *testing.T) {
 }
 
 func TestChunksThatComeAnotherWayDoNotWaitForALinkOnceTheSiteIsTold(t *testing.T) {
+	virtual.Test(t, testChunksThatComeAnotherWayDoNotWaitForALinkOnceTheSiteIsTold)
+}
+
+func testChunksThatComeAnotherWayDoNotWaitForALinkOnceTheSiteIsTold(t *testing.T) {
 	_, sites := start(t, 2)
 	a, b := sites[0], sites[1]
 	meshtest.Ask(b, api.SetLimit, api.Limit{Site: "a", Peer: "b", BitsPerSecond: 64_000})
@@ -215,6 +248,10 @@ func TestChunksThatComeAnotherWayDoNotWaitForALinkOnceTheSiteIsTold(t *testing.T
 }
 
 func TestACapThatComesWithTheBacklogAppliesToAllOfIt(t *testing.T) {
+	virtual.Test(t, testACapThatComesWithTheBacklogAppliesToAllOfIt)
+}
+
+func testACapThatComesWithTheBacklogAppliesToAllOfIt(t *testing.T) {
 	m, sites := start(t, 2)
 	a, b := sites[0], sites[1]
 	m.Cut(a.Site, b.Site)

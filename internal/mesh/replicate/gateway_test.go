@@ -9,13 +9,14 @@ import (
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/wait"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 // Whichever node is the gateway, at either end, one of these kills it with segments on their way.
 func TestALinkOutlivesItsGateway(t *testing.T) {
 	t.Parallel()
 	for victim := range 6 {
-		t.Run(fmt.Sprint(victim), func(t *testing.T) {
+		virtual.Run(t, fmt.Sprint(victim), func(t *testing.T) {
 			_, sites := start(t, 2)
 			a, b := sites[0], sites[1]
 			asked, killed := make(chan struct{}, 1), make(chan struct{})
@@ -39,6 +40,10 @@ func TestALinkOutlivesItsGateway(t *testing.T) {
 }
 
 func TestOneNodeAsksForAllOfALinksSegmentsAndAllEncodeThem(t *testing.T) {
+	virtual.Test(t, testOneNodeAsksForAllOfALinksSegmentsAndAllEncodeThem)
+}
+
+func testOneNodeAsksForAllOfALinksSegmentsAndAllEncodeThem(t *testing.T) {
 	_, sites := start(t, 2)
 	a, b := sites[0], sites[1]
 	arrives(b, a.Save(ofHost("first", noise(1, 1)))) // All nodes are up by now.

@@ -7,6 +7,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 // ofJob returns a snapshot of host "h" that names one file.
@@ -17,6 +18,10 @@ func ofJob(path string, file manifesttest.Item) *meshtest.Snapshot {
 }
 
 func TestAJobsLastSnapshotIsItsBaseHoweverManyOthersLieBetween(t *testing.T) {
+	virtual.Test(t, testAJobsLastSnapshotIsItsBaseHoweverManyOthersLieBetween)
+}
+
+func testAJobsLastSnapshotIsItsBaseHoweverManyOthersLieBetween(t *testing.T) {
 	m, sites := start(t, 2)
 	a, b := sites[0], sites[1]
 	dump := noise(1, 32)
@@ -36,6 +41,10 @@ func TestAJobsLastSnapshotIsItsBaseHoweverManyOthersLieBetween(t *testing.T) {
 }
 
 func TestWhatIsLaterThanAllThatTheSiteListsOfItsJobMayLead(t *testing.T) {
+	virtual.Test(t, testWhatIsLaterThanAllThatTheSiteListsOfItsJobMayLead)
+}
+
+func testWhatIsLaterThanAllThatTheSiteListsOfItsJobMayLead(t *testing.T) {
 	_, sites := start(t, 2)
 	a, b := sites[0], sites[1]
 	a.Intercept(meshtest.Refuse(planPath))

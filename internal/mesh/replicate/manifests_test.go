@@ -23,6 +23,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
 	"github.com/meshvault/meshvault/internal/snapshots/elsewhere"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 // listBytes is about the size of the manifest of a longList.
@@ -57,6 +58,10 @@ func stored(t *testing.T, s *meshtest.Site, snap *meshtest.Snapshot) (size int) 
 }
 
 func TestAFileListIsKeptAsFarAsItHasCome(t *testing.T) {
+	virtual.Test(t, testAFileListIsKeptAsFarAsItHasCome)
+}
+
+func testAFileListIsKeptAsFarAsItHasCome(t *testing.T) {
 	_, sites := start(t, 2)
 	a, b := sites[0], sites[1]
 	var segments atomic.Int64
@@ -88,6 +93,10 @@ func TestAFileListIsKeptAsFarAsItHasCome(t *testing.T) {
 }
 
 func TestAFileListKeepsToTheCapEvenIfCollectionAsksForIt(t *testing.T) {
+	virtual.Test(t, testAFileListKeepsToTheCapEvenIfCollectionAsksForIt)
+}
+
+func testAFileListKeepsToTheCapEvenIfCollectionAsksForIt(t *testing.T) {
 	_, sites := start(t, 2)
 	a, b := sites[0], sites[1]
 	meshtest.Ask(b, api.SetLimit, api.Limit{Site: "a", Peer: "b", BitsPerSecond: 256_000})
@@ -107,6 +116,10 @@ func TestAFileListKeepsToTheCapEvenIfCollectionAsksForIt(t *testing.T) {
 }
 
 func TestAFileListThatHostsShareCrossesOnce(t *testing.T) {
+	virtual.Test(t, testAFileListThatHostsShareCrossesOnce)
+}
+
+func testAFileListThatHostsShareCrossesOnce(t *testing.T) {
 	m, sites := start(t, 2)
 	a, b := sites[0], sites[1]
 	m.Cut(a.Site, b.Site)
@@ -126,7 +139,10 @@ func TestAFileListThatHostsShareCrossesOnce(t *testing.T) {
 }
 
 func TestAFullSiteReadsAFileListAndStoresNone(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAFullSiteReadsAFileListAndStoresNone)
+}
+
+func testAFullSiteReadsAFileListAndStoresNone(t *testing.T) {
 	_, sites := meshtest.Start(t, meshtest.Options{Sites: 2, Capacity: 64 << 20})
 	a, b := sites[0], sites[1]
 	for seed := uint64(10); b.Lead().Store.Space(t.Context()).TakesCopies(chunkSize) == nil; seed++ {
@@ -159,6 +175,10 @@ func TestAFullSiteReadsAFileListAndStoresNone(t *testing.T) {
 }
 
 func TestChunksThatAreAskedForByNameKeepToTheCap(t *testing.T) {
+	virtual.Test(t, testChunksThatAreAskedForByNameKeepToTheCap)
+}
+
+func testChunksThatAreAskedForByNameKeepToTheCap(t *testing.T) {
 	_, sites := start(t, 2)
 	a, b := sites[0], sites[1]
 	const rate = 128 << 10

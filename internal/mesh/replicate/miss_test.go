@@ -8,10 +8,14 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func TestARequestInVainCountsAsDamageOnlyIfTheSnapshotIsListed(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARequestInVainCountsAsDamageOnlyIfTheSnapshotIsListed)
+}
+
+func testARequestInVainCountsAsDamageOnlyIfTheSnapshotIsListed(t *testing.T) {
 	misses := logCount{text: "has missed a chunk"}
 	_, sites := meshtest.Start(t, meshtest.Options{Setup: func(_ *meshtest.Site, n *meshtest.Node) {
 		n.Store.Log = slog.New(slog.NewTextHandler(&misses, nil))

@@ -16,10 +16,15 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
 	"github.com/meshvault/meshvault/internal/snapshots/gate"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 // Otherwise a node that serves a backlog would drop, and stop making, the bodies of tonight's offers.
 func TestABodyThatWasEncodedOnRequestDoesNotWaitToBeRead(t *testing.T) {
+	virtual.Test(t, testABodyThatWasEncodedOnRequestDoesNotWaitToBeRead)
+}
+
+func testABodyThatWasEncodedOnRequestDoesNotWaitToBeRead(t *testing.T) {
 	m, sites := start(t, 2)
 	a, b := sites[0], sites[1]
 	m.Cut(a.Site, b.Site)
@@ -35,6 +40,10 @@ func TestABodyThatWasEncodedOnRequestDoesNotWaitToBeRead(t *testing.T) {
 
 // An upload returns only when its offers have been encoded.
 func TestAnOfferDoesNotQueueBehindTheBacklogsDeltas(t *testing.T) {
+	virtual.Test(t, testAnOfferDoesNotQueueBehindTheBacklogsDeltas)
+}
+
+func testAnOfferDoesNotQueueBehindTheBacklogsDeltas(t *testing.T) {
 	m, sites := start(t, 2)
 	a, b := sites[0], sites[1]
 	file := noise(1, 8)
@@ -68,6 +77,10 @@ func runs(t *testing.T, s *meshtest.Site, snap *meshtest.Snapshot) {
 }
 
 func TestARunningBackupsOffersOutlastACutAndEveryLeader(t *testing.T) {
+	virtual.Test(t, testARunningBackupsOffersOutlastACutAndEveryLeader)
+}
+
+func testARunningBackupsOffersOutlastACutAndEveryLeader(t *testing.T) {
 	m, sites := start(t, 2)
 	a, b := sites[0], sites[1]
 	m.Cut(a.Site, b.Site)
@@ -84,6 +97,10 @@ func TestARunningBackupsOffersOutlastACutAndEveryLeader(t *testing.T) {
 }
 
 func TestWhatALeaderLeftInOpenPacksIsNotFetchedAgain(t *testing.T) {
+	virtual.Test(t, testWhatALeaderLeftInOpenPacksIsNotFetchedAgain)
+}
+
+func testWhatALeaderLeftInOpenPacksIsNotFetchedAgain(t *testing.T) {
 	_, sites := start(t, 2)
 	a, b := sites[0], sites[1]
 	var unpacked atomic.Int64
@@ -107,6 +124,10 @@ func TestWhatALeaderLeftInOpenPacksIsNotFetchedAgain(t *testing.T) {
 }
 
 func TestAnIdleLinkBringsANewSegmentUnasked(t *testing.T) {
+	virtual.Test(t, testAnIdleLinkBringsANewSegmentUnasked)
+}
+
+func testAnIdleLinkBringsANewSegmentUnasked(t *testing.T) {
 	_, sites := start(t, 2)
 	a, b := sites[0], sites[1]
 	var losing atomic.Bool

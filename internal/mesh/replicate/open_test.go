@@ -9,6 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/sample"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func fileOf(data []byte) manifesttest.Item {
@@ -29,6 +30,10 @@ func gzipped(content []byte) []byte {
 }
 
 func TestACompressedFileTravelsAsTheChangeInItsContent(t *testing.T) {
+	virtual.Test(t, testACompressedFileTravelsAsTheChangeInItsContent)
+}
+
+func testACompressedFileTravelsAsTheChangeInItsContent(t *testing.T) {
 	_, sites := start(t, 2)
 	a, b := sites[0], sites[1]
 	rows, log := sample.Text(1, 3<<20), sample.Text(2, 2<<20)

@@ -9,9 +9,14 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/wait"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func TestChunksThatArriveDuringTheCheckOfAParkedSnapshotAreNotMissed(t *testing.T) {
+	virtual.Test(t, testChunksThatArriveDuringTheCheckOfAParkedSnapshotAreNotMissed)
+}
+
+func testChunksThatArriveDuringTheCheckOfAParkedSnapshotAreNotMissed(t *testing.T) {
 	m, sites := start(t, 2)
 	a, b := sites[0], sites[1]
 	a.Intercept(meshtest.Refuse(planPath))

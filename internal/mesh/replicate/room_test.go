@@ -20,6 +20,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/pin"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 // smallCapacity gives a site about 14 MiB, of which it keeps 3.6.
@@ -41,7 +42,6 @@ type fullSite struct {
 }
 
 func startFull(t *testing.T) (a *meshtest.Site, b *fullSite) {
-	t.Parallel()
 	b = &fullSite{}
 	b.replacements.Store(new([]catalog.Replacement))
 	_, sites := meshtest.Start(t, meshtest.Options{Sites: 2, Capacity: smallCapacity, Setup: func(_ *meshtest.Site, n *meshtest.Node) {
@@ -63,6 +63,10 @@ func (s *fullSite) awaitRound() {
 }
 
 func TestASiteThatTakesNoCopiesDownloadsNoneAndGivesNoEstimate(t *testing.T) {
+	virtual.Test(t, testASiteThatTakesNoCopiesDownloadsNoneAndGivesNoEstimate)
+}
+
+func testASiteThatTakesNoCopiesDownloadsNoneAndGivesNoEstimate(t *testing.T) {
 	a, b := startFull(t)
 	fillToKept(t, b.Site)
 	hears(b.Site, a.Save(ofHost("large", noise(1, 64))), 1)
@@ -82,6 +86,10 @@ func TestASiteThatTakesNoCopiesDownloadsNoneAndGivesNoEstimate(t *testing.T) {
 }
 
 func TestAFullSiteCountsAllOfItsBacklog(t *testing.T) {
+	virtual.Test(t, testAFullSiteCountsAllOfItsBacklog)
+}
+
+func testAFullSiteCountsAllOfItsBacklog(t *testing.T) {
 	a, b := startFull(t)
 	fillToKept(t, b.Site)
 	const added = 64 * chunkSize
@@ -111,6 +119,10 @@ func withManifestAt(s *meshtest.Site, snap *meshtest.Snapshot) *meshtest.Snapsho
 }
 
 func TestTheNewLeaderOfAFullSiteDownloadsNoBacklog(t *testing.T) {
+	virtual.Test(t, testTheNewLeaderOfAFullSiteDownloadsNoBacklog)
+}
+
+func testTheNewLeaderOfAFullSiteDownloadsNoBacklog(t *testing.T) {
 	a, b := startFull(t)
 	fillToKept(t, b.Site)
 	large := withManifestAt(b.Site, ofHost("large", noise(1, 256)))
@@ -124,7 +136,10 @@ func TestTheNewLeaderOfAFullSiteDownloadsNoBacklog(t *testing.T) {
 }
 
 func TestAFullSiteEndsThePinOfAnEarlierLeader(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAFullSiteEndsThePinOfAnEarlierLeader)
+}
+
+func testAFullSiteEndsThePinOfAnEarlierLeader(t *testing.T) {
 	_, sites := meshtest.Start(t, meshtest.Options{Sites: 2, Capacity: smallCapacity, Idle: []string{"pins"}}) // So none lapses.
 	a, b := sites[0], sites[1]
 	held := pin.Pin{Key: record.NewKey()}
@@ -141,6 +156,10 @@ func TestAFullSiteEndsThePinOfAnEarlierLeader(t *testing.T) {
 }
 
 func TestAFullSiteTakesOnlyTheReplacementsThatFit(t *testing.T) {
+	virtual.Test(t, testAFullSiteTakesOnlyTheReplacementsThatFit)
+}
+
+func testAFullSiteTakesOnlyTheReplacementsThatFit(t *testing.T) {
 	a, b := startFull(t)
 	old := a.Save(ofHost("old", noise(1, 4)))
 	other := a.Save(ofHost("other", noise(2, 4)))
@@ -166,6 +185,7 @@ func TestAFullSiteTakesOnlyTheReplacementsThatFit(t *testing.T) {
 }
 
 func TestAFullSiteCountsAReplacementInStoredBytes(t *testing.T) {
+	t.Parallel()
 	var padded []any
 	for _, c := range storetest.Chunks(2, 200, chunkSize/16) {
 		padded = append(padded, string(c.Data)+strings.Repeat(" ", chunkSize-len(c.Data)))
@@ -176,7 +196,7 @@ func TestAFullSiteCountsAReplacementInStoredBytes(t *testing.T) {
 		"repetitive":   manifesttest.File(slices.Repeat(noise(3, 4).Parts, 50)...),
 		"edited":       edited(large),
 	} {
-		t.Run(name, func(t *testing.T) {
+		virtual.Run(t, name, func(t *testing.T) {
 			a, b := startFull(t)
 			old := a.Save(ofHost("h", large))
 			arrives(b.Site, old)
@@ -189,6 +209,10 @@ func TestAFullSiteCountsAReplacementInStoredBytes(t *testing.T) {
 }
 
 func TestAReplacementInDoubtIsTakenOnlyIfTheManifestsShowAGain(t *testing.T) {
+	virtual.Test(t, testAReplacementInDoubtIsTakenOnlyIfTheManifestsShowAGain)
+}
+
+func testAReplacementInDoubtIsTakenOnlyIfTheManifestsShowAGain(t *testing.T) {
 	a, b := startFull(t)
 	grows, changes := a.Save(ofHost("grows", noise(1, 8))), a.Save(ofHost("changes", noise(2, 8)))
 	arrives(b.Site, grows, changes)
@@ -207,6 +231,10 @@ func TestAReplacementInDoubtIsTakenOnlyIfTheManifestsShowAGain(t *testing.T) {
 }
 
 func TestAReplacementIsTakenOnlyIfNoOtherSnapshotKeepsWhatGoes(t *testing.T) {
+	virtual.Test(t, testAReplacementIsTakenOnlyIfNoOtherSnapshotKeepsWhatGoes)
+}
+
+func testAReplacementIsTakenOnlyIfNoOtherSnapshotKeepsWhatGoes(t *testing.T) {
 	a, b := startFull(t)
 	archive, copied := a.Save(ofHost("archive", noise(1, 16))), a.Save(ofHost("copies", noise(1, 8)))
 	left, right := a.Save(ofHost("left", noise(2, 4))), a.Save(ofHost("right", noise(2, 4)))
@@ -232,6 +260,10 @@ func TestAReplacementIsTakenOnlyIfNoOtherSnapshotKeepsWhatGoes(t *testing.T) {
 }
 
 func TestAFileListThatDoesNotFitTakesNoneOfTheKeptRoom(t *testing.T) {
+	virtual.Test(t, testAFileListThatDoesNotFitTakesNoneOfTheKeptRoom)
+}
+
+func testAFileListThatDoesNotFitTakesNoneOfTheKeptRoom(t *testing.T) {
 	a, b := startFull(t)
 	old := a.Save(ofHost("h", noise(1, 4)))
 	arrives(b.Site, old)
@@ -246,6 +278,10 @@ func TestAFileListThatDoesNotFitTakesNoneOfTheKeptRoom(t *testing.T) {
 }
 
 func TestANewLeaderKnowsWhatIsOwedToTheKeptRoom(t *testing.T) {
+	virtual.Test(t, testANewLeaderKnowsWhatIsOwedToTheKeptRoom)
+}
+
+func testANewLeaderKnowsWhatIsOwedToTheKeptRoom(t *testing.T) {
 	a, b := startFull(t)
 	old, other := a.Save(ofHost("old", noise(1, 4))), a.Save(ofHost("other", noise(2, 4)))
 	arrives(b.Site, old, other)
@@ -268,6 +304,10 @@ func TestANewLeaderKnowsWhatIsOwedToTheKeptRoom(t *testing.T) {
 }
 
 func TestAReplacementThatWasInterruptedDoesNotWaitForItsOwnRoom(t *testing.T) {
+	virtual.Test(t, testAReplacementThatWasInterruptedDoesNotWaitForItsOwnRoom)
+}
+
+func testAReplacementThatWasInterruptedDoesNotWaitForItsOwnRoom(t *testing.T) {
 	a, b := startFull(t)
 	old := a.Save(ofHost("h", noise(1, 4)))
 	arrives(b.Site, old)
@@ -287,6 +327,10 @@ func TestAReplacementThatWasInterruptedDoesNotWaitForItsOwnRoom(t *testing.T) {
 }
 
 func TestARebuiltSiteTakesAllThatFits(t *testing.T) {
+	virtual.Test(t, testARebuiltSiteTakesAllThatFits)
+}
+
+func testARebuiltSiteTakesAllThatFits(t *testing.T) {
 	a, b := startFull(t)
 	b.Intercept(meshtest.Refuse(settlePath))
 	snap := a.Save(ofHost("h", noise(1, 8)))

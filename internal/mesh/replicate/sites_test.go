@@ -22,6 +22,7 @@ import (
 	"github.com/meshvault/meshvault/internal/mesh/replicate"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 const (
@@ -33,7 +34,6 @@ const (
 )
 
 func start(t *testing.T, sites int) (*gossiptest.Mesh, []*meshtest.Site) {
-	t.Parallel()
 	return meshtest.Start(t, meshtest.Options{Sites: sites})
 }
 
@@ -94,6 +94,10 @@ func hears(s *meshtest.Site, snap *meshtest.Snapshot, holders int) {
 }
 
 func TestAfterACutOnePlanAndOneWantBringDeltasAtAnyDepth(t *testing.T) {
+	virtual.Test(t, testAfterACutOnePlanAndOneWantBringDeltasAtAnyDepth)
+}
+
+func testAfterACutOnePlanAndOneWantBringDeltasAtAnyDepth(t *testing.T) {
 	m, sites := start(t, 2)
 	a, b := sites[0], sites[1]
 	// A link whose round trip leaps, as on a busy machine, replaces its connections and sends their calls again.
@@ -141,6 +145,10 @@ func TestAfterACutOnePlanAndOneWantBringDeltasAtAnyDepth(t *testing.T) {
 }
 
 func TestSitesOutOfEachOthersReachStayInStepThroughAThird(t *testing.T) {
+	virtual.Test(t, testSitesOutOfEachOthersReachStayInStepThroughAThird)
+}
+
+func testSitesOutOfEachOthersReachStayInStepThroughAThird(t *testing.T) {
 	m, sites := start(t, 3)
 	a, c := sites[0], sites[2]
 	m.Cut(a.Site, c.Site)
@@ -153,6 +161,10 @@ func TestSitesOutOfEachOthersReachStayInStepThroughAThird(t *testing.T) {
 }
 
 func TestContentThatASiteHasDoesNotCrossTheLink(t *testing.T) {
+	virtual.Test(t, testContentThatASiteHasDoesNotCrossTheLink)
+}
+
+func testContentThatASiteHasDoesNotCrossTheLink(t *testing.T) {
 	_, sites := start(t, 2)
 	a, b := sites[0], sites[1]
 	shared := manifesttest.Tree{"/shared": noise(1, 64)}
@@ -167,6 +179,10 @@ func TestContentThatASiteHasDoesNotCrossTheLink(t *testing.T) {
 
 // A site can answer pings and still serve nothing, as when it has lost its quorum.
 func TestAHolderThatCannotServeIsPassedOver(t *testing.T) {
+	virtual.Test(t, testAHolderThatCannotServeIsPassedOver)
+}
+
+func testAHolderThatCannotServeIsPassedOver(t *testing.T) {
 	m, sites := start(t, 3)
 	c := sites[2]
 	for i, sick := range sites[:2] { // One of the two is the nearer.
@@ -187,7 +203,7 @@ func TestANodeThatCannotServeIsPassedOver(t *testing.T) {
 		"cut off from its site": func(s *meshtest.Site) { s.Cut(s.Follower().Index) },
 		"failing":               func(s *meshtest.Site) { s.Follower().Mux.Intercept(meshtest.Refuse(planPath, segmentPath)) },
 	} {
-		t.Run(name, func(t *testing.T) {
+		virtual.Run(t, name, func(t *testing.T) {
 			_, sites := start(t, 2)
 			a, b := sites[0], sites[1]
 			arrives(b, a.Save(ofHost("first", noise(0, 1))))
@@ -202,6 +218,10 @@ func TestANodeThatCannotServeIsPassedOver(t *testing.T) {
 }
 
 func TestAFullSiteDoesNotFetchWhatItCannotKeep(t *testing.T) {
+	virtual.Test(t, testAFullSiteDoesNotFetchWhatItCannotKeep)
+}
+
+func testAFullSiteDoesNotFetchWhatItCannotKeep(t *testing.T) {
 	_, sites := start(t, 2)
 	a, b := sites[0], sites[1]
 	var refused atomic.Int64
@@ -230,6 +250,10 @@ func TestAFullSiteDoesNotFetchWhatItCannotKeep(t *testing.T) {
 }
 
 func TestASiteWhoseDisksAreFullStopsFetching(t *testing.T) {
+	virtual.Test(t, testASiteWhoseDisksAreFullStopsFetching)
+}
+
+func testASiteWhoseDisksAreFullStopsFetching(t *testing.T) {
 	a, b := startFull(t)
 	fillToKept(t, b.Site)
 	var refused atomic.Int64
@@ -251,6 +275,10 @@ func TestASiteWhoseDisksAreFullStopsFetching(t *testing.T) {
 }
 
 func TestADeltaWhoseBaseIsMissingComesPlain(t *testing.T) {
+	virtual.Test(t, testADeltaWhoseBaseIsMissingComesPlain)
+}
+
+func testADeltaWhoseBaseIsMissingComesPlain(t *testing.T) {
 	_, sites := start(t, 2)
 	a, b := sites[0], sites[1]
 	// b has all but one of the bases that a offers its deltas against.
@@ -278,7 +306,10 @@ func TestADeltaWhoseBaseIsMissingComesPlain(t *testing.T) {
 
 // Thousands may wait like this for days, while the site's own hosts need its processors.
 func TestASnapshotThatNobodyCanSupplyIsCheckedAgainOnlyWhenChunksArrive(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASnapshotThatNobodyCanSupplyIsCheckedAgainOnlyWhenChunksArrive)
+}
+
+func testASnapshotThatNobodyCanSupplyIsCheckedAgainOnlyWhenChunksArrive(t *testing.T) {
 	var parked logCount
 	parked.text = "no site in reach has the snapshot"
 	m, sites := meshtest.Start(t, meshtest.Options{Sites: 2, Setup: func(_ *meshtest.Site, n *meshtest.Node) {
@@ -314,6 +345,10 @@ func (c *logCount) Write(line []byte) (int, error) {
 }
 
 func TestAnOfferThatIsMostlyWholeChunksIsTakenWithoutItsBases(t *testing.T) {
+	virtual.Test(t, testAnOfferThatIsMostlyWholeChunksIsTakenWithoutItsBases)
+}
+
+func testAnOfferThatIsMostlyWholeChunksIsTakenWithoutItsBases(t *testing.T) {
 	_, sites := start(t, 2)
 	a, b := sites[0], sites[1]
 	old := noise(1, 1)

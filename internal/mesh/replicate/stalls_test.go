@@ -13,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
 	"github.com/meshvault/meshvault/internal/wait"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 // obstacles make a site hold back the segment with one chunk for good, and refuse one snapshot's plan for a while.
@@ -38,6 +39,10 @@ func obstruct(s *meshtest.Site, hanging, root chunk.Name) *obstacles {
 }
 
 func TestANewestThatFailedOnceDoesNotWaitForAnOlderOne(t *testing.T) {
+	virtual.Test(t, testANewestThatFailedOnceDoesNotWaitForAnOlderOne)
+}
+
+func testANewestThatFailedOnceDoesNotWaitForAnOlderOne(t *testing.T) {
 	_, sites := start(t, 2)
 	a, b := sites[0], sites[1]
 	newest := ofHost("h", noise(2, 2))
@@ -51,6 +56,10 @@ func TestANewestThatFailedOnceDoesNotWaitForAnOlderOne(t *testing.T) {
 }
 
 func TestHurryStartsASnapshotThatHasFailedOnce(t *testing.T) {
+	virtual.Test(t, testHurryStartsASnapshotThatHasFailedOnce)
+}
+
+func testHurryStartsASnapshotThatHasFailedOnce(t *testing.T) {
 	m, sites := start(t, 2)
 	a, b := sites[0], sites[1]
 	m.Cut(a.Site, b.Site)
@@ -67,6 +76,10 @@ func TestHurryStartsASnapshotThatHasFailedOnce(t *testing.T) {
 }
 
 func TestHurryOutlastsTheLeader(t *testing.T) {
+	virtual.Test(t, testHurryOutlastsTheLeader)
+}
+
+func testHurryOutlastsTheLeader(t *testing.T) {
 	m, sites := start(t, 2)
 	a, b := sites[0], sites[1]
 	m.Cut(a.Site, b.Site)
@@ -88,6 +101,10 @@ func pause(ctx context.Context) error {
 }
 
 func TestALinkTurnsFromASenderThatAnswersButCannotServe(t *testing.T) {
+	virtual.Test(t, testALinkTurnsFromASenderThatAnswersButCannotServe)
+}
+
+func testALinkTurnsFromASenderThatAnswersButCannotServe(t *testing.T) {
 	_, sites := start(t, 2)
 	a, b := sites[0], sites[1]
 	var broken, refusals atomic.Int64
@@ -109,6 +126,10 @@ func TestALinkTurnsFromASenderThatAnswersButCannotServe(t *testing.T) {
 }
 
 func TestALinkTurnsFromAGatewayThatCannotReachTheOtherSite(t *testing.T) {
+	virtual.Test(t, testALinkTurnsFromAGatewayThatCannotReachTheOtherSite)
+}
+
+func testALinkTurnsFromAGatewayThatCannotReachTheOtherSite(t *testing.T) {
 	_, sites := start(t, 2)
 	a, b := sites[0], sites[1]
 	b.Settle()
@@ -137,6 +158,10 @@ func TestALinkTurnsFromAGatewayThatCannotReachTheOtherSite(t *testing.T) {
 }
 
 func TestASecondTryIsNotLeftWaitingOnAPausedNode(t *testing.T) {
+	virtual.Test(t, testASecondTryIsNotLeftWaitingOnAPausedNode)
+}
+
+func testASecondTryIsNotLeftWaitingOnAPausedNode(t *testing.T) {
 	_, sites := start(t, 2)
 	a, b := sites[0], sites[1]
 	var plans, paused atomic.Int64
@@ -160,6 +185,10 @@ func TestASecondTryIsNotLeftWaitingOnAPausedNode(t *testing.T) {
 }
 
 func TestALeaderThatAloneCannotReachTheOtherSiteGivesWay(t *testing.T) {
+	virtual.Test(t, testALeaderThatAloneCannotReachTheOtherSiteGivesWay)
+}
+
+func testALeaderThatAloneCannotReachTheOtherSiteGivesWay(t *testing.T) {
 	_, sites := start(t, 2)
 	a, b := sites[0], sites[1]
 	arrives(b, a.Save(ofHost("first", noise(1, 1))))
@@ -175,6 +204,10 @@ func TestALeaderThatAloneCannotReachTheOtherSiteGivesWay(t *testing.T) {
 }
 
 func TestARequestThatHangsMovesToAnotherHolder(t *testing.T) {
+	virtual.Test(t, testARequestThatHangsMovesToAnotherHolder)
+}
+
+func testARequestThatHangsMovesToAnotherHolder(t *testing.T) {
 	m, sites := start(t, 3)
 	a, b, c := sites[0], sites[1], sites[2]
 	hung := make(chan struct{}, 1)

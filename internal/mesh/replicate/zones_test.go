@@ -8,9 +8,14 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func TestALimitReplacesOnlyThatOfTheSameHoursAndZone(t *testing.T) {
+	virtual.Test(t, testALimitReplacesOnlyThatOfTheSameHoursAndZone)
+}
+
+func testALimitReplacesOnlyThatOfTheSameHoursAndZone(t *testing.T) {
 	_, sites := start(t, 1)
 	for _, step := range []struct {
 		mbit               int64
