@@ -7,10 +7,14 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/snapshots/gate"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func TestCollectionKeepsWhatAQuietBackupElsewhereHasSentAhead(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testCollectionKeepsWhatAQuietBackupElsewhereHasSentAhead)
+}
+
+func testCollectionKeepsWhatAQuietBackupElsewhereHasSentAhead(t *testing.T) {
 	_, sites := start(t, options{sites: 2})
 	a, b := sites[0], sites[1]
 	data, key := fresh(2), record.NewKey()

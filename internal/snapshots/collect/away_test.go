@@ -18,10 +18,14 @@ import (
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
 	"github.com/meshvault/meshvault/internal/site/vfsutil"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func TestADrainingNodeDoesNotLetCollectionPastAPin(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testADrainingNodeDoesNotLetCollectionPastAPin)
+}
+
+func testADrainingNodeDoesNotLetCollectionPastAPin(t *testing.T) {
 	s := startSite(t, options{nodes: 4})
 	file := fresh(8)
 	s.forget(s.backup(file))
@@ -97,7 +101,10 @@ func (s *site) splitBackup() *snapshot {
 }
 
 func TestNothingIsFreedOrHiddenWhileTheManifestOfTheTrashIsAway(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testNothingIsFreedOrHiddenWhileTheManifestOfTheTrashIsAway)
+}
+
+func testNothingIsFreedOrHiddenWhileTheManifestOfTheTrashIsAway(t *testing.T) {
 	s := startSite(t, options{})
 	snap := s.splitBackup()
 	defer s.pin(snap.ID)() // It stays in the trash.
@@ -114,7 +121,10 @@ func TestNothingIsFreedOrHiddenWhileTheManifestOfTheTrashIsAway(t *testing.T) {
 }
 
 func TestAChunkThatIsAwayIsAbsentOnlyToThoseWhoCanDoWithoutIt(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAChunkThatIsAwayIsAbsentOnlyToThoseWhoCanDoWithoutIt)
+}
+
+func testAChunkThatIsAwayIsAbsentOnlyToThoseWhoCanDoWithoutIt(t *testing.T) {
 	s := startSite(t, options{})
 	s.splitBackup()
 	file := fresh(4)
@@ -142,7 +152,10 @@ func TestAChunkThatIsAwayIsAbsentOnlyToThoseWhoCanDoWithoutIt(t *testing.T) {
 }
 
 func TestTheIndexGoesOnPastAPackThatIsAway(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testTheIndexGoesOnPastAPackThatIsAway)
+}
+
+func testTheIndexGoesOnPastAPackThatIsAway(t *testing.T) {
 	s := startSite(t, options{})
 	here, away := s.backup(fresh(40)), fresh(2)
 	s.awaitHealth()

@@ -14,10 +14,14 @@ import (
 	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func TestOneCollectionFreesAnExpiredSnapshotAndNothingElse(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testOneCollectionFreesAnExpiredSnapshotAndNothingElse)
+}
+
+func testOneCollectionFreesAnExpiredSnapshotAndNothingElse(t *testing.T) {
 	s := startSite(t, options{nodes: 6})
 	shared, own := fresh(40), fresh(60)
 	expired, kept := s.backup(shared, own), s.backup(shared, fresh(10))
@@ -39,7 +43,10 @@ func TestOneCollectionFreesAnExpiredSnapshotAndNothingElse(t *testing.T) {
 }
 
 func TestSmallPacksAreMergedAndDuplicatesDropped(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testSmallPacksAreMergedAndDuplicatesDropped)
+}
+
+func testSmallPacksAreMergedAndDuplicatesDropped(t *testing.T) {
 	s := startSite(t, options{})
 	var snapshots []*snapshot
 	for range 12 {
@@ -55,7 +62,10 @@ func TestSmallPacksAreMergedAndDuplicatesDropped(t *testing.T) {
 }
 
 func TestTwinPacksThatAreEmptiedAtOnceLeaveOneDurableCopy(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testTwinPacksThatAreEmptiedAtOnceLeaveOneDurableCopy)
+}
+
+func testTwinPacksThatAreEmptiedAtOnceLeaveOneDurableCopy(t *testing.T) {
 	for name, waves := range map[string][][][]packtable.Number{
 		"together":        {{{3}, {2}, {1}}},
 		"the oldest last": {{{3}, {2}}, {{1}}},
@@ -85,7 +95,10 @@ func TestTwinPacksThatAreEmptiedAtOnceLeaveOneDurableCopy(t *testing.T) {
 }
 
 func TestAFullSiteCanBeCollected(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAFullSiteCanBeCollected)
+}
+
+func testAFullSiteCanBeCollected(t *testing.T) {
 	s := startSite(t, options{capacity: 12 << 20})
 	// Every pack is half garbage, so none can go before something is copied.
 	var live []*snapshot
@@ -129,7 +142,10 @@ func (s *site) gcWhenFull(stepwise bool) (freed uint64) {
 }
 
 func TestAFullSiteWithASmallReserveCollectsWhatWasWrittenAtOnce(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAFullSiteWithASmallReserveCollectsWhatWasWrittenAtOnce)
+}
+
+func testAFullSiteWithASmallReserveCollectsWhatWasWrittenAtOnce(t *testing.T) {
 	s := startSite(t, options{capacity: 12 << 20})
 	// Two thirds of it are live, which is several times the reserve.
 	var kept, all []chunk.Chunk
@@ -155,7 +171,10 @@ func TestAFullSiteWithASmallReserveCollectsWhatWasWrittenAtOnce(t *testing.T) {
 }
 
 func TestAPinDefersSpaceWhichThenGoesByItself(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAPinDefersSpaceWhichThenGoesByItself)
+}
+
+func testAPinDefersSpaceWhichThenGoesByItself(t *testing.T) {
 	s := startSite(t, options{timing: Timing{Patience: time.Millisecond, Retry: time.Millisecond, AfterFree: time.Hour, Period: 2 * time.Hour, Resume: time.Hour}})
 	old, uploaded := fresh(10), fresh(10)
 	s.forget(s.backup(old))
@@ -174,7 +193,10 @@ func TestAPinDefersSpaceWhichThenGoesByItself(t *testing.T) {
 }
 
 func TestASiteCollectsByItself(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASiteCollectsByItself)
+}
+
+func testASiteCollectsByItself(t *testing.T) {
 	s := startSite(t, options{timing: Timing{Retry: time.Hour, AfterFree: time.Millisecond, Period: 100 * time.Millisecond}})
 	end, garbage := s.pin(record.ID{}), fresh(5)
 	kept, expired := s.backup(fresh(5)), s.backup(garbage)
@@ -186,7 +208,10 @@ func TestASiteCollectsByItself(t *testing.T) {
 }
 
 func TestALostManifestNodeStopsTheMark(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testALostManifestNodeStopsTheMark)
+}
+
+func testALostManifestNodeStopsTheMark(t *testing.T) {
 	s := startSite(t, options{})
 	file := fresh(10)
 	meshtest.Must(t, s.leader().Store.Write(t.Context(), block.Build(file)))
@@ -207,7 +232,10 @@ func TestALostManifestNodeStopsTheMark(t *testing.T) {
 }
 
 func TestMarksThatANodeHasForgottenFailTheRun(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testMarksThatANodeHasForgottenFailTheRun)
+}
+
+func testMarksThatANodeHasForgottenFailTheRun(t *testing.T) {
 	s := startSite(t, options{})
 	file := fresh(50)
 	s.Upload(treeOf(file, fresh(5)))

@@ -10,10 +10,14 @@ import (
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func TestNoRebuildWaitsForWhatItsHolderHasLostWithAllDisksPresent(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testNoRebuildWaitsForWhatItsHolderHasLostWithAllDisksPresent)
+}
+
+func testNoRebuildWaitsForWhatItsHolderHasLostWithAllDisksPresent(t *testing.T) {
 	_, sites := start(t, options{sites: 2})
 	a, b := sites[0], sites[1]
 	a.Intercept(meshtest.Refuse(settlePath))
@@ -41,7 +45,10 @@ func TestNoRebuildWaitsForWhatItsHolderHasLostWithAllDisksPresent(t *testing.T) 
 }
 
 func TestARebuildStopsWaitingOnceTheHoldersNodeIsBackWithoutTheSnapshot(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARebuildStopsWaitingOnceTheHoldersNodeIsBackWithoutTheSnapshot)
+}
+
+func testARebuildStopsWaitingOnceTheHoldersNodeIsBackWithoutTheSnapshot(t *testing.T) {
 	_, sites := start(t, options{sites: 2})
 	a, b := sites[0], sites[1]
 	a.Intercept(meshtest.Refuse(settlePath))

@@ -9,6 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 // dropUnnoticed takes away the pack that holds a chunk as a bug would, leaving no record of damage.
@@ -38,7 +39,10 @@ func (s *site) awaitAudit() {
 }
 
 func TestOneReadThatMissesHidesEverySnapshotThatLacksTheChunk(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testOneReadThatMissesHidesEverySnapshotThatLacksTheChunk)
+}
+
+func testOneReadThatMissesHidesEverySnapshotThatLacksTheChunk(t *testing.T) {
 	s := startSite(t, options{})
 	file := fresh(4)
 	s.write(file)
@@ -59,7 +63,10 @@ func TestOneReadThatMissesHidesEverySnapshotThatLacksTheChunk(t *testing.T) {
 }
 
 func TestAReadThatMissesHasTheChunkFetchedAgain(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAReadThatMissesHasTheChunkFetchedAgain)
+}
+
+func testAReadThatMissesHasTheChunkFetchedAgain(t *testing.T) {
 	_, sites := start(t, options{sites: 2})
 	s, file := sites[0], fresh(4)
 	s.write(file)
@@ -71,7 +78,10 @@ func TestAReadThatMissesHasTheChunkFetchedAgain(t *testing.T) {
 }
 
 func TestAReadOfANameThatIsInNoSnapshotHidesNothing(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAReadOfANameThatIsInNoSnapshotHidesNothing)
+}
+
+func testAReadOfANameThatIsInNoSnapshotHidesNothing(t *testing.T) {
 	s := startSite(t, options{})
 	snap := s.backup(fresh(2))
 	s.readFor(snap, fresh(1))
@@ -82,7 +92,10 @@ func TestAReadOfANameThatIsInNoSnapshotHidesNothing(t *testing.T) {
 }
 
 func TestNothingIsDroppedWhoseCopyHasVanished(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testNothingIsDroppedWhoseCopyHasVanished)
+}
+
+func testNothingIsDroppedWhoseCopyHasVanished(t *testing.T) {
 	for _, at := range []step{stepProve, stepDrop} {
 		s := startSite(t, options{})
 		sc := s.scene()

@@ -14,6 +14,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 const patchable = 64 << 10
@@ -36,7 +37,10 @@ func (s *site) edit(file []chunk.Chunk) []chunk.Chunk {
 }
 
 func TestAnExpiredBaseStaysWhileThatSavesSpaceAndGoesWithItsLastPatch(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAnExpiredBaseStaysWhileThatSavesSpaceAndGoesWithItsLastPatch)
+}
+
+func testAnExpiredBaseStaysWhileThatSavesSpaceAndGoesWithItsLastPatch(t *testing.T) {
 	s := startSite(t, options{})
 	file, first := s.original(20)
 	var nights []*snapshot
@@ -59,7 +63,10 @@ func TestAnExpiredBaseStaysWhileThatSavesSpaceAndGoesWithItsLastPatch(t *testing
 }
 
 func TestAFewPatchesDoNotKeepMuchGarbage(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAFewPatchesDoNotKeepMuchGarbage)
+}
+
+func testAFewPatchesDoNotKeepMuchGarbage(t *testing.T) {
 	s := startSite(t, options{})
 	doomed, first := s.original(60)
 	lasting, second := s.original(20)
@@ -79,8 +86,7 @@ func TestAFewPatchesDoNotKeepMuchGarbage(t *testing.T) {
 func TestPatchesThatArriveDuringACollectionKeepTheirBases(t *testing.T) {
 	t.Parallel()
 	for _, at := range []step{stepMark, stepWeigh, stepCondemn, stepRemark, stepCopy, stepDrop} {
-		t.Run(string(at), func(t *testing.T) {
-			t.Parallel()
+		virtual.Run(t, string(at), func(t *testing.T) {
 			s := startSite(t, options{})
 			file, first := s.original(20)
 			edited, blocks := storetest.Deltas(t, s.leader().Store, file)
@@ -103,7 +109,10 @@ func TestPatchesThatArriveDuringACollectionKeepTheirBases(t *testing.T) {
 }
 
 func TestTheLossOfABaseHidesExactlyTheSnapshotsThatNeedIt(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testTheLossOfABaseHidesExactlyTheSnapshotsThatNeedIt)
+}
+
+func testTheLossOfABaseHidesExactlyTheSnapshotsThatNeedIt(t *testing.T) {
 	s := startSite(t, options{})
 	lost, first := s.original(10)
 	sound, second := s.original(10)
@@ -120,7 +129,10 @@ func TestTheLossOfABaseHidesExactlyTheSnapshotsThatNeedIt(t *testing.T) {
 }
 
 func TestAPackOfPatchesThatIsLostLeavesItsBasesFreeToGo(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAPackOfPatchesThatIsLostLeavesItsBasesFreeToGo)
+}
+
+func testAPackOfPatchesThatIsLostLeavesItsBasesFreeToGo(t *testing.T) {
 	s := startSite(t, options{})
 	file, first := s.original(10)
 	edited := s.edit(file)
@@ -141,7 +153,10 @@ func TestAPackOfPatchesThatIsLostLeavesItsBasesFreeToGo(t *testing.T) {
 
 // An index can't get past a pack whose trailer is lost until salvage has removed it.
 func TestALostBaseIsSalvagedWhileTheIndexWaitsForItsTrailer(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testALostBaseIsSalvagedWhileTheIndexWaitsForItsTrailer)
+}
+
+func testALostBaseIsSalvagedWhileTheIndexWaitsForItsTrailer(t *testing.T) {
 	s := startSite(t, options{})
 	lost, _ := s.original(10)
 	sound, second := s.original(10)
@@ -168,7 +183,10 @@ func TestALostBaseIsSalvagedWhileTheIndexWaitsForItsTrailer(t *testing.T) {
 
 // One pack of patches depends on ten, and there is no room to store all its chunks whole.
 func TestAFullSiteFreesBasesAFewAtATime(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAFullSiteFreesBasesAFewAtATime)
+}
+
+func testAFullSiteFreesBasesAFewAtATime(t *testing.T) {
 	s := startSite(t, options{capacity: 24 << 20})
 	var used []chunk.Chunk
 	var old []*snapshot

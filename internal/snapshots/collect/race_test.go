@@ -9,6 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func steps() []step {
@@ -51,7 +52,10 @@ func atEveryStep(t *testing.T, s *site, happen func(scene, step) []*snapshot) {
 }
 
 func TestABackupRevivesGarbageAtEveryStep(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testABackupRevivesGarbageAtEveryStep)
+}
+
+func testABackupRevivesGarbageAtEveryStep(t *testing.T) {
 	s := startSite(t, options{})
 	// It holds no pin, as if its lease had run out.
 	atEveryStep(t, s, func(sc scene, _ step) []*snapshot {
@@ -60,7 +64,10 @@ func TestABackupRevivesGarbageAtEveryStep(t *testing.T) {
 }
 
 func TestABackupBuildsOnABaseThatIsThenFreedAtEveryStep(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testABackupBuildsOnABaseThatIsThenFreedAtEveryStep)
+}
+
+func testABackupBuildsOnABaseThatIsThenFreedAtEveryStep(t *testing.T) {
 	s := startSite(t, options{})
 	for _, at := range steps() {
 		sc := s.scene()
@@ -76,7 +83,10 @@ func TestABackupBuildsOnABaseThatIsThenFreedAtEveryStep(t *testing.T) {
 }
 
 func TestTheGateRefusesACheckThatACondemnationOvertook(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testTheGateRefusesACheckThatACondemnationOvertook)
+}
+
+func testTheGateRefusesACheckThatACondemnationOvertook(t *testing.T) {
 	s := startSite(t, options{})
 	for _, at := range []step{stepRemark, stepCopy, stepDrop} {
 		late := s.Upload(treeOf(s.scene().garbage))
@@ -94,7 +104,10 @@ func TestTheGateRefusesACheckThatACondemnationOvertook(t *testing.T) {
 }
 
 func TestTheGateRefusesACheckWhoseBaseWasFreed(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testTheGateRefusesACheckWhoseBaseWasFreed)
+}
+
+func testTheGateRefusesACheckWhoseBaseWasFreed(t *testing.T) {
 	s := startSite(t, options{})
 	file := fresh(4)
 	base := s.backup(file)
@@ -111,7 +124,10 @@ func TestTheGateRefusesACheckWhoseBaseWasFreed(t *testing.T) {
 }
 
 func TestARestoreReadsThroughEveryStep(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARestoreReadsThroughEveryStep)
+}
+
+func testARestoreReadsThroughEveryStep(t *testing.T) {
 	s := startSite(t, options{})
 	atEveryStep(t, s, func(sc scene, _ step) []*snapshot {
 		s.Restore(sc.kept)
@@ -132,6 +148,7 @@ func TestARestoreReadsThroughEveryStep(t *testing.T) {
 	}
 }
 
+// This runs on the real clock. Its reader never rests, so virtual time would stand still.
 func TestReadsFollowChunksThatAreMoving(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, options{})
@@ -166,7 +183,10 @@ func TestReadsFollowChunksThatAreMoving(t *testing.T) {
 }
 
 func TestRepairMovesAPackAtEveryStep(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testRepairMovesAPackAtEveryStep)
+}
+
+func testRepairMovesAPackAtEveryStep(t *testing.T) {
 	s := startSite(t, options{})
 	atEveryStep(t, s, func(sc scene, _ step) []*snapshot {
 		s.awaitHealth()
@@ -193,8 +213,7 @@ func TestNodesLosePowerAtEveryStep(t *testing.T) {
 		"another node":   func(s *site) []*consensustest.Node { return []*consensustest.Node{s.Follower().Node} },
 		"the whole site": func(s *site) []*consensustest.Node { return s.Nodes },
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		virtual.Run(t, name, func(t *testing.T) {
 			s := startSite(t, options{})
 			atEveryStep(t, s, func(scene, step) []*snapshot {
 				var killed []int
@@ -210,7 +229,10 @@ func TestNodesLosePowerAtEveryStep(t *testing.T) {
 
 // A deposed leader may carry on for a while, so two collections can overlap.
 func TestASecondCollectionRunsAtEveryStep(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASecondCollectionRunsAtEveryStep)
+}
+
+func testASecondCollectionRunsAtEveryStep(t *testing.T) {
 	s := startSite(t, options{})
 	atEveryStep(t, s, func(sc scene, _ step) []*snapshot {
 		revived := s.backup(sc.garbage[:2])
@@ -237,7 +259,10 @@ func TestASecondCollectionRunsAtEveryStep(t *testing.T) {
 }
 
 func TestTheLeaderResignsAtEveryStep(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testTheLeaderResignsAtEveryStep)
+}
+
+func testTheLeaderResignsAtEveryStep(t *testing.T) {
 	s := startSite(t, options{})
 	atEveryStep(t, s, func(scene, step) []*snapshot {
 		s.Leader().Group.Resign(t.Context())

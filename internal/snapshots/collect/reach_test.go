@@ -4,13 +4,13 @@ import (
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func TestCollectionGoesOnWhenTwoFollowersCannotReachEachOther(t *testing.T) {
 	t.Parallel()
 	for name, midway := range map[string]bool{"from the start": false, "from the middle": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		virtual.Run(t, name, func(t *testing.T) {
 			s := startSite(t, options{})
 			sc := s.scene()
 			for _, host := range []string{"one", "two", "three", "four"} { // so that every node walks

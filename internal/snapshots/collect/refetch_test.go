@@ -10,6 +10,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/verify"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 // loseManifest returns once the site has hidden the snapshot.
@@ -29,7 +30,10 @@ func loseManifest(t *testing.T, s *site, snap *snapshot) {
 }
 
 func TestWhatOnlyOneSiteHadIsIrreplaceableUntilItIsForgotten(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testWhatOnlyOneSiteHadIsIrreplaceableUntilItIsForgotten)
+}
+
+func testWhatOnlyOneSiteHadIsIrreplaceableUntilItIsForgotten(t *testing.T) {
 	_, sites := start(t, options{sites: 1})
 	a := sites[0]
 	snap := a.backup(fresh(2))
@@ -42,7 +46,10 @@ func TestWhatOnlyOneSiteHadIsIrreplaceableUntilItIsForgotten(t *testing.T) {
 }
 
 func TestASiteCanRefetchOnlyFromOneThatAnswers(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASiteCanRefetchOnlyFromOneThatAnswers)
+}
+
+func testASiteCanRefetchOnlyFromOneThatAnswers(t *testing.T) {
 	_, sites := start(t, options{sites: 2})
 	a, b := sites[0], sites[1]
 	snap := a.backup(fresh(2))

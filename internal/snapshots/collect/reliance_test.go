@@ -8,6 +8,7 @@ import (
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
 	"github.com/meshvault/meshvault/internal/snapshots/gate"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func TestABackupThatHangsKeepsOnlyTheGarbageThatItReliesOn(t *testing.T) {
@@ -15,8 +16,7 @@ func TestABackupThatHangsKeepsOnlyTheGarbageThatItReliesOn(t *testing.T) {
 	for name, c := range map[string]struct{ afresh, restart bool }{
 		"every node knows": {afresh: true}, "a node has forgotten": {afresh: true, restart: true}, "it resumes": {},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		virtual.Run(t, name, func(t *testing.T) {
 			s := startSite(t, options{})
 			reused, other := fresh(8), fresh(8)
 			s.forget(s.backup(reused), s.backup(other))
@@ -41,7 +41,10 @@ func TestABackupThatHangsKeepsOnlyTheGarbageThatItReliesOn(t *testing.T) {
 }
 
 func TestARunningBackupKeepsThePatchesThatItWroteJustAsTheirBasesWereCondemned(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testARunningBackupKeepsThePatchesThatItWroteJustAsTheirBasesWereCondemned)
+}
+
+func testARunningBackupKeepsThePatchesThatItWroteJustAsTheirBasesWereCondemned(t *testing.T) {
 	s := startSite(t, options{})
 	file, first := s.original(20)
 	edited, blocks := storetest.Deltas(t, s.leader().Store, file)

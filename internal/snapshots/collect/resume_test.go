@@ -13,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/keeper"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/pin"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 // countCalls returns a function that says how often the site has served a path since.
@@ -38,8 +39,7 @@ func TestMarksOutlastAnyOneNode(t *testing.T) {
 		"the leader":   (*site).Leader,
 		"another node": func(s *site) *consensustest.Node { return s.Follower().Node },
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		virtual.Run(t, name, func(t *testing.T) {
 			s := startSite(t, options{nodes: 6})
 			sc := s.scene()
 			var calls func(string) int
@@ -61,7 +61,10 @@ func TestMarksOutlastAnyOneNode(t *testing.T) {
 }
 
 func TestANodeThatMissedSomeMarksIsNeverAskedAgain(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testANodeThatMissedSomeMarksIsNeverAskedAgain)
+}
+
+func testANodeThatMissedSomeMarksIsNeverAskedAgain(t *testing.T) {
 	s := startSite(t, options{})
 	k, err := s.leader().openSessions(t.Context())
 	meshtest.Must(t, err)
@@ -80,7 +83,10 @@ func TestANodeThatMissedSomeMarksIsNeverAskedAgain(t *testing.T) {
 }
 
 func TestAnOperatorGetsNoMarksThatKeepAFreedSnapshot(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAnOperatorGetsNoMarksThatKeepAFreedSnapshot)
+}
+
+func testAnOperatorGetsNoMarksThatKeepAFreedSnapshot(t *testing.T) {
 	s := startSite(t, options{})
 	file := fresh(8)
 	snap := s.backup(file)
@@ -95,7 +101,10 @@ func TestAnOperatorGetsNoMarksThatKeepAFreedSnapshot(t *testing.T) {
 }
 
 func TestWeighingReadsNoPackAndLooksNothingUp(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testWeighingReadsNoPackAndLooksNothingUp)
+}
+
+func testWeighingReadsNoPackAndLooksNothingUp(t *testing.T) {
 	s := startSite(t, options{})
 	sc := s.scene()
 	s.gc()
@@ -113,7 +122,10 @@ func TestWeighingReadsNoPackAndLooksNothingUp(t *testing.T) {
 }
 
 func TestWhatAnInterruptedBackupStoredOutlastsAChangeOfLeader(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testWhatAnInterruptedBackupStoredOutlastsAChangeOfLeader)
+}
+
+func testWhatAnInterruptedBackupStoredOutlastsAChangeOfLeader(t *testing.T) {
 	s := startSite(t, options{timing: Timing{Retry: time.Millisecond, AfterFree: time.Millisecond, Period: 100 * time.Millisecond, Resume: time.Hour}})
 	old := fresh(2 * smallPack / chunkSize)
 	// Without a pin of its own, a collection could move this backup's chunks to a pack that is then spared.
@@ -137,7 +149,10 @@ func TestWhatAnInterruptedBackupStoredOutlastsAChangeOfLeader(t *testing.T) {
 }
 
 func TestTheTrashIsSaidToHoldOnlyWhatItsReleaseFrees(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testTheTrashIsSaidToHoldOnlyWhatItsReleaseFrees)
+}
+
+func testTheTrashIsSaidToHoldOnlyWhatItsReleaseFrees(t *testing.T) {
 	s := startSite(t, options{})
 	bases, first := s.original(40)
 	s.backup(s.edit(bases)) // Its patches keep the bases, which only the first snapshot names.
@@ -155,7 +170,10 @@ func TestTheTrashIsSaidToHoldOnlyWhatItsReleaseFrees(t *testing.T) {
 }
 
 func TestAnAutomaticCollectionGivesWayToAnOperatorWhileItMarks(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAnAutomaticCollectionGivesWayToAnOperatorWhileItMarks)
+}
+
+func testAnAutomaticCollectionGivesWayToAnOperatorWhileItMarks(t *testing.T) {
 	s := startSite(t, options{timing: Timing{Retry: time.Hour, AfterFree: time.Millisecond, Period: 100 * time.Millisecond}})
 	p := &pause{step: stepMark, reached: make(chan struct{}), resume: make(chan struct{})}
 	s.pause.Store(p)
@@ -170,7 +188,10 @@ func TestAnAutomaticCollectionGivesWayToAnOperatorWhileItMarks(t *testing.T) {
 }
 
 func TestABackupTooBriefForTheLeaderToSeeIsSpared(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testABackupTooBriefForTheLeaderToSeeIsSpared)
+}
+
+func testABackupTooBriefForTheLeaderToSeeIsSpared(t *testing.T) {
 	s := startSite(t, options{timing: Timing{Retry: time.Millisecond, AfterFree: time.Millisecond, Period: 100 * time.Millisecond, Resume: time.Hour}})
 	s.pin(record.ID{})()
 	sent := s.Upload(treeOf(fresh(5))) // It was on its way when the backup ended.

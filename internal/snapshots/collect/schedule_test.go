@@ -7,6 +7,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func (s *site) observe() (o observation) {
@@ -29,7 +30,10 @@ func (s *site) isBehind() bool {
 }
 
 func TestLostSnapshotsAreNoBacklog(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testLostSnapshotsAreNoBacklog)
+}
+
+func testLostSnapshotsAreNoBacklog(t *testing.T) {
 	m, sites := start(t, options{sites: 2, backlog: 2})
 	a, b := sites[0], sites[1]
 	everywhere(sites, a.backup(fresh(2)))
@@ -44,7 +48,10 @@ func TestLostSnapshotsAreNoBacklog(t *testing.T) {
 }
 
 func TestAFreedSnapshotIsNoticedAlthoughAnotherTookItsPlace(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAFreedSnapshotIsNoticedAlthoughAnotherTookItsPlace)
+}
+
+func testAFreedSnapshotIsNoticedAlthoughAnotherTookItsPlace(t *testing.T) {
 	s := startSite(t, options{})
 	old := s.backup(fresh(2))
 	before := s.observe()

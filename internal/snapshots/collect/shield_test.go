@@ -10,6 +10,7 @@ import (
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func TestALostManifestKeepsOnlyWhatItsHostMayNeed(t *testing.T) {
@@ -25,8 +26,7 @@ func TestALostManifestKeepsOnlyWhatItsHostMayNeed(t *testing.T) {
 			meshtest.Must(t, err)
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		virtual.Run(t, name, func(t *testing.T) {
 			s := startSite(t, options{})
 			ofOther := func(file []chunk.Chunk) *snapshot {
 				snap := treeOf(file)
@@ -57,7 +57,10 @@ func TestALostManifestKeepsOnlyWhatItsHostMayNeed(t *testing.T) {
 }
 
 func TestALossOfUnknownUsersStopsCollectionOnlyUntilItHasHealed(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testALossOfUnknownUsersStopsCollectionOnlyUntilItHasHealed)
+}
+
+func testALossOfUnknownUsersStopsCollectionOnlyUntilItHasHealed(t *testing.T) {
 	s := startSite(t, options{})
 	loseManifest := func(snap *snapshot) {
 		s.destroy(snap.Root, 3)
@@ -101,7 +104,10 @@ func TestALossOfUnknownUsersStopsCollectionOnlyUntilItHasHealed(t *testing.T) {
 }
 
 func TestOldPacksAreFreedBesideALostManifestOnceTheirUsersAreKnown(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testOldPacksAreFreedBesideALostManifestOnceTheirUsersAreKnown)
+}
+
+func testOldPacksAreFreedBesideALostManifestOnceTheirUsersAreKnown(t *testing.T) {
 	s := startSite(t, options{})
 	// A proof that names no pack leaves no rows of users, like a listing by the first release.
 	untracked := func(host string, files ...[]chunk.Chunk) *snapshot {

@@ -20,6 +20,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/pin"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 // The calls by which a site fetches a snapshot by itself, and its manifest.
@@ -56,7 +57,10 @@ func (s *site) gcUntil(what string, wanted func(*api.Collection) bool) (got *api
 func waitsForNoOne(c *api.Collection) bool { return len(c.WaitingFor) == 0 && c.DeferredBytes == 0 }
 
 func TestExpiryRacesACutOffSite(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testExpiryRacesACutOffSite)
+}
+
+func testExpiryRacesACutOffSite(t *testing.T) {
 	m, sites := start(t, options{sites: 2})
 	a, b := sites[0], sites[1]
 	shared, own := fresh(30), fresh(10)
@@ -104,7 +108,10 @@ func (s *site) offer(key record.Key, chunks []chunk.Chunk) {
 }
 
 func TestSteadyReplicationDefersOnlyWhatIsStillArriving(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testSteadyReplicationDefersOnlyWhatIsStillArriving)
+}
+
+func testSteadyReplicationDefersOnlyWhatIsStillArriving(t *testing.T) {
 	_, sites := start(t, options{sites: 2, timing: Timing{Patience: 10 * time.Second, Retry: time.Hour, AfterFree: time.Hour, Period: 2 * time.Hour}})
 	a, b := sites[0], sites[1]
 	old := fresh(10)
@@ -145,7 +152,10 @@ func TestSteadyReplicationDefersOnlyWhatIsStillArriving(t *testing.T) {
 }
 
 func TestASiteThatIsFarBehindCatchesUpBeforeItCollects(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASiteThatIsFarBehindCatchesUpBeforeItCollects)
+}
+
+func testASiteThatIsFarBehindCatchesUpBeforeItCollects(t *testing.T) {
 	_, sites := start(t, options{sites: 2, backlog: 3})
 	a, b := sites[0], sites[1]
 	a.Intercept(meshtest.Refuse(settlePath))
@@ -166,7 +176,10 @@ func TestASiteThatIsFarBehindCatchesUpBeforeItCollects(t *testing.T) {
 }
 
 func TestHeldBackBytesAreThoseThatOnlyTheTrashNeeds(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testHeldBackBytesAreThoseThatOnlyTheTrashNeeds)
+}
+
+func testHeldBackBytesAreThoseThatOnlyTheTrashNeeds(t *testing.T) {
 	m, sites := start(t, options{sites: 2})
 	a, shared := sites[0], fresh(30)
 	everywhere(sites, a.backup(shared))
@@ -186,8 +199,7 @@ func TestASnapshotThatNoOneCanSupplyBlocksUntilAnOperatorDecides(t *testing.T) {
 			meshtest.Ask(a.Site, api.RetireSites, api.RetireRequest{Sites: []string{"b"}})
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		virtual.Run(t, name, func(t *testing.T) {
 			m, sites := start(t, options{sites: 2})
 			a, b := sites[0], sites[1]
 			kept, garbage := everywhere(sites, a.backup(fresh(2))), fresh(4)
@@ -208,7 +220,10 @@ func TestASnapshotThatNoOneCanSupplyBlocksUntilAnOperatorDecides(t *testing.T) {
 
 // A full site can't take snapshots in, so it always has some whose manifests it lacks.
 func TestAFullSiteReadsTheManifestsThatItLacks(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAFullSiteReadsTheManifestsThatItLacks)
+}
+
+func testAFullSiteReadsTheManifestsThatItLacks(t *testing.T) {
 	_, sites := start(t, options{sites: 2, capacity: 4 << 20})
 	a, b := sites[0], sites[1]
 	shared := fresh(8)
@@ -250,7 +265,10 @@ func (s *site) fillToKept() {
 }
 
 func TestAFullSiteCollectsAlthoughTheManifestsThatItLacksDoNotFit(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAFullSiteCollectsAlthoughTheManifestsThatItLacksDoNotFit)
+}
+
+func testAFullSiteCollectsAlthoughTheManifestsThatItLacksDoNotFit(t *testing.T) {
 	_, sites := start(t, options{sites: 2, capacity: 8 << 20})
 	a, b := sites[0], sites[1]
 	shared := fresh(8)
@@ -266,7 +284,10 @@ func TestAFullSiteCollectsAlthoughTheManifestsThatItLacksDoNotFit(t *testing.T) 
 }
 
 func TestASiteThatTakesNoCopiesDropsDuplicatesUnaskedAndSparesAnInterruptedBackup(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASiteThatTakesNoCopiesDropsDuplicatesUnaskedAndSparesAnInterruptedBackup)
+}
+
+func testASiteThatTakesNoCopiesDropsDuplicatesUnaskedAndSparesAnInterruptedBackup(t *testing.T) {
 	timing := Timing{Retry: 100 * time.Millisecond, AfterFree: time.Hour, Period: 2 * time.Hour, Resume: time.Hour}
 	_, sites := start(t, options{sites: 2, capacity: 100 << 20, timing: timing})
 	a, b := sites[0], sites[1]
@@ -283,7 +304,10 @@ func TestASiteThatTakesNoCopiesDropsDuplicatesUnaskedAndSparesAnInterruptedBacku
 }
 
 func TestCollectionAsksForNoManifestOfTheTrash(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testCollectionAsksForNoManifestOfTheTrash)
+}
+
+func testCollectionAsksForNoManifestOfTheTrash(t *testing.T) {
 	_, sites := start(t, options{sites: 2})
 	a, b := sites[0], sites[1]
 	a.Intercept(meshtest.Refuse(settlePath))
@@ -299,7 +323,10 @@ func TestCollectionAsksForNoManifestOfTheTrash(t *testing.T) {
 
 // The site has room for many packs, but not for copies, so it can't catch up before it collects.
 func TestASiteThatTakesNoCopiesCollectsHoweverFarBehind(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASiteThatTakesNoCopiesCollectsHoweverFarBehind)
+}
+
+func testASiteThatTakesNoCopiesCollectsHoweverFarBehind(t *testing.T) {
 	_, sites := start(t, options{sites: 2, backlog: 3, capacity: 100 << 20})
 	a, b := sites[0], sites[1]
 	shared := fresh(8)
@@ -329,7 +356,10 @@ func TestASiteThatTakesNoCopiesCollectsHoweverFarBehind(t *testing.T) {
 
 // A snapshot of another site comes to use garbage, and is listed, while a collection runs.
 func TestATransferRevivesGarbageAtEveryStep(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testATransferRevivesGarbageAtEveryStep)
+}
+
+func testATransferRevivesGarbageAtEveryStep(t *testing.T) {
 	_, sites := start(t, options{sites: 2})
 	a, b := sites[0], sites[1]
 	for _, at := range steps() {
@@ -356,7 +386,10 @@ func (s *site) spoil() (file []chunk.Chunk, with []*snapshot, without *snapshot)
 }
 
 func TestDamageBeyondParityIsRepairedFromAnotherSite(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testDamageBeyondParityIsRepairedFromAnotherSite)
+}
+
+func testDamageBeyondParityIsRepairedFromAnotherSite(t *testing.T) {
 	m, sites := start(t, options{sites: 2})
 	a := sites[0]
 	file, with, without := a.spoil()
@@ -397,7 +430,10 @@ func TestDamageBeyondParityIsRepairedFromAnotherSite(t *testing.T) {
 }
 
 func TestCheckReadsDataAndANewBackupRepairsIt(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testCheckReadsDataAndANewBackupRepairsIt)
+}
+
+func testCheckReadsDataAndANewBackupRepairsIt(t *testing.T) {
 	s := startSite(t, options{})
 	file, with, _ := s.spoil()
 	if got := s.check(true); got.Snapshots != 3 || got.DamagedSnapshots != 0 || got.ReadBytes/chunkSize != 11 {
@@ -422,7 +458,10 @@ func TestCheckReadsDataAndANewBackupRepairsIt(t *testing.T) {
 }
 
 func TestTheRemainsOfADamagedManifestAreKept(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testTheRemainsOfADamagedManifestAreKept)
+}
+
+func testTheRemainsOfADamagedManifestAreKept(t *testing.T) {
 	s := startSite(t, options{})
 	file := fresh(5)
 	meshtest.Must(t, s.leader().Store.Write(t.Context(), block.Build(file)))
@@ -441,7 +480,10 @@ func TestTheRemainsOfADamagedManifestAreKept(t *testing.T) {
 }
 
 func TestOnlyAdministratorsCollect(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testOnlyAdministratorsCollect)
+}
+
+func testOnlyAdministratorsCollect(t *testing.T) {
 	m, sites := start(t, options{})
 	host := m.Client(m.Host("h"), rpc.Options{Site: "a"})
 	if _, err := api.Collect.Call(t.Context(), host, sites[0].Nodes[0].Addr, nil); rpc.CodeOf(err) != rpc.Denied {

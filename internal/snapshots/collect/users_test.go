@@ -9,6 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func (s *site) backupOf(host string, files ...[]chunk.Chunk) *snapshot {
@@ -25,7 +26,10 @@ func (s *site) uses(host string, c chunk.Chunk) (uses bool) {
 }
 
 func TestALostPackIsAuditedForItsUsersAloneEvenAfterTheirChunksHaveMoved(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testALostPackIsAuditedForItsUsersAloneEvenAfterTheirChunksHaveMoved)
+}
+
+func testALostPackIsAuditedForItsUsersAloneEvenAfterTheirChunksHaveMoved(t *testing.T) {
 	s := startSite(t, options{})
 	file, apart := fresh(4), fresh(2*smallPack/chunkSize)
 	expired := s.backupOf("first", file, fresh(4))
@@ -47,7 +51,10 @@ func TestALostPackIsAuditedForItsUsersAloneEvenAfterTheirChunksHaveMoved(t *test
 }
 
 func TestWithTwoNodesOfSixDownAnUnchangedSnapshotGetsASpareAndNoSecondCopy(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testWithTwoNodesOfSixDownAnUnchangedSnapshotGetsASpareAndNoSecondCopy)
+}
+
+func testWithTwoNodesOfSixDownAnUnchangedSnapshotGetsASpareAndNoSecondCopy(t *testing.T) {
 	s := startSite(t, options{nodes: 6})
 	file := fresh(64)
 	snap := s.backup(file)
