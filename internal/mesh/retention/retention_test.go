@@ -23,7 +23,8 @@ func start(t *testing.T) *gossiptest.Mesh { return startSites(t, false) }
 // startSites starts two sites whose trash period is zero. With run, their leaders do retention's background work.
 func startSites(t *testing.T, run bool) *gossiptest.Mesh {
 	return gossiptest.Start(t, gossiptest.Options{
-		Sites: []string{"a", "b"}, Nodes: 1,
+		Loopback: true,
+		Sites:    []string{"a", "b"}, Nodes: 1,
 		Commands: func(c *catalog.Catalog) []consensus.AnyCommand {
 			return slices.Concat(expiry.Commands(c), retention.Commands(c))
 		},

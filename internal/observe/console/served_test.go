@@ -37,7 +37,8 @@ type served struct {
 func serve(tb testing.TB, extra func(*catalog.Catalog) consensus.AnyCommand, sites ...string) *served {
 	m := &served{tb: tb}
 	m.Mesh = gossiptest.Start(tb, gossiptest.Options{
-		Sites: sites, Nodes: 1,
+		Loopback: true,
+		Sites:    sites, Nodes: 1,
 		Commands: func(cat *catalog.Catalog) []consensus.AnyCommand {
 			return slices.Concat(Commands(), access.Register{Catalog: cat}.Commands(), []consensus.AnyCommand{audit.Command(cat), extra(cat)})
 		},

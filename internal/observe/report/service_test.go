@@ -24,7 +24,8 @@ func TestHostsAndTheReportAgreeInEachStateOfASite(t *testing.T) {
 	var full, leaderless atomic.Bool
 	var morning *Service
 	m := gossiptest.Start(t, gossiptest.Options{
-		Sites: []string{"a", "b", "c"}, Nodes: 1,
+		Loopback: true,
+		Sites:    []string{"a", "b", "c"}, Nodes: 1,
 		Setup: func(site *gossiptest.Site, n *consensustest.Node, g *gossip.Gossip) {
 			reporter := &status.Reporter{Site: site.Catalog.Site, Group: n.Group, Client: n.Client}
 			reporter.Sections = append(reporter.Sections, func(_ context.Context, s *api.SiteStatus) error {

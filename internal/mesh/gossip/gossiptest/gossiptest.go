@@ -26,6 +26,8 @@ type Options struct {
 	Sites []string
 	// Nodes is the size of each site, 3 by default.
 	Nodes int
+	// Loopback puts the nodes on real sockets, for callers that make their own clients, as the command line does.
+	Loopback bool
 	// Commands and Setup add to each site's group and to each node.
 	Commands func(*catalog.Catalog) []consensus.AnyCommand
 	Setup    func(*Site, *consensustest.Node, *gossip.Gossip)
@@ -63,6 +65,9 @@ type Site struct {
 func Start(tb testing.TB, options Options) *Mesh {
 	tb.Helper()
 	m := &Mesh{Mesh: consensustest.NewMesh(tb)}
+	if options.Loopback {
+		m.Mesh = rpctest.NewMesh(tb)
+	}
 	// The catalogs share founders, which is complete once every port is open.
 	founders, founded := make([]record.Site, len(options.Sites)), make(chan struct{})
 	for i, name := range options.Sites {
