@@ -46,6 +46,14 @@ type OldSnapshot struct {
 	Spares    []Spared `cbor:"spares"`
 }
 
+// Old decodes a snapshot of versions 1 to 3 again, with all its fields. It returns nil for any other.
+func (s *Snapshot) Old() *OldSnapshot {
+	if !s.IsOld() {
+		return nil
+	}
+	return must(decodeOld([]byte(s.encoded)))
+}
+
 // oldVersions gives the version for each length that an old snapshot's array can have.
 var oldVersions = map[int]uint8{17: 1, 19: 2, 25: 3, 30: 3, 31: 3, 32: 3, 33: 3}
 

@@ -78,9 +78,7 @@ func (s *Snapshot) Encode() []byte {
 // Reencode encodes the fields as they are now, and any unknown ones that s was decoded with.
 // A snapshot of an old version keeps that version, and takes only a new Origin and Order.
 func (s *Snapshot) Reencode() []byte {
-	received := []byte(s.encoded)
-	if isOld(received) {
-		old := must(decodeOld(received))
+	if old := s.Old(); old != nil {
 		old.Origin, old.Order = s.Origin, s.Order
 		return old.Encode()
 	}
@@ -93,7 +91,7 @@ func (s *Snapshot) Reencode() []byte {
 		Heuristics: heuristics{struct{}{}, s.Shrunken, s.Rewritten, s.Unproven, s.Turnover, s.Churn, s.Spoiling, s.Follows, s.Renewal, s.Spares},
 	})
 	var was, fields map[any]cbor.RawMessage
-	if len(received) == 0 || decoding.Unmarshal(received, &was) != nil || decoding.Unmarshal(known, &fields) != nil {
+	if s.encoded == "" || decoding.Unmarshal([]byte(s.encoded), &was) != nil || decoding.Unmarshal(known, &fields) != nil {
 		return known
 	}
 	for key, value := range was {
