@@ -14,11 +14,19 @@ import (
 // else when it reaches maxNodeSize. An item's key is its name or its Cut, so
 // editing a file moves no boundary.
 const (
-	minItems     = 32
 	boundaryOdds = 48
 	maxNodeSize  = 16 << 10
 	maxEntrySize = chunk.MaxSize - maxNodeSize
 )
+
+// minItems is low for a key list, whose items may be so long that 32 would fill every node. All
+// nodes would then end by size, and one new key would move every boundary after it.
+func (k kind) minItems() int {
+	if k == kindKeys {
+		return 2
+	}
+	return 32
+}
 
 // ErrTooLarge is wrapped by the error for an entry that no node can hold.
 // The builder remains usable.
@@ -63,7 +71,7 @@ type openNode struct {
 func (b *treeBuilder) level(level int) *openNode {
 	for level >= len(b.open) {
 		room := nodeRooms.Get().(*nodeRoom)
-		b.open = append(b.open, openNode{room: room, buf: append(room[:0], version1, byte(b.kind), byte(len(b.open)))})
+		b.open = append(b.open, openNode{room: room, buf: append(room[:0], b.kind.firstVersion(), byte(b.kind), byte(len(b.open)))})
 	}
 	return &b.open[level]
 }
@@ -77,7 +85,7 @@ func (b *treeBuilder) added(level int, item child) error {
 	}
 	n.sum.last, n.sum.Cut, n.newest = item.last, item.Cut, item
 	n.sum.Size += item.Size
-	if len(n.buf) >= maxNodeSize || n.items >= minItems && isBoundary(level, item) {
+	if len(n.buf) >= maxNodeSize || n.items >= b.kind.minItems() && isBoundary(level, item) {
 		return b.promote(level)
 	}
 	return nil
@@ -96,7 +104,7 @@ func (b *treeBuilder) seal(level int) (child, error) {
 	n := b.level(level)
 	c, data := n.sum, bytes.Clone(n.buf)
 	c.Name, c.kind, c.level = chunk.Sum(data), b.kind, int8(level)
-	*n = openNode{room: n.room, buf: append(n.room[:0], version1, byte(b.kind), byte(level))} // A long entry has outgrown the room.
+	*n = openNode{room: n.room, buf: append(n.room[:0], b.kind.firstVersion(), byte(b.kind), byte(level))} // A long entry has outgrown the room.
 	like, held := b.like(c)
 	return c, b.emit(Node{Chunk: chunk.Chunk{Name: c.Name, Data: data}, Held: held, Like: like})
 }
@@ -165,7 +173,7 @@ func NewDirBuilder(old *Outline, emit Emit) *DirBuilder {
 // Add appends an entry, which it doesn't keep. Names must come in increasing
 // byte order. An entry refused with ErrInvalid or ErrTooLarge leaves no trace.
 func (b *DirBuilder) Add(e *Entry) error {
-	if err := e.check(); err != nil {
+	if err := e.check(b.tree.kind); err != nil {
 		return err
 	}
 	if e.Name <= b.last {

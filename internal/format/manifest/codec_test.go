@@ -34,8 +34,12 @@ func rawDir(entries ...Entry) []byte {
 	return (&node{child: child{kind: kindDir}, entries: entries}).encode()
 }
 
+func rawKeys(entries ...Entry) []byte {
+	return (&node{child: child{kind: kindKeys}, entries: entries}).encode()
+}
+
 func (n *node) encode() []byte {
-	b := []byte{version1, byte(n.kind), byte(n.level)}
+	b := []byte{n.kind.firstVersion(), byte(n.kind), byte(n.level)}
 	for i := range n.entries {
 		b = appendToLeaf(b, &n.entries[i])
 	}
@@ -122,6 +126,12 @@ func TestDiffRefusesWhatCannotBeRestored(t *testing.T) {
 		"dot dot":                 rawDir(fifo("..")),
 		"a slash":                 rawDir(fifo("a/b")),
 		"a NUL":                   rawDir(fifo("a\x00")),
+		"a slash in a key list":   rawKeys(Entry{Name: "../a#", Type: File}),
+		"dot dot in a key list":   rawKeys(Entry{Name: "..", Type: File}),
+		"a symlink as an object":  rawKeys(Entry{Name: "a#", Type: Symlink, Target: "/"}),
+		"too long a key":          rawKeys(Entry{Name: KeyName(strings.Repeat("k", MaxKey+1), ""), Type: File}),
+		"a key list of version 1": {version1, 'k', 0},
+		"keys in a directory":     inner(1, child{Extent: Extent{Name: store.Add(rawKeys(Entry{Name: "a#", Type: File}))}, first: "a#", last: "a#"}),
 		"a name twice":            rawDir(fifo("a"), fifo("a")),
 		"names out of order":      rawDir(fifo("b"), fifo("a")),
 		"overlapping leaves":      inner(1, leaf("a", "b", fifo("a"), fifo("b")), leaf("b", "b", fifo("b"))),
@@ -159,6 +169,7 @@ func TestDiffEntersARepeatedSubtreeOnce(t *testing.T) {
 // Whatever decodes must encode to the same bytes, or one tree could have two names.
 func FuzzDecodeNode(f *testing.F) {
 	f.Add(rawDir(samples...))
+	f.Add(rawKeys(Entry{Name: KeyName("../a\x00", "1"), Type: File, Object: "etag"}))
 	f.Add(rawDir(taggedSamples...))
 	f.Add((&node{child: child{kind: kindExtents}, extents: samples[2].Extents}).encode())
 	f.Add((&node{child: child{kind: kindDir, level: 1}, children: []child{{Extent: Extent{Name: named("a")}, first: "a", last: "b"}}}).encode())

@@ -27,12 +27,12 @@ func (d *decoder) varint() int64 {
 
 func (d *decoder) time() Time { return Time{d.varint(), d.Uvarint32()} }
 
-// version returns the one that a node must have if it holds what d has read.
-func (d *decoder) version() byte {
+// version returns the one that a node of kind k must have if it holds what d has read.
+func (d *decoder) version(k kind) byte {
 	if d.sawTagged {
 		return version2
 	}
-	return version1
+	return k.firstVersion()
 }
 
 func (d *decoder) string() string { return d.stringOf(d.Counted()) }

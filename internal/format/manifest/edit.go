@@ -19,7 +19,7 @@ type Edit struct {
 }
 
 // EditDir returns the Tree that dir has after the edits, which must be in increasing order of name.
-// A dir with no Tree counts as empty.
+// A key list stays one. A dir with no Tree counts as an empty, ordinary directory.
 //
 // The result is what a DirBuilder makes of the edited list. EditDir reads and emits only the nodes on the
 // way to each edit, and their right neighbours until a new node ends where an old one did.

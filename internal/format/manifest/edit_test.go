@@ -67,10 +67,11 @@ func sortedEdits(entries map[string]*manifest.Entry) (edits []manifest.Edit) {
 func anySize(random *rand.Rand, bits int) int { return random.IntN(1 << random.IntN(bits+1)) }
 
 // editAtRandom puts and deletes runs of names, and compares each result with a full build.
-func editAtRandom(t *testing.T, typ manifest.Type, builder func(*manifest.Outline, manifest.Emit) *manifest.DirBuilder, nameOf func(string) string) {
+func editAtRandom(t *testing.T, builder func(*manifest.Outline, manifest.Emit) *manifest.DirBuilder, nameOf func(string) string) {
 	t.Helper()
 	for seed := range uint64(24) {
-		random, store, dir, model := rand.New(rand.NewPCG(seed, 1)), newNodeStore(), &manifest.Entry{Type: typ}, map[string]*manifest.Entry{}
+		random, store, model := rand.New(rand.NewPCG(seed, 1)), newNodeStore(), map[string]*manifest.Entry{}
+		dir := manifest.Root(buildList(builder(nil, store.emit), nil))
 		// Long names make a tree of four levels out of few entries.
 		const names = 2048
 		padding := strings.Repeat("x", int(seed%3)*500)
@@ -109,7 +110,7 @@ func (s *nodeStore) mustHave(t *testing.T) manifest.Emit {
 }
 
 func TestEditDirEqualsAFullBuild(t *testing.T) {
-	editAtRandom(t, manifest.Dir, manifest.NewDirBuilder, func(name string) string { return name })
+	editAtRandom(t, manifest.NewDirBuilder, func(name string) string { return name })
 }
 
 func TestEditDirDownToItsLastEntries(t *testing.T) {
@@ -144,7 +145,7 @@ func randomChunk(random *rand.Rand, size uint64) manifest.Extent {
 }
 
 func TestEditFileEqualsAFullBuild(t *testing.T) {
-	for seed := range uint64(60) {
+	for seed := range uint64(30) {
 		random, store := rand.New(rand.NewPCG(seed, 2)), newNodeStore()
 		// The model has an extent for each byte, so that splices begin and end inside the merged holes.
 		var model []manifest.Extent

@@ -12,6 +12,7 @@ import (
 //
 //	kind 'd', level 0:  entry
 //	kind 'd', above:    first:str last:str node:32
+//	kind 'k':           as 'd', with the names of keys.go
 //	kind 'x', any:      extent (above level 0 it names a node, and is no hole)
 //
 //	extent:  size<<1|hole:uv [name:32 cut:4]
@@ -30,7 +31,7 @@ import (
 // A node has the lowest version that can hold its items, so it has one encoding, and keeps its name across upgrades.
 const (
 	version1   = 1
-	version2   = 2 // adds tagged fields
+	version2   = 2 // adds tagged fields and key lists
 	headerSize = 3
 	maxLevel   = 16
 )
@@ -39,8 +40,19 @@ type kind byte
 
 const (
 	kindDir     kind = 'd'
+	kindKeys    kind = 'k'
 	kindExtents kind = 'x'
 )
+
+func (k kind) hasEntries() bool { return k == kindDir || k == kindKeys }
+
+// firstVersion returns the version that introduced k.
+func (k kind) firstVersion() byte {
+	if k == kindKeys {
+		return version2
+	}
+	return version1
+}
 
 const (
 	flagLink = 1 << iota

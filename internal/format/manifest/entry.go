@@ -32,6 +32,8 @@ const (
 	MaxDepth = 4096
 	// MaxInline is the most extents that an entry holds itself.
 	MaxInline = 4
+	// MaxObject is the length in bytes of the longest Entry.Object.
+	MaxObject = 16 << 10
 )
 
 // ErrInvalid is wrapped by every error about a tree that breaks the format's rules.
@@ -123,7 +125,7 @@ func (c Content) Equal(o Content) bool {
 
 // Entry is one name in a directory. Its strings are bytes, not always UTF-8.
 type Entry struct {
-	// Name is not empty, "." or "..", and has no slash or NUL.
+	// Name is not empty, "." or "..", and has no slash or NUL. In a key list it is a KeyName.
 	Name string
 	Type Type
 	// Mode holds the Unix permission, setuid, setgid and sticky bits (0o7777).
@@ -133,6 +135,8 @@ type Entry struct {
 	ModTime     Time
 	// Xattrs are sorted by name, and distinct.
 	Xattrs []Xattr
+	// Object is what a bucket records about an object, such as its ETag. It is opaque here.
+	Object string
 	// Flags are those of a File or a Dir that chattr sets, as Linux numbers them.
 	Flags uint32
 
@@ -209,10 +213,10 @@ func (e *Entry) FileMode() fs.FileMode {
 	return mode
 }
 
-// SameMetadata reports whether e and o have the same mode, owner, time and attributes.
+// SameMetadata reports whether e and o have the same mode, owner, time, attributes and Object.
 func (e *Entry) SameMetadata(o *Entry) bool {
 	return e.Mode == o.Mode && e.UID == o.UID && e.GID == o.GID && e.User == o.User && e.Group == o.Group &&
-		e.ModTime == o.ModTime && e.Flags == o.Flags && slices.Equal(e.Xattrs, o.Xattrs)
+		e.ModTime == o.ModTime && e.Flags == o.Flags && e.Object == o.Object && slices.Equal(e.Xattrs, o.Xattrs)
 }
 
 // XattrSize returns the bytes that e's attributes take, which is what can make an entry large.
@@ -245,19 +249,23 @@ func validName(name string) bool {
 }
 
 // check enforces the invariants stated on the fields, for writers and readers alike.
-func (e *Entry) check() error {
-	if fault := e.fault(); fault != "" {
+func (e *Entry) check(in kind) error {
+	if fault := e.fault(in); fault != "" {
 		return invalidf("entry %.100q %s", e.Name, fault)
 	}
 	return nil
 }
 
-func (e *Entry) fault() string {
+func (e *Entry) fault(in kind) string {
 	switch {
-	case !validName(e.Name):
+	case in == kindKeys && !e.isObject():
+		return "is in a key list, and is no file that is named for a key"
+	case in == kindDir && !validName(e.Name):
 		return "has a name that no file can have"
 	case e.Type > Socket, e.Type == Unknown && e.Omitted == "":
 		return "has no known type"
+	case len(e.Object) > MaxObject:
+		return "has too much metadata for an object"
 	case e.Mode > 0o7777:
 		return "has more than permission bits in its mode"
 	case !validExtra(e.Extra):

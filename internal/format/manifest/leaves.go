@@ -39,13 +39,13 @@ type leafReader struct {
 }
 
 func isDirLeaf(data []byte) bool {
-	return LooksLikeNode(data) && kind(data[1]) == kindDir && data[2] == 0
+	return LooksLikeNode(data) && kind(data[1]).hasEntries() && data[2] == 0
 }
 
 // changes takes the encoded nodes of now, and then those of was. It returns the entries that differ, and on both
 // sides the unchanged ones that matter to those. It fails unless all are valid leaves, of which none was loaded yet.
 func (r *leafReader) changes(was, now []part, data [][]byte) (old, fresh []*Entry, ok bool) {
-	if len(was) == 0 || len(data) != len(was)+len(now) || slices.ContainsFunc(data, func(d []byte) bool { return !isDirLeaf(d) }) {
+	if len(was) == 0 || len(data) != len(was)+len(now) || slices.ContainsFunc(data, func(d []byte) bool { return !isDirLeaf(d) || d[1] != data[0][1] }) {
 		return nil, nil, false
 	}
 	defer func() { clear(r.old) }()
@@ -114,7 +114,7 @@ func startOf(name chunk.Name) uint64 { return (&fields.Reader{Rest: name[:]}).Ui
 // readChanged checks the leaf that c describes, and appends its entries that are not in old. It returns the old ones after them.
 func readChanged(changed []*Entry, c child, leaf []byte, old []oldEntry) (_ []*Entry, rest []oldEntry, ok bool) {
 	d := decoder{Reader: fields.Reader{Rest: leaf[headerSize:]}}
-	found := child{Extent: Extent{Name: c.Name}, kind: kindDir}
+	found := child{Extent: Extent{Name: c.Name}, kind: kind(leaf[1])}
 	for d.More() {
 		ahead := d.Reader
 		encodedName := ahead.Counted()
@@ -128,7 +128,7 @@ func readChanged(changed []*Entry, c child, leaf []byte, old []oldEntry) (_ []*E
 		} else {
 			e := &Entry{}
 			d.entry(e, last(changed))
-			d.Require(e.fault() == "")
+			d.Require(e.fault(found.kind) == "")
 			name, changed = e.Name, append(changed, e)
 		}
 		d.Require(found.last < name)
@@ -136,7 +136,7 @@ func readChanged(changed []*Entry, c child, leaf []byte, old []oldEntry) (_ []*E
 			found.first = name
 		}
 	}
-	return changed, old, !d.Bad && leaf[0] == d.version() && c.describes(found)
+	return changed, old, !d.Bad && leaf[0] == d.version(found.kind) && c.describes(found)
 }
 
 // want notes what Likeness will look for on behalf of the changed entries.

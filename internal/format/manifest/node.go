@@ -23,7 +23,7 @@ type child struct {
 }
 
 // mayBeLarge reports whether c is a leaf of one entry, as attributes that fill a node make it.
-func (c child) mayBeLarge() bool { return c.kind == kindDir && c.level == 0 && c.first == c.last }
+func (c child) mayBeLarge() bool { return c.kind.hasEntries() && c.level == 0 && c.first == c.last }
 
 // topLevel is the level of a child that comes from an entry, which doesn't
 // say how tall the tree is.
@@ -78,7 +78,8 @@ func (c child) load(data []byte) (*node, error) {
 
 // describes reports whether a parent that says c is right about the node that was found.
 func (c child) describes(found child) bool {
-	return found == c || c.level == topLevel && found.kind == c.kind && found.Size == c.Size
+	// An entry doesn't say whether its directory is a key list.
+	return found == c || c.level == topLevel && found.kind.hasEntries() == c.kind.hasEntries() && found.Size == c.Size
 }
 
 // LooksLikeNode reports whether data starts as a node does. File data rarely does, but may.
@@ -87,7 +88,7 @@ func LooksLikeNode(data []byte) bool {
 }
 
 func hasHeader(data []byte) bool {
-	return len(data) >= headerSize && (kind(data[1]) == kindDir || kind(data[1]) == kindExtents) && data[2] <= maxLevel
+	return len(data) >= headerSize && (kind(data[1]).hasEntries() || kind(data[1]) == kindExtents) && data[2] <= maxLevel
 }
 
 func decodeNode(data []byte) (*node, error) {
@@ -111,7 +112,7 @@ func decodeNode(data []byte) (*node, error) {
 	switch {
 	case d.unknownTag != 0:
 		err = errNewer("an entry's field", d.unknownTag)
-	case d.Bad, err == nil && data[0] != d.version():
+	case d.Bad, err == nil && data[0] != d.version(n.kind):
 		err = invalidf("malformed or out of order")
 	}
 	return n, err
@@ -129,7 +130,7 @@ func (n *node) decodeEntries(d *decoder) error {
 		e := &n.entries[len(n.entries)-1]
 		d.entry(e, previous)
 		d.Require(previous.Name < e.Name)
-		if err := e.check(); err != nil {
+		if err := e.check(n.kind); err != nil {
 			return err
 		}
 		n.first, n.last, previous = n.entries[0].Name, e.Name, e
@@ -139,7 +140,7 @@ func (n *node) decodeEntries(d *decoder) error {
 
 func (n *node) decodeRanges(d *decoder) {
 	for more := true; more; more = d.More() {
-		c := child{first: d.string(), last: d.string(), Extent: Extent{Name: d.name()}, kind: kindDir, level: n.level - 1}
+		c := child{first: d.string(), last: d.string(), Extent: Extent{Name: d.name()}, kind: n.kind, level: n.level - 1}
 		d.Require(n.last < c.first && c.first <= c.last)
 		n.children = append(n.children, c)
 		n.first, n.last = n.children[0].first, c.last

@@ -102,14 +102,14 @@ func Entries(ctx context.Context, src chunk.Source, dir chunk.Name) iter.Seq2[*E
 }
 
 // OnlyLeaf returns the entries of a directory, given its top node, if that holds them all. Most do.
-// It reuses the memory of spare.
-func OnlyLeaf(top []byte, spare []Entry) ([]Entry, bool) {
+// It overwrites reuse, to save memory.
+func OnlyLeaf(top []byte, reuse []Entry) ([]Entry, bool) {
 	if !isDirLeaf(top) {
 		return nil, false
 	}
-	n, d := node{entries: spare[:0]}, decoder{Reader: fields.Reader{Rest: top[headerSize:]}}
+	n, d := node{child: child{kind: kind(top[1])}, entries: reuse[:0]}, decoder{Reader: fields.Reader{Rest: top[headerSize:]}}
 	err := n.decodeEntries(&d)
-	return n.entries, err == nil && !d.Bad && top[0] == d.version()
+	return n.entries, err == nil && !d.Bad && top[0] == d.version(n.kind)
 }
 
 func listing(c child) step[*Entry] {

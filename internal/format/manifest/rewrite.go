@@ -59,6 +59,7 @@ func (r *rewriter) open(ctx context.Context, at placed, data []byte) error {
 	if err != nil {
 		return err
 	}
+	r.tree.kind = n.kind // Only its nodes say that a directory is a key list.
 	if r.tree.betweenNodes(int(n.level)) {
 		r.opened[n.level] = nil
 	}

@@ -16,6 +16,7 @@ import (
 // So a new field needs an odd tag if it names chunks, or changes what the rest of the entry means.
 const (
 	tagCarried = 1 // sec:sv nsec:uv why:rest
+	tagObject  = 4 // metadata:rest
 )
 
 // typeTagged is added to the type of an entry that has tagged fields.
@@ -36,7 +37,7 @@ type Carry struct {
 	Why string
 }
 
-func (e *Entry) isTagged() bool { return e.Carried != nil || e.Extra != "" }
+func (e *Entry) isTagged() bool { return e.Carried != nil || e.Object != "" || e.Extra != "" }
 
 func appendField(b []byte, tag uint64, value string) []byte {
 	return appendString(binary.AppendUvarint(b, tag), value)
@@ -56,6 +57,9 @@ func (e *Entry) tagged() string {
 	if c := e.Carried; c != nil {
 		add(tagCarried, string(appendTime(nil, c.LastRead))+c.Why)
 	}
+	if e.Object != "" {
+		add(tagObject, e.Object)
+	}
 	return string(append(b, extra...))
 }
 
@@ -69,6 +73,9 @@ func (d *decoder) tagged(e *Entry) {
 		case tag == tagCarried:
 			e.Carried = &Carry{LastRead: value.time()}
 			e.Carried.Why = string(value.Rest)
+		case tag == tagObject:
+			e.Object = d.stringOf(value.Rest)
+			value.Require(e.Object != "")
 		case tag%2 == 0:
 			extra = appendField(extra, tag, string(value.Rest))
 		case !list.Bad:

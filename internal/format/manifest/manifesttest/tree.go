@@ -4,6 +4,7 @@ package manifesttest
 import (
 	"context"
 	"maps"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -59,10 +60,7 @@ func (it Item) Text() string {
 // Build stores the tree's chunks and nodes in store and returns its root.
 // It panics if the tree is not valid.
 func (t Tree) Build(store chunk.Map) chunk.Name {
-	emit := func(n manifest.Node) error {
-		store[n.Name] = n.Data
-		return nil
-	}
+	emit := emitTo(store)
 	folders := map[string]Tree{}
 	for path, item := range t {
 		name, rest, deeper := strings.Cut(path[1:], "/")
@@ -90,6 +88,28 @@ func (t Tree) Build(store chunk.Map) chunk.Name {
 	root, err := dir.Finish()
 	must(err)
 	return root
+}
+
+// KeyList stores a list that has one version of each key, with this content, and returns its top node.
+func KeyList(store chunk.Map, objects map[string]string) chunk.Name {
+	emit := emitTo(store)
+	list := manifest.NewKeyListBuilder(nil, emit)
+	for _, key := range slices.Sorted(maps.Keys(objects)) {
+		e := File().Entry
+		e.Name, e.Object, e.Content = manifest.KeyName(key, "1"), "etag", content(store, []any{objects[key]}, emit)
+		e.UID, e.GID = uint32(os.Geteuid()), uint32(os.Getegid())
+		must(list.Add(&e))
+	}
+	top, err := list.Finish()
+	must(err)
+	return top
+}
+
+func emitTo(store chunk.Map) manifest.Emit {
+	return func(n manifest.Node) error {
+		store[n.Name] = n.Data
+		return nil
+	}
 }
 
 func content(store chunk.Map, parts []any, emit manifest.Emit) manifest.Content {
