@@ -99,7 +99,7 @@ func (w *walker) descend(dir string, i int) {
 }
 
 func (w *walker) list(dir string, i int) []os.DirEntry {
-	entries, err := os.ReadDir(orHere(dir))
+	entries, err := readDir(orHere(dir))
 	if err != nil && !absent(err) {
 		w.add(dir + strings.Join(w.texts[i:], "/"))
 	}
