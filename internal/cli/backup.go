@@ -198,6 +198,7 @@ type backupSummary struct {
 	FilesNew       uint64  `json:"files_new"`
 	FilesModified  uint64  `json:"files_modified"`
 	FilesUnchanged uint64  `json:"files_unchanged"`
+	FilesCarried   uint64  `json:"files_carried"`
 	Folders        uint64  `json:"folders"`
 	Omitted        uint64  `json:"omitted"`
 	Changed        uint64  `json:"changed"`
@@ -212,7 +213,7 @@ type backupSummary struct {
 func summarize(r *backup.Result, took time.Duration) *backupSummary {
 	s := &backupSummary{
 		DryRun: r.Snapshot == nil, Files: r.Files.Load(), Folders: r.Folders.Load(),
-		FilesNew: r.New.Load(), FilesModified: r.Modified.Load(), FilesUnchanged: r.Unchanged.Load(),
+		FilesNew: r.New.Load(), FilesModified: r.Modified.Load(), FilesUnchanged: r.Unchanged.Load(), FilesCarried: r.Carried.Load(),
 		Omitted: r.Omitted.Load(), Changed: r.Changed.Load(), Vanished: r.Vanished.Load(),
 		Bytes: r.Bytes.Load(), BytesRead: r.Read.Load(), BytesAdded: r.Added.Load(), BytesSent: r.Sent.Load(),
 		Seconds: took.Seconds(),
@@ -238,7 +239,11 @@ func (a *app) printBackup(s *backupSummary, info *api.SnapshotInfo, quiet bool) 
 	if quiet {
 		return nil
 	}
-	err := a.printf("%s, %s: %d new, %d modified, %d unchanged", text.Count(s.Files, "file"), text.Bytes(s.Bytes), s.FilesNew, s.FilesModified, s.FilesUnchanged)
+	carried := ""
+	if s.FilesCarried > 0 {
+		carried = fmt.Sprintf(", %d carried forward", s.FilesCarried)
+	}
+	err := a.printf("%s, %s: %d new, %d modified, %d unchanged%s", text.Count(s.Files, "file"), text.Bytes(s.Bytes), s.FilesNew, s.FilesModified, s.FilesUnchanged, carried)
 	if info == nil {
 		return errors.Join(err, a.printf("dry run: would add %s before compression", text.Bytes(s.BytesAdded)))
 	}

@@ -30,11 +30,11 @@ type backupFlags struct {
 
 	jobs []string
 
-	ignoreInode, ignoreChangeTime          bool
-	force, dryRun, noCache, verbose, quiet bool
-	limitUpload                            binarySize
-	waitFor                                siteCount
-	waitTimeout, retryFor                  config.Duration
+	trustTimes, ignoreInode, ignoreChangeTime bool
+	force, dryRun, noCache, verbose, quiet    bool
+	limitUpload                               binarySize
+	waitFor                                   siteCount
+	waitTimeout, retryFor                     config.Duration
 }
 
 func (f *backupFlags) register(set *pflag.FlagSet) {
@@ -48,6 +48,7 @@ func (f *backupFlags) register(set *pflag.FlagSet) {
 	f.sourceFlags.register(set)
 	f.excludeFlags.register(set)
 	set.BoolVarP(&f.force, "force", "f", false, "read every file, also those that look unchanged")
+	set.BoolVar(&f.trustTimes, "trust-times", false, "skip files that look unchanged also on FUSE, overlayfs, tmpfs, FAT and other file systems whose times may hide an edit")
 	set.BoolVar(&f.ignoreChangeTime, "ignore-ctime", false, "take a file for unchanged if its inode, size and modification time are")
 	set.BoolVar(&f.ignoreInode, "ignore-inode", false, "take a file for unchanged if its size and modification time are, as a FUSE mount may need")
 	set.BoolVar(&f.noCache, "no-cache", false, "neither use nor update the cache")
@@ -65,7 +66,7 @@ func (f *backupFlags) register(set *pflag.FlagSet) {
 // options turns the flags into those of a backup, reading the lists that they name.
 func (f *backupFlags) options(a *app, args []string) (o backup.Options, err error) {
 	o = backup.Options{Dataset: f.dataset, Time: f.date.time, Started: f.started, Force: f.force, DryRun: f.dryRun, Limit: int(f.limitUpload.bytes)}
-	o.IgnoreInode, o.IgnoreChangeTime, o.Verbose = f.ignoreInode, f.ignoreChangeTime, f.verbose
+	o.TrustTimes, o.IgnoreInode, o.IgnoreChangeTime, o.Verbose = f.trustTimes, f.ignoreInode, f.ignoreChangeTime, f.verbose
 	for tag := range strings.SplitSeq(strings.Join(f.tags, ","), ",") {
 		if tag = strings.TrimSpace(tag); tag != "" && !slices.Contains(o.Tags, tag) {
 			o.Tags = append(o.Tags, tag)

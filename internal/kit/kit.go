@@ -27,8 +27,17 @@ const (
 	adminProfile = "admin.profile"
 	nodesDir     = "nodes"
 	recoveryDir  = "recovery"
-	rootFile     = recoveryDir + "/root.pem"
 	meshFile     = recoveryDir + "/mesh.toml"
+)
+
+// RootFile is where a kit's folder has the root key.
+const RootFile = recoveryDir + "/root.pem"
+
+var (
+	// Entries are the names that a kit takes in its folder. Open needs the last, which is written last.
+	Entries = []string{nodesDir, adminProfile, recoveryDir}
+	// RecoveryEntries are those in its recovery folder.
+	RecoveryEntries = []string{filepath.Base(RootFile), filepath.Base(meshFile)}
 )
 
 // Kit is an open kit folder.
@@ -46,8 +55,7 @@ func Create(dir string, mesh *config.Mesh) (*Kit, error) {
 	if dir == "" {
 		return nil, errors.New("the kit's folder has no name")
 	}
-	entries := []string{nodesDir, adminProfile, recoveryDir} // Open needs the last.
-	for _, entry := range entries {
+	for _, entry := range Entries {
 		if err := refuseExisting(filepath.Join(dir, entry)); err != nil {
 			return nil, fmt.Errorf("%w: a new mesh can't read an old one's backups, so choose another folder", err)
 		}
@@ -68,7 +76,7 @@ func Create(dir string, mesh *config.Mesh) (*Kit, error) {
 	if err := k.writeAll(); err != nil {
 		return nil, err
 	}
-	for _, entry := range entries {
+	for _, entry := range Entries {
 		if err := os.Rename(filepath.Join(staging, entry), filepath.Join(dir, entry)); err != nil {
 			return nil, err
 		}
@@ -97,7 +105,7 @@ func (k *Kit) writeAll() error {
 	if err := os.Mkdir(filepath.Join(k.Dir, recoveryDir), 0o700); err != nil {
 		return err
 	}
-	if err := config.WriteFile(filepath.Join(k.Dir, rootFile), root); err != nil {
+	if err := config.WriteFile(filepath.Join(k.Dir, RootFile), root); err != nil {
 		return err
 	}
 	if err := k.Mesh.Save(filepath.Join(k.Dir, meshFile)); err != nil {
@@ -114,13 +122,13 @@ func (k *Kit) writeAll() error {
 // Open reads a kit, of which only recovery/ need be left. If there is none,
 // the error is fs.ErrNotExist.
 func Open(dir string) (*Kit, error) {
-	text, err := config.ReadText(filepath.Join(dir, rootFile))
+	text, err := config.ReadText(filepath.Join(dir, RootFile))
 	if err != nil {
 		return nil, fmt.Errorf("%s is not a recovery kit: %w", dir, err)
 	}
 	keys, err := trust.ParseKit(text)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", filepath.Join(dir, rootFile), err)
+		return nil, fmt.Errorf("%s: %w", filepath.Join(dir, RootFile), err)
 	}
 	mesh, err := config.LoadMesh(filepath.Join(dir, meshFile))
 	if err != nil {

@@ -7,6 +7,8 @@
 // has are dropped there and then. The rest are uploaded, with the names of the old
 // chunks that they replace, which lets sites send them to each other as deltas.
 //
+// A sweep then adds what was moved behind the walk's back. What can't be read is carried forward from the base.
+//
 // The host trusts neither its cache nor its own bookkeeping for more than
 // speed. The site checks every commit and names what is missing, and the backup
 // then makes another pass, assuming less.
@@ -25,13 +27,14 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/cache"
 	"github.com/meshvault/meshvault/internal/host/upload"
 	"github.com/meshvault/meshvault/internal/rpc"
 )
 
-// maxPasses bounds the passes at one site: one for each step of doubt, and some for lost bases.
+// maxPasses bounds the passes at one site: one for each step of distrust, and some for lost bases.
 const maxPasses = 6
 
 // maxTagBytes bounds the tags, which every site keeps in its catalog.
@@ -48,10 +51,15 @@ type Backup struct {
 	committing record.Key
 	// sent has the counts of each tree that a commit was sent for.
 	sent map[chunk.Name]*Counts
+	// lastCounts and lastSite are those of the latest pass.
+	lastCounts *Counts
+	lastSite   string
 	// opaqueFiles counts those that noteOpaque has met.
 	opaqueFiles atomic.Int64
 	// now tells when a file is opened.
 	now func() time.Time
+	// rereadBytes is defaultRereadBytes, except in tests.
+	rereadBytes int64
 }
 
 // Prepare checks the options. It reads no file, and touches no site.
@@ -66,19 +74,15 @@ func Prepare(options Options) (*Backup, error) {
 	if all := strings.Join(options.Tags, ","); len(all) > maxTagBytes || !utf8.ValidString(all) {
 		return nil, fmt.Errorf("tags must be UTF-8 text, of at most %d bytes in all", maxTagBytes)
 	}
-	return &Backup{Options: options, sources: sources, sent: map[chunk.Name]*Counts{}, now: time.Now}, nil
+	return &Backup{Options: options, sources: sources, sent: map[chunk.Name]*Counts{}, now: time.Now, rereadBytes: defaultRereadBytes}, nil
 }
 
-// doubt is what a pass must not take for granted, after commits were refused.
-type doubt struct {
+// distrust is what a pass must not take for granted, after commits were refused.
+type distrust struct {
 	// lost are the chunks that the site has asked for.
 	lost map[chunk.Name]bool
-	// reread distrusts the cache, and rebuild the base as well.
-	reread, rebuild bool
-	// repeated says that a pass has missed something that was moved while it ran.
-	repeated bool
-	// guessed says that a pass was given up for what may as well have been a new file.
-	guessed bool
+	// reread distrusts the cache, and withoutBase the base as well.
+	reread, withoutBase bool
 }
 
 // Spent reports whether a stream has been opened, so that the backup can't be run again.
@@ -95,15 +99,10 @@ func (b *Backup) Run(ctx context.Context, site *client.Site) (*Result, error) {
 	if last.Snapshot.IsZero() && !b.DryRun { // There is sure to be much to send.
 		site.Widen(ctx, upload.FarTransfers)
 	}
-	d := doubt{lost: map[chunk.Name]bool{}, reread: b.Force}
+	d := distrust{lost: map[chunk.Name]bool{}, reread: b.Force}
 	told := ""
 	for refusals, passes := 0, 1; ; passes++ {
 		result, refusal, err := b.attempt(ctx, site, last, d)
-		for errors.Is(err, errMoved) || errors.Is(err, errMaybeMoved) { // Each comes at most once.
-			b.Notify(Event{Kind: Notice, Text: err.Error() + "; going through the sources again"})
-			d.guessed, d.repeated = true, errors.Is(err, errMoved)
-			result, refusal, err = b.attempt(ctx, site, last, d)
-		}
 		if refusal == nil {
 			return result, err
 		}
@@ -124,15 +123,15 @@ func (b *Backup) Run(ctx context.Context, site *client.Site) (*Result, error) {
 		for _, name := range refusal.Missing {
 			d.lost[name] = true
 		}
-		d.reread, d.rebuild = d.reread || refusals >= 2, refusals >= 3
-		if d.rebuild || len(refusal.Missing) >= api.MaxMissing { // there may be any number more
+		d.reread, d.withoutBase = d.reread || refusals >= 2, refusals >= 3
+		if d.withoutBase || len(refusal.Missing) >= api.MaxMissing { // there may be any number more
 			b.Cache.ForgetReceipts()
 		}
 	}
 }
 
 // attempt begins, makes one pass, and commits. It returns one of its three results.
-func (b *Backup) attempt(ctx context.Context, site *client.Site, last *cache.State, d doubt) (*Result, *api.CommitResponse, error) {
+func (b *Backup) attempt(ctx context.Context, site *client.Site, last *cache.State, d distrust) (*Result, *api.CommitResponse, error) {
 	began := time.Now()
 	if b.Started.IsZero() {
 		b.Started = began
@@ -156,7 +155,7 @@ func (b *Backup) attempt(ctx context.Context, site *client.Site, last *cache.Sta
 	commit.LastPack, commit.Began = begun.LastPack, b.Cache.FirstOrder(b.Started, begun.Began)
 	var base chunk.Name
 	commit.Parents = begun.Parents
-	if begun.Base != nil && !d.rebuild {
+	if begun.Base != nil && !d.withoutBase {
 		commit.Base, base = begun.Base.ID, begun.Base.Snapshot.Root
 	}
 	stopRenewing := site.KeepAlive(ctx, api.RenewRequest{Key: commit.Key, Snapshot: commit.Base}, begun.Lease)
@@ -198,6 +197,7 @@ func (b *Backup) attempt(ctx context.Context, site *client.Site, last *cache.Sta
 	saved := &resp.Snapshot.Snapshot
 	b.Cache.SetLastOrder(saved.Order)
 	result := &Result{Snapshot: resp.Snapshot, Counts: cmp.Or(b.sent[saved.Root], p.counts)}
+	result.continueFrom(p.counts, true)
 	result.Omitted.Store(saved.Omitted) // Two tries may differ in this alone.
 	if saved.Root != commit.Root {      // The draft doesn't describe it.
 		b.Notify(Event{Kind: Notice, Text: "the site had saved an earlier try, so the snapshot holds what that one read"})
@@ -211,16 +211,21 @@ func (b *Backup) attempt(ctx context.Context, site *client.Site, last *cache.Sta
 }
 
 // newPass prepares a pass that leads to commit.
-func (b *Backup) newPass(ctx context.Context, site *client.Site, begun *api.BeginResponse, commit *api.CommitRequest, last *cache.State, d doubt) *pass {
+func (b *Backup) newPass(ctx context.Context, site *client.Site, begun *api.BeginResponse, commit *api.CommitRequest, last *cache.State, d distrust) *pass {
 	p := &pass{
-		Backup: b, doubt: d, last: last, counts: &Counts{},
+		Backup: b, distrust: d, last: last, counts: &Counts{},
 		lastIsBase: !commit.Base.IsZero() && commit.Base == last.Snapshot,
 		site:       site.Source(commit.Base),
 	}
 	p.init(ctx)
 	if begun.Base != nil {
 		p.counts.baseFiles = begun.Base.Snapshot.Files
+		p.hasBase, p.baseTime = b.Time.IsZero(), manifest.TimeOf(begun.Base.Snapshot.Time)
 	}
+	if b.lastCounts != nil {
+		p.counts.continueFrom(b.lastCounts, b.lastSite == site.Name)
+	}
+	b.lastCounts, b.lastSite = p.counts, site.Name
 	b.Cores.fit(p.counts)
 	onReceipt := b.Cache.AddReceipt
 	if b.sources.streams {

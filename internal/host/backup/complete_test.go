@@ -77,21 +77,17 @@ func TestWhatIsMovedDuringABackupIsSaved(t *testing.T) {
 	}
 }
 
-func TestWhatKeepsMovingIsReported(t *testing.T) {
+func TestAFolderInWhichSomethingMovesAgainIsPartial(t *testing.T) {
 	h := newHost(t)
 	h.write("a", noise(1, 10))
 	h.write("z/thesis", noise(2, 10))
-	name := "z"
-	h.afterReading("a", func() {
-		h.rename(name, name+"z")
-		name += "z"
-	})
-	if result := h.save(); result.Snapshot.Snapshot.Omitted != 1 || !h.reported(backup.Omitted, name) || !h.entry("").Partial {
-		t.Errorf("%d omitted from %+v, after %v", result.Omitted.Load(), h.entry(""), h.events)
+	h.duringSweep("a", "", func() { h.rename("z", "y") }, func() { h.rename("y", "x") })
+	if h.save(); !h.entry("").Partial {
+		t.Errorf("a restore with --delete would remove what %+v lacks", h.entry(""))
 	}
 }
 
-func TestChangesThatHideNothingCostNoSecondPass(t *testing.T) {
+func TestChangesThatHideNothingAreNoAlarm(t *testing.T) {
 	h := newHost(t)
 	for _, name := range []string{"a", "b", "c", "d", "e.o", "z/file"} {
 		h.write(name, noise(1, 10))
@@ -108,7 +104,7 @@ func TestChangesThatHideNothingCostNoSecondPass(t *testing.T) {
 	if result := h.save(); passes != 1 || result.Omitted.Load() != 0 || h.entry("z").Partial {
 		t.Errorf("%d passes, %d omitted", passes, result.Omitted.Load())
 	}
-	h.expect("a b z z/file z/still to come")
+	h.expect("a b saved already z z/file z/still to come")
 }
 
 func TestEditThroughAMappingThatStaysOpen(t *testing.T) {

@@ -1,10 +1,10 @@
 package backup
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/host/acl"
@@ -19,7 +19,6 @@ type task struct {
 	bundle  bundle
 	// These are added to the pass's counts at each flush, since workers would slow each other.
 	files, bytes, unchanged uint64
-	met                     []fileKey
 }
 
 // target is one entry while it is being saved.
@@ -91,10 +90,8 @@ func (t *task) exclude(at *target) {
 
 // saveChild saves the folder at, whose entries are read from dir.
 func (t *task) saveChild(at *target, dir *scan.File) error {
-	child := &folder{
-		pass: t.pass, dir: dir, path: t.path.Child(at.out.Name),
-		place: at.place, cursor: at.cursor, device: t.device,
-	}
+	child := t.newChild(at.out.Name, at)
+	child.dir = dir
 	if source := at.source(); source != nil {
 		child.device = at.info.Device
 		if source.MadeUp {
@@ -112,11 +109,7 @@ func (t *task) saveChild(at *target, dir *scan.File) error {
 	if old.entry != nil && old.entry.Name != "" && t.oldPath != nil {
 		child.oldPath = t.oldPath.Child(old.entry.Name)
 	}
-	cut := child.save(at.out, old)
-	if child.edited.Load() {
-		t.edited.Store(true)
-	}
-	return cmp.Or(child.checkReplaced(at), cut)
+	return child.save(at, old)
 }
 
 // saveEntry saves an entry that has been looked at. What may take long goes to another worker.
@@ -126,6 +119,9 @@ func (t *task) saveEntry(at *target) {
 	switch {
 	case t.leavesOut(at):
 		t.exclude(at)
+	case t.isUnnamedKit(at):
+		t.exclude(at)
+		t.report(Notice, t.path, t.stretch.names[at.index], "this belongs to a recovery kit, and is left out; to save it, name it as a source")
 	case at.info.Type == manifest.File && t.reuse(at):
 		t.finish(at, nil)
 	case at.info.Type == manifest.File && at.info.Size <= smallFile:
@@ -206,6 +202,9 @@ func (t *task) saveFolder(at *target) error {
 	var err error
 	if t.stopsAt(at) {
 		t.report(Excluded, t.path.Child(t.stretch.names[at.index]), "*", "another file system")
+		if at.source() != nil {
+			t.report(Notice, t.path, t.stretch.names[at.index], "this source is one of the kernel's file systems, and is saved as an empty folder")
+		}
 	} else if dir, err = at.dir.Open(at.name, at.follow, &at.info); gone(err) {
 		return err
 	}
@@ -242,11 +241,12 @@ func (t *task) finish(at *target, err error) {
 		t.notFound.add(name)
 		return
 	}
-	t.met = append(t.met, keyOf(&at.info))
-	t.noteWritten(&at.info)
 	switch {
 	case err == nil:
 		t.spill.store(at.out)
+		if at.out.Type != manifest.Dir {
+			at.out.note = t.noteFile(at)
+		}
 		if at.out.Type == manifest.File {
 			t.files, t.bytes = t.files+1, t.bytes+at.out.Size
 		}
@@ -260,6 +260,12 @@ func (t *task) finish(at *target, err error) {
 			at.out.Type, at.out.Via, at.out.Mount, at.out.Subtree = manifest.Unknown, "", false, ""
 		}
 	}
-	at.out.Omitted = err.Error()
-	t.report(Omitted, t.path, name, at.out.Omitted)
+	if at.info.Inode == 0 { // It could not even be examined.
+		at.out.id = 0
+	}
+	why := err.Error()
+	if at.out.Omitted = why; t.carry(at) {
+		why += "; the snapshot keeps its version of " + at.out.Carried.LastRead.Time().Local().Format(time.DateTime)
+	}
+	t.report(Omitted, t.path, name, why)
 }

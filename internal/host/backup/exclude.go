@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/scan"
 )
 
 // lookAtListed looks at an entry that lies inside a source, and reports whether a pattern excludes it.
@@ -45,9 +46,21 @@ func (f *folder) leavesOut(at *target) bool {
 
 // stopsAt reports whether an entry is the top of another file system, and is not to be entered.
 func (f *folder) stopsAt(at *target) bool {
-	return f.Exclude.OtherFileSystems && at.source() == nil &&
-		(at.info.MountRoot || at.info.Type == manifest.Dir && f.inOtherMount(at))
+	if f.Exclude.OtherFileSystems && at.source() == nil && (at.info.MountRoot || at.info.Type == manifest.Dir && f.inOtherMount(at)) {
+		return true
+	}
+	return f.entersKernel(at)
 }
+
+// entersKernel reports whether proc or another of the kernel's file systems is mounted at an entry.
+// That holds for a source too, which /* may have named. One that lies further inside is saved.
+func (f *folder) entersKernel(at *target) bool {
+	isFolder := at.info.Type == manifest.Dir
+	mayBeMount := at.info.MountRoot && (isFolder || at.info.Type == manifest.File) || isFolder && at.info.Device != f.device
+	return mayBeMount && f.kindOf(at) == scan.Kernel && at.dir.IsMount(at.name, &at.info)
+}
+
+func (p *pass) kindOf(at *target) scan.Kind { return p.fileSystems.Kind(at.dir, at.name, &at.info) }
 
 // inOtherMount reports whether a folder is on another device, other than as a subvolume that is not mounted.
 func (f *folder) inOtherMount(at *target) bool {

@@ -119,12 +119,28 @@ func (h *host) whileReading(change func()) {
 	}
 }
 
-func TestFileChangesWhileItIsRead(t *testing.T) {
+func TestFileThatChangesWhileItIsReadIsReadOnceMore(t *testing.T) {
+	h, size := newHost(t), 150<<20
+	h.write("file", noise(1, size))
+	file, err := os.OpenFile(h.path("file"), os.O_WRONLY, 0)
+	h.must(err)
+	defer file.Close()
+	h.whileReading(func() {
+		_, err := file.WriteString("edited")
+		h.must(err)
+	})
+	if read := h.backup().Read.Load(); read != uint64(2*size) {
+		t.Errorf("%d bytes were read", read)
+	}
+}
+
+func TestFileThatIsTooLargeToReadAgainIsMarkedAsChanged(t *testing.T) {
 	data := noise(1, 150<<20)
 	for name, size := range map[string]int{"grows": len(data) + 1000, "shrinks": len(data) - 1000} {
 		t.Run(name, func(t *testing.T) {
 			h := newHost(t)
 			h.write("file", data)
+			h.adjust = func(b *backup.Backup) { b.RereadAtMost(100 << 20) }
 			h.whileReading(func() { h.must(os.Truncate(h.path("file"), int64(size))) })
 			result := h.save()
 			if e := h.entry("file"); !e.Changed || result.Snapshot.Snapshot.Changed != 1 || !bytes.Equal(h.content(e), data[:min(size, len(data))]) {
@@ -292,6 +308,20 @@ func TestLostReplies(t *testing.T) {
 		t.Errorf("%d snapshots from %d commits", len(h.site.snapshots), h.site.commits)
 	}
 	h.compare()
+}
+
+func TestTheCountsIncludeTheWorkOfEveryPass(t *testing.T) {
+	h := newHost(t)
+	h.write("file", noise(1, 1000))
+	h.site.before = func(req any) error {
+		if _, ok := req.(*api.CommitRequest); ok && h.site.commits == 0 {
+			clear(h.site.chunks)
+		}
+		return nil
+	}
+	if result := h.save(); h.site.commits < 2 || result.Read.Load() != uint64(1000*h.site.commits) || result.Sent.Load() < 2000 {
+		t.Errorf("%d passes read %d bytes, and sent %d", h.site.commits, result.Read.Load(), result.Sent.Load())
+	}
 }
 
 func TestRefusedUploadCommitsNothing(t *testing.T) {

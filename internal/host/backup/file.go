@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/clock"
 	"github.com/meshvault/meshvault/internal/format/chunk"
@@ -19,6 +20,11 @@ const (
 	// a bundle of bundleSize that it shares with its neighbours.
 	smallFile  = 256 << 10
 	bundleSize = 384 << 10
+
+	// Files that changed while they were read are read once more, up to
+	// defaultRereadBytes in all, and one in rereadShare of the bytes read so far.
+	defaultRereadBytes = 256 << 20
+	rereadShare        = 25
 )
 
 // bundle holds the new chunks of consecutive small files, so that they reach
@@ -38,8 +44,6 @@ func (t *task) flush() {
 		t.files, t.bytes, t.unchanged = 0, 0, 0
 		t.Cores.fit(t.counts)
 	}
-	t.moves.met.add(t.met)
-	t.met = t.met[:0]
 	if b := &t.bundle; b.buf != nil {
 		t.uploads.AddData(b.pieces)
 		t.bundles.Put(b.buf)
@@ -63,40 +67,76 @@ func (t *task) readFile(at *target) error {
 	}
 	defer file.Close()
 	t.describe(at)
-	attrs, err := file.Xattrs()
-	complete := t.setXattrs(at, attrs, err)
-
-	c := t.newContent(at)
+	attrs, attrsErr := file.Xattrs()
 	if at.info.Type == manifest.BlockDevice {
-		return t.readDevice(c, file, at)
+		t.setXattrs(at, attrs, attrsErr)
+		return t.readDevice(t.newContent(at), file, at)
 	}
-	at.out.Flags = file.Flags()
-	beingWritten := file.TrackEdits(&at.info)
-	if err := t.readContent(c, file, &at.info); err != nil {
-		return err
+	r, err := t.readThrough(at, file, opened)
+	if err == nil && r.torn && t.affordsReadingAgain(&r.after) {
+		opened, at.info = t.now(), r.after
+		attrs, attrsErr = file.Xattrs()
+		t.describe(at)
+		r, err = t.readThrough(at, file, opened)
 	}
-	after, err := file.Stat()
 	if err != nil {
 		return err
 	}
-	same := !beingWritten && after.Version() == at.info.Version()
-	// The files in /sys are shorter than they say, but take no space.
-	if same && c.size < uint64(after.Size) && after.Allocated > 0 && after.Settled(opened) {
-		return fmt.Errorf("it ended after %d of its %d bytes", c.size, after.Size)
-	}
-	if err := t.finishContent(c, at); err != nil {
+	complete := t.setXattrs(at, attrs, attrsErr)
+	if err := t.finishContent(r.content, at); err != nil {
 		return err
 	}
-	// A file that was deleted or replaced meanwhile was still read whole.
-	if !same && (after.Links >= at.info.Links || after.Size != at.info.Size || after.ModTime != at.info.ModTime) {
+	if r.torn {
 		at.out.Changed = true
 		t.report(Changed, t.path, at.out.Name, "")
 	}
 	// The size that files in /proc and /sys report is not theirs, and neither are their times.
-	if same && complete && at.out.Size == uint64(at.info.Size) {
+	if r.same && complete && at.out.Size == uint64(at.info.Size) {
 		at.out.stamp = t.stampAfterReading(at, opened)
 	}
 	return nil
+}
+
+// reading is the outcome of reading a file from its start to its end.
+type reading struct {
+	content *content
+	after   scan.Info
+	// same says that nothing about the file changed meanwhile, and torn that its bytes may have.
+	same, torn bool
+}
+
+// readThrough reads a file, which at.info described at the time opened.
+func (t *task) readThrough(at *target, file *scan.File, opened time.Time) (r reading, err error) {
+	r.content, at.out.Flags = t.newContent(at), file.Flags()
+	beingWritten := file.TrackEdits(&at.info)
+	if err := t.readContent(r.content, file, &at.info); err != nil {
+		return r, err
+	}
+	if r.after, err = file.Stat(); err != nil {
+		return r, err
+	}
+	after := &r.after
+	r.same = !beingWritten && after.Version() == at.info.Version()
+	// A file that was deleted or replaced meanwhile was still read whole.
+	r.torn = !r.same && (after.Links >= at.info.Links || after.Size != at.info.Size || after.ModTime != at.info.ModTime)
+	// The files in /sys are shorter than they say, but take no space.
+	if size := r.content.size; r.same && size < uint64(after.Size) && after.Allocated > 0 && after.Settled(opened) {
+		return r, fmt.Errorf("it ended after %d of its %d bytes", size, after.Size)
+	}
+	return r, nil
+}
+
+// affordsReadingAgain reports whether a second reading of a file is cheap, and if so charges for it.
+func (p *pass) affordsReadingAgain(info *scan.Info) bool {
+	cost := info.Size
+	if info.Allocated > 0 { // Holes are not read.
+		cost = min(cost, info.Allocated)
+	}
+	if p.readTwice.Add(cost) <= p.rereadBytes+int64(p.counts.Read.Load()/rereadShare) {
+		return true
+	}
+	p.readTwice.Add(-cost)
+	return false
 }
 
 // readDevice saves the bytes of a block device as a file.

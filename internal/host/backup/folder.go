@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/host/acl"
@@ -44,6 +45,10 @@ type folder struct {
 	// device is that of the source that the folder belongs to.
 	device uint64
 
+	// kind is that of dir's file system.
+	kind scan.Kind
+
+	old    origin
 	past   *past
 	record *cache.FolderDraft
 	// marked means that a marker excludes its entries.
@@ -53,8 +58,10 @@ type folder struct {
 	// partial is set once an entry has been left out, without a trace in the tree.
 	partial  atomic.Bool
 	notFound notFound
-	// edited is set once names have come or gone during the pass, here or further down.
-	edited atomic.Bool
+	// hasWatched is set once an entry has been added that the sweep must look at.
+	hasWatched bool
+	// finger finds entries to carry forward in old.
+	finger manifest.Finger
 }
 
 // saved is an entry, with what the cache keeps beside it. One without a Name is left out.
@@ -62,13 +69,23 @@ type saved struct {
 	manifest.Entry
 	id, stamp uint64
 	record    cache.Ref
+	note      string
 	// spilled is set while its target and attributes are on disk.
 	spilled *spilled
 }
 
+func (e *saved) item() cache.Item {
+	return cache.Item{Name: e.Name, ID: e.id, Stamp: e.stamp, Content: e.Content, Folder: e.record, Note: e.note}
+}
+
+// newChild returns the folder that is saved under a name in f, and found at at.
+func (f *folder) newChild(name string, at *target) *folder {
+	return &folder{pass: f.pass, path: f.path.Child(name), place: at.place, cursor: at.cursor, device: f.device}
+}
+
 // saveRoot saves f, which is "/", and reports whether it shuts anybody out.
 func (f *folder) saveRoot(old origin) (root saved, private bool) {
-	at := &target{dir: scan.Top(), name: f.place.path, follow: true}
+	at := &target{out: &root, dir: scan.Top(), name: f.place.path, follow: true}
 	if f.place.source != nil {
 		err := at.look()
 		if err == nil && at.info.Type != manifest.Dir {
@@ -79,6 +96,7 @@ func (f *folder) saveRoot(old origin) (root saved, private bool) {
 		}
 		if err != nil {
 			f.report(Omitted, f.path, strings.TrimPrefix(f.place.path, "/"), err.Error())
+			defer f.countDropped()
 		} else {
 			defer f.dir.Close()
 			f.device = at.info.Device
@@ -87,19 +105,30 @@ func (f *folder) saveRoot(old origin) (root saved, private bool) {
 			private = acl.ModeWithout(&manifest.Entry{Type: manifest.Dir, Mode: at.info.Mode, Xattrs: attrs})&0o055 != 0o055
 		}
 	}
-	cut := f.save(&root, old)
-	if err := cmp.Or(f.checkReplaced(at), cut); err != nil {
+	if err := f.save(at, old); err != nil {
 		f.report(Omitted, f.path, "", err.Error())
+		f.countDropped()
 	}
 	return root, private
 }
 
-// save builds the folder's tree, and puts it in out. An error says that its
+// countDropped notes that f lacks entries which its old version may have.
+func (f *folder) countDropped() {
+	if f.hasBase && (f.old.entry == nil || f.old.entry.Omitted == "") {
+		f.counts.Dropped.Add(1)
+	}
+}
+
+// save builds the folder's tree, and puts it in at.out. An error says that its
 // listing was cut short, and the tree then holds what came before.
-func (f *folder) save(out *saved, old origin) error {
+func (f *folder) save(at *target, old origin) error {
+	out := at.out
+	f.old = old
+	f.old.top = nil
+	note := f.noteFolder(at)
 	f.counts.Folders.Add(1)
 	f.past = f.openPast(old)
-	list := f.list()
+	list := f.list(f.began)
 	var names nameSource = list
 	var cut error
 	loan := pool.Loan{From: &f.nesting}
@@ -112,23 +141,29 @@ func (f *folder) save(out *saved, old origin) error {
 	}
 	defer f.past.close()
 	f.record = f.draft.Folder()
-	builder := manifest.NewDirBuilder(f.past.outline, f.emit)
+	builder := manifest.NewDirBuilder(f.past.outline, f.emitOwn)
 
-	f.saveEntries(names, builder)
+	f.saveEntries(names, func(s *stretch, i int) { f.add(builder, &s.entries[i]) })
 	if omitted := f.accountForNotFound(); omitted != "" {
 		out.Omitted = omitted
+		f.countDropped()
 	}
-	f.watch()
+	if f.dir != nil {
+		if now, err := f.dir.Stat(); err != nil || !now.Settled(f.began) {
+			f.changedDisks.add(note.disk)
+		}
+	}
 	var err error
 	if out.Tree, err = builder.Finish(); err != nil {
 		f.fail(err)
 	}
 	out.record, out.Partial = f.record.Finish(), f.dir == nil || f.partial.Load()
+	out.note = f.finishNote(note)
 	return cmp.Or(cut, list.Close())
 }
 
-// list returns the names to look at.
-func (f *folder) list() *scan.Listing {
+// list returns the names to look at. The folder was opened after since.
+func (f *folder) list(since time.Time) *scan.Listing {
 	list := &scan.Listing{}
 	if f.dir != nil {
 		if marker := f.marker(); marker != nil {
@@ -137,7 +172,7 @@ func (f *folder) list() *scan.Listing {
 			f.report(Excluded, f.path, "*", "the folder holds "+marker.Name)
 			list.Add([]string{marker.Name})
 		} else {
-			list = f.lister.List(f.dir, f.began)
+			list = f.lister.List(f.dir, since)
 		}
 	}
 	list.Add(f.place.childNames())
@@ -146,8 +181,8 @@ func (f *folder) list() *scan.Listing {
 
 // saveEntries saves what is listed, on as many workers as are idle. In a large
 // folder stretches overlap: while one is joined with its past, those
-// before are being saved, and the oldest is added to the tree.
-func (f *folder) saveEntries(list nameSource, builder *manifest.DirBuilder) {
+// before are being saved, and the entries of the oldest go to put, in order.
+func (f *folder) saveEntries(list nameSource, put func(s *stretch, i int)) {
 	// open has a channel for each of the last stretches, which is closed once that is in the tree.
 	open := []chan struct{}{finished(), finished()}
 	var names []string
@@ -178,9 +213,9 @@ func (f *folder) saveEntries(list nameSource, builder *manifest.DirBuilder) {
 			s.work.Wait()
 			<-turn
 			for i := range s.entries {
-				f.add(builder, &s.entries[i])
+				put(s, i)
 			}
-			f.spare.put(s.entries)
+			f.entryPool.put(s.entries)
 			s.loan.Return()
 		}
 		open = append(open[1:], done)
@@ -218,14 +253,24 @@ func (f *folder) add(builder *manifest.DirBuilder, e *saved) {
 		f.partial.Store(true) // The tree has no trace of it, and a restore must not delete it.
 		return
 	}
-	if e.Type == manifest.File || e.Type == manifest.Dir {
-		f.record.Add(&cache.Item{Name: e.Name, ID: e.id, Stamp: e.stamp, Content: e.Content, Folder: e.record})
-	}
+	item := e.item()
+	f.record.Add(&item)
+	f.hasWatched = f.hasWatched || isWatched(e.note)
 }
 
-// emit takes a node of the folder, or of a file in it.
-func (f *folder) emit(node manifest.Node) error {
+// emitOwn takes a node of the folder.
+func (f *folder) emitOwn(node manifest.Node) error {
 	f.record.AddNode(node.Chunk)
+	return f.send(node)
+}
+
+// emit takes a node of a file in the folder.
+func (f *folder) emit(node manifest.Node) error {
+	f.record.AddFileNode(node.Chunk)
+	return f.send(node)
+}
+
+func (f *folder) send(node manifest.Node) error {
 	if !node.Held || f.lost[node.Name] {
 		f.uploads.AddNode(upload.Piece{Chunk: node.Chunk, Like: node.Like})
 	}

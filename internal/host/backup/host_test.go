@@ -24,6 +24,8 @@ type host struct {
 	dir     string
 	site    *site
 	options backup.Options
+	// adjust, unless nil, sees each backup before it runs.
+	adjust func(*backup.Backup)
 
 	mu     sync.Mutex
 	events []backup.Event
@@ -90,6 +92,9 @@ func (h *host) try() (*backup.Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	if h.adjust != nil {
+		h.adjust(job)
+	}
 	result, err := h.site.run(h.Context(), job)
 	if err == nil && result.Snapshot != nil {
 		h.root = result.Snapshot.Snapshot.Root
@@ -103,7 +108,30 @@ func (h *host) save() *backup.Result {
 	time.Sleep(40 * time.Millisecond)
 	result, err := h.try()
 	h.must(err)
+	if result.Snapshot != nil {
+		h.checkCounts(result)
+	}
 	return result
+}
+
+// checkCounts compares what a backup has counted with its snapshot.
+func (h *host) checkCounts(r *backup.Result) {
+	h.Helper()
+	var files, size, changed uint64
+	h.must(manifest.Walk(h.Context(), h.site.chunks, "/", manifest.Root(h.root), manifest.OpenAll, func(ev manifest.Event) error {
+		if e := ev.Entry; ev.Kind == manifest.Enter && e.Type == manifest.File && e.Omitted == "" {
+			files, size = files+1, size+e.Size
+			if e.Changed {
+				changed++
+			}
+		}
+		return ev.Err
+	}))
+	kinds := r.New.Load() + r.Modified.Load() + r.Unchanged.Load() + r.Carried.Load()
+	if r.Files.Load() != files || kinds != files || r.Bytes.Load() != size || r.Changed.Load() != changed {
+		h.Errorf("%d files (%d by kind) of %d bytes were counted, and %d changed; the snapshot has %d of %d, and %d",
+			r.Files.Load(), kinds, r.Bytes.Load(), r.Changed.Load(), files, size, changed)
+	}
 }
 
 // backup is save, and the snapshot must be the folder and be accepted at the first commit.

@@ -251,8 +251,8 @@ func TestFailOverHalfWay(t *testing.T) {
 	h.must(err)
 	h.site, h.root = other, result.Snapshot.Snapshot.Root
 	h.compare()
-	if result.Read.Load() != 3<<20 {
-		t.Errorf("read %d bytes at the second site", result.Read.Load())
+	if passes := uint64(1 + other.commits); result.Read.Load() != passes*3<<20 { // Each reads only the new file.
+		t.Errorf("read %d bytes in %d passes", result.Read.Load(), passes)
 	}
 }
 

@@ -32,9 +32,11 @@ type innerFirst struct {
 
 // dueFolder is a subfolder with its origin.
 type dueFolder struct {
-	Name   string
-	Old    *manifest.Entry
-	Record cache.Ref
+	Name      string
+	Old       *manifest.Entry
+	Record    cache.Ref
+	OnlyAlike bool
+	LastRead  manifest.Time
 }
 
 // doneFolder is what a subfolder was saved as.
@@ -44,6 +46,7 @@ type doneFolder struct {
 	ID      uint64
 	Record  cache.Ref
 	Spilled *spilled
+	Note    string
 }
 
 // planInner uses up list and f.past.
@@ -61,14 +64,14 @@ func (f *folder) planInner(list *scan.Listing) *innerFirst {
 		for i, name := range s.names {
 			if at := f.subfolder(name); at != nil {
 				old := f.oldFolder(s, i, &at.info)
-				due := dueFolder{Name: name, Record: old.record}
+				due := dueFolder{Name: name, Record: old.record, OnlyAlike: old.onlyAlike, LastRead: old.lastRead}
 				if e := old.entry; e != nil {
 					due.Old = &manifest.Entry{Name: e.Name, Type: e.Type, Content: e.Content}
 				}
 				in.due.push(due)
 			}
 		}
-		f.spare.put(s.entries)
+		f.entryPool.put(s.entries)
 		s.loan.Return()
 	}
 	f.past.close()
@@ -104,10 +107,10 @@ func (f *folder) saveInner(in *innerFirst) {
 			continue
 		}
 		t := &task{folder: f, stretch: &stretch{names: []string{due.Name}}}
-		at.out, at.old = new(saved), &origin{entry: due.Old, record: due.Record}
+		at.out, at.old = new(saved), &origin{entry: due.Old, record: due.Record, onlyAlike: due.OnlyAlike, lastRead: due.LastRead}
 		t.finish(at, t.saveFolder(at))
 		t.flush()
-		in.done.push(doneFolder{due.Name, at.out.Entry, at.out.id, at.out.record, at.out.spilled})
+		in.done.push(doneFolder{due.Name, at.out.Entry, at.out.id, at.out.record, at.out.spilled, at.out.note})
 	}
 }
 
@@ -135,7 +138,7 @@ func (in *innerFirst) fill(s *stretch) {
 			in.next = &next
 		}
 		if d := in.next; d != nil && d.Name == name {
-			s.entries[i], s.filled[i] = saved{Entry: d.Entry, id: d.ID, record: d.Record, spilled: d.Spilled}, true
+			s.entries[i], s.filled[i] = saved{Entry: d.Entry, id: d.ID, record: d.Record, spilled: d.Spilled, note: d.Note}, true
 			in.next = nil
 		}
 	}

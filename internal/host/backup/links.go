@@ -25,6 +25,8 @@ type linkTable struct {
 
 type fileKey struct{ device, id uint64 }
 
+func keyOf(info *scan.Info) fileKey { return fileKey{info.Device, info.ID()} }
+
 // sharedFile is what the first name of a file has read.
 type sharedFile struct {
 	size int64

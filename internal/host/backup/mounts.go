@@ -20,7 +20,7 @@ func (t *task) markMount(at *target) {
 	if !filepath.IsAbs(folder) {
 		folder = filepath.Join(mounted.dir.Path(), folder)
 	}
-	at.out.Subtree = scan.Subtree(folder)
+	at.out.Subtree = t.mounts.Subtree(folder)
 }
 
 // mountedAt returns nil if a folder's entries are those of the file system around its path in the snapshot.

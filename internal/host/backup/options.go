@@ -24,6 +24,8 @@ type Options struct {
 	Started time.Time
 	// Force reads every file, whatever the cache says.
 	Force bool
+	// TrustTimes lets times and inodes show that a file is unchanged on every kind of file system.
+	TrustTimes bool
 	// IgnoreChangeTime takes a file for unchanged if its inode, size and time of
 	// modification are. IgnoreInode goes by the last two alone.
 	IgnoreChangeTime, IgnoreInode bool
@@ -108,19 +110,30 @@ type Event struct {
 
 // Counts describe one pass over the sources.
 type Counts struct {
-	// Files counts regular files, and Bytes their sizes. Each is New, Modified or Unchanged.
-	Files, Bytes             atomic.Uint64
-	New, Modified, Unchanged atomic.Uint64
-	Folders                  atomic.Uint64
-	// Read counts the bytes that were read from files.
+	// Files counts regular files, and Bytes their sizes. Each is New, Modified, Unchanged or Carried.
+	Files, Bytes                      atomic.Uint64
+	New, Modified, Unchanged, Carried atomic.Uint64
+	Folders                           atomic.Uint64
+	// Read counts the bytes that were read from files. Like the bytes sent, it includes earlier passes.
 	Read atomic.Uint64
 	// Omitted, Changed and Vanished count the events of those kinds.
 	Omitted, Changed, Vanished atomic.Uint64
+	// Dropped counts the omitted items that the base may have, and that could not be carried forward.
+	Dropped atomic.Uint64
 	// Renumbered counts the files that were read for nothing, and had a new inode.
 	Renumbered atomic.Uint64
 	upload.Counters
 
 	baseFiles uint64
+}
+
+// continueFrom takes over the work that another pass has counted.
+func (c *Counts) continueFrom(other *Counts, sameSite bool) {
+	c.Read.Store(other.Read.Load())
+	c.Sent.Store(other.Sent.Load())
+	if sameSite {
+		c.Added.Store(other.Added.Load())
+	}
 }
 
 // Result describes a finished backup.

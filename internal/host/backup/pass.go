@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"runtime"
 	"sync"
@@ -29,7 +28,7 @@ const listingRoom, stretchRoom, decodingRoom = 16 << 20, 40 << 20, 24 << 20
 // pass is one walk over the sources, against one base at one site.
 type pass struct {
 	*Backup
-	doubt
+	distrust
 	counts *Counts
 	// began is just before the pass. What is made later need not be in the snapshot.
 	began time.Time
@@ -46,23 +45,32 @@ type pass struct {
 	// lastIsBase says that all content that last mentions is in the base.
 	lastIsBase bool
 	draft      *cache.Draft
+	// hasBase says that there is an earlier snapshot to carry entries from, of baseTime. Imported history has none.
+	hasBase  bool
+	baseTime manifest.Time
 
 	// workers has an element for each goroutine besides the first.
 	workers          chan struct{}
 	bundles, windows *pool.Buffers
 	// aligning is held, by their sizes, for the old files that are being aligned with.
-	aligning *semaphore.Weighted
-	lister   scan.Lister
-	owners   scan.Owners
-	images   scan.Images
+	aligning    *semaphore.Weighted
+	lister      scan.Lister
+	owners      scan.Owners
+	fileSystems scan.FileSystems
+	mounts      scan.MountTable
 	// These have stretchRoom, decodingRoom and nestingRoom.
 	stretches, decoding, nesting pool.Budget
 	// widest is held by the folder that has wideOverlap.
-	widest sync.Mutex
-	spare  spareEntries
-	linked linkTable
-	spill  bulkSpill
-	moves  moves
+	widest    sync.Mutex
+	entryPool entryPool
+	linked    linkTable
+	spill     bulkSpill
+	// changedDisks has those on which a folder changed between began and the end of its walk.
+	changedDisks diskSet
+	// sweep is nil during the walk.
+	sweep *sweep
+	// readTwice counts the bytes of the files that were read again because they changed.
+	readTwice atomic.Int64
 	// readSource is set once some source has turned out to be readable.
 	readSource atomic.Bool
 }
@@ -76,34 +84,39 @@ func (p *pass) init(ctx context.Context) {
 	p.aligning = semaphore.NewWeighted(maxAligning)
 	p.lister.Room.Limit, p.stretches.Limit, p.decoding.Limit = listingRoom, stretchRoom, decodingRoom
 	p.nesting.Limit = nestingRoom
-	p.lister.TempDir, p.spill.dir, p.moves.met.temp.dir = p.Cache.Dir(), p.Cache.Dir(), p.Cache.Dir()
+	p.lister.TempDir, p.spill.dir = p.Cache.Dir(), p.Cache.Dir()
 }
 
 func (p *pass) close() {
 	p.fail(nil)
 	p.draft.Discard()
 	p.spill.close()
-	p.moves.met.temp.close()
 }
 
-// run walks the sources and waits for the uploads. It fills in commit, and
+// run walks and sweeps the sources, and waits for the uploads. It fills in commit, and
 // returns the cache's record of the root.
 func (p *pass) run(base chunk.Name, commit *api.CommitRequest) (cache.Ref, error) {
-	old := origin{record: p.last.Root}
+	old := origin{record: p.last.Root, lastRead: p.baseTime}
 	if !base.IsZero() {
 		old.entry = manifest.Root(base)
 	}
-	top := &folder{pass: p, path: manifest.NewPath("/"), place: p.sources.root, cursor: p.Exclude.Patterns.Root()}
-	top.oldPath = top.path
-	root, private := top.saveRoot(old)
+	root, private := p.newRoot().saveRoot(old)
 	if !p.readSource.Load() {
 		p.fail(errNothingRead)
 	}
-	missed := p.checkMoves()
+	if !p.DryRun {
+		p.sweepRoot(&root)
+	}
 	commit.Root, commit.Private = root.Tree, private
 	commit.Files, commit.Bytes = p.counts.Files.Load(), p.counts.Bytes.Load()
 	commit.Omitted, commit.Changed = p.counts.Omitted.Load(), p.counts.Changed.Load()
-	return root.record, cmp.Or(p.uploads.Finish(commit), missed)
+	return root.record, p.uploads.Finish(commit)
+}
+
+// newRoot returns the folder "/".
+func (p *pass) newRoot() *folder {
+	path := manifest.NewPath("/")
+	return &folder{pass: p, path: path, oldPath: path, place: p.sources.root, cursor: p.Exclude.Patterns.Root()}
 }
 
 // fork runs work on another goroutine if one is to be had, and else on this one.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"math/bits"
 	"slices"
@@ -20,6 +21,10 @@ type origin struct {
 	record cache.Ref
 	// top is the entry's top node, if that is at hand.
 	top []byte
+	// onlyAlike says that the entry is another folder than this one, which it merely resembles.
+	onlyAlike bool
+	// lastRead is when the entry's own entries were last read, unless they say otherwise.
+	lastRead manifest.Time
 }
 
 const (
@@ -223,7 +228,7 @@ func (h *past) stretch(names []string, final bool) *stretch {
 	if final {
 		skip(func(*manifest.Entry) bool { return gone < stretchLength })
 	}
-	s.entries = h.nodes.pass.spare.get(len(s.names))
+	s.entries = h.nodes.pass.entryPool.get(len(s.names))
 	s.likeness = manifest.NewLikeness(old)
 	h.nodes.prefetch(s)
 	return s
@@ -254,17 +259,18 @@ func (p *pass) moved(item *cache.Item, id uint64) *cache.Item {
 // oldFolder chooses the old version of the folder names[i]: the same folder
 // wherever it was, else the one with its name or a like name, else the only one
 // that has gone.
-func (p *pass) oldFolder(s *stretch, i int, info *scan.Info) origin {
+func (f *folder) oldFolder(s *stretch, i int, info *scan.Info) origin {
 	// Without a birth time, an ID may as well be that of a file on another file system.
 	sure := info.BirthTime != manifest.Time{}
-	if it := p.moved(s.item[i], info.ID()); it != nil && it.Folder != 0 && sure {
-		return origin{entry: manifest.Root(it.Tree), record: it.Folder}
+	if it := f.moved(s.item[i], info.ID()); it != nil && it.Folder != 0 && sure {
+		return origin{entry: manifest.Root(it.Tree), record: it.Folder, lastRead: cmp.Or(noteOf(it).carriedSince, f.baseTime)}
 	}
 	if was := s.was[i]; was != nil && was.Type == manifest.Dir {
-		return origin{entry: was, record: folderOf(s.item[i]), top: s.tops[was.Tree]}
+		return origin{entry: was, record: folderOf(s.item[i]), top: s.tops[was.Tree], onlyAlike: f.old.onlyAlike, lastRead: f.old.lastReadOf(was)}
 	}
 	old := s.likeFolder(i)
-	if p.IgnoreInode || !sure {
+	old.onlyAlike = true
+	if f.IgnoreInode || !sure {
 		old.record = 0 // Nothing would tell its files from these, so none may pass for unchanged.
 	}
 	return old
@@ -309,19 +315,19 @@ func sameStart(a, b manifest.Content) bool {
 	return head(a) != 0 && head(a) == head(b)
 }
 
-// spareEntries keeps the entries of finished stretches for later ones, by size. Memory
+// entryPool keeps the entries of finished stretches for later ones, by size. Memory
 // that a process touches for the first time costs it more than the work done in it.
-type spareEntries [stretchBits + 1]sync.Pool
+type entryPool [stretchBits + 1]sync.Pool
 
-func (s *spareEntries) get(n int) []saved {
+func (s *entryPool) get(n int) []saved {
 	class := bits.Len(uint(max(n, 1) - 1))
-	if spare, ok := s[class].Get().(*[]saved); ok {
-		return (*spare)[:n]
+	if used, ok := s[class].Get().(*[]saved); ok {
+		return (*used)[:n]
 	}
 	return make([]saved, n, 1<<class)
 }
 
-func (s *spareEntries) put(entries []saved) {
+func (s *entryPool) put(entries []saved) {
 	clear(entries)
 	s[bits.Len(uint(cap(entries)-1))].Put(&entries)
 }

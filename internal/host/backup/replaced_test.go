@@ -3,6 +3,7 @@
 package backup_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -39,29 +40,27 @@ func TestAFolderThatIsReplacedIsSavedWhole(t *testing.T) {
 			h := newHost(t)
 			h.deploy()
 			h.options.Sources = []backup.Source{{Path: h.path(c.source)}}
-			h.afterReading("site/pages/a", sync.OnceFunc(func() { h.must(os.RemoveAll(filepath.Join(h.deploy(), c.deleted))) }))
+			h.afterReading("site/pages/a", sync.OnceFunc(func() {
+				before, err := os.Stat(h.path("site"))
+				h.must(errors.Join(err, os.RemoveAll(filepath.Join(h.deploy(), c.deleted))))
+				if c.source == "site/pages" { // A folder that only leads to a source is described once.
+					h.must(os.Chtimes(h.path("site"), time.Time{}, before.ModTime()))
+				}
+			}))
 			h.backup()
 		})
 	}
 }
 
-func TestAFolderThatKeepsBeingReplacedIsReported(t *testing.T) {
+func TestAFolderThatIsRenamedAndReplacedIsSavedUnderBothNames(t *testing.T) {
 	h := newHost(t)
 	h.deploy()
-	h.afterReading("site/pages/a", func() { h.must(os.RemoveAll(h.deploy())) })
-	if h.save(); !h.reported(backup.Omitted, "site") || h.entry("site").Omitted == "" {
-		t.Errorf("the events are %v", h.events)
-	}
-}
-
-func TestAReplacedFolderThatStaysWholeCostsNoSecondPass(t *testing.T) {
-	h, passes := newHost(t), 0
-	h.deploy()
-	h.afterReading("site/pages/a", func() { passes++; h.rename("site", "old"); h.deploy() })
-	if result := h.save(); passes != 1 || result.Omitted.Load() != 0 {
-		t.Errorf("%d passes, %d omitted", passes, result.Omitted.Load())
-	}
-	h.expect("site site/pages site/pages/a site/pages/b site/pages/c")
+	h.during("site/pages/a", func() {
+		h.rename("site", "old")
+		h.deploy()
+		h.must(os.Chmod(h.path("site"), 0o700))
+	})
+	h.backup()
 }
 
 func TestLinksInARenamedFolderKeepTheirAttributes(t *testing.T) {

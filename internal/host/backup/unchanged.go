@@ -16,7 +16,10 @@ const looseStamp = 1
 // The attributes and flags are in it because they come from the base, unread,
 // and the base may be older than the cache.
 func (p *pass) stamp(at *target, e *manifest.Entry) uint64 {
-	sum := at.info.Version() ^ p.images.Edition(at.dir, at.name, &at.info) ^ uint64(e.Flags)<<16
+	sum := at.info.Version() ^ uint64(e.Flags)<<16
+	if !p.TrustTimes {
+		sum ^= p.fileSystems.Edition(at.dir, at.name, &at.info)
+	}
 	for _, x := range e.Xattrs {
 		sum ^= xxhash.Sum64String(x.Name + "\x00" + x.Value)
 	}

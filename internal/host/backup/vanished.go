@@ -52,7 +52,7 @@ func (f *folder) accountForNotFound() (omitted string) {
 	return text.Count(len(remain), "name") + " that it lists could not be found"
 }
 
-// stillListed returns those of names that the folder has, other than for a file that was made during the pass.
+// stillListed returns those of names that the folder has, other than for a file that came during the pass, which the sweep saves.
 func (f *folder) stillListed(names map[string]bool) map[string]bool {
 	listed := map[string]bool{}
 	err := f.dir.EachName(func(name string) {
@@ -65,7 +65,7 @@ func (f *folder) stillListed(names map[string]bool) map[string]bool {
 	}
 	maps.DeleteFunc(listed, func(name string, _ bool) bool {
 		info, err := f.dir.Look(name, false)
-		return err == nil && !info.OlderThan(f.began)
+		return err == nil && info.ChangeTime.Time().After(f.began)
 	})
 	return listed
 }

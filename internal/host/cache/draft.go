@@ -22,36 +22,45 @@ const (
 	maxMoves      = 1 << 20
 	smallFile     = 64 << 10
 	movesPerFrame = 1024
-	// maxNodeList bounds the bytes that name a folder's nodes. The site has the rest.
-	maxNodeList = 6 << 20
+	// A folder's record names its files' nodes in up to maxFileNodes bytes, and all in up to maxNodes. The site has the rest.
+	maxFileNodes, maxNodes = 6 << 20, 14 << 20
 )
 
 // Draft is a State that is being written. It is safe for concurrent use.
 // A nil Draft keeps nothing.
 type Draft struct {
+	// cache is nil if the draft serves only the backup that writes it.
 	cache *Cache
-	file  *os.File
+	store draftStore
 
 	mu sync.Mutex
-	// unwritten ends at size. err is the first failure to write, so only Save need look.
+	// unwritten ends at size.
 	unwritten []byte
 	size      int64
-	err       error
 	// moves is the open frame of the index, and index the refs of its others.
 	moves, index []byte
 	indexed      int
 }
 
-// Draft starts the state of a new backup, or returns nil if it can't.
+// Draft starts the state of a new backup. That of a nil Cache lies in the system's temporary folder.
 func (c *Cache) Draft() *Draft {
-	if c == nil {
-		return nil
+	file, err := os.CreateTemp(c.Dir(), "state-*.tmp")
+	if c == nil && err == nil {
+		_ = os.Remove(file.Name()) // where the system allows it, nothing outlives a crash
 	}
-	file, err := os.CreateTemp(c.dir, "state-*.tmp")
-	if err != nil {
-		return nil
+	return &Draft{cache: c, store: draftStore{file: file, err: err, held: map[int64][]byte{}}}
+}
+
+// Written returns a State with the folders that have been finished so far. It is valid as long as the draft.
+func (d *Draft) Written() (*State, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.store.write(d.unwritten, d.size-int64(len(d.unwritten)))
+	d.unwritten = d.unwritten[:0]
+	if d.store.refused > maxHeld {
+		return nil, d.store.err
 	}
-	return &Draft{cache: c, file: file}
+	return &State{file: &d.store}, nil
 }
 
 func (c *Cache) statePath(paths []string) string {
@@ -80,11 +89,7 @@ func (d *Draft) unlock() {
 	d.unwritten = buffer.Get(2 * writeSize)[:0]
 	d.mu.Unlock()
 	defer buffer.Put(full)
-	if _, err := d.file.WriteAt(full, offset); err != nil {
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		d.err = cmp.Or(d.err, err)
-	}
+	d.store.write(full, offset)
 }
 
 func (d *Draft) flushMoves() {
@@ -94,7 +99,7 @@ func (d *Draft) flushMoves() {
 // Save makes the draft the state of a snapshot of the given paths. root is the
 // record of "/".
 func (d *Draft) Save(snapshot record.ID, root Ref, paths []string) error {
-	if d == nil {
+	if d == nil || d.cache == nil {
 		return nil
 	}
 	d.mu.Lock()
@@ -102,8 +107,8 @@ func (d *Draft) Save(snapshot record.ID, root Ref, paths []string) error {
 	d.flushMoves()
 	summary := d.write(append(le.AppendUint64(snapshot[:], uint64(root)), d.index...))
 	offset := d.size - int64(len(d.unwritten))
-	_, err := d.file.WriteAt(append(le.AppendUint64(d.unwritten, uint64(summary)), magic...), offset)
-	if err := cmp.Or(d.err, err, d.file.Close()); err != nil {
+	_, err := d.store.file.WriteAt(append(le.AppendUint64(d.unwritten, uint64(summary)), magic...), offset)
+	if err := cmp.Or(d.store.err, err, d.store.file.Close()); err != nil {
 		return err
 	}
 	// Renaming over a file would make ext4 write the new one out at once.
@@ -113,14 +118,14 @@ func (d *Draft) Save(snapshot record.ID, root Ref, paths []string) error {
 	for _, old := range states[min(len(states), keptStates-1):] {
 		_ = os.Remove(old)
 	}
-	return os.Rename(d.file.Name(), path)
+	return os.Rename(d.store.file.Name(), path)
 }
 
 // Discard drops the draft, unless it has been saved.
 func (d *Draft) Discard() {
-	if d != nil {
-		_ = d.file.Close()
-		_ = os.Remove(d.file.Name())
+	if d != nil && d.store.file != nil {
+		_ = d.store.file.Close()
+		_ = os.Remove(d.store.file.Name())
 	}
 }
 
@@ -144,12 +149,17 @@ func (d *Draft) Folder() *FolderDraft {
 
 var folderDrafts = sync.Pool{New: func() any { return new(FolderDraft) }}
 
-// AddNode keeps a manifest node. Unlike the other methods, it is safe for concurrent use.
-func (f *FolderDraft) AddNode(node chunk.Chunk) {
+// AddNode keeps a manifest node of the folder itself. Unlike most methods, it is safe for concurrent use.
+func (f *FolderDraft) AddNode(node chunk.Chunk) { f.addNode(node, maxNodes) }
+
+// AddFileNode is AddNode for a node of a file in the folder.
+func (f *FolderDraft) AddFileNode(node chunk.Chunk) { f.addNode(node, maxFileNodes) }
+
+func (f *FolderDraft) addNode(node chunk.Chunk, limit int) {
 	if d := f.draft; d != nil {
 		d.mu.Lock()
 		defer d.unlock()
-		if len(f.nodes) < maxNodeList {
+		if len(f.nodes) < limit {
 			f.nodes = le.AppendUint64(append(f.nodes, node.Name[:]...), uint64(d.write(node.Data)))
 		}
 	}
@@ -157,7 +167,7 @@ func (f *FolderDraft) AddNode(node chunk.Chunk) {
 
 // Add appends an item. Names must come in increasing order.
 func (f *FolderDraft) Add(it *Item) {
-	if f.draft == nil {
+	if f == nil || f.draft == nil {
 		return
 	}
 	f.page = appendItem(f.page, it)

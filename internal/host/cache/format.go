@@ -23,8 +23,9 @@ import (
 //	page:     item*, in order of name
 //	moves:    (id:8 page:ref)*
 //
-//	item:     name:str id:8 stamp:8 size:uv tree?:1 [tree:32 head:4] folder?:1 [folder:ref]
+//	item:     name:str id:8 stamp:8 size:uv tree?:1 [tree:32 head:4] has:1 [folder:ref] [note:str]
 //	          n:uv (name:32 size:uv cut:4)*n
+//	has:      1 for a folder, plus 2 for a note
 //	ref:      offset<<24|length:8
 const (
 	magic      = "MVS1"
@@ -33,6 +34,8 @@ const (
 	usualItemSize = 64
 	maxFrame      = 1<<24 - 1
 	maxOffset     = 1<<40 - 1
+
+	hasFolder, hasNote = 1, 2
 )
 
 // Ref locates a record in a state file. Zero is none.
@@ -41,7 +44,7 @@ type Ref uint64
 func (r Ref) offset() int64 { return int64(r >> 24) }
 func (r Ref) length() int   { return int(r & maxFrame) }
 
-// Item is what the cache knows about a file or folder.
+// Item is what the cache knows about an entry of a folder.
 type Item struct {
 	Name string
 	// ID follows the file through renames.
@@ -52,6 +55,8 @@ type Item struct {
 	manifest.Content
 	// Folder is the record of a folder's own items, and zero for a file.
 	Folder Ref
+	// Note is kept for the backup, and means nothing to the cache.
+	Note string
 }
 
 var le = binary.LittleEndian
@@ -73,10 +78,15 @@ func appendItem(b []byte, it *Item) []byte {
 	} else {
 		b = le.AppendUint32(append(append(b, 1), it.Tree[:]...), it.Head)
 	}
-	if it.Folder == 0 {
-		b = append(b, 0)
-	} else {
-		b = le.AppendUint64(append(b, 1), uint64(it.Folder))
+	has := len(b)
+	b = append(b, 0)
+	if it.Folder != 0 {
+		b = le.AppendUint64(b, uint64(it.Folder))
+		b[has] |= hasFolder
+	}
+	if it.Note != "" {
+		b = append(binary.AppendUvarint(b, uint64(len(it.Note))), it.Note...)
+		b[has] |= hasNote
 	}
 	b = binary.AppendUvarint(b, uint64(len(it.Extents)))
 	for _, x := range it.Extents {
@@ -95,8 +105,12 @@ func decodePage(page []byte, spare []Item) []Item {
 		if f.Byte() != 0 {
 			it.Tree, it.Head = f.Name(), f.Uint32()
 		}
-		if f.Byte() != 0 {
+		has := f.Byte()
+		if has&hasFolder != 0 {
 			it.Folder = Ref(f.Uint64())
+		}
+		if has&hasNote != 0 {
+			it.Note = string(f.Counted())
 		}
 		for n := f.Uvarint(); n > 0 && !f.Bad; n-- {
 			it.Extents = append(it.Extents, manifest.Extent{Name: f.Name(), Size: f.Uvarint(), Cut: f.Uint32()})

@@ -2,6 +2,9 @@ package cache
 
 import (
 	"cmp"
+	"context"
+	"errors"
+	"io"
 	"os"
 	"slices"
 	"sync"
@@ -19,7 +22,10 @@ type State struct {
 	// Root is the record of "/".
 	Root Ref
 
-	file *os.File
+	file interface {
+		io.ReaderAt
+		io.Closer
+	}
 	// moves returns the index of items by ID, sorted. It is read when first needed.
 	moves func() []move
 }
@@ -69,7 +75,8 @@ func openState(path string) *State {
 				moves = append(moves, move{id: f.Uint64(), page: Ref(f.Uint64())})
 			}
 		}
-		slices.SortFunc(moves, func(a, b move) int { return cmp.Compare(a.id, b.id) })
+		// A folder that was written twice counts as it was written last.
+		slices.SortFunc(moves, func(a, b move) int { return cmp.Or(cmp.Compare(a.id, b.id), cmp.Compare(b.page, a.page)) })
 		return moves
 	})
 	return s
@@ -99,7 +106,7 @@ func (s *State) frameIn(room *[]byte, ref Ref) []byte {
 
 // Find returns the item that had the given ID, in whatever folder, or nil.
 func (s *State) Find(id uint64) *Item {
-	if s.file == nil {
+	if s.moves == nil {
 		return nil
 	}
 	moves := s.moves()
@@ -115,6 +122,37 @@ func (s *State) Find(id uint64) *Item {
 		return new(f.items[i])
 	}
 	return nil
+}
+
+// FindsAll reports whether the state is small enough for Find to know every item.
+func (s *State) FindsAll() bool { return s.moves != nil && len(s.moves()) < maxMoves/2 }
+
+var errUnreadable = errors.New("a record is damaged or too large")
+
+// Pages returns the pages of the folder whose record is at ref. Unlike a Folder, they take next to no memory.
+func (s *State) Pages(ref Ref) ([]Ref, error) {
+	f := fields.Reader{Rest: s.frame(ref)}
+	pages := appendPages(nil, &f)
+	if f.Bad {
+		return nil, errUnreadable
+	}
+	return pages, nil
+}
+
+func appendPages(pages []Ref, record *fields.Reader) []Ref {
+	for n := record.Uvarint(); n > 0 && !record.Bad; n-- {
+		pages = append(pages, Ref(record.Uint64()))
+	}
+	return pages
+}
+
+// Page returns the items on a page, in order of name.
+func (s *State) Page(ref Ref) ([]Item, error) {
+	items := decodePage(s.frame(ref), nil)
+	if len(items) == 0 {
+		return nil, errUnreadable
+	}
+	return items, nil
 }
 
 // Folder is the record of one folder.
@@ -146,9 +184,7 @@ func (s *State) Folder(ref Ref) *Folder {
 	if !f.More() {
 		return folder
 	}
-	for n := f.Uvarint(); n > 0 && !f.Bad; n-- {
-		folder.pages = append(folder.pages, Ref(f.Uint64()))
-	}
+	folder.pages = appendPages(folder.pages, &f)
 	for f.More() {
 		folder.nodes = append(folder.nodes, nodeRef{f.Name(), Ref(f.Uint64())})
 	}
@@ -166,6 +202,15 @@ func (f *Folder) Node(name chunk.Name) []byte {
 		return nil
 	}
 	return f.state.frame(f.nodes[at].ref)
+}
+
+// Get implements chunk.Source with Node.
+func (f *Folder) Get(_ context.Context, names []chunk.Name) ([][]byte, error) {
+	found := make([][]byte, len(names))
+	for i, name := range names {
+		found[i] = f.Node(name)
+	}
+	return found, nil
 }
 
 func (f *Folder) turnPage() {

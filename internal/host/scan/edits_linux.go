@@ -15,17 +15,13 @@ const longestEdit = 24 * time.Hour
 func (f *File) TrackEdits(info *Info) (beingWritten bool) {
 	// This doesn't wait, since an error would then be told to the backup instead of the file's own program.
 	_ = unix.SyncFileRange(f.fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE)
-	var fs unix.Statfs_t
-	if time.Since(info.ChangeTime.Time()) > longestEdit || unix.Fstatfs(f.fd, &fs) != nil {
+	if time.Since(info.ChangeTime.Time()) > longestEdit {
 		return false
 	}
-	switch fs.Type {
-	case unix.EXT4_SUPER_MAGIC:
+	if magic, _ := f.fileSystemType(); magic == unix.EXT4_SUPER_MAGIC {
 		if locked, err := f.isLocked(info.Size); err == nil {
 			return locked
 		}
-	case unix.OVERLAYFS_SUPER_MAGIC: // Its pages belong to the file beneath it, which only a full sync reaches.
-		_ = unix.Fdatasync(f.fd)
 	}
 	_, _ = unix.Seek(f.fd, 0, unix.SEEK_DATA) // This waits for the lock that a write holds.
 	return false

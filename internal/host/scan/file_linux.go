@@ -38,6 +38,16 @@ func stat(fd int, name string, flags int) (Info, error) {
 	}, err
 }
 
+// LookAfresh is Look past what the kernel remembers of a file server. If a folder turns out
+// to have changed, the clients of NFS and SMB also drop the listing that they have cached.
+func (f *File) LookAfresh(name string, follow bool) (Info, error) {
+	flags := unix.AT_STATX_FORCE_SYNC
+	if !follow {
+		flags |= unix.AT_SYMLINK_NOFOLLOW
+	}
+	return retry(func() (Info, error) { return stat(f.fd, name, flags) })
+}
+
 // Glance is Look from what the kernel remembers, so it doesn't wait for a file server. Where something
 // is mounted of which the kernel knows nothing, or may tell nothing, the type is unknown.
 func (f *File) Glance(name string) (Info, error) {
@@ -80,6 +90,9 @@ func (f *File) anchored(name string) string {
 var hasProc = sync.OnceValue(func() bool { return unix.Access("/proc/self/fd", unix.X_OK) == nil })
 
 func (f *File) bypassCache() error {
-	_, err := unix.FcntlInt(uintptr(f.fd), unix.F_SETFL, unix.O_DIRECT)
+	flags, err := unix.FcntlInt(uintptr(f.fd), unix.F_GETFL, 0) // O_NOATIME must stay.
+	if err == nil {
+		_, err = unix.FcntlInt(uintptr(f.fd), unix.F_SETFL, flags|unix.O_DIRECT)
+	}
 	return err
 }

@@ -2,17 +2,20 @@
 
 package scan
 
+import "time"
+
 // Glance is Look: only Linux can tell what it remembers without asking a file server.
 func (f *File) Glance(name string) (Info, error) { return f.Look(name, false) }
 
 // TrackEdits does nothing here.
 func (f *File) TrackEdits(*Info) (beingWritten bool) { return false }
 
-// arrivals runs during, and learns nothing of renames.
-func (f *File) arrivals(during func()) (names []string, all bool) {
-	during()
-	return nil, false
-}
+// LookAfresh is Look: only Linux can bypass what it remembers of a file server.
+func (f *File) LookAfresh(name string, follow bool) (Info, error) { return f.Look(name, follow) }
+
+func (f *File) nameReader(time.Time) func([]string) ([]string, error) { return f.readNames }
+
+func boot() uint64 { return 0 }
 
 // SharesMount is false, since only Linux tells.
 func (f *File) SharesMount(string, *Info) bool { return false }

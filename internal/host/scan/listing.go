@@ -51,38 +51,10 @@ type run struct {
 	disk  *bufio.Reader
 }
 
-// blindListings is how often a folder that keeps changing is read again, if it can't be watched.
-const blindListings = 3
-
 // List reads the folder dir, which was opened after since. After an error the Listing has the names read so far.
-//
-// One reading may miss a name that a file is renamed over: btrfs moves it to the end, and stops where
-// the folder ended when it was opened. So a folder that has changed is read again, and watched meanwhile.
 func (l *Lister) List(dir *File, since time.Time) *Listing {
 	list := &Listing{loan: pool.Loan{From: &l.Room, Free: smallFolder}}
-	l.readInto(list, dir)
-	for i, whole := 0, false; i < blindListings && !whole && list.err == nil; i++ {
-		info, err := dir.Stat()
-		if err != nil || info.Settled(since) {
-			break
-		}
-		since = time.Now()
-		var arrived []string
-		arrived, whole = dir.arrivals(func() {
-			var again *File
-			if again, list.err = dir.Open(".", false, &info); list.err == nil {
-				defer again.Close()
-				l.readInto(list, again)
-			}
-		})
-		slices.Sort(arrived)
-		list.Add(arrived)
-	}
-	return list
-}
-
-// readInto adds to list the names that dir has yet to yield.
-func (l *Lister) readInto(list *Listing, dir *File) {
+	readNames := dir.nameReader(since)
 	// One run is sorted while the next is read.
 	var sorter sync.WaitGroup
 	keep := func(names []string, inMemory bool) {
@@ -100,14 +72,14 @@ func (l *Lister) readInto(list *Listing, dir *File) {
 		}
 	}
 	for list.err == nil {
-		names, size := list.read(dir, nil, shortRun)
+		names, size := list.read(readNames, nil, shortRun)
 		if list.loan.Take(size) {
 			keep(names, true)
 			continue
 		}
 		l.sorting.Lock()
 		for more := true; more; more = list.err == nil {
-			names, _ = list.read(dir, names, longRun)
+			names, _ = list.read(readNames, names, longRun)
 			keep(names, false)
 			names = nil
 		}
@@ -116,13 +88,14 @@ func (l *Lister) readInto(list *Listing, dir *File) {
 	if errors.Is(list.err, io.EOF) {
 		list.err = nil
 	}
+	return list
 }
 
 // read appends names until they take limit bytes, and returns how many they take.
-func (l *Listing) read(dir *File, names []string, limit int) (_ []string, size int) {
+func (l *Listing) read(readNames func([]string) ([]string, error), names []string, limit int) (_ []string, size int) {
 	for l.err == nil && size < limit {
 		had := len(names)
-		names, l.err = dir.readNames(names)
+		names, l.err = readNames(names)
 		for _, name := range names[had:] {
 			size += len(name) + nameCost
 		}

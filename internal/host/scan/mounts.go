@@ -34,3 +34,6 @@ func MountsBetween(from, to string) (n int, err error) {
 	}
 	return n, nil
 }
+
+// Subtree is that of a MountTable, for one folder.
+func Subtree(folder string) string { return new(MountTable).Subtree(folder) }

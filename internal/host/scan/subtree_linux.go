@@ -6,15 +6,44 @@ import (
 	"path"
 	"strconv"
 	"strings"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
 
 var mountEscapes = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`)
 
+// MountTable remembers the system's list of mounts, and reads it again only for a mount that it lacks.
+// The zero value is ready, and safe for concurrent use.
+type MountTable struct {
+	mu     sync.Mutex
+	mounts map[string]mount // by number
+}
+
+// mount shows the folder root of a file system at point.
+type mount struct{ root, point string }
+
+// find returns the mount with a number, in which the path at lies.
+func (t *MountTable) find(id, at string) (mount, bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if m, ok := t.mounts[id]; ok && strings.HasPrefix(at, m.point) { // Numbers are used again.
+		return m, true
+	}
+	t.mounts = map[string]mount{}
+	text, _ := os.ReadFile("/proc/self/mountinfo") // Without it no mount is found.
+	for line := range strings.Lines(string(text)) {
+		if fields := strings.SplitN(line, " ", 6); len(fields) == 6 {
+			t.mounts[fields[0]] = mount{mountEscapes.Replace(fields[3]), mountEscapes.Replace(fields[4])}
+		}
+	}
+	m, ok := t.mounts[id]
+	return m, ok
+}
+
 // Subtree returns where a folder lies in its file system, in the form of manifest.Entry's field of that name.
 // A subvolume of btrfs has its path like any folder, since it too may lie under the mount point of a disk.
-func Subtree(folder string) string {
+func (t *MountTable) Subtree(folder string) string {
 	fd, err := unix.Open(folder, unix.O_PATH|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return ""
@@ -30,17 +59,16 @@ func Subtree(folder string) string {
 	if err != nil || id == "" {
 		return ""
 	}
-	mount := fieldsAfter("/proc/self/mountinfo", id+" ")
-	if len(mount) < 4 {
+	m, ok := t.find(id, at)
+	if !ok {
 		return ""
 	}
-	root, point := mountEscapes.Replace(mount[2]), mountEscapes.Replace(mount[3])
-	rest, below := strings.CutPrefix(at, point)
-	subtree := path.Join(root, rest)
+	rest, below := strings.CutPrefix(at, m.point)
+	subtree := path.Join(m.root, rest)
 	if !below || subtree == "/" {
 		return ""
 	}
-	if around, err := Top().Look(path.Dir(point), true); err == nil && around.Device == info.Device {
+	if around, err := Top().Look(path.Dir(m.point), true); err == nil && around.Device == info.Device {
 		return "." + subtree
 	}
 	return subtree

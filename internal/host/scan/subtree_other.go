@@ -3,4 +3,7 @@
 package scan
 
 // Subtree is empty, since only Linux tells.
-func Subtree(string) string { return "" }
+func (*MountTable) Subtree(string) string { return "" }
+
+// MountTable has nothing to remember here.
+type MountTable struct{}

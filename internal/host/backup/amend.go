@@ -1,0 +1,192 @@
+package backup
+
+import (
+	"cmp"
+	"iter"
+	"sync/atomic"
+
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/cache"
+)
+
+// folderUpdate is what a sweep has made of a folder. It may wait in a queue, so its fields are exported.
+type folderUpdate struct {
+	Name    string
+	Tree    chunk.Name
+	Record  cache.Ref
+	Note    string
+	Partial bool
+	// Now, unless it is nil, has the folder's present metadata. ID and Spilled go with it.
+	Now     *manifest.Entry
+	ID      uint64
+	Spilled *spilled
+}
+
+func (u *folderUpdate) applyTo(e *saved) {
+	if u.Now != nil {
+		e.Mode, e.UID, e.GID, e.User, e.Group = u.Now.Mode, u.Now.UID, u.Now.GID, u.Now.User, u.Now.Group
+		e.ModTime, e.Xattrs, e.Flags, e.id, e.spilled = u.Now.ModTime, u.Now.Xattrs, u.Now.Flags, u.ID, u.Spilled
+	}
+	e.Tree, e.record, e.note, e.Partial = u.Tree, u.Record, u.Note, e.Partial || u.Partial
+}
+
+// amend writes f anew, with the entries that it was saved with as item, and what the sweep has found.
+func (f *folder) amend(at *target, item *cache.Item, n note, found *findings) *folderUpdate {
+	u := &folderUpdate{Name: item.Name, Tree: item.Tree, Record: item.Folder, Note: item.Note, Partial: true}
+	adds := !found.names.isEmpty()
+	if !adds && found.folders.isEmpty() {
+		return u
+	}
+	f.old, f.past, f.record = n.old, f.openPast(n.old), f.draft.Folder()
+	defer f.past.close()
+	m := &merger{
+		folder: f, found: found, builder: manifest.NewDirBuilder(f.past.outline, f.emitOwn),
+		items: f.sweep.saved.Folder(item.Folder),
+	}
+	defer m.items.Close()
+	var stop func()
+	m.next, stop = iter.Pull2(manifest.Entries(f.ctx, manifest.Narrowest(m.items), item.Tree))
+	defer stop()
+
+	m.advance()
+	f.saveEntries(m, m.put)
+	for m.ahead != nil {
+		f.add(m.builder, m.take())
+	}
+	tree, err := m.builder.Finish()
+	if err := cmp.Or(m.err, err); err != nil {
+		f.reportUnswept(f.path, err)
+		return u
+	}
+	u.Tree, u.Record, u.Note = tree, f.record.Finish(), f.finishNote(n)
+	// A name that has gone since it was listed may have been renamed once more.
+	u.Partial = f.partial.Load() || len(f.notFound.names) > 0
+	if f.dir != nil && (adds || at.info.ID() != item.ID) {
+		f.describeAgain(at, u)
+	}
+	return u
+}
+
+// describeAgain gives u the metadata of f. Another folder may have taken its place, and guard its files better.
+func (f *folder) describeAgain(at *target, u *folderUpdate) {
+	attrs, err := f.dir.Xattrs()
+	if err != nil {
+		return
+	}
+	now := saved{Entry: f.owners.Describe(u.Name, &at.info)}
+	now.Xattrs, now.Flags = attrs, f.dir.Flags()
+	f.spill.store(&now)
+	u.Now, u.ID, u.Spilled = &now.Entry, at.info.ID(), now.spilled
+}
+
+// merger joins the entries that a folder was saved with and those that a sweep saves. It is the nameSource of the latter.
+type merger struct {
+	*folder
+	found   *findings
+	builder *manifest.DirBuilder
+
+	// ahead is the next of the earlier entries, or nil. next yields the others, and items has their items.
+	ahead *manifest.Entry
+	next  func() (*manifest.Entry, error, bool)
+	items *cache.Folder
+	err   error
+	// updates have been taken from found.folders.
+	updates []*folderUpdate
+}
+
+func (m *merger) More() bool { return !m.found.names.isEmpty() }
+
+func (m *merger) Next(int) []string {
+	names, err := m.found.names.pop()
+	m.readBack(err)
+	return names
+}
+
+func (m *merger) advance() {
+	if m.ahead, m.err, _ = m.next(); m.err != nil {
+		m.ahead = nil
+	}
+}
+
+// take returns the next of the earlier entries, brought up to date if it is a folder.
+func (m *merger) take() *saved {
+	e := &saved{Entry: *m.ahead}
+	m.advance()
+	if item := m.items.Seek(e.Name); item != nil {
+		e.id, e.stamp, e.record, e.note = item.ID, item.Stamp, item.Folder, item.Note
+	}
+	if len(m.updates) == 0 && !m.found.folders.isEmpty() {
+		var err error
+		m.updates, err = m.found.folders.pop()
+		m.readBack(err)
+	}
+	if len(m.updates) > 0 && m.updates[0].Name == e.Name {
+		m.updates[0].applyTo(e)
+		m.updates = m.updates[1:]
+	}
+	return e
+}
+
+// put adds the entry i of a stretch, after the earlier entries that come before it.
+func (m *merger) put(s *stretch, i int) {
+	e := &s.entries[i]
+	for m.ahead != nil && m.ahead.Name < e.Name {
+		m.add(m.builder, m.take())
+	}
+	if m.ahead != nil && m.ahead.Name == e.Name {
+		other := m.take()
+		if e.Omitted != "" || e.Carried != nil { // What could not be read replaces nothing.
+			e, other = other, e
+		} else if n := noteOf(new(other.item())); e.id != other.id && m.mayHaveChangedInSweep(m.locate(e.Name, &n)) {
+			m.sweep.displaced.Store(true)
+		}
+		m.uncount(&other.Entry, other.record, s.was[i])
+	}
+	m.add(m.builder, e)
+}
+
+// uncount takes an entry that has left the snapshot out of the counts. was is what the base has in its place, if that is known.
+func (p *pass) uncount(e *manifest.Entry, record cache.Ref, was *manifest.Entry) {
+	c := p.counts
+	switch {
+	case e.Carried != nil:
+		if size, err := p.measure(e); err == nil {
+			c.addCarried(carriedSize{-size.files, -size.bytes, -size.changed})
+		}
+	case e.Type == manifest.Dir:
+		decrement(&c.Folders)
+		items := p.sweep.saved.Folder(record)
+		defer items.Close()
+		for inside, err := range manifest.Entries(p.ctx, manifest.Narrowest(items), e.Tree) {
+			if err == nil {
+				p.uncount(inside, folderOf(items.Seek(inside.Name)), nil)
+			}
+		}
+	case e.Type == manifest.File && e.Omitted == "":
+		decrement(&c.Files)
+		c.Bytes.Add(-e.Size)
+		if e.Changed {
+			decrement(&c.Changed)
+		}
+		switch {
+		case was == nil:
+			decrement(&c.New, &c.Unchanged, &c.Modified)
+		case was.SameData(e):
+			decrement(&c.Unchanged)
+		default:
+			decrement(&c.Modified)
+		}
+	}
+}
+
+// decrement lowers the first of the counters that is not zero.
+func decrement(counters ...*atomic.Uint64) {
+	for _, counter := range counters {
+		for n := counter.Load(); n > 0; n = counter.Load() {
+			if counter.CompareAndSwap(n, n-1) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,170 @@
+//go:build linux
+
+package backup_test
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/backup"
+)
+
+// newUserHost is newHostAlone for a process that can't read what modes forbid.
+func newUserHost(t *testing.T) *host {
+	if os.Geteuid() == 0 {
+		t.Setenv("TMPDIR", "/var/tmp") // The usual one may be closed to other users.
+		if err := syscall.Seteuid(65534); err != nil {
+			t.Skip("there is no other user to be:", err)
+		}
+		t.Cleanup(func() { _ = syscall.Seteuid(0) })
+	}
+	return newHostAlone(t)
+}
+
+// lock makes files and folders unreadable, until the function that it returns is called, wherever they are by then.
+func (h *host) lock(names ...string) (unlock func()) {
+	var files []*os.File
+	for _, name := range names {
+		file, err := os.Open(h.path(name))
+		h.must(errors.Join(err, file.Chmod(0)))
+		h.Cleanup(func() { h.must(errors.Join(file.Chmod(0o700), file.Close())) })
+		files = append(files, file)
+	}
+	return func() {
+		for _, file := range files {
+			h.must(file.Chmod(0o700))
+		}
+	}
+}
+
+// expectCarried checks that an entry is marked as last read by a backup.
+func (h *host) expectCarried(name string, from *backup.Result) {
+	h.Helper()
+	want := manifest.TimeOf(from.Snapshot.Snapshot.Time)
+	if e := h.entry(name); e.Carried == nil || e.Carried.LastRead != want || e.Carried.Why == "" || e.Omitted != "" {
+		h.Errorf("%s is %+v with the mark %+v, and was read at %v", name, e, e.Carried, want)
+	}
+}
+
+func (h *host) saveWith(omitted, dropped uint64) {
+	h.Helper()
+	if r := h.save(); r.Omitted.Load() != omitted || r.Dropped.Load() != dropped {
+		h.Errorf("%d omitted and %d dropped, want %d and %d", r.Omitted.Load(), r.Dropped.Load(), omitted, dropped)
+	}
+}
+
+func (h *host) expectContent(name string, data []byte) {
+	h.Helper()
+	if !bytes.Equal(h.content(h.entry(name)), data) {
+		h.Errorf("%s has other content", name)
+	}
+}
+
+func TestWhatCannotBeReadIsCarriedUntilItCan(t *testing.T) {
+	for _, dir := range []string{"", deep} {
+		t.Run("", func(t *testing.T) {
+			h := newUserHost(t)
+			h.write(dir+"secret", noise(1, 1<<20))
+			h.write(dir+"private/a", noise(2, 10))
+			h.write(dir+"private/b", noise(3, 10))
+			first := h.backup()
+			unlockInner := h.lock(dir + "private/b")
+			unlock := h.lock(dir+"secret", dir+"private")
+			for range 2 {
+				h.saveWith(2, 0)
+				h.expectCarried(dir+"secret", first)
+				h.expectCarried(dir+"private", first)
+				h.expectContent(dir+"secret", noise(1, 1<<20))
+				h.expectContent(dir+"private/a", noise(2, 10))
+				h.loseCache()
+			}
+			unlock()
+			h.saveWith(1, 0)
+			h.expectCarried(dir+"private/b", first)
+			unlockInner()
+			h.backup()
+			for name, e := range h.walk(h.entry(dir), "", map[string]*manifest.Entry{}) {
+				if e.Carried != nil {
+					t.Errorf("%s is still marked", name)
+				}
+			}
+		})
+	}
+}
+
+func TestAMissingSourceIsCarried(t *testing.T) {
+	h := newHost(t)
+	h.write("etc/hosts", noise(1, 10))
+	h.write("disk/data/file", noise(2, 10))
+	h.options.Sources = []backup.Source{{Path: h.path("etc")}, {Path: h.path("disk/data")}}
+	first := h.save()
+	h.must(os.RemoveAll(h.path("disk")))
+	h.saveWith(1, 0)
+	h.expectCarried("disk/data", first)
+	h.expectContent("disk/data/file", noise(2, 10))
+
+	h.options.Time = time.Unix(1e9, 0) // History must not get later files.
+	if h.saveWith(1, 0); h.entry("disk/data").Omitted == "" {
+		t.Errorf("the import has %+v", h.entry("disk/data"))
+	}
+}
+
+func TestCarryingFollowsRenames(t *testing.T) {
+	h := newUserHost(t)
+	h.write("never/file")
+	h.lock("never")
+	h.write("sales/contracts/one", noise(1, 10))
+	h.write("sales/prices", noise(2, 10))
+	first := h.save()
+	h.lock("sales/contracts", "sales/prices")
+	h.saveWith(3, 0)
+	h.must(os.Chtimes(h.path("sales/contracts"), time.Now(), time.Now()))
+	h.rename("sales", "europe")
+	h.saveWith(3, 0)
+	h.rename("europe/contracts", "europe/signed")
+	h.rename("europe/prices", "list")
+	h.saveWith(3, 0)
+	h.expectCarried("europe/signed", first)
+	h.expectCarried("list", first)
+	h.expectContent("europe/signed/one", noise(1, 10))
+	h.expectContent("list", noise(2, 10))
+}
+
+func TestARenameThatCannotBeFollowedCountsAsDropped(t *testing.T) {
+	h := newUserHost(t)
+	h.write("sales/contracts/one", noise(1, 10))
+	h.backup()
+	h.lock("sales/contracts")
+	h.rename("sales", "europe")
+	h.loseCache()
+	h.saveWith(1, 1)
+	h.saveWith(1, 0)
+}
+
+func TestNothingIsCarriedFromAFolderThatIsOnlyAlike(t *testing.T) {
+	h := newUserHost(t)
+	h.write("day-1/secret", noise(1, 10))
+	h.backup()
+	h.write("day-2/secret", noise(2, 10))
+	h.lock("day-2/secret")
+	if h.saveWith(1, 0); h.entry("day-2/secret").Omitted == "" {
+		t.Errorf("the snapshot has %+v", h.entry("day-2/secret"))
+	}
+}
+
+func TestWhatTheSiteHasLostIsNotCarried(t *testing.T) {
+	h := newUserHost(t)
+	h.write("damaged/file", noise(1, 10))
+	h.write("sound/file", noise(2, 10))
+	first := h.backup()
+	delete(h.site.chunks, h.entry("damaged/file").Extents[0].Name)
+	h.lock("damaged", "sound")
+	h.saveWith(2, 1)
+	h.expectCarried("sound", first)
+	h.expect("damaged sound sound/file")
+}

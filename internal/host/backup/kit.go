@@ -1,0 +1,57 @@
+package backup
+
+import (
+	"io"
+	"path"
+	"slices"
+
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/scan"
+	"github.com/meshvault/meshvault/internal/kit"
+	"github.com/meshvault/meshvault/internal/trust"
+)
+
+// maxRootKey is far more bytes than the file of a root key has.
+const maxRootKey = 64 << 10
+
+// isUnnamedKit reports whether an entry holds secrets of a recovery kit, and was not asked for.
+// Whoever may restore the snapshot could otherwise take over the mesh.
+func (f *folder) isUnnamedKit(at *target) bool {
+	switch {
+	case at.place != nil:
+		return false
+	case slices.Contains(kit.Entries, at.name):
+		return isRootKey(at.dir, kit.RootFile) && !f.isNamedKit(kit.Entries)
+	case at.name == path.Base(kit.RootFile): // The folder around it may be a copy under another name.
+		// Under its own name it is either a source, or has passed the case above.
+		wanted := f.path.Name() == path.Dir(kit.RootFile) && (f.isSource() || f.place == nil)
+		return !wanted && isRootKey(at.dir, at.name) && !f.isNamedKit(kit.RecoveryEntries)
+	}
+	return false
+}
+
+// isNamedKit reports whether f is a source that holds only the given entries.
+// Whoever names a home folder does not mean a kit that was written straight into it.
+func (f *folder) isNamedKit(entries []string) bool {
+	only := f.isSource()
+	return only && f.dir.EachName(func(name string) { only = only && slices.Contains(entries, name) }) == nil && only
+}
+
+func (f *folder) isSource() bool { return f.place != nil && f.place.source != nil }
+
+func isRootKey(dir *scan.File, name string) bool {
+	info, err := dir.Look(name, false)
+	if err != nil || info.Type != manifest.File {
+		return false
+	}
+	file, err := dir.Open(name, false, &info)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	text, err := io.ReadAll(io.NewSectionReader(file, 0, maxRootKey))
+	if err == nil {
+		_, err = trust.ParseKit(text)
+	}
+	return err == nil
+}

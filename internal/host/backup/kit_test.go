@@ -1,0 +1,41 @@
+package backup_test
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/backup"
+	"github.com/meshvault/meshvault/internal/trust"
+)
+
+func TestARecoveryKitIsSavedOnlyIfItIsNamed(t *testing.T) {
+	h := newHost(t)
+	keys, err := trust.NewKit()
+	h.must(err)
+	key, err := keys.Marshal()
+	h.must(err)
+	for _, name := range []string{"kit/recovery/root.pem", "home/recovery/root.pem", "copy/root.pem"} {
+		h.write(name, key)
+	}
+	for _, name := range []string{"kit/admin.profile", "kit/nodes/one", "home/admin.profile", "home/letter", "other/recovery/root.pem"} {
+		h.write(name, noise(1, 10))
+	}
+	for source, want := range map[string]string{
+		"":              "home/letter other/recovery/root.pem",
+		"kit":           "kit/admin.profile kit/nodes/one kit/recovery/root.pem",
+		"copy":          "copy/root.pem",
+		"home":          "home/letter",
+		"home/recovery": "home/recovery/root.pem",
+	} {
+		h.options.Sources = []backup.Source{{Path: h.path(source)}}
+		omitted := h.save().Omitted.Load()
+		entries := h.walk(h.entry(""), "", map[string]*manifest.Entry{})
+		maps.DeleteFunc(entries, func(_ string, e *manifest.Entry) bool { return e.Type == manifest.Dir })
+		if got := strings.Join(slices.Sorted(maps.Keys(entries)), " "); got != want || omitted != 0 {
+			t.Errorf("the source %q gave %q, and %d omitted", source, got, omitted)
+		}
+	}
+}
