@@ -237,7 +237,7 @@ func (f *front) committed(r kv.Reader, req *api.CommitRequest) *api.SnapshotInfo
 func (f *front) draft(r kv.Reader, req *api.CommitRequest) record.Snapshot {
 	s := record.Snapshot{
 		Host: req.Host, Dataset: req.Dataset, Time: clock.Now(), Key: req.Key, Paths: req.Paths, Tags: req.Tags, Private: req.Private,
-		Files: req.Files, Bytes: req.Bytes, Omitted: req.Omitted, Changed: req.Changed, MadeBy: cmp.Or(req.Job, record.JobOf(req.Paths)),
+		Files: req.Files, Bytes: req.Bytes, Omitted: req.Omitted, Changed: req.Changed, Dropped: req.Dropped, MadeBy: cmp.Or(req.Job, record.JobOf(req.Paths)),
 	}
 	if !req.Time.IsZero() { // Imported history follows nothing.
 		s.Time, s.Imported = req.Time, true

@@ -53,8 +53,8 @@ func (h *host) expectCarried(name string, from *backup.Result) {
 
 func (h *host) saveWith(omitted, dropped uint64) {
 	h.Helper()
-	if r := h.save(); r.Omitted.Load() != omitted || r.Dropped.Load() != dropped {
-		h.Errorf("%d omitted and %d dropped, want %d and %d", r.Omitted.Load(), r.Dropped.Load(), omitted, dropped)
+	if r := h.save().Snapshot.Snapshot; r.Omitted != omitted || r.Dropped != dropped {
+		h.Errorf("%d omitted and %d dropped, want %d and %d", r.Omitted, r.Dropped, omitted, dropped)
 	}
 }
 

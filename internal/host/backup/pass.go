@@ -109,7 +109,7 @@ func (p *pass) run(base chunk.Name, commit *api.CommitRequest) (cache.Ref, error
 	}
 	commit.Root, commit.Private = root.Tree, private
 	commit.Files, commit.Bytes = p.counts.Files.Load(), p.counts.Bytes.Load()
-	commit.Omitted, commit.Changed = p.counts.Omitted.Load(), p.counts.Changed.Load()
+	commit.Omitted, commit.Changed, commit.Dropped = p.counts.Omitted.Load(), p.counts.Changed.Load(), p.counts.Dropped.Load()
 	return root.record, p.uploads.Finish(commit)
 }
 

@@ -2,7 +2,7 @@
 # What a backup could not read is neither restored nor removed.
 mkdir -p src/payroll
 touch src/a src/b src/c src/secret src/payroll/list
-backup src
+backup src --dataset other # So the next has no base to carry anything from.
 first=$(snapshots | grep -oE '"id":"[0-9a-f]+' | cut -d'"' -f4)
 chown 4001 src/secret src/payroll
 chmod 700 src/secret src/payroll
