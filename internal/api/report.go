@@ -40,6 +40,10 @@ const (
 	// InTrash means that all of the dataset's snapshots have expired.
 	InTrash Finding = "in_trash"
 	Partial Finding = "partial"
+	// Torn means that some files changed while the backup read them, so that they may be inconsistent.
+	Torn Finding = "torn"
+	// Unjudged means that the detector's verdict on one is pending, so that it may yet prove Rewritten or Shrunken.
+	Unjudged Finding = "verdict_pending"
 	// OneSite means that, in a mesh of several sites, one is whole at only one that is in contact.
 	OneSite Finding = "one_site"
 	// MissingCopies means that a site lacks one, and is out of contact, full, or hours late with it.
@@ -55,7 +59,7 @@ const (
 // Findings returns them all, the gravest first.
 func Findings() []Finding {
 	return []Finding{
-		Nowhere, OutOfReach, Unrestorable, Rewritten, Shrunken, Late, NeverSeen, InTrash, Partial, OneSite, MissingCopies, Grown, PilingUp, Siblings,
+		Nowhere, OutOfReach, Unrestorable, Rewritten, Shrunken, Late, NeverSeen, InTrash, Partial, Torn, Unjudged, OneSite, MissingCopies, Grown, PilingUp, Siblings,
 	}
 }
 

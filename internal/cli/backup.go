@@ -121,6 +121,11 @@ func (a *app) concludeBackup(ctx context.Context, result *savedBackup, flags *ba
 	if n := result.Renumbered.Load(); n >= manyFiles && n > result.Files.Load()/2 && !flags.force && !flags.ignoreInode {
 		a.messages.Printf("%s had new inode numbers, and were read in vain; if this file system renumbers them, pass --ignore-inode", text.Count(n, "file"))
 	}
+	if info := result.Snapshot; info != nil {
+		if result.sites[0].AwaitVerdict(ctx, info); info.Verdict.Pending() {
+			a.messages.Printf("the snapshot is saved, but has not yet been compared with the one before")
+		}
+	}
 	summary := summarize(result.Result, result.took)
 	var outcome error
 	if info := result.Snapshot; info != nil && flags.waitFor.set {
@@ -227,10 +232,10 @@ func summarize(r *backup.Result, took time.Duration) *backupSummary {
 func (a *app) printBackup(s *backupSummary, info *api.SnapshotInfo, quiet bool) error {
 	if s.Files <= 1 && s.Bytes == 0 {
 		a.messages.Printf("warning: this snapshot holds no data; is every source mounted?")
-	} else if info != nil && info.Snapshot.Shrunken {
+	} else if info != nil && info.Verdict.Shrunken() {
 		a.messages.Printf("warning: this snapshot is far smaller than the one before; is every source mounted?")
 	}
-	if info != nil && info.Snapshot.Rewritten {
+	if info != nil && info.Verdict.Rewritten() {
 		a.messages.Printf("warning: nearly all of the last good snapshot's content has been rewritten, as by ransomware; policies keep that snapshot")
 	}
 	if a.json {

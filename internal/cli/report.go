@@ -23,7 +23,7 @@ func reportCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "report",
 		Short: "The morning check: hosts that need a look, and every site and link",
-		Long: `Show the hosts whose newest backup is late, partial, shrunken, rewritten or short of copies,
+		Long: `Show the hosts whose newest backup is late, partial, torn, shrunken, rewritten or short of copies,
 those never seen, and the state of every site and link.
 
 A backup is late after 26 hours, unless "meshvault expect" says otherwise. The exit

@@ -13,7 +13,6 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/format/manifest"
-	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/restore"
 	"github.com/meshvault/meshvault/internal/text"
 	"github.com/meshvault/meshvault/internal/trust"
@@ -114,7 +113,7 @@ func (d *datasetRestore) restoreJob(ctx context.Context, i int) {
 	default:
 		out.State = stateRestored
 	}
-	switch doubt := cmp.Or(doubtOf(s), job.doubt); {
+	switch doubt := cmp.Or(flawOf(job.info), job.doubt); {
 	case doubt == "":
 	case out.State == stateRestored:
 		out.State, out.Reason = stateDoubtful, doubt
@@ -123,11 +122,13 @@ func (d *datasetRestore) restoreJob(ctx context.Context, i int) {
 	}
 }
 
-func doubtOf(s *record.Snapshot) string {
-	switch {
-	case s.Rewritten:
+func flawOf(info *api.SnapshotInfo) string {
+	switch s := &info.Snapshot; {
+	case info.Verdict.Rewritten():
 		return "nearly all of it was suddenly rewritten; --before chooses an earlier one"
-	case s.Shrunken:
+	case info.Verdict.Pending():
+		return "it has not yet been compared with the one before"
+	case info.Verdict.Shrunken():
 		return "it is empty, or far smaller than the one before; --before chooses an earlier one"
 	case s.Omitted > 0:
 		return "the backup could not read " + text.Count(s.Omitted, "item")

@@ -27,8 +27,9 @@ func snapshotsCommand(a *app) *cobra.Command {
 		Long: `List the snapshots that a site can restore, by dataset and oldest first.
 
 The notes are: sibling (one of several newest snapshots, made at sites that were apart), partial
-(something could not be read), shrunken (far smaller than the one before), rewritten (nearly all
-of its content suddenly replaced) and held.`,
+(something could not be read), torn (a file changed while it was read), shrunken (far smaller than
+the one before), rewritten (nearly all of its content suddenly replaced), verdict_pending (not yet
+compared with the one before) and held.`,
 		Args: cobra.ArbitraryArgs,
 		RunE: func(cmd *cobra.Command, ids []string) error {
 			req, err := among.latestRequest()
@@ -81,9 +82,11 @@ type snapshotJSON struct {
 	Changed     uint64   `json:"changed"`
 	Shrunken    bool     `json:"shrunken"`
 	Rewritten   bool     `json:"rewritten"`
-	Head        bool     `json:"head"`
-	Sibling     bool     `json:"sibling"`
-	Held        bool     `json:"held"`
+	// Pending means that Shrunken and Rewritten are not yet known.
+	Pending bool `json:"verdict_pending"`
+	Head    bool `json:"head"`
+	Sibling bool `json:"sibling"`
+	Held    bool `json:"held"`
 }
 
 func describeSnapshot(info *api.SnapshotInfo) *snapshotJSON {
@@ -93,7 +96,8 @@ func describeSnapshot(info *api.SnapshotInfo) *snapshotJSON {
 		Parents: append([]record.ID{}, s.Parents...), Sites: append([]string{}, info.Sites...),
 		Paths: []string{}, Tags: append([]string{}, s.Tags...),
 		Files: s.Files, Bytes: s.Bytes, Omitted: s.Omitted, Changed: s.Changed,
-		Shrunken: s.Shrunken, Rewritten: s.Rewritten, Head: info.Head, Sibling: info.Sibling, Held: info.Held,
+		Shrunken: info.Verdict.Shrunken(), Rewritten: info.Verdict.Rewritten(), Pending: info.Verdict.Pending(),
+		Head: info.Head, Sibling: info.Sibling, Held: info.Held,
 	}
 	for _, path := range s.Paths {
 		out.Paths = append(out.Paths, string(path))
@@ -160,9 +164,9 @@ func (a *app) printSnapshots(list []*snapshotJSON) error {
 	table := ui.NewTable(a.stdout, "ID", "TIME", "HOST", "DATASET", "SIZE", "SITES", "TAGS", "NOTES", "PATHS")
 	for _, s := range list {
 		var notes []string
-		for i, applies := range []bool{s.Sibling, s.Omitted > 0, s.Shrunken, s.Rewritten, s.Held} {
+		for i, applies := range []bool{s.Sibling, s.Omitted > 0, s.Changed > 0, s.Shrunken, s.Rewritten, s.Pending, s.Held} {
 			if applies {
-				notes = append(notes, []string{"sibling", "partial", "shrunken", "rewritten", "held"}[i])
+				notes = append(notes, []string{"sibling", "partial", "torn", "shrunken", "rewritten", "verdict_pending", "held"}[i])
 			}
 		}
 		table.Row(s.ID.Short(), text.Time(s.Time), s.Host, s.Dataset, text.Bytes(s.Bytes),

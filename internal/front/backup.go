@@ -130,7 +130,6 @@ func (f *front) tryCommit(ctx context.Context, req *api.CommitRequest) (*api.Com
 	resp := &api.CommitResponse{}
 	var snapshot record.Snapshot
 	var baseRoot chunk.Name
-	var before past
 	err := f.Group.Read(ctx, func(r kv.Reader) error {
 		if resp.Snapshot = f.committed(r, req); resp.Snapshot != nil {
 			return nil
@@ -140,7 +139,6 @@ func (f *front) tryCommit(ctx context.Context, req *api.CommitRequest) (*api.Com
 			return gate.ErrBaseGone
 		}
 		snapshot, baseRoot = f.draft(r, req), base.Snapshot.Root
-		before = f.past(r, &snapshot)
 		return nil
 	})
 	if err != nil || resp.Snapshot != nil {
@@ -183,9 +181,6 @@ func (f *front) tryCommit(ctx context.Context, req *api.CommitRequest) (*api.Com
 		return resp, nil
 	}
 	snapshot.Root = req.Root
-	if err := f.assess(ctx, &snapshot, before); err != nil {
-		return nil, err
-	}
 	if err := f.readBack(ctx, snapshot, req.LastPack); err != nil { // The next try allows for the damage that it met.
 		return nil, err
 	}
@@ -290,4 +285,18 @@ func (f *front) await(ctx context.Context, req *api.AwaitRequest) (*api.AwaitRes
 		case <-changed:
 		}
 	}
+}
+
+// sameJob returns the snapshot that a backup of this job should build on. Two jobs may
+// share a dataset, and the dataset's newest is then the other's as often as not.
+func (f *front) sameJob(r kv.Reader, s *record.Snapshot, preferred record.ID) record.ID {
+	if e, _ := f.Catalog.Lookup(r, preferred); e.Visible() && e.Snapshot.Host == s.Host && e.Snapshot.Dataset == s.Dataset {
+		return preferred
+	}
+	for e := range f.Catalog.Dataset(r, s.Host, s.Dataset) {
+		if e.Visible() && e.Snapshot.Job() == s.Job() {
+			return e.ID
+		}
+	}
+	return record.ID{}
 }

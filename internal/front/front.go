@@ -18,6 +18,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/detect"
 	"github.com/meshvault/meshvault/internal/snapshots/gate"
 	"github.com/meshvault/meshvault/internal/trust"
 )
@@ -28,6 +29,7 @@ type Config struct {
 	Store       *store.Store
 	Catalog     *catalog.Catalog
 	Gate        *gate.Gate
+	Detector    *detect.Detector
 	Replicator  *replicate.Replicator
 	Meter       Meter
 	Mux         *rpc.Mux
@@ -75,12 +77,13 @@ func Serve(c Config) {
 	handle(f, api.Signatures, f.signatures)
 	handle(f, api.Commit, f.commit)
 	handle(f, api.Await, f.await)
+	handle(f, api.AwaitVerdict, f.awaitVerdict)
 	handle(f, api.Renew, f.renew)
 	handle(f, api.End, f.end)
-	handle(f, api.Snapshots, f.vouchedSnapshots)
-	handle(f, api.Resolve, f.resolve)
-	handle(f, api.ListJobs, f.listJobs)
-	handle(f, api.FindLatest, f.findLatest)
+	handle(f, api.Snapshots, withVerdicts(f, f.vouchedSnapshots))
+	handle(f, api.Resolve, withVerdicts(f, f.resolve))
+	handle(f, api.ListJobs, withVerdicts(f, f.listJobs))
+	handle(f, api.FindLatest, withVerdicts(f, f.findLatest))
 	handle(f, api.Completeness, f.completeness)
 	handle(f, api.Read, explainOutage(f, f.read))
 	handle(f, api.Ahead, explainOutage(f, f.ahead))

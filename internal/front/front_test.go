@@ -42,7 +42,7 @@ func startMesh(t *testing.T, sitesInAll int, meter front.Meter, idle ...string) 
 		front.Serve(front.Config{
 			ClaimName: func(context.Context, string) error { return nil },
 			Meter:     meter, Outage: func() (string, bool) { return "", false },
-			Group: n.Group, Store: n.Store, Catalog: s.Catalog, Gate: n.Gate, Replicator: n.Replicator, Mux: n.Mux, Credentials: n.Creds,
+			Group: n.Group, Store: n.Store, Catalog: s.Catalog, Gate: n.Gate, Detector: n.Detector, Replicator: n.Replicator, Mux: n.Mux, Credentials: n.Creds,
 		})
 	}})
 }
@@ -181,8 +181,8 @@ func TestAClockYearsAheadDecidesNeitherLatestNorShrunken(t *testing.T) {
 	}{{100, false}, {20, true}, {20, true}, {90, false}} {
 		made := h.backup(string(rune('a'+i)), step.files)
 		latest := call(h, api.FindLatest, &api.LatestRequest{Dataset: "d"})
-		if latest.Listed.ID != made.ID || len(latest.Siblings) > 0 || made.Snapshot.Shrunken != step.shrunken {
-			t.Errorf("backup %d of %d files: shrunken %v, and latest is %+v", i, step.files, made.Snapshot.Shrunken, latest)
+		if latest.Listed.ID != made.ID || len(latest.Siblings) > 0 || latest.Listed.Verdict.Shrunken() != step.shrunken {
+			t.Errorf("backup %d of %d files: shrunken %v, and latest is %+v", i, step.files, latest.Listed.Verdict.Shrunken(), latest)
 		}
 	}
 }

@@ -57,7 +57,7 @@ func startLimited(t *testing.T) limited {
 		front.Serve(front.Config{
 			ClaimName: func(context.Context, string) error { return nil },
 			Meter:     consenting{books.Meter, meanwhile}, Outage: func() (string, bool) { return "", false },
-			Group: n.Group, Store: n.Store, Catalog: s.Catalog, Gate: n.Gate, Replicator: n.Replicator, Mux: n.Mux, Credentials: n.Creds,
+			Group: n.Group, Store: n.Store, Catalog: s.Catalog, Gate: n.Gate, Detector: n.Detector, Replicator: n.Replicator, Mux: n.Mux, Credentials: n.Creds,
 		})
 	}})
 	quota := api.Quota{Name: "web", Hosts: []string{"web"}, NightlyBytes: 10 * piece}

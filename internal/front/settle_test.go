@@ -23,7 +23,7 @@ func TestTheNextBackupTakesOverFromACommitThatFailedBeforeTheGate(t *testing.T) 
 				return rpc.Errorf(rpc.Conflict, "not now")
 			},
 			Meter: n.Meter, Outage: func() (string, bool) { return "", false },
-			Group: n.Group, Store: n.Store, Catalog: s.Catalog, Gate: n.Gate, Replicator: n.Replicator, Mux: n.Mux, Credentials: n.Creds,
+			Group: n.Group, Store: n.Store, Catalog: s.Catalog, Gate: n.Gate, Detector: n.Detector, Replicator: n.Replicator, Mux: n.Mux, Credentials: n.Creds,
 		})
 	}})
 	leader := sites[0].Leader()

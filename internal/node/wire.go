@@ -109,7 +109,7 @@ func (n *node) wire() error {
 	trail := audit.New(group, cat, mux, creds.Sealer(), log)
 	n.run(testrestore.New(testrestore.Config{Catalog: cat, Group: group, Gossip: links, Chunks: chunks, Idle: chunks.Idle, Mux: mux, Log: log}).Run)
 	front.Serve(front.Config{
-		Group: group, Store: chunks, Catalog: cat, Gate: parts.Gate, Replicator: replicator, Meter: meter,
+		Group: group, Store: chunks, Catalog: cat, Gate: parts.Gate, Detector: parts.Detector, Replicator: replicator, Meter: meter,
 		Mux: mux, Credentials: creds, Scratch: n.dir, Outage: upkeep.Outage, ClaimName: guard.ClaimName,
 	})
 	reporter := &status.Reporter{Site: cfg.Site, Version: version.Current().Version, Group: group, Client: n.client, Sections: []status.Section{
@@ -125,7 +125,7 @@ func (n *node) wire() error {
 	members := &membership.Service{Group: group, Repair: upkeep, Catalog: cat, Credentials: creds, VetAround: reporter.VetAround}
 	members.Serve(mux)
 	morning := report.New(report.Config{
-		Catalog: cat, Group: group, Gossip: links, Unsaved: meter.Unsaved, Status: reporter, Mux: mux, Credentials: creds,
+		Catalog: cat, Group: group, Gossip: links, Unsaved: meter.Unsaved, AwaitVerdicts: parts.Detector.AwaitAll, Status: reporter, Mux: mux, Credentials: creds,
 		StoredBytes: func() uint64 { return chunks.Summary().Bytes },
 	})
 	n.run(morning.Run)

@@ -67,6 +67,15 @@ func (s *Site) verify(info *api.SnapshotInfo) error {
 	return nil
 }
 
+// AwaitVerdict fills in the verdict on a snapshot that s has saved. If s cannot give one soon, it stays pending.
+func (s *Site) AwaitVerdict(ctx context.Context, info *api.SnapshotInfo) {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	if verdict, err := Call(ctx, s, api.AwaitVerdict, &api.VerdictRequest{ID: info.ID}); err == nil {
+		info.Verdict = *verdict
+	}
+}
+
 // Await returns once the given number of sites (0 for all) list a snapshot that s has saved, or when ctx ends.
 // Either way it names those known to list it. While s is away or has lost the snapshot, it asks the others too.
 // It fails with ErrSnapshotGone if s has lost it, and no other site is known to have it.

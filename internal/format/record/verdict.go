@@ -82,14 +82,15 @@ func (v Verdict) Merge(other Verdict) Verdict {
 
 // OwnVerdict returns the verdict that a record of versions 1 to 3 has in itself. For any other it is pending.
 func (s *Snapshot) OwnVerdict() Verdict {
-	if s.Turnover == 0 && s.MadeBy != (Job{}) {
+	old := s.Old()
+	if old == nil {
 		return Verdict{}
 	}
-	v := Verdict{Judged: true, Follows: s.Follows}
-	if s.Shrunken {
+	v := Verdict{Judged: true, Follows: old.Follows}
+	if old.Shrunken {
 		v.Flaws |= Shrunken
 	}
-	if s.Rewritten {
+	if old.Rewritten {
 		v.Flaws |= Rewritten
 	}
 	return v

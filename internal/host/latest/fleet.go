@@ -142,8 +142,13 @@ func merge(known api.JobsResponse, hosts []string) (jobs record.Jobs[api.Snapsho
 	for _, host := range hosts {
 		used[host] = false
 	}
+	all, verdicts := slices.Concat(known.Jobs, known.Replaced, known.Idle), map[record.ID]record.Verdict{}
+	for _, job := range all {
+		verdicts[job.ID] = verdicts[job.ID].Merge(job.Verdict)
+	}
 	byDataset := map[[2]string][]api.SnapshotInfo{}
-	for _, job := range slices.Concat(known.Jobs, known.Replaced, known.Idle) {
+	for _, job := range all {
+		job.Verdict = verdicts[job.ID]
 		host := job.Snapshot.Host
 		_, wanted := used[host]
 		if wanted {

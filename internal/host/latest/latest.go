@@ -264,10 +264,13 @@ func (all replies) explain(best *reply, notify func(string, ...any)) {
 			notify("warning: the answer may be incomplete, since %s", r.Rebuilding)
 		}
 	}
-	if s.Shrunken {
+	if best.Listed.Verdict.Pending() {
+		notify("warning: it has not yet been compared with the snapshot before it")
+	}
+	if best.Listed.Verdict.Shrunken() {
 		notify("warning: it is far smaller than the snapshot before it")
 	}
-	if s.Rewritten {
+	if best.Listed.Verdict.Rewritten() {
 		notify("warning: nearly all of its content was suddenly rewritten, as by ransomware; an earlier snapshot may be the one that you want")
 	}
 }

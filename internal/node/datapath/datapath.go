@@ -18,6 +18,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/repair"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/detect"
 	"github.com/meshvault/meshvault/internal/snapshots/gate"
 	"github.com/meshvault/meshvault/internal/trust"
 )
@@ -31,6 +32,7 @@ func WithRules(cfg consensus.Config, cat *catalog.Catalog) consensus.Config {
 		store.Commands(),
 		pin.Commands(),
 		gate.Rules{Catalog: cat}.Commands(),
+		[]consensus.AnyCommand{detect.Command(cat)},
 		gossip.Commands(cat),
 		expiry.Commands(cat),
 		usage.Commands(cat),
@@ -61,6 +63,7 @@ type Parts struct {
 	Meter      *usage.Service
 	Replicator *replicate.Replicator
 	Expiry     *expiry.Expiry
+	Detector   *detect.Detector
 }
 
 // Open builds the parts, from the bottom up. None waits for the site to form. The caller must close the Store.
@@ -82,6 +85,7 @@ func Open(cfg Config) (*Parts, error) {
 		Group: group, Store: chunks, Catalog: cat, Gate: p.Gate, Gossip: p.Gossip, Offered: p.Meter.Offered,
 		Mux: mux, Client: client, Credentials: cfg.Credentials, Log: log,
 	})
+	p.Detector = detect.New(detect.Config{Group: group, Catalog: cat, Nodes: chunks.Nodes(), Chunks: chunks, Log: log})
 	p.Expiry = expiry.New(expiry.Config{Catalog: cat, Group: group, Gossip: p.Gossip, Mux: mux, Trash: cfg.Trash, Log: log})
 	return p, nil
 }
@@ -90,6 +94,6 @@ func Open(cfg Config) (*Parts, error) {
 func (p *Parts) Loops() map[string]func(context.Context) {
 	return map[string]func(context.Context){
 		"store": p.Store.Run, "repair": p.Repair.Run, "pins": func(ctx context.Context) { pin.Expire(ctx, p.Store.Group) },
-		"gossip": p.Gossip.Run, "meter": p.Meter.Run, "replicate": p.Replicator.Run, "expiry": p.Expiry.Run,
+		"gossip": p.Gossip.Run, "meter": p.Meter.Run, "replicate": p.Replicator.Run, "expiry": p.Expiry.Run, "detect": p.Detector.Run,
 	}
 }

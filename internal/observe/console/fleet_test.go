@@ -25,14 +25,20 @@ func commitSome(cat *catalog.Catalog) consensus.Command[int, rpc.Empty] {
 		for i := *first % 12_000; i < *first%12_000+1000; i++ {
 			s := record.Snapshot{
 				Host: fmt.Sprintf("host-%05d", i), Dataset: "default", Time: time.Now().AddDate(0, 0, *first/12_000-*nights+1), Key: record.NewKey(),
-				Paths: [][]byte{[]byte("/etc"), []byte("/srv")}, Files: 100_000, Bytes: 1 << 37, Shrunken: i%50 == 0,
+				Paths: [][]byte{[]byte("/etc"), []byte("/srv")}, Files: 100_000, Bytes: 1 << 37,
 			}
 			for _, head := range cat.Heads(tx, s.Host, s.Dataset) {
 				s.Parents = append(s.Parents, head.ID)
 			}
-			if _, err := cat.CommitAdding(tx, s, record.Added{Stored: 1 << 28}); err != nil {
+			id, err := cat.CommitAdding(tx, s, record.Added{Stored: 1 << 28})
+			if err != nil {
 				return err
 			}
+			verdict := record.Verdict{Judged: true}
+			if i%50 == 0 {
+				verdict.Flaws = record.Shrunken
+			}
+			cat.Judge(tx, record.Judgement{ID: id, Verdict: verdict})
 		}
 		return nil
 	})

@@ -1,6 +1,7 @@
 package console
 
 import (
+	"context"
 	"crypto/tls"
 	"io"
 	"log/slog"
@@ -47,7 +48,7 @@ func serve(tb testing.TB, extra func(*catalog.Catalog) consensus.AnyCommand, sit
 			reporter.Serve(n.Mux)
 			meter := usage.New(usage.Config{Catalog: s.Catalog, Group: n.Group, Gossip: g, Mux: n.Mux, Client: n.Client})
 			n.Go(meter.Run)
-			morning := report.New(report.Config{Unsaved: meter.Unsaved, Catalog: s.Catalog, Group: n.Group, Gossip: g, Status: reporter, Mux: n.Mux, Credentials: n.Creds})
+			morning := report.New(report.Config{Unsaved: meter.Unsaved, AwaitVerdicts: func(context.Context) {}, Catalog: s.Catalog, Group: n.Group, Gossip: g, Status: reporter, Mux: n.Mux, Credentials: n.Creds})
 			if s.Catalog.Site == sites[0] {
 				m.morning = morning
 			}

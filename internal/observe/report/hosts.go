@@ -167,8 +167,10 @@ func (j *judge) findings(e *catalog.Entry, row *api.DatasetReport) []api.Finding
 	holds := map[api.Finding]bool{
 		api.Nowhere:       e.Lost(),
 		api.OutOfReach:    !e.Lost() && len(row.Sites) == 0,
-		api.Rewritten:     e.Snapshot.Rewritten,
-		api.Shrunken:      e.Snapshot.Shrunken,
+		api.Rewritten:     e.Verdict.Rewritten(),
+		api.Shrunken:      e.Verdict.Shrunken(),
+		api.Unjudged:      e.Verdict.Pending() && !e.Lost(),
+		api.Torn:          e.Snapshot.Changed > 0,
 		api.Partial:       e.Snapshot.Omitted > 0,
 		api.OneSite:       len(row.Sites) == 1 && len(j.members) > 1,
 		api.MissingCopies: len(row.Sites) > 1 && slices.ContainsFunc(j.members, stuck),

@@ -36,6 +36,12 @@ func newSite(t *testing.T, names ...string) *site {
 }
 
 func (s *site) commit(host string, age time.Duration, snapshot record.Snapshot) record.ID {
+	return s.commitAs(host, age, snapshot, record.Verdict{Judged: true})
+}
+
+func flawed(flaws record.Flaws) record.Verdict { return record.Verdict{Judged: true, Flaws: flaws} }
+
+func (s *site) commitAs(host string, age time.Duration, snapshot record.Snapshot, verdict record.Verdict) record.ID {
 	snapshot.Host, snapshot.Time, snapshot.Key = host, morning.Add(-age), record.NewKey()
 	if snapshot.Dataset == "" {
 		snapshot.Dataset = "default"
@@ -48,6 +54,7 @@ func (s *site) commit(host string, age time.Duration, snapshot record.Snapshot) 
 	if err != nil {
 		s.t.Fatal(err)
 	}
+	s.Judge(s.tx, record.Judgement{ID: id, Verdict: verdict})
 	return id
 }
 
@@ -70,11 +77,13 @@ func (s *site) shows(want string) *api.HostReport {
 
 func TestFindings(t *testing.T) {
 	s := newSite(t, "a")
-	bad := s.commit("recovered", 40*time.Hour, record.Snapshot{Omitted: 3, Shrunken: true})
+	bad := s.commitAs("recovered", 40*time.Hour, record.Snapshot{Omitted: 3}, flawed(record.Shrunken))
 	s.commit("recovered", 25*time.Hour, record.Snapshot{Parents: []record.ID{bad}})
 	s.commit("late", 27*time.Hour, record.Snapshot{})
 	s.commit("late", 27*time.Hour, record.Snapshot{Dataset: "second", Omitted: 1})
-	s.commit("shrunken", 0, record.Snapshot{Shrunken: true})
+	s.commitAs("shrunken", 0, record.Snapshot{}, flawed(record.Shrunken))
+	s.commitAs("pending", 0, record.Snapshot{}, record.Verdict{})
+	s.commit("database", 0, record.Snapshot{Changed: 1})
 	s.commit("forked", time.Hour, record.Snapshot{Origin: "b"})
 	s.commit("forked", 0, record.Snapshot{})
 	s.Unlist(s.tx, s.commit("damaged", 0, record.Snapshot{}))
@@ -84,8 +93,8 @@ func TestFindings(t *testing.T) {
 		t.Fatal(err)
 	}
 
-	hosts := s.shows("damaged[lost] shrunken[shrunken] forgot-newest[late] late[late] late[late partial] forgot-all[in_trash] forked[siblings] recovered[]")
-	if hosts.Hosts != 7 || hosts.Troubled != 6 || hosts.Counts[api.Late] != 2 || len(Troubled(hosts)) != 7 {
+	hosts := s.shows("damaged[lost] shrunken[shrunken] forgot-newest[late] late[late] late[late partial] forgot-all[in_trash] database[torn] pending[verdict_pending] forked[siblings] recovered[]")
+	if hosts.Hosts != 9 || hosts.Troubled != 8 || hosts.Counts[api.Late] != 2 || len(Troubled(hosts)) != 9 {
 		t.Errorf("hosts are miscounted: %+v", hosts)
 	}
 }
@@ -138,9 +147,10 @@ func TestEveryHeadAndEveryJobIsJudged(t *testing.T) {
 			parents = []record.ID{s.commit(host, time.Duration(ages[i])*time.Hour, snapshot)}
 		}
 	}
-	empty := s.commit("apart", 0, record.Snapshot{Shrunken: true, Origin: "b"})
+	empty := s.commitAs("apart", 0, record.Snapshot{Origin: "b"}, flawed(record.Shrunken))
 	s.commit("apart", 30*time.Hour, record.Snapshot{}) // older by the clock, and later in order
-	chain("hidden", []int{2, 1}, record.Snapshot{Paths: srv, Rewritten: true, Turnover: record.FirstBackup}, record.Snapshot{Paths: etc})
+	ruined := s.commitAs("hidden", 2*time.Hour, record.Snapshot{Paths: srv}, flawed(record.Rewritten))
+	s.commit("hidden", time.Hour, record.Snapshot{Paths: etc, Parents: []record.ID{ruined}})
 	chain("stopped", []int{49, 30, 1}, record.Snapshot{Paths: etc}, record.Snapshot{Paths: srv}, record.Snapshot{Paths: etc})
 	chain("moved", []int{30, 1}, record.Snapshot{Paths: srv}, record.Snapshot{Paths: etc})
 	hosts := s.shows("hidden[rewritten] apart[shrunken siblings] stopped[late] moved[]")
@@ -189,7 +199,7 @@ func TestAJobThatStopsStaysLateWhenAPolicyThinsTheOther(t *testing.T) {
 func TestManyHostsWithOneFindingHideNoOther(t *testing.T) {
 	s := newSite(t, "a")
 	for i := range 10 {
-		s.commit(fmt.Sprint("shrunken-", i), 0, record.Snapshot{Shrunken: true})
+		s.commitAs(fmt.Sprint("shrunken-", i), 0, record.Snapshot{}, flawed(record.Shrunken))
 	}
 	s.commit("partial", 0, record.Snapshot{Omitted: 1})
 	s.commit("late", 2*day, record.Snapshot{})

@@ -23,6 +23,7 @@ func TestOnlyTheDatasetsThatGrewAreGrown(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
+			s.Judge(s.tx, record.Judgement{ID: id, Verdict: flawed(0)})
 			parents[dataset] = []record.ID{id}
 		}
 	}

@@ -30,6 +30,8 @@ type Config struct {
 	Credentials *trust.Credentials
 	// Unsaved returns what each host's unfinished and freed backups have added.
 	Unsaved func(context.Context) (map[string]usage.Unlisted, error)
+	// AwaitVerdicts waits some seconds for the detector.
+	AwaitVerdicts func(context.Context)
 	// StoredBytes returns the site's compressed data, before coding.
 	StoredBytes func() uint64
 }
@@ -128,6 +130,7 @@ func (s *Service) judge(ctx context.Context, sites Conditions, maxAge time.Durat
 }
 
 func (s *Service) report(ctx context.Context, req *api.ReportRequest) (*api.ReportResponse, error) {
+	s.AwaitVerdicts(ctx)
 	resp, retired := s.Report(ctx, 0), false
 	s.Group.Look(func(r kv.Reader) { retired = s.Catalog.LeftBehind(r) })
 	if retired { // It counts its own copies, and the members do not.

@@ -18,13 +18,11 @@ func (c *Catalog) Judge(tx kv.Tx, judgements ...record.Judgement) {
 	u.finish()
 }
 
-// Unjudged yields the visible snapshots whose verdict is pending, by host and dataset and
-// then oldest first. An empty host or dataset matches all.
-func (c *Catalog) Unjudged(r kv.Reader, host, dataset string) iter.Seq2[DatasetName, record.ID] {
+// Unjudged yields the visible snapshots whose verdict is pending, by host and dataset and then oldest first.
+func (c *Catalog) Unjudged(r kv.Reader) iter.Seq2[DatasetName, record.ID] {
 	return func(yield func(DatasetName, record.ID) bool) {
-		s := selection{host, dataset}
-		for k := range s.prefix(unjudgedIndex).all(r) {
-			if id, ok := s.pick(k, nil); ok && !yield(datasetOf(k), id) {
+		for k := range unjudgedIndex.key().all(r) {
+			if !yield(datasetOf(k), lastID(k)) {
 				return
 			}
 		}

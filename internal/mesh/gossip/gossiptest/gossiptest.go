@@ -92,6 +92,7 @@ func (m *Mesh) boot(tb testing.TB, c *catalog.Catalog, options Options, founded 
 		Kind: "test.commit",
 		Apply: func(tx kv.Tx, _ consensus.Position, snapshot *record.Snapshot) (*record.ID, error) {
 			id, err := c.Commit(tx, *snapshot)
+			c.Judge(tx, record.Judgement{ID: id, Verdict: record.Verdict{Judged: true}}) // No detector runs here.
 			return &id, err
 		},
 	}

@@ -1,0 +1,174 @@
+package detect
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+)
+
+// maxJobs is how many other jobs of a dataset are asked whether a new job continues them.
+const maxJobs = 16
+
+// comparison is a snapshot, and the earlier ones whose place it could take. Ordinarily that is one.
+type comparison struct {
+	now *record.Snapshot
+	// previous has the snapshot before it on each branch, the newest first.
+	previous []*earlier
+	// kept are those that the verdicts on the previous ones keep.
+	kept []*earlier
+	// otherJobs has, for a job's first snapshot, a comparison with each of the dataset's latest jobs.
+	otherJobs []*comparison
+	follows   int64
+}
+
+// earlier is a snapshot that is compared with a new one.
+type earlier struct {
+	catalog.Entry
+	// was is what the previous verdict said of it, if that kept it.
+	was record.Kept
+	// backups is 1 if no other lies between the two. idle adds the days for which that number is not known.
+	backups, idle int
+	// late marks an import that arrived after the job's backups had begun.
+	late bool
+}
+
+// finder reads one dataset in the catalog.
+type finder struct {
+	*comparison
+	cat *catalog.Catalog
+	r   kv.Reader
+}
+
+// prepare finds what a snapshot is to be compared with. It reads the catalog back to the job's previous snapshot.
+func prepare(cat *catalog.Catalog, r kv.Reader, id record.ID) *comparison {
+	e, known := cat.Lookup(r, id)
+	f := finder{&comparison{now: &e.Snapshot}, cat, r}
+	if !known {
+		return f.comparison
+	}
+	f.addAncestors(&e)
+	if len(f.previous) == 0 && !f.now.Imported { // Its site had not heard of the others, or did not list them.
+		for other := range f.before(&e) {
+			if !other.Snapshot.Imported && other.Snapshot.Job() == f.now.Job() && f.add(other) {
+				break
+			}
+		}
+	}
+	f.addImport(&e)
+	if len(f.previous) == 0 && !f.now.Imported {
+		f.addOtherJobs(&e)
+	}
+	return f.comparison
+}
+
+func exists(e *catalog.Entry) bool { return !e.ID.IsZero() && !e.Expired && !e.Lost() }
+
+func daysBetween(was, now *record.Snapshot) int {
+	return max(0, int(now.Time.Sub(was.Time)/(24*time.Hour)))
+}
+
+// before yields the snapshots of e's dataset that come before it and still exist, the newest first.
+func (f finder) before(e *catalog.Entry) iter.Seq[catalog.Entry] {
+	return func(yield func(catalog.Entry) bool) {
+		for other := range f.cat.Dataset(f.r, f.now.Host, f.now.Dataset) {
+			if exists(&other) && other.Snapshot.Compare(&e.Snapshot) < 0 && !yield(other) {
+				return
+			}
+		}
+	}
+}
+
+func (f finder) addAncestors(e *catalog.Entry) {
+	// Those in open have yet to be looked at. A previous snapshot answers for those in covered.
+	open, covered := map[record.ID]bool{e.ID: true}, map[record.ID]bool{}
+	for a := range f.cat.Dataset(f.r, f.now.Host, f.now.Dataset) {
+		if len(open) == 0 || f.now.Imported {
+			return
+		}
+		if !open[a.ID] && !covered[a.ID] {
+			continue
+		}
+		delete(open, a.ID)
+		enough := covered[a.ID] || a.ID != e.ID && exists(&a) && a.Snapshot.Job() == f.now.Job() && f.add(a)
+		for _, id := range a.Ancestors {
+			if covered[id] = covered[id] || enough; covered[id] {
+				delete(open, id)
+			} else {
+				open[id] = true
+			}
+		}
+	}
+}
+
+// addImport adds the job's newest import from before e, unless an ancestor has been compared with it. Imports have no lineage.
+func (f finder) addImport(e *catalog.Entry) {
+	passed := !f.now.Imported
+	for other := range f.cat.Imports(f.r, catalog.DatasetName{Host: f.now.Host, Dataset: f.now.Dataset}) {
+		if was := &other.Snapshot; passed && exists(&other) && was.Job() == f.now.Job() && !was.Time.After(f.now.Time) {
+			if was.Time.Unix() > f.follows || len(f.previous) == 0 {
+				f.add(other)
+				f.follows = was.Time.Unix()
+			}
+			return
+		}
+		passed = passed || other.ID == e.ID
+	}
+}
+
+func (f finder) addOtherJobs(e *catalog.Entry) {
+	seen := map[record.Job]bool{}
+	for other := range f.before(e) {
+		if len(seen) == maxJobs {
+			return
+		}
+		if job := other.Snapshot.Job(); other.Listed && !seen[job] && daysBetween(&other.Snapshot, f.now) < distantDays {
+			seen[job] = true
+			g := finder{&comparison{now: f.now}, f.cat, f.r}
+			g.add(other)
+			f.otherJobs = append(f.otherJobs, g.comparison)
+		}
+	}
+}
+
+// add takes in a previous snapshot and those that it keeps. It reports whether that one answers for its ancestors.
+func (f finder) add(e catalog.Entry) (enough bool) {
+	enough = e.Listed && e.Verdict.Judged
+	if !enough && len(f.previous) >= maxKeeps {
+		return false
+	}
+	e.Verdict.Keeps = append(e.Verdict.Keeps, f.keptByOldRecord(&e)...)
+	p := &earlier{Entry: withOldHistory(e), backups: 1}
+	if len(f.previous) > 0 {
+		p.idle, p.late = daysBetween(&e.Snapshot, &f.previous[0].Snapshot), e.Snapshot.Imported
+	} else if e.Snapshot.Imported && !f.now.Imported {
+		p.idle = max(0, daysBetween(&e.Snapshot, f.now)-1)
+	}
+	f.previous, f.follows = append(f.previous, p), max(f.follows, e.Verdict.Follows)
+	for _, k := range e.Verdict.Keeps {
+		good, _ := f.cat.Lookup(f.r, k.ID)
+		if !exists(&good) && k.Flaws != 0 { // An operator has forgotten it, so the one before is now the last good one.
+			good, k.Unread = f.newestBefore(&e, func(other *catalog.Entry) bool {
+				return other.Verdict.Flaws&k.Flaws == 0 && !slices.ContainsFunc(other.Verdict.Keeps, func(o record.Kept) bool { return o.ID == k.ID })
+			}), true
+		}
+		if exists(&good) && !slices.ContainsFunc(f.kept, func(other *earlier) bool { return other.was == k }) {
+			good = withOldHistory(good)
+			f.kept = append(f.kept, &earlier{Entry: good, was: k, backups: 1 + max(1, int(p.Verdict.Backups)-int(good.Verdict.Backups))})
+		}
+	}
+	return enough
+}
+
+// newestBefore returns the newest snapshot of e's job that comes before e and fits, or the zero Entry.
+func (f finder) newestBefore(e *catalog.Entry, fits func(*catalog.Entry) bool) catalog.Entry {
+	for other := range f.before(e) {
+		if other.Snapshot.Job() == e.Snapshot.Job() && fits(&other) {
+			return other
+		}
+	}
+	return catalog.Entry{}
+}

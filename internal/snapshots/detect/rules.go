@@ -1,0 +1,223 @@
+package detect
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/meshvault/meshvault/internal/format/record"
+)
+
+// Shares of a snapshot's content that a later one has lost.
+const (
+	// nearlyAll is a rewrite, if it takes no more than a few backups.
+	nearlyAll = 0.8
+	// much keeps the snapshot for many backups, if other content has taken its place.
+	much = 0.2
+	// notable keeps it for a few, since a backup may have met an attack that had just begun.
+	notable = 1.0 / 16
+)
+
+const (
+	// few and many are numbers of backups, and a verdict remembers how much the latest so many changed.
+	few, many, remembered = 3, 100, 64
+	// distantDays is how long after an import any content may have been replaced in the ordinary way.
+	distantDays = 28
+	// maxKeeps is how many snapshots a verdict keeps for a flaw, and how many for a smaller loss.
+	maxKeeps = 4
+	// One ordinary edit can replace a job of under fewFiles and fewBytes.
+	fewFiles, fewBytes = 10, 1 << 20
+)
+
+// judge returns the verdict. After an error that is still safe to record, since it keeps what could not be compared.
+func (c *comparison) judge(ctx context.Context, t trees) (record.Verdict, error) {
+	if len(c.previous) == 0 {
+		return c.judgeFirst(ctx, t)
+	}
+	var failed error
+	losses := map[*earlier]loss{}
+	measure := func(e *earlier) {
+		if !e.Listed {
+			return
+		}
+		l, err := t.measure(ctx, &e.Snapshot, c.now)
+		if failed = errors.Join(failed, err); err == nil {
+			losses[e] = l
+		}
+	}
+	quiet := true
+	for _, e := range c.previous {
+		measure(e)
+		l, known := losses[e]
+		quiet = quiet && known && l.quiet && (e.Snapshot.Omitted > 0) == (c.now.Omitted > 0)
+	}
+	longest := slices.MaxFunc(c.previous, func(a, b *earlier) int { return cmp.Compare(a.Verdict.Backups, b.Verdict.Backups) })
+	v := c.after(longest, losses[longest])
+
+	var keeps []*earlier
+	var restored *earlier
+	for _, e := range c.oldestFirst() {
+		// After an ordinary backup, what was said of a kept snapshot still holds, and needs no diff.
+		stands := quiet && !e.was.Unread && (e.was.Flaws == record.Rewritten || e.was.Flaws == 0 && e.backups > few && e.backups < many)
+		if !stands && !e.was.ID.IsZero() && !c.shrunken(e) {
+			measure(e)
+		}
+		l, known := losses[e]
+		if restored != nil && (losses[restored].share < much || e.Snapshot.Bytes < c.now.Bytes/2) {
+			continue // It holds what an attack or an unmounted disk left, which is no loss.
+		}
+		kept, keep := record.Kept{ID: e.ID, Flaws: e.was.Flaws}, true
+		switch {
+		case c.shrunken(e):
+			kept.Flaws = record.Shrunken | e.was.Flaws
+		case stands:
+		case !known:
+			kept.Unread = true
+		default:
+			kept.Flaws, keep = c.weigh(e, l, v)
+		}
+		if keep {
+			e.was, keeps = kept, append(keeps, e)
+		} else if e.was.Flaws != 0 {
+			restored, v = e, c.after(e, l) // An attack and its undoing make no habit.
+		}
+	}
+	return withKeeps(v, keeps), failed
+}
+
+// judgeFirst judges a job's first snapshot by the jobs that it continues.
+func (c *comparison) judgeFirst(ctx context.Context, t trees) (record.Verdict, error) {
+	v := record.Verdict{Judged: true}
+	if c.now.Files <= 1 && c.now.Bytes == 0 { // Only an empty folder or an empty dump is surely wrong.
+		v.Flaws = record.Shrunken
+	}
+	var failed error
+	for _, other := range c.otherJobs {
+		continues, err := t.continues(ctx, &other.previous[0].Snapshot, c.now)
+		if continues {
+			var found record.Verdict
+			found, err = other.judge(ctx, t)
+			found.Follows = 0 // Those are the other job's imports.
+			v = v.Merge(found)
+		}
+		failed = errors.Join(failed, err)
+	}
+	return v, failed
+}
+
+func (c *comparison) oldestFirst() []*earlier {
+	all := slices.Concat(c.kept, c.previous)
+	slices.SortStableFunc(all, func(a, b *earlier) int { return a.Snapshot.Compare(&b.Snapshot) })
+	return all
+}
+
+// after returns a verdict without flaws, whose history is that of e and one more backup.
+func (c *comparison) after(e *earlier, l loss) record.Verdict {
+	v := record.Verdict{Judged: true, Follows: c.follows}
+	for _, p := range c.previous {
+		v.Compared = append(v.Compared, p.ID)
+	}
+	if c.now.Files <= 1 && c.now.Bytes == 0 && e.Verdict.Shrunken() && len(e.Verdict.Keeps) == 0 {
+		v.Flaws = record.Shrunken // The job has been empty from the start.
+	}
+	if c.distant(e) {
+		return v
+	}
+	// A folder that will rotate fills up first, so growth counts too.
+	was, changed := &e.Snapshot, 0.0
+	if !c.now.FarSmaller(was) {
+		growth := 1 - min(1, float64(was.Files+1)/float64(c.now.Files+1), float64(was.Bytes+1)/float64(c.now.Bytes+1))
+		changed = min(1, l.share+min(growth, 0.5))
+	}
+	renewed := append([]byte{byte(100 * changed)}, e.Verdict.Renewed...)
+	v.Backups, v.Renewed = e.Verdict.Backups+1, bytes.TrimRight(renewed[:min(len(renewed), remembered)], "\x00")
+	return v
+}
+
+func (c *comparison) distant(e *earlier) bool {
+	return e.Snapshot.Imported && daysBetween(&e.Snapshot, c.now) >= distantDays
+}
+
+func (e *earlier) recent() bool { return e.backups <= few || e.was.Unread || e.was.Flaws != 0 }
+
+// shrunken reports whether the new snapshot is suddenly far smaller than e. Partial snapshots in between do not make that gradual.
+func (c *comparison) shrunken(e *earlier) bool {
+	return c.now.FarSmaller(&e.Snapshot) && (e.recent() || e.Snapshot.Omitted == 0 && c.previous[0].Snapshot.Omitted > 0)
+}
+
+// weigh decides whether what the new snapshot has lost of e is a flaw, and whether e is kept. v has the new snapshot's history.
+func (c *comparison) weigh(e *earlier, l loss, v record.Verdict) (flaws record.Flaws, keep bool) {
+	was := &e.Snapshot
+	flagged := e.was.Flaws&record.Rewritten != 0
+	// The backups up to e show what is usual. If there are none, those since must, apart from the one that made the loss.
+	past := history{e.Verdict.Renewed, int(e.Verdict.Backups)}
+	if e.late {
+		past = history{v.Renewed, int(v.Backups)}
+	} else if past.backups == 0 {
+		past = history{v.Renewed, e.backups - 1}
+		flagged = flagged && !history{v.Renewed, 1}.explains(l, 1)
+	}
+	unusual := !past.explains(l, e.backups+e.idle) && !c.distant(e)
+	if was.Files < fewFiles && was.Bytes < fewBytes {
+		unusual, l.hollow, l.encrypted = false, false, l.noisier && fitsEncrypted(was, c.now)
+	}
+	suspect := unusual || l.encrypted && e.recent()
+	switch {
+	case l.share >= nearlyAll && (flagged || suspect && l.encrypted || e.recent() && (l.hollow || unusual && past.backups > 0)):
+		return record.Rewritten, true
+	case was.Omitted == 0 && c.now.Omitted > 0:
+		return 0, true
+	case l.share >= much && l.replaced:
+		return 0, suspect && e.backups < many
+	default:
+		return 0, suspect && e.backups < few && l.share >= notable
+	}
+}
+
+// history has the percentages that so many of a job's backups changed, the newest first. Zeros at the end are left out.
+type history struct {
+	renewed []byte
+	backups int
+}
+
+// explains reports whether the job has changed about as much in as many backups before: twice, or once if it is young.
+func (h history) explains(l loss, backups int) bool {
+	const young = 8
+	known := min(h.backups, remembered)
+	span := min(backups, known)
+	enough := 75 * l.share * float64(span) / float64(backups)
+	if l.legible {
+		enough *= 2.0 / 3
+	}
+	times, sum, from := 0, 0.0, 0
+	for i, percent := range h.renewed[:min(len(h.renewed), known)] {
+		if sum += float64(percent); i-from == span {
+			sum -= float64(h.renewed[from])
+			from++
+		}
+		if sum >= enough {
+			times, sum, from = times+1, 0, i+1
+		}
+	}
+	return times >= 2 || times == 1 && known <= max(young, 2*span)
+}
+
+// withKeeps adds the kept snapshots, given oldest first. Of too many, the oldest and the newest stay.
+func withKeeps(v record.Verdict, keeps []*earlier) record.Verdict {
+	var found record.Verdict
+	for _, serious := range []bool{true, false} {
+		var some []record.Kept
+		for _, e := range keeps {
+			if serious == (e.was.Flaws != 0 || e.was.Unread) {
+				some, found.Flaws = append(some, e.was), found.Flaws|e.was.Flaws
+			}
+		}
+		if len(some) > maxKeeps {
+			some = slices.Delete(some, maxKeeps/2, len(some)-maxKeeps/2)
+		}
+		found.Keeps = append(found.Keeps, some...)
+	}
+	return v.Merge(found)
+}

@@ -1,0 +1,247 @@
+package detect
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"path"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+)
+
+// sampleSize is how many chunks stand for any number.
+const sampleSize = 32
+
+// change is the chunks that one snapshot has and another lacks.
+type change struct {
+	by [units]sample
+	// random has a fixed seed, so that all sites draw the same samples.
+	random *rand.Rand
+	last   piece
+}
+
+// piece is one chunk of a change.
+type piece struct {
+	manifest.Item
+	place place
+	// head is the first chunk of its file, or zero if that has not changed.
+	head             chunk.Name
+	weight, priority float64
+
+	// If the piece has gone, moved says that the later snapshot has it elsewhere. successors are the
+	// chunks that may be its edited form, and archive begins a file that may be its compressed form.
+	moved      bool
+	successors []chunk.Name
+	archive    chunk.Name
+}
+
+// place counts the changed files of a folder, and the changed chunks of a file. It stays the same when a series of files is renumbered.
+type place struct {
+	folder      string
+	file, chunk int
+}
+
+// sample is a priority sample (Duffield, Lund and Thorup): the pieces of the highest weight over a random number, and one more.
+type sample struct {
+	total  float64
+	pieces []*piece
+}
+
+func newChange() *change { return &change{random: rand.New(rand.NewPCG(1, 2))} }
+
+// add must be given the items in the order of a diff.
+func (c *change) add(item manifest.Item) *piece {
+	p, sameFile := piece{Item: item, place: place{folder: item.File.Folder.Name}}, item.File == c.last.File
+	switch {
+	case sameFile:
+		p.head, p.place.file, p.place.chunk = c.last.head, c.last.place.file, c.last.place.chunk+1
+	case c.last.File != nil && c.last.File.Folder == item.File.Folder:
+		p.place.file = c.last.place.file + 1
+	}
+	if item.Offset == 0 {
+		p.head = item.Name
+	}
+	c.last = p
+	// A chunk that ends as one of the other version does has been edited. Any file's last chunk ends alike.
+	if !item.Edited || item.Offset+item.Size == item.File.Size {
+		luck := 1 - c.random.Float64()
+		c.by[inBytes].add(&p, float64(item.Size), luck)
+		if renamed := len(item.File.Old) == 0 || item.File.Old[0].Name != item.File.Name; item.Offset == 0 || renamed && !sameFile {
+			c.by[inFiles].add(&p, 1, luck)
+		}
+	}
+	return &c.last
+}
+
+func (s *sample) add(p *piece, weight, luck float64) {
+	s.total += weight
+	at, _ := slices.BinarySearchFunc(s.pieces, weight/luck, func(other *piece, priority float64) int { return cmp.Compare(priority, other.priority) })
+	if at <= sampleSize {
+		drawn := *p
+		drawn.weight, drawn.priority = weight, weight/luck
+		s.pieces = slices.Insert(s.pieces[:min(len(s.pieces), sampleSize)], at, &drawn)
+	}
+}
+
+// matcher finds, among the chunks that have come, what may have become of the sampled ones that have gone.
+type matcher struct {
+	gone    []*piece
+	byName  map[chunk.Name][]*piece
+	byPlace map[place][]*piece
+}
+
+func newMatcher(gone *change) *matcher {
+	m := &matcher{slices.Concat(gone.by[inBytes].pieces, gone.by[inFiles].pieces), map[chunk.Name][]*piece{}, map[place][]*piece{}}
+	for _, p := range m.gone {
+		m.byName[p.Name], m.byPlace[p.place] = append(m.byName[p.Name], p), append(m.byPlace[p.place], p)
+	}
+	return m
+}
+
+func (m *matcher) add(come *piece) {
+	for _, p := range m.byName[come.Name] {
+		p.moved = true
+	}
+	succeed := func(gone []*piece) {
+		for _, p := range gone {
+			if len(p.successors) < manifest.MaxLike && !slices.Contains(p.successors, come.Name) {
+				p.successors = append(p.successors, come.Name)
+			}
+		}
+	}
+	for _, name := range come.Like {
+		succeed(m.byName[name])
+	}
+	succeed(m.byPlace[come.place])
+	delete(m.byPlace, come.place) // Folders of one name must not crowd out the likelier successors.
+	if come.Offset == 0 && compressors[path.Ext(come.File.Name)] != "" {
+		for _, p := range m.gone {
+			if isRotated(p.File.Name, come.File.Name) {
+				p.archive = come.Name
+			}
+		}
+	}
+}
+
+// isRotated reports whether an archive is named after a file, as log.2.gz and log-20270101.xz are after log and log.1.
+func isRotated(file, archive string) bool {
+	if stem, numbered := strings.CutSuffix(strings.TrimRight(file, "0123456789"), "."); numbered {
+		file = stem
+	}
+	rest, found := strings.CutPrefix(archive, file)
+	return found && strings.IndexAny(rest, ".-_") == 0
+}
+
+// mix is an amount of content. Noise neither compresses nor belongs to a file of a well-known format.
+type mix struct{ legible, noise float64 }
+
+func (m mix) total() float64 { return m.legible + m.noise }
+
+// estimate reads the sample, and returns how much of the change is content that the other snapshot has in no form.
+func (s *sample) estimate(ctx context.Context, src chunk.Source) (m mix, err error) {
+	pieces, threshold := s.pieces, 0.0
+	if len(pieces) > sampleSize {
+		pieces, threshold = pieces[:sampleSize], pieces[sampleSize].priority
+	}
+	data, err := read(ctx, src, pieces)
+	if err != nil {
+		return m, err
+	}
+	drawn := 0.0
+	for _, p := range pieces {
+		drawn += max(p.weight, threshold)
+	}
+	for _, p := range pieces {
+		switch amount := max(p.weight, threshold) * s.total / drawn; {
+		case p.moved, p.edited(data), isCompressed(data[p.archive]):
+		case hasFormat(data[p.head]), compresses(data[p.Name]):
+			m.legible += amount
+		default:
+			m.noise += amount
+		}
+	}
+	return m, nil
+}
+
+func read(ctx context.Context, src chunk.Source, pieces []*piece) (map[chunk.Name][]byte, error) {
+	data := map[chunk.Name][]byte{}
+	var names []chunk.Name
+	for _, p := range pieces {
+		for _, name := range append([]chunk.Name{p.Name, p.head, p.archive}, p.successors...) {
+			if !p.moved && !name.IsZero() && !slices.Contains(names, name) {
+				names = append(names, name)
+			}
+		}
+	}
+	if len(names) == 0 {
+		return data, nil
+	}
+	found, err := src.Get(ctx, names)
+	if err != nil {
+		return nil, err
+	}
+	for i, name := range names {
+		if data[name] = found[i]; found[i] == nil {
+			return nil, errUnreadable
+		}
+	}
+	return data, nil
+}
+
+// edited reports whether half of a piece can be found in its successors.
+func (p *piece) edited(data map[chunk.Name][]byte) bool {
+	const probeSize, probes = 24, 16
+	old := data[p.Name]
+	if len(old) < 2*probeSize { // Any edit changes most of it, but leaves text as text.
+		return slices.ContainsFunc(p.successors, func(name chunk.Name) bool { return utf8.Valid(data[name]) == utf8.Valid(old) })
+	}
+	tried, found := 0, 0
+	for i := range probes {
+		probe := old[i*(len(old)-probeSize)/(probes-1):][:probeSize]
+		if bytes.Count(probe, probe[:1]) == probeSize { // Padding is no content.
+			continue
+		}
+		tried++
+		if slices.ContainsFunc(p.successors, func(name chunk.Name) bool { return bytes.Contains(data[name], probe) }) {
+			found++
+		}
+	}
+	return found > 0 && 2*found >= tried
+}
+
+// compresses also holds for text that is too short to compress.
+func compresses(data []byte) bool {
+	return utf8.Valid(data) || len(block.Build([]chunk.Chunk{{Data: data}})[0].Encoded) < len(data)*9/10
+}
+
+// compressors are the formats that hold one file and take no password, by extension, with the bytes that they begin with.
+var compressors = map[string]string{".gz": "\x1f\x8b\x08", ".xz": "\xfd7zXZ\x00", ".zst": "\x28\xb5\x2f\xfd", ".bz2": "BZh", ".lz4": "\x04\x22\x4d\x18"}
+
+func isCompressed(head []byte) bool {
+	for _, magic := range compressors {
+		if bytes.HasPrefix(head, []byte(magic)) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasFormat reports whether a file begins like a well-known binary format, such as a photo's or an archive's.
+func hasFormat(head []byte) bool {
+	if len(head) < 8 {
+		return false
+	}
+	if isCompressed(head) || string(head[4:8]) == "ftyp" || slices.Contains([]string{"II*\x00", "MM\x00*", "fLaC"}, string(head[:4])) {
+		return true // net/http does not know HEIC, TIFF and FLAC.
+	}
+	kind := http.DetectContentType(head)
+	// The signature of a bitmap is so short that noise has it now and then.
+	return kind != "application/octet-stream" && kind != "image/bmp" && !strings.HasPrefix(kind, "text/")
+}
