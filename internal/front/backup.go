@@ -235,7 +235,7 @@ func (f *front) draft(r kv.Reader, req *api.CommitRequest) record.Snapshot {
 		Files: req.Files, Bytes: req.Bytes, Omitted: req.Omitted, Changed: req.Changed, Dropped: req.Dropped, MadeBy: cmp.Or(req.Job, record.JobOf(req.Paths)),
 	}
 	if !req.Time.IsZero() { // Imported history follows nothing.
-		s.Time, s.Imported = req.Time, true
+		s.Time, s.Imported, s.ImportedAt = req.Time, true, s.Time
 		return s
 	}
 	// A parent must be of the same dataset, or a host could pass its snapshot off as another's successor.

@@ -51,6 +51,7 @@ func TestAPolicyWaitsForASiteUntilItIsRetired(t *testing.T) {
 	third := w.backup(a)
 
 	w.refused(a, "would expire nearly everything", "policy", "set", "all", "--host", "*", "--keep-last", "0")
+	w.floorOff(a)
 	w.run(a, "policy", "set", "all", "--host", "*", "--keep-last", "1")
 	w.run(a, "policy", "apply")
 	if listed := w.listed(a); len(listed) != 2 || slices.Contains(listed, first) {

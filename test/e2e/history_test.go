@@ -52,6 +52,7 @@ func TestHistoryIsImportedAfterNewerBackupsInAnyOrder(t *testing.T) {
 		}
 	}
 
+	w.floorOff(w.Sites[0])
 	w.say(0, "policy", "set", "all", "--host", "*", "--keep-yearly", "3")
 	w.say(0, "policy", "apply")
 	for host, want := range map[string]string{

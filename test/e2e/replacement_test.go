@@ -15,6 +15,7 @@ func TestAFullSiteTakesTheSnapshotThatLetsAPolicyMakeRoom(t *testing.T) {
 	w := start(t, 2, 3)
 	large, small := w.Sites[0], w.Sites[1]
 	w.limitCapacity(small, "40MiB") // It holds 36, and keeps 9 of those.
+	w.floorOff(large)
 	w.run(large, "policy", "set", "short", "--host", "db", "--keep-last", "2", "--force")
 	source := t.TempDir()
 	for night, mib := range []int{12, 12, 8} {

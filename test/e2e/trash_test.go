@@ -95,6 +95,7 @@ func TestASnapshotComesBackIfItsSuccessorWasForgottenMeanwhile(t *testing.T) {
 	bad := w.backup(first, "--wait-for", "all")
 	network.Partition(1)
 	w.run(second, "forget", bad)
+	w.floorOff(first)
 	w.run(first, "policy", "set", "all", "--host", "*", "--keep-last", "1")
 	w.eventually("the policy to expire the older one", func() bool {
 		return first.Ask(w.ctx, nil, "policy", "apply") == nil && strings.Contains(string(w.run(first, "trash")), old)

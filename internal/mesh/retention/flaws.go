@@ -13,9 +13,16 @@ const (
 	partial flaws = 1 << iota
 	shrunken
 	rewritten
+	// Only records of versions 2 and 3 have these two.
 	rewrittenAgain
 	unproven
+
+	anyFlaws = ^flaws(0)
 )
+
+// grades are the sets of flaws that a snapshot may have, from the best: none, no worse than partial, and any.
+// The policies and the floor count each snapshot among those of its grade or a better one, so a worse one takes no place from it.
+var grades = []flaws{0, partial, anyFlaws}
 
 func (f flaws) within(other flaws) bool { return f&^other == 0 }
 
@@ -28,8 +35,9 @@ func (f flaws) names() (names []string) {
 	return names
 }
 
-func flawsOf(s *record.Snapshot) (f flaws) {
-	for i, has := range []bool{s.Omitted > 0, s.Shrunken, s.Rewritten, s.Rewritten && s.Unproven, s.Unsettled()} {
+// flawsIf returns the set of the flaws that hold, given in the order of their constants.
+func flawsIf(holds ...bool) (f flaws) {
+	for i, has := range holds {
 		if has {
 			f |= 1 << i
 		}
@@ -37,107 +45,85 @@ func flawsOf(s *record.Snapshot) (f flaws) {
 	return f
 }
 
-// markFlaws finds the flaws of a series, given newest first. A site compares a backup with its ancestors. One
-// that had none, such as an import or a rebuilt site's first, is compared here with the good one before it.
+// grade returns the flaws that a snapshot may have and still take a policy's slot from c.
+func (c *candidate) grade() flaws {
+	if c.old != nil {
+		return c.flaws
+	}
+	return grades[slices.IndexFunc(grades, c.flaws.within)]
+}
+
+// markFlaws finds the flaws of a series, given newest first. An import, or a rebuilt site's first backup, may
+// have been judged before the snapshots that precede it arrived. So its size is compared here with the last good one's.
 func markFlaws(series []*candidate) {
 	var good *record.Snapshot
 	fallen := false // Those that were compared only with a shrunken one are no better.
 	for _, c := range slices.Backward(series) {
 		s := &c.Snapshot
-		c.flaws = flawsOf(s)
-		small := good != nil && s.FarSmaller(good) && (fallen || s.Turnover.Backups() == 0)
+		c.flaws = flawsIf(s.Omitted > 0, c.Verdict.Shrunken(), c.Verdict.Rewritten())
+		compared, firstVersion := !s.Imported && len(c.Verdict.Compared) > 0, false
+		if c.old != nil {
+			// Version 1 says of none what it was compared with, and its successors have been judged since.
+			c.flaws, compared, firstVersion = c.flaws|oldFlaws(c.old), c.old.Turnover > 1, c.old.Turnover == 0
+		}
+		small := good != nil && s.FarSmaller(good) && (fallen || !compared)
 		if small {
 			c.flaws |= shrunken
 		}
-		// Version 1 says of none what it was compared with, and its successors have been judged since.
-		fallen = small && (s.Turnover != 0 || s.Imported)
-		if !c.Expired && (c.flaws == 0 || c.flaws == partial && (good == nil || good.Omitted > 0)) {
+		fallen = small && (!firstVersion || s.Imported)
+		if !c.Expired && c.Verdict.Judged && (c.flaws == 0 || c.flaws == partial && (good == nil || good.Omitted > 0)) {
 			good = s
 		}
 	}
 }
 
-// settle clears the doubt about each snapshot of a series, given newest first, that a good one has since been built on.
-func settle(series []*candidate) {
-	best := map[*candidate]flaws{} // the flaws of each one's best descendant, if that is no worse than partial
-	for _, c := range series {
-		below, found := best[c]
-		if found && below.within(c.flaws) {
-			c.flaws &^= unproven
-		}
-		if c.counts && c.flaws.within(partial) && (!found || c.flaws < below) {
-			below, found = c.flaws, true
-		}
-		for _, a := range c.ancestors {
-			if other, ok := best[a]; found && (!ok || below < other) {
-				best[a] = below
+// objection says why a later snapshot may not take the place of an earlier one. It is empty if it may.
+func objection(later, earlier *candidate) string {
+	s, was := &later.Snapshot, &earlier.Snapshot
+	switch {
+	case later.ignores(earlier):
+		return "no backup has been compared with it since it was imported"
+	case !later.flaws.within(earlier.flaws &^ unproven), later.flaws&shrunken != 0 && s.FarSmaller(was):
+		return "every later snapshot is partial, shrunken, rewritten or not yet known to be good"
+	case s.Changed > 0 && was.Changed == 0:
+		return "it is the last in which no file changed while it was read"
+	}
+	return ""
+}
+
+// keepLastGood keeps the snapshots that the verdict on the newest of each branch names. They may be of any of the series.
+func keepLastGood(jobs [][]*candidate) {
+	named := map[record.ID]bool{}
+	for _, series := range jobs {
+		followed := ancestorsOf(series, func(c *candidate) bool { return c.counts })
+		for _, c := range series {
+			for _, k := range c.Verdict.Keeps {
+				named[k.ID] = named[k.ID] || !c.Expired && !followed[c]
 			}
 		}
 	}
-}
-
-// mayReplace reports whether c is known to be no worse than an older snapshot.
-func (c *candidate) mayReplace(old *candidate) bool {
-	s, was := &c.Snapshot, &old.Snapshot
-	lacksMore := fallsShort(s, was) || c.spares(old)
-	spoils := s.Spoiling > 0 && was.Spoiling == 0 || s.Renewal.Unusual > 0 && was.Renewal.Unusual == 0
-	return c.flaws.within(old.flaws&^unproven) && !lacksMore && !spoils && !c.ignores(old) && (c.flaws&shrunken == 0 || !s.FarSmaller(was))
-}
-
-// spares reports whether c must leave old its place. One that it names for unread files answers for
-// the earlier ones, as long as it is at every site and beyond doubt, and c had room to name them too.
-// One for returned files need not be beyond doubt, since its own doubt keeps another snapshot.
-func (c *candidate) spares(old *candidate) bool {
-	if c.Snapshot.MaySpareMore() {
-		return c.Snapshot.IsSparing(old.spared())
-	}
-	return slices.ContainsFunc(c.Snapshot.Spares, func(k record.Spared) bool {
-		answers := func(n *candidate) bool {
-			sound := n.flaws.within(partial) && n.Snapshot.Spoiling == 0 && n.Snapshot.Renewal.Unusual == 0
-			return n.ID == k.ID && n != old && n.counts && (k.Returned || k.Unread() && sound)
-		}
-		return k.Covers(old.spared()) && !slices.ContainsFunc(c.named, answers)
-	})
-}
-
-func (c *candidate) spared() record.Spared { return record.SparedOf(c.ID, &c.Snapshot, 0) }
-
-// fallsShort reports whether s is partial, and a tenth smaller than was.
-// A whole source that is missing counts as one omission, so the counts tell nothing.
-func fallsShort(s, was *record.Snapshot) bool {
-	return s.Omitted > 0 && (s.Files < was.Files-was.Files/10 || s.Bytes < was.Bytes-was.Bytes/10)
-}
-
-// mayOmitFrom reports whether old, rather than the next or a later one, may be the last with files that c could not read.
-// Before version 3, no record rules that out.
-func (c *candidate) mayOmitFrom(old, next *candidate) bool {
-	return c.Snapshot.Omitted > 0 && c.Snapshot.MadeBy == record.Job{} ||
-		slices.ContainsFunc(c.Snapshot.Spares, func(k record.Spared) bool {
-			return k.Unread() && k.Covers(old.spared()) && !k.Covers(next.spared())
-		})
-}
-
-// withFuller returns a series, given newest first, and its rest from each point after which the job could
-// read a tenth less, so that the smaller snapshots take no slots there. Files that were deleted make no such point.
-func withFuller(series []dated) [][]dated {
-	all := [][]dated{series}
-	for i := 1; i < len(series); i++ {
-		if c := series[i]; fallsShort(&series[i-1].Snapshot, &c.Snapshot) && series[0].mayOmitFrom(c.candidate, series[i-1].candidate) {
-			all = append(all, series[i:])
+	for _, c := range slices.Concat(jobs...) {
+		if named[c.ID] {
+			c.keep("it is the last good one from before a sudden change")
 		}
 	}
-	return all
 }
 
-// successor returns the nearest kept descendant that may replace c, or nil.
-func (c *candidate) successor() *candidate {
-	seen := map[*candidate]bool{}
-	for todo := slices.Clone(c.heirs); len(todo) > 0; todo = todo[1:] {
-		if heir := todo[0]; heir.mayReplace(c) {
-			return heir
-		} else if !seen[heir] {
-			seen[heir], todo = true, append(todo, heir.heirs...)
+// keepDropped keeps the snapshot before a backup that could neither read some files nor carry them forward, until a
+// later one reads everything. That backup stays too, since only its record tells of the loss.
+func keepDropped(series []*candidate) {
+	mended := ancestorsOf(series, func(c *candidate) bool { return c.counts && c.flaws == 0 })
+	wanted := map[*candidate]bool{}
+	for _, c := range series {
+		lost := c.Snapshot.Dropped > 0 && !c.Expired && !mended[c]
+		if lost {
+			c.keep("it is the first without some files that could not be read")
+		}
+		if wanted[c] {
+			c.keep("it is the last with some files that could not be read since")
+		}
+		for _, a := range c.ancestors {
+			wanted[a] = wanted[a] || lost || wanted[c] && !c.counts
 		}
 	}
-	return nil
 }

@@ -13,15 +13,19 @@ func linkImports(all []*candidate) {
 	if first < 0 {
 		return
 	}
-	for i, c := range all {
+	linked := map[*candidate]*candidate{}
+	for i, c := range slices.Backward(all) {
 		imports := all[max(first, i+1):]
 		if at := sort.Search(len(imports), func(at int) bool { return !imports[at].corrected.After(c.corrected) }); at < len(imports) {
-			c.ancestors = append(c.ancestors, imports[at])
+			if linked[c] = imports[at]; !slices.ContainsFunc(c.ancestors, func(a *candidate) bool { return linked[a] == imports[at] }) {
+				c.ancestors = append(c.ancestors, imports[at])
+			}
 		}
 	}
 }
 
-// ignores reports that c is a backup that was never compared with old, which is a good import.
-func (c *candidate) ignores(old *candidate) bool {
-	return !c.Snapshot.Imported && old.Snapshot.Imported && !old.Snapshot.Suspect() && !old.Snapshot.Unsettled() && c.Snapshot.Follows < old.Snapshot.Time.Unix()
+// ignores reports that c is a backup that was never compared with a good import.
+func (c *candidate) ignores(earlier *candidate) bool {
+	good := earlier.Verdict.Flaws == 0 && (earlier.old == nil || oldFlaws(earlier.old) == 0)
+	return !c.Snapshot.Imported && earlier.Snapshot.Imported && good && c.Verdict.Follows < earlier.Snapshot.Time.Unix()
 }

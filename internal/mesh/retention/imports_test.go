@@ -21,7 +21,7 @@ func TestImportedHistoryIsKeptByItsDates(t *testing.T) {
 				h[i].Snapshot.Imported, h[i].Snapshot.Order, h[i].Ancestors, h[i].Arrived = true, 0, nil, 69*day-time.Hour
 			}
 			if imported < len(h) {
-				h[69].Snapshot.Follows = h[imported-1].Snapshot.Time.Unix()
+				h[69].Verdict.Follows = h[imported-1].Snapshot.Time.Unix()
 				h[imported].Ancestors = nil
 			}
 			if got := kept(h.judged(time.UTC, 0, policy)); !slices.Equal(got, want) {
@@ -39,7 +39,7 @@ func TestAnImportGivesWayToNoBackupThatCameBeforeIt(t *testing.T) {
 				h[i].Snapshot.Imported, h[i].Snapshot.Order, h[i].Arrived, h[i+1].Ancestors = true, 0, arrived, nil
 			}
 			if known > 0 {
-				h[2].Snapshot.Follows = h[known-1].Snapshot.Time.Unix()
+				h[2].Verdict.Follows = h[known-1].Snapshot.Time.Unix()
 			}
 			if got := kept(h.judged(time.UTC, 0, api.Policy{Keep: counts{api.Last: 1}})); !slices.Equal(got, want) {
 				t.Errorf("with %d imports known to the backup, which arrived after %s, kept %v, want %v", known, arrived, got, want)

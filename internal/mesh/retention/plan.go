@@ -23,6 +23,7 @@ type planner struct {
 	// zones has several if they were set at sites that were apart.
 	zones   []*time.Location
 	members []string
+	floor   api.Floor
 	// now is the date by most sites' clocks, and elapsed the catalog's Elapsed.
 	now     time.Time
 	elapsed time.Duration
@@ -32,98 +33,119 @@ type planner struct {
 	unread [][]catalog.Entry
 }
 
-// candidate is a snapshot under judgement.
+// candidate is a snapshot that a plan decides on.
 type candidate struct {
-	catalog.Entry
+	member
+	// place is its index in its series.
+	place     int
 	ancestors []*candidate
-	// named are those that its Spares name.
+	// old is its record, if that is of versions 1 to 3, and named are the snapshots that this names.
+	old   *record.OldSnapshot
 	named []*candidate
 
 	dating
 	flaws flaws
-	// counts means that every site lists it, and that it has not expired.
+	// counts means that every site lists it, that it has been judged, and that it has not expired.
 	counts bool
 
-	reasons []string
-	// heirs are its nearest descendants that count and are kept.
-	heirs []*candidate
+	// It stays if it has reasons, and otherwise gives way to its successor.
+	reasons   []string
+	successor *candidate
+	// floor means that only the floor keeps it.
+	floor bool
+	// neighbours are the snapshots on either side that let the floor do without it.
+	neighbours []record.ID
 }
 
-// verdict is the judgement of an unexpired snapshot. It is kept if successor is zero.
-type verdict struct {
+func (c *candidate) kept() bool { return len(c.reasons) > 0 }
+
+func (c *candidate) keep(reason string) {
+	if !slices.Contains(c.reasons, reason) {
+		c.reasons = append(c.reasons, reason)
+	}
+}
+
+// decision is what becomes of an unexpired snapshot. It is kept if successor is zero.
+type decision struct {
 	api.Verdict
 	successor record.ID
 }
 
-// plan judges a dataset's snapshots, given newest first as the catalog has
+// plan decides on a dataset's snapshots, given newest first as the catalog has
 // them, by the policies that cover it.
-func (p *planner) plan(policies []*policy, entries []catalog.Entry) (verdicts []verdict) {
-	for _, series := range p.byJob(entries) {
-		verdicts = append(verdicts, p.planSeries(policies, series)...)
-	}
-	return verdicts
+func (p *planner) plan(policies []*policy, entries []catalog.Entry) []decision {
+	return p.decisions(p.planJobs(policies, p.byJob(entries)...))
 }
 
-// planSeries judges the snapshots of one job.
-func (p *planner) planSeries(policies []*policy, entries []catalog.Entry) []verdict {
-	all := p.examine(entries)
-	for _, line := range p.timelines(all) {
-		// Each kind of snapshot is counted among those that are no worse, so that a worse one takes no slot from it.
-		for kind := range unproven << 1 {
-			if !slices.ContainsFunc(line, func(c dated) bool { return c.flaws == kind }) {
-				continue
+// planJobs gives each snapshot of some jobs of a dataset either reasons to stay or a successor.
+func (p *planner) planJobs(policies []*policy, members ...[]member) (jobs [][]*candidate) {
+	for _, series := range members {
+		jobs = append(jobs, p.examine(series))
+	}
+	keepLastGood(jobs)
+	for _, series := range jobs {
+		p.fillSlots(policies, series)
+		keepDropped(series)
+		keepMarked(series)
+		line := succession{}
+		for _, c := range series {
+			if !c.Expired {
+				p.findSuccessor(c, line)
 			}
-			series := slices.DeleteFunc(slices.Clone(line), func(c dated) bool { return !c.flaws.within(kind) })
-			for _, rest := range withFuller(series) {
-				for _, policy := range policies {
-					p.keep(policy, rest, kind)
-				}
-			}
+			line.add(c, c.counts && c.kept())
+		}
+		if floorIsOn(p.floor, series[0].Snapshot.Host) {
+			keepFloor(series, p.now)
 		}
 	}
-
-	var verdicts []verdict
-	for _, c := range all {
-		if !c.Expired {
-			verdicts = append(verdicts, p.judge(c))
-		}
-		heirs := c.heirs
-		if c.counts && len(c.reasons) > 0 {
-			heirs = []*candidate{c}
-		}
-		for _, a := range c.ancestors {
-			for _, heir := range heirs {
-				if !slices.Contains(a.heirs, heir) {
-					a.heirs = slices.Insert(a.heirs, 0, heir)
-				}
-			}
-		}
-	}
-	return verdicts
+	return jobs
 }
 
 // examine works out how far each snapshot can be trusted.
-func (p *planner) examine(entries []catalog.Entry) []*candidate {
-	all, byID := make([]*candidate, len(entries)), map[record.ID]*candidate{}
-	for i, e := range slices.Backward(entries) {
-		c := &candidate{Entry: e, counts: !e.Expired && len(p.missing(&e)) == 0}
-		all[i], byID[e.ID] = c, c
-		for _, k := range e.Snapshot.Spares {
-			if a := byID[k.ID]; a != nil {
-				c.named = append(c.named, a)
+func (p *planner) examine(members []member) []*candidate {
+	all, byID := make([]*candidate, len(members)), map[record.ID]*candidate{}
+	for i, m := range slices.Backward(members) {
+		c := &candidate{member: m, place: i, old: m.Snapshot.Old(), counts: !m.Expired && m.Verdict.Judged && len(p.missing(&m.Entry)) == 0}
+		link := func(to *[]*candidate, id record.ID) {
+			if earlier := byID[id]; earlier != nil {
+				*to = append(*to, earlier)
 			}
 		}
-		for _, id := range e.Ancestors {
-			if a := byID[id]; a != nil {
-				c.ancestors = append(c.ancestors, a)
+		for _, id := range m.Ancestors {
+			link(&c.ancestors, id)
+		}
+		if c.old != nil {
+			for _, k := range c.old.Spares {
+				link(&c.named, k.ID)
 			}
 		}
+		all[i], byID[m.ID] = c, c
 	}
 	p.examineDates(all)
 	linkImports(all)
 	markFlaws(all)
-	settle(all)
+	clearUnproven(all)
 	return all
+}
+
+// fillSlots keeps what the policies' rules ask for.
+func (p *planner) fillSlots(policies []*policy, all []*candidate) {
+	for _, line := range p.timelines(all) {
+		done := map[flaws]bool{}
+		for _, c := range line {
+			grade := c.grade()
+			if done[grade] {
+				continue
+			}
+			done[grade] = true
+			series := slices.DeleteFunc(slices.Clone(line), func(c dated) bool { return !c.flaws.within(grade) })
+			for _, start := range append([]int{0}, oldStarts(series)...) {
+				for _, policy := range policies {
+					p.keep(policy, series[start:], grade)
+				}
+			}
+		}
+	}
 }
 
 // missing returns the members that do not list a snapshot.
@@ -132,11 +154,11 @@ func (p *planner) missing(e *catalog.Entry) []string {
 }
 
 // keep runs a policy's rules over a series, newest first, and gives reasons to
-// those that it keeps of one kind.
-func (p *planner) keep(policy *policy, series []dated, kind flaws) {
+// those that it keeps of one grade.
+func (p *planner) keep(policy *policy, series []dated, grade flaws) {
 	because := func(c dated, rule string) {
-		if reason := policy.Name + ": " + strings.TrimSpace(rule); c.flaws == kind && !slices.Contains(c.reasons, reason) {
-			c.reasons = append(c.reasons, reason)
+		if c.grade() == grade {
+			c.keep(policy.Name + ": " + strings.TrimSpace(rule))
 		}
 	}
 	for _, period := range api.Periods() {
@@ -193,44 +215,48 @@ func standIns(period api.Period, series []dated) iter.Seq2[dated, string] {
 	}
 }
 
-// judge decides on a snapshot whose descendants have been judged.
-func (p *planner) judge(c *candidate) verdict {
-	successor := c.successor()
+// findSuccessor finds the snapshot that c gives way to, or else the reason why it stays. Its descendants must be in the line.
+func (p *planner) findSuccessor(c *candidate, line succession) {
 	if c.Held {
-		c.reasons = append(c.reasons, "held")
+		c.keep("held")
 	}
 	if c.Undeleted != 0 && p.elapsed-c.Undeleted < reprieve {
-		c.reasons = append(c.reasons, "undeleted in the last 7 days")
+		c.keep("undeleted in the last 7 days")
+	}
+	if missing := p.missing(&c.Entry); len(missing) > 0 {
+		c.keep("not yet at " + strings.Join(missing, ", "))
+	}
+	if c.Verdict.Pending() {
+		c.keep("not yet judged")
 	}
 	switch {
-	case !c.counts:
-		c.reasons = append(c.reasons, "not yet at "+strings.Join(p.missing(&c.Entry), ", "))
-	case len(c.reasons) > 0:
-	case len(c.heirs) == 0:
-		c.reasons = []string{"no later snapshot builds on it with the same paths"}
-	case successor == nil && !slices.ContainsFunc(c.heirs, func(heir *candidate) bool { return !heir.ignores(c) }):
-		c.reasons = []string{"no backup has been compared with it since it was imported"}
-	case successor == nil && !slices.ContainsFunc(c.heirs, func(heir *candidate) bool { return !heir.spares(c) }):
-		c.reasons = []string{"it has files that later ones lack, or that may have been encrypted"}
-	case successor == nil:
-		c.reasons = []string{"every later snapshot is partial, shrunken, rewritten or not yet known to be good"}
+	case c.kept():
+	case len(line[c]) == 0:
+		c.keep("no later snapshot builds on it with the same paths")
+	default:
+		if c.successor = line.find(c, func(heir *candidate) bool { return objection(heir, c) == "" }); c.successor == nil {
+			c.keep(objection(line[c][0], c))
+		}
 	}
+}
 
-	v := verdict{Verdict: api.Verdict{Brief: api.BriefOf(c.ID, &c.Snapshot), Keep: len(c.reasons) > 0, Reasons: c.reasons}}
-	if !v.Keep {
-		v.successor, v.Reasons = successor.ID, []string{"gives way to " + successor.ID.Short()}
+func (p *planner) decisions(jobs [][]*candidate) (all []decision) {
+	for _, c := range slices.Concat(jobs...) {
+		if c.Expired {
+			continue
+		}
+		d := decision{Verdict: api.Verdict{Brief: api.BriefOf(c.ID, &c.Snapshot), Keep: c.kept(), Reasons: c.reasons}}
+		if !d.Keep {
+			d.successor, d.Reasons = c.successor.ID, []string{"gives way to " + c.successor.ID.Short()}
+		}
+		d.Reasons = slices.Concat(d.Reasons, c.remarks(p.zones[0]))
+		all = append(all, d)
 	}
-	v.Reasons = slices.Concat(v.Reasons, c.remarks(p.zones[0]))
-	return v
+	return all
 }
 
 func (c *candidate) remarks(zone *time.Location) []string {
 	remarks := c.flaws.names()
-	if c.Snapshot.Spoiling > 0 {
-		remarks = append(remarks, "has files that may have been encrypted")
-	} else if c.Snapshot.Renewal.Unusual > 0 {
-		remarks = append(remarks, "has replaced unusually many files that don't compress")
-	}
 	if c.future {
 		remarks = append(remarks, "dated in the future")
 	} else if c.behind {

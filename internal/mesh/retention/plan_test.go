@@ -13,8 +13,6 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
-const day = 24 * time.Hour
-
 var monday = time.Date(2026, time.January, 5, 2, 0, 0, 0, time.UTC)
 
 // history is a dataset's snapshots, oldest first.
@@ -27,22 +25,24 @@ func nights(n int) history {
 		h[i] = catalog.Entry{
 			ID: record.ID{1, byte(i >> 8), byte(i)}, Sites: []string{"a", "b"}, Listed: true, Arrived: time.Duration(i) * day,
 			Snapshot: record.Snapshot{Order: uint64(i + 1), Time: monday.Add(time.Duration(i) * day)},
+			Verdict:  record.Verdict{Judged: true},
 		}
 		if i > 0 {
-			h[i].Ancestors = []record.ID{h[i-1].ID}
+			h[i].Ancestors, h[i].Verdict.Compared = []record.ID{h[i-1].ID}, []record.ID{h[i-1].ID}
 		}
 	}
 	return h
 }
 
 // judged returns the verdicts on the day after the last night, by a clock that is ahead by so much.
-func (h history) judged(zone *time.Location, ahead time.Duration, policies ...api.Policy) []verdict {
+func (h history) judged(zone *time.Location, ahead time.Duration, policies ...api.Policy) []decision {
 	return h.judgedBy(h.planner(zone, ahead, policies...))
 }
 
 func (h history) planner(zone *time.Location, ahead time.Duration, policies ...api.Policy) *planner {
 	elapsed := time.Duration(len(h)) * day
 	p := &planner{zones: []*time.Location{zone}, members: []string{"a", "b"}, now: monday.Add(elapsed + ahead), elapsed: elapsed, jobs: &oldJobs{}}
+	p.floor = api.Floor{{Hosts: "*", On: false}} // floor_test.go turns it on.
 	for _, source := range policies {
 		source.Name, source.Hosts = "p", []string{"*"}
 		compiled, err := compile(source)
@@ -54,7 +54,7 @@ func (h history) planner(zone *time.Location, ahead time.Duration, policies ...a
 	return p
 }
 
-func (h history) judgedBy(p *planner) []verdict {
+func (h history) judgedBy(p *planner) []decision {
 	newestFirst := slices.Clone(h)
 	slices.Reverse(newestFirst)
 	return p.plan(p.policies, newestFirst)
@@ -62,7 +62,7 @@ func (h history) judgedBy(p *planner) []verdict {
 
 func night(id record.ID) int { return int(id[1])<<8 | int(id[2]) }
 
-func kept(verdicts []verdict) (nights []int) {
+func kept(verdicts []decision) (nights []int) {
 	for _, v := range slices.Backward(verdicts) {
 		if v.Keep {
 			nights = append(nights, night(v.ID))
@@ -76,46 +76,18 @@ type (
 	spans  = map[api.Period]string
 )
 
-// readsLess has all nights but the first save far fewer files, with those counts of omissions.
-func readsLess(first, later uint64) func(history) {
-	return func(h history) {
-		for i := range h {
-			h[i].Snapshot.Omitted, h[i].Snapshot.Files = later, 60
-		}
-		h[0].Snapshot.Omitted, h[0].Snapshot.Files = first, 99
-	}
-}
-
-// sparesThird makes all nights partial. After the third they have only so many of 100 files, and spare it for these reasons.
-func sparesThird(files uint64, doubted ...uint32) func(history) {
-	return func(h history) {
-		for i := range h {
-			s := &h[i].Snapshot
-			if s.MadeBy, s.Omitted, s.Files = (record.Job{1}), 1, 100; i > 2 {
-				s.Files = files
-				for _, backups := range doubted {
-					s.Spares = append(s.Spares, record.SparedOf(h[2].ID, &h[2].Snapshot, backups))
-				}
-			}
-		}
-	}
-}
-
-// sparesLast has one more file unreadable on each night up to some night, and each snapshot spare the last few for that.
-func sparesLast(few, until int) func(history) {
-	return func(h history) {
-		sparesThird(100)(h)
-		for i := range h {
-			end := min(i, until)
-			for _, e := range h[max(0, end-few):end] {
-				h[i].Snapshot.Spares = append(h[i].Snapshot.Spares, record.SparedOf(e.ID, &e.Snapshot, 0))
-			}
-		}
-	}
-}
-
 func TestWhatIsKept(t *testing.T) {
 	daily3 := api.Policy{Keep: counts{api.Daily: 3}}
+	last1 := api.Policy{Keep: counts{api.Last: 1}}
+	// The first nights are partial, and the fourth drops so many items.
+	drops := func(items uint64, partialNights int) func(history) {
+		return func(h history) {
+			for i := range partialNights {
+				h[i].Snapshot.Omitted = 1
+			}
+			h[3].Snapshot.Dropped = items
+		}
+	}
 	redate := func(by time.Duration, nights ...int) func(history) {
 		return func(h history) {
 			for _, i := range nights {
@@ -157,29 +129,9 @@ func TestWhatIsKept(t *testing.T) {
 			nights: 20, policy: daily3, want: []int{2, 3, 4, 17, 18, 19},
 			change: func(h history) {
 				for i := 5; i < len(h); i++ {
-					h[i].Snapshot.Shrunken = true
+					h[i].Verdict.Flaws = record.Shrunken
 				}
 			},
-		},
-		"files turn to noise bit by bit": {
-			nights: 20, policy: daily3, want: []int{4, 17, 18, 19},
-			change: func(h history) {
-				for i := 5; i < len(h); i++ {
-					h[i].Snapshot.Spoiling = uint32(i - 4)
-				}
-			},
-		},
-		"files that can't be judged are replaced, and later others turn to noise": {
-			nights: 20, policy: daily3, want: []int{4, 9, 17, 18, 19},
-			change: func(h history) {
-				for i := 5; i < len(h); i++ {
-					h[i].Snapshot.Renewal.Unusual, h[i].Snapshot.Spoiling = uint32(i-4), uint32(max(0, i-9))
-				}
-			},
-		},
-		"and that comes to an end": {
-			nights: 20, policy: daily3, want: []int{17, 18, 19},
-			change: func(h history) { h[5].Snapshot.Spoiling, h[6].Snapshot.Spoiling = 1, 2 },
 		},
 		"partial nights take no slot from whole ones": {
 			nights: 8, policy: daily3, want: []int{3, 4, 5, 6, 7},
@@ -211,57 +163,17 @@ func TestWhatIsKept(t *testing.T) {
 				}
 			},
 		},
-		"version 1 missed a shrinking": {
-			nights: 8, policy: api.Policy{Keep: counts{api.Last: 1}}, want: []int{2, 7},
-			change: func(h history) { h[1].Snapshot.Files, h[2].Snapshot.Files = 100, 100 },
-		},
 		"rewritten": {
 			nights: 5, policy: api.Policy{Keep: counts{api.Last: 1}}, want: []int{2, 4},
-			change: func(h history) { h[3].Snapshot.Rewritten, h[4].Snapshot.Rewritten = true, true },
+			change: func(h history) { h[3].Verdict.Flaws, h[4].Verdict.Flaws = record.Rewritten, record.Rewritten },
 		},
 		"a host that is always partial": {
 			nights: 6, policy: api.Policy{Keep: counts{api.Last: 1}}, want: []int{2, 5},
 			change: func(h history) {
 				for i := range h {
-					h[i].Snapshot.Omitted, h[i].Snapshot.Rewritten = 1, i > 2
-				}
-			},
-		},
-		"and then can read far less": {
-			nights: 4, policy: api.Policy{Keep: counts{api.Last: 1}}, want: []int{0, 3},
-			change: readsLess(1, 40),
-		},
-		"and then can't find the source that had the unreadable files": {
-			nights: 4, policy: api.Policy{Keep: counts{api.Last: 1}}, want: []int{0, 3},
-			change: readsLess(2, 1),
-		},
-		"a small folder can't be read": {nights: 8, policy: daily3, want: []int{2, 5, 6, 7}, change: sparesThird(99, 0)},
-		"a large one takes no slots":   {nights: 8, policy: daily3, want: []int{0, 1, 2, 5, 6, 7}, change: sparesThird(70, 0)},
-		"unless it was deleted":        {nights: 8, policy: daily3, want: []int{2, 5, 6, 7}, change: sparesThird(70)},
-		"even during a doubt":          {nights: 8, policy: daily3, want: []int{2, 5, 6, 7}, change: sparesThird(70, 4)},
-		"or before another file was locked": {
-			nights: 8, policy: daily3, want: []int{2, 5, 6, 7},
-			change: func(h history) {
-				sparesThird(70)(h)
-				h[7].Snapshot.Spares = []record.Spared{record.SparedOf(h[6].ID, &h[6].Snapshot, 0)}
-			},
-		},
-		"another file is locked each night":  {nights: 8, policy: daily3, want: []int{5, 6, 7}, change: sparesLast(1, 8)},
-		"a full list may have left some out": {nights: 14, policy: daily3, want: []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 11, 12, 13}, change: sparesLast(8, 9)},
-		"the spared one is forgotten": {
-			nights: 8, policy: daily3, want: []int{1, 5, 6, 7},
-			change: func(h history) { sparesThird(99, 0)(h); h[2].Expired = true },
-		},
-		"the folder can be read again": {
-			nights: 8, policy: daily3, want: []int{5, 6, 7},
-			change: func(h history) { sparesThird(70, 0)(h); h[7].Snapshot.Spares, h[7].Snapshot.Files = nil, 100 },
-		},
-		"version 2 does not say what is missing": {
-			nights: 8, policy: daily3, want: []int{0, 1, 2, 5, 6, 7},
-			change: func(h history) {
-				sparesThird(70)(h)
-				for i := range h {
-					h[i].Snapshot.MadeBy = record.Job{}
+					if h[i].Snapshot.Omitted = 1; i > 2 {
+						h[i].Verdict.Flaws = record.Rewritten
+					}
 				}
 			},
 		},
@@ -269,30 +181,34 @@ func TestWhatIsKept(t *testing.T) {
 			nights: 4, policy: api.Policy{Keep: counts{api.Last: 1}}, want: []int{0, 1, 3},
 			change: func(h history) {
 				h[0].Snapshot.Files, h[1].Snapshot.Files = 100, 40
-				h[1].Snapshot.Shrunken, h[2].Snapshot.Shrunken, h[3].Snapshot.Shrunken = true, true, true
+				h[1].Verdict.Flaws, h[2].Verdict.Flaws, h[3].Verdict.Flaws = record.Shrunken, record.Shrunken, record.Shrunken
 			},
 		},
-		"unproven ones take no one's place": {
-			nights: 4, policy: api.Policy{Keep: counts{api.Last: 1}}, want: []int{1, 2, 3},
-			change: func(h history) { h[2].Snapshot.Unproven, h[3].Snapshot.Unproven = true, true },
+		"a shrinking that a rebuilt site could not see": {
+			nights: 6, policy: last1, want: []int{2, 5},
+			change: func(h history) { h[1].Snapshot.Files, h[2].Snapshot.Files, h[3].Verdict.Compared = 100, 100, nil },
 		},
-		"rewritten, and then again": {
-			nights: 6, policy: api.Policy{Keep: counts{api.Last: 1}}, want: []int{0, 2, 5},
+		"nothing gives way to a snapshot that is not yet judged": {
+			nights: 5, policy: last1, want: []int{2, 3, 4},
+			change: func(h history) { h[3].Verdict, h[4].Verdict = record.Verdict{}, record.Verdict{} },
+		},
+		"the newest verdict names a snapshot": {
+			nights: 6, policy: last1, want: []int{2, 5},
 			change: func(h history) {
-				for i := 1; i < len(h); i++ {
-					h[i].Snapshot.Rewritten, h[i].Snapshot.Unproven = true, i > 2
-				}
+				h[4].Verdict.Keeps, h[5].Verdict.Keeps = []record.Kept{{ID: h[1].ID}}, []record.Kept{{ID: h[2].ID}}
 			},
 		},
-		"an accepted second backup": {
-			nights: 8, policy: api.Policy{Keep: counts{api.Last: 1}}, want: []int{5, 7},
-			change: func(h history) {
-				for i := 1; i < len(h); i++ {
-					h[i].Snapshot.Turnover, h[i].Snapshot.Shrunken = 0b11<<(i-1), i > 5
-				}
-				h[0].Expired, h[1].Expired = true, true
-			},
+		"so does the newest that is at every site": {
+			nights: 6, policy: last1, want: []int{1, 4, 5},
+			change: func(h history) { h[4].Verdict.Keeps, h[5].Sites = []record.Kept{{ID: h[1].ID}}, []string{"a"} },
 		},
+		"files change while they are read": {
+			nights: 6, policy: last1, want: []int{2, 5},
+			change: func(h history) { h[3].Snapshot.Changed, h[4].Snapshot.Changed, h[5].Snapshot.Changed = 1, 1, 1 },
+		},
+		"unreadable files are carried forward": {nights: 8, policy: last1, want: []int{7}, change: drops(0, 8)},
+		"some could not be":                    {nights: 8, policy: last1, want: []int{2, 3, 7}, change: drops(1, 8)},
+		"until all can be read again":          {nights: 8, policy: last1, want: []int{7}, change: drops(1, 7)},
 		"empty imports": {
 			nights: 6, policy: api.Policy{Keep: counts{api.Last: 1}}, want: []int{2, 5},
 			change: func(h history) {
@@ -300,22 +216,6 @@ func TestWhatIsKept(t *testing.T) {
 					h[i].Snapshot.Imported, h[i].Snapshot.Order, h[i].Ancestors, h[i].Snapshot.Files = true, 0, nil, uint64(100-i/3*100)
 				}
 			},
-		},
-		"a shrinking that its site could not see": {
-			nights: 6, policy: api.Policy{Keep: counts{api.Last: 1}}, want: []int{2, 5},
-			change: func(h history) {
-				for i := range h {
-					h[i].Snapshot.Turnover, h[i].Snapshot.Files = 1<<(i%3), uint64(100-i/3*99)
-				}
-			},
-		},
-		"a second backup that replaced the first": {
-			nights: 2, policy: api.Policy{Keep: counts{api.Last: 1}}, want: []int{0, 1},
-			change: func(h history) { h[1].Snapshot.Turnover = 0b11 },
-		},
-		"and a third that shows it to be usual": {
-			nights: 3, policy: api.Policy{Keep: counts{api.Last: 2}}, want: []int{1, 2},
-			change: func(h history) { h[1].Snapshot.Turnover, h[2].Snapshot.Turnover = 0b11, 0b111 },
 		},
 		"one night years ahead":       {nights: 10, policy: daily3, change: redate(years, 8), want: []int{6, 7, 8, 9}},
 		"the last one years ahead":    {nights: 10, policy: api.Policy{Within: spans{api.Last: "3d"}}, change: redate(years, 9), want: []int{6, 7, 8, 9}},
@@ -403,7 +303,10 @@ func TestEveryExpiryHasAWorthySuccessor(t *testing.T) {
 		ancestors := make([]uint64, len(h))
 		for i := range h {
 			e, rarely := &h[i], func(what string) bool { return rapid.IntRange(0, 4).Draw(t, what) == 4 }
-			e.Expired, e.Snapshot.Shrunken, e.Ancestors = rarely("expired"), rarely("shrunken"), nil
+			e.Expired, e.Ancestors = rarely("expired"), nil
+			if rarely("shrunken") {
+				e.Verdict.Flaws = record.Shrunken
+			}
 			if rarely("not copied") {
 				e.Sites = e.Sites[:1]
 			}
@@ -422,7 +325,7 @@ func TestEveryExpiryHasAWorthySuccessor(t *testing.T) {
 		for _, v := range verdicts {
 			old, successor := night(v.ID), night(v.successor)
 			if !v.Keep && (ancestors[successor]&(1<<old) == 0 || !slices.Contains(kept(verdicts), successor) ||
-				len(h[successor].Sites) < 2 || len(h[old].Sites) < 2 || h[successor].Snapshot.Shrunken && !h[old].Snapshot.Shrunken) {
+				len(h[successor].Sites) < 2 || len(h[old].Sites) < 2 || h[successor].Verdict.Shrunken() && !h[old].Verdict.Shrunken()) {
 				t.Fatalf("night %d gives way to night %d", old, successor)
 			}
 		}

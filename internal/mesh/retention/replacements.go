@@ -71,7 +71,7 @@ func (t *Retention) Replacements(ctx context.Context) (best []catalog.Replacemen
 
 // replacements tries two of a job's snapshots that the site lacks: the newest, which takes
 // the place of most, and the oldest, which brings least. added has what each backup stored.
-func (p *planner) replacements(policies []*policy, series []catalog.Entry, added map[record.ID]uint64) (found []replacement) {
+func (p *planner) replacements(policies []*policy, series []member, added map[record.ID]uint64) (found []replacement) {
 	var lacking []int
 	for i, e := range series {
 		if !e.Listed && !e.Expired && !e.Lost() {
@@ -124,7 +124,7 @@ func (p *planner) replacements(policies []*policy, series []catalog.Entry, added
 }
 
 // nextKept returns the place of the nearest later snapshot than that at from which the site will have, once it has that at fetched.
-func nextKept(series []catalog.Entry, from, fetched int, displaced map[record.ID]bool) int {
+func nextKept(series []member, from, fetched int, displaced map[record.ID]bool) int {
 	for j := from - 1; j > fetched; j-- {
 		if e := &series[j]; e.Visible() && !displaced[e.ID] {
 			return j
@@ -133,16 +133,16 @@ func nextKept(series []catalog.Entry, from, fetched int, displaced map[record.ID
 	return fetched
 }
 
-func (p *planner) displaced(policies []*policy, series []catalog.Entry) map[record.ID]bool {
+func (p *planner) displaced(policies []*policy, series []member) map[record.ID]bool {
 	ids := map[record.ID]bool{}
-	for _, v := range p.planSeries(policies, series) {
+	for _, v := range p.decisions(p.planJobs(policies, series)) {
 		ids[v.ID] = !v.Keep
 	}
 	return ids
 }
 
 // brings estimates what the first of a series adds to the nearest earlier one that the site lists.
-func brings(series []catalog.Entry, added map[record.ID]uint64) int64 {
+func brings(series []member, added map[record.ID]uint64) int64 {
 	var sum uint64
 	for i := 0; i < len(series) && !series[i].Listed; i++ {
 		sum += added[series[i].ID]
@@ -151,7 +151,7 @@ func brings(series []catalog.Entry, added map[record.ID]uint64) int64 {
 }
 
 // holdsAlone estimates what a snapshot has that the next one does not: all but what that one took over.
-func holdsAlone(e, next *catalog.Entry, added map[record.ID]uint64) int64 {
+func holdsAlone(e, next *member, added map[record.ID]uint64) int64 {
 	inherited := next.Snapshot.Bytes - min(added[next.ID], next.Snapshot.Bytes)
 	return bytesOf(e.Snapshot.Bytes - min(inherited, e.Snapshot.Bytes))
 }

@@ -54,7 +54,7 @@ func TestAReplacementFreesAtLeastWhatItBrings(t *testing.T) {
 		p.members = []string{"a"}
 		slices.Reverse(h)
 		got := nightOf{}
-		for _, r := range p.replacements(p.policies, h, added) {
+		for _, r := range p.replacements(p.policies, p.byJob(h)[0], added) {
 			got[night(r.Successor)] = night(r.ID)
 			if !slices.Contains(r.Goes, r.ID) || r.Brings == 0 || r.Alone != c.alone || (c.alone > 0) != !r.Beside.IsZero() || c.alone > 0 && night(r.Beside) != 1 {
 				t.Errorf("%s: got %+v", name, r)

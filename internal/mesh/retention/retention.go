@@ -4,6 +4,7 @@
 // A policy counts only snapshots that every site lists, and lets one give way
 // only to a descendant that it keeps, so no policy can empty a dataset. The
 // expiry names that successor, and the catalog holds each site to it.
+// No policy thins a dataset below the floor, which floor.go defines.
 package retention
 
 import (
@@ -63,7 +64,7 @@ func New(config Config) *Retention {
 // Commands returns what the site's Raft group must know to apply.
 func Commands(c *catalog.Catalog) []consensus.AnyCommand {
 	return []consensus.AnyCommand{
-		displaceCommand(c), resolveCommand(c),
+		thinCommand(c), resolveCommand(c),
 		consensus.Change("catalog.displace", func(tx kv.Tx, verdicts *[]catalog.Displacement) error {
 			c.Displace(tx, *verdicts)
 			return nil
@@ -71,17 +72,8 @@ func Commands(c *catalog.Catalog) []consensus.AnyCommand {
 	}
 }
 
-// judgement is what the policies expire, and the records that they have gone by.
-type judgement struct {
-	Knew      record.Vector
-	Displaced []catalog.Displacement
-}
-
-func displaceCommand(c *catalog.Catalog) consensus.Command[judgement, rpc.Empty] {
-	return consensus.Change("catalog.displace.2", func(tx kv.Tx, j *judgement) error {
-		c.DisplaceKnowing(tx, j.Knew, j.Displaced)
-		return nil
-	})
+func thinCommand(c *catalog.Catalog) consensus.Command[catalog.Thinning, rpc.Empty] {
+	return consensus.Change("catalog.displace.2", func(tx kv.Tx, t *catalog.Thinning) error { return c.Thin(tx, *t) })
 }
 
 const (
@@ -161,17 +153,21 @@ func (t *Retention) apply(ctx context.Context, req *api.PlanRequest) (*api.PlanR
 		if err := t.config.Group.Read(ctx, t.mayApply); err != nil {
 			return err
 		}
-		var judged judgement
-		if resp, judged, err = t.plan(ctx, req); err != nil {
-			return err
-		}
-		for batch := range slices.Chunk(judged.Displaced, page) {
-			if _, err := displaceCommand(t.config.Catalog).Propose(ctx, t.config.Group, &judgement{judged.Knew, batch}); err != nil {
+		for {
+			if resp, err = t.thin(ctx, req); rpc.CodeOf(err) != rpc.Overtaken {
 				return err
 			}
 		}
-		return nil
 	})
+	return resp, err
+}
+
+// thin plans the next page of datasets, and expires what does not stay.
+func (t *Retention) thin(ctx context.Context, req *api.PlanRequest) (*api.PlanResponse, error) {
+	resp, batches, err := t.plan(ctx, req)
+	for i := 0; i < len(batches) && err == nil; i++ {
+		_, err = thinCommand(t.config.Catalog).Propose(ctx, t.config.Group, &batches[i])
+	}
 	return resp, err
 }
 
@@ -190,13 +186,14 @@ func (t *Retention) mayApply(r kv.Reader) error {
 }
 
 // plan judges the next page of datasets.
-func (t *Retention) plan(ctx context.Context, req *api.PlanRequest) (resp *api.PlanResponse, judged judgement, err error) {
+func (t *Retention) plan(ctx context.Context, req *api.PlanRequest) (resp *api.PlanResponse, batches []catalog.Thinning, err error) {
 	c := t.config.Catalog
 	err = t.withPlanner(ctx, req, func(r kv.Reader, p *planner) {
-		resp, judged = &api.PlanResponse{}, judgement{Knew: c.Vector(r)}
+		resp, batches = &api.PlanResponse{}, nil
 		if len(p.policies) == 0 {
 			return
 		}
+		var going []*candidate
 		after := catalog.DatasetName{Host: cmp.Or(req.After[0], req.Host), Dataset: req.After[1]}
 		for name := range c.Datasets(r, after) {
 			if req.Host != "" && name.Host != req.Host {
@@ -206,19 +203,33 @@ func (t *Retention) plan(ctx context.Context, req *api.PlanRequest) (resp *api.P
 			if len(covering) == 0 || req.Dataset != "" && name.Dataset != req.Dataset {
 				continue
 			}
-			for _, v := range p.plan(covering, slices.Collect(c.Dataset(r, name.Host, name.Dataset))) {
-				resp.Verdicts = append(resp.Verdicts, v.Verdict)
-				if !v.Keep {
-					judged.Displaced = append(judged.Displaced, catalog.Displacement{ID: v.ID, Successor: v.successor})
-				}
+			jobs := p.planJobs(covering, p.byJob(slices.Collect(c.Dataset(r, name.Host, name.Dataset)))...)
+			for _, d := range p.decisions(jobs) {
+				resp.Verdicts = append(resp.Verdicts, d.Verdict)
 			}
+			going = append(going, slices.DeleteFunc(slices.Concat(jobs...), func(c *candidate) bool { return c.Expired || c.kept() })...)
 			if len(resp.Verdicts) >= page {
 				resp.Next = [2]string{name.Host, name.Dataset}
 				break
 			}
 		}
+		slices.Reverse(going) // The oldest go first, so that no batch counts on a snapshot of an earlier one.
+		for batch := range slices.Chunk(going, page) {
+			batches = append(batches, thinningOf(batch, c.Vector(r)))
+		}
 	})
-	return resp, judged, err
+	return resp, batches, err
+}
+
+func thinningOf(going []*candidate, knew record.Vector) catalog.Thinning {
+	t := catalog.Thinning{Knew: knew}
+	for _, c := range going {
+		t.Displaced = append(t.Displaced, catalog.Displacement{ID: c.ID, Successor: c.successor.ID})
+		t.Kept = append(t.Kept, c.neighbours...)
+	}
+	slices.SortFunc(t.Kept, record.ID.Compare)
+	t.Kept = slices.Compact(t.Kept)
+	return t
 }
 
 // withPlanner calls judge, and calls it again if the manifests had more to tell.

@@ -20,9 +20,9 @@ import (
 
 func start(t *testing.T) *gossiptest.Mesh { return startSites(t, false) }
 
-// startSites starts two sites whose trash period is zero. With run, their leaders do retention's background work.
+// startSites starts two sites whose trash period is zero, with the floor off. With run, their leaders do retention's background work.
 func startSites(t *testing.T, run bool) *gossiptest.Mesh {
-	return gossiptest.Start(t, gossiptest.Options{
+	m := gossiptest.Start(t, gossiptest.Options{
 		Loopback: true,
 		Sites:    []string{"a", "b"}, Nodes: 1,
 		Commands: func(c *catalog.Catalog) []consensus.AnyCommand {
@@ -36,6 +36,12 @@ func startSites(t *testing.T, run bool) *gossiptest.Mesh {
 			}
 		},
 	})
+	a := m.Sites[0]
+	a.Eventually("the floor is off", func() bool {
+		_, err := api.TurnFloorOff.Call(t.Context(), m.Client(m.Node("a", "kit"), rpc.Options{}), a.Leader().Addr, &api.FloorRequest{Hosts: "*"})
+		return err == nil
+	})
+	return m
 }
 
 func TestAPolicySetAtOneSiteThinsTheDatasetAtAll(t *testing.T) {

@@ -66,7 +66,7 @@ func (t *Retention) planner(r kv.Reader, req *api.PlanRequest, now time.Time) (*
 	if err != nil {
 		return nil, err
 	}
-	p := &planner{members: t.config.Catalog.MemberNames(r), now: now, elapsed: t.config.Catalog.Elapsed(r)}
+	p := &planner{members: t.config.Catalog.MemberNames(r), floor: all.Floor, now: now, elapsed: t.config.Catalog.Elapsed(r)}
 	for _, name := range append([]string{all.Zone}, all.OtherZones...) {
 		zone, err := clock.Zone(name)
 		if err != nil {

@@ -50,9 +50,10 @@ const (
 	GC       Kind = "gc"
 	Check    Kind = "check"
 	Status   Kind = "status"
-	Policy   Kind = "policy" // Sets or applies a policy for a host with one dataset.
-	Quota    Kind = "quota"  // Sets a quota of Limit for a host with one dataset.
-	Export   Kind = "export" // Writes to a disk what the site Target lacks.
+	Policy   Kind = "policy"    // Sets or applies a policy for a host with one dataset.
+	FloorOff Kind = "floor-off" // Turns the floor off for all hosts.
+	Quota    Kind = "quota"     // Sets a quota of Limit for a host with one dataset.
+	Export   Kind = "export"    // Writes to a disk what the site Target lacks.
 	Import   Kind = "import"
 )
 

@@ -22,7 +22,7 @@ func (f *facts) mayBeDisplaced(s *snapshot, t time.Duration) bool {
 }
 
 // checkPolicies demands that each policy has left as many snapshots as it keeps,
-// of those that reached the quiet time.
+// of those that reached the quiet time. The floor must also have kept each that began a line, since no drill lasts a year.
 func (j *judge) checkPolicies(quiet *Event) {
 	lost := j.lastWipeBesideNewcomer(quiet)
 	for host, policy := range j.policies {
@@ -41,6 +41,11 @@ func (j *judge) checkPolicies(quiet *Event) {
 				listed := set(e.Listed)
 				left := count(snapshots, func(s *snapshot) bool { return listed[s.ID] })
 				j.expect(Kept, left >= due, e, "a policy that keeps %d has left %d snapshots of %s at %s", policy.Keep, left, host, site)
+				for _, s := range snapshots {
+					if len(j.byKind[FloorOff]) == 0 && s.described && len(s.Parents) == 0 && j.survives(s, quiet) {
+						j.expect(Kept, listed[s.ID], e, "a policy has expired %s at %s below the floor: no earlier snapshot stands in for it", s.ID, site)
+					}
+				}
 			}
 		}
 	}

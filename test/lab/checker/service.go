@@ -13,7 +13,7 @@ const meetWithin = 15 * time.Second
 
 // checkRequests demands that every request without an excuse succeeded.
 func (j *judge) checkRequests() {
-	for _, kind := range []Kind{Backup, List, Restore, Latest, Forget, Undelete, GC, Check, Status, Policy, Quota, Export, Import} {
+	for _, kind := range []Kind{Backup, List, Restore, Latest, Forget, Undelete, GC, Check, Status, Policy, FloorOff, Quota, Export, Import} {
 		for _, e := range j.byKind[kind] {
 			if e.End == Forever || e.Abandoned {
 				continue

@@ -90,6 +90,9 @@ func Run(ctx context.Context, cfg Config, lab mesh.Config) (Result, error) {
 	}
 	return record(ctx, cfg, c, lab.Dir, new(slices.Min(cfg.Trash)), func(ctx context.Context, w *workload) error {
 		s := newSaboteur(w, m, lab.Network)
+		if w.does("policy") && cfg.Seed%2 == 1 { // Even seeds test the floor, and odd ones the policy alone.
+			w.do(ctx, request{Event: checker.Event{Kind: checker.FloorOff, Site: c.sites[0]}, args: []string{"policy", "floor", "--host", "*", "--off", "--kit", m.Kit}})
+		}
 		if err := w.run(ctx, s.lanes()...); err != nil {
 			return err
 		}

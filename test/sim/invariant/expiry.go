@@ -2,6 +2,7 @@ package invariant
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
@@ -22,6 +23,8 @@ type expiry struct {
 	releases map[record.ID][]record.Vector
 	// forgetful means that a site may have been rolled back past one of those. The promise then has exceptions.
 	forgetful bool
+	// floorSwitched means that the floor may be off.
+	floorSwitched bool
 }
 
 func newExpiry() expiry {
@@ -70,6 +73,11 @@ func (w *Watcher) judgeExpiry(s *site, before *state, written []*record.Record) 
 		for _, born := range r.Body.Release {
 			w.judgeRelease(s, before.snapshots[w.lives[born].id])
 		}
+		for _, e := range r.Body.Expire {
+			if !e.Successor.IsZero() && len(r.Body.Knew) > 0 {
+				w.judgeFloor(s, before.snapshots[w.lives[e.Life].id])
+			}
+		}
 	}
 	for id := range s.snapshots {
 		delete(s.freed, id)
@@ -112,6 +120,9 @@ func (w *Watcher) noteRecord(s *site, r *record.Record) {
 	for _, born := range r.Body.Release {
 		id := w.lives[born].id
 		w.releases[id] = append(w.releases[id], s.vector)
+	}
+	if r.Body.Setting != nil && strings.HasPrefix(r.Body.Setting.Key, "policy-floor") {
+		w.floorSwitched = true
 	}
 	changed := r.Body.Retire
 	if r.Body.Join != nil {
@@ -184,6 +195,23 @@ func (w *Watcher) judgeRelease(s *site, e *catalog.Entry) {
 		}
 	}
 	w.Violate(checker.Kept, "%s has released snapshot %.16s, and has no later one of %s in its place", s.name(), e.ID, e.Snapshot.Host)
+}
+
+// judgeFloor demands that a policy expires a snapshot only while an ancestor of it stays. No run lasts long enough for the floor to let the last go.
+func (w *Watcher) judgeFloor(s *site, e *catalog.Entry) {
+	if e == nil || w.floorSwitched {
+		return
+	}
+	seen := map[record.ID]bool{}
+	for todo := e.Lineage(); len(todo) > 0; todo = todo[1:] {
+		if a := s.snapshots[todo[0]]; a != nil && !seen[a.ID] {
+			if a.Visible() {
+				return
+			}
+			seen[a.ID], todo = true, append(todo, a.Lineage()...)
+		}
+	}
+	w.Violate(checker.Kept, "%s has expired snapshot %.16s below the floor: it keeps no earlier one of %s", s.name(), e.ID, e.Snapshot.Host)
 }
 
 // judgeFree demands that a site frees no snapshot that is pinned, or of whose revival it has not heard.

@@ -21,5 +21,6 @@ test -L host/var
 
 # Neither takes the other's place.
 backup --files-from payroll
+meshvault policy floor --host "$HOST" --off --kit "$(dirname "$MESHVAULT_PROFILE")"
 meshvault policy set long-lists --host "$HOST" --keep-last 1 --dry-run --json >plan
 same "$(grep -o '"keep":false' plan | wc -l)" 1

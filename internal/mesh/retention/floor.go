@@ -1,0 +1,156 @@
+package retention
+
+import (
+	"slices"
+	"time"
+)
+
+// The floor is a rule about gaps. A policy may expire a snapshot only if that leaves no gap of more than
+// a week among the snapshots of the last five weeks, and none of more than twelve weeks among those of the last year.
+//
+// A snapshot is only ever given up for an earlier one, so no later backup can stand in for a good one. A gap is
+// measured up to the next snapshot that is left, so it includes all that were given up before, though they have been freed.
+// journal/retention-floor.md has the argument, and the design that this was compared with.
+
+const (
+	day  = 24 * time.Hour
+	week = 7 * day
+	year = 366 * day
+)
+
+// tier is one line of the floor's promise.
+type tier struct {
+	// A gap may be no wider than gap, until the snapshot that ends it is older than period.
+	gap, period time.Duration
+	// exact means that a gap ends at the last snapshot in it, if that is known, and not at the next. A weekly policy then
+	// needs no help although its snapshots are a few minutes over a week apart. The widest tier is not exact, so that
+	// it keeps nothing for longer than gap and period together, even across a long pause.
+	exact  bool
+	reason string
+}
+
+var tiers = []tier{
+	{gap: week, period: 5 * week, exact: true, reason: "floor: one a week for five weeks"},
+	{gap: 12 * week, period: year, reason: "floor: one in twelve weeks for a year"},
+}
+
+// maxRungs is how many kept ancestors are tried in a snapshot's place. Trying too few can only keep more.
+const maxRungs = 8
+
+// step leads back from a snapshot to a nearest ancestor that counts and is of the grade.
+type step struct {
+	to *candidate
+	// direct means that no snapshot of the grade has ever been between the two.
+	direct bool
+}
+
+// keepFloor keeps what the floor needs in a series, given newest first, besides what has a reason to stay already.
+func keepFloor(series []*candidate, now time.Time) {
+	age := floorAges(series, now)
+	for i, grade := range grades {
+		if slices.ContainsFunc(series, func(c *candidate) bool { return slices.IndexFunc(grades, c.flaws.within) == i }) {
+			closeGaps(series, grade, age)
+		}
+	}
+}
+
+// closeGaps applies the floor to the snapshots of one grade, from the oldest.
+func closeGaps(series []*candidate, grade flaws, age func(*candidate) time.Duration) {
+	steps := map[*candidate][]step{}
+	rungs := map[*candidate][]*candidate{} // each one's kept ancestors, the nearest first
+	for _, c := range slices.Backward(series) {
+		steps[c] = stepsBack(c, grade, steps)
+		if c.Expired || !c.flaws.within(grade) {
+			continue
+		}
+		var mine []*candidate
+		for _, s := range steps[c] {
+			s.to.neighbours = append(s.to.neighbours, c.ID)
+			for _, t := range tiers {
+				end := c
+				if t.exact && s.direct {
+					end = s.to
+				}
+				if s.to.kept() || age(c) > t.period+skew {
+					continue
+				}
+				if i := slices.IndexFunc(rungs[s.to], func(rung *candidate) bool { return near(rung, end, t.gap) }); i >= 0 {
+					s.to.neighbours = append(s.to.neighbours, rungs[s.to][i].ID)
+				} else {
+					s.to.keep(t.reason)
+					s.to.floor = true
+				}
+			}
+			if mine = append(mine, rungs[s.to]...); s.to.kept() {
+				mine = append(mine, s.to)
+			}
+		}
+		slices.SortFunc(mine, func(a, b *candidate) int { return a.place - b.place })
+		mine = slices.Compact(mine)
+		rungs[c] = mine[:min(len(mine), maxRungs)]
+	}
+}
+
+// stepsBack returns the steps from c, given those from its ancestors.
+func stepsBack(c *candidate, grade flaws, known map[*candidate][]step) (steps []step) {
+	places := map[*candidate]int{}
+	add := func(to *candidate, direct bool) {
+		if i, seen := places[to]; seen {
+			steps[i].direct = steps[i].direct && direct
+		} else {
+			places[to], steps = len(steps), append(steps, step{to, direct})
+		}
+	}
+	for _, a := range c.ancestors {
+		direct := c.unbroken && !a.Snapshot.Imported // No record tells which imports there have been.
+		if a.counts && a.flaws.within(grade) {
+			add(a, direct)
+			continue
+		}
+		for _, s := range known[a] {
+			add(s.to, direct && s.direct && !a.flaws.within(grade))
+		}
+	}
+	return steps
+}
+
+// near reports whether two snapshots are known to have been made at most so far apart. Their dates mislead if a clock was
+// wrong, and their arrivals if this site was down, cut off or rebuilt, so both must agree. An import has only the date
+// that an operator gave it, and is near no backup.
+func near(a, b *candidate, gap time.Duration) bool {
+	return a.Snapshot.Imported == b.Snapshot.Imported && b.Snapshot.Time.Sub(a.Snapshot.Time).Abs() <= gap &&
+		(a.Snapshot.Imported || (b.Arrived-a.Arrived).Abs() <= gap)
+}
+
+// floorAges returns how old each snapshot of a series is at least. That is the site's running time since it arrived,
+// which no wrong date can hurry. It stops at the job's latest arrival, so a host that has stopped keeps all that it has.
+//
+// An import was old when it arrived. Its age is counted up to the earliest date that any clock gives for that latest arrival.
+func floorAges(series []*candidate, now time.Time) func(*candidate) time.Duration {
+	var latest time.Duration
+	var newest time.Time
+	for _, c := range series {
+		if !c.Expired {
+			if latest = max(latest, c.Arrived); c.Snapshot.Time.After(newest) {
+				newest = c.Snapshot.Time
+			}
+		}
+	}
+	dates := []time.Time{now, newest}
+	for _, c := range series {
+		committed := c.Snapshot.Time
+		if c.Snapshot.Imported {
+			committed = c.Snapshot.ImportedAt
+		}
+		if !c.Expired && !committed.IsZero() {
+			dates = append(dates, committed.Add(latest-c.Arrived))
+		}
+	}
+	present := slices.MinFunc(dates, time.Time.Compare)
+	return func(c *candidate) time.Duration {
+		if c.Snapshot.Imported {
+			return present.Sub(c.Snapshot.Time)
+		}
+		return latest - c.Arrived
+	}
+}

@@ -1,0 +1,59 @@
+package retention
+
+import (
+	"slices"
+
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+)
+
+// member is a snapshot in the series of its job. Its Ancestors are the nearest ones of that series.
+type member struct {
+	catalog.Entry
+	// unbroken means that no snapshot between it and those has been freed.
+	unbroken bool
+}
+
+// byJob splits a dataset's snapshots into one series for each job, in the given order.
+func (p *planner) byJob(entries []catalog.Entry) (all [][]member) {
+	seriesOf, places, byJob := map[record.ID]int{}, map[record.ID]int{}, map[record.Job]int{}
+	for i, job := range p.jobsOf(entries) {
+		e := entries[i]
+		n, ok := byJob[job]
+		if !ok {
+			n, byJob[job] = len(all), len(all)
+			all = append(all, nil)
+		}
+		all[n] = append(all[n], member{Entry: e})
+		seriesOf[e.ID] = n
+		places[e.ID] = i
+	}
+	hasItsParents := func(e *catalog.Entry) bool {
+		return !slices.ContainsFunc(e.Lineage(), func(id record.ID) bool {
+			_, known := places[id]
+			return !known || !slices.Contains(e.Snapshot.Parents, id)
+		})
+	}
+	for n, series := range all {
+		oldest := places[series[len(series)-1].ID]
+		for i := range series {
+			var nearest []record.ID
+			m, seen := &series[i], map[record.ID]bool{}
+			m.unbroken = hasItsParents(&m.Entry)
+			for todo := m.Lineage(); len(todo) > 0; todo = todo[1:] {
+				place, known := places[todo[0]]
+				if !known || seen[todo[0]] || place > oldest {
+					continue
+				}
+				seen[todo[0]] = true
+				if seriesOf[todo[0]] == n {
+					nearest = append(nearest, todo[0])
+				} else {
+					todo, m.unbroken = append(todo, entries[place].Lineage()...), m.unbroken && hasItsParents(&entries[place])
+				}
+			}
+			m.Ancestors = nearest
+		}
+	}
+	return all
+}

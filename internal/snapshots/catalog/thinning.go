@@ -1,0 +1,45 @@
+package catalog
+
+import (
+	"bytes"
+
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
+)
+
+// thinnerTopic holds the log of the site that last called Thin.
+const thinnerTopic = "catalog/1/thinner"
+
+// Thinning is a policy's decision that holds only while the other snapshots of its datasets stay.
+type Thinning struct {
+	// Knew are the records that the policy has gone by.
+	Knew      record.Vector
+	Displaced []Displacement
+	// Kept are the snapshots that it counts on.
+	Kept []record.ID
+}
+
+// Thin is DisplaceKnowing for a Thinning. Two of those that are made apart may each expire what the other counts on.
+//
+// At one site, the later is refused as Overtaken. For two sites, one that takes over from another records that as a
+// change of the policies. Whatever the other has expired without knowing of it is then judged again, before it is released.
+func (c *Catalog) Thin(tx kv.Tx, t Thinning) error {
+	for _, id := range t.Kept {
+		if s := load(tx, id); s == nil || s.expired() {
+			return rpc.Errorf(rpc.Overtaken, "snapshot %s has expired since the policies were applied", id.Short())
+		}
+	}
+	log := kv.Encode(loadState(tx).Log)
+	if last, _ := c.Setting(tx, thinnerTopic, ""); len(t.Kept) > 0 && !bytes.Equal(last.Value, log) {
+		current := !missesChange(tx, t.Knew)
+		if err := c.set(tx, thinnerTopic, "", log, c.Vector(tx)); err != nil {
+			return err
+		}
+		if current { // This change is no reason to judge these expiries again.
+			t.Knew = c.Vector(tx)
+		}
+	}
+	c.DisplaceKnowing(tx, t.Knew, t.Displaced)
+	return nil
+}
