@@ -76,7 +76,7 @@ func (n *node) wire() error {
 			IndexFS: n.spare.FS(headroom.Flushes, headroom.Compactions),
 		},
 		Catalog: cat, Credentials: creds, Trash: cfg.Trash, Log: log,
-		HadPeers: cfg.LastRun().HadPeers(), Rebuilt: cfg.Rebuilt,
+		HadPeers: cfg.LastRun().HadPeers(),
 	})
 	if err != nil {
 		return err

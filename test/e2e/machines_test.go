@@ -258,3 +258,23 @@ func TestANodeFromAnOlderCopyOfTheKitJoinsARebuiltSite(t *testing.T) {
 	w.heal(site)
 	w.verify(site)
 }
+
+func TestAReplacementTakesNoPartInARebuildThatWasNeverUsed(t *testing.T) {
+	w := start(t, 1, 3)
+	site, other := w.Sites[0], t.TempDir()
+	w.backup(site)
+	w.check(os.CopyFS(filepath.Join(other, "recovery"), os.DirFS(filepath.Join(w.Kit, "recovery"))))
+	w.run(site, "kit", "rebuild-site", site.Name, "--kit", other)
+
+	old := site.Nodes[2]
+	w.destroy(old)
+	site.Nodes[2] = w.newNode(site, old.Name)
+	w.run(site, "node", "replace", old.Name, site.Nodes[2].Address, "--kit", other)
+	folder := filepath.Join(w.Kit, "nodes", old.Name)
+	w.check(errors.Join(os.RemoveAll(folder), os.Rename(filepath.Join(other, "nodes", old.Name), folder)))
+	if got := w.config(site.Nodes[2]).Rebuilt; got != 0 {
+		t.Fatalf("the replacement is of rebuild %d, so it would keep away from a site that has few nodes left", got)
+	}
+	w.heal(site)
+	w.verify(site)
+}

@@ -37,8 +37,6 @@ type Config struct {
 	AlonePatience time.Duration
 	// HadPeers means that this node is known to have run in a mesh of several sites.
 	HadPeers bool
-	// Rebuilt numbers the rebuild of the site from which this node has its configuration, if any.
-	Rebuilt int64
 }
 
 // Gossip is one node's part in the exchange.

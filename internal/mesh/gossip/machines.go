@@ -18,17 +18,21 @@ const leftoverRest, restFactor = time.Second, 20
 // Machines that a rebuild has superseded stand down instead.
 func (g *Gossip) announce(ctx context.Context) error {
 	c := g.config.Catalog
-	addrs, up := addresses(g.config.Group.Members()), addresses(g.config.Group.Live())
+	group := g.config.Group
+	self := catalog.Machines{
+		Boot:    catalog.Boot{Lineage: group.Lineage(), Epoch: group.Epoch()},
+		Rebuilt: group.Rebuilt(), Nodes: addresses(group.Members()),
+	}
 	var announced catalog.Setting
 	var superseded bool
 	if err := g.record(ctx, func(r kv.Reader) *catalog.Succession {
 		announced, _ = c.Setting(r, catalog.NodesTopic, c.Site)
 		superseded = c.Superseded(r)
-		return c.Succession(r, g.config.Rebuilt, addrs, up)
+		return c.Succession(r, self)
 	}); err != nil {
 		return err
 	}
-	if nodes := strings.Join(addrs, " "); nodes != string(announced.Value) && !superseded {
+	if nodes := strings.Join(self.Nodes, " "); nodes != string(announced.Value) && !superseded {
 		return g.Set(ctx, catalog.NodesTopic, c.Site, []byte(nodes))
 	}
 	return nil

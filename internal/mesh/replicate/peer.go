@@ -48,6 +48,8 @@ type peer struct {
 	site   string
 	stop   context.CancelFunc
 	outbox outbox
+	// incarnation is the site's when the link was made. Its connections may lead to those machines even after their names have moved.
+	incarnation catalog.Incarnation
 	// retired sites are fetched from, and told nothing.
 	retired atomic.Bool
 	// gateway is the rank of the node that carries the peer's segments here, if it is up.
@@ -63,16 +65,19 @@ type peer struct {
 func (r *Replicator) followMembers(ctx context.Context, wg *sync.WaitGroup) {
 	sites, returned := map[string]catalog.Member{}, *r.returned.Load()
 	certified := map[string]string{} // the site whose certificates superseded machines have
+	incarnations := map[string]catalog.Incarnation{}
 	r.Group.View(func(state kv.Reader, _ consensus.Position) {
 		if r.Catalog.Superseded(state) {
 			return // These fetch nothing more.
 		}
 		for _, f := range r.Catalog.Formers(state) {
-			sites[f.Name()], certified[f.Name()] = catalog.Member{Nodes: f.Nodes, Retired: true}, f.Site
+			if nodes := r.Catalog.Routes(state, f); len(nodes) > 0 {
+				sites[f.Name()], certified[f.Name()] = catalog.Member{Nodes: nodes, Retired: true}, f.Site
+			}
 		}
 		for _, m := range r.Catalog.Sites(state) {
 			if m.Name != r.site && len(m.Nodes) > 0 && (!m.Retired || returned[m.Name]) {
-				sites[m.Name] = m
+				sites[m.Name], incarnations[m.Name] = m, r.Catalog.Incarnation(state, m.Name)
 			}
 		}
 	})
@@ -86,8 +91,9 @@ func (r *Replicator) followMembers(ctx context.Context, wg *sync.WaitGroup) {
 	slices.Sort(names)
 	for site, m := range sites {
 		p := r.peers.bySite[site]
-		if p == nil {
+		if p == nil || p.incarnation != incarnations[site] {
 			p = r.connect(ctx, wg, site, cmp.Or(certified[site], site), m.Nodes, rank)
+			p.incarnation = incarnations[site]
 		}
 		p.SetNodes(m.Nodes, rank)
 		p.retired.Store(m.Retired)
@@ -95,7 +101,7 @@ func (r *Replicator) followMembers(ctx context.Context, wg *sync.WaitGroup) {
 		next[site] = p
 	}
 	for site, p := range r.peers.bySite {
-		if next[site] == nil {
+		if next[site] != p {
 			p.stop()
 		}
 	}

@@ -47,10 +47,9 @@ type Config struct {
 	Catalog     *catalog.Catalog
 	Credentials *trust.Credentials
 	Trash       time.Duration
-	// AlonePatience, HadPeers and Rebuilt are as in gossip.Config.
+	// AlonePatience and HadPeers are as in gossip.Config.
 	AlonePatience time.Duration
 	HadPeers      bool
-	Rebuilt       int64
 	Log           *slog.Logger
 }
 
@@ -78,7 +77,7 @@ func Open(cfg Config) (*Parts, error) {
 	p.Gate.Repair = p.Repair.AddSpare
 	p.Gossip = gossip.New(gossip.Config{
 		Catalog: cat, Group: group, Mux: mux, Client: client, Creds: cfg.Credentials, Log: log,
-		AlonePatience: cfg.AlonePatience, HadPeers: cfg.HadPeers, Rebuilt: cfg.Rebuilt,
+		AlonePatience: cfg.AlonePatience, HadPeers: cfg.HadPeers,
 	})
 	p.Meter = usage.New(usage.Config{Catalog: cat, Group: group, Gossip: p.Gossip, Space: chunks.Space, Have: chunks.Have, Mux: mux, Client: client})
 	p.Replicator = replicate.New(replicate.Config{

@@ -88,6 +88,12 @@ func describeStanding(s *api.SiteStatus, cat *catalog.Catalog, r kv.Reader, cont
 		s.Warn("since its last cold start the site has not heard from %s, so it cannot apply policies or free snapshots yet",
 			strings.Join(unsynced, ", "))
 	}
+	for _, f := range cat.Formers(r) {
+		if len(cat.Routes(r, f)) == 0 {
+			s.Warn("the old machines of site %s have snapshots that no site has, but the new ones have their addresses; "+
+				`see "Old machines" in docs/disaster.md`, f.Site)
+		}
+	}
 	if cat.Retired(r)[s.Site] && !cat.Replaying(r) && !cat.Superseded(r) { // A replay may yet come to its return.
 		s.Problem("this site has been retired from the mesh; to take it back, run `meshvault site add %s --kit KIT` at another site", s.Site)
 	}

@@ -131,6 +131,10 @@ func (r *Reporter) describeNodes(s *api.SiteStatus) {
 		}
 		s.Nodes = append(s.Nodes, n)
 	}
+	if old := r.Group.OldMachines(); len(old) > 0 {
+		s.Warn("old machines from before the site's rebuild are running as %s, and may have backups that no site has; "+
+			`if they belong to the site, give them their new folders, and otherwise see "Old machines" in docs/disaster.md`, strings.Join(old, ", "))
+	}
 	if s.Leader == "" {
 		return
 	}

@@ -95,6 +95,11 @@ func (g *Group) LeftOut() string {
 			names = append(names, name)
 		}
 	}
+	for _, h := range g.peers.oldMachines() {
+		if len(members.Members) > 0 && h.leftOut(members) && !h.Stage.Running { // Those that run hand their backups over.
+			names = append(names, h.Name)
+		}
+	}
 	if len(names) == 0 {
 		return g.rivalry()
 	}

@@ -85,7 +85,6 @@ type Config struct {
 // Group is this node's part in the site's Raft group. It is safe for concurrent use.
 type Group struct {
 	cfg      Config
-	origin   origin
 	disk     *disk
 	entries  *raftLog
 	state    *machine
@@ -132,7 +131,7 @@ func Open(cfg Config) (*Group, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the site's state in %s: %w", cfg.Dir, err)
 	}
-	g := &Group{cfg: cfg, origin: cfg.origin(), disk: d, entries: openLog(d), changing: make(chan struct{}, 1)}
+	g := &Group{cfg: cfg, disk: d, entries: openLog(d), changing: make(chan struct{}, 1)}
 	g.activity.began = time.Now()
 	g.ctx, g.stop = context.WithCancelCause(context.Background())
 	g.state = &machine{
@@ -141,7 +140,7 @@ func Open(cfg Config) (*Group, error) {
 	}
 	g.state.load()
 	g.loadPledges()
-	g.peers = newPeers(&g.cfg, g.hello, &g.activity)
+	g.peers = newPeers(&g.cfg, g.hello, g.disowns, &g.activity)
 	g.current.Store(g.newRun())
 
 	helloMethod.Handle(cfg.Mux, g.peers.serveHello)

@@ -51,7 +51,7 @@ func (g *Group) serveJoin(ctx context.Context, h *hello) (*joinReply, error) {
 	twin, answers := g.peers.at(old.Addr)
 	moved := known && old.Addr != h.Addr
 	switch {
-	case g.cfg.disowns(new(g.hello()), h):
+	case g.disowns(new(g.hello()), h):
 		return nil, errOtherMachines
 	case slices.Contains(members.Removed, h.Name):
 		return &joinReply{Removed: true}, nil
@@ -70,6 +70,9 @@ func (g *Group) serveJoin(ctx context.Context, h *hello) (*joinReply, error) {
 	case moved && !slices.Contains(g.cfg.Founders, h.Peer):
 		return nil, rpc.Errorf(rpc.Conflict, "%s keeps its data, which is not the site's, since the site's node of that name is at %s; "+
 			"to take its place, start this one on an empty data folder", h.Name, old.Addr)
+	case h.Rebuilt < g.Rebuilt():
+		return nil, rpc.Errorf(rpc.Conflict, "%s keeps its data, which is from before the site's rebuild and is not the site's; "+
+			"to give that up, start it on an empty data folder", h.Name)
 	case g.isRival(*h):
 		return nil, rpc.Errorf(rpc.Conflict, "%s keeps its data, which is from another life of the site; see meshvault status", h.Name)
 	default:
@@ -96,7 +99,7 @@ func (g *Group) checkAddress(ctx context.Context, h *hello) error {
 	case err != nil:
 		return rpc.Errorf(rpc.Unavailable, "the leader cannot reach %s: %w", h.Name, err)
 	case there.Run != h.Run:
-		return rpc.Errorf(rpc.Conflict, "%s is the address of another run of node %s%s", h.Addr, there.Name, g.handOverAdvice(h))
+		return rpc.Errorf(rpc.Conflict, "%s is the address of another run of node %s", h.Addr, there.Name)
 	}
 	return nil
 }

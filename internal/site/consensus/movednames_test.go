@@ -49,4 +49,7 @@ func testOldMachinesKeepTheirDataIfTheirAddressesLeadToTheNewOnes(t *testing.T) 
 			t.Errorf("the old %s has stopped: %v", cfg.Self.Name, g.Err())
 		}
 	}
+	for _, n := range s.Nodes {
+		s.Eventually("the new machines to name the old ones", func() bool { return len(n.Group.OldMachines()) == 2 })
+	}
 }

@@ -60,7 +60,8 @@ type hello struct {
 	// Checksum is its latest, and Outvoted says that its state must be replaced.
 	Checksum checksum
 	Outvoted bool
-	Origin   origin
+	// Rebuilt is the number of the rebuild from which it has its folder, or zero.
+	Rebuilt int64 `cbor:",omitempty"`
 	// Disowns, in an answer, says that the caller is one of the site's old machines.
 	Disowns bool `cbor:",omitempty"`
 }
@@ -89,9 +90,10 @@ type peers struct {
 	activity                *activity
 
 	mu      sync.RWMutex
-	watches map[string]*watch    // by address
-	visits  map[string]time.Time // when each address last called
-	leader  *watch               // the last to say that it leads
+	watches map[string]*watch     // by address
+	visits  map[string]time.Time  // when each address last called
+	old     map[uint64]oldMachine // by disk
+	leader  *watch                // the last to say that it leads
 	workers sync.WaitGroup
 }
 
@@ -116,10 +118,10 @@ type watch struct {
 func (w *watch) late() bool { return !w.due.IsZero() && time.Now().After(w.due) }
 func (w *watch) up() bool   { return w.last.Run != 0 && !w.failed && !w.late() }
 
-func newPeers(cfg *Config, self func() hello, a *activity) *peers {
+func newPeers(cfg *Config, self func() hello, disowns func(self, other *hello) bool, a *activity) *peers {
 	return &peers{
-		client: cfg.Client, self: self, disowns: cfg.disowns, activity: a, lateAfter: cmp.Or(cfg.LateAfter, time.Second),
-		watches: map[string]*watch{}, visits: map[string]time.Time{}, echoPatience: echoPatience,
+		client: cfg.Client, self: self, disowns: disowns, activity: a, lateAfter: cmp.Or(cfg.LateAfter, time.Second),
+		watches: map[string]*watch{}, visits: map[string]time.Time{}, old: map[uint64]oldMachine{}, echoPatience: echoPatience,
 	}
 }
 
@@ -169,12 +171,15 @@ func (p *peers) probe(ctx context.Context, addr string, w *watch) {
 		timed, cancel := context.WithTimeout(ctx, max(callTimeout, p.lateAfter))
 		h, err := helloMethod.Call(timed, p.client, addr, &self)
 		cancel()
-		successor := err == nil && h.Disowns
-		if successor || err == nil && p.disowns(&self, h) {
+		successor, old := err == nil && h.Disowns, err == nil && p.disowns(&self, h)
+		if successor || old {
 			err = errOtherMachines
 		}
 
 		p.mu.Lock()
+		if old {
+			p.noteOld(h)
+		}
 		w.successor, err = successor, p.heedEchoes(w, err)
 		news := w.failed != (err != nil) || err == nil && (w.noticed || w.last.differs(h))
 		if !w.failed {
@@ -297,6 +302,9 @@ func (p *peers) serveHello(_ context.Context, h *hello) (*hello, error) {
 	self.Disowns = p.disowns(&self, h)
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if self.Disowns {
+		p.noteOld(h)
+	}
 	if h.Addr == self.Addr || self.Disowns {
 		return &self, nil
 	}

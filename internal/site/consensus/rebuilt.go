@@ -1,8 +1,9 @@
 package consensus
 
 import (
-	"hash/crc32"
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/rpc"
 )
@@ -14,61 +15,64 @@ import (
 
 var errOtherMachines = rpc.Errorf(rpc.Conflict, "the site has been rebuilt on other machines")
 
-// origin tells which rebuild of the site a node's configuration is from.
-type origin struct {
-	Rebuilt int64
-	// Founders has a hash of each of those, in order. For a node that was added, they are the members of that day.
-	Founders []uint32
-}
-
-func (c *Config) origin() origin {
-	o := origin{Rebuilt: c.Rebuilt}
-	for _, p := range c.Founders {
-		o.Founders = append(o.Founders, sumOf(p))
+// Rebuilt returns the number of the latest rebuild from which this node, or a member that is up, has its folder.
+func (g *Group) Rebuilt() int64 {
+	latest, members := g.cfg.Rebuilt, g.membership()
+	for _, h := range g.peers.heard() {
+		if members.hasDiskOf(&h) {
+			latest = max(latest, h.Rebuilt)
+		}
 	}
-	slices.Sort(o.Founders)
-	return o
+	return latest
 }
 
-func sumOf(p Peer) uint32 { return crc32.ChecksumIEEE([]byte(p.Name + " " + p.Addr)) }
+func (r membership) hasDiskOf(h *hello) bool {
+	m, known := r.byName(h.Name)
+	return known && m.ID == h.Disk
+}
 
-// Rebuilt returns the number of the site's rebuild that this node's configuration is from.
-func (g *Group) Rebuilt() int64 { return g.cfg.Rebuilt }
+func (g *Group) disowns(self, other *hello) bool {
+	members := g.membership()
+	if !self.Stage.Running {
+		members = g.current.Load().latest()
+	}
+	return g.cfg.disowns(members, other)
+}
 
-// disowns reports whether other is one of the machines that the rebuild of self has left behind. A node may
-// keep its earlier configuration if the rebuild moved no node, or left that one in place with the site's data.
-func (c *Config) disowns(self, other *hello) bool {
-	if other.Origin.Rebuilt >= self.Origin.Rebuilt {
+// disowns reports whether other is an old machine to a node whose data has those members. It is if its folder is from before
+// this node's rebuild, and either its data is of another lineage, or the rebuild has given its name to another disk.
+func (c *Config) disowns(members membership, other *hello) bool {
+	if other.Rebuilt >= c.Rebuilt {
 		return false
 	}
-	otherLife := self.Lineage != 0 && other.ofAnotherLife(membership{Lineage: self.Lineage})
-	moved := slices.ContainsFunc(self.Origin.Founders, func(p uint32) bool { return !slices.Contains(other.Origin.Founders, p) })
-	// A founder that a rebuild leaves out is left behind, even if the others stay where they were.
-	added := !slices.Contains(other.Origin.Founders, sumOf(other.Peer))
-	if added && !moved { // If the site has formed afresh without it, it waits with its data (see leftOut), unless the old site runs again.
-		return otherLife && other.Stage.Running
+	if members.Lineage != 0 && other.ofAnotherLife(members) {
+		return true
 	}
-	return !slices.Equal(other.Origin.Founders, self.Origin.Founders) && (otherLife || !slices.Contains(c.Founders, other.Peer))
+	// A node that was added later is not on its own list, which names no rebuild's nodes.
+	renewed := other.Name == c.Self.Name || hasName(c.Founders, c.Self.Name) && hasName(c.Founders, other.Name)
+	return renewed && !members.hasDiskOf(other)
+}
+
+func hasName(nodes []Peer, name string) bool {
+	return slices.ContainsFunc(nodes, func(p Peer) bool { return p.Name == name })
 }
 
 // shuns reports whether h is an empty node of a rebuilt site, and other may be of the life before that rebuild.
 // It has no data to tell by, so it goes by the nodes that it expects: most must answer, and none with another life than other's.
 func (h hello) shuns(other hello, heard map[string]hello) bool {
-	if len(h.Expects) == 0 || other.Lineage == 0 || other.Origin.Rebuilt >= h.Origin.Rebuilt {
+	if len(h.Expects) == 0 || other.Lineage == 0 || other.Rebuilt >= h.Rebuilt {
 		return false
 	}
 	answering := 0
 	for _, p := range h.Expects {
 		if fellow, ok := heard[p.Name]; ok {
-			if fellow.Origin.Rebuilt >= h.Origin.Rebuilt && fellow.ofAnotherLife(membership{Lineage: other.Lineage}) {
+			if fellow.Rebuilt >= h.Rebuilt && fellow.ofAnotherLife(membership{Lineage: other.Lineage}) {
 				return true
 			}
 			answering++
 		}
 	}
-	// A node that is not on its own list has that list from the running site which admitted it.
-	admitted := slices.Contains(h.Expects, other.Peer) && !slices.ContainsFunc(h.Expects, func(p Peer) bool { return p.Name == h.Name })
-	return !admitted && answering < quorum(len(h.Expects))
+	return answering < quorum(len(h.Expects))
 }
 
 // dropShunned takes out of heard the nodes that self shuns or that shun it, and returns their names.
@@ -109,15 +113,38 @@ func leftBehind(successors []string) string {
 	if len(successors) == 0 {
 		return ""
 	}
-	return "; the site has been rebuilt without this node, and runs at " + listOf(successors) +
-		": start its other old machines, so that the sites copy what only they have, or name this node to meshvault kit rebuild-site"
+	return "; this node keeps its data, since the site has been rebuilt without it, and runs at " + listOf(successors) +
+		": start its other old machines, so that the sites copy what only they have, or give this node a folder from meshvault kit rebuild-site"
 }
 
-// handOverAdvice returns what to add to the refusal of a node that has a twin, if it is an old machine whose DNS name has moved.
-func (g *Group) handOverAdvice(h *hello) string {
-	if h.Origin.Rebuilt >= g.cfg.Rebuilt || !h.ofAnotherLife(g.membership()) {
-		return ""
+// oldMachine is the last word from a node that this one disowns.
+type oldMachine struct {
+	hello
+	at time.Time
+}
+
+// noteOld records a word from a node that this one disowns. The caller holds mu.
+func (p *peers) noteOld(h *hello) {
+	maps.DeleteFunc(p.old, func(_ uint64, m oldMachine) bool { return time.Since(m.at) > visitorMemory })
+	p.old[h.Disk] = oldMachine{*h, time.Now()}
+}
+
+// oldMachines returns the nodes that this one disowns, and has lately heard.
+func (p *peers) oldMachines() (all []hello) {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	for _, m := range p.old {
+		if time.Since(m.at) <= visitorMemory {
+			all = append(all, m.hello)
+		}
 	}
-	return "; this machine is from before the site's rebuild, and keeps its data: so that the sites copy what only the old machines have, " +
-		"give the new machines addresses of their own with meshvault kit rebuild-site, then point the old names at the old machines and restart those"
+	return all
+}
+
+// OldMachines returns the names of the machines from before the site's rebuild that this node has lately heard.
+func (g *Group) OldMachines() (names []string) {
+	for _, h := range g.peers.oldMachines() {
+		names = append(names, h.Name)
+	}
+	return distinct(names)
 }

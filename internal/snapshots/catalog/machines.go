@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/meshvault/meshvault/internal/format/record"
@@ -14,13 +13,9 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
-// A site that is rebuilt keeps its name and its key, so its old machines can still
-// sign for it. Each rebuild has a number that only grows. Machines that hear of a
-// later one at other addresses are superseded. They then say nothing more of what
-// the site holds, has seen or has released, and only offer the snapshots that they have.
+// Machines that are superseded (see Succession) can still sign for their site. They say nothing more
+// of what the site holds, has seen or has released, and only offer the snapshots that they have.
 const (
-	// rebuiltTopic holds, under SITE/NUMBER, the addresses that the site has had since that rebuild.
-	rebuiltTopic = "machines/rebuilt"
 	// formerTopic holds each Former under its Name.
 	formerTopic = "machines/former"
 	// leftoverTopic has the key NAME/ID for each snapshot that a Former has offered.
@@ -30,70 +25,30 @@ const (
 	maxClosed = 16
 )
 
-// Former is a set of machines that a rebuild has superseded.
+// Former is a set of machines that others have superseded.
 type Former struct {
 	Site string
-	// Nodes are its addresses, without those that the rebuild has kept.
+	// Nodes are its addresses.
 	Nodes []string
 	// Closed are logs of the site that it acknowledged before it knew.
 	Closed []record.Log
 	// Needed means that it has snapshots which no other site in contact lists.
 	Needed bool
+	// Lineage and Rebuilt are those that it had when it stood down. Up to the third release they were not recorded.
+	Lineage uint64 `cbor:",omitempty"`
+	Rebuilt int64  `cbor:",omitempty"`
 }
 
 // Name stands for the machines among an Entry's Holders. No site can have it.
 func (f Former) Name() string {
-	return f.Site + " at " + strings.Join(f.Nodes[:min(1, len(f.Nodes))], "")
+	name := f.Site + " at " + strings.Join(f.Nodes[:min(1, len(f.Nodes))], "")
+	if f.Lineage != 0 {
+		name += fmt.Sprintf(" (lineage %016x)", f.Lineage)
+	}
+	return name
 }
-
-func rebuiltKey(site string, number int64) string { return fmt.Sprintf("%s/%020d", site, number) }
 
 func leftoverKey(former string, id record.ID) string { return former + "/" + hex.EncodeToString(id[:]) }
-
-// Succession is what the machines of a site have to record of their place among its others.
-type Succession struct {
-	// StandDown, if not nil, makes these machines that Former. Resume undoes that.
-	StandDown *Former `cbor:",omitempty"`
-	Resume    bool    `cbor:",omitempty"`
-	// Reopen begins a new log, since a Former has closed the present one.
-	Reopen   bool             `cbor:",omitempty"`
-	Settings []record.Setting `cbor:",omitempty"`
-}
-
-// Succession returns what machines at those addresses, of which some are up, must record, or nil.
-// Their configuration is from the rebuild of that number, or zero.
-func (c *Catalog) Succession(r kv.Reader, rebuilt int64, nodes, up []string) *Succession {
-	latest, there := c.latestRebuild(r)
-	taken := func(addr string) bool { return slices.Contains(there, addr) }
-	own := slices.DeleteFunc(slices.Clone(nodes), taken)
-	// Some of the rebuild's machines may have an older configuration. Its old ones may have had
-	// some of its addresses, but at those they are not up. If most are, the rest cannot run as a site.
-	away := slices.DeleteFunc(slices.Clone(there), func(addr string) bool { return slices.Contains(up, addr) })
-	elsewhere := len(away) > 0 && 2*len(away) >= len(there)
-	replaced := latest > rebuilt && elsewhere && len(own) > 0 && (2*len(own) > len(nodes) || !slices.ContainsFunc(up, taken))
-	switch rebuilt = max(rebuilt, latest); {
-	case replaced && !c.Superseded(r):
-		return &Succession{StandDown: &Former{Site: c.Site, Nodes: own}}
-	case replaced:
-		return nil
-	case c.Superseded(r):
-		return &Succession{Resume: true}
-	case rebuilt > latest || rebuilt > 0 && !slices.Equal(there, nodes):
-		return &Succession{Settings: []record.Setting{{Topic: rebuiltTopic, Key: rebuiltKey(c.Site, rebuilt), Value: []byte(strings.Join(nodes, " "))}}}
-	case c.HasTwin(r) && slices.ContainsFunc(c.formers(r), func(f Former) bool { return slices.Contains(f.Closed, loadState(r).Log) }):
-		return &Succession{Reopen: true}
-	}
-	return nil
-}
-
-func (c *Catalog) latestRebuild(r kv.Reader) (number int64, nodes []string) {
-	for s := range c.SettingsUnder(r, rebuiltTopic, c.Site+"/", "") {
-		if n, err := strconv.ParseInt(s.Key[len(c.Site)+1:], 10, 64); err == nil && s.Site == c.Site {
-			number, nodes = n, strings.Fields(string(s.Value))
-		}
-	}
-	return number, nodes
-}
 
 // HeldBesides reports whether any of the holders but that site is in contact.
 func HeldBesides(site string, holders []string, inContact map[string]bool) bool {
@@ -136,6 +91,9 @@ func (c *Catalog) Leftovers(r kv.Reader, inContact map[string]bool) *Succession 
 func (c *Catalog) Succeed(tx kv.Tx, s *Succession, position uint64) {
 	if s.Reopen {
 		c.ContinueLog(tx, position)
+	}
+	if s.Rebuilt != 0 {
+		kv.Store(tx, rebuiltRow.key(), &s.Rebuilt)
 	}
 	u := c.begin(tx)
 	if s.StandDown != nil {
@@ -185,9 +143,7 @@ func (c *Catalog) MaySpeak(r kv.Reader) error {
 	if !c.Superseded(r) {
 		return nil
 	}
-	_, nodes := c.latestRebuild(r)
-	return rpc.Errorf(rpc.Retired, "site %s has been rebuilt at %s, and these are its old machines: use another site, and run `meshvault credential renew`",
-		c.Site, strings.Join(nodes, " "))
+	return rpc.Errorf(rpc.Retired, "site %s has been rebuilt, and these are its old machines: use another site, and run `meshvault credential renew`", c.Site)
 }
 
 // StillNeeded reports whether superseded machines may have snapshots that no other site in contact lists.

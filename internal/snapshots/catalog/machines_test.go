@@ -1,36 +1,10 @@
 package catalog_test
 
 import (
-	"slices"
 	"testing"
 
-	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
-
-func TestMachinesAreSupersededUnlessTheyRunAtTheRebuildsAddresses(t *testing.T) {
-	s := newStory(0, manualHost)
-	there := []string{"n1", "n2", "n3"}
-	s.apply(s.a, func(tx kv.Tx) { s.a.Succeed(tx, s.a.Succession(tx, 7, there, there), 1) })
-	for name, c := range map[string]struct{ nodes, up, former []string }{
-		"the same machines":         {there, there[:1], nil},
-		"the same, and one more":    {[]string{"n1", "n2", "n3", "x"}, there, nil},
-		"the same, and most more":   {[]string{"n1", "n2", "n3", "w", "x", "y", "z"}, []string{"n1", "n2", "n3", "w", "x"}, nil},
-		"most more, and one down":   {[]string{"n1", "n2", "n3", "w", "x", "y", "z"}, []string{"n1", "n2", "w", "x"}, nil},
-		"others":                    {[]string{"o1", "o2", "o3"}, []string{"o1"}, []string{"o1", "o2", "o3"}},
-		"one address was kept":      {[]string{"n1", "o2", "o3"}, []string{"o2", "o3"}, []string{"o2", "o3"}},
-		"and its old node is back":  {[]string{"n1", "o2", "o3"}, []string{"n1", "o2", "o3"}, []string{"o2", "o3"}},
-		"most addresses were kept ": {[]string{"n1", "n2", "o3"}, []string{"o3"}, []string{"o3"}},
-	} {
-		var former []string
-		if next := s.a.Succession(s.a.disk, 0, c.nodes, c.up); next != nil && next.StandDown != nil {
-			former = next.StandDown.Nodes
-		}
-		if !slices.Equal(former, c.former) {
-			t.Errorf("%s: %v stand down, want %v", name, former, c.former)
-		}
-	}
-}
 
 func TestOldMachinesAreNeededForTheirTrashUntilTheMembersHaveReleasedIt(t *testing.T) {
 	s := newStory(0, manualHost)

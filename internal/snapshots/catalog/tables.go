@@ -18,6 +18,7 @@ const (
 	rebuildRow    table = '1' //                         -> rebuild, while there is one
 	assumedRow    table = '2' //  -> nothing, if only the mark of a first start has ended a rebuild
 	intentRow     table = '3' //  -> intent, while this site is about to retire running ones
+	rebuiltRow    table = '7' // -> the number of the latest rebuild that these machines were part of
 	supersededRow table = '8' // -> Former, while a rebuild has superseded these machines
 
 	logTable       table = 'v' // log                    -> logHead
