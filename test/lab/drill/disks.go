@@ -47,15 +47,15 @@ func (l *lane) destroySite(ctx context.Context) error {
 }
 
 // refound gives a removed founder's name to the newest node, as the runbook has
-// it: empty nodes can't know of the removal, and would wait for that founder.
+// it: empty nodes can't know of the removal, and would wait for that founder. It names every node.
 func (l *lane) refound(ctx context.Context) error {
 	l.kit.Lock()
 	defer l.kit.Unlock()
 	heir := l.site.Nodes[len(l.site.Nodes)-1]
 	heir.Name, l.founders[0] = l.founders[0].Name, heir
 	args := []string{"kit", "rebuild-site", l.site.Name, "--kit", l.mesh.Kit}
-	for _, node := range l.founders {
-		args = append(args, node.Address)
+	for _, node := range l.site.Nodes {
+		args = append(args, node.Name+"="+node.Address)
 	}
 	return l.site.Ask(ctx, nil, args...)
 }
