@@ -135,6 +135,8 @@ type Pong struct {
 	Uptime  time.Duration `cbor:"2,keyasint"`
 	// Window is the node's.
 	Window int `cbor:"3,keyasint"`
+	// Superseded says that the node is one of its site's old machines.
+	Superseded bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Access is the set of callers that may use a method.

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -17,6 +18,9 @@ import (
 
 // Mux routes a node's calls, and decides who may make them and when.
 type Mux struct {
+	// Superseded is what each Pong says.
+	Superseded atomic.Bool
+
 	// Dial, if set, is how the node's own clients connect. Set it before making any.
 	Dial Dialer
 
@@ -73,7 +77,7 @@ func NewMux(creds *trust.Credentials, addr string, log *slog.Logger) *Mux {
 	}
 	started, window := time.Now(), Window()
 	Ping.Handle(m, func(context.Context, *Empty) (*Pong, error) {
-		return &Pong{Started: started.UnixNano(), Uptime: time.Since(started), Window: window}, nil
+		return &Pong{Started: started.UnixNano(), Uptime: time.Since(started), Window: window, Superseded: m.Superseded.Load()}, nil
 	})
 	return m
 }

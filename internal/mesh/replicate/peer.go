@@ -67,7 +67,9 @@ func (r *Replicator) followMembers(ctx context.Context, wg *sync.WaitGroup) {
 	certified := map[string]string{} // the site whose certificates superseded machines have
 	incarnations := map[string]catalog.Incarnation{}
 	r.Group.View(func(state kv.Reader, _ consensus.Position) {
-		if r.Catalog.Superseded(state) {
+		superseded := r.Catalog.Superseded(state)
+		r.Mux.Superseded.Store(superseded)
+		if superseded {
 			return // These fetch nothing more.
 		}
 		for _, f := range r.Catalog.Formers(state) {
@@ -110,6 +112,7 @@ func (r *Replicator) followMembers(ctx context.Context, wg *sync.WaitGroup) {
 
 func (r *Replicator) connect(ctx context.Context, wg *sync.WaitGroup, site, certified string, nodes []string, rank int) *peer {
 	p := &peer{Link: wan.New(r.Credentials, r.Mux, certified), site: site, outbox: outbox{wake: make(chan struct{}, 1)}}
+	p.ToOldMachines = site != certified
 	p.pushReceiver.wanted = make(chan struct{}, 1)
 	p.SetNodes(nodes, rank)
 	ctx, p.stop = context.WithCancel(ctx)

@@ -18,6 +18,8 @@ func (d delays) min(other delays) delays {
 
 // sample is what a probe has found.
 type sample struct {
+	superseded bool
+
 	at time.Time
 	delays
 	// clock names the clock at the other end, and window is that node's rpc.Window.

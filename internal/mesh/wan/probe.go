@@ -156,6 +156,8 @@ func (l *Link) accepts(ctx context.Context, addr string, patience time.Duration)
 	return l.probes.Accepts(ctx, addr)
 }
 
+var errOldMachine = errors.New("the address leads to one of the site's old machines")
+
 // probe pings a node. One that does not answer in time is alive all the same if its bulk is still arriving.
 func (l *Link) probe(ctx context.Context, addr string) (s sample, alive bool, err error) {
 	began := time.Now()
@@ -163,6 +165,10 @@ func (l *Link) probe(ctx context.Context, addr string) (s sample, alive bool, er
 	timeout := l.patience.timeout(began)
 	l.mu.Unlock()
 	s, err = ping(ctx, l.probes, addr, timeout)
+	if s.superseded && !l.ToOldMachines {
+		l.hangUp() // A new connection looks the name up again.
+		return s, false, errOldMachine
+	}
 	took := time.Since(began)
 	if alive = err == nil || took >= timeout && l.bulk.quiet(addr) < timeout/2; alive {
 		l.mu.Lock()
@@ -189,5 +195,5 @@ func ping(ctx context.Context, c *rpc.Client, addr string, timeout time.Duration
 		return sample{}, err
 	}
 	there := time.Duration(pong.Started + int64(pong.Uptime) - began.UnixNano())
-	return sample{at: began, delays: delays{time.Since(began), there}, clock: pong.Started, window: pong.Window}, nil
+	return sample{at: began, delays: delays{time.Since(began), there}, clock: pong.Started, window: pong.Window, superseded: pong.Superseded}, nil
 }
