@@ -94,6 +94,10 @@ func Commands(c *catalog.Catalog) []consensus.AnyCommand {
 			c.TidyAsSecondRelease(tx)
 			return nil
 		}),
+		consensus.Change("catalog.tidy.3", func(tx kv.Tx, _ *rpc.Empty) error {
+			c.TidyAsThirdRelease(tx)
+			return nil
+		}),
 	}
 }
 
@@ -128,7 +132,7 @@ func newCommands(c *catalog.Catalog) commands {
 			c.Restate(tx, *expiries)
 			return nil
 		}),
-		tidy: consensus.Change("catalog.tidy.3", func(tx kv.Tx, _ *rpc.Empty) error {
+		tidy: consensus.Change("catalog.tidy.4", func(tx kv.Tx, _ *rpc.Empty) error {
 			c.Tidy(tx)
 			return nil
 		}),

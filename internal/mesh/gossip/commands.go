@@ -26,13 +26,14 @@ type received struct {
 }
 
 type commands struct {
-	receive consensus.Command[receipt, received]
-	start   consensus.Command[catalog.Beginning, rpc.Empty]
-	learn   consensus.Command[catalog.Summary, rpc.Empty]
-	alone   consensus.Command[rpc.Empty, rpc.Empty]
-	set     consensus.Command[record.Setting, rpc.Empty]
-	assign  consensus.Command[catalog.Assignment, rpc.Empty]
-	succeed consensus.Command[catalog.Succession, rpc.Empty]
+	receive    consensus.Command[receipt, received]
+	start      consensus.Command[catalog.Beginning, rpc.Empty]
+	learn      consensus.Command[catalog.Summary, rpc.Empty]
+	alone      consensus.Command[rpc.Empty, rpc.Empty]
+	set        consensus.Command[record.Setting, rpc.Empty]
+	assign     consensus.Command[catalog.Assignment, rpc.Empty]
+	succeed    consensus.Command[catalog.Succession, rpc.Empty]
+	endRebuild consensus.Command[rpc.Empty, rpc.Empty]
 	// introduce is no longer proposed, but older sites have it in their logs.
 	introduce consensus.Command[[]record.Site, rpc.Empty]
 }
@@ -41,7 +42,7 @@ type commands struct {
 func Commands(c *catalog.Catalog) []consensus.AnyCommand {
 	all := newCommands(c)
 	return []consensus.AnyCommand{
-		all.receive, all.start, all.learn, all.alone, all.set, all.assign, all.succeed, all.introduce,
+		all.receive, all.start, all.learn, all.alone, all.set, all.assign, all.succeed, all.endRebuild, all.introduce,
 		receiveCommand(c, "catalog.receive", c.ReceiveAsSecondRelease),
 		consensus.Change("catalog.alone", func(tx kv.Tx, _ *rpc.Empty) error {
 			c.GoOnAloneAsThirdRelease(tx)
@@ -82,6 +83,10 @@ func newCommands(c *catalog.Catalog) commands {
 		}),
 		alone: consensus.Change("catalog.alone.2", func(tx kv.Tx, _ *rpc.Empty) error {
 			c.GoOnAlone(tx)
+			return nil
+		}),
+		endRebuild: consensus.Change("catalog.end-rebuild", func(tx kv.Tx, _ *rpc.Empty) error {
+			c.EndRebuild(tx)
 			return nil
 		}),
 		succeed: consensus.Command[catalog.Succession, rpc.Empty]{

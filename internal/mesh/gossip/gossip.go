@@ -87,6 +87,7 @@ func (g *Gossip) lead(ctx context.Context) {
 	var peers sync.WaitGroup
 	defer peers.Wait()
 	peers.Go(func() { g.offerLeftovers(ctx) })
+	peers.Go(func() { g.endRebuilds(ctx) })
 
 	linked := map[string]bool{g.config.Catalog.Site: true}
 	for began := time.Now(); ; {

@@ -151,6 +151,9 @@ func (w *world) tidy(s *site) {
 		w.apply(s, func(tx kv.Tx) { s.Restate(tx, successors) })
 		w.reached["restate"]++
 	}
+	if s.Fetched(s.disk) {
+		w.apply(s, s.EndRebuild)
+	}
 	if s.Untidy(s.disk) {
 		before := s.Counts(s.disk).Records
 		w.apply(s, s.Tidy)

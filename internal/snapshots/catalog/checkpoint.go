@@ -39,15 +39,13 @@ func sortedLogs(v record.Vector) []record.Log { return slices.Sorted(maps.Keys(v
 // Untidy reports whether Tidy has work to do.
 func (c *Catalog) Untidy(r kv.Reader) bool {
 	s := loadState(r)
-	return s.Reap != nil || s.History.Writing != nil || c.mayTrim(r, &s) || c.wantsCheckpoint(r, &s) || c.fetched(r)
+	return s.Reap != nil || s.History.Writing != nil || c.mayTrim(r, &s) || c.wantsCheckpoint(r, &s)
 }
 
 // Tidy does one bounded step of the catalog's background work: freeing
-// snapshots, writing a checkpoint, dropping the records that it replaces, or
-// ending a rebuild.
+// snapshots, writing a checkpoint, or dropping the records that it replaces.
 func (c *Catalog) Tidy(tx kv.Tx) {
 	u := c.begin(tx)
-	u.endRebuild()
 	switch {
 	case u.Reap != nil:
 		u.reap()
@@ -73,7 +71,13 @@ func (c *Catalog) TidyAsFirstRelease(tx kv.Tx) {
 func (c *Catalog) TidyAsSecondRelease(tx kv.Tx) {
 	old := *c
 	old.limits.hasty, old.limits.heedless = true, true
-	old.Tidy(tx)
+	old.TidyAsThirdRelease(tx)
+}
+
+// TidyAsThirdRelease is the same for the third release, in which it also ended a rebuild.
+func (c *Catalog) TidyAsThirdRelease(tx kv.Tx) {
+	c.EndRebuild(tx)
+	c.Tidy(tx)
 }
 
 // wantsCheckpoint reports whether this site should start a checkpoint. One site

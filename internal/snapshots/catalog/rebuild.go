@@ -268,9 +268,9 @@ func (u *update) lacksOnlyUnborn(b *rebuild) bool {
 	return !slices.ContainsFunc(agreed.acks, func(a ack) bool { return slices.Contains(unheard, a.Site) })
 }
 
-// fetched reports whether the site is Fetching, and lacks only snapshots that
+// Fetched reports whether the site is Fetching, and lacks only snapshots that
 // came later, or that no member has or may get back.
-func (c *Catalog) fetched(r kv.Reader) bool {
+func (c *Catalog) Fetched(r kv.Reader) bool {
 	b := loadRebuild(r)
 	if b == nil || b.Stage != Fetching {
 		return false
@@ -313,8 +313,11 @@ func (u *update) lacksLittle(b *rebuild) bool {
 	return held >= wanted
 }
 
+// EndRebuild ends the rebuild of a site that has Fetched, or extends it to the snapshots that came meanwhile.
+func (c *Catalog) EndRebuild(tx kv.Tx) { c.begin(tx).endRebuild() }
+
 func (u *update) endRebuild() {
-	for u.fetched(u.tx) {
+	for u.Fetched(u.tx) {
 		b := loadRebuild(u.tx)
 		if b.Through == u.PendingSeq || b.Extensions >= leastExtensions && (u.limits.hasty || u.lacksLittle(b)) {
 			u.tx.Delete(rebuildRow.key())
