@@ -238,7 +238,8 @@ func testALinkLeavesANodeThatIsCutOffFromItsSite(t *testing.T) {
 		var have record.Vector
 		a.View(func(r kv.Reader) {
 			stage := a.Catalog.Rebuild(r).Stage
-			have, level = a.Catalog.Vector(r), stage == catalog.Whole || stage == catalog.Fetching
+			_, announced := a.Catalog.Setting(r, "machines/rebuilt", "a/00000000000000000000") // the last record of its start
+			have, level = a.Catalog.Vector(r), announced && (stage == catalog.Whole || stage == catalog.Fetching)
 		})
 		b.Nodes[0].Group.Look(func(r kv.Reader) { level = level && b.Catalog.Short(r, have) == 0 })
 		return level

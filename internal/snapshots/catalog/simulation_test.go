@@ -101,7 +101,7 @@ func (w *world) heal() {
 		}
 		w.fetch(s, 1)
 		w.release(s, time.Second)
-		for s.Untidy(s.disk) || len(s.NewSuccessors(s.disk, s.trash)) > 0 {
+		for s.Untidy(s.disk) || s.Fetched(s.disk) || len(s.NewSuccessors(s.disk, s.trash)) > 0 {
 			w.tidy(s)
 		}
 	}, w.sites...)
