@@ -74,7 +74,7 @@ func (e *Expiry) awaitCopies(ctx context.Context, ids []record.ID) (lost []recor
 	for deadline := time.Now().Add(syncTime); ; {
 		changed := e.config.Group.Changed()
 		lost, err = e.those(ctx, ids, (*catalog.Entry).Lost)
-		if err != nil || len(lost) == 0 || time.Now().After(deadline) || !wait.Nap(ctx, time.Until(deadline), changed) {
+		if err != nil || len(lost) == 0 || !time.Now().Before(deadline) || !wait.Nap(ctx, time.Until(deadline), changed) {
 			return lost, err
 		}
 	}

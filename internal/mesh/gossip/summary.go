@@ -149,7 +149,7 @@ func (g *Gossip) AwaitCatalog(ctx context.Context) error {
 		if rebuild.Stage != catalog.Replaying {
 			return nil
 		}
-		if rebuild.Records > farBehind || time.Now().After(deadline) || !wait.Nap(ctx, time.Until(deadline), changed) {
+		if rebuild.Records > farBehind || !time.Now().Before(deadline) || !wait.Nap(ctx, time.Until(deadline), changed) {
 			return rebuild.Refusal()
 		}
 	}
