@@ -18,6 +18,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
 	"github.com/meshvault/meshvault/internal/site/pin"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 type mesh struct {
@@ -37,7 +38,6 @@ func startSites(t *testing.T, trash map[string]time.Duration, names ...string) *
 }
 
 func startNodes(t *testing.T, nodes int, trash map[string]time.Duration, names ...string) *mesh {
-	t.Parallel()
 	m := &mesh{t: t}
 	m.Mesh = gossiptest.Start(t, gossiptest.Options{
 		Sites: names, Nodes: nodes,
@@ -95,6 +95,10 @@ func (m *mesh) freed(id record.ID, sites ...*gossiptest.Site) {
 }
 
 func TestFreesOnlyOnceACutOffSiteHasReleased(t *testing.T) {
+	virtual.Test(t, testFreesOnlyOnceACutOffSiteHasReleased)
+}
+
+func testFreesOnlyOnceACutOffSiteHasReleased(t *testing.T) {
 	m := start(t, nil)
 	id := m.snapshot()
 	m.Cut(m.c, m.a, m.b)
@@ -108,6 +112,10 @@ func TestFreesOnlyOnceACutOffSiteHasReleased(t *testing.T) {
 }
 
 func TestASiteWithALongTrashPeriodUndeletesForAll(t *testing.T) {
+	virtual.Test(t, testASiteWithALongTrashPeriodUndeletesForAll)
+}
+
+func testASiteWithALongTrashPeriodUndeletesForAll(t *testing.T) {
 	m := start(t, map[string]time.Duration{"b": time.Hour})
 	id := m.snapshot()
 	ask(m, m.a, api.Forget, ids(id), "")
@@ -124,6 +132,10 @@ func TestASiteWithALongTrashPeriodUndeletesForAll(t *testing.T) {
 }
 
 func TestTheTrashPeriodPassesByItself(t *testing.T) {
+	virtual.Test(t, testTheTrashPeriodPassesByItself)
+}
+
+func testTheTrashPeriodPassesByItself(t *testing.T) {
 	m := start(t, map[string]time.Duration{"b": 300 * time.Millisecond})
 	id := m.snapshot()
 	ask(m, m.a, api.Forget, ids(id), "")
@@ -131,6 +143,10 @@ func TestTheTrashPeriodPassesByItself(t *testing.T) {
 }
 
 func TestAHoldMadeApartWins(t *testing.T) {
+	virtual.Test(t, testAHoldMadeApartWins)
+}
+
+func testAHoldMadeApartWins(t *testing.T) {
 	m := start(t, nil)
 	id := m.snapshot()
 	ask(m, m.c, api.Hold, ids(m.snapshot()), "") // Site c is synced.
@@ -149,6 +165,10 @@ func TestAHoldMadeApartWins(t *testing.T) {
 }
 
 func TestAPinHoldsBackTheRelease(t *testing.T) {
+	virtual.Test(t, testAPinHoldsBackTheRelease)
+}
+
+func testAPinHoldsBackTheRelease(t *testing.T) {
 	m := start(t, nil)
 	id, key := m.snapshot(), record.NewKey()
 	if _, err := pin.Renew.Propose(t.Context(), m.b.Leader().Group, &pin.Pin{Key: key, Snapshot: id}); err != nil {
@@ -163,6 +183,10 @@ func TestAPinHoldsBackTheRelease(t *testing.T) {
 }
 
 func TestRetiringASiteEndsTheWaitAndReportsWhatIsLost(t *testing.T) {
+	virtual.Test(t, testRetiringASiteEndsTheWaitAndReportsWhatIsLost)
+}
+
+func testRetiringASiteEndsTheWaitAndReportsWhatIsLost(t *testing.T) {
 	m := start(t, nil)
 	id, only := m.snapshot(), m.c.Commit("db", time.Now())
 	ask(m, m.a, api.RetireSites, &api.RetireRequest{Sites: []string{"c"}}, rpc.Conflict)
@@ -183,6 +207,10 @@ func TestRetiringASiteEndsTheWaitAndReportsWhatIsLost(t *testing.T) {
 
 // The records are many batches, and have had no time to come by themselves.
 func TestWhatIsLostCoversAllThatARetiredSiteHasConfirmed(t *testing.T) {
+	virtual.Test(t, testWhatIsLostCoversAllThatARetiredSiteHasConfirmed)
+}
+
+func testWhatIsLostCoversAllThatARetiredSiteHasConfirmed(t *testing.T) {
 	m := start(t, nil)
 	m.snapshot()
 	m.Cut(m.c, m.a, m.b)
@@ -214,6 +242,10 @@ func TestWhatIsLostCoversAllThatARetiredSiteHasConfirmed(t *testing.T) {
 }
 
 func TestASiteThatAnotherMemberHearsIsNotGone(t *testing.T) {
+	virtual.Test(t, testASiteThatAnotherMemberHearsIsNotGone)
+}
+
+func testASiteThatAnotherMemberHearsIsNotGone(t *testing.T) {
 	m := start(t, nil)
 	m.snapshot()
 	m.b.Eventually("contact", func() bool { return m.b.Gossip(m.b.Leader()).Contacts()[1].Up })
@@ -222,6 +254,10 @@ func TestASiteThatAnotherMemberHearsIsNotGone(t *testing.T) {
 }
 
 func TestRefusesBadRequests(t *testing.T) {
+	virtual.Test(t, testRefusesBadRequests)
+}
+
+func testRefusesBadRequests(t *testing.T) {
 	m := start(t, nil)
 	id := m.snapshot()
 	for prefix, want := range map[string]rpc.Code{"": rpc.Invalid, id.String()[:1]: rpc.Invalid, "nothing": rpc.NotFound, id.String() + "00": rpc.NotFound} {
@@ -238,6 +274,10 @@ func TestRefusesBadRequests(t *testing.T) {
 }
 
 func TestSteadyExpiryDoesNotHoldUpACollection(t *testing.T) {
+	virtual.Test(t, testSteadyExpiryDoesNotHoldUpACollection)
+}
+
+func testSteadyExpiryDoesNotHoldUpACollection(t *testing.T) {
 	m := start(t, map[string]time.Duration{"c": time.Hour})
 	e, _ := m.expiries.Load(m.a)
 	ask(m, m.a, api.Forget, ids(m.snapshot()), "") // It waits for c, so a gives the others their moment.

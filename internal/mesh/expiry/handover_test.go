@@ -10,6 +10,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 // offered returns a snapshot in the trash that site c has, and that its old machines offer.
@@ -33,6 +34,10 @@ func (m *mesh) offered() record.ID {
 }
 
 func TestOtherSitesFetchTheTrashOfOldMachinesAlthoughTheNewOnesHaveIt(t *testing.T) {
+	virtual.Test(t, testOtherSitesFetchTheTrashOfOldMachinesAlthoughTheNewOnesHaveIt)
+}
+
+func testOtherSitesFetchTheTrashOfOldMachinesAlthoughTheNewOnesHaveIt(t *testing.T) {
 	m := start(t, map[string]time.Duration{"a": time.Hour})
 	if e, _ := m.a.Lookup(m.offered()); !e.Refetched {
 		t.Fatalf("the snapshot is %+v", e)
@@ -40,6 +45,10 @@ func TestOtherSitesFetchTheTrashOfOldMachinesAlthoughTheNewOnesHaveIt(t *testing
 }
 
 func TestAnUndeleteSaysWhatOldMachinesHaveYetToHandOver(t *testing.T) {
+	virtual.Test(t, testAnUndeleteSaysWhatOldMachinesHaveYetToHandOver)
+}
+
+func testAnUndeleteSaysWhatOldMachinesHaveYetToHandOver(t *testing.T) {
 	m := start(t, map[string]time.Duration{"a": time.Hour})
 	id := m.offered()
 	m.c.Kill(0)

@@ -10,9 +10,14 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func TestAHoldOrUndeleteSaysWhetherASecondSiteHasIt(t *testing.T) {
+	virtual.Test(t, testAHoldOrUndeleteSaysWhetherASecondSiteHasIt)
+}
+
+func testAHoldOrUndeleteSaysWhetherASecondSiteHasIt(t *testing.T) {
 	m := start(t, map[string]time.Duration{"c": time.Hour})
 	id := m.snapshot()
 	m.c.Eventually("another site to hear of a hold in time", func() bool { return !ask(m, m.c, api.Hold, ids(id), "").Alone })
@@ -25,6 +30,10 @@ func TestAHoldOrUndeleteSaysWhetherASecondSiteHasIt(t *testing.T) {
 }
 
 func TestARequestThatComesLateUndoesNothing(t *testing.T) {
+	virtual.Test(t, testARequestThatComesLateUndoesNothing)
+}
+
+func testARequestThatComesLateUndoesNothing(t *testing.T) {
 	m := start(t, map[string]time.Duration{"a": time.Hour})
 	id := m.snapshot()
 	identify := func() *api.IDs {
@@ -47,6 +56,10 @@ func TestARequestThatComesLateUndoesNothing(t *testing.T) {
 }
 
 func TestAHoldThatUndeletesCountsAsAnUndelete(t *testing.T) {
+	virtual.Test(t, testAHoldThatUndeletesCountsAsAnUndelete)
+}
+
+func testAHoldThatUndeletesCountsAsAnUndelete(t *testing.T) {
 	m := start(t, map[string]time.Duration{"a": time.Hour})
 	id := m.snapshot()
 	ask(m, m.a, api.Forget, ids(id), "")
@@ -57,6 +70,10 @@ func TestAHoldThatUndeletesCountsAsAnUndelete(t *testing.T) {
 }
 
 func TestAHoldThatIsRepeatedAfterACrashCountsAsAnUndelete(t *testing.T) {
+	virtual.Test(t, testAHoldThatIsRepeatedAfterACrashCountsAsAnUndelete)
+}
+
+func testAHoldThatIsRepeatedAfterACrashCountsAsAnUndelete(t *testing.T) {
 	m := start(t, map[string]time.Duration{"a": time.Hour})
 	trashed, live := m.snapshot(), m.snapshot()
 	ask(m, m.a, api.Forget, ids(trashed), "")
@@ -74,6 +91,10 @@ func TestAHoldThatIsRepeatedAfterACrashCountsAsAnUndelete(t *testing.T) {
 }
 
 func TestTheSiteWithTheLongestTrashIsNotRetiredWhileItRuns(t *testing.T) {
+	virtual.Test(t, testTheSiteWithTheLongestTrashIsNotRetiredWhileItRuns)
+}
+
+func testTheSiteWithTheLongestTrashIsNotRetiredWhileItRuns(t *testing.T) {
 	m := start(t, map[string]time.Duration{"c": time.Hour})
 	m.snapshot()
 	retire := &api.RetireRequest{Sites: []string{"c"}, Force: true}
@@ -83,6 +104,10 @@ func TestTheSiteWithTheLongestTrashIsNotRetiredWhileItRuns(t *testing.T) {
 }
 
 func TestASnapshotComesBackIfItsSuccessorIsLost(t *testing.T) {
+	virtual.Test(t, testASnapshotComesBackIfItsSuccessorIsLost)
+}
+
+func testASnapshotComesBackIfItsSuccessorIsLost(t *testing.T) {
 	m := start(t, map[string]time.Duration{"a": time.Hour})
 	old := m.snapshot()
 	next := m.c.Commit("web", time.Now(), old)
@@ -110,6 +135,10 @@ func displace(c *catalog.Catalog) consensus.Command[catalog.Displacement, rpc.Em
 }
 
 func TestARepeatedForgetSucceedsOnceTheSnapshotIsFreed(t *testing.T) {
+	virtual.Test(t, testARepeatedForgetSucceedsOnceTheSnapshotIsFreed)
+}
+
+func testARepeatedForgetSucceedsOnceTheSnapshotIsFreed(t *testing.T) {
 	m := start(t, nil)
 	identify := func(id record.ID) *api.IDs {
 		return ask(m, m.a, api.Identify, &api.IdentifyRequest{Prefixes: []string{id.String()}}, "")

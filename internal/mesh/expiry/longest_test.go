@@ -8,11 +8,13 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/mesh/gossip/gossiptest"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func TestTwoRetirementsAtOnceLeaveASiteWithTheLongestTrash(t *testing.T) {
+	t.Parallel()
 	for name, at := range map[string][2]int{"at one site": {0, 0}, "at two sites": {0, 1}, "of each other": {2, 1}} {
-		t.Run(name, func(t *testing.T) {
+		virtual.Run(t, name, func(t *testing.T) {
 			m := start(t, map[string]time.Duration{"b": time.Hour, "c": time.Hour})
 			id := m.snapshot()
 			for _, s := range m.Sites {

@@ -12,9 +12,14 @@ import (
 	"github.com/meshvault/meshvault/internal/mesh/gossip/gossiptest"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/wait"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func TestASiteThatCallsIsNotGoneThoughNoneCanCallIt(t *testing.T) {
+	virtual.Test(t, testASiteThatCallsIsNotGoneThoughNoneCanCallIt)
+}
+
+func testASiteThatCallsIsNotGoneThoughNoneCanCallIt(t *testing.T) {
 	m := start(t, nil)
 	m.snapshot()
 	m.Cut(m.a, m.c)

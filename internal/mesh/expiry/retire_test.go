@@ -6,9 +6,14 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func TestOneBrokenLinkDoesNotLetTheLongestTrashBeRetired(t *testing.T) {
+	virtual.Test(t, testOneBrokenLinkDoesNotLetTheLongestTrashBeRetired)
+}
+
+func testOneBrokenLinkDoesNotLetTheLongestTrashBeRetired(t *testing.T) {
 	m := start(t, map[string]time.Duration{"c": time.Hour})
 	m.snapshot()
 	m.Cut(m.c, m.a)
@@ -19,6 +24,10 @@ func TestOneBrokenLinkDoesNotLetTheLongestTrashBeRetired(t *testing.T) {
 func forced(sites ...string) *api.RetireRequest { return &api.RetireRequest{Sites: sites, Force: true} }
 
 func TestASiteThatIsRetiredIsStillAWitness(t *testing.T) {
+	virtual.Test(t, testASiteThatIsRetiredIsStillAWitness)
+}
+
+func testASiteThatIsRetiredIsStillAWitness(t *testing.T) {
 	m := start(t, map[string]time.Duration{"c": time.Hour})
 	m.snapshot()
 	m.Cut(m.c, m.a)
@@ -34,6 +43,10 @@ func TestASiteThatIsRetiredIsStillAWitness(t *testing.T) {
 }
 
 func TestAWitnessIsAskedThroughTheSiteThatHearsIt(t *testing.T) {
+	virtual.Test(t, testAWitnessIsAskedThroughTheSiteThatHearsIt)
+}
+
+func testAWitnessIsAskedThroughTheSiteThatHearsIt(t *testing.T) {
 	m := startSites(t, map[string]time.Duration{"d": time.Hour}, "a", "b", "c", "d")
 	d := m.Sites[3]
 	ask(m, m.a, api.Hold, ids(m.snapshot()), "") // That waits until it is synced.

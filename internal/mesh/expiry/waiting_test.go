@@ -5,9 +5,14 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func TestASiteThatWaitsForItsNodesIsNotGone(t *testing.T) {
+	virtual.Test(t, testASiteThatWaitsForItsNodesIsNotGone)
+}
+
+func testASiteThatWaitsForItsNodesIsNotGone(t *testing.T) {
 	m := startNodes(t, 3, nil, "a", "b", "c")
 	m.snapshot()
 	m.c.Kill(0, 1, 2)

@@ -10,11 +10,15 @@ import (
 	"github.com/meshvault/meshvault/internal/mesh/expiry"
 	"github.com/meshvault/meshvault/internal/mesh/gossip/gossiptest"
 	"github.com/meshvault/meshvault/internal/observe/status"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 // The snapshot's record comes after many batches of others.
 func TestOnlyThereIsNotZeroBeforeTheRecordsHaveArrived(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testOnlyThereIsNotZeroBeforeTheRecordsHaveArrived)
+}
+
+func testOnlyThereIsNotZeroBeforeTheRecordsHaveArrived(t *testing.T) {
 	m := gossiptest.Start(t, gossiptest.Options{Sites: []string{"a", "b"}, Nodes: 1})
 	a, b := m.Sites[0], m.Sites[1]
 	m.Spread(a.Commit("web", time.Now()))
@@ -42,7 +46,10 @@ func TestOnlyThereIsNotZeroBeforeTheRecordsHaveArrived(t *testing.T) {
 }
 
 func TestOnlyThereDoesNotCountOnASilentSite(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testOnlyThereDoesNotCountOnASilentSite)
+}
+
+func testOnlyThereDoesNotCountOnASilentSite(t *testing.T) {
 	m := gossiptest.Start(t, gossiptest.Options{Sites: []string{"a", "b", "c"}, Nodes: 1})
 	a, b, c := m.Sites[0], m.Sites[1], m.Sites[2]
 	id := b.Commit("db", time.Now())

@@ -9,11 +9,15 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 // A node that reads a long history can be seconds behind in applying it, with nothing wrong.
 func TestABusyNodeGivesItsStatus(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testABusyNodeGivesItsStatus)
+}
+
+func testABusyNodeGivesItsStatus(t *testing.T) {
 	begun := make(chan struct{}, 3)
 	slow := consensus.Change("slow", func(kv.Tx, *rpc.Empty) error {
 		begun <- struct{}{}

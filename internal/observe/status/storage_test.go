@@ -13,10 +13,15 @@ import (
 	"github.com/meshvault/meshvault/internal/site/repair"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 // Nodes refuse a pack that doesn't fit, so their free space never reaches zero.
 func TestASiteThatRefusesDataWarnsThatItIsFull(t *testing.T) {
+	virtual.Test(t, testASiteThatRefusesDataWarnsThatItIsFull)
+}
+
+func testASiteThatRefusesDataWarnsThatItIsFull(t *testing.T) {
 	site := storetest.Start(t, storetest.Options{Configure: func(_ *consensustest.Node, cfg *store.Config) { cfg.Capacity = 24 << 20 }})
 	warnings := func() []string {
 		var s api.SiteStatus
@@ -42,6 +47,10 @@ func TestASiteThatRefusesDataWarnsThatItIsFull(t *testing.T) {
 }
 
 func TestASiteWithoutWorkingDisksIsNotCalledFull(t *testing.T) {
+	virtual.Test(t, testASiteWithoutWorkingDisksIsNotCalledFull)
+}
+
+func testASiteWithoutWorkingDisksIsNotCalledFull(t *testing.T) {
 	site := storetest.Start(t, storetest.Options{})
 	site.Disk(1).FailWrites.Store(true)
 	site.Disk(2).FailWrites.Store(true)

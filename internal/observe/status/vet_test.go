@@ -14,10 +14,14 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/trust"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func TestANodeThatIsBehindPassesOnTheLeadersStatusOnlyToThoseWhomTheLeaderAdmits(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testANodeThatIsBehindPassesOnTheLeadersStatusOnlyToThoseWhomTheLeaderAdmits)
+}
+
+func testANodeThatIsBehindPassesOnTheLeadersStatusOnlyToThoseWhomTheLeaderAdmits(t *testing.T) {
 	var hung [3]atomic.Bool
 	over := make(chan struct{})
 	defer close(over)

@@ -5,11 +5,13 @@ import (
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func TestANodeIsNotDrainedWhilePacksNeedItsDiskThatIsAway(t *testing.T) {
+	t.Parallel()
 	for _, beside := range []string{"dead nodes", "other disks that are away"} {
-		t.Run(beside, func(t *testing.T) {
+		virtual.Run(t, beside, func(t *testing.T) {
 			s := start(t, options{nodes: 6})
 			chunks := s.fill(1, 3)
 			s.awaitHealth()

@@ -15,6 +15,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/shard"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 const big = 64 << 10
@@ -34,9 +35,6 @@ type options struct {
 
 func start(tb testing.TB, o options) *site {
 	tb.Helper()
-	if t, ok := tb.(*testing.T); ok {
-		t.Parallel()
-	}
 	s := &site{tb: tb}
 	s.Site = storetest.Start(tb, storetest.Options{
 		Options: consensustest.Options{Nodes: o.nodes},
@@ -133,6 +131,10 @@ func (s *site) scrubAndSalvage() repair.Scrubbed {
 }
 
 func TestARestartCostsOnlyTheShardsThatTheNodeMissed(t *testing.T) {
+	virtual.Test(t, testARestartCostsOnlyTheShardsThatTheNodeMissed)
+}
+
+func testARestartCostsOnlyTheShardsThatTheNodeMissed(t *testing.T) {
 	s := start(t, options{nodes: 7})
 	chunks := s.fill(1, 10)
 	s.awaitHealth()
@@ -151,6 +153,10 @@ func TestARestartCostsOnlyTheShardsThatTheNodeMissed(t *testing.T) {
 }
 
 func TestAnEmptyDiskIsRefilled(t *testing.T) {
+	virtual.Test(t, testAnEmptyDiskIsRefilled)
+}
+
+func testAnEmptyDiskIsRefilled(t *testing.T) {
 	s := start(t, options{nodes: 6})
 	chunks := slices.Concat(s.fill(1, 12), s.Write(1, storetest.Chunks(2, 300, 50)))
 	s.Wipe(3)
@@ -169,8 +175,9 @@ func TestAnEmptyDiskIsRefilled(t *testing.T) {
 }
 
 func TestTheSiteRegainsTwoSparesWithoutANodeThatStaysAway(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ nodes, width int }{"elsewhere": {7, 6}, "narrower": {6, 5}} {
-		t.Run(name, func(t *testing.T) {
+		virtual.Run(t, name, func(t *testing.T) {
 			s := start(t, options{nodes: c.nodes, grace: time.Second})
 			chunks := s.fill(1, 10)
 			s.Kill(4)
@@ -183,6 +190,10 @@ func TestTheSiteRegainsTwoSparesWithoutANodeThatStaysAway(t *testing.T) {
 }
 
 func TestAPackWithNoSpareIsRepairedWithoutWaitingForTheGrace(t *testing.T) {
+	virtual.Test(t, testAPackWithNoSpareIsRepairedWithoutWaitingForTheGrace)
+}
+
+func testAPackWithNoSpareIsRepairedWithoutWaitingForTheGrace(t *testing.T) {
 	s := start(t, options{nodes: 6, grace: time.Hour})
 	chunks := s.fill(1, 6)
 	s.Eventually("4+2", func() bool { return s.everyPack(whole(6)) })
@@ -200,6 +211,10 @@ func TestAPackWithNoSpareIsRepairedWithoutWaitingForTheGrace(t *testing.T) {
 }
 
 func TestRepairLeavesNoFileThatTheTableDoesNotName(t *testing.T) {
+	virtual.Test(t, testRepairLeavesNoFileThatTheTableDoesNotName)
+}
+
+func testRepairLeavesNoFileThatTheTableDoesNotName(t *testing.T) {
 	s := start(t, options{nodes: 6, grace: time.Hour, configure: func(_ *consensustest.Node, cfg *store.Config) { cfg.OrphanAge = 3 * time.Second }})
 	chunks := s.fill(1, 6)
 	exact := func(width int) func() bool {
@@ -223,6 +238,10 @@ func TestRepairLeavesNoFileThatTheTableDoesNotName(t *testing.T) {
 }
 
 func TestPacksWidenAsTheSiteGrowsAndLeaveADrainingNode(t *testing.T) {
+	virtual.Test(t, testPacksWidenAsTheSiteGrowsAndLeaveADrainingNode)
+}
+
+func testPacksWidenAsTheSiteGrowsAndLeaveADrainingNode(t *testing.T) {
 	s := start(t, options{nodes: 3})
 	chunks := s.fill(1, 8)
 	old := s.files()
@@ -243,6 +262,10 @@ func TestPacksWidenAsTheSiteGrowsAndLeaveADrainingNode(t *testing.T) {
 }
 
 func TestANewNodeIsGivenItsShare(t *testing.T) {
+	virtual.Test(t, testANewNodeIsGivenItsShare)
+}
+
+func testANewNodeIsGivenItsShare(t *testing.T) {
 	s := start(t, options{nodes: 6})
 	chunks := s.fill(1, 60)
 	added := s.Add()
@@ -252,6 +275,10 @@ func TestANewNodeIsGivenItsShare(t *testing.T) {
 }
 
 func TestTheScrubFindsRotThatNoOneReads(t *testing.T) {
+	virtual.Test(t, testTheScrubFindsRotThatNoOneReads)
+}
+
+func testTheScrubFindsRotThatNoOneReads(t *testing.T) {
 	s := start(t, options{nodes: 6, scrubPeriod: 500 * time.Millisecond})
 	chunks := s.fill(1, 2)
 	s.Eventually("whole packs", func() bool { return s.everyPack(whole(6)) })
@@ -266,6 +293,10 @@ func TestTheScrubFindsRotThatNoOneReads(t *testing.T) {
 }
 
 func TestRotInThreeShardsLosesOnlyWhatItOverlaps(t *testing.T) {
+	virtual.Test(t, testRotInThreeShardsLosesOnlyWhatItOverlaps)
+}
+
+func testRotInThreeShardsLosesOnlyWhatItOverlaps(t *testing.T) {
 	s := start(t, options{nodes: 6})
 	scattered, aligned := s.Write(0, storetest.Chunks(1, 16, big)), s.Write(0, storetest.Chunks(2, 16, big))
 	s.awaitHealth()
@@ -299,6 +330,10 @@ func TestRotInThreeShardsLosesOnlyWhatItOverlaps(t *testing.T) {
 }
 
 func TestChunksAreSalvagedWithoutTheTrailer(t *testing.T) {
+	virtual.Test(t, testChunksAreSalvagedWithoutTheTrailer)
+}
+
+func testChunksAreSalvagedWithoutTheTrailer(t *testing.T) {
 	s := start(t, options{nodes: 6})
 	chunks := s.Write(0, storetest.Chunks(1, 16, big))
 	s.awaitHealth()
@@ -312,6 +347,10 @@ func TestChunksAreSalvagedWithoutTheTrailer(t *testing.T) {
 }
 
 func TestAShardThatCannotBeReadForNowIsNeverDamage(t *testing.T) {
+	virtual.Test(t, testAShardThatCannotBeReadForNowIsNeverDamage)
+}
+
+func testAShardThatCannotBeReadForNowIsNeverDamage(t *testing.T) {
 	s := start(t, options{nodes: 3})
 	chunks := s.fill(1, 1)
 	s.awaitHealth()
@@ -334,6 +373,10 @@ func TestAShardThatCannotBeReadForNowIsNeverDamage(t *testing.T) {
 }
 
 func TestAPackThatWasDroppedByMistakeComesBackFromItsRest(t *testing.T) {
+	virtual.Test(t, testAPackThatWasDroppedByMistakeComesBackFromItsRest)
+}
+
+func testAPackThatWasDroppedByMistakeComesBackFromItsRest(t *testing.T) {
 	s := start(t, options{nodes: 6})
 	s.fill(1, 25) // Only a twentieth may rest.
 	chunks := s.fill(2, 1)
@@ -356,6 +399,10 @@ func TestAPackThatWasDroppedByMistakeComesBackFromItsRest(t *testing.T) {
 }
 
 func TestADiskThatIsSoonReplacedCostsOnlyItsOwnShards(t *testing.T) {
+	virtual.Test(t, testADiskThatIsSoonReplacedCostsOnlyItsOwnShards)
+}
+
+func testADiskThatIsSoonReplacedCostsOnlyItsOwnShards(t *testing.T) {
 	s := start(t, options{nodes: 6})
 	chunks := s.fill(1, 6)
 	s.awaitHealth()
@@ -375,6 +422,10 @@ func TestADiskThatIsSoonReplacedCostsOnlyItsOwnShards(t *testing.T) {
 }
 
 func TestNodesThatCannotReachEachOtherRewriteNothing(t *testing.T) {
+	virtual.Test(t, testNodesThatCannotReachEachOtherRewriteNothing)
+}
+
+func testNodesThatCannotReachEachOtherRewriteNothing(t *testing.T) {
 	s := start(t, options{nodes: 6, grace: 5 * time.Second})
 	s.fill(1, 24)
 	s.awaitHealth()
@@ -405,6 +456,10 @@ func (s *site) rotAtOnce(p *packtable.Pack, offsets map[int]int) {
 }
 
 func TestAPackIsMendedFromItsGoodPagesWhileADiskIsAway(t *testing.T) {
+	virtual.Test(t, testAPackIsMendedFromItsGoodPagesWhileADiskIsAway)
+}
+
+func testAPackIsMendedFromItsGoodPagesWhileADiskIsAway(t *testing.T) {
 	s := start(t, options{nodes: 3})
 	chunks := s.fill(1, 1)
 	s.awaitHealth()
@@ -428,8 +483,9 @@ func TestAPackIsMendedFromItsGoodPagesWhileADiskIsAway(t *testing.T) {
 }
 
 func TestADeadDiskHaltsRepairOnlyWhileAPackHasAShardOnIt(t *testing.T) {
+	t.Parallel()
 	for _, rebuilt := range []bool{false, true} {
-		t.Run(fmt.Sprint("rebuilt=", rebuilt), func(t *testing.T) {
+		virtual.Run(t, fmt.Sprint("rebuilt=", rebuilt), func(t *testing.T) {
 			s := start(t, options{nodes: 3})
 			chunks := s.fill(1, 1)
 			s.awaitHealth()

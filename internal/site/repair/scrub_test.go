@@ -14,9 +14,14 @@ import (
 	"github.com/meshvault/meshvault/internal/site/repair"
 	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func TestAScrubOutlastsANodesRestart(t *testing.T) {
+	virtual.Test(t, testAScrubOutlastsANodesRestart)
+}
+
+func testAScrubOutlastsANodesRestart(t *testing.T) {
 	var armed, caught atomic.Bool
 	// Once armed, node 2 stands still at the next shard that it reads, until it is killed.
 	s := start(t, options{nodes: 3, scrubPeriod: 1000 * time.Hour, configure: func(n *consensustest.Node, cfg *store.Config) {
@@ -48,6 +53,10 @@ func TestAScrubOutlastsANodesRestart(t *testing.T) {
 }
 
 func TestAScrubThatSkipsShardsIsNotReportedAsFinished(t *testing.T) {
+	virtual.Test(t, testAScrubThatSkipsShardsIsNotReportedAsFinished)
+}
+
+func testAScrubThatSkipsShardsIsNotReportedAsFinished(t *testing.T) {
 	var short atomic.Bool
 	var refused atomic.Int64
 	s := start(t, options{nodes: 3, scrubPeriod: 64 * time.Millisecond, configure: func(n *consensustest.Node, cfg *store.Config) {

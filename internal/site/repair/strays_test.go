@@ -17,6 +17,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/shard"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func hasty(_ *consensustest.Node, cfg *store.Config) { cfg.OrphanAge = 3 * time.Second }
@@ -96,6 +97,10 @@ func (s *site) awaitNoOrphans() {
 }
 
 func TestPacksThatRepairMovedSurviveARollbackOfTheTable(t *testing.T) {
+	virtual.Test(t, testPacksThatRepairMovedSurviveARollbackOfTheTable)
+}
+
+func testPacksThatRepairMovedSurviveARollbackOfTheTable(t *testing.T) {
 	s := start(t, options{nodes: 5, configure: hasty})
 	chunks := s.fill(1, 4)
 	rollBack := s.copyState()
@@ -109,8 +114,9 @@ func TestPacksThatRepairMovedSurviveARollbackOfTheTable(t *testing.T) {
 }
 
 func TestChunksThatWereRewrittenSurviveARollbackOfTheTable(t *testing.T) {
+	t.Parallel()
 	for name, capacity := range map[string]int64{"roomy": 0, "with no room for two copies": 4 << 20} {
-		t.Run(name, func(t *testing.T) {
+		virtual.Run(t, name, func(t *testing.T) {
 			s := start(t, options{nodes: 3, configure: func(n *consensustest.Node, cfg *store.Config) { hasty(n, cfg); cfg.Capacity = capacity }})
 			chunks := s.fill(1, 8)
 			rollBack := s.copyState()
@@ -123,6 +129,10 @@ func TestChunksThatWereRewrittenSurviveARollbackOfTheTable(t *testing.T) {
 }
 
 func TestASiteThatLacksNothingDropsTheShardsThatItDoesNotKnow(t *testing.T) {
+	virtual.Test(t, testASiteThatLacksNothingDropsTheShardsThatItDoesNotKnow)
+}
+
+func testASiteThatLacksNothingDropsTheShardsThatItDoesNotKnow(t *testing.T) {
 	s := start(t, options{nodes: 3, configure: hasty})
 	s.fill(1, 1)
 	p := s.Whole(1)
@@ -139,8 +149,9 @@ func TestASiteThatLacksNothingDropsTheShardsThatItDoesNotKnow(t *testing.T) {
 }
 
 func TestStraysThatAreTooFewWaitForMoreAndHoldNothingUp(t *testing.T) {
+	t.Parallel()
 	for name, capacity := range map[string]int64{"roomy": 0, "full": 1} {
-		t.Run(name, func(t *testing.T) { bringStraysLate(t, capacity) })
+		virtual.Run(t, name, func(t *testing.T) { bringStraysLate(t, capacity) })
 	}
 }
 

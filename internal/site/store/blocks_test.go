@@ -13,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 // expectBlocks asks for the stored and the absent chunks, and must get each of the stored ones once.
@@ -37,6 +38,10 @@ func expectBlocks(t rapid.TB, st *store.Store, stored []chunk.Chunk, absent ...c
 }
 
 func TestGetBlocksGivesAwayNoOtherChunk(t *testing.T) {
+	virtual.Test(t, testGetBlocksGivesAwayNoOtherChunk)
+}
+
+func testGetBlocksGivesAwayNoOtherChunk(t *testing.T) {
 	s := start(t, 3, nil)
 	small, large := s.Write(0, storetest.Chunks(1, 50, 100)), s.Write(0, storetest.Chunks(2, 3, big))
 	expectBlocks(t, s.Store(0), []chunk.Chunk{small[3], large[1], small[40], small[3]}, chunk.New([]byte("absent")))
@@ -61,6 +66,10 @@ func TestGetBlocksOfAnyStretches(t *testing.T) {
 }
 
 func TestSmallChunksAreFoundInEachOthersBlocks(t *testing.T) {
+	virtual.Test(t, testSmallChunksAreFoundInEachOthersBlocks)
+}
+
+func testSmallChunksAreFoundInEachOthersBlocks(t *testing.T) {
 	s := start(t, 3, nil)
 	chunks := s.Write(0, storetest.Chunks(1, 4096, 16))
 	s.Expect(1, store.Durable, chunks[:1]) // The index has the pack now.
@@ -80,6 +89,10 @@ func TestSmallChunksAreFoundInEachOthersBlocks(t *testing.T) {
 }
 
 func TestChunksThatAreFoundInBlocksCountTowardsTheLimit(t *testing.T) {
+	virtual.Test(t, testChunksThatAreFoundInBlocksCountTowardsTheLimit)
+}
+
+func testChunksThatAreFoundInBlocksCountTowardsTheLimit(t *testing.T) {
 	s := start(t, 3, nil)
 	const size = 4 << 10
 	chunks := make([]chunk.Chunk, store.MaxRead/size+1)

@@ -10,9 +10,14 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func TestOneReadBringsAllTheNodesOfItsBlock(t *testing.T) {
+	virtual.Test(t, testOneReadBringsAllTheNodesOfItsBlock)
+}
+
+func testOneReadBringsAllTheNodesOfItsBlock(t *testing.T) {
 	s := start(t, 3, nil)
 	nodes, tree := chunk.Map{}, manifesttest.Tree{}
 	for i := range 10 {

@@ -10,6 +10,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 // among returns a test for being one of the chunks.
@@ -33,6 +34,10 @@ func rewrite(ctx context.Context, st *store.Store, numbers []packtable.Number, l
 }
 
 func TestAPackIsDroppedOnlyOnAProofThatStillHolds(t *testing.T) {
+	virtual.Test(t, testAPackIsDroppedOnlyOnAProofThatStillHolds)
+}
+
+func testAPackIsDroppedOnlyOnAProofThatStillHolds(t *testing.T) {
 	s := start(t, 3, nil)
 	st, ctx := s.Store(0), t.Context()
 	live := s.Write(0, storetest.Chunks(1, 10, big))[:5]
@@ -67,6 +72,10 @@ func TestAPackIsDroppedOnlyOnAProofThatStillHolds(t *testing.T) {
 }
 
 func TestCopiesKeepTheirOrder(t *testing.T) {
+	virtual.Test(t, testCopiesKeepTheirOrder)
+}
+
+func testCopiesKeepTheirOrder(t *testing.T) {
 	s := start(t, 3, nil)
 	st := s.Store(0)
 	var all, live []chunk.Chunk

@@ -21,10 +21,15 @@ import (
 	"github.com/meshvault/meshvault/internal/site/shard"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 // With one spare instead of two, the old chunks would be Weak with one node down.
 func TestAChunkIsDurableOnlyWhileItHasASpare(t *testing.T) {
+	virtual.Test(t, testAChunkIsDurableOnlyWhileItHasASpare)
+}
+
+func testAChunkIsDurableOnlyWhileItHasASpare(t *testing.T) {
 	s := start(t, 6, nil)
 	old := s.Write(0, storetest.Chunks(1, 20, big))
 	s.Whole(1)
@@ -45,6 +50,10 @@ func TestAChunkIsDurableOnlyWhileItHasASpare(t *testing.T) {
 }
 
 func TestWithTwoNodesDownTheIndexComesToOutlastAThird(t *testing.T) {
+	virtual.Test(t, testWithTwoNodesDownTheIndexComesToOutlastAThird)
+}
+
+func testWithTwoNodesDownTheIndexComesToOutlastAThird(t *testing.T) {
 	s := start(t, 6, nil)
 	s.Kill(4, 5)
 	s.Ready()
@@ -65,6 +74,10 @@ func TestWithTwoNodesDownTheIndexComesToOutlastAThird(t *testing.T) {
 }
 
 func TestAPowerCutLosesNothingThatWasConfirmed(t *testing.T) {
+	virtual.Test(t, testAPowerCutLosesNothingThatWasConfirmed)
+}
+
+func testAPowerCutLosesNothingThatWasConfirmed(t *testing.T) {
 	s := start(t, 6, nil)
 	var mu sync.Mutex
 	var confirmed []chunk.Chunk
@@ -127,6 +140,7 @@ func TestAnOldDisksShardsCountOnlyAfterItsInventory(t *testing.T) {
 }
 
 func TestAnIndexThatIsBehindNeverSaysAbsent(t *testing.T) {
+	t.Parallel()
 	s := start(t, 3, nil)
 	s.Kill(2)
 	missed := s.Write(0, storetest.Chunks(1, 500, 100))
@@ -142,6 +156,7 @@ func TestAnIndexThatIsBehindNeverSaysAbsent(t *testing.T) {
 }
 
 func TestWritesWaitForAnIndexThatIsStepsBehind(t *testing.T) {
+	t.Parallel()
 	s := start(t, 3, nil)
 	s.Kill(2)
 	s.Write(0, storetest.Chunks(1, 1<<17, 8)) // This is all that the index takes in one step.
@@ -163,6 +178,10 @@ func TestWritesWaitForAnIndexThatIsStepsBehind(t *testing.T) {
 }
 
 func TestTheIndexIsRebuiltFromTrailersWhenEveryCopyIsCorrupt(t *testing.T) {
+	virtual.Test(t, testTheIndexIsRebuiltFromTrailersWhenEveryCopyIsCorrupt)
+}
+
+func testTheIndexIsRebuiltFromTrailersWhenEveryCopyIsCorrupt(t *testing.T) {
 	s := start(t, 3, nil)
 	chunks := s.Write(0, storetest.Chunks(1, 500, 100))
 	s.Kill(0, 1, 2)
@@ -184,6 +203,10 @@ func TestTheIndexIsRebuiltFromTrailersWhenEveryCopyIsCorrupt(t *testing.T) {
 }
 
 func TestRotIsReadAroundAndPinnedOnItsShard(t *testing.T) {
+	virtual.Test(t, testRotIsReadAroundAndPinnedOnItsShard)
+}
+
+func testRotIsReadAroundAndPinnedOnItsShard(t *testing.T) {
 	s := start(t, 6, nil)
 	chunks := s.Write(0, storetest.Chunks(1, 20, big))
 	p := s.Whole(1)
@@ -199,6 +222,10 @@ func TestRotIsReadAroundAndPinnedOnItsShard(t *testing.T) {
 }
 
 func TestUnreadableShardsAreAnErrorAndLostOnesAreNot(t *testing.T) {
+	virtual.Test(t, testUnreadableShardsAreAnErrorAndLostOnesAreNot)
+}
+
+func testUnreadableShardsAreAnErrorAndLostOnesAreNot(t *testing.T) {
 	s := start(t, 3, nil)
 	names := storetest.Names(s.Write(0, storetest.Chunks(1, 1, big)))
 	s.States(0, storetest.Chunks(2, 100, 8))
@@ -217,6 +244,7 @@ func TestUnreadableShardsAreAnErrorAndLostOnesAreNot(t *testing.T) {
 }
 
 func TestAHungDiskHoldsUpNeitherWritesNorReads(t *testing.T) {
+	t.Parallel()
 	s := start(t, 6, nil)
 	chunks := s.Write(0, storetest.Chunks(1, 20, big))
 	hung := s.Holder(s.Whole(1), 0)
@@ -232,6 +260,7 @@ func TestAHungDiskHoldsUpNeitherWritesNorReads(t *testing.T) {
 }
 
 func TestTwoHungDisksMakeANarrowerPack(t *testing.T) {
+	t.Parallel()
 	s := start(t, 6, nil)
 	s.Disk(4).Hang.Store(true)
 	s.Disk(5).Hang.Store(true)
@@ -239,6 +268,10 @@ func TestTwoHungDisksMakeANarrowerPack(t *testing.T) {
 }
 
 func TestFailingDisksAreAvoidedUntilTooFewAreLeft(t *testing.T) {
+	virtual.Test(t, testFailingDisksAreAvoidedUntilTooFewAreLeft)
+}
+
+func testFailingDisksAreAvoidedUntilTooFewAreLeft(t *testing.T) {
 	s := start(t, 3, nil)
 	s.Disk(2).FailWrites.Store(true)
 	chunks := s.Write(0, storetest.Chunks(1, 2, big))
@@ -255,6 +288,7 @@ func TestFailingDisksAreAvoidedUntilTooFewAreLeft(t *testing.T) {
 // The writer is so slow that the shards which did arrive are deleted as orphans.
 // Without the fence it would then record a pack that has one shard.
 func TestASlowWriterCannotRecordShardsThatWereReaped(t *testing.T) {
+	t.Parallel()
 	s := start(t, 3, func(cfg *store.Config) { cfg.OrphanAge = 300 * time.Millisecond })
 	s.Disk(1).Hang.Store(true)
 	s.Disk(2).Hang.Store(true)
@@ -280,6 +314,10 @@ func TestASlowWriterCannotRecordShardsThatWereReaped(t *testing.T) {
 
 // The holders report their own rot a moment later, which a backup could beat.
 func TestAReadThatFailsHasMarkedTheDamageWhenItReturns(t *testing.T) {
+	virtual.Test(t, testAReadThatFailsHasMarkedTheDamageWhenItReturns)
+}
+
+func testAReadThatFailsHasMarkedTheDamageWhenItReturns(t *testing.T) {
 	s := start(t, 3, nil)
 	chunks := s.Write(0, storetest.Chunks(1, 2, big))
 	p, before := s.Whole(1), s.Store(0).Summary().Disturbed

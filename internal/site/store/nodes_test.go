@@ -7,9 +7,14 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func TestAWalkMayAskForMoreLargeNodesThanOneReadHolds(t *testing.T) {
+	virtual.Test(t, testAWalkMayAskForMoreLargeNodesThanOneReadHolds)
+}
+
+func testAWalkMayAskForMoreLargeNodesThanOneReadHolds(t *testing.T) {
 	s := start(t, 3, nil)
 	chunks := make([]chunk.Chunk, store.MaxRead/chunk.MaxSize+1)
 	for i := range chunks {

@@ -11,12 +11,16 @@ import (
 	"github.com/meshvault/meshvault/internal/site/shard"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 const patchable = 64 << 10
 
 func TestEditedChunksTakeLittleSpaceAndDependOnlyOnWholeOnes(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testEditedChunksTakeLittleSpaceAndDependOnlyOnWholeOnes)
+}
+
+func testEditedChunksTakeLittleSpaceAndDependOnlyOnWholeOnes(t *testing.T) {
 	s := storetest.Start(t, storetest.Options{Options: consensustest.Options{Nodes: 6}})
 	chunks := s.Write(0, storetest.Chunks(1, 80, patchable))
 	for night := range 4 {
@@ -41,7 +45,10 @@ func TestEditedChunksTakeLittleSpaceAndDependOnlyOnWholeOnes(t *testing.T) {
 }
 
 func TestAPatchIsOnlyAsSafeAsItsBase(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAPatchIsOnlyAsSafeAsItsBase)
+}
+
+func testAPatchIsOnlyAsSafeAsItsBase(t *testing.T) {
 	s := storetest.Start(t, storetest.Options{})
 	st := s.Store(0)
 	edited := storetest.Edit(t, st, s.Write(0, storetest.Chunks(1, 10, patchable)))
@@ -73,7 +80,10 @@ func TestAPatchIsOnlyAsSafeAsItsBase(t *testing.T) {
 }
 
 func TestAPatchWhoseBaseGoesBeforeItIsWrittenIsStoredWhole(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAPatchWhoseBaseGoesBeforeItIsWrittenIsStoredWhole)
+}
+
+func testAPatchWhoseBaseGoesBeforeItIsWrittenIsStoredWhole(t *testing.T) {
 	s := storetest.Start(t, storetest.Options{})
 	st := s.Store(0)
 	old := slices.Concat(s.Write(0, storetest.Chunks(1, 10, patchable)), s.Write(0, storetest.Chunks(2, 10, patchable)))
@@ -97,8 +107,7 @@ func TestAPatchWhoseBaseGoesBeforeItIsWrittenIsStoredWhole(t *testing.T) {
 func TestSalvageKeepsThePatchesWhoseBasesSurviveInADamagedPack(t *testing.T) {
 	t.Parallel()
 	for name, trailerToo := range map[string]bool{"a block": false, "a block and the trailer": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		virtual.Run(t, name, func(t *testing.T) {
 			s := storetest.Start(t, storetest.Options{})
 			st := s.Store(0)
 			edited := storetest.Edit(t, st, s.Write(0, storetest.Chunks(1, 80, patchable)))
@@ -125,7 +134,10 @@ func TestSalvageKeepsThePatchesWhoseBasesSurviveInADamagedPack(t *testing.T) {
 }
 
 func TestUnhashedBasesAreTheChunksAskedFor(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testUnhashedBasesAreTheChunksAskedFor)
+}
+
+func testUnhashedBasesAreTheChunksAskedFor(t *testing.T) {
 	s := storetest.Start(t, storetest.Options{})
 	st := s.Store(0)
 	whole := s.Write(0, storetest.Chunks(1, 10, patchable))

@@ -5,6 +5,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 // miswrite changes a shard so that its checksums stay right: by their own polynomial.
@@ -16,6 +17,10 @@ func miswrite(file []byte) {
 
 // These disks can't be watched, so this is the review that goes by the files' times.
 func TestAReviewFindsDamageThatNobodyHasRead(t *testing.T) {
+	virtual.Test(t, testAReviewFindsDamageThatNobodyHasRead)
+}
+
+func testAReviewFindsDamageThatNobodyHasRead(t *testing.T) {
 	s := start(t, 6, nil)
 	s.Write(0, storetest.Chunks(1, 20, big))
 	p := s.Whole(1)
@@ -30,12 +35,17 @@ func TestAReviewFindsDamageThatNobodyHasRead(t *testing.T) {
 }
 
 func TestAReviewGoesOnWithoutOneHungDisk(t *testing.T) {
+	t.Parallel()
 	s := start(t, 3, nil)
 	s.Disk(2).Hang.Store(true)
 	must(0, s.Store(0).Review(t.Context()))(t)
 }
 
 func TestTwoShardsThatPassTheirChecksButAreWrongAreReadAround(t *testing.T) {
+	virtual.Test(t, testTwoShardsThatPassTheirChecksButAreWrongAreReadAround)
+}
+
+func testTwoShardsThatPassTheirChecksButAreWrongAreReadAround(t *testing.T) {
 	s := start(t, 6, nil)
 	chunks := s.Write(0, storetest.Chunks(1, 20, big))
 	p := s.Whole(1)
@@ -49,6 +59,10 @@ func TestTwoShardsThatPassTheirChecksButAreWrongAreReadAround(t *testing.T) {
 }
 
 func TestAPackThatWasWrongBeforeItWasSummedIsMarkedByARead(t *testing.T) {
+	virtual.Test(t, testAPackThatWasWrongBeforeItWasSummedIsMarkedByARead)
+}
+
+func testAPackThatWasWrongBeforeItWasSummedIsMarkedByARead(t *testing.T) {
 	s := start(t, 3, nil)
 	chunks := s.Write(0, storetest.Chunks(1, 2, big))
 	p := s.Whole(1)

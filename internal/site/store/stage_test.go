@@ -9,6 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func stage(t *testing.T, s *store.Store, run store.Run, chunks []chunk.Chunk) *store.Staged {
@@ -22,7 +23,10 @@ func stage(t *testing.T, s *store.Store, run store.Run, chunks []chunk.Chunk) *s
 }
 
 func TestRunsThatArriveMixedAndOutOfOrderEachGetAPackInOrder(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testRunsThatArriveMixedAndOutOfOrderEachGetAPackInOrder)
+}
+
+func testRunsThatArriveMixedAndOutOfOrderEachGetAPackInOrder(t *testing.T) {
 	s := storetest.Start(t, storetest.Options{})
 	runs := [][]chunk.Chunk{storetest.Chunks(1, 12, 40_000), storetest.Chunks(2, 12, 40_000)}
 	staged := make([][]*store.Staged, len(runs))
@@ -52,7 +56,10 @@ func TestRunsThatArriveMixedAndOutOfOrderEachGetAPackInOrder(t *testing.T) {
 }
 
 func TestAFullPackLeavesWithoutAFlush(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAFullPackLeavesWithoutAFlush)
+}
+
+func testAFullPackLeavesWithoutAFlush(t *testing.T) {
 	s := storetest.Start(t, storetest.Options{})
 	first := storetest.Chunks(1, 18, 500_000)
 	staged := stage(t, s.Store(0), store.Run{}, first)
@@ -66,7 +73,10 @@ func TestAFullPackLeavesWithoutAFlush(t *testing.T) {
 }
 
 func TestStagedBlocksKeepTheirSharedBufferUntilTheyAreWritten(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testStagedBlocksKeepTheirSharedBufferUntilTheyAreWritten)
+}
+
+func testStagedBlocksKeepTheirSharedBufferUntilTheyAreWritten(t *testing.T) {
 	s := storetest.Start(t, storetest.Options{})
 	chunks := storetest.Chunks(1, 9, 40_000)
 	blocks := block.Build(chunks)

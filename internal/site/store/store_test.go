@@ -13,13 +13,13 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 const big = 64 << 10
 
 func start(t *testing.T, nodes int, configure func(*store.Config)) *storetest.Site {
 	t.Helper()
-	t.Parallel()
 	return storetest.Start(t, storetest.Options{
 		Options: consensustest.Options{Nodes: nodes},
 		Configure: func(_ *consensustest.Node, cfg *store.Config) {
@@ -41,6 +41,10 @@ func must[T any](value T, err error) func(testing.TB) T {
 }
 
 func TestWhatOneNodeWritesEveryNodeReads(t *testing.T) {
+	virtual.Test(t, testWhatOneNodeWritesEveryNodeReads)
+}
+
+func testWhatOneNodeWritesEveryNodeReads(t *testing.T) {
 	s := start(t, 6, nil)
 	chunks := slices.Concat(
 		s.Write(0, storetest.Chunks(1, 20, big)),
@@ -65,6 +69,10 @@ func TestWhatOneNodeWritesEveryNodeReads(t *testing.T) {
 }
 
 func TestAHealthyReadTouchesOneShardAndTheCacheNone(t *testing.T) {
+	virtual.Test(t, testAHealthyReadTouchesOneShardAndTheCacheNone)
+}
+
+func testAHealthyReadTouchesOneShardAndTheCacheNone(t *testing.T) {
 	s := start(t, 6, nil)
 	names := storetest.Names(s.Write(0, storetest.Chunks(1, 40, big)))
 	touched := func() (nodes int) {
@@ -86,6 +94,10 @@ func TestAHealthyReadTouchesOneShardAndTheCacheNone(t *testing.T) {
 }
 
 func TestSmallWritesSharePacks(t *testing.T) {
+	virtual.Test(t, testSmallWritesSharePacks)
+}
+
+func testSmallWritesSharePacks(t *testing.T) {
 	s := start(t, 3, nil)
 	chunks := storetest.Chunks(1, 200, 1000)
 	hang := func(on bool) {
@@ -112,6 +124,10 @@ func TestSmallWritesSharePacks(t *testing.T) {
 }
 
 func TestAReadPastTheLimitIsRefused(t *testing.T) {
+	virtual.Test(t, testAReadPastTheLimitIsRefused)
+}
+
+func testAReadPastTheLimitIsRefused(t *testing.T) {
 	s := start(t, 3, nil)
 	var names []chunk.Name
 	for i := range store.MaxRead/chunk.MaxSize + 1 {
@@ -145,6 +161,10 @@ func collect(ctx context.Context, st *store.Store, live []chunk.Chunk) (freed ui
 }
 
 func TestCollectionKeepsLiveChunksOnceAndFreesTheRest(t *testing.T) {
+	virtual.Test(t, testCollectionKeepsLiveChunksOnceAndFreesTheRest)
+}
+
+func testCollectionKeepsLiveChunksOnceAndFreesTheRest(t *testing.T) {
 	s := start(t, 3, nil)
 	st := s.Store(0)
 	small, large := s.Write(0, storetest.Chunks(1, 100, 500)), s.Write(0, storetest.Chunks(2, 10, big))
@@ -180,6 +200,10 @@ func TestCollectionKeepsLiveChunksOnceAndFreesTheRest(t *testing.T) {
 }
 
 func TestChunksNeverSeemAbsentWhileCollectionMovesThem(t *testing.T) {
+	virtual.Test(t, testChunksNeverSeemAbsentWhileCollectionMovesThem)
+}
+
+func testChunksNeverSeemAbsentWhileCollectionMovesThem(t *testing.T) {
 	s := start(t, 6, nil)
 	live := s.Write(0, storetest.Chunks(1, 8, big))
 	ctx, stop := context.WithCancel(t.Context())
@@ -207,6 +231,10 @@ func TestChunksNeverSeemAbsentWhileCollectionMovesThem(t *testing.T) {
 }
 
 func TestAFullSiteRefusesClearlyAndCanStillBeReadAndCollected(t *testing.T) {
+	virtual.Test(t, testAFullSiteRefusesClearlyAndCanStillBeReadAndCollected)
+}
+
+func testAFullSiteRefusesClearlyAndCanStillBeReadAndCollected(t *testing.T) {
 	s := start(t, 3, func(cfg *store.Config) { cfg.Capacity = 4 << 20 })
 	written := map[uint64][]chunk.Chunk{}
 	var err error

@@ -9,9 +9,14 @@ import (
 	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func TestASiteVouchesOnlyForWhatItsNodesHaveFound(t *testing.T) {
+	virtual.Test(t, testASiteVouchesOnlyForWhatItsNodesHaveFound)
+}
+
+func testASiteVouchesOnlyForWhatItsNodesHaveFound(t *testing.T) {
 	s := start(t, 3, nil)
 	s.Write(0, storetest.Chunks(1, 1, big))
 	st, p := s.Store(0), s.Whole(1)

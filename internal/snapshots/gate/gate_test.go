@@ -16,6 +16,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/gate"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func unlist(c *catalog.Catalog) consensus.Command[record.ID, rpc.Empty] {
@@ -26,7 +27,6 @@ func unlist(c *catalog.Catalog) consensus.Command[record.ID, rpc.Empty] {
 }
 
 func start(t *testing.T) *meshtest.Site {
-	t.Parallel()
 	_, sites := meshtest.Start(t, meshtest.Options{
 		Idle:     []string{"repair"}, // Packs that the tests weaken must stay weak.
 		Commands: func(c *catalog.Catalog) []consensus.AnyCommand { return []consensus.AnyCommand{unlist(c)} },
@@ -51,6 +51,10 @@ func claiming(content string, size int) manifesttest.Item {
 }
 
 func TestATreeThatLacksAChunkOrANodeIsRefused(t *testing.T) {
+	virtual.Test(t, testATreeThatLacksAChunkOrANodeIsRefused)
+}
+
+func testATreeThatLacksAChunkOrANodeIsRefused(t *testing.T) {
 	s := start(t)
 	for what, pick := range map[string]func(snap *meshtest.Snapshot) chunk.Name{
 		"root":  func(snap *meshtest.Snapshot) chunk.Name { return snap.Root },
@@ -69,6 +73,10 @@ func TestATreeThatLacksAChunkOrANodeIsRefused(t *testing.T) {
 }
 
 func TestAChunkOfAnotherSizeIsRefused(t *testing.T) {
+	virtual.Test(t, testAChunkOfAnotherSizeIsRefused)
+}
+
+func testAChunkOfAnotherSizeIsRefused(t *testing.T) {
 	s := start(t)
 	base := s.Save(meshtest.Build(manifesttest.Tree{"/file": manifesttest.File("content")}))
 	wrong := s.Upload(meshtest.Build(manifesttest.Tree{"/file": claiming("content", 8)}))
@@ -80,6 +88,10 @@ func TestAChunkOfAnotherSizeIsRefused(t *testing.T) {
 }
 
 func TestARootThatIsNoFolderIsRefused(t *testing.T) {
+	virtual.Test(t, testARootThatIsNoFolderIsRefused)
+}
+
+func testARootThatIsNoFolderIsRefused(t *testing.T) {
 	s := start(t)
 	s.Upload(meshtest.Build(manifesttest.Tree{"/file": manifesttest.File("content")}))
 	for _, root := range []chunk.Name{{}, chunk.Sum([]byte("content"))} {
@@ -90,6 +102,10 @@ func TestARootThatIsNoFolderIsRefused(t *testing.T) {
 }
 
 func TestABaseThatIsGoneIsNoShortcut(t *testing.T) {
+	virtual.Test(t, testABaseThatIsGoneIsNoShortcut)
+}
+
+func testABaseThatIsGoneIsNoShortcut(t *testing.T) {
 	s := start(t)
 	base := s.Save(meshtest.Build(manifesttest.Tree{"/old": manifesttest.File("old")}))
 	next := s.Upload(meshtest.Build(manifesttest.Tree{"/old": manifesttest.File("old"), "/new": manifesttest.File("new")}))
@@ -109,6 +125,10 @@ func TestABaseThatIsGoneIsNoShortcut(t *testing.T) {
 
 // The base is still listed, since nothing has audited the loss yet.
 func TestAnUnsoundStoreGetsNoShortcut(t *testing.T) {
+	virtual.Test(t, testAnUnsoundStoreGetsNoShortcut)
+}
+
+func testAnUnsoundStoreGetsNoShortcut(t *testing.T) {
 	s := start(t)
 	lost := chunk.New([]byte("lost"))
 	s.Upload(&meshtest.Snapshot{Chunks: chunk.Map{lost.Name: lost.Data}})

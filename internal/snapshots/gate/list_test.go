@@ -11,9 +11,14 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func TestListingsThatShareAnEntryAreJudgedApart(t *testing.T) {
+	virtual.Test(t, testListingsThatShareAnEntryAreJudgedApart)
+}
+
+func testListingsThatShareAnEntryAreJudgedApart(t *testing.T) {
 	s := start(t)
 	s.Intercept(meshtest.Refuse("/v1/replicate/settle")) // Or the site would list them itself.
 	var snapshots []*meshtest.Snapshot

@@ -12,6 +12,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/shard"
 	"github.com/meshvault/meshvault/internal/snapshots/gate"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 // save commits a snapshot of a host that has one pack to itself, and returns both.
@@ -44,6 +45,10 @@ func weaken(t *testing.T, s *meshtest.Site, p *packtable.Pack) {
 }
 
 func TestACondemnationVoidsOnlyTheChecksThatItTouches(t *testing.T) {
+	virtual.Test(t, testACondemnationVoidsOnlyTheChecksThatItTouches)
+}
+
+func testACondemnationVoidsOnlyTheChecksThatItTouches(t *testing.T) {
 	s := start(t)
 	first := s.Upload(meshtest.Build(manifesttest.Tree{"/file": manifesttest.File("first")}))
 	second := s.Upload(meshtest.Build(manifesttest.Tree{"/file": manifesttest.File("second")}))
@@ -57,6 +62,10 @@ func TestACondemnationVoidsOnlyTheChecksThatItTouches(t *testing.T) {
 }
 
 func TestAWeakPackCostsOnlyItsUsersTheShortcut(t *testing.T) {
+	virtual.Test(t, testAWeakPackCostsOnlyItsUsersTheShortcut)
+}
+
+func testAWeakPackCostsOnlyItsUsersTheShortcut(t *testing.T) {
 	s := start(t)
 	user, weak := save(s, "user")
 	other, _ := save(s, "other")
@@ -74,6 +83,10 @@ func TestAWeakPackCostsOnlyItsUsersTheShortcut(t *testing.T) {
 }
 
 func TestAHostThatBuiltOnAnothersSnapshotUsesItsPacks(t *testing.T) {
+	virtual.Test(t, testAHostThatBuiltOnAnothersSnapshotUsesItsPacks)
+}
+
+func testAHostThatBuiltOnAnothersSnapshotUsesItsPacks(t *testing.T) {
 	s := start(t)
 	lender, p := save(s, "lender")
 	borrower := s.Admit(&meshtest.Snapshot{Host: "borrower", Root: lender.Root, Chunks: chunk.Map{}}, lender.ID)

@@ -13,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/site/shard"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 // onReviews has the next few reviews, one for each node, meet a fault instead.
@@ -29,6 +30,10 @@ func onReviews(s *meshtest.Site, count int32, fault func() error) {
 }
 
 func TestNodesThatFailTheReviewAreNoSpare(t *testing.T) {
+	virtual.Test(t, testNodesThatFailTheReviewAreNoSpare)
+}
+
+func testNodesThatFailTheReviewAreNoSpare(t *testing.T) {
 	s := start(t)
 	first, _ := save(s, "web")
 	gone := func() error { return rpc.Errorf(rpc.Unavailable, "it has just lost its power") }
@@ -48,6 +53,10 @@ func TestNodesThatFailTheReviewAreNoSpare(t *testing.T) {
 }
 
 func TestACommitWaitsForSlowNodesThatItNeeds(t *testing.T) {
+	virtual.Test(t, testACommitWaitsForSlowNodesThatItNeeds)
+}
+
+func testACommitWaitsForSlowNodesThatItNeeds(t *testing.T) {
 	s := start(t)
 	first, p := save(s, "web")
 	_, err := packtable.MarkBad.Propose(t.Context(), s.Leader().Group, &[]shard.Name{p.Name(0)})

@@ -98,6 +98,9 @@ func (n *Node) Cleanup(f func()) { n.cleanups = append(n.cleanups, f) }
 // Running reports whether the node has not been killed.
 func (n *Node) Running() bool { return n.ctx.Err() == nil }
 
+// Killed returns a channel that is closed when the node is killed.
+func (n *Node) Killed() <-chan struct{} { return n.ctx.Done() }
+
 // Start starts a site, and returns once all its nodes see each other up.
 func Start(tb testing.TB, options Options) *Site {
 	tb.Helper()

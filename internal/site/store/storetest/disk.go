@@ -1,12 +1,10 @@
 package storetest
 
 import (
-	"context"
 	"errors"
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -14,14 +12,14 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/shard"
-	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // Disk is a file system whose shard files can be made to hang or fail.
 type Disk struct {
 	vfs.FS
-	// Hang holds up every use of a shard file while it is set.
-	Hang atomic.Bool
+	// Hang holds up every use of a shard file while it is set. Some uses hold a
+	// mutex, so a test that lets time pass meanwhile must run on the real clock.
+	Hang Hang
 	// FailWrites and FailReads make those fail with an I/O error.
 	FailWrites, FailReads atomic.Bool
 	// Reads counts the reads of shard files.
@@ -31,14 +29,29 @@ type Disk struct {
 	shards *shard.Store
 }
 
+// Hang is a flag that can be waited for.
+type Hang struct{ ended atomic.Pointer[chan struct{}] }
+
+// Store begins or ends the hang.
+func (h *Hang) Store(hangs bool) {
+	if hangs {
+		h.ended.CompareAndSwap(nil, new(make(chan struct{})))
+	} else if ended := h.ended.Swap(nil); ended != nil {
+		close(*ended)
+	}
+}
+
 func newDisk(n *consensustest.Node, inner vfs.FS) *Disk {
 	d := &Disk{inner: inner}
 	d.FS = errorfs.Wrap(inner, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if !strings.Contains(op.Path, "shards/") {
 			return nil
 		}
-		for d.Hang.Load() && n.Running() {
-			wait.Sleep(context.Background(), time.Millisecond)
+		if ended := d.Hang.ended.Load(); ended != nil {
+			select {
+			case <-*ended:
+			case <-n.Killed():
+			}
 		}
 		switch {
 		case op.Kind == errorfs.OpFileReadAt:

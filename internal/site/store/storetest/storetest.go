@@ -1,4 +1,4 @@
-// Package storetest runs a site of real stores for tests: on loopback, and on
+// Package storetest runs a site of real stores for tests: in one process, and on
 // file systems that lose unsynced writes when a node is killed.
 package storetest
 
