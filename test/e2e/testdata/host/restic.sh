@@ -48,7 +48,14 @@ chmod 750 srv/shop
 rm srv/shop/db
 meshvault restore "latest:$here/srv" --host "$HOST-dot" --target srv
 same "$(stat -c '%a %u' srv/shop) $(cat srv/shop/db)" "750 4001 orders"
-exits 0 "is taken to be of $here/srv/shop itself" import named srv shop
+mkdir -p solo/solo
+echo code >solo/solo/settings
+exits 1 "say --named-as" import solo solo .
+same "$(meshvault snapshots --json --host "$HOST-solo")" "[]"
+"$examples/import-restic" --named-as dot --host "$HOST-solo"
+same "$(files solo)" solo/solo/settings
+exits 1 "say --named-as" import named srv shop
+"$examples/import-restic" --named-as=name --host "$HOST-named"
 same "$(files named)" "srv/shop/db srv/shop/shop/settings"
 import excluded . "$here"/srv/* --exclude cache
 same "$(files excluded)" "srv/mail/m srv/shop/db srv/shop/shop/settings"
