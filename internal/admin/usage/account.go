@@ -44,6 +44,8 @@ type attempt struct {
 	claims int
 	// told is how much of its total the other sites know of.
 	told uint64
+	// toldFreed means that they were told of it after its snapshot was freed.
+	toldFreed bool
 	// watched has, for other sites' attempts, how they have grown while this one ran.
 	watched map[attemptID]growth
 }

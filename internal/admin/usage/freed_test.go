@@ -31,3 +31,22 @@ func TestLastNightIncludesASnapshotThatHasBeenFreed(t *testing.T) {
 	s.Eventually("the other site to free it", func() bool { _, known := s.Lookup(saved); return !known })
 	expect("freed at the other site")
 }
+
+func TestOtherSitesCountAFreedSnapshotOfAHostWithoutAQuota(t *testing.T) {
+	t.Parallel()
+	_, sites := meshtest.Start(t, meshtest.Options{Sites: 2})
+	s, backup := sites[0], usage.Backup{Host: "h", Key: record.NewKey()}
+	meshtest.Must(t, s.Lead().Meter.Charge(t.Context(), usage.Upload{Backup: backup, Sent: mib, Plain: mib, Added: mib}))
+	added, err := s.Lead().Meter.Settle(t.Context(), usage.Ending{Backup: backup})
+	meshtest.Must(t, err)
+	saved, err := s.Lead().Gate.Commit(t.Context(), record.Snapshot{Host: "h", Dataset: "d", Key: backup.Key, Time: time.Now()}, s.Prove(s.Upload(meshtest.Build(nil)), record.ID{}), added)
+	meshtest.Must(t, err)
+	other := sites[1]
+	other.Eventually("the record to arrive", func() bool { _, known := other.Lookup(saved); return known })
+	meshtest.Ask(s, api.Forget, api.IDs{IDs: []record.ID{saved}})
+	other.Eventually("the snapshot to be freed", func() bool { _, known := other.Lookup(saved); return !known })
+	other.Eventually("the backup to count", func() bool {
+		got := *meshtest.Ask(other, api.Usage, api.UsageRequest{})
+		return len(got) == 1 && got[0].AddedBytes == mib
+	})
+}

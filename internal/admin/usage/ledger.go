@@ -44,6 +44,9 @@ func newLedger(config Config, panel *gossip.Panel) *ledger {
 }
 
 func (l *ledger) run(ctx context.Context) {
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	watching.Go(func() { l.watchFrees(ctx) })
 	for wait.Sleep(ctx, sweepEvery) {
 		_, _ = l.unsaved(ctx, nil) // It can't fail, and drops what is over.
 		l.retract(ctx)
@@ -151,7 +154,7 @@ func (l *ledger) judge(ctx context.Context, b Backup, decide func(r kv.Reader, o
 		return err
 	})
 	if news {
-		l.tell(ctx, b.Host)
+		_ = l.tell(ctx, b.Host) // The next step makes up for a failure.
 	}
 	return err
 }

@@ -2,10 +2,13 @@ package usage
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // What a host with a quota has added tonight must outlast a leader, and the snapshot too, and other sites must know of it
@@ -14,6 +17,8 @@ const (
 	attemptsTopic = "usage/1/attempts" // host/site -> []attempt
 	// steps is how many of those make a quota.
 	steps = 16
+	// freesEvery is how often the leader looks for attempts whose snapshots have been freed.
+	freesEvery = 5 * time.Second
 )
 
 // told returns the attempts of a host that the catalog has: those of this site, or else those of the others.
@@ -38,8 +43,8 @@ func untold(attempts account) (bytes uint64) {
 	return bytes
 }
 
-// tell puts this site's attempts of a host in the catalog. If that fails, the next step makes up for it.
-func (l *ledger) tell(ctx context.Context, host string) {
+// tell puts this site's attempts of a host in the catalog.
+func (l *ledger) tell(ctx context.Context, host string) error {
 	l.telling.Lock()
 	defer l.telling.Unlock()
 	var value []byte
@@ -53,7 +58,50 @@ func (l *ledger) tell(ctx context.Context, host string) {
 		}
 		return nil
 	})
-	_ = l.Gossip.Set(ctx, attemptsTopic, host+"/"+l.Catalog.Site, value)
+	return l.Gossip.Set(ctx, attemptsTopic, host+"/"+l.Catalog.Site, value)
+}
+
+// watchFrees tells the attempts of any host, with a quota or not, once a snapshot that accounted for one has left the catalog.
+func (l *ledger) watchFrees(ctx context.Context) {
+	var done uint64
+	for wait.Sleep(ctx, freesEvery) {
+		if freed := l.Catalog.Freed(); freed != done && l.tellFreed(ctx) == nil {
+			done = freed
+		}
+	}
+}
+
+func (l *ledger) tellFreed(ctx context.Context) error {
+	// Freed grows before the change can be seen, and Read waits for that.
+	if err := l.Group.Read(ctx, func(kv.Reader) error { return nil }); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	hosts := slices.Sorted(maps.Keys(l.attempts))
+	l.mu.Unlock()
+	for _, host := range hosts {
+		var freed account
+		_ = l.look(func(r kv.Reader) error {
+			for _, a := range l.own(r, host) {
+				if _, listed := l.Catalog.ByKey(r, a.ID.Key); a.Settled && !listed && !a.toldFreed {
+					freed = append(freed, a)
+				}
+			}
+			return nil
+		})
+		if len(freed) == 0 {
+			continue
+		}
+		if err := l.tell(ctx, host); err != nil {
+			return err
+		}
+		l.mu.Lock()
+		for _, a := range freed {
+			a.toldFreed = true
+		}
+		l.mu.Unlock()
+	}
+	return nil
 }
 
 // retract takes this site's attempts out of the catalog once they are a night old.
@@ -67,6 +115,6 @@ func (l *ledger) retract(ctx context.Context) {
 		}
 	})
 	for _, host := range over {
-		l.tell(ctx, host)
+		_ = l.tell(ctx, host) // The next sweep tries again.
 	}
 }
