@@ -62,16 +62,27 @@ func ownsTerminal() bool {
 	return err == nil && group == syscall.Getpgrp()
 }
 
-// mayBreak reports whether the reader of out has left, or is at a pipe and may be leaving because of the same interruption.
-func mayBreak(out io.Writer, interrupted bool) bool {
-	f, ok := out.(*os.File)
-	if !ok {
-		return false
+// unbreakable returns a pipe that leads to out, and takes writes even when out no longer does. A process of its own
+// does the copying, because a service that a script starts may keep the pipe after this program has ended.
+func unbreakable(out io.Writer) (_ io.Writer, done func()) {
+	r, w, err := os.Pipe()
+	if err != nil {
+		return out, func() {} // The script must run all the same.
 	}
-	if info, err := f.Stat(); interrupted && err == nil && info.Mode().Type() == os.ModeNamedPipe {
-		return true
+	defer r.Close()
+	relay := exec.Command("/bin/sh", "-c", "trap '' HUP INT TERM; command -p cat; command -p cat >/dev/null")
+	relay.Stdin, relay.Stdout, relay.Dir = r, out, "/"
+	if relay.Start() != nil {
+		_ = w.Close()
+		return out, func() {}
 	}
-	state := []unix.PollFd{{Fd: int32(f.Fd())}}
-	_, err := unix.Poll(state, 0)
-	return err != nil || state[0].Revents&(unix.POLLERR|unix.POLLHUP) != 0
+	ended := make(chan error, 1)
+	go func() { ended <- relay.Wait() }()
+	return w, func() {
+		_ = w.Close()
+		select {
+		case <-ended:
+		case <-time.After(time.Second):
+		}
+	}
 }

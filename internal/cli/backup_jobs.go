@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -135,16 +134,8 @@ func (a *app) runAfter(ctx context.Context, job *backupJob, snapshot string) err
 		return nil
 	}
 	awaitSettled(ctx)
-	out := a.stderr
-	if mayBreak(out, ctx.Err() != nil) {
-		out = nil
-		if held, err := os.CreateTemp("", "meshvault-after-"); err == nil {
-			_ = os.Remove(held.Name()) // It lasts while it is open.
-			defer held.Close()
-			defer func() { _, _ = io.Copy(a.stderr, io.NewSectionReader(held, 0, math.MaxInt64)) }()
-			out = held
-		}
-	}
+	out, done := unbreakable(a.stderr)
+	defer done()
 	return runHook(context.WithoutCancel(ctx), job, job.after, snapshot, out)
 }
 
