@@ -13,6 +13,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/host/localpath"
+	"github.com/meshvault/meshvault/internal/host/restore/dirfs"
 )
 
 // output gives write its destination, for at least size bytes. A plain file, also one behind a
@@ -23,7 +24,7 @@ func (r *dumpRun) output(size uint64, write func(io.Writer) error) error {
 		if err := write(buffer); err != nil {
 			return err
 		}
-		return buffer.Flush()
+		return cmp.Or(buffer.Flush(), syncIfStored(w))
 	}
 	if r.target == "" {
 		return buffered(r.stdout)
@@ -61,6 +62,16 @@ func (r *dumpRun) output(size uint64, write func(io.Writer) error) error {
 	return cmp.Or(buffered(f), f.Close())
 }
 
+// syncIfStored waits for the disk if w is a plain file or a block device, as redirected output may be.
+func syncIfStored(w io.Writer) error {
+	if f, ok := w.(*os.File); ok {
+		if info, err := f.Stat(); err == nil && info.Mode().Type()&^os.ModeDevice == 0 {
+			return dirfs.SyncFile(f)
+		}
+	}
+	return nil
+}
+
 func (r *dumpRun) isStdout(file fs.FileInfo) bool {
 	out, ok := r.stdout.(*os.File)
 	if !ok {
@@ -75,7 +86,7 @@ func isBlockDevice(path string) bool {
 	return err == nil && info.Mode().Type() == os.ModeDevice
 }
 
-// replaceFile writes a file under another name, and gives it its own once it is whole.
+// replaceFile writes a file under another name, and gives it its own once it is whole. It waits until both are on the disk.
 func replaceFile(path string, write func(io.Writer) error) error {
 	folder := localpath.Beside(path, ".")
 	f, err := os.CreateTemp(folder, ".meshvault-*.part")
@@ -89,7 +100,17 @@ func replaceFile(path string, write func(io.Writer) error) error {
 	if err := cmp.Or(err, f.Sync(), f.Close()); err != nil {
 		return err
 	}
-	return os.Rename(f.Name(), path)
+	if err := os.Rename(f.Name(), path); err != nil {
+		return err
+	}
+	dir, err := dirfs.Open(folder)
+	if errors.Is(err, fs.ErrPermission) {
+		return nil // A folder that can't be read can't be synced.
+	} else if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return dir.Sync()
 }
 
 // writeDevice writes onto a block device that is large enough and not in use, and waits until the bytes are on it.
