@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -35,7 +36,7 @@ const (
 	Rewritten Finding = "rewritten"
 	Shrunken  Finding = "shrunken"
 	Late      Finding = "late"
-	// NeverSeen is of a host that has a valid credential, but no snapshot.
+	// NeverSeen is of a host that has a valid credential, or a host or dataset that is expected by name, with no snapshot.
 	NeverSeen Finding = "never_seen"
 	// InTrash means that all of the dataset's snapshots have expired.
 	InTrash Finding = "in_trash"
@@ -181,3 +182,6 @@ func (s StorageStatus) Outlook() string {
 	}
 	return fmt.Sprintf("full in %d days", int(*s.DaysUntilFull))
 }
+
+// Seen reports whether the row describes a snapshot.
+func (r DatasetReport) Seen() bool { return !slices.Contains(r.Findings, NeverSeen) }

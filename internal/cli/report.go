@@ -137,7 +137,7 @@ func reportDatasets(out *bytes.Buffer, rows []api.DatasetReport) {
 		}
 		findings := cmp.Or(strings.Join(words, ", "), "-")
 		if row.Snapshot.IsZero() {
-			table.Row(row.Host, "-", findings, "-", "-", "-", "-", "-")
+			table.Row(row.Host, cmp.Or(row.Dataset, "-"), findings, "-", "-", "-", "-", "-")
 		} else {
 			table.Row(row.Host, row.Dataset, findings, row.Snapshot.Short(), text.Time(row.Time), text.Bytes(row.Bytes), heldAt(&row), tested(row.TestRestore))
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 const (
@@ -58,6 +59,32 @@ func (all expectations) of(host, dataset string) api.Expectation {
 		}
 	}
 	return api.Expectation{Within: api.DefaultLateAfter}
+}
+
+// neverSeen returns a row for each host that is enrolled or expected by name, and each dataset that is expected
+// by name, unless seen has it. There a host is a name without a dataset. A pattern names nobody.
+func (j *judge) neverSeen(seen map[catalog.DatasetName]bool) (rows []api.DatasetReport) {
+	missing := map[catalog.DatasetName]bool{}
+	for host := range j.enrolled {
+		if name := (catalog.DatasetName{Host: host}); !seen[name] && !j.expected.of(host, "").Never {
+			missing[name] = true
+		}
+	}
+	for _, e := range j.expected {
+		name := catalog.DatasetName{Host: e.Hosts}
+		if seen[name] && trust.CheckName(e.Datasets) == nil {
+			name.Dataset = e.Datasets
+		}
+		if !e.Never && !seen[name] && trust.CheckName(e.Hosts) == nil {
+			missing[name] = true
+		}
+	}
+	for name := range missing {
+		if !j.revoked(name.Host) {
+			rows = append(rows, api.DatasetReport{Host: name.Host, Dataset: name.Dataset, Findings: []api.Finding{api.NeverSeen}})
+		}
+	}
+	return rows
 }
 
 // expecting sets or removes an expectation.

@@ -74,7 +74,7 @@ func JudgeHosts(cat *catalog.Catalog, r kv.Reader, now time.Time, sites Conditio
 		}
 	}
 
-	rows, seen, covered := []api.DatasetReport{}, map[string]bool{}, retention.Covered(cat, r)
+	rows, seen, covered := []api.DatasetReport{}, map[catalog.DatasetName]bool{}, retention.Covered(cat, r)
 	for name, history := range cat.Histories(r) {
 		row := j.dataset(name, history)
 		row.TestRestore = testrestore.Record(cat, r, name)
@@ -88,13 +88,9 @@ func JudgeHosts(cat *catalog.Catalog, r kv.Reader, now time.Time, sites Conditio
 			row.Findings = gravestFirst(append(row.Findings, api.PilingUp))
 		}
 		rows = append(rows, row)
-		seen[name.Host] = true
+		seen[name], seen[catalog.DatasetName{Host: name.Host}] = true, true
 	}
-	for host, active := range j.enrolled {
-		if active && !seen[host] && !j.expected.of(host, "").Never {
-			rows = append(rows, api.DatasetReport{Host: host, Findings: []api.Finding{api.NeverSeen}})
-		}
-	}
+	rows = append(rows, j.neverSeen(seen)...)
 	hosts := summarize(rows, now)
 	hosts.Largest = largest
 	return hosts

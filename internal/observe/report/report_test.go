@@ -277,3 +277,20 @@ func TestForecastIgnoresTheTimeOfDay(t *testing.T) {
 		t.Errorf("%d samples are kept", n)
 	}
 }
+
+func TestWhatIsExpectedByNameIsMissed(t *testing.T) {
+	s := newSite(t, "here")
+	s.commit("db", time.Hour, record.Snapshot{Files: 1, Bytes: 1})
+	for _, e := range []api.Expectation{
+		{Hosts: "ghost", Datasets: "*", Within: time.Hour}, {Hosts: "ghost", Datasets: "weekly", Within: time.Hour},
+		{Hosts: "db", Datasets: "dump", Within: time.Hour}, {Hosts: "db", Datasets: "default", Within: 2 * time.Hour},
+		{Hosts: "web-*", Datasets: "*", Within: time.Hour}, {Hosts: "retired", Datasets: "*", Never: true},
+	} {
+		if err := s.expect(e); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if rows := s.shows("db[never_seen] ghost[never_seen] db[]").Datasets; rows[0].Dataset != "dump" {
+		t.Errorf("the dataset that is missed is %q", rows[0].Dataset)
+	}
+}
