@@ -34,6 +34,8 @@ type TestRestore struct {
 	// ReadBytes is the content that was read. Sampled means that it is not all, though the whole tree was.
 	ReadBytes uint64 `json:"read_bytes"`
 	Sampled   bool   `json:"sampled"`
+	// Omitted counts what the backup could not read. The snapshot has an old copy of that, or none.
+	Omitted uint64 `json:"omitted,omitempty"`
 	// Problem is empty if the test passed.
 	Problem string `json:"problem,omitempty"`
 }

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"path"
+	"slices"
 	"sort"
 	"strings"
 	"time"
@@ -120,10 +122,11 @@ func (c *chooser) chooseAmong(ctx context.Context, arg string, narrow func(*api.
 
 // chooseByID finds a snapshot at the first site that lists it.
 func (c *chooser) chooseByID(ctx context.Context, prefix, folder string, among api.LatestRequest) (found *chosen, err error) {
+	answers := map[string]error{}
 	err = c.failover(rpc.NotFound).Run(ctx, func(sites []*client.Site) error {
 		c.widen(ctx, sites[0])
 		resp, err := sites[0].Resolve(ctx, api.ResolveRequest{Spec: prefix, Host: among.Host, Dataset: among.Dataset})
-		among.Before = time.Time{}
+		answers[sites[0].Name], among.Before = err, time.Time{}
 		switch {
 		case err != nil:
 			return err
@@ -135,6 +138,13 @@ func (c *chooser) chooseByID(ctx context.Context, prefix, folder string, among a
 		found = c.ready(resp.Snapshot, folder, sites)
 		return nil
 	})
+	if rpc.CodeOf(err) == rpc.NotFound {
+		for _, site := range slices.Sorted(maps.Keys(answers)) {
+			if code := rpc.CodeOf(answers[site]); code != rpc.NotFound && code != rpc.Retired {
+				err = fmt.Errorf("%w; site %s could not be asked, and may have it", err, site)
+			}
+		}
+	}
 	return found, err
 }
 

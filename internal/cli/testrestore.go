@@ -20,7 +20,7 @@ func testRestoreCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "test-restore --host NAME | --every TIME",
 		Short: "Prove that a host's newest snapshots can be restored, or say how often sites do",
-		Long: `Have a site read a host's newest snapshots as a restore does, and check every hash.
+		Long: `Have a site read the newest snapshot of each of a host's jobs, and check every hash.
 The sites do that for every dataset by themselves, every 30 days unless --every says otherwise,
 and then read only a sample of a large snapshot. --every is for a mesh's administrator.
 "meshvault report --all" shows when each last passed, and where.`,
@@ -70,7 +70,11 @@ func printTestRestores(a *app, results []api.TestRestore) error {
 		if t.Sampled {
 			read += " (a sample)"
 		}
-		table.Row(t.Host, t.Dataset, t.Snapshot.Short(), t.Site, read, cmp.Or(t.Problem, "passed"))
+		passed := "passed"
+		if t.Omitted > 0 {
+			passed += ", but the backup could not read " + text.Count(t.Omitted, "item")
+		}
+		table.Row(t.Host, t.Dataset, t.Snapshot.Short(), t.Site, read, cmp.Or(t.Problem, passed))
 	}
 	return table.Flush()
 }

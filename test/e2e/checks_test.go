@@ -29,6 +29,31 @@ func TestATestRestoreReadsAJobThatRunsSeldom(t *testing.T) {
 	}
 }
 
+func TestATestRestoreReadsAJobThatRanOnceAndOneThatSeemsReplaced(t *testing.T) {
+	w := start(t, 1, 3)
+	site := w.Sites[0]
+	folder := func() string { return filepath.Dir(w.write(filepath.Join(t.TempDir(), "archive"), "text")) }
+	once, srv, etc := folder(), folder(), folder()
+	w.write(filepath.Join(etc, "hosts"), "text")
+	w.run(site, "backup", once, "--host", "web", "--time", time.Now().AddDate(0, 0, -12).Format(time.RFC3339))
+	w.run(site, "backup", srv, "--host", "web")
+	w.run(site, "backup", srv, etc, "--exclude", "archive", "--host", "web")
+	if out, _ := w.say(0, "test-restore", "--host", "web"); strings.Count(out, "passed") != 3 {
+		t.Errorf("there are three jobs, and the test says: %s", out)
+	}
+}
+
+func TestAnUnknownIDNamesTheSiteThatCouldNotBeAsked(t *testing.T) {
+	w := start(t, 2, 3)
+	if _, said := w.say(1, "restore", "abcd1234", "--target", t.TempDir()); strings.Contains(said, "could not be asked") {
+		t.Errorf("with both sites up: %s", said)
+	}
+	kill(w.Sites[1].Nodes...)
+	if _, said := w.say(1, "restore", "abcd1234", "--target", t.TempDir()); !strings.Contains(said, w.Sites[1].Name+" could not be asked") {
+		t.Errorf("with one site down: %s", said)
+	}
+}
+
 func TestACheckFailsWhileTheTrashAwaitsRepair(t *testing.T) {
 	w, id := withTrash(t)
 	a, b := w.Sites[0], w.Sites[1]

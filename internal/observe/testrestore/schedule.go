@@ -76,14 +76,14 @@ func (t *Tester) testDue(ctx context.Context, every time.Duration) {
 		var jobs []catalog.Entry
 		t.Group.Look(func(r kv.Reader) {
 			if e, ok := t.newest(r, name); ok && t.overdue(r, name, &e, clock.Now(), every) > 0 { // Another site may have taken it on.
-				jobs = t.Catalog.Jobs(r, name, clock.Now(), nil)
+				jobs = t.Catalog.Jobs(r, name)
 			}
 		})
 		if jobs = slices.DeleteFunc(jobs, onItsWay); len(jobs) == 0 {
 			continue
 		}
 		began := time.Now()
-		if _, err := t.test(ctx, jobs, scheduledBytes); err != nil && ctx.Err() == nil {
+		if _, err := t.test(ctx, jobs, scheduledBytes/uint64(len(jobs))); err != nil && ctx.Err() == nil {
 			t.Log.Warn("a test restore could not be made", "snapshot", jobs[0].ID.Short(), "error", err)
 		}
 		rest := restRatio * time.Since(began)

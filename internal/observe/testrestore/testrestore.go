@@ -97,7 +97,7 @@ func (t *Tester) testNow(ctx context.Context, req *api.TestRestoreRequest) (*[]a
 			if name.Host != req.Host {
 				break
 			}
-			if jobs := t.Catalog.Jobs(r, name, clock.Now(), nil); len(jobs) > 0 && (req.Dataset == "" || req.Dataset == name.Dataset) {
+			if jobs := t.Catalog.Jobs(r, name); len(jobs) > 0 && (req.Dataset == "" || req.Dataset == name.Dataset) {
 				datasets = append(datasets, jobs)
 			}
 		}
@@ -152,7 +152,7 @@ func (t *Tester) test(ctx context.Context, jobs []catalog.Entry, budget uint64) 
 // error is no verdict: nodes were away, or the snapshot has expired.
 func (t *Tester) read(ctx context.Context, e *catalog.Entry, budget uint64) (api.TestRestore, error) {
 	s := &e.Snapshot
-	result := api.TestRestore{Host: s.Host, Dataset: s.Dataset, Snapshot: e.ID, Site: t.Catalog.Site, Time: clock.Now().UTC().Truncate(time.Second)}
+	result := api.TestRestore{Host: s.Host, Dataset: s.Dataset, Snapshot: e.ID, Site: t.Catalog.Site, Time: clock.Now().UTC().Truncate(time.Second), Omitted: s.Omitted}
 	switch {
 	case e.Lost():
 		result.Problem = "no site has the whole of it"

@@ -9,23 +9,31 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
-// Jobs returns the newest unexpired snapshot of each of a dataset's current jobs, and then of its idle ones, whether
-// or not this site has it. Only those count that match, unless that is nil. It reads the whole dataset.
-func (c *Catalog) Jobs(r kv.Reader, name DatasetName, now time.Time, match func(*record.Snapshot) bool) []Entry {
-	jobs := c.JobsAt(r, name, now, time.Time{}, match)
-	return append(jobs.Current, jobs.Idle...)
+// Jobs returns the newest unexpired snapshot of each of a dataset's jobs, newest first, whether or not
+// the job still runs and this site has the snapshot. It reads the whole dataset.
+func (c *Catalog) Jobs(r kv.Reader, name DatasetName) (jobs []Entry) {
+	seen := map[record.Job]bool{}
+	for _, e := range c.newestFirst(r, name, nil) {
+		if job := e.Snapshot.Job(); !seen[job] {
+			seen[job], jobs = true, append(jobs, e)
+		}
+	}
+	return jobs
 }
 
 // JobsAt is record.JobsAt of a dataset's unexpired snapshots. Only those count that match, unless that is nil.
 func (c *Catalog) JobsAt(r kv.Reader, name DatasetName, now, before time.Time, match func(*record.Snapshot) bool) record.Jobs[Entry] {
-	var all []Entry
+	return record.JobsAt(c.newestFirst(r, name, match), func(e *Entry) *record.Snapshot { return &e.Snapshot }, now, before)
+}
+
+func (c *Catalog) newestFirst(r kv.Reader, name DatasetName, match func(*record.Snapshot) bool) (all []Entry) {
 	for e := range c.Dataset(r, name.Host, name.Dataset) {
 		if !e.Expired && (match == nil || match(&e.Snapshot)) {
 			all = append(all, e)
 		}
 	}
 	slices.SortStableFunc(all, func(a, b Entry) int { return cmp.Or(b.Snapshot.Compare(&a.Snapshot), b.ID.Compare(a.ID)) })
-	return record.JobsAt(all, func(e *Entry) *record.Snapshot { return &e.Snapshot }, now, before)
+	return all
 }
 
 // FirstOrder returns the lowest Order of the backups that a host made between two times, or the NextOrder if it made none.
