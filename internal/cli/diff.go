@@ -23,6 +23,7 @@ type diffRun struct {
 	sides    [2]*chosen
 	// unread says, by depth, whether each backup failed to read the latest path or the folder that would hold it.
 	unread map[int][2]bool
+	marks  [2]manifest.CarryStack
 }
 
 type diffJSON struct {
@@ -124,7 +125,7 @@ func (r *diffRun) isUnread(c manifest.Change) bool {
 	unread := r.unread[c.Path.Depth()-1]
 	for side, e := range []*manifest.Entry{c.Old, c.New} {
 		if e != nil { // A folder that was made up on the way to a source says no more than the one above it.
-			unread[side] = e.Omitted != "" || unread[side] && e.IsMadeUp()
+			unread[side] = r.marks[side].Enter(c.Path, e).Carried != nil || e.Omitted != "" || unread[side] && e.IsMadeUp()
 		}
 	}
 	r.unread[c.Path.Depth()] = unread

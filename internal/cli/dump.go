@@ -54,6 +54,9 @@ func (r *dumpRun) run(ctx context.Context, arg, at string) error {
 	if err != nil {
 		return err
 	}
+	if e.Carried != nil { // What a stream replaces can't be known.
+		return fmt.Errorf("nothing was written: %s; name the snapshot of that time, or restore it into an empty folder", browse.DescribeCarry(e.Carried))
+	}
 	defer s.pin(ctx, e)()
 	if e.Type != manifest.Dir {
 		if e.Changed {

@@ -10,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/browse"
 	"github.com/meshvault/meshvault/internal/text"
 )
 
@@ -47,14 +48,26 @@ type entryJSON struct {
 	LinkTargetBase64 []byte      `json:"linktarget_base64,omitempty"`
 	Omitted          string      `json:"omitted,omitempty"`
 	Changed          bool        `json:"changed,omitempty"`
+	Carried          *carryJSON  `json:"carried,omitempty"`
 }
 
+type carryJSON struct {
+	LastRead string `json:"last_read"`
+	Why      string `json:"why"`
+}
+
+func timeJSON(t manifest.Time) string { return t.Time().Format("2006-01-02T15:04:05.999999999Z07:00") }
+
 func describeEntry(at string, e *manifest.Entry) entryJSON {
+	var carried *carryJSON
+	if c := e.Carried; c != nil {
+		carried = &carryJSON{timeJSON(c.LastRead), c.Why}
+	}
 	return entryJSON{
 		MessageType: "node", Name: path.Base(at), Type: e.Type.String(), pathJSON: newPathJSON(at),
 		UID: e.UID, GID: e.GID, User: e.User, Group: e.Group, Size: e.Size, Mode: e.FileMode(), Permissions: permissions(e),
-		ModTime: e.ModTime.Time().Format("2006-01-02T15:04:05.999999999Z07:00"), LinkTarget: e.Target, LinkTargetBase64: unlessText(e.Target),
-		Omitted: e.Omitted, Changed: e.Changed,
+		ModTime: timeJSON(e.ModTime), LinkTarget: e.Target, LinkTargetBase64: unlessText(e.Target),
+		Omitted: e.Omitted, Changed: e.Changed, Carried: carried,
 	}
 }
 
@@ -86,8 +99,17 @@ func (a *app) printEntry(at string, e *manifest.Entry, long bool) error {
 	case e.Type == manifest.Symlink:
 		note = " -> " + e.Target
 	}
+	if e.Carried != nil {
+		note += "  (" + browse.DescribeCarry(e.Carried) + ")"
+	}
 	owner := func(name string, number uint32) string { return cmp.Or(name, strconv.FormatUint(uint64(number), 10)) }
 	return a.printf("%s %-8s %-8s %12d %s %s%s", permissions(e), owner(e.User, e.UID), owner(e.Group, e.GID), e.Size, text.Time(e.ModTime.Time()), at, note)
+}
+
+func (a *app) warnIfCarried(at fmt.Stringer, e *manifest.Entry) {
+	if e.Carried != nil {
+		a.messages.Printf("warning: %s: %s", at, browse.DescribeCarry(e.Carried))
+	}
 }
 
 // buffered runs a command that prints many lines.

@@ -234,5 +234,8 @@ func (r *findRun) print(s *chosen, m browse.Match, firstSnapshot, firstMatch boo
 	if r.json {
 		return cmp.Or(err, r.printJSON(describeEntry(m.Path, m.Entry)))
 	}
+	if m.Carried != nil && !r.long {
+		r.messages.Printf("warning: %s in %s: %s", m.Path, s.ID.Short(), browse.DescribeCarry(m.Carried))
+	}
 	return cmp.Or(err, r.printEntry(m.Path, m.Entry, r.long))
 }

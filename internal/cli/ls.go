@@ -85,9 +85,14 @@ func (r *lsRun) list(ctx context.Context, s *chosen, at string, top *manifest.En
 		}
 		return manifest.Show
 	}
+	var marks manifest.CarryStack
 	return manifest.Walk(ctx, s.src, at, top, choose, func(ev manifest.Event) error {
 		if e := ev.Entry; ev.Kind == manifest.Enter && e.Omitted != "" && choose(ev.Path, e) == manifest.Open {
 			r.messages.Printf("warning: %s: the backup could not read it: %s", ev.Path, e.Omitted)
+		}
+		if ev.Kind == manifest.Enter {
+			r.warnIfCarried(ev.Path, ev.Entry)
+			ev.Entry = marks.Enter(ev.Path, ev.Entry)
 		}
 		switch {
 		case ev.Kind == manifest.Fault:

@@ -34,6 +34,8 @@ type restoreRun struct {
 	forbidden int
 }
 
+const trustMountsHelp = "with --delete, take each disk that is mounted in the target for the one that was saved there"
+
 func restoreCommand(a *app) *cobra.Command {
 	r := &restoreRun{casualties: []casualtyJSON{}}
 	cmd := &cobra.Command{
@@ -57,6 +59,7 @@ an interrupted restore again resumes it.
 	flags.StringVar((*string)(&r.opts.Overwrite), "overwrite", string(restore.Always),
 		"`when` to replace a file: always (if its content differs), if-changed (trusting size and time), if-newer or never")
 	flags.BoolVar(&r.opts.Delete, "delete", false, "delete what the snapshot doesn't have, inside the folders that were backed up whole")
+	flags.BoolVar(&r.opts.TrustMounts, "trust-mounts", false, trustMountsHelp)
 	flags.BoolVar(&r.verify, "verify", false, "afterwards, read the files back and check them")
 	flags.BoolVarP(&r.opts.DryRun, "dry-run", "n", false, "list what would change, and change nothing")
 	flags.BoolVar(&r.opts.OwnersByName, "ownership-by-name", false, "restore owners by name where this machine knows the name, instead of by number")
@@ -148,7 +151,7 @@ func (r *restoreRun) settlePatterns(ctx context.Context, s *chosen, e *manifest.
 
 // missedAskedFor reports whether the backup could not read something that was asked for by name.
 func (r *restoreRun) missedAskedFor(sum restore.Summary) bool {
-	return sum.Omitted > 0 && (r.opts.Entry.Omitted != "" || r.include.given())
+	return r.opts.Entry.Carried != nil || sum.Omitted+sum.Carried > 0 && (r.opts.Entry.Omitted != "" || r.include.given())
 }
 
 // restore writes the entry e of a snapshot into the target.
@@ -218,6 +221,8 @@ func (r *restoreRun) report(o restore.Outcome) {
 		}
 	case restore.Omitted:
 		r.messages.Printf("warning: %s: the backup could not read it: %v", o.Path(), o.Err)
+	case restore.Carried:
+		r.messages.Printf("warning: %s: %v; it replaces nothing in the target", o.Path(), o.Err)
 	case restore.Unsteady:
 		r.messages.Printf("warning: %s: it changed while it was backed up", o.Path())
 	case restore.Inexact:
@@ -250,9 +255,9 @@ func (r *restoreRun) conclude(out restoreJSON) error {
 	}
 	line := fmt.Sprintf("%s %s and %s of %s from %s, fetching %s, in %s", verb, text.Count(out.Files, "file"), text.Count(out.Dirs, "folder"),
 		out.ID.Short(), out.Site, text.Bytes(out.FetchedBytes), text.Elapsed(time.Duration(out.Seconds*float64(time.Second))))
-	for i, n := range []uint64{out.Unchanged, out.Kept, out.Deleted, out.Omitted} {
+	for i, n := range []uint64{out.Unchanged, out.Kept, out.Deleted, out.Omitted, out.Carried} {
 		if n > 0 {
-			line += fmt.Sprintf("; %d %s", n, []string{"already there", "kept", "deleted", "not in the backup"}[i])
+			line += fmt.Sprintf("; %d %s", n, []string{"already there", "kept", "deleted", "not in the backup", "from an earlier backup"}[i])
 		}
 	}
 	if out.Verified {
@@ -273,7 +278,7 @@ func (r *restoreRun) conclude(out restoreJSON) error {
 		failures = append(failures, fmt.Errorf("%s could not be restored", text.Count(out.Failed, "path")))
 	}
 	if r.missedAskedFor(out.Summary) {
-		failures = append(failures, fmt.Errorf("the backup could not read %s of those asked for; try another snapshot", text.Count(out.Omitted, "path")))
+		failures = append(failures, fmt.Errorf("the backup could not read %s of those asked for; try another snapshot", text.Count(max(1, out.Omitted+out.Carried), "path")))
 	}
 	for _, pattern := range r.opts.Filter.Include.Unused() {
 		failures = append(failures, fmt.Errorf("nothing in the snapshot matches %.300q", pattern))

@@ -35,6 +35,7 @@ type fleetRestore struct {
 	target                 string
 	parallel               int
 	verify, dryRun, delete bool
+	trustMounts            bool
 	within                 config.Duration
 
 	fleet *latest.Fleet
@@ -81,6 +82,7 @@ a snapshot is only old, partial, shrunken or rewritten.`,
 	flags.IntVar(&r.parallel, "parallel", 4, "restore this `many` at once, each in up to 256 MB of memory")
 	flags.BoolVar(&r.verify, "verify", false, "read each host's files back and check them")
 	flags.BoolVar(&r.delete, "delete", false, "delete what a host's snapshot doesn't have, as restore does")
+	flags.BoolVar(&r.trustMounts, "trust-mounts", false, trustMountsHelp)
 	flags.BoolVarP(&r.dryRun, "dry-run", "n", false, "only show which snapshot would come from which site")
 	flags.Var(&r.within, "within", "the greatest age that is not stale")
 	_ = flags.MarkHidden("host") // The arguments take its place.
@@ -158,7 +160,7 @@ func (r *fleetRestore) unrestorable(ctx context.Context, among api.LatestRequest
 		case slices.Contains(row.Findings, api.InTrash):
 			out.Reason = "all of its snapshots are in the trash, from where undelete may bring one back"
 		case slices.Contains(row.Findings, api.NeverSeen):
-			out.Reason = "it is enrolled, but no reachable site knows of a backup"
+			out.Reason = "it is enrolled or expected, but no reachable site knows of a backup"
 		default:
 			continue
 		}

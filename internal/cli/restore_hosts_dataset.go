@@ -149,7 +149,7 @@ func layers(jobs []*locatedJob, held []*heldSnapshot) (all []*restore.Layer) {
 // write restores a job between the older and the newer ones that share its folder.
 func (d *datasetRestore) write(ctx context.Context, job *locatedJob, older, newer []*restore.Layer) error {
 	began, s := time.Now(), d.ready(*job.info, "/", job.sites)
-	opts := restore.Options{Target: job.out.Target, Overwrite: restore.Always, Delete: d.delete}
+	opts := restore.Options{Target: job.out.Target, Overwrite: restore.Always, Delete: d.delete, TrustMounts: d.trustMounts}
 	d.fleet.Widen(ctx, s.site)
 	root, err := s.lookup(ctx, "", manifest.DepthExtents)
 	if err != nil {

@@ -119,7 +119,7 @@ func TestEachPathOfOverlappingJobsGetsItsNewestFiles(t *testing.T) {
 			}
 		}
 	}
-	if out, _ := w.say(0, "test-restore", "--host", "web"); strings.Count(out, "passed") != 3 {
+	if out, _ := w.say(0, "test-restore", "--host", "web"); strings.Count(out, "passed") != 4 {
 		t.Errorf("not every job was tested: %s", out)
 	}
 }

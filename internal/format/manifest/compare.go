@@ -64,7 +64,7 @@ func (c *comparison) Get(ctx context.Context, names []chunk.Name) ([][]byte, err
 // entries appends the steps for a name in s.
 func (s stretch) entries(steps []step[Change], c Change) []step[Change] {
 	sameData := c.Old != nil && c.New != nil && c.Old.SameData(c.New)
-	if sameData && c.Old.SameMetadata(c.New) && c.Old.Omitted == c.New.Omitted {
+	if sameData && c.Old.SameMetadata(c.New) && c.Old.Omitted == c.New.Omitted && c.Old.Carried.equal(c.New.Carried) {
 		return steps
 	}
 	steps = append(steps, step[Change]{result: c})

@@ -170,6 +170,8 @@ type Entry struct {
 	// Subtree is the path of such a Dir within its file system, after a dot if that is also the one around
 	// the mount point. It is empty for the top of a file system, and where the host does not tell.
 	Subtree string
+	// MountID tells the folder that was mounted from any other. It is opaque, and empty where the host has none.
+	MountID string
 
 	// Carried is set if the entry is a copy from an earlier snapshot. On a Dir it covers everything
 	// below, where a mark that was copied with the subtree has an earlier time and takes precedence.
@@ -330,7 +332,7 @@ type Fingerprint [16]byte
 func (e *Entry) Fingerprint() Fingerprint {
 	bare := *e
 	bare.Name, bare.Link, bare.Links, bare.Omitted, bare.Changed, bare.Partial, bare.Mount, bare.Head = "", 0, 0, "", false, false, false, 0
-	bare.Subtree, bare.Carried, bare.Extra = "", nil, ""
+	bare.Subtree, bare.MountID, bare.Carried, bare.Extra = "", "", nil, ""
 	sum := chunk.Sum(appendEntry(nil, &bare))
 	return Fingerprint(sum[:])
 }

@@ -16,16 +16,18 @@ import (
 
 // Lookup returns the entry at a slash-separated path below the top node root.
 // It follows no symlinks, and reads only the nodes on the way.
+// An entry below a carried directory is returned with that mark.
 func Lookup(ctx context.Context, src chunk.Source, root chunk.Name, path string) (*Entry, error) {
 	e := Root(root)
 	for name := range strings.SplitSeq(path, "/") {
 		if name == "" || name == "." {
 			continue
 		}
-		var err error
-		if e, err = Find(ctx, src, e, name); err != nil {
+		next, err := Find(ctx, src, e, name)
+		if err != nil {
 			return nil, fmt.Errorf("%q: %w", path, err)
 		}
+		e = next.Under(e.Carried)
 	}
 	return e, nil
 }

@@ -16,6 +16,7 @@ import (
 // So a new field needs an odd tag if it names chunks, or changes what the rest of the entry means.
 const (
 	tagCarried = 1 // sec:sv nsec:uv why:rest
+	tagMountID = 2 // id:rest
 	tagObject  = 4 // metadata:rest
 )
 
@@ -37,7 +38,7 @@ type Carry struct {
 	Why string
 }
 
-func (e *Entry) isTagged() bool { return e.Carried != nil || e.Object != "" || e.Extra != "" }
+func (e *Entry) isTagged() bool { return e.Carried != nil || e.MountID != "" || e.Object != "" || e.Extra != "" }
 
 func appendField(b []byte, tag uint64, value string) []byte {
 	return appendString(binary.AppendUvarint(b, tag), value)
@@ -57,6 +58,9 @@ func (e *Entry) tagged() string {
 	if c := e.Carried; c != nil {
 		add(tagCarried, string(appendTime(nil, c.LastRead))+c.Why)
 	}
+	if e.MountID != "" {
+		add(tagMountID, e.MountID)
+	}
 	if e.Object != "" {
 		add(tagObject, e.Object)
 	}
@@ -73,6 +77,9 @@ func (d *decoder) tagged(e *Entry) {
 		case tag == tagCarried:
 			e.Carried = &Carry{LastRead: value.time()}
 			e.Carried.Why = string(value.Rest)
+		case tag == tagMountID:
+			e.MountID = string(value.Rest)
+			value.Require(e.MountID != "")
 		case tag == tagObject:
 			e.Object = d.stringOf(value.Rest)
 			value.Require(e.Object != "")

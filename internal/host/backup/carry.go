@@ -85,7 +85,7 @@ func (t *task) lastVersion(at *target) (old *manifest.Entry, certain bool) {
 // there is none. The cache has no metadata, so that is tonight's.
 func (t *task) renamedVersion(at *target, item *cache.Item) *manifest.Entry {
 	e := t.owners.Describe(at.out.Name, &at.info)
-	e.Content, e.Mount, e.Subtree, e.Carried = item.Content, at.out.Mount, at.out.Subtree, carryOf(item)
+	e.Content, e.Mount, e.Subtree, e.MountID, e.Carried = item.Content, at.out.Mount, at.out.Subtree, at.out.MountID, carryOf(item)
 	isFile, isFolder := e.Type == manifest.File && e.Size > 0, e.Type == manifest.Dir && item.Folder != 0 && !e.IsEmptyDir()
 	if !isFile && !isFolder {
 		return nil

@@ -257,7 +257,7 @@ func (t *task) finish(at *target, err error) {
 	case at.out.Type != manifest.Dir: // a folder keeps what it has
 		t.describe(at)
 		if at.info.Type == manifest.Dir {
-			at.out.Type, at.out.Via, at.out.Mount, at.out.Subtree = manifest.Unknown, "", false, ""
+			at.out.Type, at.out.Via, at.out.Mount, at.out.Subtree, at.out.MountID = manifest.Unknown, "", false, "", ""
 		}
 	}
 	if at.info.Inode == 0 { // It could not even be examined.

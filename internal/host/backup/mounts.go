@@ -21,6 +21,7 @@ func (t *task) markMount(at *target) {
 		folder = filepath.Join(mounted.dir.Path(), folder)
 	}
 	at.out.Subtree = t.mounts.Subtree(folder)
+	at.out.MountID = scan.FolderID(folder)
 }
 
 // mountedAt returns nil if a folder's entries are those of the file system around its path in the snapshot.

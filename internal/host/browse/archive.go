@@ -23,7 +23,7 @@ type Archive struct {
 	// Entry is the folder, and Path the name that it gets, with a leading slash.
 	Path  string
 	Entry *manifest.Entry
-	// LeftOut hears of each entry that the archive can't have, or not all of.
+	// LeftOut hears of each entry that the archive can't have, or not all of, or only in an old version.
 	LeftOut func(path, why string)
 }
 
@@ -37,6 +37,9 @@ func (a Archive) write(ctx context.Context, wanted func(manifest.Event) (bool, e
 			a.LeftOut(path, "the backup could not read it: "+e.Omitted)
 		} else if acl.Incomplete(e.Xattrs) {
 			a.LeftOut(path, "the backup left out some of its extended attributes")
+		}
+		if e.Carried != nil {
+			a.LeftOut(path, DescribeCarry(e.Carried))
 		}
 		name := strings.TrimPrefix(path, "/")
 		switch {

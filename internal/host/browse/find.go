@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"path"
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
@@ -39,6 +40,8 @@ type Finder struct {
 	// text counts the bytes of their paths and attributes.
 	text    int
 	swamped bool
+	// carried has the marks of that tree's folders, by path.
+	carried map[string]*manifest.Carry
 }
 
 // Search visits what the filter selects in a tree, in the order of manifest.Walk.
@@ -49,7 +52,7 @@ func (f *Finder) Search(ctx context.Context, src chunk.Source, tree chunk.Name, 
 		if f.swamped = errors.Is(err, errTooMany); !f.swamped {
 			for _, path := range slices.SortedFunc(maps.Keys(f.matches), walkOrder) {
 				if err == nil {
-					err = visit(Match{path, f.matches[path]})
+					err = visit(f.match(path, f.matches[path]))
 				}
 			}
 			return err
@@ -59,8 +62,16 @@ func (f *Finder) Search(ctx context.Context, src chunk.Source, tree chunk.Name, 
 		if match == nil {
 			return nil
 		}
-		return visit(Match{path.String(), match})
+		return visit(f.match(path.String(), match))
 	})
+}
+
+// match gives an entry the mark of the nearest carried folder above it.
+func (f *Finder) match(at string, e *manifest.Entry) Match {
+	for dir := at; len(f.carried) > 0 && dir != "/"; dir = path.Dir(dir) {
+		e = e.Under(f.carried[dir])
+	}
+	return Match{at, e}
 }
 
 // update makes f.matches those of root. After a failure there are none.
@@ -95,12 +106,20 @@ func (f *Finder) update(ctx context.Context, src chunk.Source, root *manifest.En
 
 // compare visits each path at which root differs from f.root, with its new entry if that matches.
 func (f *Finder) compare(ctx context.Context, src chunk.Source, root *manifest.Entry, visit func(*manifest.Path, *manifest.Entry) error) error {
+	if f.root == nil {
+		f.carried = map[string]*manifest.Carry{}
+	}
 	selector := f.Filter.Below(0)
 	mayMatch := func(dir *manifest.Path) bool {
 		_, below := selector.Select(dir, true)
 		return below
 	}
 	return manifest.Compare(ctx, f.src, src, manifest.Change{Path: manifest.NewPath("/"), Old: f.root, New: root}, mayMatch, func(c manifest.Change) error {
+		if c.New != nil && c.New.Carried != nil && c.New.Type == manifest.Dir {
+			f.carried[c.Path.String()] = c.New.Carried
+		} else if c.Old != nil && c.Old.Carried != nil {
+			delete(f.carried, c.Path.String())
+		}
 		if selected, _ := selector.Select(c.Path, c.New != nil && c.New.Type == manifest.Dir); !selected || c.New == root {
 			return visit(c.Path, nil)
 		}

@@ -114,7 +114,7 @@ func (fsys *filesystem) snapshots(ctx context.Context) (index, error) {
 			break
 		}
 		r := &info.Snapshot
-		s := &snapshot{r.ID(), r.Root, r.Time, r.Order, r.Private}
+		s := &snapshot{r.ID(), r.Root, r.Time, r.Order, mayBePrivate(r)}
 		x.add(fsys.given, "/ids", s.id.Short(), s)
 		x.addDated(fsys.given, "/snapshots", s)
 		x.addDated(fsys.given, "/hosts"+component(r.Host), s)
@@ -125,6 +125,12 @@ func (fsys *filesystem) snapshots(ctx context.Context) (index, error) {
 	}
 	fsys.index, fsys.listed = x, time.Now()
 	return x, nil
+}
+
+// mayBePrivate reports whether the folder that is stored as "/" may have been closed to other users.
+// The releases that did not record mount points did not record that either.
+func mayBePrivate(s *record.Snapshot) bool {
+	return s.Private || !s.KnowsMounts() && slices.ContainsFunc(s.Paths, func(source []byte) bool { return string(source) == "/" })
 }
 
 func (x index) find(dir, name string) (found choice, ok bool) {

@@ -55,8 +55,8 @@ type node struct {
 	*tree
 	entry *manifest.Entry
 	// up is the folder in which it was first found, and nil at the top.
-	up        *node
-	announced atomic.Bool
+	up                *node
+	announced, warned atomic.Bool
 	// file is set by the first read of a file.
 	file atomic.Pointer[browse.File]
 	// serial orders the nodes by when they were made.
@@ -68,7 +68,18 @@ func (n *node) announce(s *browse.Sweep) (foreseen []string) {
 	if n.up == nil || n.announced.Swap(true) {
 		return nil
 	}
+	n.warnIfCarried()
 	return s.Opened(n.fsys.lifetime, n.path(), n.up.entry, n.entry)
+}
+
+// warnIfCarried names the carried entry to which the node belongs, once. A file system has no way to tell the reader.
+func (n *node) warnIfCarried() {
+	for n != nil && n.entry.Carried == nil {
+		n = n.up
+	}
+	if n != nil && !n.warned.Swap(true) {
+		n.fsys.Warn(fmt.Errorf("%s: %s", n.Path(nil), browse.DescribeCarry(n.entry.Carried)))
+	}
 }
 
 // path returns where the node is in its snapshot.

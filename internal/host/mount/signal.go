@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
 	"syscall"
 	"time"
@@ -37,15 +38,25 @@ func (fsys *filesystem) untilKilled(request context.Context) (context.Context, c
 	return ctx, cancel
 }
 
-var pendingSignals = regexp.MustCompile(`(?m)^SigPnd:\s*(\w+)`)
+var signalSets = regexp.MustCompile(`(?m)^(Sig...|ShdPnd):\s*(\w+)`)
 
-// isDying relies on Linux, which turns any fatal signal into a SIGKILL for each thread.
+// fatalSignals are those that dump core, and SIGKILL, into which Linux turns every other fatal one.
+var fatalSignals = []syscall.Signal{
+	syscall.SIGKILL, syscall.SIGQUIT, syscall.SIGILL, syscall.SIGTRAP, syscall.SIGABRT, syscall.SIGBUS,
+	syscall.SIGFPE, syscall.SIGSEGV, syscall.SIGXCPU, syscall.SIGXFSZ, syscall.SIGSYS,
+}
+
 func isDying(thread uint32) bool {
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", thread))
-	found := pendingSignals.FindSubmatch(status)
-	if found == nil {
-		return false
+	return hasFatalSignal(string(status))
+}
+
+// hasFatalSignal reports whether a thread's status shows a pending one that is not blocked, ignored or caught.
+func hasFatalSignal(status string) bool {
+	sets := map[string]uint64{}
+	for _, line := range signalSets.FindAllStringSubmatch(status, -1) {
+		sets[line[1]], _ = strconv.ParseUint(line[2], 16, 64)
 	}
-	pending, _ := strconv.ParseUint(string(found[1]), 16, 64)
-	return pending&(1<<(syscall.SIGKILL-1)) != 0
+	due := (sets["SigPnd"] | sets["ShdPnd"]) &^ (sets["SigBlk"] | sets["SigIgn"] | sets["SigCgt"])
+	return slices.ContainsFunc(fatalSignals, func(s syscall.Signal) bool { return due&(1<<(s-1)) != 0 })
 }

@@ -26,6 +26,9 @@ type folder struct {
 	on *fileSystem
 	// behindLink means that its name is a symlink, which stays. The restorer then closes dir.
 	behindLink bool
+	// carried is its own mark, or that of a folder above. named means that the user was told of it.
+	carried *manifest.Carry
+	named   bool
 	// fresh means that it was empty, so that nothing in it need be looked for.
 	fresh bool
 	// guarded means that it shuts somebody out from files that the policy keeps.
@@ -64,17 +67,20 @@ func (r *restorer) openFolder(ctx context.Context, parent, f *folder) error {
 			return err
 		}
 		f.action = Unchanged
+		if f.carried != nil && !r.isUnfinishedDir(old) {
+			f.entry = nil
+		}
 		r.liftLocks(parent.dir.Named(name), f.entry)
 		f.dir, f.relock, err = r.enterDir(parent.dir, name)
 		// The snapshot may describe no real folder, or the bare mount point and not what now covers it.
-		if err == nil && (!isKnown(f.entry) || f.entry.IsEmptyDir() && f.dir.IsMount(parent.dir)) {
+		if err == nil && f.entry != nil && (!isKnown(f.entry) || f.entry.IsEmptyDir() && f.dir.IsMount(parent.dir)) {
 			f.entry = nil
 		}
 		if err == nil {
 			r.takeOver(ctx, f)
 			f.guarded = f.entry != nil && r.guards(old) && !f.dir.Empty()
 		}
-	case exists && r.yields(f.path):
+	case exists && (f.carried != nil || r.yields(f.path)):
 		err = errYields
 	case exists && r.keeps(f.entry, old):
 		err = fmt.Errorf("a %s is in the way, and --overwrite %s keeps it", old.Type, r.Overwrite)

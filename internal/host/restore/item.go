@@ -109,7 +109,7 @@ func (r *restorer) examine(it *item) bool {
 			return
 		}
 		yields := it.exists && r.yields(it.path)
-		it.kept = yields || it.exists && r.keeps(it.Entry, it.old)
+		it.kept = yields || it.exists && (it.Carried != nil || r.keeps(it.Entry, it.old))
 		if it.exists && !it.kept && it.Type == manifest.File && r.isDevice(it) {
 			it.fail(errors.New("a device is in the way, and is left as it is; `meshvault dump SNAPSHOT PATH --target DEVICE` writes onto it"))
 			it.kept = true
@@ -121,7 +121,7 @@ func (r *restorer) examine(it *item) bool {
 			}
 		}
 		// Giving metadata to a file with other names would change those too. One that is kept gets none, and is verified whatever names it has.
-		verifiesKept := r.verifying && it.kept && !yields && it.old.ModTime == it.ModTime
+		verifiesKept := r.verifying && it.kept && !yields && it.old.ModTime == it.ModTime && (it.Carried == nil || it.old.Type == it.Type)
 		same := it.exists && it.old.Type == it.Type && (verifiesKept || it.old.Links <= uint64(max(1, it.Links))) &&
 			(it.Type != manifest.File || it.old.Size == it.Size) &&
 			(it.old.Links <= 1 || it.link != nil || yields || verifiesKept || r.claims.take(it.old.ID))

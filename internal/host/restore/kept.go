@@ -15,8 +15,12 @@ import (
 
 // guards reports whether the folder old shuts anybody out from what the policy keeps in it.
 func (r *restorer) guards(old dirfs.Info) bool {
-	unfinished := old.Mode&0o1077 == dirfs.NewDirMode&0o1077 && old.UID == r.owners.self
-	return dirfs.HasOwners && (r.Overwrite == Never || r.Overwrite == IfNewer) && old.Mode&0o005 != 0o005 && !unfinished
+	return dirfs.HasOwners && (r.Overwrite == Never || r.Overwrite == IfNewer) && old.Mode&0o005 != 0o005 && !r.isUnfinishedDir(old)
+}
+
+// isUnfinishedDir reports whether a restore has made the folder, and was stopped before it gave it its metadata.
+func (r *restorer) isUnfinishedDir(old dirfs.Info) bool {
+	return old.Mode&0o1077 == dirfs.NewDirMode&0o1077 && old.UID == r.owners.self
 }
 
 // mayMerge refuses to put one user's private files among those that are kept for another.
@@ -78,7 +82,7 @@ func (r *restorer) isKeptApart(it *item) bool {
 	}
 	old, exists, _ := it.in.lookup(it.Name) // examine reports a failure.
 	alike := old.Type == it.Type && old.ModTime == it.ModTime && (it.Type != manifest.File || old.Size == it.Size)
-	return exists && (r.yields(it.path) || r.keeps(it.Entry, old) && !alike)
+	return exists && (it.Carried != nil || r.yields(it.path) || r.keeps(it.Entry, old) && !alike)
 }
 
 var errKeptDiffers = errors.New("the file that is kept there differs")

@@ -67,11 +67,15 @@ func (l *Layer) Under(ctx context.Context, newer *Layer, opts *Options) (exact b
 func (l *Layer) compare(ctx context.Context, newer *Layer, opts *Options) error {
 	var settled *manifest.Path // All that is below it goes the same way.
 	var whole []bool           // It says of each open folder that newer has all of it.
+	var marks [2]manifest.CarryStack
 	return newer.overlap(ctx, l, func(c manifest.Change, sight Sight) error {
 		if settled != nil && c.Path.Depth() > settled.Depth() {
 			return nil
 		}
 		settled = c.Path
+		if c.Old != nil && c.New != nil {
+			c.Old, c.New = marks[0].Enter(c.Path, c.Old), marks[1].Enter(c.Path, c.New)
+		}
 		if c.Old != nil && c.New != nil && c.Old.Flags&^c.New.Flags&chattr.Locks != 0 && newer.set.covers(c.Path) {
 			opts.leaveUnlocked(c)
 		}
@@ -79,6 +83,9 @@ func (l *Layer) compare(ctx context.Context, newer *Layer, opts *Options) error 
 		case c.New == nil && whole[c.Path.Depth()-1] && !l.Names(at) && !l.above[at]:
 			opts.Spare = append(opts.Spare, at)
 		case c.New == nil || c.New.Type != manifest.Dir && c.New.Omitted != "":
+		case c.Old != nil && c.New.Carried != nil && !l.readBefore(c.Old, c.New.Carried):
+		case c.Old != nil && c.New.Carried != nil && !areFolders(c): // It would not replace what l puts there.
+			opts.Spare = append(opts.Spare, at)
 		case !wasFolder:
 			opts.Keep = append(opts.Keep, at)
 		case c.New.Type == manifest.Dir:
@@ -90,6 +97,15 @@ func (l *Layer) compare(ctx context.Context, newer *Layer, opts *Options) error 
 		}
 		return nil
 	})
+}
+
+// readBefore reports whether an entry of l is older than the carried one of a newer layer.
+func (l *Layer) readBefore(e *manifest.Entry, other *manifest.Carry) bool {
+	read := l.snapshot.Time
+	if e.Carried != nil {
+		read = e.Carried.LastRead.Time()
+	}
+	return read.Before(other.LastRead.Time())
 }
 
 // leaveUnlocked makes way for a newer layer at a path that has lost a lock.

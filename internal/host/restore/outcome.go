@@ -13,7 +13,7 @@ import (
 // Action is what became of an entry.
 type Action string
 
-// Every selected entry ends in one of these, and may also be Inexact or Unsteady.
+// Every selected entry ends in one of these, and may also be Inexact, Unsteady or Carried.
 const (
 	Restored  Action = "restored"  // it was not there
 	Updated   Action = "updated"   // it was there, and differed
@@ -27,6 +27,8 @@ const (
 	Inexact Action = "inexact"
 	// Unsteady means that the file changed while it was backed up.
 	Unsteady Action = "unsteady"
+	// Carried means that it, with all below it, is from an earlier backup. It is written only where the target has nothing.
+	Carried Action = "carried"
 	// Metadata means, in a dry run, that its mode, owner or attributes would change.
 	Metadata Action = "metadata"
 	// Noted is anything else that the user should hear of.
@@ -36,7 +38,7 @@ const (
 // Outcome is news of one path in the target.
 type Outcome struct {
 	Action Action
-	// Err is the reason, for Omitted, Failed, Inexact and Noted.
+	// Err is the reason, for Omitted, Failed, Inexact, Carried and Noted.
 	Err error
 
 	restorer *restorer
@@ -55,6 +57,7 @@ type Summary struct {
 	Kept      uint64 `json:"kept"`
 	Deleted   uint64 `json:"deleted"`
 	Omitted   uint64 `json:"omitted"`
+	Carried   uint64 `json:"carried"`
 	Inexact   uint64 `json:"inexact"`
 	Failed    uint64 `json:"failed"`
 	// Bytes is how much content has been dealt with, and FetchedBytes how much
@@ -95,6 +98,8 @@ func (s *Summary) count(action Action, typ manifest.Type) {
 		s.Deleted++
 	case Omitted:
 		s.Omitted++
+	case Carried:
+		s.Carried++
 	case Inexact:
 		s.Inexact++
 	case Failed:
@@ -114,7 +119,7 @@ func (r *restorer) report(path *manifest.Path, typ manifest.Type, action Action,
 			action, err = Failed, errors.New("verify: it is missing")
 		case Updated:
 			action, err = Failed, errors.New("verify: it differs from the snapshot")
-		case Omitted, Inexact, Unsteady, Noted:
+		case Omitted, Carried, Inexact, Unsteady, Noted:
 			return // the restore has said so
 		default:
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/browse"
 	"github.com/meshvault/meshvault/internal/host/links"
 	"github.com/meshvault/meshvault/internal/host/restore/dirfs"
 )
@@ -125,8 +126,16 @@ func (p *planner) visitFolder(ctx context.Context, ev manifest.Event) {
 		} else if below && ev.Entry.Omitted != "" {
 			p.report(ev.Path, manifest.Dir, Noted, fmt.Errorf("the backup could not read it, and it may have had files that match: %s", ev.Entry.Omitted))
 		}
-		if !isTop {
-			f := &folder{path: ev.Path, entry: p.withLocks(ev.Path, ev.Entry)}
+		carried, named := ev.Entry.Under(p.stack[last].carried).Carried, false
+		if selected {
+			named = p.nameCarried(ev)
+		} else if below && ev.Entry.Carried != nil {
+			p.report(ev.Path, manifest.Dir, Noted, errors.New(browse.DescribeCarry(carried)))
+		}
+		if isTop {
+			p.stack[last].named = named
+		} else {
+			f := &folder{path: ev.Path, entry: p.withLocks(ev.Path, ev.Entry), carried: carried, named: named}
 			f.refs.Store(1)
 			p.stack = append(p.stack, f)
 			if selected {
@@ -151,6 +160,16 @@ func (p *planner) visitFolder(ctx context.Context, ev manifest.Event) {
 			p.send()
 		}
 	}
+}
+
+// nameCarried tells the user if a selected entry is carried, unless they were told of its folder. It reports whether it is.
+func (p *planner) nameCarried(ev manifest.Event) bool {
+	in := p.stack[len(p.stack)-1]
+	mark := ev.Entry.Under(in.carried).Carried
+	if mark != nil && (mark != in.carried || !in.named) {
+		p.report(ev.Path, ev.Entry.Type, Carried, errors.New(browse.DescribeCarry(mark)))
+	}
+	return mark != nil
 }
 
 // openUpTo opens stack[i] and the folders above it, which wait until something
@@ -179,11 +198,13 @@ func (p *planner) openIn(ctx context.Context, parent, f *folder) bool {
 }
 
 func (p *planner) enter(ctx context.Context, ev manifest.Event) {
-	e, last := ev.Entry, len(p.stack)-1
+	last := len(p.stack) - 1
+	e := ev.Entry.Under(p.stack[last].carried)
 	if e.Omitted != "" {
 		p.report(ev.Path, e.Type, Omitted, errors.New(e.Omitted))
 		return
 	}
+	p.nameCarried(ev)
 	if !p.openUpTo(ctx, last) {
 		return
 	}

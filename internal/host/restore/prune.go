@@ -4,13 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
-	"strings"
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/host/restore/dirfs"
-	"github.com/meshvault/meshvault/internal/host/scan"
 )
 
 // prunedFolder is an existing directory that the walk is in.
@@ -22,7 +19,7 @@ type prunedFolder struct {
 	// backedUp says that it lies at or below a source, with nothing mounted in between.
 	backedUp bool
 	// otherDisk is set if it is on a file system which the snapshot does not show there.
-	otherDisk *missedDisk
+	otherDisk bool
 	// extraneous holds the names in it that the walk has not come to. It is nil
 	// where the snapshot doesn't say all that was in the folder.
 	extraneous *extraneous
@@ -39,7 +36,7 @@ func (r *restorer) prune(ctx context.Context) error {
 		}
 	}()
 	choose := func(path *manifest.Path, e *manifest.Entry) manifest.Choice {
-		if e.Type == manifest.Dir && r.choose(path, e) == manifest.Open {
+		if e.Type == manifest.Dir && e.Carried == nil && r.choose(path, e) == manifest.Open {
 			return manifest.Open
 		}
 		return manifest.Show
@@ -75,7 +72,7 @@ func (r *restorer) prune(ctx context.Context) error {
 
 // enterPruned opens the target's folder for a directory of the snapshot. The restore reports any failure.
 func (r *restorer) enterPruned(ctx context.Context, parent prunedFolder, ev manifest.Event) (s prunedFolder) {
-	if parent.dir == nil || r.choose(ev.Path, ev.Entry) != manifest.Open {
+	if parent.dir == nil || ev.Entry.Carried != nil || r.choose(ev.Path, ev.Entry) != manifest.Open {
 		return s
 	}
 	isSource := r.sources.has(ev.Path)
@@ -95,14 +92,7 @@ func (r *restorer) enterPruned(ctx context.Context, parent prunedFolder, ev mani
 		}
 	default:
 	}
-	switch {
-	case err != nil:
-		s.otherDisk = &missedDisk{at: ev.Path}
-	case mounts > 0:
-		s.otherDisk = r.judgeMount(ev.Path, ev.Entry, mounts, r.Target+filepath.FromSlash(ev.Path.Below(r.base.Depth())))
-	case parent.otherDisk != nil && !parent.otherDisk.hasVolume(ev.Path, ev.Entry):
-		s.otherDisk = parent.otherDisk
-	}
+	s.otherDisk = (err != nil || mounts > 0 || parent.otherDisk) && !r.isSavedMount(ev.Path, ev.Entry, r.local(ev.Path))
 	r.stopOnOtherDisk(&s, ev.Path)
 	if mounts > 0 && s.backedUp && !isSource {
 		s.backedUp = false
@@ -111,86 +101,10 @@ func (r *restorer) enterPruned(ctx context.Context, parent prunedFolder, ev mani
 	return s
 }
 
-// mountsBehindLink is scan.MountsAt for a symlink that the restore follows.
-func (r *restorer) mountsBehindLink(path *manifest.Path) (int, error) {
-	var ends [2]string
-	for i, at := range []*manifest.Path{path.Dir(), path} {
-		root, names, err := r.resolve(at, true)
-		if err == nil {
-			root, err = filepath.Abs(root)
-		}
-		if err != nil {
-			return 0, err
-		}
-		ends[i] = filepath.Join(root, filepath.Join(names...))
-	}
-	return scan.MountsBetween(ends[0], ends[1])
-}
-
-// judgeMount judges the step into a folder, which in the target passes some mount points and leads to local. It returns nil if the
-// snapshot has that file system there too, and not what lay under a mount point. The last such step on a path decides for all below it.
-// A mark does not say which of several disks was there. Where marks are not recorded, only a source counts as marked.
-func (r *restorer) judgeMount(path *manifest.Path, e *manifest.Entry, mounts int, local string) *missedDisk {
-	subtree := scan.Subtree(local)
-	if mounts == 1 && !e.IsEmptyDir() && (e.Mount && vouchesFor(e.Subtree, subtree) || r.Root.IsZero() && r.sources.has(path)) {
-		return nil
-	}
-	return &missedDisk{path, subtree}
-}
-
-// findOtherDisk returns what is mounted at the target or above it, unless the snapshot shows that file system.
-// A disk that goes by another name than the folder was chosen to hold a copy of it.
-func (r *restorer) findOtherDisk(ctx context.Context) *missedDisk {
-	unknown := &missedDisk{at: r.base}
-	local, err := filepath.Abs(r.Target)
-	if err != nil {
-		return unknown
-	}
-	if r.inPlace {
-		local = filepath.FromSlash(r.base.String())
-	}
-	if r.Entry.IsEmptyDir() && isMount(local) {
-		return unknown
-	}
-	for at := r.base; at.Depth() > 0 && strings.EqualFold(filepath.Base(local), at.Name()); at, local = at.Dir(), filepath.Dir(local) {
-		switch mounts, err := scan.MountsAt(local); {
-		case err != nil:
-			return unknown
-		case mounts > 0:
-			disk := r.judgeMount(at, r.folderAbove(ctx, at), mounts, local)
-			for below := r.base; disk != nil && below.Depth() > at.Depth(); below = below.Dir() {
-				if disk.hasVolume(below, r.folderAbove(ctx, below)) {
-					return nil
-				}
-			}
-			return disk
-		}
-	}
-	return nil
-}
-
-// folderAbove returns the entry at or above Path. One that can't be had has no mark, and is not empty.
-func (r *restorer) folderAbove(ctx context.Context, at *manifest.Path) *manifest.Entry {
-	if at == r.base {
-		return r.Entry
-	}
-	if !r.Root.IsZero() {
-		if e, err := manifest.Lookup(ctx, r.src, r.Root, at.String()); err == nil {
-			return e
-		}
-	}
-	return &manifest.Entry{Type: manifest.Dir}
-}
-
-func isMount(folder string) bool {
-	info, err := scan.Top().Look(folder, true)
-	return err == nil && scan.Top().IsMount(folder, &info)
-}
-
 func (r *restorer) stopOnOtherDisk(s *prunedFolder, path *manifest.Path) {
-	if s.dir != nil && s.backedUp && s.otherDisk != nil {
+	if s.dir != nil && s.backedUp && s.otherDisk {
 		s.backedUp = false
-		r.report(path, manifest.Dir, Noted, errors.New("the snapshot does not show that its backup saw the file system that is mounted here or above, so --delete leaves this folder alone"))
+		r.report(path, manifest.Dir, Noted, errOtherDisk)
 	}
 }
 
@@ -218,10 +132,10 @@ func (r *restorer) account(s *prunedFolder, ev manifest.Event) {
 	s.extraneous.spare(tempName(e))
 	if _, found := s.extraneous.find(e.Name); found {
 		info, err := s.dir.Lstat(e.Name)
-		if err != nil || info.Type != manifest.Dir || e.Omitted != "" || r.keeps(e, info) {
+		if err != nil || info.Type != manifest.Dir || e.Omitted != "" || e.Carried != nil || r.keeps(e, info) {
 			s.extraneous.spare(e.Name)
 		}
-	} else if r.Overwrite == Never || r.Overwrite == IfNewer || e.Omitted != "" {
+	} else if r.Overwrite == Never || r.Overwrite == IfNewer || e.Omitted != "" || e.Carried != nil {
 		r.keep(s, ev.Path) // Any other file may go under its old spelling, since it is restored afterwards.
 	}
 }

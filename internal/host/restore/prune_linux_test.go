@@ -10,7 +10,7 @@ import (
 	mt "github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
 )
 
-func TestWithoutMarksDeleteEntersOnlyADiskThatIsASource(t *testing.T) {
+func TestWithoutMarksDeleteEntersOnlyADiskThatIsATrustedSource(t *testing.T) {
 	f, disk := newFixture(t), t.TempDir()
 	if err := unix.Mount("tmpfs", disk, "tmpfs", 0, "size=1m"); err != nil {
 		t.Skip("a file system needs privileges:", err)
@@ -22,7 +22,12 @@ func TestWithoutMarksDeleteEntersOnlyADiskThatIsASource(t *testing.T) {
 	for _, source := range []string{"/", home, disk} {
 		f.must(os.WriteFile(f.path("thesis"), nil, 0o644))
 		f.opts.Sources = []string{source}
-		sum := f.restore(mt.Tree{home + "/README": mt.File("stray")})
+		f.opts.TrustMounts = false
+		if sum := f.restore(mt.Tree{home + "/README": mt.File("stray")}); sum.Deleted > 0 || len(f.outcomes[Noted]) == 0 {
+			t.Errorf("with the source %s, and mounts not trusted: %v", source, f.outcomes)
+		}
+		f.opts.TrustMounts = true
+		sum := f.run()
 		if named := source == disk; (sum.Deleted == 1) != named || (len(f.outcomes[Noted]) == 0) != named {
 			t.Errorf("with the source %s: %v", source, f.outcomes)
 		}

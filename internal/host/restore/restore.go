@@ -55,6 +55,8 @@ type Options struct {
 	// the paths that were backed up.
 	Delete  bool
 	Sources []string
+	// TrustMounts has Delete take whatever is mounted in the target for what the backup found mounted there.
+	TrustMounts bool
 	// Root is the top node of the snapshot, if that KnowsMounts. Otherwise it is zero.
 	Root chunk.Name
 	// Spare are paths at and below which nothing is written or deleted.
@@ -110,7 +112,7 @@ type restorer struct {
 	base    *manifest.Path
 	inPlace bool
 	// otherDisk is set if Target is on a file system which the snapshot may not have seen there.
-	otherDisk *missedDisk
+	otherDisk bool
 	// selector belongs to the goroutine that walks.
 	selector *filter.Selector
 	spared   sourceSet
@@ -141,6 +143,7 @@ func (r *restorer) run(ctx context.Context) error {
 	defer r.claims.table.Close()
 	defer r.closeFollowed()
 	r.owners = newOwners(r.OwnersByName, func(err error) { r.report(r.base, manifest.Dir, Noted, err) })
+	r.Delete = r.Delete && r.Entry.Carried == nil
 	r.base = manifest.NewPath(r.Path)
 	if r.Entry.Type != manifest.Dir {
 		r.base = r.base.Dir()
@@ -184,7 +187,7 @@ func (r *restorer) run(ctx context.Context) error {
 // openTarget opens Target, making it if need be. It stands for the restored
 // folder, and takes its metadata, only if it is or was empty, or is to mirror it.
 func (r *restorer) openTarget(ctx context.Context) (*folder, error) {
-	top := &folder{path: r.base, opened: true}
+	top := &folder{path: r.base, opened: true, carried: r.Entry.Carried}
 	top.refs.Store(1)
 	info, err := os.Stat(r.Target)
 	switch {
@@ -213,12 +216,13 @@ func (r *restorer) openTarget(ctx context.Context) (*folder, error) {
 		r.inPlace = os.SameFile(original, info)
 	}
 	if r.Delete && r.Entry.Type == manifest.Dir {
-		r.otherDisk = r.findOtherDisk(ctx)
+		r.otherDisk = r.isOnOtherDisk(ctx)
 	}
 	unused := top.fresh || isNewDisk(top.dir) || r.isUnfinished()
 	switch {
 	case r.Entry.Type != manifest.Dir || r.Path == "/":
-	case (unused || r.Delete && r.otherDisk == nil) && (info == nil || isKnown(r.Entry)):
+	case top.carried != nil && r.inPlace && !r.isUnfinished():
+	case (unused || r.Delete && !r.otherDisk) && (info == nil || isKnown(r.Entry)):
 		top.entry = r.Entry
 		if old, err := top.dir.Self().Stat(); err == nil {
 			top.guarded = !unused && r.guards(old)

@@ -142,11 +142,14 @@ func (r *restorer) enterBehindLink(f *folder) {
 	}
 	r.followed.Store(f.path.String(), f.dir)
 	r.followedDepth.Store(max(r.followedDepth.Load(), int64(f.path.Depth())))
+	if f.carried != nil {
+		f.entry = nil
+	}
 	if !r.DryRun {
 		r.liftLocks(f.dir.Self(), f.entry)
 		f.relock = r.unlock(f.dir.Self())
 	}
-	if !isKnown(f.entry) {
+	if f.entry != nil && !isKnown(f.entry) {
 		f.entry = nil
 	}
 }

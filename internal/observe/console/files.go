@@ -75,12 +75,23 @@ type folderPage struct {
 // Unread says why the backup could not list the folder, if it could not.
 func (p folderPage) Unread() string { return p.entry.Omitted }
 
+// Old describes the folder's mark if it was carried from an earlier snapshot.
+func (p folderPage) Old() string { return item{Entry: p.entry}.Old() }
+
 // Partial reports whether the backup did not mean to take all that was in the folder.
 func (p folderPage) Partial() bool { return p.entry.Partial && !p.entry.IsMadeUp() }
 
 type item struct {
 	*manifest.Entry
 	Path string
+}
+
+// Old describes the entry's mark if it was carried from an earlier snapshot.
+func (i item) Old() string {
+	if i.Carried == nil {
+		return ""
+	}
+	return browse.DescribeCarry(i.Carried)
 }
 
 // Permissions returns the mode as ls writes it, without the type.

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/observe/report"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
@@ -18,6 +19,7 @@ func TestPagesShowBadNews(t *testing.T) {
 		says, never string
 	}{
 		"hosts":    {hostsPage{Hosts: &api.HostReport{}, Rows: []api.DatasetReport{tested}}, ">failed<", "passed"},
+		"browse":   {folderPage{place: place{entry: &manifest.Entry{Carried: &manifest.Carry{Why: "<denied>"}}}}, "an old copy", "<denied>"},
 		"dataset":  {datasetPage{Rows: []historyRow{{Entry: &catalog.Entry{Expired: true, Released: true}}}}, "too late to undelete here", "in the trash"},
 		"overview": {overviewPage{ReportResponse: &api.ReportResponse{}, Links: links, Map: drawMap(silent, links)}, ">unknown<", "to go"},
 	} {
