@@ -99,12 +99,17 @@ type NodeStatus struct {
 	// Since the node started: the bad shards that it found, and its last full scrub.
 	BadShards uint64    `json:"bad_shards"`
 	LastScrub time.Time `json:"last_scrub,omitzero"`
+	// OldestUncheckedSeconds is the longest that a page of its disks can have gone unread while the node ran.
+	OldestUncheckedSeconds float64 `json:"oldest_unchecked_s"`
 }
 
 // StorageStatus describes the site's packs.
 type StorageStatus struct {
 	// Spares is how many more nodes can stop with everything still readable.
 	Spares int `json:"spares"`
+	// OldestUncheckedSeconds is the greatest of the nodes'. Beyond ScrubPeriodSeconds it is a problem.
+	OldestUncheckedSeconds float64 `json:"oldest_unchecked_s"`
+	ScrubPeriodSeconds     float64 `json:"scrub_period_s"`
 	// Survives says in plain words what the site can lose.
 	Survives string `json:"survives"`
 	// RepairHalted means that more is away than parity makes up for, and that an operator must act.

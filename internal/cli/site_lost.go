@@ -30,11 +30,22 @@ A member answers, once it has asked all the other sites. It warns if one of them
 			}
 			a.noteLostTrash(lost)
 			if a.json || len(lost.Snapshots) == 0 {
-				return a.result(lost.Snapshots, "No snapshot is lost.")
+				return a.result(lost.Snapshots, "%s", noneLost(lost))
 			}
 			return printBriefs(a, lost.Snapshots)
 		},
 	}
+}
+
+// noneLost words an empty list.
+func noneLost(lost *api.LostResponse) string {
+	switch {
+	case lost.Doubt != "":
+		return "It is not known whether snapshots are lost. None is among those that the sites in reach have heard of."
+	case lost.InTrash > 0:
+		return "Only snapshots in the trash are lost."
+	}
+	return "No snapshot is lost."
 }
 
 func (a *app) noteLostTrash(lost *api.LostResponse) {
@@ -54,7 +65,7 @@ func (a *app) findLost(ctx context.Context) (sure *api.LostResponse, err error) 
 			sure = lost
 			return err
 		}
-		doubts, doubtful.Running = append(doubts, lost.Doubt), lost.Running
+		doubts, doubtful.Doubt, doubtful.Running = append(doubts, lost.Doubt), lost.Doubt, lost.Running
 		doubtful.InTrash = max(doubtful.InTrash, lost.InTrash)
 		for _, s := range lost.Snapshots {
 			if id := s.ID.String(); !seen[id] {

@@ -100,6 +100,9 @@ func statusVerdict(out *bytes.Buffer, s *api.SiteStatus) {
 	if s.Storage.Survives != "" {
 		statusLine(out, "%s", s.Storage.Survives)
 	}
+	if st := s.Storage; st.Packs > 0 {
+		statusLine(out, "The oldest unchecked page is %.1f days old; the scrub may take %.0f.", st.OldestUncheckedSeconds/(24*60*60), st.ScrubPeriodSeconds/(24*60*60))
+	}
 	for _, warning := range s.Warnings {
 		statusLine(out, "Warning: %s.", warning)
 	}

@@ -69,7 +69,7 @@ func (f *front) begin(ctx context.Context, req *api.BeginRequest) (*api.BeginRes
 		base = nil // The host sends everything, and the site stores again what is out of reach.
 	}
 	if req.OnePass && base != nil {
-		unsure := f.readBack(ctx, base.Snapshot, 0) != nil
+		unsure := f.Gate.CheckReuse(ctx, gate.Reuse{Snapshot: &base.Snapshot, Base: base.ID}) != nil
 		f.Group.Look(func(r kv.Reader) {
 			if unsure || !f.Store.SoundFor(r, base.Snapshot.Host) {
 				base = nil // The commit might ask for some of it again.
@@ -181,7 +181,8 @@ func (f *front) tryCommit(ctx context.Context, req *api.CommitRequest) (*api.Com
 		return resp, nil
 	}
 	snapshot.Root = req.Root
-	if err := f.readBack(ctx, snapshot, req.LastPack); err != nil { // The next try allows for the damage that it met.
+	reuse := gate.Reuse{Snapshot: &snapshot, Base: req.Base, LastOld: req.LastPack, Proof: proof}
+	if err := f.Gate.CheckReuse(ctx, reuse); err != nil { // The next try allows for the damage that it met.
 		return nil, err
 	}
 	if err := f.ClaimName(ctx, req.Host); err != nil {

@@ -75,14 +75,13 @@ func (n *node) wire() error {
 			Disks: cfg.Disks, Mounts: cfg.LastRun().DiskMounts, Owner: ownerOf(cfg).label(), MapFS: n.spare.FS(headroom.Compactions),
 			IndexFS: n.spare.FS(headroom.Flushes, headroom.Compactions),
 		},
-		Catalog: cat, Credentials: creds, Trash: cfg.Trash, Log: log,
+		Catalog: cat, Credentials: creds, Trash: cfg.Trash, CanRefetch: verify.CanRefetch, Log: log,
 		HadPeers: cfg.LastRun().HadPeers(),
 	})
 	if err != nil {
 		return err
 	}
 	chunks, upkeep, links, meter, replicator, trash := parts.Store, parts.Repair, parts.Gossip, parts.Meter, parts.Replicator, parts.Expiry
-	chunks.CanRefetch = func(ctx context.Context) bool { return verify.CanRefetch(ctx, group, cat, links.CatchUp) }
 	n.onClose(chunks.Close)
 	n.loops = slices.AppendSeq(n.loops, maps.Values(parts.Loops()))
 

@@ -36,6 +36,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Some data at {{ $labels.site }} would not survive the loss of another node."
+      - alert: MeshvaultScrubLate
+        expr: max by (site, node) (meshvault_node_oldest_unchecked_seconds) > on (site) group_left max by (site) (meshvault_scrub_period_seconds)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The scrub of {{ $labels.node }} is late, so rot may go unnoticed. Run meshvault status."
       - alert: MeshvaultSiteUnhealthy
         expr: max by (site) (meshvault_site_healthy) == 0
         for: 2h

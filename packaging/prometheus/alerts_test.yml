@@ -40,6 +40,21 @@ tests:
         exp_alerts:
           - exp_labels: {site: a, severity: critical}
             exp_annotations: {summary: "Site a takes no backups. Run meshvault status."}
+  - name: ScrubLate
+    interval: 1m
+    input_series:
+      - {series: 'meshvault_node_oldest_unchecked_seconds{site="a",node="n1"}', values: 2592001+60x40}
+      - {series: 'meshvault_node_oldest_unchecked_seconds{site="a",node="n2"}', values: 86400+60x40}
+      - {series: 'meshvault_node_oldest_unchecked_seconds{site="b",node="n1"}', values: 2500000+60x40}
+      - {series: 'meshvault_scrub_period_seconds{site="a"}', values: 2592000x40}
+      - {series: 'meshvault_scrub_period_seconds{site="b"}', values: 2592000x40}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: MeshvaultScrubLate}
+      - eval_time: 15m
+        alertname: MeshvaultScrubLate
+        exp_alerts:
+          - exp_labels: {site: a, node: n1, severity: warning}
+            exp_annotations: {summary: "The scrub of n1 is late, so rot may go unnoticed. Run meshvault status."}
   - name: NodeDown
     interval: 1m
     input_series:

@@ -260,30 +260,3 @@ func TestSitesWithDifferentDamageMendEachOther(t *testing.T) {
 		w.expectSource(site, id)
 	}
 }
-
-// No node hears of a write through a link in another folder, so that stands for rot.
-func TestABackupIsNotConfirmedOnSilentRotInTwoCopies(t *testing.T) {
-	for name, size := range map[string]int{"small": 1 << 20, "large": 33 << 20} {
-		t.Run(name, func(t *testing.T) {
-			w := start(t, 1, 3)
-			site := w.Sites[0]
-			w.change(size)
-			w.backup(site)
-			w.heal(site) // so that no shard lands later, unharmed
-			for _, n := range site.Nodes[1:] {
-				volumes, err := filepath.Glob(filepath.Join(n.DataDir, "shards", "*", "*", "*.vol"))
-				if len(volumes) == 0 {
-					t.Fatalf("%s has no volumes (%v)", n.Name, err)
-				}
-				for _, volume := range volumes {
-					link := filepath.Join(n.DataDir, filepath.Base(volume))
-					w.check(os.Link(volume, link))
-					w.check(edit(0xff)(link))
-				}
-			}
-			id := w.save(site)
-			w.destroy(site.Nodes[0])
-			w.expectSource(site, id)
-		})
-	}
-}

@@ -63,22 +63,24 @@ type Shortfall struct {
 type Holdings []holding
 
 type holding struct {
-	sites     []string
-	snapshots int64
+	sites, holders []string // as in catalog.Entry
+	snapshots      int64
 }
 
-func (h *Holdings) add(sites []string) {
-	if i := slices.IndexFunc(*h, func(known holding) bool { return slices.Equal(known.sites, sites) }); i >= 0 {
+func (h *Holdings) add(e *catalog.Entry) {
+	if i := slices.IndexFunc(*h, func(known holding) bool {
+		return slices.Equal(known.sites, e.Sites) && slices.Equal(known.holders, e.Holders)
+	}); i >= 0 {
 		(*h)[i].snapshots++
 	} else {
-		*h = append(*h, holding{slices.Clone(sites), 1})
+		*h = append(*h, holding{e.Sites, e.Holders, 1})
 	}
 }
 
-// OnlyAt counts the snapshots that a site has, and no other that is in contact. A silent site may have been destroyed.
-func (h Holdings) OnlyAt(site string, inContact map[string]bool) (n int64) {
+// OnlyAt counts the snapshots that a site has, retired or not, and no member that counts.
+func (h Holdings) OnlyAt(site string, counted catalog.Counted) (n int64) {
 	for _, held := range h {
-		if slices.Contains(held.sites, site) && !catalog.HeldBesides(site, held.sites, inContact) {
+		if slices.Contains(held.holders, site) && !counted.AnyBesides(site, held.sites) {
 			n += held.snapshots
 		}
 	}
@@ -93,9 +95,8 @@ func (e *Expiry) Shortfall(r kv.Reader) Shortfall {
 		for entry := range e.config.Catalog.Pending(r, 0) {
 			if len(entry.Sites) == 0 {
 				counts.Lost++
-			} else {
-				counts.Elsewhere.add(entry.Sites)
 			}
+			counts.Elsewhere.add(&entry)
 			for _, site := range entry.Damaged {
 				counts.Damaged[site]++
 			}
@@ -103,9 +104,8 @@ func (e *Expiry) Shortfall(r kv.Reader) Shortfall {
 		for entry := range e.config.Catalog.TrashElsewhere(r) {
 			if len(entry.Sites) == 0 {
 				counts.TrashLost++
-			} else {
-				counts.TrashElsewhere.add(entry.Sites)
 			}
+			counts.TrashElsewhere.add(&entry)
 		}
 		return counts
 	})

@@ -27,9 +27,10 @@ func (e *Expiry) lost(ctx context.Context, req *api.LostRequest) (*api.LostRespo
 		return nil, err
 	}
 	c, resp := e.config.Catalog, &api.LostResponse{}
-	answered := map[string]bool{}
+	var counted catalog.Counted
 	if req.After == 0 {
-		if err := e.survey(ctx, resp, answered); err != nil {
+		var err error
+		if counted, err = e.survey(ctx, resp); err != nil {
 			return nil, err
 		}
 	}
@@ -49,7 +50,7 @@ func (e *Expiry) lost(ctx context.Context, req *api.LostRequest) (*api.LostRespo
 		}
 		if req.After == 0 {
 			e.noteHandovers(r, resp)
-			e.noteUnconfirmed(r, resp, answered)
+			e.noteUnconfirmed(r, resp, counted)
 		}
 		for entry := range c.Pending(r, req.After) {
 			if !entry.Lost() {
@@ -98,14 +99,14 @@ func (e *Expiry) noteHandovers(r kv.Reader, resp *api.LostResponse) {
 	}
 }
 
-// noteUnconfirmed adds what a retired site that is running has, and of the members only silent ones. Those may have been destroyed.
-func (e *Expiry) noteUnconfirmed(r kv.Reader, resp *api.LostResponse, answered map[string]bool) {
+// noteUnconfirmed adds what a retired site that is running has, and no member that counts.
+func (e *Expiry) noteUnconfirmed(r kv.Reader, resp *api.LostResponse, counted catalog.Counted) {
 	if len(resp.Running) == 0 {
 		return
 	}
 	c := e.config.Catalog
 	note := func(entry *catalog.Entry) {
-		unconfirmed := len(entry.Sites) > 0 && !catalog.HeldBesides(c.Site, entry.Sites, answered)
+		unconfirmed := len(entry.Sites) > 0 && !counted.Any(entry.Sites)
 		if unconfirmed && heldByAny(entry, resp.Running) && len(resp.Snapshots) < page {
 			resp.Snapshots = append(resp.Snapshots, api.BriefOf(entry.ID, &entry.Snapshot))
 		}
@@ -122,16 +123,16 @@ func heldByAny(entry *catalog.Entry, holders []string) bool {
 	return slices.ContainsFunc(entry.Holders, func(holder string) bool { return slices.Contains(holders, holder) })
 }
 
-// survey fetches the other sites' records, and notes in resp what that has left open, and in answered who did.
-func (e *Expiry) survey(ctx context.Context, resp *api.LostResponse, answered map[string]bool) error {
+// survey fetches the other sites' records, notes in resp what that has left open, and returns the sites that count.
+func (e *Expiry) survey(ctx context.Context, resp *api.LostResponse) (catalog.Counted, error) {
 	c, others := e.config.Catalog, e.others()
 	heard, otherVersion, err := e.level(ctx, others)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	contacts, err := e.config.Gossip.LeaderContacts(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var retired map[string]bool
 	ahead := map[string]time.Time{} // when each site last answered that had more records than have arrived
@@ -145,7 +146,6 @@ func (e *Expiry) survey(ctx context.Context, resp *api.LostResponse, answered ma
 	})
 	var unheard []string
 	for i, site := range others {
-		answered[site] = heard[i] != gossip.Silent
 		last, unread := ahead[site]
 		if heard[i] == gossip.Silent && unread && time.Since(last) < lapseTime {
 			heard[i] = gossip.Partly
@@ -154,7 +154,7 @@ func (e *Expiry) survey(ctx context.Context, resp *api.LostResponse, answered ma
 		case slices.Contains(otherVersion, site):
 			unheard = append(unheard, site)
 		case retired[site] && heard[i] == gossip.Partly:
-			return rpc.Errorf(rpc.Rebuilding, "site %s has yet to read all the records of %s, which is retired; keep that running if it is, and ask again", c.Site, site)
+			return nil, rpc.Errorf(rpc.Rebuilding, "site %s has yet to read all the records of %s, which is retired; keep that running if it is, and ask again", c.Site, site)
 		case retired[site] && heard[i] == gossip.Wholly:
 			resp.Running = append(resp.Running, site)
 		case heard[i] != gossip.Wholly && (!retired[site] || unread):
@@ -167,7 +167,7 @@ func (e *Expiry) survey(ctx context.Context, resp *api.LostResponse, answered ma
 	if len(otherVersion) > 0 {
 		resp.Doubt += fmt.Sprintf("; %s is running another version of meshvault, and can't pass on its backups until the upgrade is finished", strings.Join(otherVersion, ", "))
 	}
-	return nil
+	return gossip.Confirmed(others, heard), nil
 }
 
 // level fetches the sites' records. One that answers over its link is never Silent,

@@ -5,11 +5,23 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/mesh/expiry"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
 func TestARetiredSiteIsNotDismissedForTheCopyOfASilentOne(t *testing.T) {
-	m := start(t, map[string]time.Duration{"a": time.Hour, "b": time.Hour, "c": time.Hour})
+	expectRetiredSiteNeeded(t, 1, 0)
+}
+
+func TestARetiredSiteIsNotDismissedForTheCopyOfOneWithoutAMajority(t *testing.T) {
+	expectRetiredSiteNeeded(t, 3, 0, 1)
+}
+
+// expectRetiredSiteNeeded kills nodes of the only member that has a retired site's snapshots.
+func expectRetiredSiteNeeded(t *testing.T, nodes int, killed ...int) {
+	m := startNodes(t, nodes, map[string]time.Duration{"a": time.Hour, "b": time.Hour, "c": time.Hour}, "a", "b", "c")
 	live, trashed := m.b.Commit("db", time.Now()), m.b.Commit("web", time.Now())
 	m.c.Copy(live, trashed)
 	ask(m, m.b, api.Forget, ids(trashed), "")
@@ -27,6 +39,15 @@ func TestARetiredSiteIsNotDismissedForTheCopyOfASilentOne(t *testing.T) {
 		})
 	}
 	await("c's copies count", 0)
-	m.c.Kill(0)
+	m.c.Kill(killed...)
 	await("b is needed for both", 2)
+
+	e, _ := m.expiries.Load(m.a)
+	m.a.Eventually("both to count as only at b, unless c counts", func() bool {
+		var short expiry.Shortfall
+		m.a.View(func(r kv.Reader) { short = e.(*expiry.Expiry).Shortfall(r) })
+		alone, withC := catalog.Counted{"b": true}, catalog.Counted{"b": true, "c": true}
+		return short.Elsewhere.OnlyAt("b", alone) == 1 && short.TrashElsewhere.OnlyAt("b", alone) == 1 &&
+			short.Elsewhere.OnlyAt("b", withC) == 0 && short.Elsewhere.OnlyAt("c", withC) == 1
+	})
 }

@@ -37,10 +37,14 @@ type Contact struct {
 	// that none has yet, or that only others have for longer than lostAfter.
 	LastLed    time.Time
 	Leaderless bool
+	// Current means that the site has lately answered with a leader, and that all the
+	// records that it then had have arrived. level is the time of that answer. See Counted.
+	Current bool
+	level   time.Time
 }
 
-// Serving returns the contact for those who count on the site's copies. To them a
-// site without a leader is out of contact, since most of its nodes may be destroyed.
+// Serving returns the contact as operators are shown it. A site without a leader
+// is out of contact, since most of its nodes may be destroyed.
 func (c Contact) Serving() Contact {
 	if c.Up && c.Leaderless {
 		c.Up, c.Problem = false, "a node answers, but has no leader"
@@ -57,7 +61,11 @@ var contactsMethod = rpc.Method[rpc.Empty, []Contact]{Path: "/gossip/contacts", 
 func (g *Gossip) Contacts() []Contact {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return slices.SortedFunc(maps.Values(g.contacts), func(a, b Contact) int { return cmp.Compare(a.Site, b.Site) })
+	contacts := slices.SortedFunc(maps.Values(g.contacts), func(a, b Contact) int { return cmp.Compare(a.Site, b.Site) })
+	for i, c := range contacts {
+		contacts[i].Current = time.Since(c.level) <= answerLife
+	}
+	return contacts
 }
 
 // LeaderContacts returns the leader's Contacts, at any node.

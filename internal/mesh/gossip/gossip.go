@@ -64,6 +64,7 @@ func New(config Config) *Gossip {
 	greetMethod.Handle(config.Mux, g.serveGreeting)
 	exchangeMethod.Handle(config.Mux, g.serve)
 	contactsMethod.Handle(config.Mux, g.serveContacts)
+	countedMethod.Handle(config.Mux, g.serveCounted)
 	hearsMethod.Handle(config.Mux, g.testify)
 	api.BeginChange.Handle(config.Mux, g.beginChange)
 	return g

@@ -203,7 +203,7 @@ func testASiteWithOneNodeLeftIsHeardButNotCountedOn(t *testing.T) {
 	m := gossiptest.Start(t, gossiptest.Options{Sites: []string{"a", "b"}})
 	a, b := m.Sites[0], m.Sites[1]
 	m.Spread(b.Commit("web", time.Now()))
-	counted := func() bool { return gossip.InContact(a.Gossip(a.Leader()).Contacts())["b"] }
+	counted := func() bool { return gossip.CountedOn(a.Gossip(a.Leader()).Contacts())["b"] }
 	a.Eventually("site b is in contact", counted)
 
 	last := b.Leader().Index

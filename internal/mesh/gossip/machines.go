@@ -45,20 +45,11 @@ func addresses(nodes []consensus.Member) (addrs []string) {
 	return addrs
 }
 
-// InContact says, by site, which of the contacts are up and Serving.
-func InContact(contacts []Contact) map[string]bool {
-	up := map[string]bool{}
-	for _, c := range contacts {
-		up[c.Site] = c.Serving().Up
-	}
-	return up
-}
-
 // offerLeftovers tells the other sites what they should fetch from these machines, if those are superseded.
 func (g *Gossip) offerLeftovers(ctx context.Context) {
 	for g.config.Group.Rest(ctx, leftoverRest) {
 		began := time.Now()
-		inContact := InContact(g.Contacts())
+		inContact := CountedOn(g.Contacts())
 		leftovers := func(r kv.Reader) *catalog.Succession { return g.config.Catalog.Leftovers(r, inContact) }
 		if err := g.record(ctx, leftovers); err != nil && ctx.Err() == nil {
 			g.config.Log.Warn("cannot offer these machines' snapshots yet", "error", err)

@@ -42,6 +42,7 @@ type peer struct {
 	next      int
 	rtt       time.Duration
 	doublings int
+	replies   answers
 	// current means that only a node which is up to date with its site will do.
 	current bool
 }
@@ -318,6 +319,7 @@ func (p *peer) heard(done result) {
 	has.Merge(done.reply.Progress.Have)
 	var ahead record.Vector
 	p.config.Group.Look(func(r kv.Reader) { ahead = has.Beyond(p.config.Catalog.Vector(r)) })
+	level := p.replies.note(time.Now(), done.reply, ahead, p.hasRecords)
 	p.updateContact(p.name, func(c *Contact, now time.Time) {
 		if !c.Up {
 			c.Up, c.Since = true, now
@@ -327,7 +329,7 @@ func (p *peer) heard(done result) {
 			p.config.Log.Error("catalog records refused", "peer", p.name, "problem", done.reply.Problem)
 		}
 		c.LastHeard, c.RTT, c.Ahead, c.Problem = now, p.rtt, ahead, done.reply.Problem
-		c.Has = has
+		c.Has, c.level = has, level
 		if !done.reply.NoLeader {
 			c.LastLed = now
 		}

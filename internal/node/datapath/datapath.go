@@ -47,6 +47,8 @@ type Config struct {
 	Catalog     *catalog.Catalog
 	Credentials *trust.Credentials
 	Trash       time.Duration
+	// CanRefetch is verify.CanRefetch, on a node that audits damage.
+	CanRefetch func(context.Context, *consensus.Group, *catalog.Catalog, catalog.Confirm) bool
 	// AlonePatience and HadPeers are as in gossip.Config.
 	AlonePatience time.Duration
 	HadPeers      bool
@@ -68,17 +70,22 @@ type Parts struct {
 // Open builds the parts, from the bottom up. None waits for the site to form. The caller must close the Store.
 func Open(cfg Config) (*Parts, error) {
 	cat, group, mux, client, log := cfg.Catalog, cfg.Store.Group, cfg.Store.Mux, cfg.Store.Client, cfg.Log
-	cfg.Store.Secret, cfg.Store.Log = cfg.Credentials.Secret("pack"), log
-	chunks, err := store.Open(cfg.Store)
-	if err != nil {
-		return nil, err
-	}
-	p := &Parts{Store: chunks, Repair: repair.New(chunks), Gate: gate.New(group, chunks, gate.Rules{Catalog: cat})}
-	p.Gate.Repair = p.Repair.AddSpare
+	p := &Parts{}
 	p.Gossip = gossip.New(gossip.Config{
 		Catalog: cat, Group: group, Mux: mux, Client: client, Creds: cfg.Credentials, Log: log,
 		AlonePatience: cfg.AlonePatience, HadPeers: cfg.HadPeers,
 	})
+	cfg.Store.Secret, cfg.Store.Log = cfg.Credentials.Secret("pack"), log
+	if cfg.CanRefetch != nil {
+		cfg.Store.CanRefetch = func(ctx context.Context) bool { return cfg.CanRefetch(ctx, group, cat, p.Gossip.Confirm) }
+	}
+	chunks, err := store.Open(cfg.Store)
+	if err != nil {
+		return nil, err
+	}
+	p.Store, p.Repair = chunks, repair.New(chunks)
+	p.Gate = gate.New(group, chunks, gate.Rules{Catalog: cat}, p.Gossip.Counted)
+	p.Gate.Repair = p.Repair.AddSpare
 	p.Meter = usage.New(usage.Config{Catalog: cat, Group: group, Gossip: p.Gossip, Space: chunks.Space, Have: chunks.Have, Mux: mux, Client: client})
 	p.Replicator = replicate.New(replicate.Config{
 		Group: group, Store: chunks, Catalog: cat, Gate: p.Gate, Gossip: p.Gossip, Offered: p.Meter.Offered,

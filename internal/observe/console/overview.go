@@ -4,6 +4,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/observe/report"
@@ -19,6 +20,17 @@ type overviewPage struct {
 	More  int
 	Links []report.Link
 	Map   siteMap
+}
+
+// Behind names the sites that lack snapshots, or records that may be of snapshots.
+func (p overviewPage) Behind() string {
+	var names []string
+	for _, site := range p.Sites {
+		if s := site.Status; s != nil && (s.Snapshots.Pending > 0 || slices.ContainsFunc(s.Peers, func(peer api.PeerStatus) bool { return peer.Unread > 0 })) {
+			names = append(names, site.Name)
+		}
+	}
+	return strings.Join(names, ", ")
 }
 
 func (c *console) overview(v *visit) error {

@@ -32,3 +32,27 @@ func TestPagesShowBadNews(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryHostIsBackedUpOnlyIfEverySiteHasTheBackups(t *testing.T) {
+	for heading, c := range map[string]struct {
+		b          api.SiteStatus
+		incomplete string
+	}{
+		"Every host is backed up":           {},
+		"Backups are still on the way to b": {b: api.SiteStatus{Snapshots: api.SnapshotCounts{Pending: 3}}},
+		"still on the way to b":             {b: api.SiteStatus{Peers: []api.PeerStatus{{Site: "a", Unread: 3}}}},
+		"be judged yet":                     {incomplete: "the site is rebuilding"},
+	} {
+		page := overviewPage{ReportResponse: &api.ReportResponse{
+			HostReport: api.HostReport{Hosts: 3, Incomplete: c.incomplete},
+			Sites:      []api.SiteReport{{Name: "a", Status: &api.SiteStatus{}}, {Name: "b", Status: &c.b}},
+		}}
+		var html strings.Builder
+		if err := parseTemplates()["overview"].Execute(&html, frame{Data: page}); err != nil {
+			t.Fatal(err)
+		}
+		if !strings.Contains(html.String(), heading+"</h1>") {
+			t.Errorf("the heading must end in %q:\n%s", heading, &html)
+		}
+	}
+}

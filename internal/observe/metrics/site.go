@@ -77,6 +77,7 @@ func (g gauges) storage(s *api.SiteStatus) {
 	g.set("storage_used_bytes", "Space used on the site's disks.", float64(st.UsedBytes))
 	g.set("storage_free_bytes", "Space left on the site's disks.", float64(st.FreeBytes))
 	g.set("storage_repairing_packs", "Packs that lack a spare or more.", float64(st.RepairingPacks))
+	g.set("scrub_period_seconds", "How long a page may go unchecked.", st.ScrubPeriodSeconds)
 	if st.DaysUntilFull != nil {
 		g.set("storage_full_in_seconds", "Time until the site is full, if it is growing.", *st.DaysUntilFull*24*60*60)
 	}
@@ -84,6 +85,7 @@ func (g gauges) storage(s *api.SiteStatus) {
 		if node := g.with("node", n.Name); n.State == api.NodeUp {
 			node.set("node_used_bytes", "Space used on the node's disk.", float64(n.UsedBytes))
 			node.set("node_free_bytes", "Space left on the node's disk.", float64(n.FreeBytes))
+			node.set("node_oldest_unchecked_seconds", "The longest that a page of the node's disks can have gone unchecked.", n.OldestUncheckedSeconds)
 			node.send(prometheus.CounterValue, "node_bad_shards_total", "Shards that the node found gone or rotten.", float64(n.BadShards))
 		}
 	}

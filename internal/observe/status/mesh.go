@@ -100,7 +100,7 @@ func describeStanding(s *api.SiteStatus, cat *catalog.Catalog, r kv.Reader, cont
 }
 
 func describePeers(s *api.SiteStatus, contacts []gossip.Contact, cat *catalog.Catalog, r kv.Reader, short expiry.Shortfall) {
-	retired, inContact := cat.Retired(r), gossip.InContact(contacts)
+	retired, counted := cat.Retired(r), gossip.CountedOn(contacts)
 	for _, c := range contacts {
 		if retired[c.Site] {
 			if !c.Up {
@@ -109,11 +109,11 @@ func describePeers(s *api.SiteStatus, contacts []gossip.Contact, cat *catalog.Ca
 			s.Warn("site %s is retired, but running", c.Site)
 		}
 		c = c.Serving()
-		unread, inTrash := int64(cat.Short(r, c.Ahead)), short.TrashElsewhere.OnlyAt(c.Site, inContact)
+		unread, inTrash := int64(cat.Short(r, c.Ahead)), short.TrashElsewhere.OnlyAt(c.Site, counted)
 		s.Peers = append(s.Peers, api.PeerStatus{
 			Site: c.Site, InContact: c.Up, Seconds: time.Since(c.Since).Round(time.Second).Seconds(),
 			RoundTripMS: float64(c.RTT.Microseconds()) / 1000, Problem: c.Problem,
-			OnlyThere: short.Elsewhere.OnlyAt(c.Site, inContact) + inTrash + unread, Unread: unread, InTrash: inTrash,
+			OnlyThere: short.Elsewhere.OnlyAt(c.Site, counted) + inTrash + unread, Unread: unread, InTrash: inTrash,
 		})
 		if !c.Up {
 			s.Warn("site %s is out of contact", c.Site)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/site/repair"
@@ -15,7 +16,7 @@ func Storage(upkeep *repair.Repair) Section {
 	return func(ctx context.Context, s *api.SiteStatus) error {
 		h := upkeep.Health(ctx)
 		s.Storage = api.StorageStatus{
-			Survives: h.Survives, RepairHalted: h.Halted,
+			Survives: h.Survives, RepairHalted: h.Halted, ScrubPeriodSeconds: repair.ScrubPeriod.Seconds(),
 			Spares: h.Spares, Packs: h.Packs, Chunks: h.Chunks, Bytes: h.Bytes, UsedBytes: h.UsedBytes, FreeBytes: h.FreeBytes,
 			RepairingPacks: h.DegradedPacks + h.ExposedPacks + h.UnreadablePacks, MovingPacks: h.MovingPacks,
 		}
@@ -36,6 +37,8 @@ func Storage(upkeep *repair.Repair) Section {
 				n := &s.Nodes[i]
 				n.UsedBytes, n.FreeBytes, n.Drained = disk.UsedBytes, disk.FreeBytes, disk.Drained
 				n.BadShards, n.LastScrub = disk.BadShards, disk.LastScrub
+				n.OldestUncheckedSeconds = disk.OldestUnchecked.Round(time.Second).Seconds()
+				s.Storage.OldestUncheckedSeconds = max(s.Storage.OldestUncheckedSeconds, n.OldestUncheckedSeconds)
 				n.Rack, n.Disks = disk.Rack, disksOf(disk, s)
 			}
 			if disk.Full {

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
@@ -79,6 +81,9 @@ type Config struct {
 	Mux        *rpc.Mux
 	Shards     *shard.Store
 	Attachment func([]byte)
+	// Dir is the node's data folder on FS.
+	FS  vfs.FS
+	Dir string
 	// OrphanAge is how long a new file is left for its writer to record. It can
 	// cost a slow writer a retry, and never data.
 	OrphanAge time.Duration
@@ -97,6 +102,11 @@ type Keeper struct {
 	reviews  reviews
 	// wake has Run look at once.
 	wake chan struct{}
+
+	scrubState scrubState
+	// firstInHand is how many of the record's First hosts the present pass is for. scrubState's lock guards it.
+	firstInHand int
+	wakeFirst   chan struct{}
 
 	mu sync.Mutex
 	// fresh is the files that may not have been recorded, oldest first. It holds
@@ -131,6 +141,8 @@ func New(cfg Config) *Keeper {
 	Read.Handle(cfg.Mux, k.read)
 	Inspect.Handle(cfg.Mux, k.inspect)
 	ChangeDisk.Handle(cfg.Mux, k.changeDisk)
+	k.wakeFirst = make(chan struct{}, 1)
+	k.loadScrub()
 	k.serveScrub()
 	k.serveReview()
 	k.serveSweep()
@@ -145,6 +157,7 @@ func (k *Keeper) Report(r *roster.Report) {
 	}
 	last := k.reviews.recount.Load()
 	r.Space, r.Disks, r.Scrub = k.Shards.Space(), k.Shards.Disks(), k.scrubbed()
+	r.Scrub.OldestUnchecked = k.scrubState.oldestUnchecked()
 	if last != nil {
 		r.Recounting, r.RecountedAt = last.misses(r.Disks), last.at
 		r.Listing = last.lacks(r.Disks)

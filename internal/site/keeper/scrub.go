@@ -3,8 +3,8 @@ package keeper
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -35,6 +35,7 @@ type Scrubbed struct {
 }
 
 func (k *Keeper) serveScrub() {
+	ScrubFirst.Handle(k.Mux, k.scrubFirst)
 	Scrub.Handle(k.Mux, func(ctx context.Context, req *ScrubRequest) (*Scrubbed, error) {
 		if req.Part < 0 || req.Part >= shard.Buckets {
 			return nil, rpc.Errorf(rpc.Invalid, "the shards have no part %d", req.Part)
@@ -73,35 +74,52 @@ func (k *Keeper) scrubbed() roster.Scrub {
 // ScrubForever checks all of the node's shards over and over, until ctx ends. A
 // pass takes at least period. It calls pace after each step, to be slowed further.
 func (k *Keeper) ScrubForever(ctx context.Context, period time.Duration, pace func(shards, bytes uint64)) {
-	// Starting anywhere reaches every part of a node that restarts often.
-	first := rand.IntN(shard.Buckets)
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	beside.Go(func() { k.saveScrubForever(ctx) })
+	beside.Go(func() { k.scrubFirstForever(ctx, pace) })
+
 	// A pass ends once every part has been read to its end.
 	var read [shard.Buckets]bool
-	for done := 0; wait.Sleep(ctx, period/shard.Buckets); {
-		if s := k.standing.Load(); s == nil || !s.counted {
-			continue
+	var part int
+	var rested time.Duration // A node that restarts often must still come to its next part.
+	k.scrubState.with(func(r *scrubRecord) { part, rested = int(r.Next%shard.Buckets), max(r.Ran-r.Rested, 0) })
+	for ; wait.Sleep(ctx, period/shard.Buckets-rested); rested = 0 {
+		for !k.isCounted() {
+			if !wait.Sleep(ctx, min(time.Second, period/shard.Buckets)) {
+				return
+			}
 		}
-		part := (first + done) % shard.Buckets
 		err := k.scrubPart(ctx, part, pace)
 		for tries := 1; err != nil && tries < scrubTries && wait.Sleep(ctx, period/shard.Buckets/scrubTries); tries++ {
 			err = k.scrubPart(ctx, part, pace)
 		}
-		if err != nil && ctx.Err() == nil {
+		if ctx.Err() != nil {
+			return
+		} else if err != nil {
 			k.Log.Warn("can't scrub the shards", "error", err)
 		}
-		done++
 		if read[part] = err == nil; !slices.Contains(read[:], false) {
 			clear(read[:])
 			k.mu.Lock()
 			k.scrub.Finished = time.Now()
 			k.mu.Unlock()
 		}
+		part = (part + 1) % shard.Buckets
+		k.scrubState.with(func(r *scrubRecord) { r.Next, r.Rested = uint(part), r.Ran })
 	}
+}
+
+func (k *Keeper) isCounted() bool {
+	s := k.standing.Load()
+	return s != nil && s.counted
 }
 
 // scrubPart reads volumes from end to end, and tells the table of each bad shard at once.
 // It also reads the remains of lost packs, whose faults may have passed.
 func (k *Keeper) scrubPart(ctx context.Context, part int, each func(shards, bytes uint64)) error {
+	var began time.Duration
+	k.scrubState.with(func(r *scrubRecord) { began = r.Ran })
 	missing, err := k.missing(k.Group.Self().ID, part)
 	if err = errors.Join(err, k.markBad(ctx, missing)); err != nil {
 		return err
@@ -120,6 +138,7 @@ func (k *Keeper) scrubPart(ctx context.Context, part int, each func(shards, byte
 			return err
 		}
 	}
+	k.scrubState.with(func(r *scrubRecord) { r.Checked[part] = max(r.Checked[part], began) })
 	return nil
 }
 

@@ -76,6 +76,8 @@ type NodeHealth struct {
 	ScrubbedBytes uint64    `json:"scrubbed_bytes"`
 	BadShards     uint64    `json:"bad_shards"`
 	LastScrub     time.Time `json:"last_scrub,omitzero"`
+	// OldestUnchecked is as in roster.Scrub.
+	OldestUnchecked time.Duration `json:"-"`
 }
 
 // Health asks the nodes how they are, which takes at most a second.
@@ -167,7 +169,7 @@ func (h *Health) addNode(n *roster.Node, empty bool, last packtable.Number) {
 		UsedBytes: report.Space.Used, FreeBytes: report.Space.Free, Failure: report.Space.Failure, Disks: report.Disks,
 		Full:          store.Crowded(n),
 		IndexLag:      last - min(report.Indexed, last),
-		ScrubbedBytes: report.Scrub.Bytes, BadShards: report.Scrub.Bad, LastScrub: report.Scrub.Finished,
+		ScrubbedBytes: report.Scrub.Bytes, BadShards: report.Scrub.Bad, LastScrub: report.Scrub.Finished, OldestUnchecked: report.Scrub.OldestUnchecked,
 	})
 	h.UsedBytes += report.Space.Used
 	if n.Up && !n.Draining {
@@ -180,6 +182,9 @@ func (h *Health) addNode(n *roster.Node, empty bool, last packtable.Number) {
 		h.Problems = append(h.Problems, n.Name+" is checking its disk")
 	case report.Space.Failure != "":
 		h.Problems = append(h.Problems, n.Name+" has no working disk: "+report.Space.Failure)
+	case report.Scrub.OldestUnchecked > ScrubPeriod:
+		h.Problems = append(h.Problems, fmt.Sprintf("the scrub of %s is late: some of its data has not been checked for over %d days; see the node's log, and run `meshvault check --read-data`",
+			n.Name, report.Scrub.OldestUnchecked/day))
 	}
 }
 

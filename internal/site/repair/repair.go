@@ -44,8 +44,8 @@ var errHalted = errors.New("it is beyond parity, and waits for what is away")
 // Repair is one node's share of the site's upkeep.
 type Repair struct {
 	store *store.Store
-	// ScrubPeriod is the least time that a scrub of the node takes. Set it before Run.
-	ScrubPeriod time.Duration
+	// ShortestScrub is the least time that a scrub of the node takes. Set it before Run.
+	ShortestScrub time.Duration
 
 	searchDue atomic.Bool
 
@@ -66,7 +66,7 @@ type progress struct {
 
 // New returns the upkeep of s.
 func New(s *store.Store) *Repair {
-	return &Repair{store: s, ScrubPeriod: 24 * time.Hour, flight: newFlight()}
+	return &Repair{store: s, ShortestScrub: 24 * time.Hour, flight: newFlight()}
 }
 
 // Run repairs and scrubs until ctx ends.

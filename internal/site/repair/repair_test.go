@@ -47,7 +47,7 @@ func start(tb testing.TB, o options) *site {
 		Opened: func(n *consensustest.Node, st *store.Store) {
 			r := repair.New(st)
 			if o.scrubPeriod > 0 {
-				r.ScrubPeriod = o.scrubPeriod
+				r.ShortestScrub = o.scrubPeriod
 			}
 			s.repairs.Store(n.Index, r)
 			n.Go(r.Run)

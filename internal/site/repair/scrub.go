@@ -13,18 +13,24 @@ import (
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
-// The continuous scrub reads scrubRate bytes a second for each disk, which covers
-// 20 TB in two weeks. A busy disk slows it further.
-const scrubRate = 16 << 20
+const (
+	day = 24 * time.Hour
+	// ScrubPeriod is how long a page may go unchecked before the site is not healthy.
+	ScrubPeriod = 30 * day
+	// The continuous scrub reads scrubRate bytes a second for each disk, which covers 20 TB in two weeks,
+	// or as much more as a pass in half of ScrubPeriod needs. A busy disk slows it.
+	scrubRate = 16 << 20
+)
 
 // A scrub on demand asks a node up to scrubTries times for each part, and skips
 // one that has been down for scrubPatience.
 const scrubTries, scrubPatience = 8, 10 * time.Second
 
 func (r *Repair) scrubForever(ctx context.Context) {
-	r.store.Keeper.ScrubForever(ctx, r.ScrubPeriod, func(_, bytes uint64) {
+	r.store.Keeper.ScrubForever(ctx, r.ShortestScrub, func(_, bytes uint64) {
 		disks := slices.DeleteFunc(r.store.Keeper.Shards.Disks(), func(d shard.DiskStatus) bool { return d.Flash || d.State.Away() })
-		wait.Sleep(ctx, time.Duration(bytes)*time.Second/time.Duration(scrubRate*max(len(disks), 1)))
+		rate := max(scrubRate*int64(max(len(disks), 1)), r.store.Keeper.Shards.Space().Used/int64(ScrubPeriod/2/time.Second))
+		wait.Sleep(ctx, time.Duration(bytes)*time.Second/time.Duration(rate))
 	})
 }
 

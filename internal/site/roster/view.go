@@ -51,6 +51,8 @@ type Scrub struct {
 	Bytes, Bad uint64
 	// Finished is when the last full pass ended, if one has.
 	Finished time.Time
+	// OldestUnchecked is the longest that a page can have gone unread. It counts running time, across restarts.
+	OldestUnchecked time.Duration
 }
 
 // Node is a member of the site, as this node sees it.

@@ -5,68 +5,151 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/buffer"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/keeper"
 	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/site/stripe"
 )
 
-// Inspect has the nodes look on their disks for rot in the chunks, in their parity, and in the bases
-// of those that are patches. It returns nil if each would survive the loss of one more node, or
-// is known not to. What it finds is in the site's log when it returns, and it then fails with Busy.
-//
-// Unless lastOld is zero it trusts the later packs, which have only just been written.
-func (s *Store) Inspect(ctx context.Context, names []chunk.Name, lastOld packtable.Number) error {
-	frames := frameSet{}
-	if err := frames.add(ctx, s, names, false); err != nil {
-		return err
-	}
-	bases, err := s.basesOf(ctx, frames.reads(func(p *packtable.Pack) bool { return p.Dependencies != nil }))
+// leastInspected is what a chunk counts for in an Inspection, however small it is: the page that a disk reads for it.
+const leastInspected = 4 << 10
+
+// Inspection is a look for silent rot under some chunks: in them, in their parity, and in the bases of those that are patches.
+type Inspection struct {
+	store   *Store
+	lastOld packtable.Number
+	// names are the chunks to look at, in order, and frames where those are.
+	names  []chunk.Name
+	added  map[chunk.Name]bool
+	frames frameSet
+	// counted is how much of each frame is in bytes.
+	counted map[frameID]uint32
+	bytes   uint64
+}
+
+type frameID struct {
+	pack   packtable.Number
+	offset uint32
+}
+
+// NewInspection returns an empty Inspection. Unless lastOld is zero it trusts the later packs, which have only just been written.
+func (s *Store) NewInspection(lastOld packtable.Number) *Inspection {
+	return &Inspection{store: s, lastOld: lastOld, added: map[chunk.Name]bool{}, frames: frameSet{}, counted: map[frameID]uint32{}}
+}
+
+func (in *Inspection) isOld(n packtable.Number) bool { return in.lastOld == 0 || n <= in.lastOld }
+
+// Concerns reports whether a chunk in pack n may be old data, or a patch on such.
+func (in *Inspection) Concerns(n packtable.Number) bool {
+	p := in.store.Pack(n)
+	return in.isOld(n) || p == nil || p.Dependencies != nil
+}
+
+// Bytes returns the stored size, before coding, of the old data that has been added.
+func (in *Inspection) Bytes() uint64 { return in.bytes }
+
+// Add adds chunks, and the bases of those that are patches, but for the bases in except.
+func (in *Inspection) Add(ctx context.Context, names []chunk.Name, except map[chunk.Name]bool) error {
+	patches, err := in.add(ctx, names, false)
 	if err != nil {
 		return err
 	}
-	if err := frames.add(ctx, s, bases, true); err != nil {
-		return err
+	bases, err := in.store.basesOf(ctx, patches.reads())
+	if err == nil {
+		_, err = in.add(ctx, slices.DeleteFunc(bases, func(name chunk.Name) bool { return except[name] }), true)
 	}
-	return s.Stripes.Inspect(ctx, frames.reads(func(p *packtable.Pack) bool { return lastOld == 0 || p.Number <= lastOld }))
+	return err
+}
+
+// add adds each name's safest copy, if that is old, and returns those that are patches. With whole, a patch will not do.
+func (in *Inspection) add(ctx context.Context, names []chunk.Name, whole bool) (patches frameSet, err error) {
+	if len(names) == 0 {
+		return nil, nil
+	}
+	names, _ = distinct(names)
+	found, err := in.store.locate(ctx, names, true)
+	if err != nil {
+		return nil, err
+	}
+	wants, unplaced, _ := (&fetcher{Store: in.store, reading: reading{whole: whole}}).choose(found, make([]int, len(names)))
+	if len(wants) < len(names) {
+		in.store.noteMiss(ctx)
+		return nil, rpc.Errorf(rpc.Busy, "%d chunks have gone", len(unplaced))
+	}
+	patches = frameSet{}
+	for i, w := range wants {
+		p := found.packs[w.Pack]
+		if p.Dependencies != nil {
+			patches.add(p, w.Frame)
+		}
+		if !in.isOld(w.Pack) {
+			continue
+		}
+		id := frameID{w.Pack, w.Frame.Offset}
+		counted, known := in.counted[id]
+		if !known {
+			in.frames.add(p, w.Frame)
+		}
+		if !known || !in.added[names[i]] {
+			share := min(w.Size, w.Frame.Length-counted) // A frame may also hold other chunks.
+			in.counted[id], in.bytes = counted+share, in.bytes+uint64(max(share, leastInspected))
+			in.added[names[i]], in.names = true, append(in.names, names[i])
+		}
+	}
+	return patches, nil
+}
+
+// Authenticate reads the chunks, and so finds the bytes that were wrong before they were summed, which no node can tell by itself.
+func (in *Inspection) Authenticate(ctx context.Context) {
+	_ = in.store.ReadBack(ctx, in.names) // Nodes that are out of reach are the gate's to judge.
+}
+
+// Run has the nodes look on their disks. It returns nil if each chunk would survive the loss of one more
+// node, or is known not to. What it finds is in the site's log when it returns, and it then fails with Busy.
+func (in *Inspection) Run(ctx context.Context) error {
+	reads := in.frames.reads()
+	for _, r := range reads { // Shards may have moved, or been found bad, since Add.
+		if r.Pack = in.store.Pack(r.Pack.Number); r.Pack == nil {
+			return rpc.Errorf(rpc.Busy, "a pack has gone during the check of the snapshot")
+		}
+	}
+	return in.store.Stripes.Inspect(ctx, reads)
+}
+
+// ScrubFirst asks the nodes to scrub a host's data out of turn. One that does not hear of it reads that data in its turn.
+func (s *Store) ScrubFirst(ctx context.Context, host string) {
+	var calls sync.WaitGroup
+	for _, n := range s.Roster.View().Where(func(n *roster.Node) bool { return n.Up }) {
+		calls.Go(func() {
+			ctx, cancel := n.BindFor(ctx, time.Second)
+			defer cancel()
+			_, _ = keeper.ScrubFirst.Call(ctx, s.Client, n.Addr, new(packtable.HostOf(host)))
+		})
+	}
+	calls.Wait()
 }
 
 // frameSet is frames by their packs.
 type frameSet map[packtable.Number]*stripe.Read
 
-// add adds the frame of each name's safest copy. With whole, a patch will not do.
-func (set frameSet) add(ctx context.Context, s *Store, names []chunk.Name, whole bool) error {
-	if len(names) == 0 {
-		return nil
-	}
-	names, _ = distinct(names)
-	places := make([]int, len(names))
-	found, err := s.locate(ctx, names, true)
-	if err != nil {
-		return err
-	}
-	wants, unplaced, _ := (&fetcher{Store: s, reading: reading{whole: whole}}).choose(found, places)
-	if len(unplaced) > 0 {
-		s.noteMiss(ctx)
-		return rpc.Errorf(rpc.Busy, "%d chunks have gone", len(unplaced))
-	}
-	for _, w := range wants {
-		set[w.Pack] = cmp.Or(set[w.Pack], &stripe.Read{Pack: found.packs[w.Pack]})
-		set[w.Pack].Frames = append(set[w.Pack].Frames, w.Frame)
-	}
-	return nil
+func (set frameSet) add(p *packtable.Pack, frame pack.Range) {
+	set[p.Number] = cmp.Or(set[p.Number], &stripe.Read{Pack: p})
+	set[p.Number].Frames = append(set[p.Number].Frames, frame)
 }
 
-func (set frameSet) reads(match func(*packtable.Pack) bool) (reads []*stripe.Read) {
+func (set frameSet) reads() (reads []*stripe.Read) {
 	for _, n := range slices.Sorted(maps.Keys(set)) {
-		if r := set[n]; match(r.Pack) {
-			slices.SortFunc(r.Frames, func(a, b pack.Range) int { return cmp.Compare(a.Offset, b.Offset) })
-			r.Frames = slices.Compact(r.Frames)
-			reads = append(reads, &stripe.Read{Pack: r.Pack, Frames: r.Frames})
-		}
+		r := set[n]
+		slices.SortFunc(r.Frames, func(a, b pack.Range) int { return cmp.Compare(a.Offset, b.Offset) })
+		r.Frames = slices.Compact(r.Frames)
+		reads = append(reads, &stripe.Read{Pack: r.Pack, Frames: r.Frames})
 	}
 	return reads
 }

@@ -3,6 +3,7 @@ package store_test
 import (
 	"testing"
 
+	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
 )
@@ -15,13 +16,25 @@ func TestAnInspectionFindsRotInParityAndUnderPatches(t *testing.T) {
 	if s.Whole(2).Dependencies == nil {
 		t.Fatal("the edited chunks are no patches")
 	}
-	must(0, s.Store(0).Inspect(t.Context(), names, 1))(t)
+	inspect := func(node int, names []chunk.Name) error {
+		in := s.Store(node).NewInspection(1)
+		must(0, in.Add(t.Context(), names, nil))(t)
+		return in.Run(t.Context())
+	}
+	except, in := map[chunk.Name]bool{}, s.Store(0).NewInspection(1)
+	for _, name := range storetest.Names(bases)[1:] {
+		except[name] = true
+	}
+	if must(0, in.Add(t.Context(), names, except))(t); in.Bytes() == 0 || in.Bytes() > big {
+		t.Errorf("all bases but one are excepted, and %d bytes are to be checked", in.Bytes())
+	}
+	must(0, inspect(0, names))(t)
 	s.Disk(0).Hang.Store(true)
-	must(0, s.Store(1).Inspect(t.Context(), storetest.Names(bases), 1))(t)
+	must(0, inspect(1, storetest.Names(bases)))(t)
 	s.Disk(0).Hang.Store(false)
 	s.Rot(p, 4, 5000)
 	s.Rot(p, 5, 5000)
-	if err := s.Store(0).Inspect(t.Context(), names, 1); rpc.CodeOf(err) != rpc.Busy {
+	if err := inspect(0, names); rpc.CodeOf(err) != rpc.Busy {
 		t.Fatalf("got %v", err)
 	}
 	must(s.Nodes[0].Group.Barrier(t.Context()))(t)

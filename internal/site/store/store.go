@@ -57,7 +57,9 @@ type Config struct {
 	Grace time.Duration
 	// OrphanAge is how long a shard that no pack claims is kept: 30 seconds.
 	OrphanAge time.Duration
-	Log       *slog.Logger
+	// CanRefetch asks whether other sites have all that this one has lost and still needs. Nil means that there are none.
+	CanRefetch func(context.Context) bool
+	Log        *slog.Logger
 }
 
 // Store is one node's handle on the site's chunks.
@@ -66,8 +68,8 @@ type Store struct {
 	Parts
 	// Scheduler is shared by all that computes on the store's chunks.
 	*cpu.Scheduler
-	// CanRefetch, if set before Run, reports whether other sites have all that this one has lost and still needs.
-	CanRefetch func(context.Context) bool
+
+	canRefetch func(context.Context) bool
 
 	writer   writer
 	nodes    nodeCache
@@ -114,7 +116,7 @@ func Open(cfg Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{Parts: Parts{Group: cfg.Group, Client: cfg.Client, Log: cfg.Log}, Scheduler: cpu.NewScheduler()}
+	s := &Store{Parts: Parts{Group: cfg.Group, Client: cfg.Client, Log: cfg.Log}, Scheduler: cpu.NewScheduler(), canRefetch: cfg.CanRefetch}
 	s.nodes.store, s.nodes.held.Limit = s, cfg.CacheSize/4
 	s.writer.memory, s.writer.open = semaphore.NewWeighted(maxStaged), map[openKey]*batch{}
 	s.writer.packSize = packSizeWithin(cfg.Capacity)
@@ -137,7 +139,7 @@ func Open(cfg Config) (*Store, error) {
 		return nil, err
 	}
 	s.Keeper = keeper.New(keeper.Config{
-		Group: cfg.Group, Mux: cfg.Mux, Shards: shards, Attachment: s.Index.Accept,
+		Group: cfg.Group, Mux: cfg.Mux, Shards: shards, Attachment: s.Index.Accept, FS: cfg.FS, Dir: cfg.Dir,
 		OrphanAge: cmp.Or(cfg.OrphanAge, 30*time.Second), Log: cfg.Log,
 	})
 	s.life, s.end = context.WithCancel(context.Background())

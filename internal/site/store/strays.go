@@ -87,7 +87,7 @@ func (t *sorting) allStayShelved(ctx context.Context) bool {
 
 // mayMakeRoom reports whether the site knows all that it lacks, and can have that without the strays.
 func (t *sorting) mayMakeRoom(ctx context.Context) bool {
-	return t.need() != mayLack && t.CanRefetch != nil && t.CanRefetch(ctx)
+	return t.need() != mayLack && t.canRefetch != nil && t.canRefetch(ctx)
 }
 
 func (t *sorting) run(ctx context.Context) (err error) {

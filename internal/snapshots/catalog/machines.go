@@ -50,23 +50,18 @@ func (f Former) Name() string {
 
 func leftoverKey(former string, id record.ID) string { return former + "/" + hex.EncodeToString(id[:]) }
 
-// HeldBesides reports whether any of the holders but that site is in contact.
-func HeldBesides(site string, holders []string, inContact map[string]bool) bool {
-	return slices.ContainsFunc(holders, func(other string) bool { return other != site && inContact[other] })
-}
-
 // Leftovers returns what superseded machines must record of the snapshots that no
 // other site in contact lists, or nil. A silent site may have been destroyed.
 // Those in the trash count until the members have released them. It reads every snapshot.
-func (c *Catalog) Leftovers(r kv.Reader, inContact map[string]bool) *Succession {
+func (c *Catalog) Leftovers(r kv.Reader, inContact Counted) *Succession {
 	self, superseded := loadFormer(r)
 	if !superseded {
 		return nil
 	}
 	var next Succession
-	cutOff := !HeldBesides(c.Site, c.MemberNames(r), inContact)
+	cutOff := !inContact.AnyBesides(c.Site, c.MemberNames(r))
 	for e := range c.Roots(r) {
-		if !e.Listed || e.Expired && !e.Undeletable || HeldBesides(c.Site, e.Sites, inContact) {
+		if !e.Listed || e.Expired && !e.Undeletable || inContact.AnyBesides(c.Site, e.Sites) {
 			continue
 		}
 		self.Needed = true

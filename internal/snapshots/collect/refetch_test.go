@@ -57,7 +57,13 @@ func testASiteCanRefetchOnlyFromOneThatAnswers(t *testing.T) {
 	a.Intercept(meshtest.Refuse(settlePath))
 	loseManifest(t, a, snap)
 	a.Eventually("the other site to answer", func() bool { return a.canRefetch(t.Context()) })
-	b.Kill(0, 1, 2)
+	b.Kill(0, 1)
+	asking, stop := context.WithTimeout(t.Context(), time.Second)
+	defer stop()
+	if a.canRefetch(asking) {
+		t.Error("the site can refetch from one that has a single node left")
+	}
+	b.Kill(2)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
 	if a.canRefetch(ctx) {
@@ -67,5 +73,5 @@ func testASiteCanRefetchOnlyFromOneThatAnswers(t *testing.T) {
 
 func (s *site) canRefetch(ctx context.Context) bool {
 	n := s.Follower()
-	return verify.CanRefetch(ctx, n.Store.Group, s.Catalog, n.Gossip.CatchUp)
+	return verify.CanRefetch(ctx, n.Store.Group, s.Catalog, n.Gossip.Confirm)
 }

@@ -41,11 +41,15 @@ type Gate struct {
 	store    *store.Store
 	rules    Rules
 	listings listings
+	counted  func(context.Context) catalog.Counted
+	// mostInspected is lower in tests.
+	mostInspected uint64
 }
 
 // New returns the gate of a node whose group was opened with rules.Commands.
-func New(group *consensus.Group, chunks *store.Store, rules Rules) *Gate {
-	return &Gate{group: group, store: chunks, rules: rules, listings: listings{turn: make(chan struct{}, 1)}}
+// counted returns the sites whose copies count, without asking any of them.
+func New(group *consensus.Group, chunks *store.Store, rules Rules, counted func(context.Context) catalog.Counted) *Gate {
+	return &Gate{group: group, store: chunks, rules: rules, counted: counted, mostInspected: mostInspected, listings: listings{turn: make(chan struct{}, 1)}}
 }
 
 // Check asks whether the site durably holds the whole tree at Root.

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -14,36 +15,32 @@ import (
 // supplierPatience is how long other sites get to confirm that they have what this one has lost.
 const supplierPatience = 15 * time.Second
 
-// CanRefetch reports whether other sites have all that this one has lost and still wants. It counts
-// only on those that answer catchUp, since a catalog that was rolled back is out of date.
-func CanRefetch(ctx context.Context, group *consensus.Group, cat *catalog.Catalog, catchUp func(context.Context, []string) []string) (can bool) {
+// CanRefetch reports whether other sites have all that this one has lost and still wants. Data is
+// deleted on its word, so it has confirm ask those sites afresh.
+func CanRefetch(ctx context.Context, group *consensus.Group, cat *catalog.Catalog, confirm catalog.Confirm) (can bool) {
 	if _, err := group.Barrier(ctx); err != nil { // A node that lags knows of no loss.
 		return false
 	}
-	var sites []string
+	holders := catalog.Counted{}
 	group.Look(func(r kv.Reader) {
 		for _, e := range wanted(cat, r) {
-			sites = append(sites, e.Sites...)
+			for _, site := range e.Sites {
+				holders[site] = true
+			}
 		}
-		slices.Sort(sites)
-		sites = slices.Compact(sites)
-		can = allReplaceable(cat, r, sites)
+		can = allReplaceable(cat, r, holders)
 	})
-	if !can || len(sites) == 0 {
+	if !can || len(holders) == 0 {
 		return can
 	}
-	ctx, cancel := context.WithTimeout(ctx, supplierPatience)
-	defer cancel()
-	sites = catchUp(ctx, sites)
-	group.Look(func(r kv.Reader) { can = allReplaceable(cat, r, sites) })
+	counted := confirm(ctx, slices.Sorted(maps.Keys(holders)), supplierPatience)
+	group.Look(func(r kv.Reader) { can = allReplaceable(cat, r, counted) })
 	return can
 }
 
-// allReplaceable reports whether all damage has been audited, and one of the sites lists each wanted snapshot.
-func allReplaceable(cat *catalog.Catalog, r kv.Reader, sites []string) bool {
-	return packtable.Summarize(r).Unaudited == 0 && !slices.ContainsFunc(wanted(cat, r), func(e catalog.Entry) bool {
-		return !slices.ContainsFunc(e.Sites, func(site string) bool { return slices.Contains(sites, site) })
-	})
+// allReplaceable reports whether all damage has been audited, and a site that counts lists each wanted snapshot.
+func allReplaceable(cat *catalog.Catalog, r kv.Reader, counted catalog.Counted) bool {
+	return packtable.Summarize(r).Unaudited == 0 && !slices.ContainsFunc(wanted(cat, r), func(e catalog.Entry) bool { return !counted.Any(e.Sites) })
 }
 
 // wanted returns the snapshots that are hidden for damage, and are kept or can be undeleted.

@@ -1,0 +1,110 @@
+package gate
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/store"
+)
+
+// journal/rot.md has the reasons for these limits, which are in the bytes of store.Inspection.
+const (
+	// mostInspected is the most reused data that the nodes check on their disks during a commit.
+	mostInspected = 2 << 30
+	// mostAuthenticated is the most that is also read and authenticated.
+	mostAuthenticated = 96 << 20
+	// mostCandidates bounds the search of a dataset for a snapshot that another site lists.
+	mostCandidates = 256
+)
+
+var errTooMuchReused = errors.New("the snapshot reuses too much to check now")
+
+// Reuse asks whether the old data under a snapshot has rotted.
+type Reuse struct {
+	Snapshot *record.Snapshot
+	Base     record.ID
+	// LastOld, unless zero, is the last pack from before the backup began. Later ones have had no time to rot.
+	LastOld packtable.Number
+	// Proof, if the snapshot has one, can save a walk of its tree.
+	Proof *Proof
+}
+
+// CheckReuse looks for silent rot in the old data that a snapshot reuses, unless another site lists that data: rot
+// then costs only a fetch. It fails with Busy once the site's log has what it found, so a new Check allows for that.
+//
+// If there is too much to read now, it has the scrub read it next.
+func (g *Gate) CheckReuse(ctx context.Context, u Reuse) error {
+	copiedID, copiedRoot := g.copiedElsewhere(ctx, u)
+	in := g.store.NewInspection(u.LastOld)
+	if p := u.Proof; p != nil && p.Base == copiedID && !slices.ContainsFunc(p.Packs, in.Concerns) {
+		return nil
+	}
+	ctx = store.Expecting(ctx, u.Snapshot.Root)
+	switch err := g.findReused(ctx, in, copiedRoot, u.Snapshot.Root); {
+	case errors.Is(err, errTooMuchReused):
+		g.store.ScrubFirst(ctx, u.Snapshot.Host)
+		return nil
+	case err != nil:
+		return err
+	}
+	if in.Bytes() <= mostAuthenticated {
+		in.Authenticate(ctx)
+	}
+	return in.Run(ctx)
+}
+
+// copiedElsewhere returns the base, or else the job's newest snapshot, that both this site and one that counts list.
+func (g *Gate) copiedElsewhere(ctx context.Context, u Reuse) (id record.ID, root chunk.Name) {
+	counted := g.counted(ctx) // This comes first, so that the catalog is no older.
+	g.group.Look(func(r kv.Reader) {
+		if base, _ := g.rules.Catalog.Lookup(r, u.Base); base.Visible() && counted.Any(base.Sites) {
+			id, root = base.ID, base.Snapshot.Root
+			return
+		}
+		candidates := 0
+		for e := range g.rules.Catalog.Dataset(r, u.Snapshot.Host, u.Snapshot.Dataset) {
+			if e.Visible() && counted.Any(e.Sites) && e.Snapshot.Job() == u.Snapshot.Job() {
+				id, root = e.ID, e.Snapshot.Root
+				return
+			}
+			if candidates++; candidates == mostCandidates || len(counted) == 0 {
+				return
+			}
+		}
+	})
+	return id, root
+}
+
+// findReused adds to an inspection what the tree at root has, and the one at copied lacks.
+func (g *Gate) findReused(ctx context.Context, in *store.Inspection, copied, root chunk.Name) error {
+	var names []chunk.Name
+	replaced := map[chunk.Name]bool{} // These chunks of copied are the usual bases of the patches among names.
+	flush := func() error {
+		err := in.Add(ctx, names, replaced)
+		names = names[:0]
+		clear(replaced)
+		if err == nil && in.Bytes() > g.mostInspected {
+			return errTooMuchReused
+		}
+		return err
+	}
+	err := manifest.Diff(ctx, g.store.Nodes(), copied, root, func(item manifest.Item) error {
+		for _, name := range item.Like {
+			replaced[name] = true
+		}
+		if names = append(names, item.Name); len(names) < lookupBatch {
+			return nil
+		}
+		return flush()
+	})
+	if err != nil {
+		return err
+	}
+	return flush()
+}

@@ -1,0 +1,124 @@
+package gate_test
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/keeper"
+	"github.com/meshvault/meshvault/internal/site/roster"
+	"github.com/meshvault/meshvault/internal/site/store/storetest"
+	"github.com/meshvault/meshvault/internal/snapshots/gate"
+)
+
+const mib = 1 << 20
+
+// adding returns a tree with a folder of one more incompressible MiB.
+func adding(tree manifesttest.Tree, seed uint64) manifesttest.Tree {
+	grown := manifesttest.Tree{}
+	maps.Copy(grown, tree)
+	for i, c := range storetest.Chunks(seed, 64, mib/64) {
+		grown[fmt.Sprintf("/%d/%d", seed, i)] = manifesttest.File(string(c.Data))
+	}
+	return grown
+}
+
+// commitReads commits a tree, and returns how many MiB each node was asked to check, and how often the scrub was called on.
+func commitReads(t *testing.T, s *meshtest.Site, tree manifesttest.Tree, base record.ID) (snap *meshtest.Snapshot, inspected, scrubs int64) {
+	t.Helper()
+	lastOld := s.Lead().Store.Summary().Last
+	snap = s.Upload(meshtest.Build(tree))
+	var bytes, calls atomic.Int64
+	s.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
+		switch call.Path {
+		case keeper.Inspect.Path:
+			if req := call.Body.(*keeper.ReadRequest); req.Node == s.Nodes[0].Group.Self().ID {
+				for _, want := range req.Wants {
+					bytes.Add(int64(want.Ranges[0].Length))
+				}
+			}
+		case keeper.ScrubFirst.Path:
+			calls.Add(1)
+		}
+		return handle()
+	})
+	reuse := gate.Reuse{Snapshot: &record.Snapshot{Host: snap.Host, Dataset: "d", Paths: snap.Paths, Root: snap.Root}, Base: base, LastOld: lastOld, Proof: s.Prove(snap, base)}
+	meshtest.Must(t, s.Lead().Gate.CheckReuse(t.Context(), reuse))
+	return s.Admit(snap, base), (bytes.Load() + mib/2) / mib, calls.Load()
+}
+
+func TestACommitChecksOnlyTheOldDataThatNoOtherSiteLists(t *testing.T) {
+	t.Parallel()
+	m, sites := meshtest.Start(t, meshtest.Options{Sites: 2, Idle: []string{"replicate"}})
+	a, b := sites[0], sites[1]
+	expect := func(what string, tree manifesttest.Tree, base record.ID, want int64) *meshtest.Snapshot {
+		t.Helper()
+		snap, got, _ := commitReads(t, a, tree, base)
+		if got != want {
+			t.Errorf("%s: the commit checks %d MiB, and must check %d", what, got, want)
+		}
+		return snap
+	}
+	counted := func() bool { return a.Follower().Gossip.Counted(t.Context())["b"] }
+	first := adding(adding(nil, 1), 2)
+	copied := a.Save(meshtest.Build(first))
+	b.Copy(copied.ID)
+	a.AwaitListed(copied, 2)
+	a.Eventually("site b to count", counted)
+
+	// A tree that the site lacks shows that there is no walk.
+	unread := gate.Reuse{Snapshot: &record.Snapshot{Root: meshtest.Build(adding(nil, 9)).Root}, Base: copied.ID, LastOld: 1, Proof: a.Prove(copied, copied.ID)}
+	meshtest.Must(t, a.Lead().Gate.CheckReuse(t.Context(), unread))
+
+	second := adding(first, 3)
+	onlyHere := expect("on a base that b lists", second, copied.ID, 0)
+	expect("on a base that b has yet to copy", adding(second, 4), onlyHere.ID, 1)
+	a.Upload(meshtest.Build(adding(nil, 5)))
+	expect("with chunks that the site had from elsewhere", adding(first, 5), copied.ID, 1)
+	expect("without a base", first, record.ID{}, 0)
+
+	m.Cut(a.Site, b.Site)
+	a.Eventually("site b not to count", func() bool { return !counted() })
+	expect("when cut off", first, copied.ID, 2)
+	m.Heal()
+	a.Eventually("site b to count again", counted)
+	expect("in contact again", first, copied.ID, 0)
+	b.Kill(0, 1)
+	a.Eventually("the last node of b not to count", func() bool { return !counted() })
+	expect("when b has no leader", first, copied.ID, 2)
+}
+
+func TestTheLimitCountsStoredBytesAndTheScrubTakesTheRest(t *testing.T) {
+	t.Parallel()
+	_, sites := meshtest.Start(t, meshtest.Options{Setup: func(_ *meshtest.Site, n *meshtest.Node) { n.Gate.InspectAtMost(3 * mib / 2) }})
+	s, tree := sites[0], adding(nil, 1)
+	other := meshtest.Build(adding(adding(adding(nil, 7), 8), 9))
+	other.Host = "other"
+	s.Save(other)
+	for i := range 64 { // 4 MiB that compress to nothing
+		tree[fmt.Sprint("/text/", i)] = manifesttest.File(strings.Repeat(fmt.Sprintf("%8d", i), 8<<10))
+	}
+	base := s.Save(meshtest.Build(tree))
+	tree = adding(tree, 2)
+	base, inspected, scrubs := commitReads(t, s, tree, base.ID)
+	if inspected != 1 || scrubs != 0 {
+		t.Errorf("under the limit, the commit checks %d MiB, and calls on the scrub %d times", inspected, scrubs)
+	}
+	if _, inspected, _ = commitReads(t, s, tree, base.ID); inspected != 0 {
+		t.Errorf("over the limit, the commit checks %d MiB", inspected)
+	}
+	for _, n := range s.Nodes { // The ordinary scrub begins after 22 minutes, and the other host's pack comes first.
+		var report roster.Report
+		s.Eventually("the scrub to read the host's data", func() bool { s.Parts(n).Store.Keeper.Report(&report); return report.Scrub.Bytes >= 2*mib })
+		if report.Scrub.Bytes >= 3*mib {
+			t.Errorf("%s has scrubbed %d bytes, and the host has 2 MiB", n.Name, report.Scrub.Bytes)
+		}
+	}
+}
