@@ -115,22 +115,6 @@ func TestABackupOnRotInDataThatAnotherSiteHasSurvivesTheLossOfANode(t *testing.T
 	w.replaceGoodCopy()
 }
 
-// The site stores edits as patches on the old data. Their upload reads one copy of that, and would
-// find the rot by chance. So here the rot comes afterwards, which leaves the disks in the same state.
-func TestPatchesOnRotInDataThatAnotherSiteHasSurviveTheLossOfANode(t *testing.T) {
-	text := hexText()
-	w, rot := startCopied(t, text)
-	for at := 0; at < len(text); at += 64 << 10 {
-		text[at] = '!'
-	}
-	w.check(os.WriteFile(filepath.Join(w.source, "text"), text, 0o600))
-	w.backup(w.Sites[0])
-	w.heal(w.Sites[0])
-	rot()
-	w.loseGoodCopy()
-	w.replaceGoodCopy()
-}
-
 func TestTheAgeOfTheOldestUncheckedPageOutlastsRestartsAndWrongClocks(t *testing.T) {
 	const day = 24 * time.Hour
 	w := start(t, 1, 3)

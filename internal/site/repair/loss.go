@@ -18,7 +18,8 @@ import (
 
 const (
 	// The remains of lost packs are looked at every recoverEvery. Those that have enough
-	// shards, and yet could not be recovered, are read again after recoverAgain.
+	// shards, and yet could not be recovered, are read again after a pause that doubles up to recoverAgain:
+	// patches can be recovered as soon as their bases have been fetched from another site.
 	recoverEvery, recoverAgain = 2 * time.Second, time.Minute
 )
 
@@ -105,7 +106,11 @@ func (r *Repair) recoverForever(ctx context.Context) {
 		id     pack.ID
 		layout uint32
 	}
-	failed := map[attempt]time.Time{}
+	type failure struct {
+		at    time.Time
+		pause time.Duration
+	}
+	failed := map[attempt]failure{}
 	for r.store.Group.Rest(ctx, recoverEvery) {
 		if r.searchDue.Swap(false) {
 			r.searchDropped(ctx)
@@ -115,10 +120,10 @@ func (r *Repair) recoverForever(ctx context.Context) {
 		}
 		v, before := r.store.Roster.View(), failed
 		var due []*packtable.Pack
-		failed = map[attempt]time.Time{}
+		failed = map[attempt]failure{}
 		r.store.Group.Look(func(table kv.Reader) {
 			for p := range packtable.Remains(table) {
-				if a := (attempt{p.ID, p.Layout}); time.Since(before[a]) < recoverAgain {
+				if a := (attempt{p.ID, p.Layout}); time.Since(before[a].at) < before[a].pause {
 					failed[a] = before[a]
 				} else if mayBeWhole(v, p) && len(due) < passPacks {
 					due = append(due, p)
@@ -129,7 +134,8 @@ func (r *Repair) recoverForever(ctx context.Context) {
 		slices.SortFunc(due, func(a, b *packtable.Pack) int { return int(int64(a.Number - b.Number)) })
 		for _, p := range due {
 			if err := r.store.Recover(keeper.InBackground(ctx), p); err != nil {
-				failed[attempt{p.ID, p.Layout}] = time.Now()
+				a := attempt{p.ID, p.Layout}
+				failed[a] = failure{time.Now(), min(max(2*before[a].pause, recoverEvery), recoverAgain)}
 			}
 		}
 	}

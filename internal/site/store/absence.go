@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -50,14 +49,20 @@ const massBytes = 64 << 30
 // whyAway counts the packs that are beyond parity, and lists the reasons why such packs may return.
 func whyAway(v *roster.View, groups []packtable.Group) (packs uint64, causes []string) {
 	var bytes uint64
+	gone := map[uint64]bool{}
 	for _, g := range groups {
 		if !v.Beyond(g.Shape) {
 			continue
 		}
 		packs, bytes = packs+g.Packs, bytes+g.Bytes
-		if len(causes) == 0 && slices.ContainsFunc(g.Shape.Holders, func(id uint64) bool { return v.Node(id) == nil }) {
-			causes = append(causes, "nodes have come back without their data")
+		for _, id := range g.Shape.Holders {
+			if v.Node(id) == nil {
+				gone[id] = true
+			}
 		}
+	}
+	if len(gone) > 1 { // One lost node on top of rot is a fault that the site must mend unasked, from other sites.
+		causes = append(causes, "nodes have come back without their data")
 	}
 	for _, n := range v.Nodes {
 		if n.Up && !n.Report.Counted {
