@@ -28,7 +28,14 @@ func newNodeStore() *nodeStore {
 
 func (s *nodeStore) emit(n manifest.Node) error {
 	if !n.Held {
-		s.nodes[n.Name], s.written, s.bytes = n.Data, s.written+1, s.bytes+len(n.Data)
+		s.nodes[n.Name] = n.Data
+	}
+	return s.count(n)
+}
+
+func (s *nodeStore) count(n manifest.Node) error {
+	if !n.Held {
+		s.written, s.bytes = s.written+1, s.bytes+len(n.Data)
 		if len(n.Like) == 0 {
 			s.unlike++
 		}
@@ -187,6 +194,38 @@ func TestEditFileEqualsAFullBuild(t *testing.T) {
 				model[0].Cut = 0 // An only extent is stored without it.
 			}
 		}
+	}
+}
+
+func TestEditFileAtEveryEdgeOfALeaf(t *testing.T) {
+	random, store := rand.New(rand.NewPCG(1, 7)), newNodeStore()
+	build := func(extents []manifest.Extent) manifest.Content {
+		b := manifest.NewFileBuilder(nil, store.emit)
+		for _, x := range extents {
+			ok(0, b.Add(x))
+		}
+		return ok(b.Finish())
+	}
+	var list []manifest.Extent
+	for i := range 600 {
+		x := randomChunk(random, 1)
+		if i < 381 { // The first leaf ends by its size, on the hole after these.
+			x.Cut = 0
+		}
+		list = append(list, x, manifest.Extent{Size: 1 << 40})
+	}
+	old, offset, hole := build(list), uint64(0), manifest.Extent{Size: 1}
+	for i, x := range list {
+		edit := func(s manifest.Splice) manifest.Content {
+			return ok(manifest.EditFile(background, store, old, []manifest.Splice{s}, discard))
+		}
+		if !edit(manifest.Splice{To: offset}).Equal(build(list[i:])) {
+			t.Fatalf("deleting the first %d extents differs from a full build", i)
+		}
+		if !edit(manifest.Splice{From: offset, To: offset, With: yielding(hole)}).Equal(build(slices.Insert(slices.Clone(list), i, hole))) {
+			t.Fatalf("a hole before extent %d differs from a full build", i)
+		}
+		offset += x.Size
 	}
 }
 

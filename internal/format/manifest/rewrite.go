@@ -37,11 +37,11 @@ type rewriter struct {
 	tree *treeBuilder
 	edit listEdit
 	// opened has, for each level, the old nodes whose items went into the builder's open node.
-	opened [maxLevel + 1][]chunk.Name
+	opened map[int8][]chunk.Name
 }
 
 func rewrite(ctx context.Context, src chunk.Source, top child, tree *treeBuilder, edit listEdit) error {
-	r := &rewriter{src: src, tree: tree, edit: edit}
+	r := &rewriter{src: src, tree: tree, edit: edit, opened: map[int8][]chunk.Name{}}
 	tree.like = r.like
 	return r.open(ctx, placed{child: top, final: true}, nil)
 }
