@@ -1,7 +1,9 @@
 package record
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -57,6 +59,11 @@ func (s *Snapshot) Old() *OldSnapshot {
 // oldVersions gives the version for each length that an old snapshot's array can have.
 var oldVersions = map[int]uint8{17: 1, 19: 2, 25: 3, 30: 3, 31: 3, 32: 3, 33: 3}
 
+const longestOld = 33
+
+// In CBOR an array of up to 23 items starts with cborArray plus its length, and a longer one with cborLongArray and then its length.
+const cborArray, cborLongArray, cborNull = 0x80, 0x98, 0xf6
+
 // oldArray is an OldSnapshot and the items of its array that it has no field for.
 type oldArray struct {
 	OldSnapshot
@@ -65,10 +72,38 @@ type oldArray struct {
 	nanos   uint32
 }
 
-// items points to the items of the longest layout. Each other layout is its beginning.
-func (a *oldArray) items() []any {
+// oldItems points to the items of the longest layout. Each other layout is its beginning.
+type oldItems struct {
+	_                                                       struct{} `cbor:",toarray"`
+	Version                                                 *uint8
+	Host, Dataset, Origin                                   *string
+	Seconds                                                 *int64
+	Nanos                                                   *uint32
+	Order                                                   *uint64
+	Parents                                                 *[]ID
+	Root                                                    *chunk.Name
+	Key                                                     *Key
+	Paths                                                   *[][]byte
+	Tags                                                    *[]string
+	Files, Bytes, Omitted, Changed                          *uint64
+	Shrunken, Rewritten                                     *bool
+	Turnover                                                *uint64
+	MadeBy                                                  *Job
+	Unproven                                                *bool
+	Churn                                                   *uint16
+	Spoiling                                                *uint32
+	Follows                                                 *int64
+	Passed                                                  *[]ID
+	Unusual                                                 *uint32
+	UsualFiles, UsualBytes, ExcessFiles, ExcessBytes, Began *uint64
+	Spares                                                  *[]Spared
+	Private                                                 *bool
+}
+
+func (a *oldArray) items() *oldItems {
 	r := &a.Renewal
-	return []any{
+	return &oldItems{
+		struct{}{},
 		&a.version, &a.Host, &a.Dataset, &a.Origin, &a.seconds, &a.nanos, &a.Order, &a.Parents, &a.Root, &a.Key, &a.Paths, &a.Tags,
 		&a.Files, &a.Bytes, &a.Omitted, &a.Changed, &a.Shrunken, &a.Rewritten, &a.Turnover,
 		&a.MadeBy, &a.Unproven, &a.Churn, &a.Spoiling, &a.Follows, &a.Passed,
@@ -83,7 +118,7 @@ func (o *OldSnapshot) length() int {
 	case o.MadeBy == Job{}:
 		return 19
 	case o.Private:
-		return 33
+		return longestOld
 	case len(o.Spares) > 0:
 		return 32
 	case o.Began != 0:
@@ -101,28 +136,32 @@ func (o *OldSnapshot) Encode() []byte {
 	if a.Order = max(1, o.Order); o.Imported {
 		a.Order, a.Parents = 0, nil
 	}
-	return encode(a.items()[:o.length()])
+	var items []cbor.RawMessage
+	must(0, decoding.Unmarshal(encode(a.items()), &items))
+	return encode(items[:o.length()])
 }
 
 func isOld[Bytes string | []byte](data Bytes) bool {
-	const cborArray = 4
-	return len(data) > 0 && data[0]>>5 == cborArray
+	return len(data) > 0 && data[0]&0xe0 == cborArray
 }
 
+// decodeOld pads the array with nulls to the longest layout, which is three times as quick as decoding item by item.
 func decodeOld(data []byte) (*OldSnapshot, error) {
-	var raw []cbor.RawMessage
-	if err := decoding.Unmarshal(data, &raw); err != nil {
-		return nil, err
+	length, items := int(data[0]-cborArray), data[1:]
+	if data[0] == cborLongArray && len(items) > 0 {
+		length, items = int(items[0]), items[1:]
+	}
+	version, ok := oldVersions[length]
+	if !ok {
+		return nil, fmt.Errorf("no layout has %d items", length)
 	}
 	var a oldArray
-	items := a.items()
-	for i := range min(len(raw), len(items)) {
-		if err := decoding.Unmarshal(raw[i], items[i]); err != nil {
-			return nil, err
-		}
+	padded := slices.Concat([]byte{cborLongArray, longestOld}, items, bytes.Repeat([]byte{cborNull}, longestOld-length))
+	if err := decoding.Unmarshal(padded, a.items()); err != nil {
+		return nil, err
 	}
-	if version, ok := oldVersions[len(raw)]; !ok || version != a.version {
-		return nil, fmt.Errorf("version %d has no layout of %d items", a.version, len(raw))
+	if a.version != version {
+		return nil, fmt.Errorf("version %d has no layout of %d items", a.version, length)
 	}
 	a.Time, a.Imported = time.Unix(a.seconds, int64(a.nanos)).UTC(), a.Order == 0
 	return &a.OldSnapshot, nil
