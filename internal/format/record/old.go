@@ -145,7 +145,7 @@ func isOld[Bytes string | []byte](data Bytes) bool {
 	return len(data) > 0 && data[0]&0xe0 == cborArray
 }
 
-// decodeOld pads the array with nulls to the longest layout, which is three times as quick as decoding item by item.
+// decodeOld pads the array with nulls to the longest layout, which is over twice as quick as decoding item by item.
 func decodeOld(data []byte) (*OldSnapshot, error) {
 	length, items := int(data[0]-cborArray), data[1:]
 	if data[0] == cborLongArray && len(items) > 0 {
