@@ -28,7 +28,7 @@ linters:
   settings:
     depguard:
       # Imports point one way:
-      #   format → trust, rpc, api → host | site → snapshots → mesh → admin → front → node → cli
+      #   format → trust, rpc, api → host | site → snapshots → mesh → admin → ingest → front → node → cli
       rules:
         format:
           files: ["**/internal/format/**"]
@@ -57,6 +57,7 @@ linters:
             - { pkg: github.com/meshvault/meshvault/internal/mesh, desc: a host reaches the catalog only through the API }
             - { pkg: github.com/meshvault/meshvault/internal/admin, desc: a host reaches the catalog only through the API }
             - { pkg: github.com/meshvault/meshvault/internal/front, desc: a host reaches a site only through the API }
+            - { pkg: github.com/meshvault/meshvault/internal/ingest, desc: a host reaches a site only through the API }
         site:
           files: ["**/internal/site/**"]
           deny:
@@ -69,7 +70,7 @@ linters:
             - { pkg: github.com/meshvault/meshvault/internal/mesh, desc: a site lists and frees snapshots without talking to other sites }
             - { pkg: github.com/meshvault/meshvault/internal/admin, desc: a site lists and frees snapshots without talking to other sites }
         storage:
-          files: ["**/internal/site/**", "**/internal/snapshots/**", "**/internal/mesh/**", "**/internal/admin/**"]
+          files: ["**/internal/site/**", "**/internal/snapshots/**", "**/internal/mesh/**", "**/internal/admin/**", "**/internal/ingest/**"]
           deny:
             - { pkg: github.com/meshvault/meshvault/internal/host, desc: storage does not depend on its clients }
             - { pkg: github.com/meshvault/meshvault/internal/front, desc: storage does not depend on its front }

@@ -1,5 +1,5 @@
-// Package front serves hosts and operators: it takes backups in and hands
-// snapshots out. It keeps no state that matters, so any call may go to any node.
+// Package front serves hosts and operators: it checks who may do what, passes backups
+// to package ingest, and hands snapshots out. It keeps no state that matters, so any call may go to any node.
 package front
 
 import (
@@ -7,19 +7,16 @@ import (
 	"context"
 	"slices"
 
-	"golang.org/x/sync/semaphore"
-
-	"github.com/meshvault/meshvault/internal/admin/usage"
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
-	"github.com/meshvault/meshvault/internal/mesh/replicate"
+	"github.com/meshvault/meshvault/internal/ingest"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/detect"
-	"github.com/meshvault/meshvault/internal/snapshots/gate"
+	"github.com/meshvault/meshvault/internal/snapshots/nameset"
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
@@ -28,10 +25,9 @@ type Config struct {
 	Group       *consensus.Group
 	Store       *store.Store
 	Catalog     *catalog.Catalog
-	Gate        *gate.Gate
 	Detector    *detect.Detector
-	Replicator  *replicate.Replicator
-	Meter       Meter
+	Ingest      *ingest.Service
+	Trees       *nameset.Cache
 	Mux         *rpc.Mux
 	Credentials *trust.Credentials
 	// ClaimName is access.Service.ClaimName.
@@ -42,30 +38,14 @@ type Config struct {
 	Scratch string
 }
 
-// Meter counts what backups add, and may refuse them. See usage.Service.
-type Meter interface {
-	HasQuota(host string) bool
-	Charge(context.Context, usage.Upload) error
-	ChargeOffers(context.Context, usage.Backup)
-	Settle(context.Context, usage.Ending) (record.Added, error)
-	Withdraw(context.Context, usage.Ending)
-	Doubt(context.Context, usage.Backup) error
-}
-
 type front struct {
 	Config
-	signer   signer
-	treeSets treeSets
-	aheads   walks
-
-	expanded *semaphore.Weighted
-	// editTimes are of the uploads that have Edits, which take other work.
-	uploadTimes, editTimes uploadTimes
+	aheads walks
 }
 
 // Serve adds the calls of package api for backups and snapshots to the Mux.
 func Serve(c Config) {
-	f := &front{Config: c, signer: c.Credentials.Secret("receipt"), expanded: semaphore.NewWeighted(maxExpanded)}
+	f := &front{Config: c}
 	api.Ping.Handle(c.Mux, func(context.Context, *rpc.Empty) (*api.PingResponse, error) {
 		problem := f.Group.Blocked()
 		return &api.PingResponse{Ready: problem == "", Problem: problem}, nil

@@ -15,9 +15,11 @@ import (
 	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/front"
+	"github.com/meshvault/meshvault/internal/ingest"
 	"github.com/meshvault/meshvault/internal/mesh/gossip/gossiptest"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/snapshots/nameset"
 )
 
 // host speaks the API by hand, as "web".
@@ -32,19 +34,29 @@ func startOneOf(t *testing.T, sitesInAll int) (*meshtest.Site, host) {
 	return startMetered(t, sitesInAll, unmetered{})
 }
 
-func startMetered(t *testing.T, sitesInAll int, meter front.Meter) (*meshtest.Site, host) {
+func startMetered(t *testing.T, sitesInAll int, meter ingest.Meter) (*meshtest.Site, host) {
 	m, sites := startMesh(t, sitesInAll, meter)
 	return sites[0], hostAt(t, m, sites[0])
 }
 
-func startMesh(t *testing.T, sitesInAll int, meter front.Meter, idle ...string) (*gossiptest.Mesh, []*meshtest.Site) {
+func startMesh(t *testing.T, sitesInAll int, meter ingest.Meter, idle ...string) (*gossiptest.Mesh, []*meshtest.Site) {
 	return meshtest.Start(t, meshtest.Options{Sites: sitesInAll, Idle: idle, Setup: func(s *meshtest.Site, n *meshtest.Node) {
-		front.Serve(front.Config{
-			ClaimName: func(context.Context, string) error { return nil },
-			Meter:     meter, Outage: func() (string, bool) { return "", false },
-			Group: n.Group, Store: n.Store, Catalog: s.Catalog, Gate: n.Gate, Detector: n.Detector, Replicator: n.Replicator, Mux: n.Mux, Credentials: n.Creds,
-		})
+		serve(s, n, meter, anyName)
 	}})
+}
+
+func anyName(context.Context, string) error { return nil }
+
+func serve(s *meshtest.Site, n *meshtest.Node, meter ingest.Meter, claimName func(context.Context, string) error) {
+	trees := new(nameset.Cache)
+	intake := ingest.New(ingest.Config{
+		Group: n.Group, Store: n.Store, Catalog: s.Catalog, Gate: n.Gate, Replicator: n.Replicator, Meter: meter, Credentials: n.Creds, Trees: trees,
+	})
+	front.Serve(front.Config{
+		ClaimName: claimName,
+		Ingest:    intake, Trees: trees, Outage: func() (string, bool) { return "", false },
+		Group: n.Group, Store: n.Store, Catalog: s.Catalog, Detector: n.Detector, Mux: n.Mux, Credentials: n.Creds,
+	})
 }
 
 func hostAt(t *testing.T, m *gossiptest.Mesh, site *meshtest.Site) host {

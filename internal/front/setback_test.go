@@ -13,7 +13,6 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
 	"github.com/meshvault/meshvault/internal/format/record"
-	"github.com/meshvault/meshvault/internal/front"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -54,11 +53,7 @@ func startLimited(t *testing.T) limited {
 	_, lone := meshtest.Start(t, meshtest.Options{Sites: 1, Nodes: 1})
 	books := lone[0].Lead()
 	m, sites := meshtest.Start(t, meshtest.Options{Sites: 1, Setup: func(s *meshtest.Site, n *meshtest.Node) {
-		front.Serve(front.Config{
-			ClaimName: func(context.Context, string) error { return nil },
-			Meter:     consenting{books.Meter, meanwhile}, Outage: func() (string, bool) { return "", false },
-			Group: n.Group, Store: n.Store, Catalog: s.Catalog, Gate: n.Gate, Detector: n.Detector, Replicator: n.Replicator, Mux: n.Mux, Credentials: n.Creds,
-		})
+		serve(s, n, consenting{books.Meter, meanwhile}, anyName)
 	}})
 	quota := api.Quota{Name: "web", Hosts: []string{"web"}, NightlyBytes: 10 * piece}
 	meshtest.Must(t, books.Gossip.Set(t.Context(), "usage/1/quota", quota.Name, kv.Encode(quota)))

@@ -7,7 +7,6 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
-	"github.com/meshvault/meshvault/internal/front"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/rpc"
 )
@@ -15,15 +14,11 @@ import (
 func TestTheNextBackupTakesOverFromACommitThatFailedBeforeTheGate(t *testing.T) {
 	var mended atomic.Bool
 	m, sites := meshtest.Start(t, meshtest.Options{Sites: 1, Setup: func(s *meshtest.Site, n *meshtest.Node) {
-		front.Serve(front.Config{
-			ClaimName: func(context.Context, string) error {
-				if mended.Load() {
-					return nil
-				}
-				return rpc.Errorf(rpc.Conflict, "not now")
-			},
-			Meter: n.Meter, Outage: func() (string, bool) { return "", false },
-			Group: n.Group, Store: n.Store, Catalog: s.Catalog, Gate: n.Gate, Detector: n.Detector, Replicator: n.Replicator, Mux: n.Mux, Credentials: n.Creds,
+		serve(s, n, n.Meter, func(context.Context, string) error {
+			if mended.Load() {
+				return nil
+			}
+			return rpc.Errorf(rpc.Conflict, "not now")
 		})
 	}})
 	leader := sites[0].Leader()

@@ -7,6 +7,7 @@ import (
 	"github.com/meshvault/meshvault/internal/buffer"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/ingest"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -43,7 +44,7 @@ type snapshotPage struct {
 
 func (p *snapshotPage) add(info api.SnapshotInfo) (full bool) {
 	p.Snapshots = append(p.Snapshots, info)
-	p.size += totalLength(info.Snapshot.Paths) + totalLength(info.Snapshot.Tags)
+	p.size += ingest.LabelBytes(info.Snapshot.Paths, info.Snapshot.Tags)
 	return len(p.Snapshots) == pageSize || p.size >= pageBytes
 }
 
@@ -125,10 +126,10 @@ func (f *front) read(ctx context.Context, req *api.ReadRequest) (*api.ReadRespon
 	ctx = store.Expecting(ctx, e.Snapshot.Root)
 	names := req.Names
 	if rpc.Caller(ctx).Role != trust.Admin {
-		tree := f.treeSets.of(f.Store.Nodes(), e.Snapshot.Root, f.Scratch)
+		tree := f.Trees.Of(f.Store.Nodes(), e.Snapshot.Root, f.Scratch)
 		names = make([]chunk.Name, 0, len(req.Names))
 		for _, name := range req.Names {
-			own, err := tree.has(ctx, name)
+			own, err := tree.Has(ctx, name)
 			if err != nil {
 				return nil, err
 			}

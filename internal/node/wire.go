@@ -16,6 +16,7 @@ import (
 	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/front"
+	"github.com/meshvault/meshvault/internal/ingest"
 	"github.com/meshvault/meshvault/internal/mesh/retention"
 	"github.com/meshvault/meshvault/internal/node/datapath"
 	"github.com/meshvault/meshvault/internal/observe/console"
@@ -29,6 +30,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/collect"
+	"github.com/meshvault/meshvault/internal/snapshots/nameset"
 	"github.com/meshvault/meshvault/internal/snapshots/verify"
 	"github.com/meshvault/meshvault/internal/version"
 )
@@ -107,8 +109,12 @@ func (n *node) wire() error {
 	n.run(guard.Run)
 	trail := audit.New(group, cat, mux, creds.Sealer(), log)
 	n.run(testrestore.New(testrestore.Config{Catalog: cat, Group: group, Gossip: links, Chunks: chunks, Idle: chunks.Idle, Mux: mux, Log: log}).Run)
+	trees := new(nameset.Cache)
+	intake := ingest.New(ingest.Config{
+		Group: group, Store: chunks, Catalog: cat, Gate: parts.Gate, Replicator: replicator, Meter: meter, Credentials: creds, Trees: trees, Scratch: n.dir,
+	})
 	front.Serve(front.Config{
-		Group: group, Store: chunks, Catalog: cat, Gate: parts.Gate, Detector: parts.Detector, Replicator: replicator, Meter: meter,
+		Group: group, Store: chunks, Catalog: cat, Detector: parts.Detector, Ingest: intake, Trees: trees,
 		Mux: mux, Credentials: creds, Scratch: n.dir, Outage: upkeep.Outage, ClaimName: guard.ClaimName,
 	})
 	reporter := &status.Reporter{Site: cfg.Site, Version: version.Current().Version, Group: group, Client: n.client, Sections: []status.Section{

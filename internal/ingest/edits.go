@@ -1,4 +1,4 @@
-package front
+package ingest
 
 import (
 	"context"
@@ -35,12 +35,12 @@ func splitRaw(req *api.UploadRequest, blocks []block.Block) (raw, ready []block.
 
 // provenHints returns the upload's hints that lie in its Edits. Any other might be another
 // host's chunk, and the time that a patch saves would tell whether the site has that.
-func (f *front) provenHints(ctx context.Context, req *api.UploadRequest) map[chunk.Name][]chunk.Name {
-	base, err := f.listed(ctx, req.Base)
+func (in *Service) provenHints(ctx context.Context, req *api.UploadRequest) map[chunk.Name][]chunk.Name {
+	root, err := in.ownTree(ctx, req.Host, req.Base)
 	if err != nil {
 		return nil
 	}
-	ctx = store.Expecting(ctx, base.Snapshot.Root)
+	ctx = store.Expecting(ctx, root)
 	files := map[string]func() (*manifest.Entry, error){}
 	var mu sync.Mutex
 	own := map[chunk.Name]bool{}
@@ -50,7 +50,7 @@ func (f *front) provenHints(ctx context.Context, req *api.UploadRequest) map[chu
 		path := string(edit.Path)
 		if files[path] == nil {
 			files[path] = sync.OnceValues(func() (*manifest.Entry, error) {
-				return manifest.Lookup(ctx, f.Store.Nodes(), base.Snapshot.Root, path)
+				return manifest.Lookup(ctx, in.Store.Nodes(), root, path)
 			})
 		}
 		lookUp := files[path]
@@ -60,7 +60,7 @@ func (f *front) provenHints(ctx context.Context, req *api.UploadRequest) map[chu
 				return err
 			}
 			count := 0
-			for span, err := range manifest.Extents(ctx, f.Store.Nodes(), file, edit.Offset, edit.Offset+edit.Length) {
+			for span, err := range manifest.Extents(ctx, in.Store.Nodes(), file, edit.Offset, edit.Offset+edit.Length) {
 				if count++; err != nil || count > api.MaxEditLength/chunk.MinCut+2 {
 					return err
 				}

@@ -1,4 +1,4 @@
-package front
+package ingest
 
 import (
 	"github.com/meshvault/meshvault/internal/api"
@@ -9,6 +9,9 @@ import (
 // maxLabelBytes leaves room for a snapshot's paths, and for as many bytes of tags.
 const maxLabelBytes = 2 * record.MaxPathBytes
 
+// LabelBytes returns the size of a snapshot's paths and tags.
+func LabelBytes(paths [][]byte, tags []string) int { return totalLength(paths) + totalLength(tags) }
+
 func totalLength[Text string | []byte](texts []Text) (total int) {
 	for _, text := range texts {
 		total += max(1, len(text))
@@ -18,7 +21,7 @@ func totalLength[Text string | []byte](texts []Text) (total int) {
 
 // checkLabels refuses paths and tags that would swell every site's catalog.
 func checkLabels(req *api.CommitRequest) error {
-	if size := totalLength(req.Paths) + totalLength(req.Tags); size > maxLabelBytes {
+	if size := LabelBytes(req.Paths, req.Tags); size > maxLabelBytes {
 		return rpc.Errorf(rpc.Invalid, "the snapshot's paths and tags take %d bytes, and the limit is %d", size, maxLabelBytes)
 	}
 	return nil

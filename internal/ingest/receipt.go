@@ -1,4 +1,4 @@
-package front
+package ingest
 
 import (
 	"context"
@@ -10,6 +10,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/snapshots/nameset"
 )
 
 const (
@@ -42,21 +43,21 @@ func (s signer) genuine(host string, receipts []api.Receipt) bool {
 
 // receipts checks a commit's receipts, and fills and seals sent. missing are
 // chunks of spilled receipts that the host must send again.
-func (f *front) receipts(ctx context.Context, req *api.CommitRequest, sent *fingerprintSet) (missing []chunk.Name, err error) {
-	if !f.signer.genuine(req.Host, req.Receipts) {
+func (in *Service) receipts(ctx context.Context, req *api.CommitRequest, sent *nameset.Set) (missing []chunk.Name, err error) {
+	if !in.signer.genuine(req.Host, req.Receipts) {
 		return nil, rpc.Errorf(rpc.Denied, "a receipt was not issued to host %s by this mesh; remove the host's cache and back up again", req.Host)
 	}
 	if err := accept(sent, req.Receipts); err != nil {
 		return nil, err
 	}
 	for batch := range slices.Chunk(req.Spilled, spillBatch) {
-		spilled, err := f.Store.Get(ctx, batch)
+		spilled, err := in.Store.Get(ctx, batch)
 		if err != nil {
 			return nil, err
 		}
 		for i, data := range spilled {
 			// Anything but this host's own receipts reads as absent, so naming a chunk here tells nothing of it.
-			if receipts, err := api.DecodeReceipts(data); err != nil || len(receipts) == 0 || !f.signer.genuine(req.Host, receipts) {
+			if receipts, err := api.DecodeReceipts(data); err != nil || len(receipts) == 0 || !in.signer.genuine(req.Host, receipts) {
 				missing = append(missing, batch[i])
 			} else if err := accept(sent, receipts); err != nil {
 				return nil, err
@@ -66,15 +67,15 @@ func (f *front) receipts(ctx context.Context, req *api.CommitRequest, sent *fing
 			return missing[:api.MaxMissing], nil
 		}
 	}
-	return missing, noRoom(sent.seal())
+	return missing, noRoom(sent.Seal())
 }
 
-func accept(sent *fingerprintSet, receipts []api.Receipt) error {
+func accept(sent *nameset.Set, receipts []api.Receipt) error {
 	for _, r := range receipts {
-		if sent.count+len(r.Names) > maxSent {
+		if sent.Added()+len(r.Names) > maxSent {
 			return rpc.Errorf(rpc.Invalid, "a backup may add at most %d chunks; split the dataset", maxSent)
 		}
-		if err := sent.add(r.Names); err != nil {
+		if err := sent.Add(r.Names); err != nil {
 			return noRoom(err)
 		}
 	}

@@ -1,4 +1,6 @@
-package front
+// Package nameset holds large sets of chunk names in bounded memory. A site
+// checks with them that a host names only chunks which it has sent or may read.
+package nameset
 
 import (
 	"encoding/binary"
@@ -19,7 +21,7 @@ const (
 	sortRanges = 256
 )
 
-// fingerprintSet is a set of chunks, such as those that a host has receipts for, as sorted
+// Set is a set of chunks, such as those that a host has receipts for, as sorted
 // fingerprints. The seed is secret, so a host can't find a name that passes for another.
 //
 // A set that outgrows its limit moves to a file with no name, which holds eight
@@ -27,8 +29,8 @@ const (
 //
 //	| sorted run | sorted run | ... | all of them, sorted, in pages |
 //
-// Call add, then seal, then has, and at last close. Only has is safe for concurrent use.
-type fingerprintSet struct {
+// Call Add, then Seal, then Has, and at last Close. Only Has is safe for concurrent use.
+type Set struct {
 	seed  maphash.Seed
 	dir   string
 	limit int
@@ -45,17 +47,21 @@ type fingerprintSet struct {
 	// pages is where the pages begin, and fences has the first fingerprint of each.
 	pages  int
 	fences []uint64
-	// mu guards buffer and fingerprints while has reads a page into them.
+	// mu guards buffer and fingerprints while Has reads a page into them.
 	mu     sync.Mutex
 	buffer []byte
 }
 
-// newFingerprintSet returns a set that keeps its file in dir.
-func newFingerprintSet(dir string) *fingerprintSet {
-	return &fingerprintSet{seed: maphash.MakeSeed(), dir: dir, limit: fingerprintsInMemory}
+// New returns a set that keeps its file in dir.
+func New(dir string) *Set {
+	return &Set{seed: maphash.MakeSeed(), dir: dir, limit: fingerprintsInMemory}
 }
 
-func (s *fingerprintSet) add(names []chunk.Name) error {
+// Added counts the names given to Add, repeats included.
+func (s *Set) Added() int { return s.count }
+
+// Add puts names in the set.
+func (s *Set) Add(names []chunk.Name) error {
 	for _, name := range names {
 		s.fingerprints = append(s.fingerprints, maphash.Comparable(s.seed, name))
 	}
@@ -67,7 +73,7 @@ func (s *fingerprintSet) add(names []chunk.Name) error {
 }
 
 // spill moves the fingerprints in memory to a new run.
-func (s *fingerprintSet) spill() (err error) {
+func (s *Set) spill() (err error) {
 	if s.file == nil {
 		if s.file, err = os.CreateTemp(s.dir, "fingerprints-"); err != nil {
 			return err
@@ -86,7 +92,7 @@ func (s *fingerprintSet) spill() (err error) {
 }
 
 // flush appends fingerprints to the file, and empties it.
-func (s *fingerprintSet) flush() error {
+func (s *Set) flush() error {
 	for part := range slices.Chunk(s.fingerprints, 64*fingerprintsPerPage) {
 		s.buffer = s.buffer[:0]
 		for _, p := range part {
@@ -101,7 +107,7 @@ func (s *fingerprintSet) flush() error {
 }
 
 // load appends a stretch of the file to fingerprints.
-func (s *fingerprintSet) load(from, to int) error {
+func (s *Set) load(from, to int) error {
 	s.buffer = slices.Grow(s.buffer[:0], 8*(to-from))[:8*(to-from)]
 	_, err := s.file.ReadAt(s.buffer, 8*int64(from))
 	for p := range slices.Chunk(s.buffer, 8) {
@@ -110,9 +116,9 @@ func (s *fingerprintSet) load(from, to int) error {
 	return err
 }
 
-// seal makes the set ready for has. Hashes are spread evenly and no run repeats
+// Seal makes the set ready for Has. Hashes are spread evenly and no run repeats
 // one, so a slice of all the runs is smaller than one run, whatever the names.
-func (s *fingerprintSet) seal() error {
+func (s *Set) Seal() error {
 	if s.file == nil {
 		slices.Sort(s.fingerprints)
 		s.fingerprints = slices.Compact(s.fingerprints)
@@ -140,15 +146,16 @@ func (s *fingerprintSet) seal() error {
 	return nil
 }
 
-// size returns how many different names a sealed set has.
-func (s *fingerprintSet) size() int {
+// Size returns how many different names a sealed set has.
+func (s *Set) Size() int {
 	if s.file == nil {
 		return len(s.fingerprints)
 	}
 	return s.written - s.pages
 }
 
-func (s *fingerprintSet) has(name chunk.Name) (bool, error) {
+// Has reports whether a sealed set has the name.
+func (s *Set) Has(name chunk.Name) (bool, error) {
 	wanted := maphash.Comparable(s.seed, name)
 	if s.file != nil {
 		s.mu.Lock()
@@ -166,7 +173,8 @@ func (s *fingerprintSet) has(name chunk.Name) (bool, error) {
 	return found, nil
 }
 
-func (s *fingerprintSet) close() {
+// Close frees the set's file.
+func (s *Set) Close() {
 	if s.file != nil {
 		_ = s.file.Close() // It holds nothing of value.
 	}

@@ -1,4 +1,4 @@
-package front
+package nameset
 
 import (
 	"context"
@@ -16,19 +16,19 @@ import (
 )
 
 const (
-	// treeSetBatch is how many manifest nodes are opened at once.
-	treeSetBatch = 512
-	// treeSetBudget bounds the names that a node remembers for hosts' reads, beyond the tree in use.
-	treeSetBudget = 8 << 20
-	treeSetLife   = time.Minute
-	// treeSetInMemory is how many names of file data a treeSet holds, in some 20 MB, before it moves them to a file.
-	treeSetInMemory = 1 << 19
+	// treeBatch is how many manifest nodes are opened at once.
+	treeBatch = 512
+	// treeBudget bounds the names that a node remembers for hosts' reads, beyond the tree in use.
+	treeBudget = 8 << 20
+	treeLife   = time.Minute
+	// treeInMemory is how many names of file data a Tree holds, in some 20 MB, before it moves them to a file.
+	treeInMemory = 1 << 19
 )
 
-// treeSet answers whether a tree holds a name. It reads only as much of the tree
+// Tree answers whether a tree holds a name. It reads only as much of the tree
 // as it must, starting below the nodes that were last asked about, so a reader
 // who follows the tree down pays only for what it visits.
-type treeSet struct {
+type Tree struct {
 	nodes chunk.Source
 	// dir is where its files go.
 	dir   string
@@ -43,7 +43,7 @@ type treeSet struct {
 	marks map[uint64]mark
 	// data counts the marks of file data, and filed has the earlier ones, the oldest first.
 	data  int
-	filed []*fingerprintSet
+	filed []*Set
 	// asked and waiting hold every node that is marked closed, and perhaps others.
 	asked, waiting []chunk.Name
 }
@@ -58,18 +58,18 @@ const (
 	opened
 )
 
-// newTreeSet returns the treeSet of the tree at root, which is empty if root is zero.
-func newTreeSet(nodes chunk.Source, root chunk.Name, dir string) *treeSet {
-	r := &treeSet{nodes: nodes, dir: dir, limit: treeSetInMemory, seed: maphash.MakeSeed(), marks: map[uint64]mark{}}
+// NewTree returns the Tree of the tree at root, which is empty if root is zero.
+func NewTree(nodes chunk.Source, root chunk.Name, dir string) *Tree {
+	r := &Tree{nodes: nodes, dir: dir, limit: treeInMemory, seed: maphash.MakeSeed(), marks: map[uint64]mark{}}
 	if !root.IsZero() {
 		r.add(manifest.Ref{Name: root, Node: true})
 	}
 	return r
 }
 
-func (r *treeSet) key(name chunk.Name) uint64 { return maphash.Comparable(r.seed, name) }
+func (r *Tree) key(name chunk.Name) uint64 { return maphash.Comparable(r.seed, name) }
 
-func (r *treeSet) add(ref manifest.Ref) {
+func (r *Tree) add(ref manifest.Ref) {
 	switch key := r.key(ref.Name); {
 	case ref.Node && r.marks[key] < closed:
 		r.marks[key] = closed
@@ -79,12 +79,13 @@ func (r *treeSet) add(ref manifest.Ref) {
 	}
 }
 
-func (r *treeSet) has(ctx context.Context, name chunk.Name) (bool, error) {
+// Has reports whether the tree holds a chunk or node of that name.
+func (r *Tree) Has(ctx context.Context, name chunk.Name) (bool, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.marks[r.key(name)] == unknown {
 		for _, set := range slices.Backward(r.filed) {
-			if has, err := set.has(name); has || err != nil {
+			if has, err := set.Has(name); has || err != nil {
 				return has, err
 			}
 		}
@@ -98,7 +99,7 @@ func (r *treeSet) has(ctx context.Context, name chunk.Name) (bool, error) {
 		if len(*from) == 0 {
 			return false, nil
 		}
-		n := min(len(*from), treeSetBatch)
+		n := min(len(*from), treeBatch)
 		if err := r.open(ctx, (*from)[:n]); err != nil {
 			return false, err
 		}
@@ -111,18 +112,18 @@ func (r *treeSet) has(ctx context.Context, name chunk.Name) (bool, error) {
 }
 
 // file moves the marks of file data to a file, if they are too many.
-func (r *treeSet) file() {
+func (r *Tree) file() {
 	if r.data < r.limit {
 		return
 	}
-	set := &fingerprintSet{seed: r.seed, dir: r.dir}
+	set := &Set{seed: r.seed, dir: r.dir}
 	for key, m := range r.marks {
 		if m == data {
 			set.fingerprints = append(set.fingerprints, key)
 		}
 	}
-	if set.spill() != nil || set.seal() != nil {
-		set.close()
+	if set.spill() != nil || set.Seal() != nil {
+		set.Close()
 		r.limit *= 2 // A full disk must not stop a restore.
 		return
 	}
@@ -132,14 +133,14 @@ func (r *treeSet) file() {
 	r.data = 0
 }
 
-// close frees the files at once. Those of a treeSet that is only dropped go with it.
-func (r *treeSet) close() {
+// Close frees the files at once. Those of a Tree that is only dropped go with it.
+func (r *Tree) Close() {
 	for _, set := range r.filed {
-		set.close()
+		set.Close()
 	}
 }
 
-func (r *treeSet) open(ctx context.Context, names []chunk.Name) error {
+func (r *Tree) open(ctx context.Context, names []chunk.Name) error {
 	names = slices.DeleteFunc(slices.Clone(names), func(name chunk.Name) bool { return r.marks[r.key(name)] != closed })
 	nodes, err := r.nodes.Get(ctx, names)
 	if err != nil {
@@ -163,19 +164,20 @@ func (r *treeSet) open(ctx context.Context, names []chunk.Name) error {
 	return nil
 }
 
-// treeSets caches a treeSet for each of the trees that hosts are reading.
-type treeSets struct {
+// Cache keeps a Tree for each of the trees that hosts are reading. The zero value is ready.
+type Cache struct {
 	mu     sync.Mutex
-	byRoot map[chunk.Name]*cachedTreeSet
+	byRoot map[chunk.Name]*cachedTree
 	swept  time.Time
 }
 
-type cachedTreeSet struct {
-	*treeSet
+type cachedTree struct {
+	*Tree
 	used time.Time
 }
 
-func (c *treeSets) of(nodes chunk.Source, root chunk.Name, dir string) *treeSet {
+// Of returns the cached Tree for root, or else NewTree.
+func (c *Cache) Of(nodes chunk.Source, root chunk.Name, dir string) *Tree {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := time.Now()
@@ -184,17 +186,17 @@ func (c *treeSets) of(nodes chunk.Source, root chunk.Name, dir string) *treeSet 
 	}
 	k := c.byRoot[root]
 	if k == nil || k.holed.Load() {
-		k = &cachedTreeSet{treeSet: newTreeSet(nodes, root, dir)}
+		k = &cachedTree{Tree: NewTree(nodes, root, dir)}
 		c.byRoot[root] = k
 	}
 	k.used = now
-	return k.treeSet
+	return k.Tree
 }
 
-func (c *treeSets) sweep(now time.Time, inUse chunk.Name) {
-	kept, total := map[chunk.Name]*cachedTreeSet{}, int64(0)
+func (c *Cache) sweep(now time.Time, inUse chunk.Name) {
+	kept, total := map[chunk.Name]*cachedTree{}, int64(0)
 	for root, k := range c.byRoot {
-		if size := k.size.Load(); root == inUse || now.Sub(k.used) < treeSetLife && total+size <= buffer.Budget[int64](treeSetBudget) {
+		if size := k.size.Load(); root == inUse || now.Sub(k.used) < treeLife && total+size <= buffer.Budget[int64](treeBudget) {
 			kept[root], total = k, total+size
 		}
 	}

@@ -1,4 +1,4 @@
-package front
+package ingest
 
 import (
 	"context"
@@ -14,15 +14,15 @@ import (
 	"github.com/meshvault/meshvault/internal/site/store"
 )
 
-// ownChunks reads those of the names that are in the caller's snapshot base. Any other is nil, as if
+// ownChunks reads those of the names that are in the host's snapshot base. Any other is nil, as if
 // the site lacked it, so that a host learns nothing of another's data. Call release when done with them.
-func (f *front) ownChunks(ctx context.Context, base record.ID, names []chunk.Name) (found chunk.Map, release func(), err error) {
-	e, err := f.listed(ctx, base)
+func (in *Service) ownChunks(ctx context.Context, host string, base record.ID, names []chunk.Name) (found chunk.Map, release func(), err error) {
+	root, err := in.ownTree(ctx, host, base)
 	if err != nil {
 		return nil, nil, err
 	}
-	ctx = store.Expecting(ctx, e.Snapshot.Root)
-	tree := f.treeSets.of(f.Store.Nodes(), e.Snapshot.Root, f.Scratch)
+	ctx = store.Expecting(ctx, root)
+	tree := in.Trees.Of(in.Store.Nodes(), root, in.Scratch)
 	var own []chunk.Name
 	found = chunk.Map{}
 	for _, name := range names {
@@ -30,19 +30,19 @@ func (f *front) ownChunks(ctx context.Context, base record.ID, names []chunk.Nam
 			continue
 		}
 		found[name] = nil
-		if has, err := tree.has(ctx, name); err != nil {
+		if has, err := tree.Has(ctx, name); err != nil {
 			return nil, nil, err
 		} else if has {
 			own = append(own, name)
 		}
 	}
-	if err := f.expanded.Acquire(ctx, api.MaxBaseBytes); err != nil {
+	if err := in.expanded.Acquire(ctx, api.MaxBaseBytes); err != nil {
 		return nil, nil, err
 	}
-	release = func() { f.expanded.Release(api.MaxBaseBytes) }
+	release = func() { in.expanded.Release(api.MaxBaseBytes) }
 	const batch = 64
 	for size := 0; len(own) > 0 && size < api.MaxBaseBytes; own = own[min(batch, len(own)):] {
-		chunks, err := f.Store.Get(ctx, own[:min(batch, len(own))])
+		chunks, err := in.Store.Get(ctx, own[:min(batch, len(own))])
 		if err != nil {
 			release()
 			return nil, nil, err
@@ -54,8 +54,9 @@ func (f *front) ownChunks(ctx context.Context, base record.ID, names []chunk.Nam
 	return found, release, nil
 }
 
-func (f *front) signatures(ctx context.Context, req *api.SignaturesRequest) (*api.SignaturesResponse, error) {
-	found, release, err := f.ownChunks(ctx, req.Base, req.Names)
+// Signatures describes chunks of a host's snapshot, so that the host can send patches against them.
+func (in *Service) Signatures(ctx context.Context, host string, req *api.SignaturesRequest) (*api.SignaturesResponse, error) {
+	found, release, err := in.ownChunks(ctx, host, req.Base, req.Names)
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +71,7 @@ func (f *front) signatures(ctx context.Context, req *api.SignaturesRequest) (*ap
 }
 
 // applyPatches returns the upload that has the chunks which req's patches make. Their names are still to be checked.
-func (f *front) applyPatches(ctx context.Context, req *api.UploadRequest) (*api.UploadRequest, error) {
+func (in *Service) applyPatches(ctx context.Context, req *api.UploadRequest) (*api.UploadRequest, error) {
 	invalid := rpc.Errorf(rpc.Invalid, "the upload's patches don't fit their bases")
 	if _, err := measureUpload(req); err != nil {
 		return nil, err
@@ -89,13 +90,13 @@ func (f *front) applyPatches(ctx context.Context, req *api.UploadRequest) (*api.
 			names = append(names, req.Like[i]...)
 		}
 	}
-	found, release, err := f.ownChunks(ctx, req.Base, names)
+	found, release, err := in.ownChunks(ctx, req.Host, req.Base, names)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
 	whole := *req
-	f.Store.Compute(cpu.Local, plain, func() {
+	in.Store.Compute(cpu.Local, plain, func() {
 		var chunks []chunk.Chunk
 		if chunks, err = patchedChunks(req, found); err == nil {
 			whole.Patched, whole.Bulk = nil, rpc.Bulk{Parts: [][]byte{slices.Concat(block.Encodings(block.BuildQuick(chunks))...)}}

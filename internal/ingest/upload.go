@@ -1,4 +1,4 @@
-package front
+package ingest
 
 import (
 	"context"
@@ -23,15 +23,11 @@ const maxExpanded = 4 * api.MaxUploadBytes
 // runGrowth is how much of that is worth a processor of its own.
 const runGrowth = 2 << 20
 
-// upload stores what is new to the site, and offers it to the others meanwhile. Its reply is
+// Upload stores what is new to the site, and offers it to the others meanwhile. Its reply is
 // the same whether or not the site had the chunks, and comes about as late.
-func (f *front) upload(ctx context.Context, req *api.UploadRequest) (*api.UploadResponse, error) {
-	host, err := ownHost(ctx, req.Host)
-	if err != nil {
-		return nil, err
-	}
+func (in *Service) Upload(ctx context.Context, req *api.UploadRequest) (*api.UploadResponse, error) {
 	if len(req.Patched) > 0 {
-		whole, err := f.applyPatches(ctx, req)
+		whole, err := in.applyPatches(ctx, req)
 		if err != nil {
 			return nil, err
 		}
@@ -41,67 +37,67 @@ func (f *front) upload(ctx context.Context, req *api.UploadRequest) (*api.Upload
 	if err != nil {
 		return nil, err
 	}
-	if err := f.Store.Index.Pace(ctx); err != nil {
+	if err := in.Store.Index.Pace(ctx); err != nil {
 		return nil, err
 	}
-	if err := f.expanded.Acquire(ctx, int64(growth)); err != nil {
+	if err := in.expanded.Acquire(ctx, int64(growth)); err != nil {
 		return nil, err
 	}
 	var loan buffer.Loan
 	endExpansion := sync.OnceFunc(func() {
 		loan.End()
-		f.expanded.Release(int64(growth))
+		in.expanded.Release(int64(growth))
 	})
 	defer endExpansion()
-	blocks, err := f.verifyUpload(req, growth, &loan)
+	blocks, err := in.verifyUpload(req, growth, &loan)
 	if err != nil {
 		return nil, err
 	}
 	began := time.Now()
-	lacking, err := f.Store.LackingFor(ctx, req.Key, blocks)
+	lacking, err := in.Store.LackingFor(ctx, req.Key, blocks)
 	if err != nil {
 		return nil, err
 	}
 	sent := len(req.Bytes())
-	size := usage.Upload{Backup: usage.Backup{Host: host, Key: req.Key}, Sent: uint64(sent), Plain: uint64(sent + growth), Names: sumOf(req.Names)}
+	size := usage.Upload{Backup: usage.Backup{Host: req.Host, Key: req.Key}, Sent: uint64(sent), Plain: uint64(sent + growth), Names: sumOf(req.Names)}
 	size.Chunks, size.NewChunks = uint64(len(req.Names)), uint64(len(block.Names(lacking)))
-	staged, err := f.store(ctx, req, size, blocks, lacking)
+	staged, err := in.store(ctx, req, size, blocks, lacking)
 	if err != nil {
 		return nil, err
 	}
 	endExpansion()
-	f.Meter.ChargeOffers(ctx, size.Backup)
+	in.Meter.ChargeOffers(ctx, size.Backup)
 	if err := staged.Wait(ctx); err != nil {
 		return nil, err
 	}
-	times := &f.uploadTimes
+	times := &in.uploadTimes
 	if len(req.Edits) > 0 {
-		times = &f.editTimes
+		times = &in.editTimes
 	}
 	times.pad(ctx, began, sent, encodedSize(lacking))
-	return &api.UploadResponse{MAC: f.signer.sign(req.Host, req.Names)}, nil
+	return &api.UploadResponse{MAC: in.signer.sign(req.Host, req.Names)}, nil
 }
 
 // store charges for those of an upload's blocks that the site lacks, offers them, and starts to write them.
-func (f *front) store(ctx context.Context, req *api.UploadRequest, size usage.Upload, all, lacking []block.Block) (*store.Staged, error) {
+func (in *Service) store(ctx context.Context, req *api.UploadRequest, size usage.Upload, all, lacking []block.Block) (*store.Staged, error) {
 	raw, ready := splitRaw(req, lacking)
 	size.Added, size.Lacking = uint64(encodedSize(ready)), ready
-	if err := f.Meter.Charge(ctx, size); err != nil {
+	if err := in.Meter.Charge(ctx, size); err != nil {
 		return nil, err
 	}
 	var offering sync.WaitGroup
 	defer offering.Wait()
 	if !req.Local && len(ready) > 0 {
-		offering.Go(func() { f.Replicator.Offer(ctx, req.Key, ready, hintsOf(req), f.later(req, all, ready)...) })
+		offering.Go(func() { in.Replicator.Offer(ctx, req.Key, ready, hintsOf(req), in.later(req, all, ready)...) })
 	}
 	var edits []block.Block
 	if len(raw) > 0 {
-		edits = f.Replicator.Offer(ctx, req.Key, raw, f.provenHints(ctx, req))
-		if err := f.Meter.Charge(ctx, usage.Upload{Backup: size.Backup, Added: uint64(encodedSize(edits)), Names: size.Names}); err != nil {
+		edits = in.Replicator.Offer(ctx, req.Key, raw, in.provenHints(ctx, req))
+		if err := in.Meter.Charge(ctx, usage.Upload{Backup: size.Backup, Added: uint64(encodedSize(edits)), Names: size.Names}); err != nil {
 			return nil, err
 		}
 	}
-	return f.Store.Submit(ctx, slices.Concat(ready, edits), req.Memory())
+	return in.Store.Submit(ctx, slices.Concat(ready, edits), req.Memory())
 }
 
 func sumOf(names []chunk.Name) chunk.Name {
@@ -129,7 +125,7 @@ func hintsOf(req *api.UploadRequest) map[chunk.Name][]chunk.Name {
 
 // later returns the chunks that other sites may prefer to fetch after the commit: those of compressed
 // files, and the large ones of a first backup that seems to resemble another host's. lacking are those of all that are new.
-func (f *front) later(req *api.UploadRequest, all, lacking []block.Block) (names []chunk.Name) {
+func (in *Service) later(req *api.UploadRequest, all, lacking []block.Block) (names []chunk.Name) {
 	for _, i := range req.Compressed {
 		if i >= 0 && i < len(req.Names) {
 			names = append(names, req.Names[i])
@@ -139,7 +135,7 @@ func (f *front) later(req *api.UploadRequest, all, lacking []block.Block) (names
 		return names
 	}
 	const tooFewToTell = 32 // So many chunks of a much changed copy may well have no duplicate among them.
-	if fresh := largeChunks(lacking); len(fresh) > 0 && (len(fresh) < max(tooFewToTell, len(largeChunks(all))) || f.Replicator.MayHaveSimilar(req.Sources)) {
+	if fresh := largeChunks(lacking); len(fresh) > 0 && (len(fresh) < max(tooFewToTell, len(largeChunks(all))) || in.Replicator.MayHaveSimilar(req.Sources)) {
 		names = append(names, fresh...)
 	}
 	return names
@@ -174,10 +170,10 @@ func measureUpload(req *api.UploadRequest) (growth int, err error) {
 }
 
 // verifyUpload decodes and hashes an upload's chunks.
-func (f *front) verifyUpload(req *api.UploadRequest, growth int, loan *buffer.Loan) (blocks []block.Block, err error) {
+func (in *Service) verifyUpload(req *api.UploadRequest, growth int, loan *buffer.Loan) (blocks []block.Block, err error) {
 	runs := cutRuns(req.Bytes(), 1+growth/runGrowth)
 	decoded := make([][]block.Block, len(runs))
-	err = f.Store.InParallel(cpu.Local, len(runs), growth, func(i int) (err error) {
+	err = in.Store.InParallel(cpu.Local, len(runs), growth, func(i int) (err error) {
 		decoded[i], err = block.DecodeLent(runs[i], loan)
 		return err
 	})

@@ -1,4 +1,4 @@
-package front
+package nameset
 
 import (
 	"encoding/binary"
@@ -20,8 +20,8 @@ func TestAFingerprintSetHasWhatWasAddedWhereverItKeepsIt(t *testing.T) {
 	dir := t.TempDir()
 	rapid.Check(t, func(t *rapid.T) {
 		const universe = 2000
-		s, added := newFingerprintSet(dir), map[int]bool{}
-		defer s.close()
+		s, added := New(dir), map[int]bool{}
+		defer s.Close()
 		s.limit = rapid.SampledFrom([]int{1, 300, 2 * universe}).Draw(t, "limit")
 		for _, first := range rapid.SliceOfN(rapid.IntRange(0, universe), 0, 8).Draw(t, "receipts") {
 			var names []chunk.Name
@@ -29,18 +29,18 @@ func TestAFingerprintSetHasWhatWasAddedWhereverItKeepsIt(t *testing.T) {
 				names = append(names, numbered(first+n))
 				added[first+n] = true
 			}
-			if err := s.add(names); err != nil {
+			if err := s.Add(names); err != nil {
 				t.Fatal(err)
 			}
 		}
-		if err := s.seal(); err != nil {
+		if err := s.Seal(); err != nil {
 			t.Fatal(err)
 		}
-		if s.size() != len(added) {
-			t.Fatalf("it counts %d of %d names", s.size(), len(added))
+		if s.Size() != len(added) {
+			t.Fatalf("it counts %d of %d names", s.Size(), len(added))
 		}
 		for n := range universe {
-			if has, err := s.has(numbered(n)); err != nil || has != added[n] {
+			if has, err := s.Has(numbered(n)); err != nil || has != added[n] {
 				t.Fatalf("name %d: %v, %v", n, has, err)
 			}
 		}
@@ -52,21 +52,21 @@ func TestAFingerprintSetHasWhatWasAddedWhereverItKeepsIt(t *testing.T) {
 
 // BenchmarkFingerprintSet adds b.N names and looks each up. The largest backup is -benchtime 134217728x.
 func BenchmarkFingerprintSet(b *testing.B) {
-	for name, limit := range map[string]int{"memory": maxSent + 1, "file": fingerprintsInMemory} {
+	for name, limit := range map[string]int{"memory": 1 << 30, "file": fingerprintsInMemory} {
 		b.Run(name, func(b *testing.B) {
-			s := newFingerprintSet(b.TempDir())
-			defer s.close()
+			s := New(b.TempDir())
+			defer s.Close()
 			s.limit = limit
 			for n := range b.N {
-				if err := s.add([]chunk.Name{numbered(n)}); err != nil {
+				if err := s.Add([]chunk.Name{numbered(n)}); err != nil {
 					b.Fatal(err)
 				}
 			}
-			if err := s.seal(); err != nil {
+			if err := s.Seal(); err != nil {
 				b.Fatal(err)
 			}
 			for n := range b.N {
-				if has, err := s.has(numbered(n)); !has {
+				if has, err := s.Has(numbered(n)); !has {
 					b.Fatal(n, err)
 				}
 			}

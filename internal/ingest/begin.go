@@ -1,0 +1,95 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/clock"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/gate"
+)
+
+// Begun is what a backup needs to know before it sends anything.
+type Begun struct {
+	// Base is a snapshot whose chunks need not be sent, or zero.
+	Base record.ID
+	// Parents, Began and LastPack go into the commit as they are.
+	Parents  []record.ID
+	Began    uint64
+	LastPack packtable.Number
+	// TakesRaw says that the site would rather compress edited chunks itself.
+	TakesRaw bool
+}
+
+// Begin starts a backup and pins its base. The caller renews the pin, under the backup's key, until the commit.
+func (in *Service) Begin(ctx context.Context, req *api.BeginRequest) (*Begun, error) {
+	started := clock.Now().Add(-req.Elapsed)
+	if err := checkBackup(req.Host, req.Dataset, req.Key, req.Time); err != nil {
+		return nil, err
+	}
+	if req.OnePass { // It must learn now of a full site, and not have its uploads dropped as copies of what is damaged.
+		if err := cmp.Or(in.Store.Room(ctx), in.Store.Review(ctx)); err != nil {
+			return nil, err
+		}
+	}
+	opening := gate.Opening{Host: req.Host, Dataset: req.Dataset, Key: req.Key, Afresh: req.Afresh}
+	in.Group.Look(func(r kv.Reader) {
+		opening.Prefer = cmp.Or(in.sameJob(r, &record.Snapshot{Host: req.Host, Dataset: req.Dataset, MadeBy: req.Job}, req.Prefer), req.Prefer)
+		if _, known := in.Catalog.Lookup(r, req.Prefer); req.Unconfirmed || !known && !req.Prefer.IsZero() {
+			opening.Overtake = clock.Now()
+		}
+		opening.Follow = in.Catalog.Credible(r, req.LastOrder, clock.Now())
+	})
+	opened, err := in.Gate.Begin(ctx, opening)
+	if err != nil {
+		return nil, err
+	}
+	begun := &Begun{Parents: opened.Parents}
+	if in.mayBuildOn(ctx, opened.Base, req.OnePass) {
+		begun.Base = opened.Base
+	}
+	in.Group.Look(func(r kv.Reader) {
+		if begun.Began = in.Catalog.NextOrder(r); req.Elapsed > 0 {
+			begun.Began = in.Catalog.FirstOrder(r, req.Host, started, clock.Now())
+		}
+	})
+	begun.LastPack = in.Store.Summary().Last
+	// A lone site searches for no deltas, and a quota goes by the bytes as they come.
+	begun.TakesRaw = in.Replicator.HasPeers() && !in.Meter.HasQuota(req.Host)
+	return begun, nil
+}
+
+// mayBuildOn reports whether a backup may leave out what a snapshot has. If not,
+// the host sends everything, and the site stores again what is out of reach.
+func (in *Service) mayBuildOn(ctx context.Context, id record.ID, onePass bool) (may bool) {
+	var base catalog.Entry
+	in.Group.View(func(r kv.Reader, _ consensus.Position) { base, may = in.Catalog.Lookup(r, id) })
+	if may = may && in.Store.ReadableFor(ctx, base.Snapshot.Host); !may || !onePass {
+		return may
+	}
+	// The commit must not ask for any of it again.
+	if in.Gate.CheckReuse(ctx, gate.Reuse{Snapshot: &base.Snapshot, Base: base.ID}) != nil {
+		return false
+	}
+	in.Group.Look(func(r kv.Reader) { may = in.Store.SoundFor(r, base.Snapshot.Host) })
+	return may
+}
+
+// sameJob returns the snapshot that a backup of this job should build on. Two jobs may
+// share a dataset, and the dataset's newest is then the other's as often as not.
+func (in *Service) sameJob(r kv.Reader, s *record.Snapshot, preferred record.ID) record.ID {
+	if e, _ := in.Catalog.Lookup(r, preferred); e.Visible() && e.Snapshot.Host == s.Host && e.Snapshot.Dataset == s.Dataset {
+		return preferred
+	}
+	for e := range in.Catalog.Dataset(r, s.Host, s.Dataset) {
+		if e.Visible() && e.Snapshot.Job() == s.Job() {
+			return e.ID
+		}
+	}
+	return record.ID{}
+}
