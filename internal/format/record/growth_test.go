@@ -24,7 +24,6 @@ func must[T any](v T, err error) T {
 }
 
 func fieldsOf(s record.Snapshot) string {
-	s.Shrunken, s.Rewritten, s.Unproven, s.Turnover, s.Churn, s.Spoiling, s.Follows, s.Renewal, s.Spares = false, false, false, 0, 0, 0, 0, record.Renewal{}, nil
 	date := s.Time.String()
 	s.Time = time.Time{} // JSON has no year of five digits.
 	return date + string(must(json.Marshal(s)))
@@ -36,7 +35,7 @@ func TestEveryFieldIsEncoded(t *testing.T) {
 	s.MadeBy, s.Passed, s.Began, s.Private, s.Imported, s.Dropped = record.Job{8}, []record.ID{{5}}, 6, true, true, 2
 	s.ImportedAt = time.Unix(1e9, 0).UTC()
 	s.Kind, s.LockedUntil, s.Annotations = "image", time.Unix(2e9, 0).UTC(), map[string]string{"bitmap": "night-7", "a": ""}
-	if got := must(record.DecodeSnapshot(s.Encode())); fieldsOf(got) != fieldsOf(s) || got.ID().String() != "44bdb7e33409364f50a3df429e2f25591d4ad85c638ed93974e9021aee890b4e" {
+	if got := must(record.DecodeSnapshot(s.Encode())); fieldsOf(got) != fieldsOf(s) || got.ID().String() != "cd52d9e86d85b636cca7dc45545de6cea2fe07922103281d2614bd5ad2672dbe" {
 		t.Errorf("ID %s, fields %s", got.ID(), fieldsOf(got))
 	}
 	cleared := must(record.DecodeSnapshot(s.Encode()))

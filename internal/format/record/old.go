@@ -48,6 +48,46 @@ type OldSnapshot struct {
 	Spares    []Spared `cbor:"spares"`
 }
 
+// Renewal is how a job replaces content that does not compress. Nothing in such content tells an edit from encryption.
+type Renewal struct {
+	// Unusual counts the backups since it began to replace more than is usual. Above zero, the snapshot takes the place of none from before.
+	Unusual uint32 `json:"unusual"`
+	// Usual is how much one backup replaces, and Excess how much the unusual ones have replaced beyond that in all.
+	Usual  Volume `json:"usual"`
+	Excess Volume `json:"excess"`
+}
+
+// Volume is some content. It counts files in thousandths, since it may be an average.
+type Volume struct {
+	MilliFiles uint64 `json:"milli_files"`
+	Bytes      uint64 `json:"bytes"`
+}
+
+// Spared names an earlier snapshot that may be the last to have some files intact.
+type Spared struct {
+	_  struct{} `cbor:",toarray"`
+	ID ID       `json:"id"`
+	// Order and Seconds are those of that snapshot. They tell which came before it, even once it is gone.
+	Order   uint64 `json:"order"`
+	Seconds int64  `json:"seconds"`
+	// Doubted counts the backups since it, if the files went missing or were ruined while the job was in doubt.
+	// It is zero if they could not be read.
+	Doubted uint32 `json:"doubted"`
+	// Returned means that they could not be read for a while, and came back ruined. Doubted then counts from their return.
+	Returned bool `json:"returned,omitempty"`
+}
+
+// Unread reports whether the files are among the omissions of a partial snapshot.
+func (k Spared) Unread() bool { return k.Doubted == 0 }
+
+// Covers reports whether other names the same snapshot as k, or one that is no later.
+func (k Spared) Covers(other Spared) bool {
+	if k.Order == 0 || other.Order == 0 { // Imports go by their dates.
+		return other.Seconds <= k.Seconds
+	}
+	return other.Order <= k.Order
+}
+
 // Old decodes a snapshot of versions 1 to 3 again, with all its fields. It returns nil for any other.
 func (s *Snapshot) Old() *OldSnapshot {
 	if !s.IsOld() {
@@ -168,10 +208,17 @@ func decodeOld(data []byte) (*OldSnapshot, error) {
 }
 
 func (o *OldSnapshot) snapshot(encoded []byte) Snapshot {
+	var flaws Flaws
+	if o.Shrunken {
+		flaws |= Shrunken
+	}
+	if o.Rewritten {
+		flaws |= Rewritten
+	}
 	return Snapshot{
 		Host: o.Host, Dataset: o.Dataset, Origin: o.Origin, Time: o.Time, Order: o.Order, Imported: o.Imported,
 		Parents: o.Parents, Passed: o.Passed, Root: o.Root, Key: o.Key, Paths: o.Paths, MadeBy: o.MadeBy, Tags: o.Tags,
 		Files: o.Files, Bytes: o.Bytes, Omitted: o.Omitted, Changed: o.Changed, Began: o.Began, Private: o.Private, encoded: string(encoded),
-		Shrunken: o.Shrunken, Rewritten: o.Rewritten, Unproven: o.Unproven, Turnover: Turnover(o.Turnover), Churn: Churn(o.Churn), Spoiling: o.Spoiling, Follows: o.Follows, Renewal: o.Renewal, Spares: o.Spares,
+		oldFlaws: flaws, oldFollows: o.Follows,
 	}
 }

@@ -44,6 +44,9 @@ func TestOldSnapshotsKeepTheirIDsAndFields(t *testing.T) {
 		if got.ID().String() != samples[name].id || fieldsOf(got) != fieldsOf(want) {
 			t.Errorf("%s: ID %s, fields %s", name, got.ID(), fieldsOf(got))
 		}
+		if v := got.OwnVerdict(); v.Pending() || !v.Shrunken() || v.Rewritten() != (i >= 1) || (v.Follows == 1e9) != (i >= 2) {
+			t.Errorf("%s: verdict %+v", name, v)
+		}
 		if !bytes.Equal(got.Reencode(), samples[name].encoded) {
 			t.Errorf("%s: encoded again as %x", name, got.Reencode())
 		}

@@ -113,27 +113,8 @@ type Snapshot struct {
 	Omitted uint64 `json:"omitted"`
 	// Changed counts the files that changed while they were read.
 	Changed uint64 `json:"changed"`
-	// Shrunken marks a snapshot that is suddenly far smaller than the last good one of its sources.
-	Shrunken bool `json:"shrunken"`
-	// Rewritten marks one that has suddenly lost nearly all of that one's content.
-	Rewritten bool `json:"rewritten"`
-	// Turnover is zero in snapshots of version 1, which are never Rewritten.
-	Turnover Turnover `json:"turnover"`
-	// Unproven marks one that only a later backup can show to be good. It takes no other's place.
-	// Beside Rewritten, it means that the content of the rewritten ones before it is gone too.
-	Unproven bool `json:"unproven"`
-	// Churn is how much of its content a backup of this job usually renews.
-	Churn Churn `json:"churn"`
-	// Spoiling counts the backups since files began to turn to noise. Above zero, it takes the place of none from before.
-	Spoiling uint32 `json:"spoiling"`
-	// Follows is the date, in Unix seconds, of the newest good import that it or a good ancestor was compared with.
-	Follows int64 `json:"follows"`
-	// Renewal is how the job replaces content that does not compress.
-	Renewal Renewal `json:"renewal,omitzero"`
 	// Began is the Order that it would have had if it had been committed as the backup began. It is zero in imports and before version 3.
 	Began uint64 `json:"began,omitzero"`
-	// Spares are the snapshots that have files which it lacks. It takes neither their place nor that of an earlier one.
-	Spares []Spared `json:"spares,omitempty"`
 	// Private says that the folder which is stored as "/" was not open to all. The manifest has no entry for it.
 	Private bool `json:"private,omitzero"`
 	// ImportedAt is what the origin's clock said at the commit of an import. It is zero before version 4.
@@ -150,6 +131,9 @@ type Snapshot struct {
 
 	// encoded is what it was decoded from, or empty.
 	encoded string
+	// oldFlaws and oldFollows are the verdict that versions 1 to 3 have in themselves.
+	oldFlaws   Flaws
+	oldFollows int64
 }
 
 // IsOld reports whether s has version 1, 2 or 3.
@@ -170,4 +154,9 @@ func (s *Snapshot) Compare(other *Snapshot) int {
 		return s.Time.Compare(other.Time)
 	}
 	return cmp.Compare(s.Order, other.Order)
+}
+
+// FarSmaller reports whether s has under half of good's files or bytes.
+func (s *Snapshot) FarSmaller(good *Snapshot) bool {
+	return s.Files < (good.Files+1)/2 || s.Bytes < (good.Bytes+1)/2
 }

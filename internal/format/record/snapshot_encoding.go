@@ -45,24 +45,10 @@ type snapshotMap struct {
 	Kind        string            `cbor:"23,keyasint,omitempty"`
 	LockedUntil int64             `cbor:"24,keyasint,omitempty"`
 	Annotations map[string]string `cbor:"25,keyasint,omitempty"`
-
-	Heuristics heuristics `cbor:"26,keyasint,omitzero"`
 }
 
 // lastSnapshotKey is the highest key of snapshotMap.
-const lastSnapshotKey = 26
-
-// heuristics is no part of the format. It goes with the last code that sets these fields.
-type heuristics struct {
-	_                             struct{} `cbor:",toarray"`
-	Shrunken, Rewritten, Unproven bool
-	Turnover                      Turnover
-	Churn                         Churn
-	Spoiling                      uint32
-	Follows                       int64
-	Renewal                       Renewal
-	Spares                        []Spared
-}
+const lastSnapshotKey = 25
 
 // ID returns the hash of the snapshot's bytes.
 func (s *Snapshot) ID() ID { return hash(snapshotDomain, s.Encode()) }
@@ -88,7 +74,6 @@ func (s *Snapshot) Reencode() []byte {
 		Files: s.Files, Bytes: s.Bytes, Omitted: s.Omitted, Changed: s.Changed,
 		MadeBy: s.MadeBy, Passed: s.Passed, Began: s.Began, Private: s.Private, Imported: s.Imported, ImportedAt: secondsOf(s.ImportedAt), Dropped: s.Dropped,
 		Kind: s.Kind, LockedUntil: secondsOf(s.LockedUntil), Annotations: s.Annotations,
-		Heuristics: heuristics{struct{}{}, s.Shrunken, s.Rewritten, s.Unproven, s.Turnover, s.Churn, s.Spoiling, s.Follows, s.Renewal, s.Spares},
 	})
 	var was, fields map[any]cbor.RawMessage
 	if s.encoded == "" || decoding.Unmarshal([]byte(s.encoded), &was) != nil || decoding.Unmarshal(known, &fields) != nil {
@@ -128,14 +113,12 @@ func DecodeSnapshot(data []byte) (Snapshot, error) {
 		return Snapshot{}, fmt.Errorf("%w: a snapshot may have %d annotations of %d bytes in all, and this has %d of %d",
 			ErrCorrupt, MaxAnnotations, MaxAnnotationBytes, len(m.Annotations), annotationBytes)
 	}
-	h := m.Heuristics
 	return Snapshot{
 		Host: m.Host, Dataset: m.Dataset, Origin: m.Origin, Time: time.Unix(m.Seconds, int64(m.Nanos)).UTC(),
 		Order: m.Order, Parents: m.Parents, Root: m.Root, Key: m.Key, Paths: m.Paths, Tags: m.Tags,
 		Files: m.Files, Bytes: m.Bytes, Omitted: m.Omitted, Changed: m.Changed,
 		MadeBy: m.MadeBy, Passed: m.Passed, Began: m.Began, Private: m.Private, Imported: m.Imported, ImportedAt: timeOf(m.ImportedAt), Dropped: m.Dropped,
 		Kind: m.Kind, LockedUntil: timeOf(m.LockedUntil), Annotations: m.Annotations, encoded: string(data),
-		Shrunken: h.Shrunken, Rewritten: h.Rewritten, Unproven: h.Unproven, Turnover: h.Turnover, Churn: h.Churn, Spoiling: h.Spoiling, Follows: h.Follows, Renewal: h.Renewal, Spares: append([]Spared(nil), h.Spares...),
 	}, nil
 }
 

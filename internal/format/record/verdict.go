@@ -82,16 +82,5 @@ func (v Verdict) Merge(other Verdict) Verdict {
 
 // OwnVerdict returns the verdict that a record of versions 1 to 3 has in itself. For any other it is pending.
 func (s *Snapshot) OwnVerdict() Verdict {
-	old := s.Old()
-	if old == nil {
-		return Verdict{}
-	}
-	v := Verdict{Judged: true, Follows: old.Follows}
-	if old.Shrunken {
-		v.Flaws |= Shrunken
-	}
-	if old.Rewritten {
-		v.Flaws |= Rewritten
-	}
-	return v
+	return Verdict{Judged: s.IsOld(), Flaws: s.oldFlaws, Follows: s.oldFollows}
 }

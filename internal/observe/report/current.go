@@ -36,7 +36,7 @@ func currentOf(history catalog.History, within time.Duration, now time.Time) (c 
 		} else if newest.Sub(e.Snapshot.Time) > record.JobSpan+2*within {
 			break
 		}
-		oldest[e.Snapshot.Job()] = debut{e.Snapshot.Turnover, len(recent)}
+		oldest[e.Snapshot.Job()] = debut{&e, len(recent)}
 		turns = append(turns, e.Snapshot.Job())
 		if !e.Expired || covered[e.ID] {
 			for _, id := range e.Ancestors {
@@ -80,7 +80,7 @@ func currentOf(history catalog.History, within time.Duration, now time.Time) (c 
 	// A job runs beside the newest, unless that one is seen to have begun after it. Then the host has changed its paths.
 	for job, e := range jobs {
 		first := recent[0].Snapshot.Job()
-		counts := runs[job] > 1 || e.Snapshot.Turnover.Backups() > 0 || newest.Sub(e.Snapshot.Time) <= 2*within
+		counts := runs[job] > 1 || ranBefore(e) || newest.Sub(e.Snapshot.Time) <= 2*within
 		if job == first || counts && oldest[first].mayPrecede(recent, e) && !stoodIn(turns, &e.Snapshot, &recent[0].Snapshot) {
 			c.due = append(c.due, e)
 		}
@@ -104,14 +104,23 @@ func namesAllOf(s, other *record.Snapshot) bool {
 
 // debut is the oldest snapshot of a job that is still known, even if it has expired.
 type debut struct {
-	turnover record.Turnover
+	// entry is nil if the job has none in the last days.
+	entry *catalog.Entry
 	// newer counts the unexpired snapshots after it.
 	newer int
 }
 
 // mayPrecede reports whether the job, which made the first of recent, may have run before e.
 func (d debut) mayPrecede(recent []*catalog.Entry, e *catalog.Entry) bool {
-	return d.newer > slices.Index(recent, e) || d.turnover.Backups() > 0 && !takesIn(&recent[0].Snapshot, &e.Snapshot)
+	return d.newer > slices.Index(recent, e) || d.entry != nil && ranBefore(d.entry) && !takesIn(&recent[0].Snapshot, &e.Snapshot)
+}
+
+// ranBefore reports whether the job of e is known to have made an earlier backup, which may be gone by now.
+func ranBefore(e *catalog.Entry) bool {
+	if old := e.Snapshot.Old(); old != nil {
+		return old.Turnover > 1
+	}
+	return e.Verdict.Backups > 0
 }
 
 // takesIn reports whether s has all the paths of old, as when a wildcard has come to match one more name.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/format/record/recordtest"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
@@ -179,10 +180,21 @@ func TestARegularJobThatStopsStaysLateForDays(t *testing.T) {
 }
 
 func TestAJobThatStopsStaysLateWhenAPolicyThinsTheOther(t *testing.T) {
+	t.Run("verdicts", func(t *testing.T) { stopOneOfTwoJobs(t, false) })
+	t.Run("old records", func(t *testing.T) { stopOneOfTwoJobs(t, true) })
+}
+
+func stopOneOfTwoJobs(t *testing.T, old bool) {
 	s := newSite(t, "a")
 	run := func(host string, age time.Duration, path string, earlier int, parents ...record.ID) record.ID {
 		paths := [][]byte{[]byte(path)}
-		return s.commit(host, age, record.Snapshot{Paths: paths, MadeBy: record.JobOf(paths), Turnover: record.FirstBackup << earlier, Parents: parents})
+		if old {
+			return s.commit(host, age, recordtest.Old(record.OldSnapshot{
+				Host: host, Dataset: "default", Time: morning.Add(-age), Paths: paths, MadeBy: record.JobOf(paths), Turnover: 1 << earlier, Parents: parents,
+			}))
+		}
+		snapshot := record.Snapshot{Paths: paths, MadeBy: record.JobOf(paths), Parents: parents}
+		return s.commitAs(host, age, snapshot, record.Verdict{Judged: true, Backups: uint32(earlier)})
 	}
 	// Only the last snapshot of each job is left, and the others have been freed.
 	run("stopped", 0, "/etc", 9, run("stopped", 4*day, "/db", 5))
