@@ -52,7 +52,7 @@ func (w *world) commit(s *site) (id record.ID) {
 	return id
 }
 
-// fetch lists the pending snapshots that a site in reach has.
+// fetch lists the pending snapshots that a site in reach has, and judges those that are listed.
 func (w *world) fetch(s *site, chance float64) {
 	for _, e := range slices.Collect(s.Pending(s.disk, 0)) {
 		if w.Float64() < chance && slices.ContainsFunc(w.sites, func(from *site) bool {
@@ -62,6 +62,21 @@ func (w *world) fetch(s *site, chance float64) {
 			w.apply(s, func(tx kv.Tx) { s.List(tx, e.ID) })
 		}
 	}
+	w.judge(s, chance)
+}
+
+// judge gives some of the snapshots that a site shows a verdict, which is unlike that of any other site.
+func (w *world) judge(s *site, chance float64) {
+	var batch []record.Judgement
+	for _, id := range s.Unjudged(s.disk) {
+		if own := s.Site[0]; w.Float64() < chance {
+			batch = append(batch, record.Judgement{ID: id, Verdict: record.Verdict{
+				Judged: true, Flaws: record.Flaws(own % 3), Keeps: []record.Kept{{ID: record.ID{own}}}, Renewed: []byte{own},
+			}})
+		}
+	}
+	w.reached["verdict"] += len(batch)
+	w.apply(s, func(tx kv.Tx) { s.Judge(tx, batch...) })
 }
 
 func (w *world) forget(s *site, id record.ID) {

@@ -236,6 +236,9 @@ func (w *world) judgeAgreement() {
 			w.violate("%s shows\n%sbut %s shows\n%s", w.sites[0].Site, first, s.Site, shown)
 		}
 		for e := range s.Roots(s.disk) {
+			if e.Visible() && e.Verdict.Pending() {
+				w.violate("%s never offers %s to be judged", s.Site, e.ID.Short())
+			}
 			for _, other := range w.sites {
 				if there, _ := other.Lookup(other.disk, e.ID); !e.Expired && there.Listed != slices.Contains(e.Holders, other.Site) {
 					w.violate("%s believes that %v list %s, but at %s Listed is %v", s.Site, e.Holders, e.ID.Short(), other.Site, there.Listed)
@@ -279,7 +282,7 @@ func (w *world) shown(s *site) string {
 	var b strings.Builder
 	for e := range s.Roots(s.disk) {
 		if !e.Expired {
-			fmt.Fprintln(&b, e.ID.Short(), "held", e.Held, "at", e.Holders)
+			fmt.Fprintln(&b, e.ID.Short(), "held", e.Held, "at", e.Holders, e.Verdict)
 		}
 	}
 	for _, m := range s.Sites(s.disk) {

@@ -136,7 +136,7 @@ func TestSimulation(t *testing.T) {
 		}
 	})
 	t.Logf("%d steps: %v", *runs*steps, reached)
-	for _, what := range []string{"free", "undelete", "hold", "refused revival", "displace", "roll back", "join", "retire", "trim", "pull", "rebuilt", "held against an expiry"} {
+	for _, what := range []string{"free", "undelete", "hold", "refused revival", "displace", "roll back", "join", "retire", "trim", "pull", "rebuilt", "verdict", "held against an expiry"} {
 		if reached[what] == 0 && *runs >= 24 {
 			t.Errorf("no run reached %q", what)
 		}

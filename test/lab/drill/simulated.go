@@ -30,6 +30,8 @@ type Simulator interface {
 	// Twin returns a stopped copy of a site, out of everyone's reach, on disks as a power cut would leave them.
 	// Those of one node are empty.
 	Twin(site *mesh.Site, without *mesh.Node) (*mesh.Site, error)
+	// CheckVerdicts demands that within some time the sites have judged every snapshot that they show, and agree.
+	CheckVerdicts(ctx context.Context, sites []string, within time.Duration)
 	// Disturbances are the ways in which this run harasses its sites.
 	Disturbances() []Disturbance
 }

@@ -63,6 +63,9 @@ func (w *workload) eventually(ctx context.Context, done func() bool) bool {
 func (w *workload) verify(ctx context.Context, shortTrash bool) error {
 	w.say("waiting for the sites to agree")
 	return w.quietly(ctx, func() {
+		if w.Simulator != nil {
+			w.Simulator.CheckVerdicts(ctx, w.sites, w.Settle)
+		}
 		w.say("collecting, checking and restoring at every site")
 		if w.does("gc") && shortTrash {
 			sleep(ctx, trash)

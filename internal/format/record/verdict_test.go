@@ -1,0 +1,33 @@
+package record
+
+import (
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+)
+
+func TestVerdictsMergeInAnyOrderAndLoseNothing(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	draw := func() Verdict {
+		some := func() byte { return byte(random.IntN(4)) }
+		v := Verdict{Judged: true, Flaws: Flaws(some()), Follows: int64(some()), Backups: uint32(some()), Renewed: []byte{some()}}
+		for range some() {
+			v.Compared, v.Keeps = append(v.Compared, ID{some()}), append(v.Keeps, Kept{ID{some()}, Flaws(some()), some() == 0})
+		}
+		return v
+	}
+	for range 1000 {
+		a, b, c := draw(), draw(), draw()
+		all := a.Merge(b).Merge(c)
+		if other := (Verdict{}).Merge(c.Merge(a)).Merge(b.Merge(a)); !reflect.DeepEqual(all, other) {
+			t.Fatalf("one order gives %+v, and another %+v", all, other)
+		}
+		lost := func(k Kept) bool {
+			return !slices.ContainsFunc(all.Keeps, func(kept Kept) bool { return kept.ID == k.ID && k.Flaws&^kept.Flaws == 0 })
+		}
+		if b.Flaws&^all.Flaws != 0 || slices.ContainsFunc(b.Keeps, lost) {
+			t.Fatalf("%+v has lost part of %+v", all, b)
+		}
+	}
+}

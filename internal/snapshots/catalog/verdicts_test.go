@@ -1,0 +1,47 @@
+package catalog_test
+
+import (
+	"reflect"
+	"testing"
+
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/kv"
+)
+
+func TestAVerdictReachesNewAndRebuiltSitesAfterACheckpoint(t *testing.T) {
+	for _, undeleted := range []bool{false, true} {
+		w := newWorld(1, 0, "a", "b", "c")
+		a, want := w.sites[0], record.Verdict{Judged: true, Flaws: record.Rewritten, Keeps: []record.Kept{{ID: record.ID{1}}}}
+		var id record.ID
+		err := w.try(func() {
+			w.heal()
+			w.begin(a, policyHost)
+			id = w.commit(a)
+			w.apply(a, func(tx kv.Tx) { a.Judge(tx, record.Judgement{ID: id, Verdict: want}) })
+			if w.heal(); undeleted { // The checkpoint then drops its commit.
+				w.forget(a, id)
+				if err := w.revive(a, id, false); err != nil {
+					t.Fatal(err)
+				}
+			}
+			for range 50 {
+				w.begin(a, manualHost)
+				w.forget(a, w.commit(a))
+			}
+			if w.heal(); a.Counts(a.disk).Records > 50 {
+				t.Fatal("no checkpoint has dropped the records")
+			}
+			w.rollBack(w.sites[1], 0)
+			w.addSite("d")
+			w.heal()
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, s := range w.sites {
+			if e, _ := s.Lookup(s.disk, id); !reflect.DeepEqual(e.Verdict, want) {
+				t.Errorf("undeleted %t: site %s has the verdict %+v", undeleted, s.Site, e.Verdict)
+			}
+		}
+	}
+}
