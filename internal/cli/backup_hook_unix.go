@@ -76,8 +76,11 @@ func unbreakable(out io.Writer) (_ io.Writer, done func()) {
 		_ = w.Close()
 		return out, func() {}
 	}
-	ended := make(chan error, 1)
-	go func() { ended <- relay.Wait() }()
+	ended := make(chan struct{})
+	go func() {
+		_ = relay.Wait() // Only output is at stake.
+		close(ended)
+	}()
 	return w, func() {
 		_ = w.Close()
 		select {

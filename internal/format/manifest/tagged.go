@@ -38,7 +38,9 @@ type Carry struct {
 	Why string
 }
 
-func (e *Entry) isTagged() bool { return e.Carried != nil || e.MountID != "" || e.Object != "" || e.Extra != "" }
+func (e *Entry) isTagged() bool {
+	return e.Carried != nil || e.MountID != "" || e.Object != "" || e.Extra != ""
+}
 
 func appendField(b []byte, tag uint64, value string) []byte {
 	return appendString(binary.AppendUvarint(b, tag), value)

@@ -9,6 +9,9 @@ import (
 	"github.com/meshvault/meshvault/internal/host/restore/dirfs"
 )
 
+// fewFiles is how many a batch syncs one by one. A flush would also wait for all that other programs have written.
+const fewFiles = 8
+
 // fileSystem is one that the restore writes to. A file takes its name only when its content is on
 // the disk, and the restore ends only when the names are. See journal/durable-restores.md.
 type fileSystem struct {

@@ -140,6 +140,9 @@ func TestAFolderThatTheTargetShowsTwice(t *testing.T) {
 	}
 	defer func() { f.must(unix.Unmount(f.path("b"), unix.MNT_DETACH)) }()
 	tree := mt.Tree{"/a/f": mt.File("new"), "/b/f": mt.File("new")}
+	for i := range fewFiles {
+		tree[fmt.Sprint("/a/", i)], tree[fmt.Sprint("/b/", i)] = mt.File("more"), mt.File("more")
+	}
 	f.restore(tree)
 	f.holds(tree)
 }

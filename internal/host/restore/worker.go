@@ -69,7 +69,7 @@ func (w *worker) writeBatch(ctx context.Context, b *batch) (waiting []openItem) 
 			}
 		case it.link != nil:
 			waiting = append(waiting, openItem{it, nil})
-		case ctx.Err() == nil && !w.DryRun && it.in.on.flushesAll && it.isNewFile():
+		case ctx.Err() == nil && !w.DryRun && it.in.on.flushesAll && len(b.pieces) > fewFiles && it.isNewFile():
 			waiting = append(waiting, openItem{it, w.completeTemp(it, f)})
 		default:
 			w.finish(ctx, it, f)
