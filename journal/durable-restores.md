@@ -1,0 +1,53 @@
+# Restores that survive a power cut
+
+## The problem
+
+A restore wrote each file under a temporary name, renamed it, and synced nothing. A model that wrote none of the code restored 200 files over
+older ones on XFS and cut the power after exit 0. All 200 were neither version: the renames were in the journal and the content was not. ext4 hid
+this, because it writes a file out when that is renamed over another.
+
+## Options
+
+| | After exit 0 | A cut during the restore |
+|---|---|---|
+| One `syncfs` at the end | Safe | Loses both versions, as before. Not built |
+| `fsync` each file, then rename it | Safe | Safe |
+| Complete a batch, share one `syncfs` with the other waiting workers, then rename | Safe | Safe |
+
+Seconds for a restore from three local nodes into a new file system on a loop device. The programs took turns, on eight cores of a shared and busy machine.
+
+| | Before | Before, with `sync` after it | `fsync` each | Shared `syncfs` |
+|---|---|---|---|---|
+| 200,000 files of 1 kB, ext4 | 3.1, 3.3, 4.7 | 6.8, 7.5, 9.1 | 45.7, 40.3, 34.8 | 4.9, 6.2, 5.6 |
+| The same on XFS | 12.3, 11.6, 13.9 | 16.4, 15.9, 22.0 | over 60, 44.8, over 60 | 27.4, 6.7, 9.9 |
+| 400 files of 1 MiB, ext4 | 0.4, 0.3, 0.6 | 0.6, 0.5, 0.9 | 0.5, 0.5, 0.9 | 0.5, 0.6, 0.8 |
+| The same on XFS | 0.7, 0.4, 0.3 | 0.9, 0.8, 0.6 | 0.5, 0.4, 0.5 | 0.8, 0.5, 0.6 |
+
+Tests ran on the same cores during the XFS runs, so those say little, and the 27.4 s are not explained. Peak memory stayed under 222 MB for all.
+Twice as many workers run, but only 24 hold data, so fetching goes on during a flush.
+
+**A wrong guess.** I took the shared flush for the better one everywhere. But `syncfs` waits for other programs' writes too. With `dd` rewriting
+a gigabyte beside the restore, on ext4:
+
+| | Before, with `sync` after it | Shared `syncfs` | And `fsync` in batches of up to 8 files |
+|---|---|---|---|
+| 400 files of 1 MiB | 2.9, 1.8, 1.6 | 9.0, 8.7, 10.2 | 4.7, 2.8, 2.6, in a later run |
+| 50,000 files of 1 kB | 5.2, 5.0, 6.1 | 10.9, 11.7, 15.4 | Does not apply |
+
+So both are kept. **Small files beside a heavy writer still take over twice as long** as before with `sync`.
+
+`fsync` is also used wherever `syncfs` is not known to reach the disk: FUSE, network file systems, ZFS, macOS and Windows. Their cost was not measured, and the code for macOS and Windows has only been compiled.
+
+## What waiting for a flush changed
+
+- A file that has its mode can't be resumed, since others may have written to it. So one of over 48 MiB is synced before it gets its mode.
+- A bind mount or a symlink can make two folders of a snapshot one in the target. Their files then share temporary names, which now live longer. The second folder waits for the first.
+- Waiting files stay open, so a low limit on descriptors makes the batches smaller.
+
+## Two restores at once
+
+Temporary names are the same in every run, so that a restore can resume. A second restore could remove the first one's complete file and begin its own under that name,
+and the first then renamed it. No check before a rename closes that gap, so the second must leave the name alone.
+
+`flock` on each file would cost a call to the server on NFS, and is mandatory on SMB. `flock` on the folder would collide with `flock DIR meshvault restore`.
+Each restore now holds a shared lock on one random byte of each open folder. It looks for other bytes only when it meets a temporary file. That works on one Linux machine, and not between two.
