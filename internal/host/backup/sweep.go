@@ -228,7 +228,8 @@ func (f *folder) needsSaving(name string, item *cache.Item) bool {
 		return false
 	}
 	if f.holdsAnother(at, item, &n) {
-		return !f.leavesOut(at) && (!f.sweep.final || !f.mayHaveChangedInSweep(at))
+		madeInSweep := at.info.BirthTime.Time().After(f.sweep.began) // The walk can't have missed such a file.
+		return !madeInSweep && !f.leavesOut(at) && (!f.sweep.final || !f.mayHaveChangedInSweep(at))
 	}
 	// A move between disks copies the file, gives the copy the original's time, and deletes the original.
 	// The walk may have met half a copy and no original. An edit since then would hide the earlier time.
@@ -242,7 +243,11 @@ func (f *folder) holdsAnother(at *target, item *cache.Item, n *note) bool {
 		return was != is
 	}
 	renumbered := at.info.ID() != item.ID
-	if item.Note == "" || f.kindOf(at).ShowsRenames() && !f.IgnoreInode {
+	kind := f.kind
+	if n.byPath {
+		kind = f.kindOf(at)
+	}
+	if item.Note == "" || kind.ShowsRenames() && !f.IgnoreInode {
 		return renumbered
 	}
 	// Here an inode may change by itself, or stay with the name. So an edit can look the same.

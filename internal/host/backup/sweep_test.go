@@ -169,13 +169,26 @@ func TestAFileThatIsRotatedDuringTheSweepStaysInTheSnapshot(t *testing.T) {
 			h.write("old/trigger")
 			h.duringSweep("old/trigger", "old", func() { h.write("busy") }, func() {
 				h.rename("log", to)
-				h.write("log", []byte("today"))
+				h.rename("busy", "log")
 				time.Sleep(tick)
 			})
 			h.save()
 			h.expectSomewhere([]byte("yesterday"))
 		})
 	}
+}
+
+func TestAFileThatIsMadeDuringTheSweepReplacesNothing(t *testing.T) {
+	h := newHost(t)
+	h.write("log", []byte("yesterday"))
+	h.write("old/trigger")
+	h.duringSweep("old/trigger", "old", func() { h.write("busy") }, func() {
+		h.rename("log", "old/log")
+		time.Sleep(tick)
+		h.write("log", []byte("today"))
+	})
+	h.save()
+	h.expectContent("log", []byte("yesterday"))
 }
 
 func TestAnUnmountDuringTheBackupReplacesNothing(t *testing.T) {

@@ -32,6 +32,9 @@ func item(i int) Item {
 	case 2:
 		it.Tree, it.Folder = name, Ref(i)
 	}
+	if i%2 == 0 {
+		it.Note = "a note"
+	}
 	return it
 }
 
@@ -57,6 +60,37 @@ func TestStateRoundTrip(t *testing.T) {
 		if root.Seek(want.Name[:5]) != nil || !reflect.DeepEqual(root.Seek(want.Name), &want) || !reflect.DeepEqual(state.Find(want.ID), &want) {
 			t.Fatalf("item %d differs", i)
 		}
+	}
+}
+
+func TestADraftIsReadBackFromBoundedMemoryIfItsDiskFails(t *testing.T) {
+	draft := open(t).Draft()
+	defer draft.Discard()
+	folder := draft.Folder()
+	for i := range 9000 {
+		if i == 4000 { // From now on the file can only be read.
+			writable := draft.store.file
+			draft.store.file, _ = os.Open(writable.Name())
+			_ = writable.Close()
+		}
+		folder.Add(new(item(i)))
+	}
+	ref := folder.Finish()
+	state, err := draft.Written()
+	if err != nil || len(draft.store.held) == 0 {
+		t.Fatalf("%d parts are in memory, %v", len(draft.store.held), err)
+	}
+	items := state.Folder(ref)
+	for i := range 9000 {
+		if want := item(i); !reflect.DeepEqual(items.Seek(want.Name), &want) {
+			t.Fatalf("item %d differs", i)
+		}
+	}
+	for range maxHeld >> 20 {
+		draft.Folder().AddNode(chunk.Chunk{Data: make([]byte, 1<<20)})
+	}
+	if _, err := draft.Written(); err == nil || len(draft.store.held) > 0 || draft.Save(record.ID{}, ref, nil) == nil {
+		t.Errorf("%d parts are still in memory, %v", len(draft.store.held), err)
 	}
 }
 
