@@ -87,6 +87,9 @@ func (t *task) saveWhole(at *target) {
 		for _, below := range at.place.childNames() {
 			t.report(Omitted, t.path.Child(t.stretch.names[at.index]), below, "the path goes through something that is not a folder")
 		}
+		if was := t.stretch.was[at.index]; t.hasBase && len(at.place.children) > 0 && was != nil && was.Type == manifest.Dir {
+			t.counts.Dropped.Add(1)
+		}
 	}
 	t.saveEntry(at)
 }
