@@ -52,7 +52,11 @@ func TestAListingOnBtrfsHasTheNamesThatKeepBeingReplaced(t *testing.T) {
 		if round == 0 { // This one is sure to come between the opening and the listing.
 			must(t, replace(busy))
 			writer.Go(func() {
-				for i := 0; !done.Load() && replace(i%busy) == nil; i++ {
+				for i := 0; !done.Load(); i++ {
+					if err := replace(i % busy); err != nil {
+						t.Error(err)
+						return
+					}
 				}
 			})
 		}

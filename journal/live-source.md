@@ -1,0 +1,103 @@
+# Backing up files that are in use
+
+## The problem
+
+A walk misses a file that moves from a folder it has yet to reach into one it has passed. `restore --delete` then removes the only copy.
+
+The first answer guessed from birth and change times whether that had happened, and then threw the walk away and began again, up to three times. A model that wrote none of
+the code kept finding cases, and each fix added a clause that caused the next bug:
+
+- A rename on sshfs moves no time of the file, so it was missed.
+- An upload that was renamed in from outside looked like a missed file, and gave exit 3 every night.
+- One `cp -p` made a backup read 600 MiB for 300, and the summary showed only the last pass.
+- The second walk opened the same window as the first, so a move between disks during it was still lost.
+
+Unchanged files had the same history. Times were trusted except on a list of file systems, and squashfuse and an overlay on tmpfs were not on the list.
+
+Four rules replace all that.
+
+## 1. A sweep that only adds
+
+After the walk, each folder gets one `stat`. If that differs from the one before its listing, the folder is listed again and what the snapshot lacks is saved. What moved during
+the walk is found by the sweep, and what first moves during the sweep was saved by the walk. It does not matter where a file came from.
+
+In 30 backups of 6,000 files on ext4, btrfs and XFS, a process moved each file at most once, as fast as it could. About two thirds of the moves crossed disks. Three in ten
+replaced another file, three in ten were then edited, and three in ten had their old name taken by a new file.
+
+| | Moves | Files in no place | Backups that exited 3 |
+|---|---|---|---|
+| Repeated walks (c806e23a) | 117,541 | 252 | 22 |
+| The sweep | 32,729 | 0 | 0 |
+
+The old design saw more moves because its backups lasted longer.
+
+### Where the sweep finds what the walk saw
+
+| Option | Why not, or why |
+|---|---|
+| A table of folders in memory | It grows with the host |
+| Edit the uploaded manifest by path | The manifest has no inodes, and the cache would then describe another tree than the snapshot |
+| **Read back the draft of the cache** | It already has each entry's inode and the manifest's nodes, on disk, and stays true to the snapshot |
+
+Only the last was built. A backup without a cache now writes a draft too. If the disk refuses it, memory holds 64 MiB. Beyond that there is no sweep, and the backup exits 3 if a folder changed.
+
+### What "only adds" does not cover
+
+- **A name that holds another file** must be read again, or a file that moved onto it is lost. But that takes the earlier file out, which is a removal. If that file was rotated away during
+  the sweep, into a folder that was already swept, it moved once and is gone. So a file that was made after the sweep began replaces nothing. If an older file may have taken the name
+  after that time, a final sweep follows, which leaves such names alone. One case is left: a file moves onto an existing name during the first sweep, an older file takes its own name, and both it
+  and its new folder change again during the final sweep. Sweeping until nothing changes would close that, and would never end on a busy host.
+- **A folder that replaced another** is merged with it. Replacing it would give a cleaner tree after a deployment, and would lose what had moved out. A folder on another mount than the walk saw is left alone,
+  since after an unmount the files under the mount point would replace the disk's.
+- **Half a copy.** `mv` between disks may be copying when the walk passes, and finish before the walk reaches the original. The target's folder does not change again. Reading every file that has
+  grown would read each log and database twice. So this applies to a file that is under a day old and new since the last backup. It is read again if its time went back, or if it grew and a folder on another disk changed
+  during the walk. That is what remains of the old guesses. A wrong yes now costs one file.
+- **Cached listings.** On NFS and SMB the sweep asks with `AT_STATX_FORCE_SYNC`. That has not been tried against a real server. sshfs keeps a cache of its own for 20 s, which no call bypasses, so folders on FUSE and
+  unknown file systems are marked partial, and `--delete` leaves them alone.
+- **btrfs** lists only the entries that a folder had when it was opened, and a rename over a name makes a new entry. A name that is replaced all the time could miss the walk and the sweep.
+  inotify used to catch those, one folder at a time, where it was available. A seek renews the limit, so the end of a changed folder is now read again, up to 32 times. With three names of 500
+  replaced in a loop, the first listing lacked one without that, and 200 listings were whole with even one more reading.
+
+### Cost
+
+Processor seconds of a backup of unchanged files, on 8 cores, as the median and range of 7 runs. "Busy" renames 100 files a second into 20 folders, or into the one. The machine was loaded by other work, so wall times say little.
+
+| Source | Design | Quiet | Busy | Ratio |
+|---|---|---|---|---|
+| 400,000 files in 20,000 folders | Repeated walks | 2.53 (2.27-2.64) | 5.91 (5.52-6.49) | 2.34 |
+| | Sweep, first version | 2.60 (2.35-3.06) | 2.82 (2.66-3.22) | 1.08 |
+| | The same † | 2.87 (2.45-3.23) | 2.99 (2.73-3.29) | 1.04 |
+| | Sweep † | 3.08 (2.74-3.24) | 3.17 (2.84-3.56) | 1.03 |
+| 300,000 files in one folder | Repeated walks | 1.95 (1.68-2.20) | 6.32 (5.84-6.88) | 3.2 |
+| | Sweep, first version | 1.80 (1.57-1.98) | 5.95 (5.65-6.08) | 3.3 |
+| | Sweep † | 2.13 (1.90-2.29) | 3.96 (3.71-4.37) | 1.9 |
+
+† The quiet backup also has a few new files to save, which came before it began. It then loads the index of inodes, as the busy one does.
+
+The first version lacked the rule about files made during the sweep, so one state file that was replaced all the time caused the final sweep in every backup.
+The sweep costs in proportion to the entries of the changed folders, since each needs a `stat`. A host whose files all lie in one busy folder therefore pays nearly twice for the looking, though not for the reading.
+The inode numbers in a listing would be cheaper, but ext4 gives a new file the number of the one that was just deleted. No run took over 196 MB.
+
+## 2. Times count only where they are known to
+
+The list is now of the file systems that keep times, so an unknown one costs reading and never an edit. An overlay does not say what is beneath it, so it is read every time. That also ends the
+`fdatasync` of each fresh file there: 5,000 files caused about 1,900 flushes, and now none. A backup inside a container reads more than before, unless it has `--trust-times`.
+
+## 3. A changing file is read once more
+
+The allowance is 256 MiB and 4% of the bytes read so far, for the whole backup. A limit for each file would let a thousand busy tables double the night. A SQLite database of about 100 MB that took
+one transaction in each of three backups was torn in all three, and is now whole in all three.
+
+## 4. What cannot be read is carried forward
+
+Retention used to work out which old snapshot still had an unreadable folder, and lost the trail at a rename. The host knows more: it has the inode, and can copy the base's entry.
+
+- The old folder that serves for deltas may only resemble the new one, as `day-1` does `day-2`. Nothing is carried from such a folder.
+- The host cannot send what it cannot read. If the site has lost a chunk of a carried entry, that entry is left out, or no backup would ever commit.
+- An import carries nothing, since its base may be from a later date.
+- Where the base may have something that cannot be carried, as after a rename with a lost cache, the snapshot counts it as dropped, and retention keeps the one before.
+
+## Left out by default
+
+proc is recognised by its type, also when it is named as a source, because `backup /*` names it. A recovery kit is recognised by its root key, and not by a marker, so that existing kits are too.
+Only the kit's own three entries are left out, since `init --out .` may have put them into a home folder.
