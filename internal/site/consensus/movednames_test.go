@@ -10,10 +10,12 @@ import (
 )
 
 func TestOldMachinesKeepTheirDataIfTheirAddressesLeadToTheNewOnes(t *testing.T) {
-	virtual.Test(t, testOldMachinesKeepTheirDataIfTheirAddressesLeadToTheNewOnes)
+	for name, rebuild := range map[string]int64{"with new folders": 1, "with the same folders": 0} {
+		t.Run(name, func(t *testing.T) { virtual.Test(t, func(t *testing.T) { testMovedNames(t, rebuild) }) })
+	}
 }
 
-func testOldMachinesKeepTheirDataIfTheirAddressesLeadToTheNewOnes(t *testing.T) {
+func testMovedNames(t *testing.T, rebuild int64) {
 	var rebuilt int64
 	var old []consensus.Config
 	o := options(t, 3)
@@ -30,7 +32,7 @@ func testOldMachinesKeepTheirDataIfTheirAddressesLeadToTheNewOnes(t *testing.T) 
 		old[i].FS = s.CopyDisk(i)
 		s.Wipe(i)
 	}
-	rebuilt = 1
+	rebuilt = rebuild
 	s.Restart(0, 1, 2)
 
 	for _, cfg := range old {
@@ -42,7 +44,7 @@ func testOldMachinesKeepTheirDataIfTheirAddressesLeadToTheNewOnes(t *testing.T) 
 		}
 		t.Cleanup(func() { _ = g.Close() })
 		s.Eventually("the verdict", func() bool {
-			return g.Err() != nil || strings.Contains(g.Blocked(), "keeps its data") ||
+			return g.Err() != nil || strings.Contains(g.Blocked(), "keeps its data") || rebuild == 0 && strings.Contains(g.Blocked(), "another run") ||
 				s.Leader().Name == cfg.Self.Name // A node never calls its own address.
 		})
 		if g.Err() != nil {

@@ -302,7 +302,7 @@ func (p *peers) serveHello(_ context.Context, h *hello) (*hello, error) {
 	self.Disowns = p.disowns(&self, h)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if self.Disowns {
+	if self.Disowns || self.Stage.serves() && h.ofAnotherLife(membership{Lineage: self.Lineage}) {
 		p.noteOld(h)
 	}
 	if h.Addr == self.Addr || self.Disowns {

@@ -117,19 +117,19 @@ func leftBehind(successors []string) string {
 		": start its other old machines, so that the sites copy what only they have, or give this node a folder from meshvault kit rebuild-site"
 }
 
-// oldMachine is the last word from a node that this one disowns.
+// oldMachine is the last word from a node that this one disowns, or that has another lineage's data.
 type oldMachine struct {
 	hello
 	at time.Time
 }
 
-// noteOld records a word from a node that this one disowns. The caller holds mu.
+// noteOld records an oldMachine. The caller holds mu.
 func (p *peers) noteOld(h *hello) {
 	maps.DeleteFunc(p.old, func(_ uint64, m oldMachine) bool { return time.Since(m.at) > visitorMemory })
 	p.old[h.Disk] = oldMachine{*h, time.Now()}
 }
 
-// oldMachines returns the nodes that this one disowns, and has lately heard.
+// oldMachines returns those that were lately heard.
 func (p *peers) oldMachines() (all []hello) {
 	p.mu.RLock()
 	defer p.mu.RUnlock()
@@ -144,7 +144,10 @@ func (p *peers) oldMachines() (all []hello) {
 // OldMachines returns the names of the machines from before the site's rebuild that this node has lately heard.
 func (g *Group) OldMachines() (names []string) {
 	for _, h := range g.peers.oldMachines() {
-		names = append(names, h.Name)
+		// One with a folder of this rebuild is only an old disk, unless another machine runs under its name.
+		if m, known := g.membership().byName(h.Name); h.Rebuilt < g.cfg.Rebuilt || known && m.ID != h.Disk && g.up(m) {
+			names = append(names, h.Name)
+		}
 	}
 	return distinct(names)
 }
