@@ -121,6 +121,7 @@ func (n *node) wire() error {
 		status.Storage(upkeep),
 		report.Growth(group),
 		status.Catalog(group, cat, links, trash),
+		status.Unexplained(parts.Unexplained),
 		status.Room(chunks),
 		status.Replication(replicator.Report),
 		status.Collection(collector, verifier),

@@ -6,6 +6,7 @@ package expiry
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -28,7 +29,9 @@ type Config struct {
 	Mux    *rpc.Mux
 	// Trash is how long this site lets an expired snapshot be undeleted.
 	Trash time.Duration
-	Log   *slog.Logger
+	// Unexplained, if set, says which shards hold backups that no catalog knows, or returns "".
+	Unexplained func(context.Context) string
+	Log         *slog.Logger
 }
 
 // Expiry is one node's part.

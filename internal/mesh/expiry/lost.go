@@ -1,6 +1,7 @@
 package expiry
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -32,6 +33,9 @@ func (e *Expiry) lost(ctx context.Context, req *api.LostRequest) (*api.LostRespo
 		var err error
 		if counted, err = e.survey(ctx, resp); err != nil {
 			return nil, err
+		}
+		if e.config.Unexplained != nil {
+			resp.Doubt = cmp.Or(e.config.Unexplained(ctx), resp.Doubt)
 		}
 	}
 	return resp, e.config.Group.Read(ctx, func(r kv.Reader) error {

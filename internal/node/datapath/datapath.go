@@ -65,12 +65,14 @@ type Parts struct {
 	Replicator *replicate.Replicator
 	Expiry     *expiry.Expiry
 	Detector   *detect.Detector
+
+	catalog *catalog.Catalog
 }
 
 // Open builds the parts, from the bottom up. None waits for the site to form. The caller must close the Store.
 func Open(cfg Config) (*Parts, error) {
 	cat, group, mux, client, log := cfg.Catalog, cfg.Store.Group, cfg.Store.Mux, cfg.Store.Client, cfg.Log
-	p := &Parts{}
+	p := &Parts{catalog: cat}
 	p.Gossip = gossip.New(gossip.Config{
 		Catalog: cat, Group: group, Mux: mux, Client: client, Creds: cfg.Credentials, Log: log,
 		AlonePatience: cfg.AlonePatience, HadPeers: cfg.HadPeers,
@@ -92,7 +94,7 @@ func Open(cfg Config) (*Parts, error) {
 		Mux: mux, Client: client, Credentials: cfg.Credentials, Log: log,
 	})
 	p.Detector = detect.New(detect.Config{Group: group, Catalog: cat, Nodes: chunks.Nodes(), Chunks: chunks, Log: log})
-	p.Expiry = expiry.New(expiry.Config{Catalog: cat, Group: group, Gossip: p.Gossip, Mux: mux, Trash: cfg.Trash, Log: log})
+	p.Expiry = expiry.New(expiry.Config{Catalog: cat, Group: group, Gossip: p.Gossip, Mux: mux, Trash: cfg.Trash, Unexplained: p.unexplainedNow, Log: log})
 	return p, nil
 }
 

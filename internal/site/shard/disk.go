@@ -208,24 +208,9 @@ func FindVolumes(files vfs.FS, disks []string) string {
 			return path
 		}
 		for _, label := range labels {
-			if found := otherLineage(files, files.PathJoin(path, label), ""); strings.HasPrefix(label, labelPrefix) && found != "" {
+			if found := firstFolder(otherLineages(files, files.PathJoin(path, label), "")); strings.HasPrefix(label, labelPrefix) && found != "" {
 				return found
 			}
-		}
-	}
-	return ""
-}
-
-// otherLineage returns a folder in parent that is not empty, and is not own, or "".
-func otherLineage(files vfs.FS, parent, own string) string {
-	lineages, _ := files.List(parent)
-	for _, name := range lineages {
-		dir := files.PathJoin(parent, name)
-		if dir == own {
-			continue
-		}
-		if volumes, _ := files.List(dir); len(volumes) > 0 {
-			return dir
 		}
 	}
 	return ""
@@ -273,6 +258,8 @@ type DiskStatus struct {
 	Spindle bool
 	// Unneeded says of a disk that is away that no pack has a shard on it any more, so that its return would mend nothing.
 	Unneeded bool
+	// Earlier has, by lineage, the folders with shards from the site's other lineages.
+	Earlier map[uint64]string `cbor:",omitempty" json:"-"`
 }
 
 // Disks describes each disk.
@@ -286,11 +273,12 @@ func (s *Store) Disks() (status []DiskStatus) {
 		if problem == "" && d.legacy.exist.Load() && d.legacy.unclaimed.Load() {
 			problem = "it holds shards of the first release that the site does not know, which are kept but not used; if no data is missing, delete its folders 00 to 3f"
 		}
-		if others := s.otherLineages(d); problem == "" && others != "" {
+		earlier := s.earlierOn(d)
+		if others := firstFolder(earlier); problem == "" && others != "" {
 			problem = fmt.Sprintf("%s holds shards from an earlier life of the site, which are kept but not used; "+
-				"only that life's data folders can read them, so if those are gone for good, delete it to get the room back", others)
+				"if you miss no backup from that time, delete it to get the room back", others)
 		}
-		status = append(status, DiskStatus{Path: d.path, State: state, Problem: problem, Used: d.used(), Free: rooms[d].free, Spindle: d.queue.slow(), Unneeded: d.unneeded.Load()})
+		status = append(status, DiskStatus{Path: d.path, State: state, Problem: problem, Used: d.used(), Free: rooms[d].free, Spindle: d.queue.slow(), Unneeded: d.unneeded.Load(), Earlier: earlier})
 	}
 	if s.flashLimit.Load() > 0 {
 		state, problem := s.flash.state()
@@ -301,9 +289,3 @@ func (s *Store) Disks() (status []DiskStatus) {
 }
 
 func (d *disk) used() int64 { return d.live.Load() + d.legacy.used() }
-
-func (s *Store) otherLineages(d *disk) string {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.earlier[d]
-}

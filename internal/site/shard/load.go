@@ -151,6 +151,9 @@ func (s *Store) look(d *disk, thorough bool) error {
 	was := *d.condition.Load()
 	there := s.probe(d)
 	if now := d.condition.Load(); !thorough && now.state == was.state && now.folder == was.folder {
+		if there && len(s.earlierOn(d)) > 0 {
+			s.noteEarlier(d) // An operator may have deleted them.
+		}
 		return nil
 	}
 	if was.state != Working && there && !d.flash {
@@ -212,13 +215,6 @@ func (s *Store) relist(d *disk, there bool) func(context.Context) error {
 		}
 		return nil
 	}
-}
-
-func (s *Store) noteEarlier(d *disk) {
-	found := otherLineage(d.fs, s.fs.PathDir(d.dir), d.dir)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.earlier[d] = found
 }
 
 // attach notes that a volume's file is on d. It returns the volume if that must be scanned.

@@ -92,8 +92,8 @@ type Store struct {
 	moved bool
 	// noHoles has the disks whose file systems can't punch holes.
 	noHoles map[*disk]bool
-	// earlier has, for some disks, the folder of another lineage.
-	earlier map[*disk]string
+	// earlier has, for each disk, the folders of other lineages.
+	earlier map[*disk]map[uint64]string
 }
 
 // Open finds the node's disks. It refuses one that is another node's. The store
@@ -104,7 +104,7 @@ func Open(cfg Config) (*Store, error) {
 		cfg: cfg, fs: cfg.FS, log: cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
 		loaded: make(chan struct{}), toCache: make(chan cacheable, cacheBacklog), wake: make(chan struct{}, 1),
 		wakeTidy: make(chan struct{}, 1), reclaiming: make(chan struct{}, 1),
-		volumes: map[uint64]*volume{}, doubts: map[*volume]bool{}, noHoles: map[*disk]bool{}, earlier: map[*disk]string{},
+		volumes: map[uint64]*volume{}, doubts: map[*volume]bool{}, noHoles: map[*disk]bool{}, earlier: map[*disk]map[uint64]string{},
 	}
 	s.windows.held, s.staging.held = map[place]*window{}, map[Name]staged{}
 	s.flash = s.newDisk(s.fs.PathJoin(cfg.Dir, flashDir))

@@ -1,0 +1,47 @@
+package shard
+
+import (
+	"maps"
+	"slices"
+	"strconv"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// otherLineages returns, by lineage, the folders in parent that are not empty, and are not own.
+func otherLineages(files vfs.FS, parent, own string) map[uint64]string {
+	found := map[uint64]string{}
+	names, _ := files.List(parent)
+	for _, name := range names {
+		dir := files.PathJoin(parent, name)
+		lineage, err := strconv.ParseUint(name, 16, 64)
+		if dir == own || err != nil {
+			continue
+		}
+		if volumes, _ := files.List(dir); len(volumes) > 0 {
+			found[lineage] = dir
+		}
+	}
+	return found
+}
+
+// firstFolder returns the first of some folders, or "".
+func firstFolder(folders map[uint64]string) string {
+	if len(folders) == 0 {
+		return ""
+	}
+	return slices.Min(slices.Collect(maps.Values(folders)))
+}
+
+func (s *Store) noteEarlier(d *disk) {
+	found := otherLineages(d.fs, s.fs.PathDir(d.dir), d.dir)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.earlier[d] = found
+}
+
+func (s *Store) earlierOn(d *disk) map[uint64]string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.earlier[d]
+}

@@ -1,0 +1,54 @@
+//go:build linux
+
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/meshvault/meshvault/test/lab/mesh"
+)
+
+func TestShardsThatNoCatalogExplainsAreKeptAndReported(t *testing.T) {
+	w := startDisks(t, mesh.Config{Sites: 2, Nodes: 3, Disks: 1})
+	a, b := w.Sites[0], w.Sites[1]
+	w.change(20 << 20)
+	w.backup(a, "--wait-for", "all")
+	var volumes []string
+	w.eventually("the shards to reach the disks", func() bool {
+		volumes, _ = filepath.Glob(filepath.Join(a.Nodes[0].Disks[0], "*", "*", "*.vol"))
+		return len(volumes) > 0
+	})
+
+	// While another site knows what was in them, they are no problem.
+	w.destroy(a.Nodes...)
+	w.heal(a)
+	w.verify(a)
+
+	w.destroy(slices.Concat(a.Nodes, b.Nodes)...)
+	var folders []string
+	for _, n := range a.Nodes {
+		found, _ := filepath.Glob(filepath.Join(n.Disks[0], "*", strings.Repeat("[0-9a-f]", 16)))
+		folders = append(folders, found...)
+	}
+	w.launch(a, b)
+	w.awaitProblem(a, "no site has the catalog")
+	said := w.anywhere(a, "site", "lost", "--site", a.Name)
+	if text := string(said.Stdout) + string(said.Stderr); strings.Contains(text, "No snapshot is lost") || !strings.Contains(text, "no site has the catalog") {
+		t.Errorf("site lost said %q", text)
+	}
+	w.run(a, "gc")
+	for _, volume := range volumes {
+		if _, err := os.Stat(volume); err != nil {
+			t.Error(err)
+		}
+	}
+
+	for _, folder := range folders {
+		w.check(os.RemoveAll(folder))
+	}
+	w.heal(a)
+}
