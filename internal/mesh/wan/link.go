@@ -16,7 +16,7 @@ import (
 
 // Link is one node's way to another site. It is safe for concurrent use.
 type Link struct {
-	// ToOldMachines makes this a link to the site's old machines, which any other link passes over. Set it before Run.
+	// ToOldMachines makes this a link to the site's old machines, and not to its present ones. Set it before Run.
 	ToOldMachines bool
 
 	// Probes, small calls and bulk have connections of their own, so that none queues behind the next.

@@ -156,7 +156,7 @@ func (l *Link) accepts(ctx context.Context, addr string, patience time.Duration)
 	return l.probes.Accepts(ctx, addr)
 }
 
-var errOldMachine = errors.New("the address leads to one of the site's old machines")
+var errOtherMachines = errors.New("the address leads to the site's other machines")
 
 // probe pings a node. One that does not answer in time is alive all the same if its bulk is still arriving.
 func (l *Link) probe(ctx context.Context, addr string) (s sample, alive bool, err error) {
@@ -165,9 +165,9 @@ func (l *Link) probe(ctx context.Context, addr string) (s sample, alive bool, er
 	timeout := l.patience.timeout(began)
 	l.mu.Unlock()
 	s, err = ping(ctx, l.probes, addr, timeout)
-	if s.superseded && !l.ToOldMachines {
+	if err == nil && s.superseded != l.ToOldMachines {
 		l.hangUp() // A new connection looks the name up again.
-		return s, false, errOldMachine
+		return s, false, errOtherMachines
 	}
 	took := time.Since(began)
 	if alive = err == nil || took >= timeout && l.bulk.quiet(addr) < timeout/2; alive {

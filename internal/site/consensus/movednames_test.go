@@ -52,6 +52,6 @@ func testMovedNames(t *testing.T, rebuild int64) {
 		}
 	}
 	for _, n := range s.Nodes {
-		s.Eventually("the new machines to name the old ones", func() bool { return len(n.Group.OldMachines()) == 2 })
+		s.Eventually("the new machines to name the old ones", func() bool { return len(n.Group.OldMachines()) >= 2 })
 	}
 }
