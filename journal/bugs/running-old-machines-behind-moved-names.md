@@ -15,8 +15,6 @@ After a cut of 80 s, it was the old machines' backups that were not copied. A ho
 **Cause:** [The fix for moved names](old-machines-behind-moved-names-drop-data.md) covers machines that start and ask to join. Running ones keep their open connections to each other, so they keep their leader, and they can call the other sites.
 `Succession` in `internal/snapshots/catalog/machines.go` sees a later rebuild, but at the machines' own addresses. So `replaced` is false, and both sets sign for the site. It seems that the other site then fetches over a connection to the old machines which has outlived the cut; that part was not traced.
 
-**How to avoid it:** Give the new machines names of their own, or stop the old ones before their link returns.
+**Fix:** [No address decides](../lineage.md).
 
-**Smallest fix:** Record the site's lineage with the rebuild's addresses in `rebuiltTopic`. Machines with an earlier number and another lineage then stand down whatever their addresses are, and refuse other sites' calls.
-
-**Test:** `test/known/run operator/running-old-machines-behind-moved-names`
+**Test:** `TestWhichMachinesAreTheSite` and `TestALinkTellsOldMachinesFromPresentOnesAtOneAddress`.

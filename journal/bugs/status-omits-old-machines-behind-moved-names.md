@@ -10,6 +10,6 @@
 
 **Cause:** `checkAddress` in `internal/site/consensus/join.go` gives its advice to the caller, and the leader keeps no note of the refusal.
 
-**Fix:** None yet. Remember such refusals for some minutes, and make them a warning of `status`.
+**Fix:** Each node remembers the old machines that call it, and `status` warns of them. See [Which machines are the site](../lineage.md).
 
-**Test:** `test/known/operator/status-omits-old-machines-behind-moved-names.py`.
+**Test:** `TestOldMachinesKeepTheirDataIfTheirAddressesLeadToTheNewOnes`.

@@ -2,7 +2,7 @@
 
 **Kind:** wrong answer
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** Reading the fix for [a site that was cut off](wiped-site-with-first-start-says-healthy.md).
 
@@ -22,6 +22,6 @@ The only traces of the second run's past are on the disks of s0, which is stoppe
 The changelog of 81cd221 promises healthy for the first run, and scripts wait for it. Not healthy for the second would break that promise, and have each first site need `site is-new`.
 The fault ends at the first contact, or when someone who knew the site runs `status`.
 
-**How to avoid it:** Delete `first-start` from copies of a node's folder, or write the folders with `kit rebuild-site`.
+**Fix:** That promise was [given up](../lineage.md#a-new-site-or-a-wiped-one), and the file with it.
 
-**Test:** `test/known/operator/wiped-site-passes-for-new.py`
+**Test:** `TestAWipedSiteIsRebuildingWhileTheOthersAreStopped`.

@@ -1,0 +1,56 @@
+# Which machines are the site
+
+## The problem
+
+A rebuilt site keeps its name and its key, so its old machines can still sign for it. They were told from the new ones by their addresses: in the catalog by which share of the rebuild's addresses was up, and inside a site by checksums of names and addresses. Each new case added a clause.
+
+DNS names that move give both sets the same addresses. In [one run](bugs/running-old-machines-behind-moved-names.md) the other site then copied none of three new backups, and called all three lost. In [another](bugs/status-omits-old-machines-behind-moved-names.md) the old machines waited with the only copy, and nothing said so.
+
+## The rule
+
+Three recorded facts decide. The *number* of a rebuild comes from the kit, and is in `node.toml`. The *lineage* is drawn when a site forms on empty disks. Each data folder has a disk ID.
+
+- **Between sites** (`catalog.Succession`), the highest number is the site. A set has the highest number of any of its members, and stores it. With equal numbers, a set that starts records its lineage, and which start of another lineage it replaces. A set that finds its own start there stands down, until it gets a higher number.
+- **Inside a site** (`consensus.Config.disowns`), a node with a lower number is old if its data is of another lineage, or if the rebuild wrote a folder for its name and it is not the member's disk.
+- **On a link**, each ping says whether the machine has stood down. A link to the site passes over those that have, and a link to old machines over those that have not.
+
+Addresses only say where to call. One comparison is left in `serveJoin`, for a node whose name is at another address and whose rebuild has no number. It can only make a node keep its data.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Incarnations: a new key and certificates for each rebuild, and the old one retired | Not built. Members, claims and releases are keyed by the site's name, so each table and all issued credentials would need a migration. A site that is wiped and restarted from the same folders would still need another rule. |
+| Another lineage always stands down for the newer one | Not built. Data folders that were only not mounted come back as the older lineage, and the site would then refuse backups with no other machines left. Hence "the last to start". |
+| Lineage without the number | Not built. It misses a rebuild that keeps some disks. |
+| The catalog's rule, and a new link when a site's machines change | Built, in "Tell a site's old machines from its new ones by what is recorded". No backup was called lost any more, but still 0 of 3 were copied. |
+| The same, and the flag in the ping | 3 of 3, in both runs. |
+
+**Wrong guesses.** I expected a new connection to reach the new machines. A resolver caches, for five seconds in Go, so the new link went to the old ones and stayed. I then checked the flag only on links to a site. Rehearsing the manual's hand-over showed the mirror image: the link to the old machines was made while their names still led to the new ones, and nothing was copied in 60 s. The new link on a change of machines stays, since a link has several connections and only one is pinged.
+
+**Costs.** A node that a rebuild names can't form the site with its earlier folder, even at the same address. A site that is put back wholly on folders from before a rebuild stands down, as old machines would, until `kit rebuild-site` is run again. If two sets run on the same folders and both restart while apart, either may win. No data is given up in any of these.
+
+## A new site, or a wiped one
+
+The two [look the same](bugs/wiped-site-passes-for-new.md). A file in the node's folder used to settle it, with guards for its age, for refused connections, for other versions and for what a client remembered. All that is gone. An empty founder is rebuilding until it has heard from all the others, or has another's whole catalog with no past of its own in it, or an operator runs `site is-new`.
+
+Two empty sites that meet do not vouch for each other, since a third may have everything. A first site that starts alone needs one command. A site that knows of no other waits four seconds for a call, new or not.
+
+## Shards that no catalog explains
+
+If every site lost its data folders, all were healthy with no snapshots. A disk's folder of shards is named after its lineage, and the catalog now records each lineage. So a site that holds shards of an unrecorded one knows that a history is missing. Calling any old shards a problem was not an option: a site that is rebuilt on its old disks must become healthy.
+
+Earlier releases recorded no lineage, so a catalog that goes back to one is marked, and counts as explaining all.
+
+## Healthy without the newest snapshot
+
+The script for [this bug](bugs/rebuilt-site-healthy-without-newest.md) failed again on a busy machine. I added a timeline and ran it on the unchanged program.
+
+| Load | Failed |
+|---|---|
+| Five copies on two cores | 1 of 10 |
+| Six copies on one core | 6 of 6 |
+
+In all seven, the rebuild had ended before the missing backups *began*, by 1.3 s or more. The script makes each backup while it expects the last to be on its way, and never checks that the site is still rebuilding. Under load a backup took longer than the fetch. In the first failure, two snapshots arrived half a second apart. The site then lagged like any whole site. So the script is at fault.
+
+The timelines showed a real gap beside it: twice the site turned healthy under a second before a backup was confirmed, and a record can be that long on a full link. A site now asks the members in contact for their newest records before it ends a rebuild. `TestARebuildDoesNotEndWhileARecordIsOnItsWay` fails without that.
