@@ -82,6 +82,8 @@ type snapshotJSON struct {
 	Changed     uint64   `json:"changed"`
 	Shrunken    bool     `json:"shrunken"`
 	Rewritten   bool     `json:"rewritten"`
+	// LastGood are the snapshots beside which it is one of those.
+	LastGood []record.ID `json:"last_good,omitempty"`
 	// Pending means that Shrunken and Rewritten are not yet known.
 	Pending bool `json:"verdict_pending"`
 	Head    bool `json:"head"`
@@ -96,7 +98,7 @@ func describeSnapshot(info *api.SnapshotInfo) *snapshotJSON {
 		Parents: append([]record.ID{}, s.Parents...), Sites: append([]string{}, info.Sites...),
 		Paths: []string{}, Tags: append([]string{}, s.Tags...),
 		Files: s.Files, Bytes: s.Bytes, Omitted: s.Omitted, Changed: s.Changed,
-		Shrunken: info.Verdict.Shrunken(), Rewritten: info.Verdict.Rewritten(), Pending: info.Verdict.Pending(),
+		Shrunken: info.Verdict.Shrunken(), Rewritten: info.Verdict.Rewritten(), LastGood: info.Verdict.LastGood(), Pending: info.Verdict.Pending(),
 		Head: info.Head, Sibling: info.Sibling, Held: info.Held,
 	}
 	for _, path := range s.Paths {

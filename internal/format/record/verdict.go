@@ -22,7 +22,7 @@ type Verdict struct {
 	// Judged is false while the verdict is pending. The other fields are then zero.
 	Judged bool  `cbor:"1,keyasint,omitempty"`
 	Flaws  Flaws `cbor:"2,keyasint,omitempty"`
-	// Compared are the snapshots that came just before this one. It was compared with them, and with their Keeps.
+	// Compared are the job's snapshots that came just before this one. It was compared with them, and with their Keeps.
 	Compared []ID `cbor:"3,keyasint,omitempty"`
 	// Keeps are the last good snapshots from before a sudden loss, in order of ID.
 	// No policy expires them while this snapshot is the newest judged one of its job, on any branch.
@@ -31,8 +31,9 @@ type Verdict struct {
 	Follows int64 `cbor:"5,keyasint,omitempty"`
 	// Backups counts the job's earlier backups.
 	Backups uint32 `cbor:"6,keyasint,omitempty"`
-	// Renewed has the percentage of the content that each of the job's latest backups changed, this one first. Zeros at its end are left out.
-	Renewed []byte `cbor:"7,keyasint,omitempty"`
+	// Renewed has the percentage of the bytes, and of the files, that each of the job's latest backups
+	// changed, this one first. Zeros at the end are left out.
+	Renewed [2][]byte `cbor:"7,keyasint"`
 }
 
 // Kept names an earlier snapshot with content that the judged one has lost.
@@ -60,10 +61,20 @@ func (v Verdict) Shrunken() bool { return v.Flaws&Shrunken != 0 }
 // Rewritten reports whether the verdict has that flaw.
 func (v Verdict) Rewritten() bool { return v.Flaws&Rewritten != 0 }
 
+// LastGood returns the kept snapshots beside which this one has a flaw.
+func (v Verdict) LastGood() (ids []ID) {
+	for _, k := range v.Keeps {
+		if k.Flaws != 0 {
+			ids = append(ids, k.ID)
+		}
+	}
+	return ids
+}
+
 // Merge joins two verdicts on one snapshot: the result has every flaw, and keeps every snapshot, that either does.
 // Neither the order of merges nor a repeated one changes it.
 func (v Verdict) Merge(other Verdict) Verdict {
-	if cmp.Or(cmp.Compare(other.Backups, v.Backups), bytes.Compare(other.Renewed, v.Renewed)) > 0 {
+	if cmp.Or(cmp.Compare(other.Backups, v.Backups), slices.CompareFunc(other.Renewed[:], v.Renewed[:], bytes.Compare)) > 0 {
 		v.Backups, v.Renewed = other.Backups, other.Renewed
 	}
 	v.Judged, v.Flaws, v.Follows = v.Judged || other.Judged, v.Flaws|other.Flaws, max(v.Follows, other.Follows)

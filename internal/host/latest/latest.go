@@ -273,4 +273,7 @@ func (all replies) explain(best *reply, notify func(string, ...any)) {
 	if best.Listed.Verdict.Rewritten() {
 		notify("warning: nearly all of its content was suddenly rewritten, as by ransomware; an earlier snapshot may be the one that you want")
 	}
+	for _, id := range best.Listed.Verdict.LastGood() {
+		notify("%s is the last snapshot from before that change", id.Short())
+	}
 }

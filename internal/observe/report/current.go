@@ -120,7 +120,7 @@ func ranBefore(e *catalog.Entry) bool {
 	if old := e.Snapshot.Old(); old != nil {
 		return old.Turnover > 1
 	}
-	return e.Verdict.Backups > 0
+	return len(e.Verdict.Compared) > 0
 }
 
 // takesIn reports whether s has all the paths of old, as when a wildcard has come to match one more name.

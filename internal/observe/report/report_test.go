@@ -194,7 +194,7 @@ func stopOneOfTwoJobs(t *testing.T, old bool) {
 			}))
 		}
 		snapshot := record.Snapshot{Paths: paths, MadeBy: record.JobOf(paths), Parents: parents}
-		return s.commitAs(host, age, snapshot, record.Verdict{Judged: true, Backups: uint32(earlier)})
+		return s.commitAs(host, age, snapshot, record.Verdict{Judged: true, Compared: make([]record.ID, min(1, earlier))})
 	}
 	// Only the last snapshot of each job is left, and the others have been freed.
 	run("stopped", 0, "/etc", 9, run("stopped", 4*day, "/db", 5))

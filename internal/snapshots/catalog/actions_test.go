@@ -71,7 +71,7 @@ func (w *world) judge(s *site, chance float64) {
 	for _, id := range s.Unjudged(s.disk) {
 		if own := s.Site[0]; w.Float64() < chance {
 			batch = append(batch, record.Judgement{ID: id, Verdict: record.Verdict{
-				Judged: true, Flaws: record.Flaws(own % 3), Keeps: []record.Kept{{ID: record.ID{own}}}, Renewed: []byte{own},
+				Judged: true, Flaws: record.Flaws(own % 3), Keeps: []record.Kept{{ID: record.ID{own}}}, Renewed: [2][]byte{{own}},
 			}})
 		}
 	}

@@ -11,7 +11,7 @@ import (
 func TestAVerdictReachesNewAndRebuiltSitesAfterACheckpoint(t *testing.T) {
 	for _, undeleted := range []bool{false, true} {
 		w := newWorld(1, 0, "a", "b", "c")
-		a, want := w.sites[0], record.Verdict{Judged: true, Flaws: record.Rewritten, Keeps: []record.Kept{{ID: record.ID{1}}}}
+		a, want := w.sites[0], record.Verdict{Judged: true, Flaws: record.Rewritten, Keeps: []record.Kept{{ID: record.ID{1}}}, Renewed: [2][]byte{{1}, {2}}}
 		var id record.ID
 		err := w.try(func() {
 			w.heal()

@@ -90,6 +90,12 @@ func TestASuddenLossKeepsTheLastGoodSnapshot(t *testing.T) {
 			return join(folder(prose, n, 0, 200+n), tree{"/d/db": large(map[bool]content{false: prose, true: noise}[n >= 2], 0)})
 		}},
 		"beside-a-large-file": {"..rr", from(2, join(docs, tree{"/vm": large(noise, 0)}), join(ruined(20), tree{"/vm": large(noise, 0)}))},
-		"rotating-photos":     {".+..rrrr", func(n int) tree { return folder(noise, n/4, 7*n, 7*n+21) }},
+		"with-notes-beside-a-dump": {".+..rr", func(n int) tree {
+			return join(tree{"/dump": large(noise, n)}, from(4, docs, join(ruined(20), letters("/d/note%d", 0, 20)))(n))
+		}},
+		"photos-beside-a-queue": {".+..rr", func(n int) tree { return join(folder(prose, 0, 100*n, 100*n+100), tree{"/film": large(noise, n/4)}) }},
+		"a-tenth":               {"..++++++", from(2, docs, join(docs, ruined(2)))},
+		"partly-restored":       {"..rr+", func(n int) tree { return join(docs, ruined([]int{0, 0, 20, 14, 6}[n])) }},
+		"rotating-photos":       {".+..rrrr", func(n int) tree { return folder(noise, n/4, 7*n, 7*n+21) }},
 	})
 }

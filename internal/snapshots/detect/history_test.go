@@ -52,6 +52,26 @@ func TestAFlaggedHostKeepsItsLastSnapshotBeforeAnotherLoss(t *testing.T) {
 	}
 }
 
+func TestADiskThatIsBackUndoesNoAttackOnTheRest(t *testing.T) {
+	s, disk, docs, ruined := newSite(t), letters("/disk/%d", 0, 200), folder(prose, 0, 0, 10), folder(noise, 9, 0, 10)
+	for _, files := range []tree{join(disk, docs), docs, docs, ruined, join(disk, ruined)} {
+		s.backup(files)
+	}
+	s.expect("the rest", ".ssbr", 2)
+}
+
+func TestAWeeklyDumpIsUsualOnceTwoChangesAreAccepted(t *testing.T) {
+	s := newSite(t)
+	for n := range 40 {
+		if s.backup(folder(noise, n/7, 0, 20)); n == 15 {
+			if err := s.cat.Forget(s.tx, s.ids[:14]...); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	s.expect("weekly", "......."+strings.Repeat("r", 9)+strings.Repeat(".", 24))
+}
+
 func daysAgo(days int) func(*record.Snapshot) {
 	return func(s *record.Snapshot) { s.Time, s.Imported = today.AddDate(0, 0, -days), true }
 }
@@ -151,6 +171,9 @@ func TestANewNameUnderAWildcardHidesNoRewrite(t *testing.T) {
 				paths := slices.Sorted(maps.Keys(files))
 				files[dir] = manifesttest.Dir().With(func(e *manifest.Entry) { e.Partial = true })
 				s.backup(files, naming(paths...))
+			}
+			if name == "other-names" && len(s.last.Compared) > 0 {
+				t.Error("a job's first snapshot names one before it")
 			}
 			if s.marks != c.want || c.good >= 0 && !slices.Contains(s.kept(), c.good) {
 				t.Errorf("%s in %.3s: the nights are taken for %s and keep %v, want %s and %d", name, dir, s.marks, s.kept(), c.want, c.good)

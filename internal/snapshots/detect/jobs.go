@@ -42,8 +42,8 @@ func (t trees) continues(ctx context.Context, was, now *record.Snapshot) (bool, 
 	if float64(shared) >= enough || float64(shared+renamed) < enough {
 		return float64(shared) >= enough, nil
 	}
-	l, err := t.measure(ctx, was, now)
-	return err == nil && l.replaced && !l.legible, err
+	d, err := t.measure(ctx, was, now)
+	return err == nil && d.losses[inBytes].replaced && !d.losses[inBytes].legible, err
 }
 
 // fitsEncrypted reports whether now has the size that encryption would give was, with a key or a note for each file.

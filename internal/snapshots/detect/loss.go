@@ -17,79 +17,78 @@ var (
 // trees reads snapshots.
 type trees struct{ nodes, chunks chunk.Source }
 
-// loss is the content of a snapshot that a later one has neither kept, moved, edited nor compressed.
-type loss struct {
-	// share is of the bytes or of the files, whichever is more.
-	share float64
-	// quiet means that little has gone, and little has come.
-	quiet bool
-	// replaced means that at least half as much has come, and legible that most of that is no noise.
-	replaced, legible bool
-	// noisier means that most of what is lost was legible, and that noise has come.
-	// encrypted adds that little has come that is legible.
-	noisier, encrypted bool
-	// hollow means that nearly all bytes are lost and few have come, as when files turn into holes.
-	hollow bool
-}
-
-// Content is counted in both units, so that neither a large file nor a crowd of small ones hides the rest.
+// Content is counted in two units, and judged in each, so that neither a large file nor a crowd of small ones hides the rest.
 const (
 	inBytes = iota
 	inFiles
 	units
 )
 
+// difference is what a diff of two snapshots shows.
+type difference struct {
+	losses [units]loss
+	// quiet means that little has gone, and little has come.
+	quiet bool
+}
+
+func (d difference) share() float64 { return max(d.losses[inBytes].share, d.losses[inFiles].share) }
+
+// loss is the content of a snapshot that a later one has neither kept, moved, edited nor compressed.
+type loss struct {
+	share float64
+	// replaced means that at least half as much has come, and hollow that under a quarter has, as when files turn into holes.
+	replaced, hollow bool
+	// legible means that most of what has come is no noise.
+	legible bool
+	// noisier means that most of what is lost was legible, and that noise has come.
+	// encrypted adds that little has come that is legible.
+	noisier, encrypted bool
+}
+
 // measure finds what now has lost of was. Its work follows what has changed. It reads
 // file data only if a notable share has, and then a sample of a fixed size.
-func (t trees) measure(ctx context.Context, was, now *record.Snapshot) (l loss, err error) {
+func (t trees) measure(ctx context.Context, was, now *record.Snapshot) (d difference, err error) {
 	gone, come := newChange(), newChange()
 	if err := t.diff(ctx, now.Root, was.Root, func(item manifest.Item) error { gone.add(item); return nil }); err != nil {
-		return l, err
+		return d, err
 	}
 	all, err := t.content(ctx, was, gone.by[inBytes].total/much)
 	if err != nil {
-		return l, err
+		return d, err
 	}
 	match := newMatcher(gone)
 	if err := t.diff(ctx, was.Root, now.Root, func(item manifest.Item) error { match.add(come.add(item)); return nil }); err != nil {
+		return d, err
+	}
+	d.quiet = true
+	for unit := range units {
+		if unit == inFiles && all[unit] < fewFiles {
+			d.losses[inFiles] = d.losses[inBytes]
+			break
+		}
+		went, came, whole := &gone.by[unit], &come.by[unit], max(1, all[unit])
+		d.quiet = d.quiet && max(went.total, came.total) < notable*whole
+		if d.losses[unit], err = t.lossOf(ctx, went, came, whole); err != nil {
+			return d, err
+		}
+	}
+	return d, nil
+}
+
+func (t trees) lossOf(ctx context.Context, went, came *sample, whole float64) (loss, error) {
+	if went.total < notable*whole {
+		return loss{share: went.total / whole}, nil
+	}
+	lost, err := went.estimate(ctx, t.chunks)
+	l, most := loss{share: min(1, lost.total()/whole)}, half*lost.total()
+	if err != nil || l.share < notable {
 		return l, err
 	}
-	l.quiet = true
-	for unit := range units {
-		went, came := &gone.by[unit], &come.by[unit]
-		if unit == inFiles && all[unit] < fewFiles {
-			continue
-		}
-		whole := max(1, all[unit])
-		l.quiet = l.quiet && max(went.total, came.total) < notable*whole
-		if went.total < notable*whole {
-			l.share = max(l.share, went.total/whole)
-			continue
-		}
-		lost, err := went.estimate(ctx, t.chunks)
-		if err != nil {
-			return l, err
-		}
-		share := min(1, lost.total()/whole)
-		if share < notable {
-			continue
-		}
-		gained, err := came.estimate(ctx, t.chunks)
-		if err != nil {
-			return l, err
-		}
-		if share >= nearlyAll && l.share < nearlyAll {
-			l.noisier, l.encrypted = false, false // What became of a smaller part says nothing of this one.
-		}
-		if half := lost.total() / 2; (share >= nearlyAll || l.share < nearlyAll) && lost.legible > half && gained.noise-lost.noise > half/2 {
-			l.noisier, l.encrypted = true, l.encrypted || lost.legible-gained.legible > half
-		}
-		l.hollow = l.hollow || unit == inBytes && share >= nearlyAll && came.total < lost.total()/4
-		if share > l.share {
-			l.share, l.replaced, l.legible = share, came.total >= lost.total()/2, gained.legible > gained.noise
-		}
-	}
-	return l, nil
+	gained, err := came.estimate(ctx, t.chunks)
+	l.replaced, l.hollow, l.legible = came.total >= most, came.total < most/2, gained.legible > gained.noise
+	l.noisier = lost.legible > most && gained.noise-lost.noise > most/2
+	l.encrypted = l.noisier && lost.legible-gained.legible > most
+	return l, err
 }
 
 // content counts a snapshot as a diff does: holes are nothing, and a repeated subtree counts

@@ -13,13 +13,15 @@ func withOldHistory(e catalog.Entry) catalog.Entry {
 	if old == nil {
 		return e
 	}
+	var renewed []byte
 	for i := range bits.Len64(old.Turnover) - 1 {
 		percent := min(50, old.Churn/10) // It is in thousandths, and stays high for some backups after one replacement.
 		if old.Turnover>>i&1 == 1 {
 			percent = 100
 		}
-		e.Verdict.Backups, e.Verdict.Renewed = e.Verdict.Backups+1, append(e.Verdict.Renewed, byte(percent))
+		renewed = append(renewed, byte(percent))
 	}
+	e.Verdict.Backups, e.Verdict.Renewed = uint32(len(renewed)), [units][]byte{renewed, renewed}
 	return e
 }
 

@@ -14,9 +14,11 @@ import (
 const (
 	// nearlyAll is a rewrite, if it takes no more than a few backups.
 	nearlyAll = 0.8
+	// half is still one afterwards.
+	half = 0.5
 	// much keeps the snapshot for many backups, if other content has taken its place.
 	much = 0.2
-	// notable keeps it for a few, since a backup may have met an attack that had just begun.
+	// notable keeps it for a few, since a backup may have met an attack that had just begun. If it looks encrypted, for many.
 	notable = 1.0 / 16
 )
 
@@ -37,24 +39,24 @@ func (c *comparison) judge(ctx context.Context, t trees) (record.Verdict, error)
 		return c.judgeFirst(ctx, t)
 	}
 	var failed error
-	losses := map[*earlier]loss{}
+	diffs := map[*earlier]difference{}
 	measure := func(e *earlier) {
 		if !e.Listed {
 			return
 		}
-		l, err := t.measure(ctx, &e.Snapshot, c.now)
+		d, err := t.measure(ctx, &e.Snapshot, c.now)
 		if failed = errors.Join(failed, err); err == nil {
-			losses[e] = l
+			diffs[e] = d
 		}
 	}
 	quiet := true
 	for _, e := range c.previous {
 		measure(e)
-		l, known := losses[e]
-		quiet = quiet && known && l.quiet && (e.Snapshot.Omitted > 0) == (c.now.Omitted > 0)
+		d, known := diffs[e]
+		quiet = quiet && known && d.quiet && (e.Snapshot.Omitted > 0) == (c.now.Omitted > 0)
 	}
 	longest := slices.MaxFunc(c.previous, func(a, b *earlier) int { return cmp.Compare(a.Verdict.Backups, b.Verdict.Backups) })
-	v := c.after(longest, losses[longest])
+	v := c.after(longest, diffs[longest])
 
 	var keeps []*earlier
 	var restored *earlier
@@ -64,8 +66,9 @@ func (c *comparison) judge(ctx context.Context, t trees) (record.Verdict, error)
 		if !stands && !e.was.ID.IsZero() && !c.shrunken(e) {
 			measure(e)
 		}
-		l, known := losses[e]
-		if restored != nil && (losses[restored].share < much || e.Snapshot.Bytes < c.now.Bytes/2) {
+		d, known := diffs[e]
+		attacked := e.was.Flaws&record.Rewritten != 0 && !e.Verdict.Rewritten()
+		if restored != nil && !attacked && (diffs[restored].share() < much || e.Snapshot.Bytes < c.now.Bytes/2) {
 			continue // It holds what an attack or an unmounted disk left, which is no loss.
 		}
 		kept, keep := record.Kept{ID: e.ID, Flaws: e.was.Flaws}, true
@@ -76,12 +79,16 @@ func (c *comparison) judge(ctx context.Context, t trees) (record.Verdict, error)
 		case !known:
 			kept.Unread = true
 		default:
-			kept.Flaws, keep = c.weigh(e, l, v)
+			kept.Flaws, keep = 0, false
+			for unit := range units {
+				flaws, needed := c.weigh(e, d.losses[unit], unit, v)
+				kept.Flaws, keep = kept.Flaws|flaws, keep || needed
+			}
 		}
 		if keep {
 			e.was, keeps = kept, append(keeps, e)
 		} else if e.was.Flaws != 0 {
-			restored, v = e, c.after(e, l) // An attack and its undoing make no habit.
+			restored, v = e, c.after(e, d) // An attack and its undoing make no habit.
 		}
 	}
 	return withKeeps(v, keeps), failed
@@ -99,7 +106,7 @@ func (c *comparison) judgeFirst(ctx context.Context, t trees) (record.Verdict, e
 		if continues {
 			var found record.Verdict
 			found, err = other.judge(ctx, t)
-			found.Follows = 0 // Those are the other job's imports.
+			found.Compared, found.Follows = nil, 0 // Those are of the other job.
 			v = v.Merge(found)
 		}
 		failed = errors.Join(failed, err)
@@ -114,7 +121,7 @@ func (c *comparison) oldestFirst() []*earlier {
 }
 
 // after returns a verdict without flaws, whose history is that of e and one more backup.
-func (c *comparison) after(e *earlier, l loss) record.Verdict {
+func (c *comparison) after(e *earlier, d difference) record.Verdict {
 	v := record.Verdict{Judged: true, Follows: c.follows}
 	for _, p := range c.previous {
 		v.Compared = append(v.Compared, p.ID)
@@ -125,14 +132,18 @@ func (c *comparison) after(e *earlier, l loss) record.Verdict {
 	if c.distant(e) {
 		return v
 	}
-	// A folder that will rotate fills up first, so growth counts too.
-	was, changed := &e.Snapshot, 0.0
-	if !c.now.FarSmaller(was) {
-		growth := 1 - min(1, float64(was.Files+1)/float64(c.now.Files+1), float64(was.Bytes+1)/float64(c.now.Bytes+1))
-		changed = min(1, l.share+min(growth, 0.5))
+	was := &e.Snapshot
+	before, now := [units]uint64{was.Bytes, was.Files}, [units]uint64{c.now.Bytes, c.now.Files}
+	for unit, l := range d.losses {
+		// A folder that will rotate fills up first, so growth counts too.
+		changed := l.share + min(0.5, max(0, 1-float64(before[unit]+1)/float64(now[unit]+1)))
+		if c.now.FarSmaller(was) {
+			changed = 0
+		}
+		renewed := append([]byte{byte(100 * min(1, changed))}, e.Verdict.Renewed[unit]...)
+		v.Renewed[unit] = bytes.TrimRight(renewed[:min(len(renewed), remembered)], "\x00")
 	}
-	renewed := append([]byte{byte(100 * changed)}, e.Verdict.Renewed...)
-	v.Backups, v.Renewed = e.Verdict.Backups+1, bytes.TrimRight(renewed[:min(len(renewed), remembered)], "\x00")
+	v.Backups = e.Verdict.Backups + 1
 	return v
 }
 
@@ -148,16 +159,16 @@ func (c *comparison) shrunken(e *earlier) bool {
 }
 
 // weigh decides whether what the new snapshot has lost of e is a flaw, and whether e is kept. v has the new snapshot's history.
-func (c *comparison) weigh(e *earlier, l loss, v record.Verdict) (flaws record.Flaws, keep bool) {
+func (c *comparison) weigh(e *earlier, l loss, unit int, v record.Verdict) (flaws record.Flaws, keep bool) {
 	was := &e.Snapshot
 	flagged := e.was.Flaws&record.Rewritten != 0
 	// The backups up to e show what is usual. If there are none, those since must, apart from the one that made the loss.
-	past := history{e.Verdict.Renewed, int(e.Verdict.Backups)}
+	past := history{e.Verdict.Renewed[unit], int(e.Verdict.Backups)}
 	if e.late {
-		past = history{v.Renewed, int(v.Backups)}
+		past = history{v.Renewed[unit], int(v.Backups)}
 	} else if past.backups == 0 {
-		past = history{v.Renewed, e.backups - 1}
-		flagged = flagged && !history{v.Renewed, 1}.explains(l, 1)
+		past = history{v.Renewed[unit], e.backups - 1}
+		flagged = flagged && !history{v.Renewed[unit], 1}.explains(l, 1)
 	}
 	unusual := !past.explains(l, e.backups+e.idle) && !c.distant(e)
 	if was.Files < fewFiles && was.Bytes < fewBytes {
@@ -165,11 +176,12 @@ func (c *comparison) weigh(e *earlier, l loss, v record.Verdict) (flaws record.F
 	}
 	suspect := unusual || l.encrypted && e.recent()
 	switch {
-	case l.share >= nearlyAll && (flagged || suspect && l.encrypted || e.recent() && (l.hollow || unusual && past.backups > 0)):
+	case flagged && l.share >= half,
+		l.share >= nearlyAll && (suspect && l.encrypted || e.recent() && (l.hollow || unusual && past.backups > 0)):
 		return record.Rewritten, true
 	case was.Omitted == 0 && c.now.Omitted > 0:
 		return 0, true
-	case l.share >= much && l.replaced:
+	case l.share >= much && l.replaced, l.encrypted:
 		return 0, suspect && e.backups < many
 	default:
 		return 0, suspect && e.backups < few && l.share >= notable
