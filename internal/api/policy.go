@@ -125,6 +125,25 @@ type PlanRequest struct {
 type PlanResponse struct {
 	Verdicts []Verdict
 	Next     [2]string
+	// Floor is for the datasets of this page. Only PlanPolicies gives it.
+	Floor FloorCost
+}
+
+// FloorCost is what the floor keeps beyond the policies: now, and once the jobs have gone on
+// as they are for a year. The bytes are estimates of compressed data, before parity.
+type FloorCost struct {
+	Snapshots         int    `json:"snapshots"`
+	Bytes             uint64 `json:"bytes"`
+	EventualSnapshots int    `json:"eventual_snapshots"`
+	EventualBytes     uint64 `json:"eventual_bytes"`
+}
+
+// Add adds the cost for other datasets.
+func (c *FloorCost) Add(other FloorCost) {
+	c.Snapshots += other.Snapshots
+	c.Bytes += other.Bytes
+	c.EventualSnapshots += other.EventualSnapshots
+	c.EventualBytes += other.EventualBytes
 }
 
 // Verdict is what the policies make of one snapshot.

@@ -127,8 +127,9 @@ type StorageStatus struct {
 	RepairingPacks uint64 `json:"repairing_packs"`
 	MovingPacks    uint64 `json:"moving_packs"`
 	// DailyGrowth is that of UsedBytes over the last week, once the site has run for
-	// a day. DaysUntilFull is set if it is positive.
+	// a day. FloorGrowth is how much more the floor is expected to use in a year. DaysUntilFull is set if the two will fill the site.
 	DailyGrowth   *int64   `json:"daily_growth_bytes,omitempty"`
+	FloorGrowth   int64    `json:"floor_growth_bytes,omitempty"`
 	DaysUntilFull *float64 `json:"days_until_full,omitempty"`
 }
 

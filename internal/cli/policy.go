@@ -213,17 +213,21 @@ type planReport struct {
 	Kept      int           `json:"kept"`
 	Expired   int           `json:"expired"`
 	Snapshots []api.Verdict `json:"snapshots"`
+	// Floor is set in a dry run.
+	Floor *api.FloorCost `json:"floor,omitempty"`
 }
 
 // runPlan plans or applies the policies page by page. Text is printed as it comes.
 func runPlan(ctx context.Context, a *app, method rpc.Method[api.PlanRequest, api.PlanResponse], req api.PlanRequest) error {
 	report := planReport{DryRun: method.Path == api.PlanPolicies.Path, Snapshots: []api.Verdict{}}
+	var floor api.FloorCost
 	err := a.atSite(func(site *client.Site) error {
 		for {
 			page, err := client.Call(ctx, site, method, &req)
 			if err != nil {
 				return err
 			}
+			floor.Add(page.Floor)
 			if err := report.add(a, page.Verdicts); err != nil {
 				return err
 			}
@@ -232,11 +236,17 @@ func runPlan(ctx context.Context, a *app, method rpc.Method[api.PlanRequest, api
 			}
 		}
 	})
+	if report.DryRun {
+		report.Floor = &floor
+	}
 	switch {
 	case err != nil:
 		return err
 	case report.Kept == 0:
 		return a.result(report, "No policy covers any of these snapshots, so none expires.")
+	case floor.EventualSnapshots > 0:
+		return a.result(report, "Would keep %s and expire %d. The floor keeps %d of them, which take about %s. In a year it would keep about %d, and take about %s.",
+			text.Count(report.Kept, "snapshot"), report.Expired, floor.Snapshots, text.Bytes(floor.Bytes), floor.EventualSnapshots, text.Bytes(floor.EventualBytes))
 	case report.DryRun:
 		return a.result(report, "Would keep %s and expire %d.", text.Count(report.Kept, "snapshot"), report.Expired)
 	}

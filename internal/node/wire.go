@@ -97,7 +97,9 @@ func (n *node) wire() error {
 		Group: group, Store: chunks, Repair: upkeep, Catalog: cat, Mux: mux, Client: n.client, Sealer: creds.Sealer(), Log: log,
 	})
 	n.run(verifier.Run)
-	policies := retention.New(retention.Config{Catalog: cat, Group: group, Gossip: links, Nodes: chunks.Nodes(), Mux: mux, Log: log})
+	policies := retention.New(retention.Config{
+		Catalog: cat, Group: group, Gossip: links, Nodes: chunks.Nodes(), AwaitVerdicts: parts.Detector.AwaitAll, Mux: mux, Log: log,
+	})
 	replicator.Replacements = policies.Replacements
 	n.run(policies.Run)
 
@@ -132,7 +134,7 @@ func (n *node) wire() error {
 	members.Serve(mux)
 	morning := report.New(report.Config{
 		Catalog: cat, Group: group, Gossip: links, Unsaved: meter.Unsaved, AwaitVerdicts: parts.Detector.AwaitAll, Status: reporter, Mux: mux, Credentials: creds,
-		StoredBytes: func() uint64 { return chunks.Summary().Bytes },
+		StoredBytes: func() uint64 { return chunks.Summary().Bytes }, FloorGrowth: policies.FloorGrowth,
 	})
 	n.run(morning.Run)
 	recordSignOuts, err := console.Serve(console.Config{

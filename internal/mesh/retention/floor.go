@@ -56,16 +56,18 @@ func keepFloor(series []*candidate, now time.Time) {
 
 // closeGaps applies the floor to the snapshots of one grade, from the oldest.
 func closeGaps(series []*candidate, grade flaws, age func(*candidate) time.Duration) {
-	steps := map[*candidate][]step{}
+	steps, followed := map[*candidate][]step{}, ancestorsOf(series, func(c *candidate) bool { return !c.Expired })
 	rungs := map[*candidate][]*candidate{} // each one's kept ancestors, the nearest first
 	for _, c := range slices.Backward(series) {
 		steps[c] = stepsBack(c, grade, steps)
-		if c.Expired || !c.flaws.within(grade) {
+		if c.Expired || !c.flaws.within(grade) && followed[c] {
 			continue
 		}
 		var mine []*candidate
 		for _, s := range steps[c] {
-			s.to.neighbours = append(s.to.neighbours, c.ID)
+			if s.to.neighbours = append(s.to.neighbours, c.ID); !c.flaws.within(grade) {
+				s.to.keepForFloor("floor: the last good one of its branch")
+			}
 			for _, t := range tiers {
 				end := c
 				if t.exact && s.direct {
@@ -77,8 +79,7 @@ func closeGaps(series []*candidate, grade flaws, age func(*candidate) time.Durat
 				if i := slices.IndexFunc(rungs[s.to], func(rung *candidate) bool { return near(rung, end, t.gap) }); i >= 0 {
 					s.to.neighbours = append(s.to.neighbours, rungs[s.to][i].ID)
 				} else {
-					s.to.keep(t.reason)
-					s.to.floor = true
+					s.to.keepForFloor(t.reason)
 				}
 			}
 			if mine = append(mine, rungs[s.to]...); s.to.kept() {
@@ -88,6 +89,12 @@ func closeGaps(series []*candidate, grade flaws, age func(*candidate) time.Durat
 		slices.SortFunc(mine, func(a, b *candidate) int { return a.place - b.place })
 		mine = slices.Compact(mine)
 		rungs[c] = mine[:min(len(mine), maxRungs)]
+	}
+}
+
+func (c *candidate) keepForFloor(reason string) {
+	if !c.kept() {
+		c.reasons, c.floor = []string{reason}, true
 	}
 }
 

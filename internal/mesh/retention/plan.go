@@ -31,6 +31,8 @@ type planner struct {
 	jobs *oldJobs
 	// unread are the datasets that jobs could not answer for.
 	unread [][]catalog.Entry
+	// eventual remembers the results of eventualGaps.
+	eventual map[string][]time.Duration
 }
 
 // candidate is a snapshot that a plan decides on.
@@ -227,7 +229,7 @@ func (p *planner) findSuccessor(c *candidate, line succession) {
 		c.keep("not yet at " + strings.Join(missing, ", "))
 	}
 	if c.Verdict.Pending() {
-		c.keep("not yet judged")
+		c.keep("verdict pending")
 	}
 	switch {
 	case c.kept():

@@ -49,12 +49,9 @@ func (t *Retention) Replacements(ctx context.Context) (best []catalog.Replacemen
 			continue
 		}
 		var entries []catalog.Entry
-		added := map[record.ID]uint64{}
+		var added map[record.ID]uint64
 		t.config.Group.Look(func(r kv.Reader) {
-			entries = slices.Collect(c.Dataset(r, name.Host, name.Dataset))
-			for cost := range c.Costs(r, name.Host) {
-				added[cost.Snapshot] = cost.Bytes
-			}
+			entries, added = slices.Collect(c.Dataset(r, name.Host, name.Dataset)), addedBy(c, r, name.Host)
 		})
 		for _, series := range p.byJob(entries) {
 			all = append(all, p.replacements(covering, series, added)...)

@@ -36,8 +36,10 @@ type Config struct {
 	Gossip *gossip.Gossip
 	// Nodes has the manifests of the site's snapshots.
 	Nodes chunk.Source
-	Mux   *rpc.Mux
-	Log   *slog.Logger
+	// AwaitVerdicts, if set, waits a few seconds at most for the verdicts that are pending.
+	AwaitVerdicts func(context.Context)
+	Mux           *rpc.Mux
+	Log           *slog.Logger
 }
 
 // Retention is one node's part.
@@ -56,8 +58,8 @@ func New(config Config) *Retention {
 	api.SetPolicyZone.Handle(config.Mux, gossip.Changing(config.Gossip, gossip.WithCatalog(config.Gossip, t.setZone)))
 	api.TurnFloorOn.Handle(config.Mux, gossip.Changing(config.Gossip, gossip.WithCatalog(config.Gossip, t.turnFloorOn)))
 	api.TurnFloorOff.Handle(config.Mux, gossip.Changing(config.Gossip, gossip.WithCatalog(config.Gossip, t.turnFloorOff)))
-	api.PlanPolicies.Handle(config.Mux, gossip.WithCatalog(config.Gossip, t.preview))
-	api.ApplyPolicies.Handle(config.Mux, gossip.WithCatalog(config.Gossip, t.apply))
+	api.PlanPolicies.Handle(config.Mux, gossip.WithCatalog(config.Gossip, t.afterVerdicts(t.preview)))
+	api.ApplyPolicies.Handle(config.Mux, gossip.WithCatalog(config.Gossip, t.afterVerdicts(t.apply)))
 	return t
 }
 
@@ -139,8 +141,20 @@ func (t *Retention) pass(ctx context.Context) error {
 	}
 }
 
+type planHandler = func(context.Context, *api.PlanRequest) (*api.PlanResponse, error)
+
+// afterVerdicts lets a plan that is asked for just after a backup count that backup.
+func (t *Retention) afterVerdicts(handle planHandler) planHandler {
+	return func(ctx context.Context, req *api.PlanRequest) (*api.PlanResponse, error) {
+		if t.config.AwaitVerdicts != nil && req.After == [2]string{} {
+			t.config.AwaitVerdicts(ctx)
+		}
+		return handle(ctx, req)
+	}
+}
+
 func (t *Retention) preview(ctx context.Context, req *api.PlanRequest) (*api.PlanResponse, error) {
-	resp, _, err := t.plan(ctx, req)
+	resp, _, err := t.plan(ctx, req, true)
 	return resp, err
 }
 
@@ -164,7 +178,7 @@ func (t *Retention) apply(ctx context.Context, req *api.PlanRequest) (*api.PlanR
 
 // thin plans the next page of datasets, and expires what does not stay.
 func (t *Retention) thin(ctx context.Context, req *api.PlanRequest) (*api.PlanResponse, error) {
-	resp, batches, err := t.plan(ctx, req)
+	resp, batches, err := t.plan(ctx, req, false)
 	for i := 0; i < len(batches) && err == nil; i++ {
 		_, err = thinCommand(t.config.Catalog).Propose(ctx, t.config.Group, &batches[i])
 	}
@@ -186,7 +200,7 @@ func (t *Retention) mayApply(r kv.Reader) error {
 }
 
 // plan judges the next page of datasets.
-func (t *Retention) plan(ctx context.Context, req *api.PlanRequest) (resp *api.PlanResponse, batches []catalog.Thinning, err error) {
+func (t *Retention) plan(ctx context.Context, req *api.PlanRequest, withCost bool) (resp *api.PlanResponse, batches []catalog.Thinning, err error) {
 	c := t.config.Catalog
 	err = t.withPlanner(ctx, req, func(r kv.Reader, p *planner) {
 		resp, batches = &api.PlanResponse{}, nil
@@ -206,6 +220,12 @@ func (t *Retention) plan(ctx context.Context, req *api.PlanRequest) (resp *api.P
 			jobs := p.planJobs(covering, p.byJob(slices.Collect(c.Dataset(r, name.Host, name.Dataset)))...)
 			for _, d := range p.decisions(jobs) {
 				resp.Verdicts = append(resp.Verdicts, d.Verdict)
+			}
+			if withCost {
+				added := addedBy(c, r, name.Host)
+				for _, series := range jobs {
+					resp.Floor.Add(p.floorCost(covering, series, added))
+				}
 			}
 			going = append(going, slices.DeleteFunc(slices.Concat(jobs...), func(c *candidate) bool { return c.Expired || c.kept() })...)
 			if len(resp.Verdicts) >= page {

@@ -29,6 +29,8 @@ const (
 type sample struct {
 	Time  time.Time
 	Bytes uint64
+	// Floor is how much more the floor is expected to hold in a year.
+	Floor uint64 `cbor:",omitempty"`
 }
 
 func loadSamples(r kv.Reader) []sample {
@@ -55,7 +57,13 @@ func (s *Service) Run(ctx context.Context) {
 			var samples []sample
 			s.Group.Look(func(r kv.Reader) { samples = loadSamples(r) })
 			if now := clock.Now(); due(samples, now) && s.Group.Ready() {
-				_, _ = sampleCommand.Propose(ctx, s.Group, &sample{now, s.StoredBytes()}) // It is still due in a minute.
+				next := sample{Time: now, Bytes: s.StoredBytes()}
+				if floor, err := s.FloorGrowth(ctx); err == nil {
+					next.Floor = floor
+				} else if len(samples) > 0 {
+					next.Floor = samples[len(samples)-1].Floor
+				}
+				_, _ = sampleCommand.Propose(ctx, s.Group, &next) // It is still due in a minute.
 			}
 			wait.Sleep(ctx, time.Minute)
 		}
@@ -85,18 +93,29 @@ func Growth(group *consensus.Group) status.Section {
 
 func forecast(s *api.SiteStatus, samples []sample, now time.Time) {
 	st := &s.Storage
-	growth, known := dailyGrowth(samples, sample{now, st.Bytes})
+	growth, known := dailyGrowth(samples, sample{Time: now, Bytes: st.Bytes})
 	if !known {
 		return
 	}
+	parity := 1.0
 	if st.Bytes > 0 {
-		growth *= max(1, float64(st.UsedBytes)/float64(st.Bytes)) // the parity
+		parity = max(1, float64(st.UsedBytes)/float64(st.Bytes))
 	}
-	st.DailyGrowth = new(int64(growth))
-	if growth < 1 {
+	growth *= parity
+	floor, free := parity*float64(samples[len(samples)-1].Floor), float64(max(st.FreeBytes, 0))
+	st.DailyGrowth, st.FloorGrowth = new(int64(growth)), int64(floor)
+
+	// The floor keeps one more snapshot only every few weeks, so a week's samples may miss its growth. That ends after a year.
+	const floorDays = 365
+	switch withFloor := max(0, growth) + floor/floorDays; {
+	case withFloor >= 1 && free <= withFloor*floorDays:
+		st.DaysUntilFull = new(free / withFloor)
+	case growth >= 1:
+		st.DaysUntilFull = new((free - floor) / growth)
+	default:
 		return
 	}
-	if st.DaysUntilFull = new(float64(max(st.FreeBytes, 0)) / growth); *st.DaysUntilFull < warnDays {
+	if *st.DaysUntilFull < warnDays {
 		s.Warn("at this rate the site is full in %.0f days", *st.DaysUntilFull)
 	}
 }

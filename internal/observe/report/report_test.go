@@ -272,7 +272,7 @@ func TestForecastIgnoresTheTimeOfDay(t *testing.T) {
 		case 12:
 			bytes -= 400
 		}
-		if _, err := sampleCommand.Apply(tx, 0, &sample{now, bytes}); err != nil {
+		if _, err := sampleCommand.Apply(tx, 0, &sample{Time: now, Bytes: bytes}); err != nil {
 			t.Fatal(err)
 		}
 		s := &api.SiteStatus{Storage: api.StorageStatus{Bytes: bytes, UsedBytes: 3 * int64(bytes), FreeBytes: 6000}}

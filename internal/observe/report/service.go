@@ -34,6 +34,8 @@ type Config struct {
 	AwaitVerdicts func(context.Context)
 	// StoredBytes returns the site's compressed data, before coding.
 	StoredBytes func() uint64
+	// FloorGrowth estimates how much more of that the floor will hold in a year.
+	FloorGrowth func(context.Context) (uint64, error)
 }
 
 // Service is one node's view of the hosts and the sites.
