@@ -13,6 +13,7 @@ import (
 func Test(t *testing.T, test func(*testing.T)) {
 	t.Helper()
 	t.Parallel()
+	protectRaceDetector()
 	synctest.Test(t, func(t *testing.T) {
 		// The clock stops with the last cleanup, and a goroutine that still waited for a time-out would count as leaked.
 		t.Cleanup(func() { time.Sleep(10 * time.Minute) })
