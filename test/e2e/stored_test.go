@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/meshvault/meshvault/test/harness"
@@ -94,10 +93,7 @@ func startSample(t *testing.T, sample string) (w *world, note sampleNote) {
 	harness.Check(t, err)
 	harness.Check(t, json.Unmarshal(text, &note))
 	t.Parallel()
-	turn, err := os.Create(filepath.Join(os.TempDir(), "meshvault-"+filepath.Base(sample)+".lock")) //nolint:gosec // Other checkouts must find it.
-	harness.Check(t, err)
-	t.Cleanup(func() { _ = turn.Close() })
-	harness.Check(t, syscall.Flock(int(turn.Fd()), syscall.LOCK_EX))
+	harness.Lock(t, filepath.Base(sample))
 	w = startWith(t, mesh.Config{Sites: len(note.Addresses) / sampleNodes, Nodes: sampleNodes})
 	w.destroy(w.Nodes()...)
 	for i, n := range w.Nodes() {

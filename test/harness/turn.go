@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -27,6 +28,8 @@ const (
 	longestWait = 2 * time.Minute
 	// queueByte is the byte of the file that the first in the queue locks. Each further byte is a slot.
 	queueByte = 0
+
+	retryAfter = 50 * time.Millisecond
 )
 
 // holders has the names of the tests that hold slots.
@@ -62,7 +65,6 @@ func takeSlots(t testing.TB, path string, count, slots int) *os.File {
 		}
 		return err == nil
 	}
-	const retryAfter = 50 * time.Millisecond
 	for !set(unix.F_WRLCK, queueByte) {
 		time.Sleep(retryAfter)
 	}
@@ -79,4 +81,18 @@ func takeSlots(t testing.TB, path string, count, slots int) *os.File {
 		}
 	}
 	return f
+}
+
+// Lock holds a name until the test ends, so that tests with the same fixed addresses take turns. The lock
+// is an abstract socket, which like an address is shared by a whole network namespace, whatever TMPDIR is.
+func Lock(t testing.TB, name string) {
+	t.Helper()
+	for ; ; time.Sleep(retryAfter) {
+		lock, err := net.Listen("unix", "@meshvault-test-"+name)
+		if !errors.Is(err, unix.EADDRINUSE) {
+			Check(t, err)
+			t.Cleanup(func() { _ = lock.Close() })
+			return
+		}
+	}
 }
