@@ -112,7 +112,7 @@ func TestConsoleInABrowser(t *testing.T) {
 	b.visit(chromedp.Click("#login"), "2 of 2 hosts need a look", "never seen", there.Name+" → "+here.Name, here.Nodes[2].Name, "no forecast yet")
 	b.visit(chromedp.Navigate("data:text/html," + url.PathEscape(`<main style="display:grid"><a href="`+at(here.Nodes[0], "/")+`">an alert</a></main>`)))
 	b.visit(clickLink("an alert"), "hosts need a look")
-	b.visit(clickLink("Never seen"), "1 dataset", "Enrolled, but has no snapshot")
+	b.visit(clickLink("Never seen"), "1 dataset", "Enrolled or expected, but has no snapshot")
 	b.visit(chromedp.SendKeys("input[name=q]", markup+"\r"), markup, "No host matches")
 	b.visit(chromedp.SendKeys("input[name=q]", "WEB\r"), "siblings")
 	b.visit(clickLink("web"), "has 2 siblings", markup)

@@ -245,7 +245,7 @@ func TestServeRefusesAFolderThatIsNotItsOwn(t *testing.T) {
 	owner := filepath.Join(first.DataDir, "owner.json")
 	text, err := os.ReadFile(owner)
 	w.check(err)
-	for content, refusal := range map[string]string{`{"format":4}`: "has format 4", "{": "is damaged"} {
+	for content, refusal := range map[string]string{`{"format":99}`: "has format 99", "{": "is damaged"} {
 		w.check(os.WriteFile(owner, []byte(content), 0o600))
 		serve(w.Kit, first.Name, refusal)
 	}
