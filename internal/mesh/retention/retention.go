@@ -208,6 +208,7 @@ func (t *Retention) plan(ctx context.Context, req *api.PlanRequest, withCost boo
 			return
 		}
 		var going []*candidate
+		added := map[string]map[record.ID]uint64{}
 		after := catalog.DatasetName{Host: cmp.Or(req.After[0], req.Host), Dataset: req.After[1]}
 		for name := range c.Datasets(r, after) {
 			if req.Host != "" && name.Host != req.Host {
@@ -222,9 +223,11 @@ func (t *Retention) plan(ctx context.Context, req *api.PlanRequest, withCost boo
 				resp.Verdicts = append(resp.Verdicts, d.Verdict)
 			}
 			if withCost {
-				added := addedBy(c, r, name.Host)
+				if added[name.Host] == nil {
+					added[name.Host] = addedBy(c, r, name.Host)
+				}
 				for _, series := range jobs {
-					resp.Floor.Add(p.floorCost(covering, series, added))
+					resp.Floor.Add(p.floorCost(covering, series, added[name.Host]))
 				}
 			}
 			going = append(going, slices.DeleteFunc(slices.Concat(jobs...), func(c *candidate) bool { return c.Expired || c.kept() })...)
