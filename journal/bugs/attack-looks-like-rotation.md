@@ -26,3 +26,5 @@ What is left is the proof's case: sizes that the attack disguises, or that were 
 **Test:** `TestSizesTellAnAttackFromARotation`. A throwaway trial of 270,000 rotations, of 2 to 1,000 files with log-normal sizes, took none for an attack. The first version went by standard deviations, and lost sight of an attack beside a rotation half-way.
 
 **Cost:** Encrypted dumps of four or more steady sizes under new names keep one more snapshot until their third generation is seen. If they are made less often than backups, that recurs.
+
+**Since:** `TestAnAttackThatLooksLikeARotationLeavesAGoodSnapshot` replaces the script. [The floor](../retention-floor.md) keeps a good snapshot without noticing the attack.

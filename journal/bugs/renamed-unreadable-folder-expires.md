@@ -17,3 +17,5 @@
 **Cost:** A partial backup walks its differences from each such snapshot twice.
 
 **Wrong guesses:** Going by any new omission, or by its name alone, was considered and not tried. A job with dated folders, in which today's log is locked and the oldest folder is deleted, would spare every snapshot for good.
+
+**Since:** `test/e2e/testdata/host/policy-renamed-unreadable.sh` replaces the script. Hosts carry unreadable folders forward, and the code above is gone.
