@@ -87,7 +87,8 @@ func (w *world) mishap(sitesMissTime bool) {
 	case n == 5 && w.oneIn(4): // The host stops.
 		w.now += w.upTo(draw(w, 20*day, 100*day, 500*day))
 	case !sitesMissTime:
-		w.sites[site].ahead = draw(w, -1, 0, time.Duration(1)) * w.upTo(draw(w, day, 10*day, 100*day, 3*year))
+		by := w.upTo(draw(w, day, 10*day, 100*day, 3*year))
+		w.sites[site].ahead = draw(w, -by, 0, by)
 	case n == 6:
 		w.sites[site].ahead = draw(w, -20*year, 0, 0, 20*year)
 	case n == 7:
@@ -277,8 +278,8 @@ func TestABranchThatIsAllPartialKeepsItsLastGoodSnapshot(t *testing.T) {
 
 func TestABranchKeepsItsFloorWhileASiteLacksItsNewestSnapshot(t *testing.T) {
 	w := newWorld(1, lastOne)
-	on := func(days time.Duration, site int) *truth {
-		w.now = days * day
+	on := func(days, site int) *truth {
+		w.now = time.Duration(days) * day
 		return w.backup(site, 0)
 	}
 	on(0, 0)
