@@ -3,10 +3,15 @@ package front
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
 )
+
+// fleetWait is how long a list of all hosts waits, so that one slow verdict does not hold it up. A backup
+// ends only once its own site has the verdict, so this need only cover the way to another site.
+const fleetWait = 500 * time.Millisecond
 
 func (f *front) awaitVerdict(ctx context.Context, req *api.VerdictRequest) (*record.Verdict, error) {
 	if _, err := f.listed(ctx, req.ID); err != nil {
@@ -26,6 +31,11 @@ func withVerdicts[Req any, Resp interface{ Infos() []*api.SnapshotInfo }](f *fro
 		var ids []record.ID
 		for _, info := range pending {
 			ids = append(ids, info.ID)
+		}
+		if list, is := any(req).(*api.SnapshotsRequest); is && list.Host == "" {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, fleetWait)
+			defer cancel()
 		}
 		verdicts := f.Detector.Await(ctx, ids...)
 		for _, info := range pending {

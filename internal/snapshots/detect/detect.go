@@ -25,7 +25,7 @@ import (
 const (
 	// takeOver is how long a verdict is pending before another site steps in. The other nodes of any site wait twice as long.
 	takeOver = 30 * time.Second
-	// A node at which a caller waits for a verdict steps in after hurry, and the caller gives up after maxWait.
+	// A node that has been asked for a verdict steps in after hurry, and the caller gives up after maxWait.
 	hurry, maxWait = 2 * time.Second, 8 * time.Second
 	// tries is how often a node tries to read what it compares, before it leaves that to the job's next verdict.
 	tries = 5
@@ -64,7 +64,9 @@ type task struct {
 }
 
 // New returns a detector, which does nothing until it is Run.
-func New(c Config) *Detector { return &Detector{Config: c, wake: make(chan struct{}, 1)} }
+func New(c Config) *Detector {
+	return &Detector{Config: c, wake: make(chan struct{}, 1), tasks: map[catalog.DatasetName]*task{}}
+}
 
 // Command records verdicts. The Raft group must know it.
 func Command(cat *catalog.Catalog) consensus.Command[[]record.Judgement, rpc.Empty] {
@@ -152,7 +154,10 @@ func (d *Detector) start(ctx context.Context, running *sync.WaitGroup) (pending 
 					delay = 0
 				}
 			}
-			if (t.urgent || time.Since(t.since) >= delay) && d.Catalog.MaySpeak(r) == nil {
+			if t.urgent {
+				delay = min(delay, hurry)
+			}
+			if time.Since(t.since) >= delay && d.Catalog.MaySpeak(r) == nil {
 				t.running = true
 				busy++
 				running.Go(func() { d.work(ctx, t) })
@@ -196,7 +201,7 @@ func (d *Detector) AwaitAll(ctx context.Context) {
 // shows, but only for some seconds, so the caller must say which are still pending.
 func (d *Detector) Await(ctx context.Context, ids ...record.ID) map[record.ID]record.Verdict {
 	verdicts := map[record.ID]record.Verdict{}
-	hurried, timeout, urgent := time.After(hurry), time.After(maxWait), false
+	timeout := time.After(maxWait)
 	for {
 		changed := d.Group.Changed()
 		var waiting []catalog.DatasetName
@@ -214,13 +219,9 @@ func (d *Detector) Await(ctx context.Context, ids ...record.ID) map[record.ID]re
 		if len(waiting) == 0 {
 			return verdicts
 		}
-		if urgent {
-			d.urge(waiting)
-		}
+		d.urge(waiting)
 		select {
 		case <-changed:
-		case <-hurried:
-			urgent, hurried = true, time.After(hurry)
 		case <-timeout:
 			return verdicts
 		case <-ctx.Done():
@@ -234,8 +235,9 @@ func (d *Detector) urge(names []catalog.DatasetName) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, name := range names {
-		if t := d.tasks[name]; t != nil {
-			t.urgent = true
+		if d.tasks[name] == nil {
+			d.tasks[name] = &task{since: time.Now()}
 		}
+		d.tasks[name].urgent = true
 	}
 }

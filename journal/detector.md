@@ -1,0 +1,93 @@
+# One detector, after the commit
+
+## The problem
+
+At `c806e23a` six heuristics in 21 files (2,795 lines) looked for ransomware inside each commit. Each missed attack had added a clause, and the clauses bred bugs:
+log rotation with xz was flagged, `--keep-last 3` kept half of the snapshots of a host that draws graphs, and nine encrypted files went unnoticed. They read file data on ordinary nights,
+and their state was hashed into the snapshot's ID. [No rule can tell a slow attack from a rotation](bugs/attack-looks-like-rotation.md), so more clauses could not end this.
+The retention floor now answers slow attacks. The detector looks only for sudden losses.
+
+## The rule
+
+A snapshot is compared with the one before it, and with any that the verdict on that one keeps. Bytes and files are each weighed against the job's own history.
+
+- Under half the size is *shrunken*. Four fifths lost within three backups is *rewritten*.
+- A smaller loss keeps the earlier snapshot without a flag: for three backups, or for up to 100 if other content took its place.
+- A loss does not count if the job has lost as much in as many backups before, unless legible content gave way to noise or holes.
+
+An ordinary host has one comparison, which is a diff in each direction. So has a flagged one on a quiet night, since what was said of a kept snapshot then still holds.
+The verdict names the snapshots to keep, so retention needs no "unproven" or "rewritten again". It keeps at most four for flaws and four for smaller losses.
+
+The package has about 1,150 lines: 610 measure and decide, 240 find what to compare with (branches, imports, changed wildcards), 240 run it, and 50 read old records.
+The aim was a few hundred. The rest went into keeping each sudden case that the old design had.
+
+## Both designs on the same histories
+
+The histories are those of the old tests, and some new ones. Their kinds are model-labelled. "Kept" means that the record or verdict of the last backup still protects the last good snapshot, without the floor.
+
+| Histories | Number | Old design | Detector |
+|---|---|---|---|
+| Sudden losses in the old tests: in place or renamed, photos, copies, sparse images, holes, in two steps, twice, on a flagged host | 25 | 25 kept | 25 kept |
+| A job of nine small files, or of one | 2 | 0 kept | 2 kept |
+| Other new sudden attacks: just begun, named like archives, headers kept, beside a crowd or a large file, on rotating photos | 6 | 6 kept | 6 kept |
+| Slow attacks, which take a few files each night | 50 | 50 kept | 10 kept |
+| Ordinary hosts in the old tests: dumps, logs, uploads, exports | 48 | None flagged. One ends with an extra snapshot kept | The same, for another one |
+| Logs that are packed with xz | 1 | Flagged | Not flagged |
+| Graphs that are drawn anew for 50 days, under `--keep-last 3` | 1 | About 25 snapshots stay | 3 stay |
+
+The fourth row is the price. For those 40 histories only the floor remains, so the good snapshot is older than the last. The ten are luck: none has a clause of its own.
+One of the 48 has its disk unmounted for two nights, and both designs rightly call those nights shrunken. Both also flag a weekly dump that is backed up nightly, until an operator accepts the change,
+and both call a log folder shrunken on the night that compression halves it.
+
+Twelve scripts of sudden losses on real processes also keep the last good snapshot with the floor off.
+
+## What it reads
+
+Chunks that were asked of the store for a host with 20,000 small files in 1,000 folders, whether or not they were cached:
+
+| The night | Old: manifest nodes | Old: file data | Detector: manifest nodes | Detector: file data |
+|---|---|---|---|---|
+| Unchanged | 0 | 0 | 0 | 0 |
+| One file edited | 814 | 4 | 34 | 0 |
+| 1% edited | 2,856 | 462 | 978 | 0 |
+| 9% edited | 9,288 | 2,176 | 5,160 | 128 |
+| All encrypted | 26,832 | 2,432 | 5,160 | 192 |
+| The night after that | 26,832 | 2,432 | 0 | 0 |
+
+The plan was to read no file data, and to note how well a chunk compresses when it is stored. We did not build that. Small chunks are compressed together and edited ones are stored as patches,
+so a stored size says little of one chunk, and differs between sites. Nor would it tell an edited small file from a replaced one, or a gzip dump from its encrypted form.
+So the detector reads a sample of 32 chunks for each side and unit, with their counterparts, and only if a sixteenth of the job has gone.
+
+In the catalog it reads back to the job's previous snapshot. A job's first snapshot, and an import, read the dataset's records.
+
+## What it costs
+
+`meshvault-lab night --seed 43 --scale 0.25`, for `3e0c90d1` and its parent in turn, three times each, on eight cores of a machine whose load was 65 to 160. So the times are rough.
+The time of a backup includes its wait for the verdict.
+
+| | Before | After |
+|---|---|---|
+| `mixed-gzip`: the median backup, s | 3.03, 2.91, 4.98 | 2.66, 2.42, 6.05 |
+| The last backup, s | 5.44, 5.25, 9.56 | 3.73, 3.52, 8.85 |
+| The nodes' CPU, s | 31.5, 31.1, 36.7 | 23.3, 21.8, 30.6 |
+| `unchanged`: WAN bytes for a snapshot and site | 2,014, 1,973, 1,915 | 2,222, 2,030, 2,015 |
+| The same, spread over 10 s so that nothing is batched | 3,856, 3,910, 3,897 | 4,518, 4,483, 4,441 |
+
+The bytes include the links' idle traffic, and a busy machine batches less: a quiet one had given 991 before. A verdict adds 60 to 340 bytes in a burst, and about 600 alone.
+Part of the CPU that was saved may be that of the lab's own polling, which those runs slowed down: see the last item below.
+
+## Who judges
+
+A node of the origin, chosen by the dataset's name, judges at once. Another site steps in after 30 s, any node after 60 s, and a node that is asked after 2 s.
+Two verdicts merge to the union of their flaws and kept snapshots. Letting the last one win made sites disagree in 19 of 24 seeds of the catalog's simulation.
+Each site repeats a verdict when its snapshot is undeleted, since a site that joins later may hear of the snapshot only from that record.
+What cannot be read is kept, and the job's next verdict compares with it.
+
+## Wrong guesses
+
+- One history for the larger of the two shares. A nightly dump then made any loss of files usual, and a queue any loss of bytes.
+- Flagging text that gives way to noise over any number of backups. That flagged a folder where reports rotate and photos pile up.
+- Counting noise that has come, without asking whether legible content came too. That flagged gzip dumps beside a growing pile of encrypted mail.
+- Ending a flag as soon as the loss was under four fifths. A restore of a third cleared it.
+- Dropping all later kept snapshots once a disk was back. The other disk may have been encrypted meanwhile.
+- Having a list of all hosts wait for every verdict. In a busy night the lab then saw the median snapshot hardly sooner than the last. That list now waits half a second.
