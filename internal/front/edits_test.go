@@ -15,9 +15,14 @@ import (
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/sample"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func TestRawEditsArePatchedOnlyOnTheHostsOwnChunks(t *testing.T) {
+	virtual.Test(t, testRawEditsArePatchedOnlyOnTheHostsOwnChunks)
+}
+
+func testRawEditsArePatchedOnlyOnTheHostsOwnChunks(t *testing.T) {
 	const count, size = 12, 60_000
 	s, h := startOneOf(t, 2)
 	save := func(host string, seed int) (old []chunk.Chunk, id record.ID) {

@@ -11,9 +11,14 @@ import (
 	"github.com/meshvault/meshvault/internal/host/latest"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func TestAFleetsRestoreWaitsForTheSiteThatHadTheNewest(t *testing.T) {
+	virtual.Test(t, testAFleetsRestoreWaitsForTheSiteThatHadTheNewest)
+}
+
+func testAFleetsRestoreWaitsForTheSiteThatHadTheNewest(t *testing.T) {
 	m, sites := startMesh(t, 2, unmetered{})
 	near, far := hostAt(t, m, sites[0]), hostAt(t, m, sites[1])
 	older := near.backup("monday", 1)

@@ -20,6 +20,7 @@ import (
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/snapshots/nameset"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 // host speaks the API by hand, as "web".
@@ -152,6 +153,10 @@ func (m overtaken) Settle(context.Context, usage.Ending) (record.Added, error) {
 }
 
 func TestACommitIsNotRefusedForWhatItsOwnOtherTryHasAdded(t *testing.T) {
+	virtual.Test(t, testACommitIsNotRefusedForWhatItsOwnOtherTryHasAdded)
+}
+
+func testACommitIsNotRefusedForWhatItsOwnOtherTryHasAdded(t *testing.T) {
 	meter := overtaken{meanwhile: make(chan func(), 1)}
 	_, h := startMetered(t, 1, meter)
 	req := h.prepare("content", 1)

@@ -10,10 +10,15 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record/recordtest"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 // The snapshot passes the gate, both sites' Raft logs and catalogs, and the API.
 func TestUnknownFieldsReachAHostOfAnotherSite(t *testing.T) {
+	virtual.Test(t, testUnknownFieldsReachAHostOfAnotherSite)
+}
+
+func testUnknownFieldsReachAHostOfAnotherSite(t *testing.T) {
 	m, sites := startMesh(t, 2, unmetered{})
 	file := manifesttest.File("content")
 	file.Extra = "\x40\x05later"

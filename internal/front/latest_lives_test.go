@@ -8,11 +8,13 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/latest"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func TestLatestAcrossACutIsWhatTheSitesWillAgreeOn(t *testing.T) {
+	t.Parallel()
 	for name, held := range map[string]bool{"forgotten again": false, "held for a while": true} {
-		t.Run(name, func(t *testing.T) {
+		virtual.Run(t, name, func(t *testing.T) {
 			m, sites := startMesh(t, 2, unmetered{}, "expiry") // So the trash stays.
 			near, far := hostAt(t, m, sites[0]), hostAt(t, m, sites[1])
 			want, newer := near.backup("monday", 1), near.backup("tuesday", 1)

@@ -18,6 +18,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 // piece is what one chunk of these backups adds. The host may add ten.
@@ -47,7 +48,6 @@ type limited struct {
 }
 
 func startLimited(t *testing.T) limited {
-	t.Parallel()
 	meanwhile := make(chan func(), 1)
 	// The ledger is that of a lone node, which no election can take from it.
 	_, lone := meshtest.Start(t, meshtest.Options{Sites: 1, Nodes: 1})
@@ -125,11 +125,12 @@ func (h limited) expectCharged(pieces uint64) {
 }
 
 func TestAHostPaysOnceForWhatItsSiteLosesDuringTheBackup(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		kept   int
 		inGate bool
 	}{"all, in the gate": {0, true}, "half, in the gate": {4, true}, "half, before the commit": {4, false}} {
-		t.Run(name, func(t *testing.T) {
+		virtual.Run(t, name, func(t *testing.T) {
 			h := startLimited(t)
 			req, blocks := h.begin(1, 8)
 			h.send(req, blocks[:c.kept], 2)
@@ -148,6 +149,10 @@ func TestAHostPaysOnceForWhatItsSiteLosesDuringTheBackup(t *testing.T) {
 }
 
 func TestACommitThatFailsInTheGateLeavesTheQuotaToTheNext(t *testing.T) {
+	virtual.Test(t, testACommitThatFailsInTheGateLeavesTheQuotaToTheNext)
+}
+
+func testACommitThatFailsInTheGateLeavesTheQuotaToTheNext(t *testing.T) {
 	h := startLimited(t)
 	req, blocks := h.begin(1, 8)
 	h.send(req, blocks, len(blocks))
@@ -162,6 +167,10 @@ func TestACommitThatFailsInTheGateLeavesTheQuotaToTheNext(t *testing.T) {
 }
 
 func TestChunksThatAreAskedForAndWereNeverSentArePaidFor(t *testing.T) {
+	virtual.Test(t, testChunksThatAreAskedForAndWereNeverSentArePaidFor)
+}
+
+func testChunksThatAreAskedForAndWereNeverSentArePaidFor(t *testing.T) {
 	h := startLimited(t)
 	req, blocks := h.begin(1, 12)
 	h.send(req, blocks[:7], 1)

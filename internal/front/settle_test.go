@@ -9,9 +9,14 @@ import (
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func TestTheNextBackupTakesOverFromACommitThatFailedBeforeTheGate(t *testing.T) {
+	virtual.Test(t, testTheNextBackupTakesOverFromACommitThatFailedBeforeTheGate)
+}
+
+func testTheNextBackupTakesOverFromACommitThatFailedBeforeTheGate(t *testing.T) {
 	var mended atomic.Bool
 	m, sites := meshtest.Start(t, meshtest.Options{Sites: 1, Setup: func(s *meshtest.Site, n *meshtest.Node) {
 		serve(s, n, n.Meter, func(context.Context, string) error {

@@ -14,10 +14,15 @@ import (
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/snapshots/nameset"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 // The tests of package front cover the rest, through the API.
 func TestABackupNeedsNoCallerAndReachesNoOtherHostsData(t *testing.T) {
+	virtual.Test(t, testABackupNeedsNoCallerAndReachesNoOtherHostsData)
+}
+
+func testABackupNeedsNoCallerAndReachesNoOtherHostsData(t *testing.T) {
 	_, sites := meshtest.Start(t, meshtest.Options{Sites: 1})
 	s, n, ctx := sites[0], sites[0].Follower(), t.Context()
 	in := ingest.New(ingest.Config{

@@ -8,9 +8,14 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func TestLastNightIncludesASnapshotThatHasBeenFreed(t *testing.T) {
+	virtual.Test(t, testLastNightIncludesASnapshotThatHasBeenFreed)
+}
+
+func testLastNightIncludesASnapshotThatHasBeenFreed(t *testing.T) {
 	_, sites := underQuota(t, meshtest.Options{Sites: 2, Setup: patient})
 	s, backup := sites[0], usage.Backup{Host: "h", Key: record.NewKey()}
 	meshtest.Must(t, s.Lead().Meter.Charge(t.Context(), usage.Upload{Backup: backup, Sent: mib, Plain: mib, Added: mib}))
@@ -33,7 +38,10 @@ func TestLastNightIncludesASnapshotThatHasBeenFreed(t *testing.T) {
 }
 
 func TestOtherSitesCountAFreedSnapshotOfAHostWithoutAQuota(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testOtherSitesCountAFreedSnapshotOfAHostWithoutAQuota)
+}
+
+func testOtherSitesCountAFreedSnapshotOfAHostWithoutAQuota(t *testing.T) {
 	_, sites := meshtest.Start(t, meshtest.Options{Sites: 2})
 	s, backup := sites[0], usage.Backup{Host: "h", Key: record.NewKey()}
 	meshtest.Must(t, s.Lead().Meter.Charge(t.Context(), usage.Upload{Backup: backup, Sent: mib, Plain: mib, Added: mib}))

@@ -31,8 +31,8 @@ type ledger struct {
 	Config
 	panel *gossip.Panel
 
-	// telling keeps what is told in order.
-	telling sync.Mutex
+	// telling keeps what is told in order. It is held across a call, where a mutex would stop the virtual time of tests.
+	telling chan struct{}
 
 	mu       sync.Mutex
 	attempts map[string]account
@@ -40,7 +40,7 @@ type ledger struct {
 }
 
 func newLedger(config Config, panel *gossip.Panel) *ledger {
-	return &ledger{Config: config, panel: panel, attempts: map[string]account{}}
+	return &ledger{Config: config, panel: panel, attempts: map[string]account{}, telling: make(chan struct{}, 1)}
 }
 
 func (l *ledger) run(ctx context.Context) {

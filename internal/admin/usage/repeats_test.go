@@ -11,9 +11,14 @@ import (
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func TestAnUploadThatIsSentAgainIsChargedOnce(t *testing.T) {
+	virtual.Test(t, testAnUploadThatIsSentAgainIsChargedOnce)
+}
+
+func testAnUploadThatIsSentAgainIsChargedOnce(t *testing.T) {
 	const size, quota = 1 << 20, 3 << 20
 	_, sites := meshtest.Start(t, meshtest.Options{Sites: 1})
 	n := sites[0].Parts(sites[0].Leader())
@@ -47,6 +52,10 @@ func TestAnUploadThatIsSentAgainIsChargedOnce(t *testing.T) {
 }
 
 func TestABackupCountsAsSavedWhileAnyTryOfItsCommitIsInTheGate(t *testing.T) {
+	virtual.Test(t, testABackupCountsAsSavedWhileAnyTryOfItsCommitIsInTheGate)
+}
+
+func testABackupCountsAsSavedWhileAnyTryOfItsCommitIsInTheGate(t *testing.T) {
 	_, sites := underQuota(t, meshtest.Options{Sites: 1, Nodes: 1})
 	meter := sites[0].Lead().Meter
 	first := usage.Ending{Backup: usage.Backup{Host: "h", Key: record.Key{1}}, Changed: 4 * mib, Try: record.Key{1}}
@@ -66,6 +75,10 @@ func TestABackupCountsAsSavedWhileAnyTryOfItsCommitIsInTheGate(t *testing.T) {
 }
 
 func TestANewLeaderChargesOnceForAnUploadThatWasUnderWay(t *testing.T) {
+	virtual.Test(t, testANewLeaderChargesOnceForAnUploadThatWasUnderWay)
+}
+
+func testANewLeaderChargesOnceForAnUploadThatWasUnderWay(t *testing.T) {
 	_, sites := underQuota(t, meshtest.Options{Sites: 1, Nodes: 1})
 	meter := sites[0].Lead().Meter
 	// A step is an upload of 4 MiB in a few chunks, one of 1 MiB in thousands, or a change of leader.

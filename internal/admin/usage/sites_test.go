@@ -20,13 +20,13 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 const mib = 1 << 20
 
 // underQuota starts sites that are in contact, and at which every host may add 5 MiB.
 func underQuota(t *testing.T, options meshtest.Options) (*gossiptest.Mesh, []*meshtest.Site) {
-	t.Parallel()
 	m, sites := meshtest.Start(t, options)
 	quota := api.Quota{Name: "all", Hosts: []string{"*"}, NightlyBytes: 5 * mib}
 	meshtest.Must(t, sites[0].Lead().Gossip.Set(t.Context(), usage.QuotaTopic, quota.Name, kv.Encode(quota)))
@@ -66,6 +66,10 @@ func endTogether(t *testing.T, sites []*meshtest.Site, host string, sizes ...uin
 }
 
 func TestBackupsThatEndTogetherAtSeveralSitesShareOneQuota(t *testing.T) {
+	virtual.Test(t, testBackupsThatEndTogetherAtSeveralSitesShareOneQuota)
+}
+
+func testBackupsThatEndTogetherAtSeveralSitesShareOneQuota(t *testing.T) {
 	_, sites := underQuota(t, meshtest.Options{Sites: 3, Nodes: 1, Setup: patient})
 	for host, c := range map[string]struct {
 		sizes []uint64
@@ -83,6 +87,10 @@ func TestBackupsThatEndTogetherAtSeveralSitesShareOneQuota(t *testing.T) {
 }
 
 func TestASiteThatIsCutOffKeepsAQuotaByItself(t *testing.T) {
+	virtual.Test(t, testASiteThatIsCutOffKeepsAQuotaByItself)
+}
+
+func testASiteThatIsCutOffKeepsAQuotaByItself(t *testing.T) {
 	m, sites := underQuota(t, meshtest.Options{Sites: 2, Nodes: 1})
 	m.Cut(sites[0].Site, sites[1].Site)
 	if saved := endTogether(t, sites[:1], "h", 4*mib, 4*mib); saved != 1 {
@@ -102,6 +110,10 @@ func noise(seed byte, size int) *meshtest.Snapshot {
 }
 
 func TestAHostIsNotChargedForWhatItsSiteHasYetToFetch(t *testing.T) {
+	virtual.Test(t, testAHostIsNotChargedForWhatItsSiteHasYetToFetch)
+}
+
+func testAHostIsNotChargedForWhatItsSiteHasYetToFetch(t *testing.T) {
 	_, sites := underQuota(t, meshtest.Options{Sites: 2, Idle: []string{"replicate"}, Setup: patient})
 	old := sites[0].Save(noise(1, 8*mib))
 	behind := sites[1]
@@ -135,6 +147,10 @@ func TestAHostIsNotChargedForWhatItsSiteHasYetToFetch(t *testing.T) {
 
 // Each wait for it would use up the time in which the others' claims are heard.
 func TestABackupAsksASilentSiteOnlyOnce(t *testing.T) {
+	virtual.Test(t, testABackupAsksASilentSiteOnlyOnce)
+}
+
+func testABackupAsksASilentSiteOnlyOnce(t *testing.T) {
 	_, sites := underQuota(t, meshtest.Options{Sites: 3, Nodes: 1, Setup: patient})
 	var asked atomic.Int64
 	sites[2].Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
@@ -152,6 +168,10 @@ func TestABackupAsksASilentSiteOnlyOnce(t *testing.T) {
 }
 
 func TestARebuildingSiteAllowsForASnapshotWhoseOnlyHolderIsSilent(t *testing.T) {
+	virtual.Test(t, testARebuildingSiteAllowsForASnapshotWhoseOnlyHolderIsSilent)
+}
+
+func testARebuildingSiteAllowsForASnapshotWhoseOnlyHolderIsSilent(t *testing.T) {
 	_, sites := underQuota(t, meshtest.Options{Sites: 3, Idle: []string{"replicate"}, Setup: patient})
 	silent, rebuilt := sites[0], sites[2]
 	large, small := silent.Upload(noise(1, 64<<10)), sites[1].Save(noise(2, 64<<10))

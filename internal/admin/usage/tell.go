@@ -45,8 +45,8 @@ func untold(attempts account) (bytes uint64) {
 
 // tell puts this site's attempts of a host in the catalog.
 func (l *ledger) tell(ctx context.Context, host string) error {
-	l.telling.Lock()
-	defer l.telling.Unlock()
+	l.telling <- struct{}{}
+	defer func() { <-l.telling }()
 	var value []byte
 	_ = l.look(func(r kv.Reader) error {
 		attempts := l.own(r, host)

@@ -9,13 +9,22 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func TestARetiredSiteIsNotDismissedForTheCopyOfASilentOne(t *testing.T) {
+	virtual.Test(t, testARetiredSiteIsNotDismissedForTheCopyOfASilentOne)
+}
+
+func testARetiredSiteIsNotDismissedForTheCopyOfASilentOne(t *testing.T) {
 	expectRetiredSiteNeeded(t, 1, 0)
 }
 
 func TestARetiredSiteIsNotDismissedForTheCopyOfOneWithoutAMajority(t *testing.T) {
+	virtual.Test(t, testARetiredSiteIsNotDismissedForTheCopyOfOneWithoutAMajority)
+}
+
+func testARetiredSiteIsNotDismissedForTheCopyOfOneWithoutAMajority(t *testing.T) {
 	expectRetiredSiteNeeded(t, 3, 0, 1)
 }
 

@@ -7,10 +7,14 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
 	"github.com/meshvault/meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func TestAKeyListIsCopiedAndCollectedLikeADirectory(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testAKeyListIsCopiedAndCollectedLikeADirectory)
+}
+
+func testAKeyListIsCopiedAndCollectedLikeADirectory(t *testing.T) {
 	_, sites := start(t, options{sites: 2})
 	data := fresh(200)
 	bucket := func(from int) *snapshot {

@@ -16,6 +16,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
 	"github.com/meshvault/meshvault/internal/snapshots/gate"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 const mib = 1 << 20
@@ -55,7 +56,10 @@ func commitReads(t *testing.T, s *meshtest.Site, tree manifesttest.Tree, base re
 }
 
 func TestACommitChecksOnlyTheOldDataThatNoOtherSiteLists(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testACommitChecksOnlyTheOldDataThatNoOtherSiteLists)
+}
+
+func testACommitChecksOnlyTheOldDataThatNoOtherSiteLists(t *testing.T) {
 	m, sites := meshtest.Start(t, meshtest.Options{Sites: 2, Idle: []string{"replicate"}})
 	a, b := sites[0], sites[1]
 	expect := func(what string, tree manifesttest.Tree, base record.ID, want int64) *meshtest.Snapshot {
@@ -96,7 +100,10 @@ func TestACommitChecksOnlyTheOldDataThatNoOtherSiteLists(t *testing.T) {
 }
 
 func TestTheLimitCountsStoredBytesAndTheScrubTakesTheRest(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testTheLimitCountsStoredBytesAndTheScrubTakesTheRest)
+}
+
+func testTheLimitCountsStoredBytesAndTheScrubTakesTheRest(t *testing.T) {
 	_, sites := meshtest.Start(t, meshtest.Options{Setup: func(_ *meshtest.Site, n *meshtest.Node) { n.Gate.InspectAtMost(3 * mib / 2) }})
 	s, tree := sites[0], adding(nil, 1)
 	other := meshtest.Build(adding(adding(adding(nil, 7), 8), 9))
