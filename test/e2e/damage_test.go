@@ -117,7 +117,7 @@ func dataIn(path string) (data []byte, err error) {
 	}
 }
 
-// enlarge makes the source too large for a commit to look under it for rot.
+// enlarge makes the source large, and not what is stored of it.
 func (w *world) enlarge() {
 	w.t.Helper()
 	path := filepath.Join(w.source, "sparse")
@@ -143,6 +143,26 @@ func (w *world) restart(site *mesh.Site) {
 	w.eventually("the site to serve", func() bool { return site.Ask(w.ctx, new(any), "snapshots") == nil })
 }
 
+// aloneAndCopied runs a test at a lone site, whose commits check what they reuse. It runs it again beside a site that has a copy,
+// so that the nodes must notice the damage unaided. That site is down during alone, so that it can mend nothing.
+func aloneAndCopied(t *testing.T, nodes int, test func(w *world, site *mesh.Site, alone func(func()))) {
+	for name, sites := range map[string]int{"alone": 1, "copied": 2} {
+		t.Run(name, func(t *testing.T) {
+			w := start(t, sites, nodes)
+			w.enlarge()
+			test(w, w.Sites[0], func(restore func()) {
+				for _, other := range w.Sites[1:] {
+					kill(other.Nodes...)
+				}
+				restore()
+				for _, other := range w.Sites[1:] {
+					w.restart(other)
+				}
+			})
+		})
+	}
+}
+
 func TestDamageThatNobodyHasReadIsNotInherited(t *testing.T) {
 	harms := []harm{
 		edit(0xff),
@@ -150,25 +170,25 @@ func TestDamageThatNobodyHasReadIsNotInherited(t *testing.T) {
 		os.Remove,
 		func(path string) error { return os.RemoveAll(filepath.Dir(path)) },
 	}
-	w := start(t, 1, 3)
-	site := w.Sites[0]
-	w.enlarge()
-	for _, h := range harms {
-		w.backup(site)
-		w.harm(site, h)
-		w.expectSource(site, w.save(site))
-	}
+	aloneAndCopied(t, 3, func(w *world, site *mesh.Site, alone func(func())) {
+		for _, h := range harms {
+			w.backup(site, "--wait-for", "all")
+			w.harm(site, h)
+			id := w.save(site)
+			alone(func() { w.expectSource(site, id) })
+		}
+	})
 }
 
 func TestDamageDoneWhileASiteWasDownIsNotInherited(t *testing.T) {
-	w := start(t, 1, 6)
-	site := w.Sites[0]
-	w.enlarge()
-	w.backup(site)
-	kill(site.Nodes...)
-	w.harm(site, edit(0xff))
-	w.restart(site)
-	w.expectSource(site, w.save(site))
+	aloneAndCopied(t, 6, func(w *world, site *mesh.Site, alone func(func())) {
+		w.backup(site, "--wait-for", "all")
+		kill(site.Nodes...)
+		w.harm(site, edit(0xff))
+		w.restart(site)
+		id := w.save(site)
+		alone(func() { w.expectSource(site, id) })
+	})
 }
 
 // The mask is the checksum's own polynomial, so no node can tell that its shard is wrong.
@@ -182,14 +202,14 @@ func TestASmallSnapshotIsReadBack(t *testing.T) {
 }
 
 func TestAStreamIsSavedOverDamageAtItsFirstTry(t *testing.T) {
-	w := start(t, 1, 3)
-	site := w.Sites[0]
-	w.enlarge()
-	w.change(1 << 20)
-	dump := []string{"--stdin-from-command", "--stdin-filename", "all", "--", "sh", "-c", `cat "$0"/*`, w.source}
-	w.backupExits(0, dump...)
-	w.harm(site, edit(0xff))
-	w.run(site, "restore", w.backupExits(0, dump...).ID, "--target", w.t.TempDir())
+	aloneAndCopied(t, 3, func(w *world, site *mesh.Site, alone func(func())) {
+		w.change(1 << 20)
+		dump := []string{"--site", site.Name, "--stdin-from-command", "--stdin-filename", "all", "--", "sh", "-c", `cat "$0"/*`, w.source}
+		w.backupExits(0, append([]string{"--wait-for", "all"}, dump...)...)
+		w.harm(site, edit(0xff))
+		id := w.backupExits(0, dump...).ID
+		alone(func() { w.run(site, "restore", id, "--target", w.t.TempDir()) })
+	})
 }
 
 func TestAReceivingSiteDoesNotInheritDamage(t *testing.T) {

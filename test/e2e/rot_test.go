@@ -18,20 +18,25 @@ import (
 	"github.com/meshvault/meshvault/test/lab/mesh"
 )
 
-// rot harms the nodes' volumes through links in another folder, of which no node hears.
-func (w *world) rot(h harm, nodes ...*mesh.Node) {
+// volumes returns the files that hold the nodes' shards.
+func (w *world) volumes(nodes ...*mesh.Node) (paths []string) {
 	w.t.Helper()
 	for _, n := range nodes {
-		volumes, err := filepath.Glob(filepath.Join(n.DataDir, "shards", "*", "*", "*.vol"))
-		if len(volumes) == 0 {
+		found, err := filepath.Glob(filepath.Join(n.DataDir, "shards", "*", "*", "*.vol"))
+		if len(found) == 0 {
 			w.t.Fatalf("%s has no volumes (%v)", n.Name, err)
 		}
-		for _, volume := range volumes {
-			link := filepath.Join(n.DataDir, filepath.Base(volume))
-			w.check(os.Link(volume, link))
-			w.check(h(link))
-		}
+		paths = append(paths, found...)
 	}
+	return paths
+}
+
+// rot harms a volume through a link in another folder, of which no node hears.
+func (w *world) rot(volume string, h harm) {
+	w.t.Helper()
+	link := filepath.Join(w.t.TempDir(), "link")
+	w.check(os.Link(volume, link))
+	w.check(h(link))
 }
 
 func TestABackupIsNotConfirmedOnSilentRotInTwoCopies(t *testing.T) {
@@ -43,7 +48,9 @@ func TestABackupIsNotConfirmedOnSilentRotInTwoCopies(t *testing.T) {
 			w.enlarge()
 			w.backup(site)
 			w.heal(site) // so that no shard lands later, unharmed
-			w.rot(edit(0xff), site.Nodes[1:]...)
+			for _, volume := range w.volumes(site.Nodes[1:]...) {
+				w.rot(volume, edit(0xff))
+			}
 			id := w.save(site)
 			w.destroy(site.Nodes[0])
 			w.expectSource(site, id)
@@ -63,8 +70,18 @@ func startCopied(t *testing.T, text []byte) (w *world, rot func()) {
 	w.run(site, "limit", "set", site.Name, "64kbit")
 	w.eventually("the cap to reach the other site", func() bool { return bytes.Contains(w.run(other, "limit", "list"), []byte("64000")) })
 	w.change(16 << 20)
+	sizes := map[string]int64{}
+	for _, volume := range w.volumes(site.Nodes[1:]...) {
+		info, err := os.Stat(volume)
+		w.check(err)
+		sizes[volume] = info.Size()
+	}
 	return w, func() {
-		w.rot(rewrite(func(volume []byte) { clear(volume[min(len(volume), 2<<20):min(len(volume), 6<<20)]) }), site.Nodes[1:]...)
+		for volume, size := range sizes {
+			if size >= 1<<20 { // The manifest comes last, or lies in a small volume.
+				w.rot(volume, rewrite(func(data []byte) { clear(data[size/4 : size/2]) }))
+			}
+		}
 	}
 }
 
@@ -112,6 +129,22 @@ func TestABackupOnRotInDataThatAnotherSiteHasSurvivesTheLossOfANode(t *testing.T
 	w.backup(w.Sites[0])
 	w.loseGoodCopy()
 	w.awaitAll(w.Sites[1])
+	w.replaceGoodCopy()
+}
+
+// The site stores edits as patches on the old data. Their upload reads one copy of that, and would
+// find the rot by chance. So here the rot comes afterwards, which leaves the disks in the same state.
+func TestPatchesOnRotInDataThatAnotherSiteHasSurviveTheLossOfANode(t *testing.T) {
+	text := hexText()
+	w, rot := startCopied(t, text)
+	for at := 0; at < len(text); at += 64 << 10 {
+		text[at] = '!'
+	}
+	w.check(os.WriteFile(filepath.Join(w.source, "text"), text, 0o600))
+	w.backup(w.Sites[0])
+	w.heal(w.Sites[0])
+	rot()
+	w.loseGoodCopy()
 	w.replaceGoodCopy()
 }
 
