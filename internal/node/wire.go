@@ -88,8 +88,8 @@ func (n *node) wire() error {
 	n.loops = slices.AppendSeq(n.loops, maps.Values(parts.Loops()))
 
 	// Their upkeep.
-	collector := collect.New(collect.Config{
-		Group: group, Store: chunks, Catalog: cat, Mux: mux, Client: n.client, Log: log,
+	collector := collect.New(chunks, collect.Config{
+		Group: group, Catalog: cat, Mux: mux, Client: n.client, Log: log,
 		Release: trash.ReleaseNow, FetchManifest: replicator.FetchManifest,
 	})
 	n.run(collector.Run)

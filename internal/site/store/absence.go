@@ -32,12 +32,6 @@ func Conclusive(ctx context.Context) context.Context {
 	return context.WithValue(ctx, proofKey{}, nothingAway)
 }
 
-// BeforeFreeing is Conclusive for reads on whose word data is freed, which can't be taken back.
-// They also fail if a chunk is beyond parity, and repair does not soon give up its pack.
-func BeforeFreeing(ctx context.Context) context.Context {
-	return context.WithValue(ctx, proofKey{}, inNoPack)
-}
-
 func proofAsked(ctx context.Context) proof {
 	asked, _ := ctx.Value(proofKey{}).(proof)
 	return asked

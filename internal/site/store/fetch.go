@@ -16,7 +16,7 @@ import (
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
-// salvagePatience is how long a read under BeforeFreeing waits for repair to give up a pack.
+// salvagePatience is how long a read of ProvenNodes waits for repair to give up a pack.
 const salvagePatience = 10 * time.Second
 
 var errTooMuch = errors.New("too many chunks were asked for")

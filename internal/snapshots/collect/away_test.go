@@ -136,10 +136,11 @@ func testAChunkThatIsAwayIsAbsentOnlyToThoseWhoCanDoWithoutIt(t *testing.T) {
 	}
 	// Nothing waits for the nodes to notice.
 	chunks, names := s.leader().Store, storetest.Names(file)
-	for _, ctx := range []context.Context{store.Conclusive(t.Context()), store.BeforeFreeing(t.Context())} {
-		if _, err := chunks.Get(ctx, names); rpc.CodeOf(err) != rpc.DisksAway {
-			t.Errorf("a read that needs proof: %v", err)
-		}
+	if _, err := chunks.Get(store.Conclusive(t.Context()), names); rpc.CodeOf(err) != rpc.DisksAway {
+		t.Errorf("a read that needs proof: %v", err)
+	}
+	if _, err := s.leader().Collector.Store.nodes(nil).Get(t.Context(), names); rpc.CodeOf(err) != rpc.DisksAway {
+		t.Errorf("collection's read: %v", err)
 	}
 	if found, err := chunks.Get(store.Expecting(t.Context(), snap.Root), names); err != nil || found[0] != nil {
 		t.Errorf("a read that needs none: %v", err)

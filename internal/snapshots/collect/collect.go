@@ -40,7 +40,6 @@ const tick = 250 * time.Millisecond
 type Config struct {
 	// Group must know Commands.
 	Group   *consensus.Group
-	Store   *store.Store
 	Catalog *catalog.Catalog
 	Mux     *rpc.Mux
 	Client  *rpc.Client // for calls inside the site
@@ -56,6 +55,7 @@ type Config struct {
 // Collector is one node's part in collection.
 type Collector struct {
 	Config
+	Store    storage
 	sessions sessions
 	// term is nil unless this node leads.
 	term atomic.Pointer[term]
@@ -71,9 +71,9 @@ type Collector struct {
 var askCollect = rpc.Method[rpc.Empty, api.Collection]{Path: "/collect/run", Allow: rpc.SiteNodes}
 
 // New serves operators and the site's other nodes on cfg.Mux.
-func New(cfg Config) *Collector {
+func New(chunks *store.Store, cfg Config) *Collector {
 	cfg.Timing, cfg.Log = cmp.Or(cfg.Timing, DefaultTiming()), cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
-	c := &Collector{Config: cfg, backlog: backlog, reached: func(context.Context, step) {}}
+	c := &Collector{Config: cfg, Store: storageOf(chunks, cfg.Log), backlog: backlog, reached: func(context.Context, step) {}}
 	api.Collect.Handle(c.Mux, func(ctx context.Context, req *rpc.Empty) (*api.Collection, error) {
 		return consensus.CallLeader(ctx, c.Group, c.Client, askCollect, req)
 	})

@@ -21,9 +21,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
-	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
-	"github.com/meshvault/meshvault/internal/snapshots/elsewhere"
 	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
 	"github.com/meshvault/meshvault/internal/snapshots/verify"
 )
@@ -295,7 +293,7 @@ var doWalk = orderMethod[walkOrder, walkResult]("walk")
 // walk reads past the cache of nodes, so that it notices one that is lost.
 func (t *task) walk(ctx context.Context, o walkOrder) (result *walkResult, err error) {
 	result = &walkResult{}
-	w := &treewalk.Walker{Source: elsewhere.NodesWith(t.Store, o.Sites, t.Log), Memo: t.session.memo, Pass: o.Pass, Pacer: t.session.pacer}
+	w := &treewalk.Walker{Source: t.Store.nodes(o.Sites), Memo: t.session.memo, Pass: o.Pass, Pacer: t.session.pacer}
 	w.Visit = func(ctx context.Context, refs []manifest.Ref) (map[chunk.Name]bool, error) {
 		was, err := t.raise(ctx, treewalk.Names(refs), o.Mark)
 		for i, m := range was {
@@ -305,7 +303,7 @@ func (t *task) walk(ctx context.Context, o walkOrder) (result *walkResult, err e
 		}
 		return nil, err
 	}
-	result.Broken, err = w.Broken(store.BeforeFreeing(ctx), o.Trees)
+	result.Broken, err = w.Broken(ctx, o.Trees)
 	return result, err
 }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/pin"
-	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -103,7 +102,7 @@ func (u *run) collect(ctx context.Context) error {
 
 // choose weighs the packs up to last, and returns those that are worth emptying.
 func (u *run) choose(ctx context.Context, last packtable.Number) ([]weight, error) {
-	l := ledger{room: u.room() / 2, busy: treewalk.Busy(u.Store)} // The growth is only an estimate.
+	l := ledger{room: u.room() / 2, busy: u.Store.busy()} // The growth is only an estimate.
 	// later is the ledger of a collection after the trash has been freed.
 	later := ledger{room: math.MaxUint64}
 	err := u.weighAll(ctx, last, func(r kv.Reader, w weight) {

@@ -148,7 +148,7 @@ func (t *task) recall(context.Context, rpc.Empty) (*progress, error) {
 func newToken() uint64 { return rand.Uint64() | 1 }
 
 func (c *Collector) openSession(_ context.Context, shape *filterShape) (*uint64, error) {
-	s := &session{memo: treewalk.NewMemo(), pacer: treewalk.NewPacer(c.Store), token: newToken(), used: time.Now(), progress: newProgress()}
+	s := &session{memo: treewalk.NewMemo(), pacer: c.Store.newPacer(), token: newToken(), used: time.Now(), progress: newProgress()}
 	s.marks.filterShape = *shape
 	c.sessions.mu.Lock()
 	defer c.sessions.mu.Unlock()

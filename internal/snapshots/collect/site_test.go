@@ -52,6 +52,7 @@ type snapshot = meshtest.Snapshot
 
 type node struct {
 	*Collector
+	Store    *store.Store
 	gate     *gate.Gate
 	Repair   *repair.Repair
 	verifier *verify.Verifier
@@ -91,13 +92,13 @@ func startSite(tb testing.TB, o options) *site {
 }
 
 func (s *site) wire(n *meshtest.Node, o options) {
-	c := New(Config{
-		Group: n.Group, Store: n.Store, Catalog: s.Catalog, Mux: n.Mux, Client: n.Client,
+	c := New(n.Store, Config{
+		Group: n.Group, Catalog: s.Catalog, Mux: n.Mux, Client: n.Client,
 		Release: n.Expiry.ReleaseNow, FetchManifest: n.Replicator.FetchManifest, Timing: o.timing,
 	})
 	c.reached, c.backlog = s.hold, cmp.Or(o.backlog, backlog)
 	v := verify.New(verify.Config{Group: n.Group, Store: n.Store, Repair: n.Repair, Catalog: s.Catalog, Mux: n.Mux, Client: n.Client, Sealer: n.Creds.Sealer()})
-	s.parts.Store(n.Node, &node{c, n.Gate, n.Repair, v})
+	s.parts.Store(n.Node, &node{c, n.Store, n.Gate, n.Repair, v})
 	n.Run(c.Run, v.Run)
 }
 

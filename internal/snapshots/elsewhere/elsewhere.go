@@ -59,6 +59,13 @@ func NodesWith(st *store.Store, sites []string, log *slog.Logger) *Nodes {
 	return &Nodes{here: st.FreshNodes(), group: st.Group, client: st.Client, log: log, sites: slices.Clone(sites)}
 }
 
+// ProvenNodesWith is NodesWith on the store's ProvenNodes.
+func ProvenNodesWith(st *store.Store, sites []string, log *slog.Logger) *Nodes {
+	nodes := NodesWith(st, sites, log)
+	nodes.here = st.ProvenNodes()
+	return nodes
+}
+
 // Moved returns the bytes that have come from other sites, as they are stored.
 func (m *Nodes) Moved() uint64 {
 	m.mu.Lock()
