@@ -161,5 +161,5 @@ func damage(d dice, p *Plan) {
 	small(d, p, 2)
 	p.Small, p.Hosts, p.Slowness, p.Disks = false, 1, 4, pick(d, 0, 2)
 	p.Operations = append(d.some(50, "move", "restore", "check", "policy"), "forget", "gc")
-	p.Faults = []string{pick(d, "rot-site", "bad-sectors-site")}
+	p.Faults = append([]string{pick(d, "rot-site", "bad-sectors-site")}, d.some(50, "rot-and-empty-disk")...)
 }

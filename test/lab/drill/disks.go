@@ -176,6 +176,36 @@ func (l *lane) spoilNode(ctx context.Context, damage harm) error {
 
 // spoilSite spoils more than parity can mend, once other sites have everything.
 func (l *lane) spoilSite(ctx context.Context, damage harm) error {
+	return l.onceCopied(ctx, func() step { return l.spoil(ctx, wholeSite(checker.SiteWiped), damage, l.site.Nodes...) })
+}
+
+// rotAndEmptyDisk has bits flip on all of a site's nodes but one, which then comes back empty.
+func (l *lane) rotAndEmptyDisk(ctx context.Context) error {
+	return l.onceCopied(ctx, func() step {
+		e := wholeSite(checker.SiteWiped)
+		rot := l.spoil(ctx, e, l.flipMiddle, l.site.Nodes[1:]...)
+		empty := l.restart(e, rot.hold, eachFolder(l.disks.RemoveAll), l.site.Nodes[0])
+		both := rot
+		both.strike = func() error { return errors.Join(rot.strike(), empty.strike()) }
+		both.undo = func() error {
+			err := empty.undo()
+			sleep(ctx, 10*time.Second) // for the node to join, since a check can conclude nothing before
+			return errors.Join(err, rot.undo())
+		}
+		return both
+	})
+}
+
+// flipMiddle damages each page in the middle half of a file, so that different nodes lose the same pages.
+func (l *lane) flipMiddle(_ *rand.Rand, f File) (err error) {
+	for at := f.Size / 4; at < f.Size*3/4 && err == nil; at += 4 << 10 {
+		err = l.disks.Flip(f.Path, at)
+	}
+	return err
+}
+
+// onceCopied takes a step while nothing is written, and other sites have everything.
+func (l *lane) onceCopied(ctx context.Context, next func() step) error {
 	l.disturbing.Lock()
 	defer l.disturbing.Unlock()
 	l.writing.Lock()
@@ -183,7 +213,7 @@ func (l *lane) spoilSite(ctx context.Context, damage harm) error {
 	if err := l.quietly(ctx, func() {}); err != nil {
 		return err
 	}
-	if err := l.take(ctx, l.spoil(ctx, wholeSite(checker.SiteWiped), damage, l.site.Nodes...)); err != nil {
+	if err := l.take(ctx, next()); err != nil {
 		return err
 	}
 	return l.quietly(ctx, func() {})

@@ -68,6 +68,7 @@ func Faults() []Fault {
 		{Name: "power-cut-site", run: (*lane).powerCutSite, Simulated: true},
 		{Name: "bad-sectors", run: (*lane).badSectors, Simulated: true},
 		{Name: "bad-sectors-site", run: (*lane).badSectorsSite, Simulated: true, Peers: true, alone: true},
+		{Name: "rot-and-empty-disk", run: (*lane).rotAndEmptyDisk, Peers: true, OptIn: true, alone: true},
 		{Name: "broken-disk", run: (*lane).brokenDisk, Simulated: true},
 		{Name: addSite, Peers: true, OptIn: true},
 	}
