@@ -44,7 +44,7 @@ A reader who wrote none of the code listed 32 places where the manual of 81cd221
 
 | | The limit | Known issue |
 |---|---|---|
-| 3, 4 | A large backup can be confirmed on silent rot, or on a change to a node's files that was not noticed | `backup-confirmed-on-silent-rot` |
+| 3, 4 | A large backup can be confirmed on silent rot, or on a change to a node's files that was not noticed | `lone-site-confirms-much-on-rot`; see [rot](rot.md) |
 | 13 | A wiped site with a fresh `first-start` calls itself healthy, although its answers warn that it only assumes that it is new | `wiped-site-passes-for-new`, which has the proof |
 
 Numbers 28 and 30 to 32 concern speed, or sizes that were never run. The manual still states them.

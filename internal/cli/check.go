@@ -82,7 +82,7 @@ func describeDamage(out *bytes.Buffer, damage api.Damage) {
 	for _, d := range damage.Damaged {
 		remedy := "no site has it whole; a new backup of the same data repairs it"
 		if len(d.Sites) > 0 {
-			remedy = "it is whole at " + strings.Join(d.Sites, ", ")
+			remedy = "it was last known to be whole at " + strings.Join(d.Sites, ", ")
 		}
 		where := ""
 		if d.InTrash {

@@ -29,6 +29,7 @@ import (
 //	shardmap/     where on them each shard is, which can be rebuilt
 //	flash/        shards on their way to the disks, and a cache of those
 //	set-aside-*/  the six above, from a history that the site abandoned; disks.json is a copy, and the node has links to the shards
+//	scrub.json    how far the scrub has got
 //	headroom/     space set aside for the day that something else fills the disk
 const (
 	// dataFormat rises whenever a release stores what an earlier one would misread, so that the earlier one refuses the folder.

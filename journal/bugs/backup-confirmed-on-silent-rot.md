@@ -37,3 +37,5 @@ the average host, of 167 GB, that covers 0.6% a night, where the scrub covers 7%
 So most of Halvard's hosts are above the limit. One of them loses a confirmed backup if the same page of a pack rots on two nodes between two passes of the scrub, and a third node with a
 shard of that pack is lost before the next pass. If each disk gains 100 bad pages of its 3 billion in a pass, independently, a pass leaves the site with
 5.5 billion rows of ten pages × 45 pairs × (100 / 3 billion)² = 0.0003 such places.
+
+**Later:** [One rule for rot](../rot.md) replaced these limits.

@@ -27,3 +27,17 @@ func TestARetiredSiteSaysSoWhileAThirdIsDown(t *testing.T) {
 		t.Errorf("healthy: %v, with the problems %q", s.Healthy, s.Problems)
 	}
 }
+
+func TestSiteLostSaysThatNothingIsLostOnlyIfEverySiteHasAnswered(t *testing.T) {
+	w := start(t, 2, 3)
+	a, b := w.Sites[0], w.Sites[1]
+	w.backup(a, "--wait-for", "all")
+	lost := func() string {
+		said, err := a.Place.Run(w.ctx, a.Command(nil, "--site", a.Name, "site", "lost"))
+		w.check(err)
+		return string(said.Stdout)
+	}
+	w.contains(lost(), "No snapshot is lost")
+	w.destroy(b.Nodes...)
+	w.contains(lost(), "It is not known whether snapshots are lost")
+}

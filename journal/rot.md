@@ -1,0 +1,62 @@
+# A commit checks only the old data that no other site has
+
+## The problem
+
+A commit looked for rot under every snapshot of up to 1 GiB and 65,536 files, and under no other. That was wrong both ways. Small hosts had all their data read three times each night, although other sites had it.
+And a hole of 1 GiB in a file turned the check off for 40 MB of data: on real processes, such a backup was confirmed on two rotten copies, and did not survive the third node.
+[Reading all that a night reuses](bugs/backup-confirmed-on-silent-rot.md) would take Halvard's disks 36 hours.
+
+## The rule
+
+`gate.CheckReuse` takes the base, or else the job's newest snapshot, that [a site which counts](counting-on-copies.md) lists. It diffs the new tree against that one, and has the nodes check whatever lies in old packs.
+That covers what a lagging site lacks, what was deduplicated silently, and the bases of patches, unless those are chunks that the patches replace in the listed snapshot. With no such snapshot the diff is the whole tree.
+If the gate's own check found only new whole chunks on a listed base, there is no second walk.
+
+The limit is 2 GiB as stored, with a chunk counted as at least a page of 4 KiB, which also bounds the walk. The old check covered 1 GiB of files in at most 262,144 chunks, whose pages add 1 GiB more.
+Beyond the limit the commit reads no data, and each node scrubs the host's packs at once, beside its ordinary scrub. It then rests as long as that took, so the disks read at most half as much again.
+
+An unchanged backup, on three nodes a site, with eight cores of a shared machine. The reads are those of all three nodes' processes. Each figure is the range of three runs.
+
+| Source | Sites | c806e23a: MiB read | Seconds | Now: MiB read | Seconds |
+|---|---|---|---|---|---|
+| 16 files, 256 MiB | 2 | 770 | 0.37–0.40 | 0.0 | 0.05–0.07 |
+| 50,000 files of 200 bytes | 2 | 35–37 | 0.45–0.55 | 0.0 | 0.16–0.17 |
+| 100,000 such files | 2 | 0.0 | 0.29–0.39 | 0.0 | 0.26–0.31 |
+| 16 files, 256 MiB | 1 | 770 | 0.47–0.60 | 770 | 0.43–0.50 |
+| 50,000 files | 1 | 35–37 | 0.27–0.34 | 35–37 | 0.37–0.56 |
+| 100,000 files | 1 | 0.0, unchecked | 0.23–0.29 | 70–74 | 0.66–0.70 |
+
+So a lone site pays for the wider check. A snapshot that is over the limit also pays for the walk that finds that out, of up to 524,288 chunks. That was not timed.
+
+## Options that were not built
+
+These are computed, not measured.
+
+- **Check the first 2 GiB of a larger snapshot.** Aged data lies scattered. At worst that is 32,768 frames on ten nodes, or 136 s of a site's 2,400 seeks a second, for each of 3,000 commits. A cut-off site would not finish its night.
+- **Scrub first whatever the catalog shows to be at one site only.** The pack table knows which hosts use a pack, and not which snapshots. Each host's newest snapshot is at one site for part of each night, so this would read everything.
+- **Share one rate between the two scrubs.** The other pages of a lone site would then wait twice as long as before.
+- **Always check the bases of new patches.** If a tenth of a night's chunks are patches, that is 12 million seeks at a site, or 1.4 hours. It would spare the wait in the last item below.
+
+## What failed
+
+The design assumed that rot in data which another site has costs only a fetch. The first test of that on real processes hung.
+
+- With two copies rotten and the third node back on an empty disk, repair halted, as if disks were away, until an operator ran `disk accept-loss`. It now takes two such nodes to halt it. The remains of a lost pack are kept either way.
+- New patches on the rotten data are given up with it, and return from their remains once their bases have been fetched. That was tried once a minute, and is now tried after 2 s and then ever more seldom.
+- While the third node is only down, the site gives nothing up, and so fetches nothing. Whole new chunks still reach the other sites, which can then restore the snapshot. Patches cannot be read, so their snapshot waits for the node. That is open: `storage/edits-on-rot-wait-for-lost-node`.
+
+One wrong guess: I took a further hang for patches that never returned. The test had rotted the new data too.
+
+## The age of the oldest unchecked page
+
+A node notes when it last read each of the 64 parts of its shards, on a clock of its own running time, and saves that each minute. The greater of running time and wall time would also count a site's downtime,
+but a clock that jumps a year would then make every node unhealthy for two weeks. So downtime is not counted, nor is the time before an upgrade. The scrub's place is saved too. It used to start at a random part after 22 minutes, so a node that restarted more often never scrubbed.
+
+## What is left
+
+At a site that is alone or cut off, a backup that reuses over 2 GiB is lost if one page has rotted on two nodes, and a third is lost before the scrub gets there: `storage/lone-site-confirms-much-on-rot`. Those are three faults against two parities, and only reading everything could rule them out.
+
+## Tests
+
+`TestACommitChecksOnlyTheOldDataThatNoOtherSiteLists` counts the reads, and `test/e2e/rot_test.go` has the faults. SIMRESULT
+The simulation never confirms a backup between rot and the loss of a node, so it has no mutation for the commit's check or for the scrub's order.
