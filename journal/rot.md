@@ -58,5 +58,5 @@ At a site that is alone or cut off, a backup that reuses over 2 GiB is lost if o
 
 ## Tests
 
-`TestACommitChecksOnlyTheOldDataThatNoOtherSiteLists` counts the reads, and `test/e2e/rot_test.go` has the faults. SIMRESULT
+`TestACommitChecksOnlyTheOldDataThatNoOtherSiteLists` counts the reads, and `test/e2e/rot_test.go` has the faults. The simulation's fault `rot-and-empty-disk` finds the mutation `halt-for-one-node` at its first seed. At first 231 seeds did not: the flips seldom hit the same page twice, and the drill ran the `accept-loss` that `status` advised.
 The simulation never confirms a backup between rot and the loss of a node, so it has no mutation for the commit's check or for the scrub's order.

@@ -1,6 +1,7 @@
 package expiry_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -48,6 +49,19 @@ func expectRetiredSiteNeeded(t *testing.T, nodes int, killed ...int) {
 		})
 	}
 	await("c's copies count", 0)
+	// A node without a leader goes on answering only while no record is on its way to it.
+	m.c.Eventually("all nodes to have the same records", func() bool {
+		vectors := map[string]bool{}
+		for range 2 {
+			for _, s := range m.Sites {
+				for _, n := range s.Nodes {
+					n.Group.Look(func(r kv.Reader) { vectors[fmt.Sprint(s.Catalog.Vector(r))] = true })
+				}
+			}
+			time.Sleep(time.Second)
+		}
+		return len(vectors) == 1
+	})
 	m.c.Kill(killed...)
 	await("b is needed for both", 2)
 

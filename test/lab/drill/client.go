@@ -38,6 +38,8 @@ type client struct {
 	addAgain func(ctx context.Context, site string)
 	// calm counts the rebuilds for which no new fault may begin.
 	calm atomic.Int32
+	// unaided is set during a fault from which a site must heal without an operator.
+	unaided atomic.Bool
 	// heldUntil is when a lasting disturbance ended, by the history's clock. It is Forever during one, and zero before.
 	heldUntil atomic.Int64
 
@@ -270,6 +272,9 @@ func advised(reply string) (commands [][]string) {
 func (c *client) heed(ctx context.Context, site, reply string) {
 	if strings.Contains(reply, "meshvault site lost") {
 		c.forgetAgain(ctx, site)
+	}
+	if c.unaided.Load() {
+		return
 	}
 	for _, args := range advised(reply) {
 		if c.addAgain != nil && slices.Equal(args, []string{"site", "add", site, "--kit", "KIT"}) {

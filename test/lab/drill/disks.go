@@ -181,9 +181,11 @@ func (l *lane) spoilSite(ctx context.Context, damage harm) error {
 
 // rotAndEmptyDisk has bits flip on all of a site's nodes but one, which then comes back empty.
 func (l *lane) rotAndEmptyDisk(ctx context.Context) error {
+	l.unaided.Store(true)
+	defer l.unaided.Store(false)
 	return l.onceCopied(ctx, func() step {
 		e := wholeSite(checker.SiteWiped)
-		rot := l.spoil(ctx, e, l.flipMiddle, l.site.Nodes[1:]...)
+		rot := l.spoil(ctx, e, l.flipPages, l.site.Nodes[1:]...)
 		empty := l.restart(e, rot.hold, eachFolder(l.disks.RemoveAll), l.site.Nodes[0])
 		both := rot
 		both.strike = func() error { return errors.Join(rot.strike(), empty.strike()) }
@@ -196,9 +198,9 @@ func (l *lane) rotAndEmptyDisk(ctx context.Context) error {
 	})
 }
 
-// flipMiddle damages each page in the middle half of a file, so that different nodes lose the same pages.
-func (l *lane) flipMiddle(_ *rand.Rand, f File) (err error) {
-	for at := f.Size / 4; at < f.Size*3/4 && err == nil; at += 4 << 10 {
+// flipPages damages each page of a file but its first, so that different nodes lose the same pages.
+func (l *lane) flipPages(_ *rand.Rand, f File) (err error) {
+	for at := int64(4<<10 + 100); at < f.Size && err == nil; at += 4 << 10 {
 		err = l.disks.Flip(f.Path, at)
 	}
 	return err
