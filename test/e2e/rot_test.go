@@ -58,18 +58,15 @@ func TestABackupIsNotConfirmedOnSilentRotInTwoCopies(t *testing.T) {
 	}
 }
 
-// startCopied returns two sites that have a snapshot of the source, and a link that is too slow to copy another.
+// startCopied returns two sites that have a snapshot of the source.
 // rot ruins that snapshot's data on two nodes of the first site.
 func startCopied(t *testing.T, text []byte) (w *world, rot func()) {
 	w = start(t, 2, 3)
-	site, other := w.Sites[0], w.Sites[1]
+	site := w.Sites[0]
 	w.check(os.WriteFile(filepath.Join(w.source, "text"), text, 0o600))
 	w.enlarge()
 	w.backup(site, "--wait-for", "all")
 	w.heal(site)
-	w.run(site, "limit", "set", site.Name, "64kbit")
-	w.eventually("the cap to reach the other site", func() bool { return bytes.Contains(w.run(other, "limit", "list"), []byte("64000")) })
-	w.change(16 << 20)
 	sizes := map[string]int64{}
 	for _, volume := range w.volumes(site.Nodes[1:]...) {
 		info, err := os.Stat(volume)
@@ -92,20 +89,16 @@ func hexText() []byte {
 	return hex.AppendEncode(nil, data)
 }
 
-// loseGoodCopy destroys the first site's node that has no rot, and lifts the cap.
+// loseGoodCopy destroys the first site's node that has no rot.
 func (w *world) loseGoodCopy() {
 	w.t.Helper()
-	site, other := w.Sites[0], w.Sites[1]
-	if len(w.listed(other)) != 1 {
-		w.t.Fatal("the other site has the new snapshot already")
-	}
+	site := w.Sites[0]
 	for _, n := range w.heal(site).Nodes {
 		if n.BadShards > 0 {
 			w.t.Fatalf("the old data on %s has been read", n.Name)
 		}
 	}
 	w.destroy(site.Nodes[0])
-	w.eventually("the cap to be lifted", func() bool { return site.Ask(w.ctx, nil, "limit", "set", site.Name, "10Gbit") == nil })
 }
 
 // replaceGoodCopy starts that node empty, and expects both sites to come to restore every snapshot.
@@ -125,10 +118,18 @@ func (w *world) replaceGoodCopy() {
 
 func TestABackupOnRotInDataThatAnotherSiteHasSurvivesTheLossOfANode(t *testing.T) {
 	w, rot := startCopied(t, hexText())
+	site, other := w.Sites[0], w.Sites[1]
+	w.run(site, "limit", "set", site.Name, "64kbit")
+	w.eventually("the cap to reach the other site", func() bool { return bytes.Contains(w.run(other, "limit", "list"), []byte("64000")) })
 	rot()
-	w.backup(w.Sites[0])
+	w.change(16 << 20)
+	w.backup(site)
 	w.loseGoodCopy()
-	w.awaitAll(w.Sites[1])
+	if len(w.listed(other)) != 1 {
+		t.Fatal("the other site has the new snapshot already")
+	}
+	w.eventually("the cap to be lifted", func() bool { return site.Ask(w.ctx, nil, "limit", "set", site.Name, "10Gbit") == nil })
+	w.awaitAll(other)
 	w.replaceGoodCopy()
 }
 
@@ -141,10 +142,12 @@ func TestPatchesOnRotInDataThatAnotherSiteHasSurviveTheLossOfANode(t *testing.T)
 		text[at] = '!'
 	}
 	w.check(os.WriteFile(filepath.Join(w.source, "text"), text, 0o600))
+	kill(w.Sites[1].Nodes...) // so that it copies none of the edits
 	w.backup(w.Sites[0])
 	w.heal(w.Sites[0])
 	rot()
 	w.loseGoodCopy()
+	w.restart(w.Sites[1])
 	w.replaceGoodCopy()
 }
 

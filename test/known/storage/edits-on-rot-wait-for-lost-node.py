@@ -1,5 +1,5 @@
-"""s0 and s1 have a file. s0 stores its edits as patches, which a cap keeps from s1. Two of s0's copies of the old
-version rot, the third node is lost and stays down, and the cap is lifted. CONTROL: that node starts again, empty."""
+"""s0 and s1 have a file. s0 stores its edits as patches, while s1 is cut off. Two of s0's copies of the old
+version rot, the third node is lost and stays down, and the link returns. CONTROL: that node starts again, empty."""
 import random
 import sys; sys.dont_write_bytecode = True
 from disks import *
@@ -11,22 +11,18 @@ def restores_somewhere(c: Cluster) -> bool:
     (tree / "text").write_bytes(text)
     c.backup(0, tree, "web", "--wait-for", "all")
     c.wait_healthy(0)
-    c.must(0, "limit", "set", "s0", "64kbit")
-    until("s1 has the cap", lambda: "64000" in c.call(1, "limit", "list").out)
+    c.isolate(1)
     old = {volume: volume.stat().st_size for node in (1, 2) for volume in volumes(c.data(0, node) / "shards")}
     for at in range(0, len(text), 64 << 10):
         text[at] = ord("!")
-    (tree / "ballast").write_bytes(random.randbytes(16 * MB))
     (tree / "text").write_bytes(text)
     snapshot = c.backup(0, tree, "web")
     c.wait_healthy(0)
     for volume, size in old.items():
         if size > MB:
             rot_through_link(c, volume, size // 4, size // 2)
-    if snapshot in c.listed(1):
-        raise RuntimeError("the cap did not keep the backup from s1")
     c.kill(0, 0, wipe=True)
-    until("the cap is lifted", lambda: c.call(0, "limit", "set", "s0", "10Gbit").rc == 0)
+    c.isolate(1, False)
     if CONTROL:
         c.start_node(0, 0)
     return c.restores(1 if within(45, lambda: snapshot in c.listed(1)) else 0, snapshot, tree)
