@@ -64,7 +64,7 @@ Two passes at one site are caught in the Raft command, which is refused if a sna
 ## The proof
 
 `TestTheFloorHoldsForYears` runs the planner on what a site would know, and checks the promise on true times and on every snapshot, freed or not. CI runs 120 histories of two years or more.
-A run of 3,000 failed seven times. A branch of only flawed snapshots lost its last good one, because another branch had replaced that; such a branch now keeps it. The test also took a branch of another job for one of this job.
+A run of 3,000 failed seven times. A branch of only flawed snapshots lost its last good one, because another branch had replaced that; such a branch now keeps it. The test also took a branch of another job for one of this job. With both put right, all 3,000 pass.
 
 Each part was taken out by itself:
 
@@ -93,3 +93,5 @@ On 20,000 random histories of version 3, with the floor off, the new planner kep
 
 A snapshot is taken to hold alone what its job stores until the next kept one, up to its size before compression. That is right for dumps, and too high where the same files change each night. It was not compared with real stores.
 The forecast spreads what the floor has yet to add over a year. A week's samples would miss that growth, since after an upgrade all jobs keep their next snapshot in the same week.
+
+A full site fetches a snapshot only if that one lets a policy free as much. If the floor keeps the snapshot that would have gone, the job stays behind at that site until the floor lets an older one go, or an operator makes room. Looking two snapshots ahead would shorten that, and was not built.
