@@ -79,17 +79,3 @@ func (in *Service) mayBuildOn(ctx context.Context, id record.ID, onePass bool) (
 	in.Group.Look(func(r kv.Reader) { may = in.Store.SoundFor(r, base.Snapshot.Host) })
 	return may
 }
-
-// sameJob returns the snapshot that a backup of this job should build on. Two jobs may
-// share a dataset, and the dataset's newest is then the other's as often as not.
-func (in *Service) sameJob(r kv.Reader, s *record.Snapshot, preferred record.ID) record.ID {
-	if e, _ := in.Catalog.Lookup(r, preferred); e.Visible() && e.Snapshot.Host == s.Host && e.Snapshot.Dataset == s.Dataset {
-		return preferred
-	}
-	for e := range in.Catalog.Dataset(r, s.Host, s.Dataset) {
-		if e.Visible() && e.Snapshot.Job() == s.Job() {
-			return e.ID
-		}
-	}
-	return record.ID{}
-}

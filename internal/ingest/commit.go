@@ -172,5 +172,8 @@ func (in *Service) draft(r kv.Reader, req *api.CommitRequest) record.Snapshot {
 		}
 	}
 	s.Began, s.Passed = req.Began, in.Catalog.Passed(r, &s)
+	if s.Omitted > 0 && !in.followsOnly(r, &s, req.Base) {
+		s.Dropped = s.Omitted
+	}
 	return s
 }

@@ -119,8 +119,8 @@ type Snapshot struct {
 	Private bool `json:"private,omitzero"`
 	// ImportedAt is what the origin's clock said at the commit of an import. It is zero before version 4.
 	ImportedAt time.Time `json:"imported_at,omitzero"`
-	// Dropped counts the omitted items that could not be carried forward, and of
-	// which the base has or may have content. It says nothing before version 4.
+	// Dropped counts the omitted items of which a snapshot just before this one has,
+	// or may have, content that was not carried forward. It says nothing before version 4.
 	Dropped uint64 `json:"dropped,omitzero"`
 	// Kind says what the manifest holds. It is empty for files.
 	Kind string `json:"kind,omitzero"`
