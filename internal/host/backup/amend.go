@@ -8,6 +8,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/host/cache"
+	"github.com/meshvault/meshvault/internal/host/filter"
 )
 
 // folderUpdate is what a sweep has made of a folder. It may wait in a queue, so its fields are exported.
@@ -151,7 +152,7 @@ func (p *pass) uncount(e *manifest.Entry, record cache.Ref, was *manifest.Entry)
 	c := p.counts
 	switch {
 	case e.Carried != nil:
-		if size, err := p.measure(e); err == nil {
+		if size, err := p.trim(new(*e), filter.Cursor{}); err == nil {
 			c.addCarried(carriedSize{-size.files, -size.bytes, -size.changed})
 		}
 	case e.Type == manifest.Dir:

@@ -3,7 +3,6 @@ package backup
 import (
 	"cmp"
 	"errors"
-	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/host/acl"
@@ -13,8 +12,6 @@ import (
 
 // What can't be read is carried forward from the base and marked as old, so that it does not expire with the
 // snapshots that read it. What the base may have and this snapshot can't carry counts as dropped, and sites then keep the base.
-
-var errLostAtSite = errors.New("the site has lost part of it")
 
 // carry replaces the omitted entry at.out by the base's version, and reports whether it could.
 func (t *task) carry(at *target) bool {
@@ -35,7 +32,10 @@ func (t *task) carry(at *target) bool {
 		}
 		return false
 	}
-	size, err := t.measure(old)
+	if t.excludesOld(at.cursor, old) {
+		return false
+	}
+	size, err := t.trim(old, at.cursor)
 	if err != nil {
 		t.counts.Dropped.Add(1)
 		return false
@@ -85,7 +85,11 @@ func (t *task) lastVersion(at *target) (old *manifest.Entry, certain bool) {
 // there is none. The cache has no metadata, so that is tonight's.
 func (t *task) renamedVersion(at *target, item *cache.Item) *manifest.Entry {
 	e := t.owners.Describe(at.out.Name, &at.info)
-	e.Content, e.Mount, e.Subtree, e.MountID, e.Carried = item.Content, at.out.Mount, at.out.Subtree, at.out.MountID, carryOf(item)
+	e.Content, e.Mount, e.Subtree, e.MountID = item.Content, at.out.Mount, at.out.Subtree, at.out.MountID
+	e.Carried = &manifest.Carry{LastRead: cmp.Or(noteOf(item).carriedSince, t.baseTime)}
+	if e.ModTime.Time().After(e.Carried.LastRead.Time()) { // The content must not pass for that of a later edit.
+		e.ModTime = e.Carried.LastRead
+	}
 	isFile, isFolder := e.Type == manifest.File && e.Size > 0, e.Type == manifest.Dir && item.Folder != 0 && !e.IsEmptyDir()
 	if !isFile && !isFolder {
 		return nil
@@ -95,14 +99,6 @@ func (t *task) renamedVersion(at *target, item *cache.Item) *manifest.Entry {
 		e.Xattrs = acl.Marked(e.Xattrs, !errors.Is(err, scan.ErrBesidesACL))
 	}
 	return &e
-}
-
-// carryOf returns the mark that an item's entry has in the base, or nil.
-func carryOf(item *cache.Item) *manifest.Carry {
-	if since := noteOf(item).carriedSince; since != (manifest.Time{}) {
-		return &manifest.Carry{LastRead: since}
-	}
-	return nil
 }
 
 // lastReadOf returns when an entry of the old folder was last read.
@@ -129,29 +125,4 @@ func (c *Counts) addCarried(size carriedSize) {
 	c.Carried.Add(size.files)
 	c.Bytes.Add(size.bytes)
 	c.Changed.Add(size.changed)
-}
-
-// measure goes through an entry of the base. It fails if the site lacks part of that, which the host could not send.
-func (p *pass) measure(old *manifest.Entry) (size carriedSize, err error) {
-	choose := func(_ *manifest.Path, e *manifest.Entry) manifest.Choice {
-		if e.Type == manifest.Dir || len(p.lost) > 0 {
-			return manifest.Open
-		}
-		return manifest.Show
-	}
-	err = manifest.Walk(p.ctx, manifest.Narrowest(p.siteNodes()), "/", old, choose, func(ev manifest.Event) error {
-		switch e := ev.Entry; {
-		case ev.Kind == manifest.Fault:
-			return ev.Err
-		case p.lost[e.Tree] || slices.ContainsFunc(ev.Extents, func(x manifest.Extent) bool { return p.lost[x.Name] }):
-			return errLostAtSite
-		case ev.Kind == manifest.Enter && e.Type == manifest.File && e.Omitted == "":
-			size.files, size.bytes = size.files+1, size.bytes+e.Size
-			if e.Changed {
-				size.changed++
-			}
-		}
-		return nil
-	})
-	return size, err
 }

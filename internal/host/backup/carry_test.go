@@ -168,3 +168,41 @@ func TestWhatTheSiteHasLostIsNotCarried(t *testing.T) {
 	h.expectCarried("sound", first)
 	h.expect("damaged sound sound/file")
 }
+
+func TestAFileThatIsCarriedIntoANewFolderKeepsItsAge(t *testing.T) {
+	h := newUserHost(t)
+	h.write("ledger", []byte("march"))
+	first := h.backup()
+	h.write("new/other")
+	h.rename("ledger", "new/ledger")
+	h.write("new/ledger", []byte("april"))
+	edited := first.Snapshot.Snapshot.Time.Add(time.Hour)
+	h.must(os.Chtimes(h.path("new/ledger"), edited, edited))
+	h.lock("new/ledger")
+	h.saveWith(1, 0)
+	h.expectCarried("new/ledger", first)
+	if h.entry("new/ledger").ModTime.Time().Equal(edited) {
+		t.Error("the old content has the time of the edit, so a later restore would take it for up to date")
+	}
+}
+
+func TestWhatIsExcludedIsNotCarried(t *testing.T) {
+	h := newHost(t)
+	for _, name := range []string{"etc/hosts", "disk/kept", "disk/sub/secret.key", "disk/sub/kept", "disk/cache/file", "cache/file"} {
+		h.write(name, noise(1, 10))
+	}
+	h.write("disk/large", noise(2, 1000))
+	h.options.Sources = []backup.Source{{Path: h.path("etc")}, {Path: h.path("disk")}, {Path: h.path("cache")}}
+	first := h.save()
+	h.must(errors.Join(os.RemoveAll(h.path("disk")), os.RemoveAll(h.path("cache"))))
+	h.must(errors.Join(h.options.Exclude.Patterns.Add("*.key", false), h.options.Exclude.Patterns.Add("cache/", false)))
+	h.options.Exclude.LargerThan = 100
+	for range 2 {
+		h.saveWith(2, 0)
+		h.expect("cache disk disk/kept disk/sub disk/sub/kept etc etc/hosts")
+		h.expectCarried("disk", first)
+		if !h.entry("disk").Partial || !h.entry("disk/sub").Partial {
+			t.Error("a folder passes for complete")
+		}
+	}
+}

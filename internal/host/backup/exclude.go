@@ -40,8 +40,11 @@ func (at *target) excluded() bool {
 
 // leavesOut reports whether an option other than the patterns excludes an entry that has been looked at.
 func (f *folder) leavesOut(at *target) bool {
-	return at.info.Type == manifest.File && f.Exclude.LargerThan > 0 && at.info.Size > f.Exclude.LargerThan ||
-		at.info.Type != manifest.Dir && f.stopsAt(at)
+	return f.isTooLarge(&at.info) || at.info.Type != manifest.Dir && f.stopsAt(at)
+}
+
+func (p *pass) isTooLarge(info *scan.Info) bool {
+	return info.Type == manifest.File && p.Exclude.LargerThan > 0 && info.Size > p.Exclude.LargerThan
 }
 
 // stopsAt reports whether an entry is the top of another file system, and is not to be entered.

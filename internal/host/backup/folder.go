@@ -270,9 +270,9 @@ func (f *folder) emit(node manifest.Node) error {
 	return f.send(node)
 }
 
-func (f *folder) send(node manifest.Node) error {
-	if !node.Held || f.lost[node.Name] {
-		f.uploads.AddNode(upload.Piece{Chunk: node.Chunk, Like: node.Like})
+func (p *pass) send(node manifest.Node) error {
+	if !node.Held || p.lost[node.Name] {
+		p.uploads.AddNode(upload.Piece{Chunk: node.Chunk, Like: node.Like})
 	}
 	return nil
 }
