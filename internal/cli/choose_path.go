@@ -86,12 +86,17 @@ func (p *pathSearch) run(ctx context.Context) error {
 			return nil
 		case err != nil:
 			return errors.Join(p.absence(), err)
-		case byID(p.arg) || p.full == "/" || p.best != nil && p.best.share == entire && next.Snapshot.Order <= cmp.Or(p.best.Snapshot.Began, next.Snapshot.Order):
+		case byID(p.arg) || p.full == "/" || p.best != nil && p.best.readFileAfter(next):
 			return p.absence()
 		}
 	}
 	cmp.Or(p.best, p.first).warn("only %d of the host's jobs were searched for %s", maxCandidates, p.full)
 	return p.absence()
+}
+
+// readFileAfter reports whether the path is a file that c has read since another snapshot was made, so that no older one has more.
+func (c *candidate) readFileAfter(other *candidate) bool {
+	return c.share == entire && c.entry.Carried == nil && other.Snapshot.Order <= cmp.Or(c.Snapshot.Began, other.Snapshot.Order)
 }
 
 // absence is the error for a path that no job has had so far.

@@ -118,6 +118,9 @@ func (c *candidate) mayHaveStopped(newer *candidate) bool {
 
 // beats reports whether c has more of the path than newer, which is the best of all those that were made since.
 func (c *candidate) beats(ctx context.Context, newer *candidate, since []*candidate) (bool, error) {
+	if (c.entry.Carried != nil || newer.entry.Carried != nil) && c.share >= covered && newer.share >= covered {
+		return c.readLater(newer), nil
+	}
 	if fresher, err := c.isFresher(ctx, newer); fresher || err != nil || newer.share == entire {
 		return fresher, err
 	}
@@ -162,6 +165,18 @@ func (c *candidate) beats(ctx context.Context, newer *candidate, since []*candid
 	_, proof, err = c.leftOut(ctx, newer)
 	c.gapped = proof != unproven
 	return err == nil, err
+}
+
+// readLater reports whether c has read the path since the version that newer carries, and if so warns of newer.
+func (c *candidate) readLater(newer *candidate) bool {
+	carried, read := newer.entry.Carried, c.Snapshot.Time
+	if c.entry.Carried != nil {
+		read = c.entry.Carried.LastRead.Time()
+	}
+	if newer.overtaken = carried != nil && read.After(carried.LastRead.Time()); newer.overtaken {
+		c.warn("%s of dataset %s is newer, but could not read %s", newer.ID.Short(), newer.Snapshot.Dataset, c.path)
+	}
+	return newer.overtaken
 }
 
 // plainlyReplaces reports whether c is the one that is meant, and not a newer snapshot that has less.
