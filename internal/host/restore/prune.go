@@ -18,8 +18,7 @@ type prunedFolder struct {
 	lifted uint32
 	// backedUp says that it lies at or below a source, with nothing mounted in between.
 	backedUp bool
-	// otherDisk is set if it is on a file system which the snapshot does not show there.
-	otherDisk bool
+	disk     diskMatch
 	// extraneous holds the names in it that the walk has not come to. It is nil
 	// where the snapshot doesn't say all that was in the folder.
 	extraneous *extraneous
@@ -46,7 +45,7 @@ func (r *restorer) prune(ctx context.Context) error {
 		switch {
 		case ev.Kind == manifest.Enter && last < 0:
 			dir, err := r.target.OpenDir(".")
-			top := prunedFolder{dir: dir, backedUp: r.sources.covers(ev.Path), otherDisk: r.otherDisk}
+			top := prunedFolder{dir: dir, backedUp: r.sources.covers(ev.Path), disk: r.disk}
 			r.stopOnOtherDisk(&top, ev.Path)
 			stack = append(stack, r.findExtraneous(top, ev))
 			return err
@@ -60,9 +59,7 @@ func (r *restorer) prune(ctx context.Context) error {
 		case ev.Kind == manifest.Leave && ev.Entry.Type == manifest.Dir:
 			names, err := stack[last].extraneous.names(stack[last].dir)
 			r.failedToLook(ev.Path, err)
-			for _, name := range names {
-				r.remove(ctx, stack[last].dir, ev.Path.Child(name))
-			}
+			r.removeExtraneous(ctx, stack[last], ev.Path, names)
 			stack[last].close()
 			stack = stack[:last]
 		}
@@ -92,7 +89,12 @@ func (r *restorer) enterPruned(ctx context.Context, parent prunedFolder, ev mani
 		}
 	default:
 	}
-	s.otherDisk = (err != nil || mounts > 0 || parent.otherDisk) && !r.isSavedMount(ev.Path, ev.Entry, r.local(ev.Path))
+	if s.disk = parent.disk; err != nil || mounts > 0 {
+		s.disk = otherDisk
+	}
+	if s.disk != savedDisk {
+		s.disk = min(s.disk, r.matchMount(ev.Path, ev.Entry, r.local(ev.Path)))
+	}
 	r.stopOnOtherDisk(&s, ev.Path)
 	if mounts > 0 && s.backedUp && !isSource {
 		s.backedUp = false
@@ -102,14 +104,14 @@ func (r *restorer) enterPruned(ctx context.Context, parent prunedFolder, ev mani
 }
 
 func (r *restorer) stopOnOtherDisk(s *prunedFolder, path *manifest.Path) {
-	if s.dir != nil && s.backedUp && s.otherDisk {
+	if s.dir != nil && s.backedUp && s.disk == otherDisk {
 		s.backedUp = false
 		r.report(path, manifest.Dir, Noted, errOtherDisk)
 	}
 }
 
 func (r *restorer) findExtraneous(s prunedFolder, ev manifest.Event) prunedFolder {
-	if s.dir != nil && s.backedUp && !ev.Entry.Partial && ev.Entry.Omitted == "" {
+	if s.dir != nil && s.backedUp && !ev.Entry.Partial && ev.Entry.Omitted == "" && (s.disk == savedDisk || !r.withheld) {
 		var err error
 		s.extraneous, err = listExtraneous(s.dir)
 		r.failedToLook(ev.Path, err)
@@ -161,10 +163,36 @@ func (s prunedFolder) close() {
 	}
 }
 
+// removeExtraneous deletes names in a folder. If that is not known to be safe, the first such folder fails instead.
+func (r *restorer) removeExtraneous(ctx context.Context, s prunedFolder, folder *manifest.Path, names []string) {
+	for _, name := range names {
+		path := folder.Child(name)
+		if s.disk == savedDisk {
+			r.remove(ctx, s.dir, path)
+			continue
+		}
+		if r.withheld {
+			return
+		}
+		info, _ := s.dir.Lstat(name)
+		isFolder := info.Type == manifest.Dir
+		if selected, below := r.selects(path, isFolder); (selected || below && isFolder) && !r.isProtected(path) {
+			r.report(folder, manifest.Dir, Failed, errUnprovenDisk)
+			r.withheld = true
+			return
+		}
+	}
+}
+
+// isProtected reports whether a path may belong to another layer.
+func (r *restorer) isProtected(path *manifest.Path) bool {
+	return r.yields(path) || len(r.Unpruned) > 0 && r.unpruned.covers(path)
+}
+
 // remove deletes what the filter selects at and below a path, which lies in
 // dir, and reports whether the name is gone. It enters nothing that is mounted.
 func (r *restorer) remove(ctx context.Context, dir *dirfs.Dir, path *manifest.Path) (gone bool) {
-	if r.yields(path) || len(r.Unpruned) > 0 && r.unpruned.covers(path) {
+	if r.isProtected(path) {
 		return false
 	}
 	name := path.Name()

@@ -23,7 +23,11 @@ func TestWithoutMarksDeleteEntersOnlyADiskThatIsATrustedSource(t *testing.T) {
 		f.must(os.WriteFile(f.path("thesis"), nil, 0o644))
 		f.opts.Sources = []string{source}
 		f.opts.TrustMounts = false
-		if sum := f.restore(mt.Tree{home + "/README": mt.File("stray")}); sum.Deleted > 0 || len(f.outcomes[Noted]) == 0 {
+		var failures []string
+		if source == disk { // Only trust is lacking.
+			failures = []string{""}
+		}
+		if sum := f.restore(mt.Tree{home + "/README": mt.File("stray")}, failures...); sum.Deleted > 0 || len(f.outcomes[Noted])+len(failures) == 0 {
 			t.Errorf("with the source %s, and mounts not trusted: %v", source, f.outcomes)
 		}
 		f.opts.TrustMounts = true

@@ -13,39 +13,56 @@ import (
 // Behind a mount point, Delete works only from a folder down that is the very one which
 // the backup found mounted there. See journal/what-delete-may-delete.md.
 
-var errOtherDisk = errors.New("the snapshot does not show that its backup read the file system that is mounted here or above, " +
-	"so --delete leaves this folder alone; if that has replaced the one which was saved, add --trust-mounts")
+var (
+	errOtherDisk = errors.New("the snapshot does not show that its backup read the file system that is mounted here or above, " +
+		"so --delete leaves this folder alone; if that has replaced the one which was saved, add --trust-mounts")
+	errUnprovenDisk = errors.New("--delete has left files that the snapshot lacks, here and perhaps elsewhere, since the file system that is mounted " +
+		"here or above may not be the saved one; if it is, or has replaced that, add --trust-mounts")
+)
 
-// isSavedMount reports whether the folder local is what the backup found mounted at a path.
-func (r *restorer) isSavedMount(path *manifest.Path, e *manifest.Entry, local string) bool {
+// diskMatch says whether a folder of the target is on the file system that the backup read. A lower value is a better match.
+type diskMatch int
+
+const (
+	savedDisk diskMatch = iota
+	// unprovenDisk is mounted just as the backup found one mounted, and may or may not stand for that.
+	unprovenDisk
+	otherDisk
+)
+
+// matchMount compares the folder local with what the backup found mounted at a path.
+func (r *restorer) matchMount(path *manifest.Path, e *manifest.Entry, local string) diskMatch {
+	// Where mount points are not recorded, only a source may be one.
+	wasMount := e.Mount || r.Root.IsZero() && r.sources.has(path) && isMount(local)
 	switch {
-	case e.IsEmptyDir():
-		return false
-	case r.TrustMounts: // Where mount points are not recorded, only a source may be one.
-		return e.Mount || r.Root.IsZero() && r.sources.has(path) && isMount(local)
+	case !wasMount || e.IsEmptyDir():
+		return otherDisk
+	case r.TrustMounts || e.MountID != "" && e.MountID == scan.FolderID(local):
+		return savedDisk
+	case e.Mount && e.Subtree != r.mounts.Subtree(local):
+		return otherDisk
 	}
-	return e.MountID != "" && e.MountID == scan.FolderID(local)
+	return unprovenDisk
 }
 
-// isOnOtherDisk reports whether a mount point at the target or above it keeps Delete out.
+// matchTarget judges the nearest mount point at the target or above it.
 // A disk that goes by another name than the folder was chosen to hold a copy of it.
-func (r *restorer) isOnOtherDisk(ctx context.Context) bool {
+func (r *restorer) matchTarget(ctx context.Context) diskMatch {
 	local, err := filepath.Abs(r.Target)
 	if r.inPlace {
 		local = filepath.FromSlash(r.base.String())
 	}
 	if err != nil || r.Entry.IsEmptyDir() && isMount(local) {
-		return true
+		return otherDisk
 	}
+	best := otherDisk
 	for at := r.base; at.Depth() > 0 && strings.EqualFold(filepath.Base(local), at.Name()); at, local = at.Dir(), filepath.Dir(local) {
-		if r.isSavedMount(at, r.folderAbove(ctx, at), local) {
-			return false
-		}
+		best = min(best, r.matchMount(at, r.folderAbove(ctx, at), local))
 		if mounts, err := scan.MountsAt(local); err != nil || mounts > 0 {
-			return true
+			return best
 		}
 	}
-	return false
+	return savedDisk
 }
 
 // mountsBehindLink is scan.MountsAt for a symlink that the restore follows.

@@ -24,6 +24,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/host/filter"
 	"github.com/meshvault/meshvault/internal/host/restore/dirfs"
+	"github.com/meshvault/meshvault/internal/host/scan"
 )
 
 // Overwrite says what happens to a file that the target already has.
@@ -111,8 +112,10 @@ type restorer struct {
 	// base is the snapshot path that Target stands for. inPlace says that it is that very folder.
 	base    *manifest.Path
 	inPlace bool
-	// otherDisk is set if Target is on a file system which the snapshot may not have seen there.
-	otherDisk bool
+	// disk is the match of Target's file system. withheld is set once Delete has left something on an unprovenDisk.
+	disk     diskMatch
+	withheld bool
+	mounts   scan.MountTable
 	// selector belongs to the goroutine that walks.
 	selector *filter.Selector
 	spared   sourceSet
@@ -216,13 +219,13 @@ func (r *restorer) openTarget(ctx context.Context) (*folder, error) {
 		r.inPlace = os.SameFile(original, info)
 	}
 	if r.Delete && r.Entry.Type == manifest.Dir {
-		r.otherDisk = r.isOnOtherDisk(ctx)
+		r.disk = r.matchTarget(ctx)
 	}
 	unused := top.fresh || isNewDisk(top.dir) || r.isUnfinished()
 	switch {
 	case r.Entry.Type != manifest.Dir || r.Path == "/":
 	case top.carried != nil && r.inPlace && !r.isUnfinished():
-	case (unused || r.Delete && !r.otherDisk) && (info == nil || isKnown(r.Entry)):
+	case (unused || r.Delete && r.disk == savedDisk) && (info == nil || isKnown(r.Entry)):
 		top.entry = r.Entry
 		if old, err := top.dir.Self().Stat(); err == nil {
 			top.guarded = !unused && r.guards(old)

@@ -21,7 +21,7 @@ for kind in ext4 xfs; do
 
 		plug other $bound
 		echo text >data/precious
-		exits 0 "--trust-mounts" mirror
+		exits 1 "--trust-mounts" mirror
 		ls data/precious
 		mirror --trust-mounts
 		absent data/precious
@@ -42,6 +42,6 @@ mount -t tmpfs none /proc
 mount --bind one data
 backup data
 mount --bind two data
-mirror
+exits 1 "--trust-mounts" mirror
 umount /proc
 ls two/precious
