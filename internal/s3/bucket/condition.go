@@ -1,0 +1,57 @@
+package bucket
+
+import (
+	"strings"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/s3/s3err"
+)
+
+// ETags is the value of If-Match or If-None-Match: a star, or ETags between commas, with or without quotes. Empty is no condition.
+type ETags string
+
+func (list ETags) match(etag string) bool {
+	for item := range strings.SplitSeq(string(list), ",") {
+		if item = strings.TrimSpace(item); item == "*" || strings.Trim(item, `"`) == etag {
+			return true
+		}
+	}
+	return false
+}
+
+// WriteCondition is what a write demands of the key's current version.
+type WriteCondition struct {
+	IfAbsent bool
+	IfMatch  ETags
+}
+
+func (c WriteCondition) check(newest *Version) error {
+	exists := newest != nil && !newest.DeleteMarker
+	switch {
+	case c.IfMatch != "" && !exists:
+		return s3err.NoSuchKey
+	case c.IfMatch != "" && !c.IfMatch.match(newest.ETag), c.IfAbsent && exists:
+		return s3err.PreconditionFailed
+	}
+	return nil
+}
+
+// ReadCondition is what a read or a copy demands of the version that it reads. A zero field is no condition.
+type ReadCondition struct {
+	IfMatch, IfNoneMatch               ETags
+	IfUnmodifiedSince, IfModifiedSince time.Time
+}
+
+// Check returns s3err.PreconditionFailed, s3err.NotModified or nil. As in RFC 9110, a condition on the ETag overrides its counterpart on the time.
+func (c ReadCondition) Check(v Version) error {
+	weak := ETags(strings.ReplaceAll(string(c.IfNoneMatch), `W/"`, `"`))
+	switch {
+	case c.IfMatch != "" && !c.IfMatch.match(v.ETag),
+		c.IfMatch == "" && !c.IfUnmodifiedSince.IsZero() && v.Modified.After(c.IfUnmodifiedSince):
+		return s3err.PreconditionFailed
+	case weak != "" && weak.match(v.ETag),
+		weak == "" && !c.IfModifiedSince.IsZero() && !v.Modified.After(c.IfModifiedSince):
+		return s3err.NotModified
+	}
+	return nil
+}

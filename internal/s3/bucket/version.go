@@ -1,0 +1,196 @@
+package bucket
+
+import (
+	"fmt"
+	"regexp"
+	"strconv"
+	"time"
+	"unicode/utf8"
+
+	"github.com/meshvault/meshvault/internal/s3/checksum"
+	"github.com/meshvault/meshvault/internal/s3/s3err"
+)
+
+// MaxKey is the most bytes that a key has.
+const MaxKey = 1024
+
+// NullID is what clients call the version that was written while versioning was not enabled.
+const NullID = "null"
+
+// Version is an object or a delete marker.
+type Version struct {
+	Key          string
+	ID           string // orders the versions of a key, newest first
+	Null         bool   // clients know it as NullID
+	DeleteMarker bool
+	Modified     time.Time
+	Lock         Lock
+	UploadID     string // the multipart upload that made it, if any
+	Object
+}
+
+// Object describes a version's bytes. A copy has the same description.
+type Object struct {
+	Size     int64
+	ETag     string // without quotes
+	Checksum checksum.Sum
+	Headers  map[string]string // content headers and user metadata, by lowercase name; never modified
+	Layout   Layout
+}
+
+// PublicID is the ID by which clients know the version.
+func (v Version) PublicID() string {
+	if v.Null {
+		return NullID
+	}
+	return v.ID
+}
+
+// CheckKey refuses a key that is empty, too long or not UTF-8. A key is not a path, so dots and slashes are like other characters.
+func CheckKey(key string) error {
+	switch {
+	case len(key) > MaxKey:
+		return s3err.KeyTooLong
+	case key == "" || !utf8.ValidString(key):
+		return s3err.InvalidURI.Withf("A key must be UTF-8 text, and not empty.")
+	}
+	return nil
+}
+
+var versionID = regexp.MustCompile(`^(null|[0-9a-f]{16}[0-9A-Za-z]{0,48})$`)
+
+// CheckVersionID refuses an ID that no version can have.
+func CheckVersionID(id string) error {
+	if !versionID.MatchString(id) {
+		return s3err.InvalidArgument.Withf("The version ID is not valid.")
+	}
+	return nil
+}
+
+// newVersionID returns the inverted rank of a new version, followed by the name of the write.
+// The rank is the time, but always above the newest version's, so a slow clock cannot hide a write.
+func newVersionID(stamp Stamp, newest *Version) (string, error) {
+	inverted := ^uint64(max(stamp.Time.UnixMicro(), 0))
+	if newest != nil {
+		other, err := strconv.ParseUint(newest.ID[:min(16, len(newest.ID))], 16, 64)
+		if err != nil {
+			return "", fmt.Errorf("version ID of %q: %w", newest.Key, err)
+		}
+		inverted = min(inverted, other-1)
+	}
+	return fmt.Sprintf("%016x%s", inverted, stamp.Write), nil
+}
+
+// find returns the version with a public ID, or the newest if the ID is empty. It returns nil if there is none.
+// Only the search for the null version reads more than one record.
+func find(s State, key, id string) (*Version, error) {
+	from := id
+	if id == NullID {
+		from = ""
+	}
+	for v, err := range s.Versions(key, from) {
+		switch {
+		case err != nil || v.Key != key:
+			return nil, err
+		case id == "" || v.PublicID() == id:
+			return &v, nil
+		case id != NullID:
+			return nil, nil
+		}
+	}
+	return nil, nil
+}
+
+// Lookup returns the object with a public ID, or the current one if the ID is empty.
+// If that is a delete marker, it returns the marker with the error.
+func Lookup(s State, key, id string) (Version, error) {
+	v, err := find(s, key, id)
+	switch {
+	case err != nil:
+		return Version{}, err
+	case v == nil && id == "":
+		return Version{}, s3err.NoSuchKey
+	case v == nil:
+		return Version{}, s3err.NoSuchVersion
+	case v.DeleteMarker && id == "":
+		return *v, s3err.NoSuchKey
+	case v.DeleteMarker:
+		return *v, s3err.MethodNotAllowed.Withf("The version is a delete marker.")
+	}
+	return *v, nil
+}
+
+// Put writes an object.
+type Put struct {
+	Key       string
+	Object    Object
+	Lock      Lock
+	Condition WriteCondition
+	Data      Span
+}
+
+func (c Put) decide(s State) (Edit, error) {
+	lock, err := newLock(s, c.Lock)
+	if err != nil {
+		return Edit{}, err
+	}
+	edit, err := push(s, Version{Key: c.Key, Object: c.Object, Lock: lock}, c.Condition)
+	edit.Data = c.Data
+	return edit, err
+}
+
+// push makes v the current version of its key.
+func push(s State, v Version, condition WriteCondition) (Edit, error) {
+	newest, err := find(s, v.Key, "")
+	if err != nil {
+		return Edit{}, err
+	}
+	if err := condition.check(newest); err != nil {
+		return Edit{}, err
+	}
+	v.Modified = s.Stamp().Time.UTC().Truncate(time.Second)
+	if v.ID, err = newVersionID(s.Stamp(), newest); err != nil {
+		return Edit{}, err
+	}
+	var edit Edit
+	if v.Null = s.Info().Versioning != Enabled; v.Null {
+		replaced, err := find(s, v.Key, NullID)
+		if err != nil {
+			return Edit{}, err
+		}
+		if edit, err = remove(s, replaced); err != nil {
+			return Edit{}, err
+		}
+	}
+	edit.Add = &v
+	return edit, nil
+}
+
+// remove makes every edit that removes a version, so none can skip the lock. The version may be nil.
+func remove(s State, v *Version) (Edit, error) {
+	if v != nil && (v.Lock.LegalHold || v.Lock.inForce(s.Stamp())) {
+		return Edit{}, errLocked
+	}
+	return Edit{Remove: v}, nil
+}
+
+// Delete removes a version. Without a VersionID it removes the object, or adds a delete marker if the bucket has ever had versioning.
+// Deleting what does not exist succeeds.
+type Delete struct {
+	Key       string
+	VersionID string
+	IfMatch   ETags
+}
+
+func (c Delete) decide(s State) (Edit, error) {
+	v, err := find(s, c.Key, c.VersionID)
+	switch {
+	case err != nil || v == nil && c.IfMatch != "":
+		return Edit{}, err
+	case c.IfMatch != "" && (v.DeleteMarker || !c.IfMatch.match(v.ETag)):
+		return Edit{}, s3err.PreconditionFailed
+	case c.VersionID == "" && s.Info().Versioning != "":
+		return push(s, Version{Key: c.Key, DeleteMarker: true}, WriteCondition{})
+	}
+	return remove(s, v)
+}

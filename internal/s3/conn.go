@@ -1,0 +1,99 @@
+package s3
+
+import (
+	"errors"
+	"io"
+	"maps"
+	"net/http"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/s3/s3err"
+)
+
+const (
+	maxDrain  = 128 << 20 // more than the parts and single writes of known clients
+	writeSize = 64 << 10  // what a client must receive within the idle timeout
+)
+
+// conn reads a request's raw body and writes its response, and gives up on a client that stalls.
+// It sends the status with the first byte, so an error until then can still be the answer.
+// It ignores failures to set a deadline: they mean that the connection is closed, which the next read or write reports.
+type conn struct {
+	http.ResponseWriter
+	control *http.ResponseController
+	body    io.Reader
+	idle    time.Duration
+
+	sending   bool  // the client is not waiting for 100 Continue
+	readErr   error // why the body has ended
+	status    int
+	onSuccess http.Header // headers that an error response must not have
+	started   bool
+}
+
+func newConn(w http.ResponseWriter, r *http.Request, idle time.Duration) *conn {
+	c := &conn{
+		ResponseWriter: w, control: http.NewResponseController(w), body: r.Body, idle: idle,
+		sending: r.ProtoMajor == 1 && r.Header.Get("Expect") == "", status: http.StatusOK, onSuccess: http.Header{},
+	}
+	if r.ContentLength == 0 {
+		c.readErr = io.EOF
+	}
+	return c
+}
+
+func (c *conn) Read(p []byte) (int, error) {
+	if c.readErr != nil {
+		return 0, c.readErr
+	}
+	c.sending = true
+	_ = c.control.SetReadDeadline(time.Now().Add(c.idle))
+	n, err := c.body.Read(p)
+	switch {
+	case err == nil || err == io.EOF:
+		// The time that the store takes does not count against the client.
+		_ = c.control.SetReadDeadline(time.Time{})
+		c.readErr = err
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		c.readErr = s3err.RequestTimeout
+	default:
+		c.readErr = s3err.IncompleteBody
+	}
+	return n, c.readErr
+}
+
+// drain reads the rest of a refused body. Many clients read no answer until they have sent it all, and would see only a broken connection.
+func (c *conn) drain() {
+	if c.sending {
+		_, _ = io.CopyN(io.Discard, c, maxDrain)
+	}
+}
+
+// start sends the status and the headers, once.
+func (c *conn) start() {
+	if c.started {
+		return
+	}
+	c.started = true
+	if c.readErr == nil {
+		// net/http reads some of an unread body before it answers.
+		_ = c.control.SetReadDeadline(time.Now().Add(c.idle))
+	}
+	_ = c.control.SetWriteDeadline(time.Now().Add(c.idle))
+	maps.Copy(c.Header(), c.onSuccess)
+	c.WriteHeader(c.status)
+}
+
+func (c *conn) Write(p []byte) (written int, err error) {
+	for piece := range slices.Chunk(p, writeSize) {
+		c.start()
+		_ = c.control.SetWriteDeadline(time.Now().Add(c.idle))
+		n, err := c.ResponseWriter.Write(piece)
+		if written += n; err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}

@@ -1,0 +1,176 @@
+// Package s3 serves the S3 protocol in front of a [bucket.Store]. Package bucket says what a store must guarantee.
+//
+// A request is authenticated, matched to an operation, admitted, and only then read. A header, query parameter or XML element
+// that asks for something unsupported is refused.
+//
+// A write has two steps. The store stages the body, which shows nothing. The handler then checks the body's length, signature
+// and checksums, and only if all hold does it ask the store for a change that names the staged bytes.
+//
+// Give the handler to an http.Server directly: an http.ServeMux would clean paths, and so change keys. The server must bound
+// connections, the size of headers and the time to send them. The handler bounds the rest.
+package s3
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/xml"
+	"errors"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/s3/bucket"
+	"github.com/meshvault/meshvault/internal/s3/s3err"
+	"github.com/meshvault/meshvault/internal/s3/sigv4"
+)
+
+// Region is the region of every bucket. It is most clients' default, and they may sign for any other.
+const Region = "us-east-1"
+
+// Key is what an access key stands for.
+type Key struct{ Owner, Secret string }
+
+// Config sets up a handler. Store and Keys are required.
+type Config struct {
+	Store bucket.Store
+	// Keys looks up an access key. It returns s3err.InvalidAccessKeyID for one that is unknown or revoked.
+	Keys func(ctx context.Context, accessKey string) (Key, error)
+	// Domains are the lowercase names under which BUCKET.DOMAIN is served in host style. All other hosts are served in path style.
+	Domains []string
+	// Memory is how many bytes running requests may be charged in all, 1 GiB by default. One owner may use a quarter.
+	Memory int64
+	// IdleTimeout is how long a client may pause while it sends or receives a body, a minute by default.
+	IdleTimeout time.Duration
+	// Log receives the errors that clients see only as InternalError.
+	Log *slog.Logger
+}
+
+type handler struct {
+	Config
+	admission admission
+}
+
+// NewHandler returns a handler of S3 requests.
+func NewHandler(config Config) http.Handler {
+	config.IdleTimeout = cmp.Or(config.IdleTimeout, time.Minute)
+	config.Log = cmp.Or(config.Log, slog.Default())
+	return &handler{config, admission{limit: cmp.Or(config.Memory, 1<<30), byOwner: map[string]int64{}}}
+}
+
+// request is one request and its response.
+type request struct {
+	ctx    context.Context
+	store  bucket.Store
+	conn   *conn
+	id     string
+	method string
+	url    url.URL
+	header http.Header
+	query  url.Values
+
+	signature *sigv4.Verified
+	region    string // that the client signed for
+	bucket    bucket.ID
+	key       string
+	versionID string
+}
+
+func (h *handler) ServeHTTP(w http.ResponseWriter, raw *http.Request) {
+	r := &request{
+		ctx: raw.Context(), store: h.Store, conn: newConn(w, raw, h.IdleTimeout), id: rand.Text(),
+		method: raw.Method, url: url.URL{Scheme: "https", Host: raw.Host, Path: raw.URL.Path}, header: raw.Header.Clone(),
+	}
+	w.Header().Set("X-Amz-Request-Id", r.id)
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	err := h.serve(r, raw)
+	if err == nil {
+		r.conn.start()
+		return
+	}
+	answer, known := errors.AsType[*s3err.Error](err)
+	if !known {
+		answer = s3err.InternalError
+		if r.ctx.Err() == nil {
+			h.Log.Error("S3 request failed", "request", r.id, "method", r.method, "owner", r.bucket.Owner, "bucket", r.bucket.Name, "key", r.key, "error", err)
+		}
+	}
+	if r.conn.started {
+		panic(http.ErrAbortHandler) // Only a broken connection can still tell the client.
+	}
+	if r.signature != nil {
+		r.conn.drain()
+	}
+	r.sendError(answer)
+}
+
+func (h *handler) serve(r *request, raw *http.Request) (err error) {
+	if r.query, err = url.ParseQuery(raw.URL.RawQuery); err != nil {
+		return s3err.InvalidURI
+	}
+	claim, err := sigv4.Parse(raw, r.query)
+	if err != nil {
+		return err
+	}
+	key, err := h.Keys(r.ctx, claim.AccessKey)
+	if err != nil {
+		return err
+	}
+	if r.signature, err = claim.Verify(key.Secret, time.Now()); err != nil {
+		return err
+	}
+	r.bucket.Owner, r.region = key.Owner, claim.Region
+	r.bucket.Name, r.key = address(raw.Host, raw.URL.Path, h.Domains)
+	op, err := r.route()
+	if err != nil {
+		return err
+	}
+	if !h.admission.enter(key.Owner, op.memory) {
+		return s3err.Overloaded
+	}
+	defer h.admission.leave(key.Owner, op.memory)
+	return op.serve(r)
+}
+
+func (r *request) sendError(e *s3err.Error) {
+	r.conn.status = e.Status
+	clear(r.conn.onSuccess)
+	if e.Status == http.StatusServiceUnavailable {
+		r.conn.Header().Set("Retry-After", "1")
+	}
+	if r.method == http.MethodHead || e.Status == http.StatusNotModified {
+		r.conn.start()
+		return
+	}
+	// If the answer cannot be sent, the client has gone.
+	_ = r.sendElement(xml.Name{Local: "Error"}, struct {
+		Code, Message string
+		RequestID     string `xml:"RequestId"`
+	}{e.Code, e.Message, r.id})
+}
+
+// set sets a header of a successful response, unless the value is empty.
+func (r *request) set(name, value string) {
+	if value != "" {
+		r.conn.onSuccess.Set(name, value)
+	}
+}
+
+// read returns what f finds in the request's bucket.
+func read[T any](r *request, f func(bucket.State) (T, error)) (result T, err error) {
+	err = r.store.Read(r.ctx, r.bucket, func(v bucket.View) (err error) {
+		result, err = f(v)
+		return err
+	})
+	return result, err
+}
+
+// apply makes one change to the request's bucket.
+func (r *request) apply(change bucket.Change) (bucket.Edit, error) {
+	results, err := r.store.Apply(r.ctx, r.bucket, change)
+	if err != nil {
+		return bucket.Edit{}, err
+	}
+	return results[0].Edit, results[0].Err
+}
