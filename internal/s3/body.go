@@ -130,7 +130,7 @@ func (b *body) Read(p []byte) (n int, err error) {
 	switch {
 	case b.size >= 0 && b.written > b.size:
 		n, err = 0, s3err.IncompleteBody
-	case err == io.EOF:
+	case errors.Is(err, io.EOF):
 		err = cmp.Or(b.verify(), io.EOF)
 	}
 	b.err = err

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"errors"
 	"net/http"
 	"strings"
 
@@ -59,7 +60,14 @@ func createBucket(r *request) error {
 		settings = bucket.Settings{Versioning: bucket.Enabled, Locking: true}
 	}
 	r.set("Location", "/"+r.bucket.Name)
-	return r.store.Create(r.ctx, r.bucket, settings)
+	err := r.store.Create(r.ctx, r.bucket, settings)
+	if errors.Is(err, s3err.BucketAlreadyOwnedByYou) {
+		// In this region S3 lets an owner create a bucket again. That must not promise a lock or writes that the bucket does not give.
+		if info, err := r.info(); err != nil || !info.ReadOnly && (info.Locking || !settings.Locking) {
+			return err
+		}
+	}
+	return err
 }
 
 func headBucket(r *request) error {

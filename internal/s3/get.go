@@ -55,10 +55,11 @@ func getObject(r *request) error {
 
 // identify says which version a read has found, if any. Refusals have these headers too.
 func (r *request) identify(info bucket.Info, v bucket.Version) {
+	header := r.conn.Header()
 	if v.ID == "" {
+		header.Set("x-amz-delete-marker", "false")
 		return
 	}
-	header := r.conn.Header()
 	header.Set("Last-Modified", v.Modified.UTC().Format(http.TimeFormat))
 	if info.Versioning != "" {
 		header.Set("x-amz-version-id", v.PublicID())

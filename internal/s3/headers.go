@@ -60,11 +60,8 @@ func (r *request) storedHeaders() (map[string]string, error) {
 	return stored, nil
 }
 
-func (r *request) writeCondition() (bucket.WriteCondition, error) {
-	if r.has("if-none-match") && !r.headerIs("if-none-match", "*") {
-		return bucket.WriteCondition{}, s3err.NotImplemented.Withf("In a write, If-None-Match can only be *.")
-	}
-	return bucket.WriteCondition{IfAbsent: r.has("if-none-match"), IfMatch: bucket.ETags(r.header.Get("if-match"))}, nil
+func (r *request) writeCondition() bucket.WriteCondition {
+	return bucket.WriteCondition{IfMatch: bucket.ETags(r.header.Get("if-match")), IfNoneMatch: bucket.ETags(r.header.Get("if-none-match"))}
 }
 
 // readCondition reads the conditions whose headers start with prefix.

@@ -138,7 +138,7 @@ func putObjectRetention(r *request) error {
 	if !ok {
 		return s3err.MalformedXML
 	}
-	_, err := r.apply(bucket.SetRetention{Key: r.key, VersionID: r.versionID, Retention: retention, Bypass: r.headerIs(bypassHeader, "true")})
+	_, err := r.apply(bucket.SetRetention{Key: r.key, VersionID: r.versionID, Retention: retention, Bypass: r.headerIs(governanceHeader, "true")})
 	return err
 }
 

@@ -94,9 +94,7 @@ func abortMultipartUpload(r *request) error {
 
 func completeMultipartUpload(r *request) (err error) {
 	c := bucket.CompleteUpload{Key: r.key, UploadID: r.query.Get("uploadId"), ChecksumType: checksum.Type(r.header.Get("x-amz-checksum-type"))}
-	if c.Condition, err = r.writeCondition(); err != nil {
-		return err
-	}
+	c.Condition = r.writeCondition()
 	if name := "x-amz-mp-object-size"; r.has(name) {
 		size, err := parseNumber(name, r.header.Get(name))
 		if err != nil {

@@ -32,13 +32,10 @@ func putObject(r *request) error {
 
 // newPut reads what the headers say of a new object.
 func (r *request) newPut() (put bucket.Put, err error) {
-	put.Key = r.key
+	put.Key, put.Condition = r.key, r.writeCondition()
 	if put.Object.Headers, err = r.storedHeaders(); err != nil {
 		return put, err
 	}
-	if put.Lock, err = r.lockHeaders(); err != nil {
-		return put, err
-	}
-	put.Condition, err = r.writeCondition()
+	put.Lock, err = r.lockHeaders()
 	return put, err
 }

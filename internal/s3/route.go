@@ -34,7 +34,8 @@ const (
 	readHeaders       = " range if-range if-match if-none-match if-modified-since if-unmodified-since x-amz-checksum-mode x-amz-te "
 	copySourceHeaders = " x-amz-copy-source x-amz-source-expected-bucket-owner x-amz-copy-source-if-match x-amz-copy-source-if-none-match" +
 		" x-amz-copy-source-if-modified-since x-amz-copy-source-if-unmodified-since "
-	bypassHeader = "x-amz-bypass-governance-retention"
+	copyDirectives   = " x-amz-metadata-directive x-amz-tagging-directive x-amz-object-annotation-directive x-amz-checksum-algorithm "
+	governanceHeader = "x-amz-bypass-governance-retention"
 )
 
 var bodyHeaders = func() string {
@@ -52,16 +53,18 @@ const (
 )
 
 // supportedValues has the headers of which only some values are supported. The ACLs are those that give only the owner access.
+// No object has tags or annotations, so either directive for them is met.
 var supportedValues = map[string][]string{
-	"x-amz-acl":                        {"", "private", "bucket-owner-read", "bucket-owner-full-control"},
-	"x-amz-storage-class":              {"", storageClass},
-	"x-amz-tagging":                    {""},
-	"x-amz-tagging-directive":          {"COPY", "REPLACE"},
-	"x-amz-metadata-directive":         {"COPY", "REPLACE"},
-	"x-amz-checksum-mode":              {"ENABLED"},
-	"x-amz-object-ownership":           {"BucketOwnerEnforced"},
-	"x-amz-bucket-object-lock-enabled": {"true", "false"},
-	bypassHeader:                       {"true", "false"},
+	"x-amz-acl":                         {"", "private", "bucket-owner-read", "bucket-owner-full-control"},
+	"x-amz-storage-class":               {"", storageClass},
+	"x-amz-tagging":                     {""},
+	"x-amz-tagging-directive":           {"COPY", "REPLACE"},
+	"x-amz-object-annotation-directive": {"COPY", "EXCLUDE"},
+	"x-amz-metadata-directive":          {"COPY", "REPLACE"},
+	"x-amz-checksum-mode":               {"ENABLED"},
+	"x-amz-object-ownership":            {"BucketOwnerEnforced"},
+	"x-amz-bucket-object-lock-enabled":  {"true", "false"},
+	governanceHeader:                    {"true", "false"},
 }
 
 // In each table the first match counts.
@@ -81,7 +84,7 @@ var (
 		{"PUT", "versioning", false, putBucketVersioning, streamMemory, "", bodyHeaders},
 		{"PUT", "object-lock", false, putObjectLockConfiguration, streamMemory, "", bodyHeaders},
 		{"PUT", "", false, createBucket, streamMemory, "", bodyHeaders + "x-amz-acl x-amz-object-ownership x-amz-bucket-object-lock-enabled"},
-		{"POST", "delete", false, deleteObjects, listMemory, "", bodyHeaders + bypassHeader},
+		{"POST", "delete", false, deleteObjects, listMemory, "", bodyHeaders + governanceHeader},
 		{"DELETE", "", false, deleteBucket, streamMemory, "", ""},
 	}
 	objectOperations = []operation{
@@ -93,14 +96,14 @@ var (
 		{"HEAD", "", false, getObject, streamMemory, readQuery, readHeaders},
 		{"PUT", "uploadId", true, uploadPartCopy, streamMemory, "partNumber", copySourceHeaders + "x-amz-copy-source-range"},
 		{"PUT", "uploadId", false, uploadPart, streamMemory, "partNumber", bodyHeaders},
-		{"PUT", "retention", false, putObjectRetention, streamMemory, "versionId", bodyHeaders + bypassHeader},
+		{"PUT", "retention", false, putObjectRetention, streamMemory, "versionId", bodyHeaders + governanceHeader},
 		{"PUT", "legal-hold", false, putObjectLegalHold, streamMemory, "versionId", bodyHeaders},
-		{"PUT", "", true, copyObject, streamMemory, "", copySourceHeaders + newObjectHeaders + writeConditions + "x-amz-metadata-directive x-amz-tagging-directive x-amz-checksum-algorithm"},
+		{"PUT", "", true, copyObject, streamMemory, "", copySourceHeaders + newObjectHeaders + writeConditions + copyDirectives},
 		{"PUT", "", false, putObject, streamMemory, "", bodyHeaders + newObjectHeaders + writeConditions},
 		{"POST", "uploads", false, createMultipartUpload, streamMemory, "", newObjectHeaders + "x-amz-checksum-algorithm x-amz-checksum-type"},
 		{"POST", "uploadId", false, completeMultipartUpload, listMemory, "", bodyHeaders + writeConditions + "x-amz-checksum-type x-amz-mp-object-size"},
 		{"DELETE", "uploadId", false, abortMultipartUpload, streamMemory, "", ""},
-		{"DELETE", "", false, deleteObject, streamMemory, "versionId", "if-match " + bypassHeader},
+		{"DELETE", "", false, deleteObject, streamMemory, "versionId", "if-match " + governanceHeader},
 	}
 )
 

@@ -19,10 +19,13 @@ func (list ETags) match(etag string) bool {
 	return false
 }
 
+func (list ETags) matchWeakly(etag string) bool {
+	return ETags(strings.ReplaceAll(string(list), `W/"`, `"`)).match(etag)
+}
+
 // WriteCondition is what a write demands of the key's current version.
 type WriteCondition struct {
-	IfAbsent bool
-	IfMatch  ETags
+	IfMatch, IfNoneMatch ETags
 }
 
 func (c WriteCondition) check(newest *Version) error {
@@ -30,7 +33,7 @@ func (c WriteCondition) check(newest *Version) error {
 	switch {
 	case c.IfMatch != "" && !exists:
 		return s3err.NoSuchKey
-	case c.IfMatch != "" && !c.IfMatch.match(newest.ETag), c.IfAbsent && exists:
+	case c.IfMatch != "" && !c.IfMatch.match(newest.ETag), c.IfNoneMatch != "" && exists && c.IfNoneMatch.matchWeakly(newest.ETag):
 		return s3err.PreconditionFailed
 	}
 	return nil
@@ -44,13 +47,12 @@ type ReadCondition struct {
 
 // Check returns s3err.PreconditionFailed, s3err.NotModified or nil. As in RFC 9110, a condition on the ETag overrides its counterpart on the time.
 func (c ReadCondition) Check(v Version) error {
-	weak := ETags(strings.ReplaceAll(string(c.IfNoneMatch), `W/"`, `"`))
 	switch {
 	case c.IfMatch != "" && !c.IfMatch.match(v.ETag),
 		c.IfMatch == "" && !c.IfUnmodifiedSince.IsZero() && v.Modified.After(c.IfUnmodifiedSince):
 		return s3err.PreconditionFailed
-	case weak != "" && weak.match(v.ETag),
-		weak == "" && !c.IfModifiedSince.IsZero() && !v.Modified.After(c.IfModifiedSince):
+	case c.IfNoneMatch != "" && c.IfNoneMatch.matchWeakly(v.ETag),
+		c.IfNoneMatch == "" && !c.IfModifiedSince.IsZero() && !v.Modified.After(c.IfModifiedSince):
 		return s3err.NotModified
 	}
 	return nil

@@ -31,10 +31,10 @@ func layoutOf(parts []Part) Layout {
 	return Layout{len(parts), runs}
 }
 
-// PartRange finds a part, counting from 1. An object that was written in one request has one part.
+// PartRange finds a part, counting from 1 without the gaps that the upload may have left. An object that was written in one request has one part.
 func (o Object) PartRange(number int) (offset, size int64, err error) {
 	if number > max(o.Layout.Parts, 1) {
-		return 0, 0, s3err.InvalidPartNumber
+		return 0, 0, s3err.InvalidPart.Withf("The object has no part %d.", number)
 	}
 	if o.Layout.Parts == 0 {
 		return 0, o.Size, nil

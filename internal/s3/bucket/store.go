@@ -14,11 +14,14 @@
 //   - A read fails rather than give wrong bytes, and a list yields an error rather than end early.
 //     A bucket that the site cannot serve yet is s3err.Rebuilding, and never missing or empty.
 //   - Records come back exactly as they were stored. A key has at most one null version, also after a merge.
+//   - A removed version leaves every State at once, and stays in the trash for the trash period. No edit can shorten that.
 //   - Uploads are aborted once they are [UploadLifetime] old.
 //   - The memory that a call takes does not grow with the size of an object or a bucket.
 //
-// A store answers s3err.Full when a write has no room, and s3err.Overloaded when it should be tried later. Clients see
-// any error from package s3err as it is, and any other as InternalError. s3test.Run tests a store against the rules that one process can show.
+// A store answers s3err.Full when new bytes have no room, but still deletes. It answers s3err.Overloaded when a call should be tried later.
+// Clients see any error from package s3err as it is, and any other as InternalError.
+//
+// s3test.Run tests a store for all that a client can see while nothing fails. Durability, expiry and the trash need tests of their own.
 package bucket
 
 import (
@@ -42,6 +45,7 @@ type Store interface {
 	// Read calls read once, and returns its error. The call is short, and never waits for a client.
 	Read(ctx context.Context, id ID, read func(View) error) error
 	// Stage stores the size bytes of data without showing them. The key is a hint for finding similar data.
+	// It does not use data after it returns.
 	Stage(ctx context.Context, id ID, key string, size int64, data io.Reader) (Content, error)
 	// Apply passes each change to Decide in turn, and makes its edit. It returns a result for each: a refusal does not stop the rest.
 	Apply(ctx context.Context, id ID, changes ...Change) ([]Result, error)
@@ -90,7 +94,8 @@ type Span struct {
 	Offset, Size int64
 }
 
-// Change is a request to change a bucket: one of the types of this package that have a decide method.
+// Change is a request to change a bucket: Put, Delete, BeginUpload, PutPart, CompleteUpload, AbortUpload, SetRetention,
+// SetLegalHold, EnableLocking, SetVersioning or RemoveBucket. Each is plain data, apart from the Content in Put and PutPart.
 type Change interface {
 	decide(State) (Edit, error)
 }

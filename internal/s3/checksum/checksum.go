@@ -71,7 +71,7 @@ func (a Algorithm) Parse(text string) (Sum, error) {
 		sum.Parts, err = strconv.Atoi(count)
 	}
 	if err != nil || len(digest) != a.New().Size() || composite && sum.Parts < 1 {
-		return Sum{}, s3err.InvalidRequest.Withf("The value of %s is not valid.", a.Header())
+		return Sum{}, s3err.BadDigest.Withf("The value of %s is not valid.", a.Header())
 	}
 	return sum, nil
 }

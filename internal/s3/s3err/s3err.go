@@ -53,7 +53,6 @@ var (
 	InvalidDigest                     = &Error{http.StatusBadRequest, "InvalidDigest", "Content-MD5 is not 16 bytes in base64."}
 	InvalidLocationConstraint         = &Error{http.StatusBadRequest, "InvalidLocationConstraint", "A bucket cannot be confined to a region."}
 	InvalidPart                       = &Error{http.StatusBadRequest, "InvalidPart", "A part is missing, or differs from the one that was uploaded."}
-	InvalidPartNumber                 = &Error{http.StatusRequestedRangeNotSatisfiable, "InvalidPartNumber", "The object has no such part."}
 	InvalidPartOrder                  = &Error{http.StatusBadRequest, "InvalidPartOrder", "The parts are not in ascending order."}
 	InvalidRange                      = &Error{http.StatusRequestedRangeNotSatisfiable, "InvalidRange", "The range is outside the object."}
 	InvalidRequest                    = &Error{http.StatusBadRequest, "InvalidRequest", "The request is not valid."}

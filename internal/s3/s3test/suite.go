@@ -72,7 +72,7 @@ func (w world) bucketNames() (names []string) {
 }
 
 func testBuckets(w world) {
-	w.refused("BucketAlreadyOwnedByYou")(w.s3.CreateBucket(w.ctx, &sdk.CreateBucketInput{Bucket: w.bucket}))
+	w.refused("BucketAlreadyOwnedByYou")(w.s3.CreateBucket(w.ctx, &sdk.CreateBucketInput{Bucket: w.bucket, ObjectLockEnabledForBucket: new(true)}))
 	for _, name := range []string{"ab", "Upper", "a..b", "-ab", "192.0.2.1"} {
 		w.refused("InvalidBucketName")(w.s3.CreateBucket(w.ctx, &sdk.CreateBucketInput{Bucket: &name}))
 	}
@@ -80,6 +80,7 @@ func testBuckets(w world) {
 	w.equal(w.bucketNames(), []string{"archive", "backups"})
 
 	w.put("k", "data")
+	w.ok(w.s3.CreateBucket(w.ctx, &sdk.CreateBucketInput{Bucket: w.bucket}))
 	w.refused("BucketNotEmpty")(w.s3.DeleteBucket(w.ctx, &sdk.DeleteBucketInput{Bucket: w.bucket}))
 	w.ok(w.delete("k", nil))
 	w.ok(w.delete("k", nil))

@@ -63,7 +63,7 @@ func testMultipart(w world) {
 	w.equal([]any{*out.ETag, strings.HasSuffix(*out.ETag, `-2"`), out.Metadata["a"]}, []any{*done.ETag, true, "1"})
 	w.equal(*w.reads(sdk.GetObjectInput{Key: u.key, PartNumber: new(int32(2))}, "end").PartsCount, int32(2))
 	w.reads(sdk.GetObjectInput{Key: u.key, Range: new("bytes=-5")}, large[len(large)-2:]+"end")
-	w.refusesRead(sdk.GetObjectInput{Key: u.key, PartNumber: new(int32(3))}, "InvalidPartNumber")
+	w.refusesRead(sdk.GetObjectInput{Key: u.key, PartNumber: new(int32(3))}, "InvalidPart")
 
 	again, err := u.complete(first, last)
 	w.ok(again, err)

@@ -87,7 +87,7 @@ func testRetention(w world) {
 	w = w.lockedBucket()
 	now := time.Now().UTC().Truncate(time.Second)
 	for _, mode := range []types.ObjectLockRetentionMode{"GOVERNANCE", "COMPLIANCE"} {
-		hours := func(n time.Duration) *time.Time { return new(now.Add(n * time.Hour)) }
+		hours := func(n int) *time.Time { return new(now.Add(time.Duration(n) * time.Hour)) }
 		put, err := w.s3.PutObject(w.ctx, &sdk.PutObjectInput{
 			Bucket: w.bucket, Key: new("k"), Body: body("data"), ObjectLockMode: types.ObjectLockMode(mode), ObjectLockRetainUntilDate: hours(2),
 		})

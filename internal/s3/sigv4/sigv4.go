@@ -2,6 +2,7 @@
 package sigv4
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/hex"
@@ -95,18 +96,16 @@ func (c *Claim) parseQuery() error {
 	if q.Get("X-Amz-Algorithm") != algorithm {
 		return errOtherVersion
 	}
-	seconds, err := strconv.ParseUint(q.Get("X-Amz-Expires"), 10, 32)
+	seconds, err := strconv.ParseInt(q.Get("X-Amz-Expires"), 10, 32)
 	if err != nil || seconds > maxExpiry {
-		return s3err.AuthorizationQueryParametersError.Withf("X-Amz-Expires must be from 0 to %d seconds.", maxExpiry)
+		return s3err.AuthorizationQueryParametersError.Withf("X-Amz-Expires can be at most %d seconds.", maxExpiry)
 	}
 	c.lifetime = time.Duration(seconds) * time.Second
 	c.time, err = time.Parse(timeFormat, q.Get("X-Amz-Date"))
 	if err != nil || !c.setFields(q.Get("X-Amz-Credential"), q.Get("X-Amz-SignedHeaders"), q.Get("X-Amz-Signature")) {
 		return s3err.AuthorizationQueryParametersError
 	}
-	if c.payload == "" {
-		c.payload = unsigned
-	}
+	c.payload = cmp.Or(c.payload, q.Get("X-Amz-Content-Sha256"), unsigned)
 	return nil
 }
 
