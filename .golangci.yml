@@ -79,6 +79,12 @@ linters:
           deny:
             - { pkg: github.com/meshvault/meshvault/internal/node, desc: only the command line starts a node }
             - { pkg: github.com/meshvault/meshvault/internal/cli, desc: nothing builds on the command line }
+        s3:
+          files: ["**/internal/s3/**"]
+          list-mode: lax
+          allow: [github.com/meshvault/meshvault/internal/s3]
+          deny:
+            - { pkg: github.com/meshvault/meshvault/, desc: the S3 protocol reaches storage only through bucket.Store }
         lab:
           files: ["**/test/lab/**", "**/cmd/meshvault-lab/**"]
           list-mode: lax

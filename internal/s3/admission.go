@@ -5,7 +5,8 @@ import "sync"
 // What a request is charged while it runs. A store bounds its own memory.
 const (
 	streamMemory = 512 << 10 // buffers, headers and a small XML document
-	listMemory   = 8 << 20   // a page of a listing, or a list of keys or parts
+	listMemory   = 5 << 20   // a page of the longest keys
+	batchMemory  = 10 << 20  // the longest list of keys or parts in a request
 )
 
 // admission bounds the memory of running requests, and keeps one owner from taking it all.

@@ -39,7 +39,7 @@ type Config struct {
 	Keys func(ctx context.Context, accessKey string) (Key, error)
 	// Domains are the lowercase names under which BUCKET.DOMAIN is served in host style. All other hosts are served in path style.
 	Domains []string
-	// Memory is how many bytes running requests may be charged in all, 1 GiB by default and at least 8 MiB. One owner may use a quarter.
+	// Memory is how many bytes running requests may be charged in all, 1 GiB by default and at least 10 MiB. One owner may use a quarter.
 	Memory int64
 	// IdleTimeout is how long a client may pause while it sends or receives a body, a minute by default.
 	IdleTimeout time.Duration

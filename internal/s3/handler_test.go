@@ -117,10 +117,11 @@ func TestUnsupportedIsRefused(t *testing.T) {
 func TestXMLIsBounded(t *testing.T) {
 	s := newSite(t, nil)
 	for body, code := range map[string]string{
-		"<Delete>" + strings.Repeat("<Object/>", 5000) + "<Unknown/>": "MalformedXML",
-		"<Delete " + strings.Repeat(`a="" `, 2000) + "/>":             "MaxMessageLengthExceeded",
-		"<Delete>" + strings.Repeat("<!---->", 1<<20+1):               "MaxMessageLengthExceeded",
-		"<Delete><Object><Key>k</Key></Object></Delete><Delete/>":     "MalformedXML",
+		"<Delete>" + strings.Repeat("<Object/>", 5000) + "<Unknown/>":            "MalformedXML",
+		"<Delete " + strings.Repeat(`a="" `, 2000) + "/>":                        "MaxMessageLengthExceeded",
+		"<Delete><Object><Key>" + strings.Repeat("k<!---->", 2000):               "MaxMessageLengthExceeded",
+		"<Delete>" + strings.Repeat("<Object/>"+strings.Repeat(" ", 8000), 1000): "MaxMessageLengthExceeded",
+		"<Delete><Object><Key>k</Key></Object></Delete><Delete/>":                "MalformedXML",
 	} {
 		r := s.request("POST", "/backups?delete", body)
 		r.ContentLength = -1

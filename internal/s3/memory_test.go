@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,26 +16,38 @@ import (
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 )
 
-// discardingStore keeps no staged bytes.
-type discardingStore struct{ *testStore }
+func liveHeap() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
+}
 
-func (s discardingStore) Stage(_ context.Context, _ bucket.ID, _ string, _ int64, data io.Reader) (bucket.Content, error) {
-	n, err := io.Copy(io.Discard, data)
-	s.bytesRead.Add(n)
+// discardingStore keeps no staged bytes, and measures the heap before the last one.
+type discardingStore struct {
+	*testStore
+	heap *atomic.Int64
+}
+
+func (s discardingStore) Stage(_ context.Context, _ bucket.ID, _ string, size int64, data io.Reader) (bucket.Content, error) {
+	if _, err := io.CopyN(io.Discard, data, size-1); err != nil {
+		return nil, err
+	}
+	s.heap.Store(liveHeap())
+	_, err := io.Copy(io.Discard, data)
 	return nil, err
 }
 
 func TestOneHugeChunkIsStreamed(t *testing.T) {
 	const size = 128 << 20
-	s := newSite(t, func(s *site, c *s3.Config) { c.Store = discardingStore{s.store} })
+	var heap atomic.Int64
+	s := newSite(t, func(s *site, c *s3.Config) { c.Store = discardingStore{s.store, &heap} })
 	r := s.request(http.MethodPut, "/backups/k", "", "x-amz-content-sha256: STREAMING-AWS4-HMAC-SHA256-PAYLOAD", "x-amz-decoded-content-length: "+strconv.Itoa(size))
 	r.ContentLength, r.Body = -1, io.NopCloser(io.MultiReader(
 		strings.NewReader(strconv.FormatInt(size, 16)+";chunk-signature=0\r\n"), io.LimitReader(rand.NewChaCha8([32]byte{}), size), strings.NewReader("\r\n")))
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
+	before := liveHeap()
 	s.check("SignatureDoesNotMatch", s.sign(r, time.Now()))
-	runtime.ReadMemStats(&after)
-	if allocated := after.TotalAlloc - before.TotalAlloc; allocated > size/4 || s.store.bytesRead.Load() != size {
-		t.Errorf("allocated %d bytes to stream %d", allocated, s.store.bytesRead.Load())
+	if during := heap.Load(); during == 0 || during-before > size/16 {
+		t.Errorf("the heap had %d bytes before, and %d at the end of the chunk", before, during)
 	}
 }

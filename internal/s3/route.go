@@ -84,7 +84,7 @@ var (
 		{"PUT", "versioning", false, putBucketVersioning, streamMemory, "", bodyHeaders},
 		{"PUT", "object-lock", false, putObjectLockConfiguration, streamMemory, "", bodyHeaders},
 		{"PUT", "", false, createBucket, streamMemory, "", bodyHeaders + "x-amz-acl x-amz-object-ownership x-amz-bucket-object-lock-enabled"},
-		{"POST", "delete", false, deleteObjects, listMemory, "", bodyHeaders + governanceHeader},
+		{"POST", "delete", false, deleteObjects, batchMemory, "", bodyHeaders + governanceHeader},
 		{"DELETE", "", false, deleteBucket, streamMemory, "", ""},
 	}
 	objectOperations = []operation{
@@ -101,7 +101,7 @@ var (
 		{"PUT", "", true, copyObject, streamMemory, "", copySourceHeaders + newObjectHeaders + writeConditions + copyDirectives},
 		{"PUT", "", false, putObject, streamMemory, "", bodyHeaders + newObjectHeaders + writeConditions},
 		{"POST", "uploads", false, createMultipartUpload, streamMemory, "", newObjectHeaders + "x-amz-checksum-algorithm x-amz-checksum-type"},
-		{"POST", "uploadId", false, completeMultipartUpload, listMemory, "", bodyHeaders + writeConditions + "x-amz-checksum-type x-amz-mp-object-size"},
+		{"POST", "uploadId", false, completeMultipartUpload, batchMemory, "", bodyHeaders + writeConditions + "x-amz-checksum-type x-amz-mp-object-size"},
 		{"DELETE", "uploadId", false, abortMultipartUpload, streamMemory, "", ""},
 		{"DELETE", "", false, deleteObject, streamMemory, "versionId", "if-match " + governanceHeader},
 	}

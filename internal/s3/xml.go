@@ -17,7 +17,7 @@ const (
 	namespace    = "http://s3.amazonaws.com/doc/2006-03-01/"
 	storageClass = "STANDARD"
 
-	maxTokenBytes = 8 << 10 // a key in which every byte is escaped
+	maxElementBytes = 8 << 10 // a key in which every byte is escaped
 )
 
 // schema bounds a request's XML document.
@@ -46,7 +46,7 @@ func (r *request) readXML(s schema, into any) error {
 }
 
 func decodeXML(data io.Reader, s schema, into any) error {
-	input := &xmlInput{Reader: bufio.NewReader(data), left: s.bytes}
+	input := &xmlInput{Reader: bufio.NewReader(data), left: s.bytes, leftInElement: maxElementBytes}
 	decoder := xml.NewTokenDecoder(&xmlTokens{schema: s, input: input, decoder: xml.NewDecoder(input)})
 	err := decoder.Decode(into)
 	if errors.Is(err, io.EOF) && !s.optional {
@@ -64,17 +64,17 @@ func decodeXML(data io.Reader, s schema, into any) error {
 	return s3err.MalformedXML
 }
 
-// xmlInput bounds the bytes of a document and of each token. The decoder would build any number of attributes for one tag.
+// xmlInput bounds the bytes of a document, and those from one start tag to the next. The decoder would collect any amount of attributes and text.
 type xmlInput struct {
 	*bufio.Reader
-	left, leftInToken int64
+	left, leftInElement int64
 }
 
 func (in *xmlInput) ReadByte() (byte, error) {
 	c, err := in.Reader.ReadByte()
 	in.left--
-	in.leftInToken--
-	if err == nil && min(in.left, in.leftInToken) < 0 {
+	in.leftInElement--
+	if err == nil && min(in.left, in.leftInElement) < 0 {
 		err = s3err.MaxMessageLengthExceeded
 	}
 	return c, err
@@ -90,10 +90,10 @@ type xmlTokens struct {
 }
 
 func (t *xmlTokens) Token() (xml.Token, error) {
-	t.input.leftInToken = maxTokenBytes
 	token, err := t.decoder.Token()
 	switch token := token.(type) {
 	case xml.StartElement:
+		t.input.leftInElement = maxElementBytes
 		name, depth := token.Name.Local, len(t.open)
 		if t.open = append(t.open, name); depth > 1 {
 			name = t.open[depth-1] + "/" + name
