@@ -1,6 +1,8 @@
 package s3_test
 
 import (
+	"bufio"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -52,11 +54,11 @@ func TestOnlyWhatWasSignedIsServed(t *testing.T) {
 
 func TestPresignedURLs(t *testing.T) {
 	s := newSite(t, nil)
-	use := func(code, method, url, body string) answer {
+	use := func(code, method, url, body string) {
 		t.Helper()
 		r := s.request(method, strings.TrimPrefix(url, s.server.URL), body)
 		clear(r.Header)
-		return s.check(code, r)
+		s.check(code, r)
 	}
 	put, err := sdk.NewPresignClient(s3test.Client(s.server, s.owner)).PresignPutObject(t.Context(), &sdk.PutObjectInput{Bucket: new("backups"), Key: new("a b")})
 	if err != nil {
@@ -129,19 +131,48 @@ func TestXMLIsBounded(t *testing.T) {
 	}
 }
 
-// The body is larger than a connection's buffers, so the client sees the answer only if the handler reads on.
+// This client reads no answer until it has sent its body, which is larger than a connection's buffers.
+func TestRefusalReachesAClientThatIsStillSending(t *testing.T) {
+	s := newSite(t, nil)
+	conn, err := tls.Dial("tcp", s.server.Listener.Addr().String(), s.server.Client().Transport.(*http.Transport).TLSClientConfig)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	if err := s.sign(s.request("PUT", "/missing/k", strings.Repeat("x", 32<<20)), time.Now()).Write(conn); err != nil {
+		t.Fatal(err)
+	}
+	if status, err := bufio.NewReader(conn).ReadString('\n'); !strings.Contains(status, "404") {
+		t.Errorf("got %q, %v", status, err)
+	}
+}
+
+func TestReadHeaders(t *testing.T) {
+	s := newSite(t, nil)
+	s.expect("OK", "PUT", "/backups/k", "abc", "content-type: text/html")
+	for validator, want := range map[string]string{`"900150983cd24fb0d6963f7d28e17f72"`: "bc", `"older"`: "abc"} {
+		if got := s.expect("OK", "GET", "/backups/k", "", "range: bytes=1-", "if-range: "+validator).body; got != want {
+			t.Errorf("If-Range %s gave %q", validator, got)
+		}
+	}
+	s.expect("InvalidArgument", "GET", "/backups/k?response-content-type=a%0D%0Ab", "")
+	head, err := s3test.Client(s.server, s.owner).HeadObject(t.Context(), &sdk.HeadObjectInput{Bucket: new("backups"), Key: new("k"), ResponseContentType: new("text/plain")})
+	if err != nil || *head.ContentLength != 3 || *head.ContentType != "text/plain" {
+		t.Errorf("got %+v, %v", head, err)
+	}
+}
+
 func TestStoreErrorsMakeClientsRetryOrStop(t *testing.T) {
 	for cause, attempts := range map[error]int64{s3err.Full: 1, s3err.Rebuilding: 3, s3err.Overloaded: 3, errors.New("private detail"): 3} {
 		s := newSite(t, func(s *site, _ *s3.Config) {
 			s.store.onStage = func() error { return fmt.Errorf("staging: %w", cause) }
 		})
 		client := s3test.Client(s.server, s.owner, func(o *sdk.Options) {
-			o.ContinueHeaderThresholdBytes = -1
 			o.Retryer = retry.NewStandard(func(o *retry.StandardOptions) {
 				o.Backoff = retry.BackoffDelayerFunc(func(int, error) (time.Duration, error) { return 0, nil })
 			})
 		})
-		_, err := client.PutObject(t.Context(), &sdk.PutObjectInput{Bucket: new("backups"), Key: new("k"), Body: strings.NewReader(strings.Repeat("x", 8<<20))})
+		_, err := client.PutObject(t.Context(), &sdk.PutObjectInput{Bucket: new("backups"), Key: new("k"), Body: strings.NewReader("data")})
 		want, ok := errors.AsType[*s3err.Error](cause)
 		if !ok {
 			want = s3err.InternalError

@@ -149,26 +149,25 @@ func (s site) sign(r *http.Request, at time.Time) *http.Request {
 }
 
 type answer struct {
-	status     int
 	code, body string // The code of a success is "OK", and that of a broken connection "Broken".
 }
 
 func (s site) send(r *http.Request) answer {
 	response, err := s.server.Client().Do(r)
 	if err != nil {
-		return answer{0, "Broken", err.Error()}
+		return answer{"Broken", err.Error()}
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
 	if err != nil {
-		return answer{0, "Broken", err.Error()}
+		return answer{"Broken", err.Error()}
 	}
 	if response.StatusCode < 300 {
-		return answer{response.StatusCode, "OK", string(body)}
+		return answer{"OK", string(body)}
 	}
 	var refusal struct{ Code string }
 	_ = xml.Unmarshal(body, &refusal)
-	return answer{response.StatusCode, cmp.Or(refusal.Code, response.Status), string(body)}
+	return answer{cmp.Or(refusal.Code, response.Status), string(body)}
 }
 
 func (s site) check(code string, r *http.Request) answer {

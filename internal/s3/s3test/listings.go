@@ -67,9 +67,9 @@ func testListings(w world) {
 			w.equal(w.listV2(query[0], query[1], limit), want)
 		}
 	}
-	out, err := w.s3.ListObjectsV2(w.ctx, &sdk.ListObjectsV2Input{Bucket: w.bucket, StartAfter: new("a0")})
+	out, err := w.s3.ListObjectsV2(w.ctx, &sdk.ListObjectsV2Input{Bucket: w.bucket, StartAfter: new("a/1"), Delimiter: new("/")})
 	w.ok(out, err)
-	w.equal(w.page(out.Contents, nil, 1000), []string{"z/1", "é"})
+	w.equal(w.page(out.Contents, out.CommonPrefixes, 1000), []string{"a0", "z/", "é"})
 }
 
 func testUploadListings(w world) {
