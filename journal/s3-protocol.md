@@ -16,13 +16,13 @@ The three servers were weighed by reading their source, and none was run.
 
 It uses `encoding/xml`, the standard hashes, `minio/crc64nvme` and `x/net/http/httpguts`. Amazon's Go client is only in tests. Its signer chooses for itself which headers
 to sign, so it cannot check another client's signature. It does give the tests a second implementation of request and chunk signatures. It sends no signed trailers,
-so those are tested against the numbers of Amazon's published example. Joining the CRCs of parts is 35 lines of our own for all three polynomials, tested against the CRC of the whole.
+so those are tested against the numbers of Amazon's published example. Joining the CRCs of parts is 40 lines of our own for all three polynomials, tested against the CRC of the whole.
 
 ## The interface
 
 **Five methods, and not one for each operation.** With a method for each, every store would have to implement conditions, versioning and locks, and tests against the store in memory
 would test none of the real one's. Instead a change is data, `Decide` turns it and a state into an edit, and the store carries out the edit in the same atomic step.
-`Decide` reads no clock, so it can run where a Raft entry is applied. The store in memory has about 240 lines and no S3 rule. `Apply` takes many changes, so that 1,000 deletes need not be 1,000 commits.
+`Decide` reads no clock, so it can run where a Raft entry is applied. The store in memory has about 230 lines and no S3 rule. `Apply` takes many changes, so that 1,000 deletes need not be 1,000 commits.
 
 **Stage, check, then commit.** A chunked body's checksum comes after its last byte. The usual design hands the store a reader that fails at the end, which is unsafe with a store that reads
 exactly the stated size. Here the store can only stage bytes. The handler reads to the end itself, and only then makes the change that names them.
