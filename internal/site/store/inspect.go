@@ -32,6 +32,8 @@ type Inspection struct {
 	// counted is how much of each frame is in bytes.
 	counted map[frameID]uint32
 	bytes   uint64
+	// plain is the size of the added chunks that are old or patches, without their bases.
+	plain uint64
 }
 
 type frameID struct {
@@ -52,8 +54,9 @@ func (in *Inspection) Concerns(n packtable.Number) bool {
 	return in.isOld(n) || p == nil || p.Dependencies != nil
 }
 
-// Bytes returns the stored size, before coding, of the old data that has been added.
-func (in *Inspection) Bytes() uint64 { return in.bytes }
+// Bytes returns the stored size, before coding, of the old data that has been added. Patches can have bases
+// that are larger than their own chunks, so it is no more than the size of the chunks themselves.
+func (in *Inspection) Bytes() uint64 { return min(in.bytes, in.plain) }
 
 // Add adds chunks, and the bases of those that are patches, but for the bases in except.
 func (in *Inspection) Add(ctx context.Context, names []chunk.Name, except map[chunk.Name]bool) error {
@@ -88,6 +91,9 @@ func (in *Inspection) add(ctx context.Context, names []chunk.Name, whole bool) (
 		p := found.packs[w.Pack]
 		if p.Dependencies != nil {
 			patches.add(p, w.Frame)
+		}
+		if !whole && (p.Dependencies != nil || in.isOld(w.Pack)) {
+			in.plain += uint64(max(w.Size, leastInspected))
 		}
 		if !in.isOld(w.Pack) {
 			continue
