@@ -135,7 +135,7 @@ func TestABackupOnRotInDataThatAnotherSiteHasSurvivesTheLossOfANode(t *testing.T
 
 // The site stores edits as patches on the old data. Their upload reads one copy of that, and would
 // find the rot by chance. So here the rot comes afterwards, which leaves the disks in the same state.
-func TestPatchesOnRotInDataThatAnotherSiteHasSurviveTheLossOfANode(t *testing.T) {
+func startPatchedOnRot(t *testing.T) *world {
 	text := hexText()
 	w, rot := startCopied(t, text)
 	for at := 0; at < len(text); at += 64 << 10 {
@@ -146,9 +146,27 @@ func TestPatchesOnRotInDataThatAnotherSiteHasSurviveTheLossOfANode(t *testing.T)
 	w.backup(w.Sites[0])
 	w.heal(w.Sites[0])
 	rot()
+	return w
+}
+
+func TestPatchesOnRotInDataThatAnotherSiteHasSurviveTheLossOfANode(t *testing.T) {
+	w := startPatchedOnRot(t)
 	w.loseGoodCopy()
 	w.restart(w.Sites[1])
+	w.awaitAll(w.Sites[1], w.Sites[0])
 	w.replaceGoodCopy()
+}
+
+func TestPatchesOnRotReachAnotherSiteWhileADiskIsAway(t *testing.T) {
+	w := startPatchedOnRot(t)
+	site := w.Sites[0]
+	mount := w.unmount(false, shardFolders(site.Nodes[0])...)
+	w.awaitProblem(site, site.Nodes[0].Name)
+	w.restart(w.Sites[1])
+	w.awaitAll(w.Sites[1])
+	mount()
+	w.heal(site)
+	w.awaitAll(site)
 }
 
 func TestTheAgeOfTheOldestUncheckedPageOutlastsRestartsAndWrongClocks(t *testing.T) {

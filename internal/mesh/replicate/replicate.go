@@ -150,6 +150,7 @@ func (r *Replicator) Run(ctx context.Context) {
 		return
 	}
 	wg.Go(func() { r.watchRetired(ctx) })
+	wg.Go(func() { r.supplyWanted(ctx) })
 	for {
 		r.followMembers(ctx, &wg)
 		r.followLimits()

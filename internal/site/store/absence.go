@@ -72,11 +72,14 @@ func whyAway(v *roster.View, groups []packtable.Group) (packs uint64, causes []s
 
 func isAway(d shard.DiskStatus) bool { return d.State.Away() && !d.Flash }
 
-// disksMissed describes the disks that are away, and may have a shard of some pack.
+// isMissed reports whether a disk is away, and may have a shard of some pack.
+func isMissed(d shard.DiskStatus) bool { return isAway(d) && !d.Unneeded }
+
+// disksMissed describes the disks that are missed.
 func disksMissed(v *roster.View) (described []string) {
 	for _, n := range v.Nodes {
 		for _, d := range n.Report.Disks {
-			if isAway(d) && !d.Unneeded {
+			if isMissed(d) {
 				described = append(described, fmt.Sprintf("disk %s of %s is %s", d.Path, n.Name, d.State))
 			}
 		}

@@ -79,6 +79,7 @@ func (f *fetcher) round(ctx context.Context, pending []int, exact bool) ([]int, 
 	}
 	wants, again, unsure := f.choose(found, pending)
 	if exact {
+		f.noteWanted(found, pending, again)
 		if unsure == nil {
 			if again, err = f.conclude(ctx, found, pending, again); err != nil {
 				return nil, err

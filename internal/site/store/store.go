@@ -76,6 +76,7 @@ type Store struct {
 	places   places
 	shapes   atomic.Pointer[shapeList]
 	reliance reliance
+	wanted   chan chunk.Name
 	// Patient reviews wait for every node.
 	quickReviews, patientReviews reviews
 	// busy is when a caller last wrote or read, in Unix nanoseconds.
@@ -121,6 +122,7 @@ func Open(cfg Config) (*Store, error) {
 	s.writer.memory, s.writer.open = semaphore.NewWeighted(maxStaged), map[openKey]*batch{}
 	s.writer.packSize = packSizeWithin(cfg.Capacity)
 	s.places.known.Limit = maxPlaces
+	s.wanted = make(chan chunk.Name, mostWanted)
 	var opened atomic.Bool // The mux may be serving already.
 	s.Roster = roster.New(cfg.Group, cfg.Client, cfg.Mux, cmp.Or(cfg.Grace, time.Minute), func() (r roster.Report) {
 		if opened.Load() {

@@ -1,4 +1,4 @@
-// Package elsewhere reads the manifest nodes that a site lacks at other sites, for a site that has no room to store them.
+// Package elsewhere reads chunks by name at other sites: the manifest nodes that a site has no room to store, and those that have rotted.
 package elsewhere
 
 import (
@@ -85,10 +85,24 @@ func (m *Nodes) Get(ctx context.Context, names []chunk.Name) ([][]byte, error) {
 			lacking = append(lacking, names[i])
 		}
 	}
+	came, err := m.Fetch(ctx, lacking)
+	if err != nil {
+		return nil, err
+	}
+	for i, data := range nodes {
+		if data == nil {
+			nodes[i] = came[names[i]]
+		}
+	}
+	return nodes, nil
+}
+
+// Fetch returns those of the chunks, of any kind, that the other sites have.
+func (m *Nodes) Fetch(ctx context.Context, names []chunk.Name) (chunk.Map, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	came := chunk.Map{}
-	for batch := range slices.Chunk(lacking, NamesAtOnce) {
+	for batch := range slices.Chunk(slices.Clone(names), NamesAtOnce) {
 		for _, site := range slices.Clone(m.sites) {
 			if err := m.ask(ctx, site, batch, came); err != nil {
 				return nil, err
@@ -98,12 +112,7 @@ func (m *Nodes) Get(ctx context.Context, names []chunk.Name) ([][]byte, error) {
 			}
 		}
 	}
-	for i, data := range nodes {
-		if data == nil {
-			nodes[i] = came[names[i]]
-		}
-	}
-	return nodes, nil
+	return came, nil
 }
 
 // ask adds what a site has of some nodes to came. It returns an error only if the fault is this site's.
@@ -131,7 +140,7 @@ func (m *Nodes) ask(ctx context.Context, site string, names []chunk.Name, came c
 		m.moved += uint64(len(result.Bytes()))
 		return nil
 	}
-	m.log.Info("can't read a manifest at another site", "site", site, "error", why)
+	m.log.Info("can't read chunks at another site", "site", site, "error", why)
 	m.sites = slices.DeleteFunc(m.sites, func(other string) bool { return other == site })
 	return ctx.Err()
 }
