@@ -39,7 +39,7 @@ The fourth row is the price. For those 40 histories only the floor remains, so t
 One of the 48 has its disk unmounted for two nights, and both designs rightly call those nights shrunken. Both also flag a weekly dump that is backed up nightly, until an operator accepts the change,
 and both call a log folder shrunken on the night that compression halves it.
 
-Twelve scripts of sudden losses on real processes also keep the last good snapshot with the floor off.
+Thirteen scripts of sudden losses on real processes also keep the last good snapshot with the floor off.
 
 ## What it reads
 
@@ -79,7 +79,7 @@ Part of the CPU that was saved may be that of the lab's own polling, which those
 ## Who judges
 
 A node of the origin, chosen by the dataset's name, judges at once. Another site steps in after 30 s, any node after 60 s, and a node that is asked after 2 s.
-Two verdicts merge to the union of their flaws and kept snapshots. Letting the last one win made sites disagree in 19 of 24 seeds of the catalog's simulation.
+Two verdicts merge to the union of their flaws and kept snapshots. Letting the last one win made sites disagree in 19 of 24 seeds of the catalog's simulation. The simulation of whole nodes did not notice that in 139 seeds, so its sites seldom or never differ.
 Each site repeats a verdict when its snapshot is undeleted, since a site that joins later may hear of the snapshot only from that record.
 What cannot be read is kept, and the job's next verdict compares with it.
 
